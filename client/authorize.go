@@ -45,23 +45,23 @@ func (c *Client) Authorize(ctx context.Context, key Key, order Order, validFor t
 		return Authorization{}, err
 	}
 	source, lookup, account := c.source(order.Direction), c.lookUp(key.Address(), order), accountOf(key)
-	var at *endpoint
+	var at *view
 	var a Authorization
 	for {
 		var paid bool
-		if err := unlessStale(ctx, c, protocol.Sides[:], func(ctx context.Context) (err error) {
-			if at, paid, err = source.checkAtHead(ctx, func(at *endpoint) (bool, error) { return lookup.paidAt(ctx, at) }); err != nil || paid {
+		if err := func() (err error) {
+			if at, paid, err = source.checkAtHead(ctx, func(at *view) (bool, error) { return lookup.paidAt(ctx, at) }); err != nil || paid {
 				return err
 			}
-			a = newAuthorization(lookup, at.view.Block, validFor)
+			a = newAuthorization(lookup, at.head, validFor)
 			if err = c.preflight(ctx, at, account.Account, order); err == nil {
 				_, err = c.checkOwnAddress(ctx, at, account, lookup)
 			}
 			if err == nil && order.Direction == protocol.Deposits {
 				a.TokenSignature, err = c.tokenSignatureIfNeeded(ctx, at, account, a)
 			}
-			return doubted(err, at.doubt)
-		}); err != nil {
+			return doubted(err, at.behind)
+		}(); err != nil {
 			return Authorization{}, err
 		}
 		if !paid {
@@ -80,14 +80,14 @@ func (c *Client) Authorize(ctx context.Context, key Key, order Order, validFor t
 }
 
 // tokenSignatureIfNeeded returns nil if the deposit is to be taken from the sender's allowance.
-func (c *Client) tokenSignatureIfNeeded(ctx context.Context, l *endpoint, account SmartAccount, a Authorization) ([]byte, error) {
-	head := l.view.Block
+func (c *Client) tokenSignatureIfNeeded(ctx context.Context, l *view, account SmartAccount, a Authorization) ([]byte, error) {
+	head := l.head
 	if preferred, err := l.prefersAllowance(ctx, a.From); err != nil {
 		return nil, err
 	} else if !preferred {
 		return c.signForToken(ctx, l, account, a)
 	}
-	allowed, err := l.amount(ctx, l.Token, head, token.PackAllowance(a.From, l.contract))
+	allowed, err := l.amount(ctx, l.Token, token.PackAllowance(a.From, l.contract))
 	if err != nil || allowed >= a.Amount {
 		return nil, err
 	}
@@ -106,7 +106,7 @@ func (c *Client) Submit(ctx context.Context, payer Key, a Authorization) (Sent, 
 		return Sent{}, err
 	}
 	lookup := c.lookUp(a.From, a.Order)
-	return c.sendOnce(ctx, payer, lookup, func(*endpoint) (step, error) {
+	return c.sendOnce(ctx, payer, lookup, func(*view) (step, error) {
 		if lookup.history.Batches != a.Batches {
 			return step{}, refuse("%w", ErrStaleAuthorization)
 		}
@@ -143,8 +143,8 @@ func (c *Client) digest(a Authorization) common.Hash {
 }
 
 // signForToken signs the EIP-3009 transfer of a deposit to the Vault. Its nonce ties it to that one authorization.
-func (c *Client) signForToken(ctx context.Context, l *endpoint, account SmartAccount, a Authorization) ([]byte, error) {
-	domain, err := bridge.View(ctx, l.RPC, l.Token, l.view.Block.Hash, token.PackDOMAINSEPARATOR(), token.UnpackDOMAINSEPARATOR)
+func (c *Client) signForToken(ctx context.Context, l *view, account SmartAccount, a Authorization) ([]byte, error) {
+	domain, err := bridge.View(ctx, l.RPC, l.Token, l.head.Hash, token.PackDOMAINSEPARATOR(), token.UnpackDOMAINSEPARATOR)
 	if err != nil {
 		return nil, fmt.Errorf("read the dollar's EIP-712 domain: %w", err)
 	}

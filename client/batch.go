@@ -36,7 +36,7 @@ func (c *Client) SendBatch(ctx context.Context, key Key, orders []Order) (Sent, 
 	for _, order := range orders {
 		deposits, burns = append(deposits, order.asDeposit()), append(burns, order.asBurn(c.deployment))
 	}
-	return c.sendOnce(ctx, key, lookup, func(at *endpoint) (step, error) {
+	return c.sendOnce(ctx, key, lookup, func(at *view) (step, error) {
 		if source == c.brindle {
 			return step{Call: Call{Data: minter.PackBurnMany(burns, lookup.sequence())}}, nil
 		}

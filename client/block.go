@@ -18,25 +18,25 @@ const chunksAtOnce = 8
 
 // logsByChunk returns a transaction's logs of transfers, from a block that has too many to read at once. It needs no state of
 // that block: each lane is searched for the block's entries, which are then read a few chunks at a time.
-func (l *endpoint) logsByChunk(ctx context.Context, block uint64, tx common.Hash) ([]types.Log, error) {
-	status, err := l.Status(ctx, l.view.Block.Hash)
+func (v *view) logsByChunk(ctx context.Context, block uint64, tx common.Hash) ([]types.Log, error) {
+	status, err := v.Status(ctx, v.head.Hash)
 	if err != nil {
 		return nil, err
 	}
 	ofOthers := func(log types.Log) bool { return log.TxHash != tx }
-	logs, err := l.RPC.Logs(ctx, between(filter(l.contract, bridge.DebtPaidTopic), block, block))
+	logs, err := v.RPC.Logs(ctx, between(filter(v.contract, bridge.DebtPaidTopic), block, block))
 	if err != nil {
-		if logs, err = l.PaymentsIn(ctx, l.view.Block.Hash, block); err != nil {
+		if logs, err = v.PaymentsIn(ctx, v.head.Hash, block); err != nil {
 			return nil, err
 		}
 	}
 	logs = slices.DeleteFunc(logs, ofOthers)
 	for lane := range protocol.Lanes {
-		stretches, err := (&snapshot{destination: l, inbox: status}).deliveryStretches(ctx, lane, block)
+		stretches, err := (&snapshot{destination: v, inbox: status}).deliveryStretches(ctx, lane, block)
 		if err != nil {
 			return nil, err
 		}
-		outbox := stretch{laneLog: &laneLog{contract: l.Bridge, lane: lane, event: bridge.QueuedTopic, tip: bridge.TallyOf(status.Outbox[lane])}}
+		outbox := stretch{laneLog: &laneLog{contract: v.Bridge, lane: lane, event: bridge.QueuedTopic, tip: bridge.TallyOf(status.Outbox[lane])}}
 		for _, part := range append(stretches, outbox) {
 			found, err := part.logsOf(ctx, block, ofOthers)
 			if err != nil {

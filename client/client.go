@@ -15,11 +15,11 @@ import (
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 const (
 	pollEvery         = 200 * time.Millisecond
-	headTimeout       = 5 * time.Second // how long to wait for a ledger that is out of reach
 	defaultMaxFeeGwei = 500
 	defaultMaxHeadAge = 40 * time.Second
 )
@@ -38,6 +38,9 @@ type Client struct {
 	feeds             feed.Reader
 	ashgrove, brindle *endpoint
 
+	seeing sync.Mutex
+	seen   transfer.MinBlock // the blocks of this client's payments, and those that Await has seen
+
 	stop     context.CancelFunc
 	watchers sync.WaitGroup
 }
@@ -45,18 +48,21 @@ type Client struct {
 // endpoint is the Vault or the Minter, together with the nodes of its ledger.
 type endpoint struct {
 	bridge.Bridge
-	name       string
-	contract   common.Address // the Vault or the Minter
-	nodes      *ethrpc.Nodes
+	name     string
+	contract common.Address // the Vault or the Minter
+	side     protocol.Side
+	// nodes asks for its head each time, so an answer has whatever most nodes had when it was asked for.
+	nodes *ethrpc.Quorum
+	// watched returns the same nodes for a caller that waits for blocks. Its first call connects, and starts to follow their heads.
+	watched    func() *ethrpc.Quorum
 	maxFeeGwei uint64
 	maxHeadAge time.Duration
-	clock      *signersClock
-	// These are set only in what look returns. doubt says why the view is not known to be current.
-	view  *ethrpc.View
-	doubt error
-	// isAlone means that the view is that of one node, because the nodes differ, or most of three or more are out of reach.
-	// It is good only for sending.
-	isAlone bool
+	sendState
+}
+
+// sendState is what an endpoint remembers of the transactions that it has sent.
+type sendState struct {
+	pool *ethrpc.Nodes
 	// sending is held from reading an account's next nonce until a node has the transaction.
 	sending sync.Mutex
 	turns   sync.Map // a semaphore for each account that has sent through this client
@@ -67,7 +73,7 @@ type endpoint struct {
 	sentDir string
 }
 
-// Open returns a client, which follows the ledgers' heads until it is closed. Open does not wait for the nodes to answer.
+// Open returns a client, which connects to the nodes when it first needs them.
 func Open(config Config) (*Client, error) {
 	if err := errors.Join(config.Deployment.Validate(), config.check()); err != nil {
 		return nil, err
@@ -82,21 +88,30 @@ func Open(config Config) (*Client, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{config: config, deployment: config.Deployment, feeds: feeds, stop: stop}
-	watch := func(side protocol.Side, end protocol.End, settings NodeConfig) *endpoint {
-		nodes := ethrpc.Dial(end.ChainID, settings.URLs...)
-		c.watchers.Go(func() { nodes.Watch(ctx, func() {}) })
-		return &endpoint{
-			Bridge: bridge.Bridge{RPC: nodes, End: end},
-			name:   config.Deployment.Name(side), contract: end.Bridge, nodes: nodes, maxFeeGwei: settings.MaxFeeGwei,
-			maxHeadAge: settings.MaxHeadAge.Duration,
-			sentDir:    config.SentDir,
-		}
-	}
-	c.ashgrove = watch(protocol.Ashgrove, config.Deployment.Ashgrove, config.Ashgrove)
-	c.brindle = watch(protocol.Brindle, config.Deployment.Brindle, config.Brindle)
-	clock := newSignersClock(feeds, config.Signers, c.ashgrove.nodes, c.brindle.nodes)
-	c.ashgrove.clock, c.brindle.clock = clock, clock
+	c.ashgrove, c.brindle = c.connect(ctx, protocol.Ashgrove, config.Ashgrove), c.connect(ctx, protocol.Brindle, config.Brindle)
 	return c, nil
+}
+
+// connect returns an endpoint whose connections last until ctx ends.
+func (c *Client) connect(ctx context.Context, side protocol.Side, settings NodeConfig) *endpoint {
+	end := c.deployment.End(side)
+	nodes, watched := ethrpc.DialQuorum(end.ChainID, settings.URLs...), ethrpc.DialQuorum(end.ChainID, settings.URLs...)
+	isNeeded := make(chan struct{})
+	c.watchers.Go(func() {
+		defer nodes.Close()
+		defer watched.Close()
+		select {
+		case <-isNeeded:
+			watched.Watch(ctx, func() {})
+		case <-ctx.Done():
+		}
+	})
+	return &endpoint{
+		Bridge: bridge.Bridge{RPC: nodes, End: end}, name: c.deployment.Name(side), contract: end.Bridge, side: side,
+		nodes: nodes, watched: sync.OnceValue(func() *ethrpc.Quorum { close(isNeeded); return watched }),
+		maxFeeGwei: settings.MaxFeeGwei, maxHeadAge: settings.MaxHeadAge.Duration,
+		sendState: sendState{pool: ethrpc.Dial(end.ChainID, settings.URLs...), sentDir: c.config.SentDir},
+	}
 }
 
 // Config returns the client's configuration, with the defaults filled in.
@@ -106,8 +121,8 @@ func (c *Client) Config() Config { return c.config }
 func (c *Client) Close() {
 	c.stop()
 	c.watchers.Wait()
-	c.ashgrove.nodes.Close()
-	c.brindle.nodes.Close()
+	c.ashgrove.pool.Close()
+	c.brindle.pool.Close()
 }
 
 func (c *Client) source(direction protocol.Direction) *endpoint {

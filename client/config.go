@@ -106,6 +106,14 @@ type KeyFile struct {
 // PKCS11 names a key in a hardware module.
 type PKCS11 = keys.PKCS11
 
+// Address returns the key's address. It does not unlock a keystore that states its address, as nearly all do.
+func (k KeyFile) Address() (common.Address, error) {
+	if err := keys.Config(k).Validate(); err != nil {
+		return common.Address{}, err
+	}
+	return keys.AddressOf(keys.Config(k))
+}
+
 // Open unlocks the key.
 func (k KeyFile) Open() (Key, error) {
 	if err := keys.Config(k).Validate(); err != nil {

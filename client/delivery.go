@@ -25,7 +25,6 @@ func (s *snapshot) addDelivery(ctx context.Context, f *transfer.Facts) (refund u
 			return 0, fmt.Errorf("%s has consumed %s, but the delivery was not found: %w", s.destination.name, f.ID, err)
 		}
 	}
-	s.unlinked = append(s.unlinked, namedBlock{run.Block, run.BlockHash})
 	f.Delivery = &transfer.Delivery{Entry: run.Entry(number), Tx: s.destinationTx(run.Tx, run.Block, lane)}
 	if f.Delivery.Entry != f.Entry {
 		return 0, nil
@@ -148,7 +147,6 @@ func (s *snapshot) addDebt(ctx context.Context, f *transfer.Facts, delivery brid
 		f.Delivery.DebtVoided, f.Repair = true, last
 	} else if payment != nil {
 		f.Delivery.DebtPayment = new(s.destinationTx(payment.TxHash, payment.BlockNumber, f.ID.Lane))
-		s.unlinked = append(s.unlinked, namedBlock{payment.BlockNumber, payment.BlockHash})
 	} else if debt.owed == 0 {
 		return fmt.Errorf("%w whether %s was paid: its recipient was paid a part of its debt, and a repair struck the rest", ErrCannotTell, f.ID)
 	}
@@ -174,17 +172,13 @@ func (s *snapshot) strikesSince(ctx context.Context, creditor common.Address, fr
 	for _, payer := range payers {
 		of := s
 		if payer != s.destination.contract {
-			of = &snapshot{destination: &endpoint{Bridge: s.destination.Bridge, contract: payer}}
-			of.destination.Bridge.Bridge = payer
-			if of.inbox, err = of.destination.Status(ctx, s.head.Hash); err != nil {
+			of = &snapshot{destination: s.destination.of(payer)}
+			if of.inbox, err = of.destination.Status(ctx, s.destination.head.Hash); err != nil {
 				return nil, err
 			}
 		}
 		for epoch, block := of.inbox.Epoch, of.inbox.RepairedAt; epoch > 0 && block >= from; epoch-- {
 			r, err := of.repairOf(ctx, epoch-1)
-			if err == nil {
-				err = s.destination.link(ctx, r.block, r.blockHash, s.rule)
-			}
 			if err != nil {
 				return nil, err
 			}
@@ -307,7 +301,7 @@ func (s *snapshot) debtSince(ctx context.Context, address common.Address, from u
 		return debtHistory{}, err
 	}
 	holder.Bridge = query.Addresses[0]
-	creditor, err := holder.Creditor(ctx, s.head.Hash, address)
+	creditor, err := holder.Creditor(ctx, s.destination.head.Hash, address)
 	if err != nil {
 		return debtHistory{}, err
 	}
@@ -345,9 +339,9 @@ func (s *snapshot) debtPayers(ctx context.Context) ([]common.Address, error) {
 	if s.inbox.InPhase() != bridge.Retired {
 		return []common.Address{s.destination.contract}, nil
 	}
-	return endpointsOf(ctx, s.destination.RPC, s.inbox.References, s.head)
+	return endpointsOf(ctx, s.destination.RPC, s.inbox.References, s.destination.head)
 }
 
 func (s *snapshot) destinationTx(tx common.Hash, block uint64, lane int) transfer.Tx {
-	return transfer.NewTx(tx, block, s.head.Number, s.rule.Required(lane, block))
+	return transfer.NewTx(tx, block, s.destination.head.Number, s.rule.Required(lane, block))
 }

@@ -49,7 +49,7 @@ func park(w *audittest.World, count int, inOneBlock bool) []protocol.Entry {
 // deliveryOf asks a new snapshot what became of an entry of lane 0.
 func deliveryOf(t *testing.T, w *audittest.World, end bridge.Bridge, side protocol.Side, number uint64, entry protocol.Entry) (*transfer.Delivery, error) {
 	s := snapshot{
-		destination: &endpoint{Bridge: end, contract: end.Bridge}, head: w.Source(side.Outbound()).Tip().Header, inbox: w.Status(side),
+		destination: viewOf(end, w.Source(side.Outbound()).Tip().Header), inbox: w.Status(side),
 		inboxLogs: map[laneEpoch]*laneLog{}, debts: map[debtKey]debtHistory{},
 	}
 	facts := transfer.Facts{ID: transfer.ID{Number: number}, Entry: entry}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/transfer"
 )
 
 var (
@@ -15,14 +16,14 @@ var (
 	// ErrUnconfirmed means that a transaction was submitted to a node, and may or may not be included.
 	ErrUnconfirmed = errors.New("a transaction was sent, and may still go through")
 
-	// ErrUnknown means that the nodes have no such transfer, in a block or in the mempool.
+	// ErrUnknown means that the nodes show no such transfer. An *UnknownError matches it, and says up to which blocks.
 	ErrUnknown = errors.New("no such transfer")
 
-	// ErrCannotTell means that the nodes were not shown to be current, so they prove nothing. Ask again, or list other nodes.
+	// ErrCannotTell means that the nodes are behind, disagree or cannot be reached. Ask again, or list other nodes.
 	ErrCannotTell = ethrpc.ErrCannotTell
 
-	// ErrReorged means that a reorg removed a transaction from the ledger, and no node holds it any longer.
-	ErrReorged = errors.New("a reorg undid the transaction, so it has moved no money; its order may still be paid, so retry only with the same reference")
+	// ErrReorged means that a reorg removed a transaction from the ledger, and the nodes no longer show it.
+	ErrReorged = errors.New("a reorg undid the transaction; its order may still be paid, so retry only with the same reference")
 
 	// ErrStaleAuthorization comes with ErrRefused or ErrUnconfirmed. The order is unpaid, and must be signed again.
 	ErrStaleAuthorization = errors.New("the sender has sent a batch since it signed, so it must authorize the order again")
@@ -30,6 +31,21 @@ var (
 	// ErrFailingAuthorization comes with ErrUnconfirmed. Each further Submit would cost the sponsor more gas.
 	ErrFailingAuthorization = errors.New("the authorization passes a simulation and keeps failing in blocks, at the sponsor's cost, so do not submit it again")
 )
+
+// UnknownError is the answer that there is no such transfer up to some blocks. It says nothing of later ones.
+type UnknownError struct {
+	AsOf transfer.AsOf
+
+	blocks, detail string
+	isFinal        bool
+}
+
+func (e *UnknownError) Error() string {
+	return fmt.Sprintf("%s up to %s. %s", ErrUnknown, e.blocks, e.detail)
+}
+
+// Is makes errors.Is match ErrUnknown.
+func (*UnknownError) Is(target error) bool { return target == ErrUnknown }
 
 func refuse(format string, args ...any) error {
 	return fmt.Errorf("%w: %w", ErrRefused, fmt.Errorf(format, args...))

@@ -55,8 +55,8 @@ func TestATransactionIsSaidToHaveSentNothingOnlyIfThatIsFinalOrCurrent(t *testin
 	blocks := map[common.Hash]ethrpc.Header{tx: w.Ashgrove.Tip().Header}
 	for _, want := range []error{ErrCannotTell, ErrUnknown} {
 		// These nodes stamp every block with zero, so none is current.
-		c := &Client{deployment: audittest.Deployment, ashgrove: limited(t, w.End(protocol.Ashgrove), blocks), brindle: limited(t, w.End(protocol.Brindle), nil)}
-		c.ashgrove.RPC, c.brindle.RPC = c.ashgrove.nodes, c.brindle.nodes
+		c := clientOf(w, limited(t, w.End(protocol.Ashgrove), blocks).endpoint.nodes, limited(t, w.End(protocol.Brindle), nil).endpoint.nodes)
+		c.ashgrove.maxHeadAge = defaultMaxHeadAge
 		if _, err := c.Status(t.Context(), tx); !errors.Is(err, want) || errors.Is(err, ErrUnknown) != errors.Is(want, ErrUnknown) {
 			t.Errorf("it gives %v, and not %v", err, want)
 		}
@@ -65,7 +65,7 @@ func TestATransactionIsSaidToHaveSentNothingOnlyIfThatIsFinalOrCurrent(t *testin
 }
 
 // limited looks at a ledger through a node whose replies to some methods are too large, unless they name chunks, serial numbers or repairs.
-func limited(t *testing.T, end bridge.Bridge, blocks map[common.Hash]ethrpc.Header, tooLarge ...string) *endpoint {
+func limited(t *testing.T, end bridge.Bridge, blocks map[common.Hash]ethrpc.Header, tooLarge ...string) *view {
 	answer := func(ctx context.Context, method string, params []json.RawMessage) (result any, err error) {
 		var first struct {
 			To                 common.Address
@@ -135,9 +135,8 @@ func limited(t *testing.T, end bridge.Bridge, blocks map[common.Hash]ethrpc.Head
 		_ = json.NewEncoder(w).Encode(reply)
 	}))
 	t.Cleanup(server.Close)
-	l := &endpoint{nodes: ethrpc.Dial(1, server.URL), contract: end.Bridge}
+	l := endpointOf(end.End, protocol.Ashgrove, ethrpc.DialQuorum(1, server.URL))
 	t.Cleanup(l.nodes.Close)
-	l.RPC, l.End = l.nodes, end.End
 	return must.Get(l.look(t.Context()))
 }
 
@@ -178,7 +177,7 @@ func TestEveryTransactionIsReadByChunksAsItsReceiptWouldBe(t *testing.T) {
 		}
 		l := limited(t, end, blocks, "eth_getTransactionReceipt", "eth_getLogs")
 		if side == protocol.Ashgrove {
-			s := snapshot{destination: l, head: l.view.Block, inbox: w.Status(side), debts: map[debtKey]debtHistory{}}
+			s := snapshot{destination: l, inbox: w.Status(side), debts: map[debtKey]debtHistory{}}
 			if debt, err := s.debtSince(t.Context(), creditor, 0); err != nil || len(debt.payments) != 2 {
 				t.Errorf("it found %d of the creditor's 2 payments: %v", len(debt.payments), err)
 			}

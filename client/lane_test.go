@@ -72,7 +72,7 @@ func TestScaleAWaitIsExplainedWithoutReadingTheBacklog(t *testing.T) {
 	inbox.Cursors[0] = bindings.Tally{Hash: chain.Outbox(0)[0].Hash, Value: new(big.Int)}
 	for number, want := range map[uint64]transfer.Reason{50_000: "", 50_001: transfer.ForCap} {
 		*provider.Meter = bridgetest.Meter{}
-		s := snapshot{source: &endpoint{Bridge: contract}, outbox: status, inbox: inbox}
+		s := snapshot{source: viewOf(contract, head), destination: viewOf(contract, head), outbox: status, inbox: inbox}
 		s.outboxLogs[0] = &laneLog{contract: contract, event: bridge.QueuedTopic, tip: bridge.TallyOf(status.Outbox[0])}
 		got, err := s.obstacle(t.Context(), must.Get(s.entry(t.Context(), 0, number, 0)))
 		t.Logf("entry %d: %d requests, %d KB", number, provider.Requests, provider.LogBytes>>10)

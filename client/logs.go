@@ -8,10 +8,8 @@ import (
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 )
 
@@ -107,8 +105,8 @@ func (r *rangeReader) all(ctx context.Context, from, to uint64) iter.Seq2[*types
 }
 
 // newest returns the last log up to a block that is wanted.
-func (l *endpoint) newest(ctx context.Context, query ethereum.FilterQuery, to uint64, wanted func(*types.Log) (bool, error)) (*types.Log, error) {
-	for log, err := range newRangeReader(l.RPC, query, true).all(ctx, l.DeployedAt, to) {
+func (v *view) newest(ctx context.Context, query ethereum.FilterQuery, to uint64, wanted func(*types.Log) (bool, error)) (*types.Log, error) {
+	for log, err := range newRangeReader(v.RPC, query, true).all(ctx, v.DeployedAt, to) {
 		if err != nil {
 			return nil, err
 		}
@@ -117,73 +115,4 @@ func (l *endpoint) newest(ctx context.Context, query ethereum.FilterQuery, to ui
 		}
 	}
 	return nil, errNoLog
-}
-
-type receipt struct {
-	Block     hexutil.Uint64 `json:"blockNumber"`
-	BlockHash common.Hash    `json:"blockHash"`
-	Status    hexutil.Uint64 `json:"status"`
-	Logs      []types.Log    `json:"logs"`
-
-	events []bridge.Event
-	// payers are the contracts that logged the payment of a debt, or a lookalike. They are not known if isPartial is set.
-	payers    []common.Address
-	isPartial bool
-}
-
-// receipt returns a transaction's receipt, if its block is on the view's branch. A node that lags may still hold one from
-// a branch that a reorg has replaced.
-func (l *endpoint) receipt(ctx context.Context, tx common.Hash) (*receipt, error) {
-	placed, err := l.view.Receipt(ctx, tx)
-	if errors.Is(err, ErrCannotTell) {
-		return l.receiptFromLogs(ctx, tx, err)
-	} else if err != nil {
-		return nil, err
-	}
-	found, err := ethrpc.RequestOf(ctx, l.view, func(r *receipt) { r.Logs = ethrpc.Comparable(r.Logs) }, "eth_getTransactionReceipt", tx)
-	if errors.Is(err, ethrpc.ErrNotFound) || err == nil && found.BlockHash != placed.BlockHash {
-		return nil, &ethrpc.CannotTellError{Reason: ethrpc.Moved, Detail: "the nodes have the transaction in different blocks"}
-	} else if err != nil {
-		return l.receiptFromLogs(ctx, tx, err)
-	}
-	for _, log := range found.Logs {
-		if len(log.Topics) > 0 && log.Topics[0] == bridge.DebtPaidTopic {
-			found.payers = append(found.payers, log.Address)
-		}
-	}
-	// SECURITY: any other contract in the transaction can log a lookalike of the bridge's events.
-	found.events, err = l.Decode(slices.DeleteFunc(found.Logs, func(log types.Log) bool { return log.Address != l.contract }))
-	return &found, err
-}
-
-// receiptFromLogs stands in for a receipt that the nodes will not send, because other contracts in the transaction have logged
-// too much. It returns their refusal if the bridge's logs of that block cannot tell what the transaction did.
-func (l *endpoint) receiptFromLogs(ctx context.Context, tx common.Hash, refusal error) (*receipt, error) {
-	found, err := ethrpc.RequestOf[receipt](ctx, l.view, nil, "eth_getTransactionByHash", tx) // It names its block as a receipt does.
-	if err != nil {
-		return nil, refusal
-	}
-	block := uint64(found.Block)
-	if onBranch, err := l.view.Contains(ctx, block, found.BlockHash); err != nil {
-		return nil, refusal
-	} else if !onBranch {
-		if ethrpc.IsTooLarge(refusal) && block > l.view.Block.Number {
-			return nil, ethrpc.ErrNotFound
-		}
-		return nil, refusal
-	}
-	logs, err := l.RPC.Logs(ctx, between(filter(l.contract), block, block))
-	logs = slices.DeleteFunc(logs, func(log types.Log) bool { return log.TxHash != tx || log.Address != l.contract })
-	// One that reverts leaves no logs, so it has succeeded if it has any, or if its receipt is too large.
-	if err != nil || len(logs) == 0 && ethrpc.IsTooLarge(refusal) {
-		logs, err = l.logsByChunk(ctx, block, tx)
-	}
-	if err == nil {
-		found.events, err = l.Decode(logs)
-	}
-	if err != nil || len(logs) == 0 && !ethrpc.IsTooLarge(refusal) {
-		return nil, errors.Join(refusal, err)
-	}
-	found.Status, found.isPartial = 1, true
-	return &found, nil
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -29,8 +28,7 @@ type paymentLookup struct {
 	spellings []spelling
 	// willWait means that the caller goes on to follow the payment, and so needs no proof yet that it stands.
 	willWait bool
-	news     *absence // since the call began
-	wasAlone bool     // The last look was one node's.
+	wasAlone bool // The last look was one node's.
 
 	references common.Address              // the ledger's References contract
 	history    bindings.IReferencesHistory // a history in which none of the references is paid
@@ -66,43 +64,12 @@ func newLookup(source bridge.Bridge, from common.Address, orders []Order) *payme
 }
 
 // paidAt is anyPaid for the result of a look.
-func (p *paymentLookup) paidAt(ctx context.Context, at *endpoint) (bool, error) {
+func (p *paymentLookup) paidAt(ctx context.Context, at *view) (bool, error) {
 	if p.wasAlone { // SECURITY: it may have named a contract of its own.
 		p.references, p.history = common.Address{}, bindings.IReferencesHistory{}
 	}
 	p.source, p.wasAlone = at.Bridge, at.isAlone
-	p.news = cmp.Or(p.news, sinceAsked(ctx))
-	_, _ = p.news.provedBy(p.sourceOnly(at))
-	paid, err := p.anyPaid(ctx, at.view.Block)
-	if paid && err == nil {
-		err = p.link(ctx, at)
-	}
-	return paid && err == nil, err
-}
-
-// link returns an error unless the payments are on a look's branch. On another, the same block can have paid somebody else.
-func (p *paymentLookup) link(ctx context.Context, at *endpoint) error {
-	rule, err := at.rule(ctx)
-	for _, paid := range p.payments {
-		if err == nil {
-			err = at.link(ctx, paid.Block, paid.BlockHash, rule)
-		}
-	}
-	return err
-}
-
-// rule returns what is final at a look's block.
-func (l *endpoint) rule(ctx context.Context) (protocol.Confirmations, error) {
-	status, err := l.Status(ctx, l.view.Block.Hash)
-	if err != nil {
-		return protocol.Confirmations{}, err
-	}
-	return l.Finality(ctx, status, l.view.Block.Number)
-}
-
-func (p *paymentLookup) sourceOnly(at *endpoint) (only views) {
-	only[p.orders[0].Direction.Source()] = at
-	return only
+	return p.anyPaid(ctx, at.head)
 }
 
 // anyPaid reports whether any of the references has been paid as of head. If so, result says how.
@@ -261,25 +228,25 @@ func (p *paymentLookup) result(ours []common.Hash) (Sent, error) {
 
 // settle is result for a call that has sent nothing. A refusal makes its caller give up an order or rename it, so it needs
 // payments that are final. Until they are, settle pauses and returns false, and the caller must look again.
-func (p *paymentLookup) settle(ctx context.Context, at *endpoint) (_ Sent, settled bool, _ error) {
+func (p *paymentLookup) settle(ctx context.Context, at *view) (_ Sent, settled bool, _ error) {
 	sent, refusal := p.result(nil)
-	isCurrent, _ := p.news.showsCurrent(p.sourceOnly(at), p.orders[0].Direction.Source())
+	isCurrent := at.behind == nil
 	if refusal == nil && (isCurrent || p.willWait && sent.Traceable() == nil) {
 		return sent, true, nil
 	}
 	if at.isAlone {
-		return Sent{}, true, fmt.Errorf("only one node says that the reference has been paid: %w", at.doubt)
+		return Sent{}, true, fmt.Errorf("only one node says that the reference has been paid: %w", at.behind)
 	}
-	head := at.view.Block
-	rule, err := at.rule(ctx)
+	head := at.head
+	_, rule, err := at.state(ctx)
 	if err != nil {
 		return Sent{}, true, err
 	}
 	for _, paid := range p.payments {
 		switch {
 		case rule.FinalAt(paid.Lane, paid.Block) <= head.Number:
-		case at.doubt != nil:
-			return Sent{}, true, fmt.Errorf("a reorg may have undone the payment in transaction %s: %w", paid.Tx, at.doubt)
+		case at.behind != nil:
+			return Sent{}, true, fmt.Errorf("a reorg may have undone the payment in transaction %s: %w", paid.Tx, at.behind)
 		case refusal == nil && !sleep(ctx, pollEvery):
 			return Sent{}, true, fmt.Errorf("%w: the nodes show the payment in transaction %s, but have had no new block since: %w", ErrCannotTell, paid.Tx, ctx.Err())
 		case refusal != nil && !sleep(ctx, recheckEvery):

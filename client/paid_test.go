@@ -178,7 +178,7 @@ func TestReferencesCarryOverToASuccessor(t *testing.T) {
 	predecessor.Bridge = old
 	refuses := func(contract bridge.Bridge, why string) {
 		t.Helper()
-		s := snapshot{source: &endpoint{}, outbox: must.Get(contract.Status(t.Context(), l.Tip().Hash))}
+		s := snapshot{source: viewOf(contract, l.Tip().Header), outbox: must.Get(contract.Status(t.Context(), l.Tip().Hash))}
 		if err := s.checkOpen(); !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), why) {
 			t.Errorf("want a refusal that says %q, got %v", why, err)
 		}

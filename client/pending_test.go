@@ -389,7 +389,7 @@ func spread(one, two *hiddenPool) *types.Transaction {
 
 func TestTheHashesOfUsedNoncesAreForgotten(t *testing.T) {
 	dir := t.TempDir()
-	open := func() *pendingHashes { return (&endpoint{sentDir: dir}).pendingOf(creditor) }
+	open := func() *pendingHashes { return (&endpoint{sendState: sendState{sentDir: dir}}).pendingOf(creditor) }
 	known, next := open(), pooledCall(1, creditor, common.Big32)
 	known.add(pooledCall(0, creditor, common.Big32))
 	known.add(next)

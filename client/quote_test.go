@@ -6,7 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
@@ -27,19 +31,57 @@ func TestADepositThatWouldExpireUnderALateTagIsRefused(t *testing.T) {
 			w := audittest.NewTagged(t, sender)
 			w.Ashgrove.Finalized = w.Ashgrove.Tip().Number
 			w.Ashgrove.MinePending(w.Ashgrove.Tip().Time + uint64(c.lag/time.Second))
-			s := snapshot{
-				route:  audittest.Deployment.Route(protocol.Deposits),
-				source: &endpoint{Bridge: w.End(protocol.Ashgrove)}, sourceHead: w.Ashgrove.Tip().Header, outbox: w.Status(protocol.Ashgrove),
-				destination: &endpoint{Bridge: w.End(protocol.Brindle), contract: audittest.Deployment.Brindle.Bridge},
-				head:        w.Brindle.Tip().Header, inbox: w.Status(protocol.Brindle),
+			order, bridge := Deposit(creditor, protocol.Unit, "rent"), inMemory(w)
+			order.Lifetime, order.IgnoreQueue = c.order.Lifetime, c.order.IgnoreQueue
+			err := bridge.preflight(t.Context(), must.Get(bridge.ashgrove.look(t.Context())), sender, order)
+			if quote := must.Get(bridge.QuoteOrder(t.Context(), sender, order)); quote.Fits == c.refused {
+				t.Errorf("the quote is %+v", quote)
 			}
-			s.sourceRule = must.Get(s.source.Finality(t.Context(), s.outbox, s.sourceHead.Number))
-
-			c.order.Amount = protocol.Unit
-			err := s.checkQueue(t.Context(), []Order{c.order})
 			if isRefusal := errors.Is(err, ErrRefused) && strings.Contains(err.Error(), "Late finality"); isRefusal != c.refused || (err != nil) != c.refused {
 				t.Errorf("the check gave %v", err)
 			}
 		})
+	}
+}
+
+func TestAQuoteAndItsPaymentAgree(t *testing.T) {
+	key, blocked := evmtest.Key(9), common.Address{8}
+	for why, c := range map[string]struct {
+		order   Order
+		prepare func(*audittest.World)
+	}{
+		"":                   {order: Deposit(creditor, protocol.Unit, "r")},
+		"looks the same":     {order: Deposit(creditor, protocol.Unit, "r ")},
+		"less than":          {order: Deposit(creditor, protocol.Unit/2, "r")},
+		"more than":          {order: Burn(creditor, protocol.DefaultLaneLimits.Max()+1, "r")},
+		"nobody could spend": {order: Deposit(audittest.Deployment.Brindle.Bridge, protocol.Unit, "r")},
+		"and needs": {Deposit(creditor, 3*protocol.Unit, "r"), func(w *audittest.World) {
+			w.Ashgrove.SetBalance(audittest.Deployment.Ashgrove.Token, key.Address(), uint64(2*protocol.Unit))
+		}},
+		"refuses to credit": {Deposit(blocked, protocol.Unit, "r"), func(w *audittest.World) {
+			w.Must(w.Govern(protocol.Deposits, minter.PackSetRefused(blocked, true)))
+		}},
+		"issuer blocks": {Burn(blocked, protocol.Unit, "r"), func(w *audittest.World) { w.Issue(token.PackBlacklist(blocked)) }},
+		"is paused": {Deposit(creditor, protocol.Unit, "r"), func(w *audittest.World) {
+			w.Must(w.Govern(protocol.Deposits, minter.PackPause()))
+		}},
+	} {
+		w := audittest.New(t, key.Address())
+		w.Must(w.Execute(protocol.Payouts, vault.PackSetTerms(bindings.Terms{Minimum: bigOf(uint64(protocol.Unit)), FeeRecipient: admin})))
+		if c.prepare != nil {
+			c.prepare(w)
+		}
+		bridge := dialed(t, w, served(t, w.Ashgrove))
+		_, refusal := bridge.Authorize(t.Context(), key, c.order, time.Hour)
+		quote, err := bridge.QuoteOrder(t.Context(), key.Address(), c.order)
+		if errors.Is(err, ErrRefused) {
+			quote.Refusal, err = reasonOf(err), nil
+		}
+		switch {
+		case err != nil || quote.Fits != (why == "") || (quote.Refusal == "") != (why == "") || !strings.Contains(quote.Refusal, why):
+			t.Errorf("want %q, and the quote is %+v: %v", why, quote, err)
+		case errors.Is(refusal, ErrRefused) != (why != "") || refusal != nil && !strings.Contains(refusal.Error(), quote.Refusal):
+			t.Errorf("the quote says %q, and the payment gives %v", quote.Refusal, refusal)
+		}
 	}
 }

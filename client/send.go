@@ -40,12 +40,6 @@ func (s Sent) Traceable() error {
 // Pay sends an order and waits until the transfer has ended. It resends the order if a reorg drops it.
 // It is safe to call again with the same order.
 func (c *Client) Pay(ctx context.Context, key Key, order Order, options WaitOptions) (transfer.Transfer, error) {
-	ctx = ethrpc.Asking(ctx)
-	if news := sinceAsked(ctx); news.Since.IsZero() { // The wait begins here, so that the payment's own block counts as a new one.
-		if both, err := c.look(ctx); err == nil {
-			_, _ = news.provedBy(both)
-		}
-	}
 	for again := false; ; again = true {
 		sent, err := c.send(ctx, key, order, true)
 		if err == nil {
@@ -58,7 +52,7 @@ func (c *Client) Pay(ctx context.Context, key Key, order Order, options WaitOpti
 			return transfer.Transfer{}, err
 		}
 		isOurs := func(t transfer.Transfer) bool { return order.SentAs(t, key.Address(), sent.Tx) }
-		transfers, err := (&waiter{WaitOptions: options, client: c, tx: sent.Tx, isOurs: isOurs, news: sinceAsked(ctx)}).run(ctx)
+		transfers, err := c.follow(ctx, sent.Tx, isOurs, options)
 		ours := slices.IndexFunc(transfers, isOurs)
 		switch {
 		case errors.Is(err, errResend):
@@ -86,7 +80,7 @@ func (c *Client) send(ctx context.Context, key Key, order Order, willWait bool) 
 	lookup.willWait = willWait
 	share, byAllowance := int64(1), false
 	if order.Direction == protocol.Deposits {
-		at, err := source.look(ctx)
+		at, err := source.lookToSend(ctx)
 		if err == nil {
 			byAllowance, err = at.prefersAllowance(ctx, key.Address())
 		}
@@ -103,8 +97,8 @@ func (c *Client) send(ctx context.Context, key Key, order Order, willWait bool) 
 	}
 	defer release()
 
-	return c.sendOnce(ctx, key, lookup, func(at *endpoint) (step, error) {
-		a := newAuthorization(lookup, at.view.Block, ownAuthorizationLife) // The owner is the caller, so it needs no signature.
+	return c.sendOnce(ctx, key, lookup, func(at *view) (step, error) {
+		a := newAuthorization(lookup, at.head, ownAuthorizationLife) // The owner is the caller, so it needs no signature.
 		if order.Direction == protocol.Payouts {
 			return c.authorizedStep(a), nil
 		}
@@ -122,12 +116,11 @@ func (c *Client) send(ctx context.Context, key Key, order Order, willWait bool) 
 // sendOnce sends the lookup's orders until one of their references is paid. next is called just after the lookup has found
 // them unpaid, and returns an approval or the calldata of the payment. If the sender's history changes before the payment
 // is included, the contract refuses it, and the next round checks the new history.
-func (c *Client) sendOnce(ctx context.Context, payer Key, lookup *paymentLookup, next func(*endpoint) (step, error)) (Sent, error) {
-	ctx, _ = keepingShown(ctx) // The preflight looks at the destination with it.
+func (c *Client) sendOnce(ctx context.Context, payer Key, lookup *paymentLookup, next func(*view) (step, error)) (Sent, error) {
 	source, admitted, isSpendable := c.source(lookup.orders[0].Direction), false, false
-	var checked *endpoint
+	var checked *view
 	call := idempotentCall{
-		done: func(at *endpoint) (bool, error) { checked = at; return lookup.paidAt(ctx, at) },
+		done: func(at *view) (bool, error) { checked = at; return lookup.paidAt(ctx, at) },
 		next: func(head ethrpc.Header) (step, error) {
 			if !admitted {
 				if err := c.preflight(ctx, checked, lookup.from, lookup.orders...); err != nil {
@@ -157,16 +150,15 @@ func (c *Client) sendOnce(ctx context.Context, payer Key, lookup *paymentLookup,
 		},
 	}
 	for approved := false; ; {
-		at, ours, err := c.transact(ctx, source, payer, protocol.Sides[:], call)
+		at, ours, err := source.transact(ctx, payer, call)
 		if err != nil {
 			return Sent{}, err
 		}
+		if lookup.whole != nil {
+			c.saw(transfer.MinBlockOn(source.side, lookup.whole.Block))
+		}
 		if len(ours.hashes) > 0 {
-			sent, err := lookup.result(ours.hashes)
-			if err == nil && !sent.Repeat {
-				lookup.news.Paid[lookup.orders[0].Direction.Source()] = lookup.whole.Block
-			}
-			return sent, err
+			return lookup.result(ours.hashes)
 		}
 		approved = approved || ours.accepted
 		if sent, settled, err := lookup.settle(ctx, at); settled {
@@ -179,9 +171,9 @@ func (c *Client) sendOnce(ctx context.Context, payer Key, lookup *paymentLookup,
 }
 
 // approval returns the next step towards letting the contract take exactly the amount needed, or the zero step if it already may.
-func (l *endpoint) approval(ctx context.Context, owner common.Address, needed protocol.Amount) (step, error) {
-	head := l.view.Block
-	allowed, err := l.amount(ctx, l.Token, head, token.PackAllowance(owner, l.contract))
+func (l *view) approval(ctx context.Context, owner common.Address, needed protocol.Amount) (step, error) {
+	head := l.head
+	allowed, err := l.amount(ctx, l.Token, token.PackAllowance(owner, l.contract))
 	if err != nil || allowed >= needed {
 		return step{}, err
 	}
@@ -199,12 +191,12 @@ func (l *endpoint) approval(ctx context.Context, owner common.Address, needed pr
 
 // prefersAllowance reports whether the dollar may refuse an account's signature. It may have no EIP-3009 at all. A token
 // such as USDC asks an account's code about any signature, and an EIP-7702 delegate may reject its own key's.
-func (l *endpoint) prefersAllowance(ctx context.Context, account common.Address) (bool, error) {
-	code, err := l.view.Code(ctx, account)
+func (l *view) prefersAllowance(ctx context.Context, account common.Address) (bool, error) {
+	code, err := l.nodes.Code(ctx, account, l.head.Hash)
 	if err != nil || len(code) > 0 {
 		return true, err
 	}
-	signs, err := l.TokenHasEIP3009(ctx, l.view.Block.Hash)
+	signs, err := l.TokenHasEIP3009(ctx, l.head.Hash)
 	return !signs, err
 }
 

@@ -10,8 +10,12 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-// feedTimeout limits how long a silent feed, or one that never stops paging, can delay an answer.
-const feedTimeout = 2 * time.Second
+const (
+	// feedTimeout limits how long the feeds can delay an answer, if most of them are silent or never stop paging.
+	feedTimeout = time.Second
+	// feedGrace is the least that the other feeds are given once most have answered.
+	feedGrace = 25 * time.Millisecond
+)
 
 // signatureCount caches the number of signatures that cover a range of one lane's entries.
 type signatureCount struct{ from, through, signatures uint64 }
@@ -32,13 +36,21 @@ func (s *snapshot) signatures(ctx context.Context, id transfer.ID) uint64 {
 
 	ctx, cancel := context.WithTimeout(ctx, feedTimeout)
 	defer cancel()
-	votes := make(chan []vote, len(s.signers))
-	for _, url := range s.signers {
-		go func() { votes <- s.fetchVotes(ctx, url, id) }()
+	type reply struct {
+		votes []vote
+		err   error
 	}
-	agreed := protocol.Votes{}
+	replies, began := make(chan reply, len(s.signers)), time.Now()
+	for _, url := range s.signers {
+		go func() {
+			votes, err := s.fetchVotes(ctx, url, id)
+			replies <- reply{votes, err}
+		}()
+	}
+	agreed, answered := protocol.Votes{}, 0
 	for range s.signers {
-		for _, vote := range <-votes {
+		got := <-replies
+		for _, vote := range got.votes {
 			if count := uint64(agreed.Add(vote.checkpoint, vote.signer)); count > best.signatures {
 				best.signatures, best.through = count, vote.checkpoint[id.Lane].Count
 			}
@@ -46,18 +58,23 @@ func (s *snapshot) signatures(ctx context.Context, id transfer.ID) uint64 {
 		if best.signatures >= uint64(s.inbox.Threshold) {
 			break
 		}
+		if got.err == nil {
+			if answered++; answered == len(s.signers)/2+1 { // The rest get as long again as these took.
+				time.AfterFunc(max(feedGrace, time.Since(began)), cancel)
+			}
+		}
 	}
 	return best.signatures
 }
 
 // fetchVotes returns a feed's votes for one page of the height checkpoints that cover a transfer. Signers are seldom at
 // the same height, so their newest checkpoints alone would not agree.
-func (s *snapshot) fetchVotes(ctx context.Context, url string, id transfer.ID) (votes []vote) {
+func (s *snapshot) fetchVotes(ctx context.Context, url string, id transfer.ID) (votes []vote, _ error) {
 	// A feed also keeps the checkpoints that were delivered lately, and those can fill many pages.
 	for after := max(id.Number-1, s.inbox.Consumed().Total()); ; {
 		page, err := s.feeds.Fetch(ctx, url, id.Direction, protocol.FeedQuery{After: after}, 0)
 		if err != nil {
-			return nil
+			return nil, err
 		}
 		for _, signed := range page.Checkpoints {
 			if after = signed.Lanes.Total(); signed.Lanes[id.Lane].Count < id.Number {
@@ -65,12 +82,12 @@ func (s *snapshot) fetchVotes(ctx context.Context, url string, id transfer.ID) (
 			}
 			signer, err := s.route.Verify(s.inbox.Epoch, s.inbox.Signers, signed)
 			if err != nil {
-				return nil
+				return nil, err
 			}
 			votes = append(votes, vote{signed.Lanes, signer})
 		}
 		if len(votes) > 0 || len(page.Checkpoints) < protocol.MaxPageSize {
-			return votes
+			return votes, nil
 		}
 	}
 }

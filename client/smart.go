@@ -50,13 +50,13 @@ func (a SmartAccount) isKey() bool { return a.Key != nil && a.Key.Address() == a
 
 // checkOwnAddress refuses a contract's payment to its own address, unless that has code on the destination. No key controls
 // it, so nobody could spend the money. The caller is the sender or its sponsor. If the result is not settled, a later block can change it.
-func (c *Client) checkOwnAddress(ctx context.Context, source *endpoint, caller SmartAccount, lookup *paymentLookup) (settled bool, _ error) {
+func (c *Client) checkOwnAddress(ctx context.Context, source *view, caller SmartAccount, lookup *paymentLookup) (settled bool, _ error) {
 	from := lookup.from
 	isSender := caller.Account == from
 	if isSender && caller.isKey() || !slices.ContainsFunc(lookup.orders, func(o Order) bool { return o.To == from }) {
 		return true, nil
 	}
-	code, err := source.view.Code(ctx, from)
+	code, err := source.nodes.Code(ctx, from, source.head.Hash)
 	if err != nil {
 		return false, err
 	}
@@ -64,18 +64,18 @@ func (c *Client) checkOwnAddress(ctx context.Context, source *endpoint, caller S
 	if _, isDelegated := types.ParseDelegation(code); isDelegated && !(isSender && source.isAlone) || len(code) == 0 && !isSender {
 		return isDelegated, nil
 	}
-	destination, err := c.destination(lookup.orders[0].Direction).look(ctx)
+	destination, err := c.destination(lookup.orders[0].Direction).lookToSend(ctx)
 	if err != nil {
 		return false, err
 	}
 	if destination.isAlone { // No contract checks this again.
-		return false, destination.doubt
+		return false, destination.behind
 	}
-	if code, err = destination.view.Code(ctx, from); err != nil || len(code) > 0 {
+	if code, err = destination.nodes.Code(ctx, from, destination.head.Hash); err != nil || len(code) > 0 {
 		return err == nil, err
 	}
 	refusal := refuse("%s is a contract, and has no code on %s, so nobody may be able to spend what it got; name another recipient", from, destination.name)
-	return false, doubted(refusal, destination.doubt)
+	return false, doubted(refusal, destination.behind)
 }
 
 func (a SmartAccount) sign(digest common.Hash) ([]byte, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -21,11 +22,10 @@ type snapshot struct {
 	route               protocol.Route
 	signers             []string
 	feeds               feed.Reader
-	source, destination *endpoint
+	source, destination *view
 
-	sourceHead, head ethrpc.Header
 	outbox, inbox    bridge.Status          // of the source and of the destination
-	sourceRule, rule protocol.Confirmations // what is final at sourceHead and at head
+	sourceRule, rule protocol.Confirmations // what is final on each
 	// through is the last entry of each lane that the request is about, so that one read can fetch many.
 	through [protocol.Lanes]uint64
 
@@ -34,20 +34,14 @@ type snapshot struct {
 	queued          [protocol.Lanes][]bridge.Run // of the chunk that was last read from a known block
 	delivered       [protocol.Lanes]bridge.Run   // of the transaction that the request names
 	signatureCounts [protocol.Lanes]signatureCount
-	laneObstacles   [protocol.Lanes]*transfer.Reason
+	sentAtCursor    [protocol.Lanes]*protocol.Position // the outbox at the count that the inbox has consumed, or at its end
+	tokenFlags      []bool
 	debts           map[debtKey]debtHistory
 	debtSteps       map[debtSpan][]*debtStep
 	repairs         []repair // newest first
 	marks           map[voidWord]*big.Int
 	voids           [protocol.Lanes]map[uint64]protocol.Amount
 	rewinds         map[voidWord][]rewound
-	// unlinked has the destination's blocks that addDelivery has relied on, until facts links them.
-	unlinked []namedBlock
-}
-
-type namedBlock struct {
-	number uint64
-	hash   common.Hash
 }
 
 type laneEpoch struct {
@@ -66,25 +60,16 @@ type debtKey struct {
 }
 
 func (c *Client) takeSnapshot(ctx context.Context, direction protocol.Direction, both views) (*snapshot, error) {
-	source, destination := both[direction.Source()], both[direction.Destination()]
 	s := &snapshot{
 		route: c.deployment.Route(direction), signers: c.config.Signers, feeds: c.feeds,
-		source: source, destination: destination, sourceHead: source.view.Block, head: destination.view.Block,
+		source: both[direction.Source()], destination: both[direction.Destination()],
 		inboxLogs: map[laneEpoch]*laneLog{}, debts: map[debtKey]debtHistory{}, marks: map[voidWord]*big.Int{}, rewinds: map[voidWord][]rewound{},
 		debtSteps: map[debtSpan][]*debtStep{},
 	}
-	read := func(l *endpoint, at ethrpc.Header, status *bridge.Status, rule *protocol.Confirmations) ethrpc.Task {
-		return func(ctx context.Context) (err error) {
-			if *status, err = l.Status(ctx, at.Hash); err == nil {
-				*rule, err = l.Finality(ctx, *status, at.Number)
-			}
-			if err != nil {
-				return fmt.Errorf("%s: %w", l.name, err)
-			}
-			return nil
-		}
-	}
-	if err := s.source.RPC.Parallel(ctx, read(s.destination, s.head, &s.inbox, &s.rule), read(s.source, s.sourceHead, &s.outbox, &s.sourceRule)); err != nil {
+	if err := both.together(ctx,
+		func(ctx context.Context) (err error) { s.inbox, s.rule, err = s.destination.state(ctx); return err },
+		func(ctx context.Context) (err error) { s.outbox, s.sourceRule, err = s.source.state(ctx); return err },
+	); err != nil {
 		return nil, err
 	}
 	for lane, tip := range s.outbox.Outbox {
@@ -142,59 +127,71 @@ func (s *snapshot) facts(ctx context.Context, entry bridge.Queued) (f transfer.F
 		Entry: entry.Entry, Ref: entry.Ref, Threshold: uint64(s.inbox.Threshold), Paused: s.inbox.Paused,
 		Source: s.sourceTx(entry.Tx, entry.Block, entry.Lane),
 	}
-	if err = s.source.link(ctx, entry.Block, entry.BlockHash, s.sourceRule); err != nil {
-		return f, 0, err
-	}
 	if entry.Number() <= s.inbox.Cursors[entry.Lane].Count {
 		refund, err = s.addDelivery(ctx, &f)
-		for ; err == nil && len(s.unlinked) > 0; s.unlinked = s.unlinked[1:] {
-			err = s.destination.link(ctx, s.unlinked[0].number, s.unlinked[0].hash, s.rule)
-		}
+		f.Diverged = true
 		return f, refund, err
 	}
-	f.MarkedVoid, err = s.isVoid(ctx, f.ID)
-	switch {
-	case err != nil:
-	case f.MarkedVoid:
-		err = s.addCopies(ctx, &f, s.head.Number)
-	case f.Confirmed():
-		f.Signatures = s.signatures(ctx, f.ID)
-		if f.Signed() {
-			f.Obstacle, err = s.obstacle(ctx, entry)
-		}
+	if f.MarkedVoid, err = s.isVoid(ctx, f.ID); err != nil {
+		return f, 0, err
+	}
+	if f.MarkedVoid && f.Confirmed() {
+		return f, 0, s.addCopies(ctx, &f, s.destination.head.Number)
+	}
+	if f.Diverged, err = s.hasDiverged(ctx, entry); err != nil || f.Diverged || !f.Confirmed() {
+		return f, 0, err
+	}
+	if f.Signatures = s.signatures(ctx, f.ID); f.Signed() {
+		f.Obstacle, err = s.obstacle(ctx, entry)
 	}
 	return f, 0, err
 }
 
+// hasDiverged reports whether the inbox has consumed anything but a prefix of the outbox, in an entry's lane.
+func (s *snapshot) hasDiverged(ctx context.Context, entry bridge.Queued) (bool, error) {
+	lane := entry.Lane
+	cursor, tip := s.inbox.Consumed()[lane], s.outbox.Sent()[lane]
+	switch {
+	case s.sentAtCursor[lane] != nil:
+	case cursor.Count >= tip.Count:
+		s.sentAtCursor[lane] = &tip
+	case cursor.Count == entry.Before.Count:
+		s.sentAtCursor[lane] = &entry.Before
+	default:
+		run, err := s.outboxLogs[lane].find(ctx, cursor.Count+1, 0)
+		if err != nil {
+			return false, fmt.Errorf("look at the front of the lane: %w", err)
+		}
+		s.sentAtCursor[lane] = new(run.At(cursor.Count).Position)
+	}
+	return *s.sentAtCursor[lane] != cursor, nil
+}
+
 func (s *snapshot) sourceTx(tx common.Hash, block uint64, lane int) transfer.Tx {
-	return transfer.NewTx(tx, block, s.sourceHead.Number, s.sourceRule.Required(lane, block))
+	return transfer.NewTx(tx, block, s.source.head.Number, s.sourceRule.Required(lane, block))
 }
 
 // obstacle returns what blocks the delivery of a signed entry, if anything does. It reads none of the entries ahead,
 // because each Queued event has the lane's cumulative value.
 func (s *snapshot) obstacle(ctx context.Context, entry bridge.Queued) (transfer.Reason, error) {
 	lane, room := entry.Lane, s.inbox.Room(entry.Lane)
-	if s.laneObstacles[lane] == nil {
-		reason, err := s.laneObstacle(ctx, entry)
-		if err != nil {
-			return "", err
-		}
-		s.laneObstacles[lane] = &reason
+	if isStopped, err := s.isTokenStopped(ctx); isStopped || err != nil {
+		return transfer.ForToken, err
 	}
-	if reason := *s.laneObstacles[lane]; reason != "" || s.status().InFlight(lane) <= room {
-		return reason, nil
+	if s.status().InFlight(lane) <= room {
+		return "", nil
 	}
 	run, err := s.run(ctx, lane, entry.Number(), entry.Block)
 	if err != nil {
 		return "", err
 	}
 	// An expired deposit spends only the burst cap. Deadlines are nearly in order, so the first and the last stand for all.
-	if entry.Kind == protocol.Deposit && entry.Detail < s.head.Time {
+	if entry.Kind == protocol.Deposit && entry.Detail < s.destination.head.Time {
 		front, err := s.entry(ctx, lane, s.inbox.Cursors[lane].Count+1, 0)
 		if err != nil {
 			return "", err
 		}
-		if front.Detail < s.head.Time {
+		if front.Detail < s.destination.head.Time {
 			room = protocol.Amount(s.inbox.Allowance.BurstRoom[lane])
 		}
 	}
@@ -207,27 +204,21 @@ func (s *snapshot) obstacle(ctx context.Context, entry bridge.Queued) (transfer.
 	return "", err
 }
 
-// laneObstacle returns what blocks every entry that waits in an entry's lane, if anything does.
-func (s *snapshot) laneObstacle(ctx context.Context, entry bridge.Queued) (transfer.Reason, error) {
-	cursor, front := s.inbox.Consumed()[entry.Lane], entry.Before
-	if front.Count != cursor.Count {
-		run, err := s.outboxLogs[entry.Lane].find(ctx, cursor.Count+1, 0)
-		if err != nil {
-			return "", fmt.Errorf("look at the front of the lane: %w", err)
-		}
-		front = run.At(cursor.Count).Position
+// isTokenStopped reports whether the dollar's issuer has paused it, or blocked the Vault.
+func (s *snapshot) isTokenStopped(ctx context.Context) (bool, error) {
+	if s.route.Direction != protocol.Payouts {
+		return false, nil
 	}
-	if front != cursor {
-		return transfer.ForRepair, nil
-	}
-	if s.route.Direction == protocol.Payouts {
-		questions := [][]byte{token.PackPaused(), token.PackIsBlacklisted(s.destination.contract)}
-		stopped, err := ethrpc.Each(ctx, s.destination.RPC, len(questions), func(ctx context.Context, i int) (bool, error) {
-			return s.destination.TokenFlag(ctx, s.head.Hash, questions[i])
+	if s.tokenFlags == nil {
+		v := s.destination
+		questions := [][]byte{token.PackPaused(), token.PackIsBlacklisted(v.contract)}
+		flags, err := ethrpc.Each(ctx, v.RPC, len(questions), func(ctx context.Context, i int) (bool, error) {
+			return v.TokenFlag(ctx, v.head.Hash, questions[i])
 		})
-		if stopped[0] || stopped[1] || err != nil {
-			return transfer.ForToken, err
+		if err != nil {
+			return false, err
 		}
+		s.tokenFlags = flags
 	}
-	return "", nil
+	return slices.Contains(s.tokenFlags, true), nil
 }

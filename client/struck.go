@@ -210,7 +210,7 @@ func (s *snapshot) readDebtSteps(ctx context.Context, key debtKey, until *types.
 	if err != nil {
 		return nil, err
 	}
-	owed, to, first := int64(debt.owed), s.head.Number, s.destination.DeployedAt
+	owed, to, first := int64(debt.owed), s.destination.head.Number, s.destination.DeployedAt
 	if until != nil {
 		owed, to = 0, until.BlockNumber
 	}
@@ -285,11 +285,11 @@ func (s *snapshot) stepsSince(ctx context.Context, creditor common.Address, from
 // inheritedDebt returns what the previous Vault, if any, owed a creditor when it handed over.
 func (s *snapshot) inheritedDebt(ctx context.Context, creditor common.Address) (_ protocol.Amount, err error) {
 	previous := s.destination.Bridge
-	previous.Bridge, err = bridge.View(ctx, previous.RPC, s.destination.contract, s.head.Hash, vault.PackPredecessor(), vault.UnpackPredecessor)
+	previous.Bridge, err = bridge.View(ctx, previous.RPC, s.destination.contract, s.destination.head.Hash, vault.PackPredecessor(), vault.UnpackPredecessor)
 	if err != nil || previous.Bridge == (common.Address{}) {
 		return 0, err
 	}
-	debt, err := previous.Creditor(ctx, s.head.Hash, creditor)
+	debt, err := previous.Creditor(ctx, s.destination.head.Hash, creditor)
 	return debt.Owed, err
 }
 

@@ -75,10 +75,10 @@ func (l *endpoint) pooled(ctx context.Context, account common.Address, front uin
 	var remembered *types.Transaction
 	var asking sync.WaitGroup
 	asking.Go(func() {
-		atFront = ethrpc.RequestAll[json.RawMessage](reading, l.nodes, byNonceMethod, account, hexutil.Uint64(front))
+		atFront = ethrpc.RequestAll[json.RawMessage](reading, l.pool, byNonceMethod, account, hexutil.Uint64(front))
 	})
 	asking.Go(func() { remembered = l.remembered(reading, account, front) })
-	pools := ethrpc.RequestAll[map[string]map[uint64]json.RawMessage](reading, l.nodes, "txpool_contentFrom", account)
+	pools := ethrpc.RequestAll[map[string]map[uint64]json.RawMessage](reading, l.pool, "txpool_contentFrom", account)
 	asking.Wait()
 	for _, text := range atFront {
 		if bytes.HasPrefix(text, []byte("{")) { // Some give only a hash.
@@ -109,12 +109,12 @@ func (l *endpoint) pooled(ctx context.Context, account common.Address, front uin
 // SECURITY: a provider may give a transaction by its hash after it was replaced. Its mempool then refuses to take it back.
 // An empty mempool would take it, so the others are asked first.
 func (l *endpoint) isUnrefused(ctx context.Context, account common.Address, tx *types.Transaction) bool {
-	if l.nodes.MayBeDisplaced(ctx, poolTimeout, account, tx) {
+	if l.pool.MayBeDisplaced(ctx, poolTimeout, account, tx) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, poolTimeout)
 	defer cancel()
-	return l.nodes.Unrefused(ctx, tx)
+	return l.pool.Unrefused(ctx, tx)
 }
 
 // remembered asks by hash for what this client has signed with a nonce, and returns the best offer that no node denies.
@@ -125,7 +125,7 @@ func (l *endpoint) remembered(ctx context.Context, account common.Address, nonce
 	shown := make([]*types.Transaction, len(hashes))
 	var asking sync.WaitGroup
 	for i, hash := range hashes {
-		asking.Go(func() { shown[i] = l.nodes.Undenied(ctx, hash) })
+		asking.Go(func() { shown[i] = l.pool.Undenied(ctx, hash) })
 	}
 	asking.Wait()
 	for _, tx := range shown {
@@ -180,7 +180,7 @@ func (l *endpoint) isCallOf(account SmartAccount, tx *types.Transaction) bool {
 // speedUp sends the same call again, at today's price or at half as much again as it offered, whichever is more.
 // One that is not the account's next may be waiting only for its turn, so it is left alone if it offers enough.
 func (l *endpoint) speedUp(ctx context.Context, key Key, tx *types.Transaction, head ethrpc.Header, isNext bool) error {
-	tip, err := ethrpc.Median(l.nodes).SuggestTip(ctx)
+	tip, err := ethrpc.Median(l.pool).SuggestTip(ctx)
 	if err != nil || !isNext && offersEnough(tx, tip, head) {
 		return err
 	}
@@ -210,8 +210,8 @@ func (l *endpoint) speedUp(ctx context.Context, key Key, tx *types.Transaction, 
 		}
 		hashes := l.pendingOf(key.Address())
 		hashes.add(faster)
-		if err = ethrpc.Median(l.nodes).Send(ctx, faster); err == nil { // The node that took it may keep it to itself.
-			err = ethrpc.OverFeeCapOfMost(ctx, l.nodes, faster)
+		if err = ethrpc.Median(l.pool).Send(ctx, faster); err == nil { // The node that took it may keep it to itself.
+			err = ethrpc.OverFeeCapOfMost(ctx, l.pool, faster)
 		} else if ethrpc.IsRefusal(err) && !ethrpc.IsAlreadyKnown(err) {
 			hashes.remove(faster)
 		}

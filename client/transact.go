@@ -18,7 +18,6 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/protocol"
 )
 
 const (
@@ -38,7 +37,7 @@ const (
 // idempotentCall is a contract call whose effect can happen only once, so that a needless retry costs only gas.
 type idempotentCall struct {
 	// done checks the ledger for the effect. A receipt cannot tell, because any of several attempts may have succeeded.
-	done func(*endpoint) (bool, error)
+	done func(*view) (bool, error)
 	// next returns what to send, at a block where done has just returned false.
 	next func(ethrpc.Header) (step, error)
 }
@@ -69,32 +68,21 @@ type attempts struct {
 	failed *types.Transaction
 }
 
-// transact is endpoint.transact, whose refusals rest on some ledgers.
-func (c *Client) transact(
-	ctx context.Context, l *endpoint, key Key, sides []protocol.Side, call idempotentCall,
-) (at *endpoint, sent attempts, _ error) {
-	err := unlessStale(ctx, c, sides, func(ctx context.Context) (err error) {
-		at, sent, err = l.transact(ctx, key, call)
-		return err
-	})
-	return at, sent, err
-}
-
 // transact retries a call until it is done. It returns a look that shows the effect, and what it sent. If it sent nothing,
 // that look may be one node's.
 // Unlike a coordinator's account, a user's is shared with other programs, so each nonce comes from the mempool.
-func (l *endpoint) transact(ctx context.Context, key Key, call idempotentCall) (*endpoint, attempts, error) {
+func (l *endpoint) transact(ctx context.Context, key Key, call idempotentCall) (*view, attempts, error) {
 	sent := attempts{byNonce: map[uint64][]common.Hash{}}
 	var seen common.Hash
 	var wasAlone bool
 	var lastErr error
 	for {
-		announced, _ := l.nodes.Head(ctx)
-		at, done, err := l.checkAtHead(ctx, func(at *endpoint) (bool, error) {
+		announced, _ := l.watched().Head(ctx)
+		at, done, err := l.checkAtHead(ctx, func(at *view) (bool, error) {
 			if at.isAlone != wasAlone { // What one node said of a block does not stand for the others.
 				seen, wasAlone = common.Hash{}, at.isAlone
 			}
-			if at.view.Block.Hash == seen {
+			if at.head.Hash == seen {
 				return false, nil
 			}
 			return call.done(at)
@@ -103,15 +91,15 @@ func (l *endpoint) transact(ctx context.Context, key Key, call idempotentCall) (
 			if !at.isAlone || len(sent.hashes) == 0 {
 				return at, sent, nil
 			}
-			err = at.doubt // One node can invent the effect, so the others must come back.
+			err = at.behind // One node can invent the effect, so the others must come back.
 		}
-		if err == nil && at.view.Block.Hash != seen {
+		if err == nil && at.head.Hash != seen {
 			sent.failed = nil
-			if err = l.attempt(ctx, accountOf(key), call, at.view.Block, &sent); err == nil || sent.failed != nil {
-				seen = at.view.Block.Hash
+			if err = l.attempt(ctx, accountOf(key), call, at.head, &sent); err == nil || sent.failed != nil {
+				seen = at.head.Hash
 			}
 		} else if err == nil && sent.failed != nil { // A ledger may make no block until it has a transaction.
-			err = l.offer(ctx, sent.failed, at.view.Block, &sent)
+			err = l.offer(ctx, sent.failed, at.head, &sent)
 		}
 		isRefusal := errors.Is(err, ErrRefused)
 		lastErr = cmp.Or(err, lastErr)
@@ -121,12 +109,12 @@ func (l *endpoint) transact(ctx context.Context, key Key, call idempotentCall) (
 		case isRefusal && sent.accepted:
 			return nil, sent, refusedAfterApproval(err)
 		case isRefusal:
-			return nil, sent, doubted(err, at.doubt)
+			return nil, sent, doubted(err, at.behind)
 		case hasReason(err, ethrpc.Moved) || errors.Is(err, errBurstSpent): // These pass.
 		case err != nil && len(sent.hashes) == 0 && sent.failed == nil && sent.bumps == 0 && sent.costLimit == nil && !sent.accepted:
 			return nil, sent, err
 		}
-		for since, head := time.Now(), announced; head.Hash == announced.Hash && time.Since(since) < recheckEvery; head, _ = l.nodes.Head(ctx) {
+		for since, head := time.Now(), announced; head.Hash == announced.Hash && time.Since(since) < recheckEvery; head, _ = l.watched().Head(ctx) {
 			if !sleep(ctx, pollEvery) {
 				return nil, sent, fmt.Errorf("%w: %w", ErrUnconfirmed, errors.Join(ctx.Err(), lastErr, sent.blocked))
 			}
@@ -136,14 +124,14 @@ func (l *endpoint) transact(ctx context.Context, key Key, call idempotentCall) (
 
 // checkAtHead runs a check at the newest block. If that took so long that the block's state may soon be pruned, it
 // runs the check again at a newer one.
-func (l *endpoint) checkAtHead(ctx context.Context, check func(*endpoint) (bool, error)) (at *endpoint, done bool, err error) {
+func (l *endpoint) checkAtHead(ctx context.Context, check func(*view) (bool, error)) (at *view, done bool, err error) {
 	for {
-		before, _ := l.nodes.Head(ctx)
-		if at, err = l.look(ctx); err != nil {
+		before, _ := l.watched().Head(ctx)
+		if at, err = l.lookToSend(ctx); err != nil {
 			return nil, false, err
 		}
 		done, err = check(at)
-		if after, _ := l.nodes.Head(ctx); done || err != nil || after.Number < max(before.Number, at.view.Block.Number)+staleAfterBlocks {
+		if after, _ := l.watched().Head(ctx); done || err != nil || after.Number < max(before.Number, at.head.Number)+staleAfterBlocks {
 			return at, done, err
 		}
 	}
@@ -152,7 +140,7 @@ func (l *endpoint) checkAtHead(ctx context.Context, check func(*endpoint) (bool,
 // attempt sends the call or bumps its fee, unless the last attempt was sent too recently.
 func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idempotentCall, head ethrpc.Header, sent *attempts) error {
 	key := account.Key
-	included, err := ethrpc.Median(l.nodes).Nonce(ctx, key.Address(), head.Hash)
+	included, err := ethrpc.Median(l.pool).Nonce(ctx, key.Address(), head.Hash)
 	if err != nil {
 		return err
 	}
@@ -228,7 +216,7 @@ func (l *endpoint) attempt(ctx context.Context, account SmartAccount, call idemp
 	if err = l.offer(ctx, tx, head, sent); ethrpc.IsRefusal(err) {
 		hashes.remove(tx)
 	} else if err == nil && outstanding { // The node that took the last one may have kept it to itself.
-		err = ethrpc.OverFeeCapOfMost(ctx, l.nodes, tx)
+		err = ethrpc.OverFeeCapOfMost(ctx, l.pool, tx)
 	}
 	switch { // A node that merely fails is no reason to pay more.
 	case err == nil:
@@ -251,7 +239,7 @@ func (l *endpoint) keepsFailing(ctx context.Context, byNonce map[uint64][]common
 		return false
 	}
 	hasFailed := func(hash common.Hash) bool {
-		receipt, err := ethrpc.Majority(l.nodes).Receipt(ctx, hash)
+		receipt, err := ethrpc.Majority(l.pool).Receipt(ctx, hash)
 		return (err == nil && !receipt.Succeeded) || (err != nil && !errors.Is(err, ethrpc.ErrNotFound) && ctx.Err() == nil)
 	}
 	failures := 0
@@ -269,12 +257,12 @@ func (l *endpoint) awaitsOnlyItsTurn(ctx context.Context, account common.Address
 	if err != nil || next <= tx.Nonce() {
 		return false, err
 	}
-	tip, err := ethrpc.Median(l.nodes).SuggestTip(ctx)
+	tip, err := ethrpc.Median(l.pool).SuggestTip(ctx)
 	return err == nil && offersEnough(tx, tip, head), err
 }
 
 func (l *endpoint) offer(ctx context.Context, tx *types.Transaction, head ethrpc.Header, sent *attempts) error {
-	if err := ethrpc.Median(l.nodes).Send(ctx, tx); err != nil && !ethrpc.IsAlreadyKnown(err) {
+	if err := ethrpc.Median(l.pool).Send(ctx, tx); err != nil && !ethrpc.IsAlreadyKnown(err) {
 		sent.failed = tx
 		return err
 	}
@@ -285,12 +273,12 @@ func (l *endpoint) offer(ctx context.Context, tx *types.Transaction, head ethrpc
 // buildTx estimates the call's gas and prices it. It raises the fee by half for each bump.
 func (l *endpoint) buildTx(ctx context.Context, from common.Address, call step, head ethrpc.Header, bumps int) (*types.DynamicFeeTx, error) {
 	var balance, tip *big.Int
-	err := l.nodes.Parallel(ctx,
+	err := l.pool.Parallel(ctx,
 		func(ctx context.Context) (err error) {
-			balance, err = ethrpc.Median(l.nodes).Balance(ctx, from, head.Hash)
+			balance, err = ethrpc.Median(l.pool).Balance(ctx, from, head.Hash)
 			return err
 		},
-		func(ctx context.Context) (err error) { tip, err = ethrpc.Median(l.nodes).SuggestTip(ctx); return err })
+		func(ctx context.Context) (err error) { tip, err = ethrpc.Median(l.pool).SuggestTip(ctx); return err })
 	if err != nil {
 		return nil, err
 	}
@@ -328,7 +316,7 @@ func (l *endpoint) buildTx(ctx context.Context, from common.Address, call step, 
 
 // estimate runs a call at the block where done returned false, so a revert cannot mean that the call is already done.
 func (l *endpoint) estimate(ctx context.Context, call ethereum.CallMsg, head ethrpc.Header) (uint64, error) {
-	gas, err := ethrpc.Median(l.nodes).EstimateGas(ctx, call, head.Hash)
+	gas, err := ethrpc.Median(l.pool).EstimateGas(ctx, call, head.Hash)
 	if ethrpc.IsRevert(err) {
 		return 0, refuse("%s would reject it: %w", l.name, bridge.Explain(err))
 	}
@@ -339,5 +327,5 @@ func (l *endpoint) estimate(ctx context.Context, call ethereum.CallMsg, head eth
 func (l *endpoint) nextNonce(ctx context.Context, account common.Address) (uint64, error) {
 	stored, _ := l.nonces.Load(account)
 	expected, _ := stored.(uint64)
-	return l.nodes.NextNonce(ctx, account, expected)
+	return l.pool.NextNonce(ctx, account, expected)
 }

@@ -76,8 +76,8 @@ func stubNode(t *testing.T, pooled int, accept func(*types.Transaction) error, s
 }
 
 func endpointAt(t *testing.T, urls ...string) *endpoint {
-	l := &endpoint{nodes: ethrpc.Dial(1, urls...), maxFeeGwei: 500}
-	t.Cleanup(l.nodes.Close)
+	l := &endpoint{sendState: sendState{pool: ethrpc.Dial(1, urls...)}, maxFeeGwei: 500}
+	t.Cleanup(l.pool.Close)
 	l.ChainID = 1
 	return l
 }

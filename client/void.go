@@ -23,10 +23,9 @@ const (
 // repair is a Repaired event.
 type repair struct {
 	bridge.Repair
-	tx        common.Hash
-	block     uint64
-	blockHash common.Hash
-	index     uint // of the log
+	tx    common.Hash
+	block uint64
+	index uint // of the log
 }
 
 // repairOf returns the repair that ended an epoch. Each names the block of the one before, so it costs a request for
@@ -43,7 +42,7 @@ func (s *snapshot) repairOf(ctx context.Context, epoch uint64) (repair, error) {
 		}
 		for _, log := range slices.Backward(logs) {
 			if found, err := bridge.ParseRepair(&log); err == nil && found.Epoch+uint64(len(s.repairs))+1 == s.inbox.Epoch {
-				s.repairs = append(s.repairs, repair{found, log.TxHash, block, log.BlockHash, log.Index})
+				s.repairs = append(s.repairs, repair{found, log.TxHash, block, log.Index})
 			}
 		}
 		if len(s.repairs) == known {
@@ -55,7 +54,7 @@ func (s *snapshot) repairOf(ctx context.Context, epoch uint64) (repair, error) {
 
 func (s *snapshot) voidWords(ctx context.Context, lane int, index, count uint64) ([]*big.Int, error) {
 	l := s.destination
-	words, err := bridge.View(ctx, l.RPC, l.contract, s.head.Hash, vault.PackVoidWords(uint8(lane), index, bigOf(count)), vault.UnpackVoidWords)
+	words, err := bridge.View(ctx, l.RPC, l.contract, s.destination.head.Hash, vault.PackVoidWords(uint8(lane), index, bigOf(count)), vault.UnpackVoidWords)
 	if err == nil && uint64(len(words)) != count {
 		err = fmt.Errorf("the node sent %d words of void marks, and not %d", len(words), count)
 	}
@@ -144,9 +143,6 @@ func (s *snapshot) voidedBy(ctx context.Context, id transfer.ID, block uint64) (
 			if r.block > block || !isWord(word) {
 				continue
 			}
-			if err := s.destination.link(ctx, r.block, r.blockHash, s.rule); err != nil {
-				return transfer.Tx{}, err
-			}
 			if word.Bits.Bit(int(id.Number%marksPerWord)) == 0 {
 				return first, nil
 			}
@@ -205,9 +201,6 @@ func (s *snapshot) rewoundIn(ctx context.Context, r repair, lane int) (entries [
 	for number, end := r.Cursors[lane].Count+1, r.Previous[lane].Count; number <= end; {
 		run, last, err := s.findDelivery(ctx, lane, number, end, r.Epoch)
 		if err != nil {
-			return nil, err
-		}
-		if err := s.destination.link(ctx, run.Block, run.BlockHash, s.rule); err != nil {
 			return nil, err
 		}
 		for ; number <= last; number++ {

@@ -17,23 +17,6 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-// tracerOf reads a world, whatever the time on its ledgers.
-func tracerOf(t *testing.T, w *audittest.World) *tracer {
-	at := func(side protocol.Side) *endpoint {
-		return &endpoint{Bridge: w.End(side), contract: w.End(side).Bridge}
-	}
-	c := &Client{deployment: audittest.Deployment, ashgrove: at(protocol.Ashgrove), brindle: at(protocol.Brindle)}
-	return &tracer{client: c, views: must.Get(c.look(t.Context()))}
-}
-
-// statusOf describes a transfer of lane 0.
-func statusOf(t *testing.T, w *audittest.World, direction protocol.Direction, number uint64) transfer.Transfer {
-	t.Helper()
-	got, err := tracerOf(t, w).byID(t.Context(), transfer.ID{Direction: direction, Number: number})
-	must.NoError(t, err)
-	return got
-}
-
 func TestVoidedIsFinalFromTheDepthOfItsRepair(t *testing.T) {
 	w := audittest.NewDeep(t, [3]uint32{2, 3, 4}, sender)
 	w.Send(protocol.Payouts, sender, creditor, protocol.Unit)
@@ -103,12 +86,17 @@ func TestAShorterBranchDoesNotPutMintedMoneyBackInTheVault(t *testing.T) {
 	w.Ashgrove.Pass(9)
 	w.Relay()
 	w.Ashgrove.Shorten(5)
-	got, both := statusOf(t, w, protocol.Deposits, 1), views{{}, {}}
-	if err := both.vouchFor(got); !errors.Is(err, ErrCannotTell) || !strings.Contains(got.Explain(audittest.Deployment), "may have arrived") {
-		t.Errorf("it is %s: %s: %v", got.Stage, got.Explain(audittest.Deployment), err)
+	for _, isPaused := range []bool{false, true} {
+		if isPaused {
+			w.Must(w.Govern(protocol.Deposits, bridge.Endpoint.PackPause()))
+		}
+		got := statusOf(t, w, protocol.Deposits, 1)
+		if text := got.Explain(audittest.Deployment); got.Stage != transfer.Held || !strings.Contains(text, "may be among them") {
+			t.Errorf("it is %s: %s", got.Stage, text)
+		}
 	}
 	w.Ashgrove.Pass(2)
-	if got := statusOf(t, w, protocol.Deposits, 1); got.Stage != transfer.Minted || both.vouchFor(got) != nil {
+	if got := statusOf(t, w, protocol.Deposits, 1); got.Stage != transfer.Minted {
 		t.Errorf("once the branch has grown, it is %s", got.Stage)
 	}
 }
@@ -183,7 +171,7 @@ func TestABalanceShowsNoDebtThatASuccessorHasPaid(t *testing.T) {
 	w.Must(w.Govern(protocol.Payouts, vault.PackHandOver(evmtest.Sign(digest, audittest.Signers...))))
 	expect := func(owed protocol.Amount) {
 		t.Helper()
-		if got, _, err := tracerOf(t, w).views.balance(t.Context(), creditor); err != nil || got.Owed != owed {
+		if got, err := inMemory(w).Balance(t.Context(), creditor); err != nil || got.Owed != owed {
 			t.Errorf("%s is owed, and the balance is %+v, %v", owed, got, err)
 		}
 	}
@@ -263,7 +251,7 @@ func TestOwedIsNotReportedFromNodesInDoubt(t *testing.T) {
 	w.Issue(token.PackBlacklist(creditor))
 	w.Relay()
 	got := statusOf(t, w, protocol.Payouts, 1)
-	if err := (views{{doubt: ErrCannotTell}, {}}).vouchFor(got); got.Stage != transfer.Owed || !got.Final() || !errors.Is(err, ErrCannotTell) {
+	if err := (views{{behind: ErrCannotTell}, {}}).vouchFor([]transfer.Transfer{got}, nil); got.Stage != transfer.Owed || !got.Final() || !errors.Is(err, ErrCannotTell) {
 		t.Errorf("it is %s, and final is %t: %v", got.Stage, got.Final(), err)
 	}
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +32,7 @@ type WaitOptions struct {
 	Progress func([]transfer.Transfer)
 	// Trouble is called with each new error that Wait will retry, such as an unreachable ledger.
 	Trouble func(error)
-	// Unproved is called in place of Progress, at each look, while the client cannot tell whether what the nodes show is so.
+	// Unproved is called in place of Progress, at each look, while a ledger's newest block is older than MaxHeadAge.
 	// That is good enough to deliver a transfer, which the contracts make safe. Never report it, or act on it otherwise.
 	Unproved func([]transfer.Transfer)
 }
@@ -44,7 +43,13 @@ type WaitOptions struct {
 // A transaction that reverted is not the end of its order, which another may have carried or may yet carry. The error is
 // then ErrUnconfirmed. Send the order again, which finds that other transaction if there is one.
 func (c *Client) Wait(ctx context.Context, tx common.Hash, options WaitOptions) ([]transfer.Transfer, error) {
-	return (&waiter{WaitOptions: options, client: c, tx: tx, news: sinceAsked(ctx)}).run(ctx)
+	return c.follow(ctx, tx, nil, options)
+}
+
+// follow is Wait. A caller that has seen the transaction carry its order, and can resend that, passes isOurs. Only the
+// order's transfer is then followed, and errResend says that the transaction no longer has it.
+func (c *Client) follow(ctx context.Context, tx common.Hash, isOurs func(transfer.Transfer) bool, options WaitOptions) ([]transfer.Transfer, error) {
+	return (&waiter{WaitOptions: options, client: c, tx: tx, isOurs: isOurs}).run(ctx)
 }
 
 func (w *waiter) run(ctx context.Context) ([]transfer.Transfer, error) {
@@ -70,10 +75,10 @@ func isSameTrouble(a, b error) bool {
 	return a.Error() == b.Error() || hasReason(a, ethrpc.Stale) && hasReason(b, ethrpc.Stale) // The age is in the text.
 }
 
-// heads returns the cached head of each ledger. It sends no request.
+// heads returns the head that each ledger has last announced.
 func (c *Client) heads(ctx context.Context) [2]common.Hash {
-	ashgrove, _ := c.ashgrove.nodes.Head(ctx)
-	brindle, _ := c.brindle.nodes.Head(ctx)
+	ashgrove, _ := c.ashgrove.watched().Head(ctx)
+	brindle, _ := c.brindle.watched().Head(ctx)
 	return [2]common.Hash{ashgrove.Hash, brindle.Hash}
 }
 
@@ -93,36 +98,27 @@ type waiter struct {
 	WaitOptions
 	client *Client
 	tx     common.Hash
-	// isOurs is set by a caller that has seen the transaction carry its order, and can resend that. Only the order's
-	// transfer is then followed, and errResend says that the transaction no longer has it.
-	isOurs func(transfer.Transfer) bool
+	isOurs func(transfer.Transfer) bool // nil, except for follow
 
 	last      []transfer.Transfer
 	lastErr   error
 	inBlock   *transfer.Transfer // the first transfer, as it was when the transaction was last seen in a block
-	missing   absence
-	news      *absence // since the wait began
-	droppedAt uint64   // the source's height when the transaction was found to have left its block
+	droppedAt uint64             // the source's height when the transaction was found to have left its block
 }
 
 // poll returns the error that ends the wait, or else one that it will retry.
 func (w *waiter) poll(ctx context.Context) (over bool, _ error) {
 	both, err := w.client.look(ctx)
-	if err != nil {
+	if hasReason(err, ethrpc.CatchingUp) && w.isOurs != nil {
+		return true, errResend // A reorg may have left the ledger shorter than the payment's block.
+	} else if err != nil {
 		return false, err
 	}
-	_, _ = w.news.provedBy(both)
 	transfers, err := w.client.statusAt(ctx, both, w.tx)
 	isPending := err == nil && transfers[0].Stage == transfer.Pending
 	switch {
-	case w.isOurs != nil && w.inBlock == nil && (isPending || errors.Is(err, ErrUnknown)):
-		return true, errResend
-	case errors.Is(err, errNoTransfers) && both.hearsay() != nil:
-		return false, both.hearsay()
-	case errors.Is(err, errNoTransfers) && w.inBlock == nil && w.last == nil:
-		return true, err
-	case errors.Is(err, ErrUnknown) || isPending && w.inBlock != nil:
-		return w.dropped(both, err)
+	case errors.Is(err, ErrUnknown) || isPending && (w.inBlock != nil || w.isOurs != nil):
+		return w.dropped(ctx, both, err)
 	case err != nil:
 		return false, err
 	}
@@ -131,71 +127,78 @@ func (w *waiter) poll(ctx context.Context) (over bool, _ error) {
 			return true, errResend // A reorg has made it fail.
 		}
 	}
-	if w.missing, w.droppedAt = (absence{}), 0; !isPending && both.hearsay() == nil {
+	if w.droppedAt = 0; !isPending {
 		w.inBlock = &transfers[0]
 	}
-	isCurrent, doubt := w.news.showsCurrent(both, restOn(transfers...)...)
-	if err := both.vouchFor(transfers...); err != nil || !isCurrent {
+	if err := both.vouchFor(transfers, nil); err != nil {
 		if w.Unproved != nil {
 			w.Unproved(transfers)
 		}
-		return false, cmp.Or(err, doubt)
+		return false, err
 	}
-	w.news.AsOf = "" // An earlier answer's blocks do not date this one.
-	both.date(transfers)
 	w.report(transfers)
 	if slices.ContainsFunc(transfers, func(t transfer.Transfer) bool { return !t.Ended() || (w.Final && !t.Final()) }) {
 		return false, nil
 	}
-	if transfers[0].Stage == transfer.Failed {
-		return true, fmt.Errorf("%w in another: transaction %s reverted; send the same order again, which finds its payment if there is one",
-			ErrUnconfirmed, w.tx)
+	if failed := transfers[0]; failed.Stage == transfer.Failed {
+		return true, fmt.Errorf("%w in another: transaction %s reverted%s; send the same order again, which finds its payment if there is one",
+			ErrUnconfirmed, w.tx, paidByClause(failed.PaidBy))
 	}
 	return true, nil
 }
 
-// dropped handles a transaction that is in no block. denial is nil if a reorg has put it back in a mempool.
-func (w *waiter) dropped(both views, denial error) (over bool, _ error) {
-	was, sides := w.inBlock, protocol.Sides[:]
-	isDelivery := was != nil && (was.Source.Hash != w.tx || was.Kind == protocol.Refund.String())
-	if was != nil && !isDelivery {
-		sides = []protocol.Side{was.Direction.Source()}
-	}
-	proved, doubt := w.missing.provedBy(both, sides...)
-	if hearsay := both.hearsay(); hearsay != nil {
-		proved, doubt = false, hearsay
-	} else if was != nil && !isDelivery && both[sides[0]].view.Block.Number < was.Source.Block {
-		proved = false // The block that most nodes have can step back a little, when one of them changes sides.
-	}
+// dropped handles a transaction that has no transfer in any block. denial is nil if the transaction is in a mempool.
+func (w *waiter) dropped(ctx context.Context, both views, denial error) (over bool, _ error) {
+	was := w.inBlock
 	switch {
-	case doubt != nil && w.isOurs != nil:
+	case w.isOurs != nil && (was == nil || both.behind() != nil):
 		return true, errResend // That needs no proof, because it cannot pay twice.
-	case !proved:
-		return false, doubt
 	case was == nil:
-		return true, denial
-	case isDelivery:
-		// ErrReorged would say that no money has moved, but it is in the Vault.
-		return true, fmt.Errorf("%w: a reorg dropped the delivery %s, and its transfers will be delivered again; ask by their IDs",
-			ErrUnknown, w.tx)
+		err := both.vouchFor(nil, denial)
+		return errors.Is(err, ErrUnknown), err
+	case both.behind() != nil:
+		return false, both.behind()
+	case !both.asOf().Reaches(blockOf(w.tx, *was)):
+		return false, nil // The block that most nodes have can step back, when one of them changes sides.
+	case was.Source.Hash != w.tx || was.Kind == protocol.Refund.String():
+		return true, (&tracer{client: w.client, views: both}).unknown(false,
+			"A reorg dropped the delivery %s, and its transfers will be delivered again; ask by their IDs", w.tx)
 	}
-	height := both[sides[0]].view.Block.Number
+	source := both[was.Direction.Source()]
+	facts := transfer.Facts{Inclusion: transfer.Orphaned, Source: transfer.Tx{Hash: w.tx}, PaidBy: source.paidBy(ctx, was.Sender, was.Ref)}
+	reorged := describeUnqueued(facts, was.Direction)
+	reorged[0].AsOf = both.asOf()
+	w.report(reorged)
 	if w.droppedAt == 0 {
-		w.droppedAt = height
-		w.report(describeUnqueued(transfer.Orphaned, was.Direction, transfer.Tx{Hash: w.tx}))
+		w.droppedAt = source.head.Number
 	}
-	switch {
-	case height < w.droppedAt+returnBlocks:
+	switch blocks := source.head.Number - min(w.droppedAt, source.head.Number); {
+	case blocks < returnBlocks:
 		return false, nil
 	case w.isOurs != nil:
 		return true, errResend
 	case denial != nil:
-		return true, fmt.Errorf("as of %s, %w", both[sides[0]].asOf(), ErrReorged)
-	case height < w.droppedAt+stuckBlocks:
+		return true, fmt.Errorf("%w (as of %s)%s", ErrReorged, both.asOf().Blocks(w.client.deployment), paidByClause(facts.PaidBy))
+	case blocks < stuckBlocks:
 		return false, nil
 	}
-	return true, fmt.Errorf("%w: a reorg put transaction %s back in the pool, perhaps behind a nonce that it freed; send the same order again",
-		ErrUnconfirmed, w.tx)
+	return true, fmt.Errorf("%w: a reorg put transaction %s back in the pool, perhaps behind a nonce that it freed%s; send the same order again",
+		ErrUnconfirmed, w.tx, paidByClause(facts.PaidBy))
+}
+
+// blockOf returns the block that a transfer showed a transaction in, whether that sent it or delivered it.
+func blockOf(tx common.Hash, t transfer.Transfer) transfer.MinBlock {
+	if t.Destination != nil && t.Destination.Hash == tx {
+		return transfer.MinBlockOn(t.Direction.Destination(), t.Destination.Block)
+	}
+	return transfer.MinBlockOn(t.Direction.Source(), t.Source.Block)
+}
+
+func paidByClause(tx common.Hash) string {
+	if tx == (common.Hash{}) {
+		return ""
+	}
+	return fmt.Sprintf(", and its reference was paid by transaction %s", tx)
 }
 
 func (w *waiter) report(transfers []transfer.Transfer) {

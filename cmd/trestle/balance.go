@@ -35,9 +35,5 @@ func (w *wallet) whose(args []string) (common.Address, error) {
 		}
 		return address, err
 	}
-	key, err := w.key()
-	if err != nil {
-		return common.Address{}, err
-	}
-	return key.Address(), nil
+	return w.address()
 }

@@ -55,11 +55,18 @@ func describe(d protocol.Deployment, transfers ...transfer.Transfer) string {
 		if t.Destination == nil && !t.Ended() && !t.Deadline.IsZero() {
 			row("deadline", "%s, after which it is refunded and not minted", t.Deadline.Format(time.RFC3339))
 		}
+		if t.PaidBy != (common.Hash{}) {
+			row("paid by", "%s", t.PaidBy)
+		}
 		if t.Reason == transfer.ForDelivery || t.Stage == transfer.Owed {
 			row("to finish", "trestle relay %s", t.ID)
 		}
 	}
-	return text.String()
+	return text.String() + describeAsOf(d, transfers[0].AsOf)
+}
+
+func describeAsOf(d protocol.Deployment, asOf transfer.AsOf) string {
+	return fmt.Sprintf("As of %s (%s).\n", asOf.Blocks(d), asOf.Time.Format(time.RFC3339))
 }
 
 func describeTx(tx transfer.Tx) string {
@@ -72,28 +79,20 @@ func describeTx(tx transfer.Tx) string {
 	return fmt.Sprintf("%s in block %d, %s confirmations", tx.Hash, tx.Block, tx.Confirmations)
 }
 
-func describeQuote(q client.Quote) string {
+func describeQuote(d protocol.Deployment, q client.Quote) string {
 	text := fmt.Sprintf("Lane %d: it waits for %d confirmations and %d signatures.\n", q.Lane, q.Confirmations, q.Signatures) +
 		fmt.Sprintf("The caps have room for %s, and %s is on its way.\n", q.Room, q.Ahead) +
 		fmt.Sprintf("Transfers range from %s to %s, and the fee for this one is %s coin, besides gas.\n", q.Minimum, q.Maximum, coins(q.FeeWei))
 	if q.FinalityTag != protocol.NoTag {
 		text += fmt.Sprintf("The confirmations are an estimate: it waits until its block is %s.\n", q.FinalityTag)
 	}
-	if !q.Fits {
+	if q.CapWaitSeconds > 0 {
 		text += "Warning: " + describeCapWait(q) + ".\n"
 	}
-	if q.WouldExpire {
-		text += "That is too long for the default lifetime, so the deposit would be refused.\n"
+	if q.Refusal != "" {
+		text += "It would be refused: " + q.Refusal + ".\n"
 	}
-	if q.Successor != (common.Address{}) {
-		text += fmt.Sprintf("The bridge is closed. Its successor is %s.\n", q.Successor)
-	} else if q.Closed {
-		text += "The bridge is not open yet.\n"
-	}
-	if q.Paused {
-		text += "The bridge is paused, and takes no transfers.\n"
-	}
-	return text
+	return text + describeAsOf(d, q.AsOf)
 }
 
 func describeCapWait(q client.Quote) string {
@@ -109,7 +108,7 @@ func describeBalance(d protocol.Deployment, b client.Balance) string {
 	if b.Owed > 0 {
 		text += fmt.Sprintf("  owed      %s %s, which the Vault keeps until the dollar's issuer lets it pay\n", b.Owed, d.TokenName(protocol.Ashgrove))
 	}
-	return text
+	return text + describeAsOf(d, b.AsOf)
 }
 
 func coins(wei *big.Int) string {

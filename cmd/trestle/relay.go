@@ -26,7 +26,7 @@ It need not be your transfer. Your key pays the gas, also of the other transfers
 				return fmt.Errorf("%w\nName the transfer by its transaction, which can be relayed all the same", err)
 			}
 		} else if err != nil {
-			return err
+			return w.printUnknown(err)
 		}
 		key, err := w.key()
 		if err != nil {

@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -75,18 +74,14 @@ func (s *sending) run(ctx context.Context, w *wallet, args []string) (err error)
 		}
 	}
 	if s.quote {
-		quote, err := w.Quote(ctx, order.Direction, order.Amount)
-		if err != nil {
-			return err
-		}
-		return w.result(quote, describeQuote(quote))
+		return w.quote(ctx, order)
 	}
-	// This quote is only for a warning, so it waits for no new block. Sending makes its own checks.
-	quote, err := w.Quote(ethrpc.ForHint(ctx), order.Direction, order.Amount)
+	// This quote is only for a warning. Sending makes its own checks.
+	quote, err := w.Quote(ctx, order.Direction, order.Amount)
 	if err != nil && !errors.Is(err, client.ErrCannotTell) && !errors.Is(err, client.ErrRefused) {
 		return err
 	}
-	mayWait := err == nil && !quote.Fits
+	mayWait := err == nil && quote.CapWaitSeconds > 0
 	key, err := w.file.Key.Open()
 	if err != nil {
 		return fmt.Errorf("%w: %w", client.ErrRefused, err)
@@ -162,8 +157,8 @@ func (s *sending) pay(ctx context.Context, w *wallet, bridge payer, key client.K
 		return paid, err
 	}
 	transfers, err := bridge.Status(ctx, sent.Tx)
-	// Unless the nodes have lost it since, the payment stands, and only its stage is not known.
-	if errors.Is(err, client.ErrCannotTell) && !errors.Is(err, ethrpc.ErrNotShown) && ctx.Err() == nil {
+	// The payment was in a block, and only its stage is not known.
+	if errors.Is(err, client.ErrCannotTell) && ctx.Err() == nil {
 		w.say("its stage: %v", err)
 		return transfer.Transfer{
 			Direction: order.Direction, Sender: key.Address(), Recipient: order.To, Amount: order.Amount, Ref: order.Ref(), Source: transfer.Tx{Hash: sent.Tx},

@@ -10,7 +10,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/protocol"
@@ -52,7 +51,7 @@ type untold struct {
 func (u untold) Status(context.Context, common.Hash) ([]transfer.Transfer, error) { return nil, u.why }
 
 func TestAPaymentThatTheNodesNoLongerShowIsNotSaidToStand(t *testing.T) {
-	order, gone := client.Deposit(common.Address{7}, protocol.Unit, "r"), fmt.Errorf("%w: %w", ethrpc.ErrNotShown, client.ErrCannotTell)
+	order, gone := client.Deposit(common.Address{7}, protocol.Unit, "r"), client.ErrUnknown
 	for why, stands := range map[error]bool{client.ErrCannotTell: true, gone: false} {
 		if got, err := new(sending).pay(t.Context(), &wallet{aside: io.Discard}, untold{why: why}, evmtest.Key(1), order); (err == nil) != stands {
 			t.Errorf("after %q it gives %+v, %v", why, got, err)

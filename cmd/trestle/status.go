@@ -40,12 +40,21 @@ Name it by the transaction that sent or delivered it, on either ledger, or by it
 			transfers, err = w.Wait(ctx, tx, w.watching(waiting.final))
 		}
 		if err != nil {
-			return err
+			return w.printUnknown(err)
 		}
 		return w.conclude(args[0], named, transfers, waiting)
 	})
 	waiting.register(command)
 	return command
+}
+
+// printUnknown returns an error. Under --json it first prints the blocks of a negative answer, which the error's text names.
+func (w *wallet) printUnknown(err error) error {
+	unknown, ok := errors.AsType[*client.UnknownError](err)
+	if !ok || !w.json {
+		return err
+	}
+	return errors.Join(err, w.result(map[string]any{"detail": unknown.Error(), "as_of": unknown.AsOf}, ""))
 }
 
 // lookUp finds the transfers that an argument names, and their transaction.

@@ -12,11 +12,11 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/transfer"
 )
 
@@ -30,7 +30,6 @@ type wallet struct {
 	json       bool
 	out, aside io.Writer
 	started    time.Time
-	question   *ethrpc.Question
 }
 
 // walletCommand completes a command that needs a wallet.
@@ -38,10 +37,12 @@ func walletCommand(command *cobra.Command, run func(context.Context, *wallet, []
 	var w wallet
 	var path string
 	var timeout time.Duration
+	var least transfer.MinBlock
 	flags := command.Flags()
 	flags.StringVar(&path, "config", "", "the client's TOML `file` (default $"+clientFileVariable+", or client.toml)")
 	flags.BoolVar(&w.json, "json", false, "print the result as JSON")
 	flags.DurationVar(&timeout, "timeout", 0, "give up after this long, which does not stop a transfer (default never)")
+	flags.TextVar(&least, "min-block", least, "answer as of these `blocks` or later ones, such as the min_block that a payment printed")
 
 	command.RunE = func(command *cobra.Command, args []string) (err error) {
 		w.out, w.aside, w.started = command.OutOrStdout(), command.ErrOrStderr(), time.Now()
@@ -69,12 +70,16 @@ func walletCommand(command *cobra.Command, run func(context.Context, *wallet, []
 		}
 		defer w.Close()
 
-		ctx := ethrpc.Asking(command.Context())
-		w.question = ethrpc.QuestionOf(ctx)
+		ctx := command.Context()
 		if timeout > 0 {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, timeout)
 			defer cancel()
+		}
+		if least != (transfer.MinBlock{}) {
+			if err := w.Await(ctx, least); err != nil {
+				return err
+			}
 		}
 		return run(ctx, &w, args)
 	}
@@ -84,10 +89,20 @@ func walletCommand(command *cobra.Command, run func(context.Context, *wallet, []
 // key unlocks the key for a command that is not a payment.
 func (w *wallet) key() (client.Key, error) {
 	key, err := w.file.Key.Open()
+	return key, w.keyError(err)
+}
+
+// address returns the key's address, for a command that only reads.
+func (w *wallet) address() (common.Address, error) {
+	address, err := w.file.Key.Address()
+	return address, w.keyError(err)
+}
+
+func (w *wallet) keyError(err error) error {
 	if err != nil && w.file.Key.PKCS11 == (client.PKCS11{}) { // A hardware module may only be out of reach.
-		err = usageError(err)
+		return usageError(err)
 	}
-	return key, err
+	return err
 }
 
 // say prints a line of progress.
@@ -97,9 +112,6 @@ func (w *wallet) say(format string, args ...any) {
 
 // result prints a value as JSON, or else the text.
 func (w *wallet) result(value any, text string) error {
-	if w.question != nil && w.question.AsOf != "" {
-		w.say("as of %s", w.question.AsOf)
-	}
 	if w.json {
 		encoder := json.NewEncoder(w.out)
 		encoder.SetIndent("", "  ")

@@ -2,6 +2,7 @@ package keys
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"runtime/debug"
 
 	"github.com/ethereum/go-ethereum/accounts/keystore"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/google/uuid"
 
@@ -31,6 +33,20 @@ func openKeystore(config Config) (Key, error) {
 		return nil, fmt.Errorf("unlock %s with the password in %s: %w", config.Keystore, config.PasswordFile, err)
 	}
 	return InMemory(key.PrivateKey), nil
+}
+
+// AddressOf returns the address of the configured key. It takes a keystore's word for that, which saves the second that
+// unlocking takes. Nothing authenticates that word, so use it only to read, and never as the recipient of money.
+func AddressOf(config Config) (common.Address, error) {
+	var stated struct{ Address string }
+	if text, err := os.ReadFile(config.Keystore); err == nil && json.Unmarshal(text, &stated) == nil && common.IsHexAddress(stated.Address) {
+		return common.HexToAddress(stated.Address), nil
+	}
+	key, err := Open(config)
+	if err != nil {
+		return common.Address{}, err
+	}
+	return key.Address(), nil
 }
 
 func createKeystore(config Config) (Key, error) {

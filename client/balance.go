@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// Balance is what one address holds on both ledgers.
+type Balance struct {
+	Address  common.Address `json:"address"`
+	Ashgrove Holding        `json:"ashgrove"`
+	Brindle  Holding        `json:"brindle"`
+	// Owed is what the Vault holds for the address, because the token refused a payout to it. See PayDebt.
+	Owed protocol.Amount `json:"owed"`
+	// AsOf names the blocks of which this is true.
+	AsOf transfer.AsOf `json:"as_of"`
+}
+
+// Holding is what an address has on one ledger.
+type Holding struct {
+	Tokens  protocol.Amount `json:"tokens"`   // dollars on Ashgrove, backed tokens on Brindle
+	CoinWei *big.Int        `json:"coin_wei"` // the native token, which pays for gas
+}
+
+// Balance reads an address's balances. A transfer that is still in flight appears on neither ledger.
+func (c *Client) Balance(ctx context.Context, address common.Address) (Balance, error) {
+	balance, err := read(ctx, c, func(both views) (Balance, error) { return both.balance(ctx, address) })
+	if err != nil {
+		return Balance{}, fmt.Errorf("read the balances of %s: %w", address, err)
+	}
+	return balance, nil
+}
+
+func (both views) balance(ctx context.Context, address common.Address) (Balance, error) {
+	if err := both.behind(); err != nil {
+		return Balance{}, err
+	}
+	balance, ashgrove := Balance{Address: address, AsOf: both.asOf()}, both[protocol.Ashgrove]
+	var status bridge.Status
+	tasks := []ethrpc.Task{
+		func(ctx context.Context) (err error) {
+			status, err = ashgrove.Status(ctx, ashgrove.head.Hash)
+			return err
+		},
+		func(ctx context.Context) (err error) {
+			balance.Owed, err = ashgrove.amount(ctx, ashgrove.contract, vault.PackOwed(address))
+			return err
+		},
+	}
+	for side, holding := range []*Holding{&balance.Ashgrove, &balance.Brindle} {
+		v := both[side]
+		tasks = append(tasks, func(ctx context.Context) (err error) {
+			holding.Tokens, err = v.amount(ctx, v.Token, token.PackBalanceOf(address))
+			return v.named(err)
+		}, func(ctx context.Context) (err error) {
+			holding.CoinWei, err = v.RPC.Balance(ctx, address, v.head.Hash)
+			return v.named(err)
+		})
+	}
+	if err := both.together(ctx, tasks...); err != nil || status.InPhase() != bridge.Retired {
+		return balance, err
+	}
+	// A Vault that has handed over keeps the debts as they were then.
+	vaults, err := endpointsOf(ctx, ashgrove.RPC, status.References, ashgrove.head)
+	if err == nil {
+		balance.Owed, err = ashgrove.amount(ctx, vaults[0], vault.PackOwed(address))
+	}
+	return balance, err
+}

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// PayDebt makes the Vault pay a creditor all that it owes it, which works once the dollar's issuer has stopped
+// blocking that address. Anyone may call it, and the payer spends only gas. A debt that is larger than the room under
+// the caps takes several transactions. The call waits for the burst cap between them, and fails if the daily cap is spent.
+func (c *Client) PayDebt(ctx context.Context, payer Key, creditor common.Address) (Sent, error) {
+	var before, now bridge.Creditor
+	var wokenAt time.Time
+	var wasAlone bool
+	l := c.ashgrove
+	var checked *view
+	at, ours, err := l.transact(ctx, payer, idempotentCall{
+		next: func(head ethrpc.Header) (step, error) {
+			status, err := checked.Status(ctx, head.Hash)
+			if err != nil {
+				return step{}, err
+			}
+			err = checkRoomForDebt(status, now.Owed)
+			if err != nil && min(time.Since(time.Unix(int64(head.Time), 0)), time.Since(wokenAt)) > idleAfter {
+				wokenAt = time.Now() // Only a new block can show that the caps have refilled, so this call does nothing.
+				return step{Call: Call{To: accountOf(payer).Key.Address()}}, nil
+			}
+			return step{Call: Call{To: l.contract, Data: vault.PackPayDebt(creditor)}}, err
+		},
+		done: func(at *view) (_ bool, err error) {
+			if now, err = at.Creditor(ctx, at.head.Hash, creditor); err != nil {
+				return false, err
+			}
+			// A record that one node gave alone is replaced, unless the debt has been paid since.
+			if checked = at; before.Owed == 0 || wasAlone && now.Owed > 0 {
+				wasAlone = at.isAlone
+				if before = now; now.Owed == 0 {
+					return false, refuse("the Vault owes %s nothing", creditor)
+				}
+			}
+			return now.Owed == 0, nil
+		},
+	})
+	if err != nil {
+		return Sent{}, err
+	}
+	if at.isAlone {
+		return Sent{}, fmt.Errorf("only one node says that the debt is gone: %w", at.behind)
+	}
+	c.saw(transfer.MinBlockOn(protocol.Ashgrove, now.PaidAt))
+	tx, err := at.paymentInFull(ctx, before, now)
+	return Sent{Tx: tx, Repeat: err == nil && !slices.Contains(ours.hashes, tx)}, err
+}
+
+// checkRoomForDebt returns an error unless a payment is worth its gas. The burst cap refills a little in every block, so a part
+// is paid only if it is as large as a transfer can be.
+func checkRoomForDebt(status bridge.Status, owed protocol.Amount) error {
+	limits := status.Limits()
+	part := min(owed, limits.Max())
+	lane := limits.LaneOf(part)
+	switch daily := protocol.Amount(status.Allowance.DailyRoom[lane]); {
+	case daily < part:
+		return refuse("%s is still owed, and the daily cap has room for %s; try again once it has refilled", owed, daily)
+	case status.Room(lane) < part:
+		return fmt.Errorf("%s is still owed, and %w", owed, errBurstSpent)
+	}
+	return nil
+}
+
+// idleAfter is how long a ledger may go without a block before it is taken to make blocks only for transactions.
+const idleAfter = 30 * time.Second
+
+var errBurstSpent = errors.New("waits for the burst cap to refill")
+
+// paymentInFull returns the transaction that paid off a debt between two readings of its record.
+func (l *view) paymentInFull(ctx context.Context, before, now bridge.Creditor) (common.Hash, error) {
+	if now.Payments > before.Payments {
+		paid, err := l.LastPayment(ctx, now)
+		if err != nil {
+			return common.Hash{}, fmt.Errorf("the debt is gone, but its payment was not found: %w", err)
+		}
+		if debt, _ := bridge.ParseDebt(&paid); debt.Remaining == 0 { // LastPayment has parsed it.
+			return paid.TxHash, nil
+		}
+	}
+	return common.Hash{}, fmt.Errorf("the debt to %s is gone, but was not paid in full: a repair or a reorg has undone it", now.Address)
+}

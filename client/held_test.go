@@ -1,0 +1,52 @@
+package client
+
+import (
+	"testing"
+
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// The forgery takes the second number. The first deposit was minted before it, and the fourth is not yet confirmed.
+func TestAForgeryHoldsTheUnfinishedTransfersOfItsLane(t *testing.T) {
+	t.Parallel()
+	w := audittest.NewDeep(t, [3]uint32{2, 2, 2}, sender)
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	w.Ashgrove.Pass(1)
+	w.Relay()
+	w.Must(w.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Recipient: sender, Amount: 5, Detail: 1 << 39}))
+	w.Send(protocol.Deposits, sender, creditor, 200_000*protocol.Unit)
+	for range 3 {
+		w.Send(protocol.Deposits, sender, creditor, 2*protocol.Unit)
+	}
+	w.Brindle.Pass(1)
+	for id, want := range map[string]transfer.Stage{
+		"deposits/0/1": transfer.Minted, "deposits/0/2": transfer.Held, "deposits/0/3": transfer.Held, "deposits/0/4": transfer.Held,
+		"deposits/2/1": transfer.Signing,
+	} {
+		got, err := inMemory(w).StatusOf(t.Context(), must.Get(transfer.ParseID(id)))
+		if err != nil || got.Stage != want || (got.Reason == transfer.ForRepair) != (want == transfer.Held) || got.AsOf != tipsOf(w.Ashgrove, w.Brindle) {
+			t.Errorf("%s should be %s, and is %+v: %v", id, want, got, err)
+		}
+	}
+}
+
+// Brindle's node lacks the second burn and the first one's confirmations. Ashgrove has released both.
+func TestASourceThatLagsHoldsNoTransfer(t *testing.T) {
+	t.Parallel()
+	w := audittest.NewDeep(t, [3]uint32{3, 3, 3}, sender)
+	w.Ashgrove.Pass(2)
+	w.Send(protocol.Payouts, sender, creditor, protocol.Unit)
+	lagging, then := cloneOf(w.Brindle), tipsOf(w.Ashgrove, w.Brindle)
+	w.Send(protocol.Payouts, sender, creditor, protocol.Unit)
+	w.Brindle.Pass(3)
+	w.Relay()
+	w.Ashgrove.Pass(5)
+	got, err := clientOf(w, ethrpc.NewQuorum(w.Ashgrove), ethrpc.NewQuorum(lagging)).StatusOf(t.Context(), firstPayout)
+	if err != nil || got.Stage != transfer.Confirming || got.AsOf != then {
+		t.Errorf("it is %+v: %v", got, err)
+	}
+}

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/ethereum/go-ethereum/accounts/abi"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
+)
+
+// paidByTimeout bounds the search for a reference's payment, which reads each of the sender's batches.
+const paidByTimeout = 2 * time.Second
+
+// paidBy returns the transaction that paid a sender's reference. Zero means only that none was found in time.
+func (v *view) paidBy(ctx context.Context, from common.Address, ref common.Hash) common.Hash {
+	if ref == (common.Hash{}) {
+		return common.Hash{}
+	}
+	ctx, cancel := context.WithTimeout(ctx, paidByTimeout)
+	defer cancel()
+	tx, _ := v.paymentOf(ctx, from, ref)
+	return tx
+}
+
+func (v *view) paymentOf(ctx context.Context, from common.Address, ref common.Hash) (tx common.Hash, _ error) {
+	status, _, err := v.state(ctx)
+	if err != nil {
+		return tx, err
+	}
+	lookup := &paymentLookup{source: v.Bridge, from: from, references: status.References}
+	find := func(payments []payment) bool {
+		for _, paid := range payments {
+			if paid.Ref == ref {
+				tx = paid.Tx
+			}
+		}
+		return tx != common.Hash{}
+	}
+	usedAt, err := bridge.View(ctx, v.RPC, status.References, v.head.Hash, references.PackUsedAt(from, [][32]byte{ref}), references.UnpackUsedAt)
+	if err != nil {
+		return tx, err
+	}
+	if len(usedAt) == 1 && usedAt[0] != 0 {
+		logs, err := lookup.sentIn(ctx, v.contract, usedAt[0])
+		for _, log := range logs {
+			find(log.payments)
+		}
+		return tx, err
+	}
+	history, err := bridge.View(ctx, v.RPC, status.References, v.head.Hash, references.PackHistoryOf(from), references.UnpackHistoryOf)
+	if err != nil {
+		return tx, err
+	}
+	for batch, err := range lookup.batches(ctx, history, common.Hash{}) {
+		if err != nil || find(batch) {
+			return tx, err
+		}
+	}
+	return tx, nil
+}
+
+// paidInPlaceOf is paidBy for the order of a transaction that reverted. The order is known only if the transaction calls the
+// bridge itself, with one order.
+func (v *view) paidInPlaceOf(ctx context.Context, hash common.Hash) common.Hash {
+	tx, err := v.nodes.Transaction(ctx, hash)
+	if err != nil || tx.To() == nil || *tx.To() != v.contract {
+		return common.Hash{}
+	}
+	from, ref := orderIn(tx)
+	return v.paidBy(ctx, from, ref)
+}
+
+// orderIn returns the sender and the reference of a call that sends one transfer, and otherwise a zero reference.
+func orderIn(tx *types.Transaction) (from common.Address, ref common.Hash) {
+	var signer types.Signer = types.HomesteadSigner{}
+	if tx.Protected() {
+		signer = types.LatestSignerForChainID(tx.ChainId())
+	}
+	from, _ = types.Sender(signer, tx)
+	for _, contract := range []abi.ABI{vault.GetABI(), minter.GetABI()} {
+		method, err := contract.MethodById(tx.Data())
+		if err != nil {
+			continue
+		}
+		args, err := method.Inputs.Unpack(tx.Data()[len(method.ID):])
+		if err != nil {
+			break
+		}
+		switch method.Name {
+		case "depositFor", "burnFor":
+			from = abi.ConvertType(args[1], new(bindings.Authorization)).(*bindings.Authorization).Owner
+		}
+		switch method.Name {
+		case "deposit", "depositFor":
+			return from, abi.ConvertType(args[0], new(bindings.IVaultDeposit)).(*bindings.IVaultDeposit).Ref
+		case "burn", "burnFor":
+			return from, abi.ConvertType(args[0], new(bindings.IMinterBurn)).(*bindings.IMinterBurn).Ref
+		}
+	}
+	return from, common.Hash{}
+}

@@ -1,0 +1,87 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+)
+
+type receipt struct {
+	Block     hexutil.Uint64 `json:"blockNumber"`
+	BlockHash common.Hash    `json:"blockHash"`
+	Status    hexutil.Uint64 `json:"status"`
+	Logs      []types.Log    `json:"logs"`
+
+	events []bridge.Event
+	// payers are the contracts that logged the payment of a debt, or a lookalike. They are not known if isPartial is set.
+	payers    []common.Address
+	isPartial bool
+}
+
+// receipt returns a transaction's receipt. The error is ErrNotFound if the nodes have none up to the view's block.
+func (v *view) receipt(ctx context.Context, tx common.Hash) (*receipt, error) {
+	found, err := ethrpc.Ask(ctx, v.nodes, func(r *receipt) { r.Logs = ethrpc.Comparable(r.Logs) }, "eth_getTransactionReceipt", tx)
+	switch {
+	case errors.Is(err, ethrpc.ErrNotFound) || hasReason(err, ethrpc.Moved) || err != nil && ctx.Err() != nil:
+		return nil, err
+	case err != nil:
+		return v.receiptFromLogs(ctx, tx, err)
+	}
+	if uint64(found.Block) > v.head.Number {
+		return nil, ethrpc.ErrNotFound
+	}
+	for _, log := range found.Logs {
+		if len(log.Topics) > 0 && log.Topics[0] == bridge.DebtPaidTopic {
+			found.payers = append(found.payers, log.Address)
+		}
+	}
+	// SECURITY: any other contract in the transaction can log a lookalike of the bridge's events.
+	found.events, err = v.Decode(slices.DeleteFunc(found.Logs, func(log types.Log) bool { return log.Address != v.contract }))
+	return &found, err
+}
+
+// holds returns ErrNotFound unless a receipt's block is one of the view's. Some kinds of node keep the receipts
+// of a block that a reorg has replaced.
+func (v *view) holds(ctx context.Context, found *receipt) error {
+	block, err := v.RPC.HeaderByNumber(ctx, uint64(found.Block))
+	if err == nil && block.Hash != found.BlockHash {
+		return ethrpc.ErrNotFound
+	}
+	return err
+}
+
+// receiptFromLogs stands in for a receipt that the nodes will not send, because other contracts in the transaction have logged
+// too much. It returns their refusal if the bridge's logs of that block cannot tell what the transaction did.
+func (v *view) receiptFromLogs(ctx context.Context, tx common.Hash, refusal error) (*receipt, error) {
+	found, err := ethrpc.Ask[receipt](ctx, v.nodes, nil, "eth_getTransactionByHash", tx) // It names its block as a receipt does.
+	if err == nil {
+		err = v.holds(ctx, &found)
+	}
+	if errors.Is(err, ethrpc.ErrNotFound) && ethrpc.IsTooLarge(refusal) {
+		return nil, err
+	} else if err != nil {
+		return nil, refusal
+	}
+	block := uint64(found.Block)
+	logs, err := v.RPC.Logs(ctx, between(filter(v.contract), block, block))
+	logs = slices.DeleteFunc(logs, func(log types.Log) bool { return log.TxHash != tx || log.Address != v.contract })
+	// One that reverts leaves no logs, so it has succeeded if it has any, or if its receipt is too large.
+	if err != nil || len(logs) == 0 && ethrpc.IsTooLarge(refusal) {
+		logs, err = v.logsByChunk(ctx, block, tx)
+	}
+	if err == nil {
+		found.events, err = v.Decode(logs)
+	}
+	if err != nil || len(logs) == 0 && !ethrpc.IsTooLarge(refusal) {
+		return nil, errors.Join(refusal, err)
+	}
+	found.Status, found.isPartial = 1, true
+	return &found, nil
+}

@@ -1,0 +1,25 @@
+package client
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// The frozen signers hold each request until the client gives it up.
+func TestFrozenSignersFailNoStatus(t *testing.T) {
+	t.Parallel()
+	w := audittest.New(t, sender)
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	frozen := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
+	t.Cleanup(frozen.Close)
+	c := inMemory(w)
+	c.config.Signers = []string{frozen.URL, frozen.URL, frozen.URL}
+	if got, err := c.StatusOf(t.Context(), firstDeposit); err != nil || got.Stage != transfer.Signing || got.Signatures.Have != 0 {
+		t.Errorf("it is %+v: %v", got, err)
+	}
+}

@@ -1,0 +1,193 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// tracer follows transfers for one request. It takes a snapshot of each direction when that is first needed.
+type tracer struct {
+	client    *Client
+	views     views
+	snapshots map[protocol.Direction]*snapshot
+}
+
+func (tr *tracer) snapshot(ctx context.Context, direction protocol.Direction) (s *snapshot, err error) {
+	if s = tr.snapshots[direction]; s != nil {
+		return s, nil
+	}
+	if s, err = tr.client.takeSnapshot(ctx, direction, tr.views); err != nil {
+		return nil, err
+	}
+	if tr.snapshots == nil {
+		tr.snapshots = map[protocol.Direction]*snapshot{}
+	}
+	tr.snapshots[direction] = s
+	return s, nil
+}
+
+// unknown returns a negative answer. It is final if no later block can change it.
+func (tr *tracer) unknown(isFinal bool, format string, args ...any) error {
+	asOf := tr.views.asOf()
+	return &UnknownError{AsOf: asOf, blocks: asOf.Blocks(tr.client.deployment), detail: fmt.Sprintf(format, args...), isFinal: isFinal}
+}
+
+// trace describes an entry of an outbox, and its refund if it has one.
+func (tr *tracer) trace(ctx context.Context, direction protocol.Direction, entry bridge.Queued) (transfer.Transfer, error) {
+	s, err := tr.snapshot(ctx, direction)
+	if err != nil {
+		return transfer.Transfer{}, err
+	}
+	facts, refund, err := s.facts(ctx, entry)
+	if err == nil && facts.Delivery != nil && facts.Delivery.Outcome.Skipped() {
+		facts.Delivery.Refund = new(transfer.Transfer)
+		*facts.Delivery.Refund, err = tr.traceRefund(ctx, entry.Lane, refund, facts.Delivery.Tx.Block)
+	}
+	if err != nil {
+		return transfer.Transfer{}, err
+	}
+	return transfer.Describe(facts), nil
+}
+
+// traceRefund describes a refund, which Brindle queued in the block where it skipped the deposit.
+func (tr *tracer) traceRefund(ctx context.Context, lane int, number, block uint64) (transfer.Transfer, error) {
+	s, err := tr.snapshot(ctx, protocol.Payouts)
+	if err != nil {
+		return transfer.Transfer{}, err
+	}
+	entry, err := s.entry(ctx, lane, number, block)
+	if err == nil && entry.Kind != protocol.Refund {
+		err = errors.New("the ledger changed while it was being read; ask again")
+	}
+	if err != nil {
+		return transfer.Transfer{}, err
+	}
+	return tr.trace(ctx, protocol.Payouts, entry)
+}
+
+func (tr *tracer) byID(ctx context.Context, id transfer.ID) (transfer.Transfer, error) {
+	s, err := tr.snapshot(ctx, id.Direction)
+	if err != nil {
+		return transfer.Transfer{}, err
+	}
+	if count := s.outbox.Outbox[id.Lane].Count; id.Number > count {
+		return transfer.Transfer{}, tr.unknown(false, "That lane has %d. A transfer that is not yet in a block has no ID, so ask by its transaction", count)
+	}
+	entry, err := s.entry(ctx, id.Lane, id.Number, 0)
+	if err != nil {
+		return transfer.Transfer{}, fmt.Errorf("%s exists, but its transaction was not found: %w", id, err)
+	}
+	return tr.trace(ctx, id.Direction, entry)
+}
+
+// traceDebtPayment describes the parked payouts that were ended by a payment which left nothing owed. They are the
+// creditor's newest parked payouts, back to where they add up to that payment and the parts that went before it.
+func (tr *tracer) traceDebtPayment(ctx context.Context, debt bridge.Debt, paid *types.Log) (transfers []transfer.Transfer, _ error) {
+	l, left := tr.views[protocol.Ashgrove], -debt.Change
+	for part := debt; part.Payment > 1 && part.PreviousPaidAt >= l.DeployedAt; {
+		log, err := l.LastPayment(ctx, bridge.Creditor{Address: debt.Creditor, Payments: part.Payment - 1, PaidAt: part.PreviousPaidAt})
+		if errors.Is(err, bridge.ErrBadLogs) { // A predecessor made it, so all that this Vault parked comes after it.
+			left = math.MaxInt64
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		if part, _ = bridge.ParseDebt(&log); part.Remaining == 0 {
+			break
+		}
+		left -= part.Change
+	}
+	query := filter(l.contract, bridge.ParkedTopic, common.Hash{}, common.Hash{}, addressTopic(debt.Creditor))
+	_, err := l.newest(ctx, query, paid.BlockNumber, func(log *types.Log) (bool, error) {
+		parked, err := bridge.ParseDebt(log)
+		if err != nil || (log.BlockNumber == paid.BlockNumber && log.Index > paid.Index) {
+			return false, err
+		}
+		t, err := tr.byID(ctx, transfer.ID{Direction: protocol.Payouts, Lane: parked.Lane, Number: parked.Number})
+		if err != nil && !errors.Is(err, ErrUnknown) {
+			return false, err
+		}
+		// A forged payout that a repair voided has no part in the payment.
+		if err == nil && t.Destination != nil && t.Destination.Hash == paid.TxHash {
+			transfers = slices.Insert(transfers, 0, t)
+			left -= parked.Change
+		}
+		return left <= 0, nil
+	})
+	if errors.Is(err, errNoLog) && tr.mayHaveInherited(ctx) {
+		return nil, fmt.Errorf("%w which payouts it ended by paying a debt to %s. If an earlier Vault parked one, ask that bridge for it "+
+			"by its ID or its burn. Otherwise %w", ErrCannotTell, debt.Creditor, err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("it paid a debt to %s, whose transfers were not all found: %w", debt.Creditor, err)
+	}
+	return transfers, nil
+}
+
+// mayHaveInherited reports false if the Vault is known to have no predecessor.
+func (tr *tracer) mayHaveInherited(ctx context.Context) bool {
+	s, err := tr.snapshot(ctx, protocol.Payouts)
+	if err != nil {
+		return true
+	}
+	vaults, err := endpointsOf(ctx, s.destination.RPC, s.inbox.References, s.destination.head)
+	return err != nil || slices.Index(vaults, s.destination.contract) != len(vaults)-1
+}
+
+var errNotOnSource = fmt.Errorf("%w whether the nodes are behind, or the delivery was forged", ErrCannotTell)
+
+// expect tells the snapshots which entries a transaction's events name, and reports whether it queued any.
+func (tr *tracer) expect(ctx context.Context, direction protocol.Direction, events []bridge.Event) (queued bool, _ error) {
+	for _, event := range events {
+		switch value := event.Value.(type) {
+		case bridge.Queued:
+			queued, tr.snapshots[direction].through[value.Lane] = true, value.Number()
+		case bridge.Delivery:
+			s, err := tr.snapshot(ctx, direction.Reverse())
+			if err != nil {
+				return false, err
+			}
+			s.through[value.Lane] = value.End.Count
+		}
+	}
+	return queued, nil
+}
+
+// traceDelivered describes the transfers that one Delivered event lists.
+func (tr *tracer) traceDelivered(ctx context.Context, direction protocol.Direction, run bridge.Run) (transfers []transfer.Transfer, _ error) {
+	s, err := tr.snapshot(ctx, direction)
+	if err != nil {
+		return nil, err
+	}
+	first := transfer.ID{Direction: direction, Lane: run.Lane, Number: run.First()}
+	notOnSource := fmt.Errorf("it delivered entries from %s on, which %s does not show: %w", first, s.source.name, errNotOnSource)
+	if run.End.Count > s.outbox.Outbox[run.Lane].Count {
+		return nil, notOnSource
+	}
+	s.delivered[run.Lane] = run
+	for number := run.First(); run.Has(number); number++ {
+		entry, err := s.entry(ctx, run.Lane, number, 0)
+		if err != nil {
+			return nil, fmt.Errorf("it delivered entries from %s on, which were not all found: %w", first, err)
+		}
+		if entry.Entry != run.Entry(number) {
+			return nil, notOnSource
+		}
+		t, err := tr.trace(ctx, direction, entry)
+		if err != nil {
+			return nil, err
+		}
+		transfers = append(transfers, t)
+	}
+	return transfers, nil
+}

@@ -1,0 +1,174 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// sighting is what one ledger's nodes show of a transaction. Both of its errors are ErrNotFound if they show nothing.
+type sighting struct {
+	transfers          []transfer.Transfer
+	inBlock, inMempool error
+}
+
+func (s *sighting) isFound() bool { return s.inBlock == nil || errors.Is(s.inBlock, ErrUnknown) }
+
+// byTransaction describes the transfers of a transaction on either ledger. It asks both for the receipt, the transaction and
+// their state at once, so that no answer waits for another.
+func (tr *tracer) byTransaction(ctx context.Context, tx common.Hash) ([]transfer.Transfer, error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var seen [len(tr.views)]sighting
+	var tasks []ethrpc.Task
+	for side, v := range tr.views {
+		on, own := &seen[side], &tracer{client: tr.client, views: tr.views}
+		tasks = append(tasks, func(ctx context.Context) error {
+			if on.transfers, on.inBlock = own.inBlock(ctx, v, tx); on.isFound() {
+				stop()
+			}
+			return nil
+		}, func(ctx context.Context) error {
+			_, on.inMempool = v.nodes.Transaction(ctx, tx)
+			return nil
+		}, func(ctx context.Context) error {
+			_, _, _ = v.state(ctx) // Whoever needs the state gets the error.
+			return nil
+		})
+	}
+	_ = tr.views.together(ctx, tasks...)
+	if i := slices.IndexFunc(seen[:], func(on sighting) bool { return on.isFound() }); i >= 0 {
+		return seen[i].transfers, seen[i].inBlock
+	}
+	var failure error
+	for side, on := range seen {
+		switch {
+		case !errors.Is(on.inBlock, ethrpc.ErrNotFound):
+			failure = errors.Join(failure, tr.views[side].named(on.inBlock))
+		case on.inMempool == nil:
+			return describeUnqueued(transfer.Facts{Inclusion: transfer.InMempool, Source: transfer.Tx{Hash: tx}}, protocol.Side(side).Outbound()), nil
+		case !errors.Is(on.inMempool, ethrpc.ErrNotFound):
+			failure = errors.Join(failure, tr.views[side].named(on.inMempool))
+		}
+	}
+	if failure != nil {
+		return nil, fmt.Errorf("%w what became of %s: %w", ErrCannotTell, tx, failure)
+	}
+	return nil, tr.unknown(false, "The nodes show no transaction %s, in a block or waiting for one. Another node may hold it, "+
+		"and another transaction may carry the same order, so retry only with the same reference", tx)
+}
+
+// inBlock describes a transaction's transfers. The error is ErrNotFound if none of a view's blocks has the transaction.
+func (tr *tracer) inBlock(ctx context.Context, v *view, tx common.Hash) (transfers []transfer.Transfer, _ error) {
+	included, err := v.receipt(ctx, tx)
+	if err != nil {
+		return nil, err
+	}
+	err = tr.views.together(ctx,
+		func(ctx context.Context) error { return v.holds(ctx, included) },
+		func(ctx context.Context) error {
+			var err error
+			if transfers, err = tr.byReceipt(ctx, v.side.Outbound(), tx, included); errors.Is(err, ethrpc.ErrNotFound) {
+				return fmt.Errorf("%w: %s", ErrCannotTell, err.Error()) // It is not the transaction that is missing.
+			}
+			return err
+		})
+	return transfers, err
+}
+
+func (tr *tracer) byReceipt(ctx context.Context, direction protocol.Direction, tx common.Hash, included *receipt) ([]transfer.Transfer, error) {
+	s, err := tr.snapshot(ctx, direction)
+	if err != nil {
+		return nil, err
+	}
+	source, placed := s.source, s.sourceTx(tx, uint64(included.Block), protocol.Lanes-1) // With no amount, it is held to the deepest lane.
+	if included.Status != 1 {
+		return describeUnqueued(transfer.Facts{Inclusion: transfer.Reverted, Source: placed, PaidBy: source.paidInPlaceOf(ctx, tx)}, direction), nil
+	}
+	sentRefunds, err := tr.expect(ctx, direction, included.events)
+	if err != nil {
+		return nil, err
+	}
+	var sent, delivered, paid []transfer.Transfer
+	for _, event := range included.events {
+		var found []transfer.Transfer
+		switch value := event.Value.(type) {
+		case bridge.Queued:
+			var t transfer.Transfer
+			t, err = tr.trace(ctx, direction, value)
+			sent = append(sent, t)
+		case bridge.Delivery:
+			found, err = tr.traceDelivered(ctx, direction.Reverse(), value.Run)
+			delivered = append(delivered, found...)
+			if sentRefunds && errors.Is(err, errNotOnSource) {
+				err = nil // The refund of a forged deposit can be followed, although the deposit has no source.
+			}
+		case bridge.Debt:
+			if value.Paid && value.Remaining == 0 {
+				found, err = tr.traceDebtPayment(ctx, value, event.Log)
+				paid = append(paid, found...)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	// A refund is shown with its deposit. Alone, it would pass for a payment to whoever asks about this delivery.
+	refunds := map[transfer.ID]bool{}
+	for _, t := range delivered {
+		if t.Refund != nil {
+			refunds[t.Refund.ID] = true
+		}
+	}
+	sent = slices.DeleteFunc(sent, func(t transfer.Transfer) bool { return refunds[t.ID] })
+	transfers := slices.Concat(sent, delivered, paid)
+	if direction.Source() == protocol.Ashgrove && s.outbox.InPhase() == bridge.Retired {
+		if err := source.ruleOutSuccessors(ctx, s.outbox, included, len(transfers) > 0); err != nil {
+			return nil, err
+		}
+	}
+	if len(transfers) > 0 {
+		return transfers, nil
+	}
+	// A call through a contract may do otherwise on another branch.
+	return nil, tr.unknown(placed.Confirmations.Reached(), "Transaction %s is in %s block %d, and neither sent nor delivered a transfer", tx, source.name, placed.Block)
+}
+
+// ruleOutSuccessors returns an error if a transaction may have paid a retired Vault's debt through a later Vault.
+// One that has transfers of this Vault can have done so too, if it made the handover.
+func (v *view) ruleOutSuccessors(ctx context.Context, status bridge.Status, included *receipt, hasTransfers bool) error {
+	if !included.isPartial && !slices.ContainsFunc(included.payers, func(payer common.Address) bool { return payer != v.contract }) {
+		return nil
+	}
+	// SECURITY: a node that lags returns none of a successor's logs, so only the state shows that the block is from before the handover.
+	if included.isPartial && hasTransfers {
+		if then, err := v.Status(ctx, included.BlockHash); err == nil && then.InPhase() != bridge.Retired {
+			return nil
+		}
+	}
+	vaults, err := endpointsOf(ctx, v.RPC, status.References, v.head)
+	if err != nil {
+		return err
+	}
+	for _, later := range vaults[:max(slices.Index(vaults, v.contract), 0)] {
+		if included.isPartial || slices.Contains(included.payers, later) {
+			return fmt.Errorf("%w whether it paid one of this bridge's payouts through a later Vault, which pays its debts: "+
+				"ask for the payout by its ID or its burn", ErrCannotTell)
+		}
+	}
+	return nil
+}
+
+// describeUnqueued describes a transaction that has put nothing in the outbox.
+func describeUnqueued(facts transfer.Facts, direction protocol.Direction) []transfer.Transfer {
+	facts.ID.Direction = direction
+	return []transfer.Transfer{transfer.Describe(facts)}
+}

@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// anyAge lets a client read a world, whose ledgers have a clock of their own.
+const anyAge = 100 * 365 * 24 * time.Hour
+
+var (
+	firstDeposit = transfer.ID{Direction: protocol.Deposits, Number: 1}
+	firstPayout  = transfer.ID{Direction: protocol.Payouts, Number: 1}
+)
+
+func endpointOf(end protocol.End, side protocol.Side, nodes *ethrpc.Quorum) *endpoint {
+	return &endpoint{
+		Bridge: bridge.Bridge{RPC: nodes, End: end}, name: side.Title(), contract: end.Bridge, side: side, maxHeadAge: anyAge,
+		nodes: nodes, watched: func() *ethrpc.Quorum { return nodes },
+	}
+}
+
+// viewOf reads a contract at a block through the contract's own node.
+func viewOf(contract bridge.Bridge, head ethrpc.Header) *view {
+	return &view{endpoint: new(endpoint), Bridge: contract, contract: contract.Bridge, head: head}
+}
+
+// clientOf reads a world through some nodes of each ledger.
+func clientOf(w *audittest.World, ashgrove, brindle *ethrpc.Quorum) *Client {
+	return &Client{
+		deployment: audittest.Deployment,
+		ashgrove:   endpointOf(w.End(protocol.Ashgrove).End, protocol.Ashgrove, ashgrove),
+		brindle:    endpointOf(w.End(protocol.Brindle).End, protocol.Brindle, brindle),
+	}
+}
+
+// inMemory reads a world as it changes. It cannot look up a transaction.
+func inMemory(w *audittest.World) *Client {
+	return clientOf(w, ethrpc.NewQuorum(w.Ashgrove), ethrpc.NewQuorum(w.Brindle))
+}
+
+// dialed reads Ashgrove through some URLs, and Brindle as it is now.
+func dialed(t *testing.T, w *audittest.World, ashgrove ...string) *Client {
+	dial := func(side protocol.Side, urls ...string) *ethrpc.Quorum {
+		nodes := ethrpc.DialQuorum(w.End(side).ChainID, urls...)
+		t.Cleanup(nodes.Close)
+		return nodes
+	}
+	return clientOf(w, dial(protocol.Ashgrove, ashgrove...), dial(protocol.Brindle, served(t, w.Brindle)))
+}
+
+// cloneOf returns a node that has what another has now, and nothing that comes later.
+func cloneOf(node *evmtest.Node) *evmtest.Node {
+	return &evmtest.Node{Chain: node.Clone(new(time.Unix(1<<40, 0)))}
+}
+
+// served puts a copy of a node as it is now on HTTP.
+func served(t *testing.T, node *evmtest.Node) string {
+	clone := cloneOf(node)
+	return clone.Serve(t, clone)
+}
+
+// tracerOf reads a world at its newest blocks.
+func tracerOf(t *testing.T, w *audittest.World) *tracer {
+	c := inMemory(w)
+	return &tracer{client: c, views: must.Get(c.look(t.Context()))}
+}
+
+// statusOf describes a transfer of lane 0.
+func statusOf(t *testing.T, w *audittest.World, direction protocol.Direction, number uint64) transfer.Transfer {
+	t.Helper()
+	got, err := tracerOf(t, w).byID(t.Context(), transfer.ID{Direction: direction, Number: number})
+	must.NoError(t, err)
+	return got
+}
+
+// paying returns the transaction of a sender's first batch, which holds one deposit.
+func paying(order Order) evmtest.Tx {
+	data := vault.PackDepositMany([]bindings.IVaultDeposit{order.asDeposit()}, hashWords(nil, nil))
+	return evmtest.Tx{From: sender, To: audittest.Deployment.Ashgrove.Bridge, Data: data}
+}
+
+// lastTx returns the transaction in a ledger's newest block.
+func lastTx(node *evmtest.Node) common.Hash { return node.Tip().Logs[0].TxHash }
+
+// farther gives its head after a nearer node has.
+type farther struct{ ethrpc.Client }
+
+func (f farther) Head(ctx context.Context) (ethrpc.Header, error) {
+	time.Sleep(20 * time.Millisecond)
+	return f.Client.Head(ctx)
+}
