@@ -181,3 +181,14 @@ func TestOneNodeOfTwoIsNotBelievedAgainstTheOther(t *testing.T) {
 		}
 	}
 }
+
+func TestOneNodeOfTwoIsBelievedOnlyAboutWhatIsFinalWhileTheOtherIsDown(t *testing.T) {
+	t.Parallel()
+	w, _, questions := askedWorld(t)
+	c := clientOf(w, ethrpc.NewQuorum(w.Ashgrove, &evmtest.Node{Chain: cloneOf(w.Ashgrove).Chain, Down: true}), ethrpc.NewQuorum(w.Brindle))
+	for name, ask := range questions {
+		if _, err := ask(t.Context(), c); name == "final" && err != nil || name != "final" && !errors.Is(err, ErrCannotTell) {
+			t.Errorf("%s gives %v", name, err)
+		}
+	}
+}

@@ -18,11 +18,14 @@ const catchUpFor = 5 * time.Second
 // returned nil, no answer of this client is as of earlier ones. Use it to see a payment that another client has sent,
 // by passing that payment's MinBlock. A client sees its own payments without it.
 func (c *Client) Await(ctx context.Context, least transfer.MinBlock) error {
-	if _, err := c.lookFrom(ctx, least); err != nil {
-		return err
+	both, err := c.lookFrom(ctx, least)
+	if err == nil {
+		err = both.hearsay()
 	}
-	c.saw(least)
-	return nil
+	if err == nil {
+		c.saw(least)
+	}
+	return err
 }
 
 // saw has every later answer include some blocks.
@@ -44,7 +47,7 @@ func (c *Client) look(ctx context.Context) (views, error) { return c.lookFrom(ct
 func (c *Client) lookFrom(ctx context.Context, least transfer.MinBlock) (views, error) {
 	found, err := ethrpc.Each(ctx, c.ashgrove.nodes, len(protocol.Sides), func(ctx context.Context, side int) (*view, error) {
 		l := c.source(protocol.Side(side).Outbound())
-		v, err := l.look(ctx)
+		v, err := l.lookToSend(ctx)
 		if err != nil || v.head.Number >= least[side] {
 			return v, err
 		}
@@ -61,6 +64,9 @@ func read[T any](ctx context.Context, c *Client, do func(views) (T, error)) (non
 	for deadline := time.Now().Add(catchUpFor); ; {
 		var answer T
 		both, err := c.look(ctx)
+		if err == nil {
+			err = both.hearsay()
+		}
 		if err == nil {
 			answer, err = do(both)
 		}

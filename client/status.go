@@ -52,6 +52,9 @@ func (c *Client) statusAt(ctx context.Context, both views, tx common.Hash) ([]tr
 
 // vouchFor returns the error that an answer is to be given with. Views that are behind vouch only for what cannot change.
 func (both views) vouchFor(transfers []transfer.Transfer, err error) error {
+	if hearsay := both.hearsay(); hearsay != nil {
+		return hearsay
+	}
 	unknown, isUnknown := errors.AsType[*UnknownError](err)
 	mayChange := func(t transfer.Transfer) bool { return !t.Final() || t.Stage == transfer.Owed }
 	if both.behind() != nil && (isUnknown && !unknown.isFinal || err == nil && slices.ContainsFunc(transfers, mayChange)) {

@@ -28,7 +28,8 @@ type view struct {
 
 	// behind is why the view is good only for what is final, and for sending.
 	behind error
-	// isAlone means that most of the nodes did not agree on a block. The view is then good only for sending.
+	// isAlone means that most of the nodes did not agree on a block, and the one that gave it may be lying. The view is then
+	// good only for sending.
 	isAlone bool
 
 	reading sync.Mutex
@@ -56,7 +57,7 @@ func (l *endpoint) look(ctx context.Context) (*view, error) {
 	return l.at(head), nil
 }
 
-// lookToSend is look for a payment, which the contracts make safe. It takes the word of whichever nodes are left.
+// lookToSend is look, but where most nodes give no block it takes the word of those that are left. The view is then behind.
 func (l *endpoint) lookToSend(ctx context.Context) (*view, error) {
 	v, doubt := l.look(ctx)
 	if doubt == nil {
@@ -67,7 +68,8 @@ func (l *endpoint) lookToSend(ctx context.Context) (*view, error) {
 		return nil, doubt
 	}
 	v = l.through(l.nodes.BestEffort(), head)
-	v.behind, v.isAlone = doubt, true
+	// Of two listed nodes each must be honest, so one is believed about what is final while the other is out of reach.
+	v.behind, v.isAlone = doubt, l.nodes.Size() > 2 || !hasReason(doubt, ethrpc.TooFew)
 	return v, nil
 }
 
@@ -125,6 +127,16 @@ type views [len(protocol.Sides)]*view
 
 func (both views) behind() error {
 	return cmp.Or(both[protocol.Ashgrove].behind, both[protocol.Brindle].behind)
+}
+
+// hearsay returns an error if a view rests on a node that may be lying.
+func (both views) hearsay() error {
+	for _, v := range both {
+		if v.isAlone {
+			return v.behind
+		}
+	}
+	return nil
 }
 
 func (both views) asOf() transfer.AsOf {

@@ -127,7 +127,7 @@ func (w *waiter) poll(ctx context.Context) (over bool, _ error) {
 			return true, errResend // A reorg has made it fail.
 		}
 	}
-	if w.droppedAt = 0; !isPending {
+	if w.droppedAt = 0; !isPending && both.hearsay() == nil {
 		w.inBlock = &transfers[0]
 	}
 	if err := both.vouchFor(transfers, nil); err != nil {

@@ -2,8 +2,13 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/lab/genesis"
@@ -49,10 +54,12 @@ func TestThereAndBack(t *testing.T) {
 	w.trestle("deposit", "1", "--to", "0x1234").Expect(2, "not an address")
 	w.trestle("deposit", "1", "--to", "0xAbcdefabcdefabcdefabcdefabcdefabcdefabcd").Expect(2, "checksum")
 	w.trestle("burn", "1").Expect(2, "has 0.000001 on Brindle")
-	w.trestle("status", "deposits/0/9").Expect(1, "no such transfer")
+	w.trestle("deposit", "0.50", "--quote").Expect(2, "smallest transfer")
+	w.trestle("status", "deposits/0/9").Expect(1, "no such transfer up to Ashgrove block")
 	for line, phrase := range map[string]string{
 		"status 0x12":                   "neither a transaction",
 		"status deposits/9":             "not a transfer's ID",
+		"balance --min-block 12":        "not a minimum block",
 		"balance 0x12":                  "not an address",
 		"balance --config nowhere.toml": "TRESTLE_CLIENT",
 		"deposit":                       "accepts 1 arg",
@@ -117,11 +124,38 @@ type payment struct {
 func TestAWaitByIDOutlastsTheSignersAbsence(t *testing.T) {
 	w := start(t, network.Options{})
 	revive := w.net.Process("signer-3").Kill()
-	w.trestle("deposit", "5").Expect(0)
+	deposit := decoded[payment](w, "deposit", "5")
 	waiting := w.trestle("status", "deposits/0/1", "--wait")
-	for range 2 { // Each takes as long as the client waits for the signers' time.
-		w.trestle("status", "deposits/0/1").Expect(1, "confirm the time")
-	}
+	w.reaches(deposit.Source.Hash, transfer.Signing, transfer.ForQuorum)
+	w.trestle("status", "deposits/0/1").Expect(0, "signing", "of 3 signatures")
+	w.trestle("balance").Expect(0, "999995")
 	w.must(revive())
 	waiting.Expect(0, "5 was minted")
+}
+
+// Both ledgers are halted, a signer is frozen, and the key's password is lost.
+func TestEveryAnswerNamesItsBlocksAndNeedsNoNewOne(t *testing.T) {
+	w := start(t, network.Options{})
+	paid := decoded[payment](w, "deposit", "5", "--final")
+	w.net.Process("signer-1").Freeze()
+	ashgrove, brindle := w.halt(protocol.Ashgrove, true), w.halt(protocol.Brindle, true)
+	file := w.clientFile()
+	file.Key.PasswordFile += ".lost"
+	file.Ashgrove.MaxHeadAge.Duration, file.Brindle.MaxHeadAge.Duration = time.Hour, time.Hour
+	flags := []string{"--config", w.saved(file), "--min-block", transfer.MinBlock{ashgrove, brindle}.String()}
+	hashOf := func(side protocol.Side, height uint64) string {
+		var block struct{ Hash string }
+		w.must(w.node(side).Client().CallContext(w.ctx, &block, "eth_getBlockByNumber", hexutil.Uint64(height), false))
+		return block.Hash
+	}
+	for line, exit := range map[string]int{
+		"balance": 0, "deposit 1 --quote": 0, "burn 6 --quote": 0, "status " + paid.Source.Hash.Hex(): 0, "status " + common.Hash{1}.Hex(): 1, "status payouts/0/1": 1,
+	} {
+		args := append(strings.Fields(line), flags...)
+		w.trestle(args...).Expect(exit, fmt.Sprintf("Ashgrove block %d and Brindle block %d", ashgrove, brindle))
+		w.trestle(append(args, "--json")...).Expect(exit,
+			`"ashgrove_hash": "`+hashOf(protocol.Ashgrove, ashgrove), `"brindle_hash": "`+hashOf(protocol.Brindle, brindle))
+	}
+	w.trestle(append([]string{"burn", "6", "--quote", "--json"}, flags...)...).Expect(0, `"fits": false`, "has 5 on Brindle, and needs 6")
+	w.trestle("balance", "--min-block", fmt.Sprint("brindle:", brindle+1)).Expect(1, "cannot tell", fmt.Sprint("needs block ", brindle+1))
 }

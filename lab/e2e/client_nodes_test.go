@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -153,11 +154,6 @@ func TestPayThroughANodeFortySecondsBehindPaysBothParts(t *testing.T) {
 		defer see()
 		_, err := behind.Pay(w.ctx, w.alice, part1, client.WaitOptions{
 			Progress: func([]transfer.Transfer) { see() },
-			Trouble: func(err error) {
-				if strings.Contains(err.Error(), "an equal transfer") {
-					see()
-				}
-			},
 		})
 		paid <- err
 	}()
@@ -214,10 +210,22 @@ func TestANodeThatIsCutOffIsNotBelieved(t *testing.T) {
 	}
 
 	t.Run("while its head is recent", func(t *testing.T) {
-		alone := w.saved(w.listing(protocol.Ashgrove, stale))
+		file := w.listing(protocol.Ashgrove, stale)
+		file.Ashgrove.MaxHeadAge.Duration = time.Hour // However slow this machine is, the head passes for recent.
+		alone := w.saved(file)
+		status, err := w.net.Control(validators[2]).Status(w.ctx)
+		w.must(err)
+		blocks := fmt.Sprintf("Ashgrove block %d and Brindle block", status.Head.Number)
 		var asking sync.WaitGroup
 		for _, args := range [][]string{{"status", names[0]}, {"status", names[1]}, {"balance", w.alice.Address().Hex()}} {
-			asking.Go(func() { cannotTell(t, append(args, "--config", alone, "--timeout", "10s")...) })
+			args = append(args, "--config", alone)
+			asking.Go(func() {
+				cannotTell(t, slices.Concat(args, []string{"--min-block", fmt.Sprint("ashgrove:", minted.Source.Block)})...)
+			})
+			run := w.trestle(args...) // Without a minimum, it answers for the block that the node has.
+			if said := fmt.Sprint(run.Finish(), &run.Out); !strings.Contains(said, blocks) || strings.Contains(said, "moved no money") {
+				t.Errorf("%v should answer as of %s, and gave %s", args, blocks, said)
+			}
 		}
 		asking.Wait()
 	})

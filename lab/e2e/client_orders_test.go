@@ -157,6 +157,10 @@ func TestARevertedTransactionIsNotTheEndOfItsOrder(t *testing.T) {
 	w.trestle("status", sent[0].Tx.Hex(), "--wait").Expect(1, "send the same order again")
 	again, err := w.Submit(w.ctx, w.bob, signed)
 	w.must(err)
+	if failed.PaidBy != again.Tx {
+		t.Errorf("the failed transaction says that %s paid its reference, and %s did", failed.PaidBy, again.Tx)
+	}
+	w.trestle("status", sent[0].Tx.Hex()).Expect(0, "was paid by transaction "+again.Tx.Hex())
 	w.reaches(again.Tx, transfer.Minted, "")
 	w.holds(w.alice, opening-7*dollar, 0)
 }

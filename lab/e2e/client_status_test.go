@@ -16,7 +16,6 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/relay"
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/lab/network"
@@ -41,11 +40,8 @@ func TestEveryWaitHasItsReason(t *testing.T) {
 
 	revive := w.net.Process("signer-3").Kill()
 	tx := w.send(w.alice, client.Deposit(w.bob.Address(), 200_000*dollar, "first"))
-	living := w.clientFile() // The signers that are listed must give the time.
-	living.Signers = living.Signers[:2]
-	ofTheLiving := w.connect(living.Config)
 	networktest.Eventually(t, func() error {
-		got, err := ofTheLiving.Status(w.ctx, tx)
+		got, err := w.Status(w.ctx, tx)
 		if errors.Is(err, client.ErrUnknown) {
 			t.Fatalf("a transfer under way was called unknown: %v", err)
 		}
@@ -54,9 +50,6 @@ func TestEveryWaitHasItsReason(t *testing.T) {
 		}
 		return err
 	})
-	if got, err := w.Status(w.ctx, tx); !errors.Is(err, client.ErrCannotTell) || !strings.Contains(err.Error(), "2 of 3") {
-		t.Fatalf("with two of its three signers, it gave %+v, %v", got, err)
-	}
 	w.must(revive())
 	w.reaches(tx, transfer.Ready, transfer.ForDelivery)
 	w.adminCalls(protocol.Brindle, minter.PackPause())
@@ -134,31 +127,20 @@ func TestARefundThatIsOwedAndThenPaid(t *testing.T) {
 
 func TestPendingFailedAndUnknownAreToldApart(t *testing.T) {
 	w := start(t, network.Options{Shape: withoutCoordinator})
-	w.halt(protocol.Ashgrove, true)
+	height := w.halt(protocol.Ashgrove, true)
 	unapproved, err := keys.SignTx(w.alice, &types.DynamicFeeTx{
 		ChainID: new(big.Int).SetUint64(deployed.Ashgrove.ChainID), GasTipCap: big.NewInt(1e9), GasFeeCap: big.NewInt(1e10), Gas: 1e6,
 		To: &deployed.Ashgrove.Bridge, Data: vault.PackDeposit(bindings.IVaultDeposit{Recipient: w.bob.Address(), Amount: big.NewInt(1e6)}),
 	})
 	w.must(err)
 	w.must(w.node(protocol.Ashgrove).SendTransaction(w.ctx, unapproved))
-	if got, err := w.Status(w.forAtMost(time.Second), unapproved.Hash()); !errors.Is(err, client.ErrCannotTell) {
-		t.Errorf("a ledger without blocks looks like nodes that are cut off, and yet it gave %+v, %v", got, err)
+	if got := w.reaches(unapproved.Hash(), transfer.Pending, transfer.ForBlock); got.AsOf.Ashgrove != height {
+		t.Errorf("the ledger has halted at block %d, and the answer is as of %+v", height, got.AsOf)
 	}
-	idle := w.clientFile()
-	idle.Ashgrove.MaxHeadAge.Duration = time.Hour
-	onIdle := w.connect(idle.Config)
-	networktest.Eventually(t, func() error {
-		got, err := onIdle.Status(w.forAtMost(time.Second), unapproved.Hash())
-		if !errors.Is(err, client.ErrCannotTell) {
-			t.Fatalf("so does one that may idle, and yet it gave %+v, %v", got, err)
-		}
-		if !strings.Contains(err.Error(), ": pending, from") {
-			return err
-		}
-		return nil
-	})
-	if got, err := onIdle.Status(ethrpc.ForHint(w.ctx), unapproved.Hash()); err != nil || got[0].Stage != transfer.Pending || got[0].Reason != transfer.ForBlock {
-		t.Fatalf("got %+v, %v", got, err)
+	strict := w.clientFile()
+	strict.Ashgrove.MaxHeadAge.Duration = time.Nanosecond
+	if got, err := w.connect(strict.Config).Status(w.ctx, unapproved.Hash()); !errors.Is(err, client.ErrCannotTell) {
+		t.Errorf("from a block that is too old, it gave %+v, %v", got, err)
 	}
 	w.halt(protocol.Ashgrove, false)
 	w.reaches(unapproved.Hash(), transfer.Failed, "")
@@ -186,10 +168,7 @@ func TestEchoesAndSilenceMakeNoQuorum(t *testing.T) {
 	file.Signers = []string{silent.URL, file.Signers[0], file.Signers[0], file.Signers[0]}
 	misled := w.connect(file.Config)
 	defer misled.Close()
-	if got, err := misled.Status(w.ctx, tx); !errors.Is(err, client.ErrCannotTell) {
-		t.Fatalf("one signer was enough to give the time: %+v, %v", got, err)
-	}
-	if got, err := misled.Status(ethrpc.ForHint(w.ctx), tx); err != nil || got[0].Stage != transfer.Signing || got[0].Signatures.Have > 1 {
+	if got, err := misled.Status(w.ctx, tx); err != nil || got[0].Stage != transfer.Signing || got[0].Signatures.Have > 1 {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 }
@@ -202,8 +181,8 @@ func TestAConsumedNumberIsNoPayment(t *testing.T) {
 	w.reaches(next, transfer.Ready, transfer.ForDelivery)
 
 	plan := w.forge(protocol.Entry{Kind: protocol.Deposit, Recipient: w.carol.Address(), Amount: dollar, Detail: uint64(time.Now().Unix() + 3600)})
-	w.reaches(tx, transfer.Signing, transfer.ForRepair)
-	w.reaches(next, transfer.Ready, transfer.ForRepair)
+	w.reaches(tx, transfer.Held, transfer.ForRepair)
+	w.reaches(next, transfer.Held, transfer.ForRepair)
 
 	w.repair(plan)
 	w.reaches(tx, transfer.Voided, "")
