@@ -19,7 +19,13 @@ import (
 
 // IsUnderpriced reports whether a transaction's fee was too low to enter the mempool or to replace another.
 func IsUnderpriced(err error) bool {
-	return mentions(err, "underpriced", "fee too low", "less than block base fee", "could not replace existing", "replacementnotallowed")
+	return IsReplacementUnderpriced(err) || mentions(err, "underpriced", "fee too low", "feetoolow", "less than block base fee",
+		"gas price below", "priority fee below minimum")
+}
+
+// IsReplacementUnderpriced reports that the mempool has another transaction with that nonce, which was not outbid.
+func IsReplacementUnderpriced(err error) bool {
+	return mentions(err, "could not replace existing", "replacementnotallowed") || mentions(err, "replacement") && mentions(err, "underpriced", "fee too low")
 }
 
 // IsAlreadyKnown reports whether the node already has the same transaction in its mempool.

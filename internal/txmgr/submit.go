@@ -70,8 +70,8 @@ func (s *Submitter) submit(
 		}
 		// Some nodes do not state their limit, and geth rounds it, so a figure is believed only if it explains the refusal.
 		s.costLimit, s.learnedAt = ethrpc.StatedFeeCap(err), head.Time
-		if s.costLimit == nil || s.costLimit.Cmp(offered.Cost()) >= 0 {
-			s.costLimit = new(big.Int).Rsh(offered.Cost(), 1)
+		if cost := new(big.Int).Sub(offered.Cost(), offered.Value()); s.costLimit == nil || s.costLimit.Cmp(cost) >= 0 {
+			s.costLimit = cost.Rsh(cost, 1)
 		}
 	}
 	return offered, err

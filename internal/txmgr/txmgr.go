@@ -1,7 +1,3 @@
-// Package txmgr is the transaction manager: it assigns one account's nonces, and sets and bumps its gas fees.
-//
-// It stores nothing on disk. The nonce is read from the head block. If a transaction from before a restart is still in
-// the mempool, the Sender replaces it by bumping the fee until the node accepts.
 package txmgr
 
 import (
@@ -13,7 +9,6 @@ import (
 	"math"
 	"math/big"
 	"slices"
-	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -27,7 +22,6 @@ const (
 	// Fees are offered at premium/par times the market rate.
 	par           = 100
 	maxPremium    = par << 30
-	minTipWei     = params.GWei / 1_000
 	tipMaxAgeSecs = 30
 	maxAttempts   = 6
 )
@@ -35,7 +29,8 @@ const (
 // ErrBlocked means that a pending transaction may tip too little, and that only one with less gas can replace it.
 var ErrBlocked = errors.New("an earlier transaction is in the way")
 
-// Sender sends one account's transactions. Nobody else may use the account. It is not safe for concurrent use.
+// Sender sends one account's transactions, when its caller says. Nobody else may use the account. If a transaction from
+// before a restart is still in the mempool, the Sender outbids it. It is not safe for concurrent use.
 type Sender struct {
 	// AccessList, if set, goes into every transaction. The caller must allow for its gas.
 	AccessList types.AccessList
@@ -85,7 +80,7 @@ func New(ledger ethrpc.Client, chainID uint64, key keys.Key, maxFeeGwei uint64) 
 		ledger:    ledger,
 		key:       key,
 		submitter: NewSubmitter(ledger, chainID, key),
-		maxFee:    new(big.Int).Mul(new(big.Int).SetUint64(maxFeeGwei), big.NewInt(params.GWei)),
+		maxFee:    inWei(maxFeeGwei),
 		premium:   par,
 		offers:    map[uint64]*types.Transaction{},
 		stranded:  map[uint64]*types.Transaction{},
@@ -130,7 +125,7 @@ func (s *Sender) Prepare(head ethrpc.Header) (tasks []ethrpc.Task, observe func(
 		tasks = append(tasks, func(ctx context.Context) error {
 			tip, err := s.ledger.SuggestTip(ctx)
 			if err == nil {
-				suggested = bigMax(tip, big.NewInt(minTipWei))
+				suggested = goingTip(tip)
 			} else if !hasTip {
 				return fmt.Errorf("ask for the going tip: %w", err)
 			}
@@ -294,10 +289,8 @@ func (s *Sender) send(ctx context.Context, nonce uint64, to *common.Address, dat
 			s.Shrink(gas)
 			return Sent{}, fmt.Errorf("%w: %w, at the most that the node's fee cap allows; raise its --rpc.txfeecap", ErrTooMuchGas, err)
 		}
-		if strings.Contains(err.Error(), "replacement") {
-			// It is our own, from before a restart, so only this nonce needs more. With outbid's eighth, this adds a half.
-			third := func(price *big.Int) *big.Int { return price.Add(price, new(big.Int).Div(price, big.NewInt(3))) }
-			s.floors[nonce] = types.NewTx(&types.DynamicFeeTx{GasTipCap: third(tx.GasTipCap()), GasFeeCap: third(tx.GasFeeCap())})
+		if ethrpc.IsReplacementUnderpriced(err) {
+			s.floors[nonce] = raised(tx) // It is our own, from before a restart, so only this nonce needs more.
 		} else {
 			s.floors[nonce] = tx
 			s.BumpFee()
@@ -418,9 +411,6 @@ func (s *Sender) DecayFee() { s.premium = max(s.premium*15/16, par) }
 
 // feesFor returns the fees for a nonce, which are enough to replace our own transaction if one is pending there. That
 // surcharge ends with the nonce, so replacing our own transactions does not raise the fees of later ones.
-//
-// A replacement must raise the max fee as well as the tip, so one at the ceiling would keep a low tip for good. The max
-// fee therefore stays well below the ceiling while it can, and an offer that can never be replaced has the highest tip.
 func (s *Sender) feesFor(nonce, gas uint64) (tip, feeCap *big.Int) {
 	return s.feesOver(s.floors[nonce], gas)
 }
@@ -428,56 +418,21 @@ func (s *Sender) feesFor(nonce, gas uint64) (tip, feeCap *big.Int) {
 // feesOver is feesFor with the transaction to be replaced, or nil.
 func (s *Sender) feesOver(old *types.Transaction, gas uint64) (tip, feeCap *big.Int) {
 	tip, feeCap = s.fees()
-	ceiling := s.ceiling(gas)
-	feeCap = bigMin(feeCap, new(big.Int).Div(new(big.Int).Lsh(ceiling, 1), big.NewInt(3)))
-	if old != nil {
-		tip, feeCap = bigMax(tip, outbid(old.GasTipCap())), bigMax(feeCap, outbid(old.GasFeeCap()))
-	}
-	feeCap = bigMax(feeCap, new(big.Int).Add(outbid(s.head.BaseFee), tip)) // The base fee rises by an eighth at most.
-
-	// Only a refusal reveals the node's cap. Just below the usual one, going over it finds out in time.
-	usual := new(big.Int).Div(big.NewInt(params.Ether), new(big.Int).SetUint64(max(gas, 1)))
-	if s.submitter.costLimit == nil && feeCap.Cmp(usual) <= 0 && outbid(feeCap).Cmp(usual) > 0 {
-		feeCap = usual.Add(usual, common.Big1)
-	}
-	if outbid(feeCap).Cmp(ceiling) > 0 {
-		return ceiling, ceiling
-	}
-	return tip, feeCap
+	return s.submitter.fit(bid{tip, feeCap}, old, gas, s.head.BaseFee, s.maxFee)
 }
 
-// ceiling is the highest max fee that our own limit and the node's cap allow with that much gas.
-func (s *Sender) ceiling(gas uint64) *big.Int {
-	return bigMin(s.maxFee, cmp.Or(s.submitter.priceLimit(gas), s.maxFee))
-}
-
-// outbid adds an eighth to a price. Nodes ask a replacement for a tenth more.
-func outbid(price *big.Int) *big.Int { return new(big.Int).Add(price, new(big.Int).Rsh(price, 3)) }
+func (s *Sender) ceiling(gas uint64) *big.Int { return s.submitter.ceiling(gas, s.maxFee) }
 
 func (s *Sender) fees() (tip, feeCap *big.Int) {
 	raise := func(price *big.Int) *big.Int {
 		price = new(big.Int).Mul(price, big.NewInt(s.premium))
 		return bigMin(price.Div(price, big.NewInt(par)), s.maxFee)
 	}
-	// A max fee of twice the base fee stays valid through six full blocks.
-	tip, feeCap = raise(s.tip), raise(new(big.Int).Add(s.tip, new(big.Int).Lsh(s.head.BaseFee, 1)))
+	market := marketBid(s.tip, s.head.BaseFee)
+	tip, feeCap = raise(market.tip), raise(market.feeCap)
 	if s.leastTip == nil || s.premium < par {
 		return tip, feeCap
 	}
 	more := new(big.Int).Sub(bigMax(s.leastTip, new(big.Int).Add(tip, common.Big1)), tip)
 	return bigMin(new(big.Int).Add(tip, more), s.maxFee), bigMin(more.Add(more, feeCap), s.maxFee)
-}
-
-func bigMin(a, b *big.Int) *big.Int {
-	if a.Cmp(b) < 0 {
-		return a
-	}
-	return b
-}
-
-func bigMax(a, b *big.Int) *big.Int {
-	if a.Cmp(b) > 0 {
-		return a
-	}
-	return b
 }

@@ -1,0 +1,121 @@
+package txmgr
+
+import (
+	"context"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/ethrpc"
+)
+
+// These are waits in blocks. On a ledger that makes none, idleBlock stands for each.
+const (
+	// bumpAfter is how long a transaction waits before it is sent again.
+	bumpAfter = 3
+	// stuckAfter is long enough for another run that is still going to have raised its own fee.
+	stuckAfter = 2 * bumpAfter
+
+	idleBlock = 5 * time.Second
+)
+
+// moment is a ledger's height, and a time at which it was the newest.
+type moment struct {
+	block uint64
+	time  time.Time
+}
+
+func momentAt(head ethrpc.Header) moment { return moment{head.Number, time.Now()} }
+
+func (m moment) hasWaited(at position, blocks uint64) bool {
+	return at.head.Number >= m.block+blocks || min(time.Since(m.time), time.Since(at.since)) >= time.Duration(blocks)*idleBlock
+}
+
+// front is the account's first free nonce, which holds up all later ones, and since when a job has seen it there.
+type front struct {
+	nonce uint64
+	since moment
+}
+
+func (r *run) watchFront(at position) {
+	if r.front.nonce == at.included && !r.front.since.time.IsZero() {
+		return
+	}
+	r.account.mu.Lock()
+	// Of a row of stuck transactions, each has waited as long as the first.
+	isNextInRow := at.included == r.account.afterStuck && r.front.nonce+1 == at.included && r.slot != nil && r.slot.nonce > at.included
+	r.account.mu.Unlock()
+	if r.front.nonce, r.trouble = at.included, nil; !isNextInRow {
+		r.front.since = momentAt(at.head)
+	}
+}
+
+func (r *run) isStuck(nonce uint64, at position) bool {
+	return nonce == at.included && r.front.since.hasWaited(at, stuckAfter)
+}
+
+// waitingSince is when a slot's transaction was last sent, or came to the front if that was later.
+func (r *run) waitingSince(s *slot, at position) moment {
+	if s.nonce == at.included && r.front.since.time.After(s.at.time) {
+		return r.front.since
+	}
+	return s.at
+}
+
+// isPassedOver reports whether a block could have included a slot's transaction, and did not.
+func (r *run) isPassedOver(s *slot, at position) bool {
+	return s.isAccepted && s.nonce == at.included && at.head.Number > r.waitingSince(s, at).block
+}
+
+// clearFront deals with the first free nonce, if it holds up the job and no other job looks after it.
+func (r *run) clearFront(ctx context.Context, at position) error {
+	if r.slot != nil && r.slot.nonce <= at.included || !r.front.since.hasWaited(at, bumpAfter) {
+		return nil
+	}
+	pending, err := r.account.pendingNonce(ctx, time.Now().Add(-retryEvery))
+	isEmpty := pending <= at.included
+	if err != nil || isEmpty && r.slot == nil { // The job can take that nonce itself.
+		return err
+	}
+	s := r.account.take(at.included)
+	if s == nil {
+		return nil
+	}
+	defer r.account.release(s)
+	isStuck := r.isStuck(s.nonce, at)
+	blocked := &BlockedError{r.account.key.Address(), s.nonce}
+	mayReplace := isStuck && r.Replace != ReplaceNever
+	offer := func(call Call) error {
+		d, err := r.account.draft(ctx, at.head, call)
+		if err == nil {
+			err = r.account.offer(ctx, s, d, mayReplace, func(*types.Transaction) error { return nil })
+		}
+		if ethrpc.IsReplacementUnderpriced(err) && !mayReplace {
+			return blocked
+		}
+		return err
+	}
+	switch {
+	case s.isAccepted: // A job that has ended left it, and said that it may still be included.
+		if !r.waitingSince(s, at).hasWaited(at, bumpAfter) {
+			return nil
+		}
+		return r.account.offerAgain(ctx, s, at.head, r.isPassedOver(s, at), func() error { return offer(callOf(s.tx)) })
+	case !isEmpty && !isStuck:
+		return nil
+	case isEmpty && r.isOnce():
+		return Stop(&GapError{Free: s.nonce, Nonce: r.slot.nonce})
+	case isEmpty:
+		return offer(emptyCall())
+	case !mayReplace && len(r.result.Sent) == 0:
+		return Stop(blocked)
+	case !mayReplace:
+		return blocked
+	}
+	if err = offer(emptyCall()); err == nil {
+		r.account.mu.Lock()
+		defer r.account.mu.Unlock()
+		r.account.afterStuck = s.nonce + 1
+	}
+	return err
+}
