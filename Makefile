@@ -158,13 +158,16 @@ gas:
 gas-table: $(NPM)
 	go run -C lab ./gas -table
 
-# About two hours. For some of them: make bench ONLY="scale peak failover". `scale` is the measurements that need no network.
-bench: build
+# About two hours. For some of them: make bench ONLY="scale answers peak failover". `scale` is the measurements that need no network.
+bench: build sdk
 ifneq ($(filter scale,$(or $(ONLY),scale)),)
 	TRESTLE_SCALE=full go test -count 1 -p 1 -timeout 1h -v -run '^TestScale' ./...
 endif
-ifneq ($(ONLY),scale)
-	bin/trestle-lab bench $(filter-out scale,$(ONLY))
+ifneq ($(filter answers,$(or $(ONLY),answers)),)
+	bin/trestle-lab answers
+endif
+ifneq ($(filter-out scale answers,$(or $(ONLY),all)),)
+	bin/trestle-lab bench $(filter-out scale answers,$(ONLY))
 endif
 
 # Run after any change to the contracts.
