@@ -30,7 +30,7 @@ type Config struct {
 
 // NodeConfig says how to reach one ledger.
 type NodeConfig struct {
-	// URLs are ws or http nodes. The client asks all of them for their heads, and needs more than half to agree.
+	// URLs are ws or http nodes. The client asks all of them, and needs more than half to agree.
 	URLs []string `toml:"urls"`
 	// MaxFeeGwei is the highest gas price that the client will pay. Zero means 500.
 	MaxFeeGwei uint64 `toml:"max_fee_gwei,omitempty"`

@@ -21,6 +21,9 @@
 //
 // # Finding the money
 //
+// Every answer comes at once, and is true of the two blocks in its AsOf. Those include this client's own payments.
+// [Client.Await] makes them include another's.
+//
 // [Client.Status] and [Client.StatusOf] return a [transfer.Transfer], whose Stage says where it is
 // and whose Reason says what it is waiting for. If the coordinators are down, package relay delivers it without them.
 package client

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./e2e -count 1 -run '^(TestLosingTheBetterOfTwoNodesIsNoReorg|TestANodeThatIsCutOffIsNotBelieved)$' && go test ./internal/ethrpc -count 1 -run '^(TestANodesDenialCountsOnceHoweverOftenOthersAreRetried)$' && go test ./client -count 1 -run '^(TestASlowClockDoesNotHideANodesLag)$'
+Test: go test -C lab ./e2e -count 1 -run '^(TestLosingTheBetterOfTwoNodesIsNoReorg|TestANodeThatIsCutOffIsNotBelieved)$' && go test ./client -count 1 -run '^TestALagThatTheClockHidesMakesNoAnswerFalse$'
 
 # A minted transfer was said to have "moved no money"
 
@@ -28,3 +28,5 @@ than the other ledger's head was, and `TestASlowClockDoesNotHideANodesLag` faile
 ledgers, all behind by the same time, look like the present ([clients-24](clients-24.md)). It also found
 [clients-14](clients-14.md), and a third reading [clients-19](clients-19.md). An `owed` transfer can be final and yet be paid later, so it is never
 reported from nodes in doubt (`TestOwedIsNotReportedFromNodesInDoubt`).
+
+**Since then** the Go client has lost its wait for a new block and for the signers' clocks and heads, and names the blocks of each answer ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client ./internal/admin -count 1 -run '^(TestANodeOfAnIdleLedgerThatIsCutOff.*|TestAnIdleLedgerIsShownToBeCurrent.*|TestNothingIsConcludedFromAnIdleLedgersOldBlockButCallsAreSent)$' && make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKGivesNoOldBalanceWithASlowClockOrOnAnIdleLedger$/^cut_off_from_an_idle_ledger$'
+Test: go test ./client -count 1 -run '^(TestALagThatTheClockHidesMakesNoAnswerFalse|TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld)$'
 
 # A cut-off node of an idle ledger passes for current
 
@@ -27,3 +27,5 @@ which also delays its calls on the other ledger by 30 s, unless they are a pause
 
 **Tried against it.** A node on a replaced branch, as long as the true one or longer, and one that stays cut off while the ledgers go on. A recovery on an idle ledger found [clients-29](clients-29.md).
 A second reading of the last part, which ran no client on an idle ledger, found [clients-60](clients-60.md).
+
+**Since then** the Go client has lost its wait for a new block and for the signers' clocks and heads, and names the blocks of each answer ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.

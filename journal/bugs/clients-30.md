@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestALiarsClockDoesNotHoldAWaitOnceTheOtherSignersAreBack$'
+Test: go test ./client -count 1 -run '^TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld$'
 
 # A lying signer's clock, heard once, held a wait for good
 
@@ -16,3 +16,5 @@ That wait then reported nothing that was not final, nor a dropped transaction, a
 
 **Tried against it.** By reading: while fewer than three honest signers answer, a liar can still withhold what is not final, which is the cost that clients-24 records.
 A second reading, of the code alone, found nothing more. `audit` and `admin` ask once, so there a liar's time ends in an error or a bounded wait, and the command can be run again.
+
+**Since then** the Go client has lost its wait for a new block and for the signers' clocks and heads, and names the blocks of each answer ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestALateRefusalWaitsForTheSignersToBeAskedAgain$'
+Test: go test ./client -count 1 -run '^TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld$'
 
 # A late refusal did not wait for signers that were back
 
@@ -18,3 +18,5 @@ although they were up. The command would exit 1 and not 2, and an order that a n
 
 A second reading saw the test fail without the fix, and by reading found no answer that it lets through unconfirmed.
 Another changed the clock between two questions, and found [clients-46](clients-46.md).
+
+**Since then** the Go client has lost its wait for a new block and for the signers' clocks and heads, and names the blocks of each answer ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.

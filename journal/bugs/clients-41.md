@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestAProxyDoesNotConfirmASlowClockInTheSignersPlace$'
+Test: go test ./client -count 1 -run '^(TestALagThatTheClockHidesMakesNoAnswerFalse|TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld)$'
 
 # A proxy could confirm a slow clock in the signers' place
 
@@ -18,3 +18,5 @@ By reading, that let lagging nodes deny a transfer, and a cached page could conf
 
 A second reading saw the test fail with either half of the fix undone.
 Another ran a proxy that redirects, and one that answers with its own page, which found [clients-49](clients-49.md).
+
+**Since then** the Go client has lost its wait for a new block and for the signers' clocks and heads, and names the blocks of each answer ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestTheTimeIsConfirmedAgainForEachQuestion$'
+Test: go test ./client -count 1 -run '^(TestALagThatTheClockHidesMakesNoAnswerFalse|TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld)$'
 
 # After its machine was suspended, the client went by its old check of the time
 
@@ -16,3 +16,5 @@ Test: go test ./client -count 1 -run '^TestTheTimeIsConfirmedAgainForEachQuestio
 **Tried against it.** The client's other tests, and the end-to-end ones.
 In a second reading the test failed once a comparison counted for 10 s again. In 24 more cases the clock became slow during a comparison or just after it, with signers that took up to 1.9 s, or were gone from then on. No old block proved an absence.
 Setting the wall clock is still covered by reading alone. The API lacked that part ([api-106](api-106.md)).
+
+**Since then** the Go client has lost its wait for a new block and for the signers' clocks and heads, and names the blocks of each answer ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.

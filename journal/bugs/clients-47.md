@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestARefusalIsNotRepeatedOnTheWordOfTheNodeThatLags$'
+Test: go test ./client -count 1 -run '^(TestAClientNeverAnswersFromBeforeItsOwnPayment|TestALagThatTheClockHidesMakesNoAnswerFalse)$'
 
 # Behind a load balancer, a refusal could rest on the node that was cut off
 
@@ -15,3 +15,5 @@ Test: go test ./client -count 1 -run '^TestARefusalIsNotRepeatedOnTheWordOfTheNo
 
 **Tried against it.** The client's other tests, and the end-to-end ones.
 In a second reading the test failed, with the refusal, once the block that was shown was forgotten. In 200 more cases each request for a head went at random to the node that lags, one to nine times in ten. Every order was signed, and none refused.
+
+**Since then** the Go client has lost its wait for a new block and for the signers' clocks and heads, and names the blocks of each answer ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.

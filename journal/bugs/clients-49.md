@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestAProxysOwnPageDoesNotConfirmTheTime$'
+Test: go test ./client -count 1 -run '^(TestALagThatTheClockHidesMakesNoAnswerFalse|TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld)$'
 
 # A proxy's own web page could confirm a slow clock
 
@@ -14,3 +14,5 @@ Test: go test ./client -count 1 -run '^TestAProxysOwnPageDoesNotConfirmTheTime$'
 **Cost.** None.
 
 **Tried against it.** By reading, a proxy on the same machine that invents another kind of reply, or rewrites a date, still passes. Signers do not sign the time.
+
+**Since then** the Go client has lost its wait for a new block and for the signers' clocks and heads, and names the blocks of each answer ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestAQuestionKeepsToASecondReadingOfTheHeads$'
+Test: go test ./client -count 1 -run '^TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld$'
 
 # A busy client's question chases the signers' latest heads
 
@@ -16,3 +16,5 @@ Other questions of the same client keep asking the signers, and the nodes are a 
 
 **Tried against it.** The tests of clients-69, clients-72 and clients-73, in which a block below the signers' heads must still prove nothing.
 In a second reading the test failed with the fix taken out. By reading, each kept reading is from after the question and needs three signers, so no older block is accepted. Nothing was found.
+
+**Since then** the Go client has lost its wait for a new block and for the signers' clocks and heads, and names the blocks of each answer ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.

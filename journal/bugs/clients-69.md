@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestASignerWithoutAHeadVouchesForNoBlock$'
+Test: go test ./client -count 1 -run '^TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld$'
 
 # A signer that has yet to read a block counts as no further on than any
 
@@ -30,3 +30,5 @@ The lab's lying signers give 0 too, so they now count as overstating. No real si
 The times fit this cost, but the heads that each command heard are not recorded. The stories restart those signers through `reconfigure`, which records no fault, so the judge knew of no cause.
 With the restarts added to a copy of each record, its unchanged rule excused all five, and the slowest other answer took 2.7 s. That rule excuses a wait of any length that meets such a fault.
 The 10 s did break N8, and are now about one ([outside-26](outside-26.md)). The stories record those restarts, and the rule is narrower ([checks-2](checks-2.md)).
+
+**Since then** the Go client has lost its wait for a new block and for the signers' clocks and heads, and names the blocks of each answer ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestTheSignersHeadsAreAskedForAgain$'
+Test: go test ./client -count 1 -run '^TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld$'
 
 # A question keeps to signers' heads that no block will reach
 
@@ -17,3 +17,5 @@ No block then proved anything to that question, so by reading `status --wait` ne
 **Tried against it.** The test passed 40 runs with the race detector on two crowded cores.
 In a second reading, both cases failed with the fix taken out. By reading, the later heads are always from after the question, and two readings' signers are never added together.
 It found that a question does not keep to the later reading ([clients-68](clients-68.md)), and that signers which restart can free one ([clients-69](clients-69.md)).
+
+**Since then** the Go client has lost its wait for a new block and for the signers' clocks and heads, and names the blocks of each answer ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.

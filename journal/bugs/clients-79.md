@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestASignerWithoutAHeadHoldsUpNoMoreThanOneThatIsDown$'
+Test: go test ./client -count 1 -run '^TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld$'
 
 # A signer without a head holds up an answer for longer than one that is down
 
@@ -20,3 +20,5 @@ A payment's stage ends so too, and is not given as it is when the signer is down
 
 **Tried against it.** The client's tests. By reading, it only adds an error, and accepts no block sooner. No real signer was restarted.
 A second reading found that the limit did not work as the client calls the rule ([clients-89](clients-89.md)).
+
+**Since then** the Go client has lost its wait for a new block and for the signers' clocks and heads, and names the blocks of each answer ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.

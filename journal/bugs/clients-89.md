@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestASignerWithoutAHeadHoldsUpNoMoreThanOneThatIsDown$'
+Test: go test ./client -count 1 -run '^TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld$'
 
 # The limit on the wait for signers' heads began again with each look
 
@@ -15,3 +15,5 @@ Test: go test ./client -count 1 -run '^TestASignerWithoutAHeadHoldsUpNoMoreThanO
 
 **Tried against it.** The client's tests. By reading, it accepts no block sooner.
 In a second reading, both cases failed with the fix taken out. Reading the other callers found nothing new.
+
+**Since then** the Go client has lost its wait for a new block and for the signers' clocks and heads, and names the blocks of each answer ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^(TestNodesThatLagALittleProveNoAbsence|TestNodesThatLagALittleShowNoNewBlock)$'
+Test: go test ./client -count 1 -run '^(TestALagThatTheClockHidesMakesNoAnswerFalse|TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld)$'
 
 # Through nodes that lag by under 3 s, the client denies a transfer that is in a block
 
@@ -20,3 +20,5 @@ A clock that is fast by up to 2 s now adds that much. On a ledger that idles, a 
 **Tried against it.** The tests of `lab/e2e` for the client, the commands, the admin and the SDK, and those on an idle anvil. `TestAReferencePaysOnceAcrossACrash` failed once, ten tests at a time on three crowded cores:
 one payment of 49 never reached a halted ledger's pool. The test starved its own node, as [changed-checks.md](../changed-checks.md) says. A ledger that stamps its blocks in the future still hides that much lag ([clients-72](clients-72.md)).
 A second reading saw the tests fail without the fix. On an idle ledger whose only new block came in the question's second, `AwaitNewBlock` could not tell after 30 s. With a block in the next second it ended at once.
+
+**Since then** the Go client has lost its wait for a new block and for the signers' clocks and heads, and names the blocks of each answer ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestAnAnswerFollowsSoonAfterARestartedSignerHasAHead$'
+Test: go test ./client -count 1 -run '^TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld$'
 
 # An answer waits 10 s after restarted signers are back
 
@@ -18,3 +18,5 @@ It had been put down to a restart that the story did not record ([checks-2](chec
 By reading, the wait is still 10 s if the third head is a liar's that overstates, and up to 3 s if another signer hangs.
 A second reading saw the test fail without the fix, and found no fault by reading. A question keeps its first reading, a later one counts only if three heads are reached, and the early asking stops once three signers have heads.
 Afterwards, `debts` and `theft` kept N8 under the narrower rule of checks-2. The statuses that met the restarts came at most 1.6 s after the signers were back.
+
+**Since then** the Go client has lost its wait for a new block and for the signers' clocks and heads, and names the blocks of each answer ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^(TestALoneNodeThatIsCutOffDoesNotPassForCurrent|TestNothingButWhatIsFinalRestsOnABlockFromBeforeTheQuestion|TestANodeOfAnIdleLedgerThatIsCutOffDoesNotPassForCurrent)$'
+Test: go test ./client -count 1 -run '^(TestALagThatTheClockHidesMakesNoAnswerFalse|TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld)$'
 
 # Through a node that had just been cut off, a status could be 40 s old
 
@@ -24,3 +24,5 @@ they are "cannot tell" at once, and not after 40 s. Sending waits for nothing. O
 
 **Tried against it.** The tests of `lab/e2e` that cut off, halt and delay nodes. Two of them asked about a halted ledger, and now have to say that it idles.
 A second reading found the old answer again wherever the ledger was said to idle, and added the signers' heights. The third test failed without them.
+
+**Since then** the Go client has lost its wait for a new block and for the signers' clocks and heads, and names the blocks of each answer ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.

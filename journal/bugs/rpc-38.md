@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestAStatusOutlastsAQuotaThatTheLinkToTheTagUsesUp$'
+Test: go test ./client -count 1 -run '^TestAnOldTransferUnderATagHasABoundedCostOverHTTP$'
 
 # A provider's quota could keep a command from ever linking the tag
 
@@ -18,3 +18,5 @@ and reads only the headers that are new.
 
 **Tried against it.** By reading, a quota that is lower than the chain's rate of blocks, or that is renewed less often than every 90 s, still gives no answer. Requests for the head do not wait.
 `trestle audit` and the admin's plans wait for the quota too, but take no new view if the state is gone by then. The last was then shown and fixed ([rpc-48](rpc-48.md)). The others were not run.
+
+**Since then** the Go client has lost its proofs against load balancers, and counts a URL that mixes nodes as one faulty node ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.

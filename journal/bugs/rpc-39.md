@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestAStoppedNodeBehindALoadBalancerDeniesNoDeposit$'
+Test: go test ./client -count 1 -run '^TestALoadBalancerThatChoosesByTheHashDeniesNoDeposit$'
 
 # Behind a load balancer, a node that had stopped could deny a transaction
 
@@ -16,3 +16,5 @@ The client's lookup said of a deposit with six confirmations that neither ledger
 
 **Tried against it.** A proxy that splits batches gets past it ([rpc-40](rpc-40.md)). It was not run against a hosted provider.
 A second reading ran it against stock geth, and a proxy that refuses batches. By reading, the batch's own errors are never shown, so they cannot quote an API key.
+
+**Since then** the Go client has lost its proofs against load balancers, and counts a URL that mixes nodes as one faulty node ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestAStoppedNodeDeniesNoDepositWhereBatches|^TestALoadBalancerNeitherDenies'
+Test: go test ./client -count 1 -run '^TestALoadBalancerThatChoosesByTheHashDeniesNoDeposit$'
 
 # Behind a load balancer that splits or refuses batches, a node that lags could deny a transaction
 
@@ -22,3 +22,5 @@ A pending transaction takes two more. Nothing changes where all URLs are WebSock
 **Tried against it.** Stock geth over HTTP, with a pending transaction and just after each block. A balancer that does not look at the hash passes the check by chance, at worst once in 184,756 times, and a status needs two lookups. One that does is [rpc-45](rpc-45.md).
 The SDK, by reading, gives no answer that rests on such a denial: it goes by the contracts' state at a block's hash.
 A second reading saw the tests fail without the fix, and found that it gave no denial on a quiet ledger ([rpc-54](rpc-54.md)), and that the API did not charge for it ([api-90](api-90.md)).
+
+**Since then** the Go client has lost its proofs against load balancers, and counts a URL that mixes nodes as one faulty node ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.

@@ -1,4 +1,4 @@
-Status: open
+Status: withdrawn
 Test: go test ./client -count 1 -run '^TestALoadBalancerThatChoosesByTheHashDeniesNoDeposit$'
 
 # A load balancer that chooses a node by the hash can deny a transaction
@@ -10,7 +10,7 @@ By reading, a cache of the empty reply has the same effect. So has a gateway tha
 
 **Cause.** Such a URL gives the very replies of a sound node to every request but those that name the hash. To those it gives the replies of a sound node that never had the transaction.
 
-**Why it is open.** So no request for the hash can tell the two apart, and nor can one for any other hash. The contracts' state has no transaction hashes, and logs cannot be filtered by one.
+**Why it cannot be fixed.** No request for the hash can tell the two apart, and nor can one for any other hash. The contracts' state has no transaction hashes, and logs cannot be filtered by one.
 That leaves reading every block since the deployment, or never denying a transaction through any URL. Either would take the answer away from everyone, and not only in a rare setting.
 A batch ([rpc-39](rpc-39.md)) and control requests (rpc-40) were tried, and cure the other balancers. WebSockets could get the same checks, at the costs that those entries give, but then no URL would avoid those costs.
 A later reading found no narrower "cannot tell": a URL that splits batches cannot be told from one that does not.
@@ -20,6 +20,11 @@ With 70 more blocks after the deposit, the same test got the same denial. So it 
 Checking the logs against the outbox's hash would cure the second, but no bound cures the first: a stopped node is soon behind by more than any search, and its URL then differs from a sound one only in blocks that are not read.
 The search was not kept. At peak, those 64 blocks of Ashgrove hold over 230,000 logs, which each denial over HTTP would have to read, to put the wrong answer off by 13 minutes.
 
-**Until then.** List the nodes themselves, or have the balancer drop a node that lags.
+**Withdrawn.** The claim was that a transaction which the nodes deny is on neither ledger, and has moved no money. By the argument above, no client can keep it
+through one URL: the balancer and a sound node that never had the transaction send the same bytes.
 
-**Test.** The first case, as an expected failure.
+- The answer is now "no such transfer up to Ashgrove block A and Brindle block B. The nodes show no transaction ...", and it ends with the advice to retry only with the same reference.
+- A URL that mixes nodes counts as one faulty node. Listed as one of three, it is outvoted. Listed alone, it is trusted as any lone node is, and its denial can be false.
+- Whether an order is paid never rests on a hash. A retry reads the reference's mark at a block's hash, which a node that lacks the block cannot deny.
+
+**Test.** Three such balancers. As one of three, each changes no answer. Alone, each gives the narrower denial, and a retry through it returns the first payment.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client ./internal/api -count 1 -run '^(TestAStoppedNodeDeniesNoLaterTransactionOnAQuietLedger|TestADenialOverHTTPIsChargedForWhatItAsks)$'
+Test: go test ./client -count 1 -run '^TestALoadBalancerThatChoosesByTheHashDeniesNoDeposit$'
 
 # On a quiet ledger, a stopped node could deny the payment of a debt
 
@@ -17,3 +17,5 @@ That check no longer shows a transaction to be pending, since it may have revert
 
 **Tried against it.** The balancers of [rpc-40](rpc-40.md). A second reading tried three Vaults in a row, and found [rpc-59](rpc-59.md). A stopped node denied no successor's payment, and no transaction was called pending
 after 1,024 empty blocks, with or without an earlier denial. By reading, under a tag the last payment is linked however old it is, so the limit of [rpc-53](rpc-53.md) can prevent the denial.
+
+**Since then** the Go client has lost its proofs against load balancers, and counts a URL that mixes nodes as one faulty node ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestADenialOnAQuietLedgerIsGivenForARetiredVault$'
+Test: go test ./client -count 1 -run '^TestThePaymentOfAnInheritedDebtIsNotDenied$'
 
 # The client of a retired Vault gave no denial on a quiet ledger, if an earlier Vault had paid a debt
 
@@ -15,3 +15,5 @@ Test: go test ./client -count 1 -run '^TestADenialOnAQuietLedgerIsGivenForARetir
 
 **Tried against it.** The test of rpc-55. A second reading saw the test fail without the fix. Of four Vaults, it let each of the first three pay the debt, stopped a node at each point before that, and asked every Vault's client for the payment.
 In those 24 cases, the stopped node denied it only to a later Vault's client, as a sound node does. It found [rpc-61](rpc-61.md), which is older.
+
+**Since then** the Go client has lost its proofs against load balancers, and counts a URL that mixes nodes as one faulty node ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.
