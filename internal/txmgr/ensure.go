@@ -213,7 +213,7 @@ func (r *run) send(ctx context.Context, at position) error {
 		})
 	case !r.isOnce():
 		return r.begin(ctx, at)
-	case r.front.since.hasWaited(at, bumpAfter): // The receipt may have been late.
+	case r.Eager || r.front.since.hasWaited(at, bumpAfter): // The receipt may have been late.
 		return Stop(fmt.Errorf("nonce %d, as of block %d: %w", r.slot.nonce, at.head.Number, ErrNonceTaken))
 	}
 	return nil

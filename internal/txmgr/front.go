@@ -64,7 +64,8 @@ func (r *run) waitingSince(s *slot, at position) moment {
 
 // isPassedOver reports whether a block could have included a slot's transaction, and did not.
 func (r *run) isPassedOver(s *slot, at position) bool {
-	return s.isAccepted && s.nonce == at.included && at.head.Number > r.waitingSince(s, at).block
+	since := r.waitingSince(s, at)
+	return s.isAccepted && s.nonce == at.included && (at.head.Number > since.block || r.Eager && since.hasWaited(at, bumpAfter))
 }
 
 // clearFront deals with the first free nonce, if it holds up the job and no other job looks after it.

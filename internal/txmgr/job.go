@@ -30,6 +30,9 @@ type Job struct {
 	Earlier []Sent
 
 	Replace Policy
+	// Eager is for a call whose delay costs more than gas. Its fee rises on a ledger that makes no blocks too, and ErrNonceTaken
+	// comes without a wait for a late receipt.
+	Eager bool
 
 	// Signed, if set, gets each transaction before it leaves. After an error that transaction is not sent.
 	Signed func(*types.Transaction) error
