@@ -18,10 +18,7 @@ const catchUpFor = 5 * time.Second
 // returned nil, no answer of this client is as of earlier ones. Use it to see a payment that another client has sent,
 // by passing that payment's MinBlock. A client sees its own payments without it.
 func (c *Client) Await(ctx context.Context, least transfer.MinBlock) error {
-	both, err := c.lookFrom(ctx, least)
-	if err == nil {
-		err = both.hearsay()
-	}
+	_, err := readFrom(ctx, c, least, func(views) (bool, error) { return true, nil })
 	if err == nil {
 		c.saw(least)
 	}
@@ -60,10 +57,14 @@ func (c *Client) lookFrom(ctx context.Context, least transfer.MinBlock) (views, 
 }
 
 // read calls do with a look at both ledgers, and again while a reorg disturbs it.
-func read[T any](ctx context.Context, c *Client, do func(views) (T, error)) (none T, _ error) {
+func read[T any](ctx context.Context, c *Client, do func(views) (T, error)) (T, error) {
+	return readFrom(ctx, c, c.minBlock(), do)
+}
+
+func readFrom[T any](ctx context.Context, c *Client, least transfer.MinBlock, do func(views) (T, error)) (none T, _ error) {
 	for deadline := time.Now().Add(catchUpFor); ; {
 		var answer T
-		both, err := c.look(ctx)
+		both, err := c.lookFrom(ctx, least)
 		if err == nil {
 			err = both.hearsay()
 		}

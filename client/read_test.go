@@ -222,3 +222,24 @@ func TestAnAnswerTakesFewRequests(t *testing.T) {
 		}
 	}
 }
+
+// One node of three is down, and a reorg reaches one of the others half a second before the last.
+func TestNodesThatDifferForAMomentFailNoAnswer(t *testing.T) {
+	t.Parallel()
+	w, made, questions := askedWorld(t)
+	replaced := w.Ashgrove.Tip().Header
+	w.Ashgrove.Reorg(1, true)
+	questions["await"] = func(ctx context.Context, c *Client) (transfer.AsOf, error) {
+		return tipsOf(w.Ashgrove, w.Brindle), c.Await(ctx, transfer.MinBlockOn(protocol.Ashgrove, replaced.Number))
+	}
+	for name, ask := range questions {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(made))
+			late, down := delayed{cloneOf(w.Ashgrove), replaced, made.Add(time.Second / 2)}, &evmtest.Node{Chain: cloneOf(w.Ashgrove).Chain, Down: true}
+			c := clientOf(w, ethrpc.NewQuorum(w.Ashgrove, late, down), ethrpc.NewQuorum(w.Brindle))
+			if asOf, err := ask(t.Context(), c); err != nil || asOf != tipsOf(w.Ashgrove, w.Brindle) {
+				t.Errorf("%s is as of %+v: %v", name, asOf, err)
+			}
+		})
+	}
+}
