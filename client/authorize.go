@@ -24,6 +24,9 @@ var (
 		"ReceiveWithAuthorization(address from,address to,uint256 value,uint256 validAfter,uint256 validBefore,bytes32 nonce)"))
 )
 
+// stateLife is how long a block's state is counted on. Most nodes keep 128 states, and a long history is slow to read.
+const stateLife = 10 * time.Second
+
 // Authorization is an order signed by its sender. Anyone may submit it and pay its gas, and nobody can alter it.
 type Authorization struct {
 	Order
@@ -44,39 +47,49 @@ func (c *Client) Authorize(ctx context.Context, key Key, order Order, validFor t
 	if err := order.validate(c.deployment); err != nil {
 		return Authorization{}, err
 	}
-	source, lookup, account := c.source(order.Direction), c.lookUp(key.Address(), order), accountOf(key)
-	var at *view
-	var a Authorization
-	for {
-		var paid bool
-		if err := func() (err error) {
-			if at, paid, err = source.checkAtHead(ctx, func(at *view) (bool, error) { return lookup.paidAt(ctx, at) }); err != nil || paid {
-				return err
-			}
-			a = newAuthorization(lookup, at.head, validFor)
-			if err = c.preflight(ctx, at, account.Account, order); err == nil {
-				_, err = c.checkOwnAddress(ctx, at, account, lookup)
-			}
-			if err == nil && order.Direction == protocol.Deposits {
-				a.TokenSignature, err = c.tokenSignatureIfNeeded(ctx, at, account, a)
-			}
-			return doubted(err, at.behind)
-		}(); err != nil {
-			return Authorization{}, err
-		}
-		if !paid {
-			break
-		}
-		if _, settled, err := lookup.settle(ctx, at); settled {
-			return Authorization{Order: order, From: account.Account}, err
-		}
+	lookup, account := c.lookUp(key.Address(), order), accountOf(key)
+	at, err := c.findUnpaid(ctx, lookup)
+	if err != nil {
+		return Authorization{}, err
+	} else if at == nil {
+		return Authorization{Order: order, From: account.Account}, nil
 	}
 
-	var err error
+	a := newAuthorization(lookup, at.head, validFor)
+	if err = c.preflight(ctx, at, account.Account, order); err == nil {
+		_, err = c.checkOwnAddress(ctx, at, account, lookup)
+	}
+	if err == nil && order.Direction == protocol.Deposits {
+		a.TokenSignature, err = c.tokenSignatureIfNeeded(ctx, at, account, a)
+	}
+	if err != nil {
+		return Authorization{}, doubted(err, at.behind)
+	}
 	if a.Signature, err = account.sign(c.digest(a)); err != nil {
 		return Authorization{}, fmt.Errorf("sign the order: %w", err)
 	}
 	return a, nil
+}
+
+// findUnpaid returns a view in which the lookup's order is unpaid, or nil if it has been paid as it says.
+func (c *Client) findUnpaid(ctx context.Context, lookup *paymentLookup) (*view, error) {
+	for isFirst := true; ; isFirst = false {
+		began := time.Now()
+		at, err := c.source(lookup.orders[0].Direction).lookToSend(ctx)
+		if err != nil {
+			return nil, err
+		}
+		switch paid, err := lookup.paidAt(ctx, at); {
+		case err != nil:
+			return nil, err
+		case paid:
+			if _, settled, err := lookup.settle(ctx, at); settled {
+				return nil, err
+			}
+		case !isFirst || time.Since(began) < stateLife: // A second look reads only the batches since the first.
+			return at, nil
+		}
+	}
 }
 
 // tokenSignatureIfNeeded returns nil if the deposit is to be taken from the sender's allowance.
@@ -94,7 +107,7 @@ func (c *Client) tokenSignatureIfNeeded(ctx context.Context, l *view, account Sm
 	if signs, err := l.TokenHasEIP3009(ctx, head.Hash); err != nil {
 		return nil, err
 	} else if !signs {
-		return nil, refuse("this dollar token cannot be moved by a signature (EIP-3009), so %s must first approve the Vault, %s, for %s; "+
+		return nil, l.refuse("this dollar token cannot be moved by a signature (EIP-3009), so %s must first approve the Vault, %s, for %s; "+
 			"or send the deposit from that account, which approves it", a.From, l.contract, a.Amount)
 	}
 	return c.signForToken(ctx, l, account, a)
@@ -106,9 +119,9 @@ func (c *Client) Submit(ctx context.Context, payer Key, a Authorization) (Sent, 
 		return Sent{}, err
 	}
 	lookup := c.lookUp(a.From, a.Order)
-	return c.sendOnce(ctx, payer, lookup, func(*view) (step, error) {
+	return c.sendOnce(ctx, payer, lookup, func(at *view) (step, error) {
 		if lookup.history.Batches != a.Batches {
-			return step{}, refuse("%w", ErrStaleAuthorization)
+			return step{}, at.refuse("%w", ErrStaleAuthorization)
 		}
 		next := c.authorizedStep(a)
 		next.isSponsored = true

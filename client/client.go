@@ -60,19 +60,6 @@ type endpoint struct {
 	sendState
 }
 
-// sendState is what an endpoint remembers of the transactions that it has sent.
-type sendState struct {
-	pool *ethrpc.Nodes
-	// sending is held from reading an account's next nonce until a node has the transaction.
-	sending sync.Mutex
-	turns   sync.Map // a semaphore for each account that has sent through this client
-	nonces  sync.Map // for each of those, the nonce after the last that a node took
-	pools   sync.Map // a poolWatch for each that has been held up
-	// pending has the pendingHashes of each account, which are also kept in sentDir unless that is empty.
-	pending sync.Map
-	sentDir string
-}
-
 // Open returns a client, which connects to the nodes when it first needs them.
 func Open(config Config) (*Client, error) {
 	if err := errors.Join(config.Deployment.Validate(), config.check()); err != nil {
@@ -110,7 +97,6 @@ func (c *Client) connect(ctx context.Context, side protocol.Side, settings NodeC
 		Bridge: bridge.Bridge{RPC: nodes, End: end}, name: c.deployment.Name(side), contract: end.Bridge, side: side,
 		nodes: nodes, watched: sync.OnceValue(func() *ethrpc.Quorum { close(isNeeded); return watched }),
 		maxFeeGwei: settings.MaxFeeGwei, maxHeadAge: settings.MaxHeadAge.Duration,
-		sendState: sendState{pool: ethrpc.Dial(end.ChainID, settings.URLs...), sentDir: c.config.SentDir},
 	}
 }
 
@@ -121,8 +107,6 @@ func (c *Client) Config() Config { return c.config }
 func (c *Client) Close() {
 	c.stop()
 	c.watchers.Wait()
-	c.ashgrove.pool.Close()
-	c.brindle.pool.Close()
 }
 
 func (c *Client) source(direction protocol.Direction) *endpoint {

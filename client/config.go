@@ -23,9 +23,11 @@ type Config struct {
 	SignersCA string     `toml:"signers_ca,omitempty"`
 	Ashgrove  NodeConfig `toml:"ashgrove"`
 	Brindle   NodeConfig `toml:"brindle"`
-	// SentDir, if set, is a folder for the hashes of pending transactions. With it, a later process can speed up a stuck one
-	// on nodes that hide their mempools. It holds no secret, and losing it never makes anything be paid twice.
-	SentDir string `toml:"-"`
+	// KeepPending keeps the client from replacing a transaction of the key that it did not send. By default it replaces one
+	// that has held up a payment for six blocks.
+	KeepPending bool `toml:"-"`
+	// Trouble, if set, is told why a call that sends is still waiting. Concurrent calls may call it concurrently.
+	Trouble func(error) `toml:"-"`
 }
 
 // NodeConfig says how to reach one ledger.

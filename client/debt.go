@@ -10,7 +10,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -23,15 +22,14 @@ func (c *Client) PayDebt(ctx context.Context, payer Key, creditor common.Address
 	var wokenAt time.Time
 	var wasAlone bool
 	l := c.ashgrove
-	var checked *view
-	at, ours, err := l.transact(ctx, payer, idempotentCall{
-		next: func(head ethrpc.Header) (step, error) {
-			status, err := checked.Status(ctx, head.Hash)
+	at, ours, err := c.ensure(ctx, l, payer, idempotentCall{
+		next: func(at *view) (step, error) {
+			status, err := at.Status(ctx, at.head.Hash)
 			if err != nil {
 				return step{}, err
 			}
-			err = checkRoomForDebt(status, now.Owed)
-			if err != nil && min(time.Since(time.Unix(int64(head.Time), 0)), time.Since(wokenAt)) > idleAfter {
+			err = at.checkRoomForDebt(status, now.Owed)
+			if err != nil && min(time.Since(time.Unix(int64(at.head.Time), 0)), time.Since(wokenAt)) > idleAfter {
 				wokenAt = time.Now() // Only a new block can show that the caps have refilled, so this call does nothing.
 				return step{Call: Call{To: accountOf(payer).Key.Address()}}, nil
 			}
@@ -42,10 +40,10 @@ func (c *Client) PayDebt(ctx context.Context, payer Key, creditor common.Address
 				return false, err
 			}
 			// A record that one node gave alone is replaced, unless the debt has been paid since.
-			if checked = at; before.Owed == 0 || wasAlone && now.Owed > 0 {
+			if before.Owed == 0 || wasAlone && now.Owed > 0 {
 				wasAlone = at.isAlone
 				if before = now; now.Owed == 0 {
-					return false, refuse("the Vault owes %s nothing", creditor)
+					return false, at.refuse("the Vault owes %s nothing", creditor)
 				}
 			}
 			return now.Owed == 0, nil
@@ -57,20 +55,21 @@ func (c *Client) PayDebt(ctx context.Context, payer Key, creditor common.Address
 	if at.isAlone {
 		return Sent{}, fmt.Errorf("only one node says that the debt is gone: %w", at.behind)
 	}
-	c.saw(transfer.MinBlockOn(protocol.Ashgrove, now.PaidAt))
+	paidAt := transfer.MinBlockOn(protocol.Ashgrove, now.PaidAt)
+	c.saw(paidAt)
 	tx, err := at.paymentInFull(ctx, before, now)
-	return Sent{Tx: tx, Repeat: err == nil && !slices.Contains(ours.hashes, tx)}, err
+	return Sent{Tx: tx, MinBlock: paidAt, Repeat: err == nil && !slices.Contains(ours.hashes, tx)}, err
 }
 
 // checkRoomForDebt returns an error unless a payment is worth its gas. The burst cap refills a little in every block, so a part
 // is paid only if it is as large as a transfer can be.
-func checkRoomForDebt(status bridge.Status, owed protocol.Amount) error {
+func (v *view) checkRoomForDebt(status bridge.Status, owed protocol.Amount) error {
 	limits := status.Limits()
 	part := min(owed, limits.Max())
 	lane := limits.LaneOf(part)
 	switch daily := protocol.Amount(status.Allowance.DailyRoom[lane]); {
 	case daily < part:
-		return refuse("%s is still owed, and the daily cap has room for %s; try again once it has refilled", owed, daily)
+		return v.refuse("%s is still owed, and the daily cap has room for %s; try again once it has refilled", owed, daily)
 	case status.Room(lane) < part:
 		return fmt.Errorf("%s is still owed, and %w", owed, errBurstSpent)
 	}

@@ -201,9 +201,9 @@ func (p *paymentLookup) note(sent []payment) {
 }
 
 // result explains what anyPaid found. ours are the transactions that this call sent.
-func (p *paymentLookup) result(ours []common.Hash) (Sent, error) {
+func (p *paymentLookup) result(at *view, ours []common.Hash) (Sent, error) {
 	if p.whole != nil {
-		sent := Sent{Tx: p.whole.Tx, Repeat: !slices.Contains(ours, p.whole.Tx)}
+		sent := Sent{Tx: p.whole.Tx, MinBlock: transfer.MinBlockOn(at.side, p.whole.Block), Repeat: !slices.Contains(ours, p.whole.Tx)}
 		if p.whole.endpoint != p.source.Bridge {
 			sent.OtherBridge = p.whole.endpoint
 		}
@@ -223,33 +223,29 @@ func (p *paymentLookup) result(ours []common.Hash) (Sent, error) {
 		// SECURITY: what this call sent is public, and is good again if a reorg drops the other payment.
 		return Sent{}, fmt.Errorf("%w if a reorg undoes another: %s; send the same order again to learn which stands", ErrUnconfirmed, strings.Join(paid, "; "))
 	}
-	return Sent{}, refuse("%s; leave out what is paid, and give each new payment a new reference", strings.Join(paid, "; "))
+	return Sent{}, at.refuse("%s; leave out what is paid, and give each new payment a new reference", strings.Join(paid, "; "))
 }
 
 // settle is result for a call that has sent nothing. A refusal makes its caller give up an order or rename it, so it needs
 // payments that are final. Until they are, settle pauses and returns false, and the caller must look again.
 func (p *paymentLookup) settle(ctx context.Context, at *view) (_ Sent, settled bool, _ error) {
-	sent, refusal := p.result(nil)
-	isCurrent := at.behind == nil
-	if refusal == nil && (isCurrent || p.willWait && sent.Traceable() == nil) {
+	sent, refusal := p.result(at, nil)
+	if refusal == nil && (at.behind == nil || p.willWait && sent.Traceable() == nil) {
 		return sent, true, nil
 	}
 	if at.isAlone {
 		return Sent{}, true, fmt.Errorf("only one node says that the reference has been paid: %w", at.behind)
 	}
-	head := at.head
 	_, rule, err := at.state(ctx)
 	if err != nil {
 		return Sent{}, true, err
 	}
 	for _, paid := range p.payments {
 		switch {
-		case rule.FinalAt(paid.Lane, paid.Block) <= head.Number:
+		case rule.FinalAt(paid.Lane, paid.Block) <= at.head.Number:
 		case at.behind != nil:
 			return Sent{}, true, fmt.Errorf("a reorg may have undone the payment in transaction %s: %w", paid.Tx, at.behind)
-		case refusal == nil && !sleep(ctx, pollEvery):
-			return Sent{}, true, fmt.Errorf("%w: the nodes show the payment in transaction %s, but have had no new block since: %w", ErrCannotTell, paid.Tx, ctx.Err())
-		case refusal != nil && !sleep(ctx, recheckEvery):
+		case !sleep(ctx, recheckEvery):
 			return Sent{}, true, fmt.Errorf("another payment has the reference, in transaction %s, and is not final yet: %w", paid.Tx, ctx.Err())
 		default:
 			return Sent{}, false, nil

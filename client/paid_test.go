@@ -193,7 +193,7 @@ func TestReferencesCarryOverToASuccessor(t *testing.T) {
 	l.call(old, status.References, references.PackSetEndpoint(successor)) // This is the handover's effect on references.
 	for reference, tx := range paidIn {
 		lookup, paid, _, err := l.lookUp(burns(reference))
-		if sent, _ := lookup.result(nil); !paid || sent != (Sent{tx, true, old}) || !errors.Is(sent.Traceable(), ErrRefused) {
+		if sent, _ := lookup.result(viewOf(l.bridge(), l.Tip().Header), nil); !paid || sent.Tx != tx || !sent.Repeat || sent.OtherBridge != old || !errors.Is(sent.Traceable(), ErrRefused) {
 			t.Errorf("%s gave %+v, %v", reference, sent, err)
 		}
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
-	"golang.org/x/sync/semaphore"
 
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
@@ -22,6 +21,8 @@ const ownAuthorizationLife = time.Hour
 // Sent says which transaction carried a payment. It is in a block, but a reorg may still undo it.
 type Sent struct {
 	Tx common.Hash `json:"tx"`
+	// MinBlock is the payment's block. Pass it to the API or to another client, for an answer that includes the payment.
+	MinBlock transfer.MinBlock `json:"min_block"`
 	// Repeat means that the order had already been paid, so this call moved no money.
 	Repeat bool `json:"repeat"`
 	// OtherBridge is set if a predecessor or a successor of this bridge carried the payment, and is its address on the source.
@@ -78,20 +79,7 @@ func (c *Client) send(ctx context.Context, key Key, order Order, willWait bool) 
 	}
 	source, lookup := c.source(order.Direction), c.lookUp(key.Address(), order)
 	lookup.willWait = willWait
-	share, byAllowance := int64(1), false
-	if order.Direction == protocol.Deposits {
-		at, err := source.lookToSend(ctx)
-		if err == nil {
-			byAllowance, err = at.prefersAllowance(ctx, key.Address())
-		}
-		if err != nil {
-			return Sent{}, err
-		}
-	}
-	if byAllowance {
-		share = wholeTurn // Two deposits at once would keep replacing each other's approval.
-	}
-	release, err := source.takeTurn(ctx, key.Address(), share)
+	release, byAllowance, err := source.turnToSend(ctx, key.Address(), order.Direction)
 	if err != nil {
 		return Sent{}, err
 	}
@@ -113,61 +101,82 @@ func (c *Client) send(ctx context.Context, key Key, order Order, willWait bool) 
 	})
 }
 
+// turnToSend takes the turn for a single payment, and says whether that is a deposit from an allowance.
+func (l *endpoint) turnToSend(ctx context.Context, account common.Address, direction protocol.Direction) (release func(), byAllowance bool, err error) {
+	if release, err = l.takeTurn(ctx, account, 1); err != nil || direction != protocol.Deposits {
+		return release, false, err
+	}
+	at, err := l.lookToSend(ctx)
+	if err == nil {
+		byAllowance, err = at.prefersAllowance(ctx, account)
+	}
+	if err == nil && !byAllowance {
+		return release, false, nil
+	}
+	if release(); err == nil {
+		release, err = l.takeTurn(ctx, account, wholeTurn) // Two deposits at once would keep replacing each other's approval.
+	}
+	return release, true, err
+}
+
 // sendOnce sends the lookup's orders until one of their references is paid. next is called just after the lookup has found
 // them unpaid, and returns an approval or the calldata of the payment. If the sender's history changes before the payment
 // is included, the contract refuses it, and the next round checks the new history.
 func (c *Client) sendOnce(ctx context.Context, payer Key, lookup *paymentLookup, next func(*view) (step, error)) (Sent, error) {
 	source, admitted, isSpendable := c.source(lookup.orders[0].Direction), false, false
-	var checked *view
 	call := idempotentCall{
-		done: func(at *view) (bool, error) { checked = at; return lookup.paidAt(ctx, at) },
-		next: func(head ethrpc.Header) (step, error) {
+		done: func(at *view) (bool, error) { return lookup.paidAt(ctx, at) },
+		next: func(at *view) (_ step, err error) {
 			if !admitted {
-				if err := c.preflight(ctx, checked, lookup.from, lookup.orders...); err != nil {
+				if err = c.preflight(ctx, at, lookup.from, lookup.orders...); err != nil {
 					return step{}, err
 				}
 				admitted = true
 			}
 			if !isSpendable {
-				var err error
-				if isSpendable, err = c.checkOwnAddress(ctx, checked, accountOf(payer), lookup); err != nil {
+				if isSpendable, err = c.checkOwnAddress(ctx, at, accountOf(payer), lookup); err != nil {
 					return step{}, err
 				}
 			}
-			payment, err := next(checked)
+			payment, err := next(at)
 			if err != nil || payment.isApproval {
 				return payment, err
 			}
-			status, err := checked.Status(ctx, head.Hash)
-			if err != nil {
-				return step{}, err
-			}
-			payment.To, payment.Value, payment.spareGas = source.contract, new(big.Int), splitGas(status.Limits(), lookup.orders)
-			for _, order := range lookup.orders {
-				payment.Value.Add(payment.Value, status.Fee(order.Amount))
-			}
-			return payment, nil
+			return at.withFees(ctx, payment, lookup.orders)
 		},
 	}
 	for approved := false; ; {
-		at, ours, err := source.transact(ctx, payer, call)
-		if err != nil {
-			return Sent{}, err
+		at, ours, err := c.ensure(ctx, source, payer, call)
+		approved = approved || ours.isApproved
+		sent, settled := Sent{}, true
+		if err == nil && len(ours.hashes) > 0 {
+			sent, err = lookup.result(at, ours.hashes)
+		} else if err == nil {
+			sent, settled, err = lookup.settle(ctx, at)
 		}
-		if lookup.whole != nil {
-			c.saw(transfer.MinBlockOn(source.side, lookup.whole.Block))
+		switch {
+		case !settled:
+			continue
+		case approved && errors.Is(err, ErrRefused):
+			err = refusedAfterApproval(err)
+		case err == nil && !at.isAlone:
+			c.saw(sent.MinBlock)
 		}
-		if len(ours.hashes) > 0 {
-			return lookup.result(ours.hashes)
-		}
-		approved = approved || ours.accepted
-		if sent, settled, err := lookup.settle(ctx, at); settled {
-			if approved && errors.Is(err, ErrRefused) {
-				err = refusedAfterApproval(err)
-			}
-			return sent, err
-		}
+		return sent, err
 	}
+}
+
+// withFees addresses a payment to the contract, with the fees of its orders.
+func (v *view) withFees(ctx context.Context, payment step, orders []Order) (step, error) {
+	status, _, err := v.state(ctx)
+	if err != nil {
+		return step{}, err
+	}
+	payment.To, payment.Value, payment.spareGas = v.contract, new(big.Int), splitGas(status.Limits(), orders)
+	for _, order := range orders {
+		payment.Value.Add(payment.Value, status.Fee(order.Amount))
+	}
+	return payment, nil
 }
 
 // approval returns the next step towards letting the contract take exactly the amount needed, or the zero step if it already may.
@@ -198,15 +207,4 @@ func (l *view) prefersAllowance(ctx context.Context, account common.Address) (bo
 	}
 	signs, err := l.TokenHasEIP3009(ctx, l.head.Hash)
 	return !signs, err
-}
-
-// wholeTurn is a batch's share of its sender's turn, where a single payment's is one.
-const wholeTurn = 1 << 30
-
-// takeTurn keeps a batch from overlapping with this client's other payments from the same account. Overlap is safe,
-// but whichever lands second is refused for an outdated history, and wastes its gas.
-func (l *endpoint) takeTurn(ctx context.Context, account common.Address, share int64) (release func(), _ error) {
-	stored, _ := l.turns.LoadOrStore(account, semaphore.NewWeighted(wholeTurn))
-	turn := stored.(*semaphore.Weighted)
-	return func() { turn.Release(share) }, turn.Acquire(ctx, share)
 }

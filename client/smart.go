@@ -74,7 +74,7 @@ func (c *Client) checkOwnAddress(ctx context.Context, source *view, caller Smart
 	if code, err = destination.nodes.Code(ctx, from, destination.head.Hash); err != nil || len(code) > 0 {
 		return err == nil, err
 	}
-	refusal := refuse("%s is a contract, and has no code on %s, so nobody may be able to spend what it got; name another recipient", from, destination.name)
+	refusal := destination.refuse("%s is a contract, and has no code on %s, so nobody may be able to spend what it got; name another recipient", from, destination.name)
 	return false, doubted(refusal, destination.behind)
 }
 

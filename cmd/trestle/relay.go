@@ -13,7 +13,7 @@ import (
 )
 
 func relayCommand() *cobra.Command {
-	return walletCommand(&cobra.Command{
+	return withReplacePending(walletCommand(&cobra.Command{
 		Use:   "relay TX|ID",
 		Short: "Deliver a transfer with your own gas, when no coordinator does",
 		Long: `Delivers a transfer without any coordinator, and its refund if it gets one. If it is owed, has the debt paid.
@@ -37,5 +37,5 @@ It need not be your transfer. Your key pays the gas, also of the other transfers
 			return err
 		}
 		return w.conclude(args[0], named, transfers, waitFlags{})
-	})
+	}))
 }

@@ -40,7 +40,8 @@ type sending struct {
 
 // payment is the result of a deposit or a burn.
 type payment struct {
-	Reference string `json:"reference"`
+	Reference string            `json:"reference"`
+	MinBlock  transfer.MinBlock `json:"min_block"`
 	transfer.Transfer
 }
 
@@ -60,6 +61,13 @@ reference that another program has sent or is still sending, alone or in a batch
 	flags.StringVar(&s.order.Reference, "ref", "", "your own name for this payment, such as an invoice number (default a random one)")
 	flags.BoolVar(&s.quote, "quote", false, "say what it would wait for, and send nothing")
 	s.register(command)
+	return withReplacePending(command)
+}
+
+const replacePendingFlag = "replace-pending"
+
+func withReplacePending(command *cobra.Command) *cobra.Command {
+	command.Flags().Bool(replacePendingFlag, false, "cancel an earlier transaction of the key if it is stuck and in the way")
 	return command
 }
 
@@ -98,21 +106,21 @@ func (s *sending) run(ctx context.Context, w *wallet, args []string) (err error)
 	if mayWait {
 		w.say("%s", describeCapWait(quote))
 	}
-	transfer, err := s.pay(ctx, w, w.Client, key, order)
+	paid, err := s.pay(ctx, w, w.Client, key, order)
 	switch {
 	case errors.Is(err, client.ErrRefused):
 		return err
 	case err != nil:
 		return fmt.Errorf("%w\nRun the same command with %s to carry on. It will not pay twice", err, refFlag(order.Reference))
 	}
-	text := fmt.Sprintf("It is in transaction %s. Its stage is not known.\n", transfer.Source.Hash)
-	if transfer.Stage != "" {
-		text = describe(w.file.Deployment, transfer)
+	text := fmt.Sprintf("It is in transaction %s. Its stage is not known.\n", paid.Source.Hash)
+	if paid.Stage != "" {
+		text = describe(w.file.Deployment, paid)
 	}
-	if err := w.result(payment{order.Reference, transfer}, text); err != nil {
+	if err := w.result(payment{order.Reference, transfer.MinBlockOn(order.Direction.Source(), paid.Source.Block), paid}, text); err != nil {
 		return err
 	}
-	return s.verdict(transfer)
+	return s.verdict(paid)
 }
 
 var plainWord = regexp.MustCompile(`^[\w./:-]+$`)
@@ -144,9 +152,9 @@ func (s *sending) pay(ctx context.Context, w *wallet, bridge payer, key client.K
 		return transfer.Transfer{}, err
 	}
 	if sent.Repeat {
-		w.say("that reference has been paid already, in transaction %s, and is not paid again", sent.Tx)
+		w.say("that reference has been paid already, in transaction %s, and is not paid again (min_block %s)", sent.Tx, sent.MinBlock)
 	} else {
-		w.say("sent in transaction %s", sent.Tx)
+		w.say("sent in transaction %s (min_block %s)", sent.Tx, sent.MinBlock)
 	}
 	if s.waits() {
 		paid, err := bridge.Pay(ctx, key, order, w.watching(s.final))
@@ -161,7 +169,8 @@ func (s *sending) pay(ctx context.Context, w *wallet, bridge payer, key client.K
 	if errors.Is(err, client.ErrCannotTell) && ctx.Err() == nil {
 		w.say("its stage: %v", err)
 		return transfer.Transfer{
-			Direction: order.Direction, Sender: key.Address(), Recipient: order.To, Amount: order.Amount, Ref: order.Ref(), Source: transfer.Tx{Hash: sent.Tx},
+			Direction: order.Direction, Sender: key.Address(), Recipient: order.To, Amount: order.Amount, Ref: order.Ref(),
+			Source: transfer.Tx{Hash: sent.Tx, Block: sent.MinBlock[order.Direction.Source()]},
 		}, nil
 	}
 	if err != nil {

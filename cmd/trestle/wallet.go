@@ -9,7 +9,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -62,9 +61,8 @@ func walletCommand(command *cobra.Command, run func(context.Context, *wallet, []
 		if err != nil {
 			return usageError(err)
 		}
-		if cache, err := os.UserCacheDir(); err == nil {
-			w.file.SentDir = filepath.Join(cache, "trestle", "sent")
-		}
+		mayReplace, _ := command.Flags().GetBool(replacePendingFlag) // Only the commands that send have the flag.
+		w.file.KeepPending, w.file.Trouble = !mayReplace, w.watching(false).Trouble
 		if w.Client, err = client.Open(w.file.Config); err != nil {
 			return usageError(err)
 		}

@@ -120,21 +120,17 @@ func (a *Account) takeNext(from uint64) *slot {
 	return a.hold(nonce)
 }
 
-// takeFirst is takeNext for a job that must not go beyond what its own head shows.
-func (a *Account) takeFirst(from uint64) *slot {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.hold(a.firstUnheld(from))
-}
-
 // take holds a nonce. It returns nil if a job holds it already.
-func (a *Account) take(nonce uint64) *slot {
+func (a *Account) take(nonce uint64) *slot { return a.takeBetween(nonce, nonce+1) }
+
+// takeBetween holds the first nonce of a range that no job holds, or returns nil.
+func (a *Account) takeBetween(from, before uint64) *slot {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.firstUnheld(nonce) != nonce {
-		return nil
+	if nonce := a.firstUnheld(from); nonce < before {
+		return a.hold(nonce)
 	}
-	return a.hold(nonce)
+	return nil
 }
 
 func (a *Account) firstUnheld(nonce uint64) uint64 {

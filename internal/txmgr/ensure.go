@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -25,7 +26,7 @@ const (
 // Ensure sends a job's call, raises its fee and sends it again, until the ledger shows the effect. Any number of calls may
 // run at once, and those for which there is no room wait their turn.
 //
-// Until a transaction is signed, any error ends it. From then on only ctx and errors marked by Stop do, and what is in
+// Until a transaction is signed, any error ends it, unless Later has marked it. From then on only ctx and errors marked by Stop do, and what is in
 // Result.Sent may still be included.
 func Ensure(ctx context.Context, account *Account, job Job) (Result, error) {
 	if err := account.jobs.Acquire(ctx, 1); err != nil {
@@ -44,7 +45,7 @@ func Ensure(ctx context.Context, account *Account, job Job) (Result, error) {
 			return r.result, errors.Join(ctx.Err(), r.trouble)
 		case IsStop(err):
 			return r.result, err
-		case err != nil && len(r.result.Sent) == 0 && r.shownAt == nil:
+		case err != nil && len(r.result.Sent) == 0 && r.shownAt == nil && !isLater(err):
 			if falseStarts++; falseStarts == maxFalseStarts || !r.hasHeadMoved(ctx) {
 				return r.result, err
 			}
@@ -204,12 +205,15 @@ func (r *run) send(ctx context.Context, at position) error {
 	case r.slot == nil && r.isOnce():
 		return r.beginOnce(ctx, at)
 	case r.slot != nil && at.included <= r.slot.nonce:
+		if isGap, err := r.moveIntoGap(ctx, at); isGap || err != nil {
+			return err
+		}
 		return r.account.offerAgain(ctx, r.slot, at.head, r.isPassedOver(r.slot, at), func() error {
 			d, err := r.draft(ctx, at)
 			if err != nil {
 				return err
 			}
-			return r.offer(ctx, at, d)
+			return r.offer(ctx, r.slot, at, d)
 		})
 	case !r.isOnce():
 		return r.begin(ctx, at)
@@ -271,17 +275,17 @@ func (r *run) beginOnce(ctx context.Context, at position) (err error) {
 	if r.Nonce != nil {
 		r.slot = r.account.take(*r.Nonce)
 	} else {
-		r.slot = r.account.takeFirst(at.included)
+		r.slot = r.account.takeBetween(at.included, math.MaxUint64)
 	}
 	if r.slot == nil {
 		return nil
 	}
-	if pending > r.slot.nonce && !r.mayReplace(at) {
+	if pending > r.slot.nonce && !r.mayReplace(r.slot, at) {
 		r.account.release(r.slot)
 		r.slot = nil
 		return nil
 	}
-	return r.offer(ctx, at, d)
+	return r.offer(ctx, r.slot, at, d)
 }
 
 func (r *run) draft(ctx context.Context, at position) (draft, error) {
@@ -292,20 +296,20 @@ func (r *run) draft(ctx context.Context, at position) (draft, error) {
 	return r.account.draft(ctx, at.head, call)
 }
 
-func (r *run) offer(ctx context.Context, at position, d draft) error {
-	mayReplace := r.mayReplace(at)
-	err := r.account.offer(ctx, r.slot, d, mayReplace, r.signed)
+func (r *run) offer(ctx context.Context, s *slot, at position, d draft) error {
+	mayReplace := r.mayReplace(s, at)
+	err := r.account.offer(ctx, s, d, mayReplace, r.signed)
 	if err == nil {
 		r.trouble = nil
-	} else if ethrpc.IsReplacementUnderpriced(err) && !mayReplace && r.isStuck(r.slot.nonce, at) {
-		return fmt.Errorf("%w: %w", &BlockedError{r.account.key.Address(), r.slot.nonce}, err)
+	} else if ethrpc.IsReplacementUnderpriced(err) && !mayReplace && r.isStuck(s.nonce, at) {
+		return fmt.Errorf("%w: %w", &BlockedError{r.account.key.Address(), s.nonce}, err)
 	}
 	return err
 }
 
-// mayReplace reports whether the job may outbid an unknown transaction that has its nonce.
-func (r *run) mayReplace(at position) bool {
-	return r.Replace == ReplaceAtOnce || len(r.Earlier) > 0 || r.Replace == ReplaceStuck && r.isStuck(r.slot.nonce, at)
+// mayReplace reports whether the job may outbid an unknown transaction that has a slot's nonce.
+func (r *run) mayReplace(s *slot, at position) bool {
+	return r.Replace == ReplaceAtOnce || len(r.Earlier) > 0 || r.Replace == ReplaceStuck && r.isStuck(s.nonce, at)
 }
 
 func (r *run) signed(tx *types.Transaction) error {

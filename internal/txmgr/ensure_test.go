@@ -273,7 +273,7 @@ func TestAGapIsFilledUnlessItHoldsBackACallThatRunsOnce(t *testing.T) {
 			p.mine(5)
 			if !once {
 				must.NoError(t, call.end())
-				expectMined(t, p, "", "pay")
+				expectMined(t, p, "pay", "pay") // A contract refuses the second.
 				return
 			}
 			if gap, is := errors.AsType[*txmgr.GapError](call.end()); !is || *gap != (txmgr.GapError{Free: 0, Nonce: 1}) {
@@ -336,5 +336,48 @@ func TestAOnceJobCanBeTakenUpAgainWithItsNonce(t *testing.T) {
 		if expectMined(t, p, "resume", "fails"); !errors.Is(failing.end(), txmgr.ErrReverted) {
 			t.Errorf("a call that reverts ends with %v", failing.err)
 		}
+	})
+}
+
+// A wallet has replaced the payment of an earlier run, and both offer too little.
+func TestARunNeverSendsTheCallOfAnEarlierRun(t *testing.T) {
+	for _, policy := range []txmgr.Policy{txmgr.ReplaceNever, txmgr.ReplaceStuck} {
+		onPool(t, func(t *testing.T, p *pool) {
+			earlier := ensure(t, p.account(), p.job("cancelled"))
+			time.Sleep(time.Second)
+			_ = earlier.end()
+			p.plant(0, 2*gwei, 4*gwei)
+			p.locked(func() { p.baseFee, p.offered = 50*gwei, nil })
+			job := p.job("pay")
+			job.Replace = policy
+			ensure(t, p.account(), job)
+			p.mine(30)
+			if slices.ContainsFunc(p.offers(), func(tx *types.Transaction) bool { return string(tx.Data()) == "cancelled" }) {
+				t.Error("it offered the cancelled payment")
+			}
+			expectMined(t, p, map[txmgr.Policy][]string{txmgr.ReplaceStuck: {"", "pay"}}[policy]...)
+		})
+	}
+}
+
+// swallowing says that it takes every transaction, and keeps it to itself.
+type swallowing struct{ *pool }
+
+func (swallowing) Send(context.Context, *types.Transaction) error { return nil }
+
+func TestOneNodeOfThreeCannotHideTheOthersFeeCap(t *testing.T) {
+	onPool(t, func(t *testing.T, p *pool) {
+		p.baseFee = 60 * gwei
+		p.mine(1)
+		p.refuse = func(tx *types.Transaction, _ uint64) error {
+			if tx.Cost().Cmp(big.NewInt(1e16)) > 0 {
+				return refusal("tx fee (0.02 ether) exceeds the configured cap (0.01 ether)")
+			}
+			return nil
+		}
+		nodes := ethrpc.NewQuorum(swallowing{p}, p, p).BestEffort()
+		call := ensure(t, txmgr.NewAccount(nodes, 1, testKey, 500), p.job("pay"))
+		p.mine(1)
+		must.NoError(t, call.end())
 	})
 }

@@ -68,6 +68,31 @@ func (r *run) isPassedOver(s *slot, at position) bool {
 	return s.isAccepted && s.nonce == at.included && (at.head.Number > since.block || r.Eager && since.hasWaited(at, bumpAfter))
 }
 
+// moveIntoGap gives the job an earlier nonce if nothing holds one, as after a reorg. Its old transaction may still be
+// included, which a Once job cannot allow.
+func (r *run) moveIntoGap(ctx context.Context, at position) (isGap bool, _ error) {
+	if r.isOnce() || r.slot.nonce == at.included {
+		return false, nil
+	}
+	pending, err := r.account.pendingNonce(ctx, time.Now())
+	if err != nil {
+		return false, err
+	}
+	s := r.account.takeBetween(max(pending, at.included), r.slot.nonce)
+	if s == nil {
+		return false, nil
+	}
+	d, err := r.draft(ctx, at)
+	if err == nil {
+		err = r.offer(ctx, s, at, d)
+	}
+	if err == nil {
+		r.slot, s = s, r.slot
+	}
+	r.account.release(s)
+	return true, err
+}
+
 // clearFront deals with the first free nonce, if it holds up the job and no other job looks after it.
 func (r *run) clearFront(ctx context.Context, at position) error {
 	if r.slot != nil && r.slot.nonce <= at.included || !r.front.since.hasWaited(at, bumpAfter) {
@@ -75,7 +100,7 @@ func (r *run) clearFront(ctx context.Context, at position) error {
 	}
 	pending, err := r.account.pendingNonce(ctx, time.Now().Add(-retryEvery))
 	isEmpty := pending <= at.included
-	if err != nil || isEmpty && r.slot == nil { // The job can take that nonce itself.
+	if err != nil || isEmpty && (r.slot == nil || !r.isOnce()) { // The job can take that nonce itself.
 		return err
 	}
 	s := r.account.take(at.included)
@@ -104,10 +129,8 @@ func (r *run) clearFront(ctx context.Context, at position) error {
 		return r.account.offerAgain(ctx, s, at.head, r.isPassedOver(s, at), func() error { return offer(callOf(s.tx)) })
 	case !isEmpty && !isStuck:
 		return nil
-	case isEmpty && r.isOnce():
-		return Stop(&GapError{Free: s.nonce, Nonce: r.slot.nonce})
 	case isEmpty:
-		return offer(emptyCall())
+		return Stop(&GapError{Free: s.nonce, Nonce: r.slot.nonce})
 	case !mayReplace && len(r.result.Sent) == 0:
 		return Stop(blocked)
 	case !mayReplace:

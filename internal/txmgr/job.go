@@ -114,3 +114,15 @@ func IsStop(err error) bool {
 	_, is := errors.AsType[stopError](err)
 	return is
 }
+
+type laterError struct{ error }
+
+func (e laterError) Unwrap() error { return e.error }
+
+// Later marks an error that passes by itself, so that it does not end Ensure even if nothing has been sent.
+func Later(err error) error { return laterError{err} }
+
+func isLater(err error) bool {
+	_, is := errors.AsType[laterError](err)
+	return is
+}

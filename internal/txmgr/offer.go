@@ -49,7 +49,7 @@ func (a *Account) draft(ctx context.Context, head ethrpc.Header, call Call) (dra
 	case err != nil:
 		return d, err
 	case d.balance.Cmp(d.Value) <= 0:
-		return d, fmt.Errorf("%w: %s has no coin for it", errCannotPay, from)
+		return d, fmt.Errorf("%w: %s has no coin", errCannotPay, from)
 	case ethrpc.IsRevert(failure):
 		return d, Stop(failure)
 	case failure == nil && head.BaseFee.Cmp(a.maxFee) >= 0:

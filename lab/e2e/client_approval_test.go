@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"math/big"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,8 +21,8 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// The dollar has no EIP-3009. The node was cut off just before the sender approved the Vault, and is back 2 s after the question.
-func TestAnApprovalIsNotDemandedOnTheWordOfANodeThatIsCutOff(t *testing.T) {
+// The dollar has no EIP-3009, and the node was cut off just before the sender approved the Vault.
+func TestADemandForAnApprovalNamesTheBlockThatLacksIt(t *testing.T) {
 	w := start(t, network.Options{Shape: withoutCoordinator})
 	approve := func(amount int64) {
 		w.must(w.net.Transact(w.ctx, network.WalletKey(1), protocol.Ashgrove, deployed.Ashgrove.Token, token.PackApprove(deployed.Ashgrove.Bridge, big.NewInt(amount))))
@@ -29,11 +32,12 @@ func TestAnApprovalIsNotDemandedOnTheWordOfANodeThatIsCutOff(t *testing.T) {
 	approve(int64(5 * dollar))
 
 	selector := hexutil.Encode(token.PackAuthorizationState(common.Address{}, common.Hash{})[:4])
-	validator, backAt := "http://"+w.net.Validators(protocol.Ashgrove)[0].Address(network.PublicPort), time.Now().Add(2*time.Second)
+	validator := "http://" + w.net.Validators(protocol.Ashgrove)[0].Address(network.PublicPort)
+	var isBack atomic.Bool
 	node := httptest.NewServer(http.HandlerFunc(func(reply http.ResponseWriter, r *http.Request) {
 		asked, _ := io.ReadAll(r.Body)
 		body := strings.ReplaceAll(string(asked), selector, "0xffffffff")
-		if time.Now().Before(backAt) {
+		if !isBack.Load() {
 			body = strings.ReplaceAll(body, `"latest"`, `"`+hexutil.EncodeUint64(cutAt)+`"`)
 		}
 		request := must.Get(http.NewRequestWithContext(r.Context(), http.MethodPost, validator, strings.NewReader(body)))
@@ -46,7 +50,13 @@ func TestAnApprovalIsNotDemandedOnTheWordOfANodeThatIsCutOff(t *testing.T) {
 	t.Cleanup(node.Close)
 	file := w.clientFile()
 	file.Ashgrove.URLs = []string{node.URL}
-	signed, err := w.connect(file.Config).Authorize(w.ctx, w.alice, client.Deposit(w.bob.Address(), 5*dollar, "approved"), time.Hour)
+	through, order := w.connect(file.Config), client.Deposit(w.bob.Address(), 5*dollar, "approved")
+	_, err := through.Authorize(w.ctx, w.alice, order, time.Hour)
+	if !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), fmt.Sprintf("(as of Ashgrove block %d)", cutAt)) {
+		t.Errorf("while the node is cut off at block %d, it gave %v", cutAt, err)
+	}
+	isBack.Store(true)
+	signed, err := through.Authorize(w.ctx, w.alice, order, time.Hour)
 	if err != nil || signed.TokenSignature != nil {
 		t.Errorf("it gave %+v, %v", signed, err)
 	}

@@ -208,7 +208,7 @@ func TestAStrangersTransferIsNotTakenForOurs(t *testing.T) {
 
 func TestTheCommandsAdviceToRetryPaysOnce(t *testing.T) {
 	w := start(t, network.Options{Shape: withoutCoordinator}) // Nothing is delivered, so no wait ends.
-	references := []string{"rent $500 May", "invoice\u00a01041", "invoice-7\r", "O'Neill's `id`"}
+	references := []string{"rent $500 May", "Jos\u00e9 1041", "\U0001f468\u200d\U0001f467", "O'Neill's `id`"}
 	var firsts []*networktest.Running
 	for i, reference := range references {
 		firsts = append(firsts, w.trestle("deposit", "10", "--ref", reference, "--wait"))

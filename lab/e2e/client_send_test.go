@@ -50,7 +50,8 @@ func TestEachReferenceIsPaidOnce(t *testing.T) {
 	// This one empties the account, so a retry would fail the checks that a new payment has to pass.
 	burn := client.Burn(w.bob.Address(), 30*dollar, "all of it")
 	first := w.pay(w.alice, burn, transfer.Released)
-	if again, err := w.Send(w.ctx, w.alice, burn); err != nil || again != (client.Sent{Tx: first.Source.Hash, Repeat: true}) {
+	paidAt := transfer.MinBlockOn(protocol.Brindle, first.Source.Block)
+	if again, err := w.Send(w.ctx, w.alice, burn); err != nil || again != (client.Sent{Tx: first.Source.Hash, MinBlock: paidAt, Repeat: true}) {
 		t.Fatalf("the retry gave %+v, %v", again, err)
 	}
 	w.refuses(w.alice, client.Burn(to, 30*dollar, "all of it"), "already paid 30 to "+w.bob.Address().String())
@@ -169,7 +170,7 @@ func TestBatchesAreSentOnce(t *testing.T) {
 		if err != nil || len(transfers) != len(orders) || transfers[0].ID.Lane != 2 || transfers[1].ID.Lane != 1 {
 			t.Fatalf("got %d transfers, %v", len(transfers), err)
 		}
-		if again, err := w.SendBatch(w.ctx, w.alice, throughJSON(w, orders)); err != nil || again != (client.Sent{Tx: sent.Tx, Repeat: true}) {
+		if again, err := w.SendBatch(w.ctx, w.alice, throughJSON(w, orders)); err != nil || again != (client.Sent{Tx: sent.Tx, MinBlock: sent.MinBlock, Repeat: true}) {
 			t.Fatalf("the retry gave %+v, %v", again, err)
 		}
 		if byID, err := w.StatusOf(w.ctx, transfers[77].ID); err != nil || byID.Ref != orders[77].Ref() || !byID.Ended() {

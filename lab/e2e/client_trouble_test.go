@@ -16,8 +16,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
+	"golang.org/x/sync/errgroup"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/relay"
@@ -74,6 +76,65 @@ func TestAPaymentIsOfferedAgainOnAnIdleLedger(t *testing.T) {
 	networktest.AwaitPooled(t, w.net, protocol.Ashgrove, 1)
 	w.halt(protocol.Ashgrove, false)
 	w.must(<-sent)
+}
+
+// The node takes one pending transaction of an account, as many do of an EIP-7702 account.
+func TestPaymentsThatANodeTakesOneAtATimeTipNoMore(t *testing.T) {
+	w := start(t, network.Options{Shape: withoutCoordinator})
+	node := w.node(protocol.Ashgrove)
+	proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse("http://" + w.net.Validators(protocol.Ashgrove)[0].Address(network.PublicPort))))
+	limited := httptest.NewServer(http.HandlerFunc(func(reply http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		var call struct {
+			ID     json.RawMessage
+			Method string
+			Params []hexutil.Bytes
+		}
+		_ = json.Unmarshal(body, &call) // Only a transaction's parameters are bytes.
+		var tx types.Transaction
+		if call.Method == "eth_maxPriorityFeePerGas" {
+			fmt.Fprintf(reply, `{"jsonrpc":"2.0","id":%s,"result":"%#x"}`, call.ID, int64(params.GWei))
+			return
+		}
+		if call.Method == "eth_sendRawTransaction" && tx.UnmarshalBinary(call.Params[0]) == nil {
+			if next, _ := node.NonceAt(w.ctx, w.alice.Address(), nil); tx.Nonce() > next {
+				fmt.Fprintf(reply, `{"jsonrpc":"2.0","id":%s,"error":{"code":-32000,"message":"in-flight transaction limit reached for delegated accounts"}}`, call.ID)
+				return
+			}
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		proxy.ServeHTTP(reply, r)
+	}))
+	t.Cleanup(limited.Close)
+	config := w.clientFile().Config
+	config.Ashgrove.URLs = []string{limited.URL}
+	for _, sent := range w.sendAtOnce(w.connect(config), 16) {
+		tx, _, err := node.TransactionByHash(w.ctx, sent.Tx)
+		if w.must(err); tx.GasTipCap().Int64() > 2.5*params.GWei {
+			t.Errorf("nonce %d tips %s wei, where the node suggests 1 gwei", tx.Nonce(), tx.GasTipCap())
+		}
+	}
+}
+
+func TestThousandsOfPaymentsFromOneKeyAreAllMade(t *testing.T) {
+	const count = 2_000
+	w := start(t, network.Options{Shape: withoutCoordinator})
+	w.sendAtOnce(w.Client, count)
+	w.holds(w.alice, opening-count*dollar, 0)
+}
+
+// sendAtOnce has Alice make so many deposits of a dollar.
+func (w *world) sendAtOnce(through *client.Client, count int) []client.Sent {
+	sent := make([]client.Sent, count)
+	var all errgroup.Group
+	for i := range count {
+		all.Go(func() (err error) {
+			sent[i], err = through.Send(w.ctx, w.alice, client.Deposit(w.bob.Address(), dollar, fmt.Sprint("order-", i)))
+			return err
+		})
+	}
+	w.must(all.Wait())
+	return sent
 }
 
 func TestACallThatSentAnApprovalOrADeliveryDoesNotSayThatItSentNothing(t *testing.T) {

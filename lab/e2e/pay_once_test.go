@@ -212,7 +212,7 @@ func TestAPaidBatchIsFoundBehindALaterUseOfItsReference(t *testing.T) {
 	reuse := []bindings.IVaultDeposit{{Recipient: p.key.Address(), Amount: big.NewInt(1e6), Ref: p.orders[0].Ref()}}
 	w.must(p.net.Transact(t.Context(), p.wallet, protocol.Ashgrove, deployed.Ashgrove.Bridge, vault.PackDepositMany(reuse, [32]byte(sequence))))
 
-	if sent, err := p.bridge.SendBatch(t.Context(), p.key, p.orders); err != nil || sent != (client.Sent{Tx: p.tx, Repeat: true}) {
+	if sent, err := p.bridge.SendBatch(t.Context(), p.key, p.orders); err != nil || sent.Tx != p.tx || !sent.Repeat {
 		t.Errorf("the batch was paid in %s, and its retry gives %+v, %v", p.tx, sent, err)
 	}
 	p.retry(ways...)

@@ -4,10 +4,7 @@ package anvil
 
 import (
 	"errors"
-	"fmt"
 	"math/big"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -23,18 +20,14 @@ import (
 )
 
 // An earlier run has left an approval and a deposit in geth's pool, which offer less than the base fee ever falls to.
-func TestARetryGetsAStuckPaymentThrough(t *testing.T) { retryBehindStuckCalls(t, "eth,txpool") }
-
-// The earlier run has also left their hashes in the user's cache.
-func TestARetryGetsAStuckPaymentThroughAHiddenPool(t *testing.T) { retryBehindStuckCalls(t, "eth") }
-
-func retryBehindStuckCalls(t *testing.T, apis string) {
+// The node does not show them.
+func TestARetryGetsPastAStuckPaymentOnlyWithReplacePending(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, geth(osaka))
 	w.makeKeys(nil)
 	a, deployer, alice := w.ashgrove, w.parties["deployer"], w.parties["alice"]
 	node := w.processes.Process(a.name)
-	node.Command = append(node.Command, "--ws.api", apis)
+	node.Command = append(node.Command, "--ws.api", "eth")
 	w.must(node.Restart())
 	w.eventually(func() error { return a.client.Call(nil, "eth_blockNumber") })
 	for _, l := range []*ledger{a, w.brindle} {
@@ -48,16 +41,11 @@ func retryBehindStuckCalls(t *testing.T, apis string) {
 	w.shareDeployment()
 
 	key := keys.InMemory(alice.stealKey())
-	cache := alice.path(fmt.Sprintf("cache/trestle/sent/%d-%x", a.ChainID, alice.account))
 	leave := func(nonce uint64, to common.Address, data []byte) {
 		tx := must.Get(keys.SignTx(key, &types.DynamicFeeTx{
 			ChainID: new(big.Int).SetUint64(a.ChainID), Nonce: nonce, GasTipCap: common.Big1, GasFeeCap: common.Big2, Gas: 500_000, To: &to, Data: data,
 		}))
 		a.do("eth_sendRawTransaction", hexutil.Bytes(must.Get(tx.MarshalBinary())))
-		if apis == "eth" {
-			w.must(os.MkdirAll(cache, 0o700))
-			w.must(os.WriteFile(fmt.Sprintf("%s/%d-%x", cache, nonce, tx.Hash()), nil, 0o600))
-		}
 	}
 	leave(0, a.Token, erc20.PackApprove(a.Bridge, dollars(7)))
 	deposit := bindings.IVaultDeposit{Recipient: alice.account, Amount: dollars(7), Ref: crypto.Keccak256Hash([]byte("r"))}
@@ -70,11 +58,12 @@ func retryBehindStuckCalls(t *testing.T, apis string) {
 		return nil
 	})
 
-	alice.expect(0, "paid already", "deposit", "7", "--ref", "r")
+	alice.expect(1, "with nonce 0 is in the way", "deposit", "7", "--ref", "r", "--timeout", "20s")
+	if used := a.number("eth_getTransactionCount", alice.account, "latest"); used != 0 {
+		t.Fatalf("without the flag, %d nonces were used", used)
+	}
+	alice.expect(0, "paid already", "deposit", "7", "--ref", "r", "--replace-pending")
 	if locked := a.balance(a.Bridge); locked != 7*protocol.Unit {
 		t.Errorf("the Vault has %s", locked)
-	}
-	if own, _ := filepath.Glob(cache + "/2-*"); len(own) == 0 {
-		t.Error("the retry did not record its own transaction")
 	}
 }

@@ -1,0 +1,157 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/txmgr"
+)
+
+// spareGas covers storage that was warm or set when gas was estimated, and is not when the call runs.
+const spareGas = 60_000
+
+// idempotentCall is a contract call whose effect can happen only once, so that a needless retry costs only gas.
+type idempotentCall struct {
+	// done checks the ledger for the effect. A receipt cannot tell, because any of several attempts may have succeeded.
+	done func(*view) (bool, error)
+	// next returns what to send, at a block where done has just returned false.
+	next func(*view) (step, error)
+}
+
+// step is the call that has the effect, or an approval that must come before it.
+type step struct {
+	Call
+	isApproval bool
+	spareGas   uint64 // how much more than its estimate this particular call may need
+	// isSponsored means that somebody else's code may decide whether it succeeds.
+	isSponsored bool
+}
+
+// attempts is what has been signed for one idempotentCall.
+type attempts struct {
+	hashes     []common.Hash // without approvals, which move no money
+	isApproved bool
+	sponsored  sponsorship
+
+	checked *view // where done was last asked
+	step    step  // what next last returned
+}
+
+// ensure sends a call until it is done. It returns a view that shows the effect, and what it sent. If it sent nothing,
+// that view may be one node's.
+func (c *Client) ensure(ctx context.Context, l *endpoint, key Key, call idempotentCall) (*view, *attempts, error) {
+	account, sent := accountOf(key), new(attempts)
+	if account.Key == nil {
+		return nil, sent, refuse("the smart account %s has no Key to send its transactions", account.Account)
+	}
+	payer, leave := l.payerOf(account.Key)
+	defer leave()
+
+	job := txmgr.Job{
+		Done: func(_ context.Context, head ethrpc.Header) (bool, error) {
+			at, err := payer.viewAt(head)
+			if err != nil {
+				return false, err
+			}
+			sent.checked = at
+			done, err := call.done(at)
+			if done && err == nil && at.isAlone && len(sent.hashes) > 0 {
+				err = at.behind // One node can invent the effect, so the others must come back.
+			}
+			return done, forEnsure(err)
+		},
+		Next: func(ctx context.Context, _ ethrpc.Header) (txmgr.Call, error) {
+			next, err := sent.prepare(ctx, account, call)
+			return next, forEnsure(err)
+		},
+		Signed: sent.note, Replace: txmgr.ReplaceStuck, Trouble: c.config.Trouble,
+	}
+	if c.config.KeepPending {
+		job.Replace = txmgr.ReplaceNever
+	}
+	if _, err := txmgr.Ensure(ctx, payer.account, job); err != nil {
+		return nil, sent, sent.explain(err)
+	}
+	return sent.checked, sent, nil
+}
+
+// forEnsure says which errors end a call, and which pass by themselves.
+func forEnsure(err error) error {
+	switch {
+	case errors.Is(err, ErrRefused):
+		return txmgr.Stop(err)
+	case hasReason(err, ethrpc.Moved) || errors.Is(err, errBurstSpent):
+		return txmgr.Later(err)
+	}
+	return err
+}
+
+// prepare returns the call by which an account's key takes the next step.
+func (a *attempts) prepare(ctx context.Context, account SmartAccount, call idempotentCall) (_ txmgr.Call, err error) {
+	if account.Execute == nil {
+		return txmgr.Call{}, refuse("the smart account %s has no Execute function, so it can only Authorize", account.Account)
+	}
+	if a.step, err = call.next(a.checked); err != nil {
+		return txmgr.Call{}, err
+	}
+	if err := a.sponsored.checkFailures(ctx, a.checked, account.Key.Address()); err != nil {
+		return txmgr.Call{}, err
+	}
+	inner := a.step.Call
+	if inner.Value == nil {
+		inner.Value = new(big.Int)
+	}
+	outer, err := account.Execute(ctx, inner)
+	if err != nil {
+		return txmgr.Call{}, fmt.Errorf("prepare the call by %s: %w", account.Account, err)
+	}
+	return txmgr.Call{To: &outer.To, Value: outer.Value, Data: outer.Data, SpareGas: spareGas + a.step.spareGas}, nil
+}
+
+func (a *attempts) note(tx *types.Transaction) error {
+	if a.step.isApproval {
+		a.isApproved = true
+		return nil
+	}
+	if a.step.isSponsored {
+		if err := a.sponsored.add(tx); err != nil {
+			return err
+		}
+	}
+	a.hashes = append(a.hashes, tx.Hash())
+	return nil
+}
+
+// explain words the error that ended a call, so that only one that sent nothing says so.
+func (a *attempts) explain(err error) error {
+	switch {
+	case !txmgr.IsStop(err) && (len(a.hashes) > 0 || a.isApproved):
+		return fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+	case !txmgr.IsStop(err) || a.checked == nil:
+		return err
+	case errors.Is(err, ErrRefused):
+	case ethrpc.IsRevert(err):
+		err = a.checked.refuse("%s would reject it: %w", a.checked.name, bridge.Explain(err))
+	default:
+		err = a.checked.refuse("%w on %s", err, a.checked.name)
+	}
+	switch {
+	case len(a.hashes) > 0:
+		return refusedAgain(err)
+	case a.isApproved:
+		return refusedAfterApproval(err)
+	}
+	return doubted(err, a.checked.behind)
+}
+
+// refuse returns a refusal that rests on the view's block, and names it.
+func (v *view) refuse(format string, args ...any) error {
+	return refuse("%w (as of %s block %d)", fmt.Errorf(format, args...), v.name, v.head.Number)
+}

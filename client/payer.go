@@ -1,0 +1,125 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+	"golang.org/x/sync/semaphore"
+
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/txmgr"
+)
+
+const (
+	// keptViews is how many heads may pass between a call's being given one and its first read there.
+	keptViews = 64
+	// wholeTurn is a batch's share of its sender's turn, where a single payment's is one.
+	wholeTurn = 1_024
+)
+
+// sendState is what an endpoint's concurrent calls share.
+type sendState struct {
+	payers perAccount[*payer]
+	turns  perAccount[*semaphore.Weighted]
+}
+
+// takeTurn keeps a batch from overlapping with this client's other payments from the same account. Overlap is safe,
+// but whichever lands second is refused for an outdated history, and wastes its gas.
+func (l *endpoint) takeTurn(ctx context.Context, account common.Address, share int64) (release func(), _ error) {
+	turn, leave := l.turns.use(account, func() *semaphore.Weighted { return semaphore.NewWeighted(wholeTurn) })
+	if err := turn.Acquire(ctx, share); err != nil {
+		leave()
+		return nil, err
+	}
+	return func() { turn.Release(share); leave() }, nil
+}
+
+// payer is a key that pays for gas, and the ledger as its txmgr.Account sees it.
+type payer struct {
+	*ethrpc.Quorum
+	endpoint *endpoint
+	account  *txmgr.Account
+	views    *lru.Cache[common.Hash, *view]
+	// mustLook is set by a call that has just begun, which must see whatever its caller has seen.
+	mustLook atomic.Bool
+
+	// The account calls Head one at a time.
+	newest    *view
+	lookedAt  time.Time
+	announced common.Hash
+}
+
+// payerOf returns the one owner of a key's nonces. Call leave when the call has ended.
+func (l *endpoint) payerOf(key Key) (_ *payer, leave func()) {
+	p, leave := l.payers.use(key.Address(), func() *payer {
+		p := &payer{Quorum: l.nodes.BestEffort(), endpoint: l, views: lru.NewCache[common.Hash, *view](keptViews)}
+		p.account = txmgr.NewAccount(p, l.ChainID, key, l.maxFeeGwei)
+		return p
+	})
+	p.mustLook.Store(true)
+	return p, leave
+}
+
+// Head gives the block of lookToSend. Between blocks it asks the nodes only now and then.
+func (p *payer) Head(ctx context.Context) (ethrpc.Header, error) {
+	if !p.mustLook.Swap(false) && p.newest != nil && time.Since(p.lookedAt) < recheckEvery {
+		asking, cancel := context.WithTimeout(ctx, pollEvery)
+		defer cancel()
+		announced, err := p.endpoint.watched().Head(asking)
+		if err != nil || announced.Hash == p.announced || announced.Hash == p.newest.head.Hash {
+			return p.newest.head, nil
+		}
+		p.announced = announced.Hash
+	}
+	at, err := p.endpoint.lookToSend(ctx)
+	if p.newest, p.lookedAt = at, time.Now(); err != nil {
+		return ethrpc.Header{}, err
+	}
+	p.views.Add(at.head.Hash, at)
+	return at.head, nil
+}
+
+// viewAt returns the view from which Head took a block.
+func (p *payer) viewAt(head ethrpc.Header) (*view, error) {
+	if at, found := p.views.Get(head.Hash); found {
+		return at, nil
+	}
+	return nil, txmgr.Later(fmt.Errorf("block %d is out of date", head.Number))
+}
+
+// perAccount holds a value for each account, for as long as some call uses it.
+type perAccount[T any] struct {
+	mu      sync.Mutex
+	entries map[common.Address]*usedValue[T]
+}
+
+type usedValue[T any] struct {
+	value T
+	users int
+}
+
+func (m *perAccount[T]) use(account common.Address, create func() T) (_ T, leave func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.entries == nil {
+		m.entries = map[common.Address]*usedValue[T]{}
+	}
+	entry := m.entries[account]
+	if entry == nil {
+		entry = &usedValue[T]{value: create()}
+		m.entries[account] = entry
+	}
+	entry.users++
+	return entry.value, func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if entry.users--; entry.users == 0 {
+			delete(m.entries, account)
+		}
+	}
+}

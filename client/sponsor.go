@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/ethrpc"
+)
+
+const (
+	// maxSponsoredFailures bounds what a sender can make its sponsor spend, by accepting its signature only in simulations.
+	maxSponsoredFailures = 3
+	// maxSponsoredNonces bounds that whatever the nodes say, since a revert whose receipt they deny looks like a lost nonce.
+	maxSponsoredNonces = 10
+)
+
+// sponsorship is the transactions that a sponsor has signed for one authorization.
+type sponsorship struct{ byNonce map[uint64][]common.Hash }
+
+func (s *sponsorship) add(tx *types.Transaction) error {
+	if s.byNonce == nil {
+		s.byNonce = map[uint64][]common.Hash{}
+	}
+	if s.byNonce[tx.Nonce()] == nil && len(s.byNonce) >= maxSponsoredNonces {
+		return refuse("the sponsor has signed it with %d nonces, and may have paid for each, so check the nodes before you submit it again", maxSponsoredNonces)
+	}
+	s.byNonce[tx.Nonce()] = append(s.byNonce[tx.Nonce()], tx.Hash())
+	return nil
+}
+
+// checkFailures refuses to go on once maxSponsoredFailures of the nonces that blocks have used went to a transaction that
+// reverted. A receipt that cannot be read counts as a revert.
+func (s *sponsorship) checkFailures(ctx context.Context, at *view, sponsor common.Address) error {
+	if len(s.byNonce) < maxSponsoredFailures {
+		return nil
+	}
+	included, err := at.RPC.Nonce(ctx, sponsor, at.head.Hash)
+	if err != nil {
+		return err
+	}
+	hasFailed := func(hash common.Hash) bool {
+		receipt, err := at.endpoint.nodes.BestEffort().Receipt(ctx, hash)
+		return (err == nil && !receipt.Succeeded) || (err != nil && !errors.Is(err, ethrpc.ErrNotFound) && ctx.Err() == nil)
+	}
+	failures := 0
+	for nonce, hashes := range s.byNonce {
+		if nonce < included && slices.ContainsFunc(hashes, hasFailed) {
+			failures++
+		}
+	}
+	if failures >= maxSponsoredFailures {
+		return refuse("%w", ErrFailingAuthorization)
+	}
+	return nil
+}
