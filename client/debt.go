@@ -82,9 +82,9 @@ const idleAfter = 30 * time.Second
 var errBurstSpent = errors.New("waits for the burst cap to refill")
 
 // paymentInFull returns the transaction that paid off a debt between two readings of its record.
-func (l *view) paymentInFull(ctx context.Context, before, now bridge.Creditor) (common.Hash, error) {
+func (v *view) paymentInFull(ctx context.Context, before, now bridge.Creditor) (common.Hash, error) {
 	if now.Payments > before.Payments {
-		paid, err := l.LastPayment(ctx, now)
+		paid, err := v.LastPayment(ctx, now)
 		if err != nil {
 			return common.Hash{}, fmt.Errorf("the debt is gone, but its payment was not found: %w", err)
 		}

@@ -180,31 +180,31 @@ func (v *view) withFees(ctx context.Context, payment step, orders []Order) (step
 }
 
 // approval returns the next step towards letting the contract take exactly the amount needed, or the zero step if it already may.
-func (l *view) approval(ctx context.Context, owner common.Address, needed protocol.Amount) (step, error) {
-	head := l.head
-	allowed, err := l.amount(ctx, l.Token, token.PackAllowance(owner, l.contract))
+func (v *view) approval(ctx context.Context, owner common.Address, needed protocol.Amount) (step, error) {
+	head := v.head
+	allowed, err := v.amount(ctx, v.Token, token.PackAllowance(owner, v.contract))
 	if err != nil || allowed >= needed {
 		return step{}, err
 	}
-	approve := token.PackApprove(l.contract, bigOf(uint64(needed)))
+	approve := token.PackApprove(v.contract, bigOf(uint64(needed)))
 	if allowed > 0 { // A token such as USDT changes an allowance only to or from zero.
-		_, err := l.RPC.Call(ctx, ethereum.CallMsg{From: owner, To: &l.Token, Data: approve}, head.Hash)
+		_, err := v.RPC.Call(ctx, ethereum.CallMsg{From: owner, To: &v.Token, Data: approve}, head.Hash)
 		if ethrpc.IsRevert(err) {
-			approve = token.PackApprove(l.contract, new(big.Int))
+			approve = token.PackApprove(v.contract, new(big.Int))
 		} else if err != nil {
 			return step{}, err
 		}
 	}
-	return step{Call: Call{To: l.Token, Data: approve}, isApproval: true}, nil
+	return step{Call: Call{To: v.Token, Data: approve}, isApproval: true}, nil
 }
 
 // prefersAllowance reports whether the dollar may refuse an account's signature. It may have no EIP-3009 at all. A token
 // such as USDC asks an account's code about any signature, and an EIP-7702 delegate may reject its own key's.
-func (l *view) prefersAllowance(ctx context.Context, account common.Address) (bool, error) {
-	code, err := l.nodes.Code(ctx, account, l.head.Hash)
+func (v *view) prefersAllowance(ctx context.Context, account common.Address) (bool, error) {
+	code, err := v.nodes.Code(ctx, account, v.head.Hash)
 	if err != nil || len(code) > 0 {
 		return true, err
 	}
-	signs, err := l.TokenHasEIP3009(ctx, l.head.Hash)
+	signs, err := v.TokenHasEIP3009(ctx, v.head.Hash)
 	return !signs, err
 }

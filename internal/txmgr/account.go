@@ -73,19 +73,19 @@ type slot struct {
 type position struct {
 	head     ethrpc.Header
 	included uint64
-	since    time.Time // when that head was first seen
+	since    time.Time // when that head was first seen, or zero if its nonce could not be read
 }
 
 // look returns the position as of a read that began after some time.
 func (a *Account) look(ctx context.Context, after time.Time) (position, error) {
 	return a.tip.get(ctx, after, func(last position) (position, error) {
 		head, err := a.ledger.Head(ctx)
-		if err != nil || head.Hash == last.head.Hash {
+		if err != nil || head.Hash == last.head.Hash && !last.since.IsZero() {
 			return last, err
 		}
 		included, err := a.ledger.Nonce(ctx, a.key.Address(), head.Hash)
 		if err != nil {
-			return last, err
+			return position{head: head}, err
 		}
 		a.mu.Lock()
 		defer a.mu.Unlock()

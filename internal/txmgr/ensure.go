@@ -81,6 +81,10 @@ func (r *run) poll(ctx context.Context, after time.Time) (finished bool, _ error
 	at, err := r.account.look(ctx, after)
 	switch {
 	case err != nil && r.polledAt.IsZero():
+		if r.Done != nil && at.since.IsZero() && at.head.Hash != (common.Hash{}) && r.check(ctx, at) == nil && r.shownAt != nil {
+			r.result.Head = at.head
+			return r.isFinal(ctx, at) // A job that is done already needs no nonce.
+		}
 		return false, err
 	case err != nil:
 		r.report(ctx, err)

@@ -100,7 +100,7 @@ func (r *run) clearFront(ctx context.Context, at position) error {
 	}
 	pending, err := r.account.pendingNonce(ctx, time.Now().Add(-retryEvery))
 	isEmpty := pending <= at.included
-	if err != nil || isEmpty && (r.slot == nil || !r.isOnce()) { // The job can take that nonce itself.
+	if canTakeGap := r.slot == nil && isEmpty || r.slot != nil && !r.isOnce() && pending < r.slot.nonce; canTakeGap || err != nil {
 		return err
 	}
 	s := r.account.take(at.included)

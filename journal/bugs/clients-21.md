@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^(TestARetryDoesNotBringBackWhatWasCancelled)$'
+Test: go test ./internal/txmgr -count 1 -run '^TestARunNeverSendsTheCallOfAnEarlierRun$'
 
 # A retry could bring back a payment that had been cancelled
 
@@ -17,3 +17,5 @@ and sent it to every node, where it would replace the wallet's transaction.
 **Tried against it.** The same call at two prices is still sped up, also beside a node that hides its pool. A replacement that no listed node shows cannot be
 known of; what is signed again is then still the account's own call, at its own nonce, so it pays at most once.
 A second reading, which only read this fix, found nothing. The SDK had the same bug ([sdk-11](sdk-11.md)).
+
+**Since then.** The client no longer reads a mempool or remembers hashes, so it cannot send the call of an earlier run. See [one sending loop](../one-sending-loop.md).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^(TestOnlyACallThatPaysOnceIsSpedUp|TestASmartAccountsPlainPaymentIsNotSpedUp)$'
+Test: go test ./internal/txmgr -count 1 -run '^TestARunNeverSendsTheCallOfAnEarlierRun$'
 
 # A retry sped up other programs' payments
 
@@ -20,3 +20,5 @@ deposit in one transaction, and with a payee whose address looks like a selector
 of a client's call with a call of some other contract is still sped up as a whole. The SDK never had this bug (`stuck_stranger`), and speeds up
 no smart account's transaction.
 A third reading reran the tests and read the last change, and found nothing.
+
+**Since then.** The client no longer reads a mempool or remembers hashes, so it cannot send the call of an earlier run. See [one sending loop](../one-sending-loop.md).

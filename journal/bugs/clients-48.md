@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./e2e -count 1 -run '^TestAnApprovalIsNotDemandedOnTheWordOfANodeThatIsCutOff$'
+Test: go test -C lab ./e2e -count 1 -run '^TestADemandForAnApprovalNamesTheBlockThatLacksIt$'
 
 # `Authorize` demanded an approval on the word of a node that had just been cut off
 
@@ -14,3 +14,5 @@ Test: go test -C lab ./e2e -count 1 -run '^TestAnApprovalIsNotDemandedOnTheWordO
 **Cost.** That refusal waits for a block, as the others do.
 
 **Tried against it.** By reading, the token's signature is the last step of a try, so nobody is asked for it twice.
+
+**Since then.** No reader can prove that a block is the newest, so the client no longer waits for another. The refusal names its block, and is true of it.

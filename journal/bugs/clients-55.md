@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestARememberedHashDoesNotBringBackWhatWasReplaced$'
+Test: go test ./internal/txmgr -count 1 -run '^TestARunNeverSendsTheCallOfAnEarlierRun$'
 
 # A remembered hash could bring back a payment that a wallet had replaced
 
@@ -16,3 +16,5 @@ That took stub nodes that hide their mempools, and either one that still gave th
 
 **Tried against it.** By reading, a replacement still cannot be known of if its node is down, or hides the refusal too, as in [clients-21](clients-21.md). The SDK had the same bug ([sdk-40](sdk-40.md)).
 A second reading found [clients-56](clients-56.md) and [clients-57](clients-57.md).
+
+**Since then.** The client no longer reads a mempool or remembers hashes, so it cannot send the call of an earlier run. See [one sending loop](../one-sending-loop.md).

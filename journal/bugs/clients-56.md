@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestARememberedPaymentIsSpedUpInEveryNodesWords$'
+Test: go test ./internal/txmgr -count 1 -run '^TestAnotherProgramsTransactionIsReplacedOnlyIfItIsStuckAndThatIsAllowed$'
 
 # A remembered payment stayed stuck on nodes that have other words for "already known"
 
@@ -16,3 +16,5 @@ Test: go test ./client -count 1 -run '^TestARememberedPaymentIsSpedUpInEveryNode
 **Tried against it.** A real anvil said `transaction already imported`, and `replacement transaction underpriced` once the transaction was replaced. The words of Nethermind and Erigon are from public source code, and neither they nor Besu nor a hosted provider were run.
 A listed node that refuses every transaction also keeps a remembered payment from being sped up ([clients-77](clients-77.md)).
 A second reading saw those two cases fail without the fix, and read the code, which showed nothing more. It did not check the words again.
+
+**Since then.** The client no longer remembers hashes. It replaces whatever is stuck in its way. See [one sending loop](../one-sending-loop.md).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestAReplacedPaymentIsNotOfferedToANodeThatHasDroppedIt$'
+Test: go test ./internal/txmgr -count 1 -run '^TestARunNeverSendsTheCallOfAnEarlierRun$'
 
 # A payment that a wallet had replaced was put back into an empty mempool
 
@@ -15,3 +15,5 @@ Its fee was not raised, but a block could have included it in the replacement's 
 **Cost.** Two more requests to each node in every six blocks, while a payment is held up behind a remembered one. A node that hangs costs five more seconds then.
 
 **Tried against it.** A second reading saw the test fail without the fix, and found [clients-58](clients-58.md). By reading, a replacement is still not seen in time if its node is down, or leaves it out of the pending nonce, as in [clients-21](clients-21.md). The SDK had the same bug ([sdk-42](sdk-42.md)).
+
+**Since then.** The client no longer reads a mempool or remembers hashes, so it cannot send the call of an earlier run. See [one sending loop](../one-sending-loop.md).

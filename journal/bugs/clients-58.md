@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestARateLimitDoesNotPutAReplacedPaymentIntoAnEmptyMempool$'
+Test: go test ./internal/txmgr -count 1 -run '^TestARunNeverSendsTheCallOfAnEarlierRun$'
 
 # A rate limit still let a replaced payment into an empty mempool
 
@@ -15,3 +15,5 @@ Test: go test ./client -count 1 -run '^TestARateLimitDoesNotPutAReplacedPaymentI
 
 **Tried against it.** A second reading saw the test fail without the fix, and found [clients-77](clients-77.md), which is older. The fix offers the payment to no node that was not offered it before.
 By reading, it does not help if the empty node gives no count either, or if a third node hangs and uses up the five seconds. The SDK had the same bug ([sdk-43](sdk-43.md)).
+
+**Since then.** The client no longer reads a mempool or remembers hashes, so it cannot send the call of an earlier run. See [one sending loop](../one-sending-loop.md).

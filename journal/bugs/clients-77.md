@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestANodeThatRefusesEveryTransactionDoesNotKeepARememberedPaymentStuck$'
+Test: go test ./internal/txmgr -count 1 -run '^TestAnotherProgramsTransactionIsReplacedOnlyIfItIsStuckAndThatIsAllowed$'
 
 # A node that refuses every transaction keeps a remembered payment from being sped up
 
@@ -17,3 +17,5 @@ since it may be a mempool's, and replacing a wallet's transaction is worse than 
 
 **Tried against it.** The cases of clients-55 to clients-58. No hosted provider was run.
 In a second reading the test failed with the fix taken out. By reading, the client still needs another node to hold the payment, and a node that lies gains nothing by these words that it could not by silence. Nothing was found.
+
+**Since then.** The client no longer remembers hashes. It replaces whatever is stuck in its way. See [one sending loop](../one-sending-loop.md).

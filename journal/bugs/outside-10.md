@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestAStuckBatchIsSpedUpWithinTheNodesFeeCap$' && make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKSpeedsUpAStuckBatchWithinTheNodesFeeCap$'
+Test: go test ./internal/txmgr -count 1 -run '^TestFeesFollowTheBaseFeeWithinTheNodesCap$' && make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKSpeedsUpAStuckBatchWithinTheNodesFeeCap$'
 
 # Under a node's fee cap, a payment waits behind a stuck batch that it could speed up
 

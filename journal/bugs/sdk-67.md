@@ -1,5 +1,5 @@
 Status: fixed
-Test: make build sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKOffersNoReplacedPaymentWhileTwoNodesGiveNoNonce$/limited' && go test ./client -count 1 -run '^TestTwoNodesThatRefuseReads'
+Test: make build sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKOffersNoReplacedPaymentWhileTwoNodesGiveNoNonce$/limited' && go test ./internal/txmgr -count 1 -run '^TestARunNeverSendsTheCallOfAnEarlierRun$'
 
 # Two nodes at their rate limits passed for dead, and were offered a replaced payment
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: make build sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKOffersNoReplacedPaymentWhileTwoNodesGiveNoNonce$/failed' && go test ./client -count 1 -run '^TestTwoNodesThatFailReads'
+Test: make build sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKOffersNoReplacedPaymentWhileTwoNodesGiveNoNonce$/failed' && go test ./internal/txmgr -count 1 -run '^TestARunNeverSendsTheCallOfAnEarlierRun$'
 
 # Two nodes that answered with errors passed for dead, and were offered a replaced payment
 

@@ -1,5 +1,5 @@
-Status: open
-Test: go test ./client -count 1 -run '^TestTwoNodesThatDropReads'
+Status: fixed
+Test: go test ./internal/txmgr -count 1 -run '^TestARunNeverSendsTheCallOfAnEarlierRun$'
 
 # A replaced payment can be offered again while the node with its replacement does not answer
 
@@ -13,3 +13,9 @@ If the only node with the replacement stays down, the fee is raised too: that is
 
 - Offer the payment only to nodes that gave a count. Then nobody refuses it, so its fee is raised, and it replaces the wallet's transaction on the node that held it. This test showed that, and it is worse.
 - Go no further whenever two nodes give no count. This bug goes, but a payment stays stuck beside two dead nodes: `TestTwoDeadNodesDoNotKeepARememberedPaymentStuck` fails. That is the commoner fault.
+
+**Fix.** The Go client no longer remembers hashes or reads a mempool, so a run cannot offer the payment of an earlier run, whatever its nodes answer. It replaces what is stuck
+with an empty transaction ([clients-13](clients-13.md)).
+
+**What is no longer claimed** is that a wallet's replacement cancels a payment. A signed transaction is public and stays valid until its nonce is used, so any node or
+stranger can offer it again, and so does a client that is still running.
