@@ -10,10 +10,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/client"
@@ -139,21 +137,21 @@ func runRelayer(ctx context.Context, c *client.Client, payer client.Key, directi
 	if err != nil {
 		return err
 	}
-	source := ethrpc.Dial(route.Source.ChainID, from.URLs...).CrossChecked()
-	destination := ethrpc.Dial(route.Destination.ChainID, to.URLs...).CrossChecked()
+	source := ethrpc.DialQuorum(route.Source.ChainID, from.URLs...)
+	destination := ethrpc.DialQuorum(route.Destination.ChainID, to.URLs...)
 	defer source.Close()
 	defer destination.Close()
-	if view, _ := ethrpc.Agreed(ctx, destination.Nodes, ethrpc.Freshness{}); view != nil && signers != nil {
-		if gas, err := view.Balance(ctx, payer.Address(), view.Block.Hash); err == nil && gas.Sign() == 0 {
+	if head, err := destination.Head(ctx); err == nil && signers != nil {
+		if gas, err := destination.Balance(ctx, payer.Address(), head.Hash); err == nil && gas.Sign() == 0 {
 			return fmt.Errorf("%w: %s has no coin on %s to pay for the delivery", client.ErrRefused, payer.Address(), direction.Destination())
 		}
 	}
-	var sendTo ethrpc.Client = destination
+	var sendTo ethrpc.Client = destination.Eager()
 	if signers == nil {
-		sendTo = replacingNothing{destination.Nodes, payer.Address()}
+		sendTo = replacingNothing{destination.Eager(), payer.Address()}
 	}
 	driver := coordinator.NewDriver(feeds, signers, coordinator.Options{
-		Route: route, Source: source, Destination: sendTo,
+		Route: route, Source: source.Eager(), RotateSource: source.Rotate, Destination: sendTo,
 		Misled: func() error { return errors.Join(source.Misled(), destination.Misled()) },
 		Key:    payer, Limits: limits, Patience: defaults.Patience.Duration, Log: slog.New(slog.DiscardHandler),
 	})
@@ -172,22 +170,16 @@ func runRelayer(ctx context.Context, c *client.Client, payer client.Key, directi
 	return nil
 }
 
-// poolTimeout is how long each node has to say which nonces its mempool holds.
-const poolTimeout = 2 * time.Second
-
 // replacingNothing sends a transaction only if its nonce is free. A relayer outbids whatever holds its next nonce, and on a
 // transfer's source that may be one of the account's payments.
 type replacingNothing struct {
-	*ethrpc.Nodes
+	*ethrpc.Quorum
 	account common.Address
 }
 
 func (r replacingNothing) Send(ctx context.Context, tx *types.Transaction) error {
-	asking, cancel := context.WithTimeout(ctx, poolTimeout)
-	defer cancel()
-	next := ethrpc.RequestAll[hexutil.Uint64](asking, r.Nodes, "eth_getTransactionCount", r.account, "pending")
-	if len(next) == 0 || uint64(slices.Max(next)) > tx.Nonce() {
+	if next, err := r.PendingNonce(ctx, r.account); err != nil || next > tx.Nonce() {
 		return fmt.Errorf("another transaction may be waiting with nonce %d", tx.Nonce())
 	}
-	return r.Nodes.Send(ctx, tx)
+	return r.Quorum.Send(ctx, tx)
 }

@@ -26,7 +26,7 @@ func (r *Report) checkPause(ctx context.Context, e *ledgerView, account common.A
 	case ethrpc.IsRevert(err):
 		r.fault(subject, fmt.Errorf("a pause would revert: %w", bridge.Explain(err)), "check the node against another, and the key's role with `trestle admin status`")
 	case err != nil:
-		r.add(Warning, subject, "use a node that serves eth_estimateGas at a block's hash",
+		r.add(Warning, subject, "use a node that serves eth_estimateGas",
 			"a pause will be sent with a guess of %d gas: %v", monitor.FallbackPauseGas, err)
 	default:
 		r.fine(subject, "it succeeds in a simulation, and will be sent with %d gas", gas)

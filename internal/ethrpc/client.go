@@ -20,7 +20,7 @@ var ErrNotFound = errors.New("not found")
 
 // Client is every request that the services make of a ledger. Nodes implements it over the network.
 type Client interface {
-	// Head returns the newest block. It fails while the node is syncing or unreachable.
+	// Head returns the newest block. It may be old: see Behind.
 	Head(ctx context.Context) (Header, error)
 	HeaderByHash(ctx context.Context, hash common.Hash) (Header, error)
 	HeaderByNumber(ctx context.Context, number uint64) (Header, error)

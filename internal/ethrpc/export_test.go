@@ -37,6 +37,3 @@ func (n *Nodes) Announce(index int, head Header) {
 
 // Bench does to the node at that index what a refused transaction does.
 func (n *Nodes) Bench(index int) { n.bench(n.nodes[index]) }
-
-// IsDoubted reports whether the others have contradicted the node at that index.
-func (n *Nodes) IsDoubted(index int) bool { return n.isDoubted(n.nodes[index]) }

@@ -15,7 +15,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/gorilla/websocket"
 )
@@ -38,9 +40,8 @@ const (
 const AnyChain = 0
 
 var (
-	errSyncing = errors.New("the node is syncing")
-	errSilent  = errors.New("the node has stopped answering")
-	errClosed  = errors.New("the client was closed")
+	errSilent = errors.New("the node has stopped answering")
+	errClosed = errors.New("the client was closed")
 )
 
 // node is one JSON-RPC endpoint.
@@ -50,10 +51,11 @@ type node struct {
 	chainID uint64
 
 	transport *http.Transport
-	received  *atomic.Uint64 // bytes, on all connections
+	received  *atomic.Uint64                  // bytes, on all connections
+	numbers   *lru.Cache[common.Hash, uint64] // of its last heads
 
 	mu     sync.Mutex
-	client *rpc.Client
+	client *connection
 	// requests is cancelled to end those that are under way, and then replaced.
 	requests context.Context
 	cancel   context.CancelCauseFunc
@@ -69,6 +71,7 @@ type node struct {
 
 func newNode(address string, chainID uint64) *node {
 	n := &node{url: address, name: "node", chainID: chainID, received: new(atomic.Uint64), listing: make(chan struct{}, 1)}
+	n.numbers = lru.NewCache[common.Hash, uint64](keptHeads)
 	if parsed, err := url.Parse(address); err == nil {
 		n.name += " " + parsed.Host
 	}
@@ -131,6 +134,9 @@ func (n *node) call(ctx context.Context, result any, method string, args ...any)
 	client, err := link.connect(ctx)
 	if err == nil {
 		err = client.CallContext(timeToWrite{ctx}, result, method, args...)
+		if failure := client.verified(ctx); failure != nil {
+			err = failure
+		}
 	}
 	if err == nil {
 		return nil
@@ -194,36 +200,65 @@ func (n *node) afterLostReceipt(link *node, err error) {
 
 func (n *node) subscribes() bool { return strings.HasPrefix(n.url, "ws") }
 
-// connect returns the open connection, or dials a new one and checks the node's chain ID.
-func (n *node) connect(ctx context.Context) (*rpc.Client, error) {
-	n.mu.Lock()
-	client := n.client
-	n.mu.Unlock()
-	if client != nil {
-		return client, nil
-	}
+// connection is a client whose first requests go out beside the check of the node's chain ID, to save a round trip.
+type connection struct {
+	*rpc.Client
+	checked chan struct{}
+	err     error // set before checked is closed
+}
 
+// verified returns nil once the node is known to serve the right chain. No reply may be used before then.
+func (c *connection) verified(ctx context.Context) error {
+	select {
+	case <-c.checked:
+	default:
+		select {
+		case <-c.checked:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return c.err
+}
+
+// connect returns the open connection, or dials a new one.
+func (n *node) connect(ctx context.Context) (*connection, error) {
+	n.mu.Lock()
+	existing := n.client
+	n.mu.Unlock()
+	if existing != nil {
+		return existing, nil
+	}
 	client, err := n.open(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var chainID hexutil.Uint64
-	if err = client.CallContext(ctx, &chainID, "eth_chainId"); err == nil && n.chainID != AnyChain && uint64(chainID) != n.chainID {
-		err = fmt.Errorf("it serves chain %d where the deployment has %d; check the URL", chainID, n.chainID)
-	}
-	if err != nil {
-		client.Close()
-		return nil, err
-	}
-
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.client == nil {
-		n.client = client
+		n.client = &connection{Client: client, checked: make(chan struct{})}
+		go n.check(n.requests, n.client)
 	} else {
 		go client.Close()
 	}
 	return n.client, nil
+}
+
+// check asks for the chain ID, and drops the connection unless it is right.
+func (n *node) check(ctx context.Context, c *connection) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var chainID hexutil.Uint64
+	if c.err = c.CallContext(ctx, &chainID, "eth_chainId"); c.err == nil && n.chainID != AnyChain && uint64(chainID) != n.chainID {
+		c.err = fmt.Errorf("it serves chain %d where the deployment has %d; check the URL", chainID, n.chainID)
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if c.err != nil && n.client == c {
+		n.client = nil
+		go c.Close()
+	}
+	close(c.checked)
 }
 
 // open returns as soon as ctx ends, which the handshake of a WebSocket does not.
@@ -263,18 +298,24 @@ func (n *node) disconnect() {
 	}
 }
 
-// head returns the node's newest block, or an error if the node is syncing.
+// head asks for the node's newest block. One that is syncing gives an old block, which is for Behind to judge.
 func (n *node) head(ctx context.Context) (Header, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	if err := n.checkSynced(ctx); err != nil {
-		return Header{}, err
-	}
 	var header wireHeader
 	if err := n.call(ctx, &header, "eth_getBlockByNumber", "latest", false); err != nil {
 		return Header{}, err
 	}
-	return header.decode()
+	return n.decode(header)
+}
+
+// decode also remembers the block's number.
+func (n *node) decode(wire wireHeader) (Header, error) {
+	header, err := wire.decode()
+	if err == nil {
+		n.numbers.Add(header.Hash, header.Number)
+	}
+	return header, err
 }
 
 // callWithProbeTimeout makes a request that a healthy node answers immediately.
@@ -292,17 +333,6 @@ func (n *node) patiently(ctx context.Context, probe func() error) error {
 			return err
 		}
 	}
-}
-
-func (n *node) checkSynced(ctx context.Context) error {
-	var syncing any
-	if err := n.callWithProbeTimeout(ctx, &syncing, "eth_syncing"); err != nil {
-		return err
-	}
-	if syncing != false {
-		return fmt.Errorf("%s: %w", n.name, errSyncing)
-	}
-	return nil
 }
 
 // follow reports each new head until the connection fails.
@@ -359,7 +389,7 @@ func (n *node) subscribe(ctx context.Context, report func(Header)) error {
 		case err := <-subscription.Err():
 			return fmt.Errorf("%s: the subscription ended: %w", n.name, redact(n.url, cmp.Or(err, errClosed)))
 		case announced := <-heads:
-			if head, err = announced.decode(); err != nil {
+			if head, err = n.decode(announced); err != nil {
 				return err
 			}
 			height.Store(head.Number)
@@ -368,7 +398,7 @@ func (n *node) subscribe(ctx context.Context, report func(Header)) error {
 	}
 }
 
-// probe returns when the node stops answering, starts syncing, or has a block that it did not announce. A rate limit
+// probe returns when the node stops answering, or has a block that it did not announce. A rate limit
 // counts as an answer, because dropping the connection would fail every request that is under way.
 func (n *node) probe(ctx context.Context, announced *atomic.Uint64) error {
 	for {
@@ -385,9 +415,6 @@ func (n *node) probe(ctx context.Context, announced *atomic.Uint64) error {
 		}
 		if uint64(height) > before && announced.Load() == before {
 			return fmt.Errorf("%s: it has block %d, and did not announce it", n.name, height)
-		}
-		if err := n.patiently(ctx, func() error { return n.checkSynced(ctx) }); err != nil && !isRateLimit(err) {
-			return err
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,8 +20,6 @@ const (
 	benchFor = 30 * time.Second
 	// asNewSeconds is the most time that is given up to avoid a doubtful node.
 	asNewSeconds = 3
-	// maxBlockSeconds bounds the wait for a node's next block, because on a ledger that idles the last interval can be any.
-	maxBlockSeconds = 12
 	// maxSources outlasts a read that fails slowly, even if a node announces dozens of heads a second.
 	maxSources = 1_024
 )
@@ -44,8 +41,6 @@ type Nodes struct {
 	benched   map[*node]time.Time // until when
 	// silent is the part of benched that is for not answering in time.
 	silent map[*node]time.Time
-	// doubted has when the other nodes last contradicted each. See Checked.
-	doubted map[*node]time.Time
 	// sources has the node from which each recent result of Head came.
 	sources lru.BasicLRU[common.Hash, *node]
 }
@@ -174,11 +169,6 @@ func (n *Nodes) ranked() (nodes []*node, best view, watched bool) {
 			nodes = append(slices.Delete(nodes, 1, 2), first)
 		}
 	}
-	if first = nodes[0]; len(n.doubted) > 0 {
-		maps.DeleteFunc(n.doubted, func(_ *node, since time.Time) bool { return time.Since(since) >= doubtFor })
-		slices.SortStableFunc(nodes, func(a, b *node) int { return n.doubted[a].Compare(n.doubted[b]) })
-		promote(slices.IndexFunc(nodes, func(other *node) bool { return other == first || n.views[other].keepsUpWith(n.views[first]) }))
-	}
 	return nodes, n.views[nodes[0]], n.views != nil
 }
 
@@ -203,22 +193,6 @@ func (n *Nodes) bench(doubtful *node) {
 		n.benched = map[*node]time.Time{}
 	}
 	n.benched[doubtful] = time.Now().Add(benchFor)
-}
-
-// doubt has a node asked after all others that keep up, even those that are benched or were doubted before it.
-func (n *Nodes) doubt(contradicted *node) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.doubted == nil {
-		n.doubted = map[*node]time.Time{}
-	}
-	n.doubted[contradicted] = time.Now()
-}
-
-func (n *Nodes) isDoubted(node *node) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return time.Since(n.doubted[node]) < doubtFor
 }
 
 // benchSilent benches a node that was too slow, which is then not waited for once another has refused a request.
@@ -260,7 +234,6 @@ func (n *Nodes) Rotate() {
 	current := cmp.Or(n.preferred, ranked[0])
 	n.preferred = n.nodes[(slices.Index(n.nodes, current)+1)%len(n.nodes)]
 	delete(n.benched, n.preferred)
-	delete(n.doubted, n.preferred)
 }
 
 // Head implements Client.
@@ -269,7 +242,6 @@ func (n *Nodes) Head(ctx context.Context) (Header, error) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		n.sources.Add(best.head.Hash, nodes[0])
-		traceOf(ctx).from = nodes[0]
 		return best.head, best.err
 	}
 	return retry(ctx, func() (Header, error) { return n.newestHead(ctx) })
@@ -360,7 +332,6 @@ func hedge[T any](ctx context.Context, n *Nodes, request func(context.Context, *
 						n.benchSilent(nodes[overtaken])
 					}
 				}
-				traceOf(ctx).from = nodes[got.member]
 				return got.answer, got.err
 			}
 			if isTimeout(got.err) && ctx.Err() == nil {

@@ -104,7 +104,6 @@ func TestACommandIsNotMisledByAStaleFirstNode(t *testing.T) {
 
 func TestAnUnfitNodeGivesNoHead(t *testing.T) {
 	for want, results := range map[string]map[string]string{
-		"syncing":         {"eth_syncing": `{"currentBlock":"0x5"}`, "eth_getBlockByNumber": block(5)},
 		"serves chain 8":  {"eth_chainId": `"0x8"`, "eth_getBlockByNumber": block(5)},
 		"without its num": {"eth_getBlockByNumber": "{}"},
 	} {

@@ -14,8 +14,10 @@ const (
 	// untilAllReply is for a question that they cannot settle yet.
 	untilAllReply time.Duration = -1
 	// briefly is for an answer that the others could improve only a little.
-	briefly = 100 * time.Millisecond
-	// patience is for one that they could overturn.
+	briefly = 20 * time.Millisecond
+	// aMoment is for one that they could overturn, and that the caller can unlearn.
+	aMoment = 100 * time.Millisecond
+	// patience is for one that it cannot.
 	patience     = time.Second
 	longPatience = 4 * time.Second
 )
@@ -26,57 +28,73 @@ type reply[T any] struct {
 	err    error
 }
 
-// poll puts a request to every node at once, and returns the replies in the order of their arrival. After each, wait says how
-// long the others are still worth. That time runs from when a node fell silent, so one that hangs is waited for once, and not
-// once for each request.
-func poll[T any](ctx context.Context, q *Quorum, ask func(context.Context, *seat) (T, error), wait func([]reply[T]) time.Duration) []reply[T] {
-	return pollOrRecall(ctx, q, false, ask, wait)
+// poll is one request to every node at once.
+type poll[T any] struct {
+	ask func(context.Context, *seat) (T, error)
+	// wait says, after each reply, how long the others are still worth. That time runs from when a node fell silent, so one that
+	// hangs is waited for once, and not once for each request.
+	wait func([]reply[T]) time.Duration
+	// isOfHeads means that a node which lags has a say, and that a reply may come from memory and so shows no sign of life.
+	isOfHeads bool
+	// late, if set, is given each reply of a dialled node that comes after the poll has ended.
+	late func(reply[T])
 }
 
-// pollOrRecall is poll. If mayRecall is set, a reply may come from memory, and so does not show that a silent node is back.
-func pollOrRecall[T any](
-	ctx context.Context, q *Quorum, mayRecall bool, ask func(context.Context, *seat) (T, error), wait func([]reply[T]) time.Duration,
-) (replies []reply[T]) {
+// run returns the replies in the order of their arrival.
+func (p poll[T]) run(ctx context.Context, q *Quorum) (replies []reply[T]) {
 	if len(q.seats) == 1 || q.isSerial {
 		for i, node := range q.seats {
-			answer, err := ask(ctx, node)
+			answer, err := p.ask(ctx, node)
 			replies = append(replies, reply[T]{i, answer, err})
 		}
 		return replies
 	}
 	asking, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	var requests sync.WaitGroup
-	defer func() {
-		if len(q.dialled) == 0 {
-			cancel()
-			requests.Wait()
-			return
-		}
-		// SECURITY: the requests outlast the poll, or a liar could call off a transaction's copies by answering first.
-		// A late reply also shows that its node is alive, and keeps its connection open.
-		timer := time.AfterFunc(longPatience, cancel)
-		go func() {
-			requests.Wait()
-			timer.Stop()
-			cancel()
-		}()
-	}()
-
 	began, arrived, owing := time.Now(), make(chan reply[T], len(q.seats)), map[int]bool{}
+	var requests sync.WaitGroup
 	for i, node := range q.seats {
-		owing[i] = true
+		if owing[i] = true; q.isBestEffort && !q.countsLaggards && !p.isOfHeads && node.lags.Load() {
+			delete(owing, i)
+			replies = append(replies, reply[T]{member: i, err: errLags})
+		}
+		isCounted := owing[i]
 		node.owesSince.CompareAndSwap(nil, &began)
 		requests.Go(func() {
-			answer, err := ask(asking, node)
+			answer, err := p.ask(asking, node)
 			switch wasHeard := asking.Err() == nil && !isTimeout(err); {
-			case wasHeard && !mayRecall:
+			case wasHeard && !p.isOfHeads:
 				node.owesSince.Store(nil)
 			case wasHeard, time.Since(began) < patience:
 				node.owesSince.CompareAndSwap(&began, nil)
 			}
-			arrived <- reply[T]{i, answer, err}
+			if isCounted {
+				arrived <- reply[T]{i, answer, err}
+			}
 		})
 	}
+	replies = p.collect(ctx, q, began, replies, arrived, owing)
+	if len(q.dialled) == 0 {
+		cancel()
+		requests.Wait()
+		return replies
+	}
+	// SECURITY: the requests outlast the poll, or a liar could call off a transaction's copies by answering first.
+	// A late reply also shows that its node is alive, and keeps its connection open.
+	go func() {
+		defer cancel()
+		defer time.AfterFunc(longPatience, cancel).Stop()
+		for range len(owing) {
+			if got := <-arrived; p.late != nil {
+				p.late(got)
+			}
+		}
+		requests.Wait()
+	}()
+	return replies
+}
+
+// collect adds replies for as long as they are worth waiting for, and removes their nodes from owing.
+func (p poll[T]) collect(ctx context.Context, q *Quorum, began time.Time, replies []reply[T], arrived chan reply[T], owing map[int]bool) []reply[T] {
 	var overdue <-chan time.Time
 	for len(owing) > 0 {
 		select {
@@ -91,19 +109,16 @@ func pollOrRecall[T any](
 			delete(owing, got.member)
 			replies, overdue = append(replies, got), nil
 		}
-		limit := wait(replies)
+		limit := p.wait(replies)
 		if limit == 0 {
 			return replies
 		}
 		if limit != untilAllReply {
-			var left time.Duration
-			for i := range owing { // What took the others long is slow for all.
+			left := time.Millisecond // for a reply from memory
+			for i := range owing {   // What took the others long is slow for all.
 				left = max(left, time.Until(q.seats[i].silentSince(began).Add(limit+2*time.Since(began))))
 			}
-			if left <= 0 && len(arrived) == 0 {
-				return replies
-			}
-			overdue = time.After(max(left, time.Millisecond))
+			overdue = time.After(left)
 		}
 	}
 	return replies

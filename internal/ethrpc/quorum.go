@@ -20,8 +20,8 @@ const keptHeads = 64
 // The one node of a list of one is believed. Both of a list of two must agree, except for BestEffort.
 type Quorum struct {
 	*panel
-	isBestEffort bool
-	pinned       *Header // See At.
+	effort
+	pinned *Header // See At.
 }
 
 // panel is what a Quorum shares with those that are derived from it.
@@ -29,9 +29,10 @@ type panel struct {
 	seats []*seat
 	// dialled is empty if the nodes are the caller's own clients.
 	dialled  []*Nodes
-	isSerial bool
+	isSerial bool // See NewSerialQuorum.
 	// splitAt is when a read at a block last found too few nodes to serve it.
 	splitAt atomic.Pointer[time.Time]
+	trust   trust
 
 	mu      sync.Mutex
 	newHead chan struct{} // closed and replaced when a watched node has one
@@ -44,14 +45,17 @@ type seat struct {
 	owesSince atomic.Pointer[time.Time]
 	// height is that of the last head which the node named.
 	height atomic.Uint64
-	heads  *lru.Cache[common.Hash, Header]
+	// lags means that the last head of best effort was taken on the word of others.
+	lags  atomic.Bool
+	heads *lru.Cache[common.Hash, Header]
 }
 
 // NewQuorum returns a quorum of clients, each of which is one node. It calls them from several goroutines, and leaves no call
 // running when it returns, so they can be ledgers in memory.
 func NewQuorum(nodes ...Client) *Quorum {
 	p := &panel{newHead: make(chan struct{})}
-	for _, node := range nodes {
+	for i, node := range nodes {
+		p.trust.order = append(p.trust.order, i)
 		p.seats = append(p.seats, &seat{Client: node, heads: lru.NewCache[common.Hash, Header](keptHeads)})
 	}
 	return &Quorum{panel: p}
@@ -76,15 +80,10 @@ func DialQuorum(chainID uint64, urls ...string) *Quorum {
 	return q
 }
 
-// BestEffort returns the same nodes for a caller that must get on with however few are left, and whose acts the contracts
-// check: one that sends a payment, a pause or a batch. Most nodes still decide where they can. Where they are down, hang or lag,
-// the others' word is taken. Nothing that is read through it may be reported as a fact.
-func (q *Quorum) BestEffort() *Quorum { return &Quorum{q.panel, true, q.pinned} }
-
 // At returns the ledger as of a block, which is then its head. Headers by number or tag, ranges of logs and receipts come only
 // from nodes that hold that block, and stop at it. Each costs a second round trip, which reads by hash do not. Once a reorg has
 // replaced the block, they fail with the reason Moved.
-func (q *Quorum) At(block Header) *Quorum { return &Quorum{q.panel, q.isBestEffort, &block} }
+func (q *Quorum) At(block Header) *Quorum { return &Quorum{q.panel, q.effort, &block} }
 
 // Size returns how many nodes are listed.
 func (q *Quorum) Size() int { return len(q.seats) }

@@ -22,11 +22,20 @@ func (q *Quorum) Head(ctx context.Context) (Header, error) {
 	if q.pinned != nil {
 		return *q.pinned, nil
 	}
-	named := pollOrRecall(ctx, q, true, func(ctx context.Context, node *seat) (Header, error) { return node.head(ctx) }, q.waitForBlocks)
+	named := poll[Header]{
+		ask: func(ctx context.Context, node *seat) (Header, error) { return node.head(ctx) }, wait: q.waitForBlocks, isOfHeads: true,
+	}.run(ctx, q)
 	head, err := q.newestShared(ctx, named)
 	heads := highestFirst(named)
-	if q.isBestEffort && len(heads) > 0 && (err != nil || len(heads) < 3 || q.isOverdue(head)) {
-		return heads[0].answer, nil
+	if q.isBestEffort && len(q.seats) > 1 && len(heads) > 0 {
+		shared := &head
+		if err != nil {
+			shared = nil
+		}
+		return q.bestHead(heads, shared, func(block Header) bool {
+			theirs, found := q.sharedAt(ctx, heads, block.Number)
+			return found && headerText(theirs) == headerText(block)
+		}), nil
 	}
 	// SECURITY: a liar could vouch for each block that only one honest node has yet, and then refuse to be read there.
 	if err == nil && q.isWary() {
@@ -71,16 +80,17 @@ func (q *Quorum) HeaderByTag(ctx context.Context, tag string) (Header, error) {
 		}
 		return tagged, err
 	})
-	return onceJoined(ctx, q, isMoved, func() (Header, []reply[Header], error) {
-		named := poll(ctx, q, ask, q.waitForBlocks)
+	return onceJoined(ctx, q, func() (_ Header, mayJoin bool, _ error) {
+		named := poll[Header]{ask: ask, wait: q.waitForBlocks}.run(ctx, q)
 		if denials := those(named, isNotFound); q.isMost(len(denials)) {
-			return Header{}, nil, denials[0].err
+			return Header{}, false, denials[0].err
 		}
 		tagged, err := q.newestShared(ctx, named)
-		if tags := highestFirst(named); err != nil && q.isBestEffort && len(tags) > 0 {
-			return tags[len(tags)-1].answer, nil, nil
+		tags := highestFirst(named)
+		if err != nil && q.isBestEffort && len(tags) > 0 {
+			return tags[len(tags)-1].answer, false, nil
 		}
-		return tagged, named, err
+		return tagged, err != nil && len(tags) > 0 && len(those(named, isMoved)) > 0, err
 	})
 }
 
@@ -98,26 +108,17 @@ func (q *Quorum) isWary() bool {
 	return split != nil && time.Since(*split) < waryFor
 }
 
-// isOverdue reports whether a block's successor should have arrived.
-func (q *Quorum) isOverdue(head Header) bool {
-	interval := uint64(maxBlockSeconds)
-	for _, node := range q.seats {
-		if parent, found := node.heads.Peek(head.Parent); found && parent.Time <= head.Time {
-			interval = min(head.Time-parent.Time, maxBlockSeconds)
-		}
-	}
-	return head.Time+interval+slackSeconds < uint64(time.Now().Unix())
-}
-
 // waitForBlocks says how long to wait for more nodes to name their newest block.
 func (q *Quorum) waitForBlocks(named []reply[Header]) time.Duration {
 	blocks, same := highestFirst(named), commonest(named, ballotOf(headerText))
 	switch {
-	case q.isMost(len(same)) && q.isWary():
+	case q.isMost(len(same)) && same[0].err == nil && q.maxAge > 0 && Behind(same[0].answer, 0, q.maxAge, time.Now()) != nil:
+		return patience
+	case q.isMost(len(same)) && (q.isWary() || q.isEager), q.isEager && len(blocks) > 0:
 		return briefly
-	case q.isMost(len(same)) && (!q.isBestEffort || same[0].err != nil || !q.isOverdue(same[0].answer)):
+	case q.isMost(len(same)):
 		return 0
-	case q.isMost(len(blocks)) && blocks[0].answer.Parent == blocks[len(blocks)-1].answer.Hash && !q.isBestEffort:
+	case q.isMost(len(blocks)) && blocks[0].answer.Parent == blocks[len(blocks)-1].answer.Hash:
 		return briefly
 	case q.isBestEffort && len(blocks) > 0:
 		return patience
@@ -170,7 +171,7 @@ func (q *Quorum) sharedAt(ctx context.Context, blocks []reply[Header], number ui
 		return same[0].answer, true
 	}
 	ballot := ballotOf(headerText)
-	same := commonest(pollOrRecall(ctx, q, true, func(ctx context.Context, node *seat) (Header, error) {
+	ask := func(ctx context.Context, node *seat) (Header, error) {
 		switch block, has := reached[node]; {
 		case !has:
 			return Header{}, errOtherBranch
@@ -178,7 +179,8 @@ func (q *Quorum) sharedAt(ctx context.Context, blocks []reply[Header], number ui
 			return block, nil
 		}
 		return node.HeaderByNumber(ctx, number)
-	}, waitForVotes(q, ballot, patience)), ballot)
+	}
+	same := commonest(poll[Header]{ask: ask, wait: waitForVotes(q, ballot, patience), isOfHeads: true}.run(ctx, q), ballot)
 	if !q.isMost(len(same)) || same[0].err != nil {
 		return Header{}, false
 	}

@@ -58,51 +58,73 @@ type question[T any] struct {
 	ask func(context.Context, *seat) (T, error)
 	key func(T) string
 	// lacks reports whether an error may only mean that the node has yet to receive a block.
-	lacks  func(error) bool
-	isLong bool
+	lacks func(error) bool
+	// isOfLogs marks an answer that may be long, and that its reader checks.
+	isOfLogs bool
 }
 
 func decide[T any](ctx context.Context, q *Quorum, asked question[T]) (T, error) {
+	if len(q.seats) == 1 {
+		return asked.ask(ctx, q.seats[0])
+	}
 	limit := patience
-	if asked.isLong {
+	if q.isHasty() {
+		limit = aMoment
+	} else if asked.isOfLogs {
 		limit = longPatience
 	}
-	return onceJoined(ctx, q, asked.lacks, func() (none T, _ []reply[T], _ error) {
+	isServed := func(err error) bool { return isVote(err) && !asked.lacks(err) }
+	return onceJoined(ctx, q, func() (none T, mayJoin bool, _ error) {
+		var believed *reply[T]
+		settled := make(chan struct{})
+		defer close(settled)
 		ballot := ballotOf(asked.key)
-		replies := poll(ctx, q, asked.ask, waitForVotes(q, ballot, limit))
-		if len(q.seats) == 1 {
-			return replies[0].answer, nil, replies[0].err
+		check := func(other reply[T]) {
+			if believed == nil || asked.isOfLogs || !isServed(other.err) || isNotFound(other.err) || IsRevert(other.err) && IsRevert(believed.err) {
+				return
+			}
+			if ballot(other) != ballot(*believed) {
+				q.trust.dispute(believed.member)
+			}
 		}
-		same, reverts := commonest(replies, ballot), those(replies, IsRevert)
-		switch {
-		case q.isMost(len(same)) && !(q.isBestEffort && asked.lacks(same[0].err)):
-			return same[0].answer, replies, same[0].err
+		replies := poll[T]{ask: asked.ask, wait: waitForVotes(q, ballot, limit), late: func(got reply[T]) { <-settled; check(got) }}.run(ctx, q)
+		same, reverts, served := commonest(replies, ballot), those(replies, IsRevert), those(replies, isServed)
+		mayJoin = len(served) > 0 && len(those(replies, asked.lacks)) > 0
+		switch denials := those(replies, isNotFound); {
+		case q.isMost(len(same)) && (isServed(same[0].err) || len(served) == 0):
+			return same[0].answer, false, same[0].err
 		case q.isMost(len(reverts)): // Kinds of node give the reason in different ways.
-			return none, nil, commonest(reverts, ballot)[0].err
-		}
-		if q.isBestEffort {
-			served := those(replies, func(err error) bool { return isVote(err) && !asked.lacks(err) })
-			if same = commonest(served, ballot); len(same) > 0 {
-				return same[0].answer, nil, same[0].err
+			return none, false, commonest(reverts, ballot)[0].err
+		case q.isBestEffort && len(served) > 0:
+			if found := those(served, func(err error) bool { return !isNotFound(err) }); len(found) > 0 {
+				served = found
 			}
-			if denials := those(replies, isNotFound); len(denials) > 0 {
-				return none, nil, denials[0].err
+			if believed = new(believe(q, served, ballot)); !isNotFound(believed.err) {
+				for _, other := range served {
+					check(other)
+				}
+			} else {
+				defer func() { believed = nil }()
 			}
+			return believed.answer, mayJoin && len(commonest(served, ballot)) < len(served), believed.err
+		case q.isMost(len(denials)), q.isBestEffort && len(denials) > 0:
+			return none, mayJoin, denials[0].err
 		}
-		return none, replies, undecided(q, replies)
+		if len(served) > 0 {
+			q.splitAt.Store(new(time.Now()))
+		}
+		return none, mayJoin, undecided(q, replies)
 	})
 }
 
-// onceJoined repeats a poll that has failed while some node could answer, and another may be about to receive the block.
-func onceJoined[T any](ctx context.Context, q *Quorum, lacks func(error) bool, attempt func() (T, []reply[T], error)) (T, error) {
+// onceJoined repeats a poll for as long as a node that may be about to receive its block could settle it.
+func onceJoined[T any](ctx context.Context, q *Quorum, attempt func() (_ T, mayJoin bool, _ error)) (T, error) {
 	for began, delay := time.Now(), 10*time.Millisecond; ; delay = min(2*delay, askEvery) {
-		answer, replies, err := attempt()
-		served := those(replies, func(err error) bool { return isVote(err) && !lacks(err) })
-		if err == nil || isVote(err) && !lacks(err) || len(served) == 0 {
-			return answer, err
+		answer, mayJoin, err := attempt()
+		if mayJoin {
+			q.splitAt.Store(new(time.Now()))
 		}
-		q.splitAt.Store(new(time.Now()))
-		if len(q.dialled) == 0 || len(those(replies, lacks)) == 0 || time.Since(began) >= slackSeconds*time.Second || !pause(ctx, delay) {
+		if !mayJoin || len(q.dialled) == 0 || time.Since(began) >= slackSeconds*time.Second || !pause(ctx, delay) {
 			return answer, err
 		}
 	}

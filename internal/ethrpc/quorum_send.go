@@ -18,25 +18,29 @@ import (
 // A revert counts as the lowest. Of two it returns the lower, unless roundUp is set.
 func middle(ctx context.Context, q *Quorum, roundUp bool, read func(context.Context, *seat) (*big.Int, error)) (*big.Int, error) {
 	isNumber := func(err error) bool { return err == nil || IsRevert(err) }
-	return onceJoined(ctx, q, lacksState, func() (*big.Int, []reply[*big.Int], error) {
+	if len(q.seats) == 1 {
+		return read(ctx, q.seats[0])
+	}
+	return onceJoined(ctx, q, func() (_ *big.Int, mayJoin bool, _ error) {
 		ballot := ballotOf((*big.Int).String)
-		replies := poll(ctx, q, read, func(replies []reply[*big.Int]) time.Duration {
+		replies := poll[*big.Int]{ask: read, wait: func(replies []reply[*big.Int]) time.Duration {
 			switch numbers := those(replies, isNumber); {
 			case q.isMost(len(commonest(numbers, ballot))):
 				return 0
-			case q.isMost(len(numbers)), q.isBestEffort && len(numbers) > 0:
+			case q.isEager && len(numbers) > 0:
 				return patience
-			case q.isMost(len(replies)) && len(numbers) > 0:
+			case q.isMost(len(numbers)) && areClose(numbers):
+				return briefly
+			case q.isMost(len(replies)) && len(numbers) > 0 && (!q.isBestEffort || len(numbers) > 1):
 				return longPatience
+			case q.isBestEffort && len(numbers) > 0:
+				return 2 * patience
 			}
 			return untilAllReply
-		})
+		}}.run(ctx, q)
 		numbers := those(replies, isNumber)
-		switch {
-		case len(q.seats) == 1:
-			return replies[0].answer, nil, replies[0].err
-		case len(numbers) == 0, !q.isMost(len(numbers)) && !q.isBestEffort:
-			return nil, replies, undecided(q, replies)
+		if len(numbers) == 0 || !q.isMost(len(numbers)) && !q.isBestEffort {
+			return nil, len(numbers) > 0 && len(those(replies, lacksState)) > 0, undecided(q, replies)
 		}
 		rank := func(got reply[*big.Int]) *big.Int {
 			if got.err != nil {
@@ -52,7 +56,17 @@ func middle(ctx context.Context, q *Quorum, roundUp bool, read func(context.Cont
 		if median.err != nil {
 			median = commonest(those(numbers, IsRevert), ballot)[0]
 		}
-		return median.answer, nil, median.err
+		return median.answer, false, median.err
+	})
+}
+
+// areClose reports whether numbers differ by so little that it hardly matters which is the median. Nonces never do.
+func areClose(numbers []reply[*big.Int]) bool {
+	const leastGas, parts = 21_000, 16
+	first := numbers[0]
+	return !slices.ContainsFunc(numbers, func(other reply[*big.Int]) bool {
+		return first.err != nil || other.err != nil || first.answer.Cmp(big.NewInt(leastGas)) < 0 ||
+			new(big.Int).Sub(first.answer, other.answer).CmpAbs(new(big.Int).Div(first.answer, big.NewInt(parts))) > 0
 	})
 }
 
@@ -77,9 +91,20 @@ func (q *Quorum) SuggestTip(ctx context.Context) (*big.Int, error) {
 	return middle(ctx, q, false, func(ctx context.Context, node *seat) (*big.Int, error) { return node.SuggestTip(ctx) })
 }
 
-// MedianTip implements Client.
+// MedianTip implements Client. It gives up soon, since a caller can do without it. A node that claims a block first must not
+// have the only say, so of three or more, one that lacks the block answers for the block before.
 func (q *Quorum) MedianTip(ctx context.Context, block uint64) (*big.Int, error) {
-	return middle(ctx, q, false, func(ctx context.Context, node *seat) (*big.Int, error) { return node.MedianTip(ctx, block) })
+	ctx, cancel := context.WithTimeout(ctx, slackSeconds*time.Second)
+	defer cancel()
+	everyone := &Quorum{q.panel, q.effort, q.pinned}
+	everyone.countsLaggards = true
+	return middle(ctx, everyone, false, func(ctx context.Context, node *seat) (*big.Int, error) {
+		tip, err := node.MedianTip(ctx, block)
+		if len(q.seats) > 2 && lacksState(err) {
+			return node.MedianTip(ctx, block-1)
+		}
+		return tip, err
+	})
 }
 
 // PendingNonce returns the median of the first nonces that neither a block nor a node's mempool has used. The nodes must be
@@ -100,7 +125,7 @@ func (q *Quorum) PendingNonce(ctx context.Context, account common.Address) (uint
 // so one node is enough to show it. ErrNotFound says only that most do not. The nodes must be dialled, or have a method of the
 // same form.
 func (q *Quorum) Transaction(ctx context.Context, hash common.Hash) (*types.Transaction, error) {
-	replies := poll(ctx, q, func(ctx context.Context, node *seat) (*types.Transaction, error) {
+	replies := poll[*types.Transaction]{ask: func(ctx context.Context, node *seat) (*types.Transaction, error) {
 		if pool, ok := node.Client.(interface {
 			Transaction(context.Context, common.Hash) (*types.Transaction, error)
 		}); ok {
@@ -115,7 +140,7 @@ func (q *Quorum) Transaction(ctx context.Context, hash common.Hash) (*types.Tran
 			return nil, ErrNotFound // It is false, or of a type that only its own chain knows.
 		}
 		return shown, nil
-	}, func(replies []reply[*types.Transaction]) time.Duration {
+	}, wait: func(replies []reply[*types.Transaction]) time.Duration {
 		switch denials := len(those(replies, isNotFound)); {
 		case replies[len(replies)-1].err == nil:
 			return 0
@@ -125,7 +150,7 @@ func (q *Quorum) Transaction(ctx context.Context, hash common.Hash) (*types.Tran
 			return patience
 		}
 		return untilAllReply
-	})
+	}}.run(ctx, q)
 	if shown := those(replies, isNil); len(shown) > 0 {
 		return shown[0].answer, nil
 	}
@@ -153,30 +178,46 @@ func (q *Quorum) Send(ctx context.Context, tx *types.Transaction) error {
 		}
 		return kindOfRefusal(got.err)
 	}
-	replies := poll(ctx, q, func(ctx context.Context, node *seat) (none struct{}, _ error) {
+	// A node whose quota is spent refuses too, so best effort goes by an acceptance unless most name a fault in the transaction.
+	isDecisive := func(same []reply[struct{}]) bool {
+		return q.isMost(len(same)) && (!q.isBestEffort || same[0].err == nil || isOverLimit(same[0].err) || IsNonceUsed(same[0].err))
+	}
+	var taken, refusals []reply[struct{}]
+	settled := make(chan struct{})
+	defer close(settled)
+	replies := poll[struct{}]{late: func(got reply[struct{}]) {
+		if <-settled; len(taken) > 0 && isOverLimit(got.err) {
+			if refusals = append(refusals, got); q.isMost(len(refusals)) {
+				q.trust.dispute(taken[0].member)
+			}
+		}
+	}, ask: func(ctx context.Context, node *seat) (none struct{}, _ error) {
 		if err := node.Send(ctx, tx); !IsAlreadyKnown(err) {
 			return none, err
 		}
 		return none, nil
-	}, func(replies []reply[struct{}]) time.Duration {
-		switch leading := len(commonest(replies, ballot)); {
-		case q.isMost(leading):
+	}, wait: func(replies []reply[struct{}]) time.Duration {
+		switch same := commonest(replies, ballot); {
+		case isDecisive(same):
 			return 0
-		case leading > 0:
+		case q.isHasty() && len(those(replies, isNil)) > 0:
+			return aMoment
+		case len(same) > 0:
 			return patience
 		}
 		return untilAllReply
-	})
-	same, taken, refusals := commonest(replies, ballot), those(replies, isNil), those(replies, isRefused)
+	}}.run(ctx, q)
+	same := commonest(replies, ballot)
+	taken, refusals = those(replies, isNil), those(replies, isRefused)
 	switch {
 	case len(q.seats) == 1:
 		return replies[0].err
-	case q.isMost(len(same)):
+	case isDecisive(same):
 		return same[0].err
-	case len(taken) > 0 && (len(refusals) == 0 || q.isBestEffort && !q.isMost(len(refusals))):
+	case len(taken) > 0 && (len(refusals) == 0 || q.isBestEffort && !q.isMost(len(those(refusals, isOverLimit)))):
 		return nil
-	case len(refusals) > 0 && q.isBestEffort && len(same) == len(refusals):
-		return refusals[0].err
+	case len(refusals) > 0 && q.isBestEffort && len(taken) == 0:
+		return believe(q, refusals, ballot).err
 	case len(refusals) > 0:
 		return refusedError{}
 	}

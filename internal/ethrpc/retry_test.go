@@ -66,8 +66,10 @@ func TestAReadThatIsTornByMiningIsRepeated(t *testing.T) {
 	const reply = `{"error":{"code":3,"message":"execution reverted: panic: arithmetic underflow or overflow (0x11)","data":"0x4e487b71%064x"}}`
 	panicking := func(code int, times int32) *ethrpc.Nodes {
 		var asked atomic.Int32
-		return ethrpc.Dial(chainID, provider(t, func(w http.ResponseWriter, _ string) {
-			if asked.Add(1) <= times {
+		return ethrpc.Dial(chainID, provider(t, func(w http.ResponseWriter, request string) {
+			if strings.Contains(request, "eth_getBlockByHash") {
+				fmt.Fprintf(w, `{"result":%s}`, block(1))
+			} else if asked.Add(1) <= times {
 				fmt.Fprintf(w, reply, code)
 			} else {
 				fmt.Fprint(w, `{"result":"0x11"}`)

@@ -206,9 +206,17 @@ func (n *Nodes) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash)
 	return output, err
 }
 
-// EstimateGas implements Client.
+// EstimateGas implements Client. It names the block by number, since the specification allows no hash here.
 func (n *Nodes) EstimateGas(ctx context.Context, call ethereum.CallMsg, at common.Hash) (uint64, error) {
-	gas, err := Request[hexutil.Uint64](ctx, n, "eth_estimateGas", messageOf(call), atBlock(at))
+	number, isKnown := n.nodes[0].numbers.Peek(at)
+	if !isKnown {
+		header, err := n.HeaderByHash(ctx, at)
+		if err != nil {
+			return 0, err
+		}
+		number = header.Number
+	}
+	gas, err := Request[hexutil.Uint64](ctx, n, "eth_estimateGas", messageOf(call), hexutil.Uint64(number))
 	return uint64(gas), err
 }
 
@@ -280,9 +288,7 @@ func (n *Nodes) Send(ctx context.Context, tx *types.Transaction) error {
 				ctx, release := other.untilAbandoned(context.WithoutCancel(ctx))
 				go func() {
 					defer release()
-					if _, err := send(ctx, other); isOverLimit(err) {
-						traceOf(ctx).refusals.Add(1)
-					}
+					_, _ = send(ctx, other)
 				}()
 			}
 		}

@@ -151,8 +151,6 @@ func (n *Node) answer(ctx context.Context, ledger ethrpc.Client, r Request) (any
 	switch r.Method {
 	case "eth_chainId":
 		return (*hexutil.Big)(n.Rules.ChainID), nil
-	case "eth_syncing":
-		return false, nil
 	case "eth_blockNumber":
 		head, err := ledger.Head(ctx)
 		return hexutil.Uint64(head.Number), err
@@ -170,7 +168,11 @@ func (n *Node) answer(ctx context.Context, ledger ethrpc.Client, r Request) (any
 		output, err := ledger.Call(ctx, call, at)
 		return hexutil.Bytes(output), err
 	case "eth_estimateGas":
-		gas, err := ledger.EstimateGas(ctx, call, at)
+		block, err := n.HeaderByNumber(ctx, uint64(param[hexutil.Uint64](r, 1)))
+		if err != nil {
+			return nil, errors.New("header not found")
+		}
+		gas, err := ledger.EstimateGas(ctx, call, block.Hash)
 		return hexutil.Uint64(gas), err
 	case "eth_getTransactionCount":
 		nonce, err := ledger.Nonce(ctx, param[common.Address](r, 0), at)

@@ -28,8 +28,8 @@ func Run(ctx context.Context, config coordinator.Config) error {
 	for _, direction := range protocol.Directions {
 		var driver *coordinator.Driver
 		// Each direction has its own connections, so that a large reply for one never delays the other.
-		dial := func(side protocol.Side) *ethrpc.Checked {
-			return svc.Dial(side, func() { driver.Wake() }, ledgers[side].URLs...).CrossChecked()
+		dial := func(side protocol.Side) *ethrpc.Quorum {
+			return svc.DialQuorum(side, func() { driver.Wake() }, ledgers[side].URLs...).Eager()
 		}
 		source, destination := dial(direction.Source()), dial(direction.Destination())
 		driver = coordinator.NewDriver(feeds, config.Signers, coordinator.Options{

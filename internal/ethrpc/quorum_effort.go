@@ -1,0 +1,200 @@
+package ethrpc
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// maxBlockSeconds bounds the wait for a next block, because on a ledger that idles the last interval can be any.
+	maxBlockSeconds = 12
+	// headStart is how long an eager quorum waits for most nodes to have a block that one has.
+	headStart = 400 * time.Millisecond
+	// turn is how long a node is believed against one other. It is a little over one of the slowest blocks.
+	turn = (maxBlockSeconds + 1) * time.Second
+	// distrustFor is how long an eager quorum waits for votes, once its nodes have contradicted each other.
+	distrustFor = 10 * time.Minute
+)
+
+var (
+	errLags   = errors.New("a node lags")
+	errMisled = errors.New("a node was believed alone, and another contradicts it")
+)
+
+// effort is how far a quorum goes without a majority. The zero value is not at all.
+type effort struct {
+	isBestEffort, isEager, countsLaggards bool
+	maxAge                                time.Duration
+}
+
+// BestEffort returns the same nodes for a caller that must get on with however few are left, and whose acts the contracts
+// check: one that sends a payment or a pause. Most nodes still decide where they can. Where they are down or hang, the others'
+// word is taken, and where it is one's word against another's, they are believed in turns. Nothing that is read through it may
+// be reported as a fact.
+func (q *Quorum) BestEffort() *Quorum { return &Quorum{q.panel, effort{isBestEffort: true}, q.pinned} }
+
+// Overtaking is BestEffort, and also follows a node that is not Behind by that limit when most are.
+func (q *Quorum) Overtaking(maxAge time.Duration) *Quorum {
+	if maxAge == 0 {
+		maxAge = DefaultMaxAge
+	}
+	return &Quorum{q.panel, effort{isBestEffort: true, maxAge: maxAge}, q.pinned}
+}
+
+// Eager is BestEffort for a caller that must keep pace with its fastest node, and can unlearn a lie: see Misled. Until the nodes
+// contradict each other, it waits only a moment for those that are slower. They must be watched.
+func (q *Quorum) Eager() *Quorum {
+	return &Quorum{q.panel, effort{isBestEffort: true, isEager: true}, q.pinned}
+}
+
+// Misled reports, once, that an answer without a majority may have been false. The caller should forget what it has been told.
+func (q *Quorum) Misled() error {
+	q.trust.mu.Lock()
+	defer q.trust.mu.Unlock()
+	if q.trust.endTurnIfDue(); !q.trust.isMisled {
+		return nil
+	}
+	q.trust.isMisled = false
+	return errMisled
+}
+
+// Rotate is for a caller that has found an answer to be false. Another node is then believed where there is no majority.
+func (q *Quorum) Rotate() {
+	q.trust.mu.Lock()
+	defer q.trust.mu.Unlock()
+	q.trust.contradictedAt = time.Now()
+	q.trust.demote(q.trust.order[0])
+}
+
+// trust chooses the node that is believed where there is no majority.
+//
+// SECURITY: of two nodes that contradict each other, nothing shows which lies. So neither may be believed for good.
+type trust struct {
+	mu             sync.Mutex
+	order          []int // the nodes, from the one that is believed first
+	contradictedAt time.Time
+	// disputed is a node that was believed and contradicted. At turnEnds, unless that is zero, it goes last.
+	disputed int
+	turnEnds time.Time
+	isMisled bool
+
+	// lone is the oldest head that one node has named, and most have yet to. isLoneTaken means that the caller was given it.
+	lone        *reply[Header]
+	loneSince   time.Time
+	isLoneTaken bool
+}
+
+func (t *trust) demote(member int) {
+	t.order = append(slices.DeleteFunc(t.order, func(other int) bool { return other == member }), member)
+}
+
+func (t *trust) endTurnIfDue() {
+	if !t.turnEnds.IsZero() && !time.Now().Before(t.turnEnds) {
+		t.demote(t.disputed)
+		t.turnEnds, t.isMisled, t.lone = time.Time{}, true, nil
+	}
+}
+
+func (t *trust) isShaken() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return time.Since(t.contradictedAt) < distrustFor
+}
+
+// dispute notes that a node whose word was taken has been contradicted. The first time, its turn ends at once.
+func (t *trust) dispute(believed int) { t.disputeSince(believed, time.Now()) }
+
+func (t *trust) disputeSince(believed int, since time.Time) {
+	length := turn
+	if !t.isShaken() {
+		length = 0
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.contradictedAt = time.Now(); t.turnEnds.IsZero() {
+		t.disputed, t.turnEnds = believed, since.Add(length)
+	}
+}
+
+// preferred returns the reply of the node that is believed first.
+func preferred[T any](t *trust, replies []reply[T]) reply[T] {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.endTurnIfDue()
+	return slices.MinFunc(replies, func(a, b reply[T]) int { return slices.Index(t.order, a.member) - slices.Index(t.order, b.member) })
+}
+
+// isHasty reports whether the quorum answers without waiting for a vote.
+func (q *Quorum) isHasty() bool { return q.isEager && !q.trust.isShaken() }
+
+// bestHead chooses among the heads, highest first, where shared is the newest block of most nodes, or nil. It notes which nodes
+// are left behind, and have no vote until they catch up.
+func (q *Quorum) bestHead(heads []reply[Header], shared *Header, isOnBranch func(Header) bool) Header {
+	best := heads[0]
+	if q.trust.isShaken() {
+		if current := slices.DeleteFunc(slices.Clone(heads), func(h reply[Header]) bool { return q.isOverdue(h.answer) }); len(current) > 0 {
+			best = preferred(&q.trust, current)
+		}
+	}
+	switch {
+	case shared == nil && q.isMost(len(heads)):
+		q.trust.dispute(best.member)
+	case shared != nil && !q.overtakes(best, *shared, len(heads), isOnBranch):
+		best.answer = *shared
+	}
+	for _, node := range q.seats {
+		node.lags.Store(node.height.Load() < best.answer.Number && (shared == nil || shared.Number < best.answer.Number))
+	}
+	return best.answer
+}
+
+// overtakes reports whether one node's head is taken, and not the newest block of most of those that are up.
+func (q *Quorum) overtakes(best reply[Header], shared Header, up int, isOnBranch func(Header) bool) bool {
+	t, now, isAhead := &q.trust, time.Now(), best.answer.Number > shared.Number
+	if !q.isEager {
+		return isAhead && q.maxAge > 0 && Behind(shared, 0, q.maxAge, now) != nil && Behind(best.answer, 0, q.maxAge, now) == nil
+	}
+	t.mu.Lock()
+	lone, since, wasTaken := t.lone, t.loneSince, t.isLoneTaken
+	t.mu.Unlock()
+	isCurrent := !q.isOverdue(shared)
+	if isDue := lone != nil && lone.answer.Number <= shared.Number; isDue || lone != nil && isCurrent && now.Sub(since) > turn {
+		if wasTaken && (!isDue || !isOnBranch(lone.answer)) {
+			t.disputeSince(lone.member, since)
+		}
+		lone = nil
+	}
+	if lone == nil {
+		if since, wasTaken = now, false; isAhead {
+			lone = &best
+		}
+	}
+	isOutvoted := isCurrent && up > 2 && (t.isShaken() || best.answer.Number > shared.Number+1)
+	isEarly := best.answer.Number == shared.Number+1 && now.Sub(since) < headStart && !wasTaken
+	isTaken := isAhead && !isOutvoted && !isEarly
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.lone, t.loneSince, t.isLoneTaken = lone, since, wasTaken || isTaken
+	return isTaken
+}
+
+// isOverdue reports whether a block's successor should have arrived.
+func (q *Quorum) isOverdue(head Header) bool {
+	interval := uint64(maxBlockSeconds)
+	for _, node := range q.seats {
+		if parent, found := node.heads.Peek(head.Parent); found && parent.Time <= head.Time {
+			interval = min(head.Time-parent.Time, maxBlockSeconds)
+		}
+	}
+	return head.Time+interval+slackSeconds < uint64(time.Now().Unix())
+}
+
+// believe returns the commonest of answers that have no majority, or the preferred node's if none is.
+func believe[T any](q *Quorum, answers []reply[T], ballot func(reply[T]) string) reply[T] {
+	if same := commonest(answers, ballot); 2*len(same) > len(answers) {
+		return same[0]
+	}
+	return preferred(&q.trust, answers)
+}

@@ -1,0 +1,200 @@
+package ethrpc_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/knownbug"
+)
+
+func TestOneGoodNodeIsEnoughForBestEffort(t *testing.T) {
+	for _, name := range []string{"hangs", "is down", "lags by ten minutes", "says the quota is used"} {
+		for others := 1; others <= 2; others++ {
+			inBubble(t, fmt.Sprint(name, "/", others), func(t *testing.T) {
+				var nodes []*fake
+				for range others {
+					nodes = append(nodes, faults[name]())
+				}
+				q, began := quorumOf(append(nodes, new(fake))...).Overtaking(time.Minute), time.Now()
+				if err := readAll(t.Context(), q, newest()); err != nil || time.Since(began) > 2100*time.Millisecond {
+					t.Errorf("after %s: %v", time.Since(began), err)
+				}
+			})
+		}
+	}
+}
+
+func TestOnALedgerThatIdlesALiarCannotOvertake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		idle := 10 * time.Minute
+		q := quorumOf(&fake{lag: idle, invents: 5, says: lie}, &fake{lag: idle}, &fake{lag: idle})
+		for _, q := range []*ethrpc.Quorum{q.BestEffort(), q.Overtaking(time.Hour)} {
+			if err := readAll(t.Context(), q, newest()-600); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}
+
+// relay reads as a coordinator does for two minutes. It returns for how long it had the true state at a block that was at most a
+// second old, and the longest time for which it was misled without being told.
+func relay(ctx context.Context, nodes ...*fake) (served, untold time.Duration) {
+	for _, node := range nodes {
+		node.isWatched = true
+	}
+	q := quorumOf(nodes...).Eager()
+	var misledAt time.Time
+	for end := time.Now().Add(2 * time.Minute); time.Now().Before(end); {
+		began := time.Now()
+		if q.Misled() != nil {
+			misledAt = time.Time{}
+		}
+		head, _ := q.Head(ctx)
+		asking, cancel := context.WithTimeout(ctx, 15*time.Second)
+		nonce, err := q.Nonce(asking, common.Address{}, head.Hash)
+		cancel()
+		isTrue := head == trueBlock(head.Number) && nonce == truth
+		if err == nil && !isTrue && misledAt.IsZero() {
+			misledAt = time.Now()
+		} else if !misledAt.IsZero() {
+			untold = max(untold, time.Since(misledAt))
+		}
+		isServed := err == nil && isTrue && head.Number+1 >= newest() && time.Since(began) < time.Second/2
+		if time.Sleep(100 * time.Millisecond); isServed {
+			served += time.Since(began)
+		}
+	}
+	return served, untold
+}
+
+func TestAnEagerQuorumKeepsPaceBesideOneBadNodeOfThree(t *testing.T) {
+	for name, bad := range faults {
+		inBubble(t, name, func(t *testing.T) {
+			later := func() *fake { return &fake{lag: 300 * time.Millisecond, delay: 10 * time.Millisecond} }
+			if served, untold := relay(t.Context(), bad(), later(), later()); served < 105*time.Second || untold > 14*time.Second {
+				t.Errorf("it was served for %s, and misled for %s", served, untold)
+			}
+		})
+	}
+}
+
+func TestAnEagerQuorumKeepsPaceWithItsOnlyGoodNode(t *testing.T) {
+	for name, bad := range map[string]func() *fake{
+		"hang": faults["hangs but announces"], "are down": faults["is down"], "refuse": faults["says the quota is used"],
+		"lag by 6 s": func() *fake { return &fake{lag: 6 * time.Second} }, "lag by 40 s": func() *fake { return &fake{lag: 40 * time.Second} },
+		"are 900 ms away": func() *fake { return &fake{lag: 450 * time.Millisecond, delay: 900 * time.Millisecond} },
+	} {
+		for _, nodes := range [][]*fake{{bad(), {}}, {bad(), bad(), {}}} {
+			inBubble(t, fmt.Sprint(name, "/", len(nodes)), func(t *testing.T) {
+				if served, _ := relay(t.Context(), nodes...); served < 115*time.Second {
+					t.Errorf("it was served for %s", served)
+				}
+			})
+		}
+	}
+}
+
+// Nothing shows which of the two lies. Two minutes are nine turns, of which the liar may have five.
+func TestOneGoodNodeAndOneLiarAreBelievedInTurns(t *testing.T) {
+	for _, name := range []string{"misstates the state", "has another branch", "says that all reverts", "invents a block", "invents a hundred"} {
+		for place, nodes := range [][]*fake{{faults[name](), {}}, {{}, faults[name]()}, {faults[name](), {isDown: true}, {}}} {
+			inBubble(t, fmt.Sprint(name, "/", place), func(t *testing.T) {
+				if served, untold := relay(t.Context(), nodes...); served < 4*13*time.Second || untold > 14*time.Second {
+					t.Errorf("it was served for %s, and misled for %s", served, untold)
+				}
+			})
+		}
+	}
+}
+
+func TestRotateHasAnotherNodesLogsBelieved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := quorumOf(&fake{says: lie}, &fake{}).Eager()
+		q.Rotate()
+		if logs, err := q.Logs(t.Context(), ethereum.FilterQuery{FromBlock: common.Big1, ToBlock: common.Big3}); err != nil || len(logs) != 3 {
+			t.Errorf("got %v, %v", logs, err)
+		}
+	})
+}
+
+func TestGoodNodesThatAreSlowStillContradictALiar(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		good    string
+		request func(*ethrpc.Quorum) (isTrue bool)
+	}{
+		"the state": {`{"result":"0x1"}`, func(q *ethrpc.Quorum) bool {
+			nonce, _ := q.Nonce(t.Context(), common.Address{}, common.Hash{50})
+			return nonce == truth
+		}},
+		"a transaction": {refuses("exceeds the configured cap (1.00 ether)"), func(q *ethrpc.Quorum) bool {
+			return ethrpc.IsOverFeeCap(q.Send(t.Context(), types.NewTx(new(types.DynamicFeeTx))))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			liar := provider(t, func(w http.ResponseWriter, _ string) { fmt.Fprint(w, `{"result":"0x9"}`) })
+			slow := provider(t, func(w http.ResponseWriter, _ string) {
+				time.Sleep(750 * time.Millisecond)
+				fmt.Fprint(w, c.good)
+			})
+			q, wasMisled := ethrpc.DialQuorum(chainID, liar, slow, slow).Eager(), false
+			eventually(t, func() error {
+				if !c.request(q) {
+					wasMisled = true
+					return errors.New("the liar is still believed")
+				}
+				return nil
+			})
+			eventually(t, func() error {
+				if wasMisled && q.Misled() == nil {
+					return errors.New("the caller is not told")
+				}
+				return nil
+			})
+		})
+	}
+}
+
+func TestOneNodeDoesNotSetTheTipOfABlockThatOnlyItHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := quorumOf(&fake{invents: 1, says: lie}, &fake{}, &fake{}).Eager()
+		_, _ = q.Head(t.Context())
+		time.Sleep(time.Second / 2)
+		head, _ := q.Head(t.Context())
+		if tip, err := q.MedianTip(t.Context(), head.Number); head.Number != newest()+1 || err != nil || tip.Int64() != truth {
+			t.Errorf("the tip of block %d is %v, %v", head.Number, tip, err)
+		}
+	})
+}
+
+// It is enough that the others take a second longer, as they do from 500 ms away if they lack the block.
+func TestOneNodeDoesNotSetTheTipWhileTheOthersAreSlow(t *testing.T) {
+	var found error
+	synctest.Test(t, func(t *testing.T) {
+		if tip, err := quorumOf(&fake{says: lie}, &fake{delay: never}, &fake{delay: never}).Eager().MedianTip(t.Context(), 50); err == nil {
+			found = fmt.Errorf("the liar set the tip to %d wei", tip)
+		}
+	})
+	knownbug.Expect(t, "coordinator-91", "the liar set the tip", found)
+}
+
+// A coordinator asks for it with each full block of Ashgrove, and the next comes in 12 s.
+func TestAMedianTipIsNotAwaitedForAWholeBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		if _, err := quorumOf(&fake{delay: never}).Eager().MedianTip(t.Context(), 50); err == nil || time.Since(began) > 3*time.Second {
+			t.Errorf("after %s: %v", time.Since(began), err)
+		}
+	})
+}
