@@ -220,6 +220,12 @@ func (r *Report) checkPhase(ctx context.Context, e *ledgerView) {
 	if !r.fault(subject, err, "run this again") && predecessor != (common.Address{}) {
 		r.add(Warning, subject, "if you never served the first bridge, run this once with its deployment file",
 			"it succeeds %s, so only the code of its roles and token is checked here, and not their creation", predecessor)
+		if err := e.contract.VerifyInherited(ctx, e.head.Hash); errors.Is(err, deploy.ErrNotOurs) {
+			r.add(Warning, subject, "run the doctor of the release that deployed the first bridge, with that bridge's deployment file",
+				"another release created the contracts that it inherits: %v", err)
+		} else {
+			r.fault(subject, err, fixFor(err))
+		}
 	}
 	if phase := e.status.InPhase(); phase != bridge.Open {
 		r.add(Warning, subject, "see docs/runbooks/upgrade.md#moving-to-new-contracts", "the %s is %s, and takes no new transfers", e.side.Contract(), phase)
