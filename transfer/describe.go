@@ -105,14 +105,10 @@ func Describe(f Facts) Transfer {
 	// be its twin from another branch.
 	case f.Delivery != nil && f.Delivery.Entry == f.Entry && f.Confirmed():
 		t.setDelivered(f)
-	case f.Diverged:
+	case f.Diverged || f.Delivery != nil:
 		t.Stage, t.Reason = Held, ForRepair
-	case f.Delivery == nil:
-		t.setWaiting(f)
-	case !f.Confirmed():
-		t.Stage, t.Reason, t.MayBeDelivered = Confirming, ForDepth, f.Delivery.Entry == f.Entry
 	default:
-		t.Stage, t.Reason = Signing, ForRepair
+		t.setWaiting(f)
 	}
 	return t
 }
@@ -126,7 +122,7 @@ func (t *Transfer) setWaiting(f Facts) {
 	default:
 		t.Stage, t.Reason, t.Signatures.Have = Ready, cmp.Or(f.Obstacle, ForDelivery), f.Threshold
 	}
-	if f.Paused && t.Reason != ForRepair {
+	if f.Paused {
 		t.Reason = ForPause
 	}
 }

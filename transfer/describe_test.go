@@ -51,7 +51,7 @@ func TestDescribe(t *testing.T) {
 
 		"number taken":             {Facts{Entry: burn, Source: deep, Diverged: true, Delivery: &Delivery{}}, result{stage: Held, reason: ForRepair}},
 		"number taken, old branch": {Facts{Entry: burn, Source: shallow, Diverged: true, Delivery: &Delivery{}}, result{stage: Held, reason: ForRepair}},
-		"twin delivered":           {Facts{Entry: burn, Source: shallow, Delivery: &Delivery{Entry: burn}}, result{stage: Confirming, reason: ForDepth}},
+		"twin delivered":           {Facts{Entry: burn, Source: shallow, Delivery: &Delivery{Entry: burn}}, result{stage: Held, reason: ForRepair}},
 		"twin voided":              {Facts{Entry: burn, Source: shallow, MarkedVoid: true}, result{stage: Confirming, reason: ForDepth}},
 		"minted":                   {delivered(deposit, Delivery{}), result{Minted, "", 3, a, "", Void{}}},
 		"released":                 {delivered(burn, Delivery{}), result{Released, "", 3, a, "", Void{}}},

@@ -153,9 +153,6 @@ type Transfer struct {
 	// PaidBy is another transaction that paid the same sender's reference. Only a Reorged or Failed transfer has one.
 	PaidBy common.Hash `json:"paid_by,omitzero"`
 
-	// MayBeDelivered means that an equal entry was delivered under its number, although it is Confirming.
-	MayBeDelivered bool `json:"-"`
-
 	Skipped SkipCause `json:"skipped,omitempty"`
 	Refund  *Transfer `json:"refund,omitempty"`
 	Void    Void      `json:"void,omitzero"` // set if it is Voided
@@ -245,10 +242,6 @@ func (t Transfer) Explain(d protocol.Deployment) string {
 	}
 	switch t.Reason {
 	case ForDepth:
-		if t.MayBeDelivered {
-			return fmt.Sprintf("%s has taken this transfer or an equal one, so the money may have arrived. Which it was will be known once "+
-				"it is confirmed on %s, where it has %s confirmations.", destination, source, t.Source.Confirmations)
-		}
 		return fmt.Sprintf("It has %s confirmations on %s.", t.Source.Confirmations, source)
 	case ForQuorum:
 		return fmt.Sprintf("It is final on %s, and has %s signatures.", source, t.Signatures)

@@ -59,7 +59,7 @@ func TestFinalIsNeverUndone(t *testing.T) {
 		expect(transfer.Voided, false)
 		r.Ashgrove.Rewind(r.Ashgrove.Tip().Number - 1)
 		r.Ashgrove.Pass(1)
-		expect(transfer.Signing, false)
+		expect(transfer.Held, false)
 	})
 	t.Run("voided, and passed over", func(t *testing.T) {
 		r, expect := voided(t)
@@ -181,9 +181,9 @@ func TestPagesNeitherSkipNorRepeatAcrossAReorg(t *testing.T) {
 }
 
 func TestAnHonestBridgeIsNotReportedAsRobbed(t *testing.T) {
-	r := startReplica(t, func(c *Config) { c.Ashgrove, c.Brindle = DefaultConfig().Ashgrove, DefaultConfig().Brindle })
+	r := startReplica(t, defaultAges)
 	isRobbed := func(at Reserve) bool { return at.Unmatched > 0 || at.Backing < at.Supply }
-	r.index()
+	r.wait(4)
 	// Its Brindle node is 4 s late, which is within max_head_age, and a burn is released meanwhile.
 	r.Send(protocol.Payouts, alice, bob, 900*protocol.Unit)
 	r.Brindle.Pass(2)
@@ -200,8 +200,8 @@ func TestAnHonestBridgeIsNotReportedAsRobbed(t *testing.T) {
 	}
 
 	r.Must(r.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: carol, Amount: 7 * protocol.Unit}))
-	for range maxSkew/10 + 2 {
-		r.wait(10)
+	for range maxSkew/2 + 10 {
+		r.wait(2)
 	}
 	got := fetch[Reserves](r, "/v1/reserves")
 	if got.AsOf.Behind || !isRobbed(got.Now) || !isRobbed(got.History[len(got.History)-1]) {
@@ -223,7 +223,7 @@ func TestADebtIsNotShownBetweenTheTwoEndsRepairs(t *testing.T) {
 	r.index()
 	paths := map[transfer.Stage]string{transfer.Voided: "/v1/transfers/payouts/0/1", transfer.Owed: "/v1/transfers/payouts/0/2"}
 	for _, path := range paths {
-		r.refuses(path, http.StatusServiceUnavailable, "whether a repair cancelled the debt")
+		r.expectUnknown(path)
 	}
 	r.Must(r.Execute(protocol.Deposits, plan.Calls(protocol.Brindle)[0]))
 	r.index()

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -34,6 +33,9 @@ func (s *server) quote(ctx context.Context, request *quoteRequest) (Quote, error
 	if err != nil {
 		return Quote{}, err
 	}
+	if err := s.behindAt(tips); err != nil {
+		return Quote{}, behindError(err)
+	}
 	side := request.Direction.Source()
 	source, status := tips[side].State, tips.Status(request.Direction)
 	amount, err := protocol.ParseAmount(request.Amount)
@@ -46,7 +48,7 @@ func (s *server) quote(ctx context.Context, request *quoteRequest) (Quote, error
 	q := Quote{
 		Lane: lane, Confirmations: source.Finality().Required(lane, tips[side].Number+1), Signatures: uint64(status.Destination.Threshold),
 		Paused: status.Source.Paused || status.Destination.Paused, Closed: source.InPhase() != bridge.Open, Successor: source.Successor,
-		Room: status.Room(lane), Ahead: status.InFlight(lane), Fits: status.Fits(amount), CapWaitSeconds: int64(math.Ceil(capWait.Seconds())),
+		Room: status.Room(lane), Ahead: status.InFlight(lane), CapWaitSeconds: int64(math.Ceil(capWait.Seconds())),
 		WouldExpire: request.Direction == protocol.Deposits && transfer.Outlasts(capWait+transfer.TagOverrun(forecast.conditions.tagLag), 0),
 		Minimum:     minimum, Maximum: limits.Max(), FeeWei: source.Fee(amount).String(), AsOf: s.asOf(tips),
 		Health: forecast.conditions.health(),
@@ -60,39 +62,41 @@ func (s *server) quote(ctx context.Context, request *quoteRequest) (Quote, error
 	if request.Recipient != "" {
 		q.RecipientRefused, err = s.refuses(ctx, side.Other(), tips[side.Other()], common.HexToAddress(request.Recipient))
 	}
+	isRefused := q.Paused || q.Closed || q.WouldExpire || (q.RecipientRefused != nil && *q.RecipientRefused)
+	q.Fits = capWait == 0 && !isRefused
 	return q, err
 }
 
 // refuses asks a ledger whether it would fail to credit an account.
+//
+// SECURITY: a quote without that answer would pass for a yes, so it is not given.
 func (s *server) refuses(ctx context.Context, side protocol.Side, tip *index.Summary, recipient common.Address) (_ *bool, err error) {
-	if err := s.limiter.admitToNodes(ctx); err != nil {
-		return nil, err
+	if !s.limiter.admitToNodes(ctx, 1) {
+		return nil, tryAgain(huma.Error429TooManyRequests("Checking the recipient needs a ledger's node, and node_rate is spent. Try again in a second."))
 	}
 	var refused bool
-	contract := bridge.Bridge{RPC: s.ledgers[side].agreed, End: s.contracts.End(side)}
+	contract := bridge.Bridge{RPC: s.ledgers[side].nodes, End: s.contracts.End(side)}
 	if side == protocol.Brindle {
 		refused, err = bridge.View(ctx, contract.RPC, contract.Bridge, tip.Hash, minter.PackRefused(recipient), minter.UnpackRefused)
 	} else {
 		refused, err = contract.TokenFlag(ctx, tip.Hash, dollar.PackIsBlacklisted(recipient))
 	}
 	if err != nil {
-		return nil, behindError(errNoNode(s.contracts.Name(side)))
+		return nil, behindError(fmt.Errorf("its nodes of %s do not answer", s.contracts.Name(side))) // The error could reveal a node's URL.
 	}
 	return &refused, nil
 }
 
 func (s *server) status(context.Context, *Since) (Status, error) {
 	ashgrove, brindle := s.ledgers[protocol.Ashgrove].status(), s.ledgers[protocol.Brindle].status()
-	in, out := s.conditions(protocol.Deposits), s.conditions(protocol.Payouts)
-	deposits, payouts := in.health(), out.health()
-	isBehind := ashgrove.Behind != "" || brindle.Behind != "" || errors.Is(in.stale, errUnheard) || errors.Is(out.stale, errUnheard)
+	deposits, payouts := s.conditions(protocol.Deposits).health(), s.conditions(protocol.Payouts).health()
 	var asOf *AsOf
 	if tips, err := s.tips(); err == nil {
 		asOf = new(s.asOf(tips))
 	}
 	return Status{
 		Health: worse(deposits, payouts), Deposits: deposits, Payouts: payouts,
-		Paused: ashgrove.Paused || brindle.Paused, Behind: isBehind, Ashgrove: ashgrove, Brindle: brindle,
+		Paused: ashgrove.Paused || brindle.Paused, Behind: ashgrove.Behind != "" || brindle.Behind != "", Ashgrove: ashgrove, Brindle: brindle,
 		AsOf: asOf,
 	}, nil
 }

@@ -45,7 +45,7 @@ type NodeConfig struct {
 	URLs []string `toml:"urls"`
 	// PublicURLs are given to wallets. URLs stay private, since they may contain API keys.
 	PublicURLs []string `toml:"public_urls,omitempty"`
-	// MaxHeadAge is how old the newest block may be before the replica reports that it is behind.
+	// MaxHeadAge is how old the newest block may be before the replica is behind, and cannot tell.
 	MaxHeadAge service.Duration `toml:"max_head_age"`
 }
 
@@ -53,7 +53,7 @@ type NodeConfig struct {
 type Limits struct {
 	// Rate is the requests per second allowed to one IPv4 address or IPv6 /64. The burst is twice that.
 	Rate int `toml:"rate"`
-	// NodeRate limits the requests per second, from all clients together, that need an RPC call.
+	// NodeRate limits the requests per second that all clients together can cause at each node.
 	NodeRate int `toml:"node_rate"`
 	Streams  int `toml:"streams"` // Streams limits open streams. One client may have an eighth of them at most.
 	// ClientHeader names the header to which the operator's own proxy appends the client's address.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,72 +18,76 @@ import (
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
-	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/index"
+	"trestle.example/trestle/internal/index/indextest"
 	"trestle.example/trestle/protocol"
 )
+
+func TestMain(m *testing.M) { indextest.Main(m) }
 
 var alice, bob, carol = common.Address{0xa1}, common.Address{0xb0}, common.Address{0xca}
 
 // node shows a ledger in memory to a replica, and learns of new blocks only when the test says.
 type node struct {
 	*evmtest.Node
-	announced, height atomic.Pointer[ethrpc.Header]
-	silent            atomic.Bool
-	peers             []ethrpc.Client // the other listed nodes
-	failover          *node           // is asked about blocks that this one does not have
-	outcomes          sync.Map        // of transactions that sent nothing; nil for one in the pool
+	announced atomic.Pointer[ethrpc.Header]
+	isDown    atomic.Bool
+	outcomes  sync.Map     // of transactions that sent nothing; nil for one in the pool
+	lookUps   atomic.Int64 // the requests about those
 }
 
-func (n *node) Head(context.Context) (ethrpc.Header, error) { return *n.announced.Load(), nil }
+var errDown = errors.New("dial tcp: secret.example")
 
-func (n *node) Members() []ethrpc.Client { return append([]ethrpc.Client{asked{n}}, n.peers...) }
-
-func (n *node) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
-	result, err := n.Node.Call(ctx, call, at)
-	if err != nil && n.failover != nil {
-		return n.failover.Call(ctx, call, at)
+func (n *node) Head(context.Context) (ethrpc.Header, error) {
+	if n.isDown.Load() {
+		return ethrpc.Header{}, errDown
 	}
-	return result, err
+	return *n.announced.Load(), nil
 }
 
-// asked is a node that answers with the block that it has, and not the one that it has announced.
-type asked struct{ *node }
-
-func (n asked) Head(context.Context) (ethrpc.Header, error) {
-	if n.silent.Load() {
-		return ethrpc.Header{}, errors.New("dial tcp: secret.example")
+func (n *node) outcome(tx common.Hash) (any, error) {
+	n.lookUps.Add(1)
+	switch outcome, known := n.outcomes.Load(tx); {
+	case n.isDown.Load():
+		return nil, errDown
+	case !known:
+		return nil, ethrpc.ErrNotFound
+	default:
+		return outcome, nil
 	}
-	return *n.height.Load(), nil
 }
 
-func (n *node) HasTransaction(_ context.Context, tx common.Hash) (bool, error) {
-	_, known := n.outcomes.Load(tx)
-	return known, nil
+func (n *node) Transaction(_ context.Context, tx common.Hash) (*types.Transaction, error) {
+	_, err := n.outcome(tx)
+	return new(types.Transaction), err
 }
 
 func (n *node) Receipt(_ context.Context, tx common.Hash) (ethrpc.Receipt, error) {
-	if outcome, _ := n.outcomes.Load(tx); outcome != nil {
-		return outcome.(ethrpc.Receipt), nil
+	outcome, err := n.outcome(tx)
+	if outcome == nil {
+		return ethrpc.Receipt{}, cmp.Or(err, ethrpc.ErrNotFound)
 	}
-	return ethrpc.Receipt{}, ethrpc.ErrNotFound
+	return outcome.(ethrpc.Receipt), nil
 }
 
 // replica is a server on the real contracts, which indexes when the test says.
 type replica struct {
 	*audittest.World
 	*server
-	t       testing.TB
-	nodes   [2]*node
-	clock   atomic.Int64
-	handler http.Handler
-	url     string
+	t         testing.TB
+	nodes     [2]*node
+	clock     atomic.Int64
+	handler   http.Handler
+	url       string
+	usualHold [2]time.Duration
 }
 
 func newWorld(t testing.TB) *audittest.World {
@@ -108,10 +114,13 @@ func newReplica(t testing.TB, world *audittest.World, adjust ...func(*Config)) *
 	t.Cleanup(store.Close)
 
 	r := &replica{World: world, t: t, nodes: [2]*node{{Node: world.Ashgrove}, {Node: world.Brindle}}}
-	r.server = newServer(config, audittest.Deployment, store, [2]nodeClient{r.nodes[0], r.nodes[1]}, slog.New(slog.DiscardHandler))
+	r.server = newServer(config, audittest.Deployment, store, r.quorums(), slog.New(slog.DiscardHandler))
 	r.clock.Store(int64(world.Brindle.Tip().Time)) // It stands still unless a test moves it.
 	r.now = func() time.Time { return time.Unix(r.clock.Load(), 0) }
-	r.blockWait = 100 * time.Millisecond // No block comes unless a test makes it.
+	r.blockWait = 100 * time.Millisecond  // No block comes unless a test makes it.
+	for side, ledger := range r.ledgers { // Most tests want a forgery indexed at once.
+		r.usualHold[side], ledger.holdFor = ledger.holdFor, 0
+	}
 	r.handler = r.server.handler(prometheus.NewRegistry())
 	listener := httptest.NewServer(r.handler)
 	t.Cleanup(listener.Close)
@@ -120,28 +129,42 @@ func newReplica(t testing.TB, world *audittest.World, adjust ...func(*Config)) *
 	return r
 }
 
-// listThrice lists a ledger's node three times.
-func (r *replica) listThrice(sides ...protocol.Side) {
-	for _, side := range sides {
-		r.nodes[side].peers = []ethrpc.Client{asked{r.nodes[side]}, asked{r.nodes[side]}}
-	}
+func defaultAges(c *Config) {
+	c.Ashgrove, c.Brindle = DefaultConfig().Ashgrove, DefaultConfig().Brindle
 }
 
-// asBlocksCome makes a request. Once that waits for new blocks, it gives both ledgers one.
-func (r *replica) asBlocksCome(request func()) {
-	r.t.Helper()
-	r.whileWaiting(request, func() {
-		r.Ashgrove.Wait(uint64(max(0, r.clock.Load()-int64(r.Ashgrove.Tip().Time))))
-		r.Ashgrove.Pass(1)
-		r.Brindle.Pass(1)
-		r.index()
-	})
+func (r *replica) quorums() [2]*ethrpc.Quorum {
+	return [2]*ethrpc.Quorum{ethrpc.NewQuorum(r.nodes[0]), ethrpc.NewQuorum(r.nodes[1])}
+}
+
+// listNodes replaces the replica's nodes of a ledger.
+func (r *replica) listNodes(side protocol.Side, nodes ...ethrpc.Client) {
+	ledger := r.ledgers[side]
+	ledger.nodes = ethrpc.NewQuorum(nodes...)
+	ledger.indexer = index.NewIndexer(r.store, r.contracts, side, ledger.nodes)
+}
+
+// peer returns another node of Ashgrove, which has the ledger as it is now and its own future.
+func (r *replica) peer() *node {
+	peer := &node{Node: &evmtest.Node{Chain: r.Ashgrove.Clone(new(index.Clock(r.Ashgrove.Tip().Time)))}}
+	peer.announce()
+	return peer
+}
+
+// rotate makes these keys Brindle's signers.
+func (r *replica) rotate(keys ...int) {
+	var members []common.Address
+	for _, key := range keys {
+		members = append(members, evmtest.Key(key).Address())
+	}
+	slices.SortFunc(members, common.Address.Cmp)
+	r.amend(protocol.Brindle, bridge.Governance.PackSetSigners(members, 3))
 }
 
 // whileWaiting makes a request, and calls act if that waits for new blocks.
 func (r *replica) whileWaiting(request, act func()) {
 	usual, answered := r.blockWait, make(chan struct{})
-	r.blockWait = blockWait
+	r.blockWait = time.Minute
 	defer func() { r.blockWait = usual }()
 	go func() {
 		defer close(answered)
@@ -164,12 +187,6 @@ func (r *replica) waiting() int {
 	return r.limiter.waiting
 }
 
-// denies checks for a 404 while the ledgers make blocks.
-func (r *replica) denies(path, detail string) {
-	r.t.Helper()
-	r.asBlocksCome(func() { r.refuses(path, http.StatusNotFound, detail) })
-}
-
 func (r *replica) announce() {
 	for _, node := range r.nodes {
 		node.announce()
@@ -178,7 +195,6 @@ func (r *replica) announce() {
 
 func (n *node) announce() {
 	n.announced.Store(new(n.Tip().Header))
-	n.height.Store(n.announced.Load())
 }
 
 func (r *replica) index() {
@@ -188,6 +204,14 @@ func (r *replica) index() {
 		r.Must(ledger.follow(r.t.Context()))
 	}
 	r.measure(r.t.Context())
+}
+
+// try is index for a replica that may fail.
+func (r *replica) try() {
+	r.announce()
+	for _, ledger := range r.ledgers {
+		_ = ledger.follow(context.Background()) // A fuzz target may not ask for the test's.
+	}
 }
 
 func (r *replica) deposit(from, to common.Address, dollars protocol.Amount) string {

@@ -18,49 +18,44 @@ import (
 
 const (
 	readGovernanceEvery = time.Second
-	// maxGovernanceAge is how old the last reading may be. After that the API answers 503, and not that nothing is scheduled.
-	maxGovernanceAge = 30 * time.Second
 	// gracePeriod is how long a change stays executable once it is ready, as in Governance.sol.
 	gracePeriod = 14 * 24 * time.Hour
 	// A stolen admin key could schedule 64 very large calls, so only a few are read at a time and their text is cut short.
 	callsPerRead, maxArgumentRunes = 8, 2_000
 )
 
-// governanceReading is one ledger's governance, and when it was last known to be current.
+// governanceReading is one ledger's governance at a block.
 type governanceReading struct {
 	LedgerGovernance
-	hash    common.Hash
-	madeAt  time.Time // the block's timestamp
-	takenAt time.Time
+	block *index.Summary
 	// reads counts the readings, so that calls whose logs cannot be read take turns and do not hold up the others.
 	reads int
 }
 
 // readGovernance reads a ledger's roles and schedule at the index's tip. They come from state, so a node cannot hide a change
-// by leaving out a log. If the reading fails, the previous one is kept and soon counts as stale.
+// by leaving out a log. If the reading fails, the previous one is kept, and is soon too old.
 func (s *server) readGovernance(ctx context.Context, side protocol.Side) {
-	// The reading is only as current as the index, which may still be catching up.
-	currentAt := s.ledgers[side].currentAt()
-	tip, reading := s.ledgers[side].tip(), governanceReading{}
-	if currentAt == nil || tip == nil || tip.State == nil {
+	if s.ledgers[side].sighting() == nil {
 		return
 	}
+	tip, reading := s.ledgers[side].tip(), governanceReading{}
 	if last := s.governed[side].Load(); last != nil {
 		reading = *last
 	}
-	if reading.hash != tip.Hash || slices.ContainsFunc(reading.Scheduled, ScheduledChange.isUnread) {
-		contract := bridge.Bridge{RPC: s.ledgers[side].agreed, End: s.contracts.End(side)}
-		roles, err := contract.Roles(ctx, tip.State.Governance, tip.Hash)
-		if err != nil {
-			s.log.Warn("cannot read the scheduled changes", "ledger", side.String(), "error", err)
-			return
-		}
-		known := reading.Scheduled
-		reading.LedgerGovernance, reading.hash, reading.madeAt = describeRoles(roles, tip), tip.Hash, index.Clock(tip.Time)
-		reading.addChanges(ctx, contract, roles.Scheduled, known)
+	if tip == nil || tip.State == nil || (reading.block != nil && reading.block.Hash == tip.Hash && !slices.ContainsFunc(reading.Scheduled, ScheduledChange.isUnread)) {
+		return
 	}
-	reading.takenAt = *currentAt
+	contract := bridge.Bridge{RPC: s.ledgers[side].nodes, End: s.contracts.End(side)}
+	roles, err := contract.Roles(ctx, tip.State.Governance, tip.Hash)
+	if err != nil {
+		s.log.Warn("cannot read the scheduled changes", "ledger", side.String(), "error", err)
+		return
+	}
+	known := reading.Scheduled
+	reading.LedgerGovernance, reading.block = describeRoles(roles, tip), tip
+	reading.addChanges(ctx, contract, roles.Scheduled, known)
 	s.governed[side].Store(&reading)
+	s.changed.notify()
 }
 
 func describeRoles(roles bindings.IGovernanceStatus, tip *index.Summary) LedgerGovernance {
@@ -113,23 +108,28 @@ func (g *governanceReading) addChanges(ctx context.Context, contract bridge.Brid
 	slices.SortStableFunc(g.Scheduled, func(a, b ScheduledChange) int { return a.ReadyAt.Compare(b.ReadyAt) })
 }
 
-func (s *server) governance(context.Context, *Since) (Governance, error) {
-	tips, err := s.tips()
-	if err != nil {
-		return Governance{}, err
-	}
-	var ledgers [2]LedgerGovernance
-	asOf := s.asOf(tips)
-	for _, side := range protocol.Sides {
-		reading := s.governed[side].Load()
-		if reading == nil || s.now().Sub(reading.takenAt) > maxGovernanceAge {
-			return Governance{}, behindError(fmt.Errorf("it has not read the schedule of %s lately", s.contracts.Name(side)))
+func (s *server) governance(ctx context.Context, request *Since) (g Governance, err error) {
+	// The readings follow the index by up to readGovernanceEvery.
+	newest := func() (blocks index.Tips, err error) {
+		if _, err := s.tips(); err != nil {
+			return blocks, err
 		}
-		if ledgers[side] = reading.LedgerGovernance; reading.madeAt.Before(asOf.Time) {
-			asOf.Time = reading.madeAt
+		for side, shown := range []*LedgerGovernance{&g.Ashgrove, &g.Brindle} {
+			reading := s.governed[side].Load()
+			if reading == nil {
+				return blocks, behindError(fmt.Errorf("it has yet to read the schedule of %s", s.ledgers[side].name))
+			}
+			*shown, blocks[side] = reading.LedgerGovernance, reading.block
 		}
-		asOf.Behind = asOf.Behind || s.now().Sub(reading.takenAt) > maxLag+readGovernanceEvery
+		g.AsOf = s.asOf(blocks)
+		return blocks, nil
 	}
-	asOf.Ashgrove, asOf.Brindle = ledgers[protocol.Ashgrove].Block, ledgers[protocol.Brindle].Block
-	return Governance{ledgers[protocol.Ashgrove], ledgers[protocol.Brindle], asOf}, nil
+	least, err := request.least()
+	if err == nil {
+		err = s.reach(ctx, least, newest)
+	}
+	if err == nil && g.AsOf == (AsOf{}) {
+		_, err = newest()
+	}
+	return g, err
 }

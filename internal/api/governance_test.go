@@ -3,7 +3,6 @@ package api
 import (
 	"errors"
 	"fmt"
-	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +13,7 @@ import (
 
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
@@ -99,11 +99,13 @@ func TestEveryPendingChangeIsShown(t *testing.T) {
 	expect()
 
 	// Reading the schedule at an old tip of the index does not make it current.
-	r.clock.Add(60)
+	r.clock.Add(7200)
 	for _, side := range protocol.Sides {
 		r.readGovernance(t.Context(), side)
 	}
-	r.refuses("/v1/governance", http.StatusServiceUnavailable, "has not read the schedule")
+	if got := fetch[Governance](r, "/v1/governance").AsOf; !got.Behind {
+		t.Errorf("it is as of %+v", got)
+	}
 }
 
 func TestAQuoteWarnsOfAQueueThatOutlastsTheDeadline(t *testing.T) {
@@ -138,7 +140,7 @@ func TestAMoveToASuccessorIsShownAndTheSuccessorCanBeIndexed(t *testing.T) {
 	store, err := index.Open(t.Context(), t.TempDir()+"/next.db", next)
 	r.Must(err)
 	defer store.Close()
-	successor := index.NewIndexer(store, next, protocol.Ashgrove, r.Ashgrove)
+	successor := index.NewIndexer(store, next, protocol.Ashgrove, ethrpc.NewQuorum(r.Ashgrove))
 
 	expect := func(phase string) {
 		t.Helper()
@@ -203,7 +205,7 @@ func TestADebtIsNotSaidToHavePassedWhileTheDollarsMove(t *testing.T) {
 	store, err := index.Open(t.Context(), t.TempDir()+"/next.db", next)
 	r.Must(err)
 	defer store.Close()
-	successor := index.NewIndexer(store, next, protocol.Ashgrove, r.Ashgrove)
+	successor := index.NewIndexer(store, next, protocol.Ashgrove, ethrpc.NewQuorum(r.Ashgrove))
 
 	call := bridge.Endpoint.PackHandOver(r.endorse(protocol.Ashgrove, old, bridge.Endpoint.PackHandoverDigest()))
 	for calls, isOpen := 1, false; !isOpen; calls++ {
@@ -226,8 +228,8 @@ func TestADebtIsNotSaidToHavePassedWhileTheDollarsMove(t *testing.T) {
 }
 
 func TestAnOldScheduleIsNotPassedOffAsCurrent(t *testing.T) {
-	r := startReplica(t)
-	r.index()
+	r := startReplica(t, defaultAges)
+	r.wait(4)
 	read := r.Brindle.Tip().Number
 	for _, side := range protocol.Sides {
 		r.readGovernance(t.Context(), side)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -40,7 +41,6 @@ var (
 	errNotMeasured = errors.New("it has not read the backlog from its index lately")
 	errTagUnseen   = errors.New("it did not see when a waiting transfer became final")
 	errUnheard     = errors.New("it has just started, and has yet to hear from the signers")
-	errWaitUnseen  = errors.New("its blocks come late, so it cannot see whether a transfer is still waiting")
 )
 
 // measurement is one reading of all backlogs. Requests share it, so that reporting health needs no database query.
@@ -49,44 +49,36 @@ type measurement struct {
 	queues  [2]queue // by source
 }
 
-// queue summarises the backlogs of one direction.
+// queue summarises the backlogs of one direction, as of the indexed blocks.
 type queue struct {
-	// oldest is the longest that a final transfer has waited, and unexplained is the same without the lanes that a cap holds.
+	// oldest is how long ago the oldest undelivered transfer became final, and unexplained is the same without the lanes that
+	// a cap holds.
 	oldest, unexplained time.Duration
-	capped, diverged    bool
+	// proven is the part of unexplained that the destination's blocks show. After its newest block, a ledger that has stopped
+	// and nodes that lag look alike.
+	proven           time.Duration
+	capped, diverged bool
 	// mayBeLonger means that a transfer may have become final long before the replica saw that, and so may be late already.
 	mayBeLonger bool
-	// isUnseen means that a transfer is late by the clock, and not by the last block that is known to have been the newest.
-	isUnseen bool
 }
 
 // measure reads the backlogs. If that fails, the previous measurement is kept and soon counts as stale.
 func (s *server) measure(ctx context.Context) {
-	// A wait is counted only up to the last moment at which the destination was seen. A replica that is cut off cannot
-	// know that a transfer is still waiting, while one that sees a ledger make no new blocks can.
-	var seen [2]time.Time
-	for side, ledger := range s.ledgers {
-		if at := ledger.currentAt(); at != nil && !ledger.mayBeCutOff(false) {
-			seen[side] = *at
-		}
-	}
-	m := &measurement{takenAt: s.now()}
+	now := s.now()
+	m := &measurement{takenAt: now}
 	err := s.read(ctx, func(snapshot *index.Snapshot) error {
 		for _, source := range protocol.Sides {
-			until := later(seen[source.Other()], index.Clock(snapshot.Tips[source.Other()].Time))
+			q := &m.queues[source]
 			for lane := range protocol.Lanes {
 				backlog, err := snapshot.Backlog(source, lane)
 				if err != nil {
 					return err
 				}
-				if leap := s.ledgers[source].leapOver(backlog.Block); leap != nil && until.Sub(leap.seenAt) <= stalledAfter {
+				if leap := s.ledgers[source].leapOver(backlog.Block); leap != nil {
 					backlog.Since = later(backlog.Since, leap.seenAt)
-					m.queues[source].mayBeLonger = m.queues[source].mayBeLonger || until.Sub(leap.after) > lateAfter
+					q.mayBeLonger = q.mayBeLonger || (now.Sub(leap.seenAt) <= stalledAfter && now.Sub(leap.after) > lateAfter)
 				}
-				if !backlog.Since.IsZero() && seen[source.Other()].IsZero() && until.Sub(backlog.Since) < lateAfter+time.Second {
-					m.queues[source].isUnseen = m.queues[source].isUnseen || m.takenAt.Sub(backlog.Since) > lateAfter
-				}
-				m.queues[source].add(backlog, snapshot.Tips.Status(source.Outbound()), lane, until, s.store.History(source.Other()))
+				q.add(backlog, snapshot.Tips, source, lane, now, s.store.History(source.Other()))
 			}
 		}
 		return nil
@@ -96,23 +88,24 @@ func (s *server) measure(ctx context.Context) {
 	}
 }
 
-func (q *queue) add(backlog index.Backlog, status bridge.DirectionStatus, lane int, until time.Time, destination index.History) {
+func (q *queue) add(backlog index.Backlog, tips index.Tips, source protocol.Side, lane int, now time.Time, destination index.History) {
 	q.diverged = q.diverged || backlog.Diverged
 	if backlog.Since.IsZero() {
 		return
 	}
-	age := until.Sub(backlog.Since).Truncate(time.Second)
+	inbox, shownAt := tips[source.Other()].State, index.Clock(tips[source.Other()].Time)
+	age, proven := later(now, shownAt).Sub(backlog.Since).Truncate(time.Second), shownAt.Sub(backlog.Since)
 	q.oldest = max(q.oldest, age)
 
 	// The burst cap refills between deliveries, so the first transfer often fits while the cap sets the pace. A bucket
 	// that is over half spent shows that. A large backlog does not: if nobody relays, the bucket fills up and stays full.
-	caps, room := status.Destination.Allowance, status.Room(lane)
+	caps, room := inbox.Allowance, inbox.Room(lane)
 	throttled := caps.BurstRoom[0] < caps.Limits.Burst/2 && (backlog.Value > room || age > lateAfter) &&
-		movedOrHeld(destination, lane, backlog.First, until.Add(-stalledAfter))
+		movedOrHeld(destination, lane, backlog.First, later(now, shownAt).Add(-stalledAfter))
 	if !backlog.Diverged && (backlog.First > room || throttled) {
 		q.capped = true
 	} else {
-		q.unexplained = max(q.unexplained, age)
+		q.unexplained, q.proven = max(q.unexplained, age), max(q.proven, proven)
 	}
 }
 
@@ -137,6 +130,7 @@ func movedOrHeld(destination index.History, lane int, first protocol.Amount, sin
 type conditions struct {
 	deployment protocol.Deployment // for the names of the ledgers
 	queue
+	isMeasured           bool // lately
 	direction            protocol.Direction
 	paused, tokenStopped bool
 	// closed means that the source takes no new transfers, and unopened that the destination takes no deliveries yet.
@@ -151,23 +145,23 @@ type conditions struct {
 func (s *server) conditions(direction protocol.Direction) conditions {
 	source := direction.Source()
 	c := conditions{deployment: s.contracts, direction: direction, stale: s.behind()}
-	m := s.measured.Load()
-	if m != nil {
-		c.queue = m.queues[source]
-	}
-	if c.stale == nil && (m == nil || s.now().Sub(m.takenAt) > maxMeasurementAge) {
-		c.stale = errNotMeasured
-	}
-	if c.stale == nil && c.mayBeLonger {
-		c.stale = errTagUnseen
-	}
-	if c.stale == nil && c.isUnseen {
-		c.stale = errWaitUnseen
+	if m := s.measured.Load(); m != nil {
+		c.queue, c.isMeasured = m.queues[source], s.now().Sub(m.takenAt) <= maxMeasurementAge
 	}
 	for _, ledger := range s.ledgers {
 		if tip := ledger.tip(); tip != nil && tip.State != nil && tip.State.Paused {
 			c.paused = true
 		}
+		// Where max_head_age allows a ledger to idle, nothing else shows that its nodes or its tag are out of reach.
+		if last := ledger.sighting(); c.stale == nil && last != nil && s.now().Sub(last.at) > lateAfter {
+			c.stale = fmt.Errorf("it has not been able to follow %s lately", ledger.name)
+		}
+	}
+	if c.stale == nil && !c.isMeasured {
+		c.stale = errNotMeasured
+	}
+	if c.stale == nil && c.mayBeLonger {
+		c.stale = errTagUnseen
 	}
 	if tips, err := s.store.Tips(); err == nil {
 		inbox := tips[source.Other()].State
@@ -190,12 +184,23 @@ func (c conditions) health() Health {
 	switch {
 	case c.paused:
 		h.Health = healthPaused
-	case c.unexplained > stalledAfter:
+	case c.proven > stalledAfter:
 		h.Health = healthStalled
 	case h.Reason == "":
 		h.Health = healthOK
 	}
 	return h
+}
+
+// unexplainedSeconds is for the alert rule, which sees all replicas. It is NaN if this one has nothing to say.
+func (c conditions) unexplainedSeconds() float64 {
+	switch {
+	case !c.isMeasured:
+		return math.NaN()
+	case c.paused:
+		return 0
+	}
+	return c.unexplained.Seconds()
 }
 
 // worstProblem returns the most serious problem, or an empty reason if there is none.
@@ -218,7 +223,7 @@ func (c conditions) worstProblem() (reason, explanation string) {
 	case c.signing < c.threshold:
 		return "quorum", "Only " + signers
 	case c.unexplained > lateAfter:
-		return "delivery", fmt.Sprintf("A final transfer has waited %.0f s to be relayed to %s.", c.unexplained.Seconds(), destination)
+		return "delivery", fmt.Sprintf("A transfer became final %.0f s ago, and is not delivered as of the newest block of %s.", c.unexplained.Seconds(), destination)
 	case c.tagLag > lateFinality:
 		return "finality", fmt.Sprintf("%s has made no block of the last %.0f minutes final, and transfers wait for that.", source, c.tagLag.Minutes())
 	case c.capped:

@@ -1,8 +1,6 @@
 package api
 
 import (
-	"cmp"
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -14,7 +12,6 @@ import (
 
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -48,18 +45,9 @@ func TestHealth(t *testing.T) {
 	stuck := func(seconds uint64) func(*replica) {
 		return func(r *replica) { r.deposit(alice, bob, 5); r.wait(seconds) }
 	}
-	// standStill lets time pass while the nodes get no block. The signers that can be heard are some blocks past them.
-	standStill := func(seconds int64, leads ...int64) func(*replica) {
-		return func(r *replica) {
-			stuck(10)(r)
-			r.clock.Add(seconds)
-			for side, tally := range r.tallies {
-				for i, lead := range leads {
-					tally.feeds[i].height, tally.feeds[i].HeardAt = uint64(int64(r.ledgers[side].tip().Number)+lead), r.now()
-				}
-			}
-			r.index()
-		}
+	// standStill lets a transfer wait, and then lets time pass while the nodes get no block.
+	standStill := func(waited uint64, seconds int64) func(*replica) {
+		return func(r *replica) { stuck(waited)(r); r.clock.Add(seconds); r.index() }
 	}
 	// capped sends five deposits of 200,000 dollars to an inbox whose burst cap is 300,000.
 	capped := func(r *replica, daily protocol.Amount) {
@@ -127,23 +115,14 @@ func TestHealth(t *testing.T) {
 			stuck(10)(r)
 			r.clock.Add(7200)
 			r.measure(r.t.Context())
-		}, "degraded stale", 8},
-		"the chains have stopped":                                  {standStill(7200, 0, 0, 0, 0, 0), "stalled stale", 7200},
-		"they have stopped, and two signers lie":                   {standStill(70, 9, 9, 0, 0, 0), "stalled delivery", 70},
-		"it is cut off with its nodes and the signers":             {standStill(7200), "degraded stale", 6},
-		"it is cut off with its nodes":                             {standStill(7200, 9, 9, 9, 0, 0), "degraded stale", 6},
-		"it has just missed a block":                               {standStill(7, 1, 1, 1, 1, 1), "degraded stale", 6},
-		"it is cut off, and hears a signer that lags":              {standStill(70, 9, 9, -5), "degraded stale", 6},
-		"it is cut off with its nodes and one signer":              {standStill(70, 0), "degraded stale", 6},
-		"it is cut off with its nodes and two signers":             {standStill(70, 0, 0), "degraded stale", 6},
-		"they have stopped, and two signers missed the last block": {standStill(70, 0, 0, 0, -1, -1), "stalled delivery", 70},
-		"it was frozen": {func(r *replica) {
-			standStill(0, 0, 0, 0, 0, 0)(r)
-			r.clock.Add(15)
-			r.measure(r.t.Context())
-		}, "degraded stale", 6},
-		"a block is only late":    {standStill(7, 0, 0, 0, 0, 0), "ok ", 13},
-		"the index is unreadable": {func(r *replica) { r.store.Close(); r.clock.Add(10); r.measure(r.t.Context()) }, "degraded stale", 0},
+		}, "degraded stale", 7200},
+		"a block is only late":                  {standStill(10, 7), "ok ", 13},
+		"it is late only by the clock":          {standStill(10, 25), "degraded delivery", 30},
+		"it is stuck only by the clock":         {standStill(10, 70), "degraded delivery", 75},
+		"the blocks show a stall":               {standStill(70, 8), "stalled delivery", 70},
+		"the blocks show a stall, and stop":     {standStill(70, 7200), "stalled stale", 7200},
+		"the chains have stopped, or its nodes": {standStill(10, 7200), "degraded stale", 7200},
+		"the index is unreadable":               {func(r *replica) { r.store.Close(); r.clock.Add(10); r.measure(r.t.Context()) }, "degraded stale", 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newSignedReplica(t)
@@ -156,129 +135,71 @@ func TestHealth(t *testing.T) {
 	}
 }
 
-// A signer that starts beside a halted ledger processes no block, and can only say where its node is.
-func TestAHaltIsAStallThoughEverySignerHasRestarted(t *testing.T) {
-	r := newSignedReplica(t)
-	r.deposit(alice, bob, 5)
-	r.wait(10)
-	r.clock.Add(70)
-	for side, tally := range r.tallies {
-		for i, feed := range tally.feeds {
-			page := protocol.Page{Signer: feed.address, State: protocol.Abstaining, Head: r.ledgers[side].tip().Number}
-			tally.add(i, "", bridge.DirectionStatus{}, page, true, r.now())
-		}
-	}
-	r.index()
-	if got := fetch[Status](r, "/v1/status").Health; got.Health != healthStalled {
-		t.Errorf("the health is %+v", got)
-	}
-}
-
-// The replica sees the same as in TestHealth's "it is cut off with its nodes and two signers".
-func TestAHaltIsAStallThoughMostSignersAreDown(t *testing.T) {
-	r := newSignedReplica(t)
-	r.deposit(alice, bob, 5)
-	r.wait(10)
-	r.clock.Add(70)
-	for side, tally := range r.tallies {
-		for i := range 2 {
-			tally.feeds[i].height, tally.feeds[i].HeardAt = r.ledgers[side].tip().Number, r.now()
-		}
-	}
-	r.index()
-	var found error
-	if got := fetch[Status](r, "/v1/status").Health; got.Health != healthStalled {
-		found = fmt.Errorf("the health is %s %s", got.Health, got.Reason)
-	}
-	knownbug.Expect(t, "api-38", "degraded stale", found)
-}
-
-// standing returns the health of a replica whose nodes have had no block for 70 s, in which a final transfer has waited. Each page
-// is a signer's, and its head is a lead over those nodes.
-func standing(t *testing.T, pages ...protocol.Page) string {
-	r := newSignedReplica(t)
-	r.deposit(alice, bob, 5)
-	r.wait(10)
-	r.clock.Add(70)
-	for side, tally := range r.tallies {
-		for i, page := range pages {
-			tip := r.ledgers[side].tip()
-			page.Signer, page.State, page.Head = tally.feeds[i].address, protocol.Signing, tip.Number+page.Head
-			if page.Height = page.Head; page.Head == tip.Number {
-				page.HeadHash = cmp.Or(page.HeadHash, tip.Hash)
+// gauges returns the replica's metrics, under names such as "health deposits ok".
+func (r *replica) gauges() map[string]float64 {
+	registry, values := prometheus.NewRegistry(), map[string]float64{}
+	r.registerGauges(registry)
+	families, err := registry.Gather()
+	r.Must(err)
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			name := strings.TrimPrefix(family.GetName(), "trestle_api_")
+			for _, label := range metric.GetLabel() {
+				name += " " + label.GetValue()
 			}
-			tally.add(i, "", bridge.DirectionStatus{}, page, true, r.now())
+			values[name] = metric.GetGauge().GetValue()
 		}
 	}
-	r.index()
-	got := fetch[Status](r, "/v1/status").Health
-	return got.Health + " " + got.Reason
+	return values
 }
 
-var (
-	atHead, ahead, lagging = protocol.Page{}, protocol.Page{Head: 9}, protocol.Page{Head: math.MaxUint64}
-	onOtherBranch          = protocol.Page{HeadHash: common.Hash{1}}
-)
-
-func TestOnlySignersAtTheNodesBlockBearOutAStall(t *testing.T) {
-	for name, c := range map[string]struct {
-		pages []protocol.Page
-		want  string
-	}{
-		"one is cut off with it, and two lag":      {[]protocol.Page{atHead, lagging, lagging}, "degraded stale"},
-		"the other two are heard to be ahead":      {[]protocol.Page{atHead, lagging, lagging, ahead, ahead}, "degraded stale"},
-		"two are cut off with it, and one lags":    {[]protocol.Page{atHead, atHead, lagging}, "degraded stale"},
-		"a reorg has replaced its block":           {slices.Repeat([]protocol.Page{onOtherBranch}, 5), "degraded stale"},
-		"it is a halt, and two are down":           {[]protocol.Page{atHead, atHead, atHead}, "stalled delivery"},
-		"it is a halt, and two name another block": {[]protocol.Page{atHead, atHead, atHead, onOtherBranch, onOtherBranch}, "stalled delivery"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			if got := standing(t, c.pages...); got != c.want {
-				t.Errorf("the health is %s", got)
-			}
-		})
-	}
-}
-
-// The replica sees the same as in a halt with two signers down.
-func TestACutWithThreeSignersIsNoStall(t *testing.T) {
-	var found error
-	if got := standing(t, atHead, atHead, atHead); got != "degraded stale" {
-		found = fmt.Errorf("the health is %s", got)
-	}
-	knownbug.Expect(t, "api-38", "stalled delivery", found)
-}
-
-// The ledgers have made a block every ten minutes, as they do if they make no empty ones. Then the nodes get no more.
-func TestACutFromALedgerThatIdlesIsNoStall(t *testing.T) {
-	for name, c := range map[string]struct {
-		leads []uint64
-		want  string
-	}{
-		"the signers have later blocks": {[]uint64{1, 1, 1, 1, 1}, "degraded stale"},
-		"no signer is heard":            {nil, "degraded stale"},
-		"there is no later block":       {[]uint64{0, 0, 0}, "stalled delivery"},
+// Brindle's nodes get no block for 70 s, in which a final transfer waits. The ledger may have halted, or it may have delivered
+// the transfer out of their sight. The replica reports what is true of both, whatever the signers say.
+func TestAHaltAndACutAreReportedByTheSameTwoFacts(t *testing.T) {
+	for name, leads := range map[string][]int{
+		"no signer is heard": nil, "two are at its block": {0, 0}, "one is at its block, and two lag": {0, -1, -1},
+		"three are at its block": {0, 0, 0}, "two more are past it": {0, 0, 0, 9, 9}, "all are at its block": {0, 0, 0, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newSignedReplica(t)
-			for range 16 {
-				r.Ashgrove.Wait(600)
-				r.Brindle.Wait(600)
-				r.wait(1)
-			}
+			r.ledgers[protocol.Brindle].maxHeadAge = DefaultConfig().Brindle.MaxHeadAge.Duration
 			r.deposit(alice, bob, 5)
-			r.wait(2)
+			r.wait(10)
+			waited := fetch[Status](r, "/v1/status").OldestWaitingSeconds
 			r.clock.Add(70)
-			for side, tally := range r.tallies {
-				for i, lead := range c.leads {
-					tally.feeds[i].height, tally.feeds[i].HeardAt = r.ledgers[side].tip().Number+lead, r.now()
+			tally := r.tallies[protocol.Brindle]
+			for i, feed := range tally.feeds {
+				page := protocol.Page{Signer: feed.address, State: protocol.Signing}
+				if i < len(leads) {
+					page.Height = uint64(int(r.Brindle.Tip().Number) + leads[i])
 				}
+				tally.add(i, "", bridge.DirectionStatus{}, page, i < len(leads), r.now())
 			}
 			r.index()
-			if got := fetch[Status](r, "/v1/status"); got.Health.Health+" "+got.Reason != c.want || got.Behind != (got.Reason == "stale") {
-				t.Errorf("the health is %+v, and behind is %t", got.Health, got.Behind)
+			got, gauges := fetch[Status](r, "/v1/status"), r.gauges()
+			if got.Health.Health != healthDegraded || got.Reason != "stale" || got.Brindle.AgeSeconds != 70 || got.OldestWaitingSeconds != waited+70 {
+				t.Errorf("the status is %+v", got)
+			}
+			if gauges["block_age_seconds brindle"] != 70 || gauges["behind brindle"] != 1 || gauges["unexplained_waiting_seconds deposits"] != waited+70 {
+				t.Errorf("the metrics are %v", gauges)
 			}
 		})
+	}
+}
+
+func TestOnlyAWaitThatNothingExplainsIsGivenToTheAlertRule(t *testing.T) {
+	const name = "unexplained_waiting_seconds deposits"
+	r := newSignedReplica(t)
+	r.deposit(alice, bob, 5)
+	if r.wait(70); r.gauges()[name] < 65 {
+		t.Errorf("while nobody relays it is %v", r.gauges()[name])
+	}
+	r.OnBoth(bridge.Endpoint.PackPause())
+	if r.wait(2); r.gauges()[name] != 0 {
+		t.Errorf("during a pause it is %v", r.gauges()[name])
+	}
+	if got := r.restart().gauges()[name]; !math.IsNaN(got) {
+		t.Errorf("while the replica catches up it is %v", got)
 	}
 }
 
@@ -304,18 +225,13 @@ func TestNothingIsPromisedWhileTransfersAreStuck(t *testing.T) {
 		t.Errorf("the other direction's quote is %+v", q)
 	}
 
-	registry := prometheus.NewRegistry()
-	r.registerGauges(registry)
-	families, err := registry.Gather()
-	r.Must(err)
 	var set []string
-	for _, family := range families {
-		for _, metric := range family.GetMetric() {
-			if family.GetName() == "trestle_api_health" && metric.GetGauge().GetValue() == 1 {
-				set = append(set, fmt.Sprint(metric.GetLabel()[0].GetValue(), " ", metric.GetLabel()[1].GetValue()))
-			}
+	for name, value := range r.gauges() {
+		if state, isHealth := strings.CutPrefix(name, "health "); isHealth && value == 1 {
+			set = append(set, state)
 		}
 	}
+	slices.Sort(set)
 	if got := strings.Join(set, ", "); got != "deposits stalled, payouts ok" {
 		t.Errorf("the metrics say %s", got)
 	}
@@ -331,79 +247,5 @@ func TestASignerWithAFastClockKeepsUpIfItsHeightDoes(t *testing.T) {
 	}
 	if count := tally.keepingUp(members, 1_000, time.Second); count != 1 {
 		t.Fatalf("%d signers keep up", count)
-	}
-}
-
-// Each block is 8 s old when it comes, as it is to a replica whose clock is fast. The feeds were last read just before it.
-func TestABlockThatTheFeedsHaveYetToNameLeavesNoReplicaBehind(t *testing.T) {
-	r := newSignedReplica(t)
-	hear := func(numbers [2]uint64) {
-		for side, tally := range r.tallies {
-			for i := range tally.feeds {
-				tally.feeds[i].height, tally.feeds[i].HeardAt = numbers[side], r.now()
-			}
-		}
-	}
-	var before [2]uint64
-	for range 3 {
-		before = [2]uint64{r.Ashgrove.Tip().Number, r.Brindle.Tip().Number}
-		r.Ashgrove.Pass(1)
-		r.Brindle.Pass(1)
-		r.clock.Store(int64(r.Brindle.Tip().Time) + 8)
-		hear(before)
-		r.index()
-		if got := fetch[Status](r, "/v1/status"); got.Behind {
-			t.Fatalf("the health is %+v", got.Health)
-		}
-	}
-	r.clock.Add(4)
-	hear(before)
-	r.index()
-	if got := fetch[Status](r, "/v1/status"); !got.Behind {
-		t.Errorf("with no signer at its block after 4 s, the health is %+v", got.Health)
-	}
-}
-
-// The replica sees the same as in TestOnlySignersAtTheNodesBlockBearOutAStall's "one is cut off with it, and two lag".
-func TestAHaltIsAStallThoughTwoSignersAreDownAndTwoLag(t *testing.T) {
-	var found error
-	if got := standing(t, atHead, lagging, lagging); got != "stalled delivery" {
-		found = fmt.Errorf("the health is %s", got)
-	}
-	knownbug.Expect(t, "api-38", "degraded stale", found)
-}
-
-// The nodes keep getting blocks, which are late. Three signers lag by a block more, and the ledger may have delivered the transfer.
-func TestSignersThatAreABlockBehindLateBlocksBearOutNoWait(t *testing.T) {
-	for name, c := range map[string]struct {
-		waited uint64
-		late   int64
-		want   string
-	}{
-		"it is on time by the clock":     {10, 8, "ok "},
-		"it is late only by the clock":   {10, 25, "degraded stale"},
-		"it is stuck only by the clock":  {10, 70, "degraded stale"},
-		"the blocks show that it's late": {40, 25, "degraded delivery"},
-		"the blocks show a stall":        {70, 8, "stalled delivery"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newSignedReplica(t)
-			r.deposit(alice, bob, 5)
-			r.wait(c.waited)
-			for range 3 {
-				r.Ashgrove.Pass(1)
-				r.Brindle.Pass(1)
-				r.clock.Store(int64(r.Brindle.Tip().Time) + c.late)
-				for side, tally := range r.tallies {
-					for i := range 3 {
-						tally.feeds[i].height, tally.feeds[i].HeardAt = r.ledgers[side].tip().Number, r.now()
-					}
-				}
-				r.index()
-				if got := fetch[Status](r, "/v1/status"); got.Health.Health+" "+got.Reason != c.want || got.Behind {
-					t.Fatalf("the health is %+v, and behind is %t", got.Health, got.Behind)
-				}
-			}
-		})
 	}
 }

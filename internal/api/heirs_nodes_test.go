@@ -3,7 +3,7 @@ package api
 import (
 	"context"
 	"errors"
-	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -38,8 +38,16 @@ func TestAnInheritedDebtIsShownBesideABadNodeAndALateOne(t *testing.T) {
 	own := h.nodes[protocol.Ashgrove]
 	tx := fetch[OneTransfer](h.replica, "/v1/transfers/payouts/0/1").Transfer.Source.Hash
 	for _, path := range []string{"/v1/transfers", "/v1/transactions/" + tx.Hex(), "/v1/transfers/payouts/0/1"} {
-		own.peers = []ethrpc.Client{&lacking{Client: asked{own}, fails: 1 << 30}, &lacking{Client: asked{own}, fails: 1}}
-		if reply := h.request(path); reply.Code != http.StatusOK {
+		var urls []string
+		for _, fails := range []int64{0, 1 << 30, 1} {
+			urls = append(urls, h.Ashgrove.Serve(t, &lacking{Client: own, fails: fails}))
+		}
+		nodes := ethrpc.DialQuorum(h.contracts.Ashgrove.ChainID, urls...)
+		t.Cleanup(nodes.Close)
+		_, err := nodes.Head(t.Context()) // It connects.
+		h.Must(err)
+		h.ledgers[protocol.Ashgrove].nodes = nodes
+		if reply := h.request(path); !strings.Contains(reply.Body.String(), `"stage":"owed"`) || strings.Contains(reply.Body.String(), "unknown") {
 			t.Errorf("%s gives %d %s", path, reply.Code, reply.Body)
 		}
 	}
@@ -49,13 +57,12 @@ func TestLookUpsOfAnInheritedDebtStayWithinTheNodeRate(t *testing.T) {
 	h := handOverDebts(startReplica(t, func(config *Config) { config.Limits.NodeRate = 4 }))
 	h.strike(10)
 	h.index()
-	own := h.nodes[protocol.Ashgrove]
-	peer := &lacking{Client: asked{own}}
-	own.peers = []ethrpc.Client{peer}
+	peer := &lacking{Client: h.nodes[protocol.Ashgrove]}
+	h.listNodes(protocol.Ashgrove, peer)
 	began := time.Now()
 	for range 50 {
-		h.request("/v1/transfers/payouts/0/1")
-		h.request("/v1/transfers")
+		h.expectUnknown("/v1/transfers/payouts/0/1")
+		fetch[TransferPage](h.replica, "/v1/transfers")
 	}
 	if calls, most := float64(peer.calls.Load()), 4*(3+time.Since(began).Seconds()); calls == 0 || calls > most {
 		t.Fatalf("a node got %.0f calls, and should get some, but no more than %.0f", calls, most)

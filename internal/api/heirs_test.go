@@ -1,7 +1,6 @@
 package api
 
 import (
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"math/big"
@@ -28,8 +27,6 @@ type inheritance struct {
 	*replica
 	heir protocol.Deployment
 }
-
-const inDoubt transfer.Stage = "a 503"
 
 func handOverDebts(r *replica) *inheritance {
 	h := &inheritance{r, audittest.Deployment}
@@ -94,15 +91,13 @@ func (h *inheritance) pay() {
 func (h *inheritance) stageOf(burn int) transfer.Stage {
 	h.t.Helper()
 	h.index()
-	path := fmt.Sprint("/v1/transfers/payouts/0/", burn)
-	if reply := h.request(path); reply.Code == http.StatusOK {
-		var got OneTransfer
-		h.Must(json.Unmarshal(reply.Body.Bytes(), &got))
-		return got.Transfer.Stage
+	got := fetch[OneTransfer](h.replica, fmt.Sprint("/v1/transfers/payouts/0/", burn)).Transfer
+	for _, listed := range fetch[TransferPage](h.replica, "/v1/transfers").Transfers {
+		if listed.ID == got.ID && listed.Stage != got.Stage {
+			h.t.Errorf("%s is %s, and is listed as %s", got.ID, got.Stage, listed.Stage)
+		}
 	}
-	h.refuses(path, http.StatusServiceUnavailable, "a repair of the bridge's successor")
-	h.refuses("/v1/transfers", http.StatusServiceUnavailable, "a repair of the bridge's successor")
-	return inDoubt
+	return got.Stage
 }
 
 func (h *inheritance) expect(ten, twenty transfer.Stage) {
@@ -124,13 +119,13 @@ func TestADebtThatASuccessorHasStruckIsNotCalledOwed(t *testing.T) {
 		h.expect(transfer.Owed, transfer.Owed)
 		fork := h.Ashgrove.Tip().Number
 		h.strike(10)
-		h.expect(inDoubt, transfer.Owed)
+		h.expect(transfer.Unknown, transfer.Owed)
 		h.moveOn()
-		h.expect(inDoubt, transfer.Owed)
+		h.expect(transfer.Unknown, transfer.Owed)
 		h.pay()
 		h.expect(transfer.Voided, transfer.Released)
 		h.Ashgrove.Rewind(fork)
-		h.refuses("/v1/transfers/payouts/0/1", http.StatusServiceUnavailable, "give the same answer") // The nodes have lost the indexed block.
+		h.expectUnknown("/v1/transfers/payouts/0/1") // The nodes have lost the indexed block.
 		h.Ashgrove.Pass(20)
 		h.expect(transfer.Owed, transfer.Owed)
 	})
@@ -177,9 +172,9 @@ func TestASuccessorsOwnPayoutDoesNotHideAStrike(t *testing.T) {
 	eachInheritance(t, func(h *inheritance) {
 		h.strike(10)
 		h.park()
-		h.expect(inDoubt, transfer.Owed)
+		h.expect(transfer.Unknown, transfer.Owed)
 		h.pay()
-		h.expect(inDoubt, transfer.Released)
+		h.expect(transfer.Unknown, transfer.Released)
 	})
 }
 
@@ -190,9 +185,9 @@ func TestARestorationThatMayBeOfASuccessorsOwnPayoutReopensNothing(t *testing.T)
 		h.park()
 		h.strike(10)
 		h.strike(-10)
-		h.expect(inDoubt, transfer.Owed)
+		h.expect(transfer.Unknown, transfer.Owed)
 		h.pay()
-		h.expect(inDoubt, transfer.Released)
+		h.expect(transfer.Unknown, transfer.Released)
 	})
 }
 
@@ -209,9 +204,9 @@ func TestAStrikeOfAnInheritedForgeryVoidsNoTrueBurn(t *testing.T) {
 	h := &inheritance{r, audittest.Deployment}
 	h.moveOn()
 	h.strike(10)
-	h.expect(inDoubt, transfer.Owed)
+	h.expect(transfer.Unknown, transfer.Owed)
 	h.pay()
-	h.expect(inDoubt, transfer.Released)
+	h.expect(transfer.Unknown, transfer.Released)
 }
 
 // succeed hands over to a Vault that has a Minter, and so can have a replica.
@@ -256,11 +251,11 @@ func TestASuccessorsReplicaDoesNotDenyThePaymentOfAnInheritedDebt(t *testing.T) 
 				h.Must(err)
 				t.Cleanup(store.Close)
 				now := h.now
-				h.server = newServer(h.config, h.heir, store, [2]nodeClient{h.nodes[0], h.nodes[1]}, slog.New(slog.DiscardHandler))
+				h.server = newServer(h.config, h.heir, store, h.quorums(), slog.New(slog.DiscardHandler))
 				h.now, h.handler = now, h.server.handler(prometheus.NewRegistry())
 				h.index()
-				h.asBlocksCome(func() { h.refuses(payment, http.StatusServiceUnavailable, "Ask the retired bridge's API") })
-				h.denies(unrelated, "There is no transfer")
+				h.refuses(payment, http.StatusServiceUnavailable, "Ask the retired bridge's API")
+				h.refuses(unrelated, http.StatusNotFound, "There is no transfer")
 			})
 		})
 	}
@@ -281,7 +276,7 @@ func TestASuccessorsOwnPaymentIsNotTakenForAnInheritedOne(t *testing.T) {
 	h.Must(err)
 	t.Cleanup(store.Close)
 	now := h.now
-	h.server = newServer(h.config, h.heir, store, [2]nodeClient{h.nodes[0], h.nodes[1]}, slog.New(slog.DiscardHandler))
+	h.server = newServer(h.config, h.heir, store, h.quorums(), slog.New(slog.DiscardHandler))
 	h.now = now
 	h.index()
 	for _, tx := range []common.Hash{inherited, own} {

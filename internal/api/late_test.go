@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/danielgtaylor/huma/v2"
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/contracts/bindings"
@@ -135,7 +137,7 @@ type subscriber struct {
 // read resumes the stream, and is cut off after some messages or at the head.
 func (s *subscriber) read(r *replica, most int) {
 	cursor, err := r.resume(context.WithValue(r.t.Context(), quotaKey{}, r.limiter.quota(httptest.NewRequest(http.MethodGet, "/", nil))), s.id)
-	if hasStatus(err, http.StatusServiceUnavailable) {
+	if problem, ok := errors.AsType[huma.StatusError](err); ok && problem.GetStatus() == http.StatusServiceUnavailable {
 		return
 	}
 	for r.Must(err); ; {

@@ -13,16 +13,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"trestle.example/trestle/internal/daemon"
-	"trestle.example/trestle/internal/service"
 )
 
 const (
 	maxClients = 1 << 16
-	// maxWaiting is how many denials may wait for a block. It leaves most of the server's connections to other requests.
+	// maxWaiting is how many requests may wait for their min_block. It leaves most of the server's connections to other requests.
 	maxWaiting = 1_024
 	// modestClients is how many clients can each have their modest share of the nodes.
-	modestClients  = 25
-	reserveRecheck = 50 * time.Millisecond
+	modestClients = 25
 )
 
 // limiter enforces the rate limits.
@@ -30,8 +28,6 @@ type limiter struct {
 	Limits
 	quotas *lru.Cache[netip.Prefix, *quota]
 	nodes  *rate.Limiter
-	// patient is the part of nodes that the requests which have waited for a block may use together.
-	patient *rate.Limiter
 
 	slotsMu          sync.Mutex // also guards each quota's counts
 	streams, waiting int
@@ -43,7 +39,6 @@ type quota struct {
 	modest           *rate.Limiter // the part of nodes that goes before other clients' further requests
 	streams, waiting int
 	turn             chan struct{} // held by the one stream of the client that reads the index or waits to
-	queued           chan struct{} // held by the one denial of the client that queues for the nodes
 }
 
 // quotaKey is the context key of a request's quota.
@@ -51,7 +46,7 @@ type quotaKey struct{}
 
 func newLimiter(limits Limits) *limiter {
 	quotas, _ := lru.New[netip.Prefix, *quota](maxClients) // The size is positive.
-	return &limiter{Limits: limits, quotas: quotas, nodes: perSecond(limits.NodeRate), patient: perSecond(max(limits.NodeRate/2, 1))}
+	return &limiter{Limits: limits, quotas: quotas, nodes: perSecond(limits.NodeRate)}
 }
 
 func perSecond(count int) *rate.Limiter { return rate.NewLimiter(rate.Limit(count), 2*count) }
@@ -70,8 +65,10 @@ func (l *limiter) quota(r *http.Request) *quota {
 	if known, found := l.quotas.Get(network); found {
 		return known
 	}
-	fresh := &quota{requests: perSecond(l.Rate), nodes: perSecond(max(l.NodeRate/2, 1)), turn: make(chan struct{}, 1)}
-	fresh.modest, fresh.queued = perSecond(max(l.NodeRate/modestClients, 1)), make(chan struct{}, 1)
+	fresh := &quota{
+		requests: perSecond(l.Rate), nodes: perSecond(max(l.NodeRate/2, 1)), modest: perSecond(max(l.NodeRate/modestClients, 1)),
+		turn: make(chan struct{}, 1),
+	}
 	if known, found, _ := l.quotas.PeekOrAdd(network, fresh); found {
 		return known
 	}
@@ -80,53 +77,12 @@ func (l *limiter) quota(r *http.Request) *quota {
 
 func quotaOf(ctx context.Context) *quota { return ctx.Value(quotaKey{}).(*quota) }
 
-// patientKey marks the context of a request that has waited for a block. All such requests go on at once, so they queue for the nodes.
-type patientKey struct{}
-
-// admitToNodes charges a request for one RPC call. One client may use at most half of the shared rate, and the last half of
-// the shared burst is kept for clients that have asked little.
-func (l *limiter) admitToNodes(ctx context.Context) error { return l.chargeToNodes(ctx, 1) }
-
-// chargeToNodes is admitToNodes for so many calls.
-func (l *limiter) chargeToNodes(ctx context.Context, calls int) error {
-	own, isPatient := quotaOf(ctx), ctx.Value(patientKey{}) != nil
-	passes := func(limit *rate.Limiter) bool { return limit.Allow() || (isPatient && limit.Wait(ctx) == nil) }
-	hasShare := func() bool {
-		if !isPatient {
-			return own.modest.Allow() || l.nodes.Tokens() >= float64(l.NodeRate+1)
-		}
-		// A denial leaves the last of the modest share to the client's next lookup, which cannot wait.
-		for (own.modest.Tokens() < 2 || !own.modest.Allow()) && l.nodes.Tokens() < float64(l.NodeRate+1) {
-			if !service.Sleep(ctx, reserveRecheck) {
-				return false
-			}
-		}
-		return true
-	}
-	if isPatient { // With one denial each in the queue, clients take turns.
-		select {
-		case own.queued <- struct{}{}:
-			defer func() { <-own.queued }()
-		case <-ctx.Done():
-			return errNodesBusy()
-		}
-	}
-	for range calls {
-		// Denials leave a quarter of the client's burst to its lookups, which cannot wait.
-		for isPatient && own.nodes.Tokens() < float64(own.nodes.Burst()/4) {
-			if !service.Sleep(ctx, reserveRecheck) {
-				return errNodesBusy()
-			}
-		}
-		if !passes(own.nodes) || (isPatient && !passes(l.patient)) || !hasShare() || !passes(l.nodes) {
-			return errNodesBusy()
-		}
-	}
-	return nil
-}
-
-func errNodesBusy() error {
-	return tryAgain(huma.Error429TooManyRequests("The answer needs a ledger's node, and too many have of late. Try again in a second."))
+// admitToNodes reports whether node_rate has room for so many requests to each node, and charges for them. It never waits.
+// One client may use at most half of the rate, and the last half of the shared burst is kept for clients that have asked little.
+func (l *limiter) admitToNodes(ctx context.Context, requests int) bool {
+	own, now := quotaOf(ctx), time.Now()
+	return own.nodes.AllowN(now, requests) &&
+		(own.modest.AllowN(now, requests) || l.nodes.TokensAt(now) >= float64(l.NodeRate+requests)) && l.nodes.AllowN(now, requests)
 }
 
 // admitStream reserves a stream slot until ctx ends.
@@ -139,12 +95,9 @@ func (l *limiter) admitStream(ctx context.Context) error {
 	return nil
 }
 
-// admitWait reserves a slot for a denial that waits for a block.
-func (l *limiter) admitWait(ctx context.Context) (release func(), err error) {
-	if release = l.take(maxWaiting, &l.waiting, &quotaOf(ctx).waiting); release == nil {
-		err = tryAgain(huma.Error429TooManyRequests("Nothing was found so far, and too many requests are waiting for a block to be sure. Try again in a second."))
-	}
-	return release, err
+// admitWait reserves a slot for a request that waits for a block. It returns nil if there is none.
+func (l *limiter) admitWait(ctx context.Context) (release func()) {
+	return l.take(maxWaiting, &l.waiting, &quotaOf(ctx).waiting)
 }
 
 // take reserves one of some slots, of which all clients hold taken, and this one holds own. It returns nil if the client may not.

@@ -19,6 +19,7 @@ import (
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // receiver does as docs/api.md says.
@@ -27,6 +28,8 @@ type receiver struct {
 	hook Webhook
 	// mayLoseFinal allows a final event to be voided.
 	mayLoseFinal bool
+	// maxBytes, if set, is the largest body that it takes.
+	maxBytes int64
 
 	mu   sync.Mutex
 	held []Event
@@ -45,6 +48,10 @@ type lateRequest struct {
 func newReceiver(t *testing.T) *receiver {
 	r := &receiver{t: t, void: map[string]bool{}}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if r.maxBytes > 0 && request.ContentLength > r.maxBytes {
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+			return
+		}
 		var delivery Delivery
 		if err := json.NewDecoder(request.Body).Decode(&delivery); err != nil {
 			t.Error(err)
@@ -302,7 +309,7 @@ func TestADroppedBurnIsNotAnnouncedAsItsTwin(t *testing.T) {
 	r.Must(r.ledgers[protocol.Ashgrove].follow(t.Context()))
 	c := r.call(to).tell()
 	to.expect("sent 100")
-	r.refuses("/v1/transactions/"+dropped.Hex(), http.StatusServiceUnavailable, "cannot tell")
+	r.expectStage(dropped.Hex(), transfer.Held)
 
 	r.index()
 	c.tell()

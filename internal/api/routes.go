@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"reflect"
-	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -12,6 +11,7 @@ import (
 
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // Since holds the parameter of every request. It is exported because huma ignores unexported embedded fields.
@@ -19,10 +19,10 @@ type Since struct {
 	MinBlock string `query:"min_block" maxLength:"200" example:"ashgrove:123,brindle:456" doc:"The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503."`
 }
 
-func (r Since) since() Since { return r }
-
 // request is any type that embeds Since.
-type request interface{ since() Since }
+type request interface {
+	least() (transfer.MinBlock, error)
+}
 
 // Paging holds the parameters of every list.
 type Paging struct {
@@ -129,14 +129,10 @@ func schemaOf[T any](api huma.API) *huma.Schema {
 func get[Request request, Body any](
 	s *server, api huma.API, id, path, summary string, answer func(context.Context, *Request) (Body, error), failures ...int,
 ) {
-	timeout := answerTimeout
-	if strings.HasPrefix(path, "/v1/transfers") || strings.HasPrefix(path, "/v1/transactions") {
-		timeout = lookupTimeout
-	}
 	huma.Register(api, operation(api, id, path, summary, failures...), func(ctx context.Context, request *Request) (*reply[Body], error) {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
+		ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 		defer cancel()
-		if err := s.reach(ctx, (*request).since()); err != nil {
+		if err := s.catchUpTo(ctx, *request); err != nil {
 			return nil, err
 		}
 		body, err := answer(ctx, request)

@@ -46,15 +46,14 @@ func Run(ctx context.Context, config Config) error {
 	defer store.Close()
 
 	svc := daemon.New("api", config.Ops)
-	var ledgers [2]nodeClient
-	var wakes [2]service.Wake
+	svc.Deployment = deployment
+	var nodes [2]*ethrpc.Quorum
+	wakes := [2]service.Wake{service.NewWake(), service.NewWake()}
 	for _, side := range protocol.Sides {
-		dialled, wake := ethrpc.Dial(deployment.End(side).ChainID, config.ledger(side).URLs...), service.NewWake()
-		defer dialled.Close()
-		svc.Go(func(ctx context.Context) { dialled.Watch(ctx, wake.Poke) })
-		ledgers[side], wakes[side] = dialled, wake
+		nodes[side] = svc.DialQuorum(side, wakes[side].Poke, config.ledger(side).URLs...)
+		defer nodes[side].Close()
 	}
-	s := newServer(config, deployment, store, ledgers, svc.Log)
+	s := newServer(config, deployment, store, nodes, svc.Log)
 	if s.feeds, err = feed.NewReader(config.SignersCA); err != nil {
 		return err
 	}
@@ -69,7 +68,6 @@ func Run(ctx context.Context, config Config) error {
 		})
 	}
 	every(measureEvery, s.measure)
-	every(readTimeEvery, s.readTime)
 	for _, side := range protocol.Sides {
 		every(readGovernanceEvery, func(ctx context.Context) { s.readGovernance(ctx, side) })
 	}
@@ -98,11 +96,15 @@ func (s *server) registerGauges(registry prometheus.Registerer) {
 		labels := prometheus.Labels{"ledger": ledger.side.String()}
 		gauge("behind", "1 while this replica is behind the ledger.", labels, func() float64 { return service.Indicator(ledger.behind() != nil) })
 		gauge("indexed_block", "The newest block in the index.", labels, func() float64 { return float64(ledger.status().Indexed) })
+		gauge("block_age_seconds", "How old that block is.", labels, func() float64 { return ledger.status().AgeSeconds })
 	}
 	for _, direction := range protocol.Directions {
+		labels := prometheus.Labels{"direction": string(direction)}
 		health := func() Health { return s.conditions(direction).health() }
-		gauge("oldest_waiting_seconds", "How long the oldest undelivered transfer has been final.", prometheus.Labels{"direction": string(direction)},
+		gauge("oldest_waiting_seconds", "How long ago the oldest undelivered transfer became final.", labels,
 			func() float64 { return health().OldestWaitingSeconds })
+		gauge("unexplained_waiting_seconds", "The same, unless a cap or a pause explains it. It is NaN while the replica is catching up.", labels,
+			func() float64 { return s.conditions(direction).unexplainedSeconds() })
 		for _, state := range healthStates {
 			gauge("health", "1 for the health that /v1/status reports.", prometheus.Labels{"direction": string(direction), "health": state},
 				func() float64 { return service.Indicator(health().Health == state) })

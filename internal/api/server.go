@@ -3,8 +3,6 @@ package api
 import (
 	"context"
 	"encoding/json"
-	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -22,16 +20,11 @@ import (
 	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
-	"trestle.example/trestle/transfer"
 	"trestle.example/trestle/web"
 )
 
-const (
-	// answerTimeout is the deadline of every request except a stream, and a lookup that waits for a block.
-	answerTimeout = 8 * time.Second
-	// maxSkew is how many seconds the two ledgers' clocks may differ by. It is more than the default limits on a head's age allow.
-	maxSkew = 90
-)
+// answerTimeout is the deadline of every request except a stream.
+const answerTimeout = 8 * time.Second
 
 // server is one replica.
 type server struct {
@@ -47,30 +40,25 @@ type server struct {
 	tallies     [2]*signatureTally // by source
 	measured    atomic.Pointer[measurement]
 	governed    [2]atomic.Pointer[governanceReading]
-	timed       atomic.Pointer[timeReading]
-	retimed     broadcast // wakes the denials that wait for that
 	changed     broadcast
-	viewQueries viewQueries
 	receipts    *lru.Cache[common.Hash, orphanReceipt]
 	limiter     *limiter
 	webhooks    []*webhookSender
 	streamReads chan struct{}
 }
 
-func newServer(config Config, deployment protocol.Deployment, store *index.Store, ledgers [2]nodeClient, log *slog.Logger) *server {
+func newServer(config Config, deployment protocol.Deployment, store *index.Store, nodes [2]*ethrpc.Quorum, log *slog.Logger) *server {
 	s := &server{config: config, contracts: deployment, store: store, log: log, now: time.Now, blockWait: blockWait, limiter: newLimiter(config.Limits)}
 	s.receipts, _ = lru.New[common.Hash, orphanReceipt](keptReceipts) // The size is positive.
 	s.streamReads = make(chan struct{}, streamReaders)
 	for _, side := range protocol.Sides {
-		s.ledgers[side] = &indexedLedger{
-			side: side, name: s.contracts.Name(side), nodes: ledgers[side], agreed: ethrpc.Majority(ledgers[side]), store: store,
-			claims: map[int][]ethrpc.Header{}, missed: map[int]time.Time{},
-			maxHeadAge: config.ledger(side).MaxHeadAge.Duration, changed: &s.changed, now: func() time.Time { return s.now() },
-			slowBy: func() time.Duration { return s.lead().AtLeast },
+		ledger := &indexedLedger{
+			side: side, name: deployment.Name(side), nodes: nodes[side], store: store, indexer: index.NewIndexer(store, deployment, side, nodes[side]),
+			maxHeadAge: config.ledger(side).MaxHeadAge.Duration, holdFor: min(config.ledger(side.Other()).MaxHeadAge.Duration, maxHold),
+			changed: &s.changed, now: func() time.Time { return s.now() },
 		}
-		s.ledgers[side].indexer = index.NewIndexer(store, deployment, side, s.ledgers[side].agreed)
-		s.tallies[side] = newSignatureTally(deployment.Route(side.Outbound()), len(config.Signers))
-		s.ledgers[side].signers = s.tallies[side]
+		ledger.indexer.HoldsBack = ledger.holdsBack
+		s.ledgers[side], s.tallies[side] = ledger, newSignatureTally(deployment.Route(side.Outbound()), len(config.Signers))
 	}
 	return s
 }
@@ -147,98 +135,4 @@ func writeProblem(w http.ResponseWriter, problem huma.StatusError) {
 	w.Header().Set("Content-Type", problemJSON)
 	w.WriteHeader(problem.GetStatus())
 	_ = json.NewEncoder(w).Encode(problem) // This fails only if the client has disconnected.
-}
-
-func tryAgain(problem error) error {
-	return huma.ErrorWithHeaders(problem, http.Header{"Retry-After": {"1"}})
-}
-
-func behindError(why error) error {
-	return tryAgain(huma.Error503ServiceUnavailable("This replica is behind, and cannot tell: " +
-		strings.ReplaceAll(why.Error(), "\n", "; ") + ". Ask another, or ask again."))
-}
-
-// errNoNode stands in for an RPC error, whose text could reveal a node's URL.
-func errNoNode(name string) error { return fmt.Errorf("no node of %s answers", name) }
-
-func (s *server) behind() error {
-	return errors.Join(s.ledgers[protocol.Ashgrove].behind(), s.ledgers[protocol.Brindle].behind())
-}
-
-func (s *server) asOf(tips index.Tips) AsOf {
-	block := func(tip *index.Summary) transfer.Block {
-		return transfer.Block{Number: tip.Number, Hash: tip.Hash, Time: tip.Time}
-	}
-	return AsOf{transfer.NewAsOf(block(tips[protocol.Ashgrove]), block(tips[protocol.Brindle])), s.behind() != nil}
-}
-
-// notFound is the answer that there is no such transfer up to some blocks.
-func (s *server) notFound(asOf AsOf, what string) error {
-	detail := fmt.Sprintf("There is no %s up to %s.", what, asOf.Blocks(s.contracts))
-	return &NotFound{huma.ErrorModel{Title: http.StatusText(http.StatusNotFound), Status: http.StatusNotFound, Detail: detail}, asOf}
-}
-
-// reach waits briefly for the index to have the blocks that a request asks for. Its error is an HTTP response.
-func (s *server) reach(ctx context.Context, since Since) error {
-	least, err := transfer.ParseMinBlock(since.MinBlock)
-	if err != nil {
-		return huma.Error422UnprocessableEntity(err.Error() + ".")
-	}
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-	defer cancel()
-	for changed := s.changed.next(); least != (transfer.MinBlock{}); changed = s.changed.next() {
-		if tips, err := s.tips(); err == nil && s.asOf(tips).Reaches(least) {
-			break
-		}
-		if !await(ctx, changed) {
-			return behindError(fmt.Errorf("it has not reached %s", least))
-		}
-	}
-	return nil
-}
-
-// read calls look with a snapshot of the index. Its error is an HTTP response.
-func (s *server) read(ctx context.Context, look func(*index.Snapshot) error) error {
-	losses := s.store.Losses()
-	if _, err := s.tips(); err != nil {
-		return err
-	}
-	var behind [2]bool
-	for side, ledger := range s.ledgers {
-		behind[side] = ledger.behind() != nil
-	}
-	err := s.store.Read(ctx, s.signatures, func(snapshot *index.Snapshot) error {
-		if s.store.Losses() != losses {
-			return index.ErrUnchecked
-		}
-		snapshot.Behind, snapshot.Skew = behind, maxSkew
-		for side, tally := range s.tallies {
-			snapshot.Witnesses[side] = tally.testimonies()
-		}
-		return look(snapshot)
-	})
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, index.ErrUnchecked):
-		return behindError(index.ErrUnchecked)
-	case errors.Is(err, index.ErrPagesMoved):
-		return huma.Error410Gone("A reorg has moved these transfers since the last page. Start again from the first.")
-	case ctx.Err() == nil:
-		s.log.Error("cannot read the index", "error", err)
-	}
-	return behindError(errors.New("its index cannot be read"))
-}
-
-// tips returns the newest indexed blocks. Its error is an HTTP response.
-func (s *server) tips() (index.Tips, error) {
-	tips, err := s.store.Tips()
-	if err != nil {
-		return tips, behindError(err)
-	}
-	// After a restart the database may be arbitrarily old.
-	if s.ledgers[protocol.Ashgrove].currentAt() == nil || s.ledgers[protocol.Brindle].currentAt() == nil {
-		return tips, behindError(errors.New("it has not caught up since it started or its database went back"))
-	}
-	return tips, nil
 }

@@ -18,18 +18,14 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
-var unknownTx = "/v1/transactions/" + common.Hash{9}.Hex()
-
 func TestATransferIsFoundEveryWay(t *testing.T) {
 	r := startReplica(t)
-	r.listThrice(protocol.Sides[:]...)
 	ref := client.Order{Reference: "invoice 7"}.Ref()
 	order := bindings.IVaultDeposit{Recipient: bob, Amount: big.NewInt(1 << 24), Ref: ref}
 	r.Must(r.Ashgrove.Mine(evmtest.Tx{From: alice, To: audittest.Deployment.Ashgrove.Bridge, Data: bridge.Endpoint.PackDeposit(order)}))
@@ -49,37 +45,15 @@ func TestATransferIsFoundEveryWay(t *testing.T) {
 	if got := fetch[OneTransfer](r, "/v1/transfers/deposits/0/1").Transfer; got.Stage != transfer.Minted || got.Amount.String() != "16.777216" {
 		t.Errorf("by its ID: %+v", got)
 	}
-	r.asBlocksCome(func() {
-		if page := fetch[TransferPage](r, "/v1/transfers?ref=invoice+7&sender="+bob.Hex()); len(page.Transfers) != 0 {
-			t.Errorf("another sender's: %+v", page)
-		}
-	})
+	if page := fetch[TransferPage](r, "/v1/transfers?ref=invoice+7&sender="+bob.Hex()); len(page.Transfers) != 0 {
+		t.Errorf("another sender's: %+v", page)
+	}
 	r.deposit(alice, bob, 5)
 	r.index()
 	first := fetch[TransferPage](r, "/v1/transfers?limit=1")
 	if second := fetch[TransferPage](r, "/v1/transfers?limit=1&cursor="+first.Next); second.Transfers[0].Source.Hash != tx || second.Next != "" {
 		t.Errorf("the second page: %+v", second)
 	}
-}
-
-func TestTheNodesAccountForWhatIsInNoOutbox(t *testing.T) {
-	r := startReplica(t)
-	r.listThrice(protocol.Sides[:]...)
-	r.index()
-	r.denies(unknownTx, "There is no transfer")
-	r.denies("/v1/transfers/payouts/2/1", "There is no transfer")
-
-	tip, outcomes := r.Brindle.Tip(), &r.nodes[protocol.Brindle].outcomes
-	for stage, outcome := range map[transfer.Stage]any{transfer.Pending: nil, transfer.Failed: ethrpc.Receipt{Block: tip.Number, BlockHash: tip.Hash}} {
-		outcomes.Store(common.Hash{9}, outcome)
-		if got := fetch[TransferPage](r, unknownTx).Transfers[0]; got.Stage != stage || got.Direction != protocol.Payouts {
-			t.Errorf("it should be %s: %+v", stage, got)
-		}
-	}
-	outcomes.Store(common.Hash{9}, ethrpc.Receipt{Block: tip.Number, BlockHash: tip.Hash, Succeeded: true})
-	r.denies(unknownTx, "There is no transfer")
-	outcomes.Store(common.Hash{9}, ethrpc.Receipt{Block: tip.Number, BlockHash: common.Hash{1}, Succeeded: true})
-	r.refuses(unknownTx, http.StatusServiceUnavailable, "yet to index")
 }
 
 func TestAReorgedTransactionThatReturnsAndRevertsHasFailed(t *testing.T) {
@@ -96,67 +70,17 @@ func TestAReorgedTransactionThatReturnsAndRevertsHasFailed(t *testing.T) {
 			t.Errorf("it should be %s: %+v", stage, got)
 		}
 	}
-	tip, outcomes := r.Ashgrove.Tip(), &r.nodes[protocol.Ashgrove].outcomes
+	outcomes := &r.nodes[protocol.Ashgrove].outcomes
 	expect(transfer.Reorged)
 	outcomes.Store(common.HexToHash(tx), nil) // back in the pool
+	r.Ashgrove.Pass(1)
+	r.index()
 	expect(transfer.Reorged)
-	outcomes.Store(common.HexToHash(tx), ethrpc.Receipt{Block: tip.Number, BlockHash: tip.Hash})
+	r.Ashgrove.Pass(1)
+	outcomes.Store(common.HexToHash(tx), receiptAt(r.Ashgrove.Tip(), false))
+	expect(transfer.Reorged) // as of the block before
+	r.index()
 	expect(transfer.Failed)
-}
-
-func TestAReplicaThatIsBehindNeverSaysNotFound(t *testing.T) {
-	for name, fallBehind := range map[string]func(*replica){
-		"is being built": nil,
-		"has indexed Ashgrove to block": func(r *replica) {
-			r.deposit(alice, carol, 5)
-			r.clock.Add(10)
-			r.announce()
-		},
-		"has yet to index block": func(r *replica) { // It has just been thawed, and believes itself current.
-			r.deposit(alice, carol, 5)
-			r.nodes[protocol.Ashgrove].height.Store(&r.Ashgrove.Tip().Header)
-		},
-		"no node of Brindle answers": func(r *replica) { r.nodes[protocol.Brindle].silent.Store(true) },
-		"its nodes lag":              func(r *replica) { r.clock.Add(7200) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := startReplica(t)
-			if fallBehind != nil {
-				r.index()
-				fallBehind(r)
-			}
-			for _, path := range []string{unknownTx, "/v1/transfers/deposits/0/1", "/v1/transfers?address=" + carol.Hex()} {
-				r.refuses(path, http.StatusServiceUnavailable, name)
-			}
-		})
-	}
-}
-
-func TestAReplicaThatIsBehindSaysSoOfWhatItHas(t *testing.T) {
-	r := startReplica(t)
-	tx := r.deposit(alice, bob, 5)
-	r.index()
-	r.clock.Add(7200)
-	if page, status := fetch[TransferPage](r, "/v1/transactions/"+tx), fetch[Status](r, "/v1/status"); !page.AsOf.Behind || !status.Behind {
-		t.Errorf("%+v\n%+v", page, status)
-	}
-}
-
-func TestAReplicaWithAnOldDiskAnswersNothingUntilItHasCaughtUp(t *testing.T) {
-	old := startReplica(t)
-	path := "/v1/transactions/" + old.deposit(alice, bob, 5)
-	old.index()
-	old.store.Close()
-	old.Ashgrove.Pass(1)
-	old.Relay()
-
-	r := newReplica(t, old.World, func(c *Config) { c.DataDir = old.config.DataDir })
-	r.refuses(path, http.StatusServiceUnavailable, "not caught up")
-	r.refuses("/v1/reserves", http.StatusServiceUnavailable, "not caught up")
-	r.index()
-	if got := fetch[TransferPage](r, path).Transfers[0]; got.Stage != transfer.Minted {
-		t.Errorf("it is %s", got.Stage)
-	}
 }
 
 func TestReservesCapsAndQuote(t *testing.T) {
@@ -178,8 +102,39 @@ func TestReservesCapsAndQuote(t *testing.T) {
 		q.Ahead != 2000*protocol.Unit || !q.Fits || *q.RecipientRefused || q.WaitSeconds != nil { // No signer is up.
 		t.Errorf("the quote is %+v", q)
 	}
-	if q := fetch[Quote](r, "/v1/quote?direction=payouts&amount=5&recipient="+carol.Hex()); !*q.RecipientRefused {
+	if q := fetch[Quote](r, "/v1/quote?direction=payouts&amount=5&recipient="+carol.Hex()); !*q.RecipientRefused || q.Fits {
 		t.Errorf("the quote is %+v", q)
+	}
+}
+
+func TestAQuoteFitsOnlyIfThePaymentIsTaken(t *testing.T) {
+	for name, change := range map[string]func(*replica){
+		"open":   func(*replica) {},
+		"paused": func(r *replica) { r.OnBoth(bridge.Endpoint.PackPause()) },
+		"closed": func(r *replica) { (&inheritance{r, audittest.Deployment}).moveOn() },
+		"with a minimum": func(r *replica) {
+			terms := r.Status(protocol.Ashgrove).Terms
+			terms.Minimum = big.NewInt(int64(2 * protocol.Unit))
+			r.Must(r.Execute(protocol.Payouts, bridge.Endpoint.PackSetTerms(terms)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startReplica(t)
+			change(r)
+			for _, amount := range []protocol.Amount{protocol.Unit / 2, 2*protocol.Unit - 1, 2 * protocol.Unit, 250_000 * protocol.Unit, 250_000*protocol.Unit + 1} {
+				r.index()
+				var quote Quote
+				reply := r.request("/v1/quote?direction=deposits&amount=" + amount.String())
+				if reply.Code != http.StatusUnprocessableEntity {
+					quote = fetch[Quote](r, "/v1/quote?direction=deposits&amount="+amount.String())
+				}
+				order := bindings.IVaultDeposit{Recipient: bob, Amount: new(big.Int).SetUint64(uint64(amount))}
+				err := r.Ashgrove.Mine(evmtest.Tx{From: alice, To: audittest.Deployment.Ashgrove.Bridge, Data: bridge.Endpoint.PackDeposit(order)})
+				if quote.Fits != (err == nil) {
+					t.Errorf("a deposit of %s gives %v, and its quote %s", amount, err, reply.Body)
+				}
+			}
+		})
 	}
 }
 
@@ -225,7 +180,6 @@ func TestEachClientHasItsOwnRate(t *testing.T) {
 
 func TestHostileRequestsAreRefused(t *testing.T) {
 	r := startReplica(t)
-	r.listThrice(protocol.Sides[:]...)
 	r.index()
 	for status, paths := range map[int][]string{
 		http.StatusBadRequest: {"/v1/transfers?ref=", "/v1/transfers?ref=%zz", "/v1/transfers?ref=a;b=c", "/v1/transfers?limit=1&limit=2"},
@@ -241,7 +195,7 @@ func TestHostileRequestsAreRefused(t *testing.T) {
 		},
 	} {
 		for _, path := range paths {
-			r.asBlocksCome(func() { r.refuses(path, status, "") })
+			r.refuses(path, status, "")
 		}
 	}
 }
@@ -250,7 +204,6 @@ func TestHostileRequestsAreRefused(t *testing.T) {
 func FuzzRequests(f *testing.F) {
 
 	r := newReplica(f, newWorld(f))
-	r.listThrice(protocol.Sides[:]...)
 	tx := r.deposit(alice, bob, 5)
 	r.Ashgrove.Pass(1)
 	r.Relay()
@@ -269,12 +222,9 @@ func FuzzRequests(f *testing.F) {
 		defer cancel()
 		request, reply := httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil), httptest.NewRecorder()
 		request.URL = &url.URL{Path: "/v1/" + path, RawQuery: query}
-		r.whileWaiting(func() { r.handler.ServeHTTP(&impatient{ResponseRecorder: reply, hangUp: cancel}, request) }, func() {
-			r.Ashgrove.Pass(1)
-			r.Brindle.Pass(1)
-			r.try()
-		})
-		isAhead := strings.Contains(reply.Body.String(), "which its nodes do not have") // as another replica's cursor may be
+		r.handler.ServeHTTP(&impatient{ResponseRecorder: reply, hangUp: cancel}, request)
+		isAhead := strings.Contains(reply.Body.String(), "which its nodes do not have") || // as another replica's cursor may be
+			strings.Contains(reply.Body.String(), "the request needs")
 		if isProblem := reply.Code >= 400; (reply.Code >= 500 && !isAhead) || (isProblem && !json.Valid(reply.Body.Bytes())) {
 			t.Fatalf("%d %s", reply.Code, reply.Body)
 		}

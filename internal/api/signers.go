@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -21,10 +20,6 @@ const (
 	// maxVotes bounds the memory that one feed can use. Signers agree on recent checkpoints, and reach remembers the older ones.
 	maxVotes       = 2 * protocol.MaxPageSize
 	maxReasonRunes = 200
-	// heardFor is how long what a feed says of its height counts.
-	heardFor = 3 * time.Second
-	// keptHeads is how many of a feed's heads are kept, since the index may not have the newest yet.
-	keptHeads = 16
 
 	unreachable = "unreachable"
 	invalid     = "invalid"
@@ -46,15 +41,9 @@ type signatureTally struct {
 // feedState is what one signer's feed has reported.
 type feedState struct {
 	SignerHealth
-	address  common.Address
-	height   uint64
-	head     uint64                // its node's, which a signer that abstains has not processed
-	headHash common.Hash           // zero if it gives none
-	signed   []protocol.Checkpoint // oldest first
-	said     []index.Testimony     // oldest first, and never changed in place
-	// askedAt is when it was asked for that head, and hasHead whether it vouches for any block.
-	askedAt time.Time
-	hasHead bool
+	address common.Address
+	height  uint64
+	signed  []protocol.Checkpoint // oldest first
 	// isPending means that the first request to it has not ended.
 	isPending bool
 }
@@ -76,34 +65,9 @@ func (s *server) pollFeed(ctx context.Context, direction protocol.Direction, i i
 	after, quorum := t.prepare(i, status.Destination)
 	asked := s.now() // The reply is as old as this, however long the process is frozen before it reads it.
 	page, err := s.feeds.Fetch(ctx, s.config.Signers[i], direction, protocol.FeedQuery{After: after}, 0)
-	if err == nil {
-		t.note(i, page, tips[direction.Destination()])
-	}
 	if t.add(i, quorum, status, page, err == nil, asked) {
 		s.changed.notify()
 	}
-}
-
-// note records the head that a feed named, when it was asked after a block of the destination.
-func (t *signatureTally) note(i int, page protocol.Page, after *index.Summary) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	next := index.Testimony{
-		Signer: page.Signer, Head: page.Head, HeadHash: page.HeadHash, IsHalted: page.State == protocol.Halted,
-		After: after.Number, AfterHash: after.Hash,
-	}
-	said := slices.DeleteFunc(slices.Clone(t.feeds[i].said), func(old index.Testimony) bool { return old.HeadHash == next.HeadHash })
-	t.feeds[i].said = append(said[max(0, len(said)+1-keptHeads):], next)
-}
-
-func (t *signatureTally) testimonies() [][]index.Testimony {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	all := make([][]index.Testimony, len(t.feeds))
-	for i := range t.feeds {
-		all[i] = t.feeds[i].said
-	}
-	return all
 }
 
 // prepare discards the votes that are delivered or belong to an old quorum, and returns where to resume reading feed i.
@@ -136,8 +100,7 @@ func (t *signatureTally) add(i int, quorum string, status bridge.DirectionStatus
 		return false
 	}
 	feed.address, feed.HeardAt = page.Signer, now.UTC().Truncate(time.Second)
-	feed.height, feed.head, feed.headHash = page.Height, page.Head, page.HeadHash
-	feed.askedAt, feed.hasHead = now, page.Head > 0 || page.State == protocol.Halted
+	feed.height = page.Height
 	if feed.State = invalid; valid {
 		feed.State, feed.Reason = string(page.State), fmt.Sprintf("%.*s", maxReasonRunes, page.Reason)
 	}
@@ -227,46 +190,6 @@ func (t *signatureTally) hasPending() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return slices.ContainsFunc(t.feeds, func(v feedState) bool { return v.isPending })
-}
-
-// heights returns the blocks that the feeds have lately said they are at, highest first.
-func (t *signatureTally) heights(now time.Time) (heights []uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, feed := range t.feeds {
-		if now.Sub(feed.HeardAt) <= heardFor {
-			heights = append(heights, max(feed.height, feed.head))
-		}
-	}
-	slices.Sort(heights)
-	slices.Reverse(heights)
-	return heights
-}
-
-// reached returns the newest block that a quorum of the feeds is at, or zero. An honest signer has then seen it.
-func (t *signatureTally) reached(threshold uint8, now time.Time) uint64 {
-	if heights := t.heights(now); threshold > 0 && len(heights) >= int(threshold) {
-		return heights[threshold-1]
-	}
-	return 0
-}
-
-// disputes reports whether the feeds fail to bear out that the newest blocks are the last. Most must be heard to be at one, because fewer
-// may be cut off with the replica, and one that lags knows nothing of the next.
-func (t *signatureTally) disputes(newest index.History, threshold uint8, now time.Time) bool {
-	if t.reached(threshold, now) > newest.Tip().Number {
-		return true
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	var at int
-	for _, feed := range t.feeds {
-		block := newest.At(max(feed.height, feed.head))
-		if now.Sub(feed.HeardAt) <= heardFor && block != nil && cmp.Or(feed.headHash, block.Hash) == block.Hash {
-			at++
-		}
-	}
-	return len(t.feeds) > 0 && at <= len(t.feeds)/2
 }
 
 func (s *server) signers(context.Context, *Since) (Signers, error) {

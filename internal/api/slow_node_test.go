@@ -1,10 +1,8 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -29,6 +27,7 @@ type manner struct {
 	hasOldState   bool
 	hangs         bool   // when it is asked for a block by number
 	overstates    uint64 // what it adds to the number of its head
+	postdates     uint64 // what it adds to the time
 }
 
 // pacedNode reveals blocks that are already made, one a second.
@@ -48,14 +47,6 @@ func (n pacedNode) head() ethrpc.Header {
 	return n.blocks[min(height, len(n.blocks)-1)]
 }
 
-// announced is the last head that the replica has heard of from the node.
-func (n pacedNode) announced() ethrpc.Header {
-	if time.Since(n.start) >= n.from {
-		n.lag += n.before + n.after
-	}
-	return n.head()
-}
-
 func paced[T any](ctx context.Context, n pacedNode, serve func() (T, error)) (none T, _ error) {
 	if time.Since(n.start) < n.from {
 		return serve()
@@ -73,7 +64,7 @@ func paced[T any](ctx context.Context, n pacedNode, serve func() (T, error)) (no
 func (n pacedNode) Head(ctx context.Context) (ethrpc.Header, error) {
 	return paced(ctx, n, func() (ethrpc.Header, error) {
 		head := n.head()
-		head.Number += n.overstates
+		head.Number, head.Time = head.Number+n.overstates, head.Time+n.postdates
 		return head, nil
 	})
 }
@@ -102,30 +93,14 @@ func (n pacedNode) Call(ctx context.Context, call ethereum.CallMsg, at common.Ha
 	return paced(ctx, n, func() ([]byte, error) { return n.Client.Call(ctx, call, at) })
 }
 
-// pacedGroup has the newest head of its nodes in memory, as one that watches them does.
-type pacedGroup struct {
-	ethrpc.Client
-	odd, sound pacedNode
-}
-
-func (g pacedGroup) Members() []ethrpc.Client { return []ethrpc.Client{g.odd, g.sound, g.sound} }
-
-func (pacedGroup) Parallel(ctx context.Context, tasks ...ethrpc.Task) error {
+// Parallel overlaps its tasks, as a node over the network does.
+func (pacedNode) Parallel(ctx context.Context, tasks ...ethrpc.Task) error {
 	return new(ethrpc.Nodes).Parallel(ctx, tasks...)
 }
 
-func (g pacedGroup) Head(context.Context) (ethrpc.Header, error) {
-	return slices.MaxFunc([]ethrpc.Header{g.odd.announced(), g.sound.announced()}, func(a, b ethrpc.Header) int { return cmp.Compare(a.Number, b.Number) }), nil
-}
-
 // behindBeside has a replica follow Brindle for 20 s of simulated time, through one odd node and two sound ones. Each block has
-// a burn. It returns the first reason that the replica gave for being behind.
-func behindBeside(t *testing.T, odd, sound manner) error {
-	return askBeside(t, odd, sound, func(_ context.Context, s *server) error { return s.ledgers[protocol.Brindle].behind() })
-}
-
-// askBeside is behindBeside with any question. It asks again and again, and returns the first error.
-func askBeside(t *testing.T, odd, sound manner, ask func(context.Context, *server) error) (found error) {
+// a burn. It returns an error if the replica is ever behind, or lacks a block that the sound nodes have had for 2 s.
+func behindBeside(t *testing.T, odd, sound manner) (found error) {
 	world := newWorld(t)
 	world.Send(protocol.Deposits, alice, bob, 100*protocol.Unit)
 	world.Ashgrove.Pass(4)
@@ -142,29 +117,22 @@ func askBeside(t *testing.T, odd, sound manner, ask func(context.Context, *serve
 	}
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
-		group := pacedGroup{world.Brindle, pacedNode{world.Brindle, odd, blocks, start}, pacedNode{world.Brindle, sound, blocks, start}}
-		s := newServer(r.config, audittest.Deployment, r.store, [2]nodeClient{r.nodes[0], group}, r.log)
+		honest := pacedNode{world.Brindle, sound, blocks, start}
+		nodes := [2]*ethrpc.Quorum{ethrpc.NewQuorum(r.nodes[0]), ethrpc.NewQuorum(pacedNode{world.Brindle, odd, blocks, start}, honest, honest)}
+		s := newServer(r.config, audittest.Deployment, r.store, nodes, r.log)
 		s.now = func() time.Time { return time.Unix(int64(blocks[0].Time), 0).Add(time.Since(start)) }
 		ledger := s.ledgers[protocol.Brindle]
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
 		var follower sync.WaitGroup
 		defer follower.Wait()
-		wake := service.NewWake()
-		follower.Go(func() { service.Loop(ctx, r.log, wake, retryEvery, ledger.follow) })
-		follower.Go(func() {
-			time.Sleep(time.Microsecond) // This keeps it from falling on the same instant as anything else.
-			for last := [2]common.Hash{}; service.Sleep(ctx, 10*time.Millisecond); {
-				if heads := [2]common.Hash{group.odd.announced().Hash, group.sound.announced().Hash}; heads != last {
-					last = heads
-					wake.Poke()
-				}
-			}
-		})
+		follower.Go(func() { service.Loop(ctx, r.log, service.NewWake(), 10*time.Millisecond, ledger.follow) })
+		earlier := honest
+		earlier.lag += 2 * time.Second
 		time.Sleep(6*time.Second + 2*time.Microsecond) // A replica starts out behind.
 		for found == nil && service.Sleep(ctx, 10*time.Millisecond) {
-			if err := ask(ctx, s); err != nil {
-				found = fmt.Errorf("after %s: %w", time.Since(start).Round(time.Millisecond), err)
+			if tip := ledger.tip(); ledger.behind() != nil || tip.Number < earlier.head().Number || tip.Hash != world.Brindle.At(tip.Number).Hash {
+				found = fmt.Errorf("after %s it has block %d of %d", time.Since(start).Round(time.Millisecond), tip.Number, honest.head().Number)
 			}
 		}
 	})
@@ -183,7 +151,7 @@ func TestOneNodeThatGivesOldStateOrIsLateLeavesAReplicaCurrentWhileBlocksAreEven
 	}
 }
 
-// The late node gives its head when it has two blocks more than the others had, and is then asked to link theirs to its own.
+// The late node gives its head when it has two blocks more than the others had.
 func TestOneLateNodeLeavesAReplicaCurrentWhileBlocksAreUneven(t *testing.T) {
 	t.Parallel()
 	sound := manner{jitter: 300 * time.Millisecond}
@@ -218,25 +186,16 @@ func TestANodeThatIsAheadAndThenHangsLeavesAReplicaCurrent(t *testing.T) {
 	}
 }
 
-// While the node answers, it cannot link its head, which is then ignored. It must be distrusted by the time that it hangs.
-func TestALookupIsAnsweredBesideANodeThatOverstatesItsHeadAndThenHangs(t *testing.T) {
+func TestANodeThatMisstatesItsHeadLeavesAReplicaCurrent(t *testing.T) {
 	t.Parallel()
-	sound := manner{before: 20 * time.Millisecond, after: 20 * time.Millisecond}
-	catchUp := func(ctx context.Context, s *server) error {
-		if err := s.ledgers[protocol.Ashgrove].follow(ctx); err != nil {
-			return err
+	near := manner{before: 20 * time.Millisecond, after: 20 * time.Millisecond}
+	late := near
+	late.lag = 1700 * time.Millisecond
+	for _, odd := range []manner{{overstates: 1000}, {overstates: 1000, hangs: true}, {overstates: 5, before: 970 * time.Millisecond, hangs: true}, {postdates: 2}} {
+		for _, sound := range []manner{near, late} {
+			if err := behindBeside(t, odd, sound); err != nil {
+				t.Errorf("beside %+v, with others that are %+v: %v", odd, sound, err)
+			}
 		}
-		_, err := s.catchUp(context.WithoutCancel(ctx))
-		time.Sleep(2 * viewQueryGap) // The query's goroutine must end before simulated time does.
-		if ctx.Err() != nil {
-			return nil // The replica has stopped following.
-		}
-		return err
-	}
-	if err := askBeside(t, manner{overstates: 1000}, sound, catchUp); err != nil {
-		t.Fatalf("beside one that does not hang: %v", err)
-	}
-	if err := askBeside(t, manner{overstates: 1000, hangs: true}, sound, catchUp); err != nil {
-		t.Error(err)
 	}
 }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"fmt"
-	"net/http"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -44,7 +43,7 @@ func eachDebtor(t *testing.T, test func(*inheritance, *audience)) {
 func (h *inheritance) cannotTellIfPaid(burns ...int) {
 	h.t.Helper()
 	for _, burn := range burns {
-		h.refuses(fmt.Sprint("/v1/transfers/payouts/0/", burn), http.StatusServiceUnavailable, "other payouts may account for that")
+		h.expectUnknown(fmt.Sprint("/v1/transfers/payouts/0/", burn))
 	}
 }
 
@@ -54,7 +53,7 @@ func TestABurnIsNotCalledOwedOnceAStrikeHasLeftNothing(t *testing.T) {
 		h.payPart(15)
 		a.settle()
 		h.strike(15)
-		a.expect(unknown, unknown)
+		a.expect(transfer.Unknown, transfer.Unknown)
 		h.cannotTellIfPaid(1)
 		h.strike(-15)
 		h.pay()
@@ -69,7 +68,7 @@ func TestABurnThatMayHaveBeenPaidInFullIsNotCalledVoided(t *testing.T) {
 		h.strike(5)
 		h.strike(5)
 		h.pay()
-		a.expect(unknown, unknown)
+		a.expect(transfer.Unknown, transfer.Unknown)
 		h.cannotTellIfPaid(1, 2)
 	})
 }
@@ -83,7 +82,7 @@ func TestAStrikeOfASuccessorsOwnRestLeavesNoBurnOwed(t *testing.T) {
 	h.payPart(10)
 	a.settle()
 	h.strike(10)
-	a.expect(unknown, unknown)
+	a.expect(transfer.Unknown, transfer.Unknown)
 	h.cannotTellIfPaid(1, 2)
 }
 
@@ -93,14 +92,14 @@ func TestAHiddenStrikeOfASuccessorReleasesNoBurn(t *testing.T) {
 	h.Ashgrove.Hide = func(log types.Log) bool { return log.Topics[0] == bridge.DebtVoidedTopic }
 	a := h.listen()
 	h.strike(10)
-	h.expect(inDoubt, inDoubt)
+	h.expect(transfer.Unknown, transfer.Unknown)
 	h.pay()
-	a.expect(unknown, transfer.Released)
+	a.expect(transfer.Unknown, transfer.Released)
 	h.expect(transfer.Voided, transfer.Released)
 	h.strike(-10)
 	h.pay()
-	a.expect(unknown, transfer.Released)
-	h.expect(inDoubt, transfer.Released)
+	a.expect(transfer.Unknown, transfer.Released)
+	h.expect(transfer.Unknown, transfer.Released)
 }
 
 // parkForgedRefund has Brindle skip a forged deposit of carol's, and the Vault park its refund.
@@ -145,10 +144,10 @@ func TestAPlanThatStrikesASecondCopyLeavesTheBurnAnEnd(t *testing.T) {
 	h.payPart(10)
 	h.listen().mend()
 	var found error
-	if reply := h.request("/v1/transfers/payouts/0/1"); reply.Code != http.StatusOK {
-		found = fmt.Errorf("%d %s", reply.Code, reply.Body)
+	if got := h.stageOf(1); got != transfer.Released {
+		found = fmt.Errorf("the burn is %s", got)
 	}
-	knownbug.Expect(t, "api-111", "other payouts may account for that", found)
+	knownbug.Expect(t, "api-111", "the burn is unknown", found)
 }
 
 // Bug api-113. Of a debt of 40, half is paid and the rest is struck. A later burn of 10 is struck too, and 1 is restored and paid.

@@ -65,32 +65,21 @@ func (s *server) event(c index.Change, tips index.Tips) Event {
 	event := Event{ID: c.ID, Type: string(c.Kind), Ledger: c.Side.String(), Block: c.Block, BlockHash: c.BlockHash}
 	if c.Transfer != nil {
 		// SECURITY: no event can take a stage back, and a forgery or a restoration may yet make a wrong strike good.
-		event.Transfer = s.present(c.Transfer, tips)
 		if leg := cmp.Or(c.Transfer.Back, c.Transfer); leg.StruckAmiss || leg.MayBeMadeGood {
-			event.Transfer.withhold()
+			c.Transfer = c.Transfer.WithDebtUnknown()
 		}
+		event.Transfer = s.present(c.Transfer, tips)
 	} else {
 		event.Through, event.Hashes, event.FinalBlocks = &c.Through, c.Hashes, c.Final[:]
 	}
 	return event
 }
 
-// unknown is the stage, only in events, of a payout that a wrong repair has left open.
-const unknown transfer.Stage = "unknown"
-
-// withhold takes out what says how a transfer's debt ended.
-func (t *Transfer) withhold() {
-	t.Stage, t.Final, t.Void = unknown, false, transfer.Void{}
-	t.Explanation = "A repair struck a true debt to its creditor, so this may be unpaid, owed again or paid. Look it up, and do not make up for it."
-	if t.Refund != nil {
-		t.Refund.withhold()
-	} else {
-		t.Destination = nil
-	}
-}
-
 func (s *server) events(ctx context.Context, request *streamRequest) (*huma.StreamResponse, error) {
 	if err := s.limiter.admitStream(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.catchUpTo(ctx, request); err != nil {
 		return nil, err
 	}
 	cursor, err := s.resume(ctx, cmp.Or(request.LastEventID, request.After))
@@ -180,9 +169,8 @@ func (s *server) resume(ctx context.Context, after string) (cursor index.Cursor,
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
-	if _, err := s.catchUp(ctx); err != nil {
-		return cursor, err
-	}
+	// It may be from a replica that is a block ahead. If its blocks do not come, checkPoint refuses it.
+	_ = s.reach(ctx, transfer.MinBlock{cursor[protocol.Ashgrove].Block, cursor[protocol.Brindle].Block}, s.tips)
 	var tips index.Tips
 	var known, holds [2]bool
 	err = s.read(ctx, func(snapshot *index.Snapshot) (err error) {
@@ -196,8 +184,14 @@ func (s *server) resume(ctx context.Context, after string) (cursor index.Cursor,
 		}
 		return err
 	})
-	if err != nil || after == "" {
+	if err != nil {
 		return cursor, err
+	}
+	if err := s.behindAt(tips); err != nil {
+		return cursor, behindError(err)
+	}
+	if after == "" {
+		return cursor, nil
 	}
 	for side, ledger := range s.ledgers {
 		if err := checkPoint(ledger, cursor[side], tips[side].Number, known[side]); err != nil {
@@ -208,10 +202,8 @@ func (s *server) resume(ctx context.Context, after string) (cursor index.Cursor,
 		} else if !holds[side] {
 			return cursor, huma.Error410Gone(fmt.Sprintf("A reorg has replaced blocks of %s that were final, and this replica never saw them.", ledger.name) + startAnew)
 		}
-		if !known[side] {
-			if cursor[side], err = s.place(ctx, ledger, cursor[side]); err != nil {
-				return cursor, err
-			}
+		if !known[side] && !s.isOnLedger(ctx, ledger, cursor[side]) {
+			cursor[side] = cursor[side].Astray()
 		}
 	}
 	return cursor.Elsewhere(), nil
@@ -233,35 +225,31 @@ func checkPoint(ledger *indexedLedger, point index.Point, indexed uint64, known 
 	return nil
 }
 
-// place finds out whether a point that the index does not know is on the ledger. If not, the stream goes back to what was final.
-func (s *server) place(ctx context.Context, ledger *indexedLedger, point index.Point) (index.Point, error) {
-	if s.store.History(ledger.side).At(point.Block) != nil {
-		return point.Astray(), nil
+// isOnLedger reports whether the nodes show that a point, whose block the index does not know, is on the ledger.
+func (s *server) isOnLedger(ctx context.Context, ledger *indexedLedger, point index.Point) bool {
+	if s.store.History(ledger.side).At(point.Block) != nil || !s.limiter.admitToNodes(ctx, 1) {
+		return false
 	}
-	if err := s.limiter.admitToNodes(ctx); err != nil {
-		return point, err
-	}
-	header, err := ledger.agreed.HeaderByNumber(ctx, point.Block)
-	if err != nil {
-		return point, behindError(errNoNode(ledger.name))
-	}
-	if header.Hash != point.Hash {
-		return point.Astray(), nil
-	}
-	return point, nil
+	ctx, cancel := context.WithTimeout(ctx, nodeWait)
+	defer cancel()
+	header, err := ledger.nodes.HeaderByNumber(ctx, point.Block)
+	return err == nil && header.Hash == point.Hash
 }
 
 func (s *server) watch(ctx context.Context, request *transactionRequest) (*huma.StreamResponse, error) {
 	if err := s.limiter.admitStream(ctx); err != nil {
 		return nil, err
 	}
-	look := func(find func(context.Context, *transactionRequest) (TransferPage, error), timeout time.Duration) (TransferPage, error) {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
+	if err := s.catchUpTo(ctx, request); err != nil {
+		return nil, err
+	}
+	look := func() (TransferPage, bool, error) {
+		ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 		defer cancel()
-		return find(ctx, request)
+		return s.findTransaction(ctx, request)
 	}
 	changed := s.changed.next()
-	last, err := look(s.transaction, lookupTimeout)
+	last, _, err := look()
 	if err != nil {
 		return nil, err
 	}
@@ -269,17 +257,14 @@ func (s *server) watch(ctx context.Context, request *transactionRequest) (*huma.
 		out.send("", last)
 		for told := s.now(); out.flush() && await(ctx, changed) && service.Sleep(ctx, watchEvery); {
 			changed = s.changed.next()
-			page, err := look(s.transactionNow, answerTimeout)
-			if hasStatus(err, http.StatusTooManyRequests) {
-				continue // The transaction is not in a block, and the rate limit on RPC calls has been reached.
-			}
-			if err != nil || !isFound(page) {
+			page, isUnasked, err := look()
+			switch {
+			case !isUnasked && (err != nil || len(page.Transfers) == 0):
 				return // The client learns why when it reconnects.
-			}
-			if page.AsOf.Behind != last.AsOf.Behind || !reflect.DeepEqual(page.Transfers, last.Transfers) {
+			case !isUnasked && (page.AsOf.Behind != last.AsOf.Behind || !reflect.DeepEqual(page.Transfers, last.Transfers)):
 				out.send("", page)
 				last, told = page, s.now()
-			} else if s.now().Sub(told) >= keepAlive {
+			case s.now().Sub(told) >= keepAlive:
 				out.send("", nil)
 				told = s.now()
 			}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/big"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"testing"
 
@@ -102,7 +101,7 @@ func (a *audience) ends(burns int) (live, shared, replayed []transfer.Stage) {
 		r.t.Fatalf("the webhook has %q, and the stream %q", replayed, endsOf(streamed, burns))
 	}
 	for _, event := range slices.Concat(a.live.standing(), streamed) {
-		if shown := event.Transfer; shown != nil && (shown.Stage == transfer.Voided || shown.Stage == unknown && (shown.Final || shown.Destination != nil)) {
+		if shown := event.Transfer; shown != nil && (shown.Stage == transfer.Voided || shown.Stage == transfer.Unknown && (shown.Final || shown.Destination != nil)) {
 			r.t.Errorf("a %s event shows a true burn as %+v", event.Type, shown)
 		}
 	}
@@ -131,12 +130,12 @@ func TestAnEventDoesNotNameAnEndThatALookUpWithholds(t *testing.T) {
 	t.Run("a forgery makes it good, and is paid", func(t *testing.T) {
 		a := startReplica(t).listen()
 		a.sendAndStrike(10 * protocol.Unit)
-		a.expect(unknown)
+		a.expect(transfer.Unknown)
 		a.Must(a.Deliver(protocol.Payouts, forgery))
 		a.mend()
 		a.payCarol()
-		a.expect(unknown)
-		a.refuses("/v1/transfers/payouts/0/1", http.StatusServiceUnavailable, "cannot tell")
+		a.expect(transfer.Unknown)
+		a.expectUnknown("/v1/transfers/payouts/0/1")
 	})
 	t.Run("a later burn is restored, and paid", func(t *testing.T) {
 		a := startReplica(t).listen()
@@ -147,15 +146,15 @@ func TestAnEventDoesNotNameAnEndThatALookUpWithholds(t *testing.T) {
 		a.mend()
 		a.sendAndStrike(20 * protocol.Unit)
 		a.mend()
-		a.expect(unknown, unknown)
+		a.expect(transfer.Unknown, transfer.Unknown)
 		a.payCarol()
-		a.expect(unknown, unknown)
-		a.refuses("/v1/transfers/payouts/0/2", http.StatusServiceUnavailable, "cannot tell")
+		a.expect(transfer.Unknown, transfer.Unknown)
+		a.expectUnknown("/v1/transfers/payouts/0/2")
 	})
 	t.Run("it is restored, and paid", func(t *testing.T) {
 		a := startReplica(t).listen()
 		a.sendAndStrike(10 * protocol.Unit)
-		a.expect(unknown)
+		a.expect(transfer.Unknown)
 		a.mend()
 		a.payCarol()
 		a.expect(transfer.Released)
@@ -165,16 +164,16 @@ func TestAnEventDoesNotNameAnEndThatALookUpWithholds(t *testing.T) {
 		a := h.listen()
 		a.expect(transfer.Owed, transfer.Owed)
 		h.strike(30)
-		a.expect(unknown, unknown)
+		a.expect(transfer.Unknown, transfer.Unknown)
 		h.expect(transfer.Voided, transfer.Voided)
 	})
 	t.Run("a successor restores it, and pays", func(t *testing.T) {
 		h := handOverDebts(startReplica(t))
 		a := h.listen()
 		h.strike(10)
-		a.expect(unknown, transfer.Owed)
+		a.expect(transfer.Unknown, transfer.Owed)
 		h.pay()
-		a.expect(unknown, transfer.Released)
+		a.expect(transfer.Unknown, transfer.Released)
 		h.strike(-10)
 		h.pay()
 		a.expect(transfer.Released, transfer.Released)
@@ -200,7 +199,7 @@ func TestAStrikeIsAnnouncedIfItsRestorationIsReorged(t *testing.T) {
 	a := h.listen()
 	a.hear()
 	h.Ashgrove.Rewind(fork)
-	a.expect(unknown, transfer.Owed)
+	a.expect(transfer.Unknown, transfer.Owed)
 }
 
 // A successor parks, strikes, restores and pays at random, with reorgs. No end may claim more than the creditor got or is owed of the inherited debt.
@@ -246,7 +245,7 @@ func TestEventsKeepToASuccessorsAccount(t *testing.T) {
 				sums := map[transfer.Stage]int64{}
 				for i, end := range ends {
 					sums[end] += 10 * int64(i+1)
-					if end != unknown && end != lookedUp[i] {
+					if end != transfer.Unknown && end != lookedUp[i] {
 						t.Errorf("the ends are %q, and the look-ups %q", ends, lookedUp)
 					}
 				}

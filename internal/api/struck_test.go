@@ -2,7 +2,6 @@ package api
 
 import (
 	"math/big"
-	"net/http"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -14,6 +13,14 @@ import (
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
+
+// expectUnknown checks that a payout's stage is unknown, and that it claims no end.
+func (r *replica) expectUnknown(path string) {
+	r.t.Helper()
+	if got := fetch[OneTransfer](r, path).Transfer; got.Stage != transfer.Unknown || got.Final || got.Destination != nil || got.Void != (transfer.Void{}) {
+		r.t.Errorf("%s should be unknown: %+v", path, got)
+	}
+}
 
 // Bug clients-71. A burn of 20 is struck by hand, and a forged payout of 20 is parked. The plan finds the debt right, and leaves it.
 func TestABurnThatAForgeryHasMadeGoodIsNotCalledVoided(t *testing.T) {
@@ -34,7 +41,7 @@ func TestABurnThatAForgeryHasMadeGoodIsNotCalledVoided(t *testing.T) {
 	r.Relay()
 	r.Brindle.Pass(3)
 	r.index()
-	r.refuses("/v1/transfers/payouts/0/1", http.StatusServiceUnavailable, "made that good")
+	r.expectUnknown("/v1/transfers/payouts/0/1")
 	if got := fetch[OneTransfer](r, "/v1/transfers/payouts/0/2").Transfer; got.Stage != transfer.Owed {
 		t.Errorf("a later burn is %s", got.Stage)
 	}

@@ -159,7 +159,7 @@ func (tagless) HeaderByTag(context.Context, string) (ethrpc.Header, error) {
 }
 
 // The destination idles, and nobody relays. Its nodes still give their head.
-func TestAReplicaThatCannotReadATagIsBehind(t *testing.T) {
+func TestAReplicaThatCannotReadATagIsNotHealthy(t *testing.T) {
 	t.Parallel()
 	r := newReplica(t, audittest.NewTagged(t, alice))
 	r.Brindle.Pass(2)
@@ -169,16 +169,16 @@ func TestAReplicaThatCannotReadATagIsBehind(t *testing.T) {
 	r.index()
 	ledger := r.ledgers[protocol.Brindle]
 	sound := ledger.indexer
-	ledger.indexer = index.NewIndexer(r.store, audittest.Deployment, protocol.Brindle, tagless{r.Brindle})
+	ledger.indexer = index.NewIndexer(r.store, audittest.Deployment, protocol.Brindle, ethrpc.NewQuorum(tagless{r.Brindle}))
 	r.clock.Add(70)
 	r.try()
 	r.measure(t.Context())
-	if got := fetch[Status](r, "/v1/status"); !got.Behind || got.Reason != "stale" || strings.Contains(got.Explanation, "secret") {
+	if got := fetch[Status](r, "/v1/status"); got.Reason != "stale" || strings.Contains(got.Explanation, "secret") {
 		t.Errorf("the health is %+v, and behind is %t", got.Health, got.Behind)
 	}
 	ledger.indexer = sound
 	r.index()
-	if got := fetch[Status](r, "/v1/status"); got.Behind || got.Health.Health != healthStalled {
+	if got := fetch[Status](r, "/v1/status"); got.Reason == "stale" || got.OldestWaitingSeconds < 70 {
 		t.Errorf("once it can, the health is %+v, and behind is %t", got.Health, got.Behind)
 	}
 }
@@ -264,7 +264,8 @@ func (b balanced) HeaderByTag(ctx context.Context, tag string) (ethrpc.Header, e
 	return b.tags.HeaderByTag(ctx, tag)
 }
 
-// This is TestATagOfAnotherBranchMakesNothingFinal behind a load balancer, one of whose nodes has yet to see the reorg.
+// This is TestATagOfAnotherBranchMakesNothingFinal with three nodes that have yet to see the reorg. One is a load balancer, and
+// takes the tag from a node that has.
 func TestATagOfAnotherBranchMakesNothingFinalBehindALoadBalancer(t *testing.T) {
 	t.Parallel()
 	r := newReplica(t, audittest.NewTagged(t, alice))
@@ -274,8 +275,8 @@ func TestATagOfAnotherBranchMakesNothingFinalBehindALoadBalancer(t *testing.T) {
 	r.Relay()
 	r.index()
 	r.see(protocol.Brindle)
-	ledger := r.ledgers[protocol.Brindle]
-	ledger.indexer = index.NewIndexer(r.store, audittest.Deployment, protocol.Brindle, balanced{r.nodes[protocol.Brindle].Node, r.Brindle})
+	ledger, late := r.ledgers[protocol.Brindle], r.nodes[protocol.Brindle]
+	r.listNodes(protocol.Brindle, balanced{late, r.Brindle}, late, late)
 
 	r.Brindle.Rewind(fork)
 	r.Brindle.Pass(3)

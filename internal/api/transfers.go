@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -15,54 +16,49 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-func (p Paging) bookmark() (after index.Bookmark, err error) {
+// bookmark reads a request's cursor.
+func (s *server) bookmark(ctx context.Context, p Paging) (after index.Bookmark, err error) {
 	if err := after.UnmarshalText([]byte(p.Cursor)); err != nil {
 		return after, huma.Error422UnprocessableEntity("The cursor is wrong: " + err.Error() + ".")
 	}
+	// It may be from a replica that is a block ahead. If its blocks do not come, the index refuses it.
+	_ = s.reach(ctx, after.Blocks, s.tips)
 	return after, nil
 }
 
 func (s *server) transaction(ctx context.Context, request *transactionRequest) (TransferPage, error) {
-	return s.denyLate(ctx, protocol.Sides[:], func(ctx context.Context) (TransferPage, error) { return s.transactionNow(ctx, request) })
+	page, _, err := s.findTransaction(ctx, request)
+	return page, err
 }
 
-// transactionNow waits for no block, so its 404 must not be served.
-func (s *server) transactionNow(ctx context.Context, request *transactionRequest) (TransferPage, error) {
-	return pastRaces(ctx, func() (TransferPage, error) { return s.findTransaction(ctx, request) })
-}
-
-func (s *server) findTransaction(ctx context.Context, request *transactionRequest) (TransferPage, error) {
-	after, err := request.bookmark()
+// findTransaction also reports whether a 404 is for want of the nodes' word, so that the transaction may be pending or failed.
+func (s *server) findTransaction(ctx context.Context, request *transactionRequest) (page TransferPage, isUnasked bool, err error) {
+	after, err := s.bookmark(ctx, request.Paging)
 	if err != nil {
-		return TransferPage{}, err
+		return page, false, err
 	}
 	tx := common.HexToHash(request.Hash)
-	page, err := s.findPage(ctx, isQueued, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.ByTx(tx, after, request.Limit) })
-	if err != nil {
-		return page, err
+	page, err = s.readPage(ctx, areFinal, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.ByTx(tx, after, request.Limit) })
+	if err != nil || len(page.Transfers) > 0 || request.Cursor != "" {
+		return page, false, err
 	}
-	if isFound(page) || request.Cursor != "" {
-		s.receipts.Remove(tx) // One transaction is worth asking about afresh.
-		err = s.markFailed(ctx, &page)
-		return page, err
+	unlogged, hasAsked := s.findUnlogged(ctx, tx, page.tips)
+	if unlogged == nil {
+		return page, !hasAsked, s.notFound(page.AsOf, "transfer under transaction "+tx.Hex())
 	}
-	unqueued, err := s.askNodes(ctx, tx, page)
-	if err == nil {
-		page.Transfers = []Transfer{*s.render(unqueued)}
-	}
-	return page, err
+	page.Transfers = []Transfer{*s.render(unlogged)}
+	return page, false, nil
 }
 
 func (s *server) transfer(ctx context.Context, request *transferRequest) (OneTransfer, error) {
 	id := transfer.ID{Direction: request.Direction, Lane: request.Lane, Number: uint64(request.Number)}
-	look := func(snapshot *index.Snapshot) (page index.Page, err error) {
+	page, err := s.readPage(ctx, areFinal, func(snapshot *index.Snapshot) (page index.Page, err error) {
 		t, err := snapshot.ByID(id)
 		if t != nil {
 			page.Transfers = []*index.Transfer{t}
 		}
 		return page, err
-	}
-	page, err := pastRaces(ctx, func() (TransferPage, error) { return s.findOrDeny(ctx, []protocol.Side{id.Direction.Source()}, look) })
+	})
 	switch {
 	case err != nil:
 		return OneTransfer{}, err
@@ -73,23 +69,16 @@ func (s *server) transfer(ctx context.Context, request *transferRequest) (OneTra
 }
 
 func (s *server) list(ctx context.Context, request *listRequest) (TransferPage, error) {
-	after, err := request.bookmark()
-	if err != nil {
-		return TransferPage{}, err
-	}
 	filter, err := request.filter()
 	if err != nil {
 		return TransferPage{}, err
 	}
-	return pastRaces(ctx, func() (TransferPage, error) {
-		page, err := s.findOrDeny(ctx, protocol.Sides[:], func(snapshot *index.Snapshot) (index.Page, error) {
-			return snapshot.List(filter, after, request.Limit)
-		})
-		if err == nil {
-			err = s.markFailed(ctx, &page)
-		}
-		return page, err
-	})
+	after, err := s.bookmark(ctx, request.Paging)
+	if err != nil {
+		return TransferPage{}, err
+	}
+	mayGrow := func([]*index.Transfer) bool { return false }
+	return s.readPage(ctx, mayGrow, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.List(filter, after, request.Limit) })
 }
 
 func (r listRequest) filter() (index.Filter, error) {
@@ -113,17 +102,25 @@ func (r listRequest) filter() (index.Filter, error) {
 		return nil, huma.Error422UnprocessableEntity("Give one of address, sender, recipient and ref, or ref with sender.")
 	}
 	// The clients hash every reference, even one that looks like a hash.
-	filter := labelled(crypto.Keccak256Hash([]byte(r.Ref)))
-	if !common.IsHexHash(r.Ref) || r.Ref[:2] != "0x" {
+	filter, clean := labelled(crypto.Keccak256Hash([]byte(r.Ref))), transfer.CleanReference(r.Ref)
+	if clean != r.Ref {
+		filter = filter.Or(labelled(crypto.Keccak256Hash([]byte(clean))))
+	}
+	if !common.IsHexHash(clean) || clean[:2] != "0x" {
 		return filter, nil
 	}
-	if ref := common.HexToHash(r.Ref); ref != (common.Hash{}) {
+	if ref := common.HexToHash(clean); ref != (common.Hash{}) {
 		return filter.Or(labelled(ref)), nil
 	}
 	return nil, huma.Error422UnprocessableEntity("A ref of all zeros means none, and cannot be searched for.")
 }
 
-func (s *server) readPage(ctx context.Context, look func(*index.Snapshot) (index.Page, error)) (TransferPage, error) {
+func areFinal(transfers []*index.Transfer) bool {
+	return len(transfers) > 0 && !slices.ContainsFunc(transfers, func(t *index.Transfer) bool { return !t.Final() })
+}
+
+// readPage runs a query of the index. A replica that is behind gives the result only if it lasts.
+func (s *server) readPage(ctx context.Context, lasts func([]*index.Transfer) bool, look func(*index.Snapshot) (index.Page, error)) (TransferPage, error) {
 	var found index.Page
 	var tips index.Tips
 	err := s.read(ctx, func(snapshot *index.Snapshot) (err error) {
@@ -134,40 +131,20 @@ func (s *server) readPage(ctx context.Context, look func(*index.Snapshot) (index
 	if err != nil {
 		return TransferPage{}, err
 	}
-	next, _ := found.Next.MarshalText()
-	page := TransferPage{Transfers: make([]Transfer, len(found.Transfers)), Next: string(next), AsOf: s.asOf(tips), tips: tips}
 	if found.MayBeInherited {
-		page.doubt = tryAgain(huma.Error503ServiceUnavailable("This replica cannot tell which payouts the transaction ended, since it paid a debt " +
+		return TransferPage{}, tryAgain(huma.Error503ServiceUnavailable("This replica cannot tell which payouts the transaction ended, since it paid a debt " +
 			"that an earlier Vault may have parked. Ask the retired bridge's API, or ask for a payout by its ID or its burn."))
 	}
+	s.addDebtDoubts(ctx, found.Transfers, tips[protocol.Ashgrove])
+	s.addReceipts(ctx, found.Transfers, tips)
+	behind := s.behindAt(tips)
+	if behind != nil && !lasts(found.Transfers) {
+		return TransferPage{}, behindError(behind)
+	}
+	next, _ := found.Next.MarshalText()
+	page := TransferPage{Transfers: make([]Transfer, len(found.Transfers)), Next: string(next), AsOf: AsOf{blocksOf(tips), behind != nil}, tips: tips}
 	for i, t := range found.Transfers {
 		page.Transfers[i] = *s.present(t, tips)
-		if t.Undecided {
-			page.doubt = tryAgain(huma.Error503ServiceUnavailable(fmt.Sprintf(
-				"This replica cannot tell whether a repair cancelled the debt for %s, until the repair on %s is complete too. Ask again.",
-				t.ID, s.contracts.Name(protocol.Brindle))))
-		}
-		if leg := cmp.Or(t.Back, t); leg.MayHaveMoved {
-			page.doubt = tryAgain(huma.Error503ServiceUnavailable(fmt.Sprintf(
-				"This replica cannot tell whether transaction %s was delivered, since %s has taken transfers that it has not seen on %s. Ask again.",
-				leg.Source.Hash, s.contracts.Name(leg.Direction.Destination()), s.contracts.Name(leg.Direction.Source()))))
-		}
-		if cmp.Or(t.Back, t).MayBeMadeGood {
-			page.doubt = tryAgain(huma.Error503ServiceUnavailable(fmt.Sprintf(
-				"This replica cannot tell whether %s is owed. A repair struck a debt to its recipient, but a payout that may be forged can have made that good. See the creditor's balance.", t.ID)))
-		}
-		if cmp.Or(t.Back, t).MayBeSpared {
-			page.doubt = tryAgain(huma.Error503ServiceUnavailable(fmt.Sprintf(
-				"This replica cannot tell whether %s was paid. A repair struck a part of its recipient's debt, and other payouts may account for that. Check that account's token transfers.", t.ID)))
-		}
-		if leg := t.Leg(); leg.MayBeDelivered {
-			page.doubt = tryAgain(huma.Error503ServiceUnavailable(fmt.Sprintf(
-				"This replica cannot tell whether %s or an equal transfer was delivered, until it is confirmed on %s. Ask again.",
-				leg.ID, s.contracts.Name(leg.Direction.Source()))))
-		}
-	}
-	if err := s.checkBequests(ctx, &page, found.Transfers); err != nil {
-		return TransferPage{}, err
 	}
 	return page, nil
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -73,9 +72,7 @@ type TransferPage struct {
 	Next      string     `json:"next,omitempty" doc:"Pass it as cursor for the next page. Absent on the last."`
 	AsOf      AsOf       `json:"as_of"`
 
-	tips  index.Tips
-	views [2]*ethrpc.View // if the lookup had to catch up
-	doubt error           // why it must not be served, if the index cannot tell a transfer's stage yet
+	tips index.Tips
 }
 
 // Event is one change, in the stream or in a webhook.
@@ -102,7 +99,7 @@ type Quote struct {
 	Paused           bool            `json:"paused" doc:"One end or both are paused, and the clients refuse to send."`
 	Room             protocol.Amount `json:"room" doc:"What the destination's caps would let this lane deliver now."`
 	Ahead            protocol.Amount `json:"ahead" doc:"What the lane already carries."`
-	Fits             bool            `json:"fits" doc:"The caps have room for it behind the transfers in flight, so cap_wait_s is 0."`
+	Fits             bool            `json:"fits" doc:"The clients would send it, and the caps would not hold it back. It says nothing of the sender's balance."`
 	CapWaitSeconds   int64           `json:"cap_wait_s" doc:"How long the caps would hold it back, behind the transfers that are in flight now."`
 	WouldExpire      bool            `json:"would_expire" doc:"A deposit with the default lifetime of an hour would be refunded and not minted, because the queue would outlast its deadline."`
 	Closed           bool            `json:"closed" doc:"The source takes no new transfers, because it is closed, retired or not open yet."`
@@ -117,7 +114,7 @@ type Quote struct {
 // Health says whether transfers are moving.
 type Health struct {
 	Health               string  `json:"health" enum:"ok,degraded,stalled,paused" doc:"stalled: the blocks show that a final transfer has waited over 60 s, and no cap explains it. degraded: something else is wrong, which reason names."`
-	Reason               string  `json:"reason,omitempty" enum:"pause,stale,closed,handover,repair,token,quorum,delivery,finality,cap,signers" doc:"The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind, or its blocks are too old to show whether a transfer is late. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: a final transfer has waited over 30 s. finality: the source's finality tag is over an hour behind. signers: there is none to spare."`
+	Reason               string  `json:"reason,omitempty" enum:"pause,stale,closed,handover,repair,token,quorum,delivery,finality,cap,signers" doc:"The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: oldest_waiting_s is over 30, and no cap explains it. finality: the source's finality tag is over an hour behind. signers: there is none to spare."`
 	Explanation          string  `json:"explanation" doc:"The reason, in words for a customer."`
 	OldestWaitingSeconds float64 `json:"oldest_waiting_s" doc:"How long ago the oldest transfer became final that is undelivered as of the indexed blocks, or 0 if there is none."`
 }

@@ -30,7 +30,7 @@ func TestAReplicaThatHasAskedNoSignerReportsNoLostQuorum(t *testing.T) {
 				}
 				r.tallies[side] = tally
 			}
-			if got := fetch[Status](r, "/v1/status"); got.Reason != c.reason || got.Behind != (c.reason == "stale") {
+			if got := fetch[Status](r, "/v1/status"); got.Reason != c.reason || got.Behind {
 				t.Errorf("it says %+v, and behind is %t", got.Health, got.Behind)
 			}
 		})

@@ -2,7 +2,6 @@ package index
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -52,28 +51,10 @@ func (s *Snapshot) Backlog(source protocol.Side, lane int) (backlog Backlog, err
 // divergence reports whether an inbox has left its source's history. If the inbox used the number of the last entry
 // that both have for a different entry, it also returns the displaced one, which is waiting although the cursor is past it.
 func (s *Snapshot) divergence(source protocol.Side, lane int) (diverged bool, displaced *Sent, err error) {
-	outbox, inbox := s.Tips[source].Totals.Outbox[lane], s.Tips[source.Other()].Totals.Inbox[lane]
-	switch {
-	case inbox.Count == outbox.Count:
-		diverged = inbox.Hash != outbox.Hash
-	case inbox.Count < outbox.Count:
-		next, err := s.sent(source, lane, inbox.Count+1)
-		if next == nil {
-			return false, nil, err
-		}
-		diverged = next.Previous != fingerprint(inbox.Hash)
-	default:
-		// Until the source is indexed past the time of the delivery, its entries may just be missing from the index.
-		last, err := s.consumed(source.Other(), lane, inbox.Count)
-		if last == nil {
-			return false, nil, err
-		}
-		diverged = s.IsPast(source, last.Time)
+	if diverged, err = s.hasDiverged(source, lane); !diverged {
+		return false, nil, err
 	}
-	if !diverged {
-		return false, nil, nil
-	}
-	number := min(inbox.Count, outbox.Count)
+	number := min(s.Tips[source.Other()].Totals.Inbox[lane].Count, s.Tips[source].Totals.Outbox[lane].Count)
 	sent, err := s.sent(source, lane, number)
 	if sent == nil {
 		return true, nil, err
@@ -83,59 +64,6 @@ func (s *Snapshot) divergence(source protocol.Side, lane int) (diverged bool, di
 		return true, nil, err
 	}
 	return true, sent, nil
-}
-
-// isOutrun reports whether an inbox has taken entries that the source, as indexed, does not have but may yet turn out to.
-// That ends once the source is current, more than some seconds past the last delivery, and on the signers' branch.
-func (s *Snapshot) isOutrun(source protocol.Side, lane int, seconds uint64) (bool, error) {
-	last, known := s.unmatched[source][lane]
-	if !known {
-		count := s.Tips[source.Other()].Totals.Inbox[lane].Count
-		diverged, _, err := s.divergence(source, lane)
-		if err == nil && (diverged || count > s.Tips[source].Totals.Outbox[lane].Count) {
-			last, err = s.consumed(source.Other(), lane, count)
-		}
-		if err != nil {
-			return false, err
-		}
-		s.unmatched[source][lane] = last
-	}
-	return last != nil && (s.Behind[source] || s.Tips[source].Time <= last.Time+seconds || !s.isBorneOut(source, last)), nil
-}
-
-// Testimony is what a signer said of a source's head.
-type Testimony struct {
-	Signer   common.Address // as the feed says
-	Head     uint64
-	HeadHash common.Hash
-	IsHalted bool
-	// After is a block of the other ledger that was indexed before the signer was asked.
-	After     uint64
-	AfterHash common.Hash
-}
-
-// isBorneOut reports whether every signer has been on the source's indexed branch since a delivery. Had they signed it on another
-// branch, they would be on that. One that has halted keeps naming the head at which it did, which may be older than the delivery.
-//
-// SECURITY: most would not do, since only one of those that signed need be honest. Nor would all of a list that leaves one out,
-// as any may once the signers have changed.
-func (s *Snapshot) isBorneOut(source protocol.Side, delivery *Consumed) bool {
-	bearsOut := func(said Testimony) bool {
-		head := s.histories[source].At(said.Head)
-		return said.After >= delivery.Pos.Block() && s.histories[source.Other()].Has(said.After, said.AfterHash) &&
-			head != nil && head.Hash == said.HeadHash && (said.IsHalted || head.Time > delivery.Time)
-	}
-	var heard []common.Address // one for each feed, so that a liar who takes another's name leaves out its own
-	for _, witness := range s.Witnesses[source] {
-		i := slices.IndexFunc(witness, bearsOut)
-		if i < 0 {
-			return false
-		}
-		heard = append(heard, witness[i].Signer)
-	}
-	inbox := s.Tips[source.Other()].State
-	isAnyLeftOut := slices.ContainsFunc(inbox.Signers, func(signer common.Address) bool { return !slices.Contains(heard, signer) })
-	return len(heard) == 0 || !isAnyLeftOut && inbox.SignersSince < delivery.Pos.Block()
 }
 
 // nextDue returns the first number after a cursor that no repair has voided.

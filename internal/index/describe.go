@@ -18,11 +18,9 @@ type Transfer struct {
 	SentAt, DeliveredAt time.Time
 	// Back is Refund, with its times.
 	Back *Transfer
-	// Undecided means that it became a debt, and that the index cannot tell yet whether a repair struck it. It must not be shown.
+	// Undecided means that it became a debt, and that the index cannot tell yet whether a repair struck it.
 	Undecided bool
-	// MayHaveMoved means that the source may be read on a lost branch, and the inbox may have taken it under another number.
-	MayHaveMoved bool
-	// Bequest is set if a successor's repair may have changed its debt. It must not be shown unless that holds.
+	// Bequest is set if a successor's repair may have changed its debt. Its debt is unknown unless that holds.
 	Bequest *Bequest
 	// MayBeMadeGood means that a repair struck its debt, or may have, but that a forgery may have taken its place or that of another
 	// that was struck. Unlike Undecided, it can last for good.
@@ -31,6 +29,36 @@ type Transfer struct {
 	StruckAmiss bool
 	// MayBeSpared means that it is StruckAmiss, but that the creditor may have been paid, or be owed, all of it.
 	MayBeSpared bool
+
+	facts transfer.Facts
+}
+
+// Describe returns the transfer that has those facts.
+func Describe(facts transfer.Facts) *Transfer {
+	return &Transfer{Transfer: transfer.Describe(facts), facts: facts}
+}
+
+// FailedIn adds the fact that a transaction, which is in no outbox, is in a block up to tip. A reorg could still make it a
+// transfer of any lane, so it needs the last lane's confirmations.
+func (t *Transfer) FailedIn(block uint64, tip *Summary) *Transfer {
+	facts := t.facts
+	facts.Inclusion = transfer.Reverted
+	facts.Source = transfer.NewTx(facts.Source.Hash, block, tip.Number, tip.State.Finality().Required(protocol.Lanes-1, block))
+	return Describe(facts)
+}
+
+// WithDebtUnknown adds the fact that the ledger does not show what became of the debt for a parked payout, or for its refund.
+func (t *Transfer) WithDebtUnknown() *Transfer {
+	again, delivery := *t, *t.facts.Delivery
+	if t.Back != nil {
+		again.Back = t.Back.WithDebtUnknown()
+		delivery.Refund = &again.Back.Transfer
+	} else {
+		delivery.DebtUnknown = true
+	}
+	again.facts.Delivery = &delivery
+	again.Transfer = transfer.Describe(again.facts)
+	return &again
 }
 
 var (
@@ -39,6 +67,9 @@ var (
 	selectVoidWords = prepare("SELECT DISTINCT word FROM voids WHERE side = $1 AND lane = $2 AND word >= $3 ORDER BY word")
 	selectDebt      = prepare("SELECT pos, tx, time, paid FROM debts WHERE pos = $1")
 	selectVoids     = prepare("SELECT pos, bits FROM voids WHERE side = $1 AND lane = $2 AND word = $3 AND pos < $4 ORDER BY pos DESC LIMIT 1")
+
+	// The "+ 0" keeps the planner from walking a whole side.
+	selectPayer = prepare("SELECT tx FROM sent WHERE ref = $1 AND sender = $2 AND side + 0 = $3 ORDER BY time, pos LIMIT 1")
 
 	selectLastDelivery = prepare("SELECT pos FROM consumed WHERE pos > $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
 	selectRewound      = prepare(`SELECT DISTINCT tx, outcome FROM rewound
@@ -52,9 +83,13 @@ func (s *Snapshot) describe(row found) (t *Transfer, err error) {
 	f := transfer.Facts{ID: transfer.ID{Direction: source.Outbound(), Lane: row.Lane, Number: row.Number}, Entry: row.Entry, Ref: row.Ref}
 	if row.orphaned {
 		f.Inclusion, f.Source.Hash = transfer.Orphaned, row.Tx
-		t.Transfer = transfer.Describe(f)
-		t.MayHaveMoved, err = s.isOutrun(source, row.Lane, s.Skew)
-		return t, err
+		if row.Ref != (common.Hash{}) {
+			_, err = s.scan(selectPayer, []any{row.Ref[:], row.Sender[:], source}, &f.PaidBy)
+		}
+		return Describe(f), err
+	}
+	if f.Diverged, err = s.hasDiverged(source, row.Lane); err != nil {
+		return nil, err
 	}
 	inbox := s.Tips[source.Other()].State
 	f.Threshold, f.Paused = uint64(inbox.Threshold), inbox.Paused
@@ -75,19 +110,11 @@ func (s *Snapshot) describe(row found) (t *Transfer, err error) {
 	if err != nil {
 		return nil, err
 	}
-	switch t.Transfer = transfer.Describe(f); {
-	case !f.Confirmed():
-		t.MayHaveMoved, err = s.isOutrun(source, row.Lane, s.Skew)
-	case t.Stage == transfer.Signing || t.Stage == transfer.Ready:
-		// A forgery is likelier than so deep a reorg, and must soon show as one, so this allows nothing for the clocks.
-		t.MayHaveMoved, err = s.isOutrun(source, row.Lane, 0)
-	case consumed != nil && consumed.Outcome == protocol.Parked && t.Stage != transfer.Released:
+	t.Transfer, t.facts = transfer.Describe(f), f
+	if consumed != nil && consumed.Outcome == protocol.Parked && t.Ended() && t.Stage != transfer.Released {
 		t.Bequest, err = s.bequest(*consumed)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return t, nil
+	return t, err
 }
 
 // Clock converts a ledger's time.
@@ -191,7 +218,7 @@ func (s *Snapshot) addWait(f *transfer.Facts, sent Sent) (err error) {
 	case err != nil:
 	case f.MarkedVoid:
 		err = s.addCopies(f, endOf(destination))
-	case f.Confirmed():
+	case f.Confirmed() && !f.Diverged:
 		f.Signatures = s.signatures(f.ID)
 		if f.Signed() {
 			f.Obstacle, err = s.obstacle(sent)
@@ -200,7 +227,7 @@ func (s *Snapshot) addWait(f *transfer.Facts, sent Sent) (err error) {
 	return err
 }
 
-// obstacle returns what blocks the delivery of a signed entry, if anything does.
+// obstacle returns what blocks the delivery of a signed entry in a lane that fits, if anything does.
 func (s *Snapshot) obstacle(sent Sent) (_ transfer.Reason, err error) {
 	source := sent.Pos.Side()
 	inbox := s.Tips[source.Other()].State
@@ -210,10 +237,10 @@ func (s *Snapshot) obstacle(sent Sent) (_ transfer.Reason, err error) {
 			return "", err
 		}
 	}
-	switch {
-	case *front == nil || (*front).Previous != fingerprint(cursor.Hash):
-		return transfer.ForRepair, nil
-	case inbox.TokenStopped:
+	if *front == nil {
+		return "", fmt.Errorf("the index lacks entry %d of lane %d of %s; delete it, and it will be rebuilt", cursor.Count+1, sent.Lane, source)
+	}
+	if inbox.TokenStopped {
 		return transfer.ForToken, nil
 	}
 

@@ -141,8 +141,6 @@ type State struct {
 	// Owed is the Vault's debt, and Inherited is the debt that it took over from a predecessor.
 	Owed, Inherited protocol.Amount
 	Reserve         protocol.Amount // the backing on Ashgrove, and the supply on Brindle
-	// SignersSince is the block from which every state that was read has had these signers.
-	SignersSince uint64
 	// Hourly is what was spent of the daily cap in this clock hour, and in each of the 24 before it.
 	Hourly [25]protocol.Amount
 	// TokenStopped means that the dollar is paused, or has blocked the Vault.

@@ -13,6 +13,7 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/index/indextest"
 	"trestle.example/trestle/protocol"
@@ -55,7 +56,7 @@ func (f *fixture) open(location string) {
 	f.t.Cleanup(store.Close)
 	f.location, f.store = location, store
 	for _, side := range protocol.Sides {
-		f.indexers[side] = NewIndexer(store, audittest.Deployment, side, f.ledger(side))
+		f.indexers[side] = NewIndexer(store, audittest.Deployment, side, ethrpc.NewQuorum(f.ledger(side)))
 	}
 }
 

@@ -158,7 +158,7 @@ func (s *Snapshot) bequest(payout Consumed) (*Bequest, error) {
 	bequest := &Bequest{Creditor: payout.Recipient, Struck: true, PaidSince: unpaid+since < 0}
 	for _, source := range protocol.Sides {
 		for lane := 0; err == nil && !bequest.Astray && lane < protocol.Lanes; lane++ {
-			bequest.Astray, err = s.isAstray(source, lane)
+			bequest.Astray, err = s.hasDiverged(source, lane)
 		}
 	}
 	return bequest, err

@@ -184,13 +184,3 @@ func (t History) finalities(rule protocol.Confirmations, lane int, after, throug
 		}
 	}
 }
-
-// stateBefore returns the last state that was read before a block, or nil.
-func (t History) stateBefore(number uint64) *State {
-	for _, summary := range slices.Backward(t) {
-		if summary.Number < number && summary.State != nil {
-			return summary.State
-		}
-	}
-	return nil
-}

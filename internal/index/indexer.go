@@ -33,13 +33,15 @@ type Indexer struct {
 	// CurrentAt is the last time at which the caller knows the index to have been current, if it does. A finality tag that
 	// moves without a block is taken to have moved then.
 	CurrentAt uint64
+	// HoldsBack, if set, is asked about the next block. If it agrees, no blocks are added that deliver entries which the other
+	// side's index does not show confirmed.
+	HoldsBack func(next ethrpc.Header) bool
 
 	store   *Store
 	side    protocol.Side
+	nodes   *ethrpc.Quorum
 	bridge  bridge.Bridge
 	opening bridge.Totals
-	// ancestry shows that a finality tag is on the index's branch.
-	ancestry *ethrpc.Ancestry
 	// predecessor is the contract that this one replaces, if any.
 	predecessor common.Address
 	heirs       []common.Address
@@ -61,17 +63,12 @@ type Indexer struct {
 }
 
 // NewIndexer returns an indexer that continues from what the store has.
-func NewIndexer(store *Store, deployment protocol.Deployment, side protocol.Side, ledger ethrpc.Client) *Indexer {
+func NewIndexer(store *Store, deployment protocol.Deployment, side protocol.Side, nodes *ethrpc.Quorum) *Indexer {
 	opening := bridge.OpeningTotals(deployment, side)
 	opening.Owed = owedBias
 	return &Indexer{
-		store: store, side: side, bridge: bridge.Bridge{RPC: ledger, End: deployment.End(side)},
+		store: store, side: side, nodes: nodes, bridge: bridge.Bridge{RPC: nodes, End: deployment.End(side)},
 		opening: opening, blocks: maxBlocks, chunks: maxChunks, width: minBlocks,
-		ancestry: &ethrpc.Ancestry{Known: func(number uint64, hash common.Hash) (common.Hash, bool) {
-			history := store.History(side)
-			parent := history.At(number - 1)
-			return parent.hash(), parent != nil && history.Has(number, hash)
-		}},
 	}
 }
 
@@ -116,8 +113,14 @@ func (ix *Indexer) Step(ctx context.Context, head ethrpc.Header) (more bool, err
 	} else {
 		s, logs, err = ix.readNextPage(ctx, *s, head)
 	}
+	var waits bool
+	if err == nil && ix.staged == nil && s.State != nil && ix.HoldsBack != nil && ix.HoldsBack(s.Headers[s.From]) {
+		waits, err = ix.store.wouldHold(ctx, ix.side, s.State)
+	}
 	switch {
 	case err != nil:
+	case waits:
+		return false, nil
 	case len(s.Unread) > 0:
 		if err = ix.store.write(ctx, func(t *session) error { return t.stage(ix.side, s, logs, ix.staged == nil) }); err == nil {
 			ix.staged = s
@@ -399,12 +402,7 @@ func (ix *Indexer) commit(ctx context.Context, history History, s *span, logs []
 			break
 		}
 	}
-	if batch.Summaries[0].State = s.State; s.State != nil {
-		s.State.SignersSince = s.To
-		if old := history.stateBefore(s.From); old != nil && slices.Equal(old.Signers, s.State.Signers) {
-			s.State.SignersSince = old.SignersSince
-		}
-	}
+	batch.Summaries[0].State = s.State
 	slices.Reverse(batch.Summaries)
 	c.unfinished = batch.Summaries
 

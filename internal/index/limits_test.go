@@ -96,7 +96,7 @@ func TestARebuildEndsOnAPrunedNode(t *testing.T) {
 	f.send(protocol.Payouts, alice, bob, 5)
 	const days = 30
 	node := &aged{Node: f.Brindle, height: days * 24 * 3600}
-	indexer := NewIndexer(f.store, audittest.Deployment, protocol.Brindle, node)
+	indexer := NewIndexer(f.store, audittest.Deployment, protocol.Brindle, ethrpc.NewQuorum(node))
 	for failures := 0; ; {
 		_, err := indexer.Step(t.Context(), node.head())
 		if tip := f.store.History(protocol.Brindle).Tip(); tip != nil && tip.State != nil && tip.Totals.Outbox[0].Count == 1 {

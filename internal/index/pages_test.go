@@ -15,6 +15,7 @@ import (
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/bridge/bridgetest"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -25,7 +26,7 @@ const roundTrip = 500 * time.Millisecond
 // host gives a side a new indexer, as after a restart, whose node is a distant provider.
 func (f *fixture) host(side protocol.Side, meter *bridgetest.Meter) *bridgetest.Provider {
 	provider := bridgetest.Hosted(f.ledger(side), roundTrip, meter)
-	f.indexers[side] = NewIndexer(f.store, audittest.Deployment, side, provider)
+	f.indexers[side] = NewIndexer(f.store, audittest.Deployment, side, ethrpc.NewQuorum(provider))
 	return provider
 }
 

@@ -47,12 +47,10 @@ func (s *Store) Tips() (Tips, error) {
 // Snapshot is the index at one moment.
 type Snapshot struct {
 	Tips Tips
-	// Behind marks the sides that are not known to be current, and Skew is how many seconds the ledgers' clocks may differ by.
-	// The caller sets them.
+	// Behind marks the sides whose newest block is too old, and Skew is how many seconds the ledgers' clocks may differ by.
+	// The caller sets them, for the sake of Changes and of struck debts.
 	Behind [2]bool
 	Skew   uint64
-	// Witnesses has, for each source, what each signer has lately said of it. The caller may set it.
-	Witnesses [2][][]Testimony
 
 	*session
 	first      [2]uint64
@@ -60,7 +58,7 @@ type Snapshot struct {
 	histories  [2]History
 	signatures Signatures
 	fronts     [2][protocol.Lanes]*Sent
-	unmatched  [2]map[int]*Consumed // by lane, the last delivery if the source does not lead up to it
+	fits       [2][protocol.Lanes]*bool // by source
 	voidsAhead [2][protocol.Lanes][]Sent
 	voids      map[voidWord]common.Hash
 	undecided  map[Pos]bool            // by strike
@@ -86,7 +84,6 @@ func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snap
 			if wentBack = history.serial() < committed[side]; wentBack {
 				return ErrUnchecked
 			}
-			snapshot.unmatched[side] = map[int]*Consumed{}
 			snapshot.histories[side], snapshot.Tips[side] = history, history.Tip()
 		}
 		if err := snapshot.Tips.check(); err != nil {

@@ -152,12 +152,12 @@ func TestAReorgUndoesADelivery(t *testing.T) {
 	})
 }
 
-func TestANumberTakenFromAnEntryThatIsNotFinalCallsForNoRepair(t *testing.T) {
+func TestANumberTakenFromAnEntryThatIsNotFinalIsHeld(t *testing.T) {
 	each(t, func(_ *testing.T, f *fixture) {
 		// This is how an honest bridge looks to a replica that has yet to hear of a reorg of the source.
 		tx := f.send(protocol.Payouts, alice, bob, 5)
 		f.Must(f.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: carol, Recipient: carol, Amount: protocol.Unit}))
-		f.expect(tx, transfer.Confirming, transfer.ForDepth)
+		f.expect(tx, transfer.Held, transfer.ForRepair)
 	})
 }
 
@@ -168,8 +168,8 @@ func TestAForgeryIsNoPaymentAndARepairIsFollowed(t *testing.T) {
 		f.Brindle.Pass(1)
 		forged := protocol.Entry{Kind: protocol.Burn, Sender: carol, Recipient: carol, Amount: 5 * protocol.Unit}
 		f.Must(f.Deliver(protocol.Payouts, f.Waiting(protocol.Payouts)[1], forged))
-		f.expect(robbed, transfer.Signing, transfer.ForRepair)
-		f.expect(behind, transfer.Ready, transfer.ForRepair)
+		f.expect(robbed, transfer.Held, transfer.ForRepair)
+		f.expect(behind, transfer.Held, transfer.ForRepair)
 
 		f.Repair()
 		f.expect(robbed, transfer.Ready, transfer.ForPause)

@@ -102,6 +102,6 @@ func (ix *Indexer) readState(ctx context.Context, number uint64, at common.Hash)
 // finality returns the rule that makes entries final at a block.
 func (ix *Indexer) finality(ctx context.Context, status bridge.Status, number uint64, at common.Hash) (protocol.Confirmations, error) {
 	onBranch := ix.bridge
-	onBranch.RPC = ix.ancestry.TagsOn(ix.bridge.RPC, ethrpc.Header{Number: number, Hash: at}, ix.bridge.DeployedAt)
+	onBranch.RPC = ix.nodes.At(ethrpc.Header{Number: number, Hash: at}) // SECURITY: a tag of another branch makes nothing final.
 	return onBranch.Finality(ctx, status, number)
 }

@@ -419,7 +419,7 @@ func (s *Snapshot) awaitsBrindle(creditor common.Address, strike Place) (bool, e
 	brindle := s.Tips[protocol.Brindle]
 	for lane := range astray {
 		var err error
-		if astray[lane], err = s.isAstray(protocol.Ashgrove, lane); err != nil {
+		if astray[lane], err = s.hasDiverged(protocol.Ashgrove, lane); err != nil {
 			return false, err
 		}
 	}
@@ -436,12 +436,6 @@ func (s *Snapshot) awaitsBrindle(creditor common.Address, strike Place) (bool, e
 		}
 	}
 	return false, err
-}
-
-// isAstray reports whether an inbox has taken entries that its source does not show.
-func (s *Snapshot) isAstray(source protocol.Side, lane int) (bool, error) {
-	diverged, _, err := s.divergence(source, lane)
-	return diverged || s.Tips[source.Other()].Totals.Inbox[lane].Count > s.Tips[source].Totals.Outbox[lane].Count, err
 }
 
 // mayYetBeVoided reports whether a further call of Brindle's repair could mark a deposit that an account sent before a strike.

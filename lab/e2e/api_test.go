@@ -19,11 +19,12 @@ import (
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
+	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
 // Payments go on while each replica in turn suffers each fault. From the moment that a payment is in a block, no replica may
-// deny it. A stream that fails over must announce every end, and in the end both replicas must agree with the ledgers.
+// deny it to a caller that passes that block as min_block. A stream that fails over must announce every end, and in the end both replicas must agree with the ledgers.
 func TestReplicasUnderFaults(t *testing.T) {
 	d := &apiDrill{world: start(t, network.Options{Linked: true, Shape: network.Shape{Validators: 1, Signers: 3, Coordinators: 1, APIs: 2}})}
 	n, ctx := d.net, t.Context()
@@ -88,15 +89,20 @@ func (d *apiDrill) payAndWatch(ctx context.Context) {
 	reference := fmt.Sprint("payment-", len(d.paid))
 	tx := d.send(d.alice, client.Deposit(common.Address{7}, 5*dollar, reference))
 	d.paid = append(d.paid, tx)
+	var least transfer.MinBlock
 	networktest.Eventually(d.t, func() error {
 		transfers, err := d.Status(ctx, tx)
 		if err == nil && transfers[0].Stage == transfer.Pending {
 			err = fmt.Errorf("%s is pending", tx)
 		}
+		if err == nil {
+			least = transfer.MinBlockOn(protocol.Ashgrove, transfers[0].Source.Block)
+		}
 		return err
 	})
 	for _, url := range d.urls {
-		for _, path := range []string{"/v1/transactions/" + tx.Hex(), "/v1/transfers?ref=" + reference} {
+		for _, path := range []string{"/v1/transactions/" + tx.Hex() + "?", "/v1/transfers?ref=" + reference + "&"} {
+			path += "min_block=" + least.String()
 			d.background(func(ctx context.Context) {
 				page, status := getPage(ctx, url+path)
 				for (status == 0 || status == http.StatusServiceUnavailable) && service.Sleep(ctx, 100*time.Millisecond) {

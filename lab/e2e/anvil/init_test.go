@@ -49,7 +49,7 @@ func TestABridgeFromInitCarriesADollarLikeUSDT(t *testing.T) {
 	for _, path := range []string{"/v1/transfers", "/v1/status", "/v1/deployment", "/v1/transfers/deposits/0/1"} {
 		w.eventually(func() error {
 			body, err := w.get(w.parties["api"].public, path)
-			read += regexp.MustCompile(`"(ashgrove|brindle)"`).ReplaceAllString(body, "") // These are keys and identifiers.
+			read += regexp.MustCompile(`"(ashgrove|brindle)(_hash|_time)?"`).ReplaceAllString(body, "") // These are keys and identifiers.
 			return err
 		})
 	}

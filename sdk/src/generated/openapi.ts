@@ -440,7 +440,7 @@ export interface components {
              */
             oldest_waiting_s: number;
             /**
-             * @description The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind, or its blocks are too old to show whether a transfer is late. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: a final transfer has waited over 30 s. finality: the source's finality tag is over an hour behind. signers: there is none to spare.
+             * @description The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: oldest_waiting_s is over 30, and no cap explains it. finality: the source's finality tag is over an hour behind. signers: there is none to spare.
              * @enum {string}
              */
             reason?: "pause" | "stale" | "closed" | "handover" | "repair" | "token" | "quorum" | "delivery" | "finality" | "cap" | "signers";
@@ -602,7 +602,7 @@ export interface components {
              * @enum {string}
              */
             finality_tag?: "safe" | "finalized";
-            /** @description The caps have room for it behind the transfers in flight, so cap_wait_s is 0. */
+            /** @description The clients would send it, and the caps would not hold it back. It says nothing of the sender's balance. */
             fits: boolean;
             /**
              * @description stalled: the blocks show that a final transfer has waited over 60 s, and no cap explains it. degraded: something else is wrong, which reason names.
@@ -621,7 +621,7 @@ export interface components {
             /** @description One end or both are paused, and the clients refuse to send. */
             paused: boolean;
             /**
-             * @description The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind, or its blocks are too old to show whether a transfer is late. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: a final transfer has waited over 30 s. finality: the source's finality tag is over an hour behind. signers: there is none to spare.
+             * @description The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: oldest_waiting_s is over 30, and no cap explains it. finality: the source's finality tag is over an hour behind. signers: there is none to spare.
              * @enum {string}
              */
             reason?: "pause" | "stale" | "closed" | "handover" | "repair" | "token" | "quorum" | "delivery" | "finality" | "cap" | "signers";
@@ -756,7 +756,7 @@ export interface components {
             paused: boolean;
             payouts: components["schemas"]["Health"];
             /**
-             * @description The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind, or its blocks are too old to show whether a transfer is late. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: a final transfer has waited over 30 s. finality: the source's finality tag is over an hour behind. signers: there is none to spare.
+             * @description The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: oldest_waiting_s is over 30, and no cap explains it. finality: the source's finality tag is over an hour behind. signers: there is none to spare.
              * @enum {string}
              */
             reason?: "pause" | "stale" | "closed" | "handover" | "repair" | "token" | "quorum" | "delivery" | "finality" | "cap" | "signers";

@@ -3,11 +3,13 @@ package index
 import (
 	"testing"
 
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
-// The doubt of outside-21 must refuse no page of an honest bridge that was served before, whichever side's index lags.
-func TestALaggingSideAddsNoDoubtOnAnHonestBridge(t *testing.T) {
+// The indexer that is ahead holds back what the other has yet to confirm.
+func TestALaggingSideHoldsNoTransferOfAnHonestBridge(t *testing.T) {
 	for _, ahead := range protocol.Sides {
 		f := newFixture(t, func() string { return t.TempDir() + "/index.db" })
 		f.refuse(carol)
@@ -22,6 +24,7 @@ func TestALaggingSideAddsNoDoubtOnAnHonestBridge(t *testing.T) {
 		}
 		round(0)
 		f.now()
+		f.indexers[ahead].HoldsBack = func(ethrpc.Header) bool { return true }
 		for i := range protocol.Amount(3) {
 			f.Ashgrove.Pass(4)
 			f.Brindle.Pass(4)
@@ -31,8 +34,8 @@ func TestALaggingSideAddsNoDoubtOnAnHonestBridge(t *testing.T) {
 				page, err := s.List(All(), Bookmark{}, 100)
 				for _, got := range page.Transfers {
 					for ; got != nil; got = got.Back {
-						if got.MayHaveMoved && !got.MayBeDelivered {
-							t.Errorf("with %s ahead, %s is in doubt", ahead, got.ID)
+						if got.Stage == transfer.Held {
+							t.Errorf("with %s ahead, %s is held", ahead, got.ID)
 						}
 					}
 				}

@@ -1,0 +1,206 @@
+package api
+
+import (
+	"context"
+	"math/big"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"golang.org/x/time/rate"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+var unknownTx = "/v1/transactions/" + common.Hash{9}.Hex()
+
+func receiptAt(block *evmtest.Block, succeeded bool) ethrpc.Receipt {
+	return ethrpc.Receipt{Block: block.Number, BlockHash: block.Hash, Succeeded: succeeded}
+}
+
+func TestTheNodesAccountForWhatIsInNoOutbox(t *testing.T) {
+	r := startReplica(t)
+	r.index()
+	tip := r.Brindle.Tip()
+	for name, c := range map[string]struct {
+		outcome any
+		want    transfer.Stage // or a 404
+	}{
+		"it is in the pool":                {nil, transfer.Pending},
+		"it is in a later block":           {ethrpc.Receipt{Block: tip.Number + 1, BlockHash: common.Hash{1}, Succeeded: true}, transfer.Pending},
+		"it has reverted in a later block": {ethrpc.Receipt{Block: tip.Number + 1, BlockHash: common.Hash{1}}, transfer.Pending},
+		"it has reverted":                  {receiptAt(tip, false), transfer.Failed},
+		"it has reverted on a rival":       {ethrpc.Receipt{Block: tip.Number, BlockHash: common.Hash{1}}, ""},
+		"it has sent nothing":              {receiptAt(tip, true), ""},
+	} {
+		if r.nodes[protocol.Brindle].outcomes.Store(common.Hash{9}, c.outcome); c.want == "" {
+			r.refuses(unknownTx, http.StatusNotFound, "There is no transfer under transaction")
+		} else if got := fetch[TransferPage](r, unknownTx).Transfers[0]; got.Stage != c.want || got.Direction != protocol.Payouts {
+			t.Errorf("%s, so it should be %s: %+v", name, c.want, got)
+		}
+	}
+}
+
+// hungNode has stopped answering about transactions.
+type hungNode struct{ *node }
+
+func (hungNode) Receipt(ctx context.Context, _ common.Hash) (ethrpc.Receipt, error) {
+	<-ctx.Done()
+	return ethrpc.Receipt{}, ctx.Err()
+}
+
+func (hungNode) Transaction(ctx context.Context, _ common.Hash) (*types.Transaction, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestOneBadNodeOfThreeChangesNoLookUp(t *testing.T) {
+	for name, bad := range map[string]func(*replica) ethrpc.Client{
+		"it hangs": func(r *replica) ethrpc.Client { return hungNode{r.peer()} },
+		"it is down": func(r *replica) ethrpc.Client {
+			down := r.peer()
+			down.isDown.Store(true)
+			return down
+		},
+		"it lies": func(r *replica) ethrpc.Client {
+			liar := r.peer()
+			liar.outcomes.Store(common.Hash{7}, receiptAt(r.Ashgrove.Tip(), false))
+			return liar
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startReplica(t)
+			sound := r.peer()
+			sound.outcomes.Store(common.Hash{7}, nil)
+			sound.outcomes.Store(common.Hash{8}, receiptAt(r.Ashgrove.Tip(), false))
+			r.listNodes(protocol.Ashgrove, bad(r), sound, sound)
+			r.index()
+			for tx, want := range map[common.Hash]transfer.Stage{{7}: transfer.Pending, {8}: transfer.Failed} {
+				if got := fetch[TransferPage](r, "/v1/transactions/"+tx.Hex()).Transfers[0]; got.Stage != want {
+					t.Errorf("it should be %s: %+v", want, got)
+				}
+			}
+			r.refuses(unknownTx, http.StatusNotFound, "There is no transfer")
+		})
+	}
+}
+
+func TestNodesThatHangLeaveTheTrue404(t *testing.T) {
+	r := startReplica(t)
+	r.listNodes(protocol.Ashgrove, hungNode{r.nodes[protocol.Ashgrove]})
+	r.index()
+	r.refuses(unknownTx, http.StatusNotFound, "There is no transfer")
+}
+
+func TestAFloodOfLookUpsIsAnsweredWithinTheNodeRate(t *testing.T) {
+	const nodeRate = 8
+	r := startReplica(t, func(c *Config) { c.Limits.NodeRate = nodeRate })
+	r.index()
+	pending := common.Hash{7}
+	r.nodes[protocol.Ashgrove].outcomes.Store(pending, nil)
+	began, codes := time.Now(), map[int]int{}
+	for i := range 300 {
+		codes[r.request("/v1/transactions/"+pending.Hex()).Code]++
+		r.refuses("/v1/transactions/"+common.Hash{1, byte(i)}.Hex(), http.StatusNotFound, "There is no transfer")
+		fetch[TransferPage](r, "/v1/transfers?address="+common.Address{1, byte(i)}.Hex())
+	}
+	if codes[http.StatusOK] == 0 || codes[http.StatusOK]+codes[http.StatusNotFound] != 300 {
+		t.Errorf("the pending hash got %v", codes)
+	}
+	for _, node := range r.nodes {
+		if got, most := float64(node.lookUps.Load()), nodeRate*(2+time.Since(began).Seconds()); got > most {
+			t.Errorf("a node got %.0f requests, and should get at most %.0f", got, most)
+		}
+	}
+}
+
+func TestAWatchOfAPendingTransactionOutlastsASpentNodeRate(t *testing.T) {
+	r := startReplica(t)
+	r.index()
+	tx := common.Hash{7}
+	r.nodes[protocol.Ashgrove].outcomes.Store(tx, nil)
+	r.limiter.nodes = rate.NewLimiter(0, 2)
+	stream := listen(t, r.url+"/v1/transactions/"+tx.Hex()+"/events", "")
+	if got := next[TransferPage](stream).Transfers[0]; got.Stage != transfer.Pending {
+		t.Fatalf("%+v", got)
+	}
+	r.clock.Add(int64(keepAlive.Seconds()))
+	r.Brindle.Pass(1)
+	r.index()
+	for stream.lines.Scan() && stream.lines.Text() != ":" { // It has looked again, without the nodes.
+		r.clock.Add(int64(keepAlive.Seconds()))
+	}
+	r.deposit(alice, bob, 5)
+	rename(r.Ashgrove, tx)
+	r.index()
+	if got := next[TransferPage](stream).Transfers[0]; got.Stage != transfer.Confirming {
+		t.Errorf("%+v", got)
+	}
+}
+
+// pay sends a transfer of 5 dollars to bob under a reference, and returns its transaction.
+func (r *replica) pay(from common.Address, reference string) common.Hash {
+	order := bindings.IVaultDeposit{Recipient: bob, Amount: big.NewInt(int64(5 * protocol.Unit)), Ref: crypto.Keccak256Hash([]byte(reference))}
+	r.Must(r.Ashgrove.Mine(evmtest.Tx{From: from, To: audittest.Deployment.Ashgrove.Bridge, Data: bridge.Endpoint.PackDeposit(order)}))
+	return r.Ashgrove.Tip().Hash
+}
+
+func TestADroppedPaymentNamesTheOneThatPaidItsReference(t *testing.T) {
+	r := startReplica(t)
+	fork := r.Ashgrove.Tip().Number
+	first := r.pay(alice, "rent")
+	r.index()
+	r.Ashgrove.Rewind(fork)
+	r.pay(bob, "rent")
+	r.pay(alice, "gas")
+	expect := func(stage transfer.Stage, paidBy common.Hash) {
+		t.Helper()
+		r.index()
+		got := r.expectStage(first.Hex(), stage)
+		if got.PaidBy != paidBy || strings.Contains(got.Explanation, paidBy.Hex()) == (paidBy == common.Hash{}) || strings.Contains(got.Explanation, "sender's") {
+			t.Errorf("it should be paid by %s: %+v", paidBy, got)
+		}
+	}
+	expect(transfer.Reorged, common.Hash{})
+
+	fork = r.Ashgrove.Tip().Number
+	second := r.pay(alice, "rent")
+	expect(transfer.Reorged, second)
+	r.Ashgrove.Pass(1) // The first returns, and reverts.
+	r.nodes[protocol.Ashgrove].outcomes.Store(first, receiptAt(r.Ashgrove.Tip(), false))
+	expect(transfer.Failed, second)
+
+	r.Ashgrove.Rewind(fork)
+	r.Ashgrove.Pass(3)
+	r.nodes[protocol.Ashgrove].outcomes.Delete(first)
+	expect(transfer.Reorged, common.Hash{})
+}
+
+func TestASearchFindsAReferenceByItsExactTextAndItsCleanForm(t *testing.T) {
+	r := startReplica(t)
+	raw, clean, accented := r.pay(alice, "Rent March "), r.pay(bob, "Rent March"), r.pay(alice, "Jos\u00e9")
+	r.index()
+	for query, want := range map[string][]common.Hash{
+		url.QueryEscape("Rent March "):                            {clean, raw},
+		url.QueryEscape("Rent March ") + "&sender=" + alice.Hex(): {raw},
+		url.QueryEscape("Rent March"):                             {clean},
+		url.QueryEscape("\ufeffJose\u0301\r"):                     {accented},
+	} {
+		got := fetch[TransferPage](r, "/v1/transfers?ref="+query).Transfers
+		if !slices.EqualFunc(got, want, func(t Transfer, tx common.Hash) bool { return t.Source.Hash == tx }) {
+			t.Errorf("%s gives %+v", query, got)
+		}
+	}
+}

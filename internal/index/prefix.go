@@ -1,0 +1,62 @@
+package index
+
+import (
+	"context"
+	"errors"
+
+	"trestle.example/trestle/protocol"
+)
+
+// isPrefix reports whether an inbox's cursor is a prefix of a lane of the source's outbox. It is not after a forgery, after a
+// deep reorg, or while the source's index lags, and nothing tells those apart.
+func (s *Snapshot) isPrefix(source protocol.Side, lane int, cursor protocol.Position) (bool, error) {
+	if outbox := s.Tips[source].Totals.Outbox[lane]; cursor.Count >= outbox.Count {
+		return cursor == outbox.Position, nil
+	}
+	next, err := s.sent(source, lane, cursor.Count+1)
+	return next != nil && next.Previous == fingerprint(cursor.Hash), err
+}
+
+// hasDiverged reports whether a lane's two ends do not fit together at the snapshot's blocks.
+func (s *Snapshot) hasDiverged(source protocol.Side, lane int) (bool, error) {
+	if s.fits[source][lane] == nil {
+		fits, err := s.isPrefix(source, lane, s.Tips[source.Other()].Totals.Inbox[lane].Position)
+		if err != nil {
+			return false, err
+		}
+		s.fits[source][lane] = &fits
+	}
+	return !*s.fits[source][lane], nil
+}
+
+// isConfirmedPrefix reports whether a cursor is a prefix of what the source has confirmed in a lane.
+func (s *Snapshot) isConfirmedPrefix(source protocol.Side, lane int, cursor protocol.Position) (bool, error) {
+	if is, err := s.isPrefix(source, lane, cursor); !is {
+		return false, err
+	}
+	last, err := s.sent(source, lane, cursor.Count)
+	return last == nil || s.txAt(last.Place, lane).Confirmations.Reached(), err
+}
+
+// wouldHold reports whether a later state of a destination would leave transfers held, in a lane that has none now.
+func (s *Store) wouldHold(ctx context.Context, destination protocol.Side, later *State) (would bool, _ error) {
+	err := s.Read(ctx, nil, func(snapshot *Snapshot) error {
+		for lane, next := range later.totals().Inbox {
+			cursor := snapshot.Tips[destination].Totals.Inbox[lane]
+			if next == cursor {
+				continue
+			}
+			fits, err := snapshot.isConfirmedPrefix(destination.Other(), lane, cursor.Position)
+			wouldFit, nextErr := snapshot.isConfirmedPrefix(destination.Other(), lane, next.Position)
+			if err := errors.Join(err, nextErr); err != nil {
+				return err
+			}
+			would = would || (fits && !wouldFit)
+		}
+		return nil
+	})
+	if errors.Is(err, ErrUnchecked) {
+		return false, nil
+	}
+	return would, err
+}
