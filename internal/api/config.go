@@ -68,6 +68,8 @@ type Webhook struct {
 	SecretFile string `toml:"secret_file"`
 	// Address, if set, limits the events to the transfers that this account sends or receives.
 	Address *common.Address `toml:"address,omitempty"`
+	// MaxBodyBytes bounds a request's body, unless one event alone is larger. Zero stands for defaultMaxBodyBytes.
+	MaxBodyBytes int `toml:"max_body_bytes,omitempty"`
 }
 
 // DefaultConfig holds the settings that a file may leave out.
@@ -106,6 +108,9 @@ func (c Config) Validate() error {
 	for i, hook := range c.Webhooks {
 		if named[hook.Name] || !isHTTP(hook.URL) || hook.SecretFile == "" {
 			return fmt.Errorf("webhook %d needs a name of its own, an http or https url, and a secret_file", i+1)
+		}
+		if hook.MaxBodyBytes < 0 || hook.MaxBodyBytes > mostBodyBytes {
+			return fmt.Errorf("webhook %s: max_body_bytes must be from 1 to %d", hook.Name, mostBodyBytes)
 		}
 		named[hook.Name] = true
 	}

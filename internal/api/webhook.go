@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
@@ -13,20 +14,27 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/service"
-	"trestle.example/trestle/protocol"
 )
 
 const (
+	// defaultMaxBodyBytes is well under the 100 kB that Express takes by default, and holds the longest list of hashes.
+	defaultMaxBodyBytes = 64 << 10
+	mostBodyBytes       = 4 << 20
+	// readsPerBody is in how many parts a body is read from the index, so that both ledgers get a share of it.
+	readsPerBody = 16
+	// leastEventBytes is under half the size of an event, so readsPerBody reads of one ledger's facts fill a body.
+	leastEventBytes = 256
+
 	minSecretBytes = 24
 	firstBackoff   = 250 * time.Millisecond
 	maxBackoff     = time.Minute
@@ -75,33 +83,6 @@ func (s *server) newWebhookSender(hook Webhook) (*webhookSender, error) {
 
 func (w *webhookSender) setting() string { return "webhook " + w.Name }
 
-// progress is how far a receiver has been told.
-//
-// The receiver may also hold events of a branch that this index never saw: from the other replica, or from this one before it
-// lost its disk or its last save. So the sender lists the hashes of all blocks as they become final, and once, when it has
-// reached the head after a start, of those that are not final yet. A request of an old branch may arrive after that, so it lists
-// them all again when it is too late for any such request.
-type progress struct {
-	cursor   index.Cursor
-	unlisted [2]uint64 // the first block whose hash has not been listed as final
-	// unconfirmed is the first block that has been listed only once.
-	unconfirmed [2]uint64
-
-	// The blocks before due are to be listed again now, and those before marked a while after markedAt.
-	due, marked [2]uint64
-	markedAt    int64
-
-	placed   bool    // The cursor has been compared with the index.
-	reviewed [2]bool // The blocks that are not final have been listed.
-	losses   uint64  // the store's, after each of which both are done again
-}
-
-const progressFormat = "%s %d %d %d %d"
-
-func (p progress) String() string {
-	return fmt.Sprintf(progressFormat, p.cursor, p.unlisted[0], p.unlisted[1], p.unconfirmed[0], p.unconfirmed[1])
-}
-
 func (w *webhookSender) load(ctx context.Context) (progress, error) {
 	var p progress
 	var cursor string
@@ -146,7 +127,7 @@ func (w *webhookSender) run(ctx context.Context) {
 // step makes at most one request. It reads the index again for every attempt, so that it never sends what a reorg undid while
 // the receiver was down.
 func (w *webhookSender) step(ctx context.Context, told progress) (next progress, sent bool, err error) {
-	var delivery Delivery
+	out := &outgoing{maxBytes: cmp.Or(w.MaxBodyBytes, defaultMaxBodyBytes)}
 	now := w.now() // The request is as old as what it says, however long this process is frozen before it is sent.
 	if w.read(ctx, func(snapshot *index.Snapshot) error {
 		if next = told; next.losses != w.store.Losses() {
@@ -156,81 +137,43 @@ func (w *webhookSender) step(ctx context.Context, told progress) (next progress,
 		if now.Sub(time.Unix(next.markedAt, 0)) > relistAfter+lag {
 			next.due, next.marked, next.markedAt = next.marked, next.unlisted, now.Unix()
 		}
-		changes, err := next.advance(snapshot, w.Address)
-		for _, change := range changes {
-			delivery.Events = append(delivery.Events, w.event(change, snapshot.Tips))
-		}
-		return err
+		out.event = func(change index.Change) Event { return w.event(change, snapshot.Tips) }
+		return next.advance(snapshot, w.Address, out)
 	}) != nil {
 		return told, false, nil //nolint:nilerr // The replica is behind, which it reports elsewhere, and the receiver has not failed.
 	}
-	if len(delivery.Events) == 0 {
+	if len(out.events) == 0 {
 		return next, false, nil
 	}
-	body, _ := json.Marshal(delivery) // These types always encode.
-	if err := w.post(ctx, body, now); err != nil {
+	if err := w.post(ctx, out.body(), now); err != nil {
 		return told, false, err
 	}
 	return next, true, nil
 }
 
-// advance returns the next changes, and moves past them.
-func (p *progress) advance(snapshot *index.Snapshot, account *common.Address) (changes []index.Change, err error) {
-	for side := 0; !p.placed && side < len(p.cursor); side++ {
-		known, err := snapshot.Knows(protocol.Side(side), p.cursor[side])
-		if err != nil {
-			return nil, err
-		}
-		if !known {
-			p.cursor[side] = p.cursor[side].Astray()
-		}
-	}
-	p.placed = true
-	if changes, p.cursor, err = snapshot.Changes(p.cursor, account, factsPerRead); err != nil {
-		return nil, err
-	}
-	hasRequest := len(changes) > 0
-	if changes, err = p.relist(snapshot, changes); err != nil {
-		return nil, err
-	}
-	for _, side := range protocol.Sides {
-		point, tip := p.cursor[side], snapshot.Tips[side]
-		open, atHead := point.FirstOpen(), point.Hash == tip.Hash
-		from, through := min(p.unlisted[side], open), tip.Number
-		switch p.unlisted[side] = from; {
-		case snapshot.Behind[side]:
-			continue
-		case atHead && !p.reviewed[side]:
-		case open >= from+index.MaxHashes, open >= from+listEvery && (atHead || hasRequest):
-			through = open - 1
-		default:
-			continue
-		}
-		list, err := snapshot.ListBlocks(index.Blocks, side, from, through)
-		if err != nil {
-			return nil, err
-		}
-		changes, p.unlisted[side] = append(changes, list), min(list.Through+1, open)
-		p.reviewed[side] = p.reviewed[side] || list.Through >= min(tip.Number, open+index.MaxHashes-1)
-	}
-	return changes, nil
+// outgoing is the body of a request, as it is filled.
+type outgoing struct {
+	maxBytes int
+	event    func(index.Change) Event
+	events   [][]byte
+	bytes    int
 }
 
-// relist adds the lists that are due for the second time.
-func (p *progress) relist(snapshot *index.Snapshot, changes []index.Change) ([]index.Change, error) {
-	for _, side := range protocol.Sides {
-		open := min(p.unlisted[side], p.cursor[side].FirstOpen()) // A reorg that is too deep takes it back.
-		p.unconfirmed[side], p.due[side], p.marked[side] = min(p.unconfirmed[side], open), min(p.due[side], open), min(p.marked[side], open)
-		if snapshot.Behind[side] || p.unconfirmed[side] >= p.due[side] || p.due[side] > snapshot.Tips[side].Number {
-			continue
-		}
-		list, err := snapshot.ListBlocks(index.Blocks, side, p.unconfirmed[side], p.due[side]-1)
-		if err != nil {
-			return nil, err
-		}
-		changes, p.unconfirmed[side] = append(changes, list), list.Through+1
+// A Delivery in JSON.
+const deliveryStart, deliveryEnd = `{"events":[`, `]}`
+
+// add reports whether a change fits. The first always does.
+func (o *outgoing) add(change index.Change) bool {
+	text, _ := json.Marshal(o.event(change)) // These types always encode.
+	if len(o.events) > 0 && len(deliveryStart)+o.bytes+len(text)+len(deliveryEnd) > o.maxBytes {
+		return false
 	}
-	return changes, nil
+	o.events, o.bytes = append(o.events, text), o.bytes+len(text)+len(",")
+	return true
+}
+
+func (o *outgoing) body() []byte {
+	return slices.Concat([]byte(deliveryStart), bytes.Join(o.events, []byte(",")), []byte(deliveryEnd))
 }
 
 // retry calls try with exponential backoff until it succeeds. It returns false if ctx ends first.
