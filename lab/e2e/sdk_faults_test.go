@@ -99,6 +99,16 @@ func TestTheSDKAnswersForTheOrder(t *testing.T) {
 	}, "CONTRACT_WALLET="+w.deployContractWallet().Hex())
 }
 
+func TestTheSDKPaysNoReferenceAgainInAnotherSpelling(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScene(t, sdkScenes, "unclean references")
+}
+
+func TestTheSDKRaisesNoFeeForARefusalThatNoFeeCures(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScene(t, sdkScenes, "refused for another reason")
+}
+
 func TestTheSDKCopesWithNodesAndWallets(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
 	w.playScenes(sdkScenes, []string{

@@ -46,8 +46,8 @@ const commonSpan = 2_000
 const maxSpan = 128_000
 
 /** Splits requests into groups that may be open at once. */
-export function* inGroups<Item>(items: readonly Item[]): Generator<Item[]> {
-  for (let i = 0; i < items.length; i += parallelReads) yield items.slice(i, i + parallelReads)
+export function* inGroups<Item>(items: readonly Item[], size = parallelReads): Generator<Item[]> {
+  for (let i = 0; i < items.length; i += size) yield items.slice(i, i + size)
 }
 
 export function missingLog({ name }: Ledger, block?: bigint): Error {

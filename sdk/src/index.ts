@@ -18,6 +18,7 @@ export {
   TrestleError,
   UnconfirmedError,
 } from './errors.ts'
-export { burn, deposit, type Order, refOf } from './order.ts'
+export { burn, deposit, type Order } from './order.ts'
 export type { Sent } from './paid.ts'
+export { cleanReference, referenceProblem, refOf } from './reference.ts'
 export type { ContractAccount, Signer } from './transact.ts'

@@ -1,7 +1,8 @@
-import { type Address, type Hash, isAddress, isAddressEqual, keccak256, stringToBytes, zeroAddress } from 'viem'
+import { type Address, isAddress, isAddressEqual, zeroAddress } from 'viem'
 import { type Amount, toUnits } from './amount.ts'
 import type { Deployment, Direction } from './client.ts'
 import { RefusedError } from './errors.ts'
+import { refOf } from './reference.ts'
 
 /** One payment across the bridge. It is plain JSON. */
 export type Order = {
@@ -26,11 +27,6 @@ export function deposit(order: Omit<Order, 'direction'>): Order {
 /** An order to burn backed tokens on Brindle, and release as many dollars to an account on Ashgrove. */
 export function burn(order: Omit<Order, 'direction' | 'lifetime' | 'ignoreQueue'>): Order {
   return { ...order, direction: 'payouts' }
-}
-
-/** A reference as the ledger shows it: the Keccak-256 hash of its UTF-8 text, even if that text looks like hex. */
-export function refOf(reference: string): Hash {
-  return keccak256(stringToBytes(reference))
 }
 
 /** Refuses an order that is invalid whatever the state of the ledgers. */

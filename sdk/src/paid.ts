@@ -8,7 +8,8 @@ import { RefusedError, UnconfirmedError } from './errors.ts'
 import { referencesAbi, vaultAbi } from './generated/abi.ts'
 import { batchesOf, type History, inGroups, missingLog, type Payment, sentIn } from './history.ts'
 import { areFinal, checkOnBranch } from './ledger.ts'
-import { type Order, refOf } from './order.ts'
+import type { Order } from './order.ts'
+import { cleanReference, referenceProblem, refOf, spell, twinsOf } from './reference.ts'
 import type { Attempts, Head, Progress } from './transact.ts'
 
 /** The transaction that carried a payment. It is in a block, but a reorg may yet undo it. */
@@ -20,6 +21,9 @@ export type Sent = {
   otherBridge?: Address
 }
 
+/** Keeps a call within the gas and the size that nodes allow. */
+const refsPerCall = 1000
+
 export class PaymentLookup {
   readonly source: Ledger
   readonly from: Address
@@ -28,6 +32,8 @@ export class PaymentLookup {
   history: History = { batches: zeroHash, lastBatchAt: 0n, authorizations: '0x' }
 
   readonly #byRef: ReadonlyMap<Hash, Order>
+  /** The text of every reference that is looked for: the orders' own, and the twins of those that are clean. */
+  readonly #texts: ReadonlyMap<Hash, string>
   #references?: Address
   /** The oldest payment that was found for each reference. */
   #payments = new Map<Hash, Payment>()
@@ -40,6 +46,8 @@ export class PaymentLookup {
     this.from = from
     this.orders = orders
     this.#byRef = new Map(orders.map((order) => [refOf(order.reference), order]))
+    const texts = orders.flatMap(({ reference }) => [reference, ...twinsOf(reference)])
+    this.#texts = new Map(texts.map((text) => [refOf(text), text]))
   }
 
   /**
@@ -53,13 +61,20 @@ export class PaymentLookup {
     const record = { address: this.#references, abi: referencesAbi, blockHash }
     const [history, usedAt] = await Promise.all([
       readContract(node, { ...record, functionName: 'historyOf', args: [this.from] }),
-      readContract(node, { ...record, functionName: 'usedAt', args: [this.from, [...this.#byRef.keys()]] }),
+      Promise.all(
+        [...inGroups([...this.#texts.keys()], refsPerCall)].map((refs) =>
+          readContract(node, { ...record, functionName: 'usedAt', args: [this.from, refs] }),
+        ),
+      ),
     ])
     this.#payments.clear()
     this.#whole = undefined
-    await this.#findAuthorized(record.address, blockHash, usedAt)
+    await this.#findAuthorized(record.address, blockHash, usedAt.flat())
     if (!this.#whole) await this.#findBatched(record.address, history)
     if (this.#payments.size === 0) {
+      // SECURITY: an unclean reference looks like its clean form, so it may name only a payment that has been made already.
+      const problem = this.orders.map(({ reference }) => referenceProblem(reference)).find(Boolean)
+      if (problem) throw new RefusedError(problem)
       this.history = history
       return 'undone'
     }
@@ -82,8 +97,9 @@ export class PaymentLookup {
       return { tx, repeat: !isOurs, ...(isAddressEqual(endpoint, this.source.bridge) ? {} : { otherBridge: endpoint }) }
     }
     const paid = [...this.#payments.values()].map(({ ref, amount, recipient, tx }) => {
-      const reference = this.#byRef.get(ref)?.reference
-      return `The reference "${reference}" has already paid ${fromUnits(amount)} to ${recipient}, in transaction ${tx}.`
+      const text = this.#texts.get(ref) ?? ''
+      const twin = this.#byRef.has(ref) ? '' : `, an unclean form of ${spell(cleanReference(text))},`
+      return `The reference ${spell(text)}${twin} has already paid ${fromUnits(amount)} to ${recipient}, in transaction ${tx}.`
     })
     if (hashes.length > 0) throw new UnconfirmedError(paid.join(' '))
     throw new RefusedError(`${paid.join(' ')} Leave out what is paid, and give each new payment a new reference.`)
@@ -103,7 +119,7 @@ export class PaymentLookup {
       }
       endpoint = await readContract(node, { address: endpoint, abi: vaultAbi, functionName: 'predecessor', blockHash })
     }
-    for (const [i, ref] of [...this.#byRef.keys()].entries()) {
+    for (const [i, ref] of [...this.#texts.keys()].entries()) {
       if (usedAt[i] !== 0n && !this.#payments.has(ref)) throw missingLog(this.source, usedAt[i])
     }
   }
@@ -121,10 +137,10 @@ export class PaymentLookup {
   #note(sent: readonly Payment[]): void {
     const asOrdered = new Set<Hash>()
     for (const payment of sent) {
+      if (this.#texts.has(payment.ref)) this.#payments.set(payment.ref, payment)
       const order = this.#byRef.get(payment.ref)
-      if (!order) continue
-      this.#payments.set(payment.ref, payment)
-      if (isAddressEqual(payment.recipient, order.to) && payment.amount === toUnits(order.amount)) asOrdered.add(payment.ref)
+      if (order && isAddressEqual(payment.recipient, order.to) && payment.amount === toUnits(order.amount))
+        asOrdered.add(payment.ref)
     }
     if (asOrdered.size === this.#byRef.size) this.#whole = sent[0]
   }

@@ -153,7 +153,7 @@ export async function checkAtHead({ node }: Ledger, check: (head: Head) => Promi
 /** Other programs and earlier runs may use the same account, so each nonce comes from the node's mempool. */
 function submitWithKey(trestle: Trestle, ledger: Ledger, account: LocalAccount, call: IdempotentCall, sent: Attempts): Submit {
   const { address } = account
-  let last: { nonce: number; block: bigint; fees: Fees } | undefined
+  let last: { nonce: number; block: bigint; fees: Fees; bumps: number } | undefined
   let front: { nonce: number; since: bigint } | undefined
   let waitingSince = 0n
   let bumps = 0
@@ -185,7 +185,8 @@ function submitWithKey(trestle: Trestle, ledger: Ledger, account: LocalAccount, 
       // It is in the mempool, and no fee gets it past the nonce before it.
       if (offersEnough(outstanding.fees, await price(ledger, head, 0, cuts))) return
     }
-    if (isOverdue) bumps++
+    if (isOverdue)
+      bumps = outstanding.bumps + 1 // An offer that the node refused was passed over by no block.
     // An idle ledger makes no block for a transaction that its node has lost.
     else if (outstanding && !(isIdle && (await nextNonce()) <= outstanding.nonce)) return
 
@@ -217,10 +218,11 @@ function submitWithKey(trestle: Trestle, ledger: Ledger, account: LocalAccount, 
       await broadcast(ledger, address, included, serializedTransaction).catch((error) => {
         if (isOverFeeCap(error)) cuts++
         // Another process may hold the nonce. A node that merely fails is no reason to pay more.
-        else if (!outstanding && isUnderpriced(error)) bumps++
+        else if (isUnderpriced(error) && outstanding) outstanding.bumps++
+        else if (isUnderpriced(error)) bumps++
         throw error
       })
-      last = { nonce, block: head.number, fees }
+      last = { nonce, block: head.number, fees, bumps }
     })
   }
 }

@@ -21,6 +21,7 @@ import {
 import { type Address, custom, type Hex, http, parseTransaction } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { capWait, outlasts } from '../src/queue.ts'
+import { cleanReference, referenceProblem, twinsOf } from '../src/reference.ts'
 
 const { ledgers, processes, wallets } = JSON.parse(readFileSync(process.env.NETWORK ?? '', 'utf8'))
 const find = (name: string) => processes.find((each: { name: string }) => each.name === name)
@@ -45,6 +46,17 @@ test('it predicts a wait for the caps as the Go client does', () => {
     const wait = capWait({ ...caps, inFlight, hourly }, lane)
     assert.deepEqual({ wait, outlasts: outlasts(wait) }, want, name)
   }
+})
+
+test('it takes the same references for clean as the Go client does', () => {
+  const file = new URL('../../transfer/testdata/references.json', import.meta.url)
+  const { clean, unclean, twins } = JSON.parse(readFileSync(file, 'utf8'))
+  for (const text of clean) assert.deepEqual([cleanReference(text), referenceProblem(text)], [text, undefined])
+  for (const { text, clean, cause } of unclean) {
+    assert.equal(cleanReference(text), clean)
+    assert.ok(referenceProblem(text)?.includes(cause), `${referenceProblem(text)} does not say "${cause}"`)
+  }
+  for (const { text, twins: want } of twins) assert.deepEqual(twinsOf(text), want)
 })
 
 test('a status without the time is not held up by the other replicas', async (t) => {

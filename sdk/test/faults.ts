@@ -55,6 +55,7 @@ import { privateKeyToAccount } from 'viem/accounts'
 import { calldata } from '../src/actions/submit.ts'
 import { vaultAbi } from '../src/generated/abi.ts'
 import { tokenBalance } from '../src/ledger.ts'
+import { asDeposit, totalOf } from '../src/order.ts'
 import { control, deployment, find, node, passBlocks, play, reorgAway, spending, transport, until, wallet } from './network.ts'
 
 const [tx, contract] = [process.env.TX as Hash, process.env.CONTRACT_WALLET as Address]
@@ -285,6 +286,31 @@ async function payOwnAddressWithoutCodeAt(isTooOld: (block: unknown) => boolean)
   assert.match(String(answer), /is a contract on|is not known/, `it gave ${answer}`)
 }
 
+async function mined(sending: Promise<Hash>): Promise<Hash> {
+  const { status, transactionHash } = await node('ashgrove').waitForTransactionReceipt({ hash: await sending })
+  assert.equal(status, 'success')
+  return transactionHash
+}
+
+function approve(units: bigint): Promise<Hash> {
+  const dollar = { address: deployment.ashgrove.token as Address, abi: erc20Abi, account, chain: null }
+  return mined(node('ashgrove').writeContract({ ...dollar, functionName: 'approve', args: [deployment.ashgrove.bridge, units] }))
+}
+
+/** Sends a batch as a program that checks nothing would. */
+async function payUnchecked(orders: Order[]): Promise<Hash> {
+  const [ledger, vault] = [node('ashgrove'), { address: deployment.ashgrove.bridge as Address, abi: vaultAbi }]
+  const sequence = await ledger.readContract({
+    address: await ledger.readContract({ ...vault, functionName: 'references' }),
+    abi: parseAbi(['function sequenceOf(address) view returns (bytes32)']),
+    args: [from],
+    functionName: 'sequenceOf',
+  })
+  await approve(totalOf(orders))
+  const args = [orders.map(asDeposit), sequence] as const
+  return mined(ledger.writeContract({ ...vault, account, chain: null, functionName: 'depositMany', args }))
+}
+
 await play({
   async 'one reference'() {
     const inBatch = (order: Order) => sendBatch(trestle, { account, orders: [order] })
@@ -301,28 +327,67 @@ await play({
     }
   },
 
+  // A payroll is run from a file as a spreadsheet saves it, and from a clean copy.
+  async 'unclean references'() {
+    const spent = await spending(from)
+    const orderOf = (reference: string) => deposit({ to, amount: '10', reference })
+    const ways = [
+      (order: Order) => send(trestle, { account, order }),
+      (order: Order) => sendBatch(trestle, { account, orders: [order] }),
+      (order: Order) => authorize(trestle, { account, order }),
+    ]
+    for (const [unclean, clean, cause] of [
+      ['\uFEFFrow-1', 'row-1', 'byte order mark'],
+      ['row-2\r', 'row-2', 'carriage return'],
+      ['row-3 ', 'row-3', 'ends with a space'],
+      ['Jose\u0301', 'Jos\u00E9', 'NFC'],
+    ] as const) {
+      for (const way of ways) {
+        await assert.rejects(way(orderOf(unclean)), { name: 'RefusedError', message: new RegExp(`${cause}.*"${clean}"`) })
+      }
+    }
+    assert.equal(await spent(), 0)
+
+    // Clients once sent such references, in a batch or alone.
+    const batched = await payUnchecked(['\uFEFFrow-1', 'row-2\r', 'Jose\u0301'].map(orderOf))
+    const order = orderOf('row-3 ')
+    const { batches } = await authorize(trestle, { account, order: orderOf('for the history') })
+    await approve(10_000_000n)
+    const data = calldata(deployment, { order, from, validBefore: 2 ** 40, batches, signature: '0x' })
+    const alone = await mined(node('ashgrove').sendTransaction({ account, to: deployment.ashgrove.bridge, data, chain: null }))
+    for (const [unclean, clean, tx] of [
+      ['\uFEFFrow-1', 'row-1', batched],
+      ['row-2\r', 'row-2', batched],
+      ['row-3 ', 'row-3', alone],
+      ['Jose\u0301', 'Jos\u00E9', batched],
+    ] as const) {
+      assert.equal((await send(trestle, { account, order: orderOf(unclean) })).tx, tx)
+      for (const way of ways) {
+        await assert.rejects(way(orderOf(clean)), { name: 'RefusedError', message: new RegExp(`unclean form.*${tx}`) })
+      }
+    }
+    assert.equal(await spent(), 40)
+  },
+
+  // The node takes the first offer, which no block includes. It refuses the next five for a reason that no fee cures.
+  async 'refused for another reason'() {
+    const [tips, renumber] = [[] as bigint[], countingTens()]
+    const limited = through(async (call, forward) => {
+      if (call.method === 'eth_maxPriorityFeePerGas') return toHex(parseGwei('1'))
+      if (call.method !== 'eth_sendRawTransaction') return renumber(call, forward)
+      if (tips.push(parseTransaction(call.params?.[0] as Hex).maxPriorityFeePerGas ?? 0n) === 1) return zeroHash
+      if (tips.length <= 6) throw new Error('in-flight transaction limit reached for delegated accounts')
+      return forward(call)
+    })
+    await send(limited, { account, order: deposit({ to, amount: '2', reference: 'in flight' }) })
+    assert.ok(tips.length >= 7 && tips.slice(0, 7).every((tip) => tip < parseGwei('1.6')), `it offered ${tips}`)
+  },
+
   // The contracts let a caller that checks nothing reuse a reference in a batch. That must not hide the order that was paid.
   async 'reused label'() {
-    const [order, ledger] = [deposit({ to, amount: '10', reference: 'label' }), node('ashgrove')]
+    const order = deposit({ to, amount: '10', reference: 'label' })
     const { tx } = await send(trestle, { account, order })
-    const [vault, sender] = [
-      { address: deployment.ashgrove.bridge as Address, abi: vaultAbi },
-      { account, chain: null },
-    ]
-    const mined = async (hash: Hash) => assert.equal((await ledger.waitForTransactionReceipt({ hash })).status, 'success')
-    const address = await ledger.readContract({ ...vault, functionName: 'references' })
-    const sequence = await ledger.readContract({
-      address,
-      abi: parseAbi(['function sequenceOf(address) view returns (bytes32)']),
-      args: [from],
-      functionName: 'sequenceOf',
-    })
-    const reuse = { recipient: from, amount: 20_000_000n, lifetime: 0, ref: refOf('label') }
-    const dollar = { address: deployment.ashgrove.token as Address, abi: erc20Abi }
-    await mined(
-      await ledger.writeContract({ ...dollar, ...sender, functionName: 'approve', args: [vault.address, reuse.amount] }),
-    )
-    await mined(await ledger.writeContract({ ...vault, ...sender, functionName: 'depositMany', args: [[reuse], sequence] }))
+    await payUnchecked([{ ...order, to: from, amount: '20' }])
     assert.deepEqual(await send(trestle, { account, order }), { tx, repeat: true })
   },
 
