@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/accounts/abi/bind/v2"
@@ -17,7 +16,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
@@ -27,7 +25,7 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-const sdkScenes, webScenes = "sdk/test/faults.ts", "web/test/faults.ts"
+const sdkScenes, readingScenes, nonceScenes, webScenes = "sdk/test/faults.ts", "sdk/test/reading.ts", "sdk/test/nonces.ts", "web/test/faults.ts"
 
 // playScene runs one of the scenes in a TypeScript file.
 func (w *world) playScene(t *testing.T, file, scene string, env ...string) {
@@ -95,7 +93,7 @@ func TestTheSDKAnswersForTheOrder(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
 	w.playScenes(sdkScenes, []string{
 		"one reference", "reused label", "later date", "other sponsor", "shared transaction",
-		"old head", "dropped proposal", "stuck nonce", "own address",
+		"old head", "dropped proposal", "switched chain", "own address",
 	}, "CONTRACT_WALLET="+w.deployContractWallet().Hex())
 }
 
@@ -104,50 +102,42 @@ func TestTheSDKPaysNoReferenceAgainInAnotherSpelling(t *testing.T) {
 	w.playScene(t, sdkScenes, "unclean references")
 }
 
-func TestTheSDKRaisesNoFeeForARefusalThatNoFeeCures(t *testing.T) {
+func TestTheSDKAnswersAsOfABlock(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
-	w.playScene(t, sdkScenes, "refused for another reason")
+	w.playScenes(readingScenes, []string{"halted ledger", "lagging node", "another chain's block", "late tag", "old payment"})
+}
+
+func TestTheSDKSeesItsOwnPayment(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScenes(readingScenes, []string{"own payment at a lagging node", "own payment at the API", "replicas that cannot tell"})
+}
+
+func TestTheSDKRaisesOnlyTheFeesThatItShould(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScenes(nonceScenes, []string{"refused for another reason", "one in flight", "tip below the minimum", "waiting its turn"})
+}
+
+func TestTheSDKGetsPastWhateverBlocksItsKey(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScenes(nonceScenes, []string{"earlier run", "stranger", "large batch under a fee cap", "own lost reply", "lost transactions"})
+}
+
+func TestTheSDKLeavesOtherTransactionsAlone(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScenes(nonceScenes, []string{"healthy stranger", "wallet's cancellation"})
+}
+
+func TestTheSDKQueuesConcurrentCalls(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScenes(nonceScenes, []string{"thousands at once", "batches and approvals at once", "aborted in the queue"})
 }
 
 func TestTheSDKCopesWithNodesAndWallets(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
 	w.playScenes(sdkScenes, []string{
-		"old refusal", "other old refusals", "never indexed", "never indexed on an idle ledger", "slow denial", "sped up", "idle ledger",
-		"never indexed beside a replica that is behind", "emptied transaction", "finality tag", "tag of another branch",
-		"payment of another branch",
+		"old refusal", "other old refusals", "never indexed", "sped up", "idle ledger",
+		"emptied transaction", "finality tag", "payment of another branch",
 	})
-}
-
-func TestTheSDKDoesNotBelieveANodeThatHasJustBeenCutOff(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
-	w.playScene(t, sdkScenes, "just cut off")
-}
-
-// Bug outside-19.
-func TestTheSDKDoesNotBelieveANodeThatLagsALittle(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
-	w.playScene(t, sdkScenes, "node that lags a little")
-}
-
-func TestTheSDKWaitsForANewBlockOfTheRightChainAndNotForGood(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
-	w.playScenes(sdkScenes, []string{"switched chain", "stopped node and slow clock"})
-}
-
-func TestTheSDKGivesNoOldBalanceWithASlowClockOrOnAnIdleLedger(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
-	w.playScenes(sdkScenes, []string{"lagging node and slow clock", "cut off from an idle ledger", "nobody confirms the time"})
-}
-
-func TestTheSDKRestsNoRefusalOnAnOldBlock(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
-	w.playScenes(sdkScenes, []string{"node that lags answers again", "switched chain and back", "contract deployed since"},
-		"CONTRACT_WALLET="+w.deployContractWallet().Hex())
-}
-
-func TestTheSDKRestsNoRefusalOnAnOldTagOrAnotherChain(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
-	w.playScenes(sdkScenes, []string{"tag caught up since", "switched chain for a new block"})
 }
 
 func TestTheSDKJudgesARecipientAtTheNewBlock(t *testing.T) {
@@ -156,21 +146,11 @@ func TestTheSDKJudgesARecipientAtTheNewBlock(t *testing.T) {
 		"CONTRACT_WALLET="+w.deployContractWallet().Hex())
 }
 
-func TestTheSDKRestsNoRefusalOnTheTagOfANodeThatLags(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
-	w.playScene(t, sdkScenes, "tag of a node that lags")
-}
-
-func TestTheSDKStopsANewContractFromPayingItsOwnAddress(t *testing.T) {
-	if err := playWithContractWallet(t, "contract deployed after the head"); err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestTheSDKStopsAContractThatItsNodeLacksFromPayingItsOwnAddress(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
 	w.playScenes(sdkScenes, []string{
-		"contract deployed after all that the node has", "wallet that the node has no code for", "key that pays itself on an idle ledger",
+		"contract deployed after the head", "contract deployed after all that the node has", "wallet that the node has no code for",
+		"key that pays itself on an idle ledger",
 	}, "CONTRACT_WALLET="+w.deployContractWallet().Hex())
 }
 
@@ -183,89 +163,9 @@ func TestTheSDKLetsAnHonestWalletPayItsOwnAddress(t *testing.T) {
 	}, "CONTRACT_WALLET="+w.deployContractWallet().Hex())
 }
 
-func playWithContractWallet(t *testing.T, scene string) error {
-	t.Helper()
-	w := start(t, network.Options{Shape: withAPI()})
-	var output strings.Builder
-	process := networktest.TypeScript(t, sdkScenes, scene)
-	process.Env = append(process.Env, "NETWORK="+w.net.ManifestFile(), "CONTRACT_WALLET="+w.deployContractWallet().Hex())
-	process.Stdout, process.Stderr = &output, &output
-	if err := process.Run(); err != nil {
-		return fmt.Errorf("%w: %s", err, &output)
-	}
-	return nil
-}
-
 func TestTheSDKRepeatsAReadThatIsTornByMining(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
 	w.playScenes(sdkScenes, []string{"torn reads", "state of the next block"})
-}
-
-func TestTheSDKWaitsForTheSignersHead(t *testing.T) {
-	var output strings.Builder
-	process := networktest.TypeScript(t, "sdk/test/heads.test.ts")
-	process.Stdout, process.Stderr = &output, &output
-	if err := process.Run(); err != nil {
-		t.Fatalf("%v: %s", err, &output)
-	}
-}
-
-func TestTheSDKLinksAnOldPayment(t *testing.T) {
-	run := func(args ...string) error {
-		var output strings.Builder
-		process := networktest.TypeScript(t, "sdk/test/link.test.ts", args...)
-		process.Stdout, process.Stderr = &output, &output
-		if err := process.Run(); err != nil {
-			return fmt.Errorf("%w: %s", err, &output)
-		}
-		return nil
-	}
-	if err := run(); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "sdk-55", "too far back", run("month"))
-}
-
-func TestTheSDKGetsPastTheStuckTransactionOfAnEarlierRun(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
-	w.playScenes(sdkScenes, []string{"stuck payment", "stuck payment by nonce", "stuck stranger", "lying mempool", "own stuck attempt"})
-	t.Run("hidden mempool", func(t *testing.T) {
-		var output strings.Builder
-		process := networktest.TypeScript(t, sdkScenes, "hidden mempool")
-		process.Env, process.Stdout, process.Stderr = append(process.Env, "NETWORK="+w.net.ManifestFile()), &output, &output
-		found := process.Run()
-		if found != nil {
-			found = fmt.Errorf("%w: %s", found, &output)
-		}
-		knownbug.Expect(t, "sdk-4", "it waits behind the stuck transaction", found)
-	})
-}
-
-func TestTheSDKFindsItsOwnStuckTransactionInAHiddenMempool(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
-	w.playScenes(sdkScenes, []string{"remembered payment", "remembered and cancelled", "remembered and still given"})
-}
-
-func TestTheSDKOffersARememberedPaymentAgainWithCare(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
-	w.playScenes(sdkScenes, []string{"remembered in other words", "remembered and dropped", "remembered and uncounted"})
-}
-
-func TestTheSDKOffersNoReplacedPaymentWhileTwoNodesGiveNoNonce(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
-	w.playScenes(sdkScenes, []string{
-		"remembered and uncounted twice", "remembered and limited twice", "remembered and failed twice", "remembered beside dead nodes",
-	})
-}
-
-func TestTheSDKSpeedsUpAStuckBatchWithinTheNodesFeeCap(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
-	w.playScene(t, sdkScenes, "stuck batch under a fee cap")
-}
-
-func TestTheSDKRaisesOnlyTheFeesThatItShould(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
-	w.playScenes(sdkScenes, []string{"waiting its turn", "cancelled payment", "silent mempools"})
 }
 
 // A burn is dropped by a reorg, and an equal one takes its number, while the API's node stays on the old branch.

@@ -1,6 +1,8 @@
 import createClient, { type Client } from 'openapi-fetch'
+import { type AsOf, maxBlock, type Seen } from './blocks.ts'
 import { describe, TrestleError } from './errors.ts'
 import type { components, paths } from './generated/openapi.ts'
+import { Semaphore } from './semaphore.ts'
 
 /** Every reply of the API, by its name in the OpenAPI file. */
 export type Schemas = components['schemas']
@@ -9,14 +11,16 @@ export type Transfer = Schemas['Transfer']
 /** A typed client for every route: `await answer(api.GET('/v1/status'))`. */
 export type Api = Client<paths>
 
-/** An API request failed. Unless the status is 404, this says nothing about the transfer. */
+/** An API request failed. A 404 says that there is no such transfer up to `asOf`, and no other status says anything about it. */
 export class ApiError extends TrestleError {
   override name = 'ApiError'
   /** The HTTP status, or 0 if no replica could be reached. */
   readonly status: number
+  readonly asOf?: AsOf
 
-  constructor(status: number, message: string, options?: ErrorOptions) {
+  constructor(status: number, message: string, options?: ErrorOptions & { asOf?: AsOf }) {
     super(message, options)
+    this.asOf = options?.asOf
     this.status = status
   }
 
@@ -26,61 +30,66 @@ export class ApiError extends TrestleError {
   }
 }
 
+/** It leaves a replica the five seconds for which it waits for `min_block`. */
 const replicaTimeout = 10_000
-/** Before a replica says that there is no such transfer, it waits up to 25 s for new blocks. */
-const lookupTimeout = 30_000
+const maxOpenRequests = 64
 /** A placeholder for the URL of the replica that is tried. */
 const anyReplica = 'http://replica.invalid'
-/** Marks a request for which a status without the time is no answer. It is not sent. */
-export const needsTime = 'x-needs-time'
-/** Begins the refusal of a replica that has looked, and lacks only a new block to deny a transfer. */
-export const unseen = 'Nothing was found so far'
+/** The routes whose answers a payment changes. The others describe the bridge, and must answer while a replica lags. */
+const showsPayments = /^\/v1\/(transfers|transactions|quote)/
 
-/** Uses the replica that answered last, and fails over to the others when it is down, behind or rate limited. */
-export function createApi(urls: string | readonly string[]): Api {
+/**
+ * Uses the replica that answered last, and fails over to the others when it is down, behind or rate limited. It asks for answers
+ * that have reached the blocks in `seen`.
+ */
+export function createApi(urls: string | readonly string[], seen: Seen = { minBlock: '' }): Api {
   const replicas = [urls].flat().map((url) => url.replace(/\/$/, ''))
-  const fetchFromAny = async (request: Request): Promise<Response> => {
-    const timeout = /^\/v1\/(transfers|transactions)/.test(new URL(request.url).pathname) ? lookupTimeout : replicaTimeout
+  const turns = new Semaphore(maxOpenRequests)
+  const fetchFromAny = async ({ url, signal }: Request): Promise<Response> => {
+    const { pathname, searchParams } = new URL(url)
+    const minBlock = showsPayments.test(pathname) && maxBlock(seen.minBlock, searchParams.get('min_block') ?? '')
+    if (minBlock) searchParams.set('min_block', minBlock)
+    const path = [pathname, String(searchParams)].filter(Boolean).join('?')
     let failure: Response | undefined
-    let unsure: Response | undefined
     let stale: Response | undefined
     let cause: unknown = 'no replica is configured'
     for (const replica of [...replicas]) {
       try {
-        const signal = AbortSignal.any([request.signal, AbortSignal.timeout(timeout)])
-        const streamed = await fetch(replica + request.url.slice(anyReplica.length), { signal })
-        const body = await streamed.text()
-        const response = new Response(body, streamed)
-        if (response.status === 503 && body.includes(unseen)) unsure = response
-        else if (response.status >= 500 || response.status === 429) failure = response
-        else if (isBehind(body) || (request.headers.has(needsTime) && !hasTime(body))) stale ??= response
+        const { response, body } = await turns.run(() => fetchWhole(replica + path, signal), { signal })
+        if (response.status >= 500 || response.status === 429) failure = response
+        else if (isBehind(body)) stale ??= response
         else return response
       } catch (error) {
         cause = error
       }
       replicas.push(...replicas.splice(replicas.indexOf(replica), 1))
     }
-    const lastResort = stale ?? unsure ?? failure
+    const lastResort = stale ?? failure
     if (lastResort) return lastResort
     throw new ApiError(0, `The API cannot be reached: ${describe(cause)}`, { cause })
   }
   return createClient<paths>({ baseUrl: anyReplica, fetch: fetchFromAny })
 }
 
-function isBehind(body: string): boolean {
-  try {
-    return JSON.parse(body).as_of.behind === true
-  } catch {
-    return false // Not every reply has `as_of`.
-  }
+async function fetchWhole(url: string, signal: AbortSignal): Promise<{ response: Response; body: string }> {
+  const streamed = await fetch(url, { signal: AbortSignal.any([signal, AbortSignal.timeout(replicaTimeout)]) })
+  const body = await streamed.text()
+  return { response: new Response(body, streamed), body }
 }
 
-/** A status lacks the time if its replica does not hear three signers. */
-const hasTime = (status: string) => status.includes('"time":')
+function isBehind(body: string): boolean {
+  try {
+    const { as_of, behind } = JSON.parse(body) // The status of a replica that is catching up names no blocks.
+    return (behind ?? as_of.behind) === true
+  } catch {
+    return false // A problem has no `as_of`, unless it is a 404.
+  }
+}
 
 /** Returns the body of a response, or throws an {@link ApiError}. */
 export async function answer<Body>(request: Promise<{ data?: Body; error?: unknown; response: Response }>): Promise<Body> {
   const { data, error, response } = await request
   if (data !== undefined) return data
-  throw new ApiError(response.status, Object(error).detail ?? `The API answered with status ${response.status}.`)
+  const { detail = `The API answered with status ${response.status}.`, as_of: asOf } = Object(error)
+  throw new ApiError(response.status, detail, { asOf })
 }

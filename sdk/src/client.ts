@@ -1,6 +1,9 @@
-import { type Address, type Chain, type Client, createClient, defineChain, type Hash, type Transport } from 'viem'
+import { type Address, type Chain, type Client, createClient, defineChain, type Transport } from 'viem'
 import { type Api, createApi } from './api.ts'
+import type { Seen, Side } from './blocks.ts'
 import { RefusedError } from './errors.ts'
+import type { Semaphore } from './semaphore.ts'
+import { shared } from './shared.ts'
 import { repeatingTornReads } from './torn.ts'
 
 /** `deposits` go from Ashgrove to Brindle, and `payouts` come back. */
@@ -13,7 +16,7 @@ export type Deployment = { ashgrove: End; brindle: End }
 export type Config = {
   /** The deployment decides where money goes, so keep your own copy and do not fetch it from an API. */
   deployment: Deployment
-  /** The API's replicas, for quotes, for following transfers, and for the time that a balance or a refusal needs. Sending needs none. */
+  /** The API's replicas, for quotes and for following transfers. Sending and balances need none. */
   api?: string | readonly string[]
   /** Nodes that you trust, or a browser wallet. Sending needs the source's, and checks the destination if it has that too. */
   ashgrove?: Transport
@@ -26,14 +29,22 @@ export type Config = {
   maxHeadAge?: number
 }
 
+/** What the calls that one account pays for share, while there are any. */
+export type Payer = {
+  calls: number
+  turns: Semaphore
+  /** The nonces that those calls are using. */
+  nonces: Set<number>
+  /** What they will take from the account's allowance. */
+  spending: bigint
+}
+
 export type Ledger = End & {
+  side: Side
   name: string
   node: Client<Transport, Chain, undefined>
   maxFee: bigint
-  /** The hashes of the transactions that may still be pending, with their nonces. A node that hides its mempool still gives those. */
-  signed: Map<Address, Map<Hash, number>>
-  /** Runs tasks one at a time, so that two payments never choose the same nonce. */
-  inTurn<T>(task: () => Promise<T>): Promise<T>
+  payers: Map<Address, Payer>
 }
 
 /** The first argument of every action. It holds no key, and no state that has to survive a restart. */
@@ -41,6 +52,7 @@ export type Trestle = {
   deployment: Deployment
   api: Api
   ledgers: Record<Direction, Ledger | undefined>
+  seen: Seen
   pollingInterval: number
   maxHeadAge: number
 }
@@ -55,34 +67,32 @@ export function createTrestle({
   maxHeadAge = 60,
 }: Config): Trestle {
   const maxFee = BigInt(Math.round(maxFeeGwei * 1e9))
+  const seen = { minBlock: '' }
   return {
     deployment,
-    api: createApi(api),
+    seen,
+    api: createApi(api, seen),
     ledgers: {
-      deposits: ashgrove && openLedger('Ashgrove', deployment.ashgrove, ashgrove, maxFee),
-      payouts: brindle && openLedger('Brindle', deployment.brindle, brindle, maxFee),
+      deposits: ashgrove && openLedger('ashgrove', deployment.ashgrove, ashgrove, maxFee),
+      payouts: brindle && openLedger('brindle', deployment.brindle, brindle, maxFee),
     },
     pollingInterval,
     maxHeadAge,
   }
 }
 
-function openLedger(defaultName: string, end: End, transport: Transport, maxFee: bigint): Ledger {
-  const name = end.name ?? defaultName
+function openLedger(side: Side, end: End, given: Transport, maxFee: bigint): Ledger {
+  const name = end.name ?? { ashgrove: 'Ashgrove', brindle: 'Brindle' }[side]
   const nativeCurrency = { name: 'Coin', symbol: 'COIN', decimals: 18 }
   const chain = defineChain({ id: end.chain_id, name, nativeCurrency, rpcUrls: { default: { http: [] } } })
-  let last: Promise<unknown> = Promise.resolve()
+  const transport = shared(repeatingTornReads(given, end.chain_id))
   return {
     ...end,
+    side,
     name,
     maxFee,
-    signed: new Map(),
-    node: createClient({ chain, transport: repeatingTornReads(transport, end.chain_id), ccipRead: false, cacheTime: 0 }),
-    inTurn(task) {
-      const result = last.then(task, task)
-      last = result
-      return result
-    },
+    payers: new Map(),
+    node: createClient({ chain, transport, ccipRead: false, cacheTime: 0 }),
   }
 }
 
@@ -91,4 +101,9 @@ export function sourceOf(trestle: Trestle, direction: Direction): Ledger {
   const ledger = trestle.ledgers[direction]
   if (ledger) return ledger
   throw new RefusedError(`Sending ${direction} needs a transport for ${direction === 'deposits' ? 'ashgrove' : 'brindle'}.`)
+}
+
+/** The ledger on which a direction's transfers end, if the client has a transport for it. */
+export function destinationOf(trestle: Trestle, direction: Direction): Ledger | undefined {
+  return trestle.ledgers[direction === 'deposits' ? 'payouts' : 'deposits']
 }

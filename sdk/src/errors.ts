@@ -1,3 +1,5 @@
+import type { AsOf } from './blocks.ts'
+
 /** The base of every error that the SDK raises. The message says what happened, where the money is, and what to do. */
 export class TrestleError extends Error {
   override name = 'TrestleError'
@@ -6,6 +8,13 @@ export class TrestleError extends Error {
 /** This call sent nothing. An earlier call that ended with an {@link UnconfirmedError} may still be in the mempool. */
 export class RefusedError extends TrestleError {
   override name = 'RefusedError'
+  /** The block that shows the reason, if the reason is the ledger's state. */
+  asOf?: AsOf
+}
+
+/** The node's newest block is too old, or comes before a payment that the caller must see. This call sent nothing. */
+export class CannotTellError extends TrestleError {
+  override name = 'CannotTellError'
 }
 
 /** The payment may or may not go through. To find out safely, call again with the same order or batch. */
@@ -39,9 +48,12 @@ export class FailingAuthorizationError extends UnconfirmedError {
   }
 }
 
-/** Describes any error in one sentence, without the request and the links that viem appends. */
+/** Describes any error in one line, with the node's or the wallet's own words, and without the request that viem appends. */
 export function describe(error: unknown): string {
-  const { shortMessage, message } = Object(error)
-  const [line = ''] = String(shortMessage ?? message ?? error).split('\n')
-  return line.endsWith('.') ? line : `${line}.`
+  const { shortMessage, details, message } = Object(error)
+  const lines = [shortMessage ?? message ?? error, shortMessage && details].filter(Boolean).map((text) => {
+    const [line = ''] = String(text).split('\n')
+    return /[.!?]$/.test(line) ? line : `${line}.`
+  })
+  return [...new Set(lines)].join(' ')
 }

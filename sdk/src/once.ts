@@ -1,12 +1,22 @@
-// The loop that every way of sending shares.
+// What every way of sending shares.
 import { type Address, encodeFunctionData, type Hex } from 'viem'
 import { call } from 'viem/actions'
+import { addressOf, type Signer } from './account.ts'
+import { admit } from './admit.ts'
+import { type ReadOptions, remember } from './blocks.ts'
 import type { Ledger, Trestle } from './client.ts'
 import { dollarAbi } from './generated/abi.ts'
-import { admit, allowance, ifReverted, laneOf, statusOf, unlessStale } from './ledger.ts'
+import type { Head } from './head.ts'
+import type { Job, Step } from './job.ts'
+import { allowance, ifReverted, laneOf, statusOf } from './ledger.ts'
+import { admitContract, admitOwnAddress, provesKey } from './own.ts'
 import type { PaymentLookup, Sent } from './paid.ts'
-import { contractCheck, HasSigned } from './signer.ts'
-import { type Abortable, type Attempts, type Head, type IdempotentCall, type Signer, type Step, transact } from './transact.ts'
+import type { Abortable } from './poll.ts'
+import { transact } from './transact.ts'
+import { inTurn, type Needs } from './turns.ts'
+
+/** Who pays for the gas. */
+export type SenderOptions = Abortable & ReadOptions & { account: Signer }
 
 /** What a batch pays for one more Queued event. */
 const gasPerLog = 7_000n
@@ -19,20 +29,24 @@ const gwei = 1_000_000_000n
  */
 export async function sendOnce(
   trestle: Trestle,
-  { account, signal, isSponsored }: Abortable & { account: Signer; isSponsored?: boolean },
+  { account, ...options }: SenderOptions & Needs & Pick<Job, 'isSponsored'>,
   lookup: PaymentLookup,
   next: (head: Head) => Promise<Step | Hex>,
 ): Promise<Sent> {
-  const { source, orders } = lookup
-  const isContract = contractCheck(source, account, lookup.from)
+  const { source, from, orders } = lookup
   let isAdmitted = false
-  const payment: IdempotentCall = {
-    signal,
-    isSponsored,
+  const job: Job = {
+    ...options,
     check: (head) => lookup.check(head),
     async next(head) {
-      if (!isAdmitted) await admit(trestle, lookup, head, isContract)
-      isAdmitted = true
+      if (!isAdmitted) {
+        await admit(trestle, lookup, head)
+        isAdmitted = true
+        if (!(await admitOwnAddress(trestle, lookup, account, head))) {
+          if (!(await provesKey(source, account, from))) await admitContract(trestle, lookup, false)
+          return undefined // The node may have dropped the block's state while the wallet's owner signed.
+        }
+      }
       const [data, status] = await Promise.all([next(head), statusOf(source, head.hash)])
       if (typeof data !== 'string') return data
 
@@ -44,18 +58,15 @@ export async function sendOnce(
       return { to: source.bridge, data, value, spareGas: BigInt(runs) * gasPerLog }
     },
   }
-  const attempt = (): Promise<Attempts> => {
-    isAdmitted = false // SECURITY: the block of a refusal may have lacked the sender's code.
-    return transact(trestle, source, account, payment).catch((error) =>
-      error instanceof HasSigned ? attempt() : Promise.reject(error),
-    )
-  }
-  return lookup.result(await unlessStale(trestle, signal, attempt))
+  const attempts = await inTurn(source, addressOf(account), options, (payer) => transact(trestle, source, account, payer, job))
+  const sent = lookup.result(attempts)
+  remember(trestle.seen, sent.minBlock)
+  return sent
 }
 
 /** Returns the next step towards letting the contract take exactly the amount needed, unless it already may. */
 export async function approval(source: Ledger, owner: Address, needed: bigint, head: Head): Promise<Step | undefined> {
-  const allowed = await allowance(source, owner, head)
+  const allowed = await allowance(source, owner, head.hash)
   if (allowed >= needed) return undefined
   const approve = (amount: bigint) =>
     encodeFunctionData({ abi: dollarAbi, functionName: 'approve', args: [source.bridge, amount] })

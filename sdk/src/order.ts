@@ -30,11 +30,9 @@ export function burn(order: Omit<Order, 'direction' | 'lifetime' | 'ignoreQueue'
 }
 
 /** Refuses an order that is invalid whatever the state of the ledgers. */
-export function validate({ ashgrove, brindle }: Deployment, order: Order): void {
-  const { direction, to, amount, reference, lifetime } = order
-  if (direction !== 'deposits' && direction !== 'payouts') {
-    throw new RefusedError(`"${direction}" is not a direction. Make orders with deposit() or burn().`)
-  }
+export function validate(deployment: Deployment, order: Order): void {
+  const { to, reference } = order
+  validateTerms(deployment, { ...order, to: to ?? '' })
   if (typeof reference !== 'string' || reference === '') {
     throw new RefusedError('The order has no reference, which is what keeps it from being paid twice.')
   }
@@ -42,10 +40,22 @@ export function validate({ ashgrove, brindle }: Deployment, order: Order): void 
   if (/\p{Surrogate}/u.test(reference)) {
     throw new RefusedError(`The reference ${JSON.stringify(reference)} is not valid Unicode. Was it cut within a character?`)
   }
-  if (!isAddress(to)) {
+}
+
+/** What a quote is for. */
+export type Terms = Pick<Order, 'direction' | 'amount' | 'lifetime'> & { to?: Address }
+
+export function validateTerms({ ashgrove, brindle }: Deployment, { direction, to, amount, lifetime }: Terms): void {
+  if (direction !== 'deposits' && direction !== 'payouts') {
+    throw new RefusedError(`"${direction}" is not a direction. Make orders with deposit() or burn().`)
+  }
+  if (to !== undefined && !isAddress(to)) {
     throw new RefusedError(`"${to}" is not an address, or its checksum is wrong.`)
   }
-  if ([zeroAddress, ashgrove.bridge, ashgrove.token, brindle.bridge, brindle.token].some((end) => isAddressEqual(end, to))) {
+  if (
+    to &&
+    [zeroAddress, ashgrove.bridge, ashgrove.token, brindle.bridge, brindle.token].some((end) => isAddressEqual(end, to))
+  ) {
     throw new RefusedError(`${to} is the zero address or a contract of the bridge, so nobody could spend what it got.`)
   }
   toUnits(amount) // It throws unless the amount is well formed.

@@ -1,22 +1,26 @@
 // Whether a sender's references have been paid, by any way of sending. Every way of sending asks here first, and then names
 // the history that was checked, so that the contract refuses the call if that is out of date.
 import { type Address, encodeAbiParameters, type Hash, isAddressEqual, keccak256, zeroAddress, zeroHash } from 'viem'
-import { readContract } from 'viem/actions'
+import { getBlock, readContract } from 'viem/actions'
 import { fromUnits, toUnits } from './amount.ts'
+import type { AsOf, MinBlock } from './blocks.ts'
 import type { Ledger } from './client.ts'
 import { RefusedError, UnconfirmedError } from './errors.ts'
 import { referencesAbi, vaultAbi } from './generated/abi.ts'
+import { type Head, refuse } from './head.ts'
 import { batchesOf, type History, inGroups, missingLog, type Payment, sentIn } from './history.ts'
-import { areFinal, checkOnBranch } from './ledger.ts'
+import type { Attempts, Progress } from './job.ts'
+import { statusOf, taggedBlock } from './ledger.ts'
 import type { Order } from './order.ts'
 import { cleanReference, referenceProblem, refOf, spell, twinsOf } from './reference.ts'
-import type { Attempts, Head, Progress } from './transact.ts'
 
 /** The transaction that carried a payment. It is in a block, but a reorg may yet undo it. */
 export type Sent = {
   tx: Hash
   /** Another call had paid it, and this one moved no money. It is false once a wallet has taken this call's order. */
   repeat: boolean
+  /** The payment's block. Pass it to a read by another client or process, so that the answer shows the payment. */
+  minBlock: MinBlock
   /** Set if a predecessor or a successor of this bridge carried the payment. It is that bridge's address on the source. */
   otherBridge?: Address
 }
@@ -39,6 +43,7 @@ export class PaymentLookup {
   #payments = new Map<Hash, Payment>()
   /** A payment from a transaction that paid exactly as all the orders say, if there is one. */
   #whole?: Payment
+  #asOf?: AsOf
 
   /** The orders are of one direction, with distinct references. */
   constructor(source: Ledger, from: Address, orders: readonly [Order, ...Order[]]) {
@@ -74,12 +79,15 @@ export class PaymentLookup {
     if (this.#payments.size === 0) {
       // SECURITY: an unclean reference looks like its clean form, so it may name only a payment that has been made already.
       const problem = this.orders.map(({ reference }) => referenceProblem(reference)).find(Boolean)
-      if (problem) throw new RefusedError(problem)
+      if (problem) refuse(head, problem)
       this.history = history
       return 'undone'
     }
-    await checkOnBranch(this.source, [...this.#payments.values()], head)
-    return this.#whole || (await areFinal(this.source, [...this.#payments.values()], head)) ? 'done' : 'contested'
+    const payments = [...this.#payments.values()]
+    const isSettled = this.#whole !== undefined || (await areFinal(this.source, payments, head))
+    await checkStanding(this.source, payments)
+    this.#asOf = head.asOf
+    return isSettled ? 'done' : 'contested'
   }
 
   /** What a batch must name. It is computed locally, so that it is certain to describe the history that was checked. */
@@ -92,9 +100,10 @@ export class PaymentLookup {
   result(sent?: Attempts): Sent {
     const hashes = sent?.hashes ?? []
     if (this.#whole) {
-      const { tx, endpoint } = this.#whole
+      const { tx, block, endpoint } = this.#whole
       const isOurs = hashes.includes(tx) || (sent?.isOpaque && hashes.length > 0)
-      return { tx, repeat: !isOurs, ...(isAddressEqual(endpoint, this.source.bridge) ? {} : { otherBridge: endpoint }) }
+      const elsewhere = isAddressEqual(endpoint, this.source.bridge) ? {} : { otherBridge: endpoint }
+      return { tx, repeat: !isOurs, minBlock: `${this.source.side}:${block}`, ...elsewhere }
     }
     const paid = [...this.#payments.values()].map(({ ref, amount, recipient, tx }) => {
       const text = this.#texts.get(ref) ?? ''
@@ -102,7 +111,8 @@ export class PaymentLookup {
       return `The reference ${spell(text)}${twin} has already paid ${fromUnits(amount)} to ${recipient}, in transaction ${tx}.`
     })
     if (hashes.length > 0) throw new UnconfirmedError(paid.join(' '))
-    throw new RefusedError(`${paid.join(' ')} Leave out what is paid, and give each new payment a new reference.`)
+    const refusal = new RefusedError(`${paid.join(' ')} Leave out what is paid, and give each new payment a new reference.`)
+    throw Object.assign(refusal, { asOf: this.#asOf }) // Those payments are final, so the block's age does not matter.
   }
 
   /** Finds the transfers of the references that the contract has marked, in the blocks that the marks name. */
@@ -143,5 +153,28 @@ export class PaymentLookup {
         asOrdered.add(payment.ref)
     }
     if (asOrdered.size === this.#byRef.size) this.#whole = sent[0]
+  }
+}
+
+/** Whether the bridge takes all of some payments for final. The rule is that of Confirmations in the Go package `protocol`. */
+async function areFinal(ledger: Ledger, payments: readonly Payment[], head: Head): Promise<boolean> {
+  const { confirmations, finalityTag } = await statusOf(ledger, head.hash)
+  const { current, previous, changedAt } = confirmations
+  const tagged = finalityTag === 0 ? head : await taggedBlock(ledger, finalityTag)
+  return payments.every(({ lane, block }) => {
+    const depth = (depths: readonly number[]) => BigInt(depths[finalityTag === 0 ? lane : 2] ?? Math.max(...depths))
+    const isDeep = head.number + 1n >= block + depth(current) && head.number + 1n >= changedAt + depth(previous)
+    return isDeep && block <= tagged.number
+  })
+}
+
+/** Logs and tags are asked for by number and by name, so a reorg between two reads can mix branches. This notices that. */
+async function checkStanding({ node, name }: Ledger, payments: readonly Payment[]): Promise<void> {
+  for (const [hash, blockNumber] of new Map(payments.map(({ blockHash, block }) => [blockHash, block]))) {
+    if ((await getBlock(node, { blockNumber })).hash !== hash) {
+      throw new Error(
+        `The node of ${name} showed a payment in block ${blockNumber} of another branch than it has now. Try again.`,
+      )
+    }
   }
 }

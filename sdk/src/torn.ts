@@ -1,8 +1,7 @@
 // While anvil mines a block, it can answer a read at the block before from the new block's state. If it also keeps the old
 // block's time, the time since the caps were last spent is negative, and the call reverts. The same read is right once the
 // block is complete. The rules are those of the Go package `ethrpc`.
-import { BaseError, type EIP1193RequestFn, isHex, type Transport } from 'viem'
-import { sleep } from './sleep.ts'
+import { BaseError, type EIP1193RequestFn, type Hex, isHex, type Transport, withRetry } from 'viem'
 
 /** The revert data of Solidity's Panic(0x11). */
 const underflow = `0x4e487b71${'11'.padStart(64, '0')}`
@@ -29,15 +28,12 @@ export function repeatingTornReads(transport: Transport, chainId: number): Trans
   }
 }
 
-async function pastUnderflow(read: () => Promise<unknown>): Promise<unknown> {
-  for (let retries = 0; ; retries++) {
-    try {
-      return await read()
-    } catch (error) {
-      if (retries === maxRetries || revertData(error) !== underflow) throw error
-    }
-    await sleep(firstRetry << retries)
-  }
+function pastUnderflow(read: () => Promise<unknown>): Promise<unknown> {
+  return withRetry(read, {
+    retryCount: maxRetries,
+    delay: ({ count }) => firstRetry << count,
+    shouldRetry: ({ error }) => revertData(error) === underflow,
+  })
 }
 
 /** Repeats a read until it has the same result twice in a row. A revert is a result. */
@@ -52,7 +48,7 @@ async function untilSteady(read: () => Promise<unknown>): Promise<unknown> {
 }
 
 /** A wallet may wrap the node's error in the data of its own. */
-function revertData(error: unknown): string | undefined {
+export function revertData(error: unknown): Hex | undefined {
   const dataOf = (inner: unknown) => [Object(inner).data, Object(Object(inner).data).data].find((data) => isHex(data))
   return dataOf(error instanceof BaseError ? error.walk((inner) => dataOf(inner) !== undefined) : error)
 }

@@ -35,7 +35,7 @@ const trestle = createTrestle(config)
 
 const wallet = (n: number) => privateKeyToAccount(wallets[n - 1].private_key)
 const stranger = () => privateKeyToAccount(generatePrivateKey())
-const tokensOf = (address: Address) => balance(trestle, { direction: 'payouts', address })
+const tokensOf = async (address: Address) => (await balance(trestle, { direction: 'payouts', address })).amount
 const stored = <T>(value: T): T => JSON.parse(JSON.stringify(value))
 const refusal = (message: RegExp) => ({ name: 'RefusedError', message })
 
@@ -59,7 +59,7 @@ test('it takes the same references for clean as the Go client does', () => {
   for (const { text, twins: want } of twins) assert.deepEqual(twinsOf(text), want)
 })
 
-test('a status without the time is not held up by the other replicas', async (t) => {
+test('a degraded status is not held up by the other replicas', async (t) => {
   const fetching = t.mock.method(globalThis, 'fetch', async () => Response.json({ health: 'degraded', reason: 'quorum' }))
   const { data } = await createTrestle({ ...config, api: ['http://first.invalid', 'http://hanging.invalid'] }).api.GET(
     '/v1/status',
@@ -72,7 +72,8 @@ test('the SDK', { concurrency: true }, async (t) => {
     t.test('knows a reference that the Go client has paid, and refuses to pay it otherwise', async () => {
       const account = wallet(1)
       const order = deposit({ to: account.address, amount: '7.25', reference: '0x1234' })
-      assert.deepEqual(await send(trestle, { account, order }), { tx: process.env.PAID_BY_GO, repeat: true })
+      const { tx, repeat } = await send(trestle, { account, order })
+      assert.deepEqual({ tx, repeat }, { tx: process.env.PAID_BY_GO, repeat: true })
       await assert.rejects(send(trestle, { account, order: { ...order, amount: '7.26' } }), refusal(/has already paid 7.25 to/))
     }),
 
@@ -95,6 +96,17 @@ test('the SDK', { concurrency: true }, async (t) => {
       for (const [fault, message] of cases) {
         await assert.rejects(send(trestle, { account, order: { ...order, ...fault } }), refusal(message))
       }
+      // The quote agrees. It knows no sender, and no reference.
+      for (const [fault] of cases.filter(([{ reference, direction }]) => reference === undefined && !direction)) {
+        const verdict = await quote(trestle, { ...order, ...fault }).then(
+          ({ would_expire, recipient_refused }) => would_expire || recipient_refused,
+          ({ name }) => name === 'RefusedError',
+        )
+        assert.ok(verdict, `the quote allows ${JSON.stringify(fault)}`)
+      }
+      const patient = { ...order, amount: '250000', lifetime: 3 * 86_400 }
+      assert.equal((await quote(trestle, patient)).would_expire, false)
+      await authorize(trestle, { account, order: patient })
       const crossed = createTrestle({ ...config, ashgrove: config.brindle })
       await assert.rejects(send(crossed, { account, order }), refusal(/is on chain/))
       assert.equal((await quote(trestle, { ...order, amount: '1000.01' })).lane, 1)
@@ -114,8 +126,8 @@ test('the SDK', { concurrency: true }, async (t) => {
           submit(trestle, { account: payer, authorization: altered }),
           refusal(/would reject it with [A-Z]\w+\(/),
         )
-        const { tx } = await submit(trestle, { account: payer, authorization })
-        assert.deepEqual(await submit(trestle, { account: payer, authorization }), { tx, repeat: true })
+        const { tx, minBlock } = await submit(trestle, { account: payer, authorization })
+        assert.deepEqual(await submit(trestle, { account: payer, authorization }), { tx, minBlock, repeat: true })
         assert.equal((await wait(trestle, { tx, final: true }))[0]?.stage, stage)
       }
       assert.equal(await tokensOf(sender.address), '30')
@@ -128,11 +140,11 @@ test('the SDK', { concurrency: true }, async (t) => {
         [burn, 20, 'released', '200'],
       ] as const) {
         const orders = Array.from({ length: count }, (_, n) => make({ to: account.address, amount: '2', reference: `row ${n}` }))
-        const { tx } = await sendBatch(trestle, { account, orders })
-        assert.deepEqual(await sendBatch(trestle, { account, orders }), { tx, repeat: true })
+        const { tx, minBlock } = await sendBatch(trestle, { account, orders })
+        assert.deepEqual(await sendBatch(trestle, { account, orders }), { tx, minBlock, repeat: true })
         const unpaid = make({ to: account.address, amount: '2', reference: 'unpaid' })
         const altered = (...orders: Order[]) => sendBatch(trestle, { account, orders })
-        assert.deepEqual(await altered(...orders.slice(0, 2)), { tx, repeat: true })
+        assert.deepEqual(await altered(...orders.slice(0, 2)), { tx, minBlock, repeat: true })
         await assert.rejects(altered(...orders.slice(0, 1), unpaid), refusal(/"row 0" has already paid 2 to/))
         const stages = (await wait(trestle, { tx })).map((transfer) => transfer.stage)
         assert.deepEqual(stages, Array(count).fill(stage))

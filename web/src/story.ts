@@ -18,6 +18,7 @@ const stages: Record<Transfer['stage'], [string, Tone]> = {
   confirming: ['Confirming', 'busy'],
   signing: ['Being signed', 'busy'],
   ready: ['Delivering', 'busy'],
+  held: ['On hold', 'warn'],
   refunding: ['Being refunded', 'warn'],
   minted: ['Delivered', 'good'],
   released: ['Delivered', 'good'],

@@ -1,14 +1,18 @@
 import { type Address, domainSeparator, type Hash, type Hex, hashTypedData, type TypedDataDefinition } from 'viem'
 import { readContract } from 'viem/actions'
+import { addressOf, isByKey, type Signer, sign } from '../account.ts'
+import { admit } from '../admit.ts'
 import { toUnits } from '../amount.ts'
+import type { ReadOptions } from '../blocks.ts'
 import { type Ledger, sourceOf, type Trestle } from '../client.ts'
 import { RefusedError, UnconfirmedError } from '../errors.ts'
 import { dollarAbi } from '../generated/abi.ts'
-import { admit, admitKeyless, allowance, checkChain, hasEip3009, ifCurrent, prefersAllowance, unlessStale } from '../ledger.ts'
+import { type Head, refuse } from '../head.ts'
+import { allowance, checkChain, hasEip3009, prefersAllowance } from '../ledger.ts'
 import { asBurn, asDeposit, type Order, validate } from '../order.ts'
+import { admitContract, admitOwnAddress } from '../own.ts'
 import { PaymentLookup } from '../paid.ts'
-import { isByKey, saysContract, sign } from '../signer.ts'
-import { addressOf, checkAtHead, contested, type Head, type Signer } from '../transact.ts'
+import { checkAtHead, contested } from '../transact.ts'
 
 /** An order signed by its sender, as plain JSON. Anyone may submit it and pay its gas, and nobody can alter it. */
 export type Authorization = {
@@ -22,7 +26,7 @@ export type Authorization = {
   tokenSignature?: Hex
 }
 
-export type AuthorizeParameters = {
+export type AuthorizeParameters = ReadOptions & {
   account: Signer
   order: Order
   /** How many seconds the authorization stays valid. The default is an hour. */
@@ -62,44 +66,38 @@ const types = {
  * Validates and signs an order, without any gas. An order is paid once however often it is signed. If it has been paid already,
  * nothing is signed, and `submit` of the result returns the transaction that paid.
  */
-export function authorize(trestle: Trestle, parameters: AuthorizeParameters): Promise<Authorization> {
-  return unlessStale(trestle, undefined, () => authorizeAtHead(trestle, parameters))
-}
-
-async function authorizeAtHead(trestle: Trestle, { account, order, validFor }: AuthorizeParameters): Promise<Authorization> {
+export async function authorize(
+  trestle: Trestle,
+  { account, order, validFor, minBlock }: AuthorizeParameters,
+): Promise<Authorization> {
   validate(trestle.deployment, order)
   const [source, from] = [sourceOf(trestle, order.direction), addressOf(account)]
   await checkChain(source)
   const lookup = new PaymentLookup(source, from, [order])
-  const { head, progress } = await checkAtHead(source, (head) => lookup.check(head))
+  const { head, progress } = await checkAtHead(trestle, source, { minBlock, check: (head) => lookup.check(head) })
   if (progress === 'contested') throw new UnconfirmedError(contested)
   const authorization = unsigned(lookup, head, validFor)
   if (progress === 'done') {
     lookup.result() // It throws if the reference has paid something else.
     return { ...authorization, validBefore: 0 }
   }
-  let isTakenForKey = false // That is, for want of any code.
-  await admit(trestle, lookup, head, async () => {
-    isTakenForKey = !saysContract(account)
-    return !isTakenForKey
-  })
+  await admit(trestle, lookup, head)
+  const isAdmitted = await admitOwnAddress(trestle, lookup, account, head)
 
   const needsTokenSignature =
     order.direction === 'deposits' &&
-    !((await prefersAllowance(source, from)) && (await allowance(source, from, head)) >= toUnits(order.amount))
+    !((await prefersAllowance(source, from)) && (await allowance(source, from, head.hash)) >= toUnits(order.amount))
   if (needsTokenSignature && !(await hasEip3009(source))) {
-    const refusal = new RefusedError(
+    refuse(
+      head,
       `This dollar token cannot be moved by a signature (EIP-3009), so ${from} must first approve the Vault, ${source.bridge}, ` +
         `for ${order.amount}. Or send the deposit from that account, which approves it.`,
     )
-    ifCurrent(trestle, source, head)(refusal)
   }
   const typed = typedOrder(trestle, authorization)
   authorization.signature = await sign(source, account, typed)
   // A wallet does not say that its account is a contract, but its signature does.
-  if (isTakenForKey && !(await isByKey(from, typed, authorization.signature))) {
-    await admitKeyless(trestle, lookup)
-  }
+  if (!isAdmitted && !(await isByKey(from, typed, authorization.signature))) await admitContract(trestle, lookup, false)
   if (needsTokenSignature) authorization.tokenSignature = await signForToken(trestle, account, authorization)
   return authorization
 }
@@ -139,8 +137,10 @@ export async function signForToken(trestle: Trestle, account: Signer, authorizat
 
 /** Finds the token's EIP-712 version. Tokens expose it in different ways, but all expose the domain separator. */
 async function dollarDomain({ node, token: address, chain_id: chainId }: Ledger) {
-  const name = await readContract(node, { address, abi: dollarAbi, functionName: 'name' })
-  const separator = await readContract(node, { address, abi: dollarAbi, functionName: 'DOMAIN_SEPARATOR' })
+  const [name, separator] = await Promise.all([
+    readContract(node, { address, abi: dollarAbi, functionName: 'name' }),
+    readContract(node, { address, abi: dollarAbi, functionName: 'DOMAIN_SEPARATOR' }),
+  ])
   for (const version of ['1', '2']) {
     const domain = { name, version, chainId, verifyingContract: address }
     if (domainSeparator({ domain }) === separator) return domain

@@ -1,17 +1,21 @@
 import type { Address } from 'viem'
-import { getBlock } from 'viem/actions'
 import { type Amount, fromUnits } from '../amount.ts'
+import type { AsOf, ReadOptions } from '../blocks.ts'
 import { type Direction, sourceOf, type Trestle } from '../client.ts'
-import { checkChain, newBlock, tokenBalance } from '../ledger.ts'
+import { checkCurrent, readHead } from '../head.ts'
+import { checkChain, tokenBalance } from '../ledger.ts'
+import type { Abortable } from '../poll.ts'
 
-/** What an address could send in a direction: its dollars on Ashgrove, or its backed tokens on Brindle. It waits for a new block. */
-export async function balance(
-  trestle: Trestle,
-  { direction, address }: { direction: Direction; address: Address },
-): Promise<Amount> {
+export type BalanceParameters = Abortable & ReadOptions & { direction: Direction; address: Address }
+export type Balance = { amount: Amount; asOf: AsOf }
+
+/** What an address could send in a direction: its dollars on Ashgrove, or its backed tokens on Brindle. */
+export async function balance(trestle: Trestle, { direction, address, ...options }: BalanceParameters): Promise<Balance> {
   const source = sourceOf(trestle, direction)
-  await checkChain(source)
-  const question = { ledger: source, asked: Date.now(), head: await getBlock(source.node) }
-  const head = await newBlock(trestle, question, 'The balance')
-  return fromUnits(await tokenBalance(source, address, head.hash))
+  const head = await readHead(trestle, source, options)
+  // The chain is checked after the block is read, since a wallet may switch in between. A wrong chain explains a failed read.
+  const onChain = checkChain(source)
+  const [, units] = await Promise.all([onChain, tokenBalance(source, address, head.hash).finally(() => onChain)])
+  checkCurrent(head, 'The balance')
+  return { amount: fromUnits(units), asOf: head.asOf }
 }

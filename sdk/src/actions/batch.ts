@@ -1,16 +1,17 @@
 import { encodeFunctionData } from 'viem'
+import { addressOf } from '../account.ts'
 import { type Deployment, sourceOf, type Trestle } from '../client.ts'
 import { RefusedError } from '../errors.ts'
 import { minterAbi, vaultAbi } from '../generated/abi.ts'
-import { approval, sendOnce } from '../once.ts'
+import { checkChain } from '../ledger.ts'
+import { approval, type SenderOptions, sendOnce } from '../once.ts'
 import { asBurn, asDeposit, type Order, totalOf, validate } from '../order.ts'
 import { PaymentLookup, type Sent } from '../paid.ts'
-import { type Abortable, addressOf, type Signer } from '../transact.ts'
 
 /** The maximum number of orders in a batch. It keeps the transaction within every ledger's gas and size limits. */
 export const maxBatch = 500
 
-export type BatchParameters = Abortable & { account: Signer; orders: readonly Order[] }
+export type BatchParameters = SenderOptions & { orders: readonly Order[] }
 
 /**
  * Sends many orders of one direction in one transaction, so that either all of them are paid or none is. It returns once they
@@ -23,16 +24,23 @@ export async function sendBatch(trestle: Trestle, { orders, ...sender }: BatchPa
   validateAll(trestle.deployment, orders)
   const { direction } = orders[0]
   const lookup = new PaymentLookup(sourceOf(trestle, direction), addressOf(sender.account), orders)
-  return sendOnce(trestle, sender, lookup, async (head) => {
-    if (direction === 'payouts') {
-      const burns = orders.map((order) => asBurn(trestle.deployment, order))
-      return encodeFunctionData({ abi: minterAbi, functionName: 'burnMany', args: [burns, lookup.sequence] })
-    }
-    const first = await approval(lookup.source, lookup.from, totalOf(orders), head)
-    return (
-      first ?? encodeFunctionData({ abi: vaultAbi, functionName: 'depositMany', args: [orders.map(asDeposit), lookup.sequence] })
-    )
-  })
+  await checkChain(lookup.source)
+  return sendOnce(
+    trestle,
+    { ...sender, isBatch: true, spends: direction === 'deposits' ? totalOf(orders) : 0n },
+    lookup,
+    async (head) => {
+      if (direction === 'payouts') {
+        const burns = orders.map((order) => asBurn(trestle.deployment, order))
+        return encodeFunctionData({ abi: minterAbi, functionName: 'burnMany', args: [burns, lookup.sequence] })
+      }
+      const first = await approval(lookup.source, lookup.from, totalOf(orders), head)
+      return (
+        first ??
+        encodeFunctionData({ abi: vaultAbi, functionName: 'depositMany', args: [orders.map(asDeposit), lookup.sequence] })
+      )
+    },
+  )
 }
 
 function validateAll(deployment: Deployment, orders: readonly Order[]): asserts orders is readonly [Order, ...Order[]] {

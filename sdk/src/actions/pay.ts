@@ -1,29 +1,28 @@
 import { type Address, type Hash, TransactionReceiptNotFoundError } from 'viem'
 import { getTransactionReceipt } from 'viem/actions'
-import type { Transfer } from '../api.ts'
+import { addressOf, type Signer } from '../account.ts'
 import { type Ledger, sourceOf, type Trestle } from '../client.ts'
 import { RefusedError, UnconfirmedError } from '../errors.ts'
 import { paymentsIn } from '../history.ts'
 import type { Order } from '../order.ts'
 import { refOf } from '../reference.ts'
-import { addressOf, type Signer } from '../transact.ts'
 import { send } from './send.ts'
-import { getTransfers, isOver, isTransferOf, onChange, pause, type WaitOptions } from './wait.ts'
+import { end, type Found, getTransfers, isOver, isTransferOf, onChange, pause, type WaitOptions } from './wait.ts'
 
-export type PayParameters = WaitOptions<Transfer> & { account: Signer; order: Order }
+export type PayParameters = WaitOptions<Found> & { account: Signer; order: Order }
 
 /**
  * Sends an order and waits for the transfer to end, resending it if a reorg drops it. It is idempotent. Only the ledger's state
  * decides whether to send, and the API is used only to follow progress.
  */
-export async function pay(trestle: Trestle, { account, order, ...options }: PayParameters): Promise<Transfer> {
-  const { signal } = options
+export async function pay(trestle: Trestle, { account, order, ...options }: PayParameters): Promise<Found> {
+  const { signal, minBlock } = options
   const source = sourceOf(trestle, order.direction)
   const from = addressOf(account)
   const show = onChange(options.onProgress)
 
   const sendHere = async () => {
-    const { tx, otherBridge } = await send(trestle, { account, order, signal })
+    const { tx, otherBridge } = await send(trestle, { account, order, signal, minBlock })
     if (!otherBridge) return tx
     throw new RefusedError(
       `The reference has been paid in transaction ${tx}, through the bridge at ${otherBridge}. Follow it there.`,
@@ -34,10 +33,10 @@ export async function pay(trestle: Trestle, { account, order, ...options }: PayP
   for (; ; await pause(trestle, options)) {
     try {
       if (!(await stands(source, tx, from, order))) tx = await sendHere()
-      const { transfers, behind } = await getTransfers(trestle, { tx, signal })
+      const { transfers, behind } = await getTransfers(trestle, { tx, signal, minBlock })
       const ours = transfers.find((transfer) => transfer.id && isTransferOf(transfer, from, order))
       if (ours) show(ours)
-      if (ours && isOver(ours, behind, options)) return ours
+      if (ours && isOver(ours, behind, options)) return end(trestle, ours)
     } catch (error) {
       if (error instanceof RefusedError) throw new UnconfirmedError(error) // The reorged transaction may still return.
       if (error instanceof UnconfirmedError) throw error

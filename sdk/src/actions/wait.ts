@@ -1,39 +1,46 @@
 import type { Address, Hash } from 'viem'
 import { toUnits } from '../amount.ts'
-import { ApiError, answer, type Transfer, unseen } from '../api.ts'
+import { ApiError, answer, type Transfer } from '../api.ts'
+import { type AsOf, type ReadOptions, remember } from '../blocks.ts'
 import type { Trestle } from '../client.ts'
 import { TrestleError, UnconfirmedError } from '../errors.ts'
 import type { Order } from '../order.ts'
+import { type Abortable, nextTick } from '../poll.ts'
 import { refOf } from '../reference.ts'
-import { sleep } from '../sleep.ts'
-import type { Abortable } from '../transact.ts'
 
-/** How long a transaction may take to reach the API's node, before "not found" is believed. */
+/** How long a transaction may take to reach the API's node, before a wait for it ends. */
 const notFoundGrace = 30_000
 /** How long a transaction may stay out of the blocks. The time is for a ledger that makes no empty ones. */
 const lostAfter = { blocks: 10, milliseconds: 180_000 }
 
-export type WaitOptions<Seen> = Abortable & {
-  /** Also waits for finality on the destination chain. Set this before acting on the result. */
-  final?: boolean
-  /** Called whenever something has changed. */
-  onProgress?: (seen: Seen) => void
-  /** Called with each transient error, such as an unreachable API. The wait continues. */
-  onTrouble?: (error: unknown) => void
-}
+export type WaitOptions<Seen> = Abortable &
+  ReadOptions & {
+    /** Also waits for finality on the destination chain. Set this before acting on the result. */
+    final?: boolean
+    /** Called whenever something has changed. */
+    onProgress?: (seen: Seen) => void
+    /** Called with each transient error, such as an unreachable API. The wait continues. */
+    onTrouble?: (error: unknown) => void
+  }
 
 /** The orders that a sender has paid. Anybody can put a signed order in one transaction with transfers of their own. */
 export type Paid = { from: Address; orders: readonly Order[] }
 
+/** A transfer, and the blocks that it is true of. The pages of a large batch may be of different blocks. */
+export type Found = Transfer & { asOf: AsOf }
+
 /** Returns a transaction's transfers in order, and whether the API replica that answered is behind. */
-export async function getTransfers({ api }: Pick<Trestle, 'api'>, { tx, signal }: Abortable & { tx: Hash }) {
-  const transfers: Transfer[] = []
+export async function getTransfers(
+  { api }: Pick<Trestle, 'api'>,
+  { tx, signal, minBlock }: Abortable & ReadOptions & { tx: Hash },
+) {
+  const transfers: Found[] = []
   let behind = false
   let cursor: string | undefined
   for (;;) {
-    const params = { path: { hash: tx }, query: { limit: 100, cursor } }
+    const params = { path: { hash: tx }, query: { limit: 100, cursor, min_block: minBlock } }
     const page = await answer(api.GET('/v1/transactions/{hash}', { params, signal }))
-    transfers.push(...page.transfers)
+    transfers.push(...page.transfers.map((transfer) => ({ ...transfer, asOf: page.as_of })))
     behind ||= page.as_of.behind
     cursor = page.next
     if (!cursor) return { transfers, behind, asOf: page.as_of }
@@ -47,41 +54,34 @@ export async function getTransfers({ api }: Pick<Trestle, 'api'>, { tx, signal }
  */
 export async function wait(
   trestle: Trestle,
-  { tx, of, ...options }: WaitOptions<Transfer[]> & { tx: Hash; of?: Paid },
-): Promise<Transfer[]> {
+  { tx, of, ...options }: WaitOptions<Found[]> & { tx: Hash; of?: Paid },
+): Promise<Found[]> {
   const show = onChange(options.onProgress)
   let outSince: { block: number; time: number } | undefined
-  let unseenSince: number | undefined
   for (let foundAt = Date.now(); ; await pause(trestle, options)) {
     try {
-      const { transfers: all, behind, asOf } = await getTransfers(trestle, { tx, signal: options.signal })
+      const { transfers: all, behind, asOf } = await getTransfers(trestle, { ...options, tx })
       foundAt = Date.now()
-      unseenSince = undefined
       const ours = of?.orders.map((order) => all.find((transfer) => isTransferOf(transfer, of.from, order)))
       const transfers = ours?.every((transfer) => transfer !== undefined) ? ours : all
       show(transfers)
       const [first] = transfers
       if (!first || behind) continue
+      if (first.paid_by) throw new UnconfirmedError(`transaction ${tx} has not paid its reference, and ${first.paid_by} has.`)
       if (first.stage === 'failed') throw new UnconfirmedError(`transaction ${tx} failed, but another may carry its orders.`)
       if (first.stage === 'pending' || first.stage === 'reorged') {
         const block = asOf[first.source.ledger]
         outSince ??= { block, time: foundAt }
         if (block - outSince.block < lostAfter.blocks && foundAt - outSince.time < lostAfter.milliseconds) continue
-        throw new UnconfirmedError(`transaction ${tx} is in no block, and may not get into one.`)
+        throw new UnconfirmedError(`transaction ${tx} is in no block up to ${block}, and may not get into one.`)
       }
       outSince = undefined
       if (ours?.includes(undefined)) throw new UnconfirmedError(`transaction ${tx} does not carry these orders.`)
-      if (transfers.every((transfer) => isOver(transfer, behind, options))) return transfers
+      if (transfers.every((each) => isOver(each, behind, options))) return transfers.map((each) => end(trestle, each))
     } catch (error) {
       const isEarly = Date.now() - foundAt < notFoundGrace
       if (!(error instanceof ApiError)) throw error
-      if (error.status === 404 && !isEarly) throw new UnconfirmedError(`transaction ${tx} is not found, or sent no transfer.`)
-      // An API denies nothing without a new block of each ledger, which one that makes no empty blocks may never have.
-      if (error.message.startsWith(unseen)) {
-        unseenSince ??= Date.now()
-        if (Date.now() - unseenSince >= lostAfter.milliseconds)
-          throw new UnconfirmedError(`transaction ${tx} has not been found, and the API cannot tell whether it exists.`)
-      }
+      if (error.status === 404 && !isEarly) throw new UnconfirmedError(error)
       const isCursorVoid = error.status === 410 // A reorg came between two pages.
       if (!(error.isTransient || isCursorVoid || error.status === 404)) throw error
       options.onTrouble?.(error)
@@ -113,16 +113,23 @@ export function isOver(transfer: Transfer, behind: boolean, { final }: { final?:
   return !behind && have >= need && (transfer.final || (!final && transfer.reason === undefined))
 }
 
+/** The client's later reads show where the money has arrived. */
+export function end({ seen }: Trestle, transfer: Found): Found {
+  const { destination } = transfer.refund ?? transfer
+  if (destination?.block) remember(seen, `${destination.ledger}:${destination.block}`)
+  return transfer
+}
+
 export async function pause({ pollingInterval }: Trestle, { signal }: Abortable): Promise<void> {
-  await sleep(pollingInterval, signal)
+  await nextTick(pollingInterval, signal)
   if (signal?.aborted) throw new TrestleError('Stopped waiting, which does not stop the transfer.', { cause: signal.reason })
 }
 
-/** Passes on only the values that differ from the one before. */
+/** Passes on only the values that differ from the one before in more than their blocks. */
 export function onChange<Value>(listener?: (value: Value) => void): (value: Value) => void {
   let last: string | undefined
   return (value) => {
-    const text = JSON.stringify(value)
+    const text = JSON.stringify(value, (key, field) => (key === 'asOf' ? undefined : field))
     if (text !== last) listener?.(value)
     last = text
   }

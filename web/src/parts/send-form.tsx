@@ -179,7 +179,9 @@ export function SendForm({ direction, site, resumed, wallet, paused }: Props) {
         </Notice>
       )}
       <Field {...field('amount')} label={`Amount from ${sourceName(direction)}`} placeholder="0.00">
-        {held.error !== undefined ? 'Your balance is not known' : held.data !== undefined && `You have ${dollars(held.data)}`}
+        {held.error !== undefined
+          ? 'Your balance is not known'
+          : held.data !== undefined && `You have ${dollars(held.data.amount)}`}
       </Field>
       <Field
         {...field('to')}

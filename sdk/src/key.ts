@@ -1,0 +1,148 @@
+import { type Hash, type Hex, keccak256, type LocalAccount, TransactionReceiptNotFoundError } from 'viem'
+import { getBalance, getTransactionCount, getTransactionReceipt, sendRawTransaction } from 'viem/actions'
+import type { Ledger } from './client.ts'
+import { FailingAuthorizationError, UnconfirmedError } from './errors.ts'
+import { Bid, isKnown, isNonceTaken, isOverFeeCap, isUnderpriced, type Price } from './fees.ts'
+import { type Head, refuse } from './head.ts'
+import { type Attempts, type Job, type NonceOwner, patienceBlocks, type Step } from './job.ts'
+
+/** A transaction of another run or program that holds the key's first free nonce for this many blocks is replaced. */
+const blockedAfter = 5n
+/** Bounds what a sender can make its sponsor spend, by accepting its signature only in simulations. */
+const maxSponsoredFailures = 3
+/** Bounds that whatever the node says, since a revert whose receipt it denies looks like a lost nonce. */
+const maxSponsoredNonces = 10
+
+/**
+ * The nonces of a key belong to the SDK. A job takes the next one that is unused, and keeps it until a block has used it. It moves
+ * down only to a nonce that blocks it and that no other job is using.
+ */
+export class KeyNonces implements NonceOwner {
+  readonly #ledger: Ledger
+  readonly #account: LocalAccount
+  /** The nonces of all of this key's jobs. */
+  readonly #inUse: Set<number>
+  readonly #sent: Attempts
+  readonly #isSponsored: boolean
+
+  #nonce?: number
+  /** The last transaction with that nonce that the node took. */
+  #offer?: { signed: Hex; price: Price; block: bigint }
+  #bid = new Bid()
+  /** The first nonce that no block has used, and the block at which this job first saw it. */
+  #front = { nonce: -1, since: 0n }
+  readonly #hashesByNonce = new Map<number, Set<Hash>>()
+
+  constructor(ledger: Ledger, account: LocalAccount, inUse: Set<number>, sent: Attempts, { isSponsored = false }: Job) {
+    this.#ledger = ledger
+    this.#account = account
+    this.#inUse = inUse
+    this.#sent = sent
+    this.#isSponsored = isSponsored
+  }
+
+  async isDue(_: Step, head: Head): Promise<boolean> {
+    const [front, pending] = await Promise.all([this.#count({ blockHash: head.hash }), this.#count({ blockTag: 'pending' })])
+    if (this.#front.nonce !== front) this.#front = { nonce: front, since: head.number }
+    const waited = head.number - this.#front.since
+
+    if (this.#nonce !== undefined && this.#nonce < front) this.#moveTo(undefined)
+    const isGap = this.#nonce !== undefined && front <= pending && pending < this.#nonce
+    if (waited >= blockedAfter && !this.#inUse.has(front)) this.#moveTo(front)
+    else if (isGap && !this.#inUse.has(pending)) this.#moveTo(pending)
+
+    const offer = this.#offer
+    if (!offer || this.#nonce === undefined) return true
+    // No fee gets a transaction past the nonce before it, so one that waits its turn only has to keep up with the base fee.
+    const isTooLow = this.#nonce === front ? waited >= patienceBlocks : offer.price.fees.maxFeePerGas < (head.baseFeePerGas ?? 0n)
+    if (isTooLow && head.number >= offer.block + patienceBlocks) {
+      this.#bid.outbid(offer.price)
+      return true
+    }
+    if (pending <= this.#nonce) await this.#broadcast(offer.signed) // The node may have lost it.
+    return false
+  }
+
+  async send({ to, data, value, isApproval }: Step, gas: bigint, head: Head): Promise<void> {
+    const [{ node, name, chain_id: chainId }, { address }] = [this.#ledger, this.#account]
+    if (this.#isSponsored && (await this.#keepsFailing())) throw new FailingAuthorizationError()
+    const [price, coin, pending] = await Promise.all([
+      this.#bid.price(this.#ledger, head),
+      getBalance(node, { address, blockNumber: head.number }),
+      this.#count({ blockTag: 'pending' }),
+    ])
+    if (coin < value + gas * price.fees.maxFeePerGas) refuse(head, `${address} has too little coin on ${name} to pay for gas.`)
+
+    const isNew = this.#nonce === undefined
+    const nonce = this.#nonce ?? this.#takeUnused(Math.max(pending, this.#front.nonce))
+    if (this.#isSponsored && !this.#hashesByNonce.has(nonce) && this.#hashesByNonce.size >= maxSponsoredNonces) {
+      throw new UnconfirmedError(`${address} may have paid for ${maxSponsoredNonces} transactions, so check its node first.`)
+    }
+    const signed = await this.#account.signTransaction({ chainId, nonce, to, data, value, gas, ...price.fees })
+    this.#sent.hasStarted = true
+    if (!isApproval) {
+      const hash = keccak256(signed)
+      this.#sent.hashes.push(hash)
+      this.#hashesByNonce.set(nonce, new Set(this.#hashesByNonce.get(nonce)).add(hash))
+    }
+    try {
+      await this.#broadcast(signed)
+      this.#offer = { signed, price, block: head.number }
+    } catch (error) {
+      if (isOverFeeCap(error)) this.#bid.cut()
+      // Another process may just have taken a new nonce, and the next one is free.
+      else if (isNonceTaken(error) ? !isNew : isUnderpriced(error)) this.#bid.outbid(price)
+      if (isNew) this.release()
+      throw error
+    }
+  }
+
+  release(): void {
+    if (this.#nonce !== undefined) this.#inUse.delete(this.#nonce)
+    this.#nonce = undefined
+    this.#offer = undefined
+  }
+
+  #moveTo(nonce: number | undefined): void {
+    this.release()
+    this.#bid = new Bid()
+    if (nonce !== undefined) this.#takeUnused(nonce)
+  }
+
+  #takeUnused(from: number): number {
+    let nonce = from
+    while (this.#inUse.has(nonce)) nonce++
+    this.#inUse.add(nonce)
+    this.#nonce = nonce
+    return nonce
+  }
+
+  #count(at: { blockHash: Hash } | { blockTag: 'pending' }): Promise<number> {
+    return getTransactionCount(this.#ledger.node, { address: this.#account.address, ...at })
+  }
+
+  async #broadcast(serializedTransaction: Hex): Promise<void> {
+    await sendRawTransaction(this.#ledger.node, { serializedTransaction }).catch(
+      (error) => isKnown(error) || Promise.reject(error),
+    )
+  }
+
+  /**
+   * Whether too many of the nonces that blocks have used went to a transaction that reverted. One that was replaced has no
+   * receipt. A receipt that cannot be read counts as a revert.
+   */
+  async #keepsFailing(): Promise<boolean> {
+    const used = [...this.#hashesByNonce].filter(([nonce]) => nonce < this.#front.nonce)
+    if (used.length < maxSponsoredFailures) return false
+    const hasFailed = (hash: Hash) =>
+      getTransactionReceipt(this.#ledger.node, { hash }).then(
+        ({ status }) => status === 'reverted',
+        (error) => !(error instanceof TransactionReceiptNotFoundError),
+      )
+    let failures = 0
+    for (const [, hashes] of used) {
+      if ((await Promise.all([...hashes].map(hasFailed))).includes(true)) failures++
+    }
+    return failures >= maxSponsoredFailures
+  }
+}

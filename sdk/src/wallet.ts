@@ -1,0 +1,57 @@
+import { type Account, type Hash, type Hex, TransactionNotFoundError } from 'viem'
+import { getBlockNumber, getTransaction, sendTransaction } from 'viem/actions'
+import { type ContractAccount, declined } from './account.ts'
+import type { Ledger } from './client.ts'
+import { UnconfirmedError } from './errors.ts'
+import type { Head } from './head.ts'
+import { type Attempts, type NonceOwner, patienceBlocks, type Step } from './job.ts'
+import { kindOf } from './ledger.ts'
+
+/** The milliseconds for which a wallet's transaction or proposal is awaited. It may be stuck, or have been dropped unseen. */
+const walletPatience = 600_000
+
+/** A wallet chooses its own nonce and fee, and prompts its owner each time, so it is asked only when the call changes. */
+export class WalletNonces implements NonceOwner {
+  readonly #ledger: Ledger
+  readonly #account: Account | ContractAccount
+  readonly #sent: Attempts
+  /** `mayBeProposal` means that no node need ever know the hash. */
+  #last?: { data: Hex; hash: Hash; mayBeProposal: boolean; pendingAt: bigint; sentAt: number }
+
+  constructor(ledger: Ledger, account: Account | ContractAccount, sent: Attempts) {
+    this.#ledger = ledger
+    this.#account = account
+    this.#sent = sent
+  }
+
+  async isDue({ data }: Step, head: Head): Promise<boolean> {
+    const last = this.#last
+    if (last?.data !== data) return true
+    const isPending = await getTransaction(this.#ledger.node, { hash: last.hash }).then(
+      ({ blockNumber }) => blockNumber === null || blockNumber > head.number,
+      (error) => (error instanceof TransactionNotFoundError ? last.mayBeProposal : Promise.reject(error)),
+    )
+    if (isPending) last.pendingAt = head.number
+    if (head.number > last.pendingAt + patienceBlocks) {
+      throw new UnconfirmedError(
+        `transaction ${last.hash} has had no effect up to ${head.label}, and is not pending at the node.`,
+      )
+    }
+    if (Date.now() - last.sentAt > walletPatience)
+      throw new UnconfirmedError(`${last.hash} is still in no block up to ${head.label}.`)
+    return false
+  }
+
+  async send({ to, data, value, isApproval }: Step, gas: bigint, head: Head): Promise<void> {
+    const [{ node }, account, call] = [this.#ledger, this.#account, { to, data, value, gas }]
+    const mayBeProposal = (await kindOf(this.#ledger, account.address)) === 'contract'
+    const sending = account.type === 'contract' ? account.sendTransaction(call) : sendTransaction(node, { account, ...call })
+    const hash = await sending.catch((error) => Promise.reject(declined(error) ?? new UnconfirmedError(error)))
+    this.#sent.hasStarted = true
+    if (!isApproval) this.#sent.hashes.push(hash)
+    const pendingAt = await getBlockNumber(node).catch(() => head.number) // The owner may have taken many blocks to confirm.
+    this.#last = { data, hash, mayBeProposal, pendingAt, sentAt: Date.now() }
+  }
+
+  release(): void {} // What the wallet has sent is the wallet's to replace or cancel.
+}

@@ -1,0 +1,275 @@
+// Scenes about nonces and fees, for which sdk_faults_test.go prepares a network.
+import assert from 'node:assert/strict'
+import { createTrestle, deposit, type Order, send, sendBatch, type Trestle, UnconfirmedError } from '@trestle/sdk'
+import {
+  type Hex,
+  keccak256,
+  parseGwei,
+  parseTransaction,
+  type TransactionSerializableEIP1559,
+  toFunctionSelector,
+  toHex,
+} from 'viem'
+import { account, type Between, config, from, through, to, trestle } from './client.ts'
+import { control, node, passBlocks, play, spending, until } from './network.ts'
+
+const orderOf = (reference: string, amount = '2') => deposit({ to, amount, reference })
+const ordersOf = (name: string, length: number) => Array.from({ length }, (_, i) => orderOf(`${name} ${i}`, '1'))
+const sendBy = (client: Trestle, order: Order) => send(client, { account, order, signal: AbortSignal.timeout(150_000) })
+const nextNonce = () => node('ashgrove').getTransactionCount({ address: from })
+
+type Offer = { signed: Hex; nonce: number; tip: bigint; cap: bigint; gas: bigint }
+
+function offerOf(signed: Hex): Offer {
+  const { nonce = 0, maxPriorityFeePerGas: tip = 0n, maxFeePerGas: cap = 0n, gas = 0n } = parseTransaction(signed)
+  return { signed, nonce, tip, cap, gas }
+}
+
+/**
+ * A mempool in front of the true node, which shows nobody what it holds. It has geth's rules for a replacement and for the total
+ * fee, suggests a tip of 1 gwei, and lets a transaction into a block only if it covers `baseFee`.
+ */
+class Mempool {
+  baseFee = parseGwei('1')
+  /** Whatever it says is the node's refusal. */
+  refusal: (offer: Offer, next: number) => string | undefined = () => undefined
+  readonly offers: Offer[] = []
+  readonly held = new Map<number, Offer>()
+
+  async add(transaction: Omit<TransactionSerializableEIP1559, 'chainId'>): Promise<Offer> {
+    const offer = offerOf(await account.signTransaction({ chainId: config.deployment.ashgrove.chain_id, ...transaction }))
+    this.held.set(offer.nonce, offer)
+    return offer
+  }
+
+  readonly between: Between = async (call, forward) => {
+    const { method, params = [] } = call
+    assert.doesNotMatch(method, /txpool|BySenderAndNonce|getTransactionByHash/, 'the mempool was read')
+    if (method === 'eth_maxPriorityFeePerGas') return toHex(parseGwei('1'))
+    if (method === 'eth_sendRawTransaction') return this.#take(offerOf(params[0] as Hex), await nextNonce())
+    if (method === 'eth_getTransactionCount' && params[1] === 'pending') {
+      let next = await nextNonce()
+      while (this.held.has(next)) next++
+      return toHex(next)
+    }
+    if (method !== 'eth_getBlockByNumber') return forward(call)
+    for (let next = await nextNonce(); (this.held.get(next)?.cap ?? 0n) >= this.baseFee; next++) {
+      await forward({ method: 'eth_sendRawTransaction', params: [this.held.get(next)?.signed] }).catch(() => 'it has it already')
+    }
+    return { ...Object(await forward(call)), baseFeePerGas: toHex(this.baseFee) }
+  }
+
+  #take(offer: Offer, next: number): Hex {
+    this.offers.push(offer)
+    const [old, refusal] = [this.held.get(offer.nonce), this.refusal(offer, next)]
+    if (refusal) throw new Error(refusal)
+    if (offer.nonce < next) throw new Error('nonce too low')
+    if (old?.signed === offer.signed) throw new Error('already known')
+    if (offer.gas * offer.cap > 10n ** 18n) throw new Error('tx fee exceeds the configured cap (1.00 ether)')
+    if (old && (10n * offer.cap < 11n * old.cap || 10n * offer.tip < 11n * old.tip)) {
+      throw new Error('replacement transaction underpriced')
+    }
+    this.held.set(offer.nonce, offer)
+    return keccak256(offer.signed)
+  }
+}
+
+const highestTip = ({ offers }: Mempool) => BigInt(Math.max(...offers.map(({ tip }) => Number(tip))))
+const suggested = parseGwei('1.001')
+
+/** A transfer of coin by another program that has the key, at a fee which the ledger has outgrown. */
+const outgrown = async (tip: string) => ({
+  nonce: await nextNonce(),
+  to,
+  gas: 21_000n,
+  maxFeePerGas: parseGwei('20'),
+  maxPriorityFeePerGas: parseGwei(tip),
+})
+
+/** Runs some payments, and checks what they cost in dollars and in transactions. */
+async function expectCost(want: { dollars: number; transactions?: number }, payments: () => Promise<unknown>): Promise<void> {
+  const [spent, before] = [await spending(from), await nextNonce()]
+  await payments()
+  await passBlocks(2n)
+  const transactions = (await nextNonce()) - before
+  assert.deepEqual({ dollars: await spent(), transactions }, { transactions, ...want })
+}
+
+await play({
+  // Blocks pass the first offer over. The node refuses the next five for a reason that no fee cures.
+  async 'refused for another reason'() {
+    const pool = new Mempool()
+    pool.refusal = () => {
+      return pool.offers.length > 1 && pool.offers.length <= 6 ? 'rate limit exceeded' : undefined
+    }
+    const between: Between = (call, forward) =>
+      pool.between(call, async (inner) =>
+        inner.method === 'eth_sendRawTransaction' && pool.offers.length <= 6 ? 0 : forward(inner),
+      )
+    await expectCost({ dollars: 2, transactions: 1 }, () => sendBy(through(between), orderOf('refused')))
+    assert.deepEqual([pool.offers.length, highestTip(pool)], [7, (3n * suggested) / 2n])
+  },
+
+  // Many nodes take one transaction at a time from an EIP-7702 account.
+  async 'one in flight'() {
+    const pool = new Mempool()
+    pool.refusal = ({ nonce }, next) => (nonce > next ? 'in-flight transaction limit reached for delegated accounts' : undefined)
+    const client = through(pool.between)
+    await expectCost({ dollars: 8, transactions: 8 }, () =>
+      Promise.all(ordersOf('single file', 8).map((each) => sendBy(client, each))),
+    )
+    assert.ok(highestTip(pool) < 2n * suggested, `it offered a tip of ${highestTip(pool)}`)
+  },
+
+  async 'tip below the minimum'() {
+    const pool = new Mempool()
+    pool.refusal = ({ tip }) =>
+      tip < parseGwei('2') ? 'transaction gas price below minimum: gas tip cap 1, minimum needed 2' : undefined
+    await expectCost({ dollars: 2, transactions: 1 }, () => sendBy(through(pool.between), orderOf('small tip')))
+    assert.equal(highestTip(pool), (9n * suggested) / 4n)
+  },
+
+  // No fee gets a transaction past the nonce before it. Blocks pass the first of two over, until it has tripled its tip.
+  async 'waiting its turn'() {
+    const [pool, nonce] = [new Mempool(), await nextNonce()]
+    const isIncluded = () => (pool.held.get(nonce)?.tip ?? 0n) > 3n * suggested
+    const client = through((call, forward) =>
+      pool.between(call, async (inner) => (inner.method === 'eth_sendRawTransaction' && !isIncluded() ? 0 : forward(inner))),
+    )
+    await expectCost({ dollars: 2, transactions: 2 }, () =>
+      Promise.all(ordersOf('in line', 2).map((each) => sendBy(client, each))),
+    )
+    assert.deepEqual([...new Set(pool.offers.filter((offer) => offer.nonce > nonce).map(({ tip }) => tip))], [suggested])
+  },
+
+  // A run is killed with its payment in the mempool, and the base fee rises fiftyfold. The retry knows nothing of that run.
+  async 'earlier run'() {
+    const [pool, killed, order] = [new Mempool(), new AbortController(), orderOf('left behind')]
+    pool.refusal = () => void killed.abort()
+    await expectCost({ dollars: 2 }, async () => {
+      await assert.rejects(send(through(pool.between), { account, order, signal: killed.signal }), UnconfirmedError)
+      pool.baseFee = parseGwei('50')
+      assert.equal((await sendBy(through(pool.between), order)).repeat, false)
+    })
+  },
+
+  // Another program's transaction tips more than the SDK would. Only one of the payments behind it outbids it.
+  async stranger() {
+    const pool = new Mempool()
+    pool.baseFee = parseGwei('50')
+    const { nonce } = await pool.add(await outgrown('3'))
+    const client = through(pool.between)
+    await expectCost({ dollars: 4 }, () => Promise.all(ordersOf('behind a stranger', 4).map((each) => sendBy(client, each))))
+    const raised = pool.offers.filter(({ tip }) => tip > suggested)
+    assert.deepEqual([...new Set(raised.map((offer) => offer.nonce))], [nonce])
+    assert.ok(highestTip(pool) < parseGwei('5'), `it offered a tip of ${highestTip(pool)}`)
+  },
+
+  // Geth's cap of 1 ETH would not let the stuck batch itself offer twice the base fee.
+  async 'large batch under a fee cap'() {
+    const pool = new Mempool()
+    pool.baseFee = parseGwei('50')
+    await pool.add({ ...(await outgrown('1')), gas: 14_200_000n })
+    await expectCost({ dollars: 2 }, () => sendBy(through(pool.between), orderOf('behind a batch')))
+  },
+
+  // The node takes the call's first transaction and fails to say so. The fees then outgrow it.
+  async 'own lost reply'() {
+    const pool = new Mempool()
+    const lossy = through(async (call, forward) => {
+      const result = await pool.between(call, forward)
+      if (call.method !== 'eth_sendRawTransaction' || pool.offers.length > 1) return result
+      pool.baseFee = parseGwei('50')
+      throw new Error('the request timed out')
+    })
+    await expectCost({ dollars: 2 }, async () => assert.equal((await sendBy(lossy, orderOf('its own'))).repeat, false))
+  },
+
+  // The node restarts with an empty mempool.
+  async 'lost transactions'() {
+    const pool = new Mempool()
+    let isLost = false
+    const client = through(async (call, forward) => {
+      const result = await pool.between(call, async (inner) =>
+        inner.method === 'eth_sendRawTransaction' && !isLost ? 0 : forward(inner),
+      )
+      if (!isLost && pool.held.size === 20) {
+        pool.held.clear()
+        isLost = true
+      }
+      return result
+    })
+    await expectCost({ dollars: 20, transactions: 20 }, () =>
+      Promise.all(ordersOf('lost', 20).map((each) => sendBy(client, each))),
+    )
+    assert.ok(highestTip(pool) < 2n * suggested, `it offered a tip of ${highestTip(pool)}`)
+  },
+
+  // Another program's transaction is in the mempool, and no block has passed it over.
+  async 'healthy stranger'() {
+    await control('/halt', true)
+    const nonce = await nextNonce()
+    const hash = await node('ashgrove').sendTransaction({ account, to, value: 1n, chain: null })
+    const sending = sendBy(trestle, orderOf('after a stranger'))
+    await until(async () => (await node('ashgrove').getTransactionCount({ address: from, blockTag: 'pending' })) === nonce + 2)
+    await control('/halt', false)
+    await sending
+    assert.equal((await node('ashgrove').getTransactionReceipt({ hash })).status, 'success')
+  },
+
+  // The wallet's transaction is stuck for a while, and its owner then cancels it. Nothing is sent in its place.
+  async "wallet's cancellation"() {
+    const requests: object[] = []
+    let looks = 0
+    const browser = through(async (call, forward) => {
+      assert.notEqual(call.method, 'eth_sendRawTransaction')
+      if (call.method === 'eth_getTransactionByHash') return ++looks < 8 ? { blockNumber: null } : null
+      if (call.method !== 'eth_sendTransaction') return forward(call)
+      requests.push(Object(call.params?.[0]))
+      return keccak256('0x01')
+    })
+    const sending = sendBatch(browser, { account: from, orders: [orderOf('cancelled')] })
+    await expectCost({ dollars: 0, transactions: 0 }, () => assert.rejects(sending, /^UnconfirmedError: .* up to Ashgrove block/))
+    assert.deepEqual(
+      requests.map((request) => Object.keys(request).sort()),
+      [['data', 'from', 'gas', 'to', 'value']],
+    )
+  },
+
+  async 'thousands at once'() {
+    await expectCost({ dollars: 2000, transactions: 2000 }, async () => {
+      const sent = await Promise.all(ordersOf('crowd', 2000).map((order) => send(trestle, { account, order })))
+      assert.equal(new Set(sent.filter(({ repeat }) => !repeat).map(({ tx }) => tx)).size, 2000)
+    })
+  },
+
+  // The dollar seems to have no EIP-3009, so each payment needs an approval. No transaction may revert.
+  async 'batches and approvals at once'() {
+    const eip3009 = toFunctionSelector('authorizationState(address,bytes32)')
+    const plain = through(async (call, forward) => (Object(call.params?.[0]).data?.startsWith(eip3009) ? '0x' : forward(call)))
+    await expectCost({ dollars: 9, transactions: 12 }, () =>
+      Promise.all([
+        ...ordersOf('approved', 3).map((order) => sendBy(plain, order)),
+        ...['a', 'b', 'c'].map((name) => sendBatch(plain, { account, orders: ordersOf(name, 2) })),
+      ]),
+    )
+  },
+
+  async 'aborted in the queue'() {
+    const [client, impatient] = [createTrestle(config), new AbortController()]
+    await expectCost({ dollars: 2 }, async () => {
+      await control('/halt', true)
+      const nonce = await nextNonce()
+      const first = sendBatch(client, { account, orders: ordersOf('first', 1) })
+      await until(async () => (await node('ashgrove').getTransactionCount({ address: from, blockTag: 'pending' })) > nonce)
+      const second = send(client, { account, order: orderOf('second'), signal: impatient.signal })
+      const third = sendBy(client, orderOf('third', '1'))
+      await until(() => client.ledgers.deposits?.payers.get(from)?.calls === 3)
+      impatient.abort()
+      await assert.rejects(second, UnconfirmedError)
+      await control('/halt', false)
+      await Promise.all([first, third])
+    })
+    assert.equal(client.ledgers.deposits?.payers.size, 0)
+  },
+})

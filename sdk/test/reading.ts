@@ -1,0 +1,210 @@
+// Scenes about the blocks that the SDK's answers are true of, for which sdk_faults_test.go prepares a network.
+import assert from 'node:assert/strict'
+import { mock } from 'node:test'
+import {
+  type AsOf,
+  answer,
+  authorize,
+  balance,
+  createTrestle,
+  deposit,
+  getTransfers,
+  pay,
+  quote,
+  send,
+  UnconfirmedError,
+  wait,
+} from '@trestle/sdk'
+import {
+  type Address,
+  decodeFunctionResult,
+  encodeFunctionData,
+  encodeFunctionResult,
+  erc20Abi,
+  formatUnits,
+  type Hex,
+  keccak256,
+  toHex,
+  zeroHash,
+} from 'viem'
+import { privateKeyToAccount } from 'viem/accounts'
+import { vaultAbi } from '../src/generated/abi.ts'
+import { account, type Between, config, from, mined, through, to, trestle } from './client.ts'
+import { control, deployment, node, passBlocks, play, until } from './network.ts'
+
+const dollar = { address: deployment.ashgrove.token as Address, abi: erc20Abi }
+const asksForHead = ({ method, params }: Parameters<Between>[0]) => method === 'eth_getBlockByNumber' && params?.[0] === 'latest'
+
+/** A client whose node has got no further than a block. */
+const stoppedAt = (number: () => bigint | undefined) =>
+  through((call, forward) => {
+    const height = asksForHead(call) ? number() : undefined
+    return forward(height === undefined ? call : { ...call, params: [toHex(height), false] })
+  })
+
+/** Checks that an answer names a block of Ashgrove rightly, and returns the dollars that an address had at it. */
+async function heldAt({ ashgrove, ashgrove_hash: blockHash, ashgrove_time = '' }: AsOf, owner: Address): Promise<string> {
+  const { number, timestamp } = await node('ashgrove').getBlock({ blockHash: blockHash ?? assert.fail('it names no block') })
+  assert.deepEqual([ashgrove, Date.parse(ashgrove_time)], [Number(number), 1000 * Number(timestamp)])
+  return formatUnits(await node('ashgrove').readContract({ ...dollar, functionName: 'balanceOf', args: [owner], blockHash }), 6)
+}
+
+/** Makes the Vault name the finalized tag, which is so many seconds behind. */
+function tagged(lag: number): Between {
+  const status = { abi: vaultAbi, functionName: 'status' } as const
+  return async (call, forward) => {
+    const [first] = call.params ?? []
+    if (first === 'finalized') {
+      const block = Object(await forward({ ...call, params: ['latest', false] }))
+      return { ...block, timestamp: toHex(Number(block.timestamp) - lag) }
+    }
+    const data = (await forward(call)) as Hex
+    if (Object(first).data !== encodeFunctionData(status)) return data
+    return encodeFunctionResult({ ...status, result: { ...decodeFunctionResult({ ...status, data }), finalityTag: 2 } })
+  }
+}
+
+await play({
+  // No new block comes, and the client that reads the node has no API.
+  async 'halted ledger'() {
+    await control('/halt', true)
+    try {
+      const methods: string[] = []
+      const counted = through((call, forward) => {
+        methods.push(call.method)
+        return forward(call)
+      })
+      const alone = { ...counted, api: createTrestle({ deployment }).api }
+      const { amount, asOf } = await balance(alone, { direction: 'deposits', address: from })
+      assert.equal(amount, await heldAt(asOf, from))
+      assert.deepEqual(methods, ['eth_getBlockByNumber', 'eth_chainId', 'eth_call'])
+      const order = deposit({ to, amount: '0.5', reference: 'too little' })
+      await assert.rejects(send(alone, { account, order }), { name: 'RefusedError', asOf })
+
+      assert.ok((await quote(trestle, { ...order, amount: '5' })).as_of.ashgrove_hash)
+      const unknown = await getTransfers(trestle, { tx: keccak256('0x01') }).catch((error) => error)
+      assert.equal(unknown.status, 404)
+      await heldAt(unknown.asOf, from)
+    } finally {
+      await control('/halt', false)
+    }
+  },
+
+  // The node lacks the block in which the money came. What the SDK says is true of the block that it names.
+  async 'lagging node'() {
+    const newcomer = privateKeyToAccount(keccak256('0x0c'))
+    const before = await node('ashgrove').getBlockNumber()
+    const hash = await mined(
+      node('ashgrove').writeContract({ ...dollar, chain: null, functionName: 'transfer', args: [newcomer.address, 9_000_000n] }),
+    )
+    const minBlock = `ashgrove:${(await node('ashgrove').getTransactionReceipt({ hash })).blockNumber}`
+    const [lagging, asked] = [stoppedAt(() => before), { direction: 'deposits', address: newcomer.address } as const]
+    const { amount, asOf } = await balance(lagging, asked)
+    assert.deepEqual([amount, asOf.ashgrove, await heldAt(asOf, newcomer.address)], ['0', Number(before), '0'])
+    const signing = { account: newcomer, order: deposit({ to, amount: '3', reference: 'funded since' }) }
+    await assert.rejects(authorize(lagging, signing), {
+      name: 'RefusedError',
+      asOf,
+      message: RegExp(`Ashgrove block ${before}\\.`),
+    })
+
+    // A caller that knows of the money is never told that it is not there.
+    const cannotTell = { name: 'CannotTellError', message: /has not reached Ashgrove block/ }
+    await Promise.all([
+      assert.rejects(balance(lagging, { ...asked, minBlock }), cannotTell),
+      assert.rejects(authorize(lagging, { ...signing, minBlock }), cannotTell),
+    ])
+    assert.equal((await balance(trestle, { ...asked, minBlock })).amount, '9')
+    await authorize(trestle, { ...signing, minBlock })
+  },
+
+  // A wallet is on Brindle for just the request for a block.
+  async "another chain's block"() {
+    const switching = through((call, forward) => (asksForHead(call) ? config.brindle({}).request(call) : forward(call)))
+    await assert.rejects(balance(switching, { direction: 'deposits', address: from }), /not found/)
+    const order = deposit({ to, amount: '3', reference: 'there and back' })
+    await assert.rejects(authorize(switching, { account, order }), /not found/)
+  },
+
+  async 'late tag'() {
+    const order = deposit({ to, amount: '3', reference: 'under a tag' })
+    const late = through(tagged(86_400))
+    await assert.rejects(authorize(late, { account, order }), { name: 'RefusedError', message: /^Finality on .* block \d+\.$/ })
+    await authorize(late, { account, order: { ...order, lifetime: 86_400 } })
+    await authorize(through(tagged(900)), { account, order })
+  },
+
+  // The ledger has a tag and 200,000 more blocks, and the node has the state of its newest block alone.
+  async 'old payment'() {
+    const order = deposit({ to, amount: '3', reference: 'long ago' })
+    const sent = await send(trestle, { account, order })
+    await passBlocks(3n)
+    const head = await node('ashgrove').getBlock()
+    let requests = 0
+    const pruned = through(async (call, forward) => {
+      requests++
+      if (call.method === 'eth_call')
+        assert.equal(Object(call.params?.[1]).blockHash ?? head.hash, head.hash, 'missing trie node')
+      if (!asksForHead(call)) return tagged(0)(call, forward)
+      return { ...Object(await forward({ ...call, params: [toHex(head.number), false] })), number: toHex(head.number + 200_000n) }
+    })
+    assert.deepEqual(await send(pruned, { account, order }), { ...sent, repeat: true })
+    await assert.rejects(send(pruned, { account, order: { ...order, amount: '4' } }), /^RefusedError: .* already paid 3/)
+    assert.ok(requests <= 30, `${requests} requests`)
+  },
+
+  async 'own payment at a lagging node'() {
+    let [height, looks] = [undefined as bigint | undefined, 0]
+    const client = stoppedAt(() => (--looks < 0 ? undefined : height))
+    const asked = { direction: 'deposits', address: from } as const
+    const before = await balance(client, asked)
+    const { minBlock } = await send(client, { account, order: deposit({ to, amount: '3', reference: 'own' }) })
+    ;[height, looks] = [BigInt(before.asOf.ashgrove ?? 0), 2]
+    assert.equal(Number(before.amount) - Number((await balance(client, asked)).amount), 3)
+    looks = Infinity
+    await assert.rejects(balance(client, asked), { name: 'CannotTellError', message: RegExp(minBlock.replace(/.*:/, 'block ')) })
+    await assert.rejects(balance(client, { ...asked, minBlock: '12' }), /"12" is not a minBlock/)
+  },
+
+  async 'own payment at the API'() {
+    const fetching = mock.method(globalThis, 'fetch')
+    const asked = () =>
+      fetching.mock.calls.map(({ arguments: [url] }) => new URL(String(url))).findLast(({ origin }) => origin === config.api)
+    for (const reference of ['first', 'second', 'third']) {
+      const { tx, minBlock } = await send(trestle, { account, order: deposit({ to, amount: '2', reference }) })
+      const { transfers } = await answer(
+        trestle.api.GET('/v1/transfers', { params: { query: { sender: from, ref: reference } } }),
+      )
+      assert.deepEqual([transfers[0]?.source.hash, asked()?.searchParams.get('min_block')], [tx, minBlock])
+      const [seen] = (await getTransfers(createTrestle(config), { tx, minBlock })).transfers
+      assert.deepEqual([`ashgrove:${seen?.source.block}`, asked()?.searchParams.get('min_block')], [minBlock, minBlock])
+    }
+    const { destination, asOf } = await pay(trestle, { account, order: deposit({ to, amount: '2', reference: 'third' }) })
+    assert.ok(Number(asOf.brindle) >= Number(destination?.block))
+    assert.match(trestle.seen.minBlock, RegExp(`,brindle:${destination?.block}$`))
+  },
+
+  // A replica that cannot tell ends no wait, and hides no other replica's "none so far".
+  async 'replicas that cannot tell'() {
+    let [now, asked, isAnyCurrent] = [Date.now(), 0, false]
+    mock.method(Date, 'now', () => now)
+    const none = { detail: 'There is no transfer up to Ashgrove block 5 and Brindle block 6.', as_of: { behind: false } }
+    mock.method(globalThis, 'fetch', async (url: string) => {
+      now += 10_000
+      asked++
+      return isAnyCurrent && url.includes('current')
+        ? Response.json(none, { status: 404 })
+        : Response.json({ detail: 'This replica is behind.' }, { status: 503 })
+    })
+    const api = ['http://current.invalid', 'http://behind.invalid']
+    for (const _ of api) {
+      ;[asked, isAnyCurrent] = [0, false]
+      const waiting = wait(createTrestle({ ...config, api, pollingInterval: 1 }), { tx: zeroHash }).catch((error) => error)
+      await until(() => asked > 100)
+      isAnyCurrent = true
+      const error = await waiting
+      assert.ok(error instanceof UnconfirmedError && error.message.includes(none.detail), String(error))
+      api.reverse()
+    }
+  },
+})
