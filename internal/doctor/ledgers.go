@@ -65,7 +65,7 @@ func (r *Report) checkHead(ctx context.Context, e *ledgerView, subject string) b
 		return false
 	}
 	e.age = time.Since(time.Unix(int64(e.head.Time), 0))
-	if e.age > e.maxHeadAge {
+	if ethrpc.ReasonOf(ethrpc.Behind(e.head, 0, e.maxHeadAge, time.Now())) == ethrpc.Stale { // The clocks have a check of their own.
 		r.add(Fault, subject, "see that the node has peers; if the ledger's blocks are really this rare, raise max_head_age",
 			"its newest block, number %d, is %s old", e.head.Number, e.age.Round(time.Second))
 	} else {

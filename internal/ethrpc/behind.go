@@ -65,6 +65,14 @@ func (e *CannotTellError) Error() string { return "cannot tell: " + e.Detail }
 // Is makes errors.Is match ErrCannotTell.
 func (*CannotTellError) Is(target error) bool { return target == ErrCannotTell }
 
+// ReasonOf returns the reason of the *CannotTellError in err, or the empty one.
+func ReasonOf(err error) Reason {
+	if cannot, ok := errors.AsType[*CannotTellError](err); ok {
+		return cannot.Reason
+	}
+	return ""
+}
+
 func cannotTell(reason Reason, format string, args ...any) error {
 	return &CannotTellError{reason, fmt.Sprintf(format, args...)}
 }

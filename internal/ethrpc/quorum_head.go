@@ -22,6 +22,15 @@ func (q *Quorum) Head(ctx context.Context) (Header, error) {
 	if q.pinned != nil {
 		return *q.pinned, nil
 	}
+	for began := time.Now(); ; { // Sound nodes differ for a moment in every reorg.
+		head, err := q.head(ctx)
+		if ReasonOf(err) != Split || len(q.dialled) == 0 || time.Since(began) >= patience || !pause(ctx, askEvery) {
+			return head, err
+		}
+	}
+}
+
+func (q *Quorum) head(ctx context.Context) (Header, error) {
 	named := poll[Header]{
 		ask: func(ctx context.Context, node *seat) (Header, error) { return node.head(ctx) }, wait: q.waitForBlocks, isOfHeads: true,
 	}.run(ctx, q)

@@ -136,10 +136,7 @@ func onceJoined[T any](ctx context.Context, q *Quorum, attempt func() (_ T, mayJ
 // lacksState is question.lacks for a read at a block's hash. Each kind of node has its own words for an unknown block.
 func lacksState(err error) bool { return isAnswer(err) && !IsRevert(err) }
 
-func isMoved(err error) bool {
-	cannot, ok := errors.AsType[*CannotTellError](err)
-	return ok && cannot.Reason == Moved
-}
+func isMoved(err error) bool { return ReasonOf(err) == Moved }
 
 // onBranchOf has a node's answer count only if the node has reached the block of At before the read, and holds it afterwards.
 func onBranchOf[T any](q *Quorum, read func(context.Context, *seat) (T, error)) func(context.Context, *seat) (T, error) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
 )
@@ -135,8 +136,9 @@ func (w *watcher) blindness(now time.Time, grace time.Duration) error {
 	if w.stepErr != nil && now.Sub(w.failingSince) >= grace {
 		return w.stepErr
 	}
-	if age := now.Sub(w.state.Block.Time); w.outbox != nil && age > w.settings.MaxHeadAge.Duration {
-		return fmt.Errorf("its node's newest block, number %d, is %s old", w.head.Number, age.Round(time.Second))
+	read := ethrpc.Header{Time: uint64(w.state.Block.Time.Unix())}
+	if w.outbox != nil && ethrpc.ReasonOf(ethrpc.Behind(read, 0, w.settings.MaxHeadAge.Duration, now)) == ethrpc.Stale { // See checkPace for the future.
+		return fmt.Errorf("its node's newest block, number %d, is %s old", w.head.Number, now.Sub(w.state.Block.Time).Round(time.Second))
 	}
 	return nil
 }

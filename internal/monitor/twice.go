@@ -16,6 +16,7 @@ import (
 var errTwoAnswers = errors.New("the node gave two different answers to one request")
 
 // askingTwice is a node whose answer counts only if it gives the same one twice. The two requests go out together.
+// An ethrpc.Quorum sets nodes against each other. This guards against a garbled reply where only one is listed.
 //
 // SECURITY: JSON-RPC does not tie an answer to its block, so one garbled reply would pass for proof of a theft. Evidence cannot
 // wait to be confirmed until it is needed, because by then its block may be orphaned or pruned, or the node down.

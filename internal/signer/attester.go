@@ -323,7 +323,7 @@ func (a *Attester) attest(ctx context.Context, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	a.destinationIsBehind = ageOf(a.settlement.headTime, now)-ageOf(head.Time, now) > a.maxHeadAge
+	a.destinationIsBehind = isStale(a.settlement.headTime, a.maxHeadAge, time.Unix(int64(head.Time), 0))
 	if a.tagged == nil {
 		if err := a.follow(ctx, head); a.window.rule.Tag == protocol.NoTag {
 			return err
@@ -365,11 +365,11 @@ func (a *Attester) awaitDestination(ctx context.Context, now time.Time) error {
 		}
 		return errors.New(a.destinationName() + " has not yet told the epoch")
 	}
-	if age := ageOf(latest.headTime, now); age > a.maxDestinationAge {
+	if isStale(latest.headTime, a.maxDestinationAge, now) {
 		if _, err := a.freshHead(ctx, now); err != nil {
 			return err
 		}
-		if age-a.clockError > a.maxDestinationAge {
+		if isStale(latest.headTime, a.maxDestinationAge, now.Add(-a.clockError)) {
 			return fmt.Errorf("%s is stale, and has not yet told the epoch: by this machine's clock its newest block is older than %s",
 				a.destinationName(), a.maxDestinationAge)
 		}
@@ -381,7 +381,7 @@ func (a *Attester) awaitDestination(ctx context.Context, now time.Time) error {
 func (a *Attester) freshHead(ctx context.Context, now time.Time) (ethrpc.Header, error) {
 	head, err := a.window.source.RPC.Head(ctx)
 	if err != nil {
-		return head, redactedError{a.sourceName() + " is syncing, out of reach or on another chain", err}
+		return head, redactedError{a.sourceName() + " is starting, out of reach or on another chain", err}
 	}
 	a.head, a.headHash = head.Number, head.Hash
 	if head.Number < a.awaited {
@@ -400,7 +400,7 @@ func (a *Attester) freshHead(ctx context.Context, now time.Time) (ethrpc.Header,
 // Following such a node would move the lane checkpoints back to entries that were delivered long ago.
 func (a *Attester) adoptSettlement(now time.Time) {
 	latest := a.latest.Load()
-	if latest.headTime >= a.settlement.headTime || ageOf(latest.headTime, now) <= a.maxHeadAge {
+	if latest.headTime >= a.settlement.headTime || !isStale(latest.headTime, a.maxHeadAge, now) {
 		a.settlement = latest
 	}
 }
@@ -413,7 +413,7 @@ func (a *Attester) checkFresh(head ethrpc.Header, now time.Time) error {
 	otherSteady := a.destinationAge.observe(otherAge, now, a.maxHeadAge)
 	a.clockError = 0
 	switch {
-	case age <= a.maxHeadAge:
+	case !isStale(head.Time, a.maxHeadAge, now):
 		return nil
 	case (age - otherAge).Abs() > a.maxHeadAge/2:
 		return fmt.Errorf("the %s node is stale: by this machine's clock its newest block, %d, is older than %s",

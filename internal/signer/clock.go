@@ -1,6 +1,10 @@
 package signer
 
-import "time"
+import (
+	"time"
+
+	"trestle.example/trestle/internal/ethrpc"
+)
 
 // headAge follows how old a ledger's newest block looks by this machine's clock. The age grows if the node has
 // stopped, and shrinks while it replays history. It stays the same only if the ledger advances in real time.
@@ -19,4 +23,9 @@ func (h *headAge) observe(age time.Duration, now time.Time, window time.Duration
 
 func ageOf(blockTime uint64, now time.Time) time.Duration {
 	return now.Sub(time.Unix(int64(blockTime), 0))
+}
+
+// isStale ignores a block that is stamped in the future, since a slow clock is no reason to abstain.
+func isStale(blockTime uint64, maxAge time.Duration, now time.Time) bool {
+	return ethrpc.ReasonOf(ethrpc.Behind(ethrpc.Header{Time: blockTime}, 0, maxAge, now)) == ethrpc.Stale
 }
