@@ -70,13 +70,6 @@ func Open(name string, ops service.Ops, deploymentFile string, key keys.Config) 
 	return s, err
 }
 
-// Dial connects to one ledger's nodes. While the service runs, it follows their heads and calls onHead for each new one.
-func (s *Service) Dial(side protocol.Side, onHead func(), urls ...string) *ethrpc.Nodes {
-	nodes := ethrpc.Dial(s.Deployment.End(side).ChainID, urls...)
-	s.Go(func(ctx context.Context) { nodes.Watch(ctx, onHead) })
-	return nodes
-}
-
 // DialQuorum connects to one ledger's nodes. While the service runs, it follows their heads and calls onHead for each new one.
 func (s *Service) DialQuorum(side protocol.Side, onHead func(), urls ...string) *ethrpc.Quorum {
 	nodes := ethrpc.DialQuorum(s.Deployment.End(side).ChainID, urls...)

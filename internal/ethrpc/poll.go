@@ -158,12 +158,11 @@ func isVote(err error) bool { return err == nil || isNotFound(err) || IsRevert(e
 
 // undecided returns the error for replies without a majority. It never passes for a revert or for ErrNotFound.
 func undecided[T any](q *Quorum, replies []reply[T]) error {
-	if len(q.seats) == 1 && errors.Is(replies[0].err, ErrCannotTell) {
-		return replies[0].err
-	}
 	votes := len(those(replies, isVote))
 	err := cannotTell(TooFew, "%d of %d nodes answered, and it takes more than half", votes, len(q.seats))
-	if q.isMost(votes) {
+	if len(q.seats) == 1 {
+		err = cannotTell(TooFew, "the only node has not answered")
+	} else if q.isMost(votes) {
 		err = cannotTell(Split, "no more than half of the nodes give the same answer")
 	}
 	for _, got := range replies {

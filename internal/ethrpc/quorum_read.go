@@ -43,8 +43,8 @@ func waitForVotes[T any](q *Quorum, ballot func(reply[T]) string, limit time.Dur
 		case q.isBestEffort:
 			return untilAllReply
 		case !q.isMost(len(q.seats) - len(replies) + len(those(replies, isVote))):
-			if len(those(replies, isVote)) == 0 {
-				return briefly // One node that can answer shows that the others may only lack the block yet. See onceJoined.
+			if len(those(replies, isVote)) == 0 && len(those(replies, lacksBlock)) > 0 {
+				return limit // One node that can answer shows that the others may only lack the block yet. See onceJoined.
 			}
 			return 0
 		case q.isMost(len(those(replies, isVote))):
@@ -135,6 +135,8 @@ func onceJoined[T any](ctx context.Context, q *Quorum, attempt func() (_ T, mayJ
 
 // lacksState is question.lacks for a read at a block's hash. Each kind of node has its own words for an unknown block.
 func lacksState(err error) bool { return isAnswer(err) && !IsRevert(err) }
+
+func lacksBlock(err error) bool { return lacksLogs(err) || isMoved(err) }
 
 func isMoved(err error) bool { return ReasonOf(err) == Moved }
 

@@ -38,10 +38,12 @@ func Run(ctx context.Context, config Config) error {
 	defer lock.Close()
 
 	ledgers := [2]NodeConfig{config.Ashgrove, config.Brindle}
-	var nodes [2]*ethrpc.Nodes
+	var nodes [2]ethrpc.Client
 	var onHead [2]func()
 	for side, ledger := range ledgers {
-		nodes[side] = svc.Dial(protocol.Side(side), func() { onHead[side]() }, ledger.URLs...)
+		own := ethrpc.Dial(svc.Deployment.End(protocol.Side(side)).ChainID, ledger.URLs[0])
+		nodes[side] = own
+		svc.Go(func(ctx context.Context) { own.Watch(ctx, func() { onHead[side]() }) })
 	}
 	feeds := map[protocol.Direction]*Feed{}
 	for _, source := range protocol.Sides {

@@ -35,7 +35,7 @@ type floodState struct {
 type flooding struct {
 	*act
 	key    keys.Key
-	nodes  *ethrpc.Nodes
+	nodes  *ethrpc.Quorum
 	source bridge.Bridge
 }
 
@@ -46,7 +46,7 @@ func floodLedger(ctx context.Context, a *act) (effect, error) {
 		return effect{}, err
 	}
 	end := genesis.Deployment.End(chain)
-	nodes := ethrpc.Dial(end.ChainID, network.URLs(a.plan.Validators(chain))...)
+	nodes := ethrpc.DialQuorum(end.ChainID, network.URLs(a.plan.Validators(chain))...).BestEffort()
 	defer nodes.Close()
 	f := flooding{a, keys.InMemory(key), nodes, bridge.Bridge{RPC: nodes, End: end}}
 
@@ -114,7 +114,7 @@ type inclusion struct {
 func (f flooding) land(ctx context.Context, txs []*types.Transaction) (common.Hash, error) {
 	blocks, err := insist(ctx, f.act, time.Minute, func(ctx context.Context) (blocks []common.Hash, err error) {
 		for _, tx := range slices.Backward(txs) {
-			if found, _ := ethrpc.Request[inclusion](ctx, f.nodes, "eth_getTransactionByHash", tx.Hash()); found.BlockHash != nil {
+			if found, _ := ethrpc.Ask[inclusion](ctx, f.nodes, nil, "eth_getTransactionByHash", tx.Hash()); found.BlockHash != nil {
 				blocks = append(blocks, *found.BlockHash)
 			} else if err = f.nodes.Send(ctx, tx); err != nil {
 				return nil, err

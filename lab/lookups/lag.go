@@ -21,16 +21,19 @@ func (l *load) watchLag(ctx context.Context) (lags []time.Duration) {
 	var watchers sync.WaitGroup
 	announced := [2]map[uint64]time.Time{{}, {}}
 	for _, ledger := range protocol.Sides {
-		nodes, highest := ethrpc.Dial(genesis.Deployment.End(ledger).ChainID, l.Plan.Sockets(ledger)...), uint64(0)
-		watchers.Go(func() {
-			nodes.Watch(ctx, func() {
-				mu.Lock()
-				defer mu.Unlock()
-				if head, err := nodes.Head(ctx); err == nil && head.Number > highest {
-					highest, announced[ledger][head.Number] = head.Number, time.Now()
-				}
+		highest := uint64(0)
+		for _, url := range l.Plan.Sockets(ledger) { // A block's time runs from the first node that has it.
+			node := ethrpc.Dial(genesis.Deployment.End(ledger).ChainID, url)
+			watchers.Go(func() {
+				node.Watch(ctx, func() {
+					mu.Lock()
+					defer mu.Unlock()
+					if head, err := node.Head(ctx); err == nil && head.Number > highest {
+						highest, announced[ledger][head.Number] = head.Number, time.Now()
+					}
+				})
 			})
-		})
+		}
 	}
 	settle := func(indexed func(ledger int, block uint64) bool) {
 		mu.Lock()

@@ -106,7 +106,7 @@ func newLookout(svc *daemon.Service, direction protocol.Direction, urls [2][]str
 		for _, url := range urls[side] {
 			unlimited = append(unlimited, strings.TrimSuffix(url, ledger.ProviderPath))
 		}
-		return bridge.Bridge{RPC: svc.Dial(side, l.news.Poke, unlimited...), End: svc.Deployment.End(side)}
+		return bridge.Bridge{RPC: svc.DialQuorum(side, l.news.Poke, unlimited...).Eager(), End: svc.Deployment.End(side)}
 	}
 	l.source, l.destination = dial(direction.Source()), dial(direction.Destination())
 	for lane := range l.lanes {

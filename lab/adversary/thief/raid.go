@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
@@ -34,7 +33,7 @@ var quiet = slog.New(slog.DiscardHandler)
 type raid struct {
 	*Thief
 	route         protocol.Route
-	nodes         *ethrpc.Nodes
+	nodes         *ethrpc.Quorum
 	inbox, source bridge.Bridge
 
 	played      play // the last
@@ -56,7 +55,7 @@ type offer struct {
 	txs []common.Hash
 }
 
-func newRaid(t *Thief, direction protocol.Direction, destination, source *ethrpc.Nodes) *raid {
+func newRaid(t *Thief, direction protocol.Direction, destination, source *ethrpc.Quorum) *raid {
 	route := t.Deployment.Route(direction)
 	return &raid{
 		Thief: t, route: route, nodes: destination, offers: map[uint64]offer{},
@@ -110,8 +109,8 @@ func (r *raid) pauseIsWaiting(ctx context.Context, head ethrpc.Header) bool {
 	if err != nil {
 		return false
 	}
-	pending, err := ethrpc.Request[hexutil.Uint64](ctx, r.nodes, "eth_getTransactionCount", r.Monitor, "pending")
-	return err == nil && uint64(pending) > included
+	pending, err := r.nodes.PendingNonce(ctx, r.Monitor)
+	return err == nil && pending > included
 }
 
 // plan returns the deliveries for the next block, or nil while it lurks.

@@ -101,9 +101,9 @@ func ascending(signers []keys.Key) []keys.Key {
 // Run steals until ctx ends.
 func (t *Thief) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	var nodes [2]*ethrpc.Nodes
+	var nodes [2]*ethrpc.Quorum
 	for _, side := range protocol.Sides {
-		nodes[side] = ethrpc.Dial(t.Deployment.End(side).ChainID, t.URLs[side]...)
+		nodes[side] = ethrpc.DialQuorum(t.Deployment.End(side).ChainID, t.URLs[side]...).Eager()
 		defer nodes[side].Close()
 	}
 	for _, side := range protocol.Sides {
