@@ -313,7 +313,7 @@ func (r *run) offer(ctx context.Context, s *slot, at position, d draft) error {
 
 // mayReplace reports whether the job may outbid an unknown transaction that has a slot's nonce.
 func (r *run) mayReplace(s *slot, at position) bool {
-	return r.Replace == ReplaceAtOnce || len(r.Earlier) > 0 || r.Replace == ReplaceStuck && r.isStuck(s.nonce, at)
+	return r.Replace == ReplaceAtOnce || len(r.Earlier) > 0 || r.Replace == ReplaceStuck && r.mayReplaceStuck(s, at)
 }
 
 func (r *run) signed(tx *types.Transaction) error {

@@ -381,3 +381,23 @@ func TestOneNodeOfThreeCannotHideTheOthersFeeCap(t *testing.T) {
 		must.NoError(t, call.end())
 	})
 }
+
+func TestProgramsThatShareAKeyDoNotBidEachOtherUpWhileTheLedgerHalts(t *testing.T) {
+	onPool(t, func(t *testing.T, p *pool) {
+		var calls []*ensuring
+		for _, data := range []string{"a", "b", "c"} {
+			job := p.job(data)
+			job.Replace = txmgr.ReplaceStuck
+			calls = append(calls, ensure(t, p.account(), job))
+			time.Sleep(time.Second)
+		}
+		time.Sleep(10 * time.Minute)
+		p.mine(2)
+		for _, call := range calls {
+			must.NoError(t, call.end())
+		}
+		if tip := highestTip(p.offers()); tip > 3*gwei {
+			t.Errorf("they tip up to %d wei", tip)
+		}
+	})
+}

@@ -54,6 +54,11 @@ func (r *run) isStuck(nonce uint64, at position) bool {
 	return nonce == at.included && r.front.since.hasWaited(at, stuckAfter)
 }
 
+// mayReplaceStuck allows a slot one bid for each block. Otherwise two programs would outbid each other for as long as a ledger halts.
+func (r *run) mayReplaceStuck(s *slot, at position) bool {
+	return r.isStuck(s.nonce, at) && (!s.isAccepted || s.at.block != at.head.Number)
+}
+
 // waitingSince is when a slot's transaction was last sent, or came to the front if that was later.
 func (r *run) waitingSince(s *slot, at position) moment {
 	if s.nonce == at.included && r.front.since.time.After(s.at.time) {
@@ -110,7 +115,7 @@ func (r *run) clearFront(ctx context.Context, at position) error {
 	defer r.account.release(s)
 	isStuck := r.isStuck(s.nonce, at)
 	blocked := &BlockedError{r.account.key.Address(), s.nonce}
-	mayReplace := isStuck && r.Replace != ReplaceNever
+	mayReplace := r.Replace != ReplaceNever && r.mayReplaceStuck(s, at)
 	offer := func(call Call) error {
 		d, err := r.account.draft(ctx, at.head, call)
 		if err == nil {
