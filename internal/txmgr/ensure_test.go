@@ -150,7 +150,7 @@ func TestFeesFollowTheBaseFeeWithinTheNodesCap(t *testing.T) {
 				}
 				return nil
 			}
-			p.baseFee = 60 * gwei
+			p.baseFee = 90 * gwei
 			calls := ensureMany(t, p, 3)
 			p.mine(8)
 			for _, call := range calls {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/big"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/ethrpc"
@@ -71,7 +72,12 @@ func (s *Submitter) submit(
 		// Some nodes do not state their limit, and geth rounds it, so a figure is believed only if it explains the refusal.
 		s.costLimit, s.learnedAt = ethrpc.StatedFeeCap(err), head.Time
 		if cost := new(big.Int).Sub(offered.Cost(), offered.Value()); s.costLimit == nil || s.costLimit.Cmp(cost) >= 0 {
-			s.costLimit = cost.Rsh(cost, 1)
+			s.costLimit = new(big.Int).Rsh(cost, 1)
+			// Halving must not skip the lowest price that is sure to do for the next block.
+			least := new(big.Int).Add(outbid(head.BaseFee), common.Big1)
+			if least.Mul(least, new(big.Int).SetUint64(tx.Gas)).Cmp(cost) < 0 {
+				s.costLimit = bigMax(s.costLimit, least)
+			}
 		}
 	}
 	return offered, err
