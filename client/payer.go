@@ -57,7 +57,7 @@ type payer struct {
 // payerOf returns the one owner of a key's nonces. Call leave when the call has ended.
 func (l *endpoint) payerOf(key Key) (_ *payer, leave func()) {
 	p, leave := l.payers.use(key.Address(), func() *payer {
-		p := &payer{Quorum: l.nodes.BestEffort(), endpoint: l, views: lru.NewCache[common.Hash, *view](keptViews)}
+		p := &payer{Quorum: l.nodes.Overtaking(l.maxHeadAge), endpoint: l, views: lru.NewCache[common.Hash, *view](keptViews)}
 		p.account = txmgr.NewAccount(p, l.ChainID, key, l.maxFeeGwei)
 		return p
 	})
@@ -65,7 +65,7 @@ func (l *endpoint) payerOf(key Key) (_ *payer, leave func()) {
 	return p, leave
 }
 
-// Head gives the block of lookToSend. Between blocks it asks the nodes only now and then.
+// Head gives the block of look. Between blocks it asks the nodes only now and then.
 func (p *payer) Head(ctx context.Context) (ethrpc.Header, error) {
 	if !p.mustLook.Swap(false) && p.newest != nil && time.Since(p.lookedAt) < recheckEvery {
 		asking, cancel := context.WithTimeout(ctx, pollEvery)
@@ -76,12 +76,26 @@ func (p *payer) Head(ctx context.Context) (ethrpc.Header, error) {
 		}
 		p.announced = announced.Hash
 	}
-	at, err := p.endpoint.lookToSend(ctx)
+	at, err := p.look(ctx)
 	if p.newest, p.lookedAt = at, time.Now(); err != nil {
 		return ethrpc.Header{}, err
 	}
 	p.views.Add(at.head.Hash, at)
 	return at.head, nil
+}
+
+// look is lookToSend, but follows a node that is current while most are cut off. Those know neither the key's nonce nor its funds.
+func (p *payer) look(ctx context.Context) (*view, error) {
+	at, err := p.endpoint.lookToSend(ctx)
+	if err != nil || at.behind == nil {
+		return at, err
+	}
+	if head, err := p.Quorum.Head(ctx); err == nil && head.Number > at.head.Number && p.Size() > 1 {
+		ahead := p.endpoint.through(p.Quorum, head)
+		ahead.behind, ahead.isAlone = at.behind, at.isAlone || p.Size() > 2
+		return ahead, nil
+	}
+	return at, nil
 }
 
 // viewAt returns the view from which Head took a block.

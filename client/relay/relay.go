@@ -19,6 +19,7 @@ import (
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/txmgr"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -147,8 +148,8 @@ func runRelayer(ctx context.Context, c *client.Client, payer client.Key, directi
 		}
 	}
 	var sendTo ethrpc.Client = destination.Eager()
-	if signers == nil {
-		sendTo = replacingNothing{destination.Eager(), payer.Address()}
+	if signers == nil || config.KeepPending {
+		sendTo = &replacingOnlyItsOwn{Quorum: destination.Eager(), account: payer.Address(), mayBeAllowed: signers != nil}
 	}
 	driver := coordinator.NewDriver(feeds, signers, coordinator.Options{
 		Route: route, Source: source.Eager(), RotateSource: source.Rotate, Destination: sendTo,
@@ -170,16 +171,27 @@ func runRelayer(ctx context.Context, c *client.Client, payer client.Key, directi
 	return nil
 }
 
-// replacingNothing sends a transaction only if its nonce is free. A relayer outbids whatever holds its next nonce, and on a
-// transfer's source that may be one of the account's payments.
-type replacingNothing struct {
+// replacingOnlyItsOwn sends a transaction only if its nonce is free, or one that it has sent with before. A relayer outbids
+// whatever holds its next nonce, and that may be one of the account's payments.
+type replacingOnlyItsOwn struct {
 	*ethrpc.Quorum
 	account common.Address
+	// mayBeAllowed means that --replace-pending would lift the limit.
+	mayBeAllowed bool
+	own          sync.Map
 }
 
-func (r replacingNothing) Send(ctx context.Context, tx *types.Transaction) error {
-	if next, err := r.PendingNonce(ctx, r.account); err != nil || next > tx.Nonce() {
-		return fmt.Errorf("another transaction may be waiting with nonce %d", tx.Nonce())
+func (r *replacingOnlyItsOwn) Send(ctx context.Context, tx *types.Transaction) error {
+	if _, isOwn := r.own.Load(tx.Nonce()); !isOwn {
+		switch next, err := r.PendingNonce(ctx, r.account); {
+		case err != nil:
+			return err
+		case next > tx.Nonce() && r.mayBeAllowed:
+			return &txmgr.BlockedError{Account: r.account, Nonce: tx.Nonce()}
+		case next > tx.Nonce():
+			return fmt.Errorf("another transaction is waiting with nonce %d", tx.Nonce())
+		}
+		r.own.Store(tx.Nonce(), true)
 	}
 	return r.Quorum.Send(ctx, tx)
 }

@@ -45,6 +45,49 @@ func TestTheCommandsWorkWithANodeDown(t *testing.T) {
 	w.trestle("status", "0x"+strings.Repeat("12", 32), "--config", ofThree).Expect(1, "no such transfer")
 }
 
+func TestAPaymentIsSentThroughTheOneNodeThatIsNotCutOff(t *testing.T) {
+	w := start(t, network.Options{Linked: true, Shape: network.Shape{Validators: 3, Signers: 3}})
+	validators := w.net.Validators(protocol.Ashgrove)
+	defer w.net.Cut(validators[2].Name)()
+	stale, current := validators[2].Address(network.PublicPort), validators[0].Address(network.PublicPort)
+	alone := w.connect(w.listing(protocol.Ashgrove, current).Config)
+	must.Get(alone.Send(w.ctx, w.alice, client.Deposit(w.bob.Address(), dollar, "since the cut")))
+
+	file := w.listing(protocol.Ashgrove, stale, current)
+	file.Ashgrove.MaxHeadAge.Duration = 10 * time.Second
+	order := client.Deposit(w.bob.Address(), dollar, "r")
+	sent, err := w.connect(file.Config).Send(w.forAtMost(time.Minute), w.alice, order)
+	w.must(err)
+	if again, err := alone.Send(w.ctx, w.alice, order); err != nil || again.Tx != sent.Tx || sent.Repeat {
+		t.Errorf("it gave %+v, and the retry %+v, %v", sent, again, err)
+	}
+}
+
+func TestRelayReplacesAPendingTransactionOnlyWithTheFlag(t *testing.T) {
+	w := start(t, network.Options{Shape: withoutCoordinator})
+	tx := w.send(w.alice, client.Deposit(w.bob.Address(), dollar, "r"))
+	node := w.node(protocol.Brindle)
+	stuck := must.Get(keys.SignTx(w.alice, &types.DynamicFeeTx{
+		ChainID: new(big.Int).SetUint64(deployed.Brindle.ChainID), GasTipCap: big.NewInt(1), GasFeeCap: big.NewInt(params.GWei), Gas: 100_000, To: &deployed.Brindle.Token,
+	}))
+	w.reaches(tx, transfer.Ready, transfer.ForDelivery)
+	w.halt(protocol.Brindle, true)
+	w.must(node.SendTransaction(w.ctx, stuck))
+	w.trestle("relay", tx.Hex(), "--timeout", "20s").Expect(1, "with nonce 0 is in the way")
+	if _, isPending, err := node.TransactionByHash(w.ctx, stuck.Hash()); err != nil || !isPending {
+		t.Fatalf("without the flag, the key's own transaction is no longer pending: %v", err)
+	}
+	replacing := w.trestle("relay", tx.Hex(), "--replace-pending")
+	networktest.Eventually(t, func() error {
+		if _, _, err := node.TransactionByHash(w.ctx, stuck.Hash()); err == nil {
+			return errors.New("it has not been replaced")
+		}
+		return nil
+	})
+	w.halt(protocol.Brindle, false)
+	replacing.Expect(0, "minted")
+}
+
 // A ledger that makes blocks only for transactions gives no new head after which to try again.
 func TestAPaymentIsOfferedAgainOnAnIdleLedger(t *testing.T) {
 	w := start(t, network.Options{Shape: withoutCoordinator})

@@ -76,9 +76,12 @@ func TestTheClientStopsAContractFromPayingItsOwnAddress(t *testing.T) {
 	lagging.sick.Store(true)
 	config := w.clientFile().Config
 	config.Brindle.URLs = []string{lagging.serve(t, w.net.Validators(protocol.Brindle)[0])}
-	_, err := w.connect(config).Submit(w.ctx, w.bob, client.Authorization{Order: toItself(deployedHere, "7"), From: deployedHere.Account})
-	if !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), "name another recipient") || !hasCaughtUp.Load() {
-		t.Errorf("a sponsor whose node catches up got %v", err)
+	sponsor := w.connect(config)
+	for _, reason := range []string{"would reject it", "name another recipient"} {
+		_, err := sponsor.Submit(w.ctx, w.bob, client.Authorization{Order: toItself(deployedHere, "7"), From: deployedHere.Account})
+		if !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), reason) || !hasCaughtUp.Load() {
+			t.Errorf("a sponsor whose node catches up got %v", err)
+		}
 	}
 
 	// Of three nodes of the destination, only one answers, and it invents the code.
