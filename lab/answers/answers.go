@@ -176,7 +176,7 @@ func measure(ctx context.Context, running *network.Network, s setting, askers []
 	var turns []turn
 	cells := map[place]*cell{}
 	for _, a := range askers {
-		a.set(s)
+		a.Set(s.roundTrip, s.hangsNode)
 		for _, q := range questions {
 			if slices.Contains(a.kinds, q.kind) {
 				turns, cells[place{q.name, a.name}] = append(turns, turn{q, a}), new(cell)
@@ -190,12 +190,12 @@ func measure(ctx context.Context, running *network.Network, s setting, askers []
 				return nil, ctx.Err()
 			}
 			asking, cancel := context.WithTimeout(ctx, patience)
-			before, began := t.by.calls.Load(), time.Now()
+			before, began := t.by.Calls(), time.Now()
 			answer := t.by.ask(asking, t.kind, t.subjectOrNew())
 			took := time.Since(began)
 			cancel()
 			if c := cells[place{t.name, t.by.name}]; round > 0 {
-				c.took, c.calls = append(c.took, took), append(c.calls, t.by.calls.Load()-before)
+				c.took, c.calls = append(c.took, took), append(c.calls, t.by.Calls()-before)
 				if !t.right.MatchString(answer) {
 					c.wrong = append(c.wrong, answer)
 				}

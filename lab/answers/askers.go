@@ -11,12 +11,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/pelletier/go-toml/v2"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/lab/meter"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/protocol"
 )
@@ -26,7 +26,7 @@ const sdkScript = "sdk/test/answers.ts"
 
 // asker is one interface, with a meter of its own.
 type asker struct {
-	*meter
+	*meter.Meter
 	name  string
 	kinds []string // of question that it answers
 	// ask returns whatever the interface says, an error included.
@@ -37,11 +37,11 @@ type asker struct {
 // openAskers returns those that it has opened, also with an error.
 func openAskers(ctx context.Context, running *network.Network) (askers []*asker, _ error) {
 	for _, open := range []func(context.Context, *network.Network, *asker) error{openCommands, openGo, openSDK, openAPI} {
-		m, err := openMeter(running.Plan)
+		m, err := meter.Open(running.Plan)
 		if err != nil {
 			return askers, err
 		}
-		a := &asker{meter: m, stop: func() {}}
+		a := &asker{Meter: m, stop: func() {}}
 		askers = append(askers, a)
 		if err := open(ctx, running, a); err != nil {
 			return askers, fmt.Errorf("set up %s: %w", a.name, err)
@@ -53,14 +53,14 @@ func openAskers(ctx context.Context, running *network.Network) (askers []*asker,
 func closeAskers(askers []*asker) {
 	for _, a := range askers {
 		a.stop()
-		a.close()
+		a.Close()
 	}
 }
 
 // clientFile returns the network's own, with the nodes behind the meter.
 func (a *asker) clientFile(running *network.Network) (client.File, error) {
 	file, err := client.LoadFile(running.ClientFile())
-	file.Ashgrove.URLs, file.Brindle.URLs = a.urls(protocol.Ashgrove, "ws"), a.urls(protocol.Brindle, "ws")
+	file.Ashgrove.URLs, file.Brindle.URLs = a.URLs(protocol.Ashgrove, "ws"), a.URLs(protocol.Brindle, "ws")
 	return file, err
 }
 
@@ -122,7 +122,7 @@ func textOf(answer any, err error) string {
 func openSDK(ctx context.Context, running *network.Network, a *asker) error {
 	a.name, a.kinds = "SDK", []string{"balance", "quote", "status", "list"}
 	node := exec.CommandContext(ctx, "node", "--import", "tsx", sdkScript, running.ManifestFile(),
-		running.WithRole(network.API)[0].URL(), a.urls(protocol.Ashgrove, "http")[0], a.urls(protocol.Brindle, "http")[0])
+		running.WithRole(network.API)[0].URL(), a.URLs(protocol.Ashgrove, "http")[0], a.URLs(protocol.Brindle, "http")[0])
 	node.Stderr = os.Stderr
 	questions, err := node.StdinPipe()
 	if err != nil {
@@ -160,20 +160,7 @@ func openAPI(ctx context.Context, running *network.Network, a *asker) error {
 		body, err := get(ctx, replica.URL()+path)
 		return fmt.Sprint(string(body), err)
 	}
-	text, err := os.ReadFile(running.ConfigFile(replica))
-	if err != nil {
-		return err
-	}
-	config := string(text)
-	for _, side := range protocol.Sides {
-		for i, socket := range running.Sockets(side) {
-			config = strings.ReplaceAll(config, socket, a.urls(side, "ws")[i])
-		}
-	}
-	if err := errors.Join(os.WriteFile(running.ConfigFile(replica), []byte(config), 0o600), running.Process(replica.Name).Restart()); err != nil {
-		return err
-	}
-	return running.AwaitReady(ctx, []network.Member{replica}, func(string) {})
+	return a.Reroute(ctx, running, replica)
 }
 
 func get(ctx context.Context, url string) ([]byte, error) {

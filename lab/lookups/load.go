@@ -81,35 +81,50 @@ type load struct {
 	mu     sync.Mutex
 	result Result
 	took   []time.Duration
+	found  map[string]int // how often each lookup that may be absent was not
 }
 
-// Run offers look-ups on a fixed schedule, whether or not the earlier ones have been answered.
-func Run(ctx context.Context, options Options) (*Result, error) {
+func newLoad(options Options) (*load, error) {
 	replicas := options.Plan.WithRole(network.API)
-	if len(replicas) == 0 || len(options.Plan.Hosts) > 0 || options.Seeded == 0 || options.Rate <= 0 || options.Rate > 200*perAddress {
-		return nil, fmt.Errorf("it takes a network with an API on this machine, a seeded index, and a rate from 1 to %d", 200*perAddress)
+	if len(replicas) == 0 || len(options.Plan.Hosts) > 0 || options.Rate <= 0 || options.Rate > 200*perAddress {
+		return nil, fmt.Errorf("it takes a network with an API on this machine, and a rate from 1 to %d", 200*perAddress)
 	}
-	l := &load{Options: options, url: replicas[0].URL()}
+	l := &load{Options: options, url: replicas[0].URL(), found: map[string]int{}}
 	for i := range options.Rate/perAddress + 1 {
 		dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, byte(2+i))}}
-		transport := &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: perAddress}
-		defer transport.CloseIdleConnections()
-		l.clients = append(l.clients, &http.Client{Transport: transport, Timeout: patience})
+		l.clients = append(l.clients, &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: perAddress}, Timeout: patience})
 	}
-	if err := l.check(ctx, http.DefaultClient, pastLookup(options.Seeded-1, 0)); err != nil {
-		return nil, fmt.Errorf("the replica lacks the last seeded transfer; was it started with that index? %w", err)
-	}
+	return l, nil
+}
 
+// Run asks a replica for the transfers that it was seeded with, and for the network's own.
+func Run(ctx context.Context, options Options) (*Result, error) {
+	l, err := newLoad(options)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.check(ctx, http.DefaultClient, pastLookup(max(options.Seeded, 1)-1, 0)); err != nil || options.Seeded == 0 {
+		return nil, errors.Join(errors.New("the replica lacks the last seeded transfer; was it started with that index?"), err)
+	}
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
+	go l.watchRecent(watching)
+	l.run(ctx, l.choose)
+	return &l.result, ctx.Err()
+}
+
+// run offers look-ups on a fixed schedule, whether or not the earlier ones have been answered, and judges the result.
+func (l *load) run(ctx context.Context, choose func(*rand.Rand) lookup) {
+	watching, stop := context.WithCancel(ctx)
 	lags := make(chan []time.Duration)
 	go func() { lags <- l.watchLag(watching) }()
-	go l.watchRecent(watching)
-	l.offer(ctx)
+	l.offer(ctx, choose)
 	stop()
+	for _, client := range l.clients {
+		client.CloseIdleConnections()
+	}
 	l.result.Latency, l.result.Lag = spreadOf(l.took), spreadOf(<-lags)
 	l.result.judge()
-	return &l.result, ctx.Err()
 }
 
 func (r *Result) judge() {
@@ -127,7 +142,7 @@ func (r *Result) judge() {
 	slices.Sort(r.Misses)
 }
 
-func (l *load) offer(ctx context.Context) {
+func (l *load) offer(ctx context.Context, choose func(*rand.Rand) lookup) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	slots, random, start := make(chan struct{}, maxInFlight), rand.New(rand.NewPCG(1, 1)), time.Now()
@@ -136,7 +151,7 @@ func (l *load) offer(ctx context.Context) {
 		if !service.Sleep(ctx, time.Until(due)) {
 			return
 		}
-		question := l.choose(random)
+		question := choose(random)
 		slots <- struct{}{}
 		asking.Go(func() {
 			err := l.check(ctx, l.clients[i%len(l.clients)], question)
@@ -155,13 +170,16 @@ func (l *load) offer(ctx context.Context) {
 }
 
 // lookup is a request, and what its answer must contain.
-type lookup struct{ path, want string }
+type lookup struct {
+	path, want  string
+	mayBeAbsent bool // A 404 that names its blocks is right too.
+}
 
 // choose asks for a transfer of the running network one time in five, and otherwise for any of the past.
 func (l *load) choose(random *rand.Rand) lookup {
 	if recent := l.recent.Load(); recent != nil && len(*recent) > 0 && random.IntN(5) == 0 {
 		tx := (*recent)[random.IntN(len(*recent))].Source.Hash.Hex()
-		return lookup{"/v1/transactions/" + tx, tx}
+		return lookup{path: "/v1/transactions/" + tx, want: tx}
 	}
 	return pastLookup(random.Uint64N(l.Seeded), random.IntN(4))
 }
@@ -178,10 +196,20 @@ func pastLookup(n uint64, way int) lookup {
 
 func (l *load) check(ctx context.Context, client *http.Client, question lookup) error {
 	body, err := l.get(ctx, client, question.path)
-	if err == nil && !bytes.Contains(body, []byte(question.want)) {
-		err = fmt.Errorf("%s: the answer lacks %s", question.path, question.want)
+	var absent api.NotFound
+	switch {
+	case question.mayBeAbsent && json.Unmarshal(body, &absent) == nil && absent.Status == http.StatusNotFound && !absent.AsOf.Time.IsZero():
+		return nil
+	case err != nil:
+		return err
+	case !bytes.Contains(body, []byte(question.want)):
+		return fmt.Errorf("%s: the answer lacks %s", question.path, question.want)
+	case question.mayBeAbsent:
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.found[question.want]++
 	}
-	return err
+	return nil
 }
 
 func (l *load) get(ctx context.Context, client *http.Client, path string) ([]byte, error) {

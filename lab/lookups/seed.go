@@ -1,5 +1,5 @@
 // Package lookups benchmarks an API replica: it seeds an index with millions of past transfers, and asks for them at a
-// steady rate while the replica follows a running network.
+// steady rate while the replica follows a running network. Or it asks for what no index has, and counts the requests to nodes.
 package lookups
 
 import (

@@ -34,13 +34,10 @@ func lookupsCommand() *cobra.Command {
 			}
 			debug.SetGCPercent(800) // Its own pauses would count against the replica.
 			result, err := lookups.Run(command.Context(), options)
-			if result != nil {
-				err = errors.Join(err, json.NewEncoder(command.OutOrStdout()).Encode(result))
+			if result == nil {
+				return err
 			}
-			if err == nil && len(result.Misses) > 0 {
-				err = errors.New(strings.Join(result.Misses, "; "))
-			}
-			return err
+			return errors.Join(err, printLookups(command, result, result.Misses))
 		},
 	}
 	load.Flags().StringVar(&dir, "dir", "", "the network's folder, which is a run's --out")
@@ -50,6 +47,41 @@ func lookupsCommand() *cobra.Command {
 
 	command := &cobra.Command{Use: "lookups", Short: "Benchmark an API replica"}
 	command.PersistentFlags().Uint64Var(&options.Seeded, "transfers", 5_000_000, "how many past transfers the index holds")
-	command.AddCommand(seed, load)
+	command.AddCommand(seed, load, absentCommand())
 	return command
+}
+
+func absentCommand() *cobra.Command {
+	var options lookups.Options
+	var dir string
+	command := &cobra.Command{
+		Use:   "absent",
+		Short: "Start a network, ask its API for pending and unknown hashes and new customers, and count the requests to nodes",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			programs, err := network.FindPrograms()
+			if err != nil {
+				return err
+			}
+			debug.SetGCPercent(800) // Its own pauses would count against the replica.
+			start := network.StartOptions{Programs: programs, Progress: progressTo(command.ErrOrStderr())}
+			result, err := lookups.RunAbsent(command.Context(), dir, start, options)
+			if result == nil {
+				return err
+			}
+			return errors.Join(err, printLookups(command, result, result.Misses))
+		},
+	}
+	command.Flags().StringVar(&dir, "dir", ".run/absent", "the network's folder")
+	command.Flags().IntVar(&options.Rate, "rate", 1200, "requests a second, of which a tenth are quotes")
+	command.Flags().DurationVar(&options.Duration, "duration", time.Minute, "how long to go on")
+	return command
+}
+
+// printLookups prints a result, and returns its misses as an error.
+func printLookups(command *cobra.Command, result any, misses []string) error {
+	if err := json.NewEncoder(command.OutOrStdout()).Encode(result); err != nil || len(misses) == 0 {
+		return err
+	}
+	return errors.New(strings.Join(misses, "; "))
 }
