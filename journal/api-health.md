@@ -20,7 +20,7 @@ follower would then wait for a connection behind the public's queries.
 | The first transfer does not fit | The burst cap refills between blocks, so a lane that the cap throttles would often read as stalled |
 | **The first transfer does not fit, or over half of the burst cap is spent** | If nobody relays, the bucket is half full again within 20 s, and the explanation ends |
 
-**A stale view.** A wait is counted up to the last moment at which the replica had its destination's newest block. A replica
+**A stale view.** (This has since been replaced by two facts and an alert rule: see [api-answers.md](api-answers.md).) A wait is counted up to the last moment at which the replica had its destination's newest block. A replica
 that is cut off therefore says `degraded`. One whose nodes answer but have no new blocks says `stalled`: it cannot tell a
 halted chain from nodes that all lag, and the first deserves a page. After a long pause or a spent daily cap, the health is
 `stalled` until the old transfers have been delivered, which is why the alert waits 30 s.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAReplicaBesideACutOffNodeDeniesNothing$'
+Test: go test ./internal/api -count 1 -run '^(TestEveryAnswerNamesItsBlocksAndWaitsForNoOther|TestACallerThatPassesMinBlockSeesItsOwnPayment|TestAReplicaGoesNoFurtherThanMostOfItsNodes)$'
 
 # In a partition, a replica denied a transfer for 24 s
 
@@ -20,3 +20,5 @@ The original partition was rerun on a network: all 120 answers in 30 s were 503.
 
 **Tried against it.** A second reading froze one validator of each ledger on a network, and then killed it. Every denial was still a
 404, in up to 4 s. The lone node is [api-23](api-23.md).
+
+**Since then.** A 404 no longer claims to be current, which no replica can prove ([clients-24](clients-24.md)). It names its blocks, and a caller that passes `min_block` is never denied its payment ([api-answers.md](../api-answers.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestALateBlockOfALostBranchDoesNotShowAMintedDepositWaiting$'
+Test: go test ./internal/api -count 1 -run '^(TestADepositOnALostBranchIsHeldAndNeverCalledWaiting)$'
 
 # A replica on a lost branch with a late block calls a deposit signing, as of a block that has minted it
 
@@ -24,3 +24,5 @@ The story `theft` was played once with the fix, and the judge found no 503 witho
 
 A second reading saw the test fail without the fix, and found that a halted signer counted for a branch that it had left ([api-116](api-116.md)). Since that and api-115, every signer must name a block of the replica's branch,
 and the second test is `TestAForgeryShowsOnceEverySignerHasBeenOnTheReplicasBranch`.
+
+**Since then.** The 503 and its conditions are gone. Such a transfer is `held`, whatever the signers say ([api-answers.md](../api-answers.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAClockThatIsSetDuringARequestHidesNoLag$'
+Test: go test ./internal/api -count 1 -run '^(TestEveryAnswerNamesItsBlocksAndWaitsForNoOther|TestACallerThatPassesMinBlockSeesItsOwnPayment|TestAReplicaGoesNoFurtherThanMostOfItsNodes)$'
 
 # A replica whose slow clock is set right during a request could deny a deposit
 
@@ -20,3 +20,5 @@ and gives a 503: it did when Brindle's nodes lagged too. So the block that it la
 **Tried against it.** The API's other tests. In a second reading, the test failed with the fix taken out, and passed 40 runs with the race detector on crowded cores.
 By reading alone, a clock that is set back, or set during the comparison, and a suspension after the request, can only make a denial wait longer.
 A further reading ran three new cases: the clock is set 38 s too far, set right and then back, or set an hour ahead and then right. Each gave a 503, and none a 404.
+
+**Since then.** A 404 no longer claims to be current, which no replica can prove ([clients-24](clients-24.md)). It names its blocks, and a caller that passes `min_block` is never denied its payment ([api-answers.md](../api-answers.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestASignerThatIsRemovedKeepsALostBranchInDoubt$'
+Test: go test ./internal/api -count 1 -run '^(TestADepositOnALostBranchIsHeldAndNeverCalledWaiting)$'
 
 # A rotation that removes a signer can end the doubt about a lost branch
 
@@ -19,3 +19,5 @@ That is usually so for an index that is built afterwards. The runbook rotates st
 
 **Tried against it.** By its author only. By reading, it misses a rotation that is made and undone between two states that it reads, as while the replica is down. It still counts feeds, so a list must be brought up to date after a rotation.
 A second reading saw the test fail without the fix, and showed both: [api-114](api-114.md) and [api-118](api-118.md). A sound bridge got no 503 after a rotation, or with a rebuilt index.
+
+**Since then.** The 503 and its conditions are gone. Such a transfer is `held`, whatever the signers say ([api-answers.md](../api-answers.md)).

@@ -1,5 +1,5 @@
-Status: open
-Test: go test ./internal/api -count 1 -run '^TestASignerThatIsRotatedInKeepsALostBranchInDoubt$/and_out_again'
+Status: fixed
+Test: go test ./internal/api -count 1 -run '^(TestADepositOnALostBranchIsHeldAndNeverCalledWaiting)$'
 
 # A rotation that is made and undone unseen can end the doubt about a lost branch
 
@@ -10,11 +10,10 @@ It takes a reorg that is deeper than the confirmations, two signers that lie, an
 
 **Cause.** The index compares the signers of the states that it reads. The epoch would not show it, since only a repair raises that.
 
-**Fix.** Two were built, and both withheld the stage after a plain forgery with every signer heard, until the repair.
+**Fix.** The index asked the signers in order to tell a forgery from its own lost branch, and it does not need to know. Where an inbox's count and hash are not a
+prefix of the indexed outbox, the lane's unfinished transfers are `held`, which is true in both cases. No signer is asked, so no rotation matters.
 
-- Never to end the doubt on the signers' word. That failed `TestAForgeryShowsOnceEverySignerHasBeenOnTheReplicasBranch` and `TestOnlyARotationAfterAForgeryKeepsItInDoubt`.
-- To take any commit of several blocks for a possible rotation. That failed the second test.
+Two earlier fixes were built and dropped, because both turned a plain forgery into 503s until the repair: never to end the doubt on the signers' word, and to take any
+commit of several blocks for a possible rotation.
 
-A fix is possible, and was not built: the index could read the `SignersSet` logs. No count covers those, so nodes could still leave them out.
-
-**Test.** That case, as an expected failure.
+**Test.** That case, and five other ways of being on a lost branch.

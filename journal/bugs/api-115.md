@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestOneSignerKeepsALostBranchInDoubt$|^TestALateBlockOfALostBranchDoesNotShowAMintedDepositWaiting$'
+Test: go test ./internal/api -count 1 -run '^(TestADepositOnALostBranchIsHeldAndNeverCalledWaiting)$'
 
 # If three signers bear out a lost branch, a replica calls a minted deposit signing
 
@@ -23,3 +23,5 @@ The judge has no excuse for these 503s once an incident is old, so a story in wh
 A second reading saw the tests fail without the fix. With no signer heard, a sound bridge's 503s end once the source is indexed, also after a missed shallow reorg (`TestASoundBridgeNeedsNoSignerOnceTheSourceIsIndexed`).
 With all five down after a forgery, the status, reserves, events, another lane and a minted deposit still answer (`TestSignersThatAreNotHeardWithholdOnlyALanesWaitingTransfers`). The runbooks now say so: that of `APIErrors` had the replica taken out of service.
 By reading, a request that races a commit sees only 64 blocks of history, so an older reply of a signer can cost it a 503 that a retry does not get.
+
+**Since then.** The 503 and its conditions are gone. Such a transfer is `held`, whatever the signers say ([api-answers.md](../api-answers.md)).

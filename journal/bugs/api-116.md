@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestOneSignerKeepsALostBranchInDoubt$/^halted'
+Test: go test ./internal/api -count 1 -run '^(TestADepositOnALostBranchIsHeldAndNeverCalledWaiting)$'
 
 # A halted signer bore out any branch
 
@@ -17,3 +17,5 @@ That is so after 14 hours of Ashgrove or one of Brindle, or if that head was its
 
 **Tried against it.** The tests, and the stories in api-115. A second reading saw both cases fail with only this fix taken out. The timelock is a day or more, so the cost is to be expected in any incident in which signers halt,
 and the manuals now say so. By reading, a signer whose own node goes back to the replica's branch halts there and bears it out, as it must when that branch has won after all.
+
+**Since then.** The 503 and its conditions are gone. Such a transfer is `held`, whatever the signers say ([api-answers.md](../api-answers.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestASignerThatIsNotListedKeepsALostBranchInDoubt$'
+Test: go test ./internal/api -count 1 -run '^(TestADepositOnALostBranchIsHeldAndNeverCalledWaiting)$'
 
 # A replica that lists only some signers takes their word for a lost branch
 
@@ -15,3 +15,5 @@ The manual's example listed three feeds.
 **Cost.** After a forgery, or a reorg that replaces what was delivered, such a replica's pages with a waiting transfer of that lane are 503s until the repair, or until it lists them all.
 
 **Tried against it.** A second reading found [api-112](api-112.md). By reading, a rotation that adds a signer only brings the cost above. It counts feeds, so it does not notice one that is listed twice, or that is no signer's. Since [api-118](api-118.md) it matches their addresses.
+
+**Since then.** The 503 and its conditions are gone. Such a transfer is `held`, whatever the signers say ([api-answers.md](../api-answers.md)).

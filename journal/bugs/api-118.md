@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestASignerThatIsRotatedInKeepsALostBranchInDoubt$/for_good'
+Test: go test ./internal/api -count 1 -run '^(TestADepositOnALostBranchIsHeldAndNeverCalledWaiting)$'
 
 # A list of feeds that is out of date can end the doubt about a lost branch
 
@@ -15,3 +15,5 @@ The new one is the one honest signer of the new branch. The replica called the m
 **Cost.** That of [api-117](api-117.md), for a list that is out of date.
 
 **Tried against it.** A second reading ran no new case, and found no fault. By reading, the name can be made up by a further listed feed that lies, such as a removed signer's, or a liar's that is listed twice. That is a third lying feed.
+
+**Since then.** The 503 and its conditions are gone. Such a transfer is `held`, whatever the signers say ([api-answers.md](../api-answers.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestALoneNodeThatWasJustCutOffDeniesNothing$'
+Test: go test ./internal/api -count 1 -run '^(TestEveryAnswerNamesItsBlocksAndWaitsForNoOther|TestACallerThatPassesMinBlockSeesItsOwnPayment|TestAReplicaGoesNoFurtherThanMostOfItsNodes)$'
 
 # A replica that was cut off with its only node denied a new transfer
 
@@ -15,3 +15,5 @@ again. Without that block it answers 503. [api-27](api-27.md) has since replaced
 **Cost.** With one node, a denial takes up to 6 s, about half are a 503 on a ledger of 12 s blocks, and an idle ledger gives none.
 
 **Tried against it.** The network tests of the API, the SDK and the web app, which list one node. A second reading reran the test under `-race` and read the fix, and found nothing.
+
+**Since then.** A 404 no longer claims to be current, which no replica can prove ([clients-24](clients-24.md)). It names its blocks, and a caller that passes `min_block` is never denied its payment ([api-answers.md](../api-answers.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAReplicaFollowsALoneNodeThatLeapsAhead$'
+Test: go test ./internal/api -count 1 -run '^(TestAReplicaFollowsAReorgThatGainsNoHeight|TestACallerThatPassesMinBlockSeesItsOwnPayment)$'
 
 # A replica with one node crashed with a stack overflow
 
@@ -15,3 +15,5 @@ more than a block from the elected one.
 **Cost.** None.
 
 **Tried against it.** A second reading wrote that test, and read the rest of `follow`.
+
+**Since then.** The election of a head in which this happened is deleted.

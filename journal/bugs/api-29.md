@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestANodeIsStillWaitedForAfter(AReorg|TwoReorgs)$'
+Test: go test ./internal/api -count 1 -run '^(TestEveryAnswerNamesItsBlocksAndWaitsForNoOther|TestACallerThatPassesMinBlockSeesItsOwnPayment|TestAReplicaGoesNoFurtherThanMostOfItsNodes)$'
 
 # After reorgs, a replica denied a transfer that only its fastest node had
 
@@ -17,3 +17,5 @@ is then either indexed or replaced, so it no longer matters whether that node is
 
 **Tried against it.** In the test of api-26, a liar that is always a block ahead still cannot keep a 404 from being given, for 78 blocks.
 A second reading ran the test again, and read the fix. It found nothing of its own.
+
+**Since then.** A 404 no longer claims to be current, which no replica can prove ([clients-24](clients-24.md)). It names its blocks, and a caller that passes `min_block` is never denied its payment ([api-answers.md](../api-answers.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestADenialIsNeverLag$'
+Test: go test ./internal/api -count 1 -run '^(TestEveryAnswerNamesItsBlocksAndWaitsForNoOther|TestACallerThatPassesMinBlockSeesItsOwnPayment|TestADatabaseThatWentBackDeniesNothing|TestAReplicaFollowsAReorgThatGainsNoHeight)$'
 
 # A 404 or an empty list was lag, in four ways
 
@@ -18,3 +18,5 @@ F3's test fails when only one node is asked.
 
 **Tried against it.** A webhook compares its place with the index again after the database has gone back. A second reading froze and
 killed a node of three on a network (see [F3](F3.md)), and found no wrong answer.
+
+**Since then.** A 404 names its blocks, and a caller that passes `min_block` is never denied its payment ([api-answers.md](../api-answers.md)).

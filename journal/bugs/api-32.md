@@ -1,5 +1,5 @@
 Status: not a bug
-Test: go test ./internal/api -count 1 -run '^TestAReplicaThatIsBehindNeverSaysNotFound$'
+Test: go test ./internal/api -count 1 -run '^(TestEveryAnswerNamesItsBlocksAndWaitsForNoOther|TestAReplicaThatIsBehindGivesOnlyFinalTransfersAndStatusPages)$'
 
 # At peak a replica is briefly behind with no fault
 
@@ -15,3 +15,5 @@ transaction's block arrived in the middle, which was a bug: [outside-6](outside-
 
 **Tried against it.** A second reading agrees, by reading alone: each such answer says "cannot tell" of a block that it did lack, and the manual says when `behind` must be set, not that
 it is clear otherwise.
+
+**Since then.** A replica is behind only while it catches up, or once its block is older than `max_head_age` ([api-answers.md](../api-answers.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestDenialsThatGoOnTogetherLeaveTheNodesToOthers$'
+Test: go test ./internal/api -count 1 -run '^(TestAFloodOfLookUpsIsAnsweredWithinTheNodeRate|TestAFewClientsCannotTakeAllOfTheNodes)$'
 
 # Denials that went on together took all of `node_rate`
 
@@ -16,3 +16,5 @@ everyone's lookups of pending transactions were a 429 for over 3 s.
 
 **Tried against it.** By reading, nine clients cannot fill the places for waiting denials, since a quarter is kept for clients that have none. Two clients that
 each spend their half of `node_rate` starved everyone else, which a second reading fixed as [api-35](api-35.md).
+
+**Since then.** A denial no longer waits or needs the nodes, so none is refused ([api-answers.md](../api-answers.md)).

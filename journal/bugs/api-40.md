@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestACutFromALedgerThatIdlesIsNoStall$'
+Test: go test ./internal/api -count 1 -run '^(TestAHaltAndACutAreReportedByTheSameTwoFacts|TestHealth)$'
 
 # A replica that was cut off from a ledger that idles said `stalled`
 
@@ -16,3 +16,5 @@ though all five signers had a later block. It did the same when it heard no sign
 
 **Tried against it.** Only the test.
 A second reading saw its test fail with the fix undone.
+
+**Since then.** Only blocks make the health `stalled`, and the signers are not asked ([api-38](api-38.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestOnlySignersAtTheNodesBlockBearOutAStall$'
+Test: go test ./internal/api -count 1 -run '^(TestAHaltAndACutAreReportedByTheSameTwoFacts|TestHealth)$'
 
 # Signers that lagged, or were on another branch, bore out a stall
 
@@ -18,3 +18,5 @@ the other two were heard to be ahead. It did the same when all five were at its 
 **Tried against it.** A halt is still `stalled` with two signers down, two behind, two ahead or two on another block.
 The outside check's story `changes`, which has a stall with two signers down, kept every check.
 A second reading saw its test fail with the fix undone, and found that the fix caused [api-50](api-50.md). The halt that `TestHealth` lost is now an expected failure of api-38.
+
+**Since then.** Only blocks make the health `stalled`, and the signers are not asked ([api-38](api-38.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAReplicaThatCannotReadATagIsBehind$'
+Test: go test ./internal/api -count 1 -run '^(TestAReplicaThatCannotReadATagIsNotHealthy)$'
 
 # A replica that could not read an idle ledger's tag stopped counting a wait, and did not say so
 
@@ -16,3 +16,5 @@ By reading, the health is then `ok` if the signers are up.
 
 **Tried against it.** The test also checks that the node's error is not shown.
 A second reading saw its test fail with the fix undone.
+
+**Since then.** The wait is now counted by the clock. Such a replica reports the reason `stale`, and still answers as of its blocks.

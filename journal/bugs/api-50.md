@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestABlockThatTheFeedsHaveYetToNameLeavesNoReplicaBehind$'
+Test: go test ./internal/api -count 1 -run '^(TestEveryAnswerNamesItsBlocksAndWaitsForNoOther|TestAReplicaThatIsBehindGivesOnlyFinalTransfersAndStatusPages)$'
 
 # A replica was behind after every block that came late, or if its clock was fast
 
@@ -17,3 +17,5 @@ By reading, that lasts until the feeds are next read, up to 500 ms for each bloc
 **Tried against it.** The cuts of api-40 and api-45 pass unchanged. Three signers that are heard to be ahead still make it behind at once, by reading.
 A second reading saw the test fail with the fix undone, and found nothing more by reading.
 Another ran blocks that were 70 s late, with two or three signers that lagged by one or five blocks, or were ahead. It found [api-64](api-64.md).
+
+**Since then.** A replica is behind only while it catches up, or once its block is older than `max_head_age` ([api-answers.md](../api-answers.md)).

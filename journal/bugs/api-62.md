@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestADenialNeedsTheTimeToBeConfirmedAfterTheRequest$'
+Test: go test ./internal/api -count 1 -run '^(TestEveryAnswerNamesItsBlocksAndWaitsForNoOther|TestACallerThatPassesMinBlockSeesItsOwnPayment|TestAReplicaGoesNoFurtherThanMostOfItsNodes)$'
 
 # After its machine was suspended, a replica denied a deposit by its old check of the time
 
@@ -15,3 +15,5 @@ Test: go test ./internal/api -count 1 -run '^TestADenialNeedsTheTimeToBeConfirme
 
 **Tried against it.** The API's other tests, and the end-to-end ones.
 In a second reading the test failed, with the 404, once an earlier comparison counted again. It then set the clock right during the request. That gave a 503 while both ledgers' nodes lagged, and [api-106](api-106.md) when only Ashgrove's did.
+
+**Since then.** A 404 no longer claims to be current, which no replica can prove ([clients-24](clients-24.md)). It names its blocks, and a caller that passes `min_block` is never denied its payment ([api-answers.md](../api-answers.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestSignersThatAreABlockBehindLateBlocksBearOutNoWait$'
+Test: go test ./internal/api -count 1 -run '^(TestAHaltAndACutAreReportedByTheSameTwoFacts|TestHealth)$'
 
 # Signers that were a block behind late blocks bore out a stall
 
@@ -16,3 +16,5 @@ Test: go test ./internal/api -count 1 -run '^TestSignersThatAreABlockBehindLateB
 **Tried against it.** The other tests of the health.
 In a second reading three cases failed with the grace put back, and two without the reason `stale`. It tried 75 more: waits of 1 to 58 s, blocks 4 to 80 s late, and no signer, three, or all at the block before.
 From 15 s late, none was `stalled`, or `ok` after 30 s by the clock. A block that is 4 s late is not overdue, so there the wait is still counted to the present.
+
+**Since then.** Only blocks make the health `stalled`, and the signers are not asked ([api-38](api-38.md)).

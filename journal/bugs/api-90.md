@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestADenialOverHTTPIsChargedForWhatItAsks$'
+Test: go test ./internal/api -count 1 -run '^(TestAFloodOfLookUpsIsAnsweredWithinTheNodeRate|TestAFewClientsCannotTakeAllOfTheNodes)$'
 
 # Unknown hashes took a replica's HTTP nodes far past `node_rate`
 
@@ -18,3 +18,5 @@ The search is not charged. It is made again after 1,024 blocks without a denial.
 **Tried against it.** The limiter's tests. A second reading saw the test fail without the charge. It passed with the first look checked, and now does not. It found [rpc-56](rpc-56.md). No flood was run over HTTP.
 A third flooded the limiter alone, with and without the charge, from 1 to 24 clients that ask for unknown hashes or pending ones. Beside up to 20, none of another client's 120 lookups was refused. Beside 24, three were, and two without the charge.
 Beside 2 to 24, a client with few denials got them all. The flooders got a thirteenth of theirs or fewer, and 20 that all ask for unknown hashes got none. It found [api-91](api-91.md) and [api-92](api-92.md).
+
+**Since then.** A denial no longer waits or needs the nodes, so none is refused ([api-answers.md](../api-answers.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAClientsDenialsLeaveTheNodesToItsOwnLookups$'
+Test: go test ./internal/api -count 1 -run '^(TestAFloodOfLookUpsIsAnsweredWithinTheNodeRate|TestAFewClientsCannotTakeAllOfTheNodes)$'
 
 # Over HTTP, a client that asks for a few unknown hashes has its other lookups refused
 
@@ -17,3 +17,5 @@ Ten lookups and two unknown hashes in every second are just over that share by d
 
 **Tried against it.** The limiter's other tests. No flood was run over HTTP.
 A second reading saw the test fail without the fix. By reading, a denial that waits holds only its own client's place in the queue, and the smallest `node_rate` reserves nothing, so no denial waits for ever.
+
+**Since then.** A denial no longer waits or needs the nodes, so none is refused ([api-answers.md](../api-answers.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAMintedDepositIsNotShownWaitingAfterADeepReorg$'
+Test: go test ./internal/api -count 1 -run '^(TestADepositOnALostBranchIsHeldAndNeverCalledWaiting)$'
 
 # A replica that missed a deep reorg calls a deposit signing, as of a block that has minted it
 
@@ -24,3 +24,5 @@ A second reading saw both tests fail without the fix. It looked for 503s after a
 (`TestASoundRepairLeavesNoWaitingTransferInDoubt`). By reading, a page in doubt costs the nodes only the query of their heads that all waiting requests share.
 The stories `theft` and `upheaval` were played once with the fix, and kept every promise. Of their 108 statuses with this 503, one was of a confirmed transfer, 2 s before the pause, when the judge excuses any silence.
 It has no excuse for such a 503 after a later theft, or from a replica whose source is `behind` later in an incident.
+
+**Since then.** The 503 and its conditions are gone. Such a transfer is `held`, whatever the signers say ([api-answers.md](../api-answers.md)).

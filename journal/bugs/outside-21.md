@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAMintedDepositIsNotCalled'
+Test: go test ./internal/api -count 1 -run '^(TestADepositOnALostBranchIsHeldAndNeverCalledWaiting)$'
 
 # A replica on a lost branch calls a deposit confirming, as of a block that has minted it
 
@@ -23,3 +23,5 @@ A second reading saw each test fail without the fix. A transfer that has all its
 It looked for needless 503s, with either side's index up to three deliveries ahead, in two lanes and with refunds (`TestALaggingSideAddsNoDoubtOnAnHonestBridge`). Every transfer in doubt was one that `MayBeDelivered` already refused.
 By reading, that holds at any load, since an honest inbox outruns the index only once it has taken every indexed entry. The one new 503 is then for a reorged transfer, and only if the replica still lags after
 catching up with its nodes. The event feed and webhooks do not read the doubt, so they hold nothing back. No run at peak was made for this.
+
+**Since then.** The 503 and its conditions are gone. Such a transfer is `held`, whatever the signers say ([api-answers.md](../api-answers.md)).

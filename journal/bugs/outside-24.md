@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestALookupIsAnsweredBesideANodeThatOverstatesItsHeadAndThenHangs$'
+Test: go test ./internal/api -count 1 -run '^(TestANodeThatMisstatesItsHeadLeavesAReplicaCurrent|TestOneLiarOfThreeCannotKeepAReplicaBehind)$'
 
 # One node of three that overstates its head and then hangs makes a look-up a 503
 
@@ -25,3 +25,5 @@ That fits the starved proxies of outside-15, and was not traced further.
 
 A second reading saw the test fail without the fix, and saw one losing branch make a sound node distrusted. With that node distrusted and alone with a deposit, beside two that lag, the replica gave a 503 and no denial,
 since a denial waits for a later block ([api-27](api-27.md)). Only the API reads `Ignored`, and the election's result is as it was.
+
+**Since then.** A replica follows the block that most nodes have, and a look-up waits for no head.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestALedgersSecondBlockIsNotOverdueOnTime$'
+Test: go test ./internal/api -count 1 -run '^(TestEveryAnswerNamesItsBlocksAndWaitsForNoOther|TestAReplicaThatIsBehindGivesOnlyFinalTransfersAndStatusPages)$'
 
 # On a new ledger, a replica takes the second block for overdue, and answers 503 as it comes
 
@@ -15,3 +15,5 @@ Test: go test ./internal/api -count 1 -run '^TestALedgersSecondBlockIsNotOverdue
 
 **Tried against it.** Only the test. The story `peak` was not played again.
 A second reading saw the test fail without the fix, and tried block 3 as well. At block 2 the pace is the one gap so far, so a ledger whose first blocks come faster than its later ones can still be overdue once.
+
+**Since then.** A replica is behind only while it catches up, or once its block is older than `max_head_age` ([api-answers.md](../api-answers.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAReplicaThatIsCutOffWithOneNodeReportsNoStall$'
+Test: go test ./internal/api -count 1 -run '^(TestAHaltAndACutAreReportedByTheSameTwoFacts|TestHealth)$'
 
 # A replica that was cut off with one validator reported a stall
 
@@ -17,3 +17,5 @@ s on the other side.
 **Cost.** As api-4.
 
 **Tried against it.** Nothing more.
+
+**Since then.** Only blocks make the health `stalled`, and the signers are not asked ([api-38](api-38.md)).

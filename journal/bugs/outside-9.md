@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestTwoNodesSufficeBesideAHungOneWhileABlockArrives$'
+Test: go test ./internal/api -count 1 -run '^(TestOneBadNodeOfThreeChangesNoLookUp|TestNodesThatHangLeaveTheTrue404)$'
 
 # One hung node of three could turn a lookup into a 503
 
@@ -17,3 +17,5 @@ until the request's deadline. `pastRaces` then has no time left to look again.
 
 **Tried against it.** A second reading ran the test under the race detector, and read that an undecided vote is never taken for "not found". The story was not played again.
 A third ran 200 lookups in which a node of each ledger hangs from any of its first four requests on, and a second is up to 0.3 s away and gets the receipt up to 3 s late. All were answered, most in 2 or 3 s and the slowest in 7.
+
+**Since then.** A look-up that the nodes cannot settle in a second gets the 404, which is true of its blocks.

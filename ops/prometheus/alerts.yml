@@ -175,14 +175,24 @@ groups:
 
   - name: api
     rules:
-      # Unlike TransfersLate, these two need no coordinator to be running.
+      # Unlike TransfersLate, these need no coordinator to be running. One replica cannot tell a ledger that has stopped from
+      # nodes that lag. So a stall is what one replica's blocks prove, or what no replica has seen end.
       - alert: BridgeStalled
-        expr: max by (direction) (trestle_api_health{health="stalled"}) == 1
+        expr: >-
+          max by (direction) (trestle_api_health{health="stalled"}) == 1
+          or min by (direction) (trestle_api_unexplained_waiting_seconds) > 60
         for: 30s
         labels: { severity: page }
         annotations:
           summary: "Final {{ $labels.direction }} have waited over 60 s, and no cap explains it; /v1/status says why."
           runbook: docs/runbooks/alerts.md#bridgestalled
+      - alert: LedgerSilent
+        expr: min by (ledger) (trestle_api_behind) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No API replica has a recent block of {{ $labels.ledger }}."
+          runbook: docs/runbooks/alerts.md#ledgersilent
       - alert: BridgeDegraded
         expr: min by (direction) (trestle_api_health{health="degraded"}) == 1
         for: 10m

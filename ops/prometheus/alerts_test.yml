@@ -24,6 +24,10 @@ tests:
       - { series: 'trestle_api_request_seconds_count{code="503"}', values: "0+1x70" }
       - { series: 'trestle_api_health{health="stalled"}', values: "0x70" }
       - { series: 'trestle_api_health{health="degraded"}', values: "0x9 1 1 0x59" }
+      - { series: 'trestle_api_unexplained_waiting_seconds{instance="a"}', values: "12x70" }
+      - { series: 'trestle_api_unexplained_waiting_seconds{instance="cut off"}', values: "0+30x70" }
+      - { series: 'trestle_api_behind{instance="a"}', values: "0x9 1 0x60" }
+      - { series: 'trestle_api_behind{instance="cut off"}', values: "1x70" }
       - { series: trestle_api_webhook_failures, values: "0x9 1 2 3 0x58" }
     promql_expr_test:
       - { expr: 'count_over_time(ALERTS{alertstate="firing"}[35m])', eval_time: 35m, exp_samples: [] }
@@ -76,6 +80,22 @@ tests:
         exp_samples:
           - { labels: '{alertname="FeedDown"}', value: 2 }
           - { labels: '{alertname="QuorumAtRisk"}', value: 1 }
+
+  - name: a ledger halts while a transfer waits, and one replica is catching up
+    interval: 30s
+    input_series:
+      - { series: 'trestle_api_health{direction="deposits",health="stalled",instance="a"}', values: "0x10" }
+      - { series: 'trestle_api_unexplained_waiting_seconds{direction="deposits",instance="a"}', values: "5+30x10" }
+      - { series: 'trestle_api_unexplained_waiting_seconds{direction="deposits",instance="b"}', values: "NaN NaN NaN NaN NaN" }
+      - { series: 'trestle_api_behind{ledger="brindle",instance="a"}', values: "0 1x9" }
+      - { series: 'trestle_api_behind{ledger="brindle",instance="b"}', values: "1x10" }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 1m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 90s
+        exp_samples:
+          - { labels: '{alertname="BridgeStalled"}', value: 1 }
+          - { labels: '{alertname="LedgerSilent"}', value: 1 }
 
   - name: no coordinator reports while deposits are stuck, and payouts have no signer to spare
     interval: 30s
