@@ -129,7 +129,6 @@ func (s *snapshot) facts(ctx context.Context, entry bridge.Queued) (f transfer.F
 	}
 	if entry.Number() <= s.inbox.Cursors[entry.Lane].Count {
 		refund, err = s.addDelivery(ctx, &f)
-		f.Diverged = true
 		return f, refund, err
 	}
 	if f.MarkedVoid, err = s.isVoid(ctx, f.ID); err != nil {

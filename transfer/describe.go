@@ -31,7 +31,7 @@ type Facts struct {
 	Threshold uint64 // the number of signatures that the destination requires
 	Paused    bool   // the destination is paused
 	// Diverged means that the lane's cursor in the inbox, by count and hash, is not a prefix of the lane in the outbox.
-	// A forgery and a deep reorg look alike here. It is needed unless a confirmed transfer has been delivered or voided.
+	// A forgery and a deep reorg look alike here. It is needed only without a Delivery.
 	Diverged bool
 	// PaidBy is another transaction that paid the sender's reference. It is needed only if this one Reverted or was Orphaned.
 	PaidBy common.Hash
