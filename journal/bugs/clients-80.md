@@ -1,5 +1,5 @@
 Status: fixed
-Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKStopsANewContractFromPayingItsOwnAddress$'
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKStopsAContractThatItsNodeLacksFromPayingItsOwnAddress$/^contract_deployed_after_the_head$'
 
 # The SDK can let a contract that was just deployed pay its own address on a ledger that lacks it
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKRaisesOnlyTheFeesThatItShould$/^cancelled_payment$'
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKGetsPastWhateverBlocksItsKey$/^cancelled_payment$'
 
 # The SDK's retry could bring back a payment that had been cancelled
 
@@ -19,3 +19,5 @@ listed node shows cannot be known of, so with a single node the SDK goes by that
 That scene showed a race in the stuck scenes' own go-between, which estimated gas at the newest block, where the payment could already be
 made. It now estimates at the block that the SDK names, as a node does.
 A second reading reran the test and read the fix, and found nothing.
+
+**Since then.** The SDK reads no mempool and never offers an earlier run's transaction ([sdk-69](sdk-69.md)), so the code that had this fault is gone.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKCopesWithNodesAndWallets$/^(never_indexed_on_an_idle_ledger|slow_denial)$'
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKSeesItsOwnPayment$/^replicas_that_cannot_tell$'
 
 # On an idle ledger, `wait` never gave up on a lost transaction
 
@@ -17,3 +17,5 @@ The 503 also said that the replica was behind, which the web app showed.
 **Tried against it.** By reading, `pay` asks its own node whether the transaction stands, so it did not hang.
 A second reading, by reading, found that any answer that has the transaction restarts the three minutes, so slow finality cannot end a wait, and that
 the error's advice keeps the reference, which pays once. It found [sdk-24](sdk-24.md).
+
+**Since then.** A replica answers 404 at once, with its blocks, so a wait needs no rule for one that awaits a new block.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKCopesWithNodesAndWallets$/^never_indexed_beside_a_replica_that_is_behind$'
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKSeesItsOwnPayment$/^replicas_that_cannot_tell$'
 
 # On an idle ledger, a replica that was behind kept `wait` from giving up
 
@@ -14,3 +14,5 @@ Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKCopesWithNodesA
 **Cost.** None.
 
 **Tried against it.** A second reading ran the test, and read that an answer from a replica that is behind still goes first.
+
+**Since then.** A replica answers 404 at once, with its blocks, so a wait needs no rule for one that awaits a new block.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKDoesNotBelieveANodeThatHasJustBeenCutOff$'
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKAnswersAsOfABlock$'
 
 # The SDK believed a node that had just been cut off
 
@@ -19,3 +19,5 @@ A `maxHeadAge` over 300 turned the wait off ([clients-28](clients-28.md)), and a
 **Tried against it.** By its author: the SDK's other scenes, and the web app's. An order that has been sent is never refused, so none is tried again by this.
 A second reading turned the wait off, and the test failed. It found [sdk-30](sdk-30.md) and [sdk-31](sdk-31.md). The web app's scenes pass, in a browser too.
 By reading, a retry keeps the token's signature and sees an approval that is in a block, so a wallet is asked for neither again.
+
+**Since then.** The SDK no longer claims that its block is the newest, which no reader can prove ([clients-24](clients-24.md)). An answer names its block and is true of it, and a caller who knows of a later one passes `minBlock`.

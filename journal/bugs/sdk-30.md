@@ -1,5 +1,5 @@
 Status: fixed
-Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKWaitsForANewBlockOfTheRightChainAndNotForGood$/^switched_chain$'
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKAnswers(ForTheOrder|AsOfABlock)$/chain'
 
 # `balance` could be that of another chain
 

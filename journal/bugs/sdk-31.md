@@ -1,5 +1,5 @@
 Status: fixed
-Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKWaitsForANewBlockOfTheRightChainAndNotForGood$/^stopped_node_and_slow_clock$'
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKAnswersAsOfABlock$'
 
 # With a slow clock, the SDK waited for a stopped node for as long as the clock was slow
 
@@ -17,3 +17,5 @@ Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKWaitsForANewBlo
 
 A second reading saw the test fail without the fix. It was otherwise only read.
 Another ran a node that had stopped with a `maxHeadAge` of an hour, where there is now a wait too ([clients-28](clients-28.md)), and an API that gives no time. Each wait ended.
+
+**Since then.** The SDK no longer claims that its block is the newest, which no reader can prove ([clients-24](clients-24.md)). An answer names its block and is true of it, and a caller who knows of a later one passes `minBlock`.

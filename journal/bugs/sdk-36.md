@@ -1,5 +1,5 @@
 Status: fixed
-Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKRestsNoRefusalOnAnOldBlock$/^node_that_lags_answers_again$'
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKAnswersAsOfABlock$'
 
 # With two nodes behind a transport, a refusal could rest on the one that was cut off
 
@@ -17,3 +17,5 @@ So it did when a wallet gave another chain's block as the new one, and switched 
 **Tried against it.** By reading, a call that has sent a payment is never refused, so none is tried again.
 In a second reading the first scene failed without the fix, but **the second passed**, since Brindle's block is now stamped too early to count as new. The scene "switched chain for a new block" stamps it later, and fails without the comparison of the stamps
 (`TestTheSDKRestsNoRefusalOnAnOldTagOrAnotherChain`). That reading also sent other requests than those for a head to the node that lags, and found [sdk-58](sdk-58.md).
+
+**Since then.** The SDK no longer claims that its block is the newest, which no reader can prove ([clients-24](clients-24.md)). An answer names its block and is true of it, and a caller who knows of a later one passes `minBlock`.

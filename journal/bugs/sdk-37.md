@@ -1,5 +1,5 @@
 Status: fixed
-Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKRestsNoRefusalOnAnOldBlock$/^contract_deployed_since$'
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKAnswersAsOfABlock$'
 
 # Two refusals of the SDK waited for no new block
 
@@ -16,3 +16,5 @@ By reading, so was a deposit for a finality tag that had since caught up.
 
 **Tried against it.** The SDK's other scenes.
 A second reading saw the first test fail without the fix, and added the tag's. A tag that stays a day behind is still refused. By reading, neither check reads at the block that it waits for, which is [sdk-58](sdk-58.md).
+
+**Since then.** The SDK no longer claims that its block is the newest, which no reader can prove ([clients-24](clients-24.md)). An answer names its block and is true of it, and a caller who knows of a later one passes `minBlock`.

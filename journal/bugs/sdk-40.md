@@ -1,5 +1,5 @@
 Status: fixed
-Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKFindsItsOwnStuckTransactionInAHiddenMempool$'
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKGetsPastWhateverBlocksItsKey$/^cancelled_payment$'
 
 # A remembered hash could bring back a payment that a wallet had replaced
 
@@ -15,3 +15,5 @@ Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKFindsItsOwnStuc
 
 **Tried against it.** `remembered_payment`, whose nodes say "already known", is still sped up. By reading, a node that hides the refusal too cannot be seen through.
 A second reading found [sdk-41](sdk-41.md) and [sdk-42](sdk-42.md).
+
+**Since then.** The SDK reads no mempool and never offers an earlier run's transaction ([sdk-69](sdk-69.md)), so the code that had this fault is gone.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKOffersARememberedPaymentAgainWithCare$'
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKGetsPastWhateverBlocksItsKey$/^cancelled_payment$'
 
 # A replaced payment was still brought back if its node refused it in other words
 
@@ -14,3 +14,5 @@ Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKOffersARemember
 **Cost.** None.
 
 **Tried against it.** A second reading saw the test fail without the fix, and only read the rest. By reading, a refusal in yet other words counts as a node that is down. The Go client stops at any refusal.
+
+**Since then.** The SDK reads no mempool and never offers an earlier run's transaction ([sdk-69](sdk-69.md)), so the code that had this fault is gone.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKOffersARememberedPaymentAgainWithCare$'
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKGetsPastWhateverBlocksItsKey$/^cancelled_payment$'
 
 # A rate limit still let a replaced payment be offered to an empty mempool
 
@@ -15,3 +15,5 @@ Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKOffersARemember
 
 **Tried against it.** A second reading only read the code, which showed nothing more. By reading, it does not help if the empty node gives no count either, or if the request for the count hangs.
 A further reading saw the test fail without the fix, and pass when the rate limit took 3 s to answer. It ran both of those cases, which are [checks-11](checks-11.md).
+
+**Since then.** The SDK reads no mempool and never offers an earlier run's transaction ([sdk-69](sdk-69.md)), so the code that had this fault is gone.

@@ -1,16 +1,17 @@
-Status: open
-Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKLinksAnOldPayment$'
+Status: withdrawn
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKAnswersAsOfABlock$/^old_payment$'
 
 # Under a tag, the SDK cannot repeat an old order through a pruned HTTP node
 
 **How it shows.** In a second reading of [rpc-46](rpc-46.md), with no fault. The check of a paid reference throws "too far back" from 28,191 blocks on, which is four days of Ashgrove. Nothing is sent.
 By reading, it also does after a change of the confirmations, and from 20,000 blocks on without EIP-2935. A provider whose quota is less than the walk can end it sooner.
 
-**What was fixed.** It threw from about 10,200 blocks on. It now has the client's limit, and reads the headers 16 at a time.
+**Cause.** The SDK linked the payment's block to the head, header by header, in case one URL served two branches.
 
-**Why it is open.** For the reason of [rpc-53](rpc-53.md). The shorter link was tried here too, and taken out.
-By reading, the record of references does not help: it names the block that used a reference, but neither its hash nor what was paid.
+**Why that cannot be kept.** Such a URL can change branch at any height, and only the two headers at that seam do not fit. A client that skips any header can thus get the same replies as from a sound node,
+so the proof costs a request for every block since the payment ([rpc-53](rpc-53.md)).
 
-**Until then.** Repeat such an order through a WebSocket or an archive node, and never with a new reference.
+**Withdrawn.** The SDK no longer claims a right answer through a URL that mixes branches: that is a faulty node. It asks once whether the payment's block is the node's block at that height, which notices
+a reorg between two reads. An order of any age can now be repeated through a pruned node. Never paying twice does not rest on this, since the contract decides that from its own state.
 
-**Test.** A payment 200,000 blocks old, as an expected failure. Six ages up to 2.6 million blocks, with and without old states, show that no block of a replaced branch passes. The node is a fake.
+**Test.** A payment 200,000 blocks old, under a tag, through a node with only its newest state. Repeating it, and refusing another amount under its reference, take at most 30 requests together.

@@ -1,5 +1,5 @@
-Status: fixed
-Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKRestsNoRefusalOnTheTagOfANodeThatLags$'
+Status: withdrawn
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKAnswersAsOfABlock$/^late_tag$'
 
 # Behind a load balancer, the SDK can refuse a deposit for a finality tag that has caught up
 
@@ -17,3 +17,5 @@ that it is not known whether that still holds. A batch was not used: viem's tran
 
 **Tried against it.** The end-to-end tests of the SDK. By reading, a gateway that spreads one WebSocket over several nodes can still cause the refusal, as in rpc-45.
 A second reading found nothing more. The web app keeps an open payment after every other "not known" too, and that can only cost a question before an equal payment.
+
+**Since then.** A URL that mixes a current node with one that lags counts as one faulty node ([sdk-55](sdk-55.md)), so a late tag is a plain refusal through every transport. It sends nothing, and names its block.

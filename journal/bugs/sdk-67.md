@@ -1,5 +1,5 @@
 Status: fixed
-Test: make build sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKOffersNoReplacedPaymentWhileTwoNodesGiveNoNonce$/limited' && go test ./internal/txmgr -count 1 -run '^TestARunNeverSendsTheCallOfAnEarlierRun$'
+Test: make build sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKGetsPastWhateverBlocksItsKey$/^cancelled_payment$' && go test ./internal/txmgr -count 1 -run '^TestARunNeverSendsTheCallOfAnEarlierRun$'
 
 # Two nodes at their rate limits passed for dead, and were offered a replaced payment
 
@@ -16,3 +16,5 @@ One of the two nodes holds a wallet's replacement. The other's empty mempool was
 
 **Tried against it.** By its author: the tests beside two dead nodes still pass. By reading, two nodes that fail both reads in another way, and then take the offer, still pass for dead.
 A second reading saw both tests fail without the fix, and showed that case: [sdk-68](sdk-68.md) and [sdk-69](sdk-69.md).
+
+**Since then.** The SDK reads no mempool and never offers an earlier run's transaction ([sdk-69](sdk-69.md)), so the code that had this fault is gone.

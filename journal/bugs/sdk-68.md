@@ -1,5 +1,5 @@
 Status: fixed
-Test: make build sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKOffersNoReplacedPaymentWhileTwoNodesGiveNoNonce$/failed' && go test ./internal/txmgr -count 1 -run '^TestARunNeverSendsTheCallOfAnEarlierRun$'
+Test: make build sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKGetsPastWhateverBlocksItsKey$/^cancelled_payment$' && go test ./internal/txmgr -count 1 -run '^TestARunNeverSendsTheCallOfAnEarlierRun$'
 
 # Two nodes that answered with errors passed for dead, and were offered a replaced payment
 
@@ -15,3 +15,5 @@ One holds a wallet's replacement. The other's empty mempool was offered the paym
 **Cost.** Such a payment stays stuck while two nodes give no count and one of them answers with errors, even if that is a gateway before a dead node, or a revoked key. Its nonce can still be sped up or cancelled in a wallet.
 
 **Tried against it.** By its author only: the tests beside two dead nodes still pass. Nodes that give no answer at all are [sdk-69](sdk-69.md).
+
+**Since then.** The SDK reads no mempool and never offers an earlier run's transaction ([sdk-69](sdk-69.md)), so the code that had this fault is gone.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKGetsPastTheStuckTransactionOfAnEarlierRun$/^own_stuck_attempt$'
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKGetsPastWhateverBlocksItsKey$/^own_lost_reply$'
 
 # A call that sped up its own first attempt said that it had moved no money
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheWebAppFindsTheRightTransfer$/^lost_payments$'
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheWebAppSettlesItsOpenPayments$/^lost_payments$'
 
 # An open payment showed an old stage while lost ones were looked up
 
@@ -16,3 +16,5 @@ replica on an idle ledger. A payment that was under way kept its old stage for t
 
 **Tried against it.** By reading, a transaction that is then lost takes one connection once, and joins the queue again.
 A second reading read the fix, and found nothing.
+
+**Since then.** No look-up waits for a block, so the rows no longer take turns.

@@ -25,7 +25,14 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-const sdkScenes, readingScenes, nonceScenes, webScenes = "sdk/test/faults.ts", "sdk/test/reading.ts", "sdk/test/nonces.ts", "web/test/faults.ts"
+const (
+	sdkScenes     = "sdk/test/faults.ts"
+	readingScenes = "sdk/test/reading.ts"
+	nonceScenes   = "sdk/test/nonces.ts"
+	webScenes     = "web/test/faults.ts"
+	formScenes    = "web/test/form.ts"
+	pageScenes    = "web/test/pages.ts"
+)
 
 // playScene runs one of the scenes in a TypeScript file.
 func (w *world) playScene(t *testing.T, file, scene string, env ...string) {
@@ -119,7 +126,9 @@ func TestTheSDKRaisesOnlyTheFeesThatItShould(t *testing.T) {
 
 func TestTheSDKGetsPastWhateverBlocksItsKey(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
-	w.playScenes(nonceScenes, []string{"earlier run", "stranger", "large batch under a fee cap", "own lost reply", "lost transactions"})
+	w.playScenes(nonceScenes, []string{
+		"earlier run", "cancelled payment", "stranger", "large batch under a fee cap", "own lost reply", "lost transactions",
+	})
 }
 
 func TestTheSDKLeavesOtherTransactionsAlone(t *testing.T) {
@@ -201,19 +210,31 @@ func TestTheSDKPassesOverAReplicaThatIsBehind(t *testing.T) {
 }
 
 func TestTheWebAppPaysOnce(t *testing.T) {
-	playInBrowser(t, "two tabs", "other account", "closed tab")
+	playInBrowser(t, webScenes, "two tabs", "other account", "closed tab")
 }
 
 func TestTheWebAppPaysOnlyWhomItShould(t *testing.T) {
-	playInBrowser(t, "lying API", "hosted apart", "first redemption to itself", "contract wallet")
+	playInBrowser(t, webScenes, "lying API", "hosted apart", "first redemption to itself", "contract wallet")
 }
 
 func TestTheWebAppFindsTheRightTransfer(t *testing.T) {
-	playInBrowser(t, "shared transaction", "void cursor", "other bridge", "old balance", "old pause", "lost payments")
+	playInBrowser(t, webScenes, "shared transaction", "void cursor", "other bridge", "old balance", "old pause")
+}
+
+func TestTheWebAppSignsOnlyWhatIsMeant(t *testing.T) {
+	playInBrowser(t, formScenes, "no quote", "ambiguous amount", "amount out of range")
+}
+
+func TestTheWebAppSettlesItsOpenPayments(t *testing.T) {
+	playInBrowser(t, formScenes, "reload after sending", "wallet that fails", "lost payments")
+}
+
+func TestTheWebAppSaysWhatItsBlocksShow(t *testing.T) {
+	playInBrowser(t, pageScenes, "exact reference", "none so far", "own payment", "held")
 }
 
 // playInBrowser serves the app twice: with the first wallet's key, and with the third's.
-func playInBrowser(t *testing.T, scenes ...string) {
+func playInBrowser(t *testing.T, file string, scenes ...string) {
 	chromium := findChromium(t)
 	s := networktest.Quick()
 	s.Ashgrove.Confirmations = []uint64{2, 20, 20}
@@ -222,7 +243,10 @@ func playInBrowser(t *testing.T, scenes ...string) {
 	w.must(err)
 	other, err := wallet.Serve(t.Context(), w.net.Plan, network.WalletKey(3), 0)
 	w.must(err)
-	w.playScenes(webScenes, scenes, "APP="+app, "OTHER_ACCOUNT="+other, "CHROMIUM="+chromium, "CONTRACT_WALLET="+w.deployContractWallet().Hex())
+	refused := common.Address{0xba, 0xd0}
+	w.adminCalls(protocol.Brindle, minter.PackSetRefused(refused, true))
+	w.playScenes(file, scenes, "REFUSED="+refused.Hex(), "APP="+app,
+		"OTHER_ACCOUNT="+other, "CHROMIUM="+chromium, "CONTRACT_WALLET="+w.deployContractWallet().Hex())
 }
 
 // deployContractWallet creates the first wallet's smart account, on Brindle alone.

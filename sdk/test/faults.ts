@@ -38,7 +38,6 @@ import {
   type Hex,
   http,
   keccak256,
-  parseAbi,
   parseTransaction,
   toFunctionSelector,
   toHex,
@@ -48,8 +47,7 @@ import { toSimple7702SmartAccount } from 'viem/account-abstraction'
 import { readContract } from 'viem/actions'
 import { calldata } from '../src/actions/submit.ts'
 import { vaultAbi } from '../src/generated/abi.ts'
-import { asDeposit, totalOf } from '../src/order.ts'
-import { account, type Call, config, from, mined, through, to, trestle } from './client.ts'
+import { account, approve, type Call, config, from, mined, payUnchecked, through, to, trestle } from './client.ts'
 import { control, deployment, find, node, passBlocks, play, reorgAway, spending, until, wallet } from './network.ts'
 
 const [tx, contract] = [process.env.TX as Hash, process.env.CONTRACT_WALLET as Address]
@@ -115,25 +113,6 @@ async function payOwnAddressWithoutCodeAt(isTooOld: (block: unknown) => boolean)
   const order = burn({ to: contract, amount: '500', reference: 'to itself' })
   const answer = await send(balanced, { account: idleAccount(() => assert.fail('the wallet was asked')), order }).catch(String)
   assert.match(String(answer), /is a contract on|is not known/, `it gave ${answer}`)
-}
-
-function approve(units: bigint): Promise<Hash> {
-  const dollar = { address: deployment.ashgrove.token as Address, abi: erc20Abi, account, chain: null }
-  return mined(node('ashgrove').writeContract({ ...dollar, functionName: 'approve', args: [deployment.ashgrove.bridge, units] }))
-}
-
-/** Sends a batch as a program that checks nothing would. */
-async function payUnchecked(orders: Order[]): Promise<Hash> {
-  const [ledger, vault] = [node('ashgrove'), { address: deployment.ashgrove.bridge as Address, abi: vaultAbi }]
-  const sequence = await ledger.readContract({
-    address: await ledger.readContract({ ...vault, functionName: 'references' }),
-    abi: parseAbi(['function sequenceOf(address) view returns (bytes32)']),
-    args: [from],
-    functionName: 'sequenceOf',
-  })
-  await approve(totalOf(orders))
-  const args = [orders.map(asDeposit), sequence] as const
-  return mined(ledger.writeContract({ ...vault, account, chain: null, functionName: 'depositMany', args }))
 }
 
 await play({

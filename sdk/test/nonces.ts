@@ -153,6 +153,21 @@ await play({
     })
   },
 
+  // A call is aborted, and the key's owner cancels its transaction. The same client then pays another order.
+  async 'cancelled payment'() {
+    const [pool, killed] = [new Mempool(), new AbortController()]
+    const client = through(pool.between)
+    pool.refusal = () => void killed.abort()
+    await expectCost({ dollars: 3 }, async () => {
+      await assert.rejects(send(client, { account, order: orderOf('cancelled'), signal: killed.signal }), UnconfirmedError)
+      pool.baseFee = parseGwei('50')
+      await pool.add(await outgrown('2'))
+      await sendBy(client, orderOf('after the cancellation', '3'))
+    })
+    const [cancelled, ...later] = pool.offers.map(({ signed }) => parseTransaction(signed).data)
+    assert.ok(!later.includes(cancelled), 'the cancelled payment was offered again')
+  },
+
   // Another program's transaction tips more than the SDK would. Only one of the payments behind it outbids it.
   async stranger() {
     const pool = new Mempool()

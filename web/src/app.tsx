@@ -100,7 +100,7 @@ function Search() {
   function search(event: SubmitEvent) {
     event.preventDefault()
     const form = event.currentTarget as HTMLFormElement
-    location.hash = linkFor(String(new FormData(form).get('text')).trim())
+    location.hash = linkFor(String(new FormData(form).get('text')))
     form.reset()
   }
   return (

@@ -1,10 +1,13 @@
 // Pages poll the API for as long as they are on screen.
-import { type Api, answer, createApi, type Deployment } from '@trestle/sdk'
+import { type Api, answer, createApi, type Deployment, type Seen } from '@trestle/sdk'
 import { useEffect, useState } from 'preact/hooks'
 
 export type SiteEnd = Deployment['ashgrove'] & { token_symbol?: string; explorer?: string; rpc?: string[] }
 /** What deployment.json says. `api` lists the replicas' URLs. */
 export type Site = { ashgrove: SiteEnd; brindle: SiteEnd; api: string[] }
+
+/** The blocks of this page's payments, which every later answer must have reached. */
+export const seen: Seen = { minBlock: '' }
 
 /** It has no replica until the site has loaded, and no page is shown before that. */
 export let api: Api = createApi([])
@@ -21,7 +24,7 @@ async function loadSite(): Promise<Site> {
   if (!response.ok) throw new Error(`This site's deployment.json cannot be read: status ${response.status}.`)
   const { ashgrove, brindle, api: urls = '.' } = await response.json()
   const site = { ashgrove, brindle, api: [urls].flat().map((url) => new URL(url, import.meta.url).href.replace(/\/$/, '')) }
-  api = createApi(site.api)
+  api = createApi(site.api, seen)
   return site
 }
 

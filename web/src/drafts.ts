@@ -13,6 +13,12 @@ export type Attempt = {
   startedAt: number
   /** The transaction that was seen to carry it. */
   tx?: Hash
+  /** No block from this second on can carry what the wallet was given. If it is absent, that time is not known. */
+  validBefore?: number
+  /** That time is long past, and no block has carried it. */
+  hasLapsed?: boolean
+  /** It was found by its reference, and the visitor, who may think that it failed, has not opened its page yet. */
+  isUnseen?: boolean
   isClosed?: boolean
 }
 
@@ -54,17 +60,28 @@ export const shareReferences = (a: Attempt, b: Attempt) => isSameAddress(a.sende
 export const isSamePayment = (a: Attempt, b: Attempt) =>
   shareReferences(a, b) && a.order.reference === b.order.reference && areAlike(a.order, b.order)
 
+const newestOfEach = (attempts: Attempt[]) =>
+  attempts.filter((attempt) => attempts.find((each) => isSamePayment(each, attempt)) === attempt)
+
 /** Returns the newest attempt at each payment that is still open. */
-export function loadOpen(): Attempt[] {
-  const open = loadAttempts().filter(({ isClosed }) => !isClosed)
-  return open.filter((attempt) => open.find((each) => isSamePayment(each, attempt)) === attempt)
+export const loadOpen = () => newestOfEach(loadAttempts().filter(({ isClosed }) => !isClosed))
+export const loadUnseen = () => newestOfEach(loadAttempts().filter(({ isUnseen }) => isUnseen))
+
+/** Whether an attempt may yet be paid, and this browser has seen no payment with its reference. */
+export function isUndecided(attempt: Attempt): boolean {
+  const isUsed = (each: Attempt) => each.tx && shareReferences(each, attempt) && each.order.reference === attempt.order.reference
+  return !attempt.hasLapsed && !loadAttempts().some(isUsed)
 }
 
-/** Closes every attempt at a payment. */
-export function closePayment(payment: Attempt): void {
+/** Changes every attempt at a payment. */
+export function updatePayment(payment: Attempt, change: Partial<Attempt>): void {
   for (const attempt of loadAttempts()) {
-    if (!attempt.isClosed && isSamePayment(attempt, payment)) saveAttempt({ ...attempt, isClosed: true })
+    if (isSamePayment(attempt, payment)) saveAttempt({ ...attempt, ...change })
   }
+}
+
+export function closePayment(payment: Attempt): void {
+  updatePayment(payment, { isClosed: true })
   const closed = loadAttempts().filter(({ isClosed }) => isClosed)
   closed.slice(closedToKeep).forEach(dropAttempt)
 }

@@ -1,4 +1,4 @@
-import type { Amount, Direction } from '@trestle/sdk'
+import type { Amount, AsOf, Direction } from '@trestle/sdk'
 import type { Site } from './data.ts'
 
 export const ledgers = ['ashgrove', 'brindle'] as const
@@ -30,6 +30,9 @@ export const routes = {
 export const sourceName = (direction: Direction) => ledgerNames[routes[direction].from]
 export const destinationName = (direction: Direction) => ledgerNames[routes[direction].to]
 export const routeName = (direction: Direction) => `${sourceName(direction)} to ${destinationName(direction)}`
+
+/** Names the blocks that an answer is true of. */
+export const blocksOf = (asOf: AsOf) => ledgers.map((ledger) => `${ledgerNames[ledger]} block ${asOf[ledger]}`).join(' and ')
 
 /** Formats an exact amount. It pads to cents, and never rounds. */
 export function dollars(amount: Amount): string {

@@ -1,6 +1,6 @@
 // Routes are in the URL fragment, so the server does not need to know them.
 import type { Direction, Transfer } from '@trestle/sdk'
-import type { Hash } from 'viem'
+import { type Hash, isAddress } from 'viem'
 import type { Attempt } from './drafts.ts'
 
 export const formLink = (direction: Direction) => (direction === 'deposits' ? '#/send' : '#/redeem')
@@ -16,10 +16,12 @@ export function transferLink({ id, stage, source }: Transfer): string {
 export const isTransferId = (text: string) => /^(deposits|payouts)\/[0-2]\/[1-9]\d{0,14}$/.test(text)
 export const isHash = (text: string): text is Hash => /^0x[0-9a-f]{64}$/i.test(text)
 
-/** The page for whatever was typed into the search box. */
-export function linkFor(text: string): string {
+/** The page for whatever was typed into the search box. Spaces at the ends may be part of a reference, and of nothing else. */
+export function linkFor(typed: string): string {
+  const text = typed.trim()
   if (isTransferId(text)) return `#/transfer/${text}`
-  return isHash(text) ? txLink(text.toLowerCase()) : searchLink(text)
+  if (isHash(text)) return txLink(text.toLowerCase())
+  return searchLink(text === '' || isAddress(text, { strict: false }) ? text : typed)
 }
 
 export function readLocation(): { page: string; subject: string } {

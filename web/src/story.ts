@@ -43,17 +43,25 @@ const voids: Record<Schemas['Void']['outcome'], [string, Tone]> = {
   unknown: stages.voided,
 }
 
-export function labelOf({ stage, reason, void: voided }: Transfer): [string, Tone] {
+export function labelOf({ stage, reason, void: voided, paid_by: paidBy }: Transfer): [string, Tone] {
+  if (paidBy) return ['Replaced', 'busy']
   if (voided) return voids[voided.outcome]
-  const hold = reason && holds[reason]
+  const hold = stage !== 'held' && reason && holds[reason]
   return hold ? [hold, 'warn'] : stages[stage]
 }
 
+const setbackOf = (stage: Transfer['stage'], direction: Transfer['direction']) =>
+  stage === 'failed' ? `${sourceName(direction)} rejected this transaction` : 'A reorg undid this transaction'
+
 /** Returns the API's explanation, or a shorter one for the usual endings, which the timeline already shows. */
-export function summaryOf({ stage, amount = '0', direction, explanation }: Transfer): string {
+export function summaryOf({ stage, amount = '0', direction, explanation, paid_by: paidBy }: Transfer): string {
+  if (paidBy) return `${setbackOf(stage, direction)}, but its reference was paid by another transaction. Do not send it again.`
+  if (stage === 'held') {
+    return `${sourceName('deposits')} and ${sourceName('payouts')} disagree about the transfers in this lane, so this one is on hold until they agree again or the bridge is repaired. Do not send it again under a new reference.`
+  }
   if (stage === 'minted' || stage === 'released') return `${dollars(amount)} has arrived on ${destinationName(direction)}.`
   if (stage === 'failed') {
-    return `${sourceName(direction)} rejected this transaction, but another may carry the same payment. To find out, send it again with the same account and reference.`
+    return `${setbackOf(stage, direction)}, but another may carry the same payment. To find out, send it again with the same account and reference.`
   }
   return stage === 'refunded'
     ? `It could not be delivered, so ${dollars(amount)} is back with its sender on ${sourceName(direction)}.`
@@ -63,7 +71,13 @@ export function summaryOf({ stage, amount = '0', direction, explanation }: Trans
 export function stepsOf(transfer: Transfer): Step[] {
   const { stage, source, direction, refund } = transfer
   const title = `${transfer.id ? 'Sent' : 'Sending'} on ${sourceName(direction)}`
-  if (stage === 'failed') return [{ title: `Rejected by ${sourceName(direction)}`, state: 'turned', time: source.time }]
+  const setback: Step = {
+    title: stage === 'failed' ? `Rejected by ${sourceName(direction)}` : 'Undone by a reorg',
+    state: 'turned',
+    time: source.time,
+  }
+  if (transfer.paid_by) return [setback, { title: 'Its reference was paid by another transaction', state: 'done' }]
+  if (stage === 'failed') return [setback]
 
   const waiting = stage === 'pending' ? 'now' : 'held'
   const sent: Step = transfer.id
@@ -79,6 +93,9 @@ export function stepsOf(transfer: Transfer): Step[] {
 
 function crossing(leg: Transfer): Step[] {
   const { stage, source, signatures, destination, direction, kind } = leg
+  // These stages say nothing of how far the transfer has come. If they are its refund's, it has a destination itself.
+  if (stage === 'held' && !leg.refund) return [{ title: 'On hold', state: 'held', detail: 'The two ledgers disagree' }]
+  if (stage === 'unknown' && !leg.refund) return [{ title: 'Held for the payee, before a repair', state: 'held' }]
   const isSigned = destination !== undefined || stage === 'ready'
   const isConfirmed = isSigned || stage === 'signing'
   const confirming = isConfirmed ? 'Confirmed' : 'Confirming'

@@ -186,6 +186,7 @@ scene('a payment whose reply is lost survives a reload, and is not paid twice', 
   await click('Switch wallet to Ethereum')
   await fill('7', friend)
   await intercept('eth_sendTransaction', (route) => route.fetch().then(() => route.abort()))
+  await page.route('**/v1/transfers?sender=*', (route) => route.abort()) // so that the outcome stays unknown
   await click('Send $7.00')
   await see('The payment is not confirmed')
   await page.locator('.transfers', { hasText: '$7.00' }).waitFor()
@@ -193,6 +194,7 @@ scene('a payment whose reply is lost survives a reload, and is not paid twice', 
   await see('may have gone through')
   await click('Send $7.00')
   await see('had been paid already')
+  await page.unroute('**/v1/transfers?sender=*')
   await seeStep('done', 'Final')
   assert.equal(await tokensOf('brindle', friend), 7_000_000n)
 })
@@ -216,7 +218,7 @@ scene('it shows a refund, and then warns of that recipient', async () => {
 
 scene('it finds transfers by reference, address, ID and delivery, and says when there are none', async () => {
   await search('rent for May')
-  await page.getByRole('link', { name: '$1,200.50 Undone by a reorg' }).waitFor()
+  await page.getByRole('link', { name: '$1,200.50 Replaced' }).waitFor()
   await page.getByRole('link', { name: '$1,200.50 Delivered' }).click()
   await seeHeading('$1,200.50 Delivered')
   await search(friend)

@@ -4,68 +4,29 @@ import { once } from 'node:events'
 import { readFile } from 'node:fs/promises'
 import { createServer } from 'node:http'
 import type { AddressInfo } from 'node:net'
-import { setTimeout } from 'node:timers/promises'
 import { createTrestle, deposit, pay } from '@trestle/sdk'
-import { chromium, type Page } from 'playwright-core'
+import type { Page } from 'playwright-core'
 import { type Address, type Hash, toFunctionSelector } from 'viem'
+import { deployment, node, play, reorgAway, spending, transport, wallet } from '../../sdk/test/network.ts'
 import {
-  deployment,
-  find,
-  node,
-  passBlocks,
-  play,
-  reorgAway,
-  spending,
-  transport,
-  until,
-  wallet,
-} from '../../sdk/test/network.ts'
-
-const { APP = '', OTHER_ACCOUNT, CHROMIUM, CONTRACT_WALLET } = process.env
-const [visitor, friend, third] = [wallet(1).address, wallet(2).address, wallet(3).address]
-const api: string = find('api-1').url
-
-const browser = await chromium.launch({ executablePath: CHROMIUM })
-const context = await browser.newContext()
-context.setDefaultTimeout(60_000)
-
-const see = (page: Page, text: string | RegExp) => page.getByText(text).first().waitFor()
-const click = (page: Page, name: string) => page.getByRole('button', { name }).click()
-
-async function openTab(path = '#/send', site = APP) {
-  const page = await context.newPage()
-  await page.goto(`${site}/${path}`)
-  return page
-}
-
-async function connect(page: Page) {
-  await click(page, 'Connect test wallet')
-  await see(page, 'You have $')
-}
-
-/** Fills in the form and sends it, as a visitor would who leaves the reference as it is. */
-async function send(page: Page, amount: string, to: string = friend) {
-  await see(page, 'You have $')
-  await page.getByLabel('Amount').fill(amount)
-  await page.getByLabel('Recipient').fill(to)
-  await page.locator('button.primary').click()
-}
-
-const sent = (page: Page) => page.waitForURL(/#\/(tx|paid)\//)
-
-/** Waits until the form has either gone through, or shown a notice. */
-const sentOr = (page: Page, notice: string) => Promise.race([sent(page), see(page, notice)])
-
-/** The wallet sends the transaction, and the page never hears that it did. */
-async function sendAndLoseTheReply(page: Page) {
-  await page.route('**/test-wallet/*', (route) =>
-    route.request().postDataJSON().method === 'eth_sendTransaction' ? route.fetch().then(() => route.abort()) : route.fallback(),
-  )
-  await send(page, '7')
-  await see(page, 'The payment is not confirmed')
-  await page.unroute('**/test-wallet/*')
-  await passBlocks(2n)
-}
+  APP,
+  api,
+  browser,
+  CONTRACT_WALLET,
+  click,
+  connect,
+  context,
+  friend,
+  OTHER_ACCOUNT,
+  openTab,
+  see,
+  send,
+  sendAndLoseTheReply,
+  sent,
+  sentOr,
+  third,
+  visitor,
+} from './browser.ts'
 
 /** The API names a thief's contract and nodes wherever it can, and the visitor sends 5,000 dollars. */
 async function sendBesideALyingApi(page: Page) {
@@ -101,7 +62,6 @@ await play({
     // A tab that was open already has a reference of its own.
     await send(spare, '7')
     await sentOr(spare, 'An equal payment')
-    await first.reload()
     await send(first, '7')
     await sent(first)
     assert.equal(await spent(), 10, 'payments of 7 and 3, and retries of the first')
@@ -111,7 +71,7 @@ await play({
     await sent(spare)
     assert.equal(await spent(), 17)
     // Each stays listed until it is final.
-    const list = (await openTab()).getByRole('region', { name: 'Not final yet' })
+    const list = (await openTab()).getByRole('region', { name: 'Open payments' })
     await list.page().getByLabel('Amount').waitFor()
     await list.waitFor({ state: 'detached' })
   },
@@ -124,35 +84,6 @@ await play({
     assert.equal(await page.getByText('You have $').count(), 0)
     await page.unroute('**/test-wallet/*')
     await see(page, 'You have $')
-  },
-
-  // Eight open payments have lost their transactions, and each lookup of one waits for a block. The API knows a ninth.
-  async 'lost payments'() {
-    const hashes = Array.from({ length: 9 }, (_, i) => `0x${String(i).repeat(64)}`)
-    let [held, mostHeld, found] = [0, 0, 0]
-    await context.route('**/v1/transactions/*', async (route) => {
-      if (route.request().url().includes(`${hashes[0]}`)) {
-        found++
-        return route.fulfill({ json: { transfers: [], as_of: { behind: false } } })
-      }
-      mostHeld = Math.max(mostHeld, ++held)
-      if (found > 0) return // From here on no block comes.
-      await setTimeout(100)
-      held--
-      await route.fulfill({ status: 404, json: {} })
-    })
-    const attempts = hashes.map((tx, i) => {
-      const order = deposit({ to: friend, amount: '1', reference: `lost ${i}` })
-      return { id: `${i}`, order, sender: visitor, bridge: deployment.ashgrove.bridge, startedAt: i, tx }
-    })
-    await context.addInitScript(
-      attempts.map((each) => `localStorage.setItem('trestle.attempt.${each.id}', '${JSON.stringify(each)}')`).join(';'),
-    )
-    const page = await openTab()
-    await until(() => found > 0)
-    for (const _ of [1, 2]) await page.waitForRequest(`**/v1/transactions/${hashes[0]}*`, { timeout: 25_000 })
-    assert.equal(mostHeld, 1)
-    await context.unrouteAll({ behavior: 'ignoreErrors' })
   },
 
   // The bridge is not paused. The page last heard that it was, or hears so from a replica that is behind.
@@ -177,6 +108,7 @@ await play({
   async 'other account'() {
     const spent = await spending(visitor, third)
     const page = await openTab()
+    await page.route('**/v1/transfers?*', (route) => route.abort()) // so that the outcome stays unknown
     await connect(page)
     await sendAndLoseTheReply(page)
     // The wallet comes back with another of its accounts selected.
@@ -213,6 +145,13 @@ await play({
     await page.getByRole('link', { name: 'Send it again' }).click()
     await send(page, '1200')
     await sent(page)
+
+    // The first transaction's page leads to the one that paid.
+    const dropped = await openTab(`#/tx/${hash}`)
+    await see(dropped, 'its reference was paid by another transaction')
+    assert.doesNotMatch(await dropped.locator('main').innerText(), /Send it again|is the sender's/)
+    await dropped.getByRole('link', { name: 'See the payment that was made' }).click()
+    await dropped.waitForURL(RegExp(page.url().slice(-66)))
 
     // The stand-in refuses a dropped transaction for good. On another ledger it returns, as its call does here.
     const again = { account: wallet(1), to: orphan.to, data: orphan.input, gas: orphan.gas, chain: null }

@@ -1,7 +1,7 @@
 import type { Address, Hash } from 'viem'
 import { toUnits } from '../amount.ts'
-import { ApiError, answer, type Transfer } from '../api.ts'
-import { type AsOf, type ReadOptions, remember } from '../blocks.ts'
+import { ApiError, answer, type Schemas, type Transfer } from '../api.ts'
+import { type ReadOptions, remember } from '../blocks.ts'
 import type { Trestle } from '../client.ts'
 import { TrestleError, UnconfirmedError } from '../errors.ts'
 import type { Order } from '../order.ts'
@@ -27,7 +27,7 @@ export type WaitOptions<Seen> = Abortable &
 export type Paid = { from: Address; orders: readonly Order[] }
 
 /** A transfer, and the blocks that it is true of. The pages of a large batch may be of different blocks. */
-export type Found = Transfer & { asOf: AsOf }
+export type Found = Transfer & { asOf: Schemas['AsOf'] }
 
 /** Returns a transaction's transfers in order, and whether the API replica that answered is behind. */
 export async function getTransfers(

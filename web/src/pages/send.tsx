@@ -3,7 +3,7 @@ import type { Site } from '../data.ts'
 import { destinationName, ledgerNames, routes, sourceName, tokenNames } from '../format.ts'
 import { formLink, searchLink } from '../links.ts'
 import { SendForm } from '../parts/send-form.tsx'
-import { Await, Empty, Heading } from '../parts/states.tsx'
+import { Await, Empty, Heading, UpTo } from '../parts/states.tsx'
 import { TransferList } from '../parts/transfer-list.tsx'
 import type { Wallet } from '../wallet.ts'
 import { useTransfers } from './transfers.tsx'
@@ -46,12 +46,12 @@ function Recent({ address }: { address: string }) {
         <a href={searchLink(address)}>See all</a>
       </div>
       <Await live={useTransfers(address, 6)}>
-        {({ transfers }) =>
+        {({ transfers, as_of }) =>
           transfers.length > 0 ? (
             <TransferList transfers={transfers} />
           ) : (
             <Empty title="Nothing yet" icon="forward">
-              What you send and receive will appear here.
+              There are none <UpTo asOf={as_of} />. What you send and receive will appear here.
             </Empty>
           )
         }

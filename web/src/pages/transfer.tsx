@@ -1,37 +1,46 @@
-import { ApiError, answer, type Direction, getTransfers, isTransferOf, type Schemas, type Transfer } from '@trestle/sdk'
+import {
+  ApiError,
+  type AsOf,
+  answer,
+  type Direction,
+  getTransfers,
+  isTransferOf,
+  type Schemas,
+  type Transfer,
+} from '@trestle/sdk'
 import type { ComponentChildren } from 'preact'
 import { useEffect, useState } from 'preact/hooks'
 import { type Hash, zeroHash } from 'viem'
 import { api, type Live, useLive } from '../data.ts'
-import { type Attempt, loadAttempts } from '../drafts.ts'
-import { dollars, duration, explorerLink, ledgerNames, moment, routeName, routes } from '../format.ts'
-import { resumeLink, searchLink } from '../links.ts'
+import { type Attempt, loadAttempts, updatePayment } from '../drafts.ts'
+import { blocksOf, dollars, duration, explorerLink, ledgerNames, moment, routeName, routes } from '../format.ts'
+import { resumeLink, searchLink, txLink } from '../links.ts'
 import { Hex } from '../parts/hex.tsx'
-import { closeIfFinal } from '../parts/open-payments.tsx'
-import { Await, Badge, Empty, Fact, Heading, Notice, useTitle } from '../parts/states.tsx'
+import { Await, Badge, Empty, Fact, Heading, Notice, UpTo, useTitle } from '../parts/states.tsx'
 import { Timeline } from '../parts/timeline.tsx'
 import { kindNames, Pager, TransferList, useRestart } from '../parts/transfer-list.tsx'
+import { closeIfFinal } from '../settle.ts'
 import { labelOf, summaryOf } from '../story.ts'
 
 const everyMs = 1000
 
-/** A 404 replaces the previous response, because the API never returns 404 while its index is behind. */
-function nullIfUnknown(error: unknown): null {
-  if (error instanceof ApiError && error.status === 404) return null
+/** A 404 is an answer, and replaces the previous one: there is no such transfer up to its blocks. */
+function noneUpTo(error: unknown): { none: AsOf } {
+  if (error instanceof ApiError && error.status === 404 && error.asOf) return { none: error.asOf }
   throw error
 }
 
 export function TransferPage({ id }: { id: string }) {
   const [direction, lane, number] = id.split('/')
   const path = { direction: direction as Direction, lane: Number(lane), number: Number(number) }
-  const load = () => answer(api.GET('/v1/transfers/{direction}/{lane}/{number}', { params: { path } })).catch(nullIfUnknown)
+  const load = () => answer(api.GET('/v1/transfers/{direction}/{lane}/{number}', { params: { path } })).catch(noneUpTo)
   return (
     <Lookup live={useLive(load, { key: id, everyMs })}>
       {(found) =>
-        found ? (
-          <Details transfer={found.transfer} behind={found.as_of.behind} />
+        'none' in found ? (
+          <Unknown asOf={found.none}>There is no transfer with the ID {id}</Unknown>
         ) : (
-          <Unknown>No transfer has the ID {id}.</Unknown>
+          <Details transfer={found.transfer} asOf={found.as_of} />
         )
       }
     </Lookup>
@@ -47,28 +56,32 @@ export function TransactionPage({ hash, repeat }: { hash: Hash; repeat: boolean 
   async function load(): Promise<Schemas['TransferPage']> {
     const page = await answer(api.GET('/v1/transactions/{hash}', { params }))
     if (!attempt || !page.next || page.transfers.some(isOurs)) return page
-    const { transfers, behind } = await getTransfers({ api }, { tx: hash })
-    return transfers.some(isOurs) ? { transfers: transfers.filter(isOurs), as_of: { ...page.as_of, behind } } : page
+    const ours = (await getTransfers({ api }, { tx: hash })).transfers.find(isOurs)
+    return ours ? { transfers: [ours], as_of: ours.asOf } : page
   }
-  const live = useLive(() => load().catch(nullIfUnknown), { key: JSON.stringify(params), everyMs })
+  const live = useLive(() => load().catch(noneUpTo), { key: JSON.stringify(params), everyMs })
   useRestart(live, setCursors)
   return (
     <Lookup live={live}>
       {(page) => {
-        const [first, second] = page?.transfers ?? []
-        if (!page || !first) {
-          return (
-            <Unknown>
-              Neither ledger shows a transfer that this transaction sent or delivered. If it was only just sent, it will appear
-              here. If this is a reference's hash, <a href={searchLink(hash)}>search for that</a>.{' '}
+        const [first, second] = 'none' in page ? [] : page.transfers
+        if ('none' in page || !first) {
+          const advice = (
+            <>
+              If this is a reference's hash, <a href={searchLink(hash)}>search for that</a>.{' '}
               {attempt && <SendAgain attempt={attempt} />}
+            </>
+          )
+          return (
+            <Unknown asOf={'none' in page ? page.none : page.as_of} advice={advice}>
+              This transaction has sent or delivered no transfer
             </Unknown>
           )
         }
         // Anybody can put a signed order in one transaction with transfers of their own, and a reorg can take it out again.
         const ours = page.transfers.find(isOurs)
         const isAlone = !second && cursors.length === 0 && !(attempt && first.id)
-        if (ours || isAlone) return <Details transfer={ours ?? first} behind={page.as_of.behind} repeat={repeat} />
+        if (ours || isAlone) return <Details transfer={ours ?? first} asOf={page.as_of} repeat={repeat} />
         return (
           <div class="narrow">
             {attempt && (
@@ -101,10 +114,12 @@ function Lookup<Data>(props: { live: Live<Data>; children: (data: Data) => Compo
   )
 }
 
-function Unknown({ children }: { children: ComponentChildren }) {
+function Unknown({ asOf, advice, children }: { asOf: AsOf; advice?: ComponentChildren; children: ComponentChildren }) {
   return (
     <Untitled>
-      <Empty title="Not found so far">{children}</Empty>
+      <Empty title="Not found so far">
+        {children} <UpTo asOf={asOf} />. This page keeps looking. {advice}
+      </Empty>
     </Untitled>
   )
 }
@@ -122,15 +137,18 @@ function SendAgain({ attempt }: { attempt: Attempt }) {
   return <a href={resumeLink(attempt)}>Send it again with the same reference</a>
 }
 
-function Details({ transfer: shown, behind, repeat }: { transfer: Transfer; behind: boolean; repeat?: boolean }) {
+function Details({ transfer: shown, asOf, repeat }: { transfer: Transfer; asOf: Schemas['AsOf']; repeat?: boolean }) {
+  const { behind } = asOf
   const transfer = { ...shown, final: shown.final && !behind } // A replica that is behind may be on a branch that lost.
-  const { amount, kind, direction, expected_at, source } = transfer
+  const { amount, kind, direction, expected_at, source, paid_by: paidBy } = transfer
   const [label, tone] = labelOf(transfer)
   const attempt = loadAttempts().find(
     ({ tx, sender, order }) => tx === source.hash && (!transfer.id || isTransferOf(transfer, sender, order)),
   )
   useEffect(() => {
-    if (attempt) closeIfFinal(attempt, transfer, behind)
+    if (!attempt) return
+    updatePayment(attempt, { isUnseen: false })
+    closeIfFinal(attempt, transfer, behind)
   }, [attempt?.id, transfer.final])
   const secondsLeft = expected_at && (Date.parse(expected_at) - Date.now()) / 1000
   useTitle(label)
@@ -151,11 +169,12 @@ function Details({ transfer: shown, behind, repeat }: { transfer: Transfer; behi
           <div class={`notice lead ${tone}`}>
             <p role="status">{summaryOf(transfer)}</p>
             {typeof secondsLeft === 'number' && <small>{expectation(secondsLeft)}</small>}
-            {attempt && !transfer.id && <SendAgain attempt={attempt} />}
+            {paidBy && <a href={txLink(paidBy)}>See the payment that was made</a>}
+            {attempt && !transfer.id && !paidBy && <SendAgain attempt={attempt} />}
           </div>
           <Timeline transfer={transfer} />
         </section>
-        <Facts transfer={transfer} reference={attempt?.order.reference} />
+        <Facts transfer={transfer} asOf={asOf} reference={attempt?.order.reference} />
       </div>
     </>
   )
@@ -166,7 +185,7 @@ function expectation(secondsLeft: number): string {
   return secondsLeft > -5 ? 'Expected any moment' : 'Taking longer than expected'
 }
 
-function Facts({ transfer, reference }: { transfer: Transfer; reference?: string }) {
+function Facts({ transfer, asOf, reference }: { transfer: Transfer; asOf: AsOf; reference?: string }) {
   const { id, sender, recipient, ref, deadline, source, destination, refund } = transfer
   const transactions = [
     ['Sent', source],
@@ -208,6 +227,7 @@ function Facts({ transfer, reference }: { transfer: Transfer; reference?: string
         )}
         {id && <Fact label={transfer.stage === 'confirming' ? 'ID, which may change until it is confirmed' : 'ID'}>{id}</Fact>}
         {deadline && !destination && <Fact label="Refunded if not delivered by">{moment(deadline)}</Fact>}
+        <Fact label="As of">{blocksOf(asOf)}</Fact>
       </dl>
     </section>
   )

@@ -1,8 +1,8 @@
-import { answer } from '@trestle/sdk'
+import { type AsOf, answer } from '@trestle/sdk'
 import { useState } from 'preact/hooks'
 import { isAddress } from 'viem'
 import { api, useLive } from '../data.ts'
-import { Await, Empty, Heading, Notice } from '../parts/states.tsx'
+import { Await, Empty, Heading, Notice, UpTo } from '../parts/states.tsx'
 import { Pager, TransferList, useRestart } from '../parts/transfer-list.tsx'
 
 export function useTransfers(search: string, limit: number, cursor?: string) {
@@ -21,12 +21,14 @@ export function TransfersPage({ search }: { search: string }) {
     <div class="narrow">
       <Heading title={search ? 'Search results' : 'Transfers'}>
         {search
-          ? `${isReference ? 'With the reference' : 'Sent or received by'} ${search}`
+          ? isReference
+            ? `With the reference “${search}”`
+            : `Sent or received by ${search}`
           : 'All that crosses the bridge, newest first.'}
       </Heading>
       <section class="card" aria-label="Results">
         <Await live={live}>
-          {({ transfers, next }) => (
+          {({ transfers, next, as_of }) => (
             <>
               {isReference && transfers.length > 0 && (
                 <Notice tone="busy">Anyone can use any reference. Check the sender before relying on a match.</Notice>
@@ -34,7 +36,7 @@ export function TransfersPage({ search }: { search: string }) {
               {transfers.length > 0 ? (
                 <TransferList transfers={transfers} />
               ) : (
-                <Nothing search={search} isReference={isReference} />
+                <Nothing search={search} isReference={isReference} asOf={as_of} />
               )}
               <Pager cursors={cursors} next={next} go={setCursors} />
             </>
@@ -45,18 +47,18 @@ export function TransfersPage({ search }: { search: string }) {
   )
 }
 
-function Nothing({ search, isReference }: { search: string; isReference: boolean }) {
+function Nothing({ search, isReference, asOf }: { search: string; isReference: boolean; asOf: AsOf }) {
   if (search === '') {
     return (
       <Empty title="No transfers yet" icon="forward">
-        The first one will appear here. <a href="#/send">Send money</a>
+        There are none <UpTo asOf={asOf} />. The first one will appear here. <a href="#/send">Send money</a>
       </Empty>
     )
   }
   return (
     <Empty title="No transfers match">
-      {isReference && 'A reference has to match exactly, capitals and spaces included. '}A payment shows here once it is in a
-      block.
+      There are none <UpTo asOf={asOf} />, and this page keeps looking.{' '}
+      {isReference && 'A reference has to match exactly, capitals and spaces included.'}
     </Empty>
   )
 }

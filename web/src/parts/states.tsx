@@ -1,8 +1,9 @@
 // The loading, empty, stale and error states that all pages share.
-import { describe } from '@trestle/sdk'
+import { type AsOf, describe } from '@trestle/sdk'
 import type { ComponentChildren } from 'preact'
 import { useEffect } from 'preact/hooks'
 import type { Live } from '../data.ts'
+import { blocksOf } from '../format.ts'
 import { Icon, type IconName } from './icon.tsx'
 
 export type Tone = 'good' | 'busy' | 'warn' | 'bad'
@@ -44,6 +45,11 @@ export function Empty({ title, icon = 'search', children }: { title: string; ico
       <p>{children}</p>
     </div>
   )
+}
+
+/** Says how far a negative answer reaches. It changes with every block, which a screen reader must not announce. */
+export function UpTo({ asOf }: { asOf: AsOf }) {
+  return <span aria-live="off">up to {blocksOf(asOf)}</span>
 }
 
 /** Shows a response, a stale response marked as such, an error, or a loading indicator. */

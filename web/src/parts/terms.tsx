@@ -1,0 +1,51 @@
+import { type Direction, describe, RefusedError, type Schemas } from '@trestle/sdk'
+import { formatEther } from 'viem'
+import type { Live } from '../data.ts'
+import { destinationName, dollars, duration } from '../format.ts'
+import { Fact, Notice } from './states.tsx'
+
+/** A quote, as the form shows it. */
+export function Terms({
+  terms: { data, error },
+  direction,
+  amount,
+}: {
+  terms: Live<Schemas['Quote']>
+  direction: Direction
+  amount?: string
+}) {
+  const unknown = error === undefined ? '…' : 'Not known'
+  const isMoving = error === undefined && !data?.as_of.behind && data?.health !== 'stalled' && data?.health !== 'paused'
+  const wait = isMoving && data?.wait_s !== undefined ? `About ${duration(data.wait_s)}` : 'Cannot be foreseen'
+  const fee = data?.fee_wei === '0' ? 'None, besides gas' : `${formatEther(BigInt(data?.fee_wei ?? 0))} coin, and gas`
+  return (
+    <>
+      <dl class="facts terms">
+        <Fact label={`Arrives on ${destinationName(direction)}`}>
+          <strong>{dollars(amount ?? '0')}</strong>
+        </Fact>
+        <Fact label="Takes">{data ? wait : unknown}</Fact>
+        <Fact label="Waits for">
+          {data
+            ? `${data.finality_tag ? `A ${data.finality_tag} block` : `${data.confirmations} blocks`} and ${data.signatures} signatures`
+            : unknown}
+        </Fact>
+        <Fact label="Fee">{data ? fee : unknown}</Fact>
+      </dl>
+      {error !== undefined && !(error instanceof RefusedError) && (
+        <Notice tone="warn">There is no fresh quote. {describe(error)}</Notice>
+      )}
+      {data && data.wait_s === undefined && data.reason && data.reason !== 'signers' && !data.paused && (
+        <Notice tone="warn">{data.explanation}</Notice>
+      )}
+      {data?.closed && (
+        <Notice tone="bad">
+          {data.successor ? `This bridge is closed. Its successor is ${data.successor}.` : 'This bridge is not open yet.'}
+        </Notice>
+      )}
+      {amount && data?.fits === false && (
+        <Notice tone="warn">The bridge is near its cap, so this may wait about {duration(data.cap_wait_s)} for room.</Notice>
+      )}
+    </>
+  )
+}

@@ -1,0 +1,50 @@
+// Finds out what became of a stored attempt. It asks by sender and reference, since the browser may never have heard of the
+// transaction, and another may have taken its place.
+import { type AsOf, answer, isOver, isTransferOf, refOf, type Transfer } from '@trestle/sdk'
+import { api, type Site } from './data.ts'
+import { type Attempt, closePayment, isSameAddress, isSamePayment, loadAttempts, updatePayment } from './drafts.ts'
+import { routes } from './format.ts'
+
+/** The seconds of blocks after an attempt's time, beyond which no reorg is expected to bring it in. */
+const reorgMargin = 3600
+
+export type Outcome =
+  | { kind: 'paid'; transfer: Transfer }
+  /** The reference has paid another amount or recipient, so this attempt cannot be paid. */
+  | { kind: 'overtaken'; transfer: Transfer }
+  | { kind: 'unpaid' | 'lapsed'; asOf: AsOf }
+  | { kind: 'unknown' }
+
+/** Closes a payment once a current replica shows that its own transfer is final. */
+export function closeIfFinal(attempt: Attempt, transfer: Transfer, behind: boolean): void {
+  if (isTransferOf(transfer, attempt.sender, attempt.order) && isOver(transfer, behind, { final: true })) closePayment(attempt)
+}
+
+/** Looks an attempt up, and stores what that shows. */
+export async function settle(site: Site, attempt: Attempt): Promise<Outcome> {
+  const { order, sender, bridge } = attempt
+  const source = routes[order.direction].from
+  if (!isSameAddress(bridge, site[source].bridge)) return { kind: 'unknown' } // Its references are not this API's.
+  const query = { sender, ref: refOf(order.reference), limit: 100 }
+  const { transfers, as_of: asOf } = await answer(api.GET('/v1/transfers', { params: { query } }))
+  if (asOf.behind) return { kind: 'unknown' }
+
+  // Another tab, or this one's form, may have stored more while the answer was on its way.
+  const attempts = loadAttempts().filter((each) => isSamePayment(each, attempt))
+  const sent = transfers.filter(({ id, kind, direction }) => id && kind !== 'refund' && direction === order.direction)
+  const [ours, [other]] = [sent.find((transfer) => isTransferOf(transfer, sender, order)), sent]
+  if (ours) {
+    const tx = ours.source.hash
+    if (!attempts.some((each) => each.tx === tx)) updatePayment(attempt, { tx, isUnseen: true })
+    closeIfFinal(attempt, ours, false)
+    return { kind: 'paid', transfer: ours }
+  }
+  if (other) {
+    if (isOver(other, false, { final: true })) closePayment(attempt)
+    return { kind: 'overtaken', transfer: other }
+  }
+  const time = Date.parse(asOf[`${source}_time`]) / 1000
+  const hasLapsed = attempts.every(({ validBefore = Infinity }) => time > validBefore + reorgMargin)
+  updatePayment(attempt, { hasLapsed, isUnseen: false })
+  return { kind: hasLapsed ? 'lapsed' : 'unpaid', asOf }
+}

@@ -1,0 +1,157 @@
+// Scenes of the form that sends, for which sdk_faults_test.go prepares a network.
+import assert from 'node:assert/strict'
+import { deposit } from '@trestle/sdk'
+import type { Page, Route } from 'playwright-core'
+import { deployment, play, spending, until } from '../../sdk/test/network.ts'
+import { browser, connect, friend, openTab, see, send, sent, sentOr, visitor } from './browser.ts'
+
+/** Opens the form, and returns it with the list of all that the wallet is asked to sign or send. */
+async function openForm() {
+  const [page, prompts] = [await openTab(), [] as string[]]
+  page.on('request', (request) => prompts.push(...(request.postData()?.match(/eth_signTypedData|eth_sendTransaction/) ?? [])))
+  await connect(page)
+  return { page, prompts }
+}
+
+const onSending = (page: Page, act: (route: Route) => Promise<void>) =>
+  page.route('**/test-wallet/*', (route) =>
+    route.request().postDataJSON().method === 'eth_sendTransaction' ? act(route) : route.fallback(),
+  )
+
+const openPayments = (page: Page) => page.getByRole('region', { name: 'Open payments' })
+
+await play({
+  // The quote for the form is slow, and then is not to be had. An earlier one, without the recipient, was favourable.
+  async 'no quote'() {
+    const { page, prompts } = await openForm()
+    await page.getByLabel('Amount').fill('5')
+    await see(page, /^About \d/)
+    const late: Route[] = []
+    await page.route('**/v1/quote?*', (route) => void late.push(route))
+    await page.getByLabel('Recipient').fill(process.env.REFUSED ?? '')
+    await page.keyboard.press('Enter')
+    await until(() => late.length === 2 || prompts.length > 0) // One is for the screen, and one for the payment.
+    assert.deepEqual(prompts, [])
+    for (const route of late) await route.continue()
+    await see(page, 'Nothing was sent. Brindle will not pay this address.')
+
+    await page.route('**/v1/quote?*', (route) => route.fulfill({ status: 503, json: { detail: 'This replica is behind.' } }))
+    await send(page, '6')
+    await sentOr(page, 'there is no quote for this payment. This replica is behind.')
+
+    // The queue grows after the screen's quote.
+    await page.unroute('**/v1/quote?*')
+    await page.getByLabel('Amount').fill('7')
+    await see(page, /^About \d/)
+    await page.route('**/v1/quote?*', async (route) =>
+      route.fulfill({ json: { ...(await (await route.fetch()).json()), would_expire: true } }),
+    )
+    await page.keyboard.press('Enter')
+    await sentOr(page, 'this deposit would be refunded')
+    assert.deepEqual(prompts, [])
+    await page.unrouteAll({ behavior: 'ignoreErrors' })
+  },
+
+  async 'ambiguous amount'() {
+    const [{ page, prompts }, spent] = [await openForm(), await spending(visitor)]
+    const type = async (text: string) => {
+      await page.getByLabel('Amount').clear()
+      await page.getByLabel('Amount').pressSequentially(`${text}\n`)
+    }
+    for (const [text, problem] of [
+      ['1.000', 'Enter 1000 if the point marks thousands, or else 1.00.'],
+      ['12 50', 'no commas or spaces'],
+      ['12.345', 'Enter 12345 if the point marks thousands, or else 12.3450.'],
+      ['1,000', 'no commas or spaces'],
+    ] as const) {
+      await type(text)
+      await sentOr(page, problem)
+      assert.deepEqual(prompts, [], text)
+      assert.equal(await page.getByLabel('Amount').inputValue(), text)
+    }
+    await type(' 1.2500 ')
+    await sent(page)
+    assert.equal(await spent(), 1.25)
+  },
+
+  async 'amount out of range'() {
+    const { page } = await openForm()
+    await page.getByLabel('Amount').fill('0.50')
+    await page.locator('#amount-problem', { hasText: 'A transfer is from 1 to 250000 dollars.' }).waitFor()
+    assert.equal(await page.getByLabel('Amount').getAttribute('aria-invalid'), 'true')
+  },
+
+  // The wallet sends the transaction, and the page is reloaded before it hears of that.
+  async 'reload after sending'() {
+    const [{ page }, spent] = [await openForm(), await spending(visitor)]
+    let isSent = false
+    await onSending(page, (route) =>
+      route.fetch().then(() => {
+        isSent = true
+      }),
+    )
+    await send(page, '7')
+    await until(() => isSent)
+    await page.reload()
+    await see(page, 'Your payment of $7.00')
+    await openPayments(page).waitFor({ state: 'detached' })
+    assert.equal(await page.getByText('may have gone through').count(), 0)
+
+    // The visitor may still think that it failed.
+    const again = await openTab()
+    assert.equal(await again.getByLabel('Amount').inputValue(), '')
+    await send(again, '7')
+    await sentOr(again, 'An equal payment')
+    await again.getByRole('link', { name: 'See how it went' }).click()
+    await see(again, '$7.00 has arrived')
+    await again.getByRole('link', { name: 'Send', exact: true }).click()
+    await see(again, 'You have $')
+    assert.deepEqual([await again.getByText('Your payment of').count(), await spent()], [0, 7])
+  },
+
+  async 'wallet that fails'() {
+    const [{ page }, spent] = [await openForm(), await spending(visitor)]
+    const error = { code: -32603, message: 'Ledger device is locked' }
+    const isSignature = (route: Route) => route.request().postDataJSON().method === 'eth_signTypedData_v4'
+    await page.route('**/test-wallet/*', (route) => (isSignature(route) ? route.fulfill({ json: { error } }) : route.fallback()))
+    await send(page, '8')
+    await see(page, error.message)
+    assert.equal(await openPayments(page).count(), 0, 'the wallet was given no transaction')
+
+    await page.unroute('**/test-wallet/*')
+    await onSending(page, (route) => route.fulfill({ json: { error: { ...error, message: 'Blind signing is off' } } }))
+    await send(page, '8')
+    await see(page, 'Blind signing is off')
+    await see(page, /Not paid up to Ashgrove block \d+ and Brindle block \d+$/)
+
+    await page.unroute('**/test-wallet/*')
+    await send(page, '9')
+    await sent(page)
+    const later = await openTab()
+    assert.equal(await later.getByLabel('Amount').inputValue(), '')
+    await openPayments(later).waitFor({ state: 'detached' })
+    assert.deepEqual([await later.getByText('may have gone through').count(), await spent()], [0, 9])
+  },
+
+  // Eight payments were never made. The time of seven ran out long ago, and an earlier release stored the other without its time.
+  async 'lost payments'() {
+    const page = await openTab()
+    for (let i = 0; i < 8; i++) {
+      const order = deposit({ to: friend, amount: `${i + 1}`, reference: `lost ${i}` })
+      const attempt = {
+        id: `${i}`,
+        order,
+        sender: visitor,
+        bridge: deployment.ashgrove.bridge,
+        startedAt: i,
+        validBefore: i || undefined,
+      }
+      await page.evaluate(`localStorage.setItem('trestle.attempt.${i}', '${JSON.stringify(attempt)}')`)
+    }
+    await page.reload()
+    await until(async () => (await page.getByText('Not paid up to').count()) === 8)
+    assert.equal(await page.getByText('its time has run out').count(), 7)
+    await page.reload()
+    assert.equal(await page.getByLabel('Reference').inputValue(), 'lost 0')
+  },
+}).finally(() => browser.close())
