@@ -12,7 +12,6 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/admin"
-	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/protocol"
 )
@@ -43,7 +42,8 @@ func adminCommand() *cobra.Command {
 	flags.BoolVar(&c.send, "send", false, "sign and send the transactions")
 	flags.BoolVar(&c.options.Calldata, "calldata", false, "print the transactions, for a multisig to send")
 	flags.StringVar(&c.options.SafeDir, "safe-dir", "", "write the transactions into this new `folder`, for Safe's Transaction Builder")
-	flags.BoolVar(&c.options.Wait, "wait", false, "wait for timelocks and finality, and finish the job")
+	flags.BoolVar(&c.options.Wait, "wait", false, "wait for timelocks and finality, and finish the job; pause does unless given --wait=false")
+	flags.BoolVar(&c.options.ReplacePending, "replace-pending", false, "replace a stuck transaction of the key that this command did not send")
 	flags.StringVar(&c.key.Keystore, "keystore", "", "the encrypted key `file` that --send signs with")
 	flags.StringVar(&c.key.PasswordFile, "password-file", "", "the `file` that holds its password")
 	flags.Uint64Var(&c.options.MaxFeeGwei, "max-fee-gwei", 5_000, "the most to offer for a unit of gas")
@@ -97,9 +97,7 @@ func (c *console) prepare(command *cobra.Command) (err error) {
 	if key.Validate() != nil {
 		return errors.New("--send needs --keystore and --password-file, or a [key] in --config")
 	}
-	if c.options.Key, err = keys.Open(key); err == nil {
-		c.options.NudgeIdle(c.ends)
-	}
+	c.options.Key, err = keys.Open(key)
 	return err
 }
 
@@ -132,21 +130,20 @@ func (c *console) status() *cobra.Command {
 	return &cobra.Command{
 		Use: "status", Short: "Show each end's settings, roles and scheduled changes", Args: cobra.NoArgs, PreRunE: c.open,
 		RunE: func(command *cobra.Command, _ []string) error {
-			var current []*admin.Contract
-			failures := admin.AwaitNewBlocks(command.Context(), c.ends)
-			for i, failure := range failures {
-				if failure == nil || errors.Is(failure, ethrpc.ErrIdle) { // It is shown as of its block, and the command fails.
-					current = append(current, c.ends[i])
-				}
-			}
-			return errors.Join(append(failures, admin.Status(command.Context(), current, command.OutOrStdout()))...)
+			return admin.Status(command.Context(), c.ends, command.OutOrStdout())
 		},
 	}
 }
 
 func (c *console) pause() *cobra.Command {
-	return c.task("pause", "Stop deliveries and new transfers; a monitor's key will do", cobra.NoArgs,
-		func([]string) (admin.Task, error) { return admin.Pause(c.ends), nil })
+	var command *cobra.Command
+	command = c.task("pause", "Stop deliveries and new transfers, and wait until that is final; a monitor's key will do", cobra.NoArgs,
+		func([]string) (admin.Task, error) {
+			// SECURITY: a reorg can drop a pause, and only a command that is still running sends it again.
+			c.options.Wait = c.options.Wait || !command.Flags().Changed("wait")
+			return admin.Pause(c.ends), nil
+		})
+	return command
 }
 
 func (c *console) resume() *cobra.Command {
@@ -224,9 +221,9 @@ func (c *console) repair() *cobra.Command {
 		if !check {
 			return run(command, args)
 		}
-		calls, err := admin.CheckRepair(command.Context(), c.bridge, force)
+		match, err := admin.CheckRepair(command.Context(), c.bridge, force)
 		if err == nil {
-			fmt.Fprintf(command.OutOrStdout(), "The scheduled repairs are exactly the %d calls that the ledgers give.\n", calls)
+			fmt.Fprintln(command.OutOrStdout(), match)
 		}
 		return err
 	}

@@ -90,7 +90,12 @@ func (c *console) cancel() *cobra.Command {
 func (c *console) cancelAll() *cobra.Command {
 	var watch bool
 	command := c.task("cancel-all", "Cancel every scheduled change and any nomination; the guardian's key will do", cobra.NoArgs,
-		func([]string) (admin.Task, error) { return admin.CancelAll(c.ends), nil })
+		func([]string) (admin.Task, error) {
+			if !c.send && !c.options.Calldata && c.options.SafeDir == "" {
+				return admin.CancelShown(c.ends), nil
+			}
+			return admin.CancelAll(c.ends), nil
+		})
 	command.Flags().BoolVar(&watch, "watch", false, "keep cancelling whatever is scheduled, until interrupted")
 	once := command.RunE
 	command.RunE = func(command *cobra.Command, args []string) error {

@@ -10,9 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"trestle.example/trestle/internal/admin"
 	"trestle.example/trestle/internal/audit"
-	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 )
 
@@ -35,6 +33,9 @@ func auditCommand() *cobra.Command {
 			if (ashgrove.to == nil) != (brindle.to == nil) {
 				return errors.New("name the last block of both ledgers or of neither: only blocks of about the same time can be compared")
 			}
+			if ashgrove.to != nil && (*ashgrove.to < where.minBlock[protocol.Ashgrove] || *brindle.to < where.minBlock[protocol.Brindle]) {
+				return usageError(fmt.Errorf("a range ends before --min-block %s", where.minBlock))
+			}
 			if replay.File != "" && !full {
 				return usageError(errors.New("--progress-file goes with --full"))
 			}
@@ -48,13 +49,7 @@ func auditCommand() *cobra.Command {
 			}
 			var snapshot *audit.Snapshot
 			if ashgrove.to == nil {
-				if err = errors.Join(admin.AwaitNewBlocks(command.Context(), bridge[:])...); err == nil {
-					ctx := ethrpc.Asking(command.Context())
-					ethrpc.QuestionOf(ctx).IsAwaited = true
-					snapshot, err = readNewest(ctx, bridge.ForAudit(), bridge.Freshness())
-				} else if errors.Is(err, ethrpc.ErrIdle) {
-					err = fmt.Errorf("%w\nfor a verdict as of given blocks, use --ashgrove-blocks and --brindle-blocks", err)
-				}
+				snapshot, err = readNewest(command.Context(), bridge.ForAudit(), bridge.Freshness())
 			} else {
 				snapshot, err = read(command.Context(), bridge.ForAudit(), audit.Heights{ashgrove.to, brindle.to})
 			}

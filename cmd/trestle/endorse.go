@@ -6,17 +6,20 @@ import (
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/internal/admin"
+	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/configfile"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/signer"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // endorser holds the flags and connections that endorse's subcommands share.
 type endorser struct {
 	path, only string
 	sign       bool
+	minBlock   transfer.MinBlock
 
 	config signer.Config
 	bridge admin.Bridge
@@ -34,6 +37,7 @@ func endorseCommand() *cobra.Command {
 	command.PersistentFlags().StringVar(&e.path, "config", "signer.toml", "the signer's TOML configuration `file`")
 	command.PersistentFlags().StringVar(&e.only, "only", "", "endorse for one `ledger`, ashgrove or brindle, not for both")
 	command.PersistentFlags().BoolVar(&e.sign, "sign", false, "sign with the signer's key, and print the signatures")
+	registerLeastBlocks(command.PersistentFlags(), &e.minBlock)
 	command.AddCommand(e.handOver(), e.replace())
 	return command
 }
@@ -47,10 +51,10 @@ func (e *endorser) open(command *cobra.Command, _ []string) (err error) {
 		return err
 	}
 	e.bridge = admin.NewBridge(deployment,
-		ethrpc.Dial(deployment.Ashgrove.ChainID, e.config.Ashgrove.URLs...), ethrpc.Dial(deployment.Brindle.ChainID, e.config.Brindle.URLs...))
+		ethrpc.DialQuorum(deployment.Ashgrove.ChainID, e.config.Ashgrove.URLs...), ethrpc.DialQuorum(deployment.Brindle.ChainID, e.config.Brindle.URLs...))
 	// The nodes are held to the limit at which the signer itself abstains.
 	for side, nodes := range [...]signer.NodeConfig{e.config.Ashgrove, e.config.Brindle} {
-		e.bridge[side].Fresh.MaxAge = nodes.MaxHeadAge.Duration
+		e.bridge[side].Fresh = audit.Bounds{MaxAge: nodes.MaxHeadAge.Duration, MinBlock: e.minBlock[side]}
 	}
 	if e.ends, err = e.bridge.Select(e.only); err != nil {
 		return usageError(err)
@@ -102,7 +106,7 @@ func (e *endorser) replace() *cobra.Command {
 func (e *endorser) endorse(command *cobra.Command, statements []admin.Statement) error {
 	out := command.OutOrStdout()
 	for _, statement := range statements {
-		fmt.Fprintf(out, "%s: %s\n", statement.Side, statement.Summary)
+		fmt.Fprintf(out, "%s: %s, as of %s\n", statement.Side, statement.Summary, statement.AsOf)
 	}
 	switch {
 	case len(statements) == 0:

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -14,12 +13,13 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/admin"
+	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/configfile"
 	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // bridgeFlags tell audit and admin where the bridge is.
@@ -29,18 +29,24 @@ type bridgeFlags struct {
 	vault, minter     string
 	ashgrove, brindle []string
 	maxHeadAge        time.Duration
+	minBlock          transfer.MinBlock
 	// key is the configuration file's [key] table, if it has one.
 	key keys.Config
 }
 
 func (f *bridgeFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&f.config, "config", "", "a client's TOML `file`, in place of the other flags, which show a URL's secrets to every user (default $"+clientFileVariable+")")
-	flags.StringSliceVar(&f.ashgrove, "ashgrove", nil, "the JSON-RPC `URL` of a node of the Vault's chain; repeat it for spares")
+	flags.StringSliceVar(&f.ashgrove, "ashgrove", nil, "the JSON-RPC `URL` of a node of the Vault's chain; list three, and one that lies, lags or hangs changes nothing")
 	flags.StringSliceVar(&f.brindle, "brindle", nil, "the same for the Minter's chain")
 	flags.DurationVar(&f.maxHeadAge, "max-head-age", 0, "conclude nothing from nodes whose newest block is older (default: the file's max_head_age, or 1m)")
+	registerLeastBlocks(flags, &f.minBlock)
 	flags.StringVar(&f.deployment, "deployment", "", "the public deployment `file`")
 	flags.StringVar(&f.vault, "vault", "", "the Vault's `address`, in place of the file")
 	flags.StringVar(&f.minter, "minter", "", "the Minter's `address`, in place of the file")
+}
+
+func registerLeastBlocks(flags *pflag.FlagSet, least *transfer.MinBlock) {
+	flags.TextVar(least, "min-block", transfer.MinBlock{}, "answer only from these `blocks` or later ones, such as ashgrove:123,brindle:456")
 }
 
 // open connects to the bridge. It makes no request to the nodes if there is a deployment file.
@@ -50,8 +56,6 @@ func (f *bridgeFlags) open(ctx context.Context) (admin.Bridge, error) {
 		f.config = os.Getenv(clientFileVariable)
 	}
 	var maxHeadAges [2]time.Duration
-	var feeds feed.Reader
-	var signers []string
 	if f.config != "" {
 		if byFlags {
 			return admin.Bridge{}, usageError(errors.New("--config says where the bridge and the nodes are: leave out the flags that do"))
@@ -62,8 +66,6 @@ func (f *bridgeFlags) open(ctx context.Context) (admin.Bridge, error) {
 		}
 		f.deployment, f.ashgrove, f.brindle, f.key = file.DeploymentFile, file.Ashgrove.URLs, file.Brindle.URLs, keys.Config(file.Key)
 		maxHeadAges = [2]time.Duration{file.Ashgrove.MaxHeadAge.Duration, file.Brindle.MaxHeadAge.Duration}
-		signers = file.Signers
-		feeds, _ = feed.NewReader(file.SignersCA) // Without that file, no signer is reached.
 	}
 	if err := errors.Join(ethrpc.CheckURLs("--ashgrove", f.ashgrove...), ethrpc.CheckURLs("--brindle", f.brindle...)); err != nil {
 		return admin.Bridge{}, usageError(err)
@@ -72,20 +74,10 @@ func (f *bridgeFlags) open(ctx context.Context) (admin.Bridge, error) {
 	if err != nil {
 		return admin.Bridge{}, err
 	}
-	ashgrove, brindle := ethrpc.Dial(deployment.Ashgrove.ChainID, f.ashgrove...), ethrpc.Dial(deployment.Brindle.ChainID, f.brindle...)
-	contracts := admin.NewBridge(deployment, ashgrove, brindle)
-	heads := sync.OnceValue(func() *feed.Heads { return feeds.Heads(signers) })
-	lead := sync.OnceValue(func() feed.Lead {
-		heads() // They come in meanwhile.
-		return feeds.Lead(ctx, signers, ashgrove, brindle)
-	})
+	contracts := admin.NewBridge(deployment,
+		ethrpc.DialQuorum(deployment.Ashgrove.ChainID, f.ashgrove...), ethrpc.DialQuorum(deployment.Brindle.ChainID, f.brindle...))
 	for side, contract := range contracts {
-		contract.Fresh.MaxAge = cmp.Or(f.maxHeadAge, maxHeadAges[side])
-		contract.SlowBy = func() time.Duration { return lead().By }
-		contract.IsUnwitnessed = func() bool { return !lead().IsWitnessed }
-		if len(signers) > 0 {
-			contract.IsFarEnough = func(block uint64) bool { return heads().Allow(contract.Side, block) }
-		}
+		contract.Fresh = audit.Bounds{MaxAge: cmp.Or(f.maxHeadAge, maxHeadAges[side]), MinBlock: f.minBlock[side]}
 	}
 	return contracts, nil
 }

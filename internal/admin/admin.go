@@ -7,7 +7,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,7 +27,11 @@ import (
 // grace is how long a scheduled call stays executable once its timelock is over, as in the contracts.
 const grace = uint64(14 * 24 * time.Hour / time.Second)
 
-const pollEvery = 250 * time.Millisecond
+const (
+	pollEvery = 250 * time.Millisecond
+	// nudgeEvery is the least time between two empty transactions, for a ledger whose clock is slower than this one.
+	nudgeEvery = 5 * time.Second
+)
 
 // Call is one call of the Vault, the Minter or a ledger's Governance.
 type Call struct {
@@ -38,10 +41,11 @@ type Call struct {
 	Data     []byte
 	// MinGas is set for a call whose cost an attacker can raise after it has been estimated.
 	MinGas uint64
-	// overtakes is set for a call that replaces the key's pending transaction instead of waiting for it.
+	// overtakes is set for a call that replaces whatever the key has pending, instead of waiting for it.
 	overtakes bool
-	// mayRepeat is set for a call that had better be made twice than late.
-	mayRepeat bool
+	// isMoot is set for a call that had better be made twice than late. It reports whether the call would change nothing that
+	// matters at a block. Every other call keeps one nonce, and so is made at most once.
+	isMoot func(*viewBatch) bool
 	// staysBehind is set for a call that must not take the place of an earlier command's, if a reorg drops that.
 	staysBehind bool
 	// timelock is nil for a call that takes effect at once.
@@ -77,48 +81,15 @@ type premise struct {
 	block    ethrpc.Header
 }
 
-// restsOnEarlierBlocks returns the ledgers that the proposal leaves alone on the word of a block from before the command began. It
-// keeps that moment in began. The limit on a head's age ends the wait for a later block. An idle ledger may never make one,
-// and in the end counts as Unread.
-func (p *Proposal) restsOnEarlierBlocks(began map[*Contract]uint64, goesOn bool) (awaited []*Contract) {
-	var unread error
-	for _, premise := range p.premises {
-		contract, mayIdle := premise.contract, premise.contract.Fresh.MayIdle()
-		began[contract] = cmp.Or(began[contract], uint64(contract.now().Unix()))
-		if slices.ContainsFunc(p.Calls, func(c Call) bool { return c.Contract == contract }) || mayIdle && goesOn {
-			continue
-		}
-		var slowBy time.Duration
-		if !goesOn {
-			slowBy = contract.slowBy()
-		}
-		doubt := contract.freshness(slowBy).Check(premise.block)
-		switch {
-		case premise.block.Time >= began[contract]+uint64(slowBy/time.Second):
-			if !goesOn && contract.mayLag(premise.block, time.Unix(int64(began[contract]), 0), slowBy) {
-				awaited = append(awaited, contract)
-			}
-		case slowBy > ethrpc.StampSlack && doubt != nil:
-			unread = errors.Join(unread, contract.wrap(blameClock(doubt, slowBy)))
-		case mayIdle && contract.now().Sub(time.Unix(int64(began[contract]), 0)) > ethrpc.IdleWait:
-			doubt = fmt.Errorf("there is nothing to do as of block %d, but %w", premise.block.Number, ethrpc.ErrIdle)
-			unread = errors.Join(unread, contract.wrap(blameClock(doubt, slowBy)))
-		default:
-			awaited = append(awaited, contract)
-		}
-	}
-	if len(awaited) > 0 && p.Unread == nil {
-		return awaited
-	}
-	p.Unread = cmp.Or(p.Unread, unread)
-	return nil
+func (p premise) String() string {
+	return fmt.Sprintf("%s block %d of %s", p.contract.Side, p.block.Number, formatTime(p.block.Time))
 }
 
-// asOf names the premises. If this clock is slow and nobody corrects it, only their reader can see that they are old.
-func (p *Proposal) asOf() string {
+// asOf names the blocks of which something is true, as the end of a sentence.
+func asOf(premises ...premise) string {
 	var blocks []string
-	for _, premise := range p.premises {
-		blocks = append(blocks, fmt.Sprintf("%s block %d of %s", premise.contract.Side, premise.block.Number, formatTime(premise.block.Time)))
+	for _, premise := range premises {
+		blocks = append(blocks, premise.String())
 	}
 	if len(blocks) == 0 {
 		return ""
@@ -142,6 +113,8 @@ type Options struct {
 	// Key, if set, signs and sends the transactions.
 	Key        keys.Key
 	MaxFeeGwei uint64
+	// ReplacePending lets a call replace transactions of the key that this command did not send. A pause always may.
+	ReplacePending bool
 	// Wait makes Run wait for timelocks and confirmations, instead of asking to be run again.
 	Wait bool
 	// UntilFinal makes a Run that sends return only once no allowed reorg can undo the goal. It sends a dropped call again.
@@ -152,26 +125,12 @@ type Options struct {
 
 // Run takes a task as far as the options and the ledgers allow.
 func Run(ctx context.Context, task Task, options Options) error {
-	for began, proved := map[*Contract]uint64{}, make(proofs); ; {
+	sender := newSender(options)
+	defer sender.sayMinBlock()
+	for {
 		proposal, err := options.propose(ctx, task)
 		if err != nil {
 			return err
-		}
-		// SECURITY: a node that lags by seconds has not seen the change that a guardian has just been alerted of.
-		awaited := proposal.restsOnEarlierBlocks(began, options.goesOn)
-		unproved := proved.lacking(&proposal, options)
-		isUnsure := len(awaited)+len(unproved) > 0
-		if sendsFirst := proposal.Urgent && options.Key != nil && len(proposal.Calls) > 0; isUnsure && !sendsFirst {
-			for _, contract := range awaited {
-				contract.nudge(ctx)
-			}
-			if len(awaited) == 0 {
-				proved.get(ctx, unproved, options)
-			}
-			if !service.Sleep(ctx, pollEvery) {
-				return fmt.Errorf("the nodes have shown no block since this command began: %w", ctx.Err())
-			}
-			continue
 		}
 		options.show(proposal)
 		switch {
@@ -179,12 +138,12 @@ func Run(ctx context.Context, task Task, options Options) error {
 			return proposal.Unread
 		case len(proposal.Calls) == 0:
 			// A run that was interrupted may have made the calls only a block ago.
-			if again, err := options.awaitPremises(ctx, proposal); err != nil {
+			if again, err := sender.awaitPremises(ctx, proposal); err != nil {
 				return err
 			} else if again {
 				continue
 			}
-			options.say("Nothing to do%s.", proposal.asOf())
+			options.say("Nothing to do%s.", asOf(proposal.premises...))
 			return nil
 		case options.Calldata:
 			options.printCalldata(proposal.Calls)
@@ -195,18 +154,8 @@ func Run(ctx context.Context, task Task, options Options) error {
 			options.say("Nothing was sent. Add --send to do it, or --safe-dir or --calldata for a multisig.")
 			return proposal.Unread
 		}
-		if again, err := options.send(ctx, proposal); err != nil || !again && !isUnsure {
+		if again, err := sender.carryOut(ctx, proposal); err != nil || !again {
 			return errors.Join(err, proposal.Unread)
-		}
-		proved.get(ctx, unproved, options) // A thief can see to it that urgent calls always come first.
-		sent, _ := split(proposal.Calls)
-		for _, call := range sent {
-			proved[call.Contract] = proof{} // The nodes have shown that call's block.
-		}
-		for _, call := range proposal.Calls {
-			if call.Contract.Fresh.MayIdle() {
-				began[call.Contract] = 1 // The call's block is new, however it is stamped, and may be the last.
-			}
 		}
 	}
 }
@@ -277,6 +226,9 @@ func (o Options) show(proposal Proposal) {
 	for _, note := range proposal.Notes {
 		o.say("%s", note)
 	}
+	if len(proposal.Calls) > 0 && len(proposal.premises) > 0 {
+		o.say("To do%s:", asOf(proposal.premises...))
+	}
 	for _, call := range proposal.Calls {
 		o.say("%s: %s", call.Contract.Side, call.Summary)
 		if call.timelock != nil {
@@ -315,17 +267,17 @@ func (o Options) printCalldata(all []Call) {
 	}
 }
 
-// send sends the calls. It reports whether the task must be run again, after a timelock or a reorg.
-func (o Options) send(ctx context.Context, proposal Proposal) (again bool, err error) {
+// carryOut sends the calls. It reports whether the task must be run again, after a timelock or a reorg.
+func (s *sender) carryOut(ctx context.Context, proposal Proposal) (again bool, err error) {
 	now, later := split(proposal.Calls)
 	if proposal.isStep {
-		_, err := o.sendInOrder(ctx, now)
+		err := s.send(ctx, now, false)
 		return err == nil, err
 	}
 	if proposal.Urgent {
-		err = o.sendTogether(ctx, now)
+		err = s.sendTogether(ctx, now)
 	} else {
-		err = o.sendAndSettle(ctx, now)
+		err = s.send(ctx, now, s.UntilFinal)
 	}
 	switch {
 	case err != nil:
@@ -333,46 +285,55 @@ func (o Options) send(ctx context.Context, proposal Proposal) (again bool, err e
 	case proposal.isUnfinished != nil && proposal.isUnfinished(ctx):
 		return true, nil
 	case len(later) == 0:
-		return o.awaitPremises(ctx, proposal)
+		return s.awaitPremises(ctx, proposal)
 	case proposal.Obstacle != nil:
 		return false, fmt.Errorf("scheduled, and not executed: %w", proposal.Obstacle)
 	// Nothing is executed until every call is ready, so that the two contracts do not disagree for long.
 	case !slices.ContainsFunc(later, func(c Call) bool { return !c.timelock.ready() }):
-		if err := o.sendAndSettle(ctx, later); err != nil {
+		if err := s.send(ctx, later, s.UntilFinal); err != nil {
 			return false, err
 		}
-		return o.awaitPremises(ctx, proposal)
-	case !o.Wait && slices.ContainsFunc(later, func(c Call) bool { return !c.timelock.ready() && !c.Contract.isOverdue(*c.timelock) }):
-		o.say("Not executed yet. Run this again when the timelock is over; `trestle admin status` says when.")
+		return s.awaitPremises(ctx, proposal)
+	case !s.Wait && slices.ContainsFunc(later, func(c Call) bool { return !c.timelock.ready() && !c.Contract.isOverdue(*c.timelock) }):
+		s.say("Not executed yet. Run this again when the timelock is over; `trestle admin status` says when.")
 		return false, nil
 	}
 
-	o.say("Waiting for the timelock.")
+	s.say("Waiting for the timelock.")
 	for _, call := range later {
-		for began := time.Now(); ; {
-			r := call.Contract.read(ctx)
-			state := r.timelockOf(call.ID())
-			if r.err == nil && !state.pending() {
-				return false, fmt.Errorf("%s: change %s was cancelled, executed or lost in a reorg: run this again", call.Contract.Side, call.ID())
-			}
-			if r.err == nil && state.ready() {
-				break
-			}
-			if !o.Wait && time.Since(began) > ethrpc.IdleWait {
-				return false, cmp.Or(r.err, call.Contract.wrap(fmt.Errorf("the timelock is over by this clock, but %w", ethrpc.ErrIdle)))
-			}
-			if why, ok := errors.AsType[*ethrpc.CannotTellError](r.err); ok && why.Reason == ethrpc.Stale || call.Contract.isOverdue(state) {
-				call.Contract.nudge(ctx)
-			}
-			if !service.Sleep(ctx, pollEvery) {
-				return false, errors.Join(ctx.Err(), r.err)
-			}
+		if err := s.awaitTimelock(ctx, call); err != nil {
+			return false, err
 		}
 	}
 	return true, nil
 }
 
+func (s *sender) awaitTimelock(ctx context.Context, call Call) error {
+	contract := call.Contract
+	for nudged := (time.Time{}); ; {
+		r := contract.readAnyAge(ctx)
+		state := r.timelockOf(call.ID())
+		switch {
+		case r.err == nil && r.head.Number < contract.Fresh.MinBlock: // It has yet to show the call that scheduled it.
+		case r.err == nil && !state.pending():
+			return fmt.Errorf("%s: change %s was cancelled, executed or lost in a reorg%s: run this again", contract.Side, call.ID(), asOf(r.premise()))
+		case r.err == nil && state.ready():
+			return nil
+		case r.err == nil && contract.isOverdue(state) && time.Since(nudged) >= nudgeEvery:
+			if err := s.send(ctx, []Call{{Contract: contract, To: s.Key.Address(), Summary: "make a block, which ends the timelock"}}, false); err != nil {
+				return err
+			}
+			nudged = time.Now()
+		case r.err != nil && !s.Wait:
+			return r.err
+		}
+		if !service.Sleep(ctx, pollEvery) {
+			return errors.Join(ctx.Err(), r.err)
+		}
+	}
+}
+
 // isOverdue reports whether a timelock lacks only a block. A ledger's time stands still while it idles.
 func (c *Contract) isOverdue(t timelock) bool {
-	return c.Fresh.MayIdle() && t.pending() && !t.ready() && uint64(c.now().Unix()) >= t.readyAt
+	return c.mayIdle() && t.pending() && !t.ready() && uint64(c.Fresh.Time().Unix()) >= t.readyAt
 }

@@ -22,6 +22,7 @@ import (
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/bridge/bridgetest"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
@@ -44,11 +45,14 @@ type world struct {
 func newWorld(t *testing.T, contracts *audittest.World) *world {
 	w := &world{World: contracts, t: t}
 	for _, side := range protocol.Sides {
-		w.bridge[side] = &Contract{Side: side, Bridge: w.End(side), Fresh: w.Fresh()[side]}
+		w.bridge[side] = &Contract{Side: side, End: w.End(side).End, Nodes: ethrpc.NewQuorum(w.End(side).RPC), Fresh: w.Fresh()[side]}
 	}
 	w.ends = w.bridge[:]
 	return w
 }
+
+// list makes these the contract's nodes.
+func (c *Contract) list(nodes ...ethrpc.Client) { c.Nodes = ethrpc.NewQuorum(nodes...) }
 
 func (w *world) plan(task Task) []Call {
 	w.t.Helper()
@@ -103,7 +107,7 @@ func (w *world) shows(text string) {
 func TestEverySettingIsScheduledShownAndReached(t *testing.T) {
 	w := newWorld(t, audittest.NewOld(t))
 	for _, contract := range w.ends {
-		contract.RPC = evmtest.Pruned(w.Source(contract.Side.Outbound()), new(bridgetest.Meter))
+		contract.list(evmtest.Pruned(w.Source(contract.Side.Outbound()), new(bridgetest.Meter)))
 	}
 	const million = uint64(1_000_000 * protocol.Unit)
 	w.carryOut(theAdmin, Caps(w.ends, bindings.CapLimits{Daily: 9 * million, Burst: 2 * million, RefillSeconds: 60}))
@@ -150,7 +154,7 @@ func TestMistakesAreRefusedBeforeTheTimelock(t *testing.T) {
 func TestSettingsThatWouldStopEveryTransferAreRefused(t *testing.T) {
 	w := newWorld(t, audittest.NewOld(t))
 	for _, contract := range w.ends {
-		contract.RPC = evmtest.Pruned(w.Source(contract.Side.Outbound()), new(bridgetest.Meter))
+		contract.list(evmtest.Pruned(w.Source(contract.Side.Outbound()), new(bridgetest.Meter)))
 	}
 	w.refuses(SetConfirmations(w.ends, [3]uint32{3, 4, 140}), "need the state of 172 blocks")
 	w.refuses(SetCheckpointSize(w.ends, 2_000), "fits no transaction")

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -15,92 +14,35 @@ import (
 	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
 
 // Contract is the Vault or the Minter, with the nodes through which it is reached.
 type Contract struct {
 	Side protocol.Side
-	bridge.Bridge
-	// Fresh says which heads are too old to conclude anything from.
-	Fresh ethrpc.Freshness
-	// SlowBy, if set, returns how slow the signers or the nodes find this machine's clock.
-	//
-	// SECURITY: they may be the thieves. So it can withhold a report, and never a call.
-	SlowBy func() time.Duration
-	// IsUnwitnessed, if set, reports whether too few signers have given the time. Nodes may then lag by as much as this clock is slow.
-	IsUnwitnessed func() bool
-	// IsFarEnough, if set, reports whether a block is as far on as the signers' nodes were after the command began.
-	IsFarEnough func(block uint64) bool
-	nodes       *ethrpc.Nodes
+	protocol.End
+	Nodes *ethrpc.Quorum
+	// Fresh says which blocks a command may conclude anything from. A call that it sends raises MinBlock.
+	Fresh audit.Bounds
 }
 
-func (c *Contract) now() time.Time {
-	if c.Fresh.Now != nil {
-		return c.Fresh.Now()
-	}
-	return time.Now()
-}
+// idleAbove is the limit on a head's age above which a ledger is taken to make blocks only for transactions.
+const idleAbove = 5 * time.Minute
 
-func (c *Contract) slowBy() time.Duration {
-	if c.SlowBy == nil {
-		return 0
-	}
-	return c.SlowBy()
-}
+func (c *Contract) mayIdle() bool { return c.Fresh.MaxAge > idleAbove }
 
-// mayLag reports whether a block that is stamped after a moment may still be from before it, on a ledger that stamps ahead.
-//
-// SECURITY: the signers may be the thieves. So they hold up no block that is stamped later than that explains, and none for
-// longer than IdleWait on a ledger that idles.
-func (c *Contract) mayLag(block ethrpc.Header, since time.Time, slowBy time.Duration) bool {
-	if c.IsFarEnough == nil || c.Fresh.MayIdle() && c.now().Sub(since) > ethrpc.IdleWait {
-		return false
-	}
-	return int64(block.Time) <= since.Add(slowBy).Add(cmp.Or(c.Fresh.MaxAhead, ethrpc.DefaultMaxAhead)).Unix() && !c.IsFarEnough(block.Number)
-}
-
-// awaitSigners returns once the nodes' block cannot be from before a moment, as far as the signers can show.
-func (c *Contract) awaitSigners(ctx context.Context, since time.Time, slowBy time.Duration) error {
-	for c.IsFarEnough != nil {
-		view, err := ethrpc.Agreed(ctx, c.RPC, c.freshness(slowBy))
-		switch {
-		case err == nil && !c.mayLag(view.Block, since, slowBy):
-			return nil
-		case err != nil && (view != nil || c.now().Sub(since) > ethrpc.DefaultMaxAge): // Nodes may differ for a moment.
-			return err
-		case !service.Sleep(ctx, pollEvery):
-			return fmt.Errorf("%w: the nodes have not reached the signers' block: %w", ethrpc.ErrCannotTell, ctx.Err())
-		}
-	}
-	return nil
-}
-
-// freshness returns Fresh for a clock that is slow.
-func (c *Contract) freshness(slowBy time.Duration) ethrpc.Freshness {
-	fresh := c.Fresh
-	fresh.Now = func() time.Time { return c.now().Add(slowBy) }
-	return fresh
-}
-
-func blameClock(err error, slowBy time.Duration) error {
-	if err == nil || slowBy <= ethrpc.StampSlack {
-		return err
-	}
-	return fmt.Errorf("%w; the signers or the nodes say that this clock is %s slow: set it, or if it is right, "+
-		"use --deployment, --ashgrove and --brindle in place of --config, which asks no signer, or name other nodes", err, slowBy.Round(time.Second))
-}
+// Reader returns the contract as read through its nodes.
+func (c *Contract) Reader() bridge.Bridge { return bridge.Bridge{RPC: c.Nodes, End: c.End} }
 
 // Bridge holds both contracts, indexed by protocol.Side. Every task starts with Ashgrove, whose blocks are slower,
 // so that a change to both ledgers leaves them out of step for only one of Brindle's blocks.
 type Bridge [2]*Contract
 
 // NewBridge connects to a deployment through each ledger's nodes.
-func NewBridge(deployment protocol.Deployment, ashgrove, brindle *ethrpc.Nodes) Bridge {
+func NewBridge(deployment protocol.Deployment, ashgrove, brindle *ethrpc.Quorum) Bridge {
 	return Bridge{
-		{Side: protocol.Ashgrove, Bridge: bridge.Bridge{RPC: ashgrove, End: deployment.Ashgrove}, nodes: ashgrove},
-		{Side: protocol.Brindle, Bridge: bridge.Bridge{RPC: brindle, End: deployment.Brindle}, nodes: brindle},
+		{Side: protocol.Ashgrove, End: deployment.Ashgrove, Nodes: ashgrove},
+		{Side: protocol.Brindle, End: deployment.Brindle, Nodes: brindle},
 	}
 }
 
@@ -115,7 +57,7 @@ func (b Bridge) Select(name string) ([]*Contract, error) {
 
 // ForAudit returns the contracts in the form that audit.Read takes.
 func (b Bridge) ForAudit() audit.Contracts {
-	return audit.Contracts{b[protocol.Ashgrove].Bridge, b[protocol.Brindle].Bridge}
+	return audit.Contracts{b[protocol.Ashgrove].Reader(), b[protocol.Brindle].Reader()}
 }
 
 // Freshness returns the limits on the nodes' heads in the form that audit.ReadNewest takes.
@@ -143,52 +85,25 @@ type viewBatch struct {
 	err      error
 }
 
-// read starts a viewBatch at the newest block, if the nodes are shown to be current.
+// read starts a viewBatch at the newest block, if that is within the contract's bounds.
 func (c *Contract) read(ctx context.Context) *viewBatch {
-	current, err := ethrpc.Agreed(ctx, c.RPC, c.Fresh)
-	if err != nil {
-		return &viewBatch{ctx: ctx, contract: c, err: c.wrap(err)}
-	}
-	return c.readAt(ctx, current, current.Block, nil)
+	head, err := c.Fresh.Head(ctx, c.Nodes)
+	return c.readAt(ctx, c.Nodes, head, err)
 }
 
-// AwaitNewBlocks is ethrpc.AwaitNewBlock on several ledgers at once, and then waits for the signers' heads. It returns the error of each.
-func AwaitNewBlocks(ctx context.Context, contracts []*Contract) []error {
-	var waiting sync.WaitGroup
-	failures := make([]error, len(contracts))
-	for i, contract := range contracts {
-		waiting.Go(func() {
-			slowBy := contract.slowBy()
-			began := contract.now()
-			err := ethrpc.AwaitNewBlock(ctx, contract.RPC, contract.freshness(slowBy))
-			if err == nil {
-				err = contract.awaitSigners(ctx, began, slowBy)
-			}
-			failures[i] = contract.wrap(blameClock(err, slowBy))
-		})
-	}
-	waiting.Wait()
-	return failures
-}
-
-// agreeWithin is the most that a node which hangs can delay a pause or a cancellation.
+// agreeWithin is the most that nodes which hang can delay a call that does not need most of them.
 const agreeWithin = 3 * time.Second
 
-// latest returns the newest block that can be had, and a client for its branch, for a call that must not wait for the nodes to
-// agree. doubt is why that block may be out of date.
-func (c *Contract) latest(ctx context.Context) (branch ethrpc.Client, head ethrpc.Header, doubt, err error) {
+// readAnyAge is read for a caller to whom an old block will do, and who cannot wait.
+func (c *Contract) readAnyAge(ctx context.Context) *viewBatch {
 	soon, cancel := context.WithTimeout(ctx, agreeWithin)
 	defer cancel()
-	current, doubt := ethrpc.Agreed(soon, c.RPC, c.Fresh)
-	if current != nil {
-		return current, current.Block, doubt, nil
-	}
-	head, err = c.RPC.Head(ctx)
-	return c.RPC, head, doubt, err
+	head, err := c.Nodes.Head(soon)
+	return c.readAt(ctx, c.Nodes, head, err)
 }
 
-func (c *Contract) readAt(ctx context.Context, branch ethrpc.Client, block ethrpc.Header, err error) *viewBatch {
-	r := &viewBatch{ctx: ctx, contract: c, branch: bridge.Bridge{RPC: branch, End: c.End}, head: block}
+func (c *Contract) readAt(ctx context.Context, nodes *ethrpc.Quorum, block ethrpc.Header, err error) *viewBatch {
+	r := &viewBatch{ctx: ctx, contract: c, branch: bridge.Bridge{RPC: nodes.At(block), End: c.End}, head: block}
 	if err == nil {
 		r.status, err = r.branch.Status(ctx, block.Hash)
 	}
@@ -204,6 +119,8 @@ func view[T any](r *viewBatch, of common.Address, input []byte, unpack func([]by
 	}
 	return value
 }
+
+func (r *viewBatch) premise() premise { return premise{r.contract, r.head} }
 
 // endpoint is the address of the Vault or the Minter.
 func (r *viewBatch) endpoint() common.Address { return r.contract.End.Bridge }
@@ -252,8 +169,11 @@ func (p *Proposal) add(r *viewBatch, missing func(*viewBatch) ([]Call, error)) e
 		return r.err
 	}
 	calls, err := missing(r)
+	if err != nil {
+		err = fmt.Errorf("%w, as of %s", err, r.premise())
+	}
 	if err = cmp.Or(r.err, r.contract.wrap(err)); err == nil {
-		p.Calls, p.premises = append(p.Calls, calls...), append(p.premises, premise{r.contract, r.head})
+		p.Calls, p.premises = append(p.Calls, calls...), append(p.premises, r.premise())
 	}
 	return err
 }

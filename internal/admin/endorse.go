@@ -28,6 +28,8 @@ type Statement struct {
 	Side    protocol.Side
 	Summary string
 	Digest  common.Hash
+	// AsOf names the block that it was read at.
+	AsOf    string
 	signers []common.Address
 }
 
@@ -64,7 +66,7 @@ func (p Replacement) statement(r *viewBatch, roles bindings.IGovernanceStatus) (
 		return Statement{}, fmt.Errorf("--valid-before must be within 14 days after the ledger's time, %s", formatTime(r.head.Time))
 	}
 	return Statement{
-		Side: r.contract.Side, signers: r.status.Signers,
+		Side: r.contract.Side, signers: r.status.Signers, AsOf: r.premise().String(),
 		Summary: fmt.Sprintf("make %s the %s, in place of %s", p.Account, p.Role, p.Role.holder(roles)),
 		Digest:  p.digest(r, roles.Replacements[p.Role].Nonce),
 	}, r.checkCandidate(p.Role, p.Account, roles)
@@ -83,7 +85,7 @@ func (r *viewBatch) handoverStatement() Statement {
 	status := r.status
 	message := crypto.Keccak256Hash(handoverType, word(status.Epoch), word(status.Closings), addressWord(status.Successor), hashOf(status.Outbox), hashOf(status.Cursors))
 	return Statement{
-		Side: r.contract.Side, signers: status.Signers, Digest: r.contract.TypedDigest(message),
+		Side: r.contract.Side, signers: status.Signers, AsOf: r.premise().String(), Digest: r.contract.TypedDigest(message),
 		Summary: fmt.Sprintf("hand the %s over to %s", r.contract.Side.Contract(), status.Successor),
 	}
 }

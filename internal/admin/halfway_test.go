@@ -45,7 +45,7 @@ type halfway struct {
 func closed(w *world) *halfway {
 	h := &halfway{world: w, move: Move{From: w.bridge, To: closeForASuccessor(w)}}
 	for side, old := range w.bridge {
-		h.next[side] = &Contract{Side: old.Side, Bridge: bridge.Bridge{RPC: old.RPC, End: h.move.To.End(old.Side)}, Fresh: old.Fresh}
+		h.next[side] = &Contract{Side: old.Side, End: h.move.To.End(old.Side), Nodes: old.Nodes, Fresh: old.Fresh}
 	}
 	return h
 }

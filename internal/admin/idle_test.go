@@ -2,21 +2,17 @@ package admin
 
 import (
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"math/big"
-	"net/http"
-	"net/http/httptest"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/protocol"
 )
 
@@ -47,6 +43,7 @@ func (i *idling) Send(_ context.Context, tx *types.Transaction) error {
 			return err
 		}
 	}
+	delete(i.pool, tx.Nonce())
 	i.Mempool = tx
 	i.MinePending(max(uint64(i.now().Unix()), i.Tip().Time+1))
 	i.receipts[tx.Hash()] = ethrpc.Receipt{Block: i.Tip().Number, BlockHash: i.Tip().Hash, Succeeded: true}
@@ -58,15 +55,11 @@ func onIdleLedger(t *testing.T, test func(w *world, node *idling, run func(Task)
 	withSender(t, func(w *world, pool *pooled, _ func(Task, bool) string) {
 		began, stamped := time.Now(), time.Unix(int64(w.Brindle.Tip().Time), 0)
 		node := &idling{pooled: pool, leastTip: new(big.Int), now: func() time.Time { return stamped.Add(time.Minute + time.Since(began)) }}
-		w.ends[0].RPC, w.ends[0].Fresh = node, ethrpc.Freshness{MaxAge: time.Hour, Now: node.now}
+		w.ends[0].list(node)
+		w.ends[0].Fresh = audit.Bounds{MaxAge: time.Hour, Now: node.now}
 		test(w, node, func(task Task) error {
-			ctx, cancel := context.WithTimeout(w.t.Context(), 5*time.Minute)
-			defer cancel()
-			var said strings.Builder
-			options := Options{Out: &said, Key: adminKey, MaxFeeGwei: 5_000}
-			options.NudgeIdle(w.ends)
-			if err := Run(ctx, task, options); err != nil {
-				return fmt.Errorf("%w, after it said:\n%s", err, &said)
+			if said, err := w.try(task, Options{ReplacePending: true}, 5*time.Minute); err != nil {
+				return fmt.Errorf("%w, after it said:\n%s", err, said)
 			}
 			return nil
 		})
@@ -91,33 +84,40 @@ func TestAStuckTransactionOnAnIdleLedgerIsSentAgain(t *testing.T) {
 			}
 		})
 	})
-	t.Run("an empty transaction that tips too little", func(t *testing.T) {
+	t.Run("the empty transaction that ends a timelock, which tips too little", func(t *testing.T) {
 		onIdleLedger(t, func(w *world, node *idling, run func(Task) error) {
+			change := SetCheckpointSize(w.ends, 77)
+			w.Must(run(change))
+			time.Sleep(time.Minute)
 			node.leastTip.SetInt64(tipAfterABump)
-			if err := run(CancelAll(w.ends)); err != nil || node.sends != 2 {
-				w.t.Errorf("%d transactions gave %v", node.sends, err)
+			if err := run(change); err != nil || len(w.plan(change)) > 0 {
+				w.t.Errorf("the change has not been made: %v", err)
 			}
 		})
 	})
 	t.Run("an earlier command's, which is in the way", func(t *testing.T) {
-		var looks atomic.Int64 // Each takes five seconds of the command's clock.
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			var request struct {
-				ID     json.RawMessage
-				Method string
+		onIdleLedger(t, func(w *world, node *idling, run func(Task) error) {
+			node.pool[node.nonce()] = types.NewTx(&types.DynamicFeeTx{Nonce: node.nonce()})
+			if err := run(w.refuse(remitter)); err != nil || len(w.plan(w.refuse(remitter))) > 0 {
+				w.t.Errorf("the call has not been made: %v", err)
 			}
-			if _ = json.NewDecoder(r.Body).Decode(&request); request.Method == "eth_getTransactionCount" {
-				looks.Add(1)
-			}
-			fmt.Fprintf(w, `{"jsonrpc":"2.0","id":%s,"result":"0x1"}`, request.ID)
-		}))
-		defer server.Close()
-		w := newWorld(t, audittest.New(t))
-		contract, stamped := w.bridge[protocol.Brindle], time.Unix(int64(w.Brindle.Tip().Time), 0)
-		contract.nodes = ethrpc.Dial(1, server.URL)
-		contract.Fresh = ethrpc.Freshness{MaxAge: 6 * time.Minute, Now: func() time.Time { return stamped.Add(time.Duration(looks.Load()) * 5 * time.Second) }}
-		if contract.awaitIdleKey(t.Context(), evmtest.Key("unused").Address()); looks.Load() > 3 {
-			t.Errorf("it waited for %d s", 5*looks.Load())
+		})
+	})
+}
+
+func TestAnIdleLedgersOldBlockIsNamedAndHoldsUpNoCall(t *testing.T) {
+	onIdleLedger(t, func(w *world, node *idling, _ func(Task) error) {
+		time.Sleep(30 * time.Minute)
+		said, err := w.try(CancelShown(w.ends), Options{}, time.Second)
+		if want := fmt.Sprintf("Nothing to do, as of brindle block %d of %s.", node.Tip().Number, formatTime(node.Tip().Time)); err != nil || !strings.Contains(said, want) {
+			w.t.Errorf("it gave %v, and said:\n%s", err, said)
+		}
+		time.Sleep(time.Hour)
+		if said, err := w.try(CancelShown(w.ends), Options{}, time.Second); !errors.Is(err, ethrpc.ErrCannotTell) {
+			w.t.Errorf("past the limit it gave %v, and said:\n%s", err, said)
+		}
+		if said, err := w.try(CancelAll(w.ends), Options{}, time.Minute); err != nil || !strings.Contains(said, "brindle: done") {
+			w.t.Errorf("a cancellation gave %v, and said:\n%s", err, said)
 		}
 	})
 }

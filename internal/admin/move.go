@@ -53,10 +53,11 @@ func (m Move) Drained() Task {
 		if err != nil {
 			return Proposal{}, err
 		}
+		premises := []premise{final[0].premise(), final[1].premise()}
 		if warnings := leftBehind(final); len(warnings) > 0 {
-			return Proposal{Notes: append(warnings, "Nothing more can be delivered. The signers can endorse the handover.")}, nil
+			return Proposal{Notes: append(warnings, "Nothing more can be delivered. The signers can endorse the handover."), premises: premises}, nil
 		}
-		return Proposal{Notes: []string{"Both ends are closed and drained, with finality. The signers can endorse the handover."}}, nil
+		return Proposal{Notes: []string{"Both ends are closed and drained, with finality. The signers can endorse the handover."}, premises: premises}, nil
 	}
 }
 
@@ -137,7 +138,7 @@ func (r *viewBatch) hasAssets() bool {
 //
 // SECURITY: the old contracts ask a successor only for its predecessor and its token, which any contract can answer.
 func (m Move) verifySuccessor(ctx context.Context) (notes []string, err error) {
-	next := NewBridge(m.To, m.From[protocol.Ashgrove].nodes, m.From[protocol.Brindle].nodes)
+	next := NewBridge(m.To, m.From[protocol.Ashgrove].Nodes, m.From[protocol.Brindle].Nodes)
 	var pair [2]deploy.Contract
 	for side, contract := range next {
 		old := m.From[side]
@@ -153,7 +154,7 @@ func (m Move) verifySuccessor(ctx context.Context) (notes []string, err error) {
 		if predecessor != old.End.Bridge {
 			return nil, old.wrap(fmt.Errorf("%s was not deployed as the successor of %s", r.endpoint(), old.End.Bridge))
 		}
-		pair[side] = deploy.At(contract.nodes, m.To, contract.Side)
+		pair[side] = deploy.At(contract.Nodes, m.To, contract.Side)
 		if err := cmp.Or(pair[side].VerifyCode(ctx, r.head.Hash), pair[side].VerifyCreation(ctx)); err != nil {
 			return nil, old.wrap(fmt.Errorf("the successor: %w", err))
 		}
@@ -174,14 +175,14 @@ func (m Move) readDrained(ctx context.Context) (final [2]*viewBatch, err error) 
 		if r.err != nil {
 			return final, r.err
 		}
-		block, err := r.branch.Final(ctx, r.head, r.status.Depth().Deepest())
-		newest[side], final[side] = r, contract.readAt(ctx, r.branch.RPC, block, err)
+		block, err := r.branch.RPC.HeaderByNumber(ctx, max(r.status.Depth().FinalBlock(lastLane, r.head.Number), contract.DeployedAt))
+		newest[side], final[side] = r, contract.readAt(ctx, contract.Nodes, block, err)
 		if final[side].err != nil {
 			return final, final[side].err
 		}
 	}
 	if err := checkDrained([2]bridge.Status{newest[0].status, newest[1].status}, m.To); err != nil {
-		return final, err
+		return final, fmt.Errorf("%w%s", err, asOf(newest[0].premise(), newest[1].premise()))
 	}
 	isFinal := checkDrained([2]bridge.Status{final[0].status, final[1].status}, m.To) == nil
 	for side, r := range final {

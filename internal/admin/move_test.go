@@ -66,7 +66,7 @@ func TestAHandoverInSeveralTransactionsIsFinishedAndStaysSound(t *testing.T) {
 						}
 					}
 				}
-				w.ends[0].RPC = node
+				w.ends[0].list(node)
 				ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 				defer cancel()
 				task := func(ctx context.Context) (Proposal, error) { return handOver(ctx, w.ends, endorsements) }

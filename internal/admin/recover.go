@@ -23,7 +23,10 @@ func Pause(contracts []*Contract) Task {
 	return func(context.Context) (Proposal, error) {
 		proposal := Proposal{Urgent: true}
 		for _, contract := range contracts {
-			proposal.Calls = append(proposal.Calls, Call{Contract: contract, To: contract.End.Bridge, Summary: "pause", Data: endpoint.PackPause(), overtakes: true, mayRepeat: true})
+			proposal.Calls = append(proposal.Calls, Call{
+				Contract: contract, To: contract.End.Bridge, Summary: "pause", Data: endpoint.PackPause(),
+				overtakes: true, isMoot: func(r *viewBatch) bool { return r.status.Paused },
+			})
 		}
 		return proposal, nil
 	}
@@ -96,17 +99,11 @@ const checkCursorsWithin = 10 * time.Second
 // namePause names this ledger's last pause and the damage, for a resume of the other, and returns the pause's ID. An earlier one only
 // answers less, and the admin is shown the shortfall, so an old head will do if forced.
 func (c *Contract) namePause(resumed *viewBatch, force bool) (_ protocol.NamedPause, id uint64, _ error) {
-	var r *viewBatch
-	ctx := resumed.ctx
+	ctx, read := resumed.ctx, c.read
 	if force {
-		branch, head, doubt, err := c.latest(ctx)
-		if err == nil && ethrpc.MayHaveLiar(branch) {
-			err = cmp.Or(doubt, errors.New("too few nodes bear its head out"))
-		}
-		r = c.readAt(ctx, branch, head, err)
-	} else {
-		r = c.read(ctx)
+		read = c.readAnyAge
 	}
+	r := read(ctx)
 	if r.err != nil {
 		return protocol.NamedPause{}, 0, r.err
 	}
@@ -165,7 +162,7 @@ func checkFitToResume(ctx context.Context, bridge Bridge, backedAt *ethrpc.Heade
 // SECURITY: the payment is another account's, so a reorg can drop it and keep the resume.
 func checkBackingFinal(ctx context.Context, snapshot *audit.Snapshot, backedAt *ethrpc.Header) error {
 	ledger, vault := snapshot.Ledgers[protocol.Ashgrove], snapshot.Holder()
-	final, err := vault.Final(ctx, ledger.Head, ledger.Finality.Deepest())
+	final, err := vault.RPC.HeaderByNumber(ctx, max(ledger.Finality.FinalBlock(lastLane, ledger.Head.Number), vault.DeployedAt))
 	if err != nil {
 		return err
 	}
@@ -179,7 +176,7 @@ func checkBackingFinal(ctx context.Context, snapshot *audit.Snapshot, backedAt *
 			return fmt.Errorf("read the backing since block %d, the last that is final: %w", final.Number, err)
 		}
 	}
-	if now, err := ethrpc.LinkedHeader(ctx, vault.RPC, backedAt.Number, ledger.Head.Number); err != nil || now.Hash != backedAt.Hash {
+	if now, err := vault.RPC.HeaderByNumber(ctx, backedAt.Number); err != nil || now.Hash != backedAt.Hash {
 		*backedAt = ledger.Head
 	}
 	if backedAt.Number > final.Number {
@@ -196,7 +193,7 @@ const mostOpenBlocks = 256
 func leastSurplus(ctx context.Context, snapshot *audit.Snapshot, final uint64) (int64, error) {
 	nodes, head := snapshot.Holder().RPC, snapshot.Ledgers[protocol.Ashgrove].Head.Number
 	surpluses, err := ethrpc.Each(ctx, nodes, int(head-min(final, head)), func(ctx context.Context, i int) (int64, error) {
-		block, err := ethrpc.LinkedHeader(ctx, nodes, final+uint64(i), head-final)
+		block, err := nodes.HeaderByNumber(ctx, final+uint64(i))
 		if err != nil {
 			return 0, err
 		}
@@ -206,7 +203,7 @@ func leastSurplus(ctx context.Context, snapshot *audit.Snapshot, final uint64) (
 }
 
 func checkFinal(ledger audit.LedgerState, what string, block uint64) error {
-	if final := block + ledger.Finality.Deepest() - 1; ledger.Head.Number < final {
+	if final := ledger.Finality.FinalAt(lastLane, block); ledger.Head.Number < final {
 		return fmt.Errorf("%w: the %s on %s is final at block %d, and the ledger is at %d", ErrTooEarly, what, ledger.Side, final, ledger.Head.Number)
 	}
 	return nil
@@ -227,18 +224,21 @@ func repairTask(bridge Bridge, force bool) Task {
 }
 
 // CheckRepair lets anyone verify the admin's repair. It fails unless the scheduled repairs are exactly the plan.
-// Unless forced, it also fails where Repair would refuse.
-func CheckRepair(ctx context.Context, bridge Bridge, force bool) (matching int, err error) {
+// Unless forced, it also fails where Repair would refuse. It returns a sentence that says what matches, and as of which blocks.
+func CheckRepair(ctx context.Context, bridge Bridge, force bool) (string, error) {
 	proposal, mismatches, err := planRepair(ctx, bridge, force)
 	if err != nil {
-		return 0, err
+		return "", err
 	}
 	for _, call := range proposal.Calls {
 		if !call.timelock.pending() {
 			mismatches = append(mismatches, fmt.Errorf("%s: the plan's call %s is not scheduled", call.Contract.Side, call.ID()))
 		}
 	}
-	return len(proposal.Calls), errors.Join(mismatches...)
+	if len(mismatches) > 0 {
+		return "", fmt.Errorf("%w%s", errors.Join(mismatches...), asOf(proposal.premises...))
+	}
+	return fmt.Sprintf("The scheduled repairs are exactly the %d calls that the ledgers give%s.", len(proposal.Calls), asOf(proposal.premises...)), nil
 }
 
 // planRepair proposes the repair, and returns an error for each scheduled repair that is not part of the plan.
@@ -297,7 +297,7 @@ func readPaused(ctx context.Context, bridge Bridge) (*audit.Snapshot, error) {
 		if r := contract.read(ctx); r.err != nil {
 			return nil, r.err
 		} else if !r.status.Paused {
-			return nil, fmt.Errorf("%s is not paused: run `trestle admin pause` first", contract.Side)
+			return nil, fmt.Errorf("%s is not paused%s: run `trestle admin pause` first", contract.Side, asOf(r.premise()))
 		}
 	}
 	snapshot, err := bridge.audit(ctx)

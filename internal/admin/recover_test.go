@@ -41,7 +41,7 @@ func (l ticking) Head(ctx context.Context) (ethrpc.Header, error) {
 func newDeepWorld(t *testing.T) *world {
 	w := newWorld(t, audittest.NewDeep(t, [3]uint32{8, 16, 32}, remitter))
 	for _, contract := range w.ends {
-		contract.RPC = ticking{w.Source(contract.Side.Outbound())}
+		contract.list(ticking{w.Source(contract.Side.Outbound())})
 	}
 	return w
 }
@@ -283,7 +283,7 @@ func TestAForcedResumeSaysWhetherTheOtherLedgersCursorsAreTrue(t *testing.T) {
 		"forged level":       {forge(2), false},
 		"forged ahead of it": {forge(3), false},
 		"unreadable": {func(w *world) {
-			w.bridge[protocol.Ashgrove].RPC = &evmtest.Node{Chain: w.Ashgrove.Chain, Unreadable: func(uint64, common.Hash) bool { return true }}
+			w.bridge[protocol.Ashgrove].list(&evmtest.Node{Chain: w.Ashgrove.Chain, Unreadable: func(uint64, common.Hash) bool { return true }})
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -307,7 +307,7 @@ func TestAForcedResumeSaysWhetherTheOtherLedgersCursorsAreTrue(t *testing.T) {
 func TestAForcedResumeDoesWithoutTheOtherLedger(t *testing.T) {
 	w := newDeepWorld(t)
 	w.OnBoth(endpoint.PackPause())
-	w.bridge[protocol.Brindle].RPC = &evmtest.Node{Chain: w.Brindle.Chain, Down: true}
+	w.bridge[protocol.Brindle].list(&evmtest.Node{Chain: w.Brindle.Chain, Down: true})
 	resume := Resume(w.bridge, w.ends[:1], true)
 	if calls := w.plan(resume); len(calls) != 1 || !strings.Contains(calls[0].Summary, "naming no pause of brindle") {
 		t.Fatalf("the calls are %+v", calls)
@@ -326,7 +326,7 @@ func TestAForcedResumeNamesNothingOnALiarsWord(t *testing.T) {
 	honest, down := &evmtest.Node{Chain: w.Brindle.Chain}, &evmtest.Node{Chain: w.Brindle.Chain, Down: true}
 	for seed := range uint64(50) {
 		for _, third := range []*evmtest.Node{honest, down} {
-			minter.RPC = evmtest.Listed{Client: evmtest.NewLiar(honest, seed), Others: []ethrpc.Client{honest, third}}
+			minter.list(evmtest.NewLiar(honest, seed), honest, third)
 			ctx, cancel := context.WithCancel(t.Context())
 			if third == down { // The liar may hang.
 				time.AfterFunc(20*time.Millisecond, cancel)
@@ -347,7 +347,7 @@ func TestNodesThatAreCutOffLeaveNothingDone(t *testing.T) {
 	for _, contract := range w.ends {
 		chain := *w.Source(contract.Side.Outbound()).Chain
 		chain.Blocks, chain.History = slices.Clone(chain.Blocks), nil
-		contract.RPC = &evmtest.Node{Chain: &chain}
+		contract.list(&evmtest.Node{Chain: &chain})
 	}
 	unseen := Call{To: seen.To, Data: endpoint.PackSetCheckpointSize(1)}
 	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: theAdmin, To: seen.timelock.governance, Data: governance.PackSchedule(unseen.To, unseen.Data)}))
@@ -386,7 +386,7 @@ func TestTransfersOfNothingDoNotPreventARepair(t *testing.T) {
 		w.Ashgrove.Submit(evmtest.Tx{From: newcomer, To: vault.Token, Data: audittest.Dollar.PackTransferFrom(vault.Bridge, newcomer, common.Big0)})
 	}
 	w.Ashgrove.Pass(1)
-	w.ends[0].RPC = &bridgetest.Provider{Client: w.ends[0].RPC, Meter: new(bridgetest.Meter), MaxLogs: mostLogs}
+	w.ends[0].list(&bridgetest.Provider{Client: ticking{w.Ashgrove}, Meter: new(bridgetest.Meter), MaxLogs: mostLogs})
 
 	w.send(w.planRepair()...)
 	w.send(w.planResume()...)
@@ -403,7 +403,8 @@ func TestAYearOldBridgeIsRepairedAndResumedInAFewRequests(t *testing.T) {
 	for _, contract := range w.ends {
 		node := w.Source(contract.Side.Outbound())
 		provider := evmtest.Pruned(node, meter)
-		provider.Client, contract.RPC = ticking{node}, provider
+		provider.Client = ticking{node}
+		contract.list(provider)
 	}
 	w.Send(protocol.Deposits, remitter, relative, remittance)
 	w.Must(w.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Recipient: newcomer, Amount: remittance, Detail: 1 << 39}))
@@ -494,8 +495,8 @@ func TestNoCommandPassesOverADoubtInSilence(t *testing.T) {
 		if _, err := CheckRepair(t.Context(), w.bridge, false); err == nil || !strings.Contains(err.Error(), "cannot tell whether deposit 0/2") {
 			t.Errorf("the guardian is told %v", err)
 		}
-		if calls, err := CheckRepair(t.Context(), w.bridge, true); calls != 2 || err != nil {
-			t.Errorf("a forced check gives %d, %v", calls, err)
+		if said, err := CheckRepair(t.Context(), w.bridge, true); !strings.Contains(said, "the 2 calls") || err != nil {
+			t.Errorf("a forced check gives %q, %v", said, err)
 		}
 	})
 	t.Run("more than are listed", func(t *testing.T) {
@@ -656,7 +657,7 @@ func TestCosignersOfAForcedResumeGetTheSameCalldata(t *testing.T) {
 	}
 	w.OnBoth(endpoint.PackPause())
 	first := w.plan(Resume(w.bridge, w.ends[:1], true))[0]
-	w.bridge[protocol.Ashgrove].RPC = &evmtest.Node{Chain: w.Ashgrove.Chain, Unreadable: func(uint64, common.Hash) bool { return true }}
+	w.bridge[protocol.Ashgrove].list(&evmtest.Node{Chain: w.Ashgrove.Chain, Unreadable: func(uint64, common.Hash) bool { return true }})
 	second := w.plan(Resume(w.bridge, w.ends[:1], true))[0]
 	var found error
 	if !bytes.Equal(first.Data, second.Data) {

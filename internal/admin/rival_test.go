@@ -39,7 +39,7 @@ func TestACallIsMadeOnceThoughItsNonceWasJustUsed(t *testing.T) {
 			withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
 				nonce := func() uint64 { return pool.Tip().State.Copy().GetNonce(adminKey.Address()) }
 				want := nonce() + 1
-				w.ends[0].RPC = &shared{pool, func(tx *types.Transaction) *types.Transaction {
+				w.ends[0].list(&shared{pool, func(tx *types.Transaction) *types.Transaction {
 					if isOwn {
 						return tx
 					}
@@ -47,7 +47,7 @@ func TestACallIsMadeOnceThoughItsNonceWasJustUsed(t *testing.T) {
 					return must.Get(keys.SignTx(adminKey, &types.DynamicFeeTx{
 						ChainID: tx.ChainId(), Nonce: tx.Nonce(), To: new(adminKey.Address()), Gas: tx.Gas(), GasFeeCap: tx.GasFeeCap(), GasTipCap: tx.GasTipCap(),
 					}))
-				}}
+				}})
 				if said := run(Pause(w.ends), false); !strings.Contains(said, "done in block") || nonce() != want {
 					w.t.Errorf("the key's nonce is %d and not %d, and it said:\n%s", nonce(), want, said)
 				}
@@ -75,7 +75,7 @@ func refuseThrough(t *testing.T, blocks uint64, before func(*types.Transaction) 
 	withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
 		nonce := func() uint64 { return pool.Tip().State.Copy().GetNonce(adminKey.Address()) }
 		first, task := nonce(), SetRefused(w.bridge, []common.Address{remitter}, true)
-		w.ends[0].RPC = unindexed{&shared{pool, before}, blocks}
+		w.ends[0].list(unindexed{&shared{pool, before}, blocks})
 		said := run(task, false)
 		time.Sleep(3 * time.Second)
 		if len(w.plan(task)) > 0 || !strings.Contains(said, "done in block") {
@@ -91,12 +91,28 @@ func TestARefusedCallIsMadeOnceThoughItsReceiptIsLate(t *testing.T) {
 	if included := refuseThrough(t, 2, func(tx *types.Transaction) *types.Transaction { return tx }); included != 1 {
 		t.Errorf("the call was made %d times", included)
 	}
-	if included := refuseThrough(t, 2, func(tx *types.Transaction) *types.Transaction {
-		return must.Get(keys.SignTx(adminKey, &types.DynamicFeeTx{
-			ChainID: tx.ChainId(), Nonce: tx.Nonce(), To: new(adminKey.Address()), Gas: tx.Gas(), GasFeeCap: tx.GasFeeCap(), GasTipCap: tx.GasTipCap(),
-		}))
-	}); included != 2 {
-		t.Errorf("with another command's, there were %d transactions", included)
+}
+
+// Nothing shows whether another command has taken the nonce, or the nodes withhold the receipt.
+func TestACallWhoseNonceIsUsedIsNotSentAgain(t *testing.T) {
+	for name, c := range map[string]struct {
+		before func(*types.Transaction) *types.Transaction
+		left   int
+	}{"by another command": {rivalOf, 1}, "by itself": {nil, 0}} {
+		t.Run(name, func(t *testing.T) {
+			withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
+				first, task := pool.nonce(), w.refuse(remitter)
+				w.ends[0].list(unindexed{&shared{pool, c.before}, 1000})
+				said, err := w.try(task, Options{ReplacePending: true}, time.Minute)
+				if !errors.Is(err, ethrpc.ErrCannotTell) || !strings.Contains(err.Error(), "admin status") || pool.nonce() != first+1 || len(pool.pool) > 0 {
+					w.t.Fatalf("after %d transactions it gave %v, and said:\n%s", pool.nonce()-first, err, said)
+				}
+				w.ends[0].list(pool)
+				if run(task, false); pool.nonce() != first+1+uint64(c.left) || len(w.plan(task)) > 0 {
+					w.t.Errorf("with a second run, there were %d transactions", pool.nonce()-first)
+				}
+			})
+		})
 	}
 }
 
@@ -143,14 +159,14 @@ func TestAnUrgentCallDoesNotWaitForTheReceiptOfARefusedOne(t *testing.T) {
 			limit     time.Duration
 		}{
 			"first":  {[]bool{true}, pollEvery},
-			"second": {[]bool{false, true}, bumpAfter * time.Second},
+			"second": {[]bool{false, true}, 3 * time.Second},
 		} {
 			t.Run(name+", refused with its "+which+" nonce", func(t *testing.T) {
 				withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
 					change := SetCheckpointSize(w.ends, 77)
 					run(change, false)
 					task, node := task(w, w.plan(change)[0].ID()), &contested{pooled: pool, isRefused: race.isRefused}
-					w.ends[0].RPC = node
+					w.ends[0].list(node)
 					if said := run(task, false); !strings.Contains(said, "done in block") || node.waited > race.limit {
 						w.t.Errorf("it was sent again after %s, and said:\n%s", node.waited, said)
 					}

@@ -2,18 +2,15 @@ package admin
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"math/big"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
 
@@ -147,65 +144,6 @@ func Accept(contracts []*Contract, role Role, account common.Address) Task {
 		}
 		return []Call{call}, nil
 	})
-}
-
-// Cancel cancels a scheduled change on each ledger that has it.
-func Cancel(contracts []*Contract, id common.Hash) Task {
-	return onEachUrgently(contracts, func(r *viewBatch) ([]Call, error) {
-		if r.timelockOf(id).readyAt == 0 {
-			return nil, nil
-		}
-		call := r.immediate(r.status.Governance, governance.PackCancel(id), "cancel change %s", id)
-		call.mayRepeat = true
-		return []Call{call}, nil
-	})
-}
-
-// CancelAll cancels every scheduled change, and the nomination of an admin.
-func CancelAll(contracts []*Contract) Task {
-	return onEachUrgently(contracts, func(r *viewBatch) ([]Call, error) {
-		roles := r.roles()
-		if len(roles.Scheduled) == 0 && roles.NominatedAdmin == (common.Address{}) {
-			return nil, nil
-		}
-		call := r.immediate(r.status.Governance, governance.PackCancelAll(), "cancel all %d scheduled changes, and any nomination", len(roles.Scheduled))
-		call.MinGas, call.mayRepeat = clearScheduleGas, true
-		return []Call{call}, nil
-	})
-}
-
-// KeepCancelling repeats CancelAll until ctx ends. Each ledger has a loop of its own, so an outage of one cannot let a
-// change through on the other.
-func KeepCancelling(ctx context.Context, contracts []*Contract, options Options) {
-	var loops sync.WaitGroup
-	options.goesOn = true
-	for _, contract := range contracts {
-		loops.Go(func() {
-			for said := ""; ctx.Err() == nil; service.Sleep(ctx, time.Second) {
-				proposal, err := CancelAll([]*Contract{contract})(ctx)
-				_, failure := options.sendInOrder(ctx, proposal.Calls)
-				err = errors.Join(err, proposal.Unread, failure)
-				if err != nil && ctx.Err() == nil && err.Error() != said {
-					said = err.Error()
-					options.say("Still trying: %s", said)
-				}
-			}
-		})
-	}
-	loops.Wait()
-}
-
-// onEachUrgently is onEach for a call that races a timelock, and so must not depend on the other ledger's node.
-// It acts on nodes that may be out of date too, but does not take their word that nothing else is to be done.
-func onEachUrgently(contracts []*Contract, missing func(*viewBatch) ([]Call, error)) Task {
-	return func(ctx context.Context) (Proposal, error) {
-		all := Proposal{Urgent: true}
-		for _, contract := range contracts {
-			branch, head, doubt, err := contract.latest(ctx)
-			all.Unread = errors.Join(all.Unread, cmp.Or(all.add(contract.readAt(ctx, branch, head, err), missing), contract.wrap(doubt)))
-		}
-		return all, nil
-	}
 }
 
 // SetMonitors gives accounts the right to pause, or takes it away.

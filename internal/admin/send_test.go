@@ -1,11 +1,11 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
-	"io"
-	"math"
+	"fmt"
 	"math/big"
 	"strings"
 	"sync"
@@ -20,10 +20,9 @@ import (
 	"github.com/holiman/uint256"
 
 	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/feed"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -37,6 +36,8 @@ type pooled struct {
 	last     time.Time
 	onBlock  func()
 	sends    int
+	// isStuck, if set, keeps a transaction out of every block.
+	isStuck func(*types.Transaction) bool
 	// dropAfterSend is the send after which a reorg drops the last block, or the last dropDepth.
 	dropAfterSend, dropDepth int
 }
@@ -45,10 +46,15 @@ func (p *pooled) Head(ctx context.Context) (ethrpc.Header, error) {
 	for ; time.Since(p.last) >= time.Second; p.last = p.last.Add(time.Second) {
 		nonce := p.Tip().State.Copy().GetNonce(adminKey.Address())
 		tx := p.pool[nonce]
-		delete(p.pool, nonce)
+		if tx != nil && p.isStuck != nil && p.isStuck(tx) {
+			tx = nil
+		} else {
+			delete(p.pool, nonce)
+		}
 		p.Mempool = tx
 		if p.Pass(1); tx != nil {
-			p.receipts[tx.Hash()] = ethrpc.Receipt{Block: p.Tip().Number, BlockHash: p.Tip().Hash, Succeeded: len(p.Tip().Logs) > 0}
+			isMade := len(p.Tip().Logs) > 0 || bytes.HasPrefix(tx.Data(), governance.PackCancelAll()) // That one may have nothing to log.
+			p.receipts[tx.Hash()] = ethrpc.Receipt{Block: p.Tip().Number, BlockHash: p.Tip().Hash, Succeeded: isMade}
 		}
 		if p.onBlock != nil {
 			p.onBlock()
@@ -76,15 +82,14 @@ func (p *pooled) Receipt(_ context.Context, tx common.Hash) (ethrpc.Receipt, err
 	return ethrpc.Receipt{}, ethrpc.ErrNotFound
 }
 
-func (p *pooled) Contents(ctx context.Context, block common.Hash) (ethrpc.Contents, error) {
-	header, err := p.HeaderByHash(ctx, block)
-	contents := ethrpc.Contents{Parent: header.Parent}
-	for tx, receipt := range p.receipts {
-		if receipt.BlockHash == block {
-			contents.Transactions = append(contents.Transactions, tx)
-		}
+func (p *pooled) nonce() uint64 { return p.Tip().State.Copy().GetNonce(adminKey.Address()) }
+
+func (p *pooled) PendingNonce(context.Context, common.Address) (uint64, error) {
+	nonce := p.nonce()
+	for p.pool[nonce] != nil {
+		nonce++
 	}
-	return contents, err
+	return nonce, nil
 }
 
 func (*pooled) SuggestTip(context.Context) (*big.Int, error) { return big.NewInt(1), nil }
@@ -110,7 +115,7 @@ func withSender(t *testing.T, test func(w *world, node *pooled, run func(task Ta
 		w.Must(w.Brindle.Mine(evmtest.Tx{Effect: func(world *state.StateDB) { world.SetBalance(adminKey.Address(), uint256.NewInt(1<<62), 0) }}))
 		w.Brindle.Pass(32)
 		node := &pooled{Node: w.Brindle, pool: map[uint64]*types.Transaction{}, receipts: map[common.Hash]ethrpc.Receipt{}, last: time.Now()}
-		w.ends[0].RPC = node
+		w.ends[0].list(node)
 
 		test(w, node, func(task Task, wait bool) string {
 			t.Helper()
@@ -118,15 +123,40 @@ func withSender(t *testing.T, test func(w *world, node *pooled, run func(task Ta
 			if wait {
 				patience += 2 * 32 * time.Second
 			}
-			ctx, cancel := context.WithTimeout(t.Context(), patience)
-			defer cancel()
-			var said strings.Builder
-			if err := Run(ctx, task, Options{Out: &said, Key: adminKey, MaxFeeGwei: 5_000, Wait: wait, UntilFinal: wait}); err != nil {
-				t.Fatalf("%v, after it said:\n%s", err, &said)
+			said, err := w.try(task, Options{Wait: wait, UntilFinal: wait}, patience)
+			if err != nil {
+				t.Fatalf("%v, after it said:\n%s", err, said)
 			}
-			return said.String()
+			return said
 		})
 	})
+}
+
+// try runs a command with the admin's key, and interrupts it after some time. No later command knows of its blocks.
+func (w *world) try(task Task, options Options, patience time.Duration) (string, error) {
+	ctx, cancel := context.WithTimeout(w.t.Context(), patience)
+	defer cancel()
+	var said strings.Builder
+	options.Out, options.Key, options.MaxFeeGwei = &said, adminKey, 5_000
+	err := Run(ctx, task, options)
+	for _, contract := range w.bridge {
+		contract.Fresh.MinBlock = 0
+	}
+	return said.String(), err
+}
+
+// runReplacing is a command with --replace-pending, which must succeed.
+func (w *world) runReplacing(task Task, wait bool) string {
+	w.t.Helper()
+	said, err := w.try(task, Options{ReplacePending: true, Wait: wait, UntilFinal: wait}, 90*time.Second)
+	if err != nil {
+		w.t.Fatalf("%v, after it said:\n%s", err, said)
+	}
+	return said
+}
+
+func (w *world) refuse(recipients ...common.Address) Task {
+	return SetRefused(w.bridge, recipients, true)
 }
 
 func TestADroppedCallIsSentAgainAndWaitOutlastsAnyAllowedReorg(t *testing.T) {
@@ -153,11 +183,24 @@ func TestADroppedCallIsSentAgainAndWaitOutlastsAnyAllowedReorg(t *testing.T) {
 				w.t.Errorf("it exited 0 with a call not made:\n%s", said)
 			}
 		},
+		"the first of two calls, which returns to the mempool and tips too little there": func(w *world, node *pooled, run func(Task, bool) string) {
+			node.dropAfterSend = 2
+			node.onBlock = func() {
+				if first := node.Included[len(node.Included)-1]; node.isStuck == nil && node.sends == 1 {
+					node.pool[first.Nonce()] = first
+					node.isStuck = func(tx *types.Transaction) bool { return tx.Hash() == first.Hash() }
+				}
+			}
+			task := refuse(w, remitter, relative)
+			if said := w.runReplacing(task, false); len(w.plan(task)) > 0 || strings.Contains(said, "replac") {
+				w.t.Errorf("it exited 0 with a call not made, or replaced one:\n%s", said)
+			}
+		},
 		"the call of an earlier command, whose nonce this one follows": func(w *world, node *pooled, run func(Task, bool) string) {
 			run(refuse(w, remitter), false)
 			node.dropAfterSend = 2
 			task := refuse(w, remitter, relative)
-			run(task, true)
+			w.runReplacing(task, true)
 			wantFinal(w, task)
 		},
 		"the call of a run that was killed, so that there seems to be nothing to do": func(w *world, node *pooled, run func(Task, bool) string) {
@@ -186,7 +229,7 @@ func TestAResumeDoesNotTakeThePlaceOfADroppedRotation(t *testing.T) {
 		w.Brindle.Pass(2)
 		run(rotate, false)
 		node.dropAfterSend = node.sends + 1
-		err := Run(w.t.Context(), Resume(w.bridge, w.ends, true), Options{Out: io.Discard, Key: adminKey, MaxFeeGwei: 5_000})
+		_, err := w.try(Resume(w.bridge, w.ends, true), Options{ReplacePending: true}, time.Minute)
 		if err == nil || !strings.Contains(err.Error(), "dropped an earlier transaction") || !w.Status(protocol.Brindle).Paused {
 			w.t.Errorf("the old key is a signer again, and resume gave %v", err)
 		}
@@ -199,19 +242,95 @@ func (p *pooled) dropEarlierAtNextSend(since uint64) {
 }
 
 func TestACallBehindDroppedTransactionsLeavesNoCopyToUndoALaterCommand(t *testing.T) {
+	for name, mayReplace := range map[string]bool{"it fills the gap": true, "it is interrupted": false} {
+		t.Run(name, func(t *testing.T) {
+			withSender(t, func(w *world, node *pooled, run func(Task, bool) string) {
+				start := w.Brindle.Tip().Number
+				run(w.refuse(remitter, newcomer), false)
+				node.dropEarlierAtNextSend(start)
+				if said, err := w.try(w.refuse(relative), Options{ReplacePending: mayReplace}, time.Minute); (err == nil) != mayReplace {
+					w.t.Fatalf("it gave %v, and said:\n%s", err, said)
+				}
+
+				admit := SetRefused(w.bridge, []common.Address{relative}, false)
+				run(admit, false)
+				run(w.refuse(remitter, newcomer), false)
+				time.Sleep(5 * time.Second)
+				if left := w.plan(admit); len(left) > 0 {
+					w.t.Errorf("an old transaction has undone the call to %s", left[0].Summary)
+				}
+			})
+		})
+	}
+}
+
+func TestACallBehindAGapTouchesNothingAndFollowsWhatFillsIt(t *testing.T) {
 	withSender(t, func(w *world, node *pooled, run func(Task, bool) string) {
 		start := w.Brindle.Tip().Number
-		run(SetRefused(w.bridge, []common.Address{remitter, newcomer}, true), false)
+		run(w.refuse(remitter), false)
+		dropped, sends := node.Included[len(node.Included)-1], node.sends
 		node.dropEarlierAtNextSend(start)
-		run(SetRefused(w.bridge, []common.Address{relative}, true), false)
-
-		admit := SetRefused(w.bridge, []common.Address{relative}, false)
-		run(admit, false)
-		time.Sleep(5 * time.Second)
-		if left := w.plan(admit); len(left) > 0 {
-			w.t.Errorf("an old transaction has undone the call to %s", left[0].Summary)
+		node.onBlock = func() {
+			if node.Tip().Number == start+60 {
+				if node.nonce() != dropped.Nonce() || node.sends > sends+2 {
+					w.t.Errorf("while it waited, it sent %d transactions", node.sends-sends)
+				}
+				node.pool[dropped.Nonce()] = dropped
+			}
+		}
+		said, err := w.try(w.refuse(relative), Options{}, 2*time.Minute)
+		if err != nil || len(w.plan(w.refuse(remitter, relative))) > 0 || !strings.Contains(said, "--replace-pending") {
+			w.t.Errorf("it gave %v, and said:\n%s", err, said)
 		}
 	})
+}
+
+func TestAnUrgentCallDoesNotWaitBehindAGap(t *testing.T) {
+	for name, task := range map[string]func([]*Contract) Task{"pause": Pause, "cancel-all": CancelAll} {
+		t.Run(name, func(t *testing.T) {
+			withSender(t, func(w *world, node *pooled, run func(Task, bool) string) {
+				start := w.Brindle.Tip().Number
+				run(w.refuse(remitter), false)
+				node.dropEarlierAtNextSend(start)
+				run(task(w.ends), false)
+				for _, left := range node.pool {
+					if len(left.Data()) > 0 {
+						w.t.Errorf("a copy with nonce %d is left in the mempool", left.Nonce())
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestOnlyAPauseOrTheFlagReplacesAnotherProgramsTransaction(t *testing.T) {
+	for name, c := range map[string]struct {
+		task               func(*world) Task
+		hasFlag, isAllowed bool
+	}{
+		"a call":                    {task: func(w *world) Task { return w.refuse(remitter, relative) }},
+		"a cancellation":            {task: func(w *world) Task { return CancelAll(w.ends) }},
+		"two calls with the flag":   {func(w *world) Task { return w.refuse(remitter, relative) }, true, true},
+		"a cancellation with it":    {func(w *world) Task { return CancelAll(w.ends) }, true, true},
+		"a pause, which needs none": {func(w *world) Task { return Pause(w.ends) }, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSender(t, func(w *world, node *pooled, _ func(Task, bool) string) {
+				first := node.nonce()
+				for _, nonce := range []uint64{first, first + 1} {
+					node.pool[nonce] = types.NewTx(&types.DynamicFeeTx{Nonce: nonce})
+				}
+				node.isStuck = func(tx *types.Transaction) bool { return tx.Gas() == 0 }
+				said, err := w.try(c.task(w), Options{ReplacePending: c.hasFlag}, time.Minute)
+				if c.isAllowed && err != nil {
+					w.t.Errorf("it gave %v, and said:\n%s", err, said)
+				}
+				if want := fmt.Sprint("nonce ", first); !c.isAllowed && (node.sends > 0 || !strings.Contains(fmt.Sprint(err), want) || !strings.Contains(fmt.Sprint(err), "--replace-pending")) {
+					w.t.Errorf("after %d transactions it gave %v", node.sends, err)
+				}
+			})
+		})
+	}
 }
 
 func TestAResumeThatHasFailedDoesNotFollowTheKeysNextCall(t *testing.T) {
@@ -220,7 +339,7 @@ func TestAResumeThatHasFailedDoesNotFollowTheKeysNextCall(t *testing.T) {
 		start := w.Brindle.Tip().Number
 		run(SetRefused(w.bridge, []common.Address{remitter}, true), false)
 		node.dropEarlierAtNextSend(start)
-		if Run(w.t.Context(), Resume(w.bridge, w.ends, true), Options{Out: io.Discard, Key: adminKey, MaxFeeGwei: 5_000}) == nil {
+		if _, err := w.try(Resume(w.bridge, w.ends, true), Options{}, time.Minute); err == nil {
 			w.t.Fatal("it resumed in the place of a dropped call")
 		}
 		run(SetRefused(w.bridge, []common.Address{relative}, true), false)
@@ -231,24 +350,22 @@ func TestAResumeThatHasFailedDoesNotFollowTheKeysNextCall(t *testing.T) {
 	})
 }
 
-// A guardian who is alerted of a change runs the command within seconds, so a head that is merely recent proves nothing.
+// A guardian who is alerted of a change runs the command within seconds, through a node that has yet to see it.
 func TestANodeThatLagsDoesNotSayThatThereIsNothingToCancel(t *testing.T) {
-	for _, lagging := range protocol.Sides {
-		synctest.Test(t, func(t *testing.T) {
-			w := newWorld(t, audittest.New(t))
-			w.Ashgrove.Pass(40)
-			w.Brindle.Pass(1)
-			w.schedule(theAdmin, SetCheckpointSize(w.ends[lagging:lagging+1], 77))
-			w.Source(lagging.Outbound()).SetLag(20 * time.Second)
-			for _, contract := range w.ends {
-				contract.RPC = ticking{w.Source(contract.Side.Outbound())}
-			}
-			var said strings.Builder
-			if err := Run(t.Context(), CancelAll(w.ends), Options{Out: &said, Calldata: true}); err != nil || !strings.Contains(said.String(), "cancel all 1") {
-				t.Errorf("with a lagging node of %s it gave %v, and said:\n%s", lagging, err, &said)
-			}
-		})
-	}
+	withSender(t, func(w *world, node *pooled, run func(Task, bool) string) {
+		w.schedule(adminKey.Address(), SetCheckpointSize(w.ends, 77))
+		node.SetLag(5 * time.Second)
+		w.ends[0].list(relaying{node})
+		if len(w.plan(CancelShown(w.ends))) > 0 {
+			w.t.Fatal("the node shows the change")
+		}
+		if said, err := w.try(CancelAll(w.ends), Options{}, time.Minute); err != nil {
+			w.t.Fatalf("%v, after it said:\n%s", err, said)
+		}
+		if node.SetLag(0); len(w.plan(CancelShown(w.ends))) > 0 {
+			w.t.Error("the change is still scheduled")
+		}
+	})
 }
 
 // choosy is a node that fails to take the first transaction for one nonce.
@@ -281,8 +398,8 @@ func TestFillingAGapReleasesNoResumeThatWaitsBehindIt(t *testing.T) {
 				node.pool[resume.Nonce()], node.onBlock = resume, nil
 			}
 		}
-		w.ends[0].RPC = &choosy{pooled: node, nonce: resume.Nonce()}
-		run(SetRefused(w.bridge, []common.Address{relative}, true), false)
+		w.ends[0].list(&choosy{pooled: node, nonce: resume.Nonce()})
+		w.runReplacing(w.refuse(relative), false)
 		if !w.Status(protocol.Brindle).Paused {
 			w.t.Error("the resume has been executed without the call before it")
 		}
@@ -301,18 +418,30 @@ func (dead) EstimateGas(context.Context, ethereum.CallMsg, common.Hash) (uint64,
 	return 0, errDead
 }
 
+func (dead) Balance(context.Context, common.Address, common.Hash) (*big.Int, error) {
+	return nil, errDead
+}
+func (dead) Call(context.Context, ethereum.CallMsg, common.Hash) ([]byte, error) { return nil, errDead }
+func (dead) HeaderByNumber(context.Context, uint64) (ethrpc.Header, error) {
+	return ethrpc.Header{}, errDead
+}
+func (dead) Receipt(context.Context, common.Hash) (ethrpc.Receipt, error) {
+	return ethrpc.Receipt{}, errDead
+}
+func (dead) Send(context.Context, *types.Transaction) error { return errDead }
+
 func TestOneNodeOfThreeIsEnoughToActAndNotToConfirm(t *testing.T) {
 	withSender(t, func(w *world, node *pooled, _ func(Task, bool) string) {
 		var said strings.Builder
 		options := Options{Out: &said, Key: adminKey, MaxFeeGwei: 5_000}
 		for size := range uint32(2) {
-			w.ends[0].RPC = node
+			w.ends[0].list(node)
 			w.schedule(adminKey.Address(), SetCheckpointSize(w.ends, 70+size))
-			w.ends[0].RPC = evmtest.Listed{Client: node, Others: []ethrpc.Client{dead{}, dead{}}}
+			w.ends[0].list(node, dead{}, dead{})
 			proposal, _ := CancelAll(w.ends)(context.Background())
 			ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
 			options.goesOn = size == 0 // as KeepCancelling does
-			_, err := options.sendInOrder(ctx, proposal.Calls)
+			err := newSender(options).send(ctx, proposal.Calls, false)
 			if cancel(); options.goesOn != (err == nil) || strings.Contains(said.String(), "done in block") || node.sends != int(size)+1 {
 				t.Errorf("after %d transactions it gave %v, and said:\n%s", node.sends, err, &said)
 			}
@@ -334,7 +463,7 @@ func (f forked) HeaderByNumber(ctx context.Context, _ uint64) (ethrpc.Header, er
 func TestOneNodeOfTwoCannotConfirmAPauseAgainstTheOther(t *testing.T) {
 	withSender(t, func(w *world, node *pooled, _ func(Task, bool) string) {
 		var said strings.Builder
-		w.ends[0].RPC = evmtest.Listed{Client: node, Others: []ethrpc.Client{forked{}}}
+		w.ends[0].list(node, forked{})
 		ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
 		defer cancel()
 		err := Run(ctx, Pause(w.ends), Options{Out: &said, Key: adminKey, MaxFeeGwei: 5_000})
@@ -363,7 +492,7 @@ func (c capping) Send(ctx context.Context, tx *types.Transaction) error {
 	if c.limit == nil {
 		return nil
 	} else if tx.GasFeeCap().Cmp(c.limit) > 0 {
-		return errors.New("tx fee exceeds the configured cap")
+		return bridgetest.Refusal("tx fee exceeds the configured cap")
 	}
 	return c.pooled.Send(ctx, tx)
 }
@@ -372,30 +501,8 @@ func TestOneNodeOfThreeCannotHideTheOthersFeeCapFromAPause(t *testing.T) {
 	withSender(t, func(w *world, node *pooled, run func(Task, bool) string) {
 		var mu sync.Mutex
 		good := capping{node, &mu, new(big.Int).Lsh(node.Tip().BaseFee, 1)}
-		w.ends[0].RPC = evmtest.Listed{Client: capping{node, &mu, nil}, Others: []ethrpc.Client{good, good}}
+		w.ends[0].list(capping{node, &mu, nil}, good, good)
 		run(Pause(w.ends), false)
-	})
-}
-
-// Ashgrove's node stands still, with a head that a limit of an hour lets pass.
-func TestNothingIsConcludedFromAnIdleLedgersOldBlockButCallsAreSent(t *testing.T) {
-	withSender(t, func(w *world, _ *pooled, _ func(Task, bool) string) {
-		ashgrove := w.bridge[protocol.Ashgrove]
-		w.schedule(adminKey.Address(), SetCheckpointSize(w.ends, 77))
-		began := time.Now()
-		for _, contract := range w.bridge {
-			contract.Fresh = ethrpc.Freshness{MaxAge: time.Hour, Now: func() time.Time {
-				return time.Unix(int64(max(w.Ashgrove.Tip().Time+5, w.Brindle.Tip().Time)), 0).Add(time.Since(began))
-			}}
-		}
-		var said strings.Builder
-		err := Run(w.t.Context(), CancelAll(w.bridge[:]), Options{Out: &said, Key: adminKey, MaxFeeGwei: 5_000})
-		if !errors.Is(err, ethrpc.ErrCannotTell) || strings.Contains(err.Error(), "brindle") || !strings.Contains(said.String(), "brindle: done") {
-			t.Errorf("a cancellation gave %v, and said:\n%s", err, &said)
-		}
-		if err := AwaitNewBlocks(w.t.Context(), []*Contract{ashgrove})[0]; !errors.Is(err, ethrpc.ErrCannotTell) {
-			t.Errorf("the wait before an audit gave %v", err)
-		}
 	})
 }
 
@@ -417,44 +524,9 @@ func (b belated) Send(ctx context.Context, tx *types.Transaction) error {
 func TestACallIsFoundThoughMostNodesRefusedTheTransactionThatMadeIt(t *testing.T) {
 	withSender(t, func(w *world, node *pooled, run func(Task, bool) string) {
 		good := capping{node, new(sync.Mutex), big.NewInt(1)}
-		w.ends[0].RPC = evmtest.Listed{Client: belated{good, new(common.Hash)}, Others: []ethrpc.Client{good, good}}
+		w.ends[0].list(belated{good, new(common.Hash)}, good, good)
 		if said := run(Pause(w.ends), false); !strings.Contains(said, "done in block") || node.sends != 1 {
 			t.Errorf("after %d transactions, it said:\n%s", node.sends, said)
 		}
 	})
-}
-
-// The same node and clock as below, but no signer is heard, and the node shares the clock.
-func TestASlowClockDoesNotHideTheLagFromTheAdminWithoutSigners(t *testing.T) {
-	var found error
-	withSender(t, func(w *world, _ *pooled, _ func(Task, bool) string) {
-		began, stamped := time.Now(), time.Unix(int64(w.Brindle.Tip().Time), 0)
-		w.ends[0].Fresh = ethrpc.Freshness{Now: func() time.Time { return stamped.Add(time.Since(began)) }}
-		w.ends[0].SlowBy = func() time.Duration { return (feed.Reader{}).Lead(w.t.Context(), nil).By }
-		if AwaitNewBlocks(w.t.Context(), w.ends)[0] == nil {
-			found = errors.New("a block that may be from before the question passed for new")
-		}
-	})
-	knownbug.Expect(t, "clients-24", "passed for new", found)
-}
-
-// Brindle's node keeps making blocks, which are as late as this clock. The signers' clocks are right, or absurd.
-func TestASlowClockDoesNotHideTheLagFromTheAdmin(t *testing.T) {
-	for _, slowBy := range []time.Duration{2 * time.Minute, math.MaxInt64} {
-		withSender(t, func(w *world, _ *pooled, run func(Task, bool) string) {
-			began, stamped := time.Now(), time.Unix(int64(w.Brindle.Tip().Time), 0)
-			w.ends[0].Fresh = ethrpc.Freshness{Now: func() time.Time { return stamped.Add(time.Since(began)) }}
-			w.ends[0].SlowBy = func() time.Duration { return slowBy }
-			if err := Run(w.t.Context(), CancelAll(w.ends), Options{Out: io.Discard}); !errors.Is(err, ethrpc.ErrCannotTell) {
-				t.Errorf("a cancellation gave %v", err)
-			}
-			if err := AwaitNewBlocks(w.t.Context(), w.ends)[0]; !errors.Is(err, ethrpc.ErrCannotTell) {
-				t.Errorf("the wait before an audit gave %v", err)
-			}
-			run(Pause(w.ends), false)
-			run(Resume(w.bridge, w.ends, true), false)
-			run(SetCheckpointSize(w.ends, 77), false)
-			run(CancelAll(w.ends), false)
-		})
-	}
 }

@@ -95,7 +95,7 @@ func SetCheckpointSize(contracts []*Contract, size uint32) Task {
 func (r *viewBatch) checkFits(size uint32) error {
 	var deployment protocol.Deployment
 	deployment.Ashgrove, deployment.Brindle = r.contract.End, r.contract.End // Only this side's is read.
-	costs, err := deploy.At(r.contract.nodes, deployment, r.contract.Side).MeasureCosts(r.ctx, r.head, r.endpoint())
+	costs, err := deploy.At(r.contract.Nodes, deployment, r.contract.Side).MeasureCosts(r.ctx, r.head, r.endpoint())
 	if err != nil && !errors.Is(err, deploy.ErrNotMeasured) {
 		return err
 	}

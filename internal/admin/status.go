@@ -18,19 +18,29 @@ import (
 
 // Status prints each ledger's settings, roles and scheduled changes. A ledger that cannot be read does not hide the other.
 func Status(ctx context.Context, contracts []*Contract, out io.Writer) error {
-	var failures []error
-	for _, contract := range contracts {
-		r := contract.read(ctx)
-		if r.err == nil {
-			lines := append(r.describeSettings(), r.describeRoles()...)
-			if r.err == nil {
-				fmt.Fprintf(out, "%s: %s, epoch %d, at block %d of %s\n%s\n",
-					contract.Side, r.describeState(), r.status.Epoch, r.head.Number, formatTime(r.head.Time), strings.Join(lines, "\n"))
-			}
+	texts, failures := make([]string, len(contracts)), make([]error, len(contracts))
+	tasks := make([]ethrpc.Task, len(contracts))
+	for i, contract := range contracts {
+		tasks[i] = func(ctx context.Context) error {
+			texts[i], failures[i] = contract.read(ctx).describe()
+			return nil
 		}
-		failures = append(failures, r.err)
 	}
-	return errors.Join(failures...)
+	err := contracts[0].Nodes.Parallel(ctx, tasks...)
+	fmt.Fprint(out, strings.Join(texts, ""))
+	return errors.Join(append(failures, err)...)
+}
+
+func (r *viewBatch) describe() (string, error) {
+	if r.err != nil {
+		return "", r.err
+	}
+	lines := append(r.describeSettings(), r.describeRoles()...)
+	if r.err != nil {
+		return "", r.err
+	}
+	return fmt.Sprintf("%s: %s, epoch %d, at block %d of %s\n%s\n",
+		r.contract.Side, r.describeState(), r.status.Epoch, r.head.Number, formatTime(r.head.Time), strings.Join(lines, "\n")), nil
 }
 
 func line(label, format string, args ...any) string {
@@ -91,7 +101,7 @@ func (r *viewBatch) describeRoles() []string {
 		}
 	}
 
-	changes, _ := ethrpc.Each(r.ctx, r.contract.RPC, len(roles.Scheduled), func(ctx context.Context, i int) (string, error) {
+	changes, _ := ethrpc.Each(r.ctx, r.contract.Nodes, len(roles.Scheduled), func(ctx context.Context, i int) (string, error) {
 		change := roles.Scheduled[i]
 		return line("change", "%#x, %s: %s", change.Id, timelock{readyAt: change.ReadyAt, now: r.head.Time}, r.describeChange(ctx, change)), nil
 	})

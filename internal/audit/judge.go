@@ -10,12 +10,15 @@ import (
 
 	"trestle.example/trestle/internal/history"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // Report is an audit's result.
 type Report struct {
 	// Sound means that Faults is empty.
 	Sound bool `json:"sound"`
+	// AsOf names the blocks of which the report is true.
+	AsOf transfer.AsOf `json:"as_of"`
 	// Full means that every log since the deployment was replayed.
 	Full bool `json:"full"`
 	// Related lists the Vaults of the predecessors and successors that were audited too, because they share the backing.
@@ -99,6 +102,7 @@ func (t Transfer) String() string {
 func Judge(s *Snapshot, ashgroveFrom, brindleFrom uint64) *Report {
 	j := judge{from: [2]uint64{ashgroveFrom, brindleFrom}, snapshot: s}
 	j.Report = Report{
+		AsOf:     transfer.NewAsOf(s.block(protocol.Ashgrove), s.block(protocol.Brindle)),
 		Full:     s.Ledgers[protocol.Ashgrove].Replayed != nil,
 		Ashgrove: s.scope(protocol.Ashgrove, ashgroveFrom), Brindle: s.scope(protocol.Brindle, brindleFrom),
 		Supply: s.Supply, Backing: s.Balance - min(s.Owed, s.Balance), Owed: s.Owed,
@@ -128,6 +132,11 @@ func Judge(s *Snapshot, ashgroveFrom, brindleFrom uint64) *Report {
 	}
 	j.Sound = len(j.Faults) == 0
 	return &j.Report
+}
+
+func (s *Snapshot) block(side protocol.Side) transfer.Block {
+	head := s.Ledgers[side].Head
+	return transfer.Block{Number: head.Number, Hash: head.Hash, Time: head.Time}
 }
 
 func (s *Snapshot) scope(side protocol.Side, from uint64) Scope {
@@ -186,15 +195,15 @@ func (j *judge) lane(inbox protocol.Side, lane int) {
 	}
 
 	for _, bad := range expected.Unbacked {
-		transfer := name(bad.Entry, bad.After.Count)
-		text := fmt.Sprintf("%s was %s, but %s", transfer, outcomeOf(bad.Consumed), whyUnbacked(bad, source, lane))
-		j.add(inbox, Finding{Promise: promiseOf(bad.Kind), Kind: Unbacked, Place: bad.Place, Transfer: transfer, Text: text},
+		named := name(bad.Entry, bad.After.Count)
+		text := fmt.Sprintf("%s was %s, but %s", named, outcomeOf(bad.Consumed), whyUnbacked(bad, source, lane))
+		j.add(inbox, Finding{Promise: promiseOf(bad.Kind), Kind: Unbacked, Place: bad.Place, Transfer: named, Text: text},
 			bad.IncidentIsOver || bad.Epoch < result.Epoch && j.reconciled.InOrder() && j.Shortfall == 0)
 	}
 	for _, sent := range expected.Lost {
-		transfer := name(sent.Entry, sent.After.Count)
-		text := fmt.Sprintf("%s was never carried out, and a repair has the inbox pass over it", transfer)
-		j.add(source, Finding{Promise: promiseOf(sent.Kind), Kind: Lost, Place: sent.Place, Transfer: transfer, Text: text}, false)
+		named := name(sent.Entry, sent.After.Count)
+		text := fmt.Sprintf("%s was never carried out, and a repair has the inbox pass over it", named)
+		j.add(source, Finding{Promise: promiseOf(sent.Kind), Kind: Lost, Place: sent.Place, Transfer: named, Text: text}, false)
 	}
 	if result.Retired && expected.InFlight > 0 {
 		j.standing([...]string{protocol.Ashgrove: "P2", protocol.Brindle: "P1"}[inbox], Lost, inbox,

@@ -13,7 +13,6 @@ import (
 	"math/big"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -36,8 +35,13 @@ var (
 // Contracts holds the Vault and the Minter, indexed by protocol.Side.
 type Contracts [2]bridge.Bridge
 
-// Freshness holds the limits on the age of each ledger's newest block, indexed by protocol.Side.
-type Freshness [2]ethrpc.Freshness
+// quorum returns a ledger's nodes. Any other client counts as one node.
+func (c Contracts) quorum(side protocol.Side) *ethrpc.Quorum {
+	if nodes, ok := c[side].RPC.(*ethrpc.Quorum); ok {
+		return nodes
+	}
+	return ethrpc.NewQuorum(c[side].RPC)
+}
 
 // Heights holds the last block to read on each ledger, indexed by protocol.Side. Neither may be nil.
 type Heights [2]*uint64
@@ -50,9 +54,9 @@ type Snapshot struct {
 	// Related are the predecessors and successors that share the backing while an end is waiting or retired.
 	Related []*Snapshot
 
-	isNewest  bool // The contracts are read through current views.
+	isNewest  bool // The blocks were not named by the caller.
 	contracts Contracts
-	nodes     Contracts                    // without views, if the blocks were named
+	nodes     Contracts                    // not tied to the blocks
 	lanes     [2][protocol.Lanes]*laneLogs // by the source's side
 	debts     debtLogs
 	earlier   *Snapshot // of the predecessor, once it has been needed
@@ -80,7 +84,7 @@ func Read(ctx context.Context, contracts Contracts, upTo Heights) (*Snapshot, er
 	return read(ctx, contracts, nil, func() (*Snapshot, error) { return readNamed(ctx, contracts, upTo) })
 }
 
-// ReadNewest is Read for the present. Its error matches ethrpc.ErrCannotTell if the nodes are not shown to be current.
+// ReadNewest is Read for the present. Its error matches ethrpc.ErrCannotTell if a ledger's newest block is out of bounds.
 func ReadNewest(ctx context.Context, contracts Contracts, fresh Freshness) (*Snapshot, error) {
 	return readNewest(ctx, contracts, fresh, nil)
 }
@@ -88,19 +92,11 @@ func ReadNewest(ctx context.Context, contracts Contracts, fresh Freshness) (*Sna
 func read(ctx context.Context, contracts Contracts, full *Replay, cut func() (*Snapshot, error)) (s *Snapshot, err error) {
 	const attempts = 5
 	for range attempts {
-		began := time.Now()
 		if s, err = cut(); err == nil {
 			err = s.examine(ctx, full)
 		}
-		// Logs are requested by block number, so without a view they belong to the heads' chains only if those are still canonical.
-		if err != nil || !s.isNewest {
-			err = errors.Join(err, s.checkCanonical(ctx, contracts))
-		}
-		// The nodes may have dropped the state of their block during a long link, which a new view need not repeat.
-		if err != nil && ctx.Err() == nil && slices.ContainsFunc(contracts[:], func(end bridge.Bridge) bool { return ethrpc.WalkedSince(end.RPC, began) }) {
-			continue
-		}
-		if moved, ok := errors.AsType[*ethrpc.CannotTellError](err); !errors.Is(err, errReorged) && (!ok || moved.Reason != ethrpc.Moved) {
+		// Logs are requested by block number, so they belong to the two blocks' chains only if those still stand.
+		if err = errors.Join(err, s.checkCanonical(ctx, contracts)); !errors.Is(err, errReorged) {
 			break
 		}
 	}
@@ -115,11 +111,7 @@ func (s *Snapshot) checkCanonical(ctx context.Context, contracts Contracts) erro
 		if ledger.Head.Hash == (common.Hash{}) {
 			continue
 		}
-		nodes := contracts[side].RPC
-		if group, ok := nodes.(ethrpc.Group); ok {
-			nodes = ethrpc.Majority(group)
-		}
-		now, err := nodes.HeaderByNumber(ctx, ledger.Head.Number)
+		now, err := contracts[side].RPC.HeaderByNumber(ctx, ledger.Head.Number)
 		if errors.Is(err, ethrpc.ErrNotFound) || err == nil && now.Hash != ledger.Head.Hash {
 			return errReorged
 		} else if err != nil {

@@ -34,23 +34,6 @@ func frozen(ledger *evmtest.Node) *evmtest.Node {
 	return &evmtest.Node{Chain: &chain}
 }
 
-// listed is several nodes, of which the first that can answers whatever is not asked of them all.
-type listed struct {
-	ethrpc.Client
-	others []ethrpc.Client
-}
-
-func (l listed) Members() []ethrpc.Client { return append([]ethrpc.Client{l.Client}, l.others...) }
-
-func (l listed) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) (output []byte, err error) {
-	for _, node := range l.Members() {
-		if output, err = node.Call(ctx, call, at); err == nil {
-			break
-		}
-	}
-	return output, err
-}
-
 // verdict is `trestle audit` without a range, and with one ledger's nodes replaced. Its waits take no time.
 func verdict(t *testing.T, w *audittest.World, side protocol.Side, nodes ethrpc.Client) (report *audit.Report, err error) {
 	contracts := w.Ledgers()
@@ -90,7 +73,7 @@ func TestANodeThatIsBehindDuringAReorgAccusesNobody(t *testing.T) {
 	if r, err := verdict(t, w, protocol.Ashgrove, behind); !errors.Is(err, audit.ErrUnsettled) {
 		t.Errorf("by that node alone there should be no verdict (%v):\n%s", err, r)
 	}
-	if r, err := verdict(t, w, protocol.Ashgrove, listed{behind, []ethrpc.Client{w.Ashgrove, w.Ashgrove}}); err != nil || !r.Sound {
+	if r, err := verdict(t, w, protocol.Ashgrove, ethrpc.NewQuorum(behind, w.Ashgrove, w.Ashgrove)); err != nil || !r.Sound {
 		t.Errorf("two nodes that keep up should outvote it (%v):\n%s", err, r)
 	}
 }
@@ -141,9 +124,20 @@ func TestANodeThatIsCutOffVouchesForNobody(t *testing.T) {
 	w.Ashgrove.Pass(1)
 	w.Brindle.Pass(1)
 	w.Ashgrove.Pass(1)
-	if r, err := verdict(t, w, protocol.Brindle, listed{cutOff, []ethrpc.Client{growing{w.Brindle}}}); err == nil && r.Sound {
-		t.Errorf("it believed the first node, although the second has newer blocks:\n%s", r)
+	if r, err := verdict(t, w, protocol.Brindle, ethrpc.NewSerialQuorum(cutOff, growing{w.Brindle}, w.Brindle)); err == nil && r.Sound {
+		t.Errorf("two nodes with newer blocks should outvote it:\n%s", r)
 	}
+	// By itself it shows a bridge that was sound, and the report says when. A caller who knows of a later block gets no verdict.
+	if r, err := verdict(t, w, protocol.Brindle, cutOff); err == nil && (r.AsOf.BrindleHash != cutOff.Tip().Hash || r.AsOf.Brindle != cutOff.Tip().Number) {
+		t.Errorf("the report is as of %+v", r.AsOf)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		contracts, fresh := w.Ledgers(), w.Fresh()
+		contracts[protocol.Brindle].RPC, fresh[protocol.Brindle].MinBlock = cutOff, w.Brindle.Tip().Number
+		if _, err := audit.ReadNewest(t.Context(), contracts, fresh); !errors.Is(err, ethrpc.ErrCannotTell) {
+			t.Errorf("short of the block that was asked for, it gives %v", err)
+		}
+	})
 
 	w.Ashgrove.Wait(24 * 60 * 60)
 	w.Ashgrove.Pass(1)
@@ -393,7 +387,7 @@ func TestANodeThatIsBehindAccusesNobodyWhenItsOwnLedgersClockIsFast(t *testing.T
 	w.Ashgrove.Submit(evmtest.Tx{From: bob, To: vault.Bridge, Data: evmtest.Deliver(route, 0, route.Origin(), audittest.Signers, w.Waiting(protocol.Payouts)...)})
 	w.Ashgrove.MinePending(w.Brindle.Tip().Time - 20)
 
-	contracts, fresh := w.Ledgers(), ethrpc.Freshness{Now: func() time.Time { return node.now }}
+	contracts, fresh := w.Ledgers(), audit.Bounds{Now: func() time.Time { return node.now }}
 	contracts[protocol.Ashgrove].RPC, contracts[protocol.Brindle].RPC = slow{w.Ashgrove}, node
 	synctest.Test(t, func(t *testing.T) {
 		if s, err := audit.ReadNewest(t.Context(), contracts, audit.Freshness{fresh, fresh}); err != nil || !audit.Judge(s, 0, 0).Sound {
@@ -439,7 +433,7 @@ func TestARangeThatEndsAtALaggingNodesHeadAccusesNobody(t *testing.T) {
 			t.Error("there should be no verdict")
 		}
 		contracts := w.Ledgers()
-		contracts[protocol.Ashgrove].RPC = listed{behind, []ethrpc.Client{w.Ashgrove, w.Ashgrove}}
+		contracts[protocol.Ashgrove].RPC = ethrpc.NewQuorum(behind, w.Ashgrove, w.Ashgrove)
 		s, err := audit.Read(t.Context(), contracts, audit.Heights{new(behind.Tip().Number), new(w.Brindle.Tip().Number)})
 		if w.Must(err); !audit.Judge(s, 0, 0).Sound || s.Ledgers[protocol.Ashgrove].Head.Hash == behind.Tip().Hash {
 			t.Errorf("two nodes that keep up should outvote it:\n%s", audit.Judge(s, 0, 0))

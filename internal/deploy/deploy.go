@@ -10,11 +10,10 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/pelletier/go-toml/v2"
 
@@ -24,17 +23,8 @@ import (
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/fsutil"
 	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/internal/txmgr"
 	"trestle.example/trestle/protocol"
-)
-
-const (
-	pollEvery = 500 * time.Millisecond
-	// bumpFeeAfter is how many blocks may leave out the creation before its fee is bumped.
-	bumpFeeAfter = 3
-	// stillAfter is how long it may wait without any block. On a ledger that idles, it may be all that could cause one.
-	stillAfter = 15 * time.Second
 )
 
 // Options control what Run does with a plan.
@@ -125,21 +115,15 @@ type ledgerDeployer struct {
 	settings LedgerPlan
 	code     []byte
 	key      keys.Key
-	sender   *txmgr.Sender
 	out      io.Writer
-	hasFile  bool // The deployment file exists, and local.DeployedAt is from there.
-
-	gas         uint64
-	submittedAt *uint64 // the block at which the creation was last sent
+	hasFile  bool   // The deployment file exists, and local.DeployedAt is from there.
+	gas      uint64 // zero until it has been estimated
 }
 
 func newLedgerDeployer(plan Plan, deployment protocol.Deployment, side protocol.Side, key keys.Key, out io.Writer) *ledgerDeployer {
 	settings := plan.ledger(side)
-	contract := At(ethrpc.Dial(settings.ChainID, settings.URLs...), deployment, side)
-	return &ledgerDeployer{
-		Contract: contract, settings: settings, key: key, out: out,
-		sender: txmgr.New(contract.nodes, settings.ChainID, key, settings.MaxFeeGwei),
-	}
+	contract := At(ethrpc.DialQuorum(settings.ChainID, settings.URLs...), deployment, side)
+	return &ledgerDeployer{Contract: contract, settings: settings, key: key, out: out}
 }
 
 func (d *ledgerDeployer) logf(format string, args ...any) {
@@ -227,19 +211,20 @@ func (d *ledgerDeployer) checkPredecessor(ctx context.Context, predecessor proto
 // estimateGas simulates the creation, and checks that the deployer can pay for it.
 func (d *ledgerDeployer) estimateGas(ctx context.Context, head ethrpc.Header) error {
 	deployer := d.key.Address()
-	gas, err := d.creationGas(ctx)
+	gas, err := d.creationGas(ctx, head)
 	if err != nil {
 		return fmt.Errorf("the %s cannot be created: %w", d.side.Contract(), bridge.Explain(err))
 	}
 	d.gas = gas
-	if _, err := d.sender.Observe(ctx, head); err != nil {
+	sender := txmgr.New(d.nodes, d.settings.ChainID, d.key, d.settings.MaxFeeGwei)
+	if _, err := sender.Observe(ctx, head); err != nil {
 		return err
 	}
 	balance, err := d.nodes.Balance(ctx, deployer, head.Hash)
 	if err != nil {
 		return err
 	}
-	cost := d.sender.Cost(d.gas)
+	cost := sender.Cost(d.gas)
 	if balance.Cmp(cost) < 0 {
 		return fmt.Errorf("the deployer %s has %s wei, and needs %s: send it twice that", deployer, balance, cost)
 	}
@@ -248,13 +233,9 @@ func (d *ledgerDeployer) estimateGas(ctx context.Context, head ethrpc.Header) er
 }
 
 // creationGas returns the gas limit for the creation, with as much of a margin as a block has room for.
-func (d *ledgerDeployer) creationGas(ctx context.Context) (uint64, error) {
-	estimate := func(code []byte) (hexutil.Uint64, error) {
-		return ethrpc.Request[hexutil.Uint64](ctx, d.nodes, "eth_estimateGas", map[string]any{"from": d.key.Address(), "input": hexutil.Bytes(code)})
-	}
-	block, err := ethrpc.Request[struct{ GasLimit hexutil.Uint64 }](ctx, d.nodes, "eth_getBlockByNumber", "latest", false)
-	if err != nil {
-		return 0, err
+func (d *ledgerDeployer) creationGas(ctx context.Context, head ethrpc.Header) (uint64, error) {
+	estimate := func(code []byte) (uint64, error) {
+		return d.nodes.EstimateGas(ctx, ethereum.CallMsg{From: d.key.Address(), Data: code}, head.Hash)
 	}
 	gas, err := estimate(d.code)
 	// Under Amsterdam a creation costs more than geth will simulate by default. This error shows that the constructor has
@@ -263,15 +244,15 @@ func (d *ledgerDeployer) creationGas(ctx context.Context) (uint64, error) {
 	if err != nil && strings.Contains(err.Error(), "code storage out of gas") {
 		const sampleSize = 16 << 10
 		sample, sampleErr := estimate([]byte{0x61, sampleSize >> 8, 0, 0x5f, 0xf3}) // PUSH2 sampleSize, PUSH0, RETURN
-		gas = sample * hexutil.Uint64(len(d.code)) / sampleSize
-		if sampleErr != nil || gas <= hexutil.Uint64(params.MaxTxGas) || gas > block.GasLimit {
+		gas = sample * uint64(len(d.code)) / sampleSize
+		if sampleErr != nil || gas <= params.MaxTxGas || gas > head.MaxGas {
 			return 0, fmt.Errorf("%w: it needs more gas than this node simulates (geth's --rpc.gascap), or than the chain allows a transaction", err)
 		}
 	} else if err != nil {
 		return 0, err
 	}
 	// A block's gas limit may be a 1,024th lower than its parent's.
-	return uint64(min(gas+gas/8, max(gas, block.GasLimit-block.GasLimit/64))), nil
+	return min(gas+gas/8, max(gas, head.MaxGas-head.MaxGas/64)), nil
 }
 
 // errKeyUsed aborts a deployment. Every other error is retried.
@@ -300,7 +281,7 @@ func (d *ledgerDeployer) find(ctx context.Context, head ethrpc.Header) (block ui
 		Addresses: []common.Address{d.local.Bridge},
 		Topics:    [][]common.Hash{{bridge.Endpoint.GetABI().Events[bindings.VaultCheckpointSizeSetEventName].ID}},
 	}
-	for page, err := range ethrpc.PagesBackward(ctx, d.nodes, query, 0, head.Number) {
+	for page, err := range ethrpc.PagesBackward(ctx, d.nodes.At(head), query, 0, head.Number) {
 		if err != nil {
 			return 0, false, err
 		}
@@ -318,70 +299,58 @@ func (d *ledgerDeployer) find(ctx context.Context, head ethrpc.Header) (block ui
 	return 0, false, fmt.Errorf("the node shows no creation of a %s at %s", d.side.Contract(), d.local.Bridge)
 }
 
-// deployAndWait submits the creation whenever the chain lacks it, and returns its block once that is final.
+// deployAndWait sends the creation whenever the chain lacks it, and returns its block once that is final.
 func (d *ledgerDeployer) deployAndWait(ctx context.Context) (uint64, error) {
-	var seen common.Hash
-	var seenAt time.Time
-	var said string
-	for {
-		head, err := d.nodes.Head(ctx)
-		isStill := head.Hash == seen && time.Since(seenAt) >= stillAfter
-		// A tag can move without a new block.
-		if err == nil && (head.Hash != seen || isStill || (d.settings.FinalityTag != protocol.NoTag && d.submittedAt == nil)) {
-			var block uint64
-			var exists bool
-			depth := uint64(d.settings.Confirmations[protocol.Lanes-1])
-			block, exists, err = d.find(ctx, head)
-			if tag := d.settings.FinalityTag; exists && tag != protocol.NoTag {
-				var tagged ethrpc.Header // If it cannot be read, nothing is final.
-				tagged, err = d.nodes.HeaderByTag(ctx, tag.String())
-				depth = max(depth, head.Number+1-min(head.Number, tagged.Number))
+	var created, counted uint64 // the creation's block, and the last head at which its confirmations were printed
+	job := txmgr.Job{
+		Nonce: new(uint64), // The contract's address depends on it.
+		// The key is for deploying alone, so a pending transaction is the creation that an interrupted run has sent.
+		Replace: txmgr.ReplaceAtOnce,
+		Eager:   true,
+		Done: func(ctx context.Context, head ethrpc.Header) (exists bool, err error) {
+			if created, exists, err = d.find(ctx, head); errors.Is(err, errKeyUsed) {
+				err = txmgr.Stop(err)
 			}
-			switch {
-			case errors.Is(err, errKeyUsed):
-				return 0, err
-			case exists && head.Number+1 >= block+depth:
-				d.logf("the %s, created in block %d, is final", d.side.Contract(), block)
-				return block, nil
-			case exists:
-				if head.Hash != seen {
-					d.logf("the %s has %d of %d confirmations", d.side.Contract(), head.Number+1-block, depth)
-				}
-				seen, seenAt, d.submittedAt = head.Hash, time.Now(), nil
-			case err == nil:
-				seen, seenAt, err = head.Hash, time.Now(), d.submit(ctx, head, isStill)
+			return exists, err
+		},
+		Next: func(ctx context.Context, head ethrpc.Header) (_ txmgr.Call, err error) {
+			if d.gas == 0 { // It existed when this run began, and a reorg has undone it.
+				err = d.estimateGas(ctx, head)
 			}
-		}
-		if err != nil && err.Error() != said {
-			said = err.Error()
-			d.logf("still trying: %v", err)
-		}
-		if !service.Sleep(ctx, pollEvery) {
-			return 0, fmt.Errorf("%w: run the same command again to carry on", ctx.Err())
-		}
+			return txmgr.Call{Data: d.code, Gas: d.gas}, err
+		},
+		Final: func(ctx context.Context, head ethrpc.Header, _ uint64) (bool, error) {
+			rule, err := d.finality(ctx, head)
+			if err != nil || rule.FinalAt(protocol.Lanes-1, created) <= head.Number {
+				return err == nil, err
+			}
+			if head.Number != counted {
+				d.logf("the %s has %d of %d confirmations", d.side.Contract(), head.Number+1-created, rule.Required(protocol.Lanes-1, created))
+			}
+			counted = head.Number
+			return false, nil
+		},
+		Signed: func(tx *types.Transaction) error {
+			d.logf("sent transaction %s", tx.Hash())
+			return nil
+		},
+		Trouble: func(err error) { d.logf("still trying: %v", err) },
 	}
+	if _, err := txmgr.Ensure(ctx, txmgr.NewAccount(d.nodes, d.settings.ChainID, d.key, d.settings.MaxFeeGwei), job); errors.Is(err, errKeyUsed) {
+		return 0, err
+	} else if err != nil {
+		return 0, fmt.Errorf("%w: run the same command again to carry on", err)
+	}
+	d.logf("the %s, created in block %d, is final", d.side.Contract(), created)
+	return created, nil
 }
 
-func (d *ledgerDeployer) submit(ctx context.Context, head ethrpc.Header, isStill bool) error {
-	if d.submittedAt != nil && head.Number < *d.submittedAt+bumpFeeAfter && !isStill {
-		return nil
+// finality returns the new contract's own rule, at a head that has the contract.
+func (d *ledgerDeployer) finality(ctx context.Context, head ethrpc.Header) (protocol.Confirmations, error) {
+	end := bridge.Bridge{RPC: d.nodes.At(head), End: d.local}
+	status, err := end.Status(ctx, head.Hash)
+	if err != nil {
+		return protocol.Confirmations{}, err
 	}
-	if d.gas == 0 { // It existed when this run began, and a reorg has undone it.
-		if err := d.estimateGas(ctx, head); err != nil {
-			return err
-		}
-	}
-	if used, err := d.sender.Observe(ctx, head); err != nil || used > 0 {
-		return err
-	}
-	d.sender.Abandon()
-	if d.submittedAt != nil {
-		d.sender.BumpFee()
-	}
-	sent, err := d.sender.Create(ctx, d.code, d.gas)
-	if err == nil {
-		d.submittedAt = &head.Number
-		d.logf("sent transaction %s", sent.Hash)
-	}
-	return err
+	return end.Finality(ctx, status, head.Number)
 }

@@ -52,7 +52,7 @@ type wireBlock struct {
 }
 
 func (c Contract) block(ctx context.Context, number uint64) (wireBlock, error) {
-	return ethrpc.Request[wireBlock](ctx, c.nodes, "eth_getBlockByNumber", hexutil.Uint64(number), false)
+	return ethrpc.Ask[wireBlock](ctx, c.nodes, nil, "eth_getBlockByNumber", hexutil.Uint64(number), false)
 }
 
 // checkMethods makes each kind of request that some service depends on.
@@ -308,7 +308,7 @@ func (c Contract) simulate(ctx context.Context, head ethrpc.Header, as *common.A
 	} else {
 		call["to"], args = as, append(args, map[common.Address]any{*as: map[string]any{"code": bytecode}})
 	}
-	output, err := ethrpc.Request[hexutil.Bytes](ctx, c.nodes, "eth_call", args...)
+	output, err := ethrpc.Ask[hexutil.Bytes](ctx, c.nodes, nil, "eth_call", args...)
 	if err != nil || len(output) != 32*words {
 		return nil, cmp.Or(err, errors.New("the node did not run the program"))
 	}

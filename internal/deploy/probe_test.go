@@ -42,7 +42,7 @@ func chainOf(t *testing.T, letters string) Contract {
 	t.Cleanup(node.Close)
 	nodes := ethrpc.Dial(2, node.URL)
 	t.Cleanup(nodes.Close)
-	return Contract{nodes: nodes}
+	return Contract{nodes: ethrpc.NewQuorum(nodes)}
 }
 
 func TestOnlyASteadyChainIsSaidToMakeEmptyBlocks(t *testing.T) {

@@ -36,13 +36,13 @@ var (
 
 // Contract is the Vault or the Minter that a deployment file names. Nothing about it has been verified yet.
 type Contract struct {
-	nodes         *ethrpc.Nodes
+	nodes         *ethrpc.Quorum
 	side          protocol.Side
 	local, remote protocol.End
 }
 
 // At returns the deployment's contract on one side, read through the given nodes.
-func At(nodes *ethrpc.Nodes, deployment protocol.Deployment, side protocol.Side) Contract {
+func At(nodes *ethrpc.Quorum, deployment protocol.Deployment, side protocol.Side) Contract {
 	return Contract{nodes, side, deployment.End(side), deployment.End(side.Other())}
 }
 
@@ -269,14 +269,14 @@ func (c Contract) VerifyCreation(ctx context.Context) error {
 
 // creation returns the code of the block's transaction that creates the contract, or nil if it has none.
 func (c Contract) creation(ctx context.Context, block uint64) ([]byte, error) {
-	body, err := ethrpc.Request[struct {
+	body, err := ethrpc.Ask[struct {
 		Transactions []struct {
 			From  common.Address
 			To    *common.Address
 			Nonce hexutil.Uint64
 			Input hexutil.Bytes
 		}
-	}](ctx, c.nodes, "eth_getBlockByNumber", hexutil.Uint64(block), true)
+	}](ctx, c.nodes, nil, "eth_getBlockByNumber", hexutil.Uint64(block), true)
 	for _, tx := range body.Transactions {
 		if tx.To == nil && crypto.CreateAddress(tx.From, uint64(tx.Nonce)) == c.local.Bridge {
 			return tx.Input, err

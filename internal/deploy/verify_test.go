@@ -2,11 +2,7 @@ package deploy
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"testing"
 
@@ -21,23 +17,8 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// serveWithCode puts a ledger on HTTP, with the code of its newest block.
-func serveWithCode(t *testing.T, ledger *evmtest.Node) *ethrpc.Nodes {
-	code := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var request evmtest.Request
-		var account common.Address
-		if json.NewDecoder(r.Body).Decode(&request) == nil && json.Unmarshal(request.Params[0], &account) == nil {
-			fmt.Fprintf(w, `{"id":%s,"result":"0x%x"}`, request.ID, ledger.Tip().State.Copy().GetCode(account))
-		}
-	}))
-	t.Cleanup(code.Close)
-	rest := ledger.Serve(t, ledger)
-	nodes := ethrpc.Dial(ledger.Rules.ChainID.Uint64(), evmtest.Balance(t, func(r evmtest.Request) string {
-		if r.Method == "eth_getCode" {
-			return code.URL
-		}
-		return rest
-	}))
+func serve(t *testing.T, ledger *evmtest.Node) *ethrpc.Quorum {
+	nodes := ethrpc.DialQuorum(ledger.Rules.ChainID.Uint64(), ledger.Serve(t, ledger))
 	t.Cleanup(nodes.Close)
 	return nodes
 }
@@ -60,7 +41,7 @@ func TestASuccessorMayInheritAnotherReleasesContracts(t *testing.T) {
 			settings := audittest.Settings(side, [3]uint32{1, 1, 1})
 			settings.Predecessor = old.Bridge
 			w.Must(ledger.Mine(evmtest.Creation(deployer, settings.CreationCode(next.Route(side.Outbound())))))
-			nodes := serveWithCode(t, ledger)
+			nodes := serve(t, ledger)
 			successor := At(nodes, next, side)
 			w.Must(errors.Join(successor.VerifyCode(t.Context(), ledger.Tip().Hash), successor.VerifyInherited(t.Context(), ledger.Tip().Hash)))
 
@@ -96,7 +77,7 @@ func TestASuccessorMayInheritAnotherReleasesContracts(t *testing.T) {
 
 func TestANewBridgeMustHaveThisBuildsSharedContracts(t *testing.T) {
 	w := audittest.New(t)
-	minter := At(serveWithCode(t, w.Brindle), audittest.Deployment, protocol.Brindle)
+	minter := At(serve(t, w.Brindle), audittest.Deployment, protocol.Brindle)
 	w.Must(minter.VerifyCode(t.Context(), w.Brindle.Tip().Hash))
 	recompile(w, protocol.Brindle, w.Status(protocol.Brindle).Governance)
 	if err := minter.VerifyCode(t.Context(), w.Brindle.Tip().Hash); !errors.Is(err, ErrNotOurs) {

@@ -40,7 +40,7 @@ func checkContracts(t *testing.T, failFrom int64, change func(*bridge.Settings))
 		t.Cleanup(nodes.Close)
 		views = append(views, &ledgerView{
 			Bridge: bridge.Bridge{RPC: nodes, End: end}, side: side, nodes: nodes,
-			contract: deploy.At(nodes, deployment, side), head: node.Tip().Header,
+			contract: deploy.At(ethrpc.NewQuorum(nodes), deployment, side), head: node.Tip().Header,
 			status: must.Get(bridge.Bridge{RPC: node, End: end}.Status(t.Context(), node.Tip().Header.Hash)),
 		})
 	}

@@ -40,7 +40,7 @@ func (r *Report) checkLedger(ctx context.Context, deployment protocol.Deployment
 	for i, url := range settings.urls {
 		nodes := ethrpc.Dial(deployment.End(side).ChainID, url)
 		e := &ledgerView{Bridge: bridge.Bridge{RPC: nodes, End: deployment.End(side)}, ledgerSettings: settings, side: side, nodes: nodes}
-		e.contract = deploy.At(nodes, deployment, side)
+		e.contract = deploy.At(ethrpc.NewQuorum(nodes), deployment, side)
 		label := side.String()
 		if len(settings.urls) > 1 {
 			label = fmt.Sprint(label, " ", i+1)

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestACancellationEndsThoughOneLedgerAlwaysNeedsAnother$'
+Test: go test ./internal/admin -count 1 -run '^TestANodeThatLagsDoesNotSayThatThereIsNothingToCancel$'
 
 # A thief could keep `cancel-all --send` from ever ending
 
@@ -15,3 +15,5 @@ Test: go test ./internal/admin -count 1 -run '^TestACancellationEndsThoughOneLed
 
 **Tried against it.** A second reading saw the test fail without the fix. It then had the node lose the other transaction, and refuse it with `nonce too low` every time.
 In both cases the call came first and again after two minutes, and the command ended with `cannot tell`.
+
+**Since then.** The transaction that proved the nodes current is gone, and with it the loop. `cancel-all` sends once on each ledger, and ends ([admin-sending](../admin-sending.md)).

@@ -1,20 +1,18 @@
 Status: open
-Test: go test ./internal/admin -count 1 -run '^TestACallIsMadeOnceThoughAReorgGivesItsNonceBack$'
+Test: go test ./internal/admin -count 1 -run '^TestACallIsMadeOnceThoughItsCommandIsRunAgainBeforeAReorg$'
 
-# An admin's call is made twice if a reorg gives it back the nonce that it had lost
+# An admin's call is made twice if its command is run again, and a reorg gives the first run its nonce back
 
-**How it shows.** In the cases tried against [clients-66](clients-66.md), whose fix did not cause it. Another command with the same key takes the call's nonce, and six blocks later `refuse` is sent with the next.
-A reorg then replaces all those blocks, and the new branch has both copies and not the other command's. What a second call can do is in the table of clients-66.
+**How it shows.** Another command with the same key takes the nonce of `refuse`, which exits with "cannot tell". The operator runs it again at once, and that run uses the next nonce.
+A reorg then replaces those blocks, and the new branch has both runs' transactions and not the other command's. What a second call can do is in the table of [clients-66](clients-66.md).
 
-**Cause.** The command does not wait until the other transaction is final, and a transaction that has been signed cannot be taken back.
+**Cause.** The contracts run a call as often as it is sent, and a transaction that has been signed cannot be taken back.
 
-**Why it is open.** That wait was built. With 32 confirmations the call was still unsent after 20 s of blocks, so `TestARefusedCallIsMadeOnceThoughItsReceiptIsLate` failed, and it was taken out.
-By reading, it would come with each lost nonce, and a stolen admin can cause those: `replace` shares its key with `cancel-all --watch`, which sends whenever the thief schedules. That would hold up recovery to spare a rare repeat.
+**Fix, in part.** One run used to sign both copies by itself. It now keeps a call on one nonce ([admin-sending](../admin-sending.md)), which `TestACallIsMadeOnceThoughAReorgGivesItsNonceBack` shows.
 
-A second attempt did not send the call again, and ended with "not carried out so far". The same test failed, since it demands that the call is made. It also only moves the repeat: whoever runs the command again signs the second copy.
-Nor can the first copy be cancelled, because the nodes refuse any transaction with a used nonce. The second cannot be made to depend on the branch without a change to the contracts.
-So a sender that passes that test has signed both copies before the other command's is final, and a reorg can then include both. Withdrawing one that is left behind a free nonce was tried too ([clients-91](clients-91.md)).
+**Why it is open.** The commands keep no state, so a second run cannot know of the first. A first run that waited until the other transaction was final was built earlier, and taken out:
+a stolen admin can make `replace` lose its nonce to `cancel-all --watch`, and so hold up its own removal by that wait each time. Only contracts that refuse a repeated call close it.
 
-**Until then.** Run one command at a time with each key.
+**Until then.** Run one command at a time with each key. After "cannot tell", let the block that it names become final before running it again.
 
 **Test.** It is expected to fail.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestASearchOfManyBlocksEnds$'
+Test: go test ./internal/admin -count 1 -run '^TestACallIsReportedAfterAnOutageThoughItsFirstBlockIsReplacedAndPruned$'
 
 # After an outage, the search for an admin's call never ended
 
@@ -16,3 +16,5 @@ The call was still unsent after five minutes if one request in 40 failed, or if 
 
 **Tried against it.** The tests of clients-66, and a reorg of the block at which the call was sent, which found [clients-92](clients-92.md).
 In a second reading, both cases failed with the fix taken out. By reading, what is remembered holds through reorgs, since it is by hash, but only for transactions that the call knows of. That found [clients-94](clients-94.md).
+
+**Since then.** No command searches blocks. A call keeps one nonce, and ends with its receipt or with "cannot tell" ([admin-sending](../admin-sending.md)).

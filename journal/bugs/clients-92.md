@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestASearchEndsThoughItsFirstBlockIsReplacedAndPruned$'
+Test: go test ./internal/admin -count 1 -run '^TestACallIsReportedAfterAnOutageThoughItsFirstBlockIsReplacedAndPruned$'
 
 # An admin's call that had lost its nonce waited for good if its first block was replaced and pruned
 
@@ -16,3 +16,5 @@ Ending the search at that height would miss a call that the reorg put lower, as 
 **Cost.** The operator has to run the command again, even if the state would have come back later.
 
 **Tried against it.** The admin's tests. The same steps need no second run on a node that keeps its states. A second reading saw the test fail without the limit, and found nothing more.
+
+**Since then.** No command searches blocks. A call keeps one nonce, and ends with its receipt or with "cannot tell" ([admin-sending](../admin-sending.md)).

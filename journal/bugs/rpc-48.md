@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestAnAuditOutlastsALongLinkToTheTag$'
+Test: go test ./internal/audit -count 1 -run '^TestADistantTagCostsTheAuditNoRequestForEachBlock$'
 
 # An audit failed if the node dropped its block's state during a long link
 
@@ -16,3 +16,5 @@ The audit failed with "missing trie node". The headers end with the process, so 
 
 **Tried against it.** The audit's and the admin's tests. By reading, the admin's other commands still take no new view, and fail with the node's error.
 A second reading saw the test fail without the fix, and ran no new case.
+
+**Since then.** No reader links a tag to its head block by block, so there is no long walk to outlast.

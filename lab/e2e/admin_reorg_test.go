@@ -35,7 +35,7 @@ func TestAPauseThatWaitsOutlastsAShallowReorg(t *testing.T) {
 	w.admin("done", "add-monitor", w.net.Accounts[wallet].Hex(), "--only", "ashgrove", "--send")
 	w.awaitBlocks(protocol.Ashgrove, 3)
 
-	pause := w.startAdmin([]string{"pause", "--only", "ashgrove", "--send", "--wait", "--keystore", w.net.Keystore(wallet)})
+	pause := w.startAdmin([]string{"pause", "--only", "ashgrove", "--send", "--keystore", w.net.Keystore(wallet)})
 	networktest.Eventually(t, func() error {
 		if !w.status(deployed.Ashgrove).Paused {
 			return errors.New("the Vault is running")
@@ -46,7 +46,7 @@ func TestAPauseThatWaitsOutlastsAShallowReorg(t *testing.T) {
 	w.must(err)
 	pause.Expect(0, "ashgrove: done")
 	if status := w.status(deployed.Ashgrove); !status.Paused || w.height(protocol.Ashgrove) < status.LastPause.PausedAt+31 {
-		t.Errorf("`pause --send --wait` exited 0, and the pause is not final: %+v", status.LastPause)
+		t.Errorf("`pause --send` exited 0, and the pause is not final: %+v", status.LastPause)
 	}
 }
 

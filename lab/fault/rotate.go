@@ -37,14 +37,14 @@ func rotate(ctx context.Context, a *act) (effect, error) {
 	old := keys.InMemory(oldKey).Address()
 	a.evidence["removed"], a.evidence["added"] = old, fresh
 
-	dial := func(ledger protocol.Side) *ethrpc.Nodes {
-		nodes := ethrpc.Dial(genesis.Deployment.End(ledger).ChainID, network.URLs(a.plan.Validators(ledger))...)
-		a.running.Go(func() { nodes.Watch(ctx, func() {}) }) // or it would believe a validator that is cut off
+	dial := func(ledger protocol.Side) *ethrpc.Quorum {
+		nodes := ethrpc.DialQuorum(genesis.Deployment.End(ledger).ChainID, network.URLs(a.plan.Validators(ledger))...)
+		a.running.Go(func() { nodes.Watch(ctx, func() {}) })
 		return nodes
 	}
 	bridge := admin.NewBridge(genesis.Deployment, dial(protocol.Ashgrove), dial(protocol.Brindle))
 	task := admin.Rotate(bridge[:], admin.Rotation{Remove: []common.Address{old}, Add: []common.Address{fresh}})
-	options := admin.Options{Out: io.Discard, Key: keys.InMemory(adminKey), MaxFeeGwei: 5_000, Wait: true}
+	options := admin.Options{Out: io.Discard, Key: keys.InMemory(adminKey), MaxFeeGwei: 5_000, ReplacePending: true, Wait: true}
 	execute := func(ctx context.Context) (struct{}, error) { return struct{}{}, admin.Run(ctx, task, options) }
 	if _, err = insist(ctx, a, 5*time.Minute, execute); err != nil {
 		return effect{}, err
@@ -70,7 +70,8 @@ func rotate(ctx context.Context, a *act) (effect, error) {
 
 // checkRemoved looks deeper than any reorg that the bridge assumes.
 func checkRemoved(ctx context.Context, bridge admin.Bridge, signer common.Address) error {
-	for _, end := range bridge[:] {
+	for _, contract := range bridge[:] {
+		end := contract.Reader()
 		head, headErr := end.RPC.Head(ctx)
 		latest, latestErr := end.Status(ctx, head.Hash)
 		final, finalErr := end.Final(ctx, head, latest.Finality().Current[0])
@@ -79,7 +80,7 @@ func checkRemoved(ctx context.Context, bridge admin.Bridge, signer common.Addres
 			return err
 		}
 		if slices.Contains(status.Signers, signer) {
-			return fmt.Errorf("%s's removal of the old key is not final", end.Side)
+			return fmt.Errorf("%s's removal of the old key is not final", contract.Side)
 		}
 	}
 	return nil

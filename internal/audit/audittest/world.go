@@ -14,7 +14,6 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/repair"
@@ -219,7 +218,7 @@ func (w *World) Ledgers() audit.Contracts {
 
 // Fresh is the usual limits on a head's age, by the world's clock.
 func (w *World) Fresh() audit.Freshness {
-	usual := ethrpc.Freshness{Now: func() time.Time { return *w.clock }}
+	usual := audit.Bounds{Now: func() time.Time { return *w.clock }}
 	return audit.Freshness{usual, usual}
 }
 

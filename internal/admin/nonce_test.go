@@ -11,38 +11,27 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
 
-// returning is a node that is out of reach for a minute after the first transaction, whose nonce another command takes.
+// returning is a node that is out of reach for a minute after the first transaction, and has the state of only 16 blocks.
 type returning struct {
 	*pooled
-	// keeps is how many blocks' states it has, and failsEvery how often it fails to list a block. Either may be zero.
-	keeps, failsEvery uint64
-	// reorg is how many blocks are replaced as it goes out of reach.
-	reorg int
-	// isRunAgain means that the command must first end without an answer, and without another transaction.
-	isRunAgain bool
-	backAt     time.Time
-	lists      uint64
+	backAt time.Time
 }
 
 func (r *returning) Send(ctx context.Context, tx *types.Transaction) error {
 	if r.backAt.IsZero() {
-		r.backAt, tx = time.Now().Add(time.Minute), rivalOf(tx)
-		if r.reorg > 0 {
-			r.Reorg(r.reorg, false)
-		}
+		r.backAt, r.KeepsStates = time.Now().Add(time.Minute), 16
+		r.Reorg(1, false)
 	}
 	return r.pooled.Send(ctx, tx)
 }
@@ -54,135 +43,88 @@ func (r *returning) Head(ctx context.Context) (ethrpc.Header, error) {
 	return r.pooled.Head(ctx)
 }
 
-func (r *returning) Contents(ctx context.Context, block common.Hash) (ethrpc.Contents, error) {
-	time.Sleep(500 * time.Millisecond)
-	if r.lists++; r.failsEvery > 0 && r.lists%r.failsEvery == 0 {
-		return ethrpc.Contents{}, errDead
-	}
-	return r.pooled.Contents(ctx, block)
-}
-
-func (r *returning) checkState(ctx context.Context, at common.Hash) error {
-	head := must.Get(r.pooled.Head(ctx))
-	if block, err := r.HeaderByHash(ctx, at); err == nil && r.keeps > 0 && block.Number+r.keeps < head.Number {
-		return errors.New("missing trie node")
-	}
-	return nil
-}
-
-func (r *returning) EstimateGas(ctx context.Context, call ethereum.CallMsg, at common.Hash) (uint64, error) {
-	if err := r.checkState(ctx, at); err != nil {
-		return 0, err
-	}
-	return r.pooled.EstimateGas(ctx, call, at)
-}
-
-func (r *returning) Nonce(ctx context.Context, account common.Address, at common.Hash) (uint64, error) {
-	if err := r.checkState(ctx, at); err != nil {
-		return 0, err
-	}
-	return r.pooled.Nonce(ctx, account, at)
-}
-
-// refuseAfterOutage returns why a recipient was not refused through such a node, with one call and within five minutes.
-func refuseAfterOutage(t *testing.T, node returning) (failure error) {
+// Bugs clients-90 and -92.
+func TestACallIsReportedAfterAnOutageThoughItsFirstBlockIsReplacedAndPruned(t *testing.T) {
 	withSender(t, func(w *world, pool *pooled, _ func(Task, bool) string) {
 		first := pool.nonce()
-		node.pooled, w.ends[0].RPC = pool, &node
-		ctx, cancel := context.WithTimeout(w.t.Context(), 5*time.Minute)
-		defer cancel()
-		var said strings.Builder
-		task, options := SetRefused(w.bridge, []common.Address{remitter}, true), Options{Out: &said, Key: adminKey, MaxFeeGwei: 5_000}
-		err := Run(ctx, task, options)
-		if node.isRunAgain {
-			if !errors.Is(err, ethrpc.ErrCannotTell) || !strings.Contains(err.Error(), "run this again") || pool.nonce() != first+1 {
-				w.t.Fatalf("after %d transactions it gave %v, and said:\n%s", pool.nonce()-first, err, &said)
-			}
-			err = Run(ctx, task, options)
-		}
-		if err != nil {
-			failure = errors.New("it has not been made, and the command said:\n" + said.String())
-		} else if pool.nonce() != first+2 {
-			w.t.Errorf("with the other command's, there were %d transactions", pool.nonce()-first)
+		w.ends[0].list(&returning{pooled: pool})
+		if said, err := w.try(w.refuse(remitter), Options{}, 2*time.Minute); err != nil || pool.nonce() != first+1 {
+			w.t.Errorf("after %d transactions it gave %v, and said:\n%s", pool.nonce()-first, err, said)
 		}
 	})
-	return failure
 }
 
-// Bug clients-90.
-func TestASearchOfManyBlocksEnds(t *testing.T) {
-	for name, node := range map[string]returning{"the node prunes": {keeps: 16}, "one request in 40 fails": {failsEvery: 40}} {
-		t.Run(name, func(t *testing.T) { must.NoError(t, refuseAfterOutage(t, node)) })
-	}
-}
-
-// Bug clients-92.
-func TestASearchEndsThoughItsFirstBlockIsReplacedAndPruned(t *testing.T) {
-	must.NoError(t, refuseAfterOutage(t, returning{reorg: 1}))
-	must.NoError(t, refuseAfterOutage(t, returning{reorg: 1, keeps: 16, isRunAgain: true}))
-}
-
-// Bug clients-91. Another command takes the call's nonce and the next. A reorg drops its transactions, and gives the first nonce to
-// the call after all. The second copy is then behind a free nonce, which the opposite command takes.
-func TestACallThatGetsItsNonceBackLeavesNoCopyToUndoALaterCommand(t *testing.T) {
-	var found error
+// Another command takes the call's nonce and the next. A reorg drops its transactions, and gives the first nonce to the call after
+// all. Whatever was signed since is then behind a free nonce, which the opposite command takes.
+func undoAfterALostNonce(t *testing.T, isRunAgain bool) (found error) {
 	withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
 		var lost *types.Transaction
 		at, first := pool.Tip().Number, pool.nonce()
-		w.ends[0].RPC = &shared{pool, func(tx *types.Transaction) *types.Transaction {
+		w.ends[0].list(&shared{pool, func(tx *types.Transaction) *types.Transaction {
 			lost = tx
 			pool.pool[first+1] = rivalOf(types.NewTx(&types.DynamicFeeTx{
 				ChainID: tx.ChainId(), Nonce: first + 1, Gas: tx.Gas(), GasFeeCap: tx.GasFeeCap(), GasTipCap: tx.GasTipCap(),
 			}))
 			return rivalOf(tx)
-		}}
-		pool.onBlock = func() {
-			if pool.nonce() == first+3 {
-				again := pool.Included[len(pool.Included)-1]
-				pool.Reorg(int(pool.Tip().Number-at), false)
-				pool.pool[first], pool.pool[again.Nonce()], pool.onBlock = lost, again, nil
-			}
+		}})
+		if _, err := w.try(w.refuse(remitter), Options{}, time.Minute); !errors.Is(err, ethrpc.ErrCannotTell) {
+			w.t.Fatalf("it gave %v", err)
 		}
-		if said := run(SetRefused(w.bridge, []common.Address{remitter}, true), false); pool.nonce() != first+1 || !strings.Contains(said, "is a copy") {
-			w.t.Fatalf("the key has used %d nonces, and the command said:\n%s", pool.nonce()-first, said)
+		if isRunAgain {
+			run(w.refuse(remitter), false)
 		}
+		last := pool.Included[len(pool.Included)-1]
+		pool.Reorg(int(pool.Tip().Number-at), false)
+		if pool.pool[first] = lost; last.Nonce() > first+1 {
+			pool.pool[last.Nonce()] = last
+		}
+		time.Sleep(2 * time.Second)
 
 		admit := SetRefused(w.bridge, []common.Address{remitter}, false)
-		run(admit, false)
+		if said := run(admit, false); !strings.Contains(said, "done in block") {
+			w.t.Fatalf("the call has not got its nonce back:\n%s", said)
+		}
 		time.Sleep(5 * time.Second)
 		if left := w.plan(admit); len(left) > 0 {
 			found = errors.New("an old transaction has undone the call to " + left[0].Summary)
 		}
 	})
-	knownbug.Expect(t, "clients-91", "has undone", found)
+	return found
 }
 
-// Bug clients-93. As above, but a pause of the same key has replaced the second copy, and has been reported. The reorg puts it back
-// into the mempool, and the transaction before it comes back a little later.
+func TestACallThatGetsItsNonceBackLeavesNoCopyToUndoALaterCommand(t *testing.T) {
+	must.NoError(t, undoAfterALostNonce(t, false))
+}
+
+// Bug clients-91.
+func TestACommandThatIsRunAgainLeavesNoCopyToUndoALaterOne(t *testing.T) {
+	knownbug.Expect(t, "clients-91", "has undone", undoAfterALostNonce(t, true))
+}
+
+// Bug clients-93. The call loses its nonce, and a pause of the same key has the one after the next. A reorg gives the call its
+// nonce back, and puts the pause into the mempool. The transaction between them comes back a little later.
 func TestACallThatGetsItsNonceBackCancelsNoPause(t *testing.T) {
 	withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
-		var lost, between *types.Transaction
+		var lost *types.Transaction
 		at, first := pool.Tip().Number, pool.nonce()
 		sign := func(nonce uint64, to common.Address, data []byte) *types.Transaction {
 			return must.Get(keys.SignTx(adminKey, &types.DynamicFeeTx{
 				ChainID: lost.ChainId(), Nonce: nonce, To: &to, Data: data, Gas: 200_000, GasFeeCap: lost.GasFeeCap(), GasTipCap: lost.GasTipCap(),
 			}))
 		}
-		w.ends[0].RPC = &shared{pool, func(tx *types.Transaction) *types.Transaction {
+		w.ends[0].list(&shared{pool, func(tx *types.Transaction) *types.Transaction {
 			lost = tx
-			between = sign(first+1, adminKey.Address(), nil)
-			pool.pool[first+1] = between
 			return rivalOf(tx)
-		}}
+		}})
 		pool.onBlock = func() {
-			if pool.nonce() == first+3 {
-				pool.Reorg(int(pool.Tip().Number-at), false)
-				pool.pool[first], pool.pool[first+2], pool.onBlock = lost, sign(first+2, w.ends[0].End.Bridge, endpoint.PackPause()), nil
+			if pool.Tip().Number == at+6 {
+				pool.Reorg(6, false)
+				pool.pool[first], pool.pool[first+2], pool.onBlock = lost, sign(first+2, w.ends[0].Bridge, endpoint.PackPause()), nil
 			}
 		}
-		run(SetRefused(w.bridge, []common.Address{remitter}, true), false)
+		run(w.refuse(remitter), false)
 
-		pool.pool[first+1] = between
+		pool.pool[first+1] = sign(first+1, adminKey.Address(), nil)
 		time.Sleep(5 * time.Second)
 		if must.Get(pool.Head(w.t.Context())); !w.Status(protocol.Brindle).Paused {
 			w.t.Error("the pause has been cancelled")
@@ -211,7 +153,7 @@ func (m *mute) Send(ctx context.Context, tx *types.Transaction) error {
 func TestACallIsMadeOnceThoughTheReplyToItsBumpIsLost(t *testing.T) {
 	withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
 		first := pool.nonce()
-		w.ends[0].RPC = &mute{pooled: pool}
+		w.ends[0].list(&mute{pooled: pool})
 		if run(SetRefused(w.bridge, []common.Address{remitter}, true), false); pool.nonce() != first+1 {
 			w.t.Errorf("the call was made %d times", pool.nonce()-first)
 		}
@@ -260,7 +202,7 @@ func TestACallIsMadeOnceThoughOneNodeTookWhatTheOthersRefused(t *testing.T) {
 					node := screening{listing{unindexed: unindexed{&shared{pooled: pool}, 0}, mu: new(sync.Mutex)}, new([]common.Hash), nth, pool.nonce(), false}
 					silent := node
 					silent.isSilent = true
-					w.ends[0].RPC = evmtest.Listed{Client: node, Others: []ethrpc.Client{silent, node}}
+					w.ends[0].list(node, silent, node)
 					if said := run(task(w), false); !strings.Contains(said, "done in block") || pool.nonce() != node.nonce+1 {
 						w.t.Errorf("it was made %d times, and said:\n%s", pool.nonce()-node.nonce, said)
 					}
@@ -270,12 +212,11 @@ func TestACallIsMadeOnceThoughOneNodeTookWhatTheOthersRefused(t *testing.T) {
 	}
 }
 
-// Bug clients-96. A reorg drops a call and the pause after it, and only the pause returns to the mempool.
-func TestFillingAGapCancelsNoPauseThatWaitsBehindIt(t *testing.T) {
-	var found error
+// A reorg drops a call and the pause after it, whose command has not waited. Only the pause returns to the mempool.
+func dropBeforeAPause(t *testing.T, mayReplace bool) (found error) {
 	withSender(t, func(w *world, node *pooled, run func(Task, bool) string) {
 		start := w.Brindle.Tip().Number
-		run(SetRefused(w.bridge, []common.Address{remitter}, true), false)
+		run(w.refuse(remitter), false)
 		run(Pause(w.ends), false)
 		pause := node.Included[len(node.Included)-1]
 
@@ -285,18 +226,22 @@ func TestFillingAGapCancelsNoPauseThatWaitsBehindIt(t *testing.T) {
 				node.pool[pause.Nonce()], node.onBlock = pause, nil
 			}
 		}
-		ctx, cancel := context.WithTimeout(w.t.Context(), 20*time.Second)
-		defer cancel()
-		var said strings.Builder
-		err := Run(ctx, SetRefused(w.bridge, []common.Address{relative}, true), Options{Out: &said, Key: adminKey, MaxFeeGwei: 5_000})
-		if !w.Status(protocol.Brindle).Paused && node.nonce() > pause.Nonce() {
+		said, err := w.try(w.refuse(relative), Options{ReplacePending: mayReplace}, 20*time.Second)
+		if !w.Status(protocol.Brindle).Paused && node.pool[pause.Nonce()] != pause {
 			found = errors.New("the pause has been cancelled")
-			if !strings.Contains(said.String(), "may be a pause") {
-				w.t.Errorf("it gave %v, and did not warn:\n%s", err, &said)
+			if !strings.Contains(said, "may be a pause") {
+				w.t.Errorf("it gave %v, and did not warn:\n%s", err, said)
 			}
 		}
 	})
-	knownbug.Expect(t, "clients-96", "has been cancelled", found)
+	return found
+}
+
+func TestACallBehindAGapCancelsNoPause(t *testing.T) { must.NoError(t, dropBeforeAPause(t, false)) }
+
+// Bug clients-96.
+func TestFillingAGapCancelsNoPauseThatWaitsBehindIt(t *testing.T) {
+	knownbug.Expect(t, "clients-96", "has been cancelled", dropBeforeAPause(t, true))
 }
 
 // Bug clients-97. The only node is some seconds behind. It has yet to see the same call of an earlier command, and the opposite one.
@@ -313,8 +258,14 @@ func TestAnEarlierCommandsTransactionDoesNotPassForThisOnes(t *testing.T) {
 				run(task, false)
 				run(opposite, false)
 				pool.SetLag(3 * time.Second)
-				w.ends[0].RPC = relaying{pool}
-				said := run(task, false)
+				w.ends[0].list(relaying{pool})
+				said, err := w.try(task, Options{}, time.Minute)
+				if err != nil { // Only a pause may take a second nonce by itself.
+					if name == "pause" || !errors.Is(err, ethrpc.ErrCannotTell) || strings.Contains(said, "done in block") {
+						w.t.Fatalf("it gave %v, and said:\n%s", err, said)
+					}
+					said = run(task, false)
+				}
 				pool.SetLag(0)
 				if _, opposite := tasks(w); len(w.plan(opposite)) == 0 {
 					w.t.Errorf("it has not been made, and the command said:\n%s", said)
@@ -348,7 +299,8 @@ func repeatAfter(w *world, pool *pooled, run func(Task, bool) string, lag time.D
 	time.Sleep(lag - time.Since(first))
 	must.Get(pool.Head(w.t.Context()))
 	pool.SetLag(lag + time.Second)
-	w.ends[0].RPC, w.ends[0].Fresh.MaxAge = relaying{pool}, 24*time.Hour
+	w.ends[0].list(relaying{pool})
+	w.ends[0].Fresh.MaxAge = 24 * time.Hour
 	ctx, cancel := context.WithTimeout(w.t.Context(), 20*time.Second)
 	defer cancel()
 	var said strings.Builder
