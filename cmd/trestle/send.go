@@ -152,9 +152,9 @@ func (s *sending) pay(ctx context.Context, w *wallet, bridge payer, key client.K
 		return transfer.Transfer{}, err
 	}
 	if sent.Repeat {
-		w.say("that reference has been paid already, in transaction %s, and is not paid again (min_block %s)", sent.Tx, sent.MinBlock)
+		w.say("that reference has been paid already, in transaction %s, and is not paid again", sent.Tx)
 	} else {
-		w.say("sent in transaction %s (min_block %s)", sent.Tx, sent.MinBlock)
+		w.say("sent in transaction %s", sent.Tx)
 	}
 	if s.waits() {
 		paid, err := bridge.Pay(ctx, key, order, w.watching(s.final))

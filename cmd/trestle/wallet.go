@@ -41,7 +41,7 @@ func walletCommand(command *cobra.Command, run func(context.Context, *wallet, []
 	flags.StringVar(&path, "config", "", "the client's TOML `file` (default $"+clientFileVariable+", or client.toml)")
 	flags.BoolVar(&w.json, "json", false, "print the result as JSON")
 	flags.DurationVar(&timeout, "timeout", 0, "give up after this long, which does not stop a transfer (default never)")
-	flags.TextVar(&least, "min-block", least, "answer as of these `blocks` or later ones, such as the min_block that a payment printed")
+	flags.TextVar(&least, "min-block", least, "answer as of these `blocks` or later ones, such as the min_block in a payment's --json")
 
 	command.RunE = func(command *cobra.Command, args []string) (err error) {
 		w.out, w.aside, w.started = command.OutOrStdout(), command.ErrOrStderr(), time.Now()

@@ -195,7 +195,8 @@ func TestAStrangersTransferIsNotTakenForOurs(t *testing.T) {
 	var result payment
 	run.Expect(0)
 	w.must(json.Unmarshal(run.Out.Bytes(), &result))
-	if result.Sender != w.alice.Address() || result.Source.Hash != tx.Hash() {
+	if result.Sender != w.alice.Address() || result.Source.Hash != tx.Hash() ||
+		!strings.Contains(run.Out.String(), fmt.Sprintf(`"min_block": "ashgrove:%d"`, result.Source.Block)) {
 		t.Errorf("a deposit of 900 printed %+v", result)
 	}
 	if paid := w.pay(w.alice, client.Deposit(w.alice.Address(), 900*dollar, "invoice-1"), transfer.Minted); paid.Amount != 900*dollar {
