@@ -95,7 +95,7 @@ func (n pacedNode) Call(ctx context.Context, call ethereum.CallMsg, at common.Ha
 
 // Parallel overlaps its tasks, as a node over the network does.
 func (pacedNode) Parallel(ctx context.Context, tasks ...ethrpc.Task) error {
-	return new(ethrpc.Nodes).Parallel(ctx, tasks...)
+	return new(ethrpc.Node).Parallel(ctx, tasks...)
 }
 
 // behindBeside has a replica follow Brindle for 20 s of simulated time, through one odd node and two sound ones. Each block has

@@ -51,17 +51,11 @@ func View[T any](
 
 // Final returns the newest block that has depth confirmations under head, or the bridge's first block.
 func (b Bridge) Final(ctx context.Context, head ethrpc.Header, depth uint64) (ethrpc.Header, error) {
-	return b.linkedHeader(ctx, max(head.Number+1-min(depth, head.Number+1), b.DeployedAt), depth)
+	return b.header(ctx, max(head.Number+1-min(depth, head.Number+1), b.DeployedAt))
 }
 
 func (b Bridge) header(ctx context.Context, number uint64) (ethrpc.Header, error) {
 	header, err := b.RPC.HeaderByNumber(ctx, number)
-	return header, cmp.Or(err, checkNumber(header, number))
-}
-
-// linkedHeader is header for a block whose hash must be of a view's branch. See ethrpc.View.Link for depth.
-func (b Bridge) linkedHeader(ctx context.Context, number, depth uint64) (ethrpc.Header, error) {
-	header, err := ethrpc.LinkedHeader(ctx, b.RPC, number, depth)
 	return header, cmp.Or(err, checkNumber(header, number))
 }
 
@@ -123,7 +117,7 @@ func (b Bridge) Status(ctx context.Context, at common.Hash) (Status, error) {
 func (b Bridge) NamePause(ctx context.Context, status Status) (_ protocol.NamedPause, err error) {
 	var began ethrpc.Header
 	if status.LastPause.PausedAt != 0 {
-		if began, err = b.linkedHeader(ctx, status.LastPause.PausedAt, status.Depth().Deepest()); err != nil {
+		if began, err = b.header(ctx, status.LastPause.PausedAt); err != nil {
 			return protocol.NamedPause{}, err
 		}
 	}
@@ -147,23 +141,6 @@ func (s Status) Sent() protocol.Checkpoint { return positions(s.Outbox) }
 
 // Consumed returns the position of the inbox's cursor in each lane.
 func (s Status) Consumed() protocol.Checkpoint { return positions(s.Cursors) }
-
-// LastUsed returns the block of the last entry, delivery or repair, or 0.
-func (s Status) LastUsed() uint64 {
-	block := s.RepairedAt
-	for lane := range protocol.Lanes {
-		block = max(block, s.Outbox[lane].BlockNumber, s.Cursors[lane].BlockNumber)
-	}
-	return block
-}
-
-// Link returns an error unless a block is on a view's branch. The rule is what is final at the view's block.
-func Link(ctx context.Context, view *ethrpc.View, block uint64, hash common.Hash, rule protocol.Confirmations) error {
-	if rule.Tag != protocol.NoTag || block <= rule.ChangedAt { // Nothing records how deep a reorg was allowed to be then.
-		return view.LinkDeeply(ctx, block, hash, rule.Deepest())
-	}
-	return view.Link(ctx, block, hash, rule.Deepest())
-}
 
 func positions(lanes [protocol.Lanes]bindings.Tally) (checkpoint protocol.Checkpoint) {
 	for lane, tally := range lanes {

@@ -27,7 +27,7 @@ type ledgerView struct {
 	bridge.Bridge
 	ledgerSettings
 	side     protocol.Side
-	nodes    *ethrpc.Nodes
+	nodes    *ethrpc.Node
 	contract deploy.Contract
 	head     ethrpc.Header
 	age      time.Duration // of head, when it was read

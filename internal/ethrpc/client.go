@@ -1,4 +1,5 @@
-// Package ethrpc is an Ethereum JSON-RPC client with node failover, hedged requests, retries and API key redaction.
+// Package ethrpc is an Ethereum JSON-RPC client with retries and API key redaction. A Node is one endpoint, a Quorum combines
+// several, and Behind says whether a reader is too far back to answer.
 //
 // State is always read at a block's hash, never at "latest", so that a reorg or a change of node
 // between two reads gives an error and not a mixture of two histories.
@@ -15,10 +16,10 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// ErrNotFound means that no node knows the block or the transaction.
+// ErrNotFound means that the nodes do not show the block or the transaction.
 var ErrNotFound = errors.New("not found")
 
-// Client is every request that the services make of a ledger. Nodes implements it over the network.
+// Client is every request that the services make of a ledger. Node and Quorum implement it.
 type Client interface {
 	// Head returns the newest block. It may be old: see Behind.
 	Head(ctx context.Context) (Header, error)
@@ -50,7 +51,7 @@ type Task func(ctx context.Context) error
 const MaxParallel = 32
 
 // Parallel implements Client.
-func (*Nodes) Parallel(ctx context.Context, tasks ...Task) error {
+func (*Node) Parallel(ctx context.Context, tasks ...Task) error {
 	var group errgroup.Group
 	group.SetLimit(MaxParallel)
 	for _, task := range tasks {

@@ -81,7 +81,7 @@ func StatedFeeCap(err error) *big.Int {
 func IsRefusal(err error) bool {
 	_, byRPC := errors.AsType[rpc.Error](err)
 	_, byHTTP := errors.AsType[rpc.HTTPError](err)
-	return (byRPC || byHTTP) && !isTransient(err) && !IsNonceUsed(err)
+	return (byRPC || byHTTP) && !isTransient(err) && !isNonceUsed(err)
 }
 
 // isRefusedByPool is IsRefusal, but not for a node that says it does not serve the method. That says nothing of its mempool.
@@ -99,7 +99,7 @@ func kindOfRefusal(err error) string {
 	if err == nil {
 		return "none"
 	}
-	return fmt.Sprint(IsNonceUsed(err), IsUnderpriced(err), IsUnaffordable(err), IsGasTooLow(err), IsGasTooHigh(err), IsOverFeeCap(err), StatedFeeCap(err))
+	return fmt.Sprint(isNonceUsed(err), IsUnderpriced(err), IsUnaffordable(err), IsGasTooLow(err), IsGasTooHigh(err), IsOverFeeCap(err), StatedFeeCap(err))
 }
 
 // IsTooLarge reports that a reply was more than the node will send, or than this client will take.
@@ -128,9 +128,9 @@ func mayBeTornRead(err error) bool {
 	return ok && withData.ErrorData() == underflow
 }
 
-// isPermanent reports whether every other node would return the same error, so that failover is pointless.
+// isPermanent reports whether every other node would return the same error, so that a retry is pointless.
 func isPermanent(err error) bool {
-	return IsRevert(err) || IsUnderpriced(err) || IsAlreadyKnown(err) || IsUnaffordable(err) || IsNonceUsed(err)
+	return IsRevert(err) || IsUnderpriced(err) || IsAlreadyKnown(err) || IsUnaffordable(err) || isNonceUsed(err)
 }
 
 // isAnswer reports whether an error is a node's reply, and not a failure to get one.
@@ -144,14 +144,14 @@ func isTimeout(err error) bool {
 	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded)
 }
 
-// IsNonceUsed reports that a block has a transaction with that nonce, which may be the same one.
-func IsNonceUsed(err error) bool { return mentions(err, "nonce too low") }
+// isNonceUsed reports that a block has a transaction with that nonce, which may be the same one.
+func isNonceUsed(err error) bool { return mentions(err, "nonce too low") }
 
 // errDropped marks a request whose connection closed before the reply arrived.
 var errDropped = errors.New("the reply was cut off")
 
 // isTransient reports whether an error is worth a retry, as a rate limit or a gateway error is. A node that is down is
-// handled by failover instead, and a limit on a range of logs by Pages.
+// handled by Quorum instead, and a limit on a range of logs by Pages.
 func isTransient(err error) bool {
 	const internalError = -32603
 	if mayBeTornRead(err) {

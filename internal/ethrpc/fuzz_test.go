@@ -50,7 +50,7 @@ func FuzzNodeReplies(f *testing.F) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var request rpcRequest
 		_ = json.NewDecoder(r.Body).Decode(&request)
-		if request.Method == "eth_chainId" || request.Method == "eth_syncing" {
+		if request.Method == "eth_chainId" {
 			fmt.Fprint(w, healthyReply(request))
 		} else {
 			fmt.Fprintf(w, `{"jsonrpc":"2.0","id":%s,"result":%s}`, request.ID, answer.Load())

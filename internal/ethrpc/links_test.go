@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -36,7 +37,7 @@ type rpcRequest struct {
 // healthyReply is what a sound node at block 5 answers.
 func healthyReply(request rpcRequest) string {
 	return fmt.Sprintf(`{"jsonrpc":"2.0","id":%s,"result":%s}`, request.ID, map[string]string{
-		"eth_chainId": `"0x7"`, "eth_syncing": "false", "eth_blockNumber": `"0x5"`, "eth_getBlockByNumber": block(5),
+		"eth_chainId": `"0x7"`, "eth_blockNumber": `"0x5"`, "eth_getBlockByNumber": block(5),
 		"eth_getLogs": "[]", "eth_call": `"0x01"`, "eth_subscribe": `"0x1"`,
 	}[request.Method])
 }
@@ -52,21 +53,14 @@ func healthyNode(before func(ctx context.Context, method string)) http.HandlerFu
 	}
 }
 
-// watched returns once the nodes have a head.
-func watched(t *testing.T, urls ...string) *ethrpc.Nodes {
-	return follow(t, ethrpc.Dial(chainID, urls...))
-}
+// watched returns once the node has a head.
+func watched(t *testing.T, url string) *ethrpc.Node { return follow(t, ethrpc.Dial(chainID, url)) }
 
-func follow(t *testing.T, nodes *ethrpc.Nodes) *ethrpc.Nodes {
-	go nodes.Watch(t.Context(), func() {})
-	eventually(t, func() error {
-		if !nodes.IsWatched() {
-			return errors.New("the nodes are not watched")
-		}
-		_, err := nodes.Head(t.Context())
-		return err
-	})
-	return nodes
+func follow(t *testing.T, node *ethrpc.Node) *ethrpc.Node {
+	heard := make(chan struct{})
+	go node.Watch(t.Context(), sync.OnceFunc(func() { close(heard) }))
+	<-heard
+	return node
 }
 
 func eventually(t *testing.T, check func() error) {
@@ -159,10 +153,18 @@ func TestASpareNodeThatIsDownFailsNoSlowRequest(t *testing.T) {
 	}))
 	t.Cleanup(sound.Close)
 	const down = "http://127.0.0.1:1"
-	for name, dial := range map[string]func(*testing.T) *ethrpc.Nodes{
-		"alone":                func(t *testing.T) *ethrpc.Nodes { return watched(t, sound.URL) },
-		"in a service":         func(t *testing.T) *ethrpc.Nodes { return watched(t, sound.URL, down) },
-		"second, in a command": func(*testing.T) *ethrpc.Nodes { return ethrpc.Dial(chainID, down, sound.URL) },
+	for name, dial := range map[string]func(*testing.T) ethrpc.Client{
+		"alone": func(t *testing.T) ethrpc.Client { return watched(t, sound.URL) },
+		"in a service": func(t *testing.T) ethrpc.Client {
+			nodes := ethrpc.DialQuorum(chainID, sound.URL, down)
+			go nodes.Watch(t.Context(), func() {})
+			return nodes.Eager()
+		},
+		"second, in a command": func(*testing.T) ethrpc.Client { return ethrpc.DialQuorum(chainID, down, sound.URL).BestEffort() },
+		"beside one that refuses": func(t *testing.T) ethrpc.Client {
+			refusing := provider(t, func(w http.ResponseWriter, _ string) { fmt.Fprint(w, refuses("the quota is spent")) })
+			return ethrpc.DialQuorum(chainID, refusing, sound.URL).Eager()
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -1,7 +1,6 @@
 package ethrpc
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,13 +24,6 @@ import (
 const (
 	maxReplyBytes = 64 << 20
 	callTimeout   = 15 * time.Second
-	// A frozen or partitioned node leaves its connection open, so only a probe can detect that it is down.
-	probeEvery   = 2 * time.Second
-	probeTimeout = 4 * time.Second
-	pollEvery    = 500 * time.Millisecond // for HTTP nodes, which have no subscriptions
-	redialAfter  = 250 * time.Millisecond
-	// A probe during which this many bytes arrived was waiting behind a long reply. New heads alone are far fewer.
-	busyBytes = 64 << 10
 	// asideFor is how long receipts have a connection of their own, after one has broken the usual one.
 	asideFor = time.Hour
 )
@@ -44,8 +36,8 @@ var (
 	errClosed = errors.New("the client was closed")
 )
 
-// node is one JSON-RPC endpoint.
-type node struct {
+// Node is the Client of one JSON-RPC endpoint. A service that must trust only its operator's node is given one of these.
+type Node struct {
 	url     string
 	name    string // the host alone, since the rest of a URL may be an API key
 	chainID uint64
@@ -60,18 +52,20 @@ type node struct {
 	requests context.Context
 	cancel   context.CancelCauseFunc
 	// aside is a second connection to the node, for receipts until asideUntil.
-	aside      *node
+	aside      *Node
 	asideUntil time.Time
 
-	// These are for views.
-	walks      walks
-	lastListed newestListed
-	listing    chan struct{} // held while that is in use
+	// watched is the last head or failure that Watch has seen, or nil.
+	watched atomic.Pointer[reply[Header]]
+	// answered counts the requests that have succeeded.
+	answered atomic.Uint64
 }
 
-func newNode(address string, chainID uint64) *node {
-	n := &node{url: address, name: "node", chainID: chainID, received: new(atomic.Uint64), listing: make(chan struct{}, 1)}
-	n.numbers = lru.NewCache[common.Hash, uint64](keptHeads)
+// Dial returns the client of one node. It connects on first use, and reconnects after any failure.
+func Dial(chainID uint64, address string) *Node {
+	n := &Node{
+		url: address, name: "node", chainID: chainID, received: new(atomic.Uint64), numbers: lru.NewCache[common.Hash, uint64](keptHeads),
+	}
 	if parsed, err := url.Parse(address); err == nil {
 		n.name += " " + parsed.Host
 	}
@@ -85,7 +79,13 @@ func newNode(address string, chainID uint64) *node {
 	return n
 }
 
-func (n *node) dial(ctx context.Context, network, address string) (net.Conn, error) {
+// Close drops the connections.
+func (n *Node) Close() {
+	n.abandon(errClosed)
+	n.disconnect()
+}
+
+func (n *Node) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	connection, err := (&net.Dialer{Timeout: callTimeout}).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
@@ -105,7 +105,7 @@ func (c countedConn) Read(buffer []byte) (int, error) {
 }
 
 // untilAbandoned returns a context that also ends at the next call of abandon.
-func (n *node) untilAbandoned(ctx context.Context) (context.Context, context.CancelFunc) {
+func (n *Node) untilAbandoned(ctx context.Context) (context.Context, context.CancelFunc) {
 	n.mu.Lock()
 	requests := n.requests
 	n.mu.Unlock()
@@ -118,14 +118,14 @@ func (n *node) untilAbandoned(ctx context.Context) (context.Context, context.Can
 }
 
 // abandon fails the requests that are under way. Over HTTP, disconnect does not.
-func (n *node) abandon(cause error) {
+func (n *Node) abandon(cause error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.cancel(cause)
 	n.requests, n.cancel = context.WithCancelCause(context.Background())
 }
 
-func (n *node) call(ctx context.Context, result any, method string, args ...any) error {
+func (n *Node) call(ctx context.Context, result any, method string, args ...any) error {
 	ctx, release := n.untilAbandoned(ctx)
 	defer release()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -173,9 +173,9 @@ const receiptMethod = "eth_getTransactionReceipt"
 // linkFor returns the connection for a request.
 //
 // SECURITY: a receipt holds all of a transaction's logs, so a stranger chooses its size, and a reply that is over the limit
-// breaks a WebSocket for every request on it. Receipts usually share the connection all the same, because behind a load
-// balancer a second one may reach a node other than the one whose head was checked.
-func (n *node) linkFor(method string) *node {
+// breaks a WebSocket for every request on it. Until that happens receipts share the connection, because behind a load
+// balancer a second one may reach another node.
+func (n *Node) linkFor(method string) *Node {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if method == receiptMethod && time.Now().Before(n.asideUntil) {
@@ -184,7 +184,7 @@ func (n *node) linkFor(method string) *node {
 	return n
 }
 
-func (n *node) afterLostReceipt(link *node, err error) {
+func (n *Node) afterLostReceipt(link *Node, err error) {
 	if link != n {
 		link.disconnect() // No probe watches it.
 	}
@@ -192,13 +192,13 @@ func (n *node) afterLostReceipt(link *node, err error) {
 	defer n.mu.Unlock()
 	if errors.Is(err, websocket.ErrReadLimit) {
 		if n.asideUntil = time.Now().Add(asideFor); n.aside == nil {
-			n.aside = newNode(n.url, n.chainID)
+			n.aside = Dial(n.chainID, n.url)
 			n.aside.received = n.received
 		}
 	}
 }
 
-func (n *node) subscribes() bool { return strings.HasPrefix(n.url, "ws") }
+func (n *Node) subscribes() bool { return strings.HasPrefix(n.url, "ws") }
 
 // connection is a client whose first requests go out beside the check of the node's chain ID, to save a round trip.
 type connection struct {
@@ -222,7 +222,7 @@ func (c *connection) verified(ctx context.Context) error {
 }
 
 // connect returns the open connection, or dials a new one.
-func (n *node) connect(ctx context.Context) (*connection, error) {
+func (n *Node) connect(ctx context.Context) (*connection, error) {
 	n.mu.Lock()
 	existing := n.client
 	n.mu.Unlock()
@@ -245,7 +245,7 @@ func (n *node) connect(ctx context.Context) (*connection, error) {
 }
 
 // check asks for the chain ID, and drops the connection unless it is right.
-func (n *node) check(ctx context.Context, c *connection) {
+func (n *Node) check(ctx context.Context, c *connection) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var chainID hexutil.Uint64
@@ -262,7 +262,7 @@ func (n *node) check(ctx context.Context, c *connection) {
 }
 
 // open returns as soon as ctx ends, which the handshake of a WebSocket does not.
-func (n *node) open(ctx context.Context) (*rpc.Client, error) {
+func (n *Node) open(ctx context.Context) (*rpc.Client, error) {
 	opened := make(chan reply[*rpc.Client])
 	go func() {
 		client, err := rpc.DialOptions(ctx, n.url,
@@ -285,7 +285,7 @@ func (n *node) open(ctx context.Context) (*rpc.Client, error) {
 	}
 }
 
-func (n *node) disconnect() {
+func (n *Node) disconnect() {
 	n.transport.CloseIdleConnections()
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -295,127 +295,6 @@ func (n *node) disconnect() {
 	}
 	if n.aside != nil {
 		n.aside.disconnect()
-	}
-}
-
-// head asks for the node's newest block. One that is syncing gives an old block, which is for Behind to judge.
-func (n *node) head(ctx context.Context) (Header, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	var header wireHeader
-	if err := n.call(ctx, &header, "eth_getBlockByNumber", "latest", false); err != nil {
-		return Header{}, err
-	}
-	return n.decode(header)
-}
-
-// decode also remembers the block's number.
-func (n *node) decode(wire wireHeader) (Header, error) {
-	header, err := wire.decode()
-	if err == nil {
-		n.numbers.Add(header.Hash, header.Number)
-	}
-	return header, err
-}
-
-// callWithProbeTimeout makes a request that a healthy node answers immediately.
-func (n *node) callWithProbeTimeout(ctx context.Context, result any, method string) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	return n.call(ctx, result, method)
-}
-
-// patiently repeats a probe that timed out while a long reply filled the link.
-func (n *node) patiently(ctx context.Context, probe func() error) error {
-	for {
-		before := n.received.Load()
-		if err := probe(); !isTimeout(err) || ctx.Err() != nil || n.received.Load()-before < busyBytes {
-			return err
-		}
-	}
-}
-
-// follow reports each new head until the connection fails.
-func (n *node) follow(ctx context.Context, report func(Header)) error {
-	if n.subscribes() {
-		return n.subscribe(ctx, report)
-	}
-	for {
-		var head Header
-		err := n.patiently(ctx, func() (err error) {
-			head, err = retry(ctx, func() (Header, error) { return n.head(ctx) })
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		report(head)
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(pollEvery):
-		}
-	}
-}
-
-func (n *node) subscribe(ctx context.Context, report func(Header)) error {
-	setup, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	client, err := n.connect(setup)
-	if err != nil {
-		return fmt.Errorf("%s: %w", n.name, redact(n.url, err))
-	}
-	heads := make(chan wireHeader, 64)
-	subscription, err := client.EthSubscribe(setup, heads, "newHeads")
-	if err != nil {
-		return fmt.Errorf("%s: subscribe to new heads: %w", n.name, redact(n.url, err))
-	}
-	head, err := n.head(ctx)
-	if err != nil {
-		return err
-	}
-	report(head)
-	var height atomic.Uint64
-	height.Store(head.Number)
-
-	// The probe has its own goroutine, so that a slow reply to it never delays a new head.
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	go func() { stop(n.probe(ctx, &height)) }()
-	for {
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case err := <-subscription.Err():
-			return fmt.Errorf("%s: the subscription ended: %w", n.name, redact(n.url, cmp.Or(err, errClosed)))
-		case announced := <-heads:
-			if head, err = n.decode(announced); err != nil {
-				return err
-			}
-			height.Store(head.Number)
-			report(head)
-		}
-	}
-}
-
-// probe returns when the node stops answering, or has a block that it did not announce. A rate limit
-// counts as an answer, because dropping the connection would fail every request that is under way.
-func (n *node) probe(ctx context.Context, announced *atomic.Uint64) error {
-	for {
-		var height hexutil.Uint64
-		before := announced.Load()
-		err := n.patiently(ctx, func() error { return n.callWithProbeTimeout(ctx, &height, "eth_blockNumber") })
-		if err != nil && !isRateLimit(err) {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(probeEvery):
-		}
-		if uint64(height) > before && announced.Load() == before {
-			return fmt.Errorf("%s: it has block %d, and did not announce it", n.name, height)
-		}
 	}
 }
 

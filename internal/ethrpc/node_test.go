@@ -24,7 +24,6 @@ type mute struct {
 }
 
 func (*mute) ChainId() hexutil.Uint64 { return chainID } //nolint:revive,staticcheck // It names the RPC method.
-func (*mute) Syncing() bool           { return false }
 
 func (m *mute) BlockNumber() (hexutil.Uint64, error) {
 	defer m.probes.Add(1)

@@ -2,9 +2,6 @@ package ethrpc
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"slices"
 	"sync"
 	"time"
 )
@@ -130,58 +127,4 @@ func (s *seat) silentSince(began time.Time) time.Time {
 		return *since
 	}
 	return began
-}
-
-// commonest returns the replies of the key that most of them have. An empty key is no vote.
-func commonest[T any](replies []reply[T], key func(reply[T]) string) (most []reply[T]) {
-	groups := map[string][]reply[T]{}
-	for _, got := range replies {
-		if choice := key(got); choice != "" {
-			if groups[choice] = append(groups[choice], got); len(groups[choice]) > len(most) {
-				most = groups[choice]
-			}
-		}
-	}
-	return most
-}
-
-func those[T any](replies []reply[T], has func(error) bool) []reply[T] {
-	return slices.DeleteFunc(slices.Clone(replies), func(got reply[T]) bool { return !has(got.err) })
-}
-
-func isNil(err error) bool { return err == nil }
-
-func isNotFound(err error) bool { return errors.Is(err, ErrNotFound) }
-
-// isVote reports whether a node has answered the question. A revert and ErrNotFound are answers.
-func isVote(err error) bool { return err == nil || isNotFound(err) || IsRevert(err) }
-
-// undecided returns the error for replies without a majority. It never passes for a revert or for ErrNotFound.
-func undecided[T any](q *Quorum, replies []reply[T]) error {
-	votes := len(those(replies, isVote))
-	err := cannotTell(TooFew, "%d of %d nodes answered, and it takes more than half", votes, len(q.seats))
-	if len(q.seats) == 1 {
-		err = cannotTell(TooFew, "the only node has not answered")
-	} else if q.isMost(votes) {
-		err = cannotTell(Split, "no more than half of the nodes give the same answer")
-	}
-	for _, got := range replies {
-		switch {
-		case errors.Is(got.err, ErrCannotTell):
-			return got.err
-		case !isVote(got.err):
-			err = fmt.Errorf("%w; %w", err, got.err)
-		}
-	}
-	return err
-}
-
-// pause waits, and reports false if ctx ended first.
-func pause(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

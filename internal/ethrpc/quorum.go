@@ -28,7 +28,7 @@ type Quorum struct {
 type panel struct {
 	seats []*seat
 	// dialled is empty if the nodes are the caller's own clients.
-	dialled  []*Nodes
+	dialled  []*Node
 	isSerial bool // See NewSerialQuorum.
 	// splitAt is when a read at a block last found too few nodes to serve it.
 	splitAt atomic.Pointer[time.Time]
@@ -70,7 +70,7 @@ func NewSerialQuorum(nodes ...Client) *Quorum {
 
 // DialQuorum returns a quorum of the nodes at those URLs. It connects on first use, and reconnects after any failure.
 func DialQuorum(chainID uint64, urls ...string) *Quorum {
-	dialled, clients := make([]*Nodes, len(urls)), make([]Client, len(urls))
+	dialled, clients := make([]*Node, len(urls)), make([]Client, len(urls))
 	for i, address := range urls {
 		dialled[i] = Dial(chainID, address)
 		clients[i] = dialled[i]

@@ -3,7 +3,6 @@ package ethrpc
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 )
@@ -194,8 +193,4 @@ func (q *Quorum) sharedAt(ctx context.Context, blocks []reply[Header], number ui
 		return Header{}, false
 	}
 	return same[0].answer, true
-}
-
-func headerText(h Header) string {
-	return fmt.Sprint(h.Number, h.Hash, h.Parent, h.Time, h.BaseFee, h.Gas, h.MaxGas)
 }

@@ -13,49 +13,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 )
 
-// ballotOf returns the key under which a reply is counted, given that of an answer.
-func ballotOf[T any](key func(T) string) func(reply[T]) string {
-	choices := map[int]string{} // A long answer is digested once.
-	return func(got reply[T]) string {
-		switch {
-		case got.err == nil:
-			if _, known := choices[got.member]; !known {
-				choices[got.member] = "=" + key(got.answer)
-			}
-			return choices[got.member]
-		case isNotFound(got.err):
-			return "not found"
-		case IsRevert(got.err):
-			return "reverted: " + revertData(got.err)
-		}
-		return ""
-	}
-}
-
-func waitForVotes[T any](q *Quorum, ballot func(reply[T]) string, limit time.Duration) func([]reply[T]) time.Duration {
-	return func(replies []reply[T]) time.Duration {
-		leading := len(commonest(replies, ballot))
-		switch {
-		case q.isMost(leading):
-			return 0
-		case q.isBestEffort && len(those(replies, isVote)) > len(those(replies, isNotFound)):
-			return limit
-		case q.isBestEffort:
-			return untilAllReply
-		case !q.isMost(len(q.seats) - len(replies) + len(those(replies, isVote))):
-			if len(those(replies, isVote)) == 0 && len(those(replies, lacksBlock)) > 0 {
-				return limit // One node that can answer shows that the others may only lack the block yet. See onceJoined.
-			}
-			return 0
-		case q.isMost(len(those(replies, isVote))):
-			return limit
-		case q.isMost(len(replies)) && len(those(replies, isVote)) > 0:
-			return longPatience
-		}
-		return untilAllReply
-	}
-}
-
 // question is a request whose answer more than half of the nodes must give.
 type question[T any] struct {
 	ask func(context.Context, *seat) (T, error)
@@ -147,13 +104,13 @@ func onBranchOf[T any](q *Quorum, read func(context.Context, *seat) (T, error)) 
 	}
 	return func(ctx context.Context, node *seat) (none T, _ error) {
 		if _, isKnown := node.heads.Peek(q.pinned.Hash); !isKnown || node.height.Load() < q.pinned.Number {
-			if err := node.holds(ctx, *q.pinned); err != nil {
+			if err := holds(ctx, node, *q.pinned); err != nil {
 				return none, err
 			}
 		}
 		answer, err := read(ctx, node)
 		if isVote(err) {
-			if err := node.holds(ctx, *q.pinned); err != nil {
+			if err := holds(ctx, node, *q.pinned); err != nil {
 				return none, err
 			}
 		}
@@ -162,8 +119,8 @@ func onBranchOf[T any](q *Quorum, read func(context.Context, *seat) (T, error)) 
 }
 
 // holds returns nil if a block is on the node's branch.
-func (s *seat) holds(ctx context.Context, block Header) error {
-	found, err := s.HeaderByNumber(ctx, block.Number)
+func holds(ctx context.Context, node Client, block Header) error {
+	found, err := node.HeaderByNumber(ctx, block.Number)
 	if isNotFound(err) || err == nil && found.Hash != block.Hash {
 		return cannotTell(Moved, "block %d is not on the nodes' branch any more", block.Number)
 	}
@@ -177,8 +134,6 @@ func atHash[T any](ctx context.Context, q *Quorum, key func(T) string, read func
 func byNumber[T any](ctx context.Context, q *Quorum, key func(T) string, read func(context.Context, *seat) (T, error)) (T, error) {
 	return decide(ctx, q, question[T]{ask: onBranchOf(q, read), key: key, lacks: isMoved})
 }
-
-func bytesText(data []byte) string { return string(data) }
 
 // HeaderByHash implements Client.
 func (q *Quorum) HeaderByHash(ctx context.Context, hash common.Hash) (Header, error) {
@@ -259,7 +214,7 @@ func (q *Quorum) Receipt(ctx context.Context, tx common.Hash) (Receipt, error) {
 			return Receipt{}, ErrNotFound
 		}
 		// A node may keep the receipt of a block that it has replaced.
-		if err = node.holds(ctx, Header{Number: receipt.Block, Hash: receipt.BlockHash}); isMoved(err) {
+		if err = holds(ctx, node, Header{Number: receipt.Block, Hash: receipt.BlockHash}); isMoved(err) {
 			return Receipt{}, ErrNotFound
 		}
 		return receipt, err
@@ -270,19 +225,15 @@ func (q *Quorum) Receipt(ctx context.Context, tx common.Hash) (Receipt, error) {
 // T should hold only the fields that are needed, and tidy, unless it is nil, removes whatever else may differ between nodes.
 // Through At, only nodes that hold that block count, but the result may be from a later one.
 func Ask[T any](ctx context.Context, q *Quorum, tidy func(*T), method string, args ...any) (T, error) {
-	return byNumber(ctx, q, textOf, func(ctx context.Context, node *seat) (T, error) {
-		answer, err := requestOf[T](ctx, node, method, args...)
+	return byNumber(ctx, q, textOf, func(ctx context.Context, node *seat) (none T, _ error) {
+		dialled, ok := node.Client.(*Node)
+		if !ok {
+			return none, fmt.Errorf("%s: %w", method, errors.ErrUnsupported)
+		}
+		answer, err := Request[T](ctx, dialled, method, args...)
 		if err == nil && tidy != nil {
 			tidy(&answer)
 		}
 		return answer, err
 	})
-}
-
-func requestOf[T any](ctx context.Context, node *seat, method string, args ...any) (none T, _ error) {
-	dialled, ok := node.Client.(*Nodes)
-	if !ok {
-		return none, fmt.Errorf("%s: %w", method, errors.ErrUnsupported)
-	}
-	return Request[T](ctx, dialled, method, args...)
 }

@@ -2,7 +2,6 @@ package ethrpc
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"math/big"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 )
 
@@ -107,39 +105,32 @@ func (q *Quorum) MedianTip(ctx context.Context, block uint64) (*big.Int, error) 
 	})
 }
 
-// PendingNonce returns the median of the first nonces that neither a block nor a node's mempool has used. The nodes must be
-// dialled, or have a method of the same form.
+// PendingNonce returns the median of the first nonces that neither a block nor a node's mempool has used. The nodes must
+// have a method of the same form.
 func (q *Quorum) PendingNonce(ctx context.Context, account common.Address) (uint64, error) {
 	return middleCount(ctx, q, true, func(ctx context.Context, node *seat) (uint64, error) {
-		if pool, ok := node.Client.(interface {
+		pool, ok := node.Client.(interface {
 			PendingNonce(context.Context, common.Address) (uint64, error)
-		}); ok {
-			return pool.PendingNonce(ctx, account)
+		})
+		if !ok {
+			return 0, errors.ErrUnsupported
 		}
-		nonce, err := requestOf[hexutil.Uint64](ctx, node, "eth_getTransactionCount", account, "pending")
-		return uint64(nonce), err
+		return pool.PendingNonce(ctx, account)
 	})
 }
 
 // Transaction returns a transaction from a block or a mempool. Mempools differ, and nobody can invent a transaction for a hash,
-// so one node is enough to show it. ErrNotFound says only that most do not. The nodes must be dialled, or have a method of the
+// so one node is enough to show it. ErrNotFound says only that most do not. The nodes must have a method of the
 // same form.
 func (q *Quorum) Transaction(ctx context.Context, hash common.Hash) (*types.Transaction, error) {
 	replies := poll[*types.Transaction]{ask: func(ctx context.Context, node *seat) (*types.Transaction, error) {
-		if pool, ok := node.Client.(interface {
+		pool, ok := node.Client.(interface {
 			Transaction(context.Context, common.Hash) (*types.Transaction, error)
-		}); ok {
-			return pool.Transaction(ctx, hash)
+		})
+		if !ok {
+			return nil, errors.ErrUnsupported
 		}
-		text, err := requestOf[json.RawMessage](ctx, node, "eth_getTransactionByHash", hash)
-		if err != nil {
-			return nil, err
-		}
-		shown, chainID := new(types.Transaction), node.Client.(*Nodes).nodes[0].chainID
-		if shown.UnmarshalJSON(text) != nil || shown.Hash() != hash || shown.Protected() && shown.ChainId().Uint64() != chainID {
-			return nil, ErrNotFound // It is false, or of a type that only its own chain knows.
-		}
-		return shown, nil
+		return pool.Transaction(ctx, hash)
 	}, wait: func(replies []reply[*types.Transaction]) time.Duration {
 		switch denials := len(those(replies, isNotFound)); {
 		case replies[len(replies)-1].err == nil:
@@ -180,7 +171,7 @@ func (q *Quorum) Send(ctx context.Context, tx *types.Transaction) error {
 	}
 	// A node whose quota is spent refuses too, so best effort goes by an acceptance unless most name a fault in the transaction.
 	isDecisive := func(same []reply[struct{}]) bool {
-		return q.isMost(len(same)) && (!q.isBestEffort || same[0].err == nil || isOverLimit(same[0].err) || IsNonceUsed(same[0].err))
+		return q.isMost(len(same)) && (!q.isBestEffort || same[0].err == nil || isOverLimit(same[0].err) || isNonceUsed(same[0].err))
 	}
 	var taken, refusals []reply[struct{}]
 	settled := make(chan struct{})
@@ -214,6 +205,8 @@ func (q *Quorum) Send(ctx context.Context, tx *types.Transaction) error {
 		return replies[0].err
 	case isDecisive(same):
 		return same[0].err
+	case len(taken) > 0 && q.isMost(len(taken)+len(those(refusals, IsUnderpriced))): // Those have it or another of its nonce.
+		return nil
 	case len(taken) > 0 && (len(refusals) == 0 || q.isBestEffort && !q.isMost(len(those(refusals, isOverLimit)))):
 		return nil
 	case len(refusals) > 0 && q.isBestEffort && len(taken) == 0:

@@ -40,6 +40,7 @@ var faults = map[string]func() *fake{
 	"invents a block":        func() *fake { return &fake{invents: 1, says: lie} },
 	"invents a hundred":      func() *fake { return &fake{invents: 100, says: lie} },
 	"has another branch":     func() *fake { return &fake{branch: 1} },
+	"mixes two branches":     func() *fake { return &fake{mixed: new(atomic.Uint32)} },
 	"misstates the state":    func() *fake { return &fake{says: lie, refusal: "insufficient funds"} },
 	"says that all reverts":  func() *fake { return &fake{fails: bridgetest.Refusal("execution reverted")} },
 	"denies everything":      func() *fake { return &fake{fails: ethrpc.ErrNotFound} },
@@ -47,7 +48,7 @@ var faults = map[string]func() *fake{
 }
 
 func TestOneBadNodeOfThreeChangesNoAnswerAndCostsNoTime(t *testing.T) {
-	const roundTrip, roundTrips = 10 * time.Millisecond, 12
+	const roundTrip, roundTrips = 10 * time.Millisecond, 13
 	for name, bad := range faults {
 		for place := range 3 {
 			for mode, derive := range map[string]func(*ethrpc.Quorum) *ethrpc.Quorum{

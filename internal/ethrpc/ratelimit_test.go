@@ -17,7 +17,7 @@ func TestParallelRequestsWaitForARateLimit(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var mu sync.Mutex
 			nodes, start, served := Dial(AnyChain, "http://provider"), time.Now(), map[int64]int{}
-			request := func(context.Context, *node) (int, error) {
+			request := func() (int, error) {
 				time.Sleep(50 * time.Millisecond)
 				mu.Lock()
 				defer mu.Unlock()
@@ -30,7 +30,7 @@ func TestParallelRequestsWaitForARateLimit(t *testing.T) {
 			if perSecond == 0 { // A provider whose quota is spent must not hold a step for long.
 				count, limit = MaxParallel, 7*time.Second
 			}
-			_, err := Each(t.Context(), nodes, count, func(ctx context.Context, _ int) (int, error) { return hedgeWithRetry(ctx, nodes, request) })
+			_, err := Each(t.Context(), nodes, count, func(ctx context.Context, _ int) (int, error) { return persist(ctx, nodes, request) })
 			if took := time.Since(start); (err == nil) != (perSecond > 0) || took > limit {
 				t.Errorf("at %d requests a second, the round took %s and gave %v", perSecond, took, err)
 			}

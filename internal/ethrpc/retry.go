@@ -12,8 +12,6 @@ const (
 	firstRetry = 100 * time.Millisecond
 	// maxSeries bounds the wait for a rate limit to about a minute.
 	maxSeries = 12
-	// quotaWait outlasts a limit on requests a minute.
-	quotaWait = 90 * time.Second
 )
 
 // retry repeats an attempt with exponential backoff while it fails with a transient error. Without retries, a job of
@@ -31,5 +29,30 @@ func retry[T any](ctx context.Context, attempt func() (T, error)) (T, error) {
 			return answer, err
 		case <-time.After(half + rand.N(half)):
 		}
+	}
+}
+
+// persist is retry for one of many parallel requests. They compete for a provider's rate limit, so one of them can lose every
+// retry while the provider works well. It therefore starts again if others have been answered meanwhile.
+func persist[T any](ctx context.Context, n *Node, attempt func() (T, error)) (T, error) {
+	for series := 1; ; series++ {
+		before := n.answered.Load()
+		answer, err := retry(ctx, attempt)
+		if err == nil {
+			n.answered.Add(1)
+		}
+		if !isRateLimit(err) || ctx.Err() != nil || n.answered.Load() == before || series == maxSeries {
+			return answer, err
+		}
+	}
+}
+
+// pause waits, and reports false if ctx ended first.
+func pause(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
 	}
 }

@@ -64,7 +64,7 @@ func TestOnlyTransientErrorsAreRetried(t *testing.T) {
 func TestAReadThatIsTornByMiningIsRepeated(t *testing.T) {
 	t.Parallel()
 	const reply = `{"error":{"code":3,"message":"execution reverted: panic: arithmetic underflow or overflow (0x11)","data":"0x4e487b71%064x"}}`
-	panicking := func(code int, times int32) *ethrpc.Nodes {
+	panicking := func(code int, times int32) *ethrpc.Node {
 		var asked atomic.Int32
 		return ethrpc.Dial(chainID, provider(t, func(w http.ResponseWriter, request string) {
 			if strings.Contains(request, "eth_getBlockByHash") {

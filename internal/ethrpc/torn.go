@@ -8,15 +8,15 @@ import (
 // While anvil mines a block, it can answer a read at the block before from the new block's state. A monitor that got a
 // status from one block and the backing from the next would see a loss. The same read is right once the block is complete.
 
-// maxReads ends the repeats if the answers go on differing, as those of two nodes can.
+// maxReads ends the repeats if the answers go on differing, as those of a load balancer can.
 const maxReads = 5
 
 // developmentChains are anvil's default chain ID, and the next one for a second ledger.
 var developmentChains = []uint64{31_337, 31_338}
 
 // mayTear reports whether a request reads the state at a block of a development chain.
-func (n *Nodes) mayTear(args []any) bool {
-	return len(n.nodes) > 0 && slices.Contains(developmentChains, n.nodes[0].chainID) && slices.ContainsFunc(args, func(arg any) bool {
+func (n *Node) mayTear(args []any) bool {
+	return slices.Contains(developmentChains, n.chainID) && slices.ContainsFunc(args, func(arg any) bool {
 		_, is := arg.(blockByHash)
 		return is
 	})

@@ -31,9 +31,10 @@ func refuses(text string) string { return fmt.Sprintf(`{"error":{"code":-32000,"
 type fake struct {
 	ethrpc.Client
 	lag, delay time.Duration
-	isWatched  bool   // Head takes no time
-	invents    uint64 // so many blocks beyond the newest
-	branch     byte   // of the blocks after 900
+	isWatched  bool           // Head takes no time
+	invents    uint64         // so many blocks beyond the newest
+	branch     byte           // of the blocks after 900
+	mixed      *atomic.Uint32 // if set, it counts the headers, of which every second is of another branch
 	tag        uint64
 	says       int64 // in place of the truth
 	fails      error // every request but Head
@@ -59,6 +60,9 @@ func newest() uint64 { return uint64(time.Now().Unix() - genesis) }
 func (f *fake) height() uint64 { return uint64(time.Now().Add(-f.lag).Unix()-genesis) + f.invents }
 
 func (f *fake) block(number uint64) ethrpc.Header {
+	if f.mixed != nil {
+		return blockOf(byte(f.mixed.Add(1)%2), number)
+	}
 	if number+f.invents <= f.height() {
 		return blockOf(f.branch, number)
 	}
@@ -185,6 +189,9 @@ func readAll(ctx context.Context, q *ethrpc.Quorum, height uint64) error {
 	older, olderErr := at.HeaderByNumber(ctx, height-5)
 	logs, logsErr := at.Logs(ctx, ethereum.FilterQuery{FromBlock: from, ToBlock: new(big.Int).SetUint64(height + 9)})
 	receipt, receiptErr := at.Receipt(ctx, head.Hash)
+	if _, err := q.Receipt(ctx, trueBlock(height+50).Hash); !errors.Is(err, ethrpc.ErrNotFound) {
+		return errors.Join(errors.New("a receipt that no block has is not denied"), err)
+	}
 	if err := errors.Join(callErr, gasErr, nonceErr, olderErr, logsErr, receiptErr, q.Send(ctx, nil)); err != nil {
 		return err
 	}

@@ -15,15 +15,6 @@ import (
 	"trestle.example/trestle/internal/ethrpc"
 )
 
-// Listed is several nodes, of which the first answers whatever is not asked of them all.
-type Listed struct {
-	ethrpc.Client
-	Others []ethrpc.Client
-}
-
-// Members implements ethrpc.Group.
-func (l Listed) Members() []ethrpc.Client { return append([]ethrpc.Client{l.Client}, l.Others...) }
-
 // Liar is a node that changes another's replies at random, fails, or hangs until the request is cancelled.
 type Liar struct {
 	ethrpc.Client

@@ -62,20 +62,6 @@ func Balance(t testing.TB, choose func(Request) string) string {
 	return server.URL
 }
 
-// Split starts a proxy that passes on each call of a batch as a request of its own, as some providers do. It returns its URL.
-func Split(t testing.TB, target string) string {
-	return serve(t, func(ctx context.Context, request Request) any {
-		var reply json.RawMessage
-		body, _ := json.Marshal(request) //nolint:errchkjson // It was decoded from JSON.
-		single, _ := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(body))
-		if response, err := http.DefaultClient.Do(single); err == nil {
-			defer response.Body.Close()
-			_ = json.NewDecoder(response.Body).Decode(&reply)
-		}
-		return reply
-	})
-}
-
 // Serve puts a node on HTTP, and returns its URL. It answers one request at a time. Ledger is the node, or a wrapper of it.
 func (n *Node) Serve(t testing.TB, ledger ethrpc.Client) string {
 	var serving sync.Mutex

@@ -31,7 +31,7 @@ func TestOneLiarOfThreeCannotHoldTheIndexAtABlockFullOfPaidDebts(t *testing.T) {
 			nodes[i] = &bridgetest.Provider{Client: own, Meter: new(bridgetest.Meter), MaxLogs: mostLogs}
 		}
 		f.indexers[protocol.Ashgrove] = NewIndexer(f.store, audittest.Deployment, protocol.Ashgrove,
-			ethrpc.NewQuorum(ethrpc.Majority(evmtest.Listed{Client: boaster{nodes[0]}, Others: nodes[1:]})))
+			ethrpc.NewQuorum(boaster{nodes[0]}, nodes[1], nodes[2]))
 	})
 }
 

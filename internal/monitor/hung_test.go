@@ -43,7 +43,7 @@ func afar[T any](ctx context.Context, n distantNode, ask func() (T, error)) (non
 }
 
 func (distantNode) Parallel(ctx context.Context, tasks ...ethrpc.Task) error {
-	return new(ethrpc.Nodes).Parallel(ctx, tasks...)
+	return new(ethrpc.Node).Parallel(ctx, tasks...)
 }
 
 // Head answers from memory, as a watched node's does.

@@ -133,7 +133,7 @@ type slowNode struct {
 }
 
 func (slowNode) Parallel(ctx context.Context, tasks ...ethrpc.Task) error {
-	return new(ethrpc.Nodes).Parallel(ctx, tasks...)
+	return new(ethrpc.Node).Parallel(ctx, tasks...)
 }
 
 func (n slowNode) Call(ctx context.Context, _ ethereum.CallMsg, _ common.Hash) ([]byte, error) {

@@ -11,7 +11,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// subscribed gives the head that its subscription read last, as ethrpc.Nodes does. Every request reaches the node.
+// subscribed gives the head that its subscription read last, as ethrpc.Node does. Every request reaches the node.
 type subscribed struct {
 	ethrpc.Client
 	head ethrpc.Header

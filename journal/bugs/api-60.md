@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestAnOldTagFromAStoppedNodeIsNotLinkedAgainAndAgain$'
+Test: go test ./internal/ethrpc -count 1 -run '^TestANodesTagCountsOnlyOnItsOwnBranch$'
 
 # The old tag of a stopped node behind a load balancer was linked anew each time
 
@@ -17,3 +17,5 @@ Ten blocks took 149,120 requests. By reading, the API indexes nothing during eac
 **Tried against it.** The tests of the index, the API and the signer.
 A second reading saw the test fail with the fix undone. In 300 random histories of tags and blocks on three branches, with failed and mixed replies, nothing became final that no tag of the block's branch had reached,
 and no true tag was refused. It found [api-63](api-63.md).
+
+**Since then.** The index no longer links a tag by parent hashes. It takes the tag from the nodes that hold its block, which reads no run of headers ([answers.md](../answers.md)).

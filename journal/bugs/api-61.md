@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestALinkToAnOlderBlockKeepsTheHeadersUpToTheHead$'
+Test: go test ./internal/ethrpc -count 1 -run '^TestANodesTagCountsOnlyOnItsOwnBranch$'
 
 # An index that was catching up near the tag read the headers up to the head again and again
 
@@ -16,3 +16,5 @@ Ten rounds took 65,452 requests for 7,850 blocks. By reading, a provider that ne
 
 **Tried against it.** The tests of the index, the API and the signer.
 A second reading saw the test fail with the fix undone. The random histories of api-60, whose blocks come in any order, found nothing.
+
+**Since then.** The index no longer links a tag by parent hashes. It takes the tag from the nodes that hold its block, which reads no run of headers ([answers.md](../answers.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestAnOldTagIsNotLinkedAgainWhileTheNewTagIsAheadOfTheBlock$'
+Test: go test ./internal/ethrpc -count 1 -run '^TestANodesTagCountsOnlyOnItsOwnBranch$'
 
 # A stopped node's tag was still linked anew if the current tag was past the block
 
@@ -15,3 +15,5 @@ Five blocks took 149,525 requests.
 **Cost.** None.
 
 **Tried against it.** By its author: the 300 random histories of api-60.
+
+**Since then.** The index no longer links a tag by parent hashes. It takes the tag from the nodes that hold its block, which reads no run of headers ([answers.md](../answers.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestTheNonceShowsThatATransactionWaitsWithOrWithoutAChainID$'
+Test: go test ./internal/ethrpc -count 1 -run '^TestOneBadNodeOfThreeChangesNoAnswerAndCostsNoTime$'
 
 # A waiting transaction without a chain ID got past the charge for a denial's check
 
@@ -16,3 +16,5 @@ By reading, the API charges that lookup as one, so a client that left a cheap on
 
 **Tried against it.** The balancers of [rpc-40](rpc-40.md). A second reading saw the test fail without the fix. On a quiet ledger, it had a node show transactions with a `v` of 0, 1, 35 and 36, with empty signatures, with a high `s`,
 with a type and chain ID 0, and with a used nonce. None was called waiting. By reading, the check is still not charged for a transaction of an unknown type, or one that the nodes show without a receipt after its nonce was used.
+
+**Since then.** The search or link that had this fault is deleted, with the claim that it served ([answers.md](../answers.md)). The test now bounds the round trips of every kind of read.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestOneBadNode.*$'
+Test: go test ./internal/ethrpc -count 1 -run '^Test(OneBadNodeOfThree|AnEagerQuorumKeepsPace|SendingGoesToAll)'
 
 # One bad node of three stopped delivery
 
@@ -33,3 +33,5 @@ The copies that `Send` hands to other nodes were read against the client's "not 
 transaction, and the client records its hash before it sends.
 
 With these fixes the three original cases passed again, the p99 included. CI runs only the quick test of that case, because it takes three minutes.
+
+**Since then.** No node is ranked first. `ethrpc.Quorum` asks them all, and takes the answer of most ([answers.md](../answers.md)).

@@ -1,5 +1,5 @@
-Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestAViewTakesNoTagOfAnotherBranchBehindALoadBalancer$'
+Status: withdrawn
+Test: go test ./internal/ethrpc -count 1 -run '^TestOneBadNodeOfThreeChangesNoAnswerAndCostsNoTime$'
 
 # Behind a load balancer, a view and the SDK took the tag of another branch for their own
 
@@ -20,3 +20,6 @@ A view cannot tell if the tag is over 1,024 blocks past its block.
 **Tried against it.** The tests of the client, the audit and the admin's commands. No rollup's own version of the contract was tried. A read of an older block by number could still be misrouted ([rpc-36](rpc-36.md)).
 A second reading saw the test of views fail without the link, and did not run the SDK's. By reading, other code at the contract's address matters only if it returns the very hash of the tag,
 and a command that a provider's rate limit stops in a long link starts from nothing the next time.
+
+**Withdrawn.** The fix above is gone. A balancer can change branch at any height, so only reading every header since the block can rule this out, and no step may cost that much ([rpc-53](rpc-53.md)).
+A URL that mixes branches now counts as one faulty node: of three it changes no answer, which the test checks, and alone it is believed like any other node. See [answers.md](../answers.md).

@@ -1,5 +1,5 @@
-Status: fixed
-Test: go test ./internal/ethrpc ./client ./internal/admin -count 1 -run 'TestAViewGivesNoBlockOfAnotherBranch|Removed.*BehindALoadBalancer|TestALoadBalancerThatChooses|OnlyAStoppedNodeHas|WhileOneOfTwoNodesIsOutOfReach'
+Status: withdrawn
+Test: go test ./internal/ethrpc -count 1 -run '^TestOneBadNodeOfThreeChangesNoAnswerAndCostsNoTime$'
 
 # Behind a load balancer, a transaction that a reorg had removed looked final
 
@@ -25,3 +25,6 @@ for each confirmation of the deepest lane, or for each block that the tag is beh
 
 **Tried against it.** A proxy that chooses at random, 200 times. Links of either branch at seven ages, also with a history contract that keeps other hashes.
 It left a case under a tag ([rpc-37](rpc-37.md)). A second reading found the same bug in the SDK ([rpc-46](rpc-46.md)), and for the block of a repair ([rpc-47](rpc-47.md)).
+
+**Withdrawn.** The fix above is gone. A balancer can change branch at any height, so only reading every header since the block can rule this out, and no step may cost that much ([rpc-53](rpc-53.md)).
+A URL that mixes branches now counts as one faulty node: of three it changes no answer, which the test checks, and alone it is believed like any other node. See [answers.md](../answers.md).

@@ -1,5 +1,5 @@
-Status: fixed
-Test: go test ./internal/ethrpc ./client -count 1 -run 'LongReplacedBranch|^TestADeepLinkIsWholeOrNotMade$'
+Status: withdrawn
+Test: go test ./internal/ethrpc -count 1 -run '^TestOneBadNodeOfThreeChangesNoAnswerAndCostsNoTime$'
 
 # Under a tag, an old block of a very long replaced branch passed for final behind a load balancer
 
@@ -24,3 +24,6 @@ A link from 1,024 blocks higher, whose top was asked for in one batch with the v
 **Tried against it.** A history contract that keeps other hashes, and ages on both sides of its reach. A second reading found rpc-53 and [rpc-57](rpc-57.md). A third attacked the limit, and found [rpc-58](rpc-58.md).
 It looked up a reference that was paid 5,000 and 21,000 blocks ago, with and without a tag, for the same order and another. Each was found paid, or could not be told, and a new reference was not affected. The SDK's part was only read.
 By reading, a gateway that spreads one WebSocket over several nodes still gets past it ([rpc-45](rpc-45.md)).
+
+**Withdrawn.** The fix above is gone. A balancer can change branch at any height, so only reading every header since the block can rule this out, and no step may cost that much ([rpc-53](rpc-53.md)).
+A URL that mixes branches now counts as one faulty node: of three it changes no answer, which the test checks, and alone it is believed like any other node. See [answers.md](../answers.md).

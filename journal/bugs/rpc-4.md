@@ -26,3 +26,5 @@ A second reading filed that as [rpc-20](rpc-20.md). It only read the verdicts un
 delivers mints within 9 s and releases within 20 s.
 Run alone without the check, the case of the reverting estimate failed three times of three.
 A third ran the verdicts. Three sound nodes, up to 40 s apart, served 1 s blocks for two minutes in each of 24 runs, half of them with 23 reorgs, and keeping or forgetting the replaced blocks. None was doubted.
+
+**Since then.** `ethrpc.Quorum` has replaced `ethrpc.Checked`. The nodes vote before the answer, so one liar of three teaches the coordinator nothing, unless both others are over 100 ms slower ([answers.md](../answers.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestTheSearchOfAQuietLedger'
+Test: go test ./internal/ethrpc -count 1 -run '^TestOneBadNodeOfThreeChangesNoAnswerAndCostsNoTime$'
 
 # Through a slow or rate-limited provider, a denial on a quiet ledger never ended
 
@@ -15,3 +15,5 @@ Nor did one try through a provider whose quota was spent after 300 requests, and
 **Cost.** About 4,000 hashes for each node. For 90 s after a search, a request that is rate limited waits longer before it fails.
 
 **Tried against it.** The client's and the API's tests of denials. No replica was run against such a provider. A second reading followed what is remembered through reorgs and views that come out of order, by reading, and found nothing.
+
+**Since then.** The search or link that had this fault is deleted, with the claim that it served ([answers.md](../answers.md)). The test now bounds the round trips of every kind of read.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestADeepLinkIsWholeOrNotMade$'
+Test: go test ./internal/ethrpc -count 1 -run '^TestOneBadNodeOfThreeChangesNoAnswerAndCostsNoTime$'
 
 # A link past a stopped node took 33 requests for each block
 
@@ -14,3 +14,5 @@ Test: go test ./internal/ethrpc -count 1 -run '^TestADeepLinkIsWholeOrNotMade$'
 **Cost.** One more round trip after such a header.
 
 **Tried against it.** The other tests of links and tags. A second reading found nothing: each header is still checked by its hash.
+
+**Since then.** The search or link that had this fault is deleted, with the claim that it served ([answers.md](../answers.md)). The test now bounds the round trips of every kind of read.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestADeepLinkIsNotRefusedForHeadersThatItHasRead$'
+Test: go test ./internal/ethrpc -count 1 -run '^TestOneBadNodeOfThreeChangesNoAnswerAndCostsNoTime$'
 
 # A long link that had been made was refused at the next look
 
@@ -16,3 +16,5 @@ By reading, a status looks again when it waits for a block, or when the node has
 
 **Tried against it.** The tests of rpc-37. A second reading saw the test fail without the fix, and found [rpc-60](rpc-60.md). It read for a false link, and found none: the count only decides whether to start.
 By reading, a link to a much younger block of the same ledger makes the node's older headers be forgotten, and they then count again. If that happens during a link, it reads them again, whatever the limit.
+
+**Since then.** The search or link that had this fault is deleted, with the claim that it served ([answers.md](../answers.md)). The test now bounds the round trips of every kind of read.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestLinksToEverOlderBlocksDoNotAddUpPastTheLimit$'
+Test: go test ./internal/ethrpc -count 1 -run '^TestOneBadNodeOfThreeChangesNoAnswerAndCostsNoTime$'
 
 # Links to ever older blocks added up past the limit on headers
 
@@ -23,3 +23,5 @@ So is a link to a block just below one that was reached, however few headers it 
 - A block of another branch was not linked. That, or a link to a much younger block, makes headers be forgotten, and block 45 was then refused.
 
 Each refusal is the "too far back" of [rpc-53](rpc-53.md), which names a longer timeout.
+
+**Since then.** The search or link that had this fault is deleted, with the claim that it served ([answers.md](../answers.md)). The test now bounds the round trips of every kind of read.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestOneNodeOfThreeCannotKeepATransactionFromTheOthers$'
+Test: go test ./internal/ethrpc -count 1 -run '^Test(ALiarThatAnswersFirstCannotKeepATransactionFromTheOthers|SendingGoesToAllAndOneNodeTeachesNoLimit)$'
 
 # One node of three could keep a payment or a pause from the others
 
@@ -17,3 +17,5 @@ three blocks of Ashgrove after which a transaction is sent again.
 
 **Tried against it.** The tests of the client, the admin's commands and the fee logic, and those of `lab/e2e` with a node that keeps transactions or changes its replies.
 A second reading read `offerToEach` and the new order in `Nodes.Send`, for liars that answer first, hang or say "already known", and found nothing.
+
+**Since then.** `ethrpc.Quorum` offers every transaction to all the nodes at once, and lets those requests outlast its answer.

@@ -170,7 +170,7 @@ func (w *world) newest(end protocol.End) (contract bridge.Bridge, block common.H
 	if end.ChainID == deployed.Ashgrove.ChainID {
 		side = protocol.Ashgrove
 	}
-	var nodes *ethrpc.Nodes
+	var nodes *ethrpc.Node
 	var head ethrpc.Header
 	networktest.Eventually(w.t, func() (err error) { // A new connection's probe gives a busy node only a few seconds.
 		nodes = ethrpc.Dial(end.ChainID, w.url(side))

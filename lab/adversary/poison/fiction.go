@@ -26,7 +26,7 @@ var (
 // fiction is the ledger as the proxy tells it. It is worked out block by block, by hash, so it follows reorgs.
 type fiction struct {
 	direction protocol.Direction
-	nodes     *ethrpc.Nodes
+	nodes     *ethrpc.Node
 	bridge    bridge.Bridge
 	invented  atomic.Int64
 
