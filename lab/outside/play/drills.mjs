@@ -1,4 +1,5 @@
 // Steps from the manuals, each with the outcome that its manual promises.
+import { randomUUID } from 'node:crypto'
 import { readFileSync, writeFileSync } from 'node:fs'
 import { join } from 'node:path'
 import { encodeFunctionData } from 'viem'
@@ -29,8 +30,8 @@ export function endorse({ network }, ...args) {
       const { dir } = network.named(name)
       const { code, stdout, stderr } = await network.run(['endorse', ...args, '--sign', '--config', join(dir, 'config.toml')])
       if (code !== 0) throw new Error(`${name} did not endorse ${args.join(' ')}: ${stderr}`)
-      const file = join(dir, `endorsement-${Date.now()}.txt`)
-      writeFileSync(file, stdout)
+      const file = join(dir, `endorsement-${randomUUID()}.txt`)
+      writeFileSync(file, stdout, { flag: 'wx' })
       return file
     }),
   )
