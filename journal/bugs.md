@@ -62,7 +62,7 @@ Every real bug that reached the main branch.
 | One address with 4,100 idle connections cut other people's event streams. | review | `service.TestAFloodOfConnectionsCutsNeitherAStreamNorANewcomer` |
 | Eight addresses could take all of the API's 256 places for streams. | review | `api.TestAFewClientsCannotTakeEveryStream` |
 | No test failed without the signer's fsync, its sync of the folder, its order of copies, or its check of a record older than the mirror. | review, by removing each | `TestARecordSurvivesAPowerCutDuringAndAfterASave`, `TestARecordOlderThanTheMirrorIsStillCompared` |
-| The outside judge dated a freeze from the signal, forbade the audit to name the refund of a vanished deposit, and took any payment to an unblocked account for the payment of a debt. | `make check-promises`, and review | Eight new lies in `lab/outside/judge/doctor.mjs`; see [promises](promises.md) |
+| The outside judge dated a freeze from the signal, forbade the audit to name the refund of a vanished deposit, and took any payment to an unblocked account for the payment of a debt. | `make check-promises`, and review | Eight new lies in `lab/outside/judge/doctor.mjs`; see [outside-runs](outside-runs.md) |
 | After a reorg, a replacement event had the ID of the event that the reorg voided, so a receiver that followed the manual dropped it. This happened to `final` after any shallow reorg, to a transaction mined again at the same height and time, and to a branch that came back. | A review | `api.TestAReceiverThatFollowsTheManualKeepsEveryEventThroughReorgs` |
 | `voided` read as "paid before the repair", and the runbook said so, although the sender may have been refunded and the recipient got nothing. | A review | `index.TestAVoidedTransferSaysWhoGotTheMoney`, `client.TestAVoidedTransferSaysWhoGotTheMoneyAndTakesNoRoom` |
 | Just after a repair, void entries were counted against the caps, so a transfer that fitted was said to wait for `cap`. | A review | `index.TestAVoidedTransferTakesNoRoomUnderTheCaps`, and the same test of the client |

@@ -1,989 +1,56 @@
-# Every promise, and how it was checked
+# What users and operators rely on
 
-The project's checker and load generator were written alongside the bridge, and could share its blind spots.
-[`lab/outside/`](../lab/outside/README.md) is a second client and judge, written from the documents alone. `make check-promises`
-runs it. Repeat it after any change to a service, a node or the client. **A row of [the list](#the-list) is never dropped or weakened,
-and each broken one is a bug.**
+A broken row is a **bug** if money goes astray or is paid twice, an answer is false of the blocks that it names, data is lost, a theft is not
+paused, or a stall outlasts its cause. Being late outside P5's conditions is a **limit**, and is stated once in [docs/limits.md](../docs/limits.md).
+A claim that no program can keep is **withdrawn**, with its proof. P1 to P5 cannot be withdrawn. Any other row changes when the design does, and
+[old-promises.md](old-promises.md) says what became of each row of the earlier list.
 
-## The last runs
+`make check-promises` runs [a second client and judge](../lab/outside/README.md) that know the bridge only by its documents. Below, `money.endedOnce`
+is one of its checks in `lab/outside/judge`, and `theft` one of its stories. Each check must also notice lies that are planted in the record.
+The open bugs against these rows are in [the README](../README.md#known-issues).
 
-`make check-promises` ends with a table. Put it here with the commit, and for each check that is `BROKEN` mark its row below and open a bug.
+## Money and time
 
-**At 45899b9**, which has the last change to the product, all twenty-one stories were played in one run on 32 cores. They had 415,153 transfers and kept 545 of 546 checks, so the command exited 2.
-The judge noticed 241 of 241 planted lies. No money went astray, and no answer was found false.
-In `peak` the p99 to the first delivery was 12.1 s for mints and 14.5 s for releases. To the release that survived the reorg it was 80.4 s (X7).
+P1 to P3 assume at most two bad signers, and no reorg as deep as a lane waits.
 
-| Story | Transfers | Checks kept | Planted lies noticed |
-| --- | --- | --- | --- |
-| `outages` | 17,958 | 39 of 39 | 82 of 82 |
-| `liars` | 6,763 | 29 of 29 | 2 of 2 |
-| `obstacles` | 12,015 | 32 of 32 | 8 of 8 |
-| `changes` | 26,259 | 32 of 32 | 19 of 19 |
-| `theft` | 10,323 | 16 of 17 | 20 of 20 |
-| `upheaval` | 8,166 | 17 of 17 | 7 of 7 |
-| `partitions` | 17,850 | 35 of 35 | 12 of 12 |
-| `rivals` | 18,091 | 28 of 28 | 5 of 5 |
-| `flood` | 12,111 | 29 of 29 | 4 of 4 |
-| `relapse` | 9,251 | 16 of 16 | 6 of 6 |
-| `deceit` | 9,134 | 31 of 31 | 13 of 13 |
-| `hog` | 5,765 | 29 of 29 | 2 of 2 |
-| `debts` | 6,277 | 16 of 16 | 9 of 9 |
-| `move` | 6,600 | 17 of 17 | 12 of 12 |
-| `fees` | 47,384 | 31 of 31 | 6 of 6 |
-| `regrowth` | 11,585 | 28 of 28 | 7 of 7 |
-| `blackout` | 13,502 | 31 of 31 | 14 of 14 |
-| `slips` | 6,687 | 16 of 16 | 7 of 7 |
-| `tags` | 9,868 | 16 of 16 | 3 of 3 |
-| `denials` | 5,781 | 28 of 28 | 1 of 1 |
-| `peak` | 153,783 | 29 of 29 | 2 of 2 |
-
-The broken check was N8 in `theft`: 238 503s between the rotation of the stolen keys and the repair. They are the cost of [api-112](bugs/api-112.md), which api.md names and the judge did not know ([checks-14](bugs/checks-14.md)).
-`theft` was then played once more, at 61f87c7, and broke N8 with two such 503s, for a deposit whose equal the thief had delivered under another number. The judge took that one for delivered, and was corrected again.
-Judged again, both records keep every check, and all 24 lies are noticed in each. No story has been played with that last judge, and the whole command has not been run again.
-
-On the same product, 50 new chaos runs (from seed 97000) and seed 7021712 passed. Of 25,000 new seeds (from 96,000,000), three failed, and a541f0c fails each too.
-96007965 is [coordinator-108](bugs/coordinator-108.md), and 96023040 is [coordinator-95](bugs/coordinator-95.md): each wastes a batch. In 96021626 mints are late. That is probably [coordinator-31](bugs/coordinator-31.md), but its cause is not confirmed.
-
-**From d659c1e on**, these stories were played two at a time on 8 cores. No run failed, and the recorder never stalled. The judge had [checks-6](bugs/checks-6.md) and [checks-7](bugs/checks-7.md) from the third on,
-and the first two keep those checks when judged again.
-
-| Story | Commit | Transfers | Checks kept | Planted lies noticed |
-| --- | --- | --- | --- | --- |
-| `fees` | d659c1e | 46,356 | 31 of 31 | 5 of 5 |
-| `rivals` | d659c1e | 17,698 | 28 of 28 | 5 of 5 |
-| `changes` | d501440 | 25,994 | 32 of 32 | 19 of 19 |
-| `debts` | d501440 | 6,293 | 16 of 16 | 9 of 9 |
-| `slips` | d501440 | 6,710 | 16 of 16 | 7 of 7 |
-| `theft` | d501440 | 10,197 | 17 of 17 | 20 of 20 |
-| `fees` | a53425f | 48,875 | 31 of 31 | 6 of 6 |
-| `debts` | a53425f | 6,264 | 16 of 16 | 9 of 9 |
-
-The 503 of `fees` at a541f0c, below, is traced to a lack of CPU. It was asked 1 s after a block of Brindle with 294 transactions, while the cores were 0.1% idle, and the other replica took as long to answer.
-At d659c1e the same step made a block with 235, and no replica then took over 1.1 s. The 503 of `rivals` in [outside-24](bugs/outside-24.md) did not recur, and remains untraced.
-
-**From a541f0c to e080e74**, every story but `peak` was played, three to five at a time on 8 cores of a crowded machine. The table has each story's last run.
-Those had 294,725 transfers and kept 516 of 517 checks, and the judge noticed 233 of 233 planted lies. No money went astray, and no status was found false.
-The six lies of [checks-2](bugs/checks-2.md) to [checks-5](bugs/checks-5.md) were all noticed, but those of `debts`, `rivals` and `fees` were told afterwards, and are not counted here.
-
-| Story | Commit | Transfers | Checks kept | Planted lies noticed |
-| --- | --- | --- | --- | --- |
-| `outages` | a541f0c | 8,079 | 39 of 39 | 82 of 82 |
-| `liars` | a541f0c | 6,658 | 29 of 29 | 2 of 2 |
-| `obstacles` | a541f0c | 13,717 | 32 of 32 | 8 of 8 |
-| `changes` | e080e74 | 25,550 | 32 of 32 | 19 of 19 |
-| `theft` | 3e92015 | 11,612 | 17 of 17 | 20 of 20 |
-| `upheaval` | 511be81 | 8,470 | 17 of 17 | 7 of 7 |
-| `partitions` | e59c776 | 17,947 | 35 of 35 | 12 of 12 |
-| `rivals` | 511be81 | 19,711 | 28 of 28 | 4 of 4 |
-| `flood` | e59c776 | 12,836 | 29 of 29 | 4 of 4 |
-| `relapse` | e59c776 | 9,320 | 16 of 16 | 6 of 6 |
-| `deceit` | 3e92015 | 9,292 | 31 of 31 | 13 of 13 |
-| `hog` | e080e74 | 5,831 | 29 of 29 | 2 of 2 |
-| `debts` | 511be81 | 6,208 | 16 of 16 | 7 of 7 |
-| `move` | e080e74 | 6,720 | 17 of 17 | 12 of 12 |
-| `fees` | a541f0c | 85,575 | 30 of 31 | 3 of 3 |
-| `regrowth` | e59c776 | 11,579 | 28 of 28 | 7 of 7 |
-| `blackout` | 511be81 | 13,034 | 31 of 31 | 14 of 14 |
-| `slips` | e080e74 | 6,860 | 16 of 16 | 7 of 7 |
-| `tags` | 3e92015 | 9,665 | 16 of 16 | 3 of 3 |
-| `denials` | e080e74 | 6,061 | 28 of 28 | 1 of 1 |
-
-Three runs at a541f0c failed, while five stories left their cores under 2% idle. A `theft` that began with them was stopped unfinished after 11 minutes. It kept every check at 511be81 and at 3e92015.
-
-| Run | What failed | Cause |
+| | Promise | Checked by |
 | --- | --- | --- |
-| `debts` | N8: two statuses took 11.8 and 13.5 s | [outside-26](bugs/outside-26.md), fixed since |
-| `changes` | T1, S4 and S6 for the distant signer, and N8 for a status of 9.2 s | Put down to a lack of CPU. The recorder, which runs that signer's links, stalled 14 times. In the flood they gave no answer for 35 s, and after such a gap a signer signs only the last 32 heights. The slow status was not traced. With fewer stories beside it, it kept every check at e080e74 |
-| `fees` | N8: one 503 from a replica that was 3 s behind | Put down to a lack of CPU, since its cores were never idle in that minute. The recorder stalled 26 times in the run. It was not played again |
+| P1 | Each final deposit is minted once, or refunded once to its depositor. A refund that the dollar blocks is owed | `money.endedOnce`, `balancesAddUp`, `logsMatchTokens`: the tokens' own events in every story, lost branches included. `contracts/test/invariant` |
+| P2 | Each burn is released at most once, to the ledger and address that it named. A payout that the dollar blocks is owed | The same, and `debts.partsEndNothing` |
+| P3 | At every height the supply is at most the backing, and the ledgers' state alone shows it | `money.supplyIsBacked`, at every pair of blocks that fit |
+| P4 | Two signers' keys move nothing, with any coordinator. Three move no more than the caps | `liars`, `obstacles`, and the forgeries and raids of `outages` |
+| P5 | The p99 from finality to delivery is under 30 s at peak, while three honest signers have current nodes, one honest coordinator has a current node nearby, the caps have room, and the ledgers make their blocks on time and include transactions at the coordinator's highest fee | `peak`, and `money.deliveredInTime` through each siege of `outages`, `liars`, `rivals`, `deceit`, `hog`, `fees`, `regrowth` and `changes`. `make sim` |
 
-**At 8511a00**, all twenty-one stories were played in one run, up to sixteen at a time on 32 cores. They had 414,319 transfers and kept 540 of 546 checks, so the command exited 2.
-The judge noticed 233 of 233 planted lies. No money went astray, and no answer was found false.
-In `peak` the p99 to the first delivery was 10.1 s for mints and 14.3 s for releases. To the release that survived the reorg it was 79.1 s (X7).
+## Users
 
-| Story | Transfers | Checks kept | Planted lies noticed |
-| --- | --- | --- | --- |
-| `outages` | 20,145 | 39 of 39 | 82 of 82 |
-| `liars` | 6,789 | 29 of 29 | 2 of 2 |
-| `obstacles` | 11,879 | 32 of 32 | 8 of 8 |
-| `changes` | 26,336 | 32 of 32 | 19 of 19 |
-| `theft` | 9,608 | 16 of 17 | 20 of 20 |
-| `upheaval` | 8,542 | 17 of 17 | 7 of 7 |
-| `partitions` | 17,508 | 35 of 35 | 12 of 12 |
-| `rivals` | 17,671 | 26 of 28 | 4 of 4 |
-| `flood` | 12,143 | 29 of 29 | 4 of 4 |
-| `relapse` | 9,162 | 16 of 16 | 6 of 6 |
-| `deceit` | 9,232 | 31 of 31 | 13 of 13 |
-| `hog` | 5,755 | 29 of 29 | 2 of 2 |
-| `debts` | 6,347 | 15 of 16 | 7 of 7 |
-| `move` | 6,572 | 17 of 17 | 12 of 12 |
-| `fees` | 47,062 | 30 of 31 | 3 of 3 |
-| `regrowth` | 11,534 | 28 of 28 | 7 of 7 |
-| `blackout` | 13,279 | 31 of 31 | 14 of 14 |
-| `slips` | 6,639 | 16 of 16 | 5 of 5 |
-| `tags` | 9,539 | 16 of 16 | 3 of 3 |
-| `denials` | 5,980 | 28 of 28 | 1 of 1 |
-| `peak` | 152,597 | 28 of 29 | 2 of 2 |
-
-The judge's three mistakes below have been corrected since ([checks-2](bugs/checks-2.md), [checks-3](bugs/checks-3.md), [checks-4](bugs/checks-4.md)). The slow statuses were also the client's fault ([outside-26](bugs/outside-26.md)).
-
-| Story | What failed | Cause |
+| | Promise | Checked by |
 | --- | --- | --- |
-| `rivals` | N8: one 503, as one of a replica's three nodes went from overstating its head to hanging | [outside-24](bugs/outside-24.md), since fixed |
-| `peak` | N8: two 503s as Ashgrove's second block came | [outside-25](bugs/outside-25.md), since fixed |
-| `debts`, `theft` | N8: five statuses took 9 to 15 s | Signers were restarting with new keys, which `useNewKey` does not record as a fault. The waits fit the cost of [clients-69](bugs/clients-69.md), by their timing. They outlasted the restarts by 7 to 12 s, and N8 allows 5 s if it is read strictly |
-| `rivals` | Signer 3 abstained for a second without a known cause | The story restarts it to give it TLS, and does not record that |
-| `fees` | P5: a p99 of 33.3 s for mints in one phase | A block made 120 deposits final 0.17 s before the story killed both coordinators on purpose. `timeEach` counted them in the phase before |
+| U1 | A sender's reference pays once, however it is sent and however often. A reference that only looks like a paid one is refused | `changes.referencesPayOnce`, `errands.paidAsMeant`, and commands that are killed and run again in `outages`. The vectors in `transfer/testdata` |
+| U2 | Every answer names a block of each ledger in `as_of`, and is true of exactly those blocks. "None" means none up to them | `named.blocksAreNamed`, `statuses.*` and `views.*AreTrue`: every answer of the API, the commands and the SDK in every story, by hash, on lost branches too |
+| U3 | A caller sees its own payment. Sending returns `min_block`, and the clients pass it by themselves | `named.ownPaymentsAreSeen` in every story. In `denials` the command and the SDK pay, and at once read through nodes that lag |
+| U4 | A reader that is catching up, or whose newest block is older than `max_head_age`, says that it cannot tell. Only final transfers, and a status page marked `behind`, are still given | `named.blocksAreRecent` and `replicasCatchUp`, with replicas and nodes that are cut off, frozen, wiped and restored |
+| U5 | Any other reader that has most of its nodes answers at once. No read waits for a block or needs a signer | `silence.answersAreGiven`, with a limit of 3 s. `noReadWaitsForABlock` stops both ledgers in `denials`, and `noReadNeedsASigner` all signers in `blackout` |
+| U6 | Where three nodes are listed, one that lies, lags or hangs changes no answer and costs no wait | U2 to U5, and `views.nothingIsInvented`, in `deceit`, `rivals`, `partitions` and `blackout` |
+| U7 | Where an inbox is not a prefix of the other ledger's confirmed outbox, that lane's unfinished transfers are `held`. Ordinary lag does not show as that. After the repair, a `voided` transfer says who got the money | `statuses.statusesAreTrue`, which folds both hashes itself. `named.lagHoldsNothing`. `theft`, `upheaval`, `debts` and `slips` |
+| U8 | A receiver that keeps to the three rules of events ends with every true event and no false one, by stream or webhook, from either replica | `merchant.*` in `outages` and `partitions` |
+| U9 | What a payment reports is true: exit code 0 names what paid, 2 means that this run sent nothing, and `--final` holds. An amount is never rounded | `answers.commandsAreTrue`, `errands.endsAreTheOrders`, and the refusals in `debts` |
+| U10 | A retry gets past its key's own stuck transaction, within `max_fee_gwei`. A command replaces another's only with `--replace-pending`, and a wallet's nonces are left alone | The first in `fees`. The rest not from outside: `internal/txmgr`, `sdk/test` and `lab/e2e` |
+| U11 | The web app signs only what its form shows, whatever the API says, and keeps an open order through a crash | Not from outside, which runs no browser: `web/test` and `TestInABrowser` |
 
-Of 25,000 new seeds (from 90,000,000), 90006240 and 90006724 failed, which are [coordinator-95](bugs/coordinator-95.md) and [coordinator-96](bugs/coordinator-96.md). Seed 7021712 passed. Those ran at 2fe2203.
-With those two fixed, they and 4,000 more (from 93,000,000) passed. The fix of coordinator-95 was then undone, and 1,200 from 94,000,000 passed, most of them changed to tight burst caps. 50 new chaos runs (from seed 96000) passed at 6db2243, which is before those fixes.
-The contracts' tests noticed the removal of each of 496 guards, and all 40 planted bugs, at 9eb0e1f, and again at 2cd2dbe. The contracts have not changed since then.
+## Operators
 
-**From 3ee843f to 0656612**, all twenty-one stories were played, up to five at a time on 10 cores, beside other work. Ten were played again as their code changed. The table has each story's last run, judged as of 0656612 if it failed before.
-Those had 415,771 transfers and kept 546 of 546 checks, and the judge noticed 233 of 233 planted lies. No run found money astray.
-In `peak` the p99 to the first delivery was 11.2 s for mints and 23.0 s for releases. To the release that survived the reorg it was 81.6 s (X7).
-
-| Story | Commit | Transfers | Checks kept | Planted lies noticed |
-| --- | --- | --- | --- | --- |
-| `outages` | 930b330 | 20,052 | 39 of 39 | 82 of 82 |
-| `liars` | f846545 | 6,785 | 29 of 29 | 2 of 2 |
-| `obstacles` | f846545 | 11,888 | 32 of 32 | 8 of 8 |
-| `changes` | 0b5d45f | 25,936 | 32 of 32 | 19 of 19 |
-| `theft` | 0656612 | 9,894 | 17 of 17 | 20 of 20 |
-| `upheaval` | e31402f | 8,364 | 17 of 17 | 7 of 7 |
-| `partitions` | 0b5d45f | 17,537 | 35 of 35 | 12 of 12 |
-| `rivals` | 0b5d45f | 17,676 | 28 of 28 | 4 of 4 |
-| `flood` | f846545 | 11,884 | 29 of 29 | 4 of 4 |
-| `relapse` | 882afc2 | 9,269 | 16 of 16 | 6 of 6 |
-| `deceit` | 3ee843f | 9,225 | 31 of 31 | 13 of 13 |
-| `hog` | f846545 | 5,746 | 29 of 29 | 2 of 2 |
-| `debts` | 0656612 | 6,260 | 16 of 16 | 7 of 7 |
-| `move` | 930b330 | 6,403 | 17 of 17 | 12 of 12 |
-| `fees` | f846545 | 48,555 | 31 of 31 | 3 of 3 |
-| `regrowth` | f846545 | 11,543 | 28 of 28 | 7 of 7 |
-| `blackout` | 882afc2 | 13,296 | 31 of 31 | 14 of 14 |
-| `slips` | 0656612 | 6,653 | 16 of 16 | 5 of 5 |
-| `tags` | 882afc2 | 9,584 | 16 of 16 | 3 of 3 |
-| `denials` | 882afc2 | 5,900 | 28 of 28 | 1 of 1 |
-| `peak` | e31402f | 153,321 | 29 of 29 | 2 of 2 |
-
-Four runs failed a check each. The last three records pass [the corrected judge](changed-checks.md).
-
-| Run | What failed | Cause |
+| | Promise | Checked by |
 | --- | --- | --- |
-| `outages` at 3ee843f | Q16: a replica that was behind on a lost branch of Brindle called a released burn `confirming` | [outside-21](bugs/outside-21.md), fixed since. The run after the fix never met the new 503, so only its tests show that the fix works |
-| `blackout` at 882afc2 | N8: five statuses took up to 10.6 s | The judge. It had just lost its excuse for a status that waits for the signers and then answers |
-| `theft` at 882afc2, `upheaval` at e31402f | N8: 2 and 15 answers were 503s | The cost of the fix of outside-21, which api.md names and the judge did not know (X28) |
-
-**From f22fcdc to 8d16714**, all twenty-one stories were played, four to seven at a time on 10 cores, and `peak` alone. They had 418,420 transfers and kept 543 of 545 checks, and the judge noticed 224 of 224 planted lies.
-No money went astray. In `peak` the p99 to the first delivery was 11.2 s for mints and 15.3 s for releases. To the release that survived the reorg it was 79.1 s (X7).
-
-| Story | Commit | Transfers | Checks kept | Planted lies noticed |
-| --- | --- | --- | --- | --- |
-| `outages` | f22fcdc | 16,615 | 39 of 39 | 82 of 82 |
-| `liars` | f22fcdc | 6,848 | 29 of 29 | 2 of 2 |
-| `obstacles` | f22fcdc | 12,481 | 32 of 32 | 8 of 8 |
-| `changes` | f22fcdc | 25,634 | 31 of 32 | 19 of 19 |
-| `theft` | f22fcdc | 13,369 | 17 of 17 | 17 of 17 |
-| `upheaval` | f22fcdc | 8,037 | 17 of 17 | 7 of 7 |
-| `partitions` | f22fcdc | 17,825 | 35 of 35 | 12 of 12 |
-| `rivals` | f22fcdc | 17,878 | 28 of 28 | 4 of 4 |
-| `flood` | f22fcdc | 11,637 | 29 of 29 | 4 of 4 |
-| `relapse` | f22fcdc | 9,315 | 16 of 16 | 6 of 6 |
-| `deceit` | f22fcdc | 9,200 | 31 of 31 | 13 of 13 |
-| `hog` | f22fcdc | 5,763 | 29 of 29 | 2 of 2 |
-| `debts` | f22fcdc | 6,422 | 16 of 16 | 7 of 7 |
-| `move` | f22fcdc | 6,532 | 17 of 17 | 12 of 12 |
-| `fees` | f22fcdc | 49,986 | 31 of 31 | 3 of 3 |
-| `regrowth` | f22fcdc | 11,575 | 28 of 28 | 7 of 7 |
-| `blackout` | f22fcdc | 12,892 | 31 of 31 | 10 of 10 |
-| `slips` | 73d0565 | 6,499 | 15 of 15 | 3 of 3 |
-| `tags` | f22fcdc | 9,871 | 16 of 16 | 3 of 3 |
-| `denials` | f22fcdc | 5,997 | 27 of 28 | 1 of 1 |
-| `peak` | 8d16714 | 154,044 | 29 of 29 | 2 of 2 |
-
-`changes` broke S6 ([outside-18](bugs/outside-18.md)). `denials` broke K15 ([outside-19](bugs/outside-19.md)), and did so again at 73d0565 and 3661181. Reading the records of `slips` and `tags` found
-[outside-16](bugs/outside-16.md) and [outside-17](bugs/outside-17.md), which no rule of the judge looks for.
-The first run of `slips`, at f22fcdc, had an audit of 7.4 s against a limit of 7 s, 10 s after its third theft. The judge allowed for a story's first theft only, and now allows each of that story's the same time.
-
-At 3661181, `changes`, `deceit` and `tags` kept every check, with the background faults at random times. So did the script with full 12 s blocks and a steady tip, with a p99 of 23.5 s for releases.
-
-At 2409ce4, `debts`, `upheaval` and `move` kept every check. `blackout` broke K6's check: "cannot tell" went on to say of reverted transactions that they "moved no money", which the recorder takes for a denial. e70dc1b drops
-those words ([clients-24](bugs/clients-24.md)). `slips` broke off by its own fault, since the random traffic had left it no debt to strike. It now makes one. After the fix of outside-19, at 7e29fe8, `denials` kept every check.
-
-**At ee10c79**, all eighteen stories were played, with 393,089 transfers. They kept 485 of 486 checks, and the judge noticed 217 of 217 planted lies.
-In `peak` the p99 to the first delivery was 13.1 s for mints and 14.2 s for releases. To the release that survived the reorg it was 79.7 s (X7).
-
-| Story | Transfers | Checks kept | Planted lies noticed |
-| --- | --- | --- | --- |
-| `outages` | 21,479 | 39 of 39 | 82 of 82 |
-| `liars` | 6,517 | 29 of 29 | 2 of 2 |
-| `obstacles` | 12,552 | 32 of 32 | 8 of 8 |
-| `changes` | 25,717 | 32 of 32 | 19 of 19 |
-| `theft` | 9,938 | 17 of 17 | 17 of 17 |
-| `upheaval` | 8,158 | 17 of 17 | 7 of 7 |
-| `partitions` | 17,582 | 35 of 35 | 12 of 12 |
-| `rivals` | 17,186 | 28 of 28 | 4 of 4 |
-| `flood` | 11,914 | 29 of 29 | 4 of 4 |
-| `relapse` | 9,285 | 16 of 16 | 6 of 6 |
-| `deceit` | 8,915 | 30 of 31 | 13 of 13 |
-| `hog` | 5,559 | 29 of 29 | 2 of 2 |
-| `debts` | 6,053 | 16 of 16 | 7 of 7 |
-| `move` | 6,724 | 17 of 17 | 12 of 12 |
-| `fees` | 47,608 | 31 of 31 | 3 of 3 |
-| `regrowth` | 11,498 | 28 of 28 | 7 of 7 |
-| `blackout` | 12,952 | 31 of 31 | 10 of 10 |
-| `peak` | 153,452 | 29 of 29 | 2 of 2 |
-
-`deceit` broke N8, so the command exited 2. A replica with one lying node of three gave two 503s within 0.2 s, while the seventeen networks had several times more work than cores.
-The cause is not established. The search for it found [outside-15](bugs/outside-15.md), which has been fixed since. The script with full blocks and a steady tip kept every check, with a p99 of 23.1 s for releases.
-
-On the same code, 50 new chaos runs (from seed 94000) passed, as did seed 7021712. Of 25,000 new seeds (from 86,000,000), 86015813 and 86022363 failed, which are
-[coordinator-70](bugs/coordinator-70.md) and [signer-71](bugs/signer-71.md), both since fixed. The contracts' tests noticed the removal of each of 494 guards at 6a3b07c, and the contracts have not changed since.
-
-**From 7e2611e to 81c5b03**, eighteen stories were played, up to five at a time on 12 cores, beside other work. The table gives each record's verdicts after the corrections of the judge below.
-It has 390,312 transfers, 486 of 486 checks kept, and 217 of 217 planted lies noticed. No run found money astray. In `peak` the p99 to the first delivery was 10.4 s for mints
-and 22.6 s for releases. To the release that survived the reorg it was 81.1 s (X7).
-
-| Story | Commit | Transfers | Checks kept | Planted lies noticed |
-| --- | --- | --- | --- | --- |
-| `outages` | 59d6a8a | 19,839 | 39 of 39 | 82 of 82 |
-| `liars` | 59d6a8a | 6,533 | 29 of 29 | 2 of 2 |
-| `obstacles` | 7e2611e | 11,676 | 32 of 32 | 8 of 8 |
-| `changes` | 7e2611e | 26,294 | 32 of 32 | 19 of 19 |
-| `theft` | 7e2611e | 10,159 | 17 of 17 | 17 of 17 |
-| `upheaval` | 7e2611e | 8,439 | 17 of 17 | 7 of 7 |
-| `partitions` | 7e2611e | 17,818 | 35 of 35 | 12 of 12 |
-| `rivals` | 7e2611e | 18,722 | 28 of 28 | 4 of 4 |
-| `flood` | 7e2611e | 11,936 | 29 of 29 | 4 of 4 |
-| `relapse` | 7e2611e | 9,225 | 16 of 16 | 6 of 6 |
-| `deceit` | 7e2611e | 9,013 | 31 of 31 | 13 of 13 |
-| `hog` | 7e2611e | 5,761 | 29 of 29 | 2 of 2 |
-| `debts` | 7e2611e | 6,314 | 16 of 16 | 7 of 7 |
-| `move` | 7e2611e | 6,295 | 17 of 17 | 12 of 12 |
-| `fees` | 7e2611e | 44,447 | 31 of 31 | 3 of 3 |
-| `regrowth` | 7e2611e | 11,524 | 28 of 28 | 7 of 7 |
-| `blackout` | 59d6a8a | 12,946 | 31 of 31 | 10 of 10 |
-| `peak` | 81c5b03 | 153,371 | 29 of 29 | 2 of 2 |
-
-Other runs at 7e2611e broke promises:
-
-| Run | What broke |
-| --- | --- |
-| `blackout` | S3: thawed signers said `signing` 39 blocks behind their nodes ([outside-11](bugs/outside-11.md)) |
-| A script in which the base fee outgrows a batch | K12: the account's next payment waited behind it ([outside-10](bugs/outside-10.md)) |
-| A script with full blocks of 12 s and a rising tip | T1: a p99 of 72 s for releases ([outside-12](bugs/outside-12.md)) |
-| The same with a steady tip | T1: a p99 of 34.5 s ([outside-13](bugs/outside-13.md)) |
-
-At 1edb587, `fees` and `regrowth` kept every check again, and the payments behind an outgrown batch went through within 14 s. The script with a steady tip still failed,
-with a p99 of 33.2 s ([outside-14](bugs/outside-14.md)). The one with a rising tip was not played again then.
-After the fixes of coordinator-63 and -71, the steady tip gave a p99 of 16.7 s. The rising one gave 33.0 s, so outside-12 stays open. In both, a replica that was behind broke N8, on an overloaded machine.
-
-The scripts are not in the repository. In both runs with a steady tip, an eighth of the check's own deposits were not carried out. By reading, its batches kept naming a history that a reorg had dropped.
-
-These failures were the check's own. Each was traced, and its record judged again.
-
-- The judge did not know shorter branches well enough. It dated a new head by the orphan of that height, held a restarted signer to a height that had been given up, and took settled checkpoints above the head for a gap.
-  That failed `regrowth`, and the last also `flood`. Each correction has a planted lie.
-- The first `blackout` charged one outage for the next.
-- Two of the new rules were too tight, for a distant signer that waits for logs and for a replica in its first second. A third missed its planted lie in a record's last seconds.
-- At 7e2611e, `outages` had the contracts of one commit and the check of a later one, and `liars` did not start. Both were played again.
-
-The judge is also stricter. It allowed every answer 5 s, any stall with the reason `stale`, a signer to abstain for ever, a denial before the reorg that dropped the transaction, and any silence while a branch regrew.
-K15, K16, Q16, Q17 and S6 are now judged. It still times no refund or debt, and no transfer in `partitions` or `flood`. Timed apart, no entry of `partitions` waited 30 s, and in `flood` only deposits in and behind the 48,000 did, for up to 99 s.
-
-**At 1a6bc76**, all fifteen stories were played, with 319,233 transfers. They kept 345 of 346 checks, and the judge noticed all 197 planted lies. In `peak` the p99 to the
-first delivery was 13.2 s for mints and 14.4 s for releases. To the release that survived the reorg it was 79.7 s (X7). Other work shared the machine for parts of the run.
-
-| Story | Transfers | Checks kept | Planted lies noticed |
-| --- | --- | --- | --- |
-| `outages` | 20,369 | 34 of 34 | 82 of 82 |
-| `liars` | 6,729 | 24 of 24 | 2 of 2 |
-| `obstacles` | 12,485 | 26 of 27 | 8 of 8 |
-| `changes` | 25,794 | 27 of 27 | 19 of 19 |
-| `theft` | 9,678 | 17 of 17 | 17 of 17 |
-| `upheaval` | 8,222 | 17 of 17 | 7 of 7 |
-| `partitions` | 17,495 | 30 of 30 | 12 of 12 |
-| `rivals` | 17,312 | 23 of 23 | 4 of 4 |
-| `flood` | 11,812 | 24 of 24 | 4 of 4 |
-| `relapse` | 9,167 | 16 of 16 | 6 of 6 |
-| `deceit` | 8,942 | 26 of 26 | 13 of 13 |
-| `hog` | 5,585 | 24 of 24 | 2 of 2 |
-| `debts` | 6,297 | 16 of 16 | 7 of 7 |
-| `move` | 6,398 | 17 of 17 | 12 of 12 |
-| `peak` | 152,948 | 24 of 24 | 2 of 2 |
-
-The one failure was [the judge's](changed-checks.md). It charged releases for all of the dollar's pause, which had grown to 30 s because the story's questions now wait for a new block.
-The corrected check keeps the same record, with a p99 of 14.3 s, and those of two more runs.
-
-At d154c8f, 50 new chaos runs (from seed 93000) passed. Of 25,000 new seeds of the simulation (from 83,000,000), two failed, which were [signer-15](bugs/signer-15.md) and
-[coordinator-42](bugs/coordinator-42.md). At 1a6bc76 those pass, as does 7021712. Of 25,000 more (from 84,000,000), 84018750 and 84021869 failed, which are
-[coordinator-43](bugs/coordinator-43.md), a fault of the simulation, and [signer-16](bugs/signer-16.md). Another 26 ran out of
-time because the run was suspended for nine minutes, and pass when played through.
-
-At 6a3b07c, one of 15,000 new seeds (from 85,000,000) failed. In 85004160, a flood, the standby leaves a backlog of mints to a rival that delivers in every second block, and it clears late.
-That seed fails alike at 560b19e, and was [coordinator-52](bugs/coordinator-52.md).
-
-**At e7ea31b**, the eleven stories of that time kept all 244 checks, for 290,310 transfers, and the judge noticed all 158 planted lies. In `peak`
-the p99 to the first delivery was 9.4 s for mints and 23.0 s for releases. To the release that survived the reorg it was 80.2 s (X7).
-
-Four stories and stricter checks were then added, for the bugs that were still open. Played against the contracts and services of before their fixes, they failed as they should:
-
-| Story | What broke |
-| --- | --- |
-| `deceit` | One liar of three gave false balances, quotes and statuses, and had the audit accuse an honest bridge (rpc-5). Deliveries stopped for 55 s, on a crowded machine (rpc-4). A replica denied accepted transactions (api-27) |
-| `partitions`, `relapse` | Through a lone node that had just been cut off, statuses and balances were old, and the audit found a robbed bridge sound (outside-5) |
-| `debts` | Both replicas and the command called a true refund `voided` between the two repairs (api-30) |
-| `hog` | The rival won all 50 blocks, and remittances waited 51 s (contracts-8) |
-
-**With most of the fixes**, all fifteen were played at 1534fac, beside other work. The load average on 32 cores reached 786 during the first fourteen, and was 44 to 92 while `peak` was offered.
-No run found money astray, or a false answer. In `peak` the p99 to the first delivery was 10.1 s for mints and 21.3 s for releases. To the release that survived the reorg it was 78.6 s (X7).
-
-| Story | Transfers | Checks kept | Planted lies noticed | What broke |
-| --- | --- | --- | --- | --- |
-| `outages` | 13,550 | 34 of 34 | 82 of 82 | |
-| `liars` | 5,766 | 24 of 24 | 2 of 2 | |
-| `obstacles` | 15,581 | 27 of 27 | 8 of 8 | |
-| `changes` | 27,443 | 26 of 27 | 19 of 19 | S4: a gap in a feed ([outside-8](bugs/outside-8.md)) |
-| `theft` | 9,796 | 17 of 17 | 17 of 17 | |
-| `upheaval` | 8,386 | 17 of 17 | 7 of 7 | |
-| `partitions` | 18,573 | 29 of 30 | 12 of 12 | N8: four 503s within 3 s, from a replica that was three blocks behind |
-| `rivals` | 17,763 | 22 of 23 | 4 of 4 | N8: a 503 beside a hung node ([outside-9](bugs/outside-9.md)), and two from a replica that was up to three blocks behind |
-| `flood` | 12,707 | 23 of 24 | 4 of 4 | N8, by [a mistake of the judge](changed-checks.md): Brindle's newest block really was 18 s old |
-| `relapse` | 9,341 | 16 of 16 | 6 of 6 | |
-| `deceit` | 9,283 | 25 of 26 | 13 of 13 | N8: two 503s from a replica that was up to three blocks behind, and three audits of 7.1 to 8.6 s |
-| `hog` | 5,730 | 23 of 24 | 1 of 2 | The check's own rival bid for only 43 of 53 blocks, which also hid the planted lie. P5 held |
-| `debts` | 6,417 | 16 of 16 | 7 of 7 | |
-| `move` | 7,508 | 16 of 17 | 12 of 12 | A command's only node timed out, so it refused for another reason than the drill's |
-| `peak` | 152,879 | 24 of 24 | 2 of 2 | |
-
-The failures that name neither a bug nor the judge are put down to a lack of CPU. Those of N8 all fell in the two minutes with a load above 600, and each of those stories' recorders
-stalled for over a second 13 times or more, `hog`'s 7 times. To test that, the seven stories were played again at 227dcbc, with a load of up to 344 and [two excuses fewer](changed-checks.md).
-No recorder stalled over 3 times (`move`'s was not counted), and six stories kept every check. `changes` had a gap in the same signer's feed again. outside-9 is a race, and did not show, though it was not yet fixed.
-
-## The stories
-
-Each story has a full network of its own, in which every node and service is a process with its default limits.
-
-`outages` has 2 s blocks on Ashgrove. After 3,000 deposits at once, 21 wallets send 50 deposits and 50 burns a
-second for 170 s, each through a random node: all lanes; plain, batched, gasless, submitted three times, and by a
-`trestle deposit` that is killed part-way; 3% to refused or blocked recipients. No two have the same amount, so the tokens'
-events alone say whose money moved. An accepted transaction is never sent again.
-
-Meanwhile, overlapping: signers, their nodes, leaders and other validators, coordinators, the monitor and its nodes, and
-the API are killed, frozen, wiped and restored from an old copy. Two validators are frozen at once, all three are killed
-at once, and at times three signers or both coordinators are out. Each ledger is reorganised every 12 s, up to 6 and 2
-blocks deep, and half the reorgs drop 5% of their transactions.
-
-Unless their plots say otherwise, the others have 1 s blocks and 20 + 20 transfers a second, and lighter kills, wipes and reorgs beneath their plots.
-
-| Story | Plot |
-| --- | --- |
-| `liars` | Two signers tell eight kinds of lie in concert. A coordinator with their keys bids against the honest ones, with nine tricks and with true batches short of gas |
-| `obstacles` | Whales spend both daily caps, and the only quorum is wiped behind the backlog. Then the dollar is paused. Then no coordinator runs |
-| `theft` | Three keys forge mints, payouts, a skip and a debt, redirect true transfers, and deliver others under wrong numbers. The monitor is frozen until both ledgers are robbed. The admin follows the runbook, and the thief never stops |
-| `changes` | The guardian cancels a raise of both caps. `trestle` and the SDK then race to pay the same references singly, gasless and in batches, while the admin raises Ashgrove's confirmations, lowers Brindle's and shrinks both checkpoint sizes. Then 7,000 deposits and 7,000 burns arrive at once, while two signers are out and a third is half a second from its nodes. Then no coordinator runs for 75 s |
-| `upheaval` | Ashgrove is reorganised 12 blocks deep, and drops a fifth of their transactions. The admin follows the runbook |
-| `partitions` | The command's advice to retry is pasted into a shell. A reorg drops one of two equal burns, whose sender's node has yet to hear of it. A validator of each ledger is cut off with a replica for 80 s, and `status`, `balance` and `audit` are asked through six lists of stale, distant, hanging and dead nodes, from the first second. A validator's folder is restored in place while another is down. All validators are killed. One receiver takes both replicas' webhooks |
-| `rivals` | Behind a provider's limits and geth's fee cap, the nearest node of both coordinators and a replica withholds logs, swallows transactions, claims to be ahead, and hangs. A rival dawdles, and then trickles. The dollar is paused for 25 s. A stranger stalls the TLS ports of three signers, which stopped a feed for good at 7c56a28 |
-| `flood` | With 3 s blocks on Ashgrove, both ledgers go to shorter branches, and stall and catch up. One block then holds 48,000 deposits, which is more than the nodes give in a reply. Three signers, a replica and the monitor meet it with empty disks |
-| `relapse` | Three keys forge a payout, and the audit is asked through nodes that were cut off a minute before, and just before. A stranger makes 12,000 transfers of nothing. The repair is killed between the ledgers. An honest burn then equals the forgery, and a second pause, which a reorg drops, and a second repair come while it is under way |
-| `deceit` | The nearest node of three gives old state, claims a pause, inflates balances and nonces, claims spent caps, and fails estimates. It does so to both coordinators, a replica, and `status`, `balance`, `audit` and quotes. It shows a transaction that nobody sent, and a reference that nobody used. Then the other replica is cut off together with all its nodes for 45 s |
-| `hog` | Brindle's burst cap holds back 500 large deposits. For 50 s a rival outbids the coordinators in every block, with that lane's checkpoint alone |
-| `debts` | Three keys deliver a true deposit under another number, and its refund is parked beside a forged payout. Everyone is asked about it before, between and after the two ends' repairs. A signer is rotated while two are out, and another's record is damaged. A debt is paid in parts. A stolen admin is replaced, against a counter-proposal |
-| `move` | The bridge moves under traffic to a successor with fees and a finality tag, which a proxy gives each node. `deploy` is given bad plans, and is killed. The successor's services are killed and wiped, the tag stops, and Ashgrove is reorganised 34 blocks deep. At the end three keys rob the successor |
-| `fees` | With 2 s blocks, 60 + 60 transfers a second and geth's fee cap, strangers drive the base fees to 400 and 120 gwei, and then to 650. A payment that the fee has outgrown is retried, the SDK sends batches of 500, and `relay` delivers with no coordinator |
-| `regrowth` | With 9 s blocks, Ashgrove goes three times to a branch that is five blocks shorter, while final deposits wait for the coordinators or the signers. Once, three signers restart on it |
-| `blackout` | With 2 s blocks, all five signers are killed for 75 s and frozen for 40 s, and three are wiped. Users pay and ask meanwhile, also through a hanging and a lagging node, and a replica is wiped |
-| `slips` | The admin sends printed calls, as a multisig does. It alters a repair by hand, so that two true debts are struck and two transfers passed over, forces a resume, and repairs again. Three times it sends a resume that was printed before the other ledger was robbed, twice with the monitor wiped |
-| `tags` | After a move to a finality tag, two signers' nodes and one validator of each ledger call every block final. The true tag stops for 75 s, and another validator is cut off. Then no coordinator runs for over a minute, while the replica is killed and wiped |
-| `denials` | With 2 s blocks, the newest transfer is looked up by ID and by reference as soon as any node has it. The nodes of a replica, the command and three signers lag by up to 3 s, the ledgers stall, catch up and go to shorter branches, and the replicas are frozen, killed and wiped |
-| `peak` | 300 + 300 transfers a second for four minutes, a third of them single, with 12 s blocks on Ashgrove. One signer is dead, and another's nodes are 40 s behind through a reorg of six blocks. Leaders, coordinators, replicas and the monitor fail in turn. Then all validators are killed |
-
-## The list
-
-"The brief" is the product's first description, from which the README's promises come. X1 and so on are [limits](#limits) that a document puts on a row.
-"Before" is the result at 7c56a28, where a row is that old, and names the bugs, which are in `bugs/ID.md`. "Now" is of [the last runs](#the-last-runs). "Held" means only that it held in them:
-a test of one case broke many such rows. **Open** names the bugs of [the README](../README.md#known-issues) that break a row all the same.
-
-### Money
-
-| ID | Promise | Made in | False if | Limits | Before | Now |
-| --- | --- | --- | --- | --- | --- | --- |
-| M1 | A final deposit ends in one mint, or in one refund to its sender | the brief, README P1 | after the drain it has no end, two, or both | X1 X2 X3 X9 | **Broken** (C1) | Held in every story |
-| M2 | A burn is released at most once, to the ledger and address that it named, and never expires | the brief, README P2 | it has two payouts, another payee, or none | X1 X2 | Held | Held in every story. Fixed for repair calls that were made by hand ([recovery-71](bugs/recovery-71.md)) |
-| M3 | Transfers are one for one, and a refund returns it all | the brief | a balance differs from the orders |  | Held | Held in every story |
-| M4 | The supply never exceeds the backing, and the ledgers' state alone shows it | the brief, README P3 | at some pair of heads, the supply is above the Vault's balance less its debts | X1 | Held | Held at every cut of the stories without an incident |
-| M5 | Nothing is delivered before its depth, which grows with the amount | the brief, IOutbox | a credit precedes that block, or its source is an orphan | X1 | Held | Held in every story |
-| M6 | Entries are taken in order, once, on 3 of 5 signatures | the brief, IInbox | there is a gap or a repeat, or fewer than 3 signers |  | Held | Held: `liars`, `outages` |
-| M7 | Two keys move nothing, stop nothing and halt nobody | the brief, README P4, SECURITY | there is a false credit, pause or halt |  | Held | Held: `liars`, `outages` |
-| M8 | Three keys take no more than the daily cap, and when watched, one burst and its refill | the brief, README P4, SECURITY | forged credits add up to more | X4 | Held | Held: `outages` by moving the clock, and `theft`. A day of real traffic rests on `contracts/test/invariant` |
-| M9 | A coordinator or relayer alters, reorders, repeats and omits nothing | the brief, SECURITY | M1 to M6 fail while one lies |  | Held | Held: `liars`, `rivals` |
-| M10 | A stuck transfer is refunded or owed, and holds up no other | the brief, IVault, web.md | those behind it are late | X2 | Held | Held in every story |
-| M11 | The Minter takes one delivery a block, and keeps up | the brief, IMinter | a block has two, or the backlog grows |  | Held | Held in every story, and with default limits in `peak` |
-| M12 | Transfers up to 250,000 work, for 2 million users | the brief | a good order reverts or never ends |  | Held | Held, for 250,000 in `move`. Not from outside: 2 million users, since one process cannot sign for them. See `lab/scenarios/peak.toml`. **Open** under a daily cap that smaller transfers nearly fill ([contracts-10](bugs/contracts-10.md)) |
-| M13 | The last tenth of a cap is for lane 0. A paused dollar makes no debts. Anyone may have a debt paid | SECURITY, IVault | the sums of deliveries and debts say otherwise |  | Held | Held: `obstacles`, `outages` |
-| M14 | A pause stops everything. Monitors only pause. The admin widens nothing without notice | the brief, IGoverned | a call passes that should revert |  | Held | Held: `outages`, `theft` |
-| M15 | A loss falls on all holders together | SECURITY, at 7c56a28 | early burners are paid in full |  | **Broken** (B6) | **Open** ([B6](bugs/B6.md)). SECURITY.md now says who bears a loss, and no story plays one |
-| M16 | The Vault pays a recipient exactly the sum of its entries. Logs say what the tokens did, and none can be hidden | IVault, IInbox | a log and the token differ, or a mark is wrong |  |  | Held in every story |
-| M17 | Short entries and parts cannot change what was signed | IInbox, IVault | a false part or entry passes |  |  | Held: `outages` |
-| M18 | An expired deposit spends only the burst cap, so an overloaded bridge mints at the cap's rate | SECURITY | mints stop with room under the daily cap |  |  | Held in a simulated raid, in `outages`. Days of overload rest on `contracts/test` |
-| M19 | Each lane's fee is exact and goes to the fee recipient. The payout rules can follow a costlier token | IOutbox, IVault | a wrong fee passes, or the Vault locks |  |  | The fees held: `move`. Not from outside: the lab's token has one cost. See `contracts/test` |
-| M20 | A debt is paid within the caps, in parts if need be, and its payouts are `owed` until the last | SECURITY, IVault, client.md | a part exceeds a cap, the parts do not add up, or a payout is called paid sooner |  |  | Held: `debts`, `obstacles` |
-| M21 | No cap can be set so low that the largest transfer never fits | the brief, IInbox | such a cap is accepted |  |  | Held: `debts` |
-| M22 | A deposit has an hour, or the lifetime that it names, of at least 15 minutes. After that it is refunded and never minted | the brief, client.md, IMinter | one is minted late, or refunded as expired sooner | X9 |  | Expiry held with the clock moved: `outages`. No story lasts 15 minutes. See `contracts/test` |
-| M23 | Neither the signers nor the admin can take, mint or freeze a holder's tokens at once, and a relayer never gets a refund | SECURITY | such a call passes, or a refund goes to another than the owner |  |  | Held: the calls in `outages`, and the refunds of gasless orders in every story |
-
-### Time
-
-| ID | Promise | Made in | False if | Limits | Before | Now |
-| --- | --- | --- | --- | --- | --- | --- |
-| T1 | With three honest signers up, the p99 from finality is under 30 s at peak | the brief, README P5 | it is not, in a stretch with three up | X5 X6 X7 | **Broken** (C1, C2, C7, F7) | Held in `peak`, to the first delivery. With short blocks it held to the surviving one: `outages`, `liars`, `changes`, `rivals`, and at a fifth of peak under high base fees in `fees`. **Open** with one good node against one liar ([rpc-20](bugs/rpc-20.md)). **Open** after a reorg if blocks are also late ([F7](bugs/F7.md)). **Open** for mints at a high base fee on Brindle, or from afar ([coordinator-32](bugs/coordinator-32.md), [coordinator-31](bugs/coordinator-31.md), [coordinator-94](bugs/coordinator-94.md)). **Broken** at 7e2611e in full blocks with a steady tip ([outside-13](bugs/outside-13.md)), and then through a failover, which is fixed ([outside-14](bugs/outside-14.md)). **Open** behind a tip that keeps rising ([outside-12](bugs/outside-12.md)). **Open** in a model, for releases when a late leader is lost ([coordinator-19](bugs/coordinator-19.md)). **Open** in a model, when a stranger takes two blocks in three ([coordinator-62](bugs/coordinator-62.md)). **Open** after an outage, far from a node that serves few blocks of logs ([coordinator-107](bugs/coordinator-107.md)) |
-| T2 | One lagging node, or a lying, hung or dead signer, costs no wait | the brief, coordinator.md | T1 fails in that stretch | X5 | Held | Held: `liars`, `peak`. A coordinator's node that misstates its state costs up to 15 s, and T1 held in `deceit` ([rpc-4](bugs/rpc-4.md)) |
-| T3 | A standby steps in when the other does less than it would | coordinator.md | T1 fails with a slow or dead first coordinator |  | **Broken** (C7) | Held: `rivals`, `outages`. Fixed for full blocks with a steady tip ([outside-14](bugs/outside-14.md)). **Open** after full blocks on Ashgrove ([coordinator-19](bugs/coordinator-19.md)) |
-| T4 | Otherwise the bridge is late or paused, never wrong, and resumes by itself | the brief, README | M1 to M6 fail in an outage, or it does not drain afterwards |  | **Broken** (C1) | Held in every story. For a move under a token that limits a transfer's size, see the tests of [contracts-11](bugs/contracts-11.md). In the simulation, one seed did not resume in time after a reorg to a shorter branch: [signer-16](bugs/signer-16.md), fixed |
-| T5 | With no coordinator, `relay` delivers | SECURITY, client.md | the transfer does not end |  | Held | Held: `obstacles`, and under a fee cap at 250 and 65 gwei in `fees` |
-| T6 | Nobody without a key can stop or starve the bridge | SECURITY, signer.md, coordinator.md | T1 fails under a rival, a bad node or a stranger's connections |  |  | Held: `rivals`, `deceit`, and `hog` for a rival behind a backlog. A full mempool and a greedy client of the API rest on their packages' tests. **Open** for the Minter at a high base fee, in small blocks or from afar ([contracts-21](bugs/contracts-21.md), [contracts-30](bugs/contracts-30.md), [coordinator-31](bugs/coordinator-31.md)), and for the Vault behind a rising tip ([outside-12](bugs/outside-12.md)). **Open** in a model, when a stranger takes two blocks in three ([coordinator-62](bugs/coordinator-62.md)). **Open** near a base fee of 60 gwei under geth's fee cap ([coordinator-89](bugs/coordinator-89.md)) |
-| T7 | Each step has a bounded cost: no block, backlog, age or provider's limit stops a service | the manuals, [step-costs.md](step-costs.md) | a service does not get past one |  |  | Held for one block and a provider's limits: `flood`, `relapse`. Not from outside: a year of history. See the `TestScale…` tests |
-| T8 | A coordinator learns gas and fees, fits a node's fee cap, and splits what does not fit | coordinator.md, chains.md | delivery does not resume after a repricing, a fee spike or a token's pause | X22 |  | Held for a paused token under a fee cap: `rivals`. Held for base fees of up to 400 and 120 gwei, and after a spike: `fees`. Not from outside: the stand-in ledgers cannot be repriced. See `TestRealChains`. **Open** in a model: two coordinators on slow links outbid each other in blocks that are far too small ([coordinator-54](bugs/coordinator-54.md)). **Broken** in the simulation at a very high base fee, when a request of a group of batches was lost twice, and fixed ([coordinator-70](bugs/coordinator-70.md)) |
-| T9 | A coordinator outbids whatever fills the blocks, up to `max_fee_gwei`. Above that it waits, and resumes when the fee falls | coordinator.md, chains.md | T1 fails behind a tip that it could beat, or after a spike |  |  | Held for a spike to 650 gwei: `fees`. **Broken** at 7e2611e in full blocks with a steady tip ([outside-13](bugs/outside-13.md)), and then through a failover, which is fixed ([outside-14](bugs/outside-14.md)). **Open** behind a tip that keeps rising ([outside-12](bugs/outside-12.md)). **Open** in a model, if most nodes lag by over 7 s ([coordinator-77](bugs/coordinator-77.md)), or by a second and are far away ([coordinator-79](bugs/coordinator-79.md)), or by 5 s beside a liar ([coordinator-93](bugs/coordinator-93.md)). No story in the repository fills 12 s blocks |
-| T10 | What is still final after a reorg to a shorter branch is delivered in time | README P5, signer.md | T1 fails while the branch regrows | X1 |  | Held: `regrowth`, after [signer-16](bugs/signer-16.md) |
-| T11 | On a chain that makes no empty blocks, a lone transfer is delivered, a forgery is convicted and the runbook can be followed | chains.md, coordinator.md, monitor.md, recovery.md | one of them waits for a block that nobody makes |  |  | Not from outside: the stand-in ledgers always make blocks. See `TestRealChains` and `lab/e2e` |
-| T12 | A coordinator offers no more than `max_fee_gwei`, and spends nothing while the inbox refuses every batch | coordinator.md | a transaction offers more, or batches keep reverting under a paused token |  |  | Not judged from outside: the record lacks its transactions. See the simulation. For wasted gas see [coordinator-54](bugs/coordinator-54.md) |
-| T13 | A tip that full blocks have raised follows the median down, and ends at a block with room or after 16. One node of three does not set it, and a rival that delivers less than the traffic is outbid | coordinator.md | the tip outlasts that or follows one node, or releases fall behind such a rival |  |  | Not from outside: no story fills Ashgrove's blocks. See `internal/coordinator`. For the 16 blocks see [coordinator-72](bugs/coordinator-72.md). **Open** if the other nodes answer a second after a liar ([coordinator-91](bugs/coordinator-91.md)) |
-| T14 | Under a burst cap that a few transfers fill, a coordinator that makes way for a large release cancels the batches that it leaves over, and it avoids small batches of mints that a short delay would revert. Batches at `max_fee_gwei` do not keep a large release out block after block | CHANGELOG, coordinator.md | such a batch reverts, or that release waits |  |  | Not judged from outside: the record lacks its transactions. See the test of [coordinator-96](bugs/coordinator-96.md). **Open** for the batches that are left over, since that fix was undone ([coordinator-95](bugs/coordinator-95.md)), and near `max_fee_gwei` with restarts, missed slots or lost sends ([coordinator-103](bugs/coordinator-103.md), [coordinator-104](bugs/coordinator-104.md)) |
-
-### Failing nodes
-
-| ID | Promise | Made in | False if | Limits | Before | Now |
-| --- | --- | --- | --- | --- | --- | --- |
-| N1 | A kill, pause, cut or restart costs time, and never a right answer | the brief | any reply during a fault is false | X8 X10 X20 | **Broken** (F1, F2, F3) | Held in every story. Fixed for a lone node that has just been cut off ([outside-5](bugs/outside-5.md), [api-27](bugs/api-27.md)) |
-| N2 | A node on an old or empty disk catches up before it answers or votes | the brief, ledgers.md | its first height is below what had been published | X11 | Held | Held: `outages`, and `partitions` for a folder restored in place |
-| N3 | No published block is lost, and nodes agree | the brief, ledgers.md | a block is gone with no reorg ordered |  | Held | Held in every story |
-| N4 | No accepted transaction is lost | the brief, ledgers.md | one that was sent once and accepted is in no block | X12 | **Broken** (F4) | Held in every story, with all validators killed in `outages`, `partitions` and `peak` |
-| N5 | Blocks resume within 5 s of losing a validator. With two out, nothing is accepted | ledgers.md | the gap is longer, or a reply in the outage accepts one |  | Held | Held in every story. One costly transaction, which no story sends, has a test of its own ([ledgers-4](bugs/ledgers-4.md), [ledgers-15](bugs/ledgers-15.md)) |
-| N6 | A bad config, disk or peer makes a process exit or abstain, with its data intact | ledgers.md, signer.md | it panics, or the data is gone |  | Not checked | Held for a folder in use and a damaged record: `debts`. Not from outside: a full disk needs a file system of its own, and a bad peer the ledger's wire format. See the packages' tests |
-| N7 | One wrong clock stops no ledger and no signer. Published blocks and a signer's record outlast a loss of power | ledgers.md, signer.md | blocks or signatures stop, or something synced is gone |  |  | Not from outside: one machine has one clock, and SIGKILL keeps the page cache. See `lab/ledger` and `internal/signer` |
-| N8 | A replica or a command fails to answer only for a cause that its manual names. One node of three that is lost or lies is none | api.md, client.md, audit.md | there is a 503, a "cannot tell", or a wait of over an Ashgrove block and 6 s, with no such cause in the last 5 s |  |  | **Broken** at e7ea31b ([outside-6](bugs/outside-6.md)). Broken again beside a hung node, and fixed ([outside-9](bugs/outside-9.md)). Held from 3ee843f to 0656612, within X26 and X28. **Broken** at 8511a00 in [the last run](#the-last-runs), and fixed ([outside-24](bugs/outside-24.md), [outside-25](bugs/outside-25.md)). The wait of [clients-79](bugs/clients-79.md) is fixed ([clients-89](bugs/clients-89.md)), and so is one after restarted signers are back ([outside-26](bugs/outside-26.md)). At 45899b9 it held but for a cause that the judge did not know ([checks-14](bugs/checks-14.md)). Judged in every story but `move`, with near nodes, and with 3 s more while one hangs. Fixed beside one late node ([outside-15](bugs/outside-15.md)), and beside one that lies with true blocks ([api-75](bugs/api-75.md)) |
-| N9 | One node of three cannot omit, invent or alter anything in an answer | SECURITY, api.md, client.md, audit.md | a status, balance, quote or verdict follows the liar, or an order is called sent | X25 |  | **Broken** at e7ea31b ([rpc-5](bugs/rpc-5.md)). Held since: `deceit` |
-| N10 | A transaction that a ledger refuses is never included, and one that a reorg dropped never returns | ledgers.md | it is in a block |  |  | Held for dropped ones in every story. The wallets offer a refused one again, so for those see `lab/ledger` |
-| N11 | A peer's invalid block changes nothing on a node. A reorg that is ordered again under its key happens once, and a halt outlasts restarts | ledgers.md | a node takes such a block, there is a second reorg, or a halted ledger makes a block |  |  | A second reorg would break N3, which held in every story. For the rest see `lab/ledger` |
-
-### Signers
-
-| ID | Promise | Made in | False if | Limits | Before | Now |
-| --- | --- | --- | --- | --- | --- | --- |
-| S1 | A signer signs only what is final on its own node | the brief, signer.md | a checkpoint that it serves is false or early |  | Held | Held in the stories without an incident |
-| S2 | It halts on a too-deep reorg and only then, stays so, and takes up the repair | signer.md | its feed's state does not match the reorgs | X13 | Held | Held: `upheaval`, and no false halt in any other |
-| S3 | `signing` means caught up. After a wipe it signs the same checkpoints | the brief, signer.md | its feed's height is behind the ledger's | X5 | **Broken** (A14) | Held after each restart and wipe. **Broken** at 7e2611e after a freeze of 40 s, and fixed ([outside-4](bugs/outside-4.md), [outside-11](bugs/outside-11.md)). Held since: `blackout` |
-| S4 | It serves a checkpoint until that is settled. It has no peers, and its feed leaks no paths | signer.md | a feed has a gap | X24 | Held in part | Serving held, in `peak` too after [outside-2](bugs/outside-2.md). A client cannot see the rest. Fixed for recent heights whose state timed out ([outside-8](bugs/outside-8.md)) |
-| S5 | Lane checkpoints are true and final, and none that is needed is left out | signer.md | one is false, early or missing |  |  | Held in the stories without an incident |
-| S6 | It abstains only for a cause that its manual names, and resumes by itself | signer.md | a feed abstains 10 s after the last such cause |  |  | Held in every story without an incident. **Broken** at f22fcdc for a far signer after a reorg, and fixed ([outside-18](bugs/outside-18.md)) |
-| S7 | It signs a deposit only once its Brindle node is within about 10 s of the block that made the deposit final | signer.md | a feed has one sooner |  |  | Not judged from outside. See `internal/signer` |
-| S8 | Signers whose nodes report different tags still share a checkpoint. One whose tag goes back abstains until it returns | signer.md | nothing is delivered while three have tagged it, or the signer halts |  |  | Not judged from outside: the three honest signers of `tags` see one tag. See `internal/signer` |
-| S9 | It reads only its own node of each ledger, and never falls back to another. A feed's `head` is the newest block that this node has given it | SECURITY, signer.md | it signs from another node, or gives another head |  |  | Not judged from outside. See `internal/signer` |
-
-### Monitor, audit and recovery
-
-| ID | Promise | Made in | False if | Limits | Before | Now |
-| --- | --- | --- | --- | --- | --- | --- |
-| W1 | The monitor pauses both ledgers on a forgery, a deep reorg or a shortfall, also after a wipe | the brief, monitor.md | one of them is not paused | X14 X21 | Held | Held: `theft`, `upheaval`, `relapse`. **Open** for some true entries delivered early in its absence ([monitor-15](bugs/monitor-15.md)). **Open** for the second ledger in two cases around its resume ([monitor-63](bugs/monitor-63.md), [monitor-75](bugs/monitor-75.md)). Not from outside: a shortfall, an old bridge and a thief who fills blocks. See `internal/monitor` |
-| W2 | It does not pause an honest bridge | monitor.md | there is a pause with no incident | X15 | Held | Held in every story, with shorter branches and catch-ups in `flood` |
-| W3 | It alerts with evidence until the alert is taken, and a resumed incident stays closed | monitor.md | a webhook's record lacks one |  | Held | Held: `theft`, `upheaval`. Only `incident` and `change_scheduled` are judged. **Open**: the monitor can undo the first of the two resumes ([monitor-63](bugs/monitor-63.md), [monitor-80](bugs/monitor-80.md)). |
-| W4 | `audit` exits 0 only if the bridge is sound, accuses nobody falsely, and names each bad transfer | audit.md | its verdict differs from the record | X20 | **Broken** (C1) | Held in every story, and through stale nodes in `partitions` and `relapse`. Only the finding `unbacked` occurs |
-| W5 | After the runbook each honest transfer has ended once, and commands can be repeated | recovery.md, admin.md | a balance is wrong after a recovery |  | Held | Held: `theft`, `upheaval`, and an interrupted repair in `relapse` |
-| W6 | A rotation and an upgrade strand nothing. `deploy` survives a crash. `doctor` names each fault. No secret is logged | admin.md, upgrade.md, deploying.md, operating.md | T1 fails during one, or a command's output is wrong |  | Not checked | A rotation held during a pause in `theft`, and under traffic in `debts`. A crash of `deploy`, a node of the wrong chain for `doctor`, and the logs held: `move`, `debts`. Not from outside: an upgrade needs two releases, and most of `doctor`'s faults real chains. See `make test-real` |
-| W7 | An admin's `--wait` returns only once the call is final, and a dropped call is sent again | admin.md | a reorg undoes a command that has exited 0, or the command hangs |  |  | Held: `relapse`. Fixed behind a load balancer that mixes branches ([rpc-36](bugs/rpc-36.md)) |
-| W8 | `deploy` refuses a chain, node or token that cannot work, before it sends anything | deploying.md, chains.md | it deploys a bridge that cannot deliver | X23 |  | Held for a node of the wrong chain, or with no tag: `move`. Not from outside: the lab has one kind of chain and token. See `make test-real` |
-| W9 | `audit --full` finds each past loss, and goes on from its saved place. A range is judged as of its last blocks | audit.md | a repaired theft is missing from the history, or a verdict is of other blocks |  |  | The history held: `debts`. Not from outside: the stories' ledgers are too short to interrupt a replay. See `internal/audit` |
-| W10 | The pause outbids a thief, fits a node's fee cap, and is sent again until it is final. A blind, late or dismissed monitor alerts | the brief, monitor.md | a ledger runs on after a finding, or no alert comes | X21 |  | Held under a fee cap: `relapse`. The rest has no story yet. See `internal/monitor` and `make test-timed` |
-| W11 | An admin's files for a Safe do what the command would. A key in a hardware module stays there, and a wrong PIN is offered once | admin.md, operating.md | a file does something else, or a token is locked |  |  | Not from outside: the lab's admin is one key, and it has no module. See `make test-real` |
-| W12 | One of a monitor's three nodes can neither cause a pause nor prevent one | monitor.md, SECURITY | it does either |  |  | No story yet: the lab's monitor has one node of each ledger. See `internal/monitor` |
-| W13 | An admin's command concludes nothing from nodes that are not current, but sends a pause all the same. `resume` refuses a fault or a doubt, and `endorse` what its manual does not allow | admin.md | one reports an old state, holds back a pause, resumes or signs |  |  | The refusals held: `theft`, `upheaval`, `relapse`, `move`. For stale nodes see `lab/e2e`. Fixed for a false "done" through one ([clients-97](bugs/clients-97.md), [clients-98](bugs/clients-98.md), [clients-99](bugs/clients-99.md)). **Open** for a dropped pause that a later command replaces ([clients-96](bugs/clients-96.md)) |
-| W14 | A service that cannot do its work says why on `/readyz`, and an alert rule fires. A renewed certificate is served within a minute, and `keys new` replaces no key | operating.md, alerts.md, coordinator.md | one is ready while stuck, or a key is lost |  |  | Not from outside: no Prometheus is run. See `make test-real` and the packages' tests |
-| W15 | A resume that was printed before the other ledger was robbed does not stand, even if the monitor's disk is empty. Any other holds, in either order | monitor.md, admin.md | a ledger runs 5 s after such a resume and the monitor's return | X21 |  | Held: `slips`. Fixed for a loss on a ledger that was paused already ([monitor-34](bugs/monitor-34.md)). For needless pauses see W3 |
-| W16 | The audit finds what a wrong repair has struck or passed over, and the next plan makes it good once. `repair --check` passes only the plan, and under a doubt the commands refuse | audit.md, recovery.md | such a bridge is called sound, or a transfer then ends twice or never |  |  | Held for one altered repair and a forced resume: `slips`. For doubts and restorations see `internal/repair`, and [recovery-71](bugs/recovery-71.md), which is fixed |
-| W17 | A theft under a tag or a halted source takes no more than SECURITY.md's table says. The monitor pauses for true entries that come early, and at `max_unverified` | SECURITY, monitor.md | more is taken, or there is no pause | X14 X21 |  | Held for a forgery under a tag: `move`, `tags`. For the rest see `TestLossWhileFinalityIsHalfAnHourAway`. **Open** in its absence ([monitor-15](bugs/monitor-15.md)) |
-| W18 | During a move, the monitors pause for a loss in the handover and for a handover with transfers under way, and alert of an outflow from a waiting Vault | monitor.md | one of them goes unnoticed |  |  | Not from outside: the lab's dollar cannot take from a Vault. See `internal/monitor` |
-| W19 | A resume accepts only the damage that it names: no greater shortfall, and no forgery unless it was forced | monitor.md, admin.md | a ledger runs on with more |  |  | Not from outside: the lab's dollar cannot take from a Vault. See `internal/monitor`. For a forgery see W15 |
-| W20 | The default audit matches every repaired incident, so it finds a wrong repair however many have followed. A plan takes a repeated payout off a sum that it gives back | audit.md, recovery.md | such a bridge is called sound, or a creditor is paid twice |  |  | Not judged from outside: no story has a wrong repair that the next one leaves standing. See `internal/repair`, and [recovery-74](bugs/recovery-74.md). Fixed for no verdict through a pruned node during a move ([recovery-78](bugs/recovery-78.md)) |
-| W21 | A resume's calldata is the same until either end is paused, resumed or repaired, or the shortfall changes. A forced one prints the shortfall that it names, rounded up by under 1%. `resume --wait` stops if a reorg replaces the other's pause | admin.md, monitor.md | it changes otherwise, names more, or is sent again after that reorg |  |  | **Open**: [monitor-84](bugs/monitor-84.md). Not judged from outside. See `internal/admin` and `lab/e2e` |
-| W22 | Without three signers' time, `admin --send` says that nothing is to do only once a transaction of its own is in a block | admin.md | it says so of an earlier state |  |  | Not from outside: one machine has one clock. See the tests of [clients-24](bugs/clients-24.md), which is **open** without `--send` |
-| W23 | A finding stays open until the admin resumes, even if its block is orphaned. A monitor whose node lags, or whose disk is old, cannot undo a resume. One whose disk is full goes on pausing | monitor.md | a ledger runs on without a resume, or an answered finding pauses it again |  |  | Not judged from outside. See `internal/monitor`. **Open** for a loss that the surplus covers ([monitor-63](bugs/monitor-63.md)) |
-| W24 | A node that leaves out a log gets no verdict from the audit. `--full` counts the blocks that it could not prove or read. During a move, either deployment file gives the same totals | audit.md | a verdict rests on part of the logs, a history passes for whole, or the totals differ |  |  | Not judged from outside. See `internal/audit` |
-| W25 | An admin's command does only what is missing from its goal. The signers can withhold its status, and never a call. `doctor` changes nothing, and `endorse` sends nothing | admin.md, operating.md | a call is made twice or held back, or one of those two changes a ledger |  |  | Repeated commands held: `theft`, `upheaval`. The rest is not judged from outside. **Open** for a call that loses its nonce ([clients-87](bugs/clients-87.md), [clients-91](bugs/clients-91.md)), and for a pause whose block and event the nodes withhold ([clients-88](bugs/clients-88.md)) |
-| W26 | With a list of signers, the audit and the admin wait until their nodes are as high as three of those, or for 30 s. That never delays a pause or a cancellation. A call is sent with another nonce only once the blocks show that its own was taken | audit.md, admin.md | a verdict of lower blocks comes sooner, a pause waits for the signers, or a call is made twice |  |  | Not judged from outside. See the tests of [clients-72](bugs/clients-72.md) and [clients-66](bugs/clients-66.md) |
-| W27 | A lost reply to a fee bump makes no call twice. A pause or a cancellation is found by its own event too, and waits only 1 s for that. The command names a copy that may still be carried out, and ends if a state that its search needs is missing for a minute | admin.md, performance.md, CHANGELOG | a call is made twice after such a reply or event, a running command does not name a copy, or it waits for ever |  |  | Not judged from outside. See the tests of [clients-92](bugs/clients-92.md) and [clients-94](bugs/clients-94.md). **Open** as W25 is |
-| W28 | `resume --force` checks for up to 10 s that the other ledger has consumed only true entries, and says if it could not show that. If it could, the monitor does not take that resume to answer a later forgery | admin.md, monitor.md | it calls false cursors true, hides that it could not tell, or the ledger runs on after such a forgery | X32 |  | Not judged from outside. **Open** for a monitor that never saw the pause ([monitor-75](bugs/monitor-75.md)) |
-| W29 | No earlier command's receipt passes for a call's, and a transaction that only one node took makes no call twice. A command says when it replaces another's transaction with an empty one | admin.md, CHANGELOG | it says "done" on such a receipt, makes that call twice, or replaces one in silence |  |  | Not judged from outside. See the tests of [clients-95](bugs/clients-95.md) and [clients-97](bugs/clients-97.md). What it replaces can be a pause, which is **open** ([clients-96](bugs/clients-96.md)) |
-
-### Governance and moving
-
-| ID | Promise | Made in | False if | Limits | Before | Now |
-| --- | --- | --- | --- | --- | --- | --- |
-| G1 | The guardian can cancel any scheduled change, and do nothing else | SECURITY, IGovernance | a cancelled change can be made, or another of its calls passes |  |  | Held: `changes`, `outages` |
-| G2 | Each scheduled change shows in the API and in an alert | api.md, monitor.md | a list differs from its block's events, or no alert comes |  |  | Held: `changes` |
-| G3 | A resume ends only the pause that it names | admin.md, IControls | an old one passes |  |  | Held: `outages` |
-| G4 | A quorum of signers can replace a stolen admin or a rogue guardian, and opposite proposals block each other | SECURITY, roles.md | a role is taken over, or cannot be won back | X4 |  | Held for a stolen admin, against a counter-proposal: `debts`. For a rogue guardian see the drills in `lab/e2e` |
-| G5 | New confirmations apply to later blocks only, and services take up new settings with no restart | admin.md, signer.md, monitor.md | a signature, credit or status follows another block's rule |  |  | Held: `changes` |
-| G6 | A move to a successor needs both ends drained, and keeps the token, backing, debts, references and spent caps | upgrade.md, IEndpoint | one of them is lost, or the monitor or the audit misses a loss |  |  | Held: `move`. For a loss in the handover itself see `Handover.t.sol` and `internal/monitor` |
-| G7 | Under a finality tag, nothing is delivered before its block has the tag, and a thief gets no more time | deploying.md, SECURITY | a credit precedes the tag, or a theft is paused later | X1 X21 |  | Held: `move`, where a proxy supplies the tag, and all nodes show the same one. For tags that differ see `internal/signer` and the simulation |
-| G8 | A scheduled change waits out the timelock and lapses 14 days later. At most 64 are pending, and one call cancels them all | SECURITY, admin.md | one is made early or late, or survives `cancelAll` |  |  | Held with the clock moved, and for `cancelAll`: `outages`, `changes`. For the 64 see `contracts/test` |
-| G9 | A closed end never reopens, and can be repaired. A repair never waits for a retired end, and what that leaves behind is named | upgrade.md | a transfer passes after the closing, or a move cannot be finished |  |  | The closing held: `move`, `tags`. No story has an incident during a move. See `internal/repair` and the drills |
-| G10 | The deployer's key gets no power, no key holds two roles, and an endorsement is good for one proposal | deploying.md, SECURITY, roles.md | such a call passes |  |  | Not judged from outside. See `contracts/test` |
-
-### Clients: the command line, Go and the SDK
-
-| ID | Promise | Made in | False if | Limits | Before | Now |
-| --- | --- | --- | --- | --- | --- | --- |
-| K1 | One reference pays once, whatever is killed or repeated | client.md, sdk.md | there are two debits under one reference | X16 | Held | Held: `outages`, `theft`, and the advice to retry in `partitions` |
-| K2 | Trying again is always safe | the web app | the same, by any route | X16 | **Broken** (A9) | Held for the command and the SDK: `changes`. Not from outside: no browser is run. See `lab/e2e` |
-| K3 | A batch is sent once, and a retry names its transaction | client.md, sdk.md | there are two debits, or a paid batch is called unsent |  | **Broken** (A10) | Held: `changes`. |
-| K4 | Exit code 0 with `--wait` means that the recipient has it, 2 that nothing was sent, and 1 "run it again". `--final` holds | client.md | the code differs from the ledgers |  | Held | Held: `outages`, and for equal payments in `partitions` and `relapse`. Fixed behind a load balancer that mixes branches ([rpc-36](bugs/rpc-36.md)), also after a very long reorg under a tag ([rpc-37](bugs/rpc-37.md)), and in the SDK ([rpc-46](bugs/rpc-46.md)) |
-| K5 | A stage says where the money is, and a reason what it waits for | client.md | it was not so at any time during the call | X8 X17 X20 | **Broken** (F1) | Held in every story, in `flood` too after [outside-1](bugs/outside-1.md). For `signing` and `ready` see K16. Fixed for a slow clock that the nodes share, while the signers are out of reach ([clients-24](bugs/clients-24.md)), and for an idle ledger's nodes that are cut off ([clients-28](bugs/clients-28.md)). Both now say that they cannot tell. **Broken** for a burn whose debt was struck by hand, and fixed ([outside-16](bugs/outside-16.md), [clients-70](bugs/clients-70.md)). If a forgery may have made it good, neither the client nor the API tells ([clients-71](bugs/clients-71.md)). Fixed in the API if a successor struck it, or an inherited forgery beside it ([api-98](bugs/api-98.md), [api-107](bugs/api-107.md)). The API now follows that, or says that it cannot tell ([api-87](bugs/api-87.md), [api-97](bugs/api-97.md)). Also **broken** for the refunds of surplus copies ([clients-74](bugs/clients-74.md)), and after two strikes by hand and a forgery ([api-88](bugs/api-88.md)). Both are fixed by withholding the answer. Events now say `unknown` ([api-102](bugs/api-102.md)). Fixed for a debt that was paid or struck in part ([api-108](bugs/api-108.md), [api-110](bugs/api-110.md), [clients-103](bugs/clients-103.md)). Fixed in the API for a burn of which a part was restored ([api-113](bugs/api-113.md), [api-119](bugs/api-119.md)). **Open:** [api-111](bugs/api-111.md) |
-| K6 | "Has moved no money" is said only if it is true | client.md | it is said of a transfer that is in a block | X8 | **Broken** (F2) | Held in the stories without an incident, and through stale nodes in `partitions`. Fixed for a slow clock with nodes that lag by as much ([clients-24](bugs/clients-24.md)), and for a transaction that sent nothing on a replaced branch ([clients-34](bugs/clients-34.md)). Fixed behind most load balancers ([rpc-40](bugs/rpc-40.md)), but **open** for one that chooses by the hash ([rpc-45](bugs/rpc-45.md)) |
-| K7 | `balance` and quotes are of the newest blocks, and a refused order sends nothing | client.md | they differ from the ledgers | X8 X20 | **Broken** (F1) | Held: `partitions` and `deceit`, and `debts` for refusals. Fixed for the SDK beside a node that has just been cut off ([sdk-26](bugs/sdk-26.md)). Fixed for the SDK with a slow clock, and on a ledger that idles ([clients-24](bugs/clients-24.md), [clients-28](bugs/clients-28.md)). Fixed for the SDK's refusal of a recipient behind a load balancer ([sdk-58](bugs/sdk-58.md)). Fixed there for a finality tag ([sdk-59](bugs/sdk-59.md)) |
-| K8 | A reference pays once across paths: single, batched and gasless, from Go or TypeScript, at the same time, and after a move | client.md, sdk.md, IReferences | there are two debits, or a client names another payment | X16 |  | Held: `changes`, `outages`. After a move: `move` |
-| K9 | A `voided` transfer says who got the money, and in which delivery | client.md | the token's events say otherwise | X3 |  | Held: `theft`. Only the outcome `paid` occurs |
-| K10 | Smart accounts and a dollar without EIP-3009 can use every way of sending. A deposit that would expire in the queue is refused | client.md, sdk.md | one of them fails, or locks money only to refund it |  |  | Not from outside: it has only plain keys and one token. See `lab/e2e` and `make test-real` |
-| K11 | The Go client registers no HTTP handler. `trestle` links none of the lab, and has no switch to misbehave | README, client.md | the binary has one |  |  | Not from outside: it is about the code. See `TestLinksNothingFromTheLab` |
-| K12 | A retry pays if no earlier run has, whatever the fees have done since | client.md, sdk.md | it waits behind an earlier run's transaction |  |  | Held for a single payment: `fees`. **Broken** at 7e2611e behind a batch under a fee cap, and fixed ([outside-10](bugs/outside-10.md)). **Open** on a node that hides its pool, if the retry does not have the earlier hash ([clients-13](bugs/clients-13.md), [sdk-4](bugs/sdk-4.md)). Fixed for a listed node that refuses every transaction ([clients-77](bugs/clients-77.md)) |
-| K13 | An amount is never rounded, and a mistake in the command line does nothing | client.md, sdk.md | another amount is sent, or the exit code is not 2 or 64 |  |  | Held for the command: `debts` |
-| K14 | The SDK takes no end from a replica that is behind, and waits only for its caller's transfers. The web app keeps each open order through a crash | sdk.md, web.md | it reports an old or another's end, or a retry gets a new reference |  |  | Not from outside: the SDK is run only to send, and no browser is. See `sdk/test` and `TestInABrowser` |
-| K15 | An answer that is not final rests on blocks that were made after the question | client.md | a status lacks a block that a node had shown before it was asked |  |  | Held for `status` in every story without an incident. Balances, quotes and audits are still allowed 5 s. **Broken** at f22fcdc through nodes that lag by under 3 s, in `denials`, and fixed ([outside-19](bugs/outside-19.md)). Still **broken** on a ledger that stamps ahead, if the signers' nodes lag too ([clients-72](bugs/clients-72.md)). Signers that restart broke it too, which is fixed ([clients-69](bugs/clients-69.md)) |
-| K16 | `ready` means that a quorum has signed, and `signing` that the feeds within reach show none | client.md, api.md | it is `ready` with no quorum up since its finality, or `signing` 5 s after three feeds served it |  |  | Held in every story without an incident, and with no signer up in `blackout` |
-| K17 | A client offers no more than `max_fee_gwei`, and fits a node's fee cap. A sponsor loses at most three reverts and ten nonces in a call | client.md, sdk.md | it pays more, or a payment that could pay the base fee is not sent |  |  | Payments, a batch of 500 and `relay` fitted the cap: `fees`. The limits themselves rest on `client` and `lab/e2e` |
-| K18 | `Pay` sends again what a reorg drops. A wait for a transaction that has reverted or is gone ends with an error, and a call that has sent something is never "refused" | client.md, sdk.md | it waits for ever, or exits 2 after sending |  |  | Held for the command: `partitions`. For the rest see `client` and `sdk/test` |
-| K19 | A payment is refused if either end is paused or closed, or its recipient is blocked or a contract of the bridge | client.md, sdk.md | it is sent |  |  | Held in part: `debts`. For the rest see `lab/e2e`. Fixed for a contract that pays its own address, in the SDK through a node that lags ([clients-81](bugs/clients-81.md)) and in the Go client ([clients-82](bugs/clients-82.md)) |
-| K20 | A payment, and the status of a transfer that is final and not owed, need no signer. A payment whose stage cannot be told exits 0, with an empty `stage`, and `status --wait` goes on | client.md | one of them fails only because no signer is up |  |  | Held for payments and final statuses: `blackout`. For the rest see `client` and `lab/e2e` |
-| K21 | Without the time from three signers, or on an idle ledger without a new block, the client and the SDK cannot tell, and give no older answer instead | client.md, sdk.md | a balance, a refusal or a stage that is not final is given without them | X26 |  | No rule of the judge looks for it, but one record of `blackout` was read and had no such answer. The stand-in ledgers never idle. See the tests of [clients-24](bugs/clients-24.md) and [clients-28](bugs/clients-28.md) |
-| K22 | An HTTP URL may be a load balancer, whose nodes lag or are on other branches | client.md | an answer through one is false | X27 |  | Not from outside: no story has a load balancer. See the tests of [rpc-37](bugs/rpc-37.md) and [rpc-40](bugs/rpc-40.md). **Open** for one that chooses by the hash ([rpc-45](bugs/rpc-45.md)) |
-| K23 | An answer that is not final rests on blocks as high as three of the signers' own | client.md | it rests on a lower one, though three signers gave their heads | X30 |  | Not from outside: no story's ledger stamps ahead. See the tests of [clients-69](bugs/clients-69.md) and [clients-72](bugs/clients-72.md), which is **open** for what the signers cannot show |
-| K24 | Where the ledgers do not show which transfer an end belongs to, the client cannot tell, and does not guess: an equal transfer that lacks its confirmations, a struck debt beside a forgery, surplus copies of a deposit, and a successor's payment of an inherited debt | client.md | it gives a stage or a denial in such a case | X31 |  | Not judged from outside. See the tests of [clients-71](bugs/clients-71.md), [clients-74](bugs/clients-74.md) and [rpc-61](bugs/rpc-61.md) |
-| K25 | A contract can pay its own address through a client only if it has code on both ledgers, and through the web app never | client.md, sdk.md, web.md | such a payment is sent |  |  | Not from outside: it has only plain keys. See the test of [clients-80](bugs/clients-80.md). Fixed through a node that lags ([clients-81](bugs/clients-81.md)) |
-| K26 | A client raises the fee only of a client's call or approval, and `relay` replaces nothing that its key has waiting. Losing `SentDir` makes nothing be paid twice | client.md, sdk.md | another transaction of the account is replaced, or there are two debits |  |  | Not judged from outside. See `client` and `sdk/test` |
-| K27 | A reference that has paid something else is refused only once that payment is final. A batch that is paid in part is refused, and names those orders. A batch voids its sender's unused authorizations | client.md, sdk.md | a reorg can free a reference that was refused, such a batch is sent, or such an authorization passes |  |  | Not judged from outside as a whole. See `lab/e2e` |
-| K28 | If fewer than three signers have a head, the client cannot tell after 30 s. The SDK waits for their head, or for 30 s of blocks, and refuses a deposit for a late tag only through a WebSocket | client.md, sdk.md | either waits for ever, or a refusal rests on a node that lags | X30 |  | Not judged from outside. See the tests of [clients-79](bugs/clients-79.md), [clients-72](bugs/clients-72.md) and [sdk-59](bugs/sdk-59.md) |
-| K29 | A key can pay its own address through the SDK and the web app. If it has never sent a transaction on that ledger, it first signs one message that moves no money, and may take its time. One that cannot sign is told to send any transaction first. An EIP-7702 account of viem's counts as a key before its delegation, and so does any whose delegation one node shows. No wallet is called a contract unless its code was seen | sdk.md, web.md, CHANGELOG | such a key is refused or not told what to do, or that signature can move money |  |  | Not judged from outside. See the tests of [sdk-62](bugs/sdk-62.md), [sdk-63](bugs/sdk-63.md), [sdk-64](bugs/sdk-64.md), [sdk-65](bugs/sdk-65.md) and [sdk-66](bugs/sdk-66.md) |
-| K30 | Before a client offers again a payment that it knows only by its hash, it checks that no node holds a replacement. It waits while two nodes give no pending nonce, unless both are down, which a node at its rate limit is not | CHANGELOG, performance.md | a payment that a wallet has replaced is put back then |  |  | Not judged from outside. See the test of [checks-11](bugs/checks-11.md). **Open** if two nodes drop the reads and then take the offer ([sdk-69](bugs/sdk-69.md)) |
-
-### The API and the web app
-
-| ID | Promise | Made in | False if | Limits | Before | Now |
-| --- | --- | --- | --- | --- | --- | --- |
-| Q1 | An answer was true at `as_of`, and `final` is never early | api.md | the ledgers at those blocks say otherwise | X18 | **Broken** (F8) | Held in the stories without an incident. What one lying node could misreport, and a true refund during and after a repair, are fixed ([api-24](bugs/api-24.md), [api-25](bugs/api-25.md), [api-30](bugs/api-30.md), [api-31](bugs/api-31.md)). So is a tag of another branch behind a load balancer ([api-52](bugs/api-52.md)). **Broken** on a lost branch, and fixed ([outside-21](bugs/outside-21.md)). Also fixed for a reorg that is deeper than the confirmations ([api-96](bugs/api-96.md)), and if the lost branch has a block that is stamped after the delivery ([api-100](bugs/api-100.md)), even if signers then lie or halt, or are not listed ([api-115](bugs/api-115.md), [api-116](bugs/api-116.md), [api-117](bugs/api-117.md)), or are rotated out or in ([api-112](bugs/api-112.md), [api-118](bugs/api-118.md)). **Open:** [api-114](bugs/api-114.md) |
-| Q2 | A 404 or an empty list is never lag | api.md | one is given for a transfer that is in a block | X10 | **Broken** (F3) | Held: `outages`, and on the small side of a partition in `partitions`. Fixed for a replica that is cut off with all its nodes ([api-27](bugs/api-27.md)), and after two reorgs ([api-29](bugs/api-29.md)). Fixed for a clock that is set during the request ([api-106](bugs/api-106.md)) |
-| Q3 | A replica says `behind` when it is, and 503 after a start until it has caught up | the brief, api.md | `as_of` is older than that allows | X10 | Held | Held in the stories without an incident. Fixed for a replica that is cut off with its only node ([api-27](bugs/api-27.md)) |
-| Q4 | A transfer is found by its transaction or its delivery's. Lists are whole and in order | api.md, web.md | a hash or a page misses it | X18 | **Broken** (A13, F6) | Held in the stories without an incident. A lie about a hash or a reference is now outvoted ([api-24](bugs/api-24.md)) |
-| Q5 | A resumed stream misses nothing and voids what a reorg undid, and a repeat keeps its `id` | api.md | a transfer cannot be rebuilt from the events | X19 | **Broken** (A11, F5) | Held: `outages`, `partitions` |
-| Q6 | Webhooks are signed, in order, and sent at least once | api.md | a receiver's record says otherwise |  | Held | Held: `outages`, `partitions` |
-| Q7 | `expected_at` and `wait_s` are absent when they cannot be foreseen | api.md | they slide while nothing moves |  | **Broken** (A8) | Held for a stall: `changes` |
-| Q8 | The reserves are the ledgers', and `unmatched` without `behind` is a forgery | openapi.json | they differ from the blocks |  | Held | The totals held in the stories without an incident. So did `unmatched`, which was zero unless `behind`. A lie about them is now outvoted ([api-24](bugs/api-24.md)) |
-| Q9 | The status page says that all is well only if it is, and a pause shows on every page | web.md | it is green while transfers are stuck |  | **Broken** (A8) | Not from outside: no browser is run. What the page reads is Q12. See `TestInABrowser` |
-| Q10 | A forgery is `repair` and never `minted`, and signatures are verified | api.md | a displaced transfer is called paid |  | Held | Held: `theft` |
-| Q11 | Look-ups have a p99 under 50 ms, and one client cannot take all the streams | api.md | they take longer, or others are shut out |  | Not checked | The streams held: `debts`. Not from outside: the 50 ms, since the check's own load would be measured too. See `trestle-lab lookups` and `internal/api` |
-| Q12 | `health` is `paused` exactly during a pause, never `ok` once a final transfer has waited 30 s, and `stalled` after 60 s that no cap explains | api.md | it differs from the ledgers |  |  | Held in every story, in `partitions` too after [outside-3](bugs/outside-3.md). Fixed for a replica that is cut off with its only node ([api-27](bugs/api-27.md)). Fixed for a false `stalled` on a ledger that idles ([api-40](bugs/api-40.md), [api-43](bugs/api-43.md)), beside signers that lag ([api-45](bugs/api-45.md), [api-64](bugs/api-64.md)), and for a tag that cannot be read ([api-46](bugs/api-46.md)). **Open** while the destination makes no blocks, and most signers are not heard at its last one or are cut off with the replica ([api-38](bugs/api-38.md)) |
-| Q13 | A receiver that follows the manual, fed by both replicas, ends with every true event and no false one | api.md | one is missing or false after reorgs, kills and wipes |  |  | Held: `outages`, `partitions`. Fixed for a debt that was struck by hand ([api-102](bugs/api-102.md)) |
-| Q14 | Nothing that the API answers can change what a wallet signs | SECURITY, web.md | an altered reply redirects money |  |  | Not from outside: no browser is run. See `web/test` |
-| Q15 | A wrong request gets a 4xx that says what to do, and never a wider search | api.md | an unknown parameter is ignored |  |  | Held for an unknown parameter: `debts` |
-| Q16 | An answer is exactly that of the blocks in `as_of`, and lacks no transfer of a block stamped before `as_of.time` | api.md | a stage or a count of confirmations is of another block |  |  | Held for look-ups of a transaction or an ID in the stories without an incident. **Broken** once in `outages`, by a replica that was behind on a lost branch, and fixed ([outside-21](bugs/outside-21.md)). Also fixed for a reorg that is deeper than the confirmations ([api-96](bugs/api-96.md)), and if the lost branch has a block that is stamped after the delivery ([api-100](bugs/api-100.md)), even if signers then lie or halt, or are not listed ([api-115](bugs/api-115.md), [api-116](bugs/api-116.md), [api-117](bugs/api-117.md)) |
-| Q17 | The `reason` of the health is the first that applies. It is never `ok` without a signer to spare | api.md | it is `ok` with two signers out, or `stale` of a current replica and running ledgers |  |  | Held in every story without an incident, and `quorum` in `blackout`. `stale` is allowed for a second after a replica starts. The order of the other reasons is not judged. **Broken** by `quorum` just after a start, and fixed ([outside-17](bugs/outside-17.md)) |
-| Q18 | A replica's crash loses nothing, and an index that is old or empty is rebuilt | api.md | an answer or an event is missing afterwards |  |  | Held for SQLite: `outages`. For PostgreSQL see `internal/index` |
-| Q19 | Under a tag, stages, `final` and the health follow the tag of most nodes. A tag that stops is not a stall, and a restart hides none | api.md, deploying.md, client.md | an answer follows one node's tag, or is `ok` 30 s after a waiting transfer got the tag |  |  | Held: `tags` |
-| Q20 | A list that a reorg has moved is a 410. An event of a delivery waits for its source. A live stream is never silent for 15 s, and one client cannot use up the denials or `node_rate` | api.md | a page skips a transfer, a forgery is announced, or others are shut out |  |  | Not judged from outside. See `internal/api` |
-| Q21 | `time` in `/v1/status` is the present, and is absent unless three signers have given theirs in the last 10 s | api.md, openapi.json | it is of another time, or is given 10 s after the third signer was lost |  |  | Not judged from outside. See `internal/api` |
-| Q22 | A retired bridge's API sees a successor pay an inherited debt, and calls `voided` what that payment falls short by. `signers` is a 503 until each has been tried | api.md | an unpaid payout is called released, or an untried signer unreachable |  |  | Not judged from outside. See `internal/api`. Fixed after a repair by hand on the successor ([api-87](bugs/api-87.md), [api-97](bugs/api-97.md)), also if its own debts make up the sum ([api-98](bugs/api-98.md)). The successor's API denied that payment, which is fixed ([rpc-63](bugs/rpc-63.md)) |
-| Q23 | Where its blocks do not show what became of a transfer, a page that holds it is a 503: behind a delivery that it has not seen sent, between two repairs, and after a debt was struck. So is a successor's answer for the payment of an inherited debt | api.md | it gives a stage or a 404 in such a case | X28 X29 X31 |  | Held between two repairs: `debts`. For the rest see `internal/api`. Fixed in two cases ([api-98](bugs/api-98.md), [api-100](bugs/api-100.md)) |
-| Q24 | A replica that is behind ends its streams, and posts nothing of that ledger. A post is retried for ever, and a new receiver gets every event from the bridge's first block | api.md | it sends events while behind, or gives up on one |  |  | The retries held: `outages`, `partitions`. For the rest see `internal/api` |
-| Q25 | The web app refuses a kept reference from another account, and asks before a payment that equals an open one. While its replica is behind or out of reach, no page says "not found" | web.md | it sends such a payment unasked, or denies a transfer then |  |  | Not from outside: no browser is run. See `web/test` |
-| Q26 | `signers_head` in `/v1/status` is the third lowest of the signers' heads | api.md | it is another |  |  | Not judged from outside. See `internal/api` |
-| Q27 | No event calls a true payout `voided` because a repair struck its debt: its stage is `unknown`, and not final. A retired bridge's API sees a successor strike or restore an inherited debt | api.md | an event gives such a payout an end, or a page calls a struck one paid | X29 X31 |  | Not judged from outside. See the tests of [api-102](bugs/api-102.md) and [api-98](bugs/api-98.md) |
-| Q28 | Behind a delivery that it has not seen sent, a replica gives a waiting transfer of that lane a stage only once every signer is listed and has named a later block of its branch, or has halted on it. The repair ends those 503s too. `status`, events, the other lanes and finished transfers still answer | api.md, recovery.md | it gives one on the word of fewer, the 503s outlast the repair, or those others fail | X28 |  | That they end is judged under N8: `theft`, `debts`, `slips`. For the rest see the tests of [api-115](bugs/api-115.md) and [api-116](bugs/api-116.md). Fixed after a rotation ([api-112](bugs/api-112.md), [api-118](bugs/api-118.md)), but **open** for one that is undone unseen ([api-114](bugs/api-114.md)) |
-| Q29 | Of a debt's `final` events, that of the latest `block` counts. A reader that has yet to pass a debt's strike or payment waits there until its later restorations are final. Only events have the stage `unknown` | api.md | the latest names a wrong end, or a page has that stage | X31 |  | Not judged from outside. See the test of [api-102](bugs/api-102.md) |
-| Q30 | After a strike, neither the API nor the client calls a payout `owed` whose creditor is owed nothing, or `voided` if it may have been paid in full | api.md, client.md, CHANGELOG | either is said | X31 |  | Not judged from outside. See the tests of [api-108](bugs/api-108.md), [api-109](bugs/api-109.md) and [clients-103](bugs/clients-103.md) |
-
-### The project
-
-| ID | Promise | Made in | False if | Limits | Before | Now |
-| --- | --- | --- | --- | --- | --- | --- |
-| R1 | `make demo` and `make test` work from a fresh clone, and each known issue has a test that is expected to fail | README | one of them fails, or an issue has no test |  |  | Not from outside: it is about the repository. See `.ci/run` |
-| R2 | The measured figures can be repeated | README, performance.md | a scenario gives much worse ones |  |  | Not from outside: they need an idle machine and the lab's own load. `peak` gives an upper bound on the main one |
-| R3 | What chains.md and operating.md call tested is run by CI, and the source builds to the code that `deploy` sends | chains.md, operating.md, deploying.md | the test is missing, or the code differs |  |  | Not from outside: it is about the repository. See `make test-real` and `make check-bindings` |
-
-### Limits
-
-Each is an exception that a document makes or has made. One that the brief does not allow is a bug, and the judge does not excuse it.
-
-| ID | The documents allow | Does the brief? | Now |
-| --- | --- | --- | --- |
-| X1 | Reorgs must be shallower than the lane, and the dollar must not take from the Vault | Yes: no design avoids it | Stands |
-| X2 | A payout or refund to a blocked account is `owed`, perhaps for ever | It is a third end, and unavoidable | Stands |
-| X3 | After a repair a transfer may be `voided` | Only if it was carried out | It says who got the money (A12), or `unknown` |
-| X4 | The cap is for each ledger, so there are two a day, and the admin must be honest | The brief has one cap and no admin | Stands, as a stated assumption |
-| X5 | The three signers must be current | Only where the quorum needs a signer whose node has not seen the block | Stands that far, and since monitor-5 for deposits also where that signer's Brindle node is over 10 s behind. `peak` allows a lagging node no cost beside three others |
-| X6 | P5 needs an honest coordinator and room under the caps | Yes, but a slow one must not idle the standby | Stands |
-| X7 | The clock stops at the first delivery, though a reorg undoes it | A reorg that removes 72 s of blocks makes their deliveries that late | Stands. `peak` reports both, and the other stories count to the delivery that survived |
-| X8 | The client believes its nodes, and half of those listed may deny a transaction | No | Removed (F1, F2), but for X20 |
-| X9 | A deposit that waits an hour is refunded, good or not | Yes | Stands |
-| X10 | A node that lags by less than `max_head_age` passes for current if it is alone in reach | No | Removed (F3), but for X20 |
-| X11 | After a volume is rolled back, the operator must delete `raft/seal` | No | Removed (ledgers-2) |
-| X12 | Waiting transactions are lost if all validators go down | No | Removed (F4) |
-| X13 | A signer on an old or empty disk forgets what it signed, and any halt | With no peers it cannot get them back | Stands. It must still catch up before it signs |
-| X14 | The monitor misses early true deliveries and small losses, and wants old state after a wipe | No | Narrowed (A3, A19, monitor-5). [monitor.md](../docs/monitor.md#limits) lists what is left, and see [monitor-15](bugs/monitor-15.md) |
-| X15 | The monitor may pause after a reorg to a shorter branch | No | Removed (A5). With an empty disk it may still pause again for what the admin had accepted |
-| X16 | A batch's references are only labels, and so are those of the plain calls | No | Removed (A9, contracts-7) |
-| X17 | Just after a repair, `cap` may be said for `delivery` | No | Removed (A12) |
-| X18 | Lists show a transaction that returned and reverted as `reorged` for ever | No | Removed (F8) |
-| X19 | A stream answers 410 for a place on a branch that the replica never saw | Yes: it is an honest refusal | Stands only for final blocks |
-| X20 | With one listed node, only the age of its head shows that it is cut off | No: waiting for a new block would show it | Fixed for the client and the audit ([outside-5](bugs/outside-5.md)), and for the API ([api-27](bugs/api-27.md)) |
-| X21 | The monitor believes its own nodes, and by default does not pause while a source is halted | The caps bound the loss | Stands |
-| X22 | A full checkpoint of mints waits while the node's fee cap or the chain's blocks cannot take it | No: it is a stall | Fixed ([coordinator-11](bugs/coordinator-11.md)) |
-| X23 | `deploy` does not detect a token that rebases, or an idle chain that is busy when it is probed | It cannot see either | Stands |
-| X24 | A signer keeps only the newest 256 height checkpoints that have not been delivered | Not in words, but the newest and the lane checkpoints cover every entry of the others | Stands. The judge does not excuse it, and no story has such a backlog |
-| X25 | One node can show any hash as `pending` | An honest node may be the only one whose pool has a transaction, and `pending` says that no money has moved | Stands |
-| X26 | While three signers are out of reach, nothing is denied, and the client gives no balance, quote, refusal or stage that is not final. On a ledger that idles it gives none without a new block | Yes: it costs time, and no right answer | New with the fixes of [clients-24](bugs/clients-24.md) and [clients-28](bugs/clients-28.md). At 7e2611e those were given |
-| X27 | Over HTTP, no transaction is denied while a ledger's last 1,024 blocks are empty. Under a tag, or after the confirmations have changed, an old transfer may need a WebSocket or an archive node | Yes: it costs time, and no right answer | New with the fixes of [rpc-37](bugs/rpc-37.md) and [rpc-40](bugs/rpc-40.md). Since [rpc-54](bugs/rpc-54.md), a quiet ledger gets a denial. **Open** for transfers over 28,000 blocks old ([rpc-53](bugs/rpc-53.md), [sdk-55](bugs/sdk-55.md)) |
-| X28 | For about 90 s after a lane has delivered what its source does not have, the API's pages with an unconfirmed or reorged transfer of that lane are 503s. So are those with a `signing` or `ready` one, until the source has a later block, and until the repair whenever the source is `behind` or any signer has not borne its branch out ([api-115](bugs/api-115.md)) | Yes: it costs time, and no right answer | New with the fixes of [outside-21](bugs/outside-21.md) and [api-96](bugs/api-96.md) |
-| X29 | After a wrong repair of a successor, the retired bridge's pages with that creditor's payouts can be 503s for good | It costs an answer, and gives no wrong one | New with the fixes of [api-87](bugs/api-87.md) and [api-97](bugs/api-97.md) |
-| X30 | An answer that is not final waits until the nodes are as high as three signers. After a reorg to a shorter branch that takes about 10 s more | Yes: it costs time, and no right answer | New with the fixes of [clients-72](bugs/clients-72.md) and [clients-73](bugs/clients-73.md). It does not cover a wait after restarted signers have their heads ([outside-26](bugs/outside-26.md)) |
-| X31 | After a repair has struck a true debt, or stolen keys have delivered surplus copies of a deposit, some payouts and refunds may never have a stage | It costs an answer, and gives no wrong one | New with the fixes of [clients-71](bugs/clients-71.md), [clients-74](bugs/clients-74.md) and [api-88](bugs/api-88.md) |
-| X32 | A forced resume's calldata differs between a cosigner whose check of the cursors passed and one whose check did not | It departs from W21, and costs time | New with the narrowing of [monitor-75](bugs/monitor-75.md). Open as [monitor-84](bugs/monitor-84.md) |
-
-## An earlier run in detail
-
-This is of the first six stories, before the checks of the other five were written.
-
-**The run of all six stories at e60b482 kept all of its 131 checks, but the command failed, because the judge missed one of its 121
-planted lies.** That lie set `final` on the first mint that lacked the field. In this run that was an answer of `trestle status`, which has no
-such field, for a mint with 3 of 3 confirmations, so the planted statement was true. The lie now picks a mint that lacks confirmations. The same
-record was then judged again, without a new run, and the judge noticed it. A second reading found the new lie as strict.
-
-The run at c43c51a passed all of its 131 checks. It was the only run at that commit, and had 72,659 transfers,
-116 faults and 75 reorgs. The judge noticed all of the 121 planted lies.
-
-The run of all six before that, at f19c134, failed 3 of 115 checks, none of them on money. One failure was a bug in the API
-([what it found](#what-it-found)). The other two had one cause in the story `theft`: an honest delivery took lane 0 past the thief's
-entries in the same block, so no transfer was left to be voided. The thief now goes on until lane 0 is robbed too.
-
-The figures in the three tables are from the run at e60b482. The first table is of `outages`.
-
-| Promise | Made in | How | Covered |
-| --- | --- | --- | --- |
-| P1, P2: a transfer ends once, with the right party, and not before it is final. A refused deposit is refunded, and a blocked payout owed. A signed order is carried out once | README, IVault, IMinter | The tokens' events, in orphans too | 19,257 transfers |
-| The same, and anyone may have a debt paid | IVault | Every balance and debt, against the orders | 64 accounts on each ledger |
-| P3: every height has a cut, at which supply + in flight = backing | README | The state at every pair of heights | 2,703 cuts |
-| P4: two keys move nothing, even with one signing twice or a stranger third | README, SECURITY | `eth_call` of forgeries, which pass with a third key | 6 refused |
-| P4: three keys mint no more at once than the burst cap | SECURITY | `eth_simulateV1` of a raid | 4.5 of 100 million forged |
-| Signers and coordinators cannot govern; the monitor can only pause; the admin widens nothing without the timelock | SECURITY, IGoverned | `eth_call` from each key | 110 calls |
-| P5, at a sixth of peak and with short blocks, through every outage | README | Finality to the delivery that survived | p99: mints 6.7 s, releases 17.9 s |
-| The Minter takes one delivery a block | IMinter | No block has two. No rival is staged | 244 blocks |
-| The monitor does not pause an honest bridge | monitor.md | The state and events of every block | 403 blocks |
-| The audit accuses no honest bridge, whichever nodes it reads | audit.md | `trestle audit` during the faults | 13 verdicts |
-| No accepted transaction is lost | ledgers.md | Each is in one block, or a reorg's reply names it | 12,509 |
-| No published block is lost, and all nodes agree | ledgers.md | Each is on the last chain, or a reorg's reply names it | 403 blocks |
-| A node that starts catches up before it answers | ledgers.md | Every node's heads and receipts, against what anyone had when it started | 16,068 heads, 10,782 receipts, 214 refusals |
-| Blocks resume within 5 s of losing a validator | ledgers.md | To the next block seen | 10 losses, 2.2 s at worst |
-| With two validators out, no block is made and nothing is accepted | ledgers.md | Blocks and replies in the outage | 4 outages |
-| A signer serves only the source's own checkpoints, so never two that conflict, and none before it is final | signer.md | Checkpoints folded anew from the logs; each signature recovered | 1,515 signatures |
-| A signer does not halt for a shallow reorg, catches up before it says `signing`, and serves a checkpoint until it is settled | signer.md | Every feed | 5,984 pages |
-| A status is true: stage, reason, ID, amount, recipient, blocks, confirmations, `final`, and "no such transaction" | client.md, api.md | `trestle status` and both replicas; 5 s of staleness is allowed, or what `as_of` admits | 5,239 answers |
-| A replica says when it is behind, and its reserves are those of its blocks | api.md | `as_of`, against the ledgers | 4,239 answers |
-| `trestle deposit` may be killed and run again; exit code 0 names what paid | client.md | Each is run at least three times | 68 payments |
-
-The other stories are held to the rows above that apply to them, and add these. The last four rows are of `outages`.
-
-| Promise | Made in | How | Covered |
-| --- | --- | --- | --- |
-| P1 to P5 with two lying signers and a hostile coordinator; withholding gas causes no skip or debt | README, SECURITY | `liars`, by the rows above | 6,753 transfers; p99 5.3 s and 7.7 s |
-| Nobody can alter, reorder, repeat or omit an entry, or waste the Minter's block by leaving out a lane | IInbox, SECURITY | Each trick is simulated beside the true batch, and some are sent | 1,322 refused |
-| P4: a daily cap holds; skips and debts spend it; its last tenth is for lane 0, which no capped lane holds up | SECURITY, IInbox | Every entry consumed, summed anew | whales stopped for 64 and 45 blocks |
-| A paused dollar stops releases, and makes no debts | IVault | Every block of the pause | 12 blocks |
-| The reasons `cap`, `token`, `pause` and `repair` | client.md, api.md | Against the destination's blocks; the last two only for being said during an incident | 49, 42, 319 and 360 answers |
-| `relay` delivers a transfer and its refund | client.md | With both coordinators dead | 3 relays |
-| The monitor pauses both ledgers on a forgery or a deep reorg, alerts with evidence, and does not pause again, even when wiped | monitor.md | The blocks, and a webhook | 0.8 s and 2.8 s |
-| A pause stops everything, and replaced keys move nothing | IGoverned, SECURITY | Every block, and the thief's receipts | 235 forgeries |
-| The audit names each unbacked entry and no other, and its shortfall is the loss | audit.md | Against the tokens' events | 6 and 19 entries |
-| After the runbook each honest transfer has ended once, and the supply is exactly backed. It will not resume unrepaired or repair unbacked, and commands can be repeated | admin.md, the runbook | The tokens' events, every balance and debt | 6,560 and 5,978 transfers |
-| Signers halt on a deep reorg, stay so through a restart, and take up the repair by themselves | signer.md | Every feed | 327 halted pages |
-| A notice must age, and lapses; the threshold is a majority and at least 3; only the admin resumes; an entry must fit its lane; a spent cap stays so for a day; a deposit expires and a burn does not; a blocked or emptied Vault stops delivery; a relayer can change nothing | IGoverned, IInbox, IVault, IMinter | `eth_simulateV1` with the clock moved, each refusal beside a call that passes | 82 trials in all |
-| A stream that is resumed on either replica misses nothing, voids what a reorg undid, and says `final` no sooner than it is | api.md | A client that hangs up every few seconds, through the faults | 59,358 events, 33 resumptions |
-| Webhooks are signed, true, and repeated until taken | api.md | A receiver for one account, which refuses one post in five | 607 posts |
-| Lists are whole and newest first, and an empty one is never lag | api.md | Every page, on both replicas; searches during the faults | 42,884 rows, 1,330 searches |
-
-These promises came with the new contracts.
-
-| Promise | Made in | How | Covered |
-| --- | --- | --- | --- |
-| A reference pays once, even if it is sent singly, gasless and in a batch at the same time, and each client names the payment | client.md, sdk.md | `changes`: the tokens' events, through reorgs and lost nodes | 108 references, sent 432 times |
-| The contracts refuse a second way of sending that was checked before the first landed | IReferences | `eth_simulateV1` of all nine pairs, on a sender with and without an earlier batch | 18 pairs |
-| P4, exactly: what is paid fits the daily cap, expired deposits do not spend it, and everything fits the burst cap in every span of time | SECURITY | `eth_simulateV1` of a raid of 50 s on each ledger, with 15,000,000 of the daily cap left | The Minter refunded 20,000,000 and minted 13,000,000. The Vault paid 13,250,000 |
-| The guardian can cancel, and nothing else. No setting changes without the timelock. A resume ends only the pause that it names | SECURITY, IGovernance, IControls | `eth_call` from each key, and trials with the clock moved | 110 calls, 82 trials in all |
-| Scheduled changes show on both replicas and in an alert, and a cancelled one cannot be made | api.md, monitor.md | `changes`: every answer against the events of its block's branch | 327 answers about 6 changes |
-| Health is `paused` exactly during a pause, is never `ok` once a final transfer has waited 30 s, and is `stalled` after 60 s that no cap explains | api.md | Both replicas, every second of every story. 5 s of staleness is allowed. In an incident, only `ok` and `paused` are judged | 2,091 answers, 36 of them `stalled` |
-| New confirmations apply to later blocks only, and signers take up a new checkpoint size without a restart | IOutbox, IInbox, signer.md | `changes`: every signature, credit and status is held to the rule of its own block | Both ledgers |
-| A lane checkpoint is true and final, and none that is needed is left out. The newest height checkpoint is always served, and the last 32 after a start | signer.md | Every feed, in the four stories without an incident | 6,756 signatures, 1,371 of them of lane checkpoints |
-| P5 holds through a flood, with a quorum that needs a distant signer | signer.md, coordinator.md | `changes`: finality to delivery | 14,000 transfers; p99 1.4 s and 1.2 s |
-| A `voided` transfer says who got the money, and in which delivery | client.md | `theft`: the command and both replicas, against the tokens' events | Only the outcome `paid` occurs |
-| The Vault pays a recipient once in a delivery, exactly the sum of its entries, and the logs of both inboxes say what the tokens did | IVault, IInbox | Every story, in orphans too. A token transfer is split into entries only if it equals their sum | 83,582 entries; 5,878 payments for several |
-| `Delivered` marks exactly the entries that were voided, skipped or parked, and `debtOf` leads to each payment of a debt | IInbox, IVault | Every story: the marks against those logs and the tokens' events. No creditor is paid a second time | 1,983 marks, 6 paid debts |
-| Short entries cannot change what was signed. A checkpoint can be delivered in parts, each once, and only if all of it is true | IInbox, IVault | `eth_simulateV1`, each refusal beside a call that passes | 9 trials |
-| A signer serves what it has served until its delivery is final, in any state, unless it restarts | signer.md | Every feed, in the four stories without an incident | 7,287 checkpoints |
-
-## What it found
-
-- **A minted deposit that was said to be in the Vault**, after a reorg to a shorter branch ([outside-1](bugs/outside-1.md)).
-- **A signer that let go of a checkpoint too soon**, which took real block times to show ([outside-2](bugs/outside-2.md)).
-- **A replica that called a working bridge stalled**, from the small side of a partition ([outside-3](bugs/outside-3.md)).
-- **Two more, by holding this list against the code**: a signer's state after a freeze ([outside-4](bugs/outside-4.md)), and a status through a lone node ([outside-5](bugs/outside-5.md)).
-- **A 503 with a false reason**, with one node of three down ([outside-6](bugs/outside-6.md)), and **a liar that slow good nodes never contradicted** ([outside-7](bugs/outside-7.md)).
-- **A gap in a signer's feed** after a timeout ([outside-8](bugs/outside-8.md)), and **a 503 beside one hung node** ([outside-9](bugs/outside-9.md)).
-- **Known bugs, before their fixes.** `partitions` forked a ledger (ledgers-2), `peak` lost 1,989 accepted transactions (F4), and in `relapse` the
-  audit found a robbed bridge sound (recovery-6) and `pause --wait` returned too soon (recovery-8).
-- **An old list of scheduled changes.** A replica whose disk had been wiped read the list while it was catching up, and then served
-  it as current. It was 45 blocks old. The list is now dated by the index that it was read at.
-- **A signer that had just started hid its recent heights**, fixed in eecb31f. It published its newest checkpoint one round trip before
-  the earlier ones, and a coordinator asks only for what follows the newest that it holds. Three stories showed it.
-- **A wrong reason**, fixed in c2b4cea. Fourteen burns of 100,000 were signed at once, with room for eight. `trestle status` said
-  that the ninth waited for `delivery`, where client.md promises `cap`. The client and the API looked at
-  single amounts until a delivery had left the lane short. They now sum the lane from the cursor to the transfer.
-- **Three untrue answers**, all fixed ([bugs.md](bugs.md)). `trestle status` called an accepted transaction "replaced or
-  dropped", on the word of one node of three. The API said `reorged` for ever of one that had returned and reverted. And a
-  replica that was behind said that an honest bridge needed repair. No run found money astray.
-- **A list that skipped a transfer**, fixed: one of 19,527, on the replica that had seen a reorg, where a page ended between
-  a reorged transfer and the one that took its place.
-- **An exit code that the runbook left out.** Step 4 gives notice and exits 1, since the backing is still missing.
-- **Two things that the documents left out**, now in docs/ledgers.md. A node that is taking a reorg shows part of the new
-  branch for a moment (once in 16,000 heads). And one that has not taken it yet says `nonce too low` for a nonce that the
-  reorg freed.
-- **Mistakes of its own.** Each was traced in the failing run's record, and that record judged again where it could be.
-  - It required that a running node's head never goes back, which nobody had promised. A block of a reorg's new branch is
-    now excused; a node that restarted is held to the same floor as before.
-  - It required that a delivered transfer show all its source confirmations, which a replica that is behind may not have.
-  - It took an orphan for the delivery that a reorg had put back at the same height, and so called `final` a lie.
-  - Its wallets believed that `nonce too low`, it expected a `Transfer` for each deposit of a batch, and one of its lies
-    was too small to be one.
-  - It read only the first page of a delivery's transfers, counted heights that a shorter branch had given up, took a later pause for the one
-    that it was timing, allowed a replica no time to index the first block after a gap, and let a wallet order more than it had.
-  - It lagged behind the contracts: a paid debt now spends the caps, the Vault passes over a run with a gap, and a plain call uses up its reference.
-  - It ordered a reorg again, with no key, when a deposed leader's reply was lost, and took the first one for a fork. And it expected a coordinator to be
-    ready while the bridge needed a repair.
-  - It held a node to the receipts of a shorter branch's later blocks before they had been made, because the old branch had those heights. That came
-    with a narrowing of its own, and showed in seven receipts of `flood`. A denial is now excused only before the reorg that gave up that height.
-  - One run broke off because the shell that had started it ended, which killed a frozen process.
-  - It did not know that a signed order is listed once for each transaction that a reorg took from it, or that paying a debt
-    is a `delivered` event, which both follow from api.md. And it judged webhooks about blocks after its record's end. These
-    three corrections came with the check of lists and webhooks, and a second reader found each justified but too wide.
-    Now a `reorged` row is allowed once for each lost transaction, and a late webhook only while the record is closing. The third
-    was narrowed later, as [a second reading](#a-second-reading-of-the-replaced-checks-and-the-narrowed-excuses) says.
-
-### A second reading of the earlier corrections
-
-By someone who had written neither the judge nor the tests. Each lie named here is now put into every record of `outages`.
-
-| Correction | Verdict |
-| --- | --- |
-| A head may go back to a block of a reorg's new branch | Too wide: it excused that block for ever, and the promise is of some milliseconds. Now only a node that has shown nothing built on that block is excused. A return to it is noticed |
-| A delivered transfer need not show all its source confirmations | As strict as the promise: the count must still be true of a moment that the answer may describe. One confirmation, long after the mint, is noticed |
-| Of two deliveries at one height, the survivor is meant | Sound, since an answer names no block hash, and `final` of an end that was undone is noticed. But nothing held `final` to its depth, so an early one passed if no reorg came. Now that is noticed |
-| A batch may be taken in one `Transfer`; a wallet tries again after `nonce too low` | Sound, by reading: the sum must be exact, and only what no node accepted is sent again |
-| The lie that was too small | It had become too large, a head of 1, to show where the line is. It is now one block short |
-
-### A second reading of the replaced checks and the narrowed excuses
-
-The reader had written none of 509d073, c684aad, c9c06f6, ed0ba2a or d566f24. Each gap in the outside judge is now a lie in `doctor.mjs`.
-
-| Check | Verdict |
-| --- | --- |
-| A freeze begins when every thread has stopped | The start is right, but the time before it was not judged and could last 90 s. A transaction accepted in a freeze that was confirmed 3 s late passed. That time must now be under 1 s; the longest seen is 64 ms |
-| Blocks resume within 5 s of a freeze | As strict as before, by reading: the time still counts from the signal |
-| The audit names a refund of a vanished deposit | Looser in one case: an audit that named a refund which had paid nothing passed, where the old check allowed no such refund to be named. The token must now show the payment in that transaction. A voided refund that is named still fails the count, and one that is paid fails `endedOnce` |
-| A `delivered` event may be the payment of a debt | Stricter than before, but no run could exercise it: the debt was paid after the merchant had stopped listening, and nothing required the event. `outages` now pays it earlier, and the event is due. A new run had 109 such events, all true. With them removed, the earlier check found nothing and this one finds 109 missing |
-| The simulation: a reverted batch needs a cause | Stricter in every disturbed story, since each accepted error was accepted before without a cause. Three planted bugs fail the rehearsal, at seeds 1, 13 and 14. Without `survivesRefill`, seed 220 fails for lack of a cause. By reading, it was looser for a lone coordinator: a refill could excuse a batch that had failed its rehearsal behind another that failed too. That is now refused, and 3,000 seeds pass. The excuse that ed0ba2a added for `NothingDelivered` hid a real defect, and 96a7cbb removed both |
-| The simulation: no excuse for a pause over a shorter branch | Stricter, because an excuse was only removed. A monitor that pauses on every unconfirmed entry fails at seed 83, and one that does not wait for its node fails at seed 26 |
-
-The simulation still has three wide excuses, all older than these changes. A monitor whose node has once garbled an answer may pause, and
-such a coordinator's reverts are not judged; both occur only in the story `nonsense`. Any number of batches may revert while the dollar token is paused.
-
-**That new run of `outages` failed one check.** The node `signer-2/ashgrove` had been wiped, and had caught up
-to block 58. Four seconds after its restart it took a reorg of six blocks, and one answer showed block 56 of the new branch. A running node
-is excused for that moment, but a restarted node must never answer below the height at which it started. The check was not changed and
-the run was not repeated. The lab's node now shows a new branch only when it has all of it ([bugs.md](bugs.md)). Every other check held.
-
-### A second reading of 89f0ee4 and e41bd8f
-
-The reader wrote neither.
-
-| Change | Verdict |
-| --- | --- |
-| The simulation: a refill excuses no doomed batch (89f0ee4) | Stricter, by reading. It adds one more way to fail, and removes none |
-| The start of a freeze is bounded, and the payment of a debt is a due event (e41bd8f) | Stricter. Each adds a condition, and its lie is noticed |
-| The audit may name a refund only if it was paid (e41bd8f) | As strict in these stories. It no longer requires naming such a refund if it became a debt, and would wrongly fail an audit that did. No story blocks a sender, so that cannot occur here. Both of its lies are noticed |
-
-### What the port to the new contracts changed in this check
-
-The stories keep their faults, timing and rates, and every limit is the same.
-
-| Check | Change |
-| --- | --- |
-| Feeds are whole | A signer used to serve every checkpoint back to the last settled one. After a start or a gap it now promises 32 heights, so older ones may be missing, but only after a fault of that signer or its node. Serving the newest checkpoint, and the lane checkpoints, are new conditions |
-| Lane checkpoints are consecutive | The first version of this new check was wrong, and failed in two stories. It required a checkpoint that the destination had consumed while the signer's node was frozen, which signer.md does not promise. One may now be missing only if it had been consumed, and one that was served must stay until that is final (f19c134) |
-| A delivery cannot leave out a lane | It is tried on the Minter only, because the Vault no longer has that rule |
-| The wallets | Six sign orders and the other fourteen send batches, because a batch now makes its sender's signed orders void |
-
-### A second reading of that port
-
-Someone who wrote neither the bridge nor the port held db5199a, f19c134 and 90261ab against the documents. Three checks were looser than
-their promises, and 088dce5 tightened them. The port's last records pass the tighter checks too, once the feed queries that they lack are worked out again.
-
-| Change | Verdict |
-| --- | --- |
-| A signer owes a lane checkpoint only beyond the cursor, or once it has served it (f19c134) | The excuse is right, but the check was **too loose**, before it and after. It looked only between a page's first and last lane checkpoints, so a feed could drop the one that is needed next, or all of them. Both are now planted lies. The newest one may still be late, because signer.md gives its log no time limit. Only the flood's latency bounds that |
-| Old heights are excused after a gap (db5199a) | **Too wide.** After a freeze or an outage of its node, a signer was also excused for heights that it had already served, and an abstaining one could serve nothing. Whatever one process has served must now stay until its delivery is final |
-| Health (db5199a) | **Too loose.** `degraded` passed during a pause, `paused` passed at any time, and the reason `cap` excused any stall. A replica that is not behind must now say `paused` exactly during a pause, and a cap must explain the wait as api.md defines that |
-| "Lane left out" is no longer tried on the Vault (db5199a) | As strict as IInbox, whose rule 4 applies only where there is one delivery a block |
-| Confirmations by block, the two rooms, the new roles and trials, and `voided` (db5199a) | As strict or stricter, by reading. A `voided` answer must now name its outcome and its delivery |
-| The thief goes on until lane 0 is robbed (90261ab) | Stricter. No check or limit changed, the monitor's 5 s still count from when it is let go, and the story can no longer go on without a redirected and a renumbered transfer on each ledger |
-
-## Fault tests that were replaced
-
-| Test | Verdict |
-| --- | --- |
-| `TestSubscriberThatStopsReadingDoesNotStallTheOthers` | Stricter: the same load and limit, and it times the receipt and the announcement. Without the guard the old one passed 3 times of 3, and the new one failed 3 of 3, at 9 s. It would have hung on a head that never came, and now fails at the limit |
-| `checkLeftovers`, in the drills | Not quite as strict. It excused a credit whose source had *ever* succeeded, so also one that succeeded on the final chain and took no tokens, which the old rule caught. With that planted it passed. It now excuses only a success in an orphaned block, and fails on that and on a planted second credit. It does excuse, rightly, what the old rule did not: an orphaned transfer that waited behind a dropped nonce until the pause |
-| The witness of `lag` | Looser: a node that another fault had held for an instant could refuse the lag. Now it must take it once it is let go |
-| The witnesses of `rotate` and `steal` | As strict, by reading. `rotate` now wants the removal final, and `steal` has the same criterion |
-| The simulation: a pause over a shorter branch | Too wide: once a lane was touched, every later `premature` there was excused. Now only the entries that lost confirmations are; 3,000 seeds pass, 7 of them by this excuse. The pause is real, monitor.md denied it, and SECURITY.md now owns up to it |
-| The simulation: a new epoch's wait, and a statement whose number is consumed | Sound, by reading |
-| The simulation: `LaneLeftShort` from a lone coordinator | It was looser: any such revert was excused while the burst cap was low. Now the blocks since the batch was sent are replayed with the clock stopped, and it must pass there, so only a refill excuses it. Seeds 1594 and 8402 pass, as do 3,000. With a planner that leaves a capped lane out, 4 of 600 seeds fail on that revert, where 1 did |
-
-The three that were changed in that review were then checked by someone else again.
-
-| Test | Verdict |
-| --- | --- |
-| `checkLeftovers` | As strict as the runbook's promise. One planted second credit fails it, and with no orphans noted it refuses 10 credits, so those pass by the excuse alone. It does not compare the loss with the shortfall; `outside` does |
-| The witness of `lag` | As strict as the first one, but for giving a node that was let go 30 s to answer. A node that refuses the lag, and is frozen for part of it, fails the run. It does not require that the node fell behind, and only reports how far |
-| A pause over a shorter branch | As narrow as SECURITY.md's exception, by reading: the kind, the lane and the entry must all match. A monitor that does not wait for its node is still a false alarm, at seed 12 |
-
-Two later changes were checked by someone who had written neither.
-
-| Test | Verdict |
-| --- | --- |
-| `TestBatchesAreSentOnce` and `actions.test.ts` (b92fe73) | As strict, but for one dropped case. Each still demands the "nonce taken" error, now from orders that are unpaid. Go's old case, a batch whose first order was paid alone, must now be refused and name that order. TypeScript's old case, a batch cut down to two paid rows, had been dropped, because it is now a repeat of the transaction that paid both. It is back, and demands that answer. A paid row beside an unpaid one must be refused |
-| The simulation: a healthy signer calls `Settle` at least every 10 s (835943e) | The test was wrong, and no fault is hidden. In seed 8743 one signer is gone and one lies, so all three others are needed, and the simulation gave one of them no `Settle` from tick 321 to the stall at 346. A real signer calls it twice a second. With the same history and the old limit, the seed passes if `Settle` resumes at tick 342. 500 seeds pass with a call at every tick, and 500 with only the forced calls. A signer that ignores a new epoch still fails 69 of 500 |
-| Two planted bugs may be found as `bad batch` (1b04f15) | Sound. The search stops at its first violation, which is now a reverted batch (seeds 26 and 23), and the unplanted code has none. With the check of reverts switched off, both are still found as `stalled` (seeds 34 and 26) |
-
-### The monitor's fault tests, after it began to pause only on proof
-
-Someone who wrote none of these changes ran the same thefts against the monitor before and after a81f476, with the default
-settings. **It is not true that every theft that was paused is still paused.** Every forged entry that moves money, every deep
-reorg and every unexplained change is paused in the same second as before. Three cases now raise only `suspicious`. The
-times are to the Minter's pause, and "alert" means that there was no pause in 200 s.
-
-| Theft, with the default settings | Before | After |
-| --- | --- | --- |
-| The 11 incidents of `incident_test.go`, while the monitor runs | 1 to 11 s | The same, each of them |
-| Ten of them while it is down, counted from its restart | 2 to 10 s | The same, each of them |
-| A forgery at each of the 12 seconds of Ashgrove's block | 3 to 14 s | The same, each of them |
-| A forgery that conflicts with the last state of a node that has gone down | No pause | 1 s |
-| True deposits minted early: lane 0 with 1 confirmation, lane 1 with 1 to 8, lane 2 with 1 to 24 | 10 s | 10 s |
-| True deposits minted early: lane 0 with 2, 4 or 6 of its 8 confirmations, lane 1 with 12 of 16 | 10 s | **Alert** |
-| True deposits minted early while the monitor is down | 3 s | **Alert** |
-| A forged checkpoint that only raises `due`, to a number that the source has queued but not made final | 10 s | **Alert** |
-| The same, to a number that the source does not have | 10 s | 10 s |
-
-No unbacked token exists in those three cases, but each means that three keys are stolen and the bridge is still running.
-The first two look on the ledgers like a shorter branch or a sequencer's catch-up, for which the old monitor paused an honest
-bridge. The third could be proved from the checkpoint's hash, which is in the transaction's calldata and which the monitor
-does not read. An operator who sets `min_block_time` to the slot time, and sets `max_backdating`, gets pauses for the tests' cases of all three.
-
-| Test | Verdict |
-| --- | --- |
-| `TestIncidentInTheMonitorsAbsenceIsFound` (a81f476) | Looser: all 11 incidents had moved off the default settings for the sake of one. It now runs with both. With the defaults, ten must pause within the old limit, and the early deposits must raise `suspicious` |
-| `TestSignedCheckpointThatOnlyRaisesDueIsFound` (a81f476) | Looser, in the same way. With the defaults, the old case must now raise `suspicious`, and a count beyond the source's end must pause |
-| `TestBlindMonitorPausesOnlyPastItsLimit` (a81f476) | As strict. With the old start, the monitor now proves the forgery in 1 s, so the test would not reach `max_unverified`. `TestForgeryIsPausedByTheLastStateOfANodeThatIsDown` keeps that start and requires the pause |
-| `TestNodeThatLosesLogsAlarmsAndPausesNothing` (a81f476) | As strict. The node loses the same log, number 36, from 5 s sooner, and the assertions are the same |
-| `TestShorterBranchPausesNothing` (a81f476) | It has more cases, but had stopped requiring that the original one raises no alert. That case is back unchanged, as `TestBranchOneBlockShorterRaisesNoAlert`, and passes |
-| The two tests that allow `suspicious` (465644d) | The allowance is narrow, but only the last suspicion was checked, and a later one or a restart erases it. Now every suspicion of the run must name a release that a reorg moved. A planted false suspicion fails 5 of the 8 seeds, where it failed 3 |
-| The monitor may import `txmgr` (b1907f9) | As strict as the promise: the signer does not link `txmgr`, which only sends transactions. The monitor now shares that code with the coordinator, which is untrusted anyway |
-| A rival who bids nearly the node's fee cap (b1907f9) | A new case, which replaced nothing. Its bid is 97% of what the cap allows. A higher bid would keep the pause out, and monitor.md says to lift the cap |
-| `TestPauseOutbidsAsFarAsTheKeyCanPay` | It was not edited, but b1907f9 loosened it: with a smaller gas limit, the rival's bid fell from 96% of what the key can pay to about half. The key now holds 47 coins instead of 100, which restores the 96% with the same bid and the same limit of 6 s. (Raising the bid to 2,600,000 gwei was tried first. That takes one more fee bump, so 7 s.) A monitor that offers only two thirds of its balance passed, and now fails |
-
-### The fault tests that were ported to the new contracts
-
-Someone who wrote none of these changes compared each test with the one that it replaced. The reading found one defect.
-"Fails" means that the test was seen to fail with the named bug planted. The other verdicts come from reading.
-
-| Test | Verdict |
-| --- | --- |
-| The outbox's bad logs (865e3c6), now `TestBadLogsOnlyDelayLaneCheckpointsAndAreReported` | **Looser, and that hid a defect.** The mirror folded every log to the contract's hash. The new test altered only a log whose successor was in the same reply. With an altered batch that fills its chunk, the signer signed a false lane checkpoint. It now checks each log against the next one or the contract's tip. Signing a backlog fell from 30,000 to 20,000 entries a second, and the worst lag 400 ms from a node rose from 0.95 s to 1.75 s. Two logs that are altered to agree with each other still pass, as a lie about the state would |
-| Repeated and swapped logs, and another sender (865e3c6) | They had been dropped, and are back for the signer and `LaneReader`. Each log now names its place, so the first two must give the true answer instead of an error |
-| `TestNothingIsSignedFromAHalfReadHistory`, `TestARecordOlderThanTheWindowIsStillCompared` (b6a6c94) | Stricter, with longer gaps and more cases. Both fail if a contradiction is ignored, and the first if an unread record is trusted |
-| `TestAnOldLogLeftOutIsNoContradiction` (b6a6c94) | Its subject, cuts that depend on old logs, is gone. Its successor hides the log that the record needs, and fails if an unread record is trusted |
-| `TestANewHeadIsSignedWithoutARequest` (b6a6c94) | Stricter: it allows no request before the signature, where the old test only excluded the new block's logs |
-| `TestADestinationReplayingItsPastIsIgnored` (b6a6c94) | As strict. It fails if the signer follows the old cursors |
-| `TestServesUntilDeliveredAtDepthEvenFromAnEmptyDisk` (b6a6c94) | It gained a step before the long gap, because old heights are no longer signed and the newest covers them. It fails if a checkpoint is dropped before its delivery is final |
-| The thefts on a year-old bridge (cde8f12) | Looser: the lookback had been cut from a day to a minute. The default is back, and all 39 thefts are paused within 25 s |
-| `TestHistoryIsReadInBoundedStepsThatSurviveRestarts` (cde8f12) | The monitor no longer searches a year for a resume, so 12 minutes of real traffic replace a year of empty blocks. The limits of 100 requests and 40 runs are the same, and one run must not be enough |
-| The rivals of the pause (cde8f12) | They bid 96% and 97.5% of what is possible, as before. But a dearer pause would have lowered their bids unseen, so its gas now has a limit. The gas rose from 37,430 to 70,261, which nearly halves the tip that a fee cap allows |
-| `TestNodeThatLosesLogs…`, `TestLogsFromAnotherBranch…` (cde8f12), 69945a9, 910bf47 | As strict. The lost log is now the one that the monitor reads, and the rival branch answers more requests than before |
-| Paying once (3d6606f, ab71571, dd55c17, 23c5a26) | Stricter: every pair of ways is tried, the second attempt must reach the mempool, and lagging logs must give the right error. The stored nonce, the binary search and pinned logs are gone with their tests |
-| `TestAMissingLogNeverGivesAWrongVerdict` (1c4271b, db10fa0) | It has more cases, but accepted a prefix of the right report, and would have passed if every read had failed. It requires equality again, and a verdict when no log is hidden |
-| `TestScaleEarlierIncidentsCostAFewRequestsEach` (0b90164) | Its limit was raised by 5 requests, and it needs 2 of them: ten incidents cost 82 requests and not 80. It measures cost, injects no fault and replaced nothing, so the limit stands |
-| The index and the API (62d373a, 3c05a39, 0b11bde) | As strict. Only fixtures changed |
-| The halt's check (d7189f0) | As strict. The count is replicated, and rises with every block that no reorg made |
-| The import rules (9995c99, 894cf63, a4b3230) | As strict, but they now run in `make lint` and not in the tests. A forbidden import in the checker, and one in the monitor's judge, each fail |
-| The checker (2a51ffd) | As strict under the restated P4. Only a deposit that expired and was skipped leaves the daily sum, and it still counts as stolen. A mint after the deadline and a log under the wrong chunk are new violations. Three tests fail if the daily sum is lost |
-| The coordinator's backlog behind a cap, and its failing log query | The first had shrunk from 2,000 blocks to one, and the second had been deleted. Both are back, and pass |
-| `TestResubmitsAfterAReorg`, `TestFailoverToAStandbyAndBack` | They follow changes of design. After a reorg the relayer must fetch the signatures again, so it needs three signers to answer, which it did not before. A standby whose whole batch was overtaken stands down |
-
-### The simulation, the lab and the drills after that port
-
-Someone who wrote none of these changes compared each check with the one before it. No fault of the system had been excused.
-Three checks were wider than they needed to be, and have been narrowed. With those changes, 2,000 seeds pass.
-
-| Check | Verdict |
-| --- | --- |
-| What a signer may sign (1ba89a1) | Slightly looser: a height checkpoint of either ledger passed for both. Each ledger has its own set again. The checks of consistency and of the caps became stricter |
-| The deadline of P5 (1ba89a1) | It gained 12 round trips to the farthest node, which distance requires. But a distant monitor extended it too, although it delivers nothing. Now only signers and coordinators count |
-| A reverted batch (1ba89a1) | Stricter about a paused token, and looser by design in two ways. A batch may be right for any of four block times, since the coordinator now plans for the refill. A distant coordinator may meet its own batch in a block. Both cost only gas, and **nothing limits how often either happens** |
-| An expiry causes `LaneLeftShort` (c7208c4) | The cause is real, because an expired deposit leaves room in the daily cap. But any waiting deposit's expiry excused the revert. Now the deposit must be within half a checkpoint of the cursor |
-| A successful simulation renews a token's pause (90f9f11) | Sound. The node has then told the coordinator that the token works, and the excuse ends with the next revert. The sample no longer requires an honest `LaneLeftShort`, and a planted bug takes its place |
-| An early block causes `MissingEntries` (c139f6a) | Sound. Without a race, only a cap can leave a cursor lower than planned, and a block that comes early has less room. A lone coordinator near its nodes on a quiet ledger is still not excused |
-| The planted bugs (e16fc76) | As strict. Every old bug was planted again. The two states that the sample no longer requires belong to code that is gone |
-| The standby that any progress satisfies (7c40c9b) | The first version of this bug was not found, and was replaced. The same commit tightened the check of throughput. Planted again, the first version fails seed 697, which is the only one of 1,000 to find it, and four of the coordinator's own tests. So it is left to those tests. Another planted bug may now be found as a contradiction, which is as serious a violation |
-| Floods (2a51ffd, 6a26f99) | New checks. A flood is left out of the latency figures, but not out of the checks on money. The unwatched thief's limit leaves out expired deposits, as the restated P4 does, and the test requires that the thief uses them |
-| A flood's inclusion (a3f21f5) | Looser in itself, because other traffic can make up the count of a small flood that reverted. The checker counts the flood's own entries and fails such a run, with the same excuse of a pause as before |
-| The drills (169311a) | As strict. Transfers between the two Vaults are ignored, and every other movement must still match a transfer. Transfers from wallets are now checked too |
-| A batch that loses to an authorization (dc67c1c) | Stricter: one error is required in both cases, and the reorg that paid a reference twice is a new test |
-| What the index could not check (`TestWhatCouldNotBeCheckedIsNotServedAndIsReadAgain`) | Changed by this reader, with `Delivered`'s mask. A missing `Parked` log is now refused at once, so the test hides a `DebtPaid`, which only the state reveals. Its assertions are the same |
-
-### The checks that changed with finality tags, combined payouts and learned gas
-
-Someone who wrote none of these changes compared each check with the one before it. None had excused a wrong transfer.
-Two were wider than they needed to be. "Fails" means that the check was seen to catch a planted fault, and the other verdicts come from reading.
-
-| Check | Verdict |
-| --- | --- |
-| 120 more round trips under a tag (7a318f2) | **Too wide.** They were added to every wait for a delivery, and to the monitor's time to pause. Since ff25609 they are allowed once, after the faults end or time leaps, and never to the monitor. The cost is real: with no allowance, 4 of 6,000 seeds were late. In the three that were traced, signers 1.2 s from their nodes delivered up to 25 s after the bound |
-| The waste in `TestRealChains` (42a9d3f) | **Too wide.** After its first failures, the bounds were limited to a lone coordinator. The tip is now bounded beside a standby too. **The reverts there still have no bound**, and they reached 32 in 242 s, because the standby kept taking over from a working coordinator. That costs only gas, and the oracle still requires a cause for each. The node's 1 ETH cap hides nothing, since the test also passes without it |
-| Out of gas, and more than `max_tx_gas`, on a repriced ledger (42a9d3f) | Only three cases of that new test set it, and each bounds a lone coordinator's reverts. No seed of the search is excused |
-| A reorg to before an expiry (82d8aac) | Sound. It needs a reorg and a deadline near the cursor between the two times, and explains only `NothingDelivered` |
-| A tagged block that has lost its confirmations (0294cc6) | Sound. The signers require both, and the excuse ends when the chain has grown back. Until then it covers older entries too |
-| The three narrowed checks (6b47cc5), the loop of the thefts (d61d508) | Stricter, and as strict. Only the new test halts Brindle, and so does not wait for its pause |
-| The checker's combined payouts (d0a145b, 851855b) | As strict. It fails a payment that is a millionth off, leaves an entry out, goes to another, is made twice or beside one of its parts, or includes an entry that is also owed. A wrong mask is a new violation. Dense deliveries (0a98b04) are logged in full, so the checker did not change for them, and a batched transfer is named by its place in the transaction (eb8a349) |
-| The same in the simulation, the invariants and the drills (d0a145b, b53f814) | As strict. A payment is split only into the exact amounts of that transaction's entries, and any remainder fails |
-| The outside check (088dce5, 0bafbed) | Stricter, but for one case that api.md defines: a wait that a cap explains may be `degraded` for another reason than `cap` |
-| The index's hidden log, and the year-old fixture (851855b) | As strict. The assertions are the same, and a hidden `Parked` has its own new test in the client. More of the fixture's old logs now fold to the next |
-| The coordinator's tests (1ad3a09, 0a98b04, 42a9d3f) | They follow the design. The first batch after a start waits for an estimate, a backlog grew so that ten of the larger batches still fit, and only the Minter can meet a checkpoint that cannot be split |
-| The costliest checkpoint (a5b8ad0), the release's acts (6897935) | Stricter, with USDC and Amsterdam. The first now skips without the npm packages, unless `TRESTLE_REQUIRE_TOOLS` is set |
-
-The reader changed one check. At seed 1000005919 a node failed a simulation, and the coordinator risked one batch, as coordinator.md says.
-The oracle allows that, but forgot it when the same transaction was sent again. Since 55d5965 it remembers, if that transaction is still in
-the mempool. A coordinator that never simulates still fails.
-
-Someone else again read that change, and the last two to the contracts' tests. These verdicts come from reading.
-
-| Check | Verdict |
-| --- | --- |
-| A repeated batch that could not be simulated (55d5965) | Sound. It needs the same transaction hash, still in the mempool, and excuses only a revert under a paused token. A fee bump has another hash, and is not excused |
-| The invariants with short entries, parts and the mask (b53f814) | Stricter, and each new path must be reached. One detail is looser: a `Parked` or `Voided` log is now matched by its number modulo 64. The outside check matches whole numbers |
-| A refused sum is offered entry by entry (d22a70e) | The token with a ceiling must now pay everything, at the least gas, which is stricter. A Vault that is short still refuses the whole delivery, with another error. Recipients that burn all gas now take four parts instead of two: that is the fix's real cost, and every entry must still become a debt |
+| O1 | The monitor pauses both ledgers on a forgery, a deep reorg or a shortfall, and alerts with evidence. It does not pause an honest bridge | `theft.monitorPauses`, `money.neverPaused`, `slips.lateResumeIsUndone`. A shortfall and a lying node: `internal/monitor` |
+| O2 | The audit's verdict is true of the blocks that it names. It names each bad transfer, and no other | `views.verdictsAreTrue`, `money.auditAgrees`, `theft.auditNamesIt`, `relapse` |
+| O3 | After the runbook, each honest transfer has ended once and the supply is exactly backed. An admin's command can be repeated, and `--wait` means final | `theft`, `upheaval`, `relapse`, `debts`, `slips`. A Safe and a hardware module: `make test-real` |
+| O4 | No role can do more than [SECURITY.md](../SECURITY.md) says. Privileged changes go through a timelock, in public, and a pause stops everything | `money.rolesAreBounded`, `rulesHold`, `changes.guardianCancels`, `theft.pauseStopsEverything`. `contracts/test` |
+| O5 | A signer signs only what its own node shows to be final, and serves it until it is delivered. It halts on a deep reorg, and only then | `signers.*`, `theft.signersHaltAndReturn`, `tags` |
+| O6 | A move to a successor keeps the token, the backing, debts, used references and spent caps | `move`, `tags` |
+| O7 | A crash, or an old or empty disk, loses nothing that was confirmed. The process catches up before it votes or answers | `ledgers.*` and the wipes and restores of every story. A full disk and a loss of power: the packages' tests |
+| O8 | No stall outlasts its cause: no stuck transfer, block, backlog or stranger stops the bridge, and it catches up by itself. While it is late, it says why | Every story must drain. `flood`, `obstacles`, `sieges.*`, `answers.healthIsTrue`, `quorums.*`. Readiness and alerts: `make test-real` |
+| O9 | `deploy` and `doctor` refuse a set-up that cannot work, and name the cause. No secret is logged | The drills of `move` and `debts`. Real chains and tokens: `make test-real` |
+
+## The last run
+
+`make check-promises` ends with a table, which goes here with its commit. The one that it replaces goes to [outside-runs.md](outside-runs.md).

@@ -19,7 +19,7 @@ Doubting for 90 s had been tried first. It hid every forgery for as long, failed
 **Cost.** After a forgery, those pages are 503s for up to half a second more. They stay so until the repair if most signers are down, lag or lie from then on, or are so when a replica restarts. `/v1/status` still gives the reason.
 
 **Tried against it.** Signers that named the lost branch before the delivery, one that is back at the fork, and one at the same height on the new branch. A signer that lies gets past it, which is [api-115](api-115.md).
-The story `theft` was played once with the fix, and the judge found no 503 without a cause. It failed on four slow answers of `trestle status`, as it had [before](../promises.md).
+The story `theft` was played once with the fix, and the judge found no 503 without a cause. It failed on four slow answers of `trestle status`, as it had [before](../outside-runs.md).
 `upheaval`, which has a reorg that is too deep, and `deceit` were each played once, and kept every promise.
 
 A second reading saw the test fail without the fix, and found that a halted signer counted for a branch that it had left ([api-116](api-116.md)). Since that and api-115, every signer must name a block of the replica's branch,

@@ -16,5 +16,5 @@ put back, the judge missed "a paid refund of a vanished deposit that the audit m
 
 **Cost.** None.
 
-**Tried against it.** A second reading found both checks a little too loose, and they were narrowed ([promises.md](../promises.md#a-second-reading-of-the-replaced-checks-and-the-narrowed-excuses)).
+**Tried against it.** A second reading found both checks a little too loose, and they were narrowed ([outside-runs.md](../outside-runs.md#a-second-reading-of-the-replaced-checks-and-the-narrowed-excuses)).
 Another read each later change to the judge, and narrowed five ([changed-checks.md](../changed-checks.md)). At e44edd5, `upheaval` and `outages` passed, and every lie was noticed.

@@ -18,7 +18,7 @@ With those requests cut off after 100 ms, as an experiment, none of the 480 case
   By reading, the wait for it and the round trips add up to over 2 s.
 
 **The run that led here is not explained by it.** At ee10c79, in the story `deceit`, api-1 gave two 503s within 0.2 s: "it has indexed Brindle to block 63, and its nodes are at 64", and then 65.
-Those blocks were 1.4 and 0.5 s old. One of its nodes gave old state. [The run at 1534fac](../promises.md) had the same symptom, and was not traced.
+Those blocks were 1.4 and 0.5 s old. One of its nodes gave old state. [The run at 1534fac](../outside-runs.md) had the same symptom, and was not traced.
 
 - The load average was in the hundreds. Just before, the recorder's requests to both replicas took 850 ms, which is under the 1 s at which it notes a stall. Its requests for two validators' heads took over 550 ms.
 - All three of api-1's nodes are reached through threads of the recorder's process, so the other two are not known to have been prompt. api-2 does not use the liar, and was itself still at block 64 over 0.6 s after 65 was made, though it gave no 503.
