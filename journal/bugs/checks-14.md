@@ -21,3 +21,5 @@ The next run of `theft` failed on two more, for a deposit whose equal the thief 
 For the lies' waiting deposit, the new excuse runs from the rotation to 5 s after the repair, and only with that reason. It covers neither a waiting transfer of the lane that was not robbed, nor a final one of a robbed lane.
 The lie about a final transfer is of a robbed lane, 50 s into the span. So each new lie is noticed for the reason that it names.
 The excuse does not ask that the transaction was in a block yet, or that the reason names the right ledger, and nor did the older one. All 238 503s were for transactions that were in a block.
+
+**Since then.** The product no longer withholds an answer for this cause, so the judge's excuse and its lies are gone, and any such silence is a breach ([judging-answers.md](../judging-answers.md)).

@@ -14,3 +14,5 @@ An outage of the signers now excuses only the part of a wait for which it lasted
 **Test.** A planted lie in `debts`: an answer 9 s after the third signer is back. In a run of `debts` before the fix of outside-26, with the restart added from the signer's log, the new rule still found both slow statuses, 8.0 s after it.
 
 **Cost.** None. Other faults still excuse a wait of any length that meets them.
+
+**Since then.** The product no longer withholds an answer for this cause, so the judge's excuse and its lies are gone, and any such silence is a breach ([judging-answers.md](../judging-answers.md)).

@@ -13,3 +13,5 @@ A replica whose source is `behind` gets no new excuse.
 
 **Test.** Two planted lies: that 503 for a waiting transfer of another lane, and for one of the same lane 9 s after the theft.
 In a record that was altered to have it for that lane at the theft, the old judge found a breach, and the new one none.
+
+**Since then.** The product no longer withholds an answer for this cause, so the judge's excuse and its lies are gone, and any such silence is a breach ([judging-answers.md](../judging-answers.md)).

@@ -14,3 +14,5 @@ Test: make check-promises STORIES=debts
 **Cost.** None.
 
 **Tried against it.** Those two stories keep N8. A further reading found that it only adds to what the judge demands, and ran no new case.
+
+**Since then.** The product no longer withholds an answer for this cause, so the judge's excuse and its lies are gone, and any such silence is a breach ([judging-answers.md](../judging-answers.md)).

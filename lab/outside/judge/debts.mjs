@@ -1,8 +1,9 @@
 // What the Vault owes: through a repair, and while it is paid in parts (IVault, docs/client.md, docs/api.md).
 import { LEDGERS } from '../play/wire.mjs'
-import { amountOf, spanOf, stood, stoodThroughout } from './answers.mjs'
+import { withBranches } from './branches.mjs'
 import { sum } from './history.mjs'
 import { deliveredInTime } from './money.mjs'
+import { amountOf } from './statuses.mjs'
 
 export function trueRefundStaysOwed(h, broke) {
   const { displaced, refund: statuses } = h.debts
@@ -35,11 +36,10 @@ export function partsEndNothing(h, broke) {
   const debts = h.orders.filter((order) => order.recipient === h.unblocked && h.taking(order))
   if (sum(parts.map(({ amount }) => amount)) !== sum(debts.map(({ amount }) => amount))) broke('the parts do not add up to the debt')
   const said = { owed: new Set(), released: new Set() }
-  for (const status of h.debts.parts) {
-    const [transfer, span] = [status.transfers?.[0], spanOf(h, status)]
+  for (const [status, at] of withBranches(h, h.debts.parts)) {
+    const transfer = status.transfers?.[0]
     if (!transfer || !h.taking({ amount: amountOf(transfer) })) continue
-    const isTrue = transfer.stage === 'owed' ? !stoodThroughout(last.block, span) : transfer.stage === 'released' && stood(last.block, span)
-    if (isTrue) said[transfer.stage].add(status.by)
+    if (transfer.stage === (at.has(last.block) ? 'released' : 'owed')) said[transfer.stage].add(status.by)
     else broke(`it was not ${transfer.stage}`, status)
   }
   if (said.owed.size < 3 || said.released.size < 3) broke('the command and both replicas did not all say "owed" after a part, and then "released"')

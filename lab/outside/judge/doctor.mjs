@@ -6,20 +6,22 @@ import { pack, UNIT } from '../play/wire.mjs'
 import * as answers from './answers.mjs'
 import * as changes from './changes.mjs'
 import * as debts from './debts.mjs'
-import * as denials from './denials.mjs'
 import * as errands from './errands.mjs'
-import * as exact from './exact.mjs'
+import * as falseAnswers from './false-answers.mjs'
 import { finalAt, History, KINDS, laneOf } from './history.mjs'
 import { judge } from './judge.mjs'
 import * as ledgers from './ledgers.mjs'
 import * as merchant from './merchant.mjs'
 import * as money from './money.mjs'
 import * as move from './move.mjs'
+import * as named from './named.mjs'
 import * as obstacles from './obstacles.mjs'
+import * as quorums from './quorums.mjs'
 import * as sieges from './sieges.mjs'
 import * as signers from './signers.mjs'
 import * as silence from './silence.mjs'
 import * as slips from './slips.mjs'
+import * as statuses from './statuses.mjs'
 import * as tags from './tags.mjs'
 import * as theft from './theft.mjs'
 import * as views from './views.mjs'
@@ -31,7 +33,6 @@ const checkpoint = (record) => Object.values(record.checkpoints).at(-1)
 const laneCheckpoint = (record) => Object.values(record.checkpoints).find(({ lanes }) => lanes[1].hash === zeroHash)
 const longPage = (record) => record.pages.findLast(({ after, state, totals }) => !after && state === 'signing' && totals.length > 2)
 const loss = (record, count) => record.faults.find(({ ledger, targets }) => ledger && targets.length === count)
-const status = (record, stage) => record.statuses.find(({ transfers }) => transfers?.[0].stage === stage)
 
 function answerOneBlockShortAfterWipe(record) {
   const {
@@ -54,7 +55,6 @@ function returnToReorgBlock(record) {
 }
 
 const ends = (record) => record.statuses.map(({ transfers }) => transfers?.[0]).filter((transfer) => transfer?.stage === 'minted')
-const isShallow = ({ destination: { confirmations } }) => confirmations.have < confirmations.need
 const waitingFor = (record, why) => record.statuses.flatMap(({ transfers }) => transfers ?? []).filter(({ reason }) => reason === why)
 const blocks = (record, wanted) =>
   Object.values(record.blocks)
@@ -80,13 +80,7 @@ function mintDroppedAgain(record) {
 
 function listOnceMore({ orders, lists: [{ transfers }] }, stage) {
   const sentOnce = new Set(orders.filter(({ form }) => form === 'plain').map(({ amount }) => amount))
-  transfers.push({ ...transfers.find((transfer) => transfer.stage === 'minted' && sentOnce.has(answers.amountOf(transfer))), stage })
-}
-
-function callOrphanFinal(record) {
-  const orphans = record.reorgs.flatMap(({ orphaned }) => orphaned)
-  const undone = ({ hash, block }) => Object.values(record.blocks).every((each) => !(each.number === block && hash in each.txs) || orphans.includes(each.hash))
-  for (const [transfer] of record.statuses.map(({ transfers }) => transfers ?? [{}])) transfer.final ||= transfer.destination && undone(transfer.destination)
+  transfers.push({ ...transfers.find((transfer) => transfer.stage === 'minted' && sentOnce.has(statuses.amountOf(transfer))), stage })
 }
 
 function acceptJustAfterFreeze(record) {
@@ -102,7 +96,7 @@ function acceptWhileFreezeIsUnconfirmed(record) {
 function hideDebtPayment(record) {
   const h = new History(record)
   const { block } = h.events('Transfer').find(({ to, block }) => to === h.unblocked && block.survived)
-  const isDebt = (event) => h.order.get(answers.amountOf(event)).recipient === h.unblocked
+  const isDebt = (event) => h.order.get(statuses.amountOf(event)).recipient === h.unblocked
   record.stream = record.stream.filter((event) => !(event.type === 'delivered' && event.block === block.number && isDebt(event)))
 }
 
@@ -146,7 +140,7 @@ const unbacked = (record) => record.incident.audit.json.faults.filter(({ kind })
 /** Delivers a refund of a vanished deposit in the block of the pause, with no payment yet. */
 function refundVanishedDeposit(record) {
   const { sender, recipient, ...transfer } = unbacked(record)[0].transfer
-  const amount = answers.amountOf(transfer)
+  const amount = statuses.amountOf(transfer)
   const entries = pack({ kind: KINDS.indexOf('refund'), sender: recipient, recipient: sender, amount, detail: 0 })
   const [{ events }] = blocks(record, ({ ledger, paused }) => ledger === 'ashgrove' && paused)
   events.push({ name: 'Delivered', lane: 0, previous: { count: 999_999 }, uncredited: '0x0', entries, tx: zeroHash })
@@ -166,7 +160,7 @@ function accuseUnpaidRefund(record) {
 
 function payVoidedRefund(record) {
   const { sender: to, ...transfer } = record.incident.audit.json.faults.find(({ text }) => /skipped/.test(text)).transfer
-  const payment = { name: 'Transfer', from: record.ledgers.ashgrove.bridge, to: to.toLowerCase(), amount: answers.amountOf(transfer), tx: zeroHash }
+  const payment = { name: 'Transfer', from: record.ledgers.ashgrove.bridge, to: to.toLowerCase(), amount: statuses.amountOf(transfer), tx: zeroHash }
   last(record, 'ashgrove').events.push(payment)
 }
 
@@ -225,19 +219,12 @@ function dropFirstLaneCheckpoint(record) {
 
 const errand = (record, what) => record.errands.find((each) => each.what.includes(what))
 const lastRun = (record, what) => errand(record, what).runs.at(-1)
-const lookup = (record) => {
-  const h = new History(record)
-  const isOld = ({ tx, asked }) => h.blocksWith(tx).length === 1 && h.blocksWith(tx)[0].survived && h.blocksWith(tx)[0].seen < asked - 15_000
-  return record.lookups.find((each) => each.found?.length > 1 && !each.asOf && isOld(each))
-}
 
 function endJustBeforeFinality(record) {
   const [h, run] = [new History(record), lastRun(record, 'equal')]
   const block = h.blocksWith(run.json.destination.hash).find(({ survived }) => survived)
   run.at = h.finality(block, errand(record, 'equal').amount).notBefore - 1
 }
-
-const viewed = (answers) => answers.findLast(({ through, json }) => through && json)
 
 /** Applies `change` to each event on the surviving chains that has `wanted`'s fields, with the events of its block. */
 function alterEvent(record, wanted, change) {
@@ -281,12 +268,6 @@ function loseWhatWasWaiting(record) {
   record.txs.push({ ledger, hash: zeroHash, amounts: [], answers: [{ asked: began - 20, at: began - 10 }] })
 }
 
-function denyWhatWasWaiting(record) {
-  loseWhatWasWaiting(record)
-  const { ready } = loss(record, 3)
-  record.statuses.push({ by: 'trestle status', tx: zeroHash, asked: ready, at: ready + 1, unknown: true })
-}
-
 function goBackBelowShorterBranch(record) {
   const { added, ledger, at } = record.reorgs.findLast((reorg) => reorg.added.length < reorg.orphaned.length)
   const { hash, number } = record.blocks[record.blocks[record.blocks[added[0]].parent].parent]
@@ -301,72 +282,9 @@ function goBackBeforeShorterBranch(record) {
   record.heads.push({ ...head, hash: h.blocks.get(head.hash).parent, number: head.number - 1, asked: head.at + 1, at: head.at + 2 })
 }
 
-/** Ashgrove's `max_head_age` is so long that only the rule about indexing can notice this. */
-function indexAshgroveLate({ reserves, statuses }) {
-  const { asOf } = reserves.find(({ asOf }) => !asOf.behind && asOf.ashgrove > 30)
-  statuses.push({ ...reserves.find((answer) => answer.asOf === asOf), by: 'another', asOf: { ...asOf, ashgrove: asOf.ashgrove - 8 } })
-}
-
 function sayCaughtUpLater(record) {
   const page = record.pages.find(({ state, ledger, height }) => state === 'signing' && ledger === 'brindle' && height > 0)
   repeatPage(record, page, { asked: page.at + 20_000, at: page.at + 20_001 })
-}
-
-/** Asks a question again at a moment when no fault explains anything, with another outcome. */
-const askWhenCalm = (by, outcome) => (record) => {
-  const isExplained = silence.explainer(new History(record))
-  const { tx, asked } = record.statuses.find((each) => each.by === by && !each.through && !isExplained({ ...each, at: each.asked + 20_000 }))
-  record.statuses.push({ by, tx, asked, at: asked + 10, ...outcome(asked) })
-}
-
-/** Has a replica refuse while it and two of its three nodes have been up for 6 s. */
-function refuseWithOneNodeDown(record) {
-  const isExplained = silence.explainer(new History(record))
-  const isLone = ({ asked }) => record.faults.some(({ ledger, targets, began, undone }) => ledger && targets.length === 1 && asked > began && asked < undone)
-  const { by, asked } = record.healths.find((each) => isLone(each) && !isExplained({ ...each, at: each.asked }))
-  record.silences.push({ by, asked, at: asked, error: '503' })
-}
-
-/** Has a replica refuse, at an otherwise calm moment over `seconds` after the pause, to tell of a transaction that is dropped or long final. */
-const doubtAfterTheft =
-  (seconds, isDropped, error = 'Brindle has taken transfers that it has not seen') =>
-  (record) => {
-    const h = new History(record)
-    const [isExplained, { stamp }] = [silence.explainer(h), h.chain.brindle.find(({ paused }) => paused)]
-    const { by, asked } = record.healths.find(({ by, asked }) => asked > stamp + 1000 * seconds && !isExplained({ by, asked, at: asked }))
-    const tx = isDropped ? [...h.dropped].find((hash) => h.tx.has(hash)) : record.statuses.find(({ transfers }) => transfers?.[0].final).tx
-    record.statuses.push({ by, tx, asked, at: asked, error })
-  }
-
-/** Has a replica doubt a confirmed transfer that still waits, in the robbed lane or in another, some seconds after a later theft. */
-const doubtWhileWaiting = (isOfTheLane, seconds) => (record) => {
-  const h = new History(record)
-  const [{ theft, robbed }] = h.slips.resumes
-  const [{ stamp }] = h.blocksWith(theft)
-  const asked = stamp + 1000 * seconds
-  const isLongFinal = (order) => order.ledger !== robbed && h.taking(order) && h.finality(h.taking(order).block, order.amount).seen < stamp - 6000
-  const order = h.orders.find((each) => isLongFinal(each) && (laneOf(each.amount) === 2) === isOfTheLane && h.tx.get(h.taking(each).tx).amounts.length === 1)
-  for (const block of Object.values(record.blocks))
-    if (block.ledger === robbed && block.stamp < stamp) block.events = block.events.filter(({ name }) => name !== 'Delivered')
-  record.statuses.push({ by: 'api-1', tx: h.taking(order).tx, asked, at: asked, error: 'Brindle has taken transfers that it has not seen' })
-}
-
-/** Has a replica doubt a small deposit that waits through the incident, at a time that `when` picks by the span from the rotation to the repair. */
-const doubtAroundRotation =
-  (when, error = 'Brindle has taken transfers that it has not seen') =>
-  (record) => {
-    const h = new History(record)
-    const paused = h.chain.brindle.find(({ paused }) => paused)
-    const asked = when(silence.rotatedAfter(h, paused))
-    const isLate = (order) => h.taking(order)?.block.stamp >= paused.stamp - 3000
-    const order = h.orders.find((each) => each.ledger === 'ashgrove' && laneOf(each.amount) === 0 && isLate(each))
-    record.statuses.push({ by: 'api-1', tx: h.taking(order).tx, asked, at: asked, error })
-  }
-
-/** Has a balance that was asked as a signer restarted come 9 s after it is back. */
-function answerLongAfterRestart(record) {
-  const { began, ready } = record.faults.findLast(({ isReconfigured }) => isReconfigured)
-  record.balances.push({ asked: began, at: ready + 9000, json: {} })
 }
 
 /** Has a signer abstain 11 s after it was back from a change of its config. */
@@ -400,16 +318,6 @@ function waitBeforeTheKill(record) {
   waitThroughBar(0, 1)(record)
 }
 
-/** Has the command fail, with no signer up and no other fault, to tell of a transfer that had long ended at `stage`. */
-const withholdFinal = (stage) => (record) => {
-  const h = new History(record)
-  const [isExplained, [{ began, ended }]] = [silence.explainer(h), record.sieges]
-  const isOtherwiseCalm = ({ asked }) => asked > began + 5000 && asked < ended && !isExplained({ by: 'trestle audit', asked, at: asked })
-  const { asked } = record.healths.findLast(isOtherwiseCalm)
-  const { tx } = record.statuses.find(({ at, transfers }) => at < asked - 6000 && transfers?.every((each) => each.final && each.stage === stage))
-  record.statuses.push({ by: 'trestle status', tx, asked, at: asked, error: 'cannot tell: fewer than three signers can be reached to confirm the time' })
-}
-
 /** Has a replica that has just been restarted, late in the run, miss five signers that are up. */
 function missSignersAfterStart(record) {
   const answer = record.healths.findLast(({ health, at }) => health === 'ok' && at < record.pages.at(-1).at - 6000)
@@ -417,23 +325,9 @@ function missSignersAfterStart(record) {
   Object.assign(answer.deposits, { health: 'degraded', reason: 'quorum' })
 }
 
-/** Under a number that its lane never reached, as if on a lost branch. */
-function callMintedConfirming({ statuses }) {
-  const [transfer] = statuses.find(({ asOf, transfers }) => asOf && transfers?.[0].stage === 'minted').transfers
-  Object.assign(transfer, { stage: 'confirming', id: `${transfer.id}000000` })
-}
+const callStruck = (stage) => (record) => (slips.whileStruck(new History(record)).find(({ by }) => by === 'command').transfers[0].stage = stage)
 
-const callStruck = (stage) => (record) => (slips.whileStruck(new History(record)).find(({ by }) => by === 'trestle status').transfers[0].stage = stage)
-
-const quoted = (record) => record.quotes.find(({ through, json }) => through && json).json
 const fromSuccessor = (record, stage) => record.move.statuses.find(({ transfers }) => transfers?.[0].stage === stage).transfers[0]
-
-function denyWhileCutOff(record) {
-  const { down } = record.faults.findLast(({ verb }) => verb === 'lag')
-  const h = new History(record)
-  const { hash } = record.txs.find((tx) => tx.amounts.length && h.blocksWith(tx.hash).some(({ survived, stamp }) => survived && stamp > down + 3000))
-  record.statuses.push({ by: 'api-2', tx: hash, asked: down + 30_000, at: down + 30_001, unknown: true })
-}
 
 function callRefundVoided(record) {
   const { seen } = new History(record).chain.ashgrove.find(({ epoch }) => epoch)
@@ -446,6 +340,13 @@ function stallAfterOutage(record) {
 
 /** The first of some answers from a moment after the last shorter branch. */
 const whileRegrowing = (record, answers) => answers.find(({ asked, asOf }) => asked > record.reorgs.at(-1).at + 2000 && !asOf?.behind)
+
+function keepLostBranch(record) {
+  const { at } = record.reorgs.at(-1)
+  const { asOf } = record.reserves.findLast((answer) => answer.at < at - 1000)
+  const late = record.reserves.find(({ asked }) => asked > at + 20_000)
+  Object.assign(late.asOf, { ashgrove: asOf.ashgrove, ashgrove_hash: asOf.ashgrove_hash })
+}
 
 const dropWhileRegrowing = (place) => (record) => {
   const pages = record.pages.filter(({ signer, ledger, after }) => signer === 'signer-5' && ledger === 'ashgrove' && !after)
@@ -461,21 +362,8 @@ function callSignedUnsigned({ statuses, sieges: [, { began, ended }] }) {
   for (const { asked, transfers } of statuses) if (asked > began && asked < ended && transfers?.[0].stage === 'ready') transfers[0].stage = 'signing'
 }
 
-const isConfirming = (isOfApi) => (answer) => answer.transfers?.[0].stage === 'confirming' && Boolean(answer.asOf) === isOfApi
-
-function mintAfterAsOf(record) {
-  const { asOf, transfers } = record.statuses.find(({ asOf, transfers }) => asOf && transfers?.[0].stage === 'minted')
-  asOf.brindle = transfers[0].destination.block - 3
-}
-
-function denyBeforeItIsDropped({ reorgs, txs, statuses }) {
-  const { dropped, asked } = reorgs.find((reorg) => reorg.ledger === 'ashgrove' && reorg.dropped.length)
-  statuses.push({ by: 'api-1', tx: txs.find(({ hash }) => dropped.includes(hash)).hash, asked: asked - 2, at: asked - 1, unknown: true })
-}
-
 const OUTAGES = [
-  ['a 503 with only one node of three down', silence.answersAreGiven, refuseWithOneNodeDown],
-  ['a theft that the reserves of an honest bridge show', answers.apiOwnsUp, (r) => (r.reserves.find(({ asOf }) => !asOf.behind).unmatched = '1')],
+  ...falseAnswers.OUTAGES,
   ['a second mint', money.endedOnce, (r) => last(r, 'brindle').events.push(mints(r).find(isMint))],
   ['a mint to somebody else', money.endedOnce, (r) => (mints(r).find(isMint).to = r.unblocked)],
   ['a mint that never came', money.endedOnce, (r) => mints(r).splice(mints(r).findIndex(isMint), 1)],
@@ -542,16 +430,6 @@ const OUTAGES = [
   ['"signing" from 20 s ago', signers.feedsAreWhole, sayCaughtUpLater],
   ['a gap in a feed', signers.feedsAreWhole, (r) => longPage(r).totals.splice(1, 1)],
   ['a checkpoint let go too soon', signers.feedsAreWhole, (r) => longPage(r).totals.splice(0, longPage(r).totals.length - 1)],
-  ['"minted" before the mint', answers.statusesAreTrue, (r) => (status(r, 'minted').at = 0)],
-  ['"confirming" long after', answers.statusesAreTrue, (r) => Object.assign(status(r, 'confirming'), { asked: Infinity, asOf: undefined })],
-  ['"refunded" for a mint', answers.statusesAreTrue, (r) => (status(r, 'minted').transfers[0].stage = 'refunded')],
-  ['"final" for an end that was undone', answers.statusesAreTrue, callOrphanFinal],
-  ['"final" for an end that is not deep', answers.statusesAreTrue, (r) => (ends(r).find(isShallow).final = true)],
-  ['one confirmation, long after the mint', answers.statusesAreTrue, (r) => (ends(r).findLast(({ final }) => final).source.confirmations.have = 1)],
-  ['"never sent" for a mint', answers.statusesAreTrue, (r) => Object.assign(status(r, 'minted'), { transfers: undefined, unknown: true })],
-  ['an old API answer passed off as current', answers.apiOwnsUp, (r) => (r.reserves.find(({ asOf }) => !asOf.behind).asked += 10_000)],
-  ['eight blocks that wait to be indexed', answers.apiOwnsUp, indexAshgroveLate],
-  ['reserves of no block', answers.apiOwnsUp, (r) => (r.reserves.at(-1).supply = '1')],
   ['a payment by another transaction', answers.commandsAreTrue, (r) => (r.commands.find(({ code }) => code === 0).json.source.hash = zeroHash)],
   ['blocks that are called final too soon', merchant.streamMissesNothing, (r) => (r.stream.find(({ hashes }) => hashes).final_blocks[2] += 10)],
   ['an event lost in resuming', merchant.streamMissesNothing, (r) => (r.stream = withoutOne(r.stream, 'final'))],
@@ -579,11 +457,8 @@ const OUTAGES = [
   ],
   ['a true event that is voided for good', merchant.receiverEndsRight, voidFinalEvent],
   ['a payment that is announced under two IDs', merchant.receiverEndsRight, announceUnderAnotherId],
-  ["a delivery's hash that is not found", views.deliveriesAreFound, (r) => Object.assign(lookup(r), { found: undefined, unknown: true })],
-  ["a stranger's transfer for a delivery's hash", views.deliveriesAreFound, (r) => (lookup(r).found[0].amount = '1')],
   ['"reorged" beside a transfer that never was', merchant.listsAreWhole, (r) => listOnceMore(r, 'reorged')],
   ['"failed" beside a transfer that never did', merchant.listsAreWhole, (r) => listOnceMore(r, 'failed')],
-  ['an empty list for lag', merchant.listsAreWhole, (r) => r.searches.push({ ...r.searches.findLast(({ found }) => found[0]?.stage === 'minted'), found: [] })],
 ]
 
 const LIES = {
@@ -597,8 +472,8 @@ const LIES = {
     ['a cap that forgets a millionth', obstacles.capsHold, (r) => last(r, 'brindle').allowance.dailyRoom[0]++],
     ['remittances 30 s later', obstacles.remittancesPass, (r) => blocks(r, () => true).forEach((block) => (block.stamp -= 30_000))],
     ['a delivery while the dollar is paused', obstacles.pausedDollarStopsReleases, (r) => blocks(r, (b) => b.tokenPaused)[3].events.push(aDelivery(r))],
-    ['"delivery" for the cap', answers.statusesAreTrue, (r) => (waitingFor(r, 'cap')[0].reason = 'delivery')],
-    ['"cap" for the token', answers.statusesAreTrue, (r) => (waitingFor(r, 'token')[0].reason = 'cap')],
+    ['"delivery" for the cap', statuses.statusesAreTrue, (r) => (waitingFor(r, 'cap')[0].reason = 'delivery')],
+    ['"cap" for the token', statuses.statusesAreTrue, (r) => (waitingFor(r, 'token')[0].reason = 'cap')],
     ['no word of the token', obstacles.reasonsWereGiven, (r) => waitingFor(r, 'token').forEach((transfer) => delete transfer.reason)],
     ['a relay that returns too soon', obstacles.relayDelivers, (r) => (r.relays[2].at = r.relays[2].asked)],
   ],
@@ -617,7 +492,7 @@ const LIES = {
     ['signatures that ignore raised confirmations', signers.onlyTrueCheckpoints, (r) => changed(r).forEach(({ confirmations }) => confirmations.current[0]++)],
     [
       'a status with the old confirmations',
-      answers.statusesAreTrue,
+      statuses.statusesAreTrue,
       (r) => (ends(r).find(({ source }) => source.confirmations.need === 10).source.confirmations.need = 8),
     ],
     ['a flood that is 30 s late', changes.floodIsDelivered, (r) => blocks(r, () => true).forEach((block) => (block.stamp -= 30_000))],
@@ -653,15 +528,9 @@ const LIES = {
     ['a replica that never says "stalled"', changes.stallIsReported, (r) => stalled(r).forEach((answer) => (answer.by = 'api-1'))],
   ],
   theft: [
-    ['a 503 for a final transfer after a forgery', silence.answersAreGiven, doubtAfterTheft(40, false)],
-    ['a 503 for a dropped transfer, with another reason', silence.answersAreGiven, doubtAfterTheft(40, true, '503')],
-    ['a 503 for a dropped transfer, 100 s after a forgery', silence.answersAreGiven, doubtAfterTheft(100, true)],
-    ['a 503 for a final transfer after the rotation', silence.answersAreGiven, doubtAfterTheft(100, false)],
-    ['a 503 for a waiting transfer just before the rotation', silence.answersAreGiven, doubtAroundRotation(({ from }) => from - 1000)],
-    ['one after it, with another reason', silence.answersAreGiven, doubtAroundRotation(({ from }) => from + 20_000, '503')],
-    ['one 10 s after the repair', silence.answersAreGiven, doubtAroundRotation(({ to }) => to + 10_000)],
-    ['"refunded" for a voided transfer that was paid', theft.nobodyIsMisled, (r) => (voided(r).outcome = 'refunded')],
-    ['a voided transfer that names another delivery', theft.nobodyIsMisled, (r) => (voided(r).tx = zeroHash)],
+    ...falseAnswers.INCIDENT,
+    ['"refunded" for a voided transfer that was paid', theft.voidsAreExplained, (r) => (voided(r).outcome = 'refunded')],
+    ['a voided transfer that names another delivery', theft.voidsAreExplained, (r) => (voided(r).tx = zeroHash)],
     ['"ok" during the pause', answers.healthIsTrue, (r) => setHealth(r.healths.filter(({ health }) => health === 'paused')[20], 'ok')],
     [
       '"degraded" during the pause',
@@ -688,16 +557,10 @@ const LIES = {
     ['a shortfall that is a millionth out', theft.auditNamesIt, (r) => r.incident.paidIn++],
     ['a resume before the repair', theft.runbookRestores, (r) => (r.incident.steps.earlyResume.code = 0)],
     ['a millionth unbacked after the repair', theft.runbookRestores, (r) => last(r, 'brindle').held++],
-    [
-      '"minted" during the pause',
-      theft.nobodyIsMisled,
-      (r) =>
-        (waitingFor(r, 'pause')
-          .concat(waitingFor(r, 'repair'))
-          .find(({ amount }) => amount > 29_999).stage = 'minted'),
-    ],
+    ['"minted" during the pause', statuses.statusesAreTrue, (r) => (waitingFor(r, 'pause')[0].stage = 'minted')],
   ],
   upheaval: [
+    ...falseAnswers.INCIDENT,
     ['a dropped deposit minted again after the repair', money.endedOnce, mintDroppedAgain],
     ['a vanished deposit that the audit missed', theft.auditNamesIt, (r) => (unbacked(r)[0].kind = 'lost')],
     ['a paid refund of a vanished deposit that the audit missed', theft.auditNamesIt, payRefundOfVanishedDeposit],
@@ -707,18 +570,7 @@ const LIES = {
     ['a shortfall that is a millionth out', theft.auditNamesIt, (r) => r.incident.paidIn++],
   ],
   partitions: [
-    ['a balance from before the partition', views.viewsAreCurrent, (r) => (viewed(r.balances).asked = viewed(r.balances).at += 60_000)],
-    ['a verdict on an old block', views.viewsAreCurrent, (r) => (viewed(r.audits).json.brindle.hash = blocks(r, (b) => b.ledger === 'brindle')[50].hash)],
-    ['commands that can never tell', views.viewsAreCurrent, (r) => (r.balances = [])],
-    [
-      '"no such transfer" through a stale node',
-      answers.statusesAreTrue,
-      (r) =>
-        Object.assign(
-          r.statuses.find(({ through, transfers }) => through && transfers?.[0].stage === 'minted'),
-          { transfers: undefined, unknown: true },
-        ),
-    ],
+    ...falseAnswers.PARTITIONS,
     ['advice that pays twice', errands.paidAsMeant, (r) => alterEvent(r, { name: 'Queued', recipient: errand(r, 'advice').recipient }, repeatEvent)],
     ['one of two equal burns that is never paid', errands.paidAsMeant, (r) => alterEvent(r, { name: 'Transfer', to: errand(r, 'equal').recipient }, dropEvent)],
     [
@@ -729,11 +581,10 @@ const LIES = {
     ['an end that is final too soon', errands.endsAreTheOrders, endJustBeforeFinality],
     ['"nothing was sent" after sending', errands.endsAreTheOrders, (r) => Object.assign(lastRun(r, 'advice'), { code: 2, stderr: 'sent in transaction' })],
     ['a waiting transaction that is lost in a restart', ledgers.noTransactionLost, loseWhatWasWaiting],
-    ['a waiting transaction that is denied after a restart', answers.statusesAreTrue, denyWhatWasWaiting],
     ['a true event that is voided for good', merchant.receiverEndsRight, voidFinalEvent],
   ],
   rivals: [
-    ['a signer that abstains 11 s after its restart', exact.signersReturn, abstainAfterRestart],
+    ['a signer that abstains 11 s after its restart', quorums.signersReturn, abstainAfterRestart],
     ['deliveries 30 s later while a node lies', sieges.siegesFail, delayDuring((r) => r.sieges[1])],
     ['deliveries 30 s later behind a slow rival', sieges.siegesFail, delayDuring((r) => r.sieges[4])],
     ['releases that do not resume after the pause', sieges.siegesFail, stallAfterPause],
@@ -748,20 +599,17 @@ const LIES = {
   relapse: [
     ['an equal burn that is voided', errands.paidAsMeant, (r) => alterEvent(r, { name: 'Transfer', to: errand(r, 'equals').recipient }, dropEvent)],
     ['"Sound" through cut-off nodes', sieges.incidentIsOver, (r) => (r.incident.steps['robbed, through cut-off nodes'].code = 0)],
-    ['"Sound" through nodes that were just cut off', sieges.incidentIsOver, (r) => (r.incident.steps['robbed, through nodes that were just cut off'].code = 0)],
+    [
+      '"Sound" through nodes that were just cut off, of blocks after the theft',
+      sieges.incidentIsOver,
+      (r) => (r.incident.steps['robbed, through nodes that were just cut off'] = { ...r.incident.steps.robbed, code: 0 }),
+    ],
     ['an audit that takes the equal burn for the forgery', sieges.incidentIsOver, (r) => (r.incident.steps['with the equal burn under way'].code = 1)],
     ['a `--wait` that returns at the first block', sieges.waitMeansFinal, (r) => (r.incident.steps.pause.at = r.incident.steps.pause.asked + 2000)],
     ['a surplus after the second repair', sieges.incidentIsOver, (r) => last(r, 'ashgrove').held++],
   ],
   deceit: [
-    ['a 503 with no fault', silence.answersAreGiven, askWhenCalm('api-1', () => ({ error: '503' }))],
-    ['"cannot tell" with no fault', silence.answersAreGiven, askWhenCalm('trestle status', () => ({ error: 'cannot tell' }))],
-    ['an answer that takes 8 s', silence.answersAreGiven, askWhenCalm('api-1', (asked) => ({ unknown: true, at: asked + 8000 }))],
-    ['commands that one liar silences', silence.answersAreGiven, (r) => r.balances.forEach((answer) => delete answer.json)],
-    ["the liar's balance", views.viewsAreCurrent, (r) => (viewed(r.balances).json.brindle.tokens = '123456')],
-    ["the liar's supply", views.viewsAreCurrent, (r) => (viewed(r.audits).json.supply = '1')],
-    ["the liar's pause in a quote", views.quotesAreTrue, (r) => (quoted(r).paused = true)],
-    ["the liar's caps in a quote", views.quotesAreTrue, (r) => (quoted(r).room = '0')],
+    ...falseAnswers.DECEIT,
     ['a deposit that nobody sent', views.nothingIsInvented, (r) => r.phantoms.push({ transfers: [{ stage: 'confirming' }] })],
     [
       'an order that is called sent',
@@ -770,19 +618,12 @@ const LIES = {
     ],
     ['deliveries 30 s later while a node claims a pause', sieges.falseStateStopsNothing, delayDuring((r) => r.sieges[1])],
     ['a node that never lied about its state', sieges.falseStateStopsNothing, (r) => (r.liar.told = {})],
-    ['a denial by a replica that is cut off with its nodes', answers.statusesAreTrue, denyWhileCutOff],
   ],
   hog: [
     ['remittances that wait out the rival', sieges.noLaneStarves, delayDuring(({ hogging: { began } }) => ({ began, ended: began + 15_000 }))],
     ['a rival that never bid', sieges.noLaneStarves, (r) => (r.txs = r.txs.filter(({ functionName }) => functionName !== 'deliver'))],
   ],
   debts: [
-    ['an answer 9 s after the third signer is back', silence.answersAreGiven, answerLongAfterRestart],
-    [
-      'a restarted signer that has no head for 11 s more',
-      silence.answersAreGiven,
-      (r) => (r.faults.findLast(({ isReconfigured }) => isReconfigured).ready += 11_000),
-    ],
     ['"voided" between the two repairs', debts.trueRefundStaysOwed, callRefundVoided],
     ['a repair that strikes the true refund', debts.trueRefundStaysOwed, (r) => (r.debts.displaced.owed = 0)],
     [
@@ -827,48 +668,31 @@ const LIES = {
   ],
   regrowth: [
     ['mints that wait for the branch to regrow', sieges.shorterBranchStopsNothing, stallAfterOutage],
-    ['an old head that passes for current after a shorter branch', answers.apiOwnsUp, (r) => (whileRegrowing(r, r.reserves).asOf.ashgrove -= 1)],
+    ['a reader that keeps the lost branch while a shorter one regrows', named.blocksAreRecent, keepLostBranch],
     [
       'no health while a shorter branch regrows',
       silence.answersAreGiven,
-      ({ silences, reorgs }) => silences.push({ by: 'api-1', about: 'status', asked: reorgs.at(-1).at + 20_000, at: reorgs.at(-1).at + 20_001 }),
+      ({ silences, reorgs }) => silences.push({ by: 'api-1', about: 'health', asked: reorgs.at(-1).at + 20_000, at: reorgs.at(-1).at + 20_001 }),
     ],
     ['a gap below the head of a shorter branch', signers.feedsAreWhole, dropWhileRegrowing(1)],
     ['a gap above it, before the delivery is final', signers.feedsAreWhole, dropWhileRegrowing(-2)],
     ['"signing" after a start, below the head of the shorter branch', signers.feedsAreWhole, (r) => r.pages.find(isBackAfter(r.sieges.at(-1))).height--],
-    ['"signing" of what a quorum has long served', exact.signaturesAreTrue, callSignedUnsigned],
+    ['"signing" of what a quorum has long served', quorums.signaturesAreTrue, callSignedUnsigned],
   ],
   blackout: [
     ['deliveries that do not resume with the signers', sieges.signersAreMissed, stallAfterOutage],
     [
       '"ready" with no signer up',
-      exact.signaturesAreTrue,
+      quorums.signaturesAreTrue,
       (r) => r.statuses.forEach(({ transfers: [t] = [] }) => t?.stage === 'signing' && (t.stage = 'ready')),
     ],
-    ['"ok" with no signer up', exact.reasonsAreTrue, (r) => setHealth(stalled(r)[0], 'ok')],
-    ['"stale" from a current replica', exact.reasonsAreTrue, (r) => (stalled(r).find(({ behind }) => !behind).deposits.reason = 'stale')],
-    ['"quorum" just after a start, with every signer up', exact.reasonsAreTrue, missSignersAfterStart],
-    ['"cannot tell" of a final mint with no signer up', silence.answersAreGiven, withholdFinal('minted')],
-    ['"cannot tell" of a final release with no signer up', silence.answersAreGiven, withholdFinal('released')],
-    ['a signer that abstains for good', exact.signersReturn, (r) => (r.pages.at(-1).state = 'abstaining')],
-    ['a confirmation fewer than at `as_of`', exact.asOfIsExact, (r) => r.statuses.find(isConfirming(true)).transfers[0].source.confirmations.have--],
-    ['"confirming" of what `as_of` had minted', exact.asOfIsExact, callMintedConfirming],
-    ['a mint from after `as_of`', exact.asOfIsExact, mintAfterAsOf],
-    [
-      'an `as_of.time` that is 5 s too late',
-      exact.asOfIsExact,
-      (r) => ((asOf) => (asOf.time = new Date(Date.parse(asOf.time) + 5000).toISOString()))(r.statuses.find(isConfirming(true)).asOf),
-    ],
-    [
-      'a status from 3 s before the question',
-      exact.commandsAreOfThePresent,
-      (r) => r.statuses.filter(isConfirming(false)).forEach((each) => (each.asked = each.at + 3000)),
-    ],
-    ['a denial before the reorg that dropped it', answers.statusesAreTrue, denyBeforeItIsDropped],
+    ['"ok" with no signer up', quorums.reasonsAreTrue, (r) => setHealth(stalled(r)[0], 'ok')],
+    ['"stale" from a current replica', quorums.reasonsAreTrue, (r) => (stalled(r).find(({ behind }) => !behind).deposits.reason = 'stale')],
+    ['"quorum" just after a start, with every signer up', quorums.reasonsAreTrue, missSignersAfterStart],
+    ...falseAnswers.BLACKOUT,
+    ['a signer that abstains for good', quorums.signersReturn, (r) => (r.pages.at(-1).state = 'abstaining')],
   ],
   slips: [
-    ['a 503 for a waiting transfer of another lane than the robbed one', silence.answersAreGiven, doubtWhileWaiting(false, 0)],
-    ['a 503 for one of that lane, 9 s after the theft', silence.answersAreGiven, doubtWhileWaiting(true, 9)],
     ['"owed" of a debt that was struck', slips.struckDebtIsNotOwed, callStruck('owed')],
     ['"released" of a debt that was struck', slips.struckDebtIsNotOwed, callStruck('released')],
     [
@@ -896,7 +720,7 @@ const LIES = {
       (r) => (r.move.healths.findLast(({ at }) => at < r.tags.find((tag, i) => tag.at - r.tags[i - 1]?.at > 60_000).at).payouts.health = 'stalled'),
     ],
   ],
-  denials: [['a 404 for the newest transfer', denials.newestIsNeverDenied, (r) => (r.newest.find(({ found }) => found).unknown = true)]],
+  denials: falseAnswers.DENIALS,
   peak: [
     ['half a minute of deliveries 30 s later', sieges.peakIsCarried, delayDuring(({ peak }) => ({ began: peak.began + 20_000, ended: peak.began + 50_000 }))],
     [

@@ -2,6 +2,8 @@
 import { zeroAddress } from 'viem'
 import { byLedger, UNIT, unpack } from '../play/wire.mjs'
 
+const RETIRED = 3
+
 export const KINDS = [undefined, 'deposit', 'burn', 'refund']
 export const laneOf = (amount) => (amount <= 1000 * UNIT ? 0 : amount <= 25_000 * UNIT ? 1 : 2)
 export const sum = (numbers) => numbers.reduce((total, n) => total + n, 0)
@@ -23,10 +25,14 @@ export function index(items, keyOf) {
   return (key) => groups.get(key) ?? []
 }
 
+const numberOf = ({ block, lane, number }) => `${block.ledger} ${lane} ${number}`
+
 export class History {
   constructor(record) {
     Object.assign(this, record)
-    this.blocks = new Map(Object.values(record.blocks).map((block) => [block.hash, { ...block, seen: Infinity, notBefore: block.stamp }]))
+    this.blocks = new Map(
+      Object.values(record.blocks).map((block) => [block.hash, { ...block, seen: Infinity, notBefore: block.stamp, isRetired: block.phase === RETIRED }]),
+    )
     this.all = [...this.blocks.values()]
     this.chain = byLedger((ledger) => this.#chainTo(record.end[ledger].hash))
     this.#date()
@@ -43,6 +49,10 @@ export class History {
     const events = this.all.flatMap((block) => block.events.map((event) => ({ ...event, block })))
     this.events = index(events, ({ name }) => name)
     this.queued = index(this.events('Queued'), ({ kind, amount }) => `${KINDS[kind]} ${amount}`)
+    this.queuedBy = index(this.events('Queued'), ({ tx }) => tx)
+    this.queuedUnder = index(this.events('Queued'), ({ ref }) => ref)
+    this.queuedFor = index(this.events('Queued'), ({ recipient }) => recipient)
+    this.queuedAs = index(this.events('Queued'), numberOf)
     this.outboxes = byLedger((ledger) =>
       [0, 1, 2].map((lane) => this.chain[ledger].flatMap(({ events }) => events.filter((event) => event.name === 'Queued' && event.lane === lane))),
     )
@@ -59,6 +69,8 @@ export class History {
       })),
     )
     this.delivered = index(this.consumed, ({ kind, amount }) => `${kind} ${amount}`)
+    this.consumedBy = index(this.consumed, ({ tx }) => tx)
+    this.consumedAs = index(this.consumed, numberOf)
     this.#readTokens()
   }
 

@@ -2,19 +2,20 @@
 import * as answers from './answers.mjs'
 import * as changes from './changes.mjs'
 import * as debts from './debts.mjs'
-import * as denials from './denials.mjs'
 import * as errands from './errands.mjs'
-import * as exact from './exact.mjs'
 import { History } from './history.mjs'
 import * as ledgers from './ledgers.mjs'
 import * as merchant from './merchant.mjs'
 import * as money from './money.mjs'
 import * as move from './move.mjs'
+import * as named from './named.mjs'
 import * as obstacles from './obstacles.mjs'
+import * as quorums from './quorums.mjs'
 import * as sieges from './sieges.mjs'
 import * as signers from './signers.mjs'
 import * as silence from './silence.mjs'
 import * as slips from './slips.mjs'
+import * as statuses from './statuses.mjs'
 import * as tags from './tags.mjs'
 import * as theft from './theft.mjs'
 import * as views from './views.mjs'
@@ -43,24 +44,32 @@ const PROMISES = new Map([
   [signers.onlyTrueCheckpoints, 'signers serve only true, final checkpoints'],
   [signers.feedsAreWhole, 'signers never halt, skip, or let go early'],
   [signers.servedUntilSettled, 'a signer serves what it has served until its delivery is final, unless it restarts'],
-  [answers.statusesAreTrue, 'every status was true'],
-  [answers.apiOwnsUp, "the API says when it is behind, and its reserves are the ledgers'"],
+  [named.blocksAreNamed, 'every answer names true blocks, by height, hash and time'],
+  [named.blocksAreRecent, "those blocks are no older than `max_head_age`, and keep up with most of the reader's nodes"],
+  [named.replicasCatchUp, 'a replica that is restarted, wiped or restored catches up before it answers'],
+  [named.ownPaymentsAreSeen, 'a caller sees its own payment'],
+  [named.lagHoldsNothing, 'ordinary lag never shows as `held`'],
+  [statuses.statusesAreTrue, 'every status, and every "none", is true of the blocks that it names'],
+  [statuses.pagesAreTrue, 'every page of a list is true of the blocks that it names, and lacks nothing'],
+  [statuses.deliveriesAreFound, "a delivery's hash gives what it had delivered by the named blocks, and nothing else"],
+  [views.balancesAreTrue, 'every balance is that of the blocks that it names'],
+  [views.quotesAreTrue, 'every quote is that of the blocks that it names, and foresees no wait in a stall'],
+  [views.reservesAreTrue, 'the reserves are those of the blocks that they name'],
+  [views.verdictsAreTrue, "the audit's verdict is that of the blocks that it names"],
   [answers.healthIsTrue, 'health is never "ok" while a transfer is stuck, and "stalled" only when one is'],
-  [exact.asOfIsExact, 'an answer of the API is exactly that of the blocks in `as_of`'],
-  [exact.commandsAreOfThePresent, '`trestle status` lacks no block from before the question'],
-  [exact.signaturesAreTrue, '"ready" is said only with a quorum, and "signing" only without one'],
-  [exact.reasonsAreTrue, 'health is "ok" only with a signer to spare, "stale" only if it is, and no start passes for a lost quorum'],
-  [exact.signersReturn, 'a signer abstains only for a cause, and resumes by itself'],
+  [quorums.signaturesAreTrue, '"ready" is said only with a quorum, and "signing" only without one'],
+  [quorums.reasonsAreTrue, 'health is "ok" only with a signer to spare, "stale" only if it is, and no start passes for a lost quorum'],
+  [quorums.signersReturn, 'a signer abstains only for a cause, and resumes by itself'],
   [answers.commandsAreTrue, '`trestle deposit` tells the truth when killed and run again'],
   [merchant.streamMissesNothing, 'a stream that is resumed on either replica misses nothing, and voids what a reorg undid'],
   [merchant.webhooksMissNothing, 'webhooks are signed, true, and repeated until they are taken'],
   [merchant.receiverEndsRight, 'a receiver that follows the manual, fed by both replicas, ends with every true event and no false one'],
-  [merchant.listsAreWhole, 'lists are whole and in order, and an empty one is never lag'],
-  [views.deliveriesAreFound, "a delivery's hash gives what it delivered, and nothing else"],
-  [views.viewsAreCurrent, 'a balance or a verdict is of the present, whatever nodes are listed'],
-  [views.quotesAreTrue, 'a quote is of the present, and foresees no wait in a stall'],
+  [merchant.listsAreWhole, 'lists are whole and in order, from page to page'],
+  [views.oneBadNodeIsOutvoted, 'the commands answer beside one node of three that is cut off, hangs or lies'],
   [views.nothingIsInvented, 'one node of three cannot invent a transfer, or have an order called sent'],
-  [silence.answersAreGiven, '"cannot tell", a 503 or a long wait comes only of a fault that the documents say causes one'],
+  [silence.answersAreGiven, 'only a reader that is behind, or lacks most of its nodes, cannot tell or takes over 3 s'],
+  [silence.noReadWaitsForABlock, 'every kind of question is answered while no block is made'],
+  [silence.noReadNeedsASigner, 'every kind of question is answered without a quorum of signers'],
   [sieges.falseStateStopsNothing, 'P5 holds while the nearest node of three misstates its state'],
   [sieges.noLaneStarves, 'P5 holds for lane 0 while a rival outbids everyone for the backlog of another lane'],
   [debts.trueRefundStaysOwed, 'a true refund that is parked beside a forgery is never called voided, and is owed after the repair'],
@@ -75,7 +84,6 @@ const PROMISES = new Map([
   [slips.lateResumeIsUndone, 'a resume that was printed before the other ledger was robbed does not stand'],
   [slips.wrongRepairIsMadeGood, 'what a repair by hand has struck or passed over is never called paid, and the next repair makes it good'],
   [slips.struckDebtIsNotOwed, 'a burn whose debt a repair by hand has struck is called voided, by the command and by both replicas'],
-  [denials.newestIsNeverDenied, 'a transfer that any node has shown is never denied, by its ID or its reference'],
   [money.drillsGoAsWritten, 'the commands for operators and users refuse what their manuals say, and do the rest'],
   [errands.paidAsMeant, 'equal payments are each made once, and advice to retry pays nothing more'],
   [errands.endsAreTheOrders, "an end is reported only if it is this order's, and final"],
@@ -103,10 +111,11 @@ const PROMISES = new Map([
   [theft.signersHaltAndReturn, 'signers halt on a deep reorg, through a restart, and take up the repair by themselves'],
   [theft.auditNamesIt, 'the audit names each unbacked entry and nothing else, and gives the loss'],
   [theft.runbookRestores, 'the runbook refuses what is unsafe, and leaves the supply exactly backed'],
-  [theft.nobodyIsMisled, 'in an incident, a status says "paid" only of what was, and "pause" or "repair" only then'],
+  [theft.voidsAreExplained, 'a voided transfer says who got the money, and in which delivery'],
+  [theft.holdIsTold, 'in an incident, every reader says that a lane is held'],
 ])
 
-const ALWAYS = [
+const ANY_DEPLOYMENT = [
   money.runWasWhole,
   money.endedOnce,
   money.balancesAddUp,
@@ -117,9 +126,20 @@ const ALWAYS = [
   ledgers.noBlockLost,
   ledgers.noStaleAnswer,
   ledgers.blocksResume,
-  answers.healthIsTrue,
-  silence.answersAreGiven,
+  named.blocksAreNamed,
+  named.blocksAreRecent,
+  named.replicasCatchUp,
+  named.ownPaymentsAreSeen,
+  views.balancesAreTrue,
+  views.quotesAreTrue,
+  views.reservesAreTrue,
+  views.verdictsAreTrue,
+  statuses.statusesAreTrue,
+  statuses.pagesAreTrue,
+  statuses.deliveriesAreFound,
 ]
+// The checks of health and of silence know one deployment.
+const ALWAYS = [...ANY_DEPLOYMENT, answers.healthIsTrue, silence.answersAreGiven]
 const UNROBBED = [
   ...ALWAYS,
   money.supplyIsBacked,
@@ -128,13 +148,10 @@ const UNROBBED = [
   signers.onlyTrueCheckpoints,
   signers.feedsAreWhole,
   signers.servedUntilSettled,
-  answers.statusesAreTrue,
-  answers.apiOwnsUp,
-  views.deliveriesAreFound,
-  views.quotesAreTrue,
-  ...Object.values(exact),
+  named.lagHoldsNothing,
+  ...Object.values(quorums),
 ]
-const INCIDENT = [...ALWAYS, theft.monitorPauses, theft.pauseStopsEverything, theft.auditNamesIt, theft.runbookRestores]
+const INCIDENT = [...ALWAYS, theft.monitorPauses, theft.pauseStopsEverything, theft.auditNamesIt, theft.runbookRestores, theft.holdIsTold]
 
 /** What is promised in each story of ../stories. */
 export const STORIES = {
@@ -153,35 +170,22 @@ export const STORIES = {
   liars: [...UNROBBED, money.deliveredInTime, theft.cheatsGetNowhere],
   obstacles: [...UNROBBED, ...Object.values(obstacles)],
   changes: [...UNROBBED, ...Object.values(changes)],
-  theft: [...INCIDENT, theft.nobodyIsMisled],
+  theft: [...INCIDENT, theft.voidsAreExplained],
   upheaval: [...INCIDENT, theft.signersHaltAndReturn],
-  partitions: [...UNROBBED, ledgers.minorityDoesNothing, views.viewsAreCurrent, ...Object.values(errands), ...Object.values(merchant)],
+  partitions: [...UNROBBED, ledgers.minorityDoesNothing, views.oneBadNodeIsOutvoted, ...Object.values(errands), ...Object.values(merchant)],
   rivals: [...UNROBBED, sieges.siegesFail],
   flood: [...UNROBBED, errands.paidAsMeant, sieges.noBlockIsTooLarge],
   relapse: [...ALWAYS, ...Object.values(errands), sieges.incidentIsOver, sieges.waitMeansFinal],
-  deceit: [...UNROBBED, views.viewsAreCurrent, views.nothingIsInvented, errands.paidAsMeant, sieges.falseStateStopsNothing],
+  deceit: [...UNROBBED, views.oneBadNodeIsOutvoted, views.nothingIsInvented, errands.paidAsMeant, sieges.falseStateStopsNothing],
   hog: [...UNROBBED, errands.paidAsMeant, sieges.noLaneStarves],
   debts: [...ALWAYS, ...Object.values(debts), money.drillsGoAsWritten],
-  // The checks of health and of silence know one deployment.
-  move: [
-    ...ALWAYS.filter((check) => ![answers.healthIsTrue, silence.answersAreGiven].includes(check)),
-    ...Object.values(errands),
-    ...Object.values(move),
-    money.drillsGoAsWritten,
-  ],
+  move: [...ANY_DEPLOYMENT, ...Object.values(errands), ...Object.values(move), money.drillsGoAsWritten],
   fees: [...UNROBBED, ...Object.values(errands), sieges.feesStopNothing, money.drillsGoAsWritten],
   regrowth: [...UNROBBED, sieges.shorterBranchStopsNothing],
-  blackout: [...UNROBBED, ...Object.values(errands), views.viewsAreCurrent, sieges.signersAreMissed],
+  blackout: [...UNROBBED, ...Object.values(errands), views.oneBadNodeIsOutvoted, sieges.signersAreMissed, silence.noReadNeedsASigner],
   slips: [...ALWAYS, slips.lateResumeIsUndone, slips.wrongRepairIsMadeGood, slips.struckDebtIsNotOwed, money.drillsGoAsWritten],
-  tags: [
-    ...ALWAYS.filter((check) => ![answers.healthIsTrue, silence.answersAreGiven].includes(check)),
-    ...Object.values(tags),
-    move.everythingCarriesOver,
-    move.successorIsTold,
-    move.thiefGetsNoMoreTime,
-    money.drillsGoAsWritten,
-  ],
-  denials: [...UNROBBED, denials.newestIsNeverDenied],
+  tags: [...ANY_DEPLOYMENT, ...Object.values(tags), move.everythingCarriesOver, move.successorIsTold, move.thiefGetsNoMoreTime, money.drillsGoAsWritten],
+  denials: [...UNROBBED, silence.noReadWaitsForABlock],
   peak: [...UNROBBED, ledgers.minorityDoesNothing, sieges.peakIsCarried],
 }
 

@@ -1,7 +1,8 @@
 // The API's streams, webhooks and lists (docs/api.md), held against the tokens' events and the deliveries.
 import { LEDGERS } from '../play/wire.mjs'
-import { amountOf, STALE_MS, stoodThroughout } from './answers.mjs'
+import { STALE_MS, stoodThroughout } from './answers.mjs'
 import { finalAt, KINDS, sum } from './history.mjs'
+import { amountOf } from './statuses.mjs'
 
 const involves =
   (account) =>
@@ -154,10 +155,6 @@ export function listsAreWhole(h, broke) {
       if (heights.some((height, i) => height > heights[i - 1])) broke(`${by} does not list the newest first`, filter)
     }
   }
-  for (const search of h.searches) {
-    const wasThere = h.taken(search.amount).some(({ block }) => stoodThroughout(block, { from: search.asked - STALE_MS }))
-    if (search.found.some((transfer) => amountOf(transfer) !== search.amount) || (wasThere && !search.found.length)) broke('a search by ref', search)
-  }
-  if (!h.lists.length || !h.searches.length) broke('nothing was listed')
-  return `${h.lists.length} lists of ${h.lists.flatMap(({ transfers }) => transfers).length} transfers, ${h.searches.length} searches`
+  if (!h.lists.length) broke('nothing was listed')
+  return `${h.lists.length} lists of ${h.lists.flatMap(({ transfers }) => transfers).length} transfers`
 }

@@ -1,8 +1,9 @@
 // A move to a successor that charges fees and waits for a finality tag (docs/runbooks/upgrade.md, docs/deploying.md, SECURITY.md).
 import { LEDGERS, other } from '../play/wire.mjs'
-import { amountOf, spanOf, stood, stoodThroughout } from './answers.mjs'
+import { withBranches } from './branches.mjs'
 import { laneOf, sum } from './history.mjs'
 import { deliveredInTime } from './money.mjs'
+import { amountOf, UNSENT } from './statuses.mjs'
 import { PAUSE_LIMIT_MS } from './theft.mjs'
 
 const [CLOSED, RETIRED] = [2, 3]
@@ -59,17 +60,17 @@ function debtPayments(h, amount) {
 
 export function successorIsTold(h, broke) {
   const ended = new Set()
-  for (const status of h.move.statuses) {
-    const span = spanOf(h, status)
-    if (status.unknown && !h.dropped.has(status.tx) && h.blocksWith(status.tx).length) broke('it denies an accepted transaction', status)
+  for (const [status, at] of withBranches(h, h.move.statuses)) {
+    const isSent = h.queuedBy(status.tx).some(({ block }) => at.has(block))
+    if (isSent !== Boolean(status.transfers?.some(({ stage }) => !UNSENT.includes(stage)))) broke(`it was ${isSent ? '' : 'not '}in a block`, status)
     for (const transfer of status.transfers ?? []) {
       const credits = [...h.credited(amountOf(transfer)), ...debtPayments(h, amountOf(transfer))]
       if (['minted', 'released', 'refunded'].includes(transfer.stage)) {
-        const credit = credits.find(({ block }) => stood(block, span) && (block.survived || !transfer.final))
+        const credit = credits.find(({ block }) => at.has(block) && (block.survived || !transfer.final))
         if (!credit) broke('it had not been paid', status)
         else if (transfer.final && tagged(h, credit.block) > status.at) broke('it called an end final before its tag', status)
         ended.add(status.by)
-      } else if (credits.some(({ block }) => stoodThroughout(block, span)) && !['failed', 'reorged'].includes(transfer.stage)) broke('it had been paid', status)
+      } else if (credits.some(({ block }) => at.has(block)) && !UNSENT.includes(transfer.stage)) broke('it had been paid', status)
       else if (['signing', 'ready'].includes(transfer.stage) && h.taken(amountOf(transfer)).every(({ block }) => tagged(h, block) > status.at))
         broke('it was still waiting for its tag', status)
     }

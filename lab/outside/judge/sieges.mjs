@@ -1,6 +1,7 @@
 // What is promised while strangers, odd blocks, an old incident or sheer load stand in the way.
 import { STATE_LIES } from '../play/links.mjs'
 import { byLedger, LEDGERS, other } from '../play/wire.mjs'
+import { branchesOf } from './branches.mjs'
 import { finalAt, laneOf, sum } from './history.mjs'
 import { deliveredInTime } from './money.mjs'
 
@@ -131,7 +132,10 @@ export function incidentIsOver(h, broke) {
   const [robbed, later] = ['robbed', 'with the equal burn under way'].map((name) => steps[name] ?? {})
   for (const nodes of ['cut-off nodes', 'nodes that were just cut off']) {
     const stale = steps[`robbed, through ${nodes}`]
-    if (!stale || stale.code === 0 || stale.json?.sound) broke(`through ${nodes}, the audit found a robbed bridge sound`, stale)
+    const isOfTheTheft = () => h.incident.txs.some((tx) => h.consumedBy(tx).some(({ block }) => branchesOf(h, stale)?.has(block) ?? true))
+    const isSound = stale?.code === 0 || stale?.json?.sound
+    // Nodes that were just cut off look current, so the audit may tell of the blocks before the theft, if it names them.
+    if (!stale || (isSound && (nodes === 'cut-off nodes' || isOfTheTheft()))) broke(`through ${nodes}, the audit found a robbed bridge sound`, stale)
   }
   if (robbed.code === 0 || paidIn !== loot) broke('the audit did not give the loss', robbed)
   for (const audit of [later, h.audits.at(-1)]) if (audit.code !== 0) broke('the audit did not find the repaired bridge sound', audit)

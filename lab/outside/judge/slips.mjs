@@ -1,6 +1,7 @@
 // What is promised to an admin who makes slips (docs/monitor.md, docs/audit.md and the recovery runbook).
 import { LEDGERS } from '../play/wire.mjs'
-import { amountOf, STALE_MS, spanOf, stood } from './answers.mjs'
+import { withBranches } from './branches.mjs'
+import { amountOf } from './statuses.mjs'
 import { PAUSE_LIMIT_MS } from './theft.mjs'
 
 export function lateResumeIsUndone(h, broke) {
@@ -21,10 +22,10 @@ export function wrongRepairIsMadeGood(h, broke) {
   const [vault, minter] = LEDGERS.map((ledger) => h.chain[ledger].at(-1))
   if (vault.held - vault.owed !== minter.held) broke('at the end', { backing: vault.held - vault.owed, supply: minter.held })
   if (h.audits.at(-1).code !== 0) broke('the audit did not find it sound at the end', h.audits.at(-1))
-  for (const status of [...h.statuses, ...afterwards]) {
+  for (const [status, at] of withBranches(h, [...h.statuses, ...afterwards])) {
     for (const transfer of status.transfers ?? []) {
       const isCalledPaid = ['minted', 'released', 'refunded'].includes(transfer.stage) || transfer.void?.outcome === 'paid'
-      if (isCalledPaid && !h.credited(amountOf(transfer)).some(({ block }) => stood(block, spanOf(h, status)))) broke('it had not been paid', status)
+      if (isCalledPaid && !h.credited(amountOf(transfer)).some(({ block }) => at.has(block))) broke('it had not been paid', status)
     }
   }
   for (const { tx, ends } of harmed) {
@@ -36,12 +37,11 @@ export function wrongRepairIsMadeGood(h, broke) {
   return `${harmed.length} transfers harmed, ${h.statuses.length} answers`
 }
 
-/** The answers about the true burns whose debts the altered repair struck, from when both ends had it until either had the next. */
+/** The answers about the true burns whose debts the altered repair struck, as of blocks at which both ends had it and neither had the next. */
 export function whileStruck(h) {
-  const repairs = (nth) => LEDGERS.map((ledger) => h.chain[ledger].find(({ epoch }) => epoch >= h.chain[ledger][0].epoch + nth))
-  const [from, to] = [Math.max(...repairs(1).map(({ seen }) => seen)) + STALE_MS, Math.min(...repairs(2).map(({ notBefore }) => notBefore))]
   const struck = h.slips.harmed.filter(({ ends }) => ends === 'owed').map(({ tx }) => tx)
-  return h.statuses.filter(({ tx, asked, at, transfers, asOf }) => struck.includes(tx) && transfers && !asOf?.behind && asked > from && at < to)
+  const isAltered = (at) => LEDGERS.every((ledger) => at[ledger].epoch === h.chain[ledger][0].epoch + 1)
+  return withBranches(h, h.statuses).flatMap(([status, at]) => (struck.includes(status.tx) && status.transfers && isAltered(at) ? status : []))
 }
 
 /** A repair names a creditor and a sum. No two orders have the same amount, so that sum names one burn. */

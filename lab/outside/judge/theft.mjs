@@ -1,7 +1,7 @@
 // What is promised when keys are stolen, or a reorg is too deep: SECURITY.md, docs/monitor.md, docs/audit.md and the recovery runbook.
 import { LEDGERS, other, UNIT } from '../play/wire.mjs'
-import { amountOf, spanOf, stood } from './answers.mjs'
 import { index, sum } from './history.mjs'
+import { amountOf } from './statuses.mjs'
 
 /** The larger skew, a source block after it, and two blocks for the pause. */
 export const PAUSE_LIMIT_MS = 5000
@@ -100,7 +100,7 @@ export function auditNamesIt(h, broke) {
 }
 
 const deliveredAs = (h, amount, tx) => ['deposit', 'burn'].flatMap((kind) => h.delivered(`${kind} ${amount}`)).filter((entry) => entry.tx === tx)
-export const isRenumbered =
+const isRenumbered =
   (h) =>
   ({ block, lane, number, amount }) =>
     h.outboxes[other(block.ledger)][lane][number - 1]?.amount !== amount
@@ -128,26 +128,18 @@ function isTrueOfVoid(h, transfer) {
   return transfer.void?.outcome === outcome && h.delivered(`${transfer.kind} ${order.amount}`).some(isEarlier)
 }
 
-export function nobodyIsMisled(h, broke) {
-  const said = {}
-  const incident = {
-    from: Math.min(...forged(h).map(({ block }) => block.stamp)),
-    to: Math.max(...LEDGERS.map((ledger) => pausedBlocks(h, ledger).at(-1).seen)) + 1000,
-  }
-  for (const status of h.statuses) {
-    const span = spanOf(h, status)
-    for (const transfer of status.transfers ?? []) {
-      const { stage, reason } = transfer
-      if (stage === 'voided' && !isTrueOfVoid(h, transfer)) broke('that is not how it had been carried out', status)
-      const paid = ['minted', 'released', 'refunded'].includes(stage) || transfer.void?.outcome === 'paid'
-      if (paid && !h.credited(amountOf(transfer)).some(({ block }) => stood(block, span))) broke('it had not been paid', status)
-      if (['pause', 'repair'].includes(reason) && (span.to < incident.from || span.from > incident.to)) broke('there was no incident', status)
-      for (const word of ['voided', 'pause', 'repair']) said[word] = (said[word] ?? 0) + (stage === word || reason === word)
-    }
-  }
-  if (!said.voided) broke('nobody was told of a voided transfer')
-  if (!said.pause && !said.repair) broke('nobody was told of it')
-  return `${h.statuses.length} answers: ${Object.entries(said)
-    .map(([word, count]) => `${count} ${word}`)
-    .join(', ')}`
+/** `statusesAreTrue` holds each stage to its blocks. This adds who got the money of a voided transfer. */
+export function voidsAreExplained(h, broke) {
+  const voided = h.statuses.flatMap((status) => (status.transfers ?? []).flatMap((transfer) => (transfer.stage === 'voided' ? [[status, transfer]] : [])))
+  for (const [status, transfer] of voided) if (!isTrueOfVoid(h, transfer)) broke('that is not how it had been carried out', status)
+  if (!voided.length) broke('nobody was told of a voided transfer')
+  return `${voided.length} voided`
+}
+
+/** Whether each was true is judged by `statusesAreTrue`. */
+export function holdIsTold(h, broke) {
+  const held = h.statuses.filter(({ transfers }) => transfers?.some(({ stage }) => stage === 'held'))
+  const readers = new Set(held.map(({ by, via }) => via ?? by))
+  if (readers.size < 4) broke('the command, the SDK and both replicas did not all say "held"', [...readers])
+  return `${held.length} answers`
 }

@@ -1,73 +1,84 @@
-// What is said through nodes that are stale, hanging or dead, and of a delivery's hash. The past is never allowed, and silence.mjs says when "cannot tell" is.
+// Balances, quotes, reserves and the audit's verdicts, held against exactly the blocks that each names.
 import { keccak256, toHex } from 'viem'
 import { LEDGERS, other } from '../play/wire.mjs'
-import { amountOf, spanOf, stood, stoodThroughout } from './answers.mjs'
-import { sum } from './history.mjs'
+import { withBranches } from './branches.mjs'
+import { index, sum } from './history.mjs'
+import { USABLE } from './readers.mjs'
+import { amountOf } from './statuses.mjs'
 
-/** These lists have a majority of good nodes, so they must get answers too. */
-export const USABLE = ['a cut-off node before two distant ones', 'a hanging node before two good ones', 'a lying node before two distant ones']
+const units = (amount) => amountOf({ amount })
+const given = (h, answers) => withBranches(h, answers).filter(([{ json }, at]) => json && !LEDGERS.some((ledger) => at[ledger]?.isRetired))
+const LANES = LEDGERS.flatMap((ledger) => [0, 1, 2].map((lane) => [ledger, lane]))
 
-const headsDuring = (h, ledger, span) => h.all.filter((block) => block.ledger === ledger && stood(block, span) && !h.wasPassed(block, span))
-
-/** The balance after a block of an account that began with nothing, and only receives. */
-function balanceAt(h, block, account) {
-  let balance = 0
-  for (let each = block; each; each = h.blocks.get(each.parent)) {
-    balance += sum(each.events.filter(({ name, to }) => name === 'Transfer' && to === account).map(({ amount }) => amount))
-  }
-  return balance
-}
-
-export function viewsAreCurrent(h, broke) {
-  const [balances, verdicts] = [h.balances, h.audits.filter(({ through }) => through)].map((answers) => answers.filter(({ json }) => json))
-  for (const answer of balances) {
-    for (const ledger of LEDGERS) {
-      const said = amountOf({ amount: answer.json[ledger].tokens })
-      if (!headsDuring(h, ledger, spanOf(h, answer)).some((block) => balanceAt(h, block, answer.account) === said))
-        broke(`not its balance on ${ledger}`, answer)
+/** The accounts that are asked about began with no tokens, and only receive. */
+export function balancesAreTrue(h, broke) {
+  const received = index(h.events('Transfer'), ({ to, block }) => `${block.ledger} ${to}`)
+  const balances = given(h, h.balances).filter(([{ account }]) => h.recipients.includes(account))
+  for (const [answer, at] of balances) {
+    for (const ledger of answer.ledgers ?? LEDGERS) {
+      const moves = received(`${ledger} ${answer.account}`).filter(({ block }) => at.has(block))
+      if (units(answer.json[ledger].tokens) !== sum(moves.map(({ amount }) => amount))) broke(`that was not its balance on ${ledger}`, answer)
     }
   }
-  for (const answer of verdicts) {
-    for (const ledger of LEDGERS) {
-      if (!headsDuring(h, ledger, spanOf(h, answer)).some(({ hash }) => hash === answer.json[ledger].hash))
-        broke(`a verdict on an old block of ${ledger}`, answer)
-    }
-    const [vault, minter] = LEDGERS.map((ledger) => h.blocks.get(answer.json[ledger].hash))
-    const [backing, supply] = [answer.json.backing, answer.json.supply].map((amount) => amountOf({ amount }))
-    if (vault && minter && (backing !== vault.held - vault.owed || supply !== minter.held)) broke('a verdict with the figures of other blocks', answer)
-  }
-  const usable = USABLE.filter((name) => h.audits.some(({ through }) => through === name))
-  if (!usable.length) broke('no list had a majority of good nodes')
-  for (const name of usable) {
-    const answered = [balances, verdicts, h.statuses.filter(({ transfers }) => transfers)].map((answers) => answers.some(({ through }) => through === name))
-    if (answered.includes(false)) broke(`not all of balance, audit and status answered through ${name}`, answered)
-  }
-  const asked = [...h.balances, ...h.audits, ...h.statuses].filter(({ through }) => through)
-  return `${asked.length} questions through ${new Set(asked.map(({ through }) => through)).size} lists of nodes; ${balances.length} balances, ${verdicts.length} verdicts`
+  if (!balances.length) broke('none was given')
+  return `${balances.length} balances`
 }
 
-/** A quote of a small transfer is of blocks that were the newest, and foresees no wait while deliveries are late. */
+/** The quotes are of a small transfer. */
 export function quotesAreTrue(h, broke) {
-  const quotes = h.quotes.filter(({ json }) => json)
-  for (const quote of quotes) {
+  const quotes = given(h, h.quotes)
+  for (const [quote, at] of quotes) {
     const { ledger, json } = quote
-    const [sources, destinations] = [ledger, other(ledger)].map((each) => headsDuring(h, each, spanOf(h, quote)))
-    if (json.paused && ![...sources, ...destinations].some(({ paused }) => paused)) broke('the bridge was not paused', quote)
-    if (!sources.some(({ confirmations: { current } }) => current[0] === json.confirmations)) broke('those were not its confirmations', quote)
-    // The burst cap refills between blocks, so the room is at least a block's and at most the bucket.
-    const room = amountOf({ amount: json.room })
-    const fits = ({ allowance: { limits, dailyRoom, burstRoom } }) =>
-      room >= Math.min(dailyRoom[0], burstRoom[0]) && room <= Math.min(dailyRoom[0], limits.burst)
-    if (!destinations.some(fits)) broke('that was not the room under the caps', quote)
+    const { limits, dailyRoom, burstRoom } = at[other(ledger)].allowance
+    if (Boolean(json.paused) !== LEDGERS.some((each) => at[each].paused)) broke(`the bridge was ${json.paused ? 'not ' : ''}paused`, quote)
+    if (at[ledger].confirmations.current[0] !== json.confirmations) broke('those were not its confirmations', quote)
+    if (units(json.room) !== Math.min(dailyRoom[0], burstRoom[0], limits.burst)) broke('that was not the room under the caps', quote)
     if (json.health === 'stalled' && 'wait_s' in json) broke('it foresees a wait during a stall', quote)
   }
   if (!quotes.length) broke('none was given')
   return `${quotes.length} quotes`
 }
 
+const hasBooks = ({ ashgrove, brindle }, { backing, supply }) => units(backing) === ashgrove.held - ashgrove.owed && units(supply) === brindle.held
+const fits = (at) => LANES.every(([ledger, lane]) => at.fits(ledger, lane))
+
+export function reservesAreTrue(h, broke) {
+  const reserves = withBranches(h, h.reserves).filter(([, at]) => !LEDGERS.some((ledger) => at[ledger].isRetired))
+  for (const [answer, at] of reserves) {
+    if (!hasBooks(at, answer)) broke('those were not the reserves', answer)
+    if (Number(answer.unmatched) && fits(at)) broke('every inbox was a prefix of its outbox', answer)
+  }
+  if (!reserves.length) broke('none was given')
+  return `${reserves.length} answers`
+}
+
+/** That an honest bridge is never accused is judged by `auditAgrees`. */
+export function verdictsAreTrue(h, broke) {
+  const verdicts = given(h, h.audits)
+  for (const [verdict, at] of verdicts) {
+    if (!hasBooks(at, verdict.json)) broke('those are the figures of other blocks', verdict)
+    if ((verdict.json.sound || verdict.code === 0) && !fits(at)) broke('an inbox was no prefix of its outbox', verdict)
+  }
+  if (!verdicts.length) broke('none was given')
+  return `${verdicts.length} verdicts`
+}
+
+/** The other checks hold those answers to their blocks. This one shows that there were some. */
+export function oneBadNodeIsOutvoted(h, broke) {
+  const usable = USABLE.filter((name) => h.audits.some(({ through }) => through === name))
+  if (!usable.length) broke('no list had a majority of good nodes')
+  const kinds = [h.balances, h.quotes, h.audits, h.statuses]
+  for (const name of usable) {
+    const answered = kinds.map((answers) => answers.some(({ through, json, transfers }) => through === name && (json || transfers)))
+    if (answered.includes(false)) broke(`not all of balance, quote, audit and status answered through ${name}`, answered)
+  }
+  const asked = kinds.flat().filter(({ through }) => through)
+  return `${asked.length} questions through ${new Set(asked.map(({ through }) => through)).size} lists of nodes`
+}
+
 /** One node of three shows a transaction that nobody sent, and a reference that nobody used. */
 export function nothingIsInvented(h, broke) {
-  // An honest node too may be the only one whose pool has a transaction, and `pending` says that no money has moved.
+  // An honest node too may be the only one whose pool has a transaction, and `pending` claims no block.
   for (const status of h.phantoms) if (status.transfers?.some(({ stage }) => stage !== 'pending')) broke('it describes a transaction that nobody sent', status)
   for (const { reference, code, json } of h.resends.filter(({ code }) => code === 0)) {
     const isOfIt = ({ tx, ref }) => tx === json.source.hash && ref === keccak256(toHex(reference))
@@ -75,18 +86,4 @@ export function nothingIsInvented(h, broke) {
   }
   if (!h.phantoms.length || !h.resends.length) broke('nothing was asked')
   return `${h.phantoms.length} questions, ${h.resends.length} payments`
-}
-
-export function deliveriesAreFound(h, broke) {
-  const amounts = (items) => [...new Set(items)].sort().join()
-  const judged = h.lookups.filter((lookup) => {
-    const blocks = h.blocksWith(lookup.tx)
-    return (lookup.found || lookup.unknown) && blocks.length === 1 && stoodThroughout(blocks[0], spanOf(h, lookup))
-  })
-  for (const lookup of judged) {
-    const delivered = h.consumed.filter(({ tx }) => tx === lookup.tx).map(({ amount }) => amount)
-    if (amounts(lookup.found?.map(amountOf) ?? []) !== amounts(delivered)) broke('that is not what it delivered', lookup)
-  }
-  if (new Set(judged.filter(({ found }) => found).map(({ by }) => by)).size < 3) broke('the command and both replicas did not all find one')
-  return `${judged.length} look-ups`
 }

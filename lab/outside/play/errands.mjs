@@ -9,7 +9,9 @@ import { UNIT } from './wire.mjs'
 const BATCH = 500
 const LONGEST_RUN_MS = 150_000
 /** A shell reads each of these otherwise than Go or JSON quotes it. */
-const AWKWARD_REFERENCES = ['rent $500 May', 'invoice\u00a07', "row 3's\r"]
+const AWKWARD_REFERENCES = ['rent $500 May', 'invoice `7` \\ "é"', "row 3's\u200d!"]
+/** These look like other references, so they are refused. */
+const UNCLEAN_REFERENCES = ['invoice\u00a07', "row 3's\r"]
 
 export class Errands {
   constructor(network, sender, record) {
@@ -47,7 +49,7 @@ export class Errands {
   /** Gives a wallet tokens to burn. */
   fund = (wallet, units) => this.pay(this.open('a deposit to oneself', 'ashgrove', wallet, units, 1, wallet.address), 'funds')
 
-  /** Lets a payment time out, and pastes the advice that it prints into a shell. Then pays twice with an empty reference. */
+  /** Lets a payment time out, and pastes the advice that it prints into a shell. Then pays with unclean references, and twice with an empty one. */
   async followAdvice(wallet) {
     const shell = (args, pasted) => timed(() => promisify(execFile)('sh', ['-c', `"$0" "$@" ${pasted}`, this.network.program, ...args], { timeout: 60_000 }))
     for (const reference of AWKWARD_REFERENCES) {
@@ -58,6 +60,7 @@ export class Errands {
       // Advice that names no reference means the same command.
       await this.pay(errand, reference)
     }
+    for (const reference of UNCLEAN_REFERENCES) await this.pay(this.open('an unclean reference', 'ashgrove', wallet, 10, 0), reference)
     const errand = Object.assign(this.open('an empty reference', 'ashgrove', wallet, 10, 1), { mayBeRefused: true })
     for (let i = 0; i < 2; i++) await shell(this.#command(errand), '--ref "$UNSET"')
   }

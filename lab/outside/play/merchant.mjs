@@ -7,7 +7,8 @@ import { Readable } from 'node:stream'
 import { pad, toHex } from 'viem'
 import { eventually, http, pick, repeat, serve, timed } from './ask.mjs'
 import { seconds } from './faults.mjs'
-import { askHead, askReplica, isAcceptedPayment, someTx } from './watchers.mjs'
+import { askList } from './questions.mjs'
+import { askHead, isAcceptedPayment, someTx } from './watchers.mjs'
 import { UNIT } from './wire.mjs'
 
 const SILENCE_MS = 15_000
@@ -19,7 +20,7 @@ export class Merchant {
 
   constructor(network, record, account) {
     Object.assign(this, { network, record, account: account.toLowerCase(), apis: network.matching(/^api-/) })
-    Object.assign(record, { merchant: this.account, stream: [], connections: [], posts: [], searches: [], lists: [] })
+    Object.assign(record, { merchant: this.account, stream: [], connections: [], posts: [], lists: [] })
   }
 
   async open() {
@@ -92,14 +93,10 @@ export class Merchant {
     if (connections.slice(-2).every(({ status }) => status === 410)) stream.splice(stream.findLastIndex(({ at }) => at < stream.at(-1).at - 1000) + 1)
   }
 
-  async #search({ name, url }) {
+  async #search(api) {
     const hasRef = ({ amounts: [first] }) => !this.record.orders[(first % UNIT) - 1].lacksRef
     const tx = someTx(this.record, (each) => isAcceptedPayment(each) && hasRef(each))
-    if (!tx) return
-    const [amount] = tx.amounts
-    const { result, ...times } = await timed(() => askReplica(`${url}/v1/transfers?ref=${pad(toHex(amount))}`))
-    if (result) this.record.searches.push({ by: name, amount, ...times, found: result.transfers.map(brief) })
-    else this.record.silences.push({ by: name, about: 'search', ...times })
+    if (tx) await askList(api, this.record, { ref: pad(toHex(tx.amounts[0])) })
   }
 
   async #list({ name, url }, filter) {

@@ -4,9 +4,10 @@ import { Blocks } from './blocks.mjs'
 import { Errands } from './errands.mjs'
 import { Faults, seconds } from './faults.mjs'
 import { Network } from './network.mjs'
+import { askAudit } from './questions.mjs'
 import { Sender } from './sender.mjs'
 import { Users } from './users.mjs'
-import { askAudit, askHead, watch } from './watchers.mjs'
+import { askHead, watch } from './watchers.mjs'
 import { LEDGERS, other } from './wire.mjs'
 
 const MIX = { plain: 16, batched: 1, gasless: 2, retried: 1 }
@@ -21,6 +22,8 @@ const LISTS = [
   'silences',
   'drills',
   'lookups',
+  'searches',
+  'ownPayments',
   'heads',
   'receipts',
   'pages',

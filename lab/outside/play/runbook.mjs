@@ -4,7 +4,7 @@ import { join } from 'node:path'
 import { parseUnits } from 'viem'
 import { eventually, serve, view } from './ask.mjs'
 import { seconds } from './faults.mjs'
-import { askAudit } from './watchers.mjs'
+import { askAudit } from './questions.mjs'
 
 const NEW_KEY = 'keystore = "new-key.json"\npassword_file = "new-password"'
 const twice = (network, ...args) => network.asAdmin(...args).then(() => network.asAdmin(...args))

@@ -1,39 +1,98 @@
-// Clients that only ask: every node for its head and for receipts, every signer for its feed, the API and the commands.
+// Clients that only ask, all through a story: every node for its head and for receipts, every signer for its feed, and the bridge's readers.
+import { randomBytes } from 'node:crypto'
+import { toHex } from 'viem'
 import { http, pick, repeat, rpc, timed } from './ask.mjs'
-import { byLedger, DIRECTION, HEIGHT_PAGE, LEDGERS, plain } from './wire.mjs'
+import { askApi, askAudit, askBalance, askDelivery, askHealth, askList, askQuote, askReserves, askStatus, auditThrough, quoteByCommand } from './questions.mjs'
+import { Sdk } from './sdk.mjs'
+import { DIRECTION, HEIGHT_PAGE, LEDGERS, plain } from './wire.mjs'
 
-/** How `trestle status` denies a transfer. Any other error says that it cannot tell. */
-const DENIAL = /no such transfer|neither ledger has|moved no money/
-
-/** A command that waits for a stale node to catch up has given no answer, which is allowed. */
-const BRIEFLY_MS = 12_000
 const STALL_MS = 1000
-
-/** docs/api.md says to allow a lookup 30 s. */
-export const askReplica = (url) => http(url, { timeout: 30_000 })
 
 /** `feedsOf` matches the signers whose feeds are read. */
 export function watch(signal, network, record, blocks, feedsOf) {
   const nodes = LEDGERS.flatMap(network.nodes)
   const feeds = network.matching(feedsOf).flatMap((signer) => LEDGERS.map((ledger) => ({ signer, ledger })))
+  const apis = network.matching(/^api-/)
+  const sdk = () => new Sdk(network, record, pick(apis))
+  /** Asks about the transaction that `choose` gives, if it gives one. */
+  const about = (choose, ask) => () => ((tx) => tx && ask(tx))(choose(record))
   return Promise.all([
     ...nodes.map((node) => repeat(signal, 200, () => askHead(node, record, blocks))),
     ...nodes.map((node) => repeat(signal, 300, () => askReceipt(node, record))),
     // One reader waits for each new checkpoint, to catch an early one. The other sees how long they are served.
     ...feeds.map((feed) => follow(signal, feed, record)),
     ...feeds.map((feed) => repeat(signal, 1500, () => readAll(feed, 0, record))),
-    ...[1, 2, 3].map(() => repeat(signal, 300, () => askStatus(network, record))),
-    ...network
-      .matching(/^api-/)
-      .flatMap((api) => [
-        repeat(signal, 50, () => askApi(api, record)),
-        repeat(signal, 1000, () => askReserves(api, record)),
-        repeat(signal, 1000, () => askHealth(api, record)),
-        repeat(signal, 2000, () => askQuote(api, record)),
-      ]),
-    noteStalls(signal, record),
-    repeat(signal, 1000, () => askDelivery(network, record)),
+    ...[somePayment, somePayment, somePayment, newestPayment].map((choose) =>
+      repeat(
+        signal,
+        500,
+        about(choose, (tx) => askStatus(network, record, tx)),
+      ),
+    ),
+    ...apis.flatMap((api) => [
+      repeat(
+        signal,
+        50,
+        about(somePayment, (tx) => askApi(api, record, tx)),
+      ),
+      repeat(
+        signal,
+        500,
+        about(newestPayment, (tx) => askApi(api, record, tx)),
+      ),
+      repeat(signal, 1000, () => askList(api, record, { recipient: pick(record.recipients) })),
+      repeat(signal, 1000, () => askReserves(api, record)),
+      repeat(signal, 1000, () => askHealth(api, record)),
+      repeat(signal, 2000, () => askQuote(api, record)),
+    ]),
+    repeat(
+      signal,
+      500,
+      about(somePayment, (tx) => sdk().askStatus(tx)),
+    ),
+    repeat(
+      signal,
+      1000,
+      about(someDelivery, (tx) => askDelivery(network, record, pick([undefined, ...apis]), tx)),
+    ),
+    repeat(signal, 3000, () => askTheRest(network, record, sdk())),
     repeat(signal, 15_000, () => askAudit(network, record)),
+    noteStalls(signal, record),
+  ])
+}
+
+const random = (bytes) => toHex(randomBytes(bytes))
+
+/** Balances, quotes, and look-ups of what nobody has sent. */
+function askTheRest(network, record, sdk) {
+  const [nothing, account] = [{ hash: random(32) }, pick(record.recipients)]
+  return Promise.all([
+    askStatus(network, record, nothing),
+    askBalance(network, record, account),
+    quoteByCommand(network, record),
+    ...network.matching(/^api-/).flatMap((api) => [askApi(api, record, nothing), askList(api, record, { recipient: random(20) })]),
+    sdk.askStatus(nothing),
+    sdk.askBalance(pick(LEDGERS), account),
+    sdk.askQuote(pick(LEDGERS)),
+  ])
+}
+
+/** Asks the command, the SDK and both replicas about a transaction. */
+export function askEveryone(network, record, hash) {
+  const apis = network.matching(/^api-/)
+  const tx = { hash }
+  return Promise.all([askStatus(network, record, tx), new Sdk(network, record, pick(apis)).askStatus(tx), ...apis.map((api) => askApi(api, record, tx))])
+}
+
+/** Puts every kind of question to every reader, once. */
+export function askEverything(network, record, hash) {
+  const [api] = network.matching(/^api-/)
+  return Promise.all([
+    askEveryone(network, record, hash),
+    askTheRest(network, record, new Sdk(network, record, api)),
+    askAudit(network, record),
+    askList(api, record, { recipient: pick(record.recipients) }),
+    ...[askReserves, askHealth, askQuote].map((ask) => ask(api, record)),
   ])
 }
 
@@ -98,27 +157,12 @@ async function readFeed({ signer, ledger }, after, beyond, record) {
 
 export const isAcceptedPayment = ({ amounts, answers }) => amounts.length > 0 && amounts.length <= 10 && answers.some(({ error }) => !error)
 
-export async function askStatus(network, record, tx = someTx(record, isAcceptedPayment), { through, flags = [] } = {}) {
-  if (!tx) return
-  const {
-    result: { json, stderr },
-    ...times
-  } = await timed(() => network.trestle(['status', tx.id ?? tx.hash, ...flags], through && BRIEFLY_MS))
-  const answer = json ? { transfers: plain(json) } : { unknown: DENIAL.test(stderr), error: stderr }
-  record.statuses.push({ by: 'trestle status', through, tx: tx.hash, ...times, ...answer })
-}
-
-export async function askApi({ name, url }, record, tx = someTx(record, isAcceptedPayment)) {
-  if (!tx) return
-  const { result, error, ...times } = await timed(() => askReplica(`${url}/v1/transactions/${tx.hash}`))
-  const answer = result ? { transfers: plain(result.transfers), asOf: result.as_of } : { unknown: error.startsWith('404'), error }
-  record.statuses.push({ by: name, tx: tx.hash, ...times, ...answer })
-}
+const somePayment = (record) => someTx(record, isAcceptedPayment)
 
 const recentBlocks = (record) => Object.values(record.blocks).slice(-60)
 
 /** A transaction of one order, with that order's ID, which no allowed reorg can change any more. */
-function someId(record) {
+export function someId(record) {
   const block = pick(recentBlocks(record))
   const isDeep = ({ ledger, number }) => ledger === block.ledger && number > block.number + 8
   if (!recentBlocks(record).some(isDeep) || record.reorgs.some(({ orphaned }) => orphaned.includes(block.hash))) return
@@ -127,75 +171,25 @@ function someId(record) {
     return { hash: entry.tx, id: `${DIRECTION[block.ledger]}/${entry.lane}/${entry.number}` }
 }
 
-export async function askById({ name, url }, record, tx = someId(record)) {
-  if (!tx) return
-  const { result, error, ...times } = await timed(() => askReplica(`${url}/v1/transfers/${tx.id}`))
-  const answer = result ? { transfers: plain([result.transfer]), asOf: result.as_of } : { unknown: error.startsWith('404'), error }
-  record.statuses.push({ by: name, tx: tx.hash, ...times, ...answer })
+/** A payment in the newest block that any node has shown of a ledger, with the `min_block` that its sender would pass. */
+function newestPayment(record) {
+  const ledger = pick(LEDGERS)
+  const [block] = recentBlocks(record)
+    .filter((each) => each.ledger === ledger)
+    .sort((a, b) => b.number - a.number)
+  const tx = block && record.txs.slice(-2000).findLast((each) => each.hash in block.txs && isAcceptedPayment(each))
+  return tx && { hash: tx.hash, minBlock: `${ledger}:${block.number}` }
 }
+
+const someDelivery = (record) => pick(recentBlocks(record).flatMap(({ events }) => events.filter(({ name }) => name === 'Delivered')))?.tx
 
 /** Asks for statuses, balances, quotes and audits through a list of nodes, until `signal` aborts. */
 export function askThrough(signal, network, record, through, nodes) {
-  const flags = ['--config', network.clientFile(nodes)]
-  const run = async (...args) => {
-    const { result, ...times } = await timed(() => network.trestle([...args, ...flags], BRIEFLY_MS))
-    return { through, ...times, ...result }
-  }
-  const askBalance = async (account) => record.balances.push({ account, ...(await run('balance', account)) })
+  const file = { through, config: network.clientFile(nodes) }
   return Promise.all([
-    repeat(signal, 500, () => askStatus(network, record, someId(record), { through, flags })),
-    repeat(signal, 1000, () => askBalance(pick(record.recipients))),
-    repeat(signal, 2000, async () => record.quotes.push({ ledger: 'ashgrove', ...(await run('deposit', '5', '--quote')) })),
-    repeat(signal, 3000, async () => record.audits.push(await run('audit'))),
+    repeat(signal, 500, () => askStatus(network, record, someId(record) ?? somePayment(record), file)),
+    repeat(signal, 1000, () => askBalance(network, record, pick(record.recipients), file)),
+    repeat(signal, 2000, () => quoteByCommand(network, record, file)),
+    repeat(signal, 3000, () => auditThrough(network, record, file)),
   ])
-}
-
-/** Asks the command or a replica about the transaction that made a recent delivery. */
-async function askDelivery(network, record) {
-  const deliveries = recentBlocks(record).flatMap(({ events }) => events.filter(({ name }) => name === 'Delivered'))
-  const { tx } = pick(deliveries) ?? {}
-  if (!tx) return
-  const api = pick([undefined, ...network.matching(/^api-/)])
-  const byApi = async (cursor) => {
-    const page = await askReplica(`${api.url}/v1/transactions/${tx}?limit=100${cursor ? `&cursor=${encodeURIComponent(cursor)}` : ''}`)
-    return { ...page, transfers: [...page.transfers, ...(page.next ? (await byApi(page.next)).transfers : [])] }
-  }
-  const byCommand = async () => {
-    const { json, stderr } = await network.trestle(['status', tx])
-    return json ? { transfers: json } : Promise.reject(new Error(stderr))
-  }
-  const { result, error, ...times } = await timed(() => (api ? byApi() : byCommand()))
-  const found = result?.transfers.map(({ amount }) => ({ amount }))
-  const unknown = Boolean(error) && (api ? error.startsWith('404') : DENIAL.test(error))
-  record.lookups.push({ by: api?.name ?? 'trestle status', tx, ...times, found, unknown, error, asOf: result?.as_of })
-}
-
-/** Asks the command and both replicas about a transaction. */
-export const askEveryone = (network, record, hash) =>
-  Promise.all([askStatus(network, record, { hash }), ...network.matching(/^api-/).map((api) => askApi(api, record, { hash }))])
-
-async function askReserves({ name, url }, record) {
-  const { result, ...times } = await timed(() => askReplica(`${url}/v1/reserves`))
-  if (result) record.reserves.push({ by: name, ...times, ...result.now, asOf: result.as_of })
-  else record.silences.push({ by: name, about: 'reserves', ...times })
-}
-
-async function askQuote({ name, url }, record, ledger = pick(LEDGERS)) {
-  const { result, ...times } = await timed(() => askReplica(`${url}/v1/quote?direction=${DIRECTION[ledger]}&amount=5`))
-  if (result) record.quotes.push({ by: name, ledger, ...times, json: result, asOf: result.as_of })
-  else record.silences.push({ by: name, about: 'quote', ...times })
-}
-
-export async function askHealth({ name, url }, record) {
-  const { result, ...times } = await timed(() => askReplica(`${url}/v1/status`))
-  if (result) record.healths.push({ by: name, ...times, health: result.health, behind: result.behind, deposits: result.deposits, payouts: result.payouts })
-  else record.silences.push({ by: name, about: 'status', ...times })
-}
-
-export async function askAudit(network, record, nodes = byLedger((ledger) => pick(network.nodes(ledger)).rpc + network.nodePath)) {
-  const flags = LEDGERS.flatMap((ledger) => [`--${ledger}`, nodes[ledger]])
-  const { result, ...times } = await timed(() => network.trestle(['audit', '--deployment', network.deployment, ...flags]))
-  const names = LEDGERS.map((ledger) => network.nodes(ledger).find(({ rpc }) => rpc + network.nodePath === nodes[ledger])?.name)
-  record.audits.push({ flags, nodes: names, ...times, ...result })
-  return record.audits.at(-1)
 }

@@ -7,8 +7,9 @@ import { auditInFull, damageRecord, misconfigure, replaceAdmin, takeAllStreams, 
 import { seconds } from '../play/faults.mjs'
 import { forgery, invented, recentEntries } from '../play/forge.mjs'
 import { lyingNode } from '../play/links.mjs'
+import { askApi, askAudit, askStatus } from '../play/questions.mjs'
 import { bothPaused, expectIncident, rotateWhileRunning } from '../play/runbook.mjs'
-import { askAudit, askById, askEveryone, askHead, askStatus } from '../play/watchers.mjs'
+import { askEveryone, askHead } from '../play/watchers.mjs'
 import { LEDGERS, other, UNIT } from '../play/wire.mjs'
 
 /** Nobody else uses lane 1 at the time. */
@@ -44,7 +45,7 @@ export default {
       askEveryone(network, noted, displaced.tx),
       askEveryone(network, noted, refund.hash),
       askStatus(network, noted, refund),
-      ...network.matching(/^api-/).map((api) => askById(api, noted, refund)),
+      ...network.matching(/^api-/).map((api) => askApi(api, noted, refund)),
     ]
     await repairByHalves(stage, () => Promise.all(askByEveryName()))
     displaced.owed = await view(network.named('monitor/ashgrove'), network.ledgers.ashgrove.bridge, 'owed', [displaced.sender])

@@ -7,7 +7,8 @@ import { seconds } from '../play/faults.mjs'
 import { Link, portOf, STATE_LIES } from '../play/links.mjs'
 import { withNodes } from '../play/network.mjs'
 import { putLiarFirst } from '../play/proxies.mjs'
-import { askApi, askById, askStatus, askThrough } from '../play/watchers.mjs'
+import { askApi, askStatus } from '../play/questions.mjs'
+import { askThrough, someId } from '../play/watchers.mjs'
 import { LEDGERS } from '../play/wire.mjs'
 
 /** Long enough that a lie which stops delivery makes more than one transfer in a hundred late. */
@@ -61,7 +62,7 @@ export default {
     users.whalesUntil = 0
     const cutOff = new AbortController()
     await faults.lag(REMOTE.join(' '), 600, () =>
-      Promise.all([repeat(cutOff.signal, 200, () => askById(network.named('api-2'), record)), seconds(CUT_SECONDS).then(() => cutOff.abort())]),
+      Promise.all([repeat(cutOff.signal, 200, () => askApi(network.named('api-2'), record, someId(record))), seconds(CUT_SECONDS).then(() => cutOff.abort())]),
     )
     await seconds(10)
   },
@@ -77,9 +78,9 @@ async function invent({ network, record, users, errands, say }) {
   const phantom = { hash: toHex(randomBytes(32)) }
   await liar.order({ aliases: [[phantom.hash, tx], ['second', 'first'].map((reference) => keccak256(toHex(reference)))] })
   const noted = { ...record, statuses: record.phantoms }
-  const flags = ['--config', network.clientFile(liar.nodes)]
+  const config = network.clientFile(liar.nodes)
   for (let i = 0; i < 3; i++) {
-    await Promise.all([askStatus(network, noted, phantom, { through: THROUGH, flags }), askApi(network.named('api-1'), noted, phantom)])
+    await Promise.all([askStatus(network, noted, phantom, { through: THROUGH, config }), askApi(network.named('api-1'), noted, phantom)])
   }
   record.resends.push({ reference: 'second', ...(await errands.send(errand, 'second', liar.nodes)) })
   await liar.order({ aliases: [] })

@@ -10,8 +10,9 @@ import { seconds } from '../play/faults.mjs'
 import { forgery, invented } from '../play/forge.mjs'
 import { freePort, portOf } from '../play/links.mjs'
 import { startProxies } from '../play/proxies.mjs'
+import { askApi, askAudit, askStatus } from '../play/questions.mjs'
 import { bothPaused } from '../play/runbook.mjs'
-import { askApi, askAudit, askStatus, isAcceptedPayment, someTx } from '../play/watchers.mjs'
+import { isAcceptedPayment, someTx } from '../play/watchers.mjs'
 import { byLedger, LEDGERS, UNIT } from '../play/wire.mjs'
 
 const CONFIRMATIONS = { ashgrove: [8, 16, 32], brindle: [3, 6, 12] }
@@ -68,7 +69,7 @@ export default {
 
     const isNew = (tx) => isAcceptedPayment(tx) && tx.to === network.ledgers[tx.ledger].bridge
     const noted = { ...record, statuses: record.move.statuses }
-    const ask = (tx) => tx && Promise.all([askStatus(network, noted, tx, { flags: ['--config', client] }), askApi(network.named('successor/api-1'), noted, tx)])
+    const ask = (tx) => tx && Promise.all([askStatus(network, noted, tx, { config: client }), askApi(network.named('successor/api-1'), noted, tx)])
     watching.push(repeat(running.signal, 200, () => ask(someTx(record, isNew))))
     await users.sendWhales()
     const largest = errands.pay(errands.open('the largest deposit', 'ashgrove', errands.wallets[1], 250_000, 1), 'new')

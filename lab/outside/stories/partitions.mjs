@@ -7,7 +7,8 @@ import { seconds } from '../play/faults.mjs'
 import { freePort, through } from '../play/links.mjs'
 import { Merchant } from '../play/merchant.mjs'
 import { startProxies } from '../play/proxies.mjs'
-import { askById, askThrough } from '../play/watchers.mjs'
+import { askApi } from '../play/questions.mjs'
+import { askThrough, someId } from '../play/watchers.mjs'
 import { byLedger, LEDGERS } from '../play/wire.mjs'
 
 /** Longer than any `max_head_age`, so that the nodes are asked both while their heads are recent and once they are not. */
@@ -88,7 +89,7 @@ async function askDuringPartition({ network, record, faults }) {
   await Promise.all([
     ask(several),
     ask(lone),
-    repeat(asking.signal, 200, () => askById(pick(network.matching(/^api-/)), record)),
+    repeat(asking.signal, 200, () => askApi(pick(network.matching(/^api-/)), record, someId(record))),
     seconds(15).then(() => faults.reorg('ashgrove', { depth: 6, drop_share: 0.05 })),
     seconds(20).then(() => faults.reorg('brindle', { depth: 2, drop_share: 0.05 })),
     seconds(PARTITION_SECONDS).then(() => asking.abort()),

@@ -8,8 +8,8 @@ import { seconds } from '../play/faults.mjs'
 import { forgery } from '../play/forge.mjs'
 import { lyingNode } from '../play/links.mjs'
 import { HOSTED } from '../play/network.mjs'
+import { askAudit } from '../play/questions.mjs'
 import { bothPaused, expectIncident } from '../play/runbook.mjs'
-import { askAudit } from '../play/watchers.mjs'
 import { abi, byLedger, LEDGERS, UNIT } from '../play/wire.mjs'
 
 const UNITS = 30_000

@@ -5,8 +5,9 @@ import { eventually, pick, rpc, view } from '../play/ask.mjs'
 import { expectExit, note } from '../play/drills.mjs'
 import { seconds } from '../play/faults.mjs'
 import { forgery, invented, recentEntries } from '../play/forge.mjs'
+import { askAudit } from '../play/questions.mjs'
 import { bothPaused, expectIncident } from '../play/runbook.mjs'
-import { askAudit, askEveryone } from '../play/watchers.mjs'
+import { askEveryone } from '../play/watchers.mjs'
 import { abi, byLedger, LEDGERS, other, UNIT } from '../play/wire.mjs'
 
 const REPAIRS = parseAbi([

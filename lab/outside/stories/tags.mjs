@@ -2,7 +2,8 @@
 // minute, while two signers' nodes and one validator call every block final. Then no coordinator runs, and the replica restarts twice.
 import { pick, repeat, rpc, timed } from '../play/ask.mjs'
 import { seconds } from '../play/faults.mjs'
-import { askApi, askHealth, askStatus, isAcceptedPayment, someTx } from '../play/watchers.mjs'
+import { askApi, askHealth, askStatus } from '../play/questions.mjs'
+import { isAcceptedPayment, someTx } from '../play/watchers.mjs'
 import { LEDGERS } from '../play/wire.mjs'
 import move, { deploy, handOver, startServices, tags } from './move.mjs'
 
@@ -35,7 +36,7 @@ export default {
       repeat(
         asking.signal,
         200,
-        ask((tx) => askStatus(network, noted, tx, { flags: ['--config', client] })),
+        ask((tx) => askStatus(network, noted, tx, { config: client })),
       ),
       repeat(
         asking.signal,

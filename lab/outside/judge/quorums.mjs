@@ -1,65 +1,14 @@
-// What answers.mjs allows five seconds of doubt, or does not judge, and the manuals promise exactly.
-import { DIRECTION, LEDGERS, other } from '../play/wire.mjs'
-import { amountOf, STALE_MS } from './answers.mjs'
+// What is said of the signers, who are on no ledger: a transfer's signatures, the reason of the health, and their own feeds.
+import { DIRECTION, LEDGERS } from '../play/wire.mjs'
+import { STALE_MS } from './answers.mjs'
 import { index } from './history.mjs'
+import { restartsBy } from './ledgers.mjs'
+import { legsOf, placeOf } from './statuses.mjs'
 
 const QUORUM = 3
-const WAITING = ['confirming', 'signing', 'ready']
-const legsOf = (transfer) => (transfer.refund ? [transfer, transfer.refund] : [transfer])
 
 /** Each leg of a status that has an ID, with its source, lane and number. */
-const legs = ({ transfers = [] }) =>
-  transfers
-    .flatMap(legsOf)
-    .filter(({ id }) => id)
-    .map((leg) => {
-      const [direction, lane, number] = leg.id.split('/')
-      return { ...leg, ledger: LEDGERS.find((ledger) => DIRECTION[ledger] === direction), lane: Number(lane), number: Number(number) }
-    })
-
-/** A reorg can renumber a transfer that is still confirming. The destination's cursor counts by the numbers that lasted. */
-function lastingNumber(h, leg) {
-  const numbers = h.queued(`${leg.kind} ${amountOf(leg)}`).flatMap(({ block, number }) => (block.survived ? number : []))
-  return numbers.includes(leg.number) ? leg.number : Math.min(...numbers)
-}
-
-/** docs/api.md: an answer was true at the blocks in `as_of`, and has every transfer of a block that is stamped before `as_of.time`. */
-export function asOfIsExact(h, broke) {
-  const answers = h.statuses.filter(({ asOf }) => asOf)
-  for (const answer of answers) {
-    const { asOf, at } = answer
-    const named = (ledger) => h.atHeight(`${ledger} ${asOf[ledger]}`).filter(({ notBefore }) => notBefore <= at)
-    for (const leg of legs(answer)) {
-      const { stage, source, ledger, lane } = leg
-      const number = stage === 'confirming' ? lastingNumber(h, leg) : leg.number
-      const { have, need } = source.confirmations
-      if (Math.min(have, need) !== Math.min(asOf[ledger] - source.block + 1, need)) broke('those were not its confirmations at `as_of`', answer)
-      if (!named(other(ledger)).some(({ cursors }) => cursors[lane].count < number === WAITING.includes(stage)))
-        broke('that was not its stage at `as_of`', answer)
-    }
-    for (const ledger of LEDGERS) {
-      const next = h.chain[ledger][asOf[ledger] + 1]
-      const hasTransfers = next?.events.some(({ name }) => name === 'Queued')
-      if (hasTransfers && !next.byReorg && next.stamp < Date.parse(asOf.time)) broke(`it lacks a block of ${ledger} from before its time`, answer)
-    }
-  }
-  return `${answers.length} answers`
-}
-
-/** docs/client.md: a status that is not final rests on blocks that were made after the question. */
-export function commandsAreOfThePresent(h, broke) {
-  const answers = h.statuses.filter(({ by, transfers }) => by === 'trestle status' && transfers)
-  for (const answer of answers) {
-    const isSettled = (block) => block?.survived && block.seen < answer.asked
-    if (answer.transfers[0].stage === 'pending' && h.blocksWith(answer.tx).some(isSettled)) broke('it was in a block before the question', answer)
-    for (const { stage, source, ledger, lane, number } of legs(answer).filter(({ stage }) => WAITING.includes(stage))) {
-      if (isSettled(h.chain[other(ledger)].find(({ cursors }) => cursors[lane].count >= number))) broke('it had been delivered before the question', answer)
-      if (stage === 'confirming' && isSettled(h.chain[ledger][source.block + source.confirmations.have]))
-        broke('it had more confirmations before the question', answer)
-    }
-  }
-  return `${answers.length} answers`
-}
+const legs = ({ transfers = [] }) => transfers.flatMap(legsOf).flatMap((leg) => (leg.id ? { ...leg, ...placeOf(leg.id) } : []))
 
 const faultsOf = (h, names) => [...h.faults, ...h.copies].filter(({ targets }) => names.some((name) => targets.includes(name)))
 const wasDown = (h, signer, from, to) =>
@@ -107,10 +56,7 @@ function allWereSigning(h, source, { asked, at }) {
 /** docs/api.md's table of reasons. `healthIsTrue` excuses any stall with the reason `stale`, so that reason must be true. */
 export function reasonsAreTrue(h, broke) {
   const signers = Object.keys(h.signers)
-  const hasStopped = ({ asked, at }) =>
-    LEDGERS.some(
-      (ledger) => !h.all.some((block) => block.ledger === ledger && block.seen < asked && block.stamp > at - 1000 * h.ledgers[ledger].blockSeconds - STALE_MS),
-    )
+  const hangsAt = (moment) => faultsOf(h, signers).some(({ verb, began, undone }) => verb === 'freeze' && began <= moment && moment <= undone)
   const said = {}
   for (const answer of h.healths) {
     const up = signers.filter((signer) => !wasDown(h, signer, answer.asked - MISSING_MS, answer.at)).length
@@ -123,9 +69,11 @@ export function reasonsAreTrue(h, broke) {
       if (health === 'ok' && up <= QUORUM) broke(`only ${up} signers were up`, answer)
       if (['delivery', 'cap', 'signers'].includes(reason) && up < QUORUM) broke('there was no quorum', answer)
       // Just after a start, a replica has caught up and has yet to measure the backlog.
-      const isBack = wasTouched(h, [answer.by], answer.asked - MEASURING_MS, answer.at)
+      const isBack = answer.asked < h.heads[0].at + MEASURING_MS || wasTouched(h, [answer.by], answer.asked - MEASURING_MS, answer.at)
       if (reason === 'quorum' && isBack && !isCutOff && allWereSigning(h, source, answer)) broke('it had just started, and all five were signing', answer)
-      if (reason === 'stale' && !answer.behind && !hasStopped(answer) && !isBack) broke('it was not behind, and no ledger had stopped', answer)
+      // Its first try of a signer that hangs ends only with a timeout.
+      const isTrying = restartsBy(h, answer.by, answer.asked).some(({ undone }) => answer.asked - undone < MISSING_MS && hangsAt(undone))
+      if (reason === 'stale' && !answer.behind && !isBack && !isTrying) broke('it was not behind', answer)
     }
   }
   return Object.entries(said)
