@@ -75,7 +75,7 @@ func (c *Client) Authorize(ctx context.Context, key Key, order Order, validFor t
 func (c *Client) findUnpaid(ctx context.Context, lookup *paymentLookup) (*view, error) {
 	for isFirst := true; ; isFirst = false {
 		began := time.Now()
-		at, err := c.source(lookup.orders[0].Direction).lookToSend(ctx)
+		at, err := c.source(lookup.orders[0].Direction).lookAnyway(ctx)
 		if err != nil {
 			return nil, err
 		}

@@ -34,7 +34,7 @@ func (c *Client) preflight(ctx context.Context, source *view, from common.Addres
 	var both views
 	direction := orders[0].Direction
 	both[direction.Source()] = source
-	if both[direction.Destination()], err = c.destination(direction).lookToSend(ctx); err != nil {
+	if both[direction.Destination()], err = c.destination(direction).lookAnyway(ctx); err != nil {
 		return err
 	}
 	found, err := c.readConditions(ctx, both, from, orders)

@@ -84,9 +84,9 @@ func (p *payer) Head(ctx context.Context) (ethrpc.Header, error) {
 	return at.head, nil
 }
 
-// look is lookToSend, but follows a node that is current while most are cut off. Those know neither the key's nonce nor its funds.
+// look is lookAnyway, but follows a node that is current while most are cut off. Those know neither the key's nonce nor its funds.
 func (p *payer) look(ctx context.Context) (*view, error) {
-	at, err := p.endpoint.lookToSend(ctx)
+	at, err := p.endpoint.lookAnyway(ctx)
 	if err != nil || at.behind == nil {
 		return at, err
 	}

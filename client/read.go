@@ -44,7 +44,7 @@ func (c *Client) look(ctx context.Context) (views, error) { return c.lookFrom(ct
 func (c *Client) lookFrom(ctx context.Context, least transfer.MinBlock) (views, error) {
 	found, err := ethrpc.Each(ctx, c.ashgrove.nodes, len(protocol.Sides), func(ctx context.Context, side int) (*view, error) {
 		l := c.source(protocol.Side(side).Outbound())
-		v, err := l.lookToSend(ctx)
+		v, err := l.lookAnyway(ctx)
 		if err != nil || v.head.Number >= least[side] {
 			return v, err
 		}

@@ -106,7 +106,7 @@ func (l *endpoint) turnToSend(ctx context.Context, account common.Address, direc
 	if release, err = l.takeTurn(ctx, account, 1); err != nil || direction != protocol.Deposits {
 		return release, false, err
 	}
-	at, err := l.lookToSend(ctx)
+	at, err := l.lookAnyway(ctx)
 	if err == nil {
 		byAllowance, err = at.prefersAllowance(ctx, account)
 	}

@@ -64,7 +64,7 @@ func (c *Client) checkOwnAddress(ctx context.Context, source *view, caller Smart
 	if _, isDelegated := types.ParseDelegation(code); isDelegated && !(isSender && source.isAlone) || len(code) == 0 && !isSender {
 		return isDelegated, nil
 	}
-	destination, err := c.destination(lookup.orders[0].Direction).lookToSend(ctx)
+	destination, err := c.destination(lookup.orders[0].Direction).lookAnyway(ctx)
 	if err != nil {
 		return false, err
 	}

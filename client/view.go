@@ -57,8 +57,8 @@ func (l *endpoint) look(ctx context.Context) (*view, error) {
 	return l.at(head), nil
 }
 
-// lookToSend is look, but where most nodes give no block it takes the word of those that are left. The view is then behind.
-func (l *endpoint) lookToSend(ctx context.Context) (*view, error) {
+// lookAnyway is look, but where most nodes give no block it takes the word of those that are left. The view is then behind.
+func (l *endpoint) lookAnyway(ctx context.Context) (*view, error) {
 	v, doubt := l.look(ctx)
 	if doubt == nil {
 		return v, nil
