@@ -14,7 +14,7 @@ import (
 	"trestle.example/trestle/internal/must"
 )
 
-// lateMedian is three nodes of which two get each block late. Until then, ethrpc.Checked gives the tip of the block before.
+// lateMedian is three nodes of which two get each block late. Until then, ethrpc.Quorum gives the tip of the block before.
 type lateMedian struct {
 	*peer
 	lag  time.Duration
@@ -86,7 +86,7 @@ func TestATakeoverOutbidsACrowdThatMostNodesShowLate(t *testing.T) {
 	must.NoError(t, w.lateness())
 }
 
-// loneLiar is three nodes of which two miss one reading of the median tip, so that ethrpc.Checked gives the third's.
+// loneLiar is three nodes of which two miss one reading of the median tip, so that ethrpc.Quorum gives the third's.
 type loneLiar struct {
 	*peer
 	liesIn int // readings

@@ -45,6 +45,8 @@ type seat struct {
 	owesSince atomic.Pointer[time.Time]
 	// height is that of the last head which the node named.
 	height atomic.Uint64
+	// isUnlinked means that it has not answered the last request for a block below its head.
+	isUnlinked atomic.Bool
 	// lags means that the last head of best effort was taken on the word of others.
 	lags  atomic.Bool
 	heads *lru.Cache[common.Hash, Header]

@@ -132,6 +132,10 @@ func (q *Quorum) isHasty() bool { return q.isEager && !q.trust.isShaken() }
 // bestHead chooses among the heads, highest first, where shared is the newest block of most nodes, or nil. It notes which nodes
 // are left behind, and have no vote until they catch up.
 func (q *Quorum) bestHead(heads []reply[Header], shared *Header, isOnBranch func(Header) bool) Header {
+	isUnlinked := func(h reply[Header]) bool { return shared == nil && q.seats[h.member].isUnlinked.Load() }
+	if linked := slices.DeleteFunc(slices.Clone(heads), isUnlinked); len(linked) > 0 {
+		heads = linked
+	}
 	best := heads[0]
 	if q.trust.isShaken() {
 		if current := slices.DeleteFunc(slices.Clone(heads), func(h reply[Header]) bool { return q.isOverdue(h.answer) }); len(current) > 0 {

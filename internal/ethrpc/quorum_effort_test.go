@@ -92,9 +92,14 @@ func TestAnEagerQuorumKeepsPaceWithItsOnlyGoodNode(t *testing.T) {
 	for name, bad := range map[string]func() *fake{
 		"hang": faults["hangs but announces"], "are down": faults["is down"], "refuse": faults["says the quota is used"],
 		"lag by 6 s": func() *fake { return &fake{lag: 6 * time.Second} }, "lag by 40 s": func() *fake { return &fake{lag: 40 * time.Second} },
-		"are 900 ms away": func() *fake { return &fake{lag: 450 * time.Millisecond, delay: 900 * time.Millisecond} },
+		"claim heads that they cannot serve": func() *fake { return &fake{invents: 2, fails: errDown} },
+		"claim heads and hang":               func() *fake { return &fake{invents: 2, delay: never} },
+		"are 900 ms away":                    func() *fake { return &fake{lag: 450 * time.Millisecond, delay: 900 * time.Millisecond} },
 	} {
 		for _, nodes := range [][]*fake{{bad(), {}}, {bad(), bad(), {}}} {
+			if len(nodes) == 3 && nodes[0].invents > 0 {
+				nodes[1] = &fake{isDown: true} // Two liars would be a majority.
+			}
 			inBubble(t, fmt.Sprint(name, "/", len(nodes)), func(t *testing.T) {
 				if served, _ := relay(t.Context(), nodes...); served < 115*time.Second {
 					t.Errorf("it was served for %s", served)

@@ -186,7 +186,10 @@ func (q *Quorum) sharedAt(ctx context.Context, blocks []reply[Header], number ui
 		case block.Number == number:
 			return block, nil
 		}
-		return node.HeaderByNumber(ctx, number)
+		node.isUnlinked.Store(true)
+		block, err := node.HeaderByNumber(ctx, number)
+		node.isUnlinked.Store(err != nil)
+		return block, err
 	}
 	same := commonest(poll[Header]{ask: ask, wait: waitForVotes(q, ballot, patience), isOfHeads: true}.run(ctx, q), ballot)
 	if !q.isMost(len(same)) || same[0].err != nil {
