@@ -7,7 +7,7 @@ Test: go test ./internal/ethrpc -count 1 -run '^TestOneNodeDoesNotSetTheTipWhile
 The other two were 520 ms away and got each block 1.5 s late, so each needed two round trips. Twenty full blocks cost 217 to 600 ether in tips, against 2 to 68. No release was late.
 With near nodes that both missed only the first reading, the tips were nine times as high in all. By reading, a liar that invents a block needs no lag.
 
-**Cause.** The median is taken of the answers that come within a second of the first, however few.
+**Cause.** `ethrpc.Quorum` has replaced `ethrpc.Checked`, with the same rule. The median is taken of the answers that come within a second of the first, however few.
 
 **Why it is open.** Two fixes were played in the coordinator's model, and not built into `ethrpc.Checked`. Each had one honest node that answers, and 20 random histories of crowds, near and from 500 ms away.
 
