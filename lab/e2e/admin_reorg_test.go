@@ -3,6 +3,8 @@ package e2e
 import (
 	"context"
 	"errors"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,6 +50,20 @@ func TestAPauseThatWaitsOutlastsAShallowReorg(t *testing.T) {
 	if status := w.status(deployed.Ashgrove); !status.Paused || w.height(protocol.Ashgrove) < status.LastPause.PausedAt+31 {
 		t.Errorf("`pause --send` exited 0, and the pause is not final: %+v", status.LastPause)
 	}
+}
+
+func TestAPauseNeedNotWaitAndItsBlockCanBeAskedFor(t *testing.T) {
+	s := networktest.Quick()
+	s.Ashgrove.Confirmations = []uint64{8, 16, 32}
+	w := start(t, network.Options{Scenario: s, Shape: ledgersOnly.Shape})
+	said := w.admin("ashgrove: done", "pause", "--only", "ashgrove", "--send", "--wait=false")
+	least := regexp.MustCompile(`--min-block (\S+)`).FindStringSubmatch(said)
+	if least == nil || strings.Contains(said, "finality") {
+		t.Fatalf("it said:\n%s", said)
+	}
+	w.admin("ashgrove: paused", "status", "--min-block", least[1])
+	w.adminFails("cannot tell", "status", "--min-block", "ashgrove:1000000")
+	w.startAdmin([]string{"status", "--min-block", "12"}).Expect(64, "not a minimum block")
 }
 
 // With blocks of a second, a node is four blocks behind during a reorg of six.
