@@ -44,7 +44,6 @@ func (g *Group) Replace(nonce uint64, to common.Address, data []byte, gas uint64
 	tip, feeCap := s.feesFor(nonce, gas)
 	tx, err := keys.SignTx(s.key, &types.DynamicFeeTx{
 		ChainID: s.submitter.chainID, Nonce: nonce, GasTipCap: bigMin(tip, feeCap), GasFeeCap: feeCap, Gas: gas, To: &to, Data: data,
-		AccessList: s.AccessList,
 	})
 	if err != nil {
 		return err
@@ -81,7 +80,7 @@ func (g *Group) Submit(ctx context.Context) (sent []Sent, err error) {
 		one := Sent{tx.Nonce(), tx.Hash()}
 		isTooLarge := ethrpc.IsOverFeeCap(failures[i])
 		if failures[i] != nil && !isTooLarge {
-			one, err = s.send(ctx, tx.Nonce(), tx.To(), tx.Data(), tx.Gas())
+			one, err = s.send(ctx, tx.Nonce(), *tx.To(), tx.Data(), tx.Gas())
 		}
 		if err != nil || isTooLarge {
 			s.next = max(g.next, tx.Nonce())

@@ -32,9 +32,6 @@ var ErrBlocked = errors.New("an earlier transaction is in the way")
 // Sender sends one account's transactions, when its caller says. Nobody else may use the account. If a transaction from
 // before a restart is still in the mempool, the Sender outbids it. It is not safe for concurrent use.
 type Sender struct {
-	// AccessList, if set, goes into every transaction. The caller must allow for its gas.
-	AccessList types.AccessList
-
 	ledger    ethrpc.Client
 	key       keys.Key
 	submitter *Submitter
@@ -159,17 +156,12 @@ func (s *Sender) Prepare(head ethrpc.Header) (tasks []ethrpc.Task, observe func(
 // Send submits a call with the next nonce. After an error the nonce is reused, although the failed transaction may have
 // reached the mempool and may still be included.
 func (s *Sender) Send(ctx context.Context, to common.Address, data []byte, gas uint64) (Sent, error) {
-	return s.send(ctx, s.next, &to, data, gas)
+	return s.send(ctx, s.next, to, data, gas)
 }
 
 // Replace submits a call in place of the pending transaction with that nonce.
 func (s *Sender) Replace(ctx context.Context, nonce uint64, to common.Address, data []byte, gas uint64) (Sent, error) {
-	return s.send(ctx, nonce, &to, data, gas)
-}
-
-// Create is Send for the creation of a contract.
-func (s *Sender) Create(ctx context.Context, code []byte, gas uint64) (Sent, error) {
-	return s.send(ctx, s.next, nil, code, gas)
+	return s.send(ctx, nonce, to, data, gas)
 }
 
 // Cost returns the balance needed to send a transaction with that much gas at the current fees.
@@ -249,18 +241,18 @@ func (s *Sender) Rebroadcast(ctx context.Context, nonce uint64, to common.Addres
 // CanPayBaseFee reports whether the head's base fee is below the most that the sender may offer.
 func (s *Sender) CanPayBaseFee() bool { return s.head.BaseFee.Cmp(s.maxFee) < 0 }
 
-func (s *Sender) send(ctx context.Context, nonce uint64, to *common.Address, data []byte, gas uint64) (Sent, error) {
+func (s *Sender) send(ctx context.Context, nonce uint64, to common.Address, data []byte, gas uint64) (Sent, error) {
 	if !s.CanPayBaseFee() {
 		return Sent{}, fmt.Errorf("the base fee of %s wei is more than max_fee_gwei allows; waiting for it to fall", s.head.BaseFee)
 	}
 	fees := func() (tip, feeCap *big.Int) {
-		if to != nil && s.isStranded(nonce, *to, data, gas) {
+		if s.isStranded(nonce, to, data, gas) {
 			return s.stranded[nonce].GasTipCap(), s.stranded[nonce].GasFeeCap()
 		}
 		return s.feesFor(nonce, gas)
 	}
 	for attempt := 1; ; attempt++ {
-		tx, err := s.submitter.submit(ctx, s.head, types.DynamicFeeTx{Nonce: nonce, Gas: gas, To: to, Data: data, AccessList: s.AccessList}, fees)
+		tx, err := s.submitter.submit(ctx, s.head, types.DynamicFeeTx{Nonce: nonce, Gas: gas, To: &to, Data: data}, fees)
 		switch {
 		case err == nil:
 			s.next, s.offers[nonce], s.floors[nonce] = max(s.next, nonce+1), tx, tx
