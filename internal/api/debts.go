@@ -19,7 +19,7 @@ import (
 // A successor's own payouts can make good an inherited debt that it struck. The index does not read those, so the nodes must
 // bear out what the successor owes.
 func (s *server) addDebtDoubts(ctx context.Context, transfers []*index.Transfer, tip *index.Summary) {
-	ctx, cancel := context.WithTimeout(ctx, nodeWait)
+	ctx, cancel := context.WithTimeout(ctx, s.nodeWait)
 	defer cancel()
 	owed := map[common.Address]*big.Int{} // nil if the nodes could not say
 	holds := func(bequest *index.Bequest) bool {

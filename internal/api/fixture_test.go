@@ -118,6 +118,7 @@ func newReplica(t testing.TB, world *audittest.World, adjust ...func(*Config)) *
 	r.clock.Store(int64(world.Brindle.Tip().Time)) // It stands still unless a test moves it.
 	r.now = func() time.Time { return time.Unix(r.clock.Load(), 0) }
 	r.blockWait = 100 * time.Millisecond  // No block comes unless a test makes it.
+	r.nodeWait = time.Minute              // A busy machine must not pass for nodes that hang.
 	for side, ledger := range r.ledgers { // Most tests want a forgery indexed at once.
 		r.usualHold[side], ledger.holdFor = ledger.holdFor, 0
 	}

@@ -34,7 +34,8 @@ type server struct {
 	store     *index.Store
 	log       *slog.Logger
 	now       func() time.Time
-	blockWait time.Duration
+	// These are the constants of the same names, except in tests.
+	blockWait, nodeWait time.Duration
 
 	ledgers     [2]*indexedLedger
 	tallies     [2]*signatureTally // by source
@@ -48,7 +49,7 @@ type server struct {
 }
 
 func newServer(config Config, deployment protocol.Deployment, store *index.Store, nodes [2]*ethrpc.Quorum, log *slog.Logger) *server {
-	s := &server{config: config, contracts: deployment, store: store, log: log, now: time.Now, blockWait: blockWait, limiter: newLimiter(config.Limits)}
+	s := &server{config: config, contracts: deployment, store: store, log: log, now: time.Now, blockWait: blockWait, nodeWait: nodeWait, limiter: newLimiter(config.Limits)}
 	s.receipts, _ = lru.New[common.Hash, orphanReceipt](keptReceipts) // The size is positive.
 	s.streamReads = make(chan struct{}, streamReaders)
 	for _, side := range protocol.Sides {

@@ -230,7 +230,7 @@ func (s *server) isOnLedger(ctx context.Context, ledger *indexedLedger, point in
 	if s.store.History(ledger.side).At(point.Block) != nil || !s.limiter.admitToNodes(ctx, 1) {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, nodeWait)
+	ctx, cancel := context.WithTimeout(ctx, s.nodeWait)
 	defer cancel()
 	header, err := ledger.nodes.HeaderByNumber(ctx, point.Block)
 	return err == nil && header.Hash == point.Hash

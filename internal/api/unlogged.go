@@ -49,7 +49,7 @@ func (s *server) findUnlogged(ctx context.Context, tx common.Hash, tips index.Ti
 	if !s.limiter.admitToNodes(ctx, 2) {
 		return nil, false
 	}
-	ctx, cancel := context.WithTimeout(ctx, nodeWait)
+	ctx, cancel := context.WithTimeout(ctx, s.nodeWait)
 	defer cancel()
 	var said [2]struct {
 		receipt           ethrpc.Receipt
@@ -113,7 +113,7 @@ func (s *server) addReceipts(ctx context.Context, transfers []*index.Transfer, t
 		}
 		asked = append(asked, o)
 		requests.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, nodeWait)
+			ctx, cancel := context.WithTimeout(ctx, s.nodeWait)
 			defer cancel()
 			if receipt, err := s.ledgers[o.side].receipt(ctx, o.tx, tips[o.side]); err == nil {
 				s.receipts.Add(o.tx, orphanReceipt{receipt, tips[o.side].Hash})

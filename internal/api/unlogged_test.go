@@ -99,6 +99,7 @@ func TestOneBadNodeOfThreeChangesNoLookUp(t *testing.T) {
 
 func TestNodesThatHangLeaveTheTrue404(t *testing.T) {
 	r := startReplica(t)
+	r.nodeWait = nodeWait
 	r.listNodes(protocol.Ashgrove, hungNode{r.nodes[protocol.Ashgrove]})
 	r.index()
 	r.refuses(unknownTx, http.StatusNotFound, "There is no transfer")
