@@ -53,7 +53,7 @@ the entry without its confirmations. So the hold asks for a prefix of the *confi
 The outside check's story `denials` once saw a restarted replica answer with an `as_of` below the height at which it had been killed. I
 suspected a race between the database and the flag for having caught up. The story explains it without one: it makes the replica's nodes lag
 by up to 3 s, and kills it for as little as 1 s. The replica caught up with those nodes, whose block was fresh enough. A test with such nodes
-shows the same answer. That one run was not replayed.
+shows the same answer, and so does the story with its timing fixed ([judging-answers.md](judging-answers.md)).
 
 Waiting for a block that is stamped after the start would add up to 12 s to every start, and never end on an idle ledger. So the replica asks
 only whether the *next* block was due before it started, by the tip's time and the ledger's usual pace. Beside current nodes it waits for
