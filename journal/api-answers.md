@@ -43,7 +43,7 @@ a forgery. Only the first option was built.
 
 The hold needs no timer. It ends when the held block is older than the source's `max_head_age` (30 s at most), because a source that still
 lacked the entries would then be behind anyway, or just before the destination's own tip would be too old. So a forgery shows within
-about 8 s, and fails no request. Holding for as long as the pair is fresh would have hidden a forged payout for up to 40 s.
+about 8 s, and fails only a request whose `min_block` is held back. Holding for as long as the pair is fresh would have hidden a forged payout for up to 40 s.
 
 My first test of fit was the prefix alone. That leaves a transfer `confirming` as of a block that has delivered it, if the source's index has
 the entry without its confirmations. So the hold asks for a prefix of the *confirmed* outbox.
