@@ -6,8 +6,8 @@ and the bugs [clients-24](bugs/clients-24.md) and [clients-72](bugs/clients-72.m
 `Current`, `Agreed`, `Majority`, `Median`, `Checked`, the ranking in `Nodes`, the API's check of claims and the monitor's panel. A fix in one did not reach the others. A ninth, in `bridge.Discover`, turned up while they were being deleted.
 
 ## "This block is the newest" cannot be shown
-Take any run in which a reader concludes, at time *t*, that block *B* is the newest. Make a second run in which everything outside the reader happens *d* earlier: the ledger makes and stamps each block as before,
-but every node, signer and clock that the reader can reach is behind the ledger by *d*, and so is the reader's own clock. The reader receives the same bytes at the same readings of its clock, so it draws the same conclusion.
+Take any run in which a reader concludes, at time *t*, that block *B* is the newest. Make a second run in which the ledger makes and stamps each block as before,
+but all that the reader hears from nodes and signers arrives *d* later, and its own clock is slow by *d*. The reader receives the same bytes at the same readings of its clock, so it draws the same conclusion.
 But for *d* longer than a block time the ledger has a later block. So a reader that ever says "newest" is sometimes wrong. More witnesses change only how many things must be late together.
 
 Even with *d* = 0, the next block can be made while the answer is on its way to the caller. So the claim was of no use either: nothing that moves money may depend on it, and the contracts check again.
