@@ -54,6 +54,9 @@ A loop that reads as a coordinator does, on a fake clock with 1 s blocks (`relay
 
 Against one liar of two, about half is the most that any rule can give ([rpc-20](bugs/rpc-20.md)).
 
+`lab/scenarios/failover.toml` (peak, with machines failing) was run once, on a machine under a load of 45 to 100. The p99 was 9.4 s for mints and 18.0 s for releases in the worst minute, and no coordinator started afresh.
+Earlier runs on a quiet machine gave about 6.5 s and 18 to 27 s, so this shows that P5 holds, and not whether mints are slower.
+
 `internal/ethrpc` went from 4,161 lines to about 2,700, without its tests.
 
 ## What it costs
@@ -68,4 +71,5 @@ Against one liar of two, about half is the most that any rule can give ([rpc-20]
   that made a pause take 98 to 105 s in the monitor's test, against a limit of 30. Patience now runs from when a node last answered a real request.
 - **A plain vote for the coordinator.** By reading, it would go at the pace of the second nearest node, and stop beside two that lag. Both cases were on time before, so `Eager` exists. This is what is left of `Checked`: the same replies are compared, and nothing is asked twice.
 - **Following a lone node that is ahead, for every sender.** On a ledger that idles, good nodes always look stale, so a liar could take over a pause. `Overtaking` does that only past the caller's `max_head_age`.
+- **Falling back at once to a block that all three share.** In a reorg the two current nodes differ for a moment, and the head fell 17 s back, to that of a node that was cut off. The nodes are now asked again for up to a second first.
 - **Taking turns with any node that disagrees.** One that claimed heads and could not serve them got half of the time: the loop above was served for 52 to 65 s. A node that cannot give the blocks below its head now gets no turn, and it is over 115 s.

@@ -22,14 +22,15 @@ func (q *Quorum) Head(ctx context.Context) (Header, error) {
 		return *q.pinned, nil
 	}
 	for began := time.Now(); ; { // Sound nodes differ for a moment in every reorg.
-		head, err := q.head(ctx)
-		if ReasonOf(err) != Split || len(q.dialled) == 0 || time.Since(began) >= patience || !pause(ctx, askEvery) {
+		head, isSplit, err := q.head(ctx)
+		if !isSplit || len(q.dialled) == 0 || time.Since(began) >= patience || !pause(ctx, askEvery) {
 			return head, err
 		}
 	}
 }
 
-func (q *Quorum) head(ctx context.Context) (Header, error) {
+// head also reports whether the nodes that are furthest on disagree, so that there is no head or only a much older one.
+func (q *Quorum) head(ctx context.Context) (_ Header, isSplit bool, _ error) {
 	named := poll[Header]{
 		ask: func(ctx context.Context, node *seat) (Header, error) { return node.head(ctx) }, wait: q.waitForBlocks, isOfHeads: true,
 	}.run(ctx, q)
@@ -43,17 +44,17 @@ func (q *Quorum) head(ctx context.Context) (Header, error) {
 		return q.bestHead(heads, shared, func(block Header) bool {
 			theirs, found := q.sharedAt(ctx, heads, block.Number)
 			return found && headerText(theirs) == headerText(block)
-		}), nil
+		}), false, nil
 	}
 	// SECURITY: a liar could vouch for each block that only one honest node has yet, and then refuse to be read there.
 	if err == nil && q.isWary() {
 		if slowest := heads[len(heads)-1].answer; slowest.Number < head.Number && slowest.Time+slackSeconds >= head.Time {
 			if older, found := q.sharedAt(ctx, heads, slowest.Number); found && older.Time+slackSeconds >= head.Time {
-				return older, nil
+				return older, false, nil
 			}
 		}
 	}
-	return head, err
+	return head, ReasonOf(err) == Split || err == nil && head.Time+slackSeconds < heads[len(q.seats)/2].answer.Time, err
 }
 
 // WaitFor returns the head once it has reached a height. If ctx ends first, the error matches ErrCannotTell.

@@ -338,3 +338,26 @@ func TestBehind(t *testing.T) {
 		}
 	}
 }
+
+// One node is cut off at block 20. A reorg has reached the second, and is about to reach the third.
+func TestAReorgDoesNotHandTheHeadToANodeThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	node := func(head func() ethrpc.Header) string {
+		return provider(t, func(w http.ResponseWriter, request string) {
+			block := trueBlock(20)
+			if strings.Contains(request, "latest") {
+				block = head()
+			}
+			fmt.Fprintf(w, `{"result":{"number":"%#x","hash":"%s","timestamp":"%#x"}}`, block.Number, block.Hash, block.Time)
+		})
+	}
+	var asked atomic.Int32
+	want := blockOf(1, 950)
+	q := ethrpc.DialQuorum(chainID,
+		node(func() ethrpc.Header { return trueBlock(20) }),
+		node(func() ethrpc.Header { return want }),
+		node(func() ethrpc.Header { return blockOf(byte(min(asked.Add(1)-1, 1)), 950) }))
+	if head, err := q.Head(t.Context()); err != nil || head.Hash != want.Hash {
+		t.Errorf("the head is block %d: %v", head.Number, err)
+	}
+}
