@@ -47,4 +47,6 @@ stricter, by the length of the outage. An answer that is one block short of it i
 
 - The judge first took a transfer for held only where the hashes differ. A lane can also fit while its source, after a reorg to a shorter branch, has not confirmed what was
   delivered. The product's first answer there was `confirming`, which is false of a block that has minted it. `minted` could be the end of an equal transfer. So it is `held`.
+- It first let the audit wait only after a forgery. Through a lone node of Brindle that had been cut off for 20 s, the audit of an honest bridge waited 18 s, until the node was back. Its manual says so:
+  an answer at once would either accuse the bridge or pass over a theft. The judge allows that only while the audit's own source node is behind a delivery.
 - It first allowed no 503 for a `min_block` that the replica's nodes have. But a replica stays at the last pair of blocks that fit, so in the first 8 s after a forgery it cannot reach one.

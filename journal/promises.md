@@ -29,7 +29,7 @@ P1 to P3 assume at most two bad signers, and no reorg as deep as a lane waits.
 | U2 | Every answer names a block of each ledger in `as_of`, and is true of exactly those blocks. "None" means none up to them | `named.blocksAreNamed`, `statuses.*` and `views.*AreTrue`: every answer of the API, the commands and the SDK in every story, by hash, on lost branches too |
 | U3 | A caller sees its own payment. Sending returns `min_block`, and the clients pass it by themselves | `named.ownPaymentsAreSeen` in every story. In `denials` the command and the SDK pay, and at once read through nodes that lag |
 | U4 | A reader that is catching up, or whose newest block is older than `max_head_age`, says that it cannot tell. Only final transfers, and a status page marked `behind`, are still given | `named.blocksAreRecent` and `replicasCatchUp`, with replicas and nodes that are cut off, frozen, wiped and restored |
-| U5 | Any other reader that has most of its nodes answers at once. No read waits for a block or needs a signer | `silence.answersAreGiven`, with a limit of 3 s. `noReadWaitsForABlock` stops both ledgers in `denials`, and `noReadNeedsASigner` all signers in `blackout` |
+| U5 | Any other reader that has most of its nodes answers at once. No read needs a signer, and none waits for a block, except that the audit accuses nobody until a source that seems to lag has caught up | `silence.answersAreGiven`, with a limit of 3 s. `noReadWaitsForABlock` stops both ledgers in `denials`, and `noReadNeedsASigner` all signers in `blackout` |
 | U6 | Where three nodes are listed, one that lies, lags or hangs changes no answer and costs no wait | U2 to U5, and `views.nothingIsInvented`, in `deceit`, `rivals`, `partitions` and `blackout` |
 | U7 | Where an inbox is not a prefix of the other ledger's confirmed outbox, that lane's unfinished transfers are `held`. Ordinary lag does not show as that. After the repair, a `voided` transfer says who got the money | `statuses.statusesAreTrue`, which folds both hashes itself. `named.lagHoldsNothing`. `theft`, `upheaval`, `debts` and `slips` |
 | U8 | A receiver that keeps to the three rules of events ends with every true event and no false one, by stream or webhook, from either replica | `merchant.*` in `outages` and `partitions` |

@@ -396,6 +396,7 @@ const OUTAGES = [
   ['two deliveries in a block', money.oneMintBatchABlock, (r) => mints(r).push({ ...aDelivery(r), tx: zeroHash })],
   ['a pause', money.neverPaused, (r) => (last(r, 'ashgrove').paused = true)],
   ['an audit that accuses', money.auditAgrees, (r) => (r.audits.at(-1).json.sound = false)],
+  ['a replica that panics', money.runWasWhole, (r) => r.troubles.push('api-1: panic')],
   ['no gasless transfers', money.runWasWhole, (r) => (r.orders = r.orders.filter(({ form }) => form !== 'gasless'))],
   ['a lost transaction', ledgers.noTransactionLost, (r) => r.reorgs.find(({ dropped }) => dropped.length).dropped.splice(0)],
   ['a fork that nobody ordered', ledgers.noBlockLost, (r) => r.reorgs.pop()],

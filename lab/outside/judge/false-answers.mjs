@@ -209,6 +209,7 @@ export const PARTITIONS = [
 export const DECEIT = [
   ...byEach('no answer with no fault', silence.answersAreGiven, (isIts) => askWhenCalm(isIts, refusal)),
   ['an answer that takes 4 s', silence.answersAreGiven, askWhenCalm(isReplica, taking(4000), (_, { minBlock }) => !minBlock)],
+  ['audits that wait for a block, through current nodes', silence.answersAreGiven, (r) => r.audits.forEach((audit) => audit.through && (audit.at += 4000))],
   ['commands that one liar silences', silence.answersAreGiven, (r) => r.balances.forEach((answer) => answer.through && delete answer.json)],
   ["the liar's balance", views.balancesAreTrue, (r) => (given(r.balances, throughBadNodes).json.brindle.tokens = '123456')],
   ["the liar's supply", views.verdictsAreTrue, (r) => (given(r.audits, throughBadNodes).json.supply = '1')],

@@ -58,6 +58,7 @@ export class History {
     )
     const placeOf = ({ block, tx, lane, number }) => `${block.hash} ${tx} ${lane} ${number}`
     const exceptions = new Set(['Voided', 'Skipped', 'Parked'].flatMap(this.events).map(placeOf))
+    const voids = new Set(this.events('Voided').map(placeOf))
     this.consumed = this.events('Delivered').flatMap(({ tx, block, ...event }) =>
       unpack(event).map((entry) => ({
         ...entry,
@@ -65,6 +66,7 @@ export class History {
         tx,
         block,
         isCredited: !exceptions.has(placeOf({ ...entry, tx, block })),
+        isVoided: voids.has(placeOf({ ...entry, tx, block })),
         isMarked: ((BigInt(event.uncredited) >> BigInt((entry.number - 1) % 64)) & 1n) === 1n,
       })),
     )

@@ -79,11 +79,19 @@ export function explainer(h) {
         [0, 1, 2].some((lane) => !isConfirmedPrefix(h, block, h.chain[other(ledger)][had(other(ledger))], lane))
       return had(ledger) < height || (isReplica(question) && h.atHeight(`${ledger} ${height}`).some(isHeldBack))
     })
+  // To the audit, a source's nodes that lag behind a delivery look like a theft, so it waits for them (docs/audit.md).
+  const awaitsItsSource = (question) =>
+    question.about === 'audit' &&
+    LEDGERS.some((source) => {
+      const [own, inbox] = [source, other(source)].map((ledger) => h.chain[ledger][shown.height(question, ledger, question.asked)])
+      return own.number < shown.height({ at: question.at }, source, question.asked) && [0, 1, 2].some((lane) => !isConfirmedPrefix(h, inbox, own, lane))
+    })
   return (question) => {
     const { by, through, nodes, ledgers, asked, at, silent } = question
     const key = `${by} ${through} ${nodes} ${ledgers}`
     if (!known.has(key)) known.set(key, spansOf(question))
     if (known.get(key).some(({ from, to, only }) => from <= at && asked <= to && (!only || only(question)))) return true
+    if (awaitsItsSource(question)) return true
     const moments = [at, ...Array.from({ length: 1 + STALE_MS / 1000 }, (_, i) => asked - 1000 * i)]
     return Boolean(silent) && (moments.some((moment) => wasTooOld(question, moment)) || (at - asked > INDEXED_MS && lackedMinBlock(question)))
   }

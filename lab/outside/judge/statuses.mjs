@@ -83,17 +83,19 @@ function untruthOfDepth(h, at, { block, amount }, { confirmations: { have, need 
   return Math.min(have, need) !== Math.min(at[block.ledger].number - block.number + 1, need) && `it did not have ${have} confirmations`
 }
 
-const isEqual = (sent) => (entry) => entry.kind === KINDS[sent.kind] && ['amount', 'sender', 'recipient'].every((field) => entry[field] === sent[field])
+/** An inbox that passes over a voided entry does not carry it out, and a later repair may have it delivered after all. */
+const carriesOut = (sent) => (entry) =>
+  !entry.isVoided && entry.kind === KINDS[sent.kind] && ['amount', 'sender', 'recipient'].every((field) => entry[field] === sent[field])
 
 /** The deliveries of an entry under its own number. */
-const endsOf = (h, at, sent) => within(at, h.consumedAs(`${other(sent.block.ledger)} ${sent.lane} ${sent.number}`)).filter(isEqual(sent))
+const endsOf = (h, at, sent) => within(at, h.consumedAs(`${other(sent.block.ledger)} ${sent.lane} ${sent.number}`)).filter(carriesOut(sent))
 
 function untruthOfWait(h, at, { stage, reason, source, final }, sent) {
   const { block, lane, number, kind, amount } = sent
   const destination = at[other(block.ledger)]
   if (!at.fits(block.ledger, lane)) return 'its lane was held'
   if (destination.cursors[lane].count >= number) return 'it had been delivered'
-  if (h.order.has(amount) && within(at, h.delivered(`${KINDS[kind]} ${amount}`)).some(isEqual(sent))) return 'it had been carried out under another number'
+  if (h.order.has(amount) && within(at, h.delivered(`${KINDS[kind]} ${amount}`)).some(carriesOut(sent))) return 'it had been carried out under another number'
   if (final || (stage === 'confirming') !== source.confirmations.have < source.confirmations.need) return 'its stage and its confirmations disagree'
   const reasons = destination.paused ? ['pause'] : stage === 'ready' ? obstacles(h, destination, sent) : [WAITING[stage]]
   return !reasons.includes(reason) && `it was not waiting for ${reason}`

@@ -79,6 +79,12 @@ export class Network {
     for (const folder of [...folders, join(this.dir, 'genesis')]) rmSync(folder, { recursive: true, force: true, maxRetries: 10 })
   }
 
+  /** A server that panics in a request drops that connection and carries on, so only its log shows it. */
+  panics() {
+    const linesOf = ({ dir }) => readFileSync(join(dir, 'log'), 'utf8').split('\n')
+    return this.processes.flatMap((member) => linesOf(member).flatMap((line) => (/\bpanic\b/.test(line) ? `${member.name}: ${line.slice(0, 600)}` : [])))
+  }
+
   named = (name) => this.processes.find((member) => member.name === name)
   matching = (pattern) => this.processes.filter(({ name }) => pattern.test(name))
   nodes = (ledger) => this.processes.filter((member) => member.ledger === ledger)

@@ -73,6 +73,7 @@ export async function play(name, bin, dir, say) {
   await step(closeRecord(network, record, blocks))
   await blocks.finish()
   network.stop()
+  record.troubles.push(...network.panics())
   network.eraseData()
   return record
 }
