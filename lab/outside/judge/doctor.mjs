@@ -525,7 +525,7 @@ const LIES = {
     ['"paused" for a bridge that runs', answers.healthIsTrue, (r) => setHealth(r.healths[20], 'paused')],
     ['"stalled" while transfers arrive', answers.healthIsTrue, (r) => setHealth(r.healths[20], 'stalled')],
     ['an expected time during a stall', changes.stallIsReported, (r) => waitingFor(r, 'delivery').forEach((transfer) => (transfer.expected_at = 'soon'))],
-    ['a wait that is quoted during a stall', views.quotesAreTrue, (r) => (r.quotes.find(({ json }) => json.health === 'stalled').json.wait_s = 10)],
+    ['a wait that is quoted during a stall', views.quotesAreTrue, (r) => (r.quotes.find(({ json }) => json?.health === 'stalled').json.wait_s = 10)],
     ['a replica that never says "stalled"', changes.stallIsReported, (r) => stalled(r).forEach((answer) => (answer.by = 'api-1'))],
   ],
   theft: [
