@@ -35,6 +35,9 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [monitor-proof](monitor-proof.md) | What is proof enough to pause, and what if the logs cannot be read? |
 | [monitor-by-number](monitor-by-number.md) | What bounds the monitor's step, and how does it follow a move to a successor? |
 | [paying-once](paying-once.md) | What makes a retry safe? |
+| [answers](answers.md) | What can an answer claim, and why can no reader show that a block is the newest? |
+| [one-sending-loop](one-sending-loop.md), [admin-sending](admin-sending.md) | Who owns a key's nonces, and how is a call that the ledger would repeat made once? |
+| [api-answers](api-answers.md), [audit-at-once](audit-at-once.md) | How do the API and the audit answer at once, and still tell lag from a forgery? |
 | [status-without-an-index](status-without-an-index.md) | How is a transfer found with a node alone? |
 | [api-index](api-index.md) | How is it found among millions, through reorgs? |
 | [api-health](api-health.md) | When may the API say "healthy", "the same event" or "voided"? |
@@ -55,7 +58,10 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [contract-review](contract-review.md), [service-review](service-review.md) | What did hostile reading find, and which risks stay? |
 | [separate-machines](separate-machines.md) | What do distance, power cuts, an hour and ten times the load do? |
 | [real-parts](real-parts.md) | What did Circle's USDC, a Safe and geth show? |
-| [promises](promises.md) | Which promises were checked from outside? |
+| [promises](promises.md), [old-promises](old-promises.md) | What do users and operators rely on, and what became of each earlier promise? |
+| [judging-answers](judging-answers.md), [outside-runs](outside-runs.md) | How does the outside check judge an answer, and what did its runs find? |
+| [changed-checks](changed-checks.md) | Which tests were changed, and are they as strict? |
+| [costs-of-fixes](costs-of-fixes.md), [changes-to-9d57691](changes-to-9d57691.md) | What did 552 fixes change, and what did they cost? |
 | [next-cliff](next-cliff.md) | Which costs still grow, and what can a limited or lagging node cause? |
 | [original-cases](original-cases.md) | Was the case that first showed each bug run again? |
 | [bugs](bugs.md) | What has been wrong, and which test guards it now? |

@@ -16,3 +16,5 @@ monitor pauses on a shortfall, and `repair` and `resume` refuse until the backin
 
 **Tried against it.** A second reading ran the test. It too found, by reading, no way to share a loss without paying below one for
 one.
+
+**Until then.** Restore the backing before resuming, as `trestle admin resume` requires.

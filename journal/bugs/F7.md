@@ -32,3 +32,5 @@ A release waits 33 s. With those blocks on time, the same test requires P5, whic
 coordinator is the hostile one of `mixed-peak`, so no change to ours keeps its batches out of the shuffle. A block that follows a reorg at once is no defect of
 the stand-in: on Ethereum, a reorg usually arrives with the new block. Whoever builds that block need include no delivery, and if the next comes
 after 30 s, no bridge can keep P5.
+
+**Until then.** Releases go on by themselves. Leave the nodes spare CPU.

@@ -13,3 +13,5 @@ If the first copy was paid outright, the look-up says `voided`, and the event `u
 and reopen it if the strike is reorged.
 
 **Test.** The first case, as an expected failure.
+
+**Until then.** Check the recipient's token transfers.

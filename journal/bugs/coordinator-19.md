@@ -27,3 +27,5 @@ Two other fixes failed. With only 3 s of patience, 15% were carried twice, and r
 
 The rules of [coordinator-63](coordinator-63.md) keep a leader from falling behind a crowd, so this is rarer: none of 108 losses of the leader in full blocks was late. They do not change these two cases, in which blocks have no room
 to catch up at any tip. The releases are then already too old to lose a block, and a standby can learn of the loss only from that block.
+
+**Until then.** The standby takes over by itself.

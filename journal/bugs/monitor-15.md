@@ -99,3 +99,5 @@ What the rule leaves unchanged is the most that a thief can take: splitting does
 The split release is not paused by a monitor that is up either, which is a stated limit of [the monitor](../../docs/monitor.md). So its test shows that the thief can split, and nothing about the monitor's absence.
 
 **Cost.** None.
+
+**Until then.** Run two monitors, and pause as the admin if `suspicious` has no other cause.

@@ -31,3 +31,5 @@ The oracle of the random stories excuses that.
 but no state records that: the command would have to replay every block since the pause, which a pruned node cannot serve. That was not built.
 For the third, dating the loss by the pause was tried, and undone ([monitor-81](monitor-81.md)). The ledgers are the same whether or not the admin saw the loss, so sparing that resume widens the first case.
 Not repeating a loss that had been reported while the Vault ran was tried too, and undone for the same reason ([monitor-83](monitor-83.md)).
+
+**Until then.** Pause as the admin on any new `incident`. If a resume was undone needlessly, resume again.

@@ -31,3 +31,5 @@ lags on an orphaned branch with a forgery.
 
 A second reading found no fault. Both uses of the bit can only add a pause. With the tests' old helper, which set no bit under a shortfall, only the narrowing's own test fails.
 With a node that never answers a query for logs, `resume --force` resumed both ledgers after 10 s. By reading, the contract only stores the word, so cosigners who get different ones can sign either, and a stranger who slows the logs blocks nothing.
+
+**Until then.** Pause as the admin on an `incident`.

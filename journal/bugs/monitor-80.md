@@ -13,3 +13,5 @@ A monitor that can first add the two slacks only after that resume also takes th
 **Why it is open.** A fix was built, and undone. It remembered the last accepted total, and dated a shortfall at the first look after repairs by the pause. That cured all 20 stories that showed this bug,
 but each part left the Minter running after a real loss ([monitor-82](monitor-82.md)). This bug costs only a second resume.
 By reading, going by the Vault's present slack, or by what its old resume names, would also accept a loss of up to 1% of that shortfall, at a time when nothing else checks the Vault's backing.
+
+**Until then.** Resume the Vault first, or resume again.
