@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -11,6 +10,7 @@ import (
 
 	"trestle.example/trestle/internal/admin"
 	"trestle.example/trestle/internal/configfile"
+	"trestle.example/trestle/internal/fsutil"
 	"trestle.example/trestle/protocol"
 )
 
@@ -145,7 +145,7 @@ func registerValidBefore(command *cobra.Command, replacement *admin.Replacement)
 
 func readEndorsements(paths []string) (endorsements []protocol.Signature, err error) {
 	for _, path := range paths {
-		text, err := os.ReadFile(path)
+		text, err := fsutil.ReadText(path)
 		if err != nil {
 			return nil, err
 		}

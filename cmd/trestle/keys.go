@@ -2,12 +2,12 @@ package main
 
 import (
 	"fmt"
-	"os"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/internal/configfile"
+	"trestle.example/trestle/internal/fsutil"
 	"trestle.example/trestle/internal/keys"
 )
 
@@ -48,7 +48,7 @@ func loadKeyTable(path string) (keys.Config, error) {
 	var file struct {
 		Key keys.Config `toml:"key"`
 	}
-	text, err := os.ReadFile(path)
+	text, err := fsutil.ReadText(path)
 	if err != nil {
 		return file.Key, err
 	}

@@ -13,7 +13,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,6 +21,7 @@ import (
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
+	"trestle.example/trestle/internal/fsutil"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/service"
 )
@@ -67,7 +67,7 @@ type webhookSender struct {
 }
 
 func (s *server) newWebhookSender(hook Webhook) (*webhookSender, error) {
-	text, err := os.ReadFile(hook.SecretFile)
+	text, err := fsutil.ReadText(hook.SecretFile)
 	if err != nil {
 		return nil, fmt.Errorf("webhook %s: %w", hook.Name, err)
 	}

@@ -6,12 +6,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
+	"trestle.example/trestle/internal/fsutil"
 	"trestle.example/trestle/protocol"
 )
 
@@ -22,7 +22,7 @@ type Validator interface {
 
 // Load reads a file over whatever defaults config holds, and validates the result.
 func Load(path string, config Validator) error {
-	text, err := os.ReadFile(path)
+	text, err := fsutil.ReadText(path)
 	if err != nil {
 		return fmt.Errorf("read the configuration: %w", err)
 	}

@@ -79,9 +79,20 @@ func Create(config Config) (Key, error) {
 	return createKeystore(config)
 }
 
+// readSecret keeps a byte order mark, because a key that was made with such a file has the mark in its password.
 func readSecret(path string) (string, error) {
 	text, err := os.ReadFile(path)
 	return strings.TrimRight(string(text), "\r\n"), err
+}
+
+// markIn returns advice to add to the error for a secret that was refused, if its file starts with a byte order mark.
+func markIn(secret string) string {
+	for _, mark := range []string{"\ufeff", "\xff\xfe"} {
+		if strings.HasPrefix(secret, mark) {
+			return "; the file starts with a byte order mark, which counts as part of the secret: save it as UTF-8 without one"
+		}
+	}
+	return ""
 }
 
 // InMemory wraps a key that the process holds.

@@ -18,7 +18,7 @@ import (
 )
 
 func openKeystore(config Config) (Key, error) {
-	encrypted, err := os.ReadFile(config.Keystore)
+	encrypted, err := fsutil.ReadText(config.Keystore)
 	if err != nil {
 		return nil, fmt.Errorf("read the keystore: %w", err)
 	}
@@ -30,7 +30,7 @@ func openKeystore(config Config) (Key, error) {
 	defer debug.FreeOSMemory()
 	key, err := keystore.DecryptKey(encrypted, password)
 	if err != nil {
-		return nil, fmt.Errorf("unlock %s with the password in %s: %w", config.Keystore, config.PasswordFile, err)
+		return nil, fmt.Errorf("unlock %s with the password in %s: %w%s", config.Keystore, config.PasswordFile, err, markIn(password))
 	}
 	return InMemory(key.PrivateKey), nil
 }
@@ -39,7 +39,7 @@ func openKeystore(config Config) (Key, error) {
 // unlocking takes. Nothing authenticates that word, so use it only to read, and never as the recipient of money.
 func AddressOf(config Config) (common.Address, error) {
 	var stated struct{ Address string }
-	if text, err := os.ReadFile(config.Keystore); err == nil && json.Unmarshal(text, &stated) == nil && common.IsHexAddress(stated.Address) {
+	if text, err := fsutil.ReadText(config.Keystore); err == nil && json.Unmarshal(text, &stated) == nil && common.IsHexAddress(stated.Address) {
 		return common.HexToAddress(stated.Address), nil
 	}
 	key, err := Open(config)

@@ -135,7 +135,7 @@ func (k *moduleKey) login() error {
 	}
 	switch err = k.module.Login(k.session, pkcs11.CKU_USER, pin); {
 	case is(err, pkcs11.CKR_PIN_INCORRECT):
-		k.refusal = fmt.Errorf("%s: %w", k.config.PINFile, ErrWrongPIN)
+		k.refusal = fmt.Errorf("%s: %w%s", k.config.PINFile, ErrWrongPIN, markIn(pin))
 		return k.refusal
 	case is(err, pkcs11.CKR_USER_ALREADY_LOGGED_IN):
 		return nil
