@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -100,6 +103,7 @@ func TestAForgeryHoldsOnlyItsLanesUnfinishedTransfers(t *testing.T) {
 	r.Ashgrove.Pass(4)
 	r.Must(r.Deliver(protocol.Deposits, forgedDeposit))
 	unconfirmed := r.deposit(alice, bob, 9)
+	r.follow(protocol.Brindle) // The stream reads meanwhile, and must not find the deposits before the forgery.
 	r.index()
 	for _, tx := range []string{robbed, behind, unconfirmed} {
 		r.expectStage(tx, transfer.Held)
@@ -191,8 +195,7 @@ func TestOrdinaryLagIsAnsweredAsOfTheLastBlocksThatFit(t *testing.T) {
 			r.Relay()
 			r.setClock()
 			r.follow(protocol.Ashgrove)
-			during := fetch[TransferPage](r, "/v1/transfers")
-			if during.AsOf != before.AsOf || slices.ContainsFunc(during.Transfers, func(t Transfer) bool { return t.Stage == transfer.Held }) {
+			if during := r.expectNoneHeld(); during != before.AsOf {
 				t.Fatalf("while Brindle's nodes lag, it says %+v", during)
 			}
 			if got := fetch[Reserves](r, "/v1/reserves").Now; got.Unmatched != 0 {
@@ -261,5 +264,95 @@ func TestASoundBridgeNeedsNoSignerForItsStages(t *testing.T) {
 				r.expectStage(confirming, transfer.Confirming)
 			}
 		})
+	}
+}
+
+// expectNoneHeld checks that no transfer is held, and returns the blocks of that answer.
+func (r *replica) expectNoneHeld() AsOf {
+	r.t.Helper()
+	page := fetch[TransferPage](r, "/v1/transfers")
+	if slices.ContainsFunc(page.Transfers, func(t Transfer) bool { return t.Stage == transfer.Held }) {
+		r.t.Fatalf("an honest bridge has a transfer held: %+v", page)
+	}
+	return page.AsOf
+}
+
+// The replica has missed a few seconds, in which each ledger delivered what the other had just confirmed.
+func TestTwoLedgersDoNotHoldEachOtherBack(t *testing.T) {
+	r := startHolding(t)
+	r.Send(protocol.Deposits, alice, bob, 5*protocol.Unit)
+	r.Send(protocol.Payouts, alice, bob, 6*protocol.Unit)
+	r.Ashgrove.Pass(1)
+	r.Brindle.Pass(1)
+	r.Relay()
+	r.setClock()
+	r.index()
+	r.index()
+	if got := r.expectNoneHeld(); got.Ashgrove != r.Ashgrove.Tip().Number || got.Brindle != r.Brindle.Tip().Number {
+		t.Errorf("its nodes are at %d and %d, and it answers as of %+v", r.Ashgrove.Tip().Number, r.Brindle.Tip().Number, got)
+	}
+}
+
+// Every block of Brindle mints, and Ashgrove's nodes get each block two rounds late.
+func TestASteadyLagUnderSteadyTrafficHoldsNothing(t *testing.T) {
+	for name, startsApart := range map[string]bool{"from a pair that fits": false, "from one that does not, as after a start": true} {
+		t.Run(name, func(t *testing.T) {
+			r := startHolding(t)
+			r.deposit(alice, bob, 5)
+			heads := []ethrpc.Header{r.Ashgrove.Tip().Header, r.Ashgrove.Tip().Header}
+			for round := range 20 {
+				if r.ledgers[protocol.Brindle].holdFor = r.usualHold[protocol.Brindle]; startsApart && round < 3 {
+					r.ledgers[protocol.Brindle].holdFor = 0
+				}
+				r.deposit(alice, bob, 5)
+				heads = append(heads, r.Ashgrove.Tip().Header)
+				r.Must(r.Deliver(protocol.Deposits, r.Waiting(protocol.Deposits)[0]))
+				r.setClock()
+				r.nodes[protocol.Ashgrove].announced.Store(&heads[round])
+				r.Must(r.ledgers[protocol.Ashgrove].follow(t.Context()))
+				if r.follow(protocol.Brindle); round < 5 {
+					continue
+				}
+				if got := r.expectNoneHeld(); got.Brindle+2 != r.Brindle.Tip().Number {
+					t.Fatalf("Brindle is at block %d, and it answers as of %+v", r.Brindle.Tip().Number, got)
+				}
+			}
+		})
+	}
+}
+
+// The replica has seen a reorg remove a deposit, and not the block that took it again.
+func TestAMintedDepositIsNotCalledReorgedAsOfItsMint(t *testing.T) {
+	r := startHolding(t)
+	fork := r.Ashgrove.Tip().Number
+	tx := r.deposit(alice, bob, 7)
+	r.index()
+	r.Ashgrove.Rewind(fork)
+	r.wait(2)
+	r.deposit(alice, bob, 7)
+	rename(r.Ashgrove, common.HexToHash(tx))
+	r.Ashgrove.Pass(1)
+	r.relayUnseen()
+	r.expectStage(tx, transfer.Reorged)
+	if got := r.expectNoneHeld(); got.Brindle >= r.Brindle.Tip().Number {
+		t.Errorf("it is reorged as of %+v, which has minted it", got)
+	}
+	r.index()
+	r.expectStage(tx, transfer.Minted)
+}
+
+// An equal deposit of another branch may be the one that was refused.
+func TestAHeldDepositClaimsNoRefund(t *testing.T) {
+	r := startReplica(t)
+	r.Must(r.Govern(protocol.Deposits, minter.PackSetRefused(carol, true)))
+	tx := r.deposit(alice, carol, 50_000)
+	r.Ashgrove.Pass(3)
+	r.Must(r.Deliver(protocol.Deposits, r.Waiting(protocol.Deposits)...))
+	r.index()
+	r.expectStage(tx, transfer.Refunding)
+	r.Ashgrove.Shorten(3)
+	r.index()
+	if got := r.expectStage(tx, transfer.Held); got.Refund != nil {
+		t.Errorf("its refund is %+v", got.Refund)
 	}
 }

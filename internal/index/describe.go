@@ -110,7 +110,9 @@ func (s *Snapshot) describe(row found) (t *Transfer, err error) {
 	if err != nil {
 		return nil, err
 	}
-	t.Transfer, t.facts = transfer.Describe(f), f
+	if t.Transfer, t.facts = transfer.Describe(f), f; t.Refund == nil {
+		t.Back = nil // A held deposit's may be its twin's.
+	}
 	if consumed != nil && consumed.Outcome == protocol.Parked && t.Ended() && t.Stage != transfer.Released {
 		t.Bequest, err = s.bequest(*consumed)
 	}

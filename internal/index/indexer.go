@@ -120,6 +120,10 @@ func (ix *Indexer) Step(ctx context.Context, head ethrpc.Header) (more bool, err
 	switch {
 	case err != nil:
 	case waits:
+		// The first block may fit by itself, and the other side may be waiting for it. A reorg is still not split.
+		if first := s.Headers[max(s.From, tip.Number)]; first.Hash != (common.Hash{}) && first.Number < s.To {
+			return ix.Step(ctx, first)
+		}
 		return false, nil
 	case len(s.Unread) > 0:
 		if err = ix.store.write(ctx, func(t *session) error { return t.stage(ix.side, s, logs, ix.staged == nil) }); err == nil {

@@ -38,20 +38,18 @@ func (s *Snapshot) isConfirmedPrefix(source protocol.Side, lane int, cursor prot
 	return last == nil || s.txAt(last.Place, lane).Confirmations.Reached(), err
 }
 
-// wouldHold reports whether a later state of a destination would leave transfers held, in a lane that has none now.
+// wouldHold reports whether a later state of a destination has deliveries that would leave a lane's transfers held. Those of a
+// lane that does not fit now count too, so that a source that lags can catch up with the lane.
 func (s *Store) wouldHold(ctx context.Context, destination protocol.Side, later *State) (would bool, _ error) {
 	err := s.Read(ctx, nil, func(snapshot *Snapshot) error {
 		for lane, next := range later.totals().Inbox {
-			cursor := snapshot.Tips[destination].Totals.Inbox[lane]
-			if next == cursor {
+			if next == snapshot.Tips[destination].Totals.Inbox[lane] {
 				continue
 			}
-			fits, err := snapshot.isConfirmedPrefix(destination.Other(), lane, cursor.Position)
-			wouldFit, nextErr := snapshot.isConfirmedPrefix(destination.Other(), lane, next.Position)
-			if err := errors.Join(err, nextErr); err != nil {
+			if fits, err := snapshot.isConfirmedPrefix(destination.Other(), lane, next.Position); !fits {
+				would = true
 				return err
 			}
-			would = would || (fits && !wouldFit)
 		}
 		return nil
 	})
