@@ -25,6 +25,10 @@ type progress struct {
 	due, marked [2]uint64
 	markedAt    int64
 
+	// wasFull means that the last request had no room for all that was due. The next begins with the lists, or a backlog of
+	// events would keep them out.
+	wasFull bool
+
 	placed   bool    // The cursor has been compared with the index.
 	reviewed [2]bool // The blocks that are not final have been listed.
 	losses   uint64  // the store's, after each of which both are done again
@@ -48,6 +52,12 @@ func (p *progress) advance(snapshot *index.Snapshot, account *common.Address, ou
 		}
 	}
 	p.placed = true
+	if p.wasFull {
+		if err := p.addLists(snapshot, out, true); err != nil {
+			return err
+		}
+	}
+	defer func() { p.wasFull = out.isFull }()
 	for range readsPerBody {
 		changes, next, err := snapshot.Changes(p.cursor, account, max(out.maxBytes/readsPerBody/leastEventBytes, 1))
 		if err != nil {
@@ -64,7 +74,10 @@ func (p *progress) advance(snapshot *index.Snapshot, account *common.Address, ou
 		}
 		p.moveTo(next)
 	}
-	hasRequest := len(out.events) > 0
+	return p.addLists(snapshot, out, len(out.events) > 0)
+}
+
+func (p *progress) addLists(snapshot *index.Snapshot, out *outgoing, hasRequest bool) error {
 	if err := p.relist(snapshot, out); err != nil {
 		return err
 	}

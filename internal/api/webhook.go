@@ -157,6 +157,7 @@ type outgoing struct {
 	event    func(index.Change) Event
 	events   [][]byte
 	bytes    int
+	isFull   bool // Something has not fitted.
 }
 
 // A Delivery in JSON.
@@ -166,6 +167,7 @@ const deliveryStart, deliveryEnd = `{"events":[`, `]}`
 func (o *outgoing) add(change index.Change) bool {
 	text, _ := json.Marshal(o.event(change)) // These types always encode.
 	if len(o.events) > 0 && len(deliveryStart)+o.bytes+len(text)+len(deliveryEnd) > o.maxBytes {
+		o.isFull = true
 		return false
 	}
 	o.events, o.bytes = append(o.events, text), o.bytes+len(text)+len(",")

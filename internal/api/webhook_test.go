@@ -96,3 +96,22 @@ func TestAStoredPositionOfAWebhookIsKept(t *testing.T) {
 	r.call(to).tell()
 	to.expect("sent 2")
 }
+
+// The receiver has a backlog, so every request is full.
+func TestFullRequestsDoNotKeepTheListsOfBlocksBack(t *testing.T) {
+	r, to := startReplica(t), newReceiver(t)
+	to.hook.MaxBodyBytes = 4000
+	for range 5 * listEvery {
+		r.depositMany(4)
+	}
+	r.index()
+	c, tip := r.call(to), r.Ashgrove.Tip().Number
+	for c.told.cursor[protocol.Ashgrove].Block < tip-1 {
+		var err error
+		c.told, _, err = c.step(t.Context(), c.told)
+		r.Must(err)
+		if final, unlisted := c.told.cursor[protocol.Ashgrove].FirstOpen(), c.told.unlisted[protocol.Ashgrove]; final > unlisted+2*listEvery {
+			t.Fatalf("the receiver has the final events up to block %d, and the hashes up to block %d", final, unlisted)
+		}
+	}
+}
