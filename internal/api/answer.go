@@ -111,10 +111,7 @@ func (s *server) reach(ctx context.Context, least transfer.MinBlock, newest func
 		if err != nil {
 			return err
 		}
-		if blocks := blocksOf(tips); !blocks.Reaches(least) {
-			return behindError(fmt.Errorf("it has reached %s, and the request needs %s", blocks.Blocks(s.contracts), least))
-		}
-		return nil
+		return s.checkReach(tips, least)
 	}
 	if least == (transfer.MinBlock{}) || check() == nil {
 		return nil
@@ -132,6 +129,13 @@ func (s *server) reach(ctx context.Context, least transfer.MinBlock, newest func
 			return err
 		}
 	}
+}
+
+func (s *server) checkReach(tips index.Tips, least transfer.MinBlock) error {
+	if blocks := blocksOf(tips); !blocks.Reaches(least) {
+		return behindError(fmt.Errorf("it has reached %s, and the request needs %s", blocks.Blocks(s.contracts), least))
+	}
+	return nil
 }
 
 // notFound says that there is no such transfer up to some blocks.

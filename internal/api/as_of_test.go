@@ -97,6 +97,24 @@ func TestACallerThatPassesMinBlockSeesItsOwnPayment(t *testing.T) {
 	r.refuses("/v1/transfers?min_block=12", http.StatusUnprocessableEntity, "such as ashgrove:123")
 }
 
+// The index has the block when the request comes, and loses it to a shorter branch while the request waits for its cursor's.
+func TestNoPageIsAsOfBlocksBelowItsMinBlock(t *testing.T) {
+	r := startReplica(t)
+	r.index()
+	r.Send(protocol.Payouts, alice, bob, protocol.Unit)
+	r.Send(protocol.Payouts, alice, bob, protocol.Unit)
+	r.Ashgrove.Pass(2)
+	r.follow(protocol.Ashgrove)
+	ahead := newReplica(t, r.World)
+	ahead.index()
+	path := "/v1/transfers?cursor=" + fetch[TransferPage](ahead, "/v1/transfers?limit=1").Next
+	path = withMinBlock(path, transfer.MinBlockOn(protocol.Ashgrove, r.Ashgrove.Tip().Number))
+	r.whileWaiting(func() { r.refuses(path, http.StatusServiceUnavailable, "the request needs") }, func() {
+		r.Ashgrove.Shorten(2)
+		r.index()
+	})
+}
+
 func TestOneClientsWaitsLeaveRoomForOthers(t *testing.T) {
 	r := startReplica(t, func(c *Config) { c.Limits.ClientHeader = "X-Forwarded-For" })
 	r.index()

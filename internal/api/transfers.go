@@ -38,7 +38,7 @@ func (s *server) findTransaction(ctx context.Context, request *transactionReques
 		return page, false, err
 	}
 	tx := common.HexToHash(request.Hash)
-	page, err = s.readPage(ctx, areFinal, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.ByTx(tx, after, request.Limit) })
+	page, err = s.readPage(ctx, request, areFinal, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.ByTx(tx, after, request.Limit) })
 	if err != nil || len(page.Transfers) > 0 || request.Cursor != "" {
 		return page, false, err
 	}
@@ -52,7 +52,7 @@ func (s *server) findTransaction(ctx context.Context, request *transactionReques
 
 func (s *server) transfer(ctx context.Context, request *transferRequest) (OneTransfer, error) {
 	id := transfer.ID{Direction: request.Direction, Lane: request.Lane, Number: uint64(request.Number)}
-	page, err := s.readPage(ctx, areFinal, func(snapshot *index.Snapshot) (page index.Page, err error) {
+	page, err := s.readPage(ctx, request, areFinal, func(snapshot *index.Snapshot) (page index.Page, err error) {
 		t, err := snapshot.ByID(id)
 		if t != nil {
 			page.Transfers = []*index.Transfer{t}
@@ -78,7 +78,7 @@ func (s *server) list(ctx context.Context, request *listRequest) (TransferPage, 
 		return TransferPage{}, err
 	}
 	mayGrow := func([]*index.Transfer) bool { return false }
-	return s.readPage(ctx, mayGrow, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.List(filter, after, request.Limit) })
+	return s.readPage(ctx, request, mayGrow, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.List(filter, after, request.Limit) })
 }
 
 func (r listRequest) filter() (index.Filter, error) {
@@ -120,14 +120,23 @@ func areFinal(transfers []*index.Transfer) bool {
 }
 
 // readPage runs a query of the index. A replica that is behind gives the result only if it lasts.
-func (s *server) readPage(ctx context.Context, lasts func([]*index.Transfer) bool, look func(*index.Snapshot) (index.Page, error)) (TransferPage, error) {
+func (s *server) readPage(
+	ctx context.Context, request request, lasts func([]*index.Transfer) bool, look func(*index.Snapshot) (index.Page, error),
+) (TransferPage, error) {
+	least, err := request.least()
+	if err != nil {
+		return TransferPage{}, err
+	}
 	var found index.Page
 	var tips index.Tips
-	err := s.read(ctx, func(snapshot *index.Snapshot) (err error) {
+	err = s.read(ctx, func(snapshot *index.Snapshot) (err error) {
 		tips = snapshot.Tips
 		found, err = look(snapshot)
 		return err
 	})
+	if err == nil {
+		err = s.checkReach(tips, least) // A reorg may have shortened a ledger since the request's wait.
+	}
 	if err != nil {
 		return TransferPage{}, err
 	}
