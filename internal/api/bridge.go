@@ -71,7 +71,7 @@ func (s *server) quote(ctx context.Context, request *quoteRequest) (Quote, error
 //
 // SECURITY: a quote without that answer would pass for a yes, so it is not given.
 func (s *server) refuses(ctx context.Context, side protocol.Side, tip *index.Summary, recipient common.Address) (_ *bool, err error) {
-	if !s.limiter.admitToNodes(ctx, 1) {
+	if !s.limiter.charge(ctx, 1, 0) {
 		return nil, tryAgain(huma.Error429TooManyRequests("Checking the recipient needs a ledger's node, and node_rate is spent. Try again in a second."))
 	}
 	var refused bool

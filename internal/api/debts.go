@@ -24,7 +24,7 @@ func (s *server) addDebtDoubts(ctx context.Context, transfers []*index.Transfer,
 	owed := map[common.Address]*big.Int{} // nil if the nodes could not say
 	holds := func(bequest *index.Bequest) bool {
 		sum, isAsked := owed[bequest.Creditor]
-		if !isAsked && s.limiter.admitToNodes(ctx, 1) {
+		if !isAsked && s.limiter.admitToNodes(ctx, 1, 0) {
 			nodes, input := s.ledgers[protocol.Ashgrove].nodes, bridge.Endpoint.PackOwed(bequest.Creditor)
 			if answer, err := bridge.View(ctx, nodes, tip.State.Heirs[0], tip.Hash, input, bridge.Endpoint.UnpackOwed); err == nil {
 				sum = answer

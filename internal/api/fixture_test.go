@@ -41,7 +41,7 @@ type node struct {
 	announced atomic.Pointer[ethrpc.Header]
 	isDown    atomic.Bool
 	outcomes  sync.Map     // of transactions that sent nothing; nil for one in the pool
-	lookUps   atomic.Int64 // the requests about those
+	lookUps   atomic.Int64 // the requests about those, and for headers
 }
 
 var errDown = errors.New("dial tcp: secret.example")
@@ -51,6 +51,11 @@ func (n *node) Head(context.Context) (ethrpc.Header, error) {
 		return ethrpc.Header{}, errDown
 	}
 	return *n.announced.Load(), nil
+}
+
+func (n *node) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Header, error) {
+	n.lookUps.Add(1)
+	return n.Node.HeaderByNumber(ctx, number)
 }
 
 func (n *node) outcome(tx common.Hash) (any, error) {

@@ -46,10 +46,15 @@ type quotaKey struct{}
 
 func newLimiter(limits Limits) *limiter {
 	quotas, _ := lru.New[netip.Prefix, *quota](maxClients) // The size is positive.
-	return &limiter{Limits: limits, quotas: quotas, nodes: perSecond(limits.NodeRate)}
+	return &limiter{Limits: limits, quotas: quotas, nodes: toNodes(limits.NodeRate)}
 }
 
 func perSecond(count int) *rate.Limiter { return rate.NewLimiter(rate.Limit(count), 2*count) }
+
+// toNodes is perSecond for requests to nodes. However low the rate, its burst holds one look-up.
+func toNodes(count int) *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(max(count, 1)), max(2*count, 1+receiptCost))
+}
 
 func (l *limiter) quota(r *http.Request) *quota {
 	peer, _ := netip.ParseAddrPort(r.RemoteAddr) // Requests without an address share one quota.
@@ -66,8 +71,7 @@ func (l *limiter) quota(r *http.Request) *quota {
 		return known
 	}
 	fresh := &quota{
-		requests: perSecond(l.Rate), nodes: perSecond(max(l.NodeRate/2, 1)), modest: perSecond(max(l.NodeRate/modestClients, 1)),
-		turn: make(chan struct{}, 1),
+		requests: perSecond(l.Rate), nodes: toNodes(l.NodeRate / 2), modest: toNodes(l.NodeRate / modestClients), turn: make(chan struct{}, 1),
 	}
 	if known, found, _ := l.quotas.PeekOrAdd(network, fresh); found {
 		return known
@@ -77,12 +81,25 @@ func (l *limiter) quota(r *http.Request) *quota {
 
 func quotaOf(ctx context.Context) *quota { return ctx.Value(quotaKey{}).(*quota) }
 
-// admitToNodes reports whether node_rate has room for so many requests to each node, and charges for them. It never waits.
-// One client may use at most half of the rate, and the last half of the shared burst is kept for clients that have asked little.
-func (l *limiter) admitToNodes(ctx context.Context, requests int) bool {
+// admitToNodes is charge for an answer that can do without the nodes. It leaves a fifth of each burst to quotes, which cannot.
+// There must also be room for the requests that may follow, or cheaper look-ups would always take it first.
+func (l *limiter) admitToNodes(ctx context.Context, requests, following int) bool {
+	own := quotaOf(ctx).nodes
+	return own.Tokens() >= float64(requests+following+own.Burst()/5) && l.charge(ctx, requests, following+l.nodes.Burst()/5)
+}
+
+// charge reports whether node_rate has room for so many requests to each node and some to spare, and counts them. It never waits.
+// One client may use at most half of the rate, and half of the shared burst is kept for clients that have asked little.
+func (l *limiter) charge(ctx context.Context, requests, spare int) bool {
 	own, now := quotaOf(ctx), time.Now()
-	return own.nodes.AllowN(now, requests) &&
-		(own.modest.AllowN(now, requests) || l.nodes.TokensAt(now) >= float64(l.NodeRate+requests)) && l.nodes.AllowN(now, requests)
+	if own.modest.TokensAt(now) < float64(requests) {
+		spare += l.NodeRate
+	}
+	if l.nodes.TokensAt(now) < float64(requests+spare) || !own.nodes.AllowN(now, requests) {
+		return false
+	}
+	own.modest.AllowN(now, requests)
+	return l.nodes.AllowN(now, requests)
 }
 
 // admitStream reserves a stream slot until ctx ends.

@@ -56,7 +56,7 @@ func TestAFewClientsCannotTakeAllOfTheNodes(t *testing.T) {
 				flood.Go(func() {
 					ctx := client(ctx, n)
 					for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
-						if limiter.admitToNodes(ctx, 1) {
+						if limiter.admitToNodes(ctx, 1, 0) {
 							admitted.Add(1)
 						}
 					}
@@ -65,7 +65,7 @@ func TestAFewClientsCannotTakeAllOfTheNodes(t *testing.T) {
 			const seconds = 60
 			refused := 0
 			for range 2 * seconds {
-				if time.Sleep(501 * time.Millisecond); !limiter.admitToNodes(client(ctx, 99), 1) {
+				if time.Sleep(501 * time.Millisecond); !limiter.admitToNodes(client(ctx, 99), 1, 0) {
 					refused++
 				}
 			}

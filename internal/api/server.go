@@ -42,7 +42,7 @@ type server struct {
 	measured    atomic.Pointer[measurement]
 	governed    [2]atomic.Pointer[governanceReading]
 	changed     broadcast
-	receipts    *lru.Cache[common.Hash, orphanReceipt]
+	receipts    *lru.Cache[common.Hash, keptReceipt]
 	limiter     *limiter
 	webhooks    []*webhookSender
 	streamReads chan struct{}
@@ -50,7 +50,7 @@ type server struct {
 
 func newServer(config Config, deployment protocol.Deployment, store *index.Store, nodes [2]*ethrpc.Quorum, log *slog.Logger) *server {
 	s := &server{config: config, contracts: deployment, store: store, log: log, now: time.Now, blockWait: blockWait, nodeWait: nodeWait, limiter: newLimiter(config.Limits)}
-	s.receipts, _ = lru.New[common.Hash, orphanReceipt](keptReceipts) // The size is positive.
+	s.receipts, _ = lru.New[common.Hash, keptReceipt](keptReceipts) // The size is positive.
 	s.streamReads = make(chan struct{}, streamReaders)
 	for _, side := range protocol.Sides {
 		ledger := &indexedLedger{

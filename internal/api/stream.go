@@ -227,7 +227,7 @@ func checkPoint(ledger *indexedLedger, point index.Point, indexed uint64, known 
 
 // isOnLedger reports whether the nodes show that a point, whose block the index does not know, is on the ledger.
 func (s *server) isOnLedger(ctx context.Context, ledger *indexedLedger, point index.Point) bool {
-	if s.store.History(ledger.side).At(point.Block) != nil || !s.limiter.admitToNodes(ctx, 1) {
+	if s.store.History(ledger.side).At(point.Block) != nil || !s.limiter.admitToNodes(ctx, 1, 0) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.nodeWait)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -22,110 +23,101 @@ const (
 	// nodeWait is how long an answer waits for the nodes.
 	nodeWait     = time.Second
 	keptReceipts = 1 << 14
+	// receiptCost is the requests for a receipt: itself, its block, and the indexed block, which the node must hold.
+	receiptCost = 3
 )
 
-// receipt returns a transaction's receipt if it is in an indexed block up to tip, and zero if most nodes show none there.
-func (l *indexedLedger) receipt(ctx context.Context, tx common.Hash, tip *index.Summary) (ethrpc.Receipt, error) {
-	receipt, err := l.nodes.Receipt(ctx, tx)
-	switch {
-	case errors.Is(err, ethrpc.ErrNotFound), err == nil && receipt.Block > tip.Number:
-		return ethrpc.Receipt{}, nil
-	case err == nil && !l.holds(receipt, tip):
-		return ethrpc.Receipt{}, errors.New("the nodes are on another branch than the index")
-	}
-	return receipt, err
+// keptReceipt is what the nodes said of a transaction that sent nothing.
+type keptReceipt struct {
+	ethrpc.Receipt // zero if it was in no indexed block
+	side           protocol.Side
+	tip            common.Hash // the index's, at that time
 }
 
-// holds reports whether a receipt's block leads up to tip. A block that has no summary is too old to doubt.
-func (l *indexedLedger) holds(receipt ethrpc.Receipt, tip *index.Summary) bool {
-	history := l.store.History(l.side)
-	summary := history.At(receipt.Block)
-	return receipt.Block <= tip.Number && history.Has(tip.Number, tip.Hash) && (summary == nil || summary.Hash == receipt.BlockHash)
+// holdsAt reports whether the same is true of the blocks up to tip. A block that has no summary is too old to doubt.
+func (k keptReceipt) holdsAt(tip *index.Summary, history index.History) bool {
+	if k.tip == tip.Hash || k.BlockHash == (common.Hash{}) {
+		return k.tip == tip.Hash
+	}
+	summary := history.At(k.Block)
+	return k.Block <= tip.Number && history.Has(tip.Number, tip.Hash) && (summary == nil || summary.Hash == k.BlockHash)
+}
+
+// receipt returns a transaction's receipt in the blocks up to tip, or zero if it is in none. isKnown is false if the nodes could not say.
+func (s *server) receipt(ctx context.Context, side protocol.Side, tx common.Hash, tip *index.Summary) (_ ethrpc.Receipt, isKnown bool) {
+	if kept, isKept := s.receipts.Get(tx); isKept && kept.side == side && kept.holdsAt(tip, s.store.History(side)) {
+		return kept.Receipt, true
+	}
+	if !s.limiter.admitToNodes(ctx, receiptCost, 0) {
+		return ethrpc.Receipt{}, false
+	}
+	// SECURITY: a node that lacks tip has no vote. With one that lies, it would hide a receipt.
+	receipt, err := s.ledgers[side].nodes.At(ethrpc.Header{Number: tip.Number, Hash: tip.Hash}).Receipt(ctx, tx)
+	if err != nil && !errors.Is(err, ethrpc.ErrNotFound) {
+		return ethrpc.Receipt{}, false
+	}
+	s.receipts.Add(tx, keptReceipt{receipt, side, tip.Hash})
+	return receipt, true
 }
 
 // findUnlogged describes a transaction that the index lacks, if it is pending or has failed. hasAsked is false if the nodes
 // could not say.
 func (s *server) findUnlogged(ctx context.Context, tx common.Hash, tips index.Tips) (_ *index.Transfer, hasAsked bool) {
-	if !s.limiter.admitToNodes(ctx, 2) {
+	if !s.limiter.admitToNodes(ctx, 1, receiptCost) {
 		return nil, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.nodeWait)
 	defer cancel()
-	var said [2]struct {
-		receipt           ethrpc.Receipt
-		receiptErr, txErr error
-	}
+	var found [2]*index.Transfer
+	var haveSaid [2]bool
 	var requests sync.WaitGroup
-	for side, ledger := range s.ledgers {
-		requests.Go(func() { said[side].receipt, said[side].receiptErr = ledger.receipt(ctx, tx, tips[side]) })
-		requests.Go(func() { _, said[side].txErr = ledger.nodes.Transaction(ctx, tx) })
+	for _, side := range protocol.Sides {
+		requests.Go(func() { found[side], haveSaid[side] = s.findUnloggedOn(ctx, side, tx, tips[side]) })
 	}
 	requests.Wait()
-
-	hasAsked = true
-	for _, side := range protocol.Sides {
-		facts := transfer.Facts{Inclusion: transfer.InMempool, ID: transfer.ID{Direction: side.Outbound()}, Source: transfer.Tx{Hash: tx}}
-		switch nodes := said[side]; {
-		case nodes.receiptErr != nil:
-			hasAsked = false
-		case nodes.receipt.Succeeded:
-			return nil, true
-		case nodes.receipt.BlockHash != (common.Hash{}):
-			return index.Describe(facts).FailedIn(nodes.receipt.Block, tips[side]), true
-		case nodes.txErr == nil:
-			return index.Describe(facts), true
-		case !errors.Is(nodes.txErr, ethrpc.ErrNotFound):
-			hasAsked = false
-		}
-	}
-	return nil, hasAsked
+	t := cmp.Or(found[:]...)
+	return t, t != nil || !slices.Contains(haveSaid[:], false)
 }
 
-// orphanReceipt is what the nodes said of a transaction that a reorg removed.
-type orphanReceipt struct {
-	ethrpc.Receipt             // zero if it was in no indexed block
-	tip            common.Hash // the index's, at that time
+func (s *server) findUnloggedOn(ctx context.Context, side protocol.Side, tx common.Hash, tip *index.Summary) (_ *index.Transfer, hasAsked bool) {
+	if _, err := s.ledgers[side].nodes.Transaction(ctx, tx); err != nil {
+		return nil, errors.Is(err, ethrpc.ErrNotFound)
+	}
+	receipt, isKnown := s.receipt(ctx, side, tx, tip)
+	if !isKnown || receipt.Succeeded {
+		return nil, isKnown
+	}
+	t := index.Describe(transfer.Facts{Inclusion: transfer.InMempool, ID: transfer.ID{Direction: side.Outbound()}, Source: transfer.Tx{Hash: tx}})
+	return withReceipt(t, receipt, tip), true
+}
+
+// withReceipt calls a transaction that is in no outbox failed, if it is in a block.
+func withReceipt(t *index.Transfer, receipt ethrpc.Receipt, tip *index.Summary) *index.Transfer {
+	if receipt.BlockHash == (common.Hash{}) {
+		return t
+	}
+	return t.FailedIn(receipt.Block, tip)
 }
 
 // addReceipts finds which of a page's reorged transactions have returned to a block, and sent nothing there.
 func (s *server) addReceipts(ctx context.Context, transfers []*index.Transfer, tips index.Tips) {
-	type orphan struct {
-		side protocol.Side
-		tx   common.Hash
-	}
-	// known returns the receipt that holds at the tips, which is zero unless the transaction has returned.
-	known := func(o orphan) (ethrpc.Receipt, bool) {
-		kept, _ := s.receipts.Get(o.tx)
-		if kept.tip == tips[o.side].Hash || (kept.BlockHash != (common.Hash{}) && s.ledgers[o.side].holds(kept.Receipt, tips[o.side])) {
-			return kept.Receipt, true
+	orphans := map[common.Hash][]int{}
+	for i, t := range transfers {
+		if t.Stage == transfer.Reorged {
+			orphans[t.Source.Hash] = append(orphans[t.Source.Hash], i)
 		}
-		return ethrpc.Receipt{}, false
 	}
-	var asked []orphan
+	ctx, cancel := context.WithTimeout(ctx, s.nodeWait)
+	defer cancel()
 	var requests sync.WaitGroup
-	for _, t := range transfers {
-		o := orphan{t.Direction.Source(), t.Source.Hash}
-		if t.Stage != transfer.Reorged || slices.Contains(asked, o) {
-			continue
-		}
-		if _, isKnown := known(o); isKnown || !s.limiter.admitToNodes(ctx, 1) {
-			continue
-		}
-		asked = append(asked, o)
+	for tx, places := range orphans {
 		requests.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, s.nodeWait)
-			defer cancel()
-			if receipt, err := s.ledgers[o.side].receipt(ctx, o.tx, tips[o.side]); err == nil {
-				s.receipts.Add(o.tx, orphanReceipt{receipt, tips[o.side].Hash})
+			side := transfers[places[0]].Direction.Source()
+			receipt, _ := s.receipt(ctx, side, tx, tips[side])
+			for _, i := range places {
+				transfers[i] = withReceipt(transfers[i], receipt, tips[side])
 			}
 		})
 	}
 	requests.Wait()
-	for i, t := range transfers {
-		if side := t.Direction.Source(); t.Stage == transfer.Reorged {
-			if receipt, _ := known(orphan{side, t.Source.Hash}); receipt.BlockHash != (common.Hash{}) {
-				transfers[i] = t.FailedIn(receipt.Block, tips[side])
-			}
-		}
-	}
 }

@@ -2,11 +2,14 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"math/big"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,14 +45,50 @@ func TestTheNodesAccountForWhatIsInNoOutbox(t *testing.T) {
 		"it is in a later block":           {ethrpc.Receipt{Block: tip.Number + 1, BlockHash: common.Hash{1}, Succeeded: true}, transfer.Pending},
 		"it has reverted in a later block": {ethrpc.Receipt{Block: tip.Number + 1, BlockHash: common.Hash{1}}, transfer.Pending},
 		"it has reverted":                  {receiptAt(tip, false), transfer.Failed},
-		"it has reverted on a rival":       {ethrpc.Receipt{Block: tip.Number, BlockHash: common.Hash{1}}, ""},
+		"it has reverted on a rival":       {ethrpc.Receipt{Block: tip.Number, BlockHash: common.Hash{1}}, transfer.Pending},
 		"it has sent nothing":              {receiptAt(tip, true), ""},
 	} {
-		if r.nodes[protocol.Brindle].outcomes.Store(common.Hash{9}, c.outcome); c.want == "" {
-			r.refuses(unknownTx, http.StatusNotFound, "There is no transfer under transaction")
-		} else if got := fetch[TransferPage](r, unknownTx).Transfers[0]; got.Stage != c.want || got.Direction != protocol.Payouts {
+		tx := crypto.Keccak256Hash([]byte(name))
+		path := "/v1/transactions/" + tx.Hex()
+		if r.nodes[protocol.Brindle].outcomes.Store(tx, c.outcome); c.want == "" {
+			r.refuses(path, http.StatusNotFound, "There is no transfer under transaction")
+		} else if got := fetch[TransferPage](r, path).Transfers[0]; got.Stage != c.want || got.Direction != protocol.Payouts {
 			t.Errorf("%s, so it should be %s: %+v", name, c.want, got)
 		}
+	}
+}
+
+// A transaction has reverted in the newest block. One node has yet to get that block, and another hides the receipt.
+func TestALiarBesideALateNodeCannotHaveAFailedTransactionCalledPending(t *testing.T) {
+	r := startReplica(t)
+	tx, late := common.Hash{9}, r.peer()
+	r.Ashgrove.Pass(1)
+	sound, liar := r.peer(), r.peer()
+	late.outcomes.Store(tx, nil)
+	liar.outcomes.Store(tx, nil)
+	sound.outcomes.Store(tx, receiptAt(r.Ashgrove.Tip(), false))
+	r.listNodes(protocol.Ashgrove, liar, late, sound)
+	r.index()
+	r.refuses(unknownTx, http.StatusNotFound, "There is no transfer")
+
+	late.Node = sound.Node
+	late.outcomes.Store(tx, receiptAt(r.Ashgrove.Tip(), false))
+	if got := fetch[TransferPage](r, unknownTx).Transfers[0]; got.Stage != transfer.Failed {
+		t.Errorf("once the block has reached them all: %+v", got)
+	}
+}
+
+// A transaction has reverted in the indexed block. A reorg then puts it back in the pool.
+func TestATransactionIsNotCalledPendingAsOfTheBlockThatItFailedIn(t *testing.T) {
+	r := startReplica(t)
+	r.Ashgrove.Pass(1)
+	r.index()
+	r.Ashgrove.Reorg(1, false)
+	r.nodes[protocol.Ashgrove].outcomes.Store(common.Hash{9}, nil)
+	r.refuses(unknownTx, http.StatusNotFound, "There is no transfer")
+	r.index()
+	if got := fetch[TransferPage](r, unknownTx).Transfers[0]; got.Stage != transfer.Pending {
+		t.Errorf("as of the new branch: %+v", got)
 	}
 }
 
@@ -97,6 +136,36 @@ func TestOneBadNodeOfThreeChangesNoLookUp(t *testing.T) {
 	}
 }
 
+// arrivingNode gets the newest block just after it has first been asked for it.
+type arrivingNode struct {
+	*node
+	hasIt *atomic.Bool
+}
+
+func (n arrivingNode) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Header, error) {
+	if !n.hasIt.Swap(true) {
+		return ethrpc.Header{}, ethrpc.ErrNotFound
+	}
+	return n.node.HeaderByNumber(ctx, number)
+}
+
+func TestTwoNodesOfThreeSufficeWhileABlockArrives(t *testing.T) {
+	r := startReplica(t)
+	fork := r.Ashgrove.Tip().Number
+	tx := r.deposit(alice, bob, 5)
+	r.index()
+	r.Ashgrove.Rewind(fork)
+	r.Ashgrove.Pass(2)
+	r.index()
+	sound, down := r.peer(), r.peer()
+	sound.outcomes.Store(common.HexToHash(tx), receiptAt(r.Ashgrove.Tip(), false))
+	down.isDown.Store(true)
+	nodes := ethrpc.DialQuorum(r.contracts.Ashgrove.ChainID, sound.Serve(t, sound), sound.Serve(t, arrivingNode{sound, new(atomic.Bool)}), sound.Serve(t, down))
+	t.Cleanup(nodes.Close)
+	r.ledgers[protocol.Ashgrove].nodes = nodes
+	r.expectStage(tx, transfer.Failed)
+}
+
 func TestNodesThatHangLeaveTheTrue404(t *testing.T) {
 	r := startReplica(t)
 	r.nodeWait = nodeWait
@@ -111,10 +180,16 @@ func TestAFloodOfLookUpsIsAnsweredWithinTheNodeRate(t *testing.T) {
 	r.index()
 	pending := common.Hash{7}
 	r.nodes[protocol.Ashgrove].outcomes.Store(pending, nil)
+	for _, node := range r.nodes {
+		node.lookUps.Store(0)
+	}
 	began, codes := time.Now(), map[int]int{}
 	for i := range 300 {
 		codes[r.request("/v1/transactions/"+pending.Hex()).Code]++
-		r.refuses("/v1/transactions/"+common.Hash{1, byte(i)}.Hex(), http.StatusNotFound, "There is no transfer")
+		r.nodes[protocol.Ashgrove].outcomes.Store(common.Hash{2, byte(i)}, receiptAt(r.Ashgrove.Tip(), true))
+		for _, tx := range []common.Hash{{1, byte(i)}, {2, byte(i)}} {
+			r.refuses("/v1/transactions/"+tx.Hex(), http.StatusNotFound, "There is no transfer")
+		}
 		fetch[TransferPage](r, "/v1/transfers?address="+common.Address{1, byte(i)}.Hex())
 	}
 	if codes[http.StatusOK] == 0 || codes[http.StatusOK]+codes[http.StatusNotFound] != 300 {
@@ -127,12 +202,36 @@ func TestAFloodOfLookUpsIsAnsweredWithinTheNodeRate(t *testing.T) {
 	}
 }
 
+// Look-ups can do without the nodes, and a quote's recipient cannot.
+func TestAFloodOfLookUpsLeavesRoomToCheckARecipient(t *testing.T) {
+	for name, c := range map[string]struct{ clients, quoter int }{"its own": {1, 0}, "a few other clients'": {5, 5}, "a crowd's": {250, 250}} {
+		t.Run(name, func(t *testing.T) {
+			r := startReplica(t, func(c *Config) { c.Limits.NodeRate = 8 })
+			r.index()
+			ask := func(client int, path string) int {
+				request, reply := httptest.NewRequest(http.MethodGet, path, nil), httptest.NewRecorder()
+				request.RemoteAddr = fmt.Sprintf("192.0.2.%d:1", client)
+				r.handler.ServeHTTP(reply, request)
+				return reply.Code
+			}
+			for i := range 250 {
+				ask(i%c.clients, unknownTx)
+			}
+			for range 2 {
+				if code := ask(c.quoter, aQuote+"&recipient="+bob.Hex()); code != http.StatusOK {
+					t.Errorf("the quote gets %d", code)
+				}
+			}
+		})
+	}
+}
+
 func TestAWatchOfAPendingTransactionOutlastsASpentNodeRate(t *testing.T) {
 	r := startReplica(t)
 	r.index()
 	tx := common.Hash{7}
 	r.nodes[protocol.Ashgrove].outcomes.Store(tx, nil)
-	r.limiter.nodes = rate.NewLimiter(0, 2)
+	r.limiter.nodes = rate.NewLimiter(0, 1+receiptCost) // It has room for one look-up.
 	stream := listen(t, r.url+"/v1/transactions/"+tx.Hex()+"/events", "")
 	if got := next[TransferPage](stream).Transfers[0]; got.Stage != transfer.Pending {
 		t.Fatalf("%+v", got)

@@ -78,7 +78,8 @@ func RunAbsent(ctx context.Context, dir string, start network.StartOptions, opti
 	seconds := time.Since(began).Seconds()
 	result := &AbsentResult{
 		Result: l.result, Pending: l.found[pendingStage], NodeRate: api.DefaultConfig().Limits.NodeRate,
-		ForLookups: float64(nodes.Busiest("eth_getTransactionByHash", "eth_getTransactionReceipt")) / seconds, InAll: float64(nodes.Busiest()) / seconds,
+		ForLookups: float64(nodes.Busiest("eth_getTransactionByHash", "eth_getTransactionReceipt", "eth_getBlockByNumber")) / seconds,
+		InAll:      float64(nodes.Busiest()) / seconds,
 	}
 	if burst := 2 * float64(result.NodeRate); result.ForLookups > float64(result.NodeRate)+burst/seconds {
 		result.Misses = append(result.Misses, "a node got more requests than node_rate allows")
