@@ -48,6 +48,26 @@ about 8 s, and fails only a request whose `min_block` is held back. Holding for 
 My first test of fit was the prefix alone. That leaves a transfer `confirming` as of a block that has delivered it, if the source's index has
 the entry without its confirmations. So the hold asks for a prefix of the *confirmed* outbox.
 
+The first version held back the whole span up to the head, and only in a lane that fitted so far. A review showed three faults in that, each by a test:
+
+| History | What happened | Now |
+| --- | --- | --- |
+| A replica misses a few seconds, in which each ledger delivers what the other has just confirmed | Each indexer waited for the other until the hold ran out | A span that must wait is tried again with its first block alone. A delivery comes after its source's block, so one of the two first blocks fits |
+| Every block delivers, and the source's nodes lag by a steady two blocks | The head never fitted, so the hold ran out and the lane was `held` | The same: the index trails the head by the lag |
+| The same, from a pair that does not fit, as after a start | Nothing was held back any more, so the lane stayed `held` | Deliveries wait in such a lane too, and the source catches up. A thief's deliveries are indexed up to 8 s late until the pause |
+
+One case is left, and is true of its blocks. Brindle's tip may be only 8 s old, and Ashgrove's 40 s. So Ashgrove's nodes can lag for longer than
+Brindle can wait, and deposits are then `held` until they catch up.
+
+## Asking the nodes about a hash
+
+The first version asked each node for the transaction and its receipt at once, whatever block the node had. A liar and a node that was a block
+late were then a majority for "no receipt", and a transaction was `pending` as of the block in which it had failed. So was one that a reorg had
+just put back in the mempool. Now the receipt counts only from nodes that hold the indexed block. That takes up to three requests, so it is asked only
+for a transaction that some node shows, and is kept. An unknown hash costs one request where it cost two, and a pending one four, and then one until the next block.
+A look-up begins only if there is room for all four, or unknown hashes would always take the room first.
+One run of `lookups absent --duration 24s` after that: none of 28,800 failed, p99 was 11 ms, the busiest node got 48.3 requests a second for look-ups, and 400 look-ups said `pending`.
+
 ## A replica that answered from before its start
 
 The outside check's story `denials` once saw a restarted replica answer with an `as_of` below the height at which it had been killed. I
@@ -76,7 +96,16 @@ A request held up to 500 facts, or 401 kB, and a receiver with a limit of 100 kB
 miss receivers that answer otherwise, so the bound is on bytes. 20 kB, which Standard Webhooks advises, is less than one list of 512 hashes, and shorter
 lists would change events' IDs. At 64 KiB a receiver must answer within about 40 ms to keep up with 1,800 events a second, so `max_body_bytes` can raise it.
 
-## Left as it was
+A request that was full of events had no room for the lists of blocks, so a receiver with a backlog got none, and kept the events of lost branches.
+The request after a full one now begins with the lists.
 
-A quote with a `recipient` is still a 429 when `node_rate` is spent. Leaving `recipient_refused` out would read as "not refused", and a burn to a blocked
-address becomes a debt.
+## A quote's recipient
+
+Only a node knows whether a token refuses an account, so a quote with a `recipient` is a 429 when `node_rate` is spent.
+
+| Option | Verdict |
+| --- | --- |
+| Answer "not checked" | The web app, and programs that follow the SDK's manual, take a quote without `recipient_refused` as leave to send. A burn to a blocked address becomes a debt. A caller that can do without the check leaves `recipient` out |
+| Keep the answer for a block | New customers are all different, and Brindle has a block a second |
+| Index the refused accounts | The dollar is the issuer's, and its list need not be in logs that we know |
+| **Look-ups leave a fifth of each burst to quotes** | A look-up has a true answer without the nodes. Before, a flood of them kept the web app from sending at all |
