@@ -355,4 +355,8 @@ func TestAHeldDepositClaimsNoRefund(t *testing.T) {
 	if got := r.expectStage(tx, transfer.Held); got.Refund != nil {
 		t.Errorf("its refund is %+v", got.Refund)
 	}
+	got := fetch[TransferPage](r, "/v1/transactions/"+r.Brindle.Tip().Hash.Hex()).Transfers
+	if len(got) != 2 || !slices.ContainsFunc(got, func(t Transfer) bool { return t.Stage == transfer.Held }) {
+		t.Errorf("the delivery should list the deposit and the refund apart: %+v", got)
+	}
 }
