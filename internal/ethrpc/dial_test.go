@@ -55,3 +55,12 @@ func TestErrorsLeaveOutAProvidersKey(t *testing.T) {
 		}
 	}
 }
+
+// A Quorum's request can outlast its caller, and would open a connection that nobody closes.
+func TestAClosedNodeDoesNotConnectAgain(t *testing.T) {
+	node := ethrpc.Dial(chainID, serve(t, map[string]string{"eth_getBlockByNumber": block(5)}))
+	node.Close()
+	if _, err := node.HeaderByNumber(t.Context(), 5); err == nil || !strings.Contains(err.Error(), "closed") {
+		t.Errorf("the error is %v", err)
+	}
+}

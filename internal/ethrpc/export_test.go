@@ -11,3 +11,9 @@ func (n *Node) Trust(certificate *x509.Certificate) {
 	roots.AddCert(certificate)
 	n.transport.TLSClientConfig = &tls.Config{RootCAs: roots}
 }
+
+// AsIfDialled has a quorum of clients ask again and leave requests running, as one of URLs does.
+func AsIfDialled(q *Quorum) *Quorum {
+	q.dialled = make([]*Node, len(q.seats))
+	return q
+}

@@ -59,6 +59,7 @@ type Node struct {
 	watched atomic.Pointer[reply[Header]]
 	// answered counts the requests that have succeeded.
 	answered atomic.Uint64
+	isClosed atomic.Bool
 }
 
 // Dial returns the client of one node. It connects on first use, and reconnects after any failure.
@@ -79,8 +80,9 @@ func Dial(chainID uint64, address string) *Node {
 	return n
 }
 
-// Close drops the connections.
+// Close drops the connections, and fails all later requests.
 func (n *Node) Close() {
+	n.isClosed.Store(true)
 	n.abandon(errClosed)
 	n.disconnect()
 }
@@ -128,6 +130,9 @@ func (n *Node) abandon(cause error) {
 func (n *Node) call(ctx context.Context, result any, method string, args ...any) error {
 	ctx, release := n.untilAbandoned(ctx)
 	defer release()
+	if n.isClosed.Load() {
+		return errClosed
+	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	link := n.linkFor(method)

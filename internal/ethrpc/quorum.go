@@ -33,6 +33,9 @@ type panel struct {
 	// splitAt is when a read at a block last found too few nodes to serve it.
 	splitAt atomic.Pointer[time.Time]
 	trust   trust
+	// quickest is the node that was the first to serve the last read, and failedAloneAt is when fromQuickest last failed.
+	quickest      atomic.Pointer[seat]
+	failedAloneAt atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	newHead chan struct{} // closed and replaced when a watched node has one

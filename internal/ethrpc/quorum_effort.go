@@ -1,10 +1,14 @@
 package ethrpc
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
 )
 
 const (
@@ -37,10 +41,7 @@ func (q *Quorum) BestEffort() *Quorum { return &Quorum{q.panel, effort{isBestEff
 
 // Overtaking is BestEffort, and also follows a node that is not Behind by that limit when most are.
 func (q *Quorum) Overtaking(maxAge time.Duration) *Quorum {
-	if maxAge == 0 {
-		maxAge = DefaultMaxAge
-	}
-	return &Quorum{q.panel, effort{isBestEffort: true, maxAge: maxAge}, q.pinned}
+	return &Quorum{q.panel, effort{isBestEffort: true, maxAge: cmp.Or(maxAge, DefaultMaxAge)}, q.pinned}
 }
 
 // Eager is BestEffort for a caller that must keep pace with its fastest node, and can unlearn a lie: see Misled. Until the nodes
@@ -128,6 +129,22 @@ func preferred[T any](t *trust, replies []reply[T]) reply[T] {
 
 // isHasty reports whether the quorum answers without waiting for a vote.
 func (q *Quorum) isHasty() bool { return q.isEager && !q.trust.isShaken() }
+
+// fromQuickest asks one node for the logs up to a block, since they are most of the traffic and an eager caller checks them.
+// Once that has failed, or the caller has found a lie, the nodes vote on logs for a while.
+func (q *Quorum) fromQuickest(ctx context.Context, to uint64, read func(context.Context, *seat) ([]types.Log, error)) (_ []types.Log, isServed bool) {
+	node := q.quickest.Load()
+	if !q.isHasty() || node == nil || node.height.Load() < to || isWithin(q.failedAloneAt.Load(), distrustFor) {
+		return nil, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	logs, err := read(ctx, node)
+	if err != nil {
+		q.failedAloneAt.Store(new(time.Now()))
+	}
+	return logs, err == nil
+}
 
 // bestHead chooses among the heads, highest first, where shared is the newest block of most nodes, or nil. It notes which nodes
 // are left behind, and have no vote until they catch up.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -202,4 +203,75 @@ func TestAMedianTipIsNotAwaitedForAWholeBlock(t *testing.T) {
 			t.Errorf("after %s: %v", time.Since(began), err)
 		}
 	})
+}
+
+func TestAnEagerQuorumAsksOneNodeForLogsUntilItFails(t *testing.T) {
+	for name, fail := range map[string]func(*fake, *ethrpc.Quorum){
+		"hangs":   func(near *fake, _ *ethrpc.Quorum) { near.delay = never },
+		"is down": func(near *fake, _ *ethrpc.Quorum) { near.isDown = true },
+		"lags":    func(near *fake, _ *ethrpc.Quorum) { near.lag = time.Minute },
+		"lies":    func(near *fake, q *ethrpc.Quorum) { near.says = lie; q.Rotate() },
+	} {
+		inBubble(t, name, func(t *testing.T) {
+			spare, near := &fake{delay: 10 * time.Millisecond, isWatched: true}, &fake{isWatched: true}
+			q := quorumOf(spare, near, &fake{delay: 10 * time.Millisecond, isWatched: true}).Eager()
+			read := func() {
+				t.Helper()
+				for range 10 {
+					head, _ := q.Head(t.Context())
+					last := new(big.Int).SetUint64(head.Number)
+					_, _ = q.Call(t.Context(), ethereum.CallMsg{}, trueBlock(1).Hash)
+					if logs, err := q.Logs(t.Context(), ethereum.FilterQuery{FromBlock: last, ToBlock: last}); err != nil || len(logs) != 1 {
+						t.Fatalf("got %v, %v", logs, err)
+					}
+				}
+			}
+			if read(); spare.logQueries.Load() != 0 {
+				t.Errorf("a spare node was asked %d times", spare.logQueries.Load())
+			}
+			fail(near, q)
+			began := time.Now()
+			if read(); time.Since(began) > 1500*time.Millisecond {
+				t.Errorf("ten reads took %s", time.Since(began))
+			}
+		})
+	}
+}
+
+// announcing is a watched node whose head the test sets.
+type announcing struct {
+	ethrpc.Client
+	head ethrpc.Header
+}
+
+func (a *announcing) Head(context.Context) (ethrpc.Header, error) { return a.head, nil }
+
+func (*announcing) HeaderByNumber(context.Context, uint64) (ethrpc.Header, error) {
+	return ethrpc.Header{}, ethrpc.ErrNotFound
+}
+
+// The false blocks are stamped as real ones would be.
+func TestALiarCannotLeadAnEagerQuorumBetweenSlowBlocks(t *testing.T) {
+	for _, blockTime := range []uint64{1, 12} {
+		synctest.Test(t, func(t *testing.T) {
+			liar, second, third := new(announcing), new(announcing), new(announcing)
+			q, start, misled := ethrpc.NewQuorum(liar, second, third).Eager(), uint64(time.Now().Unix()), 0
+			stamped := func(branch byte, number uint64) ethrpc.Header {
+				header := blockOf(branch, 1_000+number)
+				header.Time = start + number*blockTime
+				return header
+			}
+			for elapsed := range uint64(120) {
+				number := elapsed / blockTime
+				liar.head, second.head, third.head = stamped(1, number+2), stamped(0, number), stamped(0, number)
+				if got, _ := q.Head(t.Context()); got != second.head {
+					misled++
+				}
+				time.Sleep(time.Second)
+			}
+			if misled > 0 {
+				t.Errorf("with blocks of %d s, the false head was followed for %d s of 120", blockTime, misled)
+			}
+		})
+	}
 }

@@ -54,7 +54,11 @@ func (q *Quorum) head(ctx context.Context) (_ Header, isSplit bool, _ error) {
 			}
 		}
 	}
-	return head, ReasonOf(err) == Split || err == nil && head.Time+slackSeconds < heads[len(q.seats)/2].answer.Time, err
+	if err != nil {
+		return head, ReasonOf(err) == Split, err
+	}
+	reached := heads[len(q.seats)/2].answer // Most nodes have its height, but its time may be a liar's.
+	return head, head.Number < reached.Number && head.Time+slackSeconds < reached.Time, nil
 }
 
 // WaitFor returns the head once it has reached a height. If ctx ends first, the error matches ErrCannotTell.
@@ -112,9 +116,10 @@ func (s *seat) head(ctx context.Context) (Header, error) {
 	return head, err
 }
 
-func (q *Quorum) isWary() bool {
-	split := q.splitAt.Load()
-	return split != nil && time.Since(*split) < waryFor
+func (q *Quorum) isWary() bool { return isWithin(q.splitAt.Load(), waryFor) }
+
+func isWithin(event *time.Time, last time.Duration) bool {
+	return event != nil && time.Since(*event) < last
 }
 
 // waitForBlocks says how long to wait for more nodes to name their newest block.

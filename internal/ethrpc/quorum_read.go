@@ -50,6 +50,9 @@ func decide[T any](ctx context.Context, q *Quorum, asked question[T]) (T, error)
 		replies := poll[T]{ask: asked.ask, wait: waitForVotes(q, ballot, limit), late: func(got reply[T]) { <-settled; check(got) }}.run(ctx, q)
 		same, reverts, served := commonest(replies, ballot), those(replies, IsRevert), those(replies, isServed)
 		mayJoin = len(served) > 0 && len(those(replies, asked.lacks)) > 0
+		if len(served) > 0 {
+			q.quickest.Store(q.seats[served[0].member])
+		}
 		switch denials := those(replies, isNotFound); {
 		case q.isMost(len(same)) && (isServed(same[0].err) || len(served) == 0):
 			return same[0].answer, false, same[0].err
@@ -80,11 +83,12 @@ func decide[T any](ctx context.Context, q *Quorum, asked question[T]) (T, error)
 // onceJoined repeats a poll for as long as a node that may be about to receive its block could settle it.
 func onceJoined[T any](ctx context.Context, q *Quorum, attempt func() (_ T, mayJoin bool, _ error)) (T, error) {
 	for began, delay := time.Now(), 10*time.Millisecond; ; delay = min(2*delay, askEvery) {
+		isLast := len(q.dialled) == 0 || time.Since(began) >= slackSeconds*time.Second // One attempt can outlast that, if a node hangs.
 		answer, mayJoin, err := attempt()
 		if mayJoin {
 			q.splitAt.Store(new(time.Now()))
 		}
-		if !mayJoin || len(q.dialled) == 0 || time.Since(began) >= slackSeconds*time.Second || !pause(ctx, delay) {
+		if !mayJoin || isLast || !pause(ctx, delay) {
 			return answer, err
 		}
 	}
@@ -191,7 +195,11 @@ func (q *Quorum) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.
 	if query.BlockHash != nil {
 		return decide(ctx, q, question[[]types.Log]{read, digestOf, lacksLogs, true})
 	}
-	return decide(ctx, q, question[[]types.Log]{onBranchOf(q, read), digestOf, isMoved, true})
+	read = onBranchOf(q, read)
+	if logs, isServed := q.fromQuickest(ctx, query.ToBlock.Uint64(), read); isServed {
+		return logs, nil
+	}
+	return decide(ctx, q, question[[]types.Log]{read, digestOf, isMoved, true})
 }
 
 func lacksLogs(err error) bool { return lacksState(err) && !IsTooLarge(err) }

@@ -12,9 +12,19 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 )
 
+// tieBreak says which of two numbers in the middle is taken.
+type tieBreak int
+
+const (
+	lower tieBreak = iota
+	higher
+	// higherIfClose takes neither if they are far apart and a node is missing, unless the quorum is BestEffort.
+	higherIfClose
+)
+
 // middle returns the median of a number in which sound nodes differ, so one node of three cannot move it outside the others'.
-// A revert counts as the lowest. Of two it returns the lower, unless roundUp is set.
-func middle(ctx context.Context, q *Quorum, roundUp bool, read func(context.Context, *seat) (*big.Int, error)) (*big.Int, error) {
+// A revert counts as the lowest.
+func middle(ctx context.Context, q *Quorum, tie tieBreak, read func(context.Context, *seat) (*big.Int, error)) (*big.Int, error) {
 	isNumber := func(err error) bool { return err == nil || IsRevert(err) }
 	if len(q.seats) == 1 {
 		return read(ctx, q.seats[0])
@@ -37,7 +47,9 @@ func middle(ctx context.Context, q *Quorum, roundUp bool, read func(context.Cont
 			return untilAllReply
 		}}.run(ctx, q)
 		numbers := those(replies, isNumber)
-		if len(numbers) == 0 || !q.isMost(len(numbers)) && !q.isBestEffort {
+		isDisputed := tie == higherIfClose && len(numbers) < len(q.seats) && len(numbers)%2 == 0 &&
+			!q.isMost(len(commonest(numbers, ballot))) && len(those(numbers, isNil)) > 0 && !areClose(numbers)
+		if len(numbers) == 0 || !q.isBestEffort && (isDisputed || !q.isMost(len(numbers))) {
 			return nil, len(numbers) > 0 && len(those(replies, lacksState)) > 0, undecided(q, replies)
 		}
 		rank := func(got reply[*big.Int]) *big.Int {
@@ -48,7 +60,7 @@ func middle(ctx context.Context, q *Quorum, roundUp bool, read func(context.Cont
 		}
 		slices.SortFunc(numbers, func(a, b reply[*big.Int]) int { return rank(a).Cmp(rank(b)) })
 		median := numbers[(len(numbers)-1)/2]
-		if roundUp {
+		if tie != lower {
 			median = numbers[len(numbers)/2]
 		}
 		if median.err != nil {
@@ -68,8 +80,8 @@ func areClose(numbers []reply[*big.Int]) bool {
 	})
 }
 
-func middleCount(ctx context.Context, q *Quorum, roundUp bool, read func(context.Context, *seat) (uint64, error)) (uint64, error) {
-	number, err := middle(ctx, q, roundUp, func(ctx context.Context, node *seat) (*big.Int, error) {
+func middleCount(ctx context.Context, q *Quorum, tie tieBreak, read func(context.Context, *seat) (uint64, error)) (uint64, error) {
+	number, err := middle(ctx, q, tie, func(ctx context.Context, node *seat) (*big.Int, error) {
 		number, err := read(ctx, node)
 		return new(big.Int).SetUint64(number), err
 	})
@@ -80,13 +92,15 @@ func middleCount(ctx context.Context, q *Quorum, roundUp bool, read func(context
 }
 
 // EstimateGas returns the median of the nodes' estimates, since kinds of node search for the limit in different ways.
+//
+// SECURITY: a pause's highest price is a balance or a fee cap divided by its gas, so one node must not choose that.
 func (q *Quorum) EstimateGas(ctx context.Context, call ethereum.CallMsg, at common.Hash) (uint64, error) {
-	return middleCount(ctx, q, true, func(ctx context.Context, node *seat) (uint64, error) { return node.EstimateGas(ctx, call, at) })
+	return middleCount(ctx, q, higherIfClose, func(ctx context.Context, node *seat) (uint64, error) { return node.EstimateGas(ctx, call, at) })
 }
 
 // SuggestTip returns the median of the nodes' suggestions. Of two it is the lower, which can be bumped, where the higher is paid.
 func (q *Quorum) SuggestTip(ctx context.Context) (*big.Int, error) {
-	return middle(ctx, q, false, func(ctx context.Context, node *seat) (*big.Int, error) { return node.SuggestTip(ctx) })
+	return middle(ctx, q, lower, func(ctx context.Context, node *seat) (*big.Int, error) { return node.SuggestTip(ctx) })
 }
 
 // MedianTip implements Client. It gives up soon, since a caller can do without it. A node that claims a block first must not
@@ -96,7 +110,7 @@ func (q *Quorum) MedianTip(ctx context.Context, block uint64) (*big.Int, error) 
 	defer cancel()
 	everyone := &Quorum{q.panel, q.effort, q.pinned}
 	everyone.countsLaggards = true
-	return middle(ctx, everyone, false, func(ctx context.Context, node *seat) (*big.Int, error) {
+	return middle(ctx, everyone, lower, func(ctx context.Context, node *seat) (*big.Int, error) {
 		tip, err := node.MedianTip(ctx, block)
 		if len(q.seats) > 2 && lacksState(err) {
 			return node.MedianTip(ctx, block-1)
@@ -108,7 +122,7 @@ func (q *Quorum) MedianTip(ctx context.Context, block uint64) (*big.Int, error) 
 // PendingNonce returns the median of the first nonces that neither a block nor a node's mempool has used. The nodes must
 // have a method of the same form.
 func (q *Quorum) PendingNonce(ctx context.Context, account common.Address) (uint64, error) {
-	return middleCount(ctx, q, true, func(ctx context.Context, node *seat) (uint64, error) {
+	return middleCount(ctx, q, higher, func(ctx context.Context, node *seat) (uint64, error) {
 		pool, ok := node.Client.(interface {
 			PendingNonce(context.Context, common.Address) (uint64, error)
 		})
@@ -193,7 +207,7 @@ func (q *Quorum) Send(ctx context.Context, tx *types.Transaction) error {
 			return 0
 		case q.isHasty() && len(those(replies, isNil)) > 0:
 			return aMoment
-		case len(same) > 0:
+		case len(same) > 0 && (q.isBestEffort || q.isMost(len(replies))):
 			return patience
 		}
 		return untilAllReply

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -26,8 +27,7 @@ func inBubble(t *testing.T, name string, test func(*testing.T)) {
 }
 
 func hasReason(err error, reason ethrpc.Reason) bool {
-	cannot, ok := errors.AsType[*ethrpc.CannotTellError](err)
-	return ok && cannot.Reason == reason && !errors.Is(err, ethrpc.ErrNotFound) && !ethrpc.IsRevert(err)
+	return reason != "" && ethrpc.ReasonOf(err) == reason && !errors.Is(err, ethrpc.ErrNotFound) && !ethrpc.IsRevert(err)
 }
 
 // faults are the ways in which one node can be bad. It always answers before the others, unless it hangs.
@@ -39,6 +39,7 @@ var faults = map[string]func() *fake{
 	"lags by ten minutes":    func() *fake { return &fake{lag: 10 * time.Minute} },
 	"invents a block":        func() *fake { return &fake{invents: 1, says: lie} },
 	"invents a hundred":      func() *fake { return &fake{invents: 100, says: lie} },
+	"postdates its head":     func() *fake { return &fake{postdates: 1_000} },
 	"has another branch":     func() *fake { return &fake{branch: 1} },
 	"mixes two branches":     func() *fake { return &fake{mixed: new(atomic.Uint32)} },
 	"misstates the state":    func() *fake { return &fake{says: lie, refusal: "insufficient funds"} },
@@ -52,7 +53,7 @@ func TestOneBadNodeOfThreeChangesNoAnswerAndCostsNoTime(t *testing.T) {
 	for name, bad := range faults {
 		for place := range 3 {
 			for mode, derive := range map[string]func(*ethrpc.Quorum) *ethrpc.Quorum{
-				"strict": func(q *ethrpc.Quorum) *ethrpc.Quorum { return q }, "best effort": (*ethrpc.Quorum).BestEffort,
+				"strict": func(q *ethrpc.Quorum) *ethrpc.Quorum { return q }, "best effort": (*ethrpc.Quorum).BestEffort, "dialled": ethrpc.AsIfDialled,
 			} {
 				inBubble(t, fmt.Sprint(name, "/", place, "/", mode), func(t *testing.T) {
 					nodes := []*fake{{delay: roundTrip}, {delay: roundTrip}, {delay: roundTrip}}
@@ -61,6 +62,7 @@ func TestOneBadNodeOfThreeChangesNoAnswerAndCostsNoTime(t *testing.T) {
 					if err := readAll(t.Context(), derive(quorumOf(nodes...)), newest()); err != nil || time.Since(began) > roundTrips*roundTrip {
 						t.Errorf("after %s: %v", time.Since(began), err)
 					}
+					time.Sleep(time.Minute) // The requests that are left must end.
 				})
 			}
 		}
@@ -106,6 +108,34 @@ func TestTheHeadIsTheNewestBlockThatMostNodesHave(t *testing.T) {
 			want := trueBlock(newest() - c.behind)
 			if head, err := quorumOf(c.nodes...).Head(t.Context()); err != nil || head != want {
 				t.Errorf("got %+v, %v", head, err)
+			}
+		})
+	}
+}
+
+// Nodes have random branches and delays. Those that answer at once are on the trunk, and are sometimes more than half.
+func TestNoDelayMakesAHeadOfABlockThatMostNodesLack(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 3000 {
+		nodes, prompt := make([]*fake, 3+random.IntN(3)), 0
+		for i := range nodes {
+			nodes[i] = &fake{lag: time.Duration(random.IntN(4)) * time.Second}
+			if random.IntN(2) == 0 {
+				nodes[i].branch, nodes[i].delay = byte(random.IntN(3)), time.Duration(1+random.IntN(1500))*time.Millisecond
+			} else {
+				prompt++
+			}
+		}
+		synctest.Test(t, func(t *testing.T) {
+			holders := 0
+			head, err := quorumOf(nodes...).Head(t.Context())
+			for _, node := range nodes {
+				if node.height() >= head.Number && node.block(head.Number) == head {
+					holders++
+				}
+			}
+			if err == nil && 2*holders <= len(nodes) || 2*prompt > len(nodes) && err != nil {
+				t.Fatalf("%d of %d nodes have block %d: %v", holders, len(nodes), head.Number, err)
 			}
 		})
 	}
@@ -283,6 +313,7 @@ func TestOneNodeIsEnoughToShowATransactionAndCannotInventOne(t *testing.T) {
 	text, _ := tx.MarshalJSON()
 	showing := func(result string) string { return serve(t, map[string]string{"eth_getTransactionByHash": result}) }
 	lacks, holds, invents := showing("null"), showing(string(text)), showing(strings.Replace(string(text), `"nonce":"0x0"`, `"nonce":"0x1"`, 1))
+	limited := provider(t, func(w http.ResponseWriter, _ string) { w.WriteHeader(http.StatusTooManyRequests) })
 	const down = "http://127.0.0.1:1"
 	for name, c := range map[string]struct {
 		urls []string
@@ -292,6 +323,7 @@ func TestOneNodeIsEnoughToShowATransactionAndCannotInventOne(t *testing.T) {
 		"two lack it":               {[]string{down, lacks, lacks}, ethrpc.ErrNotFound},
 		"one shows another":         {[]string{invents, lacks, lacks}, ethrpc.ErrNotFound},
 		"the only node lacks it":    {[]string{lacks}, ethrpc.ErrNotFound},
+		"they are rate limited":     {[]string{lacks, limited, limited}, ethrpc.ErrCannotTell},
 		"those that may hold it go": {[]string{lacks, down, down}, ethrpc.ErrCannotTell},
 	} {
 		if _, err := ethrpc.DialQuorum(chainID, c.urls...).Transaction(t.Context(), tx.Hash()); !errors.Is(err, c.want) {
@@ -359,5 +391,43 @@ func TestAReorgDoesNotHandTheHeadToANodeThatIsCutOff(t *testing.T) {
 		node(func() ethrpc.Header { return blockOf(byte(min(asked.Add(1)-1, 1)), 950) }))
 	if head, err := q.Head(t.Context()); err != nil || head.Hash != want.Hash {
 		t.Errorf("the head is block %d: %v", head.Number, err)
+	}
+}
+
+// The bad node announces the block with the first good one, and then hangs. The second receives it half a second later.
+func TestANodeThatVouchesForABlockAndHangsFailsNoRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := ethrpc.AsIfDialled(quorumOf(&fake{delay: never}, &fake{}, &fake{lag: time.Second / 2}))
+		if output, err := q.Call(t.Context(), ethereum.CallMsg{}, trueBlock(newest()).Hash); err != nil || output[0] != truth {
+			t.Errorf("got %x, %v", output, err)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+// A monitor lowers its bid only when it hears of a refusal, and lowers it whenever it does.
+func TestALiarIsNotBelievedAboutAPauseWhileTheGoodNodesAreSlow(t *testing.T) {
+	const capped = "exceeds the configured cap (1.00 ether)"
+	for _, c := range []struct{ liar, good string }{{"", capped}, {capped, ""}} {
+		synctest.Test(t, func(t *testing.T) {
+			slow := func() *fake { return &fake{delay: 2 * time.Second, refusal: c.good} }
+			err := quorumOf(&fake{refusal: c.liar}, slow(), slow()).Send(t.Context(), nil)
+			if (err == nil) != (c.good == "") || err != nil && !ethrpc.IsOverFeeCap(err) {
+				t.Errorf("%+v: %v", c, err)
+			}
+		})
+	}
+}
+
+// A pause's highest price is the key's balance, or the node's fee cap, divided by its gas.
+func TestALiarDoesNotSetTheGasOfABlockThatAGoodNodeHasYetToReceive(t *testing.T) {
+	for says, isAgreed := range map[int64]bool{8_000_000: false, 21_000: false, 61_000: true} {
+		synctest.Test(t, func(t *testing.T) {
+			q := quorumOf(&fake{says: says}, &fake{says: 60_000}, &fake{says: 60_000, lag: time.Second / 2})
+			gas, err := q.EstimateGas(t.Context(), ethereum.CallMsg{}, trueBlock(newest()).Hash)
+			if isAgreed && (err != nil || gas != 61_000) || !isAgreed && !hasReason(err, ethrpc.Split) {
+				t.Errorf("beside a claim of %d, the estimate is %d: %v", says, gas, err)
+			}
+		})
 	}
 }

@@ -30,17 +30,18 @@ func refuses(text string) string { return fmt.Sprintf(`{"error":{"code":-32000,"
 // fake is a node of a ledger that makes a block each second. The zero value is sound, and answers at once.
 type fake struct {
 	ethrpc.Client
-	lag, delay time.Duration
-	isWatched  bool           // Head takes no time
-	invents    uint64         // so many blocks beyond the newest
-	branch     byte           // of the blocks after 900
-	mixed      *atomic.Uint32 // if set, it counts the headers, of which every second is of another branch
-	tag        uint64
-	says       int64 // in place of the truth
-	fails      error // every request but Head
-	isDown     bool
-	refusal    string // of every transaction
-	sent       atomic.Int32
+	lag, delay       time.Duration
+	isWatched        bool           // Head takes no time
+	invents          uint64         // so many blocks beyond the newest
+	branch           byte           // of the blocks after 900
+	mixed            *atomic.Uint32 // if set, it counts the headers, of which every second is of another branch
+	tag              uint64
+	says             int64 // in place of the truth
+	fails            error // every request but Head
+	isDown           bool
+	refusal          string // of every transaction
+	postdates        uint64 // its head, by so many seconds
+	sent, logQueries atomic.Int32
 }
 
 func trueBlock(number uint64) ethrpc.Header { return blockOf(0, number) }
@@ -100,7 +101,9 @@ func (f *fake) Head(ctx context.Context) (ethrpc.Header, error) {
 			return ethrpc.Header{}, err
 		}
 	}
-	return f.block(f.height()), nil
+	head := f.block(f.height())
+	head.Time += f.postdates
+	return head, nil
 }
 
 func (f *fake) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Header, error) {
@@ -144,6 +147,7 @@ func (f *fake) MedianTip(ctx context.Context, block uint64) (*big.Int, error) {
 
 // Logs gives one for each block. Like some nodes, it cuts a range short without a word.
 func (f *fake) Logs(ctx context.Context, query ethereum.FilterQuery) (logs []types.Log, _ error) {
+	f.logQueries.Add(1)
 	for number := query.FromBlock.Uint64(); number <= min(query.ToBlock.Uint64(), f.height()) && f.says == 0; number++ {
 		logs = append(logs, types.Log{BlockNumber: number, BlockHash: f.block(number).Hash})
 	}
