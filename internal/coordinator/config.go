@@ -36,7 +36,7 @@ type Config struct {
 
 // LedgerConfig says how to reach a ledger, and what one delivery to it may cost.
 type LedgerConfig struct {
-	// URLs are nodes of the same ledger. Whichever has the newest block is asked first.
+	// URLs are nodes of the same ledger. One that is current is enough, and three outvote a liar.
 	URLs       []string `toml:"urls"`
 	MaxTxGas   uint64   `toml:"max_tx_gas"`
 	MaxTxBytes uint64   `toml:"max_tx_bytes"`

@@ -79,6 +79,7 @@ type Relayer struct {
 	arrivals [2]uint64
 	queued   uint64
 
+	owed       owed
 	quietSince time.Time // when there was last a new head, or a transaction was sent
 
 	destinationJob, receiptsJob, medianJob job
@@ -169,7 +170,7 @@ func (r *Relayer) Step(ctx context.Context, now time.Time) error {
 	if err = r.destinationJob.err; err == nil && r.status.CheckpointSize != 0 {
 		err = r.deliver(ctx, now)
 	}
-	return errors.Join(cmp.Or(err, r.sender.OutOfCoin()), sourceErr, r.receiptsJob.err)
+	return errors.Join(cmp.Or(err, r.sender.OutOfCoin()), sourceErr, r.receiptsJob.err, r.staleness(head, now))
 }
 
 // forgetLies starts afresh after a false answer, which may have taught it any price, limit or deadline.
