@@ -1,6 +1,8 @@
 package client
 
 import (
+	"errors"
+	"strings"
 	"testing"
 
 	"trestle.example/trestle/internal/audit/audittest"
@@ -47,6 +49,35 @@ func TestASourceThatLagsHoldsNoTransfer(t *testing.T) {
 	w.Ashgrove.Pass(5)
 	got, err := clientOf(w, ethrpc.NewQuorum(w.Ashgrove), ethrpc.NewQuorum(lagging)).StatusOf(t.Context(), firstPayout)
 	if err != nil || got.Stage != transfer.Confirming || got.AsOf != then {
+		t.Errorf("it is %+v: %v", got, err)
+	}
+}
+
+func TestAForgedDeliveryIsAnsweredAsOfItsBlocks(t *testing.T) {
+	t.Parallel()
+	w := audittest.NewDeep(t, [3]uint32{1, 1, 1}, sender)
+	w.Must(w.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Recipient: sender, Amount: 5, Detail: 1 << 39}))
+	tx := lastTx(w.Brindle)
+	_, err := dialed(t, w, served(t, w.Ashgrove)).Status(t.Context(), tx)
+	if none, _ := errors.AsType[*UnknownError](err); none == nil || none.AsOf != tipsOf(w.Ashgrove, w.Brindle) || !strings.Contains(err.Error(), "forged") {
+		t.Errorf("while the source has no such number: %v", err)
+	}
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	got, err := dialed(t, w, served(t, w.Ashgrove)).Status(t.Context(), tx)
+	if err != nil || len(got) != 1 || got[0].ID != firstDeposit || got[0].Stage != transfer.Held {
+		t.Errorf("once a deposit has that number, it is %+v: %v", got, err)
+	}
+}
+
+// The first of the delivery's two transfers is final, and alone it would pass for the whole list.
+func TestASourceThatLagsCutsNoDeliveryShort(t *testing.T) {
+	t.Parallel()
+	w := audittest.NewDeep(t, [3]uint32{1, 1, 1}, sender)
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	lagging := served(t, w.Ashgrove)
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	w.Relay()
+	if got, err := dialed(t, w, lagging).Status(t.Context(), lastTx(w.Brindle)); !errors.Is(err, ErrCannotTell) {
 		t.Errorf("it is %+v: %v", got, err)
 	}
 }

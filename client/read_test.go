@@ -243,3 +243,15 @@ func TestNodesThatDifferForAMomentFailNoAnswer(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUnknownTransactionIsDeniedOnAQuietLedger(t *testing.T) {
+	t.Parallel()
+	w := audittest.NewDeep(t, [3]uint32{1, 1, 1}, sender)
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	w.Ashgrove.Pass(1_100)
+	w.Brindle.Pass(1_100)
+	_, err := dialed(t, w, served(t, w.Ashgrove)).Status(t.Context(), common.Hash{1})
+	if none, _ := errors.AsType[*UnknownError](err); none == nil || none.AsOf != tipsOf(w.Ashgrove, w.Brindle) {
+		t.Errorf("the error is %v", err)
+	}
+}

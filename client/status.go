@@ -76,7 +76,7 @@ func (c *Client) describe(ctx context.Context, both views, trace func(*tracer) (
 		return transfers, err
 	}
 	transfers, err := at(both)
-	held := slices.IndexFunc(transfers, func(t transfer.Transfer) bool { return t.Leg().Stage == transfer.Held })
+	held := slices.IndexFunc(transfers, isHeld)
 	if err != nil || held < 0 {
 		return transfers, err
 	}
@@ -86,7 +86,7 @@ func (c *Client) describe(ctx context.Context, both views, trace func(*tracer) (
 		return transfers, nil
 	}
 	earlier, err := at(both)
-	if err != nil || slices.ContainsFunc(earlier, func(t transfer.Transfer) bool { return t.Leg().Stage == transfer.Held || t.Stage == transfer.Pending }) {
+	if err != nil || slices.ContainsFunc(earlier, func(t transfer.Transfer) bool { return isHeld(t) || t.Stage == transfer.Pending }) {
 		return transfers, nil
 	}
 	return earlier, nil

@@ -20,6 +20,8 @@ type tracer struct {
 	client    *Client
 	views     views
 	snapshots map[protocol.Direction]*snapshot
+	// lacksEntries means that a delivery has used numbers which the source does not show.
+	lacksEntries bool
 }
 
 func (tr *tracer) snapshot(ctx context.Context, direction protocol.Direction) (s *snapshot, err error) {
@@ -144,50 +146,60 @@ func (tr *tracer) mayHaveInherited(ctx context.Context) bool {
 	return err != nil || slices.Index(vaults, s.destination.contract) != len(vaults)-1
 }
 
-var errNotOnSource = fmt.Errorf("%w whether the nodes are behind, or the delivery was forged", ErrCannotTell)
-
-// expect tells the snapshots which entries a transaction's events name, and reports whether it queued any.
-func (tr *tracer) expect(ctx context.Context, direction protocol.Direction, events []bridge.Event) (queued bool, _ error) {
+// expect tells the snapshots which entries a transaction's events name.
+func (tr *tracer) expect(ctx context.Context, direction protocol.Direction, events []bridge.Event) error {
 	for _, event := range events {
 		switch value := event.Value.(type) {
 		case bridge.Queued:
-			queued, tr.snapshots[direction].through[value.Lane] = true, value.Number()
+			tr.snapshots[direction].through[value.Lane] = value.Number()
 		case bridge.Delivery:
 			s, err := tr.snapshot(ctx, direction.Reverse())
 			if err != nil {
-				return false, err
+				return err
 			}
-			s.through[value.Lane] = value.End.Count
+			s.through[value.Lane] = min(value.End.Count, s.outbox.Outbox[value.Lane].Count)
 		}
 	}
-	return queued, nil
+	return nil
 }
 
-// traceDelivered describes the transfers that one Delivered event lists.
+// traceDelivered describes the source's transfers that one Delivered event lists, and those that it holds up by taking their numbers.
 func (tr *tracer) traceDelivered(ctx context.Context, direction protocol.Direction, run bridge.Run) (transfers []transfer.Transfer, _ error) {
 	s, err := tr.snapshot(ctx, direction)
 	if err != nil {
 		return nil, err
 	}
-	first := transfer.ID{Direction: direction, Lane: run.Lane, Number: run.First()}
-	notOnSource := fmt.Errorf("it delivered entries from %s on, which %s does not show: %w", first, s.source.name, errNotOnSource)
-	if run.End.Count > s.outbox.Outbox[run.Lane].Count {
-		return nil, notOnSource
-	}
 	s.delivered[run.Lane] = run
-	for number := run.First(); run.Has(number); number++ {
+	sent := s.outbox.Outbox[run.Lane].Count
+	for number := run.First(); run.Has(number) && number <= sent; number++ {
 		entry, err := s.entry(ctx, run.Lane, number, 0)
 		if err != nil {
+			first := transfer.ID{Direction: direction, Lane: run.Lane, Number: run.First()}
 			return nil, fmt.Errorf("it delivered entries from %s on, which were not all found: %w", first, err)
-		}
-		if entry.Entry != run.Entry(number) {
-			return nil, notOnSource
 		}
 		t, err := tr.trace(ctx, direction, entry)
 		if err != nil {
 			return nil, err
 		}
-		transfers = append(transfers, t)
+		if entry.Entry == run.Entry(number) || t.Stage == transfer.Held {
+			transfers = append(transfers, t)
+		}
 	}
+	tr.lacksEntries = tr.lacksEntries || run.End.Count > sent
 	return transfers, nil
 }
+
+// checkWhole returns an error if a delivery's transfers may be cut short because their source is read at an earlier moment.
+// A list that has one which is held already says that the ledgers disagree.
+func (tr *tracer) checkWhole(ctx context.Context, s *snapshot, block uint64, transfers []transfer.Transfer) error {
+	if !tr.lacksEntries || slices.ContainsFunc(transfers, isHeld) {
+		return nil
+	}
+	delivery, err := s.destination.RPC.HeaderByNumber(ctx, block)
+	if err == nil && s.source.head.Time < delivery.Time {
+		return fmt.Errorf("%w what else it delivered: %s block %d is older than the delivery", ErrCannotTell, s.source.name, s.source.head.Number)
+	}
+	return err
+}
+
+func isHeld(t transfer.Transfer) bool { return t.Leg().Stage == transfer.Held }

@@ -93,8 +93,7 @@ func (tr *tracer) byReceipt(ctx context.Context, direction protocol.Direction, t
 	if included.Status != 1 {
 		return describeUnqueued(transfer.Facts{Inclusion: transfer.Reverted, Source: placed, PaidBy: source.paidInPlaceOf(ctx, tx)}, direction), nil
 	}
-	sentRefunds, err := tr.expect(ctx, direction, included.events)
-	if err != nil {
+	if err := tr.expect(ctx, direction, included.events); err != nil {
 		return nil, err
 	}
 	var sent, delivered, paid []transfer.Transfer
@@ -108,9 +107,6 @@ func (tr *tracer) byReceipt(ctx context.Context, direction protocol.Direction, t
 		case bridge.Delivery:
 			found, err = tr.traceDelivered(ctx, direction.Reverse(), value.Run)
 			delivered = append(delivered, found...)
-			if sentRefunds && errors.Is(err, errNotOnSource) {
-				err = nil // The refund of a forged deposit can be followed, although the deposit has no source.
-			}
 		case bridge.Debt:
 			if value.Paid && value.Remaining == 0 {
 				found, err = tr.traceDebtPayment(ctx, value, event.Log)
@@ -118,6 +114,11 @@ func (tr *tracer) byReceipt(ctx context.Context, direction protocol.Direction, t
 			}
 		}
 		if err != nil {
+			return nil, err
+		}
+	}
+	if len(delivered) > 0 {
+		if err := tr.checkWhole(ctx, tr.snapshots[direction.Reverse()], placed.Block, delivered); err != nil {
 			return nil, err
 		}
 	}
@@ -138,8 +139,17 @@ func (tr *tracer) byReceipt(ctx context.Context, direction protocol.Direction, t
 	if len(transfers) > 0 {
 		return transfers, nil
 	}
+	if slices.ContainsFunc(included.events, isDelivery) {
+		return nil, tr.unknown(false, "Transaction %s is in %s block %d, and delivered entries that their source does not show. "+
+			"The source's nodes may be behind, or the delivery forged", tx, source.name, placed.Block)
+	}
 	// A call through a contract may do otherwise on another branch.
 	return nil, tr.unknown(placed.Confirmations.Reached(), "Transaction %s is in %s block %d, and neither sent nor delivered a transfer", tx, source.name, placed.Block)
+}
+
+func isDelivery(event bridge.Event) bool {
+	_, is := event.Value.(bridge.Delivery)
+	return is
 }
 
 // ruleOutSuccessors returns an error if a transaction may have paid a retired Vault's debt through a later Vault.

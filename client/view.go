@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -154,7 +153,4 @@ func (both views) together(ctx context.Context, tasks ...ethrpc.Task) error {
 	return cmp.Or(failures...)
 }
 
-func hasReason(err error, reason ethrpc.Reason) bool {
-	doubt, ok := errors.AsType[*ethrpc.CannotTellError](err)
-	return ok && doubt.Reason == reason
-}
+func hasReason(err error, reason ethrpc.Reason) bool { return ethrpc.ReasonOf(err) == reason }

@@ -162,7 +162,7 @@ func (w *waiter) dropped(ctx context.Context, both views, denial error) (over bo
 		return false, nil // The block that most nodes have can step back, when one of them changes sides.
 	case was.Source.Hash != w.tx || was.Kind == protocol.Refund.String():
 		return true, (&tracer{client: w.client, views: both}).unknown(false,
-			"A reorg dropped the delivery %s, and its transfers will be delivered again; ask by their IDs", w.tx)
+			"A reorg dropped the delivery %s, and its transfers will be delivered again, unless it was a forgery that a repair undid; ask by their IDs", w.tx)
 	}
 	source := both[was.Direction.Source()]
 	facts := transfer.Facts{Inclusion: transfer.Orphaned, Source: transfer.Tx{Hash: w.tx}, PaidBy: source.paidBy(ctx, was.Sender, was.Ref)}
