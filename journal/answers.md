@@ -60,8 +60,9 @@ Earlier runs on a quiet machine gave about 6.5 s and 18 to 27 s, so this shows t
 `internal/ethrpc` went from 4,161 lines to about 2,700, without its tests.
 
 ## What it costs
-- Every listed node gets every request. A coordinator's spare nodes used to get its calls of state, and now get its queries of logs too.
+- Every listed node gets every request, except a coordinator's queries of logs. It checks those against the running hash, so they go to the quickest node alone. After a failure or a lie, all are asked for ten minutes.
 - Through `At`, a read by number takes a second round trip, to see that the node still holds the block. Checking beside the read would save it, but a reorg between the two could then pass unseen.
+- The head waits for nodes in turn: for their heads, and then for each height that they may share. Where several nodes are slow and others lag, that has taken just over 4 s. The old election took 2 s at most.
 - A single URL that mixes branches is believed, like any single node.
 
 ## What failed

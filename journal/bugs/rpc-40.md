@@ -1,4 +1,4 @@
-Status: fixed
+Status: withdrawn
 Test: go test ./client -count 1 -run '^TestALoadBalancerThatChoosesByTheHashDeniesNoDeposit$'
 
 # Behind a load balancer that splits or refuses batches, a node that lags could deny a transaction
@@ -23,4 +23,5 @@ A pending transaction takes two more. Nothing changes where all URLs are WebSock
 The SDK, by reading, gives no answer that rests on such a denial: it goes by the contracts' state at a block's hash.
 A second reading saw the tests fail without the fix, and found that it gave no denial on a quiet ledger ([rpc-54](rpc-54.md)), and that the API did not charge for it ([api-90](api-90.md)).
 
-**Since then** the Go client has lost its proofs against load balancers, and counts a URL that mixes nodes as one faulty node ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.
+**Withdrawn.** The fix above is gone. A balancer can send any one request to a node that lags or is on another branch, and no bounded number of other requests shows where that one went ([rpc-45](rpc-45.md), [rpc-53](rpc-53.md)).
+Such a URL now counts as one faulty node: of three it changes no answer, which the test checks, and alone it is believed like any other node.

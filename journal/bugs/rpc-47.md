@@ -1,4 +1,4 @@
-Status: fixed
+Status: withdrawn
 Test: go test ./client -count 1 -run '^TestARemovedRepairIsNotNamedBehindALoadBalancer$'
 
 # Behind a load balancer, a status named a repair that a reorg had removed
@@ -15,3 +15,6 @@ Test: go test ./client -count 1 -run '^TestARemovedRepairIsNotNamedBehindALoadBa
 
 **Tried against it.** The client's tests of repairs and struck debts. By reading, the audit still takes a repair's log, and the times of blocks over 256 back, unlinked. No wrong verdict was sought by running.
 A second reading saw the test fail without the fix, and ran no new case.
+
+**Withdrawn.** The fix above is gone. A balancer can send any one request to a node that lags or is on another branch, and no bounded number of other requests shows where that one went ([rpc-45](rpc-45.md), [rpc-53](rpc-53.md)).
+Such a URL now counts as one faulty node: of three it changes no answer, which the test checks, and alone it is believed like any other node.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run 'OnAQuietLedger$'
+Test: go test ./client -count 1 -run '^TestAnUnknownTransactionIsDeniedOnAQuietLedger$'
 
 # Over HTTP, no transaction was denied while a ledger was quiet
 
@@ -14,3 +14,5 @@ Test: go test ./client -count 1 -run 'OnAQuietLedger$'
 **Cost.** A command's denial on a quiet ledger reads the 1,024 blocks, and links one. By reading, it still cannot tell if that block is too far back under a tag ([rpc-53](rpc-53.md)), or older than the node's index of transactions.
 
 **Tried against it.** The balancers of rpc-40. A second reading saw the test fail without the fix, and found [rpc-55](rpc-55.md) and [rpc-56](rpc-56.md).
+
+**Since then** a denial needs no such check: it is true of the blocks that it names ([answers.md](../answers.md)).

@@ -1,4 +1,4 @@
-Status: fixed
+Status: withdrawn
 Test: go test ./client -count 1 -run '^TestALoadBalancerThatChoosesByTheHashDeniesNoDeposit$'
 
 # On a quiet ledger, a stopped node could deny the payment of a debt
@@ -18,4 +18,5 @@ That check no longer shows a transaction to be pending, since it may have revert
 **Tried against it.** The balancers of [rpc-40](rpc-40.md). A second reading tried three Vaults in a row, and found [rpc-59](rpc-59.md). A stopped node denied no successor's payment, and no transaction was called pending
 after 1,024 empty blocks, with or without an earlier denial. By reading, under a tag the last payment is linked however old it is, so the limit of [rpc-53](rpc-53.md) can prevent the denial.
 
-**Since then** the Go client has lost its proofs against load balancers, and counts a URL that mixes nodes as one faulty node ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.
+**Withdrawn.** The fix above is gone. A balancer can send any one request to a node that lags or is on another branch, and no bounded number of other requests shows where that one went ([rpc-45](rpc-45.md), [rpc-53](rpc-53.md)).
+Such a URL now counts as one faulty node: of three it changes no answer, which the test checks, and alone it is believed like any other node.
