@@ -43,8 +43,8 @@ type Call struct {
 	MinGas uint64
 	// overtakes is set for a call that replaces whatever the key has pending, instead of waiting for it.
 	overtakes bool
-	// isMoot is set for a call that had better be made twice than late. It reports whether the call would change nothing that
-	// matters at a block. Every other call keeps one nonce, and so is made at most once.
+	// isMoot is set for a call that had better be made twice than late. It reports whether a block has no need of the call, which
+	// takes another nonce only if it has. Every other call keeps one nonce, and so is made at most once.
 	isMoot func(*viewBatch) bool
 	// staysBehind is set for a call that must not take the place of an earlier command's, if a reorg drops that.
 	staysBehind bool

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/ethrpc"
@@ -118,6 +119,19 @@ func TestAnIdleLedgersOldBlockIsNamedAndHoldsUpNoCall(t *testing.T) {
 		}
 		if said, err := w.try(CancelAll(w.ends), Options{}, time.Minute); err != nil || !strings.Contains(said, "brindle: done") {
 			w.t.Errorf("a cancellation gave %v, and said:\n%s", err, said)
+		}
+	})
+}
+
+func TestALedgerThatHaltsRaisesNoFee(t *testing.T) {
+	withSender(t, func(w *world, node *pooled, _ func(Task, bool) string) {
+		node.last = time.Now().Add(10 * time.Minute)
+		said, err := w.try(w.refuse(remitter), Options{}, 11*time.Minute)
+		if err != nil {
+			w.t.Fatalf("%v, after it said:\n%s", err, said)
+		}
+		if tip := node.Included[len(node.Included)-1].GasTipCap(); tip.Cmp(big.NewInt(params.GWei/1_000)) > 0 {
+			w.t.Errorf("it has tipped %s wei", tip)
 		}
 	})
 }

@@ -42,7 +42,8 @@ type pendingTx struct {
 	mark types.AccessList
 
 	attempt
-	lostNonces int
+	// formerNonces counts the attempts that an urgent call has given up.
+	formerNonces int
 
 	// receipt is set while most nodes show it.
 	receipt *ethrpc.Receipt
@@ -52,13 +53,15 @@ type pendingTx struct {
 // attempt is what has become of a call with one nonce.
 type attempt struct {
 	gas  uint64
-	sent []txmgr.Sent
+	sent types.Transactions
 	hash *common.Hash // of the transaction that the job last saw succeed
 	// lost is when the nonce was first seen to be used, without a receipt.
 	lostBlock uint64
 	lostAt    time.Time
 	// isStranded means that the transaction waits behind a nonce that nothing holds.
 	isStranded bool
+	// reclaims means that the call may outbid another program's transaction that has its nonce.
+	reclaims bool
 }
 
 func newPendingTx(call Call, earlier []*pendingTx) *pendingTx {
@@ -88,7 +91,9 @@ func (c Call) nodes() *ethrpc.Quorum {
 	return c.Contract.Nodes
 }
 
-func (tx *pendingTx) nonce() uint64 { return tx.sent[0].Nonce }
+func (tx *pendingTx) nonce() uint64 { return tx.sent[0].Nonce() }
+
+func (tx *pendingTx) startAfresh() { tx.attempt, tx.formerNonces = attempt{}, tx.formerNonces+1 }
 
 // followsOwn reports whether an earlier call of the command has that nonce or a later one.
 func (tx *pendingTx) followsOwn(nonce uint64) bool {
@@ -103,7 +108,7 @@ func (tx *pendingTx) unconfirmed(why error) error {
 	if len(tx.sent) == 0 {
 		return why
 	}
-	return fmt.Errorf("transaction %s is unconfirmed; check with `trestle admin status`: %w", tx.sent[len(tx.sent)-1].Hash, why)
+	return fmt.Errorf("transaction %s is unconfirmed; check with `trestle admin status`: %w", tx.sent[len(tx.sent)-1].Hash(), why)
 }
 
 // isHeardOf reports whether the nodes that the call was sent through still show it in a block.
@@ -141,7 +146,7 @@ func (s *sender) ensure(ctx context.Context, tx *pendingTx) error {
 	running, interrupt := context.WithCancelCause(ctx)
 	defer interrupt(nil)
 	job := txmgr.Job{
-		Once: true, Eager: true, Earlier: tx.sent,
+		Once: true, Earlier: tx.sent, MayIdle: tx.Contract.mayIdle(),
 		Next: func(ctx context.Context, head ethrpc.Header) (txmgr.Call, error) {
 			return tx.next(ctx, s.Key.Address(), head)
 		},
@@ -153,17 +158,17 @@ func (s *sender) ensure(ctx context.Context, tx *pendingTx) error {
 		},
 		Trouble: func(why error) {
 			blocked, isBlocked := errors.AsType[*txmgr.BlockedError](why)
-			if isBlocked && (tx.followsOwn(blocked.Nonce) || s.mayClear(tx, blocked.Nonce, blocked.Nonce+1)) {
-				interrupt(blocked)
-			} else {
+			switch {
+			case !isBlocked:
 				s.explain(tx.Contract, why)
+			case tx.followsOwn(blocked.Nonce) || s.mayClear(tx, blocked.Nonce, blocked.Nonce+1):
+				interrupt(blocked)
+			default: // The operator can act on this, so it is said at once.
+				s.say("Still trying: %s: %v", tx.Contract.Side, blocked)
 			}
 		},
 	}
-	if len(tx.sent) > 0 {
-		job.Nonce = new(tx.nonce())
-	}
-	if tx.overtakes {
+	if tx.overtakes || tx.reclaims {
 		job.Replace = txmgr.ReplaceAtOnce
 	}
 	result, err := txmgr.Ensure(running, s.account(tx.Call), job)
@@ -187,7 +192,15 @@ func (s *sender) ensure(ctx context.Context, tx *pendingTx) error {
 		return s.onGap(ctx, tx, gap.Free)
 	case isBlocked && (s.mayClear(tx, blocked.Nonce, blocked.Nonce+1) || s.ReplacePending && len(tx.sent) == 0):
 		s.say("%s: replacing the pending transaction with nonce %d", tx.Contract.Side, blocked.Nonce)
-		return s.account(tx.Call).Put(ctx, blocked.Nonce, emptyCall())
+		if tx.reclaims = len(tx.sent) > 0 && tx.nonce() == blocked.Nonce; tx.reclaims {
+			return nil
+		}
+		if err = s.account(tx.Call).Put(ctx, blocked.Nonce, emptyCall()); err == nil {
+			return nil
+		}
+	case tx.formerNonces > 0 && !txmgr.IsStop(err) && ctx.Err() == nil: // A call that has gone out once outlasts a node's failure.
+		s.explain(tx.Contract, err)
+		return nil
 	}
 	return tx.unconfirmed(err)
 }
@@ -205,28 +218,31 @@ func (s *sender) mayClear(tx *pendingTx, from, upTo uint64) bool {
 
 func emptyCall() txmgr.Call { return txmgr.Call{To: new(common.Address)} }
 
-// onNonceTaken waits for a receipt that may be late. Then an urgent call goes on with a new nonce, and any other gives up.
+// onNonceTaken waits for a receipt that may be late, and then gives up. An urgent call goes on with a new nonce as soon as a
+// block shows that it is needed.
 //
 // SECURITY: the nonce may have gone to this very call, or a reorg may yet give it back.
 func (s *sender) onNonceTaken(ctx context.Context, tx *pendingTx, head ethrpc.Header) error {
 	contract := tx.Contract
 	if tx.lostAt.IsZero() {
-		tx.lostBlock, tx.lostAt = head.Number, time.Now()
+		tx.lostBlock, tx.lostAt = head.Number, contract.Fresh.Time()
 	}
-	isLate := head.Number >= tx.lostBlock+receiptWithin || contract.mayIdle() && time.Since(tx.lostAt) >= idleReceiptWithin
-	if tx.isUrgent() && !isLate {
+	isLate := head.Number >= tx.lostBlock+receiptWithin
+	if tx.isUrgent() {
 		r := contract.readAt(ctx, tx.nodes(), head, nil)
-		isLate = r.err != nil || !tx.isMoot(r) || r.err != nil
+		isNeeded := r.err != nil || !tx.isMoot(r) || r.err != nil
+		if isNeeded && tx.formerNonces < maxNonces-1 {
+			tx.startAfresh()
+			return s.ensure(ctx, tx)
+		}
+		// SECURITY: nodes that lag may show an earlier command's pause, and have yet to show the resume that ended it.
+		isLate = isNeeded || isLate && int64(head.Time) > tx.lostAt.Add(ethrpc.DefaultMaxAhead).Unix()
 	}
-	switch {
-	case !isLate:
-		return nil
-	case !tx.isUrgent() || tx.lostNonces == maxNonces-1:
+	if isLate || contract.mayIdle() && contract.Fresh.Time().Sub(tx.lostAt) >= idleReceiptWithin {
 		return fmt.Errorf("%w whether the call was made: its nonce %d is used, and it has no receipt%s. Check with `trestle admin status`",
 			ethrpc.ErrCannotTell, tx.nonce(), asOf(premise{contract, head}))
 	}
-	tx.attempt, tx.lostNonces = attempt{}, tx.lostNonces+1
-	return s.ensure(ctx, tx)
+	return nil
 }
 
 // onGap deals with a call that waits behind the free nonce of an earlier command's, which a reorg has dropped and nobody sends again.
@@ -250,7 +266,7 @@ func (s *sender) onGap(ctx context.Context, tx *pendingTx, free uint64) error {
 		if err := account.Put(ctx, tx.nonce(), emptyCall()); err != nil {
 			s.explain(contract, err)
 		} else {
-			tx.attempt = attempt{}
+			tx.startAfresh()
 		}
 	case tx.staysBehind:
 		tx.isStranded = true

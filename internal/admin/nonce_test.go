@@ -15,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/knownbug"
@@ -130,6 +131,43 @@ func TestACallThatGetsItsNonceBackCancelsNoPause(t *testing.T) {
 			w.t.Error("the pause has been cancelled")
 		}
 	})
+}
+
+// strict is a node that takes a replacement only if it offers a tenth more.
+type strict struct{ *pooled }
+
+func (s strict) Send(ctx context.Context, tx *types.Transaction) error {
+	if old := s.pool[tx.Nonce()]; old != nil && old.Hash() != tx.Hash() && tx.GasTipCap().Int64()*10 < old.GasTipCap().Int64()*11 {
+		return bridgetest.Refusal("replacement transaction underpriced")
+	}
+	return s.pooled.Send(ctx, tx)
+}
+
+// A reorg drops a call that waits for finality, and a pause of the same key takes its nonce. The blocks pass that over for a while.
+func TestADroppedCallReplacesThePauseThatHasItsNonceOnlyWithTheFlag(t *testing.T) {
+	for _, hasFlag := range []bool{false, true} {
+		withSender(t, func(w *world, node *pooled, _ func(Task, bool) string) {
+			at := node.Tip().Number
+			w.ends[0].list(strict{node})
+			node.onBlock = func() {
+				if node.Tip().Number != at+3 {
+					return
+				}
+				call := node.Included[len(node.Included)-1]
+				node.Reorg(3, false)
+				pause := must.Get(keys.SignTx(adminKey, &types.DynamicFeeTx{
+					ChainID: call.ChainId(), Nonce: call.Nonce(), To: &w.ends[0].Bridge, Data: endpoint.PackPause(),
+					Gas: 200_000, GasFeeCap: call.GasFeeCap(), GasTipCap: call.GasTipCap(),
+				}))
+				node.pool[call.Nonce()], node.onBlock = pause, nil
+				node.isStuck = func(tx *types.Transaction) bool { return tx == pause && node.Tip().Number < at+30 }
+			}
+			said, err := w.try(w.refuse(remitter), Options{UntilFinal: true, ReplacePending: hasFlag}, 2*time.Minute)
+			if w.Status(protocol.Brindle).Paused == hasFlag || (err == nil) != hasFlag || !hasFlag && !strings.Contains(said, "--replace-pending") {
+				w.t.Errorf("with the flag %t it gave %v, and said:\n%s", hasFlag, err, said)
+			}
+		})
+	}
 }
 
 // mute is a node that loses the first transaction. It takes the second, but its reply is lost.

@@ -1,8 +1,11 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"math/big"
 	"strings"
 	"sync"
 	"testing"
@@ -12,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
@@ -24,20 +28,27 @@ func rivalOf(tx *types.Transaction) *types.Transaction {
 	}))
 }
 
+var urgentTasks = map[string]func([]*Contract, common.Hash) Task{
+	"pause":      func(ends []*Contract, _ common.Hash) Task { return Pause(ends) },
+	"cancel":     Cancel,
+	"cancel-all": func(ends []*Contract, _ common.Hash) Task { return CancelAll(ends) },
+}
+
+// urgent schedules a change, and returns one of urgentTasks for it.
+func (w *world) urgent(task func([]*Contract, common.Hash) Task, run func(Task, bool) string) Task {
+	change := SetCheckpointSize(w.ends, 77)
+	run(change, false)
+	return task(w.ends, w.plan(change)[0].ID())
+}
+
 func TestAnUrgentCallIsMadeOnceThoughItsReceiptIsLate(t *testing.T) {
-	for name, task := range map[string]func(*world, common.Hash) Task{
-		"pause":      func(w *world, _ common.Hash) Task { return Pause(w.ends) },
-		"cancel":     func(w *world, id common.Hash) Task { return Cancel(w.ends, id) },
-		"cancel-all": func(w *world, _ common.Hash) Task { return CancelAll(w.ends) },
-	} {
+	for name, task := range urgentTasks {
 		for how, before := range map[string]func(*types.Transaction) *types.Transaction{
 			"accepted": nil, "refused": func(tx *types.Transaction) *types.Transaction { return tx },
 		} {
 			t.Run(name+", "+how, func(t *testing.T) {
 				withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
-					change := SetCheckpointSize(w.ends, 77)
-					run(change, false)
-					task, first := task(w, w.plan(change)[0].ID()), pool.nonce()
+					task, first := w.urgent(task, run), pool.nonce()
 					w.ends[0].list(unindexed{&shared{pool, before}, 10})
 					if said := run(task, false); !strings.Contains(said, "done in block") || pool.nonce() != first+1 {
 						w.t.Errorf("it was made %d times, and said:\n%s", pool.nonce()-first, said)
@@ -160,15 +171,77 @@ func TestOneNodeOfThreeCannotHoldUpAPauseWithAReceipt(t *testing.T) {
 	})
 }
 
-// Bug clients-88. The node gives each receipt twenty blocks late.
-func TestAPauseIsMadeOnceThoughItsReceiptIsWithheld(t *testing.T) {
+func TestAnUrgentCallIsMadeOnceThoughItsReceiptIsWithheld(t *testing.T) {
+	for name, task := range urgentTasks {
+		for _, blocks := range []uint64{20, 1000} {
+			t.Run(fmt.Sprint(name, " for ", blocks), func(t *testing.T) {
+				withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
+					task, first := w.urgent(task, run), pool.nonce()
+					w.ends[0].list(unindexed{&shared{pooled: pool}, blocks})
+					said, err := w.try(task, Options{}, time.Minute)
+					if blocks == 20 && err != nil || blocks > 20 && !errors.Is(err, ethrpc.ErrCannotTell) || pool.nonce() != first+1 || len(pool.pool) > 0 {
+						w.t.Errorf("after %d transactions it gave %v, and said:\n%s", pool.nonce()-first, err, said)
+					}
+				})
+			})
+		}
+	}
+}
+
+// The only node is 40 blocks behind. It shows an earlier command's pause at the same nonce for a long time, and only then the resume.
+func TestAnEarlierPauseThatALaggingNodeShowsDoesNotEndThisOne(t *testing.T) {
+	withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
+		run(Pause(w.ends), false)
+		time.Sleep(35 * time.Second)
+		run(Resume(w.bridge, w.ends, true), false)
+		pool.SetLag(40 * time.Second)
+		w.ends[0].list(relaying{pool})
+		said, err := w.try(Pause(w.ends), Options{}, 2*time.Minute)
+		if pool.SetLag(0); err != nil || !w.Status(protocol.Brindle).Paused {
+			w.t.Errorf("it gave %v, and said:\n%s", err, said)
+		}
+	})
+}
+
+// Bug clients-88. The node withholds the pause's receipt, and the admin resumes while the command waits for it.
+func TestAPauseWhoseReceiptIsWithheldDoesNotUndoAResume(t *testing.T) {
 	var found error
 	withSender(t, func(w *world, pool *pooled, _ func(Task, bool) string) {
-		first := pool.nonce()
+		at := pool.Tip().Number
 		w.ends[0].list(unindexed{&shared{pooled: pool}, 20})
-		if _, _ = w.try(Pause(w.ends), Options{}, 30*time.Second); pool.nonce() > first+1 {
+		pool.onBlock = func() {
+			if pool.Tip().Number == at+5 {
+				w.Must(pool.Mine(evmtest.Tx{From: adminKey.Address(), To: w.ends[0].Bridge, Data: endpoint.PackResume(1, common.Hash{})}))
+			}
+		}
+		if _, _ = w.try(Pause(w.ends), Options{}, time.Minute); w.Status(protocol.Brindle).Paused {
 			found = errors.New("the pause was made again")
 		}
 	})
 	knownbug.Expect(t, "clients-88", "made again", found)
+}
+
+// faltering is a node that cannot suggest a tip for five seconds after the first transaction.
+type faltering struct {
+	*shared
+	until time.Time
+}
+
+func (f *faltering) Send(ctx context.Context, tx *types.Transaction) error {
+	f.until = cmp.Or(f.until, time.Now().Add(5*time.Second))
+	return f.shared.Send(ctx, tx)
+}
+
+func (f *faltering) SuggestTip(ctx context.Context) (*big.Int, error) {
+	if time.Now().Before(f.until) {
+		return nil, errDead
+	}
+	return f.shared.SuggestTip(ctx)
+}
+
+func TestAPauseThatHasLostItsNonceOutlastsANodeThatFails(t *testing.T) {
+	withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
+		w.ends[0].list(&faltering{shared: &shared{pool, rivalOf}})
+		run(Pause(w.ends), false)
+	})
 }

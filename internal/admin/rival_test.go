@@ -12,8 +12,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/must"
 )
 
 // shared is a node whose first answer to a transaction is that its nonce is used. before puts one with that nonce in the pool.
@@ -37,19 +35,16 @@ func TestACallIsMadeOnceThoughItsNonceWasJustUsed(t *testing.T) {
 	for name, isOwn := range map[string]bool{"by another command": false, "by itself, with the reply lost": true} {
 		t.Run(name, func(t *testing.T) {
 			withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
-				nonce := func() uint64 { return pool.Tip().State.Copy().GetNonce(adminKey.Address()) }
-				want := nonce() + 1
+				want := pool.nonce() + 1
 				w.ends[0].list(&shared{pool, func(tx *types.Transaction) *types.Transaction {
 					if isOwn {
 						return tx
 					}
 					want++
-					return must.Get(keys.SignTx(adminKey, &types.DynamicFeeTx{
-						ChainID: tx.ChainId(), Nonce: tx.Nonce(), To: new(adminKey.Address()), Gas: tx.Gas(), GasFeeCap: tx.GasFeeCap(), GasTipCap: tx.GasTipCap(),
-					}))
+					return rivalOf(tx)
 				}})
-				if said := run(Pause(w.ends), false); !strings.Contains(said, "done in block") || nonce() != want {
-					w.t.Errorf("the key's nonce is %d and not %d, and it said:\n%s", nonce(), want, said)
+				if said := run(Pause(w.ends), false); !strings.Contains(said, "done in block") || pool.nonce() != want {
+					w.t.Errorf("the key's nonce is %d and not %d, and it said:\n%s", pool.nonce(), want, said)
 				}
 			})
 		})
@@ -73,15 +68,14 @@ func (u unindexed) Receipt(ctx context.Context, tx common.Hash) (ethrpc.Receipt,
 // refuseThrough refuses a recipient through such a node, and returns how many transactions of the key got into blocks.
 func refuseThrough(t *testing.T, blocks uint64, before func(*types.Transaction) *types.Transaction) (included uint64) {
 	withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
-		nonce := func() uint64 { return pool.Tip().State.Copy().GetNonce(adminKey.Address()) }
-		first, task := nonce(), SetRefused(w.bridge, []common.Address{remitter}, true)
+		first, task := pool.nonce(), SetRefused(w.bridge, []common.Address{remitter}, true)
 		w.ends[0].list(unindexed{&shared{pool, before}, blocks})
 		said := run(task, false)
 		time.Sleep(3 * time.Second)
 		if len(w.plan(task)) > 0 || !strings.Contains(said, "done in block") {
 			w.t.Errorf("the call was not made, or not reported:\n%s", said)
 		}
-		included = nonce() - first
+		included = pool.nonce() - first
 	})
 	return included
 }
@@ -136,11 +130,7 @@ func (c *contested) Send(ctx context.Context, tx *types.Transaction) error {
 		c.waited = cmp.Or(c.waited, time.Since(c.refusedAt))
 		return c.pooled.Send(ctx, tx)
 	}
-	err := (&shared{c.pooled, func(tx *types.Transaction) *types.Transaction {
-		return must.Get(keys.SignTx(adminKey, &types.DynamicFeeTx{
-			ChainID: tx.ChainId(), Nonce: tx.Nonce(), To: new(adminKey.Address()), Gas: tx.Gas(), GasFeeCap: tx.GasFeeCap(), GasTipCap: tx.GasTipCap(),
-		}))
-	}}).Send(ctx, tx)
+	err := (&shared{c.pooled, rivalOf}).Send(ctx, tx)
 	if !c.isRefused[0] {
 		err = nil
 	}
@@ -149,11 +139,7 @@ func (c *contested) Send(ctx context.Context, tx *types.Transaction) error {
 }
 
 func TestAnUrgentCallDoesNotWaitForTheReceiptOfARefusedOne(t *testing.T) {
-	for name, task := range map[string]func(*world, common.Hash) Task{
-		"pause":      func(w *world, _ common.Hash) Task { return Pause(w.ends) },
-		"cancel":     func(w *world, id common.Hash) Task { return Cancel(w.ends, id) },
-		"cancel-all": func(w *world, _ common.Hash) Task { return CancelAll(w.ends) },
-	} {
+	for name, task := range urgentTasks {
 		for which, race := range map[string]struct {
 			isRefused []bool
 			limit     time.Duration
@@ -163,9 +149,7 @@ func TestAnUrgentCallDoesNotWaitForTheReceiptOfARefusedOne(t *testing.T) {
 		} {
 			t.Run(name+", refused with its "+which+" nonce", func(t *testing.T) {
 				withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
-					change := SetCheckpointSize(w.ends, 77)
-					run(change, false)
-					task, node := task(w, w.plan(change)[0].ID()), &contested{pooled: pool, isRefused: race.isRefused}
+					task, node := w.urgent(task, run), &contested{pooled: pool, isRefused: race.isRefused}
 					w.ends[0].list(node)
 					if said := run(task, false); !strings.Contains(said, "done in block") || node.waited > race.limit {
 						w.t.Errorf("it was sent again after %s, and said:\n%s", node.waited, said)

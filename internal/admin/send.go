@@ -82,6 +82,14 @@ func (s *sender) noteWritten(tx *pendingTx, block uint64) {
 	s.written[tx.Contract.Side], tx.Contract.Fresh.MinBlock, s.own[ownNonce{tx.Contract, tx.nonce()}] = block, block, true
 }
 
+// noteDropped takes back noteWritten for a call that a reorg has dropped. Another program may take its nonce now.
+func (s *sender) noteDropped(tx *pendingTx) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.written[tx.Contract.Side] = 0
+	delete(s.own, ownNonce{tx.Contract, tx.nonce()})
+}
+
 func (s *sender) sayMinBlock() {
 	if s.written != (transfer.MinBlock{}) {
 		s.say("A command that is given --min-block %s sees these calls.", s.written)
@@ -176,6 +184,7 @@ func (s *sender) advance(ctx context.Context, tx *pendingTx, untilFinal bool) (i
 	case tx.receipt != nil:
 		s.say("%s: block %d is gone, and with it the call to %s", contract.Side, tx.receipt.Block, tx.Summary)
 		tx.receipt, tx.hash = nil, nil
+		s.noteDropped(tx)
 	default:
 		tx.hash = nil
 	}

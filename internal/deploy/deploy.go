@@ -306,7 +306,7 @@ func (d *ledgerDeployer) deployAndWait(ctx context.Context) (uint64, error) {
 		Nonce: new(uint64), // The contract's address depends on it.
 		// The key is for deploying alone, so a pending transaction is the creation that an interrupted run has sent.
 		Replace: txmgr.ReplaceAtOnce,
-		Eager:   true,
+		MayIdle: d.settings.Confirmations[protocol.Lanes-1] == 1, // The probes refuse more on a ledger that idles.
 		Done: func(ctx context.Context, head ethrpc.Header) (exists bool, err error) {
 			if created, exists, err = d.find(ctx, head); errors.Is(err, errKeyUsed) {
 				err = txmgr.Stop(err)

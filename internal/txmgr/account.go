@@ -65,7 +65,7 @@ type slot struct {
 	isHeld bool // guarded by Account.mu
 	// tx is the last transaction that a node may have, and floor is what the next one must outbid.
 	tx, floor  *types.Transaction
-	isAccepted bool   // A node has said that it took one.
+	isAccepted bool   // A node has said that it took tx.
 	at         moment // when it last did
 }
 

@@ -164,17 +164,17 @@ func (r *run) checkReceipts(ctx context.Context, at position) error {
 	r.shownAt, r.result.Receipt, r.result.Tx = nil, nil, common.Hash{}
 	var failure error
 	for _, sent := range slices.Backward(r.result.Sent) {
-		if sent.Nonce >= at.included {
+		if sent.Nonce() >= at.included {
 			continue
 		}
-		receipt, err := r.account.ledger.Receipt(ctx, sent.Hash)
+		receipt, err := r.account.ledger.Receipt(ctx, sent.Hash())
 		isOnBranch := false
 		if err == nil {
 			isOnBranch, err = r.holds(ctx, at, receipt.Block, receipt.BlockHash)
 		}
 		if isOnBranch {
-			if r.result.Tx, r.result.Receipt, r.result.Block = sent.Hash, &receipt, receipt.Block; !receipt.Succeeded {
-				return Stop(fmt.Errorf("transaction %s is in block %d, but %w", sent.Hash, receipt.Block, ErrReverted))
+			if r.result.Tx, r.result.Receipt, r.result.Block = sent.Hash(), &receipt, receipt.Block; !receipt.Succeeded {
+				return Stop(fmt.Errorf("transaction %s is in block %d, but %w", sent.Hash(), receipt.Block, ErrReverted))
 			}
 			r.shownAt = &ethrpc.Header{Number: receipt.Block, Hash: receipt.BlockHash}
 			return nil
@@ -206,25 +206,38 @@ func (r *run) isFinal(ctx context.Context, at position) (bool, error) {
 // send offers the job's call, at a head that lacks its effect.
 func (r *run) send(ctx context.Context, at position) error {
 	switch {
+	case r.slot == nil && len(r.Earlier) > 0:
+		return r.resume(ctx, at)
 	case r.slot == nil && r.isOnce():
 		return r.beginOnce(ctx, at)
 	case r.slot != nil && at.included <= r.slot.nonce:
 		if isGap, err := r.moveIntoGap(ctx, at); isGap || err != nil {
 			return err
 		}
-		return r.account.offerAgain(ctx, r.slot, at.head, r.isPassedOver(r.slot, at), func() error {
+		err := r.account.offerAgain(ctx, r.slot, at.head, r.isPassedOver(r.slot, at), r.mayReplace(r.slot, at), func() error {
 			d, err := r.draft(ctx, at)
 			if err != nil {
 				return err
 			}
 			return r.offer(ctx, r.slot, at, d)
 		})
-	case !r.isOnce():
-		return r.begin(ctx, at)
-	case r.Eager || r.front.since.hasWaited(at, bumpAfter): // The receipt may have been late.
+		return r.nameBlocker(err, r.slot, at)
+	case r.isOnce():
 		return Stop(fmt.Errorf("nonce %d, as of block %d: %w", r.slot.nonce, at.head.Number, ErrNonceTaken))
 	}
-	return nil
+	return r.begin(ctx, at)
+}
+
+// resume takes up the last transaction of an earlier Ensure. Offering that again shows whether another program has its nonce by now.
+func (r *run) resume(ctx context.Context, at position) error {
+	last := r.Earlier[len(r.Earlier)-1]
+	if r.slot = r.account.take(last.Nonce()); r.slot == nil {
+		return nil
+	}
+	if r.slot.tx == nil {
+		r.slot.tx, r.slot.floor = last, last
+	}
+	return r.send(ctx, at)
 }
 
 // begin sends the call with a new nonce, behind whatever is pending.
@@ -264,10 +277,6 @@ func (r *run) begin(ctx context.Context, at position) error {
 //
 // SECURITY: the job never lets go of it. A node can refuse a transaction and still get it into a block.
 func (r *run) beginOnce(ctx context.Context, at position) (err error) {
-	if r.Nonce != nil && *r.Nonce < at.included {
-		r.slot = r.account.take(*r.Nonce)
-		return nil
-	}
 	d, err := r.draft(ctx, at)
 	var pending uint64
 	if err == nil && r.Replace != ReplaceAtOnce {
@@ -301,24 +310,20 @@ func (r *run) draft(ctx context.Context, at position) (draft, error) {
 }
 
 func (r *run) offer(ctx context.Context, s *slot, at position, d draft) error {
-	mayReplace := r.mayReplace(s, at)
-	err := r.account.offer(ctx, s, d, mayReplace, r.signed)
+	err := r.account.offer(ctx, s, d, r.mayReplace(s, at), r.signed)
 	if err == nil {
 		r.trouble = nil
-	} else if ethrpc.IsReplacementUnderpriced(err) && !mayReplace && r.isStuck(s.nonce, at) {
-		return fmt.Errorf("%w: %w", &BlockedError{r.account.key.Address(), s.nonce}, err)
 	}
 	return err
 }
 
 // mayReplace reports whether the job may outbid an unknown transaction that has a slot's nonce.
 func (r *run) mayReplace(s *slot, at position) bool {
-	return r.Replace == ReplaceAtOnce || len(r.Earlier) > 0 || r.Replace == ReplaceStuck && r.mayReplaceStuck(s, at)
+	return r.Replace == ReplaceAtOnce || r.Replace == ReplaceStuck && r.mayReplaceStuck(s, at)
 }
 
 func (r *run) signed(tx *types.Transaction) error {
-	sent := Sent{tx.Nonce(), tx.Hash()}
-	if slices.Contains(r.result.Sent, sent) {
+	if slices.ContainsFunc(r.result.Sent, func(sent *types.Transaction) bool { return sent.Hash() == tx.Hash() }) {
 		return nil
 	}
 	if r.Signed != nil {
@@ -326,7 +331,7 @@ func (r *run) signed(tx *types.Transaction) error {
 			return Stop(err)
 		}
 	}
-	r.result.Sent = append(r.result.Sent, sent)
+	r.result.Sent = append(r.result.Sent, tx)
 	return nil
 }
 

@@ -324,7 +324,7 @@ func TestAOnceJobCanBeTakenUpAgainWithItsNonce(t *testing.T) {
 		first := ensure(t, account, job)
 		p.mine(1)
 		must.NoError(t, first.end())
-		job.Nonce, job.Earlier = &first.result.Sent[0].Nonce, first.result.Sent
+		job.Earlier = first.result.Sent
 		if again := must.Get(txmgr.Ensure(t.Context(), account, job)); again.Tx != first.result.Tx || len(p.offers()) != 1 {
 			t.Errorf("it found %s, after %d offers", again.Tx, len(p.offers()))
 		}

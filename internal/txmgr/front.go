@@ -2,6 +2,7 @@ package txmgr
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
@@ -59,6 +60,14 @@ func (r *run) mayReplaceStuck(s *slot, at position) bool {
 	return r.isStuck(s.nonce, at) && (!s.isAccepted || s.at.block != at.head.Number)
 }
 
+// nameBlocker explains the refusal of an offer for a slot whose nonce another program's stuck transaction has.
+func (r *run) nameBlocker(err error, s *slot, at position) error {
+	if ethrpc.IsReplacementUnderpriced(err) && !r.mayReplace(s, at) && r.isStuck(s.nonce, at) {
+		return fmt.Errorf("%w: %w", &BlockedError{r.account.key.Address(), s.nonce}, err)
+	}
+	return err
+}
+
 // waitingSince is when a slot's transaction was last sent, or came to the front if that was later.
 func (r *run) waitingSince(s *slot, at position) moment {
 	if s.nonce == at.included && r.front.since.time.After(s.at.time) {
@@ -70,7 +79,7 @@ func (r *run) waitingSince(s *slot, at position) moment {
 // isPassedOver reports whether a block could have included a slot's transaction, and did not.
 func (r *run) isPassedOver(s *slot, at position) bool {
 	since := r.waitingSince(s, at)
-	return s.isAccepted && s.nonce == at.included && (at.head.Number > since.block || r.Eager && since.hasWaited(at, bumpAfter))
+	return s.isAccepted && s.nonce == at.included && (at.head.Number > since.block || r.MayIdle && since.hasWaited(at, bumpAfter))
 }
 
 // moveIntoGap gives the job an earlier nonce if nothing holds one, as after a reorg. Its old transaction may still be
@@ -121,9 +130,6 @@ func (r *run) clearFront(ctx context.Context, at position) error {
 		if err == nil {
 			err = r.account.offer(ctx, s, d, mayReplace, func(*types.Transaction) error { return nil })
 		}
-		if ethrpc.IsReplacementUnderpriced(err) && !mayReplace {
-			return blocked
-		}
 		return err
 	}
 	switch {
@@ -131,7 +137,8 @@ func (r *run) clearFront(ctx context.Context, at position) error {
 		if !r.waitingSince(s, at).hasWaited(at, bumpAfter) {
 			return nil
 		}
-		return r.account.offerAgain(ctx, s, at.head, r.isPassedOver(s, at), func() error { return offer(callOf(s.tx)) })
+		err := r.account.offerAgain(ctx, s, at.head, r.isPassedOver(s, at), mayReplace, func() error { return offer(callOf(s.tx)) })
+		return r.nameBlocker(err, s, at)
 	case !isEmpty && !isStuck:
 		return nil
 	case isEmpty:

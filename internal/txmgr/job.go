@@ -25,14 +25,15 @@ type Job struct {
 	// Once is for a call that the ledger would run twice. All its transactions have one nonce, so at most one of them
 	// runs. It is not sent while a transaction of another program is ahead of it.
 	Once bool
-	// Nonce, if set, is that nonce, and makes the job Once. Earlier is what an earlier Ensure of the job has sent with it.
-	Nonce   *uint64
-	Earlier []Sent
+	// Nonce, if set, is that nonce, and makes the job Once.
+	Nonce *uint64
+	// Earlier is the Result.Sent of an earlier Ensure of a Once job. This one carries on from there, with the same nonce.
+	Earlier types.Transactions
 
 	Replace Policy
-	// Eager is for a call whose delay costs more than gas. Its fee rises on a ledger that makes no blocks too, and ErrNonceTaken
-	// comes without a wait for a late receipt.
-	Eager bool
+	// MayIdle means that the ledger may make no block until a transaction offers enough. The fee then rises without blocks
+	// too, which takes it to the maximum if the ledger has halted.
+	MayIdle bool
 
 	// Signed, if set, gets each transaction before it leaves. After an error that transaction is not sent.
 	Signed func(*types.Transaction) error
@@ -74,11 +75,11 @@ type Result struct {
 	Tx      common.Hash
 	Receipt *ethrpc.Receipt
 	// Sent has every transaction that may have reached a node, also those that a node refused.
-	Sent []Sent
+	Sent types.Transactions
 }
 
 var (
-	// ErrNonceTaken ends a Once job. Nodes that withhold a receipt cause it too, so it does not prove that the call has not run.
+	// ErrNonceTaken ends a Once job. A receipt that is late or withheld causes it too, so it does not prove that the call has not run.
 	ErrNonceTaken = errors.New("its nonce is used, and the nodes show no receipt for the call")
 	// ErrReverted ends a Once job.
 	ErrReverted = errors.New("it reverted")

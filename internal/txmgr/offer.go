@@ -98,8 +98,8 @@ func (a *Account) offer(ctx context.Context, s *slot, d draft, mayReplace bool, 
 			s.floor = s.tx
 			return err
 		case !ethrpc.IsUnderpriced(err):
-			if !s.isAccepted && !ethrpc.IsRefusal(err) && !errors.Is(err, ErrTooMuchGas) {
-				s.tx = tx // No reply has come, so it may be in a mempool.
+			if tx != nil && !ethrpc.IsRefusal(err) && !errors.Is(err, ErrTooMuchGas) {
+				s.tx, s.isAccepted = tx, false // It may be in a mempool, so it goes again as it is until a node says.
 			}
 			s.floor = s.tx // Only an offer that is taken, or underpriced, makes the next one dearer.
 			return err
@@ -115,33 +115,39 @@ func (a *Account) offer(ctx context.Context, s *slot, d draft, mayReplace bool, 
 	}
 }
 
-// offerAgain sends a slot's transaction again as it is, in case the nodes have lost it. If it is passed over, or offers
-// less than the market asks, a new one with a higher fee takes its place.
-func (a *Account) offerAgain(ctx context.Context, s *slot, head ethrpc.Header, isPassedOver bool, offer func() error) error {
+// offerAgain sends a slot's transaction again as it is, in case the nodes have lost it. If they have taken it, and it is
+// passed over or offers less than the market asks, a new one with a higher fee takes its place, provided the key can pay that.
+func (a *Account) offerAgain(ctx context.Context, s *slot, head ethrpc.Header, isPassedOver, mayReplace bool, offer func() error) error {
 	if s.tx == nil {
 		return offer()
 	}
-	if isPassedOver {
-		if s.floor == s.tx {
-			s.floor = raised(s.tx)
+	isOutbid := isPassedOver
+	if isPassedOver && s.floor == s.tx {
+		s.floor = raised(s.tx)
+	} else if !isPassedOver && s.isAccepted {
+		market, err := a.market(ctx, head)
+		if err != nil {
+			return err
 		}
-		return offer()
+		isOutbid = !offersEnough(s.tx, market, head.BaseFee)
 	}
-	market, err := a.market(ctx, head)
-	if err != nil {
-		return err
+	var unpaid error
+	if isOutbid {
+		if unpaid = offer(); !errors.Is(unpaid, errCannotPay) && !ethrpc.IsUnaffordable(unpaid) {
+			return unpaid
+		}
 	}
-	if !offersEnough(s.tx, market, head.BaseFee) {
-		return offer()
-	}
-	switch err = a.ledger.Send(ctx, s.tx); {
+	switch err := a.ledger.Send(ctx, s.tx); {
 	case err == nil || ethrpc.IsAlreadyKnown(err):
 		s.isAccepted, s.at = true, momentAt(head)
-		return nil
+		return unpaid
+	case ethrpc.IsReplacementUnderpriced(err) && !mayReplace:
+		return err
 	case ethrpc.IsUnderpriced(err) || ethrpc.IsOverFeeCap(err):
 		return offer()
+	default:
+		return err
 	}
-	return err
 }
 
 // Put sends a call with a nonce, in place of whatever has it, and does not wait for a block. An empty call withdraws a transaction.

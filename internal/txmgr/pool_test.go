@@ -35,6 +35,7 @@ type pool struct {
 	offered  []*types.Transaction
 	requests int
 
+	balance           *big.Int
 	baseFee, leastTip int64 // of the next block
 	refuse            func(tx *types.Transaction, included uint64) error
 	hidesReceipts     bool
@@ -47,7 +48,7 @@ type block struct {
 }
 
 func newPool() *pool {
-	p := &pool{blocks: map[common.Hash]*block{}, pending: map[uint64]*types.Transaction{}, baseFee: gwei}
+	p := &pool{blocks: map[common.Hash]*block{}, pending: map[uint64]*types.Transaction{}, balance: big.NewInt(9e18), baseFee: gwei}
 	p.extend(nil)
 	return p
 }
@@ -115,6 +116,15 @@ func (p *pool) offers() (txs []*types.Transaction) {
 	return txs
 }
 
+// signed returns the hashes of the transactions that were offered.
+func (p *pool) signed() map[common.Hash]bool {
+	hashes := map[common.Hash]bool{}
+	for _, tx := range p.offers() {
+		hashes[tx.Hash()] = true
+	}
+	return hashes
+}
+
 func (p *pool) job(data string) txmgr.Job {
 	return txmgr.Job{
 		Done: func(_ context.Context, head ethrpc.Header) (bool, error) {
@@ -159,7 +169,7 @@ func (p *pool) PendingNonce(context.Context, common.Address) (uint64, error) {
 }
 
 func (p *pool) Balance(context.Context, common.Address, common.Hash) (*big.Int, error) {
-	return ask(p, func() (*big.Int, error) { return big.NewInt(9e18), nil })
+	return ask(p, func() (*big.Int, error) { return p.balance, nil })
 }
 
 func (p *pool) SuggestTip(context.Context) (*big.Int, error) {
