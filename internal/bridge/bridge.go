@@ -4,6 +4,7 @@ package bridge
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/big"
@@ -28,6 +29,9 @@ var (
 	References = bindings.NewReferences()
 )
 
+// ErrOtherContract marks a reply that the contract which was meant would not give. The request itself has not failed.
+var ErrOtherContract = errors.New("check the deployment file")
+
 // Bridge reads the Vault or the Minter through a ledger's nodes.
 type Bridge struct {
 	RPC ethrpc.Client
@@ -44,9 +48,12 @@ func View[T any](
 		return result, Explain(err)
 	}
 	if len(output) == 0 {
-		return result, fmt.Errorf("there is no contract at %s; check the deployment file", contract)
+		return result, fmt.Errorf("there is no contract at %s; %w", contract, ErrOtherContract)
 	}
-	return unpack(output)
+	if result, err = unpack(output); err != nil {
+		err = fmt.Errorf("%w; %w", err, ErrOtherContract)
+	}
+	return result, err
 }
 
 // Final returns the newest block that has depth confirmations under head, or the bridge's first block.
@@ -104,11 +111,11 @@ func (b Bridge) Status(ctx context.Context, at common.Hash) (Status, error) {
 	}
 	for _, lanes := range [...][protocol.Lanes]uint32{status.Confirmations.Current, status.Confirmations.Previous} {
 		if lanes[0] == 0 || !slices.IsSorted(lanes[:]) || status.CheckpointSize == 0 || status.Allowance.Limits.RefillSeconds == 0 {
-			return Status{}, fmt.Errorf("the node reports settings that no bridge has, with confirmations %v", lanes)
+			return Status{}, fmt.Errorf("the node reports settings that no bridge has, with confirmations %v; %w", lanes, ErrOtherContract)
 		}
 	}
 	if Status(status).Tag() > protocol.TagFinalized {
-		return Status{}, fmt.Errorf("the node reports finality tag %d, which no bridge has", status.FinalityTag)
+		return Status{}, fmt.Errorf("the node reports finality tag %d, which no bridge has; %w", status.FinalityTag, ErrOtherContract)
 	}
 	return Status(status), nil
 }

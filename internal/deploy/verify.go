@@ -140,6 +140,8 @@ func (c Contract) readImmutables(ctx context.Context, at common.Hash) (claimed i
 	defer func() {
 		if ethrpc.IsRevert(err) {
 			err = fmt.Errorf("%s %w", c.local.Bridge, ErrNotOurs)
+		} else if errors.Is(err, bridge.ErrOtherContract) {
+			err = fmt.Errorf("%s %w: %w", c.local.Bridge, ErrNotOurs, err)
 		}
 	}()
 	if claimed.status, err = c.bridge().Status(ctx, at); err != nil {

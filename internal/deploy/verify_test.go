@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/internal/audit/audittest"
@@ -72,6 +73,18 @@ func TestASuccessorMayInheritAnotherReleasesContracts(t *testing.T) {
 				t.Errorf("a successor with another Governance gives %v", err)
 			}
 		})
+	}
+}
+
+func TestAnAddressWithoutTheContractIsAVerdictAndNotAFailedRequest(t *testing.T) {
+	returnsAWord := program.New().Return(0, common.HashLength).Bytes()
+	for name, code := range map[string][]byte{"no code": nil, "another contract": returnsAWord} {
+		w := audittest.New(t)
+		minter := At(serve(t, w.Brindle), audittest.Deployment, protocol.Brindle)
+		w.Must(w.Brindle.Mine(evmtest.Tx{Effect: func(world *state.StateDB) { world.SetCode(minter.local.Bridge, code, 0) }}))
+		if err := minter.VerifyCode(t.Context(), w.Brindle.Tip().Hash); !errors.Is(err, ErrNotOurs) {
+			t.Errorf("%s gives %v", name, err)
+		}
 	}
 }
 
