@@ -8,7 +8,7 @@ was missing, and a transaction that did nothing, to prove the nodes current. Tha
 ## What was chosen
 
 Both use `txmgr.Ensure`. Every transaction of a call has one nonce, so one run makes it at most once. If that nonce is used and no receipt comes within twelve blocks, the command says that it cannot tell.
-Twelve is the ten blocks of the latest receipt that a test had, and a margin. A pause and a cancellation may take another nonce, because a second one costs nothing and a late one can.
+Twelve is the ten blocks of the latest receipt that a test had, and a margin. A pause and a cancellation take another nonce as soon as a block shows that they are needed, because a second one costs nothing and a late one can.
 
 | Change | What it gained by itself |
 | --- | --- |
@@ -31,11 +31,16 @@ A cancellation cannot wait, since `cancel-all --watch` runs unattended. It withd
 
 ## Wrong guesses
 
-- That `Ensure` would do as it was. It waited three blocks before reporting a lost nonce, which delays a pause by 36 s on Ashgrove, and it raised no fee on a ledger that idles. `Job.Eager` has both.
+- That `Ensure` would do as it was. It waited three blocks before reporting a lost nonce, which delays a pause by 36 s on Ashgrove, and it raised no fee on a ledger that idles. It now reports a lost nonce at once, and `Job.MayIdle` raises the fee on a timer.
+- That the timer could run on every ledger. In a test, a halt of ten minutes took the tip of a `refuse` from 0.001 to 5,000 gwei. It runs only where the ledger may idle.
+- That a call which a reorg has dropped may outbid whatever has its nonce, since that is probably its own transaction. It cancelled a pause. The call now offers its last transaction unchanged, and the node's answer tells the two apart.
+- That a pause without a receipt could just be sent again after twelve blocks. That made five pauses in a minute through a node that withheld receipts. Giving up after twelve blocks instead left the bridge running through a node that lagged by forty,
+  and showed an earlier pause. So it watches until the blocks are stamped 30 s after the loss, which is how far a ledger's clock may be ahead.
 - That a gap is always another command's. A handover in several steps has a proposal for each, and waited behind its own dropped step. The sender now remembers its nonces.
-- That a pause could be done once the state shows a pause. A node that lags shows an earlier command's ([clients-97](bugs/clients-97.md)). The state only decides how soon to send again.
+- That a pause could be done once the state shows a pause. A node that lags shows an earlier command's ([clients-97](bugs/clients-97.md)). The state only decides whether to send again.
 - That one nonce closes [clients-87](bugs/clients-87.md) and [clients-91](bugs/clients-91.md). It does for one run. A second run still signs a second copy, so both stay open.
 
 ## What it costs
 
-A call that loses its nonce to another command used to go on by itself, and now needs a second run. Through nodes that withhold receipts for over twelve blocks but list their blocks, a pause used to be made once, and is now repeated.
+A call that loses its nonce to another command used to go on by itself, and now needs a second run. So does a pause that loses its nonce while the bridge is paused already.
+Through nodes that withhold receipts but list their blocks, a pause used to be made once, and is now repeated if somebody resumes within its wait ([clients-88](bugs/clients-88.md)).

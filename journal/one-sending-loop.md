@@ -31,7 +31,8 @@ Two faults showed that the client's rules were wrong, and not only incomplete.
 | A stranger's pending transaction | Wait until it is mined. Parallel commands with one key would then get one payment a block | Queue behind it. Only a call that runs once waits, so that it never lies in a mempool behind something unknown |
 | A stuck one | Move the job's call to that nonce. The copy left behind reverts, and costs more than an empty transaction | Put an empty transaction there |
 | A gap after a reorg | Fill it with empty transactions | Move the job's call down into it |
-| An idle ledger | Raise the fee on a timer. A halted ledger would then take every fee to its maximum | Send again after 15 s, at the market's price. Only an `Eager` job, such as a pause, pays more |
+| An idle ledger | Raise the fee on a timer. A halted ledger would then take every fee to its maximum | Send again after 15 s, at the market's price. Only an admin's call or a creation pays more, and only on a ledger that may idle |
+| A payment behind a stuck transaction that it may not replace | Exit. Its own transaction is out by then and would be left untended, each retry would queue a copy that reverts, and parallel commands would fail whenever the first needs a third bump | Name the nonce and the flag, and wait. The wait ends with its cause, or with `--timeout` |
 | What a finished job had mined | Keep it, and offer it again after a reorg. `Pay` would then race its own old transaction | Forget it. A job that cares has a `Final` |
 
 These were decided by reasoning, except for the gap. The first version filled gaps. It took three blocks for each missing nonce, and a node that named a pending nonce of 1,000 would have been paid for 1,000 empty transactions.
@@ -50,6 +51,8 @@ These were decided by reasoning, except for the gap. The first version filled ga
 - The loop first read the nonce before it asked `Done`. A retry of a paid order then failed on a node that could not serve the nonce, which it does not need.
 - Replacing whatever is stuck looked harmless between two programs with one key. On a halted ledger each took the other's transaction for stuck, and in simulation they
   reached `max_fee_gwei`. A job now outbids an unknown transaction once for each block.
+- A bump whose reply was lost was forgotten. If it had reached the mempool, the next bump met it, and took it for a stranger's for good. It is now sent again unchanged until a node answers.
+- Once a transaction was passed over, only its bump was sent. A key that could pay for the first and not for the second never got a lost transaction back into the mempool.
 - Halving a fee cap that a node does not state could jump from a refused price to one under the base fee, over all that work. A price just over the base fee is now tried first.
 
 ## References
