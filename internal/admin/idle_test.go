@@ -91,16 +91,18 @@ func TestAStuckTransactionOnAnIdleLedgerIsSentAgain(t *testing.T) {
 			w.Must(run(change))
 			time.Sleep(time.Minute)
 			node.leastTip.SetInt64(tipAfterABump)
-			if err := run(change); err != nil || len(w.plan(change)) > 0 {
-				w.t.Errorf("the change has not been made: %v", err)
+			node.sends = 0
+			if err := run(change); err != nil || len(w.plan(change)) > 0 || node.sends != 4 { // It and the change take one bump each.
+				w.t.Errorf("%d transactions gave %v", node.sends, err)
 			}
 		})
 	})
 	t.Run("an earlier command's, which is in the way", func(t *testing.T) {
 		onIdleLedger(t, func(w *world, node *idling, run func(Task) error) {
 			node.pool[node.nonce()] = types.NewTx(&types.DynamicFeeTx{Nonce: node.nonce()})
-			if err := run(w.refuse(remitter)); err != nil || len(w.plan(w.refuse(remitter))) > 0 {
-				w.t.Errorf("the call has not been made: %v", err)
+			began := time.Now()
+			if err := run(w.refuse(remitter)); err != nil || len(w.plan(w.refuse(remitter))) > 0 || time.Since(began) > 32*time.Second {
+				w.t.Errorf("after %s it gave %v", time.Since(began), err)
 			}
 		})
 	})

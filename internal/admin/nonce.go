@@ -195,7 +195,7 @@ func (s *sender) ensure(ctx context.Context, tx *pendingTx) error {
 		if tx.reclaims = len(tx.sent) > 0 && tx.nonce() == blocked.Nonce; tx.reclaims {
 			return nil
 		}
-		if err = s.account(tx.Call).Put(ctx, blocked.Nonce, emptyCall()); err == nil {
+		if err = s.account(tx.Call).Put(ctx, blocked.Nonce, txmgr.EmptyCall()); err == nil {
 			return nil
 		}
 	case tx.formerNonces > 0 && !txmgr.IsStop(err) && ctx.Err() == nil: // A call that has gone out once outlasts a node's failure.
@@ -215,8 +215,6 @@ func (s *sender) mayClear(tx *pendingTx, from, upTo uint64) bool {
 	}
 	return tx.overtakes || !tx.staysBehind && (s.ReplacePending || from == upTo)
 }
-
-func emptyCall() txmgr.Call { return txmgr.Call{To: new(common.Address)} }
 
 // onNonceTaken waits for a receipt that may be late, and then gives up. An urgent call goes on with a new nonce as soon as a
 // block shows that it is needed.
@@ -257,13 +255,13 @@ func (s *sender) onGap(ctx context.Context, tx *pendingTx, free uint64) error {
 			"see in `trestle admin status` what is missing, and run that command again", contract.Side, dropped)
 		// SECURITY: the lowest nonce comes last, since it releases whatever still waits above it, such as a resume. A pause undoes that.
 		for above := tx.nonce(); above > free; above-- {
-			if err := account.Put(ctx, above-1, emptyCall()); err != nil && !tx.overtakes {
+			if err := account.Put(ctx, above-1, txmgr.EmptyCall()); err != nil && !tx.overtakes {
 				s.explain(contract, err)
 				break
 			}
 		}
 	case tx.isUrgent():
-		if err := account.Put(ctx, tx.nonce(), emptyCall()); err != nil {
+		if err := account.Put(ctx, tx.nonce(), txmgr.EmptyCall()); err != nil {
 			s.explain(contract, err)
 		} else {
 			tx.startAfresh()
@@ -303,7 +301,7 @@ func (s *sender) withdrawStranded(ctx context.Context, txs []*pendingTx) (failur
 		if stranded[tx.Contract] = stranded[tx.Contract] || tx.isStranded; !stranded[tx.Contract] || len(tx.sent) == 0 {
 			continue
 		}
-		if err := s.account(tx.Call).Put(ctx, tx.nonce(), emptyCall()); err != nil {
+		if err := s.account(tx.Call).Put(ctx, tx.nonce(), txmgr.EmptyCall()); err != nil {
 			failures = errors.Join(failures, fmt.Errorf("the call to %s could not be withdrawn, so pause again first: %w", tx.Summary, err))
 		} else {
 			s.say("%s: withdrew the call to %s", tx.Contract.Side, tx.Summary)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/holiman/uint256"
@@ -222,18 +223,20 @@ func TestADroppedCallIsSentAgainAndWaitOutlastsAnyAllowedReorg(t *testing.T) {
 }
 
 func TestAResumeDoesNotTakeThePlaceOfADroppedRotation(t *testing.T) {
-	withSender(t, func(w *world, node *pooled, run func(Task, bool) string) {
-		rotate := Rotate(w.ends, Rotation{Remove: []common.Address{evmtest.Key(0).Address()}, Add: []common.Address{newcomer}})
-		run(Pause(w.ends), false)
-		run(rotate, false)
-		w.Brindle.Pass(2)
-		run(rotate, false)
-		node.dropAfterSend = node.sends + 1
-		_, err := w.try(Resume(w.bridge, w.ends, true), Options{ReplacePending: true}, time.Minute)
-		if err == nil || !strings.Contains(err.Error(), "dropped an earlier transaction") || !w.Status(protocol.Brindle).Paused {
-			w.t.Errorf("the old key is a signer again, and resume gave %v", err)
-		}
-	})
+	for _, hasFlag := range []bool{false, true} {
+		withSender(t, func(w *world, node *pooled, run func(Task, bool) string) {
+			rotate := Rotate(w.ends, Rotation{Remove: []common.Address{evmtest.Key(0).Address()}, Add: []common.Address{newcomer}})
+			run(Pause(w.ends), false)
+			run(rotate, false)
+			w.Brindle.Pass(2)
+			run(rotate, false)
+			node.dropAfterSend = node.sends + 1
+			_, err := w.try(Resume(w.bridge, w.ends, true), Options{ReplacePending: hasFlag}, time.Minute)
+			if err == nil || !strings.Contains(err.Error(), "dropped an earlier transaction") || !w.Status(protocol.Brindle).Paused {
+				w.t.Errorf("the old key is a signer again, and resume gave %v", err)
+			}
+		})
+	}
 }
 
 // dropEarlierAtNextSend has a reorg drop the last blocks just as the next transaction reaches the mempool, where it then stays.
@@ -358,6 +361,9 @@ func TestANodeThatLagsDoesNotSayThatThereIsNothingToCancel(t *testing.T) {
 		w.ends[0].list(relaying{node})
 		if len(w.plan(CancelShown(w.ends))) > 0 {
 			w.t.Fatal("the node shows the change")
+		}
+		if said, err := w.try(CancelAll(w.ends), Options{Calldata: true}, time.Second); err != nil || !strings.Contains(said, hexutil.Encode(governance.PackCancelAll())) {
+			w.t.Errorf("for a multisig it gave %v, and said:\n%s", err, said)
 		}
 		if said, err := w.try(CancelAll(w.ends), Options{}, time.Minute); err != nil {
 			w.t.Fatalf("%v, after it said:\n%s", err, said)

@@ -124,17 +124,17 @@ func TestANodeThatIsCutOffVouchesForNobody(t *testing.T) {
 	w.Ashgrove.Pass(1)
 	w.Brindle.Pass(1)
 	w.Ashgrove.Pass(1)
-	if r, err := verdict(t, w, protocol.Brindle, ethrpc.NewSerialQuorum(cutOff, growing{w.Brindle}, w.Brindle)); err == nil && r.Sound {
-		t.Errorf("two nodes with newer blocks should outvote it:\n%s", r)
+	if r, err := verdict(t, w, protocol.Brindle, ethrpc.NewSerialQuorum(cutOff, w.Brindle, w.Brindle)); !errors.Is(err, audit.ErrUnsettled) {
+		t.Errorf("two nodes that show the forgery should outvote it (%v):\n%s", err, r)
 	}
 	// By itself it shows a bridge that was sound, and the report says when. A caller who knows of a later block gets no verdict.
-	if r, err := verdict(t, w, protocol.Brindle, cutOff); err == nil && (r.AsOf.BrindleHash != cutOff.Tip().Hash || r.AsOf.Brindle != cutOff.Tip().Number) {
-		t.Errorf("the report is as of %+v", r.AsOf)
+	if r, err := verdict(t, w, protocol.Brindle, cutOff); err != nil || r.AsOf.BrindleHash != cutOff.Tip().Hash || r.AsOf.Brindle != cutOff.Tip().Number {
+		t.Errorf("want a report as of its block (%v):\n%s", err, r)
 	}
 	synctest.Test(t, func(t *testing.T) {
 		contracts, fresh := w.Ledgers(), w.Fresh()
 		contracts[protocol.Brindle].RPC, fresh[protocol.Brindle].MinBlock = cutOff, w.Brindle.Tip().Number
-		if _, err := audit.ReadNewest(t.Context(), contracts, fresh); !errors.Is(err, ethrpc.ErrCannotTell) {
+		if _, err := audit.ReadNewest(t.Context(), contracts, fresh); ethrpc.ReasonOf(err) != ethrpc.CatchingUp {
 			t.Errorf("short of the block that was asked for, it gives %v", err)
 		}
 	})

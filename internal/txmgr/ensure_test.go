@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/big"
 	"slices"
 	"strings"
 	"testing"
@@ -144,12 +143,7 @@ func TestAnIdleLedgerIsOfferedWhatItHasLostAtTheSameFee(t *testing.T) {
 func TestFeesFollowTheBaseFeeWithinTheNodesCap(t *testing.T) {
 	for _, words := range []string{"tx fee (0.02 ether) exceeds the configured cap (0.01 ether)", "fee cap exceeded"} {
 		onPool(t, func(t *testing.T, p *pool) {
-			p.refuse = func(tx *types.Transaction, _ uint64) error {
-				if tx.Cost().Cmp(big.NewInt(1e16)) > 0 { // That is 111 gwei.
-					return refusal(words)
-				}
-				return nil
-			}
+			p.refuse = refuseOver(1e16, words) // That is 111 gwei.
 			p.baseFee = 90 * gwei
 			calls := ensureMany(t, p, 3)
 			p.mine(8)
@@ -158,6 +152,21 @@ func TestFeesFollowTheBaseFeeWithinTheNodesCap(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The node's cap lets the call offer 111 gwei.
+func TestANodesCapThatIsUnderTheBaseFeeRaisesNoTip(t *testing.T) {
+	onPool(t, func(t *testing.T, p *pool) {
+		p.refuse, p.baseFee = refuseOver(1e16, "tx fee (0.03 ether) exceeds the configured cap (0.01 ether)"), 200*gwei
+		p.mine(1)
+		call := ensure(t, p.account(), p.job("pay"))
+		p.mine(10)
+		p.locked(func() { p.baseFee = 50 * gwei })
+		p.mine(2)
+		if must.NoError(t, call.end()); p.tip().txs[0].GasTipCap().Int64() != gwei {
+			t.Errorf("it tips %s wei", p.tip().txs[0].GasTipCap())
+		}
+	})
 }
 
 func TestWhatCannotBeSentEndsTheJobBeforeAnythingIsSigned(t *testing.T) {
@@ -369,12 +378,7 @@ func TestOneNodeOfThreeCannotHideTheOthersFeeCap(t *testing.T) {
 	onPool(t, func(t *testing.T, p *pool) {
 		p.baseFee = 60 * gwei
 		p.mine(1)
-		p.refuse = func(tx *types.Transaction, _ uint64) error {
-			if tx.Cost().Cmp(big.NewInt(1e16)) > 0 {
-				return refusal("tx fee (0.02 ether) exceeds the configured cap (0.01 ether)")
-			}
-			return nil
-		}
+		p.refuse = refuseOver(1e16, "tx fee (0.02 ether) exceeds the configured cap (0.01 ether)")
 		nodes := ethrpc.NewQuorum(swallowing{p}, p, p).BestEffort()
 		call := ensure(t, txmgr.NewAccount(nodes, 1, testKey, 500), p.job("pay"))
 		p.mine(1)

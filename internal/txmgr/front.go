@@ -148,7 +148,7 @@ func (r *run) clearFront(ctx context.Context, at position) error {
 	case !mayReplace:
 		return blocked
 	}
-	if err = offer(emptyCall()); err == nil {
+	if err = offer(EmptyCall()); err == nil {
 		r.account.mu.Lock()
 		defer r.account.mu.Unlock()
 		r.account.afterStuck = s.nonce + 1

@@ -168,8 +168,8 @@ func (a *Account) Put(ctx context.Context, nonce uint64, call Call) error {
 	return a.offer(ctx, s, d, true, func(*types.Transaction) error { return nil })
 }
 
-// emptyCall only uses up a nonce. It does not go to the account itself, whose EIP-7702 code might run and revert.
-func emptyCall() Call { return Call{To: new(common.Address)} }
+// EmptyCall only uses up a nonce. It does not go to the account itself, whose EIP-7702 code might run and revert.
+func EmptyCall() Call { return Call{To: new(common.Address)} }
 
 func callOf(tx *types.Transaction) Call {
 	return Call{To: tx.To(), Value: tx.Value(), Data: tx.Data(), AccessList: tx.AccessList(), Gas: tx.Gas()}

@@ -200,6 +200,16 @@ type refusal string
 func (r refusal) Error() string { return string(r) }
 func (refusal) ErrorCode() int  { return -32000 }
 
+// refuseOver refuses, in those words, a transaction that may cost more than so many wei.
+func refuseOver(wei int64, words string) func(*types.Transaction, uint64) error {
+	return func(tx *types.Transaction, _ uint64) error {
+		if tx.Cost().Cmp(big.NewInt(wei)) > 0 {
+			return refusal(words)
+		}
+		return nil
+	}
+}
+
 func (p *pool) Send(_ context.Context, tx *types.Transaction) error {
 	_, err := ask(p, func() (none struct{}, _ error) {
 		p.offered = append(p.offered, tx)

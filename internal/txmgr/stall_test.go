@@ -39,14 +39,7 @@ func TestAJobOutbidsItsOwnBumpWhoseReplyWasLost(t *testing.T) {
 func TestALostTransactionIsSentAgainThoughTheKeyCannotPayForABump(t *testing.T) {
 	for name, limit := range map[string]func(*pool, *big.Int){
 		"its balance shows that": func(p *pool, cost *big.Int) { p.balance = cost },
-		"the node says so": func(p *pool, cost *big.Int) {
-			p.refuse = func(tx *types.Transaction, _ uint64) error {
-				if tx.Cost().Cmp(cost) > 0 {
-					return refusal("insufficient funds for gas * price + value")
-				}
-				return nil
-			}
-		},
+		"the node says so":       func(p *pool, cost *big.Int) { p.refuse = refuseOver(cost.Int64(), "insufficient funds for gas") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			onPool(t, func(t *testing.T, p *pool) {
