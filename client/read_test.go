@@ -244,14 +244,17 @@ func TestNodesThatDifferForAMomentFailNoAnswer(t *testing.T) {
 	}
 }
 
-func TestAnUnknownTransactionIsDeniedOnAQuietLedger(t *testing.T) {
+// The key has no money. A later block may have given it some, so old blocks must not end its order.
+func TestARefusalRestsOnlyOnRecentBlocks(t *testing.T) {
 	t.Parallel()
-	w := audittest.NewDeep(t, [3]uint32{1, 1, 1}, sender)
-	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
-	w.Ashgrove.Pass(1_100)
-	w.Brindle.Pass(1_100)
-	_, err := dialed(t, w, served(t, w.Ashgrove)).Status(t.Context(), common.Hash{1})
-	if none, _ := errors.AsType[*UnknownError](err); none == nil || none.AsOf != tipsOf(w.Ashgrove, w.Brindle) {
-		t.Errorf("the error is %v", err)
+	w, made, _ := askedWorld(t)
+	for age, isRefused := range map[time.Duration]bool{30 * time.Second: true, defaultMaxHeadAge + time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(made.Add(age)))
+			_, err := withDefaultAge(inMemory(w)).Authorize(t.Context(), evmtest.Key(9), Deposit(creditor, protocol.Unit, "rent"), time.Hour)
+			if errors.Is(err, ErrRefused) != isRefused || errors.Is(err, ErrCannotTell) == isRefused {
+				t.Errorf("from blocks that are %s old: %v", age, err)
+			}
+		})
 	}
 }

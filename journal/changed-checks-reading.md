@@ -1,8 +1,8 @@
 # A second reading of the changed checks: nodes and reading
 
 When `ethrpc.Quorum` and `ethrpc.Behind` replaced the older wrappers ([answers.md](answers.md)), their tests went with them. Someone who had not written the change compared those of 9d57691 with today's.
-The old tests of `ethrpc`'s voting, and the changes to those of the monitor, the signer and the coordinator, were read. The client's deleted tests of clocks, heads and balancers, and `ethrpc`'s of denials, were judged by their names and subjects.
-The changes in `lab/e2e` were not compared, and the tests of sending are not covered here.
+The old tests of `ethrpc`'s voting, the client's of views and waits, and the changes to those of the monitor, the signer, the coordinator and the client's reading in `lab/e2e`, were read.
+The deleted tests of signers' heads, of links and of denials behind balancers were judged by their names and subjects. The tests of sending are not covered here.
 
 ## Did the signer or the monitor lose a check?
 No. [rpc-35](bugs/rpc-35.md), [rpc-36](bugs/rpc-36.md) and [rpc-37](bugs/rpc-37.md) were about views, which only the clients, the admin and the audit had. For any other reader `LinkedHeader` was a plain `HeaderByNumber`.
@@ -16,6 +16,8 @@ Neither service asks `eth_syncing` now. A node that is syncing is one that lags,
 | The signer's | Only the fixtures changed, so that its key is in the signer set |
 | One node of three that lies, lags, hangs, refuses or swallows a transaction | `TestOneBadNodeOfThreeChangesNoAnswerAndCostsNoTime` and the tests of sending. They also bound the time |
 | Which node leads a coordinator | The tests of `Eager`, by the time for which it has the true state |
+| The denials on a quiet ledger | `TestAnAnswerTakesFewRequests`. [rpc-54](bugs/rpc-54.md) named a pattern that matched no test, and now names this one |
+| The commands' and the client's statuses in `lab/e2e` | Where they required "cannot tell" for want of a block or of signers, they require the true answer |
 | The client's liars, voids, huge receipts and backlogs | The same cases. Where "cannot tell" became `held`, the stage is required |
 
 ## Lost, and restored
@@ -24,7 +26,7 @@ Neither service asks `eth_syncing` now. A node that is syncing is one that lags,
 | `TestNoDelayMakesABlockSharedThatMostNodesLack`, the only one with random branches and delays | `TestNoDelayMakesAHeadOfABlockThatMostNodesLack`, but see below |
 | `TestOneBadNodeCannotLeadBetweenSlowBlocksOrWhileOthersAreBenched`. No test of `Eager` had 12 s blocks | `TestALiarCannotLeadAnEagerQuorumBetweenSlowBlocks` |
 | `TestANodesDenialCountsOnceHoweverOftenOthersAreRetried` | A case of `TestOneNodeIsEnoughToShowATransactionAndCannotInventOne` |
-| The denials on a quiet ledger. [rpc-54](bugs/rpc-54.md) named a pattern that matched no test | `TestAnUnknownTransactionIsDeniedOnAQuietLedger` |
+| The refusal in `TestNothingButWhatIsFinalRestsOnABlockFromBeforeTheQuestion`: old blocks give "cannot tell" | `TestARefusalRestsOnlyOnRecentBlocks` |
 
 ## What now asks for less
 - **The time that a head takes with several bad nodes.** The random test required 2 s when most nodes answer at once. The quorum took 2.2 s and 4.03 s in two of its cases, each with five nodes, so the restored test has no bound. With one bad node the bound is tighter than before.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestAnUnknownTransactionIsDeniedOnAQuietLedger$'
+Test: go test ./client -count 1 -run '^TestAnAnswerTakesFewRequests$'
 
 # Over HTTP, no transaction was denied while a ledger was quiet
 
