@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"trestle.example/trestle/protocol"
 )
@@ -43,6 +44,8 @@ type Shape struct {
 	APIs         int  `json:"apis"`
 	// OwnNodes gives each signer, and the monitor, its two followers. Without them it reads from a validator.
 	OwnNodes bool `json:"own_nodes"`
+	// APIHeadAge is the least max_head_age of the API, for a test that reads from it while it holds a ledger still.
+	APIHeadAge time.Duration `json:"api_head_age,omitempty"`
 }
 
 var (

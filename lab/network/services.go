@@ -59,7 +59,7 @@ func (w *wiring) apiConfig(m Member) any {
 		if !w.Linked {
 			ledger.PublicURLs = URLs(validators)
 		}
-		ledger.MaxHeadAge.Duration = max(api.DefaultConfig().Brindle.MaxHeadAge.Duration, 3*w.Scenario.Ledger(protocol.Side(chain)).BlockTime.Duration)
+		ledger.MaxHeadAge.Duration = max(w.Shape.APIHeadAge, api.DefaultConfig().Brindle.MaxHeadAge.Duration, 3*w.Scenario.Ledger(protocol.Side(chain)).BlockTime.Duration)
 	}
 	return &config
 }
