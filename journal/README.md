@@ -60,7 +60,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [real-parts](real-parts.md) | What did Circle's USDC, a Safe and geth show? |
 | [promises](promises.md), [old-promises](old-promises.md) | What do users and operators rely on, and what became of each earlier promise? |
 | [judging-answers](judging-answers.md), [outside-runs](outside-runs.md) | How does the outside check judge an answer, and what did its runs find? |
-| [changed-checks](changed-checks.md) | Which tests were changed, and are they as strict? |
+| [changed-checks](changed-checks.md), and those of [reading](changed-checks-reading.md), [sending](changed-checks-sending.md), [the API](changed-checks-api.md) and [the SDK](changed-checks-sdk.md) | Which tests were changed, and are they as strict? |
 | [costs-of-fixes](costs-of-fixes.md), [changes-to-9d57691](changes-to-9d57691.md) | What did 552 fixes change, and what did they cost? |
 | [next-cliff](next-cliff.md) | Which costs still grow, and what can a limited or lagging node cause? |
 | [original-cases](original-cases.md) | Was the case that first showed each bug run again? |

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestOneLiarOfThreeCannot(RenameATransaction|HaveATransactionCalledFailed)$'
+Test: go test ./internal/api -count 1 -run '^Test(OneLiarOfThreeCannotRenameATransaction|OneBadNodeOfThreeChangesNoLookUp)$'
 
 # One lying node could show a transfer under another transaction
 

@@ -1,5 +1,5 @@
-Status: fixed
-Test: go test ./internal/api -count 1 -run '^Test(NodesThatWereAllJustCutOffDenyNothing|OnlyABlockThatWasMadeAfterTheRequestAllowsADenial|OneClientsDenialsLeaveRoomForOthers|Health)$'
+Status: withdrawn
+Test: go test ./internal/api -count 1 -run '^Test(EveryAnswerNamesItsBlocksAndWaitsForNoOther|ACallerThatPassesMinBlockSeesItsOwnPayment)$'
 
 # A replica that was cut off with most of its nodes denied a new transfer
 
@@ -38,3 +38,5 @@ A PostgreSQL database that came back old or empty while a denial waited led to t
 
 **Why a halt can be `degraded`.** With no signer at their block, nodes that are cut off and a ledger that has halted give the same replies, and `stalled` is false of the first.
 So the replica says `stale`, which is "cannot tell". That is [api-38](api-38.md). A third reading also found [api-36](api-36.md) and [api-37](api-37.md), and most signers must now be heard.
+
+**Since then.** The wait for a new block is gone, with the claim that a denial is never lag, which [no reader can keep](../answers.md). A 404 names its blocks, and a caller passes `min_block`.

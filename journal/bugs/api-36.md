@@ -1,5 +1,5 @@
-Status: fixed
-Test: go test ./internal/api ./internal/signer -count 1 -run '^Test(AHaltIsAStallThoughEverySignerHasRestarted|AStartBesideAHaltedLedgerSaysWhereItsNodeIs)$'
+Status: withdrawn
+Test: go test ./internal/api -count 1 -run '^Test(AHaltAndACutAreReportedByTheSameTwoFacts)$'
 
 # A halt during which the signers restarted was never `stalled`
 
@@ -16,3 +16,5 @@ height is held back, because its destination has stalled or it cannot read its t
 
 **Tried against it.** By reading, a signer gives no head while it is halted, or if it has never read its destination. That counts as a signer that lags. What is left is [api-38](api-38.md).
 A second reading, by reading only: `head` is unverified, as `height` is, and reaches a denial only as the block that a quorum is at. So one or two signers that lie can neither raise that above every honest signer's, nor lower it below.
+
+**Since then.** A replica no longer claims to tell a halt from a cut. [api-38](api-38.md) has the proof.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^Test(AFewClientsCannotTakeEveryDenial|AModestClientGetsItsDenialsInAFlood)$'
+Test: go test ./internal/api -count 1 -run '^Test(AFloodOfLookUpsIsAnsweredWithinTheNodeRate|AFewClientsCannotTakeAllOfTheNodes)$'
 
 # A few clients could turn everyone's denials of a hash into a 429
 
@@ -20,3 +20,5 @@ A second reading, of the change alone, found nothing.
 A third played 120 loads against the limiter: 2 to 23 clients that flood it with denials, other lookups, both, or bursts in step, at a `node_rate` of 10, 50 and 200, with blocks 3 s late. A client that asked once a second
 (at 10, every two) was never refused beside 2 or 6, and the nodes never got more than the rate. At 50 and 200 it lost 1 or 2 of 88 first requests to bursts of 20 or more clients, and no denial that had waited.
 At 10 it lost up to a quarter beside 13 or more, since a share is at least one request a second. The manual now says so.
+
+**Since then.** A denial now needs no node, so it is never a 429.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestANodeThat(MixesTrueHeadsWithFalseOnes|PostdatesTrueBlocks)IsDistrusted$'
+Test: go test ./internal/api -count 1 -run '^Test(ANodeThatMisstatesItsHeadLeavesAReplicaCurrent)$'
 
 # One lying node of three could keep a replica behind for good
 
@@ -18,3 +18,5 @@ Test: go test ./internal/api -count 1 -run '^TestANodeThat(MixesTrueHeadsWithFal
 
 **Tried against it.** The first case with the other nodes 20, 100 and 200 ms away, and the API's other tests of liars, reorgs and nodes that are cut off.
 A second reading saw both tests fail without the fix, found nothing by reading, and ran no new case.
+
+**Since then.** A replica now follows the head that most nodes have, so it has no node to distrust.

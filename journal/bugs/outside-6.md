@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^Test(TwoNodesOfThreeSufficeWhileABlockArrives|ALookupOutlastsTheArrivalOfItsBlock)$'
+Test: go test ./internal/api -count 1 -run '^Test(OneBadNodeOfThreeChangesNoLookUp|NodesThatHangLeaveTheTrue404)$'
 
 # With one node of three down, a replica refused a question that fell on a new block, and gave a false reason
 
@@ -17,3 +17,5 @@ answer had a majority. By reading, "the transaction is in a block that it has ye
 **Cost.** Such a 503 comes 2 s later, and each look counts against `node_rate`.
 
 **Tried against it.** A second reading ran the tests again, and read the fix: the repeats end within the lookup's deadline, and none can turn a 503 into an early denial.
+
+**Since then.** A look-up now answers from the index, so it needs no agreement on a new block.
