@@ -36,10 +36,12 @@ function oldestWait(h, source, answer) {
       const block = h.chain[source].find(({ outbox }) => outbox[lane].count > cursor)
       return block ? [h.reached(source, finalAt(block, lane), span.to)] : []
     })
-  const least = (lanes) => span.from - Math.min(...finalities(Math.max, lanes).map(({ seen }) => seen))
+  const least = (lanes, until = span.from) => until - Math.min(...finalities(Math.max, lanes).map(({ seen }) => seen))
+  // Only the destination's own blocks can show a stall, since nodes that lag look the same by the clock.
+  const shown = Math.min(span.from, branchesOf(h, answer)?.[other(source)].stamp ?? Infinity)
   const most = (lanes) => span.to - Math.min(...finalities(Math.min, lanes).map(({ notBefore }) => notBefore))
   const uncapped = (quantifier) => [0, 1, 2].filter((lane) => heads[quantifier]((head) => !isCapped(h, head, lane)))
-  return { least: least([0, 1, 2]), unexplained: { least: least(uncapped('every')), most: most(uncapped('some')) } }
+  return { least: least([0, 1, 2]), unexplained: { least: least(uncapped('every'), shown), most: most(uncapped('some')) } }
 }
 
 export function healthIsTrue(h, broke) {
@@ -72,9 +74,11 @@ export function healthIsTrue(h, broke) {
 export function commandsAreTrue(h, broke) {
   const done = h.commands.filter(({ code }) => code === 0)
   for (const command of done) {
-    const at = branchesOf(h, { asOf: command.json.as_of })
-    const paid = h.taken(command.amount).some(({ tx, block }) => tx === command.json.source.hash && (at ? at.has(block) : stood(block, spanOf(h, command))))
-    if (!paid) broke('that transaction had not paid', command)
+    const { stage, source, as_of: asOf } = command.json
+    // A payment whose stage cannot be told claims only its own block.
+    const isNamed = (block) => (stage ? branchesOf(h, { asOf })?.has(block) : block.number === source.block && stood(block, spanOf(h, command)))
+    const paid = h.taken(command.amount).some(({ tx, block }) => tx === source.hash && isNamed(block))
+    if (!paid) broke('that transaction had not paid by the blocks that it names', command)
   }
   for (const command of h.commands.filter(({ code }) => code > 1)) broke('a sound order was refused', command)
   return `${done.length} runs for ${new Set(done.map(({ amount }) => amount)).size} payments`

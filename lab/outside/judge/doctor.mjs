@@ -642,6 +642,7 @@ const LIES = {
     ['an admin who is replaced by two signers', money.drillsGoAsWritten, (r) => (r.drills.find(({ rule }) => /^two signers/.test(rule)).outcome = 'exit 0')],
   ],
   move: [
+    ...falseAnswers.MOVE,
     ['deliveries before the tag', move.tagIsAwaited, (r) => r.tags.forEach((tag) => (tag.number -= 5))],
     ['deliveries 30 s after the tag', move.tagIsAwaited, (r) => r.tags.forEach((tag) => (tag.at -= 30_000))],
     ['a debt that the successor forgets', move.everythingCarriesOver, (r) => r.move.after.owed--],

@@ -3,11 +3,12 @@
 // The lies that doctor.mjs tells about answers: of other blocks than they name, too old, missing or late.
 import { zeroHash } from 'viem'
 import { LEDGERS, other } from '../play/wire.mjs'
+import * as answers from './answers.mjs'
 import { branchesOf } from './branches.mjs'
 import { History } from './history.mjs'
 import { restartsBy } from './ledgers.mjs'
 import * as named from './named.mjs'
-import { heightsIn, isReplica, shownTo } from './readers.mjs'
+import { hasGoodMajority, heightsIn, isReplica, shownTo } from './readers.mjs'
 import * as silence from './silence.mjs'
 import * as statuses from './statuses.mjs'
 import * as theft from './theft.mjs'
@@ -80,8 +81,8 @@ const askWhenCalm =
   (isIts, outcome, isWanted = anyone, list = 'statuses') =>
   (record) => {
     const isExplained = silence.explainer(new History(record))
-    const changed = ({ by, via, tx, asked, minBlock }) => ({ by, via, tx, asked, at: asked + 10, minBlock, ...outcome(asked) })
-    const isCalm = (each) => isIts(each) && !each.through && !each.nodes && isWanted(record, each) && !isExplained({ ...changed(each), silent: true })
+    const changed = ({ by, via, through, tx, asked, minBlock }) => ({ by, via, through, tx, asked, at: asked + 10, minBlock, ...outcome(asked) })
+    const isCalm = (each) => isIts(each) && hasGoodMajority(each) && !each.nodes && isWanted(record, each) && !isExplained({ ...changed(each), silent: true })
     record[list].push(changed(record[list].find(isCalm)))
   }
 
@@ -118,6 +119,20 @@ function callPaidByAnother(record) {
   const { tx } = status(record, 'minted')
   transfer(record, 'reorged').paid_by = tx
 }
+
+function callWaitingReorged(record) {
+  const h = new History(record)
+  transfer(record, 'pending', ({ tx }) => h.blocksWith(tx).length === 1 && h.blocksWith(tx)[0].survived).stage = 'reorged'
+}
+
+/** Has a replica refuse, at the end of a halt that is longer than `max_head_age`, what it had called final. */
+function withholdFinal(record) {
+  const { undone } = record.faults.findLast(({ verb }) => verb === 'halt')
+  const { by, tx } = status(record, 'minted', (each) => READERS['a replica'](each) && each.at < undone - 20_000 && each.transfers.every(statuses.isFinal))
+  record.statuses.push({ by, tx, asked: undone - 500, at: undone - 490, ...refusal() })
+}
+
+export const MOVE = [['a successor that is stuck on old blocks', named.blocksAreRecent, (r) => (status(r.move, 'confirming').asked += 60_000)]]
 
 export const OUTAGES = [
   ...byEach('no blocks', named.blocksAreNamed, (isIts) => (r) => delete status(r, 'minted', isIts).asOf),
@@ -157,6 +172,15 @@ export const OUTAGES = [
   ['a page with a transfer twice', statuses.pagesAreTrue, (r) => page(r, 1).transfers.push(page(r, 1).transfers.find(({ stage }) => stage === 'minted'))],
   ['a page from before its blocks', statuses.pagesAreTrue, (r) => (r.searches.find(({ next }) => next).asOf = page(r, 1).asOf)],
   ["a delivery's hash that is not found", statuses.deliveriesAreFound, (r) => deny(lookup(r))],
+  ['"held" for what a true delivery had ended', statuses.deliveriesAreFound, (r) => hold(lookup(r).first[0])],
+  [
+    'a command that never says "pending"',
+    statuses.unsentAreTold,
+    (r) => r.statuses.forEach((each) => each.by === 'command' && each.transfers?.[0].stage === 'pending' && deny(each)),
+  ],
+  ['"reorged" of what was only waiting', statuses.statusesAreTrue, callWaitingReorged],
+  ['a payment that names no blocks', answers.commandsAreTrue, (r) => delete r.commands.find(({ json }) => json?.stage).json.as_of],
+  ['min_block from one replica alone', named.ownPaymentsAreSeen, (r) => r.statuses.forEach((each) => each.by !== 'api-1' && delete each.minBlock)],
   ["a stranger's transfer for a delivery's hash", statuses.deliveriesAreFound, (r) => (lookup(r).found[0].amount = '1')],
   ['a balance of later blocks, by the command', views.balancesAreTrue, (r) => goBack(r, given(r.balances, READERS['the command']), 'brindle', 150)],
   [
@@ -183,6 +207,7 @@ export const BLACKOUT = [
   ...byEach('no answer with no signer up', silence.answersAreGiven, (isIts) => askWhenCalm(isIts, refusal, hasNoSigner)),
   ['no balance with no signer up', silence.answersAreGiven, askWhenCalm(anyone, refusal, hasNoSigner, 'balances')],
   ['an answer that waits 4 s for the signers', silence.answersAreGiven, askWhenCalm(READERS['the command'], taking(4000), hasNoSigner)],
+  ['no answer for a final transfer, from a replica that is behind', silence.answersAreGiven, withholdFinal],
   ['no quote without a quorum', silence.noReadNeedsASigner, (r) => r.quotes.forEach((answer) => hasNoSigner(r, answer) && delete answer.json)],
 ]
 
@@ -209,7 +234,11 @@ export const PARTITIONS = [
 export const DECEIT = [
   ...byEach('no answer with no fault', silence.answersAreGiven, (isIts) => askWhenCalm(isIts, refusal)),
   ['an answer that takes 4 s', silence.answersAreGiven, askWhenCalm(isReplica, taking(4000), (_, { minBlock }) => !minBlock)],
-  ['audits that wait for a block, through current nodes', silence.answersAreGiven, (r) => r.audits.forEach((audit) => audit.through && (audit.at += 4000))],
+  [
+    'audits that wait for a block, through current nodes',
+    silence.answersAreGiven,
+    askWhenCalm(throughBadNodes, (asked) => ({ json: {}, at: asked + 4000 }), anyone, 'audits'),
+  ],
   ['commands that one liar silences', silence.answersAreGiven, (r) => r.balances.forEach((answer) => answer.through && delete answer.json)],
   ["the liar's balance", views.balancesAreTrue, (r) => (given(r.balances, throughBadNodes).json.brindle.tokens = '123456')],
   ["the liar's supply", views.verdictsAreTrue, (r) => (given(r.audits, throughBadNodes).json.supply = '1')],

@@ -4,7 +4,7 @@ import { STALE_MS } from './answers.mjs'
 import { branchesOf, isConfirmedPrefix, withBranches } from './branches.mjs'
 import { restartsBy } from './ledgers.mjs'
 import { briefly, hasGoodMajority, heightsIn, isReplica, maxHeadAge, questions, shownTo } from './readers.mjs'
-import { allStatuses, legsOf, placeOf } from './statuses.mjs'
+import { allStatuses, isFinal, legsOf, placeOf } from './statuses.mjs'
 
 /** A replica may take this long to index a block. */
 const INDEXING_MS = 2000
@@ -13,10 +13,13 @@ const ROUNDING_MS = 1000
 const STATUS_PAGE = ['health', 'reserves']
 
 /** A replica that is catching up gives its health, and says that it is behind. It has no block to name. */
-const answered = (h) => questions(h).filter(({ silent, behind, asOf }) => !silent && !(behind && !asOf))
+const answered = (h) => [
+  ...questions(h).filter(({ silent, behind, asOf }) => !silent && !(behind && !asOf)),
+  ...(h.move?.statuses ?? []).flatMap((status) => (status.transfers || status.unknown ? { about: 'status', ...status } : [])),
+]
 
 export function blocksAreNamed(h, broke) {
-  const answers = [...answered(h), ...(h.move?.statuses ?? []).filter(({ transfers, unknown }) => transfers || unknown)]
+  const answers = answered(h)
   for (const answer of answers) {
     const { asOf, ledgers = LEDGERS } = answer
     const at = branchesOf(h, answer, ledgers)
@@ -33,12 +36,6 @@ export function blocksAreNamed(h, broke) {
     if (Date.parse(asOf.time) !== Math.min(...ledgers.map((ledger) => at[ledger].stamp))) broke('its time is not that of the earlier block', briefly(answer))
   }
   return `${answers.length} answers`
-}
-
-/** The command does not print `final`. It means an end that has its confirmations, and is no debt. */
-function isFinal({ final, stage, source, destination, repair, refund }) {
-  const { have, need } = (stage === 'failed' ? source : (repair ?? destination))?.confirmations ?? {}
-  return final ?? (refund ? isFinal(refund) : stage !== 'owed' && have >= need)
 }
 
 /** A look-up of final transfers is given however old its blocks are. So is the status page, if it says that it is behind. */
@@ -103,7 +100,7 @@ export function ownPaymentsAreSeen(h, broke) {
     if (!h.blocksWith(payment.tx).some((block) => block.ledger === ledger && block.number <= height)) broke('its min_block is below its payment', payment)
   }
   const ways = new Set(answers.map(([{ by, via, about }]) => `${via ?? by} ${about}`))
-  if (ways.size < 3) broke('the command and both replicas were not all asked')
+  if (new Set(answers.map(([{ by }]) => by)).size < 3) broke('the command and both replicas were not all asked')
   return `${answers.length} answers in ${ways.size} ways, and ${h.ownPayments.length} payments by the command and the SDK`
 }
 

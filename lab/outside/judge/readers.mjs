@@ -33,7 +33,7 @@ export function questions(h) {
 }
 
 /** A question without its answer, which may be long. */
-export const briefly = ({ transfers, json, found, ...question }) => question
+export const briefly = ({ transfers, json, found, first, ...question }) => question
 
 /** The names of the nodes that a reader asks about a ledger. */
 export function nodesOf(h, { by, nodes = h.nodesOf?.[by] }, ledger) {

@@ -3,7 +3,9 @@
 import { LEDGERS, other } from '../play/wire.mjs'
 import { STALE_MS } from './answers.mjs'
 import { isConfirmedPrefix } from './branches.mjs'
+import { index } from './history.mjs'
 import { briefly, hasGoodMajority, heightsIn, isReplica, maxHeadAge, nodesOf, questions, shownTo } from './readers.mjs'
+import { isFinal } from './statuses.mjs'
 
 /** An answer takes no longer than this on a busy machine, whatever the block time, and beside a node or a signer that hangs. */
 const PATIENCE_MS = 3000
@@ -70,6 +72,12 @@ export function explainer(h) {
     return [...outages.map(andThen), ...(isReplica(question) ? catchingUp(h) : [])]
   }
   const wasTooOld = (question, moment) => LEDGERS.some((ledger) => moment - shown.stamp(question, ledger, moment) > maxHeadAge(question, ledger) - 1000)
+  // What a reader has called final, it must still give when its blocks are old.
+  const finals = index(
+    h.statuses.filter(({ transfers }) => transfers?.every((transfer) => isFinal(transfer) && transfer.stage !== 'failed')),
+    ({ by, through, nodes, tx }) => `${by} ${through} ${nodes} ${tx}`,
+  )
+  const knewItFinal = ({ by, through, nodes, tx, asked }) => finals(`${by} ${through} ${nodes} ${tx}`).some(({ at }) => at < asked)
   const lackedMinBlock = (question) =>
     heightsIn(question.minBlock).some(([ledger, height]) => {
       const had = (each) => shown.height(question, each, question.at - INDEXED_MS)
@@ -93,7 +101,10 @@ export function explainer(h) {
     if (known.get(key).some(({ from, to, only }) => from <= at && asked <= to && (!only || only(question)))) return true
     if (awaitsItsSource(question)) return true
     const moments = [at, ...Array.from({ length: 1 + STALE_MS / 1000 }, (_, i) => asked - 1000 * i)]
-    return Boolean(silent) && (moments.some((moment) => wasTooOld(question, moment)) || (at - asked > INDEXED_MS && lackedMinBlock(question)))
+    return (
+      Boolean(silent) &&
+      ((!knewItFinal(question) && moments.some((moment) => wasTooOld(question, moment))) || (at - asked > INDEXED_MS && lackedMinBlock(question)))
+    )
   }
 }
 

@@ -36,6 +36,20 @@ export function statusesAreTrue(h, broke) {
   return `${counts.join(', ')}; ${onLostBranches.size} of branches that were lost`
 }
 
+/** "None" is as true of a transaction that is in no block, so a reader could get by without these stages. */
+export function unsentAreTold(h, broke) {
+  const sayers = (stage) => new Set(h.statuses.filter(({ transfers }) => transfers?.[0].stage === stage).map(({ by }) => by))
+  for (const stage of ['pending', 'failed']) if (sayers(stage).size < 3) broke(`the command and both replicas did not all say "${stage}"`)
+  if (!sayers('reorged').size) broke('nobody said "reorged"')
+  return UNSENT.map((stage) => `${h.statuses.filter(({ transfers }) => transfers?.[0].stage === stage).length} ${stage}`).join(', ')
+}
+
+/** The command does not print `final`. It means an end that has its confirmations, and is no debt. */
+export function isFinal({ final, stage, source, destination, repair, refund }) {
+  const { have, need } = (stage === 'failed' ? source : (repair ?? destination))?.confirmations ?? {}
+  return final ?? (refund ? isFinal(refund) : stage !== 'owed' && have >= need)
+}
+
 /** Whether these are the transfers that were asked for: none is left out, and none is another's. */
 function untruthOfSelection(h, at, { id, tx, next, transfers = [] }) {
   const given = transfers.filter(({ stage }) => !UNSENT.includes(stage)).map((transfer) => transfer.id)
@@ -66,7 +80,7 @@ function untruthOfUnsent(h, at, transfer) {
   const blocks = h.blocksWith(source.hash)
   const block = blocks.find(at.has)
   if (stage === 'failed' ? !block || block.txs[source.hash] : block) return stage === 'failed' ? 'it had not failed' : 'it was in a block'
-  if (stage === 'reorged' && !blocks.length) return 'it had never been in a block'
+  if (stage === 'reorged' && blocks.every(({ survived }) => survived)) return 'no reorg had taken it from a block'
   // No two orders have the same amount, so a transaction that queued this one's is the payment of its reference.
   const amounts = transfer.amount ? [amountOf(transfer)] : (h.tx.get(source.hash)?.amounts ?? [])
   const payments = within(
@@ -168,13 +182,17 @@ export function pagesAreTrue(h, broke) {
   return `${judged.length} pages, ${empty} of them empty`
 }
 
-/** A forged entry is left out, so the hash of a thief's delivery is not judged. */
+/** Each transfer that is given must be true. Which ones a thief's delivery gives is not judged. */
 export function deliveriesAreFound(h, broke) {
   const amounts = (items) => [...new Set(items)].sort().join()
   const isTrue = ({ block, lane }, at) => isPrefix(h, block, at[other(block.ledger)], lane) && !block.isRetired
   const judged = withBranches(h, h.lookups).filter(([{ tx }, at]) =>
     h.consumedBy(tx).every((entry) => !at.has(entry.block) || !h.incident || isTrue(entry, at)),
   )
+  for (const [lookup, at] of withBranches(h, h.lookups)) {
+    const lie = lookup.first?.map((transfer) => untruthOf(h, at, transfer)).find(Boolean)
+    if (lie) broke(lie, lookup)
+  }
   for (const [lookup, at] of judged) {
     const delivered = within(at, h.consumedBy(lookup.tx)).filter((entry) => isTrue(entry, at))
     const found = (lookup.found ?? []).filter(({ stage }) => !UNSENT.includes(stage))

@@ -96,11 +96,13 @@ export class Network {
     return eventually(`a leader of ${ledger}`, () => Promise.any(this.validators(ledger).map(leads)))
   }
 
-  /** A coordinator is not ready while the bridge needs a repair, so its time counts from the end of any `recovery`. */
+  /** A coordinator or a halted signer is not ready while the bridge needs a repair, so its time counts from the end of any `recovery`. */
   async ready(member) {
     if (member.name.startsWith('coordinator')) await Promise.allSettled([this.recovery])
     const ask = async () => (member.rpc ? (await this.control(member, '/status')).ready : http(`${member.control}/readyz`))
-    return eventually(`${member.name} to be ready`, ask)
+    const afterAnyHalt = (error) => (/halted/.test(error.message) ? Promise.allSettled([this.recovery]).then(wait) : Promise.reject(error))
+    const wait = () => eventually(`${member.name} to be ready`, ask)
+    return wait().catch(afterAnyHalt)
   }
 
   async kill(member) {

@@ -30,6 +30,7 @@ async function lookUpByCommand(network, { id, hash, minBlock }, file) {
 
 /** Looks a transfer up by its `id` if it is given one, and otherwise by its `hash`. */
 export async function askStatus(network, record, tx, file) {
+  if (!tx) return
   const { transfers, noted } = await lookUpByCommand(network, tx, file)
   record.statuses.push({ ...noted, tx: tx.hash, id: tx.id, transfers })
 }
@@ -45,7 +46,7 @@ export async function askList(api, record, filter, minBlock) {
   record.searches.push({ ...noted, filter, transfers: plain(body?.transfers), next: body?.next })
 }
 
-/** Asks a replica, or else the command, about the transaction that made a delivery. */
+/** Asks a replica, or else the command, about the transaction that made a delivery. Only the `first` few transfers are kept whole. */
 export async function askDelivery(network, record, api, tx) {
   const byApi = async (cursor) => {
     const { body, noted } = await askReplica(api, `transactions/${tx}`, { limit: 100, cursor })
@@ -57,6 +58,7 @@ export async function askDelivery(network, record, api, tx) {
   record.lookups.push({
     ...noted,
     tx,
+    first: plain(transfers?.slice(0, PAGE)),
     found: transfers?.map(({ amount, stage, final, destination, refund }) => ({ amount, stage, final, destination, refund })),
   })
 }
