@@ -81,3 +81,20 @@ func TestASourceThatLagsCutsNoDeliveryShort(t *testing.T) {
 		t.Errorf("it is %+v: %v", got, err)
 	}
 }
+
+func TestARepairedForgeryHoldsNoTransfer(t *testing.T) {
+	t.Parallel()
+	w := audittest.NewDeep(t, [3]uint32{1, 1, 1}, sender)
+	w.Must(w.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Recipient: sender, Amount: 5, Detail: 1 << 39}))
+	forgery := lastTx(w.Brindle)
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	w.Repair()
+	w.Resume()
+	w.Relay()
+	if got := statusOf(t, w, protocol.Deposits, 1); got.Stage != transfer.Minted {
+		t.Fatalf("the deposit whose number was taken is %+v", got)
+	}
+	if got, err := dialed(t, w, served(t, w.Ashgrove)).Status(t.Context(), forgery); !errors.Is(err, ErrUnknown) {
+		t.Errorf("the forgery has %+v: %v", got, err)
+	}
+}

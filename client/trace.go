@@ -169,7 +169,9 @@ func (tr *tracer) traceDelivered(ctx context.Context, direction protocol.Directi
 	if err != nil {
 		return nil, err
 	}
-	s.delivered[run.Lane] = run
+	if run.Block > s.inbox.RepairedAt { // A repair may have had its numbers delivered again.
+		s.delivered[run.Lane] = run
+	}
 	sent := s.outbox.Outbox[run.Lane].Count
 	for number := run.First(); run.Has(number) && number <= sent; number++ {
 		entry, err := s.entry(ctx, run.Lane, number, 0)
