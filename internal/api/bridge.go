@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -45,11 +46,12 @@ func (s *server) quote(ctx context.Context, request *quoteRequest) (Quote, error
 	}
 	lane, forecast := limits.LaneOf(amount), s.forecast(request.Direction, tips)
 	capWait := forecast.queue.Wait(lane, amount)
+	delay := capWait + transfer.TagOverrun(forecast.conditions.tagLag)
 	q := Quote{
 		Lane: lane, Confirmations: source.Finality().Required(lane, tips[side].Number+1), Signatures: uint64(status.Destination.Threshold),
 		Paused: status.Source.Paused || status.Destination.Paused, Closed: source.InPhase() != bridge.Open, Successor: source.Successor,
 		Room: status.Room(lane), Ahead: status.InFlight(lane), CapWaitSeconds: int64(math.Ceil(capWait.Seconds())),
-		WouldExpire: request.Direction == protocol.Deposits && transfer.Outlasts(capWait+transfer.TagOverrun(forecast.conditions.tagLag), 0),
+		WouldExpire: request.Direction == protocol.Deposits && transfer.Outlasts(delay, time.Duration(request.Lifetime)*time.Second),
 		Minimum:     minimum, Maximum: limits.Max(), FeeWei: source.Fee(amount).String(), AsOf: s.asOf(tips),
 		Health: forecast.conditions.health(),
 	}

@@ -55,6 +55,9 @@ func TestStatusesAndQuotesFollowTheFinalityTag(t *testing.T) {
 	if q := fetch[Quote](r, quote); !q.WouldExpire || c.health().Reason != "finality" {
 		t.Errorf("the quote is %+v, and the health %+v", q, c.health())
 	}
+	if q := fetch[Quote](r, quote+"&lifetime=86400"); q.WouldExpire || !q.Fits {
+		t.Errorf("the quote for a day's lifetime is %+v", q)
+	}
 }
 
 func TestAnEndIsAnnouncedWhenTheTagMovesOnAnIdleChain(t *testing.T) {

@@ -101,7 +101,7 @@ type Quote struct {
 	Ahead            protocol.Amount `json:"ahead" doc:"What the lane already carries."`
 	Fits             bool            `json:"fits" doc:"The clients would send it, and the caps would not hold it back. It says nothing of the sender's balance."`
 	CapWaitSeconds   int64           `json:"cap_wait_s" doc:"How long the caps would hold it back, behind the transfers that are in flight now."`
-	WouldExpire      bool            `json:"would_expire" doc:"A deposit with the default lifetime of an hour would be refunded and not minted, because the queue would outlast its deadline."`
+	WouldExpire      bool            `json:"would_expire" doc:"The deposit would be refunded and not minted, because the queue or late finality would outlast its lifetime."`
 	Closed           bool            `json:"closed" doc:"The source takes no new transfers, because it is closed, retired or not open yet."`
 	Successor        common.Address  `json:"successor,omitzero" doc:"The contract that replaces a closed or retired source."`
 	RecipientRefused *bool           `json:"recipient_refused,omitempty" doc:"If a recipient was given: a deposit to it would be refunded, or a payout owed."`

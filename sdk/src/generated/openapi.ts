@@ -638,7 +638,7 @@ export interface components {
              * @description From sending to delivery. Absent if that cannot be foreseen, as when the direction is stalled.
              */
             wait_s?: number;
-            /** @description A deposit with the default lifetime of an hour would be refunded and not minted, because the queue would outlast its deadline. */
+            /** @description The deposit would be refunded and not minted, because the queue or late finality would outlast its lifetime. */
             would_expire: boolean;
         };
         Replacement: {
@@ -1175,6 +1175,8 @@ export interface operations {
                 /** @description In dollars. */
                 amount: string;
                 recipient?: Hex;
+                /** @description The seconds after which the deposit would be refunded. The default is an hour. */
+                lifetime?: number;
                 /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;
             };
