@@ -122,7 +122,7 @@ func textOf(answer any, err error) string {
 func openSDK(ctx context.Context, running *network.Network, a *asker) error {
 	a.name, a.kinds = "SDK", []string{"balance", "quote", "status", "list"}
 	node := exec.CommandContext(ctx, "node", "--import", "tsx", sdkScript, running.ManifestFile(),
-		running.WithRole(network.API)[0].URL(), a.URLs(protocol.Ashgrove, "http")[0], a.URLs(protocol.Brindle, "http")[0])
+		running.WithRole(network.API)[0].URL(), a.URLs(protocol.Ashgrove, "ws")[0], a.URLs(protocol.Brindle, "ws")[0])
 	node.Stderr = os.Stderr
 	questions, err := node.StdinPipe()
 	if err != nil {

@@ -2,11 +2,11 @@
 import { readFileSync } from 'node:fs'
 import { createInterface } from 'node:readline'
 import { answer, balance, createTrestle, getTransfers, quote } from '@trestle/sdk'
-import { type Hex, http } from 'viem'
+import { type Hex, webSocket } from 'viem'
 
 const [manifest = '', api, ashgrove, brindle] = process.argv.slice(2)
 const deployment = JSON.parse(readFileSync(manifest, 'utf8')).ledgers
-const trestle = createTrestle({ deployment, api, ashgrove: http(ashgrove), brindle: http(brindle) })
+const trestle = createTrestle({ deployment, api, ashgrove: webSocket(ashgrove), brindle: webSocket(brindle) })
 
 function ask(kind: string | undefined, subject: Hex): Promise<unknown> {
   if (kind === 'balance') return balance(trestle, { direction: 'deposits', address: subject })
