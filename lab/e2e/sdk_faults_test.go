@@ -114,6 +114,11 @@ func TestTheSDKAnswersAsOfABlock(t *testing.T) {
 	w.playScenes(readingScenes, []string{"halted ledger", "lagging node", "another chain's block", "late tag", "old payment"})
 }
 
+func TestTheSDKCopesWithALostRequestAndALaggingSponsor(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScenes(readingScenes, []string{"lost request", "lagging sponsor"})
+}
+
 func TestTheSDKSeesItsOwnPayment(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
 	w.playScenes(readingScenes, []string{"own payment at a lagging node", "own payment at the API", "replicas that cannot tell"})
@@ -122,6 +127,16 @@ func TestTheSDKSeesItsOwnPayment(t *testing.T) {
 func TestTheSDKRaisesOnlyTheFeesThatItShould(t *testing.T) {
 	w := start(t, network.Options{Shape: withAPI()})
 	w.playScenes(nonceScenes, []string{"refused for another reason", "one in flight", "tip below the minimum", "waiting its turn"})
+}
+
+func TestTheSDKSpendsNoMoreOnGasThanItMust(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScenes(nonceScenes, []string{"outgrown in line", "node that catches up", "refused in a crowd", "nonce taken meanwhile"})
+}
+
+func TestAPaymentThatTheNodeRefusesHoldsUpNoOtherOfTheSDKs(t *testing.T) {
+	w := start(t, network.Options{Shape: withAPI()})
+	w.playScene(t, nonceScenes, "refused for good")
 }
 
 func TestTheSDKGetsPastWhateverBlocksItsKey(t *testing.T) {
@@ -226,7 +241,7 @@ func TestTheWebAppSignsOnlyWhatIsMeant(t *testing.T) {
 }
 
 func TestTheWebAppSettlesItsOpenPayments(t *testing.T) {
-	playInBrowser(t, formScenes, "reload after sending", "wallet that fails", "lost payments")
+	playInBrowser(t, formScenes, "reload after sending", "unseen through a reorg", "wallet that fails", "lost payments")
 }
 
 func TestTheWebAppSaysWhatItsBlocksShow(t *testing.T) {

@@ -28,12 +28,12 @@ export class UnconfirmedError extends TrestleError {
   }
 }
 
-/** The order is unpaid, and its sender must sign it again. */
+/** The order is unpaid, and its sender must sign it again, unless the node lags behind the sender's. */
 export class StaleAuthorizationError extends RefusedError {
   override name = 'StaleAuthorizationError'
 
   constructor() {
-    super('The sender has sent a batch since it signed, so it must authorize the order again.')
+    super('The sender has sent a batch since it signed, or the node lacks one from before. Have it authorize the order again.')
   }
 }
 

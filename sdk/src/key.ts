@@ -8,6 +8,11 @@ import { type Attempts, type Job, type NonceOwner, patienceBlocks, type Step } f
 
 /** A transaction of another run or program that holds the key's first free nonce for this many blocks is replaced. */
 const blockedAfter = 5n
+/**
+ * A job keeps its nonce through this many refusals that no higher fee cures. A job that moved down to it would leave a copy of its
+ * own transaction behind, which costs gas. After that it lets go, since the node may never take this one.
+ */
+const maxRefusals = 3
 /** Bounds what a sender can make its sponsor spend, by accepting its signature only in simulations. */
 const maxSponsoredFailures = 3
 /** Bounds that whatever the node says, since a revert whose receipt it denies looks like a lost nonce. */
@@ -29,6 +34,7 @@ export class KeyNonces implements NonceOwner {
   /** The last transaction with that nonce that the node took. */
   #offer?: { signed: Hex; price: Price; block: bigint }
   #bid = new Bid()
+  #refusals = 0
   /** The first nonce that no block has used, and the block at which this job first saw it. */
   #front = { nonce: -1, since: 0n }
   readonly #hashesByNonce = new Map<number, Set<Hash>>()
@@ -43,12 +49,13 @@ export class KeyNonces implements NonceOwner {
 
   async isDue(_: Step, head: Head): Promise<boolean> {
     const [front, pending] = await Promise.all([this.#count({ blockHash: head.hash }), this.#count({ blockTag: 'pending' })])
-    if (this.#front.nonce !== front) this.#front = { nonce: front, since: head.number }
+    // A node that is catching up shows old blocks, which have passed nothing over.
+    if (this.#front.nonce !== front || head.behind) this.#front = { nonce: front, since: head.number }
     const waited = head.number - this.#front.since
 
     if (this.#nonce !== undefined && this.#nonce < front) this.#moveTo(undefined)
     const isGap = this.#nonce !== undefined && front <= pending && pending < this.#nonce
-    if (waited >= blockedAfter && !this.#inUse.has(front)) this.#moveTo(front)
+    if (pending > front && this.#isBlocking(front, head) && !this.#inUse.has(front)) this.#moveTo(front)
     else if (isGap && !this.#inUse.has(pending)) this.#moveTo(pending)
 
     const offer = this.#offer
@@ -73,7 +80,6 @@ export class KeyNonces implements NonceOwner {
     ])
     if (coin < value + gas * price.fees.maxFeePerGas) refuse(head, `${address} has too little coin on ${name} to pay for gas.`)
 
-    const isNew = this.#nonce === undefined
     const nonce = this.#nonce ?? this.#takeUnused(Math.max(pending, this.#front.nonce))
     if (this.#isSponsored && !this.#hashesByNonce.has(nonce) && this.#hashesByNonce.size >= maxSponsoredNonces) {
       throw new UnconfirmedError(`${address} may have paid for ${maxSponsoredNonces} transactions, so check its node first.`)
@@ -90,9 +96,10 @@ export class KeyNonces implements NonceOwner {
       this.#offer = { signed, price, block: head.number }
     } catch (error) {
       if (isOverFeeCap(error)) this.#bid.cut()
-      // Another process may just have taken a new nonce, and the next one is free.
-      else if (isNonceTaken(error) ? !isNew : isUnderpriced(error)) this.#bid.outbid(price)
-      if (isNew) this.release()
+      // Another process may just have taken the nonce, and a later one is free.
+      if (isNonceTaken(error) && !this.#offer && !this.#isBlocking(nonce, head)) this.release()
+      else if (isNonceTaken(error) || isUnderpriced(error)) this.#bid.outbid(price)
+      else if (!this.#offer && ++this.#refusals > maxRefusals) this.release()
       throw error
     }
   }
@@ -103,9 +110,14 @@ export class KeyNonces implements NonceOwner {
     this.#offer = undefined
   }
 
+  #isBlocking(nonce: number, head: Head): boolean {
+    return nonce === this.#front.nonce && head.number >= this.#front.since + blockedAfter
+  }
+
   #moveTo(nonce: number | undefined): void {
     this.release()
     this.#bid = new Bid()
+    this.#refusals = 0
     if (nonce !== undefined) this.#takeUnused(nonce)
   }
 

@@ -1,6 +1,6 @@
 // Scenes about nonces and fees, for which sdk_faults_test.go prepares a network.
 import assert from 'node:assert/strict'
-import { createTrestle, deposit, type Order, send, sendBatch, type Trestle, UnconfirmedError } from '@trestle/sdk'
+import { createTrestle, deposit, type Order, refOf, send, sendBatch, type Trestle, UnconfirmedError } from '@trestle/sdk'
 import {
   type Hex,
   keccak256,
@@ -140,6 +140,90 @@ await play({
       Promise.all(ordersOf('in line', 2).map((each) => sendBy(client, each))),
     )
     assert.deepEqual([...new Set(pool.offers.filter((offer) => offer.nonce > nonce).map(({ tip }) => tip))], [suggested])
+  },
+
+  // The base fee rises tenfold, above what three payments offer. Those that wait their turn follow it too, each once.
+  async 'outgrown in line'() {
+    const pool = new Mempool()
+    pool.refusal = () => {
+      if (pool.offers.length === 3) pool.baseFee = parseGwei('10')
+      return undefined
+    }
+    const isIncluded = () => pool.held.size === 3 && [...pool.held.values()].every(({ cap }) => cap >= parseGwei('10'))
+    const client = through((call, forward) =>
+      pool.between(call, async (inner) => (inner.method === 'eth_sendRawTransaction' && !isIncluded() ? 0 : forward(inner))),
+    )
+    await expectCost({ dollars: 3, transactions: 3 }, () =>
+      Promise.all(ordersOf('outgrown', 3).map((each) => sendBy(client, each))),
+    )
+    const last = Math.max(...pool.held.keys())
+    assert.deepEqual(
+      [...new Set(pool.offers.filter(({ nonce }) => nonce === last).map(({ cap }) => cap))],
+      [parseGwei('3.001'), parseGwei('21.001')],
+    )
+  },
+
+  // The node is working through blocks of an hour ago, which cannot have passed a transaction over.
+  async 'node that catches up'() {
+    const pool = new Mempool()
+    const caughtUpAt = (await node('ashgrove').getBlockNumber()) + 15n
+    let isBehind = true
+    const client = through(async (call, forward) => {
+      const result = await pool.between(call, async (inner) =>
+        inner.method === 'eth_sendRawTransaction' && isBehind ? 0 : forward(inner),
+      )
+      if (call.method !== 'eth_getBlockByNumber') return result
+      const block = Object(result)
+      isBehind = BigInt(block.number) < caughtUpAt
+      return isBehind ? { ...block, timestamp: toHex(Number(block.timestamp) - 3600) } : block
+    })
+    await expectCost({ dollars: 2, transactions: 1 }, () => sendBy(client, orderOf('through old blocks')))
+    assert.ok(highestTip(pool) < 2n * suggested, `it offered a tip of ${highestTip(pool)}`)
+  },
+
+  // The node turns the first of five away once. None of the others may take its nonce, and leave a copy of itself to revert.
+  async 'refused in a crowd'() {
+    const pool = new Mempool()
+    pool.refusal = ({ nonce }, next) =>
+      nonce === next && pool.offers.filter((offer) => offer.nonce === nonce).length === 1 && !pool.held.has(nonce - 1)
+        ? 'rate limit exceeded'
+        : undefined
+    const client = through(pool.between)
+    await expectCost({ dollars: 5, transactions: 5 }, () =>
+      Promise.all(ordersOf('turned away', 5).map((each) => sendBy(client, each))),
+    )
+  },
+
+  // The node will never take one payment, which has been trying for a while. That must hold up no other.
+  async 'refused for good'() {
+    const [pool, stop] = [new Mempool(), new AbortController()]
+    const ref = refOf('unwelcome').slice(2)
+    pool.refusal = ({ signed }) => (signed.includes(ref) ? 'transaction rejected by policy' : undefined)
+    const client = through(pool.between)
+    await expectCost({ dollars: 2 }, async () => {
+      const unwelcome = assert.rejects(send(client, { account, order: orderOf('unwelcome'), signal: stop.signal }), /by policy/)
+      await until(() => pool.offers.length >= 8)
+      await send(client, { account, order: orderOf('welcome'), signal: AbortSignal.timeout(40_000) }).finally(() => stop.abort())
+      await unwelcome
+    })
+  },
+
+  // The node turns a payment away once, and another program takes its nonce before the next try.
+  async 'nonce taken meanwhile'() {
+    const [pool, nonce] = [new Mempool(), await nextNonce()]
+    const fees = { maxFeePerGas: parseGwei('3'), maxPriorityFeePerGas: parseGwei('1') }
+    const theirs = await new Mempool().add({ nonce, to, gas: 21_000n, ...fees })
+    pool.refusal = () => {
+      if (pool.offers.length > 1) return undefined
+      pool.held.set(nonce, theirs)
+      return 'rate limit exceeded'
+    }
+    const isIncluded = () => pool.held.size === 2
+    const client = through((call, forward) =>
+      pool.between(call, async (inner) => (inner.method === 'eth_sendRawTransaction' && !isIncluded() ? 0 : forward(inner))),
+    )
+    await expectCost({ dollars: 2, transactions: 2 }, () => sendBy(client, orderOf('after a newcomer')))
+    assert.equal((await node('ashgrove').getTransactionReceipt({ hash: keccak256(theirs.signed) })).status, 'success')
   },
 
   // A run is killed with its payment in the mempool, and the base fee rises fiftyfold. The retry knows nothing of that run.

@@ -12,6 +12,8 @@ import {
   pay,
   quote,
   send,
+  sendBatch,
+  submit,
   UnconfirmedError,
   wait,
 } from '@trestle/sdk'
@@ -30,7 +32,7 @@ import {
 import { privateKeyToAccount } from 'viem/accounts'
 import { vaultAbi } from '../src/generated/abi.ts'
 import { account, type Between, config, from, mined, through, to, trestle } from './client.ts'
-import { control, deployment, node, passBlocks, play, until } from './network.ts'
+import { control, deployment, node, passBlocks, play, until, wallet } from './network.ts'
 
 const dollar = { address: deployment.ashgrove.token as Address, abi: erc20Abi }
 const asksForHead = ({ method, params }: Parameters<Between>[0]) => method === 'eth_getBlockByNumber' && params?.[0] === 'latest'
@@ -70,14 +72,16 @@ await play({
     await control('/halt', true)
     try {
       const methods: string[] = []
+      let [open, roundTrips] = [0, 0]
       const counted = through((call, forward) => {
         methods.push(call.method)
-        return forward(call)
+        if (open++ === 0) roundTrips++
+        return forward(call).finally(() => open--)
       })
       const alone = { ...counted, api: createTrestle({ deployment }).api }
       const { amount, asOf } = await balance(alone, { direction: 'deposits', address: from })
       assert.equal(amount, await heldAt(asOf, from))
-      assert.deepEqual(methods, ['eth_getBlockByNumber', 'eth_chainId', 'eth_call'])
+      assert.deepEqual([methods, roundTrips], [['eth_getBlockByNumber', 'eth_chainId', 'eth_call'], 2])
       const order = deposit({ to, amount: '0.5', reference: 'too little' })
       await assert.rejects(send(alone, { account, order }), { name: 'RefusedError', asOf })
 
@@ -124,6 +128,30 @@ await play({
     await assert.rejects(balance(switching, { direction: 'deposits', address: from }), /not found/)
     const order = deposit({ to, amount: '3', reference: 'there and back' })
     await assert.rejects(authorize(switching, { account, order }), /not found/)
+  },
+
+  // A wallet has no timeout, and never answers one request for a block.
+  async 'lost request'() {
+    let heads = 0
+    const lossy = through((call, forward) => (asksForHead(call) && ++heads === 1 ? new Promise(() => {}) : forward(call)))
+    let answers = 0
+    const giveUpAt = Date.now() + 30_000
+    await until(() => {
+      assert.ok(Date.now() < giveUpAt, 'every later read waits for the lost one')
+      balance(lossy, { direction: 'deposits', address: from }).then(() => answers++)
+      return answers > 0
+    })
+  },
+
+  // The sponsor's node lacks a batch that came before the signature.
+  async 'lagging sponsor'() {
+    const before = await node('ashgrove').getBlockNumber()
+    const { minBlock } = await sendBatch(trestle, { account, orders: [deposit({ to, amount: '2', reference: 'a batch' })] })
+    const authorization = await authorize(trestle, { account, order: deposit({ to, amount: '2', reference: 'signed after it' }) })
+    const [lagging, submitted] = [stoppedAt(() => before), { account: wallet(3), authorization }]
+    await assert.rejects(submit(lagging, submitted), { name: 'StaleAuthorizationError', message: /or the node lacks one/ })
+    await assert.rejects(submit(lagging, { ...submitted, minBlock }), { name: 'CannotTellError' })
+    assert.equal((await submit(trestle, submitted)).repeat, false)
   },
 
   async 'late tag'() {

@@ -45,6 +45,8 @@ export async function settle(site: Site, attempt: Attempt): Promise<Outcome> {
   }
   const time = Date.parse(asOf[`${source}_time`]) / 1000
   const hasLapsed = attempts.every(({ validBefore = Infinity }) => time > validBefore + reorgMargin)
-  updatePayment(attempt, { hasLapsed, isUnseen: false })
+  // A visitor who never saw the transaction is told anew when it comes back, as it may after a reorg.
+  const lost = attempts.some(({ isUnseen }) => isUnseen) ? { tx: undefined, isUnseen: false } : {}
+  updatePayment(attempt, { hasLapsed, ...lost })
   return { kind: hasLapsed ? 'lapsed' : 'unpaid', asOf }
 }

@@ -3,7 +3,7 @@ import assert from 'node:assert/strict'
 import { deposit } from '@trestle/sdk'
 import type { Page, Route } from 'playwright-core'
 import { deployment, play, spending, until } from '../../sdk/test/network.ts'
-import { browser, connect, friend, openTab, see, send, sent, sentOr, visitor } from './browser.ts'
+import { browser, connect, friend, openTab, see, send, sendAndLoseTheReply, sent, sentOr, visitor } from './browser.ts'
 
 /** Opens the form, and returns it with the list of all that the wallet is asked to sign or send. */
 async function openForm() {
@@ -107,6 +107,28 @@ await play({
     await again.getByRole('link', { name: 'Send', exact: true }).click()
     await see(again, 'You have $')
     assert.deepEqual([await again.getByText('Your payment of').count(), await spent()], [0, 7])
+  },
+
+  // As above, but a reorg takes the payment out for a while before the visitor has looked at it.
+  async 'unseen through a reorg'() {
+    const { page } = await openForm()
+    let state: 'unconfirmed' | 'out' | 'back' = 'unconfirmed'
+    await page.route('**/v1/transfers?sender=*', async (route) => {
+      const json = await (await route.fetch()).json()
+      if (state === 'out') json.transfers = []
+      if (state === 'unconfirmed') for (const transfer of json.transfers) transfer.final = false
+      await route.fulfill({ json })
+    })
+    await sendAndLoseTheReply(page)
+    await page.reload()
+    await see(page, 'Your payment of $7.00')
+    state = 'out'
+    await see(page, 'Not paid up to')
+    assert.equal(await page.getByText('Your payment of').count(), 0)
+    state = 'back'
+    await openPayments(page).waitFor({ state: 'detached' })
+    assert.equal(await page.getByText('Your payment of $7.00').count(), 1, 'the visitor last saw "Not paid"')
+    await page.unrouteAll({ behavior: 'ignoreErrors' })
   },
 
   async 'wallet that fails'() {
