@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -34,9 +33,7 @@ func TestPayoutServicePaysEachReferenceOnce(t *testing.T) {
 	s := networktest.Quick()
 	deep := []uint64{8, 8, 8} // so that the reorg comes before finality
 	s.Ashgrove.Confirmations, s.Brindle.Confirmations = deep, deep
-	shape := withAPI()
-	shape.APIHeadAge = time.Hour // The third life starts, and is followed, while the source is halted.
-	w := start(t, network.Options{Scenario: s, Shape: shape})
+	w := start(t, network.Options{Scenario: s, Shape: withPatientAPI()})
 	self, customer := w.alice.Address(), w.bob.Address()
 
 	deposits := w.newPayoutService(protocol.Deposits, self, 100)

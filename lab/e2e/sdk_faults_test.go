@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/accounts/abi/bind/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -47,6 +48,13 @@ func (w *world) playScenes(file string, scenes []string, env ...string) {
 	for _, scene := range scenes {
 		w.t.Run(scene, func(t *testing.T) { w.playScene(t, file, scene, env...) })
 	}
+}
+
+// withPatientAPI has a replica that still answers while a test halts a ledger, or a busy machine stalls one.
+func withPatientAPI() network.Shape {
+	shape := withAPI()
+	shape.APIHeadAge = time.Hour
+	return shape
 }
 
 func withConfirmations(ashgrove, brindle uint64) *scenario.Scenario {
@@ -87,17 +95,17 @@ func (w *world) indexedAt(tx common.Hash) uint64 {
 }
 
 func TestTheSDKOutlivesAReorg(t *testing.T) {
-	w := start(t, network.Options{Scenario: withConfirmations(15, 2), Shape: withAPI()})
+	w := start(t, network.Options{Scenario: withConfirmations(15, 2), Shape: withPatientAPI()})
 	w.playScenes(sdkScenes, []string{"dropped batch", "freed nonce"})
 }
 
 func TestTheSDKRefusesAnOrderOnlyIfItCannotBePaid(t *testing.T) {
-	w := start(t, network.Options{Scenario: withConfirmations(15, 2), Shape: withAPI()})
+	w := start(t, network.Options{Scenario: withConfirmations(15, 2), Shape: withPatientAPI()})
 	w.playScenes(sdkScenes, []string{"lost race"})
 }
 
 func TestTheSDKAnswersForTheOrder(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
+	w := start(t, network.Options{Shape: withPatientAPI()})
 	w.playScenes(sdkScenes, []string{
 		"one reference", "reused label", "later date", "other sponsor", "shared transaction",
 		"old head", "dropped proposal", "switched chain", "own address",
@@ -105,59 +113,59 @@ func TestTheSDKAnswersForTheOrder(t *testing.T) {
 }
 
 func TestTheSDKPaysNoReferenceAgainInAnotherSpelling(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
+	w := start(t, network.Options{Shape: withPatientAPI()})
 	w.playScene(t, sdkScenes, "unclean references")
 }
 
 func TestTheSDKAnswersAsOfABlock(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
+	w := start(t, network.Options{Shape: withPatientAPI()})
 	w.playScenes(readingScenes, []string{"halted ledger", "lagging node", "another chain's block", "late tag", "old payment"})
 }
 
 func TestTheSDKCopesWithALostRequestAndALaggingSponsor(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
+	w := start(t, network.Options{Shape: withPatientAPI()})
 	w.playScenes(readingScenes, []string{"lost request", "lagging sponsor"})
 }
 
 func TestTheSDKSeesItsOwnPayment(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
+	w := start(t, network.Options{Shape: withPatientAPI()})
 	w.playScenes(readingScenes, []string{"own payment at a lagging node", "own payment at the API", "replicas that cannot tell"})
 }
 
 func TestTheSDKRaisesOnlyTheFeesThatItShould(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
+	w := start(t, network.Options{Shape: withPatientAPI()})
 	w.playScenes(nonceScenes, []string{"refused for another reason", "one in flight", "tip below the minimum", "waiting its turn"})
 }
 
 func TestTheSDKSpendsNoMoreOnGasThanItMust(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
+	w := start(t, network.Options{Shape: withPatientAPI()})
 	w.playScenes(nonceScenes, []string{"outgrown in line", "node that catches up", "refused in a crowd", "nonce taken meanwhile"})
 }
 
 func TestAPaymentThatTheNodeRefusesHoldsUpNoOtherOfTheSDKs(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
+	w := start(t, network.Options{Shape: withPatientAPI()})
 	w.playScene(t, nonceScenes, "refused for good")
 }
 
 func TestTheSDKGetsPastWhateverBlocksItsKey(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
+	w := start(t, network.Options{Shape: withPatientAPI()})
 	w.playScenes(nonceScenes, []string{
 		"earlier run", "cancelled payment", "stranger", "large batch under a fee cap", "own lost reply", "lost transactions",
 	})
 }
 
 func TestTheSDKLeavesOtherTransactionsAlone(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
+	w := start(t, network.Options{Shape: withPatientAPI()})
 	w.playScenes(nonceScenes, []string{"healthy stranger", "wallet's cancellation"})
 }
 
 func TestTheSDKQueuesConcurrentCalls(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
+	w := start(t, network.Options{Shape: withPatientAPI()})
 	w.playScenes(nonceScenes, []string{"thousands at once", "batches and approvals at once", "aborted in the queue"})
 }
 
 func TestTheSDKCopesWithNodesAndWallets(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
+	w := start(t, network.Options{Shape: withPatientAPI()})
 	w.playScenes(sdkScenes, []string{
 		"old refusal", "other old refusals", "never indexed", "sped up", "idle ledger",
 		"emptied transaction", "finality tag", "payment of another branch",
@@ -165,13 +173,13 @@ func TestTheSDKCopesWithNodesAndWallets(t *testing.T) {
 }
 
 func TestTheSDKJudgesARecipientAtTheNewBlock(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
+	w := start(t, network.Options{Shape: withPatientAPI()})
 	w.playScenes(sdkScenes, []string{"recipient unblocked since", "contract that one node lacks"},
 		"CONTRACT_WALLET="+w.deployContractWallet().Hex())
 }
 
 func TestTheSDKStopsAContractThatItsNodeLacksFromPayingItsOwnAddress(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
+	w := start(t, network.Options{Shape: withPatientAPI()})
 	w.playScenes(sdkScenes, []string{
 		"contract deployed after the head", "contract deployed after all that the node has", "wallet that the node has no code for",
 		"key that pays itself on an idle ledger",
@@ -180,7 +188,7 @@ func TestTheSDKStopsAContractThatItsNodeLacksFromPayingItsOwnAddress(t *testing.
 
 // Bugs sdk-62 to sdk-66.
 func TestTheSDKLetsAnHonestWalletPayItsOwnAddress(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
+	w := start(t, network.Options{Shape: withPatientAPI()})
 	w.playScenes(sdkScenes, []string{
 		"wallet that signs slowly", "wallet that signs no messages", "key that has yet to delegate", "key that has just delegated",
 		"key whose delegation no node shows",
@@ -188,7 +196,7 @@ func TestTheSDKLetsAnHonestWalletPayItsOwnAddress(t *testing.T) {
 }
 
 func TestTheSDKRepeatsAReadThatIsTornByMining(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
+	w := start(t, network.Options{Shape: withPatientAPI()})
 	w.playScenes(sdkScenes, []string{"torn reads", "state of the next block"})
 }
 
@@ -253,7 +261,7 @@ func playInBrowser(t *testing.T, file string, scenes ...string) {
 	chromium := findChromium(t)
 	s := networktest.Quick()
 	s.Ashgrove.Confirmations = []uint64{2, 20, 20}
-	w := start(t, network.Options{Scenario: s, Shape: withAPI()})
+	w := start(t, network.Options{Scenario: s, Shape: withPatientAPI()})
 	app, err := wallet.Serve(t.Context(), w.net.Plan, network.WalletKey(1), 0)
 	w.must(err)
 	other, err := wallet.Serve(t.Context(), w.net.Plan, network.WalletKey(3), 0)

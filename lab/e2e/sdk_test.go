@@ -19,7 +19,7 @@ import (
 func TestSDKActions(t *testing.T) {
 	s := networktest.Quick()
 	s.Caps.DailyMint = 312_500
-	w := start(t, network.Options{Scenario: s, Shape: withAPI(), Wallets: 6})
+	w := start(t, network.Options{Scenario: s, Shape: withPatientAPI(), Wallets: 6})
 	w.send(w.alice, client.Deposit(common.Address{1}, 100_000*dollar, "leaves no room for the largest transfer"))
 	// A reference that looks like hex is still text, in both languages.
 	paid := w.send(w.alice, client.Deposit(w.alice.Address(), 7_250_000, "0x1234"))
@@ -29,7 +29,7 @@ func TestSDKActions(t *testing.T) {
 }
 
 func TestTheManualsFirstExampleWorks(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
+	w := start(t, network.Options{Shape: withPatientAPI()})
 	const example = "sdk/examples/first-payment.ts"
 	code, err := os.ReadFile(filepath.Join(networktest.Root(t), example))
 	w.must(err)
@@ -45,7 +45,7 @@ func TestInABrowser(t *testing.T) {
 	chromium := findChromium(t)
 	s := networktest.Quick()
 	s.Ashgrove.Confirmations = []uint64{2, 15, 15} // so that the one large deposit can be seen confirming
-	w := start(t, network.Options{Scenario: s, Shape: withAPI(), Labels: [2]protocol.Labels{
+	w := start(t, network.Options{Scenario: s, Shape: withPatientAPI(), Labels: [2]protocol.Labels{
 		{Name: "Ethereum", TokenSymbol: "USDC", Explorer: "https://one.example"},
 		{Name: "Base", TokenSymbol: "tUSD", Explorer: "https://two.example/"},
 	}})
