@@ -1,0 +1,59 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.30;
+
+import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
+import {ICustodian} from "./interfaces/ICustodian.sol";
+import {IEndpoint} from "./interfaces/IEndpoint.sol";
+import {IEscrow} from "./interfaces/IEscrow.sol";
+import {IGovernance} from "./interfaces/IGovernance.sol";
+import {IInbox} from "./interfaces/IInbox.sol";
+import {IMint} from "./interfaces/IMint.sol";
+import {IReader} from "./interfaces/IReader.sol";
+import {LANES} from "./interfaces/Types.sol";
+
+contract Reader is IReader {
+    function statusAndBooks(IEndpoint end) external view returns (Status memory state, Books memory books) {
+        state = status(end);
+        ICustodian custodian = end.custodian();
+        (books.held, books.booked) = (custodian.held(), custodian.booked());
+        books.cures = state.epoch + custodian.corrections();
+        if (end.inbox().takesDeposits()) {
+            books.mintRoom = IMint(address(custodian)).mintRoom();
+        } else {
+            (books.owed, books.ratio) = (IEscrow(address(custodian)).totalOwed(), IEscrow(address(custodian)).ratio());
+        }
+    }
+
+    function voidWords(IInbox inbox, uint8 lane, uint64 chunk, uint64 count)
+        external
+        view
+        returns (uint256[] memory words)
+    {
+        words = new uint256[](count);
+        for (uint64 i; i < count; i++) {
+            words[i] = inbox.voids(lane, chunk + i);
+        }
+    }
+
+    function status(IEndpoint end) public view returns (Status memory state) {
+        (IGovernance governance, IInbox inbox) = (end.governance(), end.inbox());
+        state.contracts = Contracts({
+            governance: address(governance),
+            references: address(end.references()),
+            inbox: address(inbox),
+            custodian: address(end.custodian()),
+            slot: address(end.slot()),
+            inService: inbox.endpoint()
+        });
+        (state.phase, state.successor, state.closings) = (end.phase(), end.successor(), end.closings());
+        (state.paused, state.windingDown, state.lastPause) = (end.paused(), end.windingDown(), end.lastPause());
+        (state.epoch, state.repairedAt) = (inbox.epoch(), inbox.repairedAt());
+        (state.threshold, state.signers) = (governance.threshold(), governance.signers());
+        (state.confirmations, state.finalityTag, state.terms) = (end.confirmations(), end.finalityTag(), end.terms());
+        (state.checkpointSize, state.allowance) = (inbox.checkpointSize(), inbox.allowance());
+        for (uint8 lane; lane < LANES; lane++) {
+            state.laneLimits[lane] = SafeCast.toUint48(end.laneLimit(lane));
+            (state.outbox[lane], state.cursors[lane]) = (end.outbox(lane), inbox.cursor(lane));
+        }
+    }
+}

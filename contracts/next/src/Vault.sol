@@ -1,0 +1,174 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.30;
+
+import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
+import {SafeERC20} from "@openzeppelin/contracts/token/ERC20/utils/SafeERC20.sol";
+import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
+import {Endpoint} from "./Endpoint.sol";
+import {IEscrow} from "./interfaces/IEscrow.sol";
+import {IVault} from "./interfaces/IVault.sol";
+import {Authorization, Batch, BURN, Config, DEPOSIT, FinalityTag, REFUND} from "./interfaces/Types.sol";
+import {Fold, HotLoops} from "./libraries/HotLoops.sol";
+import {TypedData} from "./libraries/TypedData.sol";
+import {RELEASE_SIZE, SEGMENT_SIZE, Wire} from "./libraries/Wire.sol";
+import {Words} from "./libraries/Words.sol";
+
+contract Vault is IVault, Endpoint {
+    using SafeERC20 for IERC20;
+    using Wire for uint256;
+    using Words for bytes;
+
+    bytes32 private constant DEPOSIT_TYPE = keccak256(
+        "Deposit(address owner,address recipient,uint256 amount,uint32 lifetime,bytes32 ref,uint256 validBefore,bytes32 batches)"
+    );
+    uint32 private constant DEFAULT_LIFETIME = 1 hours;
+    uint32 private constant MIN_LIFETIME = 15 minutes;
+    /// @dev Added to every lifetime if deposits wait for a tag, which is usually 10 to 40 minutes behind the head.
+    uint32 private constant TAG_ALLOWANCE = 2 hours;
+    /// @dev It bounds what a reader must fetch to understand one chunk.
+    uint256 private constant MAX_ROWS = 4096;
+
+    constructor(Config memory config) Endpoint(config) {
+        if (inbox.takesDeposits()) revert BadRoute();
+    }
+
+    function deposit(Deposit calldata order) external payable nonReentrant {
+        _depositOne(msg.sender, order, _useOwn(order.ref));
+        _pull(msg.sender, order.amount);
+    }
+
+    function depositMany(uint32 lifetime, Batch calldata batch) external payable nonReentrant {
+        _pull(msg.sender, _sendMany(_depositHeader(msg.sender, lifetime), batch));
+    }
+
+    function depositFor(Deposit calldata order, Authorization calldata authorization, bytes calldata tokenSignature)
+        external
+        payable
+        nonReentrant
+    {
+        (address owner, bytes32 digest) = (authorization.owner, depositDigest(order, authorization));
+        _depositOne(owner, order, references.authorize(msg.sender, authorization, order.ref, digest));
+        if (tokenSignature.length == 0) return _pull(owner, order.amount);
+
+        uint256 before = _locked();
+        _escrow().receiveFrom(owner, order.amount, authorization.validBefore, digest, tokenSignature);
+        _checkReceived(before, order.amount);
+    }
+
+    /// @dev SECURITY: the recipient is hashed and not its row, so no table can change what was signed.
+    function deliver(Attestation[] calldata attestations, Run[3] calldata runs, bytes calldata table)
+        external
+        nonReentrant
+    {
+        uint256 size = table.length;
+        if (size == 0 || size % 20 != 0 || size > MAX_ROWS * 20) revert MalformedTable(size);
+        uint256[] memory rows = new uint256[](size / 20);
+        for (uint256 i; i < rows.length; i++) {
+            rows[i] = Wire.payment(table.word(i * 20).recipient(), 0);
+        }
+        Admitted memory admitted = _admit(attestations, runs, rows);
+
+        bytes32 hash = keccak256(table);
+        emit Recipients(hash, table);
+        admitted.rows = _escrow().payRows(rows);
+        _settleAll(admitted, hash);
+    }
+
+    function payDebt(address creditor) external nonReentrant {
+        _checkRunning();
+        // SECURITY: debts can build up for days, so paying one must spend the caps, or forged ones would leave at once.
+        (uint256 daily, uint256 burst) = inbox.room(_laneOf(_escrow().owed(creditor)));
+        uint256 amount = _escrow().payDebt(creditor, Math.min(daily, burst));
+        inbox.spend(amount, amount);
+    }
+
+    function depositDigest(Deposit calldata order, Authorization calldata authorization) public view returns (bytes32) {
+        bytes memory fields =
+            abi.encode(DEPOSIT_TYPE, authorization.owner, order, authorization.validBefore, authorization.batches);
+        return TypedData.digest(address(this), fields);
+    }
+
+    function _itemSize() internal pure override returns (uint256) {
+        return RELEASE_SIZE;
+    }
+
+    function _payment(uint256 item, uint256[] memory rows) internal pure override returns (uint256) {
+        return item.resolve(rows);
+    }
+
+    function _accepts(uint8 kind) internal pure override returns (bool) {
+        return kind == BURN || kind == REFUND;
+    }
+
+    function _spendsDailyCap(bytes26) internal pure override returns (bool) {
+        return true;
+    }
+
+    function _charge(Fold memory fold, bytes calldata items, uint256 room, uint256[] memory rows)
+        internal
+        pure
+        override
+        returns (uint256 taken, uint256 left)
+    {
+        return HotLoops.foldReleases(fold, items, room, rows);
+    }
+
+    /// @dev Only the entries of refused rows are left to settle.
+    /// SECURITY: the token may have refused only the size of the sum. A submitter chooses which entries are combined,
+    /// so an entry becomes a debt only if it is refused by itself.
+    function _settle(Chunk memory chunk, uint256[] memory refused) internal override returns (uint256 uncredited) {
+        if (refused.length == 0) return 0;
+        unchecked {
+            (uint256 offset, uint256 left) = (0, 0);
+            for (uint64 i; offset < chunk.segments.length; i++) {
+                if (left == 0) {
+                    (, left) = chunk.segments.load(offset).split();
+                    offset += SEGMENT_SIZE;
+                }
+                uint256 payment = chunk.segments.load(offset).resolve(refused);
+                (offset, left) = (offset + RELEASE_SIZE, left - 1);
+                if (payment.due() == 0 || chunk.voided >> i & 1 == 1) continue;
+                if (!_payOrPark(chunk.lane, chunk.previous.count + 1 + i, payment)) uncredited |= uint256(1) << i;
+            }
+        }
+    }
+
+    function _payOrPark(uint8 lane, uint64 number, uint256 payment) private returns (bool) {
+        return _escrow().payOrPark(lane, number, payment.recipient(), uint96(payment.amount()));
+    }
+
+    function _depositOne(address owner, Deposit calldata order, uint64 usedBefore) private {
+        _sendOne(_depositHeader(owner, order.lifetime), owner, order.recipient, order.amount, order.ref, usedBefore);
+    }
+
+    function _depositHeader(address owner, uint32 lifetime) private view returns (bytes26) {
+        if (windingDown) revert WindingDown();
+        if (lifetime < MIN_LIFETIME) {
+            if (lifetime != 0) revert LifetimeTooShort(lifetime, MIN_LIFETIME);
+            lifetime = DEFAULT_LIFETIME;
+        }
+        uint256 extra = finalityTag == FinalityTag.None ? 0 : TAG_ALLOWANCE;
+        unchecked {
+            return Wire.header(DEPOSIT, owner, block.timestamp + lifetime + extra);
+        }
+    }
+
+    function _pull(address owner, uint256 amount) private {
+        uint256 before = _locked();
+        IERC20(token).safeTransferFrom(owner, address(custodian), amount);
+        _checkReceived(before, amount);
+    }
+
+    function _checkReceived(uint256 before, uint256 amount) private view {
+        uint256 received = Math.saturatingSub(_locked(), before);
+        if (received != amount) revert WrongAmountReceived(received, amount);
+    }
+
+    function _locked() private view returns (uint256) {
+        return IERC20(token).balanceOf(address(custodian));
+    }
+
+    function _escrow() private view returns (IEscrow) {
+        return IEscrow(address(custodian));
+    }
+}

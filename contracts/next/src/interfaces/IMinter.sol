@@ -1,0 +1,64 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.30;
+
+import {IEndpoint} from "./IEndpoint.sol";
+import {Authorization, Batch} from "./Types.sol";
+
+/// @notice Brindle's end, which mints backed tokens for deposits and burns them for releases, through an `IMint`.
+/// `IMint` says when a sender needs an allowance.
+interface IMinter is IEndpoint {
+    /// @param chainId Must be Ashgrove's, so that a burn meant for another ledger fails.
+    /// @param recipient Who is paid on Ashgrove.
+    /// @param ref The sender's idempotency key. See `IReferences`.
+    struct Burn {
+        uint256 amount;
+        uint256 chainId;
+        address recipient;
+        bytes32 ref;
+    }
+
+    /// @notice In a wind-down every deposit counts as expired.
+    enum SkipReason {
+        Refused,
+        Expired
+    }
+
+    /// @notice A deposit was consumed without being minted.
+    /// @param refund The number of its refund, in the same lane of this end's outbox.
+    event Skipped(uint8 indexed lane, uint64 indexed chunk, uint64 number, SkipReason reason, uint64 refund);
+
+    /// @notice One group of `payMany` was paid. The fields mean what they do in `Queued`.
+    event Paid(address indexed sender, bytes32 firstRef, uint64 usedBefore, bytes payments, bytes notes);
+
+    error WrongChain(uint256 given, uint256 expected);
+
+    /// @notice Burns the caller's tokens. A reference of zero means none.
+    function burn(Burn calldata order) external payable;
+
+    /// @notice Makes all of the burns, or none.
+    function burnMany(uint256 chainId, Batch calldata batch) external payable;
+
+    /// @notice Burns the owner's tokens, once for each reference. The caller pays the gas and the fee.
+    function burnFor(Burn calldata order, Authorization calldata authorization) external payable;
+
+    /// @notice `burnFor` for many owners, at a sixth of the gas. An order that `burnFor` would refuse, or that is in the
+    /// wrong lane, is passed over and stays unused. The caller gets back what it sent beyond the others' fees.
+    /// @param orders For each lane, 118 bytes an order: recipient (20), amount (5), `validBefore` (5), owner (20),
+    /// number (4), and the owner's ECDSA signature of `burnDigest` in the form of EIP-2098 (64). The signed `ref` is
+    /// that number in the owner's window, and `batches` is zero.
+    /// @return burned How many orders were carried out. `Queued` names them.
+    function burnSigned(bytes[3] calldata orders) external payable returns (uint256 burned);
+
+    /// @notice Pays on Brindle at once, from the caller's own tokens. Nothing is minted or queued, and there is no fee.
+    /// It shares the caller's references with its burns. It makes all of the payments or none, and refuses what a
+    /// mint would: a dead end, a refused recipient, a pause and a wind-down. A group may mix lanes.
+    function payMany(Batch calldata batch) external;
+
+    /// @notice Follows the rules of `IDelivery`. A deposit that has expired, or whose recipient is refused or a dead
+    /// end, is refunded by an entry in this end's outbox.
+    function deliver(Attestation[] calldata attestations, Run[3] calldata runs) external;
+
+    /// @notice The EIP-712 digest of `Burn(address owner,uint256 chainId,address recipient,uint256 amount,bytes32 ref,
+    /// uint256 validBefore,bytes32 batches)`. It does not depend on the authorization's signature.
+    function burnDigest(Burn calldata order, Authorization calldata authorization) external view returns (bytes32);
+}

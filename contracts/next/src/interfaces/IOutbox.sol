@@ -1,0 +1,81 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.30;
+
+import {IReferences} from "./IReferences.sol";
+import {FinalityTag, Tally, Terms} from "./Types.sol";
+
+/// @notice The append-only record of the transfers that leave this ledger. Amounts have 6 decimals.
+/// A reorg may renumber an entry, so identify it by its transaction until it is final.
+/// Every way of sending must be given the `feeFor` of each transfer.
+interface IOutbox {
+    /// @notice The confirmations that make an entry final. The entry's own block is the first.
+    /// Entries in blocks up to and including `changedAt` need `previous`, and later ones need `current`.
+    /// No entry is final before the entries ahead of it in its lane.
+    struct Confirmations {
+        uint32[3] current;
+        uint32[3] previous;
+        uint64 changedAt;
+    }
+
+    /// @notice Consecutive entries of one chunk were appended. Each is `header` followed by one of `payments`.
+    /// @param sender Whose money moves. It is zero for `IMinter.burnSigned`, and the skipped recipient for a refund.
+    /// @param previous The lane before these entries, the first of which has the number `previous.count + 1`.
+    /// A reader can therefore start at any log, without asking for old state.
+    /// @param firstRef Unless it is zero, payment `i` has the reference `firstRef + i`.
+    /// @param usedBefore The next block to search for an earlier reference of that series. See `IReferences.lookUp`.
+    /// @param notes Empty, or a text reference (32) for each payment. If `sender` is zero, each payment has instead
+    /// its owner (20), its number in the owner's window (4), and its own `usedBefore` (5).
+    event Queued(
+        uint8 indexed lane,
+        uint64 indexed chunk,
+        address indexed sender,
+        Tally previous,
+        bytes26 header,
+        bytes32 firstRef,
+        uint64 usedBefore,
+        bytes payments,
+        bytes notes
+    );
+    event TermsSet(Terms terms);
+    event ConfirmationsSet(uint32[3] confirmations);
+
+    /// @dev In a group, the range is that of the first payment's lane.
+    error AmountOutOfRange(uint256 amount, uint256 minimum, uint256 maximum);
+    error BadRecipient(address recipient);
+    error WrongFee(uint256 paid, uint256 due);
+    error NoTransfers();
+    error MalformedBatch();
+    error BadRoute();
+    error BadFeeRecipient();
+    error BadConfirmations();
+    error ConfirmationsChangedRecently(uint64 changedAt);
+
+    /// @notice Timelocked. Transfers that are already queued are not affected.
+    function setTerms(Terms calldata newTerms) external;
+
+    /// @notice Timelocked. The new confirmations apply to the entries of later blocks. A second change is refused
+    /// until every entry from before the first is final under both rules, so that the state holds the rule for any entry.
+    function setConfirmations(uint32[3] calldata newConfirmations) external;
+
+    /// @notice Sends the fees collected so far to the fee recipient. Anyone may call it.
+    function sweepFees() external;
+
+    /// @notice The native token, in wei, that a transfer of `amount` must be sent with.
+    function feeFor(uint256 amount) external view returns (uint256);
+
+    /// @notice Nobody could spend from a dead end, so nothing is sent to one. They are the zero address and, on both
+    /// ledgers, the token, the custodian, the end, and every end before it.
+    function isDeadEnd(address account) external view returns (bool);
+
+    function outbox(uint8 lane) external view returns (Tally memory);
+    function terms() external view returns (Terms memory);
+    function confirmations() external view returns (Confirmations memory);
+
+    /// @dev A contract cannot see the tag. It holds the choice so that all signers and monitors apply the same one.
+    function finalityTag() external view returns (FinalityTag);
+    function references() external view returns (IReferences);
+    function token() external view returns (address);
+    function remoteChainId() external view returns (uint256);
+    function remote() external view returns (address);
+    function remoteToken() external view returns (address);
+}

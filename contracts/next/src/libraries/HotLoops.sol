@@ -1,0 +1,111 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.30;
+
+import {PAYMENT_SIZE, RELEASE_SIZE} from "./Wire.sol";
+
+/// @dev A lane's running hash, the header of the next entries, and the amounts that they may have.
+struct Fold {
+    bytes32 hash;
+    bytes26 header;
+    uint256 least;
+    uint256 most;
+}
+
+/// @notice The work that is done for every entry. `test/HotLoops.t.sol` has each function in plain Solidity.
+/// @dev Each loop is a Yul function with a `leave`, which the compiler does not inline. Inlined among its caller's
+/// variables, a loop spends over 100 gas an entry on moving them about.
+library HotLoops {
+    /// @dev Extends a running hash by one entry.
+    function step(bytes32 hash, bytes26 header, uint256 payment) internal pure returns (bytes32 next) {
+        assembly ("memory-safe") {
+            let m := mload(0x40)
+            mstore(m, hash)
+            mstore(add(m, 32), header)
+            mstore(add(m, 58), payment)
+            next := keccak256(m, 83)
+        }
+    }
+
+    /// @dev Folds whole payments and returns their sum, or returns zero if one is out of range or to a dead end.
+    /// `filters` have a bit for the last byte of each dead end, and one for the byte before it. They spare all but one
+    /// recipient in a thousand a read of storage. `fold.least` must be from 1 to `fold.most`.
+    function foldPayments(
+        Fold memory fold,
+        bytes memory payments,
+        uint256[2] memory filters,
+        mapping(address => bool) storage deadEnds
+    ) internal view returns (uint256 total) {
+        assembly ("memory-safe") {
+            function run(p, end, m, least, spread, filter) -> result {
+                let sum := 0
+                for {} lt(p, end) { p := add(p, PAYMENT_SIZE) } {
+                    let payment := mload(p)
+                    mstore(add(m, 58), payment)
+                    mstore(m, keccak256(m, 83))
+                    let amount := and(shr(56, payment), 0xffffffffff)
+                    sum := add(sum, amount)
+                    if or(gt(sub(amount, least), spread), and(shr(byte(19, payment), filter), 1)) {
+                        if gt(sub(and(shr(56, mload(p)), 0xffffffffff), least), spread) { leave }
+                        if and(shr(byte(18, mload(p)), mload(add(m, 96))), 1) {
+                            mstore(0, shr(96, mload(p)))
+                            if sload(keccak256(0, 64)) { leave }
+                        }
+                    }
+                }
+                result := sum
+            }
+            let scratch := mload(0x40)
+            mcopy(scratch, fold, 64)
+            mstore(add(scratch, 96), mload(add(filters, 32)))
+            mstore(32, deadEnds.slot)
+            let lowest := mload(add(fold, 64))
+            let range := sub(mload(add(fold, 96)), lowest)
+            total := run(
+                add(payments, 32),
+                add(add(payments, 32), mload(payments)),
+                scratch,
+                lowest,
+                range,
+                mload(filters)
+            )
+            mstore(fold, mload(scratch))
+        }
+    }
+
+    /// @dev Folds whole releases and adds each to its row, until one is out of range, has no row, or exceeds what is
+    /// left of `allowed`. Returns the bytes that it took. `rows` must not be empty.
+    /// SECURITY: `allowed` must be under 2**56, or what is due to a row could overflow into its amount.
+    function foldReleases(Fold memory fold, bytes calldata items, uint256 allowed, uint256[] memory rows)
+        internal
+        pure
+        returns (uint256 taken, uint256 left)
+    {
+        (uint256 lowest, uint256 range, uint256 last) = (fold.least, fold.most - fold.least, rows.length * 32 - 32);
+        assembly ("memory-safe") {
+            function run(p, room, end, m, least, spread, table, lastRow) -> stoppedAt, roomLeft {
+                for {} 1 { p := add(p, RELEASE_SIZE) } {
+                    let item := calldataload(p)
+                    let amount := shr(216, shl(16, item))
+                    let row := shl(5, shr(240, item))
+                    if or(or(gt(sub(amount, least), spread), gt(amount, room)), or(gt(row, lastRow), eq(p, end))) {
+                        stoppedAt := p
+                        roomLeft := room
+                        leave
+                    }
+                    room := sub(room, amount)
+                    row := add(table, row)
+                    let due := add(mload(row), amount)
+                    mstore(row, due)
+                    mstore(add(m, 58), or(due, shl(56, amount)))
+                    mstore(m, keccak256(m, 83))
+                }
+            }
+            let scratch := mload(0x40)
+            mcopy(scratch, fold, 64)
+            let reached := add(items.offset, items.length)
+            reached, left := run(items.offset, allowed, reached, scratch, lowest, range, add(rows, 32), last)
+            mstore(fold, mload(scratch))
+            taken := sub(reached, items.offset)
+        }
+    }
+}

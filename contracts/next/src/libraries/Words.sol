@@ -1,0 +1,54 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.30;
+
+/// @notice Reads and writes packed bytes a word at a time, for the loops that run once for each entry. Solidity's own
+/// slices and `concat` check and allocate on every use, which would cost more than the entry itself.
+library Words {
+    /// @dev Reads 32 bytes, of which the caller may use only those inside `data`. The same holds for `load`.
+    function word(bytes calldata data, uint256 offset) internal pure returns (uint256 value) {
+        assembly ("memory-safe") {
+            value := calldataload(add(data.offset, offset))
+        }
+    }
+
+    function load(bytes memory data, uint256 offset) internal pure returns (uint256 value) {
+        assembly ("memory-safe") {
+            value := mload(add(add(data, 32), offset))
+        }
+    }
+
+    /// @dev Returns empty bytes with room to grow. The caller must keep within `capacity`.
+    function buffer(uint256 capacity) internal pure returns (bytes memory data) {
+        unchecked {
+            clear(data = new bytes(capacity + 32));
+        }
+    }
+
+    function clear(bytes memory data) internal pure {
+        assembly ("memory-safe") {
+            mstore(data, 0)
+        }
+    }
+
+    /// @dev Appends the first `size` bytes of `value` to a buffer.
+    function put(bytes memory data, uint256 value, uint256 size) internal pure {
+        assembly ("memory-safe") {
+            mstore(add(add(data, 32), mload(data)), value)
+            mstore(data, add(mload(data), size))
+        }
+    }
+
+    function append(bytes memory data, bytes calldata more) internal pure {
+        assembly ("memory-safe") {
+            calldatacopy(add(add(data, 32), mload(data)), more.offset, more.length)
+            mstore(data, add(mload(data), more.length))
+        }
+    }
+
+    function appendPart(bytes memory data, bytes memory source, uint256 offset, uint256 size) internal pure {
+        assembly ("memory-safe") {
+            mcopy(add(add(data, 32), mload(data)), add(add(source, 32), offset), size)
+            mstore(data, add(mload(data), size))
+        }
+    }
+}

@@ -1,0 +1,82 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.30;
+
+import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
+import {Governed} from "../Governed.sol";
+import {IEndpoint} from "../interfaces/IEndpoint.sol";
+import {IGovernance} from "../interfaces/IGovernance.sol";
+import {IMint} from "../interfaces/IMint.sol";
+import {Windows} from "../libraries/Windows.sol";
+import {Permanent} from "../Permanent.sol";
+
+/// @notice What every mint keeps: the books, the refusal list and the windows.
+abstract contract Mint is IMint, Permanent, Governed {
+    using SafeCast for uint256;
+    using SafeCast for int256;
+
+    /// @dev One slot. Only `BackedToken` has balances here, and it sets `hasHeld` so that the slot is never cleared:
+    /// filling an empty slot costs four times as much, and most customers cash out and come back.
+    struct Account {
+        uint96 balance;
+        uint136 window;
+        bool hasHeld;
+        bool isRefused;
+    }
+
+    address private immutable REFERENCES;
+
+    uint64 public corrections;
+    /// @dev The part of the booked supply that the lanes did not mint.
+    int256 private _bookedElsewhere;
+    mapping(address holder => Account) internal _accounts;
+
+    constructor(address firstEndpoint, IGovernance roles, address references) Permanent(firstEndpoint) Governed(roles) {
+        REFERENCES = references;
+    }
+
+    function setRefused(address recipient, bool isRefused) external onlyAdmin {
+        _setRefused(recipient, isRefused);
+        emit RefusalSet(recipient, isRefused);
+    }
+
+    function rebook(uint256 supply) external timelocked whenPaused {
+        if (supply != held()) revert WrongSupply(supply, held());
+        _bookSupply();
+        corrections++;
+        emit Rebooked(supply);
+    }
+
+    function setWindow(address owner, Window calldata window) external {
+        if (msg.sender != REFERENCES) revert NotReferences(msg.sender);
+        _accounts[owner].window = Windows.pack(window);
+    }
+
+    function windowOf(address owner) external view returns (Window memory) {
+        return Windows.unpack(_accounts[owner].window);
+    }
+
+    function isSound() external view returns (bool) {
+        return held() <= booked();
+    }
+
+    function held() public view virtual returns (uint256);
+
+    /// @dev Holders can burn tokens that someone else minted, and so more than was ever booked.
+    function booked() public view returns (uint256) {
+        int256 total = _bookedElsewhere + _mintedByLanes();
+        return total < 0 ? 0 : total.toUint256();
+    }
+
+    function _setRefused(address recipient, bool isRefused) internal virtual {
+        _accounts[recipient].isRefused = isRefused;
+    }
+
+    function _bookSupply() internal {
+        _bookedElsewhere = held().toInt256() - _mintedByLanes();
+    }
+
+    /// @dev A skipped deposit is in both sums.
+    function _mintedByLanes() private view returns (int256) {
+        return IEndpoint(endpoint).inbox().carriedOut().toInt256() - _queuedValue().toInt256();
+    }
+}
