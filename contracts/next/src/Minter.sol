@@ -34,8 +34,7 @@ contract Minter is IMinter, Endpoint {
     }
 
     function burnFor(Burn calldata order, Authorization calldata authorization) external payable nonReentrant {
-        bytes32 digest = burnDigest(order, authorization);
-        _burnOne(authorization.owner, order, references.authorize(msg.sender, authorization, order.ref, digest));
+        _burnOne(authorization.owner, order, _authorize(authorization, order.ref, burnDigest(order, authorization)));
     }
 
     function burnSigned(bytes[3] calldata orders) external payable nonReentrant returns (uint256 burned) {
@@ -136,10 +135,8 @@ contract Minter is IMinter, Endpoint {
                 payments.appendPart(segments, offset + SEGMENT_SIZE, count * PAYMENT_SIZE);
                 offset += SEGMENT_SIZE + count * PAYMENT_SIZE;
             }
-            for (uint256 offset; offset < payments.length; offset += PAYMENT_SIZE) {
-                if (isDeadEnd(payments.load(offset).recipient())) uncredited |= uint256(1) << offset / PAYMENT_SIZE;
-            }
         }
+        uncredited |= _deadEndsIn(payments);
         uncredited |= _mint().mintMany(payments, uncredited | chunk.voided);
         uncredited &= ~chunk.voided;
         _refundAll(chunk, uncredited);
@@ -162,15 +159,15 @@ contract Minter is IMinter, Endpoint {
     /// @dev A refund has none of a transfer's checks, since one that failed would stop the lane.
     function _refund(uint8 lane, uint64 number, bytes26 header, uint256 payment) private {
         address skipped = payment.recipient();
-        bytes26 refundHeader = Wire.header(REFUND, skipped, SafeCast.toUint40(number));
-        uint64 refund = _appendOne(refundHeader, skipped, Wire.payment(header.sender(), payment.amount()), 0, 0);
+        Origin memory origin = Origin(lane, skipped, Wire.header(REFUND, skipped, SafeCast.toUint40(number)));
+        uint64 refund = _appendOne(origin, Wire.payment(header.sender(), payment.amount()), "");
         SkipReason reason = _isExpired(header) ? SkipReason.Expired : SkipReason.Refused;
         emit Skipped(lane, (number - 1) / CHUNK_SIZE, number, reason, refund);
     }
 
-    function _burnOne(address owner, Burn calldata order, uint64 usedBefore) private {
+    function _burnOne(address owner, Burn calldata order, bytes memory note) private {
         _checkChain(order.chainId);
-        _sendOne(BURN_HEADER, owner, order.recipient, order.amount, order.ref, usedBefore);
+        _sendOne(BURN_HEADER, owner, order.recipient, order.amount, note);
         _mint().redeem(owner, order.amount);
     }
 
@@ -179,20 +176,18 @@ contract Minter is IMinter, Endpoint {
         uint256[] memory debits = _debitsOf(lane, orders);
         uint256[] memory usedBefore = _mint().redeemMany(debits);
 
-        Entries memory entries;
-        (entries.lane, entries.header) = (lane, BURN_HEADER);
-        (entries.payments, entries.notes) =
-        (Words.buffer(CHUNK_SIZE * PAYMENT_SIZE), Words.buffer(CHUNK_SIZE * NOTE_SIZE));
+        bytes memory payments = Words.buffer(CHUNK_SIZE * PAYMENT_SIZE);
+        bytes memory notes = Words.buffer(CHUNK_SIZE * NOTE_SIZE);
         uint256 room = _roomInChunk(lane);
         unchecked {
             for (uint256 i; i < debits.length; i++) {
                 if (usedBefore[i] == NOT_REDEEMED) continue;
-                entries.payments.put(orders.word(i * ORDER_SIZE), PAYMENT_SIZE);
-                entries.notes.put(BurnOrders.note(debits[i], usedBefore[i]), NOTE_SIZE);
-                if (++burned % CHUNK_SIZE == room % CHUNK_SIZE) _flush(entries);
+                payments.put(orders.word(i * ORDER_SIZE), PAYMENT_SIZE);
+                notes.put(BurnOrders.note(debits[i], usedBefore[i]), NOTE_SIZE);
+                if (++burned % CHUNK_SIZE == room % CHUNK_SIZE) _flush(lane, payments, notes);
             }
         }
-        _flush(entries);
+        _flush(lane, payments, notes);
     }
 
     /// @dev Returns a debit for each order that is signed and may be sent, and zero for the others.
@@ -210,10 +205,11 @@ contract Minter is IMinter, Endpoint {
         }
     }
 
-    function _flush(Entries memory entries) private {
-        if (entries.payments.length != 0) _append(entries);
-        entries.payments.clear();
-        entries.notes.clear();
+    function _flush(uint8 lane, bytes memory payments, bytes memory notes) private {
+        if (payments.length == 0) return;
+        _append(Origin(lane, address(0), BURN_HEADER), payments.length / PAYMENT_SIZE, bytes.concat(payments, notes));
+        payments.clear();
+        notes.clear();
     }
 
     function _checkChain(uint256 chainId) private view {

@@ -7,7 +7,17 @@ import {Controls} from "./Controls.sol";
 import {IEndpoint} from "./interfaces/IEndpoint.sol";
 import {IOutbox} from "./interfaces/IOutbox.sol";
 import {IReferences} from "./interfaces/IReferences.sol";
-import {Batch, CHUNK_SIZE, Config, FinalityTag, Group, LANES, Tally, Terms} from "./interfaces/Types.sol";
+import {
+    Authorization,
+    Batch,
+    CHUNK_SIZE,
+    Config,
+    FinalityTag,
+    Group,
+    LANES,
+    Tally,
+    Terms
+} from "./interfaces/Types.sol";
 import {Fold, HotLoops} from "./libraries/HotLoops.sol";
 import {PAYMENT_SIZE, Wire} from "./libraries/Wire.sol";
 import {Words} from "./libraries/Words.sol";
@@ -16,15 +26,11 @@ abstract contract Outbox is Controls, IOutbox {
     using Wire for uint256;
     using Words for bytes;
 
-    /// @dev Entries that fit one lane's open chunk, with what `Queued` says of them.
-    struct Entries {
+    /// @dev What the entries of one `Queued` have in common.
+    struct Origin {
         uint8 lane;
         address sender;
         bytes26 header;
-        bytes32 firstRef;
-        uint64 usedBefore;
-        bytes payments;
-        bytes notes;
     }
 
     /// @dev The next change has to wait this many blocks, so a mistaken value must not be able to last for ever.
@@ -100,29 +106,46 @@ abstract contract Outbox is Controls, IOutbox {
         return _confirmations;
     }
 
-    function feeFor(uint256 amount) public view returns (uint256) {
+    function feeFor(uint256 amount) external view returns (uint256) {
         return _fee(_laneOf(amount));
     }
 
     function isDeadEnd(address account) public view returns (bool) {
         uint256 bits = uint160(account);
-        return (LAST_BYTES >> (bits & 255)) & (PRIOR_BYTES >> (bits >> 8 & 255)) & 1 == 1 && _deadEnds[account];
+        return LAST_BYTES >> (bits & 255) & 1 == 1 && PRIOR_BYTES >> (bits >> 8 & 255) & 1 == 1 && _deadEnds[account];
     }
 
-    /// @dev Uses up the reference of the caller's own single transfer.
-    function _useOwn(bytes32 ref) internal returns (uint64 usedBefore) {
-        if (ref != 0) return references.use(msg.sender, ref, 1, 0);
+    /// @dev Returns a bit for each of up to 256 payments that goes to a dead end.
+    function _deadEndsIn(bytes memory payments) internal view returns (uint256 mask) {
+        unchecked {
+            for ((uint256 offset, uint256 size) = (0, payments.length); offset < size; offset += PAYMENT_SIZE) {
+                if (LAST_BYTES >> (payments.load(offset) >> 96 & 255) & 1 == 0) continue;
+                if (isDeadEnd(payments.load(offset).recipient())) mask |= uint256(1) << offset / PAYMENT_SIZE;
+            }
+        }
+    }
+
+    /// @dev Uses up the reference of the caller's own single transfer, and returns its note.
+    function _useOwn(bytes32 ref) internal returns (bytes memory note) {
+        if (ref != 0) return _noteOf(ref, references.use(msg.sender, ref, 1, 0));
+    }
+
+    /// @dev Checks the authorization of a single transfer, uses up its reference, and returns its note.
+    function _authorize(Authorization calldata authorization, bytes32 ref, bytes32 digest)
+        internal
+        returns (bytes memory note)
+    {
+        return _noteOf(ref, references.authorize(msg.sender, authorization, ref, digest));
     }
 
     /// @dev Queues a single transfer. The caller takes the tokens, as it does after `_sendMany`.
-    function _sendOne(bytes26 header, address owner, address recipient, uint256 amount, bytes32 ref, uint64 usedBefore)
-        internal
-    {
+    function _sendOne(bytes26 header, address owner, address recipient, uint256 amount, bytes memory note) internal {
         _checkOpen();
         if (amount < _minimum || amount > MAX_AMOUNT) revert AmountOutOfRange(amount, _minimum, MAX_AMOUNT);
         if (isDeadEnd(recipient)) revert BadRecipient(recipient);
-        _checkFee(feeFor(amount));
-        _appendOne(header, owner, Wire.payment(recipient, amount), ref, usedBefore);
+        uint8 lane = _laneOf(amount);
+        _checkFee(_fee(lane));
+        _appendOne(Origin(lane, owner, header), Wire.payment(recipient, amount), note);
     }
 
     function _sendMany(bytes26 header, Batch calldata batch) internal returns (uint256 total) {
@@ -133,8 +156,7 @@ abstract contract Outbox is Controls, IOutbox {
             for (uint256 i; i < batch.groups.length; i++) {
                 Group calldata group = batch.groups[i];
                 uint8 lane = _laneOf(group.payments.word(0).amount());
-                uint64 usedBefore = _useGroup(group, batch.batches);
-                total += _appendGroup(Entries(lane, msg.sender, header, group.firstRef, usedBefore, "", ""), group);
+                total += _appendGroup(Origin(lane, msg.sender, header), group, _useGroup(group, batch.batches));
                 fees += group.payments.length / PAYMENT_SIZE * _fee(lane);
             }
         }
@@ -161,30 +183,27 @@ abstract contract Outbox is Controls, IOutbox {
     }
 
     /// @dev Queues one entry without checking it, and returns its number.
-    function _appendOne(bytes26 header, address sender, uint256 payment, bytes32 ref, uint64 usedBefore)
-        internal
-        returns (uint64)
-    {
-        uint8 lane = _laneOf(payment.amount());
-        Entries memory entries = Entries(lane, sender, header, ref, usedBefore, payment.packed(), "");
-        return _record(entries, payment.amount(), HotLoops.step(_lanes[lane].hash, header, payment));
+    function _appendOne(Origin memory origin, uint256 payment, bytes memory note) internal returns (uint64) {
+        bytes32 hash = HotLoops.step(_lanes[origin.lane].hash, origin.header, payment);
+        return _record(origin, 1, payment.amount(), hash, payment.followedBy(note));
     }
 
-    /// @dev Checks and queues entries, and returns their sum.
-    function _append(Entries memory entries) internal returns (uint256 value) {
-        uint8 lane = entries.lane;
-        Fold memory fold = Fold(_lanes[lane].hash, entries.header, _leastSent(lane), laneLimit(lane));
+    /// @dev Checks and queues `count` payments that fit the lane's open chunk, and returns their sum.
+    /// @param items The payments and their note.
+    function _append(Origin memory origin, uint256 count, bytes memory items) internal returns (uint256 value) {
+        uint8 lane = origin.lane;
+        Fold memory fold = Fold(_lanes[lane].hash, origin.header, _leastSent(lane), laneLimit(lane));
         if (fold.least <= fold.most) {
-            value = HotLoops.foldPayments(fold, entries.payments, [LAST_BYTES, PRIOR_BYTES], _deadEnds);
+            value = HotLoops.foldPayments(fold, items, count, [LAST_BYTES, PRIOR_BYTES], _deadEnds);
         }
         // The loop says only that a payment is bad. This finds it, and so always reverts.
         for (uint256 offset; value == 0; offset += PAYMENT_SIZE) {
-            uint256 payment = entries.payments.load(offset);
+            uint256 payment = items.load(offset);
             uint256 amount = payment.amount();
             if (amount < fold.least || amount > fold.most) revert AmountOutOfRange(amount, fold.least, fold.most);
             if (isDeadEnd(payment.recipient())) revert BadRecipient(payment.recipient());
         }
-        _record(entries, value, fold.hash);
+        _record(origin, count, value, fold.hash, items);
     }
 
     function _leastSent(uint8 lane) internal view returns (uint256) {
@@ -204,43 +223,48 @@ abstract contract Outbox is Controls, IOutbox {
     }
 
     /// @dev Queues a group a chunk at a time, and returns its sum.
-    function _appendGroup(Entries memory entries, Group calldata group) private returns (uint256 value) {
+    function _appendGroup(Origin memory origin, Group calldata group, uint64 usedBefore)
+        private
+        returns (uint256 value)
+    {
         (bytes calldata payments, bytes calldata texts) = (group.payments, group.texts);
         unchecked {
-            while (payments.length != 0) {
-                uint256 count = Math.min(payments.length / PAYMENT_SIZE, _roomInChunk(entries.lane));
-                (entries.payments, payments) = (payments[:count * PAYMENT_SIZE], payments[count * PAYMENT_SIZE:]);
-                if (texts.length != 0) (entries.notes, texts) = (texts[:count << 5], texts[count << 5:]);
-                value += _append(entries);
-                if (entries.firstRef != 0) entries.firstRef = bytes32(uint256(entries.firstRef) + count);
+            for (uint256 done; done * PAYMENT_SIZE < payments.length;) {
+                uint256 end = Math.min(payments.length / PAYMENT_SIZE, done + _roomInChunk(origin.lane));
+                bytes memory note;
+                if (texts.length != 0) note = texts[done << 5:end << 5];
+                else if (group.firstRef != 0) note = _noteOf(bytes32(uint256(group.firstRef) + done), usedBefore);
+                value += _append(
+                    origin, end - done, bytes.concat(payments[done * PAYMENT_SIZE:end * PAYMENT_SIZE], note)
+                );
+                done = end;
             }
         }
     }
 
     /// @dev Logs entries and moves their lane. Returns the number of the last.
-    function _record(Entries memory entries, uint256 value, bytes32 hash) private returns (uint64 count) {
-        Tally storage tally = _lanes[entries.lane];
-        emit Queued(
-            entries.lane,
-            tally.count / CHUNK_SIZE,
-            entries.sender,
-            tally,
-            entries.header,
-            entries.firstRef,
-            entries.usedBefore,
-            entries.payments,
-            entries.notes
-        );
+    function _record(Origin memory origin, uint256 count, uint256 value, bytes32 hash, bytes memory items)
+        private
+        returns (uint64 last)
+    {
+        Tally storage tally = _lanes[origin.lane];
+        bytes28 head = bytes28(bytes32(Wire.segment(origin.header, count)));
+        emit Queued(origin.lane, tally.count / CHUNK_SIZE, origin.sender, tally, head, items);
 
         uint64 blockNumber = _blockNumber();
         // 2**64 entries will never be paid for, and even their amounts would fit 128 bits.
         // forge-lint: disable-start(unsafe-typecast)
         unchecked {
-            count = tally.count + uint64(entries.payments.length / PAYMENT_SIZE);
-            (tally.count, tally.value, tally.blockNumber) = (count, tally.value + uint128(value), blockNumber);
+            last = tally.count + uint64(count);
+            (tally.count, tally.value, tally.blockNumber) = (last, tally.value + uint128(value), blockNumber);
         }
         // forge-lint: disable-end(unsafe-typecast)
         tally.hash = hash;
+    }
+
+    function _noteOf(bytes32 ref, uint64 usedBefore) private pure returns (bytes memory) {
+        // forge-lint: disable-next-line(unsafe-typecast)
+        return abi.encodePacked(ref, uint40(usedBefore));
     }
 
     function _addDeadEnds(uint256[2] memory filters, address[3] memory accounts) private {

@@ -47,7 +47,7 @@ contract Vault is IVault, Endpoint {
         nonReentrant
     {
         (address owner, bytes32 digest) = (authorization.owner, depositDigest(order, authorization));
-        _depositOne(owner, order, references.authorize(msg.sender, authorization, order.ref, digest));
+        _depositOne(owner, order, _authorize(authorization, order.ref, digest));
         if (tokenSignature.length == 0) return _pull(owner, order.amount);
 
         uint256 before = _locked();
@@ -137,8 +137,8 @@ contract Vault is IVault, Endpoint {
         return _escrow().payOrPark(lane, number, payment.recipient(), uint96(payment.amount()));
     }
 
-    function _depositOne(address owner, Deposit calldata order, uint64 usedBefore) private {
-        _sendOne(_depositHeader(owner, order.lifetime), owner, order.recipient, order.amount, order.ref, usedBefore);
+    function _depositOne(address owner, Deposit calldata order, bytes memory note) private {
+        _sendOne(_depositHeader(owner, order.lifetime), owner, order.recipient, order.amount, note);
     }
 
     function _depositHeader(address owner, uint32 lifetime) private view returns (bytes26) {

@@ -27,8 +27,8 @@ interface IMinter is IEndpoint {
     /// @param refund The number of its refund, in the same lane of this end's outbox.
     event Skipped(uint8 indexed lane, uint64 indexed chunk, uint64 number, SkipReason reason, uint64 refund);
 
-    /// @notice One group of `payMany` was paid. The fields mean what they do in `Queued`.
-    event Paid(address indexed sender, bytes32 firstRef, uint64 usedBefore, bytes payments, bytes notes);
+    /// @notice One group of `payMany` was paid. The fields mean what they do in `Group` and `Queued`.
+    event Paid(address indexed sender, bytes32 firstRef, uint64 usedBefore, bytes payments, bytes texts);
 
     error WrongChain(uint256 given, uint256 expected);
 

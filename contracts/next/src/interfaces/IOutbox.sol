@@ -17,24 +17,19 @@ interface IOutbox {
         uint64 changedAt;
     }
 
-    /// @notice Consecutive entries of one chunk were appended. Each is `header` followed by one of `payments`.
+    /// @notice Consecutive entries of one chunk were appended.
     /// @param sender Whose money moves. It is zero for `IMinter.burnSigned`, and the skipped recipient for a refund.
     /// @param previous The lane before these entries, the first of which has the number `previous.count + 1`.
     /// A reader can therefore start at any log, without asking for old state.
-    /// @param firstRef Unless it is zero, payment `i` has the reference `firstRef + i`.
-    /// @param usedBefore The next block to search for an earlier reference of that series. See `IReferences.lookUp`.
-    /// @param notes Empty, or a text reference (32) for each payment. If `sender` is zero, each payment has instead
-    /// its owner (20), its number in the owner's window (4), and its own `usedBefore` (5).
+    /// @param head The entries' header (26) and their count (2).
+    /// @param items The payments (25 each), and then a note of their references, which is one of these:
+    ///  - Nothing, if they have none.
+    ///  - A reference (32) and its `usedBefore` (5). Payment `i` has that reference plus `i`.
+    ///  - A text reference (32) for each payment.
+    ///  - If `sender` is zero, for each payment its owner (20), its number in that owner's window (4) and `usedBefore` (5).
+    /// `usedBefore` is the next block to search for an earlier reference of the series. See `IReferences.lookUp`.
     event Queued(
-        uint8 indexed lane,
-        uint64 indexed chunk,
-        address indexed sender,
-        Tally previous,
-        bytes26 header,
-        bytes32 firstRef,
-        uint64 usedBefore,
-        bytes payments,
-        bytes notes
+        uint8 indexed lane, uint64 indexed chunk, address indexed sender, Tally previous, bytes28 head, bytes items
     );
     event TermsSet(Terms terms);
     event ConfirmationsSet(uint32[3] confirmations);

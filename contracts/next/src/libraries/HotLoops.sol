@@ -13,7 +13,8 @@ struct Fold {
 
 /// @notice The work that is done for every entry. `test/HotLoops.t.sol` has each function in plain Solidity.
 /// @dev Each loop is a Yul function with a `leave`, which the compiler does not inline. Inlined among its caller's
-/// variables, a loop spends over 100 gas an entry on moving them about.
+/// variables, a loop spends over 100 gas an entry on moving them about. For the same reason, a loop has one
+/// branch, and what follows that reads its values again.
 library HotLoops {
     /// @dev Extends a running hash by one entry.
     function step(bytes32 hash, bytes26 header, uint256 payment) internal pure returns (bytes32 next) {
@@ -26,33 +27,36 @@ library HotLoops {
         }
     }
 
-    /// @dev Folds whole payments and returns their sum, or returns zero if one is out of range or to a dead end.
+    /// @dev Folds `count` payments and returns their sum, or returns zero if one is out of range or to a dead end.
     /// `filters` have a bit for the last byte of each dead end, and one for the byte before it. They spare all but one
-    /// recipient in a thousand a read of storage. `fold.least` must be from 1 to `fold.most`.
+    /// recipient in a thousand a read of storage. `count` must not be zero, and `fold.least` must be from 1 to `fold.most`.
     function foldPayments(
         Fold memory fold,
         bytes memory payments,
+        uint256 count,
         uint256[2] memory filters,
         mapping(address => bool) storage deadEnds
     ) internal view returns (uint256 total) {
         assembly ("memory-safe") {
-            function run(p, end, m, least, spread, filter) -> result {
-                let sum := 0
-                for {} lt(p, end) { p := add(p, PAYMENT_SIZE) } {
+            function run(p, last, m, least, spread, filter) -> result {
+                for { let sum := 0 } 1 { p := add(p, PAYMENT_SIZE) } {
                     let payment := mload(p)
                     mstore(add(m, 58), payment)
                     mstore(m, keccak256(m, 83))
                     let amount := and(shr(56, payment), 0xffffffffff)
                     sum := add(sum, amount)
-                    if or(gt(sub(amount, least), spread), and(shr(byte(19, payment), filter), 1)) {
+                    if or(eq(p, last), or(and(shr(byte(19, payment), filter), 1), gt(sub(amount, least), spread))) {
                         if gt(sub(and(shr(56, mload(p)), 0xffffffffff), least), spread) { leave }
                         if and(shr(byte(18, mload(p)), mload(add(m, 96))), 1) {
                             mstore(0, shr(96, mload(p)))
                             if sload(keccak256(0, 64)) { leave }
                         }
+                        if iszero(lt(p, last)) {
+                            result := sum
+                            leave
+                        }
                     }
                 }
-                result := sum
             }
             let scratch := mload(0x40)
             mcopy(scratch, fold, 64)
@@ -60,14 +64,8 @@ library HotLoops {
             mstore(32, deadEnds.slot)
             let lowest := mload(add(fold, 64))
             let range := sub(mload(add(fold, 96)), lowest)
-            total := run(
-                add(payments, 32),
-                add(add(payments, 32), mload(payments)),
-                scratch,
-                lowest,
-                range,
-                mload(filters)
-            )
+            let first := add(payments, 32)
+            total := run(first, add(first, mul(sub(count, 1), PAYMENT_SIZE)), scratch, lowest, range, mload(filters))
             mstore(fold, mload(scratch))
         }
     }

@@ -38,9 +38,9 @@ library Series {
         returns (uint256 clash, uint64 usedBefore)
     {
         (uint48 next, uint48 markCount, uint8 uses) = (series.next, series.markCount, series.uses);
+        usedBefore = series.usedAt;
         if (first < next) return (_fill(series, first, end, blockNumber), 0);
 
-        usedBefore = series.usedAt;
         unchecked {
             if (first > next || uses == USES_PER_MARK) {
                 series.marks[markCount++] = Mark(next, first, usedBefore);

@@ -51,8 +51,8 @@ library Wire {
         return uint256(uint160(to)) << 96 | value << 56;
     }
 
-    function packed(uint256 paid) internal pure returns (bytes memory) {
-        return abi.encodePacked(bytes25(bytes32(paid)));
+    function followedBy(uint256 paid, bytes memory note) internal pure returns (bytes memory) {
+        return abi.encodePacked(bytes25(bytes32(paid)), note);
     }
 
     function recipient(uint256 paid) internal pure returns (address) {

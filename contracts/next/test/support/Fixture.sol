@@ -185,11 +185,10 @@ abstract contract Fixture is Deployer {
         logs = vm.getRecordedLogs();
         for (uint256 i; i < logs.length; i++) {
             if (logs[i].topics[0] != IOutbox.Queued.selector) continue;
-            (, bytes26 header,,, bytes memory payments,) =
-                abi.decode(logs[i].data, (Tally, bytes26, bytes32, uint64, bytes, bytes));
+            (, bytes28 head, bytes memory items) = abi.decode(logs[i].data, (Tally, bytes28, bytes));
             bytes[3] storage lanes = queued[chainOf(IEndpoint(logs[i].emitter))];
             uint256 lane = uint256(logs[i].topics[1]);
-            lanes[lane] = bytes.concat(lanes[lane], Wire.entriesOf(header, payments));
+            lanes[lane] = bytes.concat(lanes[lane], Wire.entriesOf(head, items));
         }
     }
 

@@ -59,11 +59,11 @@ library Wire {
     }
 
     /// @dev The entries of a `Queued` event.
-    function entriesOf(bytes26 header, bytes memory payments) internal pure returns (bytes memory entries) {
-        entries = new bytes(payments.length / 25 * ENTRY_SIZE);
-        for (uint256 i; i < payments.length / 25; i++) {
-            write(entries, i * ENTRY_SIZE, 26, uint208(header));
-            write(entries, i * ENTRY_SIZE + 26, 25, read(payments, i * 25, 25));
+    function entriesOf(bytes28 head, bytes memory items) internal pure returns (bytes memory entries) {
+        entries = new bytes(uint16(uint224(head)) * ENTRY_SIZE);
+        for (uint256 i; i < count(entries); i++) {
+            write(entries, i * ENTRY_SIZE, 26, uint208(bytes26(head)));
+            write(entries, i * ENTRY_SIZE + 26, 25, read(items, i * 25, 25));
         }
     }
 
