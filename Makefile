@@ -14,6 +14,7 @@ NPM := node_modules/.installed
 TOOLS := $(NPM) $(GOLANGCI) $(GETH) .tools/spin .tools/libsofthsm2.so .tools/promtool
 
 BINDINGS := contracts/bindings/bindings.go
+FORGE_NEXT := FOUNDRY_PROFILE=next scripts/forge
 BUNDLE := npx esbuild web/src/app.tsx web/src/app.css web/src/index.html web/src/icon.svg --bundle --minify --format=esm \
 	--target=es2022 --loader:.html=copy --loader:.svg=copy --log-level=warning
 PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
@@ -87,6 +88,7 @@ real-release:
 
 test-contracts: $(NPM)
 	scripts/forge test
+	$(FORGE_NEXT) test
 
 test-model: .tools/spin
 	lab/model/check
@@ -140,6 +142,8 @@ lint-go: $(GOLANGCI)
 lint-contracts: $(NPM)
 	scripts/forge fmt --check
 	scripts/forge lint --deny notes contracts/src
+	$(FORGE_NEXT) fmt --check
+	$(FORGE_NEXT) lint --deny notes contracts/next/src
 
 lint-ts: sdk
 	npx tsc
@@ -150,6 +154,7 @@ fmt: $(GOLANGCI) $(NPM)
 	$(GOLANGCI) fmt
 	cd lab && ../$(GOLANGCI) fmt
 	scripts/forge fmt
+	$(FORGE_NEXT) fmt
 
 gas:
 	go run -C lab ./gas

@@ -119,7 +119,7 @@ contract Escrow is IEscrow, Permanent, Governed {
     }
 
     function refill(uint256 amount) external onlyAdmin whenPaused {
-        _bookedLessDeposits += amount.toInt256();
+        _book(booked() + amount);
         _requireHeld(booked());
         corrections++;
         emit Refilled(amount);
@@ -148,7 +148,7 @@ contract Escrow is IEscrow, Permanent, Governed {
         if (total == 0 || total < totalOwed) revert ClaimsTooLow(total, totalOwed);
         governance.verify(claimsDigest(total), endorsements);
 
-        _bookBalance();
+        _book(held());
         _ratio = Ratio(Math.min(held(), total).toUint128(), total);
         corrections++;
         emit LossShared(_ratio);
@@ -213,8 +213,8 @@ contract Escrow is IEscrow, Permanent, Governed {
         return 0;
     }
 
-    function _bookBalance() internal {
-        _bookedLessDeposits = held().toInt256() - _queuedValue().toInt256();
+    function _book(uint256 total) internal {
+        _bookedLessDeposits = total.toInt256() - _queuedValue().toInt256();
     }
 
     /// @dev Returns a creditor's line for changing.

@@ -19,7 +19,7 @@ contract LegacyEscrow is Escrow, Heir {
     function _inherit() internal override {
         _hasInherited = true;
         totalOwed = IOldVault(predecessor).totalOwed();
-        _bookBalance();
+        _book(held());
     }
 
     /// @dev SECURITY: until the old Vault has handed over, it can still pay the debt itself.

@@ -78,7 +78,6 @@ library HotLoops {
         pure
         returns (uint256 taken, uint256 left)
     {
-        (uint256 lowest, uint256 range, uint256 last) = (fold.least, fold.most - fold.least, rows.length * 32 - 32);
         assembly ("memory-safe") {
             function run(p, room, end, m, least, spread, table, lastRow) -> stoppedAt, roomLeft {
                 for {} 1 { p := add(p, RELEASE_SIZE) } {
@@ -98,12 +97,21 @@ library HotLoops {
                     mstore(m, keccak256(m, 83))
                 }
             }
-            let scratch := mload(0x40)
-            mcopy(scratch, fold, 64)
-            let reached := add(items.offset, items.length)
-            reached, left := run(items.offset, allowed, reached, scratch, lowest, range, add(rows, 32), last)
-            mstore(fold, mload(scratch))
-            taken := sub(reached, items.offset)
+            // The free memory is scratch: the hash, the header and then a payment.
+            mcopy(mload(0x40), fold, 64)
+            taken, left :=
+                run(
+                items.offset,
+                allowed,
+                add(items.offset, items.length),
+                mload(0x40),
+                mload(add(fold, 64)),
+                sub(mload(add(fold, 96)), mload(add(fold, 64))),
+                add(rows, 32),
+                shl(5, sub(mload(rows), 1))
+            )
+            mstore(fold, mload(mload(0x40)))
+            taken := sub(taken, items.offset)
         }
     }
 }

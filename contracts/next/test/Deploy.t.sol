@@ -1,0 +1,144 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.30;
+
+import {IControls} from "../src/interfaces/IControls.sol";
+import {IEndpoint} from "../src/interfaces/IEndpoint.sol";
+import {IGovernance} from "../src/interfaces/IGovernance.sol";
+import {IGoverned} from "../src/interfaces/IGoverned.sol";
+import {IInbox} from "../src/interfaces/IInbox.sol";
+import {IOutbox} from "../src/interfaces/IOutbox.sol";
+import {IPermanent} from "../src/interfaces/IPermanent.sol";
+import {IReader} from "../src/interfaces/IReader.sol";
+import {Config, InboxConfig, Roles} from "../src/interfaces/Types.sol";
+import {AtMinter, AtVault, OneEnd} from "./support/OneEnd.sol";
+import {err, vm} from "./support/Vm.sol";
+
+abstract contract DeployTest is OneEnd {
+    function testPublishesWhatSignersMustAgreeOn() public view {
+        (IEndpoint other, IReader.Status memory status) = (otherThan(end), reader.status(end));
+        Config memory c = config(chainOf(other), bob, bob, bob);
+        vm.assertEq(abi.encode(end.remoteChainId(), end.remote()), abi.encode(chainOf(other), other));
+        vm.assertEq(abi.encode(end.token(), end.remoteToken(), token.decimals()), abi.encode(token, other.token(), 6));
+        vm.assertEq(
+            abi.encode(status.contracts), abi.encode(governance, references, inbox, end.custodian(), end.slot(), end)
+        );
+        vm.assertEq(abi.encode(status.confirmations), abi.encode(c.confirmations, c.confirmations, 0));
+        vm.assertEq(abi.encode(status.laneLimits, status.terms), abi.encode(c.laneLimits, c.terms));
+        vm.assertEq(abi.encode(status.checkpointSize, status.phase), abi.encode(CHECKPOINT_SIZE, IControls.Phase.Open));
+        vm.assertEq(abi.encode(status.cursors), abi.encode(reader.status(other).outbox));
+        vm.assertEq(string.concat(backed.name(), backed.symbol()), string("Test DollartUSD"));
+    }
+
+    function testRejectsARouteToNowhere() public {
+        Config[2] memory c = [good(), good()];
+        (c[0].remoteChainId, c[1].remote) = (chainOf(end), address(0));
+        rejectsConfig(c[0], err(IOutbox.BadRoute.selector));
+        rejectsConfig(c[1], err(IOutbox.BadRoute.selector));
+    }
+
+    function testRejectsPermanentContractsThatDoNotBelongTogether() public {
+        address custodian = address(end.custodian());
+        address[5] memory targets = [address(inbox), address(references), custodian, custodian, address(end)];
+        Config memory c = good();
+        for (uint256 i; i < targets.length; i++) {
+            bytes4 getter = i < 3 ? IPermanent.endpoint.selector : IGoverned.governance.selector;
+            vm.mockCall(targets[i], abi.encodePacked(getter), abi.encode(bob));
+            rejectsConfig(c, err(IOutbox.BadRoute.selector));
+            vm.clearMockedCalls();
+        }
+        c.predecessor = address(0);
+        rejectsConfig(c, err(IOutbox.BadRoute.selector));
+
+        c = good();
+        vm.expectRevert(err(IOutbox.BadRoute.selector));
+        this.deploy(isVault(end) ? "Minter" : "Vault", abi.encode(c));
+    }
+
+    function testRejectsConfirmationsThatAreZeroFallOrAreAbsurd() public {
+        uint32[3][4] memory depths = [[uint32(0), 1, 2], [uint32(2), 1, 2], [uint32(1), 3, 2], [uint32(1), 2, 100_001]];
+        for (uint256 i; i < depths.length; i++) {
+            Config memory c = good();
+            c.confirmations = depths[i];
+            rejectsConfig(c, err(IOutbox.BadConfirmations.selector));
+        }
+    }
+
+    function testRejectsLaneLimitsThatAreZeroDoNotRiseOrDoNotFitAnEntry() public {
+        uint48[3][4] memory limits =
+            [[0, UNIT, 2 * UNIT], [UNIT, UNIT, 2 * UNIT], [UNIT, 2 * UNIT, 2 * UNIT], [UNIT, 2 * UNIT, 1 << 40]];
+        for (uint256 i; i < limits.length; i++) {
+            Config memory c = good();
+            c.laneLimits = limits[i];
+            rejectsConfig(c, err(IControls.BadLaneLimits.selector));
+        }
+    }
+
+    function testRejectsALargestTransferThatTheCapsWouldNeverPass() public {
+        lowerCaps(DAILY_CAP, 300_000e6);
+        Config memory c = good();
+        c.laneLimits[2] = 300_000e6;
+        rejectsConfig(c, err(IInbox.CapTooLow.selector, 300_000e6));
+    }
+
+    function testRejectsSettingsLeftAtZero() public {
+        Config memory c = good();
+        InboxConfig[2] memory i = [inboxConfig(bob, bob, c), inboxConfig(bob, bob, c)];
+        Roles[4] memory r = [roles(), roles(), roles(), roles()];
+        (i[0].checkpointSize, i[1].caps.refillSeconds, c.terms.feeRecipient) = (0, 0, address(0));
+        (r[0].timelock, r[1].admin, r[2].guardian, r[3].threshold) = (0, address(0), address(0), 0);
+        rejectsConfig(c, err(IOutbox.BadFeeRecipient.selector));
+        rejectsArgs("Inbox", abi.encode(i[0]), err(IInbox.ZeroCheckpointSize.selector));
+        rejectsArgs("Inbox", abi.encode(i[1]), err(IInbox.ZeroRefillTime.selector));
+        rejectsArgs("Governance", abi.encode(r[0]), err(IGovernance.ZeroTimelock.selector));
+        rejectsArgs("Governance", abi.encode(r[1]), err(IGovernance.ZeroAddress.selector));
+        rejectsArgs("Governance", abi.encode(r[2]), err(IGovernance.ZeroAddress.selector));
+        rejectsArgs("Governance", abi.encode(r[3]), err(IGovernance.BadThreshold.selector, 0, 5));
+    }
+
+    /// @dev The settings of a successor to `end`.
+    function good() private view returns (Config memory c) {
+        c = config(chainOf(otherThan(end)), bob, bob, bob);
+        (c.inbox, c.references) = (address(inbox), address(references));
+        (c.custodian, c.predecessor) = (address(end.custodian()), address(end));
+    }
+
+    function rejectsConfig(Config memory c, bytes memory reason) private {
+        rejectsArgs(isVault(end) ? "Vault" : "Minter", abi.encode(c), reason);
+    }
+
+    function rejectsArgs(string memory name, bytes memory args, bytes memory reason) private {
+        vm.expectRevert(reason);
+        this.deploy(name, args);
+    }
+}
+
+contract DeployAtVaultTest is DeployTest, AtVault {}
+
+contract DeployAtMinterTest is DeployTest, AtMinter {}
+
+contract SizeTest {
+    function testEveryContractHas2000BytesToSpare() public view {
+        string[16] memory names = [
+            "BackedToken",
+            "Escrow",
+            "Executor",
+            "FiatMint",
+            "Governance",
+            "Inbox",
+            "LegacyEscrow",
+            "LegacyInbox",
+            "LegacyMint",
+            "LegacyReferences",
+            "Minter",
+            "Reader",
+            "References",
+            "Slot",
+            "Sponsor",
+            "Vault"
+        ];
+        for (uint256 i; i < names.length; i++) {
+            string memory artifact = string.concat("contracts/next/out/", names[i], ".sol/", names[i], ".json");
+            vm.assertLe(vm.getDeployedCode(artifact).length, 24_576 - 2_000, names[i]);
+        }
+    }
+}
