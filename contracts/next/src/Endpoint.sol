@@ -22,6 +22,7 @@ abstract contract Endpoint is IEndpoint, Outbox, Delivery, ReentrancyGuardTransi
         address obeyed = inbox.endpoint();
         if (obeyed != address(this) && obeyed != predecessor) revert BadRoute();
         if (references.endpoint() != obeyed || custodian.endpoint() != obeyed) revert BadRoute();
+        if (config.slot != address(0) && address(slot.inbox()) != address(inbox)) revert BadRoute();
         // SECURITY: all share one set of roles, so a move gives nobody a power that it lacked.
         address roles = address(governance);
         if (address(custodian.governance()) != roles) revert BadRoute();

@@ -6,7 +6,7 @@ import {Governed} from "./Governed.sol";
 import {IEndpoint} from "./interfaces/IEndpoint.sol";
 import {IGovernance} from "./interfaces/IGovernance.sol";
 import {IInbox} from "./interfaces/IInbox.sol";
-import {CapLimits, InboxConfig, LANES, Position, Tally} from "./interfaces/Types.sol";
+import {CapLimits, InboxConfig, LANES, MAX_ROWS, Position, Tally} from "./interfaces/Types.sol";
 import {Caps} from "./libraries/Caps.sol";
 import {TypedData} from "./libraries/TypedData.sol";
 import {Wire} from "./libraries/Wire.sol";
@@ -171,6 +171,8 @@ contract Inbox is IInbox, Permanent, Governed {
 
     function _setCheckpointSize(uint32 size) private {
         if (size == 0) revert ZeroCheckpointSize();
+        // Every entry up to a checkpoint needs a row, even in a delivery of a part, so more could freeze a lane.
+        if (!takesDeposits && size > MAX_ROWS) revert CheckpointSizeTooLarge(MAX_ROWS);
         checkpointSize = size;
         emit CheckpointSizeSet(size);
     }

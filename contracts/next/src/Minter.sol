@@ -22,6 +22,9 @@ contract Minter is IMinter, Endpoint {
 
     constructor(Config memory config) Endpoint(config) {
         if (!inbox.takesDeposits()) revert BadRoute();
+        // SECURITY: with two records of one window, a signed burn could be paid once by each.
+        if (address(references.mint()) != config.custodian) revert BadRoute();
+        if (IMint(config.custodian).references() != config.references) revert BadRoute();
     }
 
     function burn(Burn calldata order) external payable nonReentrant {

@@ -17,16 +17,15 @@ contract References is IReferences, Permanent {
     using Series for Series.State;
     using Windows for uint136;
 
-    /// @dev It keeps the windows. Ashgrove has none.
-    IMint private immutable MINT;
+    IMint public immutable mint;
 
     mapping(address owner => mapping(bytes32 series => Series.State)) private _series;
     mapping(address owner => mapping(bytes32 text => uint64 blockNumber)) private _texts;
     mapping(address owner => mapping(bytes32 ref => bool)) private _cancelled;
     mapping(address sender => LastLink) private _links;
 
-    constructor(address firstEndpoint, IMint mint) Permanent(firstEndpoint) {
-        MINT = mint;
+    constructor(address firstEndpoint, IMint windows) Permanent(firstEndpoint) {
+        mint = windows;
     }
 
     function use(address owner, bytes32 first, uint256 count, bytes32 batches)
@@ -122,7 +121,7 @@ contract References is IReferences, Permanent {
     }
 
     function _useWindow(address owner, bytes32 ref, uint256 count) private returns (uint64 usedBefore) {
-        uint136 window = Windows.pack(MINT.windowOf(owner));
+        uint136 window = Windows.pack(mint.windowOf(owner));
         usedBefore = window.usedAt();
         for (bytes32 end = ref.plus(count); ref < end; ref = ref.plus(1)) {
             Windows.Standing standing = window.standing(ref.number());
@@ -131,7 +130,7 @@ contract References is IReferences, Permanent {
             if (standing == Windows.Standing.TooFarAhead) revert ReferenceTooFarAhead(owner, ref);
             window = window.use(ref.number(), _blockNumber());
         }
-        MINT.setWindow(owner, window.unpack());
+        mint.setWindow(owner, window.unpack());
     }
 
     function _lookUp(address owner, bytes32 ref) private view returns (Use memory) {
@@ -141,7 +140,7 @@ contract References is IReferences, Permanent {
             blockNumber = _textUsedAt(owner, ref);
             if (blockNumber == 0 && oldBatches(owner) != 0) return Use(State.Unrecorded, 0);
         } else if (_isInWindow(ref)) {
-            uint136 window = Windows.pack(MINT.windowOf(owner));
+            uint136 window = Windows.pack(mint.windowOf(owner));
             Windows.Standing standing = window.standing(ref.number());
             if (standing == Windows.Standing.Expired) return Use(State.Expired, 0);
             if (standing == Windows.Standing.Used) blockNumber = window.usedAt();
@@ -152,7 +151,7 @@ contract References is IReferences, Permanent {
     }
 
     function _isInWindow(bytes32 ref) private view returns (bool) {
-        return ref.series() == Refs.inWindow(0) && address(MINT) != address(0);
+        return ref.series() == Refs.inWindow(0) && address(mint) != address(0);
     }
 
     function _checkOldBatches(address owner, bytes32 named) private view {

@@ -18,7 +18,7 @@ contract Slot is ISlot, Governed, Clock {
     uint64 private constant GRACE = 2;
     uint256 private constant MAX_LISTED = 8;
 
-    IInbox private immutable INBOX;
+    IInbox public immutable inbox;
 
     uint64 public deliveredAt;
     /// @dev The block after the last full delivery that a holder made in its own turn.
@@ -29,8 +29,8 @@ contract Slot is ISlot, Governed, Clock {
     mapping(address coordinator => uint64) public nextReserveAt;
     mapping(uint256 turn => address) private _holders;
 
-    constructor(IInbox inbox, address[] memory listed) Governed(inbox.governance()) {
-        INBOX = inbox;
+    constructor(IInbox served, address[] memory listed) Governed(served.governance()) {
+        inbox = served;
         for (uint256 i; i < listed.length; i++) {
             _setListed(listed[i], true);
         }
@@ -49,17 +49,17 @@ contract Slot is ISlot, Governed, Clock {
         uint64 turn = _blockNumber() / TURN + 1;
         while (_holders[turn] != address(0)) turn++;
         firstBlock = turn * TURN;
-        (_holders[turn], nextReserveAt[msg.sender]) = (msg.sender, firstBlock + TURN);
+        (_holders[turn], nextReserveAt[msg.sender]) = (msg.sender, firstBlock);
         emit Reserved(msg.sender, firstBlock);
     }
 
     function take(address caller, uint256 count) external {
-        if (msg.sender != INBOX.endpoint()) revert NotEndpoint(msg.sender);
+        if (msg.sender != inbox.endpoint()) revert NotEndpoint(msg.sender);
         checkFree(caller);
 
         uint64 number = deliveredAt = _blockNumber();
         bool isHolder = holderAt(number) != address(0);
-        if (count >= INBOX.checkpointSize()) {
+        if (2 * count >= inbox.checkpointSize()) {
             if (isHolder) _renewedAt = number + 1;
         } else if (isHolder) {
             delete _holders[number / TURN];

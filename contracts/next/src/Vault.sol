@@ -7,7 +7,7 @@ import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {Endpoint} from "./Endpoint.sol";
 import {IEscrow} from "./interfaces/IEscrow.sol";
 import {IVault} from "./interfaces/IVault.sol";
-import {Authorization, Batch, BURN, Config, DEPOSIT, FinalityTag, REFUND} from "./interfaces/Types.sol";
+import {Authorization, Batch, BURN, Config, DEPOSIT, FinalityTag, MAX_ROWS, REFUND} from "./interfaces/Types.sol";
 import {Fold, HotLoops} from "./libraries/HotLoops.sol";
 import {TypedData} from "./libraries/TypedData.sol";
 import {RELEASE_SIZE, SEGMENT_SIZE, Wire} from "./libraries/Wire.sol";
@@ -25,11 +25,9 @@ contract Vault is IVault, Endpoint {
     uint32 private constant MIN_LIFETIME = 15 minutes;
     /// @dev Added to every lifetime if deposits wait for a tag, which is usually 10 to 40 minutes behind the head.
     uint32 private constant TAG_ALLOWANCE = 2 hours;
-    /// @dev It bounds what a reader must fetch to understand one chunk.
-    uint256 private constant MAX_ROWS = 4096;
 
     constructor(Config memory config) Endpoint(config) {
-        if (inbox.takesDeposits()) revert BadRoute();
+        if (inbox.takesDeposits() || address(references.mint()) != address(0)) revert BadRoute();
     }
 
     function deposit(Deposit calldata order) external payable nonReentrant {
@@ -118,23 +116,30 @@ contract Vault is IVault, Endpoint {
     /// so an entry becomes a debt only if it is refused by itself.
     function _settle(Chunk memory chunk, uint256[] memory refused) internal override returns (uint256 uncredited) {
         if (refused.length == 0) return 0;
+        bytes memory segments = chunk.segments;
         unchecked {
-            (uint256 offset, uint256 left) = (0, 0);
-            for (uint64 i; offset < chunk.segments.length; i++) {
-                if (left == 0) {
-                    (, left) = chunk.segments.load(offset).split();
-                    offset += SEGMENT_SIZE;
+            for ((uint256 start, uint256 index) = (0, 0); start < segments.length;) {
+                (, uint256 count) = segments.load(start).split();
+                start += SEGMENT_SIZE;
+                uint256 end = start + count * RELEASE_SIZE;
+                for (uint256 offset = start;; offset += RELEASE_SIZE) {
+                    offset = HotLoops.nextRefused(segments, offset, end, refused);
+                    if (offset == end) break;
+                    uint256 payment = segments.load(offset).resolve(refused);
+                    uncredited |= _payOrPark(chunk, index + (offset - start) / RELEASE_SIZE, payment);
                 }
-                uint256 payment = chunk.segments.load(offset).resolve(refused);
-                (offset, left) = (offset + RELEASE_SIZE, left - 1);
-                if (payment.due() == 0 || chunk.voided >> i & 1 == 1) continue;
-                if (!_payOrPark(chunk.lane, chunk.previous.count + 1 + i, payment)) uncredited |= uint256(1) << i;
+                (start, index) = (end, index + count);
             }
         }
     }
 
-    function _payOrPark(uint8 lane, uint64 number, uint256 payment) private returns (bool) {
-        return _escrow().payOrPark(lane, number, payment.recipient(), uint96(payment.amount()));
+    /// @dev Returns the entry's bit if it was parked.
+    function _payOrPark(Chunk memory chunk, uint256 index, uint256 payment) private returns (uint256) {
+        if (chunk.voided >> index & 1 == 1) return 0;
+        // forge-lint: disable-next-line(unsafe-typecast)
+        uint64 number = chunk.previous.count + 1 + uint64(index);
+        bool paid = _escrow().payOrPark(chunk.lane, number, payment.recipient(), uint96(payment.amount()));
+        return paid ? 0 : uint256(1) << index;
     }
 
     function _depositOne(address owner, Deposit calldata order, bytes memory note) private {

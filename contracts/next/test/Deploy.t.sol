@@ -54,6 +54,22 @@ abstract contract DeployTest is OneEnd {
         this.deploy(isVault(end) ? "Minter" : "Vault", abi.encode(c));
     }
 
+    /// @dev With two records of one window, a signed burn could be paid once by each.
+    function testRejectsReferencesOrASlotThatServeOtherContracts() public {
+        Config memory c = good();
+        c.slot = address(minter.slot());
+        vm.mockCall(c.slot, abi.encodeWithSignature("inbox()"), abi.encode(bob));
+        rejectsConfig(c, err(IOutbox.BadRoute.selector));
+
+        c = good();
+        vm.mockCall(address(references), abi.encodeWithSignature("mint()"), abi.encode(isVault(end) ? bob : address(0)));
+        rejectsConfig(c, err(IOutbox.BadRoute.selector));
+        if (isVault(end)) return;
+        vm.clearMockedCalls();
+        vm.mockCall(address(mint), abi.encodeWithSignature("references()"), abi.encode(bob));
+        rejectsConfig(c, err(IOutbox.BadRoute.selector));
+    }
+
     function testRejectsConfirmationsThatAreZeroFallOrAreAbsurd() public {
         uint32[3][4] memory depths = [[uint32(0), 1, 2], [uint32(2), 1, 2], [uint32(1), 3, 2], [uint32(1), 2, 100_001]];
         for (uint256 i; i < depths.length; i++) {

@@ -111,6 +111,15 @@ contract BatchGasTest is GasTest {
         pin("release with a blocked partner", deliveryGas(vault, entries) / 3_600, 1_500);
     }
 
+    function testAReleaseWhenOneBurnOf18000IsBlocked() public {
+        bytes[3] memory entries = entriesOf(18_000, 0, 20);
+        deliveryGas(vault, entries);
+        dollar.blacklist(mallory);
+        entries[2] = abi.encodePacked(entries[2], uint8(2), new bytes(25), mallory, uint40(MAX_AMOUNT));
+        pin("release beside a blocked one", deliveryGas(vault, entries) / 18_000, 580);
+        vm.assertEq(escrow.totalOwed(), MAX_AMOUNT);
+    }
+
     function testABurnSignedByItsUser() public {
         bytes memory mints;
         for (uint256 key = 1000; key < 1300; key++) {

@@ -48,6 +48,19 @@ contract HotLoopsTest {
         vm.assertEq(this.foldReleases(fold, items, room, rows), this.plainFoldReleases(fold, items, room, rows));
     }
 
+    function testNextRefused(uint256 seed, uint8 from, uint8 to) public pure {
+        uint256[] memory rows = new uint256[](8);
+        (rows[seed & 7], rows[seed >> 3 & 7]) = (seed >> 6 & 1, 1 << 255);
+        bytes memory items;
+        for (uint256 i = 1; i <= 12; i++) {
+            items = abi.encodePacked(items, uint16(seed >> 8 * i & 7), amountOf(seed));
+        }
+        (uint256 offset, uint256 end) = (7 * uint256(from % 7), 7 * (6 + uint256(to % 7)));
+        uint256 want = offset;
+        while (want < end && rows[Wire.read(items, want, 2)] == 0) want += 7;
+        vm.assertEq(HotLoops.nextRefused(items, offset, end, rows), want);
+    }
+
     function testWords(bytes calldata data, uint256 value, uint8 size, uint8 offset) public pure {
         size %= 33;
         offset = uint8(offset % (data.length + 1));

@@ -140,6 +140,13 @@ abstract contract ReferencesTest is OneEnd {
         vm.assertEq(longest, 64);
     }
 
+    function testLookingUpANumberThatCameLateIsCheap() public {
+        send(UNIT, number(300));
+        sendMany(end, alice, batchOf(number(0), units(300)));
+        vm.cool(address(references));
+        vm.assertEq(references.lookUp{gas: 30_000}(alice, listOf(number(255)))[0].searchFrom, vm.getBlockNumber());
+    }
+
     function testATextLeadsStraightToItsBlock() public {
         vm.roll(77);
         send(UNIT, "invoice 7");

@@ -116,6 +116,14 @@ contract ReleaseTest is AtVault {
         submit(vault, delivery);
     }
 
+    /// @dev Every entry up to a checkpoint needs a row, even in a delivery of a part.
+    function testACheckpointCannotHaveMoreRecipientsThanATable() public {
+        bytes memory call = abi.encodeCall(IInbox.setCheckpointSize, 4097);
+        rejectsChange(address(inbox), call, abi.encodeWithSignature("CheckpointSizeTooLarge(uint32)", 4096));
+        govern(inbox, abi.encodeCall(IInbox.setCheckpointSize, 4096));
+        govern(minter.inbox(), call);
+    }
+
     function testARefusedPayoutIsOwedAndHoldsUpNobody() public {
         dollar.blacklist(mallory);
         Delivery memory delivery = signed(inLane(0, bytes.concat(entry(mallory, 3 * UNIT), entry(bob, UNIT))));

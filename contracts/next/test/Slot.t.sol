@@ -16,7 +16,7 @@ contract SlotTest is AtMinter {
     function setUp() public override {
         super.setUp();
         slot = minter.slot();
-        govern(inbox, abi.encodeCall(IInbox.setCheckpointSize, 4));
+        govern(inbox, abi.encodeCall(IInbox.setCheckpointSize, 7)); // So four entries are a full delivery.
         vm.roll(600);
     }
 
@@ -78,10 +78,11 @@ contract SlotTest is AtMinter {
         succeeds(mallory, 4);
     }
 
-    function testAnIdleHolderWastesTwoBlocksInTwelve() public {
+    function testAnIdleRogueWastesTwoBlocksInTwelveOfACoordinatorThatReserves() public {
         uint256 wasted;
         for (; vm.getBlockNumber() < 648; mine(1)) {
             if (slot.nextReserveAt(standby) <= vm.getBlockNumber()) reserve(standby);
+            if (slot.nextReserveAt(coordinator) <= vm.getBlockNumber()) reserve(coordinator);
             if (!tries(coordinator, inLane(0, toBob(4, UNIT)))) wasted++;
         }
         vm.assertEq(wasted, 8);
@@ -98,10 +99,10 @@ contract SlotTest is AtMinter {
         vm.assertEq(slot.nextShortAt(coordinator), 610);
     }
 
-    function testTurnsQueueAndEachCoordinatorHoldsOneAtATime() public {
+    function testTurnsQueueAndEachCoordinatorHasOneToCome() public {
         vm.assertEq(abi.encode(reserve(standby), reserve(coordinator)), abi.encode(606, 612));
-        vm.roll(611);
-        vm.expectRevert(err(ISlot.ReservedTooSoon.selector, 612));
+        vm.roll(605);
+        vm.expectRevert(err(ISlot.ReservedTooSoon.selector, 606));
         reserve(standby);
         vm.expectRevert(err(ISlot.NotListed.selector, mallory));
         reserve(mallory);
@@ -110,11 +111,11 @@ contract SlotTest is AtMinter {
     }
 
     /// @dev A stranger and a listed rogue come first in every block, with full deliveries of an endless lane 1.
-    function testRivalsWhoPayForAnOverloadLeaveTheOtherLanesHalfOfTheBlocks() public {
+    function testAStrangerWhoPaysForAnOverloadGetsNoBlockThatACoordinatorNeeds() public {
         playOverload(false);
     }
 
-    function testARogueCannotReserveThoseBlocksAway() public {
+    function testARogueWhoReservesTooGetsHalfOfTheBlocks() public {
         playOverload(true);
     }
 
@@ -129,7 +130,7 @@ contract SlotTest is AtMinter {
             vm.assertLe(number - servedAt, 12, "the wait of lane 0");
             (served, servedAt) = (served + 1, number);
         }
-        vm.assertGe(served, 54, "blocks of 120");
+        vm.assertGe(served, rogueReserves ? 54 : 114, "blocks of 120");
     }
 
     function testTheAdminListsAtMostEight() public {

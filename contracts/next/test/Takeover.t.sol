@@ -20,6 +20,7 @@ import {OldEnd, Version1} from "./version1/Version1.sol";
 /// @notice This version takes over a live bridge of version 1, with its token and its `Governance`.
 contract TakeoverTest is Version1 {
     address private constant carol = address(0xca201);
+    bytes32 private constant COUNTED = bytes32(uint256(0xff) << 248 | 7);
 
     /// @dev Alice has sent batches on both ledgers, Bob single transfers, and Carol is owed 30.
     function setUp() public override {
@@ -38,7 +39,8 @@ contract TakeoverTest is Version1 {
         IMinter.Burn[] memory burns = new IMinter.Burn[](1);
         burns[0] = IMinter.Burn(30e6, ASHGROVE, carol, "batched");
         callOld(alice, oldMinter, abi.encodeCall(OldEnd.burnMany, (burns, sequence)));
-        callOld(bob, oldMinter, abi.encodeCall(OldEnd.burn, IMinter.Burn(10e6, ASHGROVE, bob, "single")));
+        callOld(bob, oldMinter, abi.encodeCall(OldEnd.burn, IMinter.Burn(5e6, ASHGROVE, bob, "single")));
+        callOld(bob, oldMinter, abi.encodeCall(OldEnd.burn, IMinter.Burn(5e6, ASHGROVE, bob, COUNTED)));
         dollar.blacklist(carol);
         relayOld(oldVault);
         dollar.unBlacklist(carol);
@@ -123,6 +125,11 @@ contract TakeoverTest is Version1 {
             sendMany(ends[i], bob, textBatch("single", 0));
             sendMany(ends[i], bob, textBatch("another", 0));
         }
+    }
+
+    function testAnOldReferenceThatIsATypeByteAndACounterIsStillAText() public {
+        takeOver();
+        vm.assertTrue(lookUp(minter, bob, COUNTED).state == IReferences.State.Paid);
     }
 
     function testASenderWithOldBatchesUsesATextOnlyByNamingThem() public {

@@ -65,6 +65,7 @@ interface IInbox is IPermanent, IGoverned {
     error CapTooHigh(uint256 cap);
     error ZeroRefillTime();
     error ZeroCheckpointSize();
+    error CheckpointSizeTooLarge(uint32 most);
     error NotLower();
     error StalePlan();
     error FalseBasis();

@@ -50,6 +50,7 @@ interface IMint is ICustodian {
     /// @notice For `References` only.
     function setWindow(address owner, Window calldata window) external;
 
+    function references() external view returns (address);
     function windowOf(address owner) external view returns (Window memory);
 
     /// @notice It includes those whom the token's issuer has blocked.

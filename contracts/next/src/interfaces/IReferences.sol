@@ -1,14 +1,15 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
+import {IMint} from "./IMint.sol";
 import {IPermanent} from "./IPermanent.sol";
 import {Authorization, Link} from "./Types.sol";
 
 /// @notice Lets an account pay each reference once, by any mix of single, batched, sponsored and instant payments, in
 /// any order. A reference is an idempotency key, and belongs to the account whose money moves, on one ledger.
 ///
-/// A *numbered* reference is `0xff00000000000000`, a series (18 bytes) and a number (6). Numbers cost least when they
-/// are used in order. Any other 32 bytes are a *text*, which costs a storage slot.
+/// A *numbered* reference is the byte 0xff, the ASCII of "Trestle", a series (18 bytes) and a number (6). Numbers cost
+/// least when they are used in order. Any other 32 bytes are a *text*, which costs a storage slot.
 ///
 /// On Brindle, series zero is the account's *window*, which `IMint` keeps beside its balance. Its numbers have 4 bytes.
 /// A number may be at most 64 above the highest that was used, and expires once it is 64 below that.
@@ -54,7 +55,8 @@ interface IReferences is IPermanent {
     error NotOpenYet();
 
     /// @notice Uses up those of the caller's references that are unused, so that they are never paid. It works while
-    /// the bridge is paused.
+    /// the bridge is paused. Like a payment, it reverts over a number that is too far ahead of the window. It does not
+    /// stop transfers without a reference, whose reference reads as zero.
     /// @param batches As in `Batch`.
     function cancel(bytes32[] calldata refs, bytes32 batches) external;
 
@@ -74,12 +76,16 @@ interface IReferences is IPermanent {
         returns (uint64 usedBefore);
 
     /// @notice To find the payment behind a paid reference, read the owner's `Queued`, `Paid` and `Cancelled` logs in
-    /// the block `searchFrom`. If the reference is not there, go on to the greatest earlier `usedBefore` among the logs
-    /// of its series. That takes at most 64 blocks, or 127 in a window, however old the reference is.
+    /// the block `searchFrom`, and for a window also the `Queued` logs whose sender is zero. If the reference is not
+    /// there, go on to the greatest earlier `usedBefore` of its series in those logs.
+    /// That takes at most 64 blocks, or 127 in a window, however old the reference is.
     function lookUp(address owner, bytes32[] calldata refs) external view returns (Use[] memory);
 
     /// @notice Version 1 recorded a batch's references only in this running hash, which is now frozen. An owner that
     /// has one can use a text only in a call that names it, and must have checked the text against those batches.
     function oldBatches(address owner) external view returns (bytes32);
     function lastLink(address sender) external view returns (LastLink memory);
+
+    /// @notice The `IMint` that keeps the windows, or zero on Ashgrove.
+    function mint() external view returns (IMint);
 }

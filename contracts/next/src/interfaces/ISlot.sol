@@ -2,8 +2,9 @@
 pragma solidity ^0.8.30;
 
 import {IGoverned} from "./IGoverned.sol";
+import {IInbox} from "./IInbox.sol";
 
-/// @notice Who may make an end's one delivery of a block. A delivery is *full* if it consumes at least
+/// @notice Who may make an end's one delivery of a block. A delivery is *full* if it consumes at least half of
 /// `checkpointSize` entries, and otherwise *short*.
 ///  1. Anyone may make a full delivery.
 ///  2. Each listed coordinator may make a short one once in 5 blocks, and all other callers together once in 12.
@@ -27,7 +28,7 @@ interface ISlot is IGoverned {
     function setListed(address coordinator, bool listed) external;
 
     /// @notice Takes the first free turn after the present one. Turns start at multiples of 6. The caller's last turn
-    /// must be over.
+    /// must have begun.
     function reserve() external returns (uint64 firstBlock);
 
     /// @notice Records a delivery of `count` entries, or reverts. For the endpoint only.
@@ -36,7 +37,7 @@ interface ISlot is IGoverned {
     /// @notice Reverts if `caller` could make no delivery in this block, so that a loser pays little gas.
     function checkFree(address caller) external view;
 
-    /// @notice Who alone may deliver in a block, unless a delivery comes first, or zero.
+    /// @notice Who alone may deliver in the present block or a later one, unless a delivery comes first, or zero.
     function holderAt(uint64 blockNumber) external view returns (address);
 
     /// @notice The first block in which rule 2 lets `caller` make a short delivery.
@@ -44,6 +45,7 @@ interface ISlot is IGoverned {
 
     /// @notice The first block in which `coordinator` may reserve.
     function nextReserveAt(address coordinator) external view returns (uint64);
+    function inbox() external view returns (IInbox);
     function deliveredAt() external view returns (uint64);
     function coordinators() external view returns (address[] memory);
 }

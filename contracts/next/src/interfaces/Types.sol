@@ -8,6 +8,9 @@ uint8 constant LANES = 3;
 /// reader can ask a node for a bounded number of entries, however many a block holds.
 uint64 constant CHUNK_SIZE = 256;
 
+/// @dev The most recipients in the table of one delivery to the Vault. It bounds what a reader must fetch.
+uint32 constant MAX_ROWS = 4096;
+
 /// @dev Zero is no kind, so that blank bytes never make an entry.
 uint8 constant DEPOSIT = 1;
 uint8 constant BURN = 2;

@@ -8,8 +8,8 @@ import {IOldEnd, IOldToken} from "./IVersion1.sol";
 
 /// @notice The successor of a Minter of version 1. Holders keep their token, and the token keeps the refusal list.
 contract LegacyMint is Adapter, Heir {
-    constructor(address firstEndpoint, IOldEnd old, address references)
-        Mint(firstEndpoint, old.governance(), references)
+    constructor(address firstEndpoint, IOldEnd old, address record)
+        Mint(firstEndpoint, old.governance(), record)
         Adapter(old.token())
         Heir(old)
     {}

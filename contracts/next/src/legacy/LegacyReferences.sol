@@ -10,7 +10,7 @@ import {IOldEnd, IOldReferences} from "./IVersion1.sol";
 contract LegacyReferences is References {
     IOldReferences public immutable oldReferences;
 
-    constructor(address firstEndpoint, IMint mint, IOldEnd old) References(firstEndpoint, mint) {
+    constructor(address firstEndpoint, IMint windows, IOldEnd old) References(firstEndpoint, windows) {
         oldReferences = old.references();
     }
 

@@ -114,4 +114,26 @@ library HotLoops {
             taken := sub(taken, items.offset)
         }
     }
+
+    /// @dev Returns the offset of the first release from `offset` on whose row is not zero, or else `end`. Anyone can
+    /// make a delivery search all of its entries, by one burn to a blocked address. Every release must have a row.
+    function nextRefused(bytes memory items, uint256 offset, uint256 end, uint256[] memory rows)
+        internal
+        pure
+        returns (uint256 found)
+    {
+        assembly ("memory-safe") {
+            function run(p, last, table) -> stoppedAt {
+                for {} lt(p, last) { p := add(p, RELEASE_SIZE) } {
+                    if mload(add(table, shl(5, shr(240, mload(p))))) {
+                        stoppedAt := p
+                        leave
+                    }
+                }
+                stoppedAt := last
+            }
+            let first := add(items, 32)
+            found := sub(run(add(first, offset), add(first, end), add(rows, 32)), first)
+        }
+    }
 }

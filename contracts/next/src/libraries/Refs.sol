@@ -3,9 +3,10 @@ pragma solidity ^0.8.30;
 
 // forge-lint: disable-start(unsafe-typecast)
 
-/// @notice The layout of a numbered reference: marker (8) | series (18) | number (6). No UTF-8 text has the marker.
+/// @notice The layout of a numbered reference: marker (8) | series (18) | number (6).
+/// The marker is no UTF-8, and nothing that a sender could have used by chance when all references were texts.
 library Refs {
-    bytes32 private constant MARKER = hex"ff";
+    bytes32 private constant MARKER = "\xffTrestle";
 
     function isNumbered(bytes32 ref) internal pure returns (bool) {
         return bytes8(ref) == MARKER;

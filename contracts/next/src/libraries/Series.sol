@@ -14,16 +14,22 @@ library Series {
         uint64 usedAt;
     }
 
+    /// @dev The skipped numbers that were used later, 128 to a page.
+    /// @param starts A bit for the first number in the page of each such use.
+    struct Page {
+        uint128 used;
+        uint128 starts;
+    }
+
     /// @param uses The uses in order since the last mark.
-    /// @param filled A bit for each skipped number that was used later, 256 to a word.
-    /// @param filledAt The block of each such use, under its first number in each word.
+    /// @param filledAt The block of each use that a page has, under the number at which it starts there.
     struct State {
         uint48 next;
         uint48 markCount;
         uint8 uses;
         uint64 usedAt;
         mapping(uint256 index => Mark) marks;
-        mapping(uint256 index => uint256) filled;
+        mapping(uint256 index => Page) filled;
         mapping(uint256 number => uint64) filledAt;
     }
 
@@ -56,9 +62,9 @@ library Series {
         if (number >= series.next) return 0;
         Mark memory mark = _markAbove(series, number);
         if (number < mark.gap) return mark.usedAt;
-        if (series.filled[number >> 8] >> (number & 255) & 1 == 0) return 0;
-        while (series.filledAt[number] == 0) number--;
-        return series.filledAt[number];
+        (Page memory page, uint256 bit) = (series.filled[number >> 7], uint256(1) << (number & 127));
+        if (page.used & bit == 0) return 0;
+        return series.filledAt[(number >> 7 << 7) + Math.log2(page.starts & (2 * bit - 1))];
     }
 
     /// @dev Uses skipped numbers, and returns the first that it could not use.
@@ -66,14 +72,19 @@ library Series {
         Mark memory mark = _markAbove(series, first);
         if (first < mark.gap) return first;
         end = Math.min(end, mark.resumed);
-        for (; first < end; first = (first | 255) + 1) {
-            uint256 bits = ~(type(uint256).max << (end - first)) << (first & 255);
-            uint256 clashes = series.filled[first >> 8] & bits;
-            if (clashes != 0) return (first >> 8 << 8) + Math.log2(clashes & ~(clashes - 1));
-            series.filled[first >> 8] |= bits;
+        for (; first < end; first = (first | 127) + 1) {
+            Page storage page = series.filled[first >> 7];
+            uint128 bits = ~(type(uint128).max << (end - first)) << (first & 127);
+            uint128 clashes = page.used & bits;
+            if (clashes != 0) return (first >> 7 << 7) + Math.log2(_lowestBit(clashes));
+            (page.used, page.starts) = (page.used | bits, page.starts | _lowestBit(bits));
             series.filledAt[first] = blockNumber;
         }
         return end;
+    }
+
+    function _lowestBit(uint128 bits) private pure returns (uint128) {
+        return bits & ~(bits - 1);
     }
 
     /// @dev Returns the first mark that resumes above `number`. The end of the series counts as one.

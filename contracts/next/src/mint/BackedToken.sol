@@ -22,13 +22,11 @@ contract BackedToken is ERC20Permit, Mint {
 
     uint96 private _supply;
 
-    constructor(
-        address firstEndpoint,
-        IGovernance roles,
-        address references,
-        string memory name_,
-        string memory symbol_
-    ) ERC20(name_, symbol_) ERC20Permit(name_) Mint(firstEndpoint, roles, references) {}
+    constructor(address firstEndpoint, IGovernance roles, address record, string memory name_, string memory symbol_)
+        ERC20(name_, symbol_)
+        ERC20Permit(name_)
+        Mint(firstEndpoint, roles, record)
+    {}
 
     function mintMany(bytes calldata payments, uint256 skip) external onlyEndpoint returns (uint256 refusals) {
         uint256 sum;

@@ -23,8 +23,8 @@ contract FiatMint is Adapter {
 
     error MintFailed();
 
-    constructor(address firstEndpoint, IGovernance roles, address references, address fiatToken)
-        Mint(firstEndpoint, roles, references)
+    constructor(address firstEndpoint, IGovernance roles, address record, address fiatToken)
+        Mint(firstEndpoint, roles, record)
         Adapter(fiatToken)
     {}
 

@@ -23,15 +23,15 @@ abstract contract Mint is IMint, Permanent, Governed {
         bool isRefused;
     }
 
-    address private immutable REFERENCES;
+    address public immutable references;
 
     uint64 public corrections;
     /// @dev The part of the booked supply that the lanes did not mint.
     int256 private _bookedElsewhere;
     mapping(address holder => Account) internal _accounts;
 
-    constructor(address firstEndpoint, IGovernance roles, address references) Permanent(firstEndpoint) Governed(roles) {
-        REFERENCES = references;
+    constructor(address firstEndpoint, IGovernance roles, address record) Permanent(firstEndpoint) Governed(roles) {
+        references = record;
     }
 
     function setRefused(address recipient, bool isRefused) external onlyAdmin {
@@ -47,7 +47,7 @@ abstract contract Mint is IMint, Permanent, Governed {
     }
 
     function setWindow(address owner, Window calldata window) external {
-        if (msg.sender != REFERENCES) revert NotReferences(msg.sender);
+        if (msg.sender != references) revert NotReferences(msg.sender);
         _accounts[owner].window = Windows.pack(window);
     }
 

@@ -46,7 +46,7 @@ library Wire {
 
     /// @dev Series zero is the window on Brindle.
     function numbered(uint144 series, uint48 number) internal pure returns (bytes32) {
-        return bytes32(abi.encodePacked(hex"ff00000000000000", series, number));
+        return bytes32(abi.encodePacked(hex"ff", "Trestle", series, number));
     }
 
     function count(bytes memory entries) internal pure returns (uint64) {
