@@ -41,6 +41,8 @@ abstract contract Controls is IControls, Governed, Clock {
 
     function pause() public {
         if (!governance.isMonitor(msg.sender) && msg.sender != governance.admin()) revert NotMonitor(msg.sender);
+        // SECURITY: a pause that lands just after a handover must not pass for done.
+        if (phase == Phase.Retired) revert WrongPhase(phase);
         _setPaused();
     }
 
@@ -74,6 +76,12 @@ abstract contract Controls is IControls, Governed, Clock {
         emit Paused(msg.sender, ++_pause.id);
     }
 
+    function _continueControls(IControls old) internal {
+        bool isPausedItself = paused;
+        (_pause, paused, windingDown) = (old.lastPause(), old.paused(), old.windingDown());
+        if (isPausedItself) _setPaused();
+    }
+
     function _useSchedule() internal override {
         _checkInService();
         super._useSchedule();
@@ -94,12 +102,7 @@ abstract contract Controls is IControls, Governed, Clock {
         _checkInService();
     }
 
-    function _checkOpen() internal view {
-        if (paused) revert BridgePaused();
-        if (phase != Phase.Open) revert WrongPhase(phase);
-    }
-
     function _checkInService() private view {
-        if (phase != Phase.Open && phase != Phase.Closed) revert WrongPhase(phase);
+        if (phase != Phase.Open) revert WrongPhase(phase);
     }
 }

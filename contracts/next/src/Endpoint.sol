@@ -11,11 +11,7 @@ import {TypedData} from "./libraries/TypedData.sol";
 import {Outbox} from "./Outbox.sol";
 
 abstract contract Endpoint is IEndpoint, Outbox, Delivery, ReentrancyGuardTransient {
-    bytes32 private constant HANDOVER_TYPE =
-        keccak256("Handover(uint64 epoch,uint64 closings,address successor,bytes32[] sent,bytes32[] consumed)");
-
-    address public successor;
-    uint64 public closings;
+    bytes32 private constant HANDOVER_TYPE = keccak256("Handover(address successor,uint256 validBefore)");
 
     constructor(Config memory config) Controls(config) Outbox(config) Delivery(config) {
         // The permanent contracts must obey one end: this one, or the one that will hand them over to it.
@@ -24,25 +20,25 @@ abstract contract Endpoint is IEndpoint, Outbox, Delivery, ReentrancyGuardTransi
         if (references.endpoint() != obeyed || custodian.endpoint() != obeyed) revert BadRoute();
         if (config.slot != address(0) && address(slot.inbox()) != address(inbox)) revert BadRoute();
         // SECURITY: all share one set of roles, so a move gives nobody a power that it lacked.
-        address roles = address(governance);
-        if (address(custodian.governance()) != roles) revert BadRoute();
-        if (predecessor != address(0) && address(IEndpoint(predecessor).governance()) != roles) revert BadRoute();
-    }
+        if (address(custodian.governance()) != address(governance)) revert BadRoute();
+        if (obeyed == address(this)) return;
 
-    function close(address newSuccessor) external timelocked {
-        IEndpoint candidate = IEndpoint(newSuccessor);
-        if (candidate.predecessor() != address(this) || address(candidate.inbox()) != address(inbox)) {
-            revert NotASuccessor(newSuccessor);
+        // Entries that are under way must still fit their lanes, and become final by the same rule.
+        IEndpoint old = IEndpoint(predecessor);
+        if (old.remoteChainId() != remoteChainId || old.finalityTag() != finalityTag) revert BadRoute();
+        for (uint8 lane; lane < LANES; lane++) {
+            if (old.laneLimit(lane) != laneLimit(lane)) revert BadLaneLimits();
         }
-        (phase, successor) = (Phase.Closed, newSuccessor);
-        // SECURITY: endorsements of an earlier choice must lapse, or the two ledgers could move to different bridges.
-        closings++;
-        emit Closed(newSuccessor);
     }
 
-    function handOver(bytes calldata endorsements) external onlyAdmin nonReentrant {
-        if (phase != Phase.Closed) revert WrongPhase(phase);
-        governance.verify(handoverDigest(), endorsements);
+    function handOver(address successor, uint256 validBefore, bytes calldata endorsements)
+        external
+        timelocked
+        nonReentrant
+    {
+        if (block.timestamp >= validBefore) revert EndorsementExpired(validBefore);
+        governance.verify(handoverDigest(successor, validBefore), endorsements);
+        if (address(IEndpoint(successor).inbox()) != address(inbox)) revert NotASuccessor(successor);
 
         phase = Phase.Retired;
         emit HandedOver(successor);
@@ -54,33 +50,22 @@ abstract contract Endpoint is IEndpoint, Outbox, Delivery, ReentrancyGuardTransi
         IEndpoint(successor).takeOver();
     }
 
+    /// @dev SECURITY: a move must not be a way to resume, to leave a wind-down, or to undo a change of the rules.
     function takeOver() external {
         if (msg.sender != predecessor && msg.sender != address(custodian)) revert NotPredecessor(msg.sender);
         if (phase != Phase.Waiting) revert WrongPhase(phase);
         phase = Phase.Open;
-        if (msg.sender != predecessor) return;
 
-        IEndpoint old = IEndpoint(msg.sender);
-        for (uint8 lane; lane < LANES; lane++) {
-            _lanes[lane] = old.outbox(lane);
+        IEndpoint old = IEndpoint(predecessor);
+        if (msg.sender == predecessor) {
+            _continueControls(old);
+            _continueOutbox(old);
+        } else if (old.paused()) {
+            _setPaused();
         }
-        // SECURITY: a move must not be a way to resume, or to leave a wind-down.
-        windingDown = old.windingDown();
-        if (old.paused()) _setPaused();
     }
 
-    function handoverDigest() public view returns (bytes32) {
-        bytes32[3] memory sent;
-        bytes32[3] memory consumed;
-        for (uint8 lane; lane < LANES; lane++) {
-            (sent[lane], consumed[lane]) = (_lanes[lane].hash, inbox.cursor(lane).hash);
-        }
-        bytes memory message =
-            abi.encode(HANDOVER_TYPE, inbox.epoch(), closings, successor, _hashOf(sent), _hashOf(consumed));
-        return TypedData.digest(address(this), message);
-    }
-
-    function _hashOf(bytes32[3] memory hashes) private pure returns (bytes32) {
-        return keccak256(abi.encode(hashes));
+    function handoverDigest(address successor, uint256 validBefore) public view returns (bytes32) {
+        return TypedData.digest(address(this), abi.encode(HANDOVER_TYPE, successor, validBefore));
     }
 }

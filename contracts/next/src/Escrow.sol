@@ -5,7 +5,7 @@ import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
 import {SafeERC20} from "@openzeppelin/contracts/token/ERC20/utils/SafeERC20.sol";
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
-import {Governed} from "./Governed.sol";
+import {Custodian} from "./Custodian.sol";
 import {IEndpoint} from "./interfaces/IEndpoint.sol";
 import {IEscrow} from "./interfaces/IEscrow.sol";
 import {IGovernance} from "./interfaces/IGovernance.sol";
@@ -14,7 +14,6 @@ import {CHUNK_SIZE} from "./interfaces/Types.sol";
 import {Debts} from "./libraries/Debts.sol";
 import {TypedData} from "./libraries/TypedData.sol";
 import {Wire} from "./libraries/Wire.sol";
-import {Permanent} from "./Permanent.sol";
 
 /// @dev EIP-3009 has the first form. USDC 2.2 added the second, for the signatures of smart accounts.
 interface IReceiveWithAuthorization {
@@ -23,10 +22,9 @@ interface IReceiveWithAuthorization {
     function receiveWithAuthorization(address, address, uint256, uint256, uint256, bytes32, bytes calldata) external;
 }
 
-contract Escrow is IEscrow, Permanent, Governed {
+contract Escrow is IEscrow, Custodian {
     using Debts for Debts.Line;
     using SafeCast for uint256;
-    using SafeCast for int256;
     using SafeERC20 for IERC20;
     using Wire for uint256;
 
@@ -36,18 +34,14 @@ contract Escrow is IEscrow, Permanent, Governed {
 
     address public immutable token;
 
-    uint64 public corrections;
     PayoutRules private _payoutRules;
     Ratio private _ratio;
-    /// @dev What is booked, less the deposits. The outbox sums those already, so a deposit need not call the Escrow.
-    int256 private _bookedLessDeposits;
     uint256 public totalOwed;
     uint64 public debtPayments;
     mapping(address creditor => Debts.Line) private _lines;
 
     constructor(address firstEndpoint, IGovernance roles, address dollar, uint32 payoutGas)
-        Permanent(firstEndpoint)
-        Governed(roles)
+        Custodian(firstEndpoint, roles)
     {
         // A call to an address without code succeeds, and would pass for a payout.
         if (dollar.code.length == 0) revert NotAToken(dollar);
@@ -68,7 +62,7 @@ contract Escrow is IEscrow, Permanent, Governed {
             if (_tryPayout(rows[i].recipient(), share)) (rows[i], sent) = (0, sent + share);
             else refused = rows;
         }
-        _bookedLessDeposits -= sent.toInt256();
+        _bookPayment(sent);
 
         // If the Escrow cannot even pay itself, the recipient is not the trouble. This call has no limit on its gas, so
         // that a token which has become costlier makes debts, which can be paid, and does not lock the Escrow.
@@ -84,7 +78,7 @@ contract Escrow is IEscrow, Permanent, Governed {
     {
         paid = _tryPayout(recipient, shareOf(amount));
         if (paid) {
-            _bookedLessDeposits -= shareOf(amount).toInt256();
+            _bookPayment(shareOf(amount));
         } else {
             totalOwed += amount;
             emit Parked(lane, (number - 1) / CHUNK_SIZE, recipient, number, _line(recipient).add(amount), amount);
@@ -101,7 +95,7 @@ contract Escrow is IEscrow, Permanent, Governed {
         line.pay(amount);
         line.paidAt = _blockNumber();
         totalOwed -= amount;
-        _bookedLessDeposits -= shareOf(amount).toInt256();
+        _bookPayment(shareOf(amount));
         return amount;
     }
 
@@ -118,11 +112,13 @@ contract Escrow is IEscrow, Permanent, Governed {
         }
     }
 
-    function refill(uint256 amount) external onlyAdmin whenPaused {
-        _book(booked() + amount);
-        _requireHeld(booked());
-        corrections++;
-        emit Refilled(amount);
+    function refill(uint256 total) external onlyAdmin whenPaused {
+        if (total < booked()) revert LessThanBooked(total, booked());
+        _requireHeld(total);
+
+        _book(total);
+        emit Refilled(total);
+        _noteCorrection();
     }
 
     function correctDebts(Range[] calldata restored, Range[] calldata struck) external timelocked whenPaused {
@@ -140,18 +136,19 @@ contract Escrow is IEscrow, Permanent, Governed {
             totalOwed -= range.amount;
             emit DebtStruck(range.creditor, range.position, range.amount);
         }
-        corrections++;
+        _noteCorrection();
     }
 
-    function shareLoss(uint128 total, bytes calldata endorsements) external timelocked whenPaused {
+    function shareLoss(uint96 total, bytes calldata endorsements) external timelocked whenPaused {
         if (!IEndpoint(endpoint).windingDown()) revert NotWindingDown();
         if (total == 0 || total < totalOwed) revert ClaimsTooLow(total, totalOwed);
         governance.verify(claimsDigest(total), endorsements);
 
         _book(held());
-        _ratio = Ratio(Math.min(held(), total).toUint128(), total);
-        corrections++;
-        emit LossShared(_ratio);
+        Ratio memory shared = Ratio(Math.min(held(), total).toUint96(), total, _blockNumber());
+        emit LossShared(shared, _ratio);
+        _ratio = shared;
+        _noteCorrection();
     }
 
     function setPayoutRules(PayoutRules calldata rules) external timelocked {
@@ -185,12 +182,6 @@ contract Escrow is IEscrow, Permanent, Governed {
         return IERC20(token).balanceOf(address(this));
     }
 
-    /// @dev Forged payouts can take gifts too, and so more than was ever booked.
-    function booked() public view returns (uint256) {
-        int256 total = _bookedLessDeposits + _queuedValue().toInt256();
-        return total < 0 ? 0 : total.toUint256();
-    }
-
     function lineOf(address creditor) public view returns (Line memory) {
         Debts.Line storage line = _lines[creditor];
         if (line.length != 0) return Line(line.length, line.head, line.paidAt, line.owed);
@@ -213,8 +204,8 @@ contract Escrow is IEscrow, Permanent, Governed {
         return 0;
     }
 
-    function _book(uint256 total) internal {
-        _bookedLessDeposits = total.toInt256() - _queuedValue().toInt256();
+    function _bookedByLanes() internal view override returns (int256) {
+        return _queuedValue();
     }
 
     /// @dev Returns a creditor's line for changing.
@@ -260,7 +251,7 @@ contract Escrow is IEscrow, Permanent, Governed {
         if (balance < needed) revert TooLittleBacking(balance, needed);
     }
 
-    function _setPayoutRules(PayoutRules memory rules) private {
+    function _setPayoutRules(PayoutRules memory rules) internal {
         if (rules.gas < MIN_PAYOUT_GAS) revert PayoutGasTooLow(MIN_PAYOUT_GAS);
         _payoutRules = rules;
         emit PayoutRulesSet(rules);

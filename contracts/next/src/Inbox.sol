@@ -130,7 +130,7 @@ contract Inbox is IInbox, Permanent, Governed {
         for (uint8 lane; lane < LANES; lane++) {
             lanes[lane] = keccak256(abi.encode(POSITION_TYPE, checkpoint[lane]));
         }
-        return TypedData.digest(endpoint, abi.encode(CHECKPOINT_TYPE, epoch, keccak256(abi.encode(lanes))));
+        return TypedData.digest(address(this), abi.encode(CHECKPOINT_TYPE, epoch, keccak256(abi.encode(lanes))));
     }
 
     /// @dev The half of a plan's basis that this ledger can see must be true, and the other half must be stated.

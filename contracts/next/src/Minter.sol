@@ -41,7 +41,7 @@ contract Minter is IMinter, Endpoint {
     }
 
     function burnSigned(bytes[3] calldata orders) external payable nonReentrant returns (uint256 burned) {
-        _checkOpen();
+        _checkRunning();
         uint256 fees;
         unchecked {
             for (uint8 lane; lane < LANES; lane++) {

@@ -37,7 +37,7 @@ abstract contract Outbox is Controls, IOutbox {
     uint32 private constant MAX_CONFIRMATIONS = 100_000;
 
     IReferences public immutable references;
-    address public immutable token;
+    address public immutable localToken;
     uint256 public immutable remoteChainId;
     address public immutable remote;
     address public immutable remoteToken;
@@ -50,13 +50,13 @@ abstract contract Outbox is Controls, IOutbox {
     uint192 private _feesGwei; // Each lane has 64 bits. An array would take a slot of its own.
     address private _feeRecipient;
     Confirmations private _confirmations;
-    Tally[3] internal _lanes;
+    Tally[3] private _lanes;
     mapping(address account => bool) private _deadEnds;
 
     constructor(Config memory config) {
         if (config.remoteChainId == block.chainid || config.remote == address(0)) revert BadRoute();
 
-        (references, token, finalityTag) = (IReferences(config.references), custodian.token(), config.finalityTag);
+        (references, localToken, finalityTag) = (IReferences(config.references), custodian.token(), config.finalityTag);
         (remoteChainId, remote, remoteToken) = (config.remoteChainId, config.remote, config.remoteToken);
         _setTerms(config.terms);
         _setConfirmations(config.confirmations);
@@ -67,7 +67,7 @@ abstract contract Outbox is Controls, IOutbox {
 
         uint256[2] memory filters;
         _addDeadEnds(filters, [address(0), address(this), remote]);
-        _addDeadEnds(filters, [token, remoteToken, config.custodian]);
+        _addDeadEnds(filters, [localToken, remoteToken, config.custodian]);
         _addDeadEnds(filters, [config.remoteCustodian, address(0), address(0)]);
         for (address old = predecessor; old != address(0); old = IEndpoint(old).predecessor()) {
             _addDeadEnds(filters, [old, IEndpoint(old).remote(), address(0)]);
@@ -125,6 +125,14 @@ abstract contract Outbox is Controls, IOutbox {
         }
     }
 
+    function _continueOutbox(IOutbox old) internal {
+        for (uint8 lane; lane < LANES; lane++) {
+            _lanes[lane] = old.outbox(lane);
+        }
+        _confirmations = old.confirmations();
+        _setTerms(old.terms());
+    }
+
     /// @dev Uses up the reference of the caller's own single transfer, and returns its note.
     function _useOwn(bytes32 ref) internal returns (bytes memory note) {
         if (ref != 0) return _noteOf(ref, references.use(msg.sender, ref, 1, 0));
@@ -140,7 +148,7 @@ abstract contract Outbox is Controls, IOutbox {
 
     /// @dev Queues a single transfer. The caller takes the tokens, as it does after `_sendMany`.
     function _sendOne(bytes26 header, address owner, address recipient, uint256 amount, bytes memory note) internal {
-        _checkOpen();
+        _checkRunning();
         if (amount < _minimum || amount > MAX_AMOUNT) revert AmountOutOfRange(amount, _minimum, MAX_AMOUNT);
         if (isDeadEnd(recipient)) revert BadRecipient(recipient);
         uint8 lane = _laneOf(amount);
@@ -164,7 +172,7 @@ abstract contract Outbox is Controls, IOutbox {
     }
 
     function _beginBatch(Batch calldata batch) internal {
-        _checkOpen();
+        _checkRunning();
         if (batch.groups.length == 0) revert NoTransfers();
         if (batch.link.id != 0) references.link(msg.sender, batch.link);
     }

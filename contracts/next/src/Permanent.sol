@@ -5,7 +5,6 @@ import {Clock} from "./Clock.sol";
 import {IEndpoint} from "./interfaces/IEndpoint.sol";
 import {IGoverned} from "./interfaces/IGoverned.sol";
 import {IPermanent} from "./interfaces/IPermanent.sol";
-import {LANES} from "./interfaces/Types.sol";
 
 abstract contract Permanent is IPermanent, Clock {
     address private immutable FIRST_ENDPOINT;
@@ -36,13 +35,6 @@ abstract contract Permanent is IPermanent, Clock {
     function setEndpoint(address successor) external onlyEndpoint {
         endpoint = successor;
         emit EndpointSet(successor);
-    }
-
-    /// @dev The value of all entries that this ledger has ever queued.
-    function _queuedValue() internal view returns (uint256 value) {
-        for (uint8 lane; lane < LANES; lane++) {
-            value += IEndpoint(endpoint).outbox(lane).value;
-        }
     }
 
     function _checkEndpoint() internal view {

@@ -12,12 +12,11 @@ import {IReader} from "./interfaces/IReader.sol";
 import {LANES} from "./interfaces/Types.sol";
 
 contract Reader is IReader {
-    function statusAndBooks(IEndpoint end) external view returns (Status memory state, Books memory books) {
-        state = status(end);
-        ICustodian custodian = end.custodian();
+    function statusAndBooks(IInbox inbox) external view returns (Status memory state, Books memory books) {
+        state = status(inbox);
+        ICustodian custodian = ICustodian(state.contracts.custodian);
         (books.held, books.booked) = (custodian.held(), custodian.booked());
-        books.cures = state.epoch + custodian.corrections();
-        if (end.inbox().takesDeposits()) {
+        if (inbox.takesDeposits()) {
             books.mintRoom = IMint(address(custodian)).mintRoom();
         } else {
             (books.owed, books.ratio) = (IEscrow(address(custodian)).totalOwed(), IEscrow(address(custodian)).ratio());
@@ -35,19 +34,20 @@ contract Reader is IReader {
         }
     }
 
-    function status(IEndpoint end) public view returns (Status memory state) {
-        (IGovernance governance, IInbox inbox) = (end.governance(), end.inbox());
+    function status(IInbox inbox) public view returns (Status memory state) {
+        IEndpoint end = IEndpoint(inbox.endpoint());
+        (IGovernance governance, ICustodian custodian) = (end.governance(), end.custodian());
         state.contracts = Contracts({
+            endpoint: address(end),
             governance: address(governance),
             references: address(end.references()),
-            inbox: address(inbox),
-            custodian: address(end.custodian()),
-            slot: address(end.slot()),
-            inService: inbox.endpoint()
+            custodian: address(custodian),
+            slot: address(end.slot())
         });
-        (state.phase, state.successor, state.closings) = (end.phase(), end.successor(), end.closings());
+        state.phase = end.phase();
         (state.paused, state.windingDown, state.lastPause) = (end.paused(), end.windingDown(), end.lastPause());
         (state.epoch, state.repairedAt) = (inbox.epoch(), inbox.repairedAt());
+        (state.cures, state.correctedAt) = (state.epoch + custodian.corrections(), custodian.correctedAt());
         (state.threshold, state.signers) = (governance.threshold(), governance.signers());
         (state.confirmations, state.finalityTag, state.terms) = (end.confirmations(), end.finalityTag(), end.terms());
         (state.checkpointSize, state.allowance) = (inbox.checkpointSize(), inbox.allowance());

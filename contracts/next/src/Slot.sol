@@ -45,9 +45,11 @@ contract Slot is ISlot, Governed, Clock {
         if (!_listed.contains(msg.sender)) revert NotListed(msg.sender);
         if (_blockNumber() < allowedAt) revert ReservedTooSoon(allowedAt);
 
-        // Each coordinator holds at most one turn to come, so this loop is short.
         uint64 turn = _blockNumber() / TURN + 1;
-        while (_holders[turn] != address(0)) turn++;
+        for (uint256 last = turn + MAX_LISTED; _holders[turn] != address(0); turn++) {
+            // SECURITY: a stolen admin key could otherwise book hours ahead, by listing one address after another.
+            if (turn == last) revert NoFreeTurn();
+        }
         firstBlock = turn * TURN;
         (_holders[turn], nextReserveAt[msg.sender]) = (msg.sender, firstBlock);
         emit Reserved(msg.sender, firstBlock);

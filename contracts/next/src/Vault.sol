@@ -160,7 +160,7 @@ contract Vault is IVault, Endpoint {
 
     function _pull(address owner, uint256 amount) private {
         uint256 before = _locked();
-        IERC20(token).safeTransferFrom(owner, address(custodian), amount);
+        IERC20(localToken).safeTransferFrom(owner, address(custodian), amount);
         _checkReceived(before, amount);
     }
 
@@ -170,7 +170,7 @@ contract Vault is IVault, Endpoint {
     }
 
     function _locked() private view returns (uint256) {
-        return IERC20(token).balanceOf(address(custodian));
+        return IERC20(localToken).balanceOf(address(custodian));
     }
 
     function _escrow() private view returns (IEscrow) {

@@ -3,6 +3,7 @@ pragma solidity ^0.8.30;
 
 import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
 import {IControls} from "../src/interfaces/IControls.sol";
+import {ICustodian} from "../src/interfaces/ICustodian.sol";
 import {IEndpoint} from "../src/interfaces/IEndpoint.sol";
 import {IEscrow} from "../src/interfaces/IEscrow.sol";
 import {IGoverned} from "../src/interfaces/IGoverned.sol";
@@ -22,6 +23,7 @@ contract BooksTest is Fixture {
     function testAGiftChangesNeitherTheBooksNorTheCures() public {
         dollar.mint(address(escrow), 5e6);
         vm.assertEq(abi.encode(books(vault)), abi.encode(1_005e6, 1_000e6, 0, 0, 0, 0, 0));
+        vm.assertEq(statusOf(vault).cures, 0);
     }
 
     function testTheVaultStaysPausedUntilVanishedDollarsAreReplaced() public {
@@ -30,23 +32,42 @@ contract BooksTest is Fixture {
         dollar.mint(address(escrow), 10e6 - 1);
         refusesResume(vault);
         vm.expectRevert(err(IEscrow.TooLittleBacking.selector, 1_000e6 - 1, 1_000e6));
-        refill(0);
+        refill(1_000e6);
 
         dollar.mint(address(escrow), 1);
         vm.expectEmit(address(escrow));
-        emit IEscrow.Refilled(0);
-        refill(0);
+        emit IEscrow.Refilled(1_000e6);
+        refill(1_000e6);
         resume(vault);
-        vm.assertEq(abi.encode(books(vault).cures, vault.inbox().epoch()), abi.encode(1, 0));
+        vm.assertEq(abi.encode(statusOf(vault).cures, vault.inbox().epoch()), abi.encode(1, 0));
     }
 
     function testOnlyAPausedVaultIsRefilled() public {
         dollar.mint(address(escrow), 5e6);
         vm.expectRevert(err(IGoverned.BridgeNotPaused.selector));
-        refill(5e6);
+        refill(1_005e6);
         pause(vault);
-        refill(5e6);
+        refill(1_005e6);
         vm.assertEq(escrow.booked(), 1_005e6);
+        vm.expectRevert(err(IEscrow.LessThanBooked.selector, 1_004e6, 1_005e6));
+        refill(1_004e6);
+    }
+
+    function testEachCorrectionPointsToTheOneBefore() public {
+        pause(vault);
+        for (uint64 number = 1; number <= 2; number++) {
+            vm.roll(100 * number);
+            vm.expectEmit(address(escrow));
+            emit ICustodian.Corrected(number, 100 * (number - 1));
+            refill(1_000e6);
+        }
+        vm.assertEq(statusOf(vault).correctedAt, 200);
+    }
+
+    function testASupplyThatFellElsewhereIsNotSoundEither() public {
+        callAs(address(minter), address(mint), abi.encodeCall(IMint.redeem, (alice, 1)));
+        pause(minter);
+        refusesResume(minter);
     }
 
     function testAForgedPayoutOfAGiftLeavesTheBooksReadableAndARefillPutsThemRight() public {
@@ -76,13 +97,13 @@ contract BooksTest is Fixture {
         callAs(admin, address(mint), calls[1]);
         callAs(admin, address(mint), calls[0]);
         resume(minter);
-        vm.assertEq(abi.encode(mint.booked(), books(minter).cures), abi.encode(1_007e6, 1));
+        vm.assertEq(abi.encode(mint.booked(), statusOf(minter).cures), abi.encode(1_007e6, 1));
     }
 
     function testTheStatusAndThePauseDoNotDependOnTheToken() public {
         vm.etch(address(dollar), hex"fe");
         pause(vault);
-        vm.assertTrue(reader.status(vault).paused);
+        vm.assertTrue(statusOf(vault).paused);
     }
 
     function refill(uint256 amount) private {

@@ -64,10 +64,10 @@ contract DebtsTest is AtVault {
     function testCorrectingNeedsAPauseAndIsACure() public {
         bytes memory call = abi.encodeCall(IEscrow.correctDebts, (none, none));
         rejectsChange(address(escrow), call, err(IGoverned.BridgeNotPaused.selector));
-        uint256 cures = books(vault).cures;
+        uint256 cures = statusOf(vault).cures;
         pause(vault);
         callAs(admin, address(escrow), call);
-        vm.assertEq(books(vault).cures, cures + 1);
+        vm.assertEq(statusOf(vault).cures, cures + 1);
     }
 
     /// @dev Entries are parked, struck in any order, restored and paid. A plain list has each one's fate.

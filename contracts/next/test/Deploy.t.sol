@@ -9,23 +9,23 @@ import {IInbox} from "../src/interfaces/IInbox.sol";
 import {IOutbox} from "../src/interfaces/IOutbox.sol";
 import {IPermanent} from "../src/interfaces/IPermanent.sol";
 import {IReader} from "../src/interfaces/IReader.sol";
-import {Config, InboxConfig, Roles} from "../src/interfaces/Types.sol";
+import {Config, FinalityTag, InboxConfig, Roles} from "../src/interfaces/Types.sol";
 import {AtMinter, AtVault, OneEnd} from "./support/OneEnd.sol";
 import {err, vm} from "./support/Vm.sol";
 
 abstract contract DeployTest is OneEnd {
     function testPublishesWhatSignersMustAgreeOn() public view {
-        (IEndpoint other, IReader.Status memory status) = (otherThan(end), reader.status(end));
+        (IEndpoint other, IReader.Status memory status) = (otherThan(end), statusOf(end));
         Config memory c = config(chainOf(other), bob, bob, bob);
         vm.assertEq(abi.encode(end.remoteChainId(), end.remote()), abi.encode(chainOf(other), other));
-        vm.assertEq(abi.encode(end.token(), end.remoteToken(), token.decimals()), abi.encode(token, other.token(), 6));
         vm.assertEq(
-            abi.encode(status.contracts), abi.encode(governance, references, inbox, end.custodian(), end.slot(), end)
+            abi.encode(end.localToken(), end.remoteToken(), token.decimals()), abi.encode(token, other.localToken(), 6)
         );
+        vm.assertEq(abi.encode(status.contracts), abi.encode(end, governance, references, end.custodian(), end.slot()));
         vm.assertEq(abi.encode(status.confirmations), abi.encode(c.confirmations, c.confirmations, 0));
         vm.assertEq(abi.encode(status.laneLimits, status.terms), abi.encode(c.laneLimits, c.terms));
         vm.assertEq(abi.encode(status.checkpointSize, status.phase), abi.encode(CHECKPOINT_SIZE, IControls.Phase.Open));
-        vm.assertEq(abi.encode(status.cursors), abi.encode(reader.status(other).outbox));
+        vm.assertEq(abi.encode(status.cursors), abi.encode(statusOf(other).outbox));
         vm.assertEq(string.concat(backed.name(), backed.symbol()), string("Test DollartUSD"));
     }
 
@@ -38,7 +38,7 @@ abstract contract DeployTest is OneEnd {
 
     function testRejectsPermanentContractsThatDoNotBelongTogether() public {
         address custodian = address(end.custodian());
-        address[5] memory targets = [address(inbox), address(references), custodian, custodian, address(end)];
+        address[4] memory targets = [address(inbox), address(references), custodian, custodian];
         Config memory c = good();
         for (uint256 i; i < targets.length; i++) {
             bytes4 getter = i < 3 ? IPermanent.endpoint.selector : IGoverned.governance.selector;
@@ -86,6 +86,18 @@ abstract contract DeployTest is OneEnd {
             Config memory c = good();
             c.laneLimits = limits[i];
             rejectsConfig(c, err(IControls.BadLaneLimits.selector));
+        }
+    }
+
+    function testASuccessorKeepsTheRulesOfTheEntriesThatAreUnderWay() public {
+        Config[2] memory c = [good(), good()];
+        (c[0].finalityTag, c[1].remoteChainId) = (FinalityTag.Safe, 7);
+        rejectsConfig(c[0], err(IOutbox.BadRoute.selector));
+        rejectsConfig(c[1], err(IOutbox.BadRoute.selector));
+        for (uint256 lane; lane < 3; lane++) {
+            c[0] = good();
+            c[0].laneLimits[lane]--;
+            rejectsConfig(c[0], err(IControls.BadLaneLimits.selector));
         }
     }
 

@@ -53,7 +53,7 @@ contract DepositTest is AtVault {
 
 contract TaggedDepositTest is AtVault {
     function testEveryLifetimeLeavesRoomForTheTag() public {
-        vm.assertEq(uint8(reader.status(vault).finalityTag), uint8(FinalityTag.Finalized));
+        vm.assertEq(uint8(statusOf(vault).finalityTag), uint8(FinalityTag.Finalized));
         deposit(alice, bob, UNIT);
         vm.assertEq(
             queued[ASHGROVE][0], Wire.pack(Entry(DEPOSIT, alice, uint40(block.timestamp + 3 hours), bob, uint40(UNIT)))

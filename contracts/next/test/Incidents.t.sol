@@ -146,10 +146,10 @@ abstract contract IncidentsTest is OneEnd {
         Position[3] memory checkpoint = delivery.attestations[0].checkpoint;
         bytes32 message = Wire.hashCheckpoint(0, checkpoint);
         bytes32[5] memory elsewhere = [
-            Wire.digest("Trestle", chainOf(otherThan(end)), address(end), message),
-            Wire.digest("Trestle", chainOf(end), address(otherThan(end)), message),
-            Wire.digest("Trestle", chainOf(end), address(end), Wire.hashCheckpoint(1, checkpoint)),
-            Wire.digest("Test Dollar", chainOf(end), address(end), message),
+            Wire.digest("Trestle", chainOf(otherThan(end)), address(inbox), message),
+            Wire.digest("Trestle", chainOf(end), address(otherThan(end).inbox()), message),
+            Wire.digest("Trestle", chainOf(end), address(inbox), Wire.hashCheckpoint(1, checkpoint)),
+            Wire.digest("Test Dollar", chainOf(end), address(inbox), message),
             message
         ];
         for (uint256 i; i < elsewhere.length; i++) {

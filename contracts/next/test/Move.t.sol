@@ -9,9 +9,10 @@ import {IMint} from "../src/interfaces/IMint.sol";
 import {IMinter} from "../src/interfaces/IMinter.sol";
 import {IOutbox} from "../src/interfaces/IOutbox.sol";
 import {IPermanent} from "../src/interfaces/IPermanent.sol";
+import {IReader} from "../src/interfaces/IReader.sol";
 import {IReferences} from "../src/interfaces/IReferences.sol";
 import {IVault} from "../src/interfaces/IVault.sol";
-import {Authorization, Batch, Position} from "../src/interfaces/Types.sol";
+import {Authorization, Batch} from "../src/interfaces/Types.sol";
 import {Fixture} from "./support/Fixture.sol";
 import {err, vm} from "./support/Vm.sol";
 import {Delivery, Wire} from "./support/Wire.sol";
@@ -27,29 +28,52 @@ contract MoveTest is Fixture {
         back(alice, 1_000e6);
     }
 
-    function testNoMoneyMovesAndTransfersGoOnWhileOnlyOneLedgerHasMoved(bool vaultFirst) public {
+    function testNoMoneyMovesAndBothDirectionsGoOnWhileOnlyOneLedgerHasMoved(bool vaultFirst) public {
         (IVault nextVault, IMinter nextMinter) = deploySuccessors();
-        close(vault, nextVault);
-        close(minter, nextMinter);
-        handOver(vaultFirst ? IEndpoint(vault) : minter);
-        if (vaultFirst) deposit(bob, bob, 5e6);
-        else burn(alice, bob, 5e6);
-        relay(vaultFirst ? IEndpoint(minter) : vault);
-        handOver(vaultFirst ? IEndpoint(minter) : vault);
+        if (vaultFirst) handOver(vault, nextVault);
+        else handOver(minter, nextMinter);
+        deposit(bob, bob, 5e6);
+        burn(alice, bob, 6e6);
+        relay(minter);
+        relay(vault);
+        if (vaultFirst) handOver(minter, nextMinter);
+        else handOver(vault, nextVault);
 
-        vm.assertEq((vaultFirst ? backed : dollar).balanceOf(bob), 5e6);
-        vm.assertEq(abi.encode(escrow.held(), escrow.booked(), mint.booked()), abi.encode(claims(), claims(), claims()));
-        vm.assertEq(reader.status(oldVault).contracts.inService, address(nextVault));
+        vm.assertEq(abi.encode(backed.balanceOf(bob), dollar.balanceOf(bob)), abi.encode(5e6, 6e6));
+        vm.assertEq(abi.encode(escrow.held(), escrow.booked(), mint.booked()), abi.encode(999e6, 999e6, 999e6));
     }
 
-    /// @dev As when a bug in `deliver` has stopped the bridge. Signatures for the old ends are no longer good.
+    function testTheStatusFollowsAMoveAndOnlyTheEndsAddressChanges(bool isPaused) public {
+        govern(vault, abi.encodeCall(IOutbox.setConfirmations, [uint32(50), 60, 70]));
+        govern(vault, abi.encodeCall(IOutbox.setTerms, terms(2 * UNIT, 3)));
+        pause(vault);
+        callAs(admin, address(vault), abi.encodeCall(IControls.resume, (1, 4)));
+        if (isPaused) pause(vault);
+        mine(5);
+
+        IReader.Status memory status = statusOf(vault);
+        move();
+        status.contracts.endpoint = address(vault);
+        vm.assertEq(abi.encode(statusOf(oldVault)), abi.encode(status));
+    }
+
+    function testAPauseOfTheWaitingEndHoldsAndOneOfTheRetiredEndFails() public {
+        (IVault next,) = deploySuccessors();
+        pause(next);
+        handOver(vault, next);
+        vm.assertTrue(vault.paused());
+        vm.expectRevert(err(IControls.WrongPhase.selector, uint8(IControls.Phase.Retired)));
+        pause(oldVault);
+    }
+
+    /// @dev As when a bug in `deliver` has stopped the bridge. What was signed before the move is still good.
     function testAPausedBridgeMovesWithoutDrainingAndLosesNoTransfer() public {
         fund(bob, 7e6);
         vm.recordLogs();
         callAs(bob, address(vault), abi.encodeCall(IVault.deposit, IVault.Deposit(bob, 7e6, 30 days, 0)));
         noteQueued();
         burn(alice, alice, 100e6);
-        Delivery memory stale = honestDelivery(vault);
+        Delivery memory signedBefore = honestDelivery(vault);
         pause(vault);
         pause(minter);
         move();
@@ -57,9 +81,7 @@ contract MoveTest is Fixture {
         vm.assertTrue(vault.paused() && minter.paused());
         resume(vault);
         resume(minter);
-        vm.expectPartialRevert(IGovernance.NotASigner.selector);
-        submit(vault, stale);
-        relay(vault);
+        submit(vault, signedBefore);
         relay(minter);
         vm.assertEq(abi.encode(dollar.balanceOf(alice), backed.balanceOf(bob)), abi.encode(100e6, 7e6));
     }
@@ -75,7 +97,7 @@ contract MoveTest is Fixture {
         move();
         move();
 
-        vm.assertEq(reader.status(vault).allowance.limits.daily, 312_500e6);
+        vm.assertEq(statusOf(vault).allowance.limits.daily, 312_500e6);
         vm.expectPartialRevert(IReferences.ReferenceUsed.selector);
         callAs(alice, address(minter), abi.encodeCall(IMinter.burn, IMinter.Burn(5e6, ASHGROVE, bob, "paid")));
         dollar.unBlacklist(bob);
@@ -98,47 +120,30 @@ contract MoveTest is Fixture {
         }
     }
 
-    function testAClosedEndDeliversButTakesNothingNew() public {
-        burn(alice, bob, 5e6);
+    function testAHandoverNeedsAQuorumForThatSuccessorInTime() public {
         (IVault next,) = deploySuccessors();
-        close(vault, next);
-        relay(vault);
-        vm.expectRevert(err(IControls.WrongPhase.selector, uint8(IControls.Phase.Closed)));
-        sendMany(vault, bob, batchOf(0, Wire.payment(bob, UNIT)));
+        on(vault);
+        bytes32 message = keccak256(abi.encode(keccak256("Handover(address successor,uint256 validBefore)"), next, 7));
+        vm.assertEq(vault.handoverDigest(address(next), 7), Wire.digest("Trestle", ASHGROVE, address(vault), message));
+
+        uint256 ready = vm.getBlockTimestamp() + TIMELOCK;
+        bytes memory late = signAll(vault.handoverDigest(address(next), ready), QUORUM);
+        refusesHandover(
+            abi.encodeCall(IEndpoint.handOver, (address(next), ready, late)),
+            err(IEndpoint.EndorsementExpired.selector, ready)
+        );
+        bytes memory tooFew = signAll(vault.handoverDigest(address(next), FOREVER), 0x03);
+        refusesHandover(
+            abi.encodeCall(IEndpoint.handOver, (address(next), FOREVER, tooFew)),
+            err(IGovernance.TooFewSignatures.selector, 2, 3)
+        );
     }
 
-    function testAHandoverNeedsAClosedEndAndAQuorumForItsPresentStateAndChoice() public {
-        burn(alice, bob, 5e6);
-        (IVault next,) = deploySuccessors();
-        refusesHandover(endorsed(), IControls.WrongPhase.selector);
-        close(vault, next);
-        bytes memory early = endorsed();
-        relay(vault);
-        refusesHandover(early, 0);
-        early = endorsed();
-        close(vault, next);
-        refusesHandover(early, 0);
-        refusesHandover("", IGovernance.TooFewSignatures.selector);
-
-        bytes32 typeHash =
-            keccak256("Handover(uint64 epoch,uint64 closings,address successor,bytes32[] sent,bytes32[] consumed)");
-        bytes32 sent = keccak256(abi.encode(vault.outbox(0).hash, vault.outbox(1).hash, vault.outbox(2).hash));
-        Position[3] memory cursors = positions(vault);
-        bytes32 consumed = keccak256(abi.encode(cursors[0].hash, cursors[1].hash, cursors[2].hash));
-        bytes32 message = keccak256(abi.encode(typeHash, 0, 2, next, sent, consumed));
-        vm.assertEq(vault.handoverDigest(), Wire.digest("Trestle", ASHGROVE, address(vault), message));
-    }
-
-    function testOnlyASuccessorOfThisEndWithItsInboxCanBeNamed() public {
-        (IVault next, IMinter other) = deploySuccessors();
-        vm.mockCall(address(next), abi.encodeCall(IControls.inbox, ()), abi.encode(bob));
-        vm.mockCall(address(other), abi.encodeCall(IControls.inbox, ()), abi.encode(vault.inbox()));
-        address[2] memory candidates = [address(next), address(other)];
-        for (uint256 i; i < candidates.length; i++) {
-            giveNotice(vault, abi.encodeCall(IEndpoint.close, candidates[i]));
-            vm.expectRevert(err(IEndpoint.NotASuccessor.selector, candidates[i]));
-            callAs(admin, address(vault), abi.encodeCall(IEndpoint.close, candidates[i]));
-        }
+    function testOnlyASuccessorOfThisEndWithItsInboxIsHandedAnything() public {
+        (IVault sibling, IMinter other) = deploySuccessors();
+        refusesHandover(handOverCall(vault, other), err(IEndpoint.NotASuccessor.selector, address(other)));
+        move();
+        refusesHandover(handOverCall(vault, sibling), err(IEndpoint.NotPredecessor.selector, address(vault)));
     }
 
     function testNobodyElseOpensASuccessorAndNoEndOpensTwice() public {
@@ -180,26 +185,17 @@ contract MoveTest is Fixture {
         }
     }
 
+    function refusesHandover(bytes memory call, bytes memory reason) private {
+        giveNotice(vault, call);
+        vm.expectRevert(reason);
+        callAs(admin, address(vault), call);
+    }
+
     function refusesInPhase(IEndpoint end, bytes memory call) private {
         vm.prank(alice);
         (, bytes memory reason) = address(end).call(call);
         // A transfer's reference is used first, and `References` does not know a waiting end.
         if (end.phase() == IControls.Phase.Waiting && bytes4(reason) == IPermanent.NotEndpoint.selector) return;
         vm.assertEq(reason, err(IControls.WrongPhase.selector, uint8(end.phase())));
-    }
-
-    function endorsed() private returns (bytes memory) {
-        on(vault);
-        return signAll(vault.handoverDigest(), QUORUM);
-    }
-
-    /// @dev A cause of zero stands for a stranger's signature.
-    function refusesHandover(bytes memory endorsements, bytes4 cause) private {
-        vm.prank(admin);
-        (bool ok, bytes memory reason) = address(vault).call(abi.encodeCall(IEndpoint.handOver, endorsements));
-        vm.assertFalse(ok);
-        bytes4 got = bytes4(reason);
-        if (cause != 0) vm.assertEq(got, cause);
-        else vm.assertTrue(got == IGovernance.NotASigner.selector || got == IGovernance.SignersNotAscending.selector);
     }
 }

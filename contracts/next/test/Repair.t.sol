@@ -4,7 +4,6 @@ pragma solidity ^0.8.30;
 import {IGovernance} from "../src/interfaces/IGovernance.sol";
 import {IGoverned} from "../src/interfaces/IGoverned.sol";
 import {IInbox} from "../src/interfaces/IInbox.sol";
-import {IReader} from "../src/interfaces/IReader.sol";
 import {Position, Tally} from "../src/interfaces/Types.sol";
 import {AtMinter, AtVault, OneEnd} from "./support/OneEnd.sol";
 import {err, Vm, vm} from "./support/Vm.sol";
@@ -112,12 +111,12 @@ abstract contract RepairTest is OneEnd {
 
     function testARepairRaisesTheCuresAndLeavesTheBooks(uint128 value) public {
         submit(end, simpleDelivery());
-        IReader.Books memory before = books(end);
+        (uint256 booked, uint256 cures) = (books(end).booked, statusOf(end).cures);
         IInbox.Repair memory plan = emptyPlan(end);
         plan.values[0] = value;
         mend(plan);
         vm.assertEq(inbox.carriedOut(), UNIT);
-        vm.assertEq(abi.encode(books(end).booked, books(end).cures), abi.encode(before.booked, before.cures + 1));
+        vm.assertEq(abi.encode(books(end).booked, statusOf(end).cures), abi.encode(booked, cures + 1));
     }
 
     function testLogsWhatItFoundAndPointsToTheRepairBefore() public {
@@ -128,12 +127,12 @@ abstract contract RepairTest is OneEnd {
             pause(end);
             bytes memory call = abi.encodeCall(IInbox.repair, emptyPlan(end));
             giveNotice(inbox, call);
-            Tally[3] memory found = reader.status(end).cursors;
+            Tally[3] memory found = statusOf(end).cursors;
             vm.expectEmit(address(inbox));
             emit IInbox.Repaired(epoch, found, previous, call);
             callAs(admin, address(inbox), call);
 
-            previous = reader.status(end).repairedAt;
+            previous = statusOf(end).repairedAt;
             vm.assertEq(previous, vm.getBlockNumber());
             vm.assertEq(inbox.cursor(2).blockNumber, previous);
             resume(end);

@@ -90,7 +90,6 @@ abstract contract RolesTest is OneEnd {
     function testOnlyTheAdminHasTheImmediatePowers() public {
         pause(end);
         rejectsAllButAdmin(address(end), abi.encodeCall(IControls.resume, (1, 0)));
-        rejectsAllButAdmin(address(end), abi.encodeCall(IEndpoint.handOver, ""));
         rejectsAllButAdmin(address(inbox), abi.encodeCall(IInbox.lowerCaps, caps(DAILY_CAP, BURST_CAP)));
         rejectsAllButAdmin(address(escrow), abi.encodeCall(IEscrow.refill, 0));
         rejectsAllButAdmin(address(mint), abi.encodeCall(IMint.setRefused, (bob, true)));
@@ -106,8 +105,12 @@ abstract contract RolesTest is OneEnd {
         isTimelocked(end, abi.encodeCall(IOutbox.setTerms, terms(UNIT, 1)));
         isTimelocked(end, abi.encodeCall(IOutbox.setConfirmations, [uint32(1), 1, 1]));
         isTimelocked(end, abi.encodeCall(IControls.windDown, ()));
-        isTimelocked(end, abi.encodeCall(IEndpoint.close, isVault(end) ? address(nextVault) : address(nextMinter)));
-        vm.assertEq(reader.status(end).checkpointSize, 7);
+        vm.assertEq(statusOf(end).checkpointSize, 7);
+
+        bytes memory call = handOverCall(end, isVault(end) ? IEndpoint(nextVault) : nextMinter);
+        rejectsUnscheduled(address(end), call);
+        giveNotice(end, call);
+        rejectsAllButAdmin(address(end), call);
         if (!isVault(end)) return isTimelocked(mint, abi.encodeCall(IMint.rebook, PLENTY));
 
         IEscrow.Range[] memory none;

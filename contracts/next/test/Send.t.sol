@@ -21,7 +21,7 @@ abstract contract SendTest is OneEnd {
         }
         noteQueued();
 
-        Tally[3] memory outbox = reader.status(end).outbox;
+        Tally[3] memory outbox = statusOf(end).outbox;
         for (uint8 lane; lane < 3; lane++) {
             Position memory folded = Wire.fold(start(end)[lane], queued[chainOf(end)][lane]);
             vm.assertEq(outbox[lane].count, folded.count);
@@ -105,10 +105,10 @@ abstract contract SendTest is OneEnd {
             batch.groups[i / 3].payments = bytes.concat(batch.groups[i / 3].payments, Wire.payment(recipient, amount));
             callAs(alice, address(end), sendCall(recipient, amount, 0));
         }
-        bytes memory oneByOne = abi.encode(reader.status(end).outbox, token.balanceOf(alice));
+        bytes memory oneByOne = abi.encode(statusOf(end).outbox, token.balanceOf(alice));
         vm.revertToState(before);
         sendMany(end, alice, batch);
-        vm.assertEq(abi.encode(reader.status(end).outbox, token.balanceOf(alice)), oneByOne);
+        vm.assertEq(abi.encode(statusOf(end).outbox, token.balanceOf(alice)), oneByOne);
     }
 
     function testOneBadAmountFailsThemAllAndIsNamed() public {
@@ -168,11 +168,11 @@ abstract contract SendTest is OneEnd {
     }
 
     function testASecondChangeOfConfirmationsWaitsUntilEarlierEntriesAreFinalUnderBothRules(bool raised) public {
-        uint32[3] memory first = reader.status(end).confirmations.current;
+        uint32[3] memory first = statusOf(end).confirmations.current;
         uint32[3] memory second = [uint32(1), 2, raised ? 100 : 3];
         govern(end, abi.encodeCall(IOutbox.setConfirmations, second));
         uint256 changedAt = block.number;
-        vm.assertEq(abi.encode(reader.status(end).confirmations), abi.encode(second, first, changedAt));
+        vm.assertEq(abi.encode(statusOf(end).confirmations), abi.encode(second, first, changedAt));
 
         bytes memory again = abi.encodeCall(IOutbox.setConfirmations, [uint32(4), 5, 6]);
         giveNotice(end, again);
@@ -182,7 +182,7 @@ abstract contract SendTest is OneEnd {
         callAs(admin, address(end), again);
         vm.roll(allowedAt);
         callAs(admin, address(end), again);
-        vm.assertEq(abi.encode(reader.status(end).confirmations), abi.encode(4, 5, 6, second, allowedAt));
+        vm.assertEq(abi.encode(statusOf(end).confirmations), abi.encode(4, 5, 6, second, allowedAt));
     }
 
     function testTheMinimumCanBeRaised() public {

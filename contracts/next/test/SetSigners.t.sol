@@ -15,7 +15,7 @@ abstract contract SetSignersTest is OneEnd {
         }
         govern(governance, abi.encodeCall(IGovernance.setSigners, (three, 3)));
 
-        vm.assertEq(abi.encode(reader.status(end).signers), abi.encode(three));
+        vm.assertEq(abi.encode(statusOf(end).signers), abi.encode(three));
         submit(end, delivery);
     }
 
@@ -28,7 +28,7 @@ abstract contract SetSignersTest is OneEnd {
                 bool sound = threshold >= 3 && threshold <= size && 2 * threshold > size;
                 if (!sound) vm.expectRevert(err(IGovernance.BadThreshold.selector, threshold, size));
                 callAs(admin, address(governance), call);
-                if (sound) vm.assertEq(reader.status(end).threshold, threshold);
+                if (sound) vm.assertEq(statusOf(end).threshold, threshold);
             }
         }
     }

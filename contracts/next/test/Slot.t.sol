@@ -133,6 +133,15 @@ contract SlotTest is AtMinter {
         vm.assertGe(served, rogueReserves ? 54 : 114, "blocks of 120");
     }
 
+    function testAStolenAdminKeyCannotBookMoreThanNineTurnsAhead() public {
+        for (uint160 i = 1; i <= 10; i++) {
+            callAs(admin, address(slot), abi.encodeCall(ISlot.setListed, (address(i), true)));
+            if (i == 10) vm.expectRevert(err(ISlot.NoFreeTurn.selector));
+            reserve(address(i));
+            callAs(admin, address(slot), abi.encodeCall(ISlot.setListed, (address(i), false)));
+        }
+    }
+
     function testTheAdminListsAtMostEight() public {
         vm.startPrank(admin);
         slot.setListed(standby, false);

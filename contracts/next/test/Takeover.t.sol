@@ -55,7 +55,7 @@ contract TakeoverTest is Version1 {
         handOverOld(vaultFirst ? oldVault : oldMinter);
         handOverOld(vaultFirst ? oldMinter : oldVault);
         vm.assertEq(abi.encode(escrow.held(), escrow.booked(), claims()), abi.encode(990e6, 990e6, 990e6));
-        vm.assertEq(abi.encode(mint.held(), mint.booked(), minter.token()), abi.encode(960e6, 960e6, oldToken));
+        vm.assertEq(abi.encode(mint.held(), mint.booked(), minter.localToken()), abi.encode(960e6, 960e6, oldToken));
 
         deposit(alice, alice, 30e6);
         relay(minter);
@@ -217,10 +217,51 @@ contract TakeoverTest is Version1 {
         vm.assertTrue(minter.isDeadEnd(address(oldVault)));
     }
 
-    function testADollarThatLimitsATransferIsHandedOverInPieces() public {
-        vm.mockCallRevert(address(dollar), abi.encodeCall(IERC20.transfer, (address(escrow), 990e6)), "");
+    function testAHandoverInPiecesThatIsPausedHalfWayOpensPaused() public {
+        for (uint256 size = 990e6; size > 8e6; size /= 2) {
+            vm.mockCallRevert(address(dollar), abi.encodeCall(IERC20.transfer, (address(escrow), size)), "");
+        }
+        handOverOld(oldVault);
+        vm.assertTrue(vault.phase() == IControls.Phase.Waiting);
+        callOld(monitor, oldVault, abi.encodeCall(IControls.pause, ()));
+        callOld(mallory, oldVault, abi.encodeCall(OldEnd.handOver, ""));
+        vm.assertEq(abi.encode(escrow.booked(), vault.phase(), vault.paused()), abi.encode(990e6, 1, true));
+    }
+
+    function testThePayoutRulesCarryOver() public {
+        bytes memory call = abi.encodeCall(OldEnd.setPayoutRules, IEscrow.PayoutRules(300_000, false));
+        giveNotice(oldVault.governance(), address(oldVault), call);
+        callOld(admin, oldVault, call);
         takeOver();
-        vm.assertEq(escrow.booked(), 990e6);
+        vm.assertEq(abi.encode(escrow.payoutRules()), abi.encode(300_000, false));
+    }
+
+    function testInheritedCapsFitTheNewLargestTransfer() public {
+        callOld(admin, oldVault, abi.encodeCall(OldEnd.lowerCaps, caps(312_500e6, 300_000e6)));
+        vm.mockCall(address(vault), abi.encodeCall(IControls.laneLimit, 2), abi.encode(900_000e6));
+        takeOver();
+        vault.inbox().checkCapsFit(900_000e6);
+        vm.assertEq(abi.encode(vault.inbox().allowance().limits), abi.encode(1_125_000e6 - 1, 1_000_000e6 - 1, 40));
+    }
+
+    function testVersion1RefusesTheNewEndAndAnHeirThatIsWronglyWired() public {
+        refusesToClose(address(vault));
+        address[4] memory targets =
+            [address(vault), address(vault), address(vault.inbox()), address(vault.references())];
+        string[4] memory getters = ["predecessor()", "custodian()", "canInherit()", "oldReferences()"];
+        for (uint256 i; i < targets.length; i++) {
+            vm.mockCall(targets[i], abi.encodeWithSignature(getters[i]), abi.encode(0));
+            refusesToClose(address(escrow));
+            vm.clearMockedCalls();
+        }
+    }
+
+    function refusesToClose(address heir) private {
+        (bytes memory call, uint256 before) = (abi.encodeCall(OldEnd.close, heir), vm.snapshotState());
+        giveNotice(oldVault.governance(), address(oldVault), call);
+        vm.expectRevert();
+        callAs(admin, address(oldVault), call);
+        vm.revertToState(before);
     }
 
     function fundOld(address user) private {
@@ -235,7 +276,7 @@ contract TakeoverTest is Version1 {
         c.predecessor = address(oldVault);
         c.inbox = deploy("LegacyInbox", abi.encode(inboxConfig(address(vault), address(oldVault.governance()), c)));
         c.references = deploy("LegacyReferences", abi.encode(vault, 0, oldVault));
-        escrow = IEscrow(c.custodian = deploy("LegacyEscrow", abi.encode(vault, oldVault, PAYOUT_GAS)));
+        escrow = IEscrow(c.custodian = deploy("LegacyEscrow", abi.encode(vault, oldVault)));
         deploy("Vault", abi.encode(c));
 
         vm.chainId(BRINDLE);

@@ -89,7 +89,7 @@ contract TheftTest is Fixture {
 
         uint256 needed = claims();
         vm.assertEq(needed - escrow.booked(), MINTED + RELEASED);
-        bytes memory refill = abi.encodeCall(IEscrow.refill, MINTED + RELEASED);
+        bytes memory refill = abi.encodeCall(IEscrow.refill, needed);
         dollar.mint(address(escrow), MINTED + RELEASED - 1);
         vm.expectRevert(err(IEscrow.TooLittleBacking.selector, needed - 1, needed));
         callAs(admin, address(escrow), refill);

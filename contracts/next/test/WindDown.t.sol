@@ -94,7 +94,7 @@ contract WindDownTest is Fixture {
     function testTheVaultCannotResumeAtParAndAMoveDoesNotEndIt() public {
         windDown();
         move();
-        vm.assertTrue(vault.windingDown() && minter.windingDown() && reader.status(vault).windingDown);
+        vm.assertTrue(vault.windingDown() && minter.windingDown() && statusOf(vault).windingDown);
         vm.expectRevert(err(IControls.NotSound.selector));
         callAs(admin, address(vault), abi.encodeCall(IControls.resume, (1, 0)));
     }
@@ -149,7 +149,11 @@ contract WindDownTest is Fixture {
         (plan.cursors, plan.values) = (sound.cursors, sound.values);
         repair(vault, plan);
         vm.assertEq(abi.encode(escrow.booked(), escrow.shareOf(claims())), abi.encode(500e6, 1_000e6));
-        govern(escrow, shareLossCall(claims()));
+        (IEscrow.Ratio memory first, bytes memory call) = (escrow.ratio(), shareLossCall(claims()));
+        giveNotice(escrow, call);
+        vm.expectEmit(address(escrow));
+        emit IEscrow.LossShared(IEscrow.Ratio(500e6, 2_000e6, first.sharedAt + 12), first);
+        callAs(admin, address(escrow), call);
         resume(vault);
         releaseAll();
         vm.assertEq(dollar.balanceOf(mallory), 250e6);

@@ -8,12 +8,10 @@ import {IInbox} from "./IInbox.sol";
 /// @notice How one end of the bridge is paused, resumed and wound down.
 interface IControls is IGoverned {
     /// @notice A new bridge starts `Open`. A successor starts `Waiting`, and opens when its predecessor hands over.
-    /// A `Closed` end takes deliveries but no new transfers. A `Waiting` or `Retired` end takes neither, and accepts
-    /// no timelocked change. No end ever returns to an earlier phase.
+    /// Only an `Open` end takes transfers, deliveries and timelocked changes. No end returns to an earlier phase.
     enum Phase {
         Waiting,
         Open,
-        Closed,
         Retired
     }
 
@@ -44,15 +42,15 @@ interface IControls is IGoverned {
     error BadLaneLimits();
 
     /// @notice Stops deliveries, new transfers and the paying of debts. For a monitor or the admin.
-    /// Pausing twice is no error, since several monitors may race.
+    /// Pausing twice is no error, since several monitors may race. Pausing a retired end is one, since it stops nothing.
     function pause() external;
 
     /// @notice As `pause`, but reverts if there has been a resume after block `resumedAt`. A monitor names the last
     /// resume that its node shows.
     function pauseUnlessResumed(uint64 resumedAt) external;
 
-    /// @notice Admin only. A resume forgives nothing: the custodian must be sound, and a monitor pauses again if the
-    /// present state is bad.
+    /// @notice Admin only. A resume forgives nothing: a monitor pauses again if the present state is bad. The custodian
+    /// must be sound, but that says nothing of a forged mint or payout, which only both ledgers together show.
     /// @param pauseId That of the latest pause, so that a resume for one incident cannot end the pause of a later one.
     /// @param otherCures The other ledger's `cures` (see `IReader`) once it was made good. It is only stored. A monitor
     /// that sees damage there under fewer cures is lagging, and leaves this end running.

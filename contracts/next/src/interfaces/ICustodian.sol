@@ -6,6 +6,10 @@ import {IPermanent} from "./IPermanent.sol";
 
 /// @notice The permanent contract that holds one ledger's money: `IEscrow` or `IMint`.
 interface ICustodian is IPermanent, IGoverned {
+    /// @notice It comes just after the logs that say what was corrected.
+    /// @param previousAt The block of the correction before this one, or zero.
+    event Corrected(uint64 indexed number, uint64 previousAt);
+
     function token() external view returns (address);
 
     /// @notice What the token reports: the Escrow's balance on Ashgrove, and the total supply on Brindle.
@@ -17,7 +21,10 @@ interface ICustodian is IPermanent, IGoverned {
     /// @notice How often the admin has corrected this contract's books.
     function corrections() external view returns (uint64);
 
-    /// @notice False while the Escrow holds less than is booked, the supply is more than is booked, or a wind-down has
+    /// @notice The block of the last correction, or zero.
+    function correctedAt() external view returns (uint64);
+
+    /// @notice False while the Escrow holds less than is booked, the supply is not what is booked, or a wind-down has
     /// no ratio yet. The end cannot resume then.
     function isSound() external view returns (bool);
 }

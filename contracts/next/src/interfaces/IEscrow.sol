@@ -46,10 +46,12 @@ interface IEscrow is ICustodian {
         uint256 owed;
     }
 
-    /// @notice Every claim is paid `assets / claims` of its face value. Both are zero until a loss is shared.
+    /// @notice Every claim is paid `assets / claims` of its face value. All is zero until a loss is shared.
+    /// @param sharedAt The block of its `LossShared`.
     struct Ratio {
-        uint128 assets;
-        uint128 claims;
+        uint96 assets;
+        uint96 claims;
+        uint64 sharedAt;
     }
 
     event Parked(
@@ -70,8 +72,10 @@ interface IEscrow is ICustodian {
 
     /// @notice A struck range is owed again, at the end of the line.
     event DebtRestored(address indexed creditor, uint96 position, uint96 amount, uint96 newPosition);
-    event Refilled(uint256 amount);
-    event LossShared(Ratio ratio);
+    event Refilled(uint256 total);
+
+    /// @notice Payouts and payments of debts that are logged after this one are sent at `ratio`.
+    event LossShared(Ratio ratio, Ratio previous);
     event PayoutRulesSet(PayoutRules rules);
 
     error NotAToken(address token);
@@ -79,6 +83,7 @@ interface IEscrow is ICustodian {
     error PayoutGasTooLow(uint32 minimum);
     error EscrowCannotPay();
     error TooLittleBacking(uint256 balance, uint256 needed);
+    error LessThanBooked(uint256 total, uint256 booked);
     error NothingOwed(address creditor);
     error CapsSpent();
     error NotOwed(address creditor, uint96 position);
@@ -86,9 +91,9 @@ interface IEscrow is ICustodian {
     error NotWindingDown();
     error ClaimsTooLow(uint256 total, uint256 owed);
 
-    /// @notice Makes a loss good. Send the dollars first, and then book `amount` more. The Escrow must hold all that is
-    /// booked. Zero is right if dollars that had vanished were replaced. Admin only, and only while paused.
-    function refill(uint256 amount) external;
+    /// @notice Makes a loss good. Send the dollars first, and then book `total`, which must be from `booked` to `held`.
+    /// Admin only, and only while paused. In one command with a repair, it keeps that from running without its backing.
+    function refill(uint256 total) external;
 
     /// @notice Timelocked, and only while paused.
     /// @param restored Ranges exactly as they were struck, which turned out to be true.
@@ -100,7 +105,7 @@ interface IEscrow is ICustodian {
     /// @param total The supply, the undelivered entries in both directions, and the debts.
     /// @param endorsements A quorum's signatures over `claimsDigest(total)`, because this ledger cannot see the other.
     /// Signers give them once both ends' `windDown`, and any repair, are final.
-    function shareLoss(uint128 total, bytes calldata endorsements) external;
+    function shareLoss(uint96 total, bytes calldata endorsements) external;
 
     /// @notice Timelocked.
     function setPayoutRules(PayoutRules calldata rules) external;

@@ -26,6 +26,7 @@ interface IExecutor {
 
     /// @notice `run` for `pause`, `cancel`, `cancelAll` and `withdrawReplacement`. It names no history, so a stale node
     /// cannot hold it up. It extends the history, so a command that was planned before it cannot run after it.
+    /// The urgent command itself can still run after later ones, until `validBefore`.
     function runUrgent(bytes32 id, uint256 validBefore, Call[] calldata calls) external;
 
     /// @return The block in which the command ran, or zero.

@@ -96,7 +96,8 @@ interface IInbox is IPermanent, IGoverned {
     /// @notice Reverts unless the present caps let a transfer of `largest` through.
     function checkCapsFit(uint256 largest) external view;
 
-    /// @notice What signers sign for `checkpoint` in this epoch. The EIP-712 domain is that of the end in service.
+    /// @notice What signers sign for `checkpoint` in this epoch. The EIP-712 domain is this contract's, so a move
+    /// changes nothing for signers.
     function checkpointDigest(Position[3] calldata checkpoint) external view returns (bytes32);
 
     /// @notice How far a lane has been consumed. The source's `value` less the cursor's is in flight.

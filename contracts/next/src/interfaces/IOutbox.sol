@@ -69,7 +69,9 @@ interface IOutbox {
     /// @dev A contract cannot see the tag. It holds the choice so that all signers and monitors apply the same one.
     function finalityTag() external view returns (FinalityTag);
     function references() external view returns (IReferences);
-    function token() external view returns (address);
+
+    /// @dev Were it called `token`, version 1 would take an end for its successor, and could send it the dollars.
+    function localToken() external view returns (address);
     function remoteChainId() external view returns (uint256);
     function remote() external view returns (address);
     function remoteToken() external view returns (address);

@@ -22,12 +22,13 @@ interface ISlot is IGoverned {
     error AlreadyDeliveredInThisBlock();
     error ShortDeliveryTooSoon(uint64 allowedAt);
     error BlockReserved(address holder);
+    error NoFreeTurn();
     error ReservedTooSoon(uint64 allowedAt);
 
     /// @notice Admin only. There can be at most 8 listed coordinators.
     function setListed(address coordinator, bool listed) external;
 
-    /// @notice Takes the first free turn after the present one. Turns start at multiples of 6. The caller's last turn
+    /// @notice Takes the first free one of the next 9 turns. Turns start at multiples of 6. The caller's last turn
     /// must have begun.
     function reserve() external returns (uint64 firstBlock);
 

@@ -115,6 +115,8 @@ struct Roles {
 /// @param custodian The `Escrow` on Ashgrove, and the `IMint` on Brindle.
 /// @param slot The rule for one delivery a block, or zero if a block may have any number.
 /// @param predecessor The end on this ledger that the new one is to replace, or zero for a new bridge.
+/// A successor must have its lane limits and finality tag, and replaces `confirmations` and `terms` with its own as it
+/// takes over. Neither holds if the predecessor is of version 1.
 /// @param laneLimits The largest transfer of each lane, under 2**40. Both ends must have the same.
 /// @param confirmations The blocks of this ledger that make each lane's entries final.
 /// @param finalityTag Unless it is `None`, every lane waits for the tag, and for the last lane's confirmations too.

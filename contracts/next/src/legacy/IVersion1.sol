@@ -1,10 +1,12 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
+import {IEscrow} from "../interfaces/IEscrow.sol";
 import {IGovernance} from "../interfaces/IGovernance.sol";
 import {IInbox} from "../interfaces/IInbox.sol";
 
 // All that the contracts know of version 1 is in this folder. These are the calls that they make to it.
+// A new end also calls `paused`, `predecessor` and `remote`, which have not changed.
 
 interface IOldEnd {
     function governance() external view returns (IGovernance);
@@ -16,6 +18,7 @@ interface IOldEnd {
 interface IOldVault {
     function owed(address creditor) external view returns (uint256);
     function totalOwed() external view returns (uint256);
+    function payoutRules() external view returns (IEscrow.PayoutRules memory);
 }
 
 interface IOldReferences {

@@ -11,19 +11,20 @@ import {IOldEnd, IOldVault} from "./IVersion1.sol";
 contract LegacyEscrow is Escrow, Heir {
     bool private _hasInherited;
 
-    constructor(address firstEndpoint, IOldEnd old, uint32 payoutGas)
-        Escrow(firstEndpoint, old.governance(), old.token(), payoutGas)
+    constructor(address firstEndpoint, IOldEnd old)
+        Escrow(firstEndpoint, old.governance(), old.token(), IOldVault(address(old)).payoutRules().gas)
         Heir(old)
     {}
 
     function _inherit() internal override {
         _hasInherited = true;
-        totalOwed = IOldVault(predecessor).totalOwed();
+        totalOwed = IOldVault(OLD).totalOwed();
         _book(held());
+        _setPayoutRules(IOldVault(OLD).payoutRules());
     }
 
     /// @dev SECURITY: until the old Vault has handed over, it can still pay the debt itself.
     function _inheritedDebt(address creditor) internal view override returns (uint96) {
-        return _hasInherited ? SafeCast.toUint96(IOldVault(predecessor).owed(creditor)) : 0;
+        return _hasInherited ? SafeCast.toUint96(IOldVault(OLD).owed(creditor)) : 0;
     }
 }

@@ -23,7 +23,7 @@ contract LegacyMint is Adapter, Heir {
     }
 
     function _inherit() internal override {
-        _bookSupply();
+        _book(held());
     }
 
     function _setRefused(address recipient, bool isRefused) internal override {

@@ -74,7 +74,8 @@ library Series {
         end = Math.min(end, mark.resumed);
         for (; first < end; first = (first | 127) + 1) {
             Page storage page = series.filled[first >> 7];
-            uint128 bits = ~(type(uint128).max << (end - first)) << (first & 127);
+            // forge-lint: disable-next-line(unsafe-typecast)
+            uint128 bits = uint128(~(type(uint256).max << (end - first)) << (first & 127));
             uint128 clashes = page.used & bits;
             if (clashes != 0) return (first >> 7 << 7) + Math.log2(_lowestBit(clashes));
             (page.used, page.starts) = (page.used | bits, page.starts | _lowestBit(bits));

@@ -2,17 +2,15 @@
 pragma solidity ^0.8.30;
 
 import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
-import {Governed} from "../Governed.sol";
+import {Custodian} from "../Custodian.sol";
 import {IEndpoint} from "../interfaces/IEndpoint.sol";
 import {IGovernance} from "../interfaces/IGovernance.sol";
 import {IMint} from "../interfaces/IMint.sol";
 import {Windows} from "../libraries/Windows.sol";
-import {Permanent} from "../Permanent.sol";
 
-/// @notice What every mint keeps: the books, the refusal list and the windows.
-abstract contract Mint is IMint, Permanent, Governed {
+/// @notice What every mint keeps: the refusal list and the windows.
+abstract contract Mint is IMint, Custodian {
     using SafeCast for uint256;
-    using SafeCast for int256;
 
     /// @dev One slot. Only `BackedToken` has balances here, and it sets `hasHeld` so that the slot is never cleared:
     /// filling an empty slot costs four times as much, and most customers cash out and come back.
@@ -25,12 +23,9 @@ abstract contract Mint is IMint, Permanent, Governed {
 
     address public immutable references;
 
-    uint64 public corrections;
-    /// @dev The part of the booked supply that the lanes did not mint.
-    int256 private _bookedElsewhere;
     mapping(address holder => Account) internal _accounts;
 
-    constructor(address firstEndpoint, IGovernance roles, address record) Permanent(firstEndpoint) Governed(roles) {
+    constructor(address firstEndpoint, IGovernance roles, address record) Custodian(firstEndpoint, roles) {
         references = record;
     }
 
@@ -41,9 +36,9 @@ abstract contract Mint is IMint, Permanent, Governed {
 
     function rebook(uint256 supply) external timelocked whenPaused {
         if (supply != held()) revert WrongSupply(supply, held());
-        _bookSupply();
-        corrections++;
+        _book(supply);
         emit Rebooked(supply);
+        _noteCorrection();
     }
 
     function setWindow(address owner, Window calldata window) external {
@@ -56,27 +51,17 @@ abstract contract Mint is IMint, Permanent, Governed {
     }
 
     function isSound() external view returns (bool) {
-        return held() <= booked();
+        return held() == booked();
     }
 
     function held() public view virtual returns (uint256);
-
-    /// @dev Holders can burn tokens that someone else minted, and so more than was ever booked.
-    function booked() public view returns (uint256) {
-        int256 total = _bookedElsewhere + _mintedByLanes();
-        return total < 0 ? 0 : total.toUint256();
-    }
 
     function _setRefused(address recipient, bool isRefused) internal virtual {
         _accounts[recipient].isRefused = isRefused;
     }
 
-    function _bookSupply() internal {
-        _bookedElsewhere = held().toInt256() - _mintedByLanes();
-    }
-
     /// @dev A skipped deposit is in both sums.
-    function _mintedByLanes() private view returns (int256) {
-        return IEndpoint(endpoint).inbox().carriedOut().toInt256() - _queuedValue().toInt256();
+    function _bookedByLanes() internal view override returns (int256) {
+        return IEndpoint(endpoint).inbox().carriedOut().toInt256() - _queuedValue();
     }
 }

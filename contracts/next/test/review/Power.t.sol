@@ -192,7 +192,7 @@ contract PresentStateTest is Fixture {
         dollar.mint(address(escrow), 5e6);
         vm.assertFalse(looksGood());
 
-        callAs(admin, address(escrow), abi.encodeCall(IEscrow.refill, 5e6));
+        callAs(admin, address(escrow), abi.encodeCall(IEscrow.refill, escrow.booked() + 5e6));
         vm.assertTrue(looksGood());
     }
 
@@ -263,10 +263,9 @@ contract BrokenSuccessorTest is Fixture {
         back(alice, 100e6);
         burn(alice, alice, 40e6);
         (IVault broken,) = deploySuccessors();
-        close(vault, broken);
         vm.mockCallRevert(address(broken), abi.encodeCall(IEndpoint.takeOver, ()), "broken");
-        on(vault);
-        bytes memory call = abi.encodeCall(IEndpoint.handOver, signAll(vault.handoverDigest(), QUORUM));
+        bytes memory call = handOverCall(vault, broken);
+        giveNotice(vault, call);
         vm.expectRevert(bytes("broken"));
         callAs(admin, address(vault), call);
         vm.assertEq(escrow.endpoint(), address(vault));

@@ -106,7 +106,7 @@ abstract contract Deployer {
         vm.chainId(ASHGROVE);
         nextVault = IVault(deploy("Vault", abi.encode(c)));
 
-        c = config(ASHGROVE, address(nextVault), vault.token(), address(escrow));
+        c = config(ASHGROVE, address(nextVault), vault.localToken(), address(escrow));
         (c.predecessor, c.custodian, c.slot) = (address(minter), address(mint), address(minter.slot()));
         (c.inbox, c.references) = (address(minter.inbox()), address(minter.references()));
         vm.chainId(BRINDLE);

@@ -87,8 +87,12 @@ abstract contract Fixture is Deployer {
         return (end.inbox().voids(lane, (number - 1) / 256) >> ((number - 1) % 256)) & 1 == 1;
     }
 
+    function statusOf(IEndpoint end) internal view returns (IReader.Status memory) {
+        return reader.status(end.inbox());
+    }
+
     function books(IEndpoint end) internal view returns (IReader.Books memory state) {
-        (, state) = reader.statusAndBooks(end);
+        (, state) = reader.statusAndBooks(end.inbox());
     }
 
     /// @dev The supply, the undelivered entries in both directions, and the debts.
@@ -259,30 +263,29 @@ abstract contract Fixture is Deployer {
     /// @dev The call by which the admin and a quorum attest `total`.
     function shareLossCall(uint256 total) internal returns (bytes memory) {
         on(vault);
-        return abi.encodeCall(IEscrow.shareLoss, (uint128(total), signAll(escrow.claimsDigest(total), QUORUM)));
+        return abi.encodeCall(IEscrow.shareLoss, (uint96(total), signAll(escrow.claimsDigest(total), QUORUM)));
     }
 
-    function close(IEndpoint end, IEndpoint successor) internal {
-        govern(end, abi.encodeCall(IEndpoint.close, address(successor)));
-    }
-
-    /// @dev Hands a closed end over, and makes its successor the fixture's `vault` or `minter`.
-    function handOver(IEndpoint end) internal {
+    /// @dev The call by which the admin and a quorum replace an end.
+    function handOverCall(IEndpoint end, IEndpoint successor) internal returns (bytes memory) {
         on(end);
-        callAs(admin, address(end), abi.encodeCall(IEndpoint.handOver, signAll(end.handoverDigest(), QUORUM)));
-        address successor = end.successor();
-        _chains[successor] = chainOf(end);
-        if (isVault(end)) vault = IVault(successor);
-        else minter = IMinter(successor);
+        bytes memory endorsements = signAll(end.handoverDigest(address(successor), FOREVER), QUORUM);
+        return abi.encodeCall(IEndpoint.handOver, (address(successor), FOREVER, endorsements));
     }
 
-    /// @dev Moves both ends to new successors, without draining them.
+    /// @dev Waits out the timelock, and makes `successor` the fixture's `vault` or `minter`.
+    function handOver(IEndpoint end, IEndpoint successor) internal {
+        govern(end, handOverCall(end, successor));
+        _chains[address(successor)] = chainOf(end);
+        if (isVault(end)) vault = IVault(address(successor));
+        else minter = IMinter(address(successor));
+    }
+
+    /// @dev Moves both ends to new successors.
     function move() internal {
         (IVault nextVault, IMinter nextMinter) = deploySuccessors();
-        close(vault, nextVault);
-        close(minter, nextMinter);
-        handOver(vault);
-        handOver(minter);
+        handOver(vault, nextVault);
+        handOver(minter, nextMinter);
     }
 
     // Signers and coordinators
@@ -302,7 +305,8 @@ abstract contract Fixture is Deployer {
     }
 
     function digestOf(IEndpoint to, Position[3] memory checkpoint) internal view returns (bytes32) {
-        return Wire.digest("Trestle", chainOf(to), address(to), Wire.hashCheckpoint(to.inbox().epoch(), checkpoint));
+        IInbox inbox = to.inbox();
+        return Wire.digest("Trestle", chainOf(to), address(inbox), Wire.hashCheckpoint(inbox.epoch(), checkpoint));
     }
 
     function signAll(bytes32 digest, uint256 signers) internal view returns (bytes memory signatures) {

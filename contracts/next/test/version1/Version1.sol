@@ -2,6 +2,7 @@
 pragma solidity ^0.8.30;
 
 import {IDelivery} from "../../src/interfaces/IDelivery.sol";
+import {IEscrow} from "../../src/interfaces/IEscrow.sol";
 import {IGovernance} from "../../src/interfaces/IGovernance.sol";
 import {IInbox} from "../../src/interfaces/IInbox.sol";
 import {IMinter} from "../../src/interfaces/IMinter.sol";
@@ -45,6 +46,7 @@ interface OldEnd {
     function payDebt(address creditor) external;
     function setRefused(address recipient, bool isRefused) external;
     function lowerCaps(CapLimits calldata limits) external;
+    function setPayoutRules(IEscrow.PayoutRules calldata rules) external;
     function close(address successor) external;
     function handOver(bytes calldata endorsements) external;
     function handoverDigest() external view returns (bytes32);
