@@ -8,6 +8,8 @@ import {IExecutor} from "../../src/interfaces/IExecutor.sol";
 import {IGovernance} from "../../src/interfaces/IGovernance.sol";
 import {IInbox} from "../../src/interfaces/IInbox.sol";
 import {IMint} from "../../src/interfaces/IMint.sol";
+import {IMinter} from "../../src/interfaces/IMinter.sol";
+import {IOutbox} from "../../src/interfaces/IOutbox.sol";
 import {IVault} from "../../src/interfaces/IVault.sol";
 import {BURN, DEPOSIT, REFUND, Roles, Tally} from "../../src/interfaces/Types.sol";
 import {Fixture} from "../support/Fixture.sol";
@@ -258,7 +260,7 @@ contract PresentStateTest is Fixture {
     }
 }
 
-contract BrokenSuccessorTest is Fixture {
+contract MoveUnderStressTest is Fixture {
     function testASuccessorThatCannotTakeOverGetsNothingAndAnotherCanBeNamed() public {
         back(alice, 100e6);
         burn(alice, alice, 40e6);
@@ -273,5 +275,19 @@ contract BrokenSuccessorTest is Fixture {
         move();
         relay(vault);
         vm.assertEq(dollar.balanceOf(alice), 40e6);
+    }
+
+    /// @dev The other order leaves a Minter that does not know the new Vault, and takes a burn to its address.
+    function testNothingIsLostToANewEndsAddressIfTheMinterMovesFirst() public {
+        back(bob, 100e6);
+        (IVault nextVault, IMinter nextMinter) = deploySuccessors();
+        handOver(minter, nextMinter);
+
+        vm.expectRevert(err(IOutbox.BadRecipient.selector, address(nextVault)));
+        callAs(bob, address(minter), abi.encodeCall(IMinter.burn, IMinter.Burn(UNIT, ASHGROVE, address(nextVault), 0)));
+        deposit(alice, address(nextMinter), 5e6);
+        relay(minter);
+        relay(vault);
+        vm.assertEq(dollar.balanceOf(alice), 5e6);
     }
 }
