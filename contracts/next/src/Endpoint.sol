@@ -23,8 +23,10 @@ abstract contract Endpoint is IEndpoint, Outbox, Delivery, ReentrancyGuardTransi
         if (address(custodian.governance()) != address(governance)) revert BadRoute();
         if (obeyed == address(this)) return;
 
-        // Entries that are under way must still fit their lanes, and become final by the same rule.
         IEndpoint old = IEndpoint(predecessor);
+        if (address(old.references()) != config.references) revert BadRoute();
+        if (address(old.custodian()) != config.custodian) revert BadRoute();
+        // Entries that are under way must still fit their lanes, and become final by the same rule.
         if (old.remoteChainId() != remoteChainId || old.finalityTag() != finalityTag) revert BadRoute();
         for (uint8 lane; lane < LANES; lane++) {
             if (old.laneLimit(lane) != laneLimit(lane)) revert BadLaneLimits();

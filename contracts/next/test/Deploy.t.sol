@@ -101,6 +101,17 @@ abstract contract DeployTest is OneEnd {
         }
     }
 
+    /// @dev A fresh contract can name the predecessor as its end too, but would never be handed over.
+    function testASuccessorHasItsPredecessorsPermanentContracts() public {
+        bytes4[2] memory getters = [IOutbox.references.selector, IControls.custodian.selector];
+        Config memory c = good();
+        for (uint256 i; i < getters.length; i++) {
+            vm.mockCall(address(end), abi.encodePacked(getters[i]), abi.encode(bob));
+            rejectsConfig(c, err(IOutbox.BadRoute.selector));
+            vm.clearMockedCalls();
+        }
+    }
+
     function testRejectsALargestTransferThatTheCapsWouldNeverPass() public {
         lowerCaps(DAILY_CAP, 300_000e6);
         Config memory c = good();
