@@ -8,7 +8,8 @@ import {IOutbox} from "./IOutbox.sol";
 /// @notice One end of the bridge. It holds no money and cannot be upgraded, but it can hand over to a successor:
 ///  1. A successor is deployed on each ledger, with the present end as its `predecessor` and the same permanent contracts.
 ///  2. A quorum of signers checks each successor's code and settings, and signs `handoverDigest`.
-///  3. The admin calls `handOver` on both ends, in either order. The permanent contracts then obey the successors.
+///  3. The admin calls `handOver` on the Minter and then on the Vault. The permanent contracts then obey the successors.
+///     In the other order, the old Minter would take a burn to the new Vault's address, and that burn would be lost.
 /// A successor continues its predecessor's lanes, so nothing is drained, and it delivers whatever was under way. It also
 /// takes over the terms, the confirmations, the pause and a wind-down. Depositors need an allowance for the new Vault.
 interface IEndpoint is IControls, IOutbox, IDelivery {

@@ -284,8 +284,8 @@ abstract contract Fixture is Deployer {
     /// @dev Moves both ends to new successors.
     function move() internal {
         (IVault nextVault, IMinter nextMinter) = deploySuccessors();
-        handOver(vault, nextVault);
         handOver(minter, nextMinter);
+        handOver(vault, nextVault);
     }
 
     // Signers and coordinators
