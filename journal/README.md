@@ -22,6 +22,13 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [audit-at-any-age](audit-at-any-age.md) | How do the audit and the repair avoid reading all history? |
 | [contract-gas](contract-gas.md) | Where does the gas go? |
 | [batches](batches.md) | How does peak fit half of an Ethereum block, and ten times peak one delivery a second? |
+| **The next contracts** | |
+| [permanent-contracts](permanent-contracts.md) | What is permanent, and what does a move replace? |
+| [references-by-state](references-by-state.md) | How does paying once cost the same after a year? |
+| [books-and-debts](books-and-debts.md) | How does a resume forgive nothing, and how is a loss shared? |
+| [compact-gas](compact-gas.md) | How near to its floor can a numbered entry come? |
+| [rationed-slot](rationed-slot.md) | Who may make the Minter's one delivery a block? |
+| [next-contracts-review](next-contracts-review.md) | What did two hostile readings find? |
 | **The services and clients** | |
 | [step-costs](step-costs.md) | What does one step of each component cost, and what bounds it? |
 | [when-to-deliver](when-to-deliver.md) | At once, or in fewer batches? |
