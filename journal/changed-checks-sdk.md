@@ -43,7 +43,7 @@ The first idea for the third bug was to keep a nonce through every refusal. That
 So a nonce is kept through three refusals.
 
 A balance seemed to take three round trips, at 321 ms with nodes 100 ms away. It takes two, which `halted ledger` now counts. The benchmark gave the SDK HTTP and the Go client a WebSocket,
-and the lab's link delays the opening of a connection. Both now use a WebSocket.
+and the lab's link delays the opening of a connection. Both now use a WebSocket, and take 208 and 210 ms.
 
 ## The outside check
 
@@ -56,7 +56,8 @@ When it was read, the judge asked for less than before, or than is promised, in 
 1. Nothing required `pending` or `reorged` ever to be said.
 2. `reorged` passed for a transaction whose only block survived, and was later than `as_of`.
 3. A successor's statuses were not held to recent blocks.
-4. The reason `stale` was excused after a restart beside a signer that hangs.
-5. A payment's `as_of` could be absent or false.
-6. A 503 for a look-up of final transfers was excused while the reader was behind.
-7. One replica alone could meet the count of readers that were asked with `min_block`.
+4. A payment's `as_of` could be absent or false.
+5. A 503 for a look-up of final transfers was excused while the reader was behind.
+6. One replica alone could meet the count of readers that were asked with `min_block`.
+
+The judge also excuses the reason `stale` just after a restart beside a signer that hangs. That asks for no less: the API's manual names the case, and 9d57691 was excused there by its `behind`.
