@@ -47,6 +47,7 @@ type Account struct {
 	room uint64
 	// afterStuck is the nonce after the last one that was taken from another program's stuck transaction, or zero.
 	afterStuck uint64
+	refusals   uint64 // of its offers, for a reason other than their price
 }
 
 // NewAccount returns an account that never offers more than maxFeeGwei for a unit of gas.

@@ -18,6 +18,10 @@ import (
 // errCannotPay marks what keeps a new transaction from being paid for. One that is pending may still be included.
 var errCannotPay = errors.New("cannot pay for gas")
 
+// variants is how many gas limits, a unit apart, an account tries in turn after refusals. A node may refuse one transaction
+// for good, as a sequencer does with one that it has dropped, and this makes another without raising the fee.
+const variants = 16
+
 // draft is a call with its gas limit, and what the ledger shows of its cost.
 type draft struct {
 	Call
@@ -71,6 +75,7 @@ func (a *Account) market(ctx context.Context, head ethrpc.Header) (bid, error) {
 func (a *Account) offer(ctx context.Context, s *slot, d draft, mayReplace bool, signed func(*types.Transaction) error) error {
 	a.mu.Lock()
 	submitter := a.submitter
+	d.Gas += a.refusals % variants
 	a.mu.Unlock()
 	submitter.ledger = gate{a.ledger, func(tx *types.Transaction) error {
 		if d.balance.Cmp(tx.Cost()) < 0 {
@@ -98,7 +103,11 @@ func (a *Account) offer(ctx context.Context, s *slot, d draft, mayReplace bool, 
 			s.floor = s.tx
 			return err
 		case !ethrpc.IsUnderpriced(err):
-			if tx != nil && !ethrpc.IsRefusal(err) && !errors.Is(err, ErrTooMuchGas) {
+			if ethrpc.IsRefusal(err) {
+				a.mu.Lock()
+				a.refusals++
+				a.mu.Unlock()
+			} else if tx != nil && !errors.Is(err, ErrTooMuchGas) {
 				s.tx, s.isAccepted = tx, false // It may be in a mempool, so it goes again as it is until a node says.
 			}
 			s.floor = s.tx // Only an offer that is taken, or underpriced, makes the next one dearer.
@@ -144,6 +153,9 @@ func (a *Account) offerAgain(ctx context.Context, s *slot, head ethrpc.Header, i
 	case ethrpc.IsReplacementUnderpriced(err) && !mayReplace:
 		return err
 	case ethrpc.IsUnderpriced(err) || ethrpc.IsOverFeeCap(err):
+		return offer()
+	case ethrpc.IsRefusal(err) && !s.isAccepted:
+		s.floor = nil // No block will pass it over, and no node is known to have it.
 		return offer()
 	default:
 		return err

@@ -111,3 +111,40 @@ func TestTwoNodesThatTakeNothingDoNotKeepAJobBehindAStuckTransaction(t *testing.
 		})
 	}
 }
+
+// Signatures are deterministic, so the same call at the same price is the same transaction.
+func TestATransactionThatTheNodeHasBannedIsSignedAnew(t *testing.T) {
+	for name, isResumed := range map[string]bool{"by the job that sent it": true, "by a new job": false} {
+		t.Run(name, func(t *testing.T) {
+			onPool(t, func(t *testing.T, p *pool) {
+				job := p.job("pause")
+				if isResumed {
+					job.Done = nil
+				}
+				first := ensure(t, p.account(), job)
+				p.mine(1)
+				must.NoError(t, first.end())
+				dropped := p.offers()[0]
+				p.locked(func() {
+					p.refuse = func(tx *types.Transaction, _ uint64) error {
+						if tx.Hash() == dropped.Hash() {
+							return refusal("dropped by a reorg")
+						}
+						return nil
+					}
+				})
+				p.reorg(1)
+				if isResumed {
+					job.Earlier = types.Transactions{dropped}
+				}
+				again := ensure(t, p.account(), job)
+				p.mine(3)
+				must.NoError(t, again.end())
+				expectMined(t, p, "pause")
+				if tip := highestTip(p.offers()); tip != gwei {
+					t.Errorf("it tipped %d wei", tip)
+				}
+			})
+		})
+	}
+}
