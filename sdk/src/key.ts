@@ -70,7 +70,9 @@ export class KeyNonces implements NonceOwner {
     return false
   }
 
-  async send({ to, data, value, isApproval }: Step, gas: bigint, head: Head): Promise<void> {
+  async send({ to, data, value, isApproval }: Step, estimate: bigint, head: Head): Promise<void> {
+    // A node may refuse one transaction for good, as after it has dropped it. This makes another without raising the fee.
+    const gas = estimate + BigInt(this.#refusals)
     const [{ node, name, chain_id: chainId }, { address }] = [this.#ledger, this.#account]
     if (this.#isSponsored && (await this.#keepsFailing())) throw new FailingAuthorizationError()
     const [price, coin, pending] = await Promise.all([

@@ -284,6 +284,17 @@ await play({
     await expectCost({ dollars: 2 }, async () => assert.equal((await sendBy(lossy, orderOf('its own'))).repeat, false))
   },
 
+  // A batch's calls are the same bytes each time that they are signed.
+  async 'banned transaction'() {
+    const pool = new Mempool()
+    pool.refusal = ({ signed }) => (signed === pool.offers[0]?.signed ? 'dropped by a reorg' : undefined)
+    const orders = ordersOf('banned', 2)
+    await expectCost({ dollars: 2 }, () =>
+      sendBatch(through(pool.between), { account, orders, signal: AbortSignal.timeout(60_000) }),
+    )
+    assert.equal(highestTip(pool), suggested)
+  },
+
   // The node restarts with an empty mempool.
   async 'lost transactions'() {
     const pool = new Mempool()
