@@ -16,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/must"
@@ -256,5 +257,31 @@ func TestARefusalRestsOnlyOnRecentBlocks(t *testing.T) {
 				t.Errorf("from blocks that are %s old: %v", age, err)
 			}
 		})
+	}
+}
+
+// shortening goes to a shorter branch just before it first gives logs, and refuses a range that ends beyond its head.
+type shortening struct{ reorging }
+
+func (s shortening) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	if s.once(); query.ToBlock != nil && query.ToBlock.Uint64() > s.Tip().Number {
+		return nil, bridgetest.Refusal("block range extends beyond current head block")
+	}
+	return s.Node.Logs(ctx, query)
+}
+
+func TestAReorgToAShorterBranchDuringAReadFailsNoAnswer(t *testing.T) {
+	t.Parallel()
+	w := audittest.NewDeep(t, [3]uint32{3, 3, 3}, sender)
+	fork := w.Ashgrove.Tip().Number
+	w.Ashgrove.Pass(2)
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	node := shortening{reorging{w.Ashgrove, sync.OnceFunc(func() {
+		w.Ashgrove.Rewind(fork)
+		w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	})}}
+	got, err := clientOf(w, ethrpc.NewQuorum(node), ethrpc.NewQuorum(w.Brindle)).StatusOf(t.Context(), firstDeposit)
+	if err != nil || got.Source.Block != fork+1 || got.AsOf != tipsOf(w.Ashgrove, w.Brindle) {
+		t.Errorf("it gives %+v: %v", got, err)
 	}
 }

@@ -95,9 +95,7 @@ func onceJoined[T any](ctx context.Context, q *Quorum, attempt func() (_ T, mayJ
 }
 
 // lacksState is question.lacks for a read at a block's hash. Each kind of node has its own words for an unknown block.
-func lacksState(err error) bool { return isAnswer(err) && !IsRevert(err) }
-
-func lacksBlock(err error) bool { return lacksLogs(err) || isMoved(err) }
+func lacksState(err error) bool { return isMoved(err) || isAnswer(err) && !IsRevert(err) }
 
 func isMoved(err error) bool { return ReasonOf(err) == Moved }
 
@@ -106,6 +104,7 @@ func onBranchOf[T any](q *Quorum, read func(context.Context, *seat) (T, error)) 
 	if q.pinned == nil {
 		return read
 	}
+	read = orMoved(q, read)
 	return func(ctx context.Context, node *seat) (none T, _ error) {
 		if _, isKnown := node.heads.Peek(q.pinned.Hash); !isKnown || node.height.Load() < q.pinned.Number {
 			if err := holds(ctx, node, *q.pinned); err != nil {
@@ -122,6 +121,20 @@ func onBranchOf[T any](q *Quorum, read func(context.Context, *seat) (T, error)) 
 	}
 }
 
+// orMoved turns a node's refusal into Moved if the node does not hold the block of At. After a reorg, each kind of node has its
+// own words for a range beyond its head, or for a block that it has forgotten.
+func orMoved[T any](q *Quorum, read func(context.Context, *seat) (T, error)) func(context.Context, *seat) (T, error) {
+	return func(ctx context.Context, node *seat) (T, error) {
+		answer, err := read(ctx, node)
+		if q.pinned != nil && isAnswer(err) && !isVote(err) {
+			if moved := holds(ctx, node, *q.pinned); isMoved(moved) {
+				return answer, moved
+			}
+		}
+		return answer, err
+	}
+}
+
 // holds returns nil if a block is on the node's branch.
 func holds(ctx context.Context, node Client, block Header) error {
 	found, err := node.HeaderByNumber(ctx, block.Number)
@@ -132,7 +145,7 @@ func holds(ctx context.Context, node Client, block Header) error {
 }
 
 func atHash[T any](ctx context.Context, q *Quorum, key func(T) string, read func(context.Context, *seat) (T, error)) (T, error) {
-	return decide(ctx, q, question[T]{ask: read, key: key, lacks: lacksState})
+	return decide(ctx, q, question[T]{ask: orMoved(q, read), key: key, lacks: lacksState})
 }
 
 func byNumber[T any](ctx context.Context, q *Quorum, key func(T) string, read func(context.Context, *seat) (T, error)) (T, error) {
@@ -193,7 +206,7 @@ func (q *Quorum) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.
 		return q.comparable(logs), err
 	}
 	if query.BlockHash != nil {
-		return decide(ctx, q, question[[]types.Log]{read, digestOf, lacksLogs, true})
+		return decide(ctx, q, question[[]types.Log]{orMoved(q, read), digestOf, lacksLogs, true})
 	}
 	read = onBranchOf(q, read)
 	if logs, isServed := q.fromQuickest(ctx, query.ToBlock.Uint64(), read); isServed {

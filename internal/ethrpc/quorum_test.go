@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -429,5 +430,42 @@ func TestALiarDoesNotSetTheGasOfABlockThatAGoodNodeHasYetToReceive(t *testing.T)
 				t.Errorf("beside a claim of %d, the estimate is %d: %v", says, gas, err)
 			}
 		})
+	}
+}
+
+// shortened is a node that words its refusal of a range beyond its head in its own way.
+type shortened struct{ *fake }
+
+func (s shortened) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	if query.ToBlock.Uint64() > s.height() {
+		return nil, bridgetest.Refusal("no")
+	}
+	return s.fake.Logs(ctx, query)
+}
+
+func TestARefusalIsAReorgOnlyIfTheNodesHaveLostTheBlock(t *testing.T) {
+	for name, c := range map[string]struct {
+		then    *fake
+		isMoved bool
+	}{
+		"a shorter branch": {&fake{branch: 1, lag: 4 * time.Second}, true},
+		"the same branch":  {&fake{}, false},
+	} {
+		for _, size := range []int{1, 3} {
+			inBubble(t, name, func(t *testing.T) {
+				node := new(fake)
+				q := ethrpc.NewQuorum(slices.Repeat([]ethrpc.Client{shortened{node}}, size)...)
+				head, _ := q.Head(t.Context())
+				node.branch, node.lag = c.then.branch, c.then.lag
+				beyond := trueBlock(head.Number + 1)
+				_, logsErr := q.At(head).Logs(t.Context(), ethereum.FilterQuery{FromBlock: big.NewInt(950), ToBlock: new(big.Int).SetUint64(beyond.Number)})
+				_, callErr := q.At(head).Call(t.Context(), ethereum.CallMsg{}, beyond.Hash)
+				for _, err := range []error{logsErr, callErr} {
+					if err == nil || hasReason(err, ethrpc.Moved) != c.isMoved {
+						t.Errorf("from %d nodes: %v", size, err)
+					}
+				}
+			})
+		}
 	}
 }
