@@ -17,7 +17,7 @@ const (
 	InOutbox  Inclusion = iota // it succeeded, so the transfer is in the outbox
 	InMempool                  // it is waiting for a block
 	Reverted                   // it is in a block, and failed
-	Orphaned                   // a reorg removed its block
+	Orphaned                   // a reorg replaced its block, and no outbox has it
 )
 
 // Facts are what the ledgers and the signers show about one transfer. The client gathers them from nodes, and the

@@ -20,7 +20,7 @@ type Stage string
 // The stages of a transfer that is on its way. A reorg can move a transfer back until it is Final.
 const (
 	Pending    Stage = "pending"    // its transaction is waiting for a block
-	Reorged    Stage = "reorged"    // a reorg removed its transaction; only an observer who saw it earlier can know this
+	Reorged    Stage = "reorged"    // a reorg replaced its block, and its transaction has sent no transfer up to AsOf
 	Confirming Stage = "confirming" // it does not yet have the confirmations that its lane requires
 	Signing    Stage = "signing"    // it is confirmed, but has too few signatures
 	Ready      Stage = "ready"      // it is signed, and waiting to be relayed
@@ -47,7 +47,7 @@ type Reason string
 
 // The reasons.
 const (
-	ForBlock    Reason = "block"    // inclusion on the source
+	ForBlock    Reason = "block"    // a block of the source in which it is sent
 	ForDepth    Reason = "depth"    // confirmations
 	ForQuorum   Reason = "quorum"   // signatures
 	ForDelivery Reason = "delivery" // a coordinator, or `trestle relay`
@@ -207,6 +207,9 @@ func (t Transfer) Leg() Transfer {
 // retryAdvice stands where a reader might expect to be told that the order is unpaid, which no block can show.
 const retryAdvice = "Another transaction may carry the same order, so retry only with the same reference."
 
+// reorgClaim is all that logs can show. The transaction may be in a block again, and have reverted there.
+const reorgClaim = "A reorg replaced the transaction's block on %s, and it has sent no transfer in the blocks read so far. "
+
 // Explain says in a sentence or two where the money is, and what comes next. The deployment names the ledgers.
 func (t Transfer) Explain(d protocol.Deployment) string {
 	source, destination := d.Name(t.Direction.Source()), d.Name(t.Direction.Destination())
@@ -216,7 +219,7 @@ func (t Transfer) Explain(d protocol.Deployment) string {
 	case t.Refund != nil:
 		return destination + " refused the recipient, so the deposit goes back to its sender. " + t.Refund.Explain(d)
 	case t.PaidBy != (common.Hash{}) && t.Stage == Reorged:
-		return fmt.Sprintf("A reorg took the transaction off %s. Its reference was paid by transaction %s, so follow that one.", source, t.PaidBy)
+		return fmt.Sprintf(reorgClaim+"Its reference was paid by transaction %s, so follow that one.", source, t.PaidBy)
 	case t.PaidBy != (common.Hash{}):
 		return fmt.Sprintf("The transaction reverted on %s. Its reference was paid by transaction %s, so follow that one.", source, t.PaidBy)
 	}
@@ -224,7 +227,7 @@ func (t Transfer) Explain(d protocol.Deployment) string {
 	case Pending:
 		return fmt.Sprintf("The transaction is waiting for a block on %s.", source)
 	case Reorged:
-		return fmt.Sprintf("A reorg took the transaction off %s, and it may return. "+retryAdvice, source)
+		return fmt.Sprintf(reorgClaim+retryAdvice, source)
 	case Failed:
 		return fmt.Sprintf("The transaction reverted on %s. "+retryAdvice, source)
 	case Minted:

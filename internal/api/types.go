@@ -29,14 +29,14 @@ type NotFound struct {
 type Tx struct {
 	Ledger        string            `json:"ledger" enum:"ashgrove,brindle"`
 	Hash          common.Hash       `json:"hash"`
-	Block         uint64            `json:"block,omitempty" doc:"Absent while it is in no block."`
+	Block         uint64            `json:"block,omitempty" doc:"Absent if the transfer is pending or reorged."`
 	Time          time.Time         `json:"time,omitzero" doc:"The block's timestamp."`
 	Confirmations transfer.Progress `json:"confirmations,omitzero" doc:"Toward the depth of the transfer's lane on this ledger. It stops there."`
 }
 
 // Transfer is all that is known of one transfer.
 type Transfer struct {
-	Stage       transfer.Stage  `json:"stage" enum:"pending,reorged,confirming,signing,ready,held,refunding,minted,released,refunded,owed,voided,failed,unknown" doc:"held: the two ledgers disagree about its lane, so it waits for a repair. unknown: it became a debt, and repairs have left it open whether that debt was paid or struck."`
+	Stage       transfer.Stage  `json:"stage" enum:"pending,reorged,confirming,signing,ready,held,refunding,minted,released,refunded,owed,voided,failed,unknown" doc:"reorged: a reorg replaced its block, and its transaction has sent no transfer up to as_of. If that has returned and reverted, the stage is failed whenever the nodes can be asked. held: the two ledgers disagree about its lane, so it waits for a repair. unknown: it became a debt, and repairs have left it open whether that debt was paid or struck."`
 	Reason      transfer.Reason `json:"reason,omitempty" enum:"block,depth,quorum,delivery,cap,pause,token,repair" doc:"What it waits for. Absent once it has ended."`
 	Explanation string          `json:"explanation" doc:"Where the money is and what comes next, in words for a customer."`
 	Final       bool            `json:"final" doc:"It has ended, so deep that no reorg is expected to undo that."`
@@ -78,7 +78,7 @@ type TransferPage struct {
 // Event is one change, in the stream or in a webhook.
 type Event struct {
 	ID          string        `json:"id" doc:"The same on every replica and at every retry, and never that of an event on another branch. Use it to recognise repeats, but apply every event that has hashes."`
-	Type        string        `json:"type" enum:"sent,delivered,final,reorged,reorg,blocks" doc:"sent: in a block of its source. delivered: consumed by its destination, or its debt settled. final: its end is deep enough to act on. reorged: its transaction left the source, which holds while no sent event of that transaction stands. reorg: the ledger's blocks from this one on were replaced. blocks: only in webhooks, the ledger's hashes at some heights."`
+	Type        string        `json:"type" enum:"sent,delivered,final,reorged,reorg,blocks" doc:"sent: in a block of its source. delivered: consumed by its destination, or its debt settled. final: its end is deep enough to act on. reorged: a reorg replaced its block. The notice holds while no sent event of that transaction stands. reorg: the ledger's blocks from this one on were replaced. blocks: only in webhooks, the ledger's hashes at some heights."`
 	Ledger      string        `json:"ledger" enum:"ashgrove,brindle"`
 	Block       uint64        `json:"block" doc:"The block in which it happened. For final, the block of the delivery or payment that became final. For reorg and blocks, the first that hashes covers."`
 	BlockHash   common.Hash   `json:"block_hash,omitzero" doc:"That block's hash, for sent, delivered and final."`

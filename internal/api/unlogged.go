@@ -99,7 +99,8 @@ func withReceipt(t *index.Transfer, receipt ethrpc.Receipt, tip *index.Summary) 
 	return t.FailedIn(receipt.Block, tip)
 }
 
-// addReceipts finds which of a page's reorged transactions have returned to a block, and sent nothing there.
+// addReceipts finds which of a page's reorged transactions have returned to a block, and sent nothing there. One that the
+// nodes say nothing of stays reorged, which claims only that it has sent no transfer.
 func (s *server) addReceipts(ctx context.Context, transfers []*index.Transfer, tips index.Tips) {
 	orphans := map[common.Hash][]int{}
 	for i, t := range transfers {

@@ -174,6 +174,25 @@ func TestNodesThatHangLeaveTheTrue404(t *testing.T) {
 	r.refuses(unknownTx, http.StatusNotFound, "There is no transfer")
 }
 
+// The transaction is in a block again, and has reverted there. Only a node could show that.
+func TestWithoutTheNodesAReorgedTransactionIsOnlySaidToHaveSentNothing(t *testing.T) {
+	r := startReplica(t)
+	fork := r.Ashgrove.Tip().Number
+	tx := r.deposit(alice, bob, 5)
+	r.index()
+	r.Ashgrove.Rewind(fork)
+	r.Ashgrove.Pass(2)
+	r.nodes[protocol.Ashgrove].outcomes.Store(common.HexToHash(tx), receiptAt(r.Ashgrove.Tip(), false))
+	r.index()
+	r.limiter.nodes = rate.NewLimiter(0, 0)
+	const claim = "A reorg replaced the transaction's block on Ashgrove, and it has sent no transfer in the blocks read so far. "
+	for _, path := range []string{"/v1/transfers", "/v1/transactions/" + tx} {
+		if got := fetch[TransferPage](r, path).Transfers[0]; got.Stage != transfer.Reorged || got.Final || !strings.HasPrefix(got.Explanation, claim) {
+			t.Errorf("%s gives %+v", path, got)
+		}
+	}
+}
+
 func TestAFloodOfLookUpsIsAnsweredWithinTheNodeRate(t *testing.T) {
 	const nodeRate = 8
 	r := startReplica(t, func(c *Config) { c.Limits.NodeRate = nodeRate })

@@ -55,7 +55,7 @@ const itemSchema = `
 	pos BIGINT PRIMARY KEY, side SMALLINT NOT NULL, tx BYTEA NOT NULL, time BIGINT NOT NULL, lane SMALLINT NOT NULL, number BIGINT NOT NULL,
 	kind SMALLINT NOT NULL, sender BYTEA NOT NULL, recipient BYTEA NOT NULL, amount BIGINT NOT NULL, detail BIGINT NOT NULL`
 
-// sentTable defines sent, and orphaned, which keeps the transactions that a reorg took away and that have not returned.
+// sentTable defines sent, and orphaned, which keeps the transactions that a reorg took away and that have sent nothing since.
 // Lists leave refunds (kind 3) out, since each is shown within its deposit.
 func sentTable(name string) string {
 	return fmt.Sprintf(`

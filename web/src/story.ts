@@ -82,7 +82,7 @@ export function stepsOf(transfer: Transfer): Step[] {
   const waiting = stage === 'pending' ? 'now' : 'held'
   const sent: Step = transfer.id
     ? { title, state: 'done', time: source.time }
-    : { title, state: waiting, detail: 'Waiting for a block' }
+    : { title, state: waiting, detail: stage === 'pending' ? 'Waiting for a block' : 'A reorg replaced its block' }
   const steps = [sent, ...crossing(transfer), ...(refund ? crossing(refund) : []), settling(transfer)]
 
   // Only the first unfinished step is under way.

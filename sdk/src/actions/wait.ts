@@ -73,7 +73,7 @@ export async function wait(
         const block = asOf[first.source.ledger]
         outSince ??= { block, time: foundAt }
         if (block - outSince.block < lostAfter.blocks && foundAt - outSince.time < lostAfter.milliseconds) continue
-        throw new UnconfirmedError(`transaction ${tx} is in no block up to ${block}, and may not get into one.`)
+        throw new UnconfirmedError(`transaction ${tx} has sent no transfer up to block ${block}, and may never send one.`)
       }
       outSince = undefined
       if (ours?.includes(undefined)) throw new UnconfirmedError(`transaction ${tx} does not carry these orders.`)

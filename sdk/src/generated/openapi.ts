@@ -416,7 +416,7 @@ export interface components {
             /** @description The transfer as it is now, which may be past this event, except that the first final of a debt shows it owed. Of a debt's finals, that of the latest block counts. Absent for reorg and blocks. */
             transfer?: components["schemas"]["Transfer"];
             /**
-             * @description sent: in a block of its source. delivered: consumed by its destination, or its debt settled. final: its end is deep enough to act on. reorged: its transaction left the source, which holds while no sent event of that transaction stands. reorg: the ledger's blocks from this one on were replaced. blocks: only in webhooks, the ledger's hashes at some heights.
+             * @description sent: in a block of its source. delivered: consumed by its destination, or its debt settled. final: its end is deep enough to act on. reorged: a reorg replaced its block. The notice holds while no sent event of that transaction stands. reorg: the ledger's blocks from this one on were replaced. blocks: only in webhooks, the ledger's hashes at some heights.
              * @enum {string}
              */
             type: "sent" | "delivered" | "final" | "reorged" | "reorg" | "blocks";
@@ -809,7 +809,7 @@ export interface components {
             skipped?: "refused" | "expired";
             source: components["schemas"]["Tx"];
             /**
-             * @description held: the two ledgers disagree about its lane, so it waits for a repair. unknown: it became a debt, and repairs have left it open whether that debt was paid or struck.
+             * @description reorged: a reorg replaced its block, and its transaction has sent no transfer up to as_of. If that has returned and reverted, the stage is failed whenever the nodes can be asked. held: the two ledgers disagree about its lane, so it waits for a repair. unknown: it became a debt, and repairs have left it open whether that debt was paid or struck.
              * @enum {string}
              */
             stage: "pending" | "reorged" | "confirming" | "signing" | "ready" | "held" | "refunding" | "minted" | "released" | "refunded" | "owed" | "voided" | "failed" | "unknown";
@@ -825,7 +825,7 @@ export interface components {
         Tx: {
             /**
              * Format: int64
-             * @description Absent while it is in no block.
+             * @description Absent if the transfer is pending or reorged.
              */
             block?: number;
             /** @description Toward the depth of the transfer's lane on this ledger. It stops there. */
