@@ -89,7 +89,7 @@ linters:
         keys:
           list-mode: lax
           files:
-            - "${config-path}/internal/keys/*.go"
+            - "${config-path}/{internal/keys,kms/awskms,kms/googlekms}/*.go"
             - "!$test"
           deny:
             - { pkg: trestle.example/trestle/internal/daemon, desc: the client links keys and must link no server }

@@ -98,15 +98,20 @@ type Key interface {
 // NewKey wraps a key that the process holds.
 func NewKey(private *ecdsa.PrivateKey) Key { return keys.InMemory(private) }
 
-// KeyFile is an encrypted keystore, in the Web3 Secret Storage format, or a key in a hardware module.
+// KeyFile is an encrypted keystore, in the Web3 Secret Storage format, or a key in a hardware module or a KMS.
 type KeyFile struct {
 	Keystore     string `toml:"keystore"`
 	PasswordFile string `toml:"password_file"`
 	PKCS11       PKCS11 `toml:"pkcs11,omitempty"`
+	AWSKMS       KMS    `toml:"aws_kms,omitempty"`    // needs an import of package kms/awskms
+	GoogleKMS    KMS    `toml:"google_kms,omitempty"` // needs an import of package kms/googlekms
 }
 
 // PKCS11 names a key in a hardware module.
 type PKCS11 = keys.PKCS11
+
+// KMS names a key in a cloud's key management service.
+type KMS = keys.KMS
 
 // Address returns the key's address. It does not unlock a keystore that states its address, as nearly all do.
 func (k KeyFile) Address() (common.Address, error) {

@@ -9,6 +9,8 @@ import (
 	"trestle.example/trestle/internal/configfile"
 	"trestle.example/trestle/internal/fsutil"
 	"trestle.example/trestle/internal/keys"
+	_ "trestle.example/trestle/kms/awskms"    // for [key.aws_kms]
+	_ "trestle.example/trestle/kms/googlekms" // for [key.google_kms]
 )
 
 func keysCommand() *cobra.Command {
@@ -16,7 +18,7 @@ func keysCommand() *cobra.Command {
 		Use:   "keys",
 		Short: "Make a key on the machine that will use it, and show its address",
 		Long: "Both commands act on the [key] table of any of Trestle's files, and print the address alone.\n" +
-			"The address is all that anybody else ever needs.",
+			"The address is all that anybody else ever needs. A key in a KMS is made with the cloud's own tools.",
 	}
 	var path string
 	command.PersistentFlags().StringVar(&path, "config", "", "the TOML `file` whose [key] is meant")

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/transfer"
 )
 
@@ -97,7 +98,7 @@ func (w *wallet) address() (common.Address, error) {
 }
 
 func (w *wallet) keyError(err error) error {
-	if err != nil && w.file.Key.PKCS11 == (client.PKCS11{}) { // A hardware module may only be out of reach.
+	if err != nil && !keys.Config(w.file.Key).IsExternal() {
 		return usageError(err)
 	}
 	return err

@@ -1,7 +1,6 @@
 package doctor
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
 	"net"
@@ -28,7 +27,7 @@ func (r *Report) checkKey(config *keys.Config) *common.Address {
 		return nil
 	}
 	r.fine("key", "it unlocks, and is %s", key.Address())
-	r.checkPrivate("key", cmp.Or(config.PasswordFile, config.PKCS11.PINFile))
+	r.checkPrivate("key", config.SecretFile())
 	return new(key.Address())
 }
 

@@ -2,14 +2,12 @@ package keys_test
 
 import (
 	"errors"
-	"math/big"
 	"os"
 	"path/filepath"
 	"testing"
 
-	"github.com/ethereum/go-ethereum/crypto"
-
 	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/keys/keystest"
 	"trestle.example/trestle/internal/must"
 )
 
@@ -26,24 +24,8 @@ func createAndOpen(t *testing.T, config keys.Config) keys.Key {
 	if key.Address() != created.Address() {
 		t.Fatalf("made %s, and opened %s", created.Address(), key.Address())
 	}
-	signsForEthereum(t, key)
+	keystest.SignsForEthereum(t, key)
 	return key
-}
-
-// A token picks either s and gives no v, so it takes many signatures to meet every case.
-func signsForEthereum(t *testing.T, key keys.Key) {
-	t.Helper()
-	for i := range byte(64) {
-		digest := crypto.Keccak256Hash([]byte{i})
-		signature, err := key.Sign(digest)
-		must.NoError(t, err)
-		public, err := crypto.SigToPub(digest[:], signature[:])
-		must.NoError(t, err)
-		r, s := new(big.Int).SetBytes(signature[:32]), new(big.Int).SetBytes(signature[32:64])
-		if crypto.PubkeyToAddress(*public) != key.Address() || !crypto.ValidateSignatureValues(signature[64], r, s, true) {
-			t.Fatalf("%x is not a signature by %s that a contract accepts", signature, key.Address())
-		}
-	}
 }
 
 func TestANewKeystoreIsPrivateAndNeverReplaced(t *testing.T) {

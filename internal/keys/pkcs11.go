@@ -50,7 +50,7 @@ func openPKCS11(config PKCS11, create bool) (Key, error) {
 		k.private, err = k.find(pkcs11.CKO_PRIVATE_KEY)
 	}
 	if err == nil {
-		_, err = k.sign(crypto.Keccak256Hash([]byte("trestle: do the two halves of this key match?")))
+		_, err = k.sign(probe)
 	}
 	if err != nil {
 		return nil, k.describe(err)
@@ -92,27 +92,8 @@ func (k *moduleKey) sign(digest common.Hash) (signature [crypto.SignatureLength]
 	if err != nil {
 		return signature, err
 	}
-	return recoverable(raw, digest, k.address)
-}
-
-// recoverable turns a token's r and s into what Ethereum accepts: s in the lower half, and the v that leads back
-// to the key. So every signature has been verified before it is used.
-func recoverable(raw []byte, digest common.Hash, signer common.Address) (signature [crypto.SignatureLength]byte, err error) {
-	if len(raw) != crypto.RecoveryIDOffset {
-		return signature, fmt.Errorf("the token made a signature of %d bytes", len(raw))
-	}
-	copy(signature[:], raw)
-	s := new(big.Int).SetBytes(raw[32:])
-	if mirrored := new(big.Int).Sub(crypto.S256().Params().N, s); mirrored.Cmp(s) < 0 {
-		mirrored.FillBytes(signature[32:64])
-	}
-	for v := range byte(2) {
-		signature[crypto.RecoveryIDOffset] = v
-		if public, err := crypto.SigToPub(digest[:], signature[:]); err == nil && crypto.PubkeyToAddress(*public) == signer {
-			return signature, nil
-		}
-	}
-	return signature, fmt.Errorf("the token's signature is not that of %s", signer)
+	r, s := new(big.Int).SetBytes(raw[:len(raw)/2]), new(big.Int).SetBytes(raw[len(raw)/2:])
+	return recoverable(r, s, digest, k.address)
 }
 
 func (k *moduleKey) login() error {
@@ -197,11 +178,7 @@ func (k *moduleKey) readAddress() (common.Address, error) {
 	if len(point) != 65 {
 		_, _ = asn1.Unmarshal(attributes[0].Value, &point)
 	}
-	public, err := crypto.UnmarshalPubkey(point)
-	if err != nil {
-		return common.Address{}, errors.New("it is not on the curve secp256k1")
-	}
-	return crypto.PubkeyToAddress(*public), nil
+	return addressOfPoint(point)
 }
 
 func (k *moduleKey) generate() error {

@@ -12,6 +12,7 @@ import (
 	"github.com/miekg/pkcs11"
 
 	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/keys/keystest"
 	"trestle.example/trestle/internal/keys/softhsm"
 	"trestle.example/trestle/internal/must"
 )
@@ -23,7 +24,7 @@ func TestAKeyOnATokenSignsAndOutlivesItsSessions(t *testing.T) {
 	token := softhsm.NewToken(t, t.TempDir())
 	key := createAndOpen(t, keys.Config{PKCS11: token})
 	unplug(t, token)
-	signsForEthereum(t, key)
+	keystest.SignsForEthereum(t, key)
 }
 
 func TestAWrongPINIsTriedOnce(t *testing.T) {

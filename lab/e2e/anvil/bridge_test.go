@@ -17,6 +17,7 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/keys/kmstest"
 	"trestle.example/trestle/internal/keys/softhsm"
 	"trestle.example/trestle/protocol"
 )
@@ -28,9 +29,17 @@ var (
 
 func TestTheRelease(t *testing.T) {
 	token := softhsm.NewToken(t, t.TempDir())
+	clouds := map[string]*kmstest.Server{signers[1]: kmstest.AWS(t), signers[2]: kmstest.Google(t)}
+	for _, kms := range clouds {
+		kms.Play(kmstest.Fault{Throttle: true}, kmstest.Fault{Delay: 100 * time.Millisecond})
+	}
 	var all sync.WaitGroup // t.Parallel is not allowed once the environment has been changed.
 	all.Go(func() {
-		t.Run("on its own nodes", func(t *testing.T) { newWorld(t, startAnvil).play(&token) })
+		t.Run("on its own nodes", func(t *testing.T) {
+			w := newWorld(t, startAnvil)
+			w.kms = clouds
+			w.play(&token)
+		})
 	})
 	all.Go(func() {
 		t.Run("through a bad provider", func(t *testing.T) {
@@ -70,7 +79,7 @@ func (w *world) play(token *keys.PKCS11) {
 		{"dollars", w.issueDollars},
 		{"deploy", w.deploy},
 		{"the doctor's findings", w.consultTheDoctor},
-		// Three signers are exactly a quorum, so nothing moves without the key on the token.
+		// Three signers are exactly a quorum, so nothing moves without the keys on the token and in each KMS.
 		{"start", func() { w.launch(signers[:3]...); w.launch("coordinator", "monitor", "api") }},
 		{"mint, release and refund", w.transfer},
 		{"full checkpoints", w.transferInBulk},

@@ -21,7 +21,7 @@ import (
 
 // consultTheDoctor makes mistakes, each of which the doctor must name.
 func (w *world) consultTheDoctor() {
-	signer, monitor := w.parties[signers[1]], w.parties["monitor"]
+	signer, monitor := w.parties[signers[3]], w.parties["monitor"]
 	mistake := func(file, from, to, want string) {
 		w.t.Helper()
 		right := w.read(signer.path(file))
@@ -102,6 +102,9 @@ func (w *world) checkSecrets(token *keys.PKCS11) {
 	passwords, _ := filepath.Glob(filepath.Join(w.dir, "*", "password"))
 	if token != nil {
 		passwords = append(passwords, token.PINFile)
+	}
+	for name, kms := range w.kms {
+		secrets["the credentials of "+name] = kms.Secret
 	}
 	for _, file := range passwords {
 		secrets[file] = strings.TrimSpace(w.read(file))

@@ -21,7 +21,7 @@ var feeRecipient = common.HexToAddress("0x0000000000000000000000000000000000000F
 
 var signers = []string{"signer-1", "signer-2", "signer-3", "signer-4", "signer-5"}
 
-// makeKeys has each party make its own. The first signer's is on the token, if there is one.
+// makeKeys has each party make its own. The first signer's is on the token, if there is one. A key in a KMS exists already.
 func (w *world) makeKeys(token *keys.PKCS11) {
 	commands := map[string]string{"deployer": "", "admin": "", "guardian": "", "alice": "", "coordinator": "coordinator", "monitor": "monitor", "api": "api"}
 	for _, name := range signers {
@@ -43,9 +43,13 @@ func (w *world) makeKeys(token *keys.PKCS11) {
 			p.keyTable = ""
 			continue
 		}
+		verb := "new"
+		if kms := w.kms[name]; kms != nil {
+			p.keyTable, verb = kms.TOML(), "address"
+		}
 		p.write("config.toml", p.keyTable)
 		making.Go(func() error {
-			address, err := p.try("keys", "new")
+			address, err := p.try("keys", verb)
 			p.account = common.HexToAddress(strings.TrimSpace(address))
 			return err
 		})

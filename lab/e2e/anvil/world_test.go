@@ -17,6 +17,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/keys/kmstest"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/internal/service/tlstest"
 	"trestle.example/trestle/lab/network"
@@ -34,7 +35,8 @@ type world struct {
 	nextPort          int
 	ashgrove, brindle *ledger
 	parties           map[string]*party
-	contracts         *thirdparty.Contracts // set if the dollar is USDC and the admin is a Safe
+	contracts         *thirdparty.Contracts      // set if the dollar is USDC and the admin is a Safe
+	kms               map[string]*kmstest.Server // by the name of the party whose key it keeps
 
 	certFile, keyFile string
 	https             *http.Client
