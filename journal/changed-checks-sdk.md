@@ -25,6 +25,11 @@ its replacement, and asked: is every outcome that is still promised tested as st
 the kills, the reorg and the count of the tokens' events are the same, so it is as strict. The other tests of the SDK and the web app with one healthy replica got the same setting: `halted ledger` asks
 for a quote during a halt, and the form sends nothing after a 503. The two tests of a replica that is behind keep the default.
 
+A second reader checked that change, by reading alone: **each test is as strict about its outcome.** It alters only the replica's `max_head_age`, and no assertion, fault or deadline.
+No scene of those tests expects the real replica to be behind: those that need a 503 or `behind` make up the reply. The SDK's own limit on a node's age is unchanged.
+Two things are no longer exercised there. Above five minutes a replica skips its wait at the start for a block that was due, and a block may wait 30 s for the other ledger's index.
+And a replica that fell over 8 s behind by its own fault would now fail these tests only through their deadlines. None of them asserted either.
+
 ## Bugs that the reading found
 
 Each has a scene that failed without its fix.
