@@ -44,6 +44,9 @@ every failure, including a signature that does not verify, so there is no list o
 If a file of credentials is named, nothing else is tried. Left alone, AWS's library skips a file that it cannot read, and Google's takes an empty one
 for no setting. Both would go on to the machine's own identity.
 
+An AWS alias was accepted at first. A running service would have refused the signatures of a moved one, but the next start would have taken
+the new key in silence, and a payer with a new address pays its references again. So only a key's own ARN is taken.
+
 ## What a signature of 100 ms costs
 
 A step signs one checkpoint after another. `TestScaleASlowKeyKeepsUp` counts the signatures of the real signer, with all transfers

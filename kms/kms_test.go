@@ -34,11 +34,7 @@ import (
 func inEachKMS(t *testing.T, test func(*testing.T, *kmstest.Server)) {
 	t.Run("AWS", func(t *testing.T) {
 		s := kmstest.AWS(t)
-		for _, setting := range os.Environ() {
-			if name, _, _ := strings.Cut(setting, "="); strings.HasPrefix(name, "AWS_") {
-				t.Setenv(name, "")
-			}
-		}
+		kmstest.ClearEnv(t, "AWS_")
 		t.Setenv("AWS_ACCESS_KEY_ID", "MADEUP")
 		t.Setenv("AWS_SECRET_ACCESS_KEY", s.Secret)
 		t.Setenv("AWS_CONFIG_FILE", os.DevNull)
@@ -193,9 +189,28 @@ func TestCredentialsSavedOnWindowsWorkOrSayWhyNot(t *testing.T) {
 	})
 }
 
+// A moved alias would change the address at the next start, and another sender pays the same references again.
+func TestAnAliasIsRefused(t *testing.T) {
+	expectError(t, parse("[key.aws_kms]\nkey = 'arn:aws:kms:eu-west-1:111122223333:alias/signer'\n").Validate(), "ACCOUNT:key/ID")
+}
+
+func TestGooglesLibraryIgnoresTheSettingsOfTheMachineThatTestsIt(t *testing.T) {
+	t.Setenv("GOOGLE_CLOUD_UNIVERSE_DOMAIN", "other.invalid")
+	open(t, kmstest.Google(t))
+}
+
+func TestARequestForAnAccessTokenThatHangsIsRepeated(t *testing.T) {
+	s := kmstest.Google(t)
+	s.LoseNextLogin.Store(true)
+	start := time.Now()
+	if open(t, s); s.LoseNextLogin.Load() || time.Since(start) >= 30*time.Second { // the library's own limit
+		t.Errorf("it opened after %s", time.Since(start))
+	}
+}
+
 func TestMistakesAboutAKMSAreNamed(t *testing.T) {
 	const (
-		aws    = "[aws_kms]\nkey = 'arn:aws:kms:eu-west-1:111122223333:alias/signer'\n"
+		aws    = "[aws_kms]\nkey = 'arn:aws:kms:eu-west-1:111122223333:key/mrk-1234abcd'\n"
 		google = "[google_kms]\nkey = 'projects/p/locations/global/keyRings/r/cryptoKeys/k/cryptoKeyVersions/1'\n"
 	)
 	for text, want := range map[string]string{

@@ -54,8 +54,8 @@ type Cloud struct {
 var (
 	AWS = &Cloud{
 		table: "[key.aws_kms]", pkg: "awskms",
-		keyPattern: regexp.MustCompile(`^arn:[a-z-]+:kms:[a-z0-9-]+:\d+:(key|alias)/\S+$`),
-		keyExample: "arn:aws:kms:REGION:ACCOUNT:key/ID",
+		keyPattern: regexp.MustCompile(`^arn:[a-z-]+:kms:[a-z0-9-]+:\d+:key/\S+$`), // no alias, which can be moved to another key
+		keyExample: "arn:aws:kms:REGION:ACCOUNT:key/ID, and takes no alias",
 		keyKind:    "the key spec ECC_SECG_P256K1 and the usage SIGN_VERIFY",
 	}
 	Google = &Cloud{

@@ -28,6 +28,7 @@ var serviceAccount = sync.OnceValue(func() *rsa.PrivateKey { return must.Get(rsa
 
 // Google starts a server that speaks Google's REST protocol. It changes the environment, so the test cannot be parallel.
 func Google(t testing.TB) *Server {
+	ClearEnv(t, "GOOGLE_")                                 // One such setting makes the library ask a real service where the account may be used.
 	t.Setenv("GOOGLE_API_USE_CLIENT_CERTIFICATE", "false") // Otherwise the library looks for one in the home folder.
 	s := start(t, "key.google_kms", googleKey, serveGoogle)
 	private := string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must.Get(x509.MarshalPKCS8PrivateKey(serviceAccount()))}))

@@ -13,7 +13,9 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,7 +33,7 @@ type Fault struct {
 	Deny      bool
 	PublicKey []byte // in DER, to give in place of the true one
 	Signature []byte // likewise
-	OtherKey  bool   // signs with another key, as after an alias was moved
+	OtherKey  bool   // signs with another key
 }
 
 // Server is a KMS with one key. Every second signature has s in the upper half.
@@ -40,6 +42,8 @@ type Server struct {
 	Key     keys.KMS
 	Address common.Address
 	Secret  string // a part of the credentials, which must never be shown
+
+	LoseNextLogin atomic.Bool // The next request for an access token gets no reply.
 
 	private *ecdsa.PrivateKey
 
@@ -58,6 +62,8 @@ func start(t testing.TB, table, name string, handle func(s *Server, w http.Respo
 		var fault Fault
 		if r.URL.Path != tokenPath {
 			fault = s.nextFault()
+		} else if s.LoseNextLogin.Swap(false) {
+			fault.Delay = time.Hour
 		}
 		select {
 		case <-time.After(fault.Delay):
@@ -68,6 +74,15 @@ func start(t testing.TB, table, name string, handle func(s *Server, w http.Respo
 	t.Cleanup(listener.Close)
 	s.Key = keys.KMS{Key: name, Endpoint: listener.URL, CredentialsFile: filepath.Join(t.TempDir(), "credentials")}
 	return s
+}
+
+// ClearEnv empties the environment's variables with that prefix, until the test ends.
+func ClearEnv(t testing.TB, prefix string) {
+	for _, setting := range os.Environ() {
+		if name, _, _ := strings.Cut(setting, "="); strings.HasPrefix(name, prefix) {
+			t.Setenv(name, "")
+		}
+	}
 }
 
 func (s *Server) saveCredentials(t testing.TB, text []byte) {
