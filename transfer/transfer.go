@@ -35,7 +35,7 @@ const (
 	Refunded Stage = "refunded"
 	Owed     Stage = "owed"   // the token refused the recipient, so the Vault keeps the money as a debt
 	Voided   Stage = "voided" // a repair cancelled it; Transfer.Void says who got the money, which need not be the recipient
-	Failed   Stage = "failed" // its transaction reverted; Transfer.PaidBy says if another paid its reference
+	Failed   Stage = "failed" // its transaction reverted, or sent nothing after a reorg; Transfer.PaidBy says if another paid its reference
 )
 
 // Unknown is the stage of a parked payout whose debt a repair may have struck or made good. The Vault keeps one sum for
@@ -210,6 +210,9 @@ const retryAdvice = "Another transaction may carry the same order, so retry only
 // reorgClaim is all that logs can show. The transaction may be in a block again, and have reverted there.
 const reorgClaim = "A reorg replaced the transaction's block on %s, and it has sent no transfer in the blocks read so far. "
 
+// failureClaim also covers a call through a contract that returns after a reorg, and succeeds without its transfer.
+const failureClaim = "The transaction reverted or sent no transfer in its block on %s. "
+
 // Explain says in a sentence or two where the money is, and what comes next. The deployment names the ledgers.
 func (t Transfer) Explain(d protocol.Deployment) string {
 	source, destination := d.Name(t.Direction.Source()), d.Name(t.Direction.Destination())
@@ -221,7 +224,7 @@ func (t Transfer) Explain(d protocol.Deployment) string {
 	case t.PaidBy != (common.Hash{}) && t.Stage == Reorged:
 		return fmt.Sprintf(reorgClaim+"Its reference was paid by transaction %s, so follow that one.", source, t.PaidBy)
 	case t.PaidBy != (common.Hash{}):
-		return fmt.Sprintf("The transaction reverted on %s. Its reference was paid by transaction %s, so follow that one.", source, t.PaidBy)
+		return fmt.Sprintf(failureClaim+"Its reference was paid by transaction %s, so follow that one.", source, t.PaidBy)
 	}
 	switch t.Stage {
 	case Pending:
@@ -229,7 +232,7 @@ func (t Transfer) Explain(d protocol.Deployment) string {
 	case Reorged:
 		return fmt.Sprintf(reorgClaim+retryAdvice, source)
 	case Failed:
-		return fmt.Sprintf("The transaction reverted on %s. "+retryAdvice, source)
+		return fmt.Sprintf(failureClaim+retryAdvice, source)
 	case Minted:
 		return fmt.Sprintf("%s was minted to %s on %s.", t.Amount, t.Recipient, destination)
 	case Released:

@@ -3,6 +3,7 @@ package api
 import (
 	"math/big"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -118,6 +119,9 @@ func TestAListSaysThatAReorgedTransactionHasFailed(t *testing.T) {
 			r.nodes[protocol.Ashgrove].outcomes.Store(common.HexToHash(tx), returned)
 			r.Ashgrove.Pass(50)
 			expect(transfer.Failed)
+			if text := fetch[TransferPage](r, "/v1/transactions/"+tx).Transfers[0].Explanation; !strings.Contains(text, "reverted or sent no transfer") {
+				t.Errorf("the explanation must be true of both outcomes: %s", text)
+			}
 		})
 	}
 }
