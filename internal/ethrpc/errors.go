@@ -15,12 +15,14 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 )
 
-// Nodes report errors as text that differs between client implementations. Only this file interprets that text.
+// Nodes report errors as text that differs between client implementations. Only this file interprets that text. No list of
+// words is complete, so a caller must also get on after a refusal that IsUnexplained.
+
+var lowPrice = regexp.MustCompile(`(?i)underpriced|(gas ?price|fee|\btip)( cap| per gas)?( is)? ?(too ?low|below|less than|lower than)|less than block base fee`)
 
 // IsUnderpriced reports whether a transaction's fee was too low to enter the mempool or to replace another.
 func IsUnderpriced(err error) bool {
-	return IsReplacementUnderpriced(err) || mentions(err, "underpriced", "fee too low", "feetoolow", "less than block base fee",
-		"gas price below", "priority fee below minimum")
+	return IsReplacementUnderpriced(err) || err != nil && lowPrice.MatchString(err.Error())
 }
 
 // IsReplacementUnderpriced reports that the mempool has another transaction with that nonce, which was not outbid.
@@ -30,19 +32,27 @@ func IsReplacementUnderpriced(err error) bool {
 
 // IsAlreadyKnown reports whether the node already has the same transaction in its mempool.
 func IsAlreadyKnown(err error) bool {
-	return mentions(err, "already known", "already imported", "known transaction", "alreadyknown", "existing tx with same hash")
+	return mentions(err, "already known", "already imported", "known transaction", "alreadyknown", "with same hash")
 }
 
 // IsUnaffordable reports whether the sender's balance is below the transaction's maximum cost.
-func IsUnaffordable(err error) bool { return mentions(err, "insufficient funds") }
+func IsUnaffordable(err error) bool {
+	return mentions(err, "insufficient funds", "insufficientfunds", "exceeds account balance")
+}
 
 // IsGasTooLow reports that a transaction's gas limit does not cover its data. On Arbitrum that includes the parent chain's fee.
-func IsGasTooLow(err error) bool { return mentions(err, "intrinsic gas too low", "floor data gas") }
-
-// IsGasTooHigh reports that a transaction's gas limit is more than the chain allows a transaction or a block.
-func IsGasTooHigh(err error) bool {
-	return mentions(err, "gas limit too high", "exceeds block gas limit", "gas limit exceeded", "gas limit is greater")
+func IsGasTooLow(err error) bool {
+	return mentions(err, "intrinsic gas", "intrinsicgas", "floor data gas")
 }
+
+// IsGasTooHigh reports that a transaction has more gas or more bytes than the chain, the node or its proxy allows.
+func IsGasTooHigh(err error) bool {
+	return hasStatus(err, http.StatusRequestEntityTooLarge) || mentions(err, "gas limit too high", "gas limit is too high",
+		"exceeds block gas limit", "exceeds max transaction gas limit", "gas limit exceeded", "gaslimitexceeded", "gas limit cap exceeded",
+		"gaslimitcapexceeded", "gas limit reached", "gas limit is greater", "oversized data")
+}
+
+var bareRevert = regexp.MustCompile(`(?i)execution reverted(: revert)?$`)
 
 // IsOutOfGas reports that a call may have failed for lack of gas. A revert without any reason counts, because that is
 // how a contract passes on the failure of another that ran out.
@@ -50,7 +60,7 @@ func IsOutOfGas(err error) bool {
 	if withData, ok := errors.AsType[rpc.DataError](err); ok && withData.ErrorData() != nil && withData.ErrorData() != "0x" {
 		return false
 	}
-	return mentions(err, "out of gas", "gas required exceeds") || (err != nil && strings.HasSuffix(err.Error(), "execution reverted"))
+	return mentions(err, "out of gas", "gas required exceeds") || (err != nil && bareRevert.MatchString(err.Error()))
 }
 
 // IsOverFeeCap reports that a transaction's gas times its max fee per gas is more than the node allows.
@@ -87,6 +97,12 @@ func IsRefusal(err error) bool {
 // isRefusedByPool is IsRefusal, but not for a node that says it does not serve the method. That says nothing of its mempool.
 func isRefusedByPool(err error) bool {
 	return IsRefusal(err) && !mentions(err, "method eth_sendrawtransaction does not exist", "method not found")
+}
+
+// IsUnexplained reports that a node refused a transaction in words that name no known cause.
+func IsUnexplained(err error) bool {
+	_, byRPC := errors.AsType[rpc.Error](err)
+	return byRPC && isRefusedByPool(err) && !isOverLimit(err) && !IsAlreadyKnown(err)
 }
 
 // isOverLimit reports whether a node refused a transaction for its fees or its gas.
@@ -145,7 +161,7 @@ func isTimeout(err error) bool {
 }
 
 // isNonceUsed reports that a block has a transaction with that nonce, which may be the same one.
-func isNonceUsed(err error) bool { return mentions(err, "nonce too low") }
+func isNonceUsed(err error) bool { return mentions(err, "nonce too low", "oldnonce") }
 
 // errDropped marks a request whose connection closed before the reply arrived.
 var errDropped = errors.New("the reply was cut off")
@@ -157,7 +173,7 @@ func isTransient(err error) bool {
 	if mayBeTornRead(err) {
 		return true
 	}
-	if err == nil || isPermanent(err) || IsOverFeeCap(err) { // A fee cap is not permanent, but only another node can help.
+	if err == nil || isPermanent(err) || isOverLimit(err) { // A node's limit is not permanent, but only another node can help.
 		return false
 	}
 	if refusal, ok := errors.AsType[rpc.HTTPError](err); ok {
@@ -169,12 +185,20 @@ func isTransient(err error) bool {
 	return errors.Is(err, errDropped)
 }
 
+// isRateLimit ignores EIP-1474's code -32005, "limit exceeded", which nodes also give for a range of logs and for a gas limit.
 func isRateLimit(err error) bool {
-	if refusal, ok := errors.AsType[rpc.HTTPError](err); ok {
-		return refusal.StatusCode == http.StatusTooManyRequests
-	}
+	return hasStatus(err, http.StatusTooManyRequests) || hasCode(err, http.StatusTooManyRequests) ||
+		isAnswer(err) && mentions(err, "rate limit", "rate-limit", "rate exceeded", "request limit", "too many requests", "per second")
+}
+
+func hasStatus(err error, status int) bool {
+	refusal, ok := errors.AsType[rpc.HTTPError](err)
+	return ok && refusal.StatusCode == status
+}
+
+func hasCode(err error, code int) bool {
 	refusal, ok := errors.AsType[rpc.Error](err)
-	return ok && (refusal.ErrorCode() == http.StatusTooManyRequests || mentions(err, "rate limit", "rate exceeded", "request limit", "too many requests"))
+	return ok && refusal.ErrorCode() == code
 }
 
 func mentions(err error, phrases ...string) bool {

@@ -63,6 +63,7 @@ type Sender struct {
 	gasLimit, gasLimitEnd uint64
 	// unpaidGas is the gas of the last transaction that the account could not pay for, or zero if it can again.
 	unpaidGas uint64
+	guess     guess
 }
 
 // Sent identifies a transaction that a node has accepted.
@@ -136,6 +137,9 @@ func (s *Sender) Prepare(head ethrpc.Header) (tasks []ethrpc.Task, observe func(
 		if included < s.included || included > s.next {
 			s.next = included
 		}
+		if head.Hash != s.head.Hash {
+			s.guess = s.guess.atNextHead()
+		}
 		s.head, s.included = head, included
 		s.noteBalance(balance)
 		s.paidTip, s.paidGas, s.realTips, s.isDisowned = common.Big0, 0, nil, false
@@ -199,9 +203,9 @@ func (s *Sender) MostGas() uint64 {
 
 // unrefusedGas is the most gas that the latest refusals leave a transaction.
 func (s *Sender) unrefusedGas() uint64 {
-	most := uint64(math.MaxUint64)
+	most := cmp.Or(s.guess.gas, math.MaxUint64)
 	if s.head.Time < s.gasLimitEnd {
-		most = s.gasLimit
+		most = min(most, s.gasLimit)
 	}
 	if s.unpaidGas > 0 {
 		most = min(most, s.unpaidGas/4*3)
@@ -270,6 +274,8 @@ func (s *Sender) send(ctx context.Context, nonce uint64, to common.Address, data
 			s.Shrink(gas)
 			s.floors[nonce] = s.offers[nonce]
 			return Sent{}, fmt.Errorf("send from %s: %w: %w", s.key.Address(), ErrTooMuchGas, err)
+		case ethrpc.IsUnexplained(err):
+			return Sent{}, s.explain(tx, err)
 		case !ethrpc.IsUnderpriced(err):
 			return Sent{}, fmt.Errorf("send from %s: %w", s.key.Address(), err)
 		case tx.GasTipCapIntCmp(s.maxFee) == 0:

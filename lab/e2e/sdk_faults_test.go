@@ -134,7 +134,9 @@ func TestTheSDKSeesItsOwnPayment(t *testing.T) {
 
 func TestTheSDKRaisesOnlyTheFeesThatItShould(t *testing.T) {
 	w := start(t, network.Options{Shape: withPatientAPI()})
-	w.playScenes(nonceScenes, []string{"refused for another reason", "one in flight", "tip below the minimum", "waiting its turn"})
+	w.playScenes(nonceScenes, []string{
+		"refused for another reason", "one in flight", "tip below the minimum", "low tip in other words", "waiting its turn",
+	})
 }
 
 func TestTheSDKSpendsNoMoreOnGasThanItMust(t *testing.T) {

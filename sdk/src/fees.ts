@@ -51,6 +51,6 @@ const says = (words: RegExp) => (error: unknown) => words.test(String(error))
 export const isOverFeeCap = says(/exceeds the configured cap|fee cap exceeded/i)
 export const isNonceTaken = says(/replacement.*(underpriced|fee too low)|could not replace existing|ReplacementNotAllowed/i)
 export const isUnderpriced = says(
-  /underpriced|fee ?too ?low|less than block base fee|gas price below|priority fee below minimum/i,
+  /underpriced|(gas ?price|fee|\btip)( cap| per gas)?( is)? ?(too ?low|below|less than|lower than)|less than block base fee/i,
 )
-export const isKnown = says(/already ?known|already imported|known transaction|existing tx with same hash/i)
+export const isKnown = says(/already ?known|already imported|known transaction|with same hash/i)

@@ -129,6 +129,13 @@ await play({
     assert.equal(highestTip(pool), (9n * suggested) / 4n)
   },
 
+  async 'low tip in other words'() {
+    const pool = new Mempool()
+    pool.refusal = ({ tip }) => (tip < parseGwei('1.2') ? 'gas price too low' : undefined)
+    await expectCost({ dollars: 2, transactions: 1 }, () => sendBy(through(pool.between), orderOf('other words')))
+    assert.equal(highestTip(pool), (3n * suggested) / 2n)
+  },
+
   // No fee gets a transaction past the nonce before it. Blocks pass the first of two over, until it has tripled its tip.
   async 'waiting its turn'() {
     const [pool, nonce] = [new Mempool(), await nextNonce()]
