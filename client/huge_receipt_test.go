@@ -69,7 +69,7 @@ func limited(t *testing.T, end bridge.Bridge, blocks map[common.Hash]ethrpc.Head
 	answer := func(ctx context.Context, method string, params []json.RawMessage) (result any, err error) {
 		var first struct {
 			To                 common.Address
-			Input              hexutil.Bytes
+			Data               hexutil.Bytes
 			Topics             [][]common.Hash
 			FromBlock, ToBlock hexutil.Uint64
 		}
@@ -106,7 +106,7 @@ func limited(t *testing.T, end bridge.Bridge, blocks map[common.Hash]ethrpc.Head
 			}
 			return nil, nil
 		case "eth_call":
-			output, err := end.RPC.Call(ctx, ethereum.CallMsg{To: &first.To, Data: first.Input}, head.Hash)
+			output, err := end.RPC.Call(ctx, ethereum.CallMsg{To: &first.To, Data: first.Data}, head.Hash)
 			return hexutil.Bytes(output), err
 		case "eth_getLogs":
 			query := ethereum.FilterQuery{Addresses: []common.Address{end.Bridge}, Topics: first.Topics}

@@ -17,7 +17,7 @@ type receipt struct {
 	Block     hexutil.Uint64 `json:"blockNumber"`
 	BlockHash common.Hash    `json:"blockHash"`
 	Status    hexutil.Uint64 `json:"status"`
-	Logs      []types.Log    `json:"logs"`
+	Logs      ethrpc.LogList `json:"logs"`
 
 	events []bridge.Event
 	// payers are the contracts that logged the payment of a debt, or a lookalike. They are not known if isPartial is set.

@@ -304,7 +304,7 @@ func (c Contract) simulate(ctx context.Context, head ethrpc.Header, as *common.A
 	call, at := map[string]any{"gas": hexutil.Uint64(5_000_000)}, map[string]common.Hash{"blockHash": head.Hash}
 	args, bytecode := []any{call, at}, hexutil.Bytes(code.Return(0, 32*words).Bytes())
 	if as == nil {
-		call["input"] = bytecode
+		call["data"] = bytecode
 	} else {
 		call["to"], args = as, append(args, map[common.Address]any{*as: map[string]any{"code": bytecode}})
 	}

@@ -1,6 +1,7 @@
 package ethrpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -124,7 +125,42 @@ func IsTooLarge(err error) bool {
 }
 
 // IsRevert reports that a call ran and failed.
-func IsRevert(err error) bool { return mentions(err, "revert", "out of gas") }
+func IsRevert(err error) bool {
+	return hasCode(err, revertCode) || mentions(err, "revert", "out of gas")
+}
+
+// revertCode is the specification's code for a revert, whose data is then what the contract returned.
+const revertCode = 3
+
+// restatedError is a node's reply in other words.
+type restatedError struct {
+	code int
+	text string
+	data any
+}
+
+func (e restatedError) Error() string  { return e.text }
+func (e restatedError) ErrorCode() int { return e.code }
+func (e restatedError) ErrorData() any { return e.data }
+
+var revertInData = regexp.MustCompile(`(?is)^revert(?:ed)?:? ?(?:(0x[0-9a-f]*)|(.*))$`)
+
+// inStandardForm restates older Nethermind's "VM execution error", whose data has the cause.
+func inStandardForm(err error) error {
+	reply, ok := errors.AsType[interface {
+		rpc.Error
+		rpc.DataError
+	}](err)
+	if !ok || !mentions(err, "vm execution error") {
+		return err
+	}
+	cause, _ := reply.ErrorData().(string)
+	match := revertInData.FindStringSubmatch(cause)
+	if match == nil {
+		return restatedError{reply.ErrorCode(), strings.TrimSpace(err.Error() + " " + cause), nil}
+	}
+	return restatedError{revertCode, strings.TrimSuffix("execution reverted: "+match[2], ": "), cmp.Or(match[1], "0x")}
+}
 
 // revertData returns what a revert says of its reason.
 func revertData(err error) string {

@@ -158,7 +158,7 @@ func (n *Node) call(ctx context.Context, result any, method string, args ...any)
 	if !n.subscribes() && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)) {
 		err = fmt.Errorf("%w: %w", errDropped, err)
 	}
-	return fmt.Errorf("%s: %s: %w", n.name, method, redact(n.url, err))
+	return fmt.Errorf("%s: %s: %w", n.name, method, redact(n.url, inStandardForm(err)))
 }
 
 // timeToWrite ends with its context, but leaves a request time to be written. go-ethereum applies the deadline to the

@@ -85,7 +85,14 @@ func (n *Node) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Lo
 	} else {
 		filter["fromBlock"], filter["toBlock"] = (*hexutil.Big)(query.FromBlock), (*hexutil.Big)(query.ToBlock)
 	}
-	return Request[[]types.Log](ctx, n, "eth_getLogs", filter)
+	logs, err := Request[LogList](ctx, n, "eth_getLogs", filter)
+	// SECURITY: some nodes say null for no logs, but that must not pass for the logs of a block that the node lacks.
+	if errors.Is(err, ErrNotFound) && query.BlockHash != nil {
+		_, err = n.HeaderByHash(ctx, *query.BlockHash)
+	} else if errors.Is(err, ErrNotFound) && query.ToBlock != nil {
+		_, err = n.HeaderByNumber(ctx, query.ToBlock.Uint64())
+	}
+	return logs, err
 }
 
 // Call implements Client.
@@ -107,8 +114,9 @@ func (n *Node) EstimateGas(ctx context.Context, call ethereum.CallMsg, at common
 	return uint64(gas), err
 }
 
+// messageOf names the bytes "data", as viem does. Some nodes ignore the specification's "input", and others refuse both together.
 func messageOf(call ethereum.CallMsg) map[string]any {
-	message := map[string]any{"from": call.From, "to": call.To, "input": hexutil.Bytes(call.Data)}
+	message := map[string]any{"from": call.From, "to": call.To, "data": hexutil.Bytes(call.Data)}
 	if call.Gas != 0 {
 		message["gas"] = hexutil.Uint64(call.Gas)
 	}

@@ -128,12 +128,12 @@ func (n *Node) logsOf(tx common.Hash) []types.Log {
 func (n *Node) answer(ctx context.Context, ledger ethrpc.Client, r Request) (any, error) {
 	message := param[struct {
 		From, To           common.Address
-		Input              hexutil.Bytes
+		Data               hexutil.Bytes
 		Address            []common.Address
 		Topics             [][]common.Hash
 		FromBlock, ToBlock hexutil.Big
 	}](r, 0)
-	call, at := ethereum.CallMsg{From: message.From, To: &message.To, Data: message.Input}, param[struct{ BlockHash common.Hash }](r, 1).BlockHash
+	call, at := ethereum.CallMsg{From: message.From, To: &message.To, Data: message.Data}, param[struct{ BlockHash common.Hash }](r, 1).BlockHash
 	switch r.Method {
 	case "eth_chainId":
 		return (*hexutil.Big)(n.Rules.ChainID), nil
