@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"net/netip"
-	"strings"
 	"sync"
 	"time"
 
@@ -59,12 +58,8 @@ func toNodes(count int) *rate.Limiter {
 func (l *limiter) quota(r *http.Request) *quota {
 	peer, _ := netip.ParseAddrPort(r.RemoteAddr) // Requests without an address share one quota.
 	address := peer.Addr()
-	if l.ClientHeader != "" {
-		// SECURITY: the client can forge every entry except the last.
-		hops := strings.Join(r.Header.Values(l.ClientHeader), ",")
-		if last, err := netip.ParseAddr(strings.TrimSpace(hops[strings.LastIndex(hops, ",")+1:])); err == nil {
-			address = last
-		}
+	if client, found := lastHop(r.Header.Values(l.ClientHeader)); found {
+		address = client
 	}
 	network := daemon.ClientNetwork(address)
 	if known, found := l.quotas.Get(network); found {

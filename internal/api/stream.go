@@ -282,6 +282,7 @@ func stream(write func(*sender)) *huma.StreamResponse {
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		request, w := humago.Unwrap(ctx)
 		w.Header().Set("Content-Type", eventStream)
+		w.Header().Set("X-Accel-Buffering", "no") // Otherwise nginx holds events back.
 		if request.Method != http.MethodHead {
 			_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // This fails only if the connection has no deadlines.
 			write(&sender{w: w})

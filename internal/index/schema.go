@@ -75,7 +75,7 @@ const (
 	consumedColumns = itemColumns + ", outcome, refund, settled"
 )
 
-// statement is SQL that the store prepares when it opens. The index runs no other queries, so a test can check every plan.
+// statement is SQL that is declared in advance. The index runs no other queries, so a test can check every plan.
 type statement int
 
 var statements []string

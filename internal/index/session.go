@@ -17,7 +17,7 @@ type session struct {
 	ctx    context.Context
 	tx     *sql.Tx
 	pool   *pool
-	bound  map[statement]*sql.Stmt
+	bound  map[statement]runner
 	failed error
 }
 
@@ -38,19 +38,46 @@ func (p *pool) transact(ctx context.Context, options *sql.TxOptions, work func(*
 		return err
 	}
 	defer func() { _ = tx.Rollback() }() // Rollback does nothing after a commit.
-	t := &session{ctx: ctx, tx: tx, pool: p, bound: map[statement]*sql.Stmt{}}
+	t := &session{ctx: ctx, tx: tx, pool: p, bound: map[statement]runner{}}
 	if err := work(t); err != nil || t.failed != nil {
 		return cmp.Or(t.failed, err)
 	}
 	return tx.Commit()
 }
 
-// run is the only way to a prepared statement.
-func (t *session) run(s statement, use func(*sql.Stmt) error) error {
-	if t.failed != nil {
+// runner is a statement in a transaction.
+type runner interface {
+	ExecContext(ctx context.Context, args ...any) (sql.Result, error)
+	QueryContext(ctx context.Context, args ...any) (*sql.Rows, error)
+	QueryRowContext(ctx context.Context, args ...any) *sql.Row
+}
+
+// byText is a runner that leaves it to the driver whether to prepare the statement.
+type byText struct {
+	tx   *sql.Tx
+	text string
+}
+
+func (b byText) ExecContext(ctx context.Context, args ...any) (sql.Result, error) {
+	return b.tx.ExecContext(ctx, b.text, args...)
+}
+
+func (b byText) QueryContext(ctx context.Context, args ...any) (*sql.Rows, error) {
+	return b.tx.QueryContext(ctx, b.text, args...)
+}
+
+func (b byText) QueryRowContext(ctx context.Context, args ...any) *sql.Row {
+	return b.tx.QueryRowContext(ctx, b.text, args...)
+}
+
+// run is the only way to a statement.
+func (t *session) run(s statement, use func(runner) error) error {
+	switch {
+	case t.failed != nil:
 		return t.failed
-	}
-	if t.bound[s] == nil {
+	case t.pool.prepared == nil:
+		t.bound[s] = byText{t.tx, statements[s]}
+	case t.bound[s] == nil:
 		t.bound[s] = t.tx.StmtContext(t.ctx, t.pool.prepared[s])
 	}
 	t.failed = use(t.bound[s])
@@ -58,16 +85,16 @@ func (t *session) run(s statement, use func(*sql.Stmt) error) error {
 }
 
 func (t *session) exec(s statement, args ...any) error {
-	return t.run(s, func(prepared *sql.Stmt) error {
-		_, err := prepared.ExecContext(t.ctx, args...)
+	return t.run(s, func(query runner) error {
+		_, err := query.ExecContext(t.ctx, args...)
 		return err
 	})
 }
 
 // scan reads a query's first row, if it has one.
 func (t *session) scan(s statement, args []any, into ...any) (found bool, err error) {
-	err = t.run(s, func(prepared *sql.Stmt) error {
-		err := prepared.QueryRowContext(t.ctx, args...).Scan(into...)
+	err = t.run(s, func(query runner) error {
+		err := query.QueryRowContext(t.ctx, args...).Scan(into...)
 		if found = err == nil; errors.Is(err, sql.ErrNoRows) {
 			return nil
 		}
@@ -77,8 +104,8 @@ func (t *session) scan(s statement, args []any, into ...any) (found bool, err er
 }
 
 func selectAll[T any](t *session, s statement, scan func(*sql.Rows) (T, error), args ...any) (all []T, err error) {
-	err = t.run(s, func(prepared *sql.Stmt) error {
-		rows, err := prepared.QueryContext(t.ctx, args...)
+	err = t.run(s, func(query runner) error {
+		rows, err := query.QueryContext(t.ctx, args...)
 		if err != nil {
 			return err
 		}

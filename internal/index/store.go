@@ -123,16 +123,24 @@ func (s *Store) start(ctx context.Context, deployment protocol.Deployment) error
 	if err := s.create(ctx); err != nil {
 		return err
 	}
-	for _, p := range []*pool{&s.writer, &s.reader} {
-		for _, text := range statements {
-			prepared, err := p.PrepareContext(ctx, s.adapt.Replace(text))
-			if err != nil {
-				return fmt.Errorf("prepare %.80q: %w", text, err)
-			}
-			p.prepared = append(p.prepared, prepared)
+	// pgx prepares and caches statements by itself, unless its URL says that a pooler rules that out.
+	if s.driver == sqlite.driver {
+		if err := errors.Join(s.writer.prepareAll(ctx, s.adapt), s.reader.prepareAll(ctx, s.adapt)); err != nil {
+			return err
 		}
 	}
 	return errors.Join(s.loadHistory(ctx, protocol.Ashgrove), s.loadHistory(ctx, protocol.Brindle))
+}
+
+func (p *pool) prepareAll(ctx context.Context, adapt *strings.Replacer) error {
+	for _, text := range statements {
+		prepared, err := p.PrepareContext(ctx, adapt.Replace(text))
+		if err != nil {
+			return fmt.Errorf("prepare %.80q: %w", text, err)
+		}
+		p.prepared = append(p.prepared, prepared)
+	}
+	return nil
 }
 
 func (s *Store) create(ctx context.Context) error {
