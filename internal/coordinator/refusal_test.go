@@ -58,3 +58,28 @@ func TestARefusalOfEverySizeCostsLittleAndEndsWithItsCause(t *testing.T) {
 	w.destination.Mine()
 	w.expect("0: [8 0 0]")
 }
+
+// Reth holds 16 transactions of an account, and Besu 200.
+func TestAMempoolThatHoldsFewTransactionsOnlyDelaysTheRest(t *testing.T) {
+	const held = 16
+	w := newWorld(t, protocol.Payouts, false)
+	w.refusing(func(tx *types.Transaction) bool { return tx.Nonce() >= w.destination.AccountNonce+held })
+	w.mineSigned(3*held, slices.Repeat([]protocol.Amount{small}, 8)...)
+	for round := range 3 {
+		for range 8 {
+			w.sign(0, 1, 2)
+		}
+		if err := w.step(); round < 2 && (err == nil || !strings.Contains(err.Error(), "behind 16 pending")) {
+			t.Errorf("in round %d, the step's error is %v", round, err)
+		}
+		if len(w.destination.Sent) != (round+1)*held {
+			t.Fatalf("in round %d, %d batches have been taken", round, len(w.destination.Sent))
+		}
+		w.land(true, uint64(round+1)*held)
+	}
+	for _, tx := range w.destination.Sent {
+		if _, runs := decode(tx); len(runs[0].Entries) != 8*protocol.EntrySize {
+			t.Errorf("the batch with nonce %d was made smaller", tx.Nonce())
+		}
+	}
+}

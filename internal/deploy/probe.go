@@ -48,7 +48,16 @@ var erc20 = bindings.NewDollarToken()
 type wireBlock struct {
 	GasLimit, Timestamp hexutil.Uint64
 	BaseFeePerGas       *hexutil.Big
+	Miner               common.Address
 	Transactions        []common.Hash
+}
+
+// opFeeVault is the miner of every block of an OP Stack chain.
+var opFeeVault = common.HexToAddress("0x4200000000000000000000000000000000000011")
+
+// isEmpty ignores the transaction with which an OP Stack chain opens each block, to record its parent chain's head.
+func (b wireBlock) isEmpty() bool {
+	return len(b.Transactions) == 0 || len(b.Transactions) == 1 && b.Miner == opFeeVault
 }
 
 func (c Contract) block(ctx context.Context, number uint64) (wireBlock, error) {
@@ -128,7 +137,7 @@ func (c Contract) CheckBlocks(ctx context.Context, head ethrpc.Header, confirmat
 	next := uint64(time.Now().Unix())
 	for number := head.Number; number > head.Number-min(head.Number, sampledBlocks); number-- {
 		block, err := c.block(ctx, number)
-		if err != nil || len(block.Transactions) == 0 {
+		if err != nil || block.isEmpty() {
 			return err
 		}
 		longest, next = max(longest, secondsBetween(uint64(block.Timestamp), next)), uint64(block.Timestamp)
@@ -159,7 +168,7 @@ func (c Contract) makesEmptyBlocks(ctx context.Context, last uint64) (found bool
 		if child.Timestamp > block.Timestamp+protocol.MaxPace {
 			return false, nil
 		}
-		found = found || (number < last && len(block.Transactions)+len(child.Transactions) == 0)
+		found = found || (number < last && block.isEmpty() && child.isEmpty())
 		child = block
 	}
 	return found, nil

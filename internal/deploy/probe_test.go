@@ -14,6 +14,7 @@ import (
 )
 
 // chainOf serves a block for each letter: e is empty, t has a transaction, T has one after a minute's silence, and ? cannot be read.
+// On an OP Stack chain, o has only the chain's own transaction, and O has another.
 func chainOf(t *testing.T, letters string) Contract {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var request struct {
@@ -26,6 +27,9 @@ func chainOf(t *testing.T, letters string) Contract {
 		block := wireBlock{Timestamp: hexutil.Uint64(1_000 + number + 60*strings.Count(letters[:number+1], "T"))}
 		if letters[number] != 'e' {
 			block.Transactions = []common.Hash{{1}}
+		}
+		if own := strings.IndexByte("oO", letters[number]); own >= 0 {
+			block.Miner, block.Transactions = opFeeVault, make([]common.Hash, 1+own)
 		}
 		switch {
 		case request.Method == "eth_chainId":
@@ -53,6 +57,8 @@ func TestOnlyASteadyChainIsSaidToMakeEmptyBlocks(t *testing.T) {
 	}{
 		"quiet":                           {letters: strings.Repeat("e", 40) + "t", want: true},
 		"mostly busy":                     {letters: busy + "eettt", want: true},
+		"a quiet OP chain":                {letters: strings.Repeat("o", 40) + "O", want: true},
+		"a busy OP chain":                 {letters: strings.Repeat("O", 40)},
 		"busy":                            {letters: busy},
 		"one empty block":                 {letters: busy + "et"},
 		"an empty block after each other": {letters: strings.Repeat("et", 20)},
