@@ -43,14 +43,14 @@ func IsUnaffordable(err error) bool {
 
 // IsGasTooLow reports that a transaction's gas limit does not cover its data. On Arbitrum that includes the parent chain's fee.
 func IsGasTooLow(err error) bool {
-	return mentions(err, "intrinsic gas", "intrinsicgas", "floor data gas")
+	return mentions(err, "intrinsic gas too low", "intrinsic gas exceeds", "intrinsicgas", "floor data gas")
 }
 
 // IsGasTooHigh reports that a transaction has more gas or more bytes than the chain, the node or its proxy allows.
 func IsGasTooHigh(err error) bool {
 	return hasStatus(err, http.StatusRequestEntityTooLarge) || mentions(err, "gas limit too high", "gas limit is too high",
 		"exceeds block gas limit", "exceeds max transaction gas limit", "gas limit exceeded", "gaslimitexceeded", "gas limit cap exceeded",
-		"gaslimitcapexceeded", "gas limit reached", "gas limit is greater", "oversized data")
+		"gaslimitcapexceeded", "gas limit reached", "gas limit is greater", "intrinsic gas too high", "oversized data")
 }
 
 var bareRevert = regexp.MustCompile(`(?i)execution reverted(: revert)?$`)

@@ -14,7 +14,7 @@ type worded string
 func (w worded) Error() string { return string(w) }
 func (worded) ErrorCode() int  { return -32000 }
 
-// The words are those of geth, Besu, Erigon, Nethermind, Reth, Nitro and providers. Each must be taken for one kind alone.
+// The words are those of geth, anvil, Besu, Erigon, Nethermind, Reth, Nitro and providers. Each must be taken for one kind alone.
 func TestEachClientsWordsAreUnderstood(t *testing.T) {
 	kinds := map[string]struct {
 		is    func(error) bool
@@ -36,6 +36,7 @@ func TestEachClientsWordsAreUnderstood(t *testing.T) {
 			"transaction gas limit too high (cap: 1, tx: 2)", "Transaction gas limit cap exceeded", "gas limit is too high",
 			"gas limit reached, Gas limit: 1, gas limit of rejected tx: 2", "TxGasLimitCapExceeded: Gas limit 2 exceeded cap of 1.",
 			"GasLimitExceeded", "exceeds max transaction gas limit", "oversized data",
+			"intrinsic gas too high -- tx.gas_limit > env.block.gas_limit",
 		}},
 		"over the fee cap": {IsOverFeeCap, []worded{"tx fee (2.00 ether) exceeds the configured cap (1.00 ether)", "Transaction fee cap exceeded"}},
 		"nonce used":       {isNonceUsed, []worded{"nonce too low", "OldNonce, Current nonce: 2, nonce of rejected tx: 1"}},
