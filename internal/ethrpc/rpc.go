@@ -86,11 +86,21 @@ func (n *Node) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Lo
 		filter["fromBlock"], filter["toBlock"] = (*hexutil.Big)(query.FromBlock), (*hexutil.Big)(query.ToBlock)
 	}
 	logs, err := Request[LogList](ctx, n, "eth_getLogs", filter)
+	if !errors.Is(err, ErrNotFound) {
+		return logs, err
+	}
 	// SECURITY: some nodes say null for no logs, but that must not pass for the logs of a block that the node lacks.
-	if errors.Is(err, ErrNotFound) && query.BlockHash != nil {
+	// The block may arrive meanwhile, so null counts only when it is said after the node has shown the block.
+	if query.BlockHash != nil {
 		_, err = n.HeaderByHash(ctx, *query.BlockHash)
-	} else if errors.Is(err, ErrNotFound) && query.ToBlock != nil {
+	} else if query.ToBlock != nil {
 		_, err = n.HeaderByNumber(ctx, query.ToBlock.Uint64())
+	}
+	if err != nil {
+		return nil, err
+	}
+	if logs, err = Request[LogList](ctx, n, "eth_getLogs", filter); errors.Is(err, ErrNotFound) {
+		return nil, nil
 	}
 	return logs, err
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"reflect"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ethereum/go-ethereum"
@@ -75,6 +76,27 @@ func TestNullMeansNoLogsOnlyFromANodeThatHasTheBlock(t *testing.T) {
 			if logs, err := node.Logs(t.Context(), query); len(logs) > 0 || !errors.Is(err, want) {
 				t.Errorf("where the block is %s, it gave %v: %v", header, logs, err)
 			}
+		}
+	}
+}
+
+func TestNullFromBeforeABlockArrivedDoesNotHideItsLogs(t *testing.T) {
+	t.Parallel()
+	log := must.Get(types.Log{Topics: []common.Hash{{2}}}.MarshalJSON())
+	for _, query := range []ethereum.FilterQuery{{BlockHash: &common.Hash{5}}, {FromBlock: big.NewInt(1), ToBlock: big.NewInt(5)}} {
+		var hasBlock atomic.Bool
+		node := ethrpc.Dial(chainID, provider(t, func(w http.ResponseWriter, request string) {
+			switch {
+			case !strings.Contains(request, "eth_getLogs"):
+				fmt.Fprintf(w, `{"result":%s}`, block(5))
+			case hasBlock.Swap(true):
+				fmt.Fprintf(w, `{"result":[%s]}`, log)
+			default:
+				fmt.Fprint(w, `{"result":null}`)
+			}
+		}))
+		if logs, err := node.Logs(t.Context(), query); len(logs) != 1 || err != nil {
+			t.Errorf("it gave %v: %v", logs, err)
 		}
 	}
 }
