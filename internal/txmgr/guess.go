@@ -12,8 +12,12 @@ import (
 type guess struct {
 	gas     uint64 // the most to try, or zero for no limit
 	refused uint64 // the gas of the last transaction that was refused at this head, or zero
-	isWrong bool   // The caller's smallest transaction was refused at this head too.
+	rest    int    // how many more refusals at this head to take as they are
 }
+
+// restAfterWrongGuess spares a node that has refused the caller's smallest transaction too. It is a count, because an idle
+// ledger makes no next head.
+const restAfterWrongGuess = 20
 
 // atNextHead doubles the limit, so that a wrong guess is soon forgotten.
 func (g guess) atNextHead() guess {
@@ -30,9 +34,11 @@ func (s *Sender) explain(tx *types.Transaction, refusal error) error {
 	case tx.Nonce() > s.included: // Once it is first, a refusal says more.
 		return fmt.Errorf("send from %s, behind %d pending transactions, which may be all that the node holds for an account: %w",
 			s.Address(), tx.Nonce()-s.included, refusal)
-	case s.guess.isWrong || len(tx.Data()) == 0 || old != nil && old.Gas() >= gas:
+	case s.guess.rest > 0:
+		s.guess.rest--
+	case len(tx.Data()) == 0 || old != nil && old.Gas() >= gas:
 	case s.guess.refused != 0 && gas >= s.guess.refused:
-		s.guess = guess{isWrong: true}
+		s.guess = guess{rest: restAfterWrongGuess}
 	default:
 		s.guess = guess{gas: gas / 2, refused: gas}
 		return fmt.Errorf("send from %s: %w", s.Address(), maybeTooLargeError{refusal})

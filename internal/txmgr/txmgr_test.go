@@ -160,3 +160,30 @@ func TestAGroupLeavesNoGapInTheNonces(t *testing.T) {
 		}
 	}
 }
+
+// A ledger may make no block until it gets a transaction.
+func TestASmallerTransactionIsTriedAgainWithoutANewBlock(t *testing.T) {
+	ledger, sender, _ := start(t, 100)
+	const smallest, largest = 100_000, 8_000_000
+	var limit uint64
+	ledger.Refuse = func(tx *types.Transaction) error {
+		if tx.Gas() > limit {
+			return bridgetest.Refusal("E4711")
+		}
+		return nil
+	}
+	isTakenWithin := func(offers int) bool {
+		for range offers {
+			if _, err := sender.Send(t.Context(), common.Address{}, []byte{1}, max(smallest, min(largest, sender.MaxGas()))); err == nil {
+				return true
+			}
+		}
+		return false
+	}
+	if isTakenWithin(10) {
+		t.Fatal("the node refused nothing")
+	}
+	if limit = largest / 4; !isTakenWithin(30) {
+		t.Error("after a refusal of every size, only the largest is offered")
+	}
+}
