@@ -153,7 +153,7 @@ func TestTheSDKGetsPastWhateverBlocksItsKey(t *testing.T) {
 	w := start(t, network.Options{Shape: withPatientAPI()})
 	w.playScenes(nonceScenes, []string{
 		"earlier run", "cancelled payment", "stranger", "large batch under a fee cap", "own lost reply", "lost transactions",
-		"banned transaction",
+		"banned transaction", "lost reply to a batch",
 	})
 }
 

@@ -72,7 +72,8 @@ export class KeyNonces implements NonceOwner {
 
   async send({ to, data, value, isApproval }: Step, estimate: bigint, head: Head): Promise<void> {
     // A node may refuse one transaction for good, as after it has dropped it. This makes another without raising the fee.
-    const gas = estimate + BigInt(this.#refusals)
+    // The same one goes a few times first: if only the reply was lost, another would find the nonce taken, and take the next too.
+    const gas = estimate + BigInt(Math.floor(this.#refusals / maxRefusals))
     const [{ node, name, chain_id: chainId }, { address }] = [this.#ledger, this.#account]
     if (this.#isSponsored && (await this.#keepsFailing())) throw new FailingAuthorizationError()
     const [price, coin, pending] = await Promise.all([

@@ -10,7 +10,7 @@ import {
   toFunctionSelector,
   toHex,
 } from 'viem'
-import { account, type Between, config, from, through, to, trestle } from './client.ts'
+import { account, approve, type Between, config, from, through, to, trestle } from './client.ts'
 import { control, node, passBlocks, play, spending, until } from './network.ts'
 
 const orderOf = (reference: string, amount = '2') => deposit({ to, amount, reference })
@@ -289,6 +289,23 @@ await play({
       throw new Error('the request timed out')
     })
     await expectCost({ dollars: 2 }, async () => assert.equal((await sendBy(lossy, orderOf('its own'))).repeat, false))
+  },
+
+  // The node takes a batch and fails to say so. It is pending until the same one or a later nonce is offered.
+  async 'lost reply to a batch'() {
+    await approve(2_000_000n)
+    const pool = new Mempool()
+    const isHeld = () => pool.held.size < 2 && new Set(pool.offers.map(({ signed }) => signed)).size === pool.offers.length
+    const lossy = through(async (call, forward) => {
+      const result = await pool.between(call, async (inner) =>
+        inner.method === 'eth_sendRawTransaction' && isHeld() ? 0 : forward(inner),
+      )
+      if (call.method !== 'eth_sendRawTransaction' || pool.offers.length > 1) return result
+      throw new Error('the request timed out')
+    })
+    await expectCost({ dollars: 2, transactions: 1 }, () =>
+      sendBatch(lossy, { account, orders: ordersOf('unanswered', 2), signal: AbortSignal.timeout(60_000) }),
+    )
   },
 
   // A batch's calls are the same bytes each time that they are signed.
