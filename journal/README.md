@@ -50,6 +50,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [api-health](api-health.md) | When may the API say "healthy", "the same event" or "voided"? |
 | [web-and-sdk](web-and-sdk.md) | How does a browser send, with no key on the server? |
 | [keys-in-a-kms](keys-in-a-kms.md) | How does a role keep its key in a cloud, and what does that cost a program that does not? |
+| [other-nodes](other-nodes.md) | What does a sender do with a refusal in words that it does not know? |
 | [operations](operations.md) | How do five operators set it up, on other people's chains? |
 | **The lab** | |
 | [ledger-consensus](ledger-consensus.md), [ledger-pool](ledger-pool.md), [ledger-storage](ledger-storage.md) | How do the stand-in ledgers agree, accept and store? |
