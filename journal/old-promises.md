@@ -81,6 +81,7 @@ Why the withdrawn claims cannot be kept:
 | X5, X6, X7 | P5 needs current signers, a coordinator and room, and a reorg makes its deliveries late | Stand, as the conditions of P5 |
 | X3, X9, X13, X14, X19, X21, X23, X24, X25, X32 | `voided`, expiry, a signer's empty disk, what the monitor and `deploy` cannot see, a 410, `pending` on one node's word | Stand, in the manuals |
 | X10, X20 | A node that lags by less than `max_head_age` passes for current | Stand again (1). The answer names its blocks, so it is old and not false |
-| X8, X11, X12, X15, X16, X17, X18, X22 | Exceptions that had been removed | Stay removed |
+| X8, X11, X12, X15, X16, X17, X22 | Exceptions that had been removed | Stay removed |
+| X18 | Lists show a transaction that returned and reverted as `reorged` | Stands again, while `node_rate` has no room. The API's `reorged` now claims only that the transaction has sent no transfer |
 | X26, X27, X28, X30 | No answer without signers, on a quiet ledger, or behind an unseen delivery | Gone with their mechanisms. The judge no longer excuses them |
 | X29, X31 | After a wrong repair, some debts may never have a stage | Stand: the ledger does not record which debt was struck |

@@ -92,7 +92,7 @@ const hasMinBlock = (_, { minBlock }) => minBlock
 const hasOneNodeDown = ({ faults }, { asked }) =>
   faults.some(({ ledger, targets, began, undone }) => ledger && targets.length === 1 && asked > began && asked < undone)
 const hasNoSigner = ({ sieges: [{ began, ended }] }, { asked }) => asked > began && asked < ended
-const isHeld = (_, { transfers }) => transfers?.[0].stage === 'held'
+const isHeld = (_, { transfers }) => transfers?.some(({ stage }) => stage === 'held')
 
 /** Makes a lie for each of the three readers. */
 const byEach = (lie, check, tell) => Object.entries(READERS).map(([reader, isIts]) => [`${lie}, by ${reader}`, check, tell(isIts)])
@@ -118,6 +118,11 @@ function holdAfterTheRepair(record) {
 function callPaidByAnother(record) {
   const { tx } = status(record, 'minted')
   transfer(record, 'reorged').paid_by = tx
+}
+
+function callReturnedReorged(record) {
+  const h = new History(record)
+  status(record, 'minted', (each) => isReplica(each) && h.blocksWith(each.tx).length > 1).transfers.forEach((mint) => (mint.stage = 'reorged'))
 }
 
 function callWaitingReorged(record) {
@@ -178,6 +183,7 @@ export const OUTAGES = [
     statuses.unsentAreTold,
     (r) => r.statuses.forEach((each) => each.by === 'command' && each.transfers?.[0].stage === 'pending' && deny(each)),
   ],
+  ['"reorged" of what had returned and sent its transfer', statuses.statusesAreTrue, callReturnedReorged],
   ['"reorged" of what was only waiting', statuses.statusesAreTrue, callWaitingReorged],
   ['a payment that names no blocks', answers.commandsAreTrue, (r) => delete r.commands.find(({ json }) => json?.stage).json.as_of],
   ['min_block from one replica alone', named.ownPaymentsAreSeen, (r) => r.statuses.forEach((each) => each.by !== 'api-1' && delete each.minBlock)],
@@ -259,7 +265,11 @@ export const INCIDENT = [
   ['"minted" for a transfer that is held', statuses.statusesAreTrue, (r) => (transfer(r, 'held').stage = 'minted')],
   ['"held" for a transfer that had ended', statuses.statusesAreTrue, holdWhatHadEnded],
   ['"held" after the repair', statuses.statusesAreTrue, holdAfterTheRepair],
-  ['"voided" before the repair', statuses.statusesAreTrue, (r) => (r.statuses.find((each) => isHeld(r, each)).transfers[0].stage = 'voided')],
+  [
+    '"voided" before the repair',
+    statuses.statusesAreTrue,
+    (r) => (r.statuses.find(({ transfers }) => transfers?.[0].stage === 'held').transfers[0].stage = 'voided'),
+  ],
   ['a command that never says "held"', theft.holdIsTold, (r) => (r.statuses = r.statuses.filter((each) => !(each.by === 'command' && isHeld(r, each))))],
   ['"sound" of blocks that do not fit', views.verdictsAreTrue, (r) => (r.audits.find(({ json }) => json?.sound === false).json.sound = true)],
 ]

@@ -132,17 +132,12 @@ export function listsAreWhole(h, broke) {
     const reorged = new Map()
     for (const transfer of transfers) {
       const order = h.order.get(amountOf(transfer))
-      // An order is also listed once for each transaction that a reorg took from it: as `failed` if that came back and reverted.
+      // An order is also listed once for each transaction that a reorg took from it, and as `failed` only if that came back and reverted.
       const lostOne = () => {
-        const hasReturned = (tx) => h.blocksWith(tx).some(({ survived }) => survived)
-        const lost = new Set(
-          h
-            .taken(order.amount)
-            .map(({ tx }) => tx)
-            .filter((tx) => tx !== h.taking(order)?.tx && hasReturned(tx) === (transfer.stage === 'failed')),
-        )
-        const key = `${transfer.stage} ${order.amount}`
-        return reorged.set(key, (reorged.get(key) ?? 0) + 1).get(key) <= lost.size
+        const lost = [...new Set(h.taken(order.amount).map(({ tx }) => tx))].filter((tx) => tx !== h.taking(order)?.tx)
+        const returned = lost.filter((tx) => h.blocksWith(tx).some(({ survived }) => survived))
+        const count = (key) => reorged.set(key, (reorged.get(key) ?? 0) + 1).get(key)
+        return count(order.amount) <= lost.length && (transfer.stage === 'reorged' || count(`failed ${order.amount}`) <= returned.length)
       }
       const right = isLost(transfer) ? matches(order) && lostOne() : expected.delete(order.amount)
       if (!right) broke(`${by} lists it wrongly, or twice`, filter, transfer)

@@ -45,12 +45,17 @@ function mayBeOld(answer) {
   return isReplica(answer) ? asOf.behind && (areFinal || STATUS_PAGE.includes(about)) : areFinal
 }
 
-/** Whether an answer has a ledger up to a height, or up to the last block whose inbox fits its block of the other ledger. */
-function reaches(h, at, ledger, height) {
+/** Whether an answer has a ledger up to a height, or stops short of it so that its inbox fits its block of the other ledger. */
+function reaches(h, answer, at, ledger, height) {
   if (at[ledger].number >= height) return true
   const source = at[other(ledger)]
-  const isAhead = (block) => block.parent === at[ledger].hash && [0, 1, 2].some((lane) => !isConfirmedPrefix(h, block, source, lane))
-  return Boolean(source) && h.atHeight(`${ledger} ${at[ledger].number + 1}`).some(isAhead)
+  const isAhead = (block) => [0, 1, 2].some((lane) => !isConfirmedPrefix(h, block, source, lane))
+  const next = h.atHeight(`${ledger} ${at[ledger].number + 1}`)
+  const newest = h.chain[ledger].findLast(({ notBefore }) => notBefore <= answer.at)
+  if (!source) return false
+  // Where the newest blocks do not fit, the Go client goes back to a destination that is no newer than the source.
+  const isAsNewAsItsSource = next.every(({ stamp }) => stamp > source.stamp) && !isReplica(answer) && isAhead(newest)
+  return isAsNewAsItsSource || next.some((block) => block.parent === at[ledger].hash && isAhead(block))
 }
 
 export function blocksAreRecent(h, broke) {
@@ -67,7 +72,7 @@ export function blocksAreRecent(h, broke) {
         broke(`its block of ${ledger} is older than max_head_age`, briefly(answer))
       if (!hasGoodMajority(answer) || wasDeaf) continue
       const hadLeftIt = at[ledger].orphanedBy < since && shown.stamp(answer, ledger, since) > at[ledger].orphanedBy
-      if (hadLeftIt || !reaches(h, at, ledger, shown.height(answer, ledger, since)))
+      if (hadLeftIt || !reaches(h, answer, at, ledger, shown.height(answer, ledger, since)))
         broke(`most of its nodes had long had a later block of ${ledger}`, briefly(answer))
     }
   }
@@ -83,7 +88,8 @@ export function replicasCatchUp(h, broke) {
     if (!start) continue
     starts.add(start)
     for (const ledger of LEDGERS) {
-      if (!reaches(h, at, ledger, shown.height(answer, ledger, start.undone))) broke(`it answers from before it started, on ${ledger}`, briefly(answer), start)
+      if (!reaches(h, answer, at, ledger, shown.height(answer, ledger, start.undone)))
+        broke(`it answers from before it started, on ${ledger}`, briefly(answer), start)
     }
   }
   return `${starts.size} starts`

@@ -81,11 +81,13 @@ export function explainer(h) {
   const lackedMinBlock = (question) =>
     heightsIn(question.minBlock).some(([ledger, height]) => {
       const had = (each) => shown.height(question, each, question.at - INDEXED_MS)
-      // A replica stays at the last pair of blocks that fit, for as long as that is fresh.
-      const isHeldBack = (block) =>
-        question.asked - block.stamp < maxHeadAge(question, 'brindle') &&
-        [0, 1, 2].some((lane) => !isConfirmedPrefix(h, block, h.chain[other(ledger)][had(other(ledger))], lane))
-      return had(ledger) < height || (isReplica(question) && h.atHeight(`${ledger} ${height}`).some(isHeldBack))
+      // A replica stays at the last pair of blocks that fit, for as long as that is fresh. So one ledger's block can hold the other back.
+      const isAhead = (block) => [0, 1, 2].some((lane) => !isConfirmedPrefix(h, block, h.chain[other(block.ledger)][had(other(block.ledger))], lane))
+      const isHeldBack = (block) => {
+        const age = question.asked - block.stamp
+        return age >= -MIN_BLOCK_MS && age < maxHeadAge(question, 'brindle') && isAhead(block) && !isAhead(h.blocks.get(block.parent))
+      }
+      return had(ledger) < height || (isReplica(question) && h.all.some(isHeldBack))
     })
   // To the audit, a source's nodes that lag behind a delivery look like a theft, so it waits for them (docs/audit.md).
   const awaitsItsSource = (question) =>

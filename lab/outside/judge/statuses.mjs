@@ -79,7 +79,10 @@ function untruthOfUnsent(h, at, transfer) {
   const { stage, source, paid_by: paidBy } = transfer
   const blocks = h.blocksWith(source.hash)
   const block = blocks.find(at.has)
-  if (stage === 'failed' ? !block || block.txs[source.hash] : block) return stage === 'failed' ? 'it had not failed' : 'it was in a block'
+  const hasFailed = block && !block.txs[source.hash]
+  if (stage === 'failed' && !hasFailed) return 'it had not failed'
+  // A replica's `reorged` claims only that the transaction has sent nothing, since its index does not hold reverts.
+  if (stage !== 'failed' && block && !(stage === 'reorged' && hasFailed && at.isOfReplica)) return 'it was in a block'
   if (stage === 'reorged' && blocks.every(({ survived }) => survived)) return 'no reorg had taken it from a block'
   // No two orders have the same amount, so a transaction that queued this one's is the payment of its reference.
   const amounts = transfer.amount ? [amountOf(transfer)] : (h.tx.get(source.hash)?.amounts ?? [])

@@ -11,7 +11,7 @@ import { askHead, watch } from './watchers.mjs'
 import { LEDGERS, other } from './wire.mjs'
 
 const MIX = { plain: 16, batched: 1, gasless: 2, retried: 1 }
-const DEFAULTS = { ashgroveSeconds: 1, rate: 20, mix: MIX, forms: Object.keys(MIX), batchSize: 10, largeShare: 0.04, feedsOf: /^signer-\d$/ }
+const DEFAULTS = { ashgroveSeconds: 1, rate: 20, mix: MIX, forms: Object.keys(MIX), batchSize: 10, largeShare: 0.04, commandPause: 500, feedsOf: /^signer-\d$/ }
 const LISTS = [
   'orders',
   'txs',
@@ -56,7 +56,7 @@ export async function play(name, bin, dir, say) {
 
   say('the network is up; funding the users')
   await story.before?.(stage)
-  const watched = step(watch(watching.signal, network, record, blocks, story.feedsOf))
+  const watched = step(watch(watching.signal, network, record, blocks, story))
   await users.prepare(() => story.funding?.(stage))
   const sent = step(users.send(sending.signal))
   await step(story.during(stage))

@@ -8,8 +8,8 @@ import { DIRECTION, HEIGHT_PAGE, LEDGERS, plain } from './wire.mjs'
 
 const STALL_MS = 1000
 
-/** `feedsOf` matches the signers whose feeds are read. */
-export function watch(signal, network, record, blocks, feedsOf) {
+/** `feedsOf` matches the signers whose feeds are read. `commandPause` is the time between one asker's runs of `trestle status`. */
+export function watch(signal, network, record, blocks, { feedsOf, commandPause }) {
   const nodes = LEDGERS.flatMap(network.nodes)
   const feeds = network.matching(feedsOf).flatMap((signer) => LEDGERS.map((ledger) => ({ signer, ledger })))
   const apis = network.matching(/^api-/)
@@ -25,7 +25,7 @@ export function watch(signal, network, record, blocks, feedsOf) {
     ...[somePayment, somePayment, somePayment, newestPayment].map((choose) =>
       repeat(
         signal,
-        500,
+        commandPause,
         about(choose, (tx) => askStatus(network, record, tx)),
       ),
     ),

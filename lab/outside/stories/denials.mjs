@@ -33,7 +33,7 @@ export default {
 
   async during(stage) {
     const { network, users, faults } = stage
-    const [whale] = await users.sendWhales()
+    await users.sendWhales()
     const asking = new AbortController()
     const file = { config: network.clientFile(nodes), nodes: REMOTE }
     const asked = Promise.all([
@@ -55,7 +55,7 @@ export default {
     }
     asking.abort()
     await asked
-    await standStill(stage, whale.tx)
+    await standStill(stage)
   },
 }
 
@@ -73,7 +73,8 @@ async function askNewest({ network, record }, ledger, file, isItsSender) {
   await Promise.all([askStatus(network, record, byId, file), ...network.matching(/^api-/).flatMap((api) => [askApi(api, record, byId), byReference(api)])])
 }
 
-async function standStill({ network, record, faults, blocks }, tx) {
+async function standStill({ network, record, faults, blocks }) {
+  const { tx } = record.statuses.findLast(({ id, transfers }) => !id && transfers?.[0].stage === 'minted' && transfers[0].final)
   const ask = async () => {
     await Promise.all(LEDGERS.flatMap(network.validators).map((node) => askHead(node, record, blocks)))
     const began = Date.now()

@@ -12,6 +12,8 @@ export default {
   forms: ['plain', 'batched', 'gasless'],
   // Otherwise the wallets would run dry.
   largeShare: 0.002,
+  // Starting a command holds up the process that signs the transfers.
+  commandPause: 3000,
 
   // The deepest lane waits for over six minutes, so its transfers are sent with the first ones.
   funding: ({ users }) => Promise.all(users.wallets.slice(0, 3).map((wallet) => users.pay('ashgrove', wallet, 30_000))),
