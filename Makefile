@@ -111,10 +111,12 @@ planted:
 # Shows that the invariant tests find bugs that are planted in the contracts.
 planted-contracts: $(NPM)
 	scripts/mutate --bugs
+	FOUNDRY_PROFILE=next scripts/mutate --bugs
 
-# Also shows that the contracts' tests notice the removal of any one guard. It takes over two hours of CPU, so CI leaves it out.
+# Also shows that the contracts' tests notice the removal of any one guard. It takes hours of CPU, so CI leaves it out.
 mutate: planted-contracts
 	scripts/mutate
+	FOUNDRY_PROFILE=next scripts/mutate
 
 # These are the long searches. `make test` runs a sample of the seeds, and the fuzz tests' known inputs.
 sim: build
