@@ -28,6 +28,7 @@ contract DebtLineTest is Run {
     Cell[] private line;
     IEscrow.Range[] private strikes;
     uint256 private payments;
+    uint256 private paidAtOnce;
     /// @dev What the invariant asks about, apart from the whole line.
     IEscrow.Range private asked;
 
@@ -37,11 +38,17 @@ contract DebtLineTest is Run {
         deployBridge(address(token));
         startLanes();
         token.mint(address(escrow), 1e9);
+        pause(vault);
+        callAs(admin, address(escrow), abi.encodeCall(IEscrow.refill, 1e9));
+        resume(vault);
         asked.creditor = bob;
     }
 
+    /// @dev The token refuses the creditor, or only what is above a ceiling. Then an entry below it must still be paid.
     function park(uint256 seed) public action(seed) {
-        token.setQuirk(bob, AwkwardToken.Quirk.ReturnsFalse);
+        uint256 ceiling = oneIn(2) ? 0 : draw(1, 4);
+        token.setQuirk(bob, ceiling == 0 ? AwkwardToken.Quirk.ReturnsFalse : AwkwardToken.Quirk.None);
+        token.setCeiling(ceiling);
         bytes[3] memory entries;
         for (uint256 n = draw(1, 3); n > 0; n--) {
             entries[0] = bytes.concat(entries[0], Wire.pack(Entry(BURN, address(0), 0, bob, uint40(draw(1, 6)))));
@@ -51,8 +58,13 @@ contract DebtLineTest is Run {
 
         for (uint256 i; i < Wire.count(entries[0]); i++) {
             uint256 amount = Wire.entryAt(entries[0], i).amount;
-            expectLog(logs, IEscrow.Parked.selector, abi.encode(before + 1 + i, line.length, amount));
-            extend(amount);
+            if (amount <= ceiling) {
+                paidAtOnce += amount;
+                if (Wire.count(entries[0]) > ceiling) reached["paid out of a refused row"]++;
+            } else {
+                expectLog(logs, IEscrow.Parked.selector, abi.encode(before + 1 + i, line.length, amount));
+                extend(amount);
+            }
         }
     }
 
@@ -72,7 +84,6 @@ contract DebtLineTest is Run {
         mine(1);
         (bytes memory refusal, Vm.Log[] memory logs) =
             attempt(mallory, address(vault), abi.encodeCall(IVault.payDebt, bob), gasleft());
-        token.setCeiling(0);
         check((refusal.length == 0) == (amount > 0), "Debts", "a payment was wrongly made or refused");
         if (amount == 0) return;
 
@@ -127,7 +138,9 @@ contract DebtLineTest is Run {
             sums[uint256(line[i].state)]++;
         }
         IEscrow.Line memory told = escrow.lineOf(bob);
-        vm.assertEq(token.balanceOf(bob), sums[uint256(State.Paid)], "Debts: the creditor got the wrong amount");
+        uint256 paid = paidAtOnce + sums[uint256(State.Paid)];
+        vm.assertEq(token.balanceOf(bob), paid, "Debts: the creditor got the wrong amount");
+        vm.assertEq(escrow.booked(), 1e9 - paid, "Debts: a payment was not booked");
         vm.assertEq(told.owed, sums[uint256(State.Owed)], "Debts: the wrong amount is owed");
         vm.assertEq(escrow.totalOwed(), told.owed, "Debts: the total is wrong");
         vm.assertEq(told.length, line.length, "Debts: the line has the wrong length");
@@ -147,6 +160,7 @@ contract DebtLineTest is Run {
         afterInvariant();
         assertReached(["struck", "struck at the head", "restored", "restored twice"]);
         assertReached("halved");
+        assertReached("paid out of a refused row");
         assertReached("paid up to a strike");
     }
 
