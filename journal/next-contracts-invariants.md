@@ -1,0 +1,28 @@
+# Random runs and mutants for the next contracts
+
+## The problem
+Today's invariant tests learn what happened from the logs, and name each transfer by its amount. The next contracts add references, a line of debts,
+a ratio and a move with transfers under way, and most of their rules say when a call must be refused. Books that only watch cannot check a refusal.
+
+## The choice
+The books predict each call from the interfaces: its error, or else every balance and log. References and debts get suites of their own, whose books keep
+one record for each reference and for each millionth of a debt, so they share no data structure with the contracts.
+
+## Results
+- The runs found no bug in the contracts, with the fixed seed or with seeds 2 to 9. Those eight ran one invariant and the final check, with two and three stolen keys and in a wind-down, and the other suites whole.
+- All 74 planted bugs are caught. Of those, 10 show as a revert or as stuck transfers, and not under their rule's own message.
+- 188 of the 803 guards were removed, in two evenly spread samples, and the unit tests or the compiler caught 180. `Governance` was left out. The time ran out before `src/mint` and most of `src/libraries`.
+
+| Guard whose removal no unit test notices | Note |
+| --- | --- |
+| `Escrow.payOrPark` books what it pays | The random runs missed it too at first. `DebtLineTest` now catches it |
+| `Escrow._tryPayout` passes over a share of zero | |
+| `nonReentrant` on `Minter.burnMany` and `payMany` | |
+| The constructors refuse a first lane limit of zero, a limit over 40 bits, and a Vault whose inbox takes deposits | |
+| `Delivery._admitSpan` writes no empty segment | |
+
+## What failed
+- The books first allowed the upper lanes nine tenths of a cap, rounded down. The contracts keep back a tenth, rounded down, so a debt that took all of the room was reported as a breach.
+- Forge was still shrinking those failures after ten minutes. Set `FOUNDRY_INVARIANT_SHRINK_RUN_LIMIT=0` to see a failure at once.
+- `References` does not compile in the legacy pipeline. Compiled together, the unchanged contracts all fell back to the slow pipeline while most mutants took the fast one,
+  so a test that fails in the fast one would have passed for a catch. `scripts/mutate` now compiles each contract alone.
