@@ -28,6 +28,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [books-and-debts](books-and-debts.md) | How does a resume forgive nothing, and how is a loss shared? |
 | [compact-gas](compact-gas.md) | How near to its floor can a numbered entry come? |
 | [rationed-slot](rationed-slot.md) | Who may make the Minter's one delivery a block? |
+| [next-contracts-invariants](next-contracts-invariants.md) | What do random runs, the models and planted bugs show, and which guards lack a test? |
 | [next-contracts-review](next-contracts-review.md) | What did two hostile readings find? |
 | **The services and clients** | |
 | [step-costs](step-costs.md) | What does one step of each component cost, and what bounds it? |
