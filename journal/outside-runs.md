@@ -1,10 +1,31 @@
 # Past runs of the outside check
 
-These are the runs of [`lab/outside`](../lab/outside/README.md) up to 9d57691, what they found, and the second readings of changed checks.
-They were judged against the old list of promises. IDs such as N8 and X7 are its rows: [old-promises.md](old-promises.md) says what each was, and what became of it.
+These are the earlier runs of [`lab/outside`](../lab/outside/README.md), what they found, and the second readings of changed checks.
+Those up to 9d57691 were judged against the old list of promises. IDs such as N8 and X7 are its rows: [old-promises.md](old-promises.md) says what each was, and what became of it.
 [promises.md](promises.md) has the present list and the last run.
 
 ## The runs
+
+**While the readers were rebuilt**, the stories found these faults of the product:
+
+| Story | Commit | Fault | Since |
+| --- | --- | --- | --- |
+| `denials` | 6cf9018 | `status --min-block` could not tell during a reorg, with one node of three down | Fixed |
+| `theft`, `slips` | 6cf9018 to 6b00e1a | `status` of a forged delivery could not tell, with every node current | Fixed |
+| `partitions` | 269b9a4 | During a reorg, the head fell back by 17 s to that of the one node that was cut off | Fixed |
+| `flood` | 6b00e1a | The API panicked on the hash of a delivery, after a reorg to a shorter branch. The judge now reads every log for a panic | Fixed |
+| `debts` | dd30d90 | After the repair, `status` of a forged delivery called a voided deposit `held` | Fixed |
+| `relapse` | dd30d90 | A pause that a reorg had dropped was offered unchanged for 238 s, and never signed anew | Fixed |
+| `denials` | dd30d90 | `status` could not tell when a shorter branch came during the question | Fixed |
+| `partitions` | dd30d90, d0d15fd | A list called `reorged` a transaction that had returned and reverted | The API's `reorged` now claims less, and the judge follows that |
+
+**At dd30d90**, all twenty-one stories were played, fifteen at a time beside other work, and the load average reached 830. Five kept every check. Besides the four faults above, twelve broke limits of time,
+and most of their 503s fell in the same minute. In `relapse` a repair was killed before it had begun. `blackout` broke off, because the recorder asked about no transaction. `upheaval` gave a halted
+signer 90 s to be ready, but the runbook's two pauses now wait for finality, so its repair came later. That time now counts from the repair, as a coordinator's does.
+
+`peak` offered only 59 transfers a second there, and 145 at d0d15fd, where one quote was also over 7 s behind its nodes. The commands no longer wait for a block, so the recorder started them far more often, and it also signs the transfers.
+With longer pauses between commands, on a quieter machine, it offered 292 and 306. Those two changes were not measured apart.
+The first `denials` at 5ce74c9 asked, while the ledgers stood still, about a payment that a reorg had dropped. It now asks about a final one.
 
 **At 45899b9**, which has the last change to the product, all twenty-one stories were played in one run on 32 cores. They had 415,153 transfers and kept 545 of 546 checks, so the command exited 2.
 The judge noticed 241 of 241 planted lies. No money went astray, and no answer was found false.

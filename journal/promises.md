@@ -54,3 +54,43 @@ P1 to P3 assume at most two bad signers, and no reorg as deep as a lane waits.
 ## The last run
 
 `make check-promises` ends with a table, which goes here with its commit. The one that it replaces goes to [outside-runs.md](outside-runs.md).
+
+**From dd30d90 to 5ce74c9**, every story was played on 32 cores beside other work, and most were played again as the product changed. There has been no run of all of them at one commit
+on an idle machine. The table has each story's last run. Those had 424,622 transfers and kept 704 of 711 checks, and the judge noticed 308 of 309 planted lies.
+No money went astray, and no answer in them was false of its blocks. In `peak` the p99 to the first delivery was 9.3 s for mints and 23.8 s for releases. To the release that survived the reorg it was 81.5 s.
+
+| Story | Commit | Transfers | Checks kept | Planted lies noticed |
+| --- | --- | --- | --- | --- |
+| `outages` | dd30d90 | 9,758 | 46 of 46 | 126 of 127 |
+| `liars` | dd30d90 | 6,708 | 34 of 35 | 2 of 2 |
+| `obstacles` | dd30d90 | 12,000 | 38 of 38 | 8 of 8 |
+| `changes` | a393621 | 26,233 | 38 of 38 | 19 of 19 |
+| `theft` | a393621 | 11,013 | 29 of 29 | 27 of 27 |
+| `upheaval` | d0d15fd | 8,483 | 29 of 29 | 17 of 17 |
+| `partitions` | 5ce74c9 | 17,331 | 40 of 41 | 12 of 12 |
+| `rivals` | d0d15fd | 17,725 | 34 of 34 | 5 of 5 |
+| `flood` | a393621 | 11,957 | 35 of 35 | 4 of 4 |
+| `relapse` | a393621 | 9,223 | 27 of 27 | 6 of 6 |
+| `deceit` | d0d15fd | 9,155 | 36 of 37 | 15 of 15 |
+| `hog` | dd30d90 | 5,560 | 35 of 35 | 2 of 2 |
+| `debts` | bbd70f6 | 6,208 | 27 of 27 | 7 of 7 |
+| `move` | dd30d90 | 6,530 | 27 of 28 | 13 of 13 |
+| `fees` | dd30d90 | 67,342 | 35 of 37 | 6 of 6 |
+| `regrowth` | a393621 | 11,555 | 34 of 34 | 7 of 7 |
+| `blackout` | d0d15fd | 13,231 | 37 of 38 | 13 of 13 |
+| `slips` | a393621 | 6,680 | 27 of 27 | 5 of 5 |
+| `tags` | dd30d90 | 10,364 | 27 of 27 | 3 of 3 |
+| `denials` | 5ce74c9 | 6,079 | 34 of 34 | 9 of 9 |
+| `peak` | 5ce74c9 | 151,487 | 35 of 35 | 2 of 2 |
+
+Every broken check is about time:
+
+| Story | What broke | Cause |
+| --- | --- | --- |
+| `partitions` | U6: a status and a quote took 4.2 s beside a node that hangs | Each was asked within 0.4 s of a reorg, on a quiet machine. It looks as if a reader whose two good nodes differ waits for the third one's timeout. Not fixed |
+| `blackout` | U6: one status took 4.8 s beside a node that hangs | Not traced. The load average was over 130 |
+| `deceit` | U6: one audit took 4.5 s through two distant nodes | Not traced. It was in the same minute as that status |
+| `liars`, `fees`, `move` | U4, U5: one balance took 3.3 s, and replicas fell over 7 s behind their nodes, in `fees` with 503s | Put down to a lack of CPU, since the load average was between 200 and 830. They were not played again |
+
+`outages`, `move`, `tags`, `regrowth` and `slips` are given as the corrected judge found their records. The lie that `outages` misses needs a field that its record lacks, and is noticed in that of `denials`.
+[outside-runs.md](outside-runs.md#the-runs) has the earlier runs at these commits, and the bugs that they found.
