@@ -58,3 +58,23 @@ for its host. So on a quiet machine the p99 is probably on the lower step, and a
   round is to store entries on Brindle while they wait for depth, and deliver them by reference. At 200 gas a byte of
   code that is 10,400 gas an entry, about half as much again as a mint, for a third of them. It would also lift the Minter's
   ceiling of 2,450 a second. It was not built: Ashgrove's block size gives out first, at about 2,050.
+
+## c177944 against 7c56a28
+
+7c56a28 and c177944 played `peak.toml` in turn on an otherwise idle machine of 32 cores, with seeds that were not used for tuning.
+To fit six runs, the traffic was cut to 200 s and the drain to 34 s, which leaves out the deposits that were still waiting for confirmations.
+
+| Seed | Mint p50, p99: 7c56a28 | c177944 | Release p99: 7c56a28 | c177944 |
+| --- | --- | --- | --- | --- |
+| 9411 | 1.54 s, 2.52 s | 1.46 s, 2.47 s | 12.67 s | 12.68 s |
+| 9412 | 1.51 s, 2.59 s | 1.51 s, 2.57 s | 12.66 s | 12.63 s |
+| 9413 | 1.53 s, 2.64 s | 1.51 s, 2.54 s | 12.65 s | 12.63 s |
+
+Latency is unchanged. A delivery takes 0.8% more gas on Ashgrove and 2.9% more on Brindle, and sending takes about 3.5% more.
+
+| Service | CPU seconds: 7c56a28 | c177944 | Peak MiB: 7c56a28 | c177944 |
+| --- | --- | --- | --- | --- |
+| Signer | 8.9 to 10.0 | 4.9 to 5.2 | 79 to 85 | 46 to 47 |
+| Coordinator | 13.1 to 16.1 | 14.2 to 16.3 | 85 to 94 | 71 to 75 |
+| Monitor | 12.5 to 13.3 | 2.6 | 59 to 60 | 46 to 47 |
+| API | 18.8 to 20.3 | 22.2 to 23.4 | 212 to 246 | 165 to 169 |

@@ -87,7 +87,7 @@ Every broken check is about time:
 
 | Story | What broke | Cause |
 | --- | --- | --- |
-| `partitions` | U6: a status and a quote took 4.2 s beside a node that hangs | Each was asked within 0.4 s of a reorg, on a quiet machine. It looks as if a reader whose two good nodes differ waits for the third one's timeout. Not fixed |
+| `partitions` | U6: a status and a quote took 4.2 s beside a node that hangs | Each was asked within 0.4 s of a reorg, on a quiet machine. A reader whose two good nodes differ waits for the third. That is [rpc-65](bugs/rpc-65.md), which is open |
 | `blackout` | U6: one status took 4.8 s beside a node that hangs | Not traced. The load average was over 130 |
 | `deceit` | U6: one audit took 4.5 s through two distant nodes | Not traced. It was in the same minute as that status |
 | `liars`, `fees`, `move` | U4, U5: one balance took 3.3 s, and replicas fell over 7 s behind their nodes, in `fees` with 503s | Put down to a lack of CPU, since the load average was between 200 and 830. They were not played again |
