@@ -66,3 +66,32 @@ When it was read, the judge asked for less than before, or than is promised, in 
 6. One replica alone could meet the count of readers that were asked with `min_block`.
 
 The judge also excuses the reason `stale` just after a restart beside a signer that hangs. That asks for no less: the API's manual names the case, and 9d57691 was excused there by its `behind`.
+
+### After those gaps were mended
+
+The changes from dd30d90 to d8d72e7 were then read against the manuals, by someone who wrote none of them. Nothing was run.
+
+| Gap | Verdict |
+| --- | --- |
+| 1 | Closed, in `outages`. The command and both replicas must each say `pending` and `failed`, and one of them `reorged` |
+| 2 | Closed. The transaction must have had a block that was lost, though the judge does not ask that it was lost before the answer |
+| 3 | Closed. A successor's statuses go through `blocksAreRecent` |
+| 4 | Closed for a payment that has a stage. One whose stage could not be told need only name its own block, and no fault has to explain that |
+| 5 | Closed for a hash that the same reader has already called final. A first look-up of a final transfer, and one that is `failed`, are still excused |
+| 6 | Closed, except in `denials`. There the SDK's balance counts as a reader, so the command, the SDK and one replica would do |
+
+| New allowance | Verdict |
+| --- | --- |
+| A replica may say `reorged` of a transaction that returned and reverted | It is what api.md now says, and the command is still exact. **It asks for less:** api.md also promises `failed` whenever the nodes can be asked, and neither a look-up nor a list is held to that |
+| `degraded` is wrong for a stall only once the destination's named block shows it | Exactly api.md's rule for `stalled` |
+| A reader may name an older block of the destination, if the newest does not fit the source | **Wider than the product.** The Go client goes back only for a status that would be `held`, which client.md did not say and now does. The judge also excuses balances, quotes and audits, and statuses in other lanes. The answer must still be true of its blocks, and within `max_head_age` |
+| A replica may refuse a `min_block` of either ledger while it holds a block back | **Wider than api.md,** which excuses only a block that waits. The judge no longer looks at the height, so for those 8 s it also excuses a height that the replica already has |
+
+| Story | Verdict |
+| --- | --- |
+| `denials` | As strict. The look-up while both ledgers stand still is now of a final transfer. The large deposit that it used before had had time to become final too. So neither version asks there about a transfer that is under way |
+| `blackout` | As strict. The command is no longer asked about a transaction before there is one |
+| `upheaval` | **It asks for less,** in every story: a signer that is still halted after its 90 s gets another 90 s, from the end of any recovery. It must still become ready |
+| `peak` | The traffic, the faults and the limits are the same. **It asks less often:** each of four askers waits 3 s between runs of `trestle status`, where it waited 0.5 s |
+
+None of these lets an answer pass that is false of the blocks that it names.
