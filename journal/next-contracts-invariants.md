@@ -13,13 +13,19 @@ one record for each reference and for each millionth of a debt, so they share no
 - All 74 planted bugs are caught. Of those, 10 show as a revert or as stuck transfers, and not under their rule's own message.
 - 188 of the 803 guards were removed, in two evenly spread samples, and the unit tests or the compiler caught 180. `Governance` was left out. The time ran out before `src/mint` and most of `src/libraries`.
 
-| Guard whose removal no unit test notices | Note |
-| --- | --- |
-| `Escrow.payOrPark` books what it pays | The random runs missed it too at first. `DebtLineTest` now catches it |
-| `Escrow._tryPayout` passes over a share of zero | |
-| `nonReentrant` on `Minter.burnMany` and `payMany` | |
-| The constructors refuse a first lane limit of zero, a limit over 40 bits, and a Vault whose inbox takes deposits | |
-| `Delivery._admitSpan` writes no empty segment | |
+The other eight now have a unit test each, and none of them is redundant. With all eight removed at once, each test below fails, and the other tests in their four files pass.
+`scripts/mutate` has not been run on them again, and 615 guards remain untried.
+
+| Guard that no unit test noticed | Its test | Note |
+| --- | --- | --- |
+| `Escrow.payOrPark` books what it pays | `testEntriesPaidSinglyAfterTheirSumWasRefusedAreBooked` | The random runs missed it too at first. `DebtLineTest` now catches it |
+| `Escrow._tryPayout` passes over a share of zero | `testARowThatIsDueNothingGetsNoTransfer` | |
+| `nonReentrant` on `Minter.burnMany` | `testTheChangeCannotReenterBurnMany` | The test calls back when `burnSigned` returns an overpaid fee |
+| `nonReentrant` on `Minter.payMany` | `testTheChangeCannotReenterPayMany` | |
+| The first lane limit is not zero | `testRejectsAFirstLaneLimitOfZero` | The old test deployed a successor, which got the same error for differing from its predecessor |
+| The last lane limit fits 40 bits | `testRejectsALaneLimitThatDoesNotFitAnEntry` | Hidden by the same check of a successor |
+| A Vault's inbox takes no deposits | `testRejectsAnInboxMadeForTheOtherEnd` | The old test used the Minter's contracts, which also fail the check of `references.mint()` |
+| `Delivery._admitSpan` writes no empty segment | `testALaneStoppedAtANewHeaderLogsNoEmptySegment` | It shows when a cap stops a lane at a new header, after other entries of the chunk |
 
 ## What failed
 - The books first allowed the upper lanes nine tenths of a cap, rounded down. The contracts keep back a tenth, rounded down, so a debt that took all of the room was reported as a breach.

@@ -7,7 +7,7 @@ import {IVault} from "../src/interfaces/IVault.sol";
 import {Authorization} from "../src/interfaces/Types.sol";
 import {AwkwardToken} from "./support/AwkwardToken.sol";
 import {AtVault} from "./support/OneEnd.sol";
-import {bound, err, vm} from "./support/Vm.sol";
+import {bound, err, Vm, vm} from "./support/Vm.sol";
 import {Delivery} from "./support/Wire.sol";
 
 /// @notice The vault over a token less well behaved than USDC is today.
@@ -187,6 +187,26 @@ contract AwkwardTokensTest is AtVault {
             vm.assertEq(awkward.hookError(), ReentrancyGuardTransient.ReentrancyGuardReentrantCall.selector);
             vm.revertToState(before);
         }
+    }
+
+    function testEntriesPaidSinglyAfterTheirSumWasRefusedAreBooked() public {
+        correctBooks(abi.encodeCall(IEscrow.refill, PLENTY));
+        awkward.setCeiling(UNIT);
+        submit(vault, signed(inLane(0, toBob(2, UNIT))));
+        vm.assertEq(awkward.balanceOf(bob), 2 * UNIT);
+        vm.assertEq(escrow.booked(), PLENTY - 2 * UNIT);
+    }
+
+    /// @dev Some tokens refuse a transfer of zero.
+    function testARowThatIsDueNothingGetsNoTransfer() public {
+        bytes memory entries = bytes.concat(entry(bob, UNIT), entry(mallory, UNIT));
+        Vm.Log[] memory logs = deliver(vault, limited(signed(inLane(0, entries)), 1));
+        uint256 transfers;
+        for (uint256 i; i < logs.length; i++) {
+            if (logs[i].emitter == address(awkward)) transfers++;
+        }
+        vm.assertEq(awkward.balanceOf(bob), UNIT);
+        vm.assertEq(transfers, 1);
     }
 
     /// @dev Halves the part until it fits a transaction, less 400,000 gas for its calldata.

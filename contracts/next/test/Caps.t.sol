@@ -30,6 +30,19 @@ abstract contract CapsTest is OneEnd {
         vm.assertEq(token.balanceOf(bob), 2 * UNIT + 5 * MAX_AMOUNT);
     }
 
+    function testALaneStoppedAtANewHeaderLogsNoEmptySegment() public {
+        lowerCaps(DAILY_CAP, LOW);
+        bytes memory stopped = entry(bob, MAX_AMOUNT);
+        stopped[20] ^= 0x01; // Another sender starts another segment.
+        Delivery memory delivery = signed(inLane(2, bytes.concat(toBob(3, MAX_AMOUNT), stopped)));
+        bytes memory admitted = Wire.segmentsOf(toBob(3, MAX_AMOUNT), delivery, isVault(end));
+
+        vm.expectEmit(address(end));
+        emit IDelivery.Delivered(2, 0, Tally(0, 0, 0, start(otherThan(end))[2].hash), 0, 0, tableOf(delivery), admitted);
+        submit(end, delivery);
+        assertCounts(0, 0, 3);
+    }
+
     function testALaneStoppedAtItsFirstEntryLogsNothing() public {
         lowerCaps(DAILY_CAP, LOW);
         submit(end, signed(inLane(2, toBob(3, MAX_AMOUNT))));

@@ -54,6 +54,12 @@ abstract contract DeployTest is OneEnd {
         this.deploy(isVault(end) ? "Minter" : "Vault", abi.encode(c));
     }
 
+    function testRejectsAnInboxMadeForTheOtherEnd() public {
+        Config memory c = good();
+        vm.mockCall(address(inbox), abi.encodeWithSignature("takesDeposits()"), abi.encode(isVault(end)));
+        rejectsConfig(c, err(IOutbox.BadRoute.selector));
+    }
+
     /// @dev With two records of one window, a signed burn could be paid once by each.
     function testRejectsReferencesOrASlotThatServeOtherContracts() public {
         Config memory c = good();
@@ -79,14 +85,17 @@ abstract contract DeployTest is OneEnd {
         }
     }
 
-    function testRejectsLaneLimitsThatAreZeroDoNotRiseOrDoNotFitAnEntry() public {
-        uint48[3][4] memory limits =
-            [[0, UNIT, 2 * UNIT], [UNIT, UNIT, 2 * UNIT], [UNIT, 2 * UNIT, 2 * UNIT], [UNIT, 2 * UNIT, 1 << 40]];
-        for (uint256 i; i < limits.length; i++) {
-            Config memory c = good();
-            c.laneLimits = limits[i];
-            rejectsConfig(c, err(IControls.BadLaneLimits.selector));
-        }
+    function testRejectsAFirstLaneLimitOfZero() public {
+        rejectsLaneLimits([0, UNIT, 2 * UNIT]);
+    }
+
+    function testRejectsLaneLimitsThatDoNotRise() public {
+        rejectsLaneLimits([UNIT, UNIT, 2 * UNIT]);
+        rejectsLaneLimits([UNIT, 2 * UNIT, 2 * UNIT]);
+    }
+
+    function testRejectsALaneLimitThatDoesNotFitAnEntry() public {
+        rejectsLaneLimits([UNIT, 2 * UNIT, 1 << 40]);
     }
 
     function testASuccessorKeepsTheRulesOfTheEntriesThatAreUnderWay() public {
@@ -139,6 +148,16 @@ abstract contract DeployTest is OneEnd {
         c = config(chainOf(otherThan(end)), bob, bob, bob);
         (c.inbox, c.references) = (address(inbox), address(references));
         (c.custodian, c.predecessor) = (address(end.custodian()), address(end));
+    }
+
+    /// @dev The predecessor claims the same limits, because a successor that differs is refused with the same error.
+    function rejectsLaneLimits(uint48[3] memory limits) private {
+        Config memory c = good();
+        c.laneLimits = limits;
+        for (uint8 lane; lane < 3; lane++) {
+            vm.mockCall(address(end), abi.encodeWithSignature("laneLimit(uint8)", lane), abi.encode(limits[lane]));
+        }
+        rejectsConfig(c, err(IControls.BadLaneLimits.selector));
     }
 
     function rejectsConfig(Config memory c, bytes memory reason) private {

@@ -2,6 +2,7 @@
 pragma solidity ^0.8.30;
 
 import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
+import {ReentrancyGuardTransient} from "@openzeppelin/contracts/utils/ReentrancyGuardTransient.sol";
 import {IControls} from "../src/interfaces/IControls.sol";
 import {IMint} from "../src/interfaces/IMint.sol";
 import {IMinter} from "../src/interfaces/IMinter.sol";
@@ -11,6 +12,23 @@ import {BURN, Tally} from "../src/interfaces/Types.sol";
 import {AtMinter} from "./support/OneEnd.sol";
 import {bound, err, Vm, vm} from "./support/Vm.sol";
 import {Wire} from "./support/Wire.sol";
+
+/// @notice Overpays `burnSigned`, and calls the Minter again when the change arrives.
+contract ReentrantSubmitter {
+    bytes private _call;
+    /// @dev Why that call reverted, or nothing if it did not.
+    bytes4 public callError;
+
+    receive() external payable {
+        (, bytes memory reason) = msg.sender.call(_call);
+        callError = bytes4(reason);
+    }
+
+    function submit(IMinter minter, bytes calldata orders, bytes calldata call) external {
+        _call = call;
+        minter.burnSigned{value: address(this).balance}([orders, bytes(""), ""]);
+    }
+}
 
 /// @notice `burnSigned`, and the window of numbers that it shares with every other way to burn.
 contract SignedBurnsTest is AtMinter {
@@ -30,6 +48,14 @@ contract SignedBurnsTest is AtMinter {
 
         vm.assertEq(abi.encode(backed.balanceOf(alice), mint.held()), abi.encode(PLENTY - 2 * UNIT, mint.booked()));
         vm.assertEq(abi.encode(lookUp(minter, alice, Wire.numbered(0, 0))), abi.encode(IReferences.State.Paid, 9));
+    }
+
+    function testTheChangeCannotReenterBurnMany() public {
+        refusesReentry(sendManyCall(batchOf(0, units(1))));
+    }
+
+    function testTheChangeCannotReenterPayMany() public {
+        refusesReentry(abi.encodeCall(IMinter.payMany, batchOf("a", units(1))));
     }
 
     function testOneBadOrderHoldsUpNoOtherAndStaysUnused() public {
@@ -168,5 +194,14 @@ contract SignedBurnsTest is AtMinter {
 
     function order(uint32 number) private returns (bytes memory) {
         return signedBurn(ALICE_KEY, bob, UNIT, number, FOREVER);
+    }
+
+    function refusesReentry(bytes memory call) private {
+        ReentrantSubmitter submitter = new ReentrantSubmitter();
+        callAs(alice, address(backed), abi.encodeCall(IERC20.transfer, (address(submitter), UNIT)));
+        vm.deal(address(submitter), 1 ether);
+        submitter.submit(minter, order(0), call);
+        vm.assertEq(submitter.callError(), ReentrancyGuardTransient.ReentrancyGuardReentrantCall.selector);
+        callAs(address(submitter), address(minter), call); // Alone, the same call succeeds.
     }
 }
