@@ -76,12 +76,15 @@ func (f *fake) arrive(ctx context.Context) error {
 	if f.isDown {
 		return errDown
 	}
+	began := time.Now()
 	select {
 	case <-ctx.Done():
-		return ctx.Err()
+		if time.Since(began) < f.delay { // A reply that is due at the instant of a cancellation arrives, whichever the scheduler saw first.
+			return ctx.Err()
+		}
 	case <-bridgetest.After(f.delay):
-		return f.fails
 	}
+	return f.fails
 }
 
 // number is the node's answer to any question about the state at a block.
