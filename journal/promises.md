@@ -55,6 +55,13 @@ P1 to P3 assume at most two bad signers, and no reorg as deep as a lane waits.
 
 `make check-promises` ends with a table, which goes here with its commit. The one that it replaces goes to [outside-runs.md](outside-runs.md).
 
+**At 3aa7326**, six stories were played together on an otherwise idle machine. `liars`, `denials`, `move` and `blackout` kept every check. No money went astray, no answer was false, and all 58 planted lies were noticed.
+
+| Story | What broke | Cause |
+| --- | --- | --- |
+| `deceit` | P5: while the nearest of a coordinator's three nodes claimed that the caps were spent, releases had a p99 of 31 s, and mints of 24 s | Not traced, and it has no test of its own yet. The story kept this check at d0d15fd and at 45899b9, so it may be a cost of the quorum's eager mode |
+| `fees` | U10: a retry did not get past its own earlier transaction, which the fee had outgrown, and so paid nothing | The story retries without `--replace-pending`, and the command said to use it. The story has yet to be changed, and U10 holds for a command only with that flag |
+
 **From dd30d90 to 5ce74c9**, every story was played on 32 cores beside other work, and most were played again as the product changed. There has been no run of all of them at one commit
 on an idle machine. The table has each story's last run. Those had 424,622 transfers and kept 704 of 711 checks, and the judge noticed 308 of 309 planted lies.
 No money went astray, and no answer in them was false of its blocks. In `peak` the p99 to the first delivery was 9.3 s for mints and 23.8 s for releases. To the release that survived the reorg it was 81.5 s.
