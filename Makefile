@@ -14,7 +14,6 @@ NPM := node_modules/.installed
 TOOLS := $(NPM) $(GOLANGCI) $(GETH) .tools/spin .tools/libsofthsm2.so .tools/promtool
 
 BINDINGS := contracts/bindings/bindings.go
-FORGE_NEXT := FOUNDRY_PROFILE=next scripts/forge
 BUNDLE := npx esbuild web/src/app.tsx web/src/app.css web/src/index.html web/src/icon.svg --bundle --minify --format=esm \
 	--target=es2022 --loader:.html=copy --loader:.svg=copy --log-level=warning
 PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
@@ -88,7 +87,6 @@ real-release:
 
 test-contracts: $(NPM)
 	scripts/forge test
-	$(FORGE_NEXT) test
 
 test-model: .tools/spin
 	lab/model/check
@@ -111,12 +109,10 @@ planted:
 # Shows that the invariant tests find bugs that are planted in the contracts.
 planted-contracts: $(NPM)
 	scripts/mutate --bugs
-	FOUNDRY_PROFILE=next scripts/mutate --bugs
 
 # Also shows that the contracts' tests notice the removal of any one guard. It takes hours of CPU, so CI leaves it out.
 mutate: planted-contracts
 	scripts/mutate
-	FOUNDRY_PROFILE=next scripts/mutate
 
 # These are the long searches. `make test` runs a sample of the seeds, and the fuzz tests' known inputs.
 sim: build
@@ -144,8 +140,6 @@ lint-go: $(GOLANGCI)
 lint-contracts: $(NPM)
 	scripts/forge fmt --check
 	scripts/forge lint --deny notes contracts/src
-	$(FORGE_NEXT) fmt --check
-	$(FORGE_NEXT) lint --deny notes contracts/next/src
 
 lint-ts: sdk
 	npx tsc
@@ -156,7 +150,6 @@ fmt: $(GOLANGCI) $(NPM)
 	$(GOLANGCI) fmt
 	cd lab && ../$(GOLANGCI) fmt
 	scripts/forge fmt
-	$(FORGE_NEXT) fmt
 
 gas:
 	go run -C lab ./gas

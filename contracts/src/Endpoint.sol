@@ -1,126 +1,73 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
+import {ReentrancyGuardTransient} from "@openzeppelin/contracts/utils/ReentrancyGuardTransient.sol";
 import {Controls} from "./Controls.sol";
-import {Inbox} from "./Inbox.sol";
+import {Delivery} from "./Delivery.sol";
 import {IEndpoint} from "./interfaces/IEndpoint.sol";
-import {Config, LANES, Tally} from "./interfaces/Types.sol";
-import {Caps} from "./libraries/Caps.sol";
+import {IPermanent} from "./interfaces/IPermanent.sol";
+import {Config, LANES} from "./interfaces/Types.sol";
 import {TypedData} from "./libraries/TypedData.sol";
 import {Outbox} from "./Outbox.sol";
 
-abstract contract Endpoint is Outbox, Inbox, IEndpoint {
-    using Caps for Caps.State;
+abstract contract Endpoint is IEndpoint, Outbox, Delivery, ReentrancyGuardTransient {
+    bytes32 private constant HANDOVER_TYPE = keccak256("Handover(address successor,uint256 validBefore)");
 
-    bytes32 private constant HANDOVER_TYPE =
-        keccak256("Handover(uint64 epoch,uint64 closings,address successor,bytes32[] sent,bytes32[] consumed)");
+    constructor(Config memory config) Controls(config) Outbox(config) Delivery(config) {
+        // The permanent contracts must obey one end: this one, or the one that will hand them over to it.
+        address obeyed = inbox.endpoint();
+        if (obeyed != address(this) && obeyed != predecessor) revert BadRoute();
+        if (references.endpoint() != obeyed || custodian.endpoint() != obeyed) revert BadRoute();
+        if (config.slot != address(0) && address(slot.inbox()) != address(inbox)) revert BadRoute();
+        // SECURITY: all share one set of roles, so a move gives nobody a power that it lacked.
+        if (address(custodian.governance()) != address(governance)) revert BadRoute();
+        if (obeyed == address(this)) return;
 
-    address private _successor;
-    uint64 private _closings;
-    /// @dev This end is retired, and its successor still waits for some of the assets.
-    bool private _isHandingOver;
-    /// @dev Hashes of the cursors as the last repair left them, and as the last delivery before it did.
-    bytes32 private _repairedCursors;
-    bytes32 private _deliveredCursors;
-
-    constructor(Config memory config, address localToken) Controls(config) Outbox(config, localToken) Inbox(config) {}
-
-    function close(address newSuccessor) external timelocked {
-        IEndpoint candidate = IEndpoint(newSuccessor);
-        if (candidate.predecessor() != address(this) || candidate.token() != token) revert NotASuccessor(newSuccessor);
-        phase = Phase.Closed;
-        _successor = newSuccessor;
-        // SECURITY: endorsements of an earlier choice must lapse, or the two ledgers could move to different bridges.
-        _closings++;
-        emit Closed(newSuccessor);
-    }
-
-    function handOver(bytes calldata endorsements) external nonReentrant {
-        // SECURITY: while the assets are split, neither end is in service, and the successor can no longer be changed.
-        if (!_isHandingOver) _retire(endorsements);
-        _isHandingOver = !_handOverAssets(_successor);
-        if (_isHandingOver) return;
-
-        references.setEndpoint(_successor);
-        (, uint256 burstSpent) = _caps.spent();
-        IEndpoint(_successor).takeOver(hourlySpending(), burstSpent);
-    }
-
-    function takeOver(uint256[25] calldata hourlySpent, uint256 burstSpent) external {
-        // A predecessor hands over only once, so this end is still waiting.
-        if (msg.sender != predecessor) revert NotPredecessor(msg.sender);
-        phase = Phase.Open;
-        _caps.inherit(hourlySpent, burstSpent);
-        _takeOverDebts();
-    }
-
-    function status() external view returns (Status memory) {
-        return Status({
-            governance: address(governance),
-            references: address(references),
-            phase: phase,
-            successor: _successor,
-            closings: _closings,
-            paused: paused,
-            lastPause: _pause,
-            epoch: epoch,
-            repairedAt: _repairedAt,
-            threshold: governance.threshold(),
-            signers: governance.signers(),
-            laneLimits: [_laneLimit(0), _laneLimit(1), _laneLimit(2)],
-            confirmations: _confirmations,
-            finalityTag: FINALITY_TAG,
-            terms: _terms(),
-            outbox: outbox(),
-            checkpointSize: _checkpointSize,
-            oneDeliveryPerBlock: ONE_DELIVERY_PER_BLOCK,
-            cursors: cursors(),
-            allowance: allowance()
-        });
-    }
-
-    function handoverDigest() public view returns (bytes32) {
-        return TypedData.digest(
-            abi.encode(HANDOVER_TYPE, epoch, _closings, _successor, _hashOf(outbox()), _hashOf(cursors()))
-        );
-    }
-
-    /// @dev `_repair`, if the half of the plan's basis that this end can see is true, and the other half is stated.
-    /// SECURITY: later plans have only the basis to tell a transfer that a thief delivered from an equal one that was
-    /// sent after the repair. With a blank or an old one they would pay the first twice, or void the second.
-    function _repairOnBasis(Repair calldata plan, Progress calldata inbound, Progress calldata outbound) internal {
-        bytes32 found = _positionsOf(cursors());
-        if (found != _repairedCursors) _deliveredCursors = found;
-        _repair(plan);
-        _repairedCursors = _positionsOf(cursors());
-
-        if (keccak256(abi.encode(inbound.consumed)) != _deliveredCursors) revert FalseBasis();
-        if (keccak256(abi.encode(outbound.sent)) != _positionsOf(outbox())) revert FalseBasis();
-        for (uint256 lane; lane < LANES; lane++) {
-            if (inbound.sent[lane].hash == 0) revert FalseBasis();
+        IEndpoint old = IEndpoint(predecessor);
+        if (address(old.references()) != config.references) revert BadRoute();
+        if (address(old.custodian()) != config.custodian) revert BadRoute();
+        // Entries that are under way must still fit their lanes, and become final by the same rule.
+        if (old.remoteChainId() != remoteChainId || old.finalityTag() != finalityTag) revert BadRoute();
+        for (uint8 lane; lane < LANES; lane++) {
+            if (old.laneLimit(lane) != laneLimit(lane)) revert BadLaneLimits();
         }
     }
 
-    /// @dev Gives the successor what makes this end a Vault or a Minter, or as much of it as fits a call.
-    function _handOverAssets(address successor) internal virtual returns (bool isAll);
+    function handOver(address successor, uint256 validBefore, bytes calldata endorsements)
+        external
+        timelocked
+        nonReentrant
+    {
+        if (block.timestamp >= validBefore) revert EndorsementExpired(validBefore);
+        governance.verify(handoverDigest(successor, validBefore), endorsements);
+        if (address(IEndpoint(successor).inbox()) != address(inbox)) revert NotASuccessor(successor);
 
-    function _takeOverDebts() internal virtual {}
-
-    function _retire(bytes calldata endorsements) private onlyAdmin whenRunning {
-        if (phase != Phase.Closed) revert WrongPhase(phase);
-        governance.verify(handoverDigest(), endorsements);
         phase = Phase.Retired;
-        emit HandedOver(_successor);
+        emit HandedOver(successor);
+
+        IPermanent[3] memory permanent = [IPermanent(inbox), references, custodian];
+        for (uint256 i; i < permanent.length; i++) {
+            permanent[i].setEndpoint(successor);
+        }
+        IEndpoint(successor).takeOver();
     }
 
-    /// @dev Hashes the lanes as a `Position[3]`.
-    function _positionsOf(Tally[3] memory lanes) private pure returns (bytes32) {
-        return keccak256(
-            abi.encode(lanes[0].count, lanes[0].hash, lanes[1].count, lanes[1].hash, lanes[2].count, lanes[2].hash)
-        );
+    /// @dev SECURITY: a move must not be a way to resume, to leave a wind-down, or to undo a change of the rules.
+    function takeOver() external {
+        if (msg.sender != predecessor && msg.sender != address(custodian)) revert NotPredecessor(msg.sender);
+        if (phase != Phase.Waiting) revert WrongPhase(phase);
+        phase = Phase.Open;
+
+        IEndpoint old = IEndpoint(predecessor);
+        if (msg.sender == predecessor) {
+            _continueControls(old);
+            _continueOutbox(old);
+        } else if (old.paused()) {
+            _setPaused();
+        }
     }
 
-    function _hashOf(Tally[3] memory lanes) private pure returns (bytes32) {
-        return keccak256(abi.encode(lanes[0].hash, lanes[1].hash, lanes[2].hash));
+    function handoverDigest(address successor, uint256 validBefore) public view returns (bytes32) {
+        return TypedData.digest(address(this), abi.encode(HANDOVER_TYPE, successor, validBefore));
     }
 }

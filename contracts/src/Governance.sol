@@ -156,7 +156,7 @@ contract Governance is IGovernance {
 
     function replacementDigest(Role role, address account, uint256 validBefore) public view returns (bytes32) {
         uint32 nonce = _replacements[role].nonce;
-        return TypedData.digest(abi.encode(REPLACEMENT_TYPE, role, account, nonce, validBefore));
+        return TypedData.digest(address(this), abi.encode(REPLACEMENT_TYPE, role, account, nonce, validBefore));
     }
 
     function verify(bytes32 digest, bytes calldata signatures) public view {

@@ -1,133 +1,77 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
+import {Address} from "@openzeppelin/contracts/utils/Address.sol";
 import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
-import {BackedToken} from "./BackedToken.sol";
 import {Endpoint} from "./Endpoint.sol";
+import {IMint, NOT_REDEEMED} from "./interfaces/IMint.sol";
 import {IMinter} from "./interfaces/IMinter.sol";
-import {Authorization, BURN, Config, DEPOSIT, LANES, REFUND, Tally} from "./interfaces/Types.sol";
-import {Entries, EntryRef} from "./libraries/Entries.sol";
+import {Authorization, Batch, BURN, CHUNK_SIZE, Config, DEPOSIT, Group, LANES, REFUND} from "./interfaces/Types.sol";
+import {BURN_TYPE, BurnOrders, NOTE_SIZE, ORDER_SIZE} from "./libraries/BurnOrders.sol";
+import {Fold, HotLoops} from "./libraries/HotLoops.sol";
 import {TypedData} from "./libraries/TypedData.sol";
+import {PAYMENT_SIZE, SEGMENT_SIZE, Wire} from "./libraries/Wire.sol";
+import {Words} from "./libraries/Words.sol";
 
 contract Minter is IMinter, Endpoint {
-    bytes32 private constant BURN_TYPE = keccak256(
-        "Burn(address owner,uint256 chainId,address recipient,uint256 amount,bytes32 ref,uint256 validBefore,bytes32 batches)"
-    );
+    using Wire for uint256;
+    using Wire for bytes26;
+    using Words for bytes;
 
-    /// @dev These are in blocks. `IMinter.offer` has the rules.
-    uint64 private constant NOTICE = 4;
-    uint64 private constant TURN = 8;
-    uint64 private constant IDLE = 4;
-    uint64 private constant POSTPONEMENT = 20;
-    uint64 private constant LAPSE = 16;
-    uint64 private constant LIFETIME = 64;
-    uint64 private constant COSTLY = 4;
-    /// @dev What geth lets a transaction cost by default, and a little more than the costliest mint.
-    uint256 private constant FEE_CAP = 1 ether;
-    uint256 private constant MINT_GAS = 40_000;
+    bytes26 private constant BURN_HEADER = bytes1(BURN);
 
-    Announcement[3] private _announcements;
-    /// @dev Parts are excused before this block. It outlasts a high base fee, which a sender cannot see coming down.
-    uint64 private _costlyUntil;
-
-    /// @dev A new bridge's token is this contract's first creation, so its address is known before either end exists.
-    /// A successor keeps its predecessor's token, and ignores `name` and `symbol`.
-    constructor(Config memory config, string memory name, string memory symbol)
-        Endpoint(
-            config,
-            config.predecessor == address(0)
-                ? address(new BackedToken(name, symbol))
-                : Minter(config.predecessor).token()
-        )
-    {}
-
-    function burn(Burn calldata order) external payable {
-        if (order.ref != 0) references.usePlainly(msg.sender, order.ref);
-        _burnOne(msg.sender, order);
+    constructor(Config memory config) Endpoint(config) {
+        if (!inbox.takesDeposits()) revert BadRoute();
+        // SECURITY: with two records of one window, a signed burn could be paid once by each.
+        if (address(references.mint()) != config.custodian) revert BadRoute();
+        if (IMint(config.custodian).references() != config.references) revert BadRoute();
     }
 
-    function burnMany(Burn[] calldata orders, bytes32 sequence) external payable {
-        Writer memory writer = _beginBatch(orders.length);
-        bytes32[] memory refs = new bytes32[](orders.length);
-        for (uint256 i; i < orders.length; i++) {
-            Burn calldata order = orders[i];
-            _checkChain(order);
-            _addToBatch(writer, BURN, order.recipient, order.amount, 0, order.ref);
-            refs[i] = order.ref;
-        }
-        _endBatch(writer, sequence, refs);
-
-        BackedToken(token).redeem(msg.sender, writer.total);
+    function burn(Burn calldata order) external payable nonReentrant {
+        _burnOne(msg.sender, order, _useOwn(order.ref));
     }
 
-    function burnFor(Burn calldata order, Authorization calldata authorization) external payable {
-        references.use(msg.sender, authorization, order.ref, burnDigest(order, authorization));
-        _burnOne(authorization.owner, order);
+    function burnMany(uint256 chainId, Batch calldata batch) external payable nonReentrant {
+        _checkChain(chainId);
+        _mint().redeem(msg.sender, _sendMany(BURN_HEADER, batch));
     }
 
-    function deliver(Attestation[] calldata attestations, Run[3] calldata runs) external {
-        // No run has more entries than the call has bytes. Given a constant, the compiler would copy the whole delivery.
-        // forge-lint: disable-next-line(unsafe-typecast)
-        deliverPart(attestations, runs, uint32(msg.data.length));
+    function burnFor(Burn calldata order, Authorization calldata authorization) external payable nonReentrant {
+        _burnOne(authorization.owner, order, _authorize(authorization, order.ref, burnDigest(order, authorization)));
     }
 
-    function offer(
-        Attestation[] calldata attestations,
-        Run[3] calldata runs,
-        uint32 limit,
-        Attestation[] calldata newest
-    ) external {
-        if (_deliveredAt != _blockNumber()) return deliverPart(attestations, runs, limit);
-
-        _verify(newest);
-        bool isNews;
-        for (uint256 i; i < newest.length; i++) {
+    function burnSigned(bytes[3] calldata orders) external payable nonReentrant returns (uint256 burned) {
+        _checkRunning();
+        uint256 fees;
+        unchecked {
             for (uint8 lane; lane < LANES; lane++) {
-                if (_announce(lane, newest[i].checkpoint[lane].count, _deliveredAt)) isNews = true;
+                if (orders[lane].length == 0) continue;
+                uint256 count = _burnSigned(lane, orders[lane]);
+                (burned, fees) = (burned + count, fees + count * _fee(lane));
             }
+            if (msg.value < fees) revert WrongFee(msg.value, fees);
+            if (msg.value > fees) Address.sendValue(payable(msg.sender), msg.value - fees);
         }
-        if (!isNews) revert AlreadyDeliveredInThisBlock();
     }
 
-    /// @dev SECURITY: without turns, whoever wins every block could spend each on one lane, or on a part of one entry,
-    /// and let the other deposits expire.
-    function deliverPart(Attestation[] calldata attestations, Run[3] calldata runs, uint32 limit) public {
-        _postponeIfIdle();
-        uint256 turns = _turns();
-        uint256[3] memory from;
-        for (uint256 lane; lane < LANES; lane++) {
-            from[lane] = _cursors[lane].count;
+    function payMany(Batch calldata batch) external nonReentrant {
+        if (windingDown) revert WindingDown();
+        _beginBatch(batch);
+        for (uint256 i; i < batch.groups.length; i++) {
+            Group calldata group = batch.groups[i];
+            bytes calldata payments = group.payments;
+            emit Paid(msg.sender, group.firstRef, _useGroup(group, batch.batches), payments, group.texts);
+            for (uint256 offset; offset < payments.length; offset += PAYMENT_SIZE) {
+                address recipient = payments.word(offset).recipient();
+                if (isDeadEnd(recipient)) revert BadRecipient(recipient);
+            }
+            _mint().transferMany(msg.sender, payments);
         }
-        _deliver(attestations, runs, limit);
-        if (block.basefee * MINT_GAS * _checkpointSize > FEE_CAP) _costlyUntil = _blockNumber() + COSTLY;
-        if (turns == 0) return;
-
-        uint256 moved;
-        for (uint256 lane; lane < LANES; lane++) {
-            uint256 count = _cursors[lane].count;
-            if (count != from[lane]) moved |= uint256(1) << lane;
-            if (count != from[lane] + limit || _isLargeEnough(limit)) continue;
-            if (count < attestations[runs[lane].attestation].checkpoint[lane].count) revert PartTooSmall();
-        }
-        if (moved & turns == 0) revert OutOfTurn();
     }
 
-    function setRefused(address recipient, bool isRefused) external onlyAdmin {
-        emit RefusalSet(recipient, isRefused);
-        BackedToken(token).setRefused(recipient, isRefused);
-    }
-
-    function repair(Repair calldata plan) external timelocked {
-        _repairOnBasis(plan, plan.basis[0], plan.basis[1]);
-    }
-
-    function refused(address recipient) external view returns (bool) {
-        return BackedToken(token).refused(recipient);
-    }
-
-    function announcements() external view returns (Announcement[3] memory) {
-        return _announcements;
+    function deliver(Attestation[] calldata attestations, Run[3] calldata runs) external nonReentrant {
+        uint256[] memory noRows;
+        _settleAll(_admit(attestations, runs, noRows), 0);
     }
 
     function burnDigest(Burn calldata order, Authorization calldata authorization) public view returns (bytes32) {
@@ -141,117 +85,145 @@ contract Minter is IMinter, Endpoint {
             authorization.validBefore,
             authorization.batches
         );
-        return TypedData.digest(fields);
+        return TypedData.digest(address(this), fields);
     }
 
-    function _accepts(uint256 kind) internal pure override returns (bool) {
+    function _itemSize() internal pure override returns (uint256) {
+        return PAYMENT_SIZE;
+    }
+
+    function _payment(uint256 item, uint256[] memory) internal pure override returns (uint256) {
+        return item;
+    }
+
+    function _accepts(uint8 kind) internal pure override returns (bool) {
         return kind == DEPOSIT;
     }
 
     /// @dev If expired deposits spent the daily cap, a queue that outlasted their deadline would leave none of it for
     /// mints. SECURITY: they still spend the burst cap, which limits how fast forged refunds can be queued, and each
     /// refund spends the Vault's caps.
-    function _spendsDailyCap(EntryRef entry) internal view override returns (bool) {
-        return !_isExpired(entry);
+    function _spendsDailyCap(bytes26 header) internal view override returns (bool) {
+        return !_isExpired(header);
     }
 
-    /// @dev SECURITY: the choice rests on this ledger's state alone. No failure is caught, so running out
-    /// of gas reverts the delivery and cannot turn a mint into a skip.
-    function _settle(uint8 lane, uint256 number, EntryRef entry) internal override {
-        if (_isExpired(entry)) return _skip(lane, number, entry, SkipReason.Expired);
-        address recipient = entry.recipient();
-        bool minted = !_isDeadEnd(recipient) && BackedToken(token).mint(recipient, entry.amount());
-        if (!minted) _skip(lane, number, entry, SkipReason.Refused);
-    }
-
-    /// @dev A part may have no room for the other lanes, and a lane whose turn it is must be able to go alone.
-    function _mayLeaveLanesShort(uint32 limit) internal pure override returns (bool) {
-        return limit < msg.data.length;
-    }
-
-    function _handOverAssets(address successor) internal override returns (bool) {
-        BackedToken(token).setMinter(successor);
-        return true;
-    }
-
-    /// @dev Tells whether that was news. A higher count does not put off an announcement, or anybody could for ever.
-    function _announce(uint8 lane, uint64 count, uint64 number) private returns (bool) {
-        Announcement storage known = _announcements[lane];
-        bool stands = _stands(lane, number);
-        if (count <= (stands ? known.count : _cursors[lane].count)) return false;
+    function _charge(Fold memory fold, bytes calldata items, uint256 room, uint256[] memory)
+        internal
+        pure
+        override
+        returns (uint256 taken, uint256)
+    {
+        (bytes32 hash, bytes26 header, uint256 least, uint256 most) = (fold.hash, fold.header, fold.least, fold.most);
         unchecked {
-            if (!stands) known.from = number + NOTICE;
-            (known.count, known.until) = (count, number + LIFETIME);
+            for (; taken < items.length; taken += PAYMENT_SIZE) {
+                uint256 payment = items.word(taken);
+                uint256 amount = payment.amount();
+                if (amount < least || amount > most || amount > room) break;
+                (hash, room) = (HotLoops.step(hash, header, payment), room - amount);
+            }
         }
-        return true;
+        fold.hash = hash;
+        return (taken, room);
     }
 
-    /// @dev SECURITY: only its maker may hold an announcement's signatures, and lane 0 must not wait for those. Only blocks
-    /// in which it was binding count, or a rival could use the gaps between a distant coordinator's batches to put it off for ever.
-    function _postponeIfIdle() private {
-        uint64 number = _blockNumber();
+    /// @dev SECURITY: the choice between a mint and a refund rests on this ledger's state alone. No failure is caught,
+    /// so running out of gas reverts the delivery and cannot turn a mint into a skip.
+    function _settle(Chunk memory chunk, uint256[] memory) internal override returns (uint256 uncredited) {
+        bytes memory segments = chunk.segments;
+        bytes memory payments = Words.buffer(segments.length);
         unchecked {
-            if (number <= _deliveredAt + IDLE) return;
-            for (uint8 lane = 1; lane < LANES; lane++) {
-                Announcement storage known = _announcements[lane];
-                if (number < known.from + IDLE) continue;
-                if (_stands(lane, number)) known.from = number + POSTPONEMENT;
+            for (uint256 offset; offset < segments.length;) {
+                (bytes26 header, uint256 count) = segments.load(offset).split();
+                if (_isExpired(header)) uncredited |= ~(type(uint256).max << count) << payments.length / PAYMENT_SIZE;
+                payments.appendPart(segments, offset + SEGMENT_SIZE, count * PAYMENT_SIZE);
+                offset += SEGMENT_SIZE + count * PAYMENT_SIZE;
+            }
+        }
+        uncredited |= _deadEndsIn(payments);
+        uncredited |= _mint().mintMany(payments, uncredited | chunk.voided);
+        uncredited &= ~chunk.voided;
+        _refundAll(chunk, uncredited);
+    }
+
+    function _refundAll(Chunk memory chunk, uint256 mask) private {
+        (uint256 offset, uint256 left, bytes26 header) = (0, 0, 0);
+        unchecked {
+            for (uint64 number = chunk.previous.count + 1; mask != 0; number++) {
+                if (left == 0) {
+                    (header, left) = chunk.segments.load(offset).split();
+                    offset += SEGMENT_SIZE;
+                }
+                if (mask & 1 == 1) _refund(chunk.lane, number, header, chunk.segments.load(offset));
+                (offset, left, mask) = (offset + PAYMENT_SIZE, left - 1, mask >> 1);
             }
         }
     }
 
-    /// @dev SECURITY: an announcement must end by itself, since nobody may be able to deliver what it names.
-    function _stands(uint8 lane, uint256 number) private view returns (bool) {
-        Announcement storage known = _announcements[lane];
-        Tally storage cursor = _cursors[lane];
-        if (number >= known.until || known.count <= cursor.count) return false;
-        unchecked {
-            return number < Math.max(known.from, cursor.blockNumber) + LAPSE;
-        }
+    /// @dev A refund has none of a transfer's checks, since one that failed would stop the lane.
+    function _refund(uint8 lane, uint64 number, bytes26 header, uint256 payment) private {
+        address skipped = payment.recipient();
+        Origin memory origin = Origin(lane, skipped, Wire.header(REFUND, skipped, SafeCast.toUint40(number)));
+        uint64 refund = _appendOne(origin, Wire.payment(header.sender(), payment.amount()), "");
+        SkipReason reason = _isExpired(header) ? SkipReason.Expired : SkipReason.Refused;
+        emit Skipped(lane, (number - 1) / CHUNK_SIZE, number, reason, refund);
     }
 
-    /// @dev Returns a mask of the lanes of which this block's delivery must move one, or zero if no lane is waiting.
-    function _turns() private view returns (uint256 turns) {
-        uint256 number = _blockNumber();
-        (uint256 waiting, uint256 rested) = (0, 0);
+    function _burnOne(address owner, Burn calldata order, bytes memory note) private {
+        _checkChain(order.chainId);
+        _sendOne(BURN_HEADER, owner, order.recipient, order.amount, note);
+        _mint().redeem(owner, order.amount);
+    }
+
+    /// @dev Returns how many of one lane's orders it carried out.
+    function _burnSigned(uint8 lane, bytes calldata orders) private returns (uint256 burned) {
+        uint256[] memory debits = _debitsOf(lane, orders);
+        uint256[] memory usedBefore = _mint().redeemMany(debits);
+
+        bytes memory payments = Words.buffer(CHUNK_SIZE * PAYMENT_SIZE);
+        bytes memory notes = Words.buffer(CHUNK_SIZE * NOTE_SIZE);
+        uint256 room = _roomInChunk(lane);
         unchecked {
-            for (uint8 lane; lane < LANES; lane++) {
-                if (number >= _cursors[lane].blockNumber + TURN) rested |= uint256(1) << lane;
-                if (!_stands(lane, number) || number < _announcements[lane].from) continue;
-                if (_hasRoomForLargest(lane)) waiting |= uint256(1) << lane;
+            for (uint256 i; i < debits.length; i++) {
+                if (usedBefore[i] == NOT_REDEEMED) continue;
+                payments.put(orders.word(i * ORDER_SIZE), PAYMENT_SIZE);
+                notes.put(BurnOrders.note(debits[i], usedBefore[i]), NOTE_SIZE);
+                if (++burned % CHUNK_SIZE == room % CHUNK_SIZE) _flush(lane, payments, notes);
             }
-            if (waiting == 0) return 0;
-            if (waiting & rested != 0) return rested;
-            return rested | (waiting ^ (waiting - 1)); // That is the lowest waiting lane, and those below it.
         }
+        _flush(lane, payments, notes);
     }
 
-    /// @dev A part will do if it is as large as a checkpoint, or if that has lately cost too much and it costs a third of that.
-    function _isLargeEnough(uint256 limit) private view returns (bool) {
+    /// @dev Returns a debit for each order that is signed and may be sent, and zero for the others.
+    function _debitsOf(uint8 lane, bytes calldata orders) private view returns (uint256[] memory debits) {
+        if (orders.length % ORDER_SIZE != 0) revert MalformedBatch();
+        debits = new uint256[](orders.length / ORDER_SIZE);
+        (uint256 least, uint256 most) = (_leastSent(lane), laneLimit(lane));
+        BurnOrders.Verifier memory verifier = BurnOrders.verifier(remoteChainId);
         unchecked {
-            bool isCostly = _blockNumber() < _costlyUntil;
-            return limit >= _checkpointSize || (isCostly && block.basefee * MINT_GAS * limit * 3 >= FEE_CAP);
+            for (uint256 i; i < debits.length; i++) {
+                uint256 payment = orders.word(i * ORDER_SIZE);
+                if (payment.amount() < least || payment.amount() > most || isDeadEnd(payment.recipient())) continue;
+                debits[i] = BurnOrders.debit(verifier, orders[i * ORDER_SIZE:]);
+            }
         }
     }
 
-    function _skip(uint8 lane, uint256 number, EntryRef entry, SkipReason reason) private {
-        uint40 skipped = SafeCast.toUint40(number);
-        uint64 refund = _append(REFUND, entry.recipient(), entry.sender(), entry.amount(), skipped, 0);
-        _markUncredited(number);
-        emit Skipped(lane, Entries.chunkOf(skipped), skipped, reason, refund);
+    function _flush(uint8 lane, bytes memory payments, bytes memory notes) private {
+        if (payments.length == 0) return;
+        _append(Origin(lane, address(0), BURN_HEADER), payments.length / PAYMENT_SIZE, bytes.concat(payments, notes));
+        payments.clear();
+        notes.clear();
     }
 
-    function _burnOne(address owner, Burn calldata order) private {
-        _checkChain(order);
-        _sendOne(BURN, owner, order.recipient, order.amount, 0, order.ref);
-        BackedToken(token).redeem(owner, order.amount);
+    function _checkChain(uint256 chainId) private view {
+        if (chainId != remoteChainId) revert WrongChain(chainId, remoteChainId);
     }
 
-    function _checkChain(Burn calldata order) private view {
-        if (order.chainId != remoteChainId) revert WrongChain(order.chainId, remoteChainId);
+    function _isExpired(bytes26 header) private view returns (bool) {
+        return block.timestamp > header.detail() || windingDown;
     }
 
-    function _isExpired(EntryRef entry) private view returns (bool) {
-        return block.timestamp > entry.detail();
+    function _mint() private view returns (IMint) {
+        return IMint(address(custodian));
     }
 }

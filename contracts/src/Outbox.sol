@@ -4,68 +4,75 @@ pragma solidity ^0.8.30;
 import {Address} from "@openzeppelin/contracts/utils/Address.sol";
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {Controls} from "./Controls.sol";
+import {IEndpoint} from "./interfaces/IEndpoint.sol";
 import {IOutbox} from "./interfaces/IOutbox.sol";
 import {IReferences} from "./interfaces/IReferences.sol";
-import {CHUNK_SIZE, Config, FinalityTag, LANES, Tally, Terms} from "./interfaces/Types.sol";
-import {Entries} from "./libraries/Entries.sol";
-import {References} from "./References.sol";
+import {
+    Authorization,
+    Batch,
+    CHUNK_SIZE,
+    Config,
+    FinalityTag,
+    Group,
+    LANES,
+    Tally,
+    Terms
+} from "./interfaces/Types.sol";
+import {Fold, HotLoops} from "./libraries/HotLoops.sol";
+import {PAYMENT_SIZE, Wire} from "./libraries/Wire.sol";
+import {Words} from "./libraries/Words.sol";
 
 abstract contract Outbox is Controls, IOutbox {
-    using Entries for bytes;
+    using Wire for uint256;
+    using Words for bytes;
 
-    /// @dev Gathers a batch's consecutive entries, so that it pays for one log and one write for each run of entries
-    /// in the same lane and chunk.
-    /// @param least The smallest amount that may be sent in `lane`, of which `most` is the largest.
-    /// @param room How many more records fit the chunk.
-    /// @param total The sum of all the batch's amounts so far, of which `logged` is no longer in `records`.
-    /// @param fees What the logged entries cost, in wei.
-    struct Writer {
+    /// @dev What the entries of one `Queued` have in common.
+    struct Origin {
         uint8 lane;
-        uint256 least;
-        uint256 most;
-        bytes records;
-        uint256 room;
-        uint256 total;
-        uint256 logged;
-        uint256 fees;
+        address sender;
+        bytes26 header;
     }
 
     /// @dev The next change has to wait this many blocks, so a mistaken value must not be able to last for ever.
     uint32 private constant MAX_CONFIRMATIONS = 100_000;
 
     IReferences public immutable references;
-    address public immutable token;
+    address public immutable localToken;
     uint256 public immutable remoteChainId;
     address public immutable remote;
     address public immutable remoteToken;
-    /// @dev A contract cannot see the tag. It holds the choice so that all signers and monitors apply the same one.
-    FinalityTag internal immutable FINALITY_TAG;
-    /// @dev Has a bit for the last byte of each dead end, which spares most addresses six comparisons.
-    uint256 private immutable DEAD_END_BITS;
+    FinalityTag public immutable finalityTag;
+    /// @dev The filters of `HotLoops.foldPayments`.
+    uint256 private immutable LAST_BYTES;
+    uint256 private immutable PRIOR_BYTES;
 
-    uint48 private _minimum;
+    uint40 private _minimum;
     uint192 private _feesGwei; // Each lane has 64 bits. An array would take a slot of its own.
     address private _feeRecipient;
-    Confirmations internal _confirmations;
+    Confirmations private _confirmations;
     Tally[3] private _lanes;
+    mapping(address account => bool) private _deadEnds;
 
-    constructor(Config memory config, address localToken) {
+    constructor(Config memory config) {
         if (config.remoteChainId == block.chainid || config.remote == address(0)) revert BadRoute();
 
-        references = predecessor == address(0) ? new References() : IOutbox(predecessor).references();
-        token = localToken;
-        remoteChainId = config.remoteChainId;
-        remote = config.remote;
-        remoteToken = config.remoteToken;
-        FINALITY_TAG = config.finalityTag;
-        DEAD_END_BITS = _bitOf(address(0)) | _bitOf(address(this)) | _bitOf(token) | _bitOf(remote)
-            | _bitOf(remoteToken) | _bitOf(predecessor);
+        (references, localToken, finalityTag) = (IReferences(config.references), custodian.token(), config.finalityTag);
+        (remoteChainId, remote, remoteToken) = (config.remoteChainId, config.remote, config.remoteToken);
         _setTerms(config.terms);
         _setConfirmations(config.confirmations);
         _confirmations.previous = config.confirmations;
         for (uint8 lane; lane < LANES; lane++) {
-            _lanes[lane].hash = Entries.seed(block.chainid, address(this), remoteChainId, remote, lane);
+            _lanes[lane].hash = Wire.seed(block.chainid, address(this), remoteChainId, remote, lane);
         }
+
+        uint256[2] memory filters;
+        _addDeadEnds(filters, [address(0), address(this), remote]);
+        _addDeadEnds(filters, [localToken, remoteToken, config.custodian]);
+        _addDeadEnds(filters, [config.remoteCustodian, address(0), address(0)]);
+        for (address old = predecessor; old != address(0); old = IEndpoint(old).predecessor()) {
+            _addDeadEnds(filters, [old, IEndpoint(old).remote(), address(0)]);
+        }
+        (LAST_BYTES, PRIOR_BYTES) = (filters[0], filters[1]);
     }
 
     function setTerms(Terms calldata newTerms) external timelocked {
@@ -87,135 +94,194 @@ abstract contract Outbox is Controls, IOutbox {
         Address.sendValue(payable(_feeRecipient), address(this).balance);
     }
 
-    function outbox() public view returns (Tally[3] memory) {
-        return _lanes;
+    function outbox(uint8 lane) external view returns (Tally memory) {
+        return _lanes[lane];
     }
 
-    function feeFor(uint256 amount) public view returns (uint256) {
-        unchecked {
-            return uint256(_feeGwei(_laneOf(amount))) * 1 gwei;
-        }
-    }
-
-    /// @dev Queues a user's single transfer. The caller takes the tokens.
-    function _sendOne(uint256 kind, address sender, address recipient, uint256 amount, uint256 detail, bytes32 ref)
-        internal
-    {
-        _checkOpen();
-        _checkAmount(amount);
-        _checkRecipient(recipient);
-        _checkFee(feeFor(amount));
-        _append(kind, sender, recipient, amount, detail, ref);
-    }
-
-    /// @dev A batch is `_beginBatch`, an `_addToBatch` for each transfer, and `_endBatch`. The caller takes the tokens.
-    function _beginBatch(uint256 transfers) internal view returns (Writer memory writer) {
-        _checkOpen();
-        if (transfers == 0) revert NoTransfers();
-        writer.records = Entries.newRecords(CHUNK_SIZE);
-    }
-
-    function _addToBatch(
-        Writer memory writer,
-        uint256 kind,
-        address recipient,
-        uint256 amount,
-        uint256 detail,
-        bytes32 ref
-    ) internal {
-        // An amount that fits the open run is within the bridge's limits too, so most transfers need no other check.
-        if (amount < writer.least || amount > writer.most || writer.room == 0) _beginRun(writer, amount);
-        _checkRecipient(recipient);
-        writer.records.append(kind, msg.sender, recipient, amount, detail, ref);
-        // The room is above zero, and no batch can hold enough amounts of 48 bits to overflow their sum.
-        unchecked {
-            (writer.room, writer.total) = (writer.room - 1, writer.total + amount);
-        }
-    }
-
-    function _endBatch(Writer memory writer, bytes32 sequence, bytes32[] memory refs) internal {
-        _flush(writer);
-        _checkFee(writer.fees);
-        references.recordBatch(msg.sender, sequence, refs);
-    }
-
-    /// @dev Queues one entry, and returns its number.
-    function _append(uint256 kind, address sender, address recipient, uint256 amount, uint256 detail, bytes32 ref)
-        internal
-        returns (uint64)
-    {
-        bytes memory records = Entries.newRecords(1);
-        records.append(kind, sender, recipient, amount, detail, ref);
-        return _log(_laneOf(amount), sender, records, amount);
-    }
-
-    function _terms() internal view returns (Terms memory) {
+    function terms() external view returns (Terms memory) {
         return Terms(_minimum, [_feeGwei(0), _feeGwei(1), _feeGwei(2)], _feeRecipient);
     }
 
-    /// @dev Nobody could spend from these addresses. The other ledger's are listed too, since pasting the wrong one is
-    /// easy. Of the retired ends, only this end's predecessor is known here.
-    function _isDeadEnd(address account) internal view returns (bool) {
-        if (DEAD_END_BITS & _bitOf(account) != 0) {
-            return account == address(0) || account == address(this) || account == token || account == remote
-                || account == remoteToken || account == predecessor;
-        }
-        return false;
+    function confirmations() external view returns (Confirmations memory) {
+        return _confirmations;
     }
 
-    /// @dev Logs the open run, and opens one in the lane of `amount`.
-    function _beginRun(Writer memory writer, uint256 amount) private {
-        _checkAmount(amount);
-        _flush(writer);
+    function feeFor(uint256 amount) external view returns (uint256) {
+        return _fee(_laneOf(amount));
+    }
+
+    function isDeadEnd(address account) public view returns (bool) {
+        uint256 bits = uint160(account);
+        return LAST_BYTES >> (bits & 255) & 1 == 1 && PRIOR_BYTES >> (bits >> 8 & 255) & 1 == 1 && _deadEnds[account];
+    }
+
+    /// @dev Returns a bit for each of up to 256 payments that goes to a dead end.
+    function _deadEndsIn(bytes memory payments) internal view returns (uint256 mask) {
+        unchecked {
+            for ((uint256 offset, uint256 size) = (0, payments.length); offset < size; offset += PAYMENT_SIZE) {
+                if (LAST_BYTES >> (payments.load(offset) >> 96 & 255) & 1 == 0) continue;
+                if (isDeadEnd(payments.load(offset).recipient())) mask |= uint256(1) << offset / PAYMENT_SIZE;
+            }
+        }
+    }
+
+    function _continueOutbox(IOutbox old) internal {
+        for (uint8 lane; lane < LANES; lane++) {
+            _lanes[lane] = old.outbox(lane);
+        }
+        _confirmations = old.confirmations();
+        _setTerms(old.terms());
+    }
+
+    /// @dev Uses up the reference of the caller's own single transfer, and returns its note.
+    function _useOwn(bytes32 ref) internal returns (bytes memory note) {
+        if (ref != 0) return _noteOf(ref, references.use(msg.sender, ref, 1, 0));
+    }
+
+    /// @dev Checks the authorization of a single transfer, uses up its reference, and returns its note.
+    function _authorize(Authorization calldata authorization, bytes32 ref, bytes32 digest)
+        internal
+        returns (bytes memory note)
+    {
+        return _noteOf(ref, references.authorize(msg.sender, authorization, ref, digest));
+    }
+
+    /// @dev Queues a single transfer. The caller takes the tokens, as it does after `_sendMany`.
+    function _sendOne(bytes26 header, address owner, address recipient, uint256 amount, bytes memory note) internal {
+        _checkRunning();
+        if (amount < _minimum || amount > MAX_AMOUNT) revert AmountOutOfRange(amount, _minimum, MAX_AMOUNT);
+        if (isDeadEnd(recipient)) revert BadRecipient(recipient);
         uint8 lane = _laneOf(amount);
+        _checkFee(_fee(lane));
+        _appendOne(Origin(lane, owner, header), Wire.payment(recipient, amount), note);
+    }
+
+    function _sendMany(bytes26 header, Batch calldata batch) internal returns (uint256 total) {
+        _beginBatch(batch);
+        uint256 fees;
+        // No batch has enough payments to overflow a sum.
         unchecked {
-            (writer.lane, writer.room) = (lane, CHUNK_SIZE - _lanes[lane].count % CHUNK_SIZE);
-            (writer.least, writer.most) = (Math.max(_minimum, _laneFloor(lane) + 1), _laneLimit(lane));
+            for (uint256 i; i < batch.groups.length; i++) {
+                Group calldata group = batch.groups[i];
+                uint8 lane = _laneOf(group.payments.word(0).amount());
+                total += _appendGroup(Origin(lane, msg.sender, header), group, _useGroup(group, batch.batches));
+                fees += group.payments.length / PAYMENT_SIZE * _fee(lane);
+            }
+        }
+        _checkFee(fees);
+    }
+
+    function _beginBatch(Batch calldata batch) internal {
+        _checkRunning();
+        if (batch.groups.length == 0) revert NoTransfers();
+        if (batch.link.id != 0) references.link(msg.sender, batch.link);
+    }
+
+    /// @dev Checks a group's form, and uses up its references.
+    function _useGroup(Group calldata group, bytes32 batches) internal returns (uint64 usedBefore) {
+        (uint256 size, bytes calldata texts) = (group.payments.length, group.texts);
+        uint256 count = size / PAYMENT_SIZE;
+        if (size == 0 || size % PAYMENT_SIZE != 0) revert MalformedBatch();
+        if (texts.length != 0) {
+            if (group.firstRef != 0 || texts.length != count << 5) revert MalformedBatch();
+            references.useTexts(msg.sender, texts, batches);
+        } else if (group.firstRef != 0) {
+            return references.use(msg.sender, group.firstRef, count, batches);
         }
     }
 
-    function _flush(Writer memory writer) private {
-        uint256 count = writer.records.length / Entries.RECORD_SIZE;
-        if (count == 0) return;
-        unchecked {
-            _log(writer.lane, msg.sender, writer.records, writer.total - writer.logged);
-            (writer.logged, writer.fees) = (writer.total, writer.fees + count * _feeGwei(writer.lane) * 1 gwei);
-        }
-        writer.records.clear();
+    /// @dev Queues one entry without checking it, and returns its number.
+    function _appendOne(Origin memory origin, uint256 payment, bytes memory note) internal returns (uint64) {
+        bytes32 hash = HotLoops.step(_lanes[origin.lane].hash, origin.header, payment);
+        return _record(origin, 1, payment.amount(), hash, payment.followedBy(note));
     }
 
-    /// @dev Appends entries of one chunk to a lane, and returns the number of the last.
-    function _log(uint8 lane, address sender, bytes memory records, uint256 value) private returns (uint64 count) {
-        Tally storage tally = _lanes[lane];
-        emit Queued(lane, tally.count / CHUNK_SIZE, sender, tally, records);
+    /// @dev Checks and queues `count` payments that fit the lane's open chunk, and returns their sum.
+    /// @param items The payments and their note.
+    function _append(Origin memory origin, uint256 count, bytes memory items) internal returns (uint256 value) {
+        uint8 lane = origin.lane;
+        Fold memory fold = Fold(_lanes[lane].hash, origin.header, _leastSent(lane), laneLimit(lane));
+        if (fold.least <= fold.most) {
+            value = HotLoops.foldPayments(fold, items, count, [LAST_BYTES, PRIOR_BYTES], _deadEnds);
+        }
+        // The loop says only that a payment is bad. This finds it, and so always reverts.
+        for (uint256 offset; value == 0; offset += PAYMENT_SIZE) {
+            uint256 payment = items.load(offset);
+            uint256 amount = payment.amount();
+            if (amount < fold.least || amount > fold.most) revert AmountOutOfRange(amount, fold.least, fold.most);
+            if (isDeadEnd(payment.recipient())) revert BadRecipient(payment.recipient());
+        }
+        _record(origin, count, value, fold.hash, items);
+    }
+
+    function _leastSent(uint8 lane) internal view returns (uint256) {
+        return Math.max(_minimum, _laneLeast(lane));
+    }
+
+    function _roomInChunk(uint8 lane) internal view returns (uint256) {
+        unchecked {
+            return CHUNK_SIZE - _lanes[lane].count % CHUNK_SIZE;
+        }
+    }
+
+    function _fee(uint8 lane) internal view returns (uint256) {
+        unchecked {
+            return uint256(_feeGwei(lane)) * 1 gwei;
+        }
+    }
+
+    /// @dev Queues a group a chunk at a time, and returns its sum.
+    function _appendGroup(Origin memory origin, Group calldata group, uint64 usedBefore)
+        private
+        returns (uint256 value)
+    {
+        (bytes calldata payments, bytes calldata texts) = (group.payments, group.texts);
+        unchecked {
+            for (uint256 done; done * PAYMENT_SIZE < payments.length;) {
+                uint256 end = Math.min(payments.length / PAYMENT_SIZE, done + _roomInChunk(origin.lane));
+                bytes memory note;
+                if (texts.length != 0) note = texts[done << 5:end << 5];
+                else if (group.firstRef != 0) note = _noteOf(bytes32(uint256(group.firstRef) + done), usedBefore);
+                value += _append(
+                    origin, end - done, bytes.concat(payments[done * PAYMENT_SIZE:end * PAYMENT_SIZE], note)
+                );
+                done = end;
+            }
+        }
+    }
+
+    /// @dev Logs entries and moves their lane. Returns the number of the last.
+    function _record(Origin memory origin, uint256 count, uint256 value, bytes32 hash, bytes memory items)
+        private
+        returns (uint64 last)
+    {
+        Tally storage tally = _lanes[origin.lane];
+        bytes28 head = bytes28(bytes32(Wire.segment(origin.header, count)));
+        emit Queued(origin.lane, tally.count / CHUNK_SIZE, origin.sender, tally, head, items);
 
         uint64 blockNumber = _blockNumber();
         // 2**64 entries will never be paid for, and even their amounts would fit 128 bits.
         // forge-lint: disable-start(unsafe-typecast)
         unchecked {
-            count = tally.count + uint64(records.length / Entries.RECORD_SIZE);
-            (tally.count, tally.value, tally.blockNumber) = (count, tally.value + uint128(value), blockNumber);
+            last = tally.count + uint64(count);
+            (tally.count, tally.value, tally.blockNumber) = (last, tally.value + uint128(value), blockNumber);
         }
         // forge-lint: disable-end(unsafe-typecast)
-        tally.hash = Entries.foldRecords(tally.hash, records);
+        tally.hash = hash;
     }
 
-    function _bitOf(address account) private pure returns (uint256) {
-        // forge-lint: disable-next-line(incorrect-shift)
-        return 1 << (uint160(account) & 0xff);
+    function _noteOf(bytes32 ref, uint64 usedBefore) private pure returns (bytes memory) {
+        // forge-lint: disable-next-line(unsafe-typecast)
+        return abi.encodePacked(ref, uint40(usedBefore));
     }
 
-    function _checkOpen() private view {
-        if (paused) revert BridgePaused();
-        if (phase != Phase.Open) revert WrongPhase(phase);
-    }
-
-    function _checkAmount(uint256 amount) private view {
-        if (amount < _minimum || amount > MAX_AMOUNT) revert AmountOutOfRange(amount, _minimum, MAX_AMOUNT);
-    }
-
-    function _checkRecipient(address recipient) private view {
-        if (_isDeadEnd(recipient)) revert BadRecipient(recipient);
+    function _addDeadEnds(uint256[2] memory filters, address[3] memory accounts) private {
+        for (uint256 i; i < accounts.length; i++) {
+            uint256 bits = uint160(accounts[i]);
+            filters[0] |= uint256(1) << (bits & 255);
+            filters[1] |= uint256(1) << (bits >> 8 & 255);
+            _deadEnds[accounts[i]] = true;
+        }
     }
 
     function _checkFee(uint256 due) private view {
@@ -230,7 +296,7 @@ abstract contract Outbox is Controls, IOutbox {
     function _setTerms(Terms memory wanted) private {
         if (wanted.minimum == 0 || wanted.minimum > MAX_AMOUNT) revert AmountOutOfRange(wanted.minimum, 1, MAX_AMOUNT);
         if (wanted.feeRecipient == address(0)) revert BadFeeRecipient();
-        _minimum = wanted.minimum;
+        _minimum = uint40(wanted.minimum);
         _feesGwei = wanted.feesGwei[0] | uint192(wanted.feesGwei[1]) << 64 | uint192(wanted.feesGwei[2]) << 128;
         _feeRecipient = wanted.feeRecipient;
         emit TermsSet(wanted);

@@ -2,39 +2,78 @@
 pragma solidity ^0.8.30;
 
 import {IControls} from "../src/interfaces/IControls.sol";
+import {IEndpoint} from "../src/interfaces/IEndpoint.sol";
 import {IGovernance} from "../src/interfaces/IGovernance.sol";
+import {IGoverned} from "../src/interfaces/IGoverned.sol";
 import {IInbox} from "../src/interfaces/IInbox.sol";
 import {IOutbox} from "../src/interfaces/IOutbox.sol";
-import {Config} from "../src/interfaces/Types.sol";
-import {Endpoint} from "./support/Interfaces.sol";
+import {IPermanent} from "../src/interfaces/IPermanent.sol";
+import {IReader} from "../src/interfaces/IReader.sol";
+import {Config, FinalityTag, InboxConfig, Roles} from "../src/interfaces/Types.sol";
 import {AtMinter, AtVault, OneEnd} from "./support/OneEnd.sol";
 import {err, vm} from "./support/Vm.sol";
 
 abstract contract DeployTest is OneEnd {
     function testPublishesWhatSignersMustAgreeOn() public view {
-        Endpoint other = otherThan(end);
-        vm.assertEq(end.remoteChainId(), chainOf(other));
-        vm.assertEq(end.remote(), address(other));
-        vm.assertEq(end.remoteToken(), other.token());
-        vm.assertEq(end.token(), address(token));
-        vm.assertEq(token.decimals(), 6);
-        vm.assertEq(abi.encode(end.status().confirmations), abi.encode(good().confirmations, good().confirmations, 0));
-        vm.assertEq(abi.encode(end.status().laneLimits), abi.encode(good().laneLimits));
-        vm.assertEq(abi.encode(end.status().terms), abi.encode(good().terms));
+        (IEndpoint other, IReader.Status memory status) = (otherThan(end), statusOf(end));
+        Config memory c = config(chainOf(other), bob, bob, bob);
+        vm.assertEq(abi.encode(end.remoteChainId(), end.remote()), abi.encode(chainOf(other), other));
+        vm.assertEq(
+            abi.encode(end.localToken(), end.remoteToken(), token.decimals()), abi.encode(token, other.localToken(), 6)
+        );
+        vm.assertEq(abi.encode(status.contracts), abi.encode(end, governance, references, end.custodian(), end.slot()));
+        vm.assertEq(abi.encode(status.confirmations), abi.encode(c.confirmations, c.confirmations, 0));
+        vm.assertEq(abi.encode(status.laneLimits, status.terms), abi.encode(c.laneLimits, c.terms));
+        vm.assertEq(abi.encode(status.checkpointSize, status.phase), abi.encode(CHECKPOINT_SIZE, IControls.Phase.Open));
+        vm.assertEq(abi.encode(status.cursors), abi.encode(statusOf(other).outbox));
         vm.assertEq(string.concat(backed.name(), backed.symbol()), string("Test DollartUSD"));
-        vm.assertEq(end.status().checkpointSize, good().checkpointSize);
-        for (uint256 lane; lane < 3; lane++) {
-            vm.assertEq(end.cursors()[lane].hash, other.outbox()[lane].hash);
-        }
-    }
-
-    function testFitsAnyEvmLedger() public view {
-        vm.assertLe(address(end).code.length, 24_576, "EIP-170");
     }
 
     function testRejectsARouteToNowhere() public {
-        rejectsConfig(config(chainOf(end), bob, bob), err(IOutbox.BadRoute.selector));
-        rejectsConfig(config(chainOf(otherThan(end)), address(0), bob), err(IOutbox.BadRoute.selector));
+        Config[2] memory c = [good(), good()];
+        (c[0].remoteChainId, c[1].remote) = (chainOf(end), address(0));
+        rejectsConfig(c[0], err(IOutbox.BadRoute.selector));
+        rejectsConfig(c[1], err(IOutbox.BadRoute.selector));
+    }
+
+    function testRejectsPermanentContractsThatDoNotBelongTogether() public {
+        address custodian = address(end.custodian());
+        address[4] memory targets = [address(inbox), address(references), custodian, custodian];
+        Config memory c = good();
+        for (uint256 i; i < targets.length; i++) {
+            bytes4 getter = i < 3 ? IPermanent.endpoint.selector : IGoverned.governance.selector;
+            vm.mockCall(targets[i], abi.encodePacked(getter), abi.encode(bob));
+            rejectsConfig(c, err(IOutbox.BadRoute.selector));
+            vm.clearMockedCalls();
+        }
+        c.predecessor = address(0);
+        rejectsConfig(c, err(IOutbox.BadRoute.selector));
+
+        c = good();
+        vm.expectRevert(err(IOutbox.BadRoute.selector));
+        this.deploy(isVault(end) ? "Minter" : "Vault", abi.encode(c));
+    }
+
+    function testRejectsAnInboxMadeForTheOtherEnd() public {
+        Config memory c = good();
+        vm.mockCall(address(inbox), abi.encodeWithSignature("takesDeposits()"), abi.encode(isVault(end)));
+        rejectsConfig(c, err(IOutbox.BadRoute.selector));
+    }
+
+    /// @dev With two records of one window, a signed burn could be paid once by each.
+    function testRejectsReferencesOrASlotThatServeOtherContracts() public {
+        Config memory c = good();
+        c.slot = address(minter.slot());
+        vm.mockCall(c.slot, abi.encodeWithSignature("inbox()"), abi.encode(bob));
+        rejectsConfig(c, err(IOutbox.BadRoute.selector));
+
+        c = good();
+        vm.mockCall(address(references), abi.encodeWithSignature("mint()"), abi.encode(isVault(end) ? bob : address(0)));
+        rejectsConfig(c, err(IOutbox.BadRoute.selector));
+        if (isVault(end)) return;
+        vm.clearMockedCalls();
+        vm.mockCall(address(mint), abi.encodeWithSignature("references()"), abi.encode(bob));
+        rejectsConfig(c, err(IOutbox.BadRoute.selector));
     }
 
     function testRejectsConfirmationsThatAreZeroFallOrAreAbsurd() public {
@@ -46,53 +85,118 @@ abstract contract DeployTest is OneEnd {
         }
     }
 
-    function testRejectsSettingsLeftAtZero() public {
-        Config[8] memory c = [good(), good(), good(), good(), good(), good(), good(), good()];
-        (c[0].checkpointSize, c[1].roles.timelock, c[2].roles.admin, c[3].roles.threshold) = (0, 0, address(0), 0);
-        (c[4].caps.burst, c[5].caps.refillSeconds, c[6].roles.guardian, c[7].terms.feeRecipient) =
-        (0, 0, address(0), address(0));
-        rejectsConfig(c[5], err(IInbox.ZeroRefillTime.selector));
-        rejectsConfig(c[6], err(IGovernance.ZeroAddress.selector));
-        rejectsConfig(c[7], err(IOutbox.BadFeeRecipient.selector));
-        rejectsConfig(c[0], err(IInbox.ZeroCheckpointSize.selector));
-        rejectsConfig(c[1], err(IGovernance.ZeroTimelock.selector));
-        rejectsConfig(c[2], err(IGovernance.ZeroAddress.selector));
-        rejectsConfig(c[3], err(IGovernance.BadThreshold.selector, 0, 5));
-        rejectsConfig(c[4], err(IInbox.CapTooLow.selector, 0));
+    function testRejectsAFirstLaneLimitOfZero() public {
+        rejectsLaneLimits([0, UNIT, 2 * UNIT]);
     }
 
-    function testRejectsLaneLimitsThatAreZeroOrDoNotRise() public {
-        uint48[3][3] memory limits = [[0, UNIT, 2 * UNIT], [UNIT, UNIT, 2 * UNIT], [UNIT, 2 * UNIT, 2 * UNIT]];
-        for (uint256 i; i < limits.length; i++) {
-            Config memory c = good();
-            c.laneLimits = limits[i];
-            rejectsConfig(c, err(IControls.BadLaneLimits.selector));
+    function testRejectsLaneLimitsThatDoNotRise() public {
+        rejectsLaneLimits([UNIT, UNIT, 2 * UNIT]);
+        rejectsLaneLimits([UNIT, 2 * UNIT, 2 * UNIT]);
+    }
+
+    function testRejectsALaneLimitThatDoesNotFitAnEntry() public {
+        rejectsLaneLimits([UNIT, 2 * UNIT, 1 << 40]);
+    }
+
+    function testASuccessorKeepsTheRulesOfTheEntriesThatAreUnderWay() public {
+        Config[2] memory c = [good(), good()];
+        (c[0].finalityTag, c[1].remoteChainId) = (FinalityTag.Safe, 7);
+        rejectsConfig(c[0], err(IOutbox.BadRoute.selector));
+        rejectsConfig(c[1], err(IOutbox.BadRoute.selector));
+        for (uint256 lane; lane < 3; lane++) {
+            c[0] = good();
+            c[0].laneLimits[lane]--;
+            rejectsConfig(c[0], err(IControls.BadLaneLimits.selector));
         }
     }
 
-    function testTheLanesAmountsAndFeesAreSetAtDeployment() public {
+    /// @dev A fresh contract can name the predecessor as its end too, but would never be handed over.
+    function testASuccessorHasItsPredecessorsPermanentContracts() public {
+        bytes4[2] memory getters = [IOutbox.references.selector, IControls.custodian.selector];
         Config memory c = good();
-        (c.laneLimits, c.terms) = ([2 * UNIT, 3 * UNIT, 4 * UNIT], terms(UNIT, 1));
-        end = Endpoint(isVault(end) ? deployVault(c, address(dollar)) : deployMinter(c));
-        vm.assertEq(
-            abi.encode(end.feeFor(2 * UNIT), end.feeFor(3 * UNIT), end.feeFor(4 * UNIT)),
-            abi.encode(1 gwei, 10 gwei, 100 gwei)
-        );
-        vm.expectRevert(abi.encodeWithSelector(IOutbox.AmountOutOfRange.selector, 5 * UNIT, UNIT, 4 * UNIT));
-        callAs(alice, end, sendCall(mallory, 5 * UNIT));
+        for (uint256 i; i < getters.length; i++) {
+            vm.mockCall(address(end), abi.encodePacked(getters[i]), abi.encode(bob));
+            rejectsConfig(c, err(IOutbox.BadRoute.selector));
+            vm.clearMockedCalls();
+        }
     }
 
-    function good() private view returns (Config memory) {
-        return config(chainOf(otherThan(end)), bob, bob);
+    function testRejectsALargestTransferThatTheCapsWouldNeverPass() public {
+        lowerCaps(DAILY_CAP, 300_000e6);
+        Config memory c = good();
+        c.laneLimits[2] = 300_000e6;
+        rejectsConfig(c, err(IInbox.CapTooLow.selector, 300_000e6));
+    }
+
+    function testRejectsSettingsLeftAtZero() public {
+        Config memory c = good();
+        InboxConfig[2] memory i = [inboxConfig(bob, bob, c), inboxConfig(bob, bob, c)];
+        Roles[4] memory r = [roles(), roles(), roles(), roles()];
+        (i[0].checkpointSize, i[1].caps.refillSeconds, c.terms.feeRecipient) = (0, 0, address(0));
+        (r[0].timelock, r[1].admin, r[2].guardian, r[3].threshold) = (0, address(0), address(0), 0);
+        rejectsConfig(c, err(IOutbox.BadFeeRecipient.selector));
+        rejectsArgs("Inbox", abi.encode(i[0]), err(IInbox.ZeroCheckpointSize.selector));
+        rejectsArgs("Inbox", abi.encode(i[1]), err(IInbox.ZeroRefillTime.selector));
+        rejectsArgs("Governance", abi.encode(r[0]), err(IGovernance.ZeroTimelock.selector));
+        rejectsArgs("Governance", abi.encode(r[1]), err(IGovernance.ZeroAddress.selector));
+        rejectsArgs("Governance", abi.encode(r[2]), err(IGovernance.ZeroAddress.selector));
+        rejectsArgs("Governance", abi.encode(r[3]), err(IGovernance.BadThreshold.selector, 0, 5));
+    }
+
+    /// @dev The settings of a successor to `end`.
+    function good() private view returns (Config memory c) {
+        c = config(chainOf(otherThan(end)), bob, bob, bob);
+        (c.inbox, c.references) = (address(inbox), address(references));
+        (c.custodian, c.predecessor) = (address(end.custodian()), address(end));
+    }
+
+    /// @dev The predecessor claims the same limits, because a successor that differs is refused with the same error.
+    function rejectsLaneLimits(uint48[3] memory limits) private {
+        Config memory c = good();
+        c.laneLimits = limits;
+        for (uint8 lane; lane < 3; lane++) {
+            vm.mockCall(address(end), abi.encodeWithSignature("laneLimit(uint8)", lane), abi.encode(limits[lane]));
+        }
+        rejectsConfig(c, err(IControls.BadLaneLimits.selector));
     }
 
     function rejectsConfig(Config memory c, bytes memory reason) private {
+        rejectsArgs(isVault(end) ? "Vault" : "Minter", abi.encode(c), reason);
+    }
+
+    function rejectsArgs(string memory name, bytes memory args, bytes memory reason) private {
         vm.expectRevert(reason);
-        if (isVault(end)) this.deployVault(c, address(dollar));
-        else this.deployMinter(c);
+        this.deploy(name, args);
     }
 }
 
 contract DeployAtVaultTest is DeployTest, AtVault {}
 
 contract DeployAtMinterTest is DeployTest, AtMinter {}
+
+contract SizeTest {
+    function testEveryContractHas2000BytesToSpare() public view {
+        string[16] memory names = [
+            "BackedToken",
+            "Escrow",
+            "Executor",
+            "FiatMint",
+            "Governance",
+            "Inbox",
+            "LegacyEscrow",
+            "LegacyInbox",
+            "LegacyMint",
+            "LegacyReferences",
+            "Minter",
+            "Reader",
+            "References",
+            "Slot",
+            "Sponsor",
+            "Vault"
+        ];
+        for (uint256 i; i < names.length; i++) {
+            string memory artifact = string.concat("contracts/out/", names[i], ".sol/", names[i], ".json");
+            vm.assertLe(vm.getDeployedCode(artifact).length, 24_576 - 2_000, names[i]);
+        }
+    }
+}

@@ -5,14 +5,15 @@ import {IERC20Errors} from "@openzeppelin/contracts/interfaces/draft-IERC6093.so
 import {IOutbox} from "../src/interfaces/IOutbox.sol";
 import {IReferences} from "../src/interfaces/IReferences.sol";
 import {IVault} from "../src/interfaces/IVault.sol";
-import {Authorization, Config, DEPOSIT, Entry, FinalityTag, Tally} from "../src/interfaces/Types.sol";
+import {Authorization, Config, DEPOSIT, FinalityTag, Tally} from "../src/interfaces/Types.sol";
 import {AtVault} from "./support/OneEnd.sol";
 import {bound, err, vm} from "./support/Vm.sol";
 import {Wallet} from "./support/Wallet.sol";
-import {Wire} from "./support/Wire.sol";
+import {Entry, Wire} from "./support/Wire.sol";
 
 contract DepositTest is AtVault {
-    function testLocksAndAnnouncesTheEntry(uint256 lifetime, bytes32 ref) public {
+    function testLocksAndAnnouncesTheEntry(uint256 lifetime) public {
+        bytes32 ref = "invoice 7";
         lifetime = bound(lifetime, 15 minutes, type(uint32).max);
         uint40 deadline = uint40(block.timestamp + lifetime);
 
@@ -21,17 +22,20 @@ contract DepositTest is AtVault {
             0,
             0,
             alice,
-            Tally(0, 0, 0, start(vault, 0).hash),
-            bytes.concat(Wire.pack(Entry(DEPOSIT, alice, bob, UNIT, deadline)), ref)
+            Tally(0, 0, 0, start(vault)[0].hash),
+            bytes28(abi.encodePacked(DEPOSIT, alice, deadline, uint16(1))),
+            abi.encodePacked(bob, uint40(UNIT), ref, uint40(0))
         );
         vm.prank(alice);
         vault.deposit(IVault.Deposit(bob, UNIT, uint32(lifetime), ref));
-        vm.assertEq(vault.backing(), PLENTY + UNIT);
+        vm.assertEq(escrow.booked(), PLENTY + UNIT);
     }
 
     function testTheDefaultLifetimeIsAnHour() public {
         deposit(alice, bob, UNIT);
-        vm.assertEq(queued[vault][0], Wire.pack(Entry(DEPOSIT, alice, bob, UNIT, uint40(block.timestamp + 1 hours))));
+        vm.assertEq(
+            queued[ASHGROVE][0], Wire.pack(Entry(DEPOSIT, alice, uint40(block.timestamp + 1 hours), bob, uint40(UNIT)))
+        );
     }
 
     function testRejectsAShortLifetime() public {
@@ -43,24 +47,26 @@ contract DepositTest is AtVault {
     function testNeedsAnAllowance() public {
         dollar.mint(bob, UNIT);
         vm.expectPartialRevert(IERC20Errors.ERC20InsufficientAllowance.selector);
-        callAs(bob, vault, sendCall(alice, UNIT));
+        callAs(bob, address(vault), sendCall(alice, UNIT, 0));
     }
 }
 
 contract TaggedDepositTest is AtVault {
     function testEveryLifetimeLeavesRoomForTheTag() public {
-        vm.assertEq(uint8(vault.status().finalityTag), uint8(FinalityTag.Finalized));
+        vm.assertEq(uint8(statusOf(vault).finalityTag), uint8(FinalityTag.Finalized));
         deposit(alice, bob, UNIT);
-        vm.assertEq(queued[vault][0], Wire.pack(Entry(DEPOSIT, alice, bob, UNIT, uint40(block.timestamp + 3 hours))));
+        vm.assertEq(
+            queued[ASHGROVE][0], Wire.pack(Entry(DEPOSIT, alice, uint40(block.timestamp + 3 hours), bob, uint40(UNIT)))
+        );
     }
 
-    function config(uint256 remoteChainId, address remote, address remoteToken)
+    function config(uint256 remoteChainId, address remote, address remoteToken, address remoteCustodian)
         internal
         view
         override
         returns (Config memory c)
     {
-        c = super.config(remoteChainId, remote, remoteToken);
+        c = super.config(remoteChainId, remote, remoteToken, remoteCustodian);
         c.finalityTag = FinalityTag.Finalized;
     }
 }
@@ -108,7 +114,7 @@ contract DepositForTest is AtVault {
         }
     }
 
-    /// @dev Finding B9. A smart account's signature is not 65 bytes long.
+    /// @dev A smart account's signature is not 65 bytes long.
     function testASmartAccountNeedsNeitherGasNorAnAllowance() public {
         address wallet = address(new Wallet());
         dollar.mint(wallet, order.amount);
@@ -120,15 +126,15 @@ contract DepositForTest is AtVault {
 
         tokenSignature = abi.encode(tokenDigest(digest));
         relayOrder(order);
-        vm.assertEq(vault.backing(), PLENTY + order.amount);
+        vm.assertEq(escrow.booked(), PLENTY + order.amount);
     }
 
-    /// @dev If it could be, the dollars would reach the vault with no entry to show for them.
+    /// @dev If it could be, the dollars would reach the Escrow with no entry to show for them.
     function testCannotBeTakenStraightToTheToken() public {
         bytes32 nonce = vault.depositDigest(order, authorization);
-        vm.expectRevert(err(IERC20Errors.ERC20InvalidReceiver.selector, address(vault)));
+        vm.expectRevert(err(IERC20Errors.ERC20InvalidReceiver.selector, address(escrow)));
         dollar.receiveWithAuthorization(
-            alice, address(vault), order.amount, 0, authorization.validBefore, nonce, tokenSignature
+            alice, address(escrow), order.amount, 0, authorization.validBefore, nonce, tokenSignature
         );
     }
 
@@ -143,7 +149,7 @@ contract DepositForTest is AtVault {
             "ReceiveWithAuthorization(address from,address to,uint256 value,uint256 validAfter,uint256 validBefore,bytes32 nonce)"
         );
         bytes32 message = keccak256(
-            abi.encode(typeHash, authorization.owner, vault, order.amount, 0, authorization.validBefore, nonce)
+            abi.encode(typeHash, authorization.owner, escrow, order.amount, 0, authorization.validBefore, nonce)
         );
         return Wire.digest("Stand-in Dollar", ASHGROVE, address(dollar), message);
     }

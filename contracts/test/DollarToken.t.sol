@@ -4,7 +4,7 @@ pragma solidity ^0.8.30;
 import {Ownable} from "@openzeppelin/contracts/access/Ownable.sol";
 import {Pausable} from "@openzeppelin/contracts/utils/Pausable.sol";
 import {Fixture} from "./support/Fixture.sol";
-import {Dollar, Token} from "./support/Interfaces.sol";
+import {Dollar} from "./support/Interfaces.sol";
 import {err, vm} from "./support/Vm.sol";
 
 /// @notice What the stand-in dollar adds to OpenZeppelin's token.
@@ -47,7 +47,7 @@ contract DollarTokenTest is Fixture {
 
     function testOnlyTheIssuerGovernsIt() public {
         bytes[5] memory calls = [
-            abi.encodeCall(Token.mint, (bob, 1)),
+            abi.encodeCall(Dollar.mint, (bob, 1)),
             abi.encodeCall(Dollar.blacklist, bob),
             abi.encodeCall(Dollar.unBlacklist, bob),
             abi.encodeCall(Dollar.pause, ()),

@@ -7,7 +7,7 @@ import {AtVault} from "./support/OneEnd.sol";
 import {err, vm} from "./support/Vm.sol";
 import {Wire} from "./support/Wire.sol";
 
-/// @notice The timelock, the guardian, and the replacement of a stolen admin or a rogue guardian (finding B2).
+/// @notice The timelock, the guardian, and the replacement of a stolen admin or a rogue guardian.
 contract GovernanceTest is AtVault {
     IGovernance.Role private constant ADMIN = IGovernance.Role.Admin;
     IGovernance.Role private constant GUARDIAN = IGovernance.Role.Guardian;
@@ -69,7 +69,7 @@ contract GovernanceTest is AtVault {
 
     function testTheAdminChangesInTwoStepsAndLeavesNothingBehind() public {
         govern(governance, nominateBob);
-        giveNotice(end, abi.encodeCall(IInbox.setCheckpointSize, 1));
+        giveNotice(inbox, abi.encodeCall(IInbox.setCheckpointSize, 1));
         run(admin, propose(GUARDIAN, mallory, QUORUM));
         vm.assertEq(governance.admin(), admin);
         fails(mallory, acceptAdmin, err(IGovernance.NotNominated.selector, mallory));

@@ -1,32 +1,33 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
+import {IDelivery} from "../src/interfaces/IDelivery.sol";
+import {IEndpoint} from "../src/interfaces/IEndpoint.sol";
 import {IInbox} from "../src/interfaces/IInbox.sol";
 import {IMinter} from "../src/interfaces/IMinter.sol";
 import {IOutbox} from "../src/interfaces/IOutbox.sol";
 import {IVault} from "../src/interfaces/IVault.sol";
-import {Config} from "../src/interfaces/Types.sol";
+import {Config, InboxConfig} from "../src/interfaces/Types.sol";
 import {Fixture} from "./support/Fixture.sol";
-import {Endpoint} from "./support/Interfaces.sol";
 import {err, vm} from "./support/Vm.sol";
-import {Batch, Wire} from "./support/Wire.sol";
+import {Delivery, Wire} from "./support/Wire.sol";
 
 /// @notice Demand over the cap, with honest signers and an honest coordinator.
 contract OverloadTest is Fixture {
     /// @dev Lanes 1 and 2 may use 9,000,000 of it.
     uint64 private constant CAP = 10_000_000e6;
 
-    function config(uint256 remoteChainId, address remote, address remoteToken)
+    function inboxConfig(address end, address governance, Config memory c)
         internal
         view
         override
-        returns (Config memory c)
+        returns (InboxConfig memory settings)
     {
-        c = super.config(remoteChainId, remote, remoteToken);
-        (c.caps, c.terms) = (caps(CAP, CAP / 2), terms(UNIT, 0));
+        settings = super.inboxConfig(end, governance, c);
+        settings.caps = caps(CAP, CAP / 2);
     }
 
-    /// @dev Finding B1. Expired deposits once spent the whole cap from the second day on, and nothing was minted.
+    /// @dev Expired deposits once spent the whole cap from the second day on, and nothing was minted.
     function testFiveDaysOverTheCapMintWhatTheCapAllowsInEveryWindow() public {
         // A deposit every 2,250 s is 10,000,000 in 25 hours, which is 111% of what its lane may use.
         uint256[201] memory supply;
@@ -45,7 +46,7 @@ contract OverloadTest is Fixture {
 
     /// @dev Smaller transfers use 70% of the cap. A deposit that never fitted once stopped its lane for good.
     function testADepositThatNeverFitsIsRefunded() public {
-        callAs(admin, minter, abi.encodeCall(IInbox.lowerCaps, caps(1_000_000e6, 500_000e6)));
+        callAs(admin, address(minter.inbox()), abi.encodeCall(IInbox.lowerCaps, caps(1_000_000e6, 500_000e6)));
         for (uint256 hour; hour < 25 + 3; hour++) {
             if (hour == 25) {
                 deposit(alice, bob, MAX_AMOUNT);
@@ -59,11 +60,11 @@ contract OverloadTest is Fixture {
             this.relayWhatFits(minter);
             this.relayWhatFits(vault);
         }
-        vm.assertEq(minter.cursors()[2].count, 2);
+        vm.assertEq(minter.inbox().cursor(2).count, 2);
         vm.assertEq(dollar.balanceOf(alice), MAX_AMOUNT);
     }
 
-    /// @dev Finding B3. One wallet's round trips can still use up the caps, but each pays its lane's fee twice.
+    /// @dev One wallet's round trips can still use up the caps, but each pays its lane's fee twice.
     function testUsingUpTheCapsCostsAFeeForEveryTransfer() public {
         govern(vault, abi.encodeCall(IOutbox.setTerms, terms(UNIT, 1e6)));
         govern(minter, abi.encodeCall(IOutbox.setTerms, terms(UNIT, 1e6)));
@@ -86,18 +87,16 @@ contract OverloadTest is Fixture {
     }
 
     /// @dev It is external so that its memory is freed.
-    function relayWhatFits(Endpoint to) external {
-        bytes memory all = queued[otherThan(to)][2];
-        bytes memory waiting = Wire.slice(all, to.cursors()[2].count, Wire.count(all));
+    function relayWhatFits(IEndpoint to) external {
+        bytes memory all = queued[chainOf(otherThan(to))][2];
+        bytes memory waiting = Wire.slice(all, to.inbox().cursor(2).count, Wire.count(all));
         if (waiting.length == 0) return;
-        Batch memory batch = batchOf(to, [bytes(""), "", waiting], QUORUM);
+        Delivery memory delivery = deliveryOf(to, [bytes(""), "", waiting], QUORUM);
         on(to);
-        vm.roll(vm.getBlockNumber() + 1);
+        mine(12);
         vm.recordLogs();
-        try to.deliver(batch.attestations, batch.runs) {
-            noteQueued();
-        } catch (bytes memory reason) {
-            vm.assertEq(reason, err(IInbox.NothingDelivered.selector));
-        }
+        (bool ok, bytes memory reason) = address(to).call(callOf(to, delivery));
+        if (ok) noteQueued();
+        else vm.assertEq(reason, err(IDelivery.NothingDelivered.selector));
     }
 }

@@ -1,225 +1,289 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {IControls} from "../src/interfaces/IControls.sol";
-import {IMinter} from "../src/interfaces/IMinter.sol";
+import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
+import {IOutbox} from "../src/interfaces/IOutbox.sol";
 import {IReferences} from "../src/interfaces/IReferences.sol";
-import {IVault} from "../src/interfaces/IVault.sol";
-import {Authorization} from "../src/interfaces/Types.sol";
+import {Authorization, Batch, Group, Link, Tally} from "../src/interfaces/Types.sol";
 import {AtMinter, AtVault, OneEnd} from "./support/OneEnd.sol";
-import {err, vm} from "./support/Vm.sol";
+import {bound, err, Vm, vm} from "./support/Vm.sol";
 import {Wallet} from "./support/Wallet.sol";
 import {Wire} from "./support/Wire.sol";
 
-/// @notice Authorizations and batches, and how a reference is paid once in any mix of them. Mallory relays for Alice.
+/// @notice Paying once, by every path that both ledgers have.
 abstract contract ReferencesTest is OneEnd {
-    function testARelayedTransferIsInItsOwnersName() public {
-        bytes memory call = signedCall(bob, "invoice 7");
-        vm.recordLogs();
-        callAs(mallory, end, call);
-        noteQueued();
+    uint144 private constant SERIES = 7;
 
-        vm.assertEq(bytes32(queued[end][0]) << 8 >> 96, bytes32(uint256(uint160(alice))));
-        vm.assertEq(token.balanceOf(alice), PLENTY - UNIT);
-        bytes32[] memory refs = new bytes32[](2);
-        refs[1] = "invoice 7";
-        vm.assertEq(abi.encodePacked(references.usedAt(alice, refs)), abi.encode(0, block.number));
+    /// @dev The logs of one block that tell of Alice's references: the range that each used, and its `usedBefore`.
+    mapping(uint256 blockNumber => uint256[3][]) private _logged;
+
+    function testNoPathPaysAReferenceThatAnyPathHasUsed() public {
+        bytes32[3] memory refs = [bytes32("invoice 7"), Wire.numbered(SERIES, 3), Wire.numbered(0, 3)];
+        for (uint256 i; i < 3 * 4 * 3; i++) {
+            (bytes32 ref, uint256 first, uint256 before) = (refs[i / 12], i / 3 % 4, vm.snapshotState());
+            assertState(ref, IReferences.State.Unused);
+            if (first == 3) cancel(ref);
+            else callAs(first == 2 ? mallory : alice, address(end), pathCall(first, ref));
+            assertState(ref, first == 3 ? IReferences.State.Cancelled : IReferences.State.Paid);
+
+            vm.expectRevert(used(ref));
+            callAs(i % 3 == 2 ? bob : alice, address(end), pathCall(i % 3, ref));
+            vm.assertEq(token.balanceOf(alice), first == 3 ? PLENTY : PLENTY - UNIT);
+            vm.revertToState(before);
+        }
     }
 
-    function testTheRelayerCanChangeNothing() public {
-        Authorization memory a = authorization(alice);
-        a.signature = Wire.sign(ALICE_KEY, authorizationDigest(bob, 0, a));
-        rejectsCall(authorizedCall(mallory, 0, a), err(IReferences.BadAuthorization.selector, alice));
-        rejectsCall(authorizedCall(bob, "other", a), err(IReferences.BadAuthorization.selector, alice));
-        a.owner = bob;
-        rejectsCall(authorizedCall(bob, 0, a), err(IReferences.BadAuthorization.selector, bob));
-        (a.owner, a.validBefore) = (alice, a.validBefore + 1);
-        rejectsCall(authorizedCall(bob, 0, a), err(IReferences.BadAuthorization.selector, alice));
+    function testAReferenceBelongsToTheOwnerAndNotToItsSponsor() public {
+        callAs(mallory, address(end), signedCall("invoice 7"));
+        assertState("invoice 7", IReferences.State.Paid);
+        vm.assertTrue(lookUp(end, mallory, "invoice 7").state == IReferences.State.Unused);
+        callAs(mallory, address(references), abi.encodeCall(IReferences.cancel, (listOf("invoice 8"), 0)));
+        send(UNIT, "invoice 8");
+    }
 
-        sendBatch(1);
-        (a.validBefore, a.batches) = (a.validBefore - 1, references.historyOf(alice).batches);
-        rejectsCall(authorizedCall(bob, 0, a), err(IReferences.BadAuthorization.selector, alice));
+    function testZeroIsNoReferenceUnlessItIsSigned() public {
+        send(UNIT, 0);
+        send(UNIT, 0);
+        sendMany(end, alice, batchOf(0, units(300)));
+        sendMany(end, alice, batchOf(0, units(2)));
+        callAs(mallory, address(end), signedCall(0));
+        vm.expectRevert(used(0));
+        callAs(mallory, address(end), signedCall(0));
+    }
+
+    function testCancellingChangesNothingThatIsUsedAndWorksWhilePaused() public {
+        send(UNIT, "paid");
+        pause(end);
+        vm.expectEmit(address(references));
+        emit IReferences.Cancelled(alice, "unpaid", 0);
+        cancel("unpaid");
+        cancel("unpaid");
+        cancel("paid");
+        assertState("paid", IReferences.State.Paid);
+        assertState("unpaid", IReferences.State.Cancelled);
+    }
+
+    /// @dev Runs of numbers come in any order, overlap and repeat. A plain list says what must happen to each.
+    function testEachNumberIsPaidOnceInAnyOrder(uint256 seed) public {
+        bool[640] memory isUsed;
+        for (uint256 i; i < 24; i++) {
+            seed = uint256(keccak256(abi.encode(seed)));
+            (uint256 first, uint256 count) = (seed % 340, bound(seed >> 16, 1, seed >> 32 & 7 == 0 ? 300 : 12));
+            uint256 clash = first;
+            while (clash < first + count && !isUsed[clash]) clash++;
+            if (clash < first + count) vm.expectRevert(used(number(clash)));
+            sendMany(end, alice, batchOf(number(first), units(count)));
+            for (uint256 n = first; clash == first + count && n < clash; n++) {
+                isUsed[n] = true;
+            }
+        }
+        bytes32[] memory all = new bytes32[](isUsed.length);
+        for (uint256 n; n < all.length; n++) {
+            all[n] = number(n);
+        }
+        IReferences.Use[] memory uses = references.lookUp(alice, all);
+        for (uint256 n; n < all.length; n++) {
+            vm.assertTrue(uses[n].state == (isUsed[n] ? IReferences.State.Paid : IReferences.State.Unused));
+        }
+    }
+
+    function testASeriesMayStartAnywhereButNotRunIntoTheNext() public {
+        bytes32 last = number(type(uint48).max - 1);
+        vm.expectRevert(abi.encodeWithSelector(IReferences.BadReference.selector, last));
+        sendMany(end, alice, batchOf(last, units(2)));
+        send(UNIT, last);
+        send(UNIT, number(0));
+        send(UNIT, Wire.numbered(SERIES + 1, 0));
+        assertState(number(1 << 40), IReferences.State.Unused);
+    }
+
+    function testABatchCannotRepeatAReferenceOfItsOwn() public {
+        Batch memory batch = batchOf(0, "");
+        batch.groups[0] = Group(0, abi.encode(bytes32("a"), bytes32("a")), units(2));
+        vm.expectRevert(used("a"));
+        sendMany(end, alice, batch);
+
+        batch.groups = new Group[](2);
+        (batch.groups[0], batch.groups[1]) = (Group(number(0), "", units(3)), Group(number(2), "", units(1)));
+        vm.expectRevert(used(number(2)));
+        sendMany(end, alice, batch);
+    }
+
+    function testTextsAndNumbersKeepToTheirOwnForms() public {
+        vm.expectRevert(abi.encodeWithSelector(IReferences.BadReference.selector, bytes32("a")));
+        sendMany(end, alice, batchOf("a", units(2)));
+        Batch memory batch = batchOf(0, units(1));
+        batch.groups[0].texts = abi.encode(number(0));
+        vm.expectRevert(abi.encodeWithSelector(IReferences.BadReference.selector, number(0)));
+        sendMany(end, alice, batch);
+
+        send(UNIT, bytes32(uint256(1) << 200 | uint256(number(0)))); // One bit of the marker makes it a text.
+        assertState(number(0), IReferences.State.Unused);
+    }
+
+    /// @dev A client does this with one query of logs for each step.
+    function testThePaymentBehindAnyNumberIsFoundWithin64Blocks() public {
+        uint256[400] memory paidAt;
+        for (uint256 n; n < paidAt.length; n += 2) {
+            if (n != 200 && n != 202) (paidAt[n], paidAt[n + 1]) = payAndNote(n, 2);
+        }
+        (paidAt[201], paidAt[202]) = payAndNote(201, 2);
+        (paidAt[200],) = payAndNote(200, 1);
+        (paidAt[203],) = payAndNote(203, 1);
+
+        uint256 longest;
+        for (uint256 n; n < paidAt.length; n++) {
+            (uint256 found, uint256 steps) = search(n, lookUp(end, alice, number(n)).searchFrom);
+            vm.assertEq(found, paidAt[n]);
+            if (steps > longest) longest = steps;
+        }
+        vm.assertEq(longest, 64);
+    }
+
+    function testLookingUpANumberThatCameLateIsCheap() public {
+        send(UNIT, number(300));
+        sendMany(end, alice, batchOf(number(0), units(300)));
+        vm.cool(address(references));
+        vm.assertEq(references.lookUp{gas: 30_000}(alice, listOf(number(255)))[0].searchFrom, vm.getBlockNumber());
+    }
+
+    function testATextLeadsStraightToItsBlock() public {
+        vm.roll(77);
+        send(UNIT, "invoice 7");
+        mine(1);
+        send(UNIT, "invoice 8");
+        vm.assertEq(lookUp(end, alice, "invoice 7").searchFrom, 77);
+    }
+
+    function testOfTwoBatchesThatFollowTheSameOneOnlyOneRuns() public {
+        vm.roll(5);
+        sendMany(end, alice, linked(0, "first", 0));
+        bytes24 first = bytes24(keccak256(abi.encode(bytes24(0), bytes32("first"))));
+        vm.assertEq(abi.encode(references.lastLink(alice)), abi.encode(first, 5));
+
+        mine(1);
+        vm.expectEmit(address(references));
+        emit IReferences.Linked(alice, "lost", IReferences.LastLink(first, 5), "tags");
+        sendMany(end, alice, linked(first, "lost", 1));
+        bytes24 last = references.lastLink(alice).hash;
+        vm.expectRevert(abi.encodeWithSelector(IReferences.WrongPreviousLink.selector, alice, last));
+        sendMany(end, alice, linked(first, "its replacement", 2));
+        sendMany(end, alice, batchOf(number(2), units(1))); // A batch without a link leaves the chain alone.
+        sendMany(end, alice, linked(last, "next", 3));
+    }
+
+    function testASenderCanShutOutItsBatchesInFlightWhilePaused() public {
+        pause(end);
+        callAs(alice, address(references), abi.encodeCall(IReferences.link, (alice, Link(0, "fence", ""))));
+        resume(end);
+        vm.expectPartialRevert(IReferences.WrongPreviousLink.selector);
+        sendMany(end, alice, linked(0, "in a mempool", 0));
+    }
+
+    function testTheSponsorCanChangeNothing() public {
+        Authorization memory a = Authorization(alice, FOREVER, 0, "");
+        a.signature = Wire.sign(ALICE_KEY, authorizationDigest(bob, "a", a));
+        refusesAuthorization(authorizedCall(mallory, "a", a));
+        refusesAuthorization(authorizedCall(bob, "b", a));
+        a.validBefore++;
+        refusesAuthorization(authorizedCall(bob, "a", a));
     }
 
     function testOnlyTheOwnerNeedsNoSignature() public {
-        bytes memory unsigned = authorizedCall(bob, 0, authorization(alice));
-        rejectsCall(unsigned, err(IReferences.BadAuthorization.selector, alice));
-        rejectsCall(
-            authorizedCall(bob, 0, authorization(address(0))), err(IReferences.BadAuthorization.selector, address(0))
-        );
-        callAs(alice, end, unsigned);
+        bytes memory call = authorizedCall(bob, "a", Authorization(alice, FOREVER, 0, ""));
+        refusesAuthorization(call);
+        callAs(alice, address(end), call);
     }
 
-    function testAReferenceWorksOnceEvenIfTheOrderIsCorrected(bool corrected) public {
-        callAs(mallory, end, signedCall(bob, "invoice 7"));
-        rejectsCall(signedCall(corrected ? alice : bob, "invoice 7"), used("invoice 7"));
+    function testAnAuthorizationExpires() public {
+        bytes memory call = signedCall("a");
+        vm.warp(FOREVER);
+        vm.expectRevert(err(IReferences.AuthorizationExpired.selector, FOREVER));
+        callAs(mallory, address(end), call);
+        vm.warp(FOREVER - 1 days);
+        callAs(mallory, address(end), call);
     }
 
-    function testExpires() public {
-        bytes memory call = signedCall(bob, 0);
-        pass(1 hours);
-        rejectsCall(call, err(IReferences.AuthorizationExpired.selector, vm.getBlockTimestamp()));
+    function testASmartAccountCanAuthorizeAndSoCanTheKeyOfAnAccountWithCode() public {
+        address wallet = address(new Wallet());
+        callAs(alice, address(token), abi.encodeCall(IERC20.transfer, (wallet, UNIT)));
+        callAs(wallet, address(token), abi.encodeCall(IERC20.approve, (address(end), UNIT)));
+        Authorization memory a = Authorization(wallet, FOREVER, 0, "");
+        a.signature = abi.encode(authorizationDigest(bob, "a", a));
+        callAs(mallory, address(end), authorizedCall(bob, "a", a));
+        vm.assertEq(token.balanceOf(wallet), 0);
+
+        vm.etch(alice, wallet.code);
+        callAs(mallory, address(end), signedCall("a"));
     }
 
-    function testRejectsWhilePaused() public {
-        pause();
-        rejectsCall(signedCall(bob, 0), err(IControls.BridgePaused.selector));
-    }
-
-    /// @dev Finding B9.
-    function testASmartAccountCanAuthorize() public {
-        Authorization memory a = authorization(address(new Wallet()));
-        fund(a.owner, 0);
-        callAs(alice, address(token), abi.encodeCall(token.transfer, (a.owner, UNIT)));
-        a.signature = abi.encode(authorizationDigest(mallory, 0, a));
-        rejectsCall(authorizedCall(bob, 0, a), err(IReferences.BadAuthorization.selector, a.owner));
-        callAs(mallory, end, authorizedCall(mallory, 0, a));
-        vm.assertEq(token.balanceOf(a.owner), 0);
-    }
-
-    /// @dev Finding B9: an EIP-7702 account whose code rejects plain ECDSA signatures.
-    function testAnAccountsKeyAuthorizesWhateverItsCodeAccepts() public {
-        vm.etch(alice, address(new Wallet()).code);
-        callAs(mallory, end, signedCall(bob, 0));
-    }
-
-    function testABatchExtendsItsSendersHistoryAndPointsToTheOneBefore() public {
-        IReferences.History memory history;
-        for (uint256 ref = 1; ref < 6; ref += 2) {
-            vm.roll(vm.getBlockNumber() + 3);
-            bytes memory call = sendManyCall(units(2), ref, keccak256(abi.encode(history.batches, 0)));
-            vm.expectEmit(address(references));
-            emit IReferences.BatchSent(alice, address(end), 2, history);
-            callAs(alice, end, call);
-
-            history.batches = keccak256(abi.encode(history.batches, ref, ref + 1));
-            history.lastBatchAt = uint64(vm.getBlockNumber());
-            vm.assertEq(abi.encode(references.historyOf(alice)), abi.encode(history));
+    function payAndNote(uint256 first, uint256 count) private returns (uint256 blockNumber, uint256 again) {
+        mine(1000);
+        vm.recordLogs();
+        sendMany(end, alice, batchOf(number(first), units(count)));
+        Vm.Log[] memory logs = vm.getRecordedLogs();
+        blockNumber = again = vm.getBlockNumber();
+        for (uint256 i; i < logs.length; i++) {
+            if (logs[i].topics[0] != IOutbox.Queued.selector) continue;
+            (, bytes28 head, bytes memory items) = abi.decode(logs[i].data, (Tally, bytes28, bytes));
+            uint256 from = Wire.read(items, items.length - 11, 6);
+            _logged[blockNumber].push([from, from + uint16(uint224(head)), Wire.read(items, items.length - 5, 5)]);
         }
     }
 
-    function testOfTwoRacingBatchesOneLands() public {
-        bytes memory rival = batchCall(1);
-        sendBatch(1);
-        rejectsBatch(rival, err(IReferences.HistoryChanged.selector, alice));
-    }
-
-    function testABatchLosesARaceWithAnAuthorization(bool hasBatchedBefore) public {
-        if (hasBatchedBefore) sendBatch(100);
-        bytes memory batch = batchCall(1);
-        callAs(mallory, end, signedCall(bob, bytes32(uint256(2))));
-        rejectsBatch(batch, err(IReferences.HistoryChanged.selector, alice));
-    }
-
-    /// @dev Alice's first batch has made her authorization void, so she pays its reference in a second batch.
-    function testAReorgThatRevivesAnAuthorizationVoidsTheBatchThatReplacedIt() public {
-        bytes memory held = signedCall(bob, bytes32(uint256(1)));
-        uint256 fork = vm.snapshotState();
-        sendBatch(100);
-        bytes memory second = batchCall(1);
-
-        vm.revertToState(fork);
-        callAs(mallory, end, held);
-        sendBatch(100);
-        rejectsBatch(second, err(IReferences.HistoryChanged.selector, alice));
-    }
-
-    function testAnAuthorizationLosesARaceWithABatch() public {
-        bytes memory call = signedCall(bob, bytes32(uint256(1)));
-        sendBatch(1);
-        rejectsCall(call, err(IReferences.HistoryChanged.selector, alice));
-    }
-
-    function testAuthorizationsDoNotRaceWithEachOther() public {
-        sendBatch(1);
-        bytes memory second = signedCall(bob, "second");
-        callAs(mallory, end, signedCall(bob, "first"));
-        callAs(mallory, end, second);
-    }
-
-    /// @dev The client checked its references against one branch, and the ledger went on with another of equal length.
-    function testAReorgThatSwapsATransferVoidsTheNextBatch(bool swapsABatch) public {
-        sendBatch(100);
-        uint256 fork = vm.snapshotState();
-        if (swapsABatch) sendBatch(10);
-        else callAs(mallory, end, signedCall(bob, "other"));
-        bytes memory batch = batchCall(1);
-
-        vm.revertToState(fork);
-        if (swapsABatch) sendBatch(1);
-        else callAs(mallory, end, signedCall(bob, bytes32(uint256(1))));
-        rejectsBatch(batch, err(IReferences.HistoryChanged.selector, alice));
-    }
-
-    /// @dev A relayer could once hold an order until its owner had sent it plainly, and then send it too.
-    function testAPlainTransferUsesUpItsReference() public {
-        (bytes memory held, bytes memory batch) = (signedCall(bob, bytes32(uint256(1))), batchCall(1));
-        callAs(alice, end, plainCall(bytes32(uint256(1))));
-        rejectsCall(held, used(bytes32(uint256(1))));
-        rejectsBatch(plainCall(bytes32(uint256(1))), used(bytes32(uint256(1))));
-        rejectsBatch(batch, err(IReferences.HistoryChanged.selector, alice));
-    }
-
-    function testAPlainTransferCannotRepeatAReferenceThatWasPaidAnotherWay() public {
-        callAs(mallory, end, signedCall(bob, "invoice 7"));
-        rejectsBatch(plainCall("invoice 7"), used("invoice 7"));
-        sendBatch(1);
-        rejectsBatch(plainCall(bytes32(uint256(1))), err(IReferences.HistoryChanged.selector, alice));
-        callAs(alice, end, plainCall(0));
-        callAs(alice, end, plainCall(0));
-    }
-
-    function testOnlyTheEndpointWrites() public {
-        bytes[4] memory calls = [
-            abi.encodeCall(IReferences.usePlainly, (alice, 0)),
-            abi.encodeCall(IReferences.use, (alice, authorization(alice), 0, 0)),
-            abi.encodeCall(IReferences.recordBatch, (alice, references.sequenceOf(alice), new bytes32[](1))),
-            abi.encodeCall(IReferences.setEndpoint, admin)
-        ];
-        for (uint256 i; i < calls.length; i++) {
-            vm.expectRevert(err(IReferences.NotEndpoint.selector, admin));
-            callAs(admin, address(references), calls[i]);
+    function search(uint256 n, uint256 blockNumber) private view returns (uint256, uint256 steps) {
+        for (steps = 1; blockNumber != 0; steps++) {
+            uint256[3][] storage logs = _logged[blockNumber];
+            for (uint256 i; i < logs.length; i++) {
+                if (logs[i][0] <= n && n < logs[i][1]) return (blockNumber, steps);
+            }
+            blockNumber = logs[0][2];
         }
+        revert("the search ended without the payment");
     }
 
-    function authorization(address owner) private view returns (Authorization memory) {
-        return Authorization(owner, vm.getBlockTimestamp() + 1 hours, references.historyOf(owner).batches, "");
+    /// @dev The paths are a single transfer, a batch, and a sponsored transfer.
+    function pathCall(uint256 path, bytes32 ref) private view returns (bytes memory) {
+        if (path != 1) return path == 0 ? sendCall(bob, UNIT, ref) : signedCall(ref);
+        Batch memory batch = batchOf(ref, units(1));
+        if (ref[0] != 0xff) batch.groups[0] = Group(0, abi.encode(ref), units(1));
+        return sendManyCall(batch);
     }
 
-    function signedCall(address recipient, bytes32 ref) private view returns (bytes memory) {
-        Authorization memory a = authorization(alice);
-        a.signature = Wire.sign(ALICE_KEY, authorizationDigest(recipient, ref, a));
-        return authorizedCall(recipient, ref, a);
+    function linked(bytes24 previous, bytes32 id, uint256 n) private pure returns (Batch memory batch) {
+        batch = batchOf(number(n), units(1));
+        batch.link = Link(previous, id, "tags");
     }
 
-    function plainCall(bytes32 ref) private view returns (bytes memory) {
-        if (isVault(end)) return abi.encodeCall(IVault.deposit, IVault.Deposit(bob, UNIT, 0, ref));
-        return abi.encodeCall(IMinter.burn, IMinter.Burn(UNIT, ASHGROVE, bob, ref));
+    function cancel(bytes32 ref) private {
+        callAs(alice, address(references), abi.encodeCall(IReferences.cancel, (listOf(ref), 0)));
     }
 
-    function batchCall(uint256 firstRef) private view returns (bytes memory) {
-        return sendManyCall(units(2), firstRef, references.sequenceOf(alice));
+    function refusesAuthorization(bytes memory call) private {
+        vm.expectRevert(err(IReferences.BadAuthorization.selector, alice));
+        callAs(mallory, address(end), call);
     }
 
-    function sendBatch(uint256 firstRef) private {
-        callAs(alice, end, batchCall(firstRef));
+    function assertState(bytes32 ref, IReferences.State state) private view {
+        vm.assertEq(uint8(lookUp(end, alice, ref).state), uint8(state), "state");
+    }
+
+    function number(uint256 n) private pure returns (bytes32) {
+        return Wire.numbered(SERIES, uint48(n));
     }
 
     function used(bytes32 ref) private view returns (bytes memory) {
         return abi.encodeWithSelector(IReferences.ReferenceUsed.selector, alice, ref);
     }
+}
 
-    function rejectsCall(bytes memory call, bytes memory reason) private {
-        vm.expectRevert(reason);
-        callAs(mallory, end, call);
-    }
-
-    function rejectsBatch(bytes memory call, bytes memory reason) private {
-        vm.expectRevert(reason);
-        callAs(alice, end, call);
+/// forge-config: default.fuzz.runs = 64
+contract ReferencesAtVaultTest is ReferencesTest, AtVault {
+    function testSeriesZeroIsNoWindow() public {
+        send(UNIT, Wire.numbered(0, 1000));
+        send(UNIT, Wire.numbered(0, 0));
     }
 }
 
-contract ReferencesAtVaultTest is ReferencesTest, AtVault {}
-
+/// forge-config: default.fuzz.runs = 64
 contract ReferencesAtMinterTest is ReferencesTest, AtMinter {}

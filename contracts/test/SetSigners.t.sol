@@ -4,19 +4,19 @@ pragma solidity ^0.8.30;
 import {IGovernance} from "../src/interfaces/IGovernance.sol";
 import {AtMinter, AtVault, OneEnd} from "./support/OneEnd.sol";
 import {err, vm} from "./support/Vm.sol";
-import {Batch} from "./support/Wire.sol";
+import {Delivery} from "./support/Wire.sol";
 
 abstract contract SetSignersTest is OneEnd {
     function testSignaturesOfThoseWhoStayRemainGood() public {
-        Batch memory batch = simpleBatch();
+        Delivery memory delivery = simpleDelivery();
         address[] memory three = new address[](3);
         for (uint256 i; i < three.length; i++) {
             three[i] = vm.addr(signerKeys[i]);
         }
         govern(governance, abi.encodeCall(IGovernance.setSigners, (three, 3)));
 
-        vm.assertEq(abi.encode(end.status().signers), abi.encode(three));
-        submit(end, batch);
+        vm.assertEq(abi.encode(statusOf(end).signers), abi.encode(three));
+        submit(end, delivery);
     }
 
     function testTheThresholdIsAMajorityOfAtLeastThree() public {
@@ -28,7 +28,7 @@ abstract contract SetSignersTest is OneEnd {
                 bool sound = threshold >= 3 && threshold <= size && 2 * threshold > size;
                 if (!sound) vm.expectRevert(err(IGovernance.BadThreshold.selector, threshold, size));
                 callAs(admin, address(governance), call);
-                if (sound) vm.assertEq(end.status().threshold, threshold);
+                if (sound) vm.assertEq(statusOf(end).threshold, threshold);
             }
         }
     }

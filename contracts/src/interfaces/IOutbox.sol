@@ -2,10 +2,11 @@
 pragma solidity ^0.8.30;
 
 import {IReferences} from "./IReferences.sol";
-import {Tally, Terms} from "./Types.sol";
+import {FinalityTag, Tally, Terms} from "./Types.sol";
 
 /// @notice The append-only record of the transfers that leave this ledger. Amounts have 6 decimals.
 /// A reorg may renumber an entry, so identify it by its transaction until it is final.
+/// Every way of sending must be given the `feeFor` of each transfer.
 interface IOutbox {
     /// @notice The confirmations that make an entry final. The entry's own block is the first.
     /// Entries in blocks up to and including `changedAt` need `previous`, and later ones need `current`.
@@ -16,18 +17,29 @@ interface IOutbox {
         uint64 changedAt;
     }
 
-    /// @notice Consecutive entries of one chunk were appended. A batch logs its transfers in the order given.
+    /// @notice Consecutive entries of one chunk were appended.
+    /// @param sender Whose money moves. It is zero for `IMinter.burnSigned`, and the skipped recipient for a refund.
     /// @param previous The lane before these entries, the first of which has the number `previous.count + 1`.
     /// A reader can therefore start at any log, without asking for old state.
-    /// @param records 84 bytes for each entry: the packed entry, and then its `ref`, which is not delivered.
-    event Queued(uint8 indexed lane, uint64 indexed chunk, address indexed sender, Tally previous, bytes records);
+    /// @param head The entries' header (26) and their count (2).
+    /// @param items The payments (25 each), and then a note of their references, which is one of these:
+    ///  - Nothing, if they have none.
+    ///  - A reference (32) and its `usedBefore` (5). Payment `i` has that reference plus `i`.
+    ///  - A text reference (32) for each payment.
+    ///  - If `sender` is zero, for each payment its owner (20), its number in that owner's window (4) and `usedBefore` (5).
+    /// `usedBefore` is the next block to search for an earlier reference of the series. See `IReferences.lookUp`.
+    event Queued(
+        uint8 indexed lane, uint64 indexed chunk, address indexed sender, Tally previous, bytes28 head, bytes items
+    );
     event TermsSet(Terms terms);
     event ConfirmationsSet(uint32[3] confirmations);
 
+    /// @dev In a group, the range is that of the first payment's lane.
     error AmountOutOfRange(uint256 amount, uint256 minimum, uint256 maximum);
     error BadRecipient(address recipient);
     error WrongFee(uint256 paid, uint256 due);
     error NoTransfers();
+    error MalformedBatch();
     error BadRoute();
     error BadFeeRecipient();
     error BadConfirmations();
@@ -43,13 +55,23 @@ interface IOutbox {
     /// @notice Sends the fees collected so far to the fee recipient. Anyone may call it.
     function sweepFees() external;
 
-    function outbox() external view returns (Tally[3] memory);
-
     /// @notice The native token, in wei, that a transfer of `amount` must be sent with.
     function feeFor(uint256 amount) external view returns (uint256);
 
+    /// @notice Nobody could spend from a dead end, so nothing is sent to one. They are the zero address and, on both
+    /// ledgers, the token, the custodian, the end, and every end before it.
+    function isDeadEnd(address account) external view returns (bool);
+
+    function outbox(uint8 lane) external view returns (Tally memory);
+    function terms() external view returns (Terms memory);
+    function confirmations() external view returns (Confirmations memory);
+
+    /// @dev A contract cannot see the tag. It holds the choice so that all signers and monitors apply the same one.
+    function finalityTag() external view returns (FinalityTag);
     function references() external view returns (IReferences);
-    function token() external view returns (address);
+
+    /// @dev Were it called `token`, version 1 would take an end for its successor, and could send it the dollars.
+    function localToken() external view returns (address);
     function remoteChainId() external view returns (uint256);
     function remote() external view returns (address);
     function remoteToken() external view returns (address);

@@ -1,61 +1,91 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {Authorization} from "./Types.sol";
+import {IMint} from "./IMint.sol";
+import {IPermanent} from "./IPermanent.sol";
+import {Authorization, Link} from "./Types.sol";
 
-/// @notice Lets a sender pay each reference once. A transfer's `ref` is its sender's idempotency key.
-/// Each ledger has one such record, which a successor of the bridge goes on using.
+/// @notice Lets an account pay each reference once, by any mix of single, batched, sponsored and instant payments, in
+/// any order. A reference is an idempotency key, and belongs to the account whose money moves, on one ledger.
 ///
-/// A sender may use authorizations (`depositFor`, `burnFor`) and batches (`depositMany`, `burnMany`) in any mix:
-///  - An authorization marks its reference in storage, and a second one with the same reference is refused.
-///  - A batch does not mark its references, since that would cost a storage write for each transfer. It extends a
-///    running hash of the sender's batches instead, so that a client can prove that it has read all of them.
-///  - Each names the sender's history as the client saw it when it checked the references, and is refused if a
-///    transfer that could have had the same reference has landed since.
-/// The plain `deposit` and `burn` mark their reference as an authorization does, unless it is zero, which means none.
-/// They name no history, so a sender that has sent a batch can give a single transfer a reference only by authorization.
-interface IReferences {
-    /// @notice What a sender has sent in batches and by authorizations.
-    /// @param batches `keccak256(abi.encodePacked(batches before, each ref of the batch))`, or zero before the first.
-    /// @param lastBatchAt The block of the last batch.
-    /// @param authorizations A running hash of the references that authorizations have used.
-    struct History {
-        bytes32 batches;
-        uint64 lastBatchAt;
-        bytes24 authorizations;
+/// A *numbered* reference is the byte 0xff, the ASCII of "Trestle", a series (18 bytes) and a number (6). Numbers cost
+/// least when they are used in order. Any other 32 bytes are a *text*, which costs a storage slot.
+///
+/// On Brindle, series zero is the account's *window*, which `IMint` keeps beside its balance. Its numbers have 4 bytes.
+/// A number may be at most 64 above the highest that was used, and expires once it is 64 below that.
+interface IReferences is IPermanent {
+    /// @notice `Expired` is a number behind the window, which may or may not have been paid, and never will be now.
+    /// `Unrecorded` is a text that is unused unless it is in the owner's `oldBatches`.
+    enum State {
+        Unused,
+        Paid,
+        Cancelled,
+        Expired,
+        Unrecorded
     }
 
-    /// @notice The `size` transfers that `endpoint` has just logged, in this call, were a batch.
-    /// @param previous The sender's history before the batch.
-    event BatchSent(address indexed sender, address endpoint, uint256 size, History previous);
+    /// @param searchFrom For a paid reference, the first block to search for its payment. See `lookUp`.
+    struct Use {
+        State state;
+        uint64 searchFrom;
+    }
 
-    error NotEndpoint(address caller);
+    /// @param hash The first 24 bytes of `keccak256(abi.encode(hash before, id))`, or zero before the first link.
+    struct LastLink {
+        bytes24 hash;
+        uint64 blockNumber;
+    }
+
+    /// @param usedBefore As in `Queued`.
+    event Cancelled(address indexed owner, bytes32 ref, uint64 usedBefore);
+
+    /// @notice It comes just before the logs of its batch's payments.
+    event Linked(address indexed sender, bytes32 indexed id, LastLink previous, bytes tags);
+
+    /// @dev It names the first reference of the call that is paid or cancelled. `lookUp` tells about the others.
     error ReferenceUsed(address owner, bytes32 ref);
-    error HistoryChanged(address sender);
+    error ReferenceExpired(address owner, bytes32 ref);
+    error ReferenceTooFarAhead(address owner, bytes32 ref);
+    /// @dev A run has a text or passes the end of its series, or a list of texts has a numbered reference.
+    error BadReference(bytes32 ref);
+    error OldBatchesNotNamed(address owner, bytes32 batches);
+    error WrongPreviousLink(address sender, bytes24 last);
     error AuthorizationExpired(uint256 validBefore);
     error BadAuthorization(address owner);
+    error NotOpenYet();
 
-    /// @notice Checks an authorization that `caller` submitted, and uses up its reference. For the endpoint only.
+    /// @notice Uses up those of the caller's references that are unused, so that they are never paid. It works while
+    /// the bridge is paused. Like a payment, it reverts over a number that is too far ahead of the window. It does not
+    /// stop transfers without a reference, whose reference reads as zero.
+    /// @param batches As in `Batch`.
+    function cancel(bytes32[] calldata refs, bytes32 batches) external;
+
+    /// @notice Extends the sender's chain of batches, if `next` names its end. So two batches that name the same
+    /// previous one cannot both run. A sender that has lost its database calls this itself, to shut out the batches that
+    /// may still be in a mempool, and then reads its tags back along the chain. For the sender or the endpoint.
+    function link(address sender, Link calldata next) external;
+
+    /// @notice Uses up `count` consecutive references. For the endpoint only, like the next two.
+    function use(address owner, bytes32 first, uint256 count, bytes32 batches) external returns (uint64 usedBefore);
+    function useTexts(address owner, bytes calldata texts, bytes32 batches) external;
+
+    /// @notice Checks an authorization that `caller` submitted, and uses up its reference, even if that is zero.
     /// @param digest What the owner signs. It covers the transfer and the authorization.
-    function use(address caller, Authorization calldata authorization, bytes32 ref, bytes32 digest) external;
+    function authorize(address caller, Authorization calldata authorization, bytes32 ref, bytes32 digest)
+        external
+        returns (uint64 usedBefore);
 
-    /// @notice Uses up the reference of a plain `deposit` or `burn`. For the endpoint only.
-    function usePlainly(address owner, bytes32 ref) external;
+    /// @notice To find the payment behind a paid reference, read the owner's `Queued`, `Paid` and `Cancelled` logs in
+    /// the block `searchFrom`, and for a window also the `Queued` logs whose sender is zero. If the reference is not
+    /// there, go on to the greatest earlier `usedBefore` of its series in those logs.
+    /// That takes at most 64 blocks, or 127 in a window, however old the reference is.
+    function lookUp(address owner, bytes32[] calldata refs) external view returns (Use[] memory);
 
-    /// @notice Checks a batch's sequence, and adds the batch to the sender's history. For the endpoint only.
-    function recordBatch(address sender, bytes32 sequence, bytes32[] calldata refs) external;
+    /// @notice Version 1 recorded a batch's references only in this running hash, which is now frozen. An owner that
+    /// has one can use a text only in a call that names it, and must have checked the text against those batches.
+    function oldBatches(address owner) external view returns (bytes32);
+    function lastLink(address sender) external view returns (LastLink memory);
 
-    /// @notice For the endpoint only, as it hands over.
-    function setEndpoint(address successor) external;
-
-    /// @notice The end of the bridge that now uses this record.
-    function endpoint() external view returns (address);
-
-    /// @return blocks For each reference, the block in which an authorization of `owner` used it, or zero.
-    function usedAt(address owner, bytes32[] calldata refs) external view returns (uint64[] memory blocks);
-
-    function historyOf(address sender) external view returns (History memory);
-
-    /// @notice What the sender's next batch must name: `keccak256(abi.encode(batches, authorizations))`.
-    function sequenceOf(address sender) external view returns (bytes32);
+    /// @notice The `IMint` that keeps the windows, or zero on Ashgrove.
+    function mint() external view returns (IMint);
 }

@@ -6,7 +6,10 @@ uint8 constant LANES = 3;
 
 /// @dev Events about entries are indexed by lane and chunk. Entry `n` is in chunk `(n - 1) / CHUNK_SIZE`, so a
 /// reader can ask a node for a bounded number of entries, however many a block holds.
-uint64 constant CHUNK_SIZE = 64;
+uint64 constant CHUNK_SIZE = 256;
+
+/// @dev The most recipients in the table of one delivery to the Vault. It bounds what a reader must fetch.
+uint32 constant MAX_ROWS = 4096;
 
 /// @dev Zero is no kind, so that blank bytes never make an entry.
 uint8 constant DEPOSIT = 1;
@@ -18,16 +21,6 @@ enum FinalityTag {
     None,
     Safe,
     Finalized
-}
-
-/// @notice One transfer, as an outbox records it. Its ID is its lane and its number, counted from 1.
-/// @param detail A deposit's deadline, a refund's deposit number in the same lane, or zero for a burn.
-struct Entry {
-    uint8 kind;
-    address sender;
-    address recipient;
-    uint48 amount;
-    uint40 detail;
 }
 
 /// @notice A prefix of one lane: how many entries it has, and their running hash.
@@ -48,7 +41,7 @@ struct Tally {
 
 /// @notice The most value that an inbox consumes.
 /// @param daily The limit for any 24 hours.
-/// @param burst The size of a token bucket, which limits what can leave before a monitor reacts.
+/// @param burst The size of a token bucket, which limits what can leave before a monitor reacts. It is under 2**56.
 /// @param refillSeconds How long the empty bucket takes to fill.
 struct CapLimits {
     uint64 daily;
@@ -67,7 +60,7 @@ struct Terms {
 }
 
 /// @notice An owner's permission for one transfer.
-/// @param batches The `batches` of the owner's history in `References`, when the reference was in none of them.
+/// @param batches As in `Batch`.
 /// @param signature The owner's signature (ECDSA or ERC-1271) of the transfer's EIP-712 digest.
 /// It may be empty if the owner is the caller.
 struct Authorization {
@@ -77,7 +70,36 @@ struct Authorization {
     bytes signature;
 }
 
+/// @notice Payments that lie in one lane. With neither `firstRef` nor `texts`, they have no references.
+/// @param firstRef Payment `i` has the reference `firstRef + i`.
+/// @param texts Or else, 32 bytes for each payment: its text reference.
+/// @param payments 25 bytes each: the recipient (20) and the amount (5).
+struct Group {
+    bytes32 firstRef;
+    bytes texts;
+    bytes payments;
+}
+
+/// @notice Makes a batch follow its sender's previous one. See `IReferences.link`.
+/// @param previous The `hash` of the sender's `lastLink`.
+/// @param id Chosen at random by the sender. Zero leaves the batch unlinked.
+/// @param tags Only logged. By convention they are 4 bytes for each payment of the batch, in order.
+struct Link {
+    bytes24 previous;
+    bytes32 id;
+    bytes tags;
+}
+
+/// @notice Payments from the caller, of which all are made or none.
+/// @param batches Zero, unless there are text references and the sender has `IReferences.oldBatches`.
+struct Batch {
+    bytes32 batches;
+    Link link;
+    Group[] groups;
+}
+
 /// @notice Who holds each role when a ledger's `Governance` is created.
+/// @param admin The admin's `Executor`, as `guardian` is the guardian's.
 /// @param signers In ascending order.
 /// @param timelock The seconds between scheduling a privileged change and executing it.
 struct Roles {
@@ -89,25 +111,41 @@ struct Roles {
     uint32 timelock;
 }
 
-/// @notice What one end of the bridge is deployed with.
+/// @notice What one end of the bridge is deployed with. The permanent contracts must exist already.
+/// @param custodian The `Escrow` on Ashgrove, and the `IMint` on Brindle.
+/// @param slot The rule for one delivery a block, or zero if a block may have any number.
 /// @param predecessor The end on this ledger that the new one is to replace, or zero for a new bridge.
-/// @param laneLimits The largest transfer of each lane. Both ends must have the same.
+/// A successor must have its lane limits and finality tag, and replaces `confirmations` and `terms` with its own as it
+/// takes over. Neither holds if the predecessor is of version 1.
+/// @param laneLimits The largest transfer of each lane, under 2**40. Both ends must have the same.
 /// @param confirmations The blocks of this ledger that make each lane's entries final.
 /// @param finalityTag Unless it is `None`, every lane waits for the tag, and for the last lane's confirmations too.
-/// @param checkpointSize The most entries of a lane between two checkpoints that this end's inbox is given.
-/// @param oneDeliveryPerBlock Whether the inbox refuses a second delivery in a block.
-/// @param roles Ignored if there is a predecessor, whose `Governance` the new end shares.
 struct Config {
+    address inbox;
+    address references;
+    address custodian;
+    address slot;
+    address predecessor;
     uint256 remoteChainId;
     address remote;
     address remoteToken;
-    address predecessor;
+    address remoteCustodian;
     uint48[3] laneLimits;
     uint32[3] confirmations;
     FinalityTag finalityTag;
-    uint32 checkpointSize;
-    bool oneDeliveryPerBlock;
-    CapLimits caps;
     Terms terms;
-    Roles roles;
+}
+
+/// @notice What an `Inbox` is deployed with.
+/// @param endpoint The first end on this ledger, as `remote` is the first on the other. Together they seed the lanes.
+/// @param takesDeposits True on Brindle.
+/// @param checkpointSize The most entries of a lane between two checkpoints that this inbox is given.
+struct InboxConfig {
+    address endpoint;
+    address governance;
+    uint256 remoteChainId;
+    address remote;
+    bool takesDeposits;
+    uint32 checkpointSize;
+    CapLimits caps;
 }

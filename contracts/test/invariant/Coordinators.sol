@@ -3,345 +3,295 @@ pragma solidity ^0.8.30;
 
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {IControls} from "../../src/interfaces/IControls.sol";
-import {IInbox} from "../../src/interfaces/IInbox.sol";
+import {IDelivery} from "../../src/interfaces/IDelivery.sol";
+import {IEscrow} from "../../src/interfaces/IEscrow.sol";
 import {IMinter} from "../../src/interfaces/IMinter.sol";
-import {IVault} from "../../src/interfaces/IVault.sol";
-import {DEPOSIT, Position, Tally} from "../../src/interfaces/Types.sol";
-import {Endpoint} from "../support/Interfaces.sol";
-import {vm} from "../support/Vm.sol";
-import {Batch, Wire} from "../support/Wire.sol";
+import {Position, Tally} from "../../src/interfaces/Types.sol";
+import {Vm, vm} from "../support/Vm.sol";
+import {Delivery, Wire} from "../support/Wire.sol";
 import {Users} from "./Users.sol";
 
-/// @notice The actions of those who hold no key, but may submit whatever honest signers have published.
-/// Every well-signed batch is forecast from the rules of delivery first, and any revert that was not fails the run.
+/// @notice The actions of coordinators, honest or not, and the rules of `IDelivery` by which each is judged.
 abstract contract Coordinators is Users {
-    /// @param refusal The error that the batch must meet, or zero.
-    /// @param limit The most entries that each lane may consume.
-    struct Forecast {
-        bool[3] isPostponed;
-        bytes4 refusal;
+    /// @dev One lane of a delivery.
+    /// @param end What is signed.
+    /// @param taken How many entries the rules let through.
+    /// @param fates What the books made of each of them.
+    struct Offer {
+        uint64 start;
         uint32 limit;
-        Tally[3] cursors;
-        uint256 dailySpent;
-        uint256 burstSpent;
-        uint256 consumed;
-        bool hasGap;
+        Item[] items;
+        Position end;
+        uint64 cursor;
+        uint256 taken;
+        Fate[] fates;
     }
 
-    /// @dev Stands in a forecast for the block in which the delivery will land.
-    uint64 private constant MOVED = type(uint64).max;
-    uint32 private constant NO_LIMIT = type(uint32).max;
+    enum Fate {
+        Credited,
+        Uncredited,
+        Void
+    }
 
-    mapping(Endpoint to => mapping(uint256 lane => mapping(uint256 number => bool))) internal voids;
-    /// @dev The longest prefix of each lane that an inbox has consumed just as the source has it.
-    mapping(Endpoint to => uint64[3]) internal agreed;
-    bool private payoutsStopped;
-    /// @dev What `contest` has announced to the Minter, and in which block.
-    uint64[3] private announced;
-    uint256 private announcedAt;
-    uint256[3] private bindsFrom;
-    /// @dev The last block in which the Minter had a delivery while a checkpoint cost over an ether.
-    uint256 private costlyAt;
+    /// @dev What a delivery has spent so far.
+    struct Spent {
+        uint256 daily;
+        uint256 burst;
+    }
+
+    /// @dev Whether the dollar has stopped, or blocked the Escrow.
+    bool private outage;
+    /// @dev What this delivery pays each recipient in one transfer.
+    mapping(address recipient => uint256) private rows;
 
     function deliverHonestly(uint256 seed) public action(seed) {
-        Endpoint to = anyEnd();
-        check(to, latestBatch(to));
+        uint256 to = draw(0, 1);
+        offer(to, latest(to), gasleft());
     }
 
-    /// @dev Deposits more than the day has room for, and delivers again once the rest has expired.
-    function overload(uint256 seed) public action(seed) {
-        for (uint256 i; i < 4; i++) {
-            uint48 amount = open(DEPOSIT, user(0), user(0), 2);
-            transfers[amount].deadline = uint40(vm.getBlockTimestamp() + 15 minutes);
-            must(user(0), vault, abi.encodeCall(IVault.deposit, IVault.Deposit(user(0), amount, 15 minutes, 0)));
-            signOutboxes();
-            check(minter, latestBatch(minter));
-            pass(i < 3 ? 40 : 16 minutes);
-        }
-        check(minter, latestBatch(minter));
-    }
-
-    /// @dev Leads with any checkpoint, and gives each lane the same one, another one (often a lane checkpoint), or nothing.
+    /// @dev True checkpoints, but old ones, with runs that overlap the cursor, leave a gap, stop short or were altered.
     function deliverCrookedly(uint256 seed) public action(seed) {
-        checkCrooked(anyEnd());
-    }
-
-    /// @dev Loses a block of the Minter to a rival, announces all that is signed, and lets the rival try on.
-    function contest(uint256 seed) public action(seed) {
-        playContest(false);
-    }
-
-    function contestAtAHighBaseFee(uint256 seed) internal action(seed) {
-        playContest(true);
-    }
-
-    function playContest(bool isCostly) private {
-        for (uint256 i; i < (isCostly ? 20 : 6); i++) {
-            uint48 amount = open(DEPOSIT, user(0), user(0), i < 4 || i >= 6 ? 0 : 1);
-            transfers[amount].deadline = uint40(vm.getBlockTimestamp() + 1 hours);
-            must(user(0), vault, abi.encodeCall(IVault.deposit, IVault.Deposit(user(0), amount, 0, 0)));
-            signOutboxes();
-        }
-        Batch memory batch = latestBatch(minter);
-        if (!check(minter, batch, 1)) return;
-        try minter.offer(batch.attestations, batch.runs, NO_LIMIT, batch.attestations) {} catch {}
-        announcedAt = vm.getBlockNumber();
+        uint256 to = draw(0, 1);
+        Offer[3] memory offers;
         for (uint256 lane; lane < 3; lane++) {
-            announced[lane] = batch.attestations[0].checkpoint[lane].count;
-            bindsFrom[lane] = announcedAt + 4;
+            Lane storage inbound = sides[to].inbound[lane];
+            uint256 length = inbound.sent.length;
+            uint256 from = Math.min(length, Math.saturatingSub(inbound.agreed + 1, draw(0, 4)));
+            offers[lane] = trueOffer(inbound, from, oneIn(2) ? length : draw(from, length));
+            if (oneIn(3)) offers[lane].limit = uint32(draw(0, offers[lane].items.length));
         }
-        vm.roll(announcedAt + 2);
-        for (uint256 i; i < 8; i++) {
-            vm.roll(vm.getBlockNumber() + (oneIn(5) ? draw(1, 9) : 0));
-            // A checkpoint costs just an ether, or now and then a little more. Three mints cost over a third of one.
-            if (isCostly) vm.fee(1 ether / (40_000 * uint256(SMALL_CHECKPOINT_SIZE)) + (i % 5 == 0 ? 1 : 0));
-            batch = latestBatch(minter);
-            batch.runs[isCostly ? 1 : draw(0, 1)].entries = "";
-            if (isCostly) check(minter, batch, oneIn(4) ? 2 : 3);
-            else oneIn(3) ? checkCrooked(minter) : check(minter, batch, uint32(draw(1, 2)));
-        }
-        vm.fee(0);
-        vm.roll(vm.getBlockNumber() + 64);
-    }
-
-    function checkCrooked(Endpoint to) private returns (bool) {
-        Batch memory batch;
-        batch.attestations = new IInbox.Attestation[](2);
-        batch.attestations[0] = attest(to, recentCheckpoint(to), QUORUM << draw(0, 2));
-        batch.attestations[1] = attest(to, oneIn(2) ? anyLaneCheckpoint(to) : recentCheckpoint(to), QUORUM);
-
-        Position[3] memory cursors = positions(to);
         for (uint256 lane; lane < 3; lane++) {
-            batch.runs[lane].attestation = oneIn(5) ? 1 : 0;
-            if (oneIn(4)) continue;
-            uint256 end = batch.attestations[batch.runs[lane].attestation].checkpoint[lane].count;
-            uint256 first = Math.min(end, oneIn(2) ? cursors[lane].count : draw(0, cursors[lane].count + 1));
-            batch.runs[lane].entries = Wire.slice(queued[otherThan(to)][lane], first, end);
+            Item[] memory items = offers[lane].items;
+            if (items.length > 0 && oneIn(8)) items[draw(0, items.length - 1)].entry.recipient = mallory;
         }
-        return check(to, batch);
+        offer(to, offers, gasleft());
     }
 
-    /// @dev Offers ever more gas until the batch goes through. The books notice if that changed an outcome.
+    /// @dev Large transfers there and back, in rounds, which run into the caps. They may be paid to a blocked partner.
+    function overload(uint256 seed) public action(seed) {
+        (uint256 index, address partner) = (draw(0, USERS - 1), anyUser());
+        setBlocked(user(index), false);
+        if (partner != user(index) && oneIn(2)) setBlocked(partner, true);
+        for (uint256 rounds = draw(1, 4); rounds > 0; rounds--) {
+            depositSome(index, 2);
+            offer(MINTER, latest(MINTER), gasleft());
+            for (uint256 i; i < USERS; i++) {
+                uint40 amount = uint40(Math.min(anyAmount(2), accounts[user(i)].tokens));
+                if (amount >= UNIT && oneIn(2)) burnOne(i, partner, amount);
+            }
+            offer(VAULT, latest(VAULT), gasleft());
+            if (oneIn(4)) waitForRollover();
+            else pass(draw(10, 50));
+        }
+        collect(0);
+    }
+
+    /// @dev With too little gas a delivery may fail, but it must not turn out differently.
     function deliverStarved(uint256 seed) public action(seed) {
-        Endpoint to = anyEnd();
-        Batch memory batch = latestBatch(to);
-        Forecast memory expected = forecast(to, batch, NO_LIMIT);
-        if (expected.refusal != 0) return;
-
-        for (uint256 gas = draw(50_000, 100_000); attempt(mallory, to, deliverCall(batch), gas) != 0; gas += gas / 6) {
-            vm.assertLe(gas, 16_777_216, "no amount of gas was enough");
-            reached["starved"]++;
-        }
-        confirm(to, expected);
+        uint256 to = draw(0, 1);
+        offer(to, latest(to), draw(100_000, 600_000));
     }
 
-    /// @dev Delivers while the bridge is paused, the dollar is paused, or the vault is blocklisted.
     function deliverInOutage(uint256 seed) public action(seed) {
-        if (oneIn(3)) {
-            Endpoint to = anyEnd();
-            must(monitor, to, abi.encodeCall(IControls.pause, ()));
-            check(to, latestBatch(to));
-            return resume(to);
-        }
-        bool wholeToken = oneIn(2);
-        wholeToken ? dollar.pause() : dollar.blacklist(address(vault));
-        payoutsStopped = true;
-        check(vault, latestBatch(vault));
-        payoutsStopped = false;
-        wholeToken ? dollar.unpause() : dollar.unBlacklist(address(vault));
+        bool stops = oneIn(2);
+        if (stops) dollar.pause();
+        else dollar.blacklist(address(escrow));
+        outage = true;
+        offer(VAULT, latest(VAULT), gasleft());
+        outage = false;
+        if (stops) dollar.unpause();
+        else dollar.unBlacklist(address(escrow));
     }
 
-    /// @dev Submits a well-signed batch, and tells whether it went through. Most entries that may be short are written
-    /// so, and a third of the deliveries are parts.
-    function check(Endpoint to, Batch memory batch) internal returns (bool) {
-        uint256 style = uint256(keccak256(abi.encode(dice, vm.getBlockNumber())));
-        return check(to, batch, style % 3 == 0 ? uint32(style / 3 % 3 + 1) : NO_LIMIT);
-    }
-
-    function check(Endpoint to, Batch memory batch, uint32 limit) private returns (bool) {
-        uint256 style = uint256(keccak256(abi.encode(dice, vm.getBlockNumber())));
-        Forecast memory expected = forecast(to, batch, limit);
-
-        bool isDense = shorten(batch, style | style >> 1);
-        bytes memory call = limit == NO_LIMIT
-            ? deliverCall(batch)
-            : abi.encodeCall(IVault.deliverPart, (batch.attestations, batch.runs, limit));
-        bytes4 refusal = attempt(mallory, to, call, gasleft());
-        if (refusal == 0 && isDense) reached[isVault(to) ? "short payouts" : "short mints"]++;
-        if (refusal != 0) vm.assertEq(refusal, expected.refusal, "an unexpected revert");
-        else if (expected.refusal != 0) surprise = "a batch went through that should have been refused";
-
-        if (expected.refusal == IInbox.LaneLeftShort.selector) reached["hog refused"]++;
-        if (expected.refusal == IMinter.OutOfTurn.selector) reached["out of turn"]++;
-        if (expected.refusal == IMinter.PartTooSmall.selector) reached["part too small"]++;
-        if (expected.refusal == IVault.VaultCannotPay.selector) reached["vault could not pay"]++;
-        if (refusal == 0) confirm(to, expected);
-        return refusal == 0;
-    }
-
-    function latestBatch(Endpoint to) internal view returns (Batch memory batch) {
-        Position[3][] storage list = checkpoints[otherThan(to)];
-        batch.attestations = new IInbox.Attestation[](1);
-        batch.attestations[0] = attest(to, list[list.length - 1], QUORUM);
+    function latest(uint256 to) internal view returns (Offer[3] memory offers) {
         for (uint256 lane; lane < 3; lane++) {
-            batch.runs[lane].entries = queued[otherThan(to)][lane];
+            Lane storage inbound = sides[to].inbound[lane];
+            offers[lane] = trueOffer(inbound, inbound.agreed, inbound.sent.length);
         }
     }
 
-    function deliverCall(Batch memory batch) internal pure returns (bytes memory) {
-        return abi.encodeCall(IInbox.deliver, (batch.attestations, batch.runs));
-    }
-
-    /// @dev The first `count` entries of a lane that leads to `to`.
-    function truePrefix(Endpoint to, uint8 lane, uint256 count) internal view returns (Position memory) {
-        Endpoint from = otherThan(to);
-        return Wire.fold(start(from, lane), Wire.slice(queued[from][lane], 0, count));
-    }
-
-    /// @dev Rewrites the batch's runs with short entries, and tells whether there are any.
-    function shorten(Batch memory batch, uint256 choices) private pure returns (bool isDense) {
-        for (uint256 lane; lane < 3; lane++) {
-            bytes memory full = batch.runs[lane].entries;
-            batch.runs[lane].entries = Wire.shorten(full, choices);
-            isDense = isDense || batch.runs[lane].entries.length < full.length;
-        }
-    }
-
-    function anyLaneCheckpoint(Endpoint to) private returns (Position[3] memory checkpoint) {
-        uint8 lane = anyLane();
-        uint256 count = Wire.count(queued[otherThan(to)][lane]);
-        checkpoint[lane] = truePrefix(to, lane, count - count % SMALL_CHECKPOINT_SIZE);
-    }
-
-    function recentCheckpoint(Endpoint to) private returns (Position[3] memory) {
-        Position[3][] storage list = checkpoints[otherThan(to)];
-        uint256 last = list.length - 1;
-        return list[oneIn(2) ? last : draw(Math.saturatingSub(last, 4), last)];
-    }
-
-    function confirm(Endpoint to, Forecast memory expected) private {
-        if (!isVault(to) && costOf(SMALL_CHECKPOINT_SIZE) > 1 ether) costlyAt = vm.getBlockNumber();
-        Tally[3] memory cursors = to.cursors();
-        for (uint8 lane; lane < 3; lane++) {
-            if (expected.isPostponed[lane]) bindsFrom[lane] = vm.getBlockNumber() + 20;
-            if (expected.cursors[lane].blockNumber == MOVED) {
-                expected.cursors[lane].blockNumber = uint64(vm.getBlockNumber());
+    function packed(Item[] memory items, uint256 from, uint256 to) internal pure returns (bytes memory entries) {
+        entries = new bytes((to - from) * Wire.ENTRY_SIZE);
+        for (uint256 i = from; i < to; i++) {
+            bytes memory entry = Wire.pack(items[i].entry);
+            assembly {
+                mcopy(add(add(entries, 32), mul(sub(i, from), 51)), add(entry, 32), 51)
             }
         }
-        if (keccak256(abi.encode(cursors)) != keccak256(abi.encode(expected.cursors))) surprise = "a cursor is wrong";
+    }
+
+    function build(uint256 to, Offer[3] memory offers, uint256 signers) internal view returns (Delivery memory made) {
+        Position[3] memory checkpoint;
+        for (uint256 lane; lane < 3; lane++) {
+            Offer memory run = offers[lane];
+            bytes memory segments = Wire.segmentsOf(packed(run.items, 0, run.items.length), made, to == VAULT);
+            (checkpoint[lane], made.runs[lane]) = (run.end, IDelivery.Run(0, run.start, run.limit, segments));
+        }
+        if (to == VAULT && made.table.length == 0) made.table = new bytes(20);
+        made.attestations = new IDelivery.Attestation[](1);
+        made.attestations[0] = attest(endOf(to), checkpoint, signers);
+    }
+
+    /// @dev Submits with a quorum's signatures, when the slot is free, and books what must come of it.
+    function offer(uint256 to, Offer[3] memory offers, uint256 gas) internal returns (bool moved) {
+        bytes4 expected = foresee(to, offers);
+        bytes memory call = callOf(endOf(to), build(to, offers, QUORUM));
+        on(endOf(to));
+        mine(12);
+        (bytes memory refusal, Vm.Log[] memory logs) = attempt(mallory, address(endOf(to)), call, gas);
+
+        if (gas < 1e6 && refusal.length != 0) {
+            if (expected == 0) reached["starved"]++;
+            return false;
+        }
+        if (bytes4(refusal) != expected) {
+            check(expected != IDelivery.HashMismatch.selector, "P4", "entries passed that nobody signed");
+            check(expected != IEscrow.EscrowCannotPay.selector, "P2", "a stopped token did not stop a delivery");
+            check(expected != IEscrow.TooLittleBacking.selector, "P2", "a payout came out of others' debts");
+            check(false, "Rules", "a delivery was wrongly taken or refused");
+        }
+        if (expected == IEscrow.EscrowCannotPay.selector) reached["escrow could not pay"]++;
+        if (expected == IEscrow.TooLittleBacking.selector) reached["too little backing"]++;
+        if (expected == IDelivery.HashMismatch.selector) reached["hash mismatch"]++;
+        if (refusal.length != 0) return false;
+
+        settle(to, offers);
+        checkLogs(to, offers, logs);
+        return true;
+    }
+
+    function trueOffer(Lane storage inbound, uint256 from, uint256 to) private view returns (Offer memory run) {
+        (run.start, run.limit, run.end) = (uint64(from), type(uint32).max, Position(uint64(to), inbound.hashes[to]));
+        run.items = new Item[](to - from);
+        for (uint256 i = from; i < to; i++) {
+            run.items[i - from] = inbound.sent[i];
+        }
+    }
+
+    /// @dev Fills in what each lane takes, and returns the error that the delivery must meet, if any.
+    function foresee(uint256 to, Offer[3] memory offers) private returns (bytes4) {
+        if (sides[to].paused) return IControls.BridgePaused.selector;
+        Spent memory spent;
+        bool hasGap;
         for (uint8 lane; lane < 3; lane++) {
-            uint64 count = cursors[lane].count;
-            if (count == agreed[to][lane] || count > Wire.count(queued[otherThan(to)][lane])) continue;
-            if (truePrefix(to, lane, count).hash == cursors[lane].hash) agreed[to][lane] = count;
+            (Offer memory run, Position memory cursor) = (offers[lane], sides[to].inbound[lane].cursor);
+            run.cursor = cursor.count;
+            hasGap = hasGap || run.start > cursor.count;
+            if (run.start > cursor.count || run.end.count <= cursor.count) continue;
+            bytes memory fresh = packed(run.items, cursor.count - run.start, run.items.length);
+            if (Wire.fold(cursor, fresh).hash != run.end.hash) return IDelivery.HashMismatch.selector;
+            fit(to, lane, run, spent);
         }
-    }
-
-    function forecast(Endpoint to, Batch memory batch, uint32 limit) private returns (Forecast memory result) {
-        (result.cursors, result.limit) = (to.cursors(), limit);
-        if (to.paused()) result.refusal = IControls.BridgePaused.selector;
-
-        for (uint8 lane; lane < 3 && result.refusal == 0; lane++) {
-            Position memory end = batch.attestations[batch.runs[lane].attestation].checkpoint[lane];
-            if (batch.runs[lane].entries.length == 0 || end.count <= result.cursors[lane].count) continue;
-            result.refusal = forecastRun(to, batch.runs[lane].entries, lane, end, result);
+        if (offers[0].taken + offers[1].taken + offers[2].taken == 0) {
+            return hasGap ? IDelivery.MissingEntries.selector : IDelivery.NothingDelivered.selector;
         }
-        if (result.refusal != 0) return result;
-        if (payoutsStopped && result.burstSpent > 0) result.refusal = IVault.VaultCannotPay.selector;
-        else if (result.consumed == 0 && result.hasGap) result.refusal = IInbox.MissingEntries.selector;
-        else if (result.consumed == 0) result.refusal = IInbox.NothingDelivered.selector;
-        else if (!isVault(to)) result.refusal = forecastTurn(batch, result);
+        if (to == MINTER) return 0;
+        if (held < share(owed + spent.burst)) return IEscrow.TooLittleBacking.selector;
+        return outage && share(spent.burst) > 0 ? IEscrow.EscrowCannotPay.selector : bytes4(0);
     }
 
-    function costOf(uint256 mints) private view returns (uint256) {
-        return mints * 40_000 * block.basefee;
-    }
-
-    function isExcused(uint256 limit, uint256 number) private view returns (bool) {
-        return 3 * costOf(limit) >= 1 ether && (costOf(SMALL_CHECKPOINT_SIZE) > 1 ether || number <= costlyAt + 3);
-    }
-
-    /// @dev Every limit is less than a checkpoint here.
-    function forecastTurn(Batch memory batch, Forecast memory result) private returns (bytes4) {
-        if (result.limit == NO_LIMIT && wastesTheBlock(minter, batch, result)) return IInbox.LaneLeftShort.selector;
-        Tally[3] memory before = minter.cursors();
-        uint256 number = vm.getBlockNumber() + 1;
-        uint256 last = Math.max(before[0].blockNumber, Math.max(before[1].blockNumber, before[2].blockNumber));
-        uint256 lowest = 3;
-        bool isOverdue;
-        for (uint8 lane; lane < 3; lane++) {
-            if (number >= announcedAt + 64 || announced[lane] <= before[lane].count) continue;
-            if (number >= Math.max(bindsFrom[lane], before[lane].blockNumber) + 16) continue;
-            result.isPostponed[lane] = lane != 0 && number > last + 4 && number >= bindsFrom[lane] + 4;
-            if (result.isPostponed[lane] || number < bindsFrom[lane]) continue;
-            if (room(minter, lane) < [1_000e6, 25_000e6, MAX_AMOUNT][lane]) continue;
-            lowest = Math.min(lowest, lane);
-            isOverdue = isOverdue || number >= before[lane].blockNumber + 8;
-        }
-        if (lowest == 3) return 0;
-
-        bool isInTurn;
-        for (uint8 lane; lane < 3; lane++) {
-            uint256 count = result.cursors[lane].count;
-            bool isShort = count < batch.attestations[batch.runs[lane].attestation].checkpoint[lane].count;
-            bool isCut = isShort && count - before[lane].count == result.limit;
-            if (isCut && !isExcused(result.limit, number)) return IMinter.PartTooSmall.selector;
-            if (isCut && costOf(SMALL_CHECKPOINT_SIZE) <= 1 ether) reached["part excused by an earlier fee"]++;
-            bool hasTurn = number >= before[lane].blockNumber + 8 || (!isOverdue && lane <= lowest);
-            isInTurn = isInTurn || (hasTurn && count > before[lane].count);
-        }
-        return isInTurn ? bytes4(0) : IMinter.OutOfTurn.selector;
-    }
-
-    function wastesTheBlock(Endpoint to, Batch memory batch, Forecast memory result) private returns (bool) {
-        IInbox.Allowance memory left = to.allowance();
-        for (uint256 i; i < 3 * batch.attestations.length; i++) {
-            uint256 lane = i % 3;
-            if (result.cursors[lane].count >= batch.attestations[i / 3].checkpoint[lane].count) continue;
-            uint256 largest = [1_000e6, 25_000e6, MAX_AMOUNT][lane];
-            if (
-                left.dailyRoom[lane] < result.dailySpent + largest || left.burstRoom[lane] < result.burstSpent + largest
-            ) {
+    /// @dev It takes the inbox's word for the room, which the books bound from both sides.
+    function fit(uint256 to, uint8 lane, Offer memory run, Spent memory spent) private {
+        (uint256 daily, uint256 burst) = endOf(to).inbox().room(lane);
+        for (; run.taken < Math.min(run.limit, run.end.count - run.cursor); run.taken++) {
+            if (sides[to].inbound[lane].voids[run.cursor + run.taken + 1]) continue;
+            Item memory item = run.items[run.cursor + run.taken - run.start];
+            bool isDaily = to == VAULT || !isExpired(item.entry);
+            bool isPastDaily = spent.daily + item.entry.amount > daily;
+            if (spent.burst + item.entry.amount > burst || (isDaily && isPastDaily)) {
                 reached["capped lane left short"]++;
-            } else if (result.consumed < SMALL_CHECKPOINT_SIZE / 2) {
-                return true;
+                return;
             }
+            if (isPastDaily) reached["expired past the daily cap"]++;
+            spent.burst += item.entry.amount;
+            if (isDaily) spent.daily += item.entry.amount;
         }
-        return false;
     }
 
-    function forecastRun(Endpoint to, bytes memory run, uint8 lane, Position memory end, Forecast memory result)
-        private
-        returns (bytes4 refusal)
-    {
-        Tally memory cursor = result.cursors[lane];
-        if (end.count - cursor.count > Wire.count(run)) {
-            result.hasGap = true;
-            return 0;
-        }
-        run = Wire.slice(run, Wire.count(run) - (end.count - cursor.count), Wire.count(run));
-        if (Wire.fold(Position(cursor.count, cursor.hash), run).hash != end.hash) return IInbox.HashMismatch.selector;
+    function settle(uint256 to, Offer[3] memory offers) private {
+        for (uint8 lane; lane < 3; lane++) {
+            Offer memory run = offers[lane];
+            // What the ledger did is booked, so that the promises are judged even if it broke a rule.
+            uint256 taken = endOf(to).inbox().cursor(lane).count - run.cursor;
+            check(taken == run.taken, "Rules", "a lane stopped at the wrong entry");
+            run.fates = new Fate[](run.taken = taken);
 
-        // The room is the inbox's own word. P4 bounds it from above and from below.
-        IInbox.Allowance memory left = to.allowance();
-        for (uint256 i; i < Wire.count(run); i++) {
-            if (i == result.limit) {
-                reached["part"]++;
-                break;
+            (uint256 before, uint256 daily) = (sides[to].carriedOut, spentSince(to, vm.getBlockTimestamp()));
+            for (uint256 i; i < taken; i++) {
+                run.fates[i] = consume(to, sides[to].inbound[lane], run.items[run.cursor + i - run.start]);
             }
-            if (voids[to][lane][cursor.count + 1]) {
-                reached["void"]++;
-            } else {
-                bool expired = !isVault(to) && vm.getBlockTimestamp() > uint40(tailAt(run, i));
-                bool fitsTheDay = result.dailySpent + amountAt(run, i) <= left.dailyRoom[lane];
-                if (result.burstSpent + amountAt(run, i) > left.burstRoom[lane] || !(expired || fitsTheDay)) break;
-                if (!fitsTheDay) reached["expired past the daily cap"]++;
-                if (!expired) result.dailySpent += amountAt(run, i);
-                result.burstSpent += amountAt(run, i);
-                cursor.value += amountAt(run, i);
-            }
-            result.consumed++;
-            (cursor.count, cursor.blockNumber) = (cursor.count + 1, MOVED);
-            cursor.hash = keccak256(abi.encodePacked(cursor.hash, Wire.slice(run, i, i + 1)));
+            if (sides[to].carriedOut > before) checkCaps(to, lane, spentSince(to, vm.getBlockTimestamp()) > daily);
+            sides[to].consumed[lane] = sides[to].inbound[lane].cursor;
         }
+        for (uint256 i; to == VAULT && i < USERS; i++) {
+            bookPayment(user(i), rows[user(i)]);
+            delete rows[user(i)];
+        }
+    }
+
+    function consume(uint256 to, Lane storage lane, Item memory item) private returns (Fate) {
+        uint64 number = ++lane.cursor.count;
+        lane.cursor.hash = keccak256(bytes.concat(lane.cursor.hash, Wire.pack(item.entry)));
+        // Whoever delivers the bytes of the true next entry has delivered that entry.
+        if (number < lane.hashes.length && lane.cursor.hash == lane.hashes[number]) {
+            (item, lane.agreed) = (lane.sent[number - 1], number);
+        }
+        if (lane.voids[number]) {
+            reached["void"]++;
+            return Fate.Void;
+        }
+        if (to == MINTER) return settleDeposit(item, number) ? Fate.Credited : Fate.Uncredited;
+        if (!settlePayout(item)) return Fate.Uncredited;
+        if (rows[item.entry.recipient] > 0) reached["combined payout"]++;
+        rows[item.entry.recipient] += item.entry.amount;
+        return Fate.Credited;
+    }
+
+    /// @dev The logs must name every consumed entry once, in order, with its outcome.
+    function checkLogs(uint256 to, Offer[3] memory offers, Vm.Log[] memory logs) private {
+        uint256[3] memory logged;
+        (uint256 explained, uint256 refunds) = (0, 0);
+        for (uint256 i; i < logs.length; i++) {
+            bytes32 topic = logs[i].topics[0];
+            if (topic == IMinter.Skipped.selector) refunds++;
+            if (topic == IMinter.Skipped.selector || topic == IEscrow.Parked.selector) {
+                explained |= 1 << (abi.decode(logs[i].data, (uint64)) - 1) % 256;
+            } else if (topic == IDelivery.Delivered.selector) {
+                uint256 lane = uint256(logs[i].topics[1]);
+                logged[lane] += checkDelivered(offers[lane], logged[lane], logs[i], tableIn(logs), explained);
+                explained = 0;
+            }
+        }
+        for (uint256 lane; lane < 3; lane++) {
+            check(logged[lane] == offers[lane].taken, "Rules", "a consumed entry was not logged");
+        }
+        checkQueued(to, logs, refunds);
+    }
+
+    function checkDelivered(Offer memory run, uint256 done, Vm.Log memory log, bytes memory table, uint256 explained)
+        private
+        returns (uint256 count)
+    {
+        uint256[3] memory masks;
+        bytes memory entries;
+        (, masks[2], masks[1],, entries) = abi.decode(log.data, (Tally, uint256, uint256, bytes32, bytes));
+        entries = Wire.expand(entries, table);
+        count = Wire.count(entries);
+
+        uint256 first = abi.decode(log.data, (uint64));
+        check(first == run.cursor + done && first / 256 == uint256(log.topics[2]), "Rules", "a log is out of place");
+        check(first % 256 + count <= 256, "Rules", "a log left its chunk");
+        check(masks[1] << first % 256 == explained, "Rules", "an uncredited entry has no log of its own");
+        if (done > 0) reached["crossed a chunk"]++;
+        for (uint256 i; i < count; i++) {
+            masks[uint256(run.fates[done + i])] ^= 1 << i;
+        }
+        check(masks[1] | masks[2] == 0, "Rules", "a log misstates an entry's outcome");
+        first -= run.start;
+        check(keccak256(entries) == keccak256(packed(run.items, first, first + count)), "Rules", "a false log");
+    }
+
+    function tableIn(Vm.Log[] memory logs) private pure returns (bytes memory table) {
+        if (logs[0].topics[0] == keccak256("Recipients(bytes32,bytes)")) return abi.decode(logs[0].data, (bytes));
     }
 }

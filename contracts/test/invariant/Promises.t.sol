@@ -2,279 +2,254 @@
 pragma solidity ^0.8.30;
 
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
+import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 import {IEndpoint} from "../../src/interfaces/IEndpoint.sol";
-import {BURN, DEPOSIT} from "../../src/interfaces/Types.sol";
-import {Endpoint, Minter, Vault} from "../support/Interfaces.sol";
+import {IEscrow} from "../../src/interfaces/IEscrow.sol";
+import {Tally} from "../../src/interfaces/Types.sol";
 import {vm} from "../support/Vm.sol";
-import {Wire} from "../support/Wire.sol";
-import {Thief} from "./Thief.sol";
+import {Admin} from "./Admin.sol";
 
-/// @notice P1 to P4, checked after every step of random runs, each of which must then drain.
-/// With three stolen keys, P1 and P2 are asked of the genuine transfers, and P3 allows for the loot until a repair.
+/// @notice P1 to P4, the custodians' books and the move, checked after every step of random runs that must then drain.
+/// With three stolen keys, P1 and P2 are asked of the genuine transfers, and P3 allows for the loot until a cure.
 /// `scripts/mutate --bugs` shows that each can fail.
-abstract contract Promises is Thief {
-    struct FuzzSelector {
-        address addr;
-        bytes4[] selectors;
-    }
-
-    /// @dev The vault that has the dollars, while `vault` is a successor that is still waiting for them.
-    Vault private holder;
-
-    /// @dev Moves the bridge to a successor, and checks the promises while only one ledger has moved too.
-    function move(uint256 seed) public action(seed) {
-        if (!oneIn(3)) return;
-        if (robbed) repairBothEnds();
-        Endpoint[2] memory old = [Endpoint(vault), minter];
-        (Vault nextVault, Minter nextMinter) = deploySuccessors();
-        giveNotice(vault, abi.encodeCall(IEndpoint.close, address(nextVault)));
-        giveNotice(minter, abi.encodeCall(IEndpoint.close, address(nextMinter)));
-        deposits(dice); // It is delivered after the timelock, so the caps have something to carry over.
-        must(admin, vault, abi.encodeCall(IEndpoint.close, address(nextVault)));
-        must(admin, minter, abi.encodeCall(IEndpoint.close, address(nextMinter)));
-        drain();
-
-        (holder, otherVault, vault, minter) = (vault, vault, nextVault, nextMinter);
-        for (uint256 i; i < USERS; i++) {
-            callAs(user(i), address(dollar), abi.encodeCall(dollar.approve, (address(vault), type(uint256).max)));
-        }
-        uint256 first = draw(0, 1);
-        for (uint256 i = first; i < first + 2; i++) {
-            (Endpoint from, Endpoint to) = (old[i % 2], i % 2 == 0 ? Endpoint(vault) : minter);
-            (spends[to], dailyCap[to]) = (spends[from], LOW_DAILY_CAP);
-            on(from);
-            must(admin, from, abi.encodeCall(IEndpoint.handOver, signAll(from.handoverDigest(), QUORUM)));
-            if (i % 2 == 0) delete holder;
-            if (i == first) isVault(to) ? deposits(dice) : burns(dice);
-            invariantP3BackingCoversSupply();
-        }
-        reached[vault.totalOwed() > 0 ? "moved with debts" : "moved"]++;
-    }
-
+abstract contract Promises is Admin {
     function invariantP1DepositIsMintedOrRefundedOnce() public view {
-        assertKept(1);
-        for (uint256 i; i < amounts.length; i++) {
-            Transfer storage transfer = transfers[amounts[i]];
-            if (transfer.kind != DEPOSIT) continue;
-            vm.assertLe(transfer.mints + transfer.refunds, 1, "P1: a deposit was settled twice");
-            vm.assertLe(transfer.payouts, transfer.refunds, "P1: a refund was paid that was not due");
+        assertKept("P1");
+        for (uint256 i; i < USERS; i++) {
+            vm.assertEq(backed.balanceOf(user(i)), accounts[user(i)].tokens, "P1: a holder has the wrong balance");
         }
+        assertOutboxes("P1: an outbox differs from what was sent and refunded");
     }
 
     function invariantP2BurnIsReleasedOnceToItsRecipient() public view {
-        assertKept(2);
-        for (uint256 i; i < amounts.length; i++) {
-            Transfer storage transfer = transfers[amounts[i]];
-            if (transfer.kind == BURN) vm.assertLe(transfer.payouts, 1, "P2: a burn was released twice");
-        }
+        assertKept("P2");
         for (uint256 i; i < USERS; i++) {
-            vm.assertEq(vault.owed(user(i)), debt[user(i)], "P2: a debt is not what was parked");
-            (, uint256 payments,) = vault.debtOf(user(i));
-            vm.assertEq(payments, debtPayments[user(i)], "P2: a creditor's payments are miscounted");
+            vm.assertEq(dollar.balanceOf(user(i)), accounts[user(i)].dollars, "P2: a recipient has the wrong balance");
+            vm.assertEq(escrow.owed(user(i)), accounts[user(i)].owed, "P2: a debt is not what was parked");
         }
+        vm.assertEq(escrow.totalOwed(), owed, "P2: the debts do not add up");
     }
 
     function invariantP3BackingCoversSupply() public view {
-        uint256 backing = dollar.balanceOf(address(vault)) + dollar.balanceOf(address(holder));
-        for (uint256 i; i < USERS; i++) {
-            backing -= debt[user(i)];
+        vm.assertEq(backed.totalSupply(), supply, "P3: the supply is wrong");
+        vm.assertEq(dollar.balanceOf(address(escrow)), held, "P3: the Escrow has the wrong balance");
+        if (!windingDown) {
+            vm.assertTrue(booked + SafeCast.toInt256(loot) == SafeCast.toInt256(allClaims()), "P3: no balance");
         }
-        vm.assertEq(vault.backing(), backing, "P3: the vault misstates its backing");
-        vm.assertEq(backing + loot, backed.totalSupply() + inFlight() + gifts, "P3: the books do not balance");
         if (robbed) return;
 
         vm.assertEq(loot, 0, "P3: backing is missing");
-        vm.assertEq(undelivered(vault) + undelivered(minter), inFlight(), "P3: the ledgers misstate what is in flight");
+        vm.assertEq(claims(), allClaims(), "P3: the ledgers misstate the claims");
+        vm.assertGe(escrow.booked(), escrow.shareOf(claims()), "P3: what is booked does not cover the claims");
     }
 
     function invariantP4ThiefMovesNothingOrAtMostTheCap() public view {
-        assertKept(4);
+        assertKept("P4");
         if (stolenKeys() < 3) {
             uint256 moved = reached["forged mint"] + reached["forged skip"] + reached["forged payout"];
-            vm.assertEq(moved, 0, "P4: fewer than three keys moved something");
+            vm.assertEq(moved + reached["forged debt"], 0, "P4: fewer than three keys moved something");
         }
-        assertCapIsNotTooTight(vault);
-        assertCapIsNotTooTight(minter);
+        // A cap that let nothing through would also be kept.
+        for (uint256 side; side < 2; side++) {
+            uint256 time = vm.getBlockTimestamp();
+            (uint256 daily, uint256 burst) = endOf(side).inbox().room(0);
+            uint256 least = Math.saturatingSub(sides[side].dailyCap, spentSince(side, time - 25 hours));
+            vm.assertGe(daily, least, "P4: spending still counts after 25 hours");
+            Spend[] storage list = sides[side].spends;
+            uint256 rested = list.length == 0 ? 40 : Math.min(40, time - list[list.length - 1].time);
+            vm.assertGe(burst, rested * LOW_BURST_CAP / 40, "P4: the bucket refills too slowly");
+        }
+    }
+
+    function invariantBooksChangeOnlyByTransfersAndCures() public view {
+        assertKept("Books");
+        vm.assertEq(escrow.booked(), booked < 0 ? 0 : SafeCast.toUint256(booked), "Books: wrong dollars are booked");
+        vm.assertTrue(escrow.isSound() == isSound(), "Books: the Escrow misstates whether it is sound");
+        vm.assertEq(mint.booked(), supply, "Books: the wrong supply is booked");
+        for (uint256 side; side < 2; side++) {
+            uint256 cures = endOf(side).inbox().epoch() + endOf(side).custodian().corrections();
+            vm.assertEq(cures, sides[side].cures, "Books: the cures are miscounted");
+            vm.assertEq(endOf(side).inbox().carriedOut(), sides[side].carriedOut, "Books: carriedOut is wrong");
+        }
+    }
+
+    function invariantMoveChangesOnlyTheEnds() public view {
+        assertKept("Move");
+        assertOutboxes("Move: an end does not continue its ledger's lanes");
+        for (uint256 side; side < 2; side++) {
+            IEndpoint end = endOf(side);
+            vm.assertEq(end.inbox().endpoint(), address(end));
+            vm.assertEq(end.references().endpoint(), address(end));
+            vm.assertEq(end.custodian().endpoint(), address(end));
+            vm.assertTrue(end.paused() == sides[side].paused, "Move: an end is wrongly paused or running");
+            vm.assertTrue(end.windingDown() == windingDown, "Move: an end has left the wind-down");
+        }
     }
 
     function invariantRulesOfDeliveryAreFollowed() public view {
-        vm.assertTrue(bytes(surprise).length == 0, surprise);
+        assertKept("Rules");
+        for (uint256 i; i < 6; i++) {
+            Tally memory cursor = endOf(i / 3).inbox().cursor(uint8(i % 3));
+            vm.assertEq(cursor.hash, sides[i / 3].inbound[i % 3].cursor.hash, "Rules: a cursor is wrong");
+        }
     }
 
-    /// @dev Whatever a run did, a repair if it needs one and honest delivery bring every genuine transfer to its end.
-    function afterInvariant() public {
-        if (robbed) repairBothEnds();
+    /// @dev Whatever a run did, a cure if it needs one and honest delivery bring every genuine transfer to its end.
+    function afterInvariant() public virtual {
+        if (robbed || !isSound()) recover(windingDown);
         drain();
+        assertAllKept();
         for (uint256 i; i < USERS; i++) {
-            unblockAndPay(user(i));
-            for (uint256 day; debt[user(i)] > 0 && day < 100; day++) {
-                pass(25 hours);
-                unblockAndPay(user(i));
+            Debt[] storage debts = accounts[user(i)].debts;
+            for (uint256 j; j < debts.length; j++) {
+                IEscrow.Fate memory fate = escrow.fateOf(IEscrow.Range(user(i), debts[j].position, debts[j].amount));
+                vm.assertEq(abi.encode(fate), abi.encode(debts[j].paid, debts[j].struck, 0));
             }
         }
-        vm.assertEq(vault.totalOwed(), 0, "debts remain");
-        assertAllPromises();
     }
 
-    /// @dev The random runs have no base fee.
-    function testContestsAtAHighBaseFeeKeepThePromises() public {
-        for (uint256 seed; seed < 8; seed++) {
-            contestAtAHighBaseFee(seed);
-            assertAllPromises();
-            invariantRulesOfDeliveryAreFollowed();
-            drain();
-        }
-        vm.assertTrue(reached["part excused by an earlier fee"] > 0, "never reached: an excused part");
-        vm.assertTrue(reached["part too small"] > 0, "never reached: a part that is too small");
-    }
-
-    /// @dev Guards against runs that hold only because nothing happens in them.
-    function testRunsReachTheHardCases() public {
-        bytes4[] memory all = actions();
-        for (uint256 step; step < 400; step++) {
-            uint256 seed = uint256(keccak256(abi.encode(step, stolenKeys())));
-            (bool ok,) = address(this).call(abi.encodeWithSelector(all[seed % all.length], seed));
-            vm.assertTrue(ok, "an action reverted");
-        }
-        afterInvariant();
-        invariantRulesOfDeliveryAreFollowed();
-
-        assertReached(["mint", "release", "expired", "refused", "refund"]);
-        assertReached(["debt", "debt paid", "vault could not pay", "starved", "bad signatures"]);
-        assertReached(
-            [
-                "capped lane left short",
-                "expired past the daily cap",
-                "hog refused",
-                "day nearly spent",
-                "day rolled over"
-            ]
+    function actions() internal pure virtual override returns (bytes memory) {
+        bytes memory users = bytes.concat(
+            abi.encodePacked(this.deposits.selector, this.deposits.selector, this.burns.selector, this.burns.selector),
+            abi.encodePacked(this.flood.selector, this.payInstantly.selector, this.collect.selector),
+            abi.encodePacked(this.changeLists.selector, this.changeLists.selector, this.changeLists.selector),
+            abi.encodePacked(this.gift.selector, this.seize.selector, this.wait.selector, this.wait.selector)
         );
-        vm.assertTrue(reached["moved with debts"] > 0, "never reached: moved with debts");
-        vm.assertTrue(reached["debt paid in part"] > 0, "never reached: debt paid in part");
-        assertReached(["combined payout", "combined payout refused", "part", "short mints", "short payouts"]);
-        if (stolenKeys() < 3) {
-            return vm.assertTrue(reached["out of turn"] + reached["part too small"] > 0, "never reached: a turn");
-        }
-        assertReached(["forged mint", "forged skip", "forged payout", "forged debt", "mixed batch"]);
-        assertReached(["repair", "second repair", "void", "debt voided", "refund voided"]);
+        bytes memory operators = bytes.concat(
+            abi.encodePacked(this.deliverHonestly.selector, this.overload.selector, this.overload.selector),
+            abi.encodePacked(this.deliverCrookedly.selector, this.deliverCrookedly.selector),
+            abi.encodePacked(this.deliverStarved.selector, this.deliverInOutage.selector),
+            abi.encodePacked(this.changeDailyCap.selector, this.cure.selector, this.moveOn.selector)
+        );
+        return abi.encodePacked(users, operators, this.steal.selector, this.steal.selector);
     }
 
-    /// @dev Tells forge what to call.
-    function targetSelectors() public view returns (FuzzSelector[] memory targets) {
-        targets = new FuzzSelector[](1);
-        targets[0] = FuzzSelector(address(this), actions());
-    }
-
-    function targetContracts() public view returns (address[] memory targets) {
-        targets = new address[](1);
-        targets[0] = address(this);
-    }
-
-    /// @dev An action that is listed twice is twice as likely.
-    function actions() private pure returns (bytes4[] memory list) {
-        bytes4[24] memory all = [
-            this.deposits.selector,
-            this.deposits.selector,
-            this.burns.selector,
-            this.relayedDeposit.selector,
-            this.relayedBurn.selector,
-            this.changeLists.selector,
-            this.changeLists.selector,
-            this.gift.selector,
-            this.changeDailyCap.selector,
-            this.wait.selector,
-            this.wait.selector,
-            this.wait.selector,
-            this.deliverHonestly.selector,
-            this.deliverCrookedly.selector,
-            this.deliverCrookedly.selector,
-            this.overload.selector,
-            this.contest.selector,
-            this.deliverStarved.selector,
-            this.deliverInOutage.selector,
-            this.steal.selector,
-            this.steal.selector,
-            this.repair.selector,
-            this.stealTheAdminKey.selector,
-            this.move.selector
-        ];
-        list = new bytes4[](all.length);
-        for (uint256 i; i < all.length; i++) {
-            list[i] = all[i];
-        }
-    }
-
-    function drain() private {
-        for (bool rested; !isDrained(vault) || !isDrained(minter);) {
-            bool moved = check(minter, latestBatch(minter));
-            signOutboxes();
-            moved = check(vault, latestBatch(vault)) || moved;
-            vm.assertTrue(moved || !rested, "transfers are stuck, though the caps have refilled");
-            rested = !moved;
-            pass(moved ? 40 : 25 hours);
-        }
-        vm.assertEq(inFlight(), 0, "P3: transfers are in flight, though both inboxes are drained");
-    }
-
-    function isDrained(Endpoint to) private view returns (bool drained) {
-        drained = true;
-        for (uint8 lane; lane < 3; lane++) {
-            drained = drained && to.cursors()[lane].count == Wire.count(queued[otherThan(to)][lane]);
-        }
-    }
-
-    function assertAllPromises() private view {
+    function assertAllKept() internal view override {
         invariantP1DepositIsMintedOrRefundedOnce();
         invariantP2BurnIsReleasedOnceToItsRecipient();
         invariantP3BackingCoversSupply();
         invariantP4ThiefMovesNothingOrAtMostTheCap();
+        invariantBooksChangeOnlyByTransfersAndCures();
+        invariantMoveChangesOnlyTheEnds();
+        invariantRulesOfDeliveryAreFollowed();
+        assertKept("WindDown");
     }
 
-    function assertKept(uint256 number) private view {
-        vm.assertTrue(bytes(breach[number]).length == 0, breach[number]);
-    }
-
-    function assertReached(string[5] memory cases) private view {
-        for (uint256 i; i < cases.length; i++) {
-            vm.assertTrue(reached[cases[i]] > 0, string.concat("never reached: ", cases[i]));
+    function drain() internal {
+        for (uint256 i; i < USERS; i++) {
+            setBlocked(user(i), false);
+        }
+        for (bool rested; inFlight + owed > 0;) {
+            uint256 before = owed;
+            for (uint256 i; i < USERS; i++) {
+                if (accounts[user(i)].owed > 0) payDebt(user(i));
+            }
+            bool moved = offer(MINTER, latest(MINTER), gasleft());
+            moved = offer(VAULT, latest(VAULT), gasleft()) || moved || owed < before;
+            vm.assertTrue(moved || !rested, "transfers are stuck, though the caps have refilled");
+            rested = !moved;
+            pass(moved ? 40 : 25 hours);
         }
     }
 
-    /// @dev A cap that let nothing through would also be kept.
-    function assertCapIsNotTooTight(Endpoint end) private view {
-        uint256 least = Math.saturatingSub(dailyCap[end], spentSince(end, vm.getBlockTimestamp() - 25 hours));
-        vm.assertLe(least, end.allowance().dailyRoom[0], "P4: spending still counts after 25 hours");
-    }
-
-    /// @dev What is in flight toward `to`, from the two ledgers' state alone.
-    function undelivered(Endpoint to) private view returns (uint256 value) {
-        for (uint256 lane; lane < 3; lane++) {
-            value += otherThan(to).outbox()[lane].value - to.cursors()[lane].value;
+    function assertOutboxes(string memory otherwise) private view {
+        for (uint256 i; i < 6; i++) {
+            bytes32[] storage hashes = sides[1 - i / 3].inbound[i % 3].hashes;
+            Tally memory tally = endOf(i / 3).outbox(uint8(i % 3));
+            vm.assertTrue(tally.count + 1 == hashes.length && tally.hash == hashes[tally.count], otherwise);
         }
     }
 }
 
-contract NoStolenKeyTest is Promises {
+/// @notice Runs in which every loss is made good.
+abstract contract MadeGood is Promises {
+    /// @dev Guards against runs that hold only because nothing happens in them.
+    function testRunsReachTheHardCases() public {
+        play(300);
+        afterInvariant();
+
+        assertReached(["mint", "release", "expired", "refused"]);
+        assertReached(["refund", "debt", "debt paid", "debt paid in part"]);
+        assertReached(["escrow could not pay", "starved", "bad signatures", "hash mismatch"]);
+        assertReached(["capped lane left short", "expired past the daily cap", "day nearly spent", "day rolled over"]);
+        assertReached(["combined payout", "crossed a chunk", "shortfall", "resume refused"]);
+        assertReached(["moved", "moved while paused", "moved with debts", "moved with transfers under way"]);
+        if (stolenKeys() < 3) return;
+        assertReached(["forged mint", "forged skip", "forged payout", "forged debt"]);
+        assertReached(["second repair", "void", "debt struck", "refund voided"]);
+        assertReached("early delivery voided");
+    }
+}
+
+contract NoStolenKeyTest is MadeGood {
     function stolenKeys() internal pure override returns (uint256) {
         return 0;
     }
 }
 
-contract OneStolenKeyTest is Promises {
+contract OneStolenKeyTest is MadeGood {
     function stolenKeys() internal pure override returns (uint256) {
         return 1;
     }
 }
 
-contract TwoStolenKeysTest is Promises {
+contract TwoStolenKeysTest is MadeGood {
     function stolenKeys() internal pure override returns (uint256) {
         return 2;
     }
 }
 
-contract ThreeStolenKeysTest is Promises {
+contract ThreeStolenKeysTest is MadeGood {
     function stolenKeys() internal pure override returns (uint256) {
         return 3;
+    }
+}
+
+/// @notice Runs in which nobody makes a loss good. The books pay every claim at the ratio, whenever it comes, and each
+/// run ends with everyone leaving in a random order.
+contract WindDownTest is Promises {
+    function windDown(uint256 seed) public action(seed) {
+        if (windingDown || supply < MAX_AMOUNT) return;
+        if (loot == 0) seize(0);
+        recover(true);
+    }
+
+    function invariantWindDownPaysOneRatio() public view {
+        assertKept("WindDown");
+        IEscrow.Ratio memory ratio = escrow.ratio();
+        vm.assertEq(ratio.assets, windingDown ? sharedAssets : 0, "WindDown: the wrong assets are shared");
+        vm.assertEq(ratio.claims, windingDown ? sharedClaims : 0, "WindDown: the wrong claims share them");
+        invariantP2BurnIsReleasedOnceToItsRecipient();
+        invariantP3BackingCoversSupply();
+    }
+
+    function afterInvariant() public override {
+        if (!windingDown || robbed || !isSound()) recover(true);
+        (uint256 due, uint256 before, uint256 transfersBefore) = (share(allClaims()), held, transfers.length);
+        for (uint256 index = draw(0, USERS - 1); supply >= USERS * UNIT; index = draw(0, USERS - 1)) {
+            uint256 amount = Math.min(accounts[user(index)].tokens, MAX_AMOUNT);
+            if (amount >= UNIT) burnOne(index, user(index), uint40(amount));
+            if (oneIn(3)) deliverCrookedly(0);
+        }
+        super.afterInvariant();
+
+        // Each payment is rounded down by less than a millionth, and what is under the minimum cannot be burned.
+        uint256 paid = before - dollar.balanceOf(address(escrow));
+        vm.assertLe(paid, due, "WindDown: more than the claims' share was paid");
+        vm.assertLe(due - paid, share(supply) + transfersBefore + transfers.length + 1, "WindDown: a share is left");
+    }
+
+    function testRunsReachTheHardCases() public {
+        play(300);
+        afterInvariant();
+        assertReached(["shared again", "paid a share", "moved in a wind-down", "forged debt"]);
+    }
+
+    function stolenKeys() internal pure override returns (uint256) {
+        return 3;
+    }
+
+    function actions() internal pure override returns (bytes memory) {
+        return bytes.concat(super.actions(), this.windDown.selector);
     }
 }

@@ -1,242 +1,238 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {IGovernance} from "../../src/interfaces/IGovernance.sol";
+import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
+import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
+import {IControls} from "../../src/interfaces/IControls.sol";
+import {IMint} from "../../src/interfaces/IMint.sol";
 import {IMinter} from "../../src/interfaces/IMinter.sol";
 import {IVault} from "../../src/interfaces/IVault.sol";
-import {Authorization, BURN, DEPOSIT, Position, Tally} from "../../src/interfaces/Types.sol";
-import {Endpoint} from "../support/Interfaces.sol";
-import {vm} from "../support/Vm.sol";
-import {Wire} from "../support/Wire.sol";
+import {Authorization, BURN, DEPOSIT} from "../../src/interfaces/Types.sol";
+import {Vm, vm} from "../support/Vm.sol";
+import {Entry, Wire} from "../support/Wire.sol";
 import {Books} from "./Books.sol";
 
-/// @notice The actions of users, their relayers, the dollar's issuer, the admin and the clock.
+/// @notice The actions of senders, creditors and the dollar's issuer, and the passing of time.
 abstract contract Users is Books {
-    uint256 internal constant USERS = 4;
-    uint256 private constant FIRST_USER_KEY = 0x1000;
-    uint256 private constant OPENING_BALANCE = 100_000_000e6;
-    uint256 private constant NEVER = 1 << 40;
-
-    /// @dev All that honest signers have attested of each end's outbox. Every action is one height.
-    mapping(Endpoint source => Position[3][]) internal checkpoints;
-
-    /// @dev An action makes its choices from one fuzzed number, and chooses only what makes sense.
-    modifier action(uint256 seed) {
-        dice = seed;
-        _;
-        signOutboxes();
-    }
-
-    function setUp() public virtual override {
-        super.setUp();
-        (dailyCap[vault], dailyCap[minter]) = (LOW_DAILY_CAP, LOW_DAILY_CAP);
-        for (uint256 i; i < USERS; i++) {
-            fund(user(i), OPENING_BALANCE);
-            dollar.mint(address(vault), OPENING_BALANCE);
-            vm.prank(address(minter));
-            backed.mint(user(i), OPENING_BALANCE);
-        }
-        signOutboxes();
-    }
+    uint48 private lastRef;
 
     function deposits(uint256 seed) public action(seed) {
-        uint256 from = unblockedUser();
-        IVault.Deposit[] memory orders = new IVault.Deposit[](draw(1, 4));
-        for (uint256 i; i < orders.length; i++) {
-            orders[i] = depositOrder(from);
-        }
-        if (orders.length == 1) {
-            if (vault.references().historyOf(user(from)).batches != 0) orders[0].ref = 0;
-            must(user(from), vault, abi.encodeCall(IVault.deposit, (orders[0])));
-        } else {
-            must(
-                user(from),
-                vault,
-                abi.encodeCall(IVault.depositMany, (orders, vault.references().sequenceOf(user(from))))
-            );
+        for (uint256 n = draw(1, 4); n > 0; n--) {
+            uint256 index = draw(0, USERS - 1);
+            if (!accounts[user(index)].isBlocked) depositSome(index, draw(0, 2));
         }
     }
 
     function burns(uint256 seed) public action(seed) {
-        uint256 from = draw(0, USERS - 1);
-        IMinter.Burn[] memory orders = new IMinter.Burn[](draw(1, 4));
-        for (uint256 i; i < orders.length; i++) {
-            orders[i] = burnOrder(from);
-        }
-        if (orders.length == 1) {
-            if (minter.references().historyOf(user(from)).batches != 0) orders[0].ref = 0;
-            must(user(from), minter, abi.encodeCall(IMinter.burn, (orders[0])));
-        } else {
-            must(
-                user(from),
-                minter,
-                abi.encodeCall(IMinter.burnMany, (orders, minter.references().sequenceOf(user(from))))
-            );
+        for (uint256 n = draw(1, 4); n > 0; n--) {
+            uint256 index = draw(0, USERS - 1);
+            uint40 amount = uint40(Math.min(anyAmount(draw(0, 2)), accounts[user(index)].tokens));
+            if (amount >= UNIT) burnOne(index, anyUser(), amount);
         }
     }
 
-    function relayedDeposit(uint256 seed) public action(seed) {
-        uint256 from = unblockedUser();
-        IVault.Deposit memory order = depositOrder(from);
-        on(vault);
-        Authorization memory a = authorization(vault, from);
-        bytes32 digest = vault.depositDigest(order, a);
-        a.signature = Wire.sign(FIRST_USER_KEY + from, digest);
-        bytes memory funds =
-            oneIn(2) ? bytes("") : Wire.sign(FIRST_USER_KEY + from, receiveDigest(a.owner, order.amount, digest));
-        bytes memory signed = abi.encodeCall(IVault.depositFor, (order, a, funds));
-        order.recipient = mallory;
-        relayCrookedly(vault, signed, abi.encodeCall(IVault.depositFor, (order, a, funds)));
+    /// @dev A batch of small transfers, long enough that a few of them cross a chunk.
+    function flood(uint256 seed) public action(seed) {
+        (uint256 side, address sender) = (draw(0, 1), anyUser());
+        if (side == VAULT ? accounts[sender].isBlocked : accounts[sender].tokens < 300e6) return;
+        Entry[] memory entries = new Entry[](draw(2, 150));
+        for (uint256 i; i < entries.length; i++) {
+            entries[i] = entryOf(side, sender, anyUser(), uint40(draw(UNIT, 2 * UNIT)), 0);
+        }
+        sendBatch(side, sender, entries, 0);
     }
 
-    function relayedBurn(uint256 seed) public action(seed) {
-        uint256 from = draw(0, USERS - 1);
-        IMinter.Burn memory order = burnOrder(from);
-        on(minter);
-        Authorization memory a = authorization(minter, from);
-        a.signature = Wire.sign(FIRST_USER_KEY + from, minter.burnDigest(order, a));
-        bytes memory signed = abi.encodeCall(IMinter.burnFor, (order, a));
-        order.recipient = mallory;
-        relayCrookedly(minter, signed, abi.encodeCall(IMinter.burnFor, (order, a)));
+    function payInstantly(uint256 seed) public action(seed) {
+        (address sender, address to) = (anyUser(), anyUser());
+        uint256 amount = Math.min(anyAmount(draw(0, 2)), accounts[sender].tokens);
+        bytes4 expected = windingDown ? IControls.WindingDown.selector : refusalToSend(MINTER);
+        if (expected == 0 && accounts[to].isRefused) expected = IMint.RecipientRefused.selector;
+
+        bytes memory call = abi.encodeCall(IMinter.payMany, batchOf(0, Wire.payment(to, amount)));
+        bytes4 refusal = errorOf(sender, address(minter), call);
+        check(refusal == expected, "Rules", "an instant payment was wrongly made or refused");
+        if (refusal != 0) return;
+        accounts[sender].tokens -= amount;
+        accounts[to].tokens += amount;
     }
 
-    /// @dev Changes whom each ledger refuses, and has debts collected. The first user is never blocked.
     function changeLists(uint256 seed) public action(seed) {
-        address account = user(draw(1, USERS - 1));
-        if (dollar.isBlacklisted(account)) unblockAndPay(account);
-        else dollar.blacklist(account);
-        must(admin, minter, abi.encodeCall(IMinter.setRefused, (anyUser(), oneIn(2))));
+        address account = anyUser();
+        if (oneIn(2)) return setBlocked(account, !accounts[account].isBlocked && oneIn(2));
+        accounts[account].isRefused = !accounts[account].isRefused && oneIn(2);
+        callAs(admin, address(mint), abi.encodeCall(IMint.setRefused, (account, accounts[account].isRefused)));
+    }
+
+    function collect(uint256 seed) public action(seed) {
+        for (uint256 i; i < USERS; i++) {
+            if (accounts[user(i)].owed > 0 && oneIn(2)) setBlocked(user(i), false);
+            if (oneIn(2)) payDebt(user(i));
+        }
     }
 
     function gift(uint256 seed) public action(seed) {
-        uint256 amount = draw(1, MAX_AMOUNT);
-        dollar.mint(address(vault), amount);
-        gifts += amount;
+        give(anyAmount(draw(0, 2)));
     }
 
-    function changeDailyCap(uint256 seed) public action(seed) {
-        Endpoint end = anyEnd();
-        uint64 cap = uint64(draw(6, 14) * LOW_DAILY_CAP / 10);
-        if (cap <= dailyCap[end]) must(admin, end, abi.encodeCall(end.lowerCaps, caps(cap, LOW_BURST_CAP)));
-        else govern(end, abi.encodeCall(end.setCaps, caps(cap, LOW_BURST_CAP)));
-        dailyCap[end] = cap;
+    /// @dev The issuer takes dollars from the Escrow.
+    function seize(uint256 seed) public action(seed) {
+        uint256 amount = Math.min(held, anyAmount(draw(0, 2)));
+        callAs(address(escrow), address(dollar), abi.encodeCall(dollar.transfer, (mallory, amount)));
+        held -= amount;
+        if (SafeCast.toInt256(held) < booked) reached["shortfall"]++;
     }
 
-    /// @dev Whoever has stolen the admin's key schedules what would give it everything, and the guardian cancels that.
-    function stealTheAdminKey(uint256 seed) public action(seed) {
-        Endpoint end = anyEnd();
-        IGovernance roles = end.governance();
-        (address target, bytes memory call) = oneIn(2)
-            ? (address(end), abi.encodeCall(end.setCaps, caps(type(uint64).max, type(uint64).max)))
-            : (address(roles), abi.encodeCall(roles.setSigners, (addressesOf(sortedKeys(100, 3)), 3)));
-        callAs(admin, address(roles), abi.encodeCall(roles.schedule, (target, call)));
-        if (oneIn(2)) callAs(guardian, address(roles), abi.encodeCall(roles.cancelAll, ()));
-        if (oneIn(4) && roles.status().scheduled.length == 0) pass(TIMELOCK);
-
-        vm.prank(admin);
-        (bool changed,) = target.call(call);
-        if (changed) breach[4] = "P4: a change that was cancelled or not yet ready took effect";
-        callAs(guardian, address(roles), abi.encodeCall(roles.cancelAll, ()));
-    }
-
-    /// @dev Favours the moments where a limiter goes wrong: the edges of clock hours, and a day after a spend.
     function wait(uint256 seed) public action(seed) {
-        uint256 time = vm.getBlockTimestamp();
-        uint256 choice = draw(0, 5);
-        if (choice < 2) return pass(draw(1, 60));
-        if (choice == 2) return pass(draw(1, 30 hours));
-        if (choice == 3) return pass(1 hours - time % 1 hours - draw(0, 1));
-        waitForRollover(anyEnd());
+        uint256[4] memory most = [uint256(40), 20 minutes, 2 hours, 26 hours];
+        pass(draw(1, most[draw(0, 3)]));
     }
 
-    /// @dev To the first second at which the last spend has aged out, or would have with one bucket too few.
-    function waitForRollover(Endpoint end) internal {
-        Spend[] storage list = spends[end];
-        if (list.length == 0) return;
-        uint256 dayLater = (list[list.length - 1].time / 1 hours + draw(24, 25)) * 1 hours;
-        if (dayLater > vm.getBlockTimestamp()) vm.warp(dayLater);
+    /// @dev The 24th full hour from now begins less than a day from now, and the 25th does not.
+    function waitForRollover() internal {
+        pass(draw(24, 25) * 1 hours - vm.getBlockTimestamp() % 1 hours);
     }
 
-    function user(uint256 index) internal pure returns (address) {
-        return vm.addr(FIRST_USER_KEY + index);
+    function give(uint256 amount) internal {
+        dollar.mint(address(escrow), amount);
+        held += amount;
     }
 
-    function anyUser() internal returns (address) {
-        return user(draw(0, USERS - 1));
+    function setBlocked(address account, bool isBlocked) internal {
+        if (accounts[account].isBlocked = isBlocked) dollar.blacklist(account);
+        else dollar.unBlacklist(account);
     }
 
-    function anyEnd() internal returns (Endpoint) {
-        return oneIn(2) ? Endpoint(vault) : Endpoint(minter);
-    }
+    function burnOne(uint256 index, address to, uint40 amount) internal {
+        Entry[] memory entries = new Entry[](1);
+        entries[0] = entryOf(MINTER, user(index), to, amount, 0);
+        IMinter.Burn memory order = IMinter.Burn(amount, ASHGROVE, to, Wire.numbered(1, ++lastRef));
+        uint256 path = draw(0, 3);
+        if (path == 0) return sendBatch(MINTER, user(index), entries, 0);
+        if (path == 1) return send(MINTER, user(index), user(index), abi.encodeCall(IMinter.burn, order), entries);
 
-    /// @dev The top lane half of the time, so that the caps bind.
-    function anyLane() internal returns (uint8) {
-        return oneIn(2) ? 2 : uint8(draw(0, 1));
-    }
-
-    function unblockAndPay(address account) internal {
-        dollar.unBlacklist(account);
-        if (debt[account] == 0) return;
-        bytes4 expected = room(vault, Wire.laneOf(debt[account])) == 0 ? IVault.CapsSpent.selector : bytes4(0);
-        bytes4 refusal = attempt(mallory, vault, abi.encodeCall(IVault.payDebt, (account)), gasleft());
-        if (refusal != expected) surprise = "a debt was paid without room under the caps, or refused with room";
-    }
-
-    function signOutboxes() internal {
-        signOutbox(vault);
-        signOutbox(minter);
-    }
-
-    function signOutbox(Endpoint source) private {
-        Tally[3] memory lanes = source.outbox();
-        Position[3][] storage list = checkpoints[source];
-        bool grew = list.length == 0;
-        for (uint256 lane; lane < 3 && !grew; lane++) {
-            grew = lanes[lane].count > list[list.length - 1][lane].count;
+        on(minter);
+        bytes memory call;
+        if (path == 2) {
+            Authorization memory signed = Authorization(user(index), FOREVER, 0, "");
+            signed.signature = Wire.sign(keyOf(index), minter.burnDigest(order, signed));
+            call = abi.encodeCall(IMinter.burnFor, (order, signed));
+        } else {
+            bytes[3] memory orders;
+            uint32 number = mint.windowOf(user(index)).highest + 1;
+            orders[Wire.laneOf(amount)] = signedBurn(keyOf(index), to, amount, number, FOREVER);
+            call = abi.encodeCall(IMinter.burnSigned, orders);
         }
-        if (!grew) return;
+        send(MINTER, mallory, user(index), call, entries);
+    }
 
-        Position[3] storage checkpoint = list.push();
-        for (uint256 lane; lane < 3; lane++) {
-            checkpoint[lane] = Position(lanes[lane].count, lanes[lane].hash);
+    /// @dev Pays the oldest debts, up to the next that was struck, as far as the caps and the balance allow.
+    function payDebt(address creditor) internal {
+        Account storage account = accounts[creditor];
+        uint256 lane = Wire.laneOf(account.owed);
+        uint256 amount = Math.min(nextDue(account), room(vault, uint8(lane)));
+        while (share(amount) > held && share(amount / 2) != 0) amount /= 2;
+        bool expected = amount > 0 && share(amount) <= held && !account.isBlocked && !sides[VAULT].paused;
+
+        uint256 before = escrow.owed(creditor);
+        bool paid = errorOf(mallory, address(vault), abi.encodeCall(IVault.payDebt, creditor)) == 0;
+        check(paid == expected, "P2", "a debt was wrongly paid or refused");
+        if (!paid) return;
+        bookSpend(VAULT, before - escrow.owed(creditor), true);
+        checkCaps(VAULT, lane, true);
+
+        bookPayment(creditor, amount);
+        (account.owed, owed) = (account.owed - amount, owed - amount);
+        reached[account.owed == 0 ? "debt paid" : "debt paid in part"]++;
+        for (uint256 i; amount > 0; i++) {
+            Debt storage debt = account.debts[i];
+            uint40 part = uint40(Math.min(amount, debt.amount - debt.paid - debt.struck));
+            (debt.paid, amount) = (debt.paid + part, amount - part);
         }
     }
 
-    /// @dev The relayer tries the order with itself as recipient, sends it as it was signed, and then tries it again.
-    function relayCrookedly(Endpoint to, bytes memory signed, bytes memory diverted) private {
-        vm.assertTrue(attempt(mallory, to, diverted, gasleft()) != 0, "a relayer changed the recipient");
-        must(mallory, to, signed);
-        vm.assertTrue(attempt(mallory, to, signed, gasleft()) != 0, "a relayer replayed an order");
+    function nextDue(Account storage account) private view returns (uint256 due) {
+        for (uint256 i; i < account.debts.length; i++) {
+            Debt storage debt = account.debts[i];
+            if (debt.struck > 0 && due > 0) break;
+            due += debt.amount - debt.paid - debt.struck;
+        }
     }
 
-    function depositOrder(uint256 from) private returns (IVault.Deposit memory order) {
-        order.recipient = anyUser();
-        order.amount = open(DEPOSIT, user(from), order.recipient, anyLane());
-        order.lifetime = [uint32(15 minutes), 1 hours, 30 days][draw(0, 2)];
-        order.ref = bytes32(order.amount);
-        transfers[order.amount].deadline = uint40(vm.getBlockTimestamp() + order.lifetime);
+    function depositSome(uint256 index, uint256 lane) internal {
+        uint32 lifetime = oneIn(3) ? 0 : uint32(oneIn(2) ? 15 minutes : 30 days);
+        uint256 path = draw(0, 3);
+        Entry[] memory entries = new Entry[](path == 0 ? draw(1, 3) : 1);
+        for (uint256 i; i < entries.length; i++) {
+            entries[i] = entryOf(VAULT, user(index), anyUser(), anyAmount(lane), lifetime);
+        }
+        if (path == 0) return sendBatch(VAULT, user(index), entries, lifetime);
+
+        IVault.Deposit memory order = IVault.Deposit(entries[0].recipient, entries[0].amount, lifetime, 0);
+        if (path == 1) return send(VAULT, user(index), user(index), abi.encodeCall(IVault.deposit, order), entries);
+
+        on(vault);
+        order.ref = Wire.numbered(1, ++lastRef);
+        Authorization memory signed = Authorization(user(index), FOREVER, 0, "");
+        bytes32 digest = vault.depositDigest(order, signed);
+        signed.signature = Wire.sign(keyOf(index), digest);
+        bytes memory forToken = path == 2 ? bytes("") : signReceipt(index, order.amount, digest);
+        send(VAULT, mallory, user(index), abi.encodeCall(IVault.depositFor, (order, signed, forToken)), entries);
     }
 
-    function burnOrder(uint256 from) private returns (IMinter.Burn memory) {
-        address recipient = anyUser();
-        uint256 amount = open(BURN, user(from), recipient, anyLane());
-        return IMinter.Burn({chainId: ASHGROVE, recipient: recipient, amount: amount, ref: bytes32(amount)});
-    }
-
-    function unblockedUser() private returns (uint256 index) {
-        index = draw(0, USERS - 1);
-        if (dollar.isBlacklisted(user(index))) index = 0;
-    }
-
-    function authorization(Endpoint end, uint256 owner) private view returns (Authorization memory) {
-        return Authorization(user(owner), NEVER, end.references().historyOf(user(owner)).batches, "");
-    }
-
-    function receiveDigest(address owner, uint256 amount, bytes32 nonce) private view returns (bytes32) {
+    function signReceipt(uint256 index, uint256 amount, bytes32 nonce) private view returns (bytes memory) {
         bytes32 typeHash = keccak256(
             "ReceiveWithAuthorization(address from,address to,uint256 value,uint256 validAfter,uint256 validBefore,bytes32 nonce)"
         );
-        bytes32 message = keccak256(abi.encode(typeHash, owner, vault, amount, 0, NEVER, nonce));
-        return Wire.digest("Stand-in Dollar", ASHGROVE, address(dollar), message);
+        bytes32 message = keccak256(abi.encode(typeHash, user(index), escrow, amount, 0, FOREVER, nonce));
+        return Wire.sign(keyOf(index), Wire.digest("Stand-in Dollar", ASHGROVE, address(dollar), message));
+    }
+
+    function entryOf(uint256 side, address sender, address to, uint40 amount, uint32 lifetime)
+        private
+        view
+        returns (Entry memory)
+    {
+        if (side == MINTER) return Entry(BURN, address(0), 0, to, amount);
+        return Entry(DEPOSIT, sender, uint40(vm.getBlockTimestamp() + (lifetime == 0 ? 1 hours : lifetime)), to, amount);
+    }
+
+    function sendBatch(uint256 side, address sender, Entry[] memory entries, uint32 lifetime) private {
+        bytes memory payments;
+        for (uint256 i; i < entries.length; i++) {
+            payments = bytes.concat(payments, Wire.payment(entries[i].recipient, entries[i].amount));
+        }
+        bytes memory call = side == VAULT
+            ? abi.encodeCall(IVault.depositMany, (lifetime, batchOf(0, payments)))
+            : abi.encodeCall(IMinter.burnMany, (ASHGROVE, batchOf(0, payments)));
+        send(side, sender, sender, call, entries);
+    }
+
+    function send(uint256 side, address caller, address owner, bytes memory call, Entry[] memory entries) private {
+        on(endOf(side));
+        (bytes memory refusal, Vm.Log[] memory logs) = attempt(caller, address(endOf(side)), call, gasleft());
+        if (side == VAULT && windingDown) {
+            check(bytes4(refusal) == IControls.WindingDown.selector, "WindDown", "a deposit was taken");
+        } else {
+            check(bytes4(refusal) == refusalToSend(side), "Rules", "a transfer was wrongly taken or refused");
+        }
+        if (refusal.length != 0) return;
+
+        uint256 total;
+        for (uint256 i; i < entries.length; i++) {
+            bookQueued(side, open(entries[i], false));
+            total += entries[i].amount;
+        }
+        checkQueued(side, logs, entries.length);
+        if (side == VAULT) {
+            accounts[owner].dollars -= total;
+            (held, booked) = (held + total, booked + SafeCast.toInt256(total));
+        } else {
+            accounts[owner].tokens -= total;
+            supply -= total;
+        }
+    }
+
+    function refusalToSend(uint256 side) private view returns (bytes4) {
+        return sides[side].paused ? IControls.BridgePaused.selector : bytes4(0);
     }
 }

@@ -2,183 +2,119 @@
 pragma solidity ^0.8.30;
 
 import {IControls} from "../../src/interfaces/IControls.sol";
+import {IEndpoint} from "../../src/interfaces/IEndpoint.sol";
+import {IDelivery} from "../../src/interfaces/IDelivery.sol";
+import {IEscrow} from "../../src/interfaces/IEscrow.sol";
 import {IGovernance} from "../../src/interfaces/IGovernance.sol";
+import {IGoverned} from "../../src/interfaces/IGoverned.sol";
 import {IInbox} from "../../src/interfaces/IInbox.sol";
 import {IMinter} from "../../src/interfaces/IMinter.sol";
 import {IOutbox} from "../../src/interfaces/IOutbox.sol";
+import {IReader} from "../../src/interfaces/IReader.sol";
+import {IReferences} from "../../src/interfaces/IReferences.sol";
 import {IVault} from "../../src/interfaces/IVault.sol";
-import {CapLimits, Config, Position, Tally, Terms} from "../../src/interfaces/Types.sol";
-import {Backed, Dollar, Endpoint, Minter, Vault} from "./Interfaces.sol";
+import {Authorization, Batch, Group, Position, Tally} from "../../src/interfaces/Types.sol";
+import {Deployer} from "./Deployer.sol";
+import {Dollar} from "./Interfaces.sol";
 import {Vm, vm} from "./Vm.sol";
-import {Batch, Wire} from "./Wire.sol";
+import {Delivery, Wire} from "./Wire.sol";
 
-/// @notice Both ends of the bridge in one EVM, with five signers. The ledgers share a clock, and differ by chain ID:
-/// call `on(end)` before calling an end directly with a signature.
-abstract contract Fixture {
-    uint256 internal constant ASHGROVE = 1001;
-    uint256 internal constant BRINDLE = 1002;
-    uint48 internal constant UNIT = 1e6;
-    uint48 internal constant MAX_AMOUNT = 250_000e6;
-    uint64 internal constant DAILY_CAP = 2_000_000_000e6;
-    uint64 internal constant BURST_CAP = 40_000_000e6;
-    uint32 internal constant CHECKPOINT_SIZE = 100;
-    uint32 internal constant PAYOUT_GAS = 200_000;
-    uint32 internal constant TIMELOCK = 2 days;
+/// @notice The bridge with five signers, and its users, admin and coordinator.
+/// Call `on(end)` before calling an end directly with a signature.
+abstract contract Fixture is Deployer {
     /// @dev Sets of signers are bit masks over `signerKeys`.
     uint256 internal constant QUORUM = 0x07;
+    uint256 internal constant FOREVER = type(uint40).max;
 
     uint256 internal constant ALICE_KEY = 0xa11ce;
     address internal alice = vm.addr(ALICE_KEY);
     address internal constant bob = address(0xb0b);
     address internal constant mallory = address(0xbad);
-    address internal constant admin = address(0xad);
-    address internal constant guardian = address(0x6a);
-    address internal constant feeRecipient = address(0xfee);
-    address internal constant monitor = address(0x3031);
 
-    /// @dev In ascending order of address.
-    uint256[] internal signerKeys;
-    /// @dev This contract is its issuer.
-    Dollar internal dollar;
-    Backed internal backed;
-    Vault internal vault;
-    Minter internal minter;
-    /// @dev Set by a test that has both a vault and its successor.
-    Vault internal otherVault;
-    /// @dev The packed entries that `deposit`, `burn` and `deliver` saw each end queue.
-    mapping(Endpoint source => bytes[3]) internal queued;
+    /// @dev The entries that `noteQueued` saw each ledger queue, by its chain ID. A successor continues them.
+    mapping(uint256 chainId => bytes[3]) internal queued;
+    /// @dev The hash of each ledger's empty lanes.
+    mapping(uint256 chainId => bytes32[3]) private _seeds;
+    mapping(address end => uint256) private _chains;
 
     function setUp() public virtual {
         vm.warp(1_800_000_000);
         signerKeys = sortedKeys(1, 5);
         vm.chainId(ASHGROVE);
         dollar = Dollar(deploy("DollarToken", abi.encode(this)));
+        reader = IReader(deploy("Reader", ""));
         deployBridge(address(dollar));
+        startLanes();
     }
 
-    // Deployment
-
-    function deploy(string memory name, bytes memory args) public returns (address deployed) {
-        bytes memory code =
-            bytes.concat(vm.getCode(string.concat("contracts/out/", name, ".sol/", name, ".json")), args);
-        assembly {
-            deployed := create(0, add(code, 32), mload(code))
-            if iszero(deployed) {
-                returndatacopy(0, 0, returndatasize())
-                revert(0, returndatasize())
-            }
+    /// @dev Call it after deploying another new bridge.
+    function startLanes() internal {
+        delete queued[ASHGROVE];
+        delete queued[BRINDLE];
+        for (uint8 lane; lane < 3; lane++) {
+            _seeds[ASHGROVE][lane] = keccak256(abi.encode(ASHGROVE, vault, BRINDLE, minter, lane));
+            _seeds[BRINDLE][lane] = keccak256(abi.encode(BRINDLE, minter, ASHGROVE, vault, lane));
         }
-        vm.label(deployed, name);
-    }
-
-    function deployBridge(address lockedToken) internal {
-        address nextMinter = vm.computeCreateAddress(address(this), vm.getNonce(address(this)) + 1);
-        backed = Backed(vm.computeCreateAddress(nextMinter, 1));
-        vm.chainId(ASHGROVE);
-        vault = Vault(deployVault(config(BRINDLE, nextMinter, address(backed)), lockedToken));
-        vm.chainId(BRINDLE);
-        minter = Minter(deployMinter(config(ASHGROVE, address(vault), lockedToken)));
-    }
-
-    function deployVault(Config memory c, address lockedToken) public returns (address) {
-        return deploy("Vault", abi.encode(c, lockedToken, PAYOUT_GAS));
-    }
-
-    function deployMinter(Config memory c) public returns (address) {
-        return deploy("Minter", abi.encode(c, "Test Dollar", "tUSD"));
-    }
-
-    /// @dev Deploys a successor to `vault` and one to `minter`, which are each other's remotes.
-    function deploySuccessors() internal returns (Vault nextVault, Minter nextMinter) {
-        nextMinter = Minter(vm.computeCreateAddress(address(this), vm.getNonce(address(this)) + 1));
-        Config memory c = config(BRINDLE, address(nextMinter), address(backed));
-        c.predecessor = address(vault);
-        address lockedToken = vault.token();
-        vm.chainId(ASHGROVE);
-        nextVault = Vault(deployVault(c, lockedToken));
-
-        c = config(ASHGROVE, address(nextVault), lockedToken);
-        c.predecessor = address(minter);
-        vm.chainId(BRINDLE);
-        deployMinter(c);
-    }
-
-    function config(uint256 remoteChainId, address remote, address remoteToken)
-        internal
-        view
-        virtual
-        returns (Config memory c)
-    {
-        (c.remoteChainId, c.remote, c.remoteToken) = (remoteChainId, remote, remoteToken);
-        c.laneLimits = [1_000e6, 25_000e6, MAX_AMOUNT];
-        c.confirmations = remoteChainId == BRINDLE ? [uint32(8), 16, 32] : [uint32(3), 6, 12];
-        (c.checkpointSize, c.oneDeliveryPerBlock) = (CHECKPOINT_SIZE, remoteChainId != BRINDLE);
-        (c.caps, c.terms) = (caps(DAILY_CAP, BURST_CAP), terms(UNIT, 0));
-        (c.roles.signers, c.roles.threshold) = (addressesOf(signerKeys), 3);
-        (c.roles.admin, c.roles.guardian, c.roles.timelock) = (admin, guardian, TIMELOCK);
-        c.roles.monitors = new address[](1);
-        c.roles.monitors[0] = monitor;
-    }
-
-    /// @dev The bucket refills in 40 s.
-    function caps(uint64 daily, uint64 burst) internal pure returns (CapLimits memory) {
-        return CapLimits(daily, burst, 40);
-    }
-
-    /// @dev Each lane's fee is ten times that of the one before.
-    function terms(uint48 minimum, uint64 feeGwei) internal pure returns (Terms memory) {
-        return Terms(minimum, [feeGwei, 10 * feeGwei, 100 * feeGwei], feeRecipient);
-    }
-
-    function sortedKeys(uint256 first, uint256 size) internal pure returns (uint256[] memory keys) {
-        keys = new uint256[](size);
-        for (uint256 i; i < size; i++) {
-            keys[i] = first + i;
-            for (uint256 j = i; j > 0 && vm.addr(keys[j]) < vm.addr(keys[j - 1]); j--) {
-                (keys[j], keys[j - 1]) = (keys[j - 1], keys[j]);
-            }
-        }
-    }
-
-    function addressesOf(uint256[] memory keys) internal pure returns (address[] memory accounts) {
-        accounts = new address[](keys.length);
-        for (uint256 i; i < keys.length; i++) {
-            accounts[i] = vm.addr(keys[i]);
-        }
+        (_chains[address(vault)], _chains[address(minter)]) = (ASHGROVE, BRINDLE);
     }
 
     // Ledgers
 
-    function isVault(Endpoint end) internal view returns (bool) {
-        return address(end) == address(vault) || address(end) == address(otherVault);
+    /// @dev For an end that is or was `vault` or `minter`, it makes no call, so `vm.expectRevert` may precede it.
+    function chainOf(IEndpoint end) internal view returns (uint256) {
+        if (_chains[address(end)] != 0) return _chains[address(end)];
+        return end.remoteChainId() == BRINDLE ? ASHGROVE : BRINDLE;
     }
 
-    function chainOf(Endpoint end) internal view returns (uint256) {
-        return isVault(end) ? ASHGROVE : BRINDLE;
+    function isVault(IEndpoint end) internal view returns (bool) {
+        return chainOf(end) == ASHGROVE;
     }
 
-    function otherThan(Endpoint end) internal view returns (Endpoint) {
-        return isVault(end) ? Endpoint(minter) : Endpoint(vault);
+    function otherThan(IEndpoint end) internal view returns (IEndpoint) {
+        return isVault(end) ? IEndpoint(minter) : IEndpoint(vault);
     }
 
-    function on(Endpoint end) internal {
+    function on(IEndpoint end) internal {
         vm.chainId(chainOf(end));
     }
 
-    function room(Endpoint end, uint256 lane) internal view returns (uint256) {
-        IInbox.Allowance memory left = end.allowance();
-        return left.dailyRoom[lane] < left.burstRoom[lane] ? left.dailyRoom[lane] : left.burstRoom[lane];
+    function room(IEndpoint end, uint8 lane) internal view returns (uint256) {
+        (uint256 daily, uint256 burst) = end.inbox().room(lane);
+        return daily < burst ? daily : burst;
     }
 
-    function isVoid(Endpoint end, uint8 lane, uint64 number) internal view returns (bool) {
-        return (end.voidWords(lane, number / 256, 1)[0] >> (number % 256)) & 1 == 1;
+    function isVoid(IEndpoint end, uint8 lane, uint64 number) internal view returns (bool) {
+        return (end.inbox().voids(lane, (number - 1) / 256) >> ((number - 1) % 256)) & 1 == 1;
+    }
+
+    function statusOf(IEndpoint end) internal view returns (IReader.Status memory) {
+        return reader.status(end.inbox());
+    }
+
+    function books(IEndpoint end) internal view returns (IReader.Books memory state) {
+        (, state) = reader.statusAndBooks(end.inbox());
+    }
+
+    /// @dev The supply, the undelivered entries in both directions, and the debts.
+    function claims() internal view returns (uint256 total) {
+        total = backed.totalSupply() + escrow.totalOwed();
+        for (uint8 lane; lane < 3; lane++) {
+            total += vault.outbox(lane).value + minter.outbox(lane).value;
+        }
+        for (uint8 lane; lane < 3; lane++) {
+            total -= vault.inbox().cursor(lane).value + minter.inbox().cursor(lane).value;
+        }
     }
 
     function pass(uint256 secs) internal {
         vm.warp(vm.getBlockTimestamp() + secs);
     }
 
-    // Users and the admin
+    function mine(uint256 blocks) internal {
+        vm.roll(vm.getBlockNumber() + blocks);
+    }
+
+    // Users
 
     /// @dev Gives `user` dollars, which the vault may take.
     function fund(address user, uint256 amount) internal {
@@ -203,49 +139,92 @@ abstract contract Fixture {
         noteQueued();
     }
 
-    /// @dev Adds to `queued` what was logged since `vm.recordLogs()`. Forge also records the logs of calls that revert.
-    function noteQueued() internal {
-        Vm.Log[] memory logs = vm.getRecordedLogs();
+    /// @dev Gives `user` backed tokens, by true deposits.
+    function back(address user, uint256 amount) internal {
+        for (uint256 piece; amount > 0; amount -= piece) {
+            deposit(user, user, piece = amount > MAX_AMOUNT ? MAX_AMOUNT : amount);
+        }
+        relay(minter);
+    }
+
+    /// @dev A batch of one group.
+    function batchOf(bytes32 firstRef, bytes memory payments) internal pure returns (Batch memory batch) {
+        batch.groups = new Group[](1);
+        batch.groups[0] = Group(firstRef, "", payments);
+    }
+
+    /// @dev Makes a batch of deposits at the Vault, or of burns at the Minter. `vm.expectRevert` may precede it.
+    function sendMany(IEndpoint end, address sender, Batch memory batch) internal {
+        vm.prank(sender);
+        if (isVault(end)) IVault(address(end)).depositMany(0, batch);
+        else IMinter(address(end)).burnMany(ASHGROVE, batch);
+    }
+
+    /// @dev One order of `burnSigned`.
+    function signedBurn(uint256 key, address recipient, uint256 amount, uint32 number, uint256 validBefore)
+        internal
+        returns (bytes memory)
+    {
+        on(minter);
+        Authorization memory authorization = Authorization(vm.addr(key), validBefore, 0, "");
+        IMinter.Burn memory order = IMinter.Burn(amount, ASHGROVE, recipient, Wire.numbered(0, number));
+        return bytes.concat(
+            abi.encodePacked(recipient, uint40(amount), uint40(validBefore), authorization.owner, number),
+            Wire.signCompact(key, minter.burnDigest(order, authorization))
+        );
+    }
+
+    function lookUp(IEndpoint end, address owner, bytes32 ref) internal view returns (IReferences.Use memory) {
+        return end.references().lookUp(owner, listOf(ref))[0];
+    }
+
+    function listOf(bytes32 ref) internal pure returns (bytes32[] memory refs) {
+        refs = new bytes32[](1);
+        refs[0] = ref;
+    }
+
+    /// @dev Adds to `queued` what was logged since `vm.recordLogs()`, and returns all of those logs.
+    /// Forge also records the logs of calls that revert.
+    function noteQueued() internal returns (Vm.Log[] memory logs) {
+        logs = vm.getRecordedLogs();
         for (uint256 i; i < logs.length; i++) {
             if (logs[i].topics[0] != IOutbox.Queued.selector) continue;
-            (, bytes memory records) = abi.decode(logs[i].data, (Tally, bytes));
-            bytes[3] storage lanes = queued[Endpoint(logs[i].emitter)];
+            (, bytes28 head, bytes memory items) = abi.decode(logs[i].data, (Tally, bytes28, bytes));
+            bytes[3] storage lanes = queued[chainOf(IEndpoint(logs[i].emitter))];
             uint256 lane = uint256(logs[i].topics[1]);
-            lanes[lane] = bytes.concat(lanes[lane], Wire.entriesOf(records));
+            lanes[lane] = bytes.concat(lanes[lane], Wire.entriesOf(head, items));
         }
     }
 
+    // The admin
+
     /// @dev Schedules `call` and waits out the timelock.
-    function giveNotice(Endpoint end, bytes memory call) internal {
-        giveNotice(end.governance(), address(end), call);
+    function giveNotice(IGoverned target, bytes memory call) internal {
+        giveNotice(target.governance(), address(target), call);
     }
 
-    function giveNotice(IGovernance roles, bytes memory call) internal {
-        giveNotice(roles, address(roles), call);
+    function giveNotice(IGovernance governance, bytes memory call) internal {
+        giveNotice(governance, address(governance), call);
     }
 
-    function giveNotice(IGovernance roles, address target, bytes memory call) internal {
-        vm.prank(roles.admin());
-        roles.schedule(target, call);
+    function giveNotice(IGovernance governance, address target, bytes memory call) internal {
+        vm.prank(governance.admin());
+        governance.schedule(target, call);
         pass(TIMELOCK);
     }
 
     /// @dev Takes `call` through the timelock and makes it.
-    function govern(Endpoint end, bytes memory call) internal {
-        giveNotice(end, call);
-        callAs(admin, end, call);
+    function govern(IGoverned target, bytes memory call) internal {
+        giveNotice(target, call);
+        callAs(admin, address(target), call);
     }
 
-    function govern(IGovernance roles, bytes memory call) internal {
-        giveNotice(roles, call);
-        callAs(admin, address(roles), call);
+    function govern(IGovernance governance, bytes memory call) internal {
+        giveNotice(governance, call);
+        callAs(admin, address(governance), call);
     }
 
     /// @dev Makes one call, so `vm.expectRevert` may precede it. (Forge then reports success.)
-    function callAs(address caller, Endpoint end, bytes memory call) internal {
-        callAs(caller, address(end), call);
-    }
-
     function callAs(address caller, address target, bytes memory call) internal {
         vm.prank(caller);
         (bool ok, bytes memory reason) = target.call(call);
@@ -254,43 +233,80 @@ abstract contract Fixture {
         }
     }
 
-    function resume(Endpoint end) internal {
-        callAs(admin, end, abi.encodeCall(IControls.resume, (end.status().lastPause.id, 0)));
+    function pause(IEndpoint end) internal {
+        callAs(monitor, address(end), abi.encodeCall(IControls.pause, ()));
+    }
+
+    function resume(IEndpoint end) internal {
+        callAs(admin, address(end), abi.encodeCall(IControls.resume, (end.lastPause().id, 0)));
     }
 
     /// @dev A repair that leaves the cursors as they are.
-    function emptyPlan(Endpoint end) internal view returns (IInbox.Repair memory plan) {
-        plan.epoch = end.epoch();
-        (Tally[3] memory cursors, Tally[3] memory sent) = (end.cursors(), end.outbox());
+    function emptyPlan(IEndpoint end) internal view returns (IInbox.Repair memory plan) {
+        plan.epoch = end.inbox().epoch();
         IInbox.Progress memory inbound = plan.basis[isVault(end) ? 1 : 0];
         IInbox.Progress memory outbound = plan.basis[isVault(end) ? 0 : 1];
-        for (uint256 lane; lane < 3; lane++) {
-            plan.found[lane] = cursors[lane].hash;
-            plan.cursors[lane] = Position(cursors[lane].count, cursors[lane].hash);
-            plan.values[lane] = cursors[lane].value;
-            inbound.sent[lane] = Position(cursors[lane].count, cursors[lane].hash);
-            inbound.consumed[lane] = Position(cursors[lane].count, cursors[lane].hash);
-            outbound.sent[lane] = Position(sent[lane].count, sent[lane].hash);
+        for (uint8 lane; lane < 3; lane++) {
+            (Tally memory cursor, Tally memory sent) = (end.inbox().cursor(lane), end.outbox(lane));
+            (plan.found[lane], plan.values[lane]) = (cursor.hash, cursor.value);
+            plan.cursors[lane] = Position(cursor.count, cursor.hash);
+            inbound.sent[lane] = Position(cursor.count, cursor.hash);
+            inbound.consumed[lane] = Position(cursor.count, cursor.hash);
+            outbound.sent[lane] = Position(sent.count, sent.hash);
         }
     }
 
-    /// @dev The calldata of a repair that voids no debt and asks for no backing.
-    function repairCall(Endpoint end, IInbox.Repair memory plan) internal view returns (bytes memory) {
-        if (isVault(end)) return abi.encodeCall(IVault.repair, (plan, new IVault.Debt[](0), 0));
-        return abi.encodeCall(IMinter.repair, plan);
+    function repair(IEndpoint end, IInbox.Repair memory plan) internal {
+        govern(end.inbox(), abi.encodeCall(IInbox.repair, plan));
+    }
+
+    /// @dev The call by which the admin and a quorum attest `total`.
+    function shareLossCall(uint256 total) internal returns (bytes memory) {
+        on(vault);
+        return abi.encodeCall(IEscrow.shareLoss, (uint96(total), signAll(escrow.claimsDigest(total), QUORUM)));
+    }
+
+    /// @dev The call by which the admin and a quorum replace an end.
+    function handOverCall(IEndpoint end, IEndpoint successor) internal returns (bytes memory) {
+        on(end);
+        bytes memory endorsements = signAll(end.handoverDigest(address(successor), FOREVER), QUORUM);
+        return abi.encodeCall(IEndpoint.handOver, (address(successor), FOREVER, endorsements));
+    }
+
+    /// @dev Waits out the timelock, and makes `successor` the fixture's `vault` or `minter`.
+    function handOver(IEndpoint end, IEndpoint successor) internal {
+        govern(end, handOverCall(end, successor));
+        _chains[address(successor)] = chainOf(end);
+        if (isVault(end)) vault = IVault(address(successor));
+        else minter = IMinter(address(successor));
+    }
+
+    /// @dev Moves both ends to new successors.
+    function move() internal {
+        (IVault nextVault, IMinter nextMinter) = deploySuccessors();
+        handOver(minter, nextMinter);
+        handOver(vault, nextVault);
     }
 
     // Signers and coordinators
 
-    function positions(Endpoint to) internal view returns (Position[3] memory checkpoint) {
-        Tally[3] memory cursors = to.cursors();
-        for (uint256 lane; lane < 3; lane++) {
-            checkpoint[lane] = Position(cursors[lane].count, cursors[lane].hash);
+    function positions(IEndpoint to) internal view returns (Position[3] memory checkpoint) {
+        for (uint8 lane; lane < 3; lane++) {
+            Tally memory cursor = to.inbox().cursor(lane);
+            checkpoint[lane] = Position(cursor.count, cursor.hash);
         }
     }
 
-    function digestOf(Endpoint to, Position[3] memory checkpoint) internal view returns (bytes32) {
-        return Wire.digest("Trestle", chainOf(to), address(to), Wire.hashCheckpoint(to.epoch(), checkpoint));
+    /// @dev The empty lanes of `from`'s ledger.
+    function start(IEndpoint from) internal view returns (Position[3] memory checkpoint) {
+        for (uint8 lane; lane < 3; lane++) {
+            checkpoint[lane].hash = _seeds[chainOf(from)][lane];
+        }
+    }
+
+    function digestOf(IEndpoint to, Position[3] memory checkpoint) internal view returns (bytes32) {
+        IInbox inbox = to.inbox();
+        return Wire.digest("Trestle", chainOf(to), address(inbox), Wire.hashCheckpoint(inbox.epoch(), checkpoint));
     }
 
     function signAll(bytes32 digest, uint256 signers) internal view returns (bytes memory signatures) {
@@ -299,58 +315,69 @@ abstract contract Fixture {
         }
     }
 
-    function attest(Endpoint to, Position[3] memory checkpoint, uint256 signers)
+    function attest(IEndpoint to, Position[3] memory checkpoint, uint256 signers)
         internal
         view
-        returns (IInbox.Attestation memory)
+        returns (IDelivery.Attestation memory)
     {
-        return IInbox.Attestation(checkpoint, signAll(digestOf(to, checkpoint), signers));
+        return IDelivery.Attestation(checkpoint, signAll(digestOf(to, checkpoint), signers));
     }
 
-    /// @dev A batch of any entries, true or forged, that follow `to`'s cursors.
-    function batchOf(Endpoint to, bytes[3] memory entries, uint256 signers) internal view returns (Batch memory batch) {
-        Position[3] memory checkpoint = positions(to);
-        for (uint256 lane; lane < 3; lane++) {
-            checkpoint[lane] = Wire.fold(checkpoint[lane], entries[lane]);
-            batch.runs[lane].entries = entries[lane];
-        }
-        batch.attestations = new IInbox.Attestation[](1);
-        batch.attestations[0] = attest(to, checkpoint, signers);
+    /// @dev A delivery of any entries, true or forged, that follow `to`'s cursors.
+    function deliveryOf(IEndpoint to, bytes[3] memory entries, uint256 signers)
+        internal
+        view
+        returns (Delivery memory)
+    {
+        return deliveryFrom(to, positions(to), entries, signers);
     }
 
     /// @dev What honest signers and an honest coordinator make of the source's whole history, wherever the cursors are.
-    function honestBatch(Endpoint to) internal view returns (Batch memory batch) {
-        Endpoint from = otherThan(to);
+    function honestDelivery(IEndpoint to) internal view returns (Delivery memory) {
+        return deliveryFrom(to, start(otherThan(to)), queued[chainOf(otherThan(to))], QUORUM);
+    }
+
+    function deliveryFrom(IEndpoint to, Position[3] memory from, bytes[3] memory entries, uint256 signers)
+        internal
+        view
+        returns (Delivery memory delivery)
+    {
         Position[3] memory checkpoint;
-        for (uint8 lane; lane < 3; lane++) {
-            checkpoint[lane] = Wire.fold(start(from, lane), queued[from][lane]);
-            batch.runs[lane].entries = queued[from][lane];
+        for (uint256 lane; lane < 3; lane++) {
+            checkpoint[lane] = Wire.fold(from[lane], entries[lane]);
+            bytes memory segments = Wire.segmentsOf(entries[lane], delivery, isVault(to));
+            delivery.runs[lane] = IDelivery.Run(0, from[lane].count, type(uint32).max, segments);
         }
-        batch.attestations = new IInbox.Attestation[](1);
-        batch.attestations[0] = attest(to, checkpoint, QUORUM);
+        if (isVault(to) && delivery.table.length == 0) delivery.table = new bytes(20);
+        delivery.attestations = new IDelivery.Attestation[](1);
+        delivery.attestations[0] = attest(to, checkpoint, signers);
     }
 
-    /// @dev An empty lane of `from`'s outbox.
-    function start(Endpoint from, uint8 lane) internal view returns (Position memory) {
-        Endpoint to = otherThan(from);
-        return Position(0, keccak256(abi.encode(chainOf(from), from, chainOf(to), to, lane)));
+    function callOf(IEndpoint to, Delivery memory delivery) internal view returns (bytes memory) {
+        if (isVault(to)) return abi.encodeCall(IVault.deliver, (delivery.attestations, delivery.runs, delivery.table));
+        return abi.encodeCall(IMinter.deliver, (delivery.attestations, delivery.runs));
     }
 
-    /// @dev Submits in a new block. It makes one call, so `vm.expectRevert` may precede it.
-    function submit(Endpoint to, Batch memory batch) internal {
+    /// @dev Submits in this block. It makes one call, so `vm.expectRevert` may precede it.
+    function submitAs(address caller, IEndpoint to, Delivery memory delivery) internal {
         on(to);
-        vm.roll(vm.getBlockNumber() + 1);
-        to.deliver(batch.attestations, batch.runs);
+        callAs(caller, address(to), callOf(to, delivery));
     }
 
-    /// @dev Submits a batch that must succeed, and notes the refunds that it queues.
-    function deliver(Endpoint to, Batch memory batch) internal {
+    /// @dev Submits as a stranger, so many blocks later that the slot is free.
+    function submit(IEndpoint to, Delivery memory delivery) internal {
+        mine(12);
+        submitAs(address(this), to, delivery);
+    }
+
+    /// @dev Submits a delivery that must succeed, and notes the refunds that it queues.
+    function deliver(IEndpoint to, Delivery memory delivery) internal returns (Vm.Log[] memory) {
         vm.recordLogs();
-        submit(to, batch);
-        noteQueued();
+        submit(to, delivery);
+        return noteQueued();
     }
 
-    function relay(Endpoint to) internal {
-        deliver(to, honestBatch(to));
+    function relay(IEndpoint to) internal returns (Vm.Log[] memory) {
+        return deliver(to, honestDelivery(to));
     }
 }

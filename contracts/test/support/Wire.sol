@@ -1,22 +1,52 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
-import {IInbox} from "../../src/interfaces/IInbox.sol";
-import {Entry, Position} from "../../src/interfaces/Types.sol";
+import {IDelivery} from "../../src/interfaces/IDelivery.sol";
+import {Position} from "../../src/interfaces/Types.sol";
 import {vm} from "./Vm.sol";
 
-/// @notice The arguments of one `deliver`.
-struct Batch {
-    IInbox.Attestation[] attestations;
-    IInbox.Run[3] runs;
+struct Entry {
+    uint8 kind;
+    address sender;
+    uint40 detail;
+    address recipient;
+    uint40 amount;
 }
 
-/// @notice The bridge's formats, written plainly and apart from the contracts' own code, so that each checks the other.
+/// @notice The arguments of one `deliver`. The Minter takes no table.
+struct Delivery {
+    IDelivery.Attestation[] attestations;
+    IDelivery.Run[3] runs;
+    bytes table;
+}
+
+/// @notice The bridge's formats, written apart from the contracts' own code, so that each checks the other.
+/// "Entries" are whole packed entries, end to end.
 library Wire {
-    uint256 internal constant ENTRY_SIZE = 52;
+    uint256 internal constant ENTRY_SIZE = 51;
 
     function pack(Entry memory entry) internal pure returns (bytes memory) {
-        return abi.encodePacked(entry.kind, entry.sender, entry.recipient, entry.amount, entry.detail);
+        return abi.encodePacked(entry.kind, entry.sender, entry.detail, entry.recipient, entry.amount);
+    }
+
+    function entryAt(bytes memory entries, uint256 index) internal pure returns (Entry memory) {
+        uint256 start = index * ENTRY_SIZE;
+        return Entry(
+            uint8(read(entries, start, 1)),
+            address(uint160(read(entries, start + 1, 20))),
+            uint40(read(entries, start + 21, 5)),
+            address(uint160(read(entries, start + 26, 20))),
+            uint40(read(entries, start + 46, 5))
+        );
+    }
+
+    function payment(address recipient, uint256 amount) internal pure returns (bytes memory) {
+        return abi.encodePacked(recipient, uint40(amount));
+    }
+
+    /// @dev Series zero is the window on Brindle.
+    function numbered(uint144 series, uint48 number) internal pure returns (bytes32) {
+        return bytes32(abi.encodePacked(hex"ff", "Trestle", series, number));
     }
 
     function count(bytes memory entries) internal pure returns (uint64) {
@@ -24,61 +54,72 @@ library Wire {
     }
 
     /// @dev The entries from index `from` up to, but without, index `to`.
-    function slice(bytes memory entries, uint256 from, uint256 to) internal pure returns (bytes memory part) {
-        require(to <= count(entries), "slice past the end");
-        part = new bytes((to - from) * ENTRY_SIZE);
-        uint256 offset = 32 + from * ENTRY_SIZE;
-        assembly {
-            mcopy(add(part, 32), add(entries, offset), mload(part))
+    function slice(bytes memory entries, uint256 from, uint256 to) internal pure returns (bytes memory) {
+        return part(entries, from * ENTRY_SIZE, (to - from) * ENTRY_SIZE);
+    }
+
+    /// @dev The entries of a `Queued` event.
+    function entriesOf(bytes28 head, bytes memory items) internal pure returns (bytes memory entries) {
+        entries = new bytes(uint16(uint224(head)) * ENTRY_SIZE);
+        for (uint256 i; i < count(entries); i++) {
+            write(entries, i * ENTRY_SIZE, 26, uint208(bytes26(head)));
+            write(entries, i * ENTRY_SIZE + 26, 25, read(items, i * 25, 25));
         }
     }
 
-    function recipientAt(bytes memory entries, uint256 index) internal pure returns (address recipient) {
-        assembly {
-            recipient := shr(96, mload(add(add(entries, 53), mul(index, ENTRY_SIZE))))
-        }
-    }
-
-    /// @dev Writes entry `i` short if it may be, and bit `i % 256` of `choices` is set.
-    function shorten(bytes memory entries, uint256 choices) internal pure returns (bytes memory run) {
-        run = new bytes(entries.length);
-        assembly {
-            let out := add(run, 32)
-            let previous := 0
-            for { let i := 0 } lt(mul(i, ENTRY_SIZE), mload(entries)) { i := add(i, 1) } {
-                let entry := add(add(entries, 32), mul(i, ENTRY_SIZE))
-                let shared := or(shl(40, shr(88, mload(entry))), shr(216, mload(add(entry, 47))))
-                switch and(and(gt(i, 0), eq(shared, previous)), shr(mod(i, 256), choices))
-                case 1 {
-                    mstore8(out, 0xff)
-                    mcopy(add(out, 1), add(entry, 21), 26)
-                    out := add(out, 27)
-                }
-                default {
-                    mcopy(out, entry, ENTRY_SIZE)
-                    out := add(out, ENTRY_SIZE)
-                }
-                previous := shared
+    /// @dev The entries of a `Delivered` event. `table` is empty at the Minter.
+    function expand(bytes memory segments, bytes memory table) internal pure returns (bytes memory entries) {
+        for (uint256 offset; offset < segments.length;) {
+            bytes memory header = part(segments, offset, 26);
+            uint256 left = read(segments, offset + 26, 2);
+            for (offset += 28; left > 0; left--) {
+                bytes memory item = table.length == 0
+                    ? part(segments, offset, 25)
+                    : bytes.concat(part(table, read(segments, offset, 2) * 20, 20), part(segments, offset + 2, 5));
+                entries = bytes.concat(entries, header, item);
+                offset += table.length == 0 ? 25 : 7;
             }
-            mstore(run, sub(out, add(run, 32)))
         }
+    }
+
+    /// @dev Writes entries as a run's segments. For the Vault, it adds their recipients to the delivery's table.
+    function segmentsOf(bytes memory entries, Delivery memory delivery, bool toVault)
+        internal
+        pure
+        returns (bytes memory segments)
+    {
+        segments = new bytes(count(entries) * 53);
+        (uint256 size, uint256 countAt) = (0, 0);
+        for (uint256 start; start < entries.length; start += ENTRY_SIZE) {
+            if (start == 0 || read(entries, start, 26) != read(entries, start - ENTRY_SIZE, 26)) {
+                write(segments, size, 26, read(entries, start, 26));
+                (countAt, size) = (size + 26, size + 28);
+            }
+            write(segments, countAt, 2, read(segments, countAt, 2) + 1);
+            uint256 recipient = read(entries, start + 26, 20);
+            write(segments, size, toVault ? 2 : 20, toVault ? rowOf(delivery, recipient) : recipient);
+            size += toVault ? 7 : 25;
+            write(segments, size - 5, 5, read(entries, start + 46, 5));
+        }
+        return part(segments, 0, size);
+    }
+
+    function rowOf(Delivery memory delivery, uint256 recipient) private pure returns (uint256 row) {
+        for (; row * 20 < delivery.table.length; row++) {
+            if (read(delivery.table, row * 20, 20) == recipient) return row;
+        }
+        delivery.table = abi.encodePacked(delivery.table, uint160(recipient));
     }
 
     /// @dev Where a lane at `start` is after `entries`.
     function fold(Position memory start, bytes memory entries) internal pure returns (Position memory end) {
         end = Position(start.count + count(entries), start.hash);
-        for (uint256 i; i < count(entries); i++) {
-            end.hash = keccak256(abi.encodePacked(end.hash, slice(entries, i, i + 1)));
-        }
-    }
-
-    /// @dev The entries of a `Queued` event's records, without their references.
-    function entriesOf(bytes memory records) internal pure returns (bytes memory entries) {
-        entries = new bytes(records.length / 84 * ENTRY_SIZE);
-        for (uint256 i; i < records.length / 84; i++) {
-            assembly {
-                mcopy(add(add(entries, 32), mul(i, ENTRY_SIZE)), add(add(records, 32), mul(i, 84)), ENTRY_SIZE)
-            }
+        bytes memory input = new bytes(32 + ENTRY_SIZE);
+        for (uint256 offset; offset < entries.length; offset += ENTRY_SIZE) {
+            write(input, 0, 32, uint256(end.hash));
+            write(input, 32, 26, read(entries, offset, 26));
+            write(input, 58, 25, read(entries, offset + 26, 25));
+            end.hash = keccak256(input);
         }
     }
 
@@ -113,5 +154,36 @@ library Wire {
     function sign(uint256 key, bytes32 hash) internal pure returns (bytes memory) {
         (uint8 v, bytes32 r, bytes32 s) = vm.sign(key, hash);
         return abi.encodePacked(r, s, v);
+    }
+
+    function signCompact(uint256 key, bytes32 hash) internal pure returns (bytes memory) {
+        (bytes32 r, bytes32 vs) = vm.signCompact(key, hash);
+        return abi.encodePacked(r, vs);
+    }
+
+    // These three allocate as little as they can, so that a test can build a delivery of 18,000 entries.
+
+    function part(bytes memory data, uint256 offset, uint256 size) internal pure returns (bytes memory copy) {
+        require(offset + size <= data.length, "part past the end");
+        copy = new bytes(size);
+        assembly {
+            mcopy(add(copy, 32), add(add(data, 32), offset), size)
+        }
+    }
+
+    /// @dev Reads a big-endian number of `size` bytes.
+    function read(bytes memory data, uint256 offset, uint256 size) internal pure returns (uint256 value) {
+        assert(offset + size <= data.length);
+        assembly {
+            value := shr(mul(sub(32, size), 8), mload(add(add(data, 32), offset)))
+        }
+    }
+
+    function write(bytes memory data, uint256 offset, uint256 size, uint256 value) internal pure {
+        assert(offset + size <= data.length);
+        assembly {
+            mstore(0, value)
+            mcopy(add(add(data, 32), offset), sub(32, size), size)
+        }
     }
 }

@@ -70,13 +70,13 @@ contract PayingOnceByAnyPathTest is MoneyTest {
         back(alice, MAX_AMOUNT);
     }
 
-    /// forge-config: next.fuzz.runs = 16
+    /// forge-config: default.fuzz.runs = 16
     function testASeriesPaysEachNumberOnceAndItsLogsLeadToThePayment(uint256 seed) public {
         _series = 9;
         play(seed, 64);
     }
 
-    /// forge-config: next.fuzz.runs = 16
+    /// forge-config: default.fuzz.runs = 16
     function testAWindowPaysEachNumberOnceAndItsLogsLeadToThePayment(uint256 seed) public {
         play(seed, 127);
     }
@@ -265,17 +265,17 @@ contract SubmitterTest is MoneyTest, Circle {
         }
     }
 
-    /// forge-config: next.fuzz.runs = 12
+    /// forge-config: default.fuzz.runs = 12
     function testAnyCutsOfReleasesPayEachOnce(uint256 seed) public {
         cutAnyhow(vault, seed);
     }
 
-    /// forge-config: next.fuzz.runs = 12
+    /// forge-config: default.fuzz.runs = 12
     function testAnyCutsOfDepositsMintOrRefundEachOnce(uint256 seed) public {
         cutAnyhow(minter, seed);
     }
 
-    /// forge-config: next.fuzz.runs = 6
+    /// forge-config: default.fuzz.runs = 6
     function testAnyCutsOfDepositsMintOrRefundEachOnceWithFiatToken(uint256 seed) public {
         FiatToken fiat = deployFiatToken();
         deployBridge(address(dollar), address(fiat));

@@ -43,7 +43,7 @@ abstract contract Deployer {
     IReader internal reader;
 
     function deploy(string memory name, bytes memory args) public returns (address deployed) {
-        bytes memory code = vm.getCode(string.concat("contracts/next/out/", name, ".sol/", name, ".json"));
+        bytes memory code = vm.getCode(string.concat("contracts/out/", name, ".sol/", name, ".json"));
         vm.label(deployed = create(bytes.concat(code, args)), name);
     }
 

@@ -128,7 +128,7 @@ abstract contract Version1 is Fixture {
     }
 
     function createOld(string memory name, bytes memory args) private {
-        string memory code = vm.readFile(string.concat("contracts/next/test/version1/", name, ".hex"));
+        string memory code = vm.readFile(string.concat("contracts/test/version1/", name, ".hex"));
         vm.label(create(bytes.concat(vm.parseBytes(code), args)), string.concat("Old", name));
     }
 

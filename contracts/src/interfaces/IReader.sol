@@ -8,7 +8,7 @@ import {IOutbox} from "./IOutbox.sol";
 import {FinalityTag, Tally, Terms} from "./Types.sol";
 
 /// @notice Returns all that services follow in one call, so that no reorg can fall between its parts. It has no state.
-/// It starts from the permanent inbox and reports the end in service, so a service follows a move by itself.
+/// It starts from the permanent inbox and reports the end in service.
 interface IReader {
     struct Contracts {
         address endpoint;

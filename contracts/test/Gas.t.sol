@@ -38,7 +38,7 @@ abstract contract GasTest is Traffic {
 }
 
 /// @notice The targets for one transfer in a full batch.
-/// forge-config: next.isolate = true
+/// forge-config: default.isolate = true
 contract BatchGasTest is GasTest {
     function setUp() public override {
         super.setUp();
@@ -161,7 +161,7 @@ contract BatchGasTest is GasTest {
 }
 
 /// @notice No single transfer may cost over 3% more than it does in version 1, measured the same way.
-/// forge-config: next.isolate = true
+/// forge-config: default.isolate = true
 contract SingleGasTest is GasTest, Version1 {
     function setUp() public override {
         super.setUp();
@@ -265,7 +265,7 @@ contract SingleGasTest is GasTest, Version1 {
 }
 
 /// @notice What Circle's token costs, as the dollar on Ashgrove and as the token on Brindle.
-/// forge-config: next.isolate = true
+/// forge-config: default.isolate = true
 contract CircleGasTest is GasTest, Circle {
     function setUp() public override {
         super.setUp();

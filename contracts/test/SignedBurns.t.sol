@@ -145,7 +145,7 @@ contract SignedBurnsTest is AtMinter {
         send(UNIT, Wire.numbered(0, 1 << 32));
     }
 
-    /// forge-config: next.fuzz.runs = 64
+    /// forge-config: default.fuzz.runs = 64
     function testTheWindowMatchesAListOfUsedNumbers(uint256 seed) public {
         bool[4000] memory isUsed;
         uint256 highest;

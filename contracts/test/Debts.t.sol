@@ -71,7 +71,7 @@ contract DebtsTest is AtVault {
     }
 
     /// @dev Entries are parked, struck in any order, restored and paid. A plain list has each one's fate.
-    /// forge-config: next.fuzz.runs = 64
+    /// forge-config: default.fuzz.runs = 64
     function testEveryEntryHasTheFateThatAListGivesIt(uint256 seed) public {
         oweBob(8);
         dollar.unBlacklist(bob);
