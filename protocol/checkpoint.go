@@ -63,20 +63,33 @@ var (
 	domainVersion  = keccak("1")
 	positionType   = keccak("Position(uint64 count,bytes32 hash)")
 	checkpointType = keccak("Checkpoint(uint64 epoch,Position[] lanes)Position(uint64 count,bytes32 hash)")
+	handoverType   = keccak("Handover(address successor,uint256 validBefore)")
+	claimsType     = keccak("Claims(uint64 cures,uint256 total,uint256 carriedOut,uint256 owed)")
 )
 
-// Digest is the EIP-712 hash of a checkpoint, bound to the route's destination and its repair epoch.
+// Digest is the EIP-712 hash of a checkpoint, bound to the destination's inbox and its repair epoch.
 func (r Route) Digest(epoch uint64, checkpoint Checkpoint) common.Hash {
 	lanes := make([][]byte, Lanes)
 	for lane, position := range checkpoint {
 		lanes[lane] = crypto.Keccak256(positionType, word(position.Count), position.Hash[:])
 	}
-	return r.Destination.TypedDigest(crypto.Keccak256Hash(checkpointType, word(epoch), crypto.Keccak256(lanes...)))
+	return r.Destination.TypedDigest(r.Destination.Inbox, crypto.Keccak256Hash(checkpointType, word(epoch), crypto.Keccak256(lanes...)))
 }
 
-// TypedDigest binds the hash of an EIP-712 message to this end's contract.
-func (e End) TypedDigest(message common.Hash) common.Hash {
-	domain := crypto.Keccak256(domainType, domainName, domainVersion, word(e.ChainID), addressWord(e.Bridge))
+// HandoverDigest is what a quorum signs to let the end in service hand over to a successor.
+func (e End) HandoverDigest(inService, successor common.Address, validBefore uint64) common.Hash {
+	return e.TypedDigest(inService, crypto.Keccak256Hash(handoverType, addressWord(successor), word(validBefore)))
+}
+
+// ClaimsDigest is what a quorum signs to vouch for the total of all claims in a wind-down. The other values are Ashgrove's.
+func (e End) ClaimsDigest(cures uint64, total Amount, carriedOut *big.Int, owed Amount) common.Hash {
+	return e.TypedDigest(e.Custodian,
+		crypto.Keccak256Hash(claimsType, word(cures), word(uint64(total)), common.BigToHash(carriedOut).Bytes(), word(uint64(owed))))
+}
+
+// TypedDigest binds the hash of an EIP-712 message to one of this ledger's contracts.
+func (e End) TypedDigest(contract common.Address, message common.Hash) common.Hash {
+	domain := crypto.Keccak256(domainType, domainName, domainVersion, word(e.ChainID), addressWord(contract))
 	return crypto.Keccak256Hash([]byte{0x19, 0x01}, domain, message[:])
 }
 

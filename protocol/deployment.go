@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,17 +22,30 @@ const (
 	DefaultPayoutGas = 200_000
 )
 
-// End identifies the bridge's contract and token on one ledger.
+// End identifies the bridge's contracts and token on one ledger.
 type End struct {
 	ChainID uint64         `toml:"chain_id" json:"chain_id"`
-	Bridge  common.Address `toml:"bridge"   json:"bridge"` // the Vault or the Minter
+	Bridge  common.Address `toml:"bridge"   json:"bridge"` // the newest Vault or Minter, which may still wait for its handover
 	Token   common.Address `toml:"token"    json:"token"`
-	// DeployedAt is the block that created Bridge. Nobody needs to read logs before it.
+	// Inbox and Custodian (the Escrow or the mint) outlive every move.
+	Inbox     common.Address `toml:"inbox,omitzero"     json:"inbox,omitzero"`
+	Custodian common.Address `toml:"custodian,omitzero" json:"custodian,omitzero"`
+	Reader    common.Address `toml:"reader,omitzero"    json:"reader,omitzero"`
+	Sponsor   common.Address `toml:"sponsor,omitzero"   json:"sponsor,omitzero"`
+	// Earlier lists the ends that served Inbox before Bridge, oldest first.
+	Earlier []common.Address `toml:"earlier_bridges,omitempty" json:"earlier_bridges,omitempty"`
+	// DeployedAt is the block that created the first of those ends. Nobody needs to read logs before it.
 	DeployedAt uint64 `toml:"deployed_at" json:"deployed_at"`
+	// Version1 is the end of version 1 that this bridge took over, if any, and Version1At is the block that created it.
+	Version1   common.Address `toml:"version1_bridge,omitzero"       json:"version1_bridge,omitzero"`
+	Version1At uint64         `toml:"version1_deployed_at,omitempty" json:"version1_deployed_at,omitempty"`
 	// MakesEmptyBlocks tells signers that Brindle has stalled when it is silent, and monitors that signers know. See LeadApplies.
 	MakesEmptyBlocks bool `toml:"makes_empty_blocks,omitempty" json:"makes_empty_blocks,omitempty"`
 	Labels
 }
+
+// Ends lists every Vault or Minter of this ledger, oldest first.
+func (e End) Ends() []common.Address { return append(slices.Clip(e.Earlier), e.Bridge) }
 
 // Labels are what customers are shown of a ledger. No contract or signature depends on them, so they may be edited.
 type Labels struct {
@@ -66,11 +80,24 @@ func (d Deployment) TokenName(side Side) string {
 	return cmp.Or(d.End(side).TokenSymbol, [...]string{"dollars", "backed tokens"}[side])
 }
 
-// Identity returns the deployment without its labels, for deciding whether stored data belongs to this bridge.
-func (d Deployment) Identity() Deployment {
-	d.Ashgrove.Labels, d.Brindle.Labels = Labels{}, Labels{}
-	return d
+// Identity tells one bridge from another, for deciding whether stored data belongs to it. A move does not change it.
+func (d Deployment) Identity() common.Hash { return d.Route(Deposits).Origin()[0].Hash }
+
+// IsVersion1 reports whether the file is that of a bridge of version 1, which can only be taken over.
+func (d Deployment) IsVersion1() bool {
+	return d.Ashgrove.Inbox == common.Address{} && d.Brindle.Inbox == common.Address{}
 }
+
+// TakenOver returns the bridge of version 1 that this one took over, if any.
+func (d Deployment) TakenOver() (old Deployment, found bool) {
+	before := func(e End) End {
+		return End{ChainID: e.ChainID, Bridge: e.Version1, Token: e.Token, DeployedAt: e.Version1At, MakesEmptyBlocks: e.MakesEmptyBlocks, Labels: e.Labels}
+	}
+	return Deployment{before(d.Ashgrove), before(d.Brindle)}, d.Ashgrove.Version1 != common.Address{}
+}
+
+// ErrVersion1 is what Validate says of a whole deployment file of version 1. The commands of a takeover accept that.
+var ErrVersion1 = errors.New("it describes a bridge of version 1, which this program can take over but not use: see docs/runbooks/upgrade.md")
 
 // Validate reports the first thing that a deployment file lacks.
 func (d Deployment) Validate() error {
@@ -79,12 +106,18 @@ func (d Deployment) Validate() error {
 		if end.ChainID == 0 || end.Bridge == (common.Address{}) || end.Token == (common.Address{}) {
 			return fmt.Errorf("[%s] needs chain_id, bridge and token", side)
 		}
+		if !d.IsVersion1() && (end.Inbox == (common.Address{}) || end.Custodian == (common.Address{})) {
+			return fmt.Errorf("[%s] needs inbox and custodian", side)
+		}
 		if err := end.Labels.Check(); err != nil {
 			return fmt.Errorf("[%s] %w", side, err)
 		}
 	}
 	if d.Ashgrove.ChainID == d.Brindle.ChainID {
 		return errors.New("the two ledgers have the same chain_id")
+	}
+	if d.IsVersion1() {
+		return ErrVersion1
 	}
 	return nil
 }
@@ -130,8 +163,8 @@ func (d Deployment) Route(direction Direction) Route {
 func (r Route) Origin() (origin Checkpoint) {
 	for lane := range origin {
 		origin[lane].Hash = crypto.Keccak256Hash(
-			word(r.Source.ChainID), addressWord(r.Source.Bridge),
-			word(r.Destination.ChainID), addressWord(r.Destination.Bridge),
+			word(r.Source.ChainID), addressWord(r.Source.Ends()[0]),
+			word(r.Destination.ChainID), addressWord(r.Destination.Ends()[0]),
 			word(uint64(lane)),
 		)
 	}

@@ -29,7 +29,7 @@ func (l LaneLimits) LaneOf(amount Amount) (lane int) {
 }
 
 // ChunkSize is the number of consecutive entries whose events share a topic, by which a node can select them.
-const ChunkSize = 64
+const ChunkSize = 256
 
 // ChunkOf returns the chunk that holds the entry with that number.
 func ChunkOf(number uint64) uint64 { return (number - 1) / ChunkSize }
@@ -53,7 +53,8 @@ func (k Kind) String() string {
 
 // Entry is one transfer as an outbox records it.
 type Entry struct {
-	Kind      Kind
+	Kind Kind
+	// Sender is a deposit's depositor, or the recipient that a refund's deposit skipped. It is zero for a burn.
 	Sender    common.Address
 	Recipient common.Address
 	Amount    Amount
@@ -61,70 +62,44 @@ type Entry struct {
 	Detail uint64
 }
 
-// EntrySize is the length of a packed entry:
-//
-//	offset  size  field
-//	     0     1  kind
-//	     1    20  sender
-//	    21    20  recipient
-//	    41     6  amount
-//	    47     5  detail
-const EntrySize = 52
+// A packed entry is a header and a payment. These are their sizes in bytes.
+const (
+	HeaderSize  = 26 // kind (1), sender (20), detail (5)
+	PaymentSize = 25 // recipient (20), amount (5)
+	EntrySize   = HeaderSize + PaymentSize
+)
+
+// MaxAmount is the most that an entry can hold.
+const MaxAmount Amount = 1<<40 - 1
 
 // Append appends the entry's packed form. Amount and Detail are truncated to the sizes of their fields.
 func (e Entry) Append(to []byte) []byte {
-	var amount, detail [8]byte
-	binary.BigEndian.PutUint64(amount[:], uint64(e.Amount))
-	binary.BigEndian.PutUint64(detail[:], e.Detail)
-
-	to = append(to, byte(e.Kind))
-	to = append(to, e.Sender[:]...)
-	to = append(to, e.Recipient[:]...)
-	to = append(to, amount[2:]...)
-	return append(to, detail[3:]...)
+	return AppendPayment(e.AppendHeader(to), e.Recipient, e.Amount)
 }
 
-// ShortEntrySize is the length of an entry that a delivery writes short: shortMark, its recipient and its amount.
-const (
-	ShortEntrySize = 27
-	shortMark      = 0xff
-)
-
-// CanBeShort reports whether a delivery may write the entry short when it follows previous, as in a sender's batch.
-func (e Entry) CanBeShort(previous Entry) bool {
-	return e.Kind == previous.Kind && e.Sender == previous.Sender && e.Detail == previous.Detail
+// AppendHeader appends the fields that the entries of one batch share.
+func (e Entry) AppendHeader(to []byte) []byte {
+	return AppendUint40(append(append(to, byte(e.Kind)), e.Sender[:]...), e.Detail)
 }
 
-// AppendShort appends the entry's short form, which only a delivery's calldata may use.
-func (e Entry) AppendShort(to []byte) []byte {
-	var full [EntrySize]byte
-	return append(append(to, shortMark), e.Append(full[:0])[21:47]...)
+// SameHeader reports whether two entries can share a segment.
+func (e Entry) SameHeader(other Entry) bool {
+	return e.Kind == other.Kind && e.Sender == other.Sender && e.Detail == other.Detail
 }
 
-// UnpackEntries splits packed entries, such as those of a Delivered event.
-func UnpackEntries(packed []byte) ([]Entry, error) {
-	if len(packed)%EntrySize != 0 {
-		return nil, fmt.Errorf("%d bytes are not a whole number of %d-byte entries", len(packed), EntrySize)
-	}
-	entries := make([]Entry, 0, len(packed)/EntrySize)
-	for ; len(packed) > 0; packed = packed[EntrySize:] {
-		entries = append(entries, UnpackEntry(packed))
-	}
-	return entries, nil
+// AppendPayment appends a payment's packed form.
+func AppendPayment(to []byte, recipient common.Address, amount Amount) []byte {
+	return AppendUint40(append(to, recipient[:]...), uint64(amount))
 }
 
-// UnpackEntry decodes the entry at the start of packed, which must hold one.
-func UnpackEntry(packed []byte) Entry {
-	var amount, detail [8]byte
-	copy(amount[2:], packed[41:47])
-	copy(detail[3:], packed[47:52])
-	return Entry{
-		Kind:      Kind(packed[0]),
-		Sender:    common.Address(packed[1:21]),
-		Recipient: common.Address(packed[21:41]),
-		Amount:    Amount(binary.BigEndian.Uint64(amount[:])),
-		Detail:    binary.BigEndian.Uint64(detail[:]),
-	}
+// AppendUint40 appends the low five bytes of a number, big-endian.
+func AppendUint40(to []byte, value uint64) []byte {
+	return binary.BigEndian.AppendUint32(append(to, byte(value>>32)), uint32(value))
+}
+
+// Uint40 decodes the five bytes at the start of packed.
+func Uint40(packed []byte) uint64 {
+	return uint64(packed[0])<<32 | uint64(binary.BigEndian.Uint32(packed[1:]))
 }
 
 // Position is a prefix of one lane: how many entries it has, and their running hash.

@@ -42,21 +42,22 @@ func FuzzAmountSurvivesItsText(f *testing.F) {
 	})
 }
 
-// If every byte string unpacks to entries that pack to it again, no two lists of entries share their bytes.
-func FuzzEntriesHaveOneEncoding(f *testing.F) {
-	f.Add(slices.Repeat([]byte{0xff, 1, 2, 3}, protocol.EntrySize/2))
+func FuzzSegmentsSurvivePacking(f *testing.F) {
+	burn, refund := protocol.Entry{Kind: protocol.Burn, Recipient: common.Address{1}, Amount: 5}, protocol.Entry{Kind: protocol.Refund, Detail: 7}
+	f.Add(protocol.AppendSegments(nil, []protocol.Entry{burn, burn, refund, burn}, nil))
 	f.Add([]byte{1})
 	f.Fuzz(func(t *testing.T, packed []byte) {
-		entries, err := protocol.UnpackEntries(packed)
-		if err != nil {
+		entries, err := protocol.UnpackSegments(packed, nil)
+		if err != nil || len(entries) == 0 {
 			return
 		}
-		var again []byte
-		for _, entry := range entries {
-			again = entry.Append(again)
+		table := new(protocol.Table)
+		releases := protocol.AppendSegments(nil, entries, table)
+		if again, err := protocol.UnpackSegments(releases, table.Bytes()); err != nil || !slices.Equal(again, entries) {
+			t.Fatalf("%v comes back as %v: %v", entries, again, err)
 		}
-		if !slices.Equal(again, packed) {
-			t.Fatalf("%x packs again as %x", packed, again)
+		if count, err := protocol.CountItems(releases, protocol.ReleaseSize); err != nil || count != len(entries) {
+			t.Fatalf("%d entries were counted as %d: %v", len(entries), count, err)
 		}
 	})
 }
@@ -64,7 +65,7 @@ func FuzzEntriesHaveOneEncoding(f *testing.F) {
 // The digest is written out by hand, so it is checked against go-ethereum's general EIP-712 encoder.
 // That the contracts agree with it is shown by every delivery in the end-to-end tests.
 func TestDigestIsEIP712(t *testing.T) {
-	route := protocol.Route{Destination: protocol.End{ChainID: 7_002, Bridge: common.Address{0xb}}}
+	route := protocol.Route{Destination: protocol.End{ChainID: 7_002, Inbox: common.Address{0xb}}}
 	checkpoint := route.Origin()
 	var lanes []any
 	for lane := range checkpoint {
@@ -83,7 +84,7 @@ func TestDigestIsEIP712(t *testing.T) {
 		PrimaryType: "Checkpoint",
 		Domain: apitypes.TypedDataDomain{
 			Name: "Trestle", Version: "1", ChainId: (*math.HexOrDecimal256)(big.NewInt(7_002)),
-			VerifyingContract: route.Destination.Bridge.Hex(),
+			VerifyingContract: route.Destination.Inbox.Hex(),
 		},
 		Message: apitypes.TypedDataMessage{"epoch": "3", "lanes": lanes},
 	})

@@ -39,12 +39,14 @@ func (b Bridge) ScheduledCall(ctx context.Context, governance common.Address, ch
 }
 
 // dollarArguments names the arguments of timelocked functions that are amounts of the token.
-var dollarArguments = []string{"daily", "burst", "minimum", "amount", "neededBacking"}
+var dollarArguments = []string{"daily", "burst", "minimum", "amount", "total", "supply"}
 
-// DescribeCall decodes a call of the Vault, the Minter or Governance. The function is empty if none of them has it, and each
+// DescribeCall decodes a call of one of the bridge's contracts. The function is empty if none of them has it, and each
 // argument reads "name=value". A repair's plan is too long to read, so it is left out.
 func DescribeCall(data []byte) (function string, arguments []string, err error) {
-	for _, contract := range []abi.ABI{Endpoint.GetABI(), minterEvents.GetABI(), Governance.GetABI()} {
+	for _, contract := range []abi.ABI{
+		Endpoint.GetABI(), Minter.GetABI(), Governance.GetABI(), Inbox.GetABI(), Escrow.GetABI(), Mint.GetABI(), Slot.GetABI(),
+	} {
 		method, err := contract.MethodById(data)
 		if err != nil {
 			continue

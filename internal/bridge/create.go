@@ -1,85 +1,191 @@
 package bridge
 
 import (
+	"cmp"
 	"math/big"
 	"slices"
-	"time"
 
+	"github.com/ethereum/go-ethereum/accounts/abi/bind/v2"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/protocol"
 )
 
-// Settings are what the Vault or the Minter is created with. Signers and Monitors may be in any order.
-type Settings struct {
-	// Predecessor is the end that the new one is to replace, or zero. A successor keeps the roles and the token.
-	Predecessor common.Address
+// Part is one of the contracts that a deployment creates on a ledger.
+type Part int
 
-	LaneLimits    protocol.LaneLimits
-	Confirmations [protocol.Lanes]uint32 // of this ledger, for the outbox
-	FinalityTag   protocol.FinalityTag
-	Minimum       protocol.Amount
-	FeesGwei      [protocol.Lanes]uint64
-	FeeRecipient  common.Address
+// The parts, in the order of their creation.
+const (
+	AdminPart Part = iota // the admin's Executor
+	GuardianPart
+	ReaderPart
+	SponsorPart
+	GovernancePart
+	InboxPart
+	ReferencesPart
+	SlotPart
+	CustodianPart
+	EndPart
+)
 
-	CheckpointSize      uint32 // for the inbox
-	OneDeliveryPerBlock bool
-	Caps                protocol.CapLimits
+// AllParts lists them.
+var AllParts = []Part{AdminPart, GuardianPart, ReaderPart, SponsorPart, GovernancePart, InboxPart, ReferencesPart, SlotPart, CustodianPart, EndPart}
 
-	PayoutGas              uint32 // for the Vault
-	TokenName, TokenSymbol string // for the Minter
-
-	Signers, Monitors []common.Address
-	Threshold         uint8
-	Admin, Guardian   common.Address
-	Timelock          uint32 // seconds
+// Parts lists the contracts that these settings need.
+func (s Settings) Parts() []Part {
+	if s.Inherited.Custodian != (common.Address{}) {
+		return []Part{EndPart}
+	}
+	return slices.DeleteFunc(slices.Clone(AllParts), func(part Part) bool {
+		return part <= GuardianPart && !s.Executors || part == SlotPart && !s.OneDeliveryPerBlock ||
+			part == GovernancePart && s.Inherited.Governance != common.Address{}
+	})
 }
 
-// DefaultSettings returns those of one side of a new bridge. The caller adds the roles and the fee recipient.
-func DefaultSettings(side protocol.Side) Settings {
-	return Settings{
-		LaneLimits:          protocol.DefaultLaneLimits,
-		Confirmations:       [...][protocol.Lanes]uint32{{8, 16, 32}, {3, 6, 12}}[side],
-		Minimum:             protocol.Unit,
-		CheckpointSize:      [...]uint32{protocol.DefaultPayoutCheckpointSize, protocol.DefaultDepositCheckpointSize}[side],
-		OneDeliveryPerBlock: side == protocol.Brindle,
-		Caps:                protocol.DefaultCaps[side],
-		PayoutGas:           protocol.DefaultPayoutGas,
-		TokenName:           "Trestle Dollar",
-		TokenSymbol:         "tUSD",
+// Layout says which of a deployer's transactions create which contracts. The contracts name one another, so their
+// addresses are worked out first.
+type Layout struct {
+	Deployer common.Address
+	Nonce    uint64 // of the first part
+	Parts    []Part
+}
+
+// Address returns where a part will be, or zero if the layout lacks it.
+func (l Layout) Address(part Part) common.Address {
+	if i := slices.Index(l.Parts, part); i >= 0 {
+		return crypto.CreateAddress(l.Deployer, l.Nonce+uint64(i))
+	}
+	return common.Address{}
+}
+
+// End returns the ledger's entry in the deployment file, but for DeployedAt. For a successor or a takeover, before is
+// the predecessor's entry. For a new bridge it has the chain and the token, which is zero for a new BackedToken.
+func (l Layout) End(before protocol.End) protocol.End {
+	end := before
+	end.Bridge = l.Address(EndPart)
+	if before.Inbox != (common.Address{}) {
+		end.Earlier = before.Ends()
+		return end
+	}
+	end.Inbox, end.Custodian, end.Reader, end.Sponsor = l.Address(InboxPart), l.Address(CustodianPart), l.Address(ReaderPart), l.Address(SponsorPart)
+	end.Token, end.Version1, end.Version1At = cmp.Or(before.Token, end.Custodian), before.Bridge, before.DeployedAt
+	return end
+}
+
+// Creation is the transaction that creates one contract.
+type Creation struct {
+	Name            string
+	Code, Arguments []byte
+}
+
+// Input is the transaction's data.
+func (c Creation) Input() []byte { return slices.Concat(c.Code, c.Arguments) }
+
+func creation(name string, contract *bind.MetaData, arguments []byte) Creation {
+	return Creation{name, common.FromHex(contract.Bin), arguments}
+}
+
+// Creation returns what creates one part at the route's source.
+func (s Settings) Creation(part Part, l Layout, route protocol.Route) Creation {
+	switch part {
+	case AdminPart:
+		return creation("admin's Executor", &bindings.ExecutorMetaData, Executor.PackConstructor(s.Admin))
+	case GuardianPart:
+		return creation("guardian's Executor", &bindings.ExecutorMetaData, Executor.PackConstructor(s.Guardian))
+	case ReaderPart:
+		return creation("Reader", &bindings.ReaderMetaData, nil)
+	case SponsorPart:
+		return creation("Sponsor", &bindings.SponsorMetaData, nil)
+	case GovernancePart:
+		return creation("Governance", &bindings.GovernanceMetaData, Governance.PackConstructor(s.roles(l)))
+	case InboxPart:
+		return s.inbox(l, route)
+	case ReferencesPart:
+		return references(route)
+	case SlotPart:
+		return creation("Slot", &bindings.SlotMetaData, Slot.PackConstructor(route.Source.Inbox, s.Coordinators))
+	case CustodianPart:
+		return s.custodian(l, route)
+	default:
+		if route.Direction == protocol.Deposits {
+			return creation("Vault", &bindings.VaultMetaData, Endpoint.PackConstructor(s.config(l, route)))
+		}
+		return creation("Minter", &bindings.MinterMetaData, Minter.PackConstructor(s.config(l, route)))
 	}
 }
 
-// PackCaps converts to the contracts' form.
-func PackCaps(caps protocol.CapLimits) bindings.CapLimits {
-	return bindings.CapLimits{Daily: uint64(caps.Daily), Burst: uint64(caps.Burst), RefillSeconds: uint32(caps.Refill / time.Second)}
+func (s Settings) roles(l Layout) bindings.Roles {
+	roles := bindings.Roles{
+		Admin: s.Admin, Guardian: s.Guardian, Timelock: s.Timelock,
+		Signers: slices.SortedFunc(slices.Values(s.Signers), common.Address.Cmp), Threshold: s.Threshold,
+		Monitors: slices.SortedFunc(slices.Values(s.Monitors), common.Address.Cmp),
+	}
+	if s.Executors {
+		roles.Admin, roles.Guardian = l.Address(AdminPart), l.Address(GuardianPart)
+	}
+	return roles
 }
 
-// Constructor returns the creation code of one side's contract, without its arguments.
-func Constructor(side protocol.Side) []byte {
-	return common.FromHex([...]string{bindings.VaultMetaData.Bin, bindings.MinterMetaData.Bin}[side])
+func (s Settings) governance(l Layout) common.Address {
+	return cmp.Or(s.Inherited.Governance, l.Address(GovernancePart))
 }
 
-// CreationCode returns the input of the transaction that creates the contract at the route's source.
-func (s Settings) CreationCode(route protocol.Route) []byte {
+func (s Settings) inbox(l Layout, route protocol.Route) Creation {
+	arguments := Inbox.PackConstructor(bindings.InboxConfig{
+		Endpoint: route.Source.Bridge, Governance: s.governance(l),
+		RemoteChainId: new(big.Int).SetUint64(route.Destination.ChainID), Remote: route.Destination.Bridge,
+		TakesDeposits: route.Direction == protocol.Payouts, CheckpointSize: s.CheckpointSize, Caps: PackCaps(s.Caps),
+	})
+	if route.Source.Version1 != (common.Address{}) {
+		return creation("LegacyInbox", &bindings.LegacyInboxMetaData, arguments)
+	}
+	return creation("Inbox", &bindings.InboxMetaData, arguments)
+}
+
+func references(route protocol.Route) Creation {
+	end, windows := route.Source, common.Address{}
+	if route.Direction == protocol.Payouts {
+		windows = end.Custodian
+	}
+	if end.Version1 != (common.Address{}) {
+		return creation("LegacyReferences", &bindings.LegacyReferencesMetaData, bindings.NewLegacyReferences().PackConstructor(end.Bridge, windows, end.Version1))
+	}
+	return creation("References", &bindings.ReferencesMetaData, References.PackConstructor(end.Bridge, windows))
+}
+
+func (s Settings) custodian(l Layout, route protocol.Route) Creation {
+	end, record := route.Source, l.Address(ReferencesPart)
+	switch isEscrow, isHeir := route.Direction == protocol.Deposits, end.Version1 != (common.Address{}); {
+	case isEscrow && isHeir:
+		return creation("LegacyEscrow", &bindings.LegacyEscrowMetaData, bindings.NewLegacyEscrow().PackConstructor(end.Bridge, end.Version1))
+	case isEscrow:
+		return creation("Escrow", &bindings.EscrowMetaData, Escrow.PackConstructor(end.Bridge, s.governance(l), end.Token, s.PayoutGas))
+	case isHeir:
+		return creation("LegacyMint", &bindings.LegacyMintMetaData, bindings.NewLegacyMint().PackConstructor(end.Bridge, end.Version1, record))
+	case end.Token != end.Custodian:
+		return creation("FiatMint", &bindings.FiatMintMetaData, bindings.NewFiatMint().PackConstructor(end.Bridge, s.governance(l), record, end.Token))
+	}
+	return creation("BackedToken", &bindings.BackedTokenMetaData, Mint.PackConstructor(end.Bridge, s.governance(l), record, s.TokenName, s.TokenSymbol))
+}
+
+func (s Settings) config(l Layout, route protocol.Route) bindings.Config {
+	end, remote := route.Source, route.Destination
 	config := bindings.Config{
-		RemoteChainId: new(big.Int).SetUint64(route.Destination.ChainID),
-		Remote:        route.Destination.Bridge, RemoteToken: route.Destination.Token,
-		Predecessor: s.Predecessor, Confirmations: s.Confirmations, FinalityTag: uint8(s.FinalityTag),
-		CheckpointSize: s.CheckpointSize, OneDeliveryPerBlock: s.OneDeliveryPerBlock, Caps: PackCaps(s.Caps),
+		Inbox: end.Inbox, References: cmp.Or(s.Inherited.References, l.Address(ReferencesPart)), Custodian: end.Custodian, Predecessor: end.Version1,
+		RemoteChainId: new(big.Int).SetUint64(remote.ChainID), Remote: remote.Bridge, RemoteToken: remote.Token, RemoteCustodian: remote.Custodian,
+		Confirmations: s.Confirmations, FinalityTag: uint8(s.FinalityTag),
 		Terms: bindings.Terms{Minimum: new(big.Int).SetUint64(uint64(s.Minimum)), FeesGwei: s.FeesGwei, FeeRecipient: s.FeeRecipient},
-		Roles: bindings.Roles{
-			Admin: s.Admin, Guardian: s.Guardian, Timelock: s.Timelock,
-			Signers: slices.SortedFunc(slices.Values(s.Signers), common.Address.Cmp), Threshold: s.Threshold,
-			Monitors: slices.SortedFunc(slices.Values(s.Monitors), common.Address.Cmp),
-		},
+	}
+	if len(end.Earlier) > 0 {
+		config.Predecessor = end.Earlier[len(end.Earlier)-1]
+	}
+	if s.OneDeliveryPerBlock {
+		config.Slot = cmp.Or(s.Inherited.Slot, l.Address(SlotPart))
 	}
 	for lane, limit := range s.LaneLimits {
 		config.LaneLimits[lane] = new(big.Int).SetUint64(uint64(limit))
 	}
-	if route.Direction == protocol.Deposits {
-		return append(Constructor(protocol.Ashgrove), Endpoint.PackConstructor(config, route.Source.Token, s.PayoutGas)...)
-	}
-	return append(Constructor(protocol.Brindle), bindings.NewMinter().PackConstructor(config, s.TokenName, s.TokenSymbol)...)
+	return config
 }

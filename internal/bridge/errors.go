@@ -13,28 +13,45 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 )
 
-// Explain adds the name and values of the contract's error to a reverted call's error.
+// Revert is a contract's typed error.
+type Revert struct {
+	Name   string
+	Values []any
+}
+
+func (r Revert) Error() string { return fmt.Sprintf("%s(%s)", r.Name, describe(r.Values)) }
+
+// Explain adds a Revert to a reverted call's error, if the contracts have such an error.
 func Explain(err error) error {
 	withData, ok := errors.AsType[rpc.DataError](err)
 	if !ok {
 		return err
 	}
 	text, _ := withData.ErrorData().(string)
-	data, decodeErr := hexutil.Decode(text)
-	if decodeErr != nil || len(data) < 4 {
-		return err
+	data, _ := hexutil.Decode(text)
+	if revert, known := ParseRevert(data); known {
+		return fmt.Errorf("%w: %w", err, revert)
+	}
+	return err
+}
+
+// ParseRevert decodes the data with which a contract reverted.
+func ParseRevert(data []byte) (_ Revert, known bool) {
+	if len(data) < 4 {
+		return Revert{}, false
 	}
 	for _, contract := range []*bind.MetaData{
 		&bindings.VaultMetaData, &bindings.MinterMetaData, &bindings.GovernanceMetaData, &bindings.ReferencesMetaData,
-		&bindings.BackedTokenMetaData, &bindings.DollarTokenMetaData,
+		&bindings.InboxMetaData, &bindings.EscrowMetaData, &bindings.SlotMetaData, &bindings.ExecutorMetaData, &bindings.SponsorMetaData,
+		&bindings.BackedTokenMetaData, &bindings.FiatMintMetaData, &bindings.LegacyEscrowMetaData, &bindings.DollarTokenMetaData,
 	} {
 		definition, _ := contract.ParseABI()
-		if known, lookupErr := definition.ErrorByID([4]byte(data)); lookupErr == nil {
-			values, _ := known.Inputs.Unpack(data[4:])
-			return fmt.Errorf("%w: %s(%s)", err, known.Name, describe(values))
+		if found, err := definition.ErrorByID([4]byte(data)); err == nil {
+			values, _ := found.Inputs.Unpack(data[4:])
+			return Revert{found.Name, values}, true
 		}
 	}
-	return err
+	return Revert{}, false
 }
 
 func describe(values []any) string {

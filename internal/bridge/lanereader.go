@@ -25,7 +25,7 @@ var (
 
 const (
 	// MaxPageChunks is the most chunks in one log query. Their 4,096 logs take about 5 MB at worst.
-	MaxPageChunks = 64
+	MaxPageChunks = 16
 	maxRange      = 2_000 // blocks in one query, which most providers allow
 	// minRange is where ranges start. A node without a log index decodes every busy block in a range, so a range is
 	// widened only when it has proved too narrow.
@@ -38,7 +38,8 @@ const (
 )
 
 // LaneReader reads one lane of an outbox or an inbox by entry number. A call costs one round trip (two if the node
-// refuses it) and a bounded reply, whatever the blocks hold. It is not safe for concurrent use.
+// refuses it) and a bounded reply, whatever the blocks hold. Payouts take one more, for their tables of recipients.
+// It is not safe for concurrent use.
 //
 // Every query names the chunks that it wants, so the only difficulty is to name the right blocks. The reader remembers
 // the blocks of entries that it has seen, and reads forward from the nearest. Without one nearby, it searches backward
@@ -55,6 +56,7 @@ type LaneReader struct {
 
 	known  []location // newest last. They are hints, since a reorg can move an entry.
 	search search
+	tables tables // those of the last call
 	// forward is the length of the next forward range. chunks and blocks are the limits that the node accepts.
 	forward, chunks, blocks uint64
 	successes               int
@@ -112,15 +114,11 @@ func (r *LaneReader) Read(ctx context.Context, tip Tally, after, through uint64)
 	if err != nil {
 		return nil, err
 	}
-	// SECURITY: this is what catches a node that leaves out, repeats or alters a log.
-	n := 1
-	for n < len(runs) && runs[n].First() <= through && runs[n].Before.Position == runs[n-1].End {
-		n++
+	wanted := []int{0}
+	for n := 1; n < len(runs) && runs[n].First() <= through && runs[n].Before.Count == runs[n-1].End.Count; n++ {
+		wanted = append(wanted, n)
 	}
-	if n < len(runs) && runs[n].Before.Count == runs[n-1].End.Count && runs[n].Before.Position != runs[n-1].End {
-		return nil, r.contradicted(runs[n].First())
-	}
-	return r.accept(tip, runs[:n])
+	return r.accept(ctx, tip, runs, wanted)
 }
 
 // Find returns the run that holds each of some entries, whose numbers must ascend from 1 or more to at most the tip's.
@@ -135,20 +133,15 @@ func (r *LaneReader) Find(ctx context.Context, tip Tally, numbers ...uint64) ([]
 	if err != nil {
 		return nil, err
 	}
-	var found []Run
+	var wanted []int
 	for _, number := range numbers {
 		i := slices.IndexFunc(runs, func(run Run) bool { return run.Has(number) })
 		if i < 0 {
 			break
 		}
-		hasNext := i+1 < len(runs) && runs[i+1].Before.Count == runs[i].End.Count
-		if hasNext && runs[i+1].Before.Position != runs[i].End {
-			return nil, r.contradicted(runs[i+1].First())
-		}
-		runs[i].Checked = hasNext || runs[i].Has(tip.Count) // accept compares that with the tip.
-		found = append(found, runs[i])
+		wanted = append(wanted, i)
 	}
-	return r.accept(tip, found)
+	return r.accept(ctx, tip, runs, wanted)
 }
 
 // Await repeats a LaneReader's call until it has an answer. It is for commands: a service repeats the call in its
@@ -161,13 +154,30 @@ func Await[T any](ctx context.Context, call func() (T, error)) (T, error) {
 	}
 }
 
-func (r *LaneReader) accept(tip Tally, runs []Run) ([]Run, error) {
-	last := runs[len(runs)-1]
-	if last.Has(tip.Count) && last.At(tip.Count).Position != tip.Position {
-		return nil, r.contradicted(tip.Count)
+// accept returns the runs of a reply at some indexes, or as many as one round of queries can resolve.
+func (r *LaneReader) accept(ctx context.Context, tip Tally, reply []Run, wanted []int) ([]Run, error) {
+	runs := make([]Run, len(wanted))
+	for n, i := range wanted {
+		runs[n] = reply[i]
 	}
-	r.learn(runs[0])
-	r.learn(last)
+	r.learn(runs[0]) // The search is not repeated if the node refuses the tables.
+	runs, err := r.resolve(ctx, runs)
+	if err != nil {
+		return nil, err
+	}
+	// SECURITY: this is what catches a node that leaves out, repeats or alters a log.
+	for n := range runs {
+		run, next := &runs[n], wanted[n]+1
+		hasNext := next < len(reply) && reply[next].Before.Count == run.End.Count
+		if hasNext && reply[next].Before.Position != run.End {
+			return nil, r.contradicted(reply[next].First())
+		}
+		if run.Has(tip.Count) && run.End != tip.Position && run.At(tip.Count).Position != tip.Position {
+			return nil, r.contradicted(tip.Count)
+		}
+		run.Checked = hasNext || run.Has(tip.Count)
+	}
+	r.learn(runs[len(runs)-1])
 	return runs, nil
 }
 
@@ -317,7 +327,7 @@ func (r *LaneReader) read(ctx context.Context, w window) (runs []Run, err error)
 		return nil, fmt.Errorf("%w: %w", ErrBadLogs, err)
 	}
 	for _, run := range runs {
-		if run.Lane != r.lane || run.Block < w.from || run.Block > w.to || (run.Refs != nil) != (r.events[0] == QueuedTopic) {
+		if run.Lane != r.lane || run.Block < w.from || run.Block > w.to || (run.Notes != nil) != (r.events[0] == QueuedTopic) {
 			return nil, fmt.Errorf("%w: it sent a log that was not asked for", ErrBadLogs)
 		}
 	}

@@ -122,7 +122,7 @@ func TestBadLogsAreReportedOrChangeNothing(t *testing.T) {
 	alter := func(offset int) func([]types.Log, int) []types.Log {
 		return func(logs []types.Log, i int) []types.Log {
 			logs[i].Data = slices.Clone(logs[i].Data)
-			logs[i].Data[6*32+offset]++
+			logs[i].Data[offset]++
 			return logs
 		}
 	}
@@ -131,16 +131,16 @@ func TestBadLogsAreReportedOrChangeNothing(t *testing.T) {
 		want   error
 	}{
 		"missing":                {func(logs []types.Log, i int) []types.Log { return slices.Delete(logs, i, i+1) }, bridge.ErrBadLogs},
-		"from another sender":    {alter(10), bridge.ErrBadLogs},
-		"for another recipient":  {alter(30), bridge.ErrBadLogs},
+		"from another sender":    {alter(4*32 + 10), bridge.ErrBadLogs},
+		"for another recipient":  {alter(7*32 + 10), bridge.ErrBadLogs},
 		"repeated":               {func(logs []types.Log, i int) []types.Log { return append(logs, logs[i]) }, nil},
 		"swapped with the first": {func(logs []types.Log, i int) []types.Log { logs[0], logs[i] = logs[i], logs[0]; return logs }, nil},
 	} {
-		for _, number := range []uint64{1, 64, 65, 100} {
+		for _, number := range []uint64{1, protocol.ChunkSize, protocol.ChunkSize + 1, 300} {
 			w := newLaneWorld(t)
-			w.send(100)
+			w.send(300)
 			w.TamperLogs = func(_ ethereum.FilterQuery, logs []types.Log) ([]types.Log, error) {
-				if i := slices.IndexFunc(logs, func(log types.Log) bool { return must.Get(w.Bridge().ParseRun(&log)).Has(number) }); i >= 0 {
+				if i := slices.IndexFunc(logs, func(log types.Log) bool { return must.Get(w.Bridge().ParseQueued(&log)).Has(number) }); i >= 0 {
 					logs = c.tamper(logs, i)
 				}
 				return logs, nil
@@ -173,22 +173,22 @@ func TestRandomLanesAreReadWhole(t *testing.T) {
 	for seed := range uint64(60) {
 		w, random := newLaneWorld(t), rand.New(rand.NewPCG(seed, 0))
 		pick := func(values ...int) int { return values[random.IntN(len(values))] }
-		w.provider.MaxRange, w.provider.MaxLogs = uint64(pick(1, 5, 100, 2_000)), pick(130, 500, 10_000)
+		w.provider.MaxRange, w.provider.MaxLogs = uint64(pick(1, 5, 100, 2_000)), pick(2*protocol.ChunkSize+2, 2_000, 10_000)
 		for range 25 {
 			w.Batched = random.IntN(2) == 0
 			w.Idle(pick(3, 3, 50, 300))
 			for range pick(1, 1, 20) {
-				w.send(pick(0, 1, 7, 70))
+				w.send(pick(0, 1, 7, 280))
 			}
 			if random.IntN(3) == 0 {
 				w.Rewind(pick(1, 2, 3))
-				w.send(pick(0, 1, 90))
+				w.send(pick(0, 1, 360))
 			}
 			tip := w.tip()
 			if tip.Count == 0 {
 				continue
 			}
-			if _, err := w.readFrom(tip.Count - random.Uint64N(min(tip.Count, 300)+1)); err != nil {
+			if _, err := w.readFrom(tip.Count - random.Uint64N(min(tip.Count, 1_200)+1)); err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
 			numbers := []uint64{1 + random.Uint64N(tip.Count), 1 + random.Uint64N(tip.Count)}

@@ -10,17 +10,19 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// Totals are the sums of one contract's logs. Decode notices a missing Skipped log. Every other event in TransferTopics
-// changes one of the sums, so comparing them with the contract's state reveals a missing log:
+// Totals are the sums of one ledger's logs. Decode notices a missing Skipped or Recipients log. Every other event in
+// TransferTopics changes one of the sums, so comparing them with the contracts' state reveals a missing log:
 //
-//	Queued, Delivered             a lane's count and hash
-//	Voided                        the inbox's value, which leaves void entries out
-//	Parked, DebtPaid, DebtVoided  the sum owed
-//	Repaired                      the epoch
+//	Queued, Delivered                           a lane's count and hash, and its value, which leaves void entries out
+//	Parked, DebtPaid, DebtStruck, DebtRestored  the sum owed
+//	Repaired                                    the epoch
+//	Corrected                                   the corrections
+//	LossShared                                  the ratio
 type Totals struct {
-	Outbox, Inbox [protocol.Lanes]LaneTotal
-	Owed          protocol.Amount
-	Epoch         uint64
+	Outbox, Inbox      [protocol.Lanes]LaneTotal
+	Owed               protocol.Amount
+	Epoch, Corrections uint64
+	Assets, Claims     protocol.Amount // the ratio of a wind-down, or zeros
 }
 
 // LaneTotal is a prefix of a lane, and its value.
@@ -30,10 +32,11 @@ type LaneTotal struct {
 }
 
 func laneTotalOf(count uint64, hash common.Hash, value *big.Int) LaneTotal {
-	return LaneTotal{protocol.Position{Count: count, Hash: hash}, protocol.Amount(value.Uint64())}
+	return LaneTotal{protocol.Position{Count: count, Hash: hash}, amountOf(value)}
 }
 
-// OpeningTotals returns the totals of a contract that has just been deployed.
+// OpeningTotals returns the totals of contracts that have just been deployed. No log tells of the debts that they
+// inherit from version 1.
 func OpeningTotals(deployment protocol.Deployment, side protocol.Side) (totals Totals) {
 	outbox, inbox := deployment.Route(side.Outbound()).Origin(), deployment.Route(side.Other().Outbound()).Origin()
 	for lane := range protocol.Lanes {
@@ -42,9 +45,12 @@ func OpeningTotals(deployment protocol.Deployment, side protocol.Side) (totals T
 	return totals
 }
 
-// Totals returns the totals that the contract itself reports. The caller supplies the sum owed.
-func (s Status) Totals(owed protocol.Amount) Totals {
-	totals := Totals{Owed: owed, Epoch: s.Epoch}
+// Totals returns the totals that the contracts themselves report.
+func (s Status) Totals(books Books) Totals {
+	totals := Totals{
+		Owed: amountOf(books.Owed), Epoch: s.Epoch, Corrections: s.Cures - s.Epoch,
+		Assets: amountOf(books.Ratio.Assets), Claims: amountOf(books.Ratio.Claims),
+	}
 	for lane := range protocol.Lanes {
 		sent, cursor := s.Outbox[lane], s.Cursors[lane]
 		totals.Outbox[lane], totals.Inbox[lane] = laneTotalOf(sent.Count, sent.Hash, sent.Value), laneTotalOf(cursor.Count, cursor.Hash, cursor.Value)
@@ -73,10 +79,14 @@ func (t *Totals) Add(event Event) error {
 			}
 		}
 	case Debt:
-		if int64(t.Owed)+e.Change < 0 {
+		if int64(t.Owed)+e.Change() < 0 {
 			return errors.New("more was settled than was owed")
 		}
-		t.Owed += protocol.Amount(e.Change)
+		t.Owed += protocol.Amount(e.Change())
+	case Correction:
+		t.Corrections++
+	case Ratio:
+		t.Assets, t.Claims = amountOf(e.Assets), amountOf(e.Claims)
 	case Repair:
 		t.Epoch++
 		for lane, cursor := range e.Cursors {

@@ -4,11 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"math/big"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -19,45 +17,60 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// minterNonce follows the nonces used on Ashgrove, so that no address means one thing there and another on Brindle.
-const minterNonce = 2
+// Layout is where Deploy puts a deployer's contracts on one side. Nonce 0 is the dollar's. Brindle's nonces follow
+// Ashgrove's, so that no address means one thing there and another here.
+func Layout(deployer common.Address, side protocol.Side) bridge.Layout {
+	return bridge.Layout{Deployer: deployer, Nonce: 1 + uint64(side)*uint64(len(bridge.AllParts)), Parts: bridge.AllParts}
+}
 
-// Deployment is where Deploy puts a deployer's contracts.
+// Deployment is the file of the bridge that Deploy creates.
 func Deployment(deployer common.Address, ashgroveID, brindleID uint64) protocol.Deployment {
-	minter := crypto.CreateAddress(deployer, minterNonce)
 	return protocol.Deployment{
-		Ashgrove: protocol.End{ChainID: ashgroveID, Token: crypto.CreateAddress(deployer, 0), Bridge: crypto.CreateAddress(deployer, 1)},
-		Brindle:  protocol.End{ChainID: brindleID, Token: crypto.CreateAddress(minter, 1), Bridge: minter},
+		Ashgrove: Layout(deployer, protocol.Ashgrove).End(protocol.End{ChainID: ashgroveID, Token: crypto.CreateAddress(deployer, 0)}),
+		Brindle:  Layout(deployer, protocol.Brindle).End(protocol.End{ChainID: brindleID}),
 	}
 }
 
 // Deploy creates the contracts at the route's source in the genesis block, and then runs the setup there. Only
-// Ashgrove has a dollar token, and so an issuer.
+// Ashgrove has a dollar token, and so an issuer. It creates a Slot and executors even if the settings do not use them.
 func (c *Chain) Deploy(route protocol.Route, deployer, issuer common.Address, settings bridge.Settings, setup ...Tx) error {
 	genesis, side := c.Tip(), route.Direction.Source()
-	first := Tx{Effect: func(world *state.StateDB) { world.SetNonce(deployer, minterNonce, 0) }}
-	if side == protocol.Ashgrove {
-		code := append(common.FromHex(bindings.DollarTokenMetaData.Bin), bindings.NewDollarToken().PackConstructor(issuer)...)
-		first = Tx{From: deployer, Data: code, creates: true}
-	}
-	for _, tx := range append([]Tx{first, {From: deployer, Data: settings.CreationCode(route), creates: true}}, setup...) {
+	apply := func(tx Tx) error {
 		receipt, err := c.Apply(genesis.Header, genesis.State, tx)
-		if err = bridge.Explain(cmp.Or(err, receipt.Err)); err != nil && tx.creates {
-			return fmt.Errorf("the %s's constructor refused its settings: %w", side.Contract(), err)
-		} else if err != nil {
+		genesis.Logs = append(genesis.Logs, receipt.Logs...)
+		return bridge.Explain(cmp.Or(err, receipt.Err))
+	}
+	if side == protocol.Brindle {
+		c.backed = route.Source.Custodian
+	} else if err := apply(Creation(deployer, append(common.FromHex(bindings.DollarTokenMetaData.Bin), dollar.PackConstructor(issuer)...))); err != nil {
+		return fmt.Errorf("create the dollar: %w", err)
+	}
+	layout := Layout(deployer, side)
+	genesis.State.SetNonce(deployer, layout.Nonce, 0)
+	for _, part := range layout.Parts {
+		creation := settings.Creation(part, layout, route)
+		if err := apply(Creation(deployer, creation.Input())); err != nil {
+			return fmt.Errorf("the %s's constructor refused its settings: %w", creation.Name, err)
+		}
+	}
+	for _, tx := range setup {
+		if err := apply(tx); err != nil {
 			return fmt.Errorf("call %.4x on %s: %w", tx.Data, tx.To, err)
 		}
-		genesis.Logs = append(genesis.Logs, receipt.Logs...)
 	}
 	return nil
 }
 
+var dollar = bindings.NewDollarToken()
+
 // Settings returns one side's default settings with a timelock of a second, a threshold of three, and the given roles.
-// The admin collects the fees, and the guardian has the key named "guardian".
+// The admin collects the fees, and the guardian has the key named "guardian". Both hold their roles themselves, so that a
+// test can call as them: set Executors for a bridge like a real one.
 func Settings(side protocol.Side, admin common.Address, signers []common.Address, monitors ...common.Address) bridge.Settings {
 	s := bridge.DefaultSettings(side)
 	s.Admin, s.FeeRecipient, s.Guardian, s.Timelock = admin, admin, Key("guardian").Address(), 1
 	s.Signers, s.Threshold, s.Monitors = signers, 3, monitors
+	s.Executors = false
 	return s
 }
 
@@ -77,6 +90,7 @@ func Addresses(of ...keys.Key) (addresses []common.Address) {
 
 // Delivery is a call of deliver with one attestation. Nothing checks that it is honest, or even consistent.
 type Delivery struct {
+	To         protocol.Side // Sign sets it.
 	Checkpoint protocol.Checkpoint
 	Entries    [protocol.Lanes][]protocol.Entry
 	Signatures []byte
@@ -96,7 +110,7 @@ func (d *Delivery) AddTo(lane int, entry protocol.Entry) {
 
 // Sign replaces the signatures with those of the signers, whose keys must be in memory and so cannot fail.
 func (d *Delivery) Sign(route protocol.Route, epoch uint64, signers ...keys.Key) {
-	d.Signatures = Sign(route.Digest(epoch, d.Checkpoint), signers...)
+	d.To, d.Signatures = route.Direction.Destination(), Sign(route.Digest(epoch, d.Checkpoint), signers...)
 }
 
 // Sign returns a quorum's signatures over any digest, in the form that the contracts take.
@@ -112,16 +126,14 @@ func Sign(digest common.Hash, signers ...keys.Key) (signatures []byte) {
 	return signatures
 }
 
-// Calldata encodes the call, for either contract.
+// Calldata encodes the call.
 func (d *Delivery) Calldata() []byte {
-	attestation, runs := bindings.IInboxAttestation{Signatures: d.Signatures}, [protocol.Lanes]bindings.IInboxRun{}
-	for lane, position := range d.Checkpoint {
-		attestation.Checkpoint[lane] = bindings.Position{Count: position.Count, Hash: position.Hash}
-		for _, entry := range d.Entries[lane] {
-			runs[lane].Entries = entry.Append(runs[lane].Entries)
-		}
+	var runs [protocol.Lanes]bridge.LaneDelivery
+	for lane, entries := range d.Entries {
+		end := d.Checkpoint[lane].Count
+		runs[lane] = bridge.LaneDelivery{Start: end - min(end, uint64(len(entries))), Limit: uint32(len(entries)), Entries: entries}
 	}
-	return bridge.Endpoint.PackDeliver([]bindings.IInboxAttestation{attestation}, runs)
+	return bridge.PackDeliver(d.To, []bridge.Attestation{{Checkpoint: d.Checkpoint, Signatures: d.Signatures}}, runs)
 }
 
 // Deliver returns the calldata by which the signers vouch for any entries as the next after an inbox's cursors.
@@ -130,16 +142,6 @@ func Deliver(route protocol.Route, epoch uint64, cursors protocol.Checkpoint, si
 	d.Add(entries...)
 	d.Sign(route, epoch, signers...)
 	return d.Calldata()
-}
-
-// SetBalance writes a token balance into the newest block without an event, as genesis or a rogue token would.
-func (c *Chain) SetBalance(token, holder common.Address, amount uint64) {
-	world, supplySlot := c.Tip().State.Copy(), common.BigToHash(common.Big2)
-	slot := crypto.Keccak256Hash(common.LeftPadBytes(holder[:], 32), make([]byte, 32))
-	supply := world.GetState(token, supplySlot).Big().Uint64() - world.GetState(token, slot).Big().Uint64() + amount
-	world.SetState(token, slot, common.BigToHash(new(big.Int).SetUint64(amount)))
-	world.SetState(token, supplySlot, common.BigToHash(new(big.Int).SetUint64(supply)))
-	c.Tip().State = world
 }
 
 // LimitTransfers makes a token's transfer revert for more than an amount, from a new block on.

@@ -38,7 +38,8 @@ type Chain struct {
 	clock   *time.Time
 	pending []Tx
 	hashes  uint64
-	past    *past // set by Age
+	backed  common.Address // the BackedToken, which Deploy sets on Brindle
+	past    *past          // set by Age
 }
 
 // Branch is a chain of blocks that became canonical at some time.

@@ -124,6 +124,10 @@ func (e EVM) Call(header ethrpc.Header, world *state.StateDB, call ethereum.Call
 	}
 	world.Prepare(rules, call.From, common.Address{}, call.To, vm.ActivePrecompiles(rules), nil)
 	defer world.RevertToSnapshot(world.Snapshot())
+	if call.To == nil {
+		output, _, _, err := evm.Create(call.From, call.Data, vm.NewGasBudget(gas, 0), new(uint256.Int))
+		return output, nodeError(output, err)
+	}
 	output, _, err := evm.Call(call.From, *call.To, call.Data, vm.NewGasBudget(gas, 0), new(uint256.Int))
 	return output, nodeError(output, err)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
@@ -20,7 +21,7 @@ import (
 
 // OldCounts is how many entries each lane of an aged bridge has queued and delivered, in each direction. Lanes 0 and 1
 // were busy all year, and lane 2 has been idle for the last six months.
-var OldCounts = [protocol.Lanes]uint64{1_000_000_000, 16_000_000, 1_600}
+var OldCounts = [protocol.Lanes]uint64{1_000_000_000, 16_000_000, 6_400}
 
 // BlockSeconds is the block time of each ledger's made-up past.
 var BlockSeconds = [2]uint64{protocol.Ashgrove: 12, protocol.Brindle: 1}
@@ -30,7 +31,7 @@ const (
 	keptStates  = 128
 	// linkedChunks is how many of each lane's newest chunks really fold to the next. Nobody can compute a billion hashes
 	// in a test, so older logs are well formed, but only each odd chunk folds to the next, from a made-up hash.
-	linkedChunks = 128
+	linkedChunks = 32
 )
 
 // past is the year before a chain's first real block. Its headers and logs are made up on demand.
@@ -55,7 +56,7 @@ func (c *Chain) AgeWithWait(route protocol.Route, seconds uint64) {
 	side, world := route.Direction.Source(), c.Tip().State.Copy()
 	p := &past{route: route, wait: seconds / BlockSeconds[side], blocks: yearSeconds / BlockSeconds[side], end: c.now() - (keptStates-1)*BlockSeconds[side]}
 	back := protocol.Route{Direction: route.Direction.Reverse(), Source: route.Destination, Destination: route.Source}
-	for _, r := range []protocol.Route{route, back} {
+	for keeper, r := range map[common.Address]protocol.Route{route.Source.Bridge: route, route.Source.Inbox: back} {
 		for lane, origin := range r.Origin() {
 			position, chunks := origin, OldCounts[lane]/protocol.ChunkSize
 			for range min(chunks, linkedChunks) + 1 {
@@ -64,7 +65,7 @@ func (c *Chain) AgeWithWait(route protocol.Route, seconds uint64) {
 					position = position.Extend(oldEntry(r.Direction, lane))
 				}
 			}
-			setTally(world, route.Source.Bridge, origin.Hash, p.tally(r.Direction, lane, chunks))
+			setTally(world, keeper, origin.Hash, p.tally(r.Direction, lane, chunks))
 		}
 	}
 
@@ -98,13 +99,18 @@ func setTally(world *state.StateDB, contract common.Address, seed common.Hash, t
 	panic("only a bridge with no transfers can be aged")
 }
 
+var oldSender, oldRecipient = common.Address{0x01, 0xd0}, common.Address{0x01, 0xd1}
+
+// oldTable is the hash of the table of recipients of every made-up payout.
+var oldTable = crypto.Keccak256Hash(oldRecipient[:])
+
 func oldEntry(direction protocol.Direction, lane int) protocol.Entry {
-	entry := protocol.Entry{Kind: protocol.Burn, Sender: common.Address{0x01, 0xd0}, Recipient: common.Address{0x01, 0xd1}, Amount: protocol.Unit}
+	entry := protocol.Entry{Kind: protocol.Burn, Recipient: oldRecipient, Amount: protocol.Unit}
 	if lane > 0 {
 		entry.Amount += protocol.DefaultLaneLimits[lane-1]
 	}
 	if direction == protocol.Deposits {
-		entry.Kind, entry.Detail = protocol.Deposit, 1<<39
+		entry.Kind, entry.Sender, entry.Detail = protocol.Deposit, oldSender, 1<<39
 	}
 	return entry
 }
@@ -163,14 +169,23 @@ func (p *past) tally(direction protocol.Direction, lane int, chunks uint64) bind
 	return tally
 }
 
-// logs makes up the Queued and Delivered logs of some blocks, each a whole chunk.
+// logs makes up the Queued and Delivered logs of some blocks, each a whole chunk, and one Recipients log for each
+// block of payouts.
 func (p *past) logs(query ethereum.FilterQuery, from, to uint64) (logs []types.Log) {
 	for number := max(from, 1); number <= to && number < p.blocks; number++ {
+		needsTable := p.route.Direction == protocol.Deposits
 		for _, direction := range protocol.Directions {
 			for lane := range protocol.Lanes {
 				all, busy := OldCounts[lane]/protocol.ChunkSize, p.busyBlocks(lane)
 				at := number - min(number, p.delay(direction))
 				for chunk := (max(at, 1) - 1) * all / busy; chunk < min(at*all/busy, all); chunk++ {
+					if needsTable && direction == protocol.Payouts {
+						if log := p.recipients(number); bridgetest.Matches(query, log) {
+							log.Index = uint(len(logs))
+							logs = append(logs, log)
+						}
+						needsTable = false
+					}
 					if log := p.log(direction, lane, chunk, number); bridgetest.Matches(query, log) {
 						log.Index, log.Data = uint(len(logs)), p.data(direction, lane, chunk)
 						logs = append(logs, log)
@@ -183,7 +198,7 @@ func (p *past) logs(query ethereum.FilterQuery, from, to uint64) (logs []types.L
 }
 
 func (p *past) log(direction protocol.Direction, lane int, chunk, block uint64) types.Log {
-	topics := []common.Hash{bridge.DeliveredTopic, {31: byte(lane)}, {}, common.BytesToHash(oldEntry(direction, lane).Sender.Bytes())}
+	topics := []common.Hash{bridge.DeliveredTopic, {31: byte(lane)}, {}, common.BytesToHash(oldSender[:])}
 	binary.BigEndian.PutUint64(topics[2][24:], chunk)
 	if direction == p.route.Direction {
 		topics[0] = bridge.QueuedTopic
@@ -194,13 +209,31 @@ func (p *past) log(direction protocol.Direction, lane int, chunk, block uint64) 
 	return types.Log{Address: p.route.Source.Bridge, Topics: topics, BlockNumber: block, BlockHash: hash, TxHash: hash}
 }
 
-func (p *past) data(direction protocol.Direction, lane int, chunk uint64) []byte {
-	record := oldEntry(direction, lane).Append(nil)
-	event, arguments := "Delivered", []any{p.tally(direction, lane, chunk), new(big.Int)} // Every entry was credited.
-	if direction == p.route.Direction {
-		event, arguments, record = "Queued", arguments[:1], append(record, make([]byte, common.HashLength)...) // The entry has no reference.
+func (p *past) recipients(block uint64) types.Log {
+	hash := p.header(block).Hash
+	return types.Log{
+		Address: p.route.Source.Bridge, Topics: []common.Hash{bridge.RecipientsTopic, oldTable}, Data: oldRecipients,
+		BlockNumber: block, BlockHash: hash, TxHash: hash,
 	}
-	// These arguments always fit the event.
-	data, _ := bridge.Endpoint.GetABI().Events[event].Inputs.NonIndexed().Pack(append(arguments, slices.Repeat(record, protocol.ChunkSize))...)
+}
+
+var oldRecipients = eventData("Recipients", oldRecipient[:])
+
+func (p *past) data(direction protocol.Direction, lane int, chunk uint64) []byte {
+	before, entries := p.tally(direction, lane, chunk), slices.Repeat([]protocol.Entry{oldEntry(direction, lane)}, protocol.ChunkSize)
+	switch direction { // Every entry was credited, so both masks are zero.
+	case p.route.Direction:
+		return bridgetest.QueuedData(before, entries)
+	case protocol.Deposits:
+		return eventData("Delivered", before, common.Big0, common.Big0, common.Hash{}, protocol.AppendSegments(nil, entries, nil))
+	}
+	return eventData("Delivered", before, common.Big0, common.Big0, oldTable, protocol.AppendSegments(nil, entries, new(protocol.Table)))
+}
+
+func eventData(event string, arguments ...any) []byte {
+	data, err := bridge.Endpoint.GetABI().Events[event].Inputs.NonIndexed().Pack(arguments...)
+	if err != nil {
+		panic(err)
+	}
 	return data
 }

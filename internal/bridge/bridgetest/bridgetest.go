@@ -24,9 +24,16 @@ import (
 )
 
 // Deployment is where the scripted bridge pretends to be.
-var Deployment = protocol.Deployment{
-	Ashgrove: protocol.End{ChainID: 1, Bridge: common.Address{0xa}, Token: common.Address{0xa, 1}},
-	Brindle:  protocol.End{ChainID: 2, Bridge: common.Address{0xb}, Token: common.Address{0xb, 1}},
+var Deployment = protocol.Deployment{Ashgrove: endAt(1, 0xa), Brindle: endAt(2, 0xb)}
+
+// SlotAddress is where Brindle's Slot pretends to be.
+var SlotAddress = common.Address{0xb, 6}
+
+func endAt(chainID uint64, prefix byte) protocol.End {
+	return protocol.End{
+		ChainID: chainID, Bridge: common.Address{prefix}, Token: common.Address{prefix, 1}, Inbox: common.Address{prefix, 2},
+		Custodian: common.Address{prefix, 3}, Reader: common.Address{prefix, 4}, Sponsor: common.Address{prefix, 5},
+	}
 }
 
 // Start is the time of block 0. Each later block takes a second.
@@ -76,8 +83,12 @@ func New(direction protocol.Direction, confirmations [protocol.Lanes]uint32) *Fa
 	l.Status = bridge.Status{
 		Phase: uint8(bridge.Open), Terms: bindings.Terms{Minimum: big.NewInt(int64(defaults.Minimum))},
 		Confirmations:  bindings.IOutboxConfirmations{Current: confirmations, Previous: confirmations},
-		CheckpointSize: defaults.CheckpointSize, OneDeliveryPerBlock: defaults.OneDeliveryPerBlock,
-		Allowance: bindings.IInboxAllowance{Limits: bridge.PackCaps(defaults.Caps)},
+		CheckpointSize: defaults.CheckpointSize,
+		Contracts:      bindings.IReaderContracts{Endpoint: l.route.Source.Bridge, Custodian: l.route.Source.Custodian},
+		Allowance:      bindings.IInboxAllowance{Limits: bridge.PackCaps(defaults.Caps)},
+	}
+	if defaults.OneDeliveryPerBlock {
+		l.Status.Contracts.Slot = SlotAddress
 	}
 	l.Consume(Deployment.Route(direction.Reverse()).Origin())
 	for lane, origin := range l.route.Origin() {
@@ -120,19 +131,19 @@ func (l *FakeChain) Mine(dollars ...protocol.Amount) ethrpc.Header {
 	}
 	for len(dollars) > 0 {
 		lane := protocol.DefaultLaneLimits.LaneOf(dollars[0] * protocol.Unit)
-		before, records := b.status.Outbox[lane], []byte(nil)
+		before, entries := b.status.Outbox[lane], []protocol.Entry(nil)
 		end, value := bridge.TallyOf(before).Position, int64(0)
 		for more := true; more; {
 			entry := protocol.Entry{
 				Kind: protocol.Deposit, Sender: common.Address{1}, Recipient: common.Address{2},
 				Amount: dollars[0] * protocol.Unit, Detail: 1<<39 + serial, // The deadline is far away.
 			}
-			records, dollars = append(entry.Append(records), make([]byte, common.HashLength)...), dollars[1:]
+			entries, dollars = append(entries, entry), dollars[1:]
 			end, value = end.Extend(entry), value+int64(entry.Amount)
 			more = l.Batched && len(dollars) > 0 && end.Count%protocol.ChunkSize != 0 &&
 				protocol.DefaultLaneLimits.LaneOf(dollars[0]*protocol.Unit) == lane
 		}
-		b.logs = append(b.logs, l.queuedLog(b.Header, lane, before, records))
+		b.logs = append(b.logs, l.queuedLog(b.Header, lane, before, entries))
 		b.status.Outbox[lane] = bindings.Tally{
 			Count: end.Count, Hash: end.Hash, Value: new(big.Int).Add(before.Value, big.NewInt(value)), BlockNumber: number,
 		}
@@ -158,18 +169,22 @@ func (l *FakeChain) Rewind(blocks int) (restore func()) {
 
 func (l *FakeChain) tip() *block { return l.canonical[len(l.canonical)-1] }
 
-var minter = bindings.NewMinter()
-
-var queuedData = bridge.Endpoint.GetABI().Events["Queued"].Inputs.NonIndexed()
-
-func (l *FakeChain) queuedLog(in ethrpc.Header, lane int, before bindings.Tally, records []byte) types.Log {
-	data, err := queuedData.Pack(before, records)
+// QueuedData returns the data of the Queued log of some entries that share a header, and have no references.
+func QueuedData(before bindings.Tally, entries []protocol.Entry) []byte {
+	segment := protocol.AppendSegments(nil, entries, nil)
+	data, err := queuedData.Pack(before, [protocol.SegmentHeadSize]byte(segment), segment[protocol.SegmentHeadSize:])
 	if err != nil {
 		panic(err)
 	}
+	return data
+}
+
+var queuedData = bridge.Endpoint.GetABI().Events["Queued"].Inputs.NonIndexed()
+
+func (l *FakeChain) queuedLog(in ethrpc.Header, lane int, before bindings.Tally, entries []protocol.Entry) types.Log {
 	chunk := common.BigToHash(new(big.Int).SetUint64(protocol.ChunkOf(before.Count + 1)))
 	return types.Log{
-		Address: l.route.Source.Bridge, Data: data, BlockNumber: in.Number, BlockHash: in.Hash,
+		Address: l.route.Source.Bridge, Data: QueuedData(before, entries), BlockNumber: in.Number, BlockHash: in.Hash,
 		Topics: []common.Hash{bridge.QueuedTopic, {31: byte(lane)}, chunk, {12: 1}},
 	}
 }
@@ -236,23 +251,23 @@ func (l *FakeChain) Call(_ context.Context, call ethereum.CallMsg, at common.Has
 		return nil, errors.New("historical state is not available")
 	}
 	definition := bridge.Endpoint.GetABI()
-	method, err := definition.MethodById(call.Data)
-	if err != nil {
-		definition = minter.GetABI()
-		method, err = definition.MethodById(call.Data)
+	switch *call.To {
+	case l.route.Source.Reader:
+		definition = bridge.Reader.GetABI()
+	case l.route.Source.Custodian:
+		definition = bridge.Escrow.GetABI()
+	case Deployment.Brindle.Bridge:
+		definition = bridge.Minter.GetABI()
 	}
+	method, err := definition.MethodById(call.Data)
 	if err != nil {
 		return nil, err
 	}
 	switch method.Name {
 	case "status":
 		return method.Outputs.Pack(b.status)
-	case "outbox":
-		return method.Outputs.Pack(b.status.Outbox)
-	case "announcements":
-		return method.Outputs.Pack([protocol.Lanes]bindings.IMinterAnnouncement{})
 	case "payoutRules":
-		return method.Outputs.Pack(bindings.IVaultPayoutRules{Gas: protocol.DefaultPayoutGas, Probe: true})
+		return method.Outputs.Pack(bindings.IEscrowPayoutRules{Gas: protocol.DefaultPayoutGas, Probe: true})
 	}
 	return nil, l.Revert
 }

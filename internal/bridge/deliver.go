@@ -1,0 +1,46 @@
+package bridge
+
+import (
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/protocol"
+)
+
+// Attestation is a checkpoint with a quorum's signatures, in ascending order of the signers' addresses.
+type Attestation struct {
+	Checkpoint protocol.Checkpoint
+	Signatures []byte
+}
+
+// LaneDelivery is one lane's part of a delivery. IDelivery.sol calls it a Run.
+type LaneDelivery struct {
+	Attestation uint8            // the index of the one whose checkpoint Entries reach
+	Start       uint64           // the lane's count before Entries
+	Limit       uint32           // the most entries to consume
+	Entries     []protocol.Entry // none leaves the lane out
+}
+
+// PackDeliver returns the calldata of a delivery to one side. At the Vault, the entries may have at most
+// protocol.MaxRows recipients.
+func PackDeliver(to protocol.Side, attestations []Attestation, lanes [protocol.Lanes]LaneDelivery) []byte {
+	packed := make([]bindings.IDeliveryAttestation, len(attestations))
+	for i, attestation := range attestations {
+		packed[i].Signatures = attestation.Signatures
+		for lane, position := range attestation.Checkpoint {
+			packed[i].Checkpoint[lane] = bindings.Position{Count: position.Count, Hash: position.Hash}
+		}
+	}
+	var table *protocol.Table
+	if to == protocol.Ashgrove {
+		table = new(protocol.Table)
+	}
+	var runs [protocol.Lanes]bindings.IDeliveryRun
+	for i, lane := range lanes {
+		runs[i] = bindings.IDeliveryRun{
+			Attestation: lane.Attestation, Start: lane.Start, Limit: lane.Limit, Segments: protocol.AppendSegments(nil, lane.Entries, table),
+		}
+	}
+	if table == nil {
+		return Minter.PackDeliver(packed, runs)
+	}
+	return Endpoint.PackDeliver(packed, runs, table.Bytes())
+}
