@@ -26,10 +26,13 @@ type Facts struct {
 	Inclusion Inclusion
 	ID        ID // Only its Direction is needed unless the transfer is InOutbox.
 	Entry     protocol.Entry
+	Owner     common.Address // whose tokens a burn took, from its note: a burn's entry has no sender
 	Ref       common.Hash
 	Source    Tx
 	Threshold uint64 // the number of signatures that the destination requires
 	Paused    bool   // the destination is paused
+	// WindingDown means that the destination has begun a wind-down.
+	WindingDown bool
 	// Diverged means that the lane's cursor in the inbox, by count and hash, is not a prefix of the lane in the outbox.
 	// A forgery and a deep reorg look alike here. It is needed only without a Delivery.
 	Diverged bool
@@ -42,14 +45,14 @@ type Facts struct {
 	MarkedVoid bool
 	// Copies are the deliveries of an equal entry that the repair rewound. They are needed only for a void entry.
 	Copies []Copy
-	// Repair is the transaction that voided the entry or its debt. Like a Source that Reverted, it needs the last lane's
-	// confirmations.
+	// Repair is the transaction that voided the entry, or last struck part of its debt. Like a Source that Reverted,
+	// it needs the last lane's confirmations.
 	Repair Tx
 
 	// Signatures counts the signers who agree on a checkpoint that covers the transfer. It is needed once Confirmed,
 	// unless the lane has Diverged.
 	Signatures uint64
-	// Obstacle is ForToken or ForCap if that blocks the delivery, and otherwise empty. It is needed once Signed.
+	// Obstacle is ForToken, ForBacking or ForCap if that blocks the delivery, and otherwise empty. It is needed once Signed.
 	Obstacle Reason
 }
 
@@ -60,11 +63,12 @@ type Delivery struct {
 	Outcome protocol.Outcome
 	// Refund is the refund of an entry that was skipped.
 	Refund *Transfer
-	// DebtPayment is the transaction that paid a parked entry later. DebtVoided means that a repair cancelled the debt.
+	// Fate is what the Escrow says has become of a parked entry.
+	Fate Fate
+	// DebtPayment is the transaction that paid the last of a parked entry. It is needed once all of it is paid.
 	DebtPayment *Tx
-	DebtVoided  bool
-	// DebtUnknown means that the ledger does not show which of those holds for a parked entry.
-	DebtUnknown bool
+	// PaidOut is what has been sent for a payout. It is needed only if some of it was sent after a loss was shared.
+	PaidOut *protocol.Amount
 }
 
 // Copy is a delivery that carried out a transfer under another number, before a repair.
@@ -83,7 +87,8 @@ func (f Facts) Signed() bool { return f.Confirmed() && progress(f.Signatures, f.
 func Describe(f Facts) Transfer {
 	t := Transfer{Direction: f.ID.Direction, Source: f.Source}
 	if e := f.Entry; e != (protocol.Entry{}) {
-		t.Kind, t.Sender, t.Recipient, t.Amount, t.Ref = e.Kind.String(), e.Sender, e.Recipient, e.Amount, f.Ref
+		t.Kind, t.Sender, t.Recipient, t.Amount = e.Kind.String(), cmp.Or(e.Sender, f.Owner), e.Recipient, e.Amount
+		t.Ref, t.Numbered = f.Ref, NumberedOf(f.Ref)
 	}
 	if f.Inclusion == InOutbox {
 		t.ID, t.Signatures.Need = f.ID, f.Threshold
@@ -122,14 +127,16 @@ func (t *Transfer) setWaiting(f Facts) {
 	default:
 		t.Stage, t.Reason, t.Signatures.Have = Ready, cmp.Or(f.Obstacle, ForDelivery), f.Threshold
 	}
-	if f.Paused {
+	if f.Paused && f.WindingDown {
+		t.Reason = ForWindDown
+	} else if f.Paused {
 		t.Reason = ForPause
 	}
 }
 
 func (t *Transfer) setDelivered(f Facts) {
 	d := f.Delivery
-	t.Signatures.Have, t.Destination = f.Threshold, new(d.Tx)
+	t.Signatures.Have, t.Destination, t.Debt, t.PaidOut = f.Threshold, new(d.Tx), d.Fate, d.PaidOut
 	switch {
 	case d.Outcome == protocol.Credited && f.Entry.Kind == protocol.Deposit:
 		t.Stage = Minted
@@ -141,11 +148,9 @@ func (t *Transfer) setDelivered(f Facts) {
 		t.setRefund(RecipientRefused, d.Refund)
 	case d.Outcome == protocol.Expired:
 		t.setRefund(DeadlinePassed, d.Refund)
-	case d.DebtUnknown: // Only Parked remains.
-		t.Stage, t.Destination = Unknown, nil
-	case d.DebtPayment != nil:
+	case d.Fate.Paid > 0 && d.Fate.Paid == f.Entry.Amount: // Only Parked remains.
 		t.Stage, t.Destination = Released, d.DebtPayment
-	case d.DebtVoided:
+	case d.Fate.Struck > 0 && d.Fate.Owed == 0:
 		t.Stage, t.Void, t.Repair = Voided, Void{Outcome: VoidUnknown}, f.Repair
 	default:
 		t.Stage = Owed
@@ -155,6 +160,7 @@ func (t *Transfer) setDelivered(f Facts) {
 // setRefund derives a skipped deposit's stage from that of its refund.
 func (t *Transfer) setRefund(cause SkipCause, refund *Transfer) {
 	t.Stage, t.Reason, t.Skipped, t.Refund = Refunding, refund.Reason, cause, refund
+	t.Debt, t.PaidOut = refund.Debt, refund.PaidOut
 	if refund.Stage == Released {
 		t.Stage = Refunded
 	} else if refund.Ended() {

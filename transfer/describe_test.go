@@ -11,7 +11,7 @@ import (
 )
 
 func TestDescribe(t *testing.T) {
-	deposit, burn := protocol.Entry{Kind: protocol.Deposit, Amount: 1}, protocol.Entry{Kind: protocol.Burn, Amount: 1}
+	deposit, burn := protocol.Entry{Kind: protocol.Deposit, Amount: 1}, protocol.Entry{Kind: protocol.Burn, Amount: 2}
 	a, b := common.Hash{1}, common.Hash{2}
 	deep, shallow := NewTx(a, 10, 12, 3), NewTx(a, 10, 11, 3)
 	delivered := func(entry protocol.Entry, d Delivery) Facts {
@@ -49,21 +49,20 @@ func TestDescribe(t *testing.T) {
 		"diverged, twin delivered":   {Facts{Entry: burn, Source: shallow, Diverged: true, Delivery: &Delivery{Entry: burn}}, result{stage: Held, reason: ForRepair}},
 		"diverged after its release": {Facts{Entry: burn, Source: deep, Diverged: true, Delivery: &Delivery{Entry: burn}}, result{stage: Released, signatures: 3}},
 
-		"number taken":             {Facts{Entry: burn, Source: deep, Diverged: true, Delivery: &Delivery{}}, result{stage: Held, reason: ForRepair}},
-		"number taken, old branch": {Facts{Entry: burn, Source: shallow, Diverged: true, Delivery: &Delivery{}}, result{stage: Held, reason: ForRepair}},
-		"twin delivered":           {Facts{Entry: burn, Source: shallow, Delivery: &Delivery{Entry: burn}}, result{stage: Held, reason: ForRepair}},
-		"twin voided":              {Facts{Entry: burn, Source: shallow, MarkedVoid: true}, result{stage: Confirming, reason: ForDepth}},
-		"minted":                   {delivered(deposit, Delivery{}), result{Minted, "", 3, a, "", Void{}}},
-		"released":                 {delivered(burn, Delivery{}), result{Released, "", 3, a, "", Void{}}},
-		"parked":                   {delivered(burn, Delivery{Outcome: protocol.Parked}), result{Owed, "", 3, a, "", Void{}}},
-		"debt paid":                {delivered(burn, Delivery{Outcome: protocol.Parked, DebtPayment: &Tx{Hash: b}}), result{Released, "", 3, b, "", Void{}}},
-		"debt voided":              {delivered(burn, Delivery{Outcome: protocol.Parked, DebtVoided: true}), result{Voided, "", 3, a, "", Void{VoidUnknown, none}}},
-		"debt unknown":             {delivered(burn, Delivery{Outcome: protocol.Parked, DebtUnknown: true}), result{stage: Unknown, signatures: 3}},
-		"passed over":              {delivered(burn, Delivery{Outcome: protocol.Voided}), result{Voided, "", 3, a, "", Void{VoidUnknown, none}}},
+		"number taken":                      {Facts{Entry: burn, Source: deep, Diverged: true, Delivery: &Delivery{}}, result{stage: Held, reason: ForRepair}},
+		"number taken, old branch":          {Facts{Entry: burn, Source: shallow, Diverged: true, Delivery: &Delivery{}}, result{stage: Held, reason: ForRepair}},
+		"twin delivered":                    {Facts{Entry: burn, Source: shallow, Delivery: &Delivery{Entry: burn}}, result{stage: Held, reason: ForRepair}},
+		"twin voided":                       {Facts{Entry: burn, Source: shallow, MarkedVoid: true}, result{stage: Confirming, reason: ForDepth}},
+		"minted":                            {delivered(deposit, Delivery{}), result{Minted, "", 3, a, "", Void{}}},
+		"released":                          {delivered(burn, Delivery{}), result{Released, "", 3, a, "", Void{}}},
+		"parked":                            {delivered(burn, Delivery{Outcome: protocol.Parked, Fate: Fate{Paid: 1, Owed: 1}}), result{Owed, "", 3, a, "", Void{}}},
+		"debt paid":                         {delivered(burn, Delivery{Outcome: protocol.Parked, Fate: Fate{Paid: 2}, DebtPayment: &Tx{Hash: b}}), result{Released, "", 3, b, "", Void{}}},
+		"debt voided":                       {delivered(burn, Delivery{Outcome: protocol.Parked, Fate: Fate{Struck: 2}}), result{Voided, "", 3, a, "", Void{VoidUnknown, none}}},
+		"debt partly paid, and then struck": {delivered(burn, Delivery{Outcome: protocol.Parked, Fate: Fate{Paid: 1, Struck: 1}}), result{Voided, "", 3, a, "", Void{VoidUnknown, none}}},
+		"passed over":                       {delivered(burn, Delivery{Outcome: protocol.Voided}), result{Voided, "", 3, a, "", Void{VoidUnknown, none}}},
 
 		"expired":        {delivered(deposit, Delivery{Outcome: protocol.Expired, Refund: &Transfer{Stage: Released}}), result{Refunded, "", 3, a, DeadlinePassed, Void{}}},
 		"refund waiting": {skipped(Transfer{Stage: Ready, Reason: ForToken}), result{Refunding, ForToken, 3, a, RecipientRefused, Void{}}},
-		"refund unknown": {skipped(Transfer{Stage: Unknown}), result{Unknown, "", 3, a, RecipientRefused, Void{}}},
 		"refund owed":    {skipped(Transfer{Stage: Owed}), result{Owed, "", 3, a, RecipientRefused, Void{}}},
 		"refund voided":  {skipped(Transfer{Stage: Voided, Void: Void{VoidPaid, b}}), result{Voided, "", 3, a, RecipientRefused, Void{VoidRefunded, b}}},
 
@@ -93,13 +92,12 @@ func TestAnEndIsFinalOnlyWhenAllThatItRestsOnIsDeep(t *testing.T) {
 		"just released":                 {Facts{Source: deep, Delivery: &Delivery{Tx: shallow}}, false},
 		"its twin was released":         {Facts{Source: shallow, Delivery: &Delivery{Tx: deep}}, false},
 		"failed":                        {Facts{Inclusion: Reverted, Source: deep}, true},
-		"a debt of unknown fate":        {Facts{Source: deep, Delivery: &Delivery{Tx: deep, Outcome: protocol.Parked, DebtUnknown: true}}, false},
 		"just failed":                   {Facts{Inclusion: Reverted, Source: shallow}, false},
 		"voided":                        {Facts{Source: deep, MarkedVoid: true, Repair: deep}, true},
 		"just voided":                   {Facts{Source: deep, MarkedVoid: true, Repair: shallow}, false},
 		"voided, and just passed over":  {Facts{Source: deep, Repair: deep, Delivery: &Delivery{Tx: shallow, Outcome: protocol.Voided}}, true},
-		"an old debt, just voided":      {Facts{Source: deep, Repair: shallow, Delivery: &Delivery{Tx: deep, Outcome: protocol.Parked, DebtVoided: true}}, false},
-		"an old debt, voided long ago":  {Facts{Source: deep, Repair: deep, Delivery: &Delivery{Tx: deep, Outcome: protocol.Parked, DebtVoided: true}}, true},
+		"an old debt, just voided":      {Facts{Source: deep, Repair: shallow, Delivery: &Delivery{Tx: deep, Outcome: protocol.Parked, Fate: Fate{Struck: 1}}}, false},
+		"an old debt, voided long ago":  {Facts{Source: deep, Repair: deep, Delivery: &Delivery{Tx: deep, Outcome: protocol.Parked, Fate: Fate{Struck: 1}}}, true},
 		"voided by a repair not placed": {Facts{Source: deep, MarkedVoid: true}, false},
 	} {
 		if got := Describe(c.facts); got.Final() != c.final {

@@ -33,28 +33,26 @@ const (
 	Minted   Stage = "minted"
 	Released Stage = "released"
 	Refunded Stage = "refunded"
-	Owed     Stage = "owed"   // the token refused the recipient, so the Vault keeps the money as a debt
-	Voided   Stage = "voided" // a repair cancelled it; Transfer.Void says who got the money, which need not be the recipient
+	Owed     Stage = "owed"   // the token refused the recipient, so the Escrow keeps the money as a debt
+	Voided   Stage = "voided" // a repair cancelled it or its debt; Transfer.Void says who got the money, which need not be the recipient
 	Failed   Stage = "failed" // its transaction reverted, or sent nothing after a reorg; Transfer.PaidBy says if another paid its reference
 )
-
-// Unknown is the stage of a parked payout whose debt a repair may have struck or made good. The Vault keeps one sum for
-// each creditor, so the ledger does not say. It is never final.
-const Unknown Stage = "unknown"
 
 // Reason is what a transfer is waiting for.
 type Reason string
 
 // The reasons.
 const (
-	ForBlock    Reason = "block"    // a block of the source in which it is sent
-	ForDepth    Reason = "depth"    // confirmations
-	ForQuorum   Reason = "quorum"   // signatures
-	ForDelivery Reason = "delivery" // a coordinator, or `trestle relay`
-	ForCap      Reason = "cap"      // room under the destination's caps, for it or a transfer ahead of it
-	ForPause    Reason = "pause"    // the admin to resume the destination
-	ForToken    Reason = "token"    // the dollar's issuer, who has paused it or blocked the Vault
-	ForRepair   Reason = "repair"   // the destination has taken entries that the source does not have
+	ForBlock    Reason = "block"     // a block of the source in which it is sent
+	ForDepth    Reason = "depth"     // confirmations
+	ForQuorum   Reason = "quorum"    // signatures
+	ForDelivery Reason = "delivery"  // a coordinator, or `trestle relay`
+	ForCap      Reason = "cap"       // room under the destination's caps, for it or a transfer ahead of it
+	ForPause    Reason = "pause"     // the admin to resume the destination
+	ForToken    Reason = "token"     // the issuer of the destination's token, who has stopped the bridge from paying or minting
+	ForBacking  Reason = "backing"   // a refill, because the Escrow holds too little to pay it
+	ForWindDown Reason = "wind_down" // the admin to share a loss, and resume the destination for exits
+	ForRepair   Reason = "repair"    // the destination has taken entries that the source does not have
 )
 
 // SkipCause is why Brindle did not mint a deposit.
@@ -63,7 +61,7 @@ type SkipCause string
 // The causes.
 const (
 	RecipientRefused SkipCause = "refused"
-	DeadlinePassed   SkipCause = "expired"
+	DeadlinePassed   SkipCause = "expired" // In a wind-down, every deposit counts as expired.
 )
 
 // ID names a transfer, in text as "deposits/0/17". A reorg can give the number to another transfer, so use
@@ -143,6 +141,7 @@ type Transfer struct {
 	Recipient common.Address  `json:"recipient,omitzero"`
 	Amount    protocol.Amount `json:"amount,omitempty"`
 	Ref       common.Hash     `json:"ref,omitzero"`
+	Numbered  Numbered        `json:"numbered,omitzero"` // Ref in parts, unless it is a text's hash
 	Deadline  time.Time       `json:"deadline,omitzero"` // a deposit delivered after this is refunded
 
 	Source     Tx       `json:"source"`
@@ -152,6 +151,12 @@ type Transfer struct {
 
 	// PaidBy is another transaction that paid the same sender's reference. Only a Reorged or Failed transfer has one.
 	PaidBy common.Hash `json:"paid_by,omitzero"`
+
+	// PaidOut is what was really sent for it, or for its refund, in a wind-down. Amount stays the face value.
+	// It is rounded down, so one token transfer that combines several payouts can exceed their sum by a millionth for each.
+	PaidOut *protocol.Amount `json:"paid_out,omitempty"`
+	// Debt is set if it, or its refund, became a debt.
+	Debt Fate `json:"debt,omitzero"`
 
 	Skipped SkipCause `json:"skipped,omitempty"`
 	Refund  *Transfer `json:"refund,omitempty"`
@@ -163,6 +168,13 @@ type Transfer struct {
 	AsOf AsOf `json:"as_of,omitzero"`
 }
 
+// Fate is what has become of a debt, at face value. The three add up to its amount.
+type Fate struct {
+	Paid   protocol.Amount `json:"paid"`
+	Struck protocol.Amount `json:"struck"`
+	Owed   protocol.Amount `json:"owed"`
+}
+
 // VoidOutcome is what became of a voided transfer's money.
 type VoidOutcome string
 
@@ -170,7 +182,7 @@ type VoidOutcome string
 const (
 	VoidPaid     VoidOutcome = "paid"     // the recipient got it
 	VoidRefunded VoidOutcome = "refunded" // the recipient got nothing, and it went or is going back to the sender
-	VoidOwed     VoidOutcome = "owed"     // the Vault recorded it as a debt to the recipient
+	VoidOwed     VoidOutcome = "owed"     // the Escrow recorded it as a debt to the recipient
 	VoidUnknown  VoidOutcome = "unknown"  // no delivery matches it, or several that ended differently do
 )
 
@@ -188,7 +200,7 @@ func (t Transfer) Ended() bool { return t.Reason == "" }
 func (t Transfer) Final() bool {
 	last := t.Leg()
 	switch {
-	case !t.Ended() || t.Stage == Unknown || !t.Source.Confirmations.Reached() || !last.Source.Confirmations.Reached():
+	case !t.Ended() || !t.Source.Confirmations.Reached() || !last.Source.Confirmations.Reached():
 		return false
 	case last.Stage == Voided: // The repair decides, and not the delivery that later passes over the entry.
 		return last.Repair.Confirmations.Reached()
@@ -218,7 +230,7 @@ func (t Transfer) Explain(d protocol.Deployment) string {
 	source, destination := d.Name(t.Direction.Source()), d.Name(t.Direction.Destination())
 	switch {
 	case t.Refund != nil && t.Skipped == DeadlinePassed:
-		return "Its deadline passed, so the deposit goes back to its sender. " + t.Refund.Explain(d)
+		return "Its deadline passed or the bridge began to wind down, so the deposit goes back to its sender. " + t.Refund.Explain(d)
 	case t.Refund != nil:
 		return destination + " refused the recipient, so the deposit goes back to its sender. " + t.Refund.Explain(d)
 	case t.PaidBy != (common.Hash{}) && t.Stage == Reorged:
@@ -236,15 +248,15 @@ func (t Transfer) Explain(d protocol.Deployment) string {
 	case Minted:
 		return fmt.Sprintf("%s was minted to %s on %s.", t.Amount, t.Recipient, destination)
 	case Released:
+		if t.PaidOut != nil {
+			return fmt.Sprintf("The bridge is winding down, so %s was paid to %s on %s, for a claim of %s.", *t.PaidOut, t.Recipient, destination, t.Amount)
+		}
 		return fmt.Sprintf("%s was paid to %s on %s.", t.Amount, t.Recipient, destination)
 	case Owed:
-		return fmt.Sprintf("The dollar refused to pay %s, so the Vault keeps %s for it. "+
-			"Once the issuer lifts its block, anyone can have the debt paid.", t.Recipient, t.Amount)
+		return fmt.Sprintf("The dollar refused to pay %s, so the Escrow keeps %s for it. "+
+			"Once the issuer lifts its block, anyone can have the debt paid.", t.Recipient, t.Debt.Owed)
 	case Voided:
 		return t.explainVoid()
-	case Unknown:
-		return fmt.Sprintf("It became a debt to %s, which a repair has since changed. The ledger does not say whether this payout "+
-			"was paid, is owed or was struck. That account's balance shows what it is owed.", t.Recipient)
 	}
 	switch t.Reason {
 	case ForDepth:
@@ -252,11 +264,15 @@ func (t Transfer) Explain(d protocol.Deployment) string {
 	case ForQuorum:
 		return fmt.Sprintf("It is final on %s, and has %s signatures.", source, t.Signatures)
 	case ForCap:
-		return fmt.Sprintf("It is signed, but %s's caps are spent. The Vault holds the money, and it goes on as they refill.", destination)
+		return fmt.Sprintf("It is signed, but %s's caps are spent. The Escrow holds the money, and it goes on as they refill.", destination)
 	case ForPause:
-		return fmt.Sprintf("The bridge is paused on %s. The Vault holds the money, and it goes on once the admin resumes.", destination)
+		return fmt.Sprintf("The bridge is paused on %s. The Escrow holds the money, and it goes on once the admin resumes.", destination)
 	case ForToken:
-		return "The dollar's issuer has stopped the Vault from paying. It goes on once the issuer allows."
+		return fmt.Sprintf("The issuer of the token on %s has stopped the bridge from paying. It goes on once the issuer allows.", destination)
+	case ForBacking:
+		return "The Escrow holds too little to pay it. It goes on once the loss is made good or shared."
+	case ForWindDown:
+		return "The bridge is winding down. Once the admin has shared the loss, burns are paid and deposits refunded, all at one ratio."
 	case ForRepair:
 		return fmt.Sprintf("%s has taken transfers that %s does not show, and this one may be among them. "+
 			"It is held until the ledgers agree or the admin repairs the bridge.", destination, source)
@@ -267,13 +283,17 @@ func (t Transfer) Explain(d protocol.Deployment) string {
 
 func (t Transfer) explainVoid() string {
 	const because = "A repair of the bridge voided it, because "
+	if t.Debt.Struck > 0 {
+		return fmt.Sprintf("It became a debt to %s, of which %s was paid, and a repair of the bridge struck %s. "+
+			"Another delivery may have paid it, so check the recipient's token transfers.", t.Recipient, t.Debt.Paid, t.Debt.Struck)
+	}
 	switch t.Void.Outcome {
 	case VoidPaid:
 		return fmt.Sprintf(because+"%s had already been paid to %s.", t.Amount, t.Recipient)
 	case VoidRefunded:
 		return fmt.Sprintf(because+"it had already been turned back. The recipient got nothing, and %s goes back to %s.", t.Amount, t.Sender)
 	case VoidOwed:
-		return fmt.Sprintf(because+"the Vault had already recorded %s as a debt to %s.", t.Amount, t.Recipient)
+		return fmt.Sprintf(because+"the Escrow had already recorded %s as a debt to %s.", t.Amount, t.Recipient)
 	default:
 		return "A repair of the bridge voided it. It may have been paid or refunded already, or have refunded a forgery, or the repair was wrong. " +
 			"Check the recipient's token transfers before treating it as paid."
