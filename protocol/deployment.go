@@ -36,6 +36,8 @@ type End struct {
 	Earlier []common.Address `toml:"earlier_bridges,omitempty" json:"earlier_bridges,omitempty"`
 	// DeployedAt is the block that created the first of those ends. Nobody needs to read logs before it.
 	DeployedAt uint64 `toml:"deployed_at" json:"deployed_at"`
+	// CreatedIn lists the blocks that created Bridge and the contracts deployed with it, so that their creation can be checked.
+	CreatedIn []uint64 `toml:"created_in,omitempty" json:"-"`
 	// Version1 is the end of version 1 that this bridge took over, if any, and Version1At is the block that created it.
 	Version1   common.Address `toml:"version1_bridge,omitzero"       json:"version1_bridge,omitzero"`
 	Version1At uint64         `toml:"version1_deployed_at,omitempty" json:"version1_deployed_at,omitempty"`
@@ -46,6 +48,14 @@ type End struct {
 
 // Ends lists every Vault or Minter of this ledger, oldest first.
 func (e End) Ends() []common.Address { return append(slices.Clip(e.Earlier), e.Bridge) }
+
+// Predecessor returns the end that Bridge replaces, or zero.
+func (e End) Predecessor() common.Address {
+	if len(e.Earlier) == 0 {
+		return e.Version1
+	}
+	return e.Earlier[len(e.Earlier)-1]
+}
 
 // Labels are what customers are shown of a ledger. No contract or signature depends on them, so they may be edited.
 type Labels struct {

@@ -155,7 +155,10 @@ func TestALaneIsReadAcrossAMoveAndOnlyWithTheNewFile(t *testing.T) {
 	settings.Inherited = l.status().Contracts
 	layout, next := bridge.Layout{Deployer: common.Address{0xde}, Parts: settings.Parts()}, deployment
 	next.Ashgrove = layout.End(deployment.Ashgrove)
-	must.Do(l.Mine(evmtest.Creation(layout.Deployer, settings.Creation(bridge.EndPart, layout, next.Route(protocol.Deposits)).Input())))
+	before := l.Tip().Hash
+	for _, part := range layout.Parts {
+		must.Do(l.Mine(evmtest.Creation(layout.Deployer, settings.Creation(part, layout, next.Route(protocol.Deposits)).Input())))
+	}
 	signatures := evmtest.Sign(l.end.HandoverDigest(l.end.Bridge, next.Ashgrove.Bridge, 1<<40), signers...)
 	handOver := bridge.Endpoint.PackHandOver(next.Ashgrove.Bridge, big.NewInt(1<<40), signatures)
 	l.call(admin, settings.Inherited.Governance, bridge.Governance.PackSchedule(l.end.Bridge, handOver))
@@ -168,6 +171,9 @@ func TestALaneIsReadAcrossAMoveAndOnlyWithTheNewFile(t *testing.T) {
 	l.deliver(burnTo(blocked))
 	if runs, err := l.end.InboxLane(0, 0).Read(t.Context(), bridge.TallyOf(l.status().Cursors[0]), 0, 2); err != nil || len(runs) != 2 {
 		t.Errorf("%d runs were read: %v", len(runs), err)
+	}
+	if status, err := l.end.Status(t.Context(), before); err != nil || status.Cursors[0].Count != 1 {
+		t.Errorf("before the successor's Reader existed, the status is %+v: %v", status, err)
 	}
 	if next.Identity() != deployment.Identity() {
 		t.Error("the move changed the bridge's identity")

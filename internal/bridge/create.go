@@ -33,16 +33,29 @@ const (
 // AllParts lists them.
 var AllParts = []Part{AdminPart, GuardianPart, ReaderPart, SponsorPart, GovernancePart, InboxPart, ReferencesPart, SlotPart, CustodianPart, EndPart}
 
-// Parts lists the contracts that these settings need.
+// Parts lists the contracts that these settings need. A successor has a Reader and a Sponsor of its own, so that
+// their code can be compared with that of the release which deploys it.
 func (s Settings) Parts() []Part {
-	if s.Inherited.Custodian != (common.Address{}) {
-		return []Part{EndPart}
-	}
+	var none common.Address
+	isFirst := s.Inherited.Custodian == none
 	return slices.DeleteFunc(slices.Clone(AllParts), func(part Part) bool {
-		return part <= GuardianPart && !s.Executors || part == SlotPart && !s.OneDeliveryPerBlock ||
-			part == GovernancePart && s.Inherited.Governance != common.Address{}
+		switch part {
+		case AdminPart, GuardianPart:
+			return !isFirst || !s.Executors
+		case GovernancePart:
+			return s.Inherited.Governance != none
+		case SlotPart:
+			return !s.OneDeliveryPerBlock || s.Inherited.Slot != none
+		case InboxPart, ReferencesPart, CustodianPart:
+			return !isFirst
+		default:
+			return false
+		}
 	})
 }
+
+// Addresses says where each part is. It gives zero for one that is absent.
+type Addresses interface{ Address(Part) common.Address }
 
 // Layout says which of a deployer's transactions create which contracts. The contracts name one another, so their
 // addresses are worked out first.
@@ -60,16 +73,17 @@ func (l Layout) Address(part Part) common.Address {
 	return common.Address{}
 }
 
-// End returns the ledger's entry in the deployment file, but for DeployedAt. For a successor or a takeover, before is
+// End returns the ledger's entry in the deployment file, but for its blocks. For a successor or a takeover, before is
 // the predecessor's entry. For a new bridge it has the chain and the token, which is zero for a new BackedToken.
 func (l Layout) End(before protocol.End) protocol.End {
 	end := before
-	end.Bridge = l.Address(EndPart)
+	end.Bridge, end.CreatedIn = l.Address(EndPart), nil
+	end.Reader, end.Sponsor = cmp.Or(l.Address(ReaderPart), end.Reader), cmp.Or(l.Address(SponsorPart), end.Sponsor)
 	if before.Inbox != (common.Address{}) {
 		end.Earlier = before.Ends()
 		return end
 	}
-	end.Inbox, end.Custodian, end.Reader, end.Sponsor = l.Address(InboxPart), l.Address(CustodianPart), l.Address(ReaderPart), l.Address(SponsorPart)
+	end.Inbox, end.Custodian = l.Address(InboxPart), l.Address(CustodianPart)
 	end.Token, end.Version1, end.Version1At = cmp.Or(before.Token, end.Custodian), before.Bridge, before.DeployedAt
 	return end
 }
@@ -88,7 +102,7 @@ func creation(name string, contract *bind.MetaData, arguments []byte) Creation {
 }
 
 // Creation returns what creates one part at the route's source.
-func (s Settings) Creation(part Part, l Layout, route protocol.Route) Creation {
+func (s Settings) Creation(part Part, l Addresses, route protocol.Route) Creation {
 	switch part {
 	case AdminPart:
 		return creation("admin's Executor", &bindings.ExecutorMetaData, Executor.PackConstructor(s.Admin))
@@ -116,7 +130,7 @@ func (s Settings) Creation(part Part, l Layout, route protocol.Route) Creation {
 	}
 }
 
-func (s Settings) roles(l Layout) bindings.Roles {
+func (s Settings) roles(l Addresses) bindings.Roles {
 	roles := bindings.Roles{
 		Admin: s.Admin, Guardian: s.Guardian, Timelock: s.Timelock,
 		Signers: slices.SortedFunc(slices.Values(s.Signers), common.Address.Cmp), Threshold: s.Threshold,
@@ -128,11 +142,11 @@ func (s Settings) roles(l Layout) bindings.Roles {
 	return roles
 }
 
-func (s Settings) governance(l Layout) common.Address {
+func (s Settings) governance(l Addresses) common.Address {
 	return cmp.Or(s.Inherited.Governance, l.Address(GovernancePart))
 }
 
-func (s Settings) inbox(l Layout, route protocol.Route) Creation {
+func (s Settings) inbox(l Addresses, route protocol.Route) Creation {
 	arguments := Inbox.PackConstructor(bindings.InboxConfig{
 		Endpoint: route.Source.Bridge, Governance: s.governance(l),
 		RemoteChainId: new(big.Int).SetUint64(route.Destination.ChainID), Remote: route.Destination.Bridge,
@@ -155,7 +169,7 @@ func references(route protocol.Route) Creation {
 	return creation("References", &bindings.ReferencesMetaData, References.PackConstructor(end.Bridge, windows))
 }
 
-func (s Settings) custodian(l Layout, route protocol.Route) Creation {
+func (s Settings) custodian(l Addresses, route protocol.Route) Creation {
 	end, record := route.Source, l.Address(ReferencesPart)
 	switch isEscrow, isHeir := route.Direction == protocol.Deposits, end.Version1 != (common.Address{}); {
 	case isEscrow && isHeir:
@@ -170,16 +184,13 @@ func (s Settings) custodian(l Layout, route protocol.Route) Creation {
 	return creation("BackedToken", &bindings.BackedTokenMetaData, Mint.PackConstructor(end.Bridge, s.governance(l), record, s.TokenName, s.TokenSymbol))
 }
 
-func (s Settings) config(l Layout, route protocol.Route) bindings.Config {
+func (s Settings) config(l Addresses, route protocol.Route) bindings.Config {
 	end, remote := route.Source, route.Destination
 	config := bindings.Config{
-		Inbox: end.Inbox, References: cmp.Or(s.Inherited.References, l.Address(ReferencesPart)), Custodian: end.Custodian, Predecessor: end.Version1,
+		Inbox: end.Inbox, References: cmp.Or(s.Inherited.References, l.Address(ReferencesPart)), Custodian: end.Custodian, Predecessor: end.Predecessor(),
 		RemoteChainId: new(big.Int).SetUint64(remote.ChainID), Remote: remote.Bridge, RemoteToken: remote.Token, RemoteCustodian: remote.Custodian,
 		Confirmations: s.Confirmations, FinalityTag: uint8(s.FinalityTag),
 		Terms: bindings.Terms{Minimum: new(big.Int).SetUint64(uint64(s.Minimum)), FeesGwei: s.FeesGwei, FeeRecipient: s.FeeRecipient},
-	}
-	if len(end.Earlier) > 0 {
-		config.Predecessor = end.Earlier[len(end.Earlier)-1]
 	}
 	if s.OneDeliveryPerBlock {
 		config.Slot = cmp.Or(s.Inherited.Slot, l.Address(SlotPart))

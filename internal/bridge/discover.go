@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -59,11 +60,13 @@ func Discover(ctx context.Context, urls []string, bridge common.Address) (protoc
 	return end, nil
 }
 
-// askReader calls the ledger's Reader. No contract names it, so an End that was discovered has none. The call then
-// creates one, which lasts only as long as the call.
+// askReader calls the ledger's Reader. No contract names it, so an End that was discovered has none, and a successor
+// has none in the blocks before it. The call then creates one, which lasts only as long as the call.
 func askReader[T any](ctx context.Context, b Bridge, at common.Hash, input []byte, unpack func([]byte) (T, error)) (result T, err error) {
 	if b.Reader != (common.Address{}) {
-		return View(ctx, b.RPC, b.Reader, at, input, unpack)
+		if result, err = View(ctx, b.RPC, b.Reader, at, input, unpack); len(b.Earlier) == 0 || !errors.Is(err, ErrOtherContract) {
+			return result, err
+		}
 	}
 	reader := common.FromHex(bindings.ReaderMetaData.Bin)
 	program := common.FromHex(fmt.Sprintf(""+

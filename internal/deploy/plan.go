@@ -1,8 +1,8 @@
 // Package deploy puts the bridge's contracts on two ledgers, and proves that those on a ledger are ours.
 //
 // A plan holds only the operators' addresses, so whoever deploys never has another's key. The deployer's own key
-// gets no role, and creates each contract with its first transaction on that ledger. That fixes both addresses
-// beforehand, as each contract must know the other's, and lets a second run read from the ledgers what the first did.
+// gets no role, and creates the contracts with its first transactions on each ledger. That fixes their addresses
+// beforehand, as they must know one another's, and lets a second run read from the ledgers what the first did.
 package deploy
 
 import (
@@ -10,11 +10,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/configfile"
@@ -27,19 +27,24 @@ import (
 // MinTimelock is the shortest delay that lets people in every time zone notice a change and object.
 const MinTimelock = 24 * time.Hour
 
-const minThreshold = 3
+const (
+	minThreshold    = 3
+	maxCoordinators = 8 // as in Slot.sol
+)
 
 // Plan is the TOML file that `trestle deploy` carries out.
 type Plan struct {
 	// Predecessor is the deployment file of the bridge that the new one is to replace, or empty. A successor shares its
-	// predecessor's roles, timelock and tokens, so its plan leaves those out.
+	// predecessor's roles, timelock and tokens, and its settings too unless that is of version 1. Its plan leaves those out.
 	Predecessor string `toml:"predecessor"`
 
 	Signers   []Address        `toml:"signers"`
 	Threshold int              `toml:"threshold"`
 	Monitors  []Address        `toml:"monitors"`
 	Timelock  service.Duration `toml:"timelock"`
-	// Dollar is Ashgrove's token. Brindle's is created by the Minter, with TokenName and TokenSymbol.
+	// Coordinators are listed in the Slot of a ledger that takes one delivery a block.
+	Coordinators []Address `toml:"coordinators"`
+	// Dollar is Ashgrove's token. Brindle's is created with TokenName and TokenSymbol.
 	Dollar      Address `toml:"dollar"`
 	TokenName   string  `toml:"token_name"`
 	TokenSymbol string  `toml:"token_symbol"`
@@ -117,14 +122,26 @@ func LoadPlan(path string) (Plan, error) {
 		return plan, err
 	}
 	configfile.Resolve(path, &plan.Predecessor)
-	if plan.predecessor, err = configfile.LoadDeployment(plan.Predecessor); err != nil {
+	if plan.predecessor, err = configfile.LoadDeployment(plan.Predecessor); err != nil && !errors.Is(err, protocol.ErrVersion1) {
 		return plan, err
 	}
 	if plan.predecessor.Ashgrove.ChainID != plan.Ashgrove.ChainID || plan.predecessor.Brindle.ChainID != plan.Brindle.ChainID {
 		return plan, fmt.Errorf("%s has other chain IDs than the plan, and a successor stays on the same chains", plan.Predecessor)
 	}
+	var v violations
+	if plan.isMove() {
+		plan.validateMove(&v)
+	} else {
+		plan.validateSettings(&v)
+	}
+	if err := errors.Join(v...); err != nil {
+		return plan, fmt.Errorf("%s: %w", path, err)
+	}
 	return plan, nil
 }
+
+// isMove reports whether the permanent contracts exist already.
+func (p Plan) isMove() bool { return p.predecessor.Ashgrove.Inbox != common.Address{} }
 
 // violations collects every problem with a plan, so that one run reports them all.
 type violations []error
@@ -140,24 +157,49 @@ func (p Plan) Validate() error {
 	var v violations
 	if p.Predecessor == "" {
 		p.validateRolesAndTokens(&v)
+		p.validateSettings(&v)
 	} else {
 		v.require(!slices.ContainsFunc(append(p.roles(), p.Dollar), func(a Address) bool { return a != Address{} }) &&
 			p.Threshold == minThreshold && p.Timelock.Duration == 0 && p.TokenName+p.TokenSymbol == "",
 			"a successor keeps its predecessor's signers, threshold, monitors, admin, guardian, timelock and tokens: leave them out")
 	}
 	v.require(p.Ashgrove.ChainID != p.Brindle.ChainID, "the two ledgers have the same chain_id")
-	amounts := p.LaneAmounts
-	v.require(len(amounts) == protocol.Lanes && 0 < amounts[0] && amounts[0] < amounts[1] && amounts[1] < amounts[2] && amounts[2] < 1<<48,
-		"lane_amounts must be %d rising amounts, of at most %s", protocol.Lanes, protocol.Amount(1<<48-1))
+	v.require(len(p.Coordinators) <= maxCoordinators && !slices.Contains(p.Coordinators, Address{}), "coordinators must be at most %d addresses", maxCoordinators)
 	for _, side := range protocol.Sides {
-		p.ledger(side).validate(side, &v)
+		l := p.ledger(side)
+		v = append(v, ethrpc.CheckURLs(side.String()+".urls", l.URLs...), protocol.Labels{Explorer: l.Explorer}.Check())
+		v.require(l.ChainID != 0 && l.MaxFeeGwei != 0, "[%s] needs a chain_id, and max_fee_gwei above zero", side)
+	}
+	return errors.Join(append(v, p.Key.Validate())...)
+}
+
+// validateMove refuses the settings that a move would ignore.
+func (p Plan) validateMove(v *violations) {
+	usual := DefaultPlan()
+	v.require(slices.Equal(p.LaneAmounts, usual.LaneAmounts) && p.PayoutGas == usual.PayoutGas,
+		"a successor keeps its predecessor's lane_amounts and payout_gas: leave them out")
+	for _, side := range protocol.Sides {
+		l := p.ledger(side)
+		v.require(reflect.DeepEqual(l, LedgerPlan{
+			URLs: l.URLs, ChainID: l.ChainID, MaxFeeGwei: l.MaxFeeGwei, Name: l.Name, Explorer: l.Explorer,
+			OneDeliveryPerBlock: l.OneDeliveryPerBlock, Minimum: usual.ledger(side).Minimum,
+		}), "[%s] a successor keeps its predecessor's settings, which `trestle admin` changes: "+
+			"give only urls, chain_id, max_fee_gwei, name, explorer and one_delivery_per_block", side)
+	}
+}
+
+func (p Plan) validateSettings(v *violations) {
+	amounts := p.LaneAmounts
+	v.require(len(amounts) == protocol.Lanes && 0 < amounts[0] && amounts[0] < amounts[1] && amounts[1] < amounts[2] && amounts[2] <= protocol.MaxAmount,
+		"lane_amounts must be %d rising amounts, of at most %s", protocol.Lanes, protocol.MaxAmount)
+	for _, side := range protocol.Sides {
+		p.ledger(side).validate(side, v)
 		// The daily cap is at least twice this one, which is more than the contracts ask of it.
 		if burst := p.ledger(side).BurstCap; len(amounts) == protocol.Lanes {
 			v.require(burst-protocol.Reserve(burst) >= amounts[2],
 				"[%s] nine tenths of burst_cap must hold the largest transfer, %s, or it could never pass: the contracts would answer CapTooLow", side, amounts[2])
 		}
 	}
-	return errors.Join(append(v, p.Key.Validate())...)
 }
 
 func (p Plan) validateRolesAndTokens(v *violations) {
@@ -188,8 +230,6 @@ func (p Plan) roles() []Address {
 }
 
 func (l LedgerPlan) validate(side protocol.Side, v *violations) {
-	*v = append(*v, ethrpc.CheckURLs(side.String()+".urls", l.URLs...), protocol.Labels{Explorer: l.Explorer}.Check())
-	v.require(l.ChainID != 0 && l.MaxFeeGwei != 0, "[%s] needs a chain_id, and max_fee_gwei above zero", side)
 	v.require(l.DeepestReorg != nil || l.FinalityTag != protocol.NoTag,
 		"[%s] needs deepest_reorg, the most blocks that you assume it ever replaces, or a finality_tag", side)
 	v.require(len(l.Confirmations) == protocol.Lanes && slices.IsSorted(l.Confirmations) && l.Confirmations[0] > 0,
@@ -200,9 +240,10 @@ func (l LedgerPlan) validate(side protocol.Side, v *violations) {
 	}
 	v.require(len(l.FeesGwei) == protocol.Lanes, "[%s] needs fees_gwei, with one fee for each of the %d lanes; [0, 0, 0] charges nothing", side, protocol.Lanes)
 	v.require(l.FeeRecipient != Address{}, "[%s] needs a fee_recipient, even if the fees are zero", side)
-	v.require(l.Minimum > 0 && l.Minimum < 1<<48, "[%s] minimum must be above zero, and no more than the largest transfer", side)
+	v.require(l.Minimum > 0 && l.Minimum <= protocol.MaxAmount, "[%s] minimum must be above zero, and no more than the largest transfer", side)
 	v.require(l.BurstCap > 0 && l.BurstCap <= l.DailyCap/2,
 		"[%s] needs daily_cap, and a burst_cap of at most half of it, or a thief is done before a monitor can pause", side)
+	v.require(l.BurstCap < 1<<56, "[%s] burst_cap must be under %s", side, protocol.Amount(1<<56))
 	v.require(l.BurstRefill.Duration >= time.Second && l.BurstRefill.Duration%time.Second == 0 && l.BurstRefill.Seconds() <= math.MaxUint32,
 		`[%s] needs burst_refill in whole seconds, such as "12s"`, side)
 	largest := bridge.DefaultSettings(side).CheckpointSize
@@ -214,32 +255,22 @@ func (p Plan) ledger(side protocol.Side) LedgerPlan {
 	return [...]LedgerPlan{p.Ashgrove, p.Brindle}[side]
 }
 
-// addresses predicts where the deployer's first transaction on each ledger creates the contracts.
-func (p Plan) addresses(deployer common.Address) protocol.Deployment {
-	first := crypto.CreateAddress(deployer, 0)
-	deployment := protocol.Deployment{
-		Ashgrove: protocol.End{ChainID: p.Ashgrove.ChainID, Bridge: first, Token: cmp.Or(p.predecessor.Ashgrove.Token, p.Dollar.Address)},
-		Brindle:  protocol.End{ChainID: p.Brindle.ChainID, Bridge: first, Token: cmp.Or(p.predecessor.Brindle.Token, crypto.CreateAddress(first, 1))},
+// before returns what is known of a ledger's entry in the deployment file before any contract is laid out.
+func (p Plan) before(side protocol.Side) protocol.End {
+	ledger, end := p.ledger(side), p.predecessor.End(side)
+	end.ChainID, end.Name, end.Explorer = ledger.ChainID, cmp.Or(ledger.Name, end.Name), cmp.Or(ledger.Explorer, end.Explorer)
+	if side == protocol.Ashgrove {
+		end.Token = cmp.Or(end.Token, p.Dollar.Address)
 	}
-	for side, end := range []*protocol.End{&deployment.Ashgrove, &deployment.Brindle} {
-		ledger, old := p.ledger(protocol.Side(side)), p.predecessor.End(protocol.Side(side))
-		end.Name, end.Explorer = cmp.Or(ledger.Name, old.Name), cmp.Or(ledger.Explorer, old.Explorer)
-	}
-	return deployment
+	return end
 }
 
-// settings returns the constructor's configuration for the contract on one side.
+// settings returns what the plan says of the contracts on one side.
 func (p Plan) settings(side protocol.Side) bridge.Settings {
 	ledger := p.ledger(side)
-	plain := func(listed []Address) (addresses []common.Address) {
-		for _, address := range listed {
-			addresses = append(addresses, address.Address)
-		}
-		return addresses
-	}
 	return bridge.Settings{
-		Predecessor: p.predecessor.End(side).Bridge,
-		LaneLimits:  protocol.LaneLimits(p.LaneAmounts), Confirmations: [protocol.Lanes]uint32(ledger.Confirmations),
+		Executors: true, Coordinators: plain(p.Coordinators),
+		LaneLimits: protocol.LaneLimits(p.LaneAmounts), Confirmations: [protocol.Lanes]uint32(ledger.Confirmations),
 		FinalityTag: ledger.FinalityTag, Minimum: ledger.Minimum, FeesGwei: [protocol.Lanes]uint64(ledger.FeesGwei), FeeRecipient: ledger.FeeRecipient.Address,
 		CheckpointSize: ledger.CheckpointSize, OneDeliveryPerBlock: ledger.OneDeliveryPerBlock,
 		Caps:      protocol.CapLimits{Daily: ledger.DailyCap, Burst: ledger.BurstCap, Refill: ledger.BurstRefill.Duration},

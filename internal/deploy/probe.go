@@ -333,8 +333,8 @@ func (d *ledgerDeployer) probe(ctx context.Context, plan Plan, head ethrpc.Heade
 	if err := d.checkMethods(ctx, head); err != nil {
 		return 0, err
 	}
-	depth := uint64(d.settings.Confirmations[protocol.Lanes-1])
-	err := errors.Join(CheckState(ctx, d.nodes, head, depth), d.CheckTag(ctx, head, d.settings.FinalityTag), d.CheckBlocks(ctx, head, depth))
+	depth := uint64(d.plan.Confirmations[protocol.Lanes-1])
+	err := errors.Join(CheckState(ctx, d.nodes, head, depth), d.CheckTag(ctx, head, d.plan.FinalityTag), d.CheckBlocks(ctx, head, depth))
 	costs, costsErr := d.MeasureCosts(ctx, head, cmp.Or(plan.DollarHolder.Address, plan.predecessor.Ashgrove.Bridge))
 	if err != nil || costsErr != nil {
 		return 0, errors.Join(err, costsErr)
@@ -344,9 +344,9 @@ func (d *ledgerDeployer) probe(ctx context.Context, plan Plan, head ethrpc.Heade
 	if d.side == protocol.Ashgrove {
 		payoutGas = plan.PayoutGas
 	}
-	checkpointSize = cmp.Or(d.settings.CheckpointSize, bridge.DefaultSettings(d.side).CheckpointSize)
+	checkpointSize = cmp.Or(d.plan.CheckpointSize, bridge.DefaultSettings(d.side).CheckpointSize)
 	// Halving is coarse, so that a second run arrives at the same size, and so at the same creation code.
-	for d.settings.CheckpointSize == 0 && checkpointSize > max(1, costs.Fitting(payoutGas)) {
+	for d.plan.CheckpointSize == 0 && checkpointSize > max(1, costs.Fitting(payoutGas)) {
 		checkpointSize /= 2
 	}
 	d.logf("an entry costs up to %d gas to deliver, and checkpoint_size is %d", costs.PerEntry, checkpointSize)

@@ -9,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/vm/program"
-	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
@@ -38,15 +37,18 @@ func TestASuccessorMayInheritAnotherReleasesContracts(t *testing.T) {
 		t.Run(side.String(), func(t *testing.T) {
 			w, deployer, next := audittest.New(t), common.Address{0xaa}, audittest.Deployment
 			ledger, old := w.Source(side.Outbound()), w.End(side)
-			next.Ashgrove.Bridge, next.Brindle.Bridge = crypto.CreateAddress(deployer, 0), crypto.CreateAddress(deployer, 0)
 			settings := audittest.Settings(side, [3]uint32{1, 1, 1})
-			settings.Predecessor = old.Bridge
-			w.Must(ledger.Mine(evmtest.Creation(deployer, settings.CreationCode(next.Route(side.Outbound())))))
+			settings.Inherited = w.Status(side).Contracts
+			layout := bridge.Layout{Deployer: deployer, Parts: settings.Parts()}
+			next.Ashgrove, next.Brindle = layout.End(next.Ashgrove), layout.End(next.Brindle)
+			for _, part := range layout.Parts {
+				w.Must(ledger.Mine(evmtest.Creation(deployer, settings.Creation(part, layout, next.Route(side.Outbound())).Input())))
+			}
 			nodes := serve(t, ledger)
 			successor := At(nodes, next, side)
 			w.Must(errors.Join(successor.VerifyCode(t.Context(), ledger.Tip().Hash), successor.VerifyInherited(t.Context(), ledger.Tip().Hash)))
 
-			recompile(w, side, old.Bridge, old.Token, w.Status(side).Governance, w.Status(side).References)
+			recompile(w, side, old.Bridge, old.Token, old.Inbox, old.Reader, settings.Inherited.Governance, settings.Inherited.References)
 			if err := successor.VerifyCode(t.Context(), ledger.Tip().Hash); err != nil {
 				t.Errorf("a genuine successor is refused: %v", err)
 			}
@@ -60,14 +62,20 @@ func TestASuccessorMayInheritAnotherReleasesContracts(t *testing.T) {
 				t.Error("a file that names another token is accepted")
 			}
 
+			misnamed = successor
+			misnamed.local.Reader = old.Reader
+			if err := misnamed.VerifyCode(t.Context(), ledger.Tip().Hash); !errors.Is(err, ErrNotOurs) {
+				t.Errorf("a file that names another Reader gives %v", err)
+			}
+
 			// The successor is given a Governance of its own, which is a copy of the true one.
-			governance, copied := w.Status(side).Governance, common.Address{0xc0, 0xff, 0xee}
+			governance, copied := settings.Inherited.Governance, common.Address{0xc0, 0xff, 0xee}
 			w.Must(ledger.Mine(evmtest.Tx{Effect: func(world *state.StateDB) {
 				world.SetCode(copied, world.GetCode(governance), 0)
 				world.SetCode(successor.local.Bridge, bytes.ReplaceAll(world.GetCode(successor.local.Bridge), governance[:], copied[:]), 0)
 			}}))
-			if status, err := (bridge.Bridge{RPC: ledger, End: successor.local}).Status(t.Context(), ledger.Tip().Hash); err != nil || status.Governance != copied {
-				t.Fatalf("the successor obeys %s: %v", status.Governance, err)
+			if obeyed, err := successor.address(t.Context(), successor.local.Bridge, bridge.Endpoint.PackGovernance(), ledger.Tip().Hash); err != nil || obeyed != copied {
+				t.Fatalf("the successor obeys %s: %v", obeyed, err)
 			}
 			if err := successor.VerifyCode(t.Context(), ledger.Tip().Hash); !errors.Is(err, ErrNotOurs) {
 				t.Errorf("a successor with another Governance gives %v", err)
@@ -88,12 +96,31 @@ func TestAnAddressWithoutTheContractIsAVerdictAndNotAFailedRequest(t *testing.T)
 	}
 }
 
-func TestANewBridgeMustHaveThisBuildsSharedContracts(t *testing.T) {
-	w := audittest.New(t)
-	minter := At(serve(t, w.Brindle), audittest.Deployment, protocol.Brindle)
-	w.Must(minter.VerifyCode(t.Context(), w.Brindle.Tip().Hash))
-	recompile(w, protocol.Brindle, w.Status(protocol.Brindle).Governance)
-	if err := minter.VerifyCode(t.Context(), w.Brindle.Tip().Hash); !errors.Is(err, ErrNotOurs) {
-		t.Errorf("another Governance gives %v", err)
+func TestANewBridgeMustHaveThisBuildsCodeInEachContract(t *testing.T) {
+	for _, side := range protocol.Sides {
+		for _, part := range audittest.Settings(side, [3]uint32{1, 1, 1}).Parts() {
+			w := audittest.New(t)
+			ledger := w.Source(side.Outbound())
+			end := At(serve(t, ledger), audittest.Deployment, side)
+			w.Must(end.VerifyCode(t.Context(), ledger.Tip().Hash))
+			recompile(w, side, evmtest.Layout(audittest.Admin, side).Address(part))
+			if err := end.VerifyCode(t.Context(), ledger.Tip().Hash); !errors.Is(err, ErrNotOurs) {
+				t.Errorf("on %s, another part %d gives %v", side, part, err)
+			}
+		}
+	}
+}
+
+func TestOnlyOurExecutorHasAnOwner(t *testing.T) {
+	w, executor := audittest.New(t), evmtest.Layout(audittest.Admin, protocol.Brindle).Address(bridge.AdminPart)
+	end := At(serve(t, w.Brindle), audittest.Deployment, protocol.Brindle)
+	if owner, err := end.VerifyExecutor(t.Context(), w.Brindle.Tip().Hash, executor); err != nil || owner != audittest.Admin {
+		t.Errorf("the owner is %s: %v", owner, err)
+	}
+	recompile(w, protocol.Brindle, executor)
+	for _, other := range []common.Address{executor, audittest.Admin} {
+		if _, err := end.VerifyExecutor(t.Context(), w.Brindle.Tip().Hash, other); !errors.Is(err, ErrNotOurs) {
+			t.Errorf("%s gives %v", other, err)
+		}
 	}
 }

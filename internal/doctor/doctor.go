@@ -87,6 +87,7 @@ const (
 	anyone role = iota
 	signs
 	pauses
+	delivers
 )
 
 type ledgerSettings struct {

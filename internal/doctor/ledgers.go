@@ -79,8 +79,10 @@ func fixFor(err error) string {
 	switch {
 	case errors.Is(err, deploy.ErrNotOurs), errors.Is(err, deploy.ErrNotAPair):
 		return "compare the deployment file and `trestle --version` with the deployer's; if both agree, do not serve this bridge"
+	case errors.Is(err, bridge.ErrMoved):
+		return "get the new file from the admin, as docs/runbooks/upgrade.md describes"
 	case errors.Is(err, deploy.ErrNoCreation):
-		return "correct deployed_at; if it is right, something other than `trestle deploy` made the contract: do not serve it"
+		return "correct deployed_at and created_in; if they are right, something other than `trestle deploy` made the contract: do not serve it"
 	}
 	return "the node did not answer, so the contracts were not checked; run this again"
 }
@@ -163,14 +165,14 @@ func (r *Report) checkChain(ctx context.Context, e *ledgerView) {
 	if err := e.contract.CheckBlocks(ctx, e.head, e.status.Depth().Deepest()); err != nil {
 		r.add(Warning, subject, "tell the admin; until it is changed, any transaction on the chain makes a block", "%v", err)
 	}
-	var rules bindings.IVaultPayoutRules
-	costs, err := e.contract.MeasureCosts(ctx, e.head, e.Bridge.Bridge)
+	var rules bindings.IEscrowPayoutRules
+	costs, err := e.contract.MeasureCosts(ctx, e.head, e.Custodian)
 	if errors.Is(err, deploy.ErrNotMeasured) {
-		r.add(Warning, subject, "run this again when the Vault holds dollars, with a node that accepts state overrides", "%v", err)
+		r.add(Warning, subject, "run this again when the Escrow holds dollars, with a node that accepts state overrides", "%v", err)
 		return
 	}
 	if err == nil && e.side == protocol.Ashgrove {
-		rules, err = bridge.View(ctx, e.nodes, e.Bridge.Bridge, e.head.Hash, bridge.Endpoint.PackPayoutRules(), bridge.Endpoint.UnpackPayoutRules)
+		rules, err = bridge.View(ctx, e.nodes, e.Custodian, e.head.Hash, bridge.Escrow.PackPayoutRules(), bridge.Escrow.UnpackPayoutRules)
 	}
 	if r.fault(subject, err, "if another node says the same, have the admin pause the bridge") {
 		return
@@ -183,43 +185,12 @@ func (r *Report) checkChain(ctx context.Context, e *ledgerView) {
 	}
 }
 
-// checkGovernance shows an operator whom they are trusting.
-func (r *Report) checkGovernance(ctx context.Context, e *ledgerView) {
-	subject, at := e.side.String()+" admin", e.head.Hash
-	roles, adminErr := e.Roles(ctx, e.status.Governance, at)
-	seconds, timelockErr := bridge.View(ctx, e.nodes, e.status.Governance, at, bridge.Governance.PackTimelock(), bridge.Governance.UnpackTimelock)
-	admin := roles.Admin
-	code, codeErr := e.nodes.Code(ctx, admin, at)
-	if r.fault(subject, cmp.Or(adminErr, timelockErr, codeErr), "run this again") {
-		return
-	}
-	if timelock := time.Duration(seconds) * time.Second; timelock < deploy.MinTimelock || !deploy.IsContract(code) {
-		r.add(Warning, subject, fmt.Sprintf("put no real money in it, unless its admin is a multisig behind at least %s", deploy.MinTimelock),
-			"this looks like a rehearsal: %s can do anything after %s", admin, timelock)
-	} else {
-		r.fine(subject, "the contract %s, behind a timelock of %s, with the guardian %s", admin, timelock, roles.Guardian)
-	}
-	pending := len(roles.Scheduled)
-	for _, account := range []common.Address{roles.NominatedAdmin, roles.Replacements[0].Account, roles.Replacements[1].Account} {
-		if account != (common.Address{}) {
-			pending++
-		}
-	}
-	if pending > 0 {
-		r.add(Warning, subject, "read them with `trestle admin status`, and tell the guardian of any that was not announced", "%d changes are pending", pending)
-	}
-	if e.status.Paused {
-		r.add(Warning, subject, "see docs/runbooks/alerts.md#bridgepaused", "the bridge is paused")
-	}
-}
-
 // checkPhase says where the end is in a move to a successor.
 func (r *Report) checkPhase(ctx context.Context, e *ledgerView) {
 	subject := e.side.String() + " phase"
-	predecessor, err := e.contract.Predecessor(ctx, e.head.Hash)
-	if !r.fault(subject, err, "run this again") && predecessor != (common.Address{}) {
+	if predecessor := e.Predecessor(); predecessor != (common.Address{}) {
 		r.add(Warning, subject, "if you never served the first bridge, run this once with its deployment file",
-			"it succeeds %s, so only the code of its roles and token is checked here, and not their creation", predecessor)
+			"it succeeds %s, so only the code of the contracts that it inherits is checked here, and not their creation", predecessor)
 		if err := e.contract.VerifyInherited(ctx, e.head.Hash); errors.Is(err, deploy.ErrNotOurs) {
 			r.add(Warning, subject, "run the doctor of the release that deployed the first bridge, with that bridge's deployment file",
 				"another release created the contracts that it inherits: %v", err)
@@ -228,7 +199,7 @@ func (r *Report) checkPhase(ctx context.Context, e *ledgerView) {
 		}
 	}
 	if phase := e.status.InPhase(); phase != bridge.Open {
-		r.add(Warning, subject, "see docs/runbooks/upgrade.md#moving-to-new-contracts", "the %s is %s, and takes no new transfers", e.side.Contract(), phase)
+		r.add(Warning, subject, "see docs/runbooks/upgrade.md", "the %s is %s, and takes no new transfers", e.side.Contract(), phase)
 	}
 }
 
@@ -244,38 +215,6 @@ func (r *Report) checkPair(ctx context.Context, views []*ledgerView) {
 	} else {
 		r.fine(subject, "they have the same signers, and lanes of up to %v", vault.status.Limits())
 	}
-}
-
-func (r *Report) checkAccount(ctx context.Context, e *ledgerView, account *common.Address, wanted role) {
-	if account == nil {
-		return
-	}
-	subject := e.side.String() + " role"
-	isSigner := slices.Contains(e.status.Signers, *account)
-	isMonitor, err := bridge.View(ctx, e.nodes, e.status.Governance, e.head.Hash, bridge.Governance.PackIsMonitor(*account), bridge.Governance.UnpackIsMonitor)
-	switch {
-	case r.fault(subject, err, "run this again"):
-	case wanted == signs && !isSigner:
-		r.add(Fault, subject, "use the key whose address you gave, or have the admin run `trestle admin rotate --add "+account.Hex()+"`",
-			"%s is not among the signers %v", account, e.status.Signers)
-	case wanted == pauses && !isMonitor:
-		r.add(Fault, subject, "have the admin run `trestle admin add-monitor "+account.Hex()+"`", "%s may not pause", account)
-	case isSigner && wanted != signs || isMonitor && wanted != pauses:
-		r.add(Fault, subject, "make this service a key of its own, with `trestle keys new`", "%s is another service's key", account)
-	case wanted == signs:
-		r.fine(subject, "it is one of %d signers, of whom %d must agree", len(e.status.Signers), e.status.Threshold)
-	case wanted == pauses:
-		r.fine(subject, "it may pause")
-	}
-	if e.spending == nil {
-		return
-	}
-	gas := e.spending.gas
-	if wanted == pauses && isMonitor {
-		gas = cmp.Or(r.checkPause(ctx, e, *account), gas)
-	}
-	r.checkBalance(ctx, e, *account, gas)
-	r.checkSending(ctx, e, gas)
 }
 
 // checkClock compares this machine's clock with the ledgers' timestamps, as the services do.

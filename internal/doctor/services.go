@@ -48,7 +48,7 @@ func Coordinator(ctx context.Context, path string) Report {
 		}}
 	}
 	return target{
-		deployment: config.Deployment, key: &config.Key, ops: config.Ops,
+		deployment: config.Deployment, key: &config.Key, role: delivers, ops: config.Ops,
 		ledgers: [2]ledgerSettings{paying(config.Ashgrove), paying(config.Brindle)},
 		feeds:   config.Signers, feedsCA: config.SignersCA,
 	}.check(ctx, err)
