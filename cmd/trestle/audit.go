@@ -69,6 +69,8 @@ func auditCommand() *cobra.Command {
 			}
 			if err == nil && !report.Sound {
 				err = fmt.Errorf("the bridge is unsound: %d faults", len(report.Faults))
+			} else if err == nil && report.Waiting {
+				err = errors.New("no verdict on the backing: version 1 has yet to hand over")
 			}
 			return err
 		},

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/service"
@@ -68,7 +69,7 @@ func (first *sighting) checkOutlasted(ctx context.Context, now *Snapshot) error 
 		source, inbox := now.Ledgers[excess.inbox.Other()], first.Ledgers[excess.inbox]
 		needed := max(inbox.Head.Time, uint64(first.at.Add(maxSkew).Unix()))
 		if now.isPaused() {
-			delivery, err := now.contracts[excess.inbox].RPC.HeaderByNumber(ctx, min(excess.deliveredAt, now.Ledgers[excess.inbox].Head.Number))
+			delivery, err := now.contracts[excess.inbox].RPC.HeaderByNumber(ctx, min(excess.cursor.BlockNumber, now.Ledgers[excess.inbox].Head.Number))
 			if err != nil {
 				return fmt.Errorf("%s: %w", excess.inbox, err)
 			}
@@ -85,20 +86,18 @@ func (first *sighting) checkOutlasted(ctx context.Context, now *Snapshot) error 
 
 // excess is a lane of an inbox that has consumed more entries than its source has.
 type excess struct {
-	inbox       protocol.Side
-	deliveredAt uint64 // the block in which its cursor last moved
+	inbox  protocol.Side
+	lane   int
+	cursor bindings.Tally
 }
 
 // excessOver yields the lanes in s that are ahead of their outboxes in sources.
 func (s *Snapshot) excessOver(sources *Snapshot) iter.Seq[excess] {
 	return func(yield func(excess) bool) {
-		for _, deployment := range s.deployments() {
-			source := sources.find(deployment.contracts[protocol.Ashgrove].Bridge)
-			for _, side := range protocol.Sides {
-				for lane, cursor := range deployment.Ledgers[side].Status.Cursors {
-					if source != nil && cursor.Count > source.Ledgers[side.Other()].Status.Outbox[lane].Count && !yield(excess{side, cursor.BlockNumber}) {
-						return
-					}
+		for _, side := range protocol.Sides {
+			for lane, cursor := range s.Ledgers[side].Status.Cursors {
+				if cursor.Count > sources.Ledgers[side.Other()].Status.Outbox[lane].Count && !yield(excess{side, lane, cursor}) {
+					return
 				}
 			}
 		}
@@ -111,14 +110,7 @@ func (s *Snapshot) isAheadOf(sources *Snapshot) bool {
 
 // isPaused reports whether every end that is in service is paused.
 func (s *Snapshot) isPaused() bool {
-	for _, deployment := range s.deployments() {
-		for _, ledger := range deployment.Ledgers {
-			if ledger.inService() && !ledger.Status.Paused {
-				return false
-			}
-		}
-	}
-	return true
+	return !slices.ContainsFunc(s.Ledgers[:], func(ledger LedgerState) bool { return !ledger.isWaiting() && !ledger.Status.Paused })
 }
 
 // checkSettled fails if a lane leaves its source's history at an entry that is not final.
@@ -146,20 +138,28 @@ func (s *Snapshot) checkSettled() error {
 func readAt(
 	ctx context.Context, contracts Contracts, choose func(context.Context, protocol.Side, *ethrpc.Quorum) (ethrpc.Header, error),
 ) (*Snapshot, error) {
-	s, l := &Snapshot{contracts: contracts, nodes: contracts}, &lookups{ctx: ctx}
-	s.onBoth(l, func(l *lookups, side protocol.Side) {
+	s := &Snapshot{contracts: contracts, nodes: contracts}
+	readOne := func(ctx context.Context, side protocol.Side) error {
 		nodes := contracts.quorum(side)
-		block, err := choose(l.ctx, side, nodes)
-		if !l.ok(side, err) {
-			return
+		block, err := choose(ctx, side, nodes)
+		if err != nil {
+			return err
 		}
 		// Of several nodes, only those that hold the block may vote. One alone is asked once, when the audit has ended.
-		if s.Ledgers[side].Head = block; nodes.Size() > 1 {
+		if s.Ledgers[side] = (LedgerState{Side: side, Head: block}); nodes.Size() > 1 {
 			s.contracts[side].RPC = nodes.At(block)
 		}
+		return s.readState(ctx, side)
+	}
+	failures, _ := ethrpc.Each(ctx, contracts[protocol.Ashgrove].RPC, len(protocol.Sides), func(ctx context.Context, side int) (error, error) {
+		return readOne(ctx, protocol.Side(side)), nil
 	})
-	s.readState(l)
-	return s, l.err
+	for side, err := range failures {
+		if err != nil {
+			return s, fmt.Errorf("%s: %w", protocol.Side(side), err)
+		}
+	}
+	return s, nil
 }
 
 // readNamed reads the state at two given blocks.
@@ -176,7 +176,7 @@ func readNamed(ctx context.Context, contracts Contracts, upTo Heights) (*Snapsho
 // ConfirmFaults fails if an inbox seems to be at fault at two named blocks, and the nodes' newest blocks do not bear that out.
 // A node that lags has only the blocks that make an honest delivery look forged.
 func (s *Snapshot) ConfirmFaults(ctx context.Context, fresh Freshness) error {
-	if s.isNewest || !slices.ContainsFunc(s.deployments(), func(d *Snapshot) bool { return !d.Reconciliation.InOrder() }) {
+	if s.isNewest || s.Reconciliation.InOrder() {
 		return nil
 	}
 	present, err := readNewest(ctx, s.nodes, fresh, nil)
@@ -192,32 +192,26 @@ func (s *Snapshot) ConfirmFaults(ctx context.Context, fresh Freshness) error {
 // checkNotCutShort refuses blocks at which an inbox is ahead of its source only because the source's block is too early.
 func (s *Snapshot) checkNotCutShort(ctx context.Context, later Contracts) error {
 	l := &lookups{ctx: ctx}
-	for _, deployment := range s.deployments() {
-		for _, side := range protocol.Sides {
-			source, ledger := bridge.Bridge{RPC: later[side].RPC, End: deployment.contracts[side].End}, deployment.Ledgers[side]
-			for lane, cursor := range deployment.Ledgers[side.Other()].Status.Cursors {
-				if cursor.Count <= ledger.Status.Outbox[lane].Count {
-					continue
-				}
-				head, err := source.RPC.Head(ctx)
-				if !l.ok(side, err) || head.Hash == ledger.Head.Hash {
-					break
-				}
-				now, err := source.Status(ctx, head.Hash)
-				if !l.ok(side, err) || now.Outbox[lane].Count < cursor.Count {
-					continue
-				}
-				reader := source.OutboxLane(lane)
-				runs, err := bridge.Await(ctx, func() ([]bridge.Run, error) {
-					return reader.Find(ctx, bridge.TallyOf(now.Outbox[lane]), cursor.Count)
-				})
-				if err == nil && runs[0].At(cursor.Count).Hash == cursor.Hash {
-					err = fmt.Errorf("the range ends at block %d, and %s had by then consumed entries up to block %d: name a later block",
-						ledger.Head.Number, side.Other(), runs[0].Block)
-				}
-				l.ok(side, err)
-			}
+	for excess := range s.excessOver(s) {
+		side, cursor := excess.inbox.Other(), excess.cursor
+		source, ledger := later[side], s.Ledgers[side]
+		head, err := source.RPC.Head(ctx)
+		if !l.ok(side, err) || head.Hash == ledger.Head.Hash {
+			continue
 		}
+		now, err := source.Status(ctx, head.Hash)
+		if !l.ok(side, err) || now.Outbox[excess.lane].Count < cursor.Count {
+			continue
+		}
+		reader := source.OutboxLane(excess.lane)
+		runs, err := bridge.Await(ctx, func() ([]bridge.Run, error) {
+			return reader.Find(ctx, bridge.TallyOf(now.Outbox[excess.lane]), cursor.Count)
+		})
+		if err == nil && runs[0].At(cursor.Count).Hash == cursor.Hash {
+			err = fmt.Errorf("the range ends at block %d, and %s had by then consumed entries up to block %d: name a later block",
+				ledger.Head.Number, excess.inbox, runs[0].Block)
+		}
+		l.ok(side, err)
 	}
 	return l.err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math/big"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,16 +22,22 @@ type Report struct {
 	AsOf transfer.AsOf `json:"as_of"`
 	// Full means that every log since the deployment was replayed.
 	Full bool `json:"full"`
-	// Related lists the Vaults of the predecessors and successors that were audited too, because they share the backing.
-	Related  []common.Address `json:"related,omitempty"`
-	Ashgrove Scope            `json:"ashgrove"`
-	Brindle  Scope            `json:"brindle"`
-	Supply   protocol.Amount  `json:"supply"`
-	// Backing is the Vault's balance, less Owed.
+	// Waiting means that version 1 has yet to hand over on a ledger. Only the lanes are judged then, and not the backing.
+	Waiting  bool            `json:"waiting,omitempty"`
+	Ashgrove Scope           `json:"ashgrove"`
+	Brindle  Scope           `json:"brindle"`
+	Supply   protocol.Amount `json:"supply"`
+	// Backing is the Escrow's balance, less what it would send for Owed.
 	Backing  protocol.Amount `json:"backing"`
 	InFlight InFlight        `json:"in_flight"`
 	Owed     protocol.Amount `json:"owed"`
-	// Shortfall is what must be paid into the Vault, once a repair has cancelled what it can.
+	// Booked is what the Escrow's balance should be, by the bridge's own transfers and the admin's refills.
+	Booked protocol.Amount `json:"booked"`
+	// Ratio is set once a wind-down has shared a loss. Supply, InFlight and Owed stay at face value.
+	Ratio *Ratio `json:"ratio,omitempty"`
+	// Surplus is what the Escrow holds beyond what it would send for every claim.
+	Surplus protocol.Amount `json:"surplus"`
+	// Shortfall is what must be paid into the Escrow, once a repair has cancelled what it can.
 	Shortfall protocol.Amount `json:"shortfall"`
 	// Faults are problems that still exist at the last blocks audited. History lists those that have been resolved.
 	Faults  []Finding `json:"faults"`
@@ -39,16 +46,23 @@ type Report struct {
 	Doubts []string `json:"doubts,omitempty"`
 }
 
+// Ratio is the share of its face value at which every claim is paid: Assets out of Claims.
+type Ratio struct {
+	Assets protocol.Amount `json:"assets"`
+	Claims protocol.Amount `json:"claims"`
+}
+
 // Scope is what was audited of one ledger.
 type Scope struct {
-	From      uint64      `json:"from"`
-	To        uint64      `json:"to"`
-	Hash      common.Hash `json:"hash"`
-	Time      string      `json:"time"`
-	Paused    bool        `json:"paused"`
-	Epoch     uint64      `json:"epoch"`
-	Phase     string      `json:"phase"`
-	Delivered uint64      `json:"delivered"` // the sum of its inbox's cursors
+	From        uint64      `json:"from"`
+	To          uint64      `json:"to"`
+	Hash        common.Hash `json:"hash"`
+	Time        string      `json:"time"`
+	Paused      bool        `json:"paused"`
+	WindingDown bool        `json:"winding_down,omitempty"`
+	Epoch       uint64      `json:"epoch"`
+	Phase       string      `json:"phase"`
+	Delivered   uint64      `json:"delivered"` // the sum of its inbox's cursors
 	// Unread counts the blocks in which a full audit could not read the token's logs.
 	Unread uint64 `json:"unread,omitempty"`
 	// Unproved counts the blocks for which the nodes had no state. Unless it is zero, a full audit cannot tell that it has listed every past loss.
@@ -72,6 +86,8 @@ const (
 	BadDebt     Kind = "bad_debt"
 	Unexplained Kind = "unexplained"
 	Shortfall   Kind = "shortfall"
+	Unbooked    Kind = "unbooked"
+	Unshared    Kind = "unshared"
 )
 
 // Finding is one violation of the properties P1 to P3.
@@ -95,36 +111,36 @@ type Transfer struct {
 }
 
 func (t Transfer) String() string {
+	if t.Kind == protocol.Burn.String() { // Its entry does not say whose it was.
+		return fmt.Sprintf("%s %d/%d of %s to %s", t.Kind, t.Lane, t.Number, t.Amount, t.Recipient)
+	}
 	return fmt.Sprintf("%s %d/%d of %s from %s to %s", t.Kind, t.Lane, t.Number, t.Amount, t.Sender, t.Recipient)
 }
 
 // Judge reports on a snapshot. It leaves out resolved problems from before the given blocks, but never a current fault.
 func Judge(s *Snapshot, ashgroveFrom, brindleFrom uint64) *Report {
-	j := judge{from: [2]uint64{ashgroveFrom, brindleFrom}, snapshot: s}
+	j := judge{from: [2]uint64{ashgroveFrom, brindleFrom}, snapshot: s, reconciled: s.Reconciliation}
 	j.Report = Report{
 		AsOf:     transfer.NewAsOf(s.block(protocol.Ashgrove), s.block(protocol.Brindle)),
 		Full:     s.Ledgers[protocol.Ashgrove].Replayed != nil,
 		Ashgrove: s.scope(protocol.Ashgrove, ashgroveFrom), Brindle: s.scope(protocol.Brindle, brindleFrom),
-		Supply: s.Supply, Backing: s.Balance - min(s.Owed, s.Balance), Owed: s.Owed,
-		Shortfall: s.Reconciliation.Shortfall, Faults: []Finding{}, History: []Finding{},
+		Waiting: j.reconciled.Waiting, Supply: s.Supply, InFlight: InFlight{j.reconciled.Minter.InFlight(), j.reconciled.Vault.InFlight()},
+		Backing: s.beyond(s.Owed), Owed: s.Owed, Booked: s.Booked, Surplus: s.beyond(j.reconciled.Claims),
+		Shortfall: j.reconciled.Shortfall, Faults: []Finding{}, History: []Finding{},
 	}
-	for _, deployment := range slices.Backward(s.deployments()) {
-		j.reconciled, j.where = deployment.Reconciliation, ""
-		if vault := deployment.contracts[protocol.Ashgrove].Bridge; deployment != s {
-			j.Related, j.where = append(j.Related, vault), fmt.Sprintf("in the deployment with the Vault %s, ", vault)
-		}
-		j.InFlight.Deposits += j.reconciled.Minter.InFlight()
-		j.InFlight.Payouts += j.reconciled.Vault.InFlight()
-		for lane := range protocol.Lanes {
-			j.lane(protocol.Brindle, lane)
-			j.lane(protocol.Ashgrove, lane)
-		}
-		j.debts()
-		for _, doubt := range j.reconciled.Doubts {
-			j.Doubts = append(j.Doubts, j.where+doubt.String())
-		}
+	if s.Ratio.IsShared() {
+		j.Ratio = &Ratio{amountOf(s.Ratio.Assets), amountOf(s.Ratio.Claims)}
 	}
-	j.totals()
+	for lane := range protocol.Lanes {
+		j.lane(protocol.Brindle, lane)
+		j.lane(protocol.Ashgrove, lane)
+	}
+	for _, doubt := range j.reconciled.Doubts {
+		j.Doubts = append(j.Doubts, doubt.String())
+	}
+	j.debts()
+	j.replays()
+	j.books()
 	for _, findings := range [][]Finding{j.Faults, j.History} {
 		slices.SortStableFunc(findings, func(a, b Finding) int {
 			return cmp.Or(cmp.Compare(a.Ledger, b.Ledger), cmp.Compare(a.Block, b.Block))
@@ -132,6 +148,11 @@ func Judge(s *Snapshot, ashgroveFrom, brindleFrom uint64) *Report {
 	}
 	j.Sound = len(j.Faults) == 0
 	return &j.Report
+}
+
+// beyond returns what would be left of the Escrow's balance if it paid a claim.
+func (s *Snapshot) beyond(claim protocol.Amount) protocol.Amount {
+	return s.Balance - min(s.Balance, amountOf(s.Ratio.Of(new(big.Int).SetUint64(uint64(claim)))))
 }
 
 func (s *Snapshot) block(side protocol.Side) transfer.Block {
@@ -143,14 +164,14 @@ func (s *Snapshot) scope(side protocol.Side, from uint64) Scope {
 	ledger := &s.Ledgers[side]
 	scope := Scope{
 		From: from, To: ledger.Head.Number, Hash: ledger.Head.Hash, Time: clock(ledger.Head.Time),
-		Paused: ledger.Status.Paused, Epoch: ledger.Status.Epoch, Phase: ledger.Status.InPhase().String(),
+		Paused: ledger.Status.Paused, WindingDown: ledger.Status.WindingDown, Epoch: ledger.Status.Epoch, Phase: ledger.Status.InPhase().String(),
 	}
 	for _, cursor := range ledger.Status.Cursors {
 		scope.Delivered += cursor.Count
 	}
 	if ledger.Replayed != nil {
 		scope.Unread = ledger.Replayed.Unread
-		if blocks := scope.To - min(scope.To, ledger.Replayed.End.DeployedAt); side == protocol.Ashgrove {
+		if blocks := scope.To - min(scope.To, ledger.Replayed.First); side == protocol.Ashgrove {
 			scope.Unproved = blocks - min(blocks, ledger.Replayed.Weighed)
 		}
 	}
@@ -161,12 +182,11 @@ type judge struct {
 	Report
 	from       [2]uint64 // the first block of each ledger whose resolved problems are reported
 	snapshot   *Snapshot
-	reconciled *history.Reconciliation // of the deployment being judged
-	where      string                  // names that deployment, unless it is the one that was asked for
+	reconciled *history.Reconciliation
 }
 
 func (j *judge) add(side protocol.Side, finding Finding, resolved bool) {
-	finding.Ledger, finding.Text = side.String(), j.where+finding.Text
+	finding.Ledger = side.String()
 	if !resolved {
 		j.Faults = append(j.Faults, finding)
 	} else if finding.Block >= j.from[side] {
@@ -198,16 +218,12 @@ func (j *judge) lane(inbox protocol.Side, lane int) {
 		named := name(bad.Entry, bad.After.Count)
 		text := fmt.Sprintf("%s was %s, but %s", named, outcomeOf(bad.Consumed), whyUnbacked(bad, source, lane))
 		j.add(inbox, Finding{Promise: promiseOf(bad.Kind), Kind: Unbacked, Place: bad.Place, Transfer: named, Text: text},
-			bad.IncidentIsOver || bad.Epoch < result.Epoch && j.reconciled.InOrder() && j.Shortfall == 0)
+			bad.IncidentIsOver || bad.Epoch < result.Epoch && j.reconciled.InOrder() && j.reconciled.IsBacked())
 	}
 	for _, sent := range expected.Lost {
 		named := name(sent.Entry, sent.After.Count)
 		text := fmt.Sprintf("%s was never carried out, and a repair has the inbox pass over it", named)
 		j.add(source, Finding{Promise: promiseOf(sent.Kind), Kind: Lost, Place: sent.Place, Transfer: named, Text: text}, false)
-	}
-	if result.Retired && expected.InFlight > 0 {
-		j.standing([...]string{protocol.Ashgrove: "P2", protocol.Brindle: "P1"}[inbox], Lost, inbox,
-			"the %s is retired, so transfers worth %s in lane %d will never be carried out", inbox.Contract(), expected.InFlight, lane)
 	}
 
 	switch {
@@ -246,44 +262,60 @@ func whyUnbacked(bad history.Unbacked, source protocol.Side, lane int) string {
 }
 
 func (j *judge) debts() {
-	for _, debt := range j.reconciled.ForgedDebts {
-		j.standing("P2", BadDebt, protocol.Ashgrove, "the Vault owes %s to %s for payouts that were not due", protocol.Amount(debt.Amount.Uint64()), debt.Creditor)
+	for _, debt := range j.reconciled.WrongDebts {
+		if debt.NotDue > 0 {
+			j.standing("P2", BadDebt, protocol.Ashgrove, "the Escrow owes %s to %s for payouts that were not due", debt.NotDue, debt.Creditor)
+		}
+		if debt.Missing > 0 {
+			j.standing("P2", BadDebt, protocol.Ashgrove, "the admin has struck %s that was truly owed to %s", debt.Missing, debt.Creditor)
+		}
 	}
-	for _, debt := range j.reconciled.StruckDebts {
-		j.standing("P2", BadDebt, protocol.Ashgrove, "a repair voided %s that was truly owed to %s", protocol.Amount(debt.Amount.Uint64()), debt.Creditor)
+}
+
+// books checks P3 at the last blocks.
+func (j *judge) books() {
+	s := j.snapshot
+	if j.reconciled.SupplyIsUnbooked {
+		j.standing("P3", Unbooked, protocol.Brindle, "the supply is %s, and the bridge's own mints and burns add up to %s", s.Supply, s.BookedSupply)
+	}
+	switch {
+	case j.Shortfall > 0 && j.reconciled.Unbooked > 0:
+		j.standing("P3", Shortfall, protocol.Ashgrove, "the Escrow is %s short of the supply, what is in flight and what it owes", j.Shortfall)
+	case j.Shortfall > 0:
+		j.standing("P3", Shortfall, protocol.Ashgrove, "the Escrow is %s short of the %s that it has booked", j.Shortfall, s.Booked)
+	case j.reconciled.Unbooked > 0:
+		j.standing("P3", Unbooked, protocol.Ashgrove, "the claims are covered only by %s that the Escrow was given, and that no refill has booked", j.reconciled.Unbooked)
+	}
+	if j.Ashgrove.WindingDown && j.Ratio == nil {
+		j.standing("P3", Unshared, protocol.Ashgrove, "a wind-down has begun, and the Vault cannot resume until the loss is shared")
 	}
 }
 
 // openingShortfall works the balance and the supply back from the state through a replay's logs, which no hash covers, and
-// returns by how much they leave the bridge short at its deployment. A move takes both from another deployment's logs.
+// returns by how much they leave the bridge short at its deployment. A takeover has both from version 1.
 func (s *Snapshot) openingShortfall() protocol.Amount {
-	for _, ledger := range s.Ledgers {
-		if ledger.Replayed == nil || ledger.predecessor != (common.Address{}) || !ledger.inService() {
-			return 0
-		}
+	if _, isTakeover := s.contracts.Deployment().TakenOver(); isTakeover {
+		return 0
 	}
 	balance, supply := int64(s.Balance)-s.Ledgers[protocol.Ashgrove].Replayed.Change, int64(s.Supply)-s.Ledgers[protocol.Brindle].Replayed.Change
 	return protocol.Amount(max(supply-balance, 0))
 }
 
-// totals completes the check of P3. Backing minus supply minus in flight can fall only through an unbacked delivery or a
+// replays checks P3 at the earlier blocks. Backing minus supply minus in flight can fall only through an unbacked delivery or a
 // change that no transfer explains. So if a replay finds neither, a bridge that started backed was backed at every height.
-func (j *judge) totals() {
+func (j *judge) replays() {
+	if !j.Full {
+		return
+	}
 	for _, ledger := range j.snapshot.Ledgers {
-		if ledger.Replayed == nil {
-			continue
-		}
-		what := [...]string{protocol.Ashgrove: "the Vault's balance fell", protocol.Brindle: "the supply rose"}[ledger.Side]
+		what := [...]string{protocol.Ashgrove: "the Escrow's balance fell", protocol.Brindle: "the supply rose"}[ledger.Side]
 		for _, block := range slices.Sorted(maps.Keys(ledger.Replayed.Unexplained)) {
 			text := fmt.Sprintf("%s by %s more than the bridge's transfers explain", what, ledger.Replayed.Unexplained[block])
-			j.add(ledger.Side, Finding{Promise: "P3", Kind: Unexplained, Place: history.Place{Block: block}, Text: text}, j.Shortfall == 0)
+			j.add(ledger.Side, Finding{Promise: "P3", Kind: Unexplained, Place: history.Place{Block: block}, Text: text}, j.reconciled.IsBacked())
 		}
 	}
-	if short := j.snapshot.openingShortfall(); short > 0 && j.Shortfall == 0 {
-		text := fmt.Sprintf("the Vault's balance fell by at least %s in a block whose logs do not show it, or the bridge opened that much short", short)
+	if short := j.snapshot.openingShortfall(); short > 0 && j.reconciled.IsBacked() {
+		text := fmt.Sprintf("the backing fell by at least %s in a block whose logs do not show it, or the bridge opened that much short", short)
 		j.add(protocol.Ashgrove, Finding{Promise: "P3", Kind: Unexplained, Place: history.Place{Block: j.snapshot.contracts[protocol.Ashgrove].DeployedAt}, Text: text}, true)
-	}
-	if j.Shortfall > 0 {
-		j.standing("P3", Shortfall, protocol.Ashgrove, "the Vault is %s short of the supply, what is in flight and what it owes", j.Shortfall)
 	}
 }

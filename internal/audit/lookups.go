@@ -7,7 +7,6 @@ import (
 	"iter"
 	"math/big"
 	"slices"
-	"sort"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
@@ -24,8 +23,6 @@ import (
 type lookups struct {
 	ctx context.Context //nolint:containedctx // It lives for one call of Read, and package history takes no context.
 	err error
-	// readAhead reads every deployment's debts, once. It comes before any search of their logs, which can take longer than a node keeps a state.
-	readAhead func()
 }
 
 // ok records an error of a ledger's node, and reports whether all is still well.
@@ -36,48 +33,13 @@ func (l *lookups) ok(side protocol.Side, err error) bool {
 	return l.err == nil
 }
 
-// logs yields the logs of a range of blocks, given the pages of that range.
-func (l *lookups) logs(side protocol.Side, pages iter.Seq2[ethrpc.Page, error]) iter.Seq[types.Log] {
-	return func(yield func(types.Log) bool) {
-		for page, err := range pages {
-			if !l.ok(side, err) {
-				return
-			}
-			for _, log := range page.Logs {
-				if !yield(log) {
-					return
-				}
-			}
-		}
-	}
-}
-
 func logsOf(ctx context.Context, end bridge.Bridge, query ethereum.FilterQuery, from, to uint64) ([]types.Log, error) {
 	query.FromBlock, query.ToBlock = new(big.Int).SetUint64(from), new(big.Int).SetUint64(to)
 	return end.RPC.Logs(ctx, query)
 }
 
-// pagesOr is ethrpc.Pages, with another way to read each block that the node refuses.
-func pagesOr(
-	ctx context.Context, end bridge.Bridge, query ethereum.FilterQuery, from, to uint64, otherwise func(block uint64) ([]types.Log, error),
-) iter.Seq2[ethrpc.Page, error] {
-	return func(yield func(ethrpc.Page, error) bool) {
-		for next := from; next <= to; {
-			for page, err := range ethrpc.Pages(ctx, end.RPC, query, next, to) {
-				if next = page.To + 1; err != nil && page.From == page.To {
-					page.Logs, err = otherwise(page.From)
-					slices.SortFunc(page.Logs, func(a, b types.Log) int { return placeOf(a).Compare(placeOf(b)) })
-				}
-				if !yield(page, err) || err != nil {
-					return
-				}
-			}
-		}
-	}
-}
-
-func filter(end bridge.Bridge, topics ...[]common.Hash) ethereum.FilterQuery {
-	return ethereum.FilterQuery{Addresses: []common.Address{end.Bridge}, Topics: topics}
+func filter(contract common.Address, topics ...[]common.Hash) ethereum.FilterQuery {
+	return ethereum.FilterQuery{Addresses: []common.Address{contract}, Topics: topics}
 }
 
 func placeOfRun(run bridge.Run) history.Place {
@@ -147,7 +109,7 @@ func (l *laneLogs) Consumed(epoch, after, last uint64) iter.Seq[history.Consumed
 		for run := range l.delivered(epoch, after, last) {
 			for position, entry := range entriesOf(run, after, last) {
 				result, place := run.Results[position.Count-run.First()], placeOfRun(run)
-				if !yield(history.Consumed{Entry: entry, After: position, Epoch: epoch, Outcome: result.Outcome, Refund: result.Refund, Place: place}) {
+				if !yield(history.Consumed{Entry: entry, After: position, Epoch: epoch, Result: result, Place: place}) {
 					return
 				}
 			}
@@ -273,223 +235,19 @@ func blockSoonAfter(ctx context.Context, end bridge.Bridge, head ethrpc.Header, 
 	return high.Number, err
 }
 
-// debtLogs implements history.DebtLogs.
-type debtLogs struct {
-	*lookups
-	vault        bridge.Bridge
-	snapshot     *Snapshot
-	records      map[[2]common.Address]bridge.Creditor // by Vault and creditor
-	paymentCount func() (*big.Int, error)              // It asks once.
-}
+// creditorsAtOnce limits the calls that are in flight together.
+const creditorsAtOnce = 64
 
-// recordIn returns a creditor's record in this Vault or its predecessor, at the audited block.
-func (d debtLogs) recordIn(address, creditor common.Address) bridge.Creditor {
-	key, vault := [2]common.Address{address, creditor}, d.vault
-	if _, isRead := d.records[key]; !isRead && d.err == nil {
-		vault.Bridge = address
-		record, err := vault.Creditor(d.ctx, d.snapshot.Ledgers[protocol.Ashgrove].Head.Hash, creditor)
-		d.ok(protocol.Ashgrove, err)
-		d.records[key] = record
-	}
-	return d.records[key]
-}
-
-// Payments reads a block in pages if it must, since anyone can have more debts paid in it than one reply holds.
-func (d debtLogs) Payments(from, to uint64) iter.Seq[history.DebtChange] {
-	if !d.hasPaid() {
-		return func(func(history.DebtChange) bool) {}
-	}
-	d.readAhead()
-	return d.changes(pagesOr(d.ctx, d.vault, filter(d.vault, []common.Hash{bridge.DebtPaidTopic}), from, to, d.paidIn))
-}
-
-// hasPaid reports whether the Vault has ever paid a debt.
-func (d debtLogs) hasPaid() bool {
-	count, err := d.paymentCount()
-	return d.ok(protocol.Ashgrove, err) && count.Sign() > 0
-}
-
-func (d debtLogs) paidIn(block uint64) ([]types.Log, error) {
-	count, err := d.paymentCount()
-	if err != nil {
-		return nil, err
-	}
-	return d.vault.PaymentsUpTo(d.ctx, count.Uint64(), block)
-}
-
-func (d debtLogs) Owed(creditor common.Address) protocol.Amount {
-	return d.recordIn(d.vault.Bridge, creditor).Owed
-}
-
-// InheritedForgery reconciles the predecessor, since only its history shows which of its debts were true.
-func (d debtLogs) InheritedForgery(creditor common.Address) protocol.Amount {
-	owed := d.inherited(creditor).Owed
-	if owed == 0 {
-		return 0
-	}
-	earlier := d.snapshot.matchPredecessor(d.lookups)
-	if earlier.reconcile(d.lookups); d.err != nil {
-		return 0
-	}
-	forged := earlier.UnpaidInheritedForgery(creditor, history.Place{Block: earlier.Ledgers[protocol.Ashgrove].Head.Number, Index: ^uint(0)})
-	forged -= min(forged, earlier.Reconciliation.StruckInherited[creditor])
-	for _, debt := range earlier.Reconciliation.ForgedDebts {
-		if debt.Creditor == creditor {
-			forged += protocol.Amount(debt.Amount.Uint64())
-		}
-	}
-	return min(forged, owed)
-}
-
-func (d debtLogs) inherited(creditor common.Address) (record bridge.Creditor) {
-	if predecessor := d.snapshot.Ledgers[protocol.Ashgrove].predecessor; predecessor != (common.Address{}) {
-		record = d.recordIn(predecessor, creditor)
-	}
-	return record
-}
-
-func (d debtLogs) PaymentsTo(creditor common.Address, block uint64) iter.Seq[history.DebtChange] {
-	return d.changes(func(yield func(ethrpc.Page, error) bool) {
-		if !d.hasPaid() {
-			return
-		}
-		d.readAhead()
-		for record := d.recordIn(d.vault.Bridge, creditor); d.paidSince(record, block); {
-			log, err := d.vault.LastPayment(d.ctx, record)
-			if !yield(ethrpc.Page{Logs: []types.Log{log}}, err) {
-				return
-			}
-			paid, _ := bridge.ParseDebt(&log) // LastPayment has parsed it.
-			record.Payments, record.PaidAt = record.Payments-1, paid.PreviousPaidAt
-		}
-	})
-}
-
-func (d debtLogs) Missed(payment history.DebtChange) {
-	d.ok(protocol.Ashgrove, fmt.Errorf("%w: they lack a payment to %s", bridge.ErrBadLogs, payment.Creditor))
-}
-
-// paidSince reports whether a record's last payment was made by this Vault, in a block or later.
-func (d debtLogs) paidSince(record bridge.Creditor, block uint64) bool {
-	return record.PaidAt >= block && record.Payments > d.inherited(record.Address).Payments && d.err == nil
-}
-
-// Since works a creditor's record back from the state, until the debt that stood in a block began.
-//
-// SECURITY: no hash covers these logs. Without one, a sum that was wrongly voided could pass for a repeat's.
-func (d debtLogs) Since(creditor common.Address, block uint64) (changes []history.DebtChange) {
-	d.readAhead()
-	ledger, repairs := d.snapshot.Ledgers[protocol.Ashgrove], d.snapshot.Payouts.Repairs
-	record, inherited := d.recordIn(d.vault.Bridge, creditor), d.inherited(creditor)
-	if d.err != nil {
-		return nil
-	}
-	owed, payments, paidAt := int64(record.Owed), record.Payments, record.PaidAt // paidAt is of the latest payment not yet seen
-	unequal := fmt.Errorf("%w: they do not add up to the debt to %s", bridge.ErrBadLogs, creditor)
-	undoRepairs := func(after history.Place) {
-		for ; len(repairs) > 0 && repairs[len(repairs)-1].Compare(after) > 0; repairs = repairs[:len(repairs)-1] {
-			for _, debt := range repairs[len(repairs)-1].Struck {
-				if debt.Creditor == creditor {
-					owed += debt.Amount.Int64()
-				}
-			}
-		}
-	}
-	for change := range d.backward(creditor, ledger.Head.Number) {
-		undoRepairs(change.Place)
-		isMissing := change.Block < paidAt || change.Paid && (change.Payment != payments || int64(change.Remaining) != owed)
-		if change.Paid {
-			owed, payments, paidAt = owed+int64(change.Amount), payments-1, change.PreviousPaidAt
-		} else {
-			owed -= int64(change.Amount)
-		}
-		if isMissing || owed < 0 {
-			d.ok(protocol.Ashgrove, unequal)
+// creditors reads the Escrow's records of some accounts at a block.
+func (l *lookups) creditors(vault bridge.Bridge, at common.Hash, addresses []common.Address) (records []bridge.Creditor) {
+	for batch := range slices.Chunk(addresses, creditorsAtOnce) {
+		read, err := ethrpc.Each(l.ctx, vault.RPC, len(batch), func(ctx context.Context, i int) (bridge.Creditor, error) {
+			return vault.Creditor(ctx, at, batch[i])
+		})
+		if !l.ok(protocol.Ashgrove, err) {
 			return nil
 		}
-		if change.Block >= block {
-			changes = append(changes, change)
-		} else if owed == 0 && paidAt < change.Block { // A payment in that block may have followed, and been left out.
-			return changes
-		}
+		records = append(records, read...)
 	}
-	if undoRepairs(history.Place{}); owed != int64(inherited.Owed) || payments != inherited.Payments {
-		d.ok(protocol.Ashgrove, unequal)
-	}
-	return changes
-}
-
-// backward yields a creditor's parked payouts and payments, newest first.
-func (d debtLogs) backward(creditor common.Address, block uint64) iter.Seq[history.DebtChange] {
-	parked := filter(d.vault, []common.Hash{bridge.ParkedTopic}, nil, nil, []common.Hash{topicOf(creditor)})
-	paid := filter(d.vault, []common.Hash{bridge.DebtPaidTopic}, []common.Hash{topicOf(creditor)})
-	return func(yield func(history.DebtChange) bool) {
-		for end := block + 1; end > d.vault.DeployedAt && d.err == nil; {
-			for page, refused := range ethrpc.PagesBackward(d.ctx, d.vault.RPC, parked, d.vault.DeployedAt, end-1) {
-				end = page.From
-				changes := slices.Collect(d.changes(func(yield func(ethrpc.Page, error) bool) { yield(page, nil) }))
-				for payment := range d.changes(pagesOr(d.ctx, d.vault, paid, page.From, page.To, d.paidIn)) {
-					if payment.Creditor == creditor {
-						changes = append(changes, payment)
-					}
-				}
-				if refused != nil {
-					changes = append(changes, d.parkedIn(page.From, creditor)...)
-				}
-				slices.SortStableFunc(changes, func(a, b history.DebtChange) int { return a.Compare(b.Place) })
-				for _, change := range slices.Backward(changes) {
-					if !yield(change) {
-						return
-					}
-				}
-				if d.err != nil {
-					return
-				}
-			}
-		}
-	}
-}
-
-// parkedIn reads a block's deliveries by number, since anyone can have more payouts parked in it than one reply holds.
-func (d debtLogs) parkedIn(block uint64, creditor common.Address) (changes []history.DebtChange) {
-	channel := &d.snapshot.Payouts
-	for lane, record := range channel.Lanes {
-		for epoch := range uint64(len(channel.Repairs)) + 1 {
-			start, end := channel.Epoch(lane, epoch)
-			if block < start.BlockNumber || block > end.BlockNumber {
-				continue
-			}
-			earlier := sort.Search(int(end.Count-start.Count), func(i int) bool {
-				for consumed := range record.Consumed(epoch, start.Count+uint64(i), start.Count+uint64(i)+1) {
-					return consumed.Block >= block
-				}
-				return true
-			})
-			for consumed := range record.Consumed(epoch, start.Count+uint64(earlier), end.Count) {
-				if consumed.Block > block {
-					break
-				}
-				if consumed.Outcome == protocol.Parked && consumed.Recipient == creditor {
-					changes = append(changes, history.DebtChange{Creditor: creditor, Amount: consumed.Amount, Lane: lane, Number: consumed.After.Count, Place: consumed.Place})
-				}
-			}
-		}
-	}
-	return changes
-}
-
-func (d debtLogs) changes(pages iter.Seq2[ethrpc.Page, error]) iter.Seq[history.DebtChange] {
-	return func(yield func(history.DebtChange) bool) {
-		for log := range d.logs(protocol.Ashgrove, pages) {
-			debt, err := bridge.ParseDebt(&log)
-			change := history.DebtChange{
-				Creditor: debt.Creditor, Amount: protocol.Amount(max(debt.Change, -debt.Change)), Paid: debt.Paid, InPart: debt.Remaining > 0,
-				Remaining: debt.Remaining, Payment: debt.Payment, PreviousPaidAt: debt.PreviousPaidAt,
-				Lane: debt.Lane, Number: debt.Number, Place: placeOf(log),
-			}
-			if !d.ok(protocol.Ashgrove, err) || !yield(change) {
-				return
-			}
-		}
-	}
+	return records
 }

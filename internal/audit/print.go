@@ -42,22 +42,25 @@ func (r *Report) String() string {
 
 	line("ashgrove   %s", r.Ashgrove)
 	line("brindle    %s", r.Brindle)
-	for _, vault := range r.Related {
-		line("and        the deployment with the Vault %s, which shares the backing", vault)
-	}
 	line("supply     %s", r.Supply)
 	line("in flight  %s (%s to brindle, %s to ashgrove)", r.InFlight.total(), r.InFlight.Deposits, r.InFlight.Payouts)
 	line("backing    %s", r.Backing)
-	line("owed       %s (held by the Vault, and not backing)", r.Owed)
+	line("owed       %s (held by the Escrow, and not backing)", r.Owed)
+	if r.Ratio != nil {
+		line("ratio      every claim is paid %s / %s of its face value", r.Ratio.Assets, r.Ratio.Claims)
+	}
 	if r.Ashgrove.Unproved > 0 {
 		line("history    cannot tell if every past loss is listed: ashgrove's nodes have no state for %d blocks, as archive nodes would", r.Ashgrove.Unproved)
 	}
-	if r.Sound {
-		line("surplus    %s", r.Backing-r.Supply-r.InFlight.total())
-		line("\nSound: P1, P2 and P3 hold.")
-	} else {
-		line("shortfall  %s", r.Shortfall)
-		line("\nUNSOUND. docs/runbooks/recovery.md says what to do.")
+	switch {
+	case !r.Sound:
+		line("shortfall  %s\n\nUNSOUND. docs/runbooks/recovery.md says what to do.", r.Shortfall)
+	case r.Waiting:
+		line("\nP1 and P2 hold. P3 is not judged until version 1 has handed over on both ledgers.")
+	case r.Ratio != nil:
+		line("surplus    %s\n\nSound: P1 and P2 hold, and every claim is backed at the wind-down's ratio.", r.Surplus)
+	default:
+		line("surplus    %s\n\nSound: P1, P2 and P3 hold.", r.Surplus)
 	}
 	return text.String()
 }
@@ -71,6 +74,9 @@ func (s Scope) String() string {
 	}
 	if s.Phase != bridge.Open.String() {
 		state += ", " + s.Phase
+	}
+	if s.WindingDown {
+		state += ", winding down"
 	}
 	if s.Unread > 0 {
 		state += fmt.Sprintf("; the token's logs of %d blocks were too large to check", s.Unread)

@@ -18,7 +18,7 @@ import (
 func readRepairs(ctx context.Context, end bridge.Bridge, ledger LedgerState) ([]history.Repair, error) {
 	var repairs []history.Repair
 	for epoch, block := ledger.Status.Epoch, ledger.Status.RepairedAt; epoch > 0; epoch-- {
-		query := filter(end, []common.Hash{bridge.RepairedTopic}, []common.Hash{common.BigToHash(new(big.Int).SetUint64(epoch))})
+		query := filter(end.Inbox, []common.Hash{bridge.RepairedTopic}, []common.Hash{common.BigToHash(new(big.Int).SetUint64(epoch))})
 		logs, err := logsOf(ctx, end, query, block, block)
 		if err != nil {
 			return nil, fmt.Errorf("read the repair in block %d: %w", block, err)
@@ -30,7 +30,7 @@ func readRepairs(ctx context.Context, end bridge.Bridge, ledger LedgerState) ([]
 			return nil, err
 		}
 		repairs = append(repairs, history.Repair{
-			IInboxRepair: applied.IInboxRepair, Struck: applied.Struck, Previous: applied.Previous, Place: placeOf(logs[0]),
+			IInboxRepair: applied.IInboxRepair, Previous: applied.Previous, Place: placeOf(logs[0]),
 			Resumed: block <= ledger.Status.LastPause.ResumedAt,
 		})
 		block = applied.PreviousRepairAt

@@ -8,31 +8,22 @@ import (
 	"io/fs"
 	"iter"
 	"maps"
-	"math/big"
 	"os"
-	"slices"
-	"sort"
 	"time"
 
-	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/fsutil"
+	"trestle.example/trestle/internal/history"
 	"trestle.example/trestle/protocol"
 )
 
 const saveEvery = 5 * time.Second
 
-var (
-	handedOverTopic = bridge.Endpoint.GetABI().Events[bindings.VaultHandedOverEventName].ID
-	minterSetTopic  = token.GetABI().Events[bindings.BackedTokenMinterSetEventName].ID
-)
-
-// Replay is the full audit. Beyond what Read does, it matches every past incident again, folds every logged entry from
+// Replay is the full audit. Beyond what Read does, it folds every logged entry from
 // the deployment on, and compares each block's mints and payouts with the token's own logs. It holds one page at a time.
 type Replay struct {
 	// File, if set, keeps the progress. A later replay of the same bridge goes on from there, also after this one has ended.
@@ -45,14 +36,15 @@ type Replay struct {
 
 // Replayed is the state of one ledger's replay after some block.
 type Replayed struct {
-	End   protocol.End
-	Next  uint64      // the first block that has not been replayed
-	After common.Hash // the block before it, if this was saved
+	Bridge common.Hash // its identity
+	First  uint64      // the block at which the replay began
+	Next   uint64      // the first block that has not been replayed
+	After  common.Hash // the block before it, if this was saved
 
 	Outbox, Inbox [protocol.Lanes]bridge.Run // the last run of each lane, without its entries
 	Epochs        [protocol.Lanes]uint64     // of the inbox's runs
-	Owed          int64                      // the change in the Vault's debts
-	// Active is false while a predecessor or a successor mints the token or holds the dollars.
+	Payments      uint64                     // the serial number of the last payment of a debt
+	// Active is false while version 1 mints the token.
 	Active bool
 
 	// Unexplained is by how much, in each block, the token paid out or minted more than the bridge's own logs explain.
@@ -60,9 +52,9 @@ type Replayed struct {
 	// Unread counts the blocks whose token logs the node refused. Anyone can fill a block with transfers of zero, and those
 	// logs have no topic to page by.
 	Unread uint64
-	// Weighed counts the blocks since the deployment whose change in the Vault's balance was read from the state.
+	// Weighed counts the blocks since the deployment whose change in the Escrow's balance was read from the state.
 	Weighed uint64
-	// Change is by how much the logs say that the Vault's balance, or the supply, has risen since the deployment.
+	// Change is by how much the logs say that the Escrow's balance, or the supply, has risen since the deployment.
 	Change int64
 }
 
@@ -100,37 +92,29 @@ func (r *Replay) save() error {
 	return fsutil.Replace(r.File, content, 0o644)
 }
 
-// ownDebts is what the Vault owes, less what it took over from a predecessor.
-func (s *Snapshot) ownDebts(l *lookups) int64 {
-	ledger, input := s.Ledgers[protocol.Ashgrove], bridge.Endpoint.PackTotalOwed()
-	owed := int64(s.amount(l, protocol.Ashgrove, s.contracts[protocol.Ashgrove].Bridge, input))
-	if ledger.predecessor != (common.Address{}) && ledger.Status.InPhase() != bridge.Waiting {
-		owed -= int64(s.amount(l, protocol.Ashgrove, ledger.predecessor, input))
-	}
-	return owed
-}
-
-func (r *Replay) run(l *lookups, s *Snapshot, ownDebts int64) error {
+func (r *Replay) run(l *lookups, s *Snapshot) {
+	// This comes first, because a node that is not an archive node may prune the state while the logs are being read.
+	payments, err := s.contracts[protocol.Ashgrove].DebtPayments(l.ctx, s.Ledgers[protocol.Ashgrove].Head.Hash)
+	l.ok(protocol.Ashgrove, err)
 	for _, side := range protocol.Sides {
 		ledger := &ledgerReplay{lookups: l, snapshot: s, side: side, end: s.contracts[side]}
+		if side == protocol.Ashgrove {
+			ledger.allPayments, ledger.corrections = payments, s.Corrections
+		}
 		r.resume(ledger)
 		r.replay(ledger)
-		if side == protocol.Ashgrove && ledger.Owed != ownDebts {
-			l.ok(side, fmt.Errorf("%w: they do not add up to the Vault's debts", bridge.ErrBadLogs))
-			if errors.Is(l.err, bridge.ErrBadLogs) && ledger.Next > s.Ledgers[side].Head.Number {
-				r.saved[side] = Replayed{} // The missing log may be in the part that was saved.
-			}
-		}
 		s.Ledgers[side].Replayed = &ledger.Replayed
 	}
-	return l.err
 }
 
 // resume goes on from the saved state, if that belongs to this bridge and to the chain being audited.
 func (r *Replay) resume(l *ledgerReplay) {
 	saved, ledger := r.saved[l.side], l.snapshot.Ledgers[l.side]
-	l.Replayed = Replayed{End: l.end.End, Next: l.end.DeployedAt, Active: l.side == protocol.Ashgrove || ledger.predecessor == common.Address{}}
-	if saved.End == l.end.End && saved.Next > 0 && saved.Next <= ledger.Head.Number {
+	l.Replayed = Replayed{
+		Bridge: l.snapshot.contracts.Deployment().Identity(), First: l.end.DeployedAt, Next: l.end.DeployedAt,
+		Active: l.side == protocol.Ashgrove || l.end.Version1 == common.Address{},
+	}
+	if saved.Bridge == l.Bridge && saved.First == l.First && saved.Next > 0 && saved.Next <= ledger.Head.Number {
 		if header, err := l.end.RPC.HeaderByNumber(l.ctx, saved.Next-1); l.ok(l.side, err) && header.Hash == saved.After {
 			l.Replayed = saved
 		}
@@ -173,7 +157,7 @@ func (r *Replay) replay(l *ledgerReplay) {
 	}
 }
 
-// ledgerReplay merges one ledger's lanes, its other logs and its token's logs by block. Each lane is read by entry number,
+// ledgerReplay merges one ledger's lanes, its payments of debts and its token's logs by block. Each lane is read by entry number,
 // so a block of any size is read in pages.
 type ledgerReplay struct {
 	*lookups
@@ -181,9 +165,12 @@ type ledgerReplay struct {
 	snapshot *Snapshot
 	side     protocol.Side
 	end      bridge.Bridge
+	// These two are the Escrow's, and so blank on Brindle.
+	allPayments uint64
+	corrections []history.Correction
 
 	queued, delivered [protocol.Lanes]*stream[epochRun]
-	others            *stream[types.Log]
+	payments          *stream[payment]
 }
 
 type epochRun struct {
@@ -212,26 +199,51 @@ func (l *ledgerReplay) open() (stop func()) {
 			}
 		})
 	}
-	query := filter(l.end, []common.Hash{bridge.DebtPaidTopic, bridge.DebtVoidedTopic, handedOverTopic})
-	l.others = newStream(l.logs(l.side, pagesOr(l.ctx, l.end, query, l.Next, l.snapshot.Ledgers[l.side].Head.Number, l.debtLogsIn)))
+	l.payments = newStream(l.paymentsSince(l.Next, l.Payments))
 
 	return func() {
 		for lane := range protocol.Lanes {
 			l.queued[lane].stop()
 			l.delivered[lane].stop()
 		}
-		l.others.stop()
+		l.payments.stop()
 	}
 }
 
-// debtLogsIn reads a block in which more debts were paid than one reply holds. The sum of the debts shows if any was missed.
-func (l *ledgerReplay) debtLogsIn(block uint64) ([]types.Log, error) {
-	logs, err := logsOf(l.ctx, l.end, filter(l.end, []common.Hash{bridge.DebtVoidedTopic, handedOverTopic}), block, block)
-	if err != nil {
-		return nil, err
+type payment struct {
+	bridge.Debt
+	history.Place
+}
+
+// paymentsSince yields the payments of debts that follow a serial number, from a block on. It fails if one is missing.
+func (l *ledgerReplay) paymentsSince(next, serial uint64) iter.Seq[payment] {
+	query, head := filter(l.end.Custodian, []common.Hash{bridge.DebtPaidTopic}), l.snapshot.Ledgers[l.side].Head.Number
+	missing := func() { l.ok(l.side, fmt.Errorf("%w: they lack payment %d of a debt", bridge.ErrBadLogs, serial+1)) }
+	return func(yield func(payment) bool) {
+		for serial < l.allPayments && next <= head {
+			for page, err := range ethrpc.Pages(l.ctx, l.end.RPC, query, next, head) {
+				// Anyone can have more debts paid in a block than one reply holds.
+				if next = page.To + 1; err != nil && page.From == page.To {
+					page.Logs, err = l.end.PaymentsUpTo(l.ctx, l.allPayments, page.From)
+				}
+				if !l.ok(l.side, err) {
+					return
+				}
+				for _, log := range page.Logs {
+					debt, err := bridge.ParseDebt(&log)
+					if err != nil || debt.Serial != serial+1 {
+						missing()
+					}
+					if serial++; l.err != nil || !yield(payment{debt, placeOf(log)}) || serial == l.allPayments {
+						return
+					}
+				}
+			}
+		}
+		if serial < l.allPayments {
+			missing()
+		}
 	}
-	payments, err := l.end.PaymentsIn(l.ctx, l.snapshot.Ledgers[l.side].Head.Hash, block)
-	return append(logs, payments...), err
 }
 
 // chain yields the runs from a saved position, or else from start, and checks that they fold from there to end.
@@ -253,206 +265,6 @@ func (l *ledgerReplay) chain(
 		l.ok(l.side, fmt.Errorf("%w: they do not fold to its hash after entry %d", bridge.ErrBadLogs, position.Count))
 	}
 	return l.err == nil
-}
-
-// tokenFilter selects what leaves the Vault, or what is minted. Backing less supply can fall in no other way, and the
-// contracts themselves check what comes in.
-func (l *ledgerReplay) tokenFilter() ethereum.FilterQuery {
-	return ethereum.FilterQuery{
-		Addresses: []common.Address{l.end.Token},
-		Topics:    [][]common.Hash{{transferTopic, minterSetTopic}, slices.Compact([]common.Hash{payer(l.side, l.end), topicOf(l.end.Bridge)})},
-	}
-}
-
-// apply replays the blocks of a page of the token's logs, or the one block whose token logs the node refused.
-func (l *ledgerReplay) apply(page ethrpc.Page, refused error) {
-	excess := map[uint64]int64{} // what the token paid in each block, less what the bridge did
-	deposits, paid := map[uint64]deposited{}, int64(0)
-	for lane := range protocol.Lanes {
-		inPage := func(run epochRun) bool { return run.Block <= page.To }
-		for run := range l.queued[lane].while(inPage) {
-			l.Outbox[lane] = bridge.Run{Before: run.Before, End: run.End, Block: run.Block}
-			for _, entry := range run.Entries {
-				switch entry.Kind {
-				case protocol.Deposit:
-					deposits[run.Block] = deposited{deposits[run.Block].count + 1, deposits[run.Block].value + int64(entry.Amount)}
-				case protocol.Burn:
-					l.Change -= int64(entry.Amount)
-				default:
-				}
-			}
-		}
-		for run := range l.delivered[lane].while(inPage) {
-			l.Inbox[lane], l.Epochs[lane] = bridge.Run{Before: run.Before, End: run.End, Block: run.Block}, run.epoch
-			for i, entry := range run.Entries {
-				if outcome := run.Results[i].Outcome; outcome == protocol.Parked {
-					l.Owed += int64(entry.Amount)
-				} else if outcome == protocol.Credited && entry.Recipient != l.end.Bridge {
-					excess[run.Block], paid = excess[run.Block]-int64(entry.Amount), paid+int64(entry.Amount)
-				}
-			}
-		}
-	}
-
-	payouts := maps.Clone(excess) // what the bridge itself paid in each block, as a negative sum
-	movedAt := page.To + 1        // the first block in which the dollars are a successor's
-	if !l.Active {
-		movedAt = 0
-	}
-	logs := slices.AppendSeq(page.Logs, l.others.while(func(log types.Log) bool { return log.BlockNumber <= page.To }))
-	slices.SortFunc(logs, func(a, b types.Log) int { return placeOf(a).Compare(placeOf(b)) })
-	for _, log := range logs {
-		amount := l.paidBy(log)
-		excess[log.BlockNumber], paid = excess[log.BlockNumber]+amount, paid-min(amount, 0)
-		if payouts[log.BlockNumber] += min(amount, 0); !l.Active {
-			movedAt = min(movedAt, log.BlockNumber)
-		}
-	}
-
-	if refused != nil {
-		l.confirmRefused(page, refused)
-		l.Unread, excess = l.Unread+1, nil
-	}
-	for block, amount := range excess {
-		if amount > 0 {
-			l.Unexplained[block], paid = protocol.Amount(amount), paid+amount
-		} else if amount < 0 {
-			l.ok(l.side, fmt.Errorf("%w: the token did not log all that block %d credits", bridge.ErrBadLogs, block))
-		}
-	}
-	if l.side == protocol.Ashgrove {
-		paid += l.weigh(page, movedAt, func(block uint64) int64 { return deposits[block].value + payouts[block] })
-		l.Change += l.received(page, deposits) - paid
-	} else {
-		l.Change += paid
-	}
-	l.Next = page.To + 1
-}
-
-// weigh compares the Vault's balance after each block of a page with the one before, as far as the nodes have that state. It
-// records each fall that the bridge's own entries do not explain, and returns how much of that the token's logs did not show.
-//
-// SECURITY: no hash covers the token's logs, and a loss and its refill that are both left out cancel in the present balance.
-func (l *ledgerReplay) weigh(page ethrpc.Page, movedAt uint64, explained func(block uint64) int64) (unlogged int64) {
-	const batch = 256
-	first, end := max(page.From, l.end.DeployedAt+1), min(page.To+1, movedAt)
-	l.Weighed += page.To + 1 - max(first, end)
-	if first < end && l.end.DeployedAt == 0 && l.predatesVault(first-1) { // Addresses alone do not say where the bridge begins.
-		before := uint64(sort.Search(int(end-first), func(i int) bool { return !l.predatesVault(first - 1 + uint64(i)) }))
-		l.Weighed, first = l.Weighed+before, first+before
-	}
-	if first >= end || l.err != nil || l.balanceAt(l.ctx, end-1) == nil {
-		l.ok(l.side, l.ctx.Err())
-		return 0
-	}
-	if l.balanceAt(l.ctx, first-1) == nil { // A pruned node has only its newest states.
-		first += 1 + uint64(sort.Search(int(end-first), func(i int) bool { return l.balanceAt(l.ctx, first+uint64(i)) != nil }))
-	}
-	for ; first < end && l.ok(l.side, l.ctx.Err()); first += batch {
-		balances, err := ethrpc.Each(l.ctx, l.end.RPC, int(min(end-first, batch))+1, func(ctx context.Context, i int) (*big.Int, error) {
-			return l.balanceAt(ctx, first-1+uint64(i)), nil
-		})
-		for i := 1; l.ok(l.side, err) && i < len(balances); i++ {
-			if balances[i-1] == nil || balances[i] == nil {
-				continue
-			}
-			block := first - 1 + uint64(i)
-			fall := balances[i-1].Int64() + explained(block) - balances[i].Int64()
-			if l.Weighed++; fall > int64(l.Unexplained[block]) {
-				l.Unexplained[block], unlogged = protocol.Amount(fall), unlogged+fall-int64(l.Unexplained[block])
-			}
-		}
-	}
-	l.ok(l.side, l.ctx.Err())
-	return unlogged
-}
-
-// predatesVault reports whether a block's state is known to have no Vault.
-func (l *ledgerReplay) predatesVault(block uint64) bool {
-	header, err := l.end.RPC.HeaderByNumber(l.ctx, block)
-	if err != nil {
-		return false
-	}
-	output, err := l.end.RPC.Call(l.ctx, ethereum.CallMsg{To: &l.end.Bridge, Data: bridge.Endpoint.PackEpoch()}, header.Hash)
-	return err == nil && len(output) == 0
-}
-
-// balanceAt returns the Vault's balance after a block, or nil if the nodes do not give it.
-func (l *ledgerReplay) balanceAt(ctx context.Context, block uint64) *big.Int {
-	header, err := l.end.RPC.HeaderByNumber(ctx, block)
-	if err != nil {
-		return nil
-	}
-	balance, err := bridge.View(ctx, l.end.RPC, l.end.Token, header.Hash, token.PackBalanceOf(l.end.Bridge), token.UnpackBalanceOf)
-	if err != nil || !balance.IsInt64() {
-		return nil
-	}
-	return balance
-}
-
-// deposited is the deposits of one block.
-type deposited struct{ count, value int64 }
-
-// received returns what came into the Vault in a page's blocks. Where the token's logs are too many, refused or missing, it counts
-// only the deposits. That can make the opening balance look higher, and never lower.
-func (l *ledgerReplay) received(blocks ethrpc.Page, deposits map[uint64]deposited) (total int64) {
-	query := ethereum.FilterQuery{Addresses: []common.Address{l.end.Token}, Topics: [][]common.Hash{{transferTopic}, nil, {topicOf(l.end.Bridge)}}}
-	logged := map[uint64]int64{}
-	for next := blocks.From; next <= blocks.To && l.err == nil; {
-		end := next
-		for end <= blocks.To && deposits[end].count <= bridge.MaxPageChunks*protocol.ChunkSize {
-			end++
-		}
-		if end == next {
-			next++
-			continue
-		}
-		for page, err := range ethrpc.Pages(l.ctx, l.end.RPC, query, next, end-1) {
-			if next = page.To + 1; err != nil {
-				l.confirmRefused(page, err)
-			}
-			for _, log := range page.Logs {
-				if log.Topics[1] != log.Topics[2] {
-					logged[log.BlockNumber] += new(big.Int).SetBytes(log.Data).Int64()
-				}
-			}
-		}
-	}
-	for block, queued := range deposits {
-		logged[block] = max(logged[block], queued.value)
-	}
-	for _, amount := range logged {
-		total += amount
-	}
-	return total
-}
-
-// confirmRefused fails unless only the size of a block's token logs kept them from being read. The same query, for an account
-// that has no logs, tells that from a node that is failing.
-func (l *ledgerReplay) confirmRefused(page ethrpc.Page, refused error) {
-	query := l.tokenFilter()
-	query.Topics[1] = []common.Hash{common.MaxHash}
-	if _, err := logsOf(l.ctx, l.end, query, page.From, page.To); err != nil {
-		l.ok(l.side, refused)
-	}
-}
-
-// paidBy applies a log, and returns what it adds to the token's payments in excess of the bridge's.
-func (l *ledgerReplay) paidBy(log types.Log) int64 {
-	switch {
-	case len(log.Topics) < 2:
-	case log.Topics[0] == handedOverTopic, log.Topics[0] == minterSetTopic:
-		l.Active = log.Topics[0] == minterSetTopic
-	case log.Topics[0] != transferTopic:
-		debt, err := bridge.ParseDebt(&log)
-		l.Owed += debt.Change
-		if l.ok(l.side, err) && debt.Paid && debt.Creditor != l.end.Bridge {
-			return debt.Change
-		}
-	case l.Active && log.Topics[1] == payer(l.side, l.end) && log.Topics[len(log.Topics)-1] != log.Topics[1]:
-		return new(big.Int).SetBytes(log.Data).Int64()
-	}
-	return 0
 }
 
 // stream is a sequence that can be taken a part at a time.

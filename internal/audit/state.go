@@ -1,89 +1,51 @@
 package audit
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
-
-	"github.com/ethereum/go-ethereum/common"
+	"math/big"
 
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 )
 
-// find returns the deployment that has this Vault, or nil.
-func (s *Snapshot) find(vault common.Address) *Snapshot {
-	all := s.deployments()
-	if i := slices.IndexFunc(all, func(d *Snapshot) bool { return d.contracts[protocol.Ashgrove].Bridge == vault }); i >= 0 {
-		return all[i]
-	}
-	return nil
+// LedgerState is what a Snapshot knows of one ledger.
+type LedgerState struct {
+	Side   protocol.Side
+	Head   ethrpc.Header
+	Status bridge.Status
+	Books  bridge.Books
+	// Finality says what is final at Head.
+	Finality protocol.Confirmations
+	// Replayed is nil unless the ledger's logs were replayed.
+	Replayed *Replayed
 }
 
-// readState reads the state of the deployment and, at the same blocks, of those that it shares the backing with. The
-// supply and the dollars belong to whichever ends are in service, so P3 can only be judged of them all together.
-func (s *Snapshot) readState(l *lookups) {
-	for i := 0; l.err == nil && i <= len(s.Related); i++ {
-		deployment := s.deployments()[i]
-		deployment.readStatus(l)
-		for _, ledger := range deployment.Ledgers {
-			if l.err != nil || ledger.inService() {
-				continue
-			}
-			end := ledger.predecessor
-			if ledger.Status.InPhase() == bridge.Retired {
-				end = ledger.Status.Successor
-			}
-			if related := s.relative(l, ledger.Side, end); s.find(related.contracts[protocol.Ashgrove].Bridge) == nil {
-				s.Related = append(s.Related, related)
-			}
+// isWaiting reports whether version 1 has yet to hand over on this ledger.
+func (l *LedgerState) isWaiting() bool { return l.Status.InPhase() == bridge.Waiting }
+
+// readState reads one ledger's state at its Head.
+func (s *Snapshot) readState(ctx context.Context, side protocol.Side) (err error) {
+	ledger, end := &s.Ledgers[side], s.contracts[side]
+	if ledger.Status, ledger.Books, err = end.StatusAndBooks(ctx, ledger.Head.Hash); err != nil {
+		return err
+	}
+	for _, sum := range []*big.Int{ledger.Books.Held, ledger.Books.Booked, ledger.Books.Owed} {
+		if !sum.IsInt64() {
+			return fmt.Errorf("%s reports %s, which is more than any sum of dollars", end.Custodian, sum)
 		}
 	}
+	if ledger.Finality, err = end.Finality(ctx, ledger.Status, ledger.Head.Number); err != nil {
+		return err
+	}
+	// The two first ends seed the lanes, whatever has moved since.
+	first, other := end.Ends()[0], s.nodes[side.Other()].Ends()[0]
+	remote, err := bridge.View(ctx, end.RPC, first, ledger.Head.Hash, bridge.Endpoint.PackRemote(), bridge.Endpoint.UnpackRemote)
+	if err == nil && remote != other {
+		err = fmt.Errorf("the two addresses are not one bridge: the other end of %s is %s, not %s", first, remote, other)
+	}
+	return err
 }
 
-// relative returns an unread snapshot, at the same blocks, of the deployment that has this end.
-func (s *Snapshot) relative(l *lookups, side protocol.Side, end common.Address) *Snapshot {
-	related := &Snapshot{contracts: s.contracts, Ledgers: s.Ledgers}
-	related.contracts[side].Bridge = end
-	related.contracts[side.Other()].Bridge = related.address(l, side, bridge.Endpoint.PackRemote())
-	// The deployment file's blocks are not those of another deployment.
-	related.contracts[protocol.Ashgrove].DeployedAt, related.contracts[protocol.Brindle].DeployedAt = 0, 0
-	return related
-}
-
-func (s *Snapshot) readStatus(l *lookups) {
-	s.onBoth(l, func(l *lookups, side protocol.Side) {
-		ledger, other := &s.Ledgers[side], s.contracts[side.Other()].Bridge
-		status, err := s.contracts[side].Status(l.ctx, ledger.Head.Hash)
-		if err == nil {
-			ledger.Finality, err = s.contracts[side].Finality(l.ctx, status, ledger.Head.Number)
-		}
-		if !l.ok(side, err) {
-			return
-		}
-		ledger.Side, ledger.Status, ledger.predecessor = side, status, s.address(l, side, bridge.Endpoint.PackPredecessor())
-		if remote := s.address(l, side, bridge.Endpoint.PackRemote()); remote != other {
-			l.ok(side, fmt.Errorf("the two addresses are not one bridge: the other end of %s is %s, not %s", s.contracts[side].Bridge, remote, other))
-		}
-	})
-}
-
-// onBoth reads both ledgers at the same time.
-func (s *Snapshot) onBoth(l *lookups, read func(*lookups, protocol.Side)) {
-	failures, _ := ethrpc.Each(l.ctx, s.contracts[protocol.Ashgrove].RPC, len(protocol.Sides), func(ctx context.Context, side int) (error, error) {
-		own := &lookups{ctx: ctx}
-		read(own, protocol.Side(side))
-		return own.err, nil
-	})
-	l.err = cmp.Or(l.err, cmp.Or(failures...))
-}
-
-// address calls a view of one end that returns an address, at the audited block.
-func (s *Snapshot) address(l *lookups, side protocol.Side, input []byte) common.Address {
-	end := s.contracts[side]
-	address, err := bridge.View(l.ctx, end.RPC, end.Bridge, s.Ledgers[side].Head.Hash, input, bridge.Endpoint.UnpackRemote)
-	l.ok(side, err)
-	return address
-}
+func amountOf(sum *big.Int) protocol.Amount { return protocol.Amount(sum.Uint64()) }

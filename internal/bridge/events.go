@@ -67,6 +67,8 @@ type Delivery struct{ Run }
 type Result struct {
 	Outcome protocol.Outcome
 	Refund  uint64 // if the entry was skipped, the number of its refund in the same lane of Brindle's outbox
+	// Position is where a parked entry lies in its creditor's line.
+	Position protocol.Amount
 }
 
 // Repair is a Repaired event. Its Epoch is the one that it ended.
@@ -192,7 +194,7 @@ func (d decoder) decode(log *types.Log) (value any, err error) {
 		return ParseDebt(log)
 	case ParkedTopic:
 		debt, err := ParseDebt(log)
-		d.results[entryID{debt.Lane, debt.Number}] = Result{Outcome: protocol.Parked}
+		d.results[entryID{debt.Lane, debt.Number}] = Result{Outcome: protocol.Parked, Position: debt.Position}
 		return debt, err
 	case CorrectedTopic:
 		event, err := Escrow.UnpackCorrectedEvent(log)
@@ -211,7 +213,7 @@ func (d decoder) decode(log *types.Log) (value any, err error) {
 		if err != nil || len(log.Data) == 0 {
 			return nil, impossible("Skipped")
 		}
-		result := Result{protocol.Refused, event.Refund}
+		result := Result{Outcome: protocol.Refused, Refund: event.Refund}
 		if event.Reason != 0 {
 			result.Outcome = protocol.Expired
 		}

@@ -1,278 +1,170 @@
 package history
 
 import (
-	"cmp"
 	"maps"
-	"math/big"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
 )
 
-// DebtStart is where the oldest payout of a forged debt was parked.
-type DebtStart struct {
+// Correction is a change that the admin made to the Escrow's books.
+type Correction struct {
 	Place
-	Parts int // how many parts of the debt have been paid since
+	// Debts are the ranges that correctDebts restored and struck, in that order.
+	Debts []bridge.Debt
+	// Books means that it was a refill or a shared loss, which closes the books on all that was lost before it.
+	Books bool
+	Ratio bridge.Ratio // if it was a shared loss
 }
 
-// debtErrors is by how much the Vault's debts are wrong. Each creditor has one balance, so it is in standing or in missing, and never in both.
-//
-// SECURITY: a missing sum is only ever restored. To deliver payouts again for it would be a second way to make it good, and
-// the ledger does not record which payouts a sum stood for.
-type debtErrors struct {
-	standing, missing map[common.Address]protocol.Amount // owed but not due, and due but voided
-	// repeated is the part of standing that is a second copy of true transfers, and no forgery.
-	repeated  map[common.Address]protocol.Amount
-	parts     map[common.Address]protocol.Amount // what has been paid of the forged debts that still stand
-	inherited map[common.Address]protocol.Amount // what repairs voided of the forged debts that the Vault took over
-	since     map[common.Address]DebtStart
-	// overVoided is the block of the first repair that voided more than was forged, even if that has been made good.
-	overVoided map[common.Address]uint64
-	// voided is from where to where each standing debt had stood when a repair voided some of it.
-	voided map[common.Address][][2]Place
+// WrongDebt is by how much the Escrow's debt to one creditor is wrong.
+type WrongDebt struct {
+	Creditor common.Address
+	// NotDue is owed for payouts that were not due, and Missing was struck although it was.
+	NotDue, Missing protocol.Amount
 }
 
-// raise notes a sum that a creditor was given and was not due. It first makes good what is missing.
-func (e *debtErrors) raise(creditor common.Address, amount protocol.Amount, at Place, isRepeat bool) {
-	if amount -= reduce(e.missing, creditor, amount); amount == 0 {
-		return
-	}
-	if e.standing[creditor] == 0 {
-		e.since[creditor], e.parts[creditor] = DebtStart{Place: at}, 0
-	}
-	if e.standing[creditor] += amount; isRepeat {
-		e.repeated[creditor] += amount
-	}
+// line is all that has ever been irregular about one creditor's debts. It holds positions as numbers: a range's
+// millionths are those above its position, up to and including its end.
+type line struct {
+	unbacked []Unbacked   // the payouts that were parked or repeated
+	changes  []placedDebt // the strikes and restorations, oldest first
 }
 
-// lower takes up to an amount off a standing debt, forgeries first, and returns how much it took.
-func (e *debtErrors) lower(creditor common.Address, amount protocol.Amount) protocol.Amount {
-	amount = reduce(e.standing, creditor, amount)
-	e.repeated[creditor] = min(e.repeated[creditor], e.standing[creditor])
-	return amount
-}
-
-// limit lowers a standing debt to what is owed in all. The rest has left the Vault, and is a loss.
-func (e *debtErrors) limit(creditor common.Address, owed protocol.Amount) protocol.Amount {
-	return e.lower(creditor, max(e.standing[creditor], owed)-owed)
-}
-
-func reduce(sums map[common.Address]protocol.Amount, creditor common.Address, most protocol.Amount) protocol.Amount {
-	taken := min(most, sums[creditor])
-	if sums[creditor] -= taken; sums[creditor] == 0 {
-		delete(sums, creditor)
-	}
-	return taken
-}
-
-// debtStep is a payout that was due to nobody, or a repair.
-type debtStep struct {
+type placedDebt struct {
+	bridge.Debt
 	Place
-	payout   *Consumed
-	isRepeat bool
-	struck   []bindings.IVaultDebt
 }
 
-// debtSteps returns them in order, up to the block head.
-func (h *History) debtSteps(payouts *[protocol.Lanes]laneMatcher, head uint64) []debtStep {
-	steps := []debtStep{{Place: Place{Block: head, Index: ^uint(0)}}}
-	for _, lane := range payouts {
-		for _, payout := range lane.unbacked {
-			if isRepeat := lane.repeats[payout]; isRepeat || payout.Outcome == protocol.Parked {
-				steps = append(steps, debtStep{Place: payout.Place, payout: payout, isRepeat: isRepeat})
+func spanOf(position, amount protocol.Amount) span {
+	return span{uint64(position), uint64(position + amount)}
+}
+
+func rangeOf(creditor common.Address, s span) bridge.Range {
+	return bridge.Range{Creditor: creditor, Position: protocol.Amount(s.after), Amount: protocol.Amount(s.last - s.after)}
+}
+
+// reconcileDebts finds the ranges to restore and to strike.
+func (r *Reconciliation) reconcileDebts(h *History) {
+	lines := map[common.Address]*line{}
+	lineOf := func(creditor common.Address) *line {
+		if lines[creditor] == nil {
+			lines[creditor] = new(line)
+		}
+		return lines[creditor]
+	}
+	for _, lane := range r.Vault.Lanes {
+		for _, payout := range lane.Unbacked {
+			if payout.Outcome == protocol.Parked || payout.isRepeat {
+				l := lineOf(payout.Recipient)
+				l.unbacked = append(l.unbacked, payout)
 			}
 		}
 	}
-	for _, applied := range h.Payouts.Repairs {
-		steps = append(steps, debtStep{Place: applied.Place, struck: applied.Struck})
-	}
-	// SECURITY: what a delivery has parked is in the debt that limits what it has paid, so it must be in the balance first.
-	paysOut := func(s debtStep) int {
-		if s.payout != nil && s.payout.Outcome != protocol.Parked {
-			return 1
+	var bookings []Place
+	for _, correction := range h.Corrections {
+		if correction.Books {
+			bookings = append(bookings, correction.Place)
 		}
-		return 0
+		for _, debt := range correction.Debts {
+			l := lineOf(debt.Creditor)
+			l.changes = append(l.changes, placedDebt{debt, correction.Place})
+		}
 	}
-	slices.SortStableFunc(steps, func(a, b debtStep) int { return cmp.Or(a.Compare(b.Place), paysOut(a)-paysOut(b)) })
-	return steps
+	for _, record := range h.Creditors(slices.SortedFunc(maps.Keys(lines), common.Address.Cmp)) {
+		r.correct(lines[record.Address], record, bookings)
+	}
 }
 
-// Creditors lists those whose debts Reconcile may ask about, some more than once. MatchLanes must have been called.
-func (h *History) Creditors() (creditors []common.Address) {
-	for _, s := range h.steps {
-		if s.payout != nil {
-			creditors = append(creditors, s.payout.Recipient)
-		}
-		for _, debt := range s.struck {
-			creditors = append(creditors, debt.Creditor)
+// correct compares what is struck of one line with what should be. A forged debt that has been paid is an ordinary loss.
+func (r *Reconciliation) correct(l *line, record bridge.Creditor, bookings []Place) {
+	standing, everStruck := l.strikes()
+	struck, owed := join(standing, 0), between(uint64(record.Head), uint64(record.Length)).minus(everStruck)
+	unpaid, forged := struck.plus(owed), l.positions(false)
+
+	// A payout that was repeated and paid counts as a payment of its recipient's other debts, oldest first.
+	copies := l.positions(true).within(unpaid)
+	wanted, overpaid := forged.within(unpaid).plus(copies), max(l.repeated(forged, bookings), copies.size())-copies.size()
+	for _, others := range []numbers{struck, owed} {
+		covered := others.minus(wanted).first(overpaid)
+		wanted, overpaid = wanted.plus(covered), overpaid-covered.size()
+	}
+
+	// Only a whole strike can be restored. What was right of it is struck again, at its new place at the end of the line.
+	toStrike, end := wanted.minus(struck), uint64(record.Length)
+	wrong := WrongDebt{record.Address, protocol.Amount(toStrike.size()), protocol.Amount(struck.minus(wanted).size())}
+	for _, s := range standing {
+		if right := wanted.moved(s, end); right.size() < s.last-s.after {
+			r.Restore, toStrike, end = append(r.Restore, rangeOf(record.Address, s)), append(toStrike, right...), end+s.last-s.after
 		}
 	}
-	return creditors
+	for _, s := range join(toStrike, 0) {
+		r.Strike = append(r.Strike, rangeOf(record.Address, s))
+	}
+	if wrong.NotDue+wrong.Missing > 0 {
+		r.WrongDebts = append(r.WrongDebts, wrong)
+	}
 }
 
-// balanceDebts follows the steps. A forged debt that has been paid counts as an ordinary loss. Payments are looked up only for the
-// blocks in which a forged debt stood.
-func (h *History) balanceDebts() *debtErrors {
-	type sums = map[common.Address]protocol.Amount
-	e := &debtErrors{
-		standing: sums{}, missing: sums{}, repeated: sums{}, parts: sums{}, inherited: sums{},
-		since: map[common.Address]DebtStart{}, overVoided: map[common.Address]uint64{}, voided: map[common.Address][][2]Place{},
+// strikes returns those that have not been restored, in the order of the line, and every position that was ever struck.
+func (l *line) strikes() (standing []span, ever numbers) {
+	var all []span
+	stands := map[span]bool{}
+	for _, change := range l.changes {
+		s := spanOf(change.Position, change.Amount)
+		all, stands[s] = append(all, s), change.Kind == bridge.DebtStruck
 	}
-	h.paidOff = map[Place]protocol.Amount{}
-	var (
-		previous Place
-		unread   uint64 // the first block whose payments have not been looked up
-		payments []DebtChange
-		records  = map[common.Address]debtRecord{}
-	)
-	for _, s := range h.steps {
-		if len(e.standing) > 0 && unread <= s.Block {
-			payments, unread = slices.AppendSeq(payments, h.Debts.Payments(max(unread, previous.Block), s.Block)), s.Block+1
-		}
-		for ; len(payments) > 0 && payments[0].Compare(s.Place) < 0; payments = payments[1:] {
-			if paid, creditor := payments[0], payments[0].Creditor; paid.Compare(previous) > 0 && e.standing[creditor] > 0 {
-				// SECURITY: a part goes to the forged payouts first, so that voiding the rest takes nothing from a true one. It goes to copies last.
-				forged := e.lower(creditor, min(paid.Amount, e.standing[creditor]-e.repeated[creditor]))
-				h.paidOff[paid.Place] = forged + e.limit(creditor, paid.Remaining)
-				e.since[creditor], e.parts[creditor] = DebtStart{e.since[creditor].Place, e.since[creditor].Parts + 1}, e.parts[creditor]+forged
-			}
-		}
-		previous = s.Place
-
-		if payout := s.payout; payout != nil {
-			creditor := payout.Recipient
-			// A repeat that was paid outright has paid what was truly owed at the time.
-			if e.raise(creditor, payout.Amount, s.Place, s.isRepeat); payout.Outcome != protocol.Parked && e.standing[creditor] > 0 {
-				if _, isRead := records[creditor]; !isRead {
-					records[creditor] = h.debtSince(creditor, s.Place)
-				}
-				e.limit(creditor, records[creditor].at(s.Place))
-			}
-		}
-		for _, debt := range s.struck {
-			h.strike(e, debt, s.Place)
-		}
-	}
-	maps.DeleteFunc(e.since, func(creditor common.Address, _ DebtStart) bool { return e.standing[creditor] == 0 })
-	for _, creditor := range slices.SortedFunc(maps.Keys(e.voided), common.Address.Cmp) {
-		h.checkPayments(creditor, e.voided[creditor])
-	}
-	for _, creditor := range slices.SortedFunc(maps.Keys(e.overVoided), common.Address.Cmp) {
-		if e.missing[creditor]+e.standing[creditor] > 0 {
-			h.Debts.Since(creditor, e.overVoided[creditor]) // This checks the logs that the sum rests on against the creditor's record.
-		}
-	}
-	return e
+	maps.DeleteFunc(stands, func(_ span, isStanding bool) bool { return !isStanding })
+	return slices.SortedFunc(maps.Keys(stands), span.compare), join(all, 0)
 }
 
-// checkPayments makes sure that no payment was left out while a debt stood that a repair then voided.
+// positions returns every place that the repeats, or else the forgeries, have had in the line.
+func (l *line) positions(ofRepeats bool) numbers {
+	var parked []span
+	for _, payout := range l.unbacked {
+		if payout.Outcome == protocol.Parked && payout.isRepeat == ofRepeats {
+			parked = append(parked, spanOf(payout.Position, payout.Amount))
+		}
+	}
+	set := join(parked, 0)
+	for _, change := range l.changes {
+		if change.Kind == bridge.DebtRestored {
+			set = set.plus(set.moved(spanOf(change.Position, change.Amount), uint64(change.NewPosition)))
+		}
+	}
+	return set
+}
+
+// repeated returns how much should be struck for the repeats, paid or not.
 //
-// SECURITY: no hash covers these logs. Without one, a true debt that was voided would pass for the forged one, which had been paid.
-func (h *History) checkPayments(creditor common.Address, stood [][2]Place) {
-	for paid := range h.Debts.PaymentsTo(creditor, stood[0][0].Block) {
-		_, isKnown := h.paidOff[paid.Place]
-		if !isKnown && slices.ContainsFunc(stood, func(s [2]Place) bool { return s[0].Compare(paid.Place) < 0 && paid.Compare(s[1]) < 0 }) {
-			h.Debts.Missed(paid)
-		}
-	}
-}
-
-// strike follows one of a repair's debts.
-func (h *History) strike(e *debtErrors, debt bindings.IVaultDebt, at Place) {
-	if isRestored(debt) {
-		e.raise(debt.Creditor, protocol.Amount(-debt.Amount.Int64()), at, true)
-		return
-	}
-	struck, stood := protocol.Amount(debt.Amount.Uint64()), e.standing[debt.Creditor] > 0
-	if stood {
-		e.voided[debt.Creditor] = append(e.voided[debt.Creditor], [2]Place{e.since[debt.Creditor].Place, at})
-	}
-	if struck -= e.lower(debt.Creditor, struck); struck == 0 {
-		return
-	}
-	unpaid := h.UnpaidInheritedForgery(debt.Creditor, at)
-	if part := min(struck, unpaid-min(unpaid, e.inherited[debt.Creditor])); part > 0 {
-		struck, e.inherited[debt.Creditor] = struck-part, e.inherited[debt.Creditor]+part
-	}
-	if struck == 0 {
-		return
-	}
-	e.overVoided[debt.Creditor] = cmp.Or(e.overVoided[debt.Creditor], at.Block)
-	// The true payouts have gone with the forged ones, so the parts that were paid of that debt count for them.
-	if stood {
-		struck -= min(struck, e.parts[debt.Creditor])
-	}
-	if struck > 0 {
-		e.missing[debt.Creditor] += struck
-	}
-}
-
-func isRestored(debt bindings.IVaultDebt) bool { return debt.Amount.Sign() < 0 }
-
-// debtRecord is what a creditor is owed now, and the changes that led there. Paid marks all that lowered the debt.
-type debtRecord struct {
-	owed    protocol.Amount
-	changes []DebtChange
-}
-
-// debtSince reads a creditor's record back to a place. It is blank if whatever was owed then has been paid, and so cannot be put right.
-func (h *History) debtSince(creditor common.Address, from Place) debtRecord {
-	record := debtRecord{owed: h.Debts.Owed(creditor)}
-	for _, applied := range h.Payouts.Repairs {
-		for _, debt := range applied.Struck {
-			if debt.Creditor == creditor && applied.Compare(from) > 0 {
-				size := protocol.Amount(new(big.Int).Abs(debt.Amount).Uint64())
-				record.changes = append(record.changes, DebtChange{Amount: size, Paid: !isRestored(debt), Place: applied.Place})
+// SECURITY: what had not been struck when the books were closed has been made good, perhaps by the creditor. So it is never
+// taken out of a later debt.
+func (l *line) repeated(forged numbers, bookings []Place) uint64 {
+	balanceAt := func(at Place) (repeats, struck int64) {
+		for _, payout := range l.unbacked {
+			if payout.isRepeat && payout.Compare(at) < 0 {
+				repeats += int64(payout.Amount)
 			}
 		}
-	}
-	if record.owed == 0 && len(record.changes) == 0 {
-		return record
-	}
-	record.changes = append(record.changes, h.Debts.Since(creditor, from.Block)...)
-	return record
-}
-
-// at returns what was owed just after a place.
-func (r debtRecord) at(place Place) protocol.Amount {
-	owed := int64(r.owed)
-	for _, change := range r.changes {
-		switch {
-		case change.Compare(place) <= 0:
-		case change.Paid:
-			owed += int64(change.Amount)
-		default:
-			owed -= int64(change.Amount)
+		for _, change := range l.changes {
+			size := int64(change.Amount) - int64(forged.moved(spanOf(change.Position, change.Amount), 0).size())
+			if change.Kind == bridge.DebtRestored {
+				size = -size
+			}
+			if change.Compare(at) < 0 {
+				struck += size
+			}
 		}
+		return repeats, struck
 	}
-	return protocol.Amount(max(owed, 0))
-}
-
-// UnpaidInheritedForgery returns the forged debt to a creditor that the Vault took over, less what it had paid of that before a place.
-//
-// SECURITY: a forgery that has been paid must not account for a voided sum, which was then a true debt.
-func (h *History) UnpaidInheritedForgery(creditor common.Address, before Place) protocol.Amount {
-	forged := h.Debts.InheritedForgery(creditor)
-	if forged == 0 {
-		return 0
+	var closed int64
+	for _, at := range bookings {
+		repeats, struck := balanceAt(at)
+		closed = max(closed, repeats-struck)
 	}
-	for change := range h.Debts.PaymentsTo(creditor, 0) {
-		if change.Compare(before) > 0 {
-			continue
-		}
-		if forged -= min(forged, change.Amount-h.paidOff[change.Place]); forged == 0 || !change.InPart {
-			return 0
-		}
-	}
-	return forged
-}
-
-func byCreditor(amounts map[common.Address]protocol.Amount) (debts []bindings.IVaultDebt) {
-	for _, creditor := range slices.SortedFunc(maps.Keys(amounts), common.Address.Cmp) {
-		debts = append(debts, bindings.IVaultDebt{Creditor: creditor, Amount: big.NewInt(int64(amounts[creditor]))})
-	}
-	return debts
+	repeats, _ := balanceAt(Place{Block: ^uint64(0)})
+	return uint64(repeats - closed)
 }

@@ -35,9 +35,6 @@ func (d Doubt) String() string {
 //
 // SECURITY: an inbox cannot check what a basis says of its source. If that is false, a plan would pay twice or void a transfer.
 func (m *laneMatcher) doubts(other *Channel, others []*Consumed) (doubts []Doubt) {
-	if !other.InService {
-		return nil // It takes no call, and sends nothing.
-	}
 	for epoch, applied := range slices.Backward(m.repairs) {
 		if other.endOf(applied.Basis) != 0 {
 			break

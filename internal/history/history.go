@@ -5,8 +5,8 @@
 // whose hash is that of a prefix of the source proves every delivery since the last repair, so an honest lane costs one
 // lookup at any age. Otherwise Reconcile walks back to the point of divergence, pairs each later delivery with the source
 // entry that it settled, if there is one (match.go), and derives the cursors and void marks that each inbox should have
-// (reconcile.go) and the debts to void (debts.go). A bridge is sound exactly when the contracts already match those and
-// the Vault has no shortfall.
+// (reconcile.go) and the debts to strike or restore (debts.go). A bridge is sound when the contracts already match those and
+// the books cover every claim.
 package history
 
 import (
@@ -17,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
 )
 
@@ -26,18 +27,21 @@ import (
 // them must discard the result of Reconcile.
 type History struct {
 	Deposits, Payouts Channel
-	Debts             DebtLogs
-	Supply            protocol.Amount // of the backed token
-	Balance           protocol.Amount // the Vault's dollars
-	Owed              protocol.Amount
-	// Elsewhere is the value in flight in a predecessor or a successor, which has a claim on the same dollars.
-	Elsewhere protocol.Amount
-	// OwedInError is by how much Owed is too high, if it is a predecessor's or a successor's and that Vault needs a repair.
-	OwedInError int64
+	Books
+	// Corrections lists the Escrow's, oldest first.
+	Corrections []Correction
+	// Creditors looks up the Escrow's records of some accounts.
+	Creditors func([]common.Address) []bridge.Creditor
+}
 
-	paidOff map[Place]protocol.Amount // how much of each payment went to this Vault's own forged payouts
-	matched *Reconciliation           // as MatchLanes left it
-	steps   []debtStep
+// Books are the sums that the two custodians keep.
+type Books struct {
+	Supply, BookedSupply protocol.Amount // of the backed token
+	Balance, Booked      protocol.Amount // the Escrow's dollars
+	Owed                 protocol.Amount
+	Ratio                bridge.Ratio
+	// Waiting tells, by side, that version 1 has yet to hand over, so that the sums mean nothing.
+	Waiting [2]bool
 }
 
 // Channel returns the record of one direction.
@@ -50,10 +54,6 @@ type Channel struct {
 	Lanes [protocol.Lanes]Lane
 	// Repairs lists the inbox's repairs, oldest first. The inbox's epoch is the length of this list.
 	Repairs []Repair
-	// InService means that the inbox is neither waiting nor retired, and so can be repaired.
-	InService bool
-	// Retired means that the inbox will never consume another entry.
-	Retired bool
 }
 
 // Lane is one lane of a Channel.
@@ -73,22 +73,6 @@ type LaneLogs interface {
 	Sent(after, last uint64) iter.Seq[Sent]
 	// Consumed does the same for the entries that the inbox consumed in one epoch.
 	Consumed(epoch, after, last uint64) iter.Seq[Consumed]
-}
-
-// DebtLogs looks up the Vault's debts.
-type DebtLogs interface {
-	// Payments yields the payments of debts in a range of blocks, oldest first.
-	Payments(from, to uint64) iter.Seq[DebtChange]
-	// Since returns what was parked for a creditor or paid to it in a block or later. It checks those logs against the state.
-	Since(creditor common.Address, block uint64) []DebtChange
-	// PaymentsTo yields this Vault's payments to a creditor, newest first, back to a block. It follows their links, so it misses none.
-	PaymentsTo(creditor common.Address, block uint64) iter.Seq[DebtChange]
-	// Missed fails the lookups, because Payments left out this one.
-	Missed(payment DebtChange)
-	// Owed returns the present debt to a creditor.
-	Owed(creditor common.Address) protocol.Amount
-	// InheritedForgery returns how much of the debt to a creditor that the Vault took over was forged.
-	InheritedForgery(creditor common.Address) protocol.Amount
 }
 
 // Place is where an event was logged on its ledger.
@@ -113,31 +97,15 @@ type Sent struct {
 // Consumed is an entry that an inbox accepted with a quorum's signatures.
 type Consumed struct {
 	protocol.Entry
-	After   protocol.Position // the cursor, with this entry
-	Epoch   uint64
-	Outcome protocol.Outcome
-	Refund  uint64 // if Skipped: the number of its refund, in the same lane of Brindle's outbox
-	Place
-}
-
-// DebtChange is a parked payout, or the payment of a debt.
-type DebtChange struct {
-	Creditor common.Address
-	Amount   protocol.Amount
-	Paid     bool
-	InPart   bool // The payment left some of the debt unpaid.
-	Lane     int  // Lane and Number identify a parked payout.
-	Number   uint64
-	// Remaining, Payment and PreviousPaidAt are what a payment left, its number, and the block of the one before.
-	Remaining               protocol.Amount
-	Payment, PreviousPaidAt uint64
+	After protocol.Position // the cursor, with this entry
+	Epoch uint64
+	bridge.Result
 	Place
 }
 
 // Repair is a repair call that was executed.
 type Repair struct {
 	bindings.IInboxRepair
-	Struck   []bindings.IVaultDebt          // the debts that it voided, or restored if negative
 	Previous [protocol.Lanes]bindings.Tally // the cursors before it
 	Place
 	Time uint64 // of its block

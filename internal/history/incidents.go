@@ -273,7 +273,7 @@ func (c *Channel) deliveriesIn(lane int, epoch uint64) deliveries {
 		d.strays, d.reached = append(batch, d.strays...), after
 	}
 
-	// The marks say which entries were voided, so that a node cannot change the result by leaving out a Voided log.
+	// The marks say which entries were voided, so that a node cannot change the result by misstating a delivery's mask.
 	voided := marksAfter(c.Repairs[:epoch], lane).numbers()
 	d.regular = between(start.Count, d.reached).minus(voided)
 	d.strays = slices.DeleteFunc(d.strays, func(stray *Consumed) bool { return voided.has(stray.After.Count) })

@@ -18,7 +18,13 @@ type content struct {
 	amount            protocol.Amount
 }
 
-func contentOf(e protocol.Entry) content { return content{e.Kind, e.Sender, e.Recipient, e.Amount} }
+// contentOf ignores a burn's sender. A true burn has none, and its recipient is paid whatever a thief puts there.
+func contentOf(e protocol.Entry) content {
+	if e.Kind == protocol.Burn {
+		e.Sender = common.Address{}
+	}
+	return content{e.Kind, e.Sender, e.Recipient, e.Amount}
+}
 
 // depositRefundedBy returns the deposit that a refund pays back. For any other entry, the result is blank.
 func depositRefundedBy(e protocol.Entry) content {

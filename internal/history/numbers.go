@@ -6,10 +6,14 @@ import (
 	"math/big"
 	"slices"
 	"sort"
+
+	"trestle.example/trestle/protocol"
 )
 
 // span is the entry numbers above after, up to and including last.
 type span struct{ after, last uint64 }
+
+func (s span) compare(other span) int { return cmp.Compare(s.after, other.after) }
 
 // numbers is a set of entry numbers, as ascending spans with gaps between them. A billion entries that were delivered
 // in order take one span, so the size of a set depends only on how irregular the lane has been.
@@ -21,7 +25,7 @@ func only(number uint64) span { return span{number - 1, number} }
 
 // join sorts the spans, and merges those that are at most gap numbers apart.
 func join(spans []span, gap uint64) (set numbers) {
-	for _, s := range slices.SortedFunc(slices.Values(spans), func(a, b span) int { return cmp.Compare(a.after, b.after) }) {
+	for _, s := range slices.SortedFunc(slices.Values(spans), span.compare) {
 		switch end := len(set) - 1; {
 		case s.last <= s.after:
 		case end >= 0 && s.after-min(s.after, gap) <= set[end].last:
@@ -68,9 +72,25 @@ func (n numbers) size() (size uint64) {
 	return size
 }
 
-const wordBits = 256
+// first returns the lowest count numbers of the set.
+func (n numbers) first(count uint64) (set numbers) {
+	for _, s := range n {
+		if size := min(count, s.last-s.after); size > 0 {
+			set, count = append(set, span{s.after, s.after + size}), count-size
+		}
+	}
+	return set
+}
 
-// marks holds one lane's void marks as the contract stores them, in 256-bit words by index.
+// moved returns the part of the set that lies in a span, as it would lie if that span began just above another number.
+func (n numbers) moved(from span, to uint64) (set numbers) {
+	for i := sort.Search(len(n), func(i int) bool { return n[i].last > from.after }); i < len(n) && n[i].after < from.last; i++ {
+		set = append(set, span{max(n[i].after, from.after) - from.after + to, min(n[i].last, from.last) - from.after + to})
+	}
+	return set
+}
+
+// marks holds one lane's void marks as the contract stores them, in one word for each chunk.
 type marks map[uint64]*big.Int
 
 // marksAfter returns the marks that the repairs leave. A mark survives its entry's consumption and later repairs.
@@ -78,8 +98,8 @@ func marksAfter(repairs []Repair, lane int) marks {
 	words := marks{}
 	for _, applied := range repairs {
 		for _, word := range applied.Voids {
-			if int(word.Lane) == lane && word.Index <= math.MaxUint64/wordBits {
-				words[word.Index] = word.Bits
+			if int(word.Lane) == lane && word.Chunk < math.MaxUint64/protocol.ChunkSize {
+				words[word.Chunk] = word.Bits
 			}
 		}
 	}
@@ -90,15 +110,15 @@ func marksOf(set numbers) marks {
 	words := marks{}
 	for _, s := range set {
 		for number := s.after + 1; number <= s.last; number++ {
-			bits := words.word(number / wordBits)
-			words[number/wordBits] = bits.SetBit(bits, int(number%wordBits), 1)
+			bits := words.word(protocol.ChunkOf(number))
+			words[protocol.ChunkOf(number)] = bits.SetBit(bits, int((number-1)%protocol.ChunkSize), 1)
 		}
 	}
 	return words
 }
 
-func (m marks) word(index uint64) *big.Int {
-	if bits, found := m[index]; found {
+func (m marks) word(chunk uint64) *big.Int {
+	if bits, found := m[chunk]; found {
 		return bits
 	}
 	return new(big.Int)
@@ -106,10 +126,10 @@ func (m marks) word(index uint64) *big.Int {
 
 func (m marks) numbers() numbers {
 	var marked []span
-	for index, bits := range m {
+	for chunk, bits := range m {
 		for bit := range bits.BitLen() {
 			if bits.Bit(bit) == 1 {
-				marked = append(marked, only(index*wordBits+uint64(bit)))
+				marked = append(marked, only(chunk*protocol.ChunkSize+uint64(bit)+1))
 			}
 		}
 	}

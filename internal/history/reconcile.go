@@ -5,9 +5,8 @@ import (
 	"math/big"
 	"slices"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
 )
 
@@ -17,22 +16,24 @@ type Reconciliation struct {
 	Basis         Basis
 	// HalfRepaired means that one inbox has just been repaired, and the other has had no call of that plan.
 	HalfRepaired bool
-	// ForgedDebts are the unpaid parts of parked payouts that were due to nobody, sorted by creditor.
-	ForgedDebts []bindings.IVaultDebt
-	// ForgedSince is where the oldest payout of each forged debt was parked.
-	ForgedSince map[common.Address]DebtStart
-	// StruckDebts are sums that a repair took off true debts, and that nothing has made good.
-	StruckDebts []bindings.IVaultDebt
-	// RestoredDebts are those sums as the Vault's repair gives them back, which is as negative amounts.
-	RestoredDebts []bindings.IVaultDebt
-	// StruckInherited is what repairs have rightly voided of forged debts that the Vault took over.
-	StruckInherited map[common.Address]protocol.Amount
+	// WrongDebts is sorted by creditor. Restoring the ranges of Restore, and then striking those of Strike, puts them right.
+	WrongDebts      []WrongDebt
+	Restore, Strike []bridge.Range
 	// Doubts are the transfers of which the ledgers cannot tell whether they have been carried out.
 	Doubts []Doubt
-	// NeededBacking is the supply plus everything that is due. The supply includes forged tokens, which are fungible.
-	NeededBacking protocol.Amount
-	// Shortfall is what must be paid into the Vault before it can be repaired.
-	Shortfall protocol.Amount
+
+	// Supply includes forged tokens, which are fungible.
+	Supply protocol.Amount
+	// SupplyIsUnbooked means that someone other than the bridge has changed the supply.
+	SupplyIsUnbooked bool
+	// Claims is the supply, all that is due in both directions, and the true debts, at face value.
+	Claims protocol.Amount
+	// Waiting means that version 1 still has the dollars or the right to mint. The next three are then zero.
+	Waiting bool
+	// ToBook is what the Escrow must hold and have booked. It is never less than is booked already.
+	ToBook protocol.Amount
+	// Shortfall is by how much the Escrow's balance is less than that, and Unbooked by how much its books are.
+	Shortfall, Unbooked protocol.Amount
 }
 
 // InboxResult is the result for one inbox.
@@ -41,8 +42,6 @@ type InboxResult struct {
 	Epoch uint64
 	// JustRepaired means that the inbox has been repaired on this Basis, and has not been resumed since.
 	JustRepaired bool
-	InService    bool
-	Retired      bool
 }
 
 // LaneResult is the result for one lane. Found is the inbox's cursor, and Cursor is what it should be.
@@ -70,6 +69,8 @@ type Unbacked struct {
 	Copy           uint64
 	CopyIsForgery  bool
 	IncidentIsOver bool // the inbox has since been repaired and resumed
+
+	isRepeat bool // It is a true entry that had been settled, and that a repair made due again.
 }
 
 // Inbox returns the result for one ledger's inbox.
@@ -96,62 +97,62 @@ func (m *InboxResult) Sound() bool {
 	return !slices.ContainsFunc(m.Lanes[:], func(lane LaneResult) bool { return !lane.Sound() })
 }
 
-// InOrder reports whether there is nothing to repair.
+// InOrder reports whether every lane and every debt is as it should be.
 func (r *Reconciliation) InOrder() bool {
-	return r.Minter.Sound() && r.Vault.Sound() && len(r.ForgedDebts)+len(r.RestoredDebts) == 0
+	return r.Minter.Sound() && r.Vault.Sound() && len(r.WrongDebts) == 0
 }
 
-// Sound reports whether there is nothing to repair and nothing to pay in.
-func (r *Reconciliation) Sound() bool { return r.InOrder() && r.Shortfall == 0 }
+// IsBacked reports whether there is nothing to pay in, and nothing to book.
+func (r *Reconciliation) IsBacked() bool { return r.Shortfall+r.Unbooked == 0 && !r.SupplyIsUnbooked }
 
-// MatchLanes matches every delivery with its source entry, and looks up no debt. head is Ashgrove's block.
-func MatchLanes(h *History, head uint64) {
+// Reconcile derives the state that the contracts should have.
+func Reconcile(h *History) *Reconciliation {
+	r := matchLanes(h)
+	r.reconcileDebts(h)
+	r.reconcileBooks(h.Books)
+	return r
+}
+
+// matchLanes matches every delivery with its source entry.
+func matchLanes(h *History) *Reconciliation {
 	basis := h.basis()
 	r := &Reconciliation{Minter: newInboxResult(&h.Deposits, basis), Vault: newInboxResult(&h.Payouts, basis), Basis: basis}
 	for _, direction := range protocol.Directions {
 		other := h.Channel(direction.Reverse())
-		r.HalfRepaired = r.HalfRepaired || r.Inbox(direction.Destination()).JustRepaired && other.InService && other.endOf(basis) == 0
+		r.HalfRepaired = r.HalfRepaired || r.Inbox(direction.Destination()).JustRepaired && other.endOf(basis) == 0
 	}
 	closures := h.closures()
-	var payouts [protocol.Lanes]laneMatcher
 	for lane := range protocol.Lanes {
 		deposits := newLaneMatcher(h, protocol.Deposits, lane)
-		payouts[lane] = newLaneMatcher(h, protocol.Payouts, lane)
-		match(&deposits, &payouts[lane], closures)
-		r.Minter.Lanes[lane], r.Vault.Lanes[lane] = deposits.result(h.Deposits.Retired), payouts[lane].result(h.Payouts.Retired)
-		r.Doubts = slices.Concat(r.Doubts, deposits.doubts(&h.Payouts, payouts[lane].unbacked), payouts[lane].doubts(&h.Deposits, nil))
+		payouts := newLaneMatcher(h, protocol.Payouts, lane)
+		match(&deposits, &payouts, closures)
+		r.Minter.Lanes[lane], r.Vault.Lanes[lane] = deposits.result(), payouts.result()
+		r.Doubts = slices.Concat(r.Doubts, deposits.doubts(&h.Payouts, payouts.unbacked), payouts.doubts(&h.Deposits, nil))
 	}
-	h.matched, h.steps = r, h.debtSteps(&payouts, head)
+	return r
 }
 
-// Reconcile follows MatchLanes. It balances the debts, and derives the state that the contracts should have.
-func Reconcile(h *History) *Reconciliation {
-	r, debts := h.matched, h.balanceDebts()
-	r.ForgedDebts, r.ForgedSince, r.StruckDebts, r.StruckInherited = byCreditor(debts.standing), debts.since, byCreditor(debts.missing), debts.inherited
-	trulyOwed := protocol.Amount(max(int64(h.Owed)-h.OwedInError, 0))
-	for _, debt := range r.StruckDebts {
-		r.RestoredDebts = append(r.RestoredDebts, bindings.IVaultDebt{Creditor: debt.Creditor, Amount: new(big.Int).Neg(debt.Amount)})
+func (r *Reconciliation) reconcileBooks(books Books) {
+	trulyOwed := books.Owed
+	for _, debt := range r.WrongDebts {
+		trulyOwed += debt.Missing - debt.NotDue
 	}
-	if !h.Payouts.Retired { // A retired Vault takes no repair, and its successor owes its debts as they stand.
-		for _, amount := range debts.missing {
-			trulyOwed += amount
-		}
-		for _, amount := range debts.standing {
-			trulyOwed -= min(amount, trulyOwed)
-		}
+	r.Supply, r.Claims = books.Supply, books.Supply+r.Minter.InFlight()+r.Vault.InFlight()+trulyOwed
+	r.SupplyIsUnbooked = books.Supply != books.BookedSupply && !books.Waiting[protocol.Brindle]
+	if r.Waiting = books.Waiting != [2]bool{}; r.Waiting {
+		return
 	}
-	r.NeededBacking = h.Supply + h.Elsewhere + r.Minter.InFlight() + r.Vault.InFlight()
-	r.Shortfall = max(r.NeededBacking+trulyOwed, h.Balance) - h.Balance
-	return r
+	r.ToBook = max(books.Booked, protocol.Amount(books.Ratio.Of(new(big.Int).SetUint64(uint64(r.Claims))).Uint64()))
+	r.Shortfall, r.Unbooked = max(r.ToBook, books.Balance)-books.Balance, r.ToBook-books.Booked
 }
 
 func newInboxResult(channel *Channel, basis Basis) InboxResult {
 	epoch := uint64(len(channel.Repairs))
 	justRepaired := epoch > 0 && channel.endOf(basis) == epoch && !channel.Repairs[epoch-1].Resumed
-	return InboxResult{Epoch: epoch, InService: channel.InService, Retired: channel.Retired, JustRepaired: justRepaired}
+	return InboxResult{Epoch: epoch, JustRepaired: justRepaired}
 }
 
-func (m *laneMatcher) result(isRetired bool) LaneResult {
+func (m *laneMatcher) result() LaneResult {
 	var reached uint64 // where the cursor last stood on the source's history
 	for _, d := range m.epochs {
 		if d.startsTrue {
@@ -164,7 +165,7 @@ func (m *laneMatcher) result(isRetired bool) LaneResult {
 		count = min(count, m.due[0].after)
 	}
 	marked, voids, inFlight := marksAfter(m.repairs, m.lane), between(count, m.Outbox.Count).minus(m.due), m.valueOf(m.due)
-	result := LaneResult{
+	return LaneResult{
 		Found:    m.Cursor,
 		Cursor:   bindings.Tally{Count: count, Hash: m.Prefix(count).Hash, Value: new(big.Int).Sub(m.Outbox.Value, inFlight)},
 		Reached:  reached,
@@ -174,21 +175,17 @@ func (m *laneMatcher) result(isRetired bool) LaneResult {
 		Unbacked: m.explainUnbacked(),
 		Lost:     slices.Collect(m.sent(m.due.within(between(0, reached).plus(marked.numbers())))),
 	}
-	if isRetired && result.Cursor.Hash == result.Found.Hash { // What lies ahead of it has no effect, and so needs no marks.
-		result.Cursor, result.Words, result.Voids = result.Found, nil, 0
-	}
-	return result
 }
 
 // changedWords lists the words in which a mark beyond count differs. This includes clearing stale marks, which would
 // otherwise void the future entries that get those numbers.
 func (m *laneMatcher) changedWords(has, wants marks, count uint64) (words []bindings.IInboxVoidWord) {
-	indexes := slices.AppendSeq(slices.Collect(maps.Keys(has)), maps.Keys(wants))
-	slices.Sort(indexes)
-	for _, index := range slices.Compact(indexes) {
-		differing := new(big.Int).Xor(has.word(index), wants.word(index))
-		if differing.Sign() != 0 && index*wordBits+uint64(differing.BitLen()-1) > count {
-			words = append(words, bindings.IInboxVoidWord{Lane: uint8(m.lane), Index: index, Bits: wants.word(index)})
+	chunks := slices.AppendSeq(slices.Collect(maps.Keys(has)), maps.Keys(wants))
+	slices.Sort(chunks)
+	for _, chunk := range slices.Compact(chunks) {
+		differing := new(big.Int).Xor(has.word(chunk), wants.word(chunk))
+		if differing.Sign() != 0 && chunk*protocol.ChunkSize+uint64(differing.BitLen()) > count {
+			words = append(words, bindings.IInboxVoidWord{Lane: uint8(m.lane), Chunk: chunk, Bits: wants.word(chunk)})
 		}
 	}
 	return words
@@ -213,7 +210,7 @@ func (m *laneMatcher) explainUnbacked() (explained []Unbacked) {
 	}
 	for _, consumed := range m.unbacked {
 		number := copies[contentOf(consumed.Entry)]
-		explained = append(explained, Unbacked{consumed, number, m.forgedRefunds.has(number), consumed.Epoch < m.closedEpochs})
+		explained = append(explained, Unbacked{consumed, number, m.forgedRefunds.has(number), consumed.Epoch < m.closedEpochs, m.repeats[consumed]})
 	}
 	return explained
 }

@@ -4,8 +4,6 @@ package audittest
 
 import (
 	"math/big"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -16,7 +14,6 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/repair"
 	"trestle.example/trestle/protocol"
 )
 
@@ -26,7 +23,7 @@ var Admin = common.Address{0xad}
 // Dollar packs calls of the dollar token.
 var Dollar = bindings.NewDollarToken()
 
-// Deployment is where the contracts are.
+// Deployment is where the contracts are, until a move.
 var Deployment = evmtest.Deployment(Admin, 1, 2)
 
 // Signers are the quorum.
@@ -38,6 +35,8 @@ const Opening = 100_000_000 * protocol.Unit
 // World is a bridge. Its methods fail the test if a call reverts.
 type World struct {
 	Ashgrove, Brindle *evmtest.Node
+	// Deployment is the newest file.
+	Deployment protocol.Deployment
 
 	t     testing.TB
 	clock *time.Time
@@ -67,13 +66,16 @@ func NewOld(t testing.TB, users ...common.Address) *World {
 func Settings(side protocol.Side, confirmations [3]uint32) bridge.Settings {
 	s := evmtest.Settings(side, Admin, evmtest.Addresses(Signers...))
 	s.Confirmations, s.CheckpointSize, s.Minimum, s.OneDeliveryPerBlock = confirmations, 400, 1, false
-	s.Caps.Daily, s.Caps.Burst = 1<<60, 1<<60
+	s.Caps.Daily, s.Caps.Burst = 1<<60, 1<<56-1
 	return s
 }
 
 func deploy(t testing.TB, confirmations [3]uint32, tag protocol.FinalityTag, old bool, users []common.Address) *World {
 	clock := time.Unix(1_800_000_000, 0)
-	w := &World{Ashgrove: &evmtest.Node{Chain: evmtest.NewChain(1, &clock)}, Brindle: &evmtest.Node{Chain: evmtest.NewChain(2, &clock)}, t: t, clock: &clock}
+	w := &World{
+		Ashgrove: &evmtest.Node{Chain: evmtest.NewChain(1, &clock)}, Brindle: &evmtest.Node{Chain: evmtest.NewChain(2, &clock)},
+		Deployment: Deployment, t: t, clock: &clock,
+	}
 	for _, direction := range protocol.Directions {
 		settings := Settings(direction.Source(), confirmations)
 		settings.FinalityTag = tag
@@ -84,10 +86,14 @@ func deploy(t testing.TB, confirmations [3]uint32, tag protocol.FinalityTag, old
 	}
 
 	vault, dollar := Deployment.Ashgrove.Bridge, Deployment.Ashgrove.Token
-	w.Ashgrove.SetBalance(dollar, vault, uint64(Opening)*uint64(len(users)))
+	w.Ashgrove.SetBalance(dollar, Deployment.Ashgrove.Custodian, uint64(Opening)*uint64(len(users)))
 	for _, user := range users {
 		w.Ashgrove.SetBalance(dollar, user, uint64(Opening))
 		w.Brindle.SetBalance(Deployment.Brindle.Token, user, uint64(Opening))
+	}
+	w.Ashgrove.Book(Deployment.Ashgrove.Custodian)
+	w.Brindle.Book(Deployment.Brindle.Custodian)
+	for _, user := range users {
 		w.Must(w.Ashgrove.Mine(evmtest.Tx{From: user, To: dollar, Data: Dollar.PackApprove(vault, big.NewInt(1<<62))}))
 	}
 	return w
@@ -111,7 +117,7 @@ func (w *World) Source(direction protocol.Direction) *evmtest.Node {
 
 // End is one side's contract.
 func (w *World) End(side protocol.Side) bridge.Bridge {
-	return bridge.Bridge{RPC: w.Source(side.Outbound()), End: Deployment.Route(side.Outbound()).Source}
+	return bridge.Bridge{RPC: w.Source(side.Outbound()), End: w.Deployment.End(side)}
 }
 
 // Status is the state of one side's contract at its tip.
@@ -136,14 +142,22 @@ func (w *World) Send(direction protocol.Direction, from, to common.Address, amou
 	value := big.NewInt(int64(amount))
 	data := bridge.Endpoint.PackDeposit(bindings.IVaultDeposit{Recipient: to, Amount: value})
 	if direction == protocol.Payouts {
-		data = bindings.NewMinter().PackBurn(bindings.IMinterBurn{Amount: value, ChainId: big.NewInt(1), Recipient: to})
+		data = bridge.Minter.PackBurn(bindings.IMinterBurn{Amount: value, ChainId: big.NewInt(1), Recipient: to})
 	}
-	w.Must(w.Source(direction).Mine(evmtest.Tx{From: from, To: Deployment.Route(direction).Source.Bridge, Data: data}))
+	w.Must(w.Source(direction).Mine(evmtest.Tx{From: from, To: w.InService(direction.Source()), Data: data}))
 }
 
-// Govern sends a call from the admin to a direction's destination contract.
-func (w *World) Govern(direction protocol.Direction, data []byte) error {
-	return w.Source(direction.Reverse()).Mine(evmtest.Tx{From: Admin, To: Deployment.Route(direction).Destination.Bridge, Data: data})
+// InService is the Vault or the Minter that takes calls now. It does not ask the node, so no fault of the node affects it.
+func (w *World) InService(side protocol.Side) common.Address {
+	return w.address(side, w.Deployment.End(side).Inbox, bridge.Inbox.PackEndpoint())
+}
+
+func (w *World) address(side protocol.Side, contract common.Address, input []byte) common.Address {
+	w.t.Helper()
+	node := &evmtest.Node{Chain: w.Source(side.Outbound()).Chain}
+	address, err := bridge.View(w.t.Context(), node, contract, node.Tip().Hash, input, bridge.Inbox.UnpackEndpoint)
+	w.Must(err)
+	return address
 }
 
 // Issue sends a call from the issuer to the dollar token.
@@ -155,7 +169,7 @@ func (w *World) Issue(data []byte) {
 // Deliver has the quorum vouch for entries, whatever they are, as the next of their lanes.
 func (w *World) Deliver(direction protocol.Direction, entries ...protocol.Entry) error {
 	status := w.Status(direction.Destination())
-	return w.Govern(direction, evmtest.Deliver(Deployment.Route(direction), status.Epoch, status.Consumed(), Signers, entries...))
+	return w.Govern(direction, evmtest.Deliver(w.Deployment.Route(direction), status.Epoch, status.Consumed(), Signers, entries...))
 }
 
 // Waiting lists what honest signers would have delivered next: nothing of a lane that has left the true history.
@@ -170,8 +184,8 @@ func (w *World) WaitingIn(ends audit.Contracts, direction protocol.Direction) (e
 	for lane, position := range status.Consumed() {
 		for _, block := range w.Source(direction).Blocks {
 			for _, log := range block.Logs {
-				run, err := ends[direction.Source()].ParseRun(&log)
-				if err != nil || run.Lane != lane || run.Refs == nil || !run.Has(position.Count+1) || run.At(position.Count).Position != position {
+				run, err := ends[direction.Source()].ParseQueued(&log)
+				if err != nil || run.Lane != lane || !run.Has(position.Count+1) || run.At(position.Count).Position != position {
 					continue
 				}
 				entries, position = append(entries, run.Entries[position.Count-run.Before.Count:]...), run.End
@@ -189,26 +203,6 @@ func (w *World) Relay() {
 			w.Must(w.Deliver(direction, entries...))
 		}
 	}
-}
-
-// OnBoth has the admin make the same call of both ends.
-func (w *World) OnBoth(data []byte) {
-	w.t.Helper()
-	for _, direction := range protocol.Directions {
-		w.Must(w.Govern(direction, data))
-	}
-}
-
-// Execute schedules a timelocked call unless it is scheduled already, and then executes it.
-func (w *World) Execute(direction protocol.Direction, data []byte) error {
-	w.t.Helper()
-	side := direction.Destination()
-	schedule := bridge.Governance.PackSchedule(w.End(side).Bridge, data)
-	err := w.Source(side.Outbound()).Mine(evmtest.Tx{From: Admin, To: w.Status(side).Governance, Data: schedule})
-	if err != nil && !strings.Contains(err.Error(), "AlreadyScheduled") {
-		return err
-	}
-	return w.Govern(direction, data)
 }
 
 // Ledgers is the world as the audit takes it.
@@ -232,34 +226,3 @@ func (w *World) Read() *audit.Snapshot {
 
 // Audit is the default audit, at both tips.
 func (w *World) Audit() *audit.Report { return audit.Judge(w.Read(), 0, 0) }
-
-// Plan returns the repair plan for the current history.
-func (w *World) Plan() *repair.Plan { return repair.NewPlan(w.Read().Reconciliation) }
-
-// Repair pauses, pays in the shortfall and runs the plan. It leaves the bridge paused.
-func (w *World) Repair() {
-	w.t.Helper()
-	w.OnBoth(bridge.Endpoint.PackPause())
-	plan := w.Plan()
-	w.Issue(Dollar.PackMint(Deployment.Ashgrove.Bridge, big.NewInt(int64(plan.Shortfall))))
-	for _, direction := range slices.Backward(protocol.Directions[:]) {
-		for _, call := range plan.Calls(direction.Destination()) {
-			w.Must(w.Execute(direction, call))
-		}
-	}
-}
-
-// Resume unpauses both contracts.
-func (w *World) Resume() {
-	w.t.Helper()
-	for _, direction := range protocol.Directions {
-		w.Must(w.Govern(direction, bridge.Endpoint.PackResume(w.Status(direction.Destination()).LastPause.Id, common.Hash{})))
-	}
-}
-
-// LeastBurst lowers an inbox's burst cap until the largest transfer only just fits.
-func (w *World) LeastBurst(direction protocol.Direction) {
-	limits := w.Status(direction.Destination()).Allowance.Limits
-	limits.Burst = uint64(277_778 * protocol.Unit)
-	w.Must(w.Govern(direction, bridge.Endpoint.PackLowerCaps(limits)))
-}
