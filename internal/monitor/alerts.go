@@ -1,11 +1,12 @@
 package monitor
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
 )
 
@@ -70,15 +71,14 @@ func (m *Monitor) Alerts(now time.Time) (alerts []Alert) {
 		if err := w.blindness(now, blindGrace); err != nil {
 			fire(Blind, "The monitor cannot check %s: %v.", w.side, err)
 		}
-		if m.incidents.MustPause(w.side) && !w.state.Paused {
+		if m.mustPause(w.side) && !w.state.Paused {
 			fire(NotPaused, "The %s has to be paused, and has not been seen paused yet. If this lasts, pause it as the admin.", contract)
 		}
-		if lanes := w.verifier.Unrepaired(); len(lanes) > 0 {
-			fire(Unrepaired, "The %s was resumed with lanes %v at odds with %s. They deliver nothing until repaired.", contract, lanes, w.side.Other())
+		if errors.Is(w.stepErr, bridge.ErrMoved) {
+			fire(Moving, "The monitor can neither check nor pause %s until it is restarted with the new deployment file: %v.", w.side, w.stepErr)
 		}
-		if short := m.solvency.Short; short != nil && w.side == protocol.Ashgrove && len(m.incidents.Open) == 0 {
-			alerts = append(alerts, Alert{Name: Unrepaired, Ledger: w.side.String(), ID: Unrepaired + "-backing", Text: fmt.Sprintf(
-				"The bridge was resumed with the backing %s short of the supply and what is in flight.", judge.Dollars(short))})
+		if short, found, _ := m.heads.Shortfall(); found && short.Side == w.side && m.isStopped() {
+			fire(Unrepaired, "%s An end that is resumed now will be paused again.", short.Summary)
 		}
 		if w.suspicion.holds(now) {
 			fire(Suspicious, "%s A reorg, a sequencer's catch-up or a missing log could explain this, so the monitor has not paused.", w.suspicion.text)

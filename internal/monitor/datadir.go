@@ -55,6 +55,9 @@ func (f dataDir) load() (Memory, error) {
 	if err == nil {
 		err = json.Unmarshal(file.Content, &saved)
 	}
+	if old, found := f.deployment.TakenOver(); err == nil && found && saved.Deployment.Identity() == old.Identity() {
+		return inherit(saved.Memory, file.Content), nil
+	}
 	if err == nil && saved.Deployment.Identity() != f.deployment.Identity() {
 		err = errors.New("it belongs to another deployment")
 	}
@@ -62,6 +65,15 @@ func (f dataDir) load() (Memory, error) {
 		return Memory{}, fmt.Errorf("read %s: %w", path, err)
 	}
 	return saved.Memory, nil
+}
+
+// inherit returns the first memory after a takeover. The new bridge has its own lanes and books, so only the key's nonces carry over.
+func inherit(old Memory, content json.RawMessage) Memory {
+	memory := Memory{Version1: content}
+	for side, bookmark := range old.Bookmarks {
+		memory.Bookmarks[side].Nudged = bookmark.Nudged
+	}
+	return memory
 }
 
 // save writes the evidence of each open finding, and then the memory. Evidence is never removed.

@@ -18,8 +18,8 @@ import (
 // maxExamples is how many bad entries a finding names. `trestle audit` names them all.
 const maxExamples = 5
 
-// explainChunks is how many chunks of a rejected delivery are compared with the source.
-const explainChunks = 4
+// explainChunks is how many chunks of a rejected delivery are compared with the source, in at most explainRuns logs.
+const explainChunks, explainRuns = 4, 16
 
 // explain compares the first entries of a rejected claim with the source's outbox, and names the delivery's transaction.
 func (w *watcher) explain(ctx context.Context, finding *judge.Finding) {
@@ -29,8 +29,9 @@ func (w *watcher) explain(ctx context.Context, finding *judge.Finding) {
 	if claim.From == 0 {
 		first = last - min(last, explainChunks-1)
 	}
-	runs, _ := w.deliveriesOf(ctx, claim, first, min(last, first+explainChunks-1))
-	runs = slices.DeleteFunc(runs, func(run bridge.Run) bool { return run.End.Count <= claim.From || run.First() > claim.End.Count })
+	consumed, _ := w.deliveriesOf(ctx, claim, first, min(last, first+explainChunks-1))
+	consumed = slices.DeleteFunc(consumed, func(c bridge.Consumption) bool { return c.End.Count <= claim.From || c.First() > claim.End.Count })
+	runs, _ := w.Resolve(ctx, consumed[:min(len(consumed), explainRuns)]...)
 	if len(runs) == 0 {
 		finding.Details = []string{fmt.Sprintf("The cursor moved there in block %d, whose logs could not be read.", claim.MovedAt)}
 		return
@@ -65,6 +66,9 @@ func (w *watcher) explain(ctx context.Context, finding *judge.Finding) {
 }
 
 func describe(e protocol.Entry) string {
+	if e.Kind == protocol.Burn && e.Sender == (common.Address{}) && e.Detail == 0 {
+		return fmt.Sprintf("a burn of %s to %s", e.Amount, e.Recipient)
+	}
 	return fmt.Sprintf("a %s of %s from %s to %s (detail %d)", e.Kind, e.Amount, e.Sender, e.Recipient, e.Detail)
 }
 
@@ -79,7 +83,20 @@ func Evidence(f judge.Finding) string {
 	for _, detail := range f.Details {
 		fmt.Fprintf(&text, "\n%s", detail)
 	}
-	text.WriteString("\n\nThe monitor keeps both ledgers paused until the admin resumes them.\n" +
-		"Before that, run `trestle audit` against other nodes: it names every transfer that is wrong.\n")
+	text.WriteString("\n\nRun `trestle audit` against other nodes: it names every transfer that is wrong.\n" + remedy(f) + "\n")
 	return text.String()
+}
+
+func remedy(f judge.Finding) string {
+	switch f.Kind {
+	case judge.Shortfall:
+		return "The monitor keeps both ends paused until the Escrow is refilled, or the loss is shared."
+	case judge.FalseResume:
+		return "The monitor keeps this end paused until a resume names the cures that the other ledger has had."
+	case judge.Unverified:
+		return "The monitor keeps both ends paused until its node has caught up, or this end is resumed."
+	default:
+		return fmt.Sprintf("The monitor keeps both ends paused until %s has had a cure. If the audit finds nothing to repair there,\n"+
+			"remove the cause and run `trestle admin %s`.", f.Side, [...]string{"refill", "rebook"}[f.Side])
+	}
 }

@@ -49,15 +49,15 @@ func (r BlockRanges) newest() BlockRange { return r[len(r)-1] }
 // replayState is what reading old blocks has revealed about the node's limits.
 type replayState struct {
 	failures int    // steps in a row that could not read an old state
-	blocks   uint64 // in the next query for the vault's outflows
+	blocks   uint64 // in the next query for the Escrow's outflows
 	retries  backoff
 	tracedAt time.Time // when that query last had its turn
 	// unconfirmed is how many attempts in a row have failed to compare a suspicious outflow with the state.
 	unconfirmed int
 }
 
-// replayBacking compares the vault's slack in each missed block with the slack in its parent, back to the last resume or to
-// oldest. This finds a loss that a larger donation in the same period hides from the current state.
+// replayBacking compares the Escrow's surplus in each missed block with that in its parent, back to the last cure or to
+// oldest. This finds a loss that a larger gift in the same period hides from the current state.
 func (f *follower) replayBacking(ctx context.Context, oldest time.Time) (result judge.Result) {
 	b := &f.bookmark
 	if len(b.Unreplayed) == 0 {
@@ -67,18 +67,17 @@ func (f *follower) replayBacking(ctx context.Context, oldest time.Time) (result 
 	count := 1 + int(min(replayBlocks, blocks.To-blocks.From+1))
 	states, err := f.asking(false).statesUpTo(ctx, blocks.To, count)
 	// One answer to each request is enough to show that nothing changed.
-	if slices.ContainsFunc(states, func(s judge.State) bool { return s.Slack(f.side).Cmp(states[0].Slack(f.side)) != 0 }) {
+	if slices.ContainsFunc(states, func(s judge.State) bool { return s.Surplus().Cmp(states[0].Surplus()) != 0 }) {
 		states, err = f.statesUpTo(ctx, blocks.To, count)
 	}
 	for i := 1; i < len(states); i++ {
 		after, before := states[i-1], states[i]
-		if after.Block.Number < b.Resume.Number || after.Block.Time.Before(oldest) || before.Waiting {
+		if after.Cures < f.state.Cures || after.Block.Time.Before(oldest) || before.Waiting {
 			b.Unreplayed = nil
 			return result
 		}
 		b.Unreplayed, f.replay.failures = b.Unreplayed.below(after.Block.Number), 0
-		if finding, found := new(judge.NewBaseline(f.side, before)).Check(f.side, after); found && before.HasSlack() {
-			finding.Since = after.Block.Time // The loss is in this very block, even if the ledger was paused.
+		if finding, found := judge.BaselineAt(before).Check(f.side, after); found {
 			result.Findings = append(result.Findings, finding)
 		}
 	}

@@ -236,9 +236,12 @@ func (f *follower) findQueued(ctx context.Context, reader bridge.CheckedReader, 
 	return runs, err
 }
 
-// deliveriesOf reads some chunks of the deliveries that led to a claim. Those before the last resume or repair do not count.
-func (f *follower) deliveriesOf(ctx context.Context, claim *judge.Claim, first, last uint64) ([]bridge.Run, error) {
-	from := max(claim.MovedAt+1-min(claimBlocks, claim.MovedAt), f.bookmark.Resume.Number, f.state.RepairedAt+1)
+// uncuredFrom returns the first block whose deliveries may have come after the last cure. A repair can renumber those of its own.
+func (f *follower) uncuredFrom() uint64 { return max(f.state.CuredAt, f.state.RepairedAt+1) }
+
+// deliveriesOf reads some chunks of the deliveries that led to a claim. Those before the last cure do not count.
+func (f *follower) deliveriesOf(ctx context.Context, claim *judge.Claim, first, last uint64) ([]bridge.Consumption, error) {
+	from := max(claim.MovedAt+1-min(claimBlocks, claim.MovedAt), f.uncuredFrom())
 	if from > claim.MovedAt {
 		return nil, nil
 	}
@@ -248,11 +251,15 @@ func (f *follower) deliveriesOf(ctx context.Context, claim *judge.Claim, first, 
 // prefixOf returns the part of a claim that ends at an entry, or nil if the logs do not show it.
 // SECURITY: this only makes a conviction sooner. The whole claim stays pending, so a thief gains nothing if it fails.
 func (f *follower) prefixOf(ctx context.Context, claim *judge.Claim, number uint64) *judge.Claim {
-	runs, _ := f.deliveriesOf(ctx, claim, protocol.ChunkOf(number), protocol.ChunkOf(number))
-	for _, run := range runs {
-		if run.Has(number) {
-			return &judge.Claim{Lane: claim.Lane, End: run.At(number).Position, From: claim.From, MovedAt: run.Block, Block: claim.Block, Tx: run.Tx}
-		}
+	consumed, _ := f.deliveriesOf(ctx, claim, protocol.ChunkOf(number), protocol.ChunkOf(number))
+	i := slices.IndexFunc(consumed, func(c bridge.Consumption) bool { return c.Has(number) })
+	if i < 0 {
+		return nil
 	}
-	return nil
+	runs, err := f.Resolve(ctx, consumed[i])
+	if err != nil {
+		return nil
+	}
+	run := runs[0]
+	return &judge.Claim{Lane: claim.Lane, End: run.At(number).Position, From: claim.From, MovedAt: run.Block, Block: claim.Block, Cures: claim.Cures, Tx: run.Tx}
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
@@ -19,18 +21,20 @@ func newMetrics(registry prometheus.Registerer) func(*Monitor, []Alert, time.Tim
 		return promauto.With(registry).NewGaugeVec(options, append([]string{"ledger"}, labels...))
 	}
 	var (
-		firing     = gauge("alert", "1 while the alert is firing.", "alert")
-		height     = gauge("height", "The newest block checked.")
-		age        = gauge("head_age_seconds", "The age of that block.")
-		reviewed   = gauge("reviewed_height", "The block up to which deliveries have been checked for coming too early.")
-		paused     = gauge("paused", "1 if the bridge is paused at that block.")
-		reserve    = gauge("reserve_dollars", "The backing on Ashgrove, the supply on Brindle.")
-		slack      = gauge("slack_dollars", "Summed over both ledgers: the backing less the supply and what is in flight.")
-		unverified = gauge("unverified_dollars", "What the inbox has consumed beyond what the other node shows as final.")
-		capLeft    = gauge("daily_cap_left_dollars", "What the inbox may still consume today.")
-		scheduled  = gauge("scheduled_changes", "The changes that wait in the timelock, or have lapsed there.")
-		phase      = gauge("phase", "0 waiting for its predecessor, 1 open, 2 closed, 3 retired.")
-		balance    = gauge("fee_balance_wei", "What the pause key can spend.")
+		firing      = gauge("alert", "1 while the alert is firing.", "alert")
+		height      = gauge("height", "The newest block checked.")
+		age         = gauge("head_age_seconds", "The age of that block.")
+		reviewed    = gauge("reviewed_height", "The block up to which deliveries have been checked for coming too early.")
+		paused      = gauge("paused", "1 if the bridge is paused at that block.")
+		reserve     = gauge("reserve_dollars", "The backing on Ashgrove, the supply on Brindle.")
+		slack       = gauge("slack_dollars", "Summed over both ledgers: the backing less what is due for the supply and what is in flight.")
+		unverified  = gauge("unverified_dollars", "What the inbox has consumed beyond what the other node shows as final.")
+		capLeft     = gauge("daily_cap_left_dollars", "What the inbox may still consume today.")
+		scheduled   = gauge("scheduled_changes", "The changes that wait in the timelock, or have lapsed there.")
+		phase       = gauge("phase", "0 until version 1 has handed over, and otherwise 1.")
+		cures       = gauge("cures", "How many repairs and corrections of the books the ledger has had.")
+		windingDown = gauge("winding_down", "1 once the end has begun to wind down.")
+		balance     = gauge("fee_balance_wei", "What the pause key can spend.")
 	)
 	return func(m *Monitor, alerts []Alert, now time.Time) {
 		for _, w := range m.watchers {
@@ -46,8 +50,13 @@ func newMetrics(registry prometheus.Registerer) func(*Monitor, []Alert, time.Tim
 			age.WithLabelValues(ledger).Set(now.Sub(w.state.Block.Time).Seconds())
 			reviewed.WithLabelValues(ledger).Set(float64(w.bookmark.Reviewed))
 			paused.WithLabelValues(ledger).Set(service.Indicator(w.state.Paused))
-			reserve.WithLabelValues(ledger).Set(dollars(w.state.Reserve))
-			slack.WithLabelValues(ledger).Set(dollars(w.state.Slack(w.side)))
+			cures.WithLabelValues(ledger).Set(float64(w.state.Cures))
+			windingDown.WithLabelValues(ledger).Set(service.Indicator(w.status.WindingDown))
+			if escrow := m.watchers[protocol.Ashgrove].state.Books; escrow != nil && w.state.Books != nil {
+				own, spare := reserveAndSlack(w.side, w.state, *escrow)
+				reserve.WithLabelValues(ledger).Set(dollars(own))
+				slack.WithLabelValues(ledger).Set(dollars(spare))
+			}
 			unverified.WithLabelValues(ledger).Set(dollars(w.unverified()))
 			capLeft.WithLabelValues(ledger).Set(float64(w.status.Allowance.DailyRoom[0]) / float64(protocol.Unit))
 			phase.WithLabelValues(ledger).Set(float64(w.status.Phase))
@@ -60,6 +69,14 @@ func newMetrics(registry prometheus.Registerer) func(*Monitor, []Alert, time.Tim
 			}
 		}
 	}
+}
+
+func reserveAndSlack(side protocol.Side, state judge.State, escrow bridge.Books) (reserve, slack *big.Int) {
+	held, claims := state.Books.Held, state.Pending()
+	if side == protocol.Brindle {
+		return held, new(big.Int).Neg(escrow.ShareOf(claims.Add(claims, held)))
+	}
+	return new(big.Int).Sub(held, escrow.ShareOf(escrow.Owed)), new(big.Int).Sub(held, escrow.ShareOf(claims))
 }
 
 func dollars(amount *big.Int) float64 {

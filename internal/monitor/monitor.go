@@ -3,6 +3,7 @@ package monitor
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/big"
@@ -19,18 +20,17 @@ import (
 // Memory is what a monitor keeps across a restart. It saves rereading the ledgers, and preserves a finding whose block was
 // orphaned. A monitor starts for the first time with the zero Memory.
 type Memory struct {
-	Bookmarks   [2]Bookmark                     `json:"bookmarks"`
-	Incidents   judge.Incidents                 `json:"docket"`
-	TrueAt      [2][protocol.Lanes]judge.Height `json:"true_at,omitzero"`       // of each side's verifier
-	BadHandover bool                            `json:"bad_handover,omitempty"` // one has been reported
+	Bookmarks [2]Bookmark     `json:"bookmarks"`
+	Incidents judge.Incidents `json:"docket"`
+	// Version1 is what the monitor of the bridge that was taken over had saved. It is only kept.
+	Version1 json.RawMessage `json:"version1,omitempty"`
 }
 
 // Monitor watches both ledgers. It is not safe for concurrent use.
 type Monitor struct {
 	config    Config
 	watchers  [2]*watcher
-	solvency  judge.Solvency
-	handover  judge.Handover
+	heads     judge.Pair
 	incidents judge.Incidents
 
 	steppedAt time.Time
@@ -40,7 +40,7 @@ type Monitor struct {
 	pastReadAt time.Time
 }
 
-// watcher holds everything that concerns one ledger: the checks of its inbox and reserve, and its pause.
+// watcher holds everything that concerns one ledger: the checks of its inbox and books, and its pause.
 type watcher struct {
 	*follower
 	settings LedgerConfig
@@ -64,7 +64,8 @@ type watcher struct {
 
 // New returns a monitor that has read nothing yet. It reads ledgers[side], and ignores the files and URLs in config.
 func New(config Config, deployment protocol.Deployment, ledgers [2]ethrpc.Client, key keys.Key, memory Memory) *Monitor {
-	m := &Monitor{config: config, incidents: memory.Incidents, handover: judge.Handover{Reported: memory.BadHandover}}
+	m := &Monitor{config: config, incidents: memory.Incidents}
+	m.heads.Skew = [2]time.Duration{config.Ashgrove.Skew.Duration, config.Brindle.Skew.Duration}
 	var followers [2]*follower
 	for _, side := range protocol.Sides {
 		contract := bridge.Bridge{RPC: askingTwice{ledgers[side]}, End: deployment.End(side)}
@@ -84,20 +85,16 @@ func New(config Config, deployment protocol.Deployment, ledgers [2]ethrpc.Client
 			},
 			pauser: newPauser(own, key, settings[side].PauseTipGwei),
 		}
-		m.watchers[side].verifier.TrueAt = memory.TrueAt[side]
 	}
 	return m
 }
 
 // Memory returns a copy of the state to save.
 func (m *Monitor) Memory() Memory {
-	memory := Memory{Incidents: m.incidents, BadHandover: m.handover.Reported}
-	memory.Incidents.Open = slices.Clone(m.incidents.Open)
+	memory := Memory{Incidents: m.incidents}
+	memory.Incidents.Open, memory.Incidents.Answered = slices.Clone(m.incidents.Open), slices.Clone(m.incidents.Answered)
 	for side, w := range m.watchers {
-		memory.TrueAt[side] = w.verifier.TrueAt
-		if memory.Bookmarks[side] = w.bookmark; w.bookmark.Baseline != nil {
-			memory.Bookmarks[side].Baseline = new(*w.bookmark.Baseline)
-		}
+		memory.Bookmarks[side] = w.bookmark
 	}
 	return memory
 }
@@ -109,11 +106,11 @@ func (m *Monitor) Step(ctx context.Context, now time.Time) error {
 	for _, w := range m.watchers {
 		w.stale = w.verifier.Stamp(m.latest(now)) || w.stale
 	}
-	m.checkHandover(now)
+	m.heads.Stamp(m.latest(now))
 
 	var updates [2]headUpdate
 	headErrs := m.eachLedger(ctx, func(ctx context.Context, w *watcher) (err error) {
-		updates[w.side], err = w.readHead(ctx)
+		updates[w.side], err = w.readHead(ctx, now)
 		return err
 	})
 	m.observe(updates, now)
@@ -136,7 +133,7 @@ func (m *Monitor) Step(ctx context.Context, now time.Time) error {
 		m.catchUp(ctx, now)
 	}
 	for side, w := range m.watchers {
-		w.stepErr = cmp.Or(headErrs[side], errors.Join(m.watchers[w.side.Other()].lookupErr, w.rolesErr, w.pastErr))
+		w.stepErr = cmp.Or(headErrs[side], errors.Join(m.watchers[w.side.Other()].lookupErr, w.bookReads.err, w.rolesErr, w.pastErr))
 		if w.stepErr == nil {
 			w.failingSince = time.Time{}
 		} else if w.failingSince.IsZero() {
@@ -165,125 +162,70 @@ func (m *Monitor) latest(now time.Time) time.Time {
 	return now
 }
 
-func (w *watcher) readHead(ctx context.Context) (headUpdate, error) {
+func (w *watcher) readHead(ctx context.Context, now time.Time) (headUpdate, error) {
 	head, err := w.RPC.Head(ctx)
 	if w.reachable = err == nil; err != nil || head.Hash == w.head.Hash {
 		if err == nil && w.rolesErr != nil { // A node that had yet to get the head may have it now.
 			err = w.readRoles()(ctx)
 		}
+		if err == nil && w.state.Books == nil {
+			w.readBooks(ctx, now)
+		}
 		return headUpdate{}, err
 	}
-	got, err := w.advance(ctx, head)
+	got, err := w.advance(ctx, head, now)
 	if err != nil {
 		return got, fmt.Errorf("read %s: %w", w.side, err)
 	}
 	return got, nil
 }
 
-// states returns both ledgers' states, once each has been read.
-func (m *Monitor) states() (states [2]judge.State, known bool) {
-	ashgrove, brindle := m.watchers[protocol.Ashgrove], m.watchers[protocol.Brindle]
-	return [2]judge.State{ashgrove.state, brindle.state}, ashgrove.outbox != nil && brindle.outbox != nil
-}
-
-// observe hands the new heads to the judges, and checks the backing there.
+// observe hands the new heads to the judges, and checks the books and the resumes.
 func (m *Monitor) observe(updates [2]headUpdate, now time.Time) {
-	moved, first := false, false
 	for side, w := range m.watchers {
 		w.schedule.update(w, now)
+		if w.outbox != nil {
+			m.heads.Observe(w.side, w.state, w.settledHeight())
+		}
 		got, other := updates[side], m.watchers[w.side.Other()]
 		if len(got.blocks) == 0 {
 			continue
 		}
-		w.headSince = now
-		moved, first, w.stale, other.stale = true, first || got.first, true, true
-		if got.moved {
-			m.incidents.Move(w.side, w.bookmark.Resume)
-		} else if got.resumed {
-			m.incidents.Resume(w.side, w.bookmark.Resume)
-		}
-		if got.resumed {
-			w.verifier.DropBefore(m.incidents.Resumed[w.side])
-		}
-		if got.resumed && w.side == protocol.Ashgrove {
-			m.solvency.Resume(protocol.NamedPause(w.bookmark.Named).Shortfall())
-		}
+		w.headSince, w.stale, other.stale = now, true, true
 		if !got.extends {
 			other.lookup.forget()
-			m.incidents.NoteFork(w.side)
 		}
 		if !got.first {
 			w.review.noteLive(got.blocks)
 		}
-		w.verifier.Observe(w.state, w.bookmark.Accepted)
-		w.verifier.Outlast(m.incidents.Resumed[w.side], w.bookmark.Accepted)
-		if baseline := w.bookmark.Baseline; baseline != nil {
+		w.verifier.Observe(w.state)
+	}
+	m.incidents.Settle(&m.heads)
+	for _, w := range m.watchers {
+		for _, baseline := range []judge.Baseline{w.recent, w.bookmark.Baseline} {
 			if finding, found := baseline.Check(w.side, w.state); found {
-				m.raise(finding, now, !got.first && !m.lossMayBeOld(w, got))
+				m.raise(finding, now)
 			}
 		}
-		// The baseline leaves out the donations that are not final, so only the last head shows a loss that they cover.
-		if got.extends && got.before.HasSlack() && got.before.Block.Number >= w.bookmark.Resume.Number {
-			if finding, found := new(judge.NewBaseline(w.side, got.before)).Check(w.side, w.state); found {
-				m.raise(finding, now, !m.lossMayBeOld(w, got))
-			}
+		if finding, found := m.heads.FalseResume(w.side); found {
+			m.raise(finding, now)
+		} else {
+			m.incidents.Clear(w.side, judge.FalseResume)
 		}
 	}
-	// A sequencer's catch-up can backdate a resume to before the pause that it names.
-	// SECURITY: a pause that seemed to lie in the future would make the resume the answer to every later loss.
-	vault, named := m.watchers[protocol.Ashgrove], protocol.NamedPause(m.watchers[protocol.Brindle].bookmark.Named)
-	isNamed := vault.state.Paused && named.BeganIn(vault.pausedAt.Hash) && !vault.pausedAt.Time.After(vault.state.Block.Time)
-	if got := updates[protocol.Brindle]; got.resumed && !got.moved && isNamed {
-		m.incidents.Postdate(protocol.Brindle, vault.pausedAt.Time)
-	}
-	// A shortfall is reported once, and would be discarded at a height before the last resume.
-	current := vault.head.Number >= m.incidents.Resumed[protocol.Ashgrove].Number
-	if states, known := m.states(); moved && known && current && m.handover.Comparable(states) {
-		resumed := [2]time.Time{m.watchers[protocol.Ashgrove].bookmark.Resume.Time, m.watchers[protocol.Brindle].bookmark.Resume.Time}
-		if finding, found := m.solvency.Check(states, resumed, m.acceptedSlack()); found {
-			// If a reorg has undone what the admin resumed with, the other ledger's resume is no answer to that.
-			if updates[protocol.Ashgrove].moved || vault.state.ResumedAt < vault.bookmark.Resume.Number {
-				finding.Since = m.latest(now)
-			}
-			m.raise(finding, now, !first && !m.lossMayBeOld(m.watchers[protocol.Ashgrove], updates[protocol.Ashgrove]))
-		}
+	// While both ends are paused, the admin may be between the cures of the two ledgers.
+	if finding, found, known := m.heads.Shortfall(); found && !m.isStopped() {
+		m.raise(finding, now)
+	} else if known && !found {
+		m.incidents.Clear(protocol.Ashgrove, judge.Shortfall)
 	}
 }
 
-// lossMayBeOld reports whether a loss that a new head shows came before the ledger's pause, or may be one that the other's resume names.
-func (m *Monitor) lossMayBeOld(w *watcher, got headUpdate) bool {
-	other := m.watchers[w.side.Other()].bookmark.Resume
-	return got.lostBeforePause || (got.skipped && got.before.Block.Time.Before(other.Time) && m.evidence(w).Accepts(&judge.Finding{Kind: judge.Unexplained, Side: w.side}))
+func (m *Monitor) isStopped() bool {
+	return m.watchers[protocol.Ashgrove].state.Paused && m.watchers[protocol.Brindle].state.Paused
 }
 
-// checkHandover runs before the heads are read, because the clock must be read after the states that it dates.
-func (m *Monitor) checkHandover(now time.Time) {
-	if states, known := m.states(); known {
-		skew := max(m.config.Ashgrove.Skew.Duration, m.config.Brindle.Skew.Duration)
-		if finding, found := m.handover.Check(states, m.latest(now).Add(skew)); found {
-			m.raise(finding, now, true)
-		}
-	}
-}
-
-// acceptedSlack is the total slack with which the admin resumed, or nil if there was no resume or it is not known.
-func (m *Monitor) acceptedSlack() *big.Int {
-	ashgrove, brindle := m.watchers[protocol.Ashgrove].bookmark, m.watchers[protocol.Brindle].bookmark
-	if ashgrove.Opening == nil || brindle.Opening == nil || (ashgrove.Resume.Number == 0 && brindle.Resume.Number == 0) {
-		return nil
-	}
-	states, named := [2]judge.State{*ashgrove.Opening, *brindle.Opening}, protocol.NamedPause(ashgrove.Named).Shortfall()
-	if named == nil {
-		return judge.TotalSlack(states)
-	}
-	// The Vault's resume accepts the shortfall that it names, also if that is on a Minter which has yet to be resumed. Any change of
-	// the supply is a finding of its own.
-	// SECURITY: it accepts no more, since it may have been signed before a loss.
-	if now := m.watchers[protocol.Brindle].state; now.Slack(protocol.Brindle).Cmp(brindle.Opening.Slack(protocol.Brindle)) < 0 {
-		states[protocol.Brindle] = now // A repair may also have raised its slack, at the Vault's expense.
-	}
-	return slices.MaxFunc([]*big.Int{judge.TotalSlack(states), named.Neg(named)}, (*big.Int).Cmp)
-}
+func (m *Monitor) mustPause(side protocol.Side) bool { return m.incidents.MustPause(side, &m.heads) }
 
 // verify checks a watcher's inbox against what has been read of the other ledger. It makes no request.
 func (m *Monitor) verify(w *watcher, now time.Time) {
@@ -332,10 +274,7 @@ func (m *Monitor) lookUp(ctx context.Context, headErrs [2]error, now time.Time) 
 // record raises a result's findings, and the suspicious alert for anything that looks wrong but is not proof.
 func (m *Monitor) record(w *watcher, result judge.Result, now time.Time) {
 	for _, finding := range result.Findings {
-		if finding.Kind == judge.DeepReorg {
-			finding.Block = w.state.Block // The delivery may be older than the last resume, but the reorg is not.
-		}
-		m.raise(finding, now, finding.Kind == judge.DeepReorg)
+		m.raise(finding, now)
 	}
 	if len(result.Suspicions) > 0 {
 		w.suspicion = warning{result.Suspicions[0].Summary, now.Add(suspicionHold)}
@@ -344,54 +283,30 @@ func (m *Monitor) record(w *watcher, result judge.Result, now time.Time) {
 
 func (m *Monitor) limitUnverified(w *watcher, now time.Time) {
 	limit := new(big.Int).SetUint64(uint64(m.config.MaxUnverified))
-	if value := w.unverified(); limit.Sign() > 0 && value.Cmp(limit) > 0 && !w.state.Paused {
-		m.raise(judge.Finding{Kind: judge.Unverified, Side: w.side, Block: w.state.Block, Summary: fmt.Sprintf(
+	if value := w.unverified(); limit.Sign() == 0 || value.Cmp(limit) <= 0 {
+		m.incidents.Clear(w.side, judge.Unverified)
+	} else if !w.state.Paused {
+		m.raise(w.state.Finding(w.side, judge.Unverified, fmt.Sprintf(
 			"The %s has consumed %s that the monitor's %s node cannot vouch for, and max_unverified is %s.",
-			w.side.Contract(), judge.Dollars(value), w.side.Other(), m.config.MaxUnverified)}, now, true)
+			w.side.Contract(), judge.Dollars(value), w.side.Other(), m.config.MaxUnverified)), now)
 	}
 }
 
 func (w *watcher) unverified() *big.Int { return w.verifier.Unverified(w.lookup.source.outbox) }
 
-// raise records a finding. If its side is paused and it is not known to be recent, it is assumed to have caused that pause.
-// Otherwise a monitor that had lost its disk would pause the other side again after the admin had resumed it.
-func (m *Monitor) raise(finding judge.Finding, now time.Time, recent bool) {
-	w, since := m.watchers[finding.Side], finding.Block.Time
-	if w.pausedAt.Number != 0 && !recent {
-		if w.pausedAt.Time.Before(since) {
-			since = w.pausedAt.Time
-		}
-		// A reorg may have moved the pause to after a resume that names this very damage.
-		if resumed := m.watchers[w.side.Other()].bookmark.Resume.Time; !resumed.After(since) && m.evidence(w).Accepts(&finding) {
-			since = resumed.Add(-time.Second)
-		}
-	}
-	finding.FoundAt, finding.Since = now.UTC(), cmp.Or(finding.Since, since)
-	m.incidents.Raise(finding)
-}
-
-func (m *Monitor) evidence(w *watcher) judge.Evidence {
-	return judge.Evidence{
-		State: w.state, Named: protocol.NamedPause(m.watchers[w.side.Other()].bookmark.Named), Cleared: w.verifier.Cleared(),
-		Short: m.solvency.Short, ShortAt: m.solvency.ShortAt,
-	}
+func (m *Monitor) raise(finding judge.Finding, now time.Time) {
+	finding.FoundAt = now.UTC()
+	m.incidents.Raise(finding, &m.heads)
 }
 
 func (m *Monitor) enforceBoth(ctx context.Context, now time.Time) error {
-	for _, w := range m.watchers {
-		if w.outbox != nil && !w.state.Paused {
-			m.incidents.NoteRunning(w.side, m.evidence(w))
-		} else if w.outbox != nil {
-			m.incidents.NotePause(w.side, w.pausedAt.Hash, m.evidence(w))
-		}
-	}
 	errs := m.eachLedger(ctx, func(ctx context.Context, w *watcher) error { return m.enforce(ctx, w, now) })
 	return errors.Join(errs[:]...)
 }
 
 // enforce keeps a ledger paused while an incident requires it, so a pause that a reorg undoes is sent again.
 func (m *Monitor) enforce(ctx context.Context, w *watcher, now time.Time) error {
-	if w.outbox == nil || w.state.Paused || !m.incidents.MustPause(w.side) {
+	if w.outbox == nil || w.state.Paused || !m.mustPause(w.side) {
 		w.pauser.reset()
 		return nil
 	}
@@ -405,8 +320,8 @@ func (m *Monitor) enforce(ctx context.Context, w *watcher, now time.Time) error 
 func (m *Monitor) needsBlock(side protocol.Side, now time.Time) bool {
 	source, inbox := m.watchers[side], m.watchers[side.Other()]
 	_, due := inbox.verifier.AwaitsBlock(inbox.lookup.outbox(), now)
-	// An open finding is no reason to wait if the admin has resumed the inbox. A pause of the source makes a block by itself.
-	needless := m.incidents.MustPause(inbox.side) || (m.incidents.MustPause(side) && !source.state.Paused)
+	// A pause of the source makes a block by itself.
+	needless := m.mustPause(inbox.side) || (m.mustPause(side) && !source.state.Paused)
 	return due && !needless && now.Sub(source.headSince) >= quietFor+source.minBlockTime(source.settings)
 }
 
@@ -414,7 +329,7 @@ func (m *Monitor) needsBlock(side protocol.Side, now time.Time) bool {
 func (m *Monitor) isPressed(now time.Time) bool {
 	return slices.ContainsFunc(m.watchers[:], func(w *watcher) bool {
 		awaits, _ := w.verifier.AwaitsBlock(w.lookup.outbox(), now)
-		return awaits || (m.incidents.MustPause(w.side) && !w.state.Paused)
+		return awaits || (m.mustPause(w.side) && !w.state.Paused)
 	})
 }
 

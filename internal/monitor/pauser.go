@@ -154,7 +154,7 @@ func (p *pauser) bid(ctx context.Context, head ethrpc.Header, now time.Time, bum
 			}
 		}
 		pause := types.DynamicFeeTx{
-			Nonce: nonce, GasTipCap: tip, GasFeeCap: feeCap, Gas: gas, To: &p.follower.End.Bridge,
+			Nonce: nonce, GasTipCap: tip, GasFeeCap: feeCap, Gas: gas, To: new(p.follower.status.Contracts.Endpoint),
 			Data: bridge.Endpoint.PackPauseUnlessResumed(p.follower.state.ResumedAt),
 		}
 		offered, err := p.submitter.Submit(ctx, head, pause)
@@ -197,7 +197,7 @@ func (p *pauser) nudge(ctx context.Context, now time.Time) error {
 
 // estimate updates the gas limit. After an error the previous limit is kept.
 func (p *pauser) estimate(ctx context.Context, at common.Hash) error {
-	gas, err := PauseGas(ctx, p.follower.Bridge, p.key.Address(), at)
+	gas, err := pauseGas(ctx, p.follower.RPC, p.follower.status.Contracts.Endpoint, p.key.Address(), at)
 	p.gas = cmp.Or(gas, p.gas)
 	return err
 }
@@ -222,15 +222,23 @@ func (p *pauser) inspect(ctx context.Context, now time.Time) error {
 		})
 }
 
-// PauseGas simulates a pause from that account, and returns a gas limit for it. The cost depends on the chain: forks
-// reprice storage, and some rollups charge for their data in gas. The margin is small because a node's fee cap and
+// PauseGas simulates a pause of the end in service from that account, and returns a gas limit for it. The cost depends on
+// the chain: forks reprice storage, and some rollups charge for their data in gas. The margin is small because a node's fee cap and
 // the key's balance are both divided by the limit.
 func PauseGas(ctx context.Context, contract bridge.Bridge, from common.Address, at common.Hash) (uint64, error) {
-	call := ethereum.CallMsg{From: from, To: &contract.Bridge, Data: bridge.Endpoint.PackPauseUnlessResumed(math.MaxUint64)}
-	gas, err := contract.RPC.EstimateGas(ctx, call, at)
+	status, err := contract.Status(ctx, at)
+	if err != nil {
+		return 0, err
+	}
+	return pauseGas(ctx, contract.RPC, status.Contracts.Endpoint, from, at)
+}
+
+func pauseGas(ctx context.Context, node ethrpc.Client, end, from common.Address, at common.Hash) (uint64, error) {
+	call := ethereum.CallMsg{From: from, To: &end, Data: bridge.Endpoint.PackPauseUnlessResumed(math.MaxUint64)}
+	gas, err := node.EstimateGas(ctx, call, at)
 	if err != nil {
 		// Estimation has failures of its own, so a plain call decides whether the pause reverts.
-		_, callErr := contract.RPC.Call(ctx, call, at)
+		_, callErr := node.Call(ctx, call, at)
 		switch {
 		case ethrpc.IsRevert(callErr):
 			err = callErr

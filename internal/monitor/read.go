@@ -16,17 +16,15 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/monitor/judge"
+	"trestle.example/trestle/internal/version1"
 	"trestle.example/trestle/protocol"
 )
-
-var backedToken = bindings.NewBackedToken()
 
 // reader reads one ledger, and converts the results to package judge's types.
 type reader struct {
 	bridge.Bridge
-	once        ethrpc.Client // the node behind RPC, for answers that are asked for again before they count as evidence
-	side        protocol.Side
-	isSuccessor bool
+	once ethrpc.Client // the node behind RPC, for answers that are asked for again before they count as evidence
+	side protocol.Side
 }
 
 // asking returns a reader that makes each request twice, as r does, or only once.
@@ -63,104 +61,58 @@ func (r reader) isCanonical(ctx context.Context, number uint64, hash common.Hash
 	return block.Hash == hash, err
 }
 
-// state reads the contract and its reserve at one block.
-func (r reader) state(ctx context.Context, at judge.Block) (state judge.State, status bridge.Status, err error) {
-	var reserve *big.Int
-	err = r.RPC.Parallel(ctx,
-		func(ctx context.Context) (err error) { status, err = r.Status(ctx, at.Hash); return err },
-		func(ctx context.Context) (err error) {
-			if r.side == protocol.Ashgrove {
-				reserve, err = bridge.View(ctx, r.RPC, r.End.Bridge, at.Hash, bridge.Endpoint.PackBacking(), bridge.Endpoint.UnpackBacking)
-			} else {
-				reserve, err = bridge.View(ctx, r.RPC, r.Token, at.Hash, backedToken.PackTotalSupply(), backedToken.UnpackTotalSupply)
-			}
-			return err
-		})
+func stateOf(at ethrpc.Header, status bridge.Status) judge.State {
+	return judge.State{
+		Block: blockOf(at), Outbox: talliesOf(status.Outbox), Cursors: talliesOf(status.Cursors),
+		Paused: status.Paused, Waiting: status.InPhase() == bridge.Waiting,
+		Epoch: status.Epoch, Cures: status.Cures, RepairedAt: status.RepairedAt, CuredAt: max(status.RepairedAt, status.CorrectedAt),
+		ResumedAt: status.LastPause.ResumedAt, OtherCures: status.LastPause.OtherCures,
+	}
+}
+
+// state reads the contracts and their books at one block.
+func (r reader) state(ctx context.Context, at ethrpc.Header) (judge.State, error) {
+	status, books, err := r.StatusAndBooks(ctx, at.Hash)
 	if err != nil {
-		return state, status, err
+		return judge.State{}, err
 	}
-	phase := status.InPhase()
-	state = judge.State{
-		Block: at, Paused: status.Paused, Epoch: status.Epoch, Outbox: talliesOf(status.Outbox), Cursors: talliesOf(status.Cursors),
-		PausedAt: status.LastPause.PausedAt, ResumedAt: status.LastPause.ResumedAt, RepairedAt: status.RepairedAt, Reserve: reserve,
-		Waiting: phase == bridge.Waiting, Closed: phase >= bridge.Closed, Retired: phase == bridge.Retired,
-	}
-	if state.ResumedAt == at.Number && at.Number != 0 {
-		if state.Answered = status.LastPause.Id; state.Paused {
-			state.Answered-- // It was paused again in the same block.
-		}
-	}
-	if state.Retired && !r.isSuccessor {
-		r.followHandover(ctx, &state, status.Successor)
-	}
-	return state, status, nil
+	state := stateOf(at, status)
+	state.Books = &books
+	return state, nil
 }
 
-// Damage returns what a monitor finds at one block of each ledger, for a resume of one of them to accept.
-func Damage(ctx context.Context, ends [2]bridge.Bridge, at [2]ethrpc.Header, resumed protocol.Side) (_ protocol.Damage, err error) {
-	var states [2]judge.State
-	for _, side := range protocol.Sides {
-		if states[side], _, err = (reader{Bridge: ends[side], side: side}).state(ctx, blockOf(at[side])); err != nil {
-			return protocol.Damage{}, fmt.Errorf("read %s: %w", side, err)
+// books reads the books at one block. For an end that waits for version 1, they are those that it would inherit now.
+func (r reader) books(ctx context.Context, at ethrpc.Header) (*bridge.Books, error) {
+	state, err := r.state(ctx, at)
+	if err != nil || !state.Waiting {
+		return state.Books, err
+	}
+	books := state.Books
+	if r.side == protocol.Ashgrove {
+		held, owed, err := version1.Backing(ctx, r.Bridge, at.Hash)
+		if err != nil {
+			return nil, err
 		}
+		books.Held, books.Owed = held.Add(held, books.Held), owed
 	}
-	vault, minter, total := states[protocol.Ashgrove], states[protocol.Brindle], judge.TotalSlack(states)
-	if total.Sign() > 0 || vault.Superseded || minter.Superseded || (vault.Waiting && minter.Waiting) {
-		total = new(big.Int)
-	}
-	other := states[resumed.Other()]
-	return protocol.Damage{
-		Shortfall: total.Neg(total), Paused: other.Paused, Epoch: other.Epoch, Cursors: other.Consumed(), Slack: other.NamedSlack(resumed.Other()),
-	}, nil
-}
-
-// CursorsAreTrue reports whether an inbox has consumed only what the other ledger's outbox holds. It searches until ctx ends.
-func CursorsAreTrue(ctx context.Context, inbox bridge.Status, source bridge.Bridge, outbox bridge.Status) (bool, error) {
-	for lane, cursor := range inbox.Consumed() {
-		tip, finder := bridge.TallyOf(outbox.Outbox[lane]), source.CheckedOutboxLane(lane)
-		held := tip.Position
-		if cursor.Count > 0 && cursor.Count < tip.Count {
-			runs, err := bridge.Await(ctx, func() ([]bridge.Run, error) { return finder.Find(ctx, tip, cursor.Count) })
-			if err != nil || len(runs) == 0 {
-				return false, cmp.Or(err, bridge.ErrBadLogs)
-			}
-			held = runs[0].At(cursor.Count).Position
-		}
-		if cursor.Count > 0 && cursor != held {
-			return false, nil
-		}
-	}
-	return true, nil
-}
-
-// followHandover replaces a retired end's reserve with what its successor received.
-// SECURITY: the reserve is expected at the announced successor and nowhere else, so a drain that hides behind the handover
-// still changes the slack. A successor that has been repaired, has moved on, or has another ABI is left to its own monitor.
-func (r reader) followHandover(ctx context.Context, state *judge.State, successor common.Address) {
-	r.End.Bridge, r.isSuccessor = successor, true
-	next, _, err := r.state(ctx, state.Block)
-	if state.Superseded = err != nil || next.Epoch > 0 || next.Retired; state.Superseded {
-		return
-	}
-	if state.Reserve = next.Slack(r.side); r.side == protocol.Brindle {
-		state.Reserve.Neg(state.Reserve)
-	}
+	books.Booked = books.Held
+	return books, nil
 }
 
 // statesUpTo reads the states of a block and of its nearest ancestors, newest first, in two round trips. With an error it
 // returns those before the first that failed.
-// SECURITY: it checks each parent's hash, because a donation on another branch would look like a loss.
+// SECURITY: it checks each parent's hash, because a gift on another branch would look like a loss.
 func (r reader) statesUpTo(ctx context.Context, number uint64, count int) ([]judge.State, error) {
 	parents := make([]common.Hash, count)
 	states, err := ethrpc.Each(ctx, r.RPC, count, func(ctx context.Context, i int) (state judge.State, err error) {
 		header, err := r.header(ctx, number-uint64(i))
 		if parents[i] = header.Parent; err == nil {
-			state, _, err = r.state(ctx, blockOf(header))
+			state, err = r.state(ctx, header)
 		}
 		return state, err
 	})
 	for i, state := range states {
-		if state.Reserve == nil || (i > 0 && state.Block.Hash != parents[i-1]) {
+		if state.Books == nil || (i > 0 && state.Block.Hash != parents[i-1]) {
 			return states[:i], cmp.Or(err, fmt.Errorf("the %s node replaced block %d while it was being read", r.side, state.Block.Number))
 		}
 	}
@@ -209,7 +161,7 @@ func logsIn(ctx context.Context, node ethrpc.Client, query ethereum.FilterQuery,
 }
 
 // deliveries reads what the inbox consumed of a lane's chunks first to last, in the blocks from to to.
-func (r reader) deliveries(ctx context.Context, lane int, first, last, from, to uint64) ([]bridge.Run, error) {
+func (r reader) deliveries(ctx context.Context, lane int, first, last, from, to uint64) ([]bridge.Consumption, error) {
 	var chunks []uint64
 	for chunk := first; chunk <= last; chunk++ {
 		chunks = append(chunks, chunk)
@@ -218,9 +170,9 @@ func (r reader) deliveries(ctx context.Context, lane int, first, last, from, to 
 	if err != nil {
 		return nil, fmt.Errorf("read the deliveries of lane %d in %s block %d: %w", lane, r.side, to, err)
 	}
-	runs := make([]bridge.Run, len(logs))
+	runs := make([]bridge.Consumption, len(logs))
 	for i := range logs {
-		if runs[i], err = r.ParseRun(&logs[i]); err != nil {
+		if runs[i], err = r.ParseConsumption(&logs[i]); err != nil {
 			return nil, err
 		}
 		if runs[i].Lane != lane || runs[i].Block < from || runs[i].Block > to {

@@ -63,7 +63,12 @@ type review struct {
 	lanes     [protocol.Lanes]laneReview
 	startedAt time.Time // when the present pass began, or zero
 	// seenLive holds the block of each recent cursor that the verifier has dated by the monitor's own clock.
-	seenLive map[common.Hash]uint64
+	seenLive map[laneCursor]uint64
+}
+
+type laneCursor struct {
+	lane  int
+	count uint64
 }
 
 type laneReview struct {
@@ -71,7 +76,7 @@ type laneReview struct {
 	twice bool
 
 	reader bridge.CheckedReader // of the source
-	queue  []*judge.Claim       // the last entry that each block of a page consumed, oldest first
+	queue  []*judge.Claim       // the last entry that each block of a page consumed, oldest first. Their hashes may be blank.
 	before Pointer              // the cursor before that page
 	halved int                  // how often the node's refusals have halved the page
 
@@ -82,22 +87,22 @@ type laneReview struct {
 // noteLive records cursors that were seen as they moved, and forgets those that have long been final.
 func (r *review) noteLive(blocks []sample) {
 	if r.seenLive == nil {
-		r.seenLive = map[common.Hash]uint64{}
+		r.seenLive = map[laneCursor]uint64{}
 	}
 	deepest, final := r.inbox.status.Depth().Deepest(), r.inbox.finalHeight()
-	maps.DeleteFunc(r.seenLive, func(_ common.Hash, block uint64) bool { return block+deepest < final })
+	maps.DeleteFunc(r.seenLive, func(_ laneCursor, block uint64) bool { return block+deepest < final })
 	for _, block := range blocks {
-		for _, cursor := range block.cursors {
+		for lane, cursor := range block.cursors {
 			if cursor.Block == block.Number {
-				r.seenLive[cursor.Hash] = block.Number
+				r.seenLive[laneCursor{lane, cursor.Count}] = block.Number
 			}
 		}
 	}
 }
 
-// floor is the oldest block that the pass has to review. A resume answers everything before it.
+// floor is the oldest block that the pass has to review. A cure answers everything before it.
 func (r *review) floor() uint64 {
-	return max(r.inbox.bookmark.Reviewed+1, r.inbox.bookmark.Resume.Number, r.inbox.state.RepairedAt+1)
+	return max(r.inbox.bookmark.Reviewed+1, r.inbox.uncuredFrom())
 }
 
 // step reviews a few deliveries of every lane.
@@ -277,11 +282,11 @@ func (r *review) judge(ctx context.Context, claim *judge.Claim, queuedAt uint64,
 	if err != nil {
 		return result, err
 	}
-	claim.Block.Time, claim.MadeBy = own.Time, finalizing.Time
+	claim.Block.Time, claim.MadeBy, claim.Cures = own.Time, finalizing.Time, r.inbox.state.Cures
 	if !claim.Predates(notFinalAt.Time, timing.Skew) {
 		// A burn waits for less time than a release takes to become final, so MadeBy is too late to show any early
 		// release. The delivery's own block does show it, though a reorg may have moved an honest one there.
-		if _, seen := r.seenLive[claim.End.Hash]; !seen && notFinalAt.Time.After(own.Time.Add(timing.Skew)) {
+		if _, seen := r.seenLive[laneCursor{claim.Lane, claim.End.Count}]; !seen && notFinalAt.Time.After(own.Time.Add(timing.Skew)) {
 			claim.MadeBy = own.Time
 			result.Suspicions = append(result.Suspicions, claim.Premature(r.inbox.side, notFinalAt))
 		}
@@ -343,26 +348,30 @@ func (r *review) predatesSigning(ctx context.Context, claim *judge.Claim, timest
 // precedes reports whether a delivery is known to have been made before a block of the source, without any clock. It was if that
 // block consumed an entry which the inbox's ledger had queued no earlier than the delivery. A log that is missing proves nothing.
 func (r *review) precedes(ctx context.Context, claim *judge.Claim, block judge.Block) (bool, error) {
-	query := ethereum.FilterQuery{Addresses: []common.Address{r.source.End.Bridge}, Topics: [][]common.Hash{{bridge.DeliveredTopic}}}
+	query := ethereum.FilterQuery{Addresses: r.source.Ends(), Topics: [][]common.Hash{{bridge.DeliveredTopic}}}
 	logs, err := logsInTime(ctx, r.source.RPC, query, block.Number, block.Number)
 	if err != nil {
 		return false, fmt.Errorf("%w: %w", errUnordered, err)
 	}
-	var newest [protocol.Lanes]protocol.Position
+	var newest [protocol.Lanes]bridge.Consumption
 	for i := range logs {
-		if run, err := r.source.ParseRun(&logs[i]); err == nil && run.BlockHash == block.Hash {
-			newest[run.Lane] = run.End
+		if consumed, err := r.source.ParseConsumption(&logs[i]); err == nil && consumed.BlockHash == block.Hash {
+			newest[consumed.Lane] = consumed
 		}
 	}
 	found, err := ethrpc.Each(ctx, r.inbox.RPC, protocol.Lanes, func(ctx context.Context, lane int) (bool, error) {
-		end := newest[lane]
-		if end.Count == 0 {
+		if newest[lane].End.Count == 0 {
 			return false, nil
 		}
+		runs, err := r.source.Resolve(ctx, newest[lane])
+		if err != nil {
+			return false, err
+		}
+		end := runs[0].End
 		query := r.inbox.ChunkFilter([]common.Hash{bridge.QueuedTopic}, lane, protocol.ChunkOf(end.Count))
 		logs, err := logsInTime(ctx, r.inbox.RPC, query, claim.MovedAt, min(claim.MovedAt+orderBlocks, r.inbox.head.Number))
 		return slices.ContainsFunc(logs, func(log types.Log) bool {
-			run, err := r.inbox.ParseRun(&log)
+			run, err := r.inbox.ParseQueued(&log)
 			return err == nil && run.Block >= claim.MovedAt && run.Lane == lane && run.Has(end.Count) && run.At(end.Count).Hash == end.Hash
 		}), err
 	})

@@ -54,25 +54,33 @@ func (f *follower) useTag() (moved bool) {
 	return moved
 }
 
-// addTaggedDonation holds on to a state that shows a donation, and adds the donation once the tag has reached that state's
-// block. By then the node no longer has the state.
-func (f *follower) addTaggedDonation(ctx context.Context, baseline *judge.Baseline) error {
-	if f.donated == nil {
-		f.donated = new(f.state)
+// settledHeight returns the newest block that is final for every lane, by the tag too if there is one.
+func (f *follower) settledHeight() uint64 {
+	if f.status.Tag() == protocol.NoTag {
+		return f.finalHeight()
 	}
 	if f.tagged == nil {
-		return nil
+		return 0
 	}
-	if final, found := f.tagged.Final(); !found || final.Number < f.donated.Block.Number {
-		return nil
+	final, _ := f.tagged.Final()
+	return min(final.Number, f.finalHeight())
+}
+
+// addTaggedGift holds on to a state that shows a gift, and adds the gift once the tag has reached that state's block. By
+// then the node no longer has the state.
+func (f *follower) addTaggedGift(ctx context.Context) {
+	if f.gifted == nil {
+		f.gifted = new(f.state)
 	}
-	isFinal, err := f.isCanonical(ctx, f.donated.Block.Number, f.donated.Block.Hash)
+	if f.settledHeight() < f.gifted.Block.Number {
+		return
+	}
+	isFinal, err := f.isCanonical(ctx, f.gifted.Block.Number, f.gifted.Block.Hash)
 	if err != nil {
-		return err
+		return
 	}
 	if isFinal {
-		baseline.AddDonation(f.side, *f.donated)
+		f.bookmark.Baseline.AddGift(*f.gifted)
 	}
-	f.donated = nil
-	return nil
+	f.gifted = nil
 }

@@ -20,21 +20,19 @@ type Claim struct {
 	From, MovedAt uint64
 	Block         Block // in which the claim was seen
 	Tx            common.Hash
+	Cures         uint64 // of the inbox's ledger in that block
 	// MadeBy is a time by which the claim had certainly been made.
 	MadeBy time.Time
 
 	// value is the cursor's sum at End, and epoch is the inbox's epoch. The value is nil if no state showed it.
 	value *big.Int
 	epoch uint64
-	// heldAt is the highest block that has shown End as the cursor.
-	heldAt uint64
 	// exact means that value must equal the source's sum at End. See DeliveryVerifier.exactFrom.
 	exact bool
 
-	cleared  bool // the claim has matched a final prefix
-	refuted  bool
-	accepted bool   // the claim was already in the state that the admin resumed
-	splitAt  uint64 // the last count for which Straddling returned the claim
+	cleared bool   // the claim has matched a final prefix
+	cured   bool   // a cure came after the delivery, and answers its timing
+	splitAt uint64 // the last count for which Straddling returned the claim
 }
 
 // Source is an outbox, as the monitor's own node shows it.
@@ -174,7 +172,7 @@ func (c *Claim) matchUnconfirmed(lookup EntryLookup, skew time.Duration) (verdic
 		return different, nil
 	case err != nil:
 		return undecided, err
-	case c.Predates(location.EarliestFinal, skew):
+	case !c.cured && c.Predates(location.EarliestFinal, skew):
 		return premature, nil
 	}
 	hash, err := lookup.Hash(c.Lane, c.End.Count)
@@ -219,7 +217,7 @@ func (c *Claim) findingFor(inbox protocol.Side, why verdict, source Source) Find
 
 func (c *Claim) finding(inbox protocol.Side, kind Kind, reason string) Finding {
 	return Finding{
-		Kind: kind, Side: inbox, Lane: c.Lane, Block: c.Block, Tx: c.Tx, Claim: c,
+		Kind: kind, Side: inbox, Lane: c.Lane, Block: c.Block, Cures: c.Cures, Tx: c.Tx, Claim: c,
 		Summary: fmt.Sprintf("The %s consumed lane %d up to entry %d, %s.", inbox.Contract(), c.Lane, c.End.Count, reason),
 	}
 }

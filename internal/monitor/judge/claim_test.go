@@ -29,7 +29,7 @@ func TestAClaimIsDatedOnlyByAClockReadAfterIt(t *testing.T) {
 		return len(result.Findings) > 0
 	}
 	verifier.Stamp(start)
-	verifier.Observe(State{Cursors: [protocol.Lanes]Tally{{Position: protocol.Position{Count: 1}}}}, nil)
+	verifier.Observe(State{Cursors: [protocol.Lanes]Tally{{Position: protocol.Position{Count: 1}}}})
 	if accusedAt(50 * time.Second) {
 		t.Fatal("a claim without a date was accused")
 	}
@@ -57,7 +57,7 @@ func TestClaimsThatCannotBeLookedUpDoNotCrowdOutLaterOnes(t *testing.T) {
 	for count := uint64(1); count < queued+20; count += 2 {
 		var state State
 		state.Cursors[0] = Tally{protocol.Position{Count: count, Hash: common.Hash{2}}, new(big.Int).SetUint64(count), 1}
-		verifier.Observe(state, nil)
+		verifier.Observe(state)
 		verifier.Stamp(now)
 		source.Head.Time, now = now.Add(-3*time.Second), now.Add(time.Second)
 		if result, _ := verifier.Verify(source, noLogs{}); len(result.Findings) > 0 {
@@ -79,7 +79,7 @@ func TestValueIsComparedAfterARepairOnlyOnceTheSumsHaveMet(t *testing.T) {
 	}{{tally(1, 30), tally(2, 20), false}, {tally(3, 30), tally(3, 30), false}, {tally(4, 90), tally(5, 50), true}} {
 		state, source := State{Epoch: 1}, Source{}
 		state.Cursors[0], source.Final[0] = step.cursor, step.final
-		verifier.Observe(state, nil)
+		verifier.Observe(state)
 		if result, _ := verifier.Verify(source, noLogs{}); (len(result.Findings) > 0) != step.forged {
 			t.Fatalf("at entry %d the findings are %+v", step.cursor.Count, result.Findings)
 		}

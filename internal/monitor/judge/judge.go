@@ -1,8 +1,8 @@
 // Package judge holds the monitor's decisions. It does no I/O and reads no clock.
 //
-// A DeliveryVerifier checks that an inbox consumed only what the other ledger made final. Baseline and Solvency check that
-// no token moved without a transfer, and Handover that a move to a successor stranded nothing. They produce Findings, and
-// Incidents decides which ledgers stay paused.
+// A DeliveryVerifier checks that an inbox consumed only what the other ledger made final, a Baseline that no token moved
+// without a transfer, and a Pair that the two ledgers' books and resumes fit each other. They produce Findings, and
+// Incidents decides which ends stay paused.
 package judge
 
 import (
@@ -13,6 +13,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
 )
 
@@ -32,38 +33,20 @@ type Tally struct {
 	Block uint64   `json:"block"` // in which the lane last changed
 }
 
-// State is the state of one ledger's bridge contract and token at one block.
+// State is the state of one ledger's contracts and token at one block.
 type State struct {
-	Block   Block                 `json:"block"`
-	Paused  bool                  `json:"paused"`
-	Epoch   uint64                `json:"epoch"`
-	Outbox  [protocol.Lanes]Tally `json:"outbox"`
-	Cursors [protocol.Lanes]Tally `json:"cursors"`
-	// PausedAt, ResumedAt and RepairedAt are the blocks in which the last pause began, of the last resume and of the last
-	// repair, or zero.
-	PausedAt   uint64 `json:"paused_at"`
-	ResumedAt  uint64 `json:"resumed_at"`
-	RepairedAt uint64 `json:"repaired_at"`
-	// Answered is the ID of the pause that a resume in this block ended, if there was one.
-	Answered uint64 `json:"answered"`
-	// Reserve is the backing on Ashgrove, and the supply on Brindle. For a retired end it is that of the successor, less
-	// the effect of the successor's own transfers, so that a handover changes no slack.
-	Reserve *big.Int `json:"reserve"`
-
-	// Waiting means that this is a successor to which nothing has been handed yet. Closed stays true once it is Retired.
-	Waiting bool `json:"waiting,omitempty"`
-	Closed  bool `json:"closed,omitempty"`
-	Retired bool `json:"retired,omitempty"`
-	// Superseded means that the end is retired and its Reserve cannot be worked out any more.
-	Superseded bool `json:"superseded,omitempty"`
-}
-
-// Consumed returns the cursors' positions.
-func (s State) Consumed() (positions [protocol.Lanes]protocol.Position) {
-	for lane, cursor := range s.Cursors {
-		positions[lane] = cursor.Position
-	}
-	return positions
+	Block   Block
+	Outbox  [protocol.Lanes]Tally
+	Cursors [protocol.Lanes]Tally
+	Books   *bridge.Books // nil if they could not be read
+	Paused  bool
+	Waiting bool // version 1 has yet to hand over
+	// Epoch counts the repairs, and Cures counts those and the corrections of the books.
+	Epoch, Cures uint64
+	// RepairedAt, CuredAt and ResumedAt are the blocks of the last of each, or zero.
+	RepairedAt, CuredAt, ResumedAt uint64
+	// OtherCures is what the last resume named.
+	OtherCures uint64
 }
 
 // Dollars formats an amount in base units, of any size and sign, as a decimal.

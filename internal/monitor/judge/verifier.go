@@ -30,15 +30,6 @@ type DeliveryVerifier struct {
 	// exactFrom is the point from which each cursor's value is the sum of exactly the entries up to its count. That holds
 	// from the start, but a repair can add entries further on that were already paid, until the cursor has passed them.
 	exactFrom [protocol.Lanes]struct{ epoch, count uint64 }
-
-	// TrueAt is the highest block in which each cursor is known to have been true. The caller keeps it across a restart.
-	TrueAt [protocol.Lanes]Height
-}
-
-// Height is a block's number, and the inbox's epoch in it.
-type Height struct {
-	Block uint64 `json:"block"`
-	Epoch uint64 `json:"epoch"`
 }
 
 // Result is the outcome of a check.
@@ -54,29 +45,27 @@ func NewDeliveryVerifier(inbox protocol.Side, skew time.Duration) *DeliveryVerif
 	return &DeliveryVerifier{inbox: inbox, skew: skew}
 }
 
-// DropBefore drops the claims that were made before the admin resumed.
-func (v *DeliveryVerifier) DropBefore(resume Block) {
-	v.pending = slices.DeleteFunc(v.pending, func(c *Claim) bool { return c.Block.Number < resume.Number })
-	v.cursors, v.trusted = [protocol.Lanes]*Claim{}, [protocol.Lanes]*big.Int{}
-}
-
 // Observe records the inbox's state at a new head. A claim is kept even if its block is orphaned, because an orphaned forgery
-// still proves that the keys are stolen. Unless accepted is nil, the last resume accepted no other cursors than those.
-func (v *DeliveryVerifier) Observe(state State, accepted *[protocol.Lanes]protocol.Position) {
+// still proves that the keys are stolen.
+func (v *DeliveryVerifier) Observe(state State) {
+	if state.ResumedAt != v.latest.ResumedAt {
+		v.trusted = [protocol.Lanes]*big.Int{}
+	}
 	v.latest = state
 	for lane, cursor := range state.Cursors {
-		if known := v.cursors[lane]; known == nil || known.End != cursor.Position {
-			// SECURITY: the admin did not accept a cursor that moved in the resume's own block, because a thief can
-			// deliver right after the resume.
-			claim := &Claim{Lane: lane, End: cursor.Position, MovedAt: cursor.Block, Block: state.Block}
-			claim.accepted = cursor.Block < state.ResumedAt && (accepted == nil || accepted[lane] == cursor.Position)
-			if known != nil && known.End.Count < cursor.Count {
+		// SECURITY: a cure answers the findings before it, so each cursor that it leaves in place is judged again.
+		if known := v.cursors[lane]; known == nil || known.End != cursor.Position || known.Cures != state.Cures {
+			claim := &Claim{Lane: lane, End: cursor.Position, MovedAt: cursor.Block, Block: state.Block, Cures: state.Cures}
+			// Only a paused end is cured, so a later delivery in the cure's block needs a resume there.
+			claim.cured = cursor.Block < state.CuredAt || (cursor.Block == state.CuredAt && state.ResumedAt != state.CuredAt)
+			if known != nil && known.End == cursor.Position {
+				claim.From, claim.MadeBy = known.From, known.MadeBy
+			} else if known != nil && known.End.Count < cursor.Count {
 				claim.From = known.End.Count
 			}
 			v.cursors[lane], v.pending = claim, append(v.pending, claim)
 		}
 		v.cursors[lane].value, v.cursors[lane].epoch = cursor.Value, state.Epoch
-		v.cursors[lane].heldAt = max(v.cursors[lane].heldAt, state.Block.Number)
 		if v.trusted[lane] == nil {
 			v.trusted[lane] = cursor.Value
 		}
@@ -89,27 +78,12 @@ func (v *DeliveryVerifier) Observe(state State, accepted *[protocol.Lanes]protoc
 	}
 }
 
-// Outlast dates by the head each cursor that was first seen below a resume, once the head shows that a reorg has removed that resume.
-// SECURITY: a finding from below the last resume is discarded, and the new branch may have a forgery there.
-func (v *DeliveryVerifier) Outlast(resume Block, accepted *[protocol.Lanes]protocol.Position) {
-	if v.latest.ResumedAt >= resume.Number || v.latest.Block.Number < resume.Number {
-		return
-	}
-	for lane, claim := range v.cursors {
-		if claim.Block.Number < resume.Number && !claim.accepted && (accepted == nil || accepted[lane] != claim.End) {
-			if claim.Block = v.latest.Block; claim.refuted && !slices.Contains(v.pending, claim) {
-				v.pending = append(v.pending, claim)
-			}
-		}
-	}
-}
-
 // Straddling returns a claim that went from before the source's last final entry of a lane to beyond it, or nil. The inbox's
 // hash at that entry can convict such a claim at once, so the caller should read it and pass it to Add.
 func (v *DeliveryVerifier) Straddling(lane int, source Source) *Claim {
 	final := source.Final[lane].Count
 	for _, c := range v.pending {
-		if c.Lane == lane && c.From < final && final < c.End.Count && c.splitAt != final && !c.accepted && !c.cleared {
+		if c.Lane == lane && c.From < final && final < c.End.Count && c.splitAt != final && !c.cured && !c.cleared {
 			c.splitAt = final
 			return c
 		}
@@ -128,7 +102,7 @@ func (v *DeliveryVerifier) AwaitsDate(source Source) bool {
 // AwaitsBlock reports whether a claim can be decided only by a newer block of the source, and whether one stamped now would do.
 func (v *DeliveryVerifier) AwaitsBlock(source Source, now time.Time) (awaits, due bool) {
 	for _, c := range v.pending {
-		if !c.cleared && !c.accepted && c.End.Count > source.Final[c.Lane].Count && !c.Predates(source.Head.Time, v.skew) {
+		if !c.cleared && c.End.Count > source.Final[c.Lane].Count && !c.Predates(source.Head.Time, v.skew) {
 			awaits, due = true, due || c.Predates(now.Truncate(time.Second), v.skew)
 		}
 	}
@@ -150,7 +124,7 @@ func (v *DeliveryVerifier) Stamp(now time.Time) (stamped bool) {
 // SECURITY: a failure on one claim does not skip the others, so an unreadable block cannot hide a later forgery.
 func (v *DeliveryVerifier) Verify(source Source, lookup EntryLookup) (result Result, err error) {
 	for _, claim := range v.cursors {
-		if claim != nil && (claim.cleared || claim.accepted) && !slices.Contains(v.pending, claim) {
+		if claim != nil && claim.cleared && !slices.Contains(v.pending, claim) {
 			v.pending = append(v.pending, claim)
 		}
 	}
@@ -167,38 +141,18 @@ func (v *DeliveryVerifier) Verify(source Source, lookup EntryLookup) (result Res
 			unreadable := err != nil && !errors.Is(err, ErrStillSearching) && claim.End.Count <= final.Count
 			return unreadable && claim.End.Count < v.cursors[claim.Lane].End.Count
 		case suspicious:
-			if !claim.cleared && !claim.accepted {
+			if !claim.cleared && !claim.cured {
 				result.Suspicions = append(result.Suspicions, claim.Premature(v.inbox, source.Head))
 			}
 			return false
 		case sound:
-			if claim.heldAt > v.TrueAt[claim.Lane].Block {
-				v.TrueAt[claim.Lane] = Height{claim.heldAt, claim.epoch}
-			}
 		default:
-			if claim.cleared || !claim.accepted {
-				result.Findings = append(result.Findings, v.convict(claim, verdict, source))
-				claim.accepted = false
-			}
+			result.Findings = append(result.Findings, claim.findingFor(v.inbox, verdict, source))
 		}
-		claim.cleared, claim.refuted = verdict == sound, verdict != sound
+		claim.cleared = verdict == sound
 		return true
 	})
-	for lane, claim := range v.cursors {
-		if claim != nil && claim.refuted && (claim.accepted || v.latest.Paused) {
-			v.TrueAt[lane] = Height{} // The admin's resumes go by this branch from now on.
-		}
-	}
 	return result, errors.Join(failures[:]...)
-}
-
-// convict returns the finding for a claim. Within an epoch a cursor covers all before it, so none that was true descends from the claim.
-func (v *DeliveryVerifier) convict(claim *Claim, why verdict, source Source) Finding {
-	finding := claim.findingFor(v.inbox, why, source)
-	if known := v.TrueAt[claim.Lane]; !claim.cleared && claim.value != nil && claim.epoch == known.Epoch && known.Block >= claim.Block.Number {
-		finding.AbsentAt = known.Block
-	}
-	return finding
 }
 
 // checkExact works out whether a claim's value can be compared with the source's.
@@ -211,24 +165,6 @@ func (v *DeliveryVerifier) checkExact(claim *Claim, final Tally) {
 		from.epoch, from.count = claim.epoch, claim.End.Count
 	}
 	claim.exact = claim.epoch == from.epoch && claim.End.Count >= from.count
-}
-
-// Unrepaired lists the lanes that the admin resumed although their cursors do not match the source.
-func (v *DeliveryVerifier) Unrepaired() (lanes []int) {
-	for lane, claim := range v.cursors {
-		if claim != nil && claim.accepted && claim.refuted {
-			lanes = append(lanes, lane)
-		}
-	}
-	return lanes
-}
-
-// Cleared reports, for each lane, whether the source has borne its cursor out.
-func (v *DeliveryVerifier) Cleared() (lanes [protocol.Lanes]bool) {
-	for lane, claim := range v.cursors {
-		lanes[lane] = claim != nil && claim.cleared
-	}
-	return lanes
 }
 
 // Unverified returns the value that the inbox has consumed beyond what the source shows as final. source may be nil.
