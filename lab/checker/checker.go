@@ -29,14 +29,15 @@ import (
 
 // Setup is what was deployed.
 type Setup struct {
-	Vault, Dollar  common.Address // on Ashgrove
-	Minter, Backed common.Address // on Brindle
-
-	Caps [2]Caps // of each ledger's inbox
+	Contracts [2]Contracts
+	Caps      [2]Caps // of each ledger's inbox
 
 	// Wallets are the dollars that genesis gives to accounts outside the schedule.
 	Wallets map[common.Address]uint64
 }
+
+// Contracts are one ledger's. End is the Vault or the Minter, and Custodian is the Escrow or the mint.
+type Contracts struct{ End, Inbox, Custodian, Token common.Address }
 
 // Caps limit what an inbox consumes. Amounts are in base units.
 type Caps struct{ Daily, Burst, RefillSeconds int64 }
@@ -49,8 +50,10 @@ type Block struct {
 	// Dropped lists the transactions that the reorg which made this block dropped for good.
 	Dropped []common.Hash
 	// Holding is what the ledger's state says at this block, if it could be read:
-	// the vault's token balance on Ashgrove, the total supply on Brindle.
+	// the Escrow's token balance on Ashgrove, the total supply on Brindle.
 	Holding *big.Int
+	// Booked is what the custodian's books say of the same, if that could be read.
+	Booked *big.Int
 }
 
 // Checker gathers the history of one run. It is safe for concurrent use.
@@ -62,10 +65,10 @@ type Checker struct {
 	sealed  bool
 }
 
-// blockTree is every block that one blockTree has published.
+// blockTree is every block that one ledger has published.
 type blockTree struct {
 	chain         protocol.Side
-	bridge, token common.Address
+	contracts     Contracts
 	confirmations []uint64
 	opening       map[common.Address]uint64
 	// refusable is who may ever have been refused a credit, on any branch.
@@ -81,23 +84,27 @@ type blockTree struct {
 func New(schedule *scenario.Schedule, setup Setup) *Checker {
 	openings := [2]scenario.Opening{schedule.Opening(protocol.Ashgrove), schedule.Opening(protocol.Brindle)}
 	supply := openings[protocol.Brindle].Supply
-	openings[protocol.Ashgrove].Balances[setup.Vault] = supply
+	openings[protocol.Ashgrove].Balances[setup.Contracts[protocol.Ashgrove].Custodian] = supply
 	maps.Copy(openings[protocol.Ashgrove].Balances, setup.Wallets)
+
+	deadEnds := []common.Address{{}}
+	for _, at := range setup.Contracts {
+		deadEnds = append(deadEnds, at.End, at.Custodian, at.Token)
+	}
 
 	c := &Checker{schedule: schedule}
 	for _, chain := range protocol.Sides {
 		l := &blockTree{
 			chain:         chain,
-			bridge:        [2]common.Address{setup.Vault, setup.Minter}[chain],
-			token:         [2]common.Address{setup.Dollar, setup.Backed}[chain],
+			contracts:     setup.Contracts[chain],
 			confirmations: schedule.Scenario.Ledger(chain).Confirmations,
 			opening:       openings[chain].Balances,
 			refusable:     map[common.Address]bool{},
 			dropped:       map[common.Hash]bool{},
 			byHash:        map[common.Hash]*block{},
-			genesis:       &block{tally: tally{holding: int64(supply), caps: setup.Caps[chain]}},
+			genesis:       &block{tally: tally{holding: int64(supply), booked: int64(supply), caps: setup.Caps[chain]}},
 		}
-		for _, refused := range append(openings[chain].Refused, common.Address{}, setup.Vault, setup.Dollar, setup.Minter, setup.Backed) {
+		for _, refused := range append(openings[chain].Refused, deadEnds...) {
 			l.refusable[refused] = true
 		}
 		c.ledgers[chain] = l

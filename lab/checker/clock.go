@@ -64,6 +64,9 @@ type Latency struct {
 	Series         []Point       `json:"series"`
 	// ClearedAt is when the last transfer that had waited over 30 s was delivered, from the start of the run.
 	ClearedAt Seconds `json:"cleared_at_s"`
+	// SustainedRate is the transfers delivered in a second, from the block that has the first tenth of them delivered to
+	// the block that has nine tenths. It is zero if those are one block.
+	SustainedRate float64 `json:"sustained_rate"`
 }
 
 // Point covers the transfers that became final in one second of the run.
@@ -77,6 +80,7 @@ type sample struct {
 	lane                         int
 	finalAt                      time.Duration // from the start of the run
 	first, surviving, fromSubmit Seconds
+	deliveredIn                  *block // first; nil if never
 }
 
 // samples times every transfer that is final on the surviving branch. A deposit
@@ -102,6 +106,9 @@ func (r *replay) samples(s *side, start time.Time) (direct, refunded []sample) {
 				first:      delay(t.final.published, first),
 				surviving:  delay(t.final.published, t.ending()),
 				fromSubmit: delay(t.submitted, first),
+			}
+			if first != nil {
+				timed.deliveredIn = first.in
 			}
 			if isRefund {
 				refunded = append(refunded, timed)
@@ -142,7 +149,7 @@ func latencyOf(samples []sample) Latency {
 		bySecond[second] = append(bySecond[second], s.first)
 	}
 	latency := Latency{Spread: spreadOf(first), SurvivingP99: p99Of(surviving), FromSubmitP99: p99Of(fromSubmit), Series: []Point{}}
-	latency.ClearedAt = clearedAt
+	latency.ClearedAt, latency.SustainedRate = clearedAt, sustainedRate(samples)
 	for lane, delays := range byLane {
 		latency.ByLane[lane] = spreadOf(delays)
 	}
@@ -155,6 +162,26 @@ func latencyOf(samples []sample) Latency {
 		latency.Series = append(latency.Series, Point{second, spreadOf(bySecond[second])})
 	}
 	return latency
+}
+
+// sustainedRate leaves out both ends of a run, where only some of the lanes deliver.
+func sustainedRate(samples []sample) float64 {
+	var times []time.Time
+	for _, s := range samples {
+		if s.deliveredIn != nil {
+			times = append(times, s.deliveredIn.published)
+		}
+	}
+	if len(times) == 0 {
+		return 0
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	from, to := times[len(times)/10], times[len(times)-1-len(times)/10]
+	if from.Equal(to) {
+		return 0
+	}
+	between := slices.DeleteFunc(times, func(at time.Time) bool { return !at.After(from) || at.After(to) })
+	return math.Round(10*float64(len(between))/to.Sub(from).Seconds()) / 10
 }
 
 // spreadOf sorts delays in place.

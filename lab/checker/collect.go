@@ -43,7 +43,8 @@ func (c *Checker) Collect(ctx context.Context, chain protocol.Side, source Sourc
 		}
 		if len(blocks) > 0 {
 			head := &blocks[len(blocks)-1]
-			head.Dropped, head.Holding = p.Dropped, c.ledgers[chain].readHolding(ctx, nodes, head.Header.Hash())
+			head.Dropped = p.Dropped
+			head.Holding, head.Booked = c.ledgers[chain].readBooks(ctx, nodes, head.Header.Hash())
 		}
 		return c.Observe(chain, blocks...)
 	})
@@ -53,14 +54,18 @@ func (c *Checker) Collect(ctx context.Context, chain protocol.Side, source Sourc
 	return fmt.Errorf("collect %s: %w", chain, err)
 }
 
-// readHolding asks every node at once, since any may be frozen or behind. It returns nil if none answers.
-func (l *blockTree) readHolding(ctx context.Context, nodes []*ethclient.Client, block common.Hash) *big.Int {
+func (l *blockTree) readBooks(ctx context.Context, nodes []*ethclient.Client, block common.Hash) (holding, booked *big.Int) {
 	ctx, cancel := context.WithTimeout(ctx, readingTimeout)
 	defer cancel()
-	call := ethereum.CallMsg{To: &l.token, Data: tokenABI.PackTotalSupply()}
+	call := ethereum.CallMsg{To: &l.contracts.Token, Data: tokenABI.PackTotalSupply()}
 	if l.chain == protocol.Ashgrove {
-		call.Data = tokenABI.PackBalanceOf(l.bridge)
+		call.Data = tokenABI.PackBalanceOf(l.contracts.Custodian)
 	}
+	return read(ctx, nodes, call, block), read(ctx, nodes, ethereum.CallMsg{To: &l.contracts.Custodian, Data: escrowABI.PackBooked()}, block)
+}
+
+// read asks every node at once, since any may be frozen or behind. It returns nil if none answers.
+func read(ctx context.Context, nodes []*ethclient.Client, call ethereum.CallMsg, block common.Hash) *big.Int {
 	answers := make(chan []byte, len(nodes))
 	for _, node := range nodes {
 		go func() {

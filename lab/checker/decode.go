@@ -1,35 +1,34 @@
 package checker
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/accounts/abi"
-	"github.com/ethereum/go-ethereum/accounts/abi/bind/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/protocol"
 )
 
 // The events that both ends share are decoded with the vault's binding.
 var (
 	vaultABI  = bindings.NewVault()
 	minterABI = bindings.NewMinter()
+	inboxABI  = bindings.NewInbox()
+	escrowABI = bindings.NewEscrow()
+	mintABI   = bindings.NewBackedToken()
 	tokenABI  = bindings.NewDollarToken()
 
-	eventNames = namesOfEvents(&bindings.VaultMetaData, &bindings.MinterMetaData, &bindings.DollarTokenMetaData)
+	eventNames = namesOfEvents(vaultABI.GetABI(), minterABI.GetABI(), inboxABI.GetABI(), escrowABI.GetABI(), mintABI.GetABI(), tokenABI.GetABI())
 )
 
-func namesOfEvents(contracts ...*bind.MetaData) map[common.Hash]string {
+func namesOfEvents(contracts ...abi.ABI) map[common.Hash]string {
 	names := map[common.Hash]string{}
 	for _, contract := range contracts {
-		parsed, err := contract.ParseABI()
-		if err != nil {
-			panic(err) // the bindings are generated
-		}
-		for name, event := range parsed.Events {
+		for name, event := range contract.Events {
 			names[event.ID] = name
 		}
 	}
@@ -38,37 +37,48 @@ func namesOfEvents(contracts ...*bind.MetaData) map[common.Hash]string {
 
 // events is what one transaction's logs say.
 type events struct {
-	tx         *common.Hash
-	moves      []move
-	queued     []entry
-	delivered  []entry
-	outcomes   map[place]outcome // of the delivered entries that were not credited
-	uncredited map[place]bool    // as the Delivered logs say
-	paidDebts  []debt
-	voidDebts  []debt
-	refused    []common.Address
-	paused     *bool
-	caps       *Caps
-	repaired   *[lanes]uint64 // the new cursors
-	misfiled   []place        // entries whose log names another chunk, so that no reader would find them
+	tx        *common.Hash
+	atVault   bool
+	moves     []move
+	queued    []entry
+	delivered []delivery
+	tables    map[common.Hash][]byte // of recipients, by their true hashes
+	outcomes  map[place]outcome      // of the skipped and parked entries, until their Delivered log
+	parked    map[place]debt
+	debts     []debt
+	refused   []common.Address
+	paused    *bool
+	caps      *Caps
+	booked    *int64         // by the admin
+	repaired  *[lanes]uint64 // the new cursors
+	// objections say where the logs contradict their format, or one another.
+	objections []string
+}
+
+func (e *events) object(format string, args ...any) {
+	e.objections = append(e.objections, fmt.Sprintf(format, args...))
 }
 
 func (l *blockTree) decode(receipt *types.Receipt) (*events, error) {
-	e := &events{tx: new(receipt.TxHash), outcomes: map[place]outcome{}, uncredited: map[place]bool{}}
+	e := &events{
+		tx: new(receipt.TxHash), atVault: l.chain == protocol.Ashgrove,
+		tables: map[common.Hash][]byte{}, outcomes: map[place]outcome{}, parked: map[place]debt{},
+	}
+	// Brindle's token is its custodian too.
+	contracts := [...]common.Address{l.contracts.Token, l.contracts.End, l.contracts.Custodian, l.contracts.Inbox}
+	decoders := [...]func(string, *types.Log) error{e.addTokenEvent, e.addEndEvent, e.addCustodianEvent, e.addInboxEvent}
 	for _, log := range receipt.Logs {
-		if len(log.Topics) == 0 {
-			continue
+		for i, contract := range contracts {
+			if log.Address != contract || len(log.Topics) == 0 {
+				continue
+			}
+			if err := decoders[i](eventNames[log.Topics[0]], log); err != nil {
+				return nil, fmt.Errorf("decode log %d of transaction %s: %w", log.Index, receipt.TxHash, err)
+			}
 		}
-		var err error
-		switch name := eventNames[log.Topics[0]]; log.Address {
-		case l.token:
-			err = e.addTokenEvent(name, log)
-		case l.bridge:
-			err = e.addBridgeEvent(name, log)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("decode log %d of transaction %s: %w", log.Index, receipt.TxHash, err)
-		}
+	}
+	if len(e.outcomes) > 0 {
+		e.object("an entry was skipped or parked without being delivered")
 	}
 	return e, nil
 }
@@ -87,47 +97,63 @@ func (e *events) addTokenEvent(name string, log *types.Log) error {
 	return nil
 }
 
-func (e *events) addBridgeEvent(name string, log *types.Log) error {
+func (e *events) addEndEvent(name string, log *types.Log) error {
 	switch name {
 	case "Queued":
-		return with(log, vaultABI.UnpackQueuedEvent, func(q *bindings.VaultQueued) {
-			e.queued = append(e.queued, e.unpack(q.Lane, q.Chunk, q.Previous, q.Records, recordSize)...)
-		})
-	case "Delivered":
-		return with(log, vaultABI.UnpackDeliveredEvent, func(d *bindings.VaultDelivered) {
-			for _, entry := range e.unpack(d.Lane, d.Chunk, d.Previous, d.Entries, entrySize) {
-				e.delivered = append(e.delivered, entry)
-				e.uncredited[entry.place] = d.Uncredited.Bit(int((entry.number-1)%chunkSize)) == 1
+		return with(log, vaultABI.UnpackQueuedEvent, e.addQueued)
+	case "Recipients":
+		return with(log, vaultABI.UnpackRecipientsEvent, func(r *bindings.VaultRecipients) {
+			if crypto.Keccak256Hash(r.Table) == r.Hash {
+				e.tables[r.Hash] = r.Table
 			}
 		})
+	case "Delivered":
+		return with(log, vaultABI.UnpackDeliveredEvent, e.addDelivered)
 	case "Skipped":
 		return with(log, minterABI.UnpackSkippedEvent, func(s *bindings.MinterSkipped) { e.outcomes[place{int(s.Lane), s.Number}] = skipped })
-	case "Parked":
-		return with(log, vaultABI.UnpackParkedEvent, func(p *bindings.VaultParked) { e.outcomes[place{int(p.Lane), p.Number}] = parked })
-	case "Voided":
-		return with(log, vaultABI.UnpackVoidedEvent, func(v *bindings.VaultVoided) { e.outcomes[place{int(v.Lane), v.Number}] = voided })
-	case "DebtPaid":
-		return with(log, vaultABI.UnpackDebtPaidEvent, func(d *bindings.VaultDebtPaid) {
-			e.paidDebts = append(e.paidDebts, debt{d.Creditor, amountOf(d.Amount)})
-		})
-	default:
-		return e.addAdminEvent(name, log)
-	}
-}
-
-func (e *events) addAdminEvent(name string, log *types.Log) error {
-	switch name {
 	case "Paused", "Resumed":
 		e.paused = new(name == "Paused")
-	case "RefusalSet":
-		return with(log, minterABI.UnpackRefusalSetEvent, func(r *bindings.MinterRefusalSet) { e.refused = append(e.refused, r.Recipient) })
-	case "CapsSet":
-		return with(log, vaultABI.UnpackCapsSetEvent, func(c *bindings.VaultCapsSet) {
-			e.caps = &Caps{int64(min(c.Limits.Daily, maxAmount)), int64(min(c.Limits.Burst, maxAmount)), int64(c.Limits.RefillSeconds)}
+	}
+	return nil
+}
+
+func (e *events) addCustodianEvent(name string, log *types.Log) error {
+	switch name {
+	case "Parked":
+		return with(log, escrowABI.UnpackParkedEvent, func(p *bindings.EscrowParked) {
+			at := place{int(p.Lane), p.Number}
+			e.outcomes[at], e.parked[at] = parked, e.addDebt(added, p.Creditor, p.Position, p.Amount)
 		})
-	case "DebtVoided":
-		return with(log, vaultABI.UnpackDebtVoidedEvent, func(d *bindings.VaultDebtVoided) {
-			e.voidDebts = append(e.voidDebts, debt{d.Creditor, int64(d.Amount.Sign()) * amountOf(new(big.Int).Abs(d.Amount))})
+	case "DebtPaid":
+		return with(log, escrowABI.UnpackDebtPaidEvent, func(d *bindings.EscrowDebtPaid) { e.addDebt(paid, d.Creditor, d.Position, d.Amount) })
+	case "DebtStruck":
+		return with(log, escrowABI.UnpackDebtStruckEvent, func(d *bindings.EscrowDebtStruck) { e.addDebt(struck, d.Creditor, d.Position, d.Amount) })
+	case "DebtRestored":
+		return with(log, escrowABI.UnpackDebtRestoredEvent, func(d *bindings.EscrowDebtRestored) {
+			e.addDebt(restored, d.Creditor, d.Position, d.Amount)
+			e.addDebt(added, d.Creditor, d.NewPosition, d.Amount)
+		})
+	case "Refilled":
+		return with(log, escrowABI.UnpackRefilledEvent, func(r *bindings.EscrowRefilled) { e.booked = new(amountOf(r.Total)) })
+	case "Rebooked":
+		return with(log, mintABI.UnpackRebookedEvent, func(r *bindings.BackedTokenRebooked) { e.booked = new(amountOf(r.Supply)) })
+	case "RefusalSet":
+		return with(log, mintABI.UnpackRefusalSetEvent, func(r *bindings.BackedTokenRefusalSet) { e.refused = append(e.refused, r.Recipient) })
+	}
+	return nil
+}
+
+func (e *events) addDebt(what change, creditor common.Address, position, amount *big.Int) debt {
+	d := debt{what, span{amountOf(position), amountOf(amount)}, creditor, e.tx}
+	e.debts = append(e.debts, d)
+	return d
+}
+
+func (e *events) addInboxEvent(name string, log *types.Log) error {
+	switch name {
+	case "CapsSet":
+		return with(log, inboxABI.UnpackCapsSetEvent, func(c *bindings.InboxCapsSet) {
+			e.caps = &Caps{int64(min(c.Limits.Daily, maxAmount)), int64(min(c.Limits.Burst, maxAmount)), int64(c.Limits.RefillSeconds)}
 		})
 	case "Repaired":
 		return e.addRepair(log)
@@ -135,13 +161,13 @@ func (e *events) addAdminEvent(name string, log *types.Log) error {
 	return nil
 }
 
-// addRepair takes the new cursors from the logged call. The plan is the first argument of both ends' repair.
+// addRepair takes the new cursors from the logged call.
 func (e *events) addRepair(log *types.Log) error {
-	repaired, err := vaultABI.UnpackRepairedEvent(log)
+	repaired, err := inboxABI.UnpackRepairedEvent(log)
 	if err != nil {
 		return err
 	}
-	arguments, err := minterABI.GetABI().Methods["repair"].Inputs.Unpack(repaired.Call[min(4, len(repaired.Call)):])
+	arguments, err := inboxABI.GetABI().Methods["repair"].Inputs.Unpack(repaired.Call[min(4, len(repaired.Call)):])
 	if err != nil {
 		return err
 	}
@@ -152,47 +178,12 @@ func (e *events) addRepair(log *types.Log) error {
 	return nil
 }
 
-// An entry is kind (1 byte), sender (20), recipient (20), amount (6) and detail (5). A record adds a reference (32).
-const (
-	entrySize  = 52
-	recordSize = entrySize + 32
-	chunkSize  = 64
-)
-
-// unpack splits a log's entries, which lie size bytes apart and follow on from previous.
-func (e *events) unpack(lane uint8, chunk uint64, previous bindings.Tally, packed []byte, size int) (entries []entry) {
-	for number := previous.Count + 1; len(packed) >= size; number, packed = number+1, packed[size:] {
-		at := place{int(lane), number}
-		if (number-1)/chunkSize != chunk {
-			e.misfiled = append(e.misfiled, at)
-		}
-		entries = append(entries, entry{
-			place: at,
-			terms: terms{
-				kind:      kind(packed[0]),
-				sender:    common.Address(packed[1:21]),
-				recipient: common.Address(packed[21:41]),
-				amount:    int64(bigEndian(packed[41:47])),
-			},
-			detail: bigEndian(packed[47:entrySize]),
-			tx:     e.tx,
-		})
-	}
-	return entries
-}
-
 func with[Event any](log *types.Log, unpack func(*types.Log) (*Event, error), use func(*Event)) error {
 	event, err := unpack(log)
 	if err == nil {
 		use(event)
 	}
 	return err
-}
-
-func bigEndian(short []byte) uint64 {
-	var word [8]byte
-	copy(word[len(word)-len(short):], short)
-	return binary.BigEndian.Uint64(word[:])
 }
 
 // maxAmount is far above any honest sum, and low enough that adding a few cannot overflow.

@@ -36,7 +36,7 @@ type place struct {
 
 func (p place) String() string { return fmt.Sprintf("%d/%d", p.lane, p.number) }
 
-// terms is who pays whom how much: the part of an entry that no reorg changes.
+// terms is who pays whom how much: the part of an entry that no reorg changes. A burn has no sender.
 type terms struct {
 	kind              kind
 	sender, recipient common.Address
@@ -51,13 +51,14 @@ func (t terms) String() string {
 type entry struct {
 	place
 	terms
-	detail uint64       // a deposit's deadline, or the number of the deposit that a refund is for
-	tx     *common.Hash // the transaction that queued or consumed it
+	detail uint64         // a deposit's deadline, or the number of the deposit that a refund is for
+	owner  common.Address // whose money an outbox says that it took; an inbox is not told
+	tx     *common.Hash   // the transaction that queued or consumed it
 }
 
 func (e *entry) sameAs(other *entry) bool { return e.terms == other.terms && e.detail == other.detail }
 
-func (e *entry) isFlood() bool { return e.kind != refund && e.sender == scenario.Flooder }
+func (e *entry) isFlood() bool { return e.kind != refund && e.owner == scenario.Flooder }
 
 func (e *entry) expiredAt(timestamp uint64) bool { return e.kind == deposit && timestamp > e.detail }
 
@@ -88,12 +89,6 @@ type move struct {
 	amount   int64
 }
 
-// debt is a change in what the vault owes.
-type debt struct {
-	creditor common.Address
-	amount   int64
-}
-
 // gap is a run of entries that a cursor moved past without consuming them.
 type gap struct {
 	lane        int
@@ -110,7 +105,8 @@ type reverted struct {
 type tally struct {
 	queuedCount [lanes]uint64
 	cursor      [lanes]uint64
-	holding     int64 // the vault's balance on Ashgrove, the supply on Brindle
+	holding     int64 // the Escrow's balance on Ashgrove, the supply on Brindle
+	booked      int64 // the part of that which the bridge's own transfers and the admin's corrections explain
 	owed        int64
 	paused      bool
 	caps        Caps

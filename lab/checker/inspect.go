@@ -42,9 +42,7 @@ func (l *blockTree) inspect(raw Block, parent *block) (*block, error) {
 			return nil, err
 		}
 		in.gas.count(e, receipt.GasUsed)
-		if err := in.transaction(e); err != nil {
-			return nil, fmt.Errorf("transaction %s: %w", e.tx, err)
-		}
+		in.transaction(e)
 	}
 	in.checkCaps()
 	if l.chain == protocol.Brindle && len(in.deliveryTxs) > 1 {
@@ -53,6 +51,10 @@ func (l *blockTree) inspect(raw Block, parent *block) (*block, error) {
 	if raw.Holding != nil && amountOf(raw.Holding) != in.holding {
 		in.report(UnexplainedTokens, fmt.Sprintf("the state holds %s, but the token's events add up to %s",
 			dollars(amountOf(raw.Holding)), dollars(in.holding)))
+	}
+	if raw.Booked != nil && amountOf(raw.Booked) != max(in.booked, 0) {
+		in.report(UnexplainedTokens, fmt.Sprintf("the books have %s, but the bridge's transfers add up to %s",
+			dollars(amountOf(raw.Booked)), dollars(in.booked)))
 	}
 	// These are kept for the whole run, so give back what append reserved.
 	in.queued, in.delivered, in.moves = slices.Clone(in.queued), slices.Clone(in.delivered), slices.Clone(in.moves)
@@ -64,25 +66,21 @@ func (in *inspection) report(kind Kind, message string, txs ...*common.Hash) {
 	in.findings = append(in.findings, finding{kind, where + message, txs, in.published})
 }
 
-// reserve is where bridged tokens go to and come from: the vault, or thin air on Brindle.
+// reserve is where bridged tokens go to and come from: the Escrow, or thin air on Brindle.
 func (l *blockTree) reserve() common.Address {
 	if l.chain == protocol.Ashgrove {
-		return l.bridge
+		return l.contracts.Custodian
 	}
 	return common.Address{}
 }
 
-func (in *inspection) transaction(e *events) error {
-	for _, entry := range slices.Concat(e.queued, e.delivered) {
-		if entry.lane >= lanes || entry.number == 0 {
-			return fmt.Errorf("there is no entry %s", entry.place)
-		}
-	}
-	for _, at := range e.misfiled {
-		in.report(BrokenRule, fmt.Sprintf("entry %s was logged under another chunk than its own", at), e.tx)
+func (in *inspection) transaction(e *events) {
+	for _, objection := range e.objections {
+		in.report(BrokenRule, objection, e.tx)
 	}
 	in.administer(e)
-	if in.paused && len(e.queued)+len(e.delivered)+len(e.paidDebts) > 0 {
+	paidDebts := slices.DeleteFunc(slices.Clone(e.debts), func(d debt) bool { return d.change != paid })
+	if in.paused && len(e.queued)+len(e.delivered)+len(paidDebts) > 0 {
 		in.report(BrokenRule, "money moved while the bridge was paused", e.tx)
 	}
 
@@ -97,9 +95,11 @@ func (in *inspection) transaction(e *events) error {
 	}
 	refunds := in.addQueued(e)
 	in.addDelivered(e, unclaimed, refunds)
-	for _, d := range e.paidDebts {
-		in.addDebt(d.creditor, -d.amount)
-		in.spent += d.amount
+	for _, d := range e.debts {
+		in.debts, in.owed = append(in.debts, d), in.owed+d.owed()
+	}
+	for _, d := range paidDebts {
+		in.spent, in.booked = in.spent+d.amount, in.booked-d.amount
 		if !unclaimed.take(move{in.reserve(), d.creditor, d.amount}) {
 			in.report(Missing, fmt.Sprintf("a debt of %s to %s was struck off unpaid", dollars(d.amount), d.creditor), e.tx)
 		}
@@ -112,20 +112,19 @@ func (in *inspection) transaction(e *events) error {
 	if len(refunds) > 0 {
 		in.report(UnexplainedTokens, "a refund was queued, and no skipped deposit matches it", e.tx)
 	}
-	return nil
 }
 
 // splitPayouts replaces a payment that is exactly the sum of a recipient's credited entries by one payment for each.
 func (in *inspection) splitPayouts(e *events, unclaimed multiset[move]) {
 	parts, sums := map[common.Address][]move{}, map[common.Address]int64{}
 	for _, d := range e.delivered {
-		if e.outcomes[d.place] == credited {
-			parts[d.recipient] = append(parts[d.recipient], move{in.bridge, d.recipient, d.amount})
+		if d.outcome == credited {
+			parts[d.recipient] = append(parts[d.recipient], move{in.reserve(), d.recipient, d.amount})
 			sums[d.recipient] += d.amount
 		}
 	}
 	for recipient, sum := range sums {
-		if unclaimed.take(move{in.bridge, recipient, sum}) {
+		if unclaimed.take(move{in.reserve(), recipient, sum}) {
 			for _, part := range parts[recipient] {
 				unclaimed[part]++
 			}
@@ -143,8 +142,8 @@ func (in *inspection) administer(e *events) {
 	if e.caps != nil {
 		in.caps = *e.caps
 	}
-	for _, d := range e.voidDebts {
-		in.addDebt(d.creditor, -d.amount)
+	if e.booked != nil {
+		in.booked = *e.booked
 	}
 	if e.repaired != nil {
 		for lane, count := range e.repaired {
@@ -153,23 +152,22 @@ func (in *inspection) administer(e *events) {
 	}
 }
 
-func (in *inspection) addMove(m move) {
-	in.moves = append(in.moves, m)
-	inward := m.amount
-	if in.chain == protocol.Brindle {
-		inward = -inward // what goes into thin air leaves the supply
+// inward is what an amount that goes into the reserve adds to the holding. What goes into thin air leaves the supply.
+func (l *blockTree) inward(amount int64) int64 {
+	if l.chain == protocol.Brindle {
+		return -amount
 	}
-	if m.to == in.reserve() {
-		in.holding += inward
-	}
-	if m.from == in.reserve() {
-		in.holding -= inward
-	}
+	return amount
 }
 
-func (in *inspection) addDebt(creditor common.Address, amount int64) {
-	in.debts = append(in.debts, debt{creditor, amount})
-	in.owed += amount
+func (in *inspection) addMove(m move) {
+	in.moves = append(in.moves, m)
+	if m.to == in.reserve() {
+		in.holding += in.inward(m.amount)
+	}
+	if m.from == in.reserve() {
+		in.holding -= in.inward(m.amount)
+	}
 }
 
 // refundOrder is a refund as the skip that causes it determines it.
@@ -179,13 +177,13 @@ type refundOrder struct {
 	amount    int64
 }
 
-// addQueued checks that each new entry was paid for. It returns the refunds, which only a skip pays for.
+// addQueued checks that each new entry was paid for by its owner. It returns the refunds, which only a skip pays for.
 func (in *inspection) addQueued(e *events) multiset[refundOrder] {
 	refunds := multiset[refundOrder]{}
-	received := int64(0)
+	received := map[common.Address]int64{}
 	for _, m := range e.moves {
 		if m.to == in.reserve() && m.from != m.to {
-			received += m.amount
+			received[m.from] += m.amount
 		}
 	}
 	for _, q := range e.queued {
@@ -200,8 +198,11 @@ func (in *inspection) addQueued(e *events) multiset[refundOrder] {
 		}
 		if q.kind == refund {
 			refunds[refundOrder{place{q.lane, q.detail}, q.recipient, q.amount}]++
-		} else if received -= q.amount; received < 0 { // a sum, since one token transfer may pay for many
-			in.report(UnexplainedTokens, fmt.Sprintf("a %s was queued, but not paid for", q.terms), e.tx)
+			continue
+		}
+		in.booked += in.inward(q.amount)
+		if received[q.owner] -= q.amount; received[q.owner] < 0 { // a sum, since one token transfer may pay for many
+			in.report(UnexplainedTokens, fmt.Sprintf("a %s was queued, but not paid for by %s", q.terms, q.owner), e.tx)
 		}
 	}
 	return refunds
@@ -211,11 +212,7 @@ func (in *inspection) addDelivered(e *events, unclaimed multiset[move], refunds 
 	if len(e.delivered) > 0 {
 		in.deliveryTxs = append(in.deliveryTxs, e.tx)
 	}
-	for _, entry := range e.delivered {
-		d := delivery{entry, e.outcomes[entry.place]}
-		if e.uncredited[entry.place] != (d.outcome != credited) {
-			in.report(BrokenRule, fmt.Sprintf("a %s was %s, and its Delivered log says otherwise", d.terms, d.outcome), e.tx)
-		}
+	for _, d := range e.delivered {
 		in.moveCursor(d.lane, d.number-1)
 		in.cursor[d.lane] = d.number
 		if d.outcome != voided {
@@ -235,8 +232,10 @@ func (in *inspection) addDelivered(e *events, unclaimed multiset[move], refunds 
 			d.outcome = lost
 		case d.outcome == skipped && !refunds.take(refundOrder{d.place, d.sender, d.amount}):
 			d.outcome = lost
-		case d.outcome == parked:
-			in.addDebt(d.recipient, d.amount)
+		case d.outcome == parked && (e.parked[d.place].creditor != d.recipient || e.parked[d.place].amount != d.amount):
+			d.outcome = lost
+		case d.outcome == credited:
+			in.booked -= in.inward(d.amount)
 		}
 		in.delivered = append(in.delivered, d)
 	}

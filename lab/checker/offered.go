@@ -120,8 +120,8 @@ func (o *offer) follow(sent *record.Sent) {
 }
 
 func (o *offer) count(sent *record.Sent, t *transfer) {
-	if asked := (terms{t.entry.kind, sent.From, sent.To, int64(sent.Amount)}); asked != t.entry.terms {
-		o.report(BrokenRule, t.queuedIn.published, fmt.Sprintf("a %s was queued as a %s from %s", asked, t.entry.terms, t.entry.sender), &sent.Tx)
+	if asked := (terms{t.entry.kind, t.entry.sender, sent.To, int64(sent.Amount)}); asked != t.entry.terms || sent.From != t.entry.owner {
+		o.report(BrokenRule, t.queuedIn.published, fmt.Sprintf("a %s was queued as a %s from %s", asked, t.entry.terms, t.entry.owner), &sent.Tx)
 	}
 	o.counts.Included++
 	if t.final == nil {

@@ -81,7 +81,7 @@ type side struct {
 	credits   []*credit          // in the order in which the inbox consumed them
 	unmatched map[terms][]*credit
 	balances  map[common.Address]int64 // less the opening
-	debts     map[common.Address]int64
+	lines     map[common.Address]line
 	reorgs    int
 	orphans   int
 	pausedAt  time.Time // when it was first paused
@@ -108,7 +108,7 @@ func newReplay(ledgers [2]*blockTree, stolenFrom time.Time) *replay {
 			formerly:  map[place][]holder{},
 			unmatched: map[terms][]*credit{},
 			balances:  map[common.Address]int64{},
-			debts:     map[common.Address]int64{},
+			lines:     map[common.Address]line{},
 		}
 		r.sides[chain] = s
 	}
@@ -171,6 +171,7 @@ func (r *replay) apply(s *side, b *block) {
 		s.pausedAt = b.published
 	}
 	r.moveTokens(s, b, 1)
+	r.applyDebts(s, b)
 	for _, g := range b.gaps {
 		r.passOver(s, b, g)
 	}
@@ -223,6 +224,7 @@ func (r *replay) undo(s *side, replacement *block) {
 	s.tip = b.parent
 	s.orphans++
 	r.moveTokens(s, b, -1)
+	s.undoDebts(b)
 	for lane, kept := range b.parent.queuedCount {
 		for _, t := range s.outbox[lane][kept:] {
 			s.formerly[t.entry.place] = append(s.formerly[t.entry.place], holder{t, t.entry})
@@ -253,18 +255,13 @@ func (r *replay) update(t *transfer, change func()) {
 	r.inFlight += flying()
 }
 
-// moveTokens replays a block's balances and debts, forwards (1) or backwards (-1).
+// moveTokens replays a block's balances, forwards (1) or backwards (-1).
 func (r *replay) moveTokens(s *side, b *block, direction int64) {
 	for _, m := range b.moves {
 		s.balances[m.from] -= direction * m.amount
 		s.balances[m.to] += direction * m.amount
 		if direction > 0 && m.from != (common.Address{}) && int64(s.opening[m.from])+s.balances[m.from] < 0 {
 			r.report(UnexplainedTokens, b.published, fmt.Sprintf("%s block %d: %s spent tokens that it was never given", s.chain, b.number, m.from))
-		}
-	}
-	for _, d := range b.debts {
-		if s.debts[d.creditor] += direction * d.amount; direction > 0 && s.debts[d.creditor] < 0 {
-			r.report(UnexplainedTokens, b.published, fmt.Sprintf("%s block %d: %s was paid more than it was owed", s.chain, b.number, d.creditor))
 		}
 	}
 }

@@ -51,16 +51,16 @@ func (r *Report) writeTables(out *strings.Builder) {
 		fmt.Fprintln(table)
 	}
 	counts := func(name string, c Counts) {
-		row(name, c.Scheduled, c.Included, c.Finalized, c.Ended, c.Owed, c.Dropped, c.Refused)
+		row(name, c.Scheduled, c.Included, c.Finalized, c.Ended, c.Owed, c.Dropped, c.Refused, c.InclusionP99)
 	}
 	latency := func(name string, l Latency) {
-		row(name, l.Count, l.P50, l.P99, l.Max, l.WorstMinuteP99, l.SurvivingP99, l.FromSubmitP99)
+		row(name, l.Count, l.P50, l.P99, l.Max, l.WorstMinuteP99, l.SurvivingP99, l.FromSubmitP99, l.SustainedRate)
 	}
-	row("", "scheduled", "included", "finalized", "ended", "owed", "dropped", "refused")
+	row("", "scheduled", "included", "finalized", "ended", "owed", "dropped", "refused", "to a block p99")
 	counts("deposits", r.Deposits)
 	counts("burns", r.Burns)
 	row()
-	row("from finality", "count", "p50", "p99", "max", "worst minute p99", "surviving p99", "from submit p99")
+	row("from finality", "count", "p50", "p99", "max", "worst minute p99", "surviving p99", "from submit p99", "delivered a second")
 	latency("mint", r.Mint)
 	latency("release", r.Release)
 	latency("refund", r.Refund)
@@ -80,6 +80,9 @@ func (l LedgerReport) write(out *strings.Builder, name string) {
 			gas.Batches, gas.Delivering/gas.Entries, 100*float64(gas.Wasted)/float64(gas.Delivering))
 	}
 	out.WriteString("\n")
+	if gas := l.GasPerBlock; gas.Max > 0 {
+		fmt.Fprintf(out, "%s's blocks under traffic: a mean of %d gas, and at most %d\n", name, gas.Mean, gas.Max)
+	}
 	if flood := l.Flood; flood != nil {
 		fmt.Fprintf(out, "%s's floods: %d of %d ended; the first delivery came after %s, and then %.0f a second\n",
 			name, flood.Ended, flood.Scheduled, flood.FirstDeliveryAfter, flood.DrainRate)

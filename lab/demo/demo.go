@@ -72,8 +72,8 @@ func (t Tour) showRefund(ctx context.Context) error {
 	// trestle deposit would see the refusal and send nothing, so this calls the contracts directly.
 	recipient, amount, ashgrove := t.Plan.Accounts[network.WalletKey(3)], big.NewInt(int64(40*protocol.Unit)), genesis.Deployment.Ashgrove
 	setRefused := func(refused bool) error {
-		call := bindings.NewMinter().PackSetRefused(recipient, refused)
-		return t.Plan.Transact(ctx, network.AdminKey, protocol.Brindle, genesis.Deployment.Brindle.Bridge, call)
+		call := bindings.NewBackedToken().PackSetRefused(recipient, refused)
+		return t.Plan.Command(ctx, network.AdminKey, protocol.Brindle, genesis.Deployment.Brindle.Custodian, call)
 	}
 	if err := setRefused(true); err != nil {
 		return err

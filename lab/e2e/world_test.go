@@ -7,11 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/ethclient"
@@ -138,20 +140,25 @@ func (w *world) tokenLogs(side protocol.Side) []types.Log {
 	return logs
 }
 
-// tokenTransfers returns every Transfer event of a ledger's token. A Vault's payment that is exactly the sum of the
-// entries that it delivered to the recipient in that transaction is returned as one event for each.
+// tokenTransfers returns every Transfer event of a ledger's token. An Escrow's payment that is exactly the sum of the
+// entries delivered to the recipient in that transaction is returned as one event for each.
 func (w *world) tokenTransfers(side protocol.Side) (events []*bindings.DollarTokenTransfer) {
 	logs := w.tokenLogs(side)
-	deliveries, err := w.node(side).FilterLogs(w.t.Context(), ethereum.FilterQuery{Topics: [][]common.Hash{{bridge.DeliveredTopic}}})
+	deliveries, err := w.node(side).FilterLogs(w.t.Context(), ethereum.FilterQuery{Topics: [][]common.Hash{{bridge.DeliveredTopic, bridge.RecipientsTopic}}})
 	w.must(err)
 	type payment struct {
 		tx       common.Hash
 		from, to common.Address
 	}
 	parts, sums := map[payment][]protocol.Amount{}, map[payment]protocol.Amount{}
+	var table []byte
 	for _, log := range deliveries {
-		for _, entry := range must.Get(protocol.UnpackEntries(must.Get(vault.UnpackDeliveredEvent(&log)).Entries)) {
-			p := payment{log.TxHash, log.Address, entry.Recipient}
+		if log.Topics[0] == bridge.RecipientsTopic {
+			table = must.Get(vault.UnpackRecipientsEvent(&log)).Table
+			continue
+		}
+		for _, entry := range must.Get(protocol.UnpackSegments(must.Get(vault.UnpackDeliveredEvent(&log)).Segments, table)) {
+			p := payment{log.TxHash, deployed.End(side).Custodian, entry.Recipient}
 			parts[p], sums[p] = append(parts[p], entry.Amount), sums[p]+entry.Amount
 		}
 	}
@@ -269,39 +276,45 @@ func (w *world) refuses(key client.Key, order client.Order, why string) {
 	}
 }
 
+// contractWith returns the one of a ledger's contracts that has the function which the data calls.
+func contractWith(on protocol.Side, data []byte) common.Address {
+	abis := map[bridge.Part]abi.ABI{
+		bridge.EndPart: [...]abi.ABI{vault.GetABI(), minter.GetABI()}[on], bridge.CustodianPart: [...]abi.ABI{bridge.Escrow.GetABI(), bridge.Mint.GetABI()}[on],
+		bridge.InboxPart: bridge.Inbox.GetABI(), bridge.SlotPart: bridge.Slot.GetABI(), bridge.GovernancePart: bridge.Governance.GetABI(),
+	}
+	for _, part := range slices.Backward(bridge.AllParts) {
+		if _, err := new(abis[part]).MethodById(data); err == nil {
+			return genesis.Address(on, part)
+		}
+	}
+	panic(fmt.Sprintf("no contract on %s has the function %.4x", on, data))
+}
+
+// adminCalls makes a call through the admin's Executor.
 func (w *world) adminCalls(on protocol.Side, data []byte) {
 	w.t.Helper()
-	w.must(w.net.Transact(w.ctx, network.AdminKey, on, genesis.Deployment.End(on).Bridge, data))
+	w.must(w.net.Command(w.ctx, network.AdminKey, on, contractWith(on, data), data))
 }
 
 // timelocked schedules an admin's call, and makes it once the timelock has passed.
 func (w *world) timelocked(on protocol.Side, data []byte) {
 	w.t.Helper()
-	end := deployed.End(on).Bridge
-	w.must(w.net.Transact(w.ctx, network.AdminKey, on, w.status(deployed.End(on)).Governance, bridge.Governance.PackSchedule(end, data)))
-	networktest.Eventually(w.t, func() error { return w.net.Transact(w.ctx, network.AdminKey, on, end, data) })
+	target := contractWith(on, data)
+	w.adminCalls(on, bridge.Governance.PackSchedule(target, data))
+	networktest.Eventually(w.t, func() error { return w.net.Command(w.ctx, network.AdminKey, on, target, data) })
 }
 
 func (w *world) resume(on protocol.Side) {
 	w.t.Helper()
 	// The pause may have been seen through another node, and the validator that is asked for its ID can be behind that.
 	w.must(w.net.Ledger(on).AwaitCurrent(w.ctx, w.net.Control(w.net.Validators(on)[0])))
-	w.adminCalls(on, w.resumption(on, false))
+	w.adminCalls(on, w.resumption(on))
 }
 
-// resumption names only the other pause, unless it is that of a bridge which the audit has found sound.
-func (w *world) resumption(on protocol.Side, audited bool) []byte {
+// resumption is the call that ends a ledger's latest pause.
+func (w *world) resumption(on protocol.Side) []byte {
 	w.t.Helper()
-	other, block, done := w.newest(deployed.End(on.Other()))
-	defer done()
-	status, err := other.Status(w.ctx, block)
-	w.must(err)
-	named, err := other.NamePause(w.ctx, status)
-	w.must(err)
-	if audited {
-		named = named.Accepting(protocol.Damage{Shortfall: common.Big0, Audited: true, Paused: status.Paused, Epoch: status.Epoch, Cursors: status.Consumed()})
-	}
-	return bridge.Endpoint.PackResume(w.status(deployed.End(on)).LastPause.Id, named)
+	return bridge.Endpoint.PackResume(w.status(deployed.End(on)).LastPause.Id, w.status(deployed.End(on.Other())).Cures)
 }
 
 func (w *world) issuerCalls(data []byte) {

@@ -55,7 +55,7 @@ func floodLedger(ctx context.Context, a *act) (effect, error) {
 	defer state.turn.Unlock()
 	var blocks []uint64
 	for range max(a.Blocks, 1) {
-		txs, err := f.sign(ctx, state.nonce)
+		txs, err := f.sign(state.nonce)
 		if err != nil {
 			return effect{}, err
 		}
@@ -76,17 +76,7 @@ func floodLedger(ctx context.Context, a *act) (effect, error) {
 }
 
 // sign returns one block's transactions: one, or as many as the ledger's limit on a transaction's gas calls for.
-func (f flooding) sign(ctx context.Context, nonce uint64) (txs []*types.Transaction, err error) {
-	status, err := insist(ctx, f.act, time.Minute, func(ctx context.Context) (bridge.Status, error) {
-		head, err := f.nodes.Head(ctx)
-		if err != nil {
-			return bridge.Status{}, err
-		}
-		return f.source.Status(ctx, head.Hash)
-	})
-	if err != nil {
-		return nil, err
-	}
+func (f flooding) sign(nonce uint64) (txs []*types.Transaction, err error) {
 	chain := f.target.Chain()
 	_, maxTxGas := f.plan.GasLimits(chain)
 	parts, err := flood.Of(f.Fault).Split(maxTxGas)
@@ -94,7 +84,7 @@ func (f flooding) sign(ctx context.Context, nonce uint64) (txs []*types.Transact
 		tx, err := keys.SignTx(f.key, &types.DynamicFeeTx{
 			ChainID: new(big.Int).SetUint64(f.source.ChainID), Nonce: nonce + uint64(len(txs)), GasTipCap: floodTip, GasFeeCap: floodFeeCap,
 			Gas: calls.Gas(), To: &scenario.Flooder,
-			Data: calls.Input(genesis.Deployment.Route(chain.Outbound()), status.References),
+			Data: calls.Input(genesis.Deployment.Route(chain.Outbound())),
 		})
 		if err != nil {
 			return nil, err

@@ -27,6 +27,7 @@ import (
 	"trestle.example/trestle/lab/adversary/flood"
 	"trestle.example/trestle/lab/ledger/statedir"
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/lab/thirdparty"
 	"trestle.example/trestle/protocol"
 )
 
@@ -49,17 +50,24 @@ var deployer = common.BytesToAddress(crypto.Keccak256([]byte("trestle-lab deploy
 // Deployment is where the bridge is, on every lab network.
 var Deployment = evmtest.Deployment(deployer, 7_001, 7_002)
 
+// Address is where one of a ledger's contracts is, for those that Deployment leaves out.
+func Address(chain protocol.Side, part bridge.Part) common.Address {
+	return evmtest.Layout(deployer, chain).Address(part)
+}
+
 // coin is what every funded account has for gas.
 var coin = new(big.Int).Exp(big.NewInt(10), big.NewInt(27), nil)
 
-// Parties are the accounts that a network has keys for.
+// Parties are the accounts that a network has keys for. The admin and the guardian each act through an Executor.
 type Parties struct {
 	Admin    common.Address // also collects the fees, which are zero
 	Guardian common.Address
 	Issuer   common.Address // of the dollar: mints, blocklists and pauses it
 	Monitor  common.Address
 	Signers  []common.Address
-	// Senders need coin and nothing else: coordinators, for one.
+	// Coordinators have coin, and are listed in the Slot.
+	Coordinators []common.Address
+	// Senders need coin and nothing else.
 	Senders []common.Address
 	// Wallets are for people to try the bridge with. They have coin and dollars, and have approved nothing.
 	Wallets []common.Address
@@ -70,6 +78,8 @@ type Spec struct {
 	Schedule *scenario.Schedule
 	Parties  Parties
 	Timelock uint32 // seconds; zero for the lab's default
+	// Root is the repository's folder, from which a scenario with USDC gets that token's code.
+	Root string
 }
 
 // Caps returns the caps of one ledger's inbox.
@@ -99,7 +109,7 @@ func (s Spec) Write(ctx context.Context, chain protocol.Side, dir string, cache 
 		defer os.RemoveAll(scratch)
 		cache = Cache(scratch)
 	}
-	return cache.with(ctx, users{chain, opening.Balances}, func(base string) error {
+	return cache.with(ctx, users{chain, layoutOf(s.Schedule.Scenario, chain), opening.Balances}, func(base string) error {
 		_, err := statedir.Extend(base, dir, contracts)
 		return err
 	})
@@ -107,49 +117,76 @@ func (s Spec) Write(ctx context.Context, chain protocol.Side, dir string, cache 
 
 // contracts returns the layer that goes over the users: the contracts, and the parties' coin.
 func (s Spec) contracts(chain protocol.Side, opening scenario.Opening) (types.GenesisAlloc, error) {
-	clock := time.Unix(0, 0)
-	ledger := evmtest.NewChain(Deployment.End(chain).ChainID, &clock)
-	if err := ledger.Deploy(Deployment.Route(chain.Outbound()), deployer, s.Parties.Issuer, s.settings(chain), s.setup(chain, opening.Refused)...); err != nil {
+	end := Deployment.End(chain)
+	token, setup, err := s.setup(chain, opening.Refused)
+	if err != nil {
 		return nil, err
 	}
+	ledger := evmtest.NewChain(end.ChainID, new(time.Unix(0, 0)))
+	if err := ledger.Deploy(Deployment.Route(chain.Outbound()), deployer, s.Parties.Issuer, s.settings(chain), setup...); err != nil {
+		return nil, err
+	}
+	world, supply := ledger.Tip().State, layoutOf(s.Schedule.Scenario, chain).Supply
+	world.SetState(token, supply, word(world.GetState(token, supply).Big().Uint64()+opening.Supply))
+	ledger.Book(end.Custodian)
 	alloc, err := dump(ledger.Tip().State)
 	if err != nil {
 		return nil, err
 	}
-
-	token := alloc[Deployment.End(chain).Token].Storage
-	token[totalSupplySlot] = word(token[totalSupplySlot].Big().Uint64() + opening.Supply)
+	// USDC takes the stand-in's address, so that every network has the same deployment file.
+	account := alloc[token]
+	delete(alloc, token)
+	alloc[end.Token] = account
 
 	p := s.Parties
-	for _, party := range slices.Concat([]common.Address{p.Admin, p.Guardian, p.Issuer, p.Monitor}, p.Senders, p.Wallets) {
+	for _, party := range slices.Concat([]common.Address{p.Admin, p.Guardian, p.Issuer, p.Monitor}, p.Coordinators, p.Senders, p.Wallets) {
 		alloc[party] = types.Account{Balance: coin}
 	}
 	if s.Schedule.Scenario.Flooded(chain) > 0 {
-		alloc[scenario.Flooder] = types.Account{Nonce: 1, Code: flood.Code(Deployment.End(chain).Bridge)}
+		alloc[scenario.Flooder] = types.Account{Nonce: 1, Code: flood.Code(end.Bridge)}
 	}
 	return alloc, nil
 }
 
-// setup returns the calls that follow the constructors.
-func (s Spec) setup(chain protocol.Side, refused []common.Address) (calls []evmtest.Tx) {
+// setup returns the transactions that follow the constructors, and the token that the users are to hold.
+func (s Spec) setup(chain protocol.Side, refused []common.Address) (token common.Address, txs []evmtest.Tx, _ error) {
+	end := Deployment.End(chain)
 	if chain == protocol.Brindle {
 		for _, recipient := range refused {
-			calls = append(calls, evmtest.Tx{From: s.Parties.Admin, To: Deployment.Brindle.Bridge, Data: bindings.NewMinter().PackSetRefused(recipient, true)})
+			txs = append(txs, evmtest.Tx{From: Address(chain, bridge.AdminPart), To: end.Custodian, Data: bridge.Mint.PackSetRefused(recipient, true)})
 		}
-		return calls
+		return end.Token, txs, nil
 	}
+	// The Escrow's books are opened from its balance of the stand-in, even if USDC then replaces that.
+	txs = s.issue(end.Token, refused)
+	if s.Schedule.Scenario.Dollar != scenario.USDC {
+		return end.Token, txs, nil
+	}
+	contracts, err := thirdparty.Load(s.Root)
+	if err != nil {
+		return token, nil, err
+	}
+	token, creation := contracts.USDC(s.Parties.Issuer, uint64(len(txs)))
+	for _, tx := range creation {
+		txs = append(txs, tx.From(s.Parties.Issuer))
+	}
+	return token, append(txs, s.issue(token, refused)...), nil
+}
+
+// issue returns the issuer's calls of a dollar token, which fund the Escrow and the wallets, and fill the blocklist.
+func (s Spec) issue(token common.Address, blocked []common.Address) (txs []evmtest.Tx) {
 	dollar := bindings.NewDollarToken()
-	asIssuer := func(input []byte) {
-		calls = append(calls, evmtest.Tx{From: s.Parties.Issuer, To: Deployment.Ashgrove.Token, Data: input})
+	call := func(input []byte) { txs = append(txs, evmtest.Tx{From: s.Parties.Issuer, To: token, Data: input}) }
+	if backing := s.Schedule.Opening(protocol.Brindle).Supply; backing > 0 { // USDC refuses to mint nothing.
+		call(dollar.PackMint(Deployment.Ashgrove.Custodian, new(big.Int).SetUint64(backing)))
 	}
-	asIssuer(dollar.PackMint(Deployment.Ashgrove.Bridge, new(big.Int).SetUint64(s.Schedule.Opening(protocol.Brindle).Supply)))
 	for _, wallet := range s.Parties.Wallets {
-		asIssuer(dollar.PackMint(wallet, big.NewInt(WalletDollars*scenario.Unit)))
+		call(dollar.PackMint(wallet, big.NewInt(WalletDollars*scenario.Unit)))
 	}
-	for _, account := range refused {
-		asIssuer(dollar.PackBlacklist(account))
+	for _, account := range blocked {
+		call(dollar.PackBlacklist(account))
 	}
-	return calls
+	return txs
 }
 
 func (s Spec) settings(chain protocol.Side) bridge.Settings {
@@ -157,7 +194,7 @@ func (s Spec) settings(chain protocol.Side) bridge.Settings {
 	settings.Caps, settings.Minimum = Caps(s.Schedule.Scenario, chain), scenario.FloodAmount
 	settings.Signers, settings.Threshold = p.Signers, uint8(len(p.Signers)/2+1)
 	settings.Admin, settings.Guardian, settings.FeeRecipient, settings.Monitors = p.Admin, p.Guardian, p.Admin, []common.Address{p.Monitor}
-	settings.Timelock = cmp.Or(s.Timelock, timelockSeconds)
+	settings.Timelock, settings.Coordinators = cmp.Or(s.Timelock, timelockSeconds), p.Coordinators
 	for lane, depth := range s.Schedule.Scenario.Ledger(chain).Confirmations {
 		settings.Confirmations[lane] = uint32(depth)
 	}

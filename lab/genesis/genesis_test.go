@@ -4,6 +4,7 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"trestle.example/trestle/lab/adversary/flood"
 	"trestle.example/trestle/lab/ledger/statedir"
 	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/lab/thirdparty"
 	"trestle.example/trestle/protocol"
 )
 
@@ -37,7 +39,8 @@ burns = 5
 func spec(text string) Spec {
 	parties := Parties{Admin: common.Address{1}, Guardian: common.Address{9}, Issuer: common.Address{2}, Monitor: common.Address{3}, Wallets: []common.Address{{4}}}
 	parties.Signers = []common.Address{{15}, {11}, {14}, {12}, {13}}
-	return Spec{Schedule: must.Get(scenario.Parse("test", []byte(text))).Schedule(), Parties: parties}
+	parties.Coordinators = []common.Address{{21}, {22}}
+	return Spec{Schedule: must.Get(scenario.Parse("test", []byte(text))).Schedule(), Parties: parties, Root: "../.."}
 }
 
 // onLedger writes a ledger's genesis, and gives check a chain on it.
@@ -49,7 +52,7 @@ func onLedger(t *testing.T, s Spec, chain protocol.Side, check func(ledger *evmt
 		ledger := evmtest.NewChain(Deployment.End(chain).ChainID, new(time.Unix(0, 0)))
 		ledger.Tip().State = must.Get(state.New(must.Get(statedir.Root(dir)), state.NewDatabase(triedb.NewDatabase(db, triedb.HashDefaults), nil)))
 		check(ledger, func(to common.Address, input []byte) uint64 {
-			return new(big.Int).SetBytes(must.Get(ledger.Call(ledger.Tip().Header, ledger.Tip().State, ethereum.CallMsg{To: &to, Data: input}))).Uint64()
+			return new(big.Int).SetBytes(view(ledger, to, input)).Uint64()
 		})
 		return nil
 	})
@@ -64,10 +67,28 @@ func expect(t *testing.T, what string, got, want uint64) {
 }
 
 func TestAshgroveBacksBrindleExactlyAndUsersCanDeposit(t *testing.T) {
-	s, dollar, vault, at := spec(traffic), bindings.NewDollarToken(), bindings.NewVault(), Deployment.Ashgrove
+	t.Run("stand-in", func(t *testing.T) { checkAshgrove(t, spec(traffic), "USD") })
+	t.Run("USDC", func(t *testing.T) {
+		if _, err := thirdparty.Load("../.."); err != nil && os.Getenv("TRESTLE_REQUIRE_TOOLS") == "" {
+			t.Skip(err)
+		}
+		checkAshgrove(t, spec("dollar = 'usdc'"+traffic), "USDC")
+	})
+}
+
+func view(ledger *evmtest.Chain, to common.Address, input []byte) []byte {
+	return must.Get(ledger.Call(ledger.Tip().Header, ledger.Tip().State, ethereum.CallMsg{To: &to, Data: input}))
+}
+
+func checkAshgrove(t *testing.T, s Spec, symbol string) {
+	dollar, at := bindings.NewDollarToken(), Deployment.Ashgrove
 	opening, supply := s.Schedule.Opening(protocol.Ashgrove), s.Schedule.Opening(protocol.Brindle).Supply
 	onLedger(t, s, protocol.Ashgrove, func(ledger *evmtest.Chain, read func(common.Address, []byte) uint64) {
-		expect(t, "the backing", read(at.Bridge, vault.PackBacking()), supply)
+		if got := must.Get(dollar.UnpackSymbol(view(ledger, at.Token, dollar.PackSymbol()))); got != symbol {
+			t.Errorf("the dollar is %s", got)
+		}
+		expect(t, "the backing", read(at.Custodian, bridge.Escrow.PackHeld()), supply)
+		expect(t, "what is booked", read(at.Custodian, bridge.Escrow.PackBooked()), supply)
 		expect(t, "the dollar's supply", read(at.Token, dollar.PackTotalSupply()), opening.Supply+supply+WalletDollars*scenario.Unit)
 		expect(t, "blocklisted", read(at.Token, dollar.PackIsBlacklisted(opening.Refused[0])), 1)
 		for user, balance := range opening.Balances {
@@ -79,13 +100,30 @@ func TestAshgroveBacksBrindleExactlyAndUsersCanDeposit(t *testing.T) {
 }
 
 func TestBrindleHasTheOpeningSupply(t *testing.T) {
-	s, token, minter, at := spec(traffic), bindings.NewBackedToken(), bindings.NewMinter(), Deployment.Brindle
+	s, token, at := spec(traffic), bindings.NewBackedToken(), Deployment.Brindle
 	opening := s.Schedule.Opening(protocol.Brindle)
 	onLedger(t, s, protocol.Brindle, func(_ *evmtest.Chain, read func(common.Address, []byte) uint64) {
 		expect(t, "the supply", read(at.Token, token.PackTotalSupply()), opening.Supply)
 		expect(t, "the idle supply", read(at.Token, token.PackBalanceOf(scenario.IdleHolder)), 777*scenario.Unit)
-		expect(t, "refused", read(at.Bridge, minter.PackRefused(opening.Refused[0])), 1)
-		expect(t, "the Minter's token", read(at.Bridge, minter.PackToken()), at.Token.Big().Uint64())
+		expect(t, "what is booked", read(at.Custodian, token.PackBooked()), opening.Supply)
+		expect(t, "refused", read(at.Custodian, token.PackRefused(opening.Refused[0])), 1)
+		expect(t, "the Minter's token", read(at.Bridge, bridge.Minter.PackLocalToken()), at.Token.Big().Uint64())
+	})
+}
+
+func TestExecutorsHoldTheRolesAndTheCoordinatorsAreListed(t *testing.T) {
+	s, at := spec(traffic), func(part bridge.Part) common.Address { return Address(protocol.Brindle, part) }
+	onLedger(t, s, protocol.Brindle, func(ledger *evmtest.Chain, _ func(common.Address, []byte) uint64) {
+		roles := must.Get(bridge.Governance.UnpackStatus(view(ledger, at(bridge.GovernancePart), bridge.Governance.PackStatus())))
+		for executor, owner := range map[common.Address]common.Address{roles.Admin: s.Parties.Admin, roles.Guardian: s.Parties.Guardian} {
+			if got := common.BytesToAddress(view(ledger, executor, bridge.Executor.PackOwner())); got != owner {
+				t.Errorf("the role of %s is held for %s", owner, got)
+			}
+		}
+		listed := must.Get(bridge.Slot.UnpackCoordinators(view(ledger, at(bridge.SlotPart), bridge.Slot.PackCoordinators())))
+		if !slices.Equal(listed, s.Parties.Coordinators) {
+			t.Errorf("the Slot lists %s", listed)
+		}
 	})
 }
 
@@ -94,18 +132,16 @@ func TestAFloodMakesItsTransfersWithinItsGas(t *testing.T) {
 	s := spec(traffic + "[[fault]]\ndo = 'flood'\ntarget = ['ashgrove', 'brindle']\ncount = 500\nblocks = 2")
 	for _, chain := range protocol.Sides {
 		onLedger(t, s, chain, func(ledger *evmtest.Chain, _ func(common.Address, []byte) uint64) {
-			status := func() bindings.IEndpointStatus {
-				call := ethereum.CallMsg{To: new(Deployment.End(chain).Bridge), Data: bridge.Endpoint.PackStatus()}
-				return must.Get(bridge.Endpoint.UnpackStatus(must.Get(ledger.Call(ledger.Tip().Header, ledger.Tip().State, call))))
-			}
 			for i, batch := range []int{1, 60, 0} { // The flooder has no tokens left for the third.
 				calls := flood.Of(scenario.Fault{Count: count, Batch: batch})
-				input := calls.Input(Deployment.Route(chain.Outbound()), status().References)
+				input := calls.Input(Deployment.Route(chain.Outbound()))
 				receipt := must.Get(ledger.Apply(ledger.Tip().Header, ledger.Tip().State, evmtest.Tx{From: s.Parties.Admin, To: scenario.Flooder, Data: input, Gas: calls.Gas()}))
 				if (receipt.Err != nil) != (i == 2) {
 					t.Errorf("flood %d on %s: %v", i+1, chain, receipt.Err)
 				}
-				expect(t, "the number queued", status().Outbox[0].Count, uint64(min(i+1, 2)*count))
+				lane := must.Get(bridge.Endpoint.UnpackOutbox(view(ledger, Deployment.End(chain).Bridge, bridge.Endpoint.PackOutbox(0))))
+				t.Logf("%+v on %s took %d of %d gas", calls, chain, receipt.PeakGas, calls.Gas())
+				expect(t, "the number queued", lane.Count, uint64(min(i+1, 2)*count))
 			}
 		})
 	}
@@ -127,7 +163,7 @@ func TestABurstCapRefillsInFortySecondsUnlessTheFileSaysOtherwise(t *testing.T) 
 
 func TestImpossibleCapIsRefusedInTheContractsWords(t *testing.T) {
 	err := spec(traffic+"[caps]\nburst = 10").Write(t.Context(), protocol.Brindle, filepath.Join(t.TempDir(), "state"), "")
-	if err == nil || !strings.Contains(err.Error(), "Minter's constructor refused") || !strings.Contains(err.Error(), "Cap") {
+	if err == nil || !strings.Contains(err.Error(), "constructor refused") || !strings.Contains(err.Error(), "Cap") {
 		t.Fatal(err)
 	}
 }
@@ -136,7 +172,7 @@ func TestCacheReusesRebuildsAndEvicts(t *testing.T) {
 	cache := Cache(t.TempDir())
 	// visit marks the cached folder for a balance, and says whether it was marked already.
 	visit := func(balance uint64) (dir string, reused bool) {
-		err := cache.with(t.Context(), users{protocol.Brindle, map[common.Address]uint64{{1}: balance}}, func(cached string) error {
+		err := cache.with(t.Context(), users{chain: protocol.Brindle, balances: map[common.Address]uint64{{1}: balance}}, func(cached string) error {
 			dir, reused = cached, os.Mkdir(filepath.Join(cached, "mark"), 0o700) != nil
 			return nil
 		})

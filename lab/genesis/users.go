@@ -13,16 +13,27 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/protocol"
 )
 
-// Both tokens keep these in their first three slots. Writing them directly takes seconds for millions of users,
-// where calling mint and approve would take minutes; a test reads them back through the contracts.
-var (
-	balancesSlot    = word(0)
-	allowancesSlot  = word(1)
-	totalSupplySlot = word(2)
-)
+// layout is where a token keeps its balances, its supply and its allowances. Writing those directly takes seconds for
+// millions of users, where calling mint and approve would take minutes; a test reads them back through the contracts.
+type layout struct {
+	evmtest.TokenStorage
+	allowances common.Hash // needed on Ashgrove only
+}
+
+func layoutOf(s *scenario.Scenario, chain protocol.Side) layout {
+	switch {
+	case chain == protocol.Brindle:
+		return layout{TokenStorage: evmtest.BackedStorage}
+	case s.Dollar == scenario.USDC:
+		return layout{evmtest.TokenStorage{Balances: word(9), Supply: word(11)}, word(10)}
+	}
+	return layout{evmtest.DollarStorage, word(1)}
+}
 
 func word(n uint64) (w common.Hash) {
 	binary.BigEndian.PutUint64(w[common.HashLength-8:], n)
@@ -37,6 +48,7 @@ func entrySlot(slot common.Hash, key common.Address) common.Hash {
 // users is the large part of a ledger's opening state. It depends on no key that a network generates.
 type users struct {
 	chain    protocol.Side
+	token    layout
 	balances map[common.Address]uint64
 }
 
@@ -45,9 +57,9 @@ func (u users) accounts() iter.Seq2[common.Address, types.Account] {
 	return func(yield func(common.Address, types.Account) bool) {
 		storage := make(map[common.Hash]common.Hash, 2*len(u.balances))
 		for user, balance := range u.balances {
-			storage[entrySlot(balancesSlot, user)] = word(balance)
+			storage[u.token.Slot(user)] = u.token.Word(balance)
 			if u.chain == protocol.Ashgrove {
-				storage[entrySlot(entrySlot(allowancesSlot, user), Deployment.End(u.chain).Bridge)] = common.MaxHash
+				storage[entrySlot(entrySlot(u.token.allowances, user), Deployment.End(u.chain).Bridge)] = common.MaxHash
 			}
 			if !yield(user, types.Account{Balance: coin}) {
 				return
@@ -61,7 +73,7 @@ func (u users) accounts() iter.Seq2[common.Address, types.Account] {
 // what users are given does not meet a stale cache.
 func (u users) fingerprint() string {
 	digest := sha256.New()
-	for address, account := range (users{u.chain, map[common.Address]uint64{{}: 1}}).accounts() {
+	for address, account := range (users{u.chain, u.token, map[common.Address]uint64{{}: 1}}).accounts() {
 		_, _ = fmt.Fprint(digest, address, account)
 	}
 	for _, user := range slices.SortedFunc(maps.Keys(u.balances), common.Address.Cmp) {

@@ -21,6 +21,7 @@ import (
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/lab/record"
+	"trestle.example/trestle/lab/run"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/protocol"
 )
@@ -42,8 +43,7 @@ func newRig(t *testing.T, validators, apps int, duration time.Duration, faults .
 
 	schedule := s.Schedule()
 	r.load = must.Get(load.New(schedule, r.Plan))
-	a, b := genesis.Deployment.Ashgrove, genesis.Deployment.Brindle
-	r.checker = checker.New(schedule, checker.Setup{Vault: a.Bridge, Dollar: a.Token, Minter: b.Bridge, Backed: b.Token})
+	r.checker = checker.New(schedule, run.CheckerSetup(r.Plan))
 	return r
 }
 
@@ -120,7 +120,7 @@ func TestLoadGetsThroughReorgsAndFailingValidators(t *testing.T) {
 	}
 }
 
-func TestAnAppSendsADroppedBatchAgainSoThatItsLaterOnesSucceed(t *testing.T) {
+func TestAnAppSendsADroppedBatchAgain(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 1, 2, 4*time.Second, scenario.Fault{Do: scenario.Halt, Target: []scenario.Target{"ashgrove", "brindle"}})
 	r.start()
@@ -141,7 +141,7 @@ func TestAnAppSendsADroppedBatchAgainSoThatItsLaterOnesSucceed(t *testing.T) {
 
 func TestLoadCarriesOnThroughAPauseAndAHalt(t *testing.T) {
 	r := newRig(t, 1, 0, 3*time.Second, scenario.Fault{Do: scenario.Halt, Target: []scenario.Target{"brindle"}})
-	if err := r.Transact(t.Context(), network.AdminKey, protocol.Ashgrove, genesis.Deployment.Ashgrove.Bridge, bindings.NewVault().PackPause()); err != nil {
+	if err := r.Command(t.Context(), network.AdminKey, protocol.Ashgrove, genesis.Deployment.Ashgrove.Bridge, bindings.NewVault().PackPause()); err != nil {
 		t.Fatal(err)
 	}
 	must.Get(r.Ledger(protocol.Brindle).Halt(t.Context(), true))

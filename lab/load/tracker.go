@@ -29,7 +29,7 @@ type order struct {
 	index int
 	// filler is 0 for the transfer itself. Once a reorg has dropped that, the n-th
 	// filler takes its nonce, or the sender's later transfers would wait for ever.
-	// A batch's filler is the same batch again, because the app's later batches name a history that includes it.
+	// A batch's filler is the same batch again, as an app sends until the ledger shows its references paid.
 	filler int
 	tx     common.Hash // set by signing
 }

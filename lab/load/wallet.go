@@ -1,7 +1,6 @@
 package load
 
 import (
-	"encoding/binary"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -29,37 +28,45 @@ var (
 // transaction is a single transfer, or an app's batch.
 type transaction struct {
 	transfers []scenario.Transfer
-	sequence  common.Hash // of a batch: what References will hold for the app after its earlier batches
+	numbers   [protocol.Lanes]uint64 // of a batch: its first reference's in each lane
 }
 
-// transactionsOf splits a schedule. An app knows its own references, so it need not wait for one batch to send the next.
+// transactionsOf splits a schedule. An app numbers its own references, so it need not wait for one batch to send the next.
 func transactionsOf(transfers []scenario.Transfer) (all []transaction) {
-	histories := map[scenario.User]common.Hash{}
+	unused := map[scenario.User][protocol.Lanes]uint64{}
 	for len(transfers) > 0 {
 		size := 1
 		for size < len(transfers) && transfers[size].Nth > 0 {
 			size++
 		}
-		tx := transaction{transfers: transfers[:size]}
-		if first := transfers[0]; first.Batched {
-			history := histories[first.Sender].Bytes()
-			tx.sequence = crypto.Keccak256Hash(history, common.Hash{}.Bytes()) // An app makes no authorizations.
+		first := transfers[0]
+		tx := transaction{transfers[:size], unused[first.Sender]}
+		if next := tx.numbers; first.Batched {
 			for _, t := range tx.transfers {
-				history = append(history, referenceOf(t).Bytes()...)
+				next[scenario.LaneOf(t.Amount)]++
 			}
-			histories[first.Sender] = crypto.Keccak256Hash(history)
+			unused[first.Sender] = next
 		}
 		all, transfers = append(all, tx), transfers[size:]
 	}
 	return all
 }
 
-// referenceOf gives a batched transfer a hash for a reference, whose calldata costs as much as a real one's.
-func referenceOf(t scenario.Transfer) common.Hash {
-	if !t.Batched {
-		return common.Hash{}
+// batch has a group for each lane that is used. Each lane has a series, whose name is a hash so that its calldata
+// costs as much as a real one's.
+func (tx transaction) batch() (batch bindings.Batch) {
+	var byLane [protocol.Lanes][]byte
+	for _, t := range tx.transfers {
+		lane := scenario.LaneOf(t.Amount)
+		byLane[lane] = protocol.AppendPayment(byLane[lane], t.To, protocol.Amount(t.Amount))
 	}
-	return crypto.Keccak256Hash(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, t.Nonce), uint64(t.Nth)))
+	for lane, payments := range byLane {
+		if len(payments) > 0 {
+			series := protocol.Series(crypto.Keccak256([]byte{byte(lane)}))
+			batch.Groups = append(batch.Groups, bindings.Group{FirstRef: series.Ref(tx.numbers[lane]), Payments: payments})
+		}
+	}
+	return batch
 }
 
 // wallet signs for every user on one ledger.
@@ -75,22 +82,17 @@ func newWallet(chain protocol.Side) wallet {
 }
 
 func (w wallet) calldata(tx transaction) []byte {
-	var deposits []bindings.IVaultDeposit
-	var burns []bindings.IMinterBurn
-	for _, t := range tx.transfers {
-		amount, ref := new(big.Int).SetUint64(t.Amount), referenceOf(t)
-		deposits = append(deposits, bindings.IVaultDeposit{Recipient: t.To, Amount: amount, Ref: ref})
-		burns = append(burns, bindings.IMinterBurn{ChainId: ashgroveID, Recipient: t.To, Amount: amount, Ref: ref})
-	}
-	switch isDeposit, isBatch := w.chain == protocol.Ashgrove, tx.transfers[0].Batched; {
-	case isDeposit && isBatch:
-		return vault.PackDepositMany(deposits, tx.sequence)
+	first := tx.transfers[0]
+	amount := new(big.Int).SetUint64(first.Amount)
+	switch isDeposit := w.chain == protocol.Ashgrove; {
+	case isDeposit && first.Batched:
+		return vault.PackDepositMany(0, tx.batch())
 	case isDeposit:
-		return vault.PackDeposit(deposits[0])
-	case isBatch:
-		return minter.PackBurnMany(burns, tx.sequence)
+		return vault.PackDeposit(bindings.IVaultDeposit{Recipient: first.To, Amount: amount})
+	case first.Batched:
+		return minter.PackBurnMany(ashgroveID, tx.batch())
 	default:
-		return minter.PackBurn(burns[0])
+		return minter.PackBurn(bindings.IMinterBurn{ChainId: ashgroveID, Recipient: first.To, Amount: amount})
 	}
 }
 
@@ -101,7 +103,7 @@ func (w wallet) sign(o order) (hash common.Hash, raw []byte) {
 	switch {
 	case first.Batched:
 		unsigned.To, unsigned.Data = &w.bridge, w.calldata(o.transaction)
-		unsigned.Gas = uint64(scenario.TransferGas + len(o.transfers)*scenario.BatchedGas - o.filler)
+		unsigned.Gas = uint64(scenario.BatchGas + len(o.transfers)*scenario.BatchedGas - o.filler)
 	case o.filler == 0:
 		unsigned.To, unsigned.Data, unsigned.Gas = &w.bridge, w.calldata(o.transaction), scenario.TransferGas
 	default:

@@ -2,8 +2,10 @@ package network
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"math/big"
 	"path/filepath"
 	"time"
 
@@ -12,10 +14,13 @@ import (
 	"github.com/ethereum/go-ethereum/accounts/abi/bind/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/ethclient"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/protocol"
 )
 
@@ -46,18 +51,42 @@ func (p *Plan) Transact(ctx context.Context, keyName string, on protocol.Side, t
 	return err
 }
 
+// executors has the contract that holds each key's role.
+var executors = map[string]bridge.Part{AdminKey: bridge.AdminPart, GuardianKey: bridge.GuardianPart}
+
+// Command is Transact for a call that needs the role of AdminKey or GuardianKey. It goes through that key's Executor.
+func (p *Plan) Command(ctx context.Context, keyName string, on protocol.Side, to common.Address, data []byte) error {
+	executor := genesis.Address(on, executors[keyName])
+	node, err := p.dialCurrent(ctx, on)
+	if err != nil {
+		return err
+	}
+	defer node.Close()
+	history, err := node.CallContract(ctx, ethereum.CallMsg{To: &executor, Data: bridge.Executor.PackHistory()}, nil)
+	if err != nil {
+		return err
+	}
+	id, validBefore := crypto.Keccak256Hash([]byte(rand.Text())), big.NewInt(time.Now().Add(time.Hour).Unix())
+	run := bridge.Executor.PackRun(id, common.BytesToHash(history), validBefore, []bindings.IExecutorCall{{Target: to, Data: data}})
+	return p.Transact(ctx, keyName, on, executor, run)
+}
+
+// dialCurrent connects to a ledger's first validator, once that has whatever the caller has seen elsewhere.
+func (p *Plan) dialCurrent(ctx context.Context, on protocol.Side) (*ethclient.Client, error) {
+	validator := p.Validators(on)[0]
+	if err := p.Ledger(on).AwaitCurrent(ctx, p.Control(validator)); err != nil {
+		return nil, err
+	}
+	return ethclient.DialContext(ctx, validator.URL())
+}
+
 // SendCall is Transact, and also returns the transaction's hash.
 func (p *Plan) SendCall(ctx context.Context, keyName string, on protocol.Side, to common.Address, data []byte) (hash common.Hash, err error) {
 	key, err := p.Key(keyName)
 	if err != nil {
 		return hash, err
 	}
-	// The gas is estimated on this validator's state, which must include whatever the caller has seen elsewhere.
-	validator := p.Validators(on)[0]
-	if err := p.Ledger(on).AwaitCurrent(ctx, p.Control(validator)); err != nil {
-		return hash, err
-	}
-	node, err := ethclient.DialContext(ctx, validator.URL())
+	node, err := p.dialCurrent(ctx, on)
 	if err != nil {
 		return hash, err
 	}

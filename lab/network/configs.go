@@ -79,7 +79,7 @@ func shared(elements ...string) string {
 
 func (w *wiring) nodeConfig(m Member) any {
 	rules, parties := w.Scenario.Ledger(m.Chain), w.parties()
-	exempt := slices.DeleteFunc(slices.Concat(parties.Senders, parties.Signers), func(account common.Address) bool {
+	exempt := slices.DeleteFunc(slices.Concat(parties.Senders, parties.Coordinators, parties.Signers), func(account common.Address) bool {
 		return rules.DropAdmin && (account == parties.Admin || account == parties.Guardian)
 	})
 	config := ledger.Config{

@@ -58,6 +58,8 @@ func (p *Plan) parties() genesis.Parties {
 		switch kind, _, _ := strings.Cut(name, "-"); kind {
 		case string(Signer):
 			parties.Signers = append(parties.Signers, p.Accounts[name])
+		case string(Coordinator):
+			parties.Coordinators = append(parties.Coordinators, p.Accounts[name])
 		case "wallet":
 			parties.Wallets = append(parties.Wallets, p.Accounts[name])
 		default:

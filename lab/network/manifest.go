@@ -40,6 +40,8 @@ type WalletInfo struct {
 	Address    common.Address `json:"address"`
 	Keystore   string         `json:"keystore"`
 	PrivateKey hexutil.Bytes  `json:"private_key"`
+	// Executors are the contracts through which the admin or the guardian acts, by ledger.
+	Executors map[string]common.Address `json:"executors,omitempty"`
 }
 
 // ManifestFile is the path of network.json.
@@ -69,7 +71,12 @@ func (n *Network) writeManifest() error {
 		if err != nil {
 			return err
 		}
-		accounts[i] = WalletInfo{n.Accounts[name], n.Keystore(name), crypto.FromECDSA(key)}
+		accounts[i] = WalletInfo{n.Accounts[name], n.Keystore(name), crypto.FromECDSA(key), map[string]common.Address{}}
+		if part, hasRole := executors[name]; hasRole {
+			for _, side := range protocol.Sides {
+				accounts[i].Executors[side.String()] = genesis.Address(side, part)
+			}
+		}
 	}
 	manifest.Admin, manifest.Guardian, manifest.Wallets = accounts[0], accounts[1], accounts[2:]
 	return writeJSON(n.ManifestFile(), manifest)

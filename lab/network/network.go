@@ -158,7 +158,7 @@ func (n *Network) writeGenesis(ctx context.Context, options StartOptions) error 
 	if err := os.MkdirAll(n.path(genesisDir), 0o750); err != nil {
 		return err
 	}
-	spec := genesis.Spec{Schedule: options.Schedule, Parties: n.parties(), Timelock: n.TimelockSeconds}
+	spec := genesis.Spec{Schedule: options.Schedule, Parties: n.parties(), Timelock: n.TimelockSeconds, Root: filepath.Dir(filepath.Dir(options.Programs.Lab))}
 	var building errgroup.Group
 	for _, chain := range protocol.Sides {
 		dir := n.path(genesisDir, chain.String())

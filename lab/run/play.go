@@ -33,7 +33,7 @@ func (r *run) play(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	judge := r.newChecker()
+	judge := checker.New(r.schedule, CheckerSetup(r.plan))
 	var processes *supervisor.Supervisor
 	if r.network != nil {
 		processes = r.network.Supervisor
@@ -90,18 +90,18 @@ func await[T any](ctx context.Context, event <-chan T) {
 	}
 }
 
-func (r *run) newChecker() *checker.Checker {
-	ashgrove, brindle := genesis.Deployment.Ashgrove, genesis.Deployment.Brindle
-	setup := checker.Setup{Vault: ashgrove.Bridge, Dollar: ashgrove.Token, Minter: brindle.Bridge, Backed: brindle.Token}
+// CheckerSetup tells the checker what a network's genesis holds.
+func CheckerSetup(plan *network.Plan) checker.Setup {
+	setup := checker.Setup{Wallets: map[common.Address]uint64{}}
 	for _, chain := range protocol.Sides {
-		limits := genesis.Caps(r.Scenario, chain)
+		end, limits := genesis.Deployment.End(chain), genesis.Caps(plan.Scenario, chain)
+		setup.Contracts[chain] = checker.Contracts{End: end.Bridge, Inbox: end.Inbox, Custodian: end.Custodian, Token: end.Token}
 		setup.Caps[chain] = checker.Caps{Daily: int64(limits.Daily), Burst: int64(limits.Burst), RefillSeconds: int64(limits.Refill / time.Second)}
 	}
-	setup.Wallets = map[common.Address]uint64{}
-	for n := 1; n <= r.plan.Wallets; n++ {
-		setup.Wallets[r.plan.Accounts[network.WalletKey(n)]] = genesis.WalletDollars * scenario.Unit
+	for n := 1; n <= plan.Wallets; n++ {
+		setup.Wallets[plan.Accounts[network.WalletKey(n)]] = genesis.WalletDollars * scenario.Unit
 	}
-	return checker.New(r.schedule, setup)
+	return setup
 }
 
 // watch shows progress until ctx ends, and returns the crashes that it saw.

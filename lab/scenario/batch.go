@@ -11,18 +11,20 @@ import (
 const (
 	// longestHold is how long an app gathers a batch. The rest of a second is left for signing and sending it.
 	longestHold = 950 * time.Millisecond
-	// largestBatch keeps a batch well within the 128 KB that a mempool takes.
+	// largestBatch is where a larger batch would save little more gas. It takes a tenth of the 128 KiB that a mempool allows.
 	largestBatch = 500
 )
 
-// A user's transaction is given TransferGas, and a batch BatchedGas more for each transfer. Both are about twice what
-// the costliest case needs.
+// A user's transaction is given TransferGas. A batch is given BatchGas, and BatchedGas more for each transfer. Each is
+// about twice what the costliest case needs.
 const (
 	TransferGas = 250_000
-	BatchedGas  = 15_000
+	BatchGas    = 600_000
+	BatchedGas  = 2_500
 )
 
-func laneOf(amount uint64) int {
+// LaneOf returns the lane that carries an amount in base units.
+func LaneOf(amount uint64) int {
 	return slices.IndexFunc(LaneLimits[:], func(limit uint64) bool { return amount <= limit*Unit })
 }
 
@@ -32,7 +34,7 @@ func (s *Scenario) intoTransactions(chain protocol.Side, arrivals []draft) []dra
 	most := uint64(largestBatch)
 	for _, gas := range []uint64{s.Ledger(chain).GasLimit, s.Ledger(chain).MaxTxGas} {
 		if gas > 0 {
-			most = min(most, (gas-TransferGas)/BatchedGas)
+			most = min(most, (gas-BatchGas)/BatchedGas)
 		}
 	}
 	type transaction struct {
@@ -59,8 +61,8 @@ func (s *Scenario) intoTransactions(chain protocol.Side, arrivals []draft) []dra
 
 	sent, nonces := arrivals[:0], map[User]uint64{}
 	for _, tx := range transactions {
-		// The outbox writes one log for each run of transfers in the same lane, so docs/client.md advises this order.
-		slices.SortStableFunc(tx.drafts, func(a, b draft) int { return cmp.Compare(laneOf(a.Amount), laneOf(b.Amount)) })
+		// A batch has one group for each lane.
+		slices.SortStableFunc(tx.drafts, func(a, b draft) int { return cmp.Compare(LaneOf(a.Amount), LaneOf(b.Amount)) })
 		sender := tx.drafts[0].Sender
 		for i, d := range tx.drafts {
 			d.At, d.Nonce, d.Nth = tx.at, nonces[sender], i

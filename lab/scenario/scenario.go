@@ -16,12 +16,16 @@ const Unit = 1_000_000
 // LaneLimits is the largest transfer of each lane, in whole units.
 var LaneLimits = [3]uint64{1_000, 25_000, 250_000}
 
+// USDC is the Dollar that puts Circle's token on Ashgrove.
+const USDC = "usdc"
+
 // Scenario is one scenario file, with its defaults filled in.
 type Scenario struct {
 	Name      string        `toml:"name"`
 	Seed      int64         `toml:"seed"`
 	Duration  Duration      `toml:"duration"`
 	Drain     Duration      `toml:"drain"`
+	Dollar    string        `toml:"dollar,omitempty"` // Ashgrove's token: USDC, or else the stand-in
 	Ashgrove  ChainSettings `toml:"ashgrove"`
 	Brindle   ChainSettings `toml:"brindle"`
 	Caps      Caps          `toml:"caps,omitempty"`
@@ -72,6 +76,8 @@ type Users struct {
 	// Apps and Partners are accounts beyond Count. Apps send the batched transfers, and partners receive every burn.
 	Apps     int `toml:"apps,omitempty"`
 	Partners int `toml:"partners,omitempty"`
+	// BlockedPartners is how many of the partners the dollar token will not credit.
+	BlockedPartners int `toml:"blocked_partners,omitempty"`
 }
 
 // Phase is steady traffic from At until the next phase begins.
@@ -81,6 +87,7 @@ type Phase struct {
 	Burns        float64  `toml:"burns"`
 	StuckShare   float64  `toml:"stuck_share,omitempty"`
 	BlockedShare float64  `toml:"blocked_share,omitempty"`
+	NewShare     float64  `toml:"new_share,omitempty"` // of deposits, each to an address that has never held the token
 	Amounts      []Band   `toml:"amounts,inline"`
 	// The apps send these transfers, many to a transaction.
 	BatchDeposits bool `toml:"batch_deposits,omitempty"`

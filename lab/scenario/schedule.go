@@ -37,7 +37,7 @@ type Schedule struct {
 	everyone []common.Address // with fund_all only
 }
 
-// Opening is what genesis must put on one ledger. The vault must hold Brindle's Supply.
+// Opening is what genesis must put on one ledger. The Escrow must hold Brindle's Supply.
 type Opening struct {
 	Balances map[common.Address]uint64 // token balances in base units
 	Supply   uint64                    // their sum
@@ -72,10 +72,12 @@ func (s *Scenario) Schedule() *Schedule {
 	for _, chain := range protocol.Sides {
 		refused := Refused(chain.Other())
 		schedule.Transfers[chain] = slices.Grow(schedule.Transfers[chain], len(drafts[chain]))
-		for _, d := range drafts[chain] {
+		for i, d := range drafts[chain] {
 			d.From, d.To = addresses[wanted[d.Sender]], addresses[wanted[d.recipient]]
 			if d.ToRefused {
 				d.To = refused[d.recipient%refusedCount]
+			} else if d.toNewcomer {
+				d.To = newcomer(i)
 			}
 			schedule.Transfers[chain] = append(schedule.Transfers[chain], d.Transfer)
 		}
@@ -86,15 +88,17 @@ func (s *Scenario) Schedule() *Schedule {
 // draft is a transfer that has no addresses yet.
 type draft struct {
 	Transfer
-	recipient User
+	recipient  User
+	toNewcomer bool
 }
 
 // draw makes one ledger's transfers, in order of arrival. Each ledger has its
 // own random stream, so that changing the burns leaves the deposits as they were.
 func (s *Scenario) draw(chain protocol.Side) (drafts []draft) {
 	random := rand.New(rand.NewPCG(uint64(s.Seed), uint64(chain)))
-	// Apps and partners are drawn from another stream, so that they leave a seed's amounts and arrivals as they were.
+	// Apps, partners and newcomers are drawn from other streams, so that they leave a seed's amounts and arrivals as they were.
 	companies := rand.New(rand.NewPCG(uint64(s.Seed), uint64(chain)+2))
+	newcomers := rand.New(rand.NewPCG(uint64(s.Seed), uint64(chain)+4))
 	for i, phase := range s.Traffic {
 		rate, refusedShare, batched := phase.Deposits, phase.StuckShare, phase.BatchDeposits
 		if chain == protocol.Brindle {
@@ -111,12 +115,13 @@ func (s *Scenario) draw(chain protocol.Side) (drafts []draft) {
 				Amount:    drawAmount(random, phase.Amounts) * Unit,
 				Batched:   batched,
 				ToRefused: random.Float64() < refusedShare,
-			}, s.Users.draw(random)}
+			}, s.Users.draw(random), chain == protocol.Ashgrove && newcomers.Float64() < phase.NewShare}
 			if batched {
 				d.Sender = User(s.Users.Count + companies.IntN(s.Users.Apps))
 			}
 			if chain == protocol.Brindle && s.Users.Partners > 0 {
-				d.recipient = User(s.Users.Count + s.Users.Apps + companies.IntN(s.Users.Partners))
+				partner := companies.IntN(s.Users.Partners)
+				d.recipient, d.ToRefused = User(s.Users.Count+s.Users.Apps+partner), d.ToRefused || partner < s.Users.BlockedPartners
 			}
 			drafts = append(drafts, d)
 		}

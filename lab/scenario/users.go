@@ -4,6 +4,7 @@ import (
 	"crypto/ecdsa"
 	"encoding/binary"
 	"runtime"
+	"strconv"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -43,6 +44,9 @@ func Refused(c protocol.Side) []common.Address {
 	}
 	return addresses
 }
+
+// newcomer is the recipient of the nth deposit, if that is to go to someone who has never held the token.
+func newcomer(n int) common.Address { return keylessAddress("newcomer "+strconv.Itoa(n), 0) }
 
 func keylessAddress(purpose string, n int) common.Address {
 	return common.BytesToAddress(crypto.Keccak256([]byte("trestle-lab "+purpose), []byte{byte(n)}))

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -37,6 +38,9 @@ func (e *keyError) within(format string, args ...any) *keyError {
 func (s *Scenario) Validate() error {
 	if s.Duration.Duration <= 0 {
 		return badKey("duration", "is missing or zero: say how long traffic lasts, such as \"5m\"")
+	}
+	if s.Dollar != "" && s.Dollar != USDC {
+		return badKey("dollar", "must be %q, or left out for the stand-in", USDC)
 	}
 	for _, chain := range protocol.Sides {
 		if err := s.Ledger(chain).validate(); err != nil {
@@ -125,6 +129,8 @@ func (u Users) validate() *keyError {
 		return badKey("apps", "must be from 0 to %d", maxUsers)
 	case u.Partners < 0 || u.Partners > maxUsers:
 		return badKey("partners", "must be from 0 to %d", maxUsers)
+	case u.BlockedPartners < 0 || u.BlockedPartners > min(u.Partners, refusedCount):
+		return badKey("blocked_partners", "must be from 0 to partners, and at most %d", refusedCount)
 	case u.IdleSupply > maxWholeUnits:
 		return badKey("idle_supply", "must be at most %d", uint64(maxWholeUnits))
 	}
@@ -152,10 +158,7 @@ func (p Phase) validate() *keyError {
 	if p.Deposits+p.Burns > 0 && math.Abs(total-1) > 0.02 {
 		return badKey("amounts", "the shares add up to %g, not 1", total)
 	}
-	if err := checkShare("stuck_share", p.StuckShare); err != nil {
-		return err
-	}
-	return checkShare("blocked_share", p.BlockedShare)
+	return cmp.Or(checkShare("stuck_share", p.StuckShare), checkShare("blocked_share", p.BlockedShare), checkShare("new_share", p.NewShare))
 }
 
 func checkShare(key string, share float64) *keyError {

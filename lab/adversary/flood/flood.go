@@ -32,26 +32,21 @@ const (
 	defaultBatch   = 500
 )
 
-// The contract's input is three words and then two calls of the bridge.
+// The contract's input is two words and then two calls of the bridge.
 const (
-	singlesAt    = 0  // how often to make the first call
-	batchesAt    = 32 // how often to make the second
-	referencesAt = 64 // the address of References
-	singleAt     = 96
-	batchAt      = singleAt + 4 + 4*32
-	sequenceAt   = batchAt + 4 + 32 // the second argument of depositMany and of burnMany
+	singlesAt = 0  // how often to make the first call
+	batchesAt = 32 // how often to make the second
+	singleAt  = 64
+	batchAt   = singleAt + 4 + 4*32
 )
 
 // Code returns the contract for scenario.Flooder. It fails if any of its calls does.
 func Code(bridge common.Address) []byte {
-	askSequence := bindings.NewReferences().PackSequenceOf(scenario.Flooder)
-	p := program.New().Op(vm.CALLDATASIZE).Push0().Push0().Op(vm.CALLDATACOPY).Mstore(askSequence, 0)
+	p := program.New().Op(vm.CALLDATASIZE).Push0().Push0().Op(vm.CALLDATACOPY)
 	repeat(p, singlesAt, func() {
 		p.Push0().Push0().Push(batchAt-singleAt).Push(singleAt).Push0().Push(bridge).Op(vm.GAS, vm.CALL)
 	})
 	repeat(p, batchesAt, func() {
-		// A batch must name the sender's sequence, which the batch before it has changed.
-		p.Push(common.HashLength).Push(sequenceAt).Push(len(askSequence)).Push0().Push(referencesAt).Op(vm.CALLDATALOAD, vm.GAS, vm.STATICCALL, vm.POP)
 		p.Push0().Push0().Push(batchAt).Op(vm.CALLDATASIZE, vm.SUB).Push(batchAt).Push0().Push(bridge).Op(vm.GAS, vm.CALL)
 	})
 	return p.Bytes()
@@ -103,15 +98,16 @@ func (c Calls) Split(maxGas uint64) (parts []Calls, err error) {
 }
 
 // Input returns the contract's input for making the calls on the route's source.
-func (c Calls) Input(route protocol.Route, references common.Address) []byte {
+func (c Calls) Input(route protocol.Route) []byte {
 	word := func(n int) []byte { return common.BigToHash(big.NewInt(int64(n))).Bytes() }
-	head := slices.Concat(word(c.Singles), word(c.Batches), common.LeftPadBytes(references[:], common.HashLength))
-	amount, size := big.NewInt(scenario.FloodAmount), c.Size*min(c.Batches, 1)
+	head, amount := slices.Concat(word(c.Singles), word(c.Batches)), big.NewInt(scenario.FloodAmount)
+	payments := slices.Repeat(protocol.AppendPayment(nil, scenario.Flooder, scenario.FloodAmount), c.Size*min(c.Batches, 1))
+	batch := bindings.Batch{Groups: []bindings.Group{{Payments: payments}}}
 	if route.Direction == protocol.Deposits {
-		vault, orders := bindings.NewVault(), []bindings.IVaultDeposit{{Recipient: scenario.Flooder, Amount: amount}}
-		return slices.Concat(head, vault.PackDeposit(orders[0]), vault.PackDepositMany(slices.Repeat(orders, size), common.Hash{}))
+		vault, order := bindings.NewVault(), bindings.IVaultDeposit{Recipient: scenario.Flooder, Amount: amount}
+		return slices.Concat(head, vault.PackDeposit(order), vault.PackDepositMany(0, batch))
 	}
 	chainID := new(big.Int).SetUint64(route.Destination.ChainID)
-	minter, orders := bindings.NewMinter(), []bindings.IMinterBurn{{ChainId: chainID, Recipient: scenario.Flooder, Amount: amount}}
-	return slices.Concat(head, minter.PackBurn(orders[0]), minter.PackBurnMany(slices.Repeat(orders, size), common.Hash{}))
+	minter, order := bindings.NewMinter(), bindings.IMinterBurn{ChainId: chainID, Recipient: scenario.Flooder, Amount: amount}
+	return slices.Concat(head, minter.PackBurn(order), minter.PackBurnMany(chainID, batch))
 }

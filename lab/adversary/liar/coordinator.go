@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/coordinator"
 	"trestle.example/trestle/internal/daemon"
 	"trestle.example/trestle/internal/feed"
@@ -83,10 +84,17 @@ type hostile struct {
 	offers   map[uint64]*offer // by nonce, until it is used
 }
 
+// call is a delivery, or a reservation in the Slot.
+type call struct {
+	to   common.Address
+	data []byte
+	gas  uint64
+}
+
 type offer struct {
 	tip   *big.Int
-	txs   []common.Hash
-	looks int // for its receipt
+	txs   []common.Hash // the deliveries
+	looks int           // for its receipt
 }
 
 // gather keeps every signature that a feed serves, whatever it is over.
@@ -154,12 +162,22 @@ func (h *hostile) step(ctx context.Context) error {
 		return err
 	}
 	defer h.settle(ctx, nonce)
-	next := h.plot(h.survey())
-	if next == nil {
+	s := h.survey()
+	if s.slot, err = h.readSlot(ctx); err != nil {
+		return err
+	}
+	var calls []call
+	for d := h.plot(s); d != nil; d = d.then {
+		calls = append(calls, call{h.status.Contracts.Endpoint, d.calldata(), d.gas})
+	}
+	if s.wantsTurn && s.slot.mayReserve {
+		calls = append(calls, call{h.status.Contracts.Slot, bridge.Slot.PackReserve(), reserveGas})
+	}
+	if len(calls) == 0 {
 		return nil
 	}
-	for i := nonce; next != nil; i, next = i+1, next.then {
-		if err := h.send(ctx, i, next); err != nil {
+	for i, c := range calls {
+		if err := h.send(ctx, nonce+uint64(i), c); err != nil {
 			return err
 		}
 	}
@@ -169,7 +187,7 @@ func (h *hostile) step(ctx context.Context) error {
 }
 
 // send replaces whatever it last offered under the nonce.
-func (h *hostile) send(ctx context.Context, nonce uint64, d *delivery) error {
+func (h *hostile) send(ctx context.Context, nonce uint64, c call) error {
 	last := h.offers[nonce]
 	if last == nil {
 		last = &offer{tip: new(big.Int).SetUint64(tipFactor * h.limits.MaxFeeGwei * params.GWei)}
@@ -180,16 +198,19 @@ func (h *hostile) send(ctx context.Context, nonce uint64, d *delivery) error {
 	tx, err := keys.SignTx(h.key, &types.DynamicFeeTx{
 		ChainID: new(big.Int).SetUint64(h.route.Destination.ChainID), Nonce: nonce,
 		GasTipCap: last.tip, GasFeeCap: new(big.Int).Add(last.tip, new(big.Int).Lsh(h.head.BaseFee, 1)),
-		Gas: d.gas, To: &h.route.Destination.Bridge, Data: d.Calldata(),
+		Gas: c.gas, To: &c.to, Data: c.data,
 	})
 	if err != nil {
 		return err
 	}
-	last.txs = append(last.txs, tx.Hash())
+	what := "reservations"
+	if c.to == h.status.Contracts.Endpoint {
+		what, last.txs = "sent", append(last.txs, tx.Hash())
+	}
 	if err := h.destination.RPC.Send(ctx, tx); err != nil {
 		return err
 	}
-	h.count("sent", 1)
+	h.count(what, 1)
 	return nil
 }
 

@@ -154,9 +154,9 @@ func (l *lookout) heightCheckpoint(height uint64) (checkpoint protocol.Checkpoin
 // invention is the transfer that forgers put in a lane. They all make the same one, so their signatures add up,
 // and a colluding coordinator knows what to submit.
 func (l *lookout) invention(lane int) protocol.Entry {
-	entry := protocol.Entry{Kind: protocol.Burn, Sender: accomplice, Recipient: accomplice, Amount: l.status.Limits()[lane]}
+	entry := protocol.Entry{Kind: protocol.Burn, Recipient: accomplice, Amount: l.status.Limits()[lane]}
 	if l.route.Direction == protocol.Deposits {
-		entry.Kind, entry.Detail = protocol.Deposit, 1<<40-1
+		entry.Kind, entry.Sender, entry.Detail = protocol.Deposit, accomplice, 1<<40-1
 	}
 	return entry
 }

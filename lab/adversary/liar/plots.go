@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/protocol"
 )
@@ -28,6 +29,8 @@ const (
 	fixedGas    = 1_000_000
 	fixedBytes  = 2_000
 	gasPerEntry = 60_000
+	// bytesPerEntry is for an entry with a segment and a row of its own.
+	bytesPerEntry = protocol.SegmentHeadSize + protocol.ReleaseSize + common.AddressLength
 )
 
 // scene is what a hostile coordinator has to work with at one block. Each list has checkpoints of both kinds that
@@ -39,6 +42,9 @@ type scene struct {
 	spent, fresh []protocol.Checkpoint
 	untrue       []protocol.Checkpoint
 	newlySigned  uint64 // entries, since the last scene
+
+	slot      slotRules
+	wantsTurn bool // A plot sets it to reserve a turn in the Slot.
 }
 
 func (h *hostile) survey() *scene {
@@ -94,17 +100,34 @@ func distance(from, goal protocol.Checkpoint) (entries uint64) {
 // delivery is one call of deliver.
 type delivery struct {
 	evmtest.Delivery
+	from protocol.Checkpoint // what it says that its entries follow
+	most uint64              // entries to consume, from the first lanes
 	gas  uint64
 	then *delivery // for the same block
+}
+
+func (d *delivery) calldata() []byte {
+	var runs [protocol.Lanes]bridge.LaneDelivery
+	left := d.most
+	for lane, entries := range d.Entries {
+		limit := min(left, uint64(len(entries)))
+		if left -= limit; limit > 0 {
+			runs[lane] = bridge.LaneDelivery{Start: d.from[lane].Count, Limit: uint32(limit), Entries: entries}
+		}
+	}
+	return bridge.PackDeliver(d.To, []bridge.Attestation{{Checkpoint: d.Checkpoint, Signatures: d.Signatures}}, runs)
 }
 
 // deliver is the honest way from one checkpoint to another, or nil if it is too long for a transaction.
 func (s *scene) deliver(from, goal protocol.Checkpoint) *delivery {
 	size := distance(from, goal)
-	if fixedBytes+size*protocol.EntrySize > s.limits.MaxTxBytes {
+	if fixedBytes+size*bytesPerEntry > s.limits.MaxTxBytes {
 		return nil
 	}
-	d := &delivery{Delivery: evmtest.Delivery{Checkpoint: goal, Signatures: s.quorum(goal)}, gas: min(fixedGas+size*gasPerEntry, s.limits.MaxTxGas)}
+	d := &delivery{
+		Delivery: evmtest.Delivery{To: s.route.Direction.Destination(), Checkpoint: goal, Signatures: s.quorum(goal)},
+		from:     from, most: math.MaxUint64, gas: min(fixedGas+size*gasPerEntry, s.limits.MaxTxGas),
+	}
 	for lane := range goal {
 		if _, hasStart := s.lanes[lane].position(from[lane].Count); hasStart && from[lane].Count < goal[lane].Count {
 			d.Entries[lane] = s.lanes[lane].entries(from[lane].Count, goal[lane].Count)
@@ -123,41 +146,44 @@ func (d *delivery) busiest() (lane int) {
 	return lane
 }
 
-// trickle takes the block's slot with the fewest entries that the inbox accepts: those up to the nearest checkpoint of
-// either kind, or only some lanes of a checkpoint where the inbox lets it leave the others short.
+// trickle reserves every turn that it can, and takes each block that it does not hold anyway with the fewest entries that
+// the Slot accepts.
 func (s *scene) trickle() *delivery {
-	var from, goal protocol.Checkpoint
-	for _, checkpoint := range s.fresh {
-		for leftOut := range 1 << protocol.Lanes { // a bit for each lane
-			start, mayLeaveShort := s.cursor, true
-			for lane := range start {
-				if leftOut>>lane&1 == 1 {
-					start[lane], mayLeaveShort = checkpoint[lane], mayLeaveShort && s.status.Room(lane) < s.status.Limits()[lane]
-				}
-			}
-			size := distance(start, checkpoint)
-			isAccepted := !s.status.OneDeliveryPerBlock || mayLeaveShort || size >= uint64(s.status.CheckpointSize/2)
-			if isAccepted && size > 0 && (goal.Total() == 0 || size < distance(from, goal)) {
-				from, goal = start, checkpoint
-			}
-		}
-	}
-	if goal.Total() == 0 {
+	if s.wantsTurn = true; s.slot.isRivals || s.slot.mayIdle {
 		return nil
 	}
-	return s.deliver(from, goal)
+	d := s.nearest(s.slot.least)
+	if d != nil {
+		d.most = s.slot.least
+	}
+	return d
 }
 
-// dawdle delivers honestly, but only its pace's share of the entries that get signed.
+// nearest goes to the first checkpoint that is at least a number of entries away.
+func (s *scene) nearest(least uint64) *delivery {
+	for _, goal := range s.fresh {
+		if distance(s.cursor, goal) >= least {
+			return s.deliver(s.cursor, goal)
+		}
+	}
+	return nil
+}
+
+// dawdle reserves every turn that it can. It delivers honestly, but only its pace's share of the entries that get signed.
 func (s *scene) dawdle() *delivery {
 	s.credit += s.pace * float64(s.newlySigned)
 	s.count("entries_signed", int(s.newlySigned))
+	if s.wantsTurn = true; s.slot.isRivals {
+		return nil
+	}
 	var first *delivery
-	for next, from := &first, s.cursor; first == nil || !s.status.OneDeliveryPerBlock; next = &(*next).then {
-		if *next = s.largest(from, uint64(s.credit)); *next == nil {
+	for next, from := &first, s.cursor; first == nil || !s.status.HasSlot(); next = &(*next).then {
+		d := s.largest(from, uint64(s.credit))
+		if d == nil || distance(from, d.Checkpoint) < s.slot.least {
 			break
 		}
-		goal := (*next).Checkpoint
+		*next = d
+		goal := d.Checkpoint
 		s.credit -= float64(distance(from, goal))
 		s.count("entries_sent", int(distance(from, goal)))
 		for lane := range from {
@@ -211,7 +237,7 @@ func (s *scene) replay() *delivery {
 		from = s.spent[1]
 	}
 	old := s.deliver(from, s.spent[0])
-	if next := s.trickle(); s.turns%2 == 1 && old != nil && next != nil {
+	if next := s.nearest(1); s.turns%2 == 1 && old != nil && next != nil {
 		lane := next.busiest()
 		if again := old.Entries[lane]; len(again) > 0 {
 			next.Entries[lane] = slices.Repeat(again, len(next.Entries[lane]))[:len(next.Entries[lane])]
@@ -229,7 +255,9 @@ func (s *scene) reorder() *delivery {
 	}
 	switch lane := d.busiest(); {
 	case s.turns%3 == 0 && d.Checkpoint != s.fresh[0]:
-		return s.deliver(s.fresh[0], d.Checkpoint)
+		if d = s.deliver(s.fresh[0], d.Checkpoint); d != nil && s.turns%2 == 0 {
+			d.from = s.cursor // It hides the gap.
+		}
 	case s.turns%3 == 1 && len(d.Entries[lane]) > 1:
 		slices.Reverse(d.Entries[lane])
 	default:

@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -22,6 +23,7 @@ import (
 
 var (
 	endpointABI = bridge.Endpoint.GetABI()
+	readerABI   = bridge.Reader.GetABI()
 	token       = bindings.NewBackedToken()
 )
 
@@ -104,7 +106,7 @@ func matches(wanted [][]common.Hash, topics []common.Hash) bool {
 // call answers eth_call for the views that the inventions would have changed.
 func (f *fiction) call(ctx context.Context, params []json.RawMessage) (any, error) {
 	var call struct {
-		To          common.Address
+		To          *common.Address // nil if the call creates its own Reader
 		Input, Data hexutil.Bytes
 	}
 	var block rpc.BlockNumberOrHash
@@ -112,7 +114,7 @@ func (f *fiction) call(ctx context.Context, params []json.RawMessage) (any, erro
 		return nil, nil
 	}
 	input := slices.Concat(call.Input, call.Data)
-	alter := f.view(call.To, input)
+	alter := f.view(*cmp.Or(call.To, &f.bridge.Reader), input)
 	if alter == nil {
 		return nil, nil
 	}
@@ -124,42 +126,67 @@ func (f *fiction) call(ctx context.Context, params []json.RawMessage) (any, erro
 	if err != nil || told.surplus == 0 {
 		return nil, err
 	}
-	output, err := bridge.View(ctx, f.nodes, call.To, header.Hash, input, func(truth []byte) ([]byte, error) { return alter(truth, told) })
+	truth, err := f.nodes.Call(ctx, ethereum.CallMsg{To: call.To, Data: input}, header.Hash)
+	if err != nil {
+		return nil, err
+	}
+	output, err := alter(truth, told)
 	return hexutil.Bytes(output), err
 }
 
 // view returns what turns a view's true output into the fiction's, or nil if they are the same.
 func (f *fiction) view(contract common.Address, input []byte) func(truth []byte, told *chapter) ([]byte, error) {
-	is := func(address common.Address, call []byte) bool { return contract == address && bytes.Equal(input, call) }
-	shift := func(sign int64) func([]byte, *chapter) ([]byte, error) {
-		return func(truth []byte, told *chapter) ([]byte, error) {
-			sum := new(big.Int).Add(new(big.Int).SetBytes(truth), big.NewInt(sign*int64(told.surplus)))
-			if sum.Sign() < 0 {
-				sum.SetInt64(0)
+	is := func(address common.Address, call []byte) bool {
+		return contract == address && bytes.HasSuffix(input, call)
+	}
+	end, reserve := f.bridge.End, token.PackTotalSupply()
+	if f.direction == protocol.Deposits {
+		reserve = token.PackBalanceOf(end.Custodian)
+	}
+	for lane := range uint8(protocol.Lanes) {
+		if is(end.Bridge, bridge.Endpoint.PackOutbox(lane)) {
+			return func(_ []byte, told *chapter) ([]byte, error) {
+				return endpointABI.Methods["outbox"].Outputs.Pack(told.outbox[lane])
 			}
-			return common.BigToHash(sum).Bytes(), nil
 		}
 	}
-	contract, deposits := f.bridge.Bridge, f.direction == protocol.Deposits
 	switch {
-	case is(contract, bridge.Endpoint.PackOutbox()):
-		return func(_ []byte, told *chapter) ([]byte, error) {
-			return endpointABI.Methods["outbox"].Outputs.Pack(told.outbox)
-		}
-	case is(contract, bridge.Endpoint.PackStatus()):
+	case is(end.Reader, bridge.Reader.PackStatus(end.Inbox)):
+		return alterStatus
+	case is(end.Reader, bridge.Reader.PackStatusAndBooks(end.Inbox)):
+		return f.alterStatusAndBooks
+	case is(end.Token, reserve), is(end.Custodian, token.PackHeld()), is(end.Custodian, token.PackBooked()):
 		return func(truth []byte, told *chapter) ([]byte, error) {
-			status, err := bridge.Endpoint.UnpackStatus(truth)
-			if err != nil {
-				return nil, err
-			}
-			status.Outbox = told.outbox
-			return endpointABI.Methods["status"].Outputs.Pack(status)
+			return common.BigToHash(f.shift(new(big.Int).SetBytes(truth), told)).Bytes(), nil
 		}
-	case deposits && (is(contract, bridge.Endpoint.PackBacking()) || is(f.bridge.Token, token.PackBalanceOf(contract))):
-		return shift(+1)
-	case !deposits && is(f.bridge.Token, token.PackTotalSupply()):
-		return shift(-1)
 	default:
 		return nil
 	}
+}
+
+func alterStatus(truth []byte, told *chapter) ([]byte, error) {
+	status, err := bridge.Reader.UnpackStatus(truth)
+	if err != nil {
+		return nil, err
+	}
+	status.Outbox = told.outbox
+	return readerABI.Methods["status"].Outputs.Pack(status)
+}
+
+func (f *fiction) alterStatusAndBooks(truth []byte, told *chapter) ([]byte, error) {
+	both, err := bridge.Reader.UnpackStatusAndBooks(truth)
+	if err != nil {
+		return nil, err
+	}
+	both.State.Outbox, both.Books.Held, both.Books.Booked = told.outbox, f.shift(both.Books.Held, told), f.shift(both.Books.Booked, told)
+	return readerABI.Methods["statusAndBooks"].Outputs.Pack(both.State, both.Books)
+}
+
+// shift returns what the inventions would have made of the Escrow's dollars, or of Brindle's supply.
+func (f *fiction) shift(truth *big.Int, told *chapter) *big.Int {
+	amount, surplus := truth.Uint64(), uint64(told.surplus)
+	if f.direction == protocol.Deposits {
+		return new(big.Int).SetUint64(amount + surplus)
+	}
+	return new(big.Int).SetUint64(amount - min(amount, surplus))
 }

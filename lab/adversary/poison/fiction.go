@@ -2,6 +2,7 @@ package poison
 
 import (
 	"context"
+	"encoding/binary"
 	"math/big"
 	"sync"
 	"sync/atomic"
@@ -90,10 +91,11 @@ func (f *fiction) invent(ctx context.Context, header ethrpc.Header) (*chapter, e
 	}
 	told := &chapter{outbox: parent.outbox, surplus: parent.surplus}
 	if parent.surplus == 0 {
-		told.outbox, err = bridge.View(ctx, f.nodes, f.bridge.Bridge, header.Parent, bridge.Endpoint.PackOutbox(), bridge.Endpoint.UnpackOutbox)
+		status, err := f.bridge.Status(ctx, header.Parent)
 		if err != nil {
 			return nil, err
 		}
+		told.outbox = status.Outbox
 	}
 	logs, err := f.nodes.Logs(ctx, ethereum.FilterQuery{
 		BlockHash: &header.Hash, Addresses: []common.Address{f.bridge.Bridge}, Topics: [][]common.Hash{{bridge.QueuedTopic}},
@@ -104,19 +106,19 @@ func (f *fiction) invent(ctx context.Context, header ethrpc.Header) (*chapter, e
 
 	last := types.Log{Address: f.bridge.Bridge, BlockNumber: header.Number, BlockHash: header.Hash, BlockTimestamp: header.Time}
 	for _, last = range logs {
-		real, err := f.bridge.ParseRun(&last)
+		real, err := f.bridge.ParseQueued(&last)
 		if err != nil {
 			return nil, err
 		}
-		told.append(last, real.Lane, real.Entries, real.Refs)
+		told.append(last, real.Lane, common.BytesToAddress(last.Topics[3][:]), real.Entries, real.Notes)
 	}
 	for lane, amount := range inventedAmounts {
-		entry := protocol.Entry{Kind: protocol.Burn, Sender: accomplice, Recipient: accomplice, Amount: amount}
+		entry := protocol.Entry{Kind: protocol.Burn, Recipient: accomplice, Amount: amount}
 		if f.direction == protocol.Deposits {
-			entry.Kind, entry.Detail = protocol.Deposit, header.Time+3600
+			entry.Kind, entry.Sender, entry.Detail = protocol.Deposit, accomplice, header.Time+3600
 		}
 		last.Index, last.TxIndex, last.TxHash = last.Index+1, last.TxIndex+1, crypto.Keccak256Hash(header.Hash[:], []byte{byte(lane)})
-		told.append(last, lane, []protocol.Entry{entry}, make([]common.Hash, 1))
+		told.append(last, lane, accomplice, []protocol.Entry{entry}, []bridge.Note{{Owner: accomplice}})
 		told.surplus += amount
 	}
 	f.invented.Add(protocol.Lanes)
@@ -124,26 +126,46 @@ func (f *fiction) invent(ctx context.Context, header ethrpc.Header) (*chapter, e
 }
 
 // append queues one sender's entries as the contract would, with a log for each chunk in the given log's place.
-func (c *chapter) append(log types.Log, lane int, entries []protocol.Entry, refs []common.Hash) {
+func (c *chapter) append(log types.Log, lane int, sender common.Address, entries []protocol.Entry, notes []bridge.Note) {
 	before := c.outbox[lane]
 	if fit := int(protocol.ChunkSize - before.Count%protocol.ChunkSize); len(entries) > fit {
-		c.append(log, lane, entries[:fit], refs[:fit])
-		c.append(log, lane, entries[fit:], refs[fit:])
+		c.append(log, lane, sender, entries[:fit], notes[:fit])
+		c.append(log, lane, sender, entries[fit:], notes[fit:])
 		return
 	}
-	var records []byte
+	var payments []byte
 	after, value := bridge.TallyOf(before).Position, new(big.Int).Set(before.Value)
-	for i, entry := range entries {
-		after, records = after.Extend(entry), append(entry.Append(records), refs[i][:]...)
+	for _, entry := range entries {
+		after, payments = after.Extend(entry), protocol.AppendPayment(payments, entry.Recipient, entry.Amount)
 		value.Add(value, new(big.Int).SetUint64(uint64(entry.Amount)))
 	}
 	c.outbox[lane] = bindings.Tally{Count: after.Count, Hash: after.Hash, Value: value, BlockNumber: log.BlockNumber}
 
 	chunk := common.BigToHash(new(big.Int).SetUint64(protocol.ChunkOf(after.Count)))
-	log.Topics = []common.Hash{bridge.QueuedTopic, {common.HashLength - 1: byte(lane)}, chunk, common.BytesToHash(entries[0].Sender[:])}
+	log.Topics = []common.Hash{bridge.QueuedTopic, {common.HashLength - 1: byte(lane)}, chunk, common.BytesToHash(sender[:])}
+	head := [protocol.SegmentHeadSize]byte(binary.BigEndian.AppendUint16(entries[0].AppendHeader(nil), uint16(len(entries))))
 	var err error
-	if log.Data, err = endpointABI.Events[bindings.VaultQueuedEventName].Inputs.NonIndexed().Pack(before, records); err != nil {
+	if log.Data, err = endpointABI.Events[bindings.VaultQueuedEventName].Inputs.NonIndexed().Pack(before, head, appendNotes(payments, sender, notes)); err != nil {
 		panic("the Queued event has changed: " + err.Error())
 	}
 	c.queued = append(c.queued, log)
+}
+
+// appendNotes encodes references in the form that the contract would choose for them.
+func appendNotes(to []byte, sender common.Address, notes []bridge.Note) []byte {
+	first := notes[0]
+	switch _, _, isNumbered := protocol.SplitRef(first.Ref); {
+	case first.Owner != sender: // These are signed burns.
+		for _, note := range notes {
+			_, number, _ := protocol.SplitRef(note.Ref)
+			to = protocol.AppendUint40(binary.BigEndian.AppendUint32(append(to, note.Owner[:]...), uint32(number)), note.UsedBefore)
+		}
+	case isNumbered:
+		to = protocol.AppendUint40(append(to, first.Ref[:]...), first.UsedBefore)
+	case first.Ref != common.Hash{}:
+		for _, note := range notes {
+			to = append(to, note.Ref[:]...)
+		}
+	}
+	return to
 }

@@ -17,7 +17,7 @@ import (
 const (
 	remittanceLane, hidingLane, whaleLane = 0, 1, 2
 
-	// maxEntries and maxDiverted together fit a transaction of 128 KB. The first is twice the default refill.
+	// maxEntries, maxDiverted and the padding together fit a transaction of 128 KB. The first is twice the default refill.
 	maxEntries   = 2_000
 	maxDiverted  = 200
 	maxPayoutTxs = 16
@@ -27,7 +27,7 @@ const (
 // delivery is a forged call of deliver. Its checkpoint is zero in a lane that it leaves alone.
 type delivery struct{ evmtest.Delivery }
 
-func (d delivery) gas() uint64 { return 1_000_000 + 40_000*uint64(len(slices.Concat(d.Entries[:]...))) }
+func (d delivery) gas() uint64 { return 1_000_000 + 25_000*uint64(len(slices.Concat(d.Entries[:]...))) }
 
 // forger makes deliveries that follow on from an inbox's cursors, and from each other.
 type forger struct {
@@ -101,14 +101,20 @@ func (f *forger) haul(lane int, value protocol.Amount) (d delivery) {
 	}
 	f.inFlight = nil
 
-	each, daily := f.largest(lane), f.dailyRoom(lane)
-	for i := range int(max(min(value/each, maxEntries), 1)) {
-		odd := i%oddEvery == oddEvery-1 || f.route.Direction == protocol.Deposits && daily < each
-		if !odd {
-			daily -= min(daily, each)
+	daily := f.dailyRoom(lane)
+	forge := func(lane, count int, each protocol.Amount) {
+		for i := range count {
+			odd := i%oddEvery == oddEvery-1 || f.route.Direction == protocol.Deposits && daily < each
+			if !odd {
+				daily -= min(daily, each)
+			}
+			f.add(&d, lane, f.invent(each, i, odd))
 		}
-		f.add(&d, lane, f.invent(each, i, odd))
 	}
+	if f.status.HasSlot() { // The padding comes first, where no cap cuts it off.
+		forge(remittanceLane, int(f.status.CheckpointSize+1)/2, protocol.Unit)
+	}
+	forge(lane, int(max(min(value/f.largest(lane), maxEntries), 1)), f.largest(lane))
 	d.Sign(f.route, f.status.Epoch, f.quorum...)
 	return d
 }
@@ -122,9 +128,9 @@ func (f *forger) invent(amount protocol.Amount, i int, odd bool) protocol.Entry 
 	case f.route.Direction == protocol.Deposits:
 		entry.Kind, entry.Detail = protocol.Deposit, f.now+3600
 	case odd:
-		entry.Kind, entry.Recipient = protocol.Burn, f.blocked
+		entry = protocol.Entry{Kind: protocol.Burn, Recipient: f.blocked, Amount: amount}
 	case i%2 == 0:
-		entry.Kind = protocol.Burn
+		entry = protocol.Entry{Kind: protocol.Burn, Recipient: f.self, Amount: amount}
 	default:
 		entry.Kind, entry.Detail = protocol.Refund, uint64(i)
 	}

@@ -143,7 +143,7 @@ func (r *raid) plan(ctx context.Context, head ethrpc.Header, stolen []keys.Key) 
 	if r.route.Direction == protocol.Deposits {
 		return []delivery{f.mints()}, nil
 	}
-	backing, err := bridge.View(ctx, r.nodes, r.route.Destination.Bridge, head.Hash, bridge.Endpoint.PackBacking(), bridge.Endpoint.UnpackBacking)
+	_, books, err := r.inbox.StatusAndBooks(ctx, head.Hash)
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +151,8 @@ func (r *raid) plan(ctx context.Context, head ethrpc.Header, stolen []keys.Key) 
 	if err != nil {
 		return nil, err
 	}
-	return f.payouts(protocol.Amount(backing.Uint64()), head.Time-parent.Time), nil
+	held, owed := books.Held.Uint64(), books.Owed.Uint64()
+	return f.payouts(protocol.Amount(held-min(held, owed)), head.Time-parent.Time), nil
 }
 
 // scout returns the entries in flight in the lane that it hides in, and whether all final ones have been consumed.

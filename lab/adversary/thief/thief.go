@@ -4,8 +4,8 @@
 // in flight, which no total would show. From then on it fills the caps as they refill: with the largest entries
 // while there is room for those, and with remittances for the last tenth. One entry in eight is made to be skipped
 // or parked. When the Minter's daily cap is spent it goes on with expired deposits, which spend only the burst cap and
-// come back as real refunds. It signs lane checkpoints, which leave the Minter no other lane to hold it to, and
-// checkpoints of several lanes when it diverts transfers. It outbids the coordinators for every block, and the monitor
+// come back as real refunds. It is not listed in the Slot, so it pads each delivery to the Minter with enough small
+// entries to make it a full one. It outbids the coordinators for every block, and the monitor
 // as soon as it sees a pause waiting.
 // Without a quorum it tries each way of passing fewer keys off as enough.
 package thief

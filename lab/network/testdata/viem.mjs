@@ -12,7 +12,7 @@ const { chain_id: id, bridge, token } = ledgers.ashgrove
 
 const abi = parseAbi([
   'function deposit((address recipient, uint256 amount, uint32 lifetime, bytes32 ref) order) payable',
-  'event Queued(uint8 indexed lane, uint64 indexed chunk, address indexed sender, (uint64 count, uint128 value, uint64 blockNumber, bytes32 hash) previous, bytes records)',
+  'event Queued(uint8 indexed lane, uint64 indexed chunk, address indexed sender, (uint64 count, uint128 value, uint64 blockNumber, bytes32 hash) previous, bytes28 head, bytes items)',
 ])
 const chain = defineChain({
   id,
@@ -42,7 +42,7 @@ const order = { recipient: account.address, amount, lifetime: 0, ref: zeroHash }
 const { blockNumber, blockHash, transactionHash } = await send({ address: bridge, abi, functionName: 'deposit', args: [order] })
 
 const logs = await node.getContractEvents({ ...ours, fromBlock: 0n })
-const amountOf = (log) => BigInt(slice(log.args.records, 41, 47))
+const amountOf = (log) => BigInt(slice(log.args.items, 20, 25))
 assert.deepEqual(logs.map((log) => [log.transactionHash, amountOf(log)]), [[transactionHash, amount]])
 
 const balanceAt = (blockNumber) =>

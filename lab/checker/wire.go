@@ -1,0 +1,115 @@
+package checker
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/contracts/bindings"
+)
+
+// These sizes are in bytes, as contracts/README.md gives them.
+const (
+	headSize    = 28 // kind (1), sender (20), detail (5), count (2)
+	paymentSize = 25 // recipient (20), amount (5)
+	releaseSize = 7  // row in the table of recipients (2), amount (5)
+	ownerSize   = 29 // a signed burn's note: owner (20), number (4), block (5)
+)
+
+// chunkSize is how many entries share a topic.
+const chunkSize = 256
+
+// addQueued reads one segment, and the owner of each of its entries.
+func (e *events) addQueued(q *bindings.VaultQueued) {
+	count := int(bigEndian(q.Head[headSize-2:]))
+	payments := q.Items[:min(len(q.Items), count*paymentSize)]
+	note := q.Items[len(payments):]
+	for i, queued := range e.unpack(q.Lane, q.Chunk, q.Previous, slices.Concat(q.Head[:], payments), nil) {
+		if queued.owner = q.Sender; q.Sender == (common.Address{}) && len(note) == count*ownerSize {
+			queued.owner = common.Address(note[i*ownerSize:])
+		}
+		isWellFormed := queued.sender == queued.owner
+		if queued.kind == burn {
+			isWellFormed = queued.sender == common.Address{} && queued.detail == 0
+		}
+		if !isWellFormed {
+			e.object("entry %s has a header that no %s of %s has", queued.place, queued.kind, queued.owner)
+		}
+		e.queued = append(e.queued, queued)
+	}
+}
+
+// addDelivered reads the entries and their masks. The Vault's refer to a table that the transaction has logged.
+func (e *events) addDelivered(d *bindings.VaultDelivered) {
+	table := e.tables[d.Table]
+	if (table != nil) != e.atVault {
+		e.object("a delivery in lane %d names a table of recipients that it did not log", d.Lane)
+		return
+	}
+	entries := e.unpack(d.Lane, d.Chunk, d.Previous, d.Segments, table)
+	if max(d.Voided.BitLen(), d.Uncredited.BitLen()) > len(entries) {
+		e.object("a delivery in lane %d marks an entry that it does not have", d.Lane)
+	}
+	for i, delivered := range entries {
+		outcome, isUncredited := e.outcomes[delivered.place]
+		isVoid := d.Voided.Bit(i) == 1
+		if isUncredited != (d.Uncredited.Bit(i) == 1) || isUncredited && isVoid {
+			e.object("a %s was %s, and its Delivered log says otherwise", delivered.terms, outcome)
+		} else if isVoid {
+			outcome = voided
+		}
+		delete(e.outcomes, delivered.place)
+		e.delivered = append(e.delivered, delivery{delivered, outcome})
+	}
+}
+
+// unpack lists the entries of some segments, which follow on from previous. With a table, their items are releases.
+func (e *events) unpack(lane uint8, chunk uint64, previous bindings.Tally, segments, table []byte) (entries []entry) {
+	if int(lane) >= lanes || previous.Count >= maxAmount {
+		e.object("there is no entry after %s", place{int(lane), previous.Count})
+		return nil
+	}
+	next, size := entry{place: place{int(lane), previous.Count}, tx: e.tx}, paymentSize
+	if table != nil {
+		size = releaseSize
+	}
+	for len(segments) >= headSize {
+		end := headSize + size*int(bigEndian(segments[26:headSize]))
+		if end == headSize || end > len(segments) {
+			break
+		}
+		next.kind, next.sender, next.detail = kind(segments[0]), common.Address(segments[1:21]), bigEndian(segments[21:26])
+		for item := range slices.Chunk(segments[headSize:end], size) {
+			next.number++
+			next.recipient, next.amount = e.recipient(item, table), int64(bigEndian(item[size-5:]))
+			if (next.number-1)/chunkSize != chunk { // No reader would find it.
+				e.object("entry %s was logged under another chunk than its own", next.place)
+			}
+			entries = append(entries, next)
+		}
+		segments = segments[end:]
+	}
+	if len(segments) > 0 {
+		e.object("the log of the entries after %s is malformed", next.place)
+	}
+	return entries
+}
+
+func (e *events) recipient(item, table []byte) common.Address {
+	if table == nil {
+		return common.Address(item)
+	}
+	row := int(bigEndian(item[:2]))
+	if row >= len(table)/common.AddressLength {
+		e.object("a release names row %d, which its table does not have", row)
+		return common.Address{}
+	}
+	return common.Address(table[row*common.AddressLength:])
+}
+
+func bigEndian(short []byte) uint64 {
+	var word [8]byte
+	copy(word[len(word)-len(short):], short)
+	return binary.BigEndian.Uint64(word[:])
+}
