@@ -6,23 +6,25 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/admin"
+	"trestle.example/trestle/internal/configfile"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/protocol"
 )
 
 // console holds the flags and connections that all of admin's subcommands share.
 type console struct {
-	where   bridgeFlags
-	only    string
-	send    bool
-	key     keys.Config
-	options admin.Options
+	where    bridgeFlags
+	only, as string
+	send     bool
+	key      keys.Config
+	options  admin.Options
 
 	bridge admin.Bridge
 	ends   []*admin.Contract
@@ -32,7 +34,7 @@ func adminCommand() *cobra.Command {
 	c := new(console)
 	command := &cobra.Command{
 		Use:   "admin",
-		Short: "Pause, resume, change settings and roles, repair, and move to a successor",
+		Short: "Pause, resume, change settings and roles, repair, wind down, and move to a successor",
 		Long: "Each command shows what it would do, and does nothing more unless given --send, --safe-dir or --calldata.\n" +
 			"For a timelocked change, the same command schedules it, and executes it when run again after the timelock.",
 	}
@@ -42,6 +44,9 @@ func adminCommand() *cobra.Command {
 	flags.BoolVar(&c.send, "send", false, "sign and send the transactions")
 	flags.BoolVar(&c.options.Calldata, "calldata", false, "print the transactions, for a multisig to send")
 	flags.StringVar(&c.options.SafeDir, "safe-dir", "", "write the transactions into this new `folder`, for Safe's Transaction Builder")
+	flags.StringVar(&c.as, "as", "guardian", "the multisig's `role`, admin or guardian, in a cancellation that either may make")
+	flags.TimeVar(&c.options.Expires, "expires", time.Time{}, []string{time.RFC3339},
+		"the `time` at which a multisig's transactions expire; a cosigner gives the one that the first run printed")
 	flags.BoolVar(&c.options.Wait, "wait", false, "wait for timelocks and finality, and finish the job; pause does unless given --wait=false")
 	flags.BoolVar(&c.options.ReplacePending, "replace-pending", false, "replace a stuck transaction of the key that this command did not send")
 	flags.StringVar(&c.key.Keystore, "keystore", "", "the encrypted key `file` that --send signs with")
@@ -50,9 +55,9 @@ func adminCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("send", "calldata", "safe-dir")
 
 	command.AddCommand(c.roleCommands()...)
-	command.AddCommand(c.moveCommands()...)
+	command.AddCommand(c.recoveryCommands()...)
 	command.AddCommand(
-		c.status(), c.pause(), c.resume(), c.repair(), c.caps(), c.confirmations(), c.checkpointSize(), c.payoutRules(), c.terms(),
+		c.status(), c.pause(), c.handOver(), c.caps(), c.confirmations(), c.checkpointSize(), c.payoutRules(), c.terms(),
 		c.task("collect-fees", "Send the fees to the fee recipient; any key will do", cobra.NoArgs,
 			func([]string) (admin.Task, error) { return admin.CollectFees(c.ends), nil }),
 		c.addresses("refuse", "Have the Minter refund deposits to these recipients",
@@ -64,6 +69,9 @@ func adminCommand() *cobra.Command {
 }
 
 func (c *console) open(command *cobra.Command, _ []string) (err error) {
+	if c.options.As, err = parseRole(c.as); err != nil {
+		return err
+	}
 	if c.bridge, err = c.where.open(command.Context()); err == nil {
 		c.ends, err = c.bridge.Select(c.only)
 	}
@@ -146,11 +154,18 @@ func (c *console) pause() *cobra.Command {
 	return command
 }
 
-func (c *console) resume() *cobra.Command {
-	var force bool
-	command := c.task("resume", "Start again, if the audit finds the bridge sound", cobra.NoArgs,
-		func([]string) (admin.Task, error) { return admin.Resume(c.bridge, c.ends, force), nil })
-	command.Flags().BoolVar(&force, "force", false, "skip the audit")
+func (c *console) handOver() *cobra.Command {
+	var move admin.Move
+	command := c.task("hand-over SUCCESSOR.toml ENDORSEMENT-FILE...", "Put the successor into service: first the Minter, and then the Vault (timelocked)",
+		cobra.MinimumNArgs(2), func(args []string) (_ admin.Task, err error) {
+			if move.To, err = configfile.LoadDeployment(args[0]); err != nil {
+				return nil, err
+			}
+			move.From = c.bridge
+			endorsements, err := readEndorsements(args[1:])
+			return move.HandOver(c.ends, endorsements), err
+		})
+	registerValidBefore(command, &move.ValidBefore)
 	return command
 }
 
@@ -194,39 +209,15 @@ func (c *console) payoutRules() *cobra.Command {
 		probe   bool
 		command *cobra.Command
 	)
-	command = c.task("payout-rules", "Set how the Vault calls the token (timelocked)", cobra.NoArgs, func([]string) (admin.Task, error) {
+	command = c.task("payout-rules", "Set how the Escrow calls the token (timelocked)", cobra.NoArgs, func([]string) (admin.Task, error) {
 		if command.Flags().Changed("probe") {
 			return admin.SetPayoutRules(c.bridge, gas, &probe), nil
 		}
 		return admin.SetPayoutRules(c.bridge, gas, nil), nil
 	})
 	command.Flags().Uint32Var(&gas, "gas", 0, "the gas that the token gets for each payout (default: as now)")
-	command.Flags().BoolVar(&probe, "probe", false, "whether the Vault pays itself to tell a refused recipient from a stopped token (default: as now)")
+	command.Flags().BoolVar(&probe, "probe", false, "whether the Escrow pays itself to tell a refused recipient from a stopped token (default: as now)")
 	command.MarkFlagsOneRequired("gas", "probe")
-	return command
-}
-
-func (c *console) repair() *cobra.Command {
-	var check, force bool
-	command := c.task("repair", "Put both inboxes back on the true history (timelocked)", cobra.NoArgs, func([]string) (admin.Task, error) {
-		if force {
-			return admin.ForcedRepair(c.bridge), c.requireBoth("a repair")
-		}
-		return admin.Repair(c.bridge), c.requireBoth("a repair")
-	})
-	command.Flags().BoolVar(&force, "force", false, "plan even if the ledgers cannot tell whether some transfer has been carried out")
-	command.Flags().BoolVar(&check, "check", false, "only verify that the scheduled repair is the one that the ledgers give")
-	run := command.RunE
-	command.RunE = func(command *cobra.Command, args []string) error {
-		if !check {
-			return run(command, args)
-		}
-		match, err := admin.CheckRepair(command.Context(), c.bridge, force)
-		if err == nil {
-			fmt.Fprintln(command.OutOrStdout(), match)
-		}
-		return err
-	}
 	return command
 }
 

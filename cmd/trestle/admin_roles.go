@@ -21,14 +21,13 @@ func (c *console) roleCommands() []*cobra.Command {
 			func(a []common.Address) admin.Task { return admin.SetMonitors(c.ends, a, true) }),
 		c.addresses("remove-monitor", "Take away accounts' right to pause",
 			func(a []common.Address) admin.Task { return admin.SetMonitors(c.ends, a, false) }),
-		c.address("nominate-admin", "Let an account accept the admin's role (timelocked)", admin.NominateAdmin),
-		c.address("set-guardian", "Change the guardian, if the present one does not object (timelocked)", admin.SetGuardian),
-		c.task("accept ROLE ADDRESS", "Become the admin or the guardian, with the key of the new holder", cobra.ExactArgs(2),
-			func(args []string) (admin.Task, error) {
-				role, account, err := parseRoleAndAddress(args)
-				return admin.Accept(c.ends, role, account), err
-			}),
-		c.replace(),
+		c.addresses("list-coordinator", "Give coordinators a share of their own in the one delivery of each block",
+			func(a []common.Address) admin.Task { return admin.SetCoordinators(c.ends, a, true) }),
+		c.addresses("unlist-coordinator", "Take away the share that list-coordinator gives",
+			func(a []common.Address) admin.Task { return admin.SetCoordinators(c.ends, a, false) }),
+		c.give("nominate-admin", "Let an account accept the admin's role (timelocked)", admin.Admin),
+		c.give("set-guardian", "Change the guardian, if the present one does not object (timelocked)", admin.Guardian),
+		c.newExecutor(), c.accept(), c.replace(),
 		c.task("withdraw ROLE", "Withdraw a proposed replacement of the admin or the guardian", cobra.ExactArgs(1),
 			func(args []string) (admin.Task, error) {
 				role, err := parseRole(args[0])
@@ -38,9 +37,42 @@ func (c *console) roleCommands() []*cobra.Command {
 	}
 }
 
-func (c *console) address(name, summary string, build func([]*admin.Contract, common.Address) admin.Task) *cobra.Command {
-	command := c.addresses(name, summary, func(a []common.Address) admin.Task { return build(c.ends, a[0]) })
-	command.Use, command.Args = name+" ADDRESS", cobra.ExactArgs(1)
+func (c *console) give(name, summary string, role admin.Role) *cobra.Command {
+	var candidate admin.Candidate
+	command := c.task(name+" OWNER", summary, cobra.ExactArgs(1), func(args []string) (_ admin.Task, err error) {
+		candidate.Role, candidate.Owner, err = parseRoleAndAddress([]string{role.String(), args[0]})
+		return candidate.Give(c.ends), err
+	})
+	registerExecutors(command, &candidate.Executors)
+	return command
+}
+
+func (c *console) accept() *cobra.Command {
+	var candidate admin.Candidate
+	command := c.task("accept ROLE OWNER", "Become the admin or the guardian, with the key of the new holder", cobra.ExactArgs(2),
+		func(args []string) (_ admin.Task, err error) {
+			candidate.Role, candidate.Owner, err = parseRoleAndAddress(args)
+			return candidate.Accept(c.ends), err
+		})
+	registerExecutors(command, &candidate.Executors)
+	return command
+}
+
+func (c *console) newExecutor() *cobra.Command {
+	var created admin.Executors
+	command := c.task("new-executor OWNER", "Create the executors through which an account can hold a role; any key will do", cobra.ExactArgs(1),
+		func(args []string) (admin.Task, error) {
+			owners, err := parseAddresses(args...)
+			if err != nil {
+				return nil, err
+			}
+			return admin.NewExecutor(c.ends, owners[0], &created), nil
+		})
+	command.PostRun = func(command *cobra.Command, _ []string) {
+		if c.send {
+			fmt.Fprintf(command.OutOrStdout(), "Name them with --executor %s\n", created)
+		}
+	}
 	return command
 }
 
@@ -64,16 +96,17 @@ func (c *console) rotate() *cobra.Command {
 
 func (c *console) replace() *cobra.Command {
 	var replacement admin.Replacement
-	command := c.task("replace ROLE ADDRESS ENDORSEMENT-FILE...",
+	command := c.task("replace ROLE OWNER ENDORSEMENT-FILE...",
 		"Propose to replace a stolen admin (as the guardian) or a rogue guardian (as the admin)", cobra.MinimumNArgs(3),
 		func(args []string) (_ admin.Task, err error) {
-			if replacement.Role, replacement.Account, err = parseRoleAndAddress(args); err != nil {
+			if replacement.Role, replacement.Owner, err = parseRoleAndAddress(args); err != nil {
 				return nil, err
 			}
 			endorsements, err := readEndorsements(args[2:])
 			return replacement.Propose(c.ends, endorsements), err
 		})
-	registerValidBefore(command, &replacement)
+	registerValidBefore(command, &replacement.ValidBefore)
+	registerExecutors(command, &replacement.Executors)
 	return command
 }
 
@@ -114,33 +147,15 @@ func (c *console) cancelAll() *cobra.Command {
 	return command
 }
 
-func (c *console) moveCommands() []*cobra.Command {
-	step := func(use, summary string, args cobra.PositionalArgs, build func(admin.Move, []string) (admin.Task, error)) *cobra.Command {
-		return c.task(use, summary, args, func(args []string) (admin.Task, error) {
-			successor, err := configfile.LoadDeployment(args[0])
-			if err != nil {
-				return nil, err
-			}
-			return build(admin.Move{From: c.bridge, To: successor}, args[1:])
-		})
-	}
-	return []*cobra.Command{
-		step("close SUCCESSOR.toml", "Refuse new transfers for good, and name the successor (timelocked)", cobra.ExactArgs(1),
-			func(move admin.Move, _ []string) (admin.Task, error) { return move.Close(), c.requireBoth("closing") }),
-		step("drained SUCCESSOR.toml", "Succeed only if both ends are closed and drained, with finality", cobra.ExactArgs(1),
-			func(move admin.Move, _ []string) (admin.Task, error) { return move.Drained(), nil }),
-		step("hand-over SUCCESSOR.toml ENDORSEMENT-FILE...", "Give the backing and the right to mint to the successor", cobra.MinimumNArgs(2),
-			func(move admin.Move, files []string) (admin.Task, error) {
-				endorsements, err := readEndorsements(files)
-				return move.HandOver(c.ends, endorsements), err
-			}),
-	}
-}
-
-func registerValidBefore(command *cobra.Command, replacement *admin.Replacement) {
-	command.Flags().TimeVar(&replacement.ValidBefore, "valid-before", time.Time{}, []string{time.RFC3339},
+func registerValidBefore(command *cobra.Command, validBefore *time.Time) {
+	command.Flags().TimeVar(validBefore, "valid-before", time.Time{}, []string{time.RFC3339},
 		"the `time` at which the endorsements expire, such as 2027-01-31T12:00:00Z; everyone must give the same")
 	_ = command.MarkFlagRequired("valid-before")
+}
+
+func registerExecutors(command *cobra.Command, executors *admin.Executors) {
+	command.Flags().TextVar(executors, "executor", admin.Executors{},
+		"the owner's executors, as `ashgrove:ADDRESS,brindle:ADDRESS`, unless the ledgers name them already; new-executor prints this")
 }
 
 func readEndorsements(paths []string) (endorsements []protocol.Signature, err error) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -30,7 +31,7 @@ func endorseCommand() *cobra.Command {
 	e := new(endorser)
 	command := &cobra.Command{
 		Use:   "endorse",
-		Short: "As a signer, approve a move to a successor, or the replacement of the admin or the guardian",
+		Short: "As a signer, approve a move to a successor, the claims in a wind-down, or the replacement of the admin or the guardian",
 		Long: "It reads the signer's own nodes, shows what it would endorse, and signs only if given --sign.\n" +
 			"It sends nothing and may run beside the signer. Give its output to whoever asked for the endorsement.",
 	}
@@ -38,7 +39,7 @@ func endorseCommand() *cobra.Command {
 	command.PersistentFlags().StringVar(&e.only, "only", "", "endorse for one `ledger`, ashgrove or brindle, not for both")
 	command.PersistentFlags().BoolVar(&e.sign, "sign", false, "sign with the signer's key, and print the signatures")
 	registerLeastBlocks(command.PersistentFlags(), &e.minBlock)
-	command.AddCommand(e.handOver(), e.replace())
+	command.AddCommand(e.handOver(), e.claims(), e.replace())
 	return command
 }
 
@@ -63,22 +64,51 @@ func (e *endorser) open(command *cobra.Command, _ []string) (err error) {
 }
 
 func (e *endorser) handOver() *cobra.Command {
-	return &cobra.Command{
-		Use: "hand-over SUCCESSOR.toml", Short: "Attest that the bridge is closed and drained, and that its successor is genuine",
+	var move admin.Move
+	command := &cobra.Command{
+		Use: "hand-over SUCCESSOR.toml", Short: "Attest that a successor is genuine: first the Minter's, and once that has taken over, the Vault's",
 		Args: cobra.ExactArgs(1), PreRunE: e.open,
-		RunE: func(command *cobra.Command, args []string) error {
-			successor, err := configfile.LoadDeployment(args[0])
-			if err != nil {
+		RunE: func(command *cobra.Command, args []string) (err error) {
+			if move.To, err = configfile.LoadDeployment(args[0]); err != nil {
 				return err
 			}
-			notes, statements, err := admin.Move{From: e.bridge, To: successor}.Statements(command.Context(), e.ends)
+			move.From = e.bridge
+			notes, statements, err := move.Statements(command.Context(), e.ends)
 			if err != nil {
 				return err
 			}
 			for _, note := range notes {
 				fmt.Fprintln(command.OutOrStdout(), note)
 			}
+			if e.sign && !move.IsInUse() {
+				return errors.New("this signer would stop at the handover: first make the successor's file its deployment, and restart it")
+			}
 			return e.endorse(command, statements)
+		},
+	}
+	registerValidBefore(command, &move.ValidBefore)
+	return command
+}
+
+func (e *endorser) claims() *cobra.Command {
+	return &cobra.Command{
+		Use: "claims TOTAL", Short: "Attest the total of all claims in a wind-down, if the signer's own nodes give the same",
+		Args: cobra.ExactArgs(1), PreRunE: e.open,
+		RunE: func(command *cobra.Command, args []string) error {
+			total, err := parseTotal(args[0])
+			if err != nil {
+				return err
+			}
+			claims, err := admin.ReadClaims(command.Context(), e.bridge)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintln(command.OutOrStdout(), claims)
+			statement, err := claims.Statement(total)
+			if err != nil {
+				return err
+			}
+			return e.endorse(command, []admin.Statement{statement})
 		},
 	}
 }
@@ -86,10 +116,10 @@ func (e *endorser) handOver() *cobra.Command {
 func (e *endorser) replace() *cobra.Command {
 	var replacement admin.Replacement
 	command := &cobra.Command{
-		Use: "replace ROLE ADDRESS", Short: "Approve an account in place of a stolen admin or a rogue guardian",
+		Use: "replace ROLE OWNER", Short: "Approve an account in place of a stolen admin or a rogue guardian",
 		Args: cobra.ExactArgs(2), PreRunE: e.open,
 		RunE: func(command *cobra.Command, args []string) (err error) {
-			if replacement.Role, replacement.Account, err = parseRoleAndAddress(args); err != nil {
+			if replacement.Role, replacement.Owner, err = parseRoleAndAddress(args); err != nil {
 				return err
 			}
 			statements, err := replacement.Statements(command.Context(), e.ends)
@@ -99,7 +129,8 @@ func (e *endorser) replace() *cobra.Command {
 			return e.endorse(command, statements)
 		},
 	}
-	registerValidBefore(command, &replacement)
+	registerValidBefore(command, &replacement.ValidBefore)
+	registerExecutors(command, &replacement.Executors)
 	return command
 }
 

@@ -13,11 +13,12 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/deploy"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 )
 
-// Contract is the Vault or the Minter, with the nodes through which it is reached.
+// Contract is one ledger's contracts, with the nodes through which they are reached.
 type Contract struct {
 	Side protocol.Side
 	protocol.End
@@ -33,6 +34,11 @@ func (c *Contract) mayIdle() bool { return c.Fresh.MaxAge > idleAbove }
 
 // Reader returns the contract as read through its nodes.
 func (c *Contract) Reader() bridge.Bridge { return bridge.Bridge{RPC: c.Nodes, End: c.End} }
+
+// deployed is for the checks of package deploy that read only this ledger's part of the file.
+func (c *Contract) deployed() deploy.Contract {
+	return deploy.At(c.Nodes, protocol.Deployment{Ashgrove: c.End, Brindle: c.End}, c.Side)
+}
 
 // Bridge holds both contracts, indexed by protocol.Side. Every task starts with Ashgrove, whose blocks are slower,
 // so that a change to both ledgers leaves them out of step for only one of Brindle's blocks.
@@ -73,7 +79,7 @@ func (b Bridge) audit(ctx context.Context) (*audit.Snapshot, error) {
 	return snapshot, err
 }
 
-var endpoint, minter, governance = bridge.Endpoint, bindings.NewMinter(), bridge.Governance
+var endpoint, inbox, escrow, mint, governance = bridge.Endpoint, bridge.Inbox, bridge.Escrow, bridge.Mint, bridge.Governance
 
 // viewBatch makes several view calls at one block. It stops reading after a failure, so callers check err once.
 type viewBatch struct {
@@ -83,6 +89,10 @@ type viewBatch struct {
 	head     ethrpc.Header
 	status   bridge.Status
 	err      error
+
+	// These are read on demand, and once.
+	knownRoles *bindings.IGovernanceStatus
+	holders    map[common.Address]roleHolder
 }
 
 // read starts a viewBatch at the newest block, if that is within the contract's bounds.
@@ -102,8 +112,20 @@ func (c *Contract) readAnyAge(ctx context.Context) *viewBatch {
 	return c.readAt(ctx, c.Nodes, head, err)
 }
 
+// readAnyNode is for an urgent call. Nothing that it reads may be reported as a fact.
+func (c *Contract) readAnyNode(ctx context.Context) *viewBatch {
+	nodes := c.Nodes.Overtaking(c.Fresh.MaxAge)
+	head, err := nodes.Head(ctx)
+	return c.readAt(ctx, nodes, head, err)
+}
+
+// readAudited starts a viewBatch at the block of an audit, so that a command names the history on which the audit rests.
+func (b Bridge) readAudited(ctx context.Context, snapshot *audit.Snapshot, side protocol.Side) *viewBatch {
+	return b[side].readAt(ctx, b[side].Nodes, snapshot.Ledgers[side].Head, nil)
+}
+
 func (c *Contract) readAt(ctx context.Context, nodes *ethrpc.Quorum, block ethrpc.Header, err error) *viewBatch {
-	r := &viewBatch{ctx: ctx, contract: c, branch: bridge.Bridge{RPC: nodes.At(block), End: c.End}, head: block}
+	r := &viewBatch{ctx: ctx, contract: c, branch: bridge.Bridge{RPC: nodes.At(block), End: c.End}, head: block, holders: map[common.Address]roleHolder{}}
 	if err == nil {
 		r.status, err = r.branch.Status(ctx, block.Hash)
 	}
@@ -122,33 +144,43 @@ func view[T any](r *viewBatch, of common.Address, input []byte, unpack func([]by
 
 func (r *viewBatch) premise() premise { return premise{r.contract, r.head} }
 
-// endpoint is the address of the Vault or the Minter.
-func (r *viewBatch) endpoint() common.Address { return r.contract.End.Bridge }
+// endpoint is the address of the Vault or the Minter that is in service.
+func (r *viewBatch) endpoint() common.Address { return r.status.Contracts.Endpoint }
+
+func (r *viewBatch) governance() common.Address { return r.status.Contracts.Governance }
 
 // roles reads who holds each role, and the schedule.
 func (r *viewBatch) roles() bindings.IGovernanceStatus {
-	return view(r, r.status.Governance, governance.PackStatus(), governance.UnpackStatus)
+	if r.knownRoles == nil {
+		r.knownRoles = new(view(r, r.governance(), governance.PackStatus(), governance.UnpackStatus))
+	}
+	return *r.knownRoles
+}
+
+func (r *viewBatch) timelockLength() uint64 {
+	return uint64(view(r, r.governance(), governance.PackTimelock(), governance.UnpackTimelock))
 }
 
 func (r *viewBatch) timelockOf(id common.Hash) timelock {
-	state := timelock{governance: r.status.Governance, now: r.head.Time}
+	state := timelock{governance: r.governance(), now: r.head.Time}
 	if readyAt := view(r, state.governance, governance.PackReadyAt(id), governance.UnpackReadyAt); readyAt != nil {
 		state.readyAt = readyAt.Uint64()
 	}
 	return state
 }
 
+// immediate is a call of the admin's that has no timelock.
 func (r *viewBatch) immediate(to common.Address, data []byte, format string, args ...any) Call {
-	return Call{Contract: r.contract, To: to, Summary: fmt.Sprintf(format, args...), Data: data}
+	return Call{Contract: r.contract, To: to, Summary: fmt.Sprintf(format, args...), Data: data, by: []roleHolder{r.holder(Admin)}}
 }
 
 func (r *viewBatch) timelocked(to common.Address, data []byte, format string, args ...any) Call {
-	if phase := r.status.InPhase(); r.err == nil && to == r.endpoint() && phase != bridge.Open && phase != bridge.Closed {
-		r.err = r.contract.wrap(fmt.Errorf("this %s is %s, and takes no timelocked change: use the deployment file of the one in service",
-			r.contract.Side.Contract(), phase))
+	if r.err == nil && to == r.endpoint() && r.status.InPhase() != bridge.Open {
+		r.err = r.contract.wrap(fmt.Errorf("this %s takes no timelocked change until its predecessor has handed over", r.contract.Side.Contract()))
 	}
 	call := r.immediate(to, data, format, args...)
 	call.timelock = new(r.timelockOf(call.ID()))
+	call.timelock.length = r.timelockLength()
 	return call
 }
 

@@ -1,24 +1,15 @@
 package admin
 
 import (
-	"context"
 	"fmt"
 	"maps"
-	"math/big"
 	"regexp"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/protocol"
-)
-
-var (
-	replacementType = crypto.Keccak256([]byte("Replacement(uint8 role,address account,uint32 nonce,uint256 validBefore)"))
-	handoverType    = crypto.Keccak256([]byte("Handover(uint64 epoch,uint64 closings,address successor,bytes32[] sent,bytes32[] consumed)"))
 )
 
 // Statement is what a signer endorses for one ledger.
@@ -28,7 +19,7 @@ type Statement struct {
 	Side    protocol.Side
 	Summary string
 	Digest  common.Hash
-	// AsOf names the block that it was read at.
+	// AsOf names the blocks that it was read at.
 	AsOf    string
 	signers []common.Address
 }
@@ -42,58 +33,12 @@ func (s Statement) Sign(key keys.Key) (protocol.Signature, error) {
 	return protocol.NewSignature(raw), err
 }
 
-// Statements returns what a signer signs for each of the contracts.
-func (p Replacement) Statements(ctx context.Context, contracts []*Contract) (statements []Statement, err error) {
-	for _, contract := range contracts {
-		r := contract.read(ctx)
-		roles := r.roles()
-		if r.err != nil {
-			return nil, r.err
-		}
-		statement, err := p.statement(r, roles)
-		if err != nil {
-			return nil, contract.wrap(err)
-		}
-		statements = append(statements, statement)
+// checkValidBefore bounds the life of an endorsement. One that lasted for years could be kept, and used when nobody meant it any more.
+func (r *viewBatch) checkValidBefore(validBefore, from uint64) error {
+	if validBefore <= from || validBefore > from+grace {
+		return fmt.Errorf("--valid-before must be within 14 days after %s", formatTime(from))
 	}
-	return statements, nil
-}
-
-func (p Replacement) statement(r *viewBatch, roles bindings.IGovernanceStatus) (Statement, error) {
-	// An endorsement that lasted for years could be kept, and used against a holder who was never at fault.
-	until := uint64(max(p.ValidBefore.Unix(), 0))
-	if until <= r.head.Time || until > r.head.Time+grace {
-		return Statement{}, fmt.Errorf("--valid-before must be within 14 days after the ledger's time, %s", formatTime(r.head.Time))
-	}
-	return Statement{
-		Side: r.contract.Side, signers: r.status.Signers, AsOf: r.premise().String(),
-		Summary: fmt.Sprintf("make %s the %s, in place of %s", p.Account, p.Role, p.Role.holder(roles)),
-		Digest:  p.digest(r, roles.Replacements[p.Role].Nonce),
-	}, r.checkCandidate(p.Role, p.Account, roles)
-}
-
-func (p Replacement) digest(r *viewBatch, nonce uint32) common.Hash {
-	until := uint64(max(p.ValidBefore.Unix(), 0))
-	message := crypto.Keccak256Hash(replacementType, word(uint64(p.Role)), addressWord(p.Account), word(uint64(nonce)), word(until))
-	return protocol.End{ChainID: r.contract.ChainID, Bridge: r.status.Governance}.TypedDigest(message)
-}
-
-func (r *viewBatch) handoverStatement() Statement {
-	hashOf := func(lanes [protocol.Lanes]bindings.Tally) []byte {
-		return crypto.Keccak256(lanes[0].Hash[:], lanes[1].Hash[:], lanes[2].Hash[:])
-	}
-	status := r.status
-	message := crypto.Keccak256Hash(handoverType, word(status.Epoch), word(status.Closings), addressWord(status.Successor), hashOf(status.Outbox), hashOf(status.Cursors))
-	return Statement{
-		Side: r.contract.Side, signers: status.Signers, AsOf: r.premise().String(), Digest: r.contract.TypedDigest(message),
-		Summary: fmt.Sprintf("hand the %s over to %s", r.contract.Side.Contract(), status.Successor),
-	}
-}
-
-func word(value uint64) []byte { return common.BigToHash(new(big.Int).SetUint64(value)).Bytes() }
-
-func addressWord(address common.Address) []byte {
-	return common.LeftPadBytes(address[:], common.HashLength)
+	return nil
 }
 
 var signaturePattern = regexp.MustCompile(`\b0x[0-9a-fA-F]{130}\b`)

@@ -3,7 +3,13 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
@@ -21,6 +27,30 @@ func (r *viewBatch) isFinal(block uint64) bool {
 	return err == nil && rule.FinalAt(lastLane, block) <= r.head.Number
 }
 
+// deepest returns the number of the block that has the last lane's confirmations. Every node keeps the state from there on.
+func (r *viewBatch) deepest() uint64 {
+	return max(r.status.Depth().FinalBlock(lastLane, r.head.Number), r.contract.DeployedAt)
+}
+
+// checkLoggedFinal requires that something which the state shows is final. It goes by the newest event of that name, because a
+// node may have no state at a finality tag.
+func (r *viewBatch) checkLoggedFinal(what, event string, ends ...common.Address) error {
+	query := ethereum.FilterQuery{Addresses: ends, Topics: [][]common.Hash{{endpoint.GetABI().Events[event].ID}}}
+	for page, err := range ethrpc.PagesBackward(r.ctx, r.branch.RPC, query, r.contract.DeployedAt, r.head.Number) {
+		if err != nil {
+			return r.contract.wrap(err)
+		}
+		if len(page.Logs) == 0 {
+			continue
+		}
+		if block := page.Logs[len(page.Logs)-1].BlockNumber; !r.isFinal(block) && r.err == nil {
+			return fmt.Errorf("%w: %s in block %d is not final%s", ErrTooEarly, what, block, asOf(r.premise()))
+		}
+		return r.err
+	}
+	return r.contract.wrap(fmt.Errorf("%w: they do not show %s", bridge.ErrBadLogs, what))
+}
+
 // awaitPremises waits until the blocks that a proposal was read at are final. It reports whether a reorg replaced one instead.
 func (s *sender) awaitPremises(ctx context.Context, proposal Proposal) (replaced bool, _ error) {
 	if !s.UntilFinal || s.Key == nil {
@@ -28,6 +58,9 @@ func (s *sender) awaitPremises(ctx context.Context, proposal Proposal) (replaced
 	}
 	for _, premise := range proposal.premises {
 		contract, number := premise.contract, premise.block.Number
+		if slices.ContainsFunc(proposal.Calls, func(call Call) bool { return call.Contract == contract }) {
+			continue // Its calls are final.
+		}
 		for said := false; ; said = true {
 			r := contract.readAnyAge(ctx)
 			if r.err == nil && r.head.Number >= number {

@@ -2,16 +2,14 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"math/big"
 	"slices"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/internal/bridge"
 )
 
 // minThreshold is the least threshold that Governance accepts.
@@ -23,127 +21,108 @@ const minThreshold = 3
 // could make every cancelAll, and every acceptance of a new admin, run out of gas.
 const clearScheduleGas = 3_000_000
 
-// Role is IGovernance.Role.
-type Role uint8
+// maxCoordinators is the most that a Slot lists.
+const maxCoordinators = 8
 
-// The roles that a quorum of signers can have replaced.
-const (
-	Admin Role = iota
-	Guardian
-)
-
-func (r Role) String() string { return [...]string{"admin", "guardian"}[r] }
-
-func (r Role) holder(roles bindings.IGovernanceStatus) common.Address {
-	return [...]common.Address{roles.Admin, roles.Guardian}[r]
-}
-
-// checkCandidate repeats Governance's rules, which it applies only once the timelock is over.
-func (r *viewBatch) checkCandidate(role Role, account common.Address, roles bindings.IGovernanceStatus) error {
-	switch {
-	case account == common.Address{}:
-		return fmt.Errorf("the zero address cannot be the %s", role)
-	case role == Admin && account == roles.Guardian:
-		return fmt.Errorf("%s is the guardian, which cannot also be the admin", account)
-	case role == Guardian && (account == roles.Admin || slices.Contains(roles.Monitors, account) || slices.Contains(r.status.Signers, account)):
-		return fmt.Errorf("%s is the admin, a monitor or a signer, and the guardian can be none of those", account)
+// Give has the admin nominate a new admin, who must then Accept, or set a new guardian, unless the present one cancels that.
+// It first creates the candidate's executor on each ledger that names none.
+func (c Candidate) Give(contracts []*Contract) Task {
+	give := onEach(contracts, func(r *viewBatch) ([]Call, error) {
+		if err := c.check(r); err != nil || c.holds(r) {
+			return nil, err
+		}
+		next, err := c.executor(r, r.offeredTo(c.Role)...)
+		if errors.Is(err, errNoExecutor) {
+			return []Call{r.newExecutor(c.Owner, &c.Executors)}, nil
+		} else if err != nil || c.Role == Admin && next.Address == r.roles().NominatedAdmin {
+			return nil, err
+		}
+		call := r.timelocked(r.governance(), c.Role.give(next.Address),
+			[...]string{"nominate %s as the admin, in place of %s", "make %s the guardian, in place of %s"}[c.Role], next, r.holder(c.Role))
+		call.byPlainAccount = true
+		return []Call{call}, nil
+	})
+	return func(ctx context.Context) (Proposal, error) {
+		proposal, err := give(ctx)
+		if proposal.isStep = slices.ContainsFunc(proposal.Calls, func(call Call) bool { return call.created != nil }); proposal.isStep {
+			proposal.Notes = []string{fmt.Sprintf("The new %s needs an executor before the change can be scheduled.", c.Role)}
+		}
+		return proposal, err
 	}
-	return nil
 }
 
-// NominateAdmin is the first step of a change of admin. Accept is the second.
-func NominateAdmin(contracts []*Contract, nominee common.Address) Task {
+// offeredTo lists the addresses that are nominated for a role, or that a scheduled change would give it to.
+func (r *viewBatch) offeredTo(role Role) (addresses []common.Address) {
+	if role == Admin {
+		addresses = append(addresses, r.roles().NominatedAdmin)
+	}
+	sample := role.give(common.Address{})
+	for _, change := range r.roles().Scheduled {
+		if change.Target == r.governance() && change.Selector == [4]byte(sample) && r.err == nil {
+			data, err := r.branch.ScheduledCall(r.ctx, r.governance(), change)
+			addresses, r.err = append(addresses, common.BytesToAddress(data)), r.contract.wrap(err)
+		}
+	}
+	return addresses
+}
+
+// Accept takes up a role for which the candidate was nominated or proposed. The candidate must send it.
+func (c Candidate) Accept(contracts []*Contract) Task {
 	return onEach(contracts, func(r *viewBatch) ([]Call, error) {
-		roles := r.roles()
-		if err := r.checkCandidate(Admin, nominee, roles); err != nil || nominee == roles.Admin || nominee == roles.NominatedAdmin {
+		if err := c.check(r); err != nil || c.holds(r) {
 			return nil, err
 		}
-		return []Call{r.timelocked(r.status.Governance, governance.PackNominateAdmin(nominee),
-			"nominate %s as the admin, in place of %s", nominee, roles.Admin)}, nil
-	})
-}
-
-// SetGuardian changes the guardian, unless the present one cancels the change.
-func SetGuardian(contracts []*Contract, guardian common.Address) Task {
-	return onEach(contracts, func(r *viewBatch) ([]Call, error) {
-		roles := r.roles()
-		if err := r.checkCandidate(Guardian, guardian, roles); err != nil || guardian == roles.Guardian {
-			return nil, err
+		var nominee common.Address
+		if c.Role == Admin {
+			nominee = r.roles().NominatedAdmin
 		}
-		return []Call{r.timelocked(r.status.Governance, governance.PackSetGuardian(guardian),
-			"make %s the guardian, in place of %s", guardian, roles.Guardian)}, nil
-	})
-}
-
-// Replacement gives a role to another account against the will of its holder.
-type Replacement struct {
-	Role    Role
-	Account common.Address
-	// ValidBefore is when the endorsements expire. Every signer must be given the same time.
-	ValidBefore time.Time
-}
-
-// Propose starts the replacement's timelock. The guardian sends it to replace the admin, and the admin to replace the
-// guardian.
-func (p Replacement) Propose(contracts []*Contract, endorsements []protocol.Signature) Task {
-	return onEach(contracts, func(r *viewBatch) ([]Call, error) {
-		roles := r.roles()
-		proposed := roles.Replacements[p.Role]
-		if p.Role.holder(roles) == p.Account {
-			return nil, nil
-		}
-		// SECURITY: new endorsements renew a proposal that stands. If it had to lapse first, a thief's would be accepted in between.
-		if proposed.Account == p.Account && r.timelockFor(proposed).pending() {
-			if _, err := r.quorum(p.digest(r, proposed.Nonce-1), endorsements); err == nil {
-				return nil, nil
-			}
-		}
-		statement, err := p.statement(r, roles)
-		if err != nil {
-			return nil, err
-		}
-		quorum, err := r.quorum(statement.Digest, endorsements)
-		data := governance.PackProposeReplacement(uint8(p.Role), p.Account, big.NewInt(p.ValidBefore.Unix()), quorum)
-		return []Call{r.immediate(r.status.Governance, data, "propose to %s", statement.Summary)}, err
-	})
-}
-
-func (r *viewBatch) timelockFor(proposed bindings.IGovernanceReplacement) timelock {
-	return timelock{readyAt: proposed.ReadyAt, now: r.head.Time}
-}
-
-// Withdraw withdraws the proposed replacement for a role.
-func Withdraw(contracts []*Contract, role Role) Task {
-	return onEach(contracts, func(r *viewBatch) ([]Call, error) {
-		proposed := r.roles().Replacements[role].Account
-		if proposed == (common.Address{}) {
-			return nil, nil
-		}
-		return []Call{r.immediate(r.status.Governance, governance.PackWithdrawReplacement(uint8(role)), "withdraw the proposal of %s as the %s", proposed, role)}, nil
-	})
-}
-
-// Accept takes up a role for which the account was nominated or proposed. That account must send it.
-func Accept(contracts []*Contract, role Role, account common.Address) Task {
-	return onEach(contracts, func(r *viewBatch) ([]Call, error) {
-		roles := r.roles()
-		proposed, data := roles.Replacements[role], governance.PackAcceptReplacement(uint8(role))
+		proposed, data := r.roles().Replacements[c.Role], governance.PackAcceptReplacement(uint8(c.Role))
+		next, err := c.executor(r, nominee, proposed.Account)
 		switch state := r.timelockFor(proposed); {
-		case role.holder(roles) == account:
-			return nil, nil
-		case role == Admin && roles.NominatedAdmin == account:
+		case err != nil && !errors.Is(err, errNoExecutor):
+			return nil, err
+		case err == nil && next.Address == nominee:
 			data = governance.PackAcceptAdmin()
-		case proposed.Account != account || state.lapsed():
-			return nil, fmt.Errorf("%s is neither nominated nor proposed as the %s", account, role)
+		case err != nil || next.Address != proposed.Account || state.lapsed():
+			return nil, fmt.Errorf("an executor of %s is neither nominated nor proposed as the %s", c.Owner, c.Role)
 		case !state.ready():
 			return nil, fmt.Errorf("%w: the replacement is ready at %s", ErrTooEarly, formatTime(state.readyAt))
 		}
-		call := r.immediate(r.status.Governance, data, "make %s the %s, in place of %s", account, role, role.holder(roles))
-		if role == Admin {
+		call := r.immediate(r.governance(), data, "make %s the %s, in place of %s", next, c.Role, r.holder(c.Role))
+		if call.by = []roleHolder{next}; c.Role == Admin {
 			call.MinGas = clearScheduleGas
 		}
 		return []Call{call}, nil
 	})
+}
+
+// SetCoordinators lists accounts in the Slot of each ledger that has one, or takes them off the list.
+func SetCoordinators(contracts []*Contract, accounts []common.Address, listed bool) Task {
+	verb := map[bool]string{true: "list the coordinator %s", false: "no longer list the coordinator %s"}[listed]
+	return func(ctx context.Context) (Proposal, error) {
+		noSlot := errors.New("there is no list of coordinators, since a block may have any number of deliveries")
+		proposal, err := onEach(contracts, func(r *viewBatch) (calls []Call, _ error) {
+			if !r.status.HasSlot() {
+				return nil, nil
+			}
+			noSlot = nil
+			has := r.coordinators()
+			for _, account := range accounts {
+				if slices.Contains(has, account) != listed {
+					calls = append(calls, r.immediate(r.status.Contracts.Slot, bridge.Slot.PackSetListed(account, listed), verb, account))
+				}
+			}
+			if listed && len(has)+len(calls) > maxCoordinators {
+				return nil, fmt.Errorf("at most %d coordinators can be listed, and %d are", maxCoordinators, len(has))
+			}
+			return calls, nil
+		})(ctx)
+		return proposal, cmp.Or(err, noSlot)
+	}
+}
+
+func (r *viewBatch) coordinators() []common.Address {
+	return view(r, r.status.Contracts.Slot, bridge.Slot.PackCoordinators(), bridge.Slot.UnpackCoordinators)
 }
 
 // SetMonitors gives accounts the right to pause, or takes it away.
@@ -153,10 +132,13 @@ func SetMonitors(contracts []*Contract, accounts []common.Address, allowed bool)
 		monitors := r.roles().Monitors
 		for _, account := range accounts {
 			if slices.Contains(monitors, account) != allowed {
-				calls = append(calls, r.immediate(r.status.Governance, governance.PackSetMonitor(account, allowed), verb, account))
+				calls = append(calls, r.immediate(r.governance(), governance.PackSetMonitor(account, allowed), verb, account))
 			}
 		}
-		return calls, nil
+		if allowed {
+			err = r.checkHoldNoRole(accounts, "monitor")
+		}
+		return calls, err
 	})
 }
 
@@ -174,10 +156,10 @@ func Rotate(contracts []*Contract, change Rotation) Task {
 		if err != nil || slices.Equal(signers, status.Signers) && threshold == status.Threshold {
 			return nil, err
 		}
-		if guardian := r.roles().Guardian; slices.Contains(signers, guardian) {
-			return nil, fmt.Errorf("%s is the guardian, which cannot also be a signer", guardian)
+		if err := r.checkHoldNoRole(change.Add, "signer"); err != nil {
+			return nil, err
 		}
-		return []Call{r.timelocked(status.Governance, governance.PackSetSigners(signers, threshold),
+		return []Call{r.timelocked(r.governance(), governance.PackSetSigners(signers, threshold),
 			"remove signers %v and add %v, making %d of %d", change.Remove, change.Add, threshold, len(signers))}, nil
 	})
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -9,13 +10,14 @@ import (
 	"sync"
 	"time"
 
-	"trestle.example/trestle/internal/ethrpc"
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/internal/txmgr"
 	"trestle.example/trestle/transfer"
 )
 
-// sender sends the calls of one command. Calls on different ledgers may be sent at the same time.
+// sender sends the calls of one run. Calls on different ledgers may be sent at the same time.
 type sender struct {
 	Options
 
@@ -23,13 +25,6 @@ type sender struct {
 	accounts  map[accountKey]*txmgr.Account
 	explained map[*Contract]time.Time
 	written   transfer.MinBlock
-	// own has the nonces that the command has used.
-	own map[ownNonce]bool
-}
-
-type ownNonce struct {
-	contract *Contract
-	nonce    uint64
 }
 
 type accountKey struct {
@@ -39,9 +34,7 @@ type accountKey struct {
 
 func newSender(options Options) *sender {
 	options.Out = &lockedWriter{to: options.Out}
-	return &sender{
-		Options: options, accounts: map[accountKey]*txmgr.Account{}, explained: map[*Contract]time.Time{}, own: map[ownNonce]bool{},
-	}
+	return &sender{Options: options, accounts: map[accountKey]*txmgr.Account{}, explained: map[*Contract]time.Time{}}
 }
 
 type lockedWriter struct {
@@ -55,12 +48,12 @@ func (w *lockedWriter) Write(text []byte) (int, error) {
 	return w.to.Write(text)
 }
 
-func (s *sender) account(call Call) *txmgr.Account {
+func (s *sender) account(tx *pendingTx) *txmgr.Account {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	key := accountKey{call.Contract, call.isUrgent()}
+	key := accountKey{tx.contract(), tx.isUrgent()}
 	if s.accounts[key] == nil {
-		s.accounts[key] = txmgr.NewAccount(call.nodes(), call.Contract.ChainID, s.Key, s.MaxFeeGwei)
+		s.accounts[key] = txmgr.NewAccount(tx.nodes(), key.contract.ChainID, s.Key, s.MaxFeeGwei)
 	}
 	return s.accounts[key]
 }
@@ -75,19 +68,13 @@ func (s *sender) explain(contract *Contract, why error) {
 	}
 }
 
-// noteWritten has whatever is read from now on include a block with one of the command's calls.
-func (s *sender) noteWritten(tx *pendingTx, block uint64) {
+// noteWritten has whatever is read from now on include a block with one of the run's calls. Zero means that a reorg has dropped it.
+func (s *sender) noteWritten(contract *Contract, block uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.written[tx.Contract.Side], tx.Contract.Fresh.MinBlock, s.own[ownNonce{tx.Contract, tx.nonce()}] = block, block, true
-}
-
-// noteDropped takes back noteWritten for a call that a reorg has dropped. Another program may take its nonce now.
-func (s *sender) noteDropped(tx *pendingTx) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.written[tx.Contract.Side] = 0
-	delete(s.own, ownNonce{tx.Contract, tx.nonce()})
+	if s.written[contract.Side] = block; block != 0 {
+		contract.Fresh.MinBlock = block
+	}
 }
 
 func (s *sender) sayMinBlock() {
@@ -96,11 +83,38 @@ func (s *sender) sayMinBlock() {
 	}
 }
 
-// send returns once every call has succeeded in a block, or in a final one. Each is sent after the one before it is in a block.
+// packFor returns the commands by which an account makes some calls.
+func packFor(account common.Address, calls []Call) ([]command, error) {
+	choose := func(call Call) (roleHolder, error) {
+		var owners []string
+		for _, holder := range call.by {
+			if holder.Owner == account {
+				return holder, nil
+			}
+			owners = append(owners, holder.Owner.Hex())
+		}
+		if len(owners) == 0 || call.pauseAgain != nil { // The key may be a monitor's.
+			return roleHolder{}, nil
+		}
+		return roleHolder{}, fmt.Errorf("that takes the key of %s, and this is the key of %s", strings.Join(owners, " or "), account)
+	}
+	// SECURITY: through nodes that lag, an earlier run may have had the very same plan, and must not pass for this one.
+	random := func(command) (id common.Hash) {
+		_, _ = rand.Read(id[:]) // It cannot fail.
+		return id
+	}
+	return (&packer{choose: choose, newID: random}).pack(calls)
+}
+
+// send returns once every call has been made in a block, or in a final one. Each command is sent after the one before it is in a block.
 func (s *sender) send(ctx context.Context, calls []Call, untilFinal bool) error {
+	commands, err := packFor(s.Key.Address(), calls)
+	if err != nil {
+		return err
+	}
 	var txs []*pendingTx
-	for _, call := range calls {
-		txs = append(txs, newPendingTx(call, txs))
+	for _, command := range commands {
+		txs = append(txs, newPendingTx(command))
 		if err := s.follow(ctx, txs, false); err != nil {
 			return err
 		}
@@ -112,34 +126,19 @@ func (s *sender) send(ctx context.Context, calls []Call, untilFinal bool) error 
 	return s.follow(ctx, txs, true)
 }
 
-// sendTogether sends each call by itself. One that fails does not stop the others.
-func (s *sender) sendTogether(ctx context.Context, calls []Call) error {
-	var sending sync.WaitGroup
-	failures := make([]error, len(calls))
-	for i, call := range calls {
-		sending.Go(func() {
-			if failures[i] = s.send(ctx, []Call{call}, s.UntilFinal); failures[i] != nil && s.UntilFinal && ctx.Err() == nil {
-				s.say("FAILED: %v", failures[i]) // The others may take minutes yet.
-			}
-		})
-	}
-	sending.Wait()
-	return errors.Join(failures...)
-}
-
-// follow returns once all the transactions are in blocks, or in final ones. It always attends to the first that is in none, so
-// calls that a reorg drops are sent again in their order.
+// follow returns once all the commands are in blocks, or in final ones. It always attends to the first that is in none, so
+// commands that a reorg drops are sent again in their order.
 func (s *sender) follow(ctx context.Context, txs []*pendingTx, untilFinal bool) error {
 	for {
 		var waiting *pendingTx
-		for _, tx := range txs {
-			// An earlier call can hold up only those of its own ledger.
-			if tx.isFinal || !untilFinal && tx.Contract != txs[len(txs)-1].Contract {
+		for i, tx := range txs {
+			// An earlier command can hold up only those of its own ledger.
+			if tx.isFinal || !untilFinal && tx.contract() != txs[len(txs)-1].contract() {
 				continue
 			}
 			isInBlock, err := s.advance(ctx, tx, untilFinal)
-			if err != nil {
-				return tx.wrap(errors.Join(err, s.withdrawStranded(ctx, txs)))
+			if err != nil && !(errors.Is(err, errHistoryMoved) && anyIsDropped(ctx, txs[:i], tx.contract())) {
+				return tx.wrap(err)
 			}
 			if !isInBlock || untilFinal && !tx.isFinal && waiting == nil {
 				waiting = tx
@@ -152,41 +151,48 @@ func (s *sender) follow(ctx context.Context, txs []*pendingTx, untilFinal bool) 
 			return nil
 		}
 		if !service.Sleep(ctx, pollEvery) {
-			return waiting.wrap(errors.Join(waiting.unconfirmed(ctx.Err()), s.withdrawStranded(ctx, txs)))
+			return waiting.wrap(waiting.unconfirmed(ctx.Err()))
 		}
 	}
 }
 
-// advance takes a call as far as one run of its job can, and reports whether most nodes show it in a block.
+func anyIsDropped(ctx context.Context, txs []*pendingTx, on *Contract) bool {
+	for _, tx := range txs {
+		if tx.contract() == on && !tx.isHeardOf(ctx) {
+			return true
+		}
+	}
+	return false
+}
+
+// advance takes a command as far as one run of its job can, and reports whether most nodes show it in a block.
 func (s *sender) advance(ctx context.Context, tx *pendingTx, untilFinal bool) (isInBlock bool, _ error) {
-	contract := tx.Contract
-	if tx.receipt == nil && !tx.isHeardOf(ctx) {
-		if err := s.ensure(ctx, tx); err != nil || tx.hash == nil {
+	contract := tx.contract()
+	if tx.block == 0 {
+		if err := s.ensure(ctx, tx); err != nil {
 			return false, err
 		}
 	}
 	r := contract.readAnyAge(ctx)
-	if r.err != nil {
-		s.explain(contract, fmt.Errorf("the call to %s is sent, but most nodes do not confirm it: %w", tx.Summary, r.err))
+	var block uint64
+	if r.err == nil {
+		block, r.err = tx.ranAt(ctx, r.branch.RPC, r.head)
+	}
+	switch {
+	case r.err != nil:
+		s.explain(contract, fmt.Errorf("the call to %s is sent, but most nodes do not confirm it: %w", tx.summary(), r.err))
 		return s.goesOn, nil
-	}
-	switch receipt, err := r.branch.RPC.Receipt(ctx, *tx.hash); {
-	case err == nil && receipt.Succeeded:
-		if tx.receipt == nil || tx.receipt.BlockHash != receipt.BlockHash {
-			s.say("%s: done in block %d, transaction %s: %s", contract.Side, receipt.Block, tx.hash, tx.Summary)
-			s.noteWritten(tx, receipt.Block)
-		}
-		tx.receipt, tx.isFinal = &receipt, untilFinal && r.isFinal(receipt.Block)
-		s.explain(contract, r.err)
-		return true, nil
-	case err != nil && !errors.Is(err, ethrpc.ErrNotFound):
-		s.explain(contract, err)
-	case tx.receipt != nil:
-		s.say("%s: block %d is gone, and with it the call to %s", contract.Side, tx.receipt.Block, tx.Summary)
-		tx.receipt, tx.hash = nil, nil
-		s.noteDropped(tx)
+	case block == tx.block:
+	case block == 0:
+		s.say("%s: block %d is gone, and with it the call to %s", contract.Side, tx.block, tx.summary())
+		s.noteWritten(contract, 0)
 	default:
-		tx.hash = nil
+		for _, call := range tx.calls {
+			s.say("%s: done in block %d, %s: %s", contract.Side, block, tx.name(), call.Summary)
+		}
+		s.noteWritten(contract, block)
 	}
-	return s.goesOn && tx.receipt == nil, nil
+	tx.block, tx.isFinal = block, block != 0 && untilFinal && r.isFinal(block)
+	s.explain(contract, r.err)
+	return block != 0 || s.goesOn, nil
 }

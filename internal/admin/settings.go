@@ -18,8 +18,10 @@ import (
 // This file repeats the contracts' rules because a timelocked call cannot be simulated, and a mistake that is found at
 // execution costs a second timelock.
 
-// minPayoutGas is the least that the Vault accepts.
-const minPayoutGas = 50_000
+const (
+	minPayoutGas = 50_000
+	maxBurst     = protocol.Amount(1<<56 - 1)
+)
 
 // Caps sets each inbox's caps. A zero field keeps its value. A lower cap or a slower refill is immediate, and the
 // opposite is timelocked.
@@ -36,15 +38,18 @@ func Caps(contracts []*Contract, change bindings.CapLimits) Task {
 		if daily-daily/5 < largest {
 			return nil, fmt.Errorf("eight tenths of the daily cap must hold the largest transfer, %s, and %s is too low: to stop the bridge, pause it", largest, daily)
 		}
+		if burst > maxBurst {
+			return nil, fmt.Errorf("the burst cap must be at most %s", maxBurst)
+		}
 
 		lower := bindings.CapLimits{
 			Daily: min(wanted.Daily, has.Daily), Burst: min(wanted.Burst, has.Burst), RefillSeconds: max(wanted.RefillSeconds, has.RefillSeconds),
 		}
 		if lower != has {
-			calls = append(calls, r.immediate(r.endpoint(), endpoint.PackLowerCaps(lower), "lower the caps to %s", describeCaps(lower)))
+			calls = append(calls, r.immediate(r.contract.Inbox, inbox.PackLowerCaps(lower), "lower the caps to %s", describeCaps(lower)))
 		}
 		if wanted != lower {
-			calls = append(calls, r.timelocked(r.endpoint(), endpoint.PackSetCaps(wanted), "raise the caps to %s", describeCaps(wanted)))
+			calls = append(calls, r.timelocked(r.contract.Inbox, inbox.PackSetCaps(wanted), "raise the caps to %s", describeCaps(wanted)))
 		}
 		return calls, nil
 	})
@@ -87,15 +92,13 @@ func SetCheckpointSize(contracts []*Contract, size uint32) Task {
 				return nil, err
 			}
 		}
-		return []Call{r.timelocked(r.endpoint(), endpoint.PackSetCheckpointSize(size), "change the checkpoint size from %d to %d", r.status.CheckpointSize, size)}, nil
+		return []Call{r.timelocked(r.contract.Inbox, inbox.PackSetCheckpointSize(size), "change the checkpoint size from %d to %d", r.status.CheckpointSize, size)}, nil
 	})
 }
 
 // checkFits measures, as `trestle deploy` does, whether a checkpoint of that size fits a transaction at today's prices.
 func (r *viewBatch) checkFits(size uint32) error {
-	var deployment protocol.Deployment
-	deployment.Ashgrove, deployment.Brindle = r.contract.End, r.contract.End // Only this side's is read.
-	costs, err := deploy.At(r.contract.Nodes, deployment, r.contract.Side).MeasureCosts(r.ctx, r.head, r.endpoint())
+	costs, err := r.contract.deployed().MeasureCosts(r.ctx, r.head, r.contract.Custodian)
 	if err != nil && !errors.Is(err, deploy.ErrNotMeasured) {
 		return err
 	}
@@ -106,23 +109,23 @@ func (r *viewBatch) checkFits(size uint32) error {
 	return costs.Check(size, payoutGas)
 }
 
-// SetPayoutRules sets how the Vault pays. Zero gas or a nil probe keeps that setting.
+// SetPayoutRules sets how the Escrow pays. Zero gas or a nil probe keeps that setting.
 func SetPayoutRules(bridge Bridge, gas uint32, probe *bool) Task {
 	return onEach([]*Contract{bridge[protocol.Ashgrove]}, func(r *viewBatch) ([]Call, error) {
 		has := r.payoutRules()
-		wanted := bindings.IVaultPayoutRules{Gas: cmp.Or(gas, has.Gas), Probe: *cmp.Or(probe, &has.Probe)}
+		wanted := bindings.IEscrowPayoutRules{Gas: cmp.Or(gas, has.Gas), Probe: *cmp.Or(probe, &has.Probe)}
 		if wanted.Gas < minPayoutGas {
 			return nil, fmt.Errorf("a payout must be given at least %d gas", minPayoutGas)
 		}
 		if wanted == has {
 			return nil, nil
 		}
-		return []Call{r.timelocked(r.endpoint(), endpoint.PackSetPayoutRules(wanted), "pay out with %s", describePayoutRules(wanted))}, nil
+		return []Call{r.timelocked(r.contract.Custodian, escrow.PackSetPayoutRules(wanted), "pay out with %s", describePayoutRules(wanted))}, nil
 	})
 }
 
-func (r *viewBatch) payoutRules() bindings.IVaultPayoutRules {
-	return view(r, r.endpoint(), endpoint.PackPayoutRules(), endpoint.UnpackPayoutRules)
+func (r *viewBatch) payoutRules() bindings.IEscrowPayoutRules {
+	return view(r, r.contract.Custodian, escrow.PackPayoutRules(), escrow.UnpackPayoutRules)
 }
 
 // Terms is a change of what a transfer must pay. A zero field keeps its value.
@@ -151,14 +154,21 @@ func SetTerms(contracts []*Contract, change Terms) Task {
 	})
 }
 
-// CollectFees sends the fees to the fee recipient. Any key may send it.
+// CollectFees has each end, in service or retired, send its fees to its fee recipient. Any key may send it.
 func CollectFees(contracts []*Contract) Task {
-	return onEach(contracts, func(r *viewBatch) ([]Call, error) {
-		fees, err := r.branch.RPC.Balance(r.ctx, r.endpoint(), r.head.Hash)
-		if err != nil || fees.Sign() == 0 {
-			return nil, err
+	return onEach(contracts, func(r *viewBatch) (calls []Call, _ error) {
+		ends := r.contract.Ends()
+		for _, end := range ends[:slices.Index(ends, r.endpoint())+1] {
+			fees, err := r.branch.RPC.Balance(r.ctx, end, r.head.Hash)
+			if err != nil {
+				return nil, err
+			}
+			if fees.Sign() > 0 {
+				summary := fmt.Sprintf("send %s wei of fees to %s", fees, view(r, end, endpoint.PackTerms(), endpoint.UnpackTerms).FeeRecipient)
+				calls = append(calls, Call{Contract: r.contract, To: end, Data: endpoint.PackSweepFees(), Summary: summary})
+			}
 		}
-		return []Call{r.immediate(r.endpoint(), endpoint.PackSweepFees(), "send %s wei of fees to %s", fees, r.status.Terms.FeeRecipient)}, nil
+		return calls, nil
 	})
 }
 
@@ -167,8 +177,8 @@ func SetRefused(bridge Bridge, recipients []common.Address, refused bool) Task {
 	verb := map[bool]string{true: "refund deposits to %s", false: "credit deposits to %s again"}[refused]
 	return onEach([]*Contract{bridge[protocol.Brindle]}, func(r *viewBatch) (calls []Call, err error) {
 		for _, recipient := range recipients {
-			if view(r, r.endpoint(), minter.PackRefused(recipient), minter.UnpackRefused) != refused {
-				calls = append(calls, r.immediate(r.endpoint(), minter.PackSetRefused(recipient, refused), verb, recipient))
+			if view(r, r.contract.Custodian, mint.PackRefused(recipient), mint.UnpackRefused) != refused {
+				calls = append(calls, r.immediate(r.contract.Custodian, mint.PackSetRefused(recipient, refused), verb, recipient))
 			}
 		}
 		return calls, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/deploy"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 )
@@ -35,7 +37,7 @@ func (r *viewBatch) describe() (string, error) {
 	if r.err != nil {
 		return "", r.err
 	}
-	lines := append(r.describeSettings(), r.describeRoles()...)
+	lines := slices.Concat(r.describeContracts(), r.describeSettings(), r.describeRoles())
 	if r.err != nil {
 		return "", r.err
 	}
@@ -48,25 +50,60 @@ func line(label, format string, args ...any) string {
 }
 
 func (r *viewBatch) describeState() string {
-	state := map[bridge.Phase]string{
-		bridge.Waiting: "waiting for its predecessor to hand over",
-		bridge.Open:    "running",
-		bridge.Closed:  fmt.Sprintf("closed for a move to %s", r.status.Successor),
-		bridge.Retired: fmt.Sprintf("retired, and succeeded by %s", r.status.Successor),
-	}[r.status.InPhase()]
-	switch pause := fmt.Sprintf("paused (pause %d)", r.status.LastPause.Id); {
-	case !r.status.Paused:
-		return state
-	case r.status.InPhase() == bridge.Open:
-		return pause
-	default:
-		return pause + ", and " + state
+	var states []string
+	if r.status.Paused {
+		states = append(states, fmt.Sprintf("paused (pause %d)", r.status.LastPause.Id))
 	}
+	if r.status.InPhase() == bridge.Waiting {
+		states = append(states, "waiting for its predecessor to hand over")
+	} else if !r.status.Paused {
+		states = append(states, "running")
+	}
+	if r.status.WindingDown {
+		states = append(states, "winding down")
+	}
+	return strings.Join(states, ", and ")
+}
+
+func (r *viewBatch) describeContracts() []string {
+	lines := []string{line(strings.ToLower(r.contract.Side.Contract()), "%s", r.endpoint())}
+	if successor := r.contract.End.Bridge; successor != r.endpoint() {
+		lines = append(lines, line("successor", "%s, which waits for its handover", successor))
+	}
+	// A token that fails must not hide the rest.
+	switch _, books, err := r.branch.StatusAndBooks(r.ctx, r.head.Hash); {
+	case err != nil:
+		lines = append(lines, line("books", "cannot be read: %v", err))
+	case r.status.InPhase() == bridge.Waiting:
+	case r.contract.Side == protocol.Brindle:
+		lines = append(lines, line("books", "the supply is %s, and %s is booked", dollars(books.Held), dollars(books.Booked)))
+	default:
+		lines = append(lines, line("books", "the Escrow %s holds %s and owes %s, and %s is booked",
+			r.contract.Custodian, dollars(books.Held), dollars(books.Owed), dollars(books.Booked)))
+		if books.Ratio.SharedAt != 0 {
+			lines = append(lines, line("loss", "%s", describeShare(books.Ratio.Assets, books.Ratio.Claims)))
+		}
+	}
+	return lines
+}
+
+// describeHolder cannot fail, because a stolen admin chooses what it nominates, and must not be able to hide the schedule.
+func (r *viewBatch) describeHolder(address common.Address) string {
+	holder, err := r.readHolder(address)
+	if err == nil && holder.IsExecutor {
+		err = r.verifyExecutor(address, holder.Owner, r.head)
+	}
+	if errors.Is(err, deploy.ErrNotOurs) {
+		return fmt.Sprintf("%s (which names %s as its owner, but lacks this build's code)", address, holder.Owner)
+	} else if err != nil {
+		return fmt.Sprintf("%s (which cannot be read: %v)", address, err)
+	}
+	return holder.String()
 }
 
 func (r *viewBatch) describeSettings() []string {
 	status := r.status
-	caps, deliveries := status.Allowance, map[bool]string{true: "one delivery", false: "any number of deliveries"}[status.OneDeliveryPerBlock]
+	caps, deliveries := status.Allowance, map[bool]string{true: "one delivery", false: "any number of deliveries"}[status.HasSlot()]
 	lines := []string{
 		line("lanes", "up to %v, after %v confirmations", status.Limits(), status.Confirmations.Current),
 		line("terms", "%s", describeTerms(status.Terms)),
@@ -85,19 +122,21 @@ func (r *viewBatch) describeSettings() []string {
 
 func (r *viewBatch) describeRoles() []string {
 	roles := r.roles()
-	seconds := view(r, r.status.Governance, governance.PackTimelock(), governance.UnpackTimelock)
 	lines := []string{
-		line("admin", "%s, with a timelock of %s", roles.Admin, time.Duration(seconds)*time.Second),
-		line("guardian", "%s", roles.Guardian),
+		line("admin", "%s, with a timelock of %s", r.describeHolder(roles.Admin), time.Duration(r.timelockLength())*time.Second),
+		line("guardian", "%s", r.describeHolder(roles.Guardian)),
 		line("signers", "%d of %v", r.status.Threshold, r.status.Signers),
 		line("monitors", "%v", roles.Monitors),
 	}
+	if r.status.HasSlot() {
+		lines = append(lines, line("coordinators", "%v", r.coordinators()))
+	}
 	if roles.NominatedAdmin != (common.Address{}) {
-		lines = append(lines, line("nominee", "%s can become the admin at any time", roles.NominatedAdmin))
+		lines = append(lines, line("nominee", "%s can become the admin at any time", r.describeHolder(roles.NominatedAdmin)))
 	}
 	for role, proposed := range roles.Replacements {
 		if proposed.Account != (common.Address{}) {
-			lines = append(lines, line("replacement", "%s as the %s, %s", proposed.Account, Role(role), r.timelockFor(proposed)))
+			lines = append(lines, line("replacement", "%s as the %s, %s", r.describeHolder(proposed.Account), Role(role), r.timelockFor(proposed)))
 		}
 	}
 
@@ -112,7 +151,8 @@ func (r *viewBatch) describeRoles() []string {
 // log unreadable, so the change is still listed by its function, which the state has.
 func (r *viewBatch) describeChange(ctx context.Context, change bindings.IGovernanceChange) string {
 	function, target := functionOf(change), ""
-	if change.Target != r.endpoint() && change.Target != r.status.Governance {
+	own := []common.Address{r.endpoint(), r.governance(), r.contract.Inbox, r.contract.Custodian}
+	if !slices.Contains(own, change.Target) {
 		target = fmt.Sprintf(", on another contract, %s", change.Target)
 	}
 	switch function {
@@ -122,12 +162,15 @@ func (r *viewBatch) describeChange(ctx context.Context, change bindings.IGoverna
 		return "repair (`trestle admin repair --check` compares it with the ledgers)" + target
 	}
 	var arguments []string
-	data, err := r.branch.ScheduledCall(ctx, r.status.Governance, change)
+	data, err := r.branch.ScheduledCall(ctx, r.governance(), change)
 	if err == nil {
 		_, arguments, err = bridge.DescribeCall(data)
 	}
 	if err != nil {
 		return fmt.Sprintf("%s%s, whose arguments cannot be read: %v", function, target, err)
+	}
+	if function == "nominateAdmin" || function == "setGuardian" {
+		return function + " " + r.describeHolder(common.BytesToAddress(data[4:4+common.HashLength])) + target
 	}
 	// The limit leaves room for a hundred signers, and keeps a flood of long calls from burying the rest.
 	const longest = 4_500
@@ -152,6 +195,6 @@ func describeTerms(terms bindings.Terms) string {
 	return fmt.Sprintf("at least %s a transfer, and fees of %v gwei by lane for %s", protocol.Amount(terms.Minimum.Uint64()), terms.FeesGwei, terms.FeeRecipient)
 }
 
-func describePayoutRules(rules bindings.IVaultPayoutRules) string {
+func describePayoutRules(rules bindings.IEscrowPayoutRules) string {
 	return fmt.Sprintf("%d gas for the token, and the probe %s", rules.Gas, map[bool]string{true: "on", false: "off"}[rules.Probe])
 }

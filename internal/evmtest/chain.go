@@ -150,7 +150,9 @@ func (c *Chain) MinePending(timestamp uint64) {
 	if tx := c.Mempool; tx != nil && tx.GasTipCapIntCmp(big.NewInt(c.MinTip)) >= 0 {
 		from, _ := types.Sender(types.LatestSigner(c.Rules), tx) // Node.Send has checked the signature.
 		c.Mempool, c.Included = nil, append(c.Included, tx)
-		c.Submit(Tx{From: from, To: *tx.To(), Data: tx.Data(), Gas: tx.Gas() - min(c.ExtraGas, tx.Gas()-params.TxGas)})
+		signed := message(from, tx.To(), tx.Data())
+		signed.Gas = tx.Gas() - min(c.ExtraGas, tx.Gas()-params.TxGas)
+		c.Submit(signed)
 		// The nonce is used up even if ExtraGas has left too little gas to start the call.
 		c.Submit(Tx{Effect: func(world *state.StateDB) { world.SetNonce(from, tx.Nonce()+1, 0) }})
 	}

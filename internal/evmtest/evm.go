@@ -54,6 +54,14 @@ type Tx struct {
 // Creation returns a transaction that creates a contract.
 func Creation(from common.Address, code []byte) Tx { return Tx{From: from, Data: code, creates: true} }
 
+// message is a call, or a creation if to is nil.
+func message(from common.Address, to *common.Address, data []byte) Tx {
+	if to == nil {
+		return Creation(from, data)
+	}
+	return Tx{From: from, To: *to, Data: data}
+}
+
 // Receipt is the result of a transaction. PeakGas is GasUsed before refunds.
 type Receipt struct {
 	GasUsed, PeakGas uint64

@@ -124,7 +124,7 @@ func (n *Node) EstimateGas(_ context.Context, call ethereum.CallMsg, at common.H
 	if err != nil {
 		return 0, err
 	}
-	receipt, err := n.Apply(b.Header, b.State, Tx{From: call.From, To: *call.To, Data: call.Data})
+	receipt, err := n.Apply(b.Header, b.State, message(call.From, call.To, call.Data))
 	gas, err := receipt.PeakGas+n.ExtraGas, cmp.Or(err, receipt.Err)
 	if n.Estimate != nil {
 		return n.Estimate(gas, err)
@@ -148,6 +148,15 @@ func (n *Node) Balance(_ context.Context, account common.Address, at common.Hash
 		return nil, err
 	}
 	return b.State.GetBalance(account).ToBig(), nil
+}
+
+// Code implements ethrpc.Client.
+func (n *Node) Code(_ context.Context, account common.Address, at common.Hash) ([]byte, error) {
+	b, err := n.stateAt(at)
+	if err != nil {
+		return nil, err
+	}
+	return b.State.GetCode(account), nil
 }
 
 // Logs implements ethrpc.Client.
