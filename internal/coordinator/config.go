@@ -12,8 +12,8 @@ import (
 	"trestle.example/trestle/internal/service"
 )
 
-// These bound max_entries_in_flight while it follows the traffic.
-const LeastInFlight, mostInFlight = 20_000, 120_000
+// DefaultInFlight is max_entries_in_flight unless that is set. It is the releases that fill a block of 60,000,000 gas.
+const DefaultInFlight = 120_000
 
 // Config is a coordinator's TOML file. It names no data folder, because a coordinator is stateless.
 type Config struct {
@@ -40,9 +40,9 @@ type LedgerConfig struct {
 	URLs       []string `toml:"urls"`
 	MaxTxGas   uint64   `toml:"max_tx_gas"`
 	MaxTxBytes uint64   `toml:"max_tx_bytes"`
-	// GasPerEntry is what one entry is expected to cost at most. If it turns out to cost more, the coordinator learns that.
+	// GasPerEntry is what one mint, or the payout to one recipient, is expected to cost at most. If it turns out to cost more, the coordinator learns that.
 	GasPerEntry uint64 `toml:"gas_per_entry"`
-	// MaxEntriesInFlight keeps one lane's backlog from swamping a block. It applies to each lane. Zero follows the traffic.
+	// MaxEntriesInFlight keeps one lane's backlog from swamping a block. It applies to each lane. Zero means DefaultInFlight.
 	MaxEntriesInFlight uint64 `toml:"max_entries_in_flight,omitempty"`
 	// MaxFeeGwei bounds the gas price, however often a delivery's fee is bumped.
 	MaxFeeGwei uint64 `toml:"max_fee_gwei"`
@@ -58,7 +58,7 @@ func DefaultConfig() Config {
 	return Config{
 		Patience: service.Duration{Duration: 2 * time.Second},
 		Ashgrove: ledger(40_000),
-		Brindle:  ledger(32_500),
+		Brindle:  ledger(36_000),
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,7 +29,7 @@ const (
 
 var errWouldRevert = errors.New("the inbox would refuse the next batch")
 
-// gasModel is what batches have been seen to need beyond the configured prices, after a repricing, an upgrade of the
+// gasModel is what batches have been seen to need beyond their planned cost, after a repricing, an upgrade of the
 // token, or a rise in a rollup's charge for data.
 type gasModel struct{ fixed, perEntry peak }
 
@@ -48,18 +49,16 @@ func (p *peak) observe(gas uint64, now time.Time) {
 
 // apply returns the configured limits at the learned prices.
 func (m *gasModel) apply(l limits, now time.Time) limits {
-	l.fixedGas += m.fixed.at(now)
-	l.gasPerEntry += m.perEntry.at(now)
+	l.extraFixed, l.extraEach = m.fixed.at(now), m.perEntry.at(now)
 	return l
 }
 
-// observe takes the gas that a batch needed. Only a need above the configured bound teaches anything.
-func (m *gasModel) observe(configured limits, b batch, needed uint64, now time.Time) {
-	bound := configured.bound(b)
-	if needed <= bound || b.size() == 0 {
+// observe takes the gas that a batch needed. Only a need above its planned cost teaches anything.
+func (m *gasModel) observe(b batch, needed uint64, now time.Time) {
+	if needed <= b.cost || b.size() == 0 {
 		return
 	}
-	excess := min(needed, 1<<40)*9/8 - bound
+	excess := min(needed, 1<<40)*9/8 - b.cost
 	if b.size() < smallBatch {
 		// The part that costlier entries already explain must not be counted twice.
 		m.fixed.observe(min(excess-min(b.size()*m.perEntry.at(now), excess), maxExtraFixed), now)
@@ -69,7 +68,7 @@ func (m *gasModel) observe(configured limits, b batch, needed uint64, now time.T
 }
 
 func (r *Relayer) configuredLimits() limits {
-	return limitsOf(r.options.Limits, uint64(r.status.Threshold), r.payoutGas)
+	return limitsOf(r.options.Route.Direction.Destination(), r.options.Limits, uint64(r.status.Threshold), r.payoutGas)
 }
 
 // nextBatch returns the next batch and its gas limit, or nil if there is none.
@@ -80,42 +79,21 @@ func (r *Relayer) configuredLimits() limits {
 func (r *Relayer) nextBatch(p planner, f forecast, now time.Time) (*batch, uint64, error) {
 	configured := r.configuredLimits()
 	p.limits = r.gas.apply(configured, now)
-	most := configured.maxGas + p.limits.fixedGas - configured.fixedGas + configured.entries()*r.gas.perEntry.at(now)
+	most := configured.maxGas + p.limits.surcharge(configured.maxGas/configured.gasPerEntry)
 	preferred := min(most, r.sender.MaxGas(), r.estimableGas)
-	spareSignatures := (maxAttestations - 1) * uint64(r.status.Threshold) * signatureGas
-	plan := func() (*batch, error) { return p.next(f) }
-	if !p.limits.isVault {
-		// The Minter takes one batch a block. So a checkpoint is cut only if it cannot be sent whole, and is not passed
-		// over for smaller batches of other lanes.
-		t, hard := r.nextTurns(p, f), p.limits
-		hard.maxGas = min(most, r.sender.MostGas(), r.estimableGas)
-		whole := hard.fixedGas + uint64(r.status.CheckpointSize)*hard.gasPerEntry
-		if whole-spareSignatures > hard.maxGas {
-			// Cutting goes on for a while. Otherwise a swinging fee would spend every other block on the rest of a checkpoint.
-			r.cutUntil = r.head.Number + costlyBlocks
-		} else if r.isFar() {
-			r.cutUntil = 0
-		}
-		mayCut := r.head.Number < r.cutUntil && (!t.isContested || r.takesPart(hard.entries()/4*3))
-		plan, preferred = func() (*batch, error) { return p.inTurn(f, t, mayCut) }, max(preferred, min(whole, most))
-		if mayCut {
-			preferred = hard.maxGas
-		}
+	gas := preferred
+	if r.status.HasSlot() { // A block has no second batch, so size comes before the margin on the fee.
+		gas = min(most, max(preferred, r.sender.MostGas()), r.estimableGas)
 	}
-	for gas := preferred; ; gas = min(gas+gas/4+baseGas, most) {
+	for ; ; gas = min(gas+gas/4+baseGas, most) {
 		p.limits.maxGas = gas
-		next, err := plan()
-		if gas == most && errors.Is(err, errTooLarge) {
-			// With many signers, a full checkpoint may fit only beside the signatures of one attestation.
-			p.limits.fixedGas -= spareSignatures
-			next = p.oneLane(f, r.nextTurns(p, f))
-		}
+		next, err := p.next(f)
 		if next != nil {
 			// Unused gas is not charged. The headroom lets a small batch survive a repricing, and its receipt reveal it.
-			bound := min(p.limits.bound(*next), gas)
-			return next, max(bound, min(bound+min(3*next.size()*p.limits.gasPerEntry, maxHeadroom), preferred)), nil
+			bound, headroom := next.cost+p.limits.surcharge(next.size()), 3*next.size()*(p.limits.gasPerEntry+p.limits.extraEach)
+			return next, max(bound, min(bound+min(headroom, maxHeadroom), preferred)), nil
 		}
-		if gas == most {
+		if err == nil || gas == most {
 			return nil, 0, err
 		}
 	}
@@ -124,7 +102,7 @@ func (r *Relayer) nextBatch(p planner, f forecast, now time.Time) (*batch, uint6
 // simulate estimates a batch's gas at the head, and returns the gas limit to send it with. It returns zero if the batch
 // must not go, in which case either the error says why, or the next step will plan with what has been learned.
 func (r *Relayer) simulate(ctx context.Context, b batch, data []byte, gas uint64, now time.Time) (uint64, error) {
-	call := ethereum.CallMsg{From: r.sender.Address(), To: &r.destination.Bridge, Data: data}
+	call := ethereum.CallMsg{From: r.sender.Address(), To: &r.status.Contracts.Endpoint, Data: data}
 	needed, err := r.destination.RPC.EstimateGas(ctx, call, r.head.Hash)
 	switch err = bridge.Explain(err); {
 	case isOutOfGas(err) && (gas <= r.estimableGas || b.size() < smallBatch):
@@ -165,10 +143,17 @@ func isOutOfGas(err error) bool {
 func (r *Relayer) learnGas(b batch, needed uint64, now time.Time) bool {
 	configured := r.configuredLimits()
 	before := r.gas.apply(configured, now)
-	r.gas.observe(configured, b, needed, now)
+	r.gas.observe(b, needed, now)
 	after := r.gas.apply(configured, now)
 	if after != before {
-		r.options.Log.Info("batches need more gas than before", "fixed", after.fixedGas, "per_entry", after.gasPerEntry)
+		r.options.Log.Info("batches need more gas than before", "extra_fixed", after.extraFixed, "extra_per_entry", after.extraEach)
 	}
 	return after != before
+}
+
+// isPermanentRevert reports whether a simulation's failure would recur in the next block. The simulation runs in the
+// head block, for which the Slot has other rules. A node error says nothing about the batch.
+func isPermanentRevert(err error) bool {
+	return ethrpc.IsRevert(err) && !slices.ContainsFunc([]string{"AlreadyDeliveredInThisBlock", "BlockReserved", "ShortDeliveryTooSoon"},
+		func(name string) bool { return strings.Contains(err.Error(), name) })
 }

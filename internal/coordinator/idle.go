@@ -26,7 +26,7 @@ func (r *Relayer) wakeLedger(ctx context.Context, p planner, f forecast, now tim
 	}
 	r.quietSince = now
 	if len(r.pending) > 0 && !r.simulateNext && r.arePendingSound(p, f) {
-		r.sender.Rebroadcast(ctx, r.pending[0].Nonce, r.destination.Bridge)
+		r.sender.Rebroadcast(ctx, r.pending[0].Nonce, r.status.Contracts.Endpoint)
 		return nil
 	}
 	r.abandon()

@@ -13,7 +13,7 @@ import (
 func TestABatchThatOpensABlockSurvivesAShortDelay(t *testing.T) {
 	t.Parallel()
 	p := planner{windows: new([protocol.Lanes]window), limits: limits{maxBytes: 1 << 20, maxGas: 1 << 20, gasPerEntry: 1}}
-	p.status.OneDeliveryPerBlock, p.status.CheckpointSize = true, 100
+	p.status.HasSlot(), p.status.CheckpointSize = true, 100
 	end := new(attestation)
 	for lane, dollars := range [][]protocol.Amount{nil, {20_000}, {50_000, 190_000}} {
 		for _, amount := range dollars {
@@ -43,7 +43,7 @@ func TestABatchThatOpensABlockSurvivesAShortDelay(t *testing.T) {
 func TestLane0DoesNotWaitForABatchThatSurvivesDelays(t *testing.T) {
 	t.Parallel()
 	p := planner{windows: new([protocol.Lanes]window), limits: limits{maxBytes: 1 << 20, maxGas: 20, gasPerEntry: 1}}
-	p.status.OneDeliveryPerBlock, p.status.CheckpointSize = true, 20
+	p.status.HasSlot(), p.status.CheckpointSize = true, 20
 	end, ofLane := new(attestation), &attestation{isOfLane: true}
 	for lane, dollars := range [][]protocol.Amount{{100}, slices.Repeat([]protocol.Amount{5_000}, 20), {240_000}} {
 		for _, amount := range dollars {

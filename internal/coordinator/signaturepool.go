@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// maxHeld bounds the height checkpoints, and each lane's checkpoints, that the pool holds with a quorum.
-	maxHeld = 256
+	// maxHeld bounds the height checkpoints that the pool holds with a quorum, and maxHeldOfLane each lane's checkpoints.
+	maxHeld, maxHeldOfLane = 256, 512
 	// maxVotes bounds the signatures of one feed that are waiting for a quorum.
-	maxVotes = (1 + protocol.Lanes) * maxHeld
+	maxVotes = maxHeld + protocol.Lanes*maxHeldOfLane
 	// maxDelivered bounds the checkpoints that are kept after their delivery. It covers a few minutes at peak.
 	maxDelivered = 512
 	// voteLifetime is how long a feed's signature may wait for a quorum before all of that feed's are fetched again.
@@ -69,7 +69,7 @@ func (p *signaturePool) follow(status bridge.Status, window uint64) {
 		p.feeds, p.faults, p.attested, p.delivered = nil, map[int]error{}, nil, nil
 	}
 	p.consumed, p.size = status.Consumed(), uint64(status.CheckpointSize)
-	p.span = min(window, maxHeld*p.size)
+	p.span = min(window, maxHeldOfLane*p.size)
 	held := slices.Concat(p.delivered, p.attested)
 	p.delivered, p.attested = nil, nil
 	for _, a := range held {
@@ -217,18 +217,12 @@ func (p *signaturePool) query(feed int) protocol.FeedQuery {
 	return query
 }
 
-// beyond returns the attestations past a count in a lane, in ascending order. Among those at one count, a lane checkpoint
-// is first because it asks nothing of the other lanes, and then the newest, which the other lanes are likely to share.
+// beyond returns the attestations past a count in a lane, in ascending order. Among those at one count, the newest
+// is first, which the other lanes are likely to share.
 func (p *signaturePool) beyond(lane int, count uint64) []*attestation {
 	found := slices.DeleteFunc(slices.Clone(p.attested), func(a *attestation) bool { return a.count(lane) <= count })
-	rank := func(a *attestation) uint64 {
-		if a.isOfLane {
-			return 0
-		}
-		return math.MaxUint64 - a.checkpoint.Total()
-	}
 	slices.SortStableFunc(found, func(a, b *attestation) int {
-		return cmp.Or(cmp.Compare(a.count(lane), b.count(lane)), cmp.Compare(rank(a), rank(b)))
+		return cmp.Or(cmp.Compare(a.count(lane), b.count(lane)), cmp.Compare(b.checkpoint.Total(), a.checkpoint.Total()))
 	})
 	return found
 }

@@ -39,9 +39,13 @@ type source struct {
 	rereadAt  time.Time
 }
 
-// windowSize is how many entries of each lane are held. It covers those in flight, and as many again for the next block.
+// windowSize is how many entries of each lane are held.
 func (r *Relayer) windowSize() uint64 {
-	return max(minWindow, 2*r.flightLimit(), 2*uint64(r.status.CheckpointSize))
+	size := max(minWindow, 2*uint64(r.status.CheckpointSize))
+	if r.status.HasSlot() {
+		return size
+	}
+	return max(size, r.flightLimit())
 }
 
 // observeSource reads the outbox's newest entries before they are final, so that nothing has to be read between a
@@ -93,7 +97,7 @@ func (r *Relayer) readOutbox(ctx context.Context, head ethrpc.Header) read {
 // readLane reads the next page of a lane's window.
 func (r *Relayer) readLane(ctx context.Context, lane int) read {
 	w, reader, tip := &r.source.windows[lane], r.source.readers[lane], bridge.TallyOf(r.source.status.Outbox[lane])
-	after, through := w.end(), min(tip.Count, w.cursor.Count+r.windowSize())
+	after, through := w.end(), min(tip.Count, (w.cursor.Count+r.windowSize())/protocol.ChunkSize*protocol.ChunkSize)
 	if after >= through {
 		r.source.isFailing[lane] = false
 		return nil

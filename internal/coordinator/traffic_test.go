@@ -232,7 +232,7 @@ func (w *traffic) mineDestination() {
 		if w.mempool, tx.from.nonce = slices.Delete(w.mempool, i, i+1), tx.from.nonce+1; len(tx.Data()) == 0 {
 			continue
 		}
-		succeeded := (!isTaken || !w.destination.Status.OneDeliveryPerBlock) && w.execute(tx.Transaction, number)
+		succeeded := (!isTaken || !w.destination.Status.HasSlot()) && w.execute(tx.Transaction, number)
 		if isTaken = isTaken || succeeded; !succeeded {
 			tx.from.reverted++
 		}

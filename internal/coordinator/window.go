@@ -16,13 +16,18 @@ type window struct {
 	entries []heldEntry
 	// proven is the highest count at which a quorum has signed the window's hash. Later entries may not be final.
 	proven uint64
+	// appraised is the count up to which the entries have a price that is not in doubt.
+	appraised uint64
 }
 
 type heldEntry struct {
 	protocol.Entry
 	hash common.Hash // of the lane after this entry
-	// offset is where the entry ends in a run that has all the window's entries, each as short as it can be.
-	offset uint64
+	price
+}
+
+func (e *heldEntry) isExpiredAt(time uint64) bool {
+	return e.Kind == protocol.Deposit && time > e.Detail
 }
 
 func (w *window) end() uint64 { return w.cursor.Count + uint64(len(w.entries)) }
@@ -46,30 +51,44 @@ func (w *window) between(after, through uint64) []heldEntry {
 	return w.entries[after-w.cursor.Count : through-w.cursor.Count]
 }
 
-// runBytes returns the length in a delivery of the entries numbered from after+1 to through. The first is never short.
-func (w *window) runBytes(after, through uint64) uint64 {
-	if through <= after {
-		return 0
+func (w *window) entry(number uint64) *heldEntry { return &w.entries[number-w.cursor.Count-1] }
+
+// copyOf is like between, for a caller that keeps the entries.
+func (w *window) copyOf(after, through uint64) []protocol.Entry {
+	entries := make([]protocol.Entry, through-after)
+	for i := range entries {
+		entries[i] = w.entry(after + 1 + uint64(i)).Entry
 	}
-	run := w.between(after, through)
-	return protocol.EntrySize + run[len(run)-1].offset - run[0].offset
+	return entries
 }
+
+// setPrices takes the prices of the entries that lead up to a position, unless the window has changed under them.
+func (w *window) setPrices(end protocol.Position, prices []price) {
+	if first := end.Count - uint64(len(prices)); w.has(end) && first <= w.appraised {
+		for ; w.appraised < end.Count; w.appraised++ {
+			w.entry(w.appraised + 1).price = prices[w.appraised-first]
+		}
+	}
+}
+
+// doubtPrices has every entry appraised again. Until then its old price stands.
+func (w *window) doubtPrices() { w.appraised = w.cursor.Count }
 
 // follow moves the start of the window to the cursor. It empties the window if a reorg or a repair has moved the
 // cursor back, or if another coordinator has moved it past the end.
 func (w *window) follow(cursor protocol.Position) {
 	if !w.has(cursor) {
-		*w = window{cursor: cursor, proven: cursor.Count}
+		*w = window{cursor: cursor, proven: cursor.Count, appraised: cursor.Count}
 		return
 	}
 	w.entries = slices.Delete(w.entries, 0, int(cursor.Count-w.cursor.Count))
-	w.cursor, w.proven = cursor, max(w.proven, cursor.Count)
+	w.cursor, w.proven, w.appraised = cursor, max(w.proven, cursor.Count), max(w.appraised, cursor.Count)
 }
 
 // dropUnproven forgets the entries that no quorum has vouched for, and reports whether there were any.
 func (w *window) dropUnproven() bool {
 	had := w.end() > w.proven
-	w.entries = w.between(w.cursor.Count, w.proven)
+	w.entries, w.appraised = w.between(w.cursor.Count, w.proven), min(w.appraised, w.proven)
 	return had
 }
 
@@ -87,14 +106,7 @@ func (w *window) extend(runs []bridge.Run, through uint64) bool {
 		for end.Count < min(run.End.Count, through) {
 			entry := run.Entry(end.Count + 1)
 			end = end.Extend(entry)
-			held := heldEntry{Entry: entry, hash: end.Hash}
-			if len(w.entries) > 0 {
-				previous := w.entries[len(w.entries)-1]
-				if held.offset = previous.offset + protocol.EntrySize; entry.CanBeShort(previous.Entry) {
-					held.offset = previous.offset + protocol.ShortEntrySize
-				}
-			}
-			w.entries = append(w.entries, held)
+			w.entries = append(w.entries, heldEntry{Entry: entry, hash: end.Hash})
 		}
 	}
 	return true

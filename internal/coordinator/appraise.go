@@ -1,0 +1,142 @@
+package coordinator
+
+import (
+	"context"
+	"math/big"
+	"slices"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/protocol"
+)
+
+const (
+	// A piece is the entries of a lane that are appraised together. It has at most pieceSize deposits, or that many
+	// recipients of payouts. Fewer than leastPiece entries are not worth a request.
+	pieceSize, leastPiece = 128, 32
+	// maxPieces are appraised in one round trip.
+	maxPieces = ethrpc.MaxParallel / 2
+)
+
+// price is what the destination has said of an entry.
+type price struct {
+	isAppraised, isRefused, opensPiece bool
+	// pieceGas is what all the mints of its piece cost together, and meanGas that divided among them.
+	pieceGas, meanGas uint32
+}
+
+// appraise asks the destination what the next of a lane's entries will cost, usually before they are final.
+//
+// A delivery cannot be simulated until it is signed and those before it are included, and nothing should wait for a
+// simulation by then. But most of its gas goes on one call of the custodian, which can be simulated at any time.
+func (r *Relayer) appraise(ctx context.Context, lane int) read {
+	w, side := &r.source.windows[lane], r.options.Route.Direction.Destination()
+	var pieces [][]protocol.Entry
+	var ends []protocol.Position
+	for from := w.appraised; w.end() >= from+leastPiece && len(pieces) < maxPieces; {
+		to := pieceEnd(w, side, from)
+		pieces, ends, from = append(pieces, w.copyOf(from, to)), append(ends, w.at(to)), to
+	}
+	if len(pieces) == 0 {
+		return nil
+	}
+	a := appraiser{r.destination, r.status.Contracts.Endpoint, r.head.Hash}
+	ask := [...]func(context.Context, []protocol.Entry) ([]price, error){protocol.Ashgrove: a.payouts, protocol.Brindle: a.mints}[side]
+	return func() func() error {
+		prices, err := ethrpc.Each(ctx, a.RPC, len(pieces), func(ctx context.Context, i int) ([]price, error) { return ask(ctx, pieces[i]) })
+		return func() error {
+			for i := 0; i < len(prices) && prices[i] != nil; i++ {
+				w.setPrices(ends[i], prices[i])
+			}
+			if err != nil {
+				r.options.Log.Debug("the node would not price some entries, which count at gas_per_entry until it does", "error", err)
+			}
+			return err
+		}
+	}
+}
+
+// pieceEnd returns the end of the piece that follows a count. Those of deposits end at the same counts for every
+// coordinator, so that all plan the same batches.
+func pieceEnd(w *window, side protocol.Side, from uint64) uint64 {
+	if side == protocol.Brindle {
+		return min(from-from%pieceSize+pieceSize, w.end())
+	}
+	for recipients := map[common.Address]bool{}; from < w.end() && len(recipients) < pieceSize; from++ {
+		recipients[w.entry(from+1).Recipient] = true
+	}
+	return from
+}
+
+// appraiser simulates the calls that the end makes of its custodian.
+type appraiser struct {
+	bridge.Bridge
+	endpoint common.Address
+	at       common.Hash
+}
+
+func (a appraiser) message(data []byte) ethereum.CallMsg {
+	return ethereum.CallMsg{From: a.endpoint, To: &a.Custodian, Data: data}
+}
+
+func (a appraiser) mints(ctx context.Context, entries []protocol.Entry) ([]price, error) {
+	var payments []byte
+	for _, entry := range entries {
+		payments = protocol.AppendPayment(payments, entry.Recipient, entry.Amount)
+	}
+	call := a.message(bridge.Mint.PackMintMany(payments, common.Big0))
+	var gas uint64
+	var refusals *big.Int
+	err := a.RPC.Parallel(ctx,
+		func(ctx context.Context) (err error) { gas, err = a.RPC.EstimateGas(ctx, call, a.at); return err },
+		func(ctx context.Context) error {
+			output, err := a.RPC.Call(ctx, call, a.at)
+			if err == nil {
+				refusals, err = bridge.Mint.UnpackMintMany(output)
+			}
+			return err
+		})
+	if err != nil {
+		return nil, err
+	}
+	count := uint64(len(entries))
+	gas = min(gas-min(params.TxGas+uint64(len(payments))*params.TxDataNonZeroGasEIP2028, gas), count*maxExtraPerEntry)
+	if a.Token != a.Custodian {
+		gas += gas / 16 // Other tokens than the bridge's own forget a holder who cashes out in the meantime.
+	}
+	prices := make([]price, count)
+	for i := range prices {
+		prices[i] = price{isAppraised: true, isRefused: refusals.Bit(i) == 1, opensPiece: i == 0, pieceGas: uint32(gas), meanGas: uint32(gas/count + 1)}
+	}
+	return prices, nil
+}
+
+func (a appraiser) payouts(ctx context.Context, entries []protocol.Entry) ([]price, error) {
+	var table protocol.Table
+	var rows []*big.Int // Each is a recipient, with what is due to it in the low bits.
+	for _, entry := range entries {
+		row := int(table.Row(entry.Recipient))
+		if row == len(rows) {
+			rows = append(rows, new(big.Int).SetBytes(common.RightPadBytes(entry.Recipient[:], common.HashLength)))
+		}
+		rows[row].Add(rows[row], new(big.Int).SetUint64(uint64(entry.Amount)))
+	}
+	output, err := a.RPC.Call(ctx, a.message(bridge.Escrow.PackPayRows(rows)), a.at)
+	if err != nil {
+		return nil, err
+	}
+	refused, err := bridge.Escrow.UnpackPayRows(output)
+	if err != nil {
+		return nil, err
+	}
+	prices := slices.Repeat([]price{{isAppraised: true}}, len(entries))
+	for i, entry := range entries {
+		row := int(table.Row(entry.Recipient))
+		prices[i].isRefused = row < len(refused) && refused[row].Sign() != 0
+	}
+	return prices, nil
+}

@@ -1,0 +1,131 @@
+package coordinator
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+
+	"trestle.example/trestle/protocol"
+)
+
+// These are upper bounds on the parts of a delivery. TestABatchCostsWhatWasPlanned holds them to the bytecode.
+const (
+	envelopeBytes    = 1_200 // the transaction's own fields, and the ABI's offsets and padding
+	attestationBytes = 320   // without its signatures
+
+	baseGas      = 300_000 // cursors, caps and the Slot
+	signatureGas = 8_000
+	segmentGas   = 4_000
+	foldGas      = 400 // to hash an entry, whether or not it is consumed
+	rowGas       = 1_500
+	admitGas     = 700    // to check and log a deposit
+	releaseGas   = 30     // likewise
+	skipGas      = 13_000 // to queue a refund
+	parkGas      = 20_000 // to try one payout by itself, and record the debt
+)
+
+// expiryMargin is how many seconds late a batch can be included, and still have the gas to refund what has expired by then.
+const expiryMargin = 60
+
+// limits say what fits one transaction.
+type limits struct {
+	side                  protocol.Side // the destination
+	maxBytes, maxGas      uint64
+	fixedBytes, fixedGas  uint64
+	gasPerEntry           uint64 // of a mint or a payout whose price is not known
+	extraFixed, extraEach uint64 // the surcharge, for the batch and for each entry
+}
+
+// limitsOf takes the gas that the Escrow gives its token for a payout, which must still be left at the last one.
+func limitsOf(side protocol.Side, ledger LedgerConfig, threshold, payoutGas uint64) limits {
+	return limits{
+		side: side, maxBytes: ledger.MaxTxBytes, maxGas: ledger.MaxTxGas, gasPerEntry: ledger.GasPerEntry,
+		fixedBytes: envelopeBytes + protocol.Lanes*(attestationBytes+threshold*uint64(len(protocol.Signature{}))),
+		fixedGas:   baseGas + payoutGas*64/63 + protocol.Lanes*threshold*signatureGas,
+	}
+}
+
+func (l limits) surcharge(entries uint64) uint64 { return l.extraFixed + entries*l.extraEach }
+
+// load is the bytes and the gas of a batch that is being filled.
+type load struct {
+	limits
+	time                       uint64
+	bytes, execution, consumed uint64
+	// rows is the Vault's table, and tells whether each recipient is paid or only carried.
+	rows map[common.Address]bool
+	// last is each lane's last entry that is carried, and unspent what is left of the price of its present piece.
+	last    [protocol.Lanes]*heldEntry
+	unspent [protocol.Lanes]uint64
+}
+
+func newLoad(limits limits, time uint64) *load {
+	return &load{limits: limits, time: time, execution: limits.fixedGas, rows: map[common.Address]bool{}}
+}
+
+// gas is at least EIP-7623's floor.
+func (l *load) gas() uint64 {
+	const floorPerByte = params.TxCostFloorPerToken * params.TxTokenPerNonZeroByte
+	return max(l.execution+l.bytes*params.TxDataNonZeroGasEIP2028, params.TxGas+(l.fixedBytes+l.bytes)*floorPerByte)
+}
+
+// add consumes a lane's next entry, and carries some more as proof. It changes nothing and returns false if they do not fit.
+func (l *load) add(lane int, entry *heldEntry, proof []heldEntry) bool {
+	before := *l
+	if entry.opensPiece || l.last[lane] == nil {
+		l.unspent[lane] = uint64(entry.pieceGas)
+	}
+	newRows := l.carry(lane, proof)
+	l.consumed++
+	l.execution += l.settle(lane, entry)
+
+	if l.fixedBytes+l.bytes > l.maxBytes || l.gas()+l.surcharge(l.consumed) > l.maxGas || len(l.rows) > protocol.MaxRows {
+		for _, recipient := range newRows {
+			delete(l.rows, recipient)
+		}
+		*l = before
+		return false
+	}
+	if l.side == protocol.Ashgrove {
+		l.rows[entry.Recipient] = true
+	}
+	return true
+}
+
+func (l *load) carry(lane int, entries []heldEntry) (newRows []common.Address) {
+	itemSize := [...]uint64{protocol.Ashgrove: protocol.ReleaseSize, protocol.Brindle: protocol.PaymentSize}[l.side]
+	for i := range entries {
+		entry := &entries[i]
+		if last := l.last[lane]; last == nil || !entry.SameHeader(last.Entry) {
+			l.bytes, l.execution = l.bytes+protocol.SegmentHeadSize, l.execution+segmentGas
+		}
+		l.bytes, l.execution, l.last[lane] = l.bytes+itemSize, l.execution+foldGas, entry
+		if _, hasRow := l.rows[entry.Recipient]; !hasRow && l.side == protocol.Ashgrove {
+			l.bytes, l.execution = l.bytes+common.AddressLength, l.execution+rowGas
+			l.rows[entry.Recipient], newRows = false, append(newRows, entry.Recipient)
+		}
+	}
+	return newRows
+}
+
+// settle returns the gas to carry out an entry.
+func (l *load) settle(lane int, entry *heldEntry) (gas uint64) {
+	switch {
+	case !entry.isAppraised:
+		return l.gasPerEntry
+	case l.side == protocol.Ashgrove:
+		if gas = releaseGas; !l.rows[entry.Recipient] {
+			gas += l.gasPerEntry
+		}
+		if entry.isRefused {
+			gas += parkGas
+		}
+		return gas
+	}
+	// Nothing says which of a piece's mints are the costly ones, so those that a batch takes first count as such.
+	gas = min(l.unspent[lane], max(l.gasPerEntry, uint64(entry.meanGas)))
+	l.unspent[lane] -= gas
+	if entry.isRefused || entry.isExpiredAt(l.time+expiryMargin) {
+		gas += skipGas
+	}
+	return gas + admitGas
+}

@@ -1,0 +1,68 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"trestle.example/trestle/protocol"
+)
+
+// watchRival tells the failover what this standby would deliver in the next block if it were active.
+func (r *Relayer) watchRival(ctx context.Context, p planner, f forecast, now time.Time) {
+	var deliverable counts
+	for lane := range deliverable {
+		deliverable[lane] = new(f).advance(&p.windows[lane], lane, p.last(lane))
+	}
+	f.ration.rest = 0 // The rival has a ration of its own.
+	planned, limited, since := f, r.withinFlightLimit(p), moment{now, r.head.Number}
+	for count, gas := 0, uint64(0); r.hasRoomInFlight(count, gas) && (count == 0 || !r.status.HasSlot()); count++ {
+		next, _, _ := r.nextBatch(limited, planned, now)
+		if next == nil {
+			break
+		}
+		planned, gas = p.behind(planned, *next), gas+next.cost
+	}
+	if rested := r.head.Number + 1 - r.lastDeliveryAt(); sum(planned.cursors)-sum(f.cursors) < f.ration.full && rested < listedRest {
+		since.time = now.Add(time.Duration(listedRest-rested) * r.blockTime()) // It may have spent that on the last delivery.
+	}
+	r.failover.expect(f.cursors, planned.cursors, deliverable, since)
+	// The rival is probably as far from its node as we are, and needs a round trip to read and another to send.
+	slack := 2 * min(r.roundTrip(), time.Second)
+	if r.isKeepingUp && r.head.Number < r.failover.crowdedUntil {
+		slack += r.blockTime()
+	}
+	if r.failover.hasJustLost(r.head.Number) && r.blockTime() <= secondThoughts {
+		slack += secondThoughts
+	}
+	r.failover.check(r.clock.local(r.head), now, slack)
+	// The rival may have stopped because the inbox refuses every batch.
+	if r.failover.active {
+		r.simulateNext = true
+		r.abandon()
+		// Just after a block, most of what the next one must carry has yet to arrive.
+		traffic := slices.Min(r.arrivals[:])
+		if keepsPace := r.flightLimit() >= traffic && sum(planned.cursors) >= min(sum(f.cursors)+traffic, sum(deliverable)); keepsPace {
+			r.failover.judge(r.head, r.delivered, traffic)
+			r.overtake(ctx, now)
+		}
+	}
+}
+
+// cappedLanes returns the lanes that the head's deliveries took about as far as the caps allowed.
+func (r *Relayer) cappedLanes() (capped [protocol.Lanes]bool) {
+	f := r.atHead()
+	for lane := range capped {
+		// A coordinator cannot tell exactly how much room a block will have, so it leaves a little of the bucket unused.
+		w := &r.source.windows[lane]
+		capped[lane] = f.burst[lane] < f.caps.Burst/20 || (len(w.entries) > 0 && !f.affords(w, lane))
+	}
+	return capped
+}
+
+// isRivalExcused reports whether a takeover that has sent nothing yet should end. Either the inbox has only now begun to
+// take batches again, or the node has forced ours down to the size of the rival's.
+func (r *Relayer) isRivalExcused(next batch, wasTooLarge bool) bool {
+	isNoLarger := r.status.HasSlot() && wasTooLarge && next.size() <= r.delivered
+	return r.failover.isUntried && (r.failover.wasRefused || isNoLarger)
+}

@@ -1,0 +1,57 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// sendAhead is how long before a block is due its deliveries are sent, apart from the way to the node.
+	sendAhead = 2 * time.Second
+	// maxTimedBlock is the longest block time for which deliveries are timed. Longer gaps are those of a ledger without a schedule.
+	maxTimedBlock = 15 * time.Second
+	// flowGap is the longest pause between signed checkpoints while traffic is steady.
+	flowGap = 1500 * time.Millisecond
+)
+
+// timing is what the relayer needs to gather a block's payouts into few deliveries. Each delivery pays for its signatures,
+// its cursors and a transfer to every recipient, and is included no sooner for being sent early.
+type timing struct {
+	signed   uint64
+	signedAt time.Time // when that count last changed
+	// heldSince is when the work that is being held back could first have been sent, or zero.
+	heldSince time.Time
+}
+
+func (t *timing) observe(signed uint64, now time.Time) {
+	if signed != t.signed {
+		t.signed, t.signedAt = signed, now
+	}
+}
+
+// isTooEarly reports whether a batch should wait for more entries, because it can do so and still make the same block.
+// A wrong clock or a lagging node only widens the time in which batches are sent.
+func (r *Relayer) isTooEarly(b batch, now time.Time) bool {
+	blockTime := r.blockTime()
+	if r.status.HasSlot() || r.simulateNext || blockTime <= sendAhead || blockTime > maxTimedBlock || (b.isFilled && r.isAppraised(b)) {
+		return false
+	}
+	due, lateness := time.Unix(int64(r.head.Time), 0).Add(blockTime), slices.Min(r.clock.lateness[:])
+	opens := due.Add(min(lateness, 0) - sendAhead - 2*slices.Max(r.roundTrips[:]))
+	closes := due.Add(max(lateness-time.Second, 0))
+	if signedAt := r.timing.signedAt; signedAt.Before(opens) && now.Sub(signedAt) < flowGap {
+		opens = opens.Add(sendAhead / 2) // The next checkpoint is about to come.
+	}
+	// Once the block is due, a batch can only make the next one. A block that is long overdue may come at any time.
+	return now.Before(opens) || (!now.Before(closes) && now.Sub(closes) < blockTime/3)
+}
+
+// isAppraised reports whether no appraisal could make room in a batch.
+func (r *Relayer) isAppraised(b batch) bool {
+	for lane, reach := range b.reach {
+		if reach >= r.source.windows[lane].appraised+leastPiece {
+			return false
+		}
+	}
+	return true
+}
