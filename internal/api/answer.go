@@ -39,6 +39,18 @@ func (s *server) tips() (index.Tips, error) {
 	return tips, nil
 }
 
+// freshTips is tips, unless the replica is behind.
+func (s *server) freshTips() (index.Tips, error) {
+	tips, err := s.tips()
+	if err != nil {
+		return tips, err
+	}
+	if err := s.behindAt(tips); err != nil {
+		return tips, behindError(err)
+	}
+	return tips, nil
+}
+
 // read calls look with a snapshot of the index, unless the replica is catching up.
 func (s *server) read(ctx context.Context, look func(*index.Snapshot) error) error {
 	losses := s.store.Losses()
@@ -151,4 +163,9 @@ func tryAgain(problem error) error {
 func behindError(why error) error {
 	return tryAgain(huma.Error503ServiceUnavailable("This replica is behind, and cannot tell: " +
 		strings.ReplaceAll(why.Error(), "\n", "; ") + ". Ask another, or ask again."))
+}
+
+// nodesFailed leaves out the cause, which could reveal a node's URL.
+func (s *server) nodesFailed(side protocol.Side) error {
+	return behindError(fmt.Errorf("its nodes of %s do not answer", s.contracts.Name(side)))
 }

@@ -24,18 +24,12 @@ const (
 	historySpan = 3600
 )
 
-var (
-	minter = bindings.NewMinter()
-	dollar = bindings.NewDollarToken()
-)
+var dollar = bindings.NewDollarToken()
 
 func (s *server) quote(ctx context.Context, request *quoteRequest) (Quote, error) {
-	tips, err := s.tips()
+	tips, err := s.freshTips()
 	if err != nil {
 		return Quote{}, err
-	}
-	if err := s.behindAt(tips); err != nil {
-		return Quote{}, behindError(err)
 	}
 	side := request.Direction.Source()
 	source, status := tips[side].State, tips.Status(request.Direction)
@@ -49,7 +43,7 @@ func (s *server) quote(ctx context.Context, request *quoteRequest) (Quote, error
 	delay := capWait + transfer.TagOverrun(forecast.conditions.tagLag)
 	q := Quote{
 		Lane: lane, Confirmations: source.Finality().Required(lane, tips[side].Number+1), Signatures: uint64(status.Destination.Threshold),
-		Paused: status.Source.Paused || status.Destination.Paused, Closed: source.InPhase() != bridge.Open, Successor: source.Successor,
+		Paused: status.Source.Paused || status.Destination.Paused, Closed: isClosed(side, source), Successor: s.ledgers[side].successor(source),
 		Room: status.Room(lane), Ahead: status.InFlight(lane), CapWaitSeconds: int64(math.Ceil(capWait.Seconds())),
 		WouldExpire: request.Direction == protocol.Deposits && transfer.Outlasts(delay, time.Duration(request.Lifetime)*time.Second),
 		Minimum:     minimum, Maximum: limits.Max(), FeeWei: source.Fee(amount).String(), AsOf: s.asOf(tips),
@@ -69,6 +63,11 @@ func (s *server) quote(ctx context.Context, request *quoteRequest) (Quote, error
 	return q, err
 }
 
+// isClosed reports whether an end takes no new transfers, even while it is not paused.
+func isClosed(side protocol.Side, end *index.State) bool {
+	return end.InPhase() != bridge.Open || (side == protocol.Ashgrove && end.WindingDown)
+}
+
 // refuses asks a ledger whether it would fail to credit an account.
 //
 // SECURITY: a quote without that answer would pass for a yes, so it is not given.
@@ -79,12 +78,12 @@ func (s *server) refuses(ctx context.Context, side protocol.Side, tip *index.Sum
 	var refused bool
 	contract := bridge.Bridge{RPC: s.ledgers[side].nodes, End: s.contracts.End(side)}
 	if side == protocol.Brindle {
-		refused, err = bridge.View(ctx, contract.RPC, contract.Bridge, tip.Hash, minter.PackRefused(recipient), minter.UnpackRefused)
+		refused, err = bridge.View(ctx, contract.RPC, contract.Custodian, tip.Hash, bridge.Mint.PackRefused(recipient), bridge.Mint.UnpackRefused)
 	} else {
 		refused, err = contract.TokenFlag(ctx, tip.Hash, dollar.PackIsBlacklisted(recipient))
 	}
 	if err != nil {
-		return nil, behindError(fmt.Errorf("its nodes of %s do not answer", s.contracts.Name(side))) // The error could reveal a node's URL.
+		return nil, s.nodesFailed(side)
 	}
 	return &refused, nil
 }
@@ -92,15 +91,22 @@ func (s *server) refuses(ctx context.Context, side protocol.Side, tip *index.Sum
 func (s *server) status(context.Context, *Since) (Status, error) {
 	ashgrove, brindle := s.ledgers[protocol.Ashgrove].status(), s.ledgers[protocol.Brindle].status()
 	deposits, payouts := s.conditions(protocol.Deposits).health(), s.conditions(protocol.Payouts).health()
-	var asOf *AsOf
-	if tips, err := s.tips(); err == nil {
-		asOf = new(s.asOf(tips))
-	}
-	return Status{
+	status := Status{
 		Health: worse(deposits, payouts), Deposits: deposits, Payouts: payouts,
 		Paused: ashgrove.Paused || brindle.Paused, Behind: ashgrove.Behind != "" || brindle.Behind != "", Ashgrove: ashgrove, Brindle: brindle,
-		AsOf: asOf,
-	}, nil
+	}
+	if tips, err := s.tips(); err == nil {
+		status.WindingDown = tips[protocol.Ashgrove].State.WindingDown || tips[protocol.Brindle].State.WindingDown
+		status.Ratio, status.AsOf = ratioAt(tips), new(s.asOf(tips))
+	}
+	return status, nil
+}
+
+func ratioAt(tips index.Tips) *Ratio {
+	if totals := tips[protocol.Ashgrove].Totals; totals.Claims > 0 {
+		return &Ratio{totals.Assets, totals.Claims}
+	}
+	return nil
 }
 
 func (s *server) reserves(tips index.Tips) Reserves {
@@ -152,8 +158,11 @@ func isContiguous(history index.History, summary *index.Summary) bool {
 }
 
 func reserveAt(tips index.Tips, unix uint64) Reserve {
-	vault := tips[protocol.Ashgrove].State
-	r := Reserve{Time: index.Clock(unix), Backing: vault.Reserve, Owed: vault.Owed, Supply: tips[protocol.Brindle].State.Reserve}
+	escrow, mint := tips[protocol.Ashgrove].State, tips[protocol.Brindle].State
+	r := Reserve{
+		Time: index.Clock(unix), Backing: escrow.Held - min(escrow.Held, tips[protocol.Ashgrove].ShareOf(escrow.Owed)),
+		Held: escrow.Held, Booked: escrow.Booked, Owed: escrow.Owed, Supply: mint.Held, BookedSupply: mint.Booked, Ratio: ratioAt(tips),
+	}
 	for _, side := range protocol.Sides {
 		for lane := range protocol.Lanes {
 			sent, consumed := tips[side].Totals.Outbox[lane].Value, tips[side.Other()].Totals.Inbox[lane].Value
@@ -201,9 +210,11 @@ func (s *server) deployment(tips index.Tips) Deployment {
 	endOf := func(side protocol.Side) End {
 		end, state := s.contracts.End(side), tips[side].State
 		shown := End{
-			ChainID: end.ChainID, Bridge: end.Bridge, Token: end.Token, DeployedAt: end.DeployedAt, Governance: state.Governance,
+			ChainID: end.ChainID, Bridge: end.Bridge, Token: end.Token, DeployedAt: end.DeployedAt, Governance: state.Contracts.Governance,
+			Endpoint: state.Contracts.Endpoint, Earlier: end.Earlier, Inbox: end.Inbox, Custodian: end.Custodian, Reader: end.Reader,
+			Sponsor: end.Sponsor, Slot: state.Contracts.Slot, Version1: end.Version1, Version1At: end.Version1At,
 			Name: s.contracts.Name(side), TokenSymbol: end.TokenSymbol, Explorer: end.Explorer,
-			References: state.References, RPC: append([]string{}, s.config.ledger(side).PublicURLs...),
+			References: state.Contracts.References, RPC: append([]string{}, s.config.ledger(side).PublicURLs...),
 		}
 		for lane, limit := range state.Limits() {
 			shown.Confirmations, shown.FeesWei = append(shown.Confirmations, state.Finality().Current[lane]), append(shown.FeesWei, state.Fee(limit).String())

@@ -2,10 +2,14 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
@@ -23,7 +27,8 @@ const (
 // indexedLedger runs one ledger's indexer.
 type indexedLedger struct {
 	side       protocol.Side
-	name       string // as customers know it
+	name       string         // as customers know it
+	newestEnd  common.Address // of the deployment file
 	nodes      *ethrpc.Quorum
 	store      *index.Store
 	indexer    *index.Indexer
@@ -32,8 +37,9 @@ type indexedLedger struct {
 	changed    *broadcast
 	now        func() time.Time
 
-	head    atomic.Uint64 // the newest block that most nodes have
-	current atomic.Pointer[sighting]
+	head     atomic.Uint64 // the newest block that most nodes have
+	hasMoved atomic.Bool   // The end in service is newer than that.
+	current  atomic.Pointer[sighting]
 	// began is when the replica started, or found that its database had gone back. Only follow uses it.
 	began sighting
 }
@@ -64,7 +70,7 @@ func (l *indexedLedger) follow(ctx context.Context) error {
 			l.indexer.CurrentAt = uint64(last.at.Unix())
 		}
 		more, err := l.indexer.Step(ctx, head)
-		if err != nil {
+		if l.hasMoved.Store(errors.Is(err, bridge.ErrMoved)); err != nil {
 			return err
 		}
 		tip := l.tip()
@@ -114,6 +120,9 @@ func (l *indexedLedger) sighting() *sighting {
 
 // behindAt says why nothing should be answered from a block. The text is shown to the public.
 func (l *indexedLedger) behindAt(block *index.Summary, now time.Time) error {
+	if l.hasMoved.Load() {
+		return fmt.Errorf("the bridge has moved on %s, and this replica needs the new deployment file", l.name)
+	}
 	if block == nil || l.sighting() == nil {
 		return fmt.Errorf("it is catching up with %s", l.name)
 	}
@@ -136,8 +145,17 @@ func (l *indexedLedger) status() (status LedgerStatus) {
 		status.Indexed, status.IndexedTime, status.Epoch = tip.Number, index.Clock(tip.Time), tip.Totals.Epoch
 		status.AgeSeconds = max(0, l.now().Sub(status.IndexedTime).Truncate(time.Second).Seconds())
 		if state := tip.State; state != nil {
-			status.Paused, status.Phase, status.Successor = state.Paused, state.InPhase().String(), state.Successor
+			status.Paused, status.Phase, status.Successor = state.Paused, state.InPhase().String(), l.successor(state)
+			status.Cures = state.Cures
 		}
 	}
 	return status
+}
+
+// successor returns the end that the bridge is about to move to, or zero.
+func (l *indexedLedger) successor(state *index.State) common.Address {
+	if state.Contracts.Endpoint == l.newestEnd {
+		return common.Address{}
+	}
+	return l.newestEnd
 }

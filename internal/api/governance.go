@@ -46,7 +46,7 @@ func (s *server) readGovernance(ctx context.Context, side protocol.Side) {
 		return
 	}
 	contract := bridge.Bridge{RPC: s.ledgers[side].nodes, End: s.contracts.End(side)}
-	roles, err := contract.Roles(ctx, tip.State.Governance, tip.Hash)
+	roles, err := contract.Roles(ctx, tip.State.Contracts.Governance, tip.Hash)
 	if err != nil {
 		s.log.Warn("cannot read the scheduled changes", "ledger", side.String(), "error", err)
 		return
@@ -60,7 +60,7 @@ func (s *server) readGovernance(ctx context.Context, side protocol.Side) {
 
 func describeRoles(roles bindings.IGovernanceStatus, tip *index.Summary) LedgerGovernance {
 	g := LedgerGovernance{
-		Block: tip.Number, Contract: tip.State.Governance, Admin: roles.Admin, NominatedAdmin: roles.NominatedAdmin, Guardian: roles.Guardian,
+		Block: tip.Number, Contract: tip.State.Contracts.Governance, Admin: roles.Admin, NominatedAdmin: roles.NominatedAdmin, Guardian: roles.Guardian,
 		Monitors: append([]common.Address{}, roles.Monitors...), Scheduled: []ScheduledChange{}, Replacements: []Replacement{},
 	}
 	for role, proposal := range roles.Replacements {
@@ -75,7 +75,11 @@ func (c ScheduledChange) isUnread() bool { return c.Arguments == nil }
 
 // addChanges lists the scheduled changes, soonest first. It reads the arguments of some of those that are not known yet.
 func (g *governanceReading) addChanges(ctx context.Context, contract bridge.Bridge, changes []bindings.IGovernanceChange, known []ScheduledChange) {
-	targets := map[common.Address]string{contract.Bridge: "bridge", g.Contract: "governance"}
+	targets := map[common.Address]string{g.Contract: "governance", contract.Inbox: "inbox", contract.Custodian: "custodian", g.block.State.Contracts.Slot: "slot"}
+	delete(targets, common.Address{})
+	for _, end := range contract.Ends() {
+		targets[end] = "bridge"
+	}
 	g.Scheduled = make([]ScheduledChange, len(changes))
 	var reads []ethrpc.Task
 	for i, change := range changes {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 const (
@@ -58,6 +60,8 @@ type queue struct {
 	// and nodes that lag look alike.
 	proven           time.Duration
 	capped, diverged bool
+	// lacks is what keeps the destination's custodian from crediting the oldest transfer of a lane.
+	lacks transfer.Reason
 	// mayBeLonger means that a transfer may have become final long before the replica saw that, and so may be late already.
 	mayBeLonger bool
 }
@@ -95,7 +99,7 @@ func (q *queue) add(backlog index.Backlog, tips index.Tips, source protocol.Side
 	}
 	inbox, shownAt := tips[source.Other()].State, index.Clock(tips[source.Other()].Time)
 	age, proven := later(now, shownAt).Sub(backlog.Since).Truncate(time.Second), shownAt.Sub(backlog.Since)
-	q.oldest = max(q.oldest, age)
+	q.oldest, q.lacks = max(q.oldest, age), cmp.Or(q.lacks, tips[source.Other()].Lacks(source.Other(), backlog.First))
 
 	// The burst cap refills between deliveries, so the first transfer often fits while the cap sets the pace. A bucket
 	// that is over half spent shows that. A large backlog does not: if nobody relays, the bucket fills up and stays full.
@@ -134,8 +138,8 @@ type conditions struct {
 	direction            protocol.Direction
 	paused, tokenStopped bool
 	// closed means that the source takes no new transfers, and unopened that the destination takes no deliveries yet.
-	closed, retired, unopened bool
-	stale                     error
+	closed, unopened bool
+	stale            error
 	// signing counts the signers that are keeping up.
 	signing, threshold int
 	// tagLag is about how old the source's newest final block is, if the source is final by a tag.
@@ -166,8 +170,7 @@ func (s *server) conditions(direction protocol.Direction) conditions {
 	if tips, err := s.store.Tips(); err == nil {
 		inbox := tips[source.Other()].State
 		c.tokenStopped, c.threshold = inbox.TokenStopped, int(inbox.Threshold)
-		phase := tips[source].State.InPhase()
-		c.closed, c.retired, c.unopened = phase != bridge.Open, phase == bridge.Retired, inbox.InPhase() == bridge.Waiting
+		c.closed, c.unopened = isClosed(source, tips[source].State), inbox.InPhase() == bridge.Waiting
 		c.tagLag = s.store.History(source).TagLag()
 		hasPending := s.tallies[source].hasPending() // It is read first, so that the count is no older.
 		c.signing = s.tallies[source].keepingUp(inbox.Signers, tips[source].Number, s.store.History(source).BlockTime())
@@ -212,14 +215,14 @@ func (c conditions) worstProblem() (reason, explanation string) {
 		return "pause", "Transfers wait until the admin resumes the bridge."
 	case c.stale != nil:
 		return "stale", "This replica's view is out of date: " + strings.ReplaceAll(c.stale.Error(), "\n", "; ") + "."
-	case c.retired:
-		return "closed", fmt.Sprintf("The bridge has handed over to its successor on %s.", source)
 	case c.unopened:
 		return "handover", fmt.Sprintf("Transfers wait until the previous bridge hands over to this one on %s.", destination)
 	case c.diverged:
 		return "repair", fmt.Sprintf("%s has taken transfers that %s does not show. The bridge needs a repair.", destination, source)
-	case c.tokenStopped:
-		return "token", "The dollar's issuer has stopped the Vault from paying."
+	case c.tokenStopped || c.lacks == transfer.ForToken:
+		return "token", fmt.Sprintf("The issuer of the token on %s has stopped the bridge from paying.", destination)
+	case c.lacks == transfer.ForBacking:
+		return "backing", "The Escrow holds too little to pay. Payouts go on once the loss is made good or shared."
 	case c.signing < c.threshold:
 		return "quorum", "Only " + signers
 	case c.unexplained > lateAfter:
@@ -238,7 +241,8 @@ func (c conditions) worstProblem() (reason, explanation string) {
 
 // predictable is false while deliveries wait for something whose duration is unknown.
 func (c conditions) predictable() bool {
-	return !c.paused && !c.unopened && c.stale == nil && !c.diverged && !c.tokenStopped && c.signing >= c.threshold && c.unexplained <= lateAfter
+	return !c.paused && !c.unopened && c.stale == nil && !c.diverged && !c.tokenStopped && c.lacks == "" &&
+		c.signing >= c.threshold && c.unexplained <= lateAfter
 }
 
 // worse returns the health of the direction that is worse off, with the longest wait of either.

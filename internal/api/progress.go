@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -9,13 +10,30 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// progress is how far a receiver has been told.
+// progress is how far a receiver has been told of this bridge, and of the bridge that it took over.
+type progress struct {
+	position
+	version1 position
+}
+
+// advance adds the next changes to a request. Those of version 1 happened first.
+func (p *progress) advance(snapshot *index.Snapshot, account *common.Address, out *outgoing) error {
+	if old, before := snapshot.Version1, p.version1.cursor; old != nil {
+		old.Behind = snapshot.Behind
+		if err := p.version1.advance(old, account, out); err != nil || p.version1.cursor != before || out.isFull {
+			return err
+		}
+	}
+	return p.position.advance(snapshot, account, out)
+}
+
+// position is how far a receiver has been told of one bridge.
 //
 // The receiver may also hold events of a branch that this index never saw: from the other replica, or from this one before it
 // lost its disk or its last save. So the sender lists the hashes of all blocks as they become final, and once, when it has
 // reached the head after a start, of those that are not final yet. A request of an old branch may arrive after that, so it lists
 // them all again when it is too late for any such request.
-type progress struct {
+type position struct {
 	cursor   index.Cursor
 	unlisted [2]uint64 // the first block whose hash has not been listed as final
 	// unconfirmed is the first block that has been listed only once.
@@ -34,14 +52,38 @@ type progress struct {
 	losses   uint64  // the store's, after each of which both are done again
 }
 
-const progressFormat = "%s %d %d %d %d"
+const positionFormat = "%s %d %d %d %d"
 
-func (p progress) String() string {
-	return fmt.Sprintf(progressFormat, p.cursor, p.unlisted[0], p.unlisted[1], p.unconfirmed[0], p.unconfirmed[1])
+func (p position) String() string {
+	return fmt.Sprintf(positionFormat, p.cursor, p.unlisted[0], p.unlisted[1], p.unconfirmed[0], p.unconfirmed[1])
+}
+
+// parsePosition reads the form that String writes. Any other text means a bridge's beginning.
+func parsePosition(saved string, bridge protocol.Deployment, now time.Time) (p position) {
+	var cursor string
+	// The comparison below catches errors.
+	_, _ = fmt.Sscanf(saved, positionFormat, &cursor, &p.unlisted[0], &p.unlisted[1], &p.unconfirmed[0], &p.unconfirmed[1])
+	if p.cursor, _ = index.ParseCursor(cursor); p.String() != saved {
+		start := index.Beginning(bridge)
+		p = position{cursor: start, unlisted: [2]uint64{start[0].Block, start[1].Block}}
+		p.unconfirmed = p.unlisted
+	}
+	p.marked, p.markedAt = p.unlisted, now.Unix()
+	return p
+}
+
+// refresh notes what has to be done again, because the database has gone back or lists have become as old as relistAge.
+func (p *position) refresh(losses uint64, now time.Time, relistAge time.Duration) {
+	if p.losses != losses {
+		p.placed, p.reviewed, p.losses = false, [2]bool{}, losses
+	}
+	if now.Sub(time.Unix(p.markedAt, 0)) > relistAge {
+		p.due, p.marked, p.markedAt = p.marked, p.unlisted, now.Unix()
+	}
 }
 
 // advance adds the next changes to a request, and moves past those that fit.
-func (p *progress) advance(snapshot *index.Snapshot, account *common.Address, out *outgoing) error {
+func (p *position) advance(snapshot *index.Snapshot, account *common.Address, out *outgoing) error {
 	for side := 0; !p.placed && side < len(p.cursor); side++ {
 		known, err := snapshot.Knows(protocol.Side(side), p.cursor[side])
 		if err != nil {
@@ -77,7 +119,7 @@ func (p *progress) advance(snapshot *index.Snapshot, account *common.Address, ou
 	return p.addLists(snapshot, out, len(out.events) > 0)
 }
 
-func (p *progress) addLists(snapshot *index.Snapshot, out *outgoing, hasRequest bool) error {
+func (p *position) addLists(snapshot *index.Snapshot, out *outgoing, hasRequest bool) error {
 	if err := p.relist(snapshot, out); err != nil {
 		return err
 	}
@@ -85,13 +127,13 @@ func (p *progress) addLists(snapshot *index.Snapshot, out *outgoing, hasRequest 
 }
 
 // list adds the lists that are due for the first time. Some are only worth adding to a request that is made anyway.
-func (p *progress) list(snapshot *index.Snapshot, out *outgoing, hasRequest bool) error {
+func (p *position) list(snapshot *index.Snapshot, out *outgoing, hasRequest bool) error {
 	for _, side := range protocol.Sides {
-		point, tip := p.cursor[side], snapshot.Tips[side]
-		open, atHead := point.FirstOpen(), point.Hash == tip.Hash
-		from, through := p.unlisted[side], tip.Number
+		first, end := snapshot.Heights(side)
+		open, atHead := min(p.cursor[side].FirstOpen(), end), p.cursor[side].Hash == snapshot.Tips[side].Hash
+		from, through := max(p.unlisted[side], first), end-1
 		switch {
-		case snapshot.Behind[side]:
+		case snapshot.Behind[side] || from >= end:
 			continue
 		case atHead && !p.reviewed[side]:
 		case open >= from+index.MaxHashes, open >= from+listEvery && (atHead || hasRequest):
@@ -105,19 +147,21 @@ func (p *progress) list(snapshot *index.Snapshot, out *outgoing, hasRequest bool
 		}
 		if out.add(list) {
 			p.unlisted[side] = min(list.Through+1, open)
-			p.reviewed[side] = p.reviewed[side] || list.Through >= min(tip.Number, open+index.MaxHashes-1)
+			p.reviewed[side] = p.reviewed[side] || list.Through >= min(end-1, open+index.MaxHashes-1)
 		}
 	}
 	return nil
 }
 
 // relist adds the lists that are due for the second time.
-func (p *progress) relist(snapshot *index.Snapshot, out *outgoing) error {
+func (p *position) relist(snapshot *index.Snapshot, out *outgoing) error {
 	for _, side := range protocol.Sides {
-		if snapshot.Behind[side] || p.unconfirmed[side] >= p.due[side] || p.due[side] > snapshot.Tips[side].Number {
+		first, end := snapshot.Heights(side)
+		from, due := max(p.unconfirmed[side], first), min(p.due[side], end)
+		if snapshot.Behind[side] || from >= due || p.due[side] > snapshot.Tips[side].Number {
 			continue
 		}
-		list, err := snapshot.ListBlocks(index.Blocks, side, p.unconfirmed[side], p.due[side]-1)
+		list, err := snapshot.ListBlocks(index.Blocks, side, from, due-1)
 		if err != nil {
 			return err
 		}
@@ -129,7 +173,7 @@ func (p *progress) relist(snapshot *index.Snapshot, out *outgoing) error {
 }
 
 // moveTo sets the cursor. A reorg that is too deep takes it back to blocks that were listed, and they must be listed again.
-func (p *progress) moveTo(cursor index.Cursor) {
+func (p *position) moveTo(cursor index.Cursor) {
 	p.cursor = cursor
 	for side, point := range cursor {
 		open := min(p.unlisted[side], point.FirstOpen())

@@ -43,11 +43,25 @@ type transferRequest struct {
 	Since
 }
 
+// Label holds the parameters that name a reference.
+type Label struct {
+	Ref    string `query:"ref" maxLength:"256" doc:"The sender's own label: 32 bytes in hex, or the text that the clients make those from. The exact text and its clean form are both searched for."`
+	Number string `query:"number" pattern:"^[0-9]{1,15}$" example:"17" doc:"A numbered reference, in place of ref."`
+	Series string `query:"series" maxLength:"38" example:"payroll" doc:"The series of number. Without it, that is the series named default."`
+}
+
+type referenceRequest struct {
+	Direction protocol.Direction `query:"direction" enum:"deposits,payouts" required:"true"`
+	Sender    string             `query:"sender" pattern:"^0x[0-9a-fA-F]{40}$" required:"true"`
+	Label
+	Since
+}
+
 type listRequest struct {
 	Address   string `query:"address" pattern:"^0x[0-9a-fA-F]{40}$" doc:"Sent or received by this account."`
 	Sender    string `query:"sender" pattern:"^0x[0-9a-fA-F]{40}$"`
 	Recipient string `query:"recipient" pattern:"^0x[0-9a-fA-F]{40}$"`
-	Ref       string `query:"ref" maxLength:"256" doc:"The sender's own label: 32 bytes in hex, or the text that the clients make those from. The exact text and its clean form are both searched for."`
+	Label
 	Paging
 	Since
 }
@@ -87,6 +101,7 @@ func (s *server) register(mux *http.ServeMux) huma.API {
 		http.StatusNotFound, http.StatusGone)
 	get(s, api, "getTransfer", "/v1/transfers/{direction}/{lane}/{number}", "The transfer that has an ID", s.transfer, http.StatusNotFound)
 	get(s, api, "listTransfers", "/v1/transfers", "Transfers, newest first: all, or by one filter, or by ref and sender", s.list, http.StatusGone)
+	get(s, api, "getReference", "/v1/references", "Whether a sender has paid or cancelled a reference", s.reference)
 	get(s, api, "getQuote", "/v1/quote", "What a transfer would meet if it were sent now", s.quote)
 	get(s, api, "getStatus", "/v1/status", "Whether transfers are moving and why not, and whether this replica is behind", s.status)
 	get(s, api, "getReserves", "/v1/reserves", "Backing against supply, now and lately", fromTips(s, s.reserves))

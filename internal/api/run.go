@@ -47,6 +47,9 @@ func Run(ctx context.Context, config Config) error {
 
 	svc := daemon.New("api", config.Ops)
 	svc.Deployment = deployment
+	if err := store.CheckVersion1(); err != nil {
+		svc.Log.Warn("the old bridge's later transfers and events are missing from this replica; see docs/api.md", "cause", err)
+	}
 	var nodes [2]*ethrpc.Quorum
 	wakes := [2]service.Wake{service.NewWake(), service.NewWake()}
 	for _, side := range protocol.Sides {

@@ -56,7 +56,7 @@ func newServer(config Config, deployment protocol.Deployment, store *index.Store
 		ledger := &indexedLedger{
 			side: side, name: deployment.Name(side), nodes: nodes[side], store: store, indexer: index.NewIndexer(store, deployment, side, nodes[side]),
 			maxHeadAge: config.ledger(side).MaxHeadAge.Duration, holdFor: min(config.ledger(side.Other()).MaxHeadAge.Duration, maxHold),
-			changed: &s.changed, now: func() time.Time { return s.now() },
+			newestEnd: deployment.End(side).Bridge, changed: &s.changed, now: func() time.Time { return s.now() },
 		}
 		ledger.indexer.HoldsBack = ledger.holdsBack
 		s.ledgers[side], s.tallies[side] = ledger, newSignatureTally(deployment.Route(side.Outbound()), len(config.Signers))

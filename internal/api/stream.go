@@ -64,10 +64,6 @@ func (s *server) readEvents(ctx context.Context, from index.Cursor, account *com
 func (s *server) event(c index.Change, tips index.Tips) Event {
 	event := Event{ID: c.ID, Type: string(c.Kind), Ledger: c.Side.String(), Block: c.Block, BlockHash: c.BlockHash}
 	if c.Transfer != nil {
-		// SECURITY: no event can take a stage back, and a forgery or a restoration may yet make a wrong strike good.
-		if leg := cmp.Or(c.Transfer.Back, c.Transfer); leg.StruckAmiss || leg.MayBeMadeGood {
-			c.Transfer = c.Transfer.WithDebtUnknown()
-		}
 		event.Transfer = s.present(c.Transfer, tips)
 	} else {
 		event.Through, event.Hashes, event.FinalBlocks = &c.Through, c.Hashes, c.Final[:]
@@ -200,7 +196,8 @@ func (s *server) resume(ctx context.Context, after string) (cursor index.Cursor,
 		if tip := tips[side]; !holds[side] && cursor[side].FirstOpen() > tip.State.Finality().FinalBlock(protocol.Lanes-1, tip.Number)+1 {
 			return cursor, behindError(fmt.Errorf("the stream is on another branch of %s, which is final further than its own", ledger.name))
 		} else if !holds[side] {
-			return cursor, huma.Error410Gone(fmt.Sprintf("A reorg has replaced blocks of %s that were final, and this replica never saw them.", ledger.name) + startAnew)
+			return cursor, huma.Error410Gone(fmt.Sprintf("A reorg has replaced blocks of %s that were final, and this replica never saw them. "+
+				"Or the stream began on the bridge that this one took over.", ledger.name) + startAnew)
 		}
 		if !known[side] && !s.isOnLedger(ctx, ledger, cursor[side]) {
 			cursor[side] = cursor[side].Astray()

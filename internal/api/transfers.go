@@ -3,16 +3,12 @@ package api
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/index"
-	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
@@ -92,27 +88,19 @@ func (r listRequest) filter() (index.Filter, error) {
 	case listRequest{Recipient: r.Recipient}:
 		return index.To(common.HexToAddress(r.Recipient)), nil
 	}
-	var labelled func(common.Hash) index.Filter
-	switch r {
-	case listRequest{Ref: r.Ref}:
-		labelled = index.Labelled
-	case listRequest{Ref: r.Ref, Sender: r.Sender}:
-		labelled = func(ref common.Hash) index.Filter { return index.LabelledBy(ref, common.HexToAddress(r.Sender)) }
-	default:
-		return nil, huma.Error422UnprocessableEntity("Give one of address, sender, recipient and ref, or ref with sender.")
+	if r.Address != "" || r.Recipient != "" {
+		return nil, huma.Error422UnprocessableEntity("Give one of address, sender, recipient and ref, or ref with sender. A number can take the place of ref.")
 	}
-	// The clients hash every reference, even one that looks like a hash.
-	filter, clean := labelled(crypto.Keccak256Hash([]byte(r.Ref))), transfer.CleanReference(r.Ref)
-	if clean != r.Ref {
-		filter = filter.Or(labelled(crypto.Keccak256Hash([]byte(clean))))
+	refs, err := r.refs()
+	var filter index.Filter
+	for _, ref := range refs {
+		if r.Sender == "" {
+			filter = filter.Or(index.Labelled(ref))
+		} else {
+			filter = filter.Or(index.LabelledBy(ref, common.HexToAddress(r.Sender)))
+		}
 	}
-	if !common.IsHexHash(clean) || clean[:2] != "0x" {
-		return filter, nil
-	}
-	if ref := common.HexToHash(clean); ref != (common.Hash{}) {
-		return filter.Or(labelled(ref)), nil
-	}
-	return nil, huma.Error422UnprocessableEntity("A ref of all zeros means none, and cannot be searched for.")
+	return filter, err
 }
 
 func areFinal(transfers []*index.Transfer) bool {
@@ -140,11 +128,6 @@ func (s *server) readPage(
 	if err != nil {
 		return TransferPage{}, err
 	}
-	if found.MayBeInherited {
-		return TransferPage{}, tryAgain(huma.Error503ServiceUnavailable("This replica cannot tell which payouts the transaction ended, since it paid a debt " +
-			"that an earlier Vault may have parked. Ask the retired bridge's API, or ask for a payout by its ID or its burn."))
-	}
-	s.addDebtDoubts(ctx, found.Transfers, tips[protocol.Ashgrove])
 	s.addReceipts(ctx, found.Transfers, tips)
 	behind := s.behindAt(tips)
 	if behind != nil && !lasts(found.Transfers) {
@@ -164,13 +147,6 @@ func (s *server) present(t *index.Transfer, tips index.Tips) *Transfer {
 	if leg.Stage == transfer.Confirming || leg.Stage == transfer.Signing || leg.Stage == transfer.Ready {
 		shown.ExpectedAt = s.forecast(leg.Direction, tips).delivery(leg)
 	}
-	if vault := tips[protocol.Ashgrove].State; leg.Stage == transfer.Owed && vault.InPhase() == bridge.Retired {
-		if len(vault.Heirs) == 0 {
-			shown.Explanation += fmt.Sprintf(" The debt will pass to the bridge's successor, %s, once all of the dollars have moved there.", vault.Successor)
-		} else {
-			shown.Explanation += fmt.Sprintf(" The debt has passed to the bridge's successor, %s.", vault.Heirs[0])
-		}
-	}
 	if t.Back != nil {
 		shown.Refund.ExpectedAt = shown.ExpectedAt
 	}
@@ -180,8 +156,8 @@ func (s *server) present(t *index.Transfer, tips index.Tips) *Transfer {
 func (s *server) render(t *index.Transfer) *Transfer {
 	shown := &Transfer{
 		Stage: t.Stage, Reason: t.Reason, Explanation: t.Explain(s.contracts), Final: t.Final(), Direction: t.Direction,
-		Kind: t.Kind, Sender: t.Sender, Recipient: t.Recipient, Amount: t.Amount, Ref: t.Ref, Deadline: t.Deadline,
-		Signatures: t.Signatures, Skipped: t.Skipped, Void: t.Void, PaidBy: t.PaidBy,
+		Kind: t.Kind, Sender: t.Sender, Recipient: t.Recipient, Amount: t.Amount, Ref: t.Ref, Numbered: t.Numbered, Deadline: t.Deadline,
+		Signatures: t.Signatures, Skipped: t.Skipped, Void: t.Void, PaidBy: t.PaidBy, Debt: t.Debt, PaidOut: t.PaidOut, IsVersion1: t.IsVersion1,
 		Source: Tx{t.Direction.Source().String(), t.Source.Hash, t.Source.Block, t.SentAt, t.Source.Confirmations},
 	}
 	if t.ID.Number != 0 {

@@ -36,26 +36,30 @@ type Tx struct {
 
 // Transfer is all that is known of one transfer.
 type Transfer struct {
-	Stage       transfer.Stage  `json:"stage" enum:"pending,reorged,confirming,signing,ready,held,refunding,minted,released,refunded,owed,voided,failed,unknown" doc:"reorged: a reorg replaced its block, and its transaction has sent no transfer up to as_of. If that has returned and reverted, the stage is failed whenever the nodes can be asked. held: the two ledgers disagree about its lane, so it waits for a repair. unknown: it became a debt, and repairs have left it open whether that debt was paid or struck."`
-	Reason      transfer.Reason `json:"reason,omitempty" enum:"block,depth,quorum,delivery,cap,pause,token,repair" doc:"What it waits for. Absent once it has ended."`
+	Stage       transfer.Stage  `json:"stage" enum:"pending,reorged,confirming,signing,ready,held,refunding,minted,released,refunded,owed,voided,failed,unknown" doc:"reorged: a reorg replaced its block, and its transaction has sent no transfer up to as_of. If that has returned and reverted, the stage is failed whenever the nodes can be asked. held: the two ledgers disagree about its lane, so it waits for a repair. unknown: only with version1, when the old records do not show how it ended."`
+	Reason      transfer.Reason `json:"reason,omitempty" enum:"block,depth,quorum,delivery,cap,pause,token,backing,wind_down,repair" doc:"What it waits for. Absent once it has ended."`
 	Explanation string          `json:"explanation" doc:"Where the money is and what comes next, in words for a customer."`
 	Final       bool            `json:"final" doc:"It has ended, so deep that no reorg is expected to undo that."`
 	ExpectedAt  time.Time       `json:"expected_at,omitzero" doc:"When it should end, which is in the past if it is slightly overdue. Absent if it has ended, if deliveries are over 30 s late, or if it depends on a person, the daily cap or missing signers."`
 
-	Direction protocol.Direction `json:"direction" enum:"deposits,payouts"`
-	ID        string             `json:"id,omitempty" example:"deposits/0/17" doc:"Direction, lane and number. A reorg can change it while the stage is confirming. Absent if pending, reorged or failed."`
-	Kind      string             `json:"kind,omitempty" enum:"deposit,burn,refund"`
-	Sender    common.Address     `json:"sender,omitzero"`
-	Recipient common.Address     `json:"recipient,omitzero"`
-	Amount    protocol.Amount    `json:"amount,omitempty"`
-	Ref       common.Hash        `json:"ref,omitzero" doc:"The sender's own label. Anyone can use any label: check the sender too."`
-	Deadline  time.Time          `json:"deadline,omitzero" doc:"A deposit delivered after this is refunded."`
+	Direction  protocol.Direction `json:"direction" enum:"deposits,payouts"`
+	ID         string             `json:"id,omitempty" example:"deposits/0/17" doc:"Direction, lane and number. A reorg can change it while the stage is confirming. Absent if pending, reorged or failed."`
+	IsVersion1 bool               `json:"version1,omitempty" doc:"It was sent over the bridge that this one took over. This bridge gives its id to another transfer."`
+	Kind       string             `json:"kind,omitempty" enum:"deposit,burn,refund"`
+	Sender     common.Address     `json:"sender,omitzero"`
+	Recipient  common.Address     `json:"recipient,omitzero"`
+	Amount     protocol.Amount    `json:"amount,omitempty"`
+	Ref        common.Hash        `json:"ref,omitzero" doc:"The sender's own label. Anyone can use any label: check the sender too."`
+	Numbered   transfer.Numbered  `json:"numbered,omitzero" doc:"The parts of ref, if it is a numbered reference."`
+	Deadline   time.Time          `json:"deadline,omitzero" doc:"A deposit delivered after this is refunded."`
 
 	Source      Tx                 `json:"source"`
 	Signatures  transfer.Progress  `json:"signatures,omitzero"`
 	Destination *Tx                `json:"destination,omitempty" doc:"The delivery, whatever its result. For a debt that has since been paid, that payment."`
 	Skipped     transfer.SkipCause `json:"skipped,omitempty" enum:"refused,expired" doc:"Why the Minter did not mint it."`
 	Void        transfer.Void      `json:"void,omitzero" doc:"If it is voided, what became of its money before the repair."`
+	Debt        transfer.Fate      `json:"debt,omitzero" doc:"If it or its refund became a debt, how much of that was paid, was struck and is still owed. A strike can be undone, so do not make up for one."`
+	PaidOut     *protocol.Amount   `json:"paid_out,omitempty" doc:"What was really sent for it or its refund, if a wind-down has shared a loss. The amount stays its face value."`
 	PaidBy      common.Hash        `json:"paid_by,omitzero" doc:"For a reorged or failed transfer whose reference is known, another transaction that paid the same sender's reference."`
 	Refund      *Transfer          `json:"refund,omitempty" doc:"The way back of a deposit that was skipped."`
 }
@@ -85,7 +89,7 @@ type Event struct {
 	Through     *uint64       `json:"through,omitempty" doc:"For reorg and blocks, the last block that hashes covers."`
 	Hashes      []common.Hash `json:"hashes,omitzero" required:"false" nullable:"false" doc:"For reorg and blocks. Of this ledger's events in these blocks, those whose block_hash is listed stand, and the others are void."`
 	FinalBlocks []uint64      `json:"final_blocks,omitzero" required:"false" nullable:"false" doc:"With hashes, each lane's newest final block. A final event of a later block is not voided."`
-	Transfer    *Transfer     `json:"transfer,omitempty" doc:"The transfer as it is now, which may be past this event, except that the first final of a debt shows it owed. Of a debt's finals, that of the latest block counts. Absent for reorg and blocks."`
+	Transfer    *Transfer     `json:"transfer,omitempty" doc:"The transfer as it is now, which may be past this event, except that a final shows a debt as that block left it. Of a debt's finals, that of the latest block counts. Absent for reorg and blocks."`
 }
 
 // Quote gives the conditions that would apply to a transfer if it were sent now.
@@ -102,8 +106,8 @@ type Quote struct {
 	Fits             bool            `json:"fits" doc:"The clients would send it, and the caps would not hold it back. It says nothing of the sender's balance."`
 	CapWaitSeconds   int64           `json:"cap_wait_s" doc:"How long the caps would hold it back, behind the transfers that are in flight now."`
 	WouldExpire      bool            `json:"would_expire" doc:"The deposit would be refunded and not minted, because the queue or late finality would outlast its lifetime."`
-	Closed           bool            `json:"closed" doc:"The source takes no new transfers, because it is closed, retired or not open yet."`
-	Successor        common.Address  `json:"successor,omitzero" doc:"The contract that replaces a closed or retired source."`
+	Closed           bool            `json:"closed" doc:"The source takes no new transfers, because it is not open yet, or takes no deposits in a wind-down."`
+	Successor        common.Address  `json:"successor,omitzero" doc:"The contract that is to replace the source's end."`
 	RecipientRefused *bool           `json:"recipient_refused,omitempty" doc:"If a recipient was given: a deposit to it would be refunded, or a payout owed."`
 	Minimum          protocol.Amount `json:"minimum"`
 	Maximum          protocol.Amount `json:"maximum"`
@@ -114,28 +118,31 @@ type Quote struct {
 // Health says whether transfers are moving.
 type Health struct {
 	Health               string  `json:"health" enum:"ok,degraded,stalled,paused" doc:"stalled: the blocks show that a final transfer has waited over 60 s, and no cap explains it. degraded: something else is wrong, which reason names."`
-	Reason               string  `json:"reason,omitempty" enum:"pause,stale,closed,handover,repair,token,quorum,delivery,finality,cap,signers" doc:"The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: oldest_waiting_s is over 30, and no cap explains it. finality: the source's finality tag is over an hour behind. signers: there is none to spare."`
+	Reason               string  `json:"reason,omitempty" enum:"pause,stale,closed,handover,repair,token,backing,quorum,delivery,finality,cap,signers" doc:"The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind. closed: the source takes no new transfers. handover: version 1 has not handed the destination over yet. backing: the Escrow holds too little for the next payout. quorum: too few signers are keeping up. delivery: oldest_waiting_s is over 30, and no cap explains it. finality: the source's finality tag is over an hour behind. signers: there is none to spare."`
 	Explanation          string  `json:"explanation" doc:"The reason, in words for a customer."`
 	OldestWaitingSeconds float64 `json:"oldest_waiting_s" doc:"How long ago the oldest transfer became final that is undelivered as of the indexed blocks, or 0 if there is none."`
 }
 
 // Status summarises the state of the bridge and of this replica.
 type Status struct {
-	Health                // of the direction that is worse off
-	Deposits Health       `json:"deposits"`
-	Payouts  Health       `json:"payouts"`
-	Paused   bool         `json:"paused" doc:"One end or both are paused."`
-	Behind   bool         `json:"behind"`
-	Ashgrove LedgerStatus `json:"ashgrove"`
-	Brindle  LedgerStatus `json:"brindle"`
-	AsOf     *AsOf        `json:"as_of,omitempty" doc:"Absent while the replica is catching up."`
+	Health                   // of the direction that is worse off
+	Deposits    Health       `json:"deposits"`
+	Payouts     Health       `json:"payouts"`
+	Paused      bool         `json:"paused" doc:"One end or both are paused."`
+	WindingDown bool         `json:"winding_down" doc:"One end or both have begun a wind-down, which is for good."`
+	Ratio       *Ratio       `json:"ratio,omitempty" doc:"Absent until a loss is shared."`
+	Behind      bool         `json:"behind"`
+	Ashgrove    LedgerStatus `json:"ashgrove"`
+	Brindle     LedgerStatus `json:"brindle"`
+	AsOf        *AsOf        `json:"as_of,omitempty" doc:"Absent while the replica is catching up."`
 }
 
 // LedgerStatus describes one ledger, and how far this replica has indexed it.
 type LedgerStatus struct {
 	Paused       bool           `json:"paused"`
-	Phase        string         `json:"phase,omitempty" enum:"waiting,open,closed,retired" doc:"closed: it delivers what is under way, and takes no new transfers. retired: it has handed over to its successor. waiting: it is a successor that has not taken over yet. Absent while the index is being built."`
-	Successor    common.Address `json:"successor,omitzero" doc:"The contract that replaces a closed or retired end."`
+	Phase        string         `json:"phase,omitempty" enum:"waiting,open" doc:"waiting: the bridge of version 1 has not handed over yet. Absent while the index is being built."`
+	Successor    common.Address `json:"successor,omitzero" doc:"The contract that is to replace the end in service."`
+	Cures        uint64         `json:"cures" doc:"The number of repairs, refills and other corrections so far."`
 	Epoch        uint64         `json:"epoch" doc:"The number of repairs so far."`
 	Head         uint64         `json:"head" doc:"The newest block that this replica has heard of."`
 	Indexed      uint64         `json:"indexed" doc:"The newest block in its index."`
@@ -145,6 +152,12 @@ type LedgerStatus struct {
 	Behind       string         `json:"behind,omitempty" doc:"Why this replica is behind on this ledger. Absent if it is not."`
 }
 
+// Ratio is the share of its face value at which the Escrow pays every claim in a wind-down: assets divided by claims.
+type Ratio struct {
+	Assets protocol.Amount `json:"assets"`
+	Claims protocol.Amount `json:"claims"`
+}
+
 // Reserves compares the backing with what it must cover.
 type Reserves struct {
 	Now     Reserve   `json:"now"`
@@ -152,14 +165,18 @@ type Reserves struct {
 	AsOf    AsOf      `json:"as_of"`
 }
 
-// Reserve holds the totals at one moment. Backing is at least supply plus in_flight, unless something is unmatched.
+// Reserve holds the totals at one moment. Backing is at least supply plus in_flight, unless something is unmatched or lost.
 type Reserve struct {
-	Time      time.Time       `json:"time"`
-	Backing   protocol.Amount `json:"backing" doc:"The Vault's dollars, less what it owes."`
-	Supply    protocol.Amount `json:"supply" doc:"Backed tokens in circulation."`
-	InFlight  protocol.Amount `json:"in_flight" doc:"Sent, in either direction, and not yet delivered."`
-	Owed      protocol.Amount `json:"owed" doc:"Payouts that the dollar refused, which the Vault keeps."`
-	Unmatched protocol.Amount `json:"unmatched" doc:"Delivered beyond what the sources show. Unless the replica is behind, that is a forgery or a too-deep reorg."`
+	Time         time.Time       `json:"time"`
+	Backing      protocol.Amount `json:"backing" doc:"The Escrow's dollars, less what it would send for its debts."`
+	Held         protocol.Amount `json:"held" doc:"The Escrow's dollars."`
+	Booked       protocol.Amount `json:"booked" doc:"What the bridge's own transfers say that the Escrow holds. More in held is a gift, and less is a loss."`
+	Supply       protocol.Amount `json:"supply" doc:"Backed tokens in circulation."`
+	BookedSupply protocol.Amount `json:"booked_supply" doc:"What the bridge's own mints and burns say that the supply is."`
+	InFlight     protocol.Amount `json:"in_flight" doc:"Sent, in either direction, and not yet delivered."`
+	Owed         protocol.Amount `json:"owed" doc:"Payouts that the dollar refused, which the Escrow keeps."`
+	Ratio        *Ratio          `json:"ratio,omitempty" doc:"Once a loss is shared, supply, in_flight and owed are paid at this ratio."`
+	Unmatched    protocol.Amount `json:"unmatched" doc:"Delivered beyond what the sources show. Unless the replica is behind, that is a forgery or a too-deep reorg."`
 }
 
 // Latency is the time from finality to delivery.
@@ -252,7 +269,7 @@ type LedgerGovernance struct {
 type ScheduledChange struct {
 	ID        common.Hash    `json:"id"`
 	Target    common.Address `json:"target"`
-	Contract  string         `json:"contract,omitempty" enum:"bridge,governance" doc:"What the target is. Absent if it is neither, as for a successor."`
+	Contract  string         `json:"contract,omitempty" enum:"bridge,governance,inbox,custodian,slot" doc:"What the target is. Absent if it is none of these."`
 	Function  string         `json:"function" example:"setCaps" doc:"Its selector in hex, if the bridge has no such function."`
 	Arguments *string        `json:"arguments,omitempty" example:"daily=2000000000 burst=5000000 refillSeconds=5" doc:"Amounts are in dollars. It is cut at 2,000 characters, and omits a repair's plan. Absent until the change's log has been read."`
 	ReadyAt   time.Time      `json:"ready_at"`
@@ -278,16 +295,25 @@ type Deployment struct {
 
 // End describes the bridge's deployment on one ledger.
 type End struct {
-	Name          string         `json:"name" example:"Ethereum" doc:"The chain's name, for showing to people."`
-	TokenSymbol   string         `json:"token_symbol,omitempty" example:"USDC"`
-	Explorer      string         `json:"explorer,omitempty" example:"https://etherscan.io" doc:"A block explorer that serves /tx/HASH and /address/ADDRESS."`
-	ChainID       uint64         `json:"chain_id"`
-	Bridge        common.Address `json:"bridge" doc:"The Vault or the Minter."`
-	Token         common.Address `json:"token"`
-	DeployedAt    uint64         `json:"deployed_at"`
-	Confirmations []uint64       `json:"confirmations" nullable:"false" doc:"What each lane requires of a new transfer on this ledger. The timelock can change it."`
-	FeesWei       []string       `json:"fees_wei" nullable:"false" doc:"The fee for one transfer in each lane."`
-	Governance    common.Address `json:"governance"`
-	References    common.Address `json:"references"`
-	RPC           []string       `json:"rpc" nullable:"false" doc:"Public nodes that a wallet may use."`
+	Name          string           `json:"name" example:"Ethereum" doc:"The chain's name, for showing to people."`
+	TokenSymbol   string           `json:"token_symbol,omitempty" example:"USDC"`
+	Explorer      string           `json:"explorer,omitempty" example:"https://etherscan.io" doc:"A block explorer that serves /tx/HASH and /address/ADDRESS."`
+	ChainID       uint64           `json:"chain_id"`
+	Bridge        common.Address   `json:"bridge" doc:"The newest Vault or Minter, which may still wait for its handover."`
+	Endpoint      common.Address   `json:"endpoint" doc:"The Vault or the Minter in service, to which transfers are sent."`
+	Earlier       []common.Address `json:"earlier_bridges,omitempty" nullable:"false" doc:"The ends before bridge, oldest first."`
+	Inbox         common.Address   `json:"inbox"`
+	Custodian     common.Address   `json:"custodian" doc:"The Escrow or the mint."`
+	Reader        common.Address   `json:"reader,omitzero"`
+	Sponsor       common.Address   `json:"sponsor,omitzero"`
+	Slot          common.Address   `json:"slot,omitzero"`
+	Version1      common.Address   `json:"version1_bridge,omitzero" doc:"The end of version 1 that this bridge took over."`
+	Version1At    uint64           `json:"version1_deployed_at,omitempty"`
+	Token         common.Address   `json:"token"`
+	DeployedAt    uint64           `json:"deployed_at"`
+	Confirmations []uint64         `json:"confirmations" nullable:"false" doc:"What each lane requires of a new transfer on this ledger. The timelock can change it."`
+	FeesWei       []string         `json:"fees_wei" nullable:"false" doc:"The fee for one transfer in each lane."`
+	Governance    common.Address   `json:"governance"`
+	References    common.Address   `json:"references"`
+	RPC           []string         `json:"rpc" nullable:"false" doc:"Public nodes that a wallet may use."`
 }

@@ -84,18 +84,17 @@ func (s *server) newWebhookSender(hook Webhook) (*webhookSender, error) {
 func (w *webhookSender) setting() string { return "webhook " + w.Name }
 
 func (w *webhookSender) load(ctx context.Context) (progress, error) {
-	var p progress
-	var cursor string
 	saved, err := w.store.Setting(ctx, w.setting())
-	// The comparison below catches errors.
-	_, _ = fmt.Sscanf(saved, progressFormat, &cursor, &p.unlisted[0], &p.unlisted[1], &p.unconfirmed[0], &p.unconfirmed[1])
-	if p.cursor, _ = index.ParseCursor(cursor); p.String() != saved {
-		start := index.Beginning(w.contracts)
-		p = progress{cursor: start, unlisted: [2]uint64{start[0].Block, start[1].Block}}
-		p.unconfirmed = p.unlisted
+	own, old, _ := strings.Cut(saved, "\n")
+	if err == nil && old == "" {
+		old, err = w.store.Version1Setting(ctx, w.setting())
 	}
-	p.marked, p.markedAt = p.unlisted, w.now().Unix()
-	return p, err
+	takenOver, _ := w.contracts.TakenOver()
+	return progress{parsePosition(own, w.contracts, w.now()), parsePosition(old, takenOver, w.now())}, err
+}
+
+func (w *webhookSender) save(ctx context.Context, told progress) error {
+	return w.store.SaveSetting(ctx, w.setting(), told.position.String()+"\n"+told.version1.String())
 }
 
 func (w *webhookSender) run(ctx context.Context) {
@@ -116,7 +115,7 @@ func (w *webhookSender) run(ctx context.Context) {
 		if told == before {
 			await(ctx, changed)
 		} else if sent || w.now().Sub(saved) > saveIdleEvery {
-			if err := w.store.SaveSetting(ctx, w.setting(), told.String()); err != nil && ctx.Err() == nil {
+			if err := w.save(ctx, told); err != nil && ctx.Err() == nil {
 				w.log.Warn("a webhook's progress was not saved, so a restart will repeat events", "webhook", w.Name, "error", err)
 			}
 			saved = w.now()
@@ -130,13 +129,10 @@ func (w *webhookSender) step(ctx context.Context, told progress) (next progress,
 	out := &outgoing{maxBytes: cmp.Or(w.MaxBodyBytes, defaultMaxBodyBytes)}
 	now := w.now() // The request is as old as what it says, however long this process is frozen before it is sent.
 	if w.read(ctx, func(snapshot *index.Snapshot) error {
-		if next = told; next.losses != w.store.Losses() {
-			next.placed, next.reviewed, next.losses = false, [2]bool{}, w.store.Losses()
-		}
 		lag := max(w.config.Ashgrove.MaxHeadAge.Duration, w.config.Brindle.MaxHeadAge.Duration) // of another sender
-		if now.Sub(time.Unix(next.markedAt, 0)) > relistAfter+lag {
-			next.due, next.marked, next.markedAt = next.marked, next.unlisted, now.Unix()
-		}
+		next = told
+		next.refresh(w.store.Losses(), now, relistAfter+lag)
+		next.version1.refresh(w.store.Losses(), now, relistAfter+lag)
 		out.event = func(change index.Change) Event { return w.event(change, snapshot.Tips) }
 		return next.advance(snapshot, w.Address, out)
 	}) != nil {

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"trestle.example/trestle/protocol"
 )
 
@@ -87,7 +85,8 @@ func (s *Snapshot) isVoid(inbox protocol.Side, lane int, number uint64) (bool, e
 	if s.Tips[inbox].Totals.Epoch == 0 {
 		return false, nil
 	}
-	key := voidWord{inbox, lane, number / 256}
+	word, bit := s.markOf(number)
+	key := voidWord{inbox, lane, word}
 	bits, known := s.voids[key]
 	if !known {
 		if _, err := s.scan(selectVoids, []any{inbox, lane, int64(key.word), endOf(inbox)}, new(Pos), &bits); err != nil {
@@ -95,7 +94,13 @@ func (s *Snapshot) isVoid(inbox protocol.Side, lane int, number uint64) (bool, e
 		}
 		s.voids[key] = bits
 	}
-	return isMarked(bits, number), nil
+	return bits.Big().Bit(bit) == 1, nil
 }
 
-func isMarked(bits common.Hash, number uint64) bool { return bits.Big().Bit(int(number%256)) == 1 }
+// markOf returns where the bitmap of void entries has a number. Version 1 left the first bit unused.
+func (t *session) markOf(number uint64) (word uint64, bit int) {
+	if !t.isVersion1 {
+		number--
+	}
+	return number / protocol.ChunkSize, int(number % protocol.ChunkSize)
+}

@@ -38,7 +38,7 @@ type Change struct {
 	// that made it final, because a reorg of later blocks leaves the delivery where it is.
 	Block     uint64
 	BlockHash common.Hash // zero for WasReorged, Reorg and Blocks
-	Transfer  *Transfer   // as it is now, except that a debt's BecameFinal shows it owed; nil for Reorg and Blocks
+	Transfer  *Transfer   // as it is now, except that a BecameFinal shows a debt as its block left it; nil for Reorg and Blocks
 	// For Reorg and Blocks, Hashes has the ledger's blocks from Block to Through that have facts. A change at one of these
 	// heights is true only if its BlockHash is among them, so a reader need not know who told it, or in what order.
 	Through uint64
@@ -100,26 +100,35 @@ type phase struct {
 	debts bool // It is the second of two, and reads the entries whose debts the block settled.
 }
 
-// A phase's query takes the range of the block's keys, the last key already read, an account or NULL, and a limit.
-const involving = " AND (CAST($4 AS BYTEA) IS NULL OR sender = $4 OR recipient = $4)"
-
+// A phase's query takes the range of the block's keys, the last key already read, and a limit. Unless it reads debts, it
+// then takes an account or NULL. One that reads deliveries last takes the key before which Brindle's facts are confirmed.
 var phases = func() []phase {
-	// SQLite starts its search from only one lower bound. With two, each read of a large block would start at its beginning.
-	const inBlock = "pos > CASE WHEN CAST($3 AS BIGINT) > CAST($1 AS BIGINT) THEN $3 ELSE $1 END AND pos < $2"
-	const settledInBlock, rest = "settled > 0 AND settled > $1 AND settled < $2 AND pos > $3", " ORDER BY pos LIMIT $5"
-	sent := preparePair(inBlock + involving + " AND kind <> 3" + rest)
+	const (
+		// SQLite starts its search from only one lower bound. With two, each read of a large block would start at its beginning.
+		inBlock   = "pos > CASE WHEN CAST($3 AS BIGINT) > CAST($1 AS BIGINT) THEN $3 ELSE $1 END AND pos < $2"
+		involving = "CAST($5 AS BYTEA) IS NULL OR sender = $5 OR recipient = $5"
+		// Only Brindle knows a burn's owner, so a burn is passed over only if it is confirmed there as another's.
+		mayOwn = `kind = 2 AND NOT EXISTS (
+			SELECT 1 FROM @sent s WHERE s.side = 1 AND s.lane = c.lane AND s.number = c.number AND s.sender <> $5 AND s.pos + 0 < $6)`
+		rest = " ORDER BY pos LIMIT $4"
+	)
+	sent := preparePair(inBlock + " AND (" + involving + ") AND kind <> 3" + rest)
 	consumed := func(conditions string) statement {
-		return prepare("SELECT " + consumedColumns + " FROM consumed WHERE " + conditions + involving + rest)
+		return prepare("SELECT " + consumedColumns + " FROM @consumed c WHERE " + inBlock + conditions + " AND (" + involving + " OR " + mayOwn + ")" + rest)
+	}
+	settled := func(conditions string) statement {
+		return prepareBoth(
+			"SELECT DISTINCT payout, inherited FROM @settlements WHERE block = $1 AND pos + 0 < $2 AND payout > $3"+conditions+" ORDER BY payout, inherited LIMIT $4",
+			"SELECT pos, FALSE FROM consumed WHERE settled > 0 AND settled > $1 AND settled < $2 AND pos > $3"+conditions+rest)
 	}
 	phases := []phase{
 		{kind: WasReorged, query: sent.orphaned}, {kind: WasSent, query: sent.sent},
-		{kind: WasDelivered, query: consumed(inBlock)}, {kind: WasDelivered, query: consumed(settledInBlock), debts: true},
+		{kind: WasDelivered, query: consumed("")}, {kind: WasDelivered, query: settled(""), debts: true},
 	}
 	for lane := range protocol.Lanes {
-		// A skipped deposit ends with its refund.
-		ended := fmt.Sprintf(" AND lane = %d AND outcome < %d", lane, protocol.Refused)
-		phases = append(phases,
-			phase{BecameFinal, consumed(inBlock + ended), lane, false}, phase{BecameFinal, consumed(settledInBlock + ended), lane, true})
+		inLane := fmt.Sprint(" AND lane = ", lane)
+		ended := fmt.Sprintf("%s AND outcome < %d", inLane, protocol.Refused) // A skipped deposit ends with its refund.
+		phases = append(phases, phase{BecameFinal, consumed(ended), lane, false}, phase{BecameFinal, settled(inLane), lane, true})
 	}
 	return phases
 }()
@@ -187,20 +196,26 @@ func (c Cursor) Elsewhere() Cursor {
 	return c
 }
 
-var selectFork = prepare("SELECT parted FROM forks WHERE hash = $1")
+var (
+	selectFork    = prepare("SELECT parted FROM @forks WHERE hash = $1")
+	selectSummary = prepare("SELECT pos FROM @marks WHERE pos = $1 AND hash = $2")
+)
 
 // Knows reports whether the index has, or had before a reorg, the block that a point is in.
 func (s *Snapshot) Knows(side protocol.Side, point Point) (bool, error) {
-	if point.Hash == (common.Hash{}) || point.Hash == s.histories[side].At(point.Block).hash() {
+	if point.Hash == (common.Hash{}) {
 		return true, nil
+	}
+	if has, err := s.scan(selectSummary, []any{PosOf(side, point.Block), point.Hash[:]}, new(Pos)); has || err != nil {
+		return has, err
 	}
 	return s.scan(selectFork, []any{point.Hash[:]}, new(Pos))
 }
 
 var (
-	selectLastBlock = prepare("SELECT hash FROM blocks WHERE pos >= $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
-	selectBlocks    = prepare("SELECT pos, hash FROM blocks WHERE pos >= $1 AND pos < $2 ORDER BY pos LIMIT $3")
-	selectBlock     = prepare("SELECT hash FROM blocks WHERE pos = $1")
+	selectLastBlock = prepare("SELECT hash FROM @blocks WHERE pos >= $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
+	selectBlocks    = prepare("SELECT pos, hash FROM @blocks WHERE pos >= $1 AND pos < $2 ORDER BY pos LIMIT $3")
+	selectBlock     = prepare("SELECT hash FROM @blocks WHERE pos = $1")
 )
 
 // anchor shortens the hash of the last block with facts before the given one, which stands for all facts so far. It is never zero.
@@ -265,7 +280,7 @@ const blocksPerRead = 8
 func (s *Snapshot) Changes(cursor Cursor, account *common.Address, limit int) ([]Change, Cursor, error) {
 	r := &changeReader{Snapshot: s, cursor: cursor, hashes: map[Pos]common.Hash{}, anchors: map[Pos]uint64{}}
 	if account != nil {
-		r.account = account[:]
+		r.account, r.accountArg = account, account[:]
 	}
 	for _, side := range protocol.Sides {
 		if s.Behind[side] {
@@ -285,9 +300,10 @@ func (s *Snapshot) Changes(cursor Cursor, account *common.Address, limit int) ([
 
 type changeReader struct {
 	*Snapshot
-	account any
-	cursor  Cursor
-	changes []Change
+	account    *common.Address
+	accountArg any
+	cursor     Cursor
+	changes    []Change
 
 	side  protocol.Side
 	point *Point
@@ -359,6 +375,8 @@ func (r *changeReader) backUp() (ready bool, err error) {
 		if holds { // Otherwise the reorg was of unknown depth.
 			from = r.point.FirstOpen()
 		}
+		first, _ := r.Heights(r.side)
+		from = max(from, first)
 	}
 	if from = max(from, r.first[r.side]); from > tip {
 		return false, nil
@@ -389,9 +407,9 @@ func (r *changeReader) backUp() (ready bool, err error) {
 }
 
 func (r *changeReader) readBlocks() error {
-	tip, rule := r.Tips[r.side].Number, r.Tips[r.side].State.Finality()
+	tip := r.Tips[r.side].Number
 	for lane, next := range r.point.Final { // A finality tag can move without a new block.
-		if r.point.Phase == len(phases) && r.point.Block == tip && next <= rule.FinalBlock(lane, tip) {
+		if r.point.Phase == len(phases) && r.point.Block == tip && next <= r.finalBlock(r.side, lane, tip) {
 			r.point.Phase = firstFinalPhase
 		}
 	}
@@ -415,20 +433,14 @@ func (r *changeReader) readPhase(p phase) (err error) {
 	block := r.point.Block
 	if p.kind == BecameFinal {
 		block = r.point.Final[p.lane]
-		if block > r.Tips[r.side].State.Finality().FinalBlock(p.lane, r.point.Block) {
+		if block > r.finalBlock(r.side, p.lane, r.point.Block) {
 			r.point.Phase, r.point.Done = r.point.Phase+1, 0
 			return nil
 		}
 	}
-	if p.debts && r.side == protocol.Ashgrove {
-		if undecided, err := r.hasUndecided(block); undecided || err != nil {
-			r.left = 0
-			return err
-		}
-	}
-	args := []any{PosOf(r.side, block), PosOf(r.side, block+1), r.point.Done, r.account, r.left}
+	args := []any{PosOf(r.side, block), PosOf(r.side, block+1), r.point.Done, r.left}
 	if p.kind == WasSent || p.kind == WasReorged {
-		err = r.readSent(p, block, args)
+		err = r.readSent(p, block, append(args, r.accountArg))
 	} else {
 		err = r.readConsumed(p, block, args)
 	}
@@ -454,8 +466,7 @@ func (r *changeReader) readSent(p phase, block uint64, args []any) error {
 	rows, err := r.find(p.query, p.kind == WasReorged, args...)
 	for _, row := range rows {
 		t, err := r.describe(row)
-		if err != nil || t.Undecided {
-			r.left = 0
+		if err != nil {
 			return err
 		}
 		if err := r.pass(p.kind, block, row.Item, t); err != nil {
@@ -465,10 +476,19 @@ func (r *changeReader) readSent(p phase, block uint64, args []any) error {
 	return err
 }
 
-func (r *changeReader) readConsumed(p phase, block uint64, args []any) error {
-	rows, err := selectAll(r.session, p.query, scanConsumed, args...)
+func (r *changeReader) readConsumed(p phase, block uint64, args []any) (err error) {
+	var rows []taken
+	if p.debts {
+		rows, err = r.settledPayouts(p.query, args...)
+	} else {
+		confirmed := r.finalBlock(protocol.Brindle, protocol.Lanes-1, r.Tips[protocol.Brindle].Number)
+		rows, err = r.findTaken(p.query, append(args, r.accountArg, PosOf(protocol.Brindle, confirmed+1))...)
+	}
+	if err != nil {
+		return err
+	}
 	for _, consumed := range rows {
-		t, decided, err := r.subject(p, consumed)
+		t, decided, err := r.subject(p, block, consumed)
 		if err != nil || !decided {
 			r.left = 0
 			return err
@@ -477,33 +497,38 @@ func (r *changeReader) readConsumed(p phase, block uint64, args []any) error {
 			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // subject returns the transfer to announce for something that an inbox consumed, or nil if there is none. A change that is
 // passed over never comes again, so it reports that the matter is undecided while more blocks could change the answer.
-func (r *changeReader) subject(p phase, consumed Consumed) (t *Transfer, decided bool, err error) {
-	source := r.side.Other()
-	sent, err := r.sent(source, consumed.Lane, consumed.Number)
+func (r *changeReader) subject(p phase, block uint64, consumed taken) (t *Transfer, decided bool, err error) {
+	s, source := consumed.by, r.side.Other()
+	sent, err := s.sent(source, consumed.Lane, consumed.Number)
 	if sent == nil {
-		return nil, r.IsPast(source, consumed.Time), err
+		return nil, s.IsPast(source, consumed.Time), err
 	}
 	// SECURITY: until the source's entry is confirmed, it may be another transfer's, on a branch that a reorg has replaced.
-	if !r.txAt(sent.Place, sent.Lane).Confirmations.Reached() {
+	if !s.txAt(sent.Place, sent.Lane).Confirmations.Reached() {
 		return nil, false, nil
 	}
-	// SECURITY: this end is the debt. Its settlement has a change of its own, and a reader must not be told twice that it was paid.
-	if p.kind == BecameFinal && !p.debts && consumed.Settled != 0 {
-		if consumed.Settled.Block() == consumed.Pos.Block() { // The two changes would have one ID.
-			return nil, true, nil
+	isOthers := r.account != nil && *r.account != sent.Owner && *r.account != sent.Recipient
+	if isOthers || (p.debts && consumed.Pos.Block() == block) { // Its delivery has a change with the same ID.
+		return nil, true, nil
+	}
+	// SECURITY: each end of a debt has a change of its own, and a reader must not be told twice that it was paid.
+	if p.debts || p.kind == BecameFinal {
+		s.debtsBefore = PosOf(r.side, block+1)
+		t, err = s.ownerOf(sent, consumed.Consumed)
+		if s.debtsBefore = 0; t == nil || (p.debts && t.Stage == transfer.Owed) {
+			return nil, true, err
 		}
-		r.unsettled = consumed.Settled
 	}
-	t, err = r.ownerOf(sent, consumed)
-	if r.unsettled = 0; t != nil && t.Undecided {
-		return nil, false, err
+	if p.kind != BecameFinal {
+		t, err = s.ownerOf(sent, consumed.Consumed)
+		return t, true, err
 	}
-	if t == nil || p.kind != BecameFinal || t.Final() {
+	if t.Final() || (t.Stage == Unknown && consumed.Outcome == protocol.Parked) {
 		return t, true, err
 	}
 	// A void waits for its repair to be deep. Anything else is a delivery that a repair has undone.

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/version1"
 	"trestle.example/trestle/protocol"
 )
 
@@ -19,29 +21,33 @@ var ErrBadLogs = errors.New("the node's logs do not add up to the contract's own
 type collector struct {
 	side   protocol.Side
 	bridge bridge.Bridge
-	heirs  []common.Address
 	totals bridge.Totals
 	facts  Facts
 	at     Place // of the last fact
+	// table is the last Recipients log, if any. The rest of its delivery may come with the next logs.
+	table        []types.Log
+	handedOverAt uint64
 	// unfinished has the summaries whose blocks may have more logs.
 	unfinished History
 }
 
 // add takes the next logs, whose BlockTimestamp is set, and returns their facts.
 func (c *collector) add(logs []types.Log) (Facts, error) {
-	var inherited []types.Log // These come last, since a retired Vault logs nothing about transfers.
-	logs = slices.DeleteFunc(slices.Clone(logs), func(log types.Log) bool {
-		isHeirs := slices.Contains(c.heirs, log.Address)
-		if isHeirs {
-			inherited = append(inherited, log)
+	c.facts = Facts{Blocks: map[uint64]common.Hash{}}
+	own := slices.Clone(c.table)
+	for _, log := range logs {
+		if log.Address == c.bridge.Version1 && hasTopic(log, version1.HandedOverTopic) {
+			c.handedOverAt, c.facts.Blocks[log.BlockNumber] = log.BlockNumber, log.BlockHash
+			continue
 		}
-		return isHeirs
-	})
-	events, err := c.bridge.Decode(logs)
+		if own = append(own, log); hasTopic(log, bridge.RecipientsTopic) {
+			c.table = []types.Log{log}
+		}
+	}
+	events, err := c.bridge.Decode(own)
 	if err != nil {
 		return Facts{}, fmt.Errorf("%w: %w", ErrBadLogs, err)
 	}
-	c.facts = Facts{Blocks: map[uint64]common.Hash{}}
 	for _, event := range events {
 		log := event.Log
 		c.enter(log)
@@ -50,12 +56,17 @@ func (c *collector) add(logs []types.Log) (Facts, error) {
 			return Facts{}, fmt.Errorf("%w: block %d: %w", ErrBadLogs, log.BlockNumber, err)
 		}
 	}
-	for i := range inherited {
-		if err := c.addInherited(&inherited[i]); err != nil {
-			return Facts{}, err
-		}
-	}
 	return c.facts, nil
+}
+
+func hasTopic(log types.Log, events ...common.Hash) bool {
+	return len(log.Topics) > 0 && slices.Contains(events, log.Topics[0])
+}
+
+// addsUpTo reports whether the logs so far account for a state.
+func (c *collector) addsUpTo(state *reading) bool {
+	hasTakenOver := c.bridge.Version1 != common.Address{} && state.InPhase() != bridge.Waiting
+	return c.totals == state.Totals && (c.handedOverAt > 0 || !hasTakenOver)
 }
 
 // enter moves on to a log's block and transaction.
@@ -68,7 +79,9 @@ func (c *collector) enter(log *types.Log) {
 // finish records the totals so far in the summaries of the blocks before the given one.
 func (c *collector) finish(block uint64) {
 	for ; len(c.unfinished) > 0 && c.unfinished[0].Number < block; c.unfinished = c.unfinished[1:] {
-		c.unfinished[0].Totals = c.totals
+		if c.unfinished[0].Totals = c.totals; c.handedOverAt <= c.unfinished[0].Number {
+			c.unfinished[0].HandedOverAt = c.handedOverAt
+		}
 	}
 }
 
@@ -77,14 +90,21 @@ func (c *collector) addFacts(event bridge.Event) {
 	switch e := event.Value.(type) {
 	case bridge.Queued:
 		item := Item{c.next(), e.Lane, e.Number(), e.Entry}
-		c.facts.Sent = append(c.facts.Sent, Sent{item, fingerprint(e.Before.Hash), c.totals.Outbox[e.Lane].Value, e.Ref})
+		c.facts.Sent = append(c.facts.Sent, Sent{item, cmp.Or(e.Sender, e.Owner), fingerprint(e.Before.Hash), c.totals.Outbox[e.Lane].Value, e.Ref})
 	case bridge.Delivery:
 		for i, result := range e.Results {
 			item := Item{c.next(), e.Lane, e.First() + uint64(i), e.Entries[i]}
 			c.facts.Consumed = append(c.facts.Consumed, Consumed{Item: item, Outcome: result.Outcome, Refund: result.Refund})
+			if result.Outcome == protocol.Parked {
+				c.facts.Parked = append(c.facts.Parked, Parked{item, result.Position})
+			}
 		}
 	case bridge.Debt:
-		c.facts.Debts = append(c.facts.Debts, Debt{c.next(), e.Creditor, e.Change, e.Paid, e.Remaining > 0 || e.Restored, false, clears(e)})
+		if e.Kind != bridge.DebtParked {
+			c.facts.Debts = append(c.facts.Debts, Debt{c.next(), e})
+		}
+	case bridge.Ratio:
+		c.facts.Ratios = append(c.facts.Ratios, Ratio{c.next().Pos, amountOf(e.Assets), amountOf(e.Claims)})
 	case bridge.Repair:
 		for lane, cursor := range e.Cursors {
 			if from := c.totals.Inbox[lane].Count; cursor.Count < from {
@@ -92,7 +112,7 @@ func (c *collector) addFacts(event bridge.Event) {
 			}
 		}
 		for _, word := range e.Voids {
-			c.facts.Voids = append(c.facts.Voids, Voids{c.next().Pos, int(word.Lane), word.Index, common.BigToHash(word.Bits)})
+			c.facts.Voids = append(c.facts.Voids, Voids{c.next().Pos, int(word.Lane), word.Chunk, common.BigToHash(word.Bits)})
 		}
 	}
 }

@@ -27,49 +27,47 @@ type Batch struct {
 var errMoved = errors.New("the database is not as this process left it; give each replica a database of its own")
 
 var (
-	insertSent      = prepareInsertion("sent", sentColumns, "")
-	insertConsumed  = prepareInsertion("consumed", consumedColumns, "")
-	insertDebt      = prepareInsertion("debts", "pos, tx, time, creditor, change, paid, in_part, by_heir, clears", "")
-	insertVoids     = prepareInsertion("voids", "pos, side, lane, word, bits", "")
-	insertSummary   = prepare("INSERT INTO marks VALUES ($1, $2, $3)")
-	deleteSummaries = prepare("DELETE FROM marks WHERE pos >= $1 AND pos < $2")
-	selectTip       = prepare("SELECT hash FROM marks WHERE pos >= $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
+	insertSent      = prepareInsertion("@sent", sentColumns, "")
+	insertConsumed  = prepareInsertion("@consumed", consumedColumns, "")
+	insertRatio     = prepareInsertion("@ratios", "pos, assets, claims", "")
+	insertVoids     = prepareInsertion("@voids", "pos, side, lane, word, bits", "")
+	insertSummary   = prepare("INSERT INTO @marks VALUES ($1, $2, $3)")
+	deleteSummaries = prepare("DELETE FROM @marks WHERE pos >= $1 AND pos < $2")
+	selectTip       = prepare("SELECT hash FROM @marks WHERE pos >= $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
 
-	insertFork  = prepare("INSERT INTO forks VALUES ($1, $2) ON CONFLICT (hash) DO UPDATE SET parted = excluded.parted")
-	deleteFork  = prepare("DELETE FROM forks WHERE hash = $1")
-	insertBlock = prepare("INSERT INTO blocks VALUES ($1, $2) ON CONFLICT (pos) DO NOTHING")
+	insertFork  = prepare("INSERT INTO @forks VALUES ($1, $2) ON CONFLICT (hash) DO UPDATE SET parted = excluded.parted")
+	deleteFork  = prepare("DELETE FROM @forks WHERE hash = $1")
+	insertBlock = prepare("INSERT INTO @blocks VALUES ($1, $2) ON CONFLICT (pos) DO NOTHING")
 	// A transaction that is back in a block is no longer an orphan.
-	deleteReturned = prepare("DELETE FROM orphaned WHERE tx IN (SELECT tx FROM sent WHERE pos >= $1 AND pos < $2)")
-
-	// A payment that leaves nothing owed ends all of a creditor's payouts.
-	settleParked = prepare("UPDATE consumed SET settled = $2 WHERE recipient = $1 AND pos < $2 AND outcome = 1 AND settled = 0")
+	deleteReturned = prepare("DELETE FROM @orphaned WHERE tx IN (SELECT tx FROM @sent WHERE pos >= $1 AND pos < $2)")
 )
 
 // keepOrphans copies the transfers that a reorg removed. Each keeps its block number, and is keyed after that height's earlier
 // orphans.
-var keepOrphans = prepare(fmt.Sprintf(`INSERT INTO orphaned (%s)
+var keepOrphans = prepare(fmt.Sprintf(`INSERT INTO @orphaned (%s)
 		SELECT pos + COALESCE((
-			SELECT o.pos %% %[3]d FROM orphaned o WHERE o.pos >= s.pos - s.pos %% %[3]d AND o.pos < s.pos - s.pos %% %[3]d + %[3]d
+			SELECT o.pos %% %[3]d FROM @orphaned o WHERE o.pos >= s.pos - s.pos %% %[3]d AND o.pos < s.pos - s.pos %% %[3]d + %[3]d
 			ORDER BY o.pos DESC LIMIT 1), 0), %[2]s
-		FROM sent s WHERE pos >= $1 AND pos < $2 AND kind <> 3`, sentColumns, sentColumns[len("pos, "):], 1<<ordinalBits))
+		FROM @sent s WHERE pos >= $1 AND pos < $2 AND kind <> 3`, sentColumns, sentColumns[len("pos, "):], 1<<ordinalBits))
 
 // keepRewound copies the last thing consumed under each number that a repair rewinds, unless it was void (outcome 2).
-var keepRewound = prepare(`INSERT INTO rewound
-		SELECT CAST($1 AS BIGINT), tx, kind, sender, recipient, amount, outcome, lane, refund FROM consumed c
+var keepRewound = prepare(`INSERT INTO @rewound
+		SELECT CAST($1 AS BIGINT), tx, kind, sender, recipient, amount, outcome, lane, refund FROM @consumed c
 		WHERE side = $2 AND lane = $3 AND number > $4 AND number <= $5 AND outcome <> 2 AND pos = (
-			SELECT l.pos FROM consumed l WHERE l.side = c.side AND l.lane = c.lane AND l.number = c.number AND l.pos < $1
+			SELECT l.pos FROM @consumed l WHERE l.side = c.side AND l.lane = c.lane AND l.number = c.number AND l.pos < $1
 			ORDER BY l.pos DESC LIMIT 1)`)
 
 // undo holds the statements that roll back a range of keys.
 var undo = []statement{
-	prepare("DELETE FROM sent WHERE pos >= $1 AND pos < $2"),
-	prepare("DELETE FROM consumed WHERE pos >= $1 AND pos < $2"),
-	prepare("UPDATE consumed SET settled = 0 WHERE settled > 0 AND settled >= $1 AND settled < $2"),
-	prepare("DELETE FROM debts WHERE pos >= $1 AND pos < $2"),
-	prepare("DELETE FROM voids WHERE pos >= $1 AND pos < $2"),
-	prepare("DELETE FROM rewound WHERE repair >= $1 AND repair < $2"),
-	prepare("DELETE FROM blocks WHERE pos >= $1 AND pos < $2"),
-	prepare("UPDATE forks SET parted = $1 WHERE parted > $1 AND parted < $2"),
+	prepare("DELETE FROM @sent WHERE pos >= $1 AND pos < $2"),
+	prepare("DELETE FROM @consumed WHERE pos >= $1 AND pos < $2"),
+	prepare("DELETE FROM @lines WHERE since >= $1 AND since < $2"),
+	prepare("DELETE FROM @settlements WHERE block >= $1 AND block < $2"),
+	prepare("DELETE FROM @ratios WHERE pos >= $1 AND pos < $2"),
+	prepare("DELETE FROM @voids WHERE pos >= $1 AND pos < $2"),
+	prepare("DELETE FROM @rewound WHERE repair >= $1 AND repair < $2"),
+	prepare("DELETE FROM @blocks WHERE pos >= $1 AND pos < $2"),
+	prepare("UPDATE @forks SET parted = $1 WHERE parted > $1 AND parted < $2"),
 	deleteSummaries,
 }
 
@@ -131,15 +129,10 @@ func (t *session) replace(batch Batch, replaced History) error {
 	if err := t.exec(keepOrphans, PosOf(batch.Side, replaced[0].Number), endOf(batch.Side)); err != nil {
 		return err
 	}
-	restored, err := selectAll(t, selectRestored, scanAddress, batch.start(), endOf(batch.Side))
-	for i := 0; err == nil && i < len(undo); i++ {
-		err = t.exec(undo[i], batch.start(), endOf(batch.Side))
-	}
-	for i := 0; err == nil && i < len(restored); i++ {
-		err = t.settleAgain(restored[i])
-	}
-	if err != nil {
-		return err
+	for _, s := range undo {
+		if err := t.exec(s, batch.start(), endOf(batch.Side)); err != nil {
+			return err
+		}
 	}
 	for _, summary := range replaced {
 		if err := t.exec(insertFork, summary.Hash[:], batch.start()); err != nil {
@@ -158,7 +151,8 @@ func (t *session) addFacts(side protocol.Side, facts Facts) error {
 	err := errors.Join(
 		insertAll(t, insertSent, facts.Sent, (*Sent).values),
 		insertAll(t, insertConsumed, facts.Consumed, (*Consumed).values),
-		insertAll(t, insertDebt, facts.Debts, (*Debt).values),
+		insertAll(t, insertParked, facts.Parked, (*Parked).values),
+		insertAll(t, insertRatio, facts.Ratios, (*Ratio).values),
 		insertAll(t, insertVoids, facts.Voids, (*Voids).values),
 	)
 	if err != nil {
@@ -169,16 +163,8 @@ func (t *session) addFacts(side protocol.Side, facts Facts) error {
 			return err
 		}
 	}
-	if err := t.settle(facts.Debts); err != nil {
-		return err
-	}
-	for _, debt := range facts.Inherited {
-		if err := t.inherit(debt); err != nil {
-			return err
-		}
-	}
-	if side == protocol.Brindle {
-		if err := t.strikeAgain(facts.Voids); err != nil {
+	for _, debt := range facts.Debts {
+		if err := t.settle(debt); err != nil {
 			return err
 		}
 	}
@@ -186,24 +172,6 @@ func (t *session) addFacts(side protocol.Side, facts Facts) error {
 		return nil
 	}
 	return t.exec(deleteReturned, facts.Sent[0].Pos, facts.Sent[len(facts.Sent)-1].Pos+1)
-}
-
-// settle ends the payouts that some changes of debts paid or voided.
-func (t *session) settle(debts []Debt) (err error) {
-	for _, debt := range debts {
-		switch {
-		case err == nil && debt.Change > 0 && debt.InPart:
-			err = t.restore(debt)
-		case err == nil && debt.Clears:
-			err = t.strike(debt)
-		case err != nil || debt.Change >= 0 || debt.InPart:
-		case debt.Paid:
-			err = t.exec(settleParked, debt.Creditor[:], debt.Pos)
-		default:
-			err = t.strike(debt)
-		}
-	}
-	return err
 }
 
 func insertAll[T any](t *session, into insertion, rows []T, values func(*T) []any) error {

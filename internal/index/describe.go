@@ -1,7 +1,6 @@
 package index
 
 import (
-	"cmp"
 	"database/sql"
 	"fmt"
 	"time"
@@ -18,19 +17,23 @@ type Transfer struct {
 	SentAt, DeliveredAt time.Time
 	// Back is Refund, with its times.
 	Back *Transfer
-	// Undecided means that it became a debt, and that the index cannot tell yet whether a repair struck it.
-	Undecided bool
-	// Bequest is set if a successor's repair may have changed its debt. Its debt is unknown unless that holds.
-	Bequest *Bequest
-	// MayBeMadeGood means that a repair struck its debt, or may have, but that a forgery may have taken its place or that of another
-	// that was struck. Unlike Undecided, it can last for good.
-	MayBeMadeGood bool
-	// StruckAmiss means that it is a true payout, and that a repair has struck its debt. It is voided for now, but not for good.
-	StruckAmiss bool
-	// MayBeSpared means that it is StruckAmiss, but that the creditor may have been paid, or be owed, all of it.
-	MayBeSpared bool
+	// IsVersion1 marks a transfer of the bridge that was taken over. This bridge gives its ID to another.
+	IsVersion1 bool
 
-	facts transfer.Facts
+	facts     transfer.Facts
+	isUnknown bool // what became of its debt
+}
+
+// Final reports that the transfer has ended, so deep that no reorg is expected to undo that.
+func (t *Transfer) Final() bool { return t.Stage != Unknown && t.Transfer.Final() }
+
+// Explain says where the money is, and what comes next.
+func (t *Transfer) Explain(deployment protocol.Deployment) string {
+	if t.Stage == Unknown {
+		return "It was sent before the bridge was upgraded, and the records of that time do not show how it ended. " +
+			"Check the recipient's token transfers, and what the Escrow owes it."
+	}
+	return t.Transfer.Explain(deployment)
 }
 
 // Describe returns the transfer that has those facts.
@@ -47,57 +50,50 @@ func (t *Transfer) FailedIn(block uint64, tip *Summary) *Transfer {
 	return Describe(facts)
 }
 
-// WithDebtUnknown adds the fact that the ledger does not show what became of the debt for a parked payout, or for its refund.
-func (t *Transfer) WithDebtUnknown() *Transfer {
-	again, delivery := *t, *t.facts.Delivery
-	if t.Back != nil {
-		again.Back = t.Back.WithDebtUnknown()
-		delivery.Refund = &again.Back.Transfer
-	} else {
-		delivery.DebtUnknown = true
-	}
-	again.facts.Delivery = &delivery
-	again.Transfer = transfer.Describe(again.facts)
-	return &again
-}
-
 var (
-	selectConsumed  = prepare("SELECT " + consumedColumns + " FROM consumed WHERE side = $1 AND lane = $2 AND number = $3 ORDER BY pos DESC LIMIT 1")
-	selectBetween   = prepare("SELECT " + sentColumns + " FROM sent WHERE side = $1 AND lane = $2 AND number > $3 AND number < $4 ORDER BY number")
-	selectVoidWords = prepare("SELECT DISTINCT word FROM voids WHERE side = $1 AND lane = $2 AND word >= $3 ORDER BY word")
-	selectDebt      = prepare("SELECT pos, tx, time, paid FROM debts WHERE pos = $1")
-	selectVoids     = prepare("SELECT pos, bits FROM voids WHERE side = $1 AND lane = $2 AND word = $3 AND pos < $4 ORDER BY pos DESC LIMIT 1")
+	selectConsumed  = prepare("SELECT " + consumedColumns + " FROM @consumed WHERE side = $1 AND lane = $2 AND number = $3 ORDER BY pos DESC LIMIT 1")
+	selectBetween   = prepare("SELECT " + sentColumns + " FROM @sent WHERE side = $1 AND lane = $2 AND number > $3 AND number < $4 ORDER BY number")
+	selectVoidWords = prepare("SELECT DISTINCT word FROM @voids WHERE side = $1 AND lane = $2 AND word >= $3 ORDER BY word")
+	selectVoids     = prepare("SELECT pos, bits FROM @voids WHERE side = $1 AND lane = $2 AND word = $3 AND pos < $4 ORDER BY pos DESC LIMIT 1")
 
 	// The "+ 0" keeps the planner from walking a whole side.
-	selectPayer = prepare("SELECT tx FROM sent WHERE ref = $1 AND sender = $2 AND side + 0 = $3 ORDER BY time, pos LIMIT 1")
+	selectPayer = prepare("SELECT tx FROM @sent WHERE ref = $1 AND sender = $2 AND side + 0 = $3 ORDER BY time, pos LIMIT 1")
 
-	selectLastDelivery = prepare("SELECT pos FROM consumed WHERE pos > $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
-	selectRewound      = prepare(`SELECT DISTINCT tx, outcome FROM rewound
+	selectLastDelivery = prepare("SELECT pos FROM @consumed WHERE pos > $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
+	selectRewound      = prepare(`SELECT DISTINCT tx, outcome FROM @rewound
 		WHERE recipient = $1 AND sender = $2 AND amount = $3 AND kind = $4 AND repair > $5 AND repair < $6`)
 )
 
 // describe joins an outbox's entry with what the other ledger has done about it.
-func (s *Snapshot) describe(row found) (t *Transfer, err error) {
+func (s *Snapshot) describe(row found) (*Transfer, error) {
+	t, err := s.gather(row)
+	if err == nil && s.isVersion1 {
+		s.doubt(t)
+	}
+	return t, err
+}
+
+func (s *Snapshot) gather(row found) (t *Transfer, err error) {
 	source := row.Pos.Side()
 	t = new(Transfer)
-	f := transfer.Facts{ID: transfer.ID{Direction: source.Outbound(), Lane: row.Lane, Number: row.Number}, Entry: row.Entry, Ref: row.Ref}
+	f := transfer.Facts{ID: transfer.ID{Direction: source.Outbound(), Lane: row.Lane, Number: row.Number}, Entry: row.Entry, Owner: row.Owner, Ref: row.Ref}
 	if row.orphaned {
 		f.Inclusion, f.Source.Hash = transfer.Orphaned, row.Tx
 		if row.Ref != (common.Hash{}) {
-			_, err = s.scan(selectPayer, []any{row.Ref[:], row.Sender[:], source}, &f.PaidBy)
+			_, err = s.scan(selectPayer, []any{row.Ref[:], row.Owner[:], source}, &f.PaidBy)
 		}
 		return Describe(f), err
 	}
 	if f.Diverged, err = s.hasDiverged(source, row.Lane); err != nil {
 		return nil, err
 	}
-	inbox := s.Tips[source.Other()].State
-	f.Threshold, f.Paused = uint64(inbox.Threshold), inbox.Paused
+	inbox := s.Tips[source.Other()]
+	f.Threshold, f.Paused, f.WindingDown = uint64(inbox.State.Threshold), inbox.State.Paused, inbox.State.WindingDown
 	f.Source, t.SentAt = s.txAt(row.Place, row.Lane), Clock(row.Time)
 
 	// An entry that a repair has rewound will be consumed again, so an earlier delivery of its number does not count.
 	var consumed *Consumed
-	if rewound := inbox.Epoch > 0 && row.Number > inbox.Cursors[row.Lane].Count; !rewound {
+	if rewound := inbox.Totals.Epoch > 0 && row.Number > inbox.Totals.Inbox[row.Lane].Count; !rewound {
 		if consumed, err = s.consumed(source.Other(), row.Lane, row.Number); err != nil {
 			return nil, err
 		}
@@ -113,9 +109,6 @@ func (s *Snapshot) describe(row found) (t *Transfer, err error) {
 	if t.Transfer, t.facts = transfer.Describe(f), f; t.Refund == nil {
 		t.Back = nil // A held deposit's may be its twin's.
 	}
-	if consumed != nil && consumed.Outcome == protocol.Parked && t.Ended() && t.Stage != transfer.Released {
-		t.Bequest, err = s.bequest(*consumed)
-	}
 	return t, err
 }
 
@@ -123,49 +116,24 @@ func (s *Snapshot) describe(row found) (t *Transfer, err error) {
 func Clock(unix uint64) time.Time { return time.Unix(int64(unix), 0).UTC() }
 
 func (s *Snapshot) txAt(place Place, lane int) transfer.Tx {
-	tip := s.Tips[place.Pos.Side()]
+	tip := s.head(place.Pos.Side())
 	return transfer.NewTx(place.Tx, place.Pos.Block(), tip.Number, tip.State.Finality().Required(lane, place.Pos.Block()))
 }
 
-// addDelivery gathers the facts about an entry whose number the inbox has consumed. It also sets t.DeliveredAt, t.Back and the doubts.
+// addDelivery gathers the facts about an entry whose number the inbox has consumed. It also sets t.DeliveredAt and t.Back.
 func (s *Snapshot) addDelivery(f *transfer.Facts, t *Transfer, consumed Consumed) (err error) {
 	f.Delivery = &transfer.Delivery{Entry: consumed.Entry, Tx: s.txAt(consumed.Place, consumed.Lane), Outcome: consumed.Outcome}
 	if consumed.Entry != f.Entry {
 		return nil
 	}
 	t.DeliveredAt = Clock(consumed.Time)
-	if consumed.Outcome == protocol.Parked {
-		t.Undecided, err = s.isUndecided(consumed.Recipient, consumed.Pos, cmp.Or(consumed.Settled, endOf(protocol.Ashgrove)))
-		if t.Undecided || err != nil {
-			return err
-		}
-		if s.Tips[protocol.Ashgrove].Totals.Epoch > 0 {
-			if t.MayBeMadeGood, err = s.mayBeRestoredAmiss(consumed); err != nil {
-				return err
-			}
-		}
-	}
 	switch {
 	case consumed.Outcome == protocol.Voided:
 		return s.addCopies(f, consumed.Pos)
-	case consumed.Outcome == protocol.Parked && consumed.Settled != 0 && consumed.Settled != s.unsettled:
-		var debt Debt
-		if _, err := s.scan(selectDebt, []any{consumed.Settled}, &debt.Pos, &debt.Tx, &debt.Time, &debt.Paid); err != nil {
-			return err
-		}
-		f.Delivery.DebtVoided = !debt.Paid
-		if debt.Paid {
-			f.Delivery.DebtPayment, t.DeliveredAt = new(s.txAt(debt.Place, consumed.Lane)), Clock(debt.Time)
-		} else {
-			f.Repair = s.txAt(debt.Place, protocol.Lanes-1)
-			if t.StruckAmiss, err = s.isTrue(consumed); t.StruckAmiss && !t.MayBeMadeGood {
-				t.MayBeMadeGood, err = s.mayBeMadeGood(consumed, consumed.Settled)
-			}
-			if err == nil && t.StruckAmiss {
-				t.MayBeSpared, err = s.mayBeSpared(consumed)
-			}
-			return err
-		}
+	case consumed.Outcome == protocol.Parked:
+		return s.addFate(f, t, consumed)
+	case consumed.Kind != protocol.Deposit:
+		f.Delivery.PaidOut, err = s.paidOut(nil, 0, consumed.Amount, consumed.Pos)
 	case consumed.Outcome.Skipped():
 		if t.Back, err = s.ByID(transfer.ID{Direction: protocol.Payouts, Lane: consumed.Lane, Number: consumed.Refund}); err != nil {
 			return err
@@ -173,9 +141,9 @@ func (s *Snapshot) addDelivery(f *transfer.Facts, t *Transfer, consumed Consumed
 		if t.Back == nil {
 			return fmt.Errorf("the index lacks the refund of %s; delete it, and it will be rebuilt", f.ID)
 		}
-		f.Delivery.Refund, t.Undecided = new(t.Back.Transfer), t.Back.Undecided
+		f.Delivery.Refund = new(t.Back.Transfer)
 	}
-	return nil
+	return err
 }
 
 // addCopies finds the repair that voided an entry before the given key, and the deliveries that carried the entry out. It looks among
@@ -198,12 +166,13 @@ func scanCopy(rows *sql.Rows) (c transfer.Copy, err error) {
 // there is none. Repairs with no delivery between them count as parts of one repair.
 func (t *session) voidedBy(lane int, number uint64, before Pos) (lastDelivery, repair Pos, err error) {
 	inbox := before.Side()
+	word, bit := t.markOf(number)
 	for { // A later repair may have written the same word again, for the sake of other entries.
 		var bits common.Hash
-		if _, err := t.scan(selectVoids, []any{inbox, lane, int64(number / 256), before}, &before, &bits); err != nil {
+		if _, err := t.scan(selectVoids, []any{inbox, lane, int64(word), before}, &before, &bits); err != nil {
 			return 0, 0, err
 		}
-		if !isMarked(bits, number) {
+		if bits.Big().Bit(bit) == 0 {
 			break
 		}
 		repair = before
@@ -232,7 +201,8 @@ func (s *Snapshot) addWait(f *transfer.Facts, sent Sent) (err error) {
 // obstacle returns what blocks the delivery of a signed entry in a lane that fits, if anything does.
 func (s *Snapshot) obstacle(sent Sent) (_ transfer.Reason, err error) {
 	source := sent.Pos.Side()
-	inbox := s.Tips[source.Other()].State
+	tip := s.Tips[source.Other()]
+	inbox := tip.State
 	cursor, front := inbox.Cursors[sent.Lane], &s.fronts[source][sent.Lane]
 	if *front == nil {
 		if *front, err = s.sent(source, sent.Lane, cursor.Count+1); err != nil {
@@ -242,31 +212,31 @@ func (s *Snapshot) obstacle(sent Sent) (_ transfer.Reason, err error) {
 	if *front == nil {
 		return "", fmt.Errorf("the index lacks entry %d of lane %d of %s; delete it, and it will be rebuilt", cursor.Count+1, sent.Lane, source)
 	}
-	if inbox.TokenStopped {
-		return transfer.ForToken, nil
-	}
 
-	// An expired deposit spends only the burst cap. Deadlines are nearly in order, so the first and the last stand for all.
-	room, now := inbox.Room(sent.Lane), s.Tips[source.Other()].Time
-	if sent.Kind == protocol.Deposit && max(sent.Detail, (*front).Detail) < now {
-		room = protocol.Amount(inbox.Allowance.BurstRoom[sent.Lane])
-	}
 	needed := sent.Ahead + sent.Amount - (*front).Ahead
-	if needed > room && inbox.Epoch > 0 {
-		voids, err := s.waitingVoids(source, sent.Lane, cursor.Count)
-		if err != nil {
-			return "", err
+	// An expired deposit mints nothing, and spends only the burst cap. Deadlines are nearly in order, so the first and the last
+	// stand for all.
+	hasExpired := sent.Kind == protocol.Deposit && max(sent.Detail, (*front).Detail) < tip.Time
+	blocker := func() transfer.Reason {
+		room, lack := inbox.Room(sent.Lane), tip.Lacks(source.Other(), needed)
+		if hasExpired {
+			room, lack = protocol.Amount(inbox.Allowance.BurstRoom[sent.Lane]), ""
 		}
-		for _, void := range voids {
-			if void.Number < sent.Number {
-				needed -= void.Amount // A void entry takes no room.
-			}
+		if lack == "" && needed > room {
+			return transfer.ForCap
+		}
+		return lack
+	}
+	if blocker() == "" || inbox.Epoch == 0 {
+		return blocker(), nil
+	}
+	voids, err := s.waitingVoids(source, sent.Lane, cursor.Count)
+	for _, void := range voids {
+		if void.Number < sent.Number {
+			needed -= void.Amount // A void entry takes no room.
 		}
 	}
-	if needed > room {
-		return transfer.ForCap, nil
-	}
-	return "", nil
+	return blocker(), err
 }
 
 // waitingVoids returns the void entries after a lane's cursor. Its cost depends on the repair, and not on the backlog.
@@ -277,10 +247,10 @@ func (s *Snapshot) waitingVoids(source protocol.Side, lane int, cursor uint64) (
 	words, err := selectAll(s.session, selectVoidWords, func(rows *sql.Rows) (word int64, err error) {
 		err = rows.Scan(&word)
 		return word, err
-	}, source.Other(), lane, int64((cursor+1)/256))
+	}, source.Other(), lane, int64(protocol.ChunkOf(cursor+1)))
 	voids := []Sent{}
 	for _, word := range words {
-		rows, err := selectAll(s.session, selectBetween, scanSent, source, lane, max(int64(cursor), 256*word-1), 256*(word+1))
+		rows, err := selectAll(s.session, selectBetween, s.scanSent, source, lane, max(int64(cursor), protocol.ChunkSize*word), protocol.ChunkSize*(word+1)+1)
 		for i := 0; err == nil && i < len(rows); i++ {
 			var void bool
 			if void, err = s.isVoid(source.Other(), lane, rows[i].Number); void {

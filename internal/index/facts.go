@@ -7,6 +7,7 @@ import (
 
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // Pos is a fact's primary key: 1 bit for the side, 38 for the block, and 24 for the fact's order in that block. One block, or
@@ -51,7 +52,8 @@ type Item struct {
 // Sent is an entry that an outbox queued.
 type Sent struct {
 	Item
-	Previous int64 // the fingerprint of the lane before it
+	Owner    common.Address // the entry's Sender, or whose tokens a burn took
+	Previous int64          // the fingerprint of the lane before it
 	// Ahead is the value of all earlier entries of the lane, so the value between two entries takes no scan to find.
 	Ahead protocol.Amount
 	Ref   common.Hash
@@ -65,27 +67,24 @@ type Consumed struct {
 	Item
 	Outcome protocol.Outcome
 	Refund  uint64 // the refund's number, if it was refused or had expired
-	Settled Pos    // the Debt that paid or voided it, if it was parked
 }
 
-// Debt is a change in what the Vault owes.
+// Parked is a consumed entry that became a debt, with its position in its recipient's line.
+type Parked struct {
+	Item
+	Position protocol.Amount
+}
+
+// Debt is a payment, a strike or a restoration of a range of a creditor's line.
 type Debt struct {
 	Place
-	Creditor common.Address
-	Change   int64
-	Paid     bool // A decrease that is not a payment comes from a repair.
-	InPart   bool // A payment left some of the debt unpaid, and so ends no payout. An increase with this set is a repair's.
-	// ByHeir marks what a successor's repair did to this Vault's debt. A Change of zero is a strike of the successor's own debt,
-	// made while some of this Vault's was struck, or one that Clears.
-	ByHeir bool
-	// Clears marks a strike that left the creditor owed nothing.
-	Clears bool
+	bridge.Debt
 }
 
-// Inherited is a successor's payment or repair of a creditor's whole debt, which may include its own payouts. The key before it is free.
-type Inherited struct {
-	Debt
-	AfterRepair protocol.Amount
+// Ratio is the share at which the Escrow pays from a key on.
+type Ratio struct {
+	Pos            Pos
+	Assets, Claims protocol.Amount
 }
 
 // Voids is one 256-bit word that a repair wrote to the bitmap of void entries.
@@ -107,11 +106,11 @@ type Rewind struct {
 type Facts struct {
 	Sent     []Sent
 	Consumed []Consumed
+	Parked   []Parked
 	Debts    []Debt
 	Voids    []Voids
 	Rewinds  []Rewind
-	// Inherited comes after all of Debts.
-	Inherited []Inherited
+	Ratios   []Ratio
 	// Blocks has the hash of each block that logged any of them.
 	Blocks map[uint64]common.Hash
 }
@@ -122,6 +121,8 @@ type Summary struct {
 	Hash   common.Hash
 	Time   uint64
 	Totals bridge.Totals
+	// HandedOverAt is the block in which the end of version 1 retired, or zero.
+	HandedOverAt uint64 `json:",omitempty"`
 	// Serial counts the side's commits, and shows when the database has gone back.
 	Serial uint64
 	// State is nil if the block was committed together with later ones, or if the nodes had pruned it. The logs so far are
@@ -132,25 +133,40 @@ type Summary struct {
 	tagStops []tagStop
 }
 
+// ShareOf returns what the Escrow sends for a claim, given a summary of Ashgrove.
+func (m *Summary) ShareOf(claim protocol.Amount) protocol.Amount {
+	return shareOf(claim, m.Totals.Assets, m.Totals.Claims)
+}
+
+// Lacks returns what keeps the ledger's custodian from crediting an amount, if anything does.
+func (m *Summary) Lacks(side protocol.Side, amount protocol.Amount) transfer.Reason {
+	switch state := m.State; {
+	case state.InPhase() == bridge.Waiting: // The books mean nothing yet.
+	case state.TokenStopped, side == protocol.Brindle && !state.WindingDown && amount > state.MintRoom:
+		return transfer.ForToken
+	case side == protocol.Ashgrove && m.ShareOf(state.Owed+amount) > state.Held:
+		return transfer.ForBacking
+	}
+	return ""
+}
+
 // tagStop is a block that a finality tag had not passed by some time.
 type tagStop struct{ block, until uint64 }
 
 // State is the contracts' state at a block.
 type State struct {
 	bridge.Status
-	// Owed is the Vault's debt, and Inherited is the debt that it took over from a predecessor.
-	Owed, Inherited protocol.Amount
-	Reserve         protocol.Amount // the backing on Ashgrove, and the supply on Brindle
+	// These are the custodian's books. Held is the Escrow's dollars on Ashgrove, and the supply on Brindle.
+	// Until version 1 has handed over, Held and Owed include its Vault's.
+	Held, Booked, Owed, MintRoom protocol.Amount
+	// Inherited is what the Vault of version 1 owes, or owed when it handed over.
+	Inherited protocol.Amount
 	// Hourly is what was spent of the daily cap in this clock hour, and in each of the 24 before it.
 	Hourly [25]protocol.Amount
-	// TokenStopped means that the dollar is paused, or has blocked the Vault.
+	// TokenStopped means that the dollar is paused, or has blocked the Escrow.
 	TokenStopped bool
-	// Heirs are the Vaults that have followed a retired one, newest first.
-	Heirs []common.Address `json:",omitempty"`
-	// HeirPayments is how many payments of debts they have made.
-	HeirPayments protocol.Amount `json:",omitempty"`
-	// HeirRepaired means that one of them has had a repair.
-	HeirRepaired bool `json:",omitempty"`
+	// HasArchive means that the ledger has the blocks whose facts are in version 1's tables.
+	HasArchive bool `json:",omitempty"`
 	// TagLag is how many blocks the finality tag was behind this block when it was read, if there is a tag.
 	TagLag uint64 `json:",omitempty"`
 }

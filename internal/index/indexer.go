@@ -42,11 +42,6 @@ type Indexer struct {
 	nodes   *ethrpc.Quorum
 	bridge  bridge.Bridge
 	opening bridge.Totals
-	// predecessor is the contract that this one replaces, if any.
-	predecessor common.Address
-	heirs       []common.Address
-	// surveyed is a recent head at which the state was read, so that heirs is complete for the blocks before it.
-	surveyed uint64
 	// deepest is the most confirmations that a lane needed at the last state that was read.
 	deepest uint64
 	// blocks and chunks size the log queries. They shrink when a query fails, because providers' limits are not published.
@@ -54,8 +49,8 @@ type Indexer struct {
 	// width is the most blocks in one query of a span of up to minBlocks, for a provider that refuses even those.
 	width uint64
 	// staged is the span whose logs are being collected in the store, if any. It is read from the store on the first step.
-	staged  *span
-	started bool
+	staged                *span
+	started, hasCommitted bool
 	// forked is set when the ledger's next block did not follow the tip.
 	forked bool
 	// recheck is set when logs did not add up. The error may be in blocks indexed earlier, so the next step verifies those.
@@ -79,7 +74,7 @@ type span struct {
 	// Headers has the last block, and every block if the span is staged or near the head.
 	Headers map[uint64]ethrpc.Header
 	// State is that of the last block, unless the node had pruned it.
-	State *State
+	State *reading
 	// Unread has the feeds that may have more logs in these blocks.
 	Unread []feed
 }
@@ -115,7 +110,7 @@ func (ix *Indexer) Step(ctx context.Context, head ethrpc.Header) (more bool, err
 	}
 	var waits bool
 	if err == nil && ix.staged == nil && s.State != nil && ix.HoldsBack != nil && ix.HoldsBack(s.Headers[s.From]) {
-		waits, err = ix.store.wouldHold(ctx, ix.side, s.State)
+		waits, err = ix.store.wouldHold(ctx, ix.side, s.State.Totals)
 	}
 	switch {
 	case err != nil:
@@ -143,7 +138,7 @@ func (ix *Indexer) Step(ctx context.Context, head ethrpc.Header) (more bool, err
 		ix.forked = false
 		return ix.staged != nil || s.To < head.Number, nil
 	}
-	if ix.blocks < blocks || ix.width < width || (ix.forked && !forked) || errors.Is(err, errNewHeir) { // The next step will ask differently, so it need not wait.
+	if ix.blocks < blocks || ix.width < width || (ix.forked && !forked) { // The next step will ask differently, so it need not wait.
 		return true, nil
 	}
 	return false, err
@@ -185,20 +180,13 @@ func (ix *Indexer) followTag(ctx context.Context, history History) error {
 }
 
 func (ix *Indexer) start(ctx context.Context, head ethrpc.Header) (err error) {
-	if ix.started && head.Number <= ix.surveyed+stateKept {
+	if ix.started {
 		return nil
 	}
-	state, err := ix.readState(ctx, head.Number, head.Hash)
-	if err != nil {
-		return err
+	if _, err = ix.readState(ctx, head.Number, head.Hash); err == nil { // It sets deepest.
+		ix.staged, err = ix.store.stagedSpan(ctx, ix.side)
 	}
-	if ix.learnHeirs(state); !ix.started {
-		ix.predecessor, err = bridge.View(ctx, ix.bridge.RPC, ix.bridge.Bridge, head.Hash, bridge.Endpoint.PackPredecessor(), bridge.Endpoint.UnpackPredecessor)
-		if err == nil {
-			ix.staged, err = ix.store.stagedSpan(ctx, ix.side)
-		}
-	}
-	ix.started, ix.surveyed = err == nil, head.Number
+	ix.started = err == nil
 	return err
 }
 
@@ -230,7 +218,7 @@ func (ix *Indexer) findBase(ctx context.Context, history History, head ethrpc.He
 		}
 		if summary.State != nil {
 			// If the node has pruned the state, rely on the check that the block passed when it was indexed.
-			if state, err := ix.readState(ctx, summary.Number, summary.Hash); err != nil || state.totals() == summary.Totals {
+			if state, err := ix.readState(ctx, summary.Number, summary.Hash); err != nil || state.Totals == summary.Totals {
 				return summary, nil
 			}
 		}
@@ -304,12 +292,6 @@ func (ix *Indexer) readFirstPage(ctx context.Context, history History, head ethr
 		return nil, nil, errReorged
 	}
 	logs, err := ix.cut(ctx, s, page, min(least, s.To), head)
-	if ix.learnHeirs(s.State) {
-		return nil, nil, errNewHeir
-	}
-	if s.State != nil {
-		ix.surveyed = max(ix.surveyed, s.To)
-	}
 	return s, logs, err
 }
 
@@ -390,12 +372,12 @@ func (s *span) stamp(logs []types.Log) error {
 
 // commit turns a span's logs into facts, and stores them if they add up to the contract's totals.
 func (ix *Indexer) commit(ctx context.Context, history History, s *span, logs []types.Log) error {
-	batch, c := Batch{Side: ix.side}, collector{side: ix.side, bridge: ix.bridge, heirs: ix.heirs, totals: ix.opening}
+	batch, c := Batch{Side: ix.side}, collector{side: ix.side, bridge: ix.bridge, totals: ix.opening}
 	if s.Base != (common.Hash{}) {
 		if batch.Base = history.At(s.From - 1); batch.Base.hash() != s.Base {
 			return errMoved
 		}
-		c.totals = batch.Base.Totals
+		c.totals, c.handedOverAt = batch.Base.Totals, batch.Base.HandedOverAt
 	}
 	for number := s.To; ; number-- {
 		header, known := s.Headers[number]
@@ -406,7 +388,9 @@ func (ix *Indexer) commit(ctx context.Context, history History, s *span, logs []
 			break
 		}
 	}
-	batch.Summaries[0].State = s.State
+	if s.State != nil {
+		batch.Summaries[0].State = &s.State.State
+	}
 	slices.Reverse(batch.Summaries)
 	c.unfinished = batch.Summaries
 
@@ -427,7 +411,7 @@ func (ix *Indexer) commit(ctx context.Context, history History, s *span, logs []
 		if err != nil {
 			return err
 		}
-		if c.finish(s.To + 1); s.State != nil && s.State.totals() != c.totals {
+		if c.finish(s.To + 1); s.State != nil && !c.addsUpTo(s.State) {
 			return fmt.Errorf("%w, at block %d", ErrBadLogs, s.To)
 		}
 		return t.clearStaged(ix.side)
@@ -435,6 +419,6 @@ func (ix *Indexer) commit(ctx context.Context, history History, s *span, logs []
 	if err := ix.store.Commit(ctx, batch); err != nil {
 		return fmt.Errorf("store blocks %d to %d: %w", s.From, s.To, err)
 	}
-	ix.staged = nil
+	ix.staged, ix.hasCommitted = nil, true
 	return nil
 }

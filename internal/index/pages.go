@@ -17,20 +17,23 @@ import (
 
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/version1"
 	"trestle.example/trestle/protocol"
 )
 
 const (
 	// maxChunks keeps a reply under 4,096 logs and 5 MB, even if every entry has its own event and an outcome.
-	maxChunks, minChunks = 32, 2
+	maxChunks, minChunks = 8, 1
 	// queriesPerPage is one query for each lane of the outbox and of the inbox.
 	queriesPerPage = 2 * protocol.Lanes
-	// replayLogs is how many staged logs are decoded at a time.
-	replayLogs = 256
+	// replayLogs is how many staged logs are decoded at a time. Each can hold a chunk.
+	replayLogs = 32
 )
 
 // unchunkedTopics are the events about transfers that belong to no lane and chunk.
-var unchunkedTopics = []common.Hash{bridge.RepairedTopic, bridge.DebtPaidTopic, bridge.DebtVoidedTopic}
+var unchunkedTopics = []common.Hash{
+	bridge.RepairedTopic, bridge.DebtPaidTopic, bridge.DebtStruckTopic, bridge.DebtRestoredTopic, bridge.CorrectedTopic, bridge.LossSharedTopic,
+}
 
 // feed is the logs of one lane of the outbox or the inbox, from a chunk on.
 type feed struct {
@@ -49,7 +52,7 @@ func feedsAfter(totals bridge.Totals) (feeds []feed) {
 	return feeds
 }
 
-// page is the result of one round trip: logs in the ledger's order, and the feeds that may have more.
+// page is the result of one round trip, and of a second for the recipients of any payouts: logs in the ledger's order, and the feeds that may have more.
 type page struct {
 	logs   []types.Log
 	unread []feed
@@ -88,9 +91,9 @@ func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, fr
 		}
 	}
 	if first {
-		queries = append(queries, ethereum.FilterQuery{Addresses: []common.Address{ix.bridge.Bridge}, Topics: [][]common.Hash{unchunkedTopics}})
-		if len(ix.heirs) > 0 {
-			queries = append(queries, ethereum.FilterQuery{Addresses: ix.heirs, Topics: [][]common.Hash{{bridge.DebtPaidTopic, bridge.DebtVoidedTopic}}})
+		queries = append(queries, ethereum.FilterQuery{Addresses: []common.Address{ix.bridge.Inbox, ix.bridge.Custodian}, Topics: [][]common.Hash{unchunkedTopics}})
+		if ix.isTakeover() {
+			queries = append(queries, ethereum.FilterQuery{Addresses: []common.Address{ix.bridge.Version1}, Topics: [][]common.Hash{{version1.HandedOverTopic}}})
 		}
 	}
 	parts := ix.split(blocks)
@@ -103,6 +106,10 @@ func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, fr
 		}
 		return logs, err
 	})
+	var tables []types.Log
+	if err == nil {
+		tables, err = ix.readTables(ctx, answers)
+	}
 	if err != nil {
 		ix.shrink(blocks)
 		return page{}, err
@@ -121,11 +128,19 @@ func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, fr
 		}
 	}
 	ix.blocks, ix.chunks, ix.width = min(ix.blocks+ix.blocks/8, maxBlocks), min(2*ix.chunks, maxChunks), min(ix.width+1, minBlocks)
-	p.logs = slices.Concat(replies...)
+	p.logs = slices.Concat(append(replies, tables)...)
 	slices.SortStableFunc(p.logs, func(a, b types.Log) int {
 		return cmp.Or(cmp.Compare(a.BlockNumber, b.BlockNumber), cmp.Compare(a.Index, b.Index))
 	})
 	return p, p.followRepairs()
+}
+
+// readTables reads the tables of recipients that some replies' deliveries name. A table may come more than once.
+func (ix *Indexer) readTables(ctx context.Context, replies [][]types.Log) ([]types.Log, error) {
+	tables, err := ethrpc.Each(ctx, ix.bridge.RPC, len(replies), func(ctx context.Context, i int) ([]types.Log, error) {
+		return ix.bridge.Recipients(ctx, replies[i])
+	})
+	return slices.Concat(tables...), err
 }
 
 // readUnchunked reads the events without a chunk of one block, in which more debts may have been paid than a reply holds.
@@ -138,16 +153,8 @@ func (ix *Indexer) readUnchunked(ctx context.Context, query ethereum.FilterQuery
 	if query.BlockHash == nil {
 		block = query.FromBlock.Uint64()
 	}
-	for _, address := range query.Addresses {
-		payer := ix.bridge
-		payer.Bridge = address
-		payments, err := payer.PaymentsIn(ctx, head.Hash, block)
-		if err != nil {
-			return nil, err
-		}
-		logs = append(logs, payments...)
-	}
-	return logs, nil
+	payments, err := ix.bridge.PaymentsIn(ctx, head.Hash, block)
+	return append(logs, payments...), err
 }
 
 // split cuts a short range into queries of at most ix.width blocks. A longer range is left whole, because it can still shrink.
@@ -176,7 +183,7 @@ func (ix *Indexer) shrink(failed ethereum.FilterQuery) {
 // followRepairs adds a feed for each cursor that a repair has moved, since later deliveries continue from there.
 func (p *page) followRepairs() error {
 	for i, log := range p.logs {
-		if len(log.Topics) == 0 || log.Topics[0] != bridge.RepairedTopic {
+		if !hasTopic(log, bridge.RepairedTopic) {
 			continue
 		}
 		plan, err := bridge.ParseRepair(&p.logs[i])
@@ -199,10 +206,10 @@ type stagedLog struct {
 
 var (
 	// The feeds before and after a repair may return the same log.
-	insertStaged  = prepareInsertion("staged", "pos, body", "ON CONFLICT (pos) DO NOTHING")
-	selectStaged  = prepare("SELECT pos, body FROM staged WHERE pos >= $1 AND pos < $2 ORDER BY pos LIMIT $3")
-	deleteStaged  = prepare("DELETE FROM staged WHERE pos >= $1 AND pos < $2")
-	deleteSetting = prepare("DELETE FROM settings WHERE name = $1")
+	insertStaged  = prepareInsertion("@staged", "pos, body", "ON CONFLICT (pos) DO NOTHING")
+	selectStaged  = prepare("SELECT pos, body FROM @staged WHERE pos >= $1 AND pos < $2 ORDER BY pos LIMIT $3")
+	deleteStaged  = prepare("DELETE FROM @staged WHERE pos >= $1 AND pos < $2")
+	deleteSetting = prepare("DELETE FROM @settings WHERE name = $1")
 )
 
 func stagedSetting(side protocol.Side) string { return "staged " + side.String() }
@@ -236,8 +243,7 @@ func (t *session) clearStaged(side protocol.Side) error {
 	return errors.Join(t.exec(deleteStaged, PosOf(side, 0), endOf(side)), t.exec(deleteSetting, stagedSetting(side)))
 }
 
-// replayStaged passes the staged logs to add in the ledger's order, a few at a time. It never separates a Delivered event
-// from the outcomes and refunds that were logged just before it, of which there are at most two for each entry of a chunk.
+// replayStaged passes the staged logs to add in the ledger's order, a few at a time.
 func (t *session) replayStaged(side protocol.Side, add func([]types.Log) error) error {
 	var held []types.Log
 	for next := PosOf(side, 0); ; next++ {
@@ -257,13 +263,22 @@ func (t *session) replayStaged(side protocol.Side, add func([]types.Log) error) 
 		if held = append(held, logs...); len(logs) < replayLogs {
 			return add(held)
 		}
-		whole := len(held)
-		for len(held)-whole < 2*protocol.ChunkSize && !slices.Contains(held[whole-1].Topics, bridge.DeliveredTopic) {
-			whole--
-		}
+		whole := wholeLogs(held)
 		if err := add(held[:whole]); err != nil {
 			return err
 		}
 		held = slices.Clone(held[whole:])
 	}
+}
+
+// wholeLogs counts the logs before any outcomes that still lack their Delivered event. With refunds, a chunk logs at most two
+// for each entry ahead of that event.
+func wholeLogs(logs []types.Log) int {
+	whole := len(logs)
+	for i := len(logs) - 1; i >= max(0, len(logs)-2*protocol.ChunkSize) && !hasTopic(logs[i], bridge.DeliveredTopic); i-- {
+		if hasTopic(logs[i], bridge.SkippedTopic, bridge.ParkedTopic) {
+			whole = i
+		}
+	}
+	return whole
 }

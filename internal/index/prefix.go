@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
 )
 
@@ -40,9 +41,9 @@ func (s *Snapshot) isConfirmedPrefix(source protocol.Side, lane int, cursor prot
 
 // wouldHold reports whether a later state of a destination has deliveries that would leave a lane's transfers held. Those of a
 // lane that does not fit now count too, so that a source that lags can catch up with the lane.
-func (s *Store) wouldHold(ctx context.Context, destination protocol.Side, later *State) (would bool, _ error) {
+func (s *Store) wouldHold(ctx context.Context, destination protocol.Side, later bridge.Totals) (would bool, _ error) {
 	err := s.Read(ctx, nil, func(snapshot *Snapshot) error {
-		for lane, next := range later.totals().Inbox {
+		for lane, next := range later.Inbox {
 			if next == snapshot.Tips[destination].Totals.Inbox[lane] {
 				continue
 			}

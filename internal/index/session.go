@@ -19,26 +19,29 @@ type session struct {
 	pool   *pool
 	bound  map[statement]runner
 	failed error
+
+	archive    *archive // nil unless the database has version 1's tables
+	isVersion1 bool     // The statements run on those tables.
 }
 
 func (s *Store) read(ctx context.Context, work func(*session) error) error {
 	s.reading.RLock()
 	defer s.reading.RUnlock()
-	return s.reader.transact(ctx, &s.snapshot, work)
+	return s.transact(ctx, &s.reader, &s.snapshot, work)
 }
 
 func (s *Store) write(ctx context.Context, work func(*session) error) error {
 	defer s.trimLog(ctx)
-	return s.writer.transact(ctx, nil, work)
+	return s.transact(ctx, &s.writer, nil, work)
 }
 
-func (p *pool) transact(ctx context.Context, options *sql.TxOptions, work func(*session) error) error {
+func (s *Store) transact(ctx context.Context, p *pool, options *sql.TxOptions, work func(*session) error) error {
 	tx, err := p.BeginTx(ctx, options)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = tx.Rollback() }() // Rollback does nothing after a commit.
-	t := &session{ctx: ctx, tx: tx, pool: p, bound: map[statement]runner{}}
+	t := &session{ctx: ctx, tx: tx, pool: p, bound: map[statement]runner{}, archive: s.archive.Load()}
 	if err := work(t); err != nil || t.failed != nil {
 		return cmp.Or(t.failed, err)
 	}
@@ -75,6 +78,8 @@ func (t *session) run(s statement, use func(runner) error) error {
 	switch {
 	case t.failed != nil:
 		return t.failed
+	case t.isVersion1:
+		t.bound[s] = byText{t.tx, t.pool.adapt.Replace(version1Statements[s])}
 	case t.pool.prepared == nil:
 		t.bound[s] = byText{t.tx, statements[s]}
 	case t.bound[s] == nil:
@@ -151,29 +156,36 @@ func (s *Sent) values() []any {
 	if s.Ref != (common.Hash{}) {
 		ref = s.Ref[:]
 	}
-	return append(s.Item.values(), s.Previous, int64(s.Ahead), ref)
+	item := s.Item
+	item.Sender = s.Owner
+	return append(item.values(), s.Previous, int64(s.Ahead), ref)
 }
 
-func scanSent(rows *sql.Rows) (s Sent, err error) {
+func (t *session) scanSent(rows *sql.Rows) (s Sent, err error) {
 	var ref []byte
 	var ahead int64
 	err = rows.Scan(append(s.fields(), &s.Previous, &ahead, &ref)...)
-	s.Ahead, s.Ref = protocol.Amount(ahead), common.BytesToHash(ref)
+	s.Owner, s.Ahead, s.Ref = s.Sender, protocol.Amount(ahead), common.BytesToHash(ref)
+	if s.Kind == protocol.Burn && !t.isVersion1 {
+		s.Sender = common.Address{}
+	}
 	return s, err
 }
 
-func (c *Consumed) values() []any {
-	return append(c.Item.values(), int64(c.Outcome), int64(c.Refund), int64(c.Settled))
-}
+func (c *Consumed) values() []any { return append(c.Item.values(), int64(c.Outcome), int64(c.Refund)) }
+
+func (c *Consumed) fields() []any { return append(c.Item.fields(), &c.Outcome, &c.Refund) }
 
 func scanConsumed(rows *sql.Rows) (c Consumed, err error) {
-	err = rows.Scan(append(c.fields(), &c.Outcome, &c.Refund, &c.Settled)...)
+	err = rows.Scan(c.fields()...)
 	return c, err
 }
 
-func (d *Debt) values() []any {
-	return []any{int64(d.Pos), d.Tx[:], int64(d.Time), d.Creditor[:], d.Change, d.Paid, d.InPart, d.ByHeir, d.Clears}
+func (p *Parked) values() []any {
+	return []any{p.Recipient[:], int64(p.Position), int64(p.Position + p.Amount), int64(p.Pos), int64(p.Lane), int64(p.Pos)}
 }
+
+func (r *Ratio) values() []any { return []any{int64(r.Pos), int64(r.Assets), int64(r.Claims)} }
 
 func (v *Voids) values() []any {
 	return []any{int64(v.Pos), int64(v.Pos.Side()), int64(v.Lane), int64(v.Word), v.Bits[:]}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"math"
@@ -48,30 +49,35 @@ func (s *Store) Tips() (Tips, error) {
 type Snapshot struct {
 	Tips Tips
 	// Behind marks the sides whose newest block is too old, and Skew is how many seconds the ledgers' clocks may differ by.
-	// The caller sets them, for the sake of Changes and of struck debts.
+	// The caller sets them, for the sake of Changes.
 	Behind [2]bool
 	Skew   uint64
+	// Version1 is the index that version 1 kept of the bridge that was taken over, if the database has it.
+	Version1 *Snapshot
 
 	*session
-	first      [2]uint64
-	unsettled  Pos // a debt's settlement that descriptions leave out
-	histories  [2]History
-	signatures Signatures
-	fronts     [2][protocol.Lanes]*Sent
-	fits       [2][protocol.Lanes]*bool // by source
-	voidsAhead [2][protocol.Lanes][]Sent
-	voids      map[voidWord]common.Hash
-	undecided  map[Pos]bool            // by strike
-	madeGood   map[common.Address]bool // by creditor, the answer of mayAnyBeMadeGood
-	slack      map[common.Address]slack
+	first       [2]uint64
+	heir        *Snapshot // the one whose Version1 this is
+	isTakeover  bool
+	debtsBefore Pos // If it is set, descriptions leave out later settlements.
+	histories   [2]History
+	signatures  Signatures
+	fronts      [2][protocol.Lanes]*Sent
+	fits        [2][protocol.Lanes]*bool // by source
+	voidsAhead  [2][protocol.Lanes][]Sent
+	voids       map[voidWord]common.Hash
+}
+
+func newSnapshot(t *session, first [2]uint64, signatures Signatures) *Snapshot {
+	return &Snapshot{session: t, first: first, signatures: signatures, voids: map[voidWord]common.Hash{}}
 }
 
 // Read calls look with a snapshot that is valid until look returns. The error is ErrUnchecked if the index is not verified yet.
 func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snapshot) error) error {
 	committed, wentBack := [2]uint64{s.History(protocol.Ashgrove).serial(), s.History(protocol.Brindle).serial()}, false
 	err := s.read(ctx, func(t *session) error {
-		snapshot := &Snapshot{session: t, first: s.first, signatures: signatures, voids: map[voidWord]common.Hash{}, undecided: map[Pos]bool{}}
-		snapshot.madeGood, snapshot.slack = map[common.Address]bool{}, map[common.Address]slack{}
+		snapshot := newSnapshot(t, [2]uint64{s.deployment.Ashgrove.DeployedAt, s.deployment.Brindle.DeployedAt}, signatures)
+		_, snapshot.isTakeover = s.deployment.TakenOver()
 		for _, side := range protocol.Sides {
 			hash, err := t.tipHash(side)
 			history := s.History(side)
@@ -89,6 +95,9 @@ func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snap
 		if err := snapshot.Tips.check(); err != nil {
 			return err
 		}
+		if t.archive != nil {
+			snapshot.addVersion1()
+		}
 		return look(snapshot)
 	})
 	if wentBack {
@@ -100,7 +109,7 @@ func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snap
 // IsPast reports whether a side is indexed beyond a time of the other ledger, whatever their clocks say. A delivery of that
 // time which still has no entry in its source was forged.
 func (s *Snapshot) IsPast(source protocol.Side, unix uint64) bool {
-	return !s.Behind[source] && s.Tips[source].Time > unix+s.Skew
+	return s.isVersion1 || (!s.Behind[source] && s.Tips[source].Time > unix+s.Skew)
 }
 
 // queryPair is the same query prepared for the tables sent and orphaned.
@@ -108,8 +117,8 @@ type queryPair struct{ sent, orphaned statement }
 
 func preparePair(conditions string) queryPair {
 	return queryPair{
-		prepare("SELECT " + sentColumns + " FROM sent WHERE " + conditions),
-		prepare("SELECT " + sentColumns + " FROM orphaned WHERE " + conditions),
+		prepare("SELECT " + sentColumns + " FROM @sent WHERE " + conditions),
+		prepare("SELECT " + sentColumns + " FROM @orphaned WHERE " + conditions),
 	}
 }
 
@@ -118,12 +127,14 @@ func prepareList(filter string) queryPair {
 }
 
 var (
-	selectByID = prepare("SELECT " + sentColumns + " FROM sent WHERE side = $1 AND lane = $2 AND number = $3")
+	selectByID = prepare("SELECT " + sentColumns + " FROM @sent WHERE side = $1 AND lane = $2 AND number = $3")
 	selectByTx = preparePair("tx = $1 AND pos > $2 ORDER BY pos LIMIT $3")
 
-	selectDeliveredBy = prepare("SELECT " + consumedColumns + " FROM consumed WHERE tx = $1 AND pos > $2 ORDER BY pos LIMIT $3")
-	// The "+ 0" keeps the planner from walking all deliveries in the order of their keys.
-	selectPaidBy = prepare("SELECT " + consumedColumns + ` FROM consumed
+	selectDeliveredBy = prepare("SELECT " + consumedColumns + " FROM @consumed WHERE tx = $1 AND pos > $2 ORDER BY pos LIMIT $3")
+	selectPaidBy      = prepareBoth(
+		fmt.Sprintf("SELECT DISTINCT payout, inherited FROM @settlements WHERE tx = $1 AND payout > $2 AND kind = %d ORDER BY payout, inherited LIMIT $3", bridge.DebtPaid),
+		// The "+ 0" keeps the planner from walking all deliveries in the order of their keys.
+		`SELECT pos, FALSE FROM consumed
 		WHERE settled > 0 AND settled IN (SELECT d.pos FROM debts d WHERE d.tx = $1 AND d.paid) AND pos + 0 > $2 ORDER BY pos + 0 LIMIT $3`)
 
 	listAll            = prepareList("kind <> 3")
@@ -137,19 +148,33 @@ var (
 type found struct {
 	Sent
 	orphaned bool
+	in       *Snapshot
+}
+
+// taken is a row of consumed.
+type taken struct {
+	Consumed
+	by *Snapshot
+}
+
+func (s *Snapshot) findTaken(query statement, args ...any) ([]taken, error) {
+	return selectAll(s.session, query, func(rows *sql.Rows) (taken, error) {
+		consumed, err := scanConsumed(rows)
+		return taken{consumed, s}, err
+	}, args...)
 }
 
 func (s *Snapshot) find(query statement, orphaned bool, args ...any) ([]found, error) {
-	rows, err := selectAll(s.session, query, scanSent, args...)
+	rows, err := selectAll(s.session, query, s.scanSent, args...)
 	all := make([]found, len(rows))
 	for i, row := range rows {
-		all[i] = found{row, orphaned}
+		all[i] = found{row, orphaned, s}
 	}
 	return all, err
 }
 
 func (s *Snapshot) sent(side protocol.Side, lane int, number uint64) (*Sent, error) {
-	return selectOne(s.session, selectByID, scanSent, side, lane, int64(number))
+	return selectOne(s.session, selectByID, s.scanSent, side, lane, int64(number))
 }
 
 // consumed returns what an inbox last took under a number, or nil.
@@ -239,8 +264,6 @@ func (s *Snapshot) turn(after Bookmark, salt Pos, read func() (Page, error)) (Pa
 type Page struct {
 	Transfers []*Transfer
 	Next      Bookmark
-	// MayBeInherited means that the page was left empty, since its transaction may have paid payouts that only a predecessor's index has.
-	MayBeInherited bool
 }
 
 func (s *Snapshot) page(rows []found, limit int) (page Page, err error) {
@@ -250,7 +273,7 @@ func (s *Snapshot) page(rows []found, limit int) (page Page, err error) {
 	}
 	page.Transfers = make([]*Transfer, len(rows))
 	for i, row := range rows {
-		if page.Transfers[i], err = s.describe(row); err != nil {
+		if page.Transfers[i], err = row.in.describe(row); err != nil {
 			return Page{}, err
 		}
 	}
@@ -259,10 +282,10 @@ func (s *Snapshot) page(rows []found, limit int) (page Page, err error) {
 
 // ByTx returns the transfers that a transaction sent, delivered or paid the debt of, in its order.
 func (s *Snapshot) ByTx(tx common.Hash, after Bookmark, limit int) (Page, error) {
-	if paid, err := s.mayHavePaidInherited(tx); paid || err != nil {
-		return Page{MayBeInherited: paid}, err
-	}
 	page, err := s.byTx(tx, after, limit)
+	if err == nil && len(page.Transfers) == 0 && s.Version1 != nil {
+		return s.Version1.ByTx(tx, after, limit)
+	}
 	if err != nil || (after == Bookmark{} && page.Next == Bookmark{}) {
 		return page, err
 	}
@@ -318,22 +341,20 @@ func (s *Snapshot) factsOf(tx common.Hash, after Pos, limit int) (facts []txFact
 	sent, err := s.find(selectByTx.sent, false, tx[:], after, limit)
 	for _, row := range sent {
 		facts = append(facts, txFact{row.Place, func() (*Transfer, error) {
-			if deposit, err := s.refundedBy(row.Sent); err != nil || (deposit != nil && deposit.Destination.Hash == tx) {
+			if deposit, err := s.refundedBy(row.Sent); err != nil || (deposit != nil && deposit.facts.Delivery.Tx.Hash == tx) {
 				return nil, err
 			}
 			return s.describe(row)
 		}})
 	}
-	for _, query := range []statement{selectDeliveredBy, selectPaidBy} {
-		consumed, queryErr := selectAll(s.session, query, scanConsumed, tx[:], after, limit)
-		err = errors.Join(err, queryErr)
-		for _, row := range consumed {
-			facts = append(facts, txFact{row.Place, func() (*Transfer, error) { return s.owner(row) }})
-		}
+	delivered, deliveredErr := s.findTaken(selectDeliveredBy, tx[:], after, limit)
+	paid, paidErr := s.settledPayouts(selectPaidBy, tx[:], after, limit)
+	for _, row := range slices.Concat(delivered, paid) {
+		facts = append(facts, txFact{row.Place, func() (*Transfer, error) { return row.by.owner(row.Consumed) }})
 	}
 	slices.SortFunc(facts, func(a, b txFact) int { return cmp.Compare(a.Pos, b.Pos) })
 	facts = slices.CompactFunc(facts, func(a, b txFact) bool { return a.Pos == b.Pos })
-	return facts[:min(len(facts), limit)], err
+	return facts[:min(len(facts), limit)], errors.Join(err, deliveredErr, paidErr)
 }
 
 // Filter selects transfers. Its constructors allow only the queries that a database index supports.
@@ -377,6 +398,22 @@ func (s *Snapshot) list(filter Filter, after Bookmark, limit int) (Page, error) 
 	if after == (Bookmark{}) {
 		after.Time = math.MaxInt64
 	}
+	rows, err := s.listed(filter, after, limit)
+	if err == nil && s.Version1 != nil {
+		var older []found
+		older, err = s.Version1.listed(filter, after, limit)
+		rows = append(rows, older...)
+	}
+	if err != nil {
+		return Page{}, err
+	}
+	// A reorg can give an orphan and its replacement the same time and position. The stable sort keeps the orphan second.
+	slices.SortStableFunc(rows, func(a, b found) int { return cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(b.Pos, a.Pos)) })
+	return s.page(slices.Compact(rows), limit) // An account may send to itself.
+}
+
+// listed returns the rows that a page may have, with the orphans last.
+func (s *Snapshot) listed(filter Filter, after Bookmark, limit int) ([]found, error) {
 	var rows, orphanRows []found
 	for _, list := range filter {
 		args := append([]any{int64(after.Time), after.Pos, limit + 1}, list.args...)
@@ -386,12 +423,9 @@ func (s *Snapshot) list(filter Filter, after Bookmark, limit int) (Page, error) 
 		}
 		orphans, orphansErr := s.find(list.orphaned, true, args...)
 		if err := errors.Join(err, orphansErr); err != nil {
-			return Page{}, err
+			return nil, err
 		}
 		rows, orphanRows = append(rows, live...), append(orphanRows, orphans...)
 	}
-	// A reorg can give an orphan and its replacement the same time and position. The stable sort keeps the orphan second.
-	rows = append(rows, orphanRows...)
-	slices.SortStableFunc(rows, func(a, b found) int { return cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(b.Pos, a.Pos)) })
-	return s.page(slices.Compact(rows), limit) // An account may send to itself.
+	return append(rows, orphanRows...), nil
 }

@@ -10,19 +10,15 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/version1"
 	"trestle.example/trestle/protocol"
 )
 
 var token = bindings.NewDollarToken()
 
-// owedBias is where the index starts counting the sum owed. A successor takes over its predecessor's debts without logging
-// them and may then pay them, so the sum of its own events can be negative.
+// owedBias is where the index starts counting the sum owed. The Escrow takes over version 1's debts without logging them and
+// may then pay them, so the sum of its own events can be negative.
 const owedBias = 1 << 62
-
-// totals returns what the contract's logs must add up to.
-func (s *State) totals() bridge.Totals {
-	return s.Totals(owedBias + s.Owed - s.Inherited + s.HeirPayments)
-}
 
 func amountOf(value *big.Int) protocol.Amount {
 	if !value.IsUint64() {
@@ -31,77 +27,78 @@ func amountOf(value *big.Int) protocol.Amount {
 	return protocol.Amount(value.Uint64())
 }
 
+// reading is a ledger's state at a block, and what its logs must add up to.
+type reading struct {
+	State
+	Totals bridge.Totals
+}
+
 // readState reads the contracts' state at a block, in one round trip, and then the finality tag if there is one.
-func (ix *Indexer) readState(ctx context.Context, number uint64, at common.Hash) (*State, error) {
+func (ix *Indexer) readState(ctx context.Context, number uint64, at common.Hash) (*reading, error) {
 	var state State
+	var books bridge.Books
+	var hours [len(state.Hourly)]*big.Int
 	var paused, blocked bool
-	amount := func(into *protocol.Amount, contract common.Address, input []byte) ethrpc.Task {
-		return func(ctx context.Context) error {
-			value, err := bridge.View(ctx, ix.bridge.RPC, contract, at, input, token.UnpackTotalSupply)
-			if err == nil {
-				*into = amountOf(value)
-			}
-			return err
-		}
-	}
+	oldHeld, inherited := new(big.Int), new(big.Int)
 	flag := func(into *bool, input []byte) ethrpc.Task {
 		return func(ctx context.Context) (err error) {
 			*into, err = ix.bridge.TokenFlag(ctx, at, input)
 			return err
 		}
 	}
-
-	contract := ix.bridge.Bridge
 	tasks := []ethrpc.Task{func(ctx context.Context) (err error) {
-		state.Status, err = ix.bridge.Status(ctx, at)
+		state.Status, books, err = ix.bridge.StatusAndBooks(ctx, at)
+		return err
+	}, func(ctx context.Context) (err error) {
+		hours, err = bridge.View(ctx, ix.bridge.RPC, ix.bridge.Inbox, at, bridge.Inbox.PackHourlySpending(), bridge.Inbox.UnpackHourlySpending)
 		return err
 	}}
-	if ix.side == protocol.Brindle {
-		tasks = append(tasks, amount(&state.Reserve, ix.bridge.Token, token.PackTotalSupply()))
-	} else {
-		tasks = append(tasks,
-			amount(&state.Reserve, contract, bridge.Endpoint.PackBacking()), amount(&state.Owed, contract, bridge.Endpoint.PackTotalOwed()),
-			flag(&paused, token.PackPaused()), flag(&blocked, token.PackIsBlacklisted(contract)))
-		if ix.predecessor != (common.Address{}) {
-			tasks = append(tasks, amount(&state.Inherited, ix.predecessor, bridge.Endpoint.PackTotalOwed()))
-		}
+	if ix.side == protocol.Ashgrove {
+		tasks = append(tasks, flag(&paused, token.PackPaused()), flag(&blocked, token.PackIsBlacklisted(ix.bridge.Custodian)))
 	}
-	tasks = append(tasks, func(ctx context.Context) error {
-		hours, err := bridge.View(ctx, ix.bridge.RPC, contract, at, bridge.Endpoint.PackHourlySpending(), bridge.Endpoint.UnpackHourlySpending)
-		for age := 0; err == nil && age < len(hours); age++ {
-			state.Hourly[age] = amountOf(hours[age])
-		}
-		return err
-	})
+	if ix.side == protocol.Ashgrove && ix.isTakeover() {
+		tasks = append(tasks, func(ctx context.Context) (err error) {
+			oldHeld, inherited, err = version1.Backing(ctx, ix.bridge, at)
+			return err
+		})
+	}
+	if old := ix.store.archive.Load(); old != nil {
+		tasks = append(tasks, func(ctx context.Context) (err error) {
+			state.HasArchive, err = ix.hasArchive(ctx, old, number, at)
+			return err
+		})
+	}
 	if err := ix.bridge.RPC.Parallel(ctx, tasks...); err != nil {
 		return nil, err
 	}
-	if state.InPhase() == bridge.Waiting {
-		state.Inherited = 0
-	}
 	rule, err := ix.finality(ctx, state.Status, number, at)
-	if err == nil {
-		state.Heirs, err = ix.readHeirs(ctx, state.Status, at)
-	}
-	for i := 0; err == nil && i < len(state.Heirs); i++ {
-		var payments protocol.Amount
-		err = ix.bridge.RPC.Parallel(ctx, amount(&payments, state.Heirs[i], bridge.Endpoint.PackDebtPayments()), func(ctx context.Context) error {
-			epoch, err := bridge.View(ctx, ix.bridge.RPC, state.Heirs[i], at, bridge.Endpoint.PackEpoch(), bridge.Endpoint.UnpackEpoch)
-			state.HeirRepaired = state.HeirRepaired || epoch > 0
-			return err
-		})
-		state.HeirPayments += payments
-	}
 	if err != nil {
 		return nil, err
 	}
-	state.TokenStopped, state.TagLag, ix.deepest = paused || blocked, rule.TagLag, state.Depth().Deepest()
-	return &state, nil
+
+	for age, spent := range hours {
+		state.Hourly[age] = amountOf(spent)
+	}
+	state.Held, state.Booked, state.Owed, state.MintRoom = amountOf(books.Held), amountOf(books.Booked), amountOf(books.Owed), amountOf(books.MintRoom)
+	state.Inherited, state.TokenStopped, state.TagLag, ix.deepest = amountOf(inherited), paused || blocked, rule.TagLag, state.Depth().Deepest()
+	totals := state.Totals(books)
+	if totals.Owed += owedBias; state.InPhase() == bridge.Waiting {
+		state.Held, state.Owed = state.Held+amountOf(oldHeld), state.Inherited
+	} else {
+		totals.Owed -= state.Inherited
+	}
+	return &reading{state, totals}, nil
+}
+
+func (ix *Indexer) isTakeover() bool { return ix.bridge.Version1 != common.Address{} }
+
+func (ix *Indexer) onBranch(number uint64, at common.Hash) ethrpc.Client {
+	return ix.nodes.At(ethrpc.Header{Number: number, Hash: at})
 }
 
 // finality returns the rule that makes entries final at a block.
 func (ix *Indexer) finality(ctx context.Context, status bridge.Status, number uint64, at common.Hash) (protocol.Confirmations, error) {
 	onBranch := ix.bridge
-	onBranch.RPC = ix.nodes.At(ethrpc.Header{Number: number, Hash: at}) // SECURITY: a tag of another branch makes nothing final.
+	onBranch.RPC = ix.onBranch(number, at) // SECURITY: a tag of another branch makes nothing final.
 	return onBranch.Finality(ctx, status, number)
 }

@@ -27,23 +27,27 @@ const (
 )
 
 // ErrForeign means that a database was created for another deployment, or by another version.
-var ErrForeign = errors.New("the index belongs to another deployment or version; delete it, and it will be rebuilt")
+var ErrForeign = errors.New("the index belongs to another deployment or version; check the deployment file, or give this replica an empty database")
 
 // dialect holds the differences between SQLite and PostgreSQL.
 type dialect struct {
 	driver   string
 	adapt    *strings.Replacer
 	snapshot sql.TxOptions
+	// hasVersion1 is the query of whether version 1's tables exist.
+	hasVersion1 string
 }
 
 var (
 	sqlite = dialect{
-		driver: "sqlite",
-		adapt:  strings.NewReplacer("BIGINT PRIMARY KEY", "INTEGER PRIMARY KEY", "BYTEA", "BLOB", "$", "?"),
+		driver:      "sqlite",
+		adapt:       strings.NewReplacer("BIGINT PRIMARY KEY", "INTEGER PRIMARY KEY", "BYTEA", "BLOB", "$", "?"),
+		hasVersion1: "SELECT COUNT(*) > 0 FROM sqlite_schema WHERE name = 'orphaned'",
 	}
 	postgres = dialect{
 		driver: "pgx", adapt: strings.NewReplacer(),
-		snapshot: sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true},
+		snapshot:    sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true},
+		hasVersion1: "SELECT to_regclass('orphaned') IS NOT NULL",
 	}
 )
 
@@ -53,8 +57,8 @@ type Store struct {
 	// The writer has a connection of its own, so that no number of readers can keep it waiting.
 	reader, writer pool
 
-	identity string
-	first    [2]uint64 // the blocks that the contracts were deployed in
+	deployment protocol.Deployment
+	archive    atomic.Pointer[archive]
 
 	committing sync.Mutex
 	histories  [2]atomic.Pointer[History]
@@ -68,7 +72,8 @@ type Store struct {
 
 type pool struct {
 	*sql.DB
-	prepared []*sql.Stmt
+	adapt    *strings.Replacer
+	prepared map[statement]*sql.Stmt
 	// bulk inserts many rows per statement, which helps when each statement costs a network round trip.
 	bulk bool
 }
@@ -80,7 +85,7 @@ func IsPostgres(location string) bool {
 
 // Open opens the index at a path or a PostgreSQL URL, and creates it if needed.
 func Open(ctx context.Context, location string, deployment protocol.Deployment) (*Store, error) {
-	s := &Store{dialect: postgres, first: [2]uint64{deployment.Ashgrove.DeployedAt, deployment.Brindle.DeployedAt}}
+	s := &Store{dialect: postgres, deployment: deployment}
 	reader, writer := location, location
 	if !IsPostgres(location) {
 		path, err := filepath.Abs(location)
@@ -98,10 +103,10 @@ func Open(ctx context.Context, location string, deployment protocol.Deployment) 
 		s.dialect, s.logPath, s.logLimit = sqlite, path+"-wal", maxLogBytes
 	}
 
-	s.writer.bulk = IsPostgres(location)
+	s.reader.adapt, s.writer.adapt, s.writer.bulk = s.adapt, s.adapt, IsPostgres(location)
 	err := errors.Join(s.writer.open(s.driver, writer, 1), s.reader.open(s.driver, reader, readConnections))
 	if err == nil {
-		err = s.start(ctx, deployment)
+		err = s.start(ctx)
 	}
 	if err != nil {
 		s.Close()
@@ -118,43 +123,50 @@ func (p *pool) open(driver, source string, connections int) (err error) {
 	return err
 }
 
-func (s *Store) start(ctx context.Context, deployment protocol.Deployment) error {
-	s.identity = fmt.Sprintf("version %d of %v", schemaVersion, deployment.Identity())
+func (s *Store) start(ctx context.Context) error {
 	if err := s.create(ctx); err != nil {
 		return err
 	}
 	// pgx prepares and caches statements by itself, unless its URL says that a pooler rules that out.
 	if s.driver == sqlite.driver {
-		if err := errors.Join(s.writer.prepareAll(ctx, s.adapt), s.reader.prepareAll(ctx, s.adapt)); err != nil {
+		if err := errors.Join(s.writer.prepareAll(ctx), s.reader.prepareAll(ctx)); err != nil {
 			return err
 		}
 	}
 	return errors.Join(s.loadHistory(ctx, protocol.Ashgrove), s.loadHistory(ctx, protocol.Brindle))
 }
 
-func (p *pool) prepareAll(ctx context.Context, adapt *strings.Replacer) error {
-	for _, text := range statements {
-		prepared, err := p.PrepareContext(ctx, adapt.Replace(text))
+func (p *pool) prepareAll(ctx context.Context) error {
+	p.prepared = map[statement]*sql.Stmt{}
+	for s, text := range statements {
+		prepared, err := p.PrepareContext(ctx, p.adapt.Replace(text))
 		if err != nil {
 			return fmt.Errorf("prepare %.80q: %w", text, err)
 		}
-		p.prepared = append(p.prepared, prepared)
+		p.prepared[s] = prepared
 	}
 	return nil
 }
 
 func (s *Store) create(ctx context.Context) error {
+	identity := fmt.Sprintf("version %d of %v", schemaVersion, s.deployment.Identity())
+	adapt := func(text string) string { return s.adapt.Replace(withPrefix(text)) }
 	return s.write(ctx, func(t *session) error {
-		if _, err := t.tx.ExecContext(ctx, settingsSchema); err != nil {
+		old, err := s.findArchive(t)
+		if err != nil {
+			return err
+		}
+		s.archive.Store(old)
+		if _, err := t.tx.ExecContext(ctx, adapt(settingsSchema)); err != nil {
 			return err
 		}
 		var found string
-		err := t.tx.QueryRowContext(ctx, "SELECT value FROM settings WHERE name = 'identity'").Scan(&found)
+		err = t.tx.QueryRowContext(ctx, adapt("SELECT value FROM @settings WHERE name = 'identity'")).Scan(&found)
 		if errors.Is(err, sql.ErrNoRows) {
-			if _, err = t.tx.ExecContext(ctx, s.adapt.Replace(schema)); err == nil {
-				_, err = t.tx.ExecContext(ctx, s.adapt.Replace("INSERT INTO settings VALUES ('identity', $1)"), s.identity)
+			if _, err = t.tx.ExecContext(ctx, adapt(schema)); err == nil {
+				_, err = t.tx.ExecContext(ctx, adapt("INSERT INTO @settings VALUES ('identity', $1)"), identity)
 			}
-		} else if err == nil && found != s.identity {
+		} else if err == nil && found != identity {
 			return ErrForeign
 		}
 		return err
@@ -173,7 +185,7 @@ func (s *Store) Close() {
 // History returns a side's recent block summaries. The caller must not modify them.
 func (s *Store) History(side protocol.Side) History { return *s.histories[side].Load() }
 
-var selectSummaries = prepare("SELECT body FROM marks WHERE pos >= $1 AND pos < $2 ORDER BY pos DESC LIMIT $3")
+var selectSummaries = prepare("SELECT body FROM @marks WHERE pos >= $1 AND pos < $2 ORDER BY pos DESC LIMIT $3")
 
 func (s *Store) loadHistory(ctx context.Context, side protocol.Side) error {
 	return s.read(ctx, func(t *session) error {
@@ -233,8 +245,8 @@ func (t *session) summaries(side protocol.Side, count int) (History, error) {
 }
 
 var (
-	selectSetting = prepare("SELECT value FROM settings WHERE name = $1")
-	upsertSetting = prepare("INSERT INTO settings VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET value = excluded.value")
+	selectSetting = prepare("SELECT value FROM @settings WHERE name = $1")
+	upsertSetting = prepare("INSERT INTO @settings VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET value = excluded.value")
 )
 
 // Setting returns what SaveSetting last saved under a name, or "".

@@ -34,13 +34,13 @@ func past(n uint64) index.Sent {
 		return common.BytesToAddress(crypto.Keccak256(binary.BigEndian.AppendUint32(nil, binary.BigEndian.Uint32(random)%users)))
 	}
 	side := protocol.Side(n % 2)
-	sent := index.Sent{Ref: crypto.Keccak256Hash(tx[:]), Item: index.Item{
+	sent := index.Sent{Owner: user(tx[:4]), Ref: crypto.Keccak256Hash(tx[:]), Item: index.Item{
 		Place:  index.Place{Pos: index.PosOf(side, 0) + index.Pos(n/2+1), Tx: tx, Time: firstTime + n/600},
 		Number: firstNumber + n/2,
-		Entry:  protocol.Entry{Kind: protocol.Burn, Sender: user(tx[:4]), Recipient: user(tx[4:]), Amount: protocol.Amount(tx[8]+10) * protocol.Unit},
+		Entry:  protocol.Entry{Kind: protocol.Burn, Recipient: user(tx[4:]), Amount: protocol.Amount(tx[8]+10) * protocol.Unit},
 	}}
 	if side == protocol.Ashgrove {
-		sent.Kind, sent.Detail = protocol.Deposit, sent.Time+3600
+		sent.Kind, sent.Sender, sent.Detail = protocol.Deposit, sent.Owner, sent.Time+3600
 	}
 	return sent
 }
