@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -10,7 +12,6 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 )
@@ -24,7 +25,7 @@ var (
 		"ReceiveWithAuthorization(address from,address to,uint256 value,uint256 validAfter,uint256 validBefore,bytes32 nonce)"))
 )
 
-// stateLife is how long a block's state is counted on. Most nodes keep 128 states, and a long history is slow to read.
+// stateLife is how long a block's state is counted on. Most nodes keep 128 states, and many batches of version 1 are slow to read.
 const stateLife = 10 * time.Second
 
 // Authorization is an order signed by its sender. Anyone may submit it and pay its gas, and nobody can alter it.
@@ -32,8 +33,9 @@ type Authorization struct {
 	Order
 	From        common.Address `json:"from"`
 	ValidBefore uint64         `json:"valid_before"` // Unix seconds
-	// Batches is the running hash of the sender's batches, none of which had the reference. A later batch makes the
-	// authorization void.
+	// Bridge is the Vault or the Minter that it is signed for. A move of the bridge makes it void.
+	Bridge common.Address `json:"bridge,omitzero"`
+	// Batches is the hash of the sender's batches of version 1, none of which had the reference. It is usually zero.
 	Batches   common.Hash   `json:"batches"`
 	Signature hexutil.Bytes `json:"signature"`
 	// TokenSignature lets the Vault take a deposit (EIP-3009). Without it, the Vault uses the sender's allowance.
@@ -47,20 +49,21 @@ func (c *Client) Authorize(ctx context.Context, key Key, order Order, validFor t
 	if err := order.validate(c.deployment); err != nil {
 		return Authorization{}, err
 	}
-	lookup, account := c.lookUp(key.Address(), order), accountOf(key)
-	at, err := c.findUnpaid(ctx, lookup)
+	p, account := &payment{from: key.Address(), orders: []Order{order}}, accountOf(key)
+	at, err := c.findUnpaid(ctx, p)
 	if err != nil {
 		return Authorization{}, err
 	} else if at == nil {
 		return Authorization{Order: order, From: account.Account}, nil
 	}
 
-	a := newAuthorization(lookup, at.head, validFor)
-	if err = c.preflight(ctx, at, account.Account, order); err == nil {
-		_, err = c.checkOwnAddress(ctx, at, account, lookup)
+	state, _ := at.state(ctx) // findUnpaid has read it.
+	a := newAuthorization(p, at.head, state, validFor)
+	if err = c.preflight(ctx, at, a.From, order); err == nil {
+		_, err = c.checkOwnAddress(ctx, at, account, a.From, order)
 	}
-	if err == nil && order.Direction == protocol.Deposits {
-		a.TokenSignature, err = c.tokenSignatureIfNeeded(ctx, at, account, a)
+	if spender := at.spender(state); err == nil && spender != (common.Address{}) {
+		a.TokenSignature, err = c.tokenSignatureIfNeeded(ctx, at, spender, account, a)
 	}
 	if err != nil {
 		return Authorization{}, doubted(err, at.behind)
@@ -71,46 +74,42 @@ func (c *Client) Authorize(ctx context.Context, key Key, order Order, validFor t
 	return a, nil
 }
 
-// findUnpaid returns a view in which the lookup's order is unpaid, or nil if it has been paid as it says.
-func (c *Client) findUnpaid(ctx context.Context, lookup *paymentLookup) (*view, error) {
+// findUnpaid returns a view in which a payment's reference is unused, or nil if it has been paid as ordered.
+func (c *Client) findUnpaid(ctx context.Context, p *payment) (*view, error) {
 	for isFirst := true; ; isFirst = false {
 		began := time.Now()
-		at, err := c.source(lookup.orders[0].Direction).lookAnyway(ctx)
+		at, err := c.source(p.orders[0].Direction).lookAnyway(ctx)
 		if err != nil {
 			return nil, err
 		}
-		switch paid, err := lookup.paidAt(ctx, at); {
+		switch isUsed, err := p.isUsed(ctx, at); {
 		case err != nil:
 			return nil, err
-		case paid:
-			if _, settled, err := lookup.settle(ctx, at); settled {
+		case isUsed:
+			if _, err := p.result(ctx, at, nil); !errors.Is(err, errNotFinal) {
 				return nil, err
+			} else if !sleep(ctx, recheckEvery) {
+				return nil, fmt.Errorf("%w: %w", err, ctx.Err())
 			}
-		case !isFirst || time.Since(began) < stateLife: // A second look reads only the batches since the first.
+		case !isFirst || time.Since(began) < stateLife:
 			return at, nil
 		}
 	}
 }
 
-// tokenSignatureIfNeeded returns nil if the deposit is to be taken from the sender's allowance.
-func (c *Client) tokenSignatureIfNeeded(ctx context.Context, l *view, account SmartAccount, a Authorization) ([]byte, error) {
-	head := l.head
-	if preferred, err := l.prefersAllowance(ctx, a.From); err != nil {
+// tokenSignatureIfNeeded returns nil if the amount is to be taken from the sender's allowance.
+func (c *Client) tokenSignatureIfNeeded(ctx context.Context, at *view, spender common.Address, account SmartAccount, a Authorization) ([]byte, error) {
+	held, err := at.fundsOf(ctx, a.From)
+	switch isBurn := a.Direction == protocol.Payouts; {
+	case err != nil || (isBurn || held.prefersAllowance()) && held.allowed[spender] >= a.Amount:
 		return nil, err
-	} else if !preferred {
-		return c.signForToken(ctx, l, account, a)
+	case isBurn:
+		return nil, at.refuse("%s must first approve the mint, %s, for %s; or send the burn from that account, which approves it", a.From, spender, a.Amount)
+	case held.domain == nil:
+		return nil, at.refuse("this dollar token cannot be moved by a signature (EIP-3009), so %s must first approve the Vault, %s, for %s; "+
+			"or send the deposit from that account, which approves it", a.From, spender, a.Amount)
 	}
-	allowed, err := l.amount(ctx, l.Token, token.PackAllowance(a.From, l.contract))
-	if err != nil || allowed >= a.Amount {
-		return nil, err
-	}
-	if signs, err := l.TokenHasEIP3009(ctx, head.Hash); err != nil {
-		return nil, err
-	} else if !signs {
-		return nil, l.refuse("this dollar token cannot be moved by a signature (EIP-3009), so %s must first approve the Vault, %s, for %s; "+
-			"or send the deposit from that account, which approves it", a.From, l.contract, a.Amount)
-	}
-	return c.signForToken(ctx, l, account, a)
+	return c.signForToken(held.domain, account, a)
 }
 
 // Submit is Send for an order that somebody else has signed. The payer pays for gas and any fee.
@@ -118,30 +117,45 @@ func (c *Client) Submit(ctx context.Context, payer Key, a Authorization) (Sent, 
 	if err := a.validate(c.deployment); err != nil {
 		return Sent{}, err
 	}
-	lookup := c.lookUp(a.From, a.Order)
-	return c.sendOnce(ctx, payer, lookup, func(at *view) (step, error) {
-		if lookup.history.Batches != a.Batches {
-			return step{}, at.refuse("%w", ErrStaleAuthorization)
-		}
+	return c.sendOnce(ctx, payer, &payment{from: a.From, orders: []Order{a.Order}}, func(at *view, state ledgerState) (step, error) {
 		next := c.authorizedStep(a)
 		next.isSponsored = true
-		return next, nil
+		return next, a.check(at, state)
 	})
 }
 
-// newAuthorization returns an unsigned authorization of an order that the lookup has just found unpaid.
-func newAuthorization(lookup *paymentLookup, head ethrpc.Header, validFor time.Duration) Authorization {
+// check refuses an authorization that has lapsed.
+func (a Authorization) check(at *view, state ledgerState) error {
+	switch {
+	case a.Bridge != state.Contracts.Endpoint && slices.Contains(at.Earlier, a.Bridge):
+		return at.refuse("%w", ErrStaleAuthorization)
+	case a.ValidBefore <= at.head.Time:
+		return at.refuse("its time is up (AuthorizationExpired), so the sender must authorize the order again")
+	}
+	return nil
+}
+
+// newAuthorization returns an unsigned authorization of an order whose reference has just been found unused.
+func newAuthorization(p *payment, head ethrpc.Header, state ledgerState, validFor time.Duration) Authorization {
 	// The contract checks the block time, but that jumps to the present when a halted ledger resumes.
 	validBefore := max(int64(head.Time), time.Now().Unix()) + int64(validFor/time.Second)
-	return Authorization{Order: lookup.orders[0], From: lookup.from, ValidBefore: uint64(validBefore), Batches: lookup.history.Batches}
+	return Authorization{
+		Order: p.orders[0], From: p.from, ValidBefore: uint64(validBefore), Bridge: state.Contracts.Endpoint, Batches: oldBatchesOf(p.found),
+	}
 }
 
 func (c *Client) authorizedStep(a Authorization) step {
 	authorization := bindings.Authorization{Owner: a.From, ValidBefore: bigOf(a.ValidBefore), Batches: a.Batches, Signature: a.Signature}
-	if a.Direction == protocol.Deposits {
-		return step{Call: Call{Data: vault.PackDepositFor(a.asDeposit(), authorization, a.TokenSignature)}}
+	var next step
+	if ReferenceOf(a.Order).isNumbered() {
+		next.spareGas = gasPerRun
 	}
-	return step{Call: Call{Data: minter.PackBurnFor(a.asBurn(c.deployment), authorization)}}
+	if a.Direction == protocol.Deposits {
+		next.Data = vault.PackDepositFor(a.asDeposit(), authorization, a.TokenSignature)
+	} else {
+		next.Data = minter.PackBurnFor(a.asBurn(c.deployment), authorization)
+	}
+	return next
 }
 
 // digest is the EIP-712 hash of an authorization. It is computed locally, so that a malicious node cannot trick the
@@ -150,19 +164,15 @@ func (c *Client) digest(a Authorization) common.Hash {
 	amount, ref, validBefore := wordOf(uint64(a.Amount)), a.Ref().Bytes(), wordOf(a.ValidBefore)
 	if a.Direction == protocol.Deposits {
 		lifetime := wordOf(uint64(a.asDeposit().Lifetime))
-		return c.ashgrove.TypedDigest(hashWords(depositType, a.From[:], a.To[:], amount, lifetime, ref, validBefore, a.Batches[:]))
+		return c.ashgrove.TypedDigest(a.Bridge, hashWords(depositType, a.From[:], a.To[:], amount, lifetime, ref, validBefore, a.Batches[:]))
 	}
-	return c.brindle.TypedDigest(hashWords(burnType, a.From[:], wordOf(c.ashgrove.ChainID), a.To[:], amount, ref, validBefore, a.Batches[:]))
+	return c.brindle.TypedDigest(a.Bridge, hashWords(burnType, a.From[:], wordOf(c.ashgrove.ChainID), a.To[:], amount, ref, validBefore, a.Batches[:]))
 }
 
-// signForToken signs the EIP-3009 transfer of a deposit to the Vault. Its nonce ties it to that one authorization.
-func (c *Client) signForToken(ctx context.Context, l *view, account SmartAccount, a Authorization) ([]byte, error) {
-	domain, err := bridge.View(ctx, l.RPC, l.Token, l.head.Hash, token.PackDOMAINSEPARATOR(), token.UnpackDOMAINSEPARATOR)
-	if err != nil {
-		return nil, fmt.Errorf("read the dollar's EIP-712 domain: %w", err)
-	}
-	message := hashWords(receiveType, a.From[:], l.contract[:], wordOf(uint64(a.Amount)), nil, wordOf(a.ValidBefore), c.digest(a).Bytes())
-	signature, err := account.sign(crypto.Keccak256Hash([]byte{0x19, 0x01}, domain[:], message[:]))
+// signForToken signs the EIP-3009 transfer of a deposit to the Escrow. Its nonce ties it to that one authorization.
+func (c *Client) signForToken(domain []byte, account SmartAccount, a Authorization) ([]byte, error) {
+	message := hashWords(receiveType, a.From[:], c.ashgrove.Custodian[:], wordOf(uint64(a.Amount)), nil, wordOf(a.ValidBefore), c.digest(a).Bytes())
+	signature, err := account.sign(crypto.Keccak256Hash([]byte{0x19, 0x01}, domain, message[:]))
 	if err != nil {
 		return nil, fmt.Errorf("sign the token's transfer: %w", err)
 	}

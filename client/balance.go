@@ -18,8 +18,10 @@ type Balance struct {
 	Address  common.Address `json:"address"`
 	Ashgrove Holding        `json:"ashgrove"`
 	Brindle  Holding        `json:"brindle"`
-	// Owed is what the Vault holds for the address, because the token refused a payout to it. See PayDebt.
+	// Owed is what the Escrow holds for the address, because the token refused a payout to it. See PayDebt.
 	Owed protocol.Amount `json:"owed"`
+	// Worth is what the backed tokens and Owed would really pay together, once a loss has been shared.
+	Worth *protocol.Amount `json:"worth,omitempty"`
 	// AsOf names the blocks of which this is true.
 	AsOf transfer.AsOf `json:"as_of"`
 }
@@ -44,14 +46,14 @@ func (both views) balance(ctx context.Context, address common.Address) (Balance,
 		return Balance{}, err
 	}
 	balance, ashgrove := Balance{Address: address, AsOf: both.asOf()}, both[protocol.Ashgrove]
-	var status bridge.Status
+	var state ledgerState
 	tasks := []ethrpc.Task{
 		func(ctx context.Context) (err error) {
-			status, err = ashgrove.Status(ctx, ashgrove.head.Hash)
+			state, err = ashgrove.state(ctx)
 			return err
 		},
 		func(ctx context.Context) (err error) {
-			balance.Owed, err = ashgrove.amount(ctx, ashgrove.contract, vault.PackOwed(address))
+			balance.Owed, err = ashgrove.amount(ctx, ashgrove.Custodian, bridge.Escrow.PackOwed(address))
 			return err
 		},
 	}
@@ -65,13 +67,7 @@ func (both views) balance(ctx context.Context, address common.Address) (Balance,
 			return v.named(err)
 		})
 	}
-	if err := both.together(ctx, tasks...); err != nil || status.InPhase() != bridge.Retired {
-		return balance, err
-	}
-	// A Vault that has handed over keeps the debts as they were then.
-	vaults, err := endpointsOf(ctx, ashgrove.RPC, status.References, ashgrove.head)
-	if err == nil {
-		balance.Owed, err = ashgrove.amount(ctx, vaults[0], vault.PackOwed(address))
-	}
+	err := both.together(ctx, tasks...)
+	balance.Worth = sharedOf(bridge.Ratio(state.books.Ratio), balance.Brindle.Tokens+balance.Owed)
 	return balance, err
 }

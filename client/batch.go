@@ -1,79 +1,144 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
+// MaxBatch is the most orders in a batch, which keeps its transaction within the ledgers' gas and size limits.
+const MaxBatch = 500
+
+// These are the most gas that each part of a batch takes.
 const (
-	// MaxBatch is the most orders in a batch, which keeps its transaction within the ledgers' gas and size limits.
-	MaxBatch = 500
-	// gasPerLog is what a batch pays for one more Queued event.
-	gasPerLog = 7_000
+	gasPerPayment = 3_000
+	gasPerText    = 25_000
+	// gasPerRun is for up to 128 consecutive numbers in one lane. Most of it is spent only if higher numbers get there first.
+	gasPerRun = 65_000
+	// maxBatchGas leaves room for the margin that every estimate gets.
+	maxBatchGas = (params.MaxTxGas-spareGas)*8/9 - 200_000
 )
 
-// SendBatch sends many orders of one direction in one transaction, so that either all of them are paid or none is. It
-// returns once they are in a block. For deposits, it first approves their total if the Vault's allowance is less.
+// SendBatch sends many orders of one direction and one lifetime in one transaction, so that either all of them are paid or
+// none is. It returns once they are in a block. It first approves their total where an allowance is needed and is less.
+// An account can have any number of batches in flight. Consecutive numbers in one lane cost the least gas.
 //
-// It is safe to call again. If one transaction has paid all of the orders, SendBatch returns that transaction. If only
-// some have been paid, it refuses the batch and names them.
+// It is safe to call again. If one transaction has paid all of the orders, SendBatch returns that transaction. If any of
+// the references has been used otherwise, the error is a *UsedError that names them.
 func (c *Client) SendBatch(ctx context.Context, key Key, orders []Order) (Sent, error) {
 	if err := validateBatch(c.deployment, orders); err != nil {
 		return Sent{}, err
 	}
-	source, lookup := c.source(orders[0].Direction), c.lookUp(key.Address(), orders...)
-	release, err := source.takeTurn(ctx, key.Address(), wholeTurn)
-	if err != nil {
-		return Sent{}, err
-	}
-	defer release()
-
-	var deposits []bindings.IVaultDeposit
-	var burns []bindings.IMinterBurn
-	for _, order := range orders {
-		deposits, burns = append(deposits, order.asDeposit()), append(burns, order.asBurn(c.deployment))
-	}
-	return c.sendOnce(ctx, key, lookup, func(at *view) (step, error) {
-		if source == c.brindle {
-			return step{Call: Call{Data: minter.PackBurnMany(burns, lookup.sequence())}}, nil
+	p := &payment{from: key.Address(), orders: orders}
+	allowance := &draw{owner: p.from, amount: totalOf(orders)}
+	defer allowance.end()
+	return c.sendOnce(ctx, key, p, func(at *view, state ledgerState) (step, error) {
+		batch := bindings.Batch{Batches: oldBatchesOf(p.found), Groups: groupsOf(state.Limits(), orders)}
+		most, spare := gasOf(batch.Groups)
+		if most > maxBatchGas {
+			return step{}, refuse("the batch falls into %d runs of consecutive numbers in one lane, which may not fit a transaction; "+
+				"send it in parts, or keep a series for each lane", len(batch.Groups))
 		}
-		if approval, err := at.approval(ctx, key.Address(), totalOf(orders)); approval.isApproval || err != nil {
+		if approval, err := allowance.approval(ctx, at); approval.isApproval || err != nil {
 			return approval, err
 		}
-		return step{Call: Call{Data: vault.PackDepositMany(deposits, lookup.sequence())}}, nil
+		next := step{spareGas: min(spare, (maxBatchGas-most)*9/8)}
+		if orders[0].Direction == protocol.Deposits {
+			next.Data = vault.PackDepositMany(orders[0].asDeposit().Lifetime, batch)
+		} else {
+			next.Data = minter.PackBurnMany(bigOf(c.ashgrove.ChainID), batch)
+		}
+		return next, nil
 	})
 }
 
-// splitGas is the most that a batch can cost beyond its estimate. It logs an event for each run of orders in one lane and
-// chunk. Other people's transfers move the chunks' boundaries, which can split each run once more.
-func splitGas(limits protocol.LaneLimits, orders []Order) (gas uint64) {
-	for i, order := range orders {
-		if i == 0 || limits.LaneOf(order.Amount) != limits.LaneOf(orders[i-1].Amount) {
-			gas += gasPerLog
+// groupsOf packs orders into as few groups as it can: one for the texts of each lane, and one for each run of consecutive
+// numbers in a lane. The numbers ascend, which is the order in which they cost least.
+func groupsOf(limits protocol.LaneLimits, orders []Order) (groups []bindings.Group) {
+	type item struct {
+		ref     common.Hash
+		lane    int
+		payment []byte
+	}
+	var numbered []item
+	ofLane := map[int]int{}
+	for _, order := range orders {
+		one := item{order.Ref(), limits.LaneOf(order.Amount), protocol.AppendPayment(nil, order.To, order.Amount)}
+		if ReferenceOf(order).isNumbered() {
+			numbered = append(numbered, one)
+			continue
+		}
+		if _, exists := ofLane[one.lane]; !exists {
+			ofLane[one.lane], groups = len(groups), append(groups, bindings.Group{})
+		}
+		group := &groups[ofLane[one.lane]]
+		group.Texts, group.Payments = append(group.Texts, one.ref[:]...), append(group.Payments, one.payment...)
+	}
+	slices.SortFunc(numbered, func(a, b item) int { return a.ref.Cmp(b.ref) })
+	for i, one := range numbered {
+		if i == 0 || one.lane != numbered[i-1].lane || one.ref != protocol.RefPlus(numbered[i-1].ref, 1) {
+			groups = append(groups, bindings.Group{FirstRef: one.ref})
+		}
+		last := &groups[len(groups)-1]
+		last.Payments = append(last.Payments, one.payment...)
+	}
+	return groups
+}
+
+// gasOf returns the most gas that some groups take, and how much of that an estimate can miss. Other transactions can get
+// in ahead, and use higher numbers or move the boundaries of the chunks.
+func gasOf(groups []bindings.Group) (most, spare uint64) {
+	for _, group := range groups {
+		count := uint64(len(group.Payments) / protocol.PaymentSize)
+		most += count*gasPerPayment + uint64(len(group.Texts)/common.HashLength)*gasPerText
+		spare += gasPerRun
+		if _, first, isNumbered := protocol.SplitRef(group.FirstRef); isNumbered {
+			spare += (first%128 + count - 1) / 128 * gasPerRun
 		}
 	}
-	return gas
+	return most + spare, spare
 }
 
 func validateBatch(d protocol.Deployment, orders []Order) error {
 	if len(orders) == 0 || len(orders) > MaxBatch {
 		return refuse("a batch holds 1 to %d orders, not %d", MaxBatch, len(orders))
 	}
-	seen := map[string]bool{}
+	seen := map[common.Hash]bool{}
+	var inWindow []uint64
 	for i, order := range orders {
-		if err := order.validate(d); err != nil {
+		switch err := order.validate(d); {
+		case err != nil:
 			return fmt.Errorf("order %d: %w", i+1, err)
-		}
-		if order.Direction != orders[0].Direction {
+		case order.Direction != orders[0].Direction:
 			return refuse("a batch holds deposits or burns, not both")
+		case cmp.Or(order.Lifetime, transfer.DefaultLifetime) != cmp.Or(orders[0].Lifetime, transfer.DefaultLifetime):
+			return refuse("the deposits of a batch must have one lifetime")
+		case seen[order.Ref()]:
+			return refuse("the batch has %s twice", ReferenceOf(order))
 		}
-		if seen[order.Reference] {
-			return refuse("the batch has the reference %q twice", order.Reference)
+		seen[order.Ref()] = true
+		if number, isInWindow := order.windowNumber(); isInWindow {
+			inWindow = append(inWindow, number)
 		}
-		seen[order.Reference] = true
+	}
+	if len(inWindow) > 0 {
+		return checkWindowSpan(slices.Min(inWindow), slices.Max(inWindow))
+	}
+	return nil
+}
+
+// checkWindowSpan refuses a number that would make another of the same call expire, before its payment could be seen.
+func checkWindowSpan(lowest, number uint64) error {
+	if number >= lowest+windowSize {
+		return refuse("the numbers %d and %d do not fit one window of %d; send the lower first, or use another series", lowest, number, windowSize)
 	}
 	return nil
 }

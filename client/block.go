@@ -24,7 +24,7 @@ func (v *view) logsByChunk(ctx context.Context, block uint64, tx common.Hash) ([
 		return nil, err
 	}
 	ofOthers := func(log types.Log) bool { return log.TxHash != tx }
-	logs, err := v.RPC.Logs(ctx, between(filter(v.contract, bridge.DebtPaidTopic), block, block))
+	logs, err := v.RPC.Logs(ctx, between(filter([]common.Address{v.Custodian}, bridge.DebtPaidTopic), block, block))
 	if err != nil {
 		if logs, err = v.PaymentsIn(ctx, v.head.Hash, block); err != nil {
 			return nil, err
@@ -118,15 +118,23 @@ func (s stretch) logsOf(ctx context.Context, block uint64, leaveOut func(types.L
 			return nil, err
 		}
 		through := min(last, (chunks[len(chunks)-1]+1)*protocol.ChunkSize)
-		for i := range logs {
-			if run, err := s.contract.ParseRun(&logs[i]); err == nil && run.Has(before+1) {
+		tables, err := s.contract.Recipients(ctx, slices.DeleteFunc(slices.Clone(logs), leaveOut))
+		if err != nil {
+			return nil, err
+		}
+		runs, err := s.contract.ParseRuns(logs)
+		if err != nil {
+			return nil, err
+		}
+		for _, run := range runs {
+			if run.Has(before + 1) {
 				before = run.End.Count
 			}
 		}
 		if before < through {
 			return nil, fmt.Errorf("entry %d of lane %d is in block %d: %w", before+1, s.lane, block, errNoLog)
 		}
-		kept = append(kept, slices.DeleteFunc(logs, leaveOut)...)
+		kept = append(kept, slices.DeleteFunc(append(logs, tables...), leaveOut)...)
 	}
 	return kept, nil
 }

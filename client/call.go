@@ -23,6 +23,8 @@ type idempotentCall struct {
 	done func(*view) (bool, error)
 	// next returns what to send, at a block where done has just returned false.
 	next func(*view) (step, error)
+	// final, if set, keeps the call going until it returns true, at a block where done has just returned true.
+	final func(*view) (bool, error)
 }
 
 // step is the call that has the effect, or an approval that must come before it.
@@ -32,6 +34,8 @@ type step struct {
 	spareGas   uint64 // how much more than its estimate this particular call may need
 	// isSponsored means that somebody else's code may decide whether it succeeds.
 	isSponsored bool
+	gas         uint64 // its gas limit, if that is not to be estimated
+	signed      func() // if set, it is called before each transaction of the step leaves
 }
 
 // attempts is what has been signed for one idempotentCall.
@@ -73,6 +77,9 @@ func (c *Client) ensure(ctx context.Context, l *endpoint, key Key, call idempote
 		},
 		Signed: sent.note, Replace: txmgr.ReplaceStuck, Trouble: c.config.Trouble,
 	}
+	if call.final != nil {
+		job.Final = func(context.Context, ethrpc.Header, uint64) (bool, error) { return call.final(sent.checked) }
+	}
 	if c.config.KeepPending {
 		job.Replace = txmgr.ReplaceNever
 	}
@@ -87,7 +94,9 @@ func forEnsure(err error) error {
 	switch {
 	case errors.Is(err, ErrRefused):
 		return txmgr.Stop(err)
-	case hasReason(err, ethrpc.Moved) || errors.Is(err, errBurstSpent):
+	case errors.Is(err, ErrMoved):
+		return txmgr.Stop(refuse("%w", err))
+	case hasReason(err, ethrpc.Moved) || errors.Is(err, errBurstSpent) || errors.Is(err, errAwaitsApproval):
 		return txmgr.Later(err)
 	}
 	return err
@@ -112,7 +121,7 @@ func (a *attempts) prepare(ctx context.Context, account SmartAccount, call idemp
 	if err != nil {
 		return txmgr.Call{}, fmt.Errorf("prepare the call by %s: %w", account.Account, err)
 	}
-	return txmgr.Call{To: &outer.To, Value: outer.Value, Data: outer.Data, SpareGas: spareGas + a.step.spareGas}, nil
+	return txmgr.Call{To: &outer.To, Value: outer.Value, Data: outer.Data, Gas: a.step.gas, SpareGas: spareGas + a.step.spareGas}, nil
 }
 
 func (a *attempts) note(tx *types.Transaction) error {
@@ -124,6 +133,9 @@ func (a *attempts) note(tx *types.Transaction) error {
 		if err := a.sponsored.add(tx); err != nil {
 			return err
 		}
+	}
+	if a.step.signed != nil {
+		a.step.signed()
 	}
 	a.hashes = append(a.hashes, tx.Hash())
 	return nil
@@ -138,7 +150,7 @@ func (a *attempts) explain(err error) error {
 		return err
 	case errors.Is(err, ErrRefused):
 	case ethrpc.IsRevert(err):
-		err = a.checked.refuse("%s would reject it: %w", a.checked.name, bridge.Explain(err))
+		err = a.checked.rejection(err)
 	default:
 		err = a.checked.refuse("%w on %s", err, a.checked.name)
 	}
@@ -149,6 +161,11 @@ func (a *attempts) explain(err error) error {
 		return refusedAfterApproval(err)
 	}
 	return doubted(err, a.checked.behind)
+}
+
+// rejection returns the refusal for a trial run that reverted.
+func (v *view) rejection(revert error) error {
+	return v.refuse("%s would reject it: %w", v.name, bridge.Explain(revert))
 }
 
 // refuse returns a refusal that rests on the view's block, and names it.

@@ -2,14 +2,11 @@ package client
 
 import (
 	"context"
-	"fmt"
-	"math/big"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -18,11 +15,10 @@ import (
 // its refusal method, so they cannot disagree.
 type conditions struct {
 	*snapshot
-	orders []Order
-	from   common.Address // zero if the sender is not known
-	funds  protocol.Amount
-	// isBlocked has, for the first order to each recipient, whether the destination would refuse to pay it.
-	isBlocked []bool
+	views views
+	funds map[common.Address]funds // of the senders that are known
+	// isBlocked has the recipients whom the destination would refuse to pay.
+	isBlocked map[common.Address]bool
 	queue     transfer.Queue
 	// overrun is how much of a new deposit's lifetime the wait for the source's finality tag would use up.
 	overrun time.Duration
@@ -30,67 +26,80 @@ type conditions struct {
 
 // preflight refuses valid orders of one direction that would revert now, or that would end in a refund or a debt. It
 // reads the source at the block where they were found unpaid, so that an earlier attempt's success cannot cause a refusal.
-func (c *Client) preflight(ctx context.Context, source *view, from common.Address, orders ...Order) (err error) {
+func (c *Client) preflight(ctx context.Context, source *view, from common.Address, orders ...Order) error {
+	found, err := c.conditionsAt(ctx, source, []common.Address{from}, orders)
+	if err == nil {
+		err = found.judge(from, orders...)
+	}
+	if err == nil && len(orders) == 1 && c.config.Quoted != nil {
+		c.config.Quoted(found.quote(from, orders[0]))
+	}
+	return err
+}
+
+// conditionsAt is readConditions with the destination's newest block.
+func (c *Client) conditionsAt(ctx context.Context, source *view, senders []common.Address, orders []Order) (_ *conditions, err error) {
 	var both views
 	direction := orders[0].Direction
 	both[direction.Source()] = source
 	if both[direction.Destination()], err = c.destination(direction).lookAnyway(ctx); err != nil {
-		return err
+		return nil, err
 	}
-	found, err := c.readConditions(ctx, both, from, orders)
-	if err != nil {
-		return err
-	}
-	if err = found.refusal(); err != nil {
-		return doubted(fmt.Errorf("%w (as of %s)", err, both.asOf().Blocks(c.deployment)), both.behind())
-	}
-	return nil
+	return c.readConditions(ctx, both, senders, orders)
 }
 
-// readConditions takes one round trip, unless the source has a finality tag. It reads nothing about a zero address.
-func (c *Client) readConditions(ctx context.Context, both views, from common.Address, orders []Order) (*conditions, error) {
+// readConditions takes one round trip, unless the source has a finality tag.
+func (c *Client) readConditions(ctx context.Context, both views, senders []common.Address, orders []Order) (*conditions, error) {
 	direction := orders[0].Direction
 	source, destination := both[direction.Source()], both[direction.Destination()]
-	found := &conditions{orders: orders, from: from, isBlocked: make([]bool, len(orders))}
-	var hourly [len(found.queue.Hourly)]*big.Int
-	tasks := []ethrpc.Task{func(ctx context.Context) (err error) {
+	found := &conditions{views: both, funds: map[common.Address]funds{}}
+	var hourly []byte
+	err := both.together(ctx, func(ctx context.Context) (err error) {
 		if found.snapshot, err = c.takeSnapshot(ctx, direction, both); err == nil {
 			found.overrun, err = found.tagOverrun(ctx)
 		}
 		return err
 	}, func(ctx context.Context) (err error) {
-		hourly, err = bridge.View(ctx, destination.RPC, destination.contract, destination.head.Hash, vault.PackHourlySpending(), vault.UnpackHourlySpending)
+		hourly, found.isBlocked, err = destination.readWelcome(ctx, orders)
 		return destination.named(err)
-	}}
-	if from != (common.Address{}) {
-		tasks = append(tasks, func(ctx context.Context) (err error) {
-			found.funds, err = source.amount(ctx, source.Token, token.PackBalanceOf(from))
-			return source.named(err)
-		})
-	}
-	asked := map[common.Address]bool{{}: true}
-	for i, order := range orders {
-		if !asked[order.To] {
-			asked[order.To] = true
-			tasks = append(tasks, func(ctx context.Context) (err error) {
-				found.isBlocked[i], err = destination.refuses(ctx, direction, order.To)
-				return destination.named(err)
-			})
+	}, func(ctx context.Context) (err error) {
+		if len(senders) == 1 {
+			found.funds[senders[0]], err = source.fundsOf(ctx, senders[0])
+		} else if len(senders) > 1 {
+			found.funds, err = source.readFunds(ctx, senders)
 		}
-	}
-	if err := both.together(ctx, tasks...); err != nil {
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
-	found.queue = found.queueOf(hourly[:])
+	found.queue = found.queueOf(hourly)
 	return found, nil
 }
 
-// refuses reports whether a direction's destination would refuse to pay a recipient.
-func (v *view) refuses(ctx context.Context, direction protocol.Direction, to common.Address) (bool, error) {
-	if direction == protocol.Deposits {
-		return v.flag(ctx, v.contract, minter.PackRefused(to))
+// readWelcome reads what a destination has spent in each hour, and which recipients it would refuse to pay.
+func (v *view) readWelcome(ctx context.Context, orders []Order) (hourly []byte, isBlocked map[common.Address]bool, _ error) {
+	questions := []bridge.Question{{To: v.Inbox, Input: bridge.Inbox.PackHourlySpending(), Size: len(transfer.Queue{}.Hourly) * common.HashLength}}
+	asked := map[common.Address]int{}
+	for _, order := range orders {
+		if asked[order.To] != 0 || order.To == (common.Address{}) {
+			continue
+		}
+		if asked[order.To] = len(questions); v.side == protocol.Brindle {
+			questions = append(questions, bridge.Word(v.Custodian, bridge.Mint.PackRefused(order.To)))
+		} else {
+			questions = append(questions, bridge.Word(v.Token, token.PackIsBlacklisted(order.To))) // Not every token has it.
+		}
 	}
-	return v.TokenFlag(ctx, v.head.Hash, token.PackIsBlacklisted(to))
+	answers, err := bridge.Bundle(ctx, v.RPC, v.head.Hash, questions...)
+	if err != nil {
+		return nil, nil, err
+	}
+	isBlocked = make(map[common.Address]bool, len(asked))
+	for to, i := range asked {
+		isBlocked[to] = amountOf(answers[i]) != 0
+	}
+	return answers[0], isBlocked, nil
 }
 
 func (s *snapshot) tagOverrun(ctx context.Context) (time.Duration, error) {
@@ -103,21 +112,29 @@ func (s *snapshot) tagOverrun(ctx context.Context) (time.Duration, error) {
 }
 
 // queueOf gathers what transfer.Queue needs to predict a wait for the caps.
-func (s *snapshot) queueOf(hourly []*big.Int) transfer.Queue {
+func (s *snapshot) queueOf(hourly []byte) transfer.Queue {
 	caps := s.inbox.Caps()
 	q := transfer.Queue{DailyCap: caps.Daily, BurstCap: caps.Burst, Refill: caps.Refill, Now: time.Unix(int64(s.destination.head.Time), 0)}
 	for lane := range protocol.Lanes {
 		q.InFlight[lane], q.BurstRoom[lane] = s.status().InFlight(lane), protocol.Amount(s.inbox.Allowance.BurstRoom[lane])
 	}
-	for age, spent := range hourly {
-		q.Hourly[age] = protocol.Amount(spent.Uint64())
+	for age := range len(hourly) / common.HashLength {
+		q.Hourly[age] = amountOf(hourly[age*common.HashLength:][:common.HashLength])
 	}
 	return q
 }
 
-// refusal returns the first reason not to send the orders.
-func (c *conditions) refusal() error {
-	for _, order := range c.orders { // It is checked only now, because an unclean reference that has been paid stays paid.
+// judge is refusal, with the blocks that it rests on.
+func (c *conditions) judge(from common.Address, orders ...Order) error {
+	if err := c.refusal(from, orders); err != nil {
+		return doubted(refuse("%w (as of %s)", reasonOf(err), c.views.asOf().Blocks(c.deployment)), c.views.behind())
+	}
+	return nil
+}
+
+// refusal returns the first reason not to send some orders together. The sender may be unknown.
+func (c *conditions) refusal(from common.Address, orders []Order) error {
+	for _, order := range orders { // It is checked only now, because an unclean reference that has been paid stays paid.
 		if err := transfer.CheckReference(order.Reference); err != nil {
 			return refuse("%w", err)
 		}
@@ -126,27 +143,30 @@ func (c *conditions) refusal() error {
 		return err
 	}
 	var total protocol.Amount
-	for i, order := range c.orders {
+	contracts := c.inbox.Contracts
+	for _, order := range orders {
 		switch err := c.checkAmount(order.Amount); {
 		case err != nil:
 			return err
-		case c.isBlocked[i] && order.Direction == protocol.Deposits:
+		case order.To == contracts.Governance || order.To == contracts.References || c.inbox.HasSlot() && order.To == contracts.Slot:
+			return refuseDeadEnd(order.To)
+		case c.isBlocked[order.To] && order.Direction == protocol.Deposits:
 			return refuse("%s refuses to credit %s, so the deposit would only be refunded", c.destination.name, order.To)
-		case c.isBlocked[i]:
+		case c.isBlocked[order.To]:
 			return refuse("the dollar's issuer blocks %s, so the money would be owed to it and not paid", order.To)
 		}
 		total += order.Amount
 	}
-	if c.from != (common.Address{}) && c.funds < total {
-		return refuse("%s has %s on %s, and needs %s", c.from, c.funds, c.source.name, total)
+	if held, isKnown := c.funds[from]; isKnown && held.balance < total {
+		return refuse("%s has %s on %s, and needs %s", from, held.balance, c.source.name, total)
 	}
-	return c.checkQueue()
+	return c.checkQueue(orders)
 }
 
 func (s *snapshot) checkOpen() error {
 	switch {
-	case s.outbox.Successor != common.Address{}:
-		return refuse("the bridge is closed, and its successor on %s is %s; get that bridge's deployment file", s.source.name, s.outbox.Successor)
+	case s.route.Direction == protocol.Deposits && s.isWindingDown():
+		return refuse("the bridge is winding down, and takes no more deposits")
 	case s.outbox.InPhase() == bridge.Waiting:
 		return refuse("the bridge is not open yet on %s, because its predecessor has not handed over", s.source.name)
 	case s.outbox.Paused || s.inbox.Paused:
@@ -154,6 +174,8 @@ func (s *snapshot) checkOpen() error {
 	}
 	return nil
 }
+
+func (s *snapshot) isWindingDown() bool { return s.outbox.WindingDown || s.inbox.WindingDown }
 
 func (s *snapshot) minimum() protocol.Amount { return protocol.Amount(s.outbox.Terms.Minimum.Uint64()) }
 
@@ -168,7 +190,7 @@ func (s *snapshot) checkAmount(amount protocol.Amount) error {
 }
 
 // checkQueue refuses deposits that would lock money only to be refunded. A burn has no deadline, and is paid in the end.
-func (c *conditions) checkQueue() error {
+func (c *conditions) checkQueue(orders []Order) error {
 	if c.route.Direction != protocol.Deposits {
 		return nil
 	}
@@ -177,10 +199,10 @@ func (c *conditions) checkQueue() error {
 		cause = "Late finality"
 	}
 	queue, limits := c.queue, c.outbox.Limits()
-	for _, order := range c.orders {
+	for _, order := range orders {
 		queue.InFlight[limits.LaneOf(order.Amount)] += order.Amount
 	}
-	for _, order := range c.orders {
+	for _, order := range orders {
 		if wait := queue.Wait(limits.LaneOf(order.Amount), 0) + c.overrun; !order.IgnoreQueue && transfer.Outlasts(wait, order.Lifetime) {
 			return refuse("%s would hold the deposit for about %s, so it would be refunded and not minted; "+
 				"try again later, give it a longer lifetime, or ignore the queue", cause, wait.Round(time.Minute))

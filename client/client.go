@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/feed"
+	"trestle.example/trestle/internal/version1"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -25,8 +25,8 @@ const (
 )
 
 var (
-	vault      = bindings.NewVault()
-	minter     = bindings.NewMinter()
+	vault      = bridge.Endpoint
+	minter     = bridge.Minter
 	references = bridge.References
 	token      = bindings.NewDollarToken() // The backed token shares its ERC-20 methods.
 )
@@ -45,18 +45,19 @@ type Client struct {
 	watchers sync.WaitGroup
 }
 
-// endpoint is the Vault or the Minter, together with the nodes of its ledger.
+// endpoint is one ledger's contracts and nodes.
 type endpoint struct {
 	bridge.Bridge
-	name     string
-	contract common.Address // the Vault or the Minter
-	side     protocol.Side
+	name string
+	side protocol.Side
 	// nodes asks for its head each time, so an answer has whatever most nodes had when it was asked for.
 	nodes *ethrpc.Quorum
 	// watched returns the same nodes for a caller that waits for blocks. Its first call connects, and starts to follow their heads.
-	watched    func() *ethrpc.Quorum
-	maxFeeGwei uint64
-	maxHeadAge time.Duration
+	watched                    func() *ethrpc.Quorum
+	maxFeeGwei                 uint64
+	maxHeadAge                 time.Duration
+	cacheDir                   string
+	oldBatches, hearsayBatches memo[common.Address, version1.Batches]
 	sendState
 }
 
@@ -94,9 +95,9 @@ func (c *Client) connect(ctx context.Context, side protocol.Side, settings NodeC
 		}
 	})
 	return &endpoint{
-		Bridge: bridge.Bridge{RPC: nodes, End: end}, name: c.deployment.Name(side), contract: end.Bridge, side: side,
+		Bridge: bridge.Bridge{RPC: nodes, End: end}, name: c.deployment.Name(side), side: side,
 		nodes: nodes, watched: sync.OnceValue(func() *ethrpc.Quorum { close(isNeeded); return watched }),
-		maxFeeGwei: settings.MaxFeeGwei, maxHeadAge: settings.MaxHeadAge.Duration,
+		maxFeeGwei: settings.MaxFeeGwei, maxHeadAge: settings.MaxHeadAge.Duration, cacheDir: c.config.CacheDir,
 	}
 }
 
@@ -122,7 +123,7 @@ func (c *Client) destination(direction protocol.Direction) *endpoint {
 
 func checkDirection(direction protocol.Direction) error {
 	if direction != protocol.Deposits && direction != protocol.Payouts {
-		return fmt.Errorf("the direction is %q, and must be %s or %s", direction, protocol.Deposits, protocol.Payouts)
+		return refuse("the direction is %q, and must be %s or %s", direction, protocol.Deposits, protocol.Payouts)
 	}
 	return nil
 }

@@ -23,11 +23,16 @@ type Config struct {
 	SignersCA string     `toml:"signers_ca,omitempty"`
 	Ashgrove  NodeConfig `toml:"ashgrove"`
 	Brindle   NodeConfig `toml:"brindle"`
+	// CacheDir, if set, keeps what a sender paid in batches through a bridge of version 1, which is otherwise read once by each
+	// Client. It is safe to delete.
+	CacheDir string `toml:"cache_dir,omitempty"`
 	// KeepPending keeps the client from replacing a transaction of the key that it did not send. By default it replaces one
 	// that has held up a payment for six blocks.
 	KeepPending bool `toml:"-"`
 	// Trouble, if set, is told why a call that sends is still waiting. Concurrent calls may call it concurrently.
 	Trouble func(error) `toml:"-"`
+	// Quoted, if set, is given the quote of each single order that has passed its checks, before that is signed.
+	Quoted func(Quote) `toml:"-"`
 }
 
 // NodeConfig says how to reach one ledger.
@@ -74,7 +79,7 @@ func LoadFile(path string) (file File, err error) {
 	if err := configfile.Load(path, &file); err != nil {
 		return File{}, err
 	}
-	configfile.Resolve(path, &file.DeploymentFile, &file.SignersCA)
+	configfile.Resolve(path, &file.DeploymentFile, &file.SignersCA, &file.CacheDir)
 	configfile.Resolve(path, (*keys.Config)(&file.Key).Files()...)
 	file.Deployment, err = configfile.LoadDeployment(file.DeploymentFile)
 	return file, err

@@ -21,19 +21,18 @@ func (c *Client) PayDebt(ctx context.Context, payer Key, creditor common.Address
 	var before, now bridge.Creditor
 	var wokenAt time.Time
 	var wasAlone bool
-	l := c.ashgrove
-	at, ours, err := c.ensure(ctx, l, payer, idempotentCall{
+	at, ours, err := c.ensure(ctx, c.ashgrove, payer, idempotentCall{
 		next: func(at *view) (step, error) {
-			status, err := at.Status(ctx, at.head.Hash)
+			state, err := at.state(ctx)
 			if err != nil {
 				return step{}, err
 			}
-			err = at.checkRoomForDebt(status, now.Owed)
+			err = at.checkRoomForDebt(state.Status, now.Owed)
 			if err != nil && min(time.Since(time.Unix(int64(at.head.Time), 0)), time.Since(wokenAt)) > idleAfter {
 				wokenAt = time.Now() // Only a new block can show that the caps have refilled, so this call does nothing.
 				return step{Call: Call{To: accountOf(payer).Key.Address()}}, nil
 			}
-			return step{Call: Call{To: l.contract, Data: vault.PackPayDebt(creditor)}}, err
+			return step{Call: Call{To: state.Contracts.Endpoint, Data: vault.PackPayDebt(creditor)}}, err
 		},
 		done: func(at *view) (_ bool, err error) {
 			if now, err = at.Creditor(ctx, at.head.Hash, creditor); err != nil {
@@ -83,13 +82,14 @@ var errBurstSpent = errors.New("waits for the burst cap to refill")
 
 // paymentInFull returns the transaction that paid off a debt between two readings of its record.
 func (v *view) paymentInFull(ctx context.Context, before, now bridge.Creditor) (common.Hash, error) {
-	if now.Payments > before.Payments {
-		paid, err := v.LastPayment(ctx, now)
+	if now.PaidAt > before.PaidAt {
+		s := &snapshot{destination: v, payments: map[common.Address]*debtPayments{now.Address: {next: now.PaidAt}}}
+		paid, err := s.debtPayment(ctx, now.Address, 0)
 		if err != nil {
 			return common.Hash{}, fmt.Errorf("the debt is gone, but its payment was not found: %w", err)
 		}
-		if debt, _ := bridge.ParseDebt(&paid); debt.Remaining == 0 { // LastPayment has parsed it.
-			return paid.TxHash, nil
+		if state, err := v.state(ctx); err != nil || paid.Position+paid.Amount == now.Length || state.CorrectedAt < paid.block {
+			return paid.tx, err
 		}
 	}
 	return common.Hash{}, fmt.Errorf("the debt to %s is gone, but was not paid in full: a repair or a reorg has undone it", now.Address)

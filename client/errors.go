@@ -3,8 +3,10 @@ package client
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/transfer"
 )
@@ -25,8 +27,11 @@ var (
 	// ErrReorged means that a reorg removed a transaction from the ledger, and the nodes no longer show it.
 	ErrReorged = errors.New("a reorg undid the transaction; its order may still be paid, so retry only with the same reference")
 
+	// ErrMoved means that the deployment file is out of date.
+	ErrMoved = bridge.ErrMoved
+
 	// ErrStaleAuthorization comes with ErrRefused or ErrUnconfirmed. The order is unpaid, and must be signed again.
-	ErrStaleAuthorization = errors.New("the sender has sent a batch since it signed, so it must authorize the order again")
+	ErrStaleAuthorization = errors.New("the bridge has moved since the sender signed, so it must authorize the order again")
 
 	// ErrFailingAuthorization comes with ErrUnconfirmed. Each further Submit would cost the sponsor more gas.
 	ErrFailingAuthorization = errors.New("the authorization passes a simulation and keeps failing in blocks, at the sponsor's cost, so do not submit it again")
@@ -47,22 +52,62 @@ func (e *UnknownError) Error() string {
 // Is makes errors.Is match ErrUnknown.
 func (*UnknownError) Is(target error) bool { return target == ErrUnknown }
 
-func refuse(format string, args ...any) error {
-	return fmt.Errorf("%w: %w", ErrRefused, fmt.Errorf(format, args...))
+// UsedError names the references that keep a call from paying. It matches ErrUsed, and ErrConflict, ErrCancelled or
+// ErrExpired if any of them is so. It comes with ErrRefused only if all of those uses are final.
+type UsedError struct{ Uses []Use }
+
+// These match a *UsedError.
+var (
+	ErrUsed      = errors.New("a reference has been used")
+	ErrConflict  = errors.New("a reference has paid another recipient or amount")
+	ErrCancelled = errors.New("a reference has been cancelled")
+	ErrExpired   = errors.New("a number is behind its window")
+)
+
+func (e *UsedError) Error() string {
+	const mostNamed = 20
+	var parts []string
+	for _, use := range e.Uses[:min(len(e.Uses), mostNamed)] {
+		parts = append(parts, use.String())
+	}
+	if len(e.Uses) > mostNamed {
+		parts = append(parts, fmt.Sprintf("%d more are used", len(e.Uses)-mostNamed))
+	}
+	return strings.Join(parts, "; ")
+}
+
+// Is makes errors.Is match the kinds of use.
+func (e *UsedError) Is(target error) bool {
+	return target == ErrUsed || slices.ContainsFunc(e.Uses, func(use Use) bool {
+		return target == ErrConflict && use.Conflict || target == ErrCancelled && use.State == Cancelled || target == ErrExpired && use.State == Expired
+	})
+}
+
+var errNotFinal = errors.New("which is not final yet")
+
+// refusal is ErrRefused with its reason.
+type refusal struct{ reason error }
+
+func (r refusal) Error() string   { return fmt.Sprintf("%s: %s", ErrRefused, r.reason) }
+func (r refusal) Unwrap() []error { return []error{ErrRefused, r.reason} }
+
+func refuse(format string, args ...any) error { return refusal{fmt.Errorf(format, args...)} }
+
+// reasonOf returns an error without its claim that nothing was sent.
+func reasonOf(err error) error {
+	if r, is := errors.AsType[refusal](err); is {
+		return r.reason
+	}
+	return err
 }
 
 // refusedAgain rewords the refusal of a retry, for which "nothing was sent" would be untrue.
-func refusedAgain(refusal error) error {
-	for _, reason := range []error{ErrStaleAuthorization, ErrFailingAuthorization} {
-		if errors.Is(refusal, reason) {
-			return fmt.Errorf("%w, but %w", ErrUnconfirmed, reason)
-		}
-	}
-	return fmt.Errorf("%w, but cannot be sent again now: %s", ErrUnconfirmed, reasonOf(refusal))
+func refusedAgain(err error) error {
+	return fmt.Errorf("%w, but cannot be sent again now: %w", ErrUnconfirmed, reasonOf(err))
 }
 
-func refusedAfterApproval(refusal error) error {
-	return fmt.Errorf("an approval was sent, but the payment cannot be: %s", reasonOf(refusal))
+func refusedAfterApproval(err error) error {
+	return fmt.Errorf("an approval was sent, but the payment cannot be: %w", reasonOf(err))
 }
 
 // doubted rewords a refusal that rests on nodes which may be out of date.
@@ -70,9 +115,5 @@ func doubted(err, doubt error) error {
 	if doubt == nil || !errors.Is(err, ErrRefused) {
 		return err
 	}
-	return fmt.Errorf("%w\nAs far as the nodes show, %s", doubt, reasonOf(err))
-}
-
-func reasonOf(refusal error) string {
-	return strings.TrimPrefix(refusal.Error(), ErrRefused.Error()+": ")
+	return fmt.Errorf("%w\nAs far as the nodes show, %s", doubt, reasonOf(err).Error())
 }

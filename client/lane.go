@@ -73,7 +73,7 @@ func (l *laneLog) find(ctx context.Context, number, through uint64) (bridge.Run,
 // at it, and its expected size follows from the lane's own counts. A probe that fails is ignored.
 func (l *laneLog) approach(ctx context.Context, number uint64) bridge.Tally {
 	low, high := bridge.Tally{Block: l.contract.DeployedAt}, l.tip
-	query := filter(l.contract.Bridge, l.event)
+	query := filter(l.contract.Ends(), l.event)
 	query.Topics = append(query.Topics, []common.Hash{{common.HashLength - 1: byte(l.lane)}})
 	for failed := 0; failed < maxFailedProbes && high.Block > low.Block+nearBlocks && high.Count > number+protocol.ChunkSize; {
 		blocks, entries := high.Block-low.Block, high.Count-low.Count
@@ -82,18 +82,20 @@ func (l *laneLog) approach(ctx context.Context, number uint64) bridge.Tally {
 		if span*entries/blocks > maxProbeEntries {
 			break
 		}
-		probes, _ := ethrpc.Each(ctx, l.contract.RPC, parallelReads, func(ctx context.Context, i int) (runs []bridge.Run, _ error) {
+		probes, _ := ethrpc.Each(ctx, l.contract.RPC, parallelReads, func(ctx context.Context, i int) (ends []bridge.Tally, _ error) {
 			from := low.Block + uint64(i)*stride + rand.Uint64N(stride-span+1)
 			logs, _ := l.contract.RPC.Logs(ctx, between(query, from, from+span-1))
 			for i := range logs {
-				if run, err := l.contract.ParseRun(&logs[i]); err == nil {
-					runs = append(runs, run)
+				if event, err := vault.UnpackQueuedEvent(&logs[i]); err == nil {
+					ends = append(ends, bridge.TallyOf(event.Previous))
+				} else if event, err := vault.UnpackDeliveredEvent(&logs[i]); err == nil {
+					ends = append(ends, bridge.TallyOf(event.Previous))
 				}
 			}
-			return runs, nil
+			return ends, nil
 		})
-		for _, run := range slices.Concat(probes...) {
-			switch end := (bridge.Tally{Position: run.End, Block: run.Block}); {
+		for _, end := range slices.Concat(probes...) {
+			switch {
 			case end.Count < number && end.Count > low.Count:
 				low = end
 			case end.Count >= number && end.Count < high.Count:

@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
-	"iter"
 	"slices"
 
 	"github.com/ethereum/go-ethereum"
@@ -11,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/version1"
 )
 
 const (
@@ -21,13 +20,13 @@ const (
 	maxSpan    = 128_000
 )
 
-var errNoLog = errors.New("the node lacks the log; ask again, or use a node that keeps old logs")
+var errNoLog = version1.ErrNoLog
 
 func addressTopic(address common.Address) common.Hash { return common.BytesToHash(address[:]) }
 
-// filter selects a contract's logs by their topics. A zero topic matches any.
-func filter(contract common.Address, topics ...common.Hash) ethereum.FilterQuery {
-	query := ethereum.FilterQuery{Addresses: []common.Address{contract}, Topics: make([][]common.Hash, len(topics))}
+// filter selects some contracts' logs by their topics. A zero topic matches any.
+func filter(contracts []common.Address, topics ...common.Hash) ethereum.FilterQuery {
+	query := ethereum.FilterQuery{Addresses: contracts, Topics: make([][]common.Hash, len(topics))}
 	for i, topic := range topics {
 		if topic != (common.Hash{}) {
 			query.Topics[i] = []common.Hash{topic}
@@ -45,25 +44,21 @@ func between(query ethereum.FilterQuery, from, to uint64) ethereum.FilterQuery {
 type rangeReader struct {
 	node         ethrpc.Client
 	query        ethereum.FilterQuery
-	backward     bool
 	span, widest uint64 // the blocks in a range, and the most that the node may accept
 	ranges       int    // how many to read together
 }
 
-func newRangeReader(node ethrpc.Client, query ethereum.FilterQuery, backward bool) *rangeReader {
-	return &rangeReader{node: node, query: query, backward: backward, span: commonSpan, widest: maxSpan, ranges: 1}
+func newRangeReader(node ethrpc.Client, query ethereum.FilterQuery) *rangeReader {
+	return &rangeReader{node: node, query: query, span: commonSpan, widest: maxSpan, ranges: 1}
 }
 
-// read makes one round of requests at the near end of some blocks. It returns the logs nearest first, and the number
+// read makes one round of requests at the end of some blocks. It returns the logs newest first, and the number
 // of blocks that it covered.
 func (r *rangeReader) read(ctx context.Context, from, to uint64) (logs []types.Log, blocks uint64, _ error) {
 	for {
 		blocks = min(to-from+1, uint64(r.ranges)*r.span)
 		pages, err := ethrpc.Each(ctx, r.node, int((blocks-1)/r.span+1), func(ctx context.Context, i int) ([]types.Log, error) {
 			near, far := uint64(i)*r.span, min(uint64(i+1)*r.span, blocks)-1
-			if !r.backward {
-				return r.node.Logs(ctx, between(r.query, from+near, from+far))
-			}
 			page, err := r.node.Logs(ctx, between(r.query, to-far, to-near))
 			slices.Reverse(page)
 			return page, err
@@ -78,41 +73,19 @@ func (r *rangeReader) read(ctx context.Context, from, to uint64) (logs []types.L
 	}
 }
 
-// all yields every log of some blocks, nearest first.
-func (r *rangeReader) all(ctx context.Context, from, to uint64) iter.Seq2[*types.Log, error] {
-	return func(yield func(*types.Log, error) bool) {
-		for from <= to {
-			logs, blocks, err := r.read(ctx, from, to)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			for i := range logs {
-				if !yield(&logs[i], nil) {
-					return
-				}
-			}
-			switch {
-			case blocks > to-from:
-				return
-			case r.backward:
-				to -= blocks
-			default:
-				from += blocks
-			}
-		}
-	}
-}
-
-// newest returns the last log up to a block that is wanted.
-func (v *view) newest(ctx context.Context, query ethereum.FilterQuery, to uint64, wanted func(*types.Log) (bool, error)) (*types.Log, error) {
-	for log, err := range newRangeReader(v.RPC, query, true).all(ctx, v.DeployedAt, to) {
+// searchBack visits the logs up to a block, newest first, until one is the last that is wanted.
+func (v *view) searchBack(ctx context.Context, query ethereum.FilterQuery, to uint64, isLast func(*types.Log) (bool, error)) error {
+	for reader, end := newRangeReader(v.RPC, query), to+1; end > v.DeployedAt; {
+		logs, blocks, err := reader.read(ctx, v.DeployedAt, end-1)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if found, err := wanted(log); found || err != nil {
-			return log, err
+		for i := range logs {
+			if found, err := isLast(&logs[i]); found || err != nil {
+				return err
+			}
 		}
+		end -= blocks
 	}
-	return nil, errNoLog
+	return errNoLog
 }

@@ -5,10 +5,8 @@ import (
 	"math/big"
 	"slices"
 	"time"
-	"unicode/utf8"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/protocol"
@@ -24,7 +22,9 @@ type Order struct {
 	Amount    protocol.Amount    `json:"amount"`
 	// Reference is the sender's own name for the payment. Only its hash is stored on the ledger, so it must pass transfer.CheckReference.
 	// It is the idempotency key: one order is paid for each direction, sender and reference.
-	Reference string `json:"reference"`
+	Reference string `json:"reference,omitempty"`
+	// Numbered takes the place of Reference. It costs far less gas, especially in a batch.
+	Numbered transfer.Numbered `json:"numbered,omitzero"`
 	// Lifetime is how long a deposit may go undelivered before it is refunded instead. Zero means an hour.
 	Lifetime time.Duration `json:"lifetime,omitempty"`
 	// IgnoreQueue sends a deposit even if the queue ahead of it is expected to outlast its lifetime.
@@ -41,8 +41,21 @@ func Burn(to common.Address, amount protocol.Amount, reference string) Order {
 	return Order{Direction: protocol.Payouts, To: to, Amount: amount, Reference: reference}
 }
 
-// Ref is the reference as the ledger shows it: its Keccak-256 hash.
-func (o Order) Ref() common.Hash { return crypto.Keccak256Hash([]byte(o.Reference)) }
+// NumberedDeposit is Deposit with a numbered reference.
+func NumberedDeposit(to common.Address, amount protocol.Amount, series string, number uint64) Order {
+	return Order{Direction: protocol.Deposits, To: to, Amount: amount, Numbered: transfer.Numbered{Series: series, Number: number}}
+}
+
+// NumberedBurn is Burn with a numbered reference.
+func NumberedBurn(to common.Address, amount protocol.Amount, series string, number uint64) Order {
+	return Order{Direction: protocol.Payouts, To: to, Amount: amount, Numbered: transfer.Numbered{Series: series, Number: number}}
+}
+
+// ReferenceOf returns an order's text or number, for LookUp and Cancel.
+func ReferenceOf(o Order) Reference { return Reference{o.Reference, o.Numbered} }
+
+// Ref is the reference as the ledger shows it.
+func (o Order) Ref() common.Hash { return ReferenceOf(o).Ref() }
 
 // SentAs reports whether a transfer is the one that an account sent for this order, in a transaction. Anyone can carry
 // out a signed order in one transaction with other transfers, under the same reference.
@@ -53,23 +66,28 @@ func (o Order) SentAs(t transfer.Transfer, from common.Address, tx common.Hash) 
 
 // validate refuses an order that is invalid regardless of the ledgers' state.
 func (o Order) validate(d protocol.Deployment) error {
-	unspendable := []common.Address{{}, d.Ashgrove.Bridge, d.Ashgrove.Token, d.Brindle.Bridge, d.Brindle.Token}
-	switch {
-	case o.Reference == "":
-		return refuse("the order has no reference, which is what keeps it from being paid twice")
-	case !utf8.ValidString(o.Reference):
-		return refuse("the reference %q is not UTF-8, so it would change if it were stored as JSON; use hex for bytes", o.Reference)
-	case slices.Contains(unspendable, o.To):
-		return refuse("%s is the zero address or a contract of the bridge, so nobody could spend what it got", o.To)
+	switch err := ReferenceOf(o).validate(); {
+	case err != nil:
+		return err
+	case isDeadEnd(d, o.To):
+		return refuseDeadEnd(o.To)
 	case o.Lifetime != 0 && o.Direction != protocol.Deposits:
 		return refuse("only a deposit has a lifetime; a burn never expires")
 	case o.Lifetime != 0 && (o.Lifetime < minLifetime || o.Lifetime > math.MaxUint32*time.Second):
 		return refuse("a lifetime of %s is out of range; the least is %s", o.Lifetime, minLifetime)
 	}
-	if err := checkDirection(o.Direction); err != nil {
-		return refuse("%w", err)
-	}
-	return nil
+	return checkDirection(o.Direction)
+}
+
+// isDeadEnd reports whether an address is zero, or a contract that the deployment file names.
+func isDeadEnd(d protocol.Deployment, to common.Address) bool {
+	return slices.ContainsFunc([]protocol.End{d.Ashgrove, d.Brindle}, func(e protocol.End) bool {
+		return slices.Contains(append(e.Ends(), common.Address{}, e.Token, e.Custodian, e.Inbox, e.Reader, e.Sponsor, e.Version1), to)
+	})
+}
+
+func refuseDeadEnd(to common.Address) error {
+	return refuse("%s is the zero address or a contract of the bridge, so nobody could spend what it got", to)
 }
 
 func totalOf(orders []Order) (total protocol.Amount) {

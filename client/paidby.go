@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/accounts/abi"
@@ -9,10 +10,9 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/bridge"
 )
 
-// paidByTimeout bounds the search for a reference's payment, which reads each of the sender's batches.
+// paidByTimeout bounds the search for a reference's payment, which a status can do without.
 const paidByTimeout = 2 * time.Second
 
 // paidBy returns the transaction that paid a sender's reference. Zero means only that none was found in time.
@@ -22,52 +22,18 @@ func (v *view) paidBy(ctx context.Context, from common.Address, ref common.Hash)
 	}
 	ctx, cancel := context.WithTimeout(ctx, paidByTimeout)
 	defer cancel()
-	tx, _ := v.paymentOf(ctx, from, ref)
-	return tx
-}
-
-func (v *view) paymentOf(ctx context.Context, from common.Address, ref common.Hash) (tx common.Hash, _ error) {
-	status, _, err := v.state(ctx)
-	if err != nil {
-		return tx, err
+	found, err := v.lookUp(ctx, []claim{{ownRef: ownRef{from, ref}}})
+	if err != nil || found[0].State != Paid {
+		return common.Hash{}
 	}
-	lookup := &paymentLookup{source: v.Bridge, from: from, references: status.References}
-	find := func(payments []payment) bool {
-		for _, paid := range payments {
-			if paid.Ref == ref {
-				tx = paid.Tx
-			}
-		}
-		return tx != common.Hash{}
-	}
-	usedAt, err := bridge.View(ctx, v.RPC, status.References, v.head.Hash, references.PackUsedAt(from, [][32]byte{ref}), references.UnpackUsedAt)
-	if err != nil {
-		return tx, err
-	}
-	if len(usedAt) == 1 && usedAt[0] != 0 {
-		logs, err := lookup.sentIn(ctx, v.contract, usedAt[0])
-		for _, log := range logs {
-			find(log.payments)
-		}
-		return tx, err
-	}
-	history, err := bridge.View(ctx, v.RPC, status.References, v.head.Hash, references.PackHistoryOf(from), references.UnpackHistoryOf)
-	if err != nil {
-		return tx, err
-	}
-	for batch, err := range lookup.batches(ctx, history, common.Hash{}) {
-		if err != nil || find(batch) {
-			return tx, err
-		}
-	}
-	return tx, nil
+	return found[0].Payment.Tx
 }
 
 // paidInPlaceOf is paidBy for the order of a transaction that reverted. The order is known only if the transaction calls the
 // bridge itself, with one order.
 func (v *view) paidInPlaceOf(ctx context.Context, hash common.Hash) common.Hash {
 	tx, err := v.nodes.Transaction(ctx, hash)
-	if err != nil || tx.To() == nil || *tx.To() != v.contract {
+	if err != nil || tx.To() == nil || !slices.Contains(v.Ends(), *tx.To()) {
 		return common.Hash{}
 	}
 	from, ref := orderIn(tx)

@@ -9,34 +9,18 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
-	"golang.org/x/sync/semaphore"
 
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/txmgr"
 )
 
-const (
-	// keptViews is how many heads may pass between a call's being given one and its first read there.
-	keptViews = 64
-	// wholeTurn is a batch's share of its sender's turn, where a single payment's is one.
-	wholeTurn = 1_024
-)
+// keptViews is how many heads may pass between a call's being given one and its first read there.
+const keptViews = 64
 
 // sendState is what an endpoint's concurrent calls share.
 type sendState struct {
-	payers perAccount[*payer]
-	turns  perAccount[*semaphore.Weighted]
-}
-
-// takeTurn keeps a batch from overlapping with this client's other payments from the same account. Overlap is safe,
-// but whichever lands second is refused for an outdated history, and wastes its gas.
-func (l *endpoint) takeTurn(ctx context.Context, account common.Address, share int64) (release func(), _ error) {
-	turn, leave := l.turns.use(account, func() *semaphore.Weighted { return semaphore.NewWeighted(wholeTurn) })
-	if err := turn.Acquire(ctx, share); err != nil {
-		leave()
-		return nil, err
-	}
-	return func() { turn.Release(share); leave() }, nil
+	payers     perAccount[*payer]
+	allowances perAccount[*allowance]
 }
 
 // payer is a key that pays for gas, and the ledger as its txmgr.Account sees it.

@@ -29,9 +29,11 @@ type Quote struct {
 	FinalityTag protocol.FinalityTag `json:"finality_tag,omitempty"`
 	// Paused means that either contract is paused.
 	Paused bool `json:"paused"`
-	// Closed means that the bridge takes no transfers, because it has a Successor or is itself one that has not opened yet.
-	Closed    bool           `json:"closed"`
-	Successor common.Address `json:"successor,omitzero"`
+	// Closed means that the bridge takes no such transfers: it has not opened yet, or this is a deposit in a wind-down.
+	Closed      bool `json:"closed"`
+	WindingDown bool `json:"winding_down"`
+	// PaidOut is what a burn would really pay, once a loss has been shared.
+	PaidOut *protocol.Amount `json:"paid_out,omitempty"`
 	// Room is what the destination's caps would let this lane deliver now, and Ahead is the value already
 	// in flight in the lane. If Ahead and the amount do not fit in Room together, the transfer may wait for the caps to refill.
 	Room  protocol.Amount `json:"room"`
@@ -42,7 +44,7 @@ type Quote struct {
 
 	Minimum protocol.Amount `json:"minimum"`
 	Maximum protocol.Amount `json:"maximum"`
-	FeeWei  *big.Int        `json:"fee_wei"` // paid in the source's native token, in addition to gas; the amount arrives in full
+	FeeWei  *big.Int        `json:"fee_wei"` // paid in the source's native token, in addition to gas
 
 	// AsOf names the blocks of which this is true.
 	AsOf transfer.AsOf `json:"as_of"`
@@ -59,7 +61,13 @@ func (c *Client) Quote(ctx context.Context, direction protocol.Direction, amount
 // An order that is invalid, or whose amount is out of range, has no quote: the error is ErrRefused.
 func (c *Client) QuoteOrder(ctx context.Context, from common.Address, order Order) (Quote, error) {
 	complete := order
-	complete.To, complete.Reference = cmp.Or(order.To, common.MaxAddress), cmp.Or(order.Reference, "any")
+	if complete.To = cmp.Or(order.To, common.MaxAddress); ReferenceOf(order) == (Reference{}) {
+		complete.Reference = "any"
+	}
+	var senders []common.Address
+	if from != (common.Address{}) {
+		senders = append(senders, from)
+	}
 	if err := complete.validate(c.deployment); err != nil {
 		return Quote{}, err
 	}
@@ -67,18 +75,18 @@ func (c *Client) QuoteOrder(ctx context.Context, from common.Address, order Orde
 		if err := both.behind(); err != nil {
 			return Quote{}, err
 		}
-		found, err := c.readConditions(ctx, both, from, []Order{order})
+		found, err := c.readConditions(ctx, both, senders, []Order{order})
 		if err != nil {
 			return Quote{}, err
 		}
 		if err := found.checkAmount(order.Amount); err != nil {
 			return Quote{}, fmt.Errorf("%w (as of %s)", err, both.asOf().Blocks(c.deployment))
 		}
-		return found.quote(order, both.asOf()), nil
+		return found.quote(from, order), nil
 	})
 }
 
-func (c *conditions) quote(order Order, asOf transfer.AsOf) Quote {
+func (c *conditions) quote(from common.Address, order Order) Quote {
 	lane := c.outbox.Limits().LaneOf(order.Amount)
 	wait := c.queue.Wait(lane, order.Amount)
 	quote := Quote{
@@ -88,8 +96,9 @@ func (c *conditions) quote(order Order, asOf transfer.AsOf) Quote {
 		FinalityTag:    c.outbox.Tag(),
 		Signatures:     uint64(c.inbox.Threshold),
 		Paused:         c.outbox.Paused || c.inbox.Paused,
-		Closed:         c.outbox.InPhase() != bridge.Open,
-		Successor:      c.outbox.Successor,
+		Closed:         c.outbox.InPhase() != bridge.Open || order.Direction == protocol.Deposits && c.isWindingDown(),
+		WindingDown:    c.isWindingDown(),
+		PaidOut:        sharedOf(bridge.Ratio(c.books.Ratio), order.Amount),
 		Room:           c.status().Room(lane),
 		Ahead:          c.status().InFlight(lane),
 		CapWaitSeconds: uint64((wait + time.Second - 1) / time.Second),
@@ -97,10 +106,10 @@ func (c *conditions) quote(order Order, asOf transfer.AsOf) Quote {
 		Minimum:        c.minimum(),
 		Maximum:        c.outbox.Limits().Max(),
 		FeeWei:         c.outbox.Fee(order.Amount),
-		AsOf:           asOf,
+		AsOf:           c.views.asOf(),
 	}
-	if refusal := c.refusal(); refusal != nil {
-		quote.Fits, quote.Refusal = false, reasonOf(refusal)
+	if refusal := c.refusal(from, []Order{order}); refusal != nil {
+		quote.Fits, quote.Refusal = false, reasonOf(refusal).Error()
 	}
 	return quote
 }

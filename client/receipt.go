@@ -19,10 +19,8 @@ type receipt struct {
 	Status    hexutil.Uint64 `json:"status"`
 	Logs      ethrpc.LogList `json:"logs"`
 
-	events []bridge.Event
-	// payers are the contracts that logged the payment of a debt, or a lookalike. They are not known if isPartial is set.
-	payers    []common.Address
-	isPartial bool
+	events       []bridge.Event
+	isOfVersion1 bool // The bridge that this one took over has logged something in it.
 }
 
 // receipt returns a transaction's receipt. The error is ErrNotFound if the nodes have none up to the view's block.
@@ -37,13 +35,10 @@ func (v *view) receipt(ctx context.Context, tx common.Hash) (*receipt, error) {
 	if uint64(found.Block) > v.head.Number {
 		return nil, ethrpc.ErrNotFound
 	}
-	for _, log := range found.Logs {
-		if len(log.Topics) > 0 && log.Topics[0] == bridge.DebtPaidTopic {
-			found.payers = append(found.payers, log.Address)
-		}
-	}
+	found.isOfVersion1 = slices.ContainsFunc(found.Logs, func(log types.Log) bool { return log.Address == v.Version1 })
+	sources := v.Sources()
 	// SECURITY: any other contract in the transaction can log a lookalike of the bridge's events.
-	found.events, err = v.Decode(slices.DeleteFunc(found.Logs, func(log types.Log) bool { return log.Address != v.contract }))
+	found.events, err = v.Decode(slices.DeleteFunc(found.Logs, func(log types.Log) bool { return !slices.Contains(sources, log.Address) }))
 	return &found, err
 }
 
@@ -70,8 +65,10 @@ func (v *view) receiptFromLogs(ctx context.Context, tx common.Hash, refusal erro
 		return nil, refusal
 	}
 	block := uint64(found.Block)
-	logs, err := v.RPC.Logs(ctx, between(filter(v.contract), block, block))
-	logs = slices.DeleteFunc(logs, func(log types.Log) bool { return log.TxHash != tx || log.Address != v.contract })
+	query := filter(v.Sources())
+	query.Topics = [][]common.Hash{bridge.TransferTopics}
+	logs, err := v.RPC.Logs(ctx, between(query, block, block))
+	logs = slices.DeleteFunc(logs, func(log types.Log) bool { return log.TxHash != tx })
 	// One that reverts leaves no logs, so it has succeeded if it has any, or if its receipt is too large.
 	if err != nil || len(logs) == 0 && ethrpc.IsTooLarge(refusal) {
 		logs, err = v.logsByChunk(ctx, block, tx)
@@ -82,6 +79,6 @@ func (v *view) receiptFromLogs(ctx context.Context, tx common.Hash, refusal erro
 	if err != nil || len(logs) == 0 && !ethrpc.IsTooLarge(refusal) {
 		return nil, errors.Join(refusal, err)
 	}
-	found.Status, found.isPartial = 1, true
+	found.Status = 1
 	return &found, nil
 }

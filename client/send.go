@@ -3,14 +3,13 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/big"
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -25,7 +24,7 @@ type Sent struct {
 	MinBlock transfer.MinBlock `json:"min_block"`
 	// Repeat means that the order had already been paid, so this call moved no money.
 	Repeat bool `json:"repeat"`
-	// OtherBridge is set if a predecessor or a successor of this bridge carried the payment, and is its address on the source.
+	// OtherBridge is set if a bridge of version 1, which this one took over, carried the payment. It is that bridge's address on the source.
 	OtherBridge common.Address `json:"other_bridge,omitzero"`
 }
 
@@ -68,7 +67,9 @@ func (c *Client) Pay(ctx context.Context, key Key, order Order, options WaitOpti
 
 // Send returns once the order is in a block. It is safe to call again with the same order: if the order has been paid,
 // in any way, Send returns the transaction that paid it. The key pays for gas. An ordinary account needs no approval if
-// the dollar has EIP-3009. Otherwise Send first approves a deposit's amount, if the Vault's allowance is less.
+// the dollar has EIP-3009. Otherwise Send first approves the amount, where an allowance is needed and is less.
+//
+// If the reference has paid something else, or is cancelled or expired, the error is a *UsedError.
 func (c *Client) Send(ctx context.Context, key Key, order Order) (Sent, error) {
 	return c.send(ctx, key, order, false)
 }
@@ -77,86 +78,83 @@ func (c *Client) send(ctx context.Context, key Key, order Order, willWait bool) 
 	if err := order.validate(c.deployment); err != nil {
 		return Sent{}, err
 	}
-	source, lookup := c.source(order.Direction), c.lookUp(key.Address(), order)
-	lookup.willWait = willWait
-	release, byAllowance, err := source.turnToSend(ctx, key.Address(), order.Direction)
-	if err != nil {
-		return Sent{}, err
-	}
-	defer release()
-
-	return c.sendOnce(ctx, key, lookup, func(at *view) (step, error) {
-		a := newAuthorization(lookup, at.head, ownAuthorizationLife) // The owner is the caller, so it needs no signature.
-		if order.Direction == protocol.Payouts {
-			return c.authorizedStep(a), nil
+	p := &payment{from: key.Address(), orders: []Order{order}, willWait: willWait}
+	allowance := &draw{owner: p.from, amount: order.Amount}
+	defer allowance.end()
+	return c.sendOnce(ctx, key, p, func(at *view, state ledgerState) (step, error) {
+		a := newAuthorization(p, at.head, state, ownAuthorizationLife) // The owner is the caller, so it needs no signature.
+		held, err := at.fundsOf(ctx, a.From)
+		if err != nil {
+			return step{}, err
 		}
-		if !byAllowance {
-			a.TokenSignature, err = c.signForToken(ctx, at, accountOf(key), a)
-			return c.authorizedStep(a), err
-		}
-		if approval, err := at.approval(ctx, a.From, order.Amount); approval.isApproval || err != nil {
+		if order.Direction == protocol.Deposits && !held.prefersAllowance() {
+			a.TokenSignature, err = c.signForToken(held.domain, accountOf(key), a)
+		} else if approval, err := allowance.approval(ctx, at); approval.isApproval || err != nil {
 			return approval, err
 		}
-		return c.authorizedStep(a), nil
+		return c.authorizedStep(a), err
 	})
 }
 
-// turnToSend takes the turn for a single payment, and says whether that is a deposit from an allowance.
-func (l *endpoint) turnToSend(ctx context.Context, account common.Address, direction protocol.Direction) (release func(), byAllowance bool, err error) {
-	if release, err = l.takeTurn(ctx, account, 1); err != nil || direction != protocol.Deposits {
-		return release, false, err
-	}
-	at, err := l.lookAnyway(ctx)
-	if err == nil {
-		byAllowance, err = at.prefersAllowance(ctx, account)
-	}
-	if err == nil && !byAllowance {
-		return release, false, nil
-	}
-	if release(); err == nil {
-		release, err = l.takeTurn(ctx, account, wholeTurn) // Two deposits at once would keep replacing each other's approval.
-	}
-	return release, true, err
+// payment is some orders that one transaction is to pay. They have one direction, and distinct references.
+type payment struct {
+	from   common.Address
+	orders []Order
+	// willWait means that the caller goes on to follow the payment, and so needs no proof yet that it stands.
+	willWait bool
+	found    []claim // for each order, at the last look
 }
 
-// sendOnce sends the lookup's orders until one of their references is paid. next is called just after the lookup has found
-// them unpaid, and returns an approval or the calldata of the payment. If the sender's history changes before the payment
-// is included, the contract refuses it, and the next round checks the new history.
-func (c *Client) sendOnce(ctx context.Context, payer Key, lookup *paymentLookup, next func(*view) (step, error)) (Sent, error) {
-	source, admitted, isSpendable := c.source(lookup.orders[0].Direction), false, false
+// isUsed reports whether any of the references has been used.
+func (p *payment) isUsed(ctx context.Context, at *view) (_ bool, err error) {
+	asked := make([]claim, len(p.orders))
+	for i, order := range p.orders {
+		asked[i] = claimOf(p.from, ReferenceOf(order))
+	}
+	p.found, err = at.lookUp(ctx, asked)
+	return slices.ContainsFunc(p.found, claim.isUsed), err
+}
+
+// sendOnce sends a payment until one of its references is used. next is called at a block where none is, and returns an
+// approval or the calldata of the payment.
+func (c *Client) sendOnce(ctx context.Context, payer Key, p *payment, next func(*view, ledgerState) (step, error)) (Sent, error) {
+	source, admitted, isSpendable := c.source(p.orders[0].Direction), false, false
 	call := idempotentCall{
-		done: func(at *view) (bool, error) { return lookup.paidAt(ctx, at) },
-		next: func(at *view) (_ step, err error) {
-			if !admitted {
-				if err = c.preflight(ctx, at, lookup.from, lookup.orders...); err != nil {
-					return step{}, err
+		done: func(at *view) (bool, error) { return p.isUsed(ctx, at) },
+		next: func(at *view) (step, error) {
+			state, err := at.state(ctx)
+			if err == nil && !admitted {
+				err = c.preflight(ctx, at, p.from, p.orders...)
+				admitted = err == nil
+			}
+			if err == nil && !isSpendable {
+				isSpendable, err = c.checkOwnAddress(ctx, at, accountOf(payer), p.from, p.orders...)
+			}
+			if err != nil {
+				return step{}, err
+			}
+			paying, err := next(at, state)
+			if err == nil && !paying.isApproval {
+				paying.To, paying.Value = state.Contracts.Endpoint, new(big.Int)
+				for _, order := range p.orders {
+					paying.Value.Add(paying.Value, state.Fee(order.Amount))
 				}
-				admitted = true
 			}
-			if !isSpendable {
-				if isSpendable, err = c.checkOwnAddress(ctx, at, accountOf(payer), lookup); err != nil {
-					return step{}, err
-				}
-			}
-			payment, err := next(at)
-			if err != nil || payment.isApproval {
-				return payment, err
-			}
-			return at.withFees(ctx, payment, lookup.orders)
+			return paying, err
 		},
 	}
 	for approved := false; ; {
 		at, ours, err := c.ensure(ctx, source, payer, call)
 		approved = approved || ours.isApproved
-		sent, settled := Sent{}, true
-		if err == nil && len(ours.hashes) > 0 {
-			sent, err = lookup.result(at, ours.hashes)
-		} else if err == nil {
-			sent, settled, err = lookup.settle(ctx, at)
+		var sent Sent
+		if err == nil {
+			sent, err = p.result(ctx, at, ours.hashes)
 		}
 		switch {
-		case !settled:
+		case errors.Is(err, errNotFinal) && sleep(ctx, recheckEvery):
 			continue
+		case errors.Is(err, errNotFinal):
+			err = fmt.Errorf("%w: %w", err, ctx.Err())
 		case approved && errors.Is(err, ErrRefused):
 			err = refusedAfterApproval(err)
 		case err == nil && !at.isAlone:
@@ -166,45 +164,41 @@ func (c *Client) sendOnce(ctx context.Context, payer Key, lookup *paymentLookup,
 	}
 }
 
-// withFees addresses a payment to the contract, with the fees of its orders.
-func (v *view) withFees(ctx context.Context, payment step, orders []Order) (step, error) {
-	status, _, err := v.state(ctx)
-	if err != nil {
-		return step{}, err
-	}
-	payment.To, payment.Value, payment.spareGas = v.contract, new(big.Int), splitGas(status.Limits(), orders)
-	for _, order := range orders {
-		payment.Value.Add(payment.Value, status.Fee(order.Amount))
-	}
-	return payment, nil
-}
-
-// approval returns the next step towards letting the contract take exactly the amount needed, or the zero step if it already may.
-func (v *view) approval(ctx context.Context, owner common.Address, needed protocol.Amount) (step, error) {
-	head := v.head
-	allowed, err := v.amount(ctx, v.Token, token.PackAllowance(owner, v.contract))
-	if err != nil || allowed >= needed {
-		return step{}, err
-	}
-	approve := token.PackApprove(v.contract, bigOf(uint64(needed)))
-	if allowed > 0 { // A token such as USDT changes an allowance only to or from zero.
-		_, err := v.RPC.Call(ctx, ethereum.CallMsg{From: owner, To: &v.Token, Data: approve}, head.Hash)
-		if ethrpc.IsRevert(err) {
-			approve = token.PackApprove(v.contract, new(big.Int))
-		} else if err != nil {
-			return step{}, err
+// result explains a look at which isUsed returned true. ours are the transactions that this call sent.
+//
+// A refusal makes its caller give up an order or rename it, so it needs uses that are final. Until then the error is errNotFinal.
+func (p *payment) result(ctx context.Context, at *view, ours []common.Hash) (sent Sent, _ error) {
+	var used []claim
+	isWhole := true // One transaction has paid exactly as all the orders say.
+	for i, one := range p.found {
+		paid := one.Payment
+		one.Conflict = paid != nil && (paid.To != p.orders[i].To || paid.Amount != p.orders[i].Amount || paid.Instant || paid.Spelling != "")
+		if isWhole = isWhole && paid != nil && !one.Conflict && paid.Tx == p.found[0].Payment.Tx; one.isUsed() {
+			used = append(used, one)
 		}
 	}
-	return step{Call: Call{To: v.Token, Data: approve}, isApproval: true}, nil
-}
-
-// prefersAllowance reports whether the dollar may refuse an account's signature. It may have no EIP-3009 at all. A token
-// such as USDC asks an account's code about any signature, and an EIP-7702 delegate may reject its own key's.
-func (v *view) prefersAllowance(ctx context.Context, account common.Address) (bool, error) {
-	code, err := v.nodes.Code(ctx, account, v.head.Hash)
-	if err != nil || len(code) > 0 {
-		return true, err
+	if paid := p.found[0].Payment; isWhole {
+		sent = Sent{paid.Tx, transfer.MinBlockOn(at.side, paid.Block), !slices.Contains(ours, paid.Tx), paid.OtherBridge}
 	}
-	signs, err := v.TokenHasEIP3009(ctx, v.head.Hash)
-	return !signs, err
+	switch {
+	case isWhole && (len(ours) > 0 || at.behind == nil || p.willWait && sent.Traceable() == nil):
+		return sent, nil
+	case len(ours) > 0:
+		// SECURITY: what this call sent is public, and is good again if a reorg drops the other use.
+		return Sent{}, fmt.Errorf("%w if a reorg undoes another: %w; send the same order again to learn which stands", ErrUnconfirmed, &UsedError{usesOf(used)})
+	case at.isAlone:
+		return Sent{}, fmt.Errorf("only one node says that the reference has been paid or cancelled: %w", at.behind)
+	}
+	err := at.markFinal(ctx, used)
+	switch cause := (&UsedError{usesOf(used)}); {
+	case err != nil:
+		return Sent{}, err
+	case !areFinal(used) && at.behind != nil:
+		return Sent{}, fmt.Errorf("%s, but a reorg may have undone that: %w", cause.Error(), at.behind)
+	case !areFinal(used):
+		return Sent{}, fmt.Errorf("%w, %w", cause, errNotFinal)
+	case !isWhole:
+		return Sent{}, at.refuse("%w; leave out what is used, and give each new payment a new reference", cause)
+	}
+	return sent, nil
 }

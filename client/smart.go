@@ -50,10 +50,9 @@ func (a SmartAccount) isKey() bool { return a.Key != nil && a.Key.Address() == a
 
 // checkOwnAddress refuses a contract's payment to its own address, unless that has code on the destination. No key controls
 // it, so nobody could spend the money. The caller is the sender or its sponsor. If the result is not settled, a later block can change it.
-func (c *Client) checkOwnAddress(ctx context.Context, source *view, caller SmartAccount, lookup *paymentLookup) (settled bool, _ error) {
-	from := lookup.from
+func (c *Client) checkOwnAddress(ctx context.Context, source *view, caller SmartAccount, from common.Address, orders ...Order) (settled bool, _ error) {
 	isSender := caller.Account == from
-	if isSender && caller.isKey() || !slices.ContainsFunc(lookup.orders, func(o Order) bool { return o.To == from }) {
+	if isSender && caller.isKey() || !slices.ContainsFunc(orders, func(o Order) bool { return o.To == from }) {
 		return true, nil
 	}
 	code, err := source.nodes.Code(ctx, from, source.head.Hash)
@@ -64,7 +63,7 @@ func (c *Client) checkOwnAddress(ctx context.Context, source *view, caller Smart
 	if _, isDelegated := types.ParseDelegation(code); isDelegated && !(isSender && source.isAlone) || len(code) == 0 && !isSender {
 		return isDelegated, nil
 	}
-	destination, err := c.destination(lookup.orders[0].Direction).lookAnyway(ctx)
+	destination, err := c.destination(orders[0].Direction).lookAnyway(ctx)
 	if err != nil {
 		return false, err
 	}

@@ -19,6 +19,7 @@ import (
 // snapshot is the state of one direction at one block of each ledger. It caches what it reads, because the transfers
 // of a batch mostly need the same answers.
 type snapshot struct {
+	deployment          protocol.Deployment
 	route               protocol.Route
 	signers             []string
 	feeds               feed.Reader
@@ -26,6 +27,7 @@ type snapshot struct {
 
 	outbox, inbox    bridge.Status          // of the source and of the destination
 	sourceRule, rule protocol.Confirmations // what is final on each
+	books            bridge.Books           // the destination's
 	// through is the last entry of each lane that the request is about, so that one read can fetch many.
 	through [protocol.Lanes]uint64
 
@@ -36,8 +38,9 @@ type snapshot struct {
 	signatureCounts [protocol.Lanes]signatureCount
 	sentAtCursor    [protocol.Lanes]*protocol.Position // the outbox at the count that the inbox has consumed, or at its end
 	tokenFlags      []bool
-	debts           map[debtKey]debtHistory
-	debtSteps       map[debtSpan][]*debtStep
+	payments        map[common.Address]*debtPayments
+	corrections     memo[common.Address, []loggedDebt]
+	lossesShared    memo[uint64, []types.Log]
 	repairs         []repair // newest first
 	marks           map[voidWord]*big.Int
 	voids           [protocol.Lanes]map[uint64]protocol.Amount
@@ -49,29 +52,20 @@ type laneEpoch struct {
 	epoch uint64
 }
 
-type debtHistory struct {
-	owed     protocol.Amount
-	payments []types.Log // newest first
-}
-
-type debtKey struct {
-	creditor common.Address
-	block    uint64
-}
-
 func (c *Client) takeSnapshot(ctx context.Context, direction protocol.Direction, both views) (*snapshot, error) {
 	s := &snapshot{
-		route: c.deployment.Route(direction), signers: c.config.Signers, feeds: c.feeds,
+		deployment: c.deployment, route: c.deployment.Route(direction), signers: c.config.Signers, feeds: c.feeds,
 		source: both[direction.Source()], destination: both[direction.Destination()],
-		inboxLogs: map[laneEpoch]*laneLog{}, debts: map[debtKey]debtHistory{}, marks: map[voidWord]*big.Int{}, rewinds: map[voidWord][]rewound{},
-		debtSteps: map[debtSpan][]*debtStep{},
+		inboxLogs: map[laneEpoch]*laneLog{}, payments: map[common.Address]*debtPayments{}, marks: map[voidWord]*big.Int{}, rewinds: map[voidWord][]rewound{},
 	}
+	var source, destination ledgerState
 	if err := both.together(ctx,
-		func(ctx context.Context) (err error) { s.inbox, s.rule, err = s.destination.state(ctx); return err },
-		func(ctx context.Context) (err error) { s.outbox, s.sourceRule, err = s.source.state(ctx); return err },
+		func(ctx context.Context) (err error) { destination, err = s.destination.state(ctx); return err },
+		func(ctx context.Context) (err error) { source, err = s.source.state(ctx); return err },
 	); err != nil {
 		return nil, err
 	}
+	s.outbox, s.sourceRule, s.inbox, s.rule, s.books = source.Status, source.rule, destination.Status, destination.rule, destination.books
 	for lane, tip := range s.outbox.Outbox {
 		s.outboxLogs[lane] = &laneLog{contract: s.source.Bridge, lane: lane, event: bridge.QueuedTopic, tip: bridge.TallyOf(tip)}
 	}
@@ -103,7 +97,7 @@ func (s *snapshot) run(ctx context.Context, lane int, number, block uint64) (bri
 		}
 		s.queued[lane] = make([]bridge.Run, len(logs))
 		for i := range logs {
-			if s.queued[lane][i], err = s.source.ParseRun(&logs[i]); err != nil {
+			if s.queued[lane][i], err = s.source.ParseQueued(&logs[i]); err != nil {
 				return bridge.Run{}, err
 			}
 		}
@@ -124,8 +118,8 @@ func (s *snapshot) entry(ctx context.Context, lane int, number, block uint64) (b
 func (s *snapshot) facts(ctx context.Context, entry bridge.Queued) (f transfer.Facts, refund uint64, err error) {
 	f = transfer.Facts{
 		ID:    transfer.ID{Direction: s.route.Direction, Lane: entry.Lane, Number: entry.Number()},
-		Entry: entry.Entry, Ref: entry.Ref, Threshold: uint64(s.inbox.Threshold), Paused: s.inbox.Paused,
-		Source: s.sourceTx(entry.Tx, entry.Block, entry.Lane),
+		Entry: entry.Entry, Owner: entry.Owner, Ref: entry.Ref, Threshold: uint64(s.inbox.Threshold), Paused: s.inbox.Paused,
+		WindingDown: s.inbox.WindingDown, Source: s.sourceTx(entry.Tx, entry.Block, entry.Lane),
 	}
 	if entry.Number() <= s.inbox.Cursors[entry.Lane].Count {
 		refund, err = s.addDelivery(ctx, &f)
@@ -177,7 +171,7 @@ func (s *snapshot) obstacle(ctx context.Context, entry bridge.Queued) (transfer.
 	if isStopped, err := s.isTokenStopped(ctx); isStopped || err != nil {
 		return transfer.ForToken, err
 	}
-	if s.status().InFlight(lane) <= room {
+	if inFlight := s.status().InFlight(lane); inFlight <= room && s.shortage(bigOf(uint64(inFlight))) == "" {
 		return "", nil
 	}
 	run, err := s.run(ctx, lane, entry.Number(), entry.Block)
@@ -200,17 +194,28 @@ func (s *snapshot) obstacle(ctx context.Context, entry bridge.Queued) (transfer.
 	if needed.Add(needed, bigOf(uint64(voidBehind))).Cmp(bigOf(uint64(room))) > 0 {
 		return transfer.ForCap, err
 	}
-	return "", err
+	return s.shortage(needed), err
 }
 
-// isTokenStopped reports whether the dollar's issuer has paused it, or blocked the Vault.
+// shortage returns why the destination could not pay a value that the caps have room for, if it could not.
+func (s *snapshot) shortage(value *big.Int) transfer.Reason {
+	switch isMint := s.route.Direction == protocol.Deposits; {
+	case isMint && !s.inbox.WindingDown && s.books.MintRoom.Cmp(value) < 0:
+		return transfer.ForToken
+	case !isMint && s.books.Held.Cmp(s.books.ShareOf(new(big.Int).Add(s.books.Owed, value))) < 0:
+		return transfer.ForBacking
+	}
+	return ""
+}
+
+// isTokenStopped reports whether the dollar's issuer has paused it, or blocked the Escrow.
 func (s *snapshot) isTokenStopped(ctx context.Context) (bool, error) {
 	if s.route.Direction != protocol.Payouts {
 		return false, nil
 	}
 	if s.tokenFlags == nil {
 		v := s.destination
-		questions := [][]byte{token.PackPaused(), token.PackIsBlacklisted(v.contract)}
+		questions := [][]byte{token.PackPaused(), token.PackIsBlacklisted(v.Custodian)}
 		flags, err := ethrpc.Each(ctx, v.RPC, len(questions), func(ctx context.Context, i int) (bool, error) {
 			return v.TokenFlag(ctx, v.head.Hash, questions[i])
 		})

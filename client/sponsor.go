@@ -32,8 +32,8 @@ func (s *sponsorship) add(tx *types.Transaction) error {
 	return nil
 }
 
-// checkFailures refuses to go on once maxSponsoredFailures of the nonces that blocks have used went to a transaction that
-// reverted. A receipt that cannot be read counts as a revert.
+// checkFailures refuses to go on once maxSponsoredFailures of the nonces that blocks have used went to its own transactions,
+// which must have failed since the order is still unpaid. A receipt that cannot be read counts as one.
 func (s *sponsorship) checkFailures(ctx context.Context, at *view, sponsor common.Address) error {
 	if len(s.byNonce) < maxSponsoredFailures {
 		return nil
@@ -43,8 +43,8 @@ func (s *sponsorship) checkFailures(ctx context.Context, at *view, sponsor commo
 		return err
 	}
 	hasFailed := func(hash common.Hash) bool {
-		receipt, err := at.endpoint.nodes.BestEffort().Receipt(ctx, hash)
-		return (err == nil && !receipt.Succeeded) || (err != nil && !errors.Is(err, ethrpc.ErrNotFound) && ctx.Err() == nil)
+		_, err := at.endpoint.nodes.BestEffort().Receipt(ctx, hash)
+		return !errors.Is(err, ethrpc.ErrNotFound) && ctx.Err() == nil
 	}
 	failures := 0
 	for nonce, hashes := range s.byNonce {

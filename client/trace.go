@@ -4,11 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-
-	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
@@ -90,60 +86,6 @@ func (tr *tracer) byID(ctx context.Context, id transfer.ID) (transfer.Transfer, 
 		return transfer.Transfer{}, fmt.Errorf("%s exists, but its transaction was not found: %w", id, err)
 	}
 	return tr.trace(ctx, id.Direction, entry)
-}
-
-// traceDebtPayment describes the parked payouts that were ended by a payment which left nothing owed. They are the
-// creditor's newest parked payouts, back to where they add up to that payment and the parts that went before it.
-func (tr *tracer) traceDebtPayment(ctx context.Context, debt bridge.Debt, paid *types.Log) (transfers []transfer.Transfer, _ error) {
-	l, left := tr.views[protocol.Ashgrove], -debt.Change
-	for part := debt; part.Payment > 1 && part.PreviousPaidAt >= l.DeployedAt; {
-		log, err := l.LastPayment(ctx, bridge.Creditor{Address: debt.Creditor, Payments: part.Payment - 1, PaidAt: part.PreviousPaidAt})
-		if errors.Is(err, bridge.ErrBadLogs) { // A predecessor made it, so all that this Vault parked comes after it.
-			left = math.MaxInt64
-			break
-		} else if err != nil {
-			return nil, err
-		}
-		if part, _ = bridge.ParseDebt(&log); part.Remaining == 0 {
-			break
-		}
-		left -= part.Change
-	}
-	query := filter(l.contract, bridge.ParkedTopic, common.Hash{}, common.Hash{}, addressTopic(debt.Creditor))
-	_, err := l.newest(ctx, query, paid.BlockNumber, func(log *types.Log) (bool, error) {
-		parked, err := bridge.ParseDebt(log)
-		if err != nil || (log.BlockNumber == paid.BlockNumber && log.Index > paid.Index) {
-			return false, err
-		}
-		t, err := tr.byID(ctx, transfer.ID{Direction: protocol.Payouts, Lane: parked.Lane, Number: parked.Number})
-		if err != nil && !errors.Is(err, ErrUnknown) {
-			return false, err
-		}
-		// A forged payout that a repair voided has no part in the payment.
-		if err == nil && t.Destination != nil && t.Destination.Hash == paid.TxHash {
-			transfers = slices.Insert(transfers, 0, t)
-			left -= parked.Change
-		}
-		return left <= 0, nil
-	})
-	if errors.Is(err, errNoLog) && tr.mayHaveInherited(ctx) {
-		return nil, fmt.Errorf("%w which payouts it ended by paying a debt to %s. If an earlier Vault parked one, ask that bridge for it "+
-			"by its ID or its burn. Otherwise %w", ErrCannotTell, debt.Creditor, err)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("it paid a debt to %s, whose transfers were not all found: %w", debt.Creditor, err)
-	}
-	return transfers, nil
-}
-
-// mayHaveInherited reports false if the Vault is known to have no predecessor.
-func (tr *tracer) mayHaveInherited(ctx context.Context) bool {
-	s, err := tr.snapshot(ctx, protocol.Payouts)
-	if err != nil {
-		return true
-	}
-	vaults, err := endpointsOf(ctx, s.destination.RPC, s.inbox.References, s.destination.head)
-	return err != nil || slices.Index(vaults, s.destination.contract) != len(vaults)-1
 }
 
 // expect tells the snapshots which entries a transaction's events name.

@@ -40,7 +40,7 @@ func (tr *tracer) byTransaction(ctx context.Context, tx common.Hash) ([]transfer
 			_, on.inMempool = v.nodes.Transaction(ctx, tx)
 			return nil
 		}, func(ctx context.Context) error {
-			_, _, _ = v.state(ctx) // Whoever needs the state gets the error.
+			_, _ = v.state(ctx) // Whoever needs the state gets the error.
 			return nil
 		})
 	}
@@ -108,7 +108,7 @@ func (tr *tracer) byReceipt(ctx context.Context, direction protocol.Direction, t
 			found, err = tr.traceDelivered(ctx, direction.Reverse(), value.Run)
 			delivered = append(delivered, found...)
 		case bridge.Debt:
-			if value.Paid && value.Remaining == 0 {
+			if value.Kind == bridge.DebtPaid {
 				found, err = tr.traceDebtPayment(ctx, value, event.Log)
 				paid = append(paid, found...)
 			}
@@ -130,14 +130,14 @@ func (tr *tracer) byReceipt(ctx context.Context, direction protocol.Direction, t
 		}
 	}
 	sent = slices.DeleteFunc(sent, func(t transfer.Transfer) bool { return refunds[t.ID] })
-	transfers := slices.Concat(sent, delivered, paid)
-	if direction.Source() == protocol.Ashgrove && s.outbox.InPhase() == bridge.Retired {
-		if err := source.ruleOutSuccessors(ctx, s.outbox, included, len(transfers) > 0); err != nil {
-			return nil, err
-		}
-	}
-	if len(transfers) > 0 {
+	// One transaction can pay a debt in several parts.
+	paid = slices.CompactFunc(paid, func(a, b transfer.Transfer) bool { return a.ID == b.ID })
+	if transfers := slices.Concat(sent, delivered, paid); len(transfers) > 0 {
 		return transfers, nil
+	}
+	if included.isOfVersion1 {
+		return nil, tr.unknown(placed.Confirmations.Reached(), "Transaction %s is in %s block %d, and went through the bridge of version 1 at %s. "+
+			"Every transfer of that bridge was delivered before the takeover, and a retry of its order names its payment", tx, source.name, placed.Block, source.Version1)
 	}
 	if slices.ContainsFunc(included.events, isDelivery) {
 		return nil, tr.unknown(false, "Transaction %s is in %s block %d, and delivered entries that their source does not show. "+
@@ -150,31 +150,6 @@ func (tr *tracer) byReceipt(ctx context.Context, direction protocol.Direction, t
 func isDelivery(event bridge.Event) bool {
 	_, is := event.Value.(bridge.Delivery)
 	return is
-}
-
-// ruleOutSuccessors returns an error if a transaction may have paid a retired Vault's debt through a later Vault.
-// One that has transfers of this Vault can have done so too, if it made the handover.
-func (v *view) ruleOutSuccessors(ctx context.Context, status bridge.Status, included *receipt, hasTransfers bool) error {
-	if !included.isPartial && !slices.ContainsFunc(included.payers, func(payer common.Address) bool { return payer != v.contract }) {
-		return nil
-	}
-	// SECURITY: a node that lags returns none of a successor's logs, so only the state shows that the block is from before the handover.
-	if included.isPartial && hasTransfers {
-		if then, err := v.Status(ctx, included.BlockHash); err == nil && then.InPhase() != bridge.Retired {
-			return nil
-		}
-	}
-	vaults, err := endpointsOf(ctx, v.RPC, status.References, v.head)
-	if err != nil {
-		return err
-	}
-	for _, later := range vaults[:max(slices.Index(vaults, v.contract), 0)] {
-		if included.isPartial || slices.Contains(included.payers, later) {
-			return fmt.Errorf("%w whether it paid one of this bridge's payouts through a later Vault, which pays its debts: "+
-				"ask for the payout by its ID or its burn", ErrCannotTell)
-		}
-	}
-	return nil
 }
 
 // describeUnqueued describes a transaction that has put nothing in the outbox.

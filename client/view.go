@@ -4,8 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
-	"sync"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,9 +20,8 @@ import (
 type view struct {
 	*endpoint
 	bridge.Bridge
-	contract common.Address
-	nodes    *ethrpc.Quorum
-	head     ethrpc.Header
+	nodes *ethrpc.Quorum
+	head  ethrpc.Header
 
 	// behind is why the view is good only for what is final, and for sending.
 	behind error
@@ -31,9 +29,16 @@ type view struct {
 	// good only for sending.
 	isAlone bool
 
-	reading sync.Mutex
-	status  *bridge.Status // nil until state has read it
-	rule    protocol.Confirmations
+	states memo[struct{}, ledgerState]
+	funds  memo[common.Address, funds]
+	pages  memo[page, logged]
+}
+
+// ledgerState is the state of one ledger's contracts, and what is final there.
+type ledgerState struct {
+	bridge.Status
+	books bridge.Books
+	rule  protocol.Confirmations
 }
 
 // at returns the ledger as of a block, as most of the listed nodes show it.
@@ -42,7 +47,7 @@ func (l *endpoint) at(head ethrpc.Header) *view { return l.through(l.nodes, head
 func (l *endpoint) through(nodes *ethrpc.Quorum, head ethrpc.Header) *view {
 	nodes = nodes.At(head)
 	return &view{
-		endpoint: l, Bridge: bridge.Bridge{RPC: nodes, End: l.End}, contract: l.contract, nodes: nodes, head: head,
+		endpoint: l, Bridge: bridge.Bridge{RPC: nodes, End: l.End}, nodes: nodes, head: head,
 		behind: l.named(ethrpc.Behind(head, 0, l.maxHeadAge, time.Now())),
 	}
 }
@@ -80,45 +85,41 @@ func (l *endpoint) named(err error) error {
 	return fmt.Errorf("%s: %w", l.name, err)
 }
 
-// of returns the same block, for another version of the bridge.
-func (v *view) of(contract common.Address) *view {
-	other := &view{endpoint: v.endpoint, Bridge: v.Bridge, contract: contract, nodes: v.nodes, head: v.head}
-	other.End.Bridge = contract
-	return other
+// state reads the contracts' state once.
+func (v *view) state(ctx context.Context) (ledgerState, error) {
+	return v.states.get(ctx, struct{}{}, func() (s ledgerState, err error) {
+		if s.Status, s.books, err = v.StatusAndBooks(ctx, v.head.Hash); err == nil {
+			s.rule, err = v.Finality(ctx, s.Status, v.head.Number)
+		}
+		return s, v.named(err)
+	})
 }
 
-// state returns the contract's state, and what is final. It reads them once.
-func (v *view) state(ctx context.Context) (bridge.Status, protocol.Confirmations, error) {
-	v.reading.Lock()
-	defer v.reading.Unlock()
-	if v.status == nil {
-		status, err := v.Status(ctx, v.head.Hash)
-		if err == nil {
-			v.rule, err = v.Finality(ctx, status, v.head.Number)
-		}
-		if err != nil {
-			return bridge.Status{}, protocol.Confirmations{}, v.named(err)
-		}
-		v.status = &status
+// words returns the words of the answers to some questions, all of which must be answered.
+func (v *view) words(ctx context.Context, questions ...bridge.Question) ([]common.Hash, error) {
+	answers, err := bridge.Bundle(ctx, v.RPC, v.head.Hash, questions...)
+	if err != nil {
+		return nil, err
 	}
-	return *v.status, v.rule, nil
+	var words []common.Hash
+	for i, answer := range answers {
+		if answer == nil {
+			return nil, fmt.Errorf("there is no contract at %s that answers as it should; %w", questions[i].To, bridge.ErrOtherContract)
+		}
+		for word := range slices.Chunk(answer, common.HashLength) {
+			words = append(words, common.Hash(word))
+		}
+	}
+	return words, nil
 }
 
-// amount calls a view function that returns a number of tokens. An unlimited allowance becomes the largest Amount.
+// amount calls a view function that returns a number of tokens.
 func (v *view) amount(ctx context.Context, contract common.Address, input []byte) (protocol.Amount, error) {
-	value, err := bridge.View(ctx, v.RPC, contract, v.head.Hash, input, token.UnpackBalanceOf)
-	switch {
-	case err != nil:
+	words, err := v.words(ctx, bridge.Word(contract, input))
+	if err != nil {
 		return 0, err
-	case !value.IsUint64():
-		return math.MaxUint64, nil
 	}
-	return protocol.Amount(value.Uint64()), nil
-}
-
-// flag calls a view function that returns a boolean.
-func (v *view) flag(ctx context.Context, contract common.Address, input []byte) (bool, error) {
-	return bridge.View(ctx, v.RPC, contract, v.head.Hash, input, token.UnpackPaused)
+	return amountOf(words[0][:]), nil
 }
 
 // views holds a view of each ledger, by side.

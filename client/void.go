@@ -10,22 +10,14 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
-)
-
-const (
-	marksPerWord = 256
-	wordsPerCall = 1_024 // about two million gas
 )
 
 // repair is a Repaired event.
 type repair struct {
 	bridge.Repair
-	tx    common.Hash
-	block uint64
-	index uint // of the log
+	place
 }
 
 // repairOf returns the repair that ended an epoch. Each names the block of the one before, so it costs a request for
@@ -36,13 +28,13 @@ func (s *snapshot) repairOf(ctx context.Context, epoch uint64) (repair, error) {
 		if known > 0 {
 			block = s.repairs[known-1].PreviousRepairAt
 		}
-		logs, err := s.destination.RPC.Logs(ctx, between(filter(s.destination.contract, bridge.RepairedTopic), block, block))
+		logs, err := s.destination.RPC.Logs(ctx, between(filter([]common.Address{s.destination.Inbox}, bridge.RepairedTopic), block, block))
 		if err != nil {
 			return repair{}, err
 		}
 		for _, log := range slices.Backward(logs) {
 			if found, err := bridge.ParseRepair(&log); err == nil && found.Epoch+uint64(len(s.repairs))+1 == s.inbox.Epoch {
-				s.repairs = append(s.repairs, repair{found, log.TxHash, block, log.Index})
+				s.repairs = append(s.repairs, repair{found, placeOf(&log)})
 			}
 		}
 		if len(s.repairs) == known {
@@ -52,28 +44,33 @@ func (s *snapshot) repairOf(ctx context.Context, epoch uint64) (repair, error) {
 	return s.repairs[s.inbox.Epoch-epoch-1], nil
 }
 
-func (s *snapshot) voidWords(ctx context.Context, lane int, index, count uint64) ([]*big.Int, error) {
-	l := s.destination
-	words, err := bridge.View(ctx, l.RPC, l.contract, s.destination.head.Hash, vault.PackVoidWords(uint8(lane), index, bigOf(count)), vault.UnpackVoidWords)
-	if err == nil && uint64(len(words)) != count {
-		err = fmt.Errorf("the node sent %d words of void marks, and not %d", len(words), count)
+// voidWords returns the void marks of some chunks of a lane, from one on.
+func (s *snapshot) voidWords(ctx context.Context, lane int, chunk, count uint64) ([]common.Hash, error) {
+	questions := make([]bridge.Question, count)
+	for i := range count {
+		questions[i] = bridge.Word(s.destination.Inbox, bridge.Inbox.PackVoids(uint8(lane), chunk+i))
 	}
-	return words, err
+	return s.destination.words(ctx, questions...)
+}
+
+// isMarked reports whether the marks of an entry's chunk have that entry.
+func isMarked(marks *big.Int, number uint64) bool {
+	return marks.Bit(int((number-1)%protocol.ChunkSize)) == 1
 }
 
 func (s *snapshot) isVoid(ctx context.Context, id transfer.ID) (bool, error) {
 	if s.inbox.Epoch == 0 {
 		return false, nil
 	}
-	word := voidWord{lane: id.Lane, index: id.Number / marksPerWord}
+	word := voidWord{lane: id.Lane, chunk: protocol.ChunkOf(id.Number)}
 	if s.marks[word] == nil {
-		words, err := s.voidWords(ctx, id.Lane, word.index, 1)
+		words, err := s.voidWords(ctx, id.Lane, word.chunk, 1)
 		if err != nil {
 			return false, err
 		}
-		s.marks[word] = words[0]
+		s.marks[word] = words[0].Big()
 	}
-	return s.marks[word].Bit(int(id.Number%marksPerWord)) == 1, nil
+	return isMarked(s.marks[word], id.Number), nil
 }
 
 // voidValueAfter adds up the void entries that wait behind an entry in its lane.
@@ -92,20 +89,17 @@ func (s *snapshot) voidValueAfter(ctx context.Context, entry bridge.Queued) (val
 // waitingVoids returns the amount of each void entry between a lane's cursor and its end, by number.
 func (s *snapshot) waitingVoids(ctx context.Context, lane int) (map[uint64]protocol.Amount, error) {
 	cursor, end := s.inbox.Cursors[lane].Count, s.outbox.Outbox[lane].Count
-	first, count := cursor/marksPerWord, end/marksPerWord-cursor/marksPerWord+1
-	pages, err := ethrpc.Each(ctx, s.destination.RPC, int((count-1)/wordsPerCall+1), func(ctx context.Context, i int) ([]*big.Int, error) {
-		skipped := uint64(i) * wordsPerCall
-		return s.voidWords(ctx, lane, first+skipped, min(wordsPerCall, count-skipped))
-	})
+	first := protocol.ChunkOf(cursor + 1)
+	words, err := s.voidWords(ctx, lane, first, protocol.ChunkOf(end)-first+1)
 	if err != nil {
 		return nil, err
 	}
 	amounts := map[uint64]protocol.Amount{}
-	for i, word := range slices.Concat(pages...) {
-		start := (first + uint64(i)) * marksPerWord
+	for i := range words {
+		word, start := words[i].Big(), (first+uint64(i))*protocol.ChunkSize+1
 		for bit := range word.BitLen() {
 			if number := start + uint64(bit); word.Bit(bit) == 1 && cursor < number && number <= end {
-				run, err := s.outboxLogs[lane].find(ctx, number, start+marksPerWord)
+				run, err := s.outboxLogs[lane].find(ctx, number, start+protocol.ChunkSize-1)
 				if err != nil {
 					return nil, err
 				}
@@ -119,7 +113,7 @@ func (s *snapshot) waitingVoids(ctx context.Context, lane int) (map[uint64]proto
 // voidWord identifies one word of an inbox's void marks, as of a block if one is given.
 type voidWord struct {
 	lane         int
-	index, block uint64
+	chunk, block uint64
 }
 
 // rewound is an entry that the inbox had consumed beyond the cursor that a repair gave it.
@@ -132,7 +126,7 @@ type rewound struct {
 // voidedBy returns the repair since which an entry has been void, as of a block. A later one may have marked it again.
 func (s *snapshot) voidedBy(ctx context.Context, id transfer.ID, block uint64) (first transfer.Tx, _ error) {
 	isWord := func(w bindings.IInboxVoidWord) bool {
-		return int(w.Lane) == id.Lane && w.Index == id.Number/marksPerWord
+		return int(w.Lane) == id.Lane && w.Chunk == protocol.ChunkOf(id.Number)
 	}
 	for next := s.inbox.Epoch; next > 0; next-- {
 		r, err := s.repairOf(ctx, next-1)
@@ -143,7 +137,7 @@ func (s *snapshot) voidedBy(ctx context.Context, id transfer.ID, block uint64) (
 			if r.block > block || !isWord(word) {
 				continue
 			}
-			if word.Bits.Bit(int(id.Number%marksPerWord)) == 0 {
+			if !isMarked(word.Bits, id.Number) {
 				return first, nil
 			}
 			first = s.destinationTx(r.tx, r.block, protocol.Lanes-1)
@@ -159,7 +153,7 @@ func (s *snapshot) addCopies(ctx context.Context, f *transfer.Facts, block uint6
 	if f.Repair, err = s.voidedBy(ctx, f.ID, block); err != nil {
 		return fmt.Errorf("%s is void, but the repair was not found: %w", f.ID, err)
 	}
-	word := voidWord{f.ID.Lane, f.ID.Number / marksPerWord, f.Repair.Block}
+	word := voidWord{f.ID.Lane, protocol.ChunkOf(f.ID.Number), f.Repair.Block}
 	candidates, known := s.rewinds[word]
 	if !known {
 		if candidates, err = s.rewoundBy(ctx, word); err != nil {
@@ -178,7 +172,7 @@ func (s *snapshot) addCopies(ctx context.Context, f *transfer.Facts, block uint6
 // rewoundBy returns what was rewound by the repair that last wrote a word, or by that repair's earlier parts.
 // Its cost grows with the incident, and not with the bridge's age.
 func (s *snapshot) rewoundBy(ctx context.Context, word voidWord) ([]rewound, error) {
-	isWord := func(w bindings.IInboxVoidWord) bool { return int(w.Lane) == word.lane && w.Index == word.index }
+	isWord := func(w bindings.IInboxVoidWord) bool { return int(w.Lane) == word.lane && w.Chunk == word.chunk }
 	written := false
 	for next := s.inbox.Epoch; next > 0; next-- {
 		r, err := s.repairOf(ctx, next-1)

@@ -86,8 +86,8 @@ func describeQuote(d protocol.Deployment, q client.Quote) string {
 	if q.FinalityTag != protocol.NoTag {
 		text += fmt.Sprintf("The confirmations are an estimate: it waits until its block is %s.\n", q.FinalityTag)
 	}
-	if q.CapWaitSeconds > 0 {
-		text += "Warning: " + describeCapWait(q) + ".\n"
+	for _, warning := range warningsOf(q) {
+		text += "Warning: " + warning + ".\n"
 	}
 	if q.Refusal != "" {
 		text += "It would be refused: " + q.Refusal + ".\n"
@@ -95,8 +95,26 @@ func describeQuote(d protocol.Deployment, q client.Quote) string {
 	return text + describeAsOf(d, q.AsOf)
 }
 
-func describeCapWait(q client.Quote) string {
-	return fmt.Sprintf("the caps are nearly spent, so it may wait about %s for them", time.Duration(q.CapWaitSeconds)*time.Second)
+func warningsOf(q client.Quote) (warnings []string) {
+	if q.CapWaitSeconds > 0 {
+		warnings = append(warnings, fmt.Sprintf("the caps are nearly spent, so it may wait about %s for them", time.Duration(q.CapWaitSeconds)*time.Second))
+	}
+	if q.PaidOut != nil {
+		warnings = append(warnings, fmt.Sprintf("the bridge is winding down, so it pays out %s", *q.PaidOut))
+	}
+	return warnings
+}
+
+func describeUses(d protocol.Deployment, found client.Uses) string {
+	var text strings.Builder
+	for _, use := range found.Uses {
+		fmt.Fprintf(&text, "%-9s  %s", use.State, use)
+		if use.State != client.Unused && !use.Final {
+			text.WriteString(" (not final yet)")
+		}
+		text.WriteString("\n")
+	}
+	return text.String() + describeAsOf(d, found.AsOf)
 }
 
 func describeBalance(d protocol.Deployment, b client.Balance) string {
@@ -106,7 +124,11 @@ func describeBalance(d protocol.Deployment, b client.Balance) string {
 		text += fmt.Sprintf("  %-8s  %s %s, and %s coin for gas\n", d.Name(side), held.Tokens, d.TokenName(side), coins(held.CoinWei))
 	}
 	if b.Owed > 0 {
-		text += fmt.Sprintf("  owed      %s %s, which the Vault keeps until the dollar's issuer lets it pay\n", b.Owed, d.TokenName(protocol.Ashgrove))
+		text += fmt.Sprintf("  owed      %s %s, which the Escrow keeps until the dollar's issuer lets it pay\n", b.Owed, d.TokenName(protocol.Ashgrove))
+	}
+	if b.Worth != nil {
+		text += fmt.Sprintf("The bridge is winding down, so its %s and what it is owed would pay %s %s in all.\n",
+			d.TokenName(protocol.Brindle), *b.Worth, d.TokenName(protocol.Ashgrove))
 	}
 	return text + describeAsOf(d, b.AsOf)
 }

@@ -28,7 +28,7 @@ func main() {
 
 	root.AddCommand(initCommand(), keysCommand(), deployCommand(), doctorCommand())
 	root.AddCommand(signerCommand(), coordinatorCommand(), monitorCommand(), apiCommand())
-	root.AddCommand(depositCommand(), burnCommand(), statusCommand(), balanceCommand(), relayCommand())
+	root.AddCommand(depositCommand(), burnCommand(), cancelCommand(), statusCommand(), referencesCommand(), balanceCommand(), relayCommand())
 	root.AddCommand(auditCommand(), adminCommand(), endorseCommand())
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -49,7 +49,7 @@ func exitCode(err error) int {
 		return 64 // EX_USAGE, as in sysexits.h.
 	case errors.Is(err, client.ErrRefused):
 		return 2
-	case errors.Is(err, errUnpaid):
+	case errors.Is(err, errUnpaid) || errors.Is(err, errNotCancelled):
 		return 3
 	}
 	return 1

@@ -19,7 +19,7 @@ import (
 
 func depositCommand() *cobra.Command {
 	s := &sending{order: client.Order{Direction: protocol.Deposits}}
-	command := s.command("deposit", "Lock dollars in the Vault, and mint backed tokens on the other chain")
+	command := s.command("deposit", "Lock dollars, and mint backed tokens on the other chain")
 	command.Flags().DurationVar(&s.order.Lifetime, "lifetime", 0, "refund it if it is not delivered in this time (default 1h)")
 	command.Flags().BoolVar(&s.order.IgnoreQueue, "ignore-queue", false, "send it even if the queue ahead of it is expected to outlast its lifetime")
 	return command
@@ -27,21 +27,23 @@ func depositCommand() *cobra.Command {
 
 func burnCommand() *cobra.Command {
 	s := &sending{order: client.Order{Direction: protocol.Payouts}}
-	return s.command("burn", "Burn backed tokens, and release dollars from the Vault on the other chain")
+	return s.command("burn", "Burn backed tokens, and release dollars on the other chain")
 }
 
 // sending is a deposit or a burn, as the flags describe it.
 type sending struct {
-	order client.Order
-	to    string
-	quote bool
+	order      client.Order
+	to, number string
+	series     []string
+	quote      bool
 	waitFlags
 }
 
 // payment is the result of a deposit or a burn.
 type payment struct {
-	Reference string            `json:"reference"`
-	MinBlock  transfer.MinBlock `json:"min_block"`
+	Reference   string            `json:"reference,omitempty"`
+	MinBlock    transfer.MinBlock `json:"min_block"`
+	OtherBridge common.Address    `json:"other_bridge,omitzero"`
 	transfer.Transfer
 }
 
@@ -51,14 +53,17 @@ func (s *sending) command(name, summary string) *cobra.Command {
 		Short: summary,
 		Long: summary + `.
 
-AMOUNT is in dollars, such as 12.50. Running the same command again with the same --ref never pays
-twice, so that is the thing to do after a crash, a timeout or a reorg. The same holds for a
-reference that another program has sent or is still sending, alone or in a batch.`,
+AMOUNT is in dollars, such as 12.50. Running the same command again with the same --ref or --number
+never pays twice, so that is the thing to do after a crash, a timeout or a reorg. The same holds
+for a reference that another program has sent or is still sending, alone or in a batch.`,
 		Args: cobra.ExactArgs(1),
 	}, s.run)
 	flags := command.Flags()
 	flags.StringVar(&s.to, "to", "", "the recipient's `address` (default your own)")
 	flags.StringVar(&s.order.Reference, "ref", "", "your own name for this payment, such as an invoice number (default a random one)")
+	flags.StringVar(&s.number, "number", "", "your own number `N` for this payment, which costs less gas than a --ref")
+	flags.StringArrayVar(&s.series, "series", nil, seriesUsage)
+	command.MarkFlagsMutuallyExclusive("ref", "number")
 	flags.BoolVar(&s.quote, "quote", false, "say what it would wait for, and send nothing")
 	s.register(command)
 	return withReplacePending(command)
@@ -81,15 +86,16 @@ func (s *sending) run(ctx context.Context, w *wallet, args []string) (err error)
 			return fmt.Errorf("%w: %w", client.ErrRefused, err)
 		}
 	}
+	series, err := seriesOf(s.series, s.number != "")
+	if err == nil && s.number != "" {
+		order.Numbered, err = parseNumbered(series, s.number)
+	}
+	if err != nil {
+		return usageError(err)
+	}
 	if s.quote {
 		return w.quote(ctx, order)
 	}
-	// This quote is only for a warning. Sending makes its own checks.
-	quote, err := w.Quote(ctx, order.Direction, order.Amount)
-	if err != nil && !errors.Is(err, client.ErrCannotTell) && !errors.Is(err, client.ErrRefused) {
-		return err
-	}
-	mayWait := err == nil && quote.CapWaitSeconds > 0
 	key, err := w.file.Key.Open()
 	if err != nil {
 		return fmt.Errorf("%w: %w", client.ErrRefused, err)
@@ -97,27 +103,24 @@ func (s *sending) run(ctx context.Context, w *wallet, args []string) (err error)
 	if s.to == "" {
 		order.To = key.Address()
 	}
-	if order.Reference == "" {
+	if order.Reference == "" && s.number == "" {
 		order.Reference = strings.ToLower(rand.Text())
 	}
 
 	// The reference (the idempotency key) is printed before anything is sent, so that a retry can reuse it.
-	w.say("%s to %s, with %s", order.Amount, order.To, refFlag(order.Reference))
-	if mayWait {
-		w.say("%s", describeCapWait(quote))
-	}
-	paid, err := s.pay(ctx, w, w.Client, key, order)
+	w.say("%s to %s, with %s", order.Amount, order.To, refFlag(order))
+	sent, paid, err := s.pay(ctx, w, w.Client, key, order)
 	switch {
 	case errors.Is(err, client.ErrRefused):
 		return err
 	case err != nil:
-		return fmt.Errorf("%w\nRun the same command with %s to carry on. It will not pay twice", err, refFlag(order.Reference))
+		return fmt.Errorf("%w\nRun the same command with %s to carry on. It will not pay twice", err, refFlag(order))
 	}
 	text := fmt.Sprintf("It is in transaction %s. Its stage is not known.\n", paid.Source.Hash)
 	if paid.Stage != "" {
 		text = describe(w.file.Deployment, paid)
 	}
-	if err := w.result(payment{order.Reference, transfer.MinBlockOn(order.Direction.Source(), paid.Source.Block), paid}, text); err != nil {
+	if err := w.result(payment{order.Reference, transfer.MinBlockOn(order.Direction.Source(), paid.Source.Block), sent.OtherBridge, paid}, text); err != nil {
 		return err
 	}
 	return s.verdict(paid)
@@ -126,8 +129,11 @@ func (s *sending) run(ctx context.Context, w *wallet, args []string) (err error)
 var plainWord = regexp.MustCompile(`^[\w./:-]+$`)
 
 // refFlag writes the flag as a shell reads it. It leaves out a reference that would not survive being copied from a terminal.
-func refFlag(reference string) string {
+func refFlag(order client.Order) string {
+	reference := order.Reference
 	switch {
+	case reference == "":
+		return fmt.Sprintf("--series=%s --number %d", order.Numbered.Series, order.Numbered.Number)
 	case plainWord.MatchString(reference):
 		return "--ref " + reference
 	case strings.ContainsFunc(reference, func(r rune) bool { return r > unicode.MaxASCII || !unicode.IsPrint(r) }):
@@ -143,19 +149,25 @@ type payer interface {
 	Status(context.Context, common.Hash) ([]transfer.Transfer, error)
 }
 
-func (s *sending) pay(ctx context.Context, w *wallet, bridge payer, key client.Key, order client.Order) (transfer.Transfer, error) {
+func (s *sending) pay(ctx context.Context, w *wallet, bridge payer, key client.Key, order client.Order) (client.Sent, transfer.Transfer, error) {
 	sent, err := bridge.Send(ctx, key, order)
-	if err == nil {
+	if err == nil && s.waits() {
 		err = sent.Traceable()
 	}
 	if err != nil {
-		return transfer.Transfer{}, err
+		return sent, transfer.Transfer{}, err
 	}
 	if sent.Repeat {
 		w.say("that reference has been paid already, in transaction %s, and is not paid again", sent.Tx)
 	} else {
 		w.say("sent in transaction %s", sent.Tx)
 	}
+	paid, err := s.follow(ctx, w, bridge, key, order, sent)
+	return sent, paid, err
+}
+
+// follow returns the transfer of an order that is in a block. It has no stage if that is not known.
+func (s *sending) follow(ctx context.Context, w *wallet, bridge payer, key client.Key, order client.Order, sent client.Sent) (transfer.Transfer, error) {
 	if s.waits() {
 		paid, err := bridge.Pay(ctx, key, order, w.watching(s.final))
 		if errors.Is(err, client.ErrRefused) { // Pay does not know that this run may have sent something, even if another paid.
@@ -164,14 +176,17 @@ func (s *sending) pay(ctx context.Context, w *wallet, bridge payer, key client.K
 		}
 		return paid, err
 	}
+	stageless := transfer.Transfer{
+		Direction: order.Direction, Sender: key.Address(), Recipient: order.To, Amount: order.Amount, Ref: order.Ref(), Numbered: order.Numbered,
+		Source: transfer.Tx{Hash: sent.Tx, Block: sent.MinBlock[order.Direction.Source()]},
+	}
+	if sent.Traceable() != nil {
+		return stageless, nil
+	}
 	transfers, err := bridge.Status(ctx, sent.Tx)
-	// The payment was in a block, and only its stage is not known.
 	if errors.Is(err, client.ErrCannotTell) && ctx.Err() == nil {
 		w.say("its stage: %v", err)
-		return transfer.Transfer{
-			Direction: order.Direction, Sender: key.Address(), Recipient: order.To, Amount: order.Amount, Ref: order.Ref(),
-			Source: transfer.Tx{Hash: sent.Tx, Block: sent.MinBlock[order.Direction.Source()]},
-		}, nil
+		return stageless, nil
 	}
 	if err != nil {
 		return transfer.Transfer{}, err

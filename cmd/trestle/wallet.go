@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -64,6 +65,10 @@ func walletCommand(command *cobra.Command, run func(context.Context, *wallet, []
 		}
 		mayReplace, _ := command.Flags().GetBool(replacePendingFlag) // Only the commands that send have the flag.
 		w.file.KeepPending, w.file.Trouble = !mayReplace, w.watching(false).Trouble
+		if caches, err := os.UserCacheDir(); err == nil {
+			w.file.CacheDir = cmp.Or(w.file.CacheDir, filepath.Join(caches, "trestle"))
+		}
+		w.file.Quoted = w.warn
 		if w.Client, err = client.Open(w.file.Config); err != nil {
 			return usageError(err)
 		}
@@ -107,6 +112,13 @@ func (w *wallet) keyError(err error) error {
 // say prints a line of progress.
 func (w *wallet) say(format string, args ...any) {
 	fmt.Fprintf(w.aside, "%6.1fs  %s\n", time.Since(w.started).Seconds(), fmt.Sprintf(format, args...))
+}
+
+// warn says what a sender may not expect of a payment that is about to be sent.
+func (w *wallet) warn(quote client.Quote) {
+	for _, warning := range warningsOf(quote) {
+		w.say("%s", warning)
+	}
 }
 
 // result prints a value as JSON, or else the text.

@@ -138,8 +138,8 @@ func (b Bridge) Decode(logs []types.Log) ([]Event, error) {
 	return events, d.finish()
 }
 
-// parseRuns decodes the Queued and Delivered events among some logs. It does not resolve them.
-func (b Bridge) parseRuns(logs []types.Log) (runs []Run, _ error) {
+// ParseRuns decodes the Queued and Delivered events among some logs. It does not resolve them.
+func (b Bridge) ParseRuns(logs []types.Log) (runs []Run, _ error) {
 	d := b.newDecoder()
 	for i := range logs {
 		value, err := d.decode(&logs[i])

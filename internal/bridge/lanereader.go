@@ -323,7 +323,7 @@ func (r *LaneReader) read(ctx context.Context, w window) (runs []Run, err error)
 	if err != nil {
 		return nil, err
 	}
-	if runs, err = r.contract.parseRuns(logs); err != nil {
+	if runs, err = r.contract.ParseRuns(logs); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBadLogs, err)
 	}
 	for _, run := range runs {

@@ -19,6 +19,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/protocol"
@@ -66,7 +67,7 @@ func TestBadOrdersAreRefusedUnsent(t *testing.T) {
 	to := w.bob.Address()
 	before, err := w.Balance(w.ctx, w.alice.Address())
 	w.must(err)
-	w.adminCalls(protocol.Brindle, minter.PackSetRefused(w.carol.Address(), true))
+	w.adminCalls(protocol.Brindle, bridge.Mint.PackSetRefused(w.carol.Address(), true))
 	w.issuerCalls(token.PackBlacklist(w.carol.Address()))
 
 	for why, order := range map[string]client.Order{
@@ -117,17 +118,12 @@ func TestASenderNeedsNoCoin(t *testing.T) {
 	w.holds(sender, 2*dollar, 3*dollar)
 }
 
-func TestABatchVoidsAnAuthorizationUntilItIsSignedAgain(t *testing.T) {
+func TestAnAuthorizationOutlivesABatch(t *testing.T) {
 	w := start(t, network.Options{Shape: withoutCoordinator})
 	order := client.Deposit(w.bob.Address(), dollar, "signed first")
 	signed, err := w.Authorize(w.ctx, w.alice, order, time.Hour)
 	w.must(err)
 	_, err = w.SendBatch(w.ctx, w.alice, []client.Order{client.Deposit(w.bob.Address(), 2*dollar, "batched")})
-	w.must(err)
-	if _, err := w.Submit(w.ctx, w.bob, signed); !errors.Is(err, client.ErrRefused) || !errors.Is(err, client.ErrStaleAuthorization) {
-		t.Fatalf("want a stale authorization, got %v", err)
-	}
-	signed, err = w.Authorize(w.ctx, w.alice, order, time.Hour)
 	w.must(err)
 	_, err = w.Submit(w.ctx, w.bob, signed)
 	w.must(err)

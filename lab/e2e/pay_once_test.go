@@ -19,13 +19,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/pelletier/go-toml/v2"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/protocol"
@@ -142,13 +140,14 @@ func TestRacingProcessesPayAReferenceOnce(t *testing.T) {
 	}
 }
 
-// Payments with different references all name the same history. The contract refuses all but the first batch, so the
-// others must check the new history and try again by themselves.
-func TestAPaymentIsSentAgainWhenItsHistoryChanges(t *testing.T) {
+// Five processes send from one account before any block. None may revert or be sent again.
+func TestPaymentsOfOneAccountDoNotHinderOneAnother(t *testing.T) {
 	w, payers := newPayers(t, ways[:1])
 	payers[0].choose(protocol.Deposits)
 	payers[0].approve()
 	w.halt(protocol.Ashgrove, true)
+	nonce := func() uint64 { return must.Get(w.node(protocol.Ashgrove).NonceAt(w.ctx, payers[0].key.Address(), nil)) }
+	before := nonce()
 	var running sync.WaitGroup
 	for i, way := range []way{{"go", "batch"}, {"ts", "batch"}, {"go", "single"}, {"ts", "single"}, {"go", "batch"}} {
 		p := *payers[0]
@@ -158,8 +157,8 @@ func TestAPaymentIsSentAgainWhenItsHistoryChanges(t *testing.T) {
 	}
 	w.halt(protocol.Ashgrove, false)
 	running.Wait()
-	if spent := payers[0].before - payers[0].balance(); spent != 31*dollar {
-		t.Errorf("the five payments cost %s, and not 31", spent)
+	if spent := payers[0].before - payers[0].balance(); spent != 31*dollar || nonce() != before+5 {
+		t.Errorf("five payments of 31 in all cost %s, in %d transactions", spent, nonce()-before)
 	}
 }
 
@@ -197,25 +196,6 @@ func TestLaggingLogsNeverMakeAPaidReferenceLookUnpaid(t *testing.T) {
 		}
 		p.expectPaidOnce()
 	})
-}
-
-// The contracts let any caller reuse a batch's reference. That must not hide the batch that used it first.
-func TestAPaidBatchIsFoundBehindALaterUseOfItsReference(t *testing.T) {
-	w, payers := newPayers(t, []way{{"go", "batch"}})
-	p := payers[0]
-	p.choose(protocol.Deposits)
-	p.approve()
-	p.pay()
-	record := w.status(deployed.Ashgrove).References
-	sequence, err := w.node(protocol.Ashgrove).CallContract(w.ctx, ethereum.CallMsg{To: &record, Data: bridge.References.PackSequenceOf(p.key.Address())}, nil)
-	w.must(err)
-	reuse := []bindings.IVaultDeposit{{Recipient: p.key.Address(), Amount: big.NewInt(1e6), Ref: p.orders[0].Ref()}}
-	w.must(p.net.Transact(t.Context(), p.wallet, protocol.Ashgrove, deployed.Ashgrove.Bridge, vault.PackDepositMany(reuse, [32]byte(sequence))))
-
-	if sent, err := p.bridge.SendBatch(t.Context(), p.key, p.orders); err != nil || sent.Tx != p.tx || !sent.Repeat {
-		t.Errorf("the batch was paid in %s, and its retry gives %+v, %v", p.tx, sent, err)
-	}
-	p.retry(ways...)
 }
 
 // payer is one wallet that pays one reference in each direction, in its first way.

@@ -5,11 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ethereum/go-ethereum"
-
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/protocol"
 )
@@ -36,11 +33,8 @@ func TestAReferencePaysOnceHoweverItsFileWasSaved(t *testing.T) {
 	expectRefused("Jose\u0301", "NFC")
 
 	p.orders[0].Reference = "invoice "
-	record := w.status(deployed.Ashgrove).References
-	sequence, err := w.node(protocol.Ashgrove).CallContract(w.ctx, ethereum.CallMsg{To: &record, Data: bridge.References.PackSequenceOf(p.key.Address())}, nil)
-	w.must(err)
-	raw := []bindings.IVaultDeposit{{Recipient: p.orders[0].To, Amount: big.NewInt(int64(p.orders[0].Amount)), Ref: p.orders[0].Ref()}}
-	w.must(p.net.Transact(t.Context(), p.wallet, protocol.Ashgrove, deployed.Ashgrove.Bridge, vault.PackDepositMany(raw, [32]byte(sequence))))
+	raw := bindings.IVaultDeposit{Recipient: p.orders[0].To, Amount: big.NewInt(int64(p.orders[0].Amount)), Ref: p.orders[0].Ref()}
+	w.must(p.net.Transact(t.Context(), p.wallet, protocol.Ashgrove, deployed.Ashgrove.Bridge, vault.PackDeposit(raw)))
 	p.pay()
 	p.retry(goWays...)
 	expectRefused("invoice", p.tx.Hex())

@@ -1,0 +1,188 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/big"
+	"sync"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/protocol"
+)
+
+// funds is what a sender has on a ledger, and how the bridge can take it.
+type funds struct {
+	balance protocol.Amount
+	allowed map[common.Address]protocol.Amount // for each of the ledger's spenders
+	hasCode bool
+	// domain is the token's EIP-712 domain, or nil if a signature cannot move the token (EIP-3009).
+	domain []byte
+}
+
+// prefersAllowance reports whether the dollar may refuse the sender's signature. A token such as USDC asks an account's
+// code about any signature, and an EIP-7702 delegate may reject its own key's.
+func (f funds) prefersAllowance() bool { return f.hasCode || f.domain == nil }
+
+// spenders lists the contracts that may need a sender's allowance: the Vaults, or the mint of an issuer's token.
+func (l *endpoint) spenders() []common.Address {
+	switch {
+	case l.side == protocol.Ashgrove:
+		return l.Ends()
+	case l.Token != l.Custodian && l.Version1 == common.Address{}:
+		return []common.Address{l.Custodian}
+	}
+	return nil
+}
+
+// spender returns the one that needs it now, or zero.
+func (l *endpoint) spender(state ledgerState) (none common.Address) {
+	switch {
+	case l.side == protocol.Ashgrove:
+		return state.Contracts.Endpoint
+	case len(l.spenders()) > 0:
+		return l.Custodian
+	}
+	return none
+}
+
+func (v *view) fundsOf(ctx context.Context, owner common.Address) (funds, error) {
+	return v.funds.get(ctx, owner, func() (funds, error) {
+		found, err := v.readFunds(ctx, []common.Address{owner})
+		return found[owner], err
+	})
+}
+
+func (v *view) readFunds(ctx context.Context, owners []common.Address) (map[common.Address]funds, error) {
+	spenders := v.spenders()
+	questions := []bridge.Question{
+		bridge.Word(v.Token, token.PackAuthorizationState(common.Address{}, common.Hash{})), bridge.Word(v.Token, token.PackDOMAINSEPARATOR()),
+	}
+	for _, owner := range owners {
+		questions = append(questions, bridge.Word(owner, nil), bridge.Word(v.Token, token.PackBalanceOf(owner)))
+		for _, spender := range spenders {
+			questions = append(questions, bridge.Word(v.Token, token.PackAllowance(owner, spender)))
+		}
+	}
+	answers, err := bridge.Bundle(ctx, v.RPC, v.head.Hash, questions...)
+	if err != nil {
+		return nil, v.named(err)
+	}
+	if answers[0] == nil {
+		answers[1] = nil
+	}
+	found, rest := make(map[common.Address]funds, len(owners)), answers[2:]
+	for _, owner := range owners {
+		if rest[1] == nil {
+			return nil, v.named(fmt.Errorf("%s does not give balances; %w", v.Token, bridge.ErrOtherContract))
+		}
+		f := funds{hasCode: amountOf(rest[0]) > 0, balance: amountOf(rest[1]), allowed: map[common.Address]protocol.Amount{}, domain: answers[1]}
+		for i, spender := range spenders {
+			f.allowed[spender] = amountOf(rest[2+i])
+		}
+		found[owner], rest = f, rest[2+len(spenders):]
+	}
+	return found, nil
+}
+
+// amountOf decodes a number of tokens. An unlimited allowance becomes the largest Amount.
+func amountOf(word []byte) protocol.Amount {
+	if value := new(big.Int).SetBytes(word); value.IsUint64() {
+		return protocol.Amount(value.Uint64())
+	}
+	return math.MaxUint64
+}
+
+var errAwaitsApproval = errors.New("it waits for an approval that another payment of the account is sending")
+
+// allowance shares one account's allowance among its concurrent payments. An approval replaces the one before it, so
+// one payment at a time approves what all of them need.
+type allowance struct {
+	mu              sync.Mutex
+	wanted, granted protocol.Amount // by the payments that are under way, and to those of them that may be sent
+	approver        *draw
+}
+
+// draw is one payment's part in an allowance.
+type draw struct {
+	*allowance
+	owner     common.Address
+	amount    protocol.Amount
+	isGranted bool
+	leave     func()
+}
+
+// approval returns the next step towards letting the bridge take the amount, or the zero step if it already may.
+func (d *draw) approval(ctx context.Context, at *view) (step, error) {
+	state, err := at.state(ctx)
+	spender := at.spender(state)
+	if err != nil || spender == (common.Address{}) {
+		return step{}, err
+	}
+	held, err := at.fundsOf(ctx, d.owner)
+	if err != nil {
+		return step{}, err
+	}
+	wanted, err := d.claim(at.endpoint, held.allowed[spender])
+	if wanted == 0 {
+		return step{}, err
+	}
+	approve := token.PackApprove(spender, bigOf(uint64(wanted)))
+	if held.allowed[spender] > 0 { // A token such as USDT changes an allowance only to or from zero.
+		_, err := at.RPC.Call(ctx, ethereum.CallMsg{From: d.owner, To: &at.Token, Data: approve}, at.head.Hash)
+		if ethrpc.IsRevert(err) {
+			approve = token.PackApprove(spender, new(big.Int))
+		} else if err != nil {
+			return step{}, err
+		}
+	}
+	return step{Call: Call{To: at.Token, Data: approve}, isApproval: true}, nil
+}
+
+// claim takes the payment's part of what is allowed, or else returns how much it must approve.
+func (d *draw) claim(l *endpoint, allowed protocol.Amount) (protocol.Amount, error) {
+	isNew := d.allowance == nil
+	if isNew {
+		d.allowance, d.leave = l.allowances.use(d.owner, func() *allowance { return new(allowance) })
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if isNew {
+		d.wanted += d.amount
+	}
+	if d.approver == d {
+		d.approver = nil
+	}
+	switch {
+	case d.isGranted && allowed >= d.amount:
+	case !d.isGranted && allowed >= d.granted+d.amount:
+		d.isGranted, d.granted = true, d.granted+d.amount
+	case d.approver == nil || d.isGranted: // One that may hold an earlier nonce must not wait for a later one.
+		d.approver = d
+		return d.wanted, nil
+	default:
+		return 0, errAwaitsApproval
+	}
+	return 0, nil
+}
+
+// end gives up the payment's part.
+func (d *draw) end() {
+	if d.allowance == nil {
+		return
+	}
+	defer d.leave()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.wanted -= d.amount; d.isGranted {
+		d.granted -= d.amount
+	}
+	if d.approver == d {
+		d.approver = nil
+	}
+}

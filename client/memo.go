@@ -1,0 +1,40 @@
+package client
+
+import (
+	"context"
+	"sync"
+)
+
+// memo keeps what concurrent calls would otherwise each read. Its zero value is empty.
+type memo[K comparable, V any] struct{ entries sync.Map }
+
+type memoEntry[V any] struct {
+	turn    chan struct{}
+	value   V
+	isKnown bool
+}
+
+// with calls do with a key's entry, which no other call has meanwhile.
+func (m *memo[K, V]) with(ctx context.Context, key K, do func(*memoEntry[V]) error) error {
+	stored, _ := m.entries.LoadOrStore(key, &memoEntry[V]{turn: make(chan struct{}, 1)})
+	entry := stored.(*memoEntry[V])
+	select {
+	case entry.turn <- struct{}{}:
+		defer func() { <-entry.turn }()
+		return do(entry)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// get returns the result of the first read that succeeded.
+func (m *memo[K, V]) get(ctx context.Context, key K, read func() (V, error)) (value V, err error) {
+	err = m.with(ctx, key, func(entry *memoEntry[V]) (err error) {
+		if !entry.isKnown {
+			entry.value, err = read()
+		}
+		value, entry.isKnown = entry.value, err == nil
+		return err
+	})
+	return value, err
+}

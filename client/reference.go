@@ -1,0 +1,191 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// Reference is a sender's own name for a payment: a text, or a number in a series.
+type Reference struct {
+	Text     string            `json:"reference,omitempty"`
+	Numbered transfer.Numbered `json:"numbered,omitzero"`
+}
+
+// Text returns a text reference.
+func Text(text string) Reference { return Reference{Text: text} }
+
+// Number returns a numbered reference.
+func Number(series string, number uint64) Reference {
+	return Reference{Numbered: transfer.Numbered{Series: series, Number: number}}
+}
+
+func (r Reference) isNumbered() bool { return r.Numbered != transfer.Numbered{} }
+
+// Ref is the reference as the ledger shows it. For a text, that is its Keccak-256 hash.
+func (r Reference) Ref() common.Hash {
+	if r.isNumbered() {
+		ref, _ := r.Numbered.Ref() // validate reports the error.
+		return ref
+	}
+	return crypto.Keccak256Hash([]byte(r.Text))
+}
+
+func (r Reference) String() string {
+	if r.isNumbered() {
+		return r.Numbered.String()
+	}
+	return fmt.Sprintf("the reference %q", r.Text)
+}
+
+func (r Reference) validate() (err error) {
+	switch {
+	case r.isNumbered() && r.Text != "":
+		err = errors.New("a reference is a text or a number, and not both")
+	case r.isNumbered():
+		_, err = r.Numbered.Ref()
+	case r.Text == "":
+		err = errors.New("the order has no reference, which is what keeps it from being paid twice")
+	case !utf8.ValidString(r.Text):
+		err = fmt.Errorf("the reference %q is not UTF-8, so it would change if it were stored as JSON; use hex for bytes", r.Text)
+	}
+	if err != nil {
+		return refuse("%w", err)
+	}
+	return nil
+}
+
+// State is what has become of a reference.
+type State string
+
+// The states.
+const (
+	Unused    State = "unused" // A transaction or a signed order that is on its way may still pay it.
+	Paid      State = "paid"
+	Cancelled State = "cancelled"
+	Expired   State = "expired" // It is a number behind its window. It may or may not have been paid, and never will be now.
+)
+
+// Use says what has become of one reference.
+type Use struct {
+	Reference
+	State State `json:"state"`
+	// Final means that no reorg is expected to change the State. An unused reference is never final.
+	Final bool `json:"final"`
+	// Payment is set if it is Paid.
+	Payment *Payment `json:"payment,omitempty"`
+	// Conflict is set only in a UsedError. It means that the Payment is not the one that was ordered.
+	Conflict bool `json:"conflict,omitempty"`
+}
+
+// Payment is what a reference paid on its source. Status says whether it has arrived.
+type Payment struct {
+	To     common.Address  `json:"to"`
+	Amount protocol.Amount `json:"amount"`
+	Tx     common.Hash     `json:"tx"`
+	Block  uint64          `json:"block"`
+	// Spelling is the unclean text under which it was paid, if that is not the reference itself. See transfer.ReferenceTwins.
+	Spelling string `json:"spelling,omitempty"`
+	// Instant means that it was paid on Brindle from the sender's own tokens, and did not cross the bridge.
+	Instant bool `json:"instant,omitempty"`
+	// OtherBridge is as in Sent.
+	OtherBridge common.Address `json:"other_bridge,omitzero"`
+}
+
+func (u Use) String() string {
+	switch p := u.Payment; {
+	case p != nil && p.Spelling != "":
+		return fmt.Sprintf("%s, spelled %+q, has already paid %s to %s, in transaction %s", u.Reference, p.Spelling, p.Amount, p.To, p.Tx)
+	case p != nil && p.Instant:
+		return fmt.Sprintf("%s has already paid %s to %s without crossing the bridge, in transaction %s", u.Reference, p.Amount, p.To, p.Tx)
+	case p != nil:
+		return fmt.Sprintf("%s has already paid %s to %s, in transaction %s", u.Reference, p.Amount, p.To, p.Tx)
+	case u.State == Expired:
+		return fmt.Sprintf("%s has expired, and the ledger no longer says whether it was paid", u.Reference)
+	}
+	return fmt.Sprintf("%s is %s", u.Reference, u.State)
+}
+
+// Uses has a Use for each reference that was asked about, in the same order.
+type Uses struct {
+	Uses []Use `json:"references"`
+	// AsOf names the blocks of which this is true.
+	AsOf transfer.AsOf `json:"as_of"`
+}
+
+// LookUp says which of a sender's references are used in a direction. It refuses a text that is neither clean nor used,
+// because the clean one may be paid.
+func (c *Client) LookUp(ctx context.Context, direction protocol.Direction, from common.Address, references ...Reference) (Uses, error) {
+	if err := validateReferences(direction, references); err != nil {
+		return Uses{}, err
+	}
+	return read(ctx, c, func(both views) (Uses, error) {
+		source := both[direction.Source()]
+		found, err := source.lookUp(ctx, claimsOf(from, references))
+		if err == nil {
+			err = errors.Join(checkClean(found), source.markFinal(ctx, found))
+		}
+		if err == nil && !areFinal(found) {
+			err = source.behind
+		}
+		return Uses{usesOf(found), both.asOf()}, err
+	})
+}
+
+func validateReferences(direction protocol.Direction, references []Reference) error {
+	for _, reference := range references {
+		if err := reference.validate(); err != nil {
+			return err
+		}
+	}
+	return checkDirection(direction)
+}
+
+func checkClean(found []claim) error {
+	for _, one := range found {
+		if err := transfer.CheckReference(one.Text); err != nil && one.State == Unused {
+			return refuse("%w", err)
+		}
+	}
+	return nil
+}
+
+// NextInWindow returns the number after the highest that an account has used in its window. It knows nothing of orders that
+// are not yet in a block, so count on from there for those. Store the number with its order, and never ask again for a retry.
+func (c *Client) NextInWindow(ctx context.Context, owner common.Address) (uint64, error) {
+	return read(ctx, c, func(both views) (uint64, error) {
+		v := both[protocol.Brindle]
+		window, err := bridge.View(ctx, v.RPC, v.Custodian, v.head.Hash, bridge.Mint.PackWindowOf(owner), bridge.Mint.UnpackWindowOf)
+		return uint64(window.Highest) + 1, errors.Join(err, v.behind)
+	})
+}
+
+// windowSize is how many numbers a window holds.
+const windowSize = 64
+
+// windowNumber returns an order's number, if it is a burn in its sender's window.
+func (o Order) windowNumber() (_ uint64, isInWindow bool) {
+	series, number, isNumbered := protocol.SplitRef(o.Ref())
+	return number, isNumbered && series == protocol.Window && o.Direction == protocol.Payouts
+}
+
+func usesOf(found []claim) []Use {
+	uses := make([]Use, len(found))
+	for i, one := range found {
+		uses[i] = one.Use
+	}
+	return uses
+}
+
+func areFinal(found []claim) bool {
+	return !slices.ContainsFunc(found, func(one claim) bool { return !one.Final })
+}

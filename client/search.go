@@ -1,0 +1,161 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/protocol"
+)
+
+var (
+	paidTopic      = minter.GetABI().Events["Paid"].ID
+	cancelledTopic = references.GetABI().Events["Cancelled"].ID
+)
+
+// A source is one kind of log that can record the use of a reference.
+type source int
+
+const (
+	fromOwnQueued source = iota
+	fromSignedBurns
+	fromPaidOrCancelled
+	fromVersion1
+)
+
+// page names the logs of one source in one block. Those of signed burns have no owner.
+type page struct {
+	source source
+	owner  common.Address
+	block  uint64
+}
+
+// logged is what a page has.
+type logged struct {
+	payments map[ownRef]*Payment
+	// before has the last earlier block that used each series, under the series' number zero.
+	before map[ownRef]uint64
+}
+
+func (r ownRef) series() ownRef {
+	if series, _, isNumbered := protocol.SplitRef(r.ref); isNumbered {
+		r.ref = series.Ref(0)
+	}
+	return r
+}
+
+// addPayments finds the payment behind each paid claim. The contract names a block, and each use of a series names the block
+// of the one before, so a search visits at most 64 blocks (127 in a window), however old the reference is.
+func (v *view) addPayments(ctx context.Context, claims []claim) error {
+	var open []*claim
+	for i, one := range claims {
+		if one.State == Paid && one.Payment == nil {
+			open = append(open, &claims[i])
+		}
+	}
+	for len(open) > 0 {
+		next := map[*claim]uint64{}
+		for from := range fromVersion1 + 1 {
+			if err := v.searchPages(ctx, from, open, next); err != nil {
+				return err
+			}
+			open = slices.DeleteFunc(open, func(one *claim) bool { return one.Payment != nil })
+		}
+		for _, one := range open {
+			if next[one] == 0 {
+				return fmt.Errorf("%s was paid in block %d or before: %w", one.Reference, one.searchFrom, errNoLog)
+			}
+			one.searchFrom = next[one]
+		}
+	}
+	return nil
+}
+
+// searchPages looks for each claim in one source, and notes the next block to search.
+func (v *view) searchPages(ctx context.Context, from source, open []*claim, next map[*claim]uint64) error {
+	wanted := map[page][]*claim{}
+	for _, one := range open {
+		series, _, isNumbered := protocol.SplitRef(one.ref)
+		p := page{from, one.owner, one.searchFrom}
+		switch {
+		case from == fromVersion1 && (isNumbered || v.Version1 == common.Address{}):
+			continue
+		case from == fromSignedBurns && (!isNumbered || series != protocol.Window):
+			continue
+		case from == fromSignedBurns:
+			p.owner = common.Address{}
+		}
+		wanted[p] = append(wanted[p], one)
+	}
+	pages := slices.Collect(maps.Keys(wanted))
+	found, err := ethrpc.Each(ctx, v.RPC, len(pages), func(ctx context.Context, i int) (logged, error) {
+		return v.pages.get(ctx, pages[i], func() (logged, error) { return v.readPage(ctx, pages[i]) })
+	})
+	for i, p := range pages {
+		for _, one := range wanted[p] {
+			one.Payment, next[one] = found[i].payments[one.ownRef], max(next[one], found[i].before[one.series()])
+		}
+	}
+	return err
+}
+
+func (v *view) readPage(ctx context.Context, p page) (logged, error) {
+	found := logged{map[ownRef]*Payment{}, map[ownRef]uint64{}}
+	query := filter(v.Ends(), bridge.QueuedTopic, common.Hash{}, common.Hash{})
+	switch p.source {
+	case fromVersion1:
+		return found, v.readOldSingles(ctx, p, found)
+	case fromPaidOrCancelled:
+		state, err := v.state(ctx)
+		if err != nil {
+			return found, err
+		}
+		query.Addresses, query.Topics = append(query.Addresses, state.Contracts.References), [][]common.Hash{{paidTopic, cancelledTopic}}
+	}
+	query.Topics = append(query.Topics, []common.Hash{addressTopic(p.owner)})
+	logs, err := v.RPC.Logs(ctx, between(query, p.block, p.block))
+	for i := 0; err == nil && i < len(logs); i++ {
+		err = found.add(v.Bridge, &logs[i], p.block)
+	}
+	return found, err
+}
+
+// add decodes a Cancelled, a Paid or a Queued event.
+func (l logged) add(contracts bridge.Bridge, log *types.Log, block uint64) error {
+	note := func(used ownRef, usedBefore uint64, payment *Payment) {
+		if l.payments[used] = payment; payment != nil {
+			payment.Tx, payment.Block = log.TxHash, block
+		}
+		if 0 < usedBefore && usedBefore < block {
+			l.before[used.series()] = max(l.before[used.series()], usedBefore)
+		}
+	}
+	if event, err := references.UnpackCancelledEvent(log); err == nil {
+		note(ownRef{event.Owner, event.Ref}, event.UsedBefore, nil)
+		return nil
+	}
+	if event, err := minter.UnpackPaidEvent(log); err == nil {
+		for i := range len(event.Payments) / protocol.PaymentSize {
+			ref, packed := common.Hash(event.FirstRef), event.Payments[i*protocol.PaymentSize:]
+			if len(event.Texts) >= (i+1)*len(ref) {
+				ref = common.Hash(event.Texts[i*len(ref):])
+			} else if ref != (common.Hash{}) {
+				ref = protocol.RefPlus(ref, uint64(i))
+			}
+			amount := protocol.Amount(protocol.Uint40(packed[common.AddressLength:]))
+			note(ownRef{event.Sender, ref}, event.UsedBefore, &Payment{To: common.Address(packed), Amount: amount, Instant: true})
+		}
+		return nil
+	}
+	run, err := contracts.ParseQueued(log)
+	for i, n := range run.Notes {
+		note(ownRef{n.Owner, n.Ref}, n.UsedBefore, &Payment{To: run.Entries[i].Recipient, Amount: run.Entries[i].Amount})
+	}
+	return err
+}

@@ -1,0 +1,98 @@
+package client
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/protocol"
+)
+
+// A transaction of the Sponsor has gas for every order to use all of its share, so that none can make the others fail.
+const (
+	maxSponsored       = 30
+	gasPerSponsored    = 400_000
+	gasAroundSponsored = 70_000
+	maxSignatureBytes  = 2_000
+)
+
+// maxSignedBurns is how many compact orders fit a transaction. A mint that is not its own token calls the token for each.
+func (l *endpoint) maxSignedBurns() int {
+	if l.Token == l.Custodian {
+		return MaxBatch
+	}
+	return 120
+}
+
+func (a Authorization) checkSize() error {
+	if len(a.Signature)+len(a.TokenSignature) > maxSignatureBytes {
+		return refuse("its signatures have over %d bytes, which is too much for a batch; submit it alone", maxSignatureBytes)
+	}
+	return nil
+}
+
+// compactForm returns an order as burnSigned takes it, or nil unless it is a burn that a key has signed with a number of its window.
+func (c *Client) compactForm(a Authorization) []byte {
+	number, isInWindow := a.windowNumber()
+	if !isInWindow || number > math.MaxUint32 || a.ValidBefore >= 1<<40 || a.Batches != (common.Hash{}) || len(a.Signature) != crypto.SignatureLength {
+		return nil
+	}
+	signature := protocol.Signature(a.Signature)
+	if signer, err := signature.Recover(c.digest(a)); err != nil || signer != a.From {
+		return nil
+	}
+	packed := protocol.AppendUint40(protocol.AppendPayment(nil, a.To, a.Amount), a.ValidBefore)
+	packed = binary.BigEndian.AppendUint32(append(packed, a.From[:]...), uint32(number))
+	signature[32] |= (signature[64] - 27) << 7 // EIP-2098 keeps v in the top bit of s.
+	return append(packed, signature[:64]...)
+}
+
+// carrying returns the one call that submits some orders, of which all have a compact form or none has.
+func (c *Client) carrying(at *view, state ledgerState, orders []*submitted) step {
+	next := step{Call: Call{To: state.Contracts.Endpoint, Value: new(big.Int)}, isSponsored: true}
+	var lanes [protocol.Lanes][]byte
+	var calls []bindings.ISponsorOrder
+	for _, o := range orders {
+		fee, lane := state.Fee(o.Amount), state.Limits().LaneOf(o.Amount)
+		if next.Value.Add(next.Value, fee); o.compact != nil {
+			lanes[lane] = append(lanes[lane], o.compact...)
+		} else {
+			calls = append(calls, bindings.ISponsorOrder{Target: next.To, Fee: fee, Gas: gasPerSponsored, Data: c.authorizedStep(o.Authorization).Data})
+		}
+	}
+	if len(calls) == 0 {
+		next.Data, next.spareGas = minter.PackBurnSigned(lanes), gasPerRun
+		return next
+	}
+	next.To, next.Data = at.Sponsor, bridge.Sponsor.PackSubmit(calls)
+	next.gas = 2*spareGas + uint64(len(calls)*(gasPerSponsored+gasAroundSponsored)+16*len(next.Data))
+	return next
+}
+
+// failingOf returns the orders that are known to fail, given the output of carrying's call. burnSigned only counts those
+// that it carried out. So one that fails goes along with the others, and is found once they are paid.
+func failingOf(orders []*submitted, output []byte) (failing []*submitted, _ error) {
+	if orders[0].compact != nil {
+		burned, err := minter.UnpackBurnSigned(output)
+		if err != nil || burned.Sign() > 0 {
+			return nil, err
+		}
+		return orders, nil
+	}
+	made, err := bridge.Sponsor.UnpackSubmit(output)
+	if err != nil || len(made) != len(orders) {
+		return nil, errors.New("the Sponsor does not say which orders it made")
+	}
+	for i, o := range orders {
+		if !made[i] {
+			failing = append(failing, o)
+		}
+	}
+	return failing, nil
+}

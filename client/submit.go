@@ -1,0 +1,216 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/protocol"
+)
+
+// Result is what became of one order of SubmitBatch. Its fields are what Submit would return.
+type Result struct {
+	Sent
+	Err error
+}
+
+// SubmitBatch is Submit for any number of signed orders, of any senders and directions. It packs them into few transactions,
+// in which one bad order holds up no other, and returns a Result for each once it is in a block or refused.
+// Burns that a key has signed with a number of its window cost the least gas.
+//
+// It is safe to call again, with the orders in any grouping. It does not wait for a conflicting use of a reference to become
+// final. Until then, that order's error is a *UsedError without ErrRefused.
+func (c *Client) SubmitBatch(ctx context.Context, payer Key, orders []Authorization) []Result {
+	type kind struct {
+		direction protocol.Direction
+		isCompact bool
+	}
+	results, kinds := make([]Result, len(orders)), map[kind][]*submitted{}
+	for i, a := range orders {
+		if results[i].Err = a.validate(c.deployment); results[i].Err == nil {
+			one := &submitted{Authorization: a, result: &results[i], compact: c.compactForm(a)}
+			k := kind{a.Direction, one.compact != nil}
+			kinds[k] = append(kinds[k], one)
+		}
+	}
+	var parts sync.WaitGroup
+	for k, alike := range kinds {
+		size := maxSponsored
+		if k.isCompact {
+			size = c.brindle.maxSignedBurns()
+		}
+		// A sender's numbers go together and in order, since none may be far ahead of its window.
+		slices.SortStableFunc(alike, func(a, b *submitted) int {
+			return cmp.Or(a.From.Cmp(b.From), cmp.Compare(a.Numbered.Number, b.Numbered.Number))
+		})
+		for part := range slices.Chunk(alike, size) {
+			parts.Go(func() { (&submission{client: c, payer: payer, orders: part}).run(ctx) })
+		}
+	}
+	parts.Wait()
+	return results
+}
+
+// submitted is an order of SubmitBatch.
+type submitted struct {
+	Authorization
+	compact []byte // its form for burnSigned, if it has one
+	result  *Result
+
+	found      claim // at the last look that succeeded
+	isAdmitted bool
+	refusal    error
+	wasSent    bool
+}
+
+// submission is the orders of one transaction of SubmitBatch. Either all have a compact form or none has.
+type submission struct {
+	client *Client
+	payer  Key
+	orders []*submitted
+	seenAt *view // the last look that succeeded
+}
+
+// open returns the orders that are still to be paid.
+func (s *submission) open() []*submitted {
+	return slices.DeleteFunc(slices.Clone(s.orders), func(o *submitted) bool { return o.refusal != nil || o.found.isUsed() })
+}
+
+func (s *submission) run(ctx context.Context) {
+	_, ours, err := s.client.ensure(ctx, s.client.source(s.orders[0].Direction), s.payer, idempotentCall{
+		done: func(at *view) (bool, error) { return s.look(ctx, at) },
+		next: func(at *view) (step, error) { return s.next(ctx, at) },
+	})
+	for _, o := range s.orders {
+		var hashes []common.Hash
+		if o.wasSent {
+			hashes = ours.hashes
+		}
+		switch at := s.seenAt; {
+		case at != nil && o.found.isUsed() && (!at.isAlone || !o.wasSent):
+			p := payment{from: o.From, orders: []Order{o.Order}, found: []claim{o.found}}
+			o.result.Sent, o.result.Err = p.result(ctx, at, hashes)
+			s.client.saw(o.result.MinBlock)
+		case o.refusal == nil:
+			o.result.Err = err
+		case o.wasSent:
+			o.result.Err = refusedAgain(o.refusal)
+		default:
+			o.result.Err = o.refusal
+		}
+	}
+}
+
+func (s *submission) look(ctx context.Context, at *view) (isDone bool, _ error) {
+	asked := make([]claim, len(s.orders))
+	for i, o := range s.orders {
+		asked[i] = claimOf(o.From, ReferenceOf(o.Order))
+	}
+	found, err := at.lookUp(ctx, asked)
+	if err != nil {
+		return false, err
+	}
+	for i, o := range s.orders {
+		o.found = found[i]
+	}
+	s.seenAt = at
+	return len(s.open()) == 0, nil
+}
+
+// next refuses the open orders that would fail, and returns the call that carries the others.
+func (s *submission) next(ctx context.Context, at *view) (step, error) {
+	state, err := at.state(ctx)
+	if err == nil {
+		err = s.admit(ctx, at, state)
+	}
+	if err == nil && len(s.open()) > 0 {
+		err = s.refuseFailing(ctx, at, state)
+	}
+	open := s.open()
+	if err != nil || len(open) == 0 {
+		return step{}, cmp.Or(err, refuse("no order is left"))
+	}
+	carrying := s.client.carrying(at, state, open)
+	carrying.signed = func() {
+		for _, o := range open {
+			o.wasSent = true
+		}
+	}
+	return carrying, nil
+}
+
+// admit makes the checks of Submit, once for each order. An order that passes them uses up its sender's funds.
+func (s *submission) admit(ctx context.Context, at *view, state ledgerState) error {
+	fresh := slices.DeleteFunc(s.open(), func(o *submitted) bool { return o.isAdmitted })
+	if len(fresh) == 0 {
+		return nil
+	}
+	orders, senders := make([]Order, len(fresh)), map[common.Address]bool{}
+	for i, o := range fresh {
+		orders[i], senders[o.From] = o.Order, true
+	}
+	found, err := s.client.conditionsAt(ctx, at, slices.Collect(maps.Keys(senders)), orders)
+	if err != nil {
+		return err
+	}
+	lowest := map[common.Address]uint64{}
+	for _, o := range fresh {
+		held := found.funds[o.From]
+		err := cmp.Or(o.check(at, state), o.checkSize(), found.judge(o.From, o.Order))
+		if first, isKnown := lowest[o.From]; err == nil && isKnown {
+			err = checkWindowSpan(first, o.Numbered.Number)
+		}
+		if o.isAdmitted = err == nil; err == nil && o.compact == nil {
+			o.isAdmitted, err = s.client.checkOwnAddress(ctx, at, accountOf(s.payer), o.From, o.Order)
+		}
+		// SECURITY: only a compact order's signature has been verified, and a forged order must not crowd out a true one.
+		if o.refusal = err; err == nil && o.compact != nil {
+			held.balance -= o.Amount
+			found.funds[o.From] = held
+			if _, isKnown := lowest[o.From]; !isKnown {
+				lowest[o.From] = o.Numbered.Number
+			}
+		}
+	}
+	return nil
+}
+
+// refuseFailing makes a trial run. For each order that it shows to fail, a trial of that order alone gives the reason.
+func (s *submission) refuseFailing(ctx context.Context, at *view, state ledgerState) error {
+	try := func(ctx context.Context, call Call) ([]byte, error) {
+		return at.RPC.Call(ctx, ethereum.CallMsg{From: s.payer.Address(), To: &call.To, Value: call.Value, Data: call.Data}, at.head.Hash)
+	}
+	open := s.open()
+	output, err := try(ctx, s.client.carrying(at, state, open).Call)
+	if ethrpc.IsRevert(err) {
+		return at.rejection(err)
+	} else if err != nil {
+		return err
+	}
+	failing, err := failingOf(open, output)
+	if err != nil {
+		return errors.Join(err, bridge.ErrOtherContract)
+	}
+	_, err = ethrpc.Each(ctx, at.RPC, len(failing), func(ctx context.Context, i int) (none struct{}, _ error) {
+		o := failing[i]
+		switch _, err := try(ctx, Call{state.Contracts.Endpoint, state.Fee(o.Amount), s.client.authorizedStep(o.Authorization).Data}); {
+		case err == nil:
+			o.refusal = at.refuse("it fails in this batch, because of an earlier order or for lack of gas; submit it alone")
+		case ethrpc.IsRevert(err):
+			o.refusal = cmp.Or(o.check(at, state), at.rejection(err))
+		default:
+			return none, err
+		}
+		o.refusal = doubted(o.refusal, at.behind)
+		return none, nil
+	})
+	return err
+}
