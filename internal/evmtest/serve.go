@@ -42,6 +42,16 @@ func param[T any](r Request, index int) (value T) {
 	return value
 }
 
+// oneOrMany is a list in a log filter, which may also be written as its only item.
+type oneOrMany[T any] []T
+
+func (list *oneOrMany[T]) UnmarshalJSON(text []byte) error {
+	if text[0] == '"' {
+		text = slices.Concat([]byte("["), text, []byte("]"))
+	}
+	return json.Unmarshal(text, (*[]T)(list))
+}
+
 // Balance starts a proxy that sends each request to the URL that choose returns, or refuses it with status 429 if that is
 // empty. A batch goes where its last call would. It returns its own URL.
 func Balance(t testing.TB, choose func(Request) string) string {
@@ -125,15 +135,30 @@ func (n *Node) logsOf(tx common.Hash) []types.Log {
 	return logs
 }
 
+// blockOf returns the hash of the block whose state a request asks for, or zero if the node lacks that block.
+func (n *Node) blockOf(ctx context.Context, r Request) common.Hash {
+	switch param[string](r, 1) {
+	case "":
+		return param[struct{ BlockHash common.Hash }](r, 1).BlockHash
+	case "latest", "pending":
+		head, _ := n.Head(ctx)
+		return head.Hash
+	default:
+		block, _ := n.HeaderByNumber(ctx, uint64(param[hexutil.Uint64](r, 1)))
+		return block.Hash
+	}
+}
+
 func (n *Node) answer(ctx context.Context, ledger ethrpc.Client, r Request) (any, error) {
 	message := param[struct {
-		From, To           common.Address
+		From               common.Address
+		To                 *common.Address
 		Data               hexutil.Bytes
-		Address            []common.Address
-		Topics             [][]common.Hash
+		Address            oneOrMany[common.Address]
+		Topics             []oneOrMany[common.Hash]
 		FromBlock, ToBlock hexutil.Big
 	}](r, 0)
-	call, at := ethereum.CallMsg{From: message.From, To: &message.To, Data: message.Data}, param[struct{ BlockHash common.Hash }](r, 1).BlockHash
+	call, at := ethereum.CallMsg{From: message.From, To: message.To, Data: message.Data}, n.blockOf(ctx, r)
 	switch r.Method {
 	case "eth_chainId":
 		return (*hexutil.Big)(n.Rules.ChainID), nil
@@ -175,9 +200,11 @@ func (n *Node) answer(ctx context.Context, ledger ethrpc.Client, r Request) (any
 	case "eth_maxPriorityFeePerGas":
 		return "0x1", nil
 	case "eth_getLogs":
-		logs, err := ledger.Logs(ctx, ethereum.FilterQuery{
-			Addresses: message.Address, Topics: message.Topics, FromBlock: message.FromBlock.ToInt(), ToBlock: message.ToBlock.ToInt(),
-		})
+		query := ethereum.FilterQuery{Addresses: message.Address, FromBlock: message.FromBlock.ToInt(), ToBlock: message.ToBlock.ToInt()}
+		for _, topics := range message.Topics {
+			query.Topics = append(query.Topics, topics)
+		}
+		logs, err := ledger.Logs(ctx, query)
 		return append([]types.Log{}, logs...), err
 	case "eth_getTransactionReceipt", "eth_getTransactionByHash": // Both name their block in the same way.
 		receipt, err := ledger.Receipt(ctx, param[common.Hash](r, 0))

@@ -18,13 +18,14 @@ const trestle = createTrestle({ deployment, api, ashgrove: http(ashgrove), brind
 const account = privateKeyToAccount(process.env.TRESTLE_KEY as Hex)
 
 /** All that makes a payment what it is. Each sender has references of its own, on each ledger of each bridge. */
-function keyOf({ direction, to, amount, reference }: Order): string {
-  const { chain_id, bridge } = direction === 'deposits' ? deployment.ashgrove : deployment.brindle
-  return JSON.stringify({ chain_id, bridge, from: account.address, direction, to, amount, reference })
+function keyOf({ direction, to, amount, reference, numbered }: Order): string {
+  const { chain_id, inbox } = direction === 'deposits' ? deployment.ashgrove : deployment.brindle
+  return JSON.stringify({ chain_id, inbox, from: account.address, direction, to, amount, reference, numbered })
 }
 
 async function settle(order: Order): Promise<void> {
-  const log = (state: string, detail: string) => console.log(`${order.reference}: ${state}: ${detail}`)
+  const log = (state: string, detail: string) =>
+    console.log(`${order.reference ?? JSON.stringify(order.numbered)}: ${state}: ${detail}`)
   const onProgress = ({ stage, explanation }: Transfer) => log(stage, explanation)
   for (;;) {
     try {

@@ -1,55 +1,72 @@
 // Refuses orders that would revert, or that would end in a refund or a debt, before anything is signed.
-import { type Address, zeroAddress } from 'viem'
-import { readContract } from 'viem/actions'
+import type { Address, ContractFunctionParameters } from 'viem'
 import { fromUnits, toUnits } from './amount.ts'
-import { type Direction, destinationOf, type Ledger, type Trestle } from './client.ts'
-import { dollarAbi, minterAbi, vaultAbi } from './generated/abi.ts'
+import { destinationOf, type Ledger, type Trestle } from './client.ts'
+import { fundsOf } from './funds.ts'
+import { dollarAbi, inboxAbi, mintAbi, vaultAbi } from './generated/abi.ts'
 import { type Head, readHead, refuse } from './head.ts'
-import { inGroups } from './history.ts'
-import { checkChain, ifReverted, laneOf, type Status, statusOf, taggedBlock, tokenBalance } from './ledger.ts'
+import { checkChain, laneOf, type Status, statusOf, taggedBlock, waiting } from './ledger.ts'
+import { readMany } from './multicall.ts'
 import { type Order, totalOf } from './order.ts'
-import type { PaymentLookup } from './paid.ts'
+import type { Subject } from './paid.ts'
 import { capWait, outlasts } from './queue.ts'
 
-/** The phase of a successor to which its predecessor has not handed over yet. */
-const waiting = 0
 /** The seconds that a Vault with a finality tag adds to each deadline. */
 const tagAllowance = 2 * 3600
 
-/** It reads the source at the block where the orders were found unpaid, so that an earlier attempt's success causes no refusal. */
-export async function admit(trestle: Trestle, lookup: PaymentLookup, head: Head): Promise<void> {
-  const { source, orders } = lookup
-  const outbox = await admitAtSource(lookup, head)
-  const overrun = orders[0].direction === 'deposits' ? await tagOverrun(source, outbox, head) : 0
-  for (const order of orders) admitWait(head, order, overrun, `Finality on ${source.name} is late, and`)
+/** What the destination shows. `blocked` lists the recipients that it would not pay. */
+type Destination = { head: Head; status: Status; hourly: readonly bigint[]; blocked: ReadonlySet<Address> }
 
-  const destination = destinationOf(trestle, orders[0].direction)
-  if (!destination) return
-  const [, there] = await Promise.all([checkChain(destination), readHead(trestle, destination, {})])
-  const waits = await admitAtDestination(destination, outbox, orders, there)
-  for (const order of orders) admitWait(there, order, overrun + (waits[laneOf(outbox, order)] ?? 0), `${destination.name}'s caps`)
+/** It reads the source at the block where the orders were found unpaid, so that an earlier attempt's success causes no refusal. */
+export async function admit(trestle: Trestle, { source, from, orders }: Subject, head: Head): Promise<void> {
+  const [status, { balance }] = await Promise.all([statusOf(source, head), fundsOf(source, from, head)])
+  for (const order of orders) admitAtSource(source, status, order, head)
+  const needed = totalOf(orders)
+  if (balance < needed) refuse(head, `${from} has ${fromUnits(balance)} on ${source.name}, and needs ${fromUnits(needed)}.`)
+  orders.forEach(await arrivalCheck(trestle, source, orders, head))
 }
 
-async function admitAtSource({ source, from, orders }: PaymentLookup, head: Head): Promise<Status> {
-  const [status, held] = await Promise.all([statusOf(source, head.hash), tokenBalance(source, from, head.hash)])
-  if (status.successor !== zeroAddress) {
-    refuse(head, `The bridge is closed, and its successor on ${source.name} is ${status.successor}. Use that bridge.`)
-  }
+export function admitAtSource(source: Ledger, status: Status, order: Order, head: Head): void {
   if (status.phase === waiting) {
     refuse(head, `The bridge is not open yet on ${source.name}, because its predecessor has not handed over.`)
   }
-  refuseIfPaused(source, status, head)
-  for (const order of orders) {
-    if (toUnits(order.amount) < status.terms.minimum) {
-      refuse(head, `${order.amount} is less than the smallest transfer, ${fromUnits(status.terms.minimum)}.`)
-    }
-    if (laneOf(status, order) < 0) {
-      refuse(head, `${order.amount} is more than the largest transfer, ${fromUnits(status.laneLimits[2])}. Send it in parts.`)
-    }
+  refuseIfStopped(source, status, order, head)
+  if (toUnits(order.amount) < status.terms.minimum) {
+    refuse(head, `${order.amount} is less than the smallest transfer, ${fromUnits(status.terms.minimum)}.`)
   }
-  const needed = totalOf(orders)
-  if (held < needed) refuse(head, `${from} has ${fromUnits(held)} on ${source.name}, and needs ${fromUnits(needed)}.`)
-  return status
+  if (laneOf(status, order) < 0) {
+    refuse(head, `${order.amount} is more than the largest transfer, ${fromUnits(status.laneLimits[2])}. Send it in parts.`)
+  }
+}
+
+/** Returns a function that refuses each of some orders that would not arrive, if they were sent together. */
+export async function arrivalCheck(
+  trestle: Trestle,
+  source: Ledger,
+  orders: readonly Order[],
+  head: Head,
+): Promise<(order: Order) => void> {
+  const isDeposit = source.side === 'ashgrove'
+  const [outbox, ledger] = [await statusOf(source, head), destinationOf(trestle, isDeposit ? 'deposits' : 'payouts')]
+  const [overrun, there] = await Promise.all([
+    isDeposit ? tagOverrun(source, outbox, head) : 0,
+    ledger && readDestination(trestle, ledger, source, orders),
+  ])
+  const waits = there ? capWaits(outbox, there, orders) : []
+  return (order) => {
+    admitWait(head, order, overrun, `Finality on ${source.name} is late, and`)
+    if (!ledger || !there) return
+    refuseIfStopped(ledger, there.status, order, there.head)
+    if (there.blocked.has(order.to)) {
+      refuse(
+        there.head,
+        isDeposit
+          ? `${ledger.name} refuses to credit ${order.to}, so the deposit would only be refunded.`
+          : `The dollar's issuer blocks ${order.to}, so the money would be owed to it and not paid.`,
+      )
+    }
+    admitWait(there.head, order, overrun + (waits[laneOf(outbox, order)] ?? 0), `${ledger.name}'s caps`)
+  }
 }
 
 /** The seconds of a deposit's lifetime that a late finality tag uses up. */
@@ -68,50 +85,47 @@ function admitWait(head: Head, { direction, ignoreQueue, lifetime }: Order, wait
   )
 }
 
-function refuseIfPaused({ name }: Ledger, { paused }: Status, head: Head): void {
+function refuseIfStopped({ name }: Ledger, { paused, windingDown }: Status, { direction }: Order, head: Head): void {
+  if (windingDown && direction === 'deposits') refuse(head, `The bridge is winding down on ${name}, and takes no more deposits.`)
   if (paused) refuse(head, `The bridge is paused on ${name}. Try again once it has resumed.`)
 }
 
-/** Returns the seconds for which the caps would hold the orders of each lane. */
-async function admitAtDestination(
-  ledger: Ledger,
-  outbox: Status,
-  orders: PaymentLookup['orders'],
-  head: Head,
-): Promise<number[]> {
-  const [inbox, hourly] = await Promise.all([
-    statusOf(ledger, head.hash),
-    readContract(ledger.node, { address: ledger.bridge, abi: vaultAbi, functionName: 'hourlySpending', blockHash: head.hash }),
-  ])
-  refuseIfPaused(ledger, inbox, head)
-  for (const group of inGroups([...new Set(orders.map(({ to }) => to))])) {
-    await Promise.all(group.map((to) => admitRecipient(ledger, orders[0].direction, to, head)))
+/** The end's `remoteChainId` shows that the node is on the right chain, and costs no request. */
+async function readDestination(trestle: Trestle, ledger: Ledger, source: Ledger, orders: readonly Order[]): Promise<Destination> {
+  const head = await readHead(trestle, ledger, {})
+  const recipients = [...new Set(orders.map(({ to }) => to))]
+  const blocks =
+    ledger.side === 'brindle'
+      ? { address: ledger.custodian, abi: mintAbi, functionName: 'refused' }
+      : { address: ledger.token, abi: dollarAbi, functionName: 'isBlacklisted' } // A token without it blocks nobody.
+  try {
+    const [status, [remote, hourly, ...verdicts]] = await Promise.all([
+      statusOf(ledger, head),
+      readMany<ContractFunctionParameters[]>(ledger, head.hash, [
+        { address: ledger.earlier_bridges?.[0] ?? ledger.bridge, abi: vaultAbi, functionName: 'remoteChainId' },
+        { address: ledger.inbox, abi: inboxAbi, functionName: 'hourlySpending' },
+        ...recipients.map((to) => ({ ...blocks, args: [to] })),
+      ]),
+    ])
+    if (!hourly?.result || Number(remote?.result) !== source.chain_id) {
+      throw new Error(`The node of ${ledger.name} does not show the bridge that the deployment lists.`)
+    }
+    const blocked = new Set(recipients.filter((_, i) => verdicts[i]?.result))
+    return { head, status, hourly: hourly.result as readonly bigint[], blocked }
+  } catch (error) {
+    await checkChain(ledger)
+    throw error
   }
+}
 
-  const { limits, burstRoom } = inbox.allowance
+/** Returns the seconds for which the caps would hold the orders of each lane. */
+function capWaits(outbox: Status, { status, hourly, head }: Destination, orders: readonly Order[]): number[] {
+  const { limits, burstRoom } = status.allowance
   const inFlight = outbox.outbox.map(({ value }, lane) => {
     const ours = totalOf(orders.filter((order) => laneOf(outbox, order) === lane))
-    return Math.max(0, Number(value - (inbox.cursors[lane]?.value ?? 0n))) + Number(ours)
+    return Math.max(0, Number(value - (status.cursors[lane]?.value ?? 0n))) + Number(ours)
   })
   const caps = { dailyCap: Number(limits.daily), burstCap: Number(limits.burst), refill: limits.refillSeconds }
   const queue = { ...caps, inFlight, burstRoom: burstRoom.map(Number), hourly: hourly.map(Number), now: Number(head.timestamp) }
   return inFlight.map((_, lane) => capWait(queue, lane))
-}
-
-async function admitRecipient(
-  { name, node, bridge, token }: Ledger,
-  direction: Direction,
-  to: Address,
-  head: Head,
-): Promise<void> {
-  const asked = { args: [to], blockHash: head.hash } as const
-  if (direction === 'deposits') {
-    const isRefused = await readContract(node, { ...asked, address: bridge, abi: minterAbi, functionName: 'refused' })
-    if (isRefused) refuse(head, `${name} refuses to credit ${to}, so the deposit would only be refunded.`)
-  } else {
-    const isBlocked = readContract(node, { ...asked, address: token, abi: dollarAbi, functionName: 'isBlacklisted' })
-    if (await isBlocked.catch(ifReverted(false))) {
-      refuse(head, `The dollar's issuer blocks ${to}, so the money would be owed to it and not paid.`)
-    }
-  }
 }

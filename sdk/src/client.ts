@@ -1,4 +1,4 @@
-import { type Address, type Chain, type Client, createClient, defineChain, type Transport } from 'viem'
+import { type Address, type Chain, type Client, createClient, defineChain, isAddress, type Transport } from 'viem'
 import { type Api, createApi } from './api.ts'
 import type { Seen, Side } from './blocks.ts'
 import { RefusedError } from './errors.ts'
@@ -10,7 +10,23 @@ import { repeatingTornReads } from './torn.ts'
 export type Direction = 'deposits' | 'payouts'
 
 /** The bridge's contracts on one ledger, as the deployment file and the API list them. */
-export type End = { chain_id: number; bridge: Address; token: Address; deployed_at: number; name?: string }
+export type End = {
+  chain_id: number
+  /** The newest Vault or Minter, which may still wait for its handover. */
+  bridge: Address
+  /** The ends before it, oldest first. */
+  earlier_bridges?: readonly Address[]
+  token: Address
+  inbox: Address
+  /** The Escrow or the mint. */
+  custodian: Address
+  reader: Address
+  sponsor: Address
+  deployed_at: number
+  /** The end of version 1 that this bridge took over. */
+  version1_bridge?: Address
+  name?: string
+}
 export type Deployment = { ashgrove: End; brindle: End }
 
 export type Config = {
@@ -32,6 +48,8 @@ export type Config = {
 /** What the calls that one account pays for share, while there are any. */
 export type Payer = {
   calls: number
+  /** There has been more than one at a time. */
+  isShared: boolean
   turns: Semaphore
   /** The nonces that those calls are using. */
   nonces: Set<number>
@@ -66,6 +84,7 @@ export function createTrestle({
   pollingInterval = 500,
   maxHeadAge = 60,
 }: Config): Trestle {
+  checkDeployment(deployment)
   const maxFee = BigInt(Math.round(maxFeeGwei * 1e9))
   const seen = { minBlock: '' }
   return {
@@ -79,6 +98,21 @@ export function createTrestle({
     pollingInterval,
     maxHeadAge,
   }
+}
+
+function checkDeployment(deployment: Deployment): void {
+  for (const side of ['ashgrove', 'brindle'] as const) {
+    const keys = ['bridge', 'token', 'inbox', 'custodian', 'reader', 'sponsor'] as const
+    const missing = keys.filter((key) => !isAddress(String(deployment[side]?.[key]), { strict: false }))
+    if (missing.length === 0) continue
+    const advice = missing.includes('inbox') ? ' If it is a file of version 1, use that of the bridge which took over.' : ''
+    throw new RefusedError(`The deployment has no address for ${missing.join(', ')} on ${side}.${advice}`)
+  }
+}
+
+/** Every Vault or Minter that the deployment lists for a ledger, oldest first. */
+export function endsOf({ earlier_bridges = [], bridge }: End): Address[] {
+  return [...earlier_bridges, bridge]
 }
 
 function openLedger(side: Side, end: End, given: Transport, maxFee: bigint): Ledger {

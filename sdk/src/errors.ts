@@ -28,12 +28,25 @@ export class UnconfirmedError extends TrestleError {
   }
 }
 
+/** The end in service is not one that the deployment lists. Get the new deployment file from the bridge's operator. */
+export class MovedError extends RefusedError {
+  override name = 'MovedError'
+
+  constructor(ledgerName: string, endpoint: string) {
+    super(
+      `The bridge on ${ledgerName} has moved to ${endpoint}, which the deployment does not list. Use the new deployment file, and the same reference.`,
+    )
+  }
+}
+
 /** The order is unpaid, and its sender must sign it again, unless the node lags behind the sender's. */
 export class StaleAuthorizationError extends RefusedError {
   override name = 'StaleAuthorizationError'
 
   constructor() {
-    super('The sender has sent a batch since it signed, or the node lacks one from before. Have it authorize the order again.')
+    super(
+      'The bridge has moved since the sender signed, or the node lacks a move from before. Have it authorize the order again.',
+    )
   }
 }
 

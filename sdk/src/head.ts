@@ -19,6 +19,8 @@ export type Head = {
   asOf: AsOf
   /** Why no answer may rest on this block. A payment still may, since the contracts check it again. */
   behind?: string
+  /** What has been read at this block. See `readOnce`. */
+  reads: Map<string, Promise<unknown>>
 }
 
 /** Returns the node's newest block. It waits only if that comes before a payment which the caller must see. */
@@ -35,10 +37,16 @@ export async function readHead(trestle: Trestle, ledger: Ledger, { minBlock, sig
   const { hash, number, timestamp, baseFeePerGas } = block
   const time = new Date(1000 * Number(timestamp)).toISOString().replace('.000', '')
   const asOf = { [side]: Number(number), [`${side}_hash`]: hash, [`${side}_time`]: time, time }
-  const head = { hash, number, timestamp, baseFeePerGas, label: `${name} block ${number}`, asOf }
+  const head = { hash, number, timestamp, baseFeePerGas, label: `${name} block ${number}`, asOf, reads: new Map() }
   const age = Math.round(Date.now() / 1000 - Number(timestamp))
   if (age > trestle.maxHeadAge) return { ...head, behind: `the node's newest block of ${name} is ${age} seconds old` }
   return number < least ? { ...head, behind: `the node has not reached ${name} block ${least}` } : head
+}
+
+/** Lets the checks that rest on one block share a read. The key must say all that the read depends on. */
+export function readOnce<T>({ reads }: Head, key: string, read: () => Promise<T>): Promise<T> {
+  if (!reads.has(key)) reads.set(key, read())
+  return reads.get(key) as Promise<T>
 }
 
 /** Throws that something is not known, if the node is behind. */

@@ -4,7 +4,7 @@ import type { ReadOptions } from './blocks.ts'
 import type { Head } from './head.ts'
 import type { Abortable } from './poll.ts'
 
-/** `contested` means that something else has taken the job's place, in a block that a reorg may undo. */
+/** `contested` means that there is nothing to send, and no answer until a block that a reorg may undo is final. */
 export type Progress = 'undone' | 'contested' | 'done'
 
 /** A contract call whose effect can happen only once, so that sending it too often costs only gas. */
@@ -16,6 +16,8 @@ export type Job = Abortable &
     next(head: Head): Promise<Step | undefined>
     /** Somebody else's code may decide whether it succeeds. */
     isSponsored?: boolean
+    /** A block that has just been read, at which to look first. */
+    start?: Head
   }
 
 /** The call that has the effect, or an approval that must come before it. `spareGas` is added to its estimate. */

@@ -48,6 +48,7 @@ export class KeyNonces implements NonceOwner {
   }
 
   async isDue(_: Step, head: Head): Promise<boolean> {
+    if (this.#front.nonce < 0) return true // A first transaction only needs the next unused nonce.
     const [front, pending] = await Promise.all([this.#count({ blockHash: head.hash }), this.#count({ blockTag: 'pending' })])
     // A node that is catching up shows old blocks, which have passed nothing over.
     if (this.#front.nonce !== front || head.behind) this.#front = { nonce: front, since: head.number }
@@ -83,6 +84,7 @@ export class KeyNonces implements NonceOwner {
     ])
     if (coin < value + gas * price.fees.maxFeePerGas) refuse(head, `${address} has too little coin on ${name} to pay for gas.`)
 
+    if (this.#front.nonce < 0) this.#front = { nonce: pending, since: head.number } // The next block corrects that, if need be.
     const nonce = this.#nonce ?? this.#takeUnused(Math.max(pending, this.#front.nonce))
     if (this.#isSponsored && !this.#hashesByNonce.has(nonce) && this.#hashesByNonce.size >= maxSponsoredNonces) {
       throw new UnconfirmedError(`${address} may have paid for ${maxSponsoredNonces} transactions, so check its node first.`)
@@ -143,15 +145,15 @@ export class KeyNonces implements NonceOwner {
   }
 
   /**
-   * Whether too many of the nonces that blocks have used went to a transaction that reverted. One that was replaced has no
-   * receipt. A receipt that cannot be read counts as a revert.
+   * Whether too many of the nonces that blocks have used went to a transaction that left the job undone. One that was replaced
+   * has no receipt. A receipt that cannot be read counts as a failure.
    */
   async #keepsFailing(): Promise<boolean> {
     const used = [...this.#hashesByNonce].filter(([nonce]) => nonce < this.#front.nonce)
     if (used.length < maxSponsoredFailures) return false
     const hasFailed = (hash: Hash) =>
       getTransactionReceipt(this.#ledger.node, { hash }).then(
-        ({ status }) => status === 'reverted',
+        () => true,
         (error) => !(error instanceof TransactionReceiptNotFoundError),
       )
     let failures = 0

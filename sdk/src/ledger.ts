@@ -1,11 +1,18 @@
-// Contract reads that the actions share. The Vault and the Minter have the same outbox, so the Vault's ABI reads both.
-import { type Address, BaseError, ContractFunctionZeroDataError, type Hash, zeroAddress, zeroHash } from 'viem'
+// Contract reads that the actions share.
+import { type Address, BaseError, type ContractFunctionReturnType, type GetBlockReturnType, isAddressEqual } from 'viem'
 import { getBlock, getChainId, getCode, readContract } from 'viem/actions'
 import { toUnits } from './amount.ts'
-import type { Ledger } from './client.ts'
-import { RefusedError } from './errors.ts'
-import { dollarAbi, vaultAbi } from './generated/abi.ts'
+import { endsOf, type Ledger } from './client.ts'
+import { MovedError, RefusedError } from './errors.ts'
+import { readerAbi } from './generated/abi.ts'
+import { type Head, readOnce, refuse } from './head.ts'
 import type { Order } from './order.ts'
+
+export type Status = ContractFunctionReturnType<typeof readerAbi, 'view', 'status'>
+
+/** The phase of a bridge to which version 1 has not handed over yet. */
+export const waiting = 0
+const gwei = 1_000_000_000n
 
 /** Checks the node's chain ID before each action, because a browser wallet can switch chains at any time. */
 export async function checkChain(ledger: Ledger): Promise<void> {
@@ -15,57 +22,60 @@ export async function checkChain(ledger: Ledger): Promise<void> {
   }
 }
 
-export function statusOf({ node, bridge }: Ledger, blockHash: Hash) {
-  return readContract(node, { address: bridge, abi: vaultAbi, functionName: 'status', blockHash })
+/** SECURITY: the end in service gets calls, signatures and allowances, so no node may name one that the deployment lacks. */
+export function statusOf(ledger: Ledger, head: Head): Promise<Status> {
+  return readOnce(head, 'status', async () => {
+    const { node, name, reader: address, inbox } = ledger
+    const status = await readContract(node, {
+      address,
+      abi: readerAbi,
+      functionName: 'status',
+      args: [inbox],
+      blockHash: head.hash,
+    })
+    const { endpoint } = status.contracts
+    if (!endsOf(ledger).some((end) => isAddressEqual(end, endpoint))) refuse(head, new MovedError(name, endpoint))
+    return status
+  })
 }
 
-export type Status = Awaited<ReturnType<typeof statusOf>>
-
-export function taggedBlock({ node }: Ledger, finalityTag: number) {
+export function taggedBlock({ node }: Ledger, finalityTag: number): Promise<GetBlockReturnType> {
   return getBlock(node, { blockTag: finalityTag === 1 ? 'safe' : 'finalized' })
 }
 
+/** The newest block that the bridge takes for final in a lane. The rule is that of Confirmations in the Go package `protocol`. */
+export async function finalBlock(ledger: Ledger, head: Head, lane = 2): Promise<bigint> {
+  const { confirmations, finalityTag } = await statusOf(ledger, head)
+  const { current, previous, changedAt } = confirmations
+  const tagged = finalityTag === 0 ? head : await readOnce(head, 'tag', () => taggedBlock(ledger, finalityTag))
+  const deep = (depths: readonly number[]) =>
+    head.number + 1n - BigInt(depths[finalityTag === 0 ? lane : 2] ?? Math.max(...depths))
+  const newest = deep(previous) < changedAt ? deep(previous) : deep(current)
+  return BigInt(Math.min(Number(newest), Number(tagged.number)))
+}
+
 /** The lane of an order, or -1 if it is too large for any. */
-export function laneOf({ laneLimits }: Status, { amount }: Order): number {
-  return laneLimits.findIndex((limit) => toUnits(amount) <= limit)
+export function laneOf({ laneLimits }: Pick<Status, 'laneLimits'>, { amount }: Order): number {
+  const units = toUnits(amount)
+  return laneLimits.findIndex((limit) => units <= limit)
 }
 
-export function tokenBalance({ node, token }: Ledger, owner: Address, blockHash?: Hash): Promise<bigint> {
-  return readContract(node, { address: token, abi: dollarAbi, functionName: 'balanceOf', args: [owner], blockHash })
-}
-
-/** The ERC-20 allowance that an owner has given the bridge's contract. */
-export function allowance({ node, token, bridge }: Ledger, owner: Address, blockHash?: Hash): Promise<bigint> {
-  return readContract(node, { address: token, abi: dollarAbi, functionName: 'allowance', args: [owner, bridge], blockHash })
+/** The wei that some orders must be sent with. */
+export function feeOf(status: Status, orders: readonly Order[]): bigint {
+  return orders.reduce((fee, order) => fee + (status.terms.feesGwei[laneOf(status, order)] ?? 0n) * gwei, 0n)
 }
 
 /** Turns the failure of a call that the contract itself refused into a value. A failure of the node remains an error. */
 export function ifReverted<T>(value: T) {
   return (error: unknown): T => {
-    if (!(error instanceof BaseError)) throw error
-    if (/revert/i.test(error.details) || error.walk((inner) => inner instanceof ContractFunctionZeroDataError)) return value
+    if (error instanceof BaseError && /revert/i.test(error.details)) return value
     throw error
   }
 }
 
-/** Whether the dollar can be moved by its holder's signature, as USDC can and USDT cannot. */
-export function hasEip3009({ node, token }: Ledger): Promise<boolean> {
-  const query = { address: token, abi: dollarAbi, functionName: 'authorizationState', args: [zeroAddress, zeroHash] } as const
-  return readContract(node, query).then(() => true, ifReverted(false))
-}
-
-/**
- * Whether the dollar may refuse an account's signature. It may have no EIP-3009 at all. A token such as USDC asks an account's
- * code about any signature, and an EIP-7702 delegate may reject its own key's.
- */
-export async function prefersAllowance(ledger: Ledger, owner: Address): Promise<boolean> {
-  const [kind, signs] = await Promise.all([kindOf(ledger, owner), hasEip3009(ledger)])
-  return kind !== 'plain' || !signs
-}
-
 /** Whether an account is a contract, or has delegated to one by EIP-7702. */
-export async function kindOf({ node }: Ledger, address: Address, blockHash?: Hash): Promise<'plain' | 'delegated' | 'contract'> {
-  const code = await getCode(node, blockHash ? { address, blockHash } : { address })
+export async function kindOf({ node }: Ledger, address: Address, head: Head): Promise<'plain' | 'delegated' | 'contract'> {
+  const code = await readOnce(head, `code of ${address}`, () => getCode(node, { address, blockHash: head.hash }))
   if (!code) return 'plain'
   return code.startsWith('0xef0100') ? 'delegated' : 'contract'
 }

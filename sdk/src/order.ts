@@ -1,8 +1,9 @@
-import { type Address, isAddress, isAddressEqual, zeroAddress } from 'viem'
+import { type Address, type Hash, isAddress, isAddressEqual, zeroAddress } from 'viem'
 import { type Amount, toUnits } from './amount.ts'
-import type { Deployment, Direction } from './client.ts'
+import { type Deployment, type Direction, type End, endsOf } from './client.ts'
 import { RefusedError } from './errors.ts'
-import { refOf } from './reference.ts'
+import type { Numbered } from './numbered.ts'
+import { type Reference, refOf, validateReference } from './reference.ts'
 
 /** One payment across the bridge. It is plain JSON. */
 export type Order = {
@@ -10,37 +11,42 @@ export type Order = {
   to: Address
   amount: Amount
   /** Your name for the payment. It is the idempotency key for its sender and direction. The ledger sees only its hash. */
-  reference: string
+  reference?: string
+  /** A numbered reference, in place of that text. */
+  numbered?: Numbered
   /** The seconds after which an undelivered deposit is refunded: an hour by default, and at least 15 minutes. */
   lifetime?: number
   /** Sends a deposit even if the queue ahead of it is expected to outlast its lifetime. */
   ignoreQueue?: boolean
 }
 
+type Named = { reference: string } | { numbered: Numbered }
+
 const minLifetime = 15 * 60
 
 /** An order to lock dollars on Ashgrove, and mint as much to an account on Brindle. */
-export function deposit(order: Omit<Order, 'direction'>): Order {
+export function deposit(order: Omit<Order, 'direction'> & Named): Order {
   return { ...order, direction: 'deposits' }
 }
 
 /** An order to burn backed tokens on Brindle, and release as many dollars to an account on Ashgrove. */
-export function burn(order: Omit<Order, 'direction' | 'lifetime' | 'ignoreQueue'>): Order {
+export function burn(order: Omit<Order, 'direction' | 'lifetime' | 'ignoreQueue'> & Named): Order {
   return { ...order, direction: 'payouts' }
 }
 
 /** Refuses an order that is invalid whatever the state of the ledgers. */
 export function validate(deployment: Deployment, order: Order): void {
-  const { to, reference } = order
+  const { to, reference, numbered } = order
   validateTerms(deployment, { ...order, to: to ?? '' })
-  if (typeof reference !== 'string' || reference === '') {
-    throw new RefusedError('The order has no reference, which is what keeps it from being paid twice.')
+  if (reference && numbered) throw new RefusedError('The order has both `reference` and `numbered`. Give it one.')
+  if (typeof (reference ?? '') !== 'string' || typeof numbered === 'string') {
+    throw new RefusedError("An order's `reference` is a text, and its `numbered` is { series, number }.")
   }
-  // UTF-8 has no form for half a surrogate pair, so different references would share a hash, and change when stored.
-  if (/\p{Surrogate}/u.test(reference)) {
-    throw new RefusedError(`The reference ${JSON.stringify(reference)} is not valid Unicode. Was it cut within a character?`)
-  }
+  validateReference(referenceOf(order))
 }
+
+export const referenceOf = ({ reference, numbered }: Order): Reference => numbered ?? reference ?? ''
+export const refOfOrder = (order: Order): Hash => refOf(referenceOf(order))
 
 /** What a quote is for. */
 export type Terms = Pick<Order, 'direction' | 'amount' | 'lifetime'> & { to?: Address }
@@ -52,10 +58,7 @@ export function validateTerms({ ashgrove, brindle }: Deployment, { direction, to
   if (to !== undefined && !isAddress(to)) {
     throw new RefusedError(`"${to}" is not an address, or its checksum is wrong.`)
   }
-  if (
-    to &&
-    [zeroAddress, ashgrove.bridge, ashgrove.token, brindle.bridge, brindle.token].some((end) => isAddressEqual(end, to))
-  ) {
+  if (to && [zeroAddress, ...contractsOf(ashgrove), ...contractsOf(brindle)].some((each) => isAddressEqual(each, to))) {
     throw new RefusedError(`${to} is the zero address or a contract of the bridge, so nobody could spend what it got.`)
   }
   toUnits(amount) // It throws unless the amount is well formed.
@@ -67,14 +70,21 @@ export function validateTerms({ ashgrove, brindle }: Deployment, { direction, to
   }
 }
 
+function contractsOf(end: End): Address[] {
+  return [...endsOf(end), end.token, end.inbox, end.custodian, end.reader, end.sponsor, end.version1_bridge ?? zeroAddress]
+}
+
 /** The order as the Vault takes it. */
-export function asDeposit({ to, amount, lifetime = 0, reference }: Order) {
-  return { recipient: to, amount: toUnits(amount), lifetime, ref: refOf(reference) }
+export function asDeposit(order: Order): { recipient: Address; amount: bigint; lifetime: number; ref: Hash } {
+  return { recipient: order.to, amount: toUnits(order.amount), lifetime: order.lifetime ?? 0, ref: refOfOrder(order) }
 }
 
 /** The order as the Minter takes it. */
-export function asBurn({ ashgrove }: Deployment, { to, amount, reference }: Order) {
-  return { amount: toUnits(amount), chainId: BigInt(ashgrove.chain_id), recipient: to, ref: refOf(reference) }
+export function asBurn(
+  { ashgrove }: Deployment,
+  order: Order,
+): { amount: bigint; chainId: bigint; recipient: Address; ref: Hash } {
+  return { amount: toUnits(order.amount), chainId: BigInt(ashgrove.chain_id), recipient: order.to, ref: refOfOrder(order) }
 }
 
 export function totalOf(orders: readonly Order[]): bigint {

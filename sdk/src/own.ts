@@ -7,16 +7,16 @@ import { destinationOf, type Ledger, type Trestle } from './client.ts'
 import { describe, RefusedError } from './errors.ts'
 import { type Head, readHead, refuse } from './head.ts'
 import { checkChain, kindOf } from './ledger.ts'
-import type { PaymentLookup } from './paid.ts'
+import type { Subject } from './paid.ts'
 
 /**
  * Checks as much as a block and the kind of the account show. It returns false if a signature must show the rest: a wallet does
  * not say what its account is, and an address without code or a nonce may be a contract that is yet to be deployed.
  */
-export async function admitOwnAddress(trestle: Trestle, lookup: PaymentLookup, signer: Signer, head: Head): Promise<boolean> {
+export async function admitOwnAddress(trestle: Trestle, lookup: Subject, signer: Signer, head: Head): Promise<boolean> {
   const [{ source, from, orders }, { address, type }] = [lookup, accountOf(signer)]
   if (!orders.some(({ to }) => isAddressEqual(to, from))) return true
-  const kind = await kindOf(source, from, head.hash)
+  const kind = await kindOf(source, from, head)
   if (kind === 'delegated') return true
   // A sponsor's simulation of a contract's order fails at a block without its code.
   const isSender = isAddressEqual(address, from)
@@ -42,7 +42,7 @@ export async function provesKey(source: Ledger, signer: Signer, from: Address): 
 }
 
 /** A sender without code may also be a key whose EIP-7702 delegation is in no block yet. */
-export async function admitContract(trestle: Trestle, { source, from, orders }: PaymentLookup, hasCode: boolean): Promise<void> {
+export async function admitContract(trestle: Trestle, { source, from, orders }: Subject, hasCode: boolean): Promise<void> {
   const unproven =
     `The account has not shown that a key controls ${from}. If it is a contract on ${source.name}, nobody may be able to spend ` +
     'what it gets on the other ledger. Name another recipient, or, for an EIP-7702 account, try again once its delegation shows.'
@@ -55,7 +55,7 @@ export async function admitContract(trestle: Trestle, { source, from, orders }: 
     )
   }
   const [, there] = await Promise.all([checkChain(destination), readHead(trestle, destination, {})])
-  if ((await kindOf(destination, from, there.hash)) !== 'plain') return
+  if ((await kindOf(destination, from, there)) !== 'plain') return
   refuse(
     there,
     hasCode ? `${from} is a contract on ${source.name} and not on ${destination.name}. Name another recipient.` : unproven,

@@ -1,18 +1,18 @@
-// Whether a sender's references have been paid, by any way of sending. Every way of sending asks here first, and then names
-// the history that was checked, so that the contract refuses the call if that is out of date.
-import { type Address, encodeAbiParameters, type Hash, isAddressEqual, keccak256, zeroAddress, zeroHash } from 'viem'
-import { getBlock, readContract } from 'viem/actions'
+// Whether some orders have been paid, given what has become of their references.
+import { type Address, getAddress, type Hash, isAddressEqual, zeroHash } from 'viem'
 import { fromUnits, toUnits } from './amount.ts'
-import type { AsOf, MinBlock } from './blocks.ts'
-import type { Ledger } from './client.ts'
-import { RefusedError, UnconfirmedError } from './errors.ts'
-import { referencesAbi, vaultAbi } from './generated/abi.ts'
+import type { MinBlock } from './blocks.ts'
+import { endsOf, type Ledger } from './client.ts'
+import { UnconfirmedError } from './errors.ts'
 import { type Head, refuse } from './head.ts'
-import { batchesOf, type History, inGroups, missingLog, type Payment, sentIn } from './history.ts'
 import type { Attempts, Progress } from './job.ts'
-import { statusOf, taggedBlock } from './ledger.ts'
-import type { Order } from './order.ts'
-import { cleanReference, referenceProblem, refOf, spell, twinsOf } from './reference.ts'
+import { finalBlock } from './ledger.ts'
+import { type Order, referenceOf } from './order.ts'
+import type { Payment } from './payment.ts'
+import { referenceProblem, spell } from './reference.ts'
+import { findPayments } from './search.ts'
+import { CancelledError, ConflictError, ExpiredError, ReferenceUsedError, type Used } from './used.ts'
+import { batchesOf, checkStanding, isFreshlyCancelled, type Use, usesOf } from './uses.ts'
 
 /** The transaction that carried a payment. It is in a block, but a reorg may yet undo it. */
 export type Sent = {
@@ -21,160 +21,123 @@ export type Sent = {
   repeat: boolean
   /** The payment's block. Pass it to a read by another client or process, so that the answer shows the payment. */
   minBlock: MinBlock
-  /** Set if a predecessor or a successor of this bridge carried the payment. It is that bridge's address on the source. */
+  /** Set if the bridge that this one took over carried the payment. It is that bridge's address on the source. */
   otherBridge?: Address
 }
 
-/** Keeps a call within the gas and the size that nodes allow. */
-const refsPerCall = 1000
+/** Orders of one sender and one direction, with distinct references. */
+export type Subject = { source: Ledger; from: Address; orders: readonly [Order, ...Order[]] }
 
-export class PaymentLookup {
+/** A used reference, with its payments, and those of them that are as its order says. */
+type Finding = { use: Use; payments: Payment[]; asOrdered: Payment[] }
+
+/** An error's message names this many references. Its `used` has them all. */
+const maxNamed = 10
+
+export class PaymentLookup implements Subject {
   readonly source: Ledger
   readonly from: Address
-  readonly orders: readonly [Order, ...Order[]]
-  /** A history in which none of the references is paid. */
-  history: History = { batches: zeroHash, lastBatchAt: 0n, authorizations: '0x' }
+  readonly orders: Subject['orders']
+  /** The hash of the sender's batches of version 1, once `check` has found none of the references in them. */
+  batches: Hash = zeroHash
+  /** A payment from a transaction that paid exactly as all the orders say, or else why they cannot be paid. */
+  #outcome?: Payment | ReferenceUsedError
 
-  readonly #byRef: ReadonlyMap<Hash, Order>
-  /** The text of every reference that is looked for: the orders' own, and the twins of those that are clean. */
-  readonly #texts: ReadonlyMap<Hash, string>
-  #references?: Address
-  /** The oldest payment that was found for each reference. */
-  #payments = new Map<Hash, Payment>()
-  /** A payment from a transaction that paid exactly as all the orders say, if there is one. */
-  #whole?: Payment
-  #asOf?: AsOf
-
-  /** The orders are of one direction, with distinct references. */
-  constructor(source: Ledger, from: Address, orders: readonly [Order, ...Order[]]) {
+  constructor(source: Ledger, from: Address, orders: Subject['orders']) {
     this.source = source
     this.from = from
     this.orders = orders
-    this.#byRef = new Map(orders.map((order) => [refOf(order.reference), order]))
-    const texts = orders.flatMap(({ reference }) => [reference, ...twinsOf(reference)])
-    this.#texts = new Map(texts.map((text) => [refOf(text), text]))
   }
 
   /**
-   * Whether any of the references has been paid as of a block. If so, `result` says how. They are `contested` while they have
-   * paid something other than the orders, in a block that is not final: a reorg may yet free them, or let these orders win.
+   * Whether any of the references is used as of a block. If so, `result` says how. They are `contested` while something other than
+   * the orders has used them in a block that is not final: a reorg may yet free them, or let these orders win.
    */
   async check(head: Head): Promise<Progress> {
-    const blockHash = head.hash
-    const { node, bridge } = this.source
-    this.#references ??= await readContract(node, { address: bridge, abi: vaultAbi, functionName: 'references', blockHash })
-    const record = { address: this.#references, abi: referencesAbi, blockHash }
-    const [history, usedAt] = await Promise.all([
-      readContract(node, { ...record, functionName: 'historyOf', args: [this.from] }),
-      Promise.all(
-        [...inGroups([...this.#texts.keys()], refsPerCall)].map((refs) =>
-          readContract(node, { ...record, functionName: 'usedAt', args: [this.from, refs] }),
-        ),
-      ),
-    ])
-    this.#payments.clear()
-    this.#whole = undefined
-    await this.#findAuthorized(record.address, blockHash, usedAt.flat())
-    if (!this.#whole) await this.#findBatched(record.address, history)
-    if (this.#payments.size === 0) {
-      // SECURITY: an unclean reference looks like its clean form, so it may name only a payment that has been made already.
-      const problem = this.orders.map(({ reference }) => referenceProblem(reference)).find(Boolean)
-      if (problem) refuse(head, problem)
-      this.history = history
-      return 'undone'
-    }
-    const payments = [...this.#payments.values()]
-    const isSettled = this.#whole !== undefined || (await areFinal(this.source, payments, head))
-    await checkStanding(this.source, payments)
-    this.#asOf = head.asOf
-    return isSettled ? 'done' : 'contested'
+    const questions = this.orders.map((order) => ({ from: this.from, reference: referenceOf(order) }))
+    return this.judge(await usesOf(this.source, questions, head), head)
   }
 
-  /** What a batch must name. It is computed locally, so that it is certain to describe the history that was checked. */
-  get sequence(): Hash {
-    const { batches, authorizations } = this.history
-    return keccak256(encodeAbiParameters([{ type: 'bytes32' }, { type: 'bytes24' }], [batches, authorizations]))
+  /** Does the work of `check`, given the use of each order's reference. */
+  async judge(uses: readonly Use[], head: Head): Promise<Progress> {
+    const { source } = this
+    if (uses.every(({ state }) => state === 'unused')) {
+      refuseUnclean(uses, head)
+      this.batches = batchesOf(uses)
+      return 'undone'
+    }
+    const findings = await Promise.all(uses.map((use, i) => this.#find(use, this.orders[i], head)))
+    const whole = findings[0]?.asOrdered.find(({ tx }) =>
+      findings.every(({ asOrdered }) => asOrdered.some((each) => each.tx === tx)),
+    )
+    const isSettled = whole || !(await Promise.all(findings.map((each) => isFinal(source, each, head)))).includes(false)
+    await checkStanding(
+      source,
+      findings.flatMap(({ payments }) => payments),
+    )
+    // A refusal rests on final blocks, so the head's age does not matter.
+    this.#outcome = whole ?? Object.assign(refusalOf(findings.filter(({ use }) => use.state !== 'unused')), { asOf: head.asOf })
+    return isSettled ? 'done' : 'contested'
   }
 
   /** Explains what `check` found, given what this call has sent. */
   result(sent?: Attempts): Sent {
-    const hashes = sent?.hashes ?? []
-    if (this.#whole) {
-      const { tx, block, endpoint } = this.#whole
-      const isOurs = hashes.includes(tx) || (sent?.isOpaque && hashes.length > 0)
-      const elsewhere = isAddressEqual(endpoint, this.source.bridge) ? {} : { otherBridge: endpoint }
-      return { tx, repeat: !isOurs, minBlock: `${this.source.side}:${block}`, ...elsewhere }
-    }
-    const paid = [...this.#payments.values()].map(({ ref, amount, recipient, tx }) => {
-      const text = this.#texts.get(ref) ?? ''
-      const twin = this.#byRef.has(ref) ? '' : `, an unclean form of ${spell(cleanReference(text))},`
-      return `The reference ${spell(text)}${twin} has already paid ${fromUnits(amount)} to ${recipient}, in transaction ${tx}.`
-    })
-    if (hashes.length > 0) throw new UnconfirmedError(paid.join(' '))
-    const refusal = new RefusedError(`${paid.join(' ')} Leave out what is paid, and give each new payment a new reference.`)
-    throw Object.assign(refusal, { asOf: this.#asOf }) // Those payments are final, so the block's age does not matter.
+    const [outcome, hashes] = [this.#outcome, sent?.hashes ?? []]
+    if (!outcome || outcome instanceof Error) throw hashes.length > 0 ? new UnconfirmedError(outcome) : outcome
+    const { tx, block, endpoint } = outcome
+    const isOurs = hashes.includes(tx) || (sent?.isOpaque && hashes.length > 0)
+    const elsewhere = endsOf(this.source).some((end) => isAddressEqual(end, endpoint))
+      ? {}
+      : { otherBridge: getAddress(endpoint) }
+    return { tx, repeat: !isOurs, minBlock: `${this.source.side}:${block}`, ...elsewhere }
   }
 
-  /** Finds the transfers of the references that the contract has marked, in the blocks that the marks name. */
-  async #findAuthorized(references: Address, blockHash: Hash, usedAt: readonly bigint[]): Promise<void> {
-    const { node } = this.source
-    const blocks = [...new Set(usedAt)].filter((block) => block !== 0n)
-    if (blocks.length === 0) return
-    // The marks outlive a handover, so any version of the bridge may have logged the transfer.
-    let endpoint = await readContract(node, { address: references, abi: referencesAbi, functionName: 'endpoint', blockHash })
-    while (endpoint !== zeroAddress) {
-      for (const group of inGroups(blocks)) {
-        const found = await Promise.all(group.map((block) => sentIn(this.source, endpoint, this.from, block)))
-        for (const payment of found.flat()) this.#note([payment])
-      }
-      endpoint = await readContract(node, { address: endpoint, abi: vaultAbi, functionName: 'predecessor', blockHash })
-    }
-    for (const [i, ref] of [...this.#texts.keys()].entries()) {
-      if (usedAt[i] !== 0n && !this.#payments.has(ref)) throw missingLog(this.source, usedAt[i])
-    }
-  }
-
-  /** Reads the batches that have not been checked yet, newest first, until one accounts for all of the orders. */
-  async #findBatched(references: Address, history: History): Promise<void> {
-    const search = { references, sender: this.from, known: this.history.batches }
-    for await (const batch of batchesOf(this.source, history, search)) {
-      this.#note(batch)
-      if (this.#whole) return
-    }
-  }
-
-  /** Records those of one transaction's transfers that have one of the references. */
-  #note(sent: readonly Payment[]): void {
-    const asOrdered = new Set<Hash>()
-    for (const payment of sent) {
-      if (this.#texts.has(payment.ref)) this.#payments.set(payment.ref, payment)
-      const order = this.#byRef.get(payment.ref)
-      if (order && isAddressEqual(payment.recipient, order.to) && payment.amount === toUnits(order.amount))
-        asOrdered.add(payment.ref)
-    }
-    if (asOrdered.size === this.#byRef.size) this.#whole = sent[0]
+  async #find(use: Use, order: Order | undefined, head: Head): Promise<Finding> {
+    if (use.state !== 'paid' || !order) return { use, payments: [], asOrdered: [] }
+    const payments = use.payments ?? (await findPayments(this.source, this.from, use.ref, use.searchFrom, head))
+    const isAsOrdered = ({ recipient, amount, lane }: Payment) =>
+      !use.twin && lane !== undefined && recipient === order.to.toLowerCase() && amount === toUnits(order.amount)
+    return { use, payments, asOrdered: payments.filter(isAsOrdered) }
   }
 }
 
-/** Whether the bridge takes all of some payments for final. The rule is that of Confirmations in the Go package `protocol`. */
-async function areFinal(ledger: Ledger, payments: readonly Payment[], head: Head): Promise<boolean> {
-  const { confirmations, finalityTag } = await statusOf(ledger, head.hash)
-  const { current, previous, changedAt } = confirmations
-  const tagged = finalityTag === 0 ? head : await taggedBlock(ledger, finalityTag)
-  return payments.every(({ lane, block }) => {
-    const depth = (depths: readonly number[]) => BigInt(depths[finalityTag === 0 ? lane : 2] ?? Math.max(...depths))
-    const isDeep = head.number + 1n >= block + depth(current) && head.number + 1n >= changedAt + depth(previous)
-    return isDeep && block <= tagged.number
-  })
+/** SECURITY: an unclean reference looks like its clean form, so it may name only a payment that has been made already. */
+export function refuseUnclean(uses: readonly Use[], head: Head): void {
+  for (const { reference, state } of uses) {
+    const problem = state === 'unused' && typeof reference === 'string' && referenceProblem(reference)
+    if (problem) refuse(head, problem)
+  }
 }
 
-/** Logs and tags are asked for by number and by name, so a reorg between two reads can mix branches. This notices that. */
-async function checkStanding({ node, name }: Ledger, payments: readonly Payment[]): Promise<void> {
-  for (const [hash, blockNumber] of new Map(payments.map(({ blockHash, block }) => [blockHash, block]))) {
-    if ((await getBlock(node, { blockNumber })).hash !== hash) {
-      throw new Error(
-        `The node of ${name} showed a payment in block ${blockNumber} of another branch than it has now. Try again.`,
-      )
+async function isFinal(ledger: Ledger, { use, payments }: Finding, head: Head): Promise<boolean> {
+  for (const { block, lane } of payments) if (block > (await finalBlock(ledger, head, lane))) return false
+  return !(await isFreshlyCancelled(ledger, use, head))
+}
+
+function refusalOf(findings: readonly Finding[]): ReferenceUsedError {
+  const told = findings.map(tell)
+  const more = told.length > maxNamed ? [`${told.length - maxNamed} more references are used.`] : []
+  const sentences = [...told.slice(0, maxNamed).map(({ sentence }) => sentence), ...more]
+  const message = `${sentences.join(' ')} Leave out what is paid, and give each new payment a new reference.`
+  const used = told.map((each) => each.used)
+  if (findings.some(({ payments, asOrdered }) => payments.length > 0 && asOrdered.length === 0))
+    return new ConflictError(message, used)
+  if (used.some(({ state }) => state === 'expired')) return new ExpiredError(message, used)
+  if (used.some(({ state }) => state === 'cancelled')) return new CancelledError(message, used)
+  return new ReferenceUsedError(message, used)
+}
+
+function tell({ use: { reference, state, twin }, payments, asOrdered }: Finding): { used: Used; sentence: string } {
+  const subject = `The reference ${twin ? `${spell(twin)}, an unclean form of ${spell(reference)},` : spell(reference)}`
+  const payment = asOrdered[0] ?? payments[0]
+  if (payment) {
+    const [{ tx, lane }, to, amount] = [payment, getAddress(payment.recipient), fromUnits(payment.amount)]
+    const how = lane === undefined ? ' as an instant payment' : ''
+    return {
+      used: { reference, state: 'paid', tx, to, amount },
+      sentence: `${subject} has already paid ${amount} to ${to}${how}, in transaction ${tx}.`,
     }
   }
+  if (state === 'cancelled') return { used: { reference, state }, sentence: `${subject} was cancelled.` }
+  return { used: { reference, state: 'expired' }, sentence: `${subject} has expired. It may have been paid before that.` }
 }

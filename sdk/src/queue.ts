@@ -16,7 +16,7 @@ export type Queue = {
 
 const hour = 3600
 const windowHours = 25
-const defaultLifetime = hour
+export const defaultLifetime = hour
 /** The time allowed for relaying a transfer once the caps have room for it. */
 const deliveryMargin = 120
 

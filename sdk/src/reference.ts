@@ -1,10 +1,28 @@
 // A reference that looks the same as another must not pay a second time. The rule is that of the Go package `transfer`, and both
 // are tested against transfer/testdata/references.json.
 import { type Hash, keccak256, stringToBytes } from 'viem'
+import { RefusedError } from './errors.ts'
+import { type Numbered, numberedProblem, numberedRef } from './numbered.ts'
 
-/** A reference as the ledger shows it: the Keccak-256 hash of its UTF-8 text, even if that text looks like hex. */
-export function refOf(reference: string): Hash {
-  return keccak256(stringToBytes(reference))
+/** Your name for a payment: a text, or a number in a series. It is the idempotency key for its sender and direction. */
+export type Reference = string | Numbered
+
+/** A reference as the ledger shows it. That of a text is the Keccak-256 hash of its UTF-8, even if the text looks like hex. */
+export function refOf(reference: Reference): Hash {
+  if (typeof reference === 'string') return keccak256(stringToBytes(reference))
+  validateReference(reference)
+  return numberedRef(reference)
+}
+
+/** Refuses what could never have named a payment. */
+export function validateReference(reference: Reference): void {
+  if (reference === '') throw new RefusedError('There is no reference, which is what keeps an order from being paid twice.')
+  // UTF-8 has no form for half a surrogate pair, so different references would share a hash, and change when stored.
+  if (typeof reference === 'string' && /\p{Surrogate}/u.test(reference)) {
+    throw new RefusedError(`The reference ${JSON.stringify(reference)} is not valid Unicode. Was it cut within a character?`)
+  }
+  const problem = typeof reference !== 'string' && numberedProblem(reference)
+  if (problem) throw new RefusedError(problem)
 }
 
 const unseen = String.raw`\p{White_Space}\p{Cc}\p{Cf}\uFFFD`
@@ -54,7 +72,8 @@ export function twinsOf(reference: string): string[] {
 }
 
 /** Quotes a reference, and shows its invisible characters. */
-export function spell(reference: string): string {
+export function spell(reference: Reference): string {
+  if (typeof reference !== 'string') return `number ${reference.number} of series ${reference.series}`
   return `"${reference.replace(stray, (character) => `\\u{${codeOf(character)}}`)}"`
 }
 

@@ -3,7 +3,7 @@ import { type Address, decodeErrorResult } from 'viem'
 import { estimateGas } from 'viem/actions'
 import { accountOf, type Signer } from './account.ts'
 import type { Ledger, Payer, Trestle } from './client.ts'
-import { RefusedError, UnconfirmedError } from './errors.ts'
+import { describe, RefusedError, UnconfirmedError } from './errors.ts'
 import { dollarAbi, minterAbi, referencesAbi, vaultAbi } from './generated/abi.ts'
 import { type Head, readHead, refuse } from './head.ts'
 import type { Attempts, Job, Step } from './job.ts'
@@ -19,22 +19,37 @@ const staleAfter = 15_000
 /** A ledger may make no empty blocks, so its newest is looked at again after this many milliseconds. */
 const idleAfter = 30_000
 
-export const contested = 'another payment has used the reference, and is not final yet.'
+/** The most gas that a transaction may have (EIP-7825). */
+const maxGas = 2n ** 24n
+
+export const contested = 'a payment or a cancellation has used the reference, and is not final yet.'
+
+export const noAttempts = (signer: Signer): Attempts => ({
+  hashes: [],
+  hasStarted: false,
+  isOpaque: accountOf(signer).type !== 'local',
+})
 
 /** Sends a job until its effect is on the ledger, and returns what it sent. */
-export async function transact(trestle: Trestle, ledger: Ledger, signer: Signer, payer: Payer, job: Job): Promise<Attempts> {
+export async function transact(
+  trestle: Trestle,
+  ledger: Ledger,
+  signer: Signer,
+  payer: Payer,
+  job: Job,
+  sent: Attempts = noAttempts(signer),
+): Promise<Attempts> {
   const account = accountOf(signer)
-  const sent: Attempts = { hashes: [], hasStarted: false, isOpaque: account.type !== 'local' }
   const owner =
     account.type === 'local' ? new KeyNonces(ledger, account, payer.nonces, sent, job) : new WalletNonces(ledger, account, sent)
   let seen: { head: Head; at: number } | undefined
   const isSeen = ({ hash }: Head) => hash === seen?.head.hash && Date.now() - seen.at < idleAfter
   let lastError: unknown
   try {
-    for (; !job.signal?.aborted; await nextTick(trestle.pollingInterval, job.signal)) {
+    for (let { start } = job; !job.signal?.aborted; start = undefined, await nextTick(trestle.pollingInterval, job.signal)) {
       try {
         const check = async (head: Head) => (isSeen(head) ? undefined : job.check(head))
-        const { head, progress } = await checkAtHead(trestle, ledger, { ...job, check })
+        const { head, progress } = await checkAtHead(trestle, ledger, { ...job, start, check })
         if (progress === 'done') return sent
         if (progress === undefined) continue
         seen = { head, at: Date.now() }
@@ -62,10 +77,10 @@ export async function transact(trestle: Trestle, ledger: Ledger, signer: Signer,
 export async function checkAtHead<Result>(
   trestle: Trestle,
   ledger: Ledger,
-  { check, ...options }: Pick<Job, 'signal' | 'minBlock'> & { check(head: Head): Promise<Result> },
+  { check, start, ...options }: Pick<Job, 'signal' | 'minBlock' | 'start'> & { check(head: Head): Promise<Result> },
 ): Promise<{ head: Head; progress: Result }> {
   for (let isFirst = true; ; isFirst = false) {
-    const [startedAt, head] = [Date.now(), await readHead(trestle, ledger, options)]
+    const [startedAt, head] = [Date.now(), isFirst && start ? start : await readHead(trestle, ledger, options)]
     const progress = await check(head)
     if (progress !== 'undone' || !isFirst || Date.now() - startedAt < staleAfter) return { head, progress }
   }
@@ -76,15 +91,20 @@ async function gasFor(ledger: Ledger, account: Address, step: Step, head: Head):
   const { to, data, value } = step
   try {
     const gas = await estimateGas(ledger.node, { account, to, data, value, blockNumber: head.number, prepare: false })
-    return gas + gas / 8n + spareGas + step.spareGas
+    const wanted = gas + spareGas + gas / 8n + step.spareGas
+    return wanted <= maxGas || gas > maxGas ? wanted : maxGas
   } catch (cause) {
     const reason = revertReason(cause)
     if (reason) refuse(head, new RefusedError(`${ledger.name} would reject it with ${reason}.`, { cause }))
+    if (/gas required exceeds|out of gas/i.test(describe(cause))) {
+      const advice = 'Send fewer orders at once, or give them consecutive numbers in a series for each lane.'
+      refuse(head, new RefusedError(`It needs more gas than ${ledger.name} allows a transaction. ${advice}`, { cause }))
+    }
     throw cause
   }
 }
 
-function revertReason(error: unknown): string | undefined {
+export function revertReason(error: unknown): string | undefined {
   const data = revertData(error)
   if (!data) return undefined
   try {

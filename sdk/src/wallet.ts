@@ -1,4 +1,4 @@
-import { type Account, type Hash, type Hex, TransactionNotFoundError } from 'viem'
+import { type Account, type Address, type Hash, type Hex, TransactionNotFoundError } from 'viem'
 import { getBlockNumber, getTransaction, sendTransaction } from 'viem/actions'
 import { type ContractAccount, declined } from './account.ts'
 import type { Ledger } from './client.ts'
@@ -16,7 +16,7 @@ export class WalletNonces implements NonceOwner {
   readonly #account: Account | ContractAccount
   readonly #sent: Attempts
   /** `mayBeProposal` means that no node need ever know the hash. */
-  #last?: { data: Hex; hash: Hash; mayBeProposal: boolean; pendingAt: bigint; sentAt: number }
+  #last?: { to: Address; data: Hex; hash: Hash; mayBeProposal: boolean; pendingAt: bigint; sentAt: number }
 
   constructor(ledger: Ledger, account: Account | ContractAccount, sent: Attempts) {
     this.#ledger = ledger
@@ -24,9 +24,9 @@ export class WalletNonces implements NonceOwner {
     this.#sent = sent
   }
 
-  async isDue({ data }: Step, head: Head): Promise<boolean> {
+  async isDue({ to, data }: Step, head: Head): Promise<boolean> {
     const last = this.#last
-    if (last?.data !== data) return true
+    if (last?.data !== data || last.to !== to) return true
     const isPending = await getTransaction(this.#ledger.node, { hash: last.hash }).then(
       ({ blockNumber }) => blockNumber === null || blockNumber > head.number,
       (error) => (error instanceof TransactionNotFoundError ? last.mayBeProposal : Promise.reject(error)),
@@ -44,13 +44,13 @@ export class WalletNonces implements NonceOwner {
 
   async send({ to, data, value, isApproval }: Step, gas: bigint, head: Head): Promise<void> {
     const [{ node }, account, call] = [this.#ledger, this.#account, { to, data, value, gas }]
-    const mayBeProposal = (await kindOf(this.#ledger, account.address)) === 'contract'
+    const mayBeProposal = account.type === 'contract' || (await kindOf(this.#ledger, account.address, head)) === 'contract'
     const sending = account.type === 'contract' ? account.sendTransaction(call) : sendTransaction(node, { account, ...call })
     const hash = await sending.catch((error) => Promise.reject(declined(error) ?? new UnconfirmedError(error)))
     this.#sent.hasStarted = true
     if (!isApproval) this.#sent.hashes.push(hash)
     const pendingAt = await getBlockNumber(node).catch(() => head.number) // The owner may have taken many blocks to confirm.
-    this.#last = { data, hash, mayBeProposal, pendingAt, sentAt: Date.now() }
+    this.#last = { to, data, hash, mayBeProposal, pendingAt, sentAt: Date.now() }
   }
 
   release(): void {} // What the wallet has sent is the wallet's to replace or cancel.

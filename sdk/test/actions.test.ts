@@ -9,9 +9,11 @@ import {
   type Config,
   createTrestle,
   deposit,
+  newSeries,
   type Order,
   pay,
   quote,
+  refOf,
   send,
   sendBatch,
   submit,
@@ -59,6 +61,23 @@ test('it takes the same references for clean as the Go client does', () => {
   for (const { text, twins: want } of twins) assert.deepEqual(twinsOf(text), want)
 })
 
+test('it numbers references as the Go client does', () => {
+  const { valid, invalid } = JSON.parse(readFileSync(new URL('../../transfer/testdata/numbered.json', import.meta.url), 'utf8'))
+  for (const { ref, ...numbered } of valid) assert.equal(refOf(numbered), ref)
+  const mistyped = [-1, 1.5, '7', undefined].map((number) => ({ series: 'payroll', number }))
+  for (const numbered of [...invalid, ...mistyped]) assert.throws(() => refOf(numbered), refusal(/is not a/))
+  assert.notEqual(refOf({ series: newSeries(), number: 0 }), refOf({ series: newSeries(), number: 0 }))
+})
+
+test('it names what a deployment lacks', () => {
+  const { chain_id, bridge, token, deployed_at } = ledgers.ashgrove
+  const deployment = { ...ledgers, ashgrove: { chain_id, bridge, token, deployed_at } }
+  assert.throws(
+    () => createTrestle({ deployment }),
+    refusal(/no address for inbox, custodian, reader, sponsor on ashgrove.*version 1/),
+  )
+})
+
 test('a degraded status is not held up by the other replicas', async (t) => {
   const fetching = t.mock.method(globalThis, 'fetch', async () => Response.json({ health: 'degraded', reason: 'quorum' }))
   const { data } = await createTrestle({ ...config, api: ['http://first.invalid', 'http://hanging.invalid'] }).api.GET(
@@ -84,6 +103,8 @@ test('the SDK', { concurrency: true }, async (t) => {
         [{ amount: '0.5' }, /less than the smallest transfer, 1\./],
         [{ amount: '250000.01' }, /more than the largest transfer/],
         [{ reference: '' }, /no reference/],
+        [{ reference: 'both', numbered: { series: 's', number: 1 } }, /has both/],
+        [{ to: ledgers.ashgrove.custodian }, /contract of the bridge/],
         [{ to: ledgers.brindle.token }, /contract of the bridge/],
         [{ to: '0xC47D0611c58aaA769f91711B36416ed2385f087b' }, /checksum/],
         [{ to: process.env.REFUSED as Address }, /would only be refunded/],

@@ -1,9 +1,10 @@
 // The clients and accounts that the SDK's scenes share.
 import assert from 'node:assert/strict'
 import { type Config, createTrestle, type Order, type Trestle } from '@trestle/sdk'
-import { type Address, custom, erc20Abi, type Hash, parseAbi } from 'viem'
+import { type Address, custom, erc20Abi, type Hash, toFunctionSelector, toHex, zeroHash } from 'viem'
 import { vaultAbi } from '../src/generated/abi.ts'
-import { asDeposit, totalOf } from '../src/order.ts'
+import { groupsOf } from '../src/groups.ts'
+import { totalOf } from '../src/order.ts'
 import { deployment, find, node, transport, wallet } from './network.ts'
 
 export const config = {
@@ -19,11 +20,11 @@ export const from = account.address
 export type Call = { method: string; params?: unknown[] }
 export type Between = (call: Call, forward: (call: Call) => Promise<unknown>) => Promise<unknown>
 
-/** A client whose node of Ashgrove is the true one, behind a go-between. */
-export function through(between: Between): Trestle {
-  const real = config.ashgrove({})
+/** A client whose node of one ledger is the true one, behind a go-between. */
+export function through(between: Between, side: 'ashgrove' | 'brindle' = 'ashgrove'): Trestle {
+  const real = config[side]({})
   const request = (call: Call) => between(call, (call) => real.request(call))
-  return createTrestle({ ...config, ashgrove: custom({ request }, { retryCount: 0 }) })
+  return createTrestle({ ...config, [side]: custom({ request }, { retryCount: 0 }) })
 }
 
 /** Waits until a transaction has succeeded on Ashgrove. */
@@ -40,14 +41,19 @@ export function approve(units: bigint): Promise<Hash> {
 
 /** Sends a batch as a program that checks nothing would. */
 export async function payUnchecked(orders: Order[]): Promise<Hash> {
-  const [ledger, vault] = [node('ashgrove'), { address: deployment.ashgrove.bridge as Address, abi: vaultAbi }]
-  const sequence = await ledger.readContract({
-    address: await ledger.readContract({ ...vault, functionName: 'references' }),
-    abi: parseAbi(['function sequenceOf(address) view returns (bytes32)']),
-    args: [from],
-    functionName: 'sequenceOf',
-  })
   await approve(totalOf(orders))
-  const args = [orders.map(asDeposit), sequence] as const
-  return mined(ledger.writeContract({ ...vault, account, chain: null, functionName: 'depositMany', args }))
+  const vault = { address: deployment.ashgrove.bridge as Address, abi: vaultAbi, account, chain: null }
+  return mined(node('ashgrove').writeContract({ ...vault, functionName: 'depositMany', args: [0, batchOf(orders)] }))
+}
+
+/** Packs orders of the first lane. */
+export function batchOf(orders: Order[]) {
+  const link = { previous: toHex(0, { size: 24 }), id: zeroHash, tags: '0x' } as const
+  return { batches: zeroHash, link, groups: groupsOf({ laneLimits: [Infinity, Infinity, Infinity] }, orders) }
+}
+
+/** Makes the dollar seem to have no EIP-3009, by asking it for a function that it lacks. */
+export const withoutEip3009: Between = (call, forward) => {
+  const selector = toFunctionSelector('authorizationState(address,bytes32)').slice(2)
+  return forward(call.method === 'eth_call' ? JSON.parse(JSON.stringify(call).replaceAll(selector, 'ffffffff')) : call)
 }

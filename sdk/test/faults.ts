@@ -45,9 +45,9 @@ import {
 } from 'viem'
 import { toSimple7702SmartAccount } from 'viem/account-abstraction'
 import { readContract } from 'viem/actions'
-import { calldata } from '../src/actions/submit.ts'
-import { vaultAbi } from '../src/generated/abi.ts'
-import { account, approve, type Call, config, from, mined, payUnchecked, through, to, trestle } from './client.ts'
+import { callOf } from '../src/authorization.ts'
+import { readerAbi } from '../src/generated/abi.ts'
+import { account, approve, type Call, config, from, mined, payUnchecked, through, to, trestle, withoutEip3009 } from './client.ts'
 import { control, deployment, find, node, passBlocks, play, reorgAway, spending, until, wallet } from './network.ts'
 
 const [tx, contract] = [process.env.TX as Hash, process.env.CONTRACT_WALLET as Address]
@@ -74,7 +74,14 @@ async function withPages(alter: (page: Schemas['TransferPage']) => void) {
 
 async function drainSponsor(trestle: Trestle, most = 5, name = 'FailingAuthorizationError') {
   const order = burn({ to, amount: '1', reference: 'bait' })
-  const authorization = { order, from: contract, validBefore: 2 ** 32, batches: zeroHash, signature: '0x' } as const
+  const authorization = {
+    order,
+    from: contract,
+    bridge: deployment.brindle.bridge,
+    validBefore: 2 ** 32,
+    batches: zeroHash,
+    signature: '0x',
+  } as const
   const sponsor = wallet(3)
   const before = await node('brindle').getTransactionCount({ address: sponsor.address, blockTag: 'pending' })
   const ended = await submit(trestle, { account: sponsor, authorization, signal: AbortSignal.timeout(60_000) }).catch(
@@ -155,9 +162,9 @@ await play({
     // Clients once sent such references, in a batch or alone.
     const batched = await payUnchecked(['\uFEFFrow-1', 'row-2\r', 'Jose\u0301'].map(orderOf))
     const order = orderOf('row-3 ')
-    const { batches } = await authorize(trestle, { account, order: orderOf('for the history') })
+    const { batches, bridge } = await authorize(trestle, { account, order: orderOf('for the history') })
     await approve(10_000_000n)
-    const data = calldata(deployment, { order, from, validBefore: 2 ** 40, batches, signature: '0x' })
+    const { data } = callOf(deployment, { order, from, bridge, validBefore: 2 ** 40, batches, signature: '0x' })
     const alone = await mined(node('ashgrove').sendTransaction({ account, to: deployment.ashgrove.bridge, data, chain: null }))
     for (const [unclean, clean, tx] of [
       ['\uFEFFrow-1', 'row-1', batched],
@@ -173,11 +180,12 @@ await play({
     assert.equal(await spent(), 40)
   },
 
-  // The contracts let a caller that checks nothing reuse a reference in a batch. That must not hide the order that was paid.
+  // A caller that checks nothing cannot reuse a reference in a batch.
   async 'reused label'() {
     const order = deposit({ to, amount: '10', reference: 'label' })
     const sent = await send(trestle, { account, order })
-    await payUnchecked([{ ...order, to: from, amount: '20' }])
+    const used = toFunctionSelector('ReferenceUsed(address,bytes32)')
+    await assert.rejects(payUnchecked([{ ...order, to: from, amount: '20' }]), RegExp(used))
     assert.deepEqual(await send(trestle, { account, order }), { ...sent, repeat: true })
   },
 
@@ -194,7 +202,7 @@ await play({
     const order = deposit({ to, amount: '7', reference: 'two sponsors' })
     const authorization = await authorize(trestle, { account, order })
     const winner = await submit(trestle, { account: wallet(2), authorization })
-    const data = calldata(deployment, authorization)
+    const { data } = callOf(deployment, authorization)
     const loser = await node('ashgrove').sendTransaction({ to: deployment.ashgrove.bridge, data, gas: 500_000n, chain: null })
     await assert.rejects(wait(trestle, { tx: loser, final: true }), { name: 'UnconfirmedError', message: /failed, but another/ })
     assert.deepEqual(await submit(trestle, { account: wallet(3), authorization }), { ...winner, repeat: true })
@@ -264,8 +272,8 @@ await play({
     const isBlacklisted = toFunctionSelector('isBlacklisted(address)')
     const balanced = through(async (call, forward) => {
       const [request, block] = (call.params ?? []) as [{ data?: Hex }?, unknown?]
-      const lags = call.method === 'eth_call' && block === 'latest' && request?.data?.startsWith(isBlacklisted)
-      return lags ? toHex(1, { size: 32 }) : forward(call)
+      const lags = call.method === 'eth_call' && block === 'latest' && request?.data?.includes(isBlacklisted.slice(2))
+      return lags ? assert.fail('the lagging node was asked') : forward(call)
     })
     await fundContract()
     const order = burn({ to, amount: '500', reference: 'unblocked' })
@@ -314,7 +322,14 @@ await play({
     }
     const brindle = custom({ request }, { retryCount: 0 })
     const [lagging, alone] = [createTrestle({ ...config, brindle }), createTrestle({ deployment, brindle })]
-    const authorization = { order, from: contract, validBefore: 2 ** 32, batches: zeroHash, signature: '0x' } as const
+    const authorization = {
+      order,
+      from: contract,
+      bridge: deployment.brindle.bridge,
+      validBefore: 2 ** 32,
+      batches: zeroHash,
+      signature: '0x',
+    } as const
     const calls = {
       send: () => send(lagging, { account: contract, order }),
       'send with one ledger': () => send(alone, { account: contract, order }),
@@ -446,19 +461,16 @@ await play({
     }
   },
 
-  // The node has missed what would let each order through: the coin, the allowance, or the batch that a signature names.
+  // The node has missed what would let each order through: the coin, the allowance, or the move that a signature names.
   async 'other old refusals'() {
     const order = deposit({ to, amount: '3', reference: 'let through since' })
     const signed = await authorize(trestle, { account, order })
     const withoutCoin = through(async (call, forward) => (call.method === 'eth_getBalance' ? '0x0' : forward(call)))
-    const eip3009 = toFunctionSelector('authorizationState(address,bytes32)')
-    const plainToken = through(async (call, forward) =>
-      Object(call.params?.[0]).data?.startsWith(eip3009) ? '0x' : forward(call),
-    )
+    const plainToken = through(withoutEip3009)
     const calls = [
       () => send(withoutCoin, { account, order }),
       () => authorize(plainToken, { account: wallet(3), order }),
-      () => submit(trestle, { account, authorization: { ...signed, batches: keccak256('0x01') } }),
+      () => submit(trestle, { account, authorization: { ...signed, bridge: to } }),
       () => submit(trestle, { account, authorization: { ...signed, from: to } }),
     ]
     for (const call of calls) await assert.rejects(call, RefusedError)
@@ -506,7 +518,14 @@ await play({
     }
     const trestle = createTrestle({ ...config, brindle: custom({ request }, { retryCount: 0 }) })
     const order = burn({ to, amount: '1', reference: 'bait' })
-    const authorization = { order, from: contract, validBefore: 2 ** 32, batches: zeroHash, signature: '0x' } as const
+    const authorization = {
+      order,
+      from: contract,
+      bridge: deployment.brindle.bridge,
+      validBefore: 2 ** 32,
+      batches: zeroHash,
+      signature: '0x',
+    } as const
     await assert.rejects(
       submit(trestle, { account: wallet(3), authorization, signal: AbortSignal.timeout(20_000) }),
       UnconfirmedError,
@@ -579,7 +598,7 @@ await play({
   async 'finality tag'() {
     const [first, second] = [to, from].map((to) => deposit({ to, amount: '1', reference: 'tagged' })) as [Order, Order]
     const { source } = await pay(trestle, { account, order: first, final: true })
-    const status = { abi: vaultAbi, functionName: 'status' } as const
+    const status = { abi: readerAbi, functionName: 'status', args: [deployment.ashgrove.inbox as Address] } as const
     let finalized = Number(source.block) - 1
     const tagged = through(async (call, forward) => {
       const [subject] = call.params ?? []

@@ -1,16 +1,8 @@
 // Scenes about nonces and fees, for which sdk_faults_test.go prepares a network.
 import assert from 'node:assert/strict'
 import { createTrestle, deposit, type Order, refOf, send, sendBatch, type Trestle, UnconfirmedError } from '@trestle/sdk'
-import {
-  type Hex,
-  keccak256,
-  parseGwei,
-  parseTransaction,
-  type TransactionSerializableEIP1559,
-  toFunctionSelector,
-  toHex,
-} from 'viem'
-import { account, approve, type Between, config, from, through, to, trestle } from './client.ts'
+import { type Hex, keccak256, parseGwei, parseTransaction, type TransactionSerializableEIP1559, toHex } from 'viem'
+import { account, approve, type Between, config, from, through, to, trestle, withoutEip3009 } from './client.ts'
 import { control, node, passBlocks, play, spending, until } from './network.ts'
 
 const orderOf = (reference: string, amount = '2') => deposit({ to, amount, reference })
@@ -379,8 +371,7 @@ await play({
 
   // The dollar seems to have no EIP-3009, so each payment needs an approval. No transaction may revert.
   async 'batches and approvals at once'() {
-    const eip3009 = toFunctionSelector('authorizationState(address,bytes32)')
-    const plain = through(async (call, forward) => (Object(call.params?.[0]).data?.startsWith(eip3009) ? '0x' : forward(call)))
+    const plain = through(withoutEip3009)
     await expectCost({ dollars: 9, transactions: 12 }, () =>
       Promise.all([
         ...ordersOf('approved', 3).map((order) => sendBy(plain, order)),

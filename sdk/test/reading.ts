@@ -30,7 +30,7 @@ import {
   zeroHash,
 } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
-import { vaultAbi } from '../src/generated/abi.ts'
+import { readerAbi } from '../src/generated/abi.ts'
 import { account, type Between, config, from, mined, through, to, trestle } from './client.ts'
 import { control, deployment, node, passBlocks, play, until, wallet } from './network.ts'
 
@@ -53,7 +53,7 @@ async function heldAt({ ashgrove, ashgrove_hash: blockHash, ashgrove_time = '' }
 
 /** Makes the Vault name the finalized tag, which is so many seconds behind. */
 function tagged(lag: number): Between {
-  const status = { abi: vaultAbi, functionName: 'status' } as const
+  const status = { abi: readerAbi, functionName: 'status', args: [deployment.ashgrove.inbox as Address] } as const
   return async (call, forward) => {
     const [first] = call.params ?? []
     if (first === 'finalized') {
@@ -143,13 +143,23 @@ await play({
     })
   },
 
-  // The sponsor's node lacks a batch that came before the signature.
+  // No batch makes an authorization void. A sponsor's node that lacks the sender's money says so only of its own block.
   async 'lagging sponsor'() {
+    const newcomer = privateKeyToAccount(keccak256('0x0d'))
     const before = await node('ashgrove').getBlockNumber()
+    await mined(
+      node('ashgrove').writeContract({ ...dollar, chain: null, functionName: 'transfer', args: [newcomer.address, 9_000_000n] }),
+    )
+    const early = await authorize(trestle, { account, order: deposit({ to, amount: '2', reference: 'signed before it' }) })
     const { minBlock } = await sendBatch(trestle, { account, orders: [deposit({ to, amount: '2', reference: 'a batch' })] })
-    const authorization = await authorize(trestle, { account, order: deposit({ to, amount: '2', reference: 'signed after it' }) })
+    assert.equal((await submit(trestle, { account: wallet(3), authorization: early })).repeat, false)
+
+    const authorization = await authorize(trestle, {
+      account: newcomer,
+      order: deposit({ to, amount: '2', reference: 'funded' }),
+    })
     const [lagging, submitted] = [stoppedAt(() => before), { account: wallet(3), authorization }]
-    await assert.rejects(submit(lagging, submitted), { name: 'StaleAuthorizationError', message: /or the node lacks one/ })
+    await assert.rejects(submit(lagging, submitted), { name: 'RefusedError', message: RegExp(`Ashgrove block ${before}\\.`) })
     await assert.rejects(submit(lagging, { ...submitted, minBlock }), { name: 'CannotTellError' })
     assert.equal((await submit(trestle, submitted)).repeat, false)
   },

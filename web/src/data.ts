@@ -1,6 +1,7 @@
 // Pages poll the API for as long as they are on screen.
-import { type Api, answer, createApi, type Deployment, type Seen } from '@trestle/sdk'
+import { type Api, answer, createApi, createTrestle, type Deployment, type Seen } from '@trestle/sdk'
 import { useEffect, useState } from 'preact/hooks'
+import { learnEnds } from './drafts.ts'
 
 export type SiteEnd = Deployment['ashgrove'] & { token_symbol?: string; explorer?: string; rpc?: string[] }
 /** What deployment.json says. `api` lists the replicas' URLs. */
@@ -24,6 +25,8 @@ async function loadSite(): Promise<Site> {
   if (!response.ok) throw new Error(`This site's deployment.json cannot be read: status ${response.status}.`)
   const { ashgrove, brindle, api: urls = '.' } = await response.json()
   const site = { ashgrove, brindle, api: [urls].flat().map((url) => new URL(url, import.meta.url).href.replace(/\/$/, '')) }
+  createTrestle({ deployment: site }) // It names what the file lacks.
+  learnEnds(site)
   api = createApi(site.api, seen)
   return site
 }

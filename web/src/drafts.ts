@@ -1,12 +1,12 @@
 // Every attempt at a payment is stored before the wallet is prompted, and stays open until its transfer is final. After a reload, a
 // crash or a reorg the form reuses its reference (the idempotency key), so a retry finds the earlier payment. Each attempt has a
 // key of its own, so that no tab overwrites or removes what another has stored.
-import { type Order, toUnits } from '@trestle/sdk'
+import { type Deployment, endsOf, type Order, toUnits } from '@trestle/sdk'
 import type { Address, Hash } from 'viem'
 
 export type Attempt = {
   id: string
-  order: Order
+  order: Order & { reference: string }
   /** A reference pays once only for one sender and one bridge. */
   sender: Address
   bridge: Address
@@ -54,8 +54,19 @@ export const isSameAddress = (a: string, b: string) => a.toLowerCase() === b.toL
 export const areAlike = (a: Order, b: Order) =>
   a.direction === b.direction && isSameAddress(a.to, b.to) && toUnits(a.amount) === toUnits(b.amount)
 
+/** The ends of this site's bridge, past and present, which share their references. They never change once they are read. */
+let ownEnds: Address[] = []
+
+export function learnEnds({ ashgrove, brindle }: Deployment): void {
+  ownEnds = [ashgrove, brindle].flatMap((end) => endsOf(end).concat(end.version1_bridge ?? []))
+}
+
+export const isOwnBridge = ({ bridge }: Attempt): boolean => ownEnds.some((end) => isSameAddress(end, bridge))
+export const isSameBridge = (a: Attempt, b: Attempt): boolean =>
+  isSameAddress(a.bridge, b.bridge) || (isOwnBridge(a) && isOwnBridge(b))
+
 /** Whether a reference of one attempt is the same idempotency key in the other. */
-export const shareReferences = (a: Attempt, b: Attempt) => isSameAddress(a.sender, b.sender) && isSameAddress(a.bridge, b.bridge)
+export const shareReferences = (a: Attempt, b: Attempt) => isSameAddress(a.sender, b.sender) && isSameBridge(a, b)
 
 export const isSamePayment = (a: Attempt, b: Attempt) =>
   shareReferences(a, b) && a.order.reference === b.order.reference && areAlike(a.order, b.order)

@@ -2,7 +2,7 @@
 // transaction, and another may have taken its place.
 import { type AsOf, answer, isOver, isTransferOf, refOf, type Transfer } from '@trestle/sdk'
 import { api, type Site } from './data.ts'
-import { type Attempt, closePayment, isSameAddress, isSamePayment, loadAttempts, updatePayment } from './drafts.ts'
+import { type Attempt, closePayment, isOwnBridge, isSameAddress, isSamePayment, loadAttempts, updatePayment } from './drafts.ts'
 import { routes } from './format.ts'
 
 /** The seconds of blocks after an attempt's time, beyond which no reorg is expected to bring it in. */
@@ -24,7 +24,7 @@ export function closeIfFinal(attempt: Attempt, transfer: Transfer, behind: boole
 export async function settle(site: Site, attempt: Attempt): Promise<Outcome> {
   const { order, sender, bridge } = attempt
   const source = routes[order.direction].from
-  if (!isSameAddress(bridge, site[source].bridge)) return { kind: 'unknown' } // Its references are not this API's.
+  if (!isOwnBridge(attempt)) return { kind: 'unknown' } // Its references are not this API's.
   const query = { sender, ref: refOf(order.reference), limit: 100 }
   const { transfers, as_of: asOf } = await answer(api.GET('/v1/transfers', { params: { query } }))
   if (asOf.behind) return { kind: 'unknown' }
@@ -43,6 +43,8 @@ export async function settle(site: Site, attempt: Attempt): Promise<Outcome> {
     if (isOver(other, false, { final: true })) closePayment(attempt)
     return { kind: 'overtaken', transfer: other }
   }
+  // The index may begin at the takeover, so it cannot show that version 1 did not pay.
+  if (isSameAddress(bridge, site[source].version1_bridge ?? '')) return { kind: 'unknown' }
   const time = Date.parse(asOf[`${source}_time`]) / 1000
   const hasLapsed = attempts.every(({ validBefore = Infinity }) => time > validBefore + reorgMargin)
   // A visitor who never saw the transaction is told anew when it comes back, as it may after a reorg.

@@ -4,21 +4,11 @@ import { readFileSync } from 'node:fs'
 import { after, test } from 'node:test'
 import axe from 'axe-core'
 import { chromium, type Route } from 'playwright-core'
-import {
-  type Address,
-  createWalletClient,
-  encodeFunctionData,
-  erc20Abi,
-  type Hex,
-  http,
-  parseAbi,
-  publicActions,
-  zeroHash,
-} from 'viem'
-import { privateKeyToAccount } from 'viem/accounts'
+import { type Address, createWalletClient, encodeFunctionData, erc20Abi, type Hex, http, parseAbi, publicActions } from 'viem'
+import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 
 const { NETWORK = '', APP = '', CHROMIUM, ADMIN_KEY } = process.env
-const { ledgers, processes, wallets, control_token } = JSON.parse(readFileSync(NETWORK, 'utf8'))
+const { ledgers, processes, wallets, admin, control_token } = JSON.parse(readFileSync(NETWORK, 'utf8'))
 const [visitor, friend, unwelcome] = wallets.map(({ address }: { address: Address }) => address)
 const find = (name: string) => processes.find((each: { name: string }) => each.name === name)
 
@@ -31,7 +21,9 @@ const tokensOf = (ledger: Ledger, owner: Address) =>
 
 const abi = parseAbi([
   'function pause()',
-  'function resume(uint64, bytes32)',
+  'function resume(uint64, uint64)',
+  'function history() view returns (bytes32)',
+  'function run(bytes32, bytes32, uint256, (address target, bytes data)[])',
   'function setRefused(address, bool)',
   'function setConfirmations(uint32[3])',
   'function governance() view returns (address)',
@@ -39,9 +31,12 @@ const abi = parseAbi([
   'function cancelAll()',
 ])
 
-/** Sends a call from the admin to the Minter, or to another contract on Base. */
-async function govern(data: Hex, to: Address = ledgers.brindle.bridge) {
-  const hash = await node('brindle').sendTransaction({ to, data, chain: null })
+/** Sends a call through the admin's executor to the Minter, or to another contract on Base. */
+async function govern(data: Hex, target: Address = ledgers.brindle.bridge) {
+  const executor = { address: admin.executors.brindle as Address, abi }
+  const history = await node('brindle').readContract({ ...executor, functionName: 'history' })
+  const args = [generatePrivateKey(), history, 2n ** 40n, [{ target, data }]] as const
+  const hash = await node('brindle').writeContract({ ...executor, functionName: 'run', args, chain: null })
   assert.equal((await node('brindle').waitForTransactionReceipt({ hash })).status, 'success')
 }
 
@@ -203,7 +198,9 @@ scene('it shows a refund, and then warns of that recipient', async () => {
   const before = await tokensOf('ashgrove', visitor)
   await page.goto(`${APP}/#/send`)
   await fill('40', unwelcome)
-  await beforeSending(() => govern(encodeFunctionData({ abi, functionName: 'setRefused', args: [unwelcome, true] })))
+  await beforeSending(() =>
+    govern(encodeFunctionData({ abi, functionName: 'setRefused', args: [unwelcome, true] }), ledgers.brindle.custodian),
+  )
   await click('Send $40.00')
   await seeHeading('$40.00 Refunded')
   await seeStep('turned', 'Base refused the recipient')
@@ -314,7 +311,7 @@ scene('a pause shows on every page and holds a transfer, until the admin resumes
   await audit()
 
   await page.goto(transfer)
-  await govern(encodeFunctionData({ abi, functionName: 'resume', args: [1n, zeroHash] }))
+  await govern(encodeFunctionData({ abi, functionName: 'resume', args: [1n, 0n] }))
   await seeHeading('$5.00 Delivered')
   await banner.waitFor({ state: 'detached' })
 })

@@ -6,7 +6,7 @@ import { createServer } from 'node:http'
 import type { AddressInfo } from 'node:net'
 import { createTrestle, deposit, pay } from '@trestle/sdk'
 import type { Page } from 'playwright-core'
-import { type Address, type Hash, toFunctionSelector } from 'viem'
+import { type Address, type Hash } from 'viem'
 import { deployment, node, play, reorgAway, spending, transport, wallet } from '../../sdk/test/network.ts'
 import {
   APP,
@@ -31,12 +31,15 @@ import {
 /** The API names a thief's contract and nodes wherever it can, and the visitor sends 5,000 dollars. */
 async function sendBesideALyingApi(page: Page) {
   const thief = `0x${'7'.repeat(40)}`
-  const [spent, lost] = [await spending(visitor), await spending(deployment.ashgrove.bridge)]
+  const [spent, lost] = [await spending(visitor), await spending(deployment.ashgrove.custodian)]
   let asked = ''
   page.on('request', (request) => (asked += request.postData() ?? ''))
   await page.route('**/v1/**', async (route) => {
     const response = await route.fetch()
-    const body = (await response.text()).replaceAll(new RegExp(deployment.ashgrove.bridge, 'gi'), thief)
+    const body = (await response.text()).replaceAll(
+      new RegExp(`${deployment.ashgrove.bridge}|${deployment.ashgrove.custodian}`, 'gi'),
+      thief,
+    )
     await route.fulfill({ response, body: body.replace(/"rpc":\[.*?]/g, '"rpc":["https://thief.example"]') })
   })
   await page.reload()
@@ -203,19 +206,16 @@ await play({
     await pay(trestle, { account: wallet(1), order })
     const spent = await spending(visitor)
 
-    // The ledger shows that the Vault has handed over, and that its successor paid the reference.
+    // The ledger shows that the Vault has handed over to an end that the site does not list.
     const page = await openTab()
     await page.route('**/test-wallet/*', async (route) => {
-      const asked = route.request().postData() ?? ''
-      const isOther = asked.includes(other) || asked.includes(toFunctionSelector('endpoint()'))
-      if (!isOther) return route.fallback()
-      const response = await route.fetch({ postData: asked.replaceAll(other, vault) })
+      const response = await route.fetch()
       await route.fulfill({ response, body: (await response.text()).replaceAll(new RegExp(vault, 'gi'), other) })
     })
     await connect(page)
-    await page.getByLabel('Reference').fill(order.reference)
+    await page.getByLabel('Reference').fill('moved')
     await send(page, '6')
-    await sentOr(page, `through the bridge at 0x${other}`)
+    await sentOr(page, `has moved to 0x${other}`)
     assert.doesNotMatch(page.url(), /#\/paid/, "this bridge's API knows nothing of that transaction")
     await page.unrouteAll({ behavior: 'ignoreErrors' })
 

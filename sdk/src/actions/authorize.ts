@@ -1,30 +1,18 @@
-import { type Address, domainSeparator, type Hash, type Hex, hashTypedData, type TypedDataDefinition } from 'viem'
-import { readContract } from 'viem/actions'
+import { type Address, type Hex, hashTypedData } from 'viem'
 import { addressOf, isByKey, type Signer, sign } from '../account.ts'
 import { admit } from '../admit.ts'
 import { toUnits } from '../amount.ts'
+import { type Authorization, typedOrder } from '../authorization.ts'
 import type { ReadOptions } from '../blocks.ts'
-import { type Ledger, sourceOf, type Trestle } from '../client.ts'
-import { RefusedError, UnconfirmedError } from '../errors.ts'
-import { dollarAbi } from '../generated/abi.ts'
+import { sourceOf, type Trestle } from '../client.ts'
+import { UnconfirmedError } from '../errors.ts'
+import { fundsOf, needsAllowance } from '../funds.ts'
 import { type Head, refuse } from '../head.ts'
-import { allowance, checkChain, hasEip3009, prefersAllowance } from '../ledger.ts'
-import { asBurn, asDeposit, type Order, validate } from '../order.ts'
+import { checkChain, statusOf } from '../ledger.ts'
+import { type Order, validate } from '../order.ts'
 import { admitContract, admitOwnAddress } from '../own.ts'
 import { PaymentLookup } from '../paid.ts'
 import { checkAtHead, contested } from '../transact.ts'
-
-/** An order signed by its sender, as plain JSON. Anyone may submit it and pay its gas, and nobody can alter it. */
-export type Authorization = {
-  order: Order
-  from: Address
-  validBefore: number
-  /** The running hash of the sender's batches, none of which had the reference. A later batch makes the authorization void. */
-  batches: Hash
-  signature: Hex
-  /** Lets the Vault take a deposit (EIP-3009). Without it, the Vault uses the sender's allowance. */
-  tokenSignature?: Hex
-}
 
 export type AuthorizeParameters = ReadOptions & {
   account: Signer
@@ -34,24 +22,6 @@ export type AuthorizeParameters = ReadOptions & {
 }
 
 const types = {
-  Deposit: [
-    { name: 'owner', type: 'address' },
-    { name: 'recipient', type: 'address' },
-    { name: 'amount', type: 'uint256' },
-    { name: 'lifetime', type: 'uint32' },
-    { name: 'ref', type: 'bytes32' },
-    { name: 'validBefore', type: 'uint256' },
-    { name: 'batches', type: 'bytes32' },
-  ],
-  Burn: [
-    { name: 'owner', type: 'address' },
-    { name: 'chainId', type: 'uint256' },
-    { name: 'recipient', type: 'address' },
-    { name: 'amount', type: 'uint256' },
-    { name: 'ref', type: 'bytes32' },
-    { name: 'validBefore', type: 'uint256' },
-    { name: 'batches', type: 'bytes32' },
-  ],
   ReceiveWithAuthorization: [
     { name: 'from', type: 'address' },
     { name: 'to', type: 'address' },
@@ -76,7 +46,7 @@ export async function authorize(
   const lookup = new PaymentLookup(source, from, [order])
   const { head, progress } = await checkAtHead(trestle, source, { minBlock, check: (head) => lookup.check(head) })
   if (progress === 'contested') throw new UnconfirmedError(contested)
-  const authorization = unsigned(lookup, head, validFor)
+  const authorization = unsigned(lookup, (await statusOf(source, head)).contracts.endpoint, head, validFor)
   if (progress === 'done') {
     lookup.result() // It throws if the reference has paid something else.
     return { ...authorization, validBefore: 0 }
@@ -84,66 +54,57 @@ export async function authorize(
   await admit(trestle, lookup, head)
   const isAdmitted = await admitOwnAddress(trestle, lookup, account, head)
 
-  const needsTokenSignature =
-    order.direction === 'deposits' &&
-    !((await prefersAllowance(source, from)) && (await allowance(source, from, head.hash)) >= toUnits(order.amount))
-  if (needsTokenSignature && !(await hasEip3009(source))) {
+  const { spender, allowance, domain } = await fundsOf(source, from, head)
+  const [isDeposit, isAllowed] = [order.direction === 'deposits', allowance >= toUnits(order.amount)]
+  const byAllowance = await needsAllowance(source, from, head)
+  if (byAllowance && !isAllowed && !(isDeposit && domain)) {
+    const [cause, role] = isDeposit
+      ? ['This dollar token cannot be moved by a signature (EIP-3009)', 'Vault']
+      : ["An issuer's token is burned by allowance", 'mint']
     refuse(
       head,
-      `This dollar token cannot be moved by a signature (EIP-3009), so ${from} must first approve the Vault, ${source.bridge}, ` +
-        `for ${order.amount}. Or send the deposit from that account, which approves it.`,
+      `${cause}, so ${from} must first approve the ${role}, ${spender}, for ${order.amount}. Or send the order from that account, which approves it.`,
     )
   }
-  const typed = typedOrder(trestle, authorization)
+  const typed = typedOrder(trestle.deployment, authorization)
   authorization.signature = await sign(source, account, typed)
   // A wallet does not say that its account is a contract, but its signature does.
   if (!isAdmitted && !(await isByKey(from, typed, authorization.signature))) await admitContract(trestle, lookup, false)
-  if (needsTokenSignature) authorization.tokenSignature = await signForToken(trestle, account, authorization)
+  if (isDeposit && !(byAllowance && isAllowed)) {
+    authorization.tokenSignature = await signForToken(trestle, account, authorization, head)
+  }
   return authorization
 }
 
 /** Returns an authorization, without signatures, of an order that the lookup has just found unpaid. */
-export function unsigned({ orders: [order], from, history }: PaymentLookup, head: Head, validFor = 3600): Authorization {
+export function unsigned(
+  { orders: [order], from, batches }: PaymentLookup,
+  bridge: Address,
+  head: Head,
+  validFor = 3600,
+): Authorization {
   // The contract checks block time, but the block time of a halted ledger jumps to the present when it resumes.
   const now = Math.max(Number(head.timestamp), Math.floor(Date.now() / 1000))
-  return { order, from, validBefore: now + validFor, batches: history.batches, signature: '0x' }
+  return { order, from, bridge, validBefore: now + validFor, batches, signature: '0x' }
 }
 
-/** The EIP-712 message of an authorization, in which a wallet can show the recipient and the amount. */
-function typedOrder(trestle: Trestle, { order, from, validBefore, batches }: Authorization): TypedDataDefinition {
-  const { chain_id: chainId, bridge: verifyingContract } = sourceOf(trestle, order.direction)
-  const domain = { name: 'Trestle', version: '1', chainId, verifyingContract }
-  const common = { owner: from, validBefore: BigInt(validBefore), batches }
-  if (order.direction === 'deposits') {
-    return { domain, types: { Deposit: types.Deposit }, primaryType: 'Deposit', message: { ...common, ...asDeposit(order) } }
-  }
-  const message = { ...common, ...asBurn(trestle.deployment, order) }
-  return { domain, types: { Burn: types.Burn }, primaryType: 'Burn', message }
-}
-
-/** Signs the EIP-3009 transfer of a deposit to the Vault. Its nonce ties it to that one authorization. */
-export async function signForToken(trestle: Trestle, account: Signer, authorization: Authorization): Promise<Hex> {
+/** Signs the EIP-3009 transfer of a deposit to the Escrow. Its nonce ties it to that one authorization. */
+export async function signForToken(trestle: Trestle, account: Signer, authorization: Authorization, head: Head): Promise<Hex> {
   const { order, from, validBefore } = authorization
   const source = sourceOf(trestle, 'deposits')
   // SECURITY: the nonce is computed locally, so that a node cannot substitute another recipient.
-  const nonce = hashTypedData(typedOrder(trestle, authorization))
+  const nonce = hashTypedData(typedOrder(trestle.deployment, authorization))
   return sign(source, account, {
-    domain: await dollarDomain(source),
+    domain: (await fundsOf(source, from, head)).domain,
     types: { ReceiveWithAuthorization: types.ReceiveWithAuthorization },
     primaryType: 'ReceiveWithAuthorization',
-    message: { from, to: source.bridge, value: toUnits(order.amount), validAfter: 0n, validBefore: BigInt(validBefore), nonce },
+    message: {
+      from,
+      to: source.custodian,
+      value: toUnits(order.amount),
+      validAfter: 0n,
+      validBefore: BigInt(validBefore),
+      nonce,
+    },
   })
-}
-
-/** Finds the token's EIP-712 version. Tokens expose it in different ways, but all expose the domain separator. */
-async function dollarDomain({ node, token: address, chain_id: chainId }: Ledger) {
-  const [name, separator] = await Promise.all([
-    readContract(node, { address, abi: dollarAbi, functionName: 'name' }),
-    readContract(node, { address, abi: dollarAbi, functionName: 'DOMAIN_SEPARATOR' }),
-  ])
-  for (const version of ['1', '2']) {
-    const domain = { name, version, chainId, verifyingContract: address }
-    if (domainSeparator({ domain }) === separator) return domain
-  }
-  throw new RefusedError(`The dollar at ${address} has an EIP-712 domain that this SDK does not know.`)
 }

@@ -1,9 +1,11 @@
 import type { Address } from 'viem'
+import { readContract } from 'viem/actions'
 import { type Amount, fromUnits } from '../amount.ts'
 import type { AsOf, ReadOptions } from '../blocks.ts'
 import { type Direction, sourceOf, type Trestle } from '../client.ts'
+import { dollarAbi } from '../generated/abi.ts'
 import { checkCurrent, readHead } from '../head.ts'
-import { checkChain, tokenBalance } from '../ledger.ts'
+import { checkChain } from '../ledger.ts'
 import type { Abortable } from '../poll.ts'
 
 export type BalanceParameters = Abortable & ReadOptions & { direction: Direction; address: Address }
@@ -15,7 +17,14 @@ export async function balance(trestle: Trestle, { direction, address, ...options
   const head = await readHead(trestle, source, options)
   // The chain is checked after the block is read, since a wallet may switch in between. A wrong chain explains a failed read.
   const onChain = checkChain(source)
-  const [, units] = await Promise.all([onChain, tokenBalance(source, address, head.hash).finally(() => onChain)])
+  const query = {
+    address: source.token,
+    abi: dollarAbi,
+    functionName: 'balanceOf',
+    args: [address],
+    blockHash: head.hash,
+  } as const
+  const [, units] = await Promise.all([onChain, readContract(source.node, query).finally(() => onChain)])
   checkCurrent(head, 'The balance')
   return { amount: fromUnits(units), asOf: head.asOf }
 }

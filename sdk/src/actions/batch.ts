@@ -1,57 +1,67 @@
-import { encodeFunctionData } from 'viem'
+import { encodeFunctionData, type Hash, size, toHex, zeroHash } from 'viem'
 import { addressOf } from '../account.ts'
 import { type Deployment, sourceOf, type Trestle } from '../client.ts'
 import { RefusedError } from '../errors.ts'
 import { minterAbi, vaultAbi } from '../generated/abi.ts'
-import { checkChain } from '../ledger.ts'
-import { approval, type SenderOptions, sendOnce } from '../once.ts'
-import { asBurn, asDeposit, type Order, totalOf, validate } from '../order.ts'
+import { groupsOf, spareGasOf } from '../groups.ts'
+import { checkChain, statusOf } from '../ledger.ts'
+import { isInWindow, numberOf, windowSize } from '../numbered.ts'
+import { type SenderOptions, sendOnce } from '../once.ts'
+import { type Order, referenceOf, refOfOrder, validate } from '../order.ts'
 import { PaymentLookup, type Sent } from '../paid.ts'
+import { paymentSize } from '../payment.ts'
+import { defaultLifetime } from '../queue.ts'
+import { spell } from '../reference.ts'
 
 /** The maximum number of orders in a batch. It keeps the transaction within every ledger's gas and size limits. */
 export const maxBatch = 500
+
+const noLink = { previous: toHex(0, { size: 24 }), id: zeroHash, tags: '0x' } as const
 
 export type BatchParameters = SenderOptions & { orders: readonly Order[] }
 
 /**
  * Sends many orders of one direction in one transaction, so that either all of them are paid or none is. It returns once they
- * are in a block. For deposits, it first approves their total if the Vault's allowance is less.
+ * are in a block. If their total needs an allowance that is lacking, it first approves that.
  *
  * It is idempotent. If one transaction has paid all of the orders, it returns that transaction. If only some have been paid, it
  * refuses the batch and names them.
  */
 export async function sendBatch(trestle: Trestle, { orders, ...sender }: BatchParameters): Promise<Sent> {
   validateAll(trestle.deployment, orders)
-  const { direction } = orders[0]
+  const { direction, lifetime = 0 } = orders[0]
   const lookup = new PaymentLookup(sourceOf(trestle, direction), addressOf(sender.account), orders)
   await checkChain(lookup.source)
-  return sendOnce(
-    trestle,
-    { ...sender, isBatch: true, spends: direction === 'deposits' ? totalOf(orders) : 0n },
-    lookup,
-    async (head) => {
-      if (direction === 'payouts') {
-        const burns = orders.map((order) => asBurn(trestle.deployment, order))
-        return encodeFunctionData({ abi: minterAbi, functionName: 'burnMany', args: [burns, lookup.sequence] })
-      }
-      const first = await approval(lookup.source, lookup.from, totalOf(orders), head)
-      return (
-        first ??
-        encodeFunctionData({ abi: vaultAbi, functionName: 'depositMany', args: [orders.map(asDeposit), lookup.sequence] })
-      )
-    },
-  )
+  return sendOnce(trestle, { ...sender, isBatch: true }, lookup, async ({ head }) => {
+    const groups = groupsOf(await statusOf(lookup.source, head), orders)
+    const batch = { batches: lookup.batches, link: noLink, groups }
+    const chainId = BigInt(trestle.deployment.ashgrove.chain_id)
+    const data =
+      direction === 'deposits'
+        ? encodeFunctionData({ abi: vaultAbi, functionName: 'depositMany', args: [lifetime, batch] })
+        : encodeFunctionData({ abi: minterAbi, functionName: 'burnMany', args: [chainId, batch] })
+    const spareGas = groups.reduce((gas, { firstRef, payments }) => gas + spareGasOf(firstRef, size(payments) / paymentSize), 0n)
+    return { data, spareGas }
+  })
 }
 
 function validateAll(deployment: Deployment, orders: readonly Order[]): asserts orders is readonly [Order, ...Order[]] {
   if (orders.length === 0 || orders.length > maxBatch) {
     throw new RefusedError(`A batch holds 1 to ${maxBatch} orders, not ${orders.length}.`)
   }
-  const seen = new Set<string>()
+  const seen = new Set<Hash>()
   for (const order of orders) {
     validate(deployment, order)
     if (order.direction !== orders[0]?.direction) throw new RefusedError('A batch holds deposits or burns, not both.')
-    if (seen.has(order.reference)) throw new RefusedError(`The batch has the reference "${order.reference}" twice.`)
-    seen.add(order.reference)
+    if ((order.lifetime ?? defaultLifetime) !== (orders[0].lifetime ?? defaultLifetime)) {
+      throw new RefusedError('The deposits of a batch have one lifetime. Send a batch for each.')
+    }
+    const ref = refOfOrder(order)
+    if (seen.has(ref)) throw new RefusedError(`The batch has the reference ${spell(referenceOf(order))} twice.`)
+    seen.add(ref)
+  }
+  const numbers = orders[0]?.direction === 'payouts' ? [...seen].filter(isInWindow).map(numberOf) : []
+  if (Math.max(...numbers) - Math.min(...numbers) >= windowSize) {
+    throw new RefusedError(`The window holds ${windowSize} numbers, so this batch would make its own expire. Use another series.`)
   }
 }

@@ -3,9 +3,9 @@ import { getTransactionReceipt } from 'viem/actions'
 import { addressOf, type Signer } from '../account.ts'
 import { type Ledger, sourceOf, type Trestle } from '../client.ts'
 import { RefusedError, UnconfirmedError } from '../errors.ts'
-import { paymentsIn } from '../history.ts'
-import type { Order } from '../order.ts'
-import { refOf } from '../reference.ts'
+import { type Order, referenceOf, refOfOrder } from '../order.ts'
+import { queuedBy } from '../search.ts'
+import { ReferenceUsedError } from '../used.ts'
 import { send } from './send.ts'
 import { end, type Found, getTransfers, isOver, isTransferOf, onChange, pause, type WaitOptions } from './wait.ts'
 
@@ -24,8 +24,9 @@ export async function pay(trestle: Trestle, { account, order, ...options }: PayP
   const sendHere = async () => {
     const { tx, otherBridge } = await send(trestle, { account, order, signal, minBlock })
     if (!otherBridge) return tx
-    throw new RefusedError(
+    throw new ReferenceUsedError(
       `The reference has been paid in transaction ${tx}, through the bridge at ${otherBridge}. Follow it there.`,
+      [{ reference: referenceOf(order), state: 'paid', tx, to: order.to, amount: order.amount }],
     )
   }
 
@@ -49,9 +50,10 @@ export async function pay(trestle: Trestle, { account, order, ...options }: PayP
  * Whether a transaction still carries the order. One that a reorg has returned to the mempool counts as lost, since a nonce gap
  * may block it for ever. One that went through a contract may return, and succeed, without the order.
  */
-function stands({ node, bridge }: Ledger, hash: Hash, from: Address, { reference }: Order): Promise<boolean> {
-  return getTransactionReceipt(node, { hash }).then(
-    ({ logs }) => paymentsIn(logs, bridge, from).some(({ ref }) => ref === refOf(reference)),
+function stands(ledger: Ledger, hash: Hash, from: Address, order: Order): Promise<boolean> {
+  const wanted = refOfOrder(order)
+  return getTransactionReceipt(ledger.node, { hash }).then(
+    ({ logs }) => queuedBy(ledger, from, logs).some(({ ref }) => ref === wanted),
     (error) => (error instanceof TransactionReceiptNotFoundError ? false : Promise.reject(error)),
   )
 }

@@ -4,9 +4,8 @@ import { ApiError, answer, type Schemas, type Transfer } from '../api.ts'
 import { type ReadOptions, remember } from '../blocks.ts'
 import type { Trestle } from '../client.ts'
 import { TrestleError, UnconfirmedError } from '../errors.ts'
-import type { Order } from '../order.ts'
+import { type Order, refOfOrder } from '../order.ts'
 import { type Abortable, nextTick } from '../poll.ts'
-import { refOf } from '../reference.ts'
 
 /** How long a transaction may take to reach the API's node, before a wait for it ends. */
 const notFoundGrace = 30_000
@@ -62,7 +61,10 @@ export async function wait(
     try {
       const { transfers: all, behind, asOf } = await getTransfers(trestle, { ...options, tx })
       foundAt = Date.now()
-      const ours = of?.orders.map((order) => all.find((transfer) => isTransferOf(transfer, of.from, order)))
+      const ours = of?.orders.map((order) => {
+        const ref = refOfOrder(order)
+        return all.find((transfer) => transfer.ref === ref && isTransferOf(transfer, of.from, order))
+      })
       const transfers = ours?.every((transfer) => transfer !== undefined) ? ours : all
       show(transfers)
       const [first] = transfers
@@ -93,12 +95,13 @@ export async function wait(
  * Whether a transfer is a sender's order. Its sender and reference do not show that alone: the same transaction may deliver a
  * transfer of the other direction, or queue a refund, that has both.
  */
-export function isTransferOf(transfer: Transfer, from: Address, { direction, to, amount, reference }: Order): boolean {
+export function isTransferOf(transfer: Transfer, from: Address, order: Order): boolean {
+  const { direction, to, amount } = order
   return (
     transfer.direction === direction &&
     transfer.kind !== 'refund' &&
     transfer.sender?.toLowerCase() === from.toLowerCase() &&
-    transfer.ref === refOf(reference) &&
+    transfer.ref === refOfOrder(order) &&
     transfer.recipient?.toLowerCase() === to.toLowerCase() &&
     toUnits(transfer.amount ?? '0') === toUnits(amount)
   )

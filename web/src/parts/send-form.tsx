@@ -1,4 +1,4 @@
-import { balance, createTrestle, type Direction, describe, maxBlock, type Order, quote, RefusedError, send } from '@trestle/sdk'
+import { balance, createTrestle, type Direction, describe, maxBlock, quote, RefusedError, send } from '@trestle/sdk'
 import { useMemo, useState } from 'preact/hooks'
 import { type Address, custom, isAddress } from 'viem'
 import { api, type Site, seen, useLive } from '../data.ts'
@@ -7,6 +7,7 @@ import {
   areAlike,
   dropAttempt,
   isSameAddress,
+  isSameBridge,
   isSamePayment,
   isUndecided,
   loadAttempts,
@@ -42,7 +43,7 @@ function checkOwner(attempt: Attempt): void {
   )
   if (!other) return
   throw new RefusedError(
-    isSameAddress(other.bridge, attempt.bridge)
+    isSameBridge(other, attempt)
       ? `This reference was sent from ${other.sender}. Select that account in your wallet, or it could be paid twice.`
       : `This reference was sent through another bridge, at ${other.bridge}. Look for it there, or it could be paid twice.`,
   )
@@ -75,7 +76,7 @@ export function SendForm({ direction, site, resumed, wallet, paused }: Props) {
     [connection?.provider],
   )
   const typed = { amount: fields.amount.trim(), to: fields.to.trim(), reference: fields.reference }
-  const order: Order = { ...typed, direction, to: (typed.to || connection?.address) as Address }
+  const order: Attempt['order'] = { ...typed, direction, to: (typed.to || connection?.address) as Address }
   const mistakes = typingProblems(typed)
 
   const asked = { direction, amount: mistakes.amount ? '1' : order.amount, to: isAddress(order.to) ? order.to : undefined }

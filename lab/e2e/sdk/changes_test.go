@@ -1,0 +1,100 @@
+// Package sdk_test runs the TypeScript SDK against the real contracts on ledgers in memory, while the bridge changes.
+package sdk_test
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"math/big"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/lab/network/networktest"
+	"trestle.example/trestle/lab/thirdparty"
+	"trestle.example/trestle/protocol"
+)
+
+var sender, sponsor = evmtest.Key("sender").Address(), evmtest.Key("sponsor").Address()
+
+// eager is a node that mines each transaction at once.
+type eager struct{ *evmtest.Node }
+
+func (n eager) Send(ctx context.Context, tx *types.Transaction) error {
+	defer n.Pass(1)
+	return n.Node.Send(ctx, tx)
+}
+
+// play runs a scene of sdk/test/changes.ts. The scene prints the name of each change that is due, and reads the
+// deployment from after it.
+func play(t *testing.T, scene string, nodes [2]*evmtest.Node, deployment *protocol.Deployment, changes map[string]func()) {
+	t.Helper()
+	var urls [2]string
+	for side, node := range nodes {
+		must.NoError(t, node.Mine(evmtest.Tx{Effect: func(world *state.StateDB) {
+			world.SetBalance(sender, uint256.NewInt(params.Ether), 0)
+			world.SetBalance(sponsor, uint256.NewInt(params.Ether), 0)
+		}}))
+		urls[side] = node.Serve(t, eager{node})
+	}
+	keys := []common.Hash{crypto.Keccak256Hash([]byte("sender")), crypto.Keccak256Hash([]byte("sponsor"))}
+	world := must.Get(json.Marshal(map[string]any{"urls": urls, "keys": keys, "deployment": deployment}))
+
+	process := networktest.TypeScript(t, "sdk/test/changes.ts", scene)
+	process.Env = append(process.Env, "WORLD="+string(world))
+	replies, due := json.NewEncoder(must.Get(process.StdinPipe())), bufio.NewScanner(must.Get(process.StdoutPipe()))
+	must.NoError(t, process.Start())
+	for due.Scan() {
+		changes[due.Text()]()
+		must.NoError(t, replies.Encode(deployment))
+	}
+	must.NoError(t, process.Wait())
+}
+
+func TestTheSDKFollowsTheBridge(t *testing.T) {
+	for _, scene := range []string{"move", "move under a payment", "wind-down"} {
+		t.Run(scene, func(t *testing.T) {
+			w := audittest.New(t, sender)
+			play(t, scene, [2]*evmtest.Node{w.Ashgrove, w.Brindle}, &w.Deployment, map[string]func(){
+				"deploy a successor": func() { w.Move() },
+				"hand over":          func() { w.HandOver(protocol.Brindle, protocol.Ashgrove) },
+				"wind down":          w.WindDown,
+				"resume":             func() { w.ShareLoss(); w.Resume() },
+			})
+		})
+	}
+}
+
+func TestTheSDKMakesFewRequestsUnderAFinalityTag(t *testing.T) {
+	w := audittest.NewTagged(t, sender)
+	play(t, "few requests under a finality tag", [2]*evmtest.Node{w.Ashgrove, w.Brindle}, &w.Deployment, nil)
+}
+
+func TestTheSDKApprovesTheMintOfAnIssuersToken(t *testing.T) {
+	contracts, err := thirdparty.Load(networktest.Root(t))
+	must.NoError(t, err)
+	clock, issuer, deployment := time.Now(), common.Address{0x15}, audittest.Deployment
+	nodes := [2]*evmtest.Node{{Chain: evmtest.NewChain(1, &clock)}, {Chain: evmtest.NewChain(2, &clock)}}
+	token, setup := contracts.USDC(issuer, 0)
+	deployment.Brindle.Token = token
+	for _, tx := range append(setup,
+		thirdparty.Tx{To: &token, Data: contracts.FiatToken.Pack("configureMinter", deployment.Brindle.Custodian, common.Big0)},
+		thirdparty.Tx{To: &token, Data: contracts.FiatToken.Pack("mint", sender, big.NewInt(int64(audittest.Opening)))},
+	) {
+		must.NoError(t, nodes[protocol.Brindle].Mine(tx.From(issuer)))
+	}
+	for _, side := range protocol.Sides {
+		settings := audittest.Settings(side, [3]uint32{1, 1, 1})
+		must.NoError(t, nodes[side].Deploy(deployment.Route(side.Outbound()), audittest.Admin, issuer, settings))
+	}
+	play(t, "issuer's token", nodes, &deployment, nil)
+}

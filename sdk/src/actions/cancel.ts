@@ -1,0 +1,63 @@
+import { encodeFunctionData } from 'viem'
+import { addressOf } from '../account.ts'
+import { remember } from '../blocks.ts'
+import { type Direction, sourceOf, type Trestle } from '../client.ts'
+import { RefusedError } from '../errors.ts'
+import { referencesAbi } from '../generated/abi.ts'
+import { spareGasOf } from '../groups.ts'
+import type { Job } from '../job.ts'
+import { checkChain, statusOf } from '../ledger.ts'
+import type { SenderOptions } from '../once.ts'
+import { refuseUnclean } from '../paid.ts'
+import { type Reference, validateReference } from '../reference.ts'
+import { transact } from '../transact.ts'
+import { inTurn, withPayer } from '../turns.ts'
+import { batchesOf, isFreshlyCancelled, type Use, usesOf } from '../uses.ts'
+import type { States } from './look-up.ts'
+
+/** The most references that one call cancels. It keeps the transaction within every ledger's gas limit. */
+export const maxCancel = 100
+
+export type CancelParameters = SenderOptions & { direction: Direction; references: readonly Reference[] }
+
+/**
+ * Uses up those of the account's references that are unused, and waits until that is final. A reference that it reports as
+ * `cancelled` will never be paid, whatever was signed or sent for it. It is idempotent, and works while the bridge is paused.
+ */
+export async function cancel(
+  trestle: Trestle,
+  { account, direction, references, ...options }: CancelParameters,
+): Promise<States> {
+  if (references.length > maxCancel)
+    throw new RefusedError(`One call cancels up to ${maxCancel} references, not ${references.length}.`)
+  references.forEach(validateReference)
+  const [source, from] = [sourceOf(trestle, direction), addressOf(account)]
+  await checkChain(source)
+
+  let uses: Use[] = []
+  let asOf: States['asOf'] = {}
+  const job: Job = {
+    ...options,
+    async check(head) {
+      uses = await usesOf(
+        source,
+        references.map((reference) => ({ from, reference })),
+        head,
+      )
+      asOf = head.asOf
+      refuseUnclean(uses, head)
+      if (uses.some(({ state }) => state === 'unused')) return 'undone'
+      return (await Promise.all(uses.map((use) => isFreshlyCancelled(source, use, head)))).includes(true) ? 'contested' : 'done'
+    },
+    async next(head) {
+      // In ascending order, no number of the window makes another expire before its turn.
+      const refs = uses.flatMap(({ state, ref }) => (state === 'unused' ? ref : [])).sort()
+      const data = encodeFunctionData({ abi: referencesAbi, functionName: 'cancel', args: [refs, batchesOf(uses)] })
+      const spareGas = refs.reduce((gas, ref) => gas + spareGasOf(ref, 1), 0n)
+      return { to: (await statusOf(source, head)).contracts.references, data, value: 0n, spareGas }
+    },
+  }
+  await withPayer(source, from, (payer) => inTurn(payer, options, () => transact(trestle, source, account, payer, job)))
+  remember(trestle.seen, `${source.side}:${asOf[source.side]}`)
+  return { states: uses.map(({ state }) => state), asOf }
+}

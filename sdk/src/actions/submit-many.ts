@@ -1,0 +1,103 @@
+import { size } from 'viem'
+import { addressOf } from '../account.ts'
+import { type Authorization, validateAuthorization } from '../authorization.ts'
+import { remember } from '../blocks.ts'
+import { type Carrier, carrierOf, maxSignatureBytes } from '../carriers.ts'
+import { type Ledger, sourceOf, type Trestle } from '../client.ts'
+import { RefusedError, UnconfirmedError } from '../errors.ts'
+import type { Attempts } from '../job.ts'
+import { checkChain } from '../ledger.ts'
+import { inGroups } from '../multicall.ts'
+import type { SenderOptions } from '../once.ts'
+import { refOfOrder } from '../order.ts'
+import { PaymentLookup, type Sent } from '../paid.ts'
+import { type Item, SponsoredOrders } from '../sponsored.ts'
+import { noAttempts, transact } from '../transact.ts'
+import { inTurn, withPayer } from '../turns.ts'
+
+export type SubmitManyParameters = SenderOptions & { authorizations: readonly Authorization[] }
+
+/** What `submit` would have returned for one order, or what it would have thrown. */
+export type Outcome = { sent: Sent; error?: undefined } | { sent?: undefined; error: Error }
+
+/**
+ * Sends many senders' signed orders in as few transactions as they fit, and pays their gas and fees from this account. A bad order
+ * holds up no other. It is idempotent, and returns an outcome for each authorization, in order.
+ */
+export async function submitMany(trestle: Trestle, { authorizations, ...payer }: SubmitManyParameters): Promise<Outcome[]> {
+  const outcomes = new Map<Item, Outcome>()
+  const entries = authorizations.map((authorization) => itemOf(trestle, authorization))
+  for (const items of inRounds(entries.filter((entry) => 'lookup' in entry))) {
+    const carriers = await Promise.all(items.map(({ authorization }) => carrierOf(trestle.deployment, authorization)))
+    const sending: Promise<[Item, Outcome][]>[] = []
+    for (const source of new Set(items.map(({ lookup }) => lookup.source))) {
+      for (const carrier of new Set(carriers)) {
+        const alike = items.filter(({ lookup }, i) => lookup.source === source && carriers[i] === carrier)
+        for (const group of inGroups(alike, carrier.capacity(source)))
+          sending.push(submitGroup(trestle, payer, source, carrier, group))
+      }
+    }
+    for (const [item, outcome] of (await Promise.all(sending)).flat()) outcomes.set(item, outcome)
+  }
+  return entries.flatMap((entry) => ('lookup' in entry ? (outcomes.get(entry) ?? []) : entry))
+}
+
+function itemOf(trestle: Trestle, authorization: Authorization): Item | { error: Error } {
+  try {
+    validateAuthorization(trestle.deployment, authorization)
+    const { order, from, signature, tokenSignature = '0x' } = authorization
+    if (size(signature) + size(tokenSignature) > maxSignatureBytes) {
+      throw new RefusedError(`Its signatures have over ${maxSignatureBytes} bytes. Send it by itself, with submit().`)
+    }
+    return { authorization, lookup: new PaymentLookup(sourceOf(trestle, order.direction), from, [order]) }
+  } catch (error) {
+    return { error: error as Error }
+  }
+}
+
+/** An order that repeats an earlier one's reference goes in a later round, where it finds out what became of that one. */
+function inRounds(items: readonly Item[]): Item[][] {
+  const [rounds, repeats]: [Item[][], Map<string, number>] = [[], new Map()]
+  for (const item of items) {
+    const { from, order } = item.authorization
+    const key = order.direction + from.toLowerCase() + refOfOrder(order)
+    const round = repeats.get(key) ?? 0
+    repeats.set(key, round + 1)
+    rounds[round] ??= []
+    rounds[round].push(item)
+  }
+  return rounds
+}
+
+async function submitGroup(
+  trestle: Trestle,
+  { account, ...options }: SenderOptions,
+  source: Ledger,
+  carrier: Carrier,
+  items: Item[],
+): Promise<[Item, Outcome][]> {
+  const [orders, attempts] = [new SponsoredOrders(trestle, source, account, carrier, items), noAttempts(account)]
+  const job = { ...options, isSponsored: true, check: orders.check.bind(orders), next: orders.next.bind(orders) }
+  let failure: unknown
+  try {
+    await checkChain(source)
+    await withPayer(source, addressOf(account), (payer) =>
+      inTurn(payer, options, () => transact(trestle, source, account, payer, job, attempts)),
+    )
+  } catch (error) {
+    failure = error
+  }
+  return items.map((item) => [item, outcomeOf(trestle, item, item.wasOffered ? attempts : noAttempts(account), failure)])
+}
+
+function outcomeOf(trestle: Trestle, { lookup, isUsed, error }: Item, attempts: Attempts, failure: unknown): Outcome {
+  try {
+    if (!isUsed) throw error ?? failure
+    const sent = lookup.result(attempts)
+    remember(trestle.seen, sent.minBlock)
+    return { sent }
+  } catch (cause) {
+    const isInDoubt = attempts.hashes.length > 0 && !(cause instanceof UnconfirmedError)
+    return { error: isInDoubt ? new UnconfirmedError(cause) : (cause as Error) }
+  }
+}

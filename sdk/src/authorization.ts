@@ -1,0 +1,99 @@
+// A signed order, and the two forms in which the contracts see it.
+import {
+  type Address,
+  encodeFunctionData,
+  type Hash,
+  type Hex,
+  isAddress,
+  isAddressEqual,
+  isHash,
+  isHex,
+  type TypedDataDefinition,
+} from 'viem'
+import type { Deployment } from './client.ts'
+import { RefusedError, StaleAuthorizationError } from './errors.ts'
+import { minterAbi, vaultAbi } from './generated/abi.ts'
+import { spareGasOf } from './groups.ts'
+import { type Head, refuse } from './head.ts'
+import { asBurn, asDeposit, type Order, refOfOrder, validate } from './order.ts'
+
+/** An order signed by its sender, as plain JSON. Anyone may submit it and pay its gas, and nobody can alter it. */
+export type Authorization = {
+  order: Order
+  from: Address
+  /** The end that it is signed for. A move of the bridge makes it void. */
+  bridge: Address
+  validBefore: number
+  /** The hash of the sender's batches of version 1, none of which had the reference. Usually it is zero. */
+  batches: Hash
+  signature: Hex
+  /** Lets the Escrow take a deposit (EIP-3009). Without it, the Vault uses the sender's allowance. */
+  tokenSignature?: Hex
+}
+
+const types = {
+  Deposit: [
+    { name: 'owner', type: 'address' },
+    { name: 'recipient', type: 'address' },
+    { name: 'amount', type: 'uint256' },
+    { name: 'lifetime', type: 'uint32' },
+    { name: 'ref', type: 'bytes32' },
+    { name: 'validBefore', type: 'uint256' },
+    { name: 'batches', type: 'bytes32' },
+  ],
+  Burn: [
+    { name: 'owner', type: 'address' },
+    { name: 'chainId', type: 'uint256' },
+    { name: 'recipient', type: 'address' },
+    { name: 'amount', type: 'uint256' },
+    { name: 'ref', type: 'bytes32' },
+    { name: 'validBefore', type: 'uint256' },
+    { name: 'batches', type: 'bytes32' },
+  ],
+} as const
+
+/** Refuses what is not an authorization at all. A sponsor gets them from strangers. */
+export function validateAuthorization(deployment: Deployment, authorization: Authorization): void {
+  const { order, from, validBefore, batches, signature, tokenSignature = '0x' }: Authorization = Object(authorization)
+  const isBytes = (text: unknown) => isHex(text) && text.length % 2 === 0
+  const checks = {
+    order: order instanceof Object,
+    from: isAddress(String(from)),
+    validBefore: Number.isSafeInteger(validBefore) && validBefore >= 0,
+    batches: isBytes(batches) && isHash(batches),
+    signature: isBytes(signature),
+    tokenSignature: isBytes(tokenSignature),
+  }
+  const [wrong] = Object.entries(checks).find(([, isValid]) => !isValid) ?? []
+  if (wrong) throw new RefusedError(`The authorization's \`${wrong}\` is missing or malformed. Make it with authorize().`)
+  validate(deployment, order)
+}
+
+export function refuseIfStale({ bridge }: Authorization, endpoint: Address, head: Head): void {
+  if (!isAddress(String(bridge)) || !isAddressEqual(bridge, endpoint)) refuse(head, new StaleAuthorizationError())
+}
+
+/** The EIP-712 message of an authorization, in which a wallet can show the recipient and the amount. */
+export function typedOrder(
+  deployment: Deployment,
+  { order, from, bridge, validBefore, batches }: Authorization,
+): TypedDataDefinition {
+  const chainId = deployment[order.direction === 'deposits' ? 'ashgrove' : 'brindle'].chain_id
+  const domain = { name: 'Trestle', version: '1', chainId, verifyingContract: bridge }
+  const common = { owner: from, validBefore: BigInt(validBefore), batches }
+  if (order.direction === 'deposits') {
+    return { domain, types: { Deposit: types.Deposit }, primaryType: 'Deposit', message: { ...common, ...asDeposit(order) } }
+  }
+  return { domain, types: { Burn: types.Burn }, primaryType: 'Burn', message: { ...common, ...asBurn(deployment, order) } }
+}
+
+/** The call that carries out one authorization. */
+export function callOf(deployment: Deployment, authorization: Authorization): { data: Hex; spareGas: bigint } {
+  const { order, from, validBefore, batches, signature, tokenSignature = '0x' } = authorization
+  const signed = { owner: from, validBefore: BigInt(validBefore), batches, signature }
+  const data =
+    order.direction === 'deposits'
+      ? encodeFunctionData({ abi: vaultAbi, functionName: 'depositFor', args: [asDeposit(order), signed, tokenSignature] })
+      : encodeFunctionData({ abi: minterAbi, functionName: 'burnFor', args: [asBurn(deployment, order), signed] })
+  return { data, spareGas: spareGasOf(refOfOrder(order), 1) }
+}

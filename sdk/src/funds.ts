@@ -1,0 +1,61 @@
+// What a sender holds, and how the bridge can take it: by a signature, by an allowance, or by its own right to burn.
+import { type Address, domainSeparator, encodeFunctionData, isAddressEqual, type TypedDataDomain, zeroHash } from 'viem'
+import { call } from 'viem/actions'
+import type { Ledger } from './client.ts'
+import { dollarAbi } from './generated/abi.ts'
+import { type Head, readOnce } from './head.ts'
+import type { Step } from './job.ts'
+import { ifReverted, kindOf, statusOf } from './ledger.ts'
+import { readMany } from './multicall.ts'
+
+export type Funds = {
+  balance: bigint
+  /** The Vault in service on Ashgrove, and the mint on Brindle. */
+  spender: Address
+  allowance: bigint
+  /** The token's EIP-712 domain, if its holder's signature can move it (EIP-3009), as USDC's can and USDT's cannot. */
+  domain?: TypedDataDomain
+}
+
+export function fundsOf(ledger: Ledger, owner: Address, head: Head): Promise<Funds> {
+  return readOnce(head, `funds of ${owner}`, async () => {
+    const spender = ledger.side === 'ashgrove' ? (await statusOf(ledger, head)).contracts.endpoint : ledger.custodian
+    const token = { address: ledger.token, abi: dollarAbi } as const
+    const [balance, allowance, eip3009, name, separator] = await readMany(ledger, head.hash, [
+      { ...token, functionName: 'balanceOf', args: [owner] },
+      { ...token, functionName: 'allowance', args: [owner, spender] },
+      { ...token, functionName: 'authorizationState', args: [owner, zeroHash] },
+      { ...token, functionName: 'name' },
+      { ...token, functionName: 'DOMAIN_SEPARATOR' },
+    ])
+    if (balance.error) throw balance.error
+    if (allowance.error) throw allowance.error
+    // Tokens expose their version in different ways, but all expose the domain separator.
+    const domain = (eip3009.error ? [] : ['1', '2'])
+      .map((version) => ({ name: name.result, version, chainId: ledger.chain_id, verifyingContract: ledger.token }))
+      .find((domain) => domainSeparator({ domain }) === separator.result)
+    return { balance: balance.result, spender, allowance: allowance.result, domain }
+  })
+}
+
+/**
+ * Whether a payment is taken by allowance. On Brindle only an issuer's token is. A deposit is unless a signature is sure to work:
+ * a token such as USDC asks an account's code about any signature, and an EIP-7702 delegate may reject its own key's.
+ */
+export async function needsAllowance(ledger: Ledger, owner: Address, head: Head, isBatch = false): Promise<boolean> {
+  if (ledger.side === 'brindle') return !isAddressEqual(ledger.custodian, ledger.token) && !ledger.version1_bridge
+  if (isBatch) return true
+  const [kind, { domain }] = await Promise.all([kindOf(ledger, owner, head), fundsOf(ledger, owner, head)])
+  return kind !== 'plain' || !domain
+}
+
+/** Returns the next step towards letting the bridge take exactly the amount needed, unless it already may. */
+export async function approval(source: Ledger, owner: Address, needed: bigint, head: Head): Promise<Step | undefined> {
+  const { spender, allowance } = await fundsOf(source, owner, head)
+  if (allowance >= needed) return undefined
+  const approve = (amount: bigint) => encodeFunctionData({ abi: dollarAbi, functionName: 'approve', args: [spender, amount] })
+  // A token such as USDT changes an allowance only to or from zero.
+  const direct = { account: owner, to: source.token, data: approve(needed), blockHash: head.hash }
+  const canChange = allowance === 0n || (await call(source.node, direct).then(() => true, ifReverted(false)))
+  return { to: source.token, data: canChange ? direct.data : approve(0n), value: 0n, spareGas: 0n, isApproval: true }
+}

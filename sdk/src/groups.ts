@@ -1,0 +1,46 @@
+// The compact form of a batch. Types.sol has its layout.
+import { concat, type Hash, type Hex, toHex, zeroHash } from 'viem'
+import { toUnits } from './amount.ts'
+import { laneOf, type Status } from './ledger.ts'
+import { isNumbered, numberOf, refPlus } from './numbered.ts'
+import { type Order, refOfOrder } from './order.ts'
+
+export type Group = { firstRef: Hash; texts: Hex; payments: Hex }
+
+/** Other people's transfers move the chunks' boundaries after an estimate, which can give a group one more Queued event. */
+const gasPerLog = 7_000n
+/**
+ * A run of numbers that a later run overtakes writes two new slots for each page of 128 that it touches, and one that overtakes
+ * another writes one. A slot is priced as under Amsterdam, where it costs most.
+ */
+const gasPerSlot = 115_000n
+
+export const packPayment = ({ to, amount }: Order): Hex => concat([to.toLowerCase() as Hex, toHex(toUnits(amount), { size: 5 })])
+
+/** Makes a group of each run of consecutive numbers in one lane, in ascending order, and one of each lane's texts. */
+export function groupsOf(status: Pick<Status, 'laneLimits'>, orders: readonly Order[]): Group[] {
+  const items = orders.map((order) => ({ ref: refOfOrder(order), lane: laneOf(status, order), payment: packPayment(order) }))
+  const numbered = items.filter(({ ref }) => isNumbered(ref)).sort((a, b) => (a.ref < b.ref ? -1 : 1))
+  const groups: Group[] = []
+  for (const [i, { ref, lane, payment }] of numbered.entries()) {
+    const [before, run] = [numbered[i - 1], groups.at(-1)]
+    if (run && before?.lane === lane && refPlus(before.ref, 1) === ref) run.payments = `${run.payments}${payment.slice(2)}`
+    else groups.push({ firstRef: ref, texts: '0x', payments: payment })
+  }
+  for (const lane of status.laneLimits.keys()) {
+    const texts = items.filter((item) => item.lane === lane && !isNumbered(item.ref))
+    if (texts.length === 0) continue
+    groups.push({
+      firstRef: zeroHash,
+      texts: concat(texts.map(({ ref }) => ref)),
+      payments: concat(texts.map(({ payment }) => payment)),
+    })
+  }
+  return groups
+}
+
+/** The gas that a group of `count` payments may need beyond its estimate, whatever else runs before it. */
+export function spareGasOf(firstRef: Hash, count: number): bigint {
+  const pages = isNumbered(firstRef) ? Math.ceil(((numberOf(firstRef) % 128) + count) / 128) : 0
+  return gasPerLog + 2n * gasPerSlot * BigInt(pages)
+}

@@ -1,0 +1,41 @@
+import type { Address, Hash, Hex, Log } from 'viem'
+
+/** One payment that a sender has made under a reference. */
+export type Payment = {
+  ref: Hash
+  /** In lower case. */
+  recipient: Address
+  amount: bigint
+  /** An instant payment stays on Brindle, and has no lane. */
+  lane?: number
+  tx: Hash
+  block: bigint
+  blockHash: Hash
+  logIndex: number
+  /** The end that logged it. */
+  endpoint: Address
+}
+
+/** The bytes of a packed payment: a recipient (20) and an amount (5). */
+export const paymentSize = 25
+
+export type MinedLog = Pick<Log<bigint, number, false>, 'address' | 'transactionHash' | 'blockNumber' | 'blockHash' | 'logIndex'>
+
+export function placeOf(log: MinedLog): Pick<Payment, 'tx' | 'block' | 'blockHash' | 'logIndex' | 'endpoint'> {
+  return {
+    tx: log.transactionHash,
+    block: log.blockNumber,
+    blockHash: log.blockHash,
+    logIndex: log.logIndex,
+    endpoint: log.address,
+  }
+}
+
+/** Cuts a field out of packed bytes. */
+export const field = (bytes: Hex, start: number, size: number): Hex => `0x${bytes.slice(2 + 2 * start, 2 + 2 * (start + size))}`
+
+export function missingLog(ledgerName: string, block: bigint): Error {
+  return new Error(
+    `The node of ${ledgerName} lacks the log of a payment in block ${block}. Try again, or use a node with old logs.`,
+  )
+}

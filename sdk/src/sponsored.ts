@@ -1,0 +1,106 @@
+// One transaction's worth of signed orders, from which each bad order is taken out with its reason.
+import { call } from 'viem/actions'
+import { addressOf, type Signer } from './account.ts'
+import { admitAtSource, arrivalCheck } from './admit.ts'
+import { type Authorization, callOf, refuseIfStale } from './authorization.ts'
+import { type Carrier, gasPerOrder, type Setting } from './carriers.ts'
+import type { Ledger, Trestle } from './client.ts'
+import { TrestleError, UnconfirmedError } from './errors.ts'
+import { type Head, refuse } from './head.ts'
+import type { Job, Progress, Step } from './job.ts'
+import { feeOf, statusOf } from './ledger.ts'
+import { referenceOf } from './order.ts'
+import { admitOwnAddress } from './own.ts'
+import type { PaymentLookup } from './paid.ts'
+import { contested, revertReason } from './transact.ts'
+import { usesOf } from './uses.ts'
+
+/** An order is open until its reference is used, or it has an error. */
+export type Item = {
+  authorization: Authorization
+  lookup: PaymentLookup
+  isUsed?: boolean
+  error?: TrestleError
+  /** It was put in a transaction, which may still be in a mempool. */
+  wasOffered?: boolean
+}
+
+const signedOf = (items: readonly Item[]): Authorization[] => items.map(({ authorization }) => authorization)
+
+export class SponsoredOrders implements Pick<Job, 'check' | 'next'> {
+  readonly #trestle: Trestle
+  readonly #source: Ledger
+  readonly #account: Signer
+  readonly #carrier: Carrier
+  readonly #items: readonly Item[]
+
+  constructor(trestle: Trestle, source: Ledger, account: Signer, carrier: Carrier, items: readonly Item[]) {
+    this.#trestle = trestle
+    this.#source = source
+    this.#account = account
+    this.#carrier = carrier
+    this.#items = items
+  }
+
+  get #open(): Item[] {
+    return this.#items.filter(({ isUsed, error }) => !isUsed && !error)
+  }
+
+  async check(head: Head): Promise<Progress> {
+    const questions = signedOf(this.#open).map(({ from, order }) => ({ from, reference: referenceOf(order) }))
+    const uses = await usesOf(this.#source, questions, head)
+    await this.#sift(async (item, i) => {
+      const progress = await item.lookup.judge(uses.slice(i, i + 1), head)
+      if (progress === 'contested') throw new UnconfirmedError(contested)
+      item.isUsed = progress === 'done'
+    })
+    return this.#open.length === 0 ? 'done' : 'undone'
+  }
+
+  async next(head: Head): Promise<Step | undefined> {
+    const [trestle, source, status] = [this.#trestle, this.#source, await statusOf(this.#source, head)]
+    const setting = { deployment: trestle.deployment, source, status, head, payer: addressOf(this.#account) }
+    await this.#sift(({ authorization }) => {
+      refuseIfStale(authorization, status.contracts.endpoint, head)
+      admitAtSource(source, status, authorization.order, head)
+    })
+    if (this.#open.length === 0) return undefined
+
+    const passes = await this.#carrier.wouldPass(setting, signedOf(this.#open))
+    await this.#sift(({ authorization, lookup }, i) =>
+      passes[i] ? admitOwnAddress(trestle, lookup, this.#account, head) : refuseFailing(setting, authorization),
+    )
+    // Only orders that would be carried out count towards the queue, so that one without funds cannot crowd out the others.
+    const admitArrival = await arrivalCheck(
+      trestle,
+      source,
+      signedOf(this.#open).map(({ order }) => order),
+      head,
+    )
+    await this.#sift(({ authorization, wasOffered }) => wasOffered || admitArrival(authorization.order))
+
+    const offered = this.#open
+    for (const item of offered) item.wasOffered = true
+    return offered.length > 0 ? this.#carrier.step(setting, signedOf(offered)) : undefined
+  }
+
+  /** Runs a check on each open order, and closes those that it refuses. A failure of the node is no order's fault. */
+  async #sift(check: (item: Item, index: number) => unknown): Promise<void> {
+    const open = this.#open
+    const results = await Promise.allSettled(open.map(async (item, i) => check(item, i)))
+    for (const [i, item] of open.entries()) {
+      const result = results[i]
+      if (result?.status !== 'rejected') continue
+      if (!(result.reason instanceof TrestleError)) throw result.reason
+      item.error = result.reason
+    }
+  }
+}
+
+async function refuseFailing({ deployment, source, status, head, payer }: Setting, authorization: Authorization): Promise<never> {
+  const [{ data }, value] = [callOf(deployment, authorization), feeOf(status, [authorization.order])]
+  const alone = { account: payer, to: status.contracts.endpoint, data, value, gas: BigInt(gasPerOrder), blockHash: head.hash }
+  const reason = await call(source.node, alone).then(() => undefined, revertReason)
+  const how = reason ? `with ${reason}` : `after the orders before it, or for needing over ${gasPerOrder} gas`
+  return refuse(head, `${source.name} would reject it ${how}.`)
+}

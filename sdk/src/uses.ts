@@ -1,0 +1,117 @@
+// What has become of some references, by the ledger's state. Every way of sending, and `cancel`, asks here first.
+import { type Address, type Hash, zeroHash } from 'viem'
+import { getBlock, readContract } from 'viem/actions'
+import type { Ledger } from './client.ts'
+import { referencesAbi } from './generated/abi.ts'
+import { type Head, readOnce } from './head.ts'
+import { finalBlock, statusOf } from './ledger.ts'
+import { inGroups, readMany } from './multicall.ts'
+import { isNumbered } from './numbered.ts'
+import type { Payment } from './payment.ts'
+import { type Reference, refOf, twinsOf } from './reference.ts'
+import { cancelledIn } from './search.ts'
+import { oldBatchesOf } from './version1.ts'
+
+/** `expired` is a number behind the window. It may or may not have been paid, and never will be now. */
+export type ReferenceState = 'unused' | 'paid' | 'cancelled' | 'expired'
+
+export type Question = { from: Address; reference: Reference }
+
+export type Use = Question & {
+  state: ReferenceState
+  ref: Hash
+  /** The unclean spelling under which a text was paid. `ref` is then that spelling's. */
+  twin?: string
+  /** Where the search for its payment begins. */
+  searchFrom: bigint
+  /** Its payments, if batches of version 1 made them. */
+  payments?: Payment[]
+  /** The hash of the old batches that it was checked against, which a call must name to use it. */
+  batches: Hash
+}
+
+type Recorded = { state: number; searchFrom: bigint }
+
+/** The values of IReferences.State. The last is `Unrecorded`, which is unused unless an old batch has paid it. */
+const states = ['unused', 'paid', 'cancelled', 'expired', 'unused'] as const
+const unrecorded = 4
+/** Keeps a call within the gas and the size that nodes allow. */
+const refsPerCall = 1000
+/** A sender with more references than this gets a request of its own. */
+const refsPerSharedCall = 64
+
+/** Returns a use for each question, in order. */
+export async function usesOf(ledger: Ledger, questions: readonly Question[], head: Head): Promise<Use[]> {
+  const spelled = questions.map(({ from, reference }) => {
+    const twins = typeof reference === 'string' ? twinsOf(reference) : []
+    return [undefined, ...twins].map((twin) => ({ from, reference, twin, ref: refOf(twin ?? reference) }))
+  })
+  const records = await readRecords(ledger, spelled.flat(), head)
+  const resolve = async (asked: Pick<Use, 'from' | 'reference' | 'twin' | 'ref'>): Promise<Use> => {
+    const record = records.get(asked.from + asked.ref)
+    const state = record && states[record.state]
+    if (!state) throw new Error(`The node of ${ledger.name} gave no state for a reference.`)
+    const use = { ...asked, state, searchFrom: record.searchFrom, batches: zeroHash }
+    // SECURITY: the contract lets a text be cancelled even if an old batch has paid it.
+    if (record.state !== unrecorded && (state !== 'cancelled' || isNumbered(use.ref))) return use
+    const old = await readOnce(head, `old batches of ${use.from}`, () => oldBatchesOf(ledger, use.from, head))
+    const payments = old.payments.get(use.ref)
+    return payments ? { ...use, state: 'paid', payments } : { ...use, batches: old.hash }
+  }
+  const resolved = await Promise.all(spelled.map((spellings) => Promise.all(spellings.map(resolve))))
+  return resolved.flatMap((uses) => uses.find(({ state }) => state === 'paid') ?? uses.slice(0, 1))
+}
+
+async function readRecords(
+  ledger: Ledger,
+  asked: readonly Pick<Use, 'from' | 'ref'>[],
+  head: Head,
+): Promise<Map<string, Recorded | undefined>> {
+  const address = (await statusOf(ledger, head)).contracts.references
+  const bySender = new Map<Address, Set<Hash>>()
+  for (const { from, ref } of asked) bySender.set(from, (bySender.get(from) ?? new Set<Hash>()).add(ref))
+  const calls = [...bySender].flatMap(([from, all]) =>
+    inGroups([...all], refsPerCall).map(
+      (refs) => ({ address, abi: referencesAbi, functionName: 'lookUp', args: [from, refs] }) as const,
+    ),
+  )
+  const isShared = ({ args }: (typeof calls)[number]) => bySender.size > 1 && args[1].length <= refsPerSharedCall
+  const [shared, alone] = [calls.filter(isShared), calls.filter((call) => !isShared(call))]
+  const [together, apart] = await Promise.all([
+    shared.length > 0 ? readMany(ledger, head.hash, shared) : [],
+    Promise.all(alone.map((call) => readContract(ledger.node, { ...call, blockHash: head.hash }))),
+  ])
+  const answers = [...together.map(({ result }) => result), ...apart]
+  return new Map(
+    [...shared, ...alone].flatMap(({ args: [from, refs] }, i) => refs.map((ref, j) => [from + ref, answers[i]?.[j]] as const)),
+  )
+}
+
+/** What a call that uses some references of one sender must name. */
+export function batchesOf(uses: readonly Use[]): Hash {
+  return uses.find(({ batches }) => batches !== zeroHash)?.batches ?? zeroHash
+}
+
+/** Whether a reorg could still undo a cancellation. It reads the logs since the last final block, so it needs no old state. */
+export async function isFreshlyCancelled(ledger: Ledger, { from, ref, state }: Use, head: Head): Promise<boolean> {
+  if (state !== 'cancelled') return false
+  const fresh = await readOnce(head, `cancellations by ${from}`, async () => {
+    const first = (await finalBlock(ledger, head)) + 1n
+    const traces = first > head.number ? [] : await cancelledIn(ledger, from, first < 0n ? 0n : first, head.number, head)
+    await checkStanding(ledger, [{ block: head.number, blockHash: head.hash }])
+    return new Set(traces.map((trace) => trace.ref))
+  })
+  return fresh.has(ref)
+}
+
+/** Logs and tags are asked for by number and by name, so a reorg between two reads can mix branches. This notices that. */
+export async function checkStanding(
+  { node, name }: Ledger,
+  places: readonly Pick<Payment, 'block' | 'blockHash'>[],
+): Promise<void> {
+  const check = async ([hash, blockNumber]: [Hash, bigint]) => {
+    if ((await getBlock(node, { blockNumber })).hash === hash) return
+    throw new Error(`The node of ${name} showed block ${blockNumber} of another branch than it has now. Try again.`)
+  }
+  await Promise.all([...new Map(places.map(({ blockHash, block }) => [blockHash, block]))].map(check))
+}

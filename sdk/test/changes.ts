@@ -1,0 +1,225 @@
+// Scenes in which the bridge changes under a client. lab/e2e/sdk serves their ledgers from memory, and makes each change.
+import assert from 'node:assert/strict'
+import { createInterface } from 'node:readline'
+import {
+  authorize,
+  balance,
+  burn,
+  cancel,
+  createTrestle,
+  type Deployment,
+  type Direction,
+  deposit,
+  lookUp,
+  type Order,
+  pay,
+  refOf,
+  send,
+  sendBatch,
+  submit,
+  submitMany,
+  type Trestle,
+} from '@trestle/sdk'
+import { type Address, createWalletClient, custom, erc20Abi, type Hex, http, parseAbi, publicActions, zeroHash } from 'viem'
+import { privateKeyToAccount } from 'viem/accounts'
+import { referencesAbi } from '../src/generated/abi.ts'
+import type { Between, Call } from './client.ts'
+
+const { urls, keys, ...world } = JSON.parse(process.env.WORLD ?? '')
+const [account, sponsor] = [privateKeyToAccount(keys[0]), privateKeyToAccount(keys[1])]
+const [from, to] = [account.address, sponsor.address]
+let deployment: Deployment = world.deployment
+
+const node = (side: 0 | 1) => createWalletClient({ account, transport: http(urls[side]) }).extend(publicActions)
+
+function connect(between: Between = (call, forward) => forward(call)): Trestle {
+  const [ashgrove, brindle] = urls.map((url: string) =>
+    custom({ request: (call: Call) => between(call, http(url)({}).request) }, { retryCount: 0 }),
+  )
+  return createTrestle({ deployment, ashgrove, brindle, pollingInterval: 5, maxHeadAge: Infinity })
+}
+
+const replies = createInterface({ input: process.stdin })
+const nextReply = replies[Symbol.asyncIterator]()
+
+/** Has the test make a change, and takes the deployment file from after it. */
+async function change(name: string): Promise<void> {
+  console.log(name)
+  deployment = JSON.parse((await nextReply.next()).value)
+}
+
+/** Returns a function that gives what the account has spent on each ledger since. */
+async function spending(): Promise<() => Promise<number[]>> {
+  const held = async (direction: Direction) => Number((await balance(connect(), { direction, address: from })).amount)
+  const [dollars, tokens] = [await held('deposits'), await held('payouts')]
+  return async () => [dollars - (await held('deposits')), tokens - (await held('payouts'))]
+}
+
+const bothWays = (reference: string): [Order, Order] => [
+  deposit({ to, amount: '2', reference }),
+  burn({ to, amount: '2', reference }),
+]
+const sendBoth = (trestle: Trestle, reference: string) =>
+  Promise.all(bothWays(reference).map((order) => send(trestle, { account, order })))
+
+const scenes: Record<string, () => Promise<void>> = {
+  async move() {
+    const [outdated, spent] = [connect(), await spending()]
+    await change('deploy a successor')
+    const trestle = connect()
+    const before = await sendBoth(trestle, 'before the handover')
+    const signed = await Promise.all(bothWays('signed before').map((order) => authorize(trestle, { account, order })))
+    await change('hand over')
+
+    assert.deepEqual(
+      await sendBoth(trestle, 'before the handover'),
+      before.map((sent) => ({ ...sent, repeat: true })),
+    )
+    for (const authorization of signed) {
+      const { order } = authorization
+      await assert.rejects(sendBatch(outdated, { account, orders: [order] }), { name: 'MovedError' })
+      await assert.rejects(authorize(outdated, { account, order }), { name: 'MovedError' })
+      await assert.rejects(submit(trestle, { account: sponsor, authorization }), { name: 'StaleAuthorizationError' })
+      await submit(trestle, { account: sponsor, authorization: await authorize(trestle, { account, order }) })
+    }
+    const { token: address, bridge } = deployment.ashgrove
+    assert.equal(await node(0).readContract({ address, abi: erc20Abi, functionName: 'allowance', args: [from, bridge] }), 0n)
+    for (const order of bothWays('batched after')) await sendBatch(trestle, { account, orders: [order] })
+    assert.deepEqual(await spent(), [6, 6])
+  },
+
+  async 'move under a payment'() {
+    const spent = await spending()
+    await change('deploy a successor')
+    let handover: Promise<void> | undefined
+    const trestle = connect(async (call, forward) => {
+      if (call.method === 'eth_sendRawTransaction') handover ??= change('hand over')
+      await handover
+      return forward(call)
+    })
+    await send(trestle, { account, order: bothWays('overtaken')[0] })
+    assert.deepEqual(await spent(), [2, 0])
+  },
+
+  async 'wind-down'() {
+    const [trestle, spent, [deposited, burned]] = [connect(), await spending(), bothWays('at the end')]
+    await change('wind down')
+    assert.deepEqual((await cancel(trestle, { account, direction: 'payouts', references: ['while paused'] })).states, [
+      'cancelled',
+    ])
+    await change('resume')
+    await assert.rejects(send(trestle, { account, order: deposited }), { name: 'RefusedError', message: /winding down/ })
+    await send(trestle, { account, order: burned })
+    assert.deepEqual(await spent(), [0, 2])
+  },
+
+  async "issuer's token"() {
+    const [trestle, spent] = [connect(), await spending()]
+    const orderOf = (number: number) => burn({ to, amount: '2', numbered: { series: 'window', number } })
+    await send(trestle, { account, order: orderOf(1) })
+    await sendBatch(trestle, { account, orders: [orderOf(2), orderOf(3)] })
+    const { token: address, custodian } = deployment.brindle
+    await assert.rejects(authorize(trestle, { account, order: orderOf(4) }), RegExp(`approve the mint, ${custodian}`, 'i'))
+    await node(1).writeContract({
+      address,
+      abi: erc20Abi,
+      functionName: 'approve',
+      args: [custodian, 128_000_000n],
+      chain: null,
+      gas: 500_000n,
+    })
+    const authorizations = await Promise.all(
+      Array.from({ length: 64 }, (_, i) => authorize(trestle, { account, order: orderOf(4 + i) })),
+    )
+    const outcomes = await submitMany(trestle, { account: sponsor, authorizations })
+    assert.deepEqual(
+      outcomes.filter(({ error }) => error),
+      [],
+    )
+    assert.deepEqual(await spent(), [0, 134])
+  },
+
+  async 'few requests under a finality tag'() {
+    const methods: string[] = []
+    const counted = connect(async (call, forward) => methods.push(call.method) && forward(call))
+    await send(counted, { account, order: deposit({ to: from, amount: '2', reference: 'counted' }) })
+    assert.ok(methods.slice(0, 15).includes('eth_sendRawTransaction'), String(methods))
+  },
+
+  // Each way, version 1 has paid 2 for "single", and for "a" to "f" in three batches. The last two share a block.
+  async takeover() {
+    const spent = await spending()
+    let logReads = 0
+    const trestle = connect((call, forward) => {
+      if (call.method === 'eth_getLogs') logReads++
+      return forward(call)
+    })
+    for (const [side, end] of [
+      [0, deployment.ashgrove],
+      [1, deployment.brindle],
+    ] as const) {
+      const orderOf = (reference: string) => bothWays(reference)[side]
+      const { direction } = orderOf('')
+      for (const order of ['single', 'a', 'd', 'f'].map(orderOf)) {
+        const sent = await send(trestle, { account, order })
+        assert.deepEqual([sent.repeat, sent.otherBridge?.toLowerCase()], [true, end.version1_bridge?.toLowerCase()])
+        assert.deepEqual(await sendBatch(trestle, { account, orders: [order] }), sent)
+        const authorization = await authorize(trestle, { account, order })
+        assert.deepEqual(await submit(connect(), { account: sponsor, authorization }), sent)
+        assert.deepEqual(await submitMany(connect(), { account: sponsor, authorizations: [authorization] }), [{ sent }])
+        const used = [{ reference: order.reference, state: 'paid', tx: sent.tx, to, amount: '2' }]
+        await assert.rejects(pay(trestle, { account, order }), { name: 'ReferenceUsedError', used })
+        await assert.rejects(send(trestle, { account, order: { ...order, amount: '3' } }), { name: 'ConflictError', used })
+      }
+      assert.equal((await sendBatch(trestle, { account, orders: ['c', 'd'].map(orderOf) })).repeat, true)
+      await assert.rejects(sendBatch(trestle, { account, orders: ['new', 'b'].map(orderOf) }), { name: 'ReferenceUsedError' })
+
+      logReads = 0
+      await send(trestle, { account, order: orderOf('new') })
+      await sendBatch(trestle, { account, orders: [orderOf('newer'), { ...orderOf(''), numbered: { series: 's', number: 1 } }] })
+      const readsToFindThem = logReads
+      const authorization = await authorize(trestle, { account, order: orderOf('newest') })
+      assert.deepEqual([logReads, authorization.batches === zeroHash], [readsToFindThem, false])
+      await submit(trestle, { account: sponsor, authorization })
+
+      assert.deepEqual((await cancel(trestle, { account, direction, references: ['e', 'unpaid'] })).states, ['paid', 'cancelled'])
+      await cancelUnchecked(side, end.bridge, 'e', authorization.batches)
+      const { states } = await lookUp(connect(), { direction, from, references: ['single', 'e', 'newest', 'unpaid', 'never'] })
+      assert.deepEqual(states, ['paid', 'paid', 'paid', 'cancelled', 'unused'])
+    }
+    assert.deepEqual(await spent(), [8, 8])
+  },
+
+  async 'takeover with missing logs'() {
+    const [spent, [order]] = [await spending(), bothWays('a')]
+    for (const faulty of [1, 2, 3, 4]) {
+      for (const drop of ['shift', 'pop'] as const) {
+        let reads = 0
+        const trestle = connect(async (call, forward) => {
+          const result = await forward(call)
+          if (call.method === 'eth_getLogs' && ++reads === faulty) (result as unknown[])[drop]()
+          return result
+        })
+        await assert.rejects(send(trestle, { account, order }), /lacks the log/)
+        assert.equal((await send(trestle, { account, order })).repeat, true)
+        assert.ok(reads <= 6, `it began again, and read logs ${reads} times`)
+      }
+    }
+    assert.deepEqual(await spent(), [0, 0])
+  },
+}
+
+/** Cancels a text without a look at the old batches, as a direct caller can. */
+async function cancelUnchecked(side: 0 | 1, end: Address, text: string, batches: Hex): Promise<void> {
+  const address = await node(side).readContract({
+    address: end,
+    abi: parseAbi(['function references() view returns (address)']),
+    functionName: 'references',
+  })
+  const args = [[refOf(text)], batches] as const
+  await node(side).writeContract({ address, abi: referencesAbi, functionName: 'cancel', args, chain: null, gas: 900_000n })
+  const [use] = await node(side).readContract({ address, abi: referencesAbi, functionName: 'lookUp', args: [from, args[0]] })
+  assert.equal(use?.state, 2)
+}
+
+await (scenes[process.argv[2] ?? ''] ?? assert.fail('there is no such scene'))().finally(() => replies.close())
