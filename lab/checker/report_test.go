@@ -3,6 +3,7 @@ package checker
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -189,5 +190,15 @@ func TestGasPerBlockCoversOnlyTrafficInBothDirections(t *testing.T) {
 	}
 	if got := w.expect().Brindle.GasPerBlock; got.Mean != 20 || got.Max != 30 {
 		t.Errorf("the gas in a block is %+v", got)
+	}
+}
+
+func TestTheSustainedRateLeavesOutBothEndsOfARun(t *testing.T) {
+	var samples []sample
+	for second, count := range map[int64]int{0: 5, 100: 24, 112: 24, 124: 24, 136: 24, 500: 5} {
+		samples = append(samples, slices.Repeat([]sample{{deliveredIn: &block{published: time.Unix(second, 0)}}}, count)...)
+	}
+	if got := latencyOf(append(samples, sample{first: never})).SustainedRate; got != 2 {
+		t.Errorf("24 transfers every 12 s came to %g a second", got)
 	}
 }

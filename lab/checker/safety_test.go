@@ -65,7 +65,7 @@ func TestCatchesAReleaseToTheWrongAddress(t *testing.T) {
 	t.Run("in the token alone", func(t *testing.T) {
 		w := newWorld(t)
 		b := w.finalize(brindle, bob, 100)
-		w.mine(ashgrove, w.tx(func(d *draft) { d.move(deployed.Vault, thief, 100*unit); d.consume(b.entry) }))
+		w.mine(ashgrove, w.tx(func(d *draft) { d.move(escrow, thief, 100*unit); d.consume(b.entry) }))
 		w.named(w.expect(Missing, UnexplainedTokens, SupplyAboveBacking), Missing, b)
 	})
 	t.Run("in the outbox", func(t *testing.T) {
@@ -95,6 +95,7 @@ func TestCatchesAMissingTransfer(t *testing.T) {
 		d := w.finalize(ashgrove, stuck, 100)
 		w.mine(brindle, w.tx(func(b *draft) {
 			b.emit("Skipped", uint8(0), uint64(0), uint64(1), uint8(0), uint64(1))
+			b.uncredited = []place{d.entry.place}
 			b.consume(d.entry)
 		}))
 		w.named(w.expect(Missing), Missing, d)
@@ -114,7 +115,7 @@ func TestCatchesSupplyAboveBacking(t *testing.T) {
 		run   func(*draft)
 	}{
 		"a mint with no entry": {brindle, func(d *draft) { d.move(common.Address{}, thief, 1) }},
-		"a leak in the vault":  {ashgrove, func(d *draft) { d.move(deployed.Vault, thief, 1) }},
+		"a leak in the Escrow": {ashgrove, func(d *draft) { d.move(escrow, thief, 1) }},
 		"a deposit not paid":   {ashgrove, func(d *draft) { d.queue(new(forgery(deposit, 0, 5))) }},
 		"a burn not burnt":     {brindle, func(d *draft) { d.queue(new(forgery(burn, 0, 5))) }},
 		"a refund of nothing":  {brindle, func(d *draft) { d.queue(new(forgery(refund, 0, 5))) }},
@@ -208,25 +209,24 @@ func TestACombinedPayoutMustBeExactlyTheSumOfItsEntries(t *testing.T) {
 }
 
 func TestACombinedPayoutHidesNoWrongPayment(t *testing.T) {
-	vault := reserves[ashgrove]
 	for name, c := range map[string]struct {
 		pay  func(d *draft, first, second entry)
 		want []Kind
 	}{
-		"leaves an entry out": {func(d *draft, first, _ entry) { d.move(vault, bob, first.amount) }, []Kind{Missing}},
+		"leaves an entry out": {func(d *draft, first, _ entry) { d.move(escrow, bob, first.amount) }, []Kind{Missing}},
 		"goes to another": {func(d *draft, first, second entry) {
-			d.move(vault, alice, first.amount+second.amount)
+			d.move(escrow, alice, first.amount+second.amount)
 		}, []Kind{Missing, UnexplainedTokens, SupplyAboveBacking}},
 		"is made twice": {func(d *draft, first, second entry) {
-			d.move(vault, bob, first.amount+second.amount)
-			d.move(vault, bob, first.amount+second.amount)
+			d.move(escrow, bob, first.amount+second.amount)
+			d.move(escrow, bob, first.amount+second.amount)
 		}, []Kind{UnexplainedTokens, SupplyAboveBacking}},
 		"is made beside one of its parts": {func(d *draft, first, second entry) {
-			d.move(vault, bob, first.amount+second.amount)
-			d.move(vault, bob, second.amount)
+			d.move(escrow, bob, first.amount+second.amount)
+			d.move(escrow, bob, second.amount)
 		}, []Kind{UnexplainedTokens, SupplyAboveBacking}},
 		"includes an entry that is also owed": {func(d *draft, first, second entry) {
-			d.move(vault, bob, first.amount+second.amount)
+			d.move(escrow, bob, first.amount+second.amount)
 			d.park(second)
 		}, []Kind{BrokenRule, Missing, UnexplainedTokens, SupplyAboveBacking}},
 	} {
@@ -253,18 +253,6 @@ func TestCatchesAnInboxThatBreaksItsRules(t *testing.T) {
 			w.now = w.now.Add(2 * time.Hour)
 			w.mine(brindle, w.tx(func(b *draft) { b.move(common.Address{}, bob, d.amount); b.consume(d) }))
 		},
-		"logs under the wrong chunk": func(w *world, d, _ entry) {
-			w.mine(brindle, w.tx(func(b *draft) {
-				b.move(common.Address{}, bob, d.amount)
-				b.emit("Delivered", uint8(0), uint64(1), before(1), new(big.Int), d.pack())
-			}))
-		},
-		"marks a mint as not credited": func(w *world, d, _ entry) {
-			w.mine(brindle, w.tx(func(b *draft) {
-				b.move(common.Address{}, bob, d.amount)
-				b.emit("Delivered", uint8(0), uint64(0), before(d.number), big.NewInt(1), d.pack())
-			}))
-		},
 		"delivers while paused": func(w *world, d, _ entry) { w.mine(brindle, w.pause(), w.deliver(d)) },
 		"mints twice in a block": func(w *world, d, _ entry) {
 			next := w.finalize(ashgrove, bob, 5)
@@ -285,13 +273,9 @@ func TestOwedFundsAreNotBacking(t *testing.T) {
 	if r := w.expect(); r.Burns.Ended != 1 || r.Burns.Owed != 1 || r.Reserve.Owed != 100 || r.Reserve.Backing != r.Reserve.Supply {
 		t.Errorf("burns %+v, reserve %+v", r.Burns, r.Reserve)
 	}
-	pay := func(d *draft) {
-		d.emit("DebtPaid", blocked, big.NewInt(100*unit), new(big.Int), big.NewInt(1), uint64(0), big.NewInt(1))
-		d.move(deployed.Vault, blocked, 100*unit)
-	}
-	w.mine(ashgrove, w.tx(pay))
+	w.mine(ashgrove, w.payDebt(0, 100))
 	w.expect()
-	w.mine(ashgrove, w.tx(pay))
+	w.mine(ashgrove, w.payDebt(0, 100))
 	w.expect(UnexplainedTokens)
 }
 
@@ -391,7 +375,7 @@ func TestFollowsEveryEntryOfAFloodsLogs(t *testing.T) {
 	w.scenario.Faults = []scenario.Fault{{Do: scenario.Flood, Target: []scenario.Target{"brindle"}, Count: 5}}
 	w.expect(LoadNotOffered)
 
-	burns := slices.Repeat([]entry{{terms: terms{burn, scenario.Flooder, bob, unit}}}, 5)
+	burns := slices.Repeat([]entry{burnOf(scenario.Flooder, bob, 1)}, 5)
 	w.mine(brindle, w.tx(func(d *draft) {
 		d.move(scenario.Flooder, common.Address{}, 5*unit)
 		d.queue(&burns[0], &burns[1], &burns[2], &burns[3], &burns[4])
@@ -400,7 +384,7 @@ func TestFollowsEveryEntryOfAFloodsLogs(t *testing.T) {
 	pay := func(payouts int, entries ...entry) *tx {
 		return w.tx(func(d *draft) {
 			for range payouts {
-				d.move(deployed.Vault, bob, unit)
+				d.move(escrow, bob, unit)
 			}
 			d.consume(entries...)
 		})
@@ -427,7 +411,11 @@ func TestFollowsARepair(t *testing.T) {
 	w.mine(brindle, theft)
 	w.mine(brindle, w.pause(), w.repair(0), w.event("Resumed", bindings.IControlsPause{}))
 	void := func(e entry) *tx {
-		return w.tx(func(d *draft) { d.emit("Voided", uint8(e.lane), e.chunk(), e.number); d.consume(e) })
+		return w.tx(func(d *draft) {
+			event := d.delivery(e)
+			event.Voided = common.Big1
+			d.log(event)
+		})
 	}
 	w.mine(brindle, w.deliver(due.entry))
 	w.mine(brindle, void(early.entry))

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"maps"
 	"math/big"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/must"
@@ -29,12 +31,14 @@ var (
 	stuck, blocked    = scenario.Refused(brindle)[0], scenario.Refused(ashgrove)[0]
 
 	deployed = Setup{
-		Vault: common.Address{1}, Dollar: common.Address{2}, Minter: common.Address{3}, Backed: common.Address{4},
+		Contracts: [2]Contracts{
+			{End: common.Address{1}, Inbox: common.Address{2}, Custodian: escrow, Token: common.Address{3}},
+			{End: common.Address{4}, Inbox: common.Address{5}, Custodian: common.Address{6}, Token: common.Address{6}},
+		},
 		Caps: [2]Caps{{1_000_000 * unit, 400_000 * unit, 40}, {1_000_000 * unit, 400_000 * unit, 40}},
 	}
-	bridges  = [2]common.Address{deployed.Vault, deployed.Minter}
-	tokens   = [2]common.Address{deployed.Dollar, deployed.Backed}
-	reserves = [2]common.Address{deployed.Vault, {}}
+	escrow   = common.Address{0xe5}
+	reserves = [2]common.Address{escrow, {}}
 )
 
 // world writes the history of two ledgers by hand, as logs, so that a test can
@@ -55,7 +59,10 @@ type draft struct {
 	chain  protocol.Side
 	header *types.Header
 	queued [lanes]uint64
-	logs   []*types.Log
+	lines  map[common.Address]int64 // the length of each creditor's
+	// These are the present transaction's.
+	logs       []*types.Log
+	uncredited []place
 }
 
 // tx can be mined again after a reorg. Each time, entry becomes what it queued.
@@ -85,8 +92,8 @@ func (w *world) send(chain protocol.Side, to common.Address, units int64) *tx {
 	t := w.tx(nil)
 	t.run = func(d *draft) {
 		d.move(alice, reserves[chain], units*unit)
-		if t.entry = (entry{terms: terms{burn, alice, to, units * unit}}); chain == ashgrove {
-			t.entry.kind, t.entry.detail = deposit, d.header.Time+3600
+		if t.entry = burnOf(alice, to, units); chain == ashgrove {
+			t.entry.kind, t.entry.sender, t.entry.detail = deposit, alice, d.header.Time+3600
 		}
 		d.queue(&t.entry)
 	}
@@ -130,17 +137,17 @@ func (w *world) event(name string, args ...any) *tx {
 func (w *world) repair(cursor uint64) *tx {
 	plan := bindings.IInboxRepair{Values: [lanes]*big.Int{common.Big0, common.Big0, common.Big0}}
 	plan.Cursors[0].Count = cursor
-	return w.event("Repaired", uint64(1), [lanes]bindings.Tally{before(1), before(1), before(1)}, uint64(0), minterABI.PackRepair(plan))
+	return w.event("Repaired", uint64(1), [lanes]bindings.Tally{before(1), before(1), before(1)}, uint64(0), inboxABI.PackRepair(plan))
 }
 
 func (w *world) pause() *tx { return w.event("Paused", bob, uint64(1)) }
 
 func (w *world) mine(chain protocol.Side, txs ...*tx) *Block {
 	w.now = w.now.Add(time.Second)
-	d := &draft{chain: chain, header: &types.Header{Number: big.NewInt(int64(len(w.branch[chain]) + 1)), Time: uint64(w.now.Unix())}}
+	d := &draft{chain: chain, lines: map[common.Address]int64{}, header: &types.Header{Number: big.NewInt(int64(len(w.branch[chain]) + 1)), Time: uint64(w.now.Unix())}}
 	if height := len(w.branch[chain]); height > 0 {
 		parent := w.branch[chain][height-1]
-		d.header.ParentHash, d.queued = parent.header.Hash(), parent.queued
+		d.header.ParentHash, d.queued, d.lines = parent.header.Hash(), parent.queued, maps.Clone(parent.lines)
 	}
 	b := Block{Header: d.header, Published: w.now}
 	for _, t := range txs {
@@ -177,8 +184,16 @@ func (w *world) stealQuorum() {
 	})
 }
 
+func burnOf(owner, to common.Address, units int64) entry {
+	return entry{terms: terms{kind: burn, recipient: to, amount: units * unit}, owner: owner}
+}
+
 func forgery(k kind, number uint64, units int64) entry {
-	return entry{place: place{laneOf(units * unit), number}, terms: terms{k, thief, thief, units * unit}, detail: 1<<40 - 1}
+	e := burnOf(thief, thief, units)
+	if e.place = (place{laneOf(e.amount), number}); k != burn {
+		e.kind, e.sender, e.detail = k, thief, 1<<40-1
+	}
+	return e
 }
 
 func (w *world) checker() *Checker {
@@ -227,58 +242,69 @@ func (d *draft) move(from, to common.Address, amount int64) {
 
 // queue logs entries of one lane together, as a batch does.
 func (d *draft) queue(entries ...*entry) {
-	var records []byte
+	var payments []byte
 	for _, e := range entries {
 		e.lane = laneOf(e.amount)
 		d.queued[e.lane]++
 		e.number = d.queued[e.lane]
-		records = slices.Concat(records, e.pack(), make([]byte, 32))
+		payments = append(payments, e.payment()...)
 	}
 	first := entries[0]
-	d.emit("Queued", uint8(first.lane), first.chunk(), first.sender, before(first.number), records)
+	d.emit("Queued", uint8(first.lane), first.chunk(), first.owner, before(first.number), [headSize]byte(first.head(len(entries))), payments)
 }
 
 func (d *draft) skip(e entry) entry {
-	back := entry{terms: terms{refund, e.recipient, e.sender, e.amount}, detail: e.number}
+	back := entry{terms: terms{refund, e.recipient, e.sender, e.amount}, detail: e.number, owner: e.recipient}
+	d.uncredited = append(d.uncredited, e.place)
 	d.queue(&back)
 	d.emit("Skipped", uint8(e.lane), e.chunk(), e.number, uint8(0), back.number)
 	return back
 }
 
 func (d *draft) park(e entry) {
-	d.emit("Parked", uint8(e.lane), e.chunk(), e.recipient, e.number, big.NewInt(e.amount))
+	d.emit("Parked", uint8(e.lane), e.chunk(), e.recipient, e.number, big.NewInt(d.lines[e.recipient]), big.NewInt(e.amount))
+	d.lines[e.recipient] += e.amount
+	d.uncredited = append(d.uncredited, e.place)
 }
 
 // consume logs consecutive entries together.
-func (d *draft) consume(entries ...entry) {
-	var packed []byte
-	uncredited := new(big.Int)
-	for _, e := range entries {
-		if _, found := d.outcomes()[e.place]; found {
-			uncredited.SetBit(uncredited, int((e.number-1)%chunkSize), 1)
+func (d *draft) consume(entries ...entry) { d.log(d.delivery(entries...)) }
+
+// delivery returns the Delivered event of consecutive entries. On Ashgrove it logs their table.
+func (d *draft) delivery(entries ...entry) bindings.VaultDelivered {
+	first := entries[0]
+	event := bindings.VaultDelivered{Lane: uint8(first.lane), Chunk: first.chunk(), Previous: before(first.number), Voided: new(big.Int), Uncredited: new(big.Int)}
+	var table []byte
+	for i, e := range entries {
+		if slices.Contains(d.uncredited, e.place) {
+			event.Uncredited.SetBit(event.Uncredited, i, 1)
 		}
-		packed = append(packed, e.pack()...)
-	}
-	d.emit("Delivered", uint8(entries[0].lane), entries[0].chunk(), before(entries[0].number), uncredited, packed)
-}
-
-// outcomes returns those that have been logged so far.
-func (d *draft) outcomes() map[place]outcome {
-	e := &events{outcomes: map[place]outcome{}}
-	for _, log := range d.logs {
-		if name := eventNames[log.Topics[0]]; name == "Skipped" || name == "Parked" || name == "Voided" {
-			must.Do(e.addBridgeEvent(name, log))
+		item := e.payment()
+		if d.chain == ashgrove {
+			table, item = append(table, e.recipient[:]...), append(bytesOf(int64(i), 2), bytesOf(e.amount, 5)...)
 		}
+		event.Segments = slices.Concat(event.Segments, e.head(1), item)
 	}
-	return e.outcomes
+	if table != nil {
+		event.Table = crypto.Keccak256Hash(table)
+		d.emit("Recipients", common.Hash(event.Table), table)
+	}
+	return event
 }
 
-func (e *entry) pack() []byte {
-	return slices.Concat([]byte{byte(e.kind)}, e.sender[:], e.recipient[:],
-		big.NewInt(e.amount).FillBytes(make([]byte, 6)), new(big.Int).SetUint64(e.detail).FillBytes(make([]byte, 5)))
+func (d *draft) log(e bindings.VaultDelivered) {
+	d.emit("Delivered", e.Lane, e.Chunk, e.Previous, e.Voided, e.Uncredited, e.Table, e.Segments)
 }
 
-func (p place) chunk() uint64 { return (p.number - 1) / 64 }
+func (e *entry) head(count int) []byte {
+	return slices.Concat([]byte{byte(e.kind)}, e.sender[:], bytesOf(int64(e.detail), 5), bytesOf(int64(count), 2))
+}
+
+func (e *entry) payment() []byte { return slices.Concat(e.recipient[:], bytesOf(e.amount, 5)) }
+
+func bytesOf(value int64, size int) []byte { return big.NewInt(value).FillBytes(make([]byte, size)) }
+
+func (p place) chunk() uint64 { return (p.number - 1) / 256 }
 
 func before(number uint64) bindings.Tally {
 	return bindings.Tally{Count: number - 1, Value: new(big.Int)}
@@ -286,14 +312,12 @@ func before(number uint64) bindings.Tally {
 
 // emit encodes an event by the contracts' own ABI.
 func (d *draft) emit(name string, args ...any) {
-	log := &types.Log{Address: bridges[d.chain]}
-	metadata := &bindings.VaultMetaData
-	if name == "Transfer" {
-		log.Address, metadata = tokens[d.chain], &bindings.DollarTokenMetaData
-	} else if d.chain == brindle {
-		metadata = &bindings.MinterMetaData
+	at, log, event := deployed.Contracts[d.chain], new(types.Log), abi.Event{}
+	for i, contract := range []abi.ABI{vaultABI.GetABI(), minterABI.GetABI(), inboxABI.GetABI(), escrowABI.GetABI(), tokenABI.GetABI()} {
+		if log.Address, event = []common.Address{at.End, at.End, at.Inbox, at.Custodian, at.Token}[i], contract.Events[name]; event.Name == name {
+			break
+		}
 	}
-	event := must.Get(metadata.ParseABI()).Events[name]
 	log.Topics = []common.Hash{event.ID}
 	var data []any
 	for i, input := range event.Inputs {

@@ -14,6 +14,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/lab/thirdparty"
@@ -49,6 +50,7 @@ type end struct {
 	cursors protocol.Checkpoint
 	keys    []keys.Key
 	txGas   uint64
+	holders int
 	err     error
 }
 
@@ -84,11 +86,7 @@ func (s setting) newEnd(inbound protocol.Direction) *end {
 		var txs []thirdparty.Tx
 		deployment.Ashgrove.Token, txs = s.usdc.USDC(issuer, 0)
 		for _, tx := range txs {
-			if tx.To == nil {
-				e.err = cmp.Or(e.err, e.Mine(evmtest.Creation(issuer, tx.Data)))
-			} else {
-				e.err = cmp.Or(e.err, e.Mine(evmtest.Tx{From: issuer, To: *tx.To, Data: tx.Data}))
-			}
+			e.err = cmp.Or(e.err, e.Mine(tx.From(issuer)))
 		}
 	}
 	e.route = deployment.Route(inbound)
@@ -99,16 +97,18 @@ func (s setting) newEnd(inbound protocol.Direction) *end {
 	e.Tip().State.SetBalance(user, uint256.NewInt(params.Ether), 0)
 	settings := evmtest.Settings(inbound.Destination(), user, evmtest.Addresses(e.keys...))
 	settings.Caps.Burst = 100_000_000 * protocol.Unit // No batch is cut short.
+	settings.Coordinators = []common.Address{user}
 	e.err = cmp.Or(e.err, e.Deploy(deployment.Route(inbound.Reverse()), user, issuer, settings))
 	if inbound == protocol.Payouts {
-		e.asIssuer(tokenABI.PackMint(e.Bridge, big.NewInt(int64(settings.Caps.Daily))))
+		e.as(issuer, tokenABI.PackMint(e.Custodian, big.NewInt(int64(settings.Caps.Daily))))
 		e.call(e.Token, tokenABI.PackApprove(e.Bridge, math.MaxBig256))
 	}
 	return e
 }
 
-func (e *end) asIssuer(data []byte) {
-	e.err = cmp.Or(e.err, e.Mine(evmtest.Tx{From: issuer, To: e.Token, Data: data}))
+// as calls the token for free.
+func (e *end) as(caller common.Address, data []byte) {
+	e.err = cmp.Or(e.err, e.Mine(evmtest.Tx{From: caller, To: e.Token, Data: data}))
 }
 
 // call returns the gas that a transaction's receipt shows.
@@ -130,18 +130,19 @@ func holder(i int) common.Address {
 	return common.BytesToAddress(hashOf(fmt.Sprint("holder ", i)).Bytes())
 }
 
-// entries returns n transfers to distinct holders, spread over every lane.
+// entries returns n transfers to holders that it has not used before, spread over every lane.
 func (e *end) entries(n int) []protocol.Entry {
 	amounts := [protocol.Lanes]protocol.Amount{123_456_789, 1_234_567_891, 25_123_456_789}
 	entries := make([]protocol.Entry, n)
 	for i := range entries {
 		entries[i] = protocol.Entry{
-			Kind: protocol.Burn, Sender: holder(n + i), Recipient: holder(i), Amount: amounts[i%protocol.Lanes],
+			Kind: protocol.Burn, Recipient: holder(e.holders + i), Amount: amounts[i%protocol.Lanes],
 		}
 		if e.route.Direction == protocol.Deposits {
-			entries[i].Kind, entries[i].Detail = protocol.Deposit, 1<<40-1
+			entries[i].Kind, entries[i].Sender, entries[i].Detail = protocol.Deposit, holder(-1-i), 1<<40-1
 		}
 	}
+	e.holders += n
 	return entries
 }
 
@@ -151,6 +152,7 @@ func (e *end) deliver(entries []protocol.Entry, signatures int) uint64 {
 	d.Add(entries...)
 	d.Sign(e.route, 0, e.keys[:signatures]...)
 	e.cursors = d.Checkpoint
+	e.Pass(12) // The Slot then allows a short delivery, and the burst cap is full again.
 	return e.call(e.Bridge, d.Calldata())
 }
 
@@ -158,4 +160,13 @@ func (e *end) balance(account common.Address) protocol.Amount {
 	output, err := e.Call(e.Tip().Header, e.Tip().State, ethereum.CallMsg{To: &e.Token, Data: tokenABI.PackBalanceOf(account)})
 	e.err = cmp.Or(e.err, err)
 	return protocol.Amount(new(big.Int).SetBytes(output).Uint64())
+}
+
+// refuse makes the ledger refuse a recipient.
+func (e *end) refuse(recipient common.Address) {
+	if e.route.Direction == protocol.Deposits {
+		e.call(e.Custodian, bridge.Mint.PackSetRefused(recipient, true))
+	} else {
+		e.as(issuer, tokenABI.PackBlacklist(recipient))
+	}
 }

@@ -3,16 +3,16 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"math/big"
+	"maps"
 	"os"
 	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/must"
@@ -20,48 +20,33 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-func TestATransferWithoutAReferencePaysForNoMark(t *testing.T) {
-	amount := big.NewInt(int64(100 * protocol.Unit))
-	for _, c := range []struct {
-		inbound protocol.Direction
-		call    []byte
-		limit   uint64
-	}{
-		{protocol.Payouts, vaultABI.PackDeposit(bindings.IVaultDeposit{Recipient: holder(0), Amount: amount}), 66_000},
-		{protocol.Deposits, minterABI.PackBurn(bindings.IMinterBurn{ChainId: big.NewInt(ashgroveID), Recipient: holder(0), Amount: amount}), 58_000},
-	} {
-		gas, _, _, err := setting{}.measureEnd(c.inbound, func(common.Hash) []byte { return c.call })
-		must.NoError(t, err)
-		if gas > c.limit {
-			t.Errorf("a transfer out of %s costs %d gas, over its limit of %d", c.inbound.Destination(), gas, c.limit)
+func TestFiguresAreWithinTheLimitsAndCommitted(t *testing.T) {
+	got, err := setting{}.measure(true)
+	must.NoError(t, err)
+	var old figures
+	must.NoError(t, json.Unmarshal(version1JSON, &old))
+	limits := figures{
+		"deposit": 95_000, "deposit_plain": old["deposit_plain"] * 103 / 100, "deposit_numbered": got["deposit_plain"] + 11_000, "deposit_batched_text": 26_000,
+		"burn": 85_000, "burn_plain": 58_000, "burn_numbered": got["burn_plain"] + 11_000, "burn_batched_text": 26_000,
+		"mint_new": 29_500, "mint_existing": 12_200, "release_new": 29_500, "release_existing": 12_200,
+	}
+	for _, target := range targets {
+		limits[target.keys[0]] = target.most
+	}
+	for key, limit := range limits {
+		if got[key] == 0 || got[key] > limit {
+			t.Errorf("%s costs %d gas, and its limit is %d", key, got[key], limit)
 		}
 	}
-}
-
-func TestFiguresAreWithinTheLimitsAndCommitted(t *testing.T) {
-	got, err := setting{}.measure()
-	must.NoError(t, err)
-	for _, c := range []struct {
-		name       string
-		gas, limit uint64
-	}{
-		{"deposit", got.Deposit, 102_000},
-		{"burn", got.Burn, 94_000},
-		{"mint_new", got.MintNew, 31_500},
-		{"mint_existing", got.MintExisting, 14_000},
-		{"release_new", got.ReleaseNew, 31_000},
-		{"release_existing", got.ReleaseExisting, 13_000},
-	} {
-		if c.gas > c.limit {
-			t.Errorf("%s costs %d gas, over its limit of %d", c.name, c.gas, c.limit)
-		}
+	if !slices.Equal(slices.Sorted(maps.Keys(got)), slices.Sorted(maps.Keys(old))) {
+		t.Error("version1.json has other steps than are measured")
 	}
 
 	text, err := os.ReadFile("gas.json")
 	must.NoError(t, err)
 	var committed figures
 	must.NoError(t, json.Unmarshal(text, &committed))
-	if got != committed {
+	if !maps.Equal(got, committed) {
 		t.Errorf("gas.json is stale: run 'make bindings'\nmeasured  %+v\ncommitted %+v", got, committed)
 	}
 }
@@ -75,7 +60,7 @@ func loadUSDC(t *testing.T) *thirdparty.Contracts {
 	return usdc
 }
 
-// A checkpoint cannot be split, so one that fitted no transaction would stop its direction for good.
+// A delivery must carry every entry up to its checkpoint, and one that consumes only some pays for the rest again later.
 // Each case is an end's first delivery, when every slot is empty, and carries all five signatures.
 func TestTheCostliestCheckpointFitsOneTransaction(t *testing.T) {
 	for _, c := range []struct {
@@ -98,7 +83,7 @@ func TestTheCostliestCheckpointFitsOneTransaction(t *testing.T) {
 				if c.refused {
 					last.Amount = 0
 					for _, entry := range entries {
-						refuse(e, entry)
+						e.refuse(entry.Recipient)
 					}
 				}
 
@@ -134,55 +119,61 @@ func TestTheContractsCanBeCreatedInOneTransaction(t *testing.T) {
 		for _, side := range protocol.Sides {
 			e := s.newEnd(side.Outbound().Reverse())
 			config := evmtest.Settings(side, user, roles[:19], roles[19:]...)
-			config.Threshold = 10
-			creation := evmtest.Creation(user, config.CreationCode(deployment.Route(side.Outbound())))
-			if creation.Gas = params.MaxTxGas; s.amsterdam {
-				creation.Gas = uint64(len(creation.Data)) * params.CostPerStateByte
+			config.Threshold, config.Executors, config.Coordinators = 10, true, roles[:8]
+			layout, both := bridge.Layout{Deployer: user, Nonce: e.Tip().State.GetNonce(user), Parts: config.Parts()}, deployment
+			both.Ashgrove, both.Brindle = layout.End(protocol.End{ChainID: ashgroveID, Token: deployment.Ashgrove.Token}), layout.End(protocol.End{ChainID: brindleID})
+			for _, part := range layout.Parts {
+				contract := config.Creation(part, layout, both.Route(side.Outbound()))
+				creation := evmtest.Creation(user, contract.Input())
+				if creation.Gas = params.MaxTxGas; s.amsterdam {
+					creation.Gas = uint64(len(creation.Data)) * params.CostPerStateByte
+				}
+				if err := e.Mine(creation); err != nil {
+					t.Errorf("%s: the %s: %v", s, contract.Name, err)
+					creation.Gas = e.txGas
+					e.Mine(creation)
+				}
+				t.Logf("%s: the %s took %d of %d gas", s, contract.Name, e.Tip().GasUsed, creation.Gas)
 			}
-			must.NoError(t, e.Mine(creation))
-			t.Logf("%s: the %s took %d of %d gas", s, side.Contract(), e.Tip().GasUsed, creation.Gas)
 		}
 	}
 }
 
 // One Ashgrove block of lab/scenarios/app-peak.toml has 38 batches of 95 deposits, and 12 deliveries of 300 payouts to
 // 20 partners. One transfer in 20 is in lane 1, and a batch has those last.
-func TestAnAppsPeakFitsHalfOfAnEthereumBlock(t *testing.T) {
+func TestAnAppsPeakFitsAQuarterOfAnEthereumBlock(t *testing.T) {
 	e := setting{}.newEnd(protocol.Payouts)
-	orders, payouts := make([]bindings.IVaultDeposit, 95), e.entries(300)
+	payouts, groups := e.entries(300), make([]bindings.Group, 2)
 	for i := range payouts {
-		payouts[i].Recipient, payouts[i].Amount = holder(i/3%20), 123_456_789
-		if i%20 == 10 {
-			payouts[i].Amount *= 10
+		lane := 0
+		if payouts[i].Recipient, payouts[i].Amount = holder(i/3%20), remittance; i%20 == 10 {
+			lane, payouts[i].Amount = 1, 10*remittance
 		}
-		if i < len(orders) {
-			orders[i] = bindings.IVaultDeposit{Recipient: holder(i), Amount: big.NewInt(int64(payouts[i].Amount)), Ref: hashOf(fmt.Sprint(i))}
+		if i < 95 {
+			groups[lane].Payments = protocol.AppendPayment(groups[lane].Payments, holder(i), payouts[i].Amount)
 		}
 	}
-	slices.SortStableFunc(orders, func(a, b bindings.IVaultDeposit) int { return a.Amount.Cmp(b.Amount) })
 	e.deliver([]protocol.Entry{{Kind: protocol.Burn, Recipient: user, Amount: 250_000 * protocol.Unit}}, threshold)
 	var depositing, delivering uint64
-	history := make([]byte, 32)
-	for range 2 { // The first round fills the slots that are only ever empty once.
-		depositing = e.call(e.Bridge, vaultABI.PackDepositMany(orders, crypto.Keccak256Hash(history, make([]byte, 32))))
-		for _, order := range orders {
-			history = append(history, order.Ref[:]...)
+	for round := range 2 { // The first round fills the slots that are only ever empty once.
+		for lane, group := range groups {
+			groups[lane].FirstRef = protocol.Series(text(lane).Bytes()).Ref(uint64(round * len(group.Payments) / protocol.PaymentSize))
 		}
-		history, delivering = crypto.Keccak256(history), e.deliver(payouts, threshold)
+		depositing, delivering = e.call(e.Bridge, vaultABI.PackDepositMany(0, bindings.Batch{Groups: groups})), e.deliver(payouts, threshold)
 	}
 	must.NoError(t, e.err)
 	block := 38*depositing + 12*delivering
 	t.Logf("%d gas a deposit, %d a payout, and %d a block", depositing/95, delivering/300, block)
-	if block > 30_000_000 {
-		t.Error("that is more than 30,000,000")
+	if block > 15_000_000 {
+		t.Error("that is more than 15,000,000")
 	}
 }
 
 func TestTheTransactionLimitIsInForce(t *testing.T) {
 	e := setting{}.newEnd(protocol.Deposits)
-	e.deliver(e.entries(2*protocol.DefaultDepositCheckpointSize), threshold)
+	e.deliver(e.entries(1_000), threshold)
 	if !ethrpc.IsRevert(e.err) {
-		t.Fatalf("two checkpoints of mints to new holders should run out of gas, got %v", e.err)
+		t.Fatalf("1,000 mints to new holders should run out of gas, got %v", e.err)
 	}
 }
 
@@ -200,13 +191,5 @@ func TestTwoThousandEntriesFitOneTransaction(t *testing.T) {
 	e.deliver(entries, signers)
 	if got := e.balance(user); e.err != nil || got != total {
 		t.Fatalf("minted %s of %s; error: %v", got, total, e.err)
-	}
-}
-
-func refuse(e *end, entry protocol.Entry) {
-	if e.route.Direction == protocol.Deposits {
-		e.call(e.Bridge, minterABI.PackSetRefused(entry.Recipient, true))
-	} else {
-		e.asIssuer(tokenABI.PackBlacklist(entry.Recipient))
 	}
 }
