@@ -109,7 +109,7 @@ func TestThePayoutGasCoversANewHolderUnderAmsterdam(t *testing.T) {
 	}
 }
 
-// When a node will not simulate a creation under Amsterdam, `trestle deploy` prices the whole input as stored code.
+// When a node will not simulate a large creation under Amsterdam, `trestle deploy` prices the whole input as stored code.
 func TestTheContractsCanBeCreatedInOneTransaction(t *testing.T) {
 	var roles []common.Address
 	for i := range 19 + 3 {
@@ -125,13 +125,12 @@ func TestTheContractsCanBeCreatedInOneTransaction(t *testing.T) {
 			for _, part := range layout.Parts {
 				contract := config.Creation(part, layout, both.Route(side.Outbound()))
 				creation := evmtest.Creation(user, contract.Input())
-				if creation.Gas = params.MaxTxGas; s.amsterdam {
-					creation.Gas = uint64(len(creation.Data)) * params.CostPerStateByte
+				bound := uint64(len(creation.Data)) * params.CostPerStateByte
+				if creation.Gas = e.txGas; s.amsterdam && bound > params.MaxTxGas {
+					creation.Gas = bound
 				}
 				if err := e.Mine(creation); err != nil {
-					t.Errorf("%s: the %s: %v", s, contract.Name, err)
-					creation.Gas = e.txGas
-					e.Mine(creation)
+					t.Fatalf("%s: the %s, with %d gas: %v", s, contract.Name, creation.Gas, err)
 				}
 				t.Logf("%s: the %s took %d of %d gas", s, contract.Name, e.Tip().GasUsed, creation.Gas)
 			}

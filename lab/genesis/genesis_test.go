@@ -128,20 +128,19 @@ func TestExecutorsHoldTheRolesAndTheCoordinatorsAreListed(t *testing.T) {
 }
 
 func TestAFloodMakesItsTransfersWithinItsGas(t *testing.T) {
-	const count = 500
-	s := spec(traffic + "[[fault]]\ndo = 'flood'\ntarget = ['ashgrove', 'brindle']\ncount = 500\nblocks = 2")
+	const count = 5_000
+	s := spec(traffic + "[[fault]]\ndo = 'flood'\ntarget = ['ashgrove', 'brindle']\ncount = 5_000\nblocks = 4")
 	for _, chain := range protocol.Sides {
 		onLedger(t, s, chain, func(ledger *evmtest.Chain, _ func(common.Address, []byte) uint64) {
-			for i, batch := range []int{1, 60, 0} { // The flooder has no tokens left for the third.
+			for i, batch := range []int{1, 2, 60, 500, 0} { // The flooder has no tokens left for the last.
 				calls := flood.Of(scenario.Fault{Count: count, Batch: batch})
 				input := calls.Input(Deployment.Route(chain.Outbound()))
 				receipt := must.Get(ledger.Apply(ledger.Tip().Header, ledger.Tip().State, evmtest.Tx{From: s.Parties.Admin, To: scenario.Flooder, Data: input, Gas: calls.Gas()}))
-				if (receipt.Err != nil) != (i == 2) {
+				if (receipt.Err != nil) != (i == 4) {
 					t.Errorf("flood %d on %s: %v", i+1, chain, receipt.Err)
 				}
 				lane := must.Get(bridge.Endpoint.UnpackOutbox(view(ledger, Deployment.End(chain).Bridge, bridge.Endpoint.PackOutbox(0))))
-				t.Logf("%+v on %s took %d of %d gas", calls, chain, receipt.PeakGas, calls.Gas())
-				expect(t, "the number queued", lane.Count, uint64(min(i+1, 2)*count))
+				expect(t, "the number queued", lane.Count, uint64(min(i+1, 4)*count))
 			}
 		})
 	}

@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/ethereum/go-ethereum/params"
+
 	"trestle.example/trestle/internal/api"
 	"trestle.example/trestle/internal/coordinator"
 	"trestle.example/trestle/internal/keys"
@@ -32,7 +34,10 @@ func (w *wiring) coordinatorConfig(m Member) any {
 	config.Signers = w.dialAll(m, w.WithRole(Signer))
 	for chain, ledger := range []*coordinator.LedgerConfig{&config.Ashgrove, &config.Brindle} {
 		_, maxTxGas := w.GasLimits(protocol.Side(chain))
-		ledger.URLs, ledger.MaxTxGas = w.dialAll(m, w.Validators(protocol.Side(chain))), min(deliveryGas, maxTxGas)
+		if maxTxGas > params.MaxTxGas { // Within Ethereum's limit, the coordinator keeps its default.
+			ledger.MaxTxGas = deliveryGas
+		}
+		ledger.URLs, ledger.MaxTxGas = w.dialAll(m, w.Validators(protocol.Side(chain))), min(ledger.MaxTxGas, maxTxGas)
 	}
 	return &config
 }

@@ -64,7 +64,7 @@ const DefaultPace = 0.7
 // FloodAmount is the amount of each transfer of a flood, which is the least that a lab network takes.
 const FloodAmount = 1 * Unit
 
-// maxFloodBatch keeps a flood's transaction under the nodes' limit of 128 KB.
+// maxFloodBatch is where a larger batch would make a flood no cheaper.
 const maxFloodBatch = 512
 
 // Floods lists the faults that flood a ledger.

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"math"
 	"reflect"
 	"slices"
@@ -150,6 +151,29 @@ func TestFundAllFundsEveryone(t *testing.T) {
 	for _, chain := range protocol.Sides {
 		if balances := schedule.Opening(chain).Balances; len(balances) != 50 || balances[User(49).Address()] == 0 {
 			t.Errorf("%s funds %d users", chain, len(balances))
+		}
+	}
+}
+
+func TestNewcomersAndBlockedPartnersChangeOnlyRecipients(t *testing.T) {
+	const text = "duration = '10s'\n[users]\ncount = 50\nfund_all = true\npartners = 4\n%s\n[[traffic]]\ndeposits = 400\nburns = 400\n%s"
+	usual := mustParse(t, fmt.Sprintf(text, "", "")).Schedule()
+	mixed := mustParse(t, fmt.Sprintf(text, "blocked_partners = 1", "new_share = 0.25")).Schedule()
+	for _, chain := range protocol.Sides {
+		changed, recipients, opening := 0, map[common.Address]bool{}, mixed.Opening(chain.Other())
+		for i, transfer := range mixed.Transfers[chain] {
+			before := usual.Transfers[chain][i]
+			if opening.Balances[transfer.To] == 0 {
+				changed, recipients[transfer.To] = changed+1, true
+				before.To, before.ToRefused = transfer.To, slices.Contains(opening.Refused, transfer.To)
+			}
+			if transfer != before {
+				t.Fatalf("%+v became %+v", before, transfer)
+			}
+		}
+		share, distinct := float64(changed)/float64(len(mixed.Transfers[chain])), [2]int{changed, 1}[chain]
+		if math.Abs(share-0.25) > 0.03 || len(recipients) != distinct {
+			t.Errorf("from %s, a share of %.2f goes to %d addresses that hold nothing, want 0.25 to %d", chain, share, len(recipients), distinct)
 		}
 	}
 }

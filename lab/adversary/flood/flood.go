@@ -20,8 +20,8 @@ import (
 // These estimates of gas have about a fifth to spare.
 const (
 	fixedGas   = 1_500_000
-	callGas    = 18_500
-	batchedGas = 5_000
+	callGas    = 22_000
+	batchedGas = 700
 )
 
 // By default a flood starts with single calls, whose logs alone are more than providers return in one reply: 10,000
