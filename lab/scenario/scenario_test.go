@@ -154,6 +154,10 @@ func TestErrorsNameFileLineAndKey(t *testing.T) {
 		head + "[[traffic]]\nburns = 1\namounts = [{share = 1, min = 1, max = 250_001}]": `test.toml:4: traffic[0].amounts: a band`,
 		head + "[[traffic]]\nburns = 1\namounts = [{share = 1, most = 1}]":               `test.toml:4: unknown key`,
 
+		head + "dollar = 'euro'":               `test.toml:2: dollar: must be "usdc"`,
+		head + "[users]\nblocked_partners = 1": `test.toml:3: users.blocked_partners: must be from 0 to partners`,
+		head + "[[traffic]]\nnew_share = 2":    `test.toml:3: traffic[0].new_share: a share`,
+
 		fault + "until = \"1s\"":                                             `test.toml:6: unknown key "fault.until"`,
 		fault + "do = \"flood\"\ncount = 10\nbatch = 513":                    `test.toml:8: fault[1].batch: must be from 1`,
 		fault + "do = \"lie\"\nmode = \"censor\"\npace = 0.5":                `test.toml:8: fault[1].pace: means nothing to the lie censor`,

@@ -17,10 +17,10 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// These estimates of gas have about a fifth to spare.
+// These estimates of gas have at least a tenth to spare.
 const (
 	fixedGas   = 1_500_000
-	callGas    = 22_000
+	callGas    = 20_000
 	batchedGas = 700
 )
 

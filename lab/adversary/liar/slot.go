@@ -9,8 +9,10 @@ import (
 	"trestle.example/trestle/internal/bridge"
 )
 
-// turnBlocks is the length of a turn in the Slot.
-const turnBlocks = 6
+const (
+	turnBlocks = 6 // the length of a turn in the Slot
+	reserveGas = 150_000
+)
 
 // slotRules is what the destination's Slot lets a hostile coordinator do in the next block.
 type slotRules struct {
