@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/internal/admin"
-	"trestle.example/trestle/internal/configfile"
 	"trestle.example/trestle/internal/fsutil"
 	"trestle.example/trestle/protocol"
 )
