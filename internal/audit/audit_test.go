@@ -13,7 +13,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
@@ -35,9 +34,9 @@ var (
 // honest has a mint, a refund, a release, a debt, a gift, and a transfer in flight each way.
 func honest(t *testing.T) *audittest.World {
 	w := audittest.New(t, alice)
-	w.Must(w.Govern(protocol.Deposits, bindings.NewMinter().PackSetRefused(refused, true)))
+	w.Must(w.Govern(protocol.Deposits, bridge.Mint.PackSetRefused(refused, true)))
 	w.Issue(audittest.Dollar.PackBlacklist(blocked))
-	w.Issue(audittest.Dollar.PackMint(vault.Bridge, big.NewInt(1)))
+	w.Give(1)
 	w.Send(protocol.Deposits, alice, bob, ten)
 	w.Send(protocol.Deposits, alice, refused, 2*ten)
 	w.Send(protocol.Payouts, alice, bob, 3*ten)
@@ -94,12 +93,12 @@ func TestEachBreachIsNamed(t *testing.T) {
 			[]audit.Kind{audit.BadDebt, audit.Diverged, audit.Unbacked}, "owes 10 to " + blocked.Hex(),
 		},
 		"dollars that vanish": {
-			func(w *audittest.World) { w.Ashgrove.SetBalance(vault.Token, vault.Bridge, 1) },
-			[]audit.Kind{audit.Shortfall, audit.Unexplained}, "short of the supply",
+			func(w *audittest.World) { w.Ashgrove.SetBalance(vault.Token, vault.Custodian, 1) },
+			[]audit.Kind{audit.Shortfall, audit.Unexplained}, "that it has booked",
 		},
 		"dollars that the token moves": {
 			func(w *audittest.World) {
-				w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Bridge, To: vault.Token, Data: audittest.Dollar.PackTransfer(mallory, big.NewInt(2))}))
+				w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Custodian, To: vault.Token, Data: audittest.Dollar.PackTransfer(mallory, big.NewInt(2))}))
 			},
 			[]audit.Kind{audit.Shortfall, audit.Unexplained}, "fell by 0.000002",
 		},
@@ -185,11 +184,12 @@ func TestAMissingOutcomeOrPaymentIsNotMaskedByAnotherTransfer(t *testing.T) {
 		w.Relay()
 		hideEachLog(t, w)
 
+		want := w.Audit().String()
 		w.Ashgrove.Hide = func(log types.Log) bool {
 			return log.BlockNumber == paidAt || log.BlockNumber > paidAt && log.Topics[0] == bridge.ParkedTopic
 		}
-		if _, err := audit.Read(t.Context(), w.Ledgers(), audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number}); !errors.Is(err, bridge.ErrBadLogs) {
-			t.Errorf("without the payment and the true debt, the audit gave %v", err)
+		if r := w.Audit(); r.String() != want {
+			t.Errorf("without the payment and the true debt, the audit gave:\n%s", r)
 		}
 	})
 	t.Run("forged payouts are combined, across lanes", func(t *testing.T) {
@@ -291,7 +291,7 @@ func hideEachLog(t *testing.T, w *audittest.World) {
 func TestTokenLogsThatCannotBeReadAreReported(t *testing.T) {
 	w := honest(t)
 	for range 30 {
-		w.Ashgrove.Submit(evmtest.Tx{From: mallory, To: vault.Token, Data: audittest.Dollar.PackTransferFrom(vault.Bridge, mallory, common.Big0)})
+		w.Ashgrove.Submit(evmtest.Tx{From: mallory, To: vault.Token, Data: audittest.Dollar.PackTransferFrom(vault.Custodian, mallory, common.Big0)})
 	}
 	w.Ashgrove.Pass(3)
 	contracts := w.Ledgers()

@@ -189,14 +189,14 @@ func (l *laneLogs) anchorFor(number uint64) bridge.Run {
 		}
 	}
 	head := l.snapshot.Ledgers[source].Head
-	if _, searched := l.anchors[nearest]; searched || nearest < 0 || repairs[nearest].Time+recentSeconds > head.Time {
+	if _, searched := l.anchors[nearest]; searched || nearest < 0 {
 		return l.anchors[nearest]
 	}
 
 	l.anchors[nearest] = bridge.Run{}
 	applied, end := repairs[nearest], l.snapshot.contracts[source]
 	delivery, err := l.snapshot.contracts[source.Other()].RPC.HeaderByNumber(l.ctx, applied.Previous[l.lane].BlockNumber)
-	if !l.ok(source.Other(), err) {
+	if !l.ok(source.Other(), err) || delivery.Time+recentSeconds > head.Time {
 		return bridge.Run{}
 	}
 	block, err := blockSoonAfter(l.ctx, end, head, delivery.Time)

@@ -9,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/history"
 )
 
@@ -36,11 +35,5 @@ func readRepairs(ctx context.Context, end bridge.Bridge, ledger LedgerState) ([]
 		block = applied.PreviousRepairAt
 	}
 	slices.Reverse(repairs)
-
-	return ethrpc.Each(ctx, end.RPC, len(repairs), func(ctx context.Context, i int) (history.Repair, error) {
-		applied := repairs[i]
-		header, err := end.RPC.HeaderByNumber(ctx, applied.Block)
-		applied.Time = header.Time
-		return applied, err
-	})
+	return repairs, nil
 }

@@ -9,7 +9,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -23,6 +22,7 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/history"
 	"trestle.example/trestle/protocol"
 )
 
@@ -95,8 +95,9 @@ func TestScaleOneHugeBlockIsAuditedRepairedAndReplayed(t *testing.T) {
 	flood(w, deposits)
 	waiting := w.Waiting(protocol.Deposits)
 	w.Must(w.Deliver(protocol.Deposits, waiting[:1_000]...))
+	const oneChunk = protocol.ChunkSize * 1_250 // bytes of JSON, for deposits that each have a log
 	inFlight := protocol.Amount(deposits-1_000) * protocol.Unit
-	if r, meter := measure(t, w, "during a flood"); !r.Sound || r.InFlight.Deposits != inFlight || meter.LogBytes > 200<<10 {
+	if r, meter := measure(t, w, "during a flood"); !r.Sound || r.InFlight.Deposits != inFlight || meter.LogBytes > oneChunk {
 		t.Fatalf("wrong or costly report:\n%s", r)
 	}
 
@@ -141,7 +142,7 @@ func TestScaleEarlierIncidentsCostAFewRequestsEach(t *testing.T) {
 		}
 		return meter
 	}
-	// Each has a repair on both ledgers, and each of those takes a log and a header.
+	// Each has a repair on both ledgers, and a refill. Those take a log each, and one header.
 	// Its 200 forgeries take eight more (recovery-74). The other lookups vary by a few requests with where the blocks fall.
 	if few, many := after(3), after(10); many.Requests > few.Requests+10*12+5 {
 		t.Errorf("%d requests after 3 incidents, and %d after 13", few.Requests, many.Requests)
@@ -223,20 +224,22 @@ func TestScaleTheReplayResumesAndHoldsNoHistory(t *testing.T) {
 
 // misrepair has a call made by hand void a debt of ten to each creditor, or repeat a payout of ten beside that debt. A plan then puts it right.
 func misrepair(w *audittest.World, repeats bool, creditors ...common.Address) {
-	var debts []bindings.IVaultDebt
 	for _, creditor := range creditors {
 		w.Issue(audittest.Dollar.PackBlacklist(creditor))
 		w.Send(protocol.Payouts, alice, creditor, ten)
-		debts = append(debts, bindings.IVaultDebt{Creditor: creditor, Amount: big.NewInt(int64(ten))})
 	}
 	before := w.Status(protocol.Ashgrove).Cursors[0]
 	w.Relay()
 	w.OnBoth(bridge.Endpoint.PackPause())
 	call := evmtest.EmptyRepair(protocol.Ashgrove, w.Status(protocol.Ashgrove))
 	if call.Basis = w.Plan().Basis; repeats {
-		call.Cursors[0], call.Values[0], debts = bindings.Position{Count: before.Count, Hash: before.Hash}, before.Value, nil
+		call.Cursors[0], call.Values[0] = bindings.Position{Count: before.Count, Hash: before.Hash}, before.Value
+	} else {
+		for _, creditor := range creditors {
+			w.Strike(creditor, 0, ten)
+		}
 	}
-	w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(call, debts, common.Big0)))
+	w.Must(w.Execute(protocol.Payouts, bridge.Inbox.PackRepair(call)))
 	w.Resume()
 	for _, creditor := range creditors {
 		w.Issue(audittest.Dollar.PackUnBlacklist(creditor))
@@ -262,45 +265,6 @@ func TestScaleAWrongVoidThatWasPutRightCostsNoMoreAsItAges(t *testing.T) {
 	}
 	if requests[1] > requests[0]+5 {
 		t.Errorf("the audit took %d requests, and twice as long after the incident it took %d", requests[0], requests[1])
-	}
-}
-
-// overtaken is a node whose ledgers move on by more blocks than it keeps states for, during the first search of a creditor's logs.
-// Every block has too many payments for one reply.
-type overtaken struct {
-	*evmtest.Node
-	moveOn func()
-}
-
-func (o overtaken) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
-	if len(query.Topics) == 4 && query.Topics[0][0] == bridge.ParkedTopic && len(query.Topics[3]) > 0 {
-		o.moveOn()
-	}
-	if len(query.Topics) == 1 && query.Topics[0][0] == bridge.DebtPaidTopic {
-		return nil, errors.New("query returned more than 10000 results")
-	}
-	return o.Node.Logs(ctx, query)
-}
-
-// Bug recovery-77. On an old bridge, such a search takes minutes for each creditor.
-func TestAPrunedNodeOutlastsTheSearchOfCreditorsLogs(t *testing.T) {
-	w := audittest.New(t, alice)
-	misrepair(w, true, bob, mallory)
-	w.Issue(audittest.Dollar.PackBlacklist(bob))
-	w.Send(protocol.Payouts, alice, alice, ten)
-	w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: bob, Amount: ten}))
-	w.Ashgrove.Pass(10)
-	w.Brindle.Pass(10)
-	want, contracts := w.Audit(), w.Ledgers()
-	w.Ashgrove.KeepsStates, w.Brindle.KeepsStates = 128, 128
-	contracts[protocol.Ashgrove].RPC = overtaken{w.Ashgrove, sync.OnceFunc(func() {
-		w.Ashgrove.Pass(200)
-		w.Brindle.Pass(200)
-	})}
-	s, err := audit.ReadNewest(t.Context(), contracts, w.Fresh())
-	w.Must(err)
-	if r := audit.Judge(s, 0, 0); r.String() != want.String() || w.Ashgrove.Tip().Number < r.Ashgrove.To+200 {
-		t.Errorf("got\n%s\nwant\n%s", r, want)
 	}
 }
 
@@ -336,32 +300,32 @@ func TestScaleSeveralIncidentsCostNoMoreAsTheyAge(t *testing.T) {
 	}
 }
 
-// slowPayments is a node whose ledger moves on by more blocks than it keeps states for, during a search for anyone's payments.
-type slowPayments struct{ *evmtest.Node }
+// noDebtSearch is a node that refuses to search more than one block for the Escrow's logs, except by chunk.
+type noDebtSearch struct{ *evmtest.Node }
 
-func (s slowPayments) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
-	if len(query.Topics) == 1 && query.Topics[0][0] == bridge.DebtPaidTopic {
-		s.Pass(200)
+func (n noDebtSearch) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	if !slices.Contains(query.Addresses, vault.Bridge) && query.FromBlock.Cmp(query.ToBlock) != 0 {
+		return nil, errors.New("that search would outlast the node's state")
 	}
-	return s.Node.Logs(ctx, query)
+	return n.Node.Logs(ctx, query)
 }
 
-// Bug recovery-88. That search covers every block in which a forged debt has stood.
-func TestAPrunedNodeOutlastsTheSearchForPayments(t *testing.T) {
+// Bugs recovery-77 and -88. On an old bridge, a search for parked payouts or payments takes minutes for each creditor.
+func TestDebtsAreJudgedWithoutSearchingTheirLogs(t *testing.T) {
 	w := audittest.New(t, alice)
-	w.Issue(audittest.Dollar.PackBlacklist(bob))
+	misrepair(w, true, bob, mallory)
 	forged := protocol.Entry{Kind: protocol.Burn, Recipient: bob, Amount: ten}
-	w.Must(w.Deliver(protocol.Payouts, forged))
-	for _, step := range []string{"unpaid", "paid, and forged again"} {
-		want, contracts := w.Audit().String(), w.Ledgers()
-		w.Ashgrove.KeepsStates, contracts[protocol.Ashgrove].RPC = 128, slowPayments{w.Ashgrove}
-		s, err := audit.Read(t.Context(), contracts, audit.Heights{new(w.Ashgrove.Tip().Number), new(w.Brindle.Tip().Number)})
-		if err != nil || audit.Judge(s, 0, 0).String() != want {
-			t.Errorf("%s: no verdict, or another: %v", step, err)
-		}
-		w.Issue(audittest.Dollar.PackUnBlacklist(bob))
-		w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)))
+	for paid := range protocol.Amount(2) {
 		w.Issue(audittest.Dollar.PackBlacklist(bob))
 		w.Must(w.Deliver(protocol.Payouts, forged))
+		contracts := w.Ledgers()
+		w.Ashgrove.KeepsStates, contracts[protocol.Ashgrove].RPC = 1, noDebtSearch{w.Ashgrove}
+		s, err := audit.Read(t.Context(), contracts, audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number})
+		w.Must(err)
+		if r := s.Reconciliation; r.Shortfall != paid*ten || !slices.Equal(r.WrongDebts, []history.WrongDebt{{Creditor: bob, NotDue: ten}}) {
+			t.Errorf("after %d payments of forged debts:\n%s", uint64(paid), audit.Judge(s, 0, 0))
+		}
+		w.Issue(audittest.Dollar.PackUnBlacklist(bob))
+		w.PayDebt(bob)
 	}
 }

@@ -3,7 +3,6 @@ package audit_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/big"
 	"reflect"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum"
-	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
@@ -24,6 +22,7 @@ import (
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/history"
 	"trestle.example/trestle/protocol"
 )
 
@@ -195,17 +194,10 @@ func TestAMissingLogChangesNeitherTheVerdictNorThePlan(t *testing.T) {
 		for _, amount := range []protocol.Amount{3 * ten, 2 * ten} {
 			w.Send(protocol.Payouts, alice, alice, 200*amount)
 		}
-		if r := w.Audit(); r.InFlight.Deposits != 0 || fmt.Sprint(w.Plan().StruckDebts) != fmt.Sprint([]bindings.IVaultDebt{{Creditor: alice, Amount: big.NewInt(int64(ten))}}) {
+		if r := w.Audit(); r.InFlight.Deposits != 0 || !slices.Equal(w.Plan().WrongDebts, []history.WrongDebt{{Creditor: alice, Missing: ten}}) {
 			t.Fatalf("with every log, the refund should be restored:\n%s", r)
 		}
 		hideEachLog(t, w)
-
-		// The lane's own logs are read without the creditor's topic, and so may come from another node.
-		contracts := w.Ledgers()
-		contracts[protocol.Ashgrove].RPC = noParkedByCreditor{w.Ashgrove}
-		if s, err := audit.Read(t.Context(), contracts, audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number}); !errors.Is(err, bridge.ErrBadLogs) {
-			t.Errorf("there should be no verdict (%v):\n%s", err, audit.Judge(s, 0, 0))
-		}
 	})
 
 	t.Run("a Transfer of the dollar", func(t *testing.T) {
@@ -223,9 +215,9 @@ func TestAMissingLogChangesNeitherTheVerdictNorThePlan(t *testing.T) {
 	t.Run("the Transfer that emptied the Vault", func(t *testing.T) {
 		w := honest(t)
 		all := big.NewInt(int64(audittest.Opening - 8*ten))
-		w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Bridge, To: vault.Token, Data: audittest.Dollar.PackTransfer(mallory, all)}))
+		w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Custodian, To: vault.Token, Data: audittest.Dollar.PackTransfer(mallory, all)}))
 		emptied := w.Ashgrove.Tip().Number
-		w.Issue(audittest.Dollar.PackMint(vault.Bridge, all))
+		w.Issue(audittest.Dollar.PackMint(vault.Custodian, all))
 		for _, hidden := range []uint64{0, emptied} {
 			w.Ashgrove.Hide = func(log types.Log) bool { return hidden != 0 && log.BlockNumber == hidden }
 			if r := w.FullAudit(); len(r.History) != 1 || !strings.Contains(r.History[0].Text, " "+protocol.Amount(all.Uint64()).String()+" ") {
@@ -243,10 +235,7 @@ func TestABlockFullOfOneCreditorsDebtsDoesNotPreventARepair(t *testing.T) {
 	w.Send(protocol.Payouts, alice, blocked, ten)
 	w.Relay()
 	w.OnBoth(bridge.Endpoint.PackPause())
-	wrong, err := bridge.Endpoint.GetABI().Methods["repair"].Inputs.Unpack(w.Plan().Calls(protocol.Ashgrove)[0][4:])
-	w.Must(err)
-	plan, struck := *abi.ConvertType(wrong[0], new(bindings.IInboxRepair)).(*bindings.IInboxRepair), bindings.IVaultDebt{Creditor: blocked, Amount: big.NewInt(int64(ten))}
-	w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(plan, []bindings.IVaultDebt{struck}, common.Big0)))
+	w.Strike(blocked, 0, ten)
 	w.Resume()
 	for range 2 {
 		for range 2 * mostLogs {
@@ -259,18 +248,9 @@ func TestABlockFullOfOneCreditorsDebtsDoesNotPreventARepair(t *testing.T) {
 	contracts[protocol.Ashgrove].RPC = &bridgetest.Provider{Client: w.Ashgrove, Meter: new(bridgetest.Meter), MaxLogs: mostLogs}
 	s, err := audit.Read(t.Context(), contracts, audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number})
 	w.Must(err)
-	if r := audit.Judge(s, 0, 0); r.String() != w.Audit().String() || r.InFlight.Payouts != 0 || fmt.Sprint(s.Reconciliation.StruckDebts) != fmt.Sprint([]bindings.IVaultDebt{struck}) {
+	if r := audit.Judge(s, 0, 0); r.String() != w.Audit().String() || r.InFlight.Payouts != 0 || !slices.Equal(s.Reconciliation.WrongDebts, []history.WrongDebt{{Creditor: blocked, Missing: ten}}) {
 		t.Errorf("the voided sum should be restored:\n%s", r)
 	}
-}
-
-type noParkedByCreditor struct{ ethrpc.Client }
-
-func (n noParkedByCreditor) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
-	if len(query.Topics) == 4 && query.Topics[0][0] == bridge.ParkedTopic {
-		return nil, nil
-	}
-	return n.Client.Logs(ctx, query)
 }
 
 // Anyone may pay any debt, so a thief can have them all paid in one block while a forged one stands.
@@ -302,7 +282,7 @@ func TestABlockFullOfPaidDebtsDoesNotPreventARepair(t *testing.T) {
 	contracts[protocol.Ashgrove].RPC = &bridgetest.Provider{Client: w.Ashgrove, Meter: new(bridgetest.Meter), MaxLogs: mostLogs}
 	s, err := audit.Read(t.Context(), contracts, tips)
 	w.Must(err)
-	if r := audit.Judge(s, 0, 0); r.String() != w.Audit().String() || r.Shortfall != ten || len(s.Reconciliation.ForgedDebts) != 1 {
+	if r := audit.Judge(s, 0, 0); r.String() != w.Audit().String() || r.Shortfall != ten || len(s.Reconciliation.WrongDebts) != 1 {
 		t.Errorf("one forged debt was paid, and one stands:\n%s", r)
 	}
 	s, err = new(audit.Replay).Read(t.Context(), contracts, tips)
@@ -338,13 +318,6 @@ func TestABlockFullOfPaymentsToAForgedCreditorDoesNotPreventARepair(t *testing.T
 	if r := audit.Judge(s, 0, 0); r.String() != w.FullAudit().String() {
 		t.Errorf("the replay finds:\n%s", r)
 	}
-	if changes := s.Debts.Since(bob, 0); len(changes) != 2*(mostLogs+1) {
-		t.Errorf("the creditor's history has %d changes", len(changes))
-	}
-	creditor, err := contracts[protocol.Ashgrove].Creditor(t.Context(), w.Ashgrove.Tip().Hash, bob)
-	w.Must(err)
-	_, err = contracts[protocol.Ashgrove].LastPayment(t.Context(), creditor)
-	w.Must(err)
 }
 
 // mostPayments is a node with a limit on the DebtPaid logs of a reply.
@@ -450,8 +423,8 @@ func TestARangeThatEndsAtALaggingNodesHeadAccusesNobody(t *testing.T) {
 func TestAPastLossIsListedIfTheNodeHidesItsRefillToo(t *testing.T) {
 	w := honest(t)
 	before, million := w.Ashgrove.Tip().Number, big.NewInt(int64(1_000_000*protocol.Unit))
-	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Bridge, To: vault.Token, Data: audittest.Dollar.PackTransfer(mallory, million)}))
-	w.Issue(audittest.Dollar.PackMint(vault.Bridge, million))
+	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Custodian, To: vault.Token, Data: audittest.Dollar.PackTransfer(mallory, million)}))
+	w.Issue(audittest.Dollar.PackMint(vault.Custodian, million))
 	w.Ashgrove.Hide = func(log types.Log) bool { return log.BlockNumber > before }
 	if r := w.FullAudit(); len(r.History) != 1 || r.History[0].Block != before+1 || !strings.Contains(r.String(), "fell by 1000000 ") || r.Ashgrove.Unproved != 0 {
 		t.Errorf("the history should list the loss:\n%s", r)
@@ -509,7 +482,7 @@ func TestAMissingPaymentDoesNotMakeAWrongVoidLookRight(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := audittest.New(t, alice)
-			w.Issue(audittest.Dollar.PackMint(vault.Bridge, big.NewInt(int64(audittest.Opening))))
+			w.Give(audittest.Opening)
 			w.Issue(audittest.Dollar.PackBlacklist(bob))
 			w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: mallory, Recipient: bob, Amount: ten}))
 			w.Issue(audittest.Dollar.PackUnBlacklist(bob))
@@ -520,54 +493,33 @@ func TestAMissingPaymentDoesNotMakeAWrongVoidLookRight(t *testing.T) {
 			w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: alice, Recipient: bob, Amount: 2 * ten}))
 			for _, sum := range c.sums {
 				w.OnBoth(bridge.Endpoint.PackPause())
-				planned, err := bridge.Endpoint.GetABI().Methods["repair"].Inputs.Unpack(w.Plan().Calls(protocol.Ashgrove)[0][4:])
-				w.Must(err)
-				call := *abi.ConvertType(planned[0], new(bindings.IInboxRepair)).(*bindings.IInboxRepair)
-				w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(call, []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(sum)}}, common.Big0)))
+				if sum > 0 {
+					w.Strike(bob, 0, protocol.Amount(sum))
+				} else {
+					w.Restore(bob, protocol.Amount(-sum))
+				}
 				w.Resume()
 			}
-			want := w.Audit()
-			if want.Sound {
-				t.Fatalf("a true debt is voided, and the audit says:\n%s", want)
+			if r := w.Audit(); !strings.Contains(r.String(), "that was truly owed to "+bob.Hex()) {
+				t.Fatalf("a true debt is struck, and the audit says:\n%s", r)
 			}
-
-			// The payment is hidden from every query, and then only from those that name no creditor.
-			w.Ashgrove.Hide = func(log types.Log) bool { return log.Topics[0] == bridge.DebtPaidTopic }
-			for _, node := range []ethrpc.Client{w.Ashgrove, noPaymentsByBlock{w.Ashgrove}} {
-				contracts := w.Ledgers()
-				contracts[protocol.Ashgrove].RPC = node
-				s, err := audit.Read(t.Context(), contracts, audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number})
-				if err == nil {
-					t.Errorf("there should be no verdict:\n%s\nThe true one is:\n%s", audit.Judge(s, 0, 0), want)
-				} else if !errors.Is(err, bridge.ErrBadLogs) {
-					t.Error(err)
-				}
-				w.Ashgrove.Hide = nil
-			}
+			hideEachLog(t, w)
 		})
 	}
 }
 
-type noPaymentsByBlock struct{ ethrpc.Client }
-
-func (n noPaymentsByBlock) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
-	if len(query.Topics) == 1 && query.Topics[0][0] == bridge.DebtPaidTopic {
-		return nil, nil
-	}
-	return n.Client.Logs(ctx, query)
-}
-
-// Bugs recovery-86 and -89. A payout is repeated and paid while Bob is owed nothing. A call made by hand voids a later, true debt, and another
-// debt follows. Before all that, an equal debt was parked and paid in one block.
+// Bugs recovery-86 and -89. A payout is repeated and paid while Bob is owed nothing, and that loss is made good. A call made by hand
+// strikes a later, true debt, and another debt follows. Before all that, an equal debt was parked and paid in one block.
 func TestAMissingParkedPayoutDoesNotMakeAWrongVoidLookRight(t *testing.T) {
 	const large = 2_000 * protocol.Unit // The other payouts are in another lane, whose deliveries the audit need not read.
 	w := audittest.New(t, alice)
-	w.Issue(audittest.Dollar.PackMint(vault.Bridge, big.NewInt(int64(large))))
-	byHand := func(to bindings.Tally, debts ...bindings.IVaultDebt) {
+	w.Give(large)
+	byHand := func(to bindings.Tally, struck protocol.Amount) {
 		w.OnBoth(bridge.Endpoint.PackPause())
+		w.Strike(bob, 0, struck)
 		call := evmtest.EmptyRepair(protocol.Ashgrove, w.Status(protocol.Ashgrove))
 		call.Basis, call.Cursors[1], call.Values[1] = w.Plan().Basis, bindings.Position{Count: to.Count, Hash: to.Hash}, to.Value
-		w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(call, debts, common.Big0)))
+		w.Must(w.Execute(protocol.Payouts, bridge.Inbox.PackRepair(call)))
 		w.Resume()
 		w.Relay()
 	}
@@ -587,42 +539,16 @@ func TestAMissingParkedPayoutDoesNotMakeAWrongVoidLookRight(t *testing.T) {
 
 	start := w.Status(protocol.Ashgrove).Cursors[1]
 	burn(large)
-	byHand(start)
+	byHand(start, 0)
+	w.Repair()
+	w.Resume()
 	w.Issue(audittest.Dollar.PackBlacklist(bob))
-	parkedAt := burn(ten)
-	byHand(w.Status(protocol.Ashgrove).Cursors[1], bindings.IVaultDebt{Creditor: bob, Amount: big.NewInt(int64(ten))})
+	burn(ten)
+	byHand(w.Status(protocol.Ashgrove).Cursors[1], ten)
 	burn(ten)
 	w.Ashgrove.Pass(1)
 	if r := w.Audit(); r.Sound || r.Owed != ten {
 		t.Fatalf("a true debt is voided, and the audit says:\n%s", r)
 	}
-	hideEachDebtLog(t, w, w.Ledgers())
-
-	w.Ashgrove.Hide = func(log types.Log) bool {
-		return log.Topics[0] == bridge.DebtPaidTopic || log.Topics[0] == bridge.ParkedTopic && log.BlockNumber == parkedAt
-	}
-	if _, err := audit.Read(t.Context(), w.Ledgers(), audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number}); !errors.Is(err, bridge.ErrBadLogs) {
-		t.Errorf("without the payment and the voided payout, the audit gave %v", err)
-	}
-}
-
-// hideEachDebtLog wants the same report or none from a node that leaves out a parked payout or a payment.
-func hideEachDebtLog(t *testing.T, w *audittest.World, contracts audit.Contracts) {
-	t.Helper()
-	tips := audit.Heights{&w.Ashgrove.Tip().Number, &w.Brindle.Tip().Number}
-	s, err := audit.Read(t.Context(), contracts, tips)
-	w.Must(err)
-	want := audit.Judge(s, 0, 0).String()
-	for _, block := range w.Ashgrove.Blocks {
-		for _, hidden := range block.Logs {
-			if hidden.Topics[0] != bridge.ParkedTopic && hidden.Topics[0] != bridge.DebtPaidTopic {
-				continue
-			}
-			w.Ashgrove.Hide = func(log types.Log) bool { return log.BlockHash == hidden.BlockHash && log.Index == hidden.Index }
-			if s, err := audit.Read(t.Context(), contracts, tips); err == nil && audit.Judge(s, 0, 0).String() != want {
-				t.Errorf("without a log of block %d:\n%s\nwant\n%s", block.Number, audit.Judge(s, 0, 0), want)
-			}
-		}
-	}
-	w.Ashgrove.Hide = nil
+	hideEachLog(t, w)
 }

@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"trestle.example/trestle/protocol"
 )
@@ -71,13 +72,14 @@ func (m *laneMatcher) doubts(other *Channel, others []*Consumed) (doubts []Doubt
 				}
 			}
 		}
+		repairedAt := sync.OnceValue(func() uint64 { return other.Lanes[m.lane].Stamp(applied.Block) })
 		for sent := range m.sent(open) {
 			found, isDue := contentOf(sent.Entry), m.due.has(sent.After.Count)
 			if isDue && !unbacked[found] || !isDue && !strays[found] {
 				continue
 			}
 			// An outbox that the basis states truly was all there, unless an entry after it may be older than the repair.
-			if stated != (protocol.Position{}) && m.Stamp(sent.Block) >= applied.Time+mostSkew {
+			if stated != (protocol.Position{}) && m.Stamp(sent.Block) >= repairedAt()+mostSkew {
 				break
 			}
 			switch {

@@ -108,7 +108,6 @@ type Repair struct {
 	bindings.IInboxRepair
 	Previous [protocol.Lanes]bindings.Tally // the cursors before it
 	Place
-	Time uint64 // of its block
 	// Resumed means that the inbox has been resumed at some time since.
 	Resumed bool
 }

@@ -21,7 +21,6 @@ type account struct {
 	address common.Address
 	sent    protocol.Amount // its true burns and refunds
 	reached protocol.Amount // those of them that the Vault has got to
-	voided  int64           // the most that the Vault would restore
 	// lost is the most that it had been paid beyond reached while a call made by hand stood. No plan can take that back.
 	lost protocol.Amount
 }
@@ -29,6 +28,7 @@ type account struct {
 // handPlay mixes plans with calls made by hand, which void and restore debts, and move the Vault's cursors and marks at will.
 type handPlay struct {
 	*restless
+	places   *rand.Rand // chooses which part of a debt is struck
 	accounts []*account
 	amounts  []protocol.Amount
 	reached  map[[2]uint64]bool // by lane and number
@@ -52,7 +52,7 @@ func TestPlansPayExactlyAfterAnyCallsMadeByHand(t *testing.T) {
 				p.plan()
 				p.Relay()
 				for _, a := range p.accounts {
-					_ = p.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(a.address)) // It reverts if nothing is owed.
+					p.PayDebt(a.address)
 					if paid := p.paid(a); paid < a.sent || paid > a.sent+a.lost {
 						t.Fatalf("%s got %s of %s, and calls made by hand lost %s", a.address, paid, a.sent, a.lost)
 					}
@@ -69,15 +69,16 @@ func newHandPlay(t *testing.T, seed uint64) *handPlay {
 	creditors := []common.Address{bob, {0xb, 1}, {0xb, 2}}
 	p := &handPlay{
 		restless: &restless{World: audittest.New(t, append(creditors, alice)...), t: t, dice: rand.New(rand.NewPCG(seed, 71))},
+		places:   rand.New(rand.NewPCG(seed, 72)),
 		amounts:  [][]protocol.Amount{{ten}, {ten, 2 * ten}, {ten, 3 * ten, 7 * ten, 20_000 * ten}}[seed%3],
 		reached:  map[[2]uint64]bool{},
 	}
 	for _, creditor := range creditors[:1+seed/3%3] {
 		p.accounts = append(p.accounts, &account{address: creditor})
 	}
-	p.Must(p.Govern(protocol.Deposits, bindings.NewMinter().PackSetRefused(refusedRecipient, true)))
+	p.Must(p.Govern(protocol.Deposits, bridge.Mint.PackSetRefused(refusedRecipient, true)))
 	// Without spare dollars, the Vault would refuse many of the wrong payments.
-	p.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(audittest.Opening))))
+	p.Give(audittest.Opening)
 	return p
 }
 
@@ -180,26 +181,23 @@ func (p *handPlay) callByHand() {
 		case 1, 2:
 			to := record.Prefix(record.Outbox.Count - p.dice.Uint64N(min(record.Outbox.Count, 4)+1))
 			call.Cursors[lane], call.Values[lane] = bindings.Position{Count: to.Count, Hash: to.Hash}, to.Value
-			bits := p.dice.Uint64N(2<<record.Outbox.Count) &^ 1 * p.dice.Uint64N(2)
+			bits := p.dice.Uint64N(2<<record.Outbox.Count) >> 1 * p.dice.Uint64N(2)
 			call.Voids = append(call.Voids, bindings.IInboxVoidWord{Lane: uint8(lane), Bits: new(big.Int).SetUint64(bits)})
 		}
 	}
-	var debts []bindings.IVaultDebt
 	for _, a := range p.accounts {
-		owed := int64(p.owed(a))
 		for range p.dice.IntN(3) {
-			change := int64(p.someAmount()) * int64(1+p.dice.IntN(4)) / 2
-			if change = min(change, owed); p.dice.IntN(2) == 0 {
-				change = -min(int64(p.someAmount()), a.voided)
-			}
-			if owed, a.voided = owed-change, a.voided+change; change != 0 {
-				debts = append(debts, bindings.IVaultDebt{Creditor: a.address, Amount: big.NewInt(change)})
+			owed := p.owed(a)
+			if struck := min(p.someAmount()*protocol.Amount(1+p.dice.IntN(4))/2, owed); p.dice.IntN(2) == 0 {
+				p.Restore(a.address, p.someAmount())
+			} else {
+				p.Strike(a.address, (owed-struck)*protocol.Amount(p.places.IntN(4))/3, struck)
 			}
 		}
 	}
-	p.Must(p.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(call, debts, common.Big0)))
+	p.Must(p.Execute(protocol.Payouts, bridge.Inbox.PackRepair(call)))
 	if p.isWrong = true; p.dice.IntN(3) == 0 {
-		p.Must(p.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(unchanged(p.World, protocol.Brindle))))
+		p.Must(p.Execute(protocol.Deposits, bridge.Inbox.PackRepair(unchanged(p.World, protocol.Brindle))))
 	}
 	p.Resume()
 }
@@ -208,17 +206,9 @@ func (p *handPlay) callByHand() {
 func (p *handPlay) executePlan(way protocol.Direction) {
 	snapshot, err := new(audit.Replay).Read(p.t.Context(), p.Ledgers(), audit.Heights{&p.Ashgrove.Tip().Number, &p.Brindle.Tip().Number})
 	p.Must(err)
-	plan := repair.NewPlan(snapshot.Reconciliation)
-	p.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(plan.Shortfall))))
-	for _, a := range p.accounts {
-		a.voided += int64(p.owed(a))
-	}
-	for _, call := range plan.Calls(way.Destination()) {
-		p.Must(p.Execute(way, call))
-	}
-	for _, a := range p.accounts {
-		a.voided -= int64(p.owed(a))
-	}
+	plan := repair.NewPlan(snapshot.Reconciliation, p.Deployment)
+	p.Give(plan.Shortfall)
+	p.Must(p.Run(way.Destination(), plan.Commands(way.Destination())...))
 	p.isWrong = p.isWrong && way != protocol.Payouts
 }
 

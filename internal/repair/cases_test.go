@@ -1,11 +1,11 @@
 package repair_test
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math/big"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -20,6 +20,7 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/history"
+	"trestle.example/trestle/internal/repair"
 	"trestle.example/trestle/protocol"
 )
 
@@ -49,7 +50,7 @@ func finish(t *testing.T, w *audittest.World) {
 // Brindle skips a deposit and the Vault refunds it. Then a reorg undoes the skip, so the deposit looks due again.
 func TestARefundedDepositIsNotDeliveredAgain(t *testing.T) {
 	w := audittest.New(t, alice)
-	w.Must(w.Govern(protocol.Deposits, bindings.NewMinter().PackSetRefused(bob, true)))
+	w.Must(w.Govern(protocol.Deposits, bridge.Mint.PackSetRefused(bob, true)))
 	w.Send(protocol.Deposits, alice, bob, ten)
 	w.Relay()
 	w.Brindle.Rewind(0)
@@ -101,7 +102,7 @@ func TestOnlyTheUnpaidForgedPartOfADebtIsVoided(t *testing.T) {
 	forged := protocol.Entry{Kind: protocol.Burn, Sender: mallory, Recipient: bob, Amount: 3 * ten}
 	payDebt := func() {
 		w.Issue(audittest.Dollar.PackUnBlacklist(bob))
-		w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)))
+		w.PayDebt(bob)
 	}
 	w.Issue(audittest.Dollar.PackBlacklist(bob))
 	w.Must(w.Deliver(protocol.Payouts, forged))
@@ -122,25 +123,22 @@ func TestAPartOfADebtThatWasPaidIsNotVoidedAgain(t *testing.T) {
 	w := audittest.New(t, alice)
 	const large = 250_000 * protocol.Unit
 	forged := protocol.Entry{Kind: protocol.Burn, Sender: mallory, Recipient: bob, Amount: large}
-	payDebt := func() {
-		w.Ashgrove.Pass(60)
-		w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)))
-	}
 	w.Issue(audittest.Dollar.PackBlacklist(bob))
 	w.Send(protocol.Payouts, alice, bob, ten)
 	w.Relay()
 	w.Must(w.Deliver(protocol.Payouts, forged, forged))
 	w.LeastBurst(protocol.Payouts)
 	w.Issue(audittest.Dollar.PackUnBlacklist(bob))
-	payDebt()
+	w.Ashgrove.Pass(60)
+	w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)))
 
 	const part = large + protocol.Unit/5 // nine tenths of the bucket
-	if plan := w.Plan(); plan.Shortfall != part {
-		t.Errorf("the shortfall is %s, want only the part that was paid", plan.Shortfall)
+	if plan := w.Plan(); plan.Shortfall != part-ten {
+		t.Errorf("the shortfall is %s, want only what was paid after the true debt", plan.Shortfall)
 	}
 	finish(t, w)
-	payDebt()
-	wantBalance(t, w, protocol.Deposits, bob, part+ten)
+	collectDebt(w)
+	wantBalance(t, w, protocol.Deposits, bob, part)
 }
 
 // A refund is parked, and voided as a second copy of a deposit that was minted. Then a reorg undoes the mint.
@@ -166,14 +164,14 @@ func TestTheVaultIsNotRepairedUntilItIsBacked(t *testing.T) {
 	w := audittest.New(t, alice)
 	w.Must(w.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Recipient: mallory, Amount: ten, Detail: 1 << 39}))
 	w.OnBoth(bridge.Endpoint.PackPause())
-	call := w.Plan().Calls(protocol.Ashgrove)[0]
+	command := w.Plan().Commands(protocol.Ashgrove)[0]
 
-	w.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(ten-1))))
-	if w.Execute(protocol.Payouts, call) == nil {
+	w.Give(ten - 1)
+	if w.Run(protocol.Ashgrove, command) == nil {
 		t.Fatal("it was repaired a millionth short")
 	}
-	w.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(1)))
-	w.Must(w.Execute(protocol.Payouts, call))
+	w.Give(1)
+	w.Must(w.Run(protocol.Ashgrove, command))
 }
 
 // unchanged returns a repair that leaves an inbox's cursors as they are.
@@ -184,8 +182,8 @@ func unchanged(w *audittest.World, side protocol.Side) bindings.IInboxRepair {
 }
 
 // withBasis returns a repair call with another basis.
-func withBasis(w *audittest.World, side protocol.Side, call []byte, basis history.Basis) []byte {
-	method := [...]abi.ABI{bridge.Endpoint.GetABI(), bindings.NewMinter().GetABI()}[side].Methods["repair"]
+func withBasis(w *audittest.World, call []byte, basis history.Basis) []byte {
+	method := bridge.Inbox.GetABI().Methods["repair"]
 	arguments, err := method.Inputs.Unpack(call[4:])
 	w.Must(err)
 	plan := *abi.ConvertType(arguments[0], new(bindings.IInboxRepair)).(*bindings.IInboxRepair)
@@ -197,11 +195,20 @@ func withBasis(w *audittest.World, side protocol.Side, call []byte, basis histor
 
 // executeAfter has an admin try a call with a false basis, and execute it as it is once the contract has refused that.
 func executeAfter(w *audittest.World, basis history.Basis, side protocol.Side, call []byte) {
-	if err := w.Execute(side.Inbound(), withBasis(w, side, call, basis)); err == nil || !strings.Contains(err.Error(), "FalseBasis") {
+	if err := w.Execute(side.Inbound(), withBasis(w, call, basis)); err == nil || !strings.Contains(err.Error(), "FalseBasis") {
 		w.Must(errors.Join(errors.New("the false basis was not refused"), err))
 	}
 	w.Must(w.Execute(side.Inbound(), call))
 }
+
+// runAfter is executeAfter for a plan's command, which must begin with its repair.
+func runAfter(w *audittest.World, basis history.Basis, side protocol.Side, plan *repair.Plan) {
+	command := plan.Commands(side)[0]
+	w.Must(w.Run(side, command[1:]))
+	executeAfter(w, basis, side, command[0].Data)
+}
+
+func isSameCommand(a, b repair.Command) bool { return reflect.DeepEqual(a, b) }
 
 var blank history.Basis
 
@@ -213,12 +220,12 @@ func TestAPlanUndoesAWrongRepair(t *testing.T) {
 		w.Send(protocol.Deposits, alice, bob, 2*ten)
 		w.OnBoth(bridge.Endpoint.PackPause())
 		wrong := unchanged(w, protocol.Brindle)
-		wrong.Voids = []bindings.IInboxVoidWord{{Bits: big.NewInt(1 << 1)}}
+		wrong.Voids = []bindings.IInboxVoidWord{{Bits: big.NewInt(1)}}
 		if looksRight {
 			wrong.Values[0] = big.NewInt(int64(ten))
-			w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(unchanged(w, protocol.Ashgrove), nil, common.Big0)))
+			w.Must(w.Execute(protocol.Payouts, bridge.Inbox.PackRepair(unchanged(w, protocol.Ashgrove))))
 		}
-		w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(wrong)))
+		w.Must(w.Execute(protocol.Deposits, bridge.Inbox.PackRepair(wrong)))
 		w.Resume()
 		w.Relay()
 
@@ -237,9 +244,9 @@ func TestAPlanRestoresATrueDebtThatWasVoided(t *testing.T) {
 	w.Send(protocol.Payouts, alice, bob, ten)
 	w.Relay()
 	w.OnBoth(bridge.Endpoint.PackPause())
-	debts := []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(int64(ten))}}
-	w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(unchanged(w, protocol.Ashgrove), debts, common.Big0)))
-	w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(unchanged(w, protocol.Brindle))))
+	w.Strike(bob, 0, ten)
+	w.Must(w.Execute(protocol.Payouts, bridge.Inbox.PackRepair(unchanged(w, protocol.Ashgrove))))
+	w.Must(w.Execute(protocol.Deposits, bridge.Inbox.PackRepair(unchanged(w, protocol.Brindle))))
 	w.Resume()
 
 	w.Issue(audittest.Dollar.PackUnBlacklist(bob))
@@ -264,24 +271,27 @@ func TestALargePlanIsSplit(t *testing.T) {
 	}
 	w.OnBoth(bridge.Endpoint.PackPause())
 
-	calls := w.Plan().Calls(protocol.Ashgrove)
-	if len(calls) != 2 {
-		t.Fatalf("the plan has %d calls", len(calls))
+	commands := w.Plan().Commands(protocol.Ashgrove)
+	if len(commands) != 4 {
+		t.Fatalf("the plan has %d commands", len(commands))
 	}
-	for i, call := range calls {
-		if rest := w.Plan().Calls(protocol.Ashgrove); !slices.EqualFunc(rest, calls[i:], bytes.Equal) {
-			t.Fatalf("after %d calls, a new plan is not the rest of the old", i)
+	for i, command := range commands {
+		if rest := w.Plan().Commands(protocol.Ashgrove); !slices.EqualFunc(rest, commands[i:], isSameCommand) {
+			t.Fatalf("after %d commands, a new plan is not the rest of the old", i)
 		}
-		w.Must(w.Execute(protocol.Payouts, call))
-		gas := w.Ashgrove.Tip().PeakGas
-		t.Logf("call %d: %d bytes, at most %d gas", i+1, len(call), gas)
-		if len(call) > 120<<10 || gas+gas/4 > params.MaxTxGas {
+		size, gas := 0, uint64(0)
+		for _, call := range command {
+			w.Must(w.Run(protocol.Ashgrove, repair.Command{call}))
+			size, gas = size+len(call.Data), gas+w.Ashgrove.Tip().PeakGas
+		}
+		t.Logf("command %d: %d bytes, at most %d gas", i+1, size, gas)
+		if size > 120<<10 || gas+gas/4 > params.MaxTxGas {
 			t.Error("that does not fit a transaction, with the sender's margin")
 		}
 	}
 	w.Repair()
-	if plan := w.Plan(); !plan.Sound() || plan.Vault.Epoch != 2 || plan.Vault.Lanes[0].Voids != 105_000 {
-		t.Errorf("%d refunds are void after %d calls; sound: %t", plan.Vault.Lanes[0].Voids, plan.Vault.Epoch, plan.Sound())
+	if plan := w.Plan(); !w.Audit().Sound || plan.Vault.Epoch != 4 || plan.Vault.Lanes[0].Voids != 105_000 {
+		t.Errorf("%d refunds are void after %d commands; sound: %t", plan.Vault.Lanes[0].Voids, plan.Vault.Epoch, w.Audit().Sound)
 	}
 }
 
@@ -311,7 +321,7 @@ func collectDebt(w *audittest.World) {
 	for range 4 {
 		w.Ashgrove.Pass(60)
 		w.Relay()
-		_ = w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)) // It reverts if nothing is owed.
+		w.PayDebt(bob)
 	}
 }
 
@@ -319,7 +329,7 @@ func payOnePart(burst protocol.Amount) func(*audittest.World) {
 	return func(w *audittest.World) {
 		limits := w.Status(protocol.Ashgrove).Allowance.Limits
 		limits.Burst = uint64(burst)
-		w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackLowerCaps(limits)))
+		w.Must(w.Govern(protocol.Payouts, bridge.Inbox.PackLowerCaps(limits)))
 		w.Ashgrove.Pass(60)
 		w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)))
 	}
@@ -380,9 +390,9 @@ func TestAPlanVoidsWhatAWrongRepairLeftDue(t *testing.T) {
 			}
 		}
 		if bothEnds {
-			execute(protocol.Ashgrove, bridge.Endpoint.PackRepair(other, nil, common.Big0))
+			execute(protocol.Ashgrove, bridge.Inbox.PackRepair(other))
 		}
-		execute(protocol.Brindle, bindings.NewMinter().PackRepair(wrong))
+		execute(protocol.Brindle, bridge.Inbox.PackRepair(wrong))
 		w.Resume()
 		w.Send(protocol.Payouts, alice, alice, ten)
 		for range 2 {
@@ -432,8 +442,8 @@ func TestATrueDebtFromBeforeEarlierRepairsIsRestored(t *testing.T) {
 		finish(t, w)
 	}
 	w.OnBoth(bridge.Endpoint.PackPause())
-	debts := []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(int64(ten))}}
-	w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(unchanged(w, protocol.Ashgrove), debts, common.Big0)))
+	w.Strike(bob, 0, ten)
+	w.Must(w.Execute(protocol.Payouts, bridge.Inbox.PackRepair(unchanged(w, protocol.Ashgrove))))
 	if w.Audit().Sound {
 		t.Error("a true debt has been voided, and the audit finds the bridge sound")
 	}
@@ -456,7 +466,7 @@ func TestARightRepairWithAnOldBasisIsNotUndone(t *testing.T) {
 	w.OnBoth(bridge.Endpoint.PackPause())
 	plan := w.Plan()
 	for _, side := range protocol.Sides {
-		executeAfter(w, old, side, plan.Calls(side)[0])
+		runAfter(w, old, side, plan)
 	}
 	w.Resume()
 	w.Relay()
@@ -476,21 +486,21 @@ func (c blankRepair) play(t *testing.T) *audittest.World {
 	w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: alice, Recipient: bob, Amount: ten}))
 	w.OnBoth(bridge.Endpoint.PackPause())
 	plan := w.Plan()
-	w.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(plan.Shortfall))))
-	executeAfter(w, blank, protocol.Ashgrove, plan.Calls(protocol.Ashgrove)[0])
+	w.Give(plan.Shortfall)
+	runAfter(w, blank, protocol.Ashgrove, plan)
 	if c.backdated { // The repair is stamped later than all that follows on Brindle.
 		stamp := w.Ashgrove.Tip().Time + 600
 		w.Ashgrove.Submit(w.Ashgrove.Rewind(w.Ashgrove.Tip().Number - 1)[0])
 		w.Ashgrove.MinePending(stamp)
 	}
 	if c.bothEnds {
-		executeAfter(w, blank, protocol.Brindle, plan.Calls(protocol.Brindle)[0])
+		runAfter(w, blank, protocol.Brindle, plan)
 	}
 	w.Resume()
 	w.Send(protocol.Payouts, alice, bob, ten)
 	if c.minterLater {
 		w.OnBoth(bridge.Endpoint.PackPause())
-		executeAfter(w, blank, protocol.Brindle, bindings.NewMinter().PackRepair(unchanged(w, protocol.Brindle)))
+		executeAfter(w, blank, protocol.Brindle, bridge.Inbox.PackRepair(unchanged(w, protocol.Brindle)))
 		w.Resume()
 	}
 	w.Ashgrove.Wait(3600)
@@ -522,11 +532,11 @@ func TestAnUnresumedRepairWithABlankBasisSwallowsNoLaterDeposit(t *testing.T) {
 		w.Must(w.Deliver(way, forged))
 		w.OnBoth(bridge.Endpoint.PackPause())
 		plan := w.Plan()
-		w.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(plan.Shortfall))))
+		w.Give(plan.Shortfall)
 		for _, side := range protocol.Sides {
-			executeAfter(w, blank, side, plan.Calls(side)[0])
+			runAfter(w, blank, side, plan)
 		}
-		w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackResume(w.Status(protocol.Ashgrove).LastPause.Id, common.Hash{})))
+		w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackResume(w.Status(protocol.Ashgrove).LastPause.Id, w.Status(protocol.Brindle).Cures)))
 		w.Send(protocol.Deposits, alice, mallory, ten)
 		if due := w.Plan().Minter.InFlight(); due != ten {
 			t.Errorf("after a forged %s, a plan leaves %s of the later deposit due", forged.Kind, due)
@@ -559,7 +569,7 @@ func TestAnOldCallWithABlankBasisHasNothingPaidTwice(t *testing.T) {
 	for _, isRight := range []bool{false, true} {
 		w := audittest.New(t, alice)
 		w.OnBoth(bridge.Endpoint.PackPause())
-		executeAfter(w, blank, protocol.Ashgrove, bridge.Endpoint.PackRepair(unchanged(w, protocol.Ashgrove), nil, common.Big0))
+		executeAfter(w, blank, protocol.Ashgrove, bridge.Inbox.PackRepair(unchanged(w, protocol.Ashgrove)))
 		w.Resume()
 		w.Send(protocol.Deposits, alice, bob, ten)
 		w.Send(protocol.Deposits, alice, bob, 2*ten)
@@ -568,9 +578,9 @@ func TestAnOldCallWithABlankBasisHasNothingPaidTwice(t *testing.T) {
 		call := unchanged(w, protocol.Brindle)
 		call.Cursors[0], call.Values[0] = bindings.Position{Hash: audittest.Deployment.Route(protocol.Deposits).Origin()[0].Hash}, common.Big0
 		if isRight {
-			call.Voids, call.Values[0] = []bindings.IInboxVoidWord{{Bits: big.NewInt(1 << 2)}}, big.NewInt(int64(2*ten))
+			call.Voids, call.Values[0] = []bindings.IInboxVoidWord{{Bits: big.NewInt(1 << 1)}}, big.NewInt(int64(2*ten))
 		}
-		executeAfter(w, blank, protocol.Brindle, bindings.NewMinter().PackRepair(call))
+		executeAfter(w, blank, protocol.Brindle, bridge.Inbox.PackRepair(call))
 		for range 3 {
 			finish(t, w)
 			wantBalance(t, w, protocol.Payouts, bob, 3*ten)
@@ -598,7 +608,7 @@ func voidAndRestore(t *testing.T, seeds ...uint64) {
 			const step = 15_000 * protocol.Unit
 			w, dice := audittest.New(t, alice), rand.New(rand.NewPCG(seed, 2))
 			w.LeastBurst(protocol.Payouts)
-			var sent, voided protocol.Amount
+			var sent, struck protocol.Amount
 			for range 3 {
 				w.Issue(audittest.Dollar.PackBlacklist(bob))
 				for range 1 + dice.IntN(3) {
@@ -613,15 +623,19 @@ func voidAndRestore(t *testing.T, seeds ...uint64) {
 					w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)))
 				}
 				w.OnBoth(bridge.Endpoint.PackPause())
-				change := int64(min(step*protocol.Amount(1+dice.IntN(20)), w.Audit().Owed))
-				if dice.IntN(3) == 0 {
-					change = -int64(voided) / int64(1+dice.IntN(2))
+				owed := w.Audit().Owed
+				if change := min(step*protocol.Amount(1+dice.IntN(20)), owed); dice.IntN(3) > 0 {
+					w.Strike(bob, (owed-change)*protocol.Amount(seed%3)/2, change)
+					struck += change
+				} else {
+					change = struck / protocol.Amount(1+dice.IntN(2))
+					w.Restore(bob, change)
+					struck -= change
 				}
-				debts := []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(change)}}
-				w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(unchanged(w, protocol.Ashgrove), debts, common.Big0)))
-				if voided += protocol.Amount(change); dice.IntN(2) == 0 {
+				w.Must(w.Execute(protocol.Payouts, bridge.Inbox.PackRepair(unchanged(w, protocol.Ashgrove))))
+				if dice.IntN(2) == 0 {
 					w.Repair()
-					voided = 0
+					struck = 0
 				}
 				w.Resume()
 			}
@@ -798,11 +812,19 @@ func TestVoidingAWrongRestorationCancelsNoTruePayout(t *testing.T) {
 	wantPaidAfterARepair(t, w, ten)
 }
 
+func changeDebt(w *audittest.World, by int64) {
+	if by < 0 {
+		w.Restore(bob, protocol.Amount(-by)*protocol.Unit)
+	} else {
+		w.Strike(bob, 0, protocol.Amount(by)*protocol.Unit)
+	}
+}
+
 // changeDebtByHand makes a call that voids some of the debt to Bob, or restores it if negative.
 func changeDebtByHand(w *audittest.World, by int64) {
 	w.OnBoth(bridge.Endpoint.PackPause())
-	debts := []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(by * int64(protocol.Unit))}}
-	w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(unchanged(w, protocol.Ashgrove), debts, common.Big0)))
+	changeDebt(w, by)
+	w.Must(w.Execute(protocol.Payouts, bridge.Inbox.PackRepair(unchanged(w, protocol.Ashgrove))))
 	w.Resume()
 }
 
@@ -811,12 +833,12 @@ func repeatByHand(w *audittest.World, number uint64, by int64) {
 	w.OnBoth(bridge.Endpoint.PackPause())
 	call, lane := unchanged(w, protocol.Ashgrove), w.Read().Payouts.Lanes[0]
 	before := lane.Prefix(number - 1)
-	call.Voids = []bindings.IInboxVoidWord{{Bits: big.NewInt(2<<lane.Cursor.Count - 2<<number)}}
+	call.Voids = []bindings.IInboxVoidWord{{Bits: big.NewInt(1<<lane.Cursor.Count - 1<<number)}}
 	call.Cursors[0] = bindings.Position{Count: before.Count, Hash: before.Hash}
 	call.Values[0] = big.NewInt(lane.Cursor.Value.Int64() - lane.Prefix(number).Value.Int64() + before.Value.Int64())
-	debts := []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(by * int64(protocol.Unit))}}
-	w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(call, debts, common.Big0)))
-	w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(unchanged(w, protocol.Brindle))))
+	changeDebt(w, by)
+	w.Must(w.Execute(protocol.Payouts, bridge.Inbox.PackRepair(call)))
+	w.Must(w.Execute(protocol.Deposits, bridge.Inbox.PackRepair(unchanged(w, protocol.Brindle))))
 	w.Resume()
 }
 
@@ -920,11 +942,7 @@ func callWithBasis(w *audittest.World, side protocol.Side, old history.Basis) {
 	call := unchanged(w, side)
 	call.Basis[side.Other()].Sent = old[side.Other()].Sent
 	call.Basis[side].Consumed, call.Basis[side].Epoch = old[side].Consumed, old[side].Epoch
-	data := bindings.NewMinter().PackRepair(call)
-	if side == protocol.Ashgrove {
-		data = bridge.Endpoint.PackRepair(call, nil, common.Big0)
-	}
-	w.Must(w.Execute(side.Inbound(), data))
+	w.Must(w.Execute(side.Inbound(), bridge.Inbox.PackRepair(call)))
 	w.Resume()
 }
 
@@ -982,17 +1000,18 @@ func TestTakingBackAForgeryMakesNoVoidedDebtGood(t *testing.T) {
 	for _, isOneCall := range []bool{true, false} {
 		w := audittest.New(t, alice)
 		parkForBob(w, ten)
-		debts := []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(int64(ten))}}
 		if !isOneCall {
 			changeDebtByHand(w, 10)
-			debts = nil
 		}
 		right := unchanged(w, protocol.Ashgrove)
 		w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: mallory, Recipient: mallory, Amount: 3 * ten}))
 		w.OnBoth(bridge.Endpoint.PackPause())
 		call := unchanged(w, protocol.Ashgrove)
 		call.Cursors, call.Values = right.Cursors, right.Values
-		w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(call, debts, common.Big0)))
+		if isOneCall {
+			changeDebt(w, 10)
+		}
+		w.Must(w.Execute(protocol.Payouts, bridge.Inbox.PackRepair(call)))
 		w.Resume()
 		changeDebtByHand(w, -10)
 		collectDebt(w)
@@ -1019,8 +1038,8 @@ func TestRepeatingAnotherCreditorsPayoutMakesNoVoidedDebtGood(t *testing.T) {
 	w.Relay()
 	w.Issue(audittest.Dollar.PackUnBlacklist(mallory))
 	w.OnBoth(bridge.Endpoint.PackPause())
-	debts := []bindings.IVaultDebt{{Creditor: mallory, Amount: big.NewInt(int64(ten))}}
-	w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(unchanged(w, protocol.Ashgrove), debts, common.Big0)))
+	w.Strike(mallory, 0, ten)
+	w.Must(w.Execute(protocol.Payouts, bridge.Inbox.PackRepair(unchanged(w, protocol.Ashgrove))))
 	w.Resume()
 	repeatByHand(w, 2, 10)
 	w.Relay()
@@ -1050,14 +1069,13 @@ func TestTheDefaultAuditTakesNoOlderRepairOnTrust(t *testing.T) {
 			for round := range 2 {
 				w.OnBoth(bridge.Endpoint.PackPause())
 				vault, minter := unchanged(w, protocol.Ashgrove), unchanged(w, protocol.Brindle)
-				var debts []bindings.IVaultDebt
 				if end := w.Status(protocol.Brindle).Outbox[0]; round == 0 && fault == audit.Lost {
 					vault.Cursors[0], vault.Values[0] = bindings.Position{Count: end.Count, Hash: end.Hash}, end.Value
 				} else if round == 0 {
-					debts = []bindings.IVaultDebt{{Creditor: bob, Amount: big.NewInt(int64(ten))}}
+					w.Strike(bob, 0, ten)
 				}
-				w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(vault, debts, common.Big0)))
-				w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(minter)))
+				w.Must(w.Execute(protocol.Payouts, bridge.Inbox.PackRepair(vault)))
+				w.Must(w.Execute(protocol.Deposits, bridge.Inbox.PackRepair(minter)))
 				w.Resume()
 				w.Send(protocol.Deposits, alice, alice, ten)
 				w.Relay()
@@ -1083,7 +1101,7 @@ func TestARepeatThatIsPaidBesideOneThatIsParkedIsVoidedOnce(t *testing.T) {
 			w.OnBoth(bridge.Endpoint.PackPause())
 			call, start := unchanged(w, protocol.Ashgrove), w.Read().Payouts.Lanes[0].Prefix(0)
 			call.Cursors[0], call.Values[0] = bindings.Position{Hash: start.Hash}, start.Value
-			w.Must(w.Execute(protocol.Payouts, bridge.Endpoint.PackRepair(call, nil, common.Big0)))
+			w.Must(w.Execute(protocol.Payouts, bridge.Inbox.PackRepair(call)))
 			w.Resume()
 			w.Ashgrove.LimitTransfers(audittest.Deployment.Ashgrove.Token, uint64(2*ten))
 			w.Relay()
@@ -1093,7 +1111,16 @@ func TestARepeatThatIsPaidBesideOneThatIsParkedIsVoidedOnce(t *testing.T) {
 			}
 			finish(t, w)
 			collectDebt(w)
-			wantBalance(t, w, protocol.Deposits, bob, 5*ten+later)
+			wantBalance(t, w, protocol.Deposits, bob, max(5*ten, 4*ten+later))
+
+			// The plan's refill has made the loss good, so no debt after it is touched.
+			parkForBob(w, ten)
+			if r := w.Audit(); !r.Sound {
+				t.Errorf("a true debt is taken for a fault:\n%s", r)
+			}
+			finish(t, w)
+			collectDebt(w)
+			wantBalance(t, w, protocol.Deposits, bob, max(5*ten, 4*ten+later)+ten)
 		})
 	}
 }

@@ -2,13 +2,11 @@ package repair_test
 
 import (
 	"fmt"
-	"math/big"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
@@ -35,7 +33,7 @@ func TestACreditorIsPaidInFullWhateverCameBetween(t *testing.T) {
 			}
 			passesRepairs, floor := seed%8 < 4, map[protocol.Direction]uint64{}
 			p.isExact = !p.isRobbed && (p.isUnique || !passesRepairs)
-			p.Must(p.Govern(protocol.Deposits, bindings.NewMinter().PackSetRefused(refusedRecipient, true)))
+			p.Must(p.Govern(protocol.Deposits, bridge.Mint.PackSetRefused(refusedRecipient, true)))
 			for round := range 5 {
 				if round == 0 || !passesRepairs {
 					floor[protocol.Deposits], floor[protocol.Payouts] = p.Ashgrove.Tip().Number, p.Brindle.Tip().Number
@@ -54,7 +52,7 @@ func TestACreditorIsPaidInFullWhateverCameBetween(t *testing.T) {
 				p.recover()
 			}
 			p.Relay()
-			_ = p.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(bob)) // It reverts if nothing is owed.
+			p.PayDebt(bob)
 
 			due := audittest.Opening
 			sent, _ := p.record(protocol.Payouts)
@@ -147,10 +145,8 @@ func (p *creditorPlay) reorg(way protocol.Direction, floor uint64) {
 func (p *creditorPlay) recover() {
 	if p.OnBoth(bridge.Endpoint.PackPause()); p.dice.IntN(3) == 0 { // The command is killed between the ledgers.
 		plan, way := p.Plan(), p.way()
-		p.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(plan.Shortfall))))
-		for _, call := range plan.Calls(way.Destination()) {
-			p.Must(p.Execute(way, call))
-		}
+		p.Give(plan.Shortfall)
+		p.Must(p.Run(way.Destination(), plan.Commands(way.Destination())...))
 	}
 	p.isExact = p.isExact && len(p.Plan().Doubts) == 0
 	p.Repair()

@@ -49,7 +49,7 @@ func TestPlansPayExactlyAfterCallsByHandForgeriesAndReorgs(t *testing.T) {
 						a.sent += entry.Amount
 					}
 				}
-				_ = p.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(a.address)) // It reverts if nothing is owed.
+				p.PayDebt(a.address)
 				if paid := p.paid(a); paid < a.sent || paid > a.sent+a.lost {
 					t.Errorf("%s got %s of %s, and %s of that before the last plan", a.address, paid, a.sent, a.lost)
 				}
@@ -123,18 +123,6 @@ func (p *mixedPlay) reorg(way protocol.Direction) {
 	for _, tx := range orphans {
 		if tx.From != audittest.Admin && p.dice.IntN(4) > 0 {
 			p.Must(ledger.Mine(tx))
-		}
-	}
-	for _, a := range p.accounts {
-		a.voided = 0
-	}
-	for _, applied := range p.Read().Payouts.Repairs {
-		for _, debt := range applied.Struck {
-			for _, a := range p.accounts {
-				if a.address == debt.Creditor {
-					a.voided += debt.Amount.Int64()
-				}
-			}
 		}
 	}
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
@@ -83,7 +82,7 @@ func newPlay(t *testing.T, seed uint64) *play {
 	}
 	p := &play{World: audittest.New(t, funded...), t: t, dice: rand.New(rand.NewPCG(seed, 0))}
 	for i, u := range users {
-		p.Must(p.Govern(protocol.Deposits, bindings.NewMinter().PackSetRefused(minted(i), u.refused)))
+		p.Must(p.Govern(protocol.Deposits, bridge.Mint.PackSetRefused(minted(i), u.refused)))
 	}
 	return p
 }
@@ -118,7 +117,7 @@ func (p *play) incident() {
 		p.t.Fatalf("unsound after the repair:\n%s", report)
 	}
 	for _, direction := range protocol.Directions {
-		if calls := p.Plan().Calls(direction.Destination()); len(calls) > 0 {
+		if calls := p.Plan().Commands(direction.Destination()); len(calls) > 0 {
 			p.t.Fatalf("%s: a second plan still has calls", direction)
 		}
 	}
@@ -234,7 +233,7 @@ func (p *play) reorg(direction protocol.Direction, floor uint64) {
 func (p *play) payDebts() {
 	for i := range users {
 		for _, creditor := range []common.Address{sender(i), payee(i)} {
-			_ = p.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(creditor)) // It reverts if nothing is owed.
+			p.PayDebt(creditor)
 		}
 	}
 }
@@ -250,7 +249,7 @@ func (p *play) surplus() map[class]int {
 	for _, direction := range protocol.Directions {
 		end, pool := audittest.Deployment.Route(direction).Source, common.Address{}
 		if direction == protocol.Deposits {
-			pool = end.Bridge
+			pool = end.Custodian
 		}
 		for _, block := range p.Source(direction).Blocks {
 			for _, log := range block.Logs {

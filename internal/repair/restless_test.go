@@ -1,7 +1,6 @@
 package repair_test
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"math/big"
@@ -25,7 +24,7 @@ import (
 
 var circle = []common.Address{{0x11}, {0x12}, {0x13}}
 
-// route is all that tells two transfers apart. A refund counts towards the route of its deposit.
+// route is all that tells two transfers apart. A refund counts towards the route of its deposit, and a burn has no sender.
 type route struct {
 	burn     bool
 	from, to common.Address
@@ -35,7 +34,10 @@ func routeOf(e protocol.Entry) route {
 	if e.Kind == protocol.Refund {
 		return route{false, e.Recipient, e.Sender}
 	}
-	return route{e.Kind == protocol.Burn, e.Sender, e.Recipient}
+	if e.Kind == protocol.Burn {
+		return route{burn: true, to: e.Recipient}
+	}
+	return route{false, e.Sender, e.Recipient}
 }
 
 type restless struct {
@@ -82,9 +84,9 @@ func TestAnUnfinishedRepairChangesNoEnding(t *testing.T) {
 				p.harm(false)
 				p.OnBoth(bridge.Endpoint.PackPause())
 				plan := p.Plan()
-				p.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(plan.Shortfall))))
+				p.Give(plan.Shortfall)
 				for _, side := range repaired {
-					p.Must(p.Execute(side.Inbound(), plan.Calls(side)[0]))
+					p.Must(p.Run(side, plan.Commands(side)[0]))
 				}
 				p.Resume()
 				for range 20 {
@@ -196,15 +198,12 @@ func (p *restless) repairWrongly(way protocol.Direction, triesBlank bool) {
 	settled := int64(cursor.Count)
 	for number := cursor.Count + 1; number <= p.Status(way.Source()).Outbox[0].Count; number++ {
 		if p.dice.IntN(2) == 0 {
-			marks, settled = marks.SetBit(marks, int(number), 1), settled+1
+			marks, settled = marks.SetBit(marks, int(number-1), 1), settled+1
 		}
 	}
 	call.Voids = []bindings.IInboxVoidWord{{Bits: marks}}
 	call.Cursors[0], call.Values[0] = bindings.Position{Count: cursor.Count, Hash: cursor.Hash}, big.NewInt(settled*int64(ten))
-	data := bindings.NewMinter().PackRepair(call)
-	if way == protocol.Payouts {
-		data = bridge.Endpoint.PackRepair(call, nil, common.Big0)
-	}
+	data := bridge.Inbox.PackRepair(call)
 	if triesBlank {
 		executeAfter(p.World, blank, way.Destination(), data)
 	} else {
@@ -260,9 +259,8 @@ func (p *restless) incident(gentle bool) {
 type ending struct {
 	protocol.Entry
 	bridge.Result
-	after  protocol.Position
-	epoch  uint64
-	struck *bool // if it was parked: whether a repair voided any of the debt that it went into
+	after protocol.Position
+	epoch uint64
 }
 
 // record returns all that was sent and consumed in one direction.
@@ -272,7 +270,7 @@ func (p *restless) record(way protocol.Direction) (sent []bridge.Queued, consume
 		for _, block := range p.Source(side.Outbound()).Blocks {
 			logs = append(logs, block.Logs...)
 		}
-		events, err := p.End(side).Decode(slices.DeleteFunc(logs, func(log types.Log) bool { return log.Address != p.End(side).Bridge }))
+		events, err := p.End(side).Decode(slices.DeleteFunc(logs, func(log types.Log) bool { return !slices.Contains(p.End(side).Sources(), log.Address) }))
 		p.Must(err)
 		return events
 	}
@@ -282,19 +280,13 @@ func (p *restless) record(way protocol.Direction) (sent []bridge.Queued, consume
 		}
 	}
 	var epoch uint64
-	debts := map[common.Address]*bool{}
 	for _, event := range events(way.Destination()) {
 		switch e := event.Value.(type) {
 		case bridge.Repair:
 			epoch++
-		case bridge.Debt:
-			if debts[e.Creditor] == nil || e.Paid {
-				debts[e.Creditor] = new(false)
-			}
-			*debts[e.Creditor] = *debts[e.Creditor] || e.Change < 0 && !e.Paid
 		case bridge.Delivery:
 			for i, entry := range e.Entries {
-				consumed = append(consumed, ending{entry, e.Results[i], e.At(e.First() + uint64(i)).Position, epoch, debts[entry.Recipient]})
+				consumed = append(consumed, ending{entry, e.Results[i], e.At(e.First() + uint64(i)).Position, epoch})
 			}
 		}
 	}
@@ -333,7 +325,7 @@ func (p *restless) deliver(way protocol.Direction, entries []protocol.Entry) {
 	unlucky := p.someone()
 	bar := func(on bool) {
 		if way == protocol.Deposits {
-			p.Must(p.Govern(way, bindings.NewMinter().PackSetRefused(unlucky, on)))
+			p.Must(p.Govern(way, bridge.Mint.PackSetRefused(unlucky, on)))
 		} else if on {
 			p.Issue(audittest.Dollar.PackBlacklist(unlucky))
 		} else {
@@ -349,10 +341,10 @@ func (p *restless) steal(way protocol.Direction, gentle bool) {
 	end, waiting := p.End(way.Destination()), p.Waiting(way)
 	for i := range waiting { // What an earlier repair has marked void was carried out already.
 		number := p.Status(way.Destination()).Cursors[0].Count + uint64(i) + 1
-		words, err := bridge.View(p.t.Context(), end.RPC, end.Bridge, p.Source(way.Reverse()).Tip().Hash,
-			bridge.Endpoint.PackVoidWords(0, number/256, common.Big1), bridge.Endpoint.UnpackVoidWords)
+		word, err := bridge.View(p.t.Context(), end.RPC, end.Inbox, p.Source(way.Reverse()).Tip().Hash,
+			bridge.Inbox.PackVoids(0, (number-1)/256), bridge.Inbox.UnpackVoids)
 		p.Must(err)
-		if words[0].Bit(int(number%256)) == 1 {
+		if word.Bit(int((number-1)%256)) == 1 {
 			waiting[i].Amount = 0
 		}
 	}
@@ -389,20 +381,20 @@ func (p *restless) reorg(way protocol.Direction, floor uint64) {
 // repair makes one call at a time, plans anew after each, and now and then has a reorg undo what it has done.
 func (p *restless) repair() {
 	p.OnBoth(bridge.Endpoint.PackPause())
-	p.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(p.Plan().Shortfall))))
+	p.Give(p.Plan().Shortfall)
 	paused := map[protocol.Direction]uint64{protocol.Deposits: p.Brindle.Tip().Number, protocol.Payouts: p.Ashgrove.Tip().Number}
 	first := p.Plan()
 	for done := false; !done; {
 		plan := p.Plan()
 		done = true
 		for _, way := range slices.Backward(protocol.Directions[:]) {
-			calls, scheduled := plan.Calls(way.Destination()), first.Calls(way.Destination())
-			if !slices.EqualFunc(calls, scheduled[len(scheduled)-len(calls):], bytes.Equal) || plan.Shortfall != 0 {
+			calls, scheduled := plan.Commands(way.Destination()), first.Commands(way.Destination())
+			if !slices.EqualFunc(calls, scheduled[len(scheduled)-len(calls):], isSameCommand) || plan.Shortfall != 0 {
 				p.t.Fatalf("%s: the plan has changed half way", way)
 			}
 			if len(calls) > 0 && done {
 				done = false
-				p.Must(p.Execute(way, calls[0]))
+				p.Must(p.Run(way.Destination(), calls[0]))
 			}
 		}
 		if way := p.way(); !done && p.dice.IntN(4) == 0 {
@@ -416,14 +408,13 @@ func (p *restless) repair() {
 
 func (p *restless) payDebts() {
 	for _, creditor := range circle {
-		_ = p.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(creditor))
+		p.PayDebt(creditor)
 	}
 }
 
-// surplus counts each route's endings, less its transfers. A debt counts as an ending unless a repair voided it.
-// Where a creditor's debts were voided in part, the routes of that creditor cannot be told apart, and none is judged.
+// surplus counts each route's endings, less its transfers. A debt counts as an ending unless the Escrow says that it was struck.
 func (p *restless) surplus() map[route]int {
-	counts, unclear := map[route]int{}, map[route]bool{}
+	counts := map[route]int{}
 	for _, way := range protocol.Directions {
 		queued, endings := p.record(way)
 		for _, sent := range queued {
@@ -432,16 +423,19 @@ func (p *restless) surplus() map[route]int {
 			}
 		}
 		for _, consumed := range endings {
-			switch {
-			case consumed.Outcome == protocol.Parked && *consumed.struck:
-				unclear[routeOf(consumed.Entry)] = true
-			case consumed.Outcome == protocol.Parked || consumed.Outcome == protocol.Credited:
+			if consumed.Outcome == protocol.Credited || consumed.Outcome == protocol.Parked && !p.isStruck(consumed) {
 				counts[routeOf(consumed.Entry)]++
 			}
 		}
 	}
-	for r := range unclear {
-		delete(counts, r)
-	}
 	return counts
+}
+
+func (p *restless) isStruck(parked ending) bool {
+	debt := bridge.Range{Creditor: parked.Recipient, Position: parked.Position, Amount: parked.Amount}
+	fate, err := p.End(protocol.Ashgrove).Fate(p.t.Context(), p.Ashgrove.Tip().Hash, debt)
+	if p.Must(err); fate.Struck%parked.Amount != 0 {
+		p.t.Fatalf("only %s of %+v is struck", fate.Struck, debt)
+	}
+	return fate.Struck > 0
 }
