@@ -195,11 +195,11 @@ func (l *laneLogs) anchorFor(number uint64) bridge.Run {
 
 	l.anchors[nearest] = bridge.Run{}
 	applied, end := repairs[nearest], l.snapshot.contracts[source]
-	delivery, err := l.snapshot.contracts[source.Other()].RPC.HeaderByNumber(l.ctx, applied.Previous[l.lane].BlockNumber)
-	if !l.ok(source.Other(), err) || delivery.Time+recentSeconds > head.Time {
+	inbox := l.snapshot.lanes[source.Other()][l.lane] // for the times of that ledger
+	if inbox.Stamp(applied.Block)+recentSeconds > head.Time {
 		return bridge.Run{}
 	}
-	block, err := blockSoonAfter(l.ctx, end, head, delivery.Time)
+	block, err := blockSoonAfter(l.ctx, end, head, inbox.Stamp(applied.Previous[l.lane].BlockNumber))
 	then, reader := bridge.TallyOf(tip), end.OutboxLane(l.lane)
 	then.Block = min(then.Block, block)
 	for round := 0; l.ok(source, err) && round < anchorRounds; round++ {
