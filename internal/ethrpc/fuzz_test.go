@@ -88,7 +88,7 @@ func FuzzNodeReplies(f *testing.F) {
 
 		logs, _ := nodes.Logs(soon(), ethereum.FilterQuery{BlockHash: &at})
 		for i := range logs {
-			_, _ = contract.ParseRun(&logs[i])
+			_, _ = contract.ParseQueued(&logs[i])
 		}
 		_, _ = contract.Status(soon(), at)
 		_, _ = nodes.Nonce(soon(), common.Address{}, at)
@@ -153,7 +153,7 @@ func FuzzQueuedLogs(f *testing.F) {
 			log.Topics = append(log.Topics, common.Hash(topics))
 		}
 		_, _ = ledger.Bridge().Decode([]types.Log{log})
-		run, err := ledger.Bridge().ParseRun(&log)
+		run, err := ledger.Bridge().ParseQueued(&log)
 		if err != nil {
 			return
 		}

@@ -88,7 +88,11 @@ func (s FileStore) Save(epoch uint64, record Record) error {
 }
 
 func (s FileStore) paths(epoch uint64) [2]string {
-	name := filepath.Join(s.Dir, fmt.Sprintf("%s-epoch-%d", s.Route.Direction, epoch))
+	name := fmt.Sprintf("%s-epoch-%d", s.Route.Direction, epoch)
+	if s.Route.Source.Version1 != (common.Address{}) { // The folder may also hold the records of the bridge that was taken over.
+		name = fmt.Sprintf("%.4x-%s", s.Route.Destination.Inbox[:], name)
+	}
+	name = filepath.Join(s.Dir, name)
 	return [2]string{name + ".a", name + ".b"}
 }
 
