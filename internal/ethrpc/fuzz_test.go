@@ -118,17 +118,16 @@ func (r revert) ErrorData() any { return hexutil.Encode(r) }
 
 func FuzzContractAnswers(f *testing.F) {
 	ledger, head, _ := scripted(f)
-	for _, input := range [][]byte{bridge.Endpoint.PackStatus(), bridge.Endpoint.PackOutbox()} {
-		output, err := ledger.Call(f.Context(), ethereum.CallMsg{Data: input}, head.Hash)
-		if err != nil {
-			f.Fatal(err)
-		}
-		f.Add(output)
+	end := ledger.Bridge().End
+	output, err := ledger.Call(f.Context(), ethereum.CallMsg{To: &end.Reader, Data: bridge.Reader.PackStatus(end.Inbox)}, head.Hash)
+	if err != nil {
+		f.Fatal(err)
 	}
-	f.Add(append(bridge.Endpoint.GetABI().Errors["LaneLeftShort"].ID.Bytes()[:4], make([]byte, 96)...))
+	f.Add(output)
+	f.Add(append(bridge.Endpoint.GetABI().Errors["AmountOutOfRange"].ID.Bytes()[:4], make([]byte, 96)...))
 
 	f.Fuzz(func(t *testing.T, output []byte) {
-		ctx, contract := t.Context(), bridge.Bridge{RPC: parrot{output: output}}
+		ctx, contract := t.Context(), bridge.Bridge{RPC: parrot{output: output}, End: end}
 		// A length inside the answer must not make more of it than there is.
 		status, err := contract.Status(ctx, head.Hash)
 		if err == nil && len(status.Signers) > len(output)/common.HashLength {

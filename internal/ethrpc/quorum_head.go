@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -31,9 +32,7 @@ func (q *Quorum) Head(ctx context.Context) (Header, error) {
 
 // head also reports whether the nodes that are furthest on disagree, so that there is no head or only a much older one.
 func (q *Quorum) head(ctx context.Context) (_ Header, isSplit bool, _ error) {
-	named := poll[Header]{
-		ask: func(ctx context.Context, node *seat) (Header, error) { return node.head(ctx) }, wait: q.waitForBlocks, isOfHeads: true,
-	}.run(ctx, q)
+	named := q.pollHeads(ctx)
 	head, err := q.newestShared(ctx, named)
 	heads := highestFirst(named)
 	if q.isBestEffort && len(q.seats) > 1 && len(heads) > 0 {
@@ -59,6 +58,44 @@ func (q *Quorum) head(ctx context.Context) (_ Header, isSplit bool, _ error) {
 	}
 	reached := heads[len(q.seats)/2].answer // Most nodes have its height, but its time may be a liar's.
 	return head, head.Number < reached.Number && head.Time+slackSeconds < reached.Time, nil
+}
+
+// pollHeads returns the nodes' heads. While one is awaited to decide between the others, those are asked again.
+func (q *Quorum) pollHeads(ctx context.Context) []reply[Header] {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var once sync.Once
+	agreed := make(chan []reply[Header], 1)
+	wait := func(named []reply[Header]) time.Duration {
+		limit := q.waitForBlocks(named)
+		if split := highestFirst(named); limit == longPatience && len(q.dialled) > 0 && q.isMost(len(split)) {
+			go once.Do(func() {
+				if q.askUntilAgreed(ctx, split) {
+					agreed <- split
+					cancel()
+				}
+			})
+		}
+		return limit
+	}
+	named := poll[Header]{ask: func(ctx context.Context, node *seat) (Header, error) { return node.head(ctx) }, wait: wait, isOfHeads: true}.run(ctx, q)
+	if len(agreed) > 0 {
+		return <-agreed
+	}
+	return named
+}
+
+// askUntilAgreed renews some replies until most nodes name one head. It returns false if ctx ends first.
+func (q *Quorum) askUntilAgreed(ctx context.Context, named []reply[Header]) bool {
+	for delay := askEvery; pause(ctx, delay); delay += askEvery {
+		for i := range named {
+			named[i].answer, named[i].err = q.seats[named[i].member].head(ctx)
+		}
+		if q.isMost(len(commonest(those(named, isNil), ballotOf(headerText)))) {
+			return true
+		}
+	}
+	return false
 }
 
 // WaitFor returns the head once it has reached a height. If ctx ends first, the error matches ErrCannotTell.

@@ -2,13 +2,11 @@ package ethrpc_test
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/knownbug"
 )
 
 // lateToAReorg names the head of a lost branch until some time.
@@ -30,14 +28,9 @@ func TestANodeThatHangsCostsLittleAsAReorgLands(t *testing.T) {
 		began := time.Now()
 		q := ethrpc.AsIfDialled(ethrpc.NewQuorum(&fake{delay: never}, &fake{}, lateToAReorg{&fake{}, began.Add(time.Second / 10)}))
 		head, err := q.Head(t.Context())
-		if err == nil && head.Hash != trueBlock(head.Number).Hash {
-			t.Fatalf("the head is %+v", head)
+		if took := time.Since(began); err != nil || head.Hash != trueBlock(head.Number).Hash || took > time.Second {
+			t.Errorf("after %s, the head is %+v: %v", took, head, err)
 		}
-		var found error
-		if took := time.Since(began); took > time.Second {
-			found = fmt.Errorf("the head was awaited for %s: %w", took, err)
-		}
-		knownbug.Expect(t, "rpc-65", "the head was awaited for 4", found)
 		time.Sleep(time.Minute)
 	})
 }

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/ethrpc -count 1 -run '^TestANodeThatHangsCostsLittleAsAReorgLands$'
 
 # Beside a node that hangs, a question that is asked as a reorg lands takes 4 s
@@ -8,7 +8,5 @@ took 4.2 s each, on a quiet machine. Both answers were true.
 
 **Cause.** For a moment the two good nodes name heads on different branches. `Quorum.head` then waits 4 s for the third to decide between them, and only the next attempt asks the two again.
 
-**Why it is open.** A shorter wait would fail a reader whose third node is only slow while another lies. The fix is to go on asking the two that have answered while the third is awaited,
-and a poll cannot do that yet. It has not been tried.
-
-**Until then.** Replace the node that hangs.
+**Fix.** The two that have answered are asked again while the third is awaited, and the wait ends once they agree. A shorter wait would have failed a reader whose third node
+is only slow while another lies.
