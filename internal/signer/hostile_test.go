@@ -102,9 +102,9 @@ func TestANewEpochDoesNotRepeatTheSearchForLaneCheckpoints(t *testing.T) {
 type overflowingNode struct{ ethrpc.Client }
 
 func (n overflowingNode) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
-	status := must.Get(bridge.Endpoint.UnpackStatus(must.Get(n.Client.Call(ctx, call, at))))
+	status := must.Get(bridge.Reader.UnpackStatus(must.Get(n.Client.Call(ctx, call, at))))
 	status.Outbox[1].Count = math.MaxUint64
-	return bridge.Endpoint.GetABI().Methods["status"].Outputs.Pack(status)
+	return bridge.Reader.GetABI().Methods["status"].Outputs.Pack(status)
 }
 
 func TestCountsWhoseSumOverflowsAreNotSigned(t *testing.T) {
@@ -272,7 +272,7 @@ func (w *world) checkLanes(page protocol.Page) {
 		unseen[signed.Lanes] = true
 	}
 	for i := range logs {
-		run, err := w.source.Bridge().ParseRun(&logs[i])
+		run, err := w.source.Bridge().ParseQueued(&logs[i])
 		w.check(err)
 		for _, entry := range run.Entries {
 			tip[run.Lane] = tip[run.Lane].Extend(entry)

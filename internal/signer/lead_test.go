@@ -146,11 +146,11 @@ type inflatingNode struct {
 }
 
 func (n inflatingNode) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
-	status := must.Get(bridge.Endpoint.UnpackStatus(must.Get(n.Client.Call(ctx, call, at))))
+	status := must.Get(bridge.Reader.UnpackStatus(must.Get(n.Client.Call(ctx, call, at))))
 	if at == n.block {
 		status.Outbox[0].Count += 1_000
 	}
-	return bridge.Endpoint.GetABI().Methods["status"].Outputs.Pack(status)
+	return bridge.Reader.GetABI().Methods["status"].Outputs.Pack(status)
 }
 
 // The record is made from the head's checkpoint. That of an earlier height comes from other replies, which may not agree with it.
@@ -193,11 +193,11 @@ type misquotingNode struct {
 }
 
 func (n misquotingNode) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
-	status := must.Get(bridge.Endpoint.UnpackStatus(must.Get(n.Client.Call(ctx, call, at))))
+	status := must.Get(bridge.Reader.UnpackStatus(must.Get(n.Client.Call(ctx, call, at))))
 	if at == n.block {
 		status.Outbox[0].Hash[0]++
 	}
-	return bridge.Endpoint.GetABI().Methods["status"].Outputs.Pack(status)
+	return bridge.Reader.GetABI().Methods["status"].Outputs.Pack(status)
 }
 
 // The node's newest state agrees with the record, and that of one earlier block does not.

@@ -129,7 +129,7 @@ func TestSignersWhoseTagsDifferAgreeAndSignNothingThatAReorgOf500BlocksRemoves(t
 		truth[position] = true
 		for _, block := range chain.Blocks[:chain.Finalized+1] {
 			for _, log := range block.Logs {
-				if run, err := (bridge.Bridge{End: w.route.Source}).ParseRun(&log); err == nil && run.Lane == lane {
+				if run, err := (bridge.Bridge{End: w.route.Source}).ParseQueued(&log); err == nil && run.Lane == lane {
 					truth[run.End] = true
 				}
 			}
