@@ -13,10 +13,10 @@ import (
 
 // Defaults for a new deployment. Running services read the real values from the contracts.
 const (
-	// With these sizes, the most expensive checkpoint fits a 16,777,216-gas transaction under Osaka with USDC, and five
-	// checkpoints of deposits fill a 128 KB transaction.
-	DefaultDepositCheckpointSize = 490
-	DefaultPayoutCheckpointSize  = 360
+	// With these sizes, the most expensive checkpoint fits a 16,777,216-gas transaction under Osaka with USDC. Half a checkpoint
+	// of deposits is a full delivery, which must fit at any base fee that the bridge is to keep up at.
+	DefaultDepositCheckpointSize = 256
+	DefaultPayoutCheckpointSize  = 256
 
 	// DefaultPayoutGas is what the Vault gives the token for each payout, which is several times what USDC needs.
 	DefaultPayoutGas = 200_000

@@ -9,7 +9,7 @@ import (
 
 // These are upper bounds on the parts of a delivery. TestABatchCostsWhatWasPlanned holds them to the bytecode.
 const (
-	envelopeBytes    = 1_200 // the transaction's own fields, and the ABI's offsets and padding
+	envelopeBytes    = 1_000 // the transaction's own fields, and the ABI's offsets and padding
 	attestationBytes = 320   // without its signatures
 
 	baseGas      = 300_000 // cursors, caps and the Slot

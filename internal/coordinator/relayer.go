@@ -193,7 +193,7 @@ func (r *Relayer) deliver(ctx context.Context, now time.Time) error {
 	r.timing.observe(sum(r.signatures.signed()), now)
 
 	// The batches will run in the next block, so they are planned for the room that the caps will have then.
-	p, f := planner{windows: &r.source.windows, stops: stops, blockTime: r.blockTime()}, r.atHead().later(r.blockTime())
+	p, f := planner{windows: &r.source.windows, stops: stops, limits: r.configuredLimits(), blockTime: r.blockTime()}, r.atHead().later(r.blockTime())
 	if !r.failover.active && r.sender.CanPayBaseFee() {
 		r.watchRival(ctx, p, f, now)
 	}

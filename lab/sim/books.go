@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -51,7 +52,7 @@ type effect struct {
 	kind   string
 	to     common.Address
 	amount protocol.Amount
-	// A refund names the deposit that it ends.
+	// A refund or a debt names the entry that it ends.
 	number uint64
 }
 
@@ -65,9 +66,10 @@ const (
 var (
 	queuedEvent        = vault.GetABI().Events[bindings.VaultQueuedEventName].ID
 	deliveredEvent     = vault.GetABI().Events[bindings.VaultDeliveredEventName].ID
-	parkedEvent        = vault.GetABI().Events[bindings.VaultParkedEventName].ID
+	recipientsEvent    = vault.GetABI().Events[bindings.VaultRecipientsEventName].ID
+	parkedEvent        = escrow.GetABI().Events[bindings.EscrowParkedEventName].ID
 	confirmationsEvent = vault.GetABI().Events[bindings.VaultConfirmationsSetEventName].ID
-	sizeEvent          = vault.GetABI().Events[bindings.VaultCheckpointSizeSetEventName].ID
+	sizeEvent          = inbox.GetABI().Events[bindings.InboxCheckpointSizeSetEventName].ID
 	transferEvent      = dollar.GetABI().Events[bindings.DollarTokenTransferEventName].ID
 )
 
@@ -98,18 +100,20 @@ func (o *oracle) enter(l *ledger, kept books, b *block) books {
 		kept.finalAt[lane] = max(kept.finalAt[lane], b.Number+depth-1)
 	}
 	for _, r := range b.receipts {
-		var effects []effect
-		prepaid := map[common.Address]protocol.Amount{}
+		var table []byte
+		handed := handouts{prepaid: map[common.Address]protocol.Amount{}}
 		for _, log := range r.Logs {
-			if log.Address == l.Bridge && log.Topics[0] == deliveredEvent {
-				kept.deliver(o.w, must.Get(vault.UnpackDeliveredEvent(&log)), effects, prepaid, b.Time)
-				effects = nil
-			} else {
-				effects = append(effects, o.effectsOf(l, &kept, &log)...)
+			switch log.Topics[0] {
+			case recipientsEvent:
+				table = must.Get(vault.UnpackRecipientsEvent(&log)).Table
+			case deliveredEvent:
+				kept.deliver(o.w, must.Get(vault.UnpackDeliveredEvent(&log)), table, &handed, b.Time)
+			default:
+				handed.add(o.effectsOf(l, &kept, &log))
 			}
 		}
-		if len(effects)+len(prepaid) > 0 {
-			o.w.fail(moneyAstray, "%s block %d: %+v and %v came of no entry", l.Side, b.Number, effects, prepaid)
+		if len(handed.effects)+len(handed.prepaid) > 0 {
+			o.w.fail(moneyAstray, "%s block %d: %+v came of no entry", l.Side, b.Number, handed)
 		}
 	}
 	return kept
@@ -120,8 +124,9 @@ func (o *oracle) effectsOf(l *ledger, kept *books, log *types.Log) (effects []ef
 	case queuedEvent:
 		event := must.Get(vault.UnpackQueuedEvent(log))
 		lane := slices.Clip(kept.outbox[event.Lane])
-		for record := range slices.Chunk(event.Records, protocol.EntrySize+common.HashLength) {
-			entry, last := protocol.UnpackEntry(record), lane[len(lane)-1]
+		payments := event.Items[:int(binary.BigEndian.Uint16(event.Head[protocol.HeaderSize:]))*protocol.PaymentSize]
+		for _, entry := range must.Get(protocol.UnpackSegments(slices.Concat(event.Head[:], payments), nil)) {
+			last := lane[len(lane)-1]
 			position := last.Extend(entry)
 			if o.items[position.Hash] == nil {
 				o.items[position.Hash] = &item{Entry: entry, Position: position, previous: last}
@@ -136,16 +141,16 @@ func (o *oracle) effectsOf(l *ledger, kept *books, log *types.Log) (effects []ef
 			kept.depths[lane] = uint64(depth)
 		}
 	case sizeEvent:
-		l.sizes = append(l.sizes, uint64(must.Get(vault.UnpackCheckpointSizeSetEvent(log)).Size))
+		l.sizes = append(l.sizes, uint64(must.Get(inbox.UnpackCheckpointSizeSetEvent(log)).Size))
 	case parkedEvent:
-		event := must.Get(vault.UnpackParkedEvent(log))
-		return []effect{{kind: parked, to: event.Creditor, amount: protocol.Amount(event.Amount.Uint64())}}
+		event := must.Get(escrow.UnpackParkedEvent(log))
+		return []effect{{parked, event.Creditor, protocol.Amount(event.Amount.Uint64()), event.Number}}
 	case transferEvent:
 		from, to := common.BytesToAddress(log.Topics[1][:]), common.BytesToAddress(log.Topics[2][:])
 		amount := protocol.Amount(common.BytesToHash(log.Data).Big().Uint64())
 		if from == (common.Address{}) {
 			return []effect{{kind: minted, to: to, amount: amount}}
-		} else if from == l.Bridge && to != l.Bridge {
+		} else if from == l.Custodian && to != l.Custodian {
 			return []effect{{kind: paid, to: to, amount: amount}}
 		}
 	}
@@ -156,42 +161,51 @@ func isExpired(e protocol.Entry, time uint64) bool {
 	return e.Kind == protocol.Deposit && time > e.Detail
 }
 
-// splitPayouts gives each entry an effect of its own. The Vault pays a recipient once in a delivery, at its first entry,
-// and prepaid keeps the rest of that payment for the later ones.
-func splitPayouts(entries []protocol.Entry, effects []effect, prepaid map[common.Address]protocol.Amount) (split []effect) {
-	for _, entry := range entries {
-		to := entry.Recipient
-		if prepaid[to] == 0 && len(effects) > 0 {
-			next := effects[0]
-			if effects = effects[1:]; next.kind != paid || next.to != to || next.amount <= entry.Amount {
-				split = append(split, next)
-				continue
-			}
-			prepaid[to] = next.amount
-		}
-		if prepaid[to] >= entry.Amount {
-			split = append(split, effect{kind: paid, to: to, amount: entry.Amount})
-			if prepaid[to] -= entry.Amount; prepaid[to] == 0 {
-				delete(prepaid, to)
-			}
-		}
-	}
-	return append(split, effects...)
+// handouts are the effects of a transaction that have not been paired with an entry yet.
+type handouts struct {
+	effects []effect
+	// The Vault pays each recipient once, for all of its entries in the delivery.
+	prepaid map[common.Address]protocol.Amount
 }
 
-func (b *books) deliver(w *world, event *bindings.VaultDelivered, effects []effect, prepaid map[common.Address]protocol.Amount, time uint64) {
-	entries, lane := must.Get(protocol.UnpackEntries(event.Entries)), int(event.Lane)
-	if effects = splitPayouts(entries, effects, prepaid); len(entries) != len(effects) {
-		w.fail(moneyAstray, "%d entries of lane %d had the effects %+v", len(entries), lane, effects)
-	}
-	spent := spend{time: time}
-	for i, entry := range entries {
-		isCredited := effects[i].kind == minted || effects[i].kind == paid
-		if isCredited != (event.Uncredited.Bit(int(b.consumed[lane].Count%protocol.ChunkSize)) == 0) {
-			w.fail(moneyAstray, "a delivery's log says the opposite of the effect %+v", effects[i])
+func (h *handouts) add(effects []effect) {
+	for _, e := range effects {
+		if e.kind == paid {
+			h.prepaid[e.to] += e.amount
+		} else {
+			h.effects = append(h.effects, e)
 		}
+	}
+}
+
+// take returns the effect of the entry with that number, or the zero effect if it had none.
+func (h *handouts) take(entry protocol.Entry, number uint64) (taken effect) {
+	i := slices.IndexFunc(h.effects, func(e effect) bool { return e.number == number })
+	if i < 0 {
+		i = slices.IndexFunc(h.effects, func(e effect) bool { return e.kind == minted })
+	}
+	switch to := entry.Recipient; {
+	case i >= 0:
+		taken = h.effects[i]
+		h.effects = slices.Delete(h.effects, i, i+1)
+	case h.prepaid[to] >= entry.Amount:
+		taken = effect{kind: paid, to: to, amount: entry.Amount}
+		if h.prepaid[to] -= entry.Amount; h.prepaid[to] == 0 {
+			delete(h.prepaid, to)
+		}
+	}
+	return taken
+}
+
+func (b *books) deliver(w *world, event *bindings.VaultDelivered, table []byte, handed *handouts, time uint64) {
+	lane, spent := int(event.Lane), spend{time: time}
+	for i, entry := range must.Get(protocol.UnpackSegments(event.Segments, table)) {
 		b.consumed[lane] = b.consumed[lane].Extend(entry)
-		b.endings = append(b.endings, ending{entry, lane, b.consumed[lane], effects[i]})
+		had := handed.take(entry, b.consumed[lane].Count)
+		if isCredited := had.kind == minted || had.kind == paid; isCredited != (event.Uncredited.Bit(i) == 0) {
+			w.fail(moneyAstray, "a delivery's log says the opposite of the effect %+v", had)
+		}
+		b.endings = append(b.endings, ending{entry, lane, b.consumed[lane], had})
 		if spent.burst += entry.Amount; !isExpired(entry, time) {
 			spent.daily += entry.Amount
 		}
@@ -203,7 +217,7 @@ func (b *books) deliver(w *world, event *bindings.VaultDelivered, effects []effe
 func (e ending) rightEffect(time uint64) effect {
 	switch {
 	case e.Kind != protocol.Deposit && e.Recipient == shunned:
-		return effect{kind: parked, to: e.Recipient, amount: e.Amount}
+		return effect{parked, e.Recipient, e.Amount, e.Count}
 	case e.Kind != protocol.Deposit:
 		return effect{kind: paid, to: e.Recipient, amount: e.Amount}
 	case e.Recipient == shunned || isExpired(e.Entry, time):

@@ -12,7 +12,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/coordinator"
 	"trestle.example/trestle/protocol"
@@ -157,15 +156,11 @@ func (w *world) pass(ticks int) {
 
 // toNewcomers returns the other ledger's call that pays that many new accounts on this one, which cost the most gas.
 func (l *ledger) toNewcomers(count int, amount protocol.Amount) *transaction {
-	deposits, burns := make([]bindings.IVaultDeposit, count), make([]bindings.IMinterBurn, count)
-	for i := range count {
-		recipient := common.BytesToAddress(l.w.freshHash().Bytes())
-		deposits[i] = bindings.IVaultDeposit{Recipient: recipient, Amount: wide(amount)}
-		burns[i] = bindings.IMinterBurn{Recipient: recipient, Amount: wide(amount), ChainId: l.evm.Rules.ChainID}
+	payments := make([]payment, count)
+	for i := range payments {
+		payments[i] = payment{common.BytesToAddress(l.w.freshHash().Bytes()), amount}
 	}
-	tx := l.other().call(users[0], l.other().Bridge, [...][]byte{minter.PackBurnMany(burns, common.Hash{}), vault.PackDepositMany(deposits, common.Hash{})}[l.Side])
-	tx.isBatch = true
-	return tx
+	return l.other().pay(users[0], 0, payments)
 }
 
 // receive sends that many transfers to the ledger in one block, and wants everything delivered in that many seconds.

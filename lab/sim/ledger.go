@@ -89,7 +89,6 @@ type transaction struct {
 	tip, feeCap int64
 	signed      bool
 	nonce       uint64
-	isBatch     bool // of transfers, which names its sender's latest batch whenever it is included
 }
 
 type receipt struct {
@@ -288,10 +287,6 @@ func (l *ledger) build(parent *block, timestamp uint64, offered []*transaction) 
 }
 
 func (l *ledger) apply(header ethrpc.Header, world *state.StateDB, tx *transaction) receipt {
-	if tx.isBatch {
-		ask := ethereum.CallMsg{To: &l.statusAt(l.chain()[0]).References, Data: references.PackSequenceOf(tx.from)}
-		copy(tx.data[4+common.HashLength:], must.Get(l.evm.Call(header, world, ask))) // It is the second argument.
-	}
 	var dataGas uint64
 	if tx.signed { // If the price has risen since the mempool took it, the call still gets enough gas to start.
 		dataGas = min(l.gasPerByte*uint64(len(tx.data)), tx.gas-min(21_000+40*uint64(len(tx.data)), tx.gas))
@@ -302,7 +297,7 @@ func (l *ledger) apply(header ethrpc.Header, world *state.StateDB, tx *transacti
 }
 
 // timelessCalls do not depend on the block's time.
-var timelessCalls = [][]byte{vault.PackOutbox(), vault.PackBacking(), dollar.PackTotalSupply()}
+var timelessCalls = [][]byte{dollar.PackBalanceOf(deployment.Ashgrove.Custodian), escrow.PackTotalOwed(), escrow.PackPayoutRules(), dollar.PackTotalSupply()}
 
 // view runs a call that has no sender.
 func (l *ledger) view(b *block, to common.Address, input []byte) ([]byte, error) {
@@ -329,7 +324,7 @@ func (l *ledger) status() *bridge.Status { return l.statusAt(l.head()) }
 
 func (l *ledger) statusAt(b *block) *bridge.Status {
 	if b.status == nil {
-		b.status = new(bridge.Status(must.Get(vault.UnpackStatus(must.Get(l.view(b, l.Bridge, vault.PackStatus()))))))
+		b.status = new(bridge.Status(must.Get(bridge.Reader.UnpackStatus(must.Get(l.view(b, l.Reader, bridge.Reader.PackStatus(l.Inbox)))))))
 	}
 	return b.status
 }

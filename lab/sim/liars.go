@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"math/big"
@@ -9,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/must"
@@ -71,6 +73,8 @@ func (s *signerHost) lie(source protocol.Side, query protocol.FeedQuery) protoco
 type delivery struct {
 	evmtest.Delivery
 	signatures map[common.Address]protocol.Signature
+	// limit, if set, is the most that it consumes of each lane, which leaves the cursors between checkpoints.
+	limit *uint32
 }
 
 func (d delivery) to(l *ledger, tip int64) *transaction {
@@ -78,7 +82,13 @@ func (d delivery) to(l *ledger, tip int64) *transaction {
 		signature := d.signatures[address]
 		d.Signatures = append(d.Signatures, signature[:]...)
 	}
-	tx := l.call(attacker, l.Bridge, d.Calldata())
+	var runs [protocol.Lanes]bridge.LaneDelivery
+	for lane, entries := range d.Entries {
+		runs[lane] = bridge.LaneDelivery{
+			Start: d.Checkpoint[lane].Count - uint64(len(entries)), Limit: *cmp.Or(d.limit, new(uint32(len(entries)))), Entries: entries,
+		}
+	}
+	tx := l.call(attacker, l.Bridge, bridge.PackDeliver(l.Side, []bridge.Attestation{{Checkpoint: d.Checkpoint, Signatures: d.Signatures}}, runs))
 	tx.tip = tip
 	return tx
 }
@@ -95,7 +105,7 @@ func (w *world) harass(l *ledger) {
 		}
 	}
 	trick := w.between(0, 9)
-	d, found := w.signedDelivery(l, stolen, trick == 1 || (trick == 7 && l.Side == protocol.Brindle))
+	d, found := w.signedDelivery(l, stolen, trick == 1 || trick == 7)
 	if !found {
 		return
 	}
@@ -114,30 +124,16 @@ func (w *world) harass(l *ledger) {
 	case 4:
 		gas = uint64(w.between(150_000, 500_000)) // in the hope of a skip or a debt
 	}
-	tx := d.to(l, pick[int64](w, 0, 20, 20, 5_000)*gwei)
 	if trick >= 8 {
 		w.reached("attacker asked for a part")
-		tx.data = inPart(tx.data, uint32(w.between(0, 3)))
+		d.limit = new(uint32(w.between(0, 3)))
 	}
-	if trick == 7 && l.Side == protocol.Brindle {
-		w.reached("attacker made an offer")
-		tx.data = asOffer(tx.data)
+	if trick == 7 { // It is the least that the Slot does not ration.
+		d.limit = new((l.status().CheckpointSize + 1) / 2)
 	}
+	tx := d.to(l, pick[int64](w, 0, 20, 20, 5_000)*gwei)
 	tx.gas = max(gas, 50*uint64(len(tx.data))+21_000)
 	l.submit(tx)
-}
-
-// inPart turns a call of deliver into one of deliverPart, which leaves the cursors between checkpoints.
-func inPart(call []byte, limit uint32) []byte {
-	contract := vault.GetABI()
-	return must.Get(contract.Pack("deliverPart", append(must.Get(contract.Methods["deliver"].Inputs.Unpack(call[4:])), limit)...))
-}
-
-// asOffer turns a call of deliver into one that delivers nothing, and announces its checkpoint if the block has had its delivery.
-func asOffer(call []byte) []byte {
-	contract := minter.GetABI()
-	arguments := must.Get(contract.Methods["deliver"].Inputs.Unpack(call[4:]))
-	return must.Get(contract.Pack("offer", append(arguments, uint32(0), arguments[0])...))
 }
 
 // dawdle is a rival that makes valid deliveries, as small as it can and at its own pace, to keep a standby idle.
@@ -145,11 +141,14 @@ func (w *world) dawdle(l *ledger) {
 	if w.dawdling > 0 && w.ticks%(w.dawdling*l.blockTicks) == 0 {
 		if d, found := w.signedDelivery(l, nil, false); found {
 			w.reached("rival dawdled")
-			tx := d.to(l, 2*usualFee)
 			if w.dawdling%2 == 1 {
-				tx.data = inPart(tx.data, 1)
+				d.limit = new(uint32(1))
 			}
-			l.submit(tx)
+			l.submit(d.to(l, 2*usualFee))
+			if l.status().HasSlot() && d.limit != nil { // If the Slot refuses that, it takes this.
+				d.limit = new((l.status().CheckpointSize + 1) / 2)
+				l.submit(d.to(l, 2*usualFee-1))
+			}
 		}
 	}
 }

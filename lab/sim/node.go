@@ -244,9 +244,10 @@ func (n *node) blocksOf(query ethereum.FilterQuery) ([]*block, error) {
 }
 
 func (n *node) Call(_ context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	isBatch := call.From != common.Address{} && *call.To == n.Bridge
 	b, err := n.withState(at)
 	if err != nil {
-		if call.From != (common.Address{}) {
+		if isBatch {
 			n.unsimulatedAt = n.blocks[at]
 		}
 		return nil, err
@@ -255,7 +256,7 @@ func (n *node) Call(_ context.Context, call ethereum.CallMsg, at common.Hash) ([
 		return n.view(b, *call.To, call.Data)
 	}
 	output, err := n.evm.Call(b.Header, b.state, call)
-	if err == nil {
+	if err == nil && isBatch {
 		n.reassuredAt = len(n.blocks)
 	}
 	return output, err

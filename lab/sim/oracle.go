@@ -48,7 +48,7 @@ type oracle struct {
 	plans map[common.Hash]plan
 	// undermined means that the story has broken an assumption: three keys are stolen, or a reorg was too deep.
 	undermined bool
-	// undisturbed means that one coordinator has the ledgers to itself, so that only a cap's refill may fail a batch.
+	// undisturbed means that one coordinator has the ledgers to itself, so that no batch may fail.
 	undisturbed bool
 	// wronged means that the monitor has had cause to pause.
 	wronged bool
@@ -181,7 +181,9 @@ func (o *oracle) checkBacking() {
 		}
 	}
 	a, b := o.w.ledgers[protocol.Ashgrove], o.w.ledgers[protocol.Brindle]
-	backing, supply := read(a, a.Bridge, vault.PackBacking(), vault.UnpackBacking), read(b, b.Token, dollar.PackTotalSupply(), dollar.UnpackTotalSupply)
+	held := read(a, a.Token, dollar.PackBalanceOf(a.Custodian), dollar.UnpackBalanceOf)
+	backing := new(big.Int).Sub(held, read(a, a.Custodian, escrow.PackTotalOwed(), escrow.UnpackTotalOwed))
+	supply := read(b, b.Token, dollar.PackTotalSupply(), dollar.UnpackTotalSupply)
 	if new(big.Int).Add(supply, wide(inFlight)).Cmp(backing) != 0 {
 		o.w.fail(underBacked, "the backing is %s, the supply %s, and %d is in flight", backing, supply, inFlight)
 	}
@@ -309,6 +311,8 @@ func (o *oracle) included(l *ledger, b *block, r receipt) {
 	case r.tx.from == attacker:
 		o.w.reached("attacker's delivery refused")
 		o.w.reached("attacker's delivery refused: " + errorName(r.Err))
+	case r.tx.isReservation() && r.Err == nil:
+		o.w.reached("turn reserved")
 	case r.tx.from == coordinatorKeys[1].Address() && r.Err == nil:
 		o.w.reached("standby delivered")
 	case r.tx.signed && r.Err != nil:

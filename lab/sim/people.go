@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math/big"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -29,21 +28,32 @@ func (w *world) useBridge(l *ledger) {
 
 // transfers returns one call that makes that many deposits or burns.
 func (w *world) transfers(l *ledger, count int, lanes ...int) *transaction {
-	deposits, burns := make([]bindings.IVaultDeposit, count), make([]bindings.IMinterBurn, count)
-	for i := range count {
-		amount := wide(w.amount(pick(w, lanes...)))
+	payments := make([]payment, count)
+	for i := range payments {
+		amount := w.amount(pick(w, lanes...))
 		newcomer := common.BytesToAddress(w.freshHash().Bytes()) // who costs the most gas
-		recipient := pick(w, users[0], users[1], newcomer, newcomer, newcomer, shunned)
-		deposits[i] = bindings.IVaultDeposit{Recipient: recipient, Amount: amount, Lifetime: pick[uint32](w, 0, 900)}
-		burns[i] = bindings.IMinterBurn{Recipient: recipient, Amount: amount, ChainId: l.other().evm.Rules.ChainID}
+		payments[i] = payment{pick(w, users[0], users[1], newcomer, newcomer, newcomer, shunned), amount}
 	}
-	data := minter.PackBurnMany(burns, common.Hash{})
+	return l.pay(pick(w, users...), pick[uint32](w, 0, 900), payments)
+}
+
+type payment struct {
+	to     common.Address
+	amount protocol.Amount
+}
+
+// pay returns the call that sends some payments across the bridge. Only deposits have a lifetime.
+func (l *ledger) pay(from common.Address, lifetime uint32, payments []payment) *transaction {
+	groups := make([]bindings.Group, protocol.Lanes)
+	for _, p := range payments {
+		group := &groups[protocol.DefaultLaneLimits.LaneOf(p.amount)]
+		group.Payments = protocol.AppendPayment(group.Payments, p.to, p.amount)
+	}
+	batch := bindings.Batch{Groups: slices.DeleteFunc(groups, func(g bindings.Group) bool { return g.Payments == nil })}
 	if l.Side == protocol.Ashgrove {
-		data = vault.PackDepositMany(deposits, common.Hash{})
+		return l.call(from, l.Bridge, vault.PackDepositMany(lifetime, batch))
 	}
-	tx := l.call(pick(w, users...), l.Bridge, data)
-	tx.isBatch = true
-	return tx
+	return l.call(from, l.Bridge, minter.PackBurnMany(l.other().evm.Rules.ChainID, batch))
 }
 
 // flood puts that many transfers in the pool, for one block.
@@ -95,52 +105,27 @@ func (w *world) nextOrder(l *ledger) (to common.Address, call []byte) {
 	case (want.paused || repairing) && !status.Paused:
 		return l.Bridge, vault.PackPause()
 	case repairing:
-		return l.withNotice(l.Bridge, l.emptyRepair())
+		// The repair leaves the cursors where they are. It still voids every signature.
+		return l.withNotice(l.Inbox, inbox.PackRepair(evmtest.EmptyRepair(l.Side, *status)))
 	case !want.paused && status.Paused && !w.oracle.wronged:
-		return l.Bridge, vault.PackResume(status.LastPause.Id, l.other().namePause())
+		return l.Bridge, vault.PackResume(status.LastPause.Id, l.other().status().Cures)
 	case !slices.Equal(status.Signers, evmtest.Addresses(current...)):
-		return l.withNotice(status.Governance, governance.PackSetSigners(evmtest.Addresses(current...), threshold))
+		return l.withNotice(status.Contracts.Governance, governance.PackSetSigners(evmtest.Addresses(current...), threshold))
 	case status.Caps() != want.caps:
-		return l.withNotice(l.Bridge, vault.PackSetCaps(bridge.PackCaps(want.caps)))
+		return l.withNotice(l.Inbox, inbox.PackSetCaps(bridge.PackCaps(want.caps)))
 	case uint64(status.CheckpointSize) != want.checkpointSize:
-		return l.withNotice(l.Bridge, vault.PackSetCheckpointSize(uint32(want.checkpointSize)))
+		return l.withNotice(l.Inbox, inbox.PackSetCheckpointSize(uint32(want.checkpointSize)))
 	case status.Confirmations.Current != narrow(want.depths):
 		return l.withNotice(l.Bridge, vault.PackSetConfirmations(narrow(want.depths)))
 	}
 	return to, nil
 }
 
-// namePause names this ledger's last pause, for a resume of the other.
-func (l *ledger) namePause() protocol.NamedPause {
-	status := l.status()
-	pause, began := status.LastPause, common.Hash{}
-	if pause.PausedAt != 0 {
-		began = l.chain()[pause.PausedAt].Hash
-	}
-	damage := protocol.Damage{Shortfall: common.Big0, Audited: true, Paused: status.Paused, Epoch: status.Epoch, Cursors: status.Consumed()}
-	if l.Side == protocol.Brindle {
-		damage.Slack = new(big.Int).Neg(read(l, l.Token, dollar.PackTotalSupply(), dollar.UnpackTotalSupply))
-		for lane, cursor := range status.Cursors {
-			damage.Slack.Add(damage.Slack, cursor.Value).Sub(damage.Slack, status.Outbox[lane].Value)
-		}
-	}
-	return protocol.NamePause(pause.PausedAt, pause.ResumedAt, began).Accepting(damage)
-}
-
 // withNotice returns the call if it has been scheduled, and otherwise the call that schedules it.
 func (l *ledger) withNotice(target common.Address, call []byte) (common.Address, []byte) {
-	scheduler, id := l.status().Governance, crypto.Keccak256Hash(common.LeftPadBytes(target[:], common.HashLength), crypto.Keccak256(call))
+	scheduler, id := l.status().Contracts.Governance, crypto.Keccak256Hash(common.LeftPadBytes(target[:], common.HashLength), crypto.Keccak256(call))
 	if read(l, scheduler, governance.PackReadyAt(id), governance.UnpackReadyAt).Sign() == 0 {
 		return scheduler, governance.PackSchedule(target, call)
 	}
 	return target, call
-}
-
-// emptyRepair leaves the cursors where they are. It still voids every signature.
-func (l *ledger) emptyRepair() []byte {
-	plan := evmtest.EmptyRepair(l.Side, *l.status())
-	if l.Side == protocol.Ashgrove {
-		return vault.PackRepair(plan, nil, common.Big0)
-	}
-	return minter.PackRepair(plan)
 }

@@ -90,8 +90,8 @@ func (w *world) demandUpTo(l *ledger, last func(lane int) *block) {
 		}
 	}
 	perBlock := 1
-	if !l.status().OneDeliveryPerBlock {
-		perBlock = min(max(int(cmp.Or(l.limits.MaxEntriesInFlight, coordinator.LeastInFlight)/uint64(l.status().CheckpointSize))/2, 1), 16)
+	if !l.status().HasSlot() {
+		perBlock = min(max(int(cmp.Or(l.limits.MaxEntriesInFlight, coordinator.DefaultInFlight)/uint64(l.status().CheckpointSize))/2, 1), 16)
 	}
 	allowed := l.coldStart() + l.patience() + (checkpoints+perBlock-1)/perBlock*l.blockTicks + w.ticksFor(2*checkpoints)
 	w.paced, w.wakes = l, 0
@@ -118,7 +118,7 @@ func (l *ledger) hasPaused() bool {
 		hasRoom = hasRoom && (next == nil || fits)
 	}
 	head := l.head()
-	return l.status().OneDeliveryPerBlock && !l.w.isSpreadOut && hasRoom && head.Number > 0 &&
+	return l.status().HasSlot() && !l.w.isSpreadOut && hasRoom && head.Number > 0 &&
 		slices.ContainsFunc(l.blocks[head.Parent].receipts, func(r receipt) bool { return isOurs(r) && r.delivered(l) }) &&
 		!slices.ContainsFunc(head.receipts, func(r receipt) bool { return isOurs(r) || r.delivered(l) })
 }

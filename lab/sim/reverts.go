@@ -10,7 +10,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 
-	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/must"
@@ -43,8 +42,6 @@ type changes struct {
 	pipelineBroken bool
 	// doomed means that the batch depended on one ahead that could no longer succeed at the plan's view.
 	doomed bool
-	// followsAPart means that a batch ahead in the plan calls deliverPart.
-	followsAPart bool
 	// undermined means that a forgery or too deep a reorg may have put a cursor on another history.
 	undermined bool
 	// slotTaken means that a delivery succeeded earlier in the same block.
@@ -52,17 +49,14 @@ type changes struct {
 	// tokenPaused is about the dollar token, when the batch ran. warned means that the coordinator had already seen
 	// that pause revert one of its batches.
 	tokenPaused, warned bool
-	// announced means that the Minter had an announcement that had not ended, when the batch ran, and reannounced that its
-	// announcements had changed since the plan.
-	announced, reannounced bool
 	// isLate means that the batch ran in another block than the one for which it was planned.
 	isLate bool
+	// hadTurn means that the batch was planned for a turn that its coordinator had reserved.
+	hadTurn bool
 	// sentEarly means that a distant coordinator did not wait to see the batch ahead included.
 	sentEarly bool
 	// delay is how much later than planned the batch's block was stamped, in seconds.
 	delay int64
-	// expired means that the deadline of a deposit near a cursor passed during that delay.
-	expired bool
 	// revived means that a reorg moved the batch to before the deadline of a deposit that had expired when it was planned.
 	revived bool
 }
@@ -85,25 +79,23 @@ func (o *oracle) checkRevert(l *ledger, in *block, r receipt) {
 			break
 		}
 	}
-	part := bridge.Endpoint.GetABI().Methods["deliverPart"].ID
-	c.followsAPart = slices.ContainsFunc(p.ahead, func(tx *transaction) bool { return bytes.HasPrefix(tx.data, part) })
 	c.undermined, c.sentEarly = o.undermined, p.isDistant && len(p.ahead) > 0
-	c.expired = l.anyExpired(c.found, uint64(int64(in.Time)-c.delay), in.Time)
 	c.revived = c.reorged && l.anyExpired(c.found, in.Time, uint64(int64(in.Time)-c.delay))
 	c.warned = c.tokenPaused && !p.unsimulated && o.hasSeenTokenPause(l, p, r.tx.from)
 	// A batch in flight may be doomed by something that happened after it was sent, and take those behind it along.
-	if err != nil && !c.doomed && !l.isUnderfunded(err) {
+	// Nor can the Slot say who will hold the blocks after the next.
+	if err != nil && !c.doomed && !l.isUnderfunded(err) && (!c.sentEarly || errorName(err) != "BlockReserved") {
 		o.w.fail(badBatch, "%s block %d: %v, and it was already wrong at block %d, for which it was planned: %v",
 			l.Side, in.Number, bridge.Explain(r.Err), p.view.Number, bridge.Explain(err))
 	}
 	cause := c.causeOf(name)
 	// Nothing races a lone coordinator on a quiet ledger, unless it is so far away that its own batches meet in a block.
-	if cause == "" || (o.undisturbed && !p.isDistant && (cause != refill || c.doomed)) {
+	if cause == "" || (o.undisturbed && !p.isDistant) {
 		o.w.fail(badBatch, "%s block %d: %v, and nothing since block %d, for which it was planned, explains that",
 			l.Side, in.Number, bridge.Explain(r.Err), p.view.Number)
 	}
 	// A block's time may surprise a coordinator, but it must not make the same mistake in block after block.
-	if (cause == refill || cause == earlyBlock) && !slices.Contains(l.mistimed, in) {
+	if cause == earlyBlock && !slices.Contains(l.mistimed, in) {
 		if l.mistimed = append(l.mistimed, in); len(l.mistimed) > 2 {
 			o.w.fail(badBatch, "%s block %d: %v, the third block with no delivery between that %s has spoiled", l.Side, in.Number, bridge.Explain(r.Err), cause)
 		}
@@ -116,12 +108,11 @@ func (l *ledger) isUnderfunded(err error) bool {
 	return l.repriced && (ethrpc.IsOutOfGas(err) || errorName(err) == "TooLittleGas")
 }
 
-// anyExpired reports whether a deposit that a small delivery could reach expired between two times. Only a delivery of
-// less than half a checkpoint can leave a lane short, so a deposit further from the cursor cannot have caused that.
+// anyExpired reports whether the next deposit of some lane expired between two times.
 func (l *ledger) anyExpired(inbox *bridge.Status, from, to uint64) bool {
 	for lane, items := range l.other().head().books.outbox {
 		waiting := items[min(int(inbox.Cursors[lane].Count)+1, len(items)):]
-		for _, it := range waiting[:min(int(inbox.CheckpointSize/2), len(waiting))] {
+		for _, it := range waiting[:min(1, len(waiting))] {
 			if isExpired(it.Entry, to) && !isExpired(it.Entry, from) {
 				return true
 			}
@@ -148,7 +139,7 @@ func (o *oracle) hasSeenTokenPause(l *ledger, p plan, sender common.Address) boo
 			if r.tx.to == l.Token {
 				return false
 			}
-			if r.tx.from == sender && r.Err != nil && o.plans[r.tx.hash].process == p.process && errorName(r.Err) == "VaultCannotPay" {
+			if r.tx.from == sender && r.Err != nil && o.plans[r.tx.hash].process == p.process && errorName(r.Err) == "EscrowCannotPay" {
 				return true
 			}
 		}
@@ -156,33 +147,28 @@ func (o *oracle) hasSeenTokenPause(l *ledger, p plan, sender common.Address) boo
 	return false
 }
 
-const refill, earlyBlock = "a cap's refill", "an early block"
-
-// plannedDelay is how late, in seconds, docs/coordinator.md says that a batch can be included and still succeed.
-const plannedDelay = 30
+const earlyBlock = "an early block"
 
 // causeOf names the change that explains a contract error, or returns "" if none does.
 func (c changes) causeOf(errorName string) string {
-	var behind, beyond, moreRoom, lessRoom, newDay, forked bool
+	var behind, beyond, lessRoom, forked bool
 	for lane := range protocol.Lanes {
 		planned, found := c.planned.Cursors[lane], c.found.Cursors[lane]
 		behind, beyond = behind || found.Count < planned.Count, beyond || found.Count > planned.Count
 		forked = forked || found.Hash != planned.Hash
-		moreRoom = moreRoom || c.found.Room(lane) > c.planned.Room(lane) || c.found.Allowance.BurstRoom[lane] > c.planned.Allowance.BurstRoom[lane]
 		lessRoom = lessRoom || c.found.Room(lane) < c.planned.Room(lane) || c.found.Allowance.BurstRoom[lane] < c.planned.Allowance.BurstRoom[lane]
-		newDay = newDay || c.found.Allowance.DailyRoom[lane] > c.planned.Allowance.DailyRoom[lane]
 	}
 	newEpoch := c.found.Epoch != c.planned.Epoch
 
 	// The rehearsal of a doomed batch also fell short, so its cursors are no measure of what the batch assumed.
 	behind = behind || (c.doomed && c.pipelineBroken)
-	// It can also overshoot, since the parts ahead count from wherever a rival has left the cursor.
-	isOutrun := c.doomed && c.overtaken && c.followsAPart
+	// It can also overshoot, since the limits ahead count from wherever a rival has left the cursor.
+	isOutrun := c.doomed && c.overtaken
 
 	switch errorName {
 	case "BridgePaused":
 		return when(c.found.Paused && !c.planned.Paused, "a pause")
-	case "VaultCannotPay":
+	case "EscrowCannotPay":
 		return when(c.tokenPaused && !c.warned, "a pause of the token")
 	case "NotASigner":
 		return when(newEpoch || !slices.Equal(c.found.Signers, c.planned.Signers), "a change of epoch or signers")
@@ -190,21 +176,21 @@ func (c changes) causeOf(errorName string) string {
 		return when(newEpoch, "a change of epoch")
 	case "AlreadyDeliveredInThisBlock":
 		return when(c.slotTaken, cmp.Or(c.race(), when(c.sentEarly, "sending a block early")))
-	case "OutOfTurn", "PartTooSmall":
-		return when(c.announced, cmp.Or(c.race(), when(c.isLate, "a late block"), when(c.reannounced, "an announcement"), when(moreRoom && c.delay > 0, refill)))
+	case "BlockReserved":
+		return cmp.Or(c.race(), when(c.isLate, "a late block"), when(c.sentEarly, "sending a block early"))
+	case "ReservedTooSoon":
+		return when(c.reorged, "a reorg")
+	case "ShortDeliveryTooSoon": // The batch did less than planned, or missed its turn, or another has spent the ration.
+		return cmp.Or(
+			c.race(), when(lessRoom && c.delay < 0, earlyBlock), when(c.isLate && c.hadTurn, "a late block"),
+			when(c.found.CheckpointSize > c.planned.CheckpointSize, "a larger checkpoint size"),
+		)
 	case "MissingEntries":
 		return when(behind, cmp.Or(c.race(), when(c.delay < 0, earlyBlock)))
 	case "NothingDelivered":
 		return cmp.Or(when(beyond || lessRoom || isOutrun, c.race()), when(lessRoom && c.delay < 0, earlyBlock), when(c.revived, "a reorg to before an expiry"))
 	case "HashMismatch":
 		return when(forked && c.undermined, c.race())
-	case "LaneLeftShort": // The batch left a lane out, or cut it short, because a cap had stopped it or was going to.
-		return cmp.Or(
-			when(behind || beyond || moreRoom || lessRoom, c.race()),
-			when(c.found.CheckpointSize > c.planned.CheckpointSize, "a larger checkpoint size"),
-			when((beyond || moreRoom) && (newDay || c.delay > plannedDelay || c.found.Caps() != c.planned.Caps()), refill),
-			when(c.expired && c.delay > plannedDelay, "a deposit's expiry"),
-		)
 	}
 	return ""
 }
@@ -255,12 +241,7 @@ func (l *ledger) changesSince(p plan, in *block, batch *transaction) (c changes)
 		}
 	}
 	c.found, c.pipelineBroken = l.statusAt(before), landed < len(p.ahead)
-	c.tokenPaused = l.isTokenPaused(before)
-	if l.Side == protocol.Brindle {
-		known := l.announcementsAt(before)
-		c.announced = slices.ContainsFunc(known[:], func(a bindings.IMinterAnnouncement) bool { return in.Number < a.Until })
-		c.reannounced = known != l.announcementsAt(p.view)
-	}
+	c.tokenPaused, c.hadTurn = l.isTokenPaused(before), l.turnOf(batch.from, p.view) > 0
 	return c
 }
 
@@ -276,20 +257,36 @@ func (l *ledger) rehearse(p plan, batch *transaction, blockTime uint64) (planned
 		if l.apply(b.Header, b.state, tx).Err != nil {
 			aheadFailed = true
 		}
-		if l.status().OneDeliveryPerBlock {
+		if l.status().HasSlot() && !tx.isReservation() && !batch.isReservation() {
 			b.Number, b.Time = b.Number+1, b.Time+blockTime
 		}
 	}
-	return b, aheadFailed, l.apply(b.Header, b.state.Copy(), batch).Err
+	err = l.apply(b.Header, b.state.Copy(), batch).Err
+	if turn := l.turnOf(batch.from, p.view); err != nil && turn > b.Number { // It may have been aimed at that turn.
+		b.Number = turn
+		err = l.apply(b.Header, b.state.Copy(), batch).Err
+	}
+	return b, aheadFailed, err
 }
+
+// turnOf returns the first block of the turn that a coordinator has at a block or after it, or zero.
+func (l *ledger) turnOf(coordinator common.Address, b *block) uint64 {
+	const turnBlocks = 6
+	if !l.status().HasSlot() {
+		return 0
+	}
+	first := must.Get(slot.UnpackNextReserveAt(must.Get(l.view(b, l.status().Contracts.Slot, slot.PackNextReserveAt(coordinator)))))
+	if first+turnBlocks <= b.Number {
+		return 0
+	}
+	return first
+}
+
+func (tx *transaction) isReservation() bool { return bytes.Equal(tx.data, slot.PackReserve()) }
 
 // scratch is a block with a copy of another's state, which the oracle may change.
 func (l *ledger) scratch(on *block, header ethrpc.Header) *block {
 	return &block{Header: header, state: on.state.Copy(), answers: map[string][]byte{}, timeless: map[string][]byte{}}
-}
-
-func (l *ledger) announcementsAt(b *block) [protocol.Lanes]bindings.IMinterAnnouncement {
-	return must.Get(minter.UnpackAnnouncements(must.Get(l.view(b, l.Bridge, minter.PackAnnouncements()))))
 }
 
 func (l *ledger) isTokenPaused(b *block) bool {

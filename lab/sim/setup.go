@@ -28,8 +28,9 @@ const (
 )
 
 var (
-	vault, minter, dollar  = bindings.NewVault(), bindings.NewMinter(), bindings.NewDollarToken()
-	governance, references = bindings.NewGovernance(), bindings.NewReferences()
+	vault, minter, dollar     = bindings.NewVault(), bindings.NewMinter(), bindings.NewDollarToken()
+	governance, inbox, escrow = bindings.NewGovernance(), bindings.NewInbox(), bindings.NewEscrow()
+	backed, slot              = bindings.NewBackedToken(), bindings.NewSlot()
 
 	admin    = common.Address{0xad}
 	attacker = common.Address{0xba, 0xd}
@@ -98,12 +99,13 @@ func narrow(depths [protocol.Lanes]uint64) [protocol.Lanes]uint32 {
 
 // drawLimits goes as low as docs/coordinator.md allows: gas for one checkpoint, and bytes for one in each lane.
 func (w *world) drawLimits(limits coordinator.LedgerConfig, checkpointSize uint64) coordinator.LedgerConfig {
-	const fixedGas, fixedBytes = 423_000 + protocol.DefaultPayoutGas*64/63, 2_345
+	const fixedGas, fixedBytes = 423_000 + protocol.DefaultPayoutGas*64/63, 2_545
+	const entryBytes = protocol.SegmentHeadSize + protocol.ReleaseSize + common.AddressLength
 	if checkpointSize > 8 || w.chance(0.2) {
 		return limits
 	}
 	limits.MaxTxGas = fixedGas + checkpointSize*pick[uint64](w, 1, 1, 2, 5)*limits.GasPerEntry
-	limits.MaxTxBytes = fixedBytes + checkpointSize*pick[uint64](w, protocol.Lanes, 5)*protocol.EntrySize
+	limits.MaxTxBytes = fixedBytes + checkpointSize*pick[uint64](w, protocol.Lanes, 5)*entryBytes
 	limits.MaxEntriesInFlight = pick(w, 2*checkpointSize, limits.MaxEntriesInFlight, limits.MaxEntriesInFlight)
 	return limits
 }
@@ -135,14 +137,11 @@ func (l *ledger) deploy(chain *evmtest.Chain) {
 		call(admin, l.Token, dollar.PackBlacklist(shunned))
 		for _, user := range users {
 			call(admin, l.Token, dollar.PackMint(user, wide(fortune)))
-			call(admin, l.Token, dollar.PackMint(l.Bridge, wide(fortune)))
+			call(admin, l.Token, dollar.PackMint(l.Custodian, wide(fortune)))
 			call(user, l.Token, dollar.PackApprove(l.Bridge, wide(fortune)))
 		}
 	} else {
-		call(admin, l.Bridge, minter.PackSetRefused(shunned, true))
-		for _, user := range users {
-			call(l.Bridge, l.Token, dollar.PackMint(user, wide(fortune)))
-		}
+		call(admin, l.Custodian, backed.PackSetRefused(shunned, true))
 	}
 	for _, account := range slices.Concat(users, []common.Address{admin, attacker, monitorKey.Address()}) {
 		chain.Tip().State.SetBalance(account, new(uint256.Int).Lsh(uint256.NewInt(1), 72), 0)
@@ -152,10 +151,18 @@ func (l *ledger) deploy(chain *evmtest.Chain) {
 	}
 	settings := evmtest.Settings(l.Side, admin, evmtest.Addresses(signerKeys...), monitorKey.Address())
 	settings.Confirmations, settings.CheckpointSize, settings.Caps, settings.Timelock = narrow(l.depths), uint32(l.checkpointSize), l.caps, timelock
+	settings.Coordinators = evmtest.Addresses(coordinatorKeys...)
 	if l.tagDistance > 0 {
 		settings.FinalityTag = protocol.TagFinalized
 	}
 	must.Do(chain.Deploy(deployment.Route(l.Outbound()), admin, admin, settings, setup...))
+	if l.Side == protocol.Brindle {
+		for _, user := range users {
+			chain.SetBalance(l.Token, user, uint64(fortune))
+		}
+	}
+	chain.Book(l.Custodian)
+	chain.Tip().State.Finalise(chain.Rules.Rules(common.Big1, true, chain.Tip().Time))
 }
 
 func wide(amount protocol.Amount) *big.Int { return new(big.Int).SetUint64(uint64(amount)) }

@@ -25,7 +25,7 @@ var wanted = []string{
 	"batches pipelined", "transaction replaced", "replacement refused", "transaction swallowed", "reply to a send lost",
 	"delivery moved by a reorg", "standby delivered", "reply rejected",
 	"batch reverted: AlreadyDeliveredInThisBlock", "batch reverted: NothingDelivered", "batch reverted: MissingEntries",
-	"batch reverted: BridgePaused", "batch reverted: VaultCannotPay",
+	"batch reverted: BridgePaused", "batch reverted: EscrowCannotPay",
 	// Nodes, disks and clocks.
 	"node on an orphaned branch", "state pruned", "log omitted", "reply garbled", "write refused", "write torn", "record unreadable",
 	"disk wiped", "disk rewound", "signer's clock wrong", "hours of outage",
@@ -40,7 +40,7 @@ var wanted = []string{
 	"base fee stays high", "tips stay high", "two signers' nodes stay bad", "a coordinator's node stays bad", "turned to another node",
 	// The admin, and attackers.
 	"attacker asked for a part",
-	"signer rotated", "new epoch", "attacker's delivery accepted", "attacker's delivery refused: LaneLeftShort",
+	"signer rotated", "new epoch", "attacker's delivery accepted", "attacker's delivery refused: ShortDeliveryTooSoon", "turn reserved",
 	"signer halted", "forgery carried out", "monitor paused both ledgers",
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -9,10 +10,11 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 
-	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge/bridgetest"
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/protocol"
 )
 
@@ -24,6 +26,8 @@ type stage struct {
 	t       *testing.T
 	// beforeBlock runs just before each of the destination's blocks, and afterBlock before any service has seen it.
 	beforeBlock, afterBlock func()
+	// customer returns the recipient of the next transfer.
+	customer func() common.Address
 	// waits are the seconds from finality to delivery, of each lane's entries in order.
 	waits [protocol.Lanes][]int
 }
@@ -42,6 +46,7 @@ func onStage(t *testing.T, to protocol.Side, adjust func(protocol.Side, *terms),
 	}
 	result := w.play(1, story{t.Name(), func(_ *world, s protocol.Side) caps { return drawn[s] }, func(w *world) {
 		s := &stage{world: w, ledger: w.ledgers[to], t: t, beforeBlock: func() {}, afterBlock: func() {}}
+		s.customer = func() common.Address { return users[0] }
 		for _, h := range w.hosts() {
 			h.clockError = 0
 			for side, n := range h.nodes {
@@ -77,17 +82,34 @@ func (s *stage) second() {
 	}
 }
 
-// send makes that many transfers of one amount, to the first user unless a recipient is given.
+// send makes that many transfers of one amount, to the given recipient or else to the stage's customers.
 func (s *stage) send(count int, dollars protocol.Amount, recipient ...common.Address) {
-	to, source := cmp.Or(append(recipient, users[0])...), s.other()
-	for ; count > 0; count -= 100 {
-		size := min(count, 100)
-		deposits := slices.Repeat([]bindings.IVaultDeposit{{Recipient: to, Amount: wide(dollars * unit)}}, size)
-		burns := slices.Repeat([]bindings.IMinterBurn{{Recipient: to, Amount: wide(dollars * unit), ChainId: s.evm.Rules.ChainID}}, size)
-		data := [...][]byte{minter.PackBurnMany(burns, common.Hash{}), vault.PackDepositMany(deposits, common.Hash{})}[s.Side]
-		tx := source.call(users[s.hashes%len(users)], source.Bridge, data)
-		tx.isBatch = true
-		source.submit(tx)
+	for source := s.other(); count > 0; count -= 100 {
+		payments := make([]payment, min(count, 100))
+		for i := range payments {
+			payments[i] = payment{cmp.Or(append(recipient, s.customer())...), dollars * unit}
+		}
+		source.submit(source.pay(users[s.hashes%len(users)], 0, payments))
+	}
+}
+
+// serve gives each transfer another recipient, of whom that percentage are new holders. The others have held the token.
+func (s *stage) serve(percentNew int) {
+	const holders = 20_000
+	address := func(n int) common.Address {
+		return common.BytesToAddress(crypto.Keccak256(fmt.Append(nil, "customer", n)))
+	}
+	storage, state := [...]evmtest.TokenStorage{evmtest.DollarStorage, evmtest.BackedStorage}[s.Side], s.head().state
+	for n := range holders {
+		state.SetState(s.Token, storage.Slot(address(n)), storage.Word(1-uint64(s.Side))) // The backed supply must not change.
+	}
+	state.Finalise(s.evm.Rules.Rules(common.Big1, true, s.head().Time))
+	served := 0
+	s.customer = func() common.Address {
+		if served++; served*percentNew%100 < percentNew {
+			return address(holders + served)
+		}
+		return address(served % holders)
 	}
 }
 

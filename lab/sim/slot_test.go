@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,57 +14,56 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
+// full is the least that the Slot lets anyone deliver in any block, and whole a checkpoint.
+const full, whole = protocol.DefaultDepositCheckpointSize / 2, protocol.DefaultDepositCheckpointSize
+
+// onMinter has mints that cost what a remittance app's do.
 func onMinter(t *testing.T, play func(*stage)) {
 	t.Parallel()
-	onStage(t, protocol.Brindle, func(_ protocol.Side, terms *terms) { terms.depths = [3]uint64{1, 2, 3} }, play)
+	onStage(t, protocol.Brindle, func(_ protocol.Side, terms *terms) { terms.depths = [3]uint64{1, 2, 3} }, func(s *stage) {
+		s.serve(2)
+		play(s)
+	})
 }
 
-// hog has a stranger outbid everybody for the next block. It offers each lane's nearest checkpoint, from the highest lane
-// down, first in the smallest parts, so that the Minter takes the worst that its rules allow.
-func (s *stage) hog(limits ...uint32) { s.hogLanes([]int{2, 1, 0}, limits...) }
+// hog has a stranger outbid everybody for the next block. It offers that many entries of each lane, from the highest lane
+// down and the fewest first, so that the Minter takes the worst that its rules allow.
+func (s *stage) hog(limits ...uint32) { s.hogLanes([]int{2, 1, 0}, nil, limits...) }
 
-func (s *stage) hogLanes(lanes []int, limits ...uint32) {
+// hogLanes is hog for lanes in any order, with the help of some signers that sign for the stranger alone.
+func (s *stage) hogLanes(lanes []int, helpers []keys.Key, limits ...uint32) {
 	from, tip := s.head().books.consumed, int64(5_000*gwei)
 	for _, limit := range limits {
 		for _, lane := range lanes {
-			var nearest *delivery
+			var goals []protocol.Checkpoint
 			for _, said := range s.oracle.statements {
-				goal := said.Checkpoint
-				if said.source != protocol.Ashgrove || goal[lane].Count <= from[lane].Count || (nearest != nil && nearest.Checkpoint[lane].Count <= goal[lane].Count) {
-					continue
-				}
-				others := goal
-				others[lane] = from[lane]
-				if len(s.oracle.signatures[said]) >= threshold {
-					d, _ := s.trueDelivery(others, goal)
-					nearest = &d
+				if said.source == protocol.Ashgrove && said.Checkpoint[lane].Count > from[lane].Count && len(s.oracle.signatures[said])+len(helpers) >= threshold {
+					goals = append(goals, said.Checkpoint)
 				}
 			}
-			if nearest != nil {
-				tx := nearest.to(s.ledger, tip)
-				tx.data, tx.gas, tip = inPart(tx.data, limit), params.MaxTxGas, tip-1
-				s.submit(tx)
+			if len(goals) == 0 {
+				continue
 			}
+			slices.SortStableFunc(goals, func(a, b protocol.Checkpoint) int { return cmp.Compare(a[lane].Count, b[lane].Count) })
+			for len(goals) > 1 && goals[0][lane].Count < from[lane].Count+uint64(limit) {
+				goals = goals[1:]
+			}
+			others := goals[0]
+			others[lane] = from[lane]
+			d, _ := s.trueDelivery(others, goals[0])
+			for _, key := range helpers {
+				d.signatures[key.Address()] = sign(key, folio{protocol.Ashgrove, 0}, goals[0])
+			}
+			d.limit = &limit
+			tx := d.to(s.ledger, tip)
+			tx.gas, tip = params.MaxTxGas, tip-1
+			s.submit(tx)
 		}
 	}
 }
 
-// announceAll has a stranger announce all that is signed, with the help of some signers that sign for it alone.
-func (s *stage) announceAll(helpers ...keys.Key) {
-	for _, goal := range slices.Backward(s.oracle.checkpoints[protocol.Ashgrove]) {
-		d, _ := s.trueDelivery(goal, goal)
-		if len(d.signatures) == 0 || len(d.signatures)+len(helpers) < threshold {
-			continue
-		}
-		for _, key := range helpers {
-			d.signatures[key.Address()] = sign(key, folio{protocol.Ashgrove, 0}, goal)
-		}
-		tx := d.to(s.ledger, 0)
-		tx.data = asOffer(tx.data)
-		s.submit(tx)
-		return
-	}
-}
+// pester has a stranger waste every block that it can for the price of a single mint.
+func (s *stage) pester() { s.hog(1) }
 
 // honestBatch returns a coordinator's transaction from the mempool, or nil.
 func (s *stage) honestBatch() *transaction {
@@ -90,7 +90,7 @@ func (s *stage) playFickleRival(copies bool) {
 			tx.gas, tx.tip = params.MaxTxGas, 5_000*gwei
 			s.submit(tx)
 		default:
-			s.hog(1, 490)
+			s.hog(1, full)
 		}
 	}
 	for range 180 {
@@ -106,7 +106,7 @@ func (s *stage) playRivalOfLargeDeposits(distance time.Duration, remittances int
 	}
 	s.beforeBlock = func() {
 		if s.honestBatch() != nil {
-			s.hogLanes([]int{0, 1, 2}, 1, 490)
+			s.hogLanes([]int{0, 1, 2}, nil, 1, full)
 		}
 	}
 	for range 150 {
@@ -140,7 +140,7 @@ func TestARivalThatWinsEveryBlockStarvesNoLaneOfTheMinter(t *testing.T) {
 					}
 					s.send(800, 250_000)
 					s.run(30, 0)
-					s.beforeBlock = func() { s.hog(map[bool][]uint32{false: {490}, true: {1, 490}}[inParts]...) }
+					s.beforeBlock = func() { s.hog(map[bool][]uint32{false: {whole}, true: {1, full}}[inParts]...) }
 					for range 108 {
 						s.send(2, 2_000)
 						s.run(1, peak)
@@ -155,31 +155,6 @@ func TestARivalThatWinsEveryBlockStarvesNoLaneOfTheMinter(t *testing.T) {
 				})
 			})
 		}
-	}
-}
-
-// The stranger announces everything that is signed, and delivers nothing.
-func TestAnnouncementsDoNotHoldUpHonestBatches(t *testing.T) {
-	t.Parallel()
-	for _, baseFee := range []int64{1, 70} {
-		t.Run(fmt.Sprint(baseFee), func(t *testing.T) {
-			onMinter(t, func(s *stage) {
-				s.baseFee = baseFee * gwei
-				s.head().state.SetBalance(coordinatorKeys[0].Address(), cost(1_000, ether), 0)
-				s.beforeBlock = func() { s.announceAll() }
-				s.send(400, 250_000)
-				for range 84 {
-					s.send(2, 2_000)
-					s.run(1, 200)
-				}
-				s.demandP5(0, 0)
-				s.demandP5(1, 0)
-				refused := s.coverage["batch reverted: OutOfTurn"] + s.coverage["batch reverted: PartTooSmall"]
-				if known := s.announcementsAt(s.head()); refused > 0 || known[0].Count == 0 || known[2].Count == 0 {
-					t.Errorf("%d batches were refused, and the announcements are %v", refused, known)
-				}
-			})
-		})
 	}
 }
 
@@ -212,7 +187,7 @@ func (s *stage) playEarlyAnnouncer(isAnnouncing bool) {
 	s.signers[3].gone, s.signers[4].gone = true, true
 	s.signers[2].nodes[protocol.Ashgrove].lag = 15
 	if isAnnouncing {
-		s.beforeBlock = func() { s.announceAll(signerKeys[3:]...) }
+		s.beforeBlock = func() { s.hogLanes([]int{2, 1, 0}, signerKeys[3:], 1) }
 	}
 	for second := range 132 {
 		if second%36 == 0 {
@@ -299,7 +274,7 @@ func TestAStrangerCannotUseTheRuleForPartsToSlowTheMinter(t *testing.T) {
 	t.Parallel()
 	t.Run("small parts at a high base fee", func(t *testing.T) {
 		onMinter(t, func(s *stage) {
-			s.baseFee, s.beforeBlock = 56*gwei, func() { s.hog(1, 149, 490) }
+			s.baseFee, s.beforeBlock = 56*gwei, func() { s.hog(1, full) }
 			for _, key := range coordinatorKeys {
 				s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
 			}
@@ -309,7 +284,7 @@ func TestAStrangerCannotUseTheRuleForPartsToSlowTheMinter(t *testing.T) {
 	})
 	t.Run("announcements in small blocks", func(t *testing.T) {
 		onMinter(t, func(s *stage) {
-			s.gasLimit, s.beforeBlock = 12_000_000, func() { s.announceAll() }
+			s.gasLimit, s.beforeBlock = 12_000_000, s.pester
 			s.run(96, peak/2)
 			s.expectLateMints("contracts-21", 0)
 		})
@@ -318,7 +293,7 @@ func TestAStrangerCannotUseTheRuleForPartsToSlowTheMinter(t *testing.T) {
 
 func TestARivalCannotUseTheExcuseOfOneCostlyBlockToSlowTheMinter(t *testing.T) {
 	onMinter(t, func(s *stage) {
-		s.beforeBlock = func() { s.hog(1, 165, 180, 490) }
+		s.beforeBlock = func() { s.hog(1, full) }
 		for _, key := range coordinatorKeys {
 			s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
 		}
@@ -353,7 +328,7 @@ func TestAnnouncementsDoNotSlowTheMinterWhileTheBaseFeeSwings(t *testing.T) {
 	for _, fees := range [][]int64{{55, 61}, {49, 55}} {
 		t.Run(fmt.Sprint(fees), func(t *testing.T) {
 			onMinter(t, func(s *stage) {
-				s.beforeBlock = func() { s.announceAll() }
+				s.beforeBlock = s.pester
 				if s.playSwings(192, fees...); slices.Max(s.waits[0]) > 20 {
 					t.Error("the remittances would fall behind in a longer run")
 				}
@@ -375,7 +350,7 @@ func TestDistantCoordinatorsCutNoCheckpointThatFitsWhole(t *testing.T) {
 					host.congest(400 * time.Millisecond)
 				}
 				if c.isAnnounced {
-					s.beforeBlock = func() { s.announceAll() }
+					s.beforeBlock = s.pester
 				}
 				s.playSwings(144, c.fees...)
 			})
@@ -395,7 +370,7 @@ func TestAStrangerCannotMakeANearCoordinatorStopCutting(t *testing.T) {
 				s.minTip = 5_000 * gwei
 			}
 			block++
-			s.announceAll()
+			s.pester()
 		}
 		if s.playSwings(288, 55, 61); slices.Max(s.waits[0]) > 20 {
 			t.Errorf("a remittance waited %d s, and they would fall behind in a longer run", slices.Max(s.waits[0]))
@@ -409,7 +384,7 @@ func TestDistantCoordinatorsGoOnCuttingWhileTheBaseFeeKeepsForcingIt(t *testing.
 		for _, host := range s.coordinators {
 			host.congest(200 * time.Millisecond)
 		}
-		s.beforeBlock = func() { s.announceAll() }
+		s.beforeBlock = s.pester
 		s.playSwings(288, 55, 61)
 	})
 }
@@ -425,7 +400,7 @@ func TestCoordinatorsAt200msKeepP5ForLongWhileTheBaseFeeSwings(t *testing.T) {
 				for _, key := range coordinatorKeys {
 					s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
 				}
-				s.beforeBlock = func() { s.announceAll() }
+				s.beforeBlock = s.pester
 				for second := range 720 {
 					s.baseFee = fees[second%len(fees)] * gwei
 					s.run(1, peak)
@@ -444,7 +419,7 @@ func TestCoordinatorsAt150msKeepP5AtAHighBaseFeeThoughSomeBlocksAreFull(t *testi
 		for _, key := range coordinatorKeys {
 			s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
 		}
-		s.beforeBlock = func() { s.announceAll() }
+		s.beforeBlock = s.pester
 		for second := range 288 {
 			if s.baseFee, s.minTip = 62*gwei, 0; second%32 >= 24 && second%2 == 0 {
 				s.minTip = 5_000 * gwei
@@ -458,7 +433,7 @@ func TestCoordinatorsAt150msKeepP5AtAHighBaseFeeThoughSomeBlocksAreFull(t *testi
 // This is how coordinator-33 showed. Since contracts-24 no batch waits here, so the next test is the one that shows it.
 func TestABatchThatWaitedForTheBaseFeeDoesNotMakeTheNextGoEarly(t *testing.T) {
 	onMinter(t, func(s *stage) {
-		s.beforeBlock = func() { s.announceAll() }
+		s.beforeBlock = s.pester
 		for _, key := range coordinatorKeys {
 			s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
 		}
@@ -474,7 +449,7 @@ func TestABatchThatWaitedForTheBaseFeeDoesNotMakeTheNextGoEarly(t *testing.T) {
 // lets a near coordinator lose no batch to its own.
 func TestABatchThatWaitedForTheBaseFeeUnderALowerCapDoesNotMakeTheNextGoEarly(t *testing.T) {
 	onMinter(t, func(s *stage) {
-		s.beforeBlock = func() { s.announceAll() }
+		s.beforeBlock = s.pester
 		for _, key := range coordinatorKeys {
 			s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
 		}
@@ -494,7 +469,7 @@ func TestLateMintsNeedTheirStatedCauses(t *testing.T) {
 	t.Parallel()
 	for name, play := range map[string]func(*stage){
 		"a rival that sends no parts": func(s *stage) {
-			s.baseFee, s.beforeBlock = 56*gwei, func() { s.hog(490) }
+			s.baseFee, s.beforeBlock = 56*gwei, func() { s.hog(whole) }
 			s.run(84, peak)
 		},
 		"a base fee that swings, unannounced": func(s *stage) {
