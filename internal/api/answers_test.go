@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
@@ -129,7 +129,7 @@ func TestAListSaysThatAReorgedTransactionHasFailed(t *testing.T) {
 func TestAReferenceThatLooksLikeAHashIsFound(t *testing.T) {
 	r := startReplica(t)
 	reference := common.Hash{0xab, 0xcd}.Hex() // such as an order's digest
-	order := bindings.IVaultDeposit{Recipient: bob, Amount: big.NewInt(1 << 24), Ref: client.Order{Reference: reference}.Ref()}
+	order := bindings.IVaultDeposit{Recipient: bob, Amount: big.NewInt(1 << 24), Ref: crypto.Keccak256Hash([]byte(reference))}
 	r.Must(r.Ashgrove.Mine(evmtest.Tx{From: alice, To: audittest.Deployment.Ashgrove.Bridge, Data: bridge.Endpoint.PackDeposit(order)}))
 	r.index()
 	for _, query := range []string{reference, reference + "&sender=" + alice.Hex(), common.Hash(order.Ref).Hex()} {
@@ -144,18 +144,11 @@ func TestPagesNeitherSkipNorRepeatAcrossAReorg(t *testing.T) {
 	for name, blocks := range map[string][2]int{"to an earlier block": {1, 0}, "to a later block": {0, 1}, "back from no block": {-1, 0}} {
 		t.Run(name, func(t *testing.T) {
 			r := startReplica(t)
-			orders := make([]bindings.IVaultDeposit, 150)
-			for i := range orders {
-				orders[i] = bindings.IVaultDeposit{Recipient: bob, Amount: big.NewInt(int64(i+1) * int64(protocol.Unit))}
-			}
 			fork := r.Ashgrove.Tip().Number
-			sequence, err := bridge.View(t.Context(), r.Ashgrove, r.Status(protocol.Ashgrove).References, r.Ashgrove.Tip().Hash,
-				bridge.References.PackSequenceOf(alice), bridge.References.UnpackSequenceOf)
-			r.Must(err)
 			mine := func(after int) {
 				r.Ashgrove.Rewind(fork)
 				r.Ashgrove.Pass(max(after, 0))
-				r.Must(r.Ashgrove.Mine(evmtest.Tx{From: alice, To: audittest.Deployment.Ashgrove.Bridge, Data: bridge.Endpoint.PackDepositMany(orders, sequence)}))
+				r.depositMany(150, common.Hash{})
 				rename(r.Ashgrove, tx)
 				r.Ashgrove.Pass(1 - max(after, 0))
 				if r.index(); after < 0 {
@@ -213,9 +206,9 @@ func TestAnHonestBridgeIsNotReportedAsRobbed(t *testing.T) {
 	}
 }
 
-func TestADebtIsNotShownBetweenTheTwoEndsRepairs(t *testing.T) {
+func TestADebtIsShownAlikeBetweenAndAfterTheTwoEndsRepairs(t *testing.T) {
 	r := startReplica(t)
-	r.Must(r.Govern(protocol.Deposits, minter.PackSetRefused(carol, true)))
+	r.Must(r.Govern(protocol.Deposits, bridge.Mint.PackSetRefused(carol, true)))
 	r.deposit(alice, carol, 9)
 	r.Issue(audittest.Dollar.PackBlacklist(alice))
 	forged := protocol.Entry{Kind: protocol.Deposit, Sender: alice, Recipient: carol, Amount: 4 * protocol.Unit, Detail: 1 << 39}
@@ -223,17 +216,8 @@ func TestADebtIsNotShownBetweenTheTwoEndsRepairs(t *testing.T) {
 	r.Must(r.Deliver(protocol.Payouts, r.Waiting(protocol.Payouts)...))
 	r.OnBoth(bridge.Endpoint.PackPause())
 	plan := r.Plan()
-	r.Must(r.Execute(protocol.Payouts, plan.Calls(protocol.Ashgrove)[0]))
-	r.index()
-	paths := map[transfer.Stage]string{transfer.Voided: "/v1/transfers/payouts/0/1", transfer.Owed: "/v1/transfers/payouts/0/2"}
-	for _, path := range paths {
-		r.expectUnknown(path)
-	}
-	r.Must(r.Execute(protocol.Deposits, plan.Calls(protocol.Brindle)[0]))
-	r.index()
-	for stage, path := range paths {
-		if got := fetch[OneTransfer](r, path).Transfer.Stage; got != stage {
-			t.Errorf("%s is %s, and should be %s", path, got, stage)
-		}
+	for _, side := range protocol.Sides {
+		r.Must(r.Run(side, plan.Commands(side)...))
+		r.expectBurns(transfer.Voided, transfer.Owed)
 	}
 }

@@ -47,7 +47,7 @@ func (s *server) quote(ctx context.Context, request *quoteRequest) (Quote, error
 		Room: status.Room(lane), Ahead: status.InFlight(lane), CapWaitSeconds: int64(math.Ceil(capWait.Seconds())),
 		WouldExpire: request.Direction == protocol.Deposits && transfer.Outlasts(delay, time.Duration(request.Lifetime)*time.Second),
 		Minimum:     minimum, Maximum: limits.Max(), FeeWei: source.Fee(amount).String(), AsOf: s.asOf(tips),
-		Health: forecast.conditions.health(),
+		Health: forecast.conditions.health(), Ratio: ratioAt(tips),
 	}
 	if source.Tag() != protocol.NoTag {
 		q.FinalityTag = source.Tag().String()

@@ -107,6 +107,13 @@ func startReplica(t *testing.T, adjust ...func(*Config)) *replica {
 	return newReplica(t, newWorld(t), adjust...)
 }
 
+// eachDatabase runs a test with a replica on SQLite, and with one on PostgreSQL.
+func eachDatabase(t *testing.T, test func(*testing.T, *replica)) {
+	indextest.Each(t, func(t *testing.T, fresh func() string) {
+		test(t, newReplica(t, newWorld(t), func(config *Config) { config.Database = fresh() }))
+	})
+}
+
 func newReplica(t testing.TB, world *audittest.World, adjust ...func(*Config)) *replica {
 	config := DefaultConfig()
 	config.Limits.Rate, config.Limits.NodeRate, config.DataDir = 1e6, 1e6, t.TempDir()
@@ -114,12 +121,12 @@ func newReplica(t testing.TB, world *audittest.World, adjust ...func(*Config)) *
 	for _, change := range adjust {
 		change(&config)
 	}
-	store, err := index.Open(t.Context(), config.indexLocation(), audittest.Deployment)
+	store, err := index.Open(t.Context(), config.indexLocation(), world.Deployment)
 	world.Must(err)
 	t.Cleanup(store.Close)
 
 	r := &replica{World: world, t: t, nodes: [2]*node{{Node: world.Ashgrove}, {Node: world.Brindle}}}
-	r.server = newServer(config, audittest.Deployment, store, r.quorums(), slog.New(slog.DiscardHandler))
+	r.server = newServer(config, world.Deployment, store, r.quorums(), slog.New(slog.DiscardHandler))
 	r.clock.Store(int64(world.Brindle.Tip().Time)) // It stands still unless a test moves it.
 	r.now = func() time.Time { return time.Unix(r.clock.Load(), 0) }
 	r.blockWait = 100 * time.Millisecond  // No block comes unless a test makes it.

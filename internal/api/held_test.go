@@ -122,7 +122,7 @@ func TestAForgeryHoldsOnlyItsLanesUnfinishedTransfers(t *testing.T) {
 }
 
 func TestARepairEndsTheHold(t *testing.T) {
-	forged := protocol.Entry{Kind: protocol.Burn, Sender: bob, Recipient: carol, Amount: protocol.Unit}
+	forged := protocol.Entry{Kind: protocol.Burn, Recipient: carol, Amount: protocol.Unit}
 	for name, theft := range map[string]func(waiting []protocol.Entry) []protocol.Entry{
 		"in a true entry's place": func([]protocol.Entry) []protocol.Entry { return []protocol.Entry{forged} },
 		"beyond the outbox":       func(w []protocol.Entry) []protocol.Entry { return append(w, forged, forged) },
@@ -344,7 +344,7 @@ func TestAMintedDepositIsNotCalledReorgedAsOfItsMint(t *testing.T) {
 // An equal deposit of another branch may be the one that was refused.
 func TestAHeldDepositClaimsNoRefund(t *testing.T) {
 	r := startReplica(t)
-	r.Must(r.Govern(protocol.Deposits, minter.PackSetRefused(carol, true)))
+	r.Must(r.Govern(protocol.Deposits, bridge.Mint.PackSetRefused(carol, true)))
 	tx := r.deposit(alice, carol, 50_000)
 	r.Ashgrove.Pass(3)
 	r.Must(r.Deliver(protocol.Deposits, r.Waiting(protocol.Deposits)...))

@@ -17,7 +17,6 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
@@ -265,7 +264,7 @@ func TestReceiversEndWithTheTrueEventsWhateverLagsOrIsLate(t *testing.T) {
 			t.Parallel()
 			random, to := rand.New(rand.NewPCG(seed, 1)), newReceiver(t)
 			h := &history{World: newWorld(t), random: random}
-			h.Must(h.Govern(protocol.Deposits, bindings.NewMinter().PackSetRefused(carol, true)))
+			h.Must(h.Govern(protocol.Deposits, bridge.Mint.PackSetRefused(carol, true)))
 			h.Issue(audittest.Dollar.PackBlacklist(carol))
 			h.final = [2]uint64{h.Ashgrove.Tip().Number, h.Brindle.Tip().Number}
 			h.Ashgrove.Pass(3)

@@ -182,7 +182,7 @@ func (c *caller) tell() *caller {
 }
 
 func (c *caller) save() {
-	c.Must(c.replica.store.SaveSetting(c.t.Context(), c.setting(), c.told.String()))
+	c.Must(c.webhookSender.save(c.t.Context(), c.told))
 }
 
 // restart stops a replica, and starts another on its disk.

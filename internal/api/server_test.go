@@ -111,7 +111,7 @@ func TestAQuoteFitsOnlyIfThePaymentIsTaken(t *testing.T) {
 	for name, change := range map[string]func(*replica){
 		"open":   func(*replica) {},
 		"paused": func(r *replica) { r.OnBoth(bridge.Endpoint.PackPause()) },
-		"closed": func(r *replica) { (&inheritance{r, audittest.Deployment}).moveOn() },
+		"closed": func(r *replica) { r.WindDown(); r.Ashgrove.Pass(4); r.Brindle.Pass(4); r.ShareLoss(); r.Resume() },
 		"with a minimum": func(r *replica) {
 			terms := r.Status(protocol.Ashgrove).Terms
 			terms.Minimum = big.NewInt(int64(2 * protocol.Unit))

@@ -2,7 +2,6 @@ package api
 
 import (
 	"fmt"
-	"math/big"
 	"slices"
 	"testing"
 
@@ -17,15 +16,13 @@ import (
 )
 
 // depositMany sends deposits of 1, 2 and more dollars in one transaction.
-func (r *replica) depositMany(count int) {
-	orders := make([]bindings.IVaultDeposit, count)
-	for i := range orders {
-		orders[i] = bindings.IVaultDeposit{Recipient: bob, Amount: big.NewInt(int64(i+1) * int64(protocol.Unit)), Ref: common.Hash{1}}
+func (r *replica) depositMany(count int, firstRef common.Hash) {
+	group := bindings.Group{FirstRef: firstRef}
+	for i := range count {
+		group.Payments = protocol.AppendPayment(group.Payments, bob, protocol.Amount(i+1)*protocol.Unit)
 	}
-	sequence, err := bridge.View(r.t.Context(), r.Ashgrove, r.Status(protocol.Ashgrove).References, r.Ashgrove.Tip().Hash,
-		bridge.References.PackSequenceOf(alice), bridge.References.UnpackSequenceOf)
-	r.Must(err)
-	r.Must(r.Ashgrove.Mine(evmtest.Tx{From: alice, To: audittest.Deployment.Ashgrove.Bridge, Data: bridge.Endpoint.PackDepositMany(orders, sequence)}))
+	call := bridge.Endpoint.PackDepositMany(0, bindings.Batch{Groups: []bindings.Group{group}})
+	r.Must(r.Ashgrove.Mine(evmtest.Tx{From: alice, To: audittest.Deployment.Ashgrove.Bridge, Data: call}))
 }
 
 // The sender is restarted in the middle of the block.
@@ -37,7 +34,7 @@ func TestALargeBlockReachesAReceiverThatLimitsBodies(t *testing.T) {
 			const count = 200
 			r, to := startReplica(t), newReceiver(t)
 			to.hook.MaxBodyBytes, to.maxBytes = c.setting, int64(c.limit)
-			r.depositMany(count)
+			r.depositMany(count, r.numbered("payroll", 1))
 			r.Ashgrove.Pass(1)
 			r.Relay()
 			r.Brindle.Pass(listEvery + 4)
@@ -102,7 +99,7 @@ func TestFullRequestsDoNotKeepTheListsOfBlocksBack(t *testing.T) {
 	r, to := startReplica(t), newReceiver(t)
 	to.hook.MaxBodyBytes = 4000
 	for range 5 * listEvery {
-		r.depositMany(4)
+		r.depositMany(4, common.Hash{})
 	}
 	r.index()
 	c, tip := r.call(to), r.Ashgrove.Tip().Number

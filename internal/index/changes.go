@@ -524,6 +524,11 @@ func (r *changeReader) subject(p phase, block uint64, consumed taken) (t *Transf
 			return nil, true, err
 		}
 	}
+	if p.debts && t.Refund != nil && t.Debt.Struck > 0 { // Brindle's part of the repair may show that the refund is not this deposit's.
+		if diverged, err := s.hasDiverged(protocol.Ashgrove, consumed.Lane); diverged || err != nil {
+			return nil, false, err
+		}
+	}
 	if p.kind != BecameFinal {
 		t, err = s.ownerOf(sent, consumed.Consumed)
 		return t, true, err

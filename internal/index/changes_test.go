@@ -160,3 +160,26 @@ func TestADebtIsAnnouncedAsFinalThoughItsPaymentIsUndone(t *testing.T) {
 		f.expectChanges(&cursor, "reorg ashgrove")
 	})
 }
+
+// A delivery does not name a burn's owner, and it is read before Brindle's index has the burn.
+func TestAnOwnerIsToldOfItsBurnsEndAndOfNoOthers(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		early := f.now()
+		late := early
+		f.Issue(audittest.Dollar.PackBlacklist(carol))
+		f.send(protocol.Payouts, alice, carol, 1)
+		f.send(protocol.Payouts, bob, carol, 2)
+		f.Brindle.Pass(4)
+		f.Relay()
+		f.payDebt(carol)
+		f.Ashgrove.Pass(1)
+		f.Must(f.follow(protocol.Ashgrove))
+		heard := f.changes(&early, &alice)
+		f.now()
+		for _, changes := range [][]Change{append(heard, f.changes(&early, &alice)...), f.changes(&late, &alice)} {
+			if got := slices.Sorted(slices.Values(summarise(changes))); !slices.Equal(got, []string{"delivered 1", "delivered 1", "final 1", "final 1", "sent 1"}) {
+				t.Errorf("alice is told %q", got)
+			}
+		}
+	})
+}

@@ -28,7 +28,7 @@ func limitPages(t *testing.T, store *Store, pages int) {
 }
 
 func countRows(t *testing.T, store *Store, table string) (count int) {
-	if err := store.reader.QueryRowContext(t.Context(), "SELECT COUNT(*) FROM "+table).Scan(&count); err != nil {
+	if err := store.reader.QueryRowContext(t.Context(), "SELECT COUNT(*) FROM "+tablePrefix+table).Scan(&count); err != nil {
 		t.Fatal(err)
 	}
 	return count
@@ -101,7 +101,7 @@ func TestOneLedgersFailedCommitLeavesTheOthersAlone(t *testing.T) {
 func TestAFailedReadOfTheTipIsNotBlamedOnAnotherReplica(t *testing.T) {
 	t.Parallel()
 	store := openEmpty(t)
-	if _, err := store.writer.ExecContext(t.Context(), "DROP TABLE marks"); err != nil {
+	if _, err := store.writer.ExecContext(t.Context(), withPrefix("DROP TABLE @marks")); err != nil {
 		t.Fatal(err)
 	}
 	if err := store.Commit(t.Context(), emptyBlock(protocol.Brindle, nil, 1)); err == nil || errors.Is(err, errMoved) || !strings.Contains(err.Error(), "marks") {

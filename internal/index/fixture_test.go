@@ -2,7 +2,6 @@ package index
 
 import (
 	"fmt"
-	"math/big"
 	"slices"
 	"strings"
 	"testing"
@@ -98,15 +97,12 @@ func (f *fixture) send(direction protocol.Direction, from, to common.Address, do
 }
 
 // depositMany sends deposits of 1, 2 and more dollars in one transaction.
-func (f *fixture) depositMany(from, to common.Address, count int, ref common.Hash) common.Hash {
-	orders := make([]bindings.IVaultDeposit, count)
-	for i := range orders {
-		orders[i] = bindings.IVaultDeposit{Recipient: to, Amount: big.NewInt(int64(i+1) * int64(protocol.Unit)), Ref: ref}
+func (f *fixture) depositMany(from, to common.Address, count int, firstRef common.Hash) common.Hash {
+	group := bindings.Group{FirstRef: firstRef}
+	for i := range count {
+		group.Payments = protocol.AppendPayment(group.Payments, to, protocol.Amount(i+1)*protocol.Unit)
 	}
-	sequence, err := bridge.View(f.t.Context(), f.Ashgrove, f.Status(protocol.Ashgrove).References, f.Ashgrove.Tip().Hash,
-		bridge.References.PackSequenceOf(from), bridge.References.UnpackSequenceOf)
-	f.Must(err)
-	f.Must(f.Ashgrove.Mine(evmtest.Tx{From: from, To: vault, Data: bridge.Endpoint.PackDepositMany(orders, sequence)}))
+	f.Must(f.Ashgrove.Mine(evmtest.Tx{From: from, To: vault, Data: bridge.Endpoint.PackDepositMany(0, bindings.Batch{Groups: []bindings.Group{group}})}))
 	return f.Ashgrove.Tip().Hash
 }
 
@@ -196,12 +192,12 @@ func (f *fixture) now() (cursor Cursor) {
 }
 
 func (f *fixture) refuse(recipient common.Address) {
-	f.Must(f.Govern(protocol.Deposits, bindings.NewMinter().PackSetRefused(recipient, true)))
+	f.Must(f.Govern(protocol.Deposits, bridge.Mint.PackSetRefused(recipient, true)))
 }
 
 func (f *fixture) lowerCaps(direction protocol.Direction, daily, burst protocol.Amount) {
 	caps := protocol.CapLimits{Daily: daily * protocol.Unit, Burst: burst * protocol.Unit, Refill: time.Minute}
-	f.Must(f.Govern(direction, bridge.Endpoint.PackLowerCaps(bridge.PackCaps(caps))))
+	f.Must(f.Govern(direction, bridge.Inbox.PackLowerCaps(bridge.PackCaps(caps))))
 }
 
 func (f *fixture) payDebt(creditor common.Address) {
@@ -220,9 +216,26 @@ func (f *fixture) everything() {
 	f.payDebt(carol)
 	f.Issue(audittest.Dollar.PackBlacklist(carol))
 	f.send(protocol.Payouts, bob, alice, 3)
-	forged := protocol.Entry{Kind: protocol.Burn, Sender: bob, Recipient: carol, Amount: 4 * protocol.Unit}
+	forged := protocol.Entry{Kind: protocol.Burn, Recipient: carol, Amount: 4 * protocol.Unit}
 	f.Must(f.Deliver(protocol.Payouts, forged, f.Waiting(protocol.Payouts)[0]))
 	f.Repair()
 	f.Resume()
 	f.Relay()
+	f.correctDebts(between(2, 6), nil)
+	f.WindDown()
+	f.Ashgrove.Pass(4)
+	f.Brindle.Pass(4)
+	f.ShareLoss()
+}
+
+// correctDebts restores and strikes ranges by hand.
+func (f *fixture) correctDebts(restored, struck []bindings.IEscrowRange) {
+	f.OnBoth(bridge.Endpoint.PackPause())
+	f.Must(f.Execute(protocol.Payouts, bridge.Escrow.PackCorrectDebts(restored, struck)))
+	f.Resume()
+}
+
+// between is a part of carol's line, in dollars.
+func between(low, high protocol.Amount) []bindings.IEscrowRange {
+	return []bindings.IEscrowRange{bridge.Range{Creditor: carol, Position: low * protocol.Unit, Amount: (high - low) * protocol.Unit}.Pack()}
 }

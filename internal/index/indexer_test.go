@@ -26,7 +26,10 @@ func TestEveryMissingLogIsCaught(t *testing.T) {
 					if !slices.Contains(bridge.TransferTopics, log.Topics[0]) {
 						continue
 					}
-					hidden[log.Topics[0]], ledger.Hide = true, func(other types.Log) bool { return reflect.DeepEqual(other, log) }
+					hidden[log.Topics[0]], ledger.Hide = true, func(other types.Log) bool {
+						// Any log of the same table of recipients would serve.
+						return reflect.DeepEqual(other, log) || (hasTopic(log, bridge.RecipientsTopic) && slices.Equal(other.Topics, log.Topics))
+					}
 					if err := f.follow(side); !errors.Is(err, ErrBadLogs) {
 						t.Fatalf("without event %s of block %d of %s: %v", log.Topics[0], block.Number, side, err)
 					}

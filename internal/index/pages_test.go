@@ -135,11 +135,11 @@ func TestAHalfReadBlockMayBeReplacedOrLackALog(t *testing.T) {
 			}
 		}
 		fork := f.Ashgrove.Tip().Number
-		f.flood(carol, 200)
+		f.flood(carol, 300)
 		halfRead()
 		f.Ashgrove.Rewind(fork)
 		tx := f.depositMany(alice, bob, 300, common.Hash{})
-		f.Ashgrove.Hide = func(log types.Log) bool { return len(log.Topics) > 2 && log.Topics[2].Big().Uint64() == 4 }
+		f.Ashgrove.Hide = func(log types.Log) bool { return len(log.Topics) > 2 && log.Topics[2].Big().Uint64() == 1 }
 		if err := f.follow(protocol.Ashgrove); !errors.Is(err, ErrBadLogs) {
 			t.Fatalf("without the last chunk: %v", err)
 		}
@@ -256,4 +256,50 @@ func TestALookUpCostsNoMoreDuringACappedBacklog(t *testing.T) {
 	if worst := max(cost(1, transfer.ForDelivery), cost(1_999, transfer.ForDelivery), cost(2_000, transfer.ForCap)); worst > 1.5*idle {
 		t.Errorf("a look-up makes %.0f allocations, and made %.0f when all transfers fitted", worst, idle)
 	}
+}
+
+// One block has a delivery of many chunks and many of one entry, each with its own table and with payouts to park.
+func TestALargeBlockOfPayoutsIsReadInPagesWithItsTables(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		const count, singles = 5 * protocol.ChunkSize, 2 * replayLogs
+		recipient := func(i int) common.Address {
+			if i%3 == 0 {
+				return carol
+			}
+			return common.Address{0xee, byte(i >> 8), byte(i)}
+		}
+		var group bindings.Group
+		for i := range count {
+			group.Payments = protocol.AppendPayment(group.Payments, recipient(i), protocol.Unit)
+		}
+		burns := bridge.Minter.PackBurnMany(common.Big1, bindings.Batch{Groups: []bindings.Group{group}})
+		f.Must(f.Brindle.Mine(evmtest.Tx{From: alice, To: f.Deployment.Brindle.Bridge, Data: burns}))
+		f.Brindle.Pass(1)
+		f.Issue(audittest.Dollar.PackBlacklist(carol))
+		f.now()
+		fork, entries := f.Ashgrove.Tip().Number, f.Waiting(protocol.Payouts)
+		for _, part := range slices.AppendSeq(slices.Collect(slices.Chunk(entries[:singles], 1)), slices.Chunk(entries[singles:], 400)) {
+			f.Must(f.Deliver(protocol.Payouts, part...))
+		}
+		for _, tx := range f.Ashgrove.Rewind(fork) {
+			f.Ashgrove.Submit(tx)
+		}
+		f.mine(protocol.Ashgrove)
+
+		steps := 0
+		for more := true; more; steps++ {
+			f.host(protocol.Ashgrove, new(bridgetest.Meter))
+			f.indexers[protocol.Ashgrove].chunks = minChunks
+			more = f.step(protocol.Ashgrove)
+		}
+		listed := f.list(From(alice), 100)
+		if slices.Reverse(listed); len(listed) != count || steps < 2 {
+			t.Fatalf("%d burns were read in %d pages", len(listed), steps)
+		}
+		for i, got := range listed {
+			if got.Sender != alice || got.Recipient != recipient(i) || !got.Ended() || (got.Stage == transfer.Owed) != (got.Recipient == carol) {
+				t.Fatalf("burn %d is %+v", i+1, got)
+			}
+		}
+	})
 }

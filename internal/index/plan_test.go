@@ -73,7 +73,7 @@ func TestNoStatementScansATable(t *testing.T) {
 				}
 			}
 		}
-		if text := "SELECT pos FROM sent WHERE amount = $1 ORDER BY pos"; !scansAll(f.store.driver, text, f.plan(text)) {
+		if text := withPrefix("SELECT pos FROM @sent WHERE amount = $1 ORDER BY pos"); !scansAll(f.store.driver, text, f.plan(text)) {
 			t.Errorf("the check passes a query that has no index:\n%s", f.plan(text))
 		}
 	})

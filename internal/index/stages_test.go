@@ -1,7 +1,6 @@
 package index
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
@@ -87,14 +85,15 @@ func TestARefundThatIsOwedAndThenPaid(t *testing.T) {
 func TestAPayoutIsOwedUntilTheLastPartOfItsDebtIsPaid(t *testing.T) {
 	each(t, func(t *testing.T, f *fixture) {
 		f.Issue(audittest.Dollar.PackBlacklist(carol))
-		tx := f.send(protocol.Payouts, alice, carol, 250_000)
-		f.send(protocol.Payouts, alice, carol, 100_000)
+		older := f.send(protocol.Payouts, alice, carol, 250_000)
+		tx := f.send(protocol.Payouts, alice, carol, 100_000)
 		f.Brindle.Pass(4)
 		f.Relay()
 		f.LeastBurst(protocol.Payouts)
 		for _, stage := range []transfer.Stage{transfer.Owed, transfer.Released} {
 			f.Ashgrove.Pass(60)
 			f.payDebt(carol)
+			f.expect(older, transfer.Released, "")
 			f.expect(tx, stage, "")
 		}
 	})
@@ -156,7 +155,7 @@ func TestANumberTakenFromAnEntryThatIsNotFinalIsHeld(t *testing.T) {
 	each(t, func(_ *testing.T, f *fixture) {
 		// This is how an honest bridge looks to a replica that has yet to hear of a reorg of the source.
 		tx := f.send(protocol.Payouts, alice, bob, 5)
-		f.Must(f.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: carol, Recipient: carol, Amount: protocol.Unit}))
+		f.Must(f.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: carol, Amount: protocol.Unit}))
 		f.expect(tx, transfer.Held, transfer.ForRepair)
 	})
 }
@@ -166,7 +165,7 @@ func TestAForgeryIsNoPaymentAndARepairIsFollowed(t *testing.T) {
 		f.signatures = 3
 		robbed, copied, behind := f.send(protocol.Payouts, alice, bob, 5), f.send(protocol.Payouts, alice, bob, 6), f.send(protocol.Payouts, alice, bob, 7)
 		f.Brindle.Pass(1)
-		forged := protocol.Entry{Kind: protocol.Burn, Sender: carol, Recipient: carol, Amount: 5 * protocol.Unit}
+		forged := protocol.Entry{Kind: protocol.Burn, Recipient: carol, Amount: 5 * protocol.Unit}
 		f.Must(f.Deliver(protocol.Payouts, f.Waiting(protocol.Payouts)[1], forged))
 		f.expect(robbed, transfer.Held, transfer.ForRepair)
 		f.expect(behind, transfer.Held, transfer.ForRepair)
@@ -205,7 +204,7 @@ func TestAVoidedDebtIsNotPaidByALaterOne(t *testing.T) {
 
 func TestListsArePagedWithoutGapOrRepeat(t *testing.T) {
 	each(t, func(t *testing.T, f *fixture) {
-		ref := common.Hash{7}
+		ref := protocol.Series{7}.Ref(1)
 		batch := f.depositMany(alice, bob, 2*bulkRows+5, ref)
 		f.depositMany(bob, bob, 3, ref)
 		f.send(protocol.Payouts, bob, carol, 999)
@@ -214,9 +213,9 @@ func TestListsArePagedWithoutGapOrRepeat(t *testing.T) {
 			count  int
 		}{
 			"all": {All(), 209}, "from": {From(bob), 4}, "to": {To(bob), 208}, "involving": {Involving(bob), 209},
-			"ref": {Labelled(ref), 208}, "ref and sender": {LabelledBy(ref, bob), 3}, "nobody": {From(carol), 0},
+			"ref": {Labelled(ref), 2}, "ref and sender": {LabelledBy(ref, bob), 1}, "nobody": {From(carol), 0},
 		} {
-			listed, ids := f.list(c.filter, 7), map[transfer.ID]bool{}
+			listed, ids := f.list(c.filter, min(7, c.count/3+1)), map[transfer.ID]bool{}
 			for _, transfer := range listed {
 				ids[transfer.ID] = true
 			}
@@ -365,11 +364,8 @@ func TestMoneyThatWasNeverPaidIsNotCalledReleased(t *testing.T) {
 		f.Resume()
 		f.Ashgrove.Pass(2 * stateKept)
 		f.Ashgrove.KeepsStates = stateKept // so that no totals can be checked between the repairs
-		f.Ashgrove.Hide = func(log types.Log) bool { return log.Topics[0] == bridge.Endpoint.GetABI().Events["Voided"].ID }
-		if err := f.replica().follow(protocol.Ashgrove); !errors.Is(err, ErrBadLogs) {
-			t.Errorf("a rebuild without the Voided log gives %v", err)
-		}
-		f.Ashgrove.Hide, f.Ashgrove.KeepsStates = nil, 0
+		f.replica().expect(refund, transfer.Voided, "")
+		f.Ashgrove.KeepsStates = 0
 
 		// Such a refund is parked among true debts to the same creditor, and so is a forged payout.
 		f.Issue(audittest.Dollar.PackBlacklist(carol))
@@ -379,9 +375,10 @@ func TestMoneyThatWasNeverPaidIsNotCalledReleased(t *testing.T) {
 		later := f.send(protocol.Payouts, alice, carol, 9)
 		f.Brindle.Pass(1)
 		f.Relay()
-		f.Must(f.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: bob, Recipient: carol, Amount: 11 * protocol.Unit}))
+		f.Must(f.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: carol, Amount: 11 * protocol.Unit}))
 		f.Repair()
 		f.Resume()
+		f.payDebt(carol) // up to the first strike
 		f.payDebt(carol)
 		f.expect(refund, transfer.Voided, "")
 		for _, tx := range []common.Hash{larger, equal, later} {
@@ -390,7 +387,7 @@ func TestMoneyThatWasNeverPaidIsNotCalledReleased(t *testing.T) {
 	})
 }
 
-// A repair names only a creditor and a sum. Whatever was forged, copied or paid in part, the index must not take a customer's
+// Whatever was forged, copied or paid in part, the index must not take a customer's
 // payout for one that was struck, nor call more released than was paid.
 func TestARepairStrikesNoCustomersPayout(t *testing.T) {
 	for seed := range uint64(4) {
@@ -412,7 +409,7 @@ func TestARepairStrikesNoCustomersPayout(t *testing.T) {
 						f.Must(f.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: carol, Recipient: bob, Amount: dollars * protocol.Unit, Detail: 1 << 39}))
 						refunds = append(refunds, f.Brindle.Tip().Hash)
 					case 3:
-						f.Must(f.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Sender: bob, Recipient: carol, Amount: dollars * protocol.Unit}))
+						f.Must(f.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: carol, Amount: dollars*protocol.Unit + 1})) // An equal one would be a copy.
 					default:
 						f.Issue(audittest.Dollar.PackUnBlacklist(carol))
 						_ = f.Govern(protocol.Payouts, bridge.Endpoint.PackPayDebt(carol)) // She may be owed nothing.
@@ -476,7 +473,7 @@ func TestTheTrueRefundOfADisplacedDepositIsNotStruck(t *testing.T) {
 				f.Resume()
 				f.payDebt(alice)
 				payment, err := bridge.ParseDebt(&f.Ashgrove.Tip().Logs[1]) // The first log is the token's.
-				if f.Must(err); payment.Change != -9*int64(protocol.Unit) {
+				if f.Must(err); payment.Change() != -9*int64(protocol.Unit) {
 					t.Fatalf("the payment is %+v", payment)
 				}
 				for _, first := range protocol.Sides {
@@ -509,12 +506,37 @@ func TestATrueRefundIsNotCalledVoidedBetweenTheTwoEndsRepairs(t *testing.T) {
 	f.Must(f.follow(protocol.Ashgrove))
 	f.peek(func(s *Snapshot) error {
 		page, err := s.ByTx(refund, Bookmark{}, 1)
-		if err == nil && (page.Transfers[0].Stage == transfer.Voided || !page.Transfers[0].Undecided) {
+		if err == nil && page.Transfers[0].Stage != transfer.Owed {
 			t.Errorf("a refund that is still owed is %s", page.Transfers[0].Stage)
 		}
 		return err
 	})
-	if f.expect(refund, transfer.Owed, f.transfer(refund).Reason).Undecided {
-		t.Error("it is still undecided")
-	}
+	f.expect(refund, transfer.Owed, "")
+}
+
+func TestAPayoutThatTheEscrowCannotCoverWaitsForBacking(t *testing.T) {
+	each(t, func(_ *testing.T, f *fixture) {
+		f.signatures = 3
+		covered, short := f.send(protocol.Payouts, alice, bob, 5), f.send(protocol.Payouts, alice, bob, 6)
+		f.Brindle.Pass(1)
+		f.Ashgrove.SetBalance(f.Deployment.Ashgrove.Token, f.Deployment.Ashgrove.Custodian, uint64(10*protocol.Unit))
+		f.expect(covered, transfer.Ready, transfer.ForDelivery)
+		f.expect(short, transfer.Ready, transfer.ForBacking)
+	})
+}
+
+func TestVoidMarksAreReadAtTheEdgesOfAChunk(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		f.depositMany(alice, bob, protocol.ChunkSize+2, common.Hash{})
+		f.Must(f.Deliver(protocol.Deposits, f.Waiting(protocol.Deposits)[protocol.ChunkSize-1:][:2]...))
+		f.Repair()
+		f.look(func(s *Snapshot) error {
+			for number := 1; number <= protocol.ChunkSize+2; number++ {
+				if got := f.byID(s, number); (got.Void.Outcome == transfer.VoidPaid) != (number == protocol.ChunkSize || number == protocol.ChunkSize+1) {
+					t.Errorf("deposit %d is %s", number, got.Stage)
+				}
+			}
+			return nil
+		})
+	})
 }

@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
@@ -35,36 +33,26 @@ func TestNothingThatIsSaidDuringARepairIsTakenBack(t *testing.T) {
 				f.Brindle.Pass(5)
 				left := maps.Clone(truth)
 				for _, id := range refunds {
-					if got := f.withID(id); !got.Undecided {
-						end := ending{got.Recipient, got.Amount, got.Stage}
-						if left[end]--; left[end] < 0 || cmp.Or(said[id], got.Stage) != got.Stage {
-							t.Errorf("%s is called %s, which is one too many, or not what it was called before", id, got.Stage)
-						}
-						said[id] = got.Stage
+					got := f.withID(id)
+					end := ending{got.Recipient, got.Amount, got.Stage}
+					if left[end]--; left[end] < 0 || cmp.Or(said[id], got.Stage) != got.Stage {
+						t.Errorf("%s is called %s, which is one too many, or not what it was called before", id, got.Stage)
 					}
+					said[id] = got.Stage
 				}
 				heard = append(heard, f.changes(&cursor, nil)...)
 			}
 
 			f.OnBoth(bridge.Endpoint.PackPause())
 			plan := f.Plan()
-			f.Issue(audittest.Dollar.PackMint(vault, big.NewInt(int64(plan.Shortfall))))
-			for _, call := range plan.Calls(protocol.Ashgrove) {
-				f.Must(f.Execute(protocol.Payouts, call))
-			}
-			watch()
-			for _, call := range inParts(f, plan.Calls(protocol.Brindle)[0], seed%2 == 1) {
-				f.Must(f.Execute(protocol.Deposits, call))
+			f.Give(plan.Shortfall)
+			for _, side := range protocol.Sides {
+				f.Must(f.Run(side, plan.Commands(side)...))
 				watch()
 			}
 			f.Resume()
 			watch()
 
-			for _, id := range refunds {
-				if end := f.withID(id); end.Undecided {
-					t.Errorf("%s is still undecided", end.ID)
-				}
-			}
 			if got, want := stagesByID(heard), stagesByID(f.changes(&start, nil)); !maps.Equal(got, want) {
 				t.Errorf("a stream heard %v, and one that is read afterwards has %v", got, want)
 			}
@@ -124,25 +112,6 @@ func (f *fixture) parkDisplacedRefunds(random *rand.Rand) (refunds []transfer.ID
 	f.Must(f.Deliver(protocol.Payouts, f.Waiting(protocol.Payouts)...))
 	f.Ashgrove.Pass(4)
 	return refunds, truth
-}
-
-// inParts leaves a repair's void marks to a second call, as a plan does with those that do not fit the first.
-func inParts(f *fixture, call []byte, split bool) [][]byte {
-	if !split {
-		return [][]byte{call}
-	}
-	minter, err := bindings.MinterMetaData.ParseABI()
-	f.Must(err)
-	values, err := minter.Methods["repair"].Inputs.Unpack(call[4:])
-	f.Must(err)
-	var decoded struct{ Plan bindings.IInboxRepair }
-	f.Must(minter.Methods["repair"].Inputs.Copy(&decoded, values))
-	first, second := decoded.Plan, decoded.Plan
-	first.Voids, second.Epoch = nil, second.Epoch+1
-	for lane, cursor := range second.Cursors {
-		second.Found[lane] = cursor.Hash
-	}
-	return [][]byte{bindings.NewMinter().PackRepair(first), bindings.NewMinter().PackRepair(second)}
 }
 
 func stagesByID(changes []Change) map[string]string {
