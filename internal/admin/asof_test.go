@@ -26,7 +26,9 @@ func TestTheAdminsAnswersNameTheTimesOfTheirBlocks(t *testing.T) {
 		"nothing to do": run(CancelShown(w.ends), Options{}),
 		"a plan":        run(SetCheckpointSize(w.ends, 77), Options{}),
 		"calldata":      run(CancelAll(w.ends), Options{Calldata: true}),
-		"a refusal":     run(Move{From: w.bridge}.Drained(), Options{}),
+		"a refusal": func(out io.Writer) error {
+			return errors.Join(run(Refill(w.bridge), Options{})(out), run(Rebook(w.bridge), Options{})(out))
+		},
 		"an endorsement": func(out io.Writer) error {
 			statements, err := w.replacement(Admin, time.Hour).Statements(t.Context(), w.ends)
 			for _, statement := range statements {

@@ -34,8 +34,8 @@ func (r *viewBatch) deepest() uint64 {
 
 // checkLoggedFinal requires that something which the state shows is final. It goes by the newest event of that name, because a
 // node may have no state at a finality tag.
-func (r *viewBatch) checkLoggedFinal(what, event string, ends ...common.Address) error {
-	query := ethereum.FilterQuery{Addresses: ends, Topics: [][]common.Hash{{endpoint.GetABI().Events[event].ID}}}
+func (r *viewBatch) checkLoggedFinal(what, event string, end common.Address) error {
+	query := ethereum.FilterQuery{Addresses: []common.Address{end}, Topics: [][]common.Hash{{endpoint.GetABI().Events[event].ID}}}
 	for page, err := range ethrpc.PagesBackward(r.ctx, r.branch.RPC, query, r.contract.DeployedAt, r.head.Number) {
 		if err != nil {
 			return r.contract.wrap(err)

@@ -26,25 +26,45 @@ type Move struct {
 
 // Statements verifies the move, and returns what a signer signs for the end that is next, if that is among the contracts.
 func (m Move) Statements(ctx context.Context, contracts []*Contract) (notes []string, statements []Statement, err error) {
-	proposal, r, err := m.next(ctx, contracts)
+	ends, notes, err := m.readVerified(ctx, m.successor())
+	if err != nil {
+		return nil, nil, err
+	}
+	r, err := m.next(ends, contracts)
 	if err != nil || r == nil {
-		return proposal.Notes, nil, err
+		return notes, nil, err
 	}
 	err = r.checkValidBefore(unix(m.ValidBefore), r.head.Time+r.timelockLength())
-	return proposal.Notes, []Statement{m.statement(r)}, cmp.Or(r.err, err)
+	return notes, []Statement{m.statement(r)}, cmp.Or(r.err, err)
 }
 
 // HandOver puts the successor of the end that is next into service, if that is among the contracts.
 func (m Move) HandOver(contracts []*Contract, endorsements []protocol.Signature) Task {
+	successor := m.successor()
 	return func(ctx context.Context) (Proposal, error) {
-		proposal, r, err := m.next(ctx, contracts)
-		if err != nil || r == nil {
-			return proposal, err
+		ends, notes, err := m.readVerified(ctx, successor)
+		if err != nil {
+			return Proposal{}, err
 		}
+		proposal, err := m.handOver(ends, contracts, endorsements)
+		proposal.Notes = append(notes, proposal.Notes...)
+		return proposal, err
+	}
+}
+
+func (m Move) handOver(ends [2]*viewBatch, contracts []*Contract, endorsements []protocol.Signature) (proposal Proposal, _ error) {
+	r, err := m.next(ends, contracts)
+	if err != nil || r == nil {
+		return Proposal{premises: []premise{ends[0].premise(), ends[1].premise()}}, err
+	}
+	if r.contract.Side == protocol.Brindle {
+		proposal.Notes = []string{"The Minter moves first. Once that is final, the signers endorse the Vault's handover."}
+	}
+	err = proposal.add(r, func(r *viewBatch) ([]Call, error) {
 		statement, until := m.statement(r), unix(m.ValidBefore)
 		quorum, err := r.quorum(statement.Digest, endorsements)
 		if err != nil {
-			return Proposal{}, fmt.Errorf("the next step is to %s%s: %w", statement.Summary, asOf(proposal.premises...), err)
+			return nil, fmt.Errorf("the next step is to %s: %w", statement.Summary, err)
 		}
 		call := r.timelocked(r.endpoint(), endpoint.PackHandOver(r.contract.End.Bridge, new(big.Int).SetUint64(until), quorum), "%s", statement.Summary)
 		soonest := r.head.Time + call.timelock.length
@@ -52,16 +72,24 @@ func (m Move) HandOver(contracts []*Contract, endorsements []protocol.Signature)
 			soonest = max(r.head.Time, call.timelock.readyAt)
 		}
 		if until <= soonest {
-			err = fmt.Errorf("the endorsements expire before the handover can be executed, at %s: ask for new ones", formatTime(soonest))
+			return nil, fmt.Errorf("the endorsements expire before the handover can be executed, at %s: ask for new ones", formatTime(soonest))
 		}
-		proposal.Calls = []Call{call}
-		return proposal, cmp.Or(r.err, err)
-	}
+		return []Call{call}, nil
+	})
+	return proposal, err
 }
 
 // IsInUse reports whether From was opened with the successor's file.
 func (m Move) IsInUse() bool {
 	return m.From[protocol.Ashgrove].End.Bridge == m.To.Ashgrove.Bridge && m.From[protocol.Brindle].End.Bridge == m.To.Brindle.Bridge
+}
+
+// successor returns the same ledgers by the successor's file, which works both before and after a handover.
+func (m Move) successor() (next Bridge) {
+	for side, old := range m.From {
+		next[side] = &Contract{Side: old.Side, End: m.To.End(old.Side), Nodes: old.Nodes, Fresh: old.Fresh}
+	}
+	return next
 }
 
 func (m Move) statement(r *viewBatch) Statement {
@@ -73,55 +101,50 @@ func (m Move) statement(r *viewBatch) Statement {
 	}
 }
 
-// next verifies the successor, and reads the ledger whose end has to hand over next. That is nil if none of the contracts has to.
-func (m Move) next(ctx context.Context, contracts []*Contract) (proposal Proposal, _ *viewBatch, err error) {
-	var (
-		ends [2]*viewBatch
-		pair [2]deploy.Contract
-	)
+// readVerified reads both ledgers by the successor's file, and checks the successor's contracts.
+//
+// SECURITY: an end asks its successor only for its inbox, which any contract can answer.
+func (m Move) readVerified(ctx context.Context, successor Bridge) (ends [2]*viewBatch, notes []string, err error) {
+	var pair [2]deploy.Contract
 	for side, old := range m.From {
-		if ends[side], err = m.readSuccessor(ctx, old); err != nil {
-			return Proposal{}, nil, err
+		if ends[side], err = m.readSuccessor(ctx, successor[side]); err != nil {
+			return ends, nil, err
 		}
-		r := ends[side]
-		pair[side], proposal.premises = deploy.At(old.Nodes, m.To, old.Side), append(proposal.premises, r.premise())
-		// SECURITY: an end asks its successor only for its inbox, which any contract can answer.
-		if err := cmp.Or(pair[side].VerifyCode(ctx, r.head.Hash), pair[side].VerifyCreation(ctx)); err != nil {
-			return Proposal{}, nil, old.wrap(fmt.Errorf("the successor: %w", err))
+		pair[side] = deploy.At(old.Nodes, m.To, old.Side)
+		if err := cmp.Or(pair[side].VerifyCode(ctx, ends[side].head.Hash), pair[side].VerifyCreation(ctx)); err != nil {
+			return ends, nil, old.wrap(fmt.Errorf("the successor: %w", err))
 		}
-		proposal.Notes = append(proposal.Notes, fmt.Sprintf("%s: the successor %s has this build's code.", old.Side, r.contract.End.Bridge))
+		notes = append(notes, fmt.Sprintf("%s: the successor %s has this build's code.", old.Side, m.To.End(old.Side).Bridge))
 	}
-	if err := deploy.VerifyPair(ctx, pair); err != nil {
-		return Proposal{}, nil, err
-	}
+	return ends, notes, deploy.VerifyPair(ctx, pair)
+}
 
+// next returns the ledger whose end has to hand over next, or nil if that is none of the contracts.
+func (m Move) next(ends [2]*viewBatch, contracts []*Contract) (*viewBatch, error) {
 	isWanted := func(r *viewBatch) bool { return !r.hasMoved() && slices.Contains(contracts, m.From[r.contract.Side]) }
 	switch vault, minter := ends[protocol.Ashgrove], ends[protocol.Brindle]; {
 	case isWanted(minter):
-		proposal.Notes = append(proposal.Notes, "The Minter moves first. Once that is final, the signers endorse the Vault's handover.")
-		return proposal, minter, nil
+		return minter, nil
 	case !isWanted(vault):
-		return proposal, nil, nil
+		return nil, nil
 	case !minter.hasMoved():
-		return Proposal{}, nil, fmt.Errorf("the Minter must hand over before the Vault, and has not%s", asOf(minter.premise()))
+		return nil, fmt.Errorf("the Minter must hand over before the Vault, and has not%s", asOf(minter.premise()))
 	default:
-		return proposal, vault, minter.checkLoggedFinal("the Minter's handover", "HandedOver", minter.contract.Predecessor())
+		return vault, minter.checkLoggedFinal("the Minter's handover", "HandedOver", minter.contract.Predecessor())
 	}
 }
 
 func (r *viewBatch) hasMoved() bool { return r.endpoint() == r.contract.End.Bridge }
 
 // readSuccessor reads a ledger by the successor's file, which must be the present one or add one end to it.
-func (m Move) readSuccessor(ctx context.Context, old *Contract) (*viewBatch, error) {
-	end := m.To.End(old.Side)
+func (m Move) readSuccessor(ctx context.Context, successor *Contract) (*viewBatch, error) {
+	old, end := m.From[successor.Side], successor.End
 	switch {
 	case len(end.Earlier) == 0 || !slices.Equal(end.Earlier, old.Ends()) && !slices.Equal(end.Ends(), old.Ends()):
 		return nil, old.wrap(fmt.Errorf("%s was not deployed as the successor of %s", end.Bridge, old.End.Bridge))
 	case end.ChainID != old.ChainID || end.Token != old.Token || end.Inbox != old.Inbox || end.Custodian != old.Custodian:
 		return nil, old.wrap(errors.New("the successor's file names another chain, token, inbox or custodian"))
 	}
-	successor := *old
-	successor.End = end
 	r := successor.read(ctx)
 	if r.err == nil && !r.hasMoved() && r.endpoint() != end.Predecessor() {
 		return nil, old.wrap(fmt.Errorf("%s was not deployed as the successor of %s, which is in service", end.Bridge, r.endpoint()))

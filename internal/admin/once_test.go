@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/big"
 	"strings"
@@ -12,12 +11,13 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
@@ -112,45 +112,37 @@ func TestACallIsFoundBelowTheHeadThatItWasSentAt(t *testing.T) {
 	})
 }
 
-// Another command takes the nonce. A reorg then gives it to the call after all, and keeps whatever else has been signed.
-func loseNonceAndGetItBack(t *testing.T, isRunAgain bool) (calls int) {
-	withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
-		var lost *types.Transaction
-		at := pool.Tip().Number
-		w.ends[0].list(&shared{pool, func(tx *types.Transaction) *types.Transaction {
-			lost = tx
-			return rivalOf(tx)
-		}})
-		if _, err := w.try(w.refuse(remitter), Options{}, time.Minute); !errors.Is(err, ethrpc.ErrCannotTell) {
-			w.t.Fatalf("it gave %v", err)
-		}
-		if isRunAgain {
-			run(w.refuse(remitter), false)
-		}
-		last := pool.Included[len(pool.Included)-1]
-		pool.Reorg(int(pool.Tip().Number-at), false)
-		pool.pool[last.Nonce()] = last
-		pool.pool[lost.Nonce()] = lost
-		time.Sleep(3 * time.Second)
-		must.Get(pool.Head(w.t.Context()))
-		calls = int(pool.nonce() - lost.Nonce())
-	})
-	return calls
-}
-
-func TestACallIsMadeOnceThoughAReorgGivesItsNonceBack(t *testing.T) {
-	if calls := loseNonceAndGetItBack(t, false); calls != 1 {
-		t.Errorf("the call was made %d times", calls)
-	}
-}
-
-// Bug clients-87.
+// Bug clients-87. Another program takes the nonce. A reorg then gives it to the call after all, and keeps whatever else has been signed.
 func TestACallIsMadeOnceThoughItsCommandIsRunAgainBeforeAReorg(t *testing.T) {
-	var found error
-	if loseNonceAndGetItBack(t, true) > 1 {
-		found = errors.New("the call was made again")
+	for _, isRunAgain := range []bool{false, true} {
+		withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
+			var lost *types.Transaction
+			at := pool.Tip().Number
+			w.ends[0].list(&shared{pool, func(tx *types.Transaction) *types.Transaction {
+				lost = tx
+				return rivalOf(tx)
+			}})
+			if isRunAgain {
+				w.interrupt(w.refuse(remitter))
+			}
+			run(w.refuse(remitter), false)
+			last := pool.Included[len(pool.Included)-1]
+			pool.Reorg(int(pool.Tip().Number-at), false)
+			pool.pool[last.Nonce()], pool.pool[lost.Nonce()] = last, lost
+			time.Sleep(3 * time.Second)
+			if must.Get(pool.Head(w.t.Context())); pool.runs() != 1 || pool.nonce() != lost.Nonce()+2 {
+				w.t.Errorf("of %d transactions, %d made the call", pool.nonce()-lost.Nonce(), pool.runs())
+			}
+		})
 	}
-	knownbug.Expect(t, "clients-87", "made again", found)
+}
+
+// interrupt stops a command once it has signed its first transaction.
+func (w *world) interrupt(task Task) {
+	w.t.Helper()
+	if _, err := w.try(task, Options{}, pollEvery); err == nil || !strings.Contains(err.Error(), "unconfirmed") {
+		w.t.Fatalf("it gave %v", err)
+	}
 }
 
 // inventing is a node that gives a receipt in its newest block for any transaction.
@@ -179,7 +171,7 @@ func TestAnUrgentCallIsMadeOnceThoughItsReceiptIsWithheld(t *testing.T) {
 					task, first := w.urgent(task, run), pool.nonce()
 					w.ends[0].list(unindexed{&shared{pooled: pool}, blocks})
 					said, err := w.try(task, Options{}, time.Minute)
-					if blocks == 20 && err != nil || blocks > 20 && !errors.Is(err, ethrpc.ErrCannotTell) || pool.nonce() != first+1 || len(pool.pool) > 0 {
+					if err != nil || pool.nonce() != first+1 || len(pool.pool) > 0 {
 						w.t.Errorf("after %d transactions it gave %v, and said:\n%s", pool.nonce()-first, err, said)
 					}
 				})
@@ -203,22 +195,56 @@ func TestAnEarlierPauseThatALaggingNodeShowsDoesNotEndThisOne(t *testing.T) {
 	})
 }
 
-// Bug clients-88. The node withholds the pause's receipt, and the admin resumes while the command waits for it.
+// Bug clients-88. The node withholds the pause's receipt, and the admin resumes while the command waits for finality.
 func TestAPauseWhoseReceiptIsWithheldDoesNotUndoAResume(t *testing.T) {
-	var found error
-	withSender(t, func(w *world, pool *pooled, _ func(Task, bool) string) {
-		at := pool.Tip().Number
-		w.ends[0].list(unindexed{&shared{pooled: pool}, 20})
-		pool.onBlock = func() {
-			if pool.Tip().Number == at+5 {
-				w.Must(pool.Mine(evmtest.Tx{From: adminKey.Address(), To: w.ends[0].Bridge, Data: endpoint.PackResume(1, common.Hash{})}))
+	for _, isMonitor := range []bool{false, true} {
+		withSender(t, func(w *world, pool *pooled, _ func(Task, bool) string) {
+			if isMonitor {
+				w.makeKeyAMonitor()
 			}
-		}
-		if _, _ = w.try(Pause(w.ends), Options{}, time.Minute); w.Status(protocol.Brindle).Paused {
-			found = errors.New("the pause was made again")
+			w.ends[0].list(unindexed{&shared{pooled: pool}, 20})
+			pool.onBlock = func() {
+				if status := w.Status(protocol.Brindle); status.Paused {
+					w.Must(w.Govern(protocol.Deposits, endpoint.PackResume(status.LastPause.Id, 0)))
+					pool.onBlock = nil
+				}
+			}
+			said, err := w.try(Pause(w.ends), Options{UntilFinal: true}, time.Minute)
+			if status := w.Status(protocol.Brindle); status.Paused || status.LastPause.Id != 1 || (err != nil) != isMonitor {
+				w.t.Errorf("after %d pauses it gave %v, and said:\n%s", status.LastPause.Id, err, said)
+			}
+		})
+	}
+}
+
+// makeKeyAMonitor takes away the executor of the key that sends.
+func (w *world) makeKeyAMonitor() {
+	w.Must(w.Brindle.Mine(evmtest.Tx{Effect: func(world *state.StateDB) { world.SetCode(audittest.Admin, nil, 0) }}))
+	w.Must(w.Govern(protocol.Deposits, governance.PackSetMonitor(adminKey.Address(), true)))
+}
+
+func TestAMonitorsPauseOutlastsALostNonceAndAReorg(t *testing.T) {
+	withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
+		w.makeKeyAMonitor()
+		w.ends[0].list(&shared{pool, rivalOf})
+		pool.dropAt(6, 5)
+		said := run(Pause(w.ends), true)
+		if w.Brindle.Reorg(31, false); !w.Status(protocol.Brindle).Paused || !strings.Contains(said, "is gone") {
+			w.t.Errorf("the Minter runs, and the command said:\n%s", said)
 		}
 	})
-	knownbug.Expect(t, "clients-88", "made again", found)
+}
+
+func TestAnInterruptedPauseExpires(t *testing.T) {
+	withSender(t, func(w *world, pool *pooled, _ func(Task, bool) string) {
+		first := pool.nonce()
+		w.interrupt(Pause(w.ends))
+		pool.Wait(lifetimeSecs)
+		time.Sleep(2 * time.Second)
+		if must.Get(pool.Head(w.t.Context())); w.Status(protocol.Brindle).Paused || pool.nonce() != first+1 {
+			w.t.Error("its transaction should be in a block, and do nothing")
+		}
+	})
 }
 
 // faltering is a node that cannot suggest a tip for five seconds after the first transaction.

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit"
@@ -21,7 +19,6 @@ import (
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -58,8 +55,12 @@ func (w *world) planRepair() []Call {
 	w.t.Helper()
 	w.OnBoth(endpoint.PackPause())
 	w.finality()
-	w.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(w.Plan().Shortfall))))
-	return w.schedule(theAdmin, Repair(w.bridge))
+	w.Give(w.Plan().Shortfall)
+	return w.schedule(theAdmin, Repair{Bridge: w.bridge}.Task())
+}
+
+func on(side protocol.Side, calls []Call) []Call {
+	return slices.DeleteFunc(slices.Clone(calls), func(call Call) bool { return call.Contract.Side != side })
 }
 
 func (w *world) planResume() []Call {
@@ -98,18 +99,19 @@ func TestAWrittenOffDeliverySwallowsNoLaterTransfer(t *testing.T) {
 		}},
 		"repair is killed between the two ledgers": {recover: func(w *world, _ protocol.Direction) {
 			calls := w.planRepair()
-			w.send(calls[0])
+			w.send(on(protocol.Ashgrove, calls)...)
 			w.finality()
 			w.refuses(Resume(w.bridge, w.ends, false), "not resuming")
-			w.send(calls[1:]...)
+			w.send(on(protocol.Brindle, calls)...)
 			w.send(w.planResume()...)
 		}},
 		"only the harmed end is repaired, and the resume is forced": {recover: func(w *world, direction protocol.Direction) {
-			w.send(w.planRepair()[direction.Destination()])
+			w.send(on(direction.Destination(), w.planRepair())...)
+			w.send(w.plan(Refill(w.bridge))...)
 			w.Resume()
 		}},
 		"only the other end is repaired, and the resume is forced": {unsound: true, recover: func(w *world, direction protocol.Direction) {
-			w.send(w.planRepair()[direction.Source()])
+			w.send(on(direction.Source(), w.planRepair())...)
 			w.Resume()
 		}},
 		"resume is killed between the two ledgers": {recover: func(w *world, direction protocol.Direction) {
@@ -118,10 +120,10 @@ func TestAWrittenOffDeliverySwallowsNoLaterTransfer(t *testing.T) {
 		}},
 		"a reorg of six blocks moves the Vault's resume into an earlier block": {recover: func(w *world, _ protocol.Direction) {
 			calls := w.planRepair()
-			w.send(calls[0])
+			w.send(on(protocol.Ashgrove, calls)...)
 			w.Ashgrove.Pass(32)
 			w.Ashgrove.Wait(600) // The multisig takes ten minutes over the Minter's part.
-			w.send(calls[1:]...)
+			w.send(on(protocol.Brindle, calls)...)
 			w.Brindle.Pass(32)
 			w.send(w.plan(Resume(w.bridge, w.ends, false))...)
 			w.Ashgrove.Tip().Time -= 5 * 12 // A rival branch can keep the old timestamps.
@@ -129,14 +131,14 @@ func TestAWrittenOffDeliverySwallowsNoLaterTransfer(t *testing.T) {
 		"a second incident comes between the two resumes": {recover: func(w *world, direction protocol.Direction) {
 			w.send(w.planRepair()...)
 			w.send(w.planResume()[direction.Destination()])
-			forged := protocol.Entry{Kind: protocol.Burn, Sender: remitter, Recipient: relative, Amount: remittance}
+			forged := protocol.Entry{Kind: protocol.Burn, Recipient: relative, Amount: remittance}
 			if direction == protocol.Deposits {
-				forged.Kind, forged.Detail = protocol.Deposit, 1<<39
+				forged.Kind, forged.Sender, forged.Detail = protocol.Deposit, remitter, 1<<39
 			}
 			w.Must(w.Deliver(direction, forged))
 			calls := w.planRepair()
-			if w.send(calls...); len(calls) != 2 {
-				w.t.Errorf("the second repair has %d calls, and each end needs one", len(calls))
+			if w.send(calls...); len(calls) != 3 {
+				w.t.Errorf("the second repair has %d calls, and needs one for each inbox and a refill", len(calls))
 			}
 			w.send(w.planResume()...)
 		}},
@@ -173,14 +175,14 @@ func TestAWrittenOffDeliverySwallowsNoLaterTransfer(t *testing.T) {
 func TestResumeWaitsUntilTheBackingIsFinal(t *testing.T) {
 	vault, million := audittest.Deployment.Ashgrove, big.NewInt(int64(1_000_000*protocol.Unit))
 	drain := func(w *world) {
-		w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Bridge, To: vault.Token, Data: audittest.Dollar.PackTransfer(relative, million)}))
+		w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Custodian, To: vault.Token, Data: audittest.Dollar.PackTransfer(relative, million)}))
 		w.OnBoth(endpoint.PackPause())
 		w.finality()
 	}
 	t.Run("by confirmations", func(t *testing.T) {
 		w := newDeepWorld(t)
 		drain(w)
-		w.Issue(audittest.Dollar.PackMint(vault.Bridge, million))
+		w.Issue(audittest.Dollar.PackMint(vault.Custodian, million))
 		for final := w.Ashgrove.Tip().Number + 31; ; {
 			_, err := Resume(w.bridge, w.ends, false)(t.Context())
 			if head := w.Ashgrove.Tip().Number; (err == nil) != (head >= final) || err != nil && !errors.Is(err, ErrTooEarly) {
@@ -194,8 +196,8 @@ func TestResumeWaitsUntilTheBackingIsFinal(t *testing.T) {
 		w := newDeepWorld(t)
 		w.OnBoth(endpoint.PackPause())
 		w.finality()
-		w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Bridge, To: vault.Token, Data: audittest.Dollar.PackTransfer(relative, million)}))
-		w.Issue(audittest.Dollar.PackMint(vault.Bridge, million))
+		w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Custodian, To: vault.Token, Data: audittest.Dollar.PackTransfer(relative, million)}))
+		w.Issue(audittest.Dollar.PackMint(vault.Custodian, million))
 		w.refuses(Resume(w.bridge, w.ends, false), "too early")
 		w.send(w.planResume()...)
 	})
@@ -203,7 +205,8 @@ func TestResumeWaitsUntilTheBackingIsFinal(t *testing.T) {
 		w := newWorld(t, audittest.NewTagged(t, remitter))
 		drain(w)
 		w.Ashgrove.KeepsStates, w.Ashgrove.Finalized = 4, w.Ashgrove.Tip().Number-10
-		w.Issue(audittest.Dollar.PackMint(vault.Bridge, million))
+		w.Issue(audittest.Dollar.PackMint(vault.Custodian, million))
+		w.carryOut(theAdmin, Refill(w.bridge))
 		paidAt, resume := w.Ashgrove.Tip().Number, Resume(w.bridge, w.ends, false)
 		w.refuses(resume, "too early")
 		w.Ashgrove.Pass(10)
@@ -223,7 +226,7 @@ func TestResumeWaitsUntilTheBackingIsFinal(t *testing.T) {
 		w.Relay()
 		w.Send(protocol.Deposits, remitter, relative, 7*remittance)
 		w.OnBoth(endpoint.PackPause())
-		w.Issue(audittest.Dollar.PackMint(vault.Bridge, common.Big1))
+		w.Issue(audittest.Dollar.PackMint(vault.Custodian, common.Big1))
 		w.carryOut(theAdmin, Resume(w.bridge, w.ends, false))
 	})
 }
@@ -238,105 +241,15 @@ func TestAResumeThatWaitsDoesNotEndALaterPause(t *testing.T) {
 	w.refuses(resume, "paused again")
 }
 
-func TestAResumeNamesTheOtherLedgersPause(t *testing.T) {
-	for _, side := range protocol.Sides {
-		for _, force := range []bool{false, true} {
-			w := newDeepWorld(t)
-			w.OnBoth(endpoint.PackPause())
-			other := w.Source(side.Other().Outbound())
-			began := other.Tip()
-			w.finality()
-			resume := Resume(w.bridge, w.ends[side:side+1], force)
-			if force { // The other ledger has stalled.
-				w.bridge[side.Other()].Fresh.Now = func() time.Time { return time.Unix(int64(began.Time), 0).Add(24 * time.Hour) }
-			}
-			w.carryOut(theAdmin, resume)
-			end := w.End(side)
-			got, err := bridge.View(t.Context(), end.RPC, end.End.Bridge, w.Source(side.Outbound()).Tip().Hash, endpoint.PackResumedWith(), endpoint.UnpackResumedWith)
-			damage := protocol.Damage{Shortfall: common.Big0, Audited: true, Paused: true, Cursors: w.Status(side.Other()).Consumed()}
-			if side == protocol.Ashgrove {
-				damage.Slack = big.NewInt(-int64(audittest.Opening))
-			}
-			if want := protocol.NamePause(began.Number, 0, began.Hash).Accepting(damage); err != nil || got != want {
-				t.Errorf("the resume of %s names %x, not %x: %v", side, got, want, err)
-			}
-		}
-	}
-}
-
-// Bug monitor-75. Two deposits are waiting unless a case delivers them, so the cursor's hash is only in the logs.
-func TestAForcedResumeSaysWhetherTheOtherLedgersCursorsAreTrue(t *testing.T) {
-	forge := func(count int) func(*world) {
-		return func(w *world) {
-			loot := w.Waiting(protocol.Deposits)[0]
-			loot.Amount++
-			w.Must(w.Deliver(protocol.Deposits, slices.Repeat([]protocol.Entry{loot}, count)...))
-		}
-	}
-	for name, c := range map[string]struct {
-		happen func(*world)
-		want   bool
-	}{
-		"behind the outbox":  {func(*world) {}, true},
-		"level with it":      {(*world).Relay, true},
-		"forged behind it":   {forge(1), false},
-		"forged level":       {forge(2), false},
-		"forged ahead of it": {forge(3), false},
-		"unreadable": {func(w *world) {
-			w.bridge[protocol.Ashgrove].list(&evmtest.Node{Chain: w.Ashgrove.Chain, Unreadable: func(uint64, common.Hash) bool { return true }})
-		}, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newDeepWorld(t)
-			for i := range 3 {
-				if w.Send(protocol.Deposits, remitter, relative, remittance); i == 0 {
-					w.Relay()
-				}
-			}
-			c.happen(w)
-			w.OnBoth(endpoint.PackPause())
-			call := w.plan(Resume(w.bridge, w.ends[:1], true))[0]
-			named := protocol.NamedPause(call.Data[len(call.Data)-common.HashLength:])
-			if named.PausedAt() == 0 || named.AuditedIn(0) != c.want || strings.Contains(call.Summary, "could not show to be true") == c.want {
-				t.Fatalf("the word is %x, and the summary %q", named, call.Summary)
-			}
-		})
-	}
-}
-
 func TestAForcedResumeDoesWithoutTheOtherLedger(t *testing.T) {
 	w := newDeepWorld(t)
 	w.OnBoth(endpoint.PackPause())
 	w.bridge[protocol.Brindle].list(&evmtest.Node{Chain: w.Brindle.Chain, Down: true})
 	resume := Resume(w.bridge, w.ends[:1], true)
-	if calls := w.plan(resume); len(calls) != 1 || !strings.Contains(calls[0].Summary, "naming no pause of brindle") {
+	if calls := w.plan(resume); len(calls) != 1 || !strings.Contains(calls[0].Summary, "as the last resume did") {
 		t.Fatalf("the calls are %+v", calls)
 	}
 	w.carryOut(theAdmin, resume)
-}
-
-func TestAForcedResumeNamesNothingOnALiarsWord(t *testing.T) {
-	w := newDeepWorld(t)
-	w.OnBoth(endpoint.PackPause())
-	began, minter := w.Brindle.Tip(), w.bridge[protocol.Brindle]
-	w.finality()
-	damage := protocol.Damage{Shortfall: common.Big0, Audited: true, Paused: true, Cursors: w.Status(protocol.Brindle).Consumed(), Slack: big.NewInt(-int64(audittest.Opening))}
-	truth := protocol.NamePause(began.Number, 0, began.Hash).Accepting(damage)
-	beforeThePause := protocol.NamedPause{}.Accepting(protocol.Damage{Shortfall: common.Big0, Audited: true})
-	honest, down := &evmtest.Node{Chain: w.Brindle.Chain}, &evmtest.Node{Chain: w.Brindle.Chain, Down: true}
-	for seed := range uint64(50) {
-		for _, third := range []*evmtest.Node{honest, down} {
-			minter.list(evmtest.NewLiar(honest, seed), honest, third)
-			ctx, cancel := context.WithCancel(t.Context())
-			if third == down { // The liar may hang.
-				time.AfterFunc(20*time.Millisecond, cancel)
-			}
-			named, _, err := minter.namePause(w.bridge[protocol.Ashgrove].read(ctx), true)
-			if cancel(); named != truth && (third == honest || named != protocol.NamedPause{} && named != beforeThePause) {
-				t.Errorf("seed %d names %x, not %x: %v", seed, named, truth, err)
-			}
-		}
-	}
 }
 
 func TestNodesThatAreCutOffLeaveNothingDone(t *testing.T) {
@@ -349,13 +262,13 @@ func TestNodesThatAreCutOffLeaveNothingDone(t *testing.T) {
 		chain.Blocks, chain.History = slices.Clone(chain.Blocks), nil
 		contract.list(&evmtest.Node{Chain: &chain})
 	}
-	unseen := Call{To: seen.To, Data: endpoint.PackSetCheckpointSize(1)}
-	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: theAdmin, To: seen.timelock.governance, Data: governance.PackSchedule(unseen.To, unseen.Data)}))
-	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: theAdmin, To: seen.timelock.governance, Data: governance.PackSetMonitor(newcomer, true)}))
+	unseen := Call{To: seen.To, Data: inbox.PackSetCheckpointSize(1)}
+	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: audittest.Admin, To: seen.timelock.governance, Data: governance.PackSchedule(unseen.To, unseen.Data)}))
+	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: audittest.Admin, To: seen.timelock.governance, Data: governance.PackSetMonitor(newcomer, true)}))
 	w.Ashgrove.Wait(24 * 60 * 60)
 
 	var said strings.Builder
-	_, checked := CheckRepair(t.Context(), w.bridge, false)
+	_, checked := (Repair{Bridge: w.bridge}).Check(t.Context())
 	_, endorsed := w.replacement(Admin, 48*time.Hour).Statements(t.Context(), w.ends)
 	for command, err := range map[string]error{
 		"cancel":         Run(t.Context(), Cancel(w.ends, unseen.ID()), Options{Out: &said}),
@@ -369,7 +282,7 @@ func TestNodesThatAreCutOffLeaveNothingDone(t *testing.T) {
 			t.Errorf("%s gave %v, and said %q", command, err, &said)
 		}
 	}
-	if len(w.plan(Cancel(w.ends, seen.ID()))) != 1 || len(w.plan(Pause(w.ends))) != 2 {
+	if len(w.plan(Cancel(w.ends[:1], seen.ID()))) != 1 || len(w.plan(Pause(w.ends))) != 2 {
 		t.Error("a cancellation or a pause should not wait for the nodes")
 	}
 }
@@ -382,8 +295,8 @@ func TestTransfersOfNothingDoNotPreventARepair(t *testing.T) {
 	w.dropDelivered(protocol.Payouts)
 	w.OnBoth(endpoint.PackPause())
 	for range mostLogs + 1 {
-		w.Ashgrove.Submit(evmtest.Tx{From: newcomer, To: vault.Token, Data: audittest.Dollar.PackTransfer(vault.Bridge, common.Big0)})
-		w.Ashgrove.Submit(evmtest.Tx{From: newcomer, To: vault.Token, Data: audittest.Dollar.PackTransferFrom(vault.Bridge, newcomer, common.Big0)})
+		w.Ashgrove.Submit(evmtest.Tx{From: newcomer, To: vault.Token, Data: audittest.Dollar.PackTransfer(vault.Custodian, common.Big0)})
+		w.Ashgrove.Submit(evmtest.Tx{From: newcomer, To: vault.Token, Data: audittest.Dollar.PackTransferFrom(vault.Custodian, newcomer, common.Big0)})
 	}
 	w.Ashgrove.Pass(1)
 	w.ends[0].list(&bridgetest.Provider{Client: ticking{w.Ashgrove}, Meter: new(bridgetest.Meter), MaxLogs: mostLogs})
@@ -437,23 +350,23 @@ func TestARepairIsNotPlannedOnABasisThatMayBeFalse(t *testing.T) {
 			if !c.invented {
 				wrong.Basis[inbound].Sent = wrong.Cursors
 			}
-			w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(wrong)))
+			w.Must(w.Execute(protocol.Deposits, inbox.PackRepair(wrong)))
 			if c.resumed {
 				w.Resume()
 			} else {
-				w.Must(w.Govern(protocol.Payouts, endpoint.PackResume(w.Status(protocol.Ashgrove).LastPause.Id, common.Hash{})))
+				w.Must(w.Govern(protocol.Payouts, endpoint.PackResume(w.Status(protocol.Ashgrove).LastPause.Id, 0)))
 				w.Send(protocol.Deposits, remitter, relative, remittance)
 			}
 			w.OnBoth(endpoint.PackPause())
 			w.finality()
-			w.refuses(Repair(w.bridge), "cannot tell whether deposit 0/2")
+			w.refuses(Repair{Bridge: w.bridge}.Task(), "cannot tell whether deposit 0/2")
 			if report := w.Audit(); len(report.Doubts) != 1 || strings.Contains(report.String(), "passes over it") != c.forged {
 				t.Errorf("the audit does not say what the plan assumes:\n%s", report)
 			}
 
 			// The admin can still choose the plan, which settles the question.
-			w.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(w.Plan().Shortfall))))
-			w.carryOut(theAdmin, ForcedRepair(w.bridge))
+			w.Give(w.Plan().Shortfall)
+			w.carryOut(theAdmin, Repair{Bridge: w.bridge, Force: true}.Task())
 			w.send(w.planResume()...)
 			if report := w.Audit(); !report.Sound || len(report.Doubts) > 0 {
 				t.Errorf("after the forced repair:\n%s", report)
@@ -473,8 +386,9 @@ func (w *world) misstate(equal int) {
 	wrong := evmtest.EmptyRepair(protocol.Brindle, w.Status(protocol.Brindle))
 	wrong.Cursors[0], wrong.Values[0] = bindings.Position{Hash: audittest.Deployment.Route(protocol.Deposits).Origin()[0].Hash}, common.Big0
 	wrong.Basis[protocol.Ashgrove].Sent = wrong.Cursors
-	w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(wrong)))
-	w.Issue(audittest.Dollar.PackMint(audittest.Deployment.Ashgrove.Bridge, big.NewInt(int64(remittance))))
+	w.Must(w.Execute(protocol.Deposits, inbox.PackRepair(wrong)))
+	w.Give(remittance)
+	w.Must(w.Govern(protocol.Payouts, escrow.PackRefill(units(w.Read().Balance))))
 }
 
 // Bug recovery-31.
@@ -484,18 +398,18 @@ func TestNoCommandPassesOverADoubtInSilence(t *testing.T) {
 		w.misstate(1)
 		w.finality()
 		w.refuses(Resume(w.bridge, w.ends, false), "cannot tell whether deposit 0/2")
-		w.carryOut(theAdmin, ForcedRepair(w.bridge))
+		w.carryOut(theAdmin, Repair{Bridge: w.bridge, Force: true}.Task())
 		w.send(w.planResume()...)
 	})
 	t.Run("repair --check", func(t *testing.T) {
 		w := newDeepWorld(t)
 		w.misstate(1)
 		w.finality()
-		w.schedule(theAdmin, ForcedRepair(w.bridge))
-		if _, err := CheckRepair(t.Context(), w.bridge, false); err == nil || !strings.Contains(err.Error(), "cannot tell whether deposit 0/2") {
+		w.schedule(theAdmin, Repair{Bridge: w.bridge, Force: true}.Task())
+		if _, err := (Repair{Bridge: w.bridge}).Check(t.Context()); err == nil || !strings.Contains(err.Error(), "cannot tell whether deposit 0/2") {
 			t.Errorf("the guardian is told %v", err)
 		}
-		if said, err := CheckRepair(t.Context(), w.bridge, true); !strings.Contains(said, "the 2 calls") || err != nil {
+		if said, err := (Repair{Bridge: w.bridge, Force: true}).Check(t.Context()); !strings.Contains(said, "the 2 calls") || err != nil {
 			t.Errorf("a forced check gives %q, %v", said, err)
 		}
 	})
@@ -521,62 +435,17 @@ func TestAnOldOutboxIsNoticedInABackdatedRepair(t *testing.T) {
 	w.Resume()
 	w.OnBoth(endpoint.PackPause())
 	w.finality()
-	w.refuses(Repair(w.bridge), "cannot tell whether deposit 0/2")
-}
-
-// Bug recovery-32. A retired end takes no repair, and a successor cannot mend what its predecessor did.
-func TestABridgeThatNeedsARepairIsNotHandedOver(t *testing.T) {
-	for name, harm := range map[string]func(*bindings.IInboxRepair) []bindings.IVaultDebt{
-		"a true debt is voided": func(*bindings.IInboxRepair) []bindings.IVaultDebt {
-			return []bindings.IVaultDebt{{Creditor: relative, Amount: big.NewInt(int64(remittance / 2))}}
-		},
-		"a true burn is voided": func(wrong *bindings.IInboxRepair) []bindings.IVaultDebt {
-			wrong.Voids = []bindings.IInboxVoidWord{{Bits: big.NewInt(1 << 2)}}
-			return nil
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newDeepWorld(t)
-			w.Issue(audittest.Dollar.PackBlacklist(relative))
-			w.Send(protocol.Payouts, remitter, relative, remittance)
-			w.Relay()
-			w.Send(protocol.Payouts, remitter, remitter, remittance)
-			w.OnBoth(endpoint.PackPause())
-			wrong := evmtest.EmptyRepair(protocol.Ashgrove, w.Status(protocol.Ashgrove))
-			debts := harm(&wrong)
-			w.Must(w.Execute(protocol.Payouts, endpoint.PackRepair(wrong, debts, common.Big0)))
-			w.Resume()
-
-			move, deployer := Move{From: w.bridge, To: audittest.Deployment}, common.Address{1}
-			move.To.Ashgrove.Bridge, move.To.Brindle.Bridge = crypto.CreateAddress(deployer, 0), crypto.CreateAddress(deployer, 0)
-			for _, side := range protocol.Sides {
-				settings := audittest.Settings(side, [3]uint32{1, 1, 1})
-				settings.Predecessor = audittest.Deployment.End(side).Bridge
-				w.Must(w.Source(side.Outbound()).Mine(evmtest.Creation(deployer, settings.CreationCode(move.To.Route(side.Outbound())))))
-				w.Must(w.Execute(side.Inbound(), endpoint.PackClose(move.To.End(side).Bridge)))
-			}
-			w.Relay()
-			w.finality()
-			w.refuses(move.Drained(), "needs a repair")
-			w.refuses(move.HandOver(w.ends, nil), "needs a repair")
-
-			w.send(w.planRepair()...)
-			w.send(w.planResume()...)
-			w.Relay()
-			w.finality()
-			w.plan(move.Drained())
-		})
-	}
+	w.refuses(Repair{Bridge: w.bridge}.Task(), "cannot tell whether deposit 0/2")
 }
 
 // The audit does not show every reason to pause: a reorg may have removed the forgery, and the keys are stolen all the same.
 func TestAResumeThatWaitsDoesNotNameALaterPause(t *testing.T) {
 	vault, million := audittest.Deployment.Ashgrove, big.NewInt(int64(1_000_000*protocol.Unit))
 	w := newDeepWorld(t)
-	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Bridge, To: vault.Token, Data: audittest.Dollar.PackTransfer(relative, million)}))
+	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Custodian, To: vault.Token, Data: audittest.Dollar.PackTransfer(relative, million)}))
 	w.Must(w.mine(theAdmin, w.plan(Pause(w.ends[:1]))...))
 	w.finality()
-	w.Issue(audittest.Dollar.PackMint(vault.Bridge, million))
+	w.Issue(audittest.Dollar.PackMint(vault.Custodian, million))
 	resume := Resume(w.bridge, w.ends[:1], false)
 	w.refuses(resume, "too early")
 	w.Must(w.mine(theAdmin, w.plan(Pause(w.ends[1:]))...))
@@ -589,10 +458,10 @@ func TestAResumeThatWaitsDoesNotNameALaterPause(t *testing.T) {
 func TestAResumeThatWaitsDoesNotNameAPauseThatReplacesTheFirst(t *testing.T) {
 	vault, million := audittest.Deployment.Ashgrove, big.NewInt(int64(1_000_000*protocol.Unit))
 	w := newDeepWorld(t)
-	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Bridge, To: vault.Token, Data: audittest.Dollar.PackTransfer(relative, million)}))
+	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Custodian, To: vault.Token, Data: audittest.Dollar.PackTransfer(relative, million)}))
 	w.Must(w.mine(theAdmin, w.plan(Pause(w.ends[:1]))...))
 	w.finality()
-	w.Issue(audittest.Dollar.PackMint(vault.Bridge, million))
+	w.Issue(audittest.Dollar.PackMint(vault.Custodian, million))
 	fork := w.Brindle.Tip().Number
 	w.Must(w.mine(theAdmin, w.plan(Pause(w.ends[1:]))...))
 	resume := Resume(w.bridge, w.ends[:1], false)
@@ -604,64 +473,31 @@ func TestAResumeThatWaitsDoesNotNameAPauseThatReplacesTheFirst(t *testing.T) {
 	w.carryOut(theAdmin, Resume(w.bridge, w.ends[:1], false))
 }
 
-func TestAResumeNamesTheShortfallAndAGiftDoesNotChangeIt(t *testing.T) {
-	vault := audittest.Deployment.Ashgrove
-	for lost, want := range map[protocol.Amount]string{0: "", 1_000 * protocol.Unit: "accepting a shortfall of up to 1002.438656"} {
-		w := newDeepWorld(t)
-		w.OnBoth(endpoint.PackPause())
-		w.Must(w.Ashgrove.Mine(evmtest.Tx{From: vault.Bridge, To: vault.Token, Data: audittest.Dollar.PackTransfer(relative, big.NewInt(int64(lost)))}))
-		first := w.plan(Resume(w.bridge, w.ends, lost > 0))
-		w.Issue(audittest.Dollar.PackMint(vault.Bridge, common.Big1))
-		for i, call := range w.plan(Resume(w.bridge, w.ends, lost > 0)) {
-			if !slices.Equal(call.Data, first[i].Data) || !strings.HasSuffix(call.Summary, want) || strings.Contains(call.Summary, "shortfall") != (lost > 0) {
-				t.Errorf("the call is %+v, and was %+v", call, first[i])
-			}
-		}
-	}
-}
-
 // Bug recovery-72. A call made by hand voids a true debt. Calls on both ends follow it, which are made by hand too, and change nothing.
 func TestAPlanTakesNoOlderRepairOnTrust(t *testing.T) {
 	w := newDeepWorld(t)
 	w.Issue(audittest.Dollar.PackBlacklist(relative))
 	w.Send(protocol.Payouts, remitter, relative, remittance)
 	w.Relay()
-	for _, debts := range [][]bindings.IVaultDebt{{{Creditor: relative, Amount: big.NewInt(int64(remittance))}}, nil} {
+	for _, debts := range [][]bindings.IEscrowRange{{{Creditor: relative, Position: common.Big0, Amount: big.NewInt(int64(remittance))}}, nil} {
 		w.OnBoth(endpoint.PackPause())
 		calls := [2]bindings.IInboxRepair{}
 		for _, side := range protocol.Sides {
 			calls[side] = evmtest.EmptyRepair(side, w.Status(side))
 			calls[side].Basis = w.Plan().Basis
 		}
-		w.Must(w.Execute(protocol.Payouts, endpoint.PackRepair(calls[protocol.Ashgrove], debts, common.Big0)))
-		w.Must(w.Execute(protocol.Deposits, bindings.NewMinter().PackRepair(calls[protocol.Brindle])))
+		w.Must(w.Execute(protocol.Payouts, escrow.PackCorrectDebts(nil, debts)))
+		w.Must(w.Execute(protocol.Payouts, inbox.PackRepair(calls[protocol.Ashgrove])))
+		w.Must(w.Execute(protocol.Deposits, inbox.PackRepair(calls[protocol.Brindle])))
 		w.Resume()
 		w.Send(protocol.Deposits, remitter, remitter, remittance)
 		w.Relay()
 	}
 	w.OnBoth(endpoint.PackPause())
 	w.finality()
-	w.carryOut(theAdmin, Repair(w.bridge))
+	w.carryOut(theAdmin, Repair{Bridge: w.bridge}.Task())
 	w.send(w.planResume()...)
 	if r := w.FullAudit(); !r.Sound || !w.Audit().Sound || r.Owed != remittance {
 		t.Errorf("the debt was not restored:\n%s", r)
 	}
-}
-
-func TestCosignersOfAForcedResumeGetTheSameCalldata(t *testing.T) {
-	w := newDeepWorld(t)
-	for i := range 3 {
-		if w.Send(protocol.Deposits, remitter, relative, remittance); i == 0 {
-			w.Relay()
-		}
-	}
-	w.OnBoth(endpoint.PackPause())
-	first := w.plan(Resume(w.bridge, w.ends[:1], true))[0]
-	w.bridge[protocol.Ashgrove].list(&evmtest.Node{Chain: w.Ashgrove.Chain, Unreadable: func(uint64, common.Hash) bool { return true }})
-	second := w.plan(Resume(w.bridge, w.ends[:1], true))[0]
-	var found error
-	if !bytes.Equal(first.Data, second.Data) {
-		found = errors.New("a cosigner who cannot read the logs gets other calldata")
-	}
-	knownbug.Expect(t, "monitor-84", "other calldata", found)
 }

@@ -87,23 +87,13 @@ func TestARefusedCallIsMadeOnceThoughItsReceiptIsLate(t *testing.T) {
 	}
 }
 
-// Nothing shows whether another command has taken the nonce, or the nodes withhold the receipt.
-func TestACallWhoseNonceIsUsedIsNotSentAgain(t *testing.T) {
-	for name, c := range map[string]struct {
-		before func(*types.Transaction) *types.Transaction
-		left   int
-	}{"by another command": {rivalOf, 1}, "by itself": {nil, 0}} {
+func TestACallWhoseNonceIsUsedIsMadeOnceWithoutAnyReceipt(t *testing.T) {
+	for name, before := range map[string]func(*types.Transaction) *types.Transaction{"by another program": rivalOf, "by itself": nil} {
 		t.Run(name, func(t *testing.T) {
 			withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
-				first, task := pool.nonce(), w.refuse(remitter)
-				w.ends[0].list(unindexed{&shared{pool, c.before}, 1000})
-				said, err := w.try(task, Options{ReplacePending: true}, time.Minute)
-				if !errors.Is(err, ethrpc.ErrCannotTell) || !strings.Contains(err.Error(), "admin status") || pool.nonce() != first+1 || len(pool.pool) > 0 {
-					w.t.Fatalf("after %d transactions it gave %v, and said:\n%s", pool.nonce()-first, err, said)
-				}
-				w.ends[0].list(pool)
-				if run(task, false); pool.nonce() != first+1+uint64(c.left) || len(w.plan(task)) > 0 {
-					w.t.Errorf("with a second run, there were %d transactions", pool.nonce()-first)
+				w.ends[0].list(unindexed{&shared{pool, before}, 1000})
+				if said := run(w.refuse(remitter), false); pool.runs() != 1 || len(pool.pool) > 0 || len(w.plan(w.refuse(remitter))) > 0 {
+					w.t.Errorf("it ran %d times, and said:\n%s", pool.runs(), said)
 				}
 			})
 		})

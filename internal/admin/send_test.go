@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -21,13 +20,13 @@ import (
 	"github.com/holiman/uint256"
 
 	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
-
-var adminKey = evmtest.Key("admin")
 
 // pooled is a node with a mempool for one account, on a ledger that makes a block a second.
 type pooled struct {
@@ -54,7 +53,7 @@ func (p *pooled) Head(ctx context.Context) (ethrpc.Header, error) {
 		}
 		p.Mempool = tx
 		if p.Pass(1); tx != nil {
-			isMade := len(p.Tip().Logs) > 0 || bytes.HasPrefix(tx.Data(), governance.PackCancelAll()) // That one may have nothing to log.
+			isMade := len(p.Tip().Logs) > 0 || tx.To() == nil
 			p.receipts[tx.Hash()] = ethrpc.Receipt{Block: p.Tip().Number, BlockHash: p.Tip().Hash, Succeeded: isMade}
 		}
 		if p.onBlock != nil {
@@ -85,6 +84,18 @@ func (p *pooled) Receipt(_ context.Context, tx common.Hash) (ethrpc.Receipt, err
 
 func (p *pooled) nonce() uint64 { return p.Tip().State.Copy().GetNonce(adminKey.Address()) }
 
+// runs counts the commands that have run.
+func (p *pooled) runs() (count int) {
+	for _, block := range p.Blocks {
+		for _, log := range block.Logs {
+			if log.Topics[0] == bridge.Executor.GetABI().Events["Ran"].ID {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 func (p *pooled) PendingNonce(context.Context, common.Address) (uint64, error) {
 	nonce := p.nonce()
 	for p.pool[nonce] != nil {
@@ -111,8 +122,6 @@ func withSender(t *testing.T, test func(w *world, node *pooled, run func(task Ta
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, audittest.NewDeep(t, [3]uint32{8, 16, 32}))
 		w.ends = w.ends[protocol.Brindle:]
-		w.carryOut(theAdmin, NominateAdmin(w.ends, adminKey.Address()))
-		w.carryOut(adminKey.Address(), Accept(w.ends, Admin, adminKey.Address()))
 		w.Must(w.Brindle.Mine(evmtest.Tx{Effect: func(world *state.StateDB) { world.SetBalance(adminKey.Address(), uint256.NewInt(1<<62), 0) }}))
 		w.Brindle.Pass(32)
 		node := &pooled{Node: w.Brindle, pool: map[uint64]*types.Transaction{}, receipts: map[common.Hash]ethrpc.Receipt{}, last: time.Now()}
@@ -160,6 +169,25 @@ func (w *world) refuse(recipients ...common.Address) Task {
 	return SetRefused(w.bridge, recipients, true)
 }
 
+// inParts makes each of a task's calls a command of its own.
+func inParts(task Task) Task {
+	return func(ctx context.Context) (Proposal, error) {
+		proposal, err := task(ctx)
+		for i := range proposal.Calls {
+			proposal.Calls[i].Data = append(proposal.Calls[i].Data, make([]byte, commandBytes)...)
+		}
+		return proposal, err
+	}
+}
+
+// loses runs a command that must fail, because its role's history is not the one that it was planned on.
+func (w *world) loses(task Task, options Options) {
+	w.t.Helper()
+	if said, err := w.try(task, options, time.Minute); !errors.Is(err, errHistoryMoved) || strings.Contains(said, "done in block") {
+		w.t.Fatalf("it gave %v, and said:\n%s", err, said)
+	}
+}
+
 func TestADroppedCallIsSentAgainAndWaitOutlastsAnyAllowedReorg(t *testing.T) {
 	refuse := func(w *world, recipients ...common.Address) Task { return SetRefused(w.bridge, recipients, true) }
 	wantFinal := func(w *world, task Task) {
@@ -179,7 +207,7 @@ func TestADroppedCallIsSentAgainAndWaitOutlastsAnyAllowedReorg(t *testing.T) {
 		},
 		"the first of two calls, while the second is in the mempool": func(w *world, node *pooled, run func(Task, bool) string) {
 			node.dropAfterSend = 2
-			task := refuse(w, remitter, relative)
+			task := inParts(refuse(w, remitter, relative))
 			if said := run(task, false); len(w.plan(task)) > 0 || !strings.Contains(said, "is gone") {
 				w.t.Errorf("it exited 0 with a call not made:\n%s", said)
 			}
@@ -192,7 +220,7 @@ func TestADroppedCallIsSentAgainAndWaitOutlastsAnyAllowedReorg(t *testing.T) {
 					node.isStuck = func(tx *types.Transaction) bool { return tx.Hash() == first.Hash() }
 				}
 			}
-			task := refuse(w, remitter, relative)
+			task := inParts(refuse(w, remitter, relative))
 			if said := w.runReplacing(task, false); len(w.plan(task)) > 0 || strings.Contains(said, "replac") {
 				w.t.Errorf("it exited 0 with a call not made, or replaced one:\n%s", said)
 			}
@@ -201,7 +229,8 @@ func TestADroppedCallIsSentAgainAndWaitOutlastsAnyAllowedReorg(t *testing.T) {
 			run(refuse(w, remitter), false)
 			node.dropAfterSend = 2
 			task := refuse(w, remitter, relative)
-			w.runReplacing(task, true)
+			w.loses(task, Options{Wait: true, UntilFinal: true})
+			run(task, true)
 			wantFinal(w, task)
 		},
 		"the call of a run that was killed, so that there seems to be nothing to do": func(w *world, node *pooled, run func(Task, bool) string) {
@@ -232,7 +261,7 @@ func TestAResumeDoesNotTakeThePlaceOfADroppedRotation(t *testing.T) {
 			run(rotate, false)
 			node.dropAfterSend = node.sends + 1
 			_, err := w.try(Resume(w.bridge, w.ends, true), Options{ReplacePending: hasFlag}, time.Minute)
-			if err == nil || !strings.Contains(err.Error(), "dropped an earlier transaction") || !w.Status(protocol.Brindle).Paused {
+			if !errors.Is(err, errHistoryMoved) || !w.Status(protocol.Brindle).Paused {
 				w.t.Errorf("the old key is a signer again, and resume gave %v", err)
 			}
 		})
@@ -245,15 +274,13 @@ func (p *pooled) dropEarlierAtNextSend(since uint64) {
 }
 
 func TestACallBehindDroppedTransactionsLeavesNoCopyToUndoALaterCommand(t *testing.T) {
-	for name, mayReplace := range map[string]bool{"it fills the gap": true, "it is interrupted": false} {
+	for name, mayReplace := range map[string]bool{"with the flag": true, "without it": false} {
 		t.Run(name, func(t *testing.T) {
 			withSender(t, func(w *world, node *pooled, run func(Task, bool) string) {
 				start := w.Brindle.Tip().Number
 				run(w.refuse(remitter, newcomer), false)
 				node.dropEarlierAtNextSend(start)
-				if said, err := w.try(w.refuse(relative), Options{ReplacePending: mayReplace}, time.Minute); (err == nil) != mayReplace {
-					w.t.Fatalf("it gave %v, and said:\n%s", err, said)
-				}
+				w.loses(w.refuse(relative), Options{ReplacePending: mayReplace})
 
 				admit := SetRefused(w.bridge, []common.Address{relative}, false)
 				run(admit, false)
@@ -267,23 +294,18 @@ func TestACallBehindDroppedTransactionsLeavesNoCopyToUndoALaterCommand(t *testin
 	}
 }
 
-func TestACallBehindAGapTouchesNothingAndFollowsWhatFillsIt(t *testing.T) {
+func TestACallBehindAGapTouchesNothingAndFollowsOnlyWhatItWasPlannedOn(t *testing.T) {
 	withSender(t, func(w *world, node *pooled, run func(Task, bool) string) {
 		start := w.Brindle.Tip().Number
 		run(w.refuse(remitter), false)
-		dropped, sends := node.Included[len(node.Included)-1], node.sends
+		dropped := node.Included[len(node.Included)-1]
 		node.dropEarlierAtNextSend(start)
-		node.onBlock = func() {
-			if node.Tip().Number == start+60 {
-				if node.nonce() != dropped.Nonce() || node.sends > sends+2 {
-					w.t.Errorf("while it waited, it sent %d transactions", node.sends-sends)
-				}
-				node.pool[dropped.Nonce()] = dropped
-			}
+		if w.loses(w.refuse(relative), Options{}); node.nonce() != dropped.Nonce() || node.pool[dropped.Nonce()] != nil {
+			w.t.Error("it has taken the dropped call's nonce")
 		}
-		said, err := w.try(w.refuse(relative), Options{}, 2*time.Minute)
-		if err != nil || len(w.plan(w.refuse(remitter, relative))) > 0 || !strings.Contains(said, "--replace-pending") {
-			w.t.Errorf("it gave %v, and said:\n%s", err, said)
+		node.pool[dropped.Nonce()] = dropped
+		if time.Sleep(3 * time.Second); len(w.plan(w.refuse(remitter, relative))) > 0 {
+			w.t.Error("the two have not run in their order")
 		}
 	})
 }
@@ -296,10 +318,9 @@ func TestAnUrgentCallDoesNotWaitBehindAGap(t *testing.T) {
 				run(w.refuse(remitter), false)
 				node.dropEarlierAtNextSend(start)
 				run(task(w.ends), false)
-				for _, left := range node.pool {
-					if len(left.Data()) > 0 {
-						w.t.Errorf("a copy with nonce %d is left in the mempool", left.Nonce())
-					}
+				time.Sleep(5 * time.Second)
+				if must.Get(node.Head(w.t.Context())); len(node.pool) > 0 || node.runs() != 1 {
+					w.t.Errorf("it has run %d times, and left %d transactions in the mempool", node.runs(), len(node.pool))
 				}
 			})
 		})
@@ -362,8 +383,8 @@ func TestANodeThatLagsDoesNotSayThatThereIsNothingToCancel(t *testing.T) {
 		if len(w.plan(CancelShown(w.ends))) > 0 {
 			w.t.Fatal("the node shows the change")
 		}
-		if said, err := w.try(CancelAll(w.ends), Options{Calldata: true}, time.Second); err != nil || !strings.Contains(said, hexutil.Encode(governance.PackCancelAll())) {
-			w.t.Errorf("for a multisig it gave %v, and said:\n%s", err, said)
+		if printed := w.calldata(CancelAll(w.ends), Options{}); !strings.Contains(printed[0][2], hexutil.Encode(governance.PackCancelAll())[2:]) {
+			w.t.Errorf("for a multisig it gave %v", printed)
 		}
 		if said, err := w.try(CancelAll(w.ends), Options{}, time.Minute); err != nil {
 			w.t.Fatalf("%v, after it said:\n%s", err, said)
@@ -372,21 +393,6 @@ func TestANodeThatLagsDoesNotSayThatThereIsNothingToCancel(t *testing.T) {
 			w.t.Error("the change is still scheduled")
 		}
 	})
-}
-
-// choosy is a node that fails to take the first transaction for one nonce.
-type choosy struct {
-	*pooled
-	nonce  uint64
-	failed bool
-}
-
-func (c *choosy) Send(ctx context.Context, tx *types.Transaction) error {
-	if tx.Nonce() == c.nonce && !c.failed {
-		c.failed = true
-		return errors.New("try again later")
-	}
-	return c.pooled.Send(ctx, tx)
 }
 
 func TestFillingAGapReleasesNoResumeThatWaitsBehindIt(t *testing.T) {
@@ -404,9 +410,9 @@ func TestFillingAGapReleasesNoResumeThatWaitsBehindIt(t *testing.T) {
 				node.pool[resume.Nonce()], node.onBlock = resume, nil
 			}
 		}
-		w.ends[0].list(&choosy{pooled: node, nonce: resume.Nonce()})
-		w.runReplacing(w.refuse(relative), false)
-		if !w.Status(protocol.Brindle).Paused {
+		w.loses(w.refuse(relative), Options{ReplacePending: true})
+		w.runReplacing(w.refuse(relative), true)
+		if !w.Status(protocol.Brindle).Paused || node.nonce() <= resume.Nonce() {
 			w.t.Error("the resume has been executed without the call before it")
 		}
 	})
@@ -444,7 +450,7 @@ func TestOneNodeOfThreeIsEnoughToActAndNotToConfirm(t *testing.T) {
 			w.ends[0].list(node)
 			w.schedule(adminKey.Address(), SetCheckpointSize(w.ends, 70+size))
 			w.ends[0].list(node, dead{}, dead{})
-			proposal, _ := CancelAll(w.ends)(context.Background())
+			proposal, _ := propose(context.Background(), CancelAll(w.ends))
 			ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
 			options.goesOn = size == 0 // as KeepCancelling does
 			err := newSender(options).send(ctx, proposal.Calls, false)

@@ -18,7 +18,6 @@ import (
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
@@ -68,12 +67,10 @@ func undoAfterALostNonce(t *testing.T, isRunAgain bool) (found error) {
 			}))
 			return rivalOf(tx)
 		}})
-		if _, err := w.try(w.refuse(remitter), Options{}, time.Minute); !errors.Is(err, ethrpc.ErrCannotTell) {
-			w.t.Fatalf("it gave %v", err)
-		}
 		if isRunAgain {
-			run(w.refuse(remitter), false)
+			w.interrupt(w.refuse(remitter))
 		}
+		run(w.refuse(remitter), false)
 		last := pool.Included[len(pool.Included)-1]
 		pool.Reorg(int(pool.Tip().Number-at), false)
 		if pool.pool[first] = lost; last.Nonce() > first+1 {
@@ -99,7 +96,7 @@ func TestACallThatGetsItsNonceBackLeavesNoCopyToUndoALaterCommand(t *testing.T) 
 
 // Bug clients-91.
 func TestACommandThatIsRunAgainLeavesNoCopyToUndoALaterOne(t *testing.T) {
-	knownbug.Expect(t, "clients-91", "has undone", undoAfterALostNonce(t, true))
+	must.NoError(t, undoAfterALostNonce(t, true))
 }
 
 // Bug clients-93. The call loses its nonce, and a pause of the same key has the one after the next. A reorg gives the call its
@@ -108,6 +105,7 @@ func TestACallThatGetsItsNonceBackCancelsNoPause(t *testing.T) {
 	withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
 		var lost *types.Transaction
 		at, first := pool.Tip().Number, pool.nonce()
+		executor, pause := w.encode(Pause(w.ends))
 		sign := func(nonce uint64, to common.Address, data []byte) *types.Transaction {
 			return must.Get(keys.SignTx(adminKey, &types.DynamicFeeTx{
 				ChainID: lost.ChainId(), Nonce: nonce, To: &to, Data: data, Gas: 200_000, GasFeeCap: lost.GasFeeCap(), GasTipCap: lost.GasTipCap(),
@@ -120,10 +118,10 @@ func TestACallThatGetsItsNonceBackCancelsNoPause(t *testing.T) {
 		pool.onBlock = func() {
 			if pool.Tip().Number == at+6 {
 				pool.Reorg(6, false)
-				pool.pool[first], pool.pool[first+2], pool.onBlock = lost, sign(first+2, w.ends[0].Bridge, endpoint.PackPause()), nil
+				pool.pool[first], pool.pool[first+2], pool.onBlock = lost, sign(first+2, *executor, pause), nil
 			}
 		}
-		run(w.refuse(remitter), false)
+		run(w.refuse(remitter), true)
 
 		pool.pool[first+1] = sign(first+1, adminKey.Address(), nil)
 		time.Sleep(5 * time.Second)
@@ -131,6 +129,11 @@ func TestACallThatGetsItsNonceBackCancelsNoPause(t *testing.T) {
 			w.t.Error("the pause has been cancelled")
 		}
 	})
+}
+
+// encode returns the admin's one transaction for a task.
+func (w *world) encode(task Task) (to *common.Address, data []byte) {
+	return must.Get(packFor(theAdmin, w.plan(task)))[0].encode(1 << 40)
 }
 
 // strict is a node that takes a replacement only if it offers a tenth more.
@@ -148,6 +151,7 @@ func TestADroppedCallReplacesThePauseThatHasItsNonceOnlyWithTheFlag(t *testing.T
 	for _, hasFlag := range []bool{false, true} {
 		withSender(t, func(w *world, node *pooled, _ func(Task, bool) string) {
 			at := node.Tip().Number
+			executor, data := w.encode(Pause(w.ends))
 			w.ends[0].list(strict{node})
 			node.onBlock = func() {
 				if node.Tip().Number != at+3 {
@@ -156,7 +160,7 @@ func TestADroppedCallReplacesThePauseThatHasItsNonceOnlyWithTheFlag(t *testing.T
 				call := node.Included[len(node.Included)-1]
 				node.Reorg(3, false)
 				pause := must.Get(keys.SignTx(adminKey, &types.DynamicFeeTx{
-					ChainID: call.ChainId(), Nonce: call.Nonce(), To: &w.ends[0].Bridge, Data: endpoint.PackPause(),
+					ChainID: call.ChainId(), Nonce: call.Nonce(), To: executor, Data: data,
 					Gas: 200_000, GasFeeCap: call.GasFeeCap(), GasTipCap: call.GasTipCap(),
 				}))
 				node.pool[call.Nonce()], node.onBlock = pause, nil
@@ -264,12 +268,10 @@ func dropBeforeAPause(t *testing.T, mayReplace bool) (found error) {
 				node.pool[pause.Nonce()], node.onBlock = pause, nil
 			}
 		}
-		said, err := w.try(w.refuse(relative), Options{ReplacePending: mayReplace}, 20*time.Second)
-		if !w.Status(protocol.Brindle).Paused && node.pool[pause.Nonce()] != pause {
+		options := Options{ReplacePending: mayReplace, UntilFinal: true}
+		w.loses(w.refuse(relative), options)
+		if _, found = w.try(w.refuse(relative), options, time.Minute); !w.Status(protocol.Brindle).Paused { // This run fills the gap.
 			found = errors.New("the pause has been cancelled")
-			if !strings.Contains(said, "may be a pause") {
-				w.t.Errorf("it gave %v, and did not warn:\n%s", err, said)
-			}
 		}
 	})
 	return found
@@ -279,7 +281,7 @@ func TestACallBehindAGapCancelsNoPause(t *testing.T) { must.NoError(t, dropBefor
 
 // Bug clients-96.
 func TestFillingAGapCancelsNoPauseThatWaitsBehindIt(t *testing.T) {
-	knownbug.Expect(t, "clients-96", "has been cancelled", dropBeforeAPause(t, true))
+	must.NoError(t, dropBeforeAPause(t, true))
 }
 
 // Bug clients-97. The only node is some seconds behind. It has yet to see the same call of an earlier command, and the opposite one.
@@ -298,10 +300,11 @@ func TestAnEarlierCommandsTransactionDoesNotPassForThisOnes(t *testing.T) {
 				pool.SetLag(3 * time.Second)
 				w.ends[0].list(relaying{pool})
 				said, err := w.try(task, Options{}, time.Minute)
-				if err != nil { // Only a pause may take a second nonce by itself.
-					if name == "pause" || !errors.Is(err, ethrpc.ErrCannotTell) || strings.Contains(said, "done in block") {
+				if err != nil { // Only a pause does not rest on what the node has shown.
+					if name == "pause" || !errors.Is(err, errHistoryMoved) || strings.Contains(said, "done in block") {
 						w.t.Fatalf("it gave %v, and said:\n%s", err, said)
 					}
+					time.Sleep(5 * time.Second)
 					said = run(task, false)
 				}
 				pool.SetLag(0)
@@ -363,7 +366,7 @@ func TestAnEarlierCommandsTransactionDoesNotPassWhateverTheClockSays(t *testing.
 func TestAnEarlierExecutionOfATimelockedCallDoesNotPassForThisOne(t *testing.T) {
 	repeat := func(lag time.Duration) (found error) {
 		withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
-			task, opposite := SetGuardian(w.ends, remitter), SetGuardian(w.ends, relative)
+			task, opposite := SetCheckpointSize(w.ends, 77), SetCheckpointSize(w.ends, 76)
 			run(task, false)
 			run(opposite, false)
 			time.Sleep(10 * time.Second)
