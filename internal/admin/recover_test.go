@@ -256,6 +256,7 @@ func TestNodesThatAreCutOffLeaveNothingDone(t *testing.T) {
 	w := newDeepWorld(t)
 	w.OnBoth(endpoint.PackPause())
 	w.finality()
+	replacement := w.replacement(Admin, 48*time.Hour)
 	seen := w.schedule(theAdmin, SetCheckpointSize(w.ends, 77))[0]
 	for _, contract := range w.ends {
 		chain := *w.Source(contract.Side.Outbound()).Chain
@@ -269,7 +270,7 @@ func TestNodesThatAreCutOffLeaveNothingDone(t *testing.T) {
 
 	var said strings.Builder
 	_, checked := (Repair{Bridge: w.bridge}).Check(t.Context())
-	_, endorsed := w.replacement(Admin, 48*time.Hour).Statements(t.Context(), w.ends)
+	_, endorsed := replacement.Statements(t.Context(), w.ends)
 	for command, err := range map[string]error{
 		"cancel":         Run(t.Context(), Cancel(w.ends, unseen.ID()), Options{Out: &said}),
 		"remove-monitor": Run(t.Context(), SetMonitors(w.ends, []common.Address{newcomer}, false), Options{Out: &said}),

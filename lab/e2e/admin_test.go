@@ -17,6 +17,7 @@ import (
 	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/protocol"
@@ -54,7 +55,7 @@ func TestRolesAndRefusals(t *testing.T) {
 	w.adminFails("NotMonitor", append([]string{"pause"}, stranger...)...)
 	w.admin("done", "add-monitor", w.net.Accounts[network.AttackerKey].Hex(), "--send")
 	w.admin("done", append([]string{"pause"}, stranger...)...)
-	w.adminFails("NotAdmin", append([]string{"resume"}, stranger...)...)
+	w.adminFails("that takes the key of", append([]string{"resume"}, stranger...)...)
 	w.admin("sound", "resume", "--send")
 	w.admin("done", "remove-monitor", w.net.Accounts[network.AttackerKey].Hex(), "--send")
 
@@ -67,7 +68,15 @@ func TestRolesAndRefusals(t *testing.T) {
 	w.admin("Nothing to do", "refuse", somebody)
 	w.admin("done", "allow", somebody, "--send")
 
+	w.adminFails("no list of coordinators", "list-coordinator", somebody, "--only", "ashgrove")
+	w.admin("brindle: done", "list-coordinator", somebody, "--send")
+	w.admin(common.HexToAddress(somebody).Hex()+"]", "status")
+	w.admin("brindle: done", "unlist-coordinator", somebody, "--send")
+	w.admin("Nothing to do", "unlist-coordinator", somebody)
+
 	heir := network.WalletKey(1)
+	w.adminFails("cannot create a contract", "nominate-admin", somebody, "--calldata")
+	w.startAdmin([]string{"nominate-admin", somebody, "--executor", somebody}).Expect(64, "ashgrove:ADDRESS")
 	w.startAdmin([]string{"confirmations", "3,4,5"}).Expect(64, "name one with --only")
 	w.startAdmin([]string{"terms", "--fees-gwei", "1,2"}).Expect(64, "one for each lane")
 	changes := [][]string{
@@ -85,9 +94,9 @@ func TestRolesAndRefusals(t *testing.T) {
 	}
 	w.startAdmin([]string{"status"}).Expect(0, "at least 2.5 a transfer, and fees of [0 7 70] gwei", "after [3 4 5] confirmations",
 		"checkpoints of 64 entries", "250000 gas for the token, and the probe off")
-	w.adminFails("NotNominated", "accept", "admin", w.net.Accounts[heir].Hex(), "--send")
+	w.adminFails("that takes the key of", "accept", "admin", w.net.Accounts[heir].Hex(), "--send")
 	w.admin("brindle: done", "accept", "admin", w.net.Accounts[heir].Hex(), "--send", "--keystore", w.net.Keystore(heir))
-	w.adminFails("NotAdmin", "refuse", somebody, "--send")
+	w.adminFails("that takes the key of", "refuse", somebody, "--send")
 }
 
 // The printed transactions are sent by another program, as a multisig would.
@@ -95,8 +104,8 @@ func TestCalldataForAMultisig(t *testing.T) {
 	w := start(t, ledgersOnly)
 	change := []string{"rotate", "--remove", w.net.Accounts["signer-1"].Hex(), "--add", somebody, "--only", "ashgrove"}
 	printed := regexp.MustCompile(`to +(\w+)\n +data +(\w+)`).FindAllStringSubmatch(w.admin("Send now", append(change, "--calldata")...), -1)
-	if len(printed) != 2 || printed[0][1] != w.status(deployed.Ashgrove).Governance.Hex() {
-		t.Fatalf("want two calls for Ashgrove's Governance, got %v", printed)
+	if len(printed) != 2 || printed[0][1] != genesis.Address(protocol.Ashgrove, bridge.AdminPart).Hex() {
+		t.Fatalf("want two calls for the admin's executor, got %v", printed)
 	}
 	w.cast(network.AdminKey, protocol.Ashgrove, printed[0][1], printed[0][2])
 	networktest.Eventually(t, func() error {
@@ -110,7 +119,7 @@ func TestCalldataForAMultisig(t *testing.T) {
 
 	w.admin("done", "pause", "--send")
 	for _, side := range protocol.Sides {
-		w.admin(fmt.Sprintf("%#x", w.resumption(side, true)), "resume", "--calldata")
+		w.admin(fmt.Sprintf("%x", w.resumption(side)), "resume", "--calldata")
 	}
 }
 
@@ -164,6 +173,13 @@ func (w *world) endorse(args ...string) (files []string) {
 	return files
 }
 
+// newExecutor creates an account's executors with its own key, and returns the flag that names them.
+func (w *world) newExecutor(key string) string {
+	w.t.Helper()
+	said := w.admin("--executor", "new-executor", w.net.Accounts[key].Hex(), "--send", "--wait", "--keystore", w.net.Keystore(key))
+	return "--executor=" + regexp.MustCompile(`--executor (\S+)`).FindStringSubmatch(said)[1]
+}
+
 // newest returns a contract as its ledger's first validator has it, and that validator's newest block.
 func (w *world) newest(end protocol.End) (contract bridge.Bridge, block common.Hash, done func()) {
 	side := protocol.Brindle
@@ -190,10 +206,11 @@ func (w *world) status(end protocol.End) bridge.Status {
 	return status
 }
 
+// view reads a ledger's custodian.
 func (w *world) view(end protocol.End, input []byte, unpack func([]byte) (*big.Int, error)) *big.Int {
 	contract, block, done := w.newest(end)
 	defer done()
-	value, err := bridge.View(w.t.Context(), contract.RPC, end.Bridge, block, input, unpack)
+	value, err := bridge.View(w.t.Context(), contract.RPC, end.Custodian, block, input, unpack)
 	w.must(err)
 	return value
 }

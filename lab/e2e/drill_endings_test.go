@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/audit"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/record"
 	"trestle.example/trestle/lab/scenario"
@@ -27,12 +28,12 @@ type tokenHistory struct {
 
 func (d *drill) readTokenHistory() tokenHistory {
 	h := tokenHistory{map[common.Hash]bool{}, map[credit][]uint64{}}
-	// The bridge's tokens are in a Vault on Ashgrove. On Brindle they come from the zero address, and go back to it.
-	pools := [2][]common.Address{{deployed.Ashgrove.Bridge, d.current.Ashgrove.Bridge}, {{}}}
+	// The bridge's tokens are in the Escrow on Ashgrove. On Brindle they come from the zero address, and go back to it.
+	pools := [2]common.Address{protocol.Ashgrove: deployed.Ashgrove.Custodian}
 	for _, ledger := range protocol.Sides {
 		for _, event := range d.tokenTransfers(ledger) {
-			switch from, to := slices.Contains(pools[ledger], event.From), slices.Contains(pools[ledger], event.To); {
-			case from && to: // The Vault pays itself as a probe, and its successor as it hands over.
+			switch from, to := event.From == pools[ledger], event.To == pools[ledger]; {
+			case from && to: // The Escrow pays itself as a probe.
 			case to:
 				h.taken[event.Raw.TxHash] = true
 			case from:
@@ -114,7 +115,7 @@ func (d *drill) checkDebts(owed map[common.Address]uint64) {
 	end := d.current.Ashgrove
 	var collector common.Address
 	for _, creditor := range scenario.Refused(protocol.Ashgrove) {
-		debt := d.view(end, vault.PackOwed(creditor), vault.UnpackOwed)
+		debt := d.view(end, bridge.Escrow.PackOwed(creditor), bridge.Escrow.UnpackOwed)
 		if debt.Uint64() != owed[creditor] {
 			d.t.Errorf("%s is owed %d, for burns of %d", creditor, debt, owed[creditor])
 		}

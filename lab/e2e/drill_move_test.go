@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -15,12 +17,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/accounts/abi/bind/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/pelletier/go-toml/v2"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/configfile"
@@ -29,17 +33,13 @@ import (
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/lab/record"
 	"trestle.example/trestle/lab/scenario"
-	"trestle.example/trestle/lab/supervisor"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
 // These drills follow "Moving to new contracts" in docs/runbooks/upgrade.md.
 
-func TestDrillOfAMoveWithAshgroveFirst(t *testing.T) { moveDrill(t, protocol.Ashgrove) }
-func TestDrillOfAMoveWithBrindleFirst(t *testing.T)  { moveDrill(t, protocol.Brindle) }
-
-func moveDrill(t *testing.T, first protocol.Side) {
+func TestDrillOfAMove(t *testing.T) {
 	d := startDrill(t)
 	once := client.Order{Direction: protocol.Deposits, To: d.bob.Address(), Amount: 5_000 * dollar, Reference: "paid before the move"}
 	d.pay(d.alice, once, transfer.Minted)
@@ -50,114 +50,137 @@ func moveDrill(t *testing.T, first protocol.Side) {
 	file := d.deploySuccessor()
 	tooEarly, unwritten := d.planSuccessorOf(file, network.WalletKey(5))
 	d.trestle("deploy", "--send", "--config", tooEarly, "--out", unwritten).Expect(1, "not yet in service")
-	next := d.startServicesOf(file)
-	stopWallets := d.background(func(ctx context.Context) { d.sendWheneverOpen(ctx, next) })
+	d.endorseHandOver(d.net.DeploymentFile()).Expect(1, "not deployed as the successor")
+	d.endorseHandOver(file).Expect(0, "has this build's code", "Nothing was signed")
+	d.endorseHandOver(file, "--sign").Expect(1, "would stop at the handover")
+	next := d.swapFile(file)
+	stopWallets := d.background(func(ctx context.Context) { d.keepSending(ctx, next) })
+	const lowered = 900_000_000 * dollar
+	d.admin("brindle: done", "caps", "--daily", lowered.String(), "--send")
 
-	signer := d.net.ConfigFile(d.net.WithRole(network.Signer)[0])
-	d.trestle("endorse", "hand-over", file, "--sign", "--config", signer).Expect(1, "is not closed")
-	d.adminFails("not deployed as the successor", "close", d.net.DeploymentFile(), "--send")
-	d.admin("brindle: done", "close", file, "--send", "--wait")
-	d.admin("closed and drained", "drained", file, "--wait")
-	debts := d.view(deployed.Ashgrove, vault.PackTotalOwed(), vault.UnpackTotalOwed)
-	spent := [2]*big.Int{d.dailySpent(deployed.Ashgrove), d.dailySpent(deployed.Brindle)}
-	if debts.Sign() == 0 || spent[0].Sign() == 0 || spent[1].Sign() == 0 {
-		t.Fatalf("the drill is too easy, with debts of %s and %s of the caps spent", debts, spent)
-	}
-
-	endorsements := d.endorse("hand-over", file)
-	d.adminFails("3 signers must endorse", "hand-over", file, endorsements[0], endorsements[1], "--send")
-	d.admin(first.String()+": done", append([]string{"hand-over", file, "--only", first.String(), "--send"}, endorsements...)...)
-	// The bridge stays half moved until transfers wait in the new outbox, and both monitors have seen that with finality.
-	d.awaitSent(first, 8)
-	for _, half := range []protocol.Deployment{deployed, d.successor} {
-		if report := d.auditOf(half); !report.Sound {
-			t.Errorf("while only %s has moved:\n%s", first, &report)
+	d.endorseHandOver(file, "--sign", "--only", "ashgrove").Expect(1, "the Minter must hand over before")
+	for _, side := range []protocol.Side{protocol.Brindle, protocol.Ashgrove} {
+		d.handOver(file, side)
+		d.awaitTraffic(d.audit(), 8)
+		for _, end := range d.current.Ashgrove.Ends() {
+			burn := minter.PackBurn(bindings.IMinterBurn{Amount: big.NewInt(int64(dollar)), ChainId: new(big.Int).SetUint64(deployed.Ashgrove.ChainID), Recipient: end})
+			_, err := d.node(protocol.Brindle).CallContract(d.ctx, ethereum.CallMsg{From: d.bob.Address(), To: &d.current.Brindle.Bridge, Data: burn}, nil)
+			if revert, _ := errors.AsType[bridge.Revert](bridge.Explain(err)); revert.Name != "BadRecipient" {
+				t.Errorf("a burn to the Vault %s gives %v", end, err)
+			}
 		}
 	}
-	d.admin("waiting for its predecessor", "status", "--deployment", file, "--only", first.Other().String())
-	d.admin(first.Other().String()+": done", append([]string{"hand-over", file, "--send"}, d.endorse("hand-over", file)...)...)
-	d.admin("Nothing to do", append([]string{"hand-over", file}, endorsements...)...)
+	d.endorseHandOver(file, "--sign").Expect(0, "Nothing to do")
 
-	d.current = d.successor
 	if again, err := next.Send(d.ctx, d.alice, once); err != nil || !again.Repeat || again.Tx != paid.Tx {
 		t.Errorf("the successor answers a reference that was paid in %s with %+v, %v", paid.Tx, again, err)
 	}
-	d.awaitTraffic(audit.Report{}, 8)
 	stopWallets()
 	d.settle()
-
 	for _, side := range protocol.Sides {
-		old, now := d.status(deployed.End(side)), d.status(d.successor.End(side))
-		if old.InPhase() != bridge.Retired || old.LastPause.Id+now.LastPause.Id != 0 {
-			t.Errorf("%s: the old end is %s, and the ends were paused %d and %d times", side, old.InPhase(), old.LastPause.Id, now.LastPause.Id)
+		status, delivered := d.status(d.current.End(side)), uint64(0)
+		for _, cursor := range status.Cursors {
+			delivered += cursor.Value.Uint64()
 		}
-		for _, cursor := range now.Cursors {
-			spent[side].Add(spent[side], cursor.Value)
-		}
-		if got := d.dailySpent(d.successor.End(side)); got.Cmp(spent[side]) != 0 {
-			t.Errorf("%s: the successor counts %s of its daily cap as spent, and the two ends have delivered %s", side, got, spent[side])
+		if status.LastPause.Id != 0 || status.Caps().Daily != lowered || status.Allowance.DailyRoom[0] > uint64(lowered)-delivered {
+			t.Errorf("%s: it was paused %d times and has delivered %d, and the caps are %+v", side, status.LastPause.Id, delivered, status.Allowance)
 		}
 	}
 	d.checkMonitorsSawNoIncident()
 	d.checkEveryTransferEndedOnce(audit.Report{})
-	d.admin("wei of fees to "+common.HexToAddress(somebody).Hex(), "collect-fees", "--deployment", file, "--send")
-	d.admin("Nothing to do", "collect-fees", "--deployment", file)
 }
 
-// A stolen admin can close the bridge to any contract that answers two questions, so the signers are the last check.
+// The dollar's issuer blocks the Escrow, so burns pile up. The bridge is then paused, and moves as it is.
+func TestDrillOfAMoveWhilePausedAndUnableToPay(t *testing.T) {
+	d := startDrill(t)
+	d.admin("ashgrove: done", "terms", "--fees-gwei", "0,0,7", "--fee-recipient", somebody, "--only", "ashgrove", "--send", "--wait")
+	large := client.Order{Direction: protocol.Deposits, To: d.bob.Address(), Amount: 60_000 * dollar}
+	d.note(d.alice, large, client.Sent{Tx: d.send(d.alice, large)})
+	d.issuerCalls(token.PackBlacklist(deployed.Ashgrove.Custodian))
+	file := d.deploySuccessor()
+	d.swapFile(file)
+	d.admin("done", "pause", "--send")
+	before := d.audit()
+	if queued := d.status(d.current.Brindle).Sent().Total() - before.Ashgrove.Delivered; queued < 20 {
+		t.Fatalf("the drill is too easy, with %d payouts waiting", queued)
+	}
+
+	d.handOver(file, protocol.Brindle)
+	d.handOver(file, protocol.Ashgrove)
+	if after := d.audit(); !after.Ashgrove.Paused || !after.Brindle.Paused || after.InFlight != before.InFlight {
+		t.Fatalf("the move has changed more than the ends:\n%s\n%s", &before, &after)
+	}
+	d.issuerCalls(token.PackUnBlacklist(deployed.Ashgrove.Custodian))
+	d.admin("brindle: done", "resume", "--send", "--wait")
+	d.settle()
+	d.checkEveryTransferEndedOnce(audit.Report{})
+	d.admin("7000000000 wei of fees to "+common.HexToAddress(somebody).Hex(), "collect-fees", "--send")
+	d.admin("Nothing to do", "collect-fees")
+}
+
+// A stolen admin can schedule a handover to any contract that answers one question, so the signers are the last check.
 func TestAFalseSuccessorIsNeitherNamedNorEndorsed(t *testing.T) {
 	w := start(t, network.Options{Shape: withoutCoordinator})
-	var (
-		file      string
-		successor protocol.Deployment
-	)
 	for n, c := range []struct {
 		refusal string
-		minter  func(bridge.Settings, protocol.Route) []byte
+		part    bridge.Part
+		alter   func(code []byte, successor protocol.Deployment) []byte
 	}{
-		{"could stop its lane", func(s bridge.Settings, route protocol.Route) []byte {
-			s.LaneLimits[0]++
-			return s.CreationCode(route)
+		{"for the addresses and chain IDs", bridge.EndPart, func(code []byte, successor protocol.Deployment) []byte {
+			return bytes.ReplaceAll(code, successor.Ashgrove.Bridge[:], deployed.Ashgrove.Bridge[:])
 		}},
-		{"for the addresses and chain IDs", func(s bridge.Settings, route protocol.Route) []byte {
-			route.Destination.Bridge = deployed.Ashgrove.Bridge
-			return s.CreationCode(route)
+		{"the Reader at", bridge.ReaderPart, func(code []byte, _ protocol.Deployment) []byte {
+			panics := crypto.Keccak256([]byte("Panic(uint256)"))[:4]
+			return bytes.ReplaceAll(code, panics, []byte("lies"))
 		}},
 		// This constructor starts its free memory a word higher, and leaves the same code as ours.
-		{"what created", func(s bridge.Settings, route protocol.Route) []byte {
-			code := s.CreationCode(route)
-			code[2] += 32
+		{"what created", bridge.EndPart, func(code []byte, _ protocol.Deployment) []byte {
+			binary.BigEndian.PutUint16(code[1:], binary.BigEndian.Uint16(code[1:])+32)
 			return code
 		}},
 	} {
 		deployer := network.WalletKey(n + 1)
-		successor, file = deployed, filepath.Join(t.TempDir(), "successor.toml")
-		successor.Ashgrove.Bridge = crypto.CreateAddress(w.net.Accounts[deployer], 0)
-		successor.Brindle.Bridge = successor.Ashgrove.Bridge
+		layout := bridge.Layout{Deployer: w.net.Accounts[deployer], Parts: []bridge.Part{bridge.ReaderPart, bridge.SponsorPart, bridge.EndPart}}
+		successor := protocol.Deployment{Ashgrove: layout.End(deployed.Ashgrove), Brindle: layout.End(deployed.Brindle)}
 		for side, end := range map[protocol.Side]*protocol.End{protocol.Ashgrove: &successor.Ashgrove, protocol.Brindle: &successor.Brindle} {
 			settings := bridge.DefaultSettings(side)
-			settings.Predecessor, settings.FeeRecipient = deployed.End(side).Bridge, common.HexToAddress(somebody)
-			code := settings.CreationCode(successor.Route(side.Outbound()))
-			if side == protocol.Brindle {
-				code = c.minter(settings, successor.Route(side.Outbound()))
+			settings.Inherited, settings.FeeRecipient = w.status(deployed.End(side)).Contracts, common.HexToAddress(somebody)
+			for _, part := range layout.Parts {
+				code := settings.Creation(part, layout, successor.Route(side.Outbound())).Input()
+				if side == protocol.Brindle && part == c.part {
+					code = c.alter(code, successor)
+				}
+				end.CreatedIn = append(end.CreatedIn, w.create(deployer, side, code))
 			}
-			end.DeployedAt = w.create(deployer, side, code)
 		}
+		file := filepath.Join(t.TempDir(), "successor.toml")
 		text, err := toml.Marshal(successor)
 		w.must(errors.Join(err, os.WriteFile(file, text, 0o600)))
-		w.adminFails(c.refusal, "close", file, "--send")
+		w.adminFails(c.refusal, "hand-over", file, file, inAnHour(), "--send")
+		w.endorseHandOver(file, "--sign").Expect(1, c.refusal)
 	}
+}
 
-	closing := vault.PackClose(successor.Ashgrove.Bridge)
-	for _, side := range protocol.Sides {
-		end := deployed.End(side)
-		w.must(w.net.Transact(w.ctx, network.AdminKey, side, w.status(end).Governance, bridge.Governance.PackSchedule(end.Bridge, closing)))
+func inAnHour() string {
+	return "--valid-before=" + time.Now().Add(time.Hour).UTC().Format(time.RFC3339)
+}
+
+func (w *world) endorseHandOver(file string, flags ...string) *networktest.Running {
+	config := w.net.ConfigFile(w.net.WithRole(network.Signer)[0])
+	return w.trestle(append([]string{"endorse", "hand-over", file, inAnHour(), "--config", config}, flags...)...)
+}
+
+// handOver has the signers endorse the next handover, which must be that side's, and the admin execute it.
+func (d *drill) handOver(file string, side protocol.Side) {
+	d.t.Helper()
+	until := inAnHour()
+	endorsements := d.endorse("hand-over", file, until)
+	d.adminFails("3 signers must endorse", "hand-over", file, until, endorsements[0], endorsements[1], "--send")
+	d.admin(side.String()+": done", append([]string{"hand-over", file, until, "--send", "--wait"}, endorsements...)...)
+	d.admin("Nothing to do", append([]string{"hand-over", file, until, "--only", side.String()}, endorsements...)...)
+	if end := d.current.End(side); d.status(end).Contracts.Endpoint != end.Bridge {
+		d.t.Fatalf("the %s has not moved", side.Contract())
 	}
-	for _, side := range protocol.Sides {
-		networktest.Eventually(t, func() error { return w.net.Transact(w.ctx, network.AdminKey, side, deployed.End(side).Bridge, closing) })
-	}
-	w.admin("closed and drained", "drained", file, "--wait")
-	w.trestle("endorse", "hand-over", file, "--sign", "--config", w.net.ConfigFile(w.net.WithRole(network.Signer)[0])).Expect(1, "what created")
 }
 
 // create returns the block of a contract's creation.
@@ -171,14 +194,12 @@ func (w *world) create(key string, on protocol.Side, code []byte) uint64 {
 	return receipt.BlockNumber.Uint64()
 }
 
-// planSuccessorOf writes a plan, and names a file for its deployment. The successor has other lanes than the old bridge, and charges fees.
+// planSuccessorOf writes a plan, and names a file for its deployment.
 func (d *drill) planSuccessorOf(predecessor, deployer string) (config, file string) {
 	dir := d.t.TempDir()
-	plan := fmt.Sprintf("predecessor = %q\nlane_amounts = ['500', '20000', '100000']\n[key]\nkeystore = %q\npassword_file = %q\n",
-		predecessor, d.net.Keystore(deployer), d.net.PasswordFile())
+	plan := fmt.Sprintf("predecessor = %q\n[key]\nkeystore = %q\npassword_file = %q\n", predecessor, d.net.Keystore(deployer), d.net.PasswordFile())
 	for _, side := range protocol.Sides {
-		plan += fmt.Sprintf("[%s]\nurls = [%q]\nchain_id = %d\ndeepest_reorg = 1\nconfirmations = [2, 3, 4]\nfees_gwei = [1, 2, 3]\nfee_recipient = %q\n"+
-			"daily_cap = '1000000000'\nburst_cap = '2000000'\nburst_refill = '10s'\n", side, d.url(side), deployed.End(side).ChainID, somebody)
+		plan += fmt.Sprintf("[%s]\nurls = [%q]\nchain_id = %d\n", side, d.url(side), deployed.End(side).ChainID)
 	}
 	config, file = filepath.Join(dir, "plan.toml"), filepath.Join(dir, "successor.toml")
 	d.must(os.WriteFile(config, []byte(plan), 0o600))
@@ -190,72 +211,32 @@ func (d *drill) deploySuccessor() string {
 	config, file := d.planSuccessorOf(d.net.DeploymentFile(), network.WalletKey(4))
 	d.trestle("deploy", "--send", "--config", config, "--out", file).Expect(0, "says where the bridge is")
 	var err error
-	d.successor, err = configfile.LoadDeployment(file)
+	d.current, err = configfile.LoadDeployment(file)
 	d.must(err)
 	return file
 }
 
-// startServicesOf has each operator run a second service for the successor, and returns a client of it.
-func (d *drill) startServicesOf(file string) *client.Client {
-	port, guard, err := network.ClaimPorts()
-	d.must(err)
-	d.t.Cleanup(func() { guard.Close() })
-	address := func() string { port++; return fmt.Sprint("127.0.0.1:", port) }
-	// Two services that sent with one key would take each other's nonces.
-	newKeys := map[network.Role]string{network.Coordinator: "coordinator-2", network.Monitor: network.WalletKey(5)}
-	d.admin("brindle: done", "add-monitor", d.net.Accounts[newKeys[network.Monitor]].Hex(), "--send")
-
-	var feeds []string
+// swapFile has each operator check the successor's file, and restart its service with that and the same data. It returns a client of it.
+func (d *drill) swapFile(file string) *client.Client {
+	text, err := os.ReadFile(file)
+	d.must(errors.Join(err, os.WriteFile(d.net.DeploymentFile(), text, 0o600)))
 	for _, m := range slices.Concat(d.net.WithRole(network.Signer), d.net.WithRole(network.Coordinator), d.net.WithRole(network.Monitor)) {
-		var config map[string]any
-		text, err := os.ReadFile(d.net.ConfigFile(m))
-		d.must(errors.Join(err, toml.Unmarshal(text, &config)))
-		ops := address()
-		config["deployment"], config["ops"].(map[string]any)["listen"] = file, ops
-		if key, found := newKeys[m.Role]; found {
-			config["key"].(map[string]any)["keystore"] = d.net.Keystore(key)
-		}
-		if m.Role == network.Coordinator {
-			config["signers"] = feeds
-		} else {
-			config["data_dir"] = "successor-data"
-		}
-		switch m.Role {
-		case network.Signer:
-			config["listen"] = address()
-			feeds = append(feeds, fmt.Sprint("http://", config["listen"]))
-		case network.Monitor:
-			d.monitors = append(d.monitors, "http://"+ops)
-		}
-		dir := filepath.Dir(d.net.ConfigFile(m))
-		path, log := filepath.Join(dir, "successor.toml"), filepath.Join(dir, "successor.log")
-		text, err = toml.Marshal(config)
-		d.must(errors.Join(err, os.WriteFile(path, text, 0o600)))
-		if m.Role != network.Coordinator { // Its feeds are still starting.
-			d.trestle("doctor", string(m.Role), "--config", path).Expect(0, "this build's code and constructor", "is waiting")
-		}
-		_, err = d.net.Supervisor.Start(supervisor.Spec{
-			Name: "successor/" + m.Name, Command: []string{d.net.Programs.Trestle, string(m.Role), "--config", path}, Dir: dir, LogFile: log,
-		})
-		d.must(err)
-		d.t.Cleanup(func() {
-			if text, _ := os.ReadFile(log); d.t.Failed() {
-				d.t.Logf("the log of the successor's %s ends with:\n%s", m.Name, text[max(0, len(text)-2_000):])
-			}
-		})
+		d.trestle("doctor", string(m.Role), "--config", d.net.ConfigFile(m)).Expect(0, "this build's code and constructor")
+		d.must(d.net.Process(m.Name).Restart())
+		d.must(d.net.AwaitReady(d.ctx, []network.Member{m}, func(string) {}))
 	}
 	config := d.clientFile().Config
-	config.Deployment, config.Signers = d.successor, feeds
+	config.Deployment = d.current
 	return d.connect(config)
 }
 
-// sendWheneverOpen has Alice deposit and Bob burn through the successor, which refuses each until its ledger has moved.
-func (d *drill) sendWheneverOpen(ctx context.Context, next *client.Client) {
+// keepSending has Alice deposit and Bob burn with the successor's file. The users' load knows only the old ends.
+func (d *drill) keepSending(ctx context.Context, next *client.Client) {
 	var wallets sync.WaitGroup
 	for side, key := range []client.Key{d.alice, d.bob} {
 		wallets.Go(func() {
 			for n := protocol.Amount(1); service.Sleep(ctx, 200*time.Millisecond); n++ {
-				order := client.Order{Direction: protocol.Side(side).Outbound(), To: d.carol.Address(), Amount: dollar + n, Reference: fmt.Sprint("after the move ", n)}
+				order := client.Order{Direction: protocol.Side(side).Outbound(), To: d.carol.Address(), Amount: dollar + n, Reference: fmt.Sprint("during the move ", n)}
 				// It is not interrupted, so that no transfer goes unrecorded.
 				if sent, err := next.Send(d.t.Context(), key, order); err == nil {
 					d.note(key, order, sent)
@@ -277,26 +258,10 @@ func (d *drill) note(key client.Key, order client.Order, sent client.Sent) {
 		record.Sent{Transfer: scenario.Transfer{From: key.Address(), To: order.To, Amount: uint64(order.Amount)}, Tx: sent.Tx})
 }
 
-// awaitSent waits until the successor's outbox on one ledger has that many entries. Each takes at least a block.
-func (d *drill) awaitSent(side protocol.Side, entries uint64) {
-	d.t.Helper()
-	networktest.Eventually(d.t, func() error {
-		if sent := d.status(d.successor.End(side)).Sent().Total(); sent < entries {
-			return fmt.Errorf("%s's new outbox has %d entries", side, sent)
-		}
-		return nil
-	})
-}
-
-func (d *drill) dailySpent(end protocol.End) *big.Int {
-	left := d.status(end).Allowance
-	return new(big.Int).SetUint64(left.Limits.Daily - left.DailyRoom[0])
-}
-
 // checkMonitorsSawNoIncident also requires that they are ready, since a monitor that was down would not pause either.
 func (d *drill) checkMonitorsSawNoIncident() {
 	d.t.Helper()
-	for _, url := range d.monitors {
+	for _, url := range network.URLs(d.net.WithRole(network.Monitor)) {
 		networktest.Eventually(d.t, func() error {
 			var pages []byte
 			for _, path := range []string{"/readyz", "/metrics"} {

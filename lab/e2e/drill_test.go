@@ -67,9 +67,8 @@ type drill struct {
 	// orphaned has every transaction that succeeded in a block that a reorg then replaced.
 	orphaned sync.Map
 
-	// current is the bridge in service. It becomes successor if the drill moves it.
-	current, successor protocol.Deployment
-	monitors           []string // the URLs of their metrics
+	// current is the newest deployment file.
+	current protocol.Deployment
 
 	mu          sync.Mutex
 	fromWallets [2][]record.Sent // what was sent besides the users' load
@@ -82,7 +81,6 @@ func startDrillWithTimelock(t *testing.T, seconds uint32) *drill {
 	s, err := scenario.Parse("drill", []byte(drillScenario))
 	must.NoError(t, err)
 	d := &drill{world: start(t, network.Options{Scenario: s, Wallets: 5, TimelockSeconds: seconds}), current: deployed}
-	d.monitors = network.URLs(d.net.WithRole(network.Monitor))
 
 	d.users, err = load.New(s.Schedule(), d.net.Plan)
 	d.must(err)
@@ -162,16 +160,16 @@ func (d *drill) assess() audit.Report {
 }
 
 // rotate is step 3.
-func (d *drill) rotate(names ...string) {
+func (w *world) rotate(names ...string) {
 	args, installs := []string{"rotate", "--send", "--wait"}, []func() error{}
 	for _, name := range names {
-		fresh, install, err := d.net.Rekey(d.net.Process(name))
-		d.must(err)
-		args, installs = append(args, "--remove", d.net.Accounts[name].Hex(), "--add", fresh.Hex()), append(installs, install)
+		fresh, install, err := w.net.Rekey(w.net.Process(name))
+		w.must(err)
+		args, installs = append(args, "--remove", w.net.Accounts[name].Hex(), "--add", fresh.Hex()), append(installs, install)
 	}
-	d.admin("brindle: done", args...)
+	w.admin("brindle: done", args...)
 	for _, install := range installs {
-		d.must(install())
+		w.must(install())
 	}
 }
 
@@ -186,7 +184,7 @@ func (d *drill) repairAndResume() {
 	} else {
 		d.adminFails("first send "+report.Shortfall.String(), "repair", "--send")
 		end, amount := deployed.Ashgrove, fmt.Sprint(uint64(report.Shortfall))
-		d.cast(network.IssuerKey, protocol.Ashgrove, end.Token.Hex(), "mint(address,uint256)", end.Bridge.Hex(), amount)
+		d.cast(network.IssuerKey, protocol.Ashgrove, end.Token.Hex(), "mint(address,uint256)", end.Custodian.Hex(), amount)
 	}
 	d.admin("exactly the 2 calls", "repair", "--check")
 	d.admin("brindle: done", "repair", "--send", "--wait")
