@@ -14,6 +14,11 @@ export function toUnits(amount: Amount): bigint {
   return parseUnits(amount, decimals)
 }
 
+/** What the Escrow sends for a payout, at the `ratio` of a wind-down if there is one. It rounds down, as the Escrow does. */
+export function shareOf(amount: Amount, ratio?: { assets: Amount; claims: Amount }): Amount {
+  return ratio ? fromUnits((toUnits(amount) * toUnits(ratio.assets)) / toUnits(ratio.claims)) : amount
+}
+
 export function fromUnits(units: bigint | number): Amount {
   return formatUnits(BigInt(units), decimals)
 }

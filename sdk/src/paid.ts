@@ -70,7 +70,7 @@ export class PaymentLookup implements Subject {
     const whole = findings[0]?.asOrdered.find(({ tx }) =>
       findings.every(({ asOrdered }) => asOrdered.some((each) => each.tx === tx)),
     )
-    const isSettled = whole || !(await Promise.all(findings.map((each) => isFinal(source, each, head)))).includes(false)
+    const isSettled = whole || !(await Promise.all(uses.map((use) => isFinal(source, use, head)))).includes(false)
     await checkStanding(
       source,
       findings.flatMap(({ payments }) => payments),
@@ -93,10 +93,9 @@ export class PaymentLookup implements Subject {
   }
 
   async #find(use: Use, order: Order | undefined, head: Head): Promise<Finding> {
-    if (use.state !== 'paid' || !order) return { use, payments: [], asOrdered: [] }
-    const payments = use.payments ?? (await findPayments(this.source, this.from, use.ref, use.searchFrom, head))
+    const payments = await paymentsOf(this.source, use, head)
     const isAsOrdered = ({ recipient, amount, lane }: Payment) =>
-      !use.twin && lane !== undefined && recipient === order.to.toLowerCase() && amount === toUnits(order.amount)
+      !use.twin && lane !== undefined && recipient === order?.to.toLowerCase() && amount === toUnits(order.amount)
     return { use, payments, asOrdered: payments.filter(isAsOrdered) }
   }
 }
@@ -109,7 +108,13 @@ export function refuseUnclean(uses: readonly Use[], head: Head): void {
   }
 }
 
-async function isFinal(ledger: Ledger, { use, payments }: Finding, head: Head): Promise<boolean> {
+async function paymentsOf(ledger: Ledger, { from, ref, state, searchFrom, payments }: Use, head: Head): Promise<Payment[]> {
+  return state === 'paid' ? (payments ?? findPayments(ledger, from, ref, searchFrom, head)) : []
+}
+
+/** Whether no reorg is expected to undo a reference's payment or its cancellation. */
+export async function isFinal(ledger: Ledger, use: Use, head: Head): Promise<boolean> {
+  const payments = await paymentsOf(ledger, use, head)
   for (const { block, lane } of payments) if (block > (await finalBlock(ledger, head, lane))) return false
   return !(await isFreshlyCancelled(ledger, use, head))
 }

@@ -17,7 +17,7 @@ import {
   send,
   sendBatch,
   submit,
-  submitMany,
+  submitBatch,
   type Trestle,
 } from '@trestle/sdk'
 import { type Address, createWalletClient, custom, erc20Abi, type Hex, http, parseAbi, publicActions, zeroHash } from 'viem'
@@ -131,7 +131,7 @@ const scenes: Record<string, () => Promise<void>> = {
     const authorizations = await Promise.all(
       Array.from({ length: 64 }, (_, i) => authorize(trestle, { account, order: orderOf(4 + i) })),
     )
-    const outcomes = await submitMany(trestle, { account: sponsor, authorizations })
+    const outcomes = await submitBatch(trestle, { account: sponsor, authorizations })
     assert.deepEqual(
       outcomes.filter(({ error }) => error),
       [],
@@ -166,7 +166,7 @@ const scenes: Record<string, () => Promise<void>> = {
         assert.deepEqual(await sendBatch(trestle, { account, orders: [order] }), sent)
         const authorization = await authorize(trestle, { account, order })
         assert.deepEqual(await submit(connect(), { account: sponsor, authorization }), sent)
-        assert.deepEqual(await submitMany(connect(), { account: sponsor, authorizations: [authorization] }), [{ sent }])
+        assert.deepEqual(await submitBatch(connect(), { account: sponsor, authorizations: [authorization] }), [{ sent }])
         const used = [{ reference: order.reference, state: 'paid', tx: sent.tx, to, amount: '2' }]
         await assert.rejects(pay(trestle, { account, order }), { name: 'ReferenceUsedError', used })
         await assert.rejects(send(trestle, { account, order: { ...order, amount: '3' } }), { name: 'ConflictError', used })

@@ -14,7 +14,7 @@ import {
   send,
   sendBatch,
   submit,
-  submitMany,
+  submitBatch,
   type Trestle,
   UnconfirmedError,
   wait,
@@ -38,7 +38,7 @@ async function waysOf(order: Order, client: Trestle = trestle) {
     () => sendBatch(client, { account, orders: [order] }),
     () => submit(client, { account: wallet(3), authorization }),
     async () => {
-      const [outcome] = await submitMany(client, { account: wallet(3), authorizations: [authorization] })
+      const [outcome] = await submitBatch(client, { account: wallet(3), authorizations: [authorization] })
       return outcome?.sent ?? Promise.reject(outcome?.error)
     },
   ]

@@ -9,7 +9,7 @@ import {
   deposit,
   type Order,
   sendBatch,
-  submitMany,
+  submitBatch,
   wait,
 } from '@trestle/sdk'
 import { type Address, erc20Abi, type LocalAccount, toFunctionSelector } from 'viem'
@@ -56,7 +56,7 @@ await play({
     ]
     const authorizations = [most, ...bad.map(([each]) => each as Authorization), ...good]
     const nonce = await node('brindle').getTransactionCount(sponsor)
-    const [first, ...outcomes] = await submitMany(trestle, { account: sponsor, authorizations })
+    const [first, ...outcomes] = await submitBatch(trestle, { account: sponsor, authorizations })
     for (const [i, [, reason]] of bad.entries()) assert.match(String(outcomes[i]?.error), reason)
     const sent = first?.sent ?? assert.fail(first?.error)
     assert.deepEqual(
@@ -67,7 +67,7 @@ await play({
     assert.ok(gasUsed < 41n * 20_000n, `it used ${gasUsed} gas`)
 
     assert.deepEqual(
-      await submitMany(trestle, { account: sponsor, authorizations: good }),
+      await submitBatch(trestle, { account: sponsor, authorizations: good }),
       good.map(() => ({ sent: { ...sent, repeat: true } })),
     )
     assert.equal((await node('brindle').getTransactionCount(sponsor)) - nonce, 1)
@@ -85,7 +85,7 @@ await play({
       ...burns.map((each) => signed(customer, each)),
     ])
     await cancel(trestle, { account, direction: 'deposits', references: [{ series: 'many', number: 7 }] })
-    const outcomes = await submitMany(trestle, { account: sponsor, authorizations })
+    const outcomes = await submitBatch(trestle, { account: sponsor, authorizations })
     assert.deepEqual(
       outcomes.map(({ sent, error }) => error?.name ?? sent?.repeat),
       authorizations.map((_, i) => i === 7 && 'CancelledError'),
@@ -109,7 +109,7 @@ await play({
       return moved.then(() => forward(call))
     })
     const nonce = await node('ashgrove').getTransactionCount(sponsor)
-    const [bad, good] = await submitMany(overtaken, { account: sponsor, authorizations })
+    const [bad, good] = await submitBatch(overtaken, { account: sponsor, authorizations })
     assert.match(String(bad?.error), /^UnconfirmedError: .*ERC20InsufficientBalance/)
     assert.deepEqual([good?.sent?.repeat, (await node('ashgrove').getTransactionCount(sponsor)) - nonce], [false, 1])
   },
@@ -121,7 +121,7 @@ await play({
     const failing = through(async (call, forward) =>
       JSON.stringify(call).includes(isBlacklisted) ? assert.fail('the node is busy') : forward(call),
     )
-    const [outcome] = await submitMany(failing, { account: sponsor, authorizations: [await signed(customer, inWindow(1))] })
+    const [outcome] = await submitBatch(failing, { account: sponsor, authorizations: [await signed(customer, inWindow(1))] })
     assert.match(String(outcome?.error), /the node is busy/)
     assert.equal(await tokensOf(customer), '10')
   },

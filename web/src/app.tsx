@@ -44,11 +44,11 @@ function App({ site }: { site: Site }) {
           site={site}
           resumed={subject}
           wallet={wallet}
-          paused={!!status.data?.paused}
+          status={status.data}
         />
       )
     }
-    if (page === 'status') return <StatusPage status={status} governance={governance} />
+    if (page === 'status') return <StatusPage site={site} status={status} governance={governance} />
     if (page === 'transfers') return <TransfersPage key={subject} search={subject} />
     if (page === 'transfer' && isTransferId(subject)) return <TransferPage id={subject} />
     if ((page === 'tx' || page === 'paid') && isHash(subject))

@@ -1,4 +1,4 @@
-import type { Amount, AsOf, Direction } from '@trestle/sdk'
+import { type Amount, type AsOf, type Direction, type Schemas, shareOf } from '@trestle/sdk'
 import type { Site } from './data.ts'
 
 export const ledgers = ['ashgrove', 'brindle'] as const
@@ -39,6 +39,9 @@ export function dollars(amount: Amount): string {
   const [whole = '0', fraction = ''] = amount.split('.')
   return `$${BigInt(whole).toLocaleString('en-US')}.${fraction.padEnd(2, '0')}`
 }
+
+/** Formats the ratio of a wind-down. It rounds down, so that it never promises too much. */
+export const percentOf = (ratio: Schemas['Ratio']): string => `${Number(shareOf('100', ratio).replace(/(\.\d\d).*/, '$1'))}%`
 
 /** Formats a rounded amount, for chart axes and caps. */
 export function roughDollars(amount: Amount | number): string {

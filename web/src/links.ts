@@ -8,9 +8,9 @@ export const resumeLink = ({ id, order }: Attempt) => `${formLink(order.directio
 export const txLink = (hash: string) => `#/tx/${hash}`
 export const searchLink = (text: string) => `#/transfers/${encodeURIComponent(text)}`
 
-/** Links to a transfer by its transaction, since a reorg can reassign its ID. The ID only selects it within a batch. */
-export function transferLink({ id, stage, source }: Transfer): string {
-  return id && stage !== 'confirming' ? `#/transfer/${id}` : txLink(source.hash)
+/** Links to a transfer by its transaction while a reorg can reassign its ID, or if a takeover has. */
+export function transferLink({ id, stage, source, version1 }: Transfer): string {
+  return id && !version1 && stage !== 'confirming' ? `#/transfer/${id}` : txLink(source.hash)
 }
 
 export const isTransferId = (text: string) => /^(deposits|payouts)\/[0-2]\/[1-9]\d{0,14}$/.test(text)

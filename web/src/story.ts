@@ -33,6 +33,8 @@ const holds: Partial<Record<NonNullable<Transfer['reason']>, string>> = {
   cap: 'Waiting for the cap',
   pause: 'Paused',
   token: 'Held by the issuer',
+  backing: 'Waiting for backing',
+  wind_down: 'Waiting for the wind-down',
   repair: 'Waiting for a repair',
 }
 
@@ -54,17 +56,18 @@ const setbackOf = (stage: Transfer['stage'], direction: Transfer['direction']) =
   stage === 'failed' ? `${sourceName(direction)} rejected this transaction` : 'A reorg undid this transaction'
 
 /** Returns the API's explanation, or a shorter one for the usual endings, which the timeline already shows. */
-export function summaryOf({ stage, amount = '0', direction, explanation, paid_by: paidBy }: Transfer): string {
+export function summaryOf({ stage, amount = '0', direction, explanation, paid_by: paidBy, paid_out: paidOut }: Transfer): string {
   if (paidBy) return `${setbackOf(stage, direction)}, but its reference was paid by another transaction. Do not send it again.`
   if (stage === 'held') {
     return `${sourceName('deposits')} and ${sourceName('payouts')} disagree about the transfers in this lane, so this one is on hold until they agree again or the bridge is repaired. Do not send it again under a new reference.`
   }
-  if (stage === 'minted' || stage === 'released') return `${dollars(amount)} has arrived on ${destinationName(direction)}.`
+  const paid = paidOut ? `${dollars(paidOut)}, the wind-down's share of ${dollars(amount)},` : dollars(amount)
+  if (stage === 'minted' || stage === 'released') return `${paid} has arrived on ${destinationName(direction)}.`
   if (stage === 'failed') {
     return `${setbackOf(stage, direction)}, but another may carry the same payment. To find out, send it again with the same account and reference.`
   }
   return stage === 'refunded'
-    ? `It could not be delivered, so ${dollars(amount)} is back with its sender on ${sourceName(direction)}.`
+    ? `It could not be delivered, so ${paid} is back with its sender on ${sourceName(direction)}.`
     : explanation
 }
 

@@ -278,12 +278,12 @@ scene('a scheduled change is announced, and the status page spells it out', asyn
   await see('No change is scheduled')
 })
 
-scene('a closed bridge says so, and names its successor', async () => {
+scene('a move that is due is announced, with the new contract', async () => {
   await page.route('**/v1/status', async (route) => {
     const status = await (await route.fetch()).json()
-    await route.fulfill({ json: { ...status, brindle: { ...status.brindle, phase: 'closed', successor: friend } } })
+    await route.fulfill({ json: { ...status, brindle: { ...status.brindle, successor: friend } } })
   })
-  await page.getByRole('status').filter({ hasText: 'This bridge is closed on Base' }).getByText(friend).waitFor()
+  await page.getByRole('status').filter({ hasText: 'This bridge is about to move on Base' }).getByText(friend).waitFor()
   await audit()
   await page.unroute('**/v1/status')
 })

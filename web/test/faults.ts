@@ -6,7 +6,7 @@ import { createServer } from 'node:http'
 import type { AddressInfo } from 'node:net'
 import { createTrestle, deposit, pay } from '@trestle/sdk'
 import type { Page } from 'playwright-core'
-import { type Address, type Hash } from 'viem'
+import type { Address, Hash } from 'viem'
 import { deployment, node, play, reorgAway, spending, transport, wallet } from '../../sdk/test/network.ts'
 import {
   APP,

@@ -8,21 +8,21 @@ import { spareGasOf } from '../groups.ts'
 import type { Job } from '../job.ts'
 import { checkChain, statusOf } from '../ledger.ts'
 import type { SenderOptions } from '../once.ts'
-import { refuseUnclean } from '../paid.ts'
+import { isFinal, refuseUnclean } from '../paid.ts'
 import { type Reference, validateReference } from '../reference.ts'
 import { transact } from '../transact.ts'
 import { inTurn, withPayer } from '../turns.ts'
-import { batchesOf, isFreshlyCancelled, type Use, usesOf } from '../uses.ts'
+import { batchesOf, type Use, usesOf } from '../uses.ts'
 import type { States } from './look-up.ts'
 
 /** The most references that one call cancels. It keeps the transaction within every ledger's gas limit. */
-export const maxCancel = 100
+export const maxCancel = 150
 
 export type CancelParameters = SenderOptions & { direction: Direction; references: readonly Reference[] }
 
 /**
- * Uses up those of the account's references that are unused, and waits until that is final. A reference that it reports as
- * `cancelled` will never be paid, whatever was signed or sent for it. It is idempotent, and works while the bridge is paused.
+ * Uses up those of the account's references that are unused, and waits until each one's cancellation or payment is final. One
+ * that it reports as `cancelled` will never be paid. It is idempotent, and works while the bridge is paused.
  */
 export async function cancel(
   trestle: Trestle,
@@ -47,7 +47,7 @@ export async function cancel(
       asOf = head.asOf
       refuseUnclean(uses, head)
       if (uses.some(({ state }) => state === 'unused')) return 'undone'
-      return (await Promise.all(uses.map((use) => isFreshlyCancelled(source, use, head)))).includes(true) ? 'contested' : 'done'
+      return (await Promise.all(uses.map((use) => isFinal(source, use, head)))).includes(false) ? 'contested' : 'done'
     },
     async next(head) {
       // In ascending order, no number of the window makes another expire before its turn.

@@ -104,6 +104,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/references": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Whether a sender has paid or cancelled a reference */
+        get: operations["getReference"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/reserves": {
         parameters: {
             query?: never;
@@ -323,14 +340,20 @@ export interface components {
             lane_limits: string[];
         };
         End: {
-            /** @description The Vault or the Minter. */
+            /** @description The newest Vault or Minter, which may still wait for its handover. */
             bridge: Hex;
             /** Format: int64 */
             chain_id: number;
             /** @description What each lane requires of a new transfer on this ledger. The timelock can change it. */
             confirmations: number[];
+            /** @description The Escrow or the mint. */
+            custodian: Hex;
             /** Format: int64 */
             deployed_at: number;
+            /** @description The ends before bridge, oldest first. */
+            earlier_bridges?: Hex[];
+            /** @description The Vault or the Minter in service, to which transfers are sent. */
+            endpoint: Hex;
             /**
              * @description A block explorer that serves /tx/HASH and /address/ADDRESS.
              * @example https://etherscan.io
@@ -339,17 +362,25 @@ export interface components {
             /** @description The fee for one transfer in each lane. */
             fees_wei: string[];
             governance: Hex;
+            inbox: Hex;
             /**
              * @description The chain's name, for showing to people.
              * @example Ethereum
              */
             name: string;
+            reader?: Hex;
             references: Hex;
             /** @description Public nodes that a wallet may use. */
             rpc: string[];
+            slot?: Hex;
+            sponsor?: Hex;
             token: Hex;
             /** @example USDC */
             token_symbol?: string;
+            /** @description The end of version 1 that this bridge took over. */
+            version1_bridge?: Hex;
+            /** Format: int64 */
+            version1_deployed_at?: number;
         };
         ErrorDetail: {
             /** @description Where the error occurred, e.g. 'body.items[3].tags' or 'path.thing-id' */
@@ -413,13 +444,18 @@ export interface components {
              * @description For reorg and blocks, the last block that hashes covers.
              */
             through?: number;
-            /** @description The transfer as it is now, which may be past this event, except that the first final of a debt shows it owed. Of a debt's finals, that of the latest block counts. Absent for reorg and blocks. */
+            /** @description The transfer as it is now, which may be past this event, except that a final shows a debt as that block left it. Of a debt's finals, that of the latest block counts. Absent for reorg and blocks. */
             transfer?: components["schemas"]["Transfer"];
             /**
              * @description sent: in a block of its source. delivered: consumed by its destination, or its debt settled. final: its end is deep enough to act on. reorged: a reorg replaced its block. The notice holds while no sent event of that transaction stands. reorg: the ledger's blocks from this one on were replaced. blocks: only in webhooks, the ledger's hashes at some heights.
              * @enum {string}
              */
             type: "sent" | "delivered" | "final" | "reorged" | "reorg" | "blocks";
+        };
+        Fate: {
+            owed: string;
+            paid: string;
+            struck: string;
         };
         Governance: {
             as_of: components["schemas"]["AsOf"];
@@ -440,10 +476,10 @@ export interface components {
              */
             oldest_waiting_s: number;
             /**
-             * @description The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: oldest_waiting_s is over 30, and no cap explains it. finality: the source's finality tag is over an hour behind. signers: there is none to spare.
+             * @description The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind. closed: the source takes no new transfers. handover: version 1 has not handed the destination over yet. backing: the Escrow holds too little for the next payout. quorum: too few signers are keeping up. delivery: oldest_waiting_s is over 30, and no cap explains it. finality: the source's finality tag is over an hour behind. signers: there is none to spare.
              * @enum {string}
              */
-            reason?: "pause" | "stale" | "closed" | "handover" | "repair" | "token" | "quorum" | "delivery" | "finality" | "cap" | "signers";
+            reason?: "pause" | "stale" | "closed" | "handover" | "repair" | "token" | "backing" | "quorum" | "delivery" | "finality" | "cap" | "signers";
         };
         LaneUse: {
             burst_room: string;
@@ -506,6 +542,11 @@ export interface components {
             block_s: number;
             /**
              * Format: int64
+             * @description The number of repairs, refills and other corrections so far.
+             */
+            cures: number;
+            /**
+             * Format: int64
              * @description The number of repairs so far.
              */
             epoch: number;
@@ -526,11 +567,11 @@ export interface components {
             indexed_time?: string;
             paused: boolean;
             /**
-             * @description closed: it delivers what is under way, and takes no new transfers. retired: it has handed over to its successor. waiting: it is a successor that has not taken over yet. Absent while the index is being built.
+             * @description waiting: the bridge of version 1 has not handed over yet. Absent while the index is being built.
              * @enum {string}
              */
-            phase?: "waiting" | "open" | "closed" | "retired";
-            /** @description The contract that replaces a closed or retired end. */
+            phase?: "waiting" | "open";
+            /** @description The contract that is to replace the end in service. */
             successor?: Hex;
         };
         NotFound: {
@@ -567,6 +608,12 @@ export interface components {
              */
             type: string;
         };
+        Numbered: {
+            /** Format: int64 */
+            number: number;
+            /** @description A name of up to 18 characters, or 0x and 18 bytes in hex. */
+            series: string;
+        };
         OneTransfer: {
             as_of: components["schemas"]["AsOf"];
             transfer: components["schemas"]["Transfer"];
@@ -586,7 +633,7 @@ export interface components {
              * @description How long the caps would hold it back, behind the transfers that are in flight now.
              */
             cap_wait_s: number;
-            /** @description The source takes no new transfers, because it is closed, retired or not open yet. */
+            /** @description The source takes no new transfers, because it is not open yet, or takes no deposits in a wind-down. */
             closed: boolean;
             /**
              * Format: int64
@@ -595,7 +642,7 @@ export interface components {
             confirmations: number;
             /** @description The reason, in words for a customer. */
             explanation: string;
-            /** @description The lane's fee, to send along in the source's native token. Tokens cross one for one. */
+            /** @description The lane's fee, to send along in the source's native token. Tokens cross one for one, unless there is a ratio. */
             fee_wei: string;
             /**
              * @description The transfer waits until its block has this tag, and a deposit has two more hours before its deadline.
@@ -620,18 +667,20 @@ export interface components {
             oldest_waiting_s: number;
             /** @description One end or both are paused, and the clients refuse to send. */
             paused: boolean;
+            /** @description Once a loss is shared, a payout is sent at this ratio. */
+            ratio?: components["schemas"]["Ratio"];
             /**
-             * @description The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: oldest_waiting_s is over 30, and no cap explains it. finality: the source's finality tag is over an hour behind. signers: there is none to spare.
+             * @description The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind. closed: the source takes no new transfers. handover: version 1 has not handed the destination over yet. backing: the Escrow holds too little for the next payout. quorum: too few signers are keeping up. delivery: oldest_waiting_s is over 30, and no cap explains it. finality: the source's finality tag is over an hour behind. signers: there is none to spare.
              * @enum {string}
              */
-            reason?: "pause" | "stale" | "closed" | "handover" | "repair" | "token" | "quorum" | "delivery" | "finality" | "cap" | "signers";
+            reason?: "pause" | "stale" | "closed" | "handover" | "repair" | "token" | "backing" | "quorum" | "delivery" | "finality" | "cap" | "signers";
             /** @description If a recipient was given: a deposit to it would be refunded, or a payout owed. */
             recipient_refused?: boolean;
             /** @description What the destination's caps would let this lane deliver now. */
             room: string;
             /** Format: int64 */
             signatures: number;
-            /** @description The contract that replaces a closed or retired source. */
+            /** @description The contract that is to replace the source's end. */
             successor?: Hex;
             /**
              * Format: double
@@ -640,6 +689,20 @@ export interface components {
             wait_s?: number;
             /** @description The deposit would be refunded and not minted, because the queue or late finality would outlast its lifetime. */
             would_expire: boolean;
+        };
+        Ratio: {
+            assets: string;
+            claims: string;
+        };
+        Reference: {
+            as_of: components["schemas"]["AsOf"];
+            /** @description It is paid, cancelled or expired, so deep that no reorg is expected to undo that. Only a final cancelled shows that a payment will never be made. */
+            final: boolean;
+            /**
+             * @description expired: it is a number behind the window, which may have been paid, and cannot be now. unrecorded: it is a text that is unused unless one of the sender's batches of version 1 paid it.
+             * @enum {string}
+             */
+            state: "unused" | "paid" | "cancelled" | "expired" | "unrecorded";
         };
         Replacement: {
             account: Hex;
@@ -651,12 +714,20 @@ export interface components {
             role: "admin" | "guardian";
         };
         Reserve: {
-            /** @description The Vault's dollars, less what it owes. */
+            /** @description The Escrow's dollars, less what it would send for its debts. */
             backing: string;
+            /** @description What the bridge's own transfers say that the Escrow holds. More in held is a gift, and less is a loss. */
+            booked: string;
+            /** @description What the bridge's own mints and burns say that the supply is. */
+            booked_supply: string;
+            /** @description The Escrow's dollars. */
+            held: string;
             /** @description Sent, in either direction, and not yet delivered. */
             in_flight: string;
-            /** @description Payouts that the dollar refused, which the Vault keeps. */
+            /** @description Payouts that the dollar refused, which the Escrow keeps. */
             owed: string;
+            /** @description Once a loss is shared, supply, in_flight and owed are paid at this ratio. */
+            ratio?: components["schemas"]["Ratio"];
             /** @description Backed tokens in circulation. */
             supply: string;
             /** Format: date-time */
@@ -677,10 +748,10 @@ export interface components {
              */
             arguments?: string;
             /**
-             * @description What the target is. Absent if it is neither, as for a successor.
+             * @description What the target is. Absent if it is none of these.
              * @enum {string}
              */
-            contract?: "bridge" | "governance";
+            contract?: "bridge" | "governance" | "inbox" | "custodian" | "slot";
             /**
              * @description Its selector in hex, if the bridge has no such function.
              * @example setCaps
@@ -755,11 +826,15 @@ export interface components {
             /** @description One end or both are paused. */
             paused: boolean;
             payouts: components["schemas"]["Health"];
+            /** @description Absent until a loss is shared. */
+            ratio?: components["schemas"]["Ratio"];
             /**
-             * @description The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind. closed: the source takes no new transfers. handover: the destination is a successor that has not opened yet. quorum: too few signers are keeping up. delivery: oldest_waiting_s is over 30, and no cap explains it. finality: the source's finality tag is over an hour behind. signers: there is none to spare.
+             * @description The most serious thing that is wrong. Absent if health is ok. stale: this replica is behind. closed: the source takes no new transfers. handover: version 1 has not handed the destination over yet. backing: the Escrow holds too little for the next payout. quorum: too few signers are keeping up. delivery: oldest_waiting_s is over 30, and no cap explains it. finality: the source's finality tag is over an hour behind. signers: there is none to spare.
              * @enum {string}
              */
-            reason?: "pause" | "stale" | "closed" | "handover" | "repair" | "token" | "quorum" | "delivery" | "finality" | "cap" | "signers";
+            reason?: "pause" | "stale" | "closed" | "handover" | "repair" | "token" | "backing" | "quorum" | "delivery" | "finality" | "cap" | "signers";
+            /** @description One end or both have begun a wind-down, which is for good. */
+            winding_down: boolean;
         };
         Transfer: {
             amount?: string;
@@ -768,6 +843,8 @@ export interface components {
              * @description A deposit delivered after this is refunded.
              */
             deadline?: string;
+            /** @description If it or its refund became a debt, how much of that was paid, was struck and is still owed. A strike can be undone, so do not make up for one. */
+            debt?: components["schemas"]["Fate"];
             /** @description The delivery, whatever its result. For a debt that has since been paid, that payment. */
             destination?: components["schemas"]["Tx"];
             /** @enum {string} */
@@ -788,13 +865,17 @@ export interface components {
             id?: string;
             /** @enum {string} */
             kind?: "deposit" | "burn" | "refund";
+            /** @description The parts of ref, if it is a numbered reference. */
+            numbered?: components["schemas"]["Numbered"];
             /** @description For a reorged or failed transfer whose reference is known, another transaction that paid the same sender's reference. */
             paid_by?: Hex;
+            /** @description What was really sent for it or its refund, if a wind-down has shared a loss. The amount stays its face value. */
+            paid_out?: string;
             /**
              * @description What it waits for. Absent once it has ended.
              * @enum {string}
              */
-            reason?: "block" | "depth" | "quorum" | "delivery" | "cap" | "pause" | "token" | "repair";
+            reason?: "block" | "depth" | "quorum" | "delivery" | "cap" | "pause" | "token" | "backing" | "wind_down" | "repair";
             recipient?: Hex;
             /** @description The sender's own label. Anyone can use any label: check the sender too. */
             ref?: Hex;
@@ -809,10 +890,12 @@ export interface components {
             skipped?: "refused" | "expired";
             source: components["schemas"]["Tx"];
             /**
-             * @description reorged: a reorg replaced its block, and its transaction has sent no transfer up to as_of. If that has returned and reverted, the stage is failed whenever the nodes can be asked. held: the two ledgers disagree about its lane, so it waits for a repair. unknown: it became a debt, and repairs have left it open whether that debt was paid or struck.
+             * @description reorged: a reorg replaced its block, and its transaction has sent no transfer up to as_of. If that has returned and reverted, the stage is failed whenever the nodes can be asked. held: the two ledgers disagree about its lane, so it waits for a repair. unknown: only with version1, when the old records do not show how it ended.
              * @enum {string}
              */
             stage: "pending" | "reorged" | "confirming" | "signing" | "ready" | "held" | "refunding" | "minted" | "released" | "refunded" | "owed" | "voided" | "failed" | "unknown";
+            /** @description It was sent over the bridge that this one took over. This bridge gives its id to another transfer. */
+            version1?: boolean;
             /** @description If it is voided, what became of its money before the repair. */
             void?: components["schemas"]["Void"];
         };
@@ -1233,6 +1316,73 @@ export interface operations {
             };
         };
     };
+    getReference: {
+        parameters: {
+            query: {
+                direction: "deposits" | "payouts";
+                sender: Hex;
+                /** @description The sender's own label: 32 bytes in hex, or the text that the clients make those from. The exact text and its clean form are both searched for. */
+                ref?: string;
+                /** @description A numbered reference, in place of ref. */
+                number?: string;
+                /** @description The series of number. Without it, that is the series named default. */
+                series?: string;
+                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                min_block?: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Reference"];
+                };
+            };
+            /** @description Unprocessable Entity */
+            422: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Too Many Requests */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Internal Server Error */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Service Unavailable */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+        };
+    };
     getReserves: {
         parameters: {
             query?: {
@@ -1576,6 +1726,10 @@ export interface operations {
                 recipient?: Hex;
                 /** @description The sender's own label: 32 bytes in hex, or the text that the clients make those from. The exact text and its clean form are both searched for. */
                 ref?: string;
+                /** @description A numbered reference, in place of ref. */
+                number?: string;
+                /** @description The series of number. Without it, that is the series named default. */
+                series?: string;
                 limit?: number;
                 /** @description The next of the page before. */
                 cursor?: string;

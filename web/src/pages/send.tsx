@@ -1,6 +1,6 @@
-import type { Direction } from '@trestle/sdk'
+import type { Direction, Schemas } from '@trestle/sdk'
 import type { Site } from '../data.ts'
-import { destinationName, ledgerNames, routes, sourceName, tokenNames } from '../format.ts'
+import { destinationName, ledgerNames, percentOf, routes, sourceName, tokenNames } from '../format.ts'
 import { formLink, searchLink } from '../links.ts'
 import { SendForm } from '../parts/send-form.tsx'
 import { Await, Empty, Heading, UpTo } from '../parts/states.tsx'
@@ -13,11 +13,16 @@ const wording = {
   payouts: { tab: 'Redeem', title: 'Redeem tokens', verb: 'Hand in' },
 }
 
-type Props = { direction: Direction; site: Site; resumed: string; wallet: Wallet; paused: boolean }
+type Props = { direction: Direction; site: Site; resumed: string; wallet: Wallet; status?: Schemas['Status'] }
 
-export function SendPage({ direction, site, resumed, wallet, paused }: Props) {
+export function SendPage({ direction, site, resumed, wallet, status }: Props) {
   const [{ title, verb }, { from, to }] = [wording[direction], routes[direction]]
-  const blurb = `${verb} ${tokenNames[from]} on ${sourceName(direction)}, and as many ${tokenNames[to]} arrive on ${destinationName(direction)}.`
+  const isClosed = status?.winding_down && direction === 'deposits'
+  const pause = status?.paused ? 'The bridge is paused' : undefined
+  const share = status?.ratio ? `${percentOf(status.ratio)} as many` : 'as many'
+  const blurb = isClosed
+    ? 'Deposits are closed for good.'
+    : `${verb} ${tokenNames[from]} on ${sourceName(direction)}, and ${share} ${tokenNames[to]} arrive on ${destinationName(direction)}.`
   return (
     <>
       <Heading title={title}>{blurb}</Heading>
@@ -30,9 +35,15 @@ export function SendPage({ direction, site, resumed, wallet, paused }: Props) {
               </a>
             ))}
           </nav>
-          <SendForm direction={direction} site={site} resumed={resumed} wallet={wallet} paused={paused} />
+          <SendForm
+            direction={direction}
+            site={site}
+            resumed={resumed}
+            wallet={wallet}
+            closure={isClosed ? 'Deposits are closed' : pause}
+          />
         </div>
-        {wallet.connection ? <Recent address={wallet.connection.address} /> : <HowItWorks />}
+        {wallet.connection ? <Recent address={wallet.connection.address} /> : !status?.winding_down && <HowItWorks />}
       </div>
     </>
   )

@@ -1,9 +1,10 @@
-import { answer, type Direction, describe, type Schemas, toUnits } from '@trestle/sdk'
+import { answer, type Direction, describe, fromUnits, type Schemas, shareOf, toUnits } from '@trestle/sdk'
 import type { ComponentChildren } from 'preact'
-import { api, type Live, useLive } from '../data.ts'
-import { dollars, duration, ledgerNames, roughDollars, routeName, shorten } from '../format.ts'
+import { api, type Live, type Site, useLive } from '../data.ts'
+import { dollars, duration, ledgerNames, ledgers, percentOf, roughDollars, routeName, shorten } from '../format.ts'
 import { Changes } from '../parts/changes.tsx'
 import { Chart, type Series } from '../parts/chart.tsx'
+import { Contracts } from '../parts/contracts.tsx'
 import { Await, Badge, Empty, Fact, Heading, Notice, type Tone } from '../parts/states.tsx'
 
 const directions: Direction[] = ['deposits', 'payouts']
@@ -11,12 +12,16 @@ const everyMs = 3000
 /** 99% of transfers should arrive within this many seconds, so a signer that is further behind does not help. */
 const worstLag = 30
 
-export function StatusPage({ status, governance }: { status: Live<Schemas['Status']>; governance: Live<Schemas['Governance']> }) {
+type Props = { site: Site; status: Live<Schemas['Status']>; governance: Live<Schemas['Governance']> }
+
+export function StatusPage({ site, status, governance }: Props) {
+  const deployment = useLive(() => answer(api.GET('/v1/deployment')), { key: 'deployment', everyMs })
   const reserves = useLive(() => answer(api.GET('/v1/reserves')), { key: 'reserves', everyMs })
   const latency = useLive(() => answer(api.GET('/v1/latency')), { key: 'latency', everyMs })
   const caps = useLive(() => answer(api.GET('/v1/caps')), { key: 'caps', everyMs })
   const signers = useLive(() => answer(api.GET('/v1/signers')), { key: 'signers', everyMs })
   const [tone, text] = verdict(status, reserves)
+  const ratio = reserves.data?.now.ratio
   const waited = status.data?.oldest_waiting_s ?? 0
   return (
     <>
@@ -32,7 +37,7 @@ export function StatusPage({ status, governance }: { status: Live<Schemas['Statu
         </Panel>
         <Panel
           title="Backing against supply"
-          about={`The Vault must always hold at least as much as has been issued on ${ledgerNames.brindle}.`}
+          about={`The Escrow must hold at least ${ratio ? `${percentOf(ratio)} of what` : 'as much as'} has been issued on ${ledgerNames.brindle}.`}
         >
           <Await live={reserves}>{(data) => <Reserves {...data} />}</Await>
         </Panel>
@@ -44,6 +49,15 @@ export function StatusPage({ status, governance }: { status: Live<Schemas['Statu
         </Panel>
         <Panel title="Caps" about="The most that can cross. Past a cap, transfers wait for it to refill.">
           <Await live={caps}>{(data) => directions.map((each) => <Caps key={each} direction={each} use={data[each]} />)}</Await>
+        </Panel>
+        <Panel title="Contracts" about="A move replaces the Vault and the Minter. The money stays where it is.">
+          <Await live={deployment}>
+            {(data) =>
+              ledgers.map((each) => (
+                <Contracts key={each} ledger={each} site={site} deployment={data} isOpen={status.data?.[each].phase === 'open'} />
+              ))
+            }
+          </Await>
         </Panel>
       </div>
     </>
@@ -60,14 +74,17 @@ function verdict(status: Live<Schemas['Status']>, reserves: Live<Schemas['Reserv
   if (!status.data || !reserves.data) return ['busy', 'Checking…']
   if (status.data.behind || reserves.data.as_of.behind) return ['warn', 'Not known. This site is behind the ledgers.']
 
-  const { backing, supply, in_flight, unmatched } = reserves.data.now
+  const { backing, supply, in_flight, unmatched, ratio } = reserves.data.now
   if (toUnits(unmatched) > 0n) return ['bad', `${dollars(unmatched)} has been delivered that no transfer accounts for.`]
-  const hasMoved = status.data.ashgrove.phase === 'retired' // The successor now holds the backing.
-  if (hasMoved) return ['warn', "Retired. The backing has moved to this bridge's successor."]
-  if (toUnits(backing) < toUnits(supply) + toUnits(in_flight)) return ['bad', 'The backing is less than it has to cover.']
+  const isOpen = status.data.ashgrove.phase !== 'waiting' && status.data.brindle.phase !== 'waiting'
+  if (!isOpen) return ['warn', 'Not open yet. The previous bridge has not handed over.']
+  const needed = shareOf(fromUnits(toUnits(supply) + toUnits(in_flight)), ratio)
+  if (toUnits(backing) < toUnits(needed)) return ['bad', 'The backing is less than it has to cover.']
+  if (status.data.winding_down) {
+    return ['warn', ratio ? `Winding down. The backing covers ${percentOf(ratio)} of every claim.` : 'Winding down.']
+  }
 
-  const { health, reason, explanation } = status.data
-  if (reason === 'closed') return ['warn', `Closed. ${explanation}`]
+  const { health, explanation } = status.data
   return health === 'ok' ? ['good', `Open and fully backed. ${explanation}`] : ['warn', `Degraded. ${explanation}`]
 }
 

@@ -93,7 +93,10 @@ export function TransactionPage({ hash, repeat }: { hash: Hash; repeat: boolean 
               {first.source.hash === hash ? 'Sent' : 'Delivered'} together in {hash}
             </Heading>
             <section class="card" aria-label="Transfers">
-              <TransferList transfers={page.transfers} link={({ id }) => `#/transfer/${id}`} />
+              <TransferList
+                transfers={page.transfers}
+                link={({ id, version1 }) => (version1 ? txLink(hash) : `#/transfer/${id}`)}
+              />
               <Pager cursors={cursors} next={page.next} go={setCursors} />
             </section>
           </div>
@@ -186,7 +189,7 @@ function expectation(secondsLeft: number): string {
 }
 
 function Facts({ transfer, asOf, reference }: { transfer: Transfer; asOf: AsOf; reference?: string }) {
-  const { id, sender, recipient, ref, deadline, source, destination, refund } = transfer
+  const { id, sender, recipient, ref, numbered, paid_out: paidOut, deadline, source, destination, refund } = transfer
   const transactions = [
     ['Sent', source],
     [refund ? 'Turned back' : 'Delivery', destination],
@@ -197,6 +200,12 @@ function Facts({ transfer, asOf, reference }: { transfer: Transfer; asOf: AsOf; 
       <h2 id="details">Details</h2>
       <dl class="facts stacked">
         {reference && <Fact label="Reference">{reference}</Fact>}
+        {numbered && (
+          <Fact label="Reference">
+            Number {numbered.number} of series {numbered.series}
+          </Fact>
+        )}
+        {paidOut && <Fact label="Paid out in the wind-down">{dollars(paidOut)}</Fact>}
         {sender && (
           <Fact label="From">
             <Hex value={sender} href={searchLink(sender)} />
@@ -220,7 +229,7 @@ function Facts({ transfer, asOf, reference }: { transfer: Transfer; asOf: AsOf; 
             <Hex value={transfer.void.tx} href={explorerLink(routes[transfer.direction].to, 'tx', transfer.void.tx)} />
           </Fact>
         )}
-        {!reference && ref && ref !== zeroHash && (
+        {!reference && !numbered && ref && ref !== zeroHash && (
           <Fact label="Hash of its reference">
             <Hex value={ref} />
           </Fact>

@@ -1,6 +1,6 @@
-import type { Schemas } from '@trestle/sdk'
+import { type Schemas, shareOf } from '@trestle/sdk'
 import type { Live } from '../data.ts'
-import { explorerLink, ledgerNames, ledgers } from '../format.ts'
+import { dollars, explorerLink, ledgerNames, ledgers, percentOf } from '../format.ts'
 import { hasLapsed, pendingChanges } from './changes.tsx'
 import { Hex } from './hex.tsx'
 import { Icon } from './icon.tsx'
@@ -43,29 +43,45 @@ export function Banner({ status: { data, error } }: { status: Live<Schemas['Stat
   )
 }
 
-const phases = {
-  waiting: ['is not open yet', 'It opens when the previous bridge hands over.'],
-  closed: ['is closed', 'Transfers on their way still arrive, and your tokens stay the same. It will hand over to:'],
-  retired: ['has moved', 'Your tokens stay the same. New transfers go through its successor:'],
+function WindDown({ status: { ratio } }: { status: Schemas['Status'] }) {
+  return (
+    <Notice tone="warn">
+      <strong>This bridge is winding down, and deposits are closed for good.</strong>{' '}
+      {ratio
+        ? `Redeeming pays ${percentOf(ratio)}: ${dollars(shareOf('100', ratio))} for each $100.00. Everyone gets that share, in whatever order they come.`
+        : 'The share that redeeming pays is not fixed yet, and may be less than one for one.'}
+    </Notice>
+  )
 }
 
-/** Tells of an end that is not open, and of changes that are waiting for the timelock. */
-export function Announcements({ status, governance }: { status?: Schemas['Status']; governance?: Schemas['Governance'] }) {
+/** Tells of a move on one ledger that is due. */
+function Move({ ledger, status }: { ledger: (typeof ledgers)[number]; status: Schemas['Status'] }) {
+  const { phase, successor } = status[ledger]
+  if (phase === 'waiting') {
+    return (
+      <Notice tone="warn">
+        <strong>This bridge is not open yet on {ledgerNames[ledger]}.</strong> It opens when the previous bridge hands over.
+      </Notice>
+    )
+  }
+  if (!successor) return null
+  return (
+    <Notice tone="busy">
+      <strong>This bridge is about to move on {ledgerNames[ledger]}.</strong> Your tokens, references and transfers on their way
+      carry over. Its new contract is <Hex value={successor} href={explorerLink(ledger, 'address', successor)} />
+    </Notice>
+  )
+}
+
+type Props = { status?: Schemas['Status']; governance?: Schemas['Governance'] }
+
+/** Tells of a wind-down, of a move that is due, and of changes that are waiting for the timelock. */
+export function Announcements({ status, governance }: Props) {
   const count = governance ? pendingChanges(governance).filter((change) => !hasLapsed(change)).length : 0
   return (
     <>
-      {ledgers.map((ledger) => {
-        const { phase = 'open', successor } = status?.[ledger] ?? {}
-        if (phase === 'open') return null
-        return (
-          <Notice key={ledger} tone="warn">
-            <strong>
-              This bridge {phases[phase][0]} on {ledgerNames[ledger]}.
-            </strong>{' '}
-            {phases[phase][1]} {successor && <Hex value={successor} href={explorerLink(ledger, 'address', successor)} />}
-          </Notice>
-        )
-      })}
+      {status?.winding_down && <WindDown status={status} />}
+      {status && ledgers.map((ledger) => <Move key={ledger} ledger={ledger} status={status} />)}
       {count > 0 && (
         <Notice tone="busy">
           {count === 1 ? 'A change to the bridge is' : `${count} changes to the bridge are`} scheduled.{' '}

@@ -6,8 +6,10 @@ import { Badge } from './states.tsx'
 type Change = { key: string; title: string; detail?: string; account?: string; readyAt?: string; lapsesAt?: string }
 
 const titles: Record<string, string> = {
-  close: 'Close the bridge and name a successor',
+  correctDebts: 'Strike or restore debts',
+  handOver: 'Move the bridge to a new contract',
   nominateAdmin: 'Nominate a new admin',
+  rebook: 'Book the present supply',
   repair: 'Repair the record of deliveries',
   setCaps: 'Change the caps',
   setCheckpointSize: 'Change the checkpoint size',
@@ -16,6 +18,8 @@ const titles: Record<string, string> = {
   setPayoutRules: 'Change the gas for payouts',
   setSigners: 'Change the signers',
   setTerms: 'Change the fees or the minimum',
+  shareLoss: 'Fix the share that the wind-down pays',
+  windDown: 'Wind the bridge down, and close deposits for good',
 }
 
 /** Lists every nomination, proposed replacement and scheduled call on both ledgers. */

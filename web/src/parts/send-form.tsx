@@ -1,4 +1,15 @@
-import { balance, createTrestle, type Direction, describe, maxBlock, quote, RefusedError, send } from '@trestle/sdk'
+import {
+  balance,
+  createTrestle,
+  type Direction,
+  describe,
+  maxBlock,
+  quote,
+  RefusedError,
+  send,
+  shareOf,
+  toUnits,
+} from '@trestle/sdk'
 import { useMemo, useState } from 'preact/hooks'
 import { type Address, custom, isAddress } from 'viem'
 import { api, type Site, seen, useLive } from '../data.ts'
@@ -26,8 +37,8 @@ import { OpenPayments, UnseenPayments } from './open-payments.tsx'
 import { Notice } from './states.tsx'
 import { Terms } from './terms.tsx'
 
-/** `resumed` is the ID of the stored attempt that the form starts from, or empty. */
-type Props = { direction: Direction; site: Site; resumed: string; wallet: Wallet; paused: boolean }
+/** `resumed` is the ID of the stored attempt that the form starts from, or empty. `closure` says why it cannot send. */
+type Props = { direction: Direction; site: Site; resumed: string; wallet: Wallet; closure?: string }
 
 /** The attempt that was asked for, or else the newest whose outcome is not known. */
 function draftOf(direction: Direction, resumed: string): Attempt | undefined {
@@ -58,7 +69,7 @@ async function checkOwnAddress({ provider }: Offer, address: Address, direction:
   )
 }
 
-export function SendForm({ direction, site, resumed, wallet, paused }: Props) {
+export function SendForm({ direction, site, resumed, wallet, closure }: Props) {
   const [draft] = useState(() => draftOf(direction, resumed))
   /** An open payment that this one may be a repeat of, and the reference that the visitor has said is a separate payment. */
   const [twin, setTwin] = useState<Attempt>()
@@ -86,6 +97,7 @@ export function SendForm({ direction, site, resumed, wallet, paused }: Props) {
     key: sender ?? '',
     everyMs: 3000,
   })
+  const ratio = direction === 'payouts' ? terms.data?.ratio : undefined
   const objections = quoteProblems(terms, direction)
   const problemOf = (name: keyof Fields) => mistakes[name] ?? objections[name]
 
@@ -108,6 +120,12 @@ export function SendForm({ direction, site, resumed, wallet, paused }: Props) {
     })
     const objection = data.paused ? 'The bridge is paused.' : Object.values(quoteProblems({ data }, direction)).find(Boolean)
     if (objection) throw new RefusedError(`Nothing was sent. ${objection}`)
+    const arrives = direction === 'payouts' ? shareOf(order.amount, data.ratio) : order.amount
+    if (toUnits(arrives) < toUnits(shareOf(order.amount, ratio))) {
+      throw new RefusedError(
+        `Nothing was sent, because it would pay only ${dollars(arrives)}. Check the new terms and try again.`,
+      )
+    }
   }
 
   async function pay(offer: Offer, account: Address) {
@@ -157,7 +175,7 @@ export function SendForm({ direction, site, resumed, wallet, paused }: Props) {
     setChecked(true)
     const wrong = (['amount', 'to', 'reference'] as const).find(problemOf)
     if (wrong) document.getElementById(wrong)?.focus()
-    else if (!paused) run('Checking…', () => pay(connection, sender))
+    else if (!closure) run('Checking…', () => pay(connection, sender))
   }
 
   const field = (name: keyof Fields) => ({
@@ -168,7 +186,8 @@ export function SendForm({ direction, site, resumed, wallet, paused }: Props) {
     set: (value: string) => setFields({ ...fields, [name]: value }),
   })
   const verb = direction === 'deposits' ? 'Send' : 'Redeem'
-  const action = paused ? 'The bridge is paused' : `${verb} ${problemOf('amount') ? '' : dollars(order.amount)}`
+  const exchange = () => dollars(order.amount) + (ratio ? ` for ${dollars(shareOf(order.amount, ratio))}` : '')
+  const action = closure ?? `${verb} ${problemOf('amount') ? '' : exchange()}`
   const resumes = loadOpen().find((each) => each.id === draft?.id && each.order.reference === order.reference)
 
   return (
@@ -214,7 +233,7 @@ export function SendForm({ direction, site, resumed, wallet, paused }: Props) {
       )}
       {task.error !== undefined && <Notice tone="bad">{describe(task.error)}</Notice>}
       {connection ? (
-        <Submit busy={task.busy} isOff={paused && !!sender}>
+        <Submit busy={task.busy} isOff={!!closure && !!sender}>
           {sender ? action : `Switch wallet to ${sourceName(direction)}`}
         </Submit>
       ) : (

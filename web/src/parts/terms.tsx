@@ -1,7 +1,7 @@
-import { type Direction, describe, RefusedError, type Schemas } from '@trestle/sdk'
+import { type Direction, describe, RefusedError, type Schemas, shareOf } from '@trestle/sdk'
 import { formatEther } from 'viem'
 import type { Live } from '../data.ts'
-import { destinationName, dollars, duration } from '../format.ts'
+import { destinationName, dollars, duration, percentOf } from '../format.ts'
 import { Fact, Notice } from './states.tsx'
 
 /** A quote, as the form shows it. */
@@ -15,6 +15,7 @@ export function Terms({
   amount?: string
 }) {
   const unknown = error === undefined ? '…' : 'Not known'
+  const ratio = direction === 'payouts' ? data?.ratio : undefined
   const isMoving = error === undefined && !data?.as_of.behind && data?.health !== 'stalled' && data?.health !== 'paused'
   const wait = isMoving && data?.wait_s !== undefined ? `About ${duration(data.wait_s)}` : 'Cannot be foreseen'
   const fee = data?.fee_wei === '0' ? 'None, besides gas' : `${formatEther(BigInt(data?.fee_wei ?? 0))} coin, and gas`
@@ -22,7 +23,7 @@ export function Terms({
     <>
       <dl class="facts terms">
         <Fact label={`Arrives on ${destinationName(direction)}`}>
-          <strong>{dollars(amount ?? '0')}</strong>
+          <strong>{data ? dollars(shareOf(amount ?? '0', ratio)) : unknown}</strong>
         </Fact>
         <Fact label="Takes">{data ? wait : unknown}</Fact>
         <Fact label="Waits for">
@@ -32,18 +33,19 @@ export function Terms({
         </Fact>
         <Fact label="Fee">{data ? fee : unknown}</Fact>
       </dl>
+      {ratio && amount && (
+        <Notice tone="warn">
+          You hand in {dollars(amount)}, and <strong>the recipient gets {dollars(shareOf(amount, ratio))}</strong>, because the
+          wind-down pays {percentOf(ratio)}.
+        </Notice>
+      )}
       {error !== undefined && !(error instanceof RefusedError) && (
         <Notice tone="warn">There is no fresh quote. {describe(error)}</Notice>
       )}
-      {data && data.wait_s === undefined && data.reason && data.reason !== 'signers' && !data.paused && (
+      {data && data.wait_s === undefined && data.reason && data.reason !== 'signers' && !data.paused && !data.closed && (
         <Notice tone="warn">{data.explanation}</Notice>
       )}
-      {data?.closed && (
-        <Notice tone="bad">
-          {data.successor ? `This bridge is closed. Its successor is ${data.successor}.` : 'This bridge is not open yet.'}
-        </Notice>
-      )}
-      {amount && data?.fits === false && (
+      {amount && data?.fits === false && data.cap_wait_s > 0 && (
         <Notice tone="warn">The bridge is near its cap, so this may wait about {duration(data.cap_wait_s)} for room.</Notice>
       )}
     </>

@@ -22,7 +22,7 @@ export function TransferList({
         const { id, kind, direction, amount, recipient, source } = transfer
         const [label, tone] = labelOf(transfer)
         return (
-          <li key={id ?? source.hash}>
+          <li key={`${source.hash}/${id}`}>
             <a href={link(transfer)}>
               <span class={`disc ${direction}`}>
                 <Icon name="forward" />

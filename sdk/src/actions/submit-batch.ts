@@ -15,7 +15,7 @@ import { type Item, SponsoredOrders } from '../sponsored.ts'
 import { noAttempts, transact } from '../transact.ts'
 import { inTurn, withPayer } from '../turns.ts'
 
-export type SubmitManyParameters = SenderOptions & { authorizations: readonly Authorization[] }
+export type SubmitBatchParameters = SenderOptions & { authorizations: readonly Authorization[] }
 
 /** What `submit` would have returned for one order, or what it would have thrown. */
 export type Outcome = { sent: Sent; error?: undefined } | { sent?: undefined; error: Error }
@@ -24,7 +24,7 @@ export type Outcome = { sent: Sent; error?: undefined } | { sent?: undefined; er
  * Sends many senders' signed orders in as few transactions as they fit, and pays their gas and fees from this account. A bad order
  * holds up no other. It is idempotent, and returns an outcome for each authorization, in order.
  */
-export async function submitMany(trestle: Trestle, { authorizations, ...payer }: SubmitManyParameters): Promise<Outcome[]> {
+export async function submitBatch(trestle: Trestle, { authorizations, ...payer }: SubmitBatchParameters): Promise<Outcome[]> {
   const outcomes = new Map<Item, Outcome>()
   const entries = authorizations.map((authorization) => itemOf(trestle, authorization))
   for (const items of inRounds(entries.filter((entry) => 'lookup' in entry))) {
