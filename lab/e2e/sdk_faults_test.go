@@ -17,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
@@ -270,7 +271,7 @@ func playInBrowser(t *testing.T, file string, scenes ...string) {
 	other, err := wallet.Serve(t.Context(), w.net.Plan, network.WalletKey(3), 0)
 	w.must(err)
 	refused := common.Address{0xba, 0xd0}
-	w.adminCalls(protocol.Brindle, minter.PackSetRefused(refused, true))
+	w.adminCalls(protocol.Brindle, bridge.Mint.PackSetRefused(refused, true))
 	w.playScenes(file, scenes, "REFUSED="+refused.Hex(), "APP="+app,
 		"OTHER_ACCOUNT="+other, "CHROMIUM="+chromium, "CONTRACT_WALLET="+w.deployContractWallet().Hex())
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/protocol"
@@ -24,7 +25,7 @@ func TestSDKActions(t *testing.T) {
 	// A reference that looks like hex is still text, in both languages.
 	paid := w.send(w.alice, client.Deposit(w.alice.Address(), 7_250_000, "0x1234"))
 	refused := common.Address{0xba, 0xd0}
-	w.adminCalls(protocol.Brindle, minter.PackSetRefused(refused, true))
+	w.adminCalls(protocol.Brindle, bridge.Mint.PackSetRefused(refused, true))
 	w.runTypeScript("sdk/test/actions.test.ts", "PAID_BY_GO="+paid.Hex(), "REFUSED="+refused.Hex())
 }
 
