@@ -14,7 +14,9 @@ one record for each reference and for each millionth of a debt, so they share no
 - 188 of the 803 guards were removed, in two evenly spread samples, and the unit tests or the compiler caught 180. `Governance` was left out. The time ran out before `src/mint` and most of `src/libraries`.
 
 The other eight now have a unit test each, and none of them is redundant. With all eight removed at once, each test below fails, and the other tests in their four files pass.
-`scripts/mutate` has not been run on them again, and 615 guards remain untried.
+
+**The full run** later removed all 803 guards, in 15 minutes with 24 jobs, and 784 were caught, those eight among them. Four of the other 19 change no outcome, and
+`contracts/test/redundant.json` says why. Fifteen got a test each. The worst was a signed burn's deadline: its test gave the late order the same number and amount as a good one, so either could be the one passed over.
 
 | Guard that no unit test noticed | Its test | Note |
 | --- | --- | --- |

@@ -1,6 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
+import {Address} from "@openzeppelin/contracts/utils/Address.sol";
 import {ReentrancyGuardTransient} from "@openzeppelin/contracts/utils/ReentrancyGuardTransient.sol";
 import {IEscrow} from "../src/interfaces/IEscrow.sol";
 import {IVault} from "../src/interfaces/IVault.sol";
@@ -189,6 +190,17 @@ contract AwkwardTokensTest is AtVault {
         }
     }
 
+    /// @dev Otherwise a deposit could go on in an end that has just been retired.
+    function testTheBridgeCannotMoveInTheMiddleOfADeposit() public {
+        (IVault next,) = deploySuccessors();
+        bytes memory call = handOverCall(vault, next);
+        giveNotice(vault, call);
+        vm.etch(admin, type(Forwarder).runtimeCode);
+        awkward.setHook(admin, abi.encodeCall(Forwarder.forward, (address(vault), call)));
+        callAs(alice, address(vault), depositCalls()[0]);
+        vm.assertEq(awkward.hookError(), ReentrancyGuardTransient.ReentrancyGuardReentrantCall.selector);
+    }
+
     function testEntriesPaidSinglyAfterTheirSumWasRefusedAreBooked() public {
         correctBooks(abi.encodeCall(IEscrow.refill, PLENTY));
         awkward.setCeiling(UNIT);
@@ -231,5 +243,11 @@ contract AwkwardTokensTest is AtVault {
         bytes memory bySignature =
             abi.encodeCall(IVault.depositFor, (IVault.Deposit(bob, UNIT, 0, 0), own, new bytes(65)));
         return [sendCall(bob, UNIT, 0), sendManyCall(batchOf(0, units(1))), authorizedCall(bob, 0, own), bySignature];
+    }
+}
+
+contract Forwarder {
+    function forward(address target, bytes calldata call) external {
+        Address.functionCall(target, call);
     }
 }

@@ -30,6 +30,14 @@ contract DebtsTest is AtVault {
         vm.assertEq(escrow.booked(), escrow.held());
     }
 
+    function testAStrikeAtTheHeadOfTheLineIsPassedAtOnce() public {
+        oweBob(3);
+        correct(none, rangeOf(0, 1));
+        dollar.unBlacklist(bob);
+        vault.payDebt(bob);
+        assertFate(0, 3, [2, 1, 0]);
+    }
+
     function testOnlyWhatIsOwedCanBeStruck() public {
         oweBob(1);
         dollar.unBlacklist(bob);

@@ -32,8 +32,10 @@ abstract contract DeployTest is OneEnd {
     function testRejectsARouteToNowhere() public {
         Config[2] memory c = [good(), good()];
         (c[0].remoteChainId, c[1].remote) = (chainOf(end), address(0));
-        rejectsConfig(c[0], err(IOutbox.BadRoute.selector));
         rejectsConfig(c[1], err(IOutbox.BadRoute.selector));
+        // A successor that differs from its predecessor is refused with the same error.
+        vm.mockCall(address(end), abi.encodeCall(IOutbox.remoteChainId, ()), abi.encode(chainOf(end)));
+        rejectsConfig(c[0], err(IOutbox.BadRoute.selector));
     }
 
     function testRejectsPermanentContractsThatDoNotBelongTogether() public {

@@ -6,10 +6,11 @@ import {IMint} from "../src/interfaces/IMint.sol";
 import {IMinter} from "../src/interfaces/IMinter.sol";
 import {IPermanent} from "../src/interfaces/IPermanent.sol";
 import {IReferences} from "../src/interfaces/IReferences.sol";
+import {DEPOSIT} from "../src/interfaces/Types.sol";
 import {Circle, FiatToken} from "./support/Circle.sol";
 import {Fixture} from "./support/Fixture.sol";
 import {err, vm} from "./support/Vm.sol";
-import {Delivery, Wire} from "./support/Wire.sol";
+import {Delivery, Entry, Wire} from "./support/Wire.sol";
 
 /// @notice A bridge that mints Circle's FiatToken on Brindle.
 contract FiatMintTest is Fixture, Circle {
@@ -33,6 +34,15 @@ contract FiatMintTest is Fixture, Circle {
         vm.assertEq(abi.encode(mint.held(), mint.booked(), escrow.held()), abi.encode(940e6, 940e6, 940e6));
         vm.expectRevert(bytes("ERC20: transfer amount exceeds allowance"));
         sendMany(minter, alice, batchOf(0, Wire.payment(bob, UNIT)));
+    }
+
+    function testAMintThatTheTokenDeclinesStopsTheDelivery() public {
+        bytes memory entries = Wire.pack(Entry(DEPOSIT, alice, type(uint40).max, bob, 1e6));
+        Delivery memory delivery = deliveryOf(minter, [entries, "", ""], QUORUM);
+        mine(12);
+        vm.mockCall(address(fiat), abi.encodeWithSignature("mint(address,uint256)"), abi.encode(false));
+        vm.expectRevert(abi.encodeWithSignature("MintFailed()"));
+        minter.deliver(delivery.attestations, delivery.runs);
     }
 
     function testABlacklistedOrRefusedRecipientIsRefundedAndHoldsUpNobody() public {

@@ -58,6 +58,23 @@ contract SignedBurnsTest is AtMinter {
         refusesReentry(abi.encodeCall(IMinter.payMany, batchOf("a", units(1))));
     }
 
+    function testTheChangeCannotReenterAnythingElse() public {
+        refusesReentry(abi.encodeCall(IMinter.burn, IMinter.Burn(UNIT, ASHGROVE, bob, 0)));
+        refusesReentry(signedCall("a"));
+        refusesReentry(callOf(end, simpleDelivery()));
+    }
+
+    function testAnOrderEndsAtItsDeadline() public {
+        vm.assertEq(minter.burnSigned([signedBurn(ALICE_KEY, bob, UNIT, 0, vm.getBlockTimestamp()), "", ""]), 0);
+        vm.assertEq(minter.burnSigned([signedBurn(ALICE_KEY, bob, UNIT, 0, vm.getBlockTimestamp() + 1), "", ""]), 1);
+    }
+
+    function testAnOrderIsPassedOverIfAnotherHolderSignedIt() public {
+        bytes memory orders = signedBurn(CAROL_KEY, bob, UNIT, 0, FOREVER);
+        vm.mockCall(address(1), bytes(""), abi.encode(alice)); // That is ecrecover.
+        vm.assertEq(minter.burnSigned([orders, "", ""]), 0);
+    }
+
     function testOneBadOrderHoldsUpNoOtherAndStaysUnused() public {
         bytes[9] memory bad = [
             signedBurn(ALICE_KEY, bob, UNIT, 9, vm.getBlockTimestamp()),
@@ -105,8 +122,10 @@ contract SignedBurnsTest is AtMinter {
         Vm.Log[] memory logs = noteQueued();
         for (uint256 i; i < logs.length; i++) {
             if (logs[i].topics[0] != IOutbox.Queued.selector) continue;
-            (Tally memory previous, bytes28 head,) = abi.decode(logs[i].data, (Tally, bytes28, bytes));
+            (Tally memory previous, bytes28 head, bytes memory items) =
+                abi.decode(logs[i].data, (Tally, bytes28, bytes));
             vm.assertLe(previous.count % 256 + uint16(uint224(head)), 256, "a log stays in its chunk");
+            vm.assertEq(items.length, uint256(uint16(uint224(head))) * (logs[i].topics[3] == 0 ? 54 : 25));
         }
         dollar.mint(address(escrow), PLENTY);
         relay(vault);

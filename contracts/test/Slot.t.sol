@@ -28,6 +28,13 @@ contract SlotTest is AtMinter {
         }
     }
 
+    function testTheSlotItselfRefusesASecondDeliveryWhateverItsEndChecked() public {
+        succeeds(mallory, 4);
+        vm.expectRevert(err(ISlot.AlreadyDeliveredInThisBlock.selector));
+        vm.prank(address(minter));
+        slot.take(mallory, 4);
+    }
+
     function testALoserPaysLittle() public {
         succeeds(mallory, 4);
         Delivery memory late = signed(inLane(0, toBob(200, UNIT)));

@@ -36,6 +36,12 @@ abstract contract SponsorTest is OneEnd {
         );
     }
 
+    function testRefusesToGiveAnOrderLessThanItsGas() public {
+        ISponsor.Order[] memory orders = ordersOf(1);
+        vm.expectRevert(err(ISponsor.TooLittleGas.selector));
+        sponsor.submit{value: 1 gwei, gas: GAS}(orders);
+    }
+
     function testTheLeastGasThatWorksMakesEveryOrder() public {
         bytes memory call = abi.encodeCall(ISponsor.submit, ordersOf(3));
         bool landed;

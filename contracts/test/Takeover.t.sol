@@ -174,6 +174,15 @@ contract TakeoverTest is Version1 {
         vm.assertEq(vault.inbox().allowance().dailyRoom[0], 312_500e6);
     }
 
+    function testInheritedSpendingFallsAwayHourByHour() public {
+        pass(25 hours);
+        oldVault.payDebt(carol);
+        pass(3 hours);
+        takeOver();
+        uint256[25] memory hourly = vault.inbox().hourlySpending();
+        vm.assertEq(abi.encode(hourly[0], hourly[3]), abi.encode(0, 30e6));
+    }
+
     function testTheRefusalListAndTheDeadEndsHold() public {
         takeOver();
         deposit(alice, mallory, 5e6);

@@ -122,6 +122,20 @@ contract WindDownTest is Fixture {
         refuses(vault, shareLossCall(200e6 - 1), err(IEscrow.ClaimsTooLow.selector, 200e6 - 1, 200e6));
     }
 
+    function testTheReaderReportsTheDebtsAndTheRatio() public {
+        shareAndResume();
+        vm.assertEq(abi.encode(books(vault).owed, books(vault).ratio), abi.encode(200e6, escrow.ratio()));
+        vm.assertEq(escrow.ratio().claims, 2_000e6);
+    }
+
+    function testATotalOfZeroIsRefusedEvenWithoutDebts() public {
+        IEscrow.Range[] memory debt = new IEscrow.Range[](1);
+        debt[0] = IEscrow.Range(carol, 0, 200e6);
+        govern(escrow, abi.encodeCall(IEscrow.correctDebts, (new IEscrow.Range[](0), debt)));
+        windDown();
+        refuses(vault, shareLossCall(0), err(IEscrow.ClaimsTooLow.selector, 0, 0));
+    }
+
     function testAnAttestationIsGoodOnce() public {
         windDown();
         bytes memory call = shareLossCall(2_000e6);
