@@ -27,7 +27,7 @@ Every real bug that reached the main branch.
 | A coordinator whose fees had been bid up past its balance never lowered them, and never sent again. | The same review | `txmgr.TestFeesComeBackDownToWhatTheAccountCanPay` |
 | One checkpoint that a coordinator did not know hid all later ones in that feed, on every request. | The same review | `coordinator.TestAStrangeCheckpointDoesNotHideThoseAfterIt` |
 | A lying signer could put 200 KB of its own text into each of a coordinator's log lines. | The same review | `feed.TestAHostileReplyCostsOneShortError` |
-| A forgery in the very block of a resume, if the monitor did not see that block as it came, passed for something that the admin had accepted: an alert, but no pause. | The same review | `monitor.TestForgeryInTheBlockOfAResumeIsNotTakenForAccepted` |
+| A forgery in the very block of a resume, if the monitor did not see that block as it came, passed for something that the admin had accepted: an alert, but no pause. | The same review | `monitor.TestForgeryInTheBlockOfAResumeIsFoundLater` |
 | A validator took in only 700 transactions a second once its blocks were large. Under the pool's lock it looked each up among the dropped ones on disk, and every miss decompressed the neighbouring key's value, a whole block | `hosts/five-peaks.toml` on separate machines, and a profile | That scenario; `TestRaftLogStaysShortAndWipedNodesReplayEverything` for the set in memory |
 | A coordinator 80 ms from its nodes often missed every other Brindle block of a backlog: four reads, one after another, came before each send | The same scenario | `TestABatchWaitsForNoReadAfterAQuorumAndForOneAfterABlock` |
 | One head with the block number 2^64-1 made a search of the logs spin for ever: the range's length overflowed to zero, and a page of no blocks was never given up on. The monitor would have hung, on both ledgers. | The simulation's garbling nodes | `chain.TestPagesEndOnTheLongestRange` |

@@ -68,6 +68,9 @@ func (c *Chain) AgeWithWait(route protocol.Route, seconds uint64) {
 			setTally(world, keeper, origin.Hash, p.tally(r.Direction, lane, chunks))
 		}
 	}
+	c.Tip().State = world
+	c.Book(route.Source.Custodian) // No call has booked the made-up payouts.
+	world = c.Tip().State
 
 	blocks := make([]Block, keptStates)
 	for i := range blocks {

@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 
-	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
@@ -30,14 +28,11 @@ func TestAnEmptyDiskBringsBackNoneOfSeveralIncidents(t *testing.T) {
 			for _, robbed := range []protocol.Side{brindle, ashgrove, brindle} {
 				w.idle = true
 				w.nextBlock(ashgrove)
-				sound := w.status(robbed).Cursors
 				w.forge(robbed, 1, w.loot(robbed, 30_000*unit))
 				w.wantPaused(30*time.Second, forged...)
 				w.drain(1_000 * unit)
 				w.nextBlock(ashgrove)
-				w.gift(31_000 * unit)
-				w.repair(robbed, sound)
-				w.repair(robbed.Other(), w.status(robbed.Other()).Cursors)
+				w.mend()
 				w.run(7 * time.Minute)
 				w.idle = false
 				w.resume(first, forget)
@@ -50,33 +45,8 @@ func TestAnEmptyDiskBringsBackNoneOfSeveralIncidents(t *testing.T) {
 	}
 }
 
-// Once the loss is final, the token's logs show it again.
-func TestALossThatIsReadAgainDoesNotUndoAResume(t *testing.T) {
-	for name, moved := range map[string]bool{"as a rule": false, "after a reorg of the named pause": true} {
-		t.Run(name, func(t *testing.T) {
-			w := start(t)
-			w.idle, w.quiet = true, true
-			w.nodes[ashgrove].Refuse = func(*types.Transaction) error { return evmtest.ErrLost }
-			w.drain(unit)
-			w.nextBlock(ashgrove)
-			pause := []evmtest.Tx{{From: admin, To: w.ends[ashgrove].Bridge, Data: vault.PackPause()}}
-			w.include(ashgrove, pause)
-			w.nextBlock(ashgrove)
-			if w.asAdmin(brindle, w.resumption(brindle)); moved {
-				w.ledgers[ashgrove].Rebuild(nil, pause)
-			}
-			if w.run(time.Minute); w.status(brindle).Paused {
-				t.Fatal("the Minter is paused before the loss is final")
-			}
-			if w.run(7 * time.Minute); w.status(brindle).Paused {
-				t.Fatal("the Minter is paused again")
-			}
-		})
-	}
-}
-
-// replaceTheNamedPause has a reorg put a forgery in the place of the pause that the Vault's resume names. Brindle then stalls.
-func (w *world) replaceTheNamedPause(before, after func()) {
+// replaceThePause has a reorg put a forgery in the place of the Minter's pause, which the admin saw as it resumed the Vault. Brindle then stalls.
+func (w *world) replaceThePause(before, after func()) {
 	w.idle, w.quiet = true, true
 	w.nextBlock(ashgrove)
 	w.nextBlock(brindle)
@@ -94,11 +64,11 @@ func (w *world) replaceTheNamedPause(before, after func()) {
 	w.wantAlert(monitor.Incident, brindle)
 }
 
-func TestATheftInThePlaceOfTheNamedPauseBeforeAStallPausesTheVault(t *testing.T) {
+func TestATheftInThePlaceOfThePauseBeforeAStallPausesTheVault(t *testing.T) {
 	for name, after := range map[string]func(*world){"running": func(*world) {}, "restarted": (*world).restart} {
 		t.Run(name, func(t *testing.T) {
 			w := start(t)
-			if w.replaceTheNamedPause(func() {}, func() { after(w) }); !w.status(ashgrove).Paused {
+			if w.replaceThePause(func() {}, func() { after(w) }); !w.status(ashgrove).Paused {
 				t.Fatal("the Vault runs")
 			}
 			w.halted[brindle] = false
@@ -109,10 +79,12 @@ func TestATheftInThePlaceOfTheNamedPauseBeforeAStallPausesTheVault(t *testing.T)
 	}
 }
 
-func TestATheftThatReplacesTheNamedPauseUnseenOrBelowItPausesTheVault(t *testing.T) {
+func TestATheftThatReplacesThePauseUnseenOrBelowItPausesTheVault(t *testing.T) {
 	for name, happen := range map[string]func(*world){
-		"unseen": func(w *world) { w.replaceTheNamedPause(w.stop, w.restart) },
-		"below":  func(w *world) { w.replaceTheNamedPause(func() { w.nextBlock(brindle) }, func() {}) },
+		"unseen":                 func(w *world) { w.replaceThePause(w.stop, w.restart) },
+		"below":                  func(w *world) { w.replaceThePause(func() { w.nextBlock(brindle) }, func() {}) },
+		"below, after a restart": func(w *world) { w.replaceThePause(func() { w.nextBlock(brindle) }, w.restart) },
+		"below and unseen":       func(w *world) { w.replaceThePause(func() { w.stop(); w.nextBlock(brindle) }, w.restart) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := start(t)
@@ -121,14 +93,16 @@ func TestATheftThatReplacesTheNamedPauseUnseenOrBelowItPausesTheVault(t *testing
 			}
 			w.halted[brindle] = false
 			w.wantPaused(30*time.Second, forged...)
+			w.resume(ashgrove, w.restart)
+			w.wantRunning()
 		})
 	}
 }
 
-// The replay alone has to date the loss, as it does if the issuer takes without a log.
-func TestALossInAPausedVaultIsDatedWithoutTheTokensLogs(t *testing.T) {
+// The issuer may take without a log.
+func TestALossInAPausedVaultIsFoundWithoutTheTokensLogs(t *testing.T) {
 	w := start(t)
-	w.idle, w.quiet, w.byHand = true, true, true
+	w.idle, w.quiet = true, true
 	w.asAdmin(brindle, vault.PackPause())
 	w.asAdmin(ashgrove, vault.PackPause())
 	w.asAdmin(brindle, w.resumption(brindle))

@@ -1,27 +1,22 @@
 package monitor_test
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"math/big"
 	"testing"
 	"time"
 
-	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
 )
 
-// The Vault's resume names all that the reorg removes. The new branch has one backdated block.
-func TestABadMintBelowTheNamedPauseBeforeAStallPausesTheVault(t *testing.T) {
+// The admin has seen all that the reorg removes. The new branch has one backdated block.
+func TestABadMintBelowThePauseBeforeAStallPausesTheVault(t *testing.T) {
 	for _, c := range []struct{ early, resumed, paused bool }{{early: true}, {resumed: true}, {resumed: true, paused: true}, {true, true, true}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			w := start(t)
-			w.idle, w.forced = true, true
+			w.idle = true
 			w.nextBlock(ashgrove)
 			w.nextBlock(brindle)
 			minter, fork := w.ledgers[brindle], w.ledgers[brindle].Tip().Number
@@ -48,8 +43,8 @@ func TestABadMintBelowTheNamedPauseBeforeAStallPausesTheVault(t *testing.T) {
 	}
 }
 
-// The cursor was true at a greater height, but the admin has accepted the shorter branch.
-func TestAnAcceptedForgeryOnAShorterBranchDoesNotComeBack(t *testing.T) {
+// The cursor was true at a greater height, but the admin has cured the shorter branch.
+func TestACuredForgeryOnAShorterBranchDoesNotComeBack(t *testing.T) {
 	w := start(t)
 	w.idle, w.quiet = true, true
 	w.nextBlock(ashgrove)
@@ -68,32 +63,18 @@ func TestAnAcceptedForgeryOnAShorterBranchDoesNotComeBack(t *testing.T) {
 	w.wantRunning()
 }
 
-// The command could not show that the cursors were true.
-func TestAForgeryBelowAnUnseenPauseThatAForcedResumeNamesPausesTheVault(t *testing.T) {
-	w := start(t)
-	w.forced = true
-	var found error
-	if w.replaceTheNamedPause(func() { w.stop(); w.nextBlock(brindle) }, w.restart); !w.status(ashgrove).Paused {
-		found = errors.New("the Vault runs")
-	}
-	w.halted[brindle] = false
-	w.wantPaused(30*time.Second, forged...)
-	knownbug.Expect(t, "monitor-75", "the Vault runs", found)
-}
-
-// The resume is forced for the shortfall, and says that the Minter's cursors were true.
-func TestAForgeryBelowAnUnseenPauseWhoseCursorsWereTruePausesTheVault(t *testing.T) {
+func TestAForgeryBelowAnUnseenPausePausesTheVaultAfterAnEarlierIncident(t *testing.T) {
 	w := start(t)
 	w.drain(100_000 * unit)
 	w.wantPaused(30*time.Second, judge.Unexplained)
 	w.resume(ashgrove, func() {})
-	if w.replaceTheNamedPause(func() { w.stop(); w.nextBlock(brindle) }, w.restart); !w.status(ashgrove).Paused {
+	if w.replaceThePause(func() { w.stop(); w.nextBlock(brindle) }, w.restart); !w.status(ashgrove).Paused {
 		t.Fatal("the Vault runs")
 	}
 }
 
-// The cursors are true on both branches, so the word cannot rule this mint out.
-func TestAnEarlyMintBelowAnUnseenPauseThatAResumeNamesPausesTheVault(t *testing.T) {
+// Bug monitor-75. The cursors are true on both branches.
+func TestAnEarlyMintBelowAnUnseenPausePausesTheVault(t *testing.T) {
 	w := start(t)
 	w.idle = true
 	w.nextBlock(ashgrove)
@@ -109,18 +90,16 @@ func TestAnEarlyMintBelowAnUnseenPauseThatAResumeNamesPausesTheVault(t *testing.
 	w.relay(brindle, [3]uint32{1, 1, 1})
 	minter.MinePending(minter.Tip().Time + 1)
 	w.restart()
-	var found error
 	if w.run(30 * time.Second); !w.status(ashgrove).Paused {
-		found = errors.New("the Vault runs")
+		t.Fatal("the Vault runs")
 	}
 	w.wantAlert(monitor.Incident, brindle)
 	w.halted[brindle] = false
 	w.wantPaused(30*time.Second, judge.Premature)
-	knownbug.Expect(t, "monitor-75", "the Vault runs", found)
 }
 
-// The resume accepts the Vault's loss. The reorg shows that the Minter is broken too.
-func TestANamedShortfallDoesNotAnswerAChangeOfTheSupplyThatAReorgAdds(t *testing.T) {
+// The refill cures the Vault's loss. The reorg shows that the Minter is broken too.
+func TestARefillDoesNotAnswerAChangeOfTheSupplyThatAReorgAdds(t *testing.T) {
 	w := start(t)
 	w.idle, w.quiet = true, true
 	w.stop()
@@ -130,6 +109,7 @@ func TestANamedShortfallDoesNotAnswerAChangeOfTheSupplyThatAReorgAdds(t *testing
 	w.asAdmin(brindle, vault.PackPause())
 	w.halted[brindle] = true
 	w.restart()
+	w.cure(ashgrove)
 	w.asAdmin(ashgrove, w.resumption(ashgrove))
 	w.run(15 * time.Second)
 	w.stop()
@@ -151,6 +131,7 @@ func TestAResumeDoesNotAnswerALaterChangeOfThePausedMintersSupply(t *testing.T) 
 			w.asAdmin(ashgrove, vault.PackPause())
 			resume := w.signedResume(ashgrove)
 			if w.lose(brindle, unit); seen {
+				w.mend()
 				resume = w.signedResume(ashgrove)
 			}
 			w.include(ashgrove, resume)
@@ -163,13 +144,14 @@ func TestAResumeDoesNotAnswerALaterChangeOfThePausedMintersSupply(t *testing.T) 
 }
 
 // A stranger's millionth is in the block before the resume, and a reorg drops it.
-func TestDustThatAReorgDropsDoesNotUndoAForcedResume(t *testing.T) {
+func TestDustThatAReorgDropsDoesNotUndoAResume(t *testing.T) {
 	for name, wait := range map[string]time.Duration{"a recent loss": 0, "a final loss": 7 * time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			w := start(t)
 			w.drain(100_000 * unit)
 			w.wantPaused(30*time.Second, judge.Unexplained)
 			w.run(wait)
+			w.mend()
 			w.asAdmin(brindle, w.resumption(brindle))
 			resume := w.signedResume(ashgrove)
 			w.gift(1)
@@ -184,16 +166,8 @@ func TestDustThatAReorgDropsDoesNotUndoAForcedResume(t *testing.T) {
 	}
 }
 
-// The repairs leave the total as it was.
-func TestRepairsThatMoveSlackDoNotBringBackAnAcceptedShortfall(t *testing.T) {
-	w := start(t)
-	w.moveSlackUnderAnAcceptedShortfall()
-	if w.run(30 * time.Second); len(w.findings()) > 0 {
-		t.Fatalf("the findings are %v", w.findings())
-	}
-}
-
-func (w *world) moveSlackUnderAnAcceptedShortfall() {
+// moveClaims cures a loss, and then has two repairs move claims between the ledgers, which leaves their total as it was.
+func (w *world) moveClaims() {
 	w.idle, w.quiet = true, true
 	w.drain(100_000 * unit)
 	w.wantPaused(30*time.Second, judge.Unexplained)
@@ -207,8 +181,7 @@ func (w *world) moveSlackUnderAnAcceptedShortfall() {
 	}
 }
 
-// The resume names the pause's block, so it was made later, whatever its own block says.
-func TestAResumeInABackdatedBlockAnswersOnlyThePauseThatItNames(t *testing.T) {
+func TestAResumeInABackdatedBlockAnswersOnlyWhatWasCured(t *testing.T) {
 	for name, lostAgain := range map[string]bool{"nothing else": false, "a later loss": true} {
 		t.Run(name, func(t *testing.T) {
 			w := startStill(t, 1_000*unit)
@@ -218,6 +191,7 @@ func TestAResumeInABackdatedBlockAnswersOnlyThePauseThatItNames(t *testing.T) {
 			w.nextBlock(ashgrove)
 			w.lose(ashgrove, unit)
 			w.wantPaused(30*time.Second, judge.Unexplained)
+			w.cure(ashgrove)
 			if w.ledgers[brindle].Submit(w.signedResume(brindle)[0]); lostAgain {
 				w.lose(ashgrove, unit)
 			}
@@ -232,7 +206,7 @@ func TestAResumeInABackdatedBlockAnswersOnlyThePauseThatItNames(t *testing.T) {
 	}
 }
 
-// Once the gift is final it raises the baseline, and the head shows the loss again. The second loss is after the resume was prepared.
+// Bug monitor-63. The second loss is after the resume was prepared.
 func TestAGiftThatBecomesFinalAfterTheLossThatItCoversDoesNotUndoAResume(t *testing.T) {
 	for _, later := range []struct{ gift, loss protocol.Amount }{{}, {gift: 1}, {loss: unit}, {10 * unit, unit}} {
 		t.Run(fmt.Sprintf("%+v", later), func(t *testing.T) {
@@ -242,6 +216,7 @@ func TestAGiftThatBecomesFinalAfterTheLossThatItCoversDoesNotUndoAResume(t *test
 			w.nextBlock(ashgrove)
 			w.lose(ashgrove, unit)
 			w.wantPaused(30*time.Second, judge.Unexplained)
+			w.cure(ashgrove)
 			resume := w.signedResume(brindle)
 			if later.gift > 0 {
 				w.gift(later.gift)
@@ -251,20 +226,14 @@ func TestAGiftThatBecomesFinalAfterTheLossThatItCoversDoesNotUndoAResume(t *test
 				w.lose(ashgrove, later.loss)
 			}
 			w.include(brindle, resume)
-			var found error
-			if w.run(8 * time.Minute); w.status(brindle).Paused {
-				found = errors.New("the Minter is paused again")
-			}
-			if later.loss == 0 {
-				knownbug.Expect(t, "monitor-63", "paused again", found)
-			} else if found == nil {
-				t.Fatal("the Minter runs")
+			if w.run(8 * time.Minute); w.status(brindle).Paused != (later.loss > 0) {
+				t.Fatalf("the Minter is paused: %t", later.loss == 0)
 			}
 		})
 	}
 }
 
-// The first loss was reported, and the resume answers it. No two heads in a row show the second, which the gift covers too.
+// The first loss was reported and cured. No two heads in a row show the second, which the gift covers too.
 func TestAGiftThatBecomesFinalShowsASecondLossThatTheHeadsHid(t *testing.T) {
 	for name, hide := range map[string]func(*world){
 		"a reorg": func(w *world) {
@@ -276,11 +245,12 @@ func TestAGiftThatBecomesFinalShowsASecondLossThatTheHeadsHid(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := start(t)
 			w.idle, w.quiet = true, true
+			w.lose(ashgrove, unit)
+			w.wantPaused(30*time.Second, judge.Unexplained)
+			w.cure(ashgrove)
 			w.gift(1_000 * unit)
 			w.nextBlock(ashgrove)
 			finalAt := w.now.Add(time.Duration(confirmations[ashgrove][2]-1) * 12 * time.Second)
-			w.lose(ashgrove, unit)
-			w.wantPaused(30*time.Second, judge.Unexplained)
 			w.asAdmin(brindle, w.resumption(brindle))
 			hide(w)
 			w.run(finalAt.Sub(w.now))
@@ -304,6 +274,7 @@ func TestAGiftThatBecomesFinalPausesTheMinterForALossThatTheAdminHasNotSeen(t *t
 		"made good afterwards": func(w *world) {
 			w.lose(ashgrove, 500*unit)
 			w.wantPaused(30*time.Second, judge.Unexplained)
+			w.cure(ashgrove)
 			resume := w.signedResume(brindle)
 			w.lose(ashgrove, 100*unit)
 			w.gift(100 * unit)
@@ -315,7 +286,8 @@ func TestAGiftThatBecomesFinalPausesTheMinterForALossThatTheAdminHasNotSeen(t *t
 			w.wantPaused(30*time.Second, judge.Unexplained)
 			w.run(2 * time.Minute)
 			w.gift(400 * unit)
-			w.nextBlock(ashgrove)
+			w.cure(ashgrove)
+			w.awaitFinalCures()
 			w.asAdmin(brindle, w.resumption(brindle))
 			w.stop()
 			w.lose(ashgrove, 400*unit)
@@ -375,7 +347,7 @@ func TestAGiftThatBecomesFinalPausesTheMinterThoughALossHasBeenReported(t *testi
 	}
 }
 
-// The admin has seen this loss, but the ledgers would be the same if it had not.
+// Bug monitor-63.
 func TestALossInAPausedVaultThatARecentGiftCoversDoesNotUndoAResume(t *testing.T) {
 	w := start(t)
 	w.idle, w.quiet = true, true
@@ -383,15 +355,14 @@ func TestALossInAPausedVaultThatARecentGiftCoversDoesNotUndoAResume(t *testing.T
 	w.asAdmin(ashgrove, vault.PackPause())
 	w.lose(ashgrove, unit)
 	w.wantPaused(30*time.Second, judge.Unexplained)
+	w.cure(ashgrove)
 	w.asAdmin(brindle, w.resumption(brindle))
-	var found error
 	if w.run(8 * time.Minute); w.status(brindle).Paused {
-		found = errors.New("the Minter is paused again")
+		t.Fatal("the Minter is paused again")
 	}
-	knownbug.Expect(t, "monitor-63", "paused again", found)
 }
 
-// A node that lags shows the same for a supply that changed twice before the resume was prepared.
+// Bug monitor-63.
 func TestACoveredChangeOfThePausedMintersSupplyBeforeAStallPausesTheVault(t *testing.T) {
 	w := startStill(t, 1_000*unit)
 	w.nodes[ashgrove].Refuse = nil
@@ -401,95 +372,50 @@ func TestACoveredChangeOfThePausedMintersSupplyBeforeAStallPausesTheVault(t *tes
 	w.lose(brindle, unit)
 	w.halted[brindle] = true
 	w.include(ashgrove, resume)
-	var found error
 	if w.run(30 * time.Second); !w.status(ashgrove).Paused {
-		found = errors.New("the Vault runs")
+		t.Fatal("the Vault runs")
 	}
 	w.halted[brindle] = false
 	w.wantPaused(30*time.Second, judge.Unexplained)
-	knownbug.Expect(t, "monitor-63", "the Vault runs", found)
 }
 
-// misdating is a node that stamps one block an hour late.
-type misdating struct {
-	*evmtest.Node
-	block uint64
-}
-
-func (n misdating) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Header, error) {
-	header, err := n.Node.HeaderByNumber(ctx, number)
-	if number == n.block {
-		header.Time += 3600
+// Bug monitor-80.
+func TestRepairsThatMoveClaimsDoNotUndoAResume(t *testing.T) {
+	for _, first := range protocol.Sides {
+		for name, before := range map[string]func(*world){
+			"running": func(*world) {}, "wiped": (*world).wipe, "lagging": func(w *world) { w.nodes[ashgrove].SetLag(20 * time.Second) },
+		} {
+			t.Run(fmt.Sprint(first, " ", name), func(t *testing.T) {
+				w := start(t)
+				w.moveClaims()
+				before(w)
+				w.resumeAsItIs(first, func() {})
+				if w.wantRunning(); w.found[judge.Shortfall] {
+					t.Error("the repairs were taken for a shortfall")
+				}
+			})
+		}
 	}
-	return header, err
 }
 
-// The node has been replaced with an honest one by the time of the loss.
-func TestAPauseThatANodeDatedInTheFutureMakesNoResumeAnswerALaterLoss(t *testing.T) {
-	w := start(t)
-	w.asAdmin(brindle, vault.PackPause())
-	w.stop()
-	w.asAdmin(ashgrove, vault.PackPause())
-	liar := misdating{w.nodes[ashgrove], w.ledgers[ashgrove].Tip().Number}
-	w.nextBlock(ashgrove)
-	w.monitor = monitor.New(w.config, w.deployment(), [2]ethrpc.Client{liar, w.nodes[brindle]}, pauseKey, w.memory)
-	w.asAdmin(brindle, w.resumption(brindle))
-	w.restart()
-	w.run(time.Minute)
-	w.lose(ashgrove, 100_000*unit)
-	w.wantPaused(30*time.Second, judge.Unexplained)
-}
-
-func TestRepairsThatMoveSlackDoNotUndoAForcedResumeOfTheMinter(t *testing.T) {
-	w := start(t)
-	w.moveSlackUnderAnAcceptedShortfall()
-	w.asAdmin(brindle, w.resumption(brindle))
-	var found error
-	if w.run(30 * time.Second); w.status(brindle).Paused {
-		found = errors.New("the Minter is paused again")
-	}
-	w.resume(brindle, func() {})
-	w.wantRunning()
-	knownbug.Expect(t, "monitor-80", "paused again", found)
-}
-
-// Bug monitor-82. The ends have had different numbers of repairs, so the monitor cannot add the slacks until the Minter is resumed.
+// Bug monitor-82. The ends have had different numbers of repairs.
 func TestALossAfterRepairsPausesTheResumedMinter(t *testing.T) {
-	for name, c := range map[string]struct {
-		byHand, inReorg bool
-		loss            protocol.Amount
-	}{
-		"after a resume that names no damage was signed": {byHand: true, loss: 50_000 * unit},
-		"within the rounding of a forced resume":         {loss: 150 * unit},
-		"in a reorg after that resume":                   {inReorg: true, loss: 150 * unit},
-	} {
+	for name, inReorg := range map[string]bool{"after the resume was signed": false, "in a reorg after the resume": true} {
 		t.Run(name, func(t *testing.T) {
 			w := start(t)
-			if w.idle, w.quiet, w.byHand = true, true, c.byHand; c.byHand {
-				w.asAdmin(brindle, vault.PackPause())
-				w.asAdmin(ashgrove, vault.PackPause())
-				w.repair(brindle, w.status(brindle).Cursors)
-				w.repair(ashgrove, w.status(ashgrove).Cursors)
-				w.repair(brindle, w.status(brindle).Cursors)
-			} else {
-				w.moveSlackUnderAnAcceptedShortfall()
-				w.repair(brindle, w.status(brindle).Cursors)
-				w.gift(950 * unit) // With this, bug monitor-80 does not show.
-				w.nextBlock(ashgrove)
-			}
+			w.moveClaims()
+			w.repair(brindle, w.status(brindle).Cursors)
 			resume := w.signedResume(brindle)
-			if !c.inReorg {
-				w.lose(ashgrove, c.loss)
+			if !inReorg {
+				w.lose(ashgrove, 1)
 			}
-			w.ledgers[brindle].Submit(resume[0])
-			if w.nextBlock(brindle); c.inReorg {
-				w.run(30 * time.Second)
-				if w.status(brindle).Paused {
+			if w.include(brindle, resume); inReorg {
+				if w.run(30 * time.Second); w.status(brindle).Paused {
 					t.Fatal("the Minter is paused before the loss")
 				}
-				w.ledgers[ashgrove].Rebuild(w.ledgers[ashgrove].Withhold(func() { w.drain(c.loss) }))
+				w.ledgers[ashgrove].Rebuild(w.ledgers[ashgrove].Withhold(func() { w.drain(1) }))
 			}
-			w.wantPaused(15*time.Second, judge.Shortfall)
+			w.wantPaused(15*time.Second, judge.Unexplained)
 		})
 	}
 }
@@ -506,6 +432,7 @@ func TestAForgeryOnAShorterBranchThatWasSeenPausedDoesNotUndoAResume(t *testing.
 	before := w.now
 	w.forge(ashgrove, 1, w.loot(ashgrove, 900*unit))
 	w.wantPaused(30*time.Second, forged...)
+	w.mend()
 	w.asAdmin(brindle, w.resumption(brindle))
 	w.restart()
 	w.nodes[ashgrove].SetLag(w.now.Sub(before))

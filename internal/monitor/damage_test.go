@@ -1,7 +1,6 @@
 package monitor_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,8 +8,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/knownbug"
-	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
 )
@@ -50,7 +47,7 @@ func TestResumesThatWereSignedBeforeAFinalLossDoNotAcceptIt(t *testing.T) {
 				w.include(robbed, first)
 				w.include(robbed.Other(), second)
 				between(w)
-				w.wantPaused(30*time.Second, judge.Shortfall)
+				w.wantPaused(30*time.Second, judge.Unexplained)
 				w.resume(robbed, func() { between(w) })
 				w.wantRunning()
 			})
@@ -58,14 +55,14 @@ func TestResumesThatWereSignedBeforeAFinalLossDoNotAcceptIt(t *testing.T) {
 	}
 }
 
-func TestAForcedResumeAcceptsNoMoreThanTheShortfallThatItNames(t *testing.T) {
-	for name, more := range map[string]protocol.Amount{"no more": 0, "a hundredth more": 1_000 * unit} {
-		t.Run(name, func(t *testing.T) {
+func TestARefillAnswersNoLaterLoss(t *testing.T) {
+	for _, more := range []protocol.Amount{0, 1} {
+		t.Run(more.String(), func(t *testing.T) {
 			w := start(t)
 			w.drain(100_000 * unit)
 			w.wantPaused(30*time.Second, judge.Unexplained)
-			dust := w.ledgers[ashgrove].Withhold(func() { w.gift(1) })
-			w.include(ashgrove, dust)
+			w.mend()
+			w.include(ashgrove, w.ledgers[ashgrove].Withhold(func() { w.gift(1) }))
 			resume := w.signedResume(brindle)
 			w.ledgers[ashgrove].Rebuild(nil)
 			w.lose(ashgrove, more)
@@ -77,47 +74,22 @@ func TestAForcedResumeAcceptsNoMoreThanTheShortfallThatItNames(t *testing.T) {
 	}
 }
 
-// The node shows the named pause and the shortfall, and not yet the refill.
+// The node shows the pause and the shortfall, and not yet the refill.
 func TestAShortfallOnALaggingNodeDoesNotUndoAResumeAfterTheRefill(t *testing.T) {
 	w := start(t)
 	w.drain(100_000 * unit)
 	w.wantPaused(30*time.Second, judge.Unexplained)
 	w.nodes[ashgrove].Lag = time.Minute
-	w.gift(100_000 * unit)
-	w.nextBlock(ashgrove)
+	w.mend()
 	w.asAdmin(brindle, w.resumption(brindle))
 	if w.run(2 * time.Minute); w.status(brindle).Paused {
 		t.Fatal("the Minter is paused again")
 	}
 }
 
-// The new branch stamps the pause after the resume.
-func TestAReorgThatDelaysTheNamedPauseDoesNotUndoAForcedResume(t *testing.T) {
-	for name, steal := range map[string]func(*world){
-		"a loss":    func(w *world) { w.lose(ashgrove, unit) },
-		"a forgery": func(w *world) { w.forge(ashgrove, 1, w.loot(ashgrove, 900*unit)) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := startStill(t, 0)
-			steal(w)
-			w.stop()
-			w.asAdmin(brindle, vault.PackPause())
-			w.asAdmin(ashgrove, vault.PackPause())
-			w.asAdmin(brindle, w.resumption(brindle))
-			w.nextBlock(ashgrove)
-			w.ledgers[ashgrove].Rebuild(nil, w.signedPause(ashgrove))
-			w.wipe()
-			if w.run(time.Minute); w.status(brindle).Paused || len(w.findings()) == 0 {
-				t.Fatalf("the resume was undone, or the theft was missed: %v", w.findings())
-			}
-		})
-	}
-}
-
 // The cursors end as the admin saw them, but it has not seen that the keys are stolen.
-func TestAForcedResumeDoesNotAnswerAForgeryThatAReorgHasRemoved(t *testing.T) {
+func TestAResumeDoesNotAnswerAForgeryThatAReorgHasRemoved(t *testing.T) {
 	w := startStill(t, 0)
-	w.forced = true
 	w.asAdmin(brindle, vault.PackPause())
 	forgery := w.ledgers[ashgrove].Withhold(func() { w.deliver(ashgrove, [3][]protocol.Entry{{w.loot(ashgrove, 900*unit)}}) })
 	w.asAdmin(ashgrove, vault.PackPause())
@@ -132,8 +104,8 @@ func TestAForcedResumeDoesNotAnswerAForgeryThatAReorgHasRemoved(t *testing.T) {
 func TestAHungNodeUndoesAResumeOnlyForALossThatTheAdminHasNotSeen(t *testing.T) {
 	for _, c := range []struct {
 		surplus protocol.Amount
-		order   string // of the loss, the pause, and preparing the resume
-	}{{1_000 * unit, "lpr"}, {1_000 * unit, "prl"}, {0, "plr"}, {0, "prl"}} {
+		order   string // of the loss, the pause, and a cure with the resume that is then prepared
+	}{{1_000 * unit, "lpr"}, {1_000 * unit, "prl"}, {1_000 * unit, "plr"}, {0, "plr"}, {0, "prl"}} {
 		for _, robbed := range protocol.Sides {
 			t.Run(fmt.Sprint(robbed, c), func(t *testing.T) {
 				w := startStill(t, c.surplus)
@@ -144,7 +116,7 @@ func TestAHungNodeUndoesAResumeOnlyForALossThatTheAdminHasNotSeen(t *testing.T) 
 					map[rune]func(){
 						'l': func() { w.lose(robbed, unit) },
 						'p': func() { w.asAdmin(robbed, vault.PackPause()) },
-						'r': func() { resume = w.signedResume(robbed.Other()) },
+						'r': func() { w.cure(robbed); w.mend(); w.awaitFinalCures(); resume = w.signedResume(robbed.Other()) },
 					}[step]()
 				}
 				w.run(time.Second)
@@ -156,20 +128,6 @@ func TestAHungNodeUndoesAResumeOnlyForALossThatTheAdminHasNotSeen(t *testing.T) 
 				}
 			})
 		}
-	}
-}
-
-func TestACoveredLossThatIsReadAgainAfterAReorgDoesNotUndoAResume(t *testing.T) {
-	w := startStill(t, 1_000*unit)
-	w.lose(ashgrove, unit)
-	w.asAdmin(ashgrove, vault.PackPause())
-	w.nextBlock(ashgrove)
-	w.asAdmin(brindle, w.resumption(brindle))
-	w.ledgers[ashgrove].Rebuild(nil, w.signedPause(ashgrove))
-	w.run(time.Second)
-	w.restart()
-	if w.run(8 * time.Minute); w.status(brindle).Paused {
-		t.Fatal("the Minter is paused again")
 	}
 }
 
@@ -196,7 +154,7 @@ func TestAForgeryAheadOfAPauseWhoseResumeIsOrphanedPausesTheOtherLedger(t *testi
 			w := start(t)
 			w.forgeAheadOfAnOrphanedResume(robbed)
 			w.wantPaused(30*time.Second, forged...)
-			w.asAdmin(robbed, w.resumption(robbed)) // It may be the orphaned one, and so closes no finding.
+			w.asAdmin(robbed, w.resumption(robbed))
 			w.wantPaused(30*time.Second, forged...)
 			w.resume(robbed.Other(), func() {})
 			w.wantRunning()
@@ -216,11 +174,12 @@ func (w *world) forgeAheadOfAnOrphanedResume(robbed protocol.Side) {
 	w.asAdmin(robbed, vault.PackPause())
 }
 
-// The admin had accepted this forgery, and the reorg leaves the pause.
-func TestAShorterBranchWithoutAResumeBringsBackNoForgeryThatItAccepted(t *testing.T) {
+// The admin had cured this forgery, and the reorg leaves the pause.
+func TestAShorterBranchWithoutAResumeBringsBackNoCuredForgery(t *testing.T) {
 	w := start(t)
 	w.forge(ashgrove, 1, w.loot(ashgrove, 900*unit))
 	w.wantPaused(30*time.Second, forged...)
+	w.mend()
 	w.asAdmin(brindle, w.resumption(brindle))
 	w.nextBlock(ashgrove)
 	w.asAdmin(ashgrove, w.resumption(ashgrove))
@@ -231,9 +190,8 @@ func TestAShorterBranchWithoutAResumeBringsBackNoForgeryThatItAccepted(t *testin
 	}
 }
 
-// No shortfall or audit shows that this is not an orphaned branch on a lagging node.
 func TestACoveredLossInTheLastBlockBeforeAStallPausesTheVault(t *testing.T) {
-	for name, over := range map[string]bool{"in the place of the named pause": false, "after the named pause is over": true} {
+	for name, over := range map[string]bool{"in the place of the pause": false, "after the pause is over": true} {
 		t.Run(name, func(t *testing.T) {
 			w := startStill(t, 1_000*unit)
 			w.nodes[ashgrove].Refuse = nil
@@ -259,20 +217,6 @@ func TestACoveredLossInTheLastBlockBeforeAStallPausesTheVault(t *testing.T) {
 	}
 }
 
-// The restart keeps the monitor from seeing that the pause descends from the loss.
-func TestAReorgThatMovesThePauseForACoveredLossDoesNotUndoAResume(t *testing.T) {
-	w := startStill(t, 1_000*unit)
-	w.lose(ashgrove, unit)
-	w.restart()
-	w.asAdmin(ashgrove, vault.PackPause())
-	w.nextBlock(ashgrove)
-	w.asAdmin(brindle, w.resumption(brindle))
-	w.ledgers[ashgrove].Rebuild(nil, w.signedPause(ashgrove))
-	if w.run(time.Minute); w.status(brindle).Paused {
-		t.Fatal("the Minter is paused again")
-	}
-}
-
 func TestAResumeDoesNotAnswerALaterLossThatTheSurplusCovers(t *testing.T) {
 	w := startStill(t, 1_000*unit)
 	w.asAdmin(brindle, vault.PackPause())
@@ -280,59 +224,7 @@ func TestAResumeDoesNotAnswerALaterLossThatTheSurplusCovers(t *testing.T) {
 	resume := w.signedResume(brindle)
 	w.lose(ashgrove, unit)
 	w.include(brindle, resume)
-	var found error
-	if w.run(30 * time.Second); !w.status(brindle).Paused {
-		found = errors.New("the Minter runs")
-	}
-	w.wantAlert(monitor.Incident, ashgrove)
-	knownbug.Expect(t, "monitor-63", "the Minter runs", found)
-}
-
-func TestAReorgThatMovesThePauseForACoveredLossUnseenDoesNotUndoAResume(t *testing.T) {
-	w := startStill(t, 1_000*unit)
-	w.lose(ashgrove, unit)
-	w.run(2 * time.Second)
-	w.stop()
-	w.asAdmin(ashgrove, vault.PackPause())
-	w.nextBlock(ashgrove)
-	w.asAdmin(brindle, w.resumption(brindle))
-	w.ledgers[ashgrove].Rebuild(nil, w.signedPause(ashgrove))
-	w.restart()
-	var found error
-	if w.run(30 * time.Second); w.status(brindle).Paused {
-		found = errors.New("the Minter is paused again")
-	}
-	knownbug.Expect(t, "monitor-63", "paused again", found)
-}
-
-func TestATheftThatReplacesThePauseWhichAForcedResumeNamesPausesTheVault(t *testing.T) {
-	t.Run("unseen", func(t *testing.T) {
-		w := start(t)
-		w.forced = true
-		if w.replaceTheNamedPause(w.stop, w.restart); !w.status(ashgrove).Paused {
-			t.Fatal("the Vault runs")
-		}
-	})
-	t.Run("below", func(t *testing.T) {
-		w := start(t)
-		w.forced = true
-		if w.replaceTheNamedPause(func() { w.nextBlock(brindle) }, func() {}); !w.status(ashgrove).Paused {
-			t.Fatal("the Vault runs")
-		}
-		w.halted[brindle] = false
-		w.wantPaused(30*time.Second, forged...)
-	})
-	t.Run("below, after a restart", func(t *testing.T) {
-		w := start(t)
-		w.forced = true
-		if w.replaceTheNamedPause(func() { w.nextBlock(brindle) }, w.restart); !w.status(ashgrove).Paused {
-			t.Fatal("the Vault runs")
-		}
-		w.halted[brindle] = false
-		w.wantPaused(30*time.Second, forged...)
-		w.resume(ashgrove, w.restart)
-		w.wantRunning()
-	})
+	w.wantPaused(2*time.Second, judge.Unexplained)
 }
 
 func TestAForgeryBelowAnOrphanedResumeBeforeAStallPausesTheVault(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -49,7 +50,7 @@ func TestHistoryIsReadInBoundedStepsThatSurviveRestarts(t *testing.T) {
 	}
 }
 
-// The monitor comes back with an open finding, long after the resume that answered it.
+// The monitor comes back with an open finding, long after the cure that answered it.
 func TestOldDiskDoesNotUndoAResume(t *testing.T) {
 	w := start(t)
 	w.forge(brindle, 1, w.loot(brindle, 900*unit))
@@ -64,7 +65,7 @@ func TestOldDiskDoesNotUndoAResume(t *testing.T) {
 	w.wantRunning()
 }
 
-func TestReviewStopsAtTheLastResume(t *testing.T) {
+func TestReviewStopsAtTheLastCure(t *testing.T) {
 	w := start(t)
 	w.describeLedgers()
 	w.run(2 * time.Second)
@@ -75,8 +76,8 @@ func TestReviewStopsAtTheLastResume(t *testing.T) {
 	w.runQuietly(2_000)
 	w.monitor = monitor.New(w.config, deployment, [2]ethrpc.Client{w.nodes[ashgrove], limited{w.nodes[brindle], 8}}, pauseKey, monitor.Memory{})
 	w.run(90 * time.Second)
-	if w.wantRunning(); w.monitor.Memory().Bookmarks[brindle].Resume.Number == 0 {
-		t.Error("the resume was not found")
+	if w.wantRunning(); w.monitor.Memory().Bookmarks[brindle].Reviewed <= w.status(brindle).CorrectedAt {
+		t.Error("the review has not got past the cure")
 	}
 }
 
@@ -88,8 +89,7 @@ func (w *world) runQuietly(seconds int) {
 	}
 }
 
-// Gifts keep the total positive, so only the state at deployment shows that the supply is wrong.
-func TestOldOpeningIsCompared(t *testing.T) {
+func TestAnOldChangeOfTheSupplyThatGiftsCoverIsFound(t *testing.T) {
 	w := start(t)
 	w.stop()
 	w.gift(1_000 * unit)
@@ -199,16 +199,6 @@ func TestEarlyReleaseInTheMonitorsAbsenceIsReported(t *testing.T) {
 	}
 }
 
-// repair sets an inbox's cursors.
-func (w *world) repair(side protocol.Side, cursors [3]bindings.Tally) {
-	plan := evmtest.EmptyRepair(side, w.status(side))
-	for lane, cursor := range cursors {
-		plan.Values[lane] = cursor.Value
-		plan.Cursors[lane] = bindings.Position{Count: cursor.Count, Hash: cursor.Hash}
-	}
-	w.timelocked(side, [][]byte{vault.PackRepair(plan, nil, common.Big0), minter.PackRepair(plan)}[side])
-}
-
 func TestShortfallIsFoundAfterARepairInUnequalParts(t *testing.T) {
 	for _, calls := range [][2]uint64{{1, 1}, {2, 1}, {0, 1}} {
 		t.Run(fmt.Sprint(calls), func(t *testing.T) {
@@ -229,7 +219,7 @@ func TestShortfallIsFoundAfterARepairInUnequalParts(t *testing.T) {
 			w.run(8 * time.Minute)
 			w.nodes[ashgrove].KeepsStates, w.nodes[brindle].KeepsStates = 33, 128
 			w.wipe()
-			w.wantPaused(15*time.Second, judge.Shortfall)
+			w.wantPaused(15*time.Second, judge.Unexplained)
 		})
 	}
 }
@@ -314,12 +304,14 @@ func TestLogsFromAnotherBranchDoNotHideAResume(t *testing.T) {
 	w.monitor = m
 	w.inflate(unit)
 	w.wantPaused(15*time.Second, judge.Unexplained)
+	w.mend()
 	w.asAdmin(ashgrove, w.resumption(ashgrove))
 
 	w.monitor = nil
 	w.asAdmin(brindle, w.resumption(brindle))
+	w.nextBlock(brindle)
 	rival := w.ledgers[brindle].Clone(&w.now)
-	rival.Reorg(1, false)
+	rival.Reorg(2, false)
 	view.rival, w.monitor = &evmtest.Node{Chain: rival}, m
 	_ = m.Step(t.Context(), w.now)
 	if !view.onRival {
@@ -361,42 +353,58 @@ func (w *world) garble(side protocol.Side) *garbling {
 	return node
 }
 
-func TestGarbledHeaderOfAResumeHidesNoLaterTheft(t *testing.T) {
-	for name, spoil := range map[string]func(*ethrpc.Header){
-		"its number": func(h *ethrpc.Header) { h.Number += 1_000 },
-		"its time":   func(h *ethrpc.Header) { h.Time += 1_000 },
-	} {
-		for _, inbox := range protocol.Sides {
-			t.Run(fmt.Sprint(name, " ", inbox), func(t *testing.T) {
-				w := start(t)
-				node := w.garble(brindle)
-				w.asAdmin(brindle, vault.PackPause())
-				resumedAt := w.ledgers[brindle].Tip().Number + 1
-				node.header = func(h *ethrpc.Header) {
-					if h.Number == resumedAt {
-						spoil(h)
-						node.header = nil
-					}
-				}
-				w.asAdmin(brindle, w.resumption(brindle))
-				w.run(30 * time.Second)
-				w.restart()
-				w.forge(inbox, 1, w.loot(inbox, 900*unit))
-				w.wantPaused(30*time.Second, forged...)
-			})
-		}
+// The node has been replaced with an honest one by the time of the theft.
+func TestAResumeThatANodeDatedInTheFutureHidesNoLaterTheft(t *testing.T) {
+	for _, inbox := range protocol.Sides {
+		t.Run(inbox.String(), func(t *testing.T) {
+			w := start(t)
+			w.idle = true
+			w.asAdmin(brindle, vault.PackPause())
+			w.monitor = monitor.New(w.config, deployment, [2]ethrpc.Client{w.nodes[ashgrove], misdating{w.nodes[brindle]}}, pauseKey, w.monitor.Memory())
+			w.asAdmin(brindle, w.resumption(brindle))
+			w.run(30 * time.Second)
+			w.wantAlert(monitor.ClockBehind, brindle)
+			w.restart()
+			w.forge(inbox, 1, w.loot(inbox, 900*unit))
+			w.wantPaused(30*time.Second, forged...)
+		})
 	}
+}
+
+// misdating is a node that stamps every block an hour late.
+type misdating struct{ *evmtest.Node }
+
+func anHourLate(header ethrpc.Header, err error) (ethrpc.Header, error) {
+	header.Time += 3600
+	return header, err
+}
+
+func (n misdating) Head(ctx context.Context) (ethrpc.Header, error) {
+	return anHourLate(n.Node.Head(ctx))
+}
+
+func (n misdating) HeaderByHash(ctx context.Context, hash common.Hash) (ethrpc.Header, error) {
+	return anHourLate(n.Node.HeaderByHash(ctx, hash))
+}
+
+func (n misdating) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Header, error) {
+	return anHourLate(n.Node.HeaderByNumber(ctx, number))
+}
+
+// withNothingHeld alters a reply of statusAndBooks, whose second word is what the token reports.
+func withNothingHeld(reply []byte) []byte {
+	return slices.Concat(reply[:common.HashLength], make([]byte, common.HashLength), reply[2*common.HashLength:])
 }
 
 func TestOneGarbledReplyPausesNothing(t *testing.T) {
 	w := start(t)
 	node := w.garble(ashgrove)
 	node.output = func(input, output []byte) []byte {
-		if !bytes.Equal(input, vault.PackBacking()) {
+		if !bytes.Equal(input, bridge.Reader.PackStatusAndBooks(w.ends[ashgrove].Inbox)) {
 			return output
 		}
 		node.output = nil
-		return make([]byte, common.HashLength)
+		return withNothingHeld(output)
 	}
 	w.run(30 * time.Second)
 	if w.wantCalm(); node.output != nil {

@@ -15,7 +15,6 @@ import (
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
-	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
 
@@ -230,10 +229,7 @@ func TestGiftsAndDebtsPauseNothing(t *testing.T) {
 	w.gift(7 * unit)
 	w.run(7 * time.Minute)
 
-	owed := func() uint64 {
-		return must.Get(bridge.View(t.Context(), w.truth(ashgrove).RPC, w.ends[ashgrove].Bridge, w.ledgers[ashgrove].Tip().Hash,
-			vault.PackTotalOwed(), vault.UnpackTotalOwed)).Uint64()
-	}
+	owed := func() uint64 { return w.books(ashgrove).Owed.Uint64() }
 	before := owed()
 	w.call(ashgrove, admin, w.ends[ashgrove].Token, dollar.PackUnBlacklist(blocked))
 	w.asAdmin(ashgrove, vault.PackPayDebt(blocked))
@@ -319,8 +315,8 @@ func TestNodeThatLosesLogsAlarmsAndPausesNothing(t *testing.T) {
 	part = part[:slices.IndexFunc(part, func(e protocol.Entry) bool { return e.Amount == unit })+5]
 	lost := w.status(ashgrove).Cursors[0].Count + uint64(len(part))
 	w.nodes[brindle].Hide = func(log types.Log) bool {
-		run, err := w.truth(brindle).ParseRun(&log)
-		return err == nil && log.Topics[0] == bridge.QueuedTopic && run.Has(lost)
+		run, err := w.truth(brindle).ParseQueued(&log)
+		return err == nil && run.Has(lost)
 	}
 	w.deliver(ashgrove, [3][]protocol.Entry{part})
 	w.run(time.Minute)

@@ -141,7 +141,7 @@ func TestLossUnderTheDefaultCaps(t *testing.T) {
 			w := start(t)
 			w.gift(50_000_000 * unit)
 			for _, side := range protocol.Sides {
-				w.timelocked(side, vault.PackSetCaps(bridge.PackCaps(protocol.DefaultCaps[side])))
+				w.timelocked(side, w.ends[side].Inbox, bridge.Inbox.PackSetCaps(bridge.PackCaps(protocol.DefaultCaps[side])))
 			}
 			w.nextBlock(ashgrove)
 			w.run(time.Duration(phase) * time.Second)
@@ -319,17 +319,6 @@ func TestBusyThiefCannotStayAheadOfALaggingNode(t *testing.T) {
 	w.wantPaused(0, forged...)
 }
 
-func TestResumeWithoutRepairIsReported(t *testing.T) {
-	w := start(t)
-	w.forge(brindle, 1, w.loot(brindle, 900*unit))
-	w.wantPaused(30*time.Second, forged...)
-	w.resume(brindle, w.wipe)
-	w.wantRunning()
-	if !w.fires(monitor.Unrepaired, brindle) || w.fires(monitor.Unrepaired, ashgrove) {
-		t.Errorf("the alerts are %+v", w.monitor.Alerts(w.now))
-	}
-}
-
 func TestGiftDoesNotCoverALaterLoss(t *testing.T) {
 	w := start(t)
 	w.gift(1_000 * unit)
@@ -348,7 +337,7 @@ func TestShortfallIsFoundWithoutAnyHistory(t *testing.T) {
 	w.run(3 * time.Minute)
 	w.nodes[ashgrove].KeepsStates, w.nodes[brindle].KeepsStates = 33, 128
 	w.wipe()
-	w.wantPaused(15*time.Second, judge.Shortfall)
+	w.wantPaused(15*time.Second, judge.Unexplained)
 }
 
 func TestPauseSurvivesReorgsLostPoolsAndRestarts(t *testing.T) {
@@ -404,7 +393,6 @@ func TestRepairIsNoIncidentAndTheNextTheftIs(t *testing.T) {
 			w.wantPaused(30*time.Second, forged...)
 			w.nodes[ashgrove].Lag, w.nodes[brindle].Lag = lags[ashgrove], lags[brindle]
 
-			w.gift(500_000 * unit)
 			for _, side := range protocol.Sides {
 				cursors := w.status(side).Cursors
 				if side == brindle {
@@ -412,6 +400,7 @@ func TestRepairIsNoIncidentAndTheNextTheftIs(t *testing.T) {
 				}
 				w.repair(side, cursors)
 			}
+			w.refill()
 			w.run(time.Minute)
 			if found := w.findings(); slices.Contains(found, judge.Unexplained) || slices.Contains(found, judge.Shortfall) {
 				t.Errorf("the repair was taken for %v", found)
@@ -458,7 +447,7 @@ func TestWarnings(t *testing.T) {
 	w.wantCalm()
 	caps := w.status(brindle).Caps()
 	caps.Daily = max(caps.Daily-protocol.Amount(w.status(brindle).Allowance.DailyRoom[0]), 312_500*unit)
-	w.asAdmin(brindle, vault.PackLowerCaps(bridge.PackCaps(caps)))
+	w.call(brindle, admin, w.ends[brindle].Inbox, bridge.Inbox.PackLowerCaps(bridge.PackCaps(caps)))
 	w.govern(brindle, admin, bridge.Governance.PackSetMonitor(pauseKey.Address(), false))
 	w.fund(ashgrove, 1)
 	w.run(2 * time.Minute)

@@ -1,7 +1,6 @@
 package monitor_test
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
@@ -20,7 +18,7 @@ import (
 // letSignersRunAhead gives Brindle one confirmation, now and before the last change, so that signers sign during its stalls.
 func (w *world) letSignersRunAhead() {
 	for range 2 {
-		w.timelocked(brindle, minter.PackSetConfirmations([3]uint32{1, 1, 1}))
+		w.timelocked(brindle, w.inService(brindle), minter.PackSetConfirmations([3]uint32{1, 1, 1}))
 		w.run(22 * time.Second)
 	}
 	if protocol.LeadApplies(w.ends[brindle], w.status(brindle).Depth(), w.ledgers[brindle].Tip().Number) {
@@ -179,7 +177,7 @@ func TestEarlyMintsInTheMonitorsAbsenceArePausedUnderAshgrovesTag(t *testing.T) 
 }
 
 // Signers do not wait for the ledger that these go to, so an honest delivery in a backdated block leaves the same history.
-func TestEarlyDeliveriesInTheMonitorsAbsenceArePausedWhereSignersDoNotWait(t *testing.T) {
+func TestEarlyDeliveriesInTheMonitorsAbsenceOnlyRaiseAnAlertWhereSignersDoNotWait(t *testing.T) {
 	for name, c := range map[string]struct {
 		inbox protocol.Side
 		begin func(*testing.T) *world
@@ -196,11 +194,7 @@ func TestEarlyDeliveriesInTheMonitorsAbsenceArePausedWhereSignersDoNotWait(t *te
 			w := c.begin(t)
 			w.deliverEarlyInTheMonitorsAbsence(c.inbox)
 			w.wantAlert(monitor.Suspicious, c.inbox)
-			var found error
-			if !w.status(c.inbox).Paused {
-				found = errors.New("the bridge is not paused")
-			}
-			knownbug.Expect(t, "monitor-15", "not paused", found)
+			w.wantRunning()
 		})
 	}
 }
@@ -260,29 +254,35 @@ func TestHonestMintsAmidShorterBranchesPauseNothing(t *testing.T) {
 	}
 }
 
-// The same release, split to fit lane 0. When that lane is final, the newest block that no reorg replaces is the burns' own, so
-// a signature that named it would prove nothing. The release is only one block early, which a monitor that is up lets pass too.
-func TestEarlySmallReleasesInTheMonitorsAbsenceArePaused(t *testing.T) {
-	w := start(t)
-	w.idle, w.quiet = true, true
-	w.nextBlock(ashgrove)
-	w.stop()
-	w.run(10 * time.Second)
-	for range 26 {
-		w.call(brindle, user, w.ends[brindle].Bridge, minter.PackBurn(bindings.IMinterBurn{Recipient: user, Amount: wide(1_000 * unit), ChainId: common.Big1}))
+// A release that is one block early cannot be told from an honest one. It costs money only if a reorg drops its burns.
+func TestEarlySmallReleasesInTheMonitorsAbsenceArePausedIfAReorgDropsTheirBurns(t *testing.T) {
+	for _, dropped := range []bool{false, true} {
+		t.Run(fmt.Sprint("dropped=", dropped), func(t *testing.T) {
+			w := start(t)
+			w.idle, w.quiet = true, true
+			w.nextBlock(ashgrove)
+			w.stop()
+			w.run(10 * time.Second)
+			for range 26 {
+				w.call(brindle, user, w.ends[brindle].Bridge, minter.PackBurn(bindings.IMinterBurn{Recipient: user, Amount: wide(1_000 * unit), ChainId: common.Big1}))
+			}
+			w.run(time.Second)
+			burns, known := bridge.TallyOf(w.status(brindle).Outbox[0]), w.ledgers[brindle].Tip().Number
+			w.relay(ashgrove, [3]uint32{1, 16, 32})
+			w.nextBlock(ashgrove)
+			if burns.Block != known || w.status(ashgrove).Cursors[0].Count != burns.Count {
+				t.Fatalf("the burns %+v were not all released on the strength of block %d", burns, known)
+			}
+			if dropped {
+				w.ledgers[brindle].Reorg(2, false)
+			}
+			w.run(7 * time.Minute)
+			if w.restart(); dropped {
+				w.wantPaused(30*time.Second, judge.Forgery)
+				return
+			}
+			w.run(time.Minute)
+			w.wantRunning()
+		})
 	}
-	w.run(time.Second)
-	burns, known := bridge.TallyOf(w.status(brindle).Outbox[0]), w.ledgers[brindle].Tip().Number
-	w.relay(ashgrove, [3]uint32{1, 16, 32})
-	w.nextBlock(ashgrove)
-	if burns.Block != known || w.status(ashgrove).Cursors[0].Count != burns.Count {
-		t.Fatalf("the burns %+v were not all released on the strength of block %d", burns, known)
-	}
-	w.run(7 * time.Minute)
-	w.restart()
-	var found error
-	if w.run(time.Minute); !w.status(ashgrove).Paused {
-		found = errors.New("the bridge is not paused")
-	}
-	knownbug.Expect(t, "monitor-15", "not paused", found)
 }

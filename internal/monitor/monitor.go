@@ -32,6 +32,7 @@ type Monitor struct {
 	watchers  [2]*watcher
 	heads     judge.Pair
 	incidents judge.Incidents
+	version1  json.RawMessage
 
 	steppedAt time.Time
 	slowStep  warning
@@ -64,7 +65,7 @@ type watcher struct {
 
 // New returns a monitor that has read nothing yet. It reads ledgers[side], and ignores the files and URLs in config.
 func New(config Config, deployment protocol.Deployment, ledgers [2]ethrpc.Client, key keys.Key, memory Memory) *Monitor {
-	m := &Monitor{config: config, incidents: memory.Incidents}
+	m := &Monitor{config: config, incidents: memory.Incidents, version1: memory.Version1}
 	m.heads.Skew = [2]time.Duration{config.Ashgrove.Skew.Duration, config.Brindle.Skew.Duration}
 	var followers [2]*follower
 	for _, side := range protocol.Sides {
@@ -91,7 +92,7 @@ func New(config Config, deployment protocol.Deployment, ledgers [2]ethrpc.Client
 
 // Memory returns a copy of the state to save.
 func (m *Monitor) Memory() Memory {
-	memory := Memory{Incidents: m.incidents}
+	memory := Memory{Incidents: m.incidents, Version1: m.version1}
 	memory.Incidents.Open, memory.Incidents.Answered = slices.Clone(m.incidents.Open), slices.Clone(m.incidents.Answered)
 	for side, w := range m.watchers {
 		memory.Bookmarks[side] = w.bookmark

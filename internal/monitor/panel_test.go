@@ -16,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
@@ -55,8 +56,11 @@ func (n liar) Head(ctx context.Context) (ethrpc.Header, error) {
 
 func (n liar) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
 	switch lie := n.lie(); {
-	case lie == emptiesTheReserve && (bytes.Equal(call.Data, vault.PackBacking()) || bytes.Equal(call.Data, dollar.PackTotalSupply())):
-		return make([]byte, common.HashLength), nil
+	case lie == emptiesTheReserve && bytes.HasPrefix(call.Data, bridge.Reader.PackStatusAndBooks(common.Address{})[:4]):
+		reply, err := n.Node.Call(ctx, call, at)
+		if err == nil {
+			return withNothingHeld(reply), nil
+		}
 	case lie == vouchesOnlyForHeads:
 		return nil, ethrpc.ErrNotFound
 	case lie == saysThatAllReverts:

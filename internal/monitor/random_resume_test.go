@@ -3,6 +3,7 @@ package monitor_test
 import (
 	"flag"
 	"fmt"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -18,28 +19,26 @@ var resumeSeeds = flag.Int("resume-seeds", 8, "how many random stories of thefts
 // The oracle goes by what the admin could see when it prepared each resume.
 func TestRandomTheftsAndResumes(t *testing.T) { tellStories(t, false) }
 
-func TestRandomLossesInAPausedVault(t *testing.T) { tellStories(t, true) }
+func TestRandomLossesDuringAPause(t *testing.T) { tellStories(t, true) }
 
 func tellStories(t *testing.T, whilePaused bool) {
 	for seed := range uint64(*resumeSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			s := &story{world: start(t), random: rand.New(rand.NewPCG(seed, 16)), loss: protocol.Sides[seed%2]}
-			if s.idle, s.quiet, s.whilePaused = true, true, whilePaused; whilePaused {
-				s.loss = ashgrove
-			}
-			if s.loss == brindle {
-				// A shortfall would be a finding on the other ledger, so no node may go back to before this gift.
-				s.gift(1_000 * unit)
-				s.wait(90)
-			}
+			s := &story{world: start(t), random: rand.New(rand.NewPCG(seed, 16)), whilePaused: whilePaused}
+			s.idle, s.quiet = true, true
+			// With dollars booked to spare, a cure of Brindle leaves no shortfall. Every other story has a gift that covers the losses.
+			s.asAdmin(ashgrove, vault.PackPause())
+			s.refillTo(new(big.Int).Add(s.books(ashgrove).Booked, wide(100_000*unit)))
+			s.gift(protocol.Amount(seed%2) * 1_000 * unit)
+			s.asAdmin(ashgrove, s.resumption(ashgrove))
+			s.wait(90)
 			s.wait(24)
 			for range 40 {
 				s.act()
 			}
 			s.endStall()
 			s.nodes[ashgrove].Lag, s.nodes[brindle].Lag = 0, 0
-			s.skip(s.loss)
-			s.wait(60)
+			s.wait(60 + int(seed%2)*400) // A covered loss that the heads hid shows once it is final.
 			s.wantTheftsPaused()
 		})
 	}
@@ -48,9 +47,8 @@ func tellStories(t *testing.T, whilePaused bool) {
 type story struct {
 	*world
 	random *rand.Rand
-	loss   protocol.Side // the ledger that can be robbed without a forgery
 	told   []string
-	// whilePaused lets the Vault have a loss during a pause too.
+	// whilePaused lets a ledger have a loss during a pause too.
 	whilePaused bool
 
 	thefts            []theft
@@ -61,23 +59,13 @@ type story struct {
 type theft struct {
 	side  protocol.Side
 	block uint64
-	// latest is the latest time that the monitor may give it.
-	latest uint64
-	isLoss bool
-	paused bool // the ledger was paused already
+	cures uint64 // of its ledger by then
 }
 
 type resume struct {
 	txs []evmtest.Tx
-	// knew is the height on each ledger up to which a pause had stopped the thefts, when the resume was prepared.
-	knew [2]uint64
-	// saw is Ashgrove's height then.
-	saw  uint64
-	time uint64
-}
-
-func (r resume) answers(t theft) bool {
-	return t.block <= r.knew[t.side] || t.paused && t.block <= r.saw
+	// cures are each ledger's when the resume was prepared.
+	cures [2]uint64
 }
 
 func (s *story) tell(format string, args ...any) {
@@ -91,7 +79,9 @@ func (s *story) fail(format string, args ...any) {
 
 func (s *story) act() {
 	side := protocol.Sides[s.random.IntN(2)]
-	switch n := s.random.IntN(20); {
+	switch n := s.random.IntN(24); {
+	case n >= 20:
+		s.cureIfPaused(side)
 	case n < 2:
 		s.tell("pause %s", side)
 		s.land(side, []evmtest.Tx{{From: admin, To: s.ends[side].Bridge, Data: vault.PackPause()}})
@@ -113,7 +103,6 @@ func (s *story) act() {
 		lag := time.Duration([]int{0, 0, 15, 40, 90}[s.random.IntN(5)]) * time.Second
 		s.tell("the %s node is %s behind", side, lag)
 		s.nodes[side].SetLag(lag)
-		s.skip(side)
 	case n < 18:
 		s.tell("restart")
 		s.restart()
@@ -152,12 +141,10 @@ func (s *story) land(side protocol.Side, txs []evmtest.Tx) {
 	}
 }
 
-// skip notes that the monitor may have missed a side's blocks. It then dates a loss by the head that shows it (monitor-37).
-func (s *story) skip(side protocol.Side) {
-	for i, t := range s.thefts {
-		if t.isLoss && t.side == side {
-			s.thefts[i].latest = uint64(s.now.Unix()) + 1 // the monitor's next step
-		}
+func (s *story) cureIfPaused(side protocol.Side) {
+	if s.status(side).Paused && !s.halted[side] {
+		s.tell("cure %s", side)
+		s.cure(side)
 	}
 }
 
@@ -165,7 +152,6 @@ func (s *story) endStall() {
 	if s.halted[brindle] {
 		s.tell("brindle catches up")
 		s.catchUp(brindle, 1)
-		s.skip(brindle)
 		s.halted[brindle] = false
 		s.checkPauses()
 	}
@@ -174,10 +160,7 @@ func (s *story) endStall() {
 func (s *story) prepare(side protocol.Side) {
 	if s.status(side).Paused {
 		s.tell("prepare a resume of %s", side)
-		s.prepared[side] = resume{txs: s.signedResume(side), saw: s.ledgers[ashgrove].Tip().Number}
-		for _, each := range protocol.Sides {
-			s.prepared[side].knew[each] = s.status(each).LastPause.PausedAt
-		}
+		s.prepared[side] = resume{s.signedResume(side), [2]uint64{s.status(ashgrove).Cures, s.status(brindle).Cures}}
 	}
 }
 
@@ -189,17 +172,16 @@ func (s *story) sendResume(side protocol.Side) {
 	s.land(side, r.txs)
 	if tip := s.ledgers[side].Tip(); s.status(side).LastPause.ResumedAt == tip.Number {
 		s.tell("%s is resumed", side)
-		r.time = tip.Time
 		s.resumed[side], s.paused[side] = r, false
 	}
 }
 
 func (s *story) steal(side protocol.Side) {
 	ledger, before := s.ledgers[side], s.status(side)
-	if before.Paused && (!s.whilePaused || side != ashgrove) {
+	if before.Paused && !s.whilePaused {
 		return
 	}
-	isLoss := side == s.loss && (s.random.IntN(2) == 0 || before.Paused)
+	isLoss := s.random.IntN(2) == 0 || before.Paused
 	s.land(side, ledger.Withhold(func() {
 		if isLoss {
 			[]func(protocol.Amount){s.drain, s.inflate}[side](unit)
@@ -209,7 +191,7 @@ func (s *story) steal(side protocol.Side) {
 	}))
 	if isLoss || s.status(side).Consumed() != before.Consumed() {
 		s.tell("%s is robbed (without a forgery: %t)", side, isLoss)
-		s.thefts = append(s.thefts, theft{side, ledger.Tip().Number, ledger.Tip().Time, isLoss, before.Paused})
+		s.thefts = append(s.thefts, theft{side, ledger.Tip().Number, before.Cures})
 	}
 }
 
@@ -218,7 +200,7 @@ func (s *story) checkPauses() {
 	s.checkPause(brindle)
 }
 
-// checkPause requires a theft for each pause that was not the admin's. A backdated resume may answer none on the other ledger.
+// checkPause requires, for each pause that was not the admin's, a theft that had not been cured when the last resume was prepared.
 func (s *story) checkPause(side protocol.Side) {
 	if s.paused[side] || !s.status(side).Paused {
 		return
@@ -226,8 +208,7 @@ func (s *story) checkPause(side protocol.Side) {
 	s.tell("the monitor has paused %s", side)
 	r := s.resumed[side]
 	if s.paused[side] = true; !slices.ContainsFunc(s.thefts, func(t theft) bool {
-		// The Vault's own resume accepts a loss from its pause only once that is final.
-		return !r.answers(t) || t.paused && s.resumed[ashgrove].time >= s.ledgers[ashgrove].Blocks[t.block].Time || t.side != side && r.time <= max(t.latest, s.ledgers[t.side].Blocks[r.knew[t.side]].Time)
+		return t.cures >= r.cures[t.side]
 	}) {
 		s.fail("%s was paused for nothing", side)
 	}
@@ -236,7 +217,7 @@ func (s *story) checkPause(side protocol.Side) {
 func (s *story) wantTheftsPaused() {
 	for _, t := range s.thefts {
 		for _, side := range protocol.Sides {
-			if !s.resumed[t.side].answers(t) && !s.resumed[side].answers(t) && !s.status(side).Paused {
+			if t.cures == s.status(t.side).Cures && !s.status(side).Paused {
 				s.fail("%s runs after the theft in block %d of %s", side, t.block, t.side)
 			}
 		}

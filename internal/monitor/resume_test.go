@@ -19,9 +19,8 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// The admin accepts the state that it resumes, and not what a thief adds later in the same block. The pause has
-// left final entries waiting, so the forgery is not even early.
-func TestForgeryInTheBlockOfAResumeIsNotTakenForAccepted(t *testing.T) {
+// The pause has left final entries waiting, so the forgery is not even early.
+func TestForgeryInTheBlockOfAResumeIsFoundLater(t *testing.T) {
 	w := start(t)
 	w.asAdmin(brindle, vault.PackPause())
 	w.run(time.Minute)
@@ -133,35 +132,39 @@ func TestResumeThatAReorgRemovedHidesNoForgery(t *testing.T) {
 	w.wantPaused(30*time.Second, forged...)
 }
 
-// The payment is another account's, so a reorg can drop it and keep the resume.
+// The payment is another account's, so a reorg can drop it and keep the admin's calls. The refill then reverts.
 func TestShortfallThatAReorgBringsBackIsPaused(t *testing.T) {
-	for _, restart := range []bool{false, true} {
-		t.Run(map[bool]string{false: "while it runs", true: "across a restart"}[restart], func(t *testing.T) {
-			w := start(t)
-			w.drain(100_000 * unit)
-			w.wantPaused(30*time.Second, judge.Unexplained)
-			w.run(7 * time.Minute)
+	for robbed, why := range [2]judge.Kind{ashgrove: judge.Unexplained, brindle: judge.Shortfall} {
+		for _, restart := range []bool{false, true} {
+			t.Run(fmt.Sprint(why, " restart=", restart), func(t *testing.T) {
+				w := start(t)
+				w.lose(protocol.Side(robbed), 100_000*unit)
+				w.wantPaused(30*time.Second, judge.Unexplained)
+				if protocol.Side(robbed) == brindle {
+					w.cure(brindle)
+				}
+				w.run(7 * time.Minute)
+				w.mend()
+				refill := slices.DeleteFunc(slices.Clone(w.ledgers[ashgrove].Tip().Txs), func(tx evmtest.Tx) bool { return tx.From != admin })
+				resume := w.signedResume(ashgrove)
+				w.include(ashgrove, resume)
+				w.asAdmin(brindle, w.resumption(brindle))
+				w.run(2 * time.Second)
+				w.wantCalm()
 
-			w.gift(100_000 * unit)
-			w.nextBlock(ashgrove)
-			resume := w.signedResume(ashgrove)
-			w.include(ashgrove, resume)
-			w.asAdmin(brindle, w.resumption(brindle))
-			w.run(2 * time.Second)
-			w.wantCalm()
-
-			if w.ledgers[ashgrove].Rebuild(nil, resume); restart {
-				w.restart()
-			}
-			w.wantPaused(30*time.Second, judge.Shortfall)
-			w.resume(ashgrove, func() {})
-			w.wantRunning()
-		})
+				if w.ledgers[ashgrove].Rebuild(refill, resume); restart {
+					w.restart()
+				}
+				w.wantPaused(30*time.Second, why)
+				w.resume(ashgrove, func() {})
+				w.wantRunning()
+			})
+		}
 	}
 }
 
 // A resume can be signed long before it is included, and a loss while the ledger is paused does not change the pause's ID.
-func TestResumeAcceptsNoLossFromThePauseThatIsNotFinal(t *testing.T) {
+func TestResumeAcceptsNoLossFromThePause(t *testing.T) {
 	for _, side := range protocol.Sides {
 		for name, between := range map[string]func(*world){"running": func(*world) {}, "wiped": (*world).wipe} {
 			t.Run(side.String()+" "+name, func(t *testing.T) {
@@ -173,24 +176,13 @@ func TestResumeAcceptsNoLossFromThePauseThatIsNotFinal(t *testing.T) {
 				w.nextBlock(side)
 				w.include(side, resume)
 				between(w)
+				w.step()
 				w.wantPaused(30*time.Second, judge.Unexplained)
 				w.resume(ashgrove, func() {})
 				w.wantRunning()
 			})
 		}
 	}
-}
-
-func TestAlertFiresForAsLongAsAnAcceptedShortfallLasts(t *testing.T) {
-	w := start(t)
-	w.drain(100_000 * unit)
-	w.wantPaused(30*time.Second, judge.Unexplained)
-	w.resume(ashgrove, w.wipe)
-	w.wantRunning()
-	w.wantAlert(monitor.Unrepaired, ashgrove)
-	w.gift(100_000 * unit)
-	w.nextBlock(ashgrove)
-	w.wantCalm()
 }
 
 // A stranger's millionth and the admin's resume go back to the pool, and are in the next block.
@@ -222,8 +214,6 @@ func TestLaggingNodeDoesNotUndoAResumeAfterAnothersPause(t *testing.T) {
 	w.nextBlock(ashgrove)
 	w.asAdmin(ashgrove, vault.PackPause())
 	w.asAdmin(brindle, vault.PackPause())
-	w.gift(unit)
-	w.nextBlock(ashgrove)
 	w.resume(ashgrove, func() {})
 	w.wantRunning()
 
@@ -263,8 +253,8 @@ func TestResumeThatAReorgMovesAcceptsNothingThatTheReorgAdded(t *testing.T) {
 	}
 }
 
-// The admin has answered these, and a reorg that changes nothing else moves the answer.
-func TestResumeThatAReorgMovesStillAcceptsWhatItDid(t *testing.T) {
+// The admin has cured these, and a reorg that changes nothing else moves the resume.
+func TestResumeThatAReorgMovesStillHolds(t *testing.T) {
 	for name, steal := range map[string]func(*world){
 		"a forgery": func(w *world) { w.forge(ashgrove, 1, w.loot(ashgrove, 250_000*unit)) },
 		"a drain":   func(w *world) { w.drain(10 * unit); w.nextBlock(ashgrove) },
@@ -273,6 +263,7 @@ func TestResumeThatAReorgMovesStillAcceptsWhatItDid(t *testing.T) {
 			w := start(t)
 			steal(w)
 			w.wantPaused(30*time.Second, judge.Forgery, judge.Premature, judge.Unexplained)
+			w.mend()
 			w.asAdmin(brindle, w.resumption(brindle))
 			resume := w.signedResume(ashgrove)
 			w.gift(1)
@@ -387,13 +378,12 @@ func TestAFailedReadAfterItsBackdatedPauseDoesNotLeaveTheVaultRunning(t *testing
 }
 
 // The Minter's pause for an earlier incident never arrived, so the admin had only the Vault to resume.
-func TestAPauseThatWasLostLongAgoDoesNotDateTheNext(t *testing.T) {
+func TestAPauseThatWasLostLongAgoHidesNoLaterTheft(t *testing.T) {
 	w := start(t)
 	w.nodes[brindle].Refuse = func(*types.Transaction) error { return evmtest.ErrLost }
 	w.drain(unit)
 	w.run(30 * time.Second)
-	w.gift(2 * unit)
-	w.nextBlock(ashgrove)
+	w.cure(ashgrove)
 	w.asAdmin(ashgrove, w.resumption(ashgrove))
 	w.nodes[brindle].Refuse = nil
 	w.run(2 * time.Minute)
@@ -410,8 +400,7 @@ func TestALatePauseInABackdatedBlockDoesNotLeaveTheVaultRunning(t *testing.T) {
 	node.Refuse = func(tx *types.Transaction) error { late = tx; return evmtest.ErrLost }
 	w.drain(unit)
 	w.run(30 * time.Second)
-	w.gift(2 * unit)
-	w.nextBlock(ashgrove)
+	w.cure(ashgrove)
 	w.asAdmin(ashgrove, w.resumption(ashgrove))
 	w.run(5 * time.Minute)
 	w.wantRunning()
@@ -453,18 +442,17 @@ func TestAFindingFromBeforeItsOwnPauseDoesNotUndoAResume(t *testing.T) {
 				w.drain(unit)
 			}
 			w.wantPaused(30*time.Second, judge.Unexplained)
-			w.gift(2 * unit)
-			w.nextBlock(ashgrove)
+			w.mend()
 			w.asAdmin(ashgrove, w.resumption(ashgrove))
-			if w.run(4 * time.Minute); w.status(ashgrove).Paused || !slices.Contains(w.findings(), judge.Forgery) {
+			if w.run(4 * time.Minute); w.status(ashgrove).Paused || !w.found[judge.Forgery] {
 				t.Fatalf("the Vault is paused again, or the forgery was missed: %v", w.findings())
 			}
 		})
 	}
 }
 
-// A node that lags shows the same blocks at the same times, for a theft and a pause that the Vault's resume did answer. Only the pause
-// that the resume names differs.
+// A node that lags shows the same blocks at the same times, for a theft and a pause that were cured before the Vault's resume. Only the cures
+// that the resume names differ.
 func TestATheftThatAnotherPausesInBackdatedBlocksPausesTheVault(t *testing.T) {
 	w := start(t)
 	w.halted[brindle] = true
@@ -493,8 +481,7 @@ func TestAPauseThatLandsMinutesLateDoesNotUndoAResume(t *testing.T) {
 	node.Refuse = func(tx *types.Transaction) error { late = tx; return evmtest.ErrLost }
 	w.drain(unit)
 	w.run(30 * time.Second)
-	w.gift(2 * unit)
-	w.nextBlock(ashgrove)
+	w.cure(ashgrove)
 	w.asAdmin(ashgrove, w.resumption(ashgrove))
 	w.run(5 * time.Minute)
 	node.Refuse = nil
@@ -509,8 +496,9 @@ func TestAPauseThatLandsMinutesLateDoesNotUndoAResume(t *testing.T) {
 		t.Fatal("the late pause has not landed")
 	}
 	w.asAdmin(ashgrove, vault.PackPause())
+	w.mend()
 	w.asAdmin(ashgrove, w.resumption(ashgrove))
-	if w.run(4 * time.Minute); !slices.Contains(w.findings(), judge.Forgery) {
+	if w.run(4 * time.Minute); !w.found[judge.Forgery] {
 		t.Fatalf("the forgery was missed: %v", w.findings())
 	}
 	if w.status(ashgrove).Paused {
@@ -525,31 +513,34 @@ func TestATheftAndAPauseThatAHungNodeShowsLateDoNotUndoAResume(t *testing.T) {
 			w := start(t)
 			w.nodes[side].Lag = time.Hour
 			w.forge(side, 1, w.loot(side, 900*unit))
+			robbed := w.now
 			w.asAdmin(side, vault.PackPause())
 			w.asAdmin(side.Other(), vault.PackPause())
+			w.mend()
 			w.asAdmin(side.Other(), w.resumption(side.Other()))
 			w.run(30 * time.Second)
-			w.nodes[side].Lag = 0
-			if w.run(2 * time.Minute); w.status(side.Other()).Paused || len(w.findings()) == 0 {
-				t.Fatalf("the resume was undone, or the forgery was missed: %v", w.findings())
+			w.nodes[side].Lag = w.now.Sub(robbed)
+			if w.run(3 * time.Minute); w.status(side.Other()).Paused || len(w.found) == 0 {
+				t.Fatalf("the resume was undone, or the forgery was missed: %v", w.found)
 			}
 		})
 	}
 }
 
-// The node shows a theft and its pause only after the admin has resumed, paused again, and named that pause in the Vault's resume.
-func TestAnEarlierPauseThanTheNamedOneDoesNotUndoAResume(t *testing.T) {
+// The node shows a theft and its pause only after the admin has cured it, resumed, paused again, and resumed the Vault.
+func TestAnEarlierIncidentThatANodeShowsLateDoesNotUndoAResume(t *testing.T) {
 	w := start(t)
 	w.nodes[brindle].Lag = 2 * time.Minute
 	w.inflate(unit)
-	w.gift(unit)
-	w.asAdmin(brindle, vault.PackPause())
-	w.run(40 * time.Second)
-	w.asAdmin(brindle, w.resumption(brindle))
+	shown := w.now.Add(2*time.Minute + 10*time.Second)
 	w.asAdmin(brindle, vault.PackPause())
 	w.asAdmin(ashgrove, vault.PackPause())
+	w.run(40 * time.Second)
+	w.mend()
+	w.asAdmin(brindle, w.resumption(brindle))
+	w.asAdmin(brindle, vault.PackPause())
 	w.asAdmin(ashgrove, w.resumption(ashgrove))
-	w.run(80 * time.Second)
+	w.run(shown.Sub(w.now))
 	w.wantAlert(monitor.Incident, brindle)
 	if w.run(time.Minute); w.status(ashgrove).Paused {
 		t.Fatal("the Vault is paused again")
@@ -563,6 +554,7 @@ func TestResumesThatWerePreparedLongBeforeHold(t *testing.T) {
 			forEachIncident(t, func(w *world, i incident) {
 				i.commit(w)
 				w.wantPaused(30*time.Second, i.kinds...)
+				w.mend()
 				resumes := [2][]evmtest.Tx{w.signedResume(ashgrove), w.signedResume(brindle)}
 				for _, mishap := range []func(){w.restart, w.wipe} {
 					mishap()
@@ -603,7 +595,7 @@ func TestAResumeThatWasPreparedBeforeATheftDoesNotAnswerIt(t *testing.T) {
 }
 
 // The new branch has its own pause, stamped before the Vault's resume.
-func TestAReorgThatPutsATheftAheadOfTheNamedPausePausesTheVault(t *testing.T) {
+func TestAReorgThatPutsATheftAheadOfThePausePausesTheVault(t *testing.T) {
 	pause := []evmtest.Tx{{From: admin, To: deployment.Brindle.Bridge, Data: vault.PackPause()}}
 	for name, layOut := range map[string]func(theft []evmtest.Tx) [][]evmtest.Tx{
 		"at the same height":  func(theft []evmtest.Tx) [][]evmtest.Tx { return [][]evmtest.Tx{theft, nil, pause} },
@@ -629,33 +621,6 @@ func TestAReorgThatPutsATheftAheadOfTheNamedPausePausesTheVault(t *testing.T) {
 				minter.MinePending(minter.Tip().Time + 1)
 			}
 			w.wantPaused(13*time.Second, judge.Unexplained)
-		})
-	}
-}
-
-func TestAReorgThatOnlyMovesTheNamedPauseDoesNotUndoAResume(t *testing.T) {
-	for _, when := range []string{"before", "after"} {
-		t.Run(when+" the resume", func(t *testing.T) {
-			w := start(t)
-			w.idle = true
-			w.nodes[ashgrove].Refuse = func(*types.Transaction) error { return evmtest.ErrLost }
-			w.drain(unit)
-			w.nextBlock(ashgrove)
-			pause := []evmtest.Tx{{From: admin, To: w.ends[ashgrove].Bridge, Data: vault.PackPause()}}
-			w.include(ashgrove, pause)
-			w.nextBlock(ashgrove)
-			w.wantPaused(0, judge.Unexplained)
-			resume := w.signedResume(brindle)
-			if when == "before" {
-				w.ledgers[ashgrove].Rebuild(nil, pause)
-				w.run(2 * time.Second)
-			}
-			if w.include(brindle, resume); when == "after" {
-				w.ledgers[ashgrove].Rebuild(nil, pause)
-			}
-			if w.run(time.Minute); w.status(brindle).Paused {
-				t.Fatal("the Minter is paused again")
-			}
 		})
 	}
 }

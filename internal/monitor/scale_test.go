@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/big"
 	"os"
 	"runtime"
 	"slices"
@@ -197,7 +196,7 @@ func TestScaleStartOnAYearOldBridge(t *testing.T) {
 	t.Parallel()
 	w := startOld(t)
 	d := w.atADistance(50 * time.Millisecond)
-	if err := d.step(); err != nil || d.meter.Elapsed > time.Second || d.Memory().Bookmarks[brindle].Baseline == nil {
+	if err := d.step(); err != nil || d.meter.Elapsed > time.Second || d.Memory().Bookmarks[brindle].Seen == 0 {
 		t.Fatalf("the first step took %s: %v", d.meter.Elapsed, err)
 	}
 	t.Logf("the first step checked both heads in %s, with %d requests", d.meter.Elapsed, d.meter.Requests)
@@ -239,12 +238,15 @@ func TestScaleStartOnAYearOfEarlyDeliveries(t *testing.T) {
 func TestScaleBurnInAnIdleLaneHoldsUpNoStep(t *testing.T) {
 	t.Parallel()
 	w := startOld(t)
-	w.call(brindle, w.ends[brindle].Bridge, w.ends[brindle].Token, bindings.NewBackedToken().PackMint(user, wide(2_000_000*unit)))
-	w.gift(2_000_000 * unit)
+	w.ledgers[brindle].SetBalance(w.ends[brindle].Token, user, uint64(2_000_000*unit))
+	w.ledgers[ashgrove].SetBalance(w.ends[ashgrove].Token, w.ends[ashgrove].Custodian, uint64(2_000_000*unit))
+	for side, l := range w.ledgers {
+		l.Book(w.ends[side].Custodian)
+	}
 	w.idle, w.config.Lookback.Duration = true, time.Minute
 	w.run(40 * 12 * time.Second)
 	for _, node := range w.nodes {
-		node.KeepsStates = 33 // So the state before that mint is gone.
+		node.KeepsStates = 33
 	}
 	d := w.atADistance(50 * time.Millisecond)
 	d.runCalmly(30 * time.Second)
@@ -334,6 +336,7 @@ func TestScaleBehindABacklogOfMillions(t *testing.T) {
 	w.idle = true
 	w.gift(backlog * unit)
 	w.nextBlock(ashgrove)
+	w.ledgers[ashgrove].Book(w.ends[ashgrove].Custodian)
 	w.asAdmin(brindle, vault.PackPause())
 	w.repair(brindle, cursors)
 	w.asAdmin(brindle, w.resumption(brindle))
@@ -342,15 +345,12 @@ func TestScaleBehindABacklogOfMillions(t *testing.T) {
 
 func TestScaleInsideAHugeBlock(t *testing.T) {
 	w := deployed(t)
-	order := bindings.IVaultDeposit{Recipient: user, Amount: new(big.Int).SetUint64(uint64(unit))}
-	batch := slices.Repeat([]bindings.IVaultDeposit{order}, 10_000)
-	for i := range scaled(40_000, 200_000) / len(batch) {
+	const size = 10_000
+	for i := range scaled(40_000, 200_000) / size {
 		sender, token, end := common.Address{0xf, byte(i)}, w.ends[ashgrove].Token, w.ends[ashgrove].Bridge
 		w.call(ashgrove, admin, token, dollar.PackMint(sender, wide(10_000*unit)))
 		w.call(ashgrove, sender, token, dollar.PackApprove(end, wide(10_000*unit)))
-		sequence := must.Get(bridge.View(t.Context(), w.nodes[ashgrove], w.status(ashgrove).References, w.ledgers[ashgrove].Tip().Hash,
-			bridge.References.PackSequenceOf(sender), bridge.References.UnpackSequenceOf))
-		w.call(ashgrove, sender, end, vault.PackDepositMany(batch, sequence))
+		w.call(ashgrove, sender, end, vault.PackDepositMany(0, batchOf(size, user)))
 	}
 	w.idle = true
 	w.nextBlock(ashgrove)
@@ -359,4 +359,48 @@ func TestScaleInsideAHugeBlock(t *testing.T) {
 		t.Fatalf("the block has only %d entries", len(entries))
 	}
 	checkFlat(w, func() []protocol.Entry { return entries[w.status(brindle).Cursors[0].Count:][:300] })
+}
+
+// batchOf pays a dollar so many times.
+func batchOf(count int, recipient common.Address) bindings.Batch {
+	return bindings.Batch{Groups: []bindings.Group{{Payments: slices.Repeat(protocol.AppendPayment(nil, recipient, unit), count)}}}
+}
+
+// Every delivery ends inside a block of its source, so each needs a lookup.
+func TestScaleStepsAreBoundedAtFiveTimesPeak(t *testing.T) {
+	const rate = 1_500
+	t.Parallel()
+	w := deployed(t)
+	w.idle, w.quiet = true, true
+	d := w.atADistance(50 * time.Millisecond)
+	var final [2][]protocol.Entry
+	d.second = func() {
+		w.call(ashgrove, user, w.ends[ashgrove].Bridge, vault.PackDepositMany(0, batchOf(rate, user)))
+		w.call(brindle, user, w.ends[brindle].Bridge, minter.PackBurnMany(common.Big1, batchOf(rate, common.Address{1, byte(w.now.Unix() % 20)})))
+		for inbox, most := range [2]int{ashgrove: 12 * rate, brindle: rate} {
+			if side := protocol.Side(inbox); w.now.Unix()%12 == 11 {
+				final[side] = w.undelivered(side, confirmations[side.Other()])[0]
+			} else if side == ashgrove {
+				continue
+			}
+			if count := min(most, len(final[inbox])-7); count > 0 {
+				w.deliver(protocol.Side(inbox), [3][]protocol.Entry{final[inbox][:count]})
+				final[inbox] = final[inbox][count:]
+			}
+		}
+	}
+	d.runCalmly(time.Duration(scaled(170, 600)) * time.Second)
+	released := w.status(ashgrove).Cursors[0].Count
+	t.Logf("%d were released, and the worst step cost %+v", released, d.worst)
+	if released < 36*rate || d.worst.Requests > 100 || d.worst.LogBytes > 4<<20 || d.worst.Elapsed > time.Second {
+		t.Error("that is too few, or too much")
+	}
+	if behind := w.ledgers[brindle].Tip().Number - d.Memory().Bookmarks[brindle].Reviewed; behind > 15 {
+		t.Errorf("the review is %d blocks behind", behind)
+	}
+	d.second, final[brindle][0].Recipient = nil, robber
+	w.deliver(brindle, [3][]protocol.Entry{final[brindle][:3]})
+	if took := d.timeToPause(15*time.Second, func() bool { return true }); took[brindle] > 3*time.Second {
+		t.Errorf("the Minter took %s", took[brindle])
+	}
 }

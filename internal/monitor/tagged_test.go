@@ -47,7 +47,7 @@ func TestLossWhileFinalityIsHalfAnHourAway(t *testing.T) {
 	past.tagLag = 30 * 60
 	past.gift(50_000_000 * unit)
 	for _, side := range protocol.Sides {
-		past.timelocked(side, vault.PackSetCaps(bridge.PackCaps(protocol.DefaultCaps[side])))
+		past.timelocked(side, past.ends[side].Inbox, bridge.Inbox.PackSetCaps(bridge.PackCaps(protocol.DefaultCaps[side])))
 	}
 	past.run(33 * time.Minute)
 	for name, test := range map[string]struct {

@@ -1,6 +1,7 @@
 package monitor_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"testing"
@@ -8,7 +9,9 @@ import (
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
@@ -19,13 +22,13 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// fatBlock puts 200 deposits of a dollar into one block whose Queued logs the monitor cannot read, and runs until they are
+// fatBlock puts deposits of a dollar into one block whose Queued logs the monitor cannot read, and runs until they are
 // final. All before them has been minted, and nobody delivers any more.
-func (w *world) fatBlock() {
+func (w *world) fatBlock(count int) {
 	w.nextBlock(ashgrove)
 	fat := w.ledgers[ashgrove].Tip().Number + 1
 	w.nodes[ashgrove].Unreadable = func(block uint64, event common.Hash) bool { return block == fat && event == bridge.QueuedTopic }
-	for range 200 {
+	for range count {
 		w.call(ashgrove, user, w.ends[ashgrove].Bridge, vault.PackDeposit(bindings.IVaultDeposit{Recipient: user, Amount: wide(unit)}))
 	}
 	for w.ledgers[ashgrove].Tip().Number < fat+6 {
@@ -72,7 +75,7 @@ func TestThiefIsPausedAfterABlockWhoseLogsCannotBeRead(t *testing.T) {
 		for trouble, cause := range troubles {
 			t.Run(fmt.Sprint(theft, "/", trouble), func(t *testing.T) {
 				w := start(t)
-				w.fatBlock()
+				w.fatBlock(200)
 				cause(w)
 				steal(w)
 				w.wantPaused(25*time.Second, forged...)
@@ -107,7 +110,7 @@ func TestSlowLogsOfTheTokenDelayNoPause(t *testing.T) {
 
 func TestHonestDeliveriesFromAnUnreadableBlockPauseNothing(t *testing.T) {
 	w := start(t)
-	w.fatBlock()
+	w.fatBlock(200)
 	for range 3 {
 		entries := w.undelivered(brindle, confirmations[ashgrove])
 		entries[0] = entries[0][:50]
@@ -123,12 +126,12 @@ func TestHonestDeliveriesFromAnUnreadableBlockPauseNothing(t *testing.T) {
 // The log that ends a chunk also ends the reply, so only another query can contradict it.
 func TestAnAlteredLogPausesNothing(t *testing.T) {
 	w := start(t)
-	w.fatBlock()
+	w.fatBlock(3 * protocol.ChunkSize)
 	cursor := w.status(brindle).Cursors[0].Count
 	last := (protocol.ChunkOf(cursor) + 2) * protocol.ChunkSize
 	w.nodes[ashgrove].Unreadable, w.nodes[ashgrove].Alter = nil, func(log *types.Log) {
-		if run, err := w.truth(ashgrove).ParseRun(log); err == nil && run.Refs != nil && run.Lane == 0 && run.End.Count == last {
-			log.Data[6*common.HashLength+1]++ // the sender
+		if run, err := w.truth(ashgrove).ParseQueued(log); err == nil && run.Lane == 0 && run.End.Count == last {
+			log.Data[4*common.HashLength+1]++ // the sender
 		}
 	}
 	w.deliver(brindle, [3][]protocol.Entry{w.undelivered(brindle, confirmations[ashgrove])[0][:last-cursor]})
@@ -235,4 +238,42 @@ func TestOneGarbledReplyLosesNoProofOfALossThatAGiftMakesUpFor(t *testing.T) {
 		}
 	}
 	w.wantPaused(8*time.Minute, judge.Unexplained)
+}
+
+func TestATokenThatHidesTheBooksHidesNoForgery(t *testing.T) {
+	for name, code := range map[string][]byte{"reverts": {byte(vm.PUSH0), byte(vm.PUSH0), byte(vm.REVERT)}, "uses all gas": {byte(vm.INVALID)}} {
+		for _, inbox := range protocol.Sides {
+			t.Run(fmt.Sprint(name, " ", inbox), func(t *testing.T) {
+				w := start(t)
+				w.idle = true
+				w.run(11 * time.Second)
+				w.stop()
+				w.deliver(inbox, [3][]protocol.Entry{{w.loot(inbox, 900*unit)}})
+				w.ledgers[ashgrove].Submit(evmtest.Tx{Effect: func(world *state.StateDB) { world.SetCode(w.ends[ashgrove].Token, code, 0) }})
+				w.wipe()
+				w.wantPaused(15*time.Second, forged...)
+				w.run(10 * time.Second)
+				w.wantAlert(monitor.Blind, ashgrove)
+			})
+		}
+	}
+}
+
+func TestBooksThatFailForAMomentDelayNoPause(t *testing.T) {
+	w := start(t)
+	node := w.garble(ashgrove)
+	w.gift(unit)
+	w.nextBlock(ashgrove)
+	node.output = func(input, output []byte) []byte {
+		if bytes.Equal(input, bridge.Reader.PackStatusAndBooks(w.ends[ashgrove].Inbox)) {
+			return nil
+		}
+		return output
+	}
+	w.lose(ashgrove, 1)
+	w.wantRunning()
+	node.output = nil
+	if took := w.wantPaused(12*time.Second, judge.Unexplained); took[brindle] > 2*time.Second {
+		t.Errorf("the Minter took %s", took[brindle])
+	}
 }

@@ -48,24 +48,22 @@ func wide(amount protocol.Amount) *big.Int { return new(big.Int).SetUint64(uint6
 // world is a bridge with the default confirmations and block times, some traffic, honest deliveries, and a monitor.
 type world struct {
 	*testing.T
-	now       time.Time
-	ends      [2]protocol.End
-	ledgers   [2]*evmtest.Chain
-	nodes     [2]*evmtest.Node // the monitor's
-	successor *world           // another deployment on the same ledgers, which runs along with this one
-	halted    [2]bool
-	sleepy    [2]bool // the ledger makes a block only for a transaction from the monitor
-	idle      bool    // nobody delivers
-	quiet     bool    // nobody sends a transfer
-	forced    bool    // the admin resumes without an audit, and cannot read the logs that show the cursors to be true
-	byHand    bool    // a resume names the pause, and no damage
-	tagLag    uint64  // if not zero, each ledger's finalized block follows so many seconds behind its head
+	now     time.Time
+	ends    [2]protocol.End
+	ledgers [2]*evmtest.Chain
+	nodes   [2]*evmtest.Node // the monitor's
+	halted  [2]bool
+	sleepy  [2]bool // the ledger makes a block only for a transaction from the monitor
+	idle    bool    // nobody delivers
+	quiet   bool    // nobody sends a transfer
+	tagLag  uint64  // if not zero, each ledger's finalized block follows so many seconds behind its head
 
 	config     monitor.Config
 	monitor    *monitor.Monitor // nil while it is down
 	memory     monitor.Memory
 	clockError time.Duration
-	suspicions []monitor.Alert // every one so far, because a later one replaces it, and a restart forgets it
+	found      map[judge.Kind]bool // every kind that has been open
+	suspicions []monitor.Alert     // every one so far, because a later one replaces it, and a restart forgets it
 }
 
 // start returns a world in which transfers have been going both ways, and the monitor has just restarted.
@@ -81,7 +79,7 @@ func start(t *testing.T) *world {
 
 // branch returns a world with the same past, its own future, and no monitor.
 func (w *world) branch(t *testing.T) *world {
-	b := &world{T: t, now: w.now, ends: w.ends, config: monitor.DefaultConfig()}
+	b := &world{T: t, now: w.now, ends: w.ends, config: monitor.DefaultConfig(), found: map[judge.Kind]bool{}}
 	for side, l := range w.ledgers {
 		b.ledgers[side] = l.Clone(&b.now)
 		b.nodes[side] = &evmtest.Node{Chain: b.ledgers[side]}
@@ -99,12 +97,20 @@ var (
 func deployed(t *testing.T) *world { return deployedWith(t, [2]protocol.FinalityTag{}) }
 
 func deployedWith(t *testing.T, tags [2]protocol.FinalityTag) *world {
-	w := &world{T: t, now: time.Unix(1_800_000_000, 0), config: monitor.DefaultConfig()}
-	w.ends = [2]protocol.End{deployment.Ashgrove, deployment.Brindle}
+	w := blank(t)
 	for _, side := range protocol.Sides {
-		w.ledgers[side] = evmtest.NewChain(w.ends[side].ChainID, &w.now)
-		w.nodes[side] = &evmtest.Node{Chain: w.ledgers[side]}
 		w.deploy(side, tags[side])
+	}
+	return w
+}
+
+// blank returns a world with no contracts.
+func blank(t *testing.T) *world {
+	w := &world{T: t, now: time.Unix(1_800_000_000, 0), config: monitor.DefaultConfig(), found: map[judge.Kind]bool{}}
+	w.ends = [2]protocol.End{deployment.Ashgrove, deployment.Brindle}
+	for side, end := range w.ends {
+		w.ledgers[side] = evmtest.NewChain(end.ChainID, &w.now)
+		w.nodes[side] = &evmtest.Node{Chain: w.ledgers[side]}
 	}
 	return w
 }
@@ -129,13 +135,14 @@ func (w *world) deploy(side protocol.Side, tag protocol.FinalityTag) {
 		{From: admin, To: token, Data: dollar.PackMint(user, wide(1e9*unit))},
 		{From: admin, To: token, Data: dollar.PackBlacklist(blocked)},
 		{From: user, To: token, Data: dollar.PackApprove(w.ends[side].Bridge, wide(1e9*unit))},
-	}, brindle: {{From: admin, To: w.ends[side].Bridge, Data: minter.PackSetRefused(blocked, true)}}}[side]
+	}, brindle: {{From: admin, To: w.ends[side].Custodian, Data: bridge.Mint.PackSetRefused(blocked, true)}}}[side]
 	must.Do(w.ledgers[side].Deploy(w.route(side), admin, admin, chosen, append(setup, funding(1_000))...))
 }
 
 func settings(side protocol.Side) bridge.Settings {
 	s := evmtest.Settings(side, admin, evmtest.Addresses(quorum...), pauseKey.Address())
 	s.Caps = protocol.CapLimits{Daily: 10_000_000 * unit, Burst: 10_000_000 * unit, Refill: 40 * time.Second}
+	s.CheckpointSize = 1 // Every delivery then counts as full, so the Slot lets a thief deliver in each block.
 	return s
 }
 
@@ -202,33 +209,22 @@ func (w *world) wipe() {
 }
 
 func (w *world) run(duration time.Duration) {
-	bridges := []*world{w}
-	if w.successor != nil {
-		bridges = append(bridges, w.successor)
-	}
 	for range duration / time.Second {
-		w.now = w.now.Add(time.Second)
-		for _, b := range bridges {
-			if b.now = w.now; w.now.Unix()%4 == 1 && !w.quiet {
-				b.traffic(w.now.Unix() / 4)
-			}
+		if w.now = w.now.Add(time.Second); w.now.Unix()%4 == 1 && !w.quiet {
+			w.traffic(w.now.Unix() / 4)
 		}
 		for _, side := range protocol.Sides {
 			if w.now.Unix()%int64(evmtest.BlockSeconds[side]) != 0 || w.halted[side] || (w.sleepy[side] && w.ledgers[side].Mempool == nil) {
 				continue
 			}
 			// Ashgrove's blocks deliver from Brindle, and the next of Brindle's from Ashgrove.
-			for _, b := range bridges {
-				if !b.idle && w.now.Unix()%12 == int64(side) {
-					b.relay(side, b.confirmed(side.Other()))
-				}
+			if !w.idle && w.now.Unix()%12 == int64(side) {
+				w.relay(side, w.confirmed(side.Other()))
 			}
 			w.mine(side)
 		}
-		for _, b := range bridges {
-			b.step()
-			b.step()
-		}
+		w.step()
+		w.step()
 	}
 }
 
@@ -237,6 +233,9 @@ func (w *world) step() {
 		return
 	}
 	_ = w.monitor.Step(w.Context(), w.now.Add(w.clockError)) // What matters shows in pauses and alerts.
+	for _, kind := range w.findings() {
+		w.found[kind] = true
+	}
 	for _, alert := range w.monitor.Alerts(w.now) {
 		if alert.Name == monitor.Suspicious && !slices.Contains(w.suspicions, alert) {
 			w.suspicions = append(w.suspicions, alert)
@@ -249,9 +248,9 @@ func (w *world) traffic(n int64) {
 	if n%7 == 0 {
 		to = blocked
 	}
-	w.call(ashgrove, user, w.ends[ashgrove].Bridge, vault.PackDeposit(bindings.IVaultDeposit{Recipient: to, Amount: wide(amount)}))
+	w.call(ashgrove, user, w.inService(ashgrove), vault.PackDeposit(bindings.IVaultDeposit{Recipient: to, Amount: wide(amount)}))
 	if n%2 == 0 {
-		w.call(brindle, user, w.ends[brindle].Bridge, minter.PackBurn(bindings.IMinterBurn{Recipient: to, Amount: wide(amount * 2 / 3), ChainId: common.Big1}))
+		w.call(brindle, user, w.inService(brindle), minter.PackBurn(bindings.IMinterBurn{Recipient: to, Amount: wide(amount * 2 / 3), ChainId: common.Big1}))
 	}
 }
 
@@ -264,17 +263,30 @@ func (w *world) status(side protocol.Side) bridge.Status {
 	return must.Get(w.truth(side).Status(w.Context(), w.ledgers[side].Tip().Hash))
 }
 
+func (w *world) books(side protocol.Side) bridge.Books {
+	_, books, err := w.truth(side).StatusAndBooks(w.Context(), w.ledgers[side].Tip().Hash)
+	must.Do(err)
+	return books
+}
+
+func (w *world) inService(side protocol.Side) common.Address {
+	if len(w.ends[side].Earlier) == 0 {
+		return w.ends[side].Bridge
+	}
+	return w.status(side).Contracts.Endpoint
+}
+
 // undelivered returns the entries after the inbox's cursors that have so many confirmations.
 func (w *world) undelivered(inbox protocol.Side, confirmations [3]uint32) (entries [3][]protocol.Entry) {
 	source, ledger, cursors := w.truth(inbox.Other()), w.ledgers[inbox.Other()], w.status(inbox).Cursors
 	for _, b := range ledger.Blocks {
 		for _, log := range b.Logs {
-			// The lane is the first topic. The first word is the count before the run, and the sixth the length of its records.
-			if log.Topics[0] != bridge.QueuedTopic || log.Address != source.Bridge ||
-				binary.BigEndian.Uint64(log.Data[24:])+binary.BigEndian.Uint64(log.Data[184:])/84 <= cursors[log.Topics[1][31]].Count {
+			// The lane is the first topic. The first word is the count before the run, and the fifth has its length.
+			if log.Topics[0] != bridge.QueuedTopic ||
+				binary.BigEndian.Uint64(log.Data[24:])+uint64(binary.BigEndian.Uint16(log.Data[128+protocol.HeaderSize:])) <= cursors[log.Topics[1][31]].Count {
 				continue
 			}
-			if run := must.Get(source.ParseRun(&log)); ledger.Tip().Number+1-run.Block >= uint64(confirmations[run.Lane]) {
+			if run := must.Get(source.ParseQueued(&log)); ledger.Tip().Number+1-run.Block >= uint64(confirmations[run.Lane]) {
 				entries[run.Lane] = append(entries[run.Lane], run.Entries[max(cursors[run.Lane].Count, run.Before.Count)-run.Before.Count:]...)
 			}
 		}
@@ -324,7 +336,7 @@ func (w *world) deliver(inbox protocol.Side, entries [3][]protocol.Entry) {
 		}
 	}
 	d.Sign(w.route(inbox.Other()), status.Epoch, quorum...)
-	w.call(inbox, robber, w.ends[inbox].Bridge, d.Calldata())
+	w.call(inbox, robber, w.inService(inbox), d.Calldata())
 }
 
 // forge puts invented entries into the inbox's next block, and runs until that is out.
@@ -343,51 +355,40 @@ func (w *world) nextBlock(side protocol.Side) {
 
 func (w *world) loot(inbox protocol.Side, amount protocol.Amount) protocol.Entry {
 	if inbox == ashgrove {
-		return protocol.Entry{Kind: protocol.Burn, Sender: robber, Recipient: robber, Amount: amount}
+		return protocol.Entry{Kind: protocol.Burn, Recipient: robber, Amount: amount}
 	}
 	return protocol.Entry{Kind: protocol.Deposit, Sender: robber, Recipient: robber, Amount: amount, Detail: uint64(w.now.Unix()) + 3600}
 }
 
 func (w *world) asAdmin(side protocol.Side, input []byte) {
-	w.call(side, admin, w.ends[side].Bridge, input)
+	w.call(side, admin, w.inService(side), input)
 	w.nextBlock(side)
 }
 
 // govern calls a side's Governance, and runs until that block is out.
 func (w *world) govern(side protocol.Side, from common.Address, input []byte) {
-	w.call(side, from, w.status(side).Governance, input)
+	w.call(side, from, w.status(side).Contracts.Governance, input)
 	w.nextBlock(side)
 }
 
-// timelocked schedules a call of the side's end, and makes it in the block after.
-func (w *world) timelocked(side protocol.Side, input []byte) {
-	w.govern(side, admin, bridge.Governance.PackSchedule(w.ends[side].Bridge, input))
-	w.asAdmin(side, input)
-}
-
-// resumption is what trestle admin resume prints, which is forced if the audit would find a fault.
-func (w *world) resumption(side protocol.Side) []byte {
-	other, heads := w.status(side.Other()), [2]ethrpc.Header{w.ledgers[ashgrove].Tip().Header, w.ledgers[brindle].Tip().Header}
-	named := must.Get(w.truth(side.Other()).NamePause(w.Context(), other))
-	if w.byHand {
-		return vault.PackResume(w.status(side).LastPause.Id, named)
-	}
-	damage := must.Get(monitor.Damage(w.Context(), [2]bridge.Bridge{w.truth(ashgrove), w.truth(brindle)}, heads, side))
-	damage.Audited = !w.forced && must.Get(monitor.CursorsAreTrue(w.Context(), other, w.truth(side), w.status(side)))
-	return vault.PackResume(w.status(side).LastPause.Id, named.Accepting(damage))
+// timelocked schedules a call, and makes it in the block after.
+func (w *world) timelocked(side protocol.Side, contract common.Address, input []byte) {
+	w.govern(side, admin, bridge.Governance.PackSchedule(contract, input))
+	w.call(side, admin, contract, input)
+	w.nextBlock(side)
 }
 
 func (w *world) gift(amount protocol.Amount) {
-	w.call(ashgrove, user, w.ends[ashgrove].Token, dollar.PackTransfer(w.ends[ashgrove].Bridge, wide(amount)))
+	w.call(ashgrove, user, w.ends[ashgrove].Token, dollar.PackTransfer(w.ends[ashgrove].Custodian, wide(amount)))
 }
 
-// drain takes from the vault as a broken token could, and inflate mints as a broken Minter could.
+// drain takes from the Escrow as a broken token could, and inflate mints as a broken Minter could.
 func (w *world) drain(amount protocol.Amount) {
-	w.call(ashgrove, w.ends[ashgrove].Bridge, w.ends[ashgrove].Token, dollar.PackTransfer(robber, wide(amount)))
+	w.call(ashgrove, w.ends[ashgrove].Custodian, w.ends[ashgrove].Token, dollar.PackTransfer(robber, wide(amount)))
 }
 
 func (w *world) inflate(amount protocol.Amount) {
-	w.call(brindle, w.ends[brindle].Bridge, w.ends[brindle].Token, bindings.NewBackedToken().PackMint(robber, wide(amount)))
+	w.call(brindle, w.inService(brindle), w.ends[brindle].Custodian, bridge.Mint.PackMintMany(protocol.AppendPayment(nil, robber, amount), common.Big0))
 }
 
 func (w *world) findings() (kinds []judge.Kind) {
@@ -401,7 +402,7 @@ func (w *world) fires(name string, side protocol.Side) bool {
 	return slices.ContainsFunc(w.monitor.Alerts(w.now.Add(w.clockError)), func(a monitor.Alert) bool { return a.Name == name && a.Ledger == side.String() })
 }
 
-// wantRunning can look at the present alone, since nothing but the admin closes a finding or ends a pause.
+// wantRunning can look at the present alone, since nothing but the admin ends a pause.
 func (w *world) wantRunning() {
 	w.Helper()
 	if w.status(ashgrove).Paused || w.status(brindle).Paused || len(w.findings()) > 0 {
@@ -434,7 +435,7 @@ func (w *world) wantCalmButForMovedReleases() {
 	alerts := append(w.monitor.Alerts(w.now), w.suspicions...)
 	for _, b := range w.ledgers[ashgrove].Blocks {
 		for _, log := range b.Logs {
-			if release, err := w.truth(ashgrove).ParseRun(&log); err == nil && log.Topics[0] == bridge.DeliveredTopic && b.Number < latest[log.TxHash] {
+			if release, err := w.truth(ashgrove).ParseConsumption(&log); err == nil && b.Number < latest[log.TxHash] {
 				text := fmt.Sprintf("The Vault consumed lane %d up to entry %d,", release.Lane, release.End.Count)
 				alerts = slices.DeleteFunc(alerts, func(a monitor.Alert) bool { return a.Name == monitor.Suspicious && strings.HasPrefix(a.Text, text) })
 			}
@@ -473,17 +474,4 @@ func (w *world) wantPaused(within time.Duration, why ...judge.Kind) (took [2]tim
 		w.Fatalf("paused for %v, not for %v", w.findings(), why)
 	}
 	return took
-}
-
-// resume resumes one side, waits, and resumes the other.
-func (w *world) resume(first protocol.Side, between func()) {
-	w.Helper()
-	w.asAdmin(first, w.resumption(first))
-	between()
-	w.run(30 * time.Second)
-	if w.status(first).Paused {
-		w.Fatalf("%s was paused again while the admin had yet to resume the other side", first)
-	}
-	w.asAdmin(first.Other(), w.resumption(first.Other()))
-	w.run(time.Minute)
 }

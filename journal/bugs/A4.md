@@ -14,5 +14,5 @@ Test: go test ./internal/monitor -count 1 -run '^(TestShortfallIsFoundAfterARepa
 **Cost.** None.
 
 **Tried against it.** A repair on one side alone, as an interrupted one leaves.
-`TestSolvencyWaitsOnlyForAViewThatMayPredateARepair` covers lagging nodes.
+`TestAShortfallWaitsOnlyForAViewThatMayLag` covers lagging nodes.
 A second reading ran the tests and read the fix, and found nothing.

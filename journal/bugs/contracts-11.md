@@ -22,7 +22,7 @@ This build's has no way to refuse its predecessor, and `close`, `endorse` and `h
 **Tried against it.** Random limits and balances. A pause, a gift and a token that stops half-way, with a debt that is most of the balance
 (`testNothingElseHappensWhileTheDollarsAreSplit`). `TestAHandoverInSeveralTransactionsIsFinishedAndStaysSound` runs the command's loop, also through a reorg, with a full audit of both
 deployments in every block.
-`TestAHandoverInSeveralTransactionsIsWatched` has both monitors follow it, with and without a theft half-way.
+`TestATakeoverInSeveralTransactionsIsWatched` has both monitors follow it, with and without a theft half-way.
 The drills of a move pass. A move in several transactions has run only on the ledgers in memory.
 A second reading had a stranger continue with random arguments, gas, gifts and a reentrant hook (`testAStrangerCanOnlyFinishAHandover`), and removed each of the 17 guards
 of `handOver` and `backing`, which the tests all caught. The invariants move only in one call. The drills now see `deploy` refuse a waiting predecessor. It found three faults

@@ -1,5 +1,5 @@
-Status: open
-Test: go test ./internal/monitor -count 1 -run '^TestEarlyDeliveriesInTheMonitorsAbsenceArePausedWhereSignersDoNotWait$'
+Status: withdrawn
+Test: go test ./internal/monitor -count 1 -run '^TestEarlyDeliveriesInTheMonitorsAbsenceOnlyRaiseAnAlertWhereSignersDoNotWait$'
 
 # Where signers do not wait, a true transfer that was delivered early in the monitor's absence only raises an alert
 
@@ -81,7 +81,7 @@ The inbox would log these and refuse nothing, so it needs no clock. The review w
 With the default confirmations, that convicts a release of lane 1 or 2 that had fewer than 4 or 10, and a mint that had fewer than 9 or 25. It was not built, for these reasons:
 
 - *The thief chooses the lane.* In lane 0 an honest signer may name the transfer's own block, which the thief knows at one confirmation. The signatures are then the same, byte for byte, so the three honest histories above
-  still stand. Any amount can be split to fit that lane, which may use all of each cap, where the others get nine tenths. `TestEarlySmallReleasesInTheMonitorsAbsenceArePaused` does it on the real contracts: this entry's
+  still stand. Any amount can be split to fit that lane, which may use all of each cap, where the others get nine tenths. `TestEarlySmallReleasesInTheMonitorsAbsenceArePausedIfAReorgDropsTheirBurns` does it on the real contracts: this entry's
   26,000 as 26 burns, all released on the strength of their own block. This entry's mints are in lane 0 already. So the rule would lower no loss, and convict only a thief who does not split.
 - *Naming a later block in lane 0* means waiting for more confirmations. To convict a mint that a reorg can still drop, that is 84 s more, which P5 forbids. For burns it is 2 s, at every honest release.
 - *By reading, prediction.* An empty block of a sequencer follows from its parent and its timestamp, so on a quiet Brindle the thief can name blocks that do not exist yet. That also defeats the 2 s, unless others are transacting.
@@ -91,8 +91,8 @@ By reading, it would not convict an honest signer who lags, or signs an old chec
 What survives is a rule for releases alone, on a busy Brindle, at 2 s more for each, and with new contracts and signatures. That was not built either: it would only reveal a thief whose burn
 has survived, since one that a reorg drops is paused as a forgery already, and it leaves this entry's mints.
 
-**Test.** A release, and a mint on a Brindle with a tag and on one that may idle. Each requires the alert, and expects that nothing is paused. The split release is a second expected failure. It is
-only a second early, so it raises no alert either.
+**Test.** A release, and a mint on a Brindle with a tag and on one that may idle. Each requires the alert, and that nothing is paused. The split release is
+only a second early, so it raises no alert either. Its test requires the pause if a reorg drops the burns.
 
 **A second reading of that argument** found it sound. The source picks the lane by the amount, lane 0 has the whole of each cap, and a thief gains only from transfers that it sends, and so can split.
 What the rule leaves unchanged is the most that a thief can take: splitting does cost it a fee and gas for each piece, and the rule would still convict an early delivery of somebody else's large transfer.
@@ -100,4 +100,6 @@ The split release is not paused by a monitor that is up either, which is a state
 
 **Cost.** None.
 
-**Until then.** Run two monitors, and pause as the admin if `suspicious` has no other cause.
+**Withdrawn.** No monitor can both pause for every early delivery in its absence and never pause an honest bridge, because the two histories under "Cause" have the same blocks. So this is a stated limit.
+It costs money only if a reorg then drops the transfer. The cursor is then false, and the monitor pauses for it on its return, within the same caps as for any forgery. Three keys could forge outright anyway.
+Run two monitors, and pause as the admin if `suspicious` has no other cause.

@@ -10,7 +10,7 @@ and the Vault was still running 30 s later.
 
 **Fix.** The resume is no answer either if the robbed ledger runs, and has been resumed from the pause that it names, or it names none.
 
-It is not enough that the ledger runs at the named height, since a lagging node may be showing an orphaned branch. `TestAnOrphanedBranchWithoutTheNamedPauseDoesNotUndoAResume` guards that.
+It is not enough that the ledger runs at the named height, since a lagging node may be showing an orphaned branch. `TestAnOrphanedBranchWithoutThePauseDoesNotUndoAResume` guards that.
 
 **Test.** It failed without the fix.
 

@@ -17,6 +17,6 @@ of the token's logs, which know the very block of the loss.
 
 **Tried against it.** The monitor's tests.
 
-In a second reading, the test still passed with the replay's half of the fix undone, because the token's logs find the same loss. `TestALossInAPausedVaultIsDatedWithoutTheTokensLogs` now fails then.
+In a second reading, the test still passed with the replay's half of the fix undone, because the token's logs find the same loss. `TestALossInAPausedVaultIsFoundWithoutTheTokensLogs` now fails then.
 `TestAnEmptyDiskBringsBackNoneOfSeveralIncidents` has three incidents in a row, each with a forgery, a loss in the paused Vault and a repair of both ledgers. It wipes the monitor between the two resumes
 and after them, in both orders. Nothing was paused again.

@@ -24,7 +24,7 @@ whatever is given, and any other is rounded up by less than 1%.
 **Cost.** The word has a [new layout](../../docs/monitor.md#resuming), in which the pause's hash has 8 bytes and not 16. An old word is read as before, but an old monitor misreads a new one, so upgrade the monitors first.
 The command also reads the backing and the supply. A forced resume accepts up to 1% more than the admin saw, and a gift of that size changes its calldata, as does a repair of the other ledger.
 
-**Tried against it.** By its author only: 400 seeds each of `TestRandomTheftsAndResumes` and the new `TestRandomLossesInAPausedVault`, and 3,000 seeds of the simulation.
+**Tried against it.** By its author only: 400 seeds each of `TestRandomTheftsAndResumes` and the new `TestRandomLossesDuringAPause`, and 3,000 seeds of the simulation.
 Also 900 random cases of one theft, pause and resume, with reorgs, stalls, restarts, wipes and nodes that lag or hang, on the old code and the new. None got worse. Missed or late pauses fell from 73 to 43,
 and needless ones from 238 to 31. All that are left are of a loss that the surplus covers ([monitor-63](monitor-63.md)).
 

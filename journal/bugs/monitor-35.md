@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestAReorgThatMovesTheNamedPauseUnseenDoesNotUndoAResume$'
+Test: go test ./internal/monitor -count 1 -run '^TestAReorgThatMovesThePauseAndTheCureDoesNotUndoAResume$'
 
 # A reorg of the named pause can make the monitor undo a resume
 
@@ -11,7 +11,7 @@ down while the named block stood, or if its lagging node shows the orphaned paus
 **Fix.** A resume now names the damage that the admin accepts ([monitor-34](monitor-34.md)). It answers a loss if it names a shortfall that is no less than the present one, and, if forced, a forgery that is in
 the cursors which it names. It does not matter then which block has the pause, or how that is stamped. A theft that a reorg puts ahead of the pause changes the one or the other.
 
-**Test.** It was an expected failure. `TestAReorgThatDelaysTheNamedPauseDoesNotUndoAForcedResume` adds a forgery, and `TestAForcedResumeDoesNotAnswerAForgeryThatAReorgHasRemoved` guards the other side.
+**Test.** It was an expected failure. `TestAReorgThatMovesThePauseAndTheCureDoesNotUndoAResume` adds a forgery, and `TestAResumeDoesNotAnswerAForgeryThatAReorgHasRemoved` guards the other side.
 
 **Cost.** That of monitor-34. A finding that leaves no such damage still goes by the pause's block ([monitor-63](monitor-63.md)).
 

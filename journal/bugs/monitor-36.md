@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestAReorgThatRemovesTheNamedPauseAndTheResumeBeforeItPausesTheVault$'
+Test: go test ./internal/monitor -count 1 -run '^TestAReorgThatRemovesThePauseAndTheResumeBeforeItPausesTheVault$'
 
 # After a reorg removes a resume and the named pause, the other ledger is paused late
 
@@ -17,7 +17,7 @@ never saw the pause.
 - It has a forgery, and the resume says that the audit passed in that epoch ([monitor-34](monitor-34.md)).
 - It runs at the named pause's height, and has a finding that is neither a loss nor a forgery that the resume accepts. A loss goes by the shortfall.
 
-**Test.** It and `TestATheftThatReplacesTheNamedPauseUnseenOrBelowItPausesTheVault` were expected failures. Each condition was taken out in turn, and one of them failed.
+**Test.** It and `TestATheftThatReplacesThePauseUnseenOrBelowItPausesTheVault` were expected failures. Each condition was taken out in turn, and one of them failed.
 
 **Cost.** By reading, a resume is now undone if a lagging node shows an orphaned branch with a bad delivery that the admin has not accepted, or with other cursors than it saw.
 

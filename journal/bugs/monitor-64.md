@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestATheftThatReplacesThePauseWhichAForcedResumeNamesPausesTheVault$'
+Test: go test ./internal/monitor -count 1 -run '^TestATheftThatReplacesThePauseUnseenOrBelowItPausesTheVault$'
 
 # After a reorg to a shorter branch with a forgery, a stall can delay the other ledger's pause
 
@@ -15,7 +15,7 @@ This is what [monitor-36](monitor-36.md) and [monitor-66](monitor-66.md) left.
 **Fix.** The monitor remembers the highest block in which each cursor was true. Within an epoch a cursor covers all before it, so a bad delivery at or below that height is on another branch.
 No resume or named pause up to that height answers it. The height is forgotten once the new branch is seen paused, or its cursor is accepted.
 
-**Test.** Both were expected failures. `TestABadMintBelowTheNamedPauseBeforeAStallPausesTheVault` adds early mints, and failed in all four cases without the fix.
+**Test.** Both were expected failures. `TestABadMintBelowThePauseBeforeAStallPausesTheVault` adds early mints, and failed in all four cases without the fix.
 
 **Cost.** The saved memory has two new fields, `true_at` and `absent_at`. By reading, a resume is now undone if a node goes back to an orphaned branch with a forgery, even one that the admin knew of.
 

@@ -10,7 +10,7 @@ By reading, that lasted until the monitor restarted or the Minter was resumed.
 
 **Fix.** Once the head reaches the resume's height without it, a cursor that the resume did not accept is dated by the head, and judged again.
 
-**Test.** It failed without the fix. `TestAShorterBranchWithoutAResumeBringsBackNoForgeryThatItAccepted` guards the other side.
+**Test.** It failed without the fix. `TestAShorterBranchWithoutAResumeBringsBackNoCuredForgery` guards the other side.
 
 **Cost.** By reading, an accepted forgery is reported again after such a reorg if the state at the resume was pruned. The pause waited for that height ([monitor-64](monitor-64.md)).
 

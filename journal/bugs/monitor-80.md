@@ -1,5 +1,5 @@
-Status: open
-Test: go test ./internal/monitor -count 1 -run '^TestRepairsThatMoveSlackDoNotUndoAForcedResumeOfTheMinter$'
+Status: fixed
+Test: go test ./internal/monitor -count 1 -run '^TestRepairsThatMoveClaimsDoNotUndoAResume$'
 
 # After repairs under an accepted shortfall, the monitor undoes the Minter's resume once
 
@@ -10,8 +10,9 @@ to the Minter, and the Minter is resumed first. The total is the same, but the m
 
 A monitor that can first add the two slacks only after that resume also takes the shortfall for a new one. That happens after a wipe, behind a node that lags, and when the epochs differ.
 
-**Why it is open.** A fix was built, and undone. It remembered the last accepted total, and dated a shortfall at the first look after repairs by the pause. That cured all 20 stories that showed this bug,
+**Why the first contracts allowed no fix.** A fix was built, and undone. It remembered the last accepted total, and dated a shortfall at the first look after repairs by the pause. That cured all 20 stories that showed this bug,
 but each part left the Minter running after a real loss ([monitor-82](monitor-82.md)). This bug costs only a second resume.
 By reading, going by the Vault's present slack, or by what its old resume names, would also accept a loss of up to 1% of that shortfall, at a time when nothing else checks the Vault's backing.
 
-**Until then.** Resume the Vault first, or resume again.
+**Fix.** [No shortfall is accepted](../judging-the-present.md), so there is no total to carry from one resume to the next. The test refills the loss, makes the same two repairs, and resumes in either order,
+with a monitor that runs, is wiped or lags. `TestALossAfterRepairsPausesTheResumedMinter` shows that the loss of one base unit afterwards still pauses the Minter.

@@ -69,7 +69,7 @@ func TestProgramPausesAThiefAndSaysSo(t *testing.T) {
 		startAgain(),
 	))
 	end := deployed.Ashgrove
-	w.must(n.Transact(t.Context(), network.WalletKey(1), protocol.Ashgrove, end.Token, token.PackTransfer(end.Bridge, big.NewInt(int64(5*protocol.Unit)))))
+	w.must(n.Transact(t.Context(), network.WalletKey(1), protocol.Ashgrove, end.Token, token.PackTransfer(end.Custodian, big.NewInt(int64(5*protocol.Unit)))))
 	awaitMetrics(t, member, `slack_dollars{ledger="ashgrove"} 5`, `alert{alert="incident",ledger="ashgrove"} 0`)
 
 	w.startThief()

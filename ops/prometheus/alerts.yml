@@ -101,7 +101,7 @@ groups:
         expr: trestle_monitor_alert{alert="unrepaired"} == 1
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.ledger }} was resumed with a lane that cannot deliver, or with the backing short."
+          summary: "The Escrow has booked less than is due, so the bridge cannot be resumed."
           runbook: docs/runbooks/alerts.md#laneunrepaired
       - alert: MonitorBlind
         expr: trestle_monitor_alert{alert="blind"} == 1
@@ -149,9 +149,9 @@ groups:
           runbook: docs/runbooks/alerts.md#replacementproposed
       - alert: BridgeMoving
         expr: trestle_monitor_alert{alert="moving"} == 1
-        labels: { severity: ticket }
+        labels: { severity: page }
         annotations:
-          summary: "The bridge has closed on {{ $labels.ledger }}, to move to a successor."
+          summary: "The bridge has moved on {{ $labels.ledger }}, and the monitor lacks its new deployment file."
           runbook: docs/runbooks/alerts.md#bridgemoving
       - alert: MonitorLowOnCoin
         expr: trestle_monitor_alert{alert="fee_balance_low"} == 1

@@ -5,37 +5,44 @@ import (
 	"testing"
 	"time"
 
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/protocol"
 )
 
-// The two views always add up to a shortfall. A Minter that is running was resumed at second 110.
-func TestSolvencyWaitsOnlyForAViewThatMayPredateARepair(t *testing.T) {
+// The two views always add up to a shortfall. The monitor first saw them at second 100.
+func TestAShortfallWaitsOnlyForAViewThatMayLag(t *testing.T) {
 	type view struct {
-		second int64
-		epoch  uint64
-		paused bool
+		second       int64
+		cures, named uint64
+		waiting      bool
 	}
 	for name, c := range map[string]struct {
 		vault, minter view
 		want          bool
 	}{
-		"both running, with unequal epochs":            {view{120, 2, false}, view{130, 1, false}, true},
-		"the Vault's node lags behind the resume":      {view{105, 1, true}, view{130, 1, false}, false},
-		"it lags behind the repair, in an equal epoch": {view{90, 1, false}, view{100, 1, true}, false},
-		"the Vault runs after the Minter's repair":     {view{100, 0, false}, view{100, 1, true}, true},
-		"both are paused between two repairs":          {view{100, 0, true}, view{100, 1, true}, false},
-		"it lags, but nothing was ever repaired":       {view{10, 0, false}, view{130, 0, false}, true},
+		"unequal cures, which both resumes name":  {view{90, 2, 1, false}, view{100, 1, 2, false}, true},
+		"the Vault's node lacks a named cure":     {view{90, 1, 0, false}, view{100, 1, 2, false}, false},
+		"the Minter's node lacks one":             {view{100, 1, 1, false}, view{90, 0, 0, false}, false},
+		"a later block lacks it too":              {view{110, 1, 0, false}, view{100, 1, 2, false}, true},
+		"it lags, but nothing was ever cured":     {view{10, 0, 0, false}, view{100, 0, 0, false}, true},
+		"version 1 still runs":                    {view{110, 0, 0, true}, view{110, 0, 0, true}, false},
+		"the waiting Vault's node may lag":        {view{90, 0, 0, true}, view{100, 0, 0, false}, false},
+		"the Vault waits after the Minter opened": {view{110, 0, 0, true}, view{100, 0, 0, false}, true},
 	} {
-		var states [2]judge.State
-		for side, v := range []view{c.vault, c.minter} {
-			states[side] = judge.State{Block: judge.Block{Time: time.Unix(v.second, 0)}, Epoch: v.epoch, Paused: v.paused, Reserve: big.NewInt(int64(side))}
-			for lane := range states[side].Outbox {
-				states[side].Outbox[lane].Value, states[side].Cursors[lane].Value = new(big.Int), new(big.Int)
+		var heads judge.Pair
+		for range 2 {
+			for side, v := range []view{c.vault, c.minter} {
+				state := judge.State{Block: judge.Block{Number: 1, Time: time.Unix(v.second, 0)}, Cures: v.cures, OtherCures: v.named, Waiting: v.waiting}
+				state.Books = &bridge.Books{Booked: big.NewInt(int64(side)), Owed: new(big.Int)}
+				for lane := range state.Outbox {
+					state.Outbox[lane].Value, state.Cursors[lane].Value = new(big.Int), new(big.Int)
+				}
+				heads.Observe(protocol.Side(side), state, 0)
 			}
+			heads.Stamp(time.Unix(100, 0))
 		}
-		resumedBy := [2]time.Time{protocol.Brindle: time.Unix(110, 0)}
-		if _, found := new(judge.Solvency).Check(states, resumedBy, nil); found != c.want {
+		if _, found, _ := heads.Shortfall(); found != c.want {
 			t.Errorf("%s: a shortfall was reported: %t", name, found)
 		}
 	}

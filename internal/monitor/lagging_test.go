@@ -12,12 +12,12 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// The resume names the pause of an earlier incident. After the theft, the node goes back to that pause for a moment.
+// After the theft, the node goes back to an earlier pause for a moment.
 func TestAnEarlierPauseThatANodeGoesBackToAnswersNoTheft(t *testing.T) {
 	for _, robbed := range protocol.Sides {
 		t.Run(robbed.String(), func(t *testing.T) {
 			w := start(t)
-			if w.byHand = true; robbed == brindle {
+			if robbed == brindle {
 				w.gift(unit)
 			}
 			w.asAdmin(robbed, vault.PackPause())
@@ -56,7 +56,7 @@ func TestALossInAPausedVaultDuringAnAbsencePausesTheResumedMinter(t *testing.T) 
 	for name, comeBack := range map[string]func(*world){"restarted": (*world).restart, "wiped": (*world).wipe} {
 		t.Run(name, func(t *testing.T) {
 			w := start(t)
-			w.idle, w.quiet, w.byHand = true, true, true
+			w.idle, w.quiet = true, true
 			w.asAdmin(brindle, vault.PackPause())
 			w.asAdmin(ashgrove, vault.PackPause())
 			w.asAdmin(brindle, w.resumption(brindle))
@@ -102,41 +102,8 @@ func TestAResumeDoesNotAnswerALaterLossOnAPausedLedger(t *testing.T) {
 	}
 }
 
-func TestAReorgThatMovesTheNamedPauseUnseenDoesNotUndoAResume(t *testing.T) {
-	for name, happen := range map[string]func(w *world, pause, reorg, resume func()){
-		"after the resume, while the monitor is down": func(w *world, pause, reorg, resume func()) {
-			w.stop()
-			pause()
-			resume()
-			reorg()
-			w.restart()
-		},
-		"before the resume, on a node that lags": func(w *world, pause, reorg, resume func()) {
-			w.nodes[ashgrove].Lag = time.Minute
-			pause()
-			reorg()
-			resume()
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := start(t)
-			w.idle = true
-			w.nodes[ashgrove].Refuse = func(*types.Transaction) error { return evmtest.ErrLost }
-			w.drain(unit)
-			w.nextBlock(ashgrove)
-			w.run(2 * time.Second)
-			pause := []evmtest.Tx{{From: admin, To: w.ends[ashgrove].Bridge, Data: vault.PackPause()}}
-			happen(w, func() { w.include(ashgrove, pause); w.nextBlock(ashgrove) }, func() { w.ledgers[ashgrove].Rebuild(nil, pause) },
-				func() { w.asAdmin(brindle, w.resumption(brindle)) })
-			if w.run(70 * time.Second); w.status(brindle).Paused {
-				t.Fatal("the Minter is paused again")
-			}
-		})
-	}
-}
-
-// The Vault's resume names the Minter's second pause. The new branch is shorter, and has a theft and one pause.
-func TestAReorgThatRemovesTheNamedPauseAndTheResumeBeforeItPausesTheVault(t *testing.T) {
+// The Vault is resumed during the Minter's second pause. The new branch is shorter, and has a theft and one pause.
+func TestAReorgThatRemovesThePauseAndTheResumeBeforeItPausesTheVault(t *testing.T) {
 	w := start(t)
 	w.idle, w.quiet = true, true
 	w.gift(unit)
@@ -168,16 +135,17 @@ func TestALossAndAPauseThatAHungNodeShowsLateDoNotUndoAResume(t *testing.T) {
 	w.drain(unit)
 	w.asAdmin(ashgrove, vault.PackPause())
 	w.asAdmin(brindle, vault.PackPause())
+	w.mend()
 	w.asAdmin(brindle, w.resumption(brindle))
 	w.run(30 * time.Second)
-	w.nodes[ashgrove].Lag = 0
-	if w.run(30 * time.Second); w.status(brindle).Paused {
-		t.Fatal("the Minter is paused again")
+	w.nodes[ashgrove].Lag = time.Minute
+	if w.run(90 * time.Second); w.status(brindle).Paused || len(w.found) == 0 {
+		t.Fatalf("the resume was undone, or the loss was missed: %v", w.found)
 	}
 }
 
-// The node shows, late, a branch on which the Vault still runs at the height of the named pause.
-func TestAnOrphanedBranchWithoutTheNamedPauseDoesNotUndoAResume(t *testing.T) {
+// The node shows, late, a branch on which the Vault still runs at the height of its pause.
+func TestAnOrphanedBranchWithoutThePauseDoesNotUndoAResume(t *testing.T) {
 	w := start(t)
 	w.idle = true
 	w.nodes[ashgrove].Lag = time.Minute
@@ -189,8 +157,9 @@ func TestAnOrphanedBranchWithoutTheNamedPauseDoesNotUndoAResume(t *testing.T) {
 	w.run(2 * time.Second)
 	w.ledgers[ashgrove].Rebuild([]evmtest.Tx{{From: admin, To: w.ends[ashgrove].Bridge, Data: vault.PackPause()}}, nil)
 	w.asAdmin(brindle, vault.PackPause())
+	w.mend()
 	w.asAdmin(brindle, w.resumption(brindle))
-	if w.run(90 * time.Second); w.status(brindle).Paused || len(w.findings()) == 0 {
+	if w.run(90 * time.Second); w.status(brindle).Paused || len(w.found) == 0 {
 		t.Fatalf("the resume was undone, or the loss was missed: %v", w.findings())
 	}
 }
