@@ -34,7 +34,7 @@ linters:
           list-mode: lax
           files:
             - "${config-path}/{protocol,contracts/bindings}/*.go"
-            - "${config-path}/internal/{monitor,monitor/judge,bridge,configfile,ethrpc,fsutil,keys,service,daemon,txmgr}/*.go"
+            - "${config-path}/internal/{monitor,monitor/judge,bridge,configfile,ethrpc,fsutil,keys,service,daemon,txmgr,version1}/*.go"
             - "!$test"
           allow:
             - trestle.example/trestle/protocol$
@@ -47,6 +47,7 @@ linters:
             - trestle.example/trestle/internal/service$
             - trestle.example/trestle/internal/daemon$
             - trestle.example/trestle/internal/txmgr$
+            - trestle.example/trestle/internal/version1$
             - trestle.example/trestle/internal/monitor/judge$
           deny:
             - { pkg: trestle.example/trestle/, desc: "the monitor links this package, and must share no logic with the signers" }

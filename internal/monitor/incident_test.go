@@ -464,6 +464,7 @@ func TestForgeryAgainstAnIdleSourceIsPausedBetweenTwoResumes(t *testing.T) {
 	w := start(t)
 	w.inflate(unit)
 	w.wantPaused(30*time.Second, judge.Unexplained)
+	w.mend()
 	w.asAdmin(ashgrove, w.resumption(ashgrove))
 	w.run(time.Minute)
 	w.sleepy[brindle], w.idle = true, true

@@ -26,6 +26,8 @@ const (
 	reviewPage = bridge.MaxPageChunks
 	// orderBlocks is how many blocks after an early delivery are searched for an entry that shows when it was made.
 	orderBlocks = 1_000
+	// orderTime is how much of the source is searched for the delivery of such an entry. Deposits become final, and are minted, that often.
+	orderTime = 12 * time.Second
 	// leadBlocks is how many blocks before an early mint are searched for one that allowed it. The default ledgers need 35.
 	leadBlocks = 40
 	// reviewRetryLimit is how long the review retries something unreadable before it skips it. The time is summed over a
@@ -345,17 +347,18 @@ func (r *review) predatesSigning(ctx context.Context, claim *judge.Claim, timest
 	return false, err
 }
 
-// precedes reports whether a delivery is known to have been made before a block of the source, without any clock. It was if that
-// block consumed an entry which the inbox's ledger had queued no earlier than the delivery. A log that is missing proves nothing.
+// precedes reports whether a delivery is known to have been made before a final block of the source, without any clock. It was if
+// that block had consumed an entry which the inbox's ledger had queued no earlier than the delivery. A log that is missing proves nothing.
 func (r *review) precedes(ctx context.Context, claim *judge.Claim, block judge.Block) (bool, error) {
 	query := ethereum.FilterQuery{Addresses: r.source.Ends(), Topics: [][]common.Hash{{bridge.DeliveredTopic}}}
-	logs, err := logsInTime(ctx, r.source.RPC, query, block.Number, block.Number)
+	blocks := uint64(max(orderTime/max(r.sourceSettings.MinBlockTime.Duration, time.Second), 1))
+	logs, err := logsInTime(ctx, r.source.RPC, query, block.Number+1-min(blocks, block.Number), block.Number)
 	if err != nil {
 		return false, fmt.Errorf("%w: %w", errUnordered, err)
 	}
 	var newest [protocol.Lanes]bridge.Consumption
 	for i := range logs {
-		if consumed, err := r.source.ParseConsumption(&logs[i]); err == nil && consumed.BlockHash == block.Hash {
+		if consumed, err := r.source.ParseConsumption(&logs[i]); err == nil && (consumed.Block < block.Number || consumed.BlockHash == block.Hash) {
 			newest[consumed.Lane] = consumed
 		}
 	}

@@ -116,7 +116,7 @@ var bugs = []plantedBug{
 	},
 	{
 		"a monitor that pauses one ledger only", "internal/monitor/judge/incidents.go",
-		"f.Side == side || !d.Resumed[side].Time.After(f.Since)", "f.Side == side", "robbed and open",
+		"f.Side == side || (f.Kind != FalseResume && f.Cures >= heads.Expected(f.Side))", "f.Side == side", "robbed and open",
 	},
 }
 
