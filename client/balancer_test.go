@@ -119,6 +119,7 @@ func TestARemovedRepairIsNotNamedBehindALoadBalancer(t *testing.T) {
 	w.Brindle.Pass(4)
 	w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: sender, Amount: 5}, w.Waiting(protocol.Payouts)[0]))
 	w.Repair()
+	w.Ashgrove.Rewind(w.Status(protocol.Ashgrove).RepairedAt)
 	stopped, removed := served(t, w.Ashgrove), *w.Ashgrove.Tip()
 	w.Ashgrove.Rebuild(removed.Txs)
 	repair := lastTx(w.Ashgrove)

@@ -19,12 +19,12 @@ const MaxBatch = 500
 
 // These are the most gas that each part of a batch takes.
 const (
-	gasPerPayment = 3_000
-	gasPerText    = 25_000
+	gasPerPayment = 1_500
+	gasPerText    = 30_500 // after a takeover, when version 1 is asked about it too
 	// gasPerRun is for up to 128 consecutive numbers in one lane. Most of it is spent only if higher numbers get there first.
 	gasPerRun = 65_000
-	// maxBatchGas leaves room for the margin that every estimate gets.
-	maxBatchGas = (params.MaxTxGas-spareGas)*8/9 - 200_000
+	// maxBatchGas is what a transaction has left for those parts.
+	maxBatchGas = params.MaxTxGas - 200_000
 )
 
 // SendBatch sends many orders of one direction and one lifetime in one transaction, so that either all of them are paid or
@@ -50,7 +50,7 @@ func (c *Client) SendBatch(ctx context.Context, key Key, orders []Order) (Sent, 
 		if approval, err := allowance.approval(ctx, at); approval.isApproval || err != nil {
 			return approval, err
 		}
-		next := step{spareGas: min(spare, (maxBatchGas-most)*9/8)}
+		next := step{spareGas: spare}
 		if orders[0].Direction == protocol.Deposits {
 			next.Data = vault.PackDepositMany(orders[0].asDeposit().Lifetime, batch)
 		} else {

@@ -50,7 +50,7 @@ func park(w *audittest.World, count int, inOneBlock bool) []protocol.Entry {
 func deliveryOf(t *testing.T, w *audittest.World, end bridge.Bridge, side protocol.Side, number uint64, entry protocol.Entry) (*transfer.Delivery, error) {
 	s := snapshot{
 		destination: viewOf(end, w.Source(side.Outbound()).Tip().Header), inbox: w.Status(side),
-		inboxLogs: map[laneEpoch]*laneLog{}, debts: map[debtKey]debtHistory{},
+		inboxLogs: map[laneEpoch]*laneLog{}, payments: map[common.Address]*debtPayments{},
 	}
 	facts := transfer.Facts{ID: transfer.ID{Number: number}, Entry: entry}
 	_, err := s.addDelivery(t.Context(), &facts)
@@ -72,7 +72,7 @@ func hideEachLog(t *testing.T, inOneBlock bool) {
 		for i, entry := range entries {
 			node.Hide = nil
 			want := must.Get(deliveryOf(t, w, w.End(side), side, uint64(i+1), entry))
-			if want.Outcome == protocol.Credited || want.DebtVoided || (want.DebtPayment != nil) != (i+1 < len(entries)) {
+			if want.Outcome == protocol.Credited || want.Fate.Struck > 0 || (want.DebtPayment != nil) != (i+1 < len(entries)) {
 				t.Fatalf("entry %d on %s: %+v", i+1, side, want)
 			}
 			for _, block := range node.Blocks {
@@ -111,7 +111,7 @@ func TestAPayoutIsOwedUntilTheLastPartOfItsDebtIsPaid(t *testing.T) {
 	large := protocol.Entry{Kind: protocol.Burn, Recipient: creditor, Amount: 250_000 * protocol.Unit}
 	small := park(w, 1, false)[0]
 	w.Ashgrove.Wait(60)
-	w.Ashgrove.SetBalance(audittest.Deployment.Ashgrove.Token, audittest.Deployment.Ashgrove.Bridge, uint64(3*large.Amount))
+	w.Ashgrove.SetBalance(audittest.Deployment.Ashgrove.Token, audittest.Deployment.Ashgrove.Custodian, uint64(3*large.Amount))
 	w.Must(w.Deliver(protocol.Payouts, large, large))
 	w.LeastBurst(protocol.Payouts)
 	w.Issue(token.PackUnBlacklist(creditor))
@@ -119,8 +119,11 @@ func TestAPayoutIsOwedUntilTheLastPartOfItsDebtIsPaid(t *testing.T) {
 		w.Ashgrove.Pass(60)
 		w.Must(w.Govern(protocol.Payouts, vault.PackPayDebt(creditor)))
 		got := must.Get(deliveryOf(t, w, w.End(protocol.Ashgrove), protocol.Ashgrove, 1, small))
-		if got.DebtVoided || (got.DebtPayment != nil) != (part == 2) {
-			t.Fatalf("after part %d of 3: %+v", part+1, got)
+		s := must.Get(tracerOf(t, w).snapshot(t.Context(), protocol.Payouts))
+		last := transfer.Facts{ID: transfer.ID{Lane: 2, Number: 2}, Entry: large}
+		must.Get(s.addDelivery(t.Context(), &last))
+		if got.Fate.Paid != small.Amount || last.Delivery.Fate.Owed != min(balanceOf(t, w).Owed, large.Amount) || (last.Delivery.Fate.Owed == 0) != (part == 2) {
+			t.Fatalf("after part %d of 3: %+v and %+v", part+1, got, last.Delivery)
 		}
 	}
 }

@@ -64,11 +64,11 @@ func TestATransactionIsSaidToHaveSentNothingOnlyIfThatIsFinalOrCurrent(t *testin
 	}
 }
 
-// limited looks at a ledger through a node whose replies to some methods are too large, unless they name chunks, serial numbers or repairs.
+// limited looks at a ledger through a node whose replies to some methods are too large, unless they name chunks, serial numbers, tables or repairs.
 func limited(t *testing.T, end bridge.Bridge, blocks map[common.Hash]ethrpc.Header, tooLarge ...string) *view {
 	answer := func(ctx context.Context, method string, params []json.RawMessage) (result any, err error) {
 		var first struct {
-			To                 common.Address
+			To                 *common.Address
 			Data               hexutil.Bytes
 			Topics             [][]common.Hash
 			FromBlock, ToBlock hexutil.Uint64
@@ -80,7 +80,7 @@ func limited(t *testing.T, end bridge.Bridge, blocks map[common.Hash]ethrpc.Head
 				_ = json.Unmarshal(params[0], into)
 			}
 		}
-		isRare := len(first.Topics) == 1 && first.Topics[0][0] == bridge.RepairedTopic || len(first.Topics) == 4 && len(first.Topics[3]) > 0
+		isRare := len(first.Topics) == 1 && first.Topics[0][0] == bridge.RepairedTopic || len(first.Topics) == 2 && first.Topics[0][0] == bridge.RecipientsTopic
 		isTooLarge := slices.Contains(tooLarge, method) && !isRare && (len(first.Topics) < 3 || len(first.Topics[2]) == 0)
 		isOfPayments := len(first.Topics) > 0 && slices.Equal(first.Topics[0], []common.Hash{bridge.DebtPaidTopic})
 		if isTooLarge && !isOfPayments {
@@ -106,10 +106,10 @@ func limited(t *testing.T, end bridge.Bridge, blocks map[common.Hash]ethrpc.Head
 			}
 			return nil, nil
 		case "eth_call":
-			output, err := end.RPC.Call(ctx, ethereum.CallMsg{To: &first.To, Data: first.Data}, head.Hash)
+			output, err := end.RPC.Call(ctx, ethereum.CallMsg{To: first.To, Data: first.Data}, head.Hash)
 			return hexutil.Bytes(output), err
 		case "eth_getLogs":
-			query := ethereum.FilterQuery{Addresses: []common.Address{end.Bridge}, Topics: first.Topics}
+			query := ethereum.FilterQuery{Addresses: end.Sources(), Topics: first.Topics}
 			logs, err := end.RPC.Logs(ctx, between(query, uint64(first.FromBlock), uint64(first.ToBlock)))
 			if isTooLarge && len(logs) > 0 {
 				err = errors.New("response too large")
@@ -169,7 +169,7 @@ func TestEveryTransactionIsReadByChunksAsItsReceiptWouldBe(t *testing.T) {
 		end, blocks, want := w.End(side), map[common.Hash]ethrpc.Header{}, map[common.Hash][]uint{}
 		for _, block := range w.Source(side.Outbound()).Blocks {
 			for _, log := range block.Logs {
-				if blocks[log.TxHash] = block.Header; log.Address == end.Bridge &&
+				if blocks[log.TxHash] = block.Header; slices.Contains(end.Sources(), log.Address) &&
 					slices.Contains([]common.Hash{bridge.QueuedTopic, bridge.DeliveredTopic, bridge.DebtPaidTopic}, log.Topics[0]) {
 					want[log.TxHash] = append(want[log.TxHash], log.Index)
 				}
@@ -177,9 +177,9 @@ func TestEveryTransactionIsReadByChunksAsItsReceiptWouldBe(t *testing.T) {
 		}
 		l := limited(t, end, blocks, "eth_getTransactionReceipt", "eth_getLogs")
 		if side == protocol.Ashgrove {
-			s := snapshot{destination: l, inbox: w.Status(side), debts: map[debtKey]debtHistory{}}
-			if debt, err := s.debtSince(t.Context(), creditor, 0); err != nil || len(debt.payments) != 2 {
-				t.Errorf("it found %d of the creditor's 2 payments: %v", len(debt.payments), err)
+			s := snapshot{destination: l, payments: map[common.Address]*debtPayments{}}
+			if first, err := s.debtPayment(t.Context(), creditor, 1); err != nil || first.Serial != 1 {
+				t.Errorf("the first of the creditor's 2 payments is %+v: %v", first, err)
 			}
 		}
 		for _, tx := range slices.SortedFunc(maps.Keys(blocks), common.Hash.Cmp) {
@@ -193,7 +193,7 @@ func TestEveryTransactionIsReadByChunksAsItsReceiptWouldBe(t *testing.T) {
 			}
 			var got []uint
 			for _, event := range found.events {
-				if event.Log.Topics[0] != bridge.ParkedTopic && event.Log.Topics[0] != bridge.RepairedTopic && event.Log.Topics[0] != bridge.DebtVoidedTopic {
+				if event.Log.Topics[0] != bridge.ParkedTopic {
 					got = append(got, event.Log.Index)
 				}
 			}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math/big"
 	"slices"
 	"testing"
@@ -73,6 +74,7 @@ func TestScaleAWaitIsExplainedWithoutReadingTheBacklog(t *testing.T) {
 	for number, want := range map[uint64]transfer.Reason{50_000: "", 50_001: transfer.ForCap} {
 		*provider.Meter = bridgetest.Meter{}
 		s := snapshot{source: viewOf(contract, head), destination: viewOf(contract, head), outbox: status, inbox: inbox}
+		s.route.Direction, s.books.MintRoom = protocol.Deposits, bigOf(1<<60)
 		s.outboxLogs[0] = &laneLog{contract: contract, event: bridge.QueuedTopic, tip: bridge.TallyOf(status.Outbox[0])}
 		got, err := s.obstacle(t.Context(), must.Get(s.entry(t.Context(), 0, number, 0)))
 		t.Logf("entry %d: %d requests, %d KB", number, provider.Requests, provider.LogBytes>>10)
@@ -82,7 +84,7 @@ func TestScaleAWaitIsExplainedWithoutReadingTheBacklog(t *testing.T) {
 	}
 }
 
-func TestARangeReaderFindsEveryLogInEitherOrder(t *testing.T) {
+func TestASearchVisitsEveryLogWhateverRangesTheNodeAllows(t *testing.T) {
 	chain := bridgetest.New(protocol.Deposits, [3]uint32{1, 2, 3})
 	var blocks []uint64
 	for _, gap := range []int{0, 0, 1_997, 0, 0, 7_000, 30} {
@@ -90,20 +92,15 @@ func TestARangeReaderFindsEveryLogInEitherOrder(t *testing.T) {
 		blocks = append(blocks, chain.Mine(1).Number)
 	}
 	for _, limit := range []uint64{0, 2_000, 7} {
-		for _, backward := range []bool{false, true} {
-			provider := &bridgetest.Provider{Client: chain, Meter: new(bridgetest.Meter), MaxRange: limit}
-			var got []uint64
-			reader := newRangeReader(provider, filter(chain.Bridge().Bridge, bridge.QueuedTopic), backward)
-			for log, err := range reader.all(t.Context(), blocks[1], blocks[5]) {
-				must.NoError(t, err)
-				got = append(got, log.BlockNumber)
-			}
-			if backward {
-				slices.Reverse(got)
-			}
-			if !slices.Equal(got, blocks[1:6]) {
-				t.Errorf("with ranges of %d, backward %t: got %v, want %v", limit, backward, got, blocks[1:6])
-			}
+		provider := &bridgetest.Provider{Client: chain, Meter: new(bridgetest.Meter), MaxRange: limit}
+		v := viewOf(bridge.Bridge{RPC: provider, End: protocol.End{DeployedAt: blocks[1]}}, ethrpc.Header{})
+		var got []uint64
+		err := v.searchBack(t.Context(), filter(chain.Bridge().Ends(), bridge.QueuedTopic), blocks[5], func(log *types.Log) (bool, error) {
+			got = slices.Insert(got, 0, log.BlockNumber)
+			return false, nil
+		})
+		if !slices.Equal(got, blocks[1:6]) || !errors.Is(err, errNoLog) {
+			t.Errorf("with ranges of %d: got %v, want %v: %v", limit, got, blocks[1:6], err)
 		}
 	}
 }

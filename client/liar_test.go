@@ -107,8 +107,7 @@ func TestOneBadNodeOfThreeNeitherChangesNorPreventsAnAnswer(t *testing.T) {
 			note(c.QuoteOrder(ctx, sender, order))
 			note(c.QuoteOrder(ctx, creditor, order))
 			source := must.Get(c.ashgrove.look(ctx))
-			note(source.paymentOf(ctx, sender, order.Ref()))
-			note(source.paymentOf(ctx, sender, common.Hash{1}))
+			note(c.LookUp(ctx, protocol.Deposits, sender, ReferenceOf(order), Text("unused")))
 			note(c.preflight(ctx, source, sender, order) == nil, nil)
 			note(errors.Is(c.preflight(ctx, source, creditor, order), ErrRefused), nil)
 			if took := time.Since(now); took > time.Second {

@@ -10,6 +10,7 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
@@ -59,7 +60,7 @@ func TestAQuoteAndItsPaymentAgree(t *testing.T) {
 			w.Ashgrove.SetBalance(audittest.Deployment.Ashgrove.Token, key.Address(), uint64(2*protocol.Unit))
 		}},
 		"refuses to credit": {Deposit(blocked, protocol.Unit, "r"), func(w *audittest.World) {
-			w.Must(w.Govern(protocol.Deposits, minter.PackSetRefused(blocked, true)))
+			w.Must(w.Govern(protocol.Deposits, bridge.Mint.PackSetRefused(blocked, true)))
 		}},
 		"issuer blocks": {Burn(blocked, protocol.Unit, "r"), func(w *audittest.World) { w.Issue(token.PackBlacklist(blocked)) }},
 		"is paused": {Deposit(creditor, protocol.Unit, "r"), func(w *audittest.World) {
@@ -75,7 +76,7 @@ func TestAQuoteAndItsPaymentAgree(t *testing.T) {
 		_, refusal := bridge.Authorize(t.Context(), key, c.order, time.Hour)
 		quote, err := bridge.QuoteOrder(t.Context(), key.Address(), c.order)
 		if errors.Is(err, ErrRefused) {
-			quote.Refusal, err = reasonOf(err), nil
+			quote.Refusal, err = reasonOf(err).Error(), nil
 		}
 		switch {
 		case err != nil || quote.Fits != (why == "") || (quote.Refusal == "") != (why == "") || !strings.Contains(quote.Refusal, why):

@@ -19,21 +19,21 @@ var (
 	cancelledTopic = references.GetABI().Events["Cancelled"].ID
 )
 
-// A source is one kind of log that can record the use of a reference.
-type source int
+// logKind is one kind of log that can record the use of a reference.
+type logKind int
 
 const (
-	fromOwnQueued source = iota
-	fromSignedBurns
+	fromSignedBurns logKind = iota // It comes first, because one query serves all owners.
+	fromOwnQueued
 	fromPaidOrCancelled
 	fromVersion1
 )
 
-// page names the logs of one source in one block. Those of signed burns have no owner.
+// page names the logs of one kind in one block. Those of signed burns have no owner.
 type page struct {
-	source source
-	owner  common.Address
-	block  uint64
+	kind  logKind
+	owner common.Address
+	block uint64
 }
 
 // logged is what a page has.
@@ -77,8 +77,8 @@ func (v *view) addPayments(ctx context.Context, claims []claim) error {
 	return nil
 }
 
-// searchPages looks for each claim in one source, and notes the next block to search.
-func (v *view) searchPages(ctx context.Context, from source, open []*claim, next map[*claim]uint64) error {
+// searchPages looks for each claim in one kind of log, and notes the next block to search.
+func (v *view) searchPages(ctx context.Context, from logKind, open []*claim, next map[*claim]uint64) error {
 	wanted := map[page][]*claim{}
 	for _, one := range open {
 		series, _, isNumbered := protocol.SplitRef(one.ref)
@@ -108,7 +108,7 @@ func (v *view) searchPages(ctx context.Context, from source, open []*claim, next
 func (v *view) readPage(ctx context.Context, p page) (logged, error) {
 	found := logged{map[ownRef]*Payment{}, map[ownRef]uint64{}}
 	query := filter(v.Ends(), bridge.QueuedTopic, common.Hash{}, common.Hash{})
-	switch p.source {
+	switch p.kind {
 	case fromVersion1:
 		return found, v.readOldSingles(ctx, p, found)
 	case fromPaidOrCancelled:

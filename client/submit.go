@@ -56,6 +56,12 @@ func (c *Client) SubmitBatch(ctx context.Context, payer Key, orders []Authorizat
 		}
 	}
 	parts.Wait()
+	isReported := map[ownRef]bool{} // Of an order's copies, only one has moved money.
+	for i, a := range orders {
+		if paid := (ownRef{a.From, a.Ref()}); results[i].Err == nil && !results[i].Repeat {
+			results[i].Repeat, isReported[paid] = isReported[paid], true
+		}
+	}
 	return results
 }
 
@@ -168,7 +174,8 @@ func (s *submission) admit(ctx context.Context, at *view, state ledgerState) err
 		if first, isKnown := lowest[o.From]; err == nil && isKnown {
 			err = checkWindowSpan(first, o.Numbered.Number)
 		}
-		if o.isAdmitted = err == nil; err == nil && o.compact == nil {
+		// A sender that pays itself without having shown a key may yet get code, so it is checked again.
+		if o.isAdmitted = o.compact != nil || o.To != o.From; err == nil && !o.isAdmitted && held.hasCode {
 			o.isAdmitted, err = s.client.checkOwnAddress(ctx, at, accountOf(s.payer), o.From, o.Order)
 		}
 		// SECURITY: only a compact order's signature has been verified, and a forged order must not crowd out a true one.

@@ -20,7 +20,9 @@ type sighting struct {
 	inBlock, inMempool error
 }
 
-func (s *sighting) isFound() bool { return s.inBlock == nil || errors.Is(s.inBlock, ErrUnknown) }
+func (s *sighting) isFound() bool {
+	return s.inBlock == nil || errors.Is(s.inBlock, ErrUnknown) || errors.Is(s.inBlock, ErrVersion1)
+}
 
 // byTransaction describes the transfers of a transaction on either ledger. It asks both for the receipt, the transaction and
 // their state at once, so that no answer waits for another.
@@ -136,8 +138,8 @@ func (tr *tracer) byReceipt(ctx context.Context, direction protocol.Direction, t
 		return transfers, nil
 	}
 	if included.isOfVersion1 {
-		return nil, tr.unknown(placed.Confirmations.Reached(), "Transaction %s is in %s block %d, and went through the bridge of version 1 at %s. "+
-			"Every transfer of that bridge was delivered before the takeover, and a retry of its order names its payment", tx, source.name, placed.Block, source.Version1)
+		return nil, fmt.Errorf("transaction %s is in %s block %d, and %w; look up its reference to see what it paid",
+			tx, source.name, placed.Block, ErrVersion1)
 	}
 	if slices.ContainsFunc(included.events, isDelivery) {
 		return nil, tr.unknown(false, "Transaction %s is in %s block %d, and delivered entries that their source does not show. "+

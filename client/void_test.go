@@ -7,11 +7,9 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -38,7 +36,7 @@ func TestVoidedIsFinalFromTheDepthOfItsRepair(t *testing.T) {
 func TestAStruckRefundIsNotPaidWithTheCreditorsTrueDebts(t *testing.T) {
 	refused := common.Address{8}
 	w := audittest.New(t, sender, creditor)
-	w.Must(w.Govern(protocol.Deposits, minter.PackSetRefused(refused, true)))
+	w.Must(w.Govern(protocol.Deposits, bridge.Mint.PackSetRefused(refused, true)))
 	w.Send(protocol.Payouts, sender, creditor, 20*protocol.Unit)
 	w.Send(protocol.Deposits, creditor, refused, 9*protocol.Unit)
 	w.Issue(token.PackBlacklist(creditor))
@@ -64,7 +62,7 @@ func TestAStruckRefundIsNotPaidWithTheCreditorsTrueDebts(t *testing.T) {
 func TestAnExpiredDepositDoesNotWaitForTheDailyCap(t *testing.T) {
 	w := audittest.New(t, sender)
 	caps := protocol.CapLimits{Daily: 312_500 * protocol.Unit, Burst: 1 << 50, Refill: time.Hour}
-	w.Must(w.Govern(protocol.Deposits, vault.PackLowerCaps(bridge.PackCaps(caps))))
+	w.Must(w.Govern(protocol.Deposits, bridge.Inbox.PackLowerCaps(bridge.PackCaps(caps))))
 	for range 2 {
 		w.Send(protocol.Deposits, sender, creditor, 200_000*protocol.Unit)
 	}
@@ -105,19 +103,16 @@ func TestAShorterBranchDoesNotPutMintedMoneyBackInTheVault(t *testing.T) {
 func TestARefundThatWasPaidInPartAndStruckIsNotCalledPaid(t *testing.T) {
 	refused, large := common.Address{8}, 200_000*protocol.Unit
 	w := audittest.New(t, sender, creditor)
-	w.Must(w.Govern(protocol.Deposits, minter.PackSetRefused(refused, true)))
+	w.Must(w.Govern(protocol.Deposits, bridge.Mint.PackSetRefused(refused, true)))
 	w.Send(protocol.Payouts, sender, creditor, large)
 	w.Issue(token.PackBlacklist(creditor))
 	w.Relay()
-	w.Issue(token.PackMint(audittest.Deployment.Ashgrove.Bridge, bigOf(uint64(2*large))))
+	w.Issue(token.PackMint(audittest.Deployment.Ashgrove.Custodian, bigOf(uint64(2*large))))
 	forged := protocol.Entry{Kind: protocol.Deposit, Sender: creditor, Recipient: refused, Amount: large, Detail: 1 << 39}
 	w.Must(w.Deliver(protocol.Deposits, forged, forged))
 	w.Relay()
 	w.LeastBurst(protocol.Payouts)
 	w.Issue(token.PackUnBlacklist(creditor))
-	record := func() bridge.Creditor {
-		return must.Get(w.End(protocol.Ashgrove).Creditor(t.Context(), w.Ashgrove.Tip().Hash, creditor))
-	}
 	pay := func() {
 		w.Ashgrove.Pass(60)
 		w.Must(w.Govern(protocol.Payouts, vault.PackPayDebt(creditor)))
@@ -125,21 +120,11 @@ func TestARefundThatWasPaidInPartAndStruckIsNotCalledPaid(t *testing.T) {
 	pay() // 250,000 of 600,000
 	w.Repair()
 	w.Resume()
-	if owed := record().Owed; owed != large {
-		t.Fatalf("after the repair, %s is owed", owed)
-	}
-	pay()
-	var called protocol.Amount
-	for number := range uint64(3) {
-		got := must.Get(tracerOf(t, w).byID(t.Context(), transfer.ID{Direction: protocol.Payouts, Lane: 2, Number: number + 1}))
-		if got.Stage == transfer.Released {
-			called += got.Amount
-		} else if number == 0 {
-			t.Errorf("the true burn is %s", got.Stage)
+	for i, want := range []transfer.Fate{{Paid: large}, {Paid: large / 4, Struck: large * 3 / 4}, {Struck: large}} {
+		got := must.Get(tracerOf(t, w).byID(t.Context(), transfer.ID{Direction: protocol.Payouts, Lane: 2, Number: uint64(i + 1)}))
+		if got.Debt.Paid/protocol.Unit != want.Paid/protocol.Unit || got.Debt.Owed != 0 || (got.Stage == transfer.Released) != (want.Struck == 0) {
+			t.Errorf("payout %d is %s, with the debt %+v", i+1, got.Stage, got.Debt)
 		}
-	}
-	if called > 450_000*protocol.Unit {
-		t.Errorf("450,000 was paid, and the statuses say %s", called)
 	}
 }
 
@@ -159,36 +144,27 @@ func TestADebtThatARepairStruckIsNotCalledPaid(t *testing.T) {
 }
 
 func TestABalanceShowsNoDebtThatASuccessorHasPaid(t *testing.T) {
-	w, next := audittest.New(t, sender), audittest.Deployment
-	w.Send(protocol.Payouts, sender, creditor, protocol.Unit)
-	w.Issue(token.PackBlacklist(creditor))
-	w.Relay()
-	old, settings := w.End(protocol.Ashgrove), audittest.Settings(protocol.Ashgrove, [3]uint32{1, 1, 1})
-	settings.Predecessor, next.Ashgrove.Bridge = old.Bridge, crypto.CreateAddress(common.Address{0x5a}, 0)
-	w.Must(w.Ashgrove.Mine(evmtest.Creation(common.Address{0x5a}, settings.CreationCode(next.Route(protocol.Deposits)))))
-	w.Must(w.Execute(protocol.Payouts, vault.PackClose(next.Ashgrove.Bridge)))
-	digest := must.Get(bridge.View(t.Context(), old.RPC, old.Bridge, w.Ashgrove.Tip().Hash, vault.PackHandoverDigest(), vault.UnpackHandoverDigest))
-	w.Must(w.Govern(protocol.Payouts, vault.PackHandOver(evmtest.Sign(digest, audittest.Signers...))))
-	expect := func(owed protocol.Amount) {
-		t.Helper()
-		if got, err := inMemory(w).Balance(t.Context(), creditor); err != nil || got.Owed != owed {
-			t.Errorf("%s is owed, and the balance is %+v, %v", owed, got, err)
-		}
+	w := audittest.New(t, sender)
+	parkBurns(w, 1)
+	outdated := inMemory(w)
+	w.Move(protocol.Brindle, protocol.Ashgrove)
+	before := balanceOf(t, w).Owed
+	if payCreditor(w); before != dollar || balanceOf(t, w).Owed != 0 {
+		t.Errorf("%s was owed, and %s is after the payment", before, balanceOf(t, w).Owed)
 	}
-	expect(protocol.Unit)
-	w.Issue(token.PackUnBlacklist(creditor))
-	w.Must(w.Ashgrove.Mine(evmtest.Tx{From: sender, To: next.Ashgrove.Bridge, Data: vault.PackPayDebt(creditor)}))
-	expect(0)
+	if got, err := outdated.Balance(t.Context(), creditor); !errors.Is(err, ErrMoved) {
+		t.Errorf("the old file gave %+v, %v", got, err)
+	}
 }
 
 // A forgery has displaced a true deposit, which was skipped. Its refund stands, although the repair strikes another of its creditor's.
 func TestTheRefundOfADisplacedDepositIsNotTakenForAStruckOne(t *testing.T) {
 	refused := common.Address{8}
 	w := audittest.New(t, sender, creditor)
-	w.Must(w.Govern(protocol.Deposits, minter.PackSetRefused(refused, true)))
+	w.Must(w.Govern(protocol.Deposits, bridge.Mint.PackSetRefused(refused, true)))
 	w.Send(protocol.Deposits, creditor, refused, 5*protocol.Unit)
 	w.Issue(token.PackBlacklist(creditor))
-	w.Issue(token.PackMint(audittest.Deployment.Ashgrove.Bridge, bigOf(uint64(9*protocol.Unit))))
+	w.Issue(token.PackMint(audittest.Deployment.Ashgrove.Custodian, bigOf(uint64(9*protocol.Unit))))
 	forged := protocol.Entry{Kind: protocol.Deposit, Sender: creditor, Recipient: refused, Amount: 9 * protocol.Unit, Detail: 1 << 39}
 	w.Must(w.Deliver(protocol.Deposits, forged, w.Waiting(protocol.Deposits)[0]))
 	w.Relay()
@@ -226,12 +202,12 @@ func TestALaterRepairDoesNotChangeWhoGotAVoidedTransfersMoney(t *testing.T) {
 func TestTheRefundsOfEqualDisplacedDepositsStand(t *testing.T) {
 	refused := common.Address{8}
 	w := audittest.New(t, sender, creditor)
-	w.Must(w.Govern(protocol.Deposits, minter.PackSetRefused(refused, true)))
+	w.Must(w.Govern(protocol.Deposits, bridge.Mint.PackSetRefused(refused, true)))
 	for range 2 {
 		w.Send(protocol.Deposits, creditor, refused, 5*protocol.Unit)
 	}
 	w.Issue(token.PackBlacklist(creditor))
-	w.Issue(token.PackMint(audittest.Deployment.Ashgrove.Bridge, bigOf(uint64(18*protocol.Unit))))
+	w.Issue(token.PackMint(audittest.Deployment.Ashgrove.Custodian, bigOf(uint64(18*protocol.Unit))))
 	forged, waiting := protocol.Entry{Kind: protocol.Deposit, Sender: creditor, Recipient: refused, Amount: 9 * protocol.Unit, Detail: 1 << 39}, w.Waiting(protocol.Deposits)
 	w.Must(w.Deliver(protocol.Deposits, forged, forged, waiting[0], waiting[1]))
 	w.Relay()
@@ -256,21 +232,21 @@ func TestOwedIsNotReportedFromNodesInDoubt(t *testing.T) {
 	}
 }
 
-// Ashgrove has been repaired, and Brindle, whose marks tell a displaced deposit from a forgery, has not.
+// Ashgrove has been repaired, and Brindle has not.
 func TestATrueRefundIsNotCalledVoidedBetweenTheTwoEndsRepairs(t *testing.T) {
 	refused := common.Address{8}
 	w := audittest.New(t, sender, creditor)
-	w.Must(w.Govern(protocol.Deposits, minter.PackSetRefused(refused, true)))
+	w.Must(w.Govern(protocol.Deposits, bridge.Mint.PackSetRefused(refused, true)))
 	w.Send(protocol.Deposits, creditor, refused, 5*protocol.Unit)
 	w.Issue(token.PackBlacklist(creditor))
-	w.Issue(token.PackMint(audittest.Deployment.Ashgrove.Bridge, bigOf(uint64(9*protocol.Unit))))
+	w.Issue(token.PackMint(audittest.Deployment.Ashgrove.Custodian, bigOf(uint64(9*protocol.Unit))))
 	forged := protocol.Entry{Kind: protocol.Deposit, Sender: creditor, Recipient: refused, Amount: 9 * protocol.Unit, Detail: 1 << 39}
 	w.Must(w.Deliver(protocol.Deposits, forged, w.Waiting(protocol.Deposits)[0]))
 	w.Relay()
 	before := cloneOf(w.Brindle)
 	w.Repair()
 	w.Brindle = before
-	if got, err := tracerOf(t, w).byID(t.Context(), transfer.ID{Direction: protocol.Payouts, Number: 2}); !errors.Is(err, ErrCannotTell) {
+	if got, err := tracerOf(t, w).byID(t.Context(), transfer.ID{Direction: protocol.Payouts, Number: 2}); err != nil || got.Stage != transfer.Owed {
 		t.Errorf("a refund that is still owed is %s: %v", got.Stage, err)
 	}
 }

@@ -120,7 +120,7 @@ func (w *waiter) poll(ctx context.Context) (over bool, _ error) {
 	case errors.Is(err, ErrUnknown) || isPending && (w.inBlock != nil || w.isOurs != nil):
 		return w.dropped(ctx, both, err)
 	case err != nil:
-		return false, err
+		return errors.Is(err, ErrVersion1) && both.hearsay() == nil, err
 	}
 	if w.isOurs != nil {
 		if transfers = slices.DeleteFunc(transfers, func(t transfer.Transfer) bool { return !w.isOurs(t) }); len(transfers) == 0 {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/must"
@@ -27,20 +27,20 @@ var (
 
 func endpointOf(end protocol.End, side protocol.Side, nodes *ethrpc.Quorum) *endpoint {
 	return &endpoint{
-		Bridge: bridge.Bridge{RPC: nodes, End: end}, name: side.Title(), contract: end.Bridge, side: side, maxHeadAge: anyAge,
+		Bridge: bridge.Bridge{RPC: nodes, End: end}, name: side.Title(), side: side, maxHeadAge: anyAge, maxFeeGwei: defaultMaxFeeGwei,
 		nodes: nodes, watched: func() *ethrpc.Quorum { return nodes },
 	}
 }
 
 // viewOf reads a contract at a block through the contract's own node.
 func viewOf(contract bridge.Bridge, head ethrpc.Header) *view {
-	return &view{endpoint: new(endpoint), Bridge: contract, contract: contract.Bridge, head: head}
+	return &view{endpoint: new(endpoint), Bridge: contract, head: head}
 }
 
 // clientOf reads a world through some nodes of each ledger.
 func clientOf(w *audittest.World, ashgrove, brindle *ethrpc.Quorum) *Client {
 	return &Client{
-		deployment: audittest.Deployment,
+		deployment: w.Deployment,
 		ashgrove:   endpointOf(w.End(protocol.Ashgrove).End, protocol.Ashgrove, ashgrove),
 		brindle:    endpointOf(w.End(protocol.Brindle).End, protocol.Brindle, brindle),
 	}
@@ -86,9 +86,9 @@ func statusOf(t *testing.T, w *audittest.World, direction protocol.Direction, nu
 	return got
 }
 
-// paying returns the transaction of a sender's first batch, which holds one deposit.
+// paying returns the transaction of a batch that holds one deposit.
 func paying(order Order) evmtest.Tx {
-	data := vault.PackDepositMany([]bindings.IVaultDeposit{order.asDeposit()}, hashWords(nil, nil))
+	data := vault.PackDepositMany(0, batchOf(order))
 	return evmtest.Tx{From: sender, To: audittest.Deployment.Ashgrove.Bridge, Data: data}
 }
 
@@ -102,3 +102,26 @@ func (f farther) Head(ctx context.Context) (ethrpc.Header, error) {
 	time.Sleep(20 * time.Millisecond)
 	return f.Client.Head(ctx)
 }
+
+var sender, admin = common.Address{1}, common.Address{2}
+
+// ledger is a real contract behind a hosted provider whose round trip takes a second.
+type ledger struct {
+	*testing.T
+	*evmtest.Node
+	provider *bridgetest.Provider
+	route    protocol.Route
+	settings bridge.Settings
+}
+
+func newLedger(t *testing.T, direction protocol.Direction) *ledger {
+	l := &ledger{T: t, route: evmtest.Deployment(admin, 1, 2).Route(direction)}
+	l.settings = evmtest.Settings(direction.Source(), admin, []common.Address{{3}, {4}, {5}}, common.Address{6})
+	l.Node = &evmtest.Node{Chain: evmtest.NewChain(l.route.Source.ChainID, new(time.Unix(1_800_000_000, 0)))}
+	l.provider = bridgetest.Hosted(l.Node, time.Second, new(bridgetest.Meter))
+	must.NoError(t, l.Deploy(l.route, admin, admin, l.settings))
+	l.SetBalance(l.route.Source.Token, sender, 1<<50)
+	return l
+}
+
+func (l *ledger) bridge() bridge.Bridge { return bridge.Bridge{RPC: l.provider, End: l.route.Source} }

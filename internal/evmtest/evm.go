@@ -122,6 +122,7 @@ func (e EVM) Apply(header ethrpc.Header, world *state.StateDB, tx Tx) (Receipt, 
 func (e EVM) Call(header ethrpc.Header, world *state.StateDB, call ethereum.CallMsg) ([]byte, error) {
 	evm, _ := e.at(header, world)
 	defer evm.Release()
+	evm.SetTxContext(vm.TxContext{Origin: call.From, GasPrice: new(uint256.Int)})
 	rules, gas := evm.GetRules(), params.MaxTxGas
 	if call.Gas != 0 {
 		intrinsic, err := core.IntrinsicGas(call.Data, nil, nil, call.From, call.To, new(uint256.Int), rules)

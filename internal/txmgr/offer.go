@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/internal/ethrpc"
 )
@@ -45,7 +46,7 @@ func (a *Account) draft(ctx context.Context, head ethrpc.Header, call Call) (dra
 			if d.Gas == 0 {
 				message := ethereum.CallMsg{From: from, To: d.To, Data: d.Data, Value: d.Value, AccessList: d.AccessList}
 				d.Gas, failure = a.ledger.EstimateGas(ctx, message, head.Hash)
-				d.Gas += d.Gas/8 + d.SpareGas
+				d.Gas = withMargin(d.Gas, d.SpareGas)
 			}
 			return nil
 		})
@@ -60,6 +61,15 @@ func (a *Account) draft(ctx context.Context, head ethrpc.Header, call Call) (dra
 		return d, fmt.Errorf("%w: the base fee of %s wei is more than max_fee_gwei allows", errCannotPay, head.BaseFee)
 	}
 	return d, failure
+}
+
+// withMargin adds to an estimate, but does not take one that fits a transaction over Ethereum's limit.
+func withMargin(estimate, spare uint64) uint64 {
+	gas := estimate + estimate/8 + spare
+	if estimate <= params.MaxTxGas-variants {
+		return min(gas, params.MaxTxGas-variants)
+	}
+	return gas
 }
 
 func (a *Account) market(ctx context.Context, head ethrpc.Header) (bid, error) {

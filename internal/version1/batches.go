@@ -21,7 +21,8 @@ import (
 var ErrNoLog = errors.New("the node lacks the log; ask again, or use a node that keeps old logs")
 
 var (
-	recordsTopic   = crypto.Keccak256Hash([]byte("Queued(uint8,uint64,address,(uint64,uint128,uint64,bytes32),bytes)"))
+	// QueuedTopic is the first topic of version 1's Queued event.
+	QueuedTopic    = crypto.Keccak256Hash([]byte("Queued(uint8,uint64,address,(uint64,uint128,uint64,bytes32),bytes)"))
 	batchSentTopic = crypto.Keccak256Hash([]byte("BatchSent(address,address,uint256,(bytes32,uint64,bytes24))"))
 )
 
@@ -51,6 +52,12 @@ type Sent struct {
 	index uint // of its log
 }
 
+// RecordsOf splits the data of a Queued log. Each record is a packed entry and its reference.
+func RecordsOf(data []byte) [][]byte {
+	records := data[min(recordsOffset, len(data)):]
+	return slices.Collect(slices.Chunk(records[:len(records)-len(records)%recordLength], recordLength))
+}
+
 // SentIn returns what a sender queued in a block, through the end that a bridge took over or through one before that.
 func SentIn(ctx context.Context, heir bridge.Bridge, at common.Hash, sender common.Address, block uint64) (_ []Sent, err error) {
 	var ends []common.Address
@@ -66,13 +73,13 @@ func SentIn(ctx context.Context, heir bridge.Bridge, at common.Hash, sender comm
 func sentBetween(ctx context.Context, node ethrpc.Client, ends []common.Address, sender common.Address, from, to uint64) (sent []Sent, _ error) {
 	logs, err := node.Logs(ctx, ethereum.FilterQuery{
 		FromBlock: new(big.Int).SetUint64(from), ToBlock: new(big.Int).SetUint64(to),
-		Addresses: ends, Topics: [][]common.Hash{{recordsTopic}, nil, nil, {common.BytesToHash(sender[:])}},
+		Addresses: ends, Topics: [][]common.Hash{{QueuedTopic}, nil, nil, {common.BytesToHash(sender[:])}},
 	})
 	for _, log := range logs {
 		one := Sent{Tx: log.TxHash, Block: log.BlockNumber, End: log.Address, index: log.Index}
-		for record := range slices.Chunk(log.Data[min(recordsOffset, len(log.Data)):], recordLength) {
+		for _, record := range RecordsOf(log.Data) {
 			// A refund names the deposit's recipient as its sender.
-			if len(record) == recordLength && protocol.Kind(record[0]) != protocol.Refund {
+			if protocol.Kind(record[0]) != protocol.Refund {
 				amount := protocol.Amount(uint64(record[41])<<40 | protocol.Uint40(record[42:]))
 				one.Payments = append(one.Payments, Payment{common.Hash(record[52:]), common.Address(record[21:]), amount})
 			}

@@ -16,6 +16,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/relay"
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/lab/network"
@@ -84,7 +85,7 @@ func TestEveryWaitHasItsReason(t *testing.T) {
 func TestARefundThatIsOwedAndThenPaid(t *testing.T) {
 	w := start(t, network.Options{Shape: withoutCoordinator})
 	tx := w.send(w.alice, client.Deposit(w.bob.Address(), 9*dollar, "r"))
-	w.adminCalls(protocol.Brindle, minter.PackSetRefused(w.bob.Address(), true))
+	w.adminCalls(protocol.Brindle, bridge.Mint.PackSetRefused(w.bob.Address(), true))
 	w.issuerCalls(token.PackBlacklist(w.alice.Address()))
 	w.issuerCalls(token.PackPause())
 
@@ -208,7 +209,7 @@ func TestAVoidedTransferSaysWhoGotTheMoneyAndTakesNoRoom(t *testing.T) {
 	plan.Values[2].SetUint64(uint64(copies[0].Amount + copies[1].Amount))
 	w.repair(plan)
 	w.resume(protocol.Brindle)
-	w.adminCalls(protocol.Brindle, minter.PackLowerCaps(bindings.CapLimits{Daily: uint64(550_000 * dollar), Burst: uint64(1_000_000 * dollar), RefillSeconds: 40})) // 385,000 are left for this lane, since the expired copy spent none.
+	w.adminCalls(protocol.Brindle, bridge.Inbox.PackLowerCaps(bindings.CapLimits{Daily: uint64(550_000 * dollar), Burst: uint64(1_000_000 * dollar), RefillSeconds: 40})) // 385,000 are left for this lane, since the expired copy spent none.
 	w.reaches(txs[3], transfer.Ready, transfer.ForCap)
 	w.reaches(txs[2], transfer.Ready, transfer.ForDelivery)
 
@@ -244,7 +245,7 @@ func (w *world) repair(plan bindings.IInboxRepair) {
 	w.adminCalls(protocol.Brindle, minter.PackPause())
 	w.must(w.net.Ledger(protocol.Brindle).AwaitCurrent(w.ctx, w.net.Control(w.net.Validators(protocol.Brindle)[0])))
 	plan.Basis = evmtest.EmptyRepair(protocol.Brindle, w.status(deployed.End(protocol.Brindle))).Basis
-	w.timelocked(protocol.Brindle, minter.PackRepair(plan))
+	w.timelocked(protocol.Brindle, bridge.Inbox.PackRepair(plan))
 }
 
 func TestADeliveryThatAReorgDropsIsNotCalledUnsent(t *testing.T) {

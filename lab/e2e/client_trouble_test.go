@@ -23,6 +23,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/relay"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/lab/network"
@@ -191,7 +192,7 @@ func TestACallThatSentAnApprovalOrADeliveryDoesNotSayThatItSentNothing(t *testin
 	networktest.AwaitPooled(t, w.net, protocol.Ashgrove, 1)
 	paused := make(chan error, 1)
 	go func() {
-		paused <- w.net.Transact(w.ctx, network.AdminKey, protocol.Ashgrove, deployed.Ashgrove.Bridge, vault.PackPause())
+		paused <- w.net.Command(w.ctx, network.AdminKey, protocol.Ashgrove, deployed.Ashgrove.Bridge, vault.PackPause())
 	}()
 	networktest.AwaitPooled(t, w.net, protocol.Ashgrove, 2)
 	w.halt(protocol.Ashgrove, false)
@@ -203,7 +204,7 @@ func TestACallThatSentAnApprovalOrADeliveryDoesNotSayThatItSentNothing(t *testin
 
 	// The relay's key has coin on Brindle, where the deposit is skipped, and none for its refund.
 	tx, payer := w.send(w.alice, client.Deposit(w.bob.Address(), 9*dollar, "r")), w.stranger()
-	w.adminCalls(protocol.Brindle, minter.PackSetRefused(w.bob.Address(), true))
+	w.adminCalls(protocol.Brindle, bridge.Mint.PackSetRefused(w.bob.Address(), true))
 	w.giveCoin(protocol.Brindle, payer)
 	if got, err := relay.Deliver(w.ctx, w.Client, payer, tx, client.WaitOptions{}); err == nil || errors.Is(err, client.ErrRefused) ||
 		!strings.Contains(err.Error(), "has no coin") || got[0].Stage != transfer.Refunding {

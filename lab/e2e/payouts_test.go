@@ -41,10 +41,10 @@ func TestPayoutServicePaysEachReferenceOnce(t *testing.T) {
 	burns := w.newPayoutService(protocol.Payouts, customer, 10)
 	burns.crashAndRecover()
 
-	deposits.expectOnce(protocol.Ashgrove, self, deployed.Ashgrove.Bridge)
+	deposits.expectOnce(protocol.Ashgrove, self, deployed.Ashgrove.Custodian)
 	deposits.expectOnce(protocol.Brindle, common.Address{}, self)
 	burns.expectOnce(protocol.Brindle, self, common.Address{})
-	burns.expectOnce(protocol.Ashgrove, deployed.Ashgrove.Bridge, customer)
+	burns.expectOnce(protocol.Ashgrove, deployed.Ashgrove.Custodian, customer)
 }
 
 // Each ledger has references of its own, so a reference that is settled as a deposit says nothing about a burn.
@@ -56,7 +56,7 @@ func TestPayoutServiceSkipsOnlyTheOrdersThatItPaid(t *testing.T) {
 	burns := w.newPayoutService(protocol.Payouts, w.bob.Address(), 10)
 	burns.settled = deposits.settled // as it is by default
 	w.must(burns.run())
-	burns.expectOnce(protocol.Ashgrove, deployed.Ashgrove.Bridge, w.bob.Address())
+	burns.expectOnce(protocol.Ashgrove, deployed.Ashgrove.Custodian, w.bob.Address())
 
 	altered := w.newPayoutService(protocol.Deposits, w.bob.Address(), 100)
 	altered.settled = deposits.settled

@@ -1,0 +1,162 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"math/big"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
+
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// numbered returns orders of a dollar with consecutive numbers, each to another recipient.
+func numbered(direction protocol.Direction, series string, first, count uint64) (orders []Order) {
+	for number := first; number < first+count; number++ {
+		order := orderOf(direction, Number(series, number))
+		order.To = common.BigToAddress(bigOf(1<<40 + number - first))
+		orders = append(orders, order)
+	}
+	return orders
+}
+
+// requestsToSend counts the requests to both ledgers up to and including the one that sends a payment.
+func (w *live) requestsToSend(direction protocol.Direction, pay func() (Sent, error)) (requests int) {
+	w.t.Helper()
+	all := func() int { return w.nodes[0].requests + w.nodes[1].requests }
+	before := all()
+	w.nodes[direction.Source()].onSend = func() { requests = all() - before }
+	if _, err := pay(); err != nil || requests == 0 {
+		w.t.Fatalf("nothing was sent: %v", err)
+	}
+	return requests
+}
+
+func TestScaleTheTenThousandthBatchCostsWhatTheFirstDid(t *testing.T) {
+	const size = 10
+	for _, direction := range protocol.Directions {
+		t.Run(string(direction), func(t *testing.T) {
+			goLive(t, audittest.New(t, alice.Address()), func(w *live) {
+				node, end := w.nodes[direction.Source()], w.InService(direction.Source())
+				batch := func(i uint64) []Order { return numbered(direction, "payroll", i*size, size) }
+				cost := func(i uint64) (toSend, inAll int, gas uint64) {
+					before := node.requests
+					toSend = w.requestsToSend(direction, func() (Sent, error) { return w.newClient().SendBatch(w.ctx, alice, batch(i)) })
+					return toSend, node.requests - before, node.lastGas
+				}
+				toSend, inAll, first := cost(0)
+				_, _, second := cost(1) // The first also filled storage that was empty.
+				for i := uint64(2); i < 9_999; i++ {
+					data := minter.PackBurnMany(common.Big1, batchOf(batch(i)...))
+					if direction == protocol.Deposits {
+						data = vault.PackDepositMany(0, batchOf(batch(i)...))
+					}
+					if node.Submit(evmtest.Tx{From: alice.Address(), To: end, Data: data}); i%50 == 48 {
+						node.Pass(1)
+					}
+				}
+				lastToSend, lastInAll, last := cost(9_999)
+				w.t.Logf("requests until sent: %d and %d; at the source in all: %d and %d; gas: %d, %d and %d", toSend, lastToSend, inAll, lastInAll, first, second, last)
+				if toSend > 15 || lastToSend != toSend || lastInAll > inAll || last > first || last > second+100 {
+					w.t.Error("the last batch cost more")
+				}
+				if single := w.requestsToSend(direction, func() (Sent, error) { return w.send(orderOf(direction, Text("rent"))) }); single > 15 {
+					w.t.Errorf("a payment after them took %d requests", single)
+				}
+				before := node.requests
+				if again := must.Get(w.SendBatch(w.ctx, alice, batch(0))); !again.Repeat || node.requests-before > 30 {
+					w.t.Errorf("a retry of the first gave %+v, in %d requests", again, node.requests-before)
+				}
+				w.expectQueued(direction, (10_000*size+1)*dollar)
+			})
+		})
+	}
+}
+
+// Each is estimated before any of the others is in a block. None may revert, whichever of them get in first.
+func TestManyBatchesOfOneAccountGoInOneBlockInAnyOrder(t *testing.T) {
+	for _, allowed := range []int64{1 << 60, 0} {
+		t.Run(fmt.Sprint("an allowance of ", allowed), func(t *testing.T) {
+			goLive(t, audittest.New(t, alice.Address()), func(w *live) {
+				const batches, size = 40, 300
+				end, node := w.Deployment.Ashgrove, w.nodes[protocol.Ashgrove]
+				w.Must(node.Mine(evmtest.Tx{From: alice.Address(), To: end.Token, Data: token.PackApprove(end.Bridge, big.NewInt(allowed))}))
+				before := node.Tip().Number
+				var calls errgroup.Group
+				for _, i := range rand.New(rand.NewPCG(1, 2)).Perm(batches) {
+					calls.Go(func() error {
+						_, err := w.SendBatch(w.ctx, alice, numbered(protocol.Deposits, "payroll", uint64(i)*size, size))
+						return err
+					})
+				}
+				must.NoError(w.t, calls.Wait())
+				payments, blocks := 0, node.Tip().Number-before
+				for _, tx := range node.mined {
+					if *tx.To() == end.Bridge {
+						payments++
+					}
+				}
+				if payments != batches || allowed > 0 && blocks > 1 || blocks > 4 || len(node.mined) > batches+3 {
+					w.t.Errorf("%d transactions, of which %d are batches, took %d blocks", len(node.mined), payments, blocks)
+				}
+				w.expectQueued(protocol.Deposits, batches*size*dollar)
+			})
+		})
+	}
+}
+
+func TestTheDearestBatchesFitATransactionOrAreRefused(t *testing.T) {
+	goLive(t, audittest.New(t, alice.Address()), func(w *live) {
+		must.Get(w.send(NumberedDeposit(creditor, dollar, "scattered", 1<<40)))
+		var texts, scattered []Order
+		for i := range uint64(MaxBatch) {
+			texts = append(texts, Deposit(common.MaxAddress, []protocol.Amount{1, 2_000, 30_000}[i%3]*dollar, fmt.Sprint(i)))
+			scattered = append(scattered, NumberedDeposit(common.MaxAddress, dollar, "scattered", 1_000*i))
+		}
+		for name, orders := range map[string][]Order{"texts": texts, "scattered": scattered[:maxBatchGas/(gasPerRun+gasPerPayment)]} {
+			must.Get(w.SendBatch(w.ctx, alice, orders))
+			most, _ := gasOf(batchOf(orders...).Groups)
+			if used := w.nodes[protocol.Ashgrove].lastGas; used > most {
+				w.t.Errorf("%d %s took %d gas, and at most %d was expected", len(orders), name, used, most)
+			}
+		}
+		if _, err := w.SendBatch(w.ctx, alice, scattered[250:]); !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), "250 runs") {
+			w.t.Errorf("too many runs gave %v", err)
+		}
+		var unwanted []Reference
+		for _, order := range scattered[MaxBatch-MaxCancel:] {
+			unwanted = append(unwanted, ReferenceOf(order))
+		}
+		must.Get(w.Cancel(w.ctx, alice, protocol.Deposits, unwanted...))
+	})
+}
+
+func TestInvalidBatchesAndDeadEndsAreRefusedUnsent(t *testing.T) {
+	goLive(t, audittest.New(t, alice.Address()), func(w *live) {
+		both, long := Deposit(creditor, dollar, "r"), Deposit(creditor, dollar, "long")
+		both.Numbered, long.Lifetime = Number("s", 1).Numbered, 2*transfer.DefaultLifetime
+		for _, c := range []struct {
+			why   string
+			order Order
+		}{
+			{"not both", both}, {"one lifetime", long}, {"not a series", NumberedDeposit(creditor, dollar, "", 1)},
+			{"twice", NumberedDeposit(creditor, dollar, "0x73"+strings.Repeat("00", 17), 1)},
+			{"nobody could spend", Deposit(w.Deployment.Ashgrove.Custodian, dollar, "r")},
+			{"nobody could spend", Deposit(w.Deployment.Brindle.Inbox, dollar, "r")},
+			{"nobody could spend", Deposit(w.World.Status(protocol.Brindle).Contracts.References, dollar, "r")},
+		} {
+			_, err := w.SendBatch(w.ctx, alice, []Order{NumberedDeposit(creditor, dollar, "s", 1), c.order})
+			if !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), c.why) {
+				w.t.Errorf("want a refusal that says %q, got %v", c.why, err)
+			}
+		}
+	})
+}

@@ -1,0 +1,282 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// parkBurns makes the creditor's burns of so many dollars into debts.
+func parkBurns(w *audittest.World, dollars ...protocol.Amount) {
+	w.Issue(token.PackBlacklist(creditor))
+	for _, amount := range dollars {
+		w.Send(protocol.Payouts, sender, creditor, amount*dollar)
+	}
+	w.Relay()
+}
+
+// correctByHand strikes or restores some dollars of the creditor's line. It returns the transaction.
+func correctByHand(w *audittest.World, kind bridge.DebtKind, position, dollars protocol.Amount) common.Hash {
+	ranges := map[bridge.DebtKind][]bindings.IEscrowRange{kind: {bridge.Range{Creditor: creditor, Position: position * dollar, Amount: dollars * dollar}.Pack()}}
+	w.OnBoth(vault.PackPause())
+	defer w.Resume()
+	w.Must(w.Execute(protocol.Payouts, bridge.Escrow.PackCorrectDebts(ranges[bridge.DebtRestored], ranges[bridge.DebtStruck])))
+	return w.Ashgrove.Tip().Hash
+}
+
+// payCreditor makes one payment, which stops at a strike. It returns the transaction.
+func payCreditor(w *audittest.World) common.Hash {
+	w.Issue(token.PackUnBlacklist(creditor))
+	defer w.Issue(token.PackBlacklist(creditor))
+	w.Must(w.Govern(protocol.Payouts, vault.PackPayDebt(creditor)))
+	return w.Ashgrove.Tip().Hash
+}
+
+func balanceOf(t *testing.T, w *audittest.World) Balance {
+	return must.Get(inMemory(w).Balance(t.Context(), creditor))
+}
+
+func payCreditorInFull(t *testing.T, w *audittest.World) {
+	for balanceOf(t, w).Owed > 0 {
+		payCreditor(w)
+	}
+}
+
+func expectPayouts(t *testing.T, w *audittest.World, stages ...transfer.Stage) {
+	t.Helper()
+	for i, want := range stages {
+		if got := statusOf(t, w, protocol.Payouts, uint64(i+1)); got.Stage != want {
+			t.Errorf("payout %d is %s, and should be %s", i+1, got.Stage, want)
+		}
+	}
+}
+
+// A model follows each dollar of the line through random strikes, restorations, payments and moves.
+func TestEachDebtShowsWhatWasPaidAndStruckAndByWhichTransaction(t *testing.T) {
+	type unit struct {
+		payout   int // or zero once it has been restored elsewhere
+		struckIn common.Hash
+		paidIn   common.Hash
+	}
+	isOwed := func(u unit) bool { return u == unit{payout: u.payout} }
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, w := rand.New(rand.NewPCG(seed, 0)), audittest.New(t, sender)
+			var line []unit
+			var strikes [][2]int
+			payouts := 0
+			for step := range 24 {
+				start, size, paid := random.IntN(len(line)+1), 1+random.IntN(3), common.Hash{}
+				switch move, head := random.IntN(8), slices.IndexFunc(line, isOwed); {
+				case step == 12:
+					w.Move(protocol.Brindle, protocol.Ashgrove)
+				case move < 4 && start+size <= len(line) && !slices.ContainsFunc(line[start:start+size], func(u unit) bool { return !isOwed(u) }):
+					tx := correctByHand(w, bridge.DebtStruck, protocol.Amount(start), protocol.Amount(size))
+					for strikes = append(strikes, [2]int{start, size}); size > 0; size-- {
+						line[start+size-1].struckIn = tx
+					}
+				case move < 6 && len(strikes) > 0:
+					start, size, strikes = strikes[0][0], strikes[0][1], strikes[1:]
+					correctByHand(w, bridge.DebtRestored, protocol.Amount(start), protocol.Amount(size))
+					for i := start; i < start+size; i++ {
+						line = append(line, unit{payout: line[i].payout})
+						line[i].payout = 0
+					}
+				case move >= 6 && head >= 0:
+					for paid = payCreditor(w); head < len(line) && isOwed(line[head]); head++ {
+						line[head].paidIn = paid
+					}
+				default:
+					parkBurns(w, protocol.Amount(size))
+					payouts++
+					line = append(line, slices.Repeat([]unit{{payout: payouts}}, size)...)
+				}
+				var ended []transfer.ID
+				for payout := 1; payout <= payouts; payout++ {
+					var want transfer.Fate
+					var lastPaid common.Hash
+					var struckIn []common.Hash
+					for _, u := range line {
+						switch {
+						case u.payout != payout:
+						case isOwed(u):
+							want.Owed += dollar
+						case u.paidIn != common.Hash{}:
+							want.Paid, lastPaid = want.Paid+dollar, u.paidIn
+						default:
+							want.Struck, struckIn = want.Struck+dollar, append(struckIn, u.struckIn)
+						}
+					}
+					got := statusOf(t, w, protocol.Payouts, uint64(payout))
+					isRight := got.Stage == transfer.Owed
+					if want.Owed == 0 && want.Struck > 0 {
+						isRight = got.Stage == transfer.Voided && slices.Contains(struckIn, got.Repair.Hash)
+					} else if want.Owed == 0 {
+						isRight = got.Stage == transfer.Released && got.Destination.Hash == lastPaid
+					}
+					if !isRight || got.Debt != want || got.Sender != sender {
+						t.Fatalf("after step %d, payout %d is %+v, and its debt should be %+v", step, payout, got, want)
+					}
+					if got.Destination.Hash == paid {
+						ended = append(ended, got.ID)
+					}
+				}
+				if paid != (common.Hash{}) {
+					got, err := dialed(t, w, served(t, w.Ashgrove)).Status(t.Context(), paid)
+					if err != nil && !errors.Is(err, ErrUnknown) || !slices.EqualFunc(got, ended, func(t transfer.Transfer, id transfer.ID) bool { return t.ID == id }) {
+						t.Fatalf("the payment of step %d ended %v, and shows %+v, %v", step, ended, got, err)
+					}
+				}
+			}
+		})
+	}
+}
+
+// forgeRefund has the Vault park the refund of a deposit that the creditor never made.
+func forgeRefund(w *audittest.World, amount protocol.Amount) {
+	refused := common.Address{8}
+	w.Must(w.Govern(protocol.Deposits, bridge.Mint.PackSetRefused(refused, true)))
+	w.Must(w.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: creditor, Recipient: refused, Amount: amount, Detail: 1 << 39}))
+	w.Relay()
+}
+
+// A burn of 30 is struck by hand, and a forged refund of 10 is parked. One repair restores the first and strikes the second.
+func TestAForgedRefundThatIsSetOffAgainstARestorationIsNotCalledReleased(t *testing.T) {
+	w := audittest.New(t, sender)
+	parkBurns(w, 30)
+	correctByHand(w, bridge.DebtStruck, 0, 30)
+	forgeRefund(w, 10*dollar)
+	expectPayouts(t, w, transfer.Voided, transfer.Owed)
+	w.Repair()
+	w.Resume()
+	expectPayouts(t, w, transfer.Owed, transfer.Voided)
+	payCreditorInFull(t, w)
+	expectPayouts(t, w, transfer.Released, transfer.Voided)
+}
+
+// More copies of a deposit of 20 are forged than were made, and a repair lets one stand for each deposit.
+func TestAfterForgedCopiesTheStatusesAddUpToWhatIsOwedAndPaid(t *testing.T) {
+	// d: a deposit; b: a burn; s: a strike of the first debt; a copy that is minted (m), or whose refund is parked (r) or paid (p)
+	for _, moves := range []string{"rdr", "brdrb", "rddrr", "rdmb", "pdrb", "rdp", "bsr", "bspb"} {
+		t.Run(moves, func(t *testing.T) {
+			const amount = 20 * dollar
+			w, refused := audittest.New(t, sender, creditor), common.Address{8}
+			for _, move := range moves {
+				w.Issue(token.PackUnBlacklist(creditor))
+				switch move {
+				case 'd':
+					w.Send(protocol.Deposits, creditor, refused, amount)
+				case 'b':
+					parkBurns(w, 20)
+				case 's':
+					correctByHand(w, bridge.DebtStruck, 0, 20)
+				case 'm':
+					w.Must(w.Govern(protocol.Deposits, bridge.Mint.PackSetRefused(refused, false)))
+					w.Must(w.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: creditor, Recipient: refused, Amount: amount, Detail: 1 << 39}))
+				case 'r':
+					w.Issue(token.PackBlacklist(creditor))
+					fallthrough
+				default:
+					forgeRefund(w, amount)
+				}
+			}
+			w.Repair()
+			w.Resume()
+			w.Relay()
+			for range 2 {
+				called, has := map[transfer.Stage]protocol.Amount{}, balanceOf(t, w)
+				for number := range w.Status(protocol.Brindle).Outbox[0].Count {
+					called[statusOf(t, w, protocol.Payouts, number+1).Stage] += amount
+				}
+				paid := has.Ashgrove.Tokens + protocol.Amount(strings.Count(moves, "d"))*amount - audittest.Opening
+				if called[transfer.Owed] != has.Owed || called[transfer.Released] != paid {
+					t.Errorf("%s is owed and %s was paid, but the statuses say %v", has.Owed, paid, called)
+				}
+				payCreditorInFull(t, w)
+			}
+		})
+	}
+}
+
+// Half of the backing is lost, and later half of the rest.
+func TestAWindDownShowsWhatEachPayoutReallySent(t *testing.T) {
+	w, other := audittest.New(t, sender), common.Address{8}
+	end := w.Deployment.Ashgrove
+	loseHalf := func() {
+		w.Ashgrove.Pass(1)
+		held := must.Get(inMemory(w).Balance(t.Context(), end.Custodian)).Ashgrove.Tokens
+		w.Ashgrove.SetBalance(end.Token, end.Custodian, uint64(held/2))
+	}
+	w.Send(protocol.Payouts, sender, other, 8*dollar)
+	parkBurns(w, 8)
+	w.Send(protocol.Deposits, sender, other, 8*dollar)
+	w.WindDown()
+	if got := statusOf(t, w, protocol.Deposits, 1); got.Reason != transfer.ForWindDown {
+		t.Errorf("the deposit waits for %q", got.Reason)
+	}
+	for range 2 {
+		w.OnBoth(vault.PackPause())
+		loseHalf()
+		w.ShareLoss()
+		w.Resume()
+		w.Relay()
+		w.Send(protocol.Payouts, sender, other, 8*dollar)
+		w.Relay()
+	}
+	payCreditor(w)
+
+	check := func(hidden string) {
+		for i, want := range []*protocol.Amount{nil, new(2 * dollar), new(4 * dollar), new(4 * dollar), new(2 * dollar)} {
+			got, err := inMemory(w).StatusOf(t.Context(), transfer.ID{Direction: protocol.Payouts, Number: uint64(i + 1)})
+			if (hidden == "" || err == nil) && (got.Stage != transfer.Released || got.Amount != 8*dollar || !reflect.DeepEqual(got.PaidOut, want)) {
+				t.Errorf("without %q, payout %d is %s and paid out %v: %v", hidden, i+1, got.Stage, got.PaidOut, err)
+			}
+		}
+	}
+	check("")
+	eachLogHidden(w.Ashgrove, check)
+	c := inMemory(w)
+	if got := must.Get(c.Balance(t.Context(), other)).Ashgrove.Tokens + balanceOf(t, w).Ashgrove.Tokens; got != 16*dollar {
+		t.Errorf("the four burns really paid %s", got)
+	}
+	if got := statusOf(t, w, protocol.Deposits, 1); got.Stage != transfer.Refunded || *got.PaidOut != 4*dollar {
+		t.Errorf("the deposit is %+v", got)
+	}
+	if got := must.Get(c.Balance(t.Context(), sender)); *got.Worth != got.Brindle.Tokens/4 {
+		t.Errorf("%s is said to be worth %s", got.Brindle.Tokens, got.Worth)
+	}
+	if got := must.Get(c.Quote(t.Context(), protocol.Payouts, 8*dollar)); !got.Fits || *got.PaidOut != 2*dollar {
+		t.Errorf("a burn's quote is %+v", got)
+	}
+	err := c.preflight(t.Context(), must.Get(c.ashgrove.look(t.Context())), sender, Deposit(other, dollar, "r"))
+	if !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), "winding down") {
+		t.Errorf("a deposit gave %v", err)
+	}
+}
+
+func TestAPayoutThatTheEscrowCannotCoverSaysSo(t *testing.T) {
+	w := audittest.New(t, sender)
+	w.Send(protocol.Payouts, sender, creditor, 8*dollar)
+	w.Send(protocol.Payouts, sender, creditor, 8*dollar)
+	w.Ashgrove.SetBalance(w.Deployment.Ashgrove.Token, w.Deployment.Ashgrove.Custodian, uint64(10*dollar))
+	s := must.Get(tracerOf(t, w).snapshot(t.Context(), protocol.Payouts))
+	for i, want := range []transfer.Reason{"", transfer.ForBacking} {
+		if got, err := s.obstacle(t.Context(), must.Get(s.entry(t.Context(), 0, uint64(i+1), 0))); got != want || err != nil {
+			t.Errorf("payout %d waits for %q: %v", i+1, got, err)
+		}
+	}
+}

@@ -1,0 +1,287 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+func orderOf(direction protocol.Direction, reference Reference) Order {
+	return Order{Direction: direction, To: creditor, Amount: dollar, Reference: reference.Text, Numbered: reference.Numbered}
+}
+
+func batchOf(orders ...Order) bindings.Batch {
+	return bindings.Batch{Groups: groupsOf(protocol.DefaultLaneLimits, orders)}
+}
+
+// callUnchecked has Alice call a contract of Brindle without the client. It returns the transaction.
+func callUnchecked(w *audittest.World, to common.Address, data []byte) common.Hash {
+	w.Must(w.Brindle.Mine(evmtest.Tx{From: alice.Address(), To: to, Data: data}))
+	return w.Brindle.Tip().Hash
+}
+
+func burnUnchecked(w *audittest.World, reference Reference) common.Hash {
+	return callUnchecked(w, w.InService(protocol.Brindle), minter.PackBurnMany(common.Big1, batchOf(orderOf(protocol.Payouts, reference))))
+}
+
+func TestAReferencePaysOnceWhicheverWayComesFirst(t *testing.T) {
+	goLive(t, audittest.New(t, alice.Address()), func(w *live) {
+		for _, direction := range protocol.Directions {
+			var number uint64
+			for first, pay := range w.ways() {
+				number++
+				// The text that spells a number is another reference.
+				for _, reference := range []Reference{Text(fmt.Sprint(number)), Number("payroll", number), Number(transfer.WindowSeries, number)} {
+					order := orderOf(direction, reference)
+					paid, err := pay(order)
+					if err != nil || paid.Repeat {
+						w.t.Fatalf("%s, as a %s: %+v, %v", reference, first, paid, err)
+					}
+					other := order
+					other.Amount++
+					for second, retry := range w.ways() {
+						if again, err := retry(order); err != nil || again != (Sent{Tx: paid.Tx, MinBlock: paid.MinBlock, Repeat: true}) {
+							w.t.Errorf("%s, as a %s and then a %s: %+v, %v", reference, first, second, again, err)
+						}
+						_, err := retry(other)
+						if named := w.expectRefusedAs(err, ErrConflict)[0]; named.Reference != reference || named.Payment.Tx != paid.Tx {
+							w.t.Errorf("the conflict over %s names %s", reference, named)
+						}
+					}
+				}
+			}
+			w.expectQueued(direction, 12*dollar)
+		}
+	})
+}
+
+func TestABatchThatIsPaidInPartNamesItsUsedReferences(t *testing.T) {
+	goLive(t, audittest.New(t, alice.Address()), func(w *live) {
+		orders := numbered(protocol.Deposits, "s", 1, 4)
+		must.Get(w.send(orders[1]))
+		must.Get(w.Cancel(w.ctx, alice, protocol.Deposits, ReferenceOf(orders[3])))
+		_, err := w.SendBatch(w.ctx, alice, orders)
+		if named := w.expectRefusedAs(err, ErrCancelled); len(named) != 2 || named[0].Numbered.Number != 2 || named[0].State != Paid || errors.Is(err, ErrConflict) {
+			w.t.Errorf("it names %v", named)
+		}
+		must.Get(w.SendBatch(w.ctx, alice, []Order{orders[2], orders[0]}))
+		w.expectQueued(protocol.Deposits, 3*dollar)
+	})
+}
+
+func TestCancelStopsSignedOrdersAndReportsWhatWasPaidFirst(t *testing.T) {
+	goLive(t, audittest.NewDeep(t, [3]uint32{2, 4, 8}, alice.Address()), func(w *live) {
+		for _, direction := range protocol.Directions {
+			unwanted := []Reference{Text("rent"), Number("s", 7), Number(transfer.WindowSeries, 1), Text("paid")}
+			var signed []Authorization
+			for _, reference := range unwanted {
+				signed = append(signed, w.sign(alice, orderOf(direction, reference)))
+			}
+			paid := must.Get(w.Submit(w.ctx, sponsor, signed[3]))
+			w.OnBoth(vault.PackPause())
+			for range 2 {
+				got := must.Get(w.Cancel(w.ctx, alice, direction, unwanted...)).Uses
+				if slices.ContainsFunc(got[:3], func(u Use) bool { return u.State != Cancelled || !u.Final }) || got[3].Payment.Tx != paid.Tx {
+					w.t.Errorf("it gave %v", got)
+				}
+			}
+			w.Resume()
+			for _, result := range w.SubmitBatch(w.ctx, sponsor, signed[:3]) {
+				w.expectRefusedAs(result.Err, ErrCancelled)
+			}
+			if sent := len(w.nodes[direction.Source()].mined); sent != 2 {
+				w.t.Errorf("a payment and a cancellation took %d transactions", sent)
+			}
+			w.expectQueued(direction, dollar)
+		}
+	})
+}
+
+func TestACancellationThatAReorgUndoesIsNeverCalledFinal(t *testing.T) {
+	for _, want := range []State{Cancelled, Paid} {
+		t.Run(string(want), func(t *testing.T) {
+			goLive(t, audittest.NewDeep(t, [3]uint32{2, 4, 8}, alice.Address()), func(w *live) {
+				before, result := w.Brindle.Tip().Number, make(chan Use, 1)
+				go func() { result <- must.Get(w.Cancel(w.ctx, alice, protocol.Payouts, Text("rent"))).Uses[0] }()
+				time.Sleep(6500 * time.Millisecond)
+				if got := must.Get(w.LookUp(w.ctx, protocol.Payouts, alice.Address(), Text("rent"))).Uses[0]; got.State != Cancelled || got.Final || len(result) > 0 {
+					w.t.Fatalf("with 6 of 8 confirmations it is %+v", got)
+				}
+				done := w.nodes[protocol.Brindle].serve()
+				if w.Brindle.Rewind(before); want == Paid {
+					burnUnchecked(w.World, Text("rent"))
+				}
+				done()
+				if got := <-result; got.State != want || !got.Final {
+					w.t.Errorf("it ended as %+v", got)
+				}
+			})
+		})
+	}
+}
+
+func TestANumberBehindTheWindowIsExpiredAndNeverPaid(t *testing.T) {
+	goLive(t, audittest.New(t, alice.Address()), func(w *live) {
+		burn := func(number uint64) Order { return NumberedBurn(creditor, dollar, transfer.WindowSeries, number) }
+		for _, number := range []uint64{1, 60, 66} {
+			must.Get(w.send(burn(number)))
+		}
+		for _, pay := range w.ways() {
+			for _, number := range []uint64{1, 2} {
+				_, err := pay(burn(number))
+				w.expectRefusedAs(err, ErrExpired)
+			}
+			if _, err := pay(burn(131)); !errors.Is(err, ErrRefused) || errors.Is(err, ErrUsed) {
+				w.t.Errorf("a number too far ahead gave %v", err)
+			}
+		}
+		if _, err := w.SendBatch(w.ctx, alice, numbered(protocol.Payouts, transfer.WindowSeries, 67, 65)); !errors.Is(err, ErrRefused) {
+			w.t.Errorf("a batch that outruns its own first number gave %v", err)
+		}
+		if next := must.Get(w.NextInWindow(w.ctx, alice.Address())); next != 67 {
+			w.t.Errorf("the next number is %d", next)
+		}
+		w.expectQueued(protocol.Payouts, 3*dollar)
+	})
+}
+
+// mixedHistory uses 140 numbers of a series, a block for each, in every way and partly out of order. It returns the payments.
+func mixedHistory(w *audittest.World, series string) map[Reference]Payment {
+	paid, c := map[Reference]Payment{}, inMemory(w)
+	end, record := w.InService(protocol.Brindle), w.Status(protocol.Brindle).Contracts.References
+	for i := range uint64(140) {
+		number := i
+		if i >= 100 {
+			number ^= 3
+		}
+		reference := Number(series, number)
+		order := orderOf(protocol.Payouts, reference)
+		order.Amount += protocol.Amount(i)
+		switch {
+		case i%5 == 1:
+			callUnchecked(w, record, references.PackCancel([][32]byte{order.Ref()}, common.Hash{}))
+			continue
+		case i%5 == 2:
+			callUnchecked(w, end, minter.PackPayMany(batchOf(order)))
+		case i%5 == 3 && series == transfer.WindowSeries:
+			a := Authorization{Order: order, From: alice.Address(), ValidBefore: 1 << 39, Bridge: end}
+			a.Signature = must.Get(accountOf(alice).sign(c.digest(a)))
+			callUnchecked(w, end, minter.PackBurnSigned([3][]byte{c.compactForm(a)}))
+		default:
+			callUnchecked(w, end, minter.PackBurn(order.asBurn(w.Deployment)))
+		}
+		paid[reference] = Payment{To: creditor, Amount: order.Amount, Tx: w.Brindle.Tip().Hash, Block: w.Brindle.Tip().Number, Instant: i%5 == 2}
+	}
+	return paid
+}
+
+func TestEveryPaymentIsFoundBehindAnyMixOfLaterUses(t *testing.T) {
+	t.Parallel()
+	for _, series := range []string{"payroll", transfer.WindowSeries} {
+		w := audittest.New(t, alice.Address())
+		paid := mixedHistory(w, series)
+		var asked []Reference
+		for number := range uint64(141) {
+			asked = append(asked, Number(series, number))
+		}
+		for number, got := range must.Get(inMemory(w).LookUp(t.Context(), protocol.Payouts, alice.Address(), asked...)).Uses {
+			payment, isPaid := paid[got.Reference]
+			want := Cancelled
+			switch {
+			case number == 140:
+				want = Unused
+			case isPaid && series == transfer.WindowSeries && number < 140-windowSize:
+				want = Expired
+			case isPaid:
+				want = Paid
+			}
+			if got.State != want || got.Final == (want == Unused) || want == Paid && *got.Payment != payment {
+				t.Errorf("%s, and should be %s by %+v", got, want, payment)
+			}
+		}
+	}
+}
+
+func TestNoMissingLogMakesAPaidReferenceLookUnpaid(t *testing.T) {
+	w, paid := audittest.New(t, alice.Address()), map[Reference]common.Hash{}
+	for _, reference := range []Reference{Text("a"), Number("s", 1), Number("s", 2), Text("b"), Number("s", 4), Number("s", 3)} {
+		paid[reference] = burnUnchecked(w, reference)
+	}
+	eachLogHidden(w.Brindle, func(hidden string) {
+		for reference, tx := range paid {
+			got, err := inMemory(w).LookUp(t.Context(), protocol.Payouts, alice.Address(), reference)
+			if !errors.Is(err, errNoLog) && (err != nil || got.Uses[0].State != Paid || got.Uses[0].Payment.Tx != tx) {
+				t.Errorf("without %s, it gave %v, %v", hidden, got.Uses, err)
+			}
+		}
+	})
+}
+
+func eachLogHidden(node *evmtest.Node, check func(hidden string)) {
+	for _, block := range node.Blocks {
+		for _, hidden := range block.Logs {
+			node.Hide = func(log types.Log) bool { return log.BlockNumber == hidden.BlockNumber && log.Index == hidden.Index }
+			check(fmt.Sprintf("log %d of block %d", hidden.Index, hidden.BlockNumber))
+		}
+	}
+	node.Hide = nil
+}
+
+func TestATwinThatWasPaidHoldsBackItsCleanForm(t *testing.T) {
+	goLive(t, audittest.New(t, alice.Address()), func(w *live) {
+		for _, twin := range []string{"\ufeffa1", "b1\r", "c1 ", "Jose\u0301", "\ufeffe\u03011 \r"} {
+			_, err := w.Cancel(w.ctx, alice, protocol.Payouts, Text(twin))
+			if _, unknown := w.LookUp(w.ctx, protocol.Payouts, alice.Address(), Text(twin)); !errors.Is(err, ErrRefused) || !errors.Is(unknown, ErrRefused) {
+				w.t.Errorf("while %+q is unused, it gave %v and %v", twin, err, unknown)
+			}
+			tx := burnUnchecked(w.World, Text(twin))
+			if again, err := w.send(orderOf(protocol.Payouts, Text(twin))); err != nil || again.Tx != tx {
+				w.t.Errorf("%+q is not found as it was paid: %v", twin, err)
+			}
+			_, err = w.send(orderOf(protocol.Payouts, Text(transfer.CleanReference(twin))))
+			if named := w.expectRefusedAs(err, ErrUsed)[0].Payment; named.Tx != tx || named.Spelling != twin {
+				w.t.Errorf("the clean form of %+q names %+v", twin, named)
+			}
+		}
+	})
+}
+
+func TestAMoveKeepsReferencesAndVoidsSignedOrders(t *testing.T) {
+	goLive(t, audittest.New(t, alice.Address()), func(w *live) {
+		orders := numbered(protocol.Deposits, "s", 1, 4)
+		first, outdated := must.Get(w.send(orders[0])), w.Client
+		w.Move()
+		w.Client = w.newClient()
+		signed := w.sign(alice, orders[2])
+		must.Get(w.SendBatch(w.ctx, alice, orders[1:2])) // The successor's file works before the handover.
+		w.HandOver(protocol.Brindle, protocol.Ashgrove)
+
+		if _, err := outdated.Send(w.ctx, alice, orders[3]); !errors.Is(err, ErrMoved) || !errors.Is(err, ErrRefused) {
+			w.t.Errorf("the old file gave %v", err)
+		}
+		if _, err := w.Submit(w.ctx, sponsor, signed); !errors.Is(err, ErrStaleAuthorization) || !errors.Is(err, ErrRefused) {
+			w.t.Errorf("an order for the old Vault gave %v", err)
+		}
+		must.Get(w.Submit(w.ctx, sponsor, w.sign(alice, orders[2])))
+		must.Get(w.SendBatch(w.ctx, alice, orders[3:])) // It has to approve the new Vault.
+		if again := must.Get(w.send(orders[0])); again.Tx != first.Tx || again.Traceable() != nil {
+			w.t.Errorf("a retry gave %+v", again)
+		}
+		w.expectQueued(protocol.Deposits, 4*dollar)
+		if w.Relay(); statusOf(w.t, w.World, protocol.Deposits, 1).Stage != transfer.Minted {
+			w.t.Error("a deposit into the old Vault is not followed to its mint")
+		}
+	})
+}
