@@ -246,9 +246,7 @@ func (l LedgerPlan) validate(side protocol.Side, v *violations) {
 	v.require(l.BurstCap < 1<<56, "[%s] burst_cap must be under %s", side, protocol.Amount(1<<56))
 	v.require(l.BurstRefill.Duration >= time.Second && l.BurstRefill.Duration%time.Second == 0 && l.BurstRefill.Seconds() <= math.MaxUint32,
 		`[%s] needs burst_refill in whole seconds, such as "12s"`, side)
-	largest := bridge.DefaultSettings(side).CheckpointSize
-	v.require(l.CheckpointSize <= largest,
-		"[%s] checkpoint_size must be 1 to %d: a checkpoint that fits no transaction stops its lane for a whole timelock", side, largest)
+	v.require(l.CheckpointSize <= protocol.MaxRows, "[%s] checkpoint_size must be 1 to %d", side, protocol.MaxRows) // The probes check that it fits.
 }
 
 func (p Plan) ledger(side protocol.Side) LedgerPlan {

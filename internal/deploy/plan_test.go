@@ -46,7 +46,7 @@ func TestTheManualsPlanLoadsAndEachUnsafeChangeIsRefused(t *testing.T) {
 		{`"12000000"`, `"1500000000"`, "at most half"},
 		{`"12000000"`, `"277777"`, "must hold the largest transfer"},
 		{`"12s"`, `"1500ms"`, "whole seconds"},
-		{"[ashgrove]", "[ashgrove]\ncheckpoint_size = 361", "must be 1 to 360"},
+		{"[ashgrove]", "[ashgrove]\ncheckpoint_size = 4097", "must be 1 to 4096"},
 		{`name = "Ethereum"`, "", "needs the name"},
 		{`"https://etherscan.io"`, `"javascript:alert(1)"`, "explorer must be"},
 		{"fees_gwei ", "# ", "needs fees_gwei"},

@@ -114,21 +114,25 @@ func (w *world) transfer() {
 
 var vault, minter = bindings.NewVault(), bindings.NewMinter()
 
+func batchOf(payments []byte) bindings.Batch {
+	return bindings.Batch{Groups: []bindings.Group{{Payments: payments}}}
+}
+
+// bulk is more than a checkpoint of either direction.
+const bulk = 500
+
 // transferInBulk fills whole checkpoints with the costliest entries, which must fit the limit on a transaction's gas.
 func (w *world) transferInBulk() {
-	const count = protocol.DefaultDepositCheckpointSize + 10
+	const count = bulk
 	stranger := func(i int) common.Address { return common.BigToAddress(big.NewInt(int64(1_000_000 + i))) }
-	mints, skips, burns := []bindings.IVaultDeposit{}, []bindings.IVaultDeposit{}, []bindings.IMinterBurn{}
+	var payments, skips []byte
 	for i := range count {
-		mints = append(mints, bindings.IVaultDeposit{Recipient: stranger(i), Amount: dollars(1)})
-		skips = append(skips, bindings.IVaultDeposit{Recipient: refused, Amount: dollars(1)})
-		burns = append(burns, bindings.IMinterBurn{Recipient: stranger(i), Amount: dollars(1), ChainId: new(big.Int).SetUint64(w.ashgrove.ChainID)})
+		payments, skips = protocol.AppendPayment(payments, stranger(i), protocol.Unit), protocol.AppendPayment(skips, refused, protocol.Unit)
 	}
-	mints = append(mints, bindings.IVaultDeposit{Recipient: issuer, Amount: dollars(count)})
-	w.ashgrove.transact(&w.ashgrove.Bridge, vault.PackDepositMany(mints, w.ashgrove.sequence()))
-	w.ashgrove.transact(&w.ashgrove.Bridge, vault.PackDepositMany(skips, w.ashgrove.sequence()))
+	w.ashgrove.transact(&w.ashgrove.Bridge, vault.PackDepositMany(0, batchOf(protocol.AppendPayment(payments, issuer, count*protocol.Unit))))
+	w.ashgrove.transact(&w.ashgrove.Bridge, vault.PackDepositMany(0, batchOf(skips)))
 	w.brindle.awaitBalance(issuer, count)
-	w.brindle.transact(&w.brindle.Bridge, minter.PackBurnMany(burns, w.brindle.sequence()))
+	w.brindle.transact(&w.brindle.Bridge, minter.PackBurnMany(new(big.Int).SetUint64(w.ashgrove.ChainID), batchOf(payments)))
 	w.ashgrove.awaitBalance(stranger(count-1), 1)
 	w.ashgrove.awaitBalance(issuer, 100_000-2*count)
 }
@@ -185,11 +189,11 @@ func (w *world) pause() {
 	for _, l := range []*ledger{w.ashgrove, w.brindle} {
 		w.awaitMetric("monitor", fmt.Sprintf(`trestle_monitor_alert{alert="incident",ledger=%q} 0`, l.name))
 	}
-	// A dollar leaves the Vault behind the bridge's back, as only a token's issuer could arrange.
-	w.ashgrove.do("anvil_impersonateAccount", w.ashgrove.Bridge)
-	w.ashgrove.fund(w.ashgrove.Bridge)
+	// A dollar leaves the Escrow behind the bridge's back, as only a token's issuer could arrange.
+	w.ashgrove.do("anvil_impersonateAccount", w.ashgrove.Custodian)
+	w.ashgrove.fund(w.ashgrove.Custodian)
 	w.ashgrove.do("eth_sendTransaction", map[string]any{
-		"from": w.ashgrove.Bridge, "to": w.ashgrove.Token, "input": fmt.Sprintf("%#x", erc20.PackTransfer(refused, dollars(1))),
+		"from": w.ashgrove.Custodian, "to": w.ashgrove.Token, "input": fmt.Sprintf("%#x", erc20.PackTransfer(refused, dollars(1))),
 	})
 	for _, l := range []*ledger{w.ashgrove, w.brindle} {
 		w.awaitMetric("monitor", fmt.Sprintf(`trestle_monitor_paused{ledger=%q} 1`, l.name))
@@ -197,7 +201,8 @@ func (w *world) pause() {
 	alice.expect(2, "paused", "deposit", "5")
 	alice.expect(1, "unsound", "audit")
 
-	w.ashgrove.transact(&w.ashgrove.Token, erc20.PackMint(w.ashgrove.Bridge, dollars(1)))
+	w.ashgrove.transact(&w.ashgrove.Token, erc20.PackMint(w.ashgrove.Custodian, dollars(1)))
+	w.govern("refill")
 	admin.expect(0, "done in block", "admin", "resume", "--send", "--wait")
 	alice.expect(0, "released", "burn", "3", "--to", bob.Hex(), "--wait")
 	alice.expect(0, "minted", "deposit", "5", "--to", bob.Hex(), "--wait")
@@ -208,8 +213,8 @@ func (w *world) pause() {
 func (w *world) audit() {
 	alice := w.parties["alice"]
 	alice.expect(0, "Sound", "audit")
-	const supply = 30_000 - 2_000 + protocol.DefaultDepositCheckpointSize + 10 + 120 - 3 + 5
-	w.ashgrove.awaitBalance(w.ashgrove.Bridge, supply)
+	const supply = 30_000 - 2_000 + bulk + 120 - 3 + 5
+	w.ashgrove.awaitBalance(w.ashgrove.Custodian, supply)
 	w.ashgrove.awaitBalance(bob, 2_003)
 	w.brindle.awaitBalance(bob, 125)
 	if got := w.brindle.view(erc20.PackTotalSupply()); got != supply*protocol.Unit {

@@ -217,12 +217,6 @@ func (l *ledger) word(contract common.Address, input []byte) (word common.Hash) 
 	return word
 }
 
-// sequence is what the issuer's next batch must name.
-func (l *ledger) sequence() common.Hash {
-	references := common.BytesToAddress(l.word(l.Bridge, vault.PackReferences()).Bytes())
-	return l.word(references, bindings.NewReferences().PackSequenceOf(issuer))
-}
-
 func (l *ledger) balance(account common.Address) protocol.Amount {
 	l.t.Helper()
 	return l.view(erc20.PackBalanceOf(account))

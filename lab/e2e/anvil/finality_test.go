@@ -94,7 +94,7 @@ func TestFinalityByTag(t *testing.T) {
 	alice.expect(0, "", "burn", "20", "--to", bob.Hex())
 	mine(b, tagDistance)
 	a.awaitBalance(bob, 20)
-	a.awaitBalance(a.Bridge, 115)
+	a.awaitBalance(a.Custodian, 115)
 	shows(kept, `"final":true`)
 	alice.expect(0, "", "audit")
 	if status, err := w.get(w.parties["api"].public, "/v1/status"); err != nil || strings.Contains(status, `"paused":true`) {

@@ -11,8 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/protocol"
 )
@@ -30,13 +32,14 @@ func TestARecoveryAndAMoveOnAnIdleLedger(t *testing.T) {
 	deployer.write("config.toml", plan)
 	deployer.expect(0, "", "deploy", "--send")
 	w.shareDeployment()
-	plan = regexp.MustCompile(`(?m)^(timelock|signers|monitors|dollar|token_name|token_symbol|admin|guardian) = .*\n`).ReplaceAllString(plan, "")
+	plan = regexp.MustCompile(`(?m)^(timelock|signers|monitors|dollar|token_name|token_symbol|admin|guardian|deepest_reorg|confirmations|finality_tag|fee\w+|\w+_cap|burst_refill) = .*\n`).ReplaceAllString(plan, "")
 	alice := w.parties["alice"]
 	alice.write("config.toml", "predecessor = 'deployment.toml'\n"+plan)
 	alice.expect(0, "", "deploy", "--send", "--out", "successor.toml")
 	successor := alice.path("successor.toml")
 	for _, name := range append(signers[:3:3], "admin") {
 		p := w.parties[name]
+		p.write("deployment.toml", w.read(successor))
 		p.write("config.toml", strings.Replace(p.config(), "[brindle]\n", "[brindle]\nmax_head_age = '1h'\n", 1))
 	}
 	b.hold()
@@ -70,26 +73,25 @@ func TestARecoveryAndAMoveOnAnIdleLedger(t *testing.T) {
 	}
 	admin.expect(0, "", "admin", "pause", "--send")
 	withBlocks(1, "UNSOUND", "audit")
-	a.transact(&a.Token, erc20.PackTransfer(a.Bridge, dollars(900)))
+	a.transact(&a.Token, erc20.PackTransfer(a.Custodian, dollars(900)))
 	admin.expect(0, "brindle: done", "admin", "repair", "--send", "--wait")
 	admin.expect(0, "brindle: done", "admin", "resume", "--send", "--wait")
 	admin.expect(0, "Nothing to do", "admin", "resume", "--send")
 
-	w.eventually(func() error { // It is run again until the timelock is over.
-		if output := admin.expect(0, "", "admin", "close", successor, "--send"); strings.Contains(output, "Not executed yet") {
-			return errors.New(output)
+	until := "--valid-before=" + time.Now().Add(time.Hour).UTC().Format(time.RFC3339)
+	for _, l := range []*ledger{b, a} {
+		handOver := []string{"admin", "hand-over", successor, until, "--send", "--wait"}
+		for i, name := range signers[:3] {
+			file := fmt.Sprint("signer-", i, ".txt")
+			admin.write(file, w.parties[name].expect(0, "", "endorse", "hand-over", successor, until, "--sign"))
+			handOver = append(handOver, file)
 		}
-		return nil
-	})
-	admin.expect(0, "", "admin", "drained", successor, "--wait")
-	handOver := []string{"admin", "hand-over", successor, "--send"}
-	for i, name := range signers[:3] {
-		file := fmt.Sprint("signer-", i, ".txt")
-		admin.write(file, w.parties[name].expect(0, "", "endorse", "hand-over", successor, "--sign"))
-		handOver = append(handOver, file)
+		admin.expect(0, l.name+": done", handOver...)
+		if l.word(l.Inbox, bridge.Inbox.PackEndpoint()) == common.BytesToHash(l.Bridge[:]) {
+			t.Fatalf("%s has not moved", l.name)
+		}
 	}
-	admin.expect(0, "brindle: done", handOver...)
-	a.awaitBalance(a.Bridge, 0)
+	a.awaitBalance(a.Custodian, 900)
 }
 
 func TestALostCreationIsSentAgainOnAnIdleLedger(t *testing.T) {

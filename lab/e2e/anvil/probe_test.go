@@ -21,11 +21,11 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/pelletier/go-toml/v2"
 
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/deploy"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/must"
@@ -110,15 +110,15 @@ func TestDeployRefusesWhatCannotWork(t *testing.T) {
 		want        string // in the error, or else in the output
 		passes      bool
 	}{
-		{name: "a dollar like USDT", want: "checkpoint_size is 360", passes: true},
+		{name: "a dollar like USDT", want: "checkpoint_size is 256", passes: true},
 		{name: "18 decimals", token: tether{decimals: 18}, want: "6 decimals"},
 		{name: "a fee", token: tether{feeBasisPoints: 1}, want: "takes a fee"},
 		{name: "no holder", unheld: true, want: "dollar_holder"},
 		{name: "too little payout gas", token: tether{extraGas: 150_000}, want: "would become debts"},
-		{name: "a costly dollar", token: tether{extraGas: 30_000}, want: "checkpoint_size is 180", passes: true},
+		{name: "a costly dollar", token: tether{extraGas: 40_000}, want: "checkpoint_size is 128", passes: true},
 		{name: "and a stated size", token: tether{extraGas: 30_000}, from: depths, to: depths + "\ncheckpoint_size = 300", want: "does not fit"},
 		{name: "small blocks", flags: "--gas-limit 12000000", from: depths, to: depths + "\ncheckpoint_size = 360", want: "transaction of 12000000 gas"},
-		{name: "smaller blocks, and no stated size", flags: "--gas-limit 10000000", want: "checkpoint_size is 180", passes: true},
+		{name: "smaller blocks, and no stated size", flags: "--gas-limit 10000000", want: "checkpoint_size is 128", passes: true},
 		{name: "before Cancun", flags: "--hardfork shanghai", want: "Cancun's opcodes"},
 		{name: "before EIP-1559", flags: "--hardfork berlin", want: "no base fee"},
 		{name: "no fee history", refuse: "eth_feeHistory", want: "the node must serve"},
@@ -183,10 +183,14 @@ func TestDeployLeavesNoFileWithTheWrongBlocks(t *testing.T) {
 	}
 	refuses := func(block uint64) {
 		t.Helper()
-		bridge := crypto.CreateAddress(key.Address(), 0)
+		end := func(side protocol.Side, before protocol.End) protocol.End {
+			end := bridge.Layout{Deployer: key.Address(), Parts: bridge.DefaultSettings(side).Parts()}.End(before)
+			end.DeployedAt, end.CreatedIn = block, []uint64{block}
+			return end
+		}
 		deployer.write("deployment.toml", string(must.Get(toml.Marshal(protocol.Deployment{
-			Ashgrove: protocol.End{ChainID: w.ashgrove.ChainID, Bridge: bridge, Token: w.ashgrove.Token, DeployedAt: block},
-			Brindle:  protocol.End{ChainID: w.brindle.ChainID, Bridge: bridge, Token: crypto.CreateAddress(bridge, 1), DeployedAt: block},
+			Ashgrove: end(protocol.Ashgrove, protocol.End{ChainID: w.ashgrove.ChainID, Token: w.ashgrove.Token}),
+			Brindle:  end(protocol.Brindle, protocol.End{ChainID: w.brindle.ChainID}),
 		}))))
 		if err := run(); err == nil || !strings.Contains(err.Error(), "remove the file") {
 			t.Fatalf("with a file that has deployed_at = %d: %v", block, err)

@@ -79,8 +79,8 @@ func (w *world) plan() string {
 	for _, name := range signers {
 		addresses = append(addresses, w.parties[name].account.Hex())
 	}
-	text := fmt.Sprintf("rehearsal = true\ntimelock = '5s'\nsigners = %s\nmonitors = ['%s']\ndollar = '%s'\ntoken_name = 'Test Dollar'\ntoken_symbol = 'TD'\n",
-		list(addresses), w.parties["monitor"].account, w.ashgrove.Token)
+	text := fmt.Sprintf("rehearsal = true\ntimelock = '5s'\nsigners = %s\nmonitors = ['%s']\ncoordinators = ['%s']\ndollar = '%s'\ntoken_name = 'Test Dollar'\ntoken_symbol = 'TD'\n",
+		list(addresses), w.parties["monitor"].account, w.parties["coordinator"].account, w.ashgrove.Token)
 	for _, l := range []*ledger{w.ashgrove, w.brindle} {
 		text += fmt.Sprintf("[%s]\nname = 'Test Chain'\nurls = [%q]\nchain_id = %d\nadmin = '%s'\nguardian = '%s'\ndeepest_reorg = 2\nconfirmations = [3, 4, 5]\n"+
 			"fees_gwei = [0, 0, 1000]\nfee_recipient = '%s'\ndaily_cap = '2000000000'\nburst_cap = '40000000'\nburst_refill = '40s'\n",
@@ -91,7 +91,7 @@ func (w *world) plan() string {
 
 func list(items []string) string { return "['" + strings.Join(items, "', '") + "']" }
 
-// deploy meets each refusal that a newcomer might. Then a reorg undoes the Vault, and it is killed before the Minter.
+// deploy meets each refusal that a newcomer might. Then a reorg undoes the Vault and two contracts before it, and it is killed before the Minter.
 func (w *world) deploy() {
 	deployer, plan := w.parties["deployer"], w.plan()
 	refused := func(from, to, want string) {
@@ -123,7 +123,7 @@ func (w *world) deploy() {
 		})
 	}
 	awaitCreation(1)
-	w.ashgrove.do("anvil_reorg", 1, []any{})
+	w.ashgrove.do("anvil_reorg", 3, []any{})
 	awaitCreation(2)
 	first.Kill()
 	release()
@@ -133,7 +133,7 @@ func (w *world) deploy() {
 	refused("'5s'", "'6s'", "from another plan")
 	deployer.expect(0, "already", "deploy", "--send")
 	deployer.expect(0, "already", "deploy", "--send")
-	if sent(w.ashgrove) != 1 || sent(w.brindle) != 1 {
+	if sent(w.ashgrove) != 9 || sent(w.brindle) != 10 {
 		w.t.Fatalf("three runs sent %d and %d transactions", sent(w.ashgrove), sent(w.brindle))
 	}
 	w.shareDeployment()

@@ -13,7 +13,6 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 
-	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
@@ -48,9 +47,9 @@ func TestARetryGetsPastAStuckPaymentOnlyWithReplacePending(t *testing.T) {
 		a.do("eth_sendRawTransaction", hexutil.Bytes(must.Get(tx.MarshalBinary())))
 	}
 	leave(0, a.Token, erc20.PackApprove(a.Bridge, dollars(7)))
-	deposit := bindings.IVaultDeposit{Recipient: alice.account, Amount: dollars(7), Ref: crypto.Keccak256Hash([]byte("r"))}
-	emptyHistory := crypto.Keccak256Hash(make([]byte, 2*common.HashLength))
-	leave(1, a.Bridge, vault.PackDepositMany([]bindings.IVaultDeposit{deposit}, emptyHistory))
+	batch := batchOf(protocol.AppendPayment(nil, alice.account, 7*protocol.Unit))
+	batch.Groups[0].Texts = crypto.Keccak256([]byte("r"))
+	leave(1, a.Bridge, vault.PackDepositMany(0, batch))
 	w.eventually(func() error {
 		if a.number("eth_getTransactionCount", alice.account, "pending") < 2 {
 			return errors.New("the pool lacks them")
@@ -63,7 +62,7 @@ func TestARetryGetsPastAStuckPaymentOnlyWithReplacePending(t *testing.T) {
 		t.Fatalf("without the flag, %d nonces were used", used)
 	}
 	alice.expect(0, "paid already", "deposit", "7", "--ref", "r", "--replace-pending")
-	if locked := a.balance(a.Bridge); locked != 7*protocol.Unit {
-		t.Errorf("the Vault has %s", locked)
+	if locked := a.balance(a.Custodian); locked != 7*protocol.Unit {
+		t.Errorf("the Escrow has %s", locked)
 	}
 }

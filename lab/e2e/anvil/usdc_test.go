@@ -179,7 +179,7 @@ func (w *world) repair() {
 	if loot == 0 {
 		w.t.Fatal("the thief took nothing")
 	}
-	l.transact(&l.Token, erc20.PackMint(l.Bridge, new(big.Int).SetUint64(uint64(loot))))
+	l.transact(&l.Token, erc20.PackMint(l.Custodian, new(big.Int).SetUint64(uint64(loot))))
 	w.govern("repair", "--wait")
 	w.govern("resume", "--wait")
 
@@ -188,7 +188,7 @@ func (w *world) repair() {
 	l.awaitBalance(bob, 2_000+3+4)
 	w.brindle.awaitBalance(bob, 5)
 	alice.expect(0, "Sound", "audit")
-	if backing, supply := l.balance(l.Bridge), w.brindle.view(erc20.PackTotalSupply()); backing != supply {
+	if backing, supply := l.balance(l.Custodian), w.brindle.view(erc20.PackTotalSupply()); backing != supply {
 		w.t.Errorf("%s backs a supply of %s", backing, supply)
 	}
 }
