@@ -108,7 +108,7 @@ func (w *world) nextOrder(l *ledger) (to common.Address, call []byte) {
 		// The repair leaves the cursors where they are. It still voids every signature.
 		return l.withNotice(l.Inbox, inbox.PackRepair(evmtest.EmptyRepair(l.Side, *status)))
 	case !want.paused && status.Paused && !w.oracle.wronged:
-		return l.Bridge, vault.PackResume(status.LastPause.Id, l.other().status().Cures)
+		return l.Bridge, vault.PackResume(status.LastPause.Id, l.other().finalCures())
 	case !slices.Equal(status.Signers, evmtest.Addresses(current...)):
 		return l.withNotice(status.Contracts.Governance, governance.PackSetSigners(evmtest.Addresses(current...), threshold))
 	case status.Caps() != want.caps:
@@ -119,6 +119,23 @@ func (w *world) nextOrder(l *ledger) (to common.Address, call []byte) {
 		return l.withNotice(l.Bridge, vault.PackSetConfirmations(narrow(want.depths)))
 	}
 	return to, nil
+}
+
+// finalCures is what an honest resume of the other ledger names.
+func (l *ledger) finalCures() uint64 {
+	return l.statusAt(l.finalBlock(l.head().Number, protocol.Lanes-1)).Cures
+}
+
+// resumeCarelessly resumes a paused end without any cure, and may name cures that the other ledger has not had.
+func (w *world) resumeCarelessly(l *ledger) {
+	before := l.status().LastPause
+	l.submit(l.call(admin, l.Bridge, vault.PackResume(before.Id, l.other().finalCures()+uint64(w.between(0, 1)))))
+	for range l.patience() {
+		if w.tick(); l.status().LastPause.ResumedAt > before.ResumedAt {
+			w.reached("resumed without a cure")
+			return
+		}
+	}
 }
 
 // withNotice returns the call if it has been scheduled, and otherwise the call that schedules it.

@@ -118,6 +118,10 @@ var bugs = []plantedBug{
 		"a monitor that pauses one ledger only", "internal/monitor/judge/incidents.go",
 		"f.Side == side || (f.Kind != FalseResume && f.Cures >= heads.Expected(f.Side))", "f.Side == side", "robbed and open",
 	},
+	{
+		"a monitor that believes the cures that a resume names", "internal/monitor/judge/pair.go",
+		"} else if other.laterAt == 0 {", "} else if false {", "robbed and open",
+	},
 }
 
 // stagedBugs need a state that few seeds reach, so the oracle must find them in the test that stages it.

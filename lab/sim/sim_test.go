@@ -41,7 +41,7 @@ var wanted = []string{
 	// The admin, and attackers.
 	"attacker asked for a part",
 	"signer rotated", "new epoch", "attacker's delivery accepted", "attacker's delivery refused: ShortDeliveryTooSoon", "turn reserved",
-	"signer halted", "forgery carried out", "monitor paused both ledgers",
+	"signer halted", "forgery carried out", "monitor paused both ledgers", "resumed without a cure",
 }
 
 func TestSample(t *testing.T) {

@@ -291,7 +291,10 @@ func (w *world) playTheft() {
 	w.thievery = pick(w, [2]float64{0.3, 0}, [2]float64{0, 0.3}, [2]float64{0.3, 0.3})
 	w.storm(w.between(5, 50), nodeFaults, ledgerFaults, hostFaults)
 	w.monitor.gone = false
-	w.demandPause()
+	if w.demandPause(); w.oracle.parted() {
+		w.resumeCarelessly(w.anyLedger())
+		w.demandPause()
+	}
 }
 
 // playDeepReorg undoes final transfers. Signers must not follow, and the monitor must pause if any had been delivered.
