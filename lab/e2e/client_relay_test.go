@@ -108,7 +108,7 @@ func TestADebtThatWaitsForTheCapsWakesAnIdleLedger(t *testing.T) {
 	s.Caps.Burst = 280_000
 	w := start(t, network.Options{Scenario: s})
 	caps := protocol.CapLimits{Daily: 312_500 * dollar, Burst: 280_000 * dollar, Refill: 24 * time.Hour}
-	w.adminCalls(protocol.Ashgrove, vault.PackLowerCaps(bridge.PackCaps(caps)))
+	w.adminCalls(protocol.Ashgrove, bridge.Inbox.PackLowerCaps(bridge.PackCaps(caps)))
 	w.pay(w.alice, client.Deposit(w.alice.Address(), 200_000*dollar, "r"), transfer.Minted)
 	w.issuerCalls(token.PackPause()) // This holds the payout back until its recipient is blocked.
 	tx := w.send(w.alice, client.Burn(w.bob.Address(), 200_000*dollar, "r"))
