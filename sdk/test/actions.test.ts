@@ -39,7 +39,7 @@ const wallet = (n: number) => privateKeyToAccount(wallets[n - 1].private_key)
 const stranger = () => privateKeyToAccount(generatePrivateKey())
 const tokensOf = async (address: Address) => (await balance(trestle, { direction: 'payouts', address })).amount
 const stored = <T>(value: T): T => JSON.parse(JSON.stringify(value))
-const refusal = (message: RegExp) => ({ name: 'RefusedError', message })
+const refusal = (message: RegExp, name = 'RefusedError') => ({ name, message })
 
 test('it predicts a wait for the caps as the Go client does', () => {
   const { cases, ...caps } = JSON.parse(readFileSync(new URL('../../transfer/testdata/queues.json', import.meta.url), 'utf8'))
@@ -93,7 +93,7 @@ test('the SDK', { concurrency: true }, async (t) => {
       const order = deposit({ to: account.address, amount: '7.25', reference: '0x1234' })
       const { tx, repeat } = await send(trestle, { account, order })
       assert.deepEqual({ tx, repeat }, { tx: process.env.PAID_BY_GO, repeat: true })
-      await assert.rejects(send(trestle, { account, order: { ...order, amount: '7.26' } }), refusal(/has already paid 7.25 to/))
+      await assert.rejects(send(trestle, { account, order: { ...order, amount: '7.26' } }), refusal(/has already paid 7.25 to/, 'ConflictError'))
     }),
 
     t.test('refuses what would fail, before signing', async () => {
@@ -166,7 +166,7 @@ test('the SDK', { concurrency: true }, async (t) => {
         const unpaid = make({ to: account.address, amount: '2', reference: 'unpaid' })
         const altered = (...orders: Order[]) => sendBatch(trestle, { account, orders })
         assert.deepEqual(await altered(...orders.slice(0, 2)), { tx, minBlock, repeat: true })
-        await assert.rejects(altered(...orders.slice(0, 1), unpaid), refusal(/"row 0" has already paid 2 to/))
+        await assert.rejects(altered(...orders.slice(0, 1), unpaid), refusal(/"row 0" has already paid 2 to/, 'ReferenceUsedError'))
         const stages = (await wait(trestle, { tx })).map((transfer) => transfer.stage)
         assert.deepEqual(stages, Array(count).fill(stage))
         assert.equal(await tokensOf(account.address), left)

@@ -174,7 +174,7 @@ await play({
     ] as const) {
       assert.equal((await send(trestle, { account, order: orderOf(unclean) })).tx, tx)
       for (const way of ways) {
-        await assert.rejects(way(orderOf(clean)), { name: 'RefusedError', message: new RegExp(`unclean form.*${tx}`) })
+        await assert.rejects(way(orderOf(clean)), { name: 'ConflictError', message: new RegExp(`unclean form.*${tx}`) })
       }
     }
     assert.equal(await spent(), 40)
@@ -611,7 +611,7 @@ await play({
     })
     await assert.rejects(authorize(tagged, { account, order: second }), UnconfirmedError)
     finalized++
-    await assert.rejects(authorize(tagged, { account, order: second }), { name: 'RefusedError', message: /already paid 1 / })
+    await assert.rejects(authorize(tagged, { account, order: second }), { name: 'ConflictError', message: /already paid 1 / })
   },
 
   // The logs come from a node on a replaced branch, where the same block paid the reference to the order's recipient.
@@ -683,7 +683,7 @@ await play({
     await assert.rejects(send(trestle, { account, order: second, signal: AbortSignal.timeout(3000) }), UnconfirmedError)
     await assert.rejects(authorize(trestle, { account, order: second }), UnconfirmedError)
     await control('/halt', false)
-    await assert.rejects(send(trestle, { account, order: second }), { name: 'RefusedError', message: /already paid 10/ })
+    await assert.rejects(send(trestle, { account, order: second }), { name: 'ConflictError', message: /already paid 10/ })
     assert.ok((await node('ashgrove').getTransactionConfirmations({ hash })) >= 15n)
     await losing
     assert.equal(await spent(), 10)

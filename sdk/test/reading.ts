@@ -187,7 +187,7 @@ await play({
       return { ...Object(await forward({ ...call, params: [toHex(head.number), false] })), number: toHex(head.number + 200_000n) }
     })
     assert.deepEqual(await send(pruned, { account, order }), { ...sent, repeat: true })
-    await assert.rejects(send(pruned, { account, order: { ...order, amount: '4' } }), /^RefusedError: .* already paid 3/)
+    await assert.rejects(send(pruned, { account, order: { ...order, amount: '4' } }), /^ConflictError: .* already paid 3/)
     assert.ok(requests <= 30, `${requests} requests`)
   },
 
