@@ -93,7 +93,10 @@ test('the SDK', { concurrency: true }, async (t) => {
       const order = deposit({ to: account.address, amount: '7.25', reference: '0x1234' })
       const { tx, repeat } = await send(trestle, { account, order })
       assert.deepEqual({ tx, repeat }, { tx: process.env.PAID_BY_GO, repeat: true })
-      await assert.rejects(send(trestle, { account, order: { ...order, amount: '7.26' } }), refusal(/has already paid 7.25 to/, 'ConflictError'))
+      await assert.rejects(
+        send(trestle, { account, order: { ...order, amount: '7.26' } }),
+        refusal(/has already paid 7.25 to/, 'ConflictError'),
+      )
     }),
 
     t.test('refuses what would fail, before signing', async () => {
@@ -166,7 +169,10 @@ test('the SDK', { concurrency: true }, async (t) => {
         const unpaid = make({ to: account.address, amount: '2', reference: 'unpaid' })
         const altered = (...orders: Order[]) => sendBatch(trestle, { account, orders })
         assert.deepEqual(await altered(...orders.slice(0, 2)), { tx, minBlock, repeat: true })
-        await assert.rejects(altered(...orders.slice(0, 1), unpaid), refusal(/"row 0" has already paid 2 to/, 'ReferenceUsedError'))
+        await assert.rejects(
+          altered(...orders.slice(0, 1), unpaid),
+          refusal(/"row 0" has already paid 2 to/, 'ReferenceUsedError'),
+        )
         const stages = (await wait(trestle, { tx })).map((transfer) => transfer.stage)
         assert.deepEqual(stages, Array(count).fill(stage))
         assert.equal(await tokensOf(account.address), left)

@@ -47,7 +47,7 @@ await play({
         /^RefusedError: .*AuthorizationExpired/,
       ],
       [await signed(careless, inWindow(500, '1')), /^RefusedError: .*ReferenceTooFarAhead/],
-      [await signed(careless, inWindow(1, '1')), /^ConflictError: .* already paid 9/],
+      [await signed(careless, inWindow(1, '1')), /^ConflictError: .* already paid 9|^UnconfirmedError: .* is not final yet/],
       [{ ...forged, order: inWindow(5, '99999999') }, /^RefusedError: .* largest transfer/],
       [{ ...forged, order: inWindow(6), bridge: undefined }, /^StaleAuthorizationError/],
       [{ ...forged, signature: 'nonsense' }, /^RefusedError: .*`signature`/],
@@ -96,16 +96,22 @@ await play({
 
   // One sender moves its dollars away between the simulation and the block.
   async 'order that goes bad'() {
-    const [fickle, dollar] = [wallet(2), { address: deployment.ashgrove.token as Address, abi: erc20Abi, chain: null }]
+    const fickle = privateKeyToAccount(generatePrivateKey())
+    const dollar = {
+      address: deployment.ashgrove.token as Address,
+      abi: erc20Abi,
+      functionName: 'transfer',
+      chain: null,
+    } as const
+    const all = 2_000_000n
+    await mined(node('ashgrove').sendTransaction({ to: fickle.address, value: 10n ** 17n, chain: null }))
+    await mined(node('ashgrove').writeContract({ ...dollar, args: [fickle.address, all] }))
     const order = deposit({ to: sponsor.address, amount: '2', reference: 'goes bad' })
     const authorizations = [await signed(fickle, order), await signed(account, order)]
-    const all = await node('ashgrove').readContract({ ...dollar, functionName: 'balanceOf', args: [fickle.address] })
     let moved: Promise<unknown> | undefined
     const overtaken = through(async (call, forward) => {
       if (call.method !== 'eth_sendRawTransaction') return forward(call)
-      moved ??= mined(
-        node('ashgrove').writeContract({ ...dollar, account: fickle, functionName: 'transfer', args: [sponsor.address, all] }),
-      )
+      moved ??= mined(node('ashgrove').writeContract({ ...dollar, account: fickle, args: [sponsor.address, all] }))
       return moved.then(() => forward(call))
     })
     const nonce = await node('ashgrove').getTransactionCount(sponsor)

@@ -2,10 +2,10 @@
 import assert from 'node:assert/strict'
 import { readFileSync } from 'node:fs'
 import { after, test } from 'node:test'
-import axe from 'axe-core'
 import { chromium, type Route } from 'playwright-core'
 import { type Address, createWalletClient, encodeFunctionData, erc20Abi, type Hex, http, parseAbi, publicActions } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
+import { checkAccessible } from './accessible.ts'
 
 const { NETWORK = '', APP = '', CHROMIUM, ADMIN_KEY } = process.env
 const { ledgers, processes, wallets, admin, control_token } = JSON.parse(readFileSync(NETWORK, 'utf8'))
@@ -88,22 +88,9 @@ async function intercept(method: string, act: (route: Route) => Promise<void>) {
 const beforeSending = (change: () => Promise<void>) =>
   intercept('eth_sendTransaction', (route) => change().then(() => route.continue()))
 
-/** The page as it stands fits a small phone, and passes axe's rules on it and on a desktop, light and dark. */
 async function audit() {
   assert.doesNotMatch(await page.locator('body').innerText(), /ashgrove|brindle/i) // The deployment names the chains.
-  for (const [width, colorScheme] of [
-    [360, 'dark'],
-    [1280, 'light'],
-  ] as const) {
-    await page.setViewportSize({ width, height: 800 })
-    await page.emulateMedia({ colorScheme })
-    assert.ok((await page.evaluate(() => document.documentElement.scrollWidth)) <= width, 'the page scrolls sideways')
-    const { violations } = await page.evaluate<axe.AxeResults>(`${axe.source}; axe.run()`)
-    assert.deepEqual(
-      violations.flatMap(({ id, nodes }) => nodes.map(({ html }) => `${id}: ${html}`)),
-      [],
-    )
-  }
+  await checkAccessible(page)
 }
 
 /** Each scene needs the one before it, so after a failure it shows what was on the page and skips the rest. */
