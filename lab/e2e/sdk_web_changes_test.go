@@ -24,6 +24,7 @@ func TestTheWebAppShowsWhatABurnPaysInAWindDown(t *testing.T) {
 	s.Traffic, s.Users.IdleSupply = nil, 0
 	d := &lossDrill{world: start(t, network.Options{Scenario: s, Shape: withPatientAPI()})}
 	d.pay(d.alice, client.Deposit(d.alice.Address(), 15_000*dollar, "savings"), transfer.Minted)
+	d.awaitBlocks(protocol.Brindle, 1) // A block takes one delivery.
 	thief := d.carol.Address()
 	d.forge(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: thief, Recipient: thief, Amount: 5_000 * dollar, Detail: 1 << 39})
 	d.recoverWithoutRefill()

@@ -50,15 +50,13 @@ export function StatusPage({ site, status, governance }: Props) {
         <Panel title="Caps" about="The most that can cross. Past a cap, transfers wait for it to refill.">
           <Await live={caps}>{(data) => directions.map((each) => <Caps key={each} direction={each} use={data[each]} />)}</Await>
         </Panel>
-        <Panel title="Contracts" about="A move replaces the Vault and the Minter. The money stays where it is.">
-          <Await live={deployment}>
-            {(data) =>
-              ledgers.map((each) => (
-                <Contracts key={each} ledger={each} site={site} deployment={data} isOpen={status.data?.[each].phase === 'open'} />
-              ))
-            }
-          </Await>
-        </Panel>
+        {ledgers.map((each) => (
+          <Panel key={each} title={`Contracts on ${ledgerNames[each]}`} about="The bridge can move to a new contract. The money stays where it is.">
+            <Await live={deployment}>
+              {(data) => <Contracts ledger={each} site={site} deployment={data} isOpen={status.data?.[each].phase === 'open'} />}
+            </Await>
+          </Panel>
+        ))}
       </div>
     </>
   )

@@ -1,7 +1,7 @@
 import { endsOf, type Schemas } from '@trestle/sdk'
 import type { Site } from '../data.ts'
 import { isSameAddress } from '../drafts.ts'
-import { explorerLink, ledgerNames, type ledgers } from '../format.ts'
+import { explorerLink, type ledgers } from '../format.ts'
 import { Hex } from './hex.tsx'
 import { Fact, Notice } from './states.tsx'
 
@@ -21,8 +21,7 @@ export function Contracts({ ledger, site, deployment, isOpen }: Props) {
     </Fact>
   )
   return (
-    <div class="caps">
-      <h3>{ledgerNames[ledger]}</h3>
+    <>
       {!inService && <Notice tone="bad">The bridge has moved, and this site cannot send until its operator updates it.</Notice>}
       {position > 0 && isOpen && (
         <Notice tone="good">The bridge has moved to a new {endRole}. Tokens and references carried over.</Notice>
@@ -32,6 +31,6 @@ export function Contracts({ ledger, site, deployment, isOpen }: Props) {
         {fact(custodianRole, end.custodian)}
         {ends.slice(0, inService ? position : undefined).map((address) => fact(`Earlier ${endRole}`, address))}
       </dl>
-    </div>
+    </>
   )
 }
