@@ -27,7 +27,8 @@ const refundKind = '0x03'
 export type OldBatches = { hash: Hash; payments: Map<Hash, Payment[]> }
 
 /** A reading that has got as far back as `unread`, and can go on from there after a failure. */
-type Reading = OldBatches & { turn: Semaphore; unread?: { record: Address; batches: Hash; lastBatchAt: bigint } }
+type Reading = OldBatches & { turn: Semaphore; unread?: Unread }
+type Unread = { record: Address; batches: Hash; lastBatchAt: bigint }
 
 const kept = new WeakMap<Ledger, Map<string, Reading>>()
 
@@ -46,36 +47,40 @@ export async function oldBatchesOf(ledger: Ledger, sender: Address, head: Head):
       const { lastBatchAt } = await readContract(node, { ...at, address: record, functionName: 'historyOf', args: [sender] })
       reading.unread = { record, batches: reading.hash, lastBatchAt }
     }
-    while (reading.unread.batches !== zeroHash) await readBlock(ledger, sender, reading.unread, reading.payments)
+    while (reading.unread.batches !== zeroHash) reading.unread = await readBlock(ledger, sender, reading.unread, reading.payments)
   })
   return reading
 }
 
 /**
+ * Adds the batches of the newest unread block to `found`, all or none, and returns what is left.
+ *
  * SECURITY: each batch must extend the hash before it to the hash after it, starting from the contract's own. So a node that
  * leaves out a log causes an error, and cannot make a paid reference look unpaid.
  */
-async function readBlock(
-  ledger: Ledger,
-  sender: Address,
-  unread: NonNullable<Reading['unread']>,
-  found: Reading['payments'],
-): Promise<void> {
+async function readBlock(ledger: Ledger, sender: Address, unread: Unread, found: Reading['payments']): Promise<Unread> {
   const { record: address, lastBatchAt: block } = unread
   const query = { address, event: batchSent, args: { sender }, fromBlock: block, toBlock: block, strict: true } as const
   const logs = await getLogs(ledger.node, query)
   const ends = [...new Set(logs.map(({ args }) => args.endpoint))]
   const sent = (await Promise.all(ends.map((end) => queuedIn(ledger, end, sender, block)))).flat()
-  for (const { args, logIndex } of logs.reverse()) {
+  let rest = unread
+  const batches = logs.reverse().map(({ args, logIndex }) => {
     // A batch's payments are the last that its sender queued before its BatchSent event.
     sent.length = sent.findLastIndex((payment) => payment.logIndex < logIndex) + 1
     const payments = sent.slice(-Number(args.size))
-    if (keccak256(concat([args.previous.batches, ...payments.map(({ ref }) => ref)])) !== unread.batches)
-      throw missingLog(ledger.name, block)
-    for (const payment of payments) if (!found.get(payment.ref)?.push(payment)) found.set(payment.ref, [payment])
-    Object.assign(unread, args.previous)
+    const hash = keccak256(concat([args.previous.batches, ...payments.map(({ ref }) => ref)]))
+    if (hash !== rest.batches) throw missingLog(ledger.name, block)
+    rest = { ...rest, ...args.previous }
+    return payments
+  })
+  if (rest.lastBatchAt === block) throw missingLog(ledger.name, block)
+
+  for (const payment of batches.flat()) {
+    if (!found.has(payment.ref)) found.set(payment.ref, [])
+    found.get(payment.ref)?.push(payment)
   }
-  if (unread.lastBatchAt === block) throw missingLog(ledger.name, block)
+  return rest
 }
 
 /** Returns what a sender queued in one block at any end of version 1. */

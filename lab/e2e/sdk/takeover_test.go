@@ -25,10 +25,10 @@ func TestTheSDKPaysNoReferenceOfVersion1Again(t *testing.T) {
 				ledger := w.Source(direction)
 				w.SendOld(direction, sender, oldPayment("single"))
 				w.SendOldBatch(direction, sender, oldPayment("a"), oldPayment("b"))
-				for _, tx := range ledger.Withhold(func() {
-					w.SendOldBatch(direction, sender, oldPayment("c"), oldPayment("d"))
-					w.SendOldBatch(direction, sender, oldPayment("e"), oldPayment("f"))
-				}) {
+				before := ledger.Tip().Number
+				w.SendOldBatch(direction, sender, oldPayment("c"), oldPayment("d"))
+				w.SendOldBatch(direction, sender, oldPayment("e"), oldPayment("f"))
+				for _, tx := range ledger.Rewind(before) {
 					ledger.Submit(tx)
 				}
 				ledger.Pass(1)

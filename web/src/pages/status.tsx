@@ -51,7 +51,11 @@ export function StatusPage({ site, status, governance }: Props) {
           <Await live={caps}>{(data) => directions.map((each) => <Caps key={each} direction={each} use={data[each]} />)}</Await>
         </Panel>
         {ledgers.map((each) => (
-          <Panel key={each} title={`Contracts on ${ledgerNames[each]}`} about="The bridge can move to a new contract. The money stays where it is.">
+          <Panel
+            key={each}
+            title={`Contracts on ${ledgerNames[each]}`}
+            about="The bridge can move to a new contract. The money stays where it is."
+          >
             <Await live={deployment}>
               {(data) => <Contracts ledger={each} site={site} deployment={data} isOpen={status.data?.[each].phase === 'open'} />}
             </Await>
