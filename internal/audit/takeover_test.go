@@ -3,6 +3,7 @@ package audit_test
 import (
 	"math/big"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -174,5 +175,14 @@ func TestABridgeThatTakesOverVersion1IsSoundAtEveryStep(t *testing.T) {
 				t.Errorf("Bob got %s:\n%s", got, r)
 			}
 		})
+	}
+}
+
+func TestAProgressFileOfVersion1StartsTheReplayAgain(t *testing.T) {
+	w, replay := honest(t), audit.Replay{File: filepath.Join(t.TempDir(), "progress.json")}
+	w.Must(os.WriteFile(replay.File, must.Get(os.ReadFile("testdata/progress-9d57691")), 0o600))
+	s, err := replay.ReadNewest(t.Context(), w.Ledgers(), w.Fresh())
+	if w.Must(err); audit.Judge(s, 0, 0).String() != w.FullAudit().String() {
+		t.Errorf("wrong report:\n%s", audit.Judge(s, 0, 0))
 	}
 }

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/audit -count 1 -run '^TestALossIsSharedAmongHolders$'
 
 # A loss falls on the last holder to leave
@@ -7,14 +7,8 @@ Test: go test ./internal/audit -count 1 -run '^TestALossIsSharedAmongHolders$'
 
 **Cause.** Releases are paid in full and in order. The sentence was never true.
 
-**Fix.** None. The sentence has been corrected, which is not a fix. Sharing a loss would take a new feature, with payouts below one for one. The
-monitor pauses on a shortfall, and `repair` and `resume` refuse until the backing is restored, so the order matters only if the admin goes round them or nobody pauses.
+**Fix.** A wind-down ([books and debts](../books-and-debts.md)). The admin and a quorum attest the total of all claims, and the Escrow then pays each at one ratio.
 
-**Test.** It is expected to fail. `testALossFallsOnTheLastHolderToLeave` shows the same in Solidity.
+**Test.** Half of the Escrow's dollars are seized. A holder who has already burned, one who burns later and a creditor each get exactly half.
 
-**Cost.** None.
-
-**Tried against it.** A second reading ran the test. It too found, by reading, no way to share a loss without paying below one for
-one.
-
-**Until then.** Restore the backing before resuming, as `trestle admin resume` requires.
+**Cost.** Two timelocks. Whoever is paid between the loss and the pause is still paid in full.

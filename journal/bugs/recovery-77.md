@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestAPrunedNodeOutlastsTheSearchOfCreditorsLogs$'
+Test: go test ./internal/audit -count 1 -run '^TestDebtsAreJudgedWithoutSearchingTheirLogs$'
 
 # After a repeated payout, an old bridge could not be repaired through a pruned node
 
@@ -15,3 +15,5 @@ At the rate of [recovery-76](recovery-76.md), such searches outlast 128 blocks o
 **Cost.** If there is a search at all, a call for each creditor that an incident names. The search itself still grows with the age of the repeat.
 
 **Tried against it.** Its author found [recovery-78](recovery-78.md), and a second reading [recovery-84](recovery-84.md).
+
+**Since then.** The Escrow now records which debts were paid, so the audit searches no logs for that. The code above is gone, and the test named at the top checks the outcome ([debts by position](../debts-by-position.md)).

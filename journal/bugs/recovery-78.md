@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestAPrunedNodeOutlastsTheSearchOfAPredecessorsLogs$'
+Test: go test ./internal/audit -count 1 -run '^TestDebtsAreJudgedWithoutSearchingTheirLogs$'
 
 # During a move, the search of one Vault's logs can outlast the state of the other
 
@@ -15,3 +15,5 @@ logs, the audit fails with `missing trie node`. A void of an inherited debt did 
 **Cost.** If there is a search at all, such a predecessor's incidents are matched even if they turn out not to matter. Ashgrove's state must still outlast the matching, by reading.
 
 **Tried against it.** A second reading had both nodes drop their state at the first search of debts in the histories of [recovery-83](recovery-83.md), which have moves. It found [recovery-88](recovery-88.md).
+
+**Since then.** The Escrow now records which debts were paid, so the audit searches no logs for that. The code above is gone, and the test named at the top checks the outcome ([debts by position](../debts-by-position.md)).

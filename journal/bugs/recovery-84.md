@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestAnInheritedForgeryThatWasPaidExplainsNoVoidedSum$'
+Test: go test ./internal/audit -count 1 -run '^TestDebtsAreCorrectedAcrossMoves$'
 
 # After a move, Brindle's state had to outlast the matching of every incident
 
@@ -15,3 +15,5 @@ By reading, 128 states last two minutes there, which large incidents can take, a
 **Cost.** About ten calls for each predecessor of a Vault that has been repaired.
 
 **Tried against it.** A second reading saw the test fail without the fix, and had Brindle's node drop its state at the first search of debts in the histories of [recovery-83](recovery-83.md). It found nothing.
+
+**Since then.** A move now keeps the Escrow and its lines of debts, so no debt is inherited and no predecessor is reconciled. The code above is gone, and the test named at the top checks the outcome ([debts by position](../debts-by-position.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestAnInheritedForgeryThatWasPaidExplainsNoVoidedSum$'
+Test: go test ./internal/audit -count 1 -run '^TestDebtsAreCorrectedAcrossMoves$'
 
 # After a move, a node that left out a payment made a wrong void look right
 
@@ -14,3 +14,5 @@ Test: go test ./internal/audit -count 1 -run '^TestAnInheritedForgeryThatWasPaid
 **Cost.** For each void of an inherited forgery, up to a request for each payment to that creditor. The search back to the deployment is gone.
 
 **Tried against it.** The histories in [recovery-83](recovery-83.md), by its author and in a second reading, which saw the test fail without the fix and found nothing.
+
+**Since then.** A move now keeps the Escrow and its lines of debts, so no debt is inherited and no predecessor is reconciled. The code above is gone, and the test named at the top checks the outcome ([debts by position](../debts-by-position.md)).

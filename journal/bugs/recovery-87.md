@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestAPaymentInTheBlockOfAHandoverDoesNotStopTheAudit$'
+Test: go test ./internal/audit -count 1 -run '^TestDebtsAreCorrectedAcrossMoves$'
 
 # A payment in the block of a handover could leave the audit without a verdict
 
@@ -14,3 +14,5 @@ Test: go test ./internal/audit -count 1 -run '^TestAPaymentInTheBlockOfAHandover
 **Cost.** After a move, a call to the predecessor for some creditors with a forged debt.
 
 **Tried against it.** A second reading saw the test fail without the fix, and played the histories with several creditors in [recovery-83](recovery-83.md), which have one transaction a block. It found nothing.
+
+**Since then.** A move now keeps the Escrow and its lines of debts, so no debt is inherited and no predecessor is reconciled. The code above is gone, and the test named at the top checks the outcome ([debts by position](../debts-by-position.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestAPrunedNodeOutlastsTheSearchForPayments$'
+Test: go test ./internal/audit -count 1 -run '^TestDebtsAreJudgedWithoutSearchingTheirLogs$'
 
 # The search for payments of forged debts could outlast the audited state
 
@@ -14,3 +14,5 @@ Test: go test ./internal/audit -count 1 -run '^TestAPrunedNodeOutlastsTheSearchF
 **Cost.** Once a forged debt has stood, a call for the count of payments. If that is not zero, the calls of recovery-78.
 
 **Tried against it.** The histories in [recovery-83](recovery-83.md), by its author and in a second reading, which saw the test fail without the fix. It found [recovery-90](recovery-90.md).
+
+**Since then.** The Escrow now records which debts were paid, so the audit searches no logs for that. The code above is gone, and the test named at the top checks the outcome ([debts by position](../debts-by-position.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestAForgeryForAnInheritedCreditorNeedsNoLateStateOfBrindle$'
+Test: go test ./internal/audit -count 1 -run '^TestDebtsAreCorrectedAcrossMoves$'
 
 # After a move, a forgery for an inherited creditor needed Brindle's state to outlast the matching
 
@@ -16,3 +16,5 @@ while the first logs are read, the audit failed with `missing trie node`, so no 
 
 **Tried against it.** By its author only: the histories with several creditors in [recovery-83](recovery-83.md). The ten histories of recovery-84 fail if a later Vault's repair is not counted.
 A second reading saw the test fail without the fix, and found by reading that only a void asks for an inherited forgery. The histories in [recovery-91](recovery-91.md), on nodes that keep their state, include 60 such forgeries and their repairs. It found nothing.
+
+**Since then.** A move now keeps the Escrow and its lines of debts, so no debt is inherited and no predecessor is reconciled. The code above is gone, and the test named at the top checks the outcome ([debts by position](../debts-by-position.md)).

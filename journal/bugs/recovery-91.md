@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestBothFilesGiveOneShortfallForTheDebtsOfARetiredVault$'
+Test: go test ./internal/audit -count 1 -run '^TestDebtsAreCorrectedAcrossMoves$'
 
 # The shortfall was wrong if a Vault was retired with a wrong debt
 
@@ -19,3 +19,5 @@ While the dollars moved in pieces, neither gave one. After a wrong void and a th
 A second reading saw the test fail without the fix. It played 200 histories in which a Vault is retired after true debts to two creditors, a wrong void, forged debts and thefts, with the Minter moved or not.
 In three of four the dollars moved in pieces, with parts of the shortfall paid in between. The successor then paid an inherited debt, or parked a forgery of its own and was repaired by its plan.
 After each step from the handover on, both files gave the shortfall that the test had counted itself, and every plan ran. Without the fix, 130 histories gave another. It found nothing. Reorgs, `--full` and a second move were not played.
+
+**Since then.** A move now keeps the Escrow and its lines of debts, so no debt is inherited and no predecessor is reconciled. The code above is gone, and the test named at the top checks the outcome ([debts by position](../debts-by-position.md)).
