@@ -19,7 +19,11 @@ func (r *Report) String() string {
 	line := func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) }
 
 	if len(r.History) > 0 {
-		line("History, since put right (%d):", len(r.History))
+		ending := "put right"
+		if r.Ratio != nil {
+			ending += " or shared"
+		}
+		line("History, since %s (%d):", ending, len(r.History))
 		for _, finding := range r.History[:min(len(r.History), historyShown)] {
 			line("  %s", finding)
 		}
