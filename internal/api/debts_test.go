@@ -204,7 +204,7 @@ func TestLookUpsAndEventsSayWhatTheEscrowSaysOfEachDebt(t *testing.T) {
 			a.strike(15, 30)
 			a.expect(released, voided)
 			a.restore(15, 30)
-			a.expectBurns(released, owed)
+			a.expect(released, owed)
 			a.payCarol()
 			a.expect(released, released)
 		},
@@ -235,11 +235,11 @@ func TestLookUpsAndEventsSayWhatTheEscrowSaysOfEachDebt(t *testing.T) {
 			a.payCarol()
 			a.expect(released, released)
 		},
-		"a forgery is paid in place of a burn": func(a *audience) {
+		"the payment of a forgery releases no struck burn": func(a *audience) {
 			a.strike(0, 10)
 			a.parkForgery(10)
 			a.payCarol()
-			a.mend()
+			a.Brindle.Wait(2 * maxSkew)
 			a.expect(voided, released)
 		},
 		"a plan strikes what is left of forged refunds": func(a *audience) {

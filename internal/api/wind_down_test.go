@@ -36,6 +36,7 @@ func TestAWindDownShowsItsRatioAndWhatEachPayoutSent(t *testing.T) {
 		burn(r.World, 8)
 		r.Relay()
 		r.payCarol()
+		r.Brindle.Pass(1)
 		for _, r := range []*replica{r, newReplica(t, r.World)} {
 			r.index()
 			for id, want := range map[string]string{

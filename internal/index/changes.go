@@ -518,9 +518,12 @@ func (r *changeReader) subject(p phase, block uint64, consumed taken) (t *Transf
 	}
 	// SECURITY: each end of a debt has a change of its own, and a reader must not be told twice that it was paid.
 	if p.debts || p.kind == BecameFinal {
-		s.debtsBefore = PosOf(r.side, block+1)
-		t, err = s.ownerOf(sent, consumed.Consumed)
-		if s.debtsBefore = 0; t == nil || (p.debts && t.Stage == transfer.Owed) {
+		if t, err = s.ownerBefore(PosOf(r.side, block+1), sent, consumed.Consumed); t == nil || err != nil {
+			return nil, true, err
+		}
+	}
+	if p.debts {
+		if before, err := s.ownerBefore(PosOf(r.side, block), sent, consumed.Consumed); err != nil || before.Stage == t.Stage {
 			return nil, true, err
 		}
 	}
@@ -546,6 +549,13 @@ func (s *Snapshot) owner(consumed Consumed) (*Transfer, error) {
 	if sent == nil {
 		return nil, err
 	}
+	return s.ownerOf(sent, consumed)
+}
+
+// ownerBefore is ownerOf without what happened to a debt from a key on.
+func (s *Snapshot) ownerBefore(key Pos, sent *Sent, consumed Consumed) (*Transfer, error) {
+	s.debtsBefore = key
+	defer func() { s.debtsBefore = 0 }()
 	return s.ownerOf(sent, consumed)
 }
 
