@@ -55,10 +55,10 @@ func TestFinalIsNeverUndone(t *testing.T) {
 			}
 		}
 	}
-	t.Run("voided, and a reorg of one block", func(t *testing.T) {
+	t.Run("voided, and a reorg of the repair", func(t *testing.T) {
 		r, expect := voided(t)
 		expect(transfer.Voided, false)
-		r.Ashgrove.Rewind(r.Ashgrove.Tip().Number - 1)
+		r.Ashgrove.Rewind(r.Status(protocol.Ashgrove).RepairedAt - 1)
 		r.Ashgrove.Pass(1)
 		expect(transfer.Held, false)
 	})

@@ -35,7 +35,7 @@ func Each(t *testing.T, test func(t *testing.T, fresh func() string)) {
 }
 
 // Postgres returns the location of a new, empty PostgreSQL database.
-func Postgres(t *testing.T) string {
+func Postgres(t testing.TB) string {
 	_, err := findInitdb()
 	tooltest.Require(t, "PostgreSQL", err)
 	location, err := newDatabase(t.Context())
