@@ -153,13 +153,15 @@ func (n *Node) answer(ctx context.Context, ledger ethrpc.Client, r Request) (any
 	message := param[struct {
 		From               common.Address
 		To                 *common.Address
-		Data               hexutil.Bytes
+		Data, Input        hexutil.Bytes
 		Address            oneOrMany[common.Address]
 		Topics             []oneOrMany[common.Hash]
 		FromBlock, ToBlock hexutil.Big
 	}](r, 0)
-	call, at := ethereum.CallMsg{From: message.From, To: message.To, Data: message.Data}, n.blockOf(ctx, r)
+	call, at := ethereum.CallMsg{From: message.From, To: message.To, Data: slices.Concat(message.Data, message.Input)}, n.blockOf(ctx, r)
 	switch r.Method {
+	case "eth_syncing":
+		return false, nil
 	case "eth_chainId":
 		return (*hexutil.Big)(n.Rules.ChainID), nil
 	case "eth_blockNumber":
