@@ -90,8 +90,12 @@ func (t *session) run(s statement, use func(runner) error) error {
 }
 
 func (t *session) exec(s statement, args ...any) error {
+	ctx := t.ctx
+	if !t.pool.bulk { // SQLite's driver would start a goroutine for each row to watch the context, which ends the transaction anyway.
+		ctx = context.WithoutCancel(ctx)
+	}
 	return t.run(s, func(query runner) error {
-		_, err := query.ExecContext(t.ctx, args...)
+		_, err := query.ExecContext(ctx, args...)
 		return err
 	})
 }
