@@ -254,9 +254,10 @@ func TestLookUpsAndEventsSayWhatTheEscrowSaysOfEachDebt(t *testing.T) {
 			a.strike(0, 10)
 			a.Ashgrove.Pass(5)
 			fork := a.Ashgrove.Tip().Number
-			a.restore(0, 10)
-			a.payCarol()
+			a.Must(a.Govern(protocol.Payouts, bridge.Endpoint.PackPause()))
+			a.Must(a.Execute(protocol.Payouts, bridge.Escrow.PackCorrectDebts(between(0, 10), nil)))
 			a.hear()
+			a.expectBurns(owed, owed)
 			a.Ashgrove.Rewind(fork)
 			a.Ashgrove.Pass(5)
 			a.expect(voided, owed)

@@ -130,7 +130,7 @@ func TestTheOldBridgesTransfersAreFoundAfterATakeover(t *testing.T) {
 		r.expectPages("/v1/transactions/"+o.payment.Hex()+"?", "old released 5")
 		o.HandOverOld(protocol.Ashgrove)
 		r.Relay()
-		r.expectPages("/v1/transfers?sender="+alice.Hex()+"&", "owed 9", "old released 6 final", "old released 5 final", "old owed 4 final",
+		r.expectPages("/v1/transfers?sender="+alice.Hex()+"&", "owed 9 final", "old released 6 final", "old released 5 final", "old owed 4 final",
 			"old owed 3 final", "old refunded 8 final", "old minted 7 final", "old minted 100 final")
 		r.expectPages("/v1/transfers?ref=invoice-7&", "old minted 7 final")
 		r.expectPages("/v1/transactions/"+o.txs[8].Hex()+"?", "old refunded 8 final")
@@ -143,12 +143,12 @@ func TestTheOldBridgesTransfersAreFoundAfterATakeover(t *testing.T) {
 		r.expectPages(toCarol, "owed 9 final", "old owed 4 final", "old owed 3 final")
 		fork := r.Ashgrove.Tip().Number
 		r.payCarol()
-		r.expectPages("/v1/transactions/"+r.Ashgrove.Tip().Hash.Hex()+"?", "old released 3", "old released 4", "released 9")
+		r.expectPages("/v1/transactions/"+r.Ashgrove.Tip().Hash.Hex()+"?", "old released 3 final", "old released 4 final", "released 9 final")
 		r.Ashgrove.Rewind(fork)
 		r.strike(5, 6)
 		r.payCarol()
 		r.payCarol()
-		r.expectPages(toCarol, "released 9", "old unknown 4", "old unknown 3")
+		r.expectPages(toCarol, "released 9 final", "old unknown 4", "old unknown 3")
 
 		position, err := r.store.Version1Setting(t.Context(), "webhook payouts")
 		r.Must(err)

@@ -55,10 +55,12 @@ type settlement struct {
 	Place
 	kind   bridge.DebtKind
 	amount protocol.Amount
+	by     *Snapshot // of the bridge whose rule makes it final
 }
 
 func (s *Snapshot) settlementsOf(payout, before Pos) ([]settlement, error) {
 	return selectAll(s.session, selectSettlements, func(rows *sql.Rows) (one settlement, err error) {
+		one.by = s
 		err = rows.Scan(&one.Pos, &one.Tx, &one.Time, &one.kind, &one.amount)
 		return one, err
 	}, payout, before)
@@ -77,11 +79,11 @@ func (s *Snapshot) addFate(f *transfer.Facts, t *Transfer, payout Consumed) (err
 		switch one := settlements[i]; one.kind {
 		case bridge.DebtPaid:
 			if d.Fate.Paid += one.amount; d.Fate.Paid == payout.Amount {
-				d.DebtPayment, t.DeliveredAt = new(s.txAt(one.Place, payout.Lane)), Clock(one.Time)
+				d.DebtPayment, t.DeliveredAt = new(one.by.txAt(one.Place, payout.Lane)), Clock(one.Time)
 			}
 			d.PaidOut, err = s.paidOut(d.PaidOut, d.Fate.Paid-one.amount, one.amount, one.Pos)
 		case bridge.DebtStruck:
-			d.Fate.Struck, f.Repair = d.Fate.Struck+one.amount, s.txAt(one.Place, protocol.Lanes-1)
+			d.Fate.Struck, f.Repair = d.Fate.Struck+one.amount, one.by.txAt(one.Place, protocol.Lanes-1)
 		default:
 			d.Fate.Struck -= one.amount
 		}

@@ -58,6 +58,7 @@ type Snapshot struct {
 	*session
 	first       [2]uint64
 	heir        *Snapshot // the one whose Version1 this is
+	heads       Tips      // the ledgers' newest blocks, where those are not Tips
 	isTakeover  bool
 	debtsBefore Pos // If it is set, descriptions leave out later settlements.
 	histories   [2]History

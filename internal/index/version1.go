@@ -105,8 +105,10 @@ func (s *Store) Version1Setting(ctx context.Context, name string) (value string,
 // hasArchive reports whether the ledger, up to a block, has all the blocks whose facts are in version 1's tables.
 func (ix *Indexer) hasArchive(ctx context.Context, old *archive, number uint64, at common.Hash) (bool, error) {
 	last := old.last[ix.side]
-	if tip := ix.store.History(ix.side).Tip(); ix.hasCommitted && tip != nil && tip.State != nil && last.Number <= tip.State.Finality().FinalBlock(protocol.Lanes-1, tip.Number) {
-		return tip.State.HasArchive, nil
+	if tip := ix.store.History(ix.side).Tip(); ix.hasCommitted && tip != nil && tip.State != nil {
+		if isFinal := last.Number <= tip.State.Finality().FinalBlock(protocol.Lanes-1, tip.Number); isFinal {
+			return tip.State.HasArchive, nil
+		}
 	}
 	if last == (transfer.Block{}) || last.Number > number {
 		return last.Number <= number, nil
@@ -122,17 +124,16 @@ func (s *Snapshot) addVersion1() {
 	for side, history := range old.histories {
 		old.Tips[side] = new(*history.Tip())
 		old.Tips[side].State = cmp.Or(history.Tip().State, s.Tips[side].State)
+		// Version 1's facts go on gaining confirmations by its own rule, unless a reorg has replaced some since it stopped.
+		if now, state := s.Tips[side], *old.Tips[side].State; now.State.HasArchive {
+			state.TagLag = cmp.Or(now.State.TagLag, state.TagLag)
+			old.heads[side] = &Summary{Number: now.Number, State: &state}
+		}
 	}
 }
 
-// head returns the block from which confirmations are counted. Version 1's facts go on gaining them, unless a reorg has
-// replaced some since it stopped.
-func (s *Snapshot) head(side protocol.Side) *Summary {
-	if s.isVersion1 && s.heir.Tips[side].State.HasArchive {
-		return s.heir.Tips[side]
-	}
-	return s.Tips[side]
-}
+// head returns the block from which confirmations are counted.
+func (s *Snapshot) head(side protocol.Side) *Summary { return cmp.Or(s.heads[side], s.Tips[side]) }
 
 // finalBlock returns a lane's newest block that is final at a height. Version 1's last block stands for all that came after it.
 func (s *Snapshot) finalBlock(side protocol.Side, lane int, height uint64) uint64 {
@@ -197,7 +198,7 @@ func (t *session) settleInherited(debt Debt) error {
 // version1Settlements returns the payment that ended a parked payout of version 1 before a key, if any. A strike of a sum leaves
 // the fate of each of its payouts unknown, and so does a change of the debts that version 1 did not index.
 func (s *Snapshot) version1Settlements(payout Consumed, before Pos) (_ []settlement, isUnknown bool, _ error) {
-	end := settlement{Place{Pos: before}, bridge.DebtPaid, payout.Amount}
+	end := settlement{Place{Pos: before}, bridge.DebtPaid, payout.Amount, s}
 	hasEnded, err := s.scan(selectVersion1End, []any{payout.Pos, before}, &end.Pos, &end.Tx, &end.Time)
 	if err == nil {
 		isUnknown, err = s.scan(selectVersion1Cut, []any{payout.Recipient[:], payout.Pos, end.Pos}, new(Pos))

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAnInheritedDebtIsShownBesideABadNodeAndALateOne$'
+Test: go test ./internal/api -count 1 -run '^TestLookUpsAndEventsSayWhatTheEscrowSaysOfEachDebt$'
 
 # After a successor's sound repair, one bad node can make the look-up of an inherited debt by its ID a 503
 
@@ -16,3 +16,5 @@ A list and a look-up by transaction answer, but one by ID is a 503.
 
 **Tried against it.** In a second reading, the test failed with the fix taken out. Beside a node that hangs and one that is late, the look-up answered after 8 s.
 Beside two that refuse, it asked six times and gave a 503 after 2 s. Beside two that hang, the 503 came at the request's deadline of 25 s, where one try takes 8 s. Nothing wrong was found.
+
+**Since the permanent contracts.** The Escrow names the range that it pays, strikes or restores, so this fix and its tests went with the guessing ([the index on those contracts](../index-by-ranges.md)).

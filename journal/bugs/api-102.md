@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^(TestAnEventDoesNotNameAnEndThatALookUpWithholds|TestAStrikeIsAnnouncedIfItsRestorationIsReorged)$'
+Test: go test ./internal/api -count 1 -run '^TestLookUpsAndEventsSayWhatTheEscrowSaysOfEachDebt$'
 
 # Events and webhooks name the wrong end of a debt that a repair has struck by hand
 
@@ -47,3 +47,5 @@ Those histories had no refunds or reorgs, and were not kept.
 A second reading saw the tests fail without the fix. It played 300 histories with burns, refunds, forged payouts and deposits, copies, payments and only a plan's repairs, the last 100 with part payments. They had no reorgs.
 For all three receivers, every last `final` was the look-up's on two replicas. Struck refunds were in the histories of api-98. An `owed` can outlast a strike, which is [api-108](api-108.md).
 By reading, no code of the SDK, the Go client or the web app reads events, and the outside check does not judge the stage of a struck debt's.
+
+**Since the permanent contracts.** The Escrow names the range that it pays, strikes or restores, so this fix and its tests went with the guessing ([the index on those contracts](../index-by-ranges.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/index -count 1 -run '^TestARestorationDoesNotMakeEachEventReadEveryStruckPayout$'
+Test: go test ./internal/index -count 1 -run '^TestReadingADebtCostsNoMoreAfterOthersAreCorrected$'
 
 # After a restoration, the events of a creditor with many struck payouts hold up every stream
 
@@ -18,3 +18,5 @@ One read of 250 events was cut off after 10 s, on both databases. Before that fi
 A look-up after `Changes` in the same snapshot still has its doubt. `TestASnapshotKeepsEachCreditorsDoubtApartFromOthersAndFromEvents` shows that, and fails if the flag stays set.
 Since the fix of api-104, either fix alone passes this bug's test. With both taken out it fails, at 15 times. The flag still saves one pass over the struck payouts in each read.
 An event for a struck payout still calls `mayBeMadeGood` once for nothing, as it did before api-88. That was not timed.
+
+**Since the permanent contracts.** A look-up reads only its own payout's settlements ([the index on those contracts](../index-by-ranges.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/index -count 1 -run '^TestARestorationDoesNotMakeEachLookUpReadEveryStruckPayout$'
+Test: go test ./internal/index -count 1 -run '^TestReadingADebtCostsNoMoreAfterOthersAreCorrected$'
 
 # After a restoration, a page of a creditor with many struck payouts times out
 
@@ -21,3 +21,5 @@ A single look-up costs what it did, and each payout on a page still reads its cr
 in a snapshot of its own as in a shared one, in any order. Of 161 answers that were kept, 17 were doubts. With 2,000 parked burns, 1,000 struck and one restored, 100 look-ups in one snapshot took 0.11 s.
 All that was on SQLite, without refunds or reorgs. By reading, a snapshot is one transaction, so its answer cannot go out of date, and an error is not kept.
 A further reading, which ran no new case, found that the kept answer depends on nothing but the creditor's debts, and that events never ask for it.
+
+**Since the permanent contracts.** A look-up reads only its own payout's settlements ([the index on those contracts](../index-by-ranges.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAStrikeOfAnInheritedForgeryVoidsNoTrueBurn$'
+Test: go test ./internal/api -count 1 -run '^TestLookUpsAndEventsSayWhatTheEscrowSaysOfEachDebt$'
 
 # A retired bridge's API voids a true burn when its successor strikes an inherited forgery
 
@@ -15,3 +15,5 @@ The creditor is paid 30, and the old API calls the burn of 10 `voided`. The mone
 **Cost.** That payout, and any page that holds it, is a 503 for good, though the repair was sound. It takes a handover with a forgery unrepaired, which `trestle admin` refuses.
 
 **Tried against it.** A second reading saw the test fail without the fix, and read it without result. A third ran six new cases: forged refunds, part payments, a strike that leaves nothing, a second successor, and a repair of only the Minter or of only the Vault's cursors. None gave a wrong answer.
+
+**Since the permanent contracts.** The Escrow names the range that it pays, strikes or restores, so this fix and its tests went with the guessing ([the index on those contracts](../index-by-ranges.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^(TestABurnIsNotCalledOwedOnceAStrikeHasLeftNothing|TestABurnThatMayHaveBeenPaidInFullIsNotCalledVoided|TestAStrikeOfASuccessorsOwnRestLeavesNoBurnOwed)$'
+Test: go test ./internal/api -count 1 -run '^TestLookUpsAndEventsSayWhatTheEscrowSaysOfEachDebt$'
 
 # After a successor's strike, a retired bridge's API calls a paid burn `owed` or `voided`
 
@@ -24,3 +24,5 @@ A payout of which only a part was struck is still `voided`, with the outcome `un
 
 A second reading found [api-110](api-110.md) and [api-111](api-111.md), both after planned repairs. Otherwise plans gave definite answers in 160 histories with forged burns and refunds, part payments and a stop between the ledgers,
 and in a plan of two calls that was stopped after the first. In 240 more, with reorgs past repairs, the API and the client were each asked 7,295 times. The only doubt was that of [clients-71](clients-71.md), for one payout in each. It was not traced.
+
+**Since the permanent contracts.** The Escrow names the range that it pays, strikes or restores, so this fix and its tests went with the guessing ([the index on those contracts](../index-by-ranges.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api ./client -count 1 -run '^(TestABurnIsNotCalledOwedOnceAStrikeHasLeftNothing|TestABurnThatMayHaveBeenPaidInFullIsNotCalledVoided)$'
+Test: go test ./internal/api -count 1 -run '^TestLookUpsAndEventsSayWhatTheEscrowSaysOfEachDebt$'
 
 # After a part payment and a strike by hand, a burn is `owed` though nothing is
 
@@ -14,3 +14,5 @@ Test: go test ./internal/api ./client -count 1 -run '^(TestABurnIsNotCalledOwedO
 **Cost.** That of api-108.
 
 **Tried against it.** The histories of api-108, which did not ask the client. Those of its second reading did. That reading also found [clients-103](clients-103.md).
+
+**Since the permanent contracts.** The Escrow names the range that it pays, strikes or restores, so this fix and its tests went with the guessing ([the index on those contracts](../index-by-ranges.md)).

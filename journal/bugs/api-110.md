@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAForgedRefundIsNotCalledOwedOnceAPlanHasLeftNothing$'
+Test: go test ./internal/api -count 1 -run '^TestLookUpsAndEventsSayWhatTheEscrowSaysOfEachDebt$'
 
 # After a planned repair, the API calls a forged refund `owed` though nothing is
 
@@ -17,3 +17,5 @@ The look-up and the last event of the first said `owed`, with nothing left to pa
 **Tried against it.** By its author only, with the planned histories of [api-108](api-108.md).
 A second reading saw that 503, and found that a restoration of a part reopened the payout, as it did after a single refund ([api-113](api-113.md)).
 A third saw the test fail without the fix.
+
+**Since the permanent contracts.** The Escrow names the range that it pays, strikes or restores, so this fix and its tests went with the guessing ([the index on those contracts](../index-by-ranges.md)).

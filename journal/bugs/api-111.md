@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/api -count 1 -run '^TestAPlanThatStrikesASecondCopyLeavesTheBurnAnEnd$'
 
 # A plan that strikes a burn's second copy can leave the burn without an end
@@ -9,9 +9,7 @@ If the first copy was paid outright, the look-up says `voided`, and the event `u
 
 **Cause.** A plan gives part payments to copies last, so they can cover a true payout. The index ends a payout only at a payment in full or at a strike, and takes any strike of a true one for a mistake.
 
-**Fix.** None was built. Without the fix of api-108 the burn would be `owed` with nothing owed, which is worse. To call it `released`, the index would have to end it at a part payment that readers of events have already passed,
-and reopen it if the strike is reorged.
+**Fix.** The Escrow names the range that each payment and strike covers. The payment covers the first copy, and the strike the second, which is the one under the burn's number.
+So the burn ends as `voided`, final, with 10 struck, in a look-up and in its last event. Its explanation says that another delivery may have paid it.
 
-**Test.** The first case, as an expected failure.
-
-**Until then.** Check the recipient's token transfers.
+**Test.** The first case. As an expected failure it asked for `released`, which the ledger now contradicts. It asks for the Escrow's own `fateOf`, for the same end from three kinds of receiver, and that the recipient has exactly 10.

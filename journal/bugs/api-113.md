@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestWhatWasPaidOfAnEndedDebtReopensNoLaterBurn$'
+Test: go test ./internal/api -count 1 -run '^TestLookUpsAndEventsSayWhatTheEscrowSaysOfEachDebt$'
 
 # The API calls a burn `released` of which only a part was restored and paid
 
@@ -17,3 +17,5 @@ The first debt can be one forged refund, two, or a true burn, so the fault does 
 
 **Tried against it.** By its author only. By reading, a restoration of all that was struck still reopens every true payout. The excess of a strike that left something owed still counts, since it may be owed.
 A second reading saw both cases fail without the fix, and showed that such an excess gave a wrong answer too ([api-119](api-119.md)).
+
+**Since the permanent contracts.** The Escrow names the range that it pays, strikes or restores, so this fix and its tests went with the guessing ([the index on those contracts](../index-by-ranges.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestWhatWasPaidOfAnyEarlierDebtReopensNoLaterBurn$'
+Test: go test ./internal/api -count 1 -run '^TestLookUpsAndEventsSayWhatTheEscrowSaysOfEachDebt$'
 
 # What was paid of an earlier debt still makes the API call a later burn `released`
 
@@ -16,3 +16,5 @@ Leaving out each strike's excess singly was tried first, and failed `TestARestor
 **Cost.** Such a burn is a 503 until the rest is restored ([api-108](api-108.md)).
 
 **Tried against it.** A second reading ran no new case, and found no fault. `TestRestoringAllThatWasStruckReopensBurnsThatWerePaidInPart` restores all of the third case.
+
+**Since the permanent contracts.** The Escrow names the range that it pays, strikes or restores, so this fix and its tests went with the guessing ([the index on those contracts](../index-by-ranges.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAMoveToASuccessorIsShownAndTheSuccessorCanBeIndexed$'
+Test: go test ./internal/api -count 1 -run '^TestOneIndexCarriesOnAcrossMoves$'
 
 # A retired bridge's API said `owed` after its successor had paid
 
@@ -17,3 +17,5 @@ Test: go test ./internal/api -count 1 -run '^TestAMoveToASuccessorIsShownAndTheS
 and the payout stayed `owed`. The successors' `Parked`, `DebtPaid` and `DebtVoided` logs must now add up to what the last of them
 owes, and the test covers that.
 Another reading of these totals found that the successor's debt came from one node, which [api-24](api-24.md) fixes.
+
+**Since the permanent contracts.** Debts stay in the Escrow, and one index follows every end ([the index on those contracts](../index-by-ranges.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/index -count 1 -run '^TestARestorationNeedNotMirrorOneStrike$'
+Test: go test ./internal/index -count 1 -run '^TestAPayoutWhoseDebtWasRestoredIsOwedAgain$'
 
 # The index misread a restored debt, unless it mirrored one strike and no reorg undid it
 
@@ -18,3 +18,5 @@ refund. A reorg that removes one settles that creditor's payouts afresh.
 **Tried against it.** The index's other tests of repairs.
 A second reading ran 150 random histories of parked burns and refunds, strikes and restorations of any sum, reorgs and payments. What was not called voided never
 exceeded what the Vault owed and had paid, and equalled it once all was restored. A rebuilt index agreed. By reading, a restoration has no event of its own, which the manual now says.
+
+**Since the permanent contracts.** A restoration names its range, so nothing is worked out ([the index on those contracts](../index-by-ranges.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/index -count 1 -run '^TestADebtThatASuccessorHasStruckIsNotCalledReleased$'
+Test: go test ./internal/api -count 1 -run '^TestLookUpsAndEventsSayWhatTheEscrowSaysOfEachDebt$'
 
 # A retired bridge's API called a burn released whose debt its successor had struck
 
@@ -20,3 +20,5 @@ It reads nothing more. What this leaves is [api-87](api-87.md).
 A second reading saw the test fail without the fix, and found api-97. It added part payments along a chain of three successors, on both databases (`TestADebtIsFollowedThroughPartPaymentsAndSuccessors`).
 It also ran 200 random histories on SQLite, with part payments, handovers, a successor's own debts and forgeries, wrong strikes and reorgs, but no restorations. None showed more as released than was paid,
 or voided a payout without a wrong strike, and a rebuilt index always agreed. An index marked as version 8 is refused on both databases, with the advice to delete it.
+
+**Since the permanent contracts.** The Escrow names the range that it pays, strikes or restores, so this fix and its tests went with the guessing ([the index on those contracts](../index-by-ranges.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestADebtThatASuccessorHasStruckIsNotCalledOwed$'
+Test: go test ./internal/api -count 1 -run '^TestLookUpsAndEventsSayWhatTheEscrowSaysOfEachDebt$'
 
 # A retired bridge's API calls a burn owed whose debt its successor has struck
 
@@ -24,3 +24,5 @@ Events and webhooks did not make this check ([api-102](api-102.md)). Since the f
 A second reading saw the test fail without the fix, on both databases. A flood of look-ups and lists stays within `node_rate`, and the rest get 429 (`TestLookUpsOfAnInheritedDebtStayWithinTheNodeRate`).
 Beside a bad node and a late one, a look-up by ID was a 503 after a sound repair, which is [api-101](api-101.md). By reading, any repair of a successor makes those pages 503s while most of Ashgrove's nodes are down
 or lack the indexed block, where they were answers marked `behind`. Each refresh of a stream that watches such a payout counts against `node_rate` too.
+
+**Since the permanent contracts.** The Escrow names the range that it pays, strikes or restores, so this fix and its tests went with the guessing ([the index on those contracts](../index-by-ranges.md)).

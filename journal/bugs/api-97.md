@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestADebtThatASuccessorRestoredAndPaidIsNotCalledVoided$'
+Test: go test ./internal/api -count 1 -run '^TestLookUpsAndEventsSayWhatTheEscrowSaysOfEachDebt$'
 
 # A retired bridge's API calls a burn voided whose debt its successor has restored and paid
 
@@ -17,3 +17,5 @@ Taking the fix of api-85 out would bring back a worse bug, and so would letting 
 
 **Tried against it.** A second reading saw the test fail without the fix, on both databases. What it tried of the shared check is in api-87. Events and webhooks still gave `voided` ([api-102](api-102.md)).
 Since the fix of [api-98](api-98.md) the index reads the restoration, and this burn is `owed` and then `released`.
+
+**Since the permanent contracts.** The Escrow names the range that it pays, strikes or restores, so this fix and its tests went with the guessing ([the index on those contracts](../index-by-ranges.md)).

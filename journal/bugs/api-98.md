@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestASuccessorsOwnPayoutDoesNotHideAStrike$'
+Test: go test ./internal/api -count 1 -run '^TestLookUpsAndEventsSayWhatTheEscrowSaysOfEachDebt$'
 
 # A successor's own debt hides from a retired bridge's API that it struck an inherited one
 
@@ -24,3 +24,5 @@ No look-up or last event claimed more than the creditor got or is owed of the in
 They had one successor, and no part payments. Reading the fix again found [api-107](api-107.md).
 A second reading saw the tests fail without the fix, and found [api-108](api-108.md), in 300 histories of seven moves with part payments, further successors and reorgs. Half had an inherited refund.
 Nothing else was wrong in them. With every `DebtVoided` hidden, no struck burn is called `released` (`TestAHiddenStrikeOfASuccessorReleasesNoBurn`). Every reader of that log takes it from the bindings. The SDK and the outside check do not read it.
+
+**Since the permanent contracts.** The Escrow names the range that it pays, strikes or restores, so this fix and its tests went with the guessing ([the index on those contracts](../index-by-ranges.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/index -count 1 -run '^TestASuccessorsFullBlockDoesNotStopARetiredVaultsIndex$'
+Test: go test ./internal/api -count 1 -run '^TestOneIndexCarriesOnAcrossMoves$'
 
 # One full block of a successor stopped the index of the retired Vault
 
@@ -17,3 +17,5 @@ at that block for good, and never showed an inherited debt as paid.
 **Tried against it.** `TestAMoveToASuccessorIsShownAndTheSuccessorCanBeIndexed`, whose node hides the payment and is still caught.
 Another reading found the same bug by itself, and its test of both floods, with a rebuilt index too, passes with this fix.
 A further reading, of the code only, found that the count catches any payment that is left out, and that what a payment says rests on the vote of the nodes.
+
+**Since the permanent contracts.** Debts stay in the Escrow, and one index follows every end ([the index on those contracts](../index-by-ranges.md)).

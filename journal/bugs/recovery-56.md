@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestACreditorIsSentToTheVaultThatOwesNow$'
+Test: go test ./internal/api -count 1 -run '^TestOneIndexCarriesOnAcrossMoves$'
 
 # After a second move, the API sent a creditor to a retired Vault
 
@@ -15,3 +15,5 @@ Test: go test ./internal/api -count 1 -run '^TestACreditorIsSentToTheVaultThatOw
 
 **Tried against it.** Nothing beyond that test.
 With the fixes of recovery-50 to -56 undone together, the test failed.
+
+**Since the permanent contracts.** Debts stay in the Escrow, and one index follows every end ([the index on those contracts](../index-by-ranges.md)).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestASuccessorsReplicaDoesNotDenyThePaymentOfAnInheritedDebt$'
+Test: go test ./internal/api -count 1 -run '^TestTheOldBridgesTransfersAreFoundAfterATakeover$'
 
 # A successor's API denied its payment of an inherited debt
 
@@ -21,3 +21,5 @@ and one for each debt that it ended. By reading, it is also a 503 if the success
 a third Vault that pays the first one's debt, a debt struck in part, one struck and partly restored, and a payment that a reorg replaced with a larger one.
 So did the successor's own payment after it had struck all that it inherited, which is the cost above. Nothing new was found.
 A part payment ends no payout, and is still denied. The first Vault's API lists only its own payouts of a payment that also ended the successor's.
+
+**Since the permanent contracts.** Only a takeover inherits debts, and their payment lists the payouts in version 1's tables ([the index on those contracts](../index-by-ranges.md)).
