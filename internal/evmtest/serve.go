@@ -157,6 +157,7 @@ func (n *Node) answer(ctx context.Context, ledger ethrpc.Client, r Request) (any
 		Address            oneOrMany[common.Address]
 		Topics             []oneOrMany[common.Hash]
 		FromBlock, ToBlock hexutil.Big
+		BlockHash          *common.Hash
 	}](r, 0)
 	call, at := ethereum.CallMsg{From: message.From, To: message.To, Data: slices.Concat(message.Data, message.Input)}, n.blockOf(ctx, r)
 	switch r.Method {
@@ -202,7 +203,7 @@ func (n *Node) answer(ctx context.Context, ledger ethrpc.Client, r Request) (any
 	case "eth_maxPriorityFeePerGas":
 		return "0x1", nil
 	case "eth_getLogs":
-		query := ethereum.FilterQuery{Addresses: message.Address, FromBlock: message.FromBlock.ToInt(), ToBlock: message.ToBlock.ToInt()}
+		query := ethereum.FilterQuery{Addresses: message.Address, BlockHash: message.BlockHash, FromBlock: message.FromBlock.ToInt(), ToBlock: message.ToBlock.ToInt()}
 		for _, topics := range message.Topics {
 			query.Topics = append(query.Topics, topics)
 		}

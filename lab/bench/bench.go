@@ -44,9 +44,12 @@ var All = []Benchmark{
 		{"release p99, worst minute", "s", 27, func(r *run.Report, _ float64) float64 { return float64(r.Release.WorstMinuteP99) }},
 	}},
 	{Name: "triple-peak", Scenario: "triple-peak.toml", figures: timely},
-	{Name: "app-peak", Scenario: "app-peak.toml", figures: slices.Concat(timely, []figure{
-		{"gas an Ashgrove block", "million", 30, func(r *run.Report, _ float64) float64 { return float64(r.Ashgrove.GasPerBlock.Mean) / 1e6 }},
-	})},
+	{Name: "app-peak", Scenario: "app-peak.toml", figures: slices.Concat(timely, []figure{ashgroveGas(30)})},
+	{Name: "real-peak", Scenario: "real-peak.toml", figures: []figure{mintP99(3), releaseP99(14), ashgroveGas(10)}},
+	{Name: "five-peaks", Scenario: "five-peaks.toml", figures: []figure{
+		mintP99(12), releaseP99(15), ashgroveGas(30),
+		{"deposit to a block, p99", "s", 13, func(r *run.Report, _ float64) float64 { return float64(r.Deposits.InclusionP99) }},
+	}},
 	{Name: "ten-peaks", Scenario: "ten-peaks.toml", figures: timely},
 	{Name: "full-reorg", Scenario: "full-reorg.toml", figures: []figure{
 		{"mint p99, worst minute", "s", 9, func(r *run.Report, _ float64) float64 { return float64(r.Mint.WorstMinuteP99) }},
@@ -103,6 +106,10 @@ func mintP99(target float64) figure {
 
 func releaseP99(target float64) figure {
 	return figure{"release p99", "s", target, func(r *run.Report, _ float64) float64 { return float64(r.Release.P99) }}
+}
+
+func ashgroveGas(target float64) figure {
+	return figure{"gas an Ashgrove block", "million", target, func(r *run.Report, _ float64) float64 { return float64(r.Ashgrove.GasPerBlock.Mean) / 1e6 }}
 }
 
 // cores charges the whole run's CPU, drain included, to the time of the traffic, so it errs high.

@@ -132,7 +132,7 @@ func TestAFloodMakesItsTransfersWithinItsGas(t *testing.T) {
 	s := spec(traffic + "[[fault]]\ndo = 'flood'\ntarget = ['ashgrove', 'brindle']\ncount = 5_000\nblocks = 4")
 	for _, chain := range protocol.Sides {
 		onLedger(t, s, chain, func(ledger *evmtest.Chain, _ func(common.Address, []byte) uint64) {
-			ledger.Rules.OsakaTime = nil // The lab's ledgers follow Prague, which has no limit on a transaction's gas.
+			ledger.Rules.OsakaTime = nil                    // The lab's ledgers follow Prague, which has no limit on a transaction's gas.
 			for i, batch := range []int{1, 2, 60, 500, 0} { // The flooder has no tokens left for the last.
 				calls := flood.Of(scenario.Fault{Count: count, Batch: batch})
 				input := calls.Input(Deployment.Route(chain.Outbound()))

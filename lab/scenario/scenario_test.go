@@ -197,7 +197,8 @@ func TestTargets(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(everyKey))
 	shipped, _ := filepath.Glob("../scenarios/*.toml")
-	for _, path := range shipped {
+	inFolders, _ := filepath.Glob("../scenarios/*/*.toml")
+	for _, path := range append(shipped, inFolders...) {
 		if _, err := Load(path); err != nil {
 			f.Fatal(err)
 		}

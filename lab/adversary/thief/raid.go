@@ -38,7 +38,6 @@ type raid struct {
 
 	played      play // the last
 	lurkedSince time.Time
-	opened      bool
 	tricks      int
 	offers      map[uint64]offer // by nonce, until it is used
 }
@@ -70,7 +69,7 @@ func (r *raid) step(ctx context.Context) error {
 		return err
 	}
 	stolen := r.keys()
-	next := play{head.Hash, len(stolen), r.opened && r.pauseIsWaiting(ctx, head)}
+	next := play{head.Hash, len(stolen), r.hasOpened(r.route.Direction) && r.pauseIsWaiting(ctx, head)}
 	if next == r.played {
 		return nil
 	}
@@ -104,6 +103,10 @@ func (r *raid) step(ctx context.Context) error {
 	return nil
 }
 
+func (t *Thief) hasOpened(direction protocol.Direction) bool {
+	return t.opened[direction.Destination()].Load()
+}
+
 func (r *raid) pauseIsWaiting(ctx context.Context, head ethrpc.Header) bool {
 	included, err := r.nodes.Nonce(ctx, r.Monitor, head.Hash)
 	if err != nil {
@@ -129,16 +132,21 @@ func (r *raid) plan(ctx context.Context, head ethrpc.Header, stolen []keys.Key) 
 		return []delivery{f.probe()}, nil // It lands if the admin resumes without changing the signers.
 	}
 
-	if !r.opened {
-		inFlight, caughtUp, err := r.scout(ctx, status)
+	if !r.hasOpened(r.route.Direction) {
+		inFlight, isTime, err := r.scout(ctx, status)
 		if r.lurkedSince.IsZero() {
 			r.lurkedSince = time.Now()
 		}
-		// Burns are final within one of Ashgrove's blocks, so no moment is better than another for a payout.
-		if (err != nil || !caughtUp && r.route.Direction == protocol.Deposits) && time.Since(r.lurkedSince) < maxLurk {
+		// Burns are final within one of Ashgrove's blocks, so no moment is better than another for a payout. But one that came
+		// first could have the Minter paused before it is robbed.
+		if r.route.Direction == protocol.Payouts {
+			isTime = r.hasOpened(protocol.Deposits)
+		}
+		if (err != nil || !isTime) && time.Since(r.lurkedSince) < maxLurk {
 			return nil, err
 		}
-		f.inFlight, r.opened = inFlight, true
+		f.inFlight = inFlight
+		r.opened[r.route.Direction.Destination()].Store(true)
 	}
 	if r.route.Direction == protocol.Deposits {
 		return []delivery{f.mints()}, nil

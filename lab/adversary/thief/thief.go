@@ -15,6 +15,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -49,6 +50,7 @@ type Tally struct {
 // Thief robs both inboxes. Keys can be given to it, and taken away, while it runs.
 type Thief struct {
 	Setup
+	opened [2]atomic.Bool // the raid on each side
 
 	mu      sync.Mutex
 	stolen  map[common.Address]keys.Key
