@@ -132,7 +132,7 @@ func TestASenderCannotDrainItsSponsor(t *testing.T) {
 	})
 	scenes := []string{
 		"drained sponsor", "drained sponsor without receipts", "drained sponsor refused at first", "drained sponsor with receipts denied",
-		"drained sponsor with falling nonces",
+		"drained sponsor with falling nonces", "drained sponsor of a batch",
 	}
 	w.playScenes(sdkScenes, scenes, "CONTRACT_WALLET="+sender.Hex())
 }

@@ -22,6 +22,7 @@ import {
   send,
   sendBatch,
   submit,
+  submitBatch,
   type Transfer,
   type Trestle,
   UnconfirmedError,
@@ -479,6 +480,17 @@ await play({
   },
 
   'drained sponsor': () => drainSponsor(trestle),
+
+  async 'drained sponsor of a batch'() {
+    await pay(trestle, { account, order: deposit({ to: from, amount: '5', reference: 'beside the bait' }) })
+    const [order, sponsor] = [burn({ to, amount: '1', reference: 'bait' }), wallet(3)]
+    const honest = await authorize(trestle, { account, order })
+    const authorizations = [{ ...honest, from: contract, signature: '0x' } as const, honest]
+    const before = await node('brindle').getTransactionCount({ address: sponsor.address, blockTag: 'pending' })
+    const [bait, good] = await submitBatch(trestle, { account: sponsor, authorizations, signal: AbortSignal.timeout(60_000) })
+    const paid = (await node('brindle').getTransactionCount(sponsor)) - before
+    assert.deepEqual([bait?.error?.name, good?.sent?.repeat, paid], ['FailingAuthorizationError', false, 3])
+  },
 
   'drained sponsor without receipts'() {
     const real = config.brindle({})

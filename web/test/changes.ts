@@ -28,8 +28,9 @@ await play({
     // The form has a quote from before the loss was shared, and only the one that its button asks for is current.
     let isCurrent = false
     await page.route('**/v1/quote?*', async (route) => {
+      if (isCurrent) return route.fallback()
       const json = await (await route.fetch()).json()
-      await route.fulfill({ json: isCurrent ? json : { ...json, ratio: undefined } })
+      await route.fulfill({ json: { ...json, ratio: undefined } })
     })
     await page.goto(`${APP}/#/redeem`)
     await click(page, 'Switch wallet to Brindle')
