@@ -26,8 +26,8 @@ import (
 type receiver struct {
 	t    *testing.T
 	hook Webhook
-	// mayLoseFinal allows a final event to be voided.
-	mayLoseFinal bool
+	// mayLoseFinal allows a final event to be voided, and keepsAll forbids that of any event.
+	mayLoseFinal, keepsAll bool
 	// maxBytes, if set, is the largest body that it takes.
 	maxBytes int64
 
@@ -124,7 +124,8 @@ func (r *receiver) take(event Event) {
 				if lane := e.Transfer.ID[strings.Index(e.Transfer.ID, "/")+1] - '0'; e.Type == string(index.BecameFinal) && e.Block > event.FinalBlocks[lane] {
 					continue
 				}
-				if r.void[e.ID] = !slices.Contains(event.Hashes, e.BlockHash); r.void[e.ID] && e.Type == string(index.BecameFinal) && !r.mayLoseFinal {
+				mustStand := r.keepsAll || (e.Type == string(index.BecameFinal) && !r.mayLoseFinal)
+				if r.void[e.ID] = !slices.Contains(event.Hashes, e.BlockHash); r.void[e.ID] && mustStand {
 					r.t.Errorf("%q is voided: %q", summary(e), r.log)
 				}
 			}

@@ -53,11 +53,11 @@ func heardOf(t *testing.T, story string) *receiver {
 	return to
 }
 
-// The receiver was down while version 1 drained. The replica is restarted after every request.
+// The receiver was down while version 1 drained. The replica is restarted after each of its first requests.
 func TestAReceiverMissesNothingAcrossATakeover(t *testing.T) {
 	indextest.Each(t, func(t *testing.T, fresh func() string) {
 		o, to := newOldBridge(t).begin().drain(), heardOf(t, "begun")
-		to.hook.MaxBodyBytes = 4000
+		to.hook.MaxBodyBytes, to.keepsAll = 4000, true
 		r := o.replicaOn(o.restore("drained", fresh()))
 		r.Must(r.store.CheckVersion1())
 		for range 4 {

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client ./internal/index -count 1 -run '^TestARestorationDoesNotGoToABurnThatAForgeryHasMadeGood'
+Test: go test ./internal/api -count 1 -run '^TestLookUpsAndEventsSayWhatTheEscrowSaysOfEachDebt$'
 
 # A restoration goes to a burn that a forgery has made good, and a later burn stays voided
 
@@ -25,3 +25,5 @@ A second reading saw the tests fail without the fix. In 60 random histories of 1
 Both cases, and a plain restoration, kept their answers in the API through a handover, the successor's payment, a reorg of that and a second handover. The client was not tried across a handover.
 The new query uses `debts_struck` on both databases, and the indexer does not run it. With 2,000 parked burns for one creditor and a sound repair, a page of 100 took under 0.2 s.
 What follows that query was slow after a restoration among many struck payouts ([api-103](api-103.md), [api-104](api-104.md)).
+
+**Since the permanent contracts.** A restoration names its range, so this fix and its tests went with the guessing ([the index on those contracts](../index-by-ranges.md)).
