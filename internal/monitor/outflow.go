@@ -20,7 +20,7 @@ import (
 
 // The range of a query for the Escrow's outflows doubles while it holds fewer than outflowLogs, and is halved otherwise.
 const (
-	maxOutflowBlocks = 256
+	maxOutflowBlocks = 32 // At 1,500 releases a second, their Delivered logs take 10 MB.
 	outflowLogs      = 1_000
 )
 

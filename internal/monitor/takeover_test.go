@@ -19,10 +19,13 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
 	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/version1"
+	"trestle.example/trestle/internal/version1/version1test"
 	"trestle.example/trestle/protocol"
 )
 
@@ -225,5 +228,27 @@ func TestATakeoverInSeveralTransactionsIsWatched(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestTheDebtsOfAVaultThatHasYetToHandOverAreClaims(t *testing.T) {
+	for _, loss := range []protocol.Amount{0, 1} {
+		old := version1test.New(t, user)
+		old.SendOld(protocol.Deposits, user, version1.Payment{To: user, Amount: 100 * unit})
+		old.RelayOld()
+		old.SendOld(protocol.Payouts, user, version1.Payment{To: blocked, Amount: 30 * unit})
+		old.Issue(dollar.PackBlacklist(blocked))
+		old.RelayOld()
+		old.Close()
+		old.HandOverOld(brindle)
+		old.Ashgrove.SetBalance(old.Old.Ashgrove.Token, old.Old.Ashgrove.Bridge, uint64(100*unit-loss))
+		m := monitor.New(monitor.DefaultConfig(), old.Deployment, [2]ethrpc.Client{old.Ashgrove, old.Brindle}, pauseKey, monitor.Memory{})
+		for range 5 {
+			old.Ashgrove.Pass(1)
+			_ = m.Step(t.Context(), time.Unix(int64(old.Ashgrove.Tip().Time), 0)) // This bridge does not let the key pause.
+		}
+		if open := m.Memory().Incidents.Open; len(open) != int(loss) || (loss > 0 && open[0].Kind != judge.Shortfall) {
+			t.Errorf("after a loss of %s, the findings are %+v", loss, open)
+		}
 	}
 }
