@@ -14,4 +14,5 @@ func TestRunExamples(t *testing.T) {
 		ExampleClient_SendBatch()
 	}
 	ExampleClient_Authorize()
+	ExampleClient_SubmitBatch()
 }

@@ -6,7 +6,7 @@
 //
 // # Paying once
 //
-// Every [Order] has a reference of the sender's choosing, such as an invoice number. The reference is an
+// Every [Order] has a reference of the sender's choosing, which is a text or a number in a series. The reference is an
 // idempotency key: an order is paid once, however often it is sent. So after a crash, a timeout or a reorg, retry:
 //
 //  1. Store the order, with its reference.
@@ -16,8 +16,10 @@
 // ErrRefused means only that this call sent nothing. An earlier attempt may still be in the mempool.
 //
 // [Client.Send] is Pay without the wait. [Client.Authorize] and [Client.Submit] split it in two, for a sender
-// who has no native token for gas. [Client.SendBatch] costs less gas for each order. The contracts pay a reference once
-// in any mix of these, even if several processes send it at the same time. A [SmartAccount] can use all of them.
+// who has no native token for gas. [Client.SendBatch] and [Client.SubmitBatch] cost less gas for each order. The contracts pay
+// a reference once in any mix of these, even if several processes send it at the same time. A [SmartAccount] can use all of them.
+//
+// [Client.LookUp] says which references are used. Only [Client.Cancel] can show that a payment will never be made.
 //
 // # Finding the money
 //

@@ -84,3 +84,24 @@ func ExampleClient_SendBatch() {
 	check(err)
 	fmt.Println(transfers[0].Stage, transfers[1].Stage)
 }
+
+// A sponsor sends many users' orders together, and learns what became of each.
+func ExampleClient_SubmitBatch() {
+	bridge, user := connect()
+	defer bridge.Close()
+	ctx, sponsor := context.Background(), user
+
+	var signed []client.Authorization
+	for number := range uint64(2) {
+		one, err := bridge.Authorize(ctx, user, client.NumberedDeposit(friend, 10*protocol.Unit, "gifts", number), time.Hour)
+		check(err)
+		signed = append(signed, one)
+	}
+	cancelled, err := bridge.Cancel(ctx, user, protocol.Deposits, client.Number("gifts", 1))
+	check(err)
+	fmt.Println(cancelled.Uses[0])
+
+	for _, result := range bridge.SubmitBatch(ctx, sponsor, signed) {
+		fmt.Println(result.Tx, errors.Is(result.Err, client.ErrCancelled))
+	}
+}

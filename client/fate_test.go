@@ -14,6 +14,7 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -277,6 +278,37 @@ func TestAPayoutThatTheEscrowCannotCoverSaysSo(t *testing.T) {
 	for i, want := range []transfer.Reason{"", transfer.ForBacking} {
 		if got, err := s.obstacle(t.Context(), must.Get(s.entry(t.Context(), 0, uint64(i+1), 0))); got != want || err != nil {
 			t.Errorf("payout %d waits for %q: %v", i+1, got, err)
+		}
+	}
+}
+
+// In one transaction, the admin has a Vault pay one debt and hand over, and its successor pay another.
+func TestAHandoverBetweenTwoPaymentsIsNotListedInPart(t *testing.T) {
+	w, other := audittest.New(t, sender), common.Address{8}
+	for _, to := range []common.Address{creditor, other} {
+		w.Issue(token.PackBlacklist(to))
+		w.Send(protocol.Payouts, sender, to, dollar)
+		w.Relay()
+		w.Issue(token.PackUnBlacklist(to))
+	}
+	w.Move(protocol.Brindle)
+	before, tx := w.Ashgrove.Tip().Number, common.Hash{1}
+	w.Must(w.Govern(protocol.Payouts, vault.PackPayDebt(other)))
+	w.HandOver(protocol.Ashgrove)
+	w.Must(w.Govern(protocol.Payouts, vault.PackPayDebt(creditor)))
+	calls := w.Ashgrove.Rewind(before)
+	w.Must(w.Ashgrove.Mine(calls[1])) // It schedules the handover.
+	for i := range calls {
+		calls[i].Hash = tx
+	}
+	w.Ashgrove.Pass(1)
+	w.Ashgrove.Rebuild(slices.Delete(calls, 1, 2))
+
+	c := dialed(t, w, served(t, w.Ashgrove))
+	withoutReceipts := limited(t, w.End(protocol.Ashgrove), map[common.Hash]ethrpc.Header{tx: w.Ashgrove.Tip().Header}, "eth_getTransactionReceipt")
+	for _, c := range []*Client{c, clientOf(w, withoutReceipts.endpoint.nodes, c.brindle.nodes)} {
+		if got, err := c.Status(t.Context(), tx); err != nil || len(got) != 2 || got[0].Recipient != other || got[1].Stage != transfer.Released {
+			t.Errorf("it lists %+v: %v", got, err)
 		}
 	}
 }

@@ -29,7 +29,7 @@ const dollar = protocol.Unit
 var alice, sponsor = evmtest.Key("alice"), evmtest.Key("sponsor")
 
 // live is a world that a client can send to. Each ledger makes a block a second, on the clock of a synctest bubble.
-// That clock stands still while the test is not waiting, so the test can then use the World directly.
+// It makes them when it is asked for its head, so between calls the test can use the World directly.
 type live struct {
 	*audittest.World
 	*Client
@@ -46,18 +46,13 @@ func goLive(t *testing.T, world *audittest.World, test func(*live)) {
 		w.ctx, stop = context.WithTimeout(t.Context(), 2*time.Minute)
 		defer stop()
 		for _, side := range protocol.Sides {
-			m := &miner{Node: world.Source(side.Outbound()), pool: map[poolKey]*types.Transaction{}}
+			m := &miner{Node: world.Source(side.Outbound()), pool: map[poolKey]*types.Transaction{}, minedAt: time.Now()}
 			must.NoError(t, m.Mine(evmtest.Tx{Effect: func(s *state.StateDB) {
 				for _, key := range []Key{alice, sponsor} {
 					s.AddBalance(key.Address(), uint256.NewInt(10*params.Ether), 0)
 				}
 			}}))
 			w.nodes[side] = m
-			go func() {
-				for sleep(w.ctx, time.Second+time.Microsecond) { // No block falls on the same instant as a client's poll.
-					m.mine()
-				}
-			}()
 		}
 		w.Client = w.newClient()
 		test(w)
@@ -130,6 +125,7 @@ type miner struct {
 	mu       sync.Mutex
 	pool     map[poolKey]*types.Transaction
 	mined    []*types.Transaction
+	minedAt  time.Time
 	requests int
 	lastGas  uint64 // that the last transaction used
 	onSend   func()
@@ -142,8 +138,6 @@ func (m *miner) serve() (done func()) {
 }
 
 func (m *miner) mine() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
 	var txs []evmtest.Tx
 	for _, from := range []common.Address{alice.Address(), sponsor.Address()} {
 		for key := (poolKey{from, m.Tip().State.GetNonce(from)}); m.pool[key] != nil; key.nonce++ {
@@ -186,6 +180,9 @@ func (m *miner) SuggestTip(context.Context) (*big.Int, error) {
 
 func (m *miner) Head(ctx context.Context) (ethrpc.Header, error) {
 	defer m.serve()()
+	for ; time.Since(m.minedAt) >= time.Second; m.minedAt = m.minedAt.Add(time.Second) {
+		m.mine()
+	}
 	return m.Node.Head(ctx)
 }
 

@@ -61,6 +61,9 @@ func (p *payer) Head(ctx context.Context) (ethrpc.Header, error) {
 		p.announced = announced.Hash
 	}
 	at, err := p.look(ctx)
+	if p.newest != nil {
+		p.newest.pages.entries.Clear() // The view is kept for a while, and a busy sender's logs are large.
+	}
 	if p.newest, p.lookedAt = at, time.Now(); err != nil {
 		return ethrpc.Header{}, err
 	}

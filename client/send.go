@@ -33,7 +33,7 @@ func (s Sent) Traceable() error {
 	if s.OtherBridge == (common.Address{}) {
 		return nil
 	}
-	return refuse("the reference has been paid in transaction %s, through the bridge at %s; follow it with that bridge's deployment file",
+	return refuse("the reference has been paid in transaction %s, through the bridge of version 1 at %s, whose transfers this client cannot follow",
 		s.Tx, s.OtherBridge)
 }
 

@@ -190,3 +190,19 @@ func TestADebtOfVersion1IsPaidAheadOfNewOnes(t *testing.T) {
 		t.Errorf("a deposit into version 1 gave %v", err)
 	}
 }
+
+func TestBeforeTheHandoverNothingIsPaidOrCancelled(t *testing.T) {
+	old := version1test.New(t, alice.Address())
+	tx := old.SendOldBatch(protocol.Deposits, alice.Address(), oldPayments("a")...)
+	old.Close()
+	goLive(t, old.World, func(w *live) {
+		_, err := w.send(oldOrder(protocol.Deposits, "b"))
+		_, uncancelled := w.Cancel(w.ctx, alice, protocol.Deposits, Text("b"))
+		if !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), "not open yet") || !errors.Is(uncancelled, ErrRefused) {
+			w.t.Errorf("it gave %v and %v", err, uncancelled)
+		}
+		if _, err := w.Pay(w.ctx, alice, oldOrder(protocol.Deposits, "a"), WaitOptions{}); err == nil || !strings.Contains(err.Error(), "has been paid in transaction "+tx.Hex()) {
+			w.t.Errorf("a wait for an old payment gave %v", err)
+		}
+	})
+}

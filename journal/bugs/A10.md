@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./e2e -count 1 -run '^(TestAPaidBatchIsFoundBehindALaterUseOfItsReference|TestAnOrderIsFoundWhateverLaterBatchesAskFor)$'
+Test: go test ./client -count 1 -run '^TestAfterATakeoverNoOldReferencePaysAgain$'
 
 # A paid batch or order was called unsent, with advice that paid it again
 
@@ -20,3 +20,5 @@ accounts for all of the orders. A single payment is found by the block in its ma
 **Tried against it.** The advice to "leave out what is paid" was given of payments that a reorg could still drop. It now waits until they
 are final: see [clients-9](clients-9.md). A second reading ran both tests and read `settle`, and found only
 [clients-14](clients-14.md).
+
+**Since then.** The contracts record this, and [the client reads it from their state](../client-by-state.md). The code and the test described above are gone, and the `Test:` line names the test that replaces it.

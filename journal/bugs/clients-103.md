@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestABurnThatMayHaveBeenPaidInFullIsNotCalledVoided$'
+Test: go test ./client -count 1 -run '^TestEachDebtShowsWhatWasPaidAndStruckAndByWhichTransaction$'
 
 # After a strike by hand, the client calls a burn `voided` that may have been paid in full
 
@@ -16,3 +16,5 @@ Test: go test ./client -count 1 -run '^TestABurnThatMayHaveBeenPaidInFullIsNotCa
 **Tried against it.** By its author only, with the planned histories of [api-108](api-108.md).
 A second reading played the histories of [api-113](api-113.md) through the client, with one forged refund, two, and a burn. It called the later burn `voided` throughout, which is right.
 A third saw the test fail without the fix.
+
+**Since then.** The contracts record this, and [the client reads it from their state](../client-by-state.md). The code and the test described above are gone, and the `Test:` line names the test that replaces it.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^(TestNoTimeInAnOrderHidesTheBatchThatPaidIt)$'
+Test: go test ./client -count 1 -run '^TestAfterATakeoverNoOldReferencePaysAgain$'
 
 # An order's creation time could make its reference pay twice
 
@@ -16,3 +16,5 @@ from `time.Now()`, missed the batch that had paid, and the contract accepted the
 
 **Tried against it.** A stored order that still has the field is read without it. A second reading ran the test, and read that the search
 stops only at the empty history or at one that it has checked.
+
+**Since then.** The contracts record this, and [the client reads it from their state](../client-by-state.md). The code and the test described above are gone, and the `Test:` line names the test that replaces it.

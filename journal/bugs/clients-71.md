@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client ./internal/index ./internal/api -count 1 -run '^TestABurnThatAForgeryHasMadeGood'
+Test: go test ./client -count 1 -run '^TestAfterForgedCopiesTheStatusesAddUpToWhatIsOwedAndPaid$'
 
 # A burn stays voided after a plan has set a forgery off against its wrong strike
 
@@ -23,3 +23,5 @@ A second reading played 240 random histories of 18 moves through the client, and
 After a strike by hand, one forgery does. The histories found [clients-74](clients-74.md) and [api-88](api-88.md), which by reading are older than this fix. In six more of the client's and three of the index's, the `owed` payouts added up to more than the debt. Each had a strike by hand and a payment, and by reading a payout that is paid in part is `owed` whole. They were not traced further.
 The histories had no reorgs and no handover, and were not kept. The explanation of the outcome `unknown` now allows for a wrong repair.
 Events do not wait for this doubt, since it would stop every stream for good. They called the payout `voided`, and now say `unknown` ([api-102](api-102.md)).
+
+**Since then.** The contracts record this, and [the client reads it from their state](../client-by-state.md). The code and the test described above are gone, and the `Test:` line names the test that replaces it.

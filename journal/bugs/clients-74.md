@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestOneRefundOfTwoCopiesOfADepositIsNotCalledVoided$'
+Test: go test ./client -count 1 -run '^TestAfterForgedCopiesTheStatusesAddUpToWhatIsOwedAndPaid$'
 
 # The client calls both refunds of a deposit's two copies voided, though one is owed
 
@@ -19,3 +19,5 @@ The surplus refunds stay `voided`, and the creditor's other payouts keep their s
 In 181 the old client's `owed` payouts did not add up to the debt. The new one is in doubt in just those, and adds up in the rest. The histories had one amount, one repair, no reorgs and no handover, and were not kept.
 A second reading saw those three fail without the fix. It played 300 random histories of three rounds, each with deposits, burns and parked refunds of two amounts and a sound repair. A third of the rounds were undone by a reorg, and some debts were paid.
 The `owed` payouts never exceeded the debt, and added up to it wherever none was in doubt. 151 histories reached a doubt. They had no handover, and were not kept.
+
+**Since then.** The contracts record this, and [the client reads it from their state](../client-by-state.md). The code and the test described above are gone, and the `Test:` line names the test that replaces it.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^(TestABurnWhoseDebtWasStruckByHandIsNotCalledReleased|TestAForgeryAccountsForOneStrikeOnly|TestNoStrikeByHandShowsMoreThanWasPaidOrIsOwed)$'
+Test: go test ./client -count 1 -run '^TestEachDebtShowsWhatWasPaidAndStruckAndByWhichTransaction$'
 
 # The client calls a burn released whose debt a repair by hand has struck
 
@@ -22,3 +22,5 @@ They had no forgeries, part payments or handover, and were not compared with the
 A second reading saw the test fail without the fix, and compared the client with the index and the Vault in histories of 12 steps, up to 500 at a time, with forged refunds and payouts, part payments, plans and a handover.
 They found [clients-70](clients-70.md), [clients-71](clients-71.md) and [api-85](api-85.md). The client does not always pick the payouts that the index does: after strikes of 20 and 10 from two burns of 30,
 it voids one and the index both. Before a handover, neither then showed more than was paid or owed. No history had a reorg.
+
+**Since then.** The contracts record this, and [the client reads it from their state](../client-by-state.md). The code and the test described above are gone, and the `Test:` line names the test that replaces it.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestThePaymentOfAnInheritedDebtIsNotDenied$'
+Test: go test ./client -count 1 -run '^TestEachDebtShowsWhatWasPaidAndStruckAndByWhichTransaction$'
 
 # The client of a retired Vault gave no denial on a quiet ledger, if an earlier Vault had paid a debt
 
@@ -17,3 +17,5 @@ Test: go test ./client -count 1 -run '^TestThePaymentOfAnInheritedDebtIsNotDenie
 In those 24 cases, the stopped node denied it only to a later Vault's client, as a sound node does. It found [rpc-61](rpc-61.md), which is older.
 
 **Since then** the Go client has lost its proofs against load balancers, and counts a URL that mixes nodes as one faulty node ([why](../status-without-an-index.md#answering-at-once)). The test named above now holds the outcome.
+
+**Since then.** The contracts record this, and [the client reads it from their state](../client-by-state.md). The code and the test described above are gone, and the `Test:` line names the test that replaces it.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestThePaymentOfAnInheritedDebtIsNotDenied$'
+Test: go test ./client -count 1 -run '^TestEachDebtShowsWhatWasPaidAndStruckAndByWhichTransaction$'
 
 # The client denied the payment of an inherited debt
 
@@ -23,3 +23,5 @@ or if the receipt could not be read whole. The successor's does so if it has a p
 - A transaction in which both Vaults pay was listed in part ([rpc-62](rpc-62.md)).
 
 Lying and pruned nodes were not tried.
+
+**Since then.** The contracts record this, and [the client reads it from their state](../client-by-state.md). The code and the test described above are gone, and the `Test:` line names the test that replaces it.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./client -count 1 -run '^TestAHandoverBetweenTwoPaymentsIsNotListedInPart$/lags'
+Test: go test ./client -count 1 -run '^TestAHandoverBetweenTwoPaymentsIsNotListedInPart$'
 
 # Without a receipt, a node that lags can hide what a successor paid in the handover
 
@@ -18,3 +18,5 @@ When every query for the successor's logs got none, it gave an error.
 **Tried against it.** The client's tests. In a second reading, the first case failed with the fix taken out, and the second if an error counted as "not retired".
 Without receipts, the client could not tell for the handover when its block's state was empty, or came from a node that had stopped before it. Nor could it when one node gave an older state for that hash,
 beside two sound nodes, two pruned ones or one pruned one. A lone node that does so is believed, as in all else. An earlier payment was listed with one of three nodes pruned, and withheld by a lone pruned one.
+
+**Since then.** The contracts record this, and [the client reads it from their state](../client-by-state.md). The code and the test described above are gone, and the `Test:` line names the test that replaces it.

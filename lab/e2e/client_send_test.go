@@ -281,5 +281,5 @@ func TestTheExamplesPayOnceThoughRunTwice(t *testing.T) {
 	examples.Env = append(os.Environ(), "TRESTLE_EXAMPLES=1", "TRESTLE_CLIENT="+w.net.ClientFile(), "TMPDIR="+t.TempDir())
 	examples.Stdout, examples.Stderr = t.Output(), t.Output()
 	w.must(examples.Run())
-	w.holds(w.alice, opening-970*dollar, 0)
+	w.holds(w.alice, opening-980*dollar, 0)
 }
