@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -116,7 +115,7 @@ func validateBatch(d protocol.Deployment, orders []Order) error {
 	for i, order := range orders {
 		switch err := order.validate(d); {
 		case err != nil:
-			return fmt.Errorf("order %d: %w", i+1, err)
+			return blame(orders, i, err)
 		case order.Direction != orders[0].Direction:
 			return refuse("a batch holds deposits or burns, not both")
 		case cmp.Or(order.Lifetime, transfer.DefaultLifetime) != cmp.Or(orders[0].Lifetime, transfer.DefaultLifetime):

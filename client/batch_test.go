@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
@@ -136,6 +138,24 @@ func TestTheDearestBatchesFitATransactionOrAreRefused(t *testing.T) {
 			unwanted = append(unwanted, ReferenceOf(order))
 		}
 		must.Get(w.Cancel(w.ctx, alice, protocol.Deposits, unwanted...))
+	})
+}
+
+func TestABatchNamesTheOrderThatHoldsItUp(t *testing.T) {
+	goLive(t, audittest.New(t, alice.Address()), func(w *live) {
+		orders := numbered(protocol.Deposits, "s", 0, MaxBatch)
+		w.Must(w.Govern(protocol.Deposits, bridge.Mint.PackSetRefused(orders[400].To, true)))
+		orders[450].To, orders[499].Amount = common.Address{}, 0
+		for _, want := range []uint64{450, 400, 499} {
+			_, err := w.SendBatch(w.ctx, alice, orders)
+			bad, isNamed := errors.AsType[*OrderError](err)
+			if !isNamed || !errors.Is(err, ErrRefused) || orders[bad.Index].Numbered.Number != want {
+				w.t.Fatalf("want a refusal of number %d, got %v", want, err)
+			}
+			orders = slices.Delete(orders, bad.Index, bad.Index+1)
+		}
+		must.Get(w.SendBatch(w.ctx, alice, orders))
+		w.expectQueued(protocol.Deposits, (MaxBatch-3)*dollar)
 	})
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -134,26 +135,18 @@ func (c *conditions) judge(from common.Address, orders ...Order) error {
 
 // refusal returns the first reason not to send some orders together. The sender may be unknown.
 func (c *conditions) refusal(from common.Address, orders []Order) error {
-	for _, order := range orders { // It is checked only now, because an unclean reference that has been paid stays paid.
+	for i, order := range orders { // It is checked only now, because an unclean reference that has been paid stays paid.
 		if err := transfer.CheckReference(order.Reference); err != nil {
-			return refuse("%w", err)
+			return blame(orders, i, refuse("%w", err))
 		}
 	}
 	if err := c.checkOpen(); err != nil {
 		return err
 	}
 	var total protocol.Amount
-	contracts := c.inbox.Contracts
-	for _, order := range orders {
-		switch err := c.checkAmount(order.Amount); {
-		case err != nil:
-			return err
-		case order.To == contracts.Governance || order.To == contracts.References || c.inbox.HasSlot() && order.To == contracts.Slot:
-			return refuseDeadEnd(order.To)
-		case c.isBlocked[order.To] && order.Direction == protocol.Deposits:
-			return refuse("%s refuses to credit %s, so the deposit would only be refunded", c.destination.name, order.To)
-		case c.isBlocked[order.To]:
-			return refuse("the dollar's issuer blocks %s, so the money would be owed to it and not paid", order.To)
+	for i, order := range orders {
+		if err := cmp.Or(c.checkAmount(order.Amount), c.checkRecipient(order.To)); err != nil {
+			return blame(orders, i, err)
 		}
 		total += order.Amount
 	}
@@ -161,6 +154,18 @@ func (c *conditions) refusal(from common.Address, orders []Order) error {
 		return refuse("%s has %s on %s, and needs %s", from, held.balance, c.source.name, total)
 	}
 	return c.checkQueue(orders)
+}
+
+func (c *conditions) checkRecipient(to common.Address) error {
+	switch contracts := c.inbox.Contracts; {
+	case to == contracts.Governance || to == contracts.References || c.inbox.HasSlot() && to == contracts.Slot:
+		return refuseDeadEnd(to)
+	case c.isBlocked[to] && c.route.Direction == protocol.Deposits:
+		return refuse("%s refuses to credit %s, so the deposit would only be refunded", c.destination.name, to)
+	case c.isBlocked[to]:
+		return refuse("the dollar's issuer blocks %s, so the money would be owed to it and not paid", to)
+	}
+	return nil
 }
 
 func (s *snapshot) checkOpen() error {

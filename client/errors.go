@@ -86,6 +86,25 @@ func (e *UsedError) Is(target error) bool {
 	})
 }
 
+// OrderError comes with the refusal of a batch over one of its orders. The others may be sent without it.
+type OrderError struct {
+	Index int
+	Err   error
+}
+
+func (e *OrderError) Error() string { return fmt.Sprintf("order %d: %s", e.Index+1, e.Err) }
+
+// Unwrap returns the reason.
+func (e *OrderError) Unwrap() error { return e.Err }
+
+// blame names the order that a refusal is about, if there are several.
+func blame(orders []Order, index int, err error) error {
+	if len(orders) == 1 {
+		return err
+	}
+	return refusal{&OrderError{index, reasonOf(err)}}
+}
+
 var errNotFinal = errors.New("which is not final yet")
 
 // refusal is ErrRefused with its reason.

@@ -12,6 +12,8 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge/bridgetest"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
@@ -284,4 +286,19 @@ func TestAMoveKeepsReferencesAndVoidsSignedOrders(t *testing.T) {
 			w.t.Error("a deposit into the old Vault is not followed to its mint")
 		}
 	})
+}
+
+func TestScaleTheLongestSearchForANumberTakesFewRoundTrips(t *testing.T) {
+	w := audittest.New(t, alice.Address())
+	tx := burnUnchecked(w, Number("s", 0))
+	for number := range uint64(100) {
+		burnUnchecked(w, Number("s", 1+number))
+	}
+	for maxRange, most := range map[uint64]int{commonSpan: 20, 10: 50} {
+		provider := &bridgetest.Provider{Client: w.Brindle, Meter: new(bridgetest.Meter), MaxRange: maxRange}
+		got := must.Get(clientOf(w, ethrpc.NewQuorum(w.Ashgrove), ethrpc.NewQuorum(provider)).LookUp(t.Context(), protocol.Payouts, alice.Address(), Number("s", 0)))
+		if t.Logf("with ranges of %d: %d requests", maxRange, provider.Requests); got.Uses[0].Payment.Tx != tx || provider.Requests > most {
+			t.Errorf("it gave %v", got.Uses)
+		}
+	}
 }

@@ -29,11 +29,11 @@ const (
 	fromVersion1
 )
 
-// page names the logs of one kind in one block. Those of signed burns have no owner.
+// page names the logs of one kind in some blocks. Those of signed burns have no owner.
 type page struct {
-	kind  logKind
-	owner common.Address
-	block uint64
+	kind        logKind
+	owner       common.Address
+	first, last uint64
 }
 
 // logged is what a page has.
@@ -51,7 +51,7 @@ func (r ownRef) series() ownRef {
 }
 
 // addPayments finds the payment behind each paid claim. The contract names a block, and each use of a series names the block
-// of the one before, so a search visits at most 64 blocks (127 in a window), however old the reference is.
+// of the one before, so a search passes at most 64 uses (127 in a window), however old the reference is.
 func (v *view) addPayments(ctx context.Context, claims []claim) error {
 	var open []*claim
 	for i, one := range claims {
@@ -59,30 +59,47 @@ func (v *view) addPayments(ctx context.Context, claims []claim) error {
 			open = append(open, &claims[i])
 		}
 	}
-	for len(open) > 0 {
-		next := map[*claim]uint64{}
-		for from := range fromVersion1 + 1 {
-			if err := v.searchPages(ctx, from, open, next); err != nil {
-				return err
-			}
+	for span, widest := uint64(1), uint64(commonSpan); len(open) > 0; {
+		round := searchRound{span: span, next: map[*claim]uint64{}}
+		var err error
+		for kind := fromSignedBurns; err == nil && kind <= fromVersion1; kind++ {
+			err = v.searchPages(ctx, kind, open, &round)
 			open = slices.DeleteFunc(open, func(one *claim) bool { return one.Payment != nil })
 		}
+		if err != nil && (span == 1 || ctx.Err() != nil) {
+			return err
+		} else if err != nil { // The range may be more than the node allows.
+			span = max(span/8, 1)
+			widest = span
+			continue
+		}
 		for _, one := range open {
-			if next[one] == 0 {
+			if round.next[one] == 0 {
 				return fmt.Errorf("%s was paid in block %d or before: %w", one.Reference, one.searchFrom, errNoLog)
 			}
-			one.searchFrom = next[one]
+			one.searchFrom = round.next[one]
 		}
+		span = max(min(8*span, widest, span*usesPerRound/(round.uses+1)), 1)
 	}
 	return nil
 }
 
-// searchPages looks for each claim in one kind of log, and notes the next block to search.
-func (v *view) searchPages(ctx context.Context, from logKind, open []*claim, next map[*claim]uint64) error {
+// usesPerRound is how many uses a search aims to read in one round. It takes in more blocks while it finds fewer.
+const usesPerRound = 8_000
+
+// searchRound is one step back, for all the claims of a search.
+type searchRound struct {
+	span uint64            // how many blocks it reads for each
+	uses uint64            // how many it has read
+	next map[*claim]uint64 // where each goes on
+}
+
+// searchPages looks for each claim in one kind of log.
+func (v *view) searchPages(ctx context.Context, from logKind, open []*claim, round *searchRound) error {
 	wanted := map[page][]*claim{}
 	for _, one := range open {
 		series, _, isNumbered := protocol.SplitRef(one.ref)
-		p := page{from, one.owner, one.searchFrom}
+		p := page{from, one.owner, one.searchFrom - min(one.searchFrom, round.span-1), one.searchFrom}
 		switch {
 		case from == fromVersion1 && (isNumbered || v.Version1 == common.Address{}):
 			continue
@@ -98,8 +115,9 @@ func (v *view) searchPages(ctx context.Context, from logKind, open []*claim, nex
 		return v.pages.get(ctx, pages[i], func() (logged, error) { return v.readPage(ctx, pages[i]) })
 	})
 	for i, p := range pages {
+		round.uses += uint64(len(found[i].payments))
 		for _, one := range wanted[p] {
-			one.Payment, next[one] = found[i].payments[one.ownRef], max(next[one], found[i].before[one.series()])
+			one.Payment, round.next[one] = found[i].payments[one.ownRef], max(round.next[one], found[i].before[one.series()])
 		}
 	}
 	return err
@@ -119,20 +137,20 @@ func (v *view) readPage(ctx context.Context, p page) (logged, error) {
 		query.Addresses, query.Topics = append(query.Addresses, state.Contracts.References), [][]common.Hash{{paidTopic, cancelledTopic}}
 	}
 	query.Topics = append(query.Topics, []common.Hash{addressTopic(p.owner)})
-	logs, err := v.RPC.Logs(ctx, between(query, p.block, p.block))
+	logs, err := v.RPC.Logs(ctx, between(query, p.first, p.last))
 	for i := 0; err == nil && i < len(logs); i++ {
-		err = found.add(v.Bridge, &logs[i], p.block)
+		err = found.add(v.Bridge, &logs[i], p.first)
 	}
 	return found, err
 }
 
-// add decodes a Cancelled, a Paid or a Queued event.
-func (l logged) add(contracts bridge.Bridge, log *types.Log, block uint64) error {
+// add decodes a Cancelled, a Paid or a Queued event of a page that begins at a block.
+func (l logged) add(contracts bridge.Bridge, log *types.Log, first uint64) error {
 	note := func(used ownRef, usedBefore uint64, payment *Payment) {
 		if l.payments[used] = payment; payment != nil {
-			payment.Tx, payment.Block = log.TxHash, block
+			payment.Tx, payment.Block = log.TxHash, log.BlockNumber
 		}
-		if 0 < usedBefore && usedBefore < block {
+		if 0 < usedBefore && usedBefore < first {
 			l.before[used.series()] = max(l.before[used.series()], usedBefore)
 		}
 	}

@@ -54,7 +54,7 @@ func TestScaleSignedBurnsOfManyUsersShareATransactionAndItsRequests(t *testing.T
 			}
 		}
 		w.t.Logf("%d requests at the source, and %d gas for each burn", node.requests, node.lastGas/MaxBatch)
-		if len(node.mined) != 2 || node.requests > 120 {
+		if len(node.mined) != 2 || node.requests > len(orders)/5 {
 			w.t.Errorf("it took %d transactions and %d requests", len(node.mined), node.requests)
 		}
 		w.expectQueued(protocol.Payouts, total)
