@@ -93,7 +93,7 @@ func pushSample(samples []time.Duration, sample time.Duration, isFirst bool) {
 
 func (r *Relayer) blockTime() time.Duration { return slices.Min(r.blockTimes[:]) }
 
-func (r *Relayer) roundTrip() time.Duration { return slices.Min(r.roundTrips[:]) }
+func (r *Relayer) roundTrip() time.Duration { return slices.Min(r.roundTrips[len(r.roundTrips)-2:]) }
 
 func (r *Relayer) isFarFromNode() bool { return r.roundTrip() >= r.blockTime()/5 }
 
@@ -163,6 +163,8 @@ func (r *Relayer) atHead() forecast {
 	f := forecastOf(r.status, r.head.Time)
 	for lane := range f.daily {
 		f.daily[lane] = min(f.daily[lane], r.mintRoom) // The same entries spend both.
+		// A lane whose turn a rival spoils must not get every turn.
+		f.served[lane] = max(f.served[lane], min(r.triedAt[lane], r.head.Number))
 	}
 	f.ration = r.ration()
 	return f

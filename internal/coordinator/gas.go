@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/rpc"
 
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
@@ -58,7 +59,8 @@ func (m *gasModel) observe(b batch, needed uint64, now time.Time) {
 	if needed <= b.cost || b.size() == 0 {
 		return
 	}
-	excess := min(needed, 1<<40)*9/8 - b.cost
+	needed = min(needed, 1<<40)
+	excess := (needed-b.cost)*9/8 + needed/64
 	if b.size() < smallBatch {
 		// The part that costlier entries already explain must not be counted twice.
 		m.fixed.observe(min(excess-min(b.size()*m.perEntry.at(now), excess), maxExtraFixed), now)
@@ -134,9 +136,12 @@ func (r *Relayer) simulate(ctx context.Context, b batch, data []byte, gas uint64
 	return gas, nil
 }
 
-// isOutOfGas also recognizes the Vault's own check, which comes before the gas runs out.
+// isOutOfGas also recognizes the Escrow's own check, which comes before the gas runs out, and the revert without a reason
+// that follows when a contract which the end has called runs out.
 func isOutOfGas(err error) bool {
-	return ethrpc.IsOutOfGas(err) || (err != nil && strings.Contains(err.Error(), "TooLittleGas"))
+	reason, hasData := errors.AsType[rpc.DataError](err)
+	isBlank := ethrpc.IsRevert(err) && (strings.HasSuffix(err.Error(), "execution reverted") && (!hasData || reason.ErrorData() == nil || reason.ErrorData() == "0x"))
+	return isBlank || ethrpc.IsOutOfGas(err) || (err != nil && strings.Contains(err.Error(), "TooLittleGas"))
 }
 
 // learnGas takes the gas that a batch needed, and reports whether that raised the prices.

@@ -12,6 +12,8 @@ const (
 	// idleAfter is how long a ledger may go without a block before it is taken to make blocks only on demand. It is longer
 	// than a missed slot on Ethereum.
 	idleAfter = 30 * time.Second
+	// slotIdleAfter takes its place while the Slot keeps signed work waiting, since that can take several blocks.
+	slotIdleAfter = 3 * time.Second
 	// emptyTxGas leaves room for a rollup's charge for data. Unused gas is not charged.
 	emptyTxGas = 300_000
 )
@@ -21,7 +23,11 @@ const (
 // relayer sends its batch again, or else a transaction that does nothing. A ledger that has merely stalled costs it one
 // such transaction, because they all have the same nonce.
 func (r *Relayer) wakeLedger(ctx context.Context, p planner, f forecast, now time.Time) error {
-	if now.Sub(r.quietSince) < idleAfter {
+	wait := idleAfter
+	if len(r.pending) == 0 && r.announced == r.head.Number && sum(r.signatures.signed()) > sum(f.cursors) && (!f.ration.allows(1) || r.awaitsTurn()) {
+		wait = slotIdleAfter
+	}
+	if now.Sub(r.quietSince) < wait {
 		return nil
 	}
 	r.quietSince = now

@@ -76,7 +76,7 @@ func (w *realInbox) deliver() bool {
 	return len(sent) > 0
 }
 
-// A transaction has the gas for one checkpoint, which is when the rule for small deliveries is hardest to satisfy.
+// A transaction has the gas for one checkpoint, so many deliveries are short.
 // The caps bind, and blocks come late, so that the bucket has more room than the planner counted on.
 func TestTheMinterAcceptsEveryBatchAndNothingDeliverableIsLeft(t *testing.T) {
 	const size = 8
@@ -86,7 +86,7 @@ func TestTheMinterAcceptsEveryBatchAndNothingDeliverableIsLeft(t *testing.T) {
 			random, clock := rand.New(rand.NewPCG(seed, 0)), bridgetest.Start
 			route, node := audittest.Deployment.Route(protocol.Deposits), &evmtest.Node{Chain: evmtest.NewChain(2, &clock)}
 			settings := evmtest.Settings(protocol.Brindle, audittest.Admin, evmtest.Addresses(evmtest.Key(0), evmtest.Key(1), evmtest.Key(2)))
-			settings.CheckpointSize = size
+			settings.CheckpointSize, settings.Coordinators = size, evmtest.Addresses(evmtest.Key(99))
 			settings.Caps = protocol.CapLimits{
 				Daily: protocol.Amount(1+random.IntN(12)) * 1e6 * protocol.Unit, Burst: 600_000 * protocol.Unit, Refill: 10 * time.Second,
 			}

@@ -12,7 +12,7 @@ const (
 	envelopeBytes    = 1_000 // the transaction's own fields, and the ABI's offsets and padding
 	attestationBytes = 320   // without its signatures
 
-	baseGas      = 300_000 // cursors, caps and the Slot
+	baseGas      = 380_000 // cursors, caps and the Slot
 	signatureGas = 8_000
 	segmentGas   = 4_000
 	foldGas      = 400 // to hash an entry, whether or not it is consumed

@@ -48,13 +48,14 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 	r.simulateNext = r.simulateNext || (r.nonce != nil && included < *r.nonce)
 	endsInAbandoned := r.nonce != nil && included > *r.nonce && !isPending(included-1)
 	r.nonce = &included
-	var carried uint64
+	wasAnyRefused, carried := false, uint64(0)
 	for len(r.pending) > 0 && r.pending[0].Nonce < included {
 		mined := r.pending[0]
 		mined.done, mined.data, wereAnyMined = r.isDone(mined.batch), nil, true
 		carried += mined.size()
-		r.noteFailure(mined)
-		if byOthers -= min(mined.size(), byOthers); !mined.done {
+		r.noteIncluded(mined)
+		wasAnyRefused = wasAnyRefused || r.couldPayMore(mined.batch)
+		if byOthers -= min(mined.size(), byOthers); !mined.done || wasAnyRefused {
 			r.failedAt = r.head.Hash
 		}
 		// A rival may have done the work, so only the receipt shows that the Vault can pay again.
@@ -62,7 +63,7 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 		r.simulateNext = (r.simulateNext && !isCleared) || (!mined.done && !mined.isEarly)
 		r.pending, r.mined = slices.Delete(r.pending, 0, 1), append(r.mined, mined)
 	}
-	r.simulateNext = r.simulateNext || endsInAbandoned // Other successes prove nothing.
+	r.simulateNext = r.simulateNext || endsInAbandoned || wasAnyRefused // Other successes prove nothing.
 	if wereAnyMined {
 		r.misses = 0
 	}
@@ -93,6 +94,18 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 	r.abandon()
 }
 
+// couldPayMore reports whether the head has room for a payout that a cap made a batch leave out. That batch has probably
+// reverted if a rival did its work, since it would then have gone on to that payout.
+func (r *Relayer) couldPayMore(b batch) bool {
+	f := r.atHead()
+	for lane, end := range b.ends {
+		if end != nil && !b.isFilled && f.cursors[lane] < end.count(lane) && f.affords(&r.source.windows[lane], lane) {
+			return r.options.Route.Direction == protocol.Payouts
+		}
+	}
+	return false
+}
+
 // isDone reports whether anyone has done a batch's work. In a block's one delivery most of it will do, since another
 // coordinator's batch need not end exactly where ours does.
 func (r *Relayer) isDone(b batch) bool {
@@ -102,8 +115,13 @@ func (r *Relayer) isDone(b batch) bool {
 	return within(b.reach, r.cursors())
 }
 
-// noteFailure takes a batch that the head has included, and acts on the likely cause if its work is undone.
-func (r *Relayer) noteFailure(tx pendingTx) {
+// noteIncluded takes a batch that the head has included, and acts on the likely cause if its work is undone.
+func (r *Relayer) noteIncluded(tx pendingTx) {
+	for lane, end := range tx.ends {
+		if end != nil {
+			r.triedAt[lane] = r.head.Number
+		}
+	}
 	switch {
 	case tx.done || tx.isEarly:
 	case r.status.HasSlot() && r.delivered > 0:

@@ -78,7 +78,7 @@ func TestAMempoolThatHoldsFewTransactionsOnlyDelaysTheRest(t *testing.T) {
 		w.land(true, uint64(round+1)*held)
 	}
 	for _, tx := range w.destination.Sent {
-		if _, runs := decode(tx); len(runs[0].Entries) != 8*protocol.EntrySize {
+		if _, runs := decode(tx); runs[0].Limit != 8 {
 			t.Errorf("the batch with nonce %d was made smaller", tx.Nonce())
 		}
 	}

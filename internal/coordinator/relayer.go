@@ -60,7 +60,7 @@ type Relayer struct {
 	// These are the last measurements of each. The smallest is used, so that a few missed slots or one slow reply change
 	// nothing. Too long a block time would plan for room that the caps will not have.
 	blockTimes   [8]time.Duration
-	roundTrips   [2]time.Duration
+	roundTrips   [8]time.Duration
 	hasBlockTime bool
 	clock        ledgerClock
 	// delivered is how many entries were consumed since the head before, and backlog how many signed ones were left.
@@ -72,6 +72,9 @@ type Relayer struct {
 	// arrivals are the entries that the source queued between each of the last heads, and queued its total at the last.
 	arrivals [2]uint64
 	queued   uint64
+
+	// triedAt is the head by which a batch of ours for each lane was last included, whether or not it succeeded.
+	triedAt counts
 
 	owed       owed
 	quietSince time.Time // when there was last a new head, or a transaction was sent

@@ -26,7 +26,7 @@ func TestTheMinterGetsOneFullBatchABlock(t *testing.T) {
 	w.sign(0, 3)
 	w.expect()
 	w.sign(4)
-	w.expect("0: [4 0 3]")
+	w.expect("0: [5 0 3]")
 	w.expect()
 	w.land(true, 2)
 	w.expect("1: [3 0 1]")
@@ -47,7 +47,7 @@ func TestABatchWaitsForNoReadAfterAQuorumAndForOneAfterABlock(t *testing.T) {
 	w.relayer.simulateNext = false // Only the first batch after a start is estimated.
 	w.mineSigned(3, small, small, small, large)
 	meter.Elapsed = 0
-	if w.expect("0: [4 0 3]"); sentAt != time.Second {
+	if w.expect("0: [5 0 3]"); sentAt != time.Second {
 		t.Errorf("the first batch took %s after its quorum, want only its own round trip", sentAt)
 	}
 
@@ -56,14 +56,14 @@ func TestABatchWaitsForNoReadAfterAQuorumAndForOneAfterABlock(t *testing.T) {
 	w.relayer.options.Background = func(read func()) { reads = append(reads, read) }
 	w.mine(1, small)
 	consumed := w.source.Outbox(3)
-	consumed[0] = w.positions[0][4]
+	consumed[0] = w.relayer.source.windows[0].at(5)
 	w.destination.Consume(consumed)
 	w.destination.AccountNonce = 1
 	w.destination.Mine()
 	w.expect()
 	meter.Elapsed = 0
 	reads[0]()
-	if w.expect("1: [5 0 0]"); sentAt != 2*time.Second {
+	if w.expect("1: [4 0 0]"); sentAt != 2*time.Second {
 		t.Errorf("the second batch took %s after the block, want two round trips", sentAt)
 	}
 }
@@ -71,7 +71,7 @@ func TestABatchWaitsForNoReadAfterAQuorumAndForOneAfterABlock(t *testing.T) {
 func TestTheVaultGetsBatchesWithoutWaitingForABlock(t *testing.T) {
 	w := newWorld(t, protocol.Payouts, false)
 	w.mineSigned(3, small, small, small, large)
-	w.expect("0: [4 0 3]", "1: [5 0 0]")
+	w.expect("0: [5 0 3]", "1: [4 0 0]")
 	w.mineSigned(1, small)
 	w.expect("2: [1 0 0]")
 }
@@ -190,8 +190,8 @@ func TestBumpsTheFeePastTheMedianTipAtOnce(t *testing.T) {
 	}
 }
 
-// The first batch, of 945,174 gas, finds the cap and goes at a lower fee. At the full 3 gwei the cap covers 833,333 gas,
-// which is one checkpoint and not two.
+// The first batch finds the cap and goes at a lower fee. At the full 3 gwei the cap covers 833,333 gas,
+// which is six entries.
 func TestBatchesFitTheNodesFeeCap(t *testing.T) {
 	w := newWorld(t, protocol.Payouts, false)
 	w.destination.Refuse = func(tx *types.Transaction) error {
@@ -201,7 +201,7 @@ func TestBatchesFitTheNodesFeeCap(t *testing.T) {
 		return nil
 	}
 	w.mineSigned(4, small, small, small, small)
-	w.expect("0: [8 0 0]", "1: [4 0 0]", "2: [4 0 0]")
+	w.expect("0: [8 0 0]", "1: [6 0 0]", "2: [2 0 0]")
 }
 
 func TestFailoverToAStandbyAndBack(t *testing.T) {
@@ -351,25 +351,25 @@ func TestABacklogBehindACapDoesNotDelayOtherLanes(t *testing.T) {
 	w.destination.Consume(consumed)
 	w.destination.AccountNonce = 1
 	w.setDailyRoom(4 * large)
-	w.expect("1: [0 0 4]") // as many checkpoints as the room reaches into
+	w.expect("1: [0 0 4]")
 }
 
-// The cap may refill before the first batch runs. Its second large entry then gets through, and takes the room of the next.
+// The cap may refill before the first batch runs. Its limit keeps the second large entry from taking the room of the next.
 func TestNoBatchCountsOnRoomThatARefillCouldGiveToAnother(t *testing.T) {
-	for amount, want := range map[protocol.Amount][]string{medium: nil, small: {"1: [1 0 0]"}} {
+	for amount, want := range map[protocol.Amount]string{medium: "1: [0 1 0]", small: "1: [1 0 0]"} {
 		w := newWorld(t, protocol.Payouts, false)
 		w.setDailyRoom(2*large - 1_000)
 		w.mineSigned(1, small, large, large)
-		w.expect("0: [1 0 2]")
+		w.expect("0: [1 0 1]")
 
 		w.mineSigned(1, amount)
-		w.expect(want...)
+		w.expect(want)
 	}
 }
 
-// This is the example in the planner's comment.
+// This is the example in the planner's comment, less the gas of the entries that are only carried.
 func TestLanesShareABatch(t *testing.T) {
-	for room, want := range map[protocol.Amount]string{2_000_000: "0: [400 30 400]", 280_000: "0: [800 30 0]"} {
+	for room, want := range map[protocol.Amount]string{2_000_000: "0: [941 30 17]", 280_000: "0: [966 30 0]"} {
 		w := newWorld(t, protocol.Deposits, false)
 		w.size, w.destination.Status.CheckpointSize = 400, 400
 		w.restart(func(o *Options) { o.Limits.MaxTxGas = gasOf(protocol.Deposits, o.Limits, 1_000) })
@@ -378,18 +378,6 @@ func TestLanesShareABatch(t *testing.T) {
 		w.mineSigned(1, slices.Concat(repeat([]protocol.Amount{100}, 5_000), repeat([]protocol.Amount{5_000}, 30), repeat([]protocol.Amount{large}, 900))...)
 		w.expect(want)
 	}
-}
-
-// Lane 0's second checkpoint does not fit, and either height checkpoint would leave another lane short.
-func TestASmallDeliveryEndsAtALaneCheckpointIfNothingElseWouldBeAccepted(t *testing.T) {
-	w := newWorld(t, protocol.Deposits, false)
-	w.size, w.destination.Status.CheckpointSize = 8, 8
-	w.mine(1, slices.Repeat([]protocol.Amount{small}, 7)...)
-	w.destination.Consume(w.source.Outbox(1))
-	w.destination.Mine()
-	w.mine(1, small, small, medium)
-	w.mineSigned(1, slices.Repeat([]protocol.Amount{small}, 20)...)
-	w.expect("0: [1 0 0]")
 }
 
 func TestNothingIsSentToAnEndThatHasNotOpenedOrHasRetired(t *testing.T) {
@@ -405,7 +393,7 @@ func TestNothingIsSentToAnEndThatHasNotOpenedOrHasRetired(t *testing.T) {
 func TestASmallerCheckpointSizeFreesEntriesThatDoNotFit(t *testing.T) {
 	w := newWorld(t, protocol.Deposits, false)
 	w.restart(func(o *Options) {
-		o.Limits.MaxTxBytes -= limitsOf(o.Limits, 3, 0).maxBytes - 10*protocol.ShortEntrySize
+		o.Limits.MaxTxBytes = limitsOf(protocol.Brindle, o.Limits, 3, 0).fixedBytes + 10*protocol.PaymentSize
 	})
 	w.destination.Status.CheckpointSize = 12
 	w.destination.Mine()
@@ -427,10 +415,9 @@ func TestACheckpointThatNeedsTooMuchGasIsMintedInParts(t *testing.T) {
 	w.size, w.destination.Status.CheckpointSize = 12, 12
 	w.destination.Mine()
 	w.mineSigned(1, slices.Repeat([]protocol.Amount{small}, 12)...)
-	w.expect("0: [12 0 0]")
-	arguments := must.Get(minter.GetABI().Methods["deliverPart"].Inputs.Unpack(w.destination.Sent[0].Data()[4:]))
-	if arguments[2] != uint32(7) {
-		t.Errorf("the limit is %v", arguments[2])
+	w.expect("0: [8 0 0]")
+	if _, runs := decode(w.destination.Sent[0]); len(runs[0].Entries) != 12 {
+		t.Errorf("the batch carries %d entries", len(runs[0].Entries))
 	}
 }
 
@@ -457,9 +444,9 @@ func TestSaysWhenALaneHasPartedFromItsSource(t *testing.T) {
 	}
 }
 
-// The deposits of one block share a sender and a deadline, so all but the first are written short.
+// The deposits of one block share a sender and a deadline, so they make one segment.
 func TestTheLargestBatchFitsATransaction(t *testing.T) {
-	for _, c := range []struct{ perBlock, checkpoints int }{{6_000, 9}, {10, 8}, {1, 5}} {
+	for _, c := range []struct{ perBlock, checkpoints int }{{6_000, 20}, {10, 18}, {1, 9}} {
 		w := newWorld(t, protocol.Deposits, false)
 		limits := &w.relayer.options.Limits
 		limits.MaxTxGas = 1 << 30
@@ -679,12 +666,12 @@ func TestSimulatesAfterAnAbandonedBatchFollowsOneThatSucceeded(t *testing.T) {
 	}
 }
 
-// A cap was going to stop the batch after one payout. A rival makes that one, the cap is raised, and the token is paused.
+// A cap limits the batch to one payout. A rival makes that one, the cap is raised, and the token is paused.
 func TestSimulatesAfterARevertThatARivalHides(t *testing.T) {
 	w := newWorld(t, protocol.Payouts, false)
 	w.setDailyRoom(large)
 	w.mineSigned(1, large, large)
-	w.expect("0: [0 0 2]")
+	w.expect("0: [0 0 1]")
 
 	consumed := w.route.Origin()
 	consumed[2] = w.relayer.source.windows[2].at(1)
@@ -703,11 +690,10 @@ func TestAPartInFlightIsCountedFromARivalsDelivery(t *testing.T) {
 	w.mineSigned(1, small, small, small, small)
 	must.NoError(t, w.step())
 	first := w.relayer.pending[0].batch
-	if first.part == 0 {
-		t.Fatal("the first batch is no part")
-	}
-	if got := (forecast{cursors: counts{1}}).after(first).cursors[0]; got != 1+first.part {
-		t.Errorf("the next batch would start after entry %d, and the part ends at %d", got, 1+first.part)
+	p, f := planner{windows: &w.relayer.source.windows}, w.relayer.atHead()
+	f.cursors[0] = 1
+	if got := p.behind(f, first).cursors[0]; first.size() != 2 || got != 3 {
+		t.Errorf("the next batch would start after entry %d, behind a part of %d", got, first.size())
 	}
 }
 

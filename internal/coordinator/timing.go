@@ -33,17 +33,23 @@ func (t *timing) observe(signed uint64, now time.Time) {
 // A wrong clock or a lagging node only widens the time in which batches are sent.
 func (r *Relayer) isTooEarly(b batch, now time.Time) bool {
 	blockTime := r.blockTime()
-	if r.status.HasSlot() || r.simulateNext || blockTime <= sendAhead || blockTime > maxTimedBlock || (b.isFilled && r.isAppraised(b)) {
+	if r.status.HasSlot() || blockTime <= sendAhead || blockTime > maxTimedBlock || (b.isFilled && r.isAppraised(b)) {
 		return false
 	}
-	due, lateness := time.Unix(int64(r.head.Time), 0).Add(blockTime), slices.Min(r.clock.lateness[:])
-	opens := due.Add(min(lateness, 0) - sendAhead - 2*slices.Max(r.roundTrips[:]))
-	closes := due.Add(max(lateness-time.Second, 0))
+	due, lateness, trip := time.Unix(int64(r.head.Time), 0).Add(blockTime), slices.Min(r.clock.lateness[:]), slices.Max(r.roundTrips[:])
+	// A batch that just missed a block would open the next, ahead of any transfer that needs all of the bucket.
+	if closes := due.Add(max(lateness-time.Second, 0) - min(trip, time.Second)); !now.Before(closes) {
+		return now.Sub(closes) < blockTime/3 // A block that is long overdue may come at any time.
+	}
+	// After a failure there must be time to try again. In full blocks, small batches fit the gaps, and early ones win ties.
+	if r.simulateNext || r.sendErr != nil || isFull(r.head) || blockTime < 3*sendAhead {
+		return false
+	}
+	opens := due.Add(min(lateness, 0) - sendAhead - 2*trip)
 	if signedAt := r.timing.signedAt; signedAt.Before(opens) && now.Sub(signedAt) < flowGap {
 		opens = opens.Add(sendAhead / 2) // The next checkpoint is about to come.
 	}
-	// Once the block is due, a batch can only make the next one. A block that is long overdue may come at any time.
-	return now.Before(opens) || (!now.Before(closes) && now.Sub(closes) < blockTime/3)
+	return now.Before(opens)
 }
 
 // isAppraised reports whether no appraisal could make room in a batch.

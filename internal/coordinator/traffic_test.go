@@ -95,6 +95,7 @@ func newTraffic(t *testing.T, direction protocol.Direction) *traffic {
 		gasUsed: map[uint64]uint64{}, gasLimits: map[uint64]uint64{}, gasPerEntry: 40_000,
 	}
 	w.source.Batched, w.size, w.destination.Status.CheckpointSize = true, uint64(defaults.CheckpointSize), defaults.CheckpointSize
+	w.source.Individuals, w.destination.MintGas = true, 31_000 // A transaction holds about 490 mints, or 380 payouts.
 	return w
 }
 
@@ -284,7 +285,7 @@ func entriesOf(tx *types.Transaction) (entries uint64) {
 	}
 	_, runs := decode(tx)
 	for _, run := range runs {
-		entries += uint64(len(run.Entries) / protocol.EntrySize)
+		entries += uint64(run.Limit)
 	}
 	return entries
 }
@@ -313,19 +314,14 @@ func (w *traffic) execute(tx *types.Transaction, block uint64) bool {
 	attestations, runs := decode(tx)
 	before := w.destination.Status.Consumed()
 	for lane, run := range runs {
-		if end := attestations[run.Attestation].Checkpoint[lane].Count; len(run.Entries) > 0 && end > before[lane].Count+uint64(len(run.Entries)/protocol.EntrySize) {
-			return false
-		}
-	}
-	for lane, run := range runs {
 		end, position := attestations[run.Attestation].Checkpoint[lane], before[lane]
-		if len(run.Entries) == 0 || end.Count <= position.Count {
+		if len(run.Entries) == 0 || run.Start > position.Count || end.Count <= position.Count {
 			continue
 		}
-		entries, cursor := must.Get(protocol.UnpackEntries(run.Entries)), &w.destination.Status.Cursors[lane]
-		for _, entry := range entries[uint64(len(entries))-(end.Count-position.Count):] {
+		cursor := &w.destination.Status.Cursors[lane]
+		for i, entry := range run.Entries[position.Count-run.Start:] {
 			position = position.Extend(entry)
-			if daily, burst := w.room(lane); cursor.Count+1 == position.Count && entry.Amount <= min(daily, burst) {
+			if daily, burst := w.room(lane); i < int(run.Limit) && cursor.Count+1 == position.Count && entry.Amount <= min(daily, burst) {
 				w.spent, w.dailySpent = w.spent+entry.Amount, w.dailySpent+entry.Amount
 				cursor.Count, cursor.Hash, cursor.BlockNumber = position.Count, position.Hash, block
 			}
@@ -372,7 +368,7 @@ func TestScaleAnOutageAtPeakClearsAtTheRefillRate(t *testing.T) {
 			outage, limit = 10*time.Minute, 199*time.Second
 		}
 		w.run(outage, nil)
-		active, standby := w.join(0, nil), w.join(0, func(l *LedgerConfig) { l.MaxEntriesInFlight = LeastInFlight / 4 })
+		active, standby := w.join(0, nil), w.join(0, func(l *LedgerConfig) { l.MaxEntriesInFlight = 5_000 })
 		took := w.run(2*limit, w.isCurrent)
 		w.Logf("an outage of %s cleared in %s, with %d batches", outage, took, active.sent)
 		if took > limit || active.reverted > 0 || standby.sent > 0 {

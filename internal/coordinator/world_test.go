@@ -42,7 +42,7 @@ func (f *feeds) observe(t testing.TB, ledger ethrpc.Client) {
 	query := source.ChunkFilter([]common.Hash{bridge.QueuedTopic}, 0)
 	query.Topics, query.BlockHash = query.Topics[:1], &head.Hash
 	for _, log := range must.Get(ledger.Logs(t.Context(), query)) {
-		run := must.Get(source.ParseRun(&log))
+		run := must.Get(source.ParseQueued(&log))
 		for count := run.End.Count - run.End.Count%f.size; run.Has(count); count -= f.size {
 			f.positions[run.Lane][count] = run.At(count).Position
 		}
@@ -109,7 +109,7 @@ func newWorld(t *testing.T, direction protocol.Direction, standby bool) *world {
 // gasOf returns the max_tx_gas that lets a transaction consume that many entries.
 func gasOf(direction protocol.Direction, ledger LedgerConfig, entries uint64) uint64 {
 	payoutGas := map[protocol.Direction]uint64{protocol.Payouts: protocol.DefaultPayoutGas}[direction]
-	return limitsOf(ledger, 3, payoutGas).fixedGas + entries*ledger.GasPerEntry
+	return limitsOf(direction.Destination(), ledger, 3, payoutGas).fixedGas + entries*(ledger.GasPerEntry+800) + 38_000
 }
 
 // restart replaces the relayer with one that has other options.
@@ -142,27 +142,18 @@ func (w *world) sign(signers ...int) {
 	}
 }
 
-// expand writes out a run's short entries in full, as the inbox does.
-func expand(run []byte) (full []byte) {
-	for len(run) > 0 {
-		if run[0] != 0xff {
-			full, run = append(full, run[:protocol.EntrySize]...), run[protocol.EntrySize:]
-			continue
-		}
-		previous := full[len(full)-protocol.EntrySize:]
-		full = append(full, slices.Concat(previous[:21], run[1:protocol.ShortEntrySize], previous[47:])...)
-		run = run[protocol.ShortEntrySize:]
+// decode is the reverse of bridge.PackDeliver.
+func decode(tx *types.Transaction) (_ []bindings.IDeliveryAttestation, lanes [3]bridge.LaneDelivery) {
+	definition := bridge.Minter.GetABI()
+	if *tx.To() == bridgetest.Deployment.Ashgrove.Bridge {
+		definition = bridge.Endpoint.GetABI()
 	}
-	return full
-}
-
-func decode(tx *types.Transaction) ([]bindings.IInboxAttestation, [3]bindings.IInboxRun) {
-	arguments := must.Get(bridge.Endpoint.GetABI().Methods["deliver"].Inputs.Unpack(tx.Data()[4:]))
-	runs := *abi.ConvertType(arguments[1], new([3]bindings.IInboxRun)).(*[3]bindings.IInboxRun)
-	for lane := range runs {
-		runs[lane].Entries = expand(runs[lane].Entries)
+	arguments := append(must.Get(definition.Methods["deliver"].Inputs.Unpack(tx.Data()[4:])), []byte(nil))
+	for lane, run := range *abi.ConvertType(arguments[1], new([3]bindings.IDeliveryRun)).(*[3]bindings.IDeliveryRun) {
+		entries := must.Get(protocol.UnpackSegments(run.Segments, arguments[2].([]byte)))
+		lanes[lane] = bridge.LaneDelivery{Attestation: run.Attestation, Start: run.Start, Limit: run.Limit, Entries: entries}
 	}
-	return *abi.ConvertType(arguments[0], new([]bindings.IInboxAttestation)).(*[]bindings.IInboxAttestation), runs
+	return *abi.ConvertType(arguments[0], new([]bindings.IDeliveryAttestation)).(*[]bindings.IDeliveryAttestation), lanes
 }
 
 // expect steps the relayer, and checks what it has sent since, each as "nonce: entries by lane".
@@ -176,7 +167,7 @@ func (w *world) expect(want ...string) {
 		var sizes counts
 		_, runs := decode(tx)
 		for lane, run := range runs {
-			sizes[lane] = uint64(len(run.Entries) / protocol.EntrySize)
+			sizes[lane] = uint64(run.Limit)
 		}
 		got = append(got, fmt.Sprint(tx.Nonce(), ": ", sizes))
 	}

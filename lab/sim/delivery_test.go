@@ -232,6 +232,7 @@ func TestPeakKeepsP5AtAHighBaseFeeUnderGethsCap(t *testing.T) {
 		t.Run(fmt.Sprint(baseFee), func(t *testing.T) {
 			onVault(t, func(s *stage) {
 				s.baseFee = baseFee * gwei
+				s.serve(0)
 				s.run(12, 0)
 				s.run(60, peak)
 				s.demandP5(0, 0)
@@ -249,6 +250,7 @@ func TestPeakKeepsP5AtAVeryHighBaseFeeUnderGethsCap(t *testing.T) {
 		s.coordinators[1].gone = true
 		s.head().state.SetBalance(coordinatorKeys[0].Address(), cost(1_000, ether), 0)
 		s.baseFee = 250 * gwei
+		s.serve(0)
 		s.run(12, 0)
 		s.run(72, peak)
 		if wait := slices.Max(s.waits[0]); wait >= p5 {
@@ -264,6 +266,7 @@ func TestPeakKeepsP5AtAVeryHighBaseFeeFromAFarNode(t *testing.T) {
 		s.coordinators[0].congest(200 * time.Millisecond)
 		s.head().state.SetBalance(coordinatorKeys[0].Address(), cost(1_000, ether), 0)
 		s.baseFee = 250 * gwei
+		s.serve(0)
 		s.run(12, 0)
 		s.run(84, peak)
 		if wait := slices.Max(s.waits[0]); wait >= p5 {
@@ -290,6 +293,7 @@ func TestABatchSentNearAFeeLimitDoesNotStick(t *testing.T) {
 			t.Parallel()
 			onStage(t, c.side, func(_ protocol.Side, terms *terms) { terms.depths, terms.showsTips = [3]uint64{3, 6, 12}, true }, func(s *stage) {
 				s.coordinators[1].gone = true // Its batches would come later, and hide the leader's that is stuck.
+				s.serve(100)
 				s.run(24, c.rate)
 				s.baseFee = c.baseFee * gwei
 				s.run(12, c.rate)
@@ -309,6 +313,7 @@ func TestASmallBatchWithAHighMaxFeeDoesNotBlockLargerOnes(t *testing.T) {
 	t.Parallel()
 	onStage(t, protocol.Brindle, func(_ protocol.Side, terms *terms) { terms.depths, terms.showsTips = [3]uint64{1, 2, 3}, true }, func(s *stage) {
 		s.coordinators[1].gone, s.baseFee = true, 100*gwei
+		s.serve(100)
 		s.send(1, 10)
 		for len(s.pool) == 0 {
 			s.run(1, 0)

@@ -181,6 +181,7 @@ func (l *ledger) receiveStream() {
 		l.receive(500, 200)
 		return
 	}
+	l.w.settle(60) // A standby would rightly take over work that was waiting throughout.
 	for _, c := range l.w.coordinators {
 		c.frozen = true
 	}

@@ -40,8 +40,8 @@ func TestMakingWayHoldsUpNoSmallReleaseNearTheMaxFee(t *testing.T) {
 	})
 }
 
-// A rival spends the room of the large burn. The batches that made way for it, and that nothing replaced, still do their work.
-func TestBatchesThatMadeWayDeliverIfARivalSpoilsTheBlock(t *testing.T) {
+// A rival spends the room of the large burn, in a block that lane 1 had left to it. Lane 1 must not lose the next one too.
+func TestNoLaneIsLateIfARivalSpoilsTheBlockOfALargeRelease(t *testing.T) {
 	onTightVault(t, 1, func(s *stage) {
 		s.coordinators[1].gone = true
 		s.beforeBlock = func() {
@@ -49,10 +49,12 @@ func TestBatchesThatMadeWayDeliverIfARivalSpoilsTheBlock(t *testing.T) {
 				s.rivalDelivers(5, 3_000*gwei)
 			}
 		}
-		s.runBesideALargeBurn(34, 49)
-		// The rival takes lane 1 to 35.
-		if consumed := s.head().books.consumed; consumed[2].Count > 0 || consumed[1].Count < 40 {
-			t.Errorf("the inbox is at %s", consumed)
+		if s.runBesideALargeBurn(34, 49); len(s.waits[2]) > 0 {
+			t.Fatal("the rival did not spoil the block")
+		}
+		s.runBesideALargeBurn(34, 97)
+		if longest := slices.Max(slices.Concat(s.waits[:]...)); longest >= p5 || len(s.waits[2]) != 1 {
+			t.Errorf("a release waited %d s, and the large one %v", longest, s.waits[2])
 		}
 	})
 }
@@ -113,7 +115,7 @@ func TestAMissedSlotEndsTheWaitForALargeRelease(t *testing.T) {
 		s.runBesideALargeBurn(28, 47)
 		s.blockTicks = 60
 		s.runBesideALargeBurn(28, 60)
-		if delivered := len(s.waits[0]); delivered < 50 || len(s.waits[2]) > 0 {
+		if delivered := len(s.waits[0]); delivered < 50 || len(s.waits[2]) != 1 {
 			t.Errorf("%d small releases were delivered, and the large one waited %v", delivered, s.waits[2])
 		}
 	})

@@ -262,14 +262,15 @@ func (n *node) Call(_ context.Context, call ethereum.CallMsg, at common.Hash) ([
 	return output, err
 }
 
-// EstimateGas reports the gas that the call uses when it has plenty, which leaves out what the Vault keeps in reserve.
+// EstimateGas reports the gas that the call uses when it has plenty, and what an inner call withholds. That leaves out what
+// the Escrow keeps in reserve.
 func (n *node) EstimateGas(ctx context.Context, call ethereum.CallMsg, at common.Hash) (uint64, error) {
 	if _, err := n.Call(ctx, call, at); err != nil {
 		return 0, err
 	}
 	b := n.blocks[at]
 	receipt, err := n.evm.Apply(b.Header, b.state.Copy(), evmtest.Tx{From: call.From, To: *call.To, Data: call.Data})
-	return receipt.PeakGas + n.gasPerByte*uint64(len(call.Data)), err
+	return receipt.PeakGas*64/63 + n.gasPerByte*uint64(len(call.Data)), err
 }
 
 func (n *node) Nonce(_ context.Context, account common.Address, at common.Hash) (uint64, error) {

@@ -95,7 +95,7 @@ func (s *stage) send(count int, dollars protocol.Amount, recipient ...common.Add
 
 // serve gives each transfer another recipient, of whom that percentage are new holders. The others have held the token.
 func (s *stage) serve(percentNew int) {
-	const holders = 20_000
+	const holders = 2_500 // more than a delivery of mints can hold
 	address := func(n int) common.Address {
 		return common.BytesToAddress(crypto.Keccak256(fmt.Append(nil, "customer", n)))
 	}

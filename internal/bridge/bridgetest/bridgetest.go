@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/big"
 	"slices"
 	"time"
@@ -46,6 +47,14 @@ type FakeChain struct {
 	AccountNonce uint64
 	// Batched makes Mine log transfers as depositMany does, up to a chunk at a time.
 	Batched bool
+	// Individuals gives each transfer a recipient of its own.
+	Individuals bool
+	// NextShortAt and Holder are the Slot's answers, and MintRoom is the token's, at every block.
+	NextShortAt uint64
+	Holder      common.Address
+	MintRoom    uint64
+	// MintGas is what each mint costs the custodian. If it is zero, no call of the custodian can be simulated.
+	MintGas uint64
 	// Down fails every request.
 	Down error
 	// StateKept is how many of the newest blocks can be called, as on a node that prunes.
@@ -76,7 +85,7 @@ type block struct {
 // New returns the source ledger of a direction, with block 0 made and ample room under the caps.
 func New(direction protocol.Direction, confirmations [protocol.Lanes]uint32) *FakeChain {
 	l := &FakeChain{
-		route: Deployment.Route(direction), StateKept: 128,
+		route: Deployment.Route(direction), StateKept: 128, MintRoom: math.MaxUint64,
 		byHash: map[common.Hash]*block{}, Receipts: map[common.Hash]ethrpc.Receipt{},
 	}
 	defaults := bridge.DefaultSettings(direction.Source())
@@ -137,6 +146,9 @@ func (l *FakeChain) Mine(dollars ...protocol.Amount) ethrpc.Header {
 			entry := protocol.Entry{
 				Kind: protocol.Deposit, Sender: common.Address{1}, Recipient: common.Address{2},
 				Amount: dollars[0] * protocol.Unit, Detail: 1<<39 + serial, // The deadline is far away.
+			}
+			if l.Individuals {
+				entry.Recipient = common.BytesToAddress(end.Hash[:])
 			}
 			entries, dollars = append(entries, entry), dollars[1:]
 			end, value = end.Extend(entry), value+int64(entry.Amount)
@@ -254,7 +266,11 @@ func (l *FakeChain) Call(_ context.Context, call ethereum.CallMsg, at common.Has
 	switch *call.To {
 	case l.route.Source.Reader:
 		definition = bridge.Reader.GetABI()
-	case l.route.Source.Custodian:
+	case SlotAddress:
+		definition = bridge.Slot.GetABI()
+	case Deployment.Brindle.Custodian:
+		definition = bridge.Mint.GetABI()
+	case Deployment.Ashgrove.Custodian:
 		definition = bridge.Escrow.GetABI()
 	case Deployment.Brindle.Bridge:
 		definition = bridge.Minter.GetABI()
@@ -266,6 +282,24 @@ func (l *FakeChain) Call(_ context.Context, call ethereum.CallMsg, at common.Has
 	switch method.Name {
 	case "status":
 		return method.Outputs.Pack(b.status)
+	case "statusAndBooks":
+		zero := common.Big0
+		return method.Outputs.Pack(b.status, bindings.IReaderBooks{
+			Held: zero, Booked: zero, Owed: zero, Ratio: bindings.IEscrowRatio{Assets: zero, Claims: zero}, MintRoom: new(big.Int).SetUint64(l.MintRoom),
+		})
+	case "nextShortAt":
+		return method.Outputs.Pack(l.NextShortAt)
+	case "holderAt":
+		return method.Outputs.Pack(l.Holder)
+	case "nextReserveAt":
+		return method.Outputs.Pack(uint64(0))
+	case "coordinators":
+		return method.Outputs.Pack([]common.Address{})
+	case "mintMany", "payRows":
+		if l.MintGas == 0 {
+			return nil, errors.ErrUnsupported
+		}
+		return method.Outputs.Pack(map[string]any{"mintMany": common.Big0, "payRows": []*big.Int{}}[method.Name])
 	case "payoutRules":
 		return method.Outputs.Pack(bindings.IEscrowPayoutRules{Gas: protocol.DefaultPayoutGas, Probe: true})
 	}
@@ -275,6 +309,9 @@ func (l *FakeChain) Call(_ context.Context, call ethereum.CallMsg, at common.Has
 // EstimateGas implements ethrpc.Client.
 func (l *FakeChain) EstimateGas(ctx context.Context, call ethereum.CallMsg, at common.Hash) (uint64, error) {
 	_, err := l.Call(ctx, call, at)
+	if *call.To == Deployment.Brindle.Custodian {
+		return uint64(len(call.Data)-100) / protocol.PaymentSize * l.MintGas, err
+	}
 	return 50_000, err
 }
 
