@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum"
-	"github.com/ethereum/go-ethereum/rpc"
 
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
@@ -136,12 +135,9 @@ func (r *Relayer) simulate(ctx context.Context, b batch, data []byte, gas uint64
 	return gas, nil
 }
 
-// isOutOfGas also recognizes the Escrow's own check, which comes before the gas runs out, and the revert without a reason
-// that follows when a contract which the end has called runs out.
+// isOutOfGas also recognizes the Escrow's own check, which comes before the gas runs out.
 func isOutOfGas(err error) bool {
-	reason, hasData := errors.AsType[rpc.DataError](err)
-	isBlank := ethrpc.IsRevert(err) && (strings.HasSuffix(err.Error(), "execution reverted") && (!hasData || reason.ErrorData() == nil || reason.ErrorData() == "0x"))
-	return isBlank || ethrpc.IsOutOfGas(err) || (err != nil && strings.Contains(err.Error(), "TooLittleGas"))
+	return ethrpc.IsOutOfGas(err) || (err != nil && strings.Contains(err.Error(), "TooLittleGas"))
 }
 
 // learnGas takes the gas that a batch needed, and reports whether that raised the prices.

@@ -19,7 +19,7 @@ const (
 	rowGas       = 1_500
 	admitGas     = 700    // to check and log a deposit
 	releaseGas   = 30     // likewise
-	skipGas      = 13_000 // to queue a refund
+	skipGas      = 15_000 // to queue a refund
 	parkGas      = 20_000 // to try one payout by itself, and record the debt
 )
 

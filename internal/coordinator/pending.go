@@ -117,8 +117,8 @@ func (r *Relayer) isDone(b batch) bool {
 
 // noteIncluded takes a batch that the head has included, and acts on the likely cause if its work is undone.
 func (r *Relayer) noteIncluded(tx pendingTx) {
-	for lane, end := range tx.ends {
-		if end != nil {
+	for lane, other := range map[int]int{1: 2, 2: 1} {
+		if end := tx.ends[lane]; end != nil && r.status.Cursors[other].Count < end.count(other) {
 			r.triedAt[lane] = r.head.Number
 		}
 	}

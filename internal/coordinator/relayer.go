@@ -73,7 +73,7 @@ type Relayer struct {
 	arrivals [2]uint64
 	queued   uint64
 
-	// triedAt is the head by which a batch of ours for each lane was last included, whether or not it succeeded.
+	// triedAt is the head by which a batch last gave lane 1 or 2 the room while the other waited, whether or not it succeeded.
 	triedAt counts
 
 	owed       owed

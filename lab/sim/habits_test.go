@@ -193,7 +193,9 @@ func (l *ledger) receiveStream() {
 	for _, c := range l.w.coordinators {
 		c.frozen = false
 	}
+	l.w.paced = l
 	l.w.settle(200)
+	l.w.paced = nil
 }
 
 // moveBaseFee changes the base fee as fast as EIP-1559 allows.

@@ -15,6 +15,7 @@ import (
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/must"
 )
 
 // maxRequests is far more than catching up on a whole run takes.
@@ -262,15 +263,19 @@ func (n *node) Call(_ context.Context, call ethereum.CallMsg, at common.Hash) ([
 	return output, err
 }
 
-// EstimateGas reports the gas that the call uses when it has plenty, and what an inner call withholds. That leaves out what
-// the Escrow keeps in reserve.
+// EstimateGas reports about the least gas with which the call succeeds, as geth does.
 func (n *node) EstimateGas(ctx context.Context, call ethereum.CallMsg, at common.Hash) (uint64, error) {
 	if _, err := n.Call(ctx, call, at); err != nil {
 		return 0, err
 	}
 	b := n.blocks[at]
-	receipt, err := n.evm.Apply(b.Header, b.state.Copy(), evmtest.Tx{From: call.From, To: *call.To, Data: call.Data})
-	return receipt.PeakGas*64/63 + n.gasPerByte*uint64(len(call.Data)), err
+	receipt := must.Get(n.evm.Apply(b.Header, b.state.Copy(), evmtest.Tx{From: call.From, To: *call.To, Data: call.Data}))
+	for call.Gas = receipt.PeakGas; ; {
+		call.Gas = call.Gas * 64 / 63
+		if _, err := n.evm.Call(b.Header, b.state, call); err == nil {
+			return call.Gas + n.gasPerByte*uint64(len(call.Data)), nil
+		}
+	}
 }
 
 func (n *node) Nonce(_ context.Context, account common.Address, at common.Hash) (uint64, error) {
