@@ -30,7 +30,7 @@ const (
 	// minRange is where ranges start. A node without a log index decodes every busy block in a range, so a range is
 	// widened only when it has proved too narrow.
 	minRange = 32
-	// maxWindows is the most ranges that one call searches backward, in parallel.
+	// maxWindows is the most ranges that one call reads in each direction, in parallel.
 	maxWindows   = 16
 	maxLocations = 64
 	// relaxAfter is how many queries must succeed in a row before a limit that the node imposed is tried again.
@@ -207,10 +207,13 @@ func (r *LaneReader) fetch(ctx context.Context, tip Tally, first, last uint64, c
 	}
 
 	var windows []window
-	if first-below.number <= above.number-first || s.to-s.from < min(r.forward, r.blocks) {
+	var ahead window // It takes several queries if the node serves few blocks at a time.
+	if reach := min(r.forward, maxWindows*r.blocks); first-below.number <= above.number-first || s.to-s.from < reach {
 		_, end := r.around(tip, last)
-		windows = []window{{s.from, min(max(end.block, s.to), s.from+min(r.forward, r.blocks)-1), chunks}}
-		s.from = windows[0].to + 1
+		ahead = window{s.from, min(max(end.block, s.to), s.from+reach-1), chunks}
+		for ; s.from <= ahead.to && len(windows) < maxWindows; s.from = windows[len(windows)-1].to + 1 {
+			windows = append(windows, window{s.from, min(s.from+r.blocks-1, ahead.to), chunks})
+		}
 	}
 	readsForward := len(windows) > 0
 	// Reading forward cannot skip idle blocks, so it is not relied on twice, nor when the later entry is near.
@@ -237,7 +240,7 @@ func (r *LaneReader) fetch(ctx context.Context, tip Tally, first, last uint64, c
 	}
 	found := slices.IndexFunc(runs, func(run Run) bool { return run.Has(first) })
 	if readsForward {
-		r.adjustForward(windows[0], runs, last)
+		r.adjustForward(ahead, runs, last)
 	}
 	if found >= 0 {
 		r.search = search{}

@@ -105,6 +105,16 @@ func TestASearchCostsTheSameHoweverLongTheLaneWasIdle(t *testing.T) {
 	}
 }
 
+func TestNarrowRangesAreReadTogether(t *testing.T) {
+	w := newLaneWorld(t)
+	w.provider.MaxRange = 5
+	for range 20 {
+		w.send(1)
+		w.Idle(8)
+	}
+	w.wantRoundTrips(0, 12)
+}
+
 func TestASearchThroughBusyBlocksIsParallel(t *testing.T) {
 	w := newLaneWorld(t)
 	w.Batched = true

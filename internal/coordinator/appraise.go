@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/big"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
@@ -17,9 +18,13 @@ import (
 const (
 	// A piece is the entries of a lane that are appraised together. It has at most pieceSize deposits, or that many
 	// recipients of payouts. Fewer than leastPiece entries are not worth a request.
-	pieceSize, leastPiece = 128, 32
+	pieceSize, leastPiece = 64, 16
 	// maxPieces are appraised in one round trip.
 	maxPieces = ethrpc.MaxParallel / 2
+	// callGas is the part of an estimate that a delivery pays only once: the check of the caller, and the supply.
+	callGas = 7_000
+	// priceWait is how long a batch may wait for one round of appraisals.
+	priceWait = 300 * time.Millisecond
 )
 
 // price is what the destination has said of an entry.
@@ -104,7 +109,7 @@ func (a appraiser) mints(ctx context.Context, entries []protocol.Entry) ([]price
 		return nil, err
 	}
 	count := uint64(len(entries))
-	gas = min(gas-min(params.TxGas+uint64(len(payments))*params.TxDataNonZeroGasEIP2028, gas), count*maxExtraPerEntry)
+	gas = min(gas-min(params.TxGas+callGas+uint64(len(payments))*params.TxDataNonZeroGasEIP2028, gas), count*maxExtraPerEntry)
 	if a.Token != a.Custodian {
 		gas += gas / 16 // Other tokens than the bridge's own forget a holder who cashes out in the meantime.
 	}
@@ -139,4 +144,21 @@ func (a appraiser) payouts(ctx context.Context, entries []protocol.Entry) ([]pri
 		prices[i].isRefused = row < len(refused) && refused[row].Sign() != 0
 	}
 	return prices, nil
+}
+
+// isAppraised reports whether no appraisal could make room in a batch.
+func (r *Relayer) isAppraised(b batch) bool {
+	for lane, reach := range b.reach {
+		if reach >= r.source.windows[lane].appraised+leastPiece {
+			return false
+		}
+	}
+	return true
+}
+
+// awaitsPrices reports whether an appraisal that is about to end could make room in a batch.
+func (r *Relayer) awaitsPrices(b batch, now time.Time) bool {
+	return b.isFilled && !r.isAppraised(b) && slices.ContainsFunc(r.appraisalJobs[:], func(j job) bool {
+		return j.done != nil && j.err == nil && now.Sub(j.started) < priceWait
+	})
 }

@@ -27,7 +27,7 @@ func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header) read 
 		books            bridge.Books
 		payouts          bindings.IEscrowPayoutRules
 		slot             slotState
-		median           *big.Int
+		median, balance  *big.Int
 	)
 	tasks, observe := r.sender.Prepare(head)
 	tasks = append(tasks, slot.tasks(contract.RPC, knownSlot, account, head, isContested)...)
@@ -35,6 +35,9 @@ func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header) read 
 		tasks = append(tasks, func(ctx context.Context) (err error) {
 			status, books, err = contract.StatusAndBooks(ctx, head.Hash)
 			return err
+		}, func(ctx context.Context) error {
+			balance, _ = contract.RPC.Balance(ctx, account, head.Hash) // Without it, the receipt is read.
+			return nil
 		})
 	} else {
 		tasks = append(tasks, func(ctx context.Context) (err error) {
@@ -76,7 +79,12 @@ func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header) read 
 			if books.MintRoom != nil && books.MintRoom.IsUint64() {
 				r.mintRoom = protocol.Amount(books.MintRoom.Uint64())
 			}
+			isNext, unread := r.head.Hash == head.Parent, len(r.mined)
 			r.adopt(head, status, observe(), median, r.destinationJob.ended)
+			if isNext && len(r.mined) == unread+1 {
+				r.inferReceipt(&r.mined[unread], r.balance, balance)
+			}
+			r.balance = balance
 			return nil
 		}
 	}
@@ -142,6 +150,7 @@ func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint6
 	r.crowd.observe(head, median, median != nil && r.sender.MayHaveSet(median), r.delivered)
 	r.sender.StayAbove(r.crowd.leastTip())
 	r.failover.observe(r.cursors(), r.cappedLanes())
+	r.judgeHolder()
 	r.reconcile(included, areSignaturesVoid, now)
 }
 

@@ -7,17 +7,17 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// These are upper bounds on the parts of a delivery. TestABatchCostsWhatWasPlanned holds them to the bytecode.
+// These are upper bounds on the parts of a delivery. lab/sim holds them to the bytecode.
 const (
 	envelopeBytes    = 1_000 // the transaction's own fields, and the ABI's offsets and padding
 	attestationBytes = 320   // without its signatures
 
-	baseGas      = 380_000 // cursors, caps and the Slot
+	baseGas      = 280_000 // cursors, caps and the Slot
 	signatureGas = 8_000
-	segmentGas   = 4_000
+	segmentGas   = 3_000
 	foldGas      = 400 // to hash an entry, whether or not it is consumed
 	rowGas       = 1_500
-	admitGas     = 700    // to check and log a deposit
+	admitGas     = 150    // to check and log a deposit
 	releaseGas   = 30     // likewise
 	skipGas      = 15_000 // to queue a refund
 	parkGas      = 20_000 // to try one payout by itself, and record the debt

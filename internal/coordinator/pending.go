@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/txmgr"
 	"trestle.example/trestle/protocol"
 )
@@ -30,6 +31,8 @@ type pendingTx struct {
 	wasRisked bool
 	// done records whether anyone had delivered the batch's entries by the time that its nonce was used.
 	done bool
+	// receipt is set if it need not be read.
+	receipt ethrpc.Receipt
 }
 
 // reconcile compares the pending transactions with a new head. The argument included is the account's nonce at that
@@ -138,12 +141,12 @@ func (r *Relayer) abandon() {
 	r.sender.Abandon()
 }
 
-// arePendingSound reports whether each pending batch would still do its work. A rival may have done it since, or a reorg
-// may have taken the room that it counted on, and then a higher fee would only buy a revert.
+// arePendingSound reports whether each pending batch would still do just what it was planned for. A rival may have done
+// some of that since, or a reorg may have taken the room, and then a higher fee would only buy copies or a revert.
 func (r *Relayer) arePendingSound(p planner, f forecast) bool {
 	for _, tx := range r.pending {
 		next := p.behind(f, tx.batch)
-		if next.cursors == f.cursors || !within(tx.reach, next.cursors) {
+		if f.cursors != tx.from || next.cursors != tx.reach {
 			return false
 		}
 		f = next

@@ -1,1 +1,105 @@
 package coordinator
+
+import (
+	"context"
+	"math/big"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/protocol"
+)
+
+func smalls(count int) []protocol.Amount { return slices.Repeat([]protocol.Amount{small}, count) }
+
+// With checkpoints of four, a delivery of two is full.
+func TestOnlyAShortDeliveryWaitsForTheRation(t *testing.T) {
+	for count, first := range map[int][]string{1: nil, 2: {"0: [2 0 0]"}} {
+		w := newWorld(t, protocol.Deposits, false)
+		w.destination.NextShortAt = 3
+		w.mineSigned(1, smalls(count)...)
+		if w.expect(first...); first == nil {
+			w.destination.Mine()
+			w.expect("0: [1 0 0]")
+		}
+	}
+}
+
+func TestNoRemainderIsLeftToWaitForTheRation(t *testing.T) {
+	for nextShortAt, want := range map[uint64]string{3: "0: [8 0 0]", 4: "0: [7 0 0]"} {
+		w := newWorld(t, protocol.Deposits, false)
+		w.destination.NextShortAt = nextShortAt
+		w.mineSigned(1, smalls(9)...)
+		w.expect(want)
+	}
+}
+
+func TestOnlyItsHolderSendsInATurnAndNeedsNoRation(t *testing.T) {
+	w := newWorld(t, protocol.Deposits, false)
+	w.destination.Holder = common.Address{1}
+	w.mineSigned(1, small)
+	w.expect()
+	w.destination.Holder, w.destination.NextShortAt = w.relayer.sender.Address(), 100
+	w.destination.Mine()
+	w.expect("0: [1 0 0]")
+}
+
+// A rival leaves the batch in flight one entry, which the Slot will refuse as short.
+func TestNoBatchCountsOnOneThatTheSlotWillRefuse(t *testing.T) {
+	w := newWorld(t, protocol.Deposits, false)
+	w.destination.NextShortAt = 100
+	w.mineSigned(1, small, small, small, medium)
+	w.expect("0: [3 1 0]")
+	p, f := planner{windows: &w.relayer.source.windows}, w.relayer.atHead()
+	f.cursors[0] = 3
+	if got := p.behind(f, w.relayer.pending[0].batch).cursors; got != f.cursors {
+		t.Errorf("the next batch would start at %v", got)
+	}
+}
+
+func TestMintsStayWithinWhatTheTokenAllows(t *testing.T) {
+	w := newWorld(t, protocol.Deposits, false)
+	w.destination.MintRoom = 0
+	w.mineSigned(1, small, small, small)
+	if err := w.step(); err == nil || !strings.Contains(err.Error(), "the token lets the bridge mint only") || len(w.destination.Sent) > 0 {
+		t.Fatalf("sent %d transactions, with error %v", len(w.destination.Sent), err)
+	}
+	w.destination.MintRoom = uint64(25 * protocol.Unit)
+	w.destination.Mine()
+	w.expect("0: [2 0 0]")
+}
+
+// receiptCounter is a ledger on which the test sets the balance.
+type receiptCounter struct {
+	funded
+	reads *int
+}
+
+func (c receiptCounter) Receipt(ctx context.Context, tx common.Hash) (ethrpc.Receipt, error) {
+	*c.reads++
+	return c.funded.Receipt(ctx, tx)
+}
+
+// The work is done in every case, but only a large fee that fits the price shows that it was done by us.
+func TestTheLogsOfManyMintsAreNotRead(t *testing.T) {
+	const price = 2 * params.GWei
+	for fee, want := range map[int64]int{9_000_000 * price: 0, 300_000 * price: 1, 9_000_000*price - 1: 1} {
+		w, wei, reads := newWorld(t, protocol.Deposits, false), big.NewInt(params.Ether), 0
+		w.restart(func(o *Options) {
+			o.Destination, o.Limits = receiptCounter{funded{w.destination, wei}, &reads}, DefaultConfig().Brindle
+		})
+		w.mineSigned(1, smalls(300)...)
+		w.expect("0: [300 0 0]")
+		wei.Sub(wei, big.NewInt(fee))
+		w.land(false, 1)
+		must.NoError(t, w.step())
+		if isCounted := w.relayer.usedPerEntry == 30_000; reads != want || isCounted != (want == 0) {
+			t.Errorf("after a fee of %d wei, %d receipts were read, and an entry is taken to use %d gas", fee, reads, w.relayer.usedPerEntry)
+		}
+	}
+}

@@ -3,9 +3,24 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"math/big"
 
 	"trestle.example/trestle/internal/ethrpc"
 )
+
+// inferReceipt takes the one batch of ours in the head, and the account's balance before and after that block. A receipt
+// has a log for every mint, which a node cannot be asked to leave out. But the fee gives the gas that was used, and
+// a batch that has lost its block uses little, while one that has run out uses all.
+func (r *Relayer) inferReceipt(tx *pendingTx, before, after *big.Int) {
+	price := r.sender.PricePaid()
+	if before == nil || after == nil || price == nil || !tx.done {
+		return
+	}
+	gas, rest := new(big.Int).QuoRem(new(big.Int).Sub(before, after), price, new(big.Int))
+	if used := gas.Uint64(); rest.Sign() == 0 && gas.IsUint64() && tx.size() >= pieceSize && used > tx.gas/2 && used < tx.gas-tx.gas/256 {
+		tx.receipt = ethrpc.Receipt{Block: r.head.Number, BlockHash: r.head.Hash, Succeeded: true, GasUsed: used}
+	}
+}
 
 // readReceipts reads the receipts of mined batches, because only a receipt tells our success from a rival's.
 func (r *Relayer) readReceipts(ctx context.Context) read {
@@ -16,6 +31,9 @@ func (r *Relayer) readReceipts(ctx context.Context) read {
 	r.mined = nil // A failed read is not retried, since receipts only tune fees, failover and metrics.
 	return func() func() error {
 		receipts, err := ethrpc.Each(ctx, ledger, len(mined), func(ctx context.Context, i int) (ethrpc.Receipt, error) {
+			if mined[i].receipt.Succeeded {
+				return mined[i].receipt, nil
+			}
 			receipt, err := ledger.Receipt(ctx, mined[i].Hash)
 			if errors.Is(err, ethrpc.ErrNotFound) {
 				err = nil // Another transaction of ours took its nonce.

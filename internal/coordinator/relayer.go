@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/big"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -50,11 +51,12 @@ type Relayer struct {
 	contest     contest
 	timing      timing
 
-	// head is the newest block of the destination that has been read, and the next four are its state.
+	// head is the newest block of the destination that has been read, and the next five are its state.
 	head      ethrpc.Header
 	status    bridge.Status
 	slot      slotState
 	payoutGas uint64
+	balance   *big.Int // the account's, which is read only for deposits
 	mintRoom  protocol.Amount
 	announced uint64 // the height of the destination's newest block, read or not
 	// These are the last measurements of each. The smallest is used, so that a few missed slots or one slow reply change

@@ -191,7 +191,7 @@ func TestBumpsTheFeePastTheMedianTipAtOnce(t *testing.T) {
 }
 
 // The first batch finds the cap and goes at a lower fee. At the full 3 gwei the cap covers 833,333 gas,
-// which is six entries.
+// which is four entries.
 func TestBatchesFitTheNodesFeeCap(t *testing.T) {
 	w := newWorld(t, protocol.Payouts, false)
 	w.destination.Refuse = func(tx *types.Transaction) error {
@@ -201,7 +201,7 @@ func TestBatchesFitTheNodesFeeCap(t *testing.T) {
 		return nil
 	}
 	w.mineSigned(4, small, small, small, small)
-	w.expect("0: [8 0 0]", "1: [6 0 0]", "2: [2 0 0]")
+	w.expect("0: [8 0 0]", "1: [4 0 0]", "2: [4 0 0]")
 }
 
 func TestFailoverToAStandbyAndBack(t *testing.T) {

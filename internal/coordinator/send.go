@@ -42,7 +42,13 @@ func (r *Relayer) sendBatches(ctx context.Context, p planner, f forecast, now ti
 		if next == nil {
 			return err
 		}
-		if r.failover.active && r.isTooEarly(*next, now) {
+		if r.awaitsTurn() {
+			if r.slot.isReserved() && len(r.pending) == 0 {
+				r.contest.yielded = cmp.Or(r.contest.yielded, next)
+			}
+			return nil
+		}
+		if r.awaitsPrices(*next, now) || (r.failover.active && r.isTooEarly(*next, now)) {
 			r.timing.heldSince = ready.time
 			return nil
 		}
@@ -79,18 +85,20 @@ func (r *Relayer) prepare(ctx context.Context, p planner, tx pendingTx, now time
 	if r.status.HasSlot() && hasDelivery {
 		r.simulateNext = false // A simulation runs at the head, where the Slot would refuse any batch.
 	}
-	// It would also fail there for want of the room that the next block brings.
+	// It would also fail there for want of the room that the next block brings. Another batch then stands in for this one.
+	tx.data = p.calldata(tx.batch)
+	trial := &tx
 	if atHead := r.atHead(); r.simulateNext && p.execute(atHead, tx.batch).cursors == atHead.cursors {
 		if hasDelivery && r.failedAt != r.head.Hash {
 			r.simulateNext = false // The inbox has just taken a delivery, and refused none of ours.
-		} else if smaller, gas, err := r.nextBatch(p, atHead, now); smaller != nil {
-			tx.batch, tx.gas = *smaller, gas
+		} else if other, gas, err := r.nextBatch(p, atHead, now); other != nil {
+			trial = &pendingTx{batch: *other, data: p.calldata(*other), gas: gas}
 		} else {
 			return nil, err
 		}
 	}
-	if tx.data = p.calldata(tx.batch); r.simulateNext {
-		if tx.gas, err = r.simulate(ctx, tx.batch, tx.data, tx.gas, now); tx.gas == 0 {
+	if r.simulateNext {
+		if trial.gas, err = r.simulate(ctx, trial.batch, trial.data, trial.gas, now); trial.gas == 0 {
 			r.failover.wasRefused = r.failover.wasRefused || errors.Is(err, errWouldRevert)
 			return nil, err
 		}
@@ -108,9 +116,6 @@ func (r *Relayer) prepare(ctx context.Context, p planner, tx pendingTx, now time
 func (r *Relayer) maySend(now time.Time) bool {
 	if r.simulateNext && len(r.pending) > 0 {
 		return false // The batch in flight may be about to revert, and one behind it cannot be simulated.
-	}
-	if r.awaitsTurn() {
-		return false
 	}
 	if !r.status.HasSlot() || len(r.pending) == 0 {
 		return r.hasRoomInFlight(len(r.pending), costOf(r.pending))

@@ -52,11 +52,15 @@ type slotState struct {
 	listed []common.Address
 }
 
+func (s *slotState) isReserved() bool { return s.holder != common.Address{} }
+
 // contest is a rival's attempt to waste the Slot.
 type contest struct {
 	until uint64 // a block
 	// losses are the blocks lost since a batch last succeeded.
 	losses int
+	// yielded is the batch that would have gone, had another coordinator not held the next block.
+	yielded *batch
 	// reservation is the call of reserve that is in flight, if any. It has no batch.
 	reservation *pendingTx
 }
@@ -114,12 +118,20 @@ func (r *Relayer) awaitsTurn() bool {
 		return false
 	}
 	isOutbid := r.contest.losses >= racesBeforeTurn && r.hasTurnAhead() && r.arrivalBlock() < r.slot.turn
-	return isOutbid || r.slot.holder != common.Address{}
+	return isOutbid || r.slot.isReserved()
 }
 
 // loseSlot follows a block whose one delivery was a rival's, and left our work undone.
 func (r *Relayer) loseSlot() {
 	r.contest.until, r.contest.losses = r.head.Number+contestFor, r.contest.losses+1
+}
+
+// judgeHolder takes a new head. A holder that has not done the work which was left to it has wasted the block.
+func (r *Relayer) judgeHolder() {
+	if b := r.contest.yielded; b != nil && !r.isDone(*b) {
+		r.loseSlot()
+	}
+	r.contest.yielded = nil
 }
 
 // reserve keeps a turn booked while the Slot is contested.

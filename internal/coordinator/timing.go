@@ -37,9 +37,12 @@ func (r *Relayer) isTooEarly(b batch, now time.Time) bool {
 		return false
 	}
 	due, lateness, trip := time.Unix(int64(r.head.Time), 0).Add(blockTime), slices.Min(r.clock.lateness[:]), slices.Max(r.roundTrips[:])
-	// A batch that just missed a block would open the next, ahead of any transfer that needs all of the bucket.
-	if closes := due.Add(max(lateness-time.Second, 0) - min(trip, time.Second)); !now.Before(closes) {
-		return now.Sub(closes) < blockTime/3 // A block that is long overdue may come at any time.
+	closes := due.Add(max(lateness-time.Second, 0))
+	if !within(r.signatures.signed(), b.reach) {
+		closes = closes.Add(-min(trip, time.Second)) // If it just missed its block, it would take the next one's room from what it leaves out.
+	}
+	if !now.Before(closes) {
+		return now.Sub(closes) < blockTime/3 // It is too late for this block, unless that is long overdue.
 	}
 	// After a failure there must be time to try again. In full blocks, small batches fit the gaps, and early ones win ties.
 	if r.simulateNext || r.sendErr != nil || isFull(r.head) || blockTime < 3*sendAhead {
@@ -50,14 +53,4 @@ func (r *Relayer) isTooEarly(b batch, now time.Time) bool {
 		opens = opens.Add(sendAhead / 2) // The next checkpoint is about to come.
 	}
 	return now.Before(opens)
-}
-
-// isAppraised reports whether no appraisal could make room in a batch.
-func (r *Relayer) isAppraised(b batch) bool {
-	for lane, reach := range b.reach {
-		if reach >= r.source.windows[lane].appraised+leastPiece {
-			return false
-		}
-	}
-	return true
 }

@@ -95,7 +95,7 @@ func newTraffic(t *testing.T, direction protocol.Direction) *traffic {
 		gasUsed: map[uint64]uint64{}, gasLimits: map[uint64]uint64{}, gasPerEntry: 40_000,
 	}
 	w.source.Batched, w.size, w.destination.Status.CheckpointSize = true, uint64(defaults.CheckpointSize), defaults.CheckpointSize
-	w.source.Individuals, w.destination.MintGas = true, 31_000 // A transaction holds about 490 mints, or 380 payouts.
+	w.source.Individuals, w.destination.MintGas = true, 29_500 // A transaction holds about 490 mints, or 380 payouts.
 	return w
 }
 

@@ -377,6 +377,14 @@ func (s *Sender) Tip(nonce uint64) *big.Int {
 	return new(big.Int)
 }
 
+// PricePaid returns what each unit of gas cost, if the head has included exactly one transaction of ours, and otherwise nil.
+func (s *Sender) PricePaid() *big.Int {
+	if len(s.realTips) != 1 {
+		return nil
+	}
+	return new(big.Int).Add(s.head.BaseFee, s.realTips[0])
+}
+
 // CameFirst reports whether the head had transactions of ours in its first half, given its median tip.
 func (s *Sender) CameFirst(median *big.Int) bool {
 	order := s.paidTip.Cmp(median)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/internal/knownbug"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
 
@@ -135,26 +136,48 @@ func (s *stage) restartFarCoordinator(seconds int) {
 	}}
 }
 
+// despiteRestarts plays two histories, each an interval of restarts and the time of the first large burn. The first must be on
+// time, and the second shows an open bug.
+func despiteRestarts(t *testing.T, bug string, histories [2][2]int, wait func(s *stage, large int) int) {
+	t.Parallel()
+	for i, history := range histories {
+		t.Run(fmt.Sprint(history), func(t *testing.T) {
+			onTightVault(t, 85, func(s *stage) {
+				s.restartFarCoordinator(history[0])
+				var err error
+				if waited := wait(s, s.longestLargeWait(history[1])); waited >= p5 {
+					err = fmt.Errorf("a release waited %d s", waited)
+				}
+				if i == 0 {
+					must.NoError(t, err)
+				} else {
+					knownbug.Expect(t, bug, "a release waited", err)
+				}
+			})
+		})
+	}
+}
+
 func TestALargeReleaseGoesThroughAtTheMaxFeeDespiteRestarts(t *testing.T) {
-	onTightVault(t, 85, func(s *stage) {
-		s.restartFarCoordinator(17)
-		var err error
-		if waited := s.longestLargeWait(30); waited >= p5 {
-			err = fmt.Errorf("a large release waited %d s", waited)
-		}
-		knownbug.Expect(t, "coordinator-103", "a large release waited", err)
-	})
+	despiteRestarts(t, "coordinator-103", [2][2]int{{17, 30}, {23, 34}}, func(_ *stage, large int) int { return large })
 }
 
 func TestHoldingBackMakesNoSmallReleaseLateDespiteRestarts(t *testing.T) {
-	onTightVault(t, 85, func(s *stage) {
-		s.restartFarCoordinator(29)
-		s.longestLargeWait(47)
+	despiteRestarts(t, "coordinator-104", [2][2]int{{31, 31}, {23, 31}}, func(s *stage, _ int) int {
 		waits := slices.Sorted(slices.Values(slices.Concat(s.waits[0], s.waits[1])))
-		var err error
-		if p99 := waits[len(waits)*99/100]; p99 >= p5 {
-			err = fmt.Errorf("the smaller releases' p99 is %d s", p99)
+		return waits[len(waits)*99/100]
+	})
+}
+
+// The large burn becomes final at each second of a block in turn.
+func TestOpeningABlockLeavesNoBatchToRevert(t *testing.T) {
+	onTightVault(t, 1, func(s *stage) {
+		s.coordinators[1].gone = true
+		for round := range 12 {
+			s.runBesideALargeBurn(37*round+24, 37*round+60)
 		}
-		knownbug.Expect(t, "coordinator-104", "the smaller releases' p99", err)
+		if s.demandNoWaste(); len(s.waits[2]) != 12 || slices.Max(slices.Concat(s.waits[:]...)) >= p5 {
+			t.Errorf("the large releases waited %v s", s.waits[2])
+		}
 	})
 }

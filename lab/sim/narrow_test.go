@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -37,9 +35,9 @@ func TestADistantCoordinatorCatchesUpThroughANodeThatServesFewBlocksOfLogs(t *te
 	if near, roomy := catchUp(0, 5), catchUp(far, 100); max(near, roomy) >= p5 {
 		t.Errorf("near coordinators took %d s, and those with a wide range %d s", near, roomy)
 	}
-	var found error
 	if took := catchUp(far, 5); took >= p5 {
-		found = fmt.Errorf("the mints took %d s", took)
+		t.Errorf("the mints took %d s", took)
+	} else {
+		t.Logf("the mints took %d s", took)
 	}
-	knownbug.Expect(t, "coordinator-107", "the mints took", found)
 }

@@ -29,30 +29,30 @@ var bugs = []plantedBug{
 		"p.route.Verify(p.epoch, p.signers, signed)", "common.Address{byte(feed + 1), signed.Signature[0]}, error(nil)", "bad batch|stalled|late",
 	},
 	{
-		"not resubmitting after a reorg", "internal/coordinator/relayer.go",
+		"not resubmitting after a reorg", "internal/coordinator/destination.go",
 		"before := r.status\n",
 		"before := r.status\nif !before.Consumed().Within(status.Consumed()) { status.Cursors = before.Cursors }\n", "bad batch|stalled|late",
 	},
 	// The next five waste gas and delay nobody, so only the check of each revert's cause can find them.
 	{
-		"sending to a paused inbox", "internal/coordinator/relayer.go",
+		"sending to a paused inbox", "internal/coordinator/destination.go",
 		"return !r.status.Paused && (", "return (", "bad batch",
 	},
 	{
-		"sending the Minter two batches for one block after a repair", "internal/coordinator/pending.go",
-		"return isDistant && !isStopped &&", "return (len(r.pending) == 1 && r.status.Epoch > 0) || isDistant && !isStopped &&", "bad batch",
+		"sending the Minter two batches for one block after a repair", "internal/coordinator/send.go",
+		"return isDistant &&", "return (len(r.pending) == 1 && r.status.Epoch > 0) || isDistant &&", "bad batch",
 	},
 	{
-		"sending a small delivery that leaves a lane short", "internal/coordinator/plan.go",
-		"if isShort && min(", "if false && isShort && min(", "bad batch",
+		"sending a short delivery without the ration", "internal/coordinator/plan.go",
+		"if !f.ration.allows(b.size()) {", "if false {", "bad batch",
 	},
 	{
-		"paying for every batch that a paused token reverts", "internal/coordinator/relayer.go",
-		"if r.simulateNext && len(r.pending) == 0 {", "if false {", "bad batch",
+		"paying for every batch that a paused token reverts", "internal/coordinator/send.go",
+		"if r.simulateNext {\n\t\tif trial", "if false {\nif trial", "bad batch",
 	},
 	{
-		"forgetting the batches in flight after a repair", "internal/coordinator/relayer.go",
-		"behind(sent.batch)", "if r.status.Epoch == 0 { behind(sent.batch) }", "bad batch",
+		"forgetting the batches in flight after a repair", "internal/coordinator/send.go",
+		"f = p.behind(f, sent.batch)", "if r.status.Epoch == 0 { f = p.behind(f, sent.batch) }", "bad batch",
 	},
 	{
 		"keeping a nonce that a reorg has freed", "internal/txmgr/txmgr.go",
@@ -68,7 +68,7 @@ var bugs = []plantedBug{
 	},
 	{
 		"letting a backlog hold up the other lanes", "internal/coordinator/plan.go",
-		"isDeliverable = isDeliverable || p.affords(f, lane)", "isDeliverable = p.affords(f, lane)", "stalled|late",
+		"if goal == f.cursors {", "if goal == f.cursors || (goal[2] == f.cursors[2] && goal[2] < p.last(2)) {", "stalled|late",
 	},
 	{
 		"signing a lane checkpoint before it is final", "internal/signer/lanes.go",
@@ -103,12 +103,12 @@ var bugs = []plantedBug{
 		"if r.blocks == 1 && r.chunks == 1 {", "if true {", "stalled|late",
 	},
 	{
-		"a standby that any progress satisfies", "internal/coordinator/relayer.go",
+		"a standby that any progress satisfies", "internal/coordinator/destination.go",
 		"areSignaturesVoid || hasGoneBack {", "areSignaturesVoid || before.Consumed() != status.Consumed() {", "late",
 	},
 	{
-		"leaving every other block of the Minter unused", "internal/coordinator/pending.go",
-		"return len(r.pending) < maxBatchesInFlight\n", "return len(r.pending) < maxBatchesInFlight && (!r.status.OneDeliveryPerBlock || r.head.Number%2 == 0)\n", "late",
+		"leaving every other block of the Minter unused", "internal/coordinator/send.go",
+		"return r.hasRoomInFlight(len(r.pending), costOf(r.pending))\n", "return r.hasRoomInFlight(len(r.pending), costOf(r.pending)) && (!r.status.OneDeliveryPerBlock || r.head.Number%2 == 0)\n", "late",
 	},
 	{
 		"a monitor that does not wait for its node", "internal/monitor/judge/claim.go",
@@ -150,7 +150,7 @@ var stagedBugs = map[string][]plantedBug{
 			"head.Number+1-newest.Finality()", "head.Number+2-newest.Finality()", "stalled",
 		},
 		{
-			"a standby that waits 10 s longer after a repair", "internal/coordinator/relayer.go",
+			"a standby that waits 10 s longer after a repair", "internal/coordinator/standby.go",
 			"slack := 2 * min(r.roundTrip(), time.Second)", "slack := 2*min(r.roundTrip(), time.Second) + time.Duration(r.status.Epoch)*10*time.Second", "stalled",
 		},
 	},

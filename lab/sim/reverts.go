@@ -179,7 +179,7 @@ func (c changes) causeOf(errorName string) string {
 	case "BlockReserved":
 		return cmp.Or(c.race(), when(c.isLate, "a late block"), when(c.sentEarly, "sending a block early"))
 	case "ReservedTooSoon":
-		return when(c.reorged, "a reorg")
+		return c.race()
 	case "ShortDeliveryTooSoon": // The batch did less than planned, or missed its turn, or another has spent the ration.
 		return cmp.Or(
 			c.race(), when(lessRoom && c.delay < 0, earlyBlock), when(c.isLate && c.hadTurn, "a late block"),

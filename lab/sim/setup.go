@@ -99,7 +99,7 @@ func narrow(depths [protocol.Lanes]uint64) [protocol.Lanes]uint32 {
 
 // drawLimits goes as low as docs/coordinator.md allows: gas for one checkpoint, and bytes for one in each lane.
 func (w *world) drawLimits(limits coordinator.LedgerConfig, checkpointSize uint64) coordinator.LedgerConfig {
-	const fixedGas, fixedBytes = 500_000 + protocol.DefaultPayoutGas*64/63, 2_545
+	const fixedGas, fixedBytes = 423_000 + protocol.DefaultPayoutGas*64/63, 2_545
 	const entryBytes = protocol.SegmentHeadSize + protocol.ReleaseSize + common.AddressLength
 	if checkpointSize > 8 || w.chance(0.2) {
 		return limits

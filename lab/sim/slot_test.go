@@ -10,7 +10,6 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -24,6 +23,18 @@ func onMinter(t *testing.T, play func(*stage)) {
 		s.serve(2)
 		play(s)
 	})
+}
+
+func (s *stage) fund() {
+	for _, key := range coordinatorKeys {
+		s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
+	}
+}
+
+func (s *stage) moveAway(roundTrip time.Duration) {
+	for _, c := range s.coordinators {
+		c.congest(roundTrip)
+	}
 }
 
 // hog has a stranger outbid everybody for the next block. It offers that many entries of each lane, from the highest lane
@@ -101,9 +112,7 @@ func (s *stage) playFickleRival(copies bool) {
 
 // playRivalOfLargeDeposits has a stranger take each block that a coordinator is about to use, for lane 0 if it may.
 func (s *stage) playRivalOfLargeDeposits(distance time.Duration, remittances int) {
-	for _, c := range s.coordinators {
-		c.congest(distance)
-	}
+	s.moveAway(distance)
 	s.beforeBlock = func() {
 		if s.honestBatch() != nil {
 			s.hogLanes([]int{0, 1, 2}, nil, 1, full)
@@ -116,18 +125,6 @@ func (s *stage) playRivalOfLargeDeposits(distance time.Duration, remittances int
 	}
 }
 
-// expectLateMints is for an open bug, by which a lane misses P5 although it keeps moving.
-func (s *stage) expectLateMints(bug string, lane int) {
-	var found error
-	waits, sent := slices.Sorted(slices.Values(s.waits[lane])), len(s.other().head().books.outbox[lane])-1
-	if 10*len(waits) < sent {
-		found = fmt.Errorf("only %d of %d deposits were minted", len(waits), sent)
-	} else if waits[len(waits)*99/100] >= p5 {
-		found = fmt.Errorf("a mint waited %d s, and the p99 is %d s", slices.Max(waits), waits[len(waits)*99/100])
-	}
-	knownbug.Expect(s.t, bug, "a mint waited", found)
-}
-
 // Large deposits outrun the bucket for the whole test, so the rival has something of theirs to deliver in every block.
 func TestARivalThatWinsEveryBlockStarvesNoLaneOfTheMinter(t *testing.T) {
 	t.Parallel()
@@ -135,9 +132,7 @@ func TestARivalThatWinsEveryBlockStarvesNoLaneOfTheMinter(t *testing.T) {
 		for _, distance := range []time.Duration{0, 500 * time.Millisecond} {
 			t.Run(fmt.Sprint(inParts, "/", distance), func(t *testing.T) {
 				onMinter(t, func(s *stage) {
-					for _, c := range s.coordinators {
-						c.congest(distance)
-					}
+					s.moveAway(distance)
 					s.send(800, 250_000)
 					s.run(30, 0)
 					s.beforeBlock = func() { s.hog(map[bool][]uint32{false: {whole}, true: {1, full}}[inParts]...) }
@@ -146,10 +141,11 @@ func TestARivalThatWinsEveryBlockStarvesNoLaneOfTheMinter(t *testing.T) {
 						s.run(1, peak)
 					}
 					if s.demandP5(0, 0); slices.Max(s.waits[0]) > 20 {
-						t.Error("the remittances are announced too late, and would fall behind in a longer run")
+						t.Error("the remittances would fall behind in a longer run")
 					}
 					s.demandP5(1, 0)
-					if won := s.coverage["attacker's delivery accepted"]; won < 100 || len(s.waits[2]) < 200 {
+					// It comes first in every block, and loses only those that are reserved.
+					if won := s.coverage["attacker's delivery accepted"]; won < 30 || s.coverage["attacker's delivery refused: BlockReserved"] == 0 || len(s.waits[2]) < 200 {
 						t.Errorf("the rival won %d blocks, and %d of the large deposits were minted", won, len(s.waits[2]))
 					}
 				})
@@ -161,7 +157,7 @@ func TestARivalThatWinsEveryBlockStarvesNoLaneOfTheMinter(t *testing.T) {
 func TestPeakIsMintedInPartsAtAHighBaseFeeUnderGethsCap(t *testing.T) {
 	onMinter(t, func(s *stage) {
 		s.baseFee = 70 * gwei
-		s.head().state.SetBalance(coordinatorKeys[0].Address(), cost(1_000, ether), 0)
+		s.fund()
 		s.run(96, peak)
 		if s.demandP5(0, 0); slices.Max(s.waits[0]) > 15 {
 			t.Error("the deposits fall behind")
@@ -183,12 +179,10 @@ func TestACheckpointIsMintedInBlocksThatCannotHoldIt(t *testing.T) {
 }
 
 // The honest quorum needs a signer that is 15 s behind. Two dishonest ones give a stranger a quorum that much sooner.
-func (s *stage) playEarlyAnnouncer(isAnnouncing bool) {
+func (s *stage) playEarlyRival() {
 	s.signers[3].gone, s.signers[4].gone = true, true
 	s.signers[2].nodes[protocol.Ashgrove].lag = 15
-	if isAnnouncing {
-		s.beforeBlock = func() { s.hogLanes([]int{2, 1, 0}, signerKeys[3:], 1) }
-	}
+	s.beforeBlock = func() { s.hogLanes([]int{2, 1, 0}, signerKeys[3:], 1, full) }
 	for second := range 132 {
 		if second%36 == 0 {
 			s.send(1, 2_000)
@@ -198,22 +192,20 @@ func (s *stage) playEarlyAnnouncer(isAnnouncing bool) {
 	}
 }
 
-func TestAnAnnouncementThatNoCoordinatorCanServeDoesNotHoldUpRemittances(t *testing.T) {
+func TestARivalWithEarlierSignaturesDoesNotHoldUpRemittances(t *testing.T) {
 	onMinter(t, func(s *stage) {
-		s.playEarlyAnnouncer(true)
+		s.playEarlyRival()
 		for lane := range protocol.Lanes {
 			s.demandP5(lane, 0)
 		}
 	})
 }
 
-func TestDistantCoordinatorsKeepP5UnderEarlyAnnouncementsAtAContestedMinter(t *testing.T) {
+func TestDistantCoordinatorsKeepP5AgainstARivalWithEarlierSignatures(t *testing.T) {
 	onMinter(t, func(s *stage) {
-		for _, c := range s.coordinators {
-			c.congest(200 * time.Millisecond)
-		}
-		s.playEarlyAnnouncer(true)
-		s.expectLateMints("coordinator-31", 0)
+		s.moveAway(200 * time.Millisecond)
+		s.playEarlyRival()
+		s.demandP5(0, 0)
 	})
 }
 
@@ -232,18 +224,16 @@ func TestARivalThatDeliversOnlyToBeatTheCoordinatorsDoesNotSlowTheMinter(t *test
 
 func TestDistantCoordinatorsKeepP5AtAContestedMinter(t *testing.T) {
 	onMinter(t, func(s *stage) {
-		for _, c := range s.coordinators {
-			c.congest(500 * time.Millisecond)
-		}
+		s.moveAway(500 * time.Millisecond)
 		s.playFickleRival(false)
-		s.expectLateMints("coordinator-31", 0)
+		s.demandP5(0, 0)
 	})
 }
 
 func TestVeryDistantCoordinatorsKeepP5ForLargeDepositsAtAContestedMinter(t *testing.T) {
 	onMinter(t, func(s *stage) {
 		s.playRivalOfLargeDeposits(time.Second, peak/2)
-		s.expectLateMints("coordinator-31", 2)
+		s.demandP5(2, 0)
 	})
 }
 
@@ -264,52 +254,46 @@ func TestARivalCannotUseTheGapsBetweenBatchesToPostponeLargeDeposits(t *testing.
 func TestPeakIsMintedAtAVeryHighBaseFeeUnderGethsCap(t *testing.T) {
 	onMinter(t, func(s *stage) {
 		s.baseFee = 110 * gwei
-		s.head().state.SetBalance(coordinatorKeys[0].Address(), cost(1_000, ether), 0)
+		s.fund()
 		s.run(96, peak)
-		s.expectLateMints("coordinator-32", 0)
+		s.demandP5(0, 0)
 	})
 }
 
-func TestAStrangerCannotUseTheRuleForPartsToSlowTheMinter(t *testing.T) {
+func TestAStrangerCannotSlowTheMinterWhereTransactionsAreSmall(t *testing.T) {
 	t.Parallel()
 	t.Run("small parts at a high base fee", func(t *testing.T) {
 		onMinter(t, func(s *stage) {
 			s.baseFee, s.beforeBlock = 56*gwei, func() { s.hog(1, full) }
-			for _, key := range coordinatorKeys {
-				s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
-			}
+			s.fund()
 			s.run(84, peak)
-			s.expectLateMints("contracts-21", 0)
+			s.demandP5(0, 0)
 		})
 	})
-	t.Run("announcements in small blocks", func(t *testing.T) {
+	t.Run("single mints in small blocks", func(t *testing.T) {
 		onMinter(t, func(s *stage) {
 			s.gasLimit, s.beforeBlock = 12_000_000, s.pester
 			s.run(96, peak/2)
-			s.expectLateMints("contracts-21", 0)
+			s.demandP5(0, 0)
 		})
 	})
 }
 
-func TestARivalCannotUseTheExcuseOfOneCostlyBlockToSlowTheMinter(t *testing.T) {
+func TestARivalCannotUseCostlyBlocksToSlowTheMinter(t *testing.T) {
 	onMinter(t, func(s *stage) {
 		s.beforeBlock = func() { s.hog(1, full) }
-		for _, key := range coordinatorKeys {
-			s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
-		}
+		s.fund()
 		for second := range 96 {
 			s.baseFee = [...]int64{47, 47, 47, 52}[second%4] * gwei
 			s.run(1, peak)
 		}
-		s.expectLateMints("contracts-30", 0)
+		s.demandP5(0, 0)
 	})
 }
 
 // playSwings runs peak while the base fee alternates between two values, in gwei.
 func (s *stage) playSwings(seconds int, fees ...int64) {
-	for _, key := range coordinatorKeys {
-		s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
-	}
+	s.fund()
 	for second := range seconds {
 		s.baseFee = fees[second%2] * gwei
 		s.run(1, peak)
@@ -317,13 +301,12 @@ func (s *stage) playSwings(seconds int, fees ...int64) {
 	s.demandP5(0, 0)
 }
 
-// Bug contracts-23. A whole checkpoint fits geth's fee cap with the usual margin at the lower fee only.
-func TestPeakIsMintedWhileTheBaseFeeSwingsAroundTheNeedToCut(t *testing.T) {
+// Geth's fee cap allows a transaction of all the gas at the lower fee only.
+func TestPeakIsMintedWhileTheBaseFeeSwings(t *testing.T) {
 	onMinter(t, func(s *stage) { s.playSwings(432, 46, 51) })
 }
 
-// Bug contracts-24. The second pair crosses the fee from which the Minter excuses parts.
-func TestAnnouncementsDoNotSlowTheMinterWhileTheBaseFeeSwings(t *testing.T) {
+func TestSingleMintsDoNotSlowTheMinterWhileTheBaseFeeSwings(t *testing.T) {
 	t.Parallel()
 	for _, fees := range [][]int64{{55, 61}, {49, 55}} {
 		t.Run(fmt.Sprint(fees), func(t *testing.T) {
@@ -337,19 +320,17 @@ func TestAnnouncementsDoNotSlowTheMinterWhileTheBaseFeeSwings(t *testing.T) {
 	}
 }
 
-// Bug coordinator-86. From that far, many blocks go unused, so peak needs whole checkpoints in the others.
-func TestDistantCoordinatorsCutNoCheckpointThatFitsWhole(t *testing.T) {
+// From that far, many blocks go unused.
+func TestCoordinatorsAt400msKeepP5WhileTheBaseFeeSwings(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		isAnnounced bool
-		fees        []int64
-	}{"swinging": {false, []int64{49, 55}}, "swinging and announced": {true, []int64{49, 55}}, "announced": {true, []int64{55, 55}}} {
+		isPestered bool
+		fees       []int64
+	}{"swinging": {false, []int64{49, 55}}, "swinging and pestered": {true, []int64{49, 55}}, "pestered": {true, []int64{55, 55}}} {
 		t.Run(name, func(t *testing.T) {
 			onMinter(t, func(s *stage) {
-				for _, host := range s.coordinators {
-					host.congest(400 * time.Millisecond)
-				}
-				if c.isAnnounced {
+				s.moveAway(400 * time.Millisecond)
+				if c.isPestered {
 					s.beforeBlock = s.pester
 				}
 				s.playSwings(144, c.fees...)
@@ -358,12 +339,10 @@ func TestDistantCoordinatorsCutNoCheckpointThatFitsWhole(t *testing.T) {
 	}
 }
 
-// Bug coordinator-87. The stranger also takes four blocks in 32, which makes a near coordinator send early.
-func TestAStrangerCannotMakeANearCoordinatorStopCutting(t *testing.T) {
+// The stranger also takes four blocks in 32, which makes a near coordinator send early.
+func TestAStrangerWhoAlsoFillsBlocksDoesNotSlowANearCoordinator(t *testing.T) {
 	onMinter(t, func(s *stage) {
-		for _, host := range s.coordinators {
-			host.congest(20 * time.Millisecond) // With no delay at all, the oracle lets no early batch revert.
-		}
+		s.moveAway(20 * time.Millisecond) // With no delay at all, the oracle lets no early batch revert.
 		block := 0
 		s.beforeBlock = func() {
 			if s.minTip = 0; block%32 >= 24 && block%2 == 0 {
@@ -378,34 +357,19 @@ func TestAStrangerCannotMakeANearCoordinatorStopCutting(t *testing.T) {
 	})
 }
 
-// Bug coordinator-88. The higher fee forces a cut, however far the coordinator is.
-func TestDistantCoordinatorsGoOnCuttingWhileTheBaseFeeKeepsForcingIt(t *testing.T) {
-	onMinter(t, func(s *stage) {
-		for _, host := range s.coordinators {
-			host.congest(200 * time.Millisecond)
-		}
-		s.beforeBlock = s.pester
-		s.playSwings(288, 55, 61)
-	})
-}
-
 func TestCoordinatorsAt200msKeepP5ForLongWhileTheBaseFeeSwings(t *testing.T) {
 	t.Parallel()
 	for _, fees := range [][]int64{{55, 61}, {61, 55, 61, 55, 49, 49, 49, 55}} {
 		t.Run(fmt.Sprint(fees), func(t *testing.T) {
 			onMinter(t, func(s *stage) {
-				for _, host := range s.coordinators {
-					host.congest(200 * time.Millisecond)
-				}
-				for _, key := range coordinatorKeys {
-					s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
-				}
+				s.moveAway(200 * time.Millisecond)
+				s.fund()
 				s.beforeBlock = s.pester
 				for second := range 720 {
 					s.baseFee = fees[second%len(fees)] * gwei
 					s.run(1, peak)
 				}
-				s.expectLateMints("coordinator-94", 0)
+				s.demandP5(0, 0)
 			})
 		})
 	}
@@ -413,12 +377,8 @@ func TestCoordinatorsAt200msKeepP5ForLongWhileTheBaseFeeSwings(t *testing.T) {
 
 func TestCoordinatorsAt150msKeepP5AtAHighBaseFeeThoughSomeBlocksAreFull(t *testing.T) {
 	onMinter(t, func(s *stage) {
-		for _, host := range s.coordinators {
-			host.congest(150 * time.Millisecond)
-		}
-		for _, key := range coordinatorKeys {
-			s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
-		}
+		s.moveAway(150 * time.Millisecond)
+		s.fund()
 		s.beforeBlock = s.pester
 		for second := range 288 {
 			if s.baseFee, s.minTip = 62*gwei, 0; second%32 >= 24 && second%2 == 0 {
@@ -426,17 +386,14 @@ func TestCoordinatorsAt150msKeepP5AtAHighBaseFeeThoughSomeBlocksAreFull(t *testi
 			}
 			s.run(1, peak)
 		}
-		s.expectLateMints("coordinator-89", 0)
+		s.demandP5(0, 0)
 	})
 }
 
-// This is how coordinator-33 showed. Since contracts-24 no batch waits here, so the next test is the one that shows it.
 func TestABatchThatWaitedForTheBaseFeeDoesNotMakeTheNextGoEarly(t *testing.T) {
 	onMinter(t, func(s *stage) {
 		s.beforeBlock = s.pester
-		for _, key := range coordinatorKeys {
-			s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
-		}
+		s.fund()
 		for second := range 60 {
 			s.baseFee = [...]int64{56, 62}[second%2] * gwei
 			s.run(1, peak)
@@ -445,14 +402,12 @@ func TestABatchThatWaitedForTheBaseFeeDoesNotMakeTheNextGoEarly(t *testing.T) {
 	})
 }
 
-// A whole checkpoint cannot pay the higher fee, so each batch waits for a block. That is no sign of distance, and the oracle
+// A large batch may be unable to pay the higher fee, and wait for a block. That is no sign of distance, and the oracle
 // lets a near coordinator lose no batch to its own.
 func TestABatchThatWaitedForTheBaseFeeUnderALowerCapDoesNotMakeTheNextGoEarly(t *testing.T) {
 	onMinter(t, func(s *stage) {
 		s.beforeBlock = s.pester
-		for _, key := range coordinatorKeys {
-			s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
-		}
+		s.fund()
 		for _, c := range s.coordinators {
 			c.nodes[protocol.Brindle].maxCostGwei = 750_000_000
 		}
@@ -464,23 +419,30 @@ func TestABatchThatWaitedForTheBaseFeeUnderALowerCapDoesNotMakeTheNextGoEarly(t 
 	})
 }
 
-// These are the cases of contracts-21, coordinator-31 and coordinator-32, each without one of its stated causes.
-func TestLateMintsNeedTheirStatedCauses(t *testing.T) {
+// Every mint is to a new holder, so peak needs six blocks of the twelve, and more at a high base fee.
+func TestTheCostliestMintsKeepP5AgainstEveryRival(t *testing.T) {
 	t.Parallel()
 	for name, play := range map[string]func(*stage){
-		"a rival that sends no parts": func(s *stage) {
-			s.baseFee, s.beforeBlock = 56*gwei, func() { s.hog(whole) }
-			s.run(84, peak)
+		"a hog": func(s *stage) {
+			s.beforeBlock = func() { s.hog(1, full) }
+			s.run(144, peak)
 		},
-		"a base fee that swings, unannounced": func(s *stage) {
-			for second := range 192 {
-				s.baseFee = [...]int64{55, 61}[second%2] * gwei
-				s.run(1, peak)
+		"a hog at a high base fee": func(s *stage) {
+			s.baseFee, s.beforeBlock = 56*gwei, func() { s.hog(1, full) }
+			s.run(144, peak)
+		},
+		"a listed hog that reserves turns and wastes them": func(s *stage) {
+			address := s.status().Contracts.Slot
+			s.submit(s.call(admin, address, slot.PackSetListed(attacker, true)))
+			s.beforeBlock = func() {
+				s.submit(s.call(attacker, address, slot.PackReserve()))
+				s.hog(full, 1)
 			}
+			s.run(144, peak)
 		},
-		"small blocks, unannounced": func(s *stage) {
-			s.gasLimit = 12_000_000
-			s.run(96, peak/2)
+		"a fickle rival, and one near coordinator": func(s *stage) {
+			s.coordinators[0].congest(500 * time.Millisecond)
+			s.playFickleRival(false)
 		},
 		"no fee cap": func(s *stage) {
 			for _, c := range s.coordinators {
@@ -489,24 +451,39 @@ func TestLateMintsNeedTheirStatedCauses(t *testing.T) {
 			s.baseFee = 110 * gwei
 			s.run(96, peak)
 		},
-		"one near coordinator": func(s *stage) {
-			s.coordinators[0].congest(500 * time.Millisecond)
-			s.playFickleRival(false)
-		},
-		"a late signer, unannounced": func(s *stage) {
-			for _, c := range s.coordinators {
-				c.congest(200 * time.Millisecond)
-			}
-			s.playEarlyAnnouncer(false)
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onMinter(t, func(s *stage) {
-				for _, key := range coordinatorKeys {
-					s.head().state.SetBalance(key.Address(), cost(1_000, ether), 0)
-				}
+				s.fund()
+				s.serve(100)
 				play(s)
 				s.demandP5(0, 0)
+			})
+		})
+	}
+}
+
+// These are outside P5 when every mint is to a new holder.
+func TestMintsCatchUpOnceALimitNoLongerApplies(t *testing.T) {
+	t.Parallel()
+	for name, play := range map[string]func(*stage){
+		"distance and a rival": func(s *stage) { s.moveAway(500 * time.Millisecond); s.playFickleRival(false) },
+		"geth's fee cap":       func(s *stage) { s.baseFee = 150 * gwei; s.run(96, peak) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onMinter(t, func(s *stage) {
+				s.fund()
+				s.serve(100)
+				play(s)
+				sent := func() int { return len(s.other().head().books.outbox[0]) - 1 }
+				if 3*len(s.waits[0]) < sent() {
+					t.Errorf("meanwhile only %d of %d deposits were minted", len(s.waits[0]), sent())
+				}
+				s.moveAway(0)
+				s.baseFee = usualFee
+				if s.run(60, 0); len(s.waits[0]) != sent() {
+					t.Errorf("a minute later %d of %d were", len(s.waits[0]), sent())
+				}
 			})
 		})
 	}
