@@ -40,6 +40,10 @@ type price struct {
 // simulation by then. But most of its gas goes on one call of the custodian, which can be simulated at any time.
 func (r *Relayer) appraise(ctx context.Context, lane int) read {
 	w, side := &r.source.windows[lane], r.options.Route.Direction.Destination()
+	if gas := min(r.options.Limits.MaxTxGas, r.sender.MostGas()); side == protocol.Brindle &&
+		gas/r.options.Limits.GasPerEntry*protocol.PaymentSize > r.options.Limits.MaxTxBytes/4*3 {
+		return nil // Bytes limit a batch about as soon as gas does, so the nodes are spared the work.
+	}
 	var pieces [][]protocol.Entry
 	var ends []protocol.Position
 	for from := w.appraised; w.end() >= from+leastPiece && len(pieces) < maxPieces; {

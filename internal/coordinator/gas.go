@@ -74,13 +74,16 @@ func (r *Relayer) configuredLimits() limits {
 
 // nextBatch returns the next batch and its gas limit, or nil if there is none.
 //
-// At higher prices it keeps the batches' size and lets their gas exceed max_tx_gas, because Amsterdam and Arbitrum allow
+// At much higher prices it keeps the batches' size and lets their gas exceed max_tx_gas, because Amsterdam and Arbitrum allow
 // such transactions. It prefers a batch within the gas that the node, the chain and the account are known to allow at
 // the market rate. If nothing is that small, it returns about the smallest batch there is.
 func (r *Relayer) nextBatch(p planner, f forecast, now time.Time) (*batch, uint64, error) {
 	configured := r.configuredLimits()
 	p.limits = r.gas.apply(configured, now)
-	most := configured.maxGas + p.limits.surcharge(configured.maxGas/configured.gasPerEntry)
+	most := configured.maxGas
+	if extra := p.limits.surcharge(most / configured.gasPerEntry); extra > most/8 {
+		most += extra
+	}
 	preferred := min(most, r.sender.MaxGas(), r.estimableGas)
 	gas := preferred
 	if r.status.HasSlot() { // A block has no second batch, so size comes before the margin on the fee.

@@ -15,12 +15,12 @@ const (
 	baseGas      = 280_000 // cursors, caps and the Slot
 	signatureGas = 8_000
 	segmentGas   = 3_000
-	foldGas      = 400 // to hash an entry, whether or not it is consumed
 	rowGas       = 1_500
-	admitGas     = 150    // to check and log a deposit
-	releaseGas   = 30     // likewise
-	skipGas      = 15_000 // to queue a refund
-	parkGas      = 20_000 // to try one payout by itself, and record the debt
+	// Every entry that is carried is hashed. One that is consumed is also checked and logged.
+	foldDepositGas, admitDepositGas = 170, 650
+	foldReleaseGas, admitReleaseGas = 380, 50
+	skipGas                         = 15_000 // to queue a refund
+	parkGas                         = 20_000 // to try one payout by itself, and record the debt
 )
 
 // expiryMargin is how many seconds late a batch can be included, and still have the gas to refund what has expired by then.
@@ -92,7 +92,10 @@ func (l *load) add(lane int, entry *heldEntry, proof []heldEntry) bool {
 }
 
 func (l *load) carry(lane int, entries []heldEntry) (newRows []common.Address) {
-	itemSize := [...]uint64{protocol.Ashgrove: protocol.ReleaseSize, protocol.Brindle: protocol.PaymentSize}[l.side]
+	var itemSize, foldGas uint64 = protocol.PaymentSize, foldDepositGas
+	if l.side == protocol.Ashgrove {
+		itemSize, foldGas = protocol.ReleaseSize, foldReleaseGas
+	}
 	for i := range entries {
 		entry := &entries[i]
 		if last := l.last[lane]; last == nil || !entry.SameHeader(last.Entry) {
@@ -113,7 +116,7 @@ func (l *load) settle(lane int, entry *heldEntry) (gas uint64) {
 	case !entry.isAppraised:
 		return l.gasPerEntry
 	case l.side == protocol.Ashgrove:
-		if gas = releaseGas; !l.rows[entry.Recipient] {
+		if gas = admitReleaseGas; !l.rows[entry.Recipient] {
 			gas += l.gasPerEntry
 		}
 		if entry.isRefused {
@@ -127,5 +130,5 @@ func (l *load) settle(lane int, entry *heldEntry) (gas uint64) {
 	if entry.isRefused || entry.isExpiredAt(l.time+expiryMargin) {
 		gas += skipGas
 	}
-	return gas + admitGas
+	return gas + admitDepositGas
 }

@@ -191,7 +191,7 @@ func TestBumpsTheFeePastTheMedianTipAtOnce(t *testing.T) {
 }
 
 // The first batch finds the cap and goes at a lower fee. At the full 3 gwei the cap covers 833,333 gas,
-// which is four entries.
+// which is six entries.
 func TestBatchesFitTheNodesFeeCap(t *testing.T) {
 	w := newWorld(t, protocol.Payouts, false)
 	w.destination.Refuse = func(tx *types.Transaction) error {
@@ -201,7 +201,7 @@ func TestBatchesFitTheNodesFeeCap(t *testing.T) {
 		return nil
 	}
 	w.mineSigned(4, small, small, small, small)
-	w.expect("0: [8 0 0]", "1: [4 0 0]", "2: [4 0 0]")
+	w.expect("0: [8 0 0]", "1: [6 0 0]", "2: [2 0 0]")
 }
 
 func TestFailoverToAStandbyAndBack(t *testing.T) {
@@ -369,7 +369,7 @@ func TestNoBatchCountsOnRoomThatARefillCouldGiveToAnother(t *testing.T) {
 
 // This is the example in the planner's comment, less the gas of the entries that are only carried.
 func TestLanesShareABatch(t *testing.T) {
-	for room, want := range map[protocol.Amount]string{2_000_000: "0: [941 30 17]", 280_000: "0: [966 30 0]"} {
+	for room, want := range map[protocol.Amount]string{2_000_000: "0: [950 30 17]", 280_000: "0: [973 30 0]"} {
 		w := newWorld(t, protocol.Deposits, false)
 		w.size, w.destination.Status.CheckpointSize = 400, 400
 		w.restart(func(o *Options) { o.Limits.MaxTxGas = gasOf(protocol.Deposits, o.Limits, 1_000) })

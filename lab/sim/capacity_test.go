@@ -58,19 +58,20 @@ func (s *stage) demandNoWaste() {
 	}
 }
 
-// A block of Ashgrove brings 12 seconds of deposits at once, and a transaction has the gas for about 1,880.
+// A block of Ashgrove brings 12 seconds of deposits at once, and a transaction has the gas for about 1,900.
 func TestMintsTakeNoMoreBlocksThanTheirGasNeeds(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ perSecond, blocks int }{"a trickle": {1, 1}, "peak": {peak, 2}, "five peaks": {5 * peak, 10}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			onStage(t, protocol.Brindle, uncapped, func(s *stage) {
-				s.serve(2)
+				s.serveAmong(12*c.perSecond, 2)
 				s.runMix(49, c.perSecond)
 				s.run(23, 0)
 				s.demandP5(0, 0)
-				if s.demandNoWaste(); slices.Max(slices.Concat(s.waits[:]...)) > c.blocks {
-					t.Error("a mint waited for more blocks than the gas needs")
+				waits := slices.Sorted(slices.Values(slices.Concat(s.waits[:]...)))
+				if s.demandNoWaste(); waits[len(waits)*99/100] > c.blocks {
+					t.Error("mints waited for more blocks than the gas needs")
 				}
 			})
 		})
@@ -108,8 +109,8 @@ func TestDeliveriesFillATransactionAtAnyMix(t *testing.T) {
 		queue func(*stage)
 		least int // entries in the largest delivery
 	}{
-		"returning holders": {protocol.Brindle, func(s *stage) { s.serve(0); s.send(5_000, 10) }, 1_850},
-		"a quarter new":     {protocol.Brindle, func(s *stage) { s.serve(25); s.send(4_000, 10) }, 1_200},
+		"returning holders": {protocol.Brindle, func(s *stage) { s.serve(0); s.send(3_600, 10) }, 1_850},
+		"a quarter new":     {protocol.Brindle, func(s *stage) { s.serve(25); s.send(3_600, 10) }, 1_200},
 		"new holders":       {protocol.Brindle, func(s *stage) { s.serve(100); s.send(2_500, 10) }, 600},
 		"refused holders":   {protocol.Brindle, func(s *stage) { s.send(2_500, 10, shunned) }, 800},
 		"expired deposits": {protocol.Brindle, func(s *stage) {

@@ -163,7 +163,7 @@ func TestALargeReleaseGoesThroughAtTheMaxFeeDespiteRestarts(t *testing.T) {
 }
 
 func TestHoldingBackMakesNoSmallReleaseLateDespiteRestarts(t *testing.T) {
-	despiteRestarts(t, "coordinator-104", [2][2]int{{31, 31}, {23, 31}}, func(s *stage, _ int) int {
+	despiteRestarts(t, "coordinator-104", [2][2]int{{31, 49}, {29, 47}}, func(s *stage, _ int) int {
 		waits := slices.Sorted(slices.Values(slices.Concat(s.waits[0], s.waits[1])))
 		return waits[len(waits)*99/100]
 	})

@@ -480,9 +480,9 @@ func TestMintsCatchUpOnceALimitNoLongerApplies(t *testing.T) {
 					t.Errorf("meanwhile only %d of %d deposits were minted", len(s.waits[0]), sent())
 				}
 				s.moveAway(0)
-				s.baseFee = usualFee
-				if s.run(60, 0); len(s.waits[0]) != sent() {
-					t.Errorf("a minute later %d of %d were", len(s.waits[0]), sent())
+				s.baseFee, s.beforeBlock = usualFee, func() {}
+				if s.run(12+(sent()-len(s.waits[0]))/500, 0); len(s.waits[0]) != sent() {
+					t.Errorf("at 500 a second they would all be minted, and only %d of %d are", len(s.waits[0]), sent())
 				}
 			})
 		})

@@ -94,8 +94,10 @@ func (s *stage) send(count int, dollars protocol.Amount, recipient ...common.Add
 }
 
 // serve gives each transfer another recipient, of whom that percentage are new holders. The others have held the token.
-func (s *stage) serve(percentNew int) {
-	const holders = 2_500 // more than a delivery of mints can hold
+func (s *stage) serve(percentNew int) { s.serveAmong(12*peak, percentNew) }
+
+// serveAmong is serve for more traffic than peak. With fewer holders than one block has transfers, some mints are cheaper.
+func (s *stage) serveAmong(holders, percentNew int) {
 	address := func(n int) common.Address {
 		return common.BytesToAddress(crypto.Keccak256(fmt.Append(nil, "customer", n)))
 	}

@@ -236,7 +236,7 @@ func (w *world) playFlood() {
 	if w.chance(0.5) { // Only the standby is left to see through the rival.
 		w.coordinators[0].gone, w.coordinators[1].gone, w.hostility, w.dawdling = true, false, 0, pick(w, 1, 1, 1, 2, 3, 5)
 	}
-	size, blocks := min(int(source.other().checkpointSize)*w.between(20, 70), 400), pick(w, 1, 1, 10)
+	size, blocks := min(int(source.other().checkpointSize)*w.between(20, 70), 1_600), pick(w, 1, 1, 10)
 	lanes := pick(w, []int{0}, []int{0, 0, 1}, []int{0, 1})
 	for range blocks {
 		w.flood(source, size/blocks, lanes...)
