@@ -20,4 +20,22 @@ the rogue reserves too. A rogue that reserves and idles wastes 2 blocks in 12 of
 It also showed that where a checkpoint does not fit a transaction, as with Circle's token and new holders, every delivery was short, and the rate fell to a fifth. Half a checkpoint is now full. And a stolen admin key could
 book turns for 13 hours by listing one address after another, so `reserve` looks only 9 turns ahead.
 
-**Not shown.** The test has no network delay and no fees. The rule is in a contract of its own, so that another can take its place if it fails the simulation's rivals.
+## With the real coordinators
+
+`lab/sim/slot_test.go` plays the earlier rivals against the Slot, at peak, with network delay, fees and geth's fee cap. Each mint now has a holder of its own, of whom 2% are new.
+A stranger who could only announce now sends a single mint whenever the Slot lets it. These are the p99s of lane 0:
+
+| Rival | Near | 500 ms away | Near, without reserving |
+| --- | --: | --: | --: |
+| First in every block with the least that the Slot takes, beside 800 large deposits | 7 s | 14 s | 66 s and growing |
+| The same with whole checkpoints | 7 s | 18 s | |
+| The least, and every holder is new | 12 s | | 84 s and growing |
+| Listed, and reserves every turn that it can; every holder is new | 15 s | | |
+| Takes only the blocks that a coordinator is about to use; every holder is new | 11 s | 78 s | |
+
+So the ration alone is not enough, since 128 mints a block are under peak. With turns the tip stayed at 1 gwei in all of these. The last figure is [a limit](bugs/coordinator-31.md).
+
+**Wrong guess: that losing a block is the only sign of a rival.** A listed rogue that held every turn made the coordinators wait politely. They lost nothing, reserved nothing, and had a p99 of 84 s.
+A holder that leaves the work undone now counts as a loss.
+
+**What it costs.** Where the source's blocks are under 5 s apart, light traffic waits up to 4 blocks for the ration. A Brindle that makes blocks only on demand needs empty transactions to pass them.

@@ -84,12 +84,11 @@ type Phase uint8
 const (
 	Waiting Phase = iota
 	Open
-	Closed
 	Retired
 )
 
 func (p Phase) String() string {
-	return [...]string{"waiting", "open", "closed", "retired"}[min(p, Retired)]
+	return [...]string{"waiting", "open", "retired"}[min(p, Retired)]
 }
 
 // Tally is a prefix of a lane, with the sum of its amounts and the block in which the lane last changed.

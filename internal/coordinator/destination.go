@@ -156,7 +156,7 @@ func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint6
 
 // isRunning reports whether the inbox takes deliveries.
 func (r *Relayer) isRunning() bool {
-	return !r.status.Paused && (r.status.InPhase() == bridge.Open || r.status.InPhase() == bridge.Closed)
+	return !r.status.Paused && r.status.InPhase() == bridge.Open
 }
 
 func (r *Relayer) cursors() counts { return forecastOf(r.status, 0).cursors }

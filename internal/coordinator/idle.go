@@ -12,7 +12,7 @@ const (
 	// idleAfter is how long a ledger may go without a block before it is taken to make blocks only on demand. It is longer
 	// than a missed slot on Ethereum.
 	idleAfter = 30 * time.Second
-	// slotIdleAfter takes its place while the Slot keeps signed work waiting, since that can take several blocks.
+	// slotIdleAfter takes its place while the Slot keeps signed work waiting. The other blocks that the Slot needs then follow at once.
 	slotIdleAfter = 3 * time.Second
 	// emptyTxGas leaves room for a rollup's charge for data. Unused gas is not charged.
 	emptyTxGas = 300_000
@@ -25,12 +25,14 @@ const (
 func (r *Relayer) wakeLedger(ctx context.Context, p planner, f forecast, now time.Time) error {
 	wait := idleAfter
 	if len(r.pending) == 0 && r.announced == r.head.Number && sum(r.signatures.signed()) > sum(f.cursors) && (!f.ration.allows(1) || r.awaitsTurn()) {
-		wait = slotIdleAfter
+		if wait = slotIdleAfter; r.head.Parent == r.wokenAt {
+			wait = 0
+		}
 	}
 	if now.Sub(r.quietSince) < wait {
 		return nil
 	}
-	r.quietSince = now
+	r.quietSince, r.wokenAt = now, r.head.Hash
 	if len(r.pending) > 0 && !r.simulateNext && r.arePendingSound(p, f) {
 		r.sender.Rebroadcast(ctx, r.pending[0].Nonce, r.status.Contracts.Endpoint)
 		return nil

@@ -30,6 +30,22 @@ func TestOnlyAShortDeliveryWaitsForTheRation(t *testing.T) {
 	}
 }
 
+func TestAnIdleLedgerMakesTheBlocksThatTheRationNeedsAtOnce(t *testing.T) {
+	w := newWorld(t, protocol.Deposits, false)
+	w.destination.NextShortAt = 6
+	w.mineSigned(1, small)
+	w.expect()
+	now := w.destination.Now().Add(slotIdleAfter)
+	for block := range 5 {
+		must.NoError(t, w.relayer.Step(t.Context(), now))
+		if sent := w.destination.Sent; len(sent) != block+1 || (len(sent[block].Data()) > 0) != (block == 4) {
+			t.Fatalf("%d transactions have been sent for block %d, and only the fifth should be a batch", len(sent), block+2)
+		}
+		w.destination.AccountNonce++
+		w.destination.Mine()
+	}
+}
+
 func TestNoRemainderIsLeftToWaitForTheRation(t *testing.T) {
 	for nextShortAt, want := range map[uint64]string{3: "0: [8 0 0]", 4: "0: [7 0 0]"} {
 		w := newWorld(t, protocol.Deposits, false)

@@ -79,7 +79,8 @@ type Relayer struct {
 	triedAt counts
 
 	owed       owed
-	quietSince time.Time // when there was last a new head, or a transaction was sent
+	wokenAt    common.Hash // the last head at which wakeLedger asked for a block
+	quietSince time.Time   // when there was last a new head, or a transaction was sent
 
 	destinationJob, receiptsJob, medianJob job
 	appraisalJobs                          [protocol.Lanes]job

@@ -381,7 +381,7 @@ func TestLanesShareABatch(t *testing.T) {
 }
 
 func TestNothingIsSentToAnEndThatHasNotOpenedOrHasRetired(t *testing.T) {
-	for phase, want := range map[bridge.Phase][]string{bridge.Waiting: nil, bridge.Closed: {"0: [1 0 0]"}, bridge.Retired: nil} {
+	for phase, want := range map[bridge.Phase][]string{bridge.Waiting: nil, bridge.Open: {"0: [1 0 0]"}, bridge.Retired: nil} {
 		w := newWorld(t, protocol.Payouts, false)
 		w.destination.Status.Phase = uint8(phase)
 		w.destination.Mine()

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./sim -count 1 -run '^TestAnAnnouncementThatNoCoordinatorCanServeDoesNotHoldUpRemittances$'
+Test: go test -C lab ./sim -count 1 -run '^TestARivalWithEarlierSignaturesDoesNotHoldUpRemittances$'
 
 # An announcement whose signatures the coordinators lacked held the Minter below peak
 
@@ -18,3 +18,5 @@ could deliver it. At peak the remittances' p99 was 70 s, against 23 s without th
 A second reading broke the first form, two idle blocks for twelve, with a rival that serves only lane 0 ([contracts-22](contracts-22.md)). By reading, a postponement changes only when an announcement binds, and never its end.
 `scripts/mutate` removed each guard of the offers, turns and parts in turn, and a test noticed every one.
 With every coordinator 100 ms or more from its node, this case still misses P5, which is part of [coordinator-31](coordinator-31.md).
+
+**Since.** [The Slot](../rationed-slot.md) replaced announcements and the rule for parts. The test above now guards the same outcome.

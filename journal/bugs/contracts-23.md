@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./sim -count 1 -run '^TestPeakIsMintedWhileTheBaseFeeSwingsAroundTheNeedToCut$'
+Test: go test -C lab ./sim -count 1 -run '^TestPeakIsMintedWhileTheBaseFeeSwings$'
 
 # Mints fell behind peak while the base fee swung around 46 gwei
 
@@ -15,3 +15,5 @@ Each checkpoint took two blocks, which is 245 mints a second.
 **Cost.** None was measured but that of [contracts-24](contracts-24.md), with which it was tested.
 
 **Tried against it.** See contracts-24. It slowed distant coordinators ([coordinator-86](coordinator-86.md)).
+
+**Since.** [The Slot](../rationed-slot.md) replaced announcements and the rule for parts. The test above now guards the same outcome.

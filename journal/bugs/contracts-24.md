@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./sim -count 1 -run '^TestAnnouncementsDoNotSlowTheMinterWhileTheBaseFeeSwings$'
+Test: go test -C lab ./sim -count 1 -run '^TestSingleMintsDoNotSlowTheMinterWhileTheBaseFeeSwings$'
 
 # A stranger that only announced held the Minter below peak while the base fee swung around 59 gwei
 
@@ -20,3 +20,5 @@ Ninety random cycles of the fee between 32 and 68 gwei ran for 192 s at peak, wi
 After them three had, at 30 to 35 s, where they had had 29, 32 and 67 s. All three had large deposits, 100 ms, and fees of 55 to 63 gwei. One had a steady 62 gwei and no stranger, which is [coordinator-32](coordinator-32.md).
 A second reading compared six patterns of the fee before and after the fixes. With a reorg at every seventh block, or a node that was down one second in nine, no p99 was over 14 s.
 It found that distant coordinators were slowed ([coordinator-86](coordinator-86.md)), and that a paying rival now breaks P5 at fees at which it could not ([contracts-30](contracts-30.md)).
+
+**Since.** [The Slot](../rationed-slot.md) replaced announcements and the rule for parts. The test above now guards the same outcome.

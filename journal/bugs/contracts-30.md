@@ -1,5 +1,5 @@
-Status: open
-Test: go test -C lab ./sim -count 1 -run '^TestARivalCannotUseTheExcuseOfOneCostlyBlockToSlowTheMinter$'
+Status: fixed
+Test: go test -C lab ./sim -count 1 -run '^TestARivalCannotUseCostlyBlocksToSlowTheMinter$'
 
 # One block in four above 51 gwei lets a rival that wins every block hold mints below peak
 
@@ -8,10 +8,10 @@ Before the fix of [contracts-24](contracts-24.md), which caused this, it was 15 
 
 **Cause.** A delivery above 51 gwei excuses parts for three more blocks, whoever sends them. So [contracts-21](contracts-21.md) no longer needs a fee that stays high.
 
-**Why it is open.** Three other rules were built. With an excuse of two blocks the p99 after 96 s was 35 s, and with one block 33 s. The last also brought back a growing backlog for a stranger that only announces.
+**Why it stayed open.** Three other rules were built. With an excuse of two blocks the p99 after 96 s was 35 s, and with one block 33 s. The last also brought back a growing backlog for a stranger that only announces.
 The third wanted parts of two thirds of an ether in the excused blocks. It refused an honest coordinator's part, and by reading a rival could still spend two blocks on each checkpoint, for which peak has no room.
 
 **Why the excuse stays.** Without it, a stranger holds mints below peak for the price of its announcements, while the fee swings around 59 gwei. This rival must outbid everybody in every block, and pay for all the mints. Nothing is lost in either case.
 It cannot be done at usual fees: the excuse rests on the block's own base fee, which no sender can fake, and by reading a part under 490 entries is never excused below 17 gwei.
 
-**Until then.** Nothing helps but a lower base fee, or a rival that stops paying. A deposit that waits past its deadline is refunded.
+**Fix.** [The Slot](../rationed-slot.md) replaced announcements and the rule for parts, so there is no excuse left to use. The same fees and rival keep P5.

@@ -30,3 +30,5 @@ At the Minter it now prefers at least a checkpoint. The seeds found that keeping
 A longer run had a p99 of 33 s, because the coordinators stood by while the rival worked through one announcement, and made the next too late.
 A second reading played announcements that no coordinator can serve, which broke P5 ([contracts-20](contracts-20.md)), and rivals that leave blocks idle ([coordinator-30](coordinator-30.md), [coordinator-31](coordinator-31.md)).
 By reading, a losing offer changes nothing but the announcements, they can only refuse a delivery, and they end within 64 blocks, so none matters after a repair's timelock or at a successor.
+
+**Since.** [The Slot](../rationed-slot.md) replaced announcements and the rule for parts. The test above now guards the same outcome.

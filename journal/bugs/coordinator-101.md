@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestLane0DoesNotWaitForABatchThatSurvivesDelays$'
+Test: go test ./internal/coordinator -count 1 -run '^TestLanesShareABatch$'
 
 # Preferring a batch that no delay spoils leaves small mints waiting
 
@@ -17,3 +17,5 @@ Asking that of every lane brings back coordinator-96's seed.
 
 **Tried against it.** A second reading saw the test fail without the condition, and had the planner play 4,000 histories of its own, with tight caps, bursts, gas limits and lane checkpoints.
 Each lane's longest wait was the same as when the first plan is always taken. Without the condition, lane 0's grew in 408, by up to 84 s. No batch was late in them.
+
+**Since.** `LaneLeftShort` is gone, so no delay spoils a batch. The test above now guards the same outcome.

@@ -15,4 +15,6 @@ The one that was kept helps in most histories, but not in all: the test's wait i
 
 **Until then.** Keep `max_fee_gwei` well above the base fee, or the Vault's burst cap well above the largest transfer.
 
-**Test.** One coordinator, 500 ms from its nodes, restarts every 17 s. The release waits 49 s. It is expected to fail.
+**Since releases are timed.** `makeWay` and `holdsBack` are gone, and a block's releases are [planned together](../planning-by-cost.md). The first history now passes. In 32 histories with one coordinator at 500 ms that restarts every 17 to 31 s, the large release was late in 8, against 15 before. A new process still cannot replace what the last one sent at the max fee.
+
+**Test.** The first history must be on time. One with a restart every 23 s is expected to fail.

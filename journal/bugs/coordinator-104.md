@@ -13,4 +13,6 @@ Both longer holds in coordinator-100 were tried. No fix is shown to be impossibl
 
 **Until then.** Keep `max_fee_gwei` well above the base fee, or the Vault's burst cap well above the largest transfer.
 
-**Test.** One coordinator, 500 ms from its nodes, restarts every 29 s. The p99 is 30 s. It is expected to fail, and does not without the fix of coordinator-100.
+**Since releases are timed.** Now that all releases [wait until just before their block](../planning-by-cost.md), a restart in those seconds costs all of them a block, and the large one takes the next. In 32 histories with one coordinator at 500 ms that restarts every 17 to 31 s, the smaller releases' p99 was 30 s or more in 19, against 4 before, and at worst 42 s. So the bug has become more frequent. It still needs the least burst cap, a base fee near `max_fee_gwei`, and restarts.
+
+**Test.** The first history, with a restart every 29 s, is still expected to fail. Another must be on time.

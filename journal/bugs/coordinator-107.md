@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test -C lab ./sim -count 1 -run '^TestADistantCoordinatorCatchesUpThroughANodeThatServesFewBlocksOfLogs$'
 
 # A distant coordinator is slow to read a backlog through a node that serves only a few blocks of logs at a time
@@ -21,6 +21,6 @@ The test needs no rival. Twenty deposits, nine blocks apart, are minted so long 
 **Cause.** A `LaneReader` finds the node's limit by halving, at two round trips each, and tries a wider range again after some successes. Each run points back only to the lane's previous change, so within a narrow range
 it walks back to the cursor and then forward, at about one round trip each way for every block that has deposits. Nothing can be sent until a lane is read up to a signed checkpoint.
 
-**Why it is open.** No fix was built. It is only a delay, after an outage, and needs both the distance and the limit. Reading several narrow ranges at once should cure it, but the signers, the monitor and the commands share that reader.
+**Why it stayed open.** No fix was built. It is only a delay, after an outage, and needs both the distance and the limit. Reading several narrow ranges at once should cure it, but the signers, the monitor and the commands share that reader.
 
-**Until then.** Run one coordinator near its Ashgrove node, or give it one that serves 100 blocks of logs or more.
+**Fix.** A `LaneReader` reads up to 16 narrow ranges forward in one round trip. The test's case takes 22 s, and 51 s with that switched off. `TestNarrowRangesAreReadTogether` counts the round trips.

@@ -1,5 +1,5 @@
-Status: open
-Test: go test -C lab ./sim -count 1 -run '^TestNoBatchFollowsOneThatHasLostItsTurn$'
+Status: fixed
+Test: go test ./internal/coordinator -count 1 -run '^TestNoBatchCountsOnOneThatTheSlotWillRefuse$'
 
 # A distant coordinator sends a batch behind one that a rival has put out of turn
 
@@ -22,8 +22,6 @@ Block 41 showed that nonce 13 was out of turn. But `sendBatches` asks only wheth
 The oracle's message is too harsh, since a race does explain the revert. In its replay nonce 13 fails too, and nonce 14 succeeds through lane 0. So the batch does not count as doomed, and no cursor is lower than in the replay,
 which `MissingEntries` requires. It has no case for a rival that takes the only run without a gap.
 
-**Why it is open.** No fix was built. It costs one reverted batch and that block's mints, and needs the distance, an announcement and a rival that comes first twice. The oracle was left as it is.
+**Why it stayed open.** No fix was built. It costs one reverted batch and that block's mints, and needs the distance, an announcement and a rival that comes first twice. The oracle was left as it is.
 
-**Until then.** Run the leading coordinator near its Brindle node.
-
-**Test.** That seed, which is expected to fail.
+**Fix.** Lanes no longer have turns. The like case under the Slot is a batch in flight that a rival has made short. `planner.behind` now plays each batch in flight by all of the inbox's rules, so the next one starts from the right place. The seed tells another story now.

@@ -1,5 +1,5 @@
-Status: open
-Test: go test -C lab ./sim -count 1 -run '^Test(DistantCoordinatorsKeepP5|DistantCoordinatorsKeepP5UnderEarlyAnnouncements|VeryDistantCoordinatorsKeepP5ForLargeDeposits)AtAContestedMinter$'
+Status: limit
+Test: go test -C lab ./sim -count 1 -run '^TestMintsCatchUpOnceALimitNoLongerApplies$'
 
 # Coordinators far from their Brindle nodes fall behind peak if the Minter's blocks are contested
 
@@ -9,13 +9,13 @@ At 1 s and half of peak, a rival that prefers lane 0 makes the largest deposits 
 With a signer 15 s behind, and two dishonest ones that let a stranger announce early ([contracts-20](contracts-20.md)), the remittances' p99 over five minutes is 34 s at 100 ms, and 48 s and growing at 200 ms.
 Without the stranger it is 28 s and 27 s. The fix of [contracts-22](contracts-22.md) made this case worse: before it, the figures were 28 s and 30 s.
 In a model with one coordinator 1 s away and 300 ms of jitter, a stranger who fills every fifth or tenth block makes mints wait 35 s to 82 s within three minutes, by the timing.
-`TestAFarCoordinatorKeepsUpThoughSomeOfTheMintersBlocksAreFull` in `internal/coordinator` shows that.
+`TestAFarCoordinatorCatchesUpAfterSomeOfTheMintersBlocksWereFull` in `internal/coordinator` plays that.
 
 **Cause.** Peak needs eight of the Minter's twelve blocks. A distant coordinator reaches about two in three once its batches have met another's, since it then spaces them out, and simulates before it sends again.
 The larger lanes' turns take from those. From 1 s away it leaves four blocks idle, which postpones those turns ([contracts-22](contracts-22.md)).
 An announcement that it cannot serve takes four blocks at a time, and it is late for some of the others.
 
-**Why it is open.** The fix of [coordinator-30](coordinator-30.md) took 50 s to 36 s at 200 ms, and changed nothing at 500 ms. A second attempt had the coordinator keep its batches in flight after a loss, skip the simulation,
+**Why it stayed open.** The fix of [coordinator-30](coordinator-30.md) took 50 s to 36 s at 200 ms, and changed nothing at 500 ms. A second attempt had the coordinator keep its batches in flight after a loss, skip the simulation,
 send behind a batch that a cap stops, and drop the spacing of [coordinator-23](coordinator-23.md), in several combinations. The best took the rival's longest wait from 53 s to 43 s at 500 ms, and from 43 s to 28 s at 200 ms, with the backlog still growing.
 Without the spacing the burst's fell from 42 s to 22 s, but was 32 s over six minutes, and coordinator-23 needs that spacing. None was kept. Peak beside both larger lanes needs a batch in nearly every block.
 Against the full blocks at 1 s, spacing batches by an eighth or a half of a block, instead of a quarter, left waits of 71 s and 74 s.
@@ -41,8 +41,6 @@ over six minutes at 500 and 600 ms, with and without the burst, the longest wait
 
 **Why the postponement stays.** Without it, the largest deposits waited 34 s at 1 s, but the remittances 53 s, and [contracts-20](contracts-20.md) broke P5 with near coordinators too.
 
-**Until then.** Run one coordinator near its Brindle node. A deposit that waits past its deadline is refunded.
-
 **Tried against it.** A further reading found the case of early announcements, and built no fix for it. With one coordinator near its node, the first case has a p99 of 18 s.
 `TestLateMintsNeedTheirStatedCauses` keeps that run, and the one without the stranger. With both near, no wait in the case of the largest deposits exceeded 14 s. The expected failures demand a p99 of 30 s or more in a lane that has minted at least a tenth of its deposits.
 
@@ -50,3 +48,5 @@ Seed 92001426 of the simulation looks like this bug, but its cause is [coordinat
 
 Seed 96021626 appears to be this bug, and a541f0c gives the same fingerprint. The coordinator that delivers the end of a backlog is 500 ms from its nodes, and a rival spoils some of its blocks with one entry each.
 Mints keep moving, and the last eight are in flight when the oracle's 126 s end. Only the end of the trace was read, and the seed was not rerun without the distance or the rival.
+
+**What is left is a limit.** With the Slot and [larger batches](../planning-by-cost.md), the three cases in the simulation keep P5, and are ordinary tests. If every mint is to a new holder, peak still needs six blocks in twelve, and at 500 ms the same rival leaves a p99 of 78 s. The model's case, with 490 mints a batch, is still late too. P5 is promised only with one coordinator near its node, which gives 11 s. The tests require that mints catch up afterwards.

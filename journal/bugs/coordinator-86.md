@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./sim -count 1 -run '^TestDistantCoordinatorsCutNoCheckpointThatFitsWhole$'
+Test: go test -C lab ./sim -count 1 -run '^TestCoordinatorsAt400msKeepP5WhileTheBaseFeeSwings$'
 
 # Distant coordinators fell behind peak by cutting checkpoints that fitted whole
 
@@ -18,3 +18,5 @@ With no stranger, at 400 ms, it went from 24 to 39 s, and with 46 and 51 gwei fr
 **Tried against it.** Eight patterns of the fee between 46 and 61 gwei, at 200, 300 and 400 ms, for 144 s. None that had kept P5 before those fixes breaks it now. Going by the measured round trip instead was worse at 200 ms.
 A second reading found that a stranger could bring this on a near coordinator ([coordinator-87](coordinator-87.md)). One push of 16 or 30 s, or a few slow seconds on the link, did no lasting harm.
 Runs of 288 s showed that it did break P5 at 200 ms, with 55 and 61 gwei ([coordinator-88](coordinator-88.md)).
+
+**Since.** [The Slot](../rationed-slot.md) replaced announcements and the rule for parts. The test above now guards the same outcome.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./sim -count 1 -run '^TestAStrangerCannotMakeANearCoordinatorStopCutting$'
+Test: go test -C lab ./sim -count 1 -run '^TestAStrangerWhoAlsoFillsBlocksDoesNotSlowANearCoordinator$'
 
 # A stranger that took four blocks in 32 made a near coordinator fall behind peak
 
@@ -17,3 +17,5 @@ With 8 s in each 24 it was 60 s.
 **Tried against it.** The runs of 576 s had an oracle that lets a near coordinator lose a batch to its own, as coordinator-33 describes.
 A second reading saw the test fail without the fix, and ran five patterns of full blocks, at 20 and 150 ms, with 49 and 55 gwei and with 55 and 61. At 20 ms all kept P5 but the densest at the higher fees.
 That one, and the higher fees at 150 ms, are [coordinator-88](coordinator-88.md) and [coordinator-89](coordinator-89.md). The simulation passed 2,000 seeds from 89,100,000.
+
+**Since.** [The Slot](../rationed-slot.md) replaced announcements and the rule for parts. The test above now guards the same outcome.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./sim -count 1 -run '^TestDistantCoordinatorsGoOnCuttingWhileTheBaseFeeKeepsForcingIt$'
+Test: go test -C lab ./sim -count 1 -run '^TestCoordinatorsAt200msKeepP5ForLongWhileTheBaseFeeSwings$'
 
 # A stranger that only announced held coordinators 200 ms from their nodes below peak
 
@@ -19,3 +19,5 @@ A first version went by a single such fee. With one in six blocks, at 400 ms, it
 The simulation passed 2,000 seeds from 89,100,000.
 A second reading saw the test fail without the fix, and ran eight patterns at 200 ms, and five of them at 300 ms, for 288 or 720 s. In 720 s this case breaks P5 again, with 35 s in place of 83 s,
 and one pattern went from 18 to 43 s. Both are [coordinator-94](coordinator-94.md). At 300 ms that pattern went from 85 to 99 s, and another from 20 to 30 s in 288 s, but from 50 to 44 s in 720 s.
+
+**Since.** [The Slot](../rationed-slot.md) replaced announcements and the rule for parts. The test above now guards the same outcome.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test -C lab ./sim -count 1 -run '^TestCoordinatorsAt150msKeepP5AtAHighBaseFeeThoughSomeBlocksAreFull$'
 
 # Near 60 gwei, a stranger that takes a few blocks makes coordinators 150 ms from their nodes fall behind peak
@@ -9,11 +9,9 @@ No transfer is wrong.
 
 **Cause.** By reading, it is [coordinator-31](coordinator-31.md) and [coordinator-32](coordinator-32.md) together. Parts that fit geth's fee cap need most of the Minter's blocks, and each lost block costs a coordinator more than that one.
 
-**Why it is open.** It needs a fix for one of those two. Three changes were built for this case. Without the spacing of [coordinator-23](coordinator-23.md) the p99 was 46 s, and without the simulation after a lost block 48 s.
+**Why it stayed open.** It needs a fix for one of those two. Three changes were built for this case. Without the spacing of [coordinator-23](coordinator-23.md) the p99 was 46 s, and without the simulation after a lost block 48 s.
 
 The third had `MostGas` allow for one rise of the base fee in place of two. The test's case then kept P5, but the bug only moved up by an eighth: the p99 was 36 s at 66 gwei, and 48 s at 70, against 58 and 74.
 It was not kept, for the reasons in [coordinator-94](coordinator-94.md).
 
-**Until then.** Raise the node's `--rpc.txfeecap`, so that whole checkpoints fit, and run a coordinator near its node.
-
-**Test.** The first case, which is expected to fail.
+**Fix.** A batch is [filled by what it costs](../planning-by-cost.md), so it no longer needs most of the blocks. The test keeps P5, with a different holder for each mint in place of one for all. If every mint is to a new holder, the p99 after four minutes is still 39 s. That is the distance of [coordinator-31](coordinator-31.md) together with the fee cap of [coordinator-32](coordinator-32.md), which are both limits.

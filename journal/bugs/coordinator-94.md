@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test -C lab ./sim -count 1 -run '^TestCoordinatorsAt200msKeepP5ForLongWhileTheBaseFeeSwings$'
 
 # A base fee that swings up to 61 gwei still holds coordinators 200 ms from their nodes below peak
@@ -18,7 +18,7 @@ So that fix only slows the backlog in its own case, and it brought on the fourth
 
 **Cause.** By reading, a distant coordinator must guess whether the next fee forces a cut, and has too few blocks to make up for a wrong guess ([coordinator-31](coordinator-31.md)).
 
-**Why it is open.** The fix stays, since the old bug was worse: it broke P5 in five of these, and by more. Narrowing it to three high fees was built and dropped, because it only trades the fourth case for the third.
+**Why it stayed open.** The fix stays, since the old bug was worse: it broke P5 in five of these, and by more. Narrowing it to three high fees was built and dropped, because it only trades the fourth case for the third.
 
 Allowing for one rise of the base fee in `MostGas`, in place of two, was built too. Both cases of the test then kept P5, and no other test in `turns_test.go` failed. But by reading, that is because 61 gwei no longer forces a cut,
 so the tests of cutting at that fee would stop testing it. These are the p99s at higher fees, over 360 s:
@@ -35,6 +35,4 @@ so the tests of cutting at that fee would stop testing it. These are the p99s at
 From 20 ms, all were between 11 and 16 s either way. So it helps in most cases, makes one worse, and closes neither this bug nor [coordinator-89](coordinator-89.md). It was not kept.
 It is the most promising start for another attempt, which must also move `noteCost`'s threshold and the fees of those tests.
 
-**Until then.** Raise the node's `--rpc.txfeecap`, so that whole checkpoints fit, or run a coordinator near its node.
-
-**Test.** The first and the fourth case, which are expected to fail.
+**Fix.** [The Slot](../rationed-slot.md) replaced announcements and the rule for parts. A batch can end anywhere, so there is no cut to guess at. Both cases keep P5, with a different holder for each mint in place of one for all. If every mint is to a new holder, the p99 after four minutes is still 32 s. That is the distance of [coordinator-31](coordinator-31.md) together with the fee cap of [coordinator-32](coordinator-32.md), which are both limits.

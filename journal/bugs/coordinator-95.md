@@ -1,5 +1,5 @@
-Status: open
-Test: go test -C lab ./sim -count 1 -run '^TestMakingWayLeavesNoBatchToRevert$'
+Status: fixed
+Test: go test -C lab ./sim -count 1 -run '^TestOpeningABlockLeavesNoBatchToRevert$'
 
 # Making way for a large release leaves the coordinator's later batches to revert
 
@@ -12,10 +12,8 @@ Seed 96023040 shows it too, with the same steps.
 `makeWay` abandons both batches, and the burn's replaces nonce 1. It leaves no room for another, so nothing replaces nonce 2, which stays in the mempool and runs without
 the entry before it. The oracle is right: nothing but the coordinator caused that.
 
-**Why it is open.** It costs gas and a block, and needs a burst cap that one transfer nearly fills. A fix was built (58b95a4), which cancelled the nonces that were left over after sending.
+**Why it stayed open.** It costs gas and a block, and needs a burst cap that one transfer nearly fills. A fix was built (58b95a4), which cancelled the nonces that were left over after sending.
 It ended these reverts, but a second reading found that it made releases later, near `max_fee_gwei` ([coordinator-97](coordinator-97.md)) and beside a rival ([coordinator-98](coordinator-98.md)). So it was undone, and a further reading found nothing of it left in the code.
 A leftover batch is of use if a rival comes first, which a coordinator cannot know when it must choose. By reading, cancelling before sending has both faults too.
 
-**Until then.** Keep the Vault's burst cap well above the largest transfer.
-
-**Test.** That seed, which is expected to fail.
+**Fix.** `makeWay` is gone. A block's releases are [planned together](../planning-by-cost.md), so the large one can go first without replacing anything. The seed tells another story now. The test has a large release become final at each second of a block in turn, and allows no revert.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./sim -count 1 -run '^TestASmallBatchSurvivesAShortDelay$'
+Test: go test ./internal/coordinator -count 1 -run '^TestTheMinterAcceptsEveryBatchAndNothingDeliverableIsLeft$'
 
 # A small batch that is right on time and 30 s late can revert in between
 
@@ -30,3 +30,5 @@ It also passed 4,000 new seeds from 93,000,000.
 
 A second reading added limits on bytes and gas, daily caps and lane checkpoints, and found coordinator-101. In the simulation, 48 histories under tight caps, with announcements, a rival, distance or a high base fee,
 had the same longest and mean waits and reverts as at a541f0c. So did they when every batch that opens a block was made to go as a part, which happened 346 times under announcements.
+
+**Since.** `LaneLeftShort` is gone, so no delay spoils a batch. The test above now guards the same outcome.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./sim -count 1 -run '^TestBatchesThatMadeWayDeliverIfARivalSpoilsTheBlock$'
+Test: go test -C lab ./sim -count 1 -run '^TestNoLaneIsLateIfARivalSpoilsTheBlockOfALargeRelease$'
 
 # Cancelling the batches that made way delays releases beside a rival
 
@@ -13,3 +13,5 @@ Lane 1's longest wait grew by over 2 s in seven, at worst from 23 s to 52 s, and
 **Test.** It fails at 31efa20.
 
 **Cost.** coordinator-95 is open again. In 24 histories with lost requests, 266 batches revert in place of 6.
+
+**Since.** `makeWay` is gone. The test above now guards the same outcome.

@@ -204,10 +204,10 @@ func TestTheBlockAfterAReorgOfAshgroveMakesItGood(t *testing.T) {
 				fork := s.head().Number - 6
 				s.reorg(fork, timesOf(s.chain()[fork+1:]), lose)
 				s.runMix(6, peak)
-				if next, _ := s.waiting(0); next != nil && next.finalAt < s.ticks {
-					t.Errorf("the inbox is only at %s", s.head().books.consumed)
+				reverts, _ := s.waste()
+				if next, _ := s.waiting(0); (next != nil && next.finalAt < s.ticks) || reverts > 2*6 {
+					t.Errorf("the inbox is at %s, and %d batches reverted", s.head().books.consumed, reverts)
 				}
-				t.Log(s.waste())
 			})
 		})
 	}

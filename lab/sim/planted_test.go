@@ -36,7 +36,7 @@ var bugs = []plantedBug{
 	// The next five waste gas and delay nobody, so only the check of each revert's cause can find them.
 	{
 		"sending to a paused inbox", "internal/coordinator/destination.go",
-		"return !r.status.Paused && (", "return (", "bad batch",
+		"return !r.status.Paused && ", "return ", "bad batch",
 	},
 	{
 		"sending the Minter two batches for one block after a repair", "internal/coordinator/send.go",
