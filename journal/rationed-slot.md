@@ -27,11 +27,11 @@ A stranger who could only announce now sends a single mint whenever the Slot let
 
 | Rival | Near | 500 ms away | Near, without reserving |
 | --- | --: | --: | --: |
-| First in every block with the least that the Slot takes, beside 800 large deposits | 7 s | 14 s | 66 s and growing |
-| The same with whole checkpoints | 7 s | 18 s | |
-| The least, and every holder is new | 12 s | | 84 s and growing |
-| Listed, and reserves every turn that it can; every holder is new | 15 s | | |
-| Takes only the blocks that a coordinator is about to use; every holder is new | 11 s | 78 s | |
+| First in every block with the least that the Slot takes, beside 800 large deposits | 7 s | 18 s | 66 s and growing |
+| The same with whole checkpoints | 7 s | 15 s | |
+| The least, and every holder is new | 10 s | | 84 s and growing |
+| Listed, and reserves every turn that it can; every holder is new | 22 s | | |
+| Takes only the blocks that a coordinator is about to use; every holder is new | 16 s, with one near | 78 s | |
 
 So the ration alone is not enough, since 128 mints a block are under peak. With turns the tip stayed at 1 gwei in all of these. The last figure is [a limit](bugs/coordinator-31.md).
 

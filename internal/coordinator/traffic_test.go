@@ -95,7 +95,7 @@ func newTraffic(t *testing.T, direction protocol.Direction) *traffic {
 		gasUsed: map[uint64]uint64{}, gasLimits: map[uint64]uint64{}, gasPerEntry: 40_000,
 	}
 	w.source.Batched, w.size, w.destination.Status.CheckpointSize = true, uint64(defaults.CheckpointSize), defaults.CheckpointSize
-	w.source.Individuals, w.destination.MintGas = true, 29_500 // A transaction holds about 490 mints, or 380 payouts.
+	w.source.Individuals, w.destination.MintGas = true, 30_800 // A transaction holds about 490 mints, or 380 payouts.
 	return w
 }
 
@@ -238,6 +238,9 @@ func (w *traffic) mineDestination() {
 			tx.from.reverted++
 		}
 		gas := entriesOf(tx.Transaction) * min(w.gasPerEntry, tx.from.relayer.options.Limits.GasPerEntry) // More would shrink its batches.
+		if w.route.Direction == protocol.Deposits {
+			gas = entriesOf(tx.Transaction) * w.destination.MintGas
+		}
 		w.receipts[tx.Hash()], w.highestTip = ethrpc.Receipt{Block: number, Succeeded: succeeded, GasUsed: gas}, max(w.highestTip, tx.GasTipCap().Int64())
 	}
 	if w.crowdTip > 0 {

@@ -23,4 +23,4 @@ is worse than it was, and only while somebody pays a third of an ether a second.
 **Tried against it.** A further reading ran eight patterns of the base fee between 50 and 62 gwei, with and without large deposits. The remittances missed P5 only at peak with a fee that crossed about 59 gwei in every block, at worst with a p99 of 47 s, and one run
 found [coordinator-33](coordinator-33.md). Without the rival's parts, or without the announcements, the three cases have a p99 of 10 s or less, which `TestLateMintsNeedTheirStatedCauses` keeps. In the small blocks, the lane moves by about one checkpoint in 18 s. It built no fix.
 
-**Fix.** [The Slot](../rationed-slot.md) replaced announcements and the rule for parts, and no contract looks at the base fee any more. Both cases keep P5. With every mint to a new holder, a rival that comes first in every block at 56 gwei leaves a p99 of 13 s.
+**Fix.** [The Slot](../rationed-slot.md) replaced announcements and the rule for parts, and no contract looks at the base fee any more. Both cases keep P5. With every mint to a new holder, a rival that comes first in every block at 56 gwei leaves a p99 of 12 s.

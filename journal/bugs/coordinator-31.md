@@ -49,4 +49,4 @@ Seed 92001426 of the simulation looks like this bug, but its cause is [coordinat
 Seed 96021626 appears to be this bug, and a541f0c gives the same fingerprint. The coordinator that delivers the end of a backlog is 500 ms from its nodes, and a rival spoils some of its blocks with one entry each.
 Mints keep moving, and the last eight are in flight when the oracle's 126 s end. Only the end of the trace was read, and the seed was not rerun without the distance or the rival.
 
-**What is left is a limit.** With the Slot and [larger batches](../planning-by-cost.md), the three cases in the simulation keep P5, and are ordinary tests. If every mint is to a new holder, peak still needs six blocks in twelve, and at 500 ms the same rival leaves a p99 of 78 s. The model's case, with 490 mints a batch, is still late too. P5 is promised only with one coordinator near its node, which gives 11 s. The tests require that mints catch up afterwards.
+**What is left is a limit.** With the Slot and [larger batches](../planning-by-cost.md), the three cases in the simulation keep P5, and are ordinary tests. If every mint is to a new holder, peak still needs six blocks in twelve, and at 500 ms the same rival leaves a p99 of 78 s. The model's case, with 490 mints a batch, is still late too. P5 is promised only with one coordinator near its node, which gives 16 s. The tests require that mints catch up afterwards.
