@@ -29,10 +29,10 @@ func TestFinalityByTag(t *testing.T) {
 	deployer := w.parties["deployer"]
 	deployer.write("config.toml", strings.ReplaceAll(w.plan(), "deepest_reorg = 2", "finality_tag = 'finalized'"))
 	deploying := deployer.begin([]string{"deploy", "--send"})
-	for _, l := range []*ledger{a, b} {
+	for side, l := range []*ledger{a, b} {
 		w.eventually(func() error {
-			if l.number("eth_getTransactionCount", deployer.account, "latest") == 0 {
-				return fmt.Errorf("nothing has been created on %s", l.name)
+			if l.number("eth_getTransactionCount", deployer.account, "latest") < creations[side] {
+				return fmt.Errorf("not all has been created on %s", l.name)
 			}
 			return nil
 		})

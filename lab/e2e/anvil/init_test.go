@@ -72,7 +72,7 @@ func TestABridgeFromInitCarriesADollarLikeUSDT(t *testing.T) {
 	signer.write("config.toml", strings.Replace(config, w.brindle.url(""), w.brindle.without("finalized"), 1))
 	signer.expect(1, "does not serve the finalized block", "doctor", "signer")
 	signer.write("config.toml", config)
-	w.brindle.setGasLimit(10_000_000)
+	w.brindle.setGasLimit(8_000_000)
 	signer.expect(1, "does not fit a transaction", "doctor", "signer")
 }
 

@@ -90,7 +90,7 @@ func TestDeployRefusesWhatCannotWork(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, startAnvil)
 	code, key := w.compileTether(), evmtest.Key("deployer")
-	for _, name := range append([]string{"deployer", "monitor", "admin", "guardian"}, signers...) {
+	for _, name := range append([]string{"deployer", "coordinator", "monitor", "admin", "guardian"}, signers...) {
 		w.parties[name] = &party{world: w, name: name, account: evmtest.Key(name).Address(), keyTable: "[key]\nkeystore = 'k'\npassword_file = 'p'\n"}
 	}
 	w.brindle.fund(key.Address())
@@ -167,7 +167,7 @@ func TestDeployRefusesWhatCannotWork(t *testing.T) {
 func TestDeployLeavesNoFileWithTheWrongBlocks(t *testing.T) {
 	t.Parallel()
 	w, key := newWorld(t, startAnvil), evmtest.Key("deployer")
-	for _, name := range append([]string{"deployer", "monitor", "admin", "guardian", "alice"}, signers...) {
+	for _, name := range append([]string{"deployer", "coordinator", "monitor", "admin", "guardian", "alice"}, signers...) {
 		w.parties[name] = &party{world: w, name: name, account: evmtest.Key(name).Address(), keyTable: "[key]\nkeystore = 'k'\npassword_file = 'p'\n"}
 	}
 	w.issueDollars()

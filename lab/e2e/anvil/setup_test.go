@@ -19,6 +19,9 @@ import (
 
 var feeRecipient = common.HexToAddress("0x0000000000000000000000000000000000000Fee")
 
+// creations is how many contracts a new bridge has on each ledger.
+var creations = [2]uint64{9, 10}
+
 var signers = []string{"signer-1", "signer-2", "signer-3", "signer-4", "signer-5"}
 
 // makeKeys has each party make its own. The first signer's is on the token, if there is one. A key in a KMS exists already.
@@ -133,7 +136,7 @@ func (w *world) deploy() {
 	refused("'5s'", "'6s'", "from another plan")
 	deployer.expect(0, "already", "deploy", "--send")
 	deployer.expect(0, "already", "deploy", "--send")
-	if sent(w.ashgrove) != 9 || sent(w.brindle) != 10 {
+	if sent(w.ashgrove) != creations[0] || sent(w.brindle) != creations[1] {
 		w.t.Fatalf("three runs sent %d and %d transactions", sent(w.ashgrove), sent(w.brindle))
 	}
 	w.shareDeployment()
