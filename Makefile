@@ -110,7 +110,7 @@ planted:
 planted-contracts: $(NPM)
 	scripts/mutate --bugs
 
-# Also shows that the contracts' tests notice the removal of any one guard. It takes hours of CPU, so CI leaves it out.
+# Also shows that the contracts' tests notice the removal of any one guard. It takes 15 minutes on 32 cores, so CI leaves it out.
 mutate: planted-contracts
 	scripts/mutate
 
