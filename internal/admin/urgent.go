@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/service"
 )
 
@@ -22,7 +24,11 @@ func Pause(contracts []*Contract) Task {
 		if r.err != nil {
 			return Proposal{}, r.err
 		}
-		return Proposal{Calls: []Call{call}}, nil
+		proposal := Proposal{Calls: []Call{call}}
+		if r.status.InPhase() == bridge.Waiting {
+			proposal.Notes = []string{fmt.Sprintf("WARNING: %s: version 1 is still in service, and this pauses only its successor.", contract.Side)}
+		}
+		return proposal, nil
 	})
 }
 

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/admin -count 1 -run '^TestACallIsMadeOnceThoughItsCommandIsRunAgainBeforeAReorg$'
 
 # An admin's call is made twice if its command is run again, and a reorg gives the first run its nonce back
@@ -8,11 +8,10 @@ A reorg then replaces those blocks, and the new branch has both runs' transactio
 
 **Cause.** The contracts run a call as often as it is sent, and a transaction that has been signed cannot be taken back.
 
-**Fix, in part.** One run used to sign both copies by itself. It now keeps a call on one nonce ([admin-sending](../admin-sending.md)), which `TestACallIsMadeOnceThoughAReorgGivesItsNonceBack` shows.
+**Fix, in part.** One run used to sign both copies by itself. It then kept a call on one nonce ([admin-sending](../admin-sending.md)).
 
-**Why it is open.** The commands keep no state, so a second run cannot know of the first. A first run that waited until the other transaction was final was built earlier, and taken out:
-a stolen admin can make `replace` lose its nonce to `cancel-all --watch`, and so hold up its own removal by that wait each time. Only contracts that refuse a repeated call close it.
+**Fix.** Every call goes through the role's executor. The two runs name the same history, so whichever comes second reverts. Copies within one run share an ID too.
 
-**Until then.** Run one command at a time with each key. After "cannot tell", let the block that it names become final before running it again.
+**Test.** Both transactions get into blocks, and one makes the call. A run no longer gives up at a lost nonce, so the test interrupts the first.
 
-**Test.** It is expected to fail.
+**What did not work.** A first run that waited until the other transaction was final. A stolen admin could make `replace` lose its nonce to `cancel-all --watch`, and so hold up its own removal by that wait each time.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/admin -count 1 -run '^TestAPauseWhoseReceiptIsWithheldDoesNotUndoAResume$'
 
 # A pause whose receipt the nodes withhold undoes a resume that comes meanwhile
@@ -8,10 +8,7 @@ A cancellation likewise removes what was scheduled meanwhile. The call is also r
 
 **Cause.** A used nonce without a receipt looks the same whether the call took it or another transaction of the key did.
 
-**What the command does.** It sends the call again as soon as a block shows that it is needed, and never otherwise. If no block up to 30 s later shows that, and no receipt has come, it says that it cannot tell.
+**Fix.** The command reads `ranAt` of its ID from the executor, and needs no receipt ([admin-sending](../admin-sending.md)). A monitor's key has no executor.
+Its first transaction is a plain `pause`, and any with a later nonce is `pauseUnlessResumed`, which the resume makes revert.
 
-**Why it is open.** A pause and then a resume is also what a lagging node shows of two earlier commands, and then this pause must be sent ([clients-97](clients-97.md)).
-A late pause can cost money ([clients-67](clients-67.md)), and a second one cannot. Only contracts that record each call's ID close it.
-
-**Test.** It is expected to fail. `TestAnUrgentCallIsMadeOnceThoughItsReceiptIsWithheld` has the case without a resume, `TestAnEarlierPauseThatALaggingNodeShowsDoesNotEndThisOne` the lagging node,
-and `TestAnUrgentCallDoesNotWaitForTheReceiptOfARefusedOne` the call that is still needed.
+**Test.** With either key there is one pause, and the resume stands. `TestAnEarlierPauseThatALaggingNodeShowsDoesNotEndThisOne` has the case that looked the same, in which the pause must be sent.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/admin -count 1 -run '^TestACommandThatIsRunAgainLeavesNoCopyToUndoALaterOne$'
 
 # A command that is run again after losing its nonce can leave a copy that undoes a later command
@@ -10,9 +10,8 @@ The second run's transaction stays in the mempool behind a free nonce. A later `
 
 **Fix, in part.** One run no longer signs a second copy ([admin-sending](../admin-sending.md)), which `TestACallThatGetsItsNonceBackLeavesNoCopyToUndoALaterCommand` shows.
 
-**Why it is open.** Any command that has exited before its call was final can have it put behind a gap. Replacing such a copy with an empty transaction was tried, and cancelled a pause that had that nonce ([clients-93](clients-93.md)).
-A replacement names a nonce and not a transaction, and no node's mempool shows what the others hold. Only contracts in which a call names the calls before it close it.
+**Fix.** The copy names the history before `refuse`, so the executor refuses it after `allow`.
 
-**Until then.** Run one command at a time with each key. After "cannot tell", let the block that it names become final before running it again.
+**Test.** The same steps, but the first run is interrupted, since it no longer gives up at a lost nonce.
 
-**Test.** It is expected to fail.
+**What did not work.** Replacing the copy with an empty transaction cancelled a pause that had that nonce ([clients-93](clients-93.md)).

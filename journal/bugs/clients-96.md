@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/admin -count 1 -run '^TestFillingAGapCancelsNoPauseThatWaitsBehindIt$'
 
 # A command with --replace-pending cancels a pause that a reorg has put back into the mempool
@@ -11,9 +11,7 @@ It waits there behind the free nonce. The third command replaces both with empty
 **Fix, in part.** Without the flag, a command touches no other nonce than its own (`TestACallBehindAGapCancelsNoPause`). And a pause now stays until it is final, and sends itself again ([admin-sending](../admin-sending.md)).
 So it takes both the flag and a pause that was interrupted or told not to wait.
 
-**Why it is open.** Filling only the first free nonce saved the pause, but released a resume without the call before it, in `TestFillingAGapReleasesNoResumeThatWaitsBehindIt`.
-That is harmless only with contracts in which a call names the calls before it.
+**Fix.** A command takes only its key's first free nonce. That had been tried before, and released a resume without the call before it. The executor now refuses such a resume
+(`TestFillingAGapReleasesNoResumeThatWaitsBehindIt`).
 
-**Until then.** Let `pause` finish. The command that fills a gap says that one of the transactions may be a pause.
-
-**Test.** It is expected to fail. It also demands that warning.
+**Test.** It now demands that the pause runs once the gap is filled, and not just that it stays in the mempool.

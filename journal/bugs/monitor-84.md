@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/admin -count 1 -run '^TestCosignersOfAForcedResumeGetTheSameCalldata$'
 
 # Cosigners of a forced resume can get different calldata
@@ -7,9 +7,6 @@ Test: go test ./internal/admin -count 1 -run '^TestCosignersOfAForcedResumeGetTh
 
 **Cause.** The narrowing of [monitor-75](monitor-75.md) sets that bit only if the logs show the other ledger's cursors to be true.
 
-**Why it is open.** The old bug could delay a pause after a forgery, which is worse, so the narrowing stays. No fix was built. Setting the bit without the logs would vouch for cursors that nobody has checked,
-and refusing without them would let a stranger who makes logs unreadable block a forced resume.
+**Fix.** A resume names only the pause and the other ledger's count of cures, which are state. The logs can make a forced resume refuse, but cannot change its calldata.
 
-**Until then.** The contract takes either. Sign the one whose check passed.
-
-**Test.** That case, which is expected to fail.
+**Test.** It compares all that `--calldata` prints, with the command's ID and expiry, and with a gift to the Escrow between the two runs.

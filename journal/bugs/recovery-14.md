@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestAClosingCountsOnlyOnceItIsFinalOnBothLedgers$'
+Test: go test ./internal/admin -count 1 -run '^TestTheVaultMovesOnlyOnceTheMintersHandoverIsFinal$'
 
 # A missing log made a closing look final
 
@@ -16,3 +16,5 @@ rests on the same check. A reorg could still have undone that closing. A second 
 
 **Tried against it.** A second closing that names the same successor.
 A second reading ran the test and read the check. It found nothing.
+
+**Since then.** A move has no closing. The Minter's handover must be final instead, and nodes that leave out its log do not show that.

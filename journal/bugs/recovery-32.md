@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestABridgeThatNeedsARepairIsNotHandedOver$'
+Test: go test ./internal/admin -count 1 -run '^TestABridgeMovesWhateverStateItIsIn$'
 
 # A handover made a wrong repair permanent
 
@@ -18,3 +18,6 @@ bridge can still be repaired. A shortfall does not stop a move, since it can be 
 
 **Tried against it.** The drills of a move in lab/e2e.
 A bridge that was twice robbed and repaired, with forged debts, passes (`TestARobbedAndRepairedBridgeIsResumedAndMoved`).
+
+**Since then.** A move no longer splits the money, the debts or the inboxes between two deployments, so this state cannot arise. The test robs a bridge before, between and after the handovers,
+repairs it at each later step, and demands the exact shortfall and every transfer carried out once.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestAShortfallIsPaidToAVaultThatCountsIt$'
+Test: go test ./internal/admin -count 1 -run '^TestABridgeMovesWhateverStateItIsIn$'
 
 # `repair` told the admin to pay a shortfall into a retired Vault
 
@@ -16,3 +16,6 @@ Vault, from which nothing ever leaves again, and after that payment asked for th
 
 **Tried against it.** `TestRandomTheftsHalfWayThroughAMove`, with 1,000 seeds. It robs both ends that are in service, follows the commands' advice, and finishes the move.
 With the fixes of recovery-50 to -56 undone together, the test failed.
+
+**Since then.** A move no longer splits the money, the debts or the inboxes between two deployments, so this state cannot arise. The test robs a bridge before, between and after the handovers,
+repairs it at each later step, and demands the exact shortfall and every transfer carried out once.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestAForgedRefundToARetiredVaultDoesNotStopTheMove$'
+Test: go test ./internal/admin -count 1 -run '^TestABridgeMovesWhateverStateItIsIn$'
 
 # One forged deposit between the two handovers locked every dollar in
 
@@ -20,3 +20,6 @@ paused the Minter again too, and a second resume ended that. Both moves finished
 **Tried against it.** `TestRandomTheftsHalfWayThroughAMove`, with 1,000 seeds. It robs both ends that are in service, follows the commands' advice, and finishes the move.
 A second reading found [recovery-65](recovery-65.md), and fixed the monitor's false shortfall as [monitor-51](monitor-51.md).
 With the fixes of recovery-50 to -56 undone together, the test failed.
+
+**Since then.** A move no longer splits the money, the debts or the inboxes between two deployments, so this state cannot arise. The test robs a bridge before, between and after the handovers,
+repairs it at each later step, and demands the exact shortfall and every transfer carried out once.

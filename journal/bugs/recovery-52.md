@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestATransferToARetiredEndIsNotCalledSound$'
+Test: go test ./internal/admin -count 1 -run '^TestABridgeMovesWhateverStateItIsIn$'
 
 # The audit said Sound while a transfer waited for an end that was retired
 
@@ -17,3 +17,6 @@ of either deployment counted it as in flight and said that P1 to P3 hold.
 **Tried against it.** The test of an honest move, which is sound at every step, and `TestRandomTheftsHalfWayThroughAMove`, with 1,000 seeds. It robs both ends that are in service, follows the commands' advice, and finishes the move.
 A second reading paused, audited, repaired and resumed both deployments at each step of an honest move with a debt and several calls, in both orders. Nothing was accused or refused.
 With the fixes of recovery-50 to -56 undone together, the test failed.
+
+**Since then.** A move no longer splits the money, the debts or the inboxes between two deployments, so this state cannot arise. The test robs a bridge before, between and after the handovers,
+repairs it at each later step, and demands the exact shortfall and every transfer carried out once.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestAForgedRefundToAWaitingVaultDoesNotStopTheMove$'
+Test: go test ./internal/admin -count 1 -run '^TestABridgeMovesWhateverStateItIsIn$'
 
 # After a theft from a successor that was half open, neither bridge could be resumed
 
@@ -18,3 +18,6 @@ refused until it has opened and been repaired, and `repair` says so.
 **Tried against it.** `TestRandomTheftsHalfWayThroughAMove`, with 1,000 seeds. It robs both ends that are in service, follows the commands' advice, and finishes the move. It also has the mirror case, a forged refund that ends a deposit to a waiting Minter.
 A second reading found no way past the refusals, by reading. It saw that a repair of the successor's open end alone can leave a doubt after the move, which the runbook now says.
 With the fixes of recovery-50 to -56 undone together, the test failed.
+
+**Since then.** A move no longer splits the money, the debts or the inboxes between two deployments, so this state cannot arise. The test robs a bridge before, between and after the handovers,
+repairs it at each later step, and demands the exact shortfall and every transfer carried out once.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^(TestAReorgBehindARetiredInboxDoesNotStopTheMove|TestABridgeThatStrandsATransferIsNotCalledDrained)$'
+Test: go test ./internal/admin -count 1 -run '^TestABridgeMovesWhateverStateItIsIn$'
 
 # A reorg between the two handovers stopped the move, and `drained` hid a stranded transfer
 
@@ -18,3 +18,6 @@ for good, as by reading do `endorse hand-over` and `hand-over`, so no dollar cou
 A second reading undid the fixes of recovery-61 to -67 together, and the test failed. With them, the drills and the simulation passed.
 A further reading undid this fix alone, and all four cases failed. In 300 random moves, a reorg behind a retired end dropped, reordered and added transfers. Each move finished with the successor backed,
 and `drained` warned whenever a transfer was lost. Halted signers were again not tried.
+
+**Since then.** A move no longer splits the money, the debts or the inboxes between two deployments, so this state cannot arise. The test robs a bridge before, between and after the handovers,
+repairs it at each later step, and demands the exact shortfall and every transfer carried out once.

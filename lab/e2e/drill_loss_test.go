@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"math/big"
@@ -62,13 +63,13 @@ func startLossDrill(t *testing.T) *lossDrill {
 	d := &lossDrill{world: start(t, network.Options{Scenario: s, Wallets: 6})}
 	d.dave, d.erin, d.thief = d.key(network.WalletKey(4)), d.key(network.WalletKey(5)), d.key(network.WalletKey(6))
 	deposit := func(to client.Key, amount protocol.Amount) common.Hash {
-		return d.send(d.erin, client.Order{Direction: protocol.Deposits, To: to.Address(), Amount: amount})
+		return d.send(d.erin, client.Order{Direction: protocol.Deposits, To: to.Address(), Amount: amount, Reference: rand.Text()})
 	}
 	for _, tx := range []common.Hash{deposit(d.alice, 7_000*dollar), deposit(d.bob, 3_000*dollar), deposit(d.dave, 4_000*dollar)} {
 		d.reaches(tx, transfer.Minted, "")
 	}
 	d.issuerCalls(token.PackBlacklist(d.carol.Address()))
-	d.pay(d.alice, client.Order{Direction: protocol.Payouts, To: d.carol.Address(), Amount: 1_000 * dollar}, transfer.Owed)
+	d.pay(d.alice, client.Order{Direction: protocol.Payouts, To: d.carol.Address(), Amount: 1_000 * dollar, Reference: "a debt"}, transfer.Owed)
 
 	// A deposit and a burn are under way. The thief mints, and burns in the moment before the monitor acts.
 	coordinator := d.net.Process(d.net.WithRole(network.Coordinator)[0].Name).Kill()
@@ -89,7 +90,7 @@ func startLossDrill(t *testing.T) *lossDrill {
 	d.awaitDollars(d.erin, opening-15_000*dollar+share(1_000*dollar))
 	d.awaitDollars(d.bob, opening+share(800*dollar))
 	d.awaitDollars(d.thief, opening+share(3_000*dollar))
-	d.refuses(d.erin, client.Order{Direction: protocol.Deposits, To: d.bob.Address(), Amount: dollar}, "winding down")
+	d.refuses(d.erin, client.Order{Direction: protocol.Deposits, To: d.bob.Address(), Amount: dollar, Reference: "too late"}, "winding down")
 	return d
 }
 
@@ -119,6 +120,9 @@ func (d *lossDrill) recoverWithoutRefill() {
 	d.admin("done", "pause", "--send")
 	d.rotate(stolen...)
 	d.adminFails("first send", "repair", "--send")
+	if !d.status(deployed.Ashgrove).WindingDown {
+		d.adminFails("needs a repair first", "wind-down", "--send")
+	}
 	d.admin("brindle: done", "repair", "--no-refill", "--send", "--wait")
 	d.adminFails("not resuming", "resume", "--force", "--send")
 }
@@ -184,7 +188,7 @@ func (d *lossDrill) exit(claimants ...client.Key) {
 
 func (d *lossDrill) burn(key client.Key, amount protocol.Amount) {
 	d.t.Helper()
-	d.send(key, client.Order{Direction: protocol.Payouts, To: key.Address(), Amount: amount})
+	d.send(key, client.Order{Direction: protocol.Payouts, To: key.Address(), Amount: amount, Reference: rand.Text()})
 }
 
 func (d *lossDrill) awaitDollars(key client.Key, want protocol.Amount) {

@@ -28,6 +28,8 @@ import (
 	"trestle.example/trestle/internal/audit"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/configfile"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
@@ -94,7 +96,7 @@ func TestDrillOfAMove(t *testing.T) {
 func TestDrillOfAMoveWhilePausedAndUnableToPay(t *testing.T) {
 	d := startDrill(t)
 	d.admin("ashgrove: done", "terms", "--fees-gwei", "0,0,7", "--fee-recipient", somebody, "--only", "ashgrove", "--send", "--wait")
-	large := client.Order{Direction: protocol.Deposits, To: d.bob.Address(), Amount: 60_000 * dollar}
+	large := client.Order{Direction: protocol.Deposits, To: d.bob.Address(), Amount: 60_000 * dollar, Reference: "with a fee"}
 	d.note(d.alice, large, client.Sent{Tx: d.send(d.alice, large)})
 	d.issuerCalls(token.PackBlacklist(deployed.Ashgrove.Custodian))
 	file := d.deploySuccessor()
@@ -118,6 +120,37 @@ func TestDrillOfAMoveWhilePausedAndUnableToPay(t *testing.T) {
 	d.admin("Nothing to do", "collect-fees")
 }
 
+// Every contract of the first bridge has other bytes than this build gives it, as with another compiler.
+func TestABridgeOfAnotherReleaseCanMove(t *testing.T) {
+	d := &drill{world: start(t, network.Options{Shape: withoutCoordinator, Wallets: 4})}
+	deployer, accounts := network.WalletKey(1), d.net.Accounts
+	layout := bridge.Layout{Deployer: accounts[deployer], Parts: bridge.AllParts}
+	first := protocol.Deployment{
+		Ashgrove: layout.End(protocol.End{ChainID: deployed.Ashgrove.ChainID, Token: deployed.Ashgrove.Token}),
+		Brindle:  layout.End(protocol.End{ChainID: deployed.Brindle.ChainID}),
+	}
+	for side, end := range map[protocol.Side]*protocol.End{protocol.Ashgrove: &first.Ashgrove, protocol.Brindle: &first.Brindle} {
+		settings := evmtest.Settings(side, accounts[network.AdminKey], d.status(deployed.End(side)).Signers)
+		settings.Executors, settings.Confirmations = true, [3]uint32{2, 3, 4}
+		for _, part := range layout.Parts {
+			end.DeployedAt = d.create(deployer, side, otherBuild(settings.Creation(part, layout, first.Route(side.Outbound())).Input()))
+		}
+	}
+	text, err := toml.Marshal(first)
+	d.must(errors.Join(err, os.WriteFile(d.net.DeploymentFile(), text, 0o600)))
+	d.admin("lacks this build's code", "status")
+
+	file := d.deploySuccessor()
+	d.must(os.WriteFile(d.net.DeploymentFile(), must.Get(os.ReadFile(file)), 0o600))
+	d.handOver(file, protocol.Brindle)
+	d.handOver(file, protocol.Ashgrove)
+}
+
+// otherBuild changes only the data with which a contract reverts on an overflow.
+func otherBuild(code []byte) []byte {
+	return bytes.ReplaceAll(code, crypto.Keccak256([]byte("Panic(uint256)"))[:4], []byte("oops"))
+}
+
 // A stolen admin can schedule a handover to any contract that answers one question, so the signers are the last check.
 func TestAFalseSuccessorIsNeitherNamedNorEndorsed(t *testing.T) {
 	w := start(t, network.Options{Shape: withoutCoordinator})
@@ -129,10 +162,7 @@ func TestAFalseSuccessorIsNeitherNamedNorEndorsed(t *testing.T) {
 		{"for the addresses and chain IDs", bridge.EndPart, func(code []byte, successor protocol.Deployment) []byte {
 			return bytes.ReplaceAll(code, successor.Ashgrove.Bridge[:], deployed.Ashgrove.Bridge[:])
 		}},
-		{"the Reader at", bridge.ReaderPart, func(code []byte, _ protocol.Deployment) []byte {
-			panics := crypto.Keccak256([]byte("Panic(uint256)"))[:4]
-			return bytes.ReplaceAll(code, panics, []byte("lies"))
-		}},
+		{"the Reader at", bridge.ReaderPart, func(code []byte, _ protocol.Deployment) []byte { return otherBuild(code) }},
 		// This constructor starts its free memory a word higher, and leaves the same code as ours.
 		{"what created", bridge.EndPart, func(code []byte, _ protocol.Deployment) []byte {
 			binary.BigEndian.PutUint16(code[1:], binary.BigEndian.Uint16(code[1:])+32)

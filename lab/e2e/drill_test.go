@@ -186,7 +186,11 @@ func (d *drill) repairAndResume() {
 		end, amount := deployed.Ashgrove, fmt.Sprint(uint64(report.Shortfall))
 		d.cast(network.IssuerKey, protocol.Ashgrove, end.Token.Hex(), "mint(address,uint256)", end.Custodian.Hex(), amount)
 	}
-	d.admin("exactly the 2 calls", "repair", "--check")
+	calls := 2
+	if slices.ContainsFunc(report.Faults, func(f audit.Finding) bool { return f.Kind == audit.BadDebt }) {
+		calls++
+	}
+	d.admin(fmt.Sprintf("exactly the %d calls", calls), "repair", "--check")
 	d.admin("brindle: done", "repair", "--send", "--wait")
 	d.admin("Nothing to do", "repair")
 
