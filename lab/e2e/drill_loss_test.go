@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/keys"
@@ -69,7 +70,8 @@ func startLossDrill(t *testing.T) *lossDrill {
 		d.reaches(tx, transfer.Minted, "")
 	}
 	d.issuerCalls(token.PackBlacklist(d.carol.Address()))
-	d.pay(d.alice, client.Order{Direction: protocol.Payouts, To: d.carol.Address(), Amount: 1_000 * dollar, Reference: "a debt"}, transfer.Owed)
+	burn := bindings.IMinterBurn{Amount: big.NewInt(int64(1_000 * dollar)), ChainId: new(big.Int).SetUint64(deployed.Ashgrove.ChainID), Recipient: d.carol.Address()}
+	d.reaches(must.Get(d.net.SendCall(d.ctx, network.WalletKey(1), protocol.Brindle, deployed.Brindle.Bridge, minter.PackBurn(burn))), transfer.Owed, "")
 
 	// A deposit and a burn are under way. The thief mints, and burns in the moment before the monitor acts.
 	coordinator := d.net.Process(d.net.WithRole(network.Coordinator)[0].Name).Kill()

@@ -101,11 +101,11 @@ func TestDrillOfAMoveWhilePausedAndUnableToPay(t *testing.T) {
 	d.issuerCalls(token.PackBlacklist(deployed.Ashgrove.Custodian))
 	file := d.deploySuccessor()
 	d.swapFile(file)
+	d.awaitAudit(func(r audit.Report) bool {
+		return d.status(d.current.Brindle).Sent().Total() >= r.Ashgrove.Delivered+60
+	})
 	d.admin("done", "pause", "--send")
 	before := d.audit()
-	if queued := d.status(d.current.Brindle).Sent().Total() - before.Ashgrove.Delivered; queued < 20 {
-		t.Fatalf("the drill is too easy, with %d payouts waiting", queued)
-	}
 
 	d.handOver(file, protocol.Brindle)
 	d.handOver(file, protocol.Ashgrove)
@@ -253,7 +253,9 @@ func (d *drill) swapFile(file string) *client.Client {
 	for _, m := range slices.Concat(d.net.WithRole(network.Signer), d.net.WithRole(network.Coordinator), d.net.WithRole(network.Monitor)) {
 		d.trestle("doctor", string(m.Role), "--config", d.net.ConfigFile(m)).Expect(0, "this build's code and constructor")
 		d.must(d.net.Process(m.Name).Restart())
-		d.must(d.net.AwaitReady(d.ctx, []network.Member{m}, func(string) {}))
+		if m.Role != network.Coordinator { // It is not ready while the Escrow cannot pay.
+			d.must(d.net.AwaitReady(d.ctx, []network.Member{m}, func(string) {}))
+		}
 	}
 	config := d.clientFile().Config
 	config.Deployment = d.current

@@ -146,3 +146,18 @@ func (d *drill) misuseAdminKey(side protocol.Side, rounds *atomic.Int64, mayExec
 		}
 	})
 }
+
+func TestDrillOfARogueGuardian(t *testing.T) {
+	w := start(t, network.Options{Shape: withoutCoordinator})
+	heir := w.net.Accounts[network.WalletKey(1)].Hex()
+	executors := w.newExecutor(network.WalletKey(1))
+	w.admin("Not executed yet", "set-guardian", heir, executors, "--send")
+	w.admin("brindle: done", "cancel-all", "--send", "--keystore", w.net.Keystore(network.GuardianKey))
+	w.admin("not scheduled", "set-guardian", heir, executors)
+
+	until := inAnHour()
+	w.admin("brindle: done", append([]string{"replace", "guardian", heir, until, executors, "--send"}, w.endorse("replace", "guardian", heir, until, executors)...)...)
+	w.adminFails("that takes the key of", "withdraw", "guardian", "--send", "--keystore", w.net.Keystore(network.GuardianKey))
+	w.admin("brindle: done", "accept", "guardian", heir, "--send", "--wait", "--keystore", w.net.Keystore(network.WalletKey(1)))
+	w.admin("Nothing to do", "set-guardian", heir)
+}
