@@ -15,6 +15,8 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/deploy"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/version1/version1test"
 	"trestle.example/trestle/protocol"
 )
 
@@ -118,5 +120,30 @@ func TestAWatchCancelsInTimeAndLeavesTheGuardianRoomToAct(t *testing.T) {
 	}
 	if cancellations > 8 {
 		t.Errorf("it cancelled %d times in two timelocks", cancellations)
+	}
+}
+
+func TestAPlainAdminSendsWhatGivesItsRoleToItsOwnExecutor(t *testing.T) {
+	withSender(t, func(w *world, pool *pooled, run func(Task, bool) string) {
+		w.Must(w.Execute(protocol.Deposits, governance.PackNominateAdmin(theAdmin)))
+		w.Must(pool.Mine(evmtest.Tx{From: theAdmin, To: w.Status(protocol.Brindle).Contracts.Governance, Data: governance.PackAcceptAdmin()}))
+		for range 2 {
+			run(Candidate{Owner: theAdmin}.Give(w.ends), false)
+			time.Sleep(2 * time.Second)
+		}
+		run(Candidate{Owner: theAdmin}.Accept(w.ends), false)
+		if run(w.refuse(remitter), false); pool.runs() != 2 {
+			w.t.Errorf("its executor has run %d commands", pool.runs())
+		}
+	})
+}
+
+func TestAPauseDuringATakeoverSaysThatVersion1StillRuns(t *testing.T) {
+	old := version1test.New(t)
+	old.Close()
+	w := newPlainWorld(t, old.World)
+	w.shows("waiting for its predecessor")
+	if notes := must.Get(propose(t.Context(), Pause(w.ends))).Notes; len(notes) != 2 || !strings.Contains(notes[0], "version 1 is still in service") {
+		t.Errorf("it says %q", notes)
 	}
 }

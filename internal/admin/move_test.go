@@ -114,15 +114,20 @@ func TestABridgeMovesWhateverStateItIsIn(t *testing.T) {
 				}
 				for moved := range 3 {
 					if moved == robbedAfter {
-						w.forgeMint(newcomer, 3*remittance)
+						w.forgeMint(newcomer, 2*remittance)
+						blocked := common.Address{0xb1}
+						w.Issue(audittest.Dollar.PackBlacklist(blocked))
+						for _, to := range []common.Address{newcomer, blocked} { // They are in another lane than the true burn.
+							w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: to, Amount: 2_000 * remittance}))
+						}
 						w.forgeMint(w.Deployment.Brindle.Token, 5*remittance) // It is refunded.
-						if w.take(audittest.Opening); w.Deliver(protocol.Payouts, w.Waiting(protocol.Payouts)...) == nil {
+						if w.take(audittest.Opening - 2_000*remittance); w.Deliver(protocol.Payouts, w.Waiting(protocol.Payouts)...) == nil {
 							t.Fatal("the Vault can pay")
 						}
 						w.schedule(theAdmin, Pause(w.ends))
 					}
 					if moved == repairedAfter {
-						if w.finality(); !w.Status(protocol.Ashgrove).Paused || !w.Status(protocol.Brindle).Paused || w.Plan().Shortfall != audittest.Opening+3*remittance {
+						if w.finality(); !w.Status(protocol.Ashgrove).Paused || !w.Status(protocol.Brindle).Paused || w.Plan().Shortfall != audittest.Opening+2*remittance {
 							t.Fatalf("before the repair:\n%s", w.Audit())
 						}
 						w.send(w.planRepair()...)
@@ -154,4 +159,36 @@ func TestAPauseThatMeetsAHandoverGoesToTheSuccessor(t *testing.T) {
 			w.t.Errorf("the new Minter runs, and the command said:\n%s", said)
 		}
 	})
+}
+
+// A thief who repeats its forgeries as true transfers raises no doubt, and leaves nothing that stops a move.
+func TestARobbedAndRepairedBridgeIsResumedAndMoved(t *testing.T) {
+	t.Parallel()
+	w := newDeepWorld(t)
+	repeat := func() {
+		for _, direction := range protocol.Directions {
+			w.Send(direction, remitter, relative, remittance)
+		}
+	}
+	w.Issue(audittest.Dollar.PackBlacklist(relative))
+	for range 2 {
+		w.Must(w.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: remitter, Recipient: relative, Amount: remittance, Detail: 1 << 39}))
+		w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: relative, Amount: remittance}))
+		w.send(on(protocol.Ashgrove, w.planRepair())...)
+		w.finality()
+		w.send(w.plan(Repair{Bridge: w.bridge}.Task())...) // The command was killed between the ledgers.
+		w.send(w.planResume()...)
+		repeat()
+		w.OnBoth(endpoint.PackPause())
+		w.send(w.planResume()...)
+		w.Relay()
+	}
+	repeat()
+	move := w.deploySuccessor()
+	w.handOverNext(move)
+	w.handOverNext(move)
+	w.Relay()
+	if report := w.FullAudit(); !report.Sound || len(report.Doubts) > 0 || report.Owed != 3*remittance || report.Backing != report.Supply {
+		t.Errorf("at the end:\n%s", report)
+	}
 }

@@ -165,7 +165,7 @@ func (w *world) rotate(names ...string) {
 	for _, name := range names {
 		fresh, install, err := w.net.Rekey(w.net.Process(name))
 		w.must(err)
-		args, installs = append(args, "--remove", w.net.Accounts[name].Hex(), "--add", fresh.Hex()), append(installs, install)
+		args, installs = append(args, "--remove", w.key(name).Address().Hex(), "--add", fresh.Hex()), append(installs, install)
 	}
 	w.admin("brindle: done", args...)
 	for _, install := range installs {
