@@ -120,17 +120,14 @@ func (c *Client) Submit(ctx context.Context, payer Key, a Authorization) (Sent, 
 	return c.sendOnce(ctx, payer, &payment{from: a.From, orders: []Order{a.Order}}, func(at *view, state ledgerState) (step, error) {
 		next := c.authorizedStep(a)
 		next.isSponsored = true
-		return next, a.check(at, state)
+		return next, a.checkBridge(at, state)
 	})
 }
 
-// check refuses an authorization that has lapsed.
-func (a Authorization) check(at *view, state ledgerState) error {
-	switch {
-	case a.Bridge != state.Contracts.Endpoint && slices.Contains(at.Earlier, a.Bridge):
+// checkBridge refuses an authorization for an end that has handed over, which the contract would only call a bad signature.
+func (a Authorization) checkBridge(at *view, state ledgerState) error {
+	if a.Bridge != state.Contracts.Endpoint && slices.Contains(at.Earlier, a.Bridge) {
 		return at.refuse("%w", ErrStaleAuthorization)
-	case a.ValidBefore <= at.head.Time:
-		return at.refuse("its time is up (AuthorizationExpired), so the sender must authorize the order again")
 	}
 	return nil
 }

@@ -30,7 +30,10 @@ func (l *endpoint) maxSignedBurns() int {
 	return 120
 }
 
-func (a Authorization) checkSize() error {
+func (a Authorization) checkForBatch(at *view) error {
+	if a.ValidBefore <= at.head.Time {
+		return at.refuse("its time is up, so the sender must authorize the order again")
+	}
 	if len(a.Signature)+len(a.TokenSignature) > maxSignatureBytes {
 		return refuse("its signatures have over %d bytes, which is too much for a batch; submit it alone", maxSignatureBytes)
 	}

@@ -170,7 +170,7 @@ func (s *submission) admit(ctx context.Context, at *view, state ledgerState) err
 	lowest := map[common.Address]uint64{}
 	for _, o := range fresh {
 		held := found.funds[o.From]
-		err := cmp.Or(o.check(at, state), o.checkSize(), found.judge(o.From, o.Order))
+		err := cmp.Or(o.checkBridge(at, state), o.checkForBatch(at), found.judge(o.From, o.Order))
 		if first, isKnown := lowest[o.From]; err == nil && isKnown {
 			err = checkWindowSpan(first, o.Numbered.Number)
 		}
@@ -212,7 +212,7 @@ func (s *submission) refuseFailing(ctx context.Context, at *view, state ledgerSt
 		case err == nil:
 			o.refusal = at.refuse("it fails in this batch, because of an earlier order or for lack of gas; submit it alone")
 		case ethrpc.IsRevert(err):
-			o.refusal = cmp.Or(o.check(at, state), at.rejection(err))
+			o.refusal = cmp.Or(o.checkBridge(at, state), at.rejection(err))
 		default:
 			return none, err
 		}

@@ -99,9 +99,6 @@ func TestTheClientStopsAContractFromPayingItsOwnAddress(t *testing.T) {
 		Recipient: paid.To, Amount: big.NewInt(int64(paid.Amount)), ChainId: new(big.Int).SetUint64(deployed.Ashgrove.ChainID), Ref: paid.Ref(),
 	}
 	data := minter.PackBurnFor(burn, bindings.Authorization{Owner: paid.To, ValidBefore: big.NewInt(1 << 40)})
-	if t.Failed() {
-		return // The batch may have changed the history that this call names.
-	}
 	node, owner := w.node(protocol.Brindle), w.privateKey(network.WalletKey(1))
 	tx, err := bind.NewBoundContract(paid.To, abi.ABI{}, node, node, node).RawTransact(
 		bind.NewKeyedTransactor(owner, new(big.Int).SetUint64(deployed.Brindle.ChainID)), append(deployed.Brindle.Bridge.Bytes(), data...))
