@@ -31,12 +31,12 @@ func TestADemandForAnApprovalNamesTheBlockThatLacksIt(t *testing.T) {
 	cutAt := must.Get(w.node(protocol.Ashgrove).BlockNumber(w.ctx))
 	approve(int64(5 * dollar))
 
-	selector := hexutil.Encode(token.PackAuthorizationState(common.Address{}, common.Hash{})[:4])
+	selector := common.Bytes2Hex(token.PackAuthorizationState(common.Address{}, common.Hash{})[:4])
 	validator := "http://" + w.net.Validators(protocol.Ashgrove)[0].Address(network.PublicPort)
 	var isBack atomic.Bool
 	node := httptest.NewServer(http.HandlerFunc(func(reply http.ResponseWriter, r *http.Request) {
 		asked, _ := io.ReadAll(r.Body)
-		body := strings.ReplaceAll(string(asked), selector, "0xffffffff")
+		body := strings.ReplaceAll(string(asked), selector, "ffffffff")
 		if !isBack.Load() {
 			body = strings.ReplaceAll(body, `"latest"`, `"`+hexutil.EncodeUint64(cutAt)+`"`)
 		}

@@ -231,7 +231,7 @@ func (w *world) forge(entries ...protocol.Entry) (plan bindings.IInboxRepair) {
 	origin, forged := route.Origin(), evmtest.Delivery{Checkpoint: route.Origin()}
 	forged.Add(entries...)
 	forged.Sign(route, 0, w.key("signer-1"), w.key("signer-2"), w.key("signer-3"))
-	plan.Voids = []bindings.IInboxVoidWord{{Lane: uint8(forgedLane), Bits: big.NewInt(2<<len(entries) - 2)}}
+	plan.Voids = []bindings.IInboxVoidWord{{Lane: uint8(forgedLane), Bits: big.NewInt(1<<len(entries) - 1)}}
 	for lane, position := range forged.Checkpoint {
 		plan.Found[lane], plan.Cursors[lane], plan.Values[lane] = position.Hash, bindings.Position{Hash: origin[lane].Hash}, new(big.Int)
 	}

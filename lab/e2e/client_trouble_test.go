@@ -235,8 +235,11 @@ func TestALargeDebtIsPaidInFewParts(t *testing.T) {
 	if parts := must.Get(w.node(protocol.Ashgrove).NonceAt(w.ctx, w.carol.Address(), nil)); parts != 2 || paid.Repeat {
 		t.Errorf("it took %d transactions, and gives %+v", parts, paid)
 	}
-	if got, err := w.Status(w.ctx, paid.Tx); err != nil || len(got) != 2 || got[0].Stage != transfer.Released || got[1].Stage != transfer.Released {
-		t.Errorf("the last part shows %+v, %v", got, err)
+	for i, payout := range must.Get(w.Status(w.ctx, sent.Tx)) {
+		got, err := w.Status(w.ctx, payout.Destination.Hash)
+		if err != nil || len(got) != 1 || got[0].ID != payout.ID || got[0].Stage != transfer.Released || (payout.Destination.Hash == paid.Tx) != (i == 1) {
+			t.Errorf("part %d shows %+v, %v", i+1, got, err)
+		}
 	}
 }
 
