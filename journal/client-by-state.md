@@ -6,7 +6,7 @@ The contracts now [record references](references-by-state.md) and [debts](books-
 
 ## Fewer requests
 
-Replacing the history with `lookUp` was not enough. The first two rows are counted by reading the code, and the last by tests. All include two checks of a chain's ID and the request that sends.
+Replacing the history with `lookUp` was not enough. A test measures the 15, and the other figures are counted by reading the code. All include two checks of a chain's ID and the request that sends.
 
 | Option | A deposit | 500 recipients |
 | --- | --- | --- |
