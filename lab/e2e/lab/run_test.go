@@ -22,7 +22,7 @@ import (
 type report struct {
 	OK, Paused      bool
 	Violations      []checker.Violation
-	Deposits, Burns struct{ Scheduled, Ended int }
+	Deposits, Burns struct{ Scheduled, Ended, Owed int }
 	Refund          struct{ Count int }
 	Stolen          struct {
 		Minted, Expired float64
@@ -77,6 +77,15 @@ func TestSmokeScenario(t *testing.T) {
 	}
 	if killed := r.Processes["signer-4"]; killed.CPUSeconds == 0 {
 		t.Errorf("the usage of a killed process is %+v", killed)
+	}
+}
+
+func TestBatchesOfUSDCEndWithinEthereumsLimits(t *testing.T) {
+	t.Parallel()
+	r := play(t, "testdata/batches.toml", "--light")
+	r.mustHaveCarriedTransfers(t)
+	if r.Deposits.Ended != r.Deposits.Scheduled || r.Burns.Ended != r.Burns.Scheduled || r.Refund.Count == 0 || r.Burns.Owed == 0 {
+		t.Errorf("deposits %+v, burns %+v, %d refunds", r.Deposits, r.Burns, r.Refund.Count)
 	}
 }
 
