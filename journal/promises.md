@@ -19,13 +19,13 @@ P1 to P3 assume at most two bad signers, and no reorg as deep as a lane waits.
 | P2 | Each burn is released at most once, to the ledger and address that it named. A payout that the dollar blocks is owed | The same, and `debts.partsEndNothing` |
 | P3 | At every height the supply is at most the backing, and the ledgers' state alone shows it | `money.supplyIsBacked`, at every pair of blocks that fit |
 | P4 | Two signers' keys move nothing, with any coordinator. Three move no more than the caps | `liars`, `obstacles`, and the forgeries and raids of `outages` |
-| P5 | The p99 from finality to delivery is under 30 s at peak, while three honest signers have current nodes, one honest coordinator has a current node nearby, the caps have room, and the ledgers make their blocks on time and include transactions at the coordinator's highest fee | `peak`, and `money.deliveredInTime` through each siege of `outages`, `liars`, `rivals`, `deceit`, `hog`, `fees`, `regrowth` and `changes`. `make sim` |
+| P5 | The p99 from finality to delivery is under 30 s at peak, while three honest signers have current nodes, one honest coordinator has a current node nearby, the caps have room, and the ledgers make their blocks on time and include transactions at the coordinator's highest fee | `peak`, and `money.deliveredInTime` through each siege of `outages`, `liars`, `rivals`, `deceit`, `hog`, `fees`, `regrowth`, `move` and `changes`. `make sim` |
 
 ## Users
 
 | | Promise | Checked by |
 | --- | --- | --- |
-| U1 | A sender's reference pays once, however it is sent and however often. A reference that only looks like a paid one is refused | `changes.referencesPayOnce`, `errands.paidAsMeant`, and commands that are killed and run again in `outages`. The vectors in `transfer/testdata` |
+| U1 | An account's reference pays once, by the ledger's state: as a text or a number, singly, in a batch, through a sponsor or instantly, in any mix and however often. A retry names the payment. A reference that only looks like a paid one is refused | `money.rulesHold` tries every pair of ways. `changes.referencesPayOnce`, `errands.paidAsMeant`, and commands that are killed and run again in `outages`. The vectors in `transfer/testdata` |
 | U2 | Every answer names a block of each ledger in `as_of`, and is true of exactly those blocks. "None" means none up to them | `named.blocksAreNamed`, `statuses.*` and `views.*AreTrue`: every answer of the API, the commands and the SDK in every story, by hash, on lost branches too |
 | U3 | A caller sees its own payment. Sending returns `min_block`, and the clients pass it by themselves | `named.ownPaymentsAreSeen` in every story. In `denials` the command and the SDK pay, and at once read through nodes that lag |
 | U4 | A reader that is catching up, or whose newest block is older than `max_head_age`, says that it cannot tell. Only final transfers, and a status page marked `behind`, are still given | `named.blocksAreRecent` and `replicasCatchUp`, with replicas and nodes that are cut off, frozen, wiped and restored |
@@ -34,8 +34,12 @@ P1 to P3 assume at most two bad signers, and no reorg as deep as a lane waits.
 | U7 | Where an inbox is not a prefix of the other ledger's confirmed outbox, that lane's unfinished transfers are `held`. Ordinary lag does not show as that. After the repair, a `voided` transfer says who got the money | `statuses.statusesAreTrue`, which folds both hashes itself. `named.lagHoldsNothing`. `theft`, `upheaval`, `debts` and `slips` |
 | U8 | A receiver that keeps to the three rules of events ends with every true event and no false one, by stream or webhook, from either replica | `merchant.*` in `outages` and `partitions` |
 | U9 | What a payment reports is true: exit code 0 names what paid, 2 means that this run sent nothing, and `--final` holds. An amount is never rounded | `answers.commandsAreTrue`, `errands.endsAreTheOrders`, and the refusals in `debts` |
-| U10 | A retry gets past its key's own stuck transaction, within `max_fee_gwei`. A command replaces another's only with `--replace-pending`, and a wallet's nonces are left alone | The first in `fees`. The rest not from outside: `internal/txmgr`, `sdk/test` and `lab/e2e` |
+| U10 | A retry gets past a stuck transaction of its key, within `max_fee_gwei`. A command does so only with `--replace-pending`, even if an earlier run of the same command sent it. The libraries need no flag, and leave a wallet's nonces alone | The command with the flag, in `fees`. The rest not from outside: `internal/txmgr`, `sdk/test` and `lab/e2e` |
 | U11 | The web app signs only what its form shows, whatever the API says, and keeps an open order through a crash | Not from outside, which runs no browser: `web/test` and `TestInABrowser` |
+| U12 | A reference whose cancellation is final is never paid. If a payment gets there first, `cancel` says so. Nobody can cancel another's | `changes.contestsHaveOneWinner`, `referencesAreTrue`, `money.rulesHold` |
+| U13 | An order whose reference has paid another recipient or amount is never called paid. It is refused as a conflict once that payment is final | `changes.contestsHaveOneWinner` for the SDK, and a drill of `move` for the command |
+| U14 | An account can have any number of batches in flight, in any order and through reorgs. Each pays all of its orders or none. In a sponsor's batch, a bad order is passed over | `money.batchesStandAlone` in every story, `changes.referencesPayOnce`, `money.rulesHold`. That the sponsor's other orders are paid: `lab/e2e` |
+| U15 | Each debt has its own range in its creditor's line, and the oldest is paid first. A transfer says exactly how much of it is paid, struck and owed | `money.debtsArePaidInOrder`, and `statuses.statusesAreTrue`, which follows the ranges itself. `debts`, `slips` |
 
 ## Operators
 
@@ -46,10 +50,15 @@ P1 to P3 assume at most two bad signers, and no reorg as deep as a lane waits.
 | O3 | After the runbook, each honest transfer has ended once and the supply is exactly backed. An admin's command can be repeated, and `--wait` means final | `theft`, `upheaval`, `relapse`, `debts`, `slips`. A Safe and a hardware module: `make test-real` |
 | O4 | No role can do more than [SECURITY.md](../SECURITY.md) says. Privileged changes go through a timelock, in public, and a pause stops everything | `money.rolesAreBounded`, `rulesHold`, `changes.guardianCancels`, `theft.pauseStopsEverything`. `contracts/test` |
 | O5 | A signer signs only what its own node shows to be final, and serves it until it is delivered. It halts on a deep reorg, and only then | `signers.*`, `theft.signersHaltAndReturn`, `tags` |
-| O6 | A move to a successor keeps the token, the backing, debts, used references and spent caps | `move`, `tags` |
+| O6 | A move to a successor needs no drain and no pause. It keeps the token, the backing, debts, references, spent caps and the transfers under way. A program with the old file says that the bridge has moved | `move.everythingCarriesOver` in `move` and `tags`, with the other checks running through the move |
 | O7 | A crash, or an old or empty disk, loses nothing that was confirmed. The process catches up before it votes or answers | `ledgers.*` and the wipes and restores of every story. A full disk and a loss of power: the packages' tests |
 | O8 | No stall outlasts its cause: no stuck transfer, block, backlog or stranger stops the bridge, and it catches up by itself. While it is late, it says why | Every story must drain. `flood`, `obstacles`, `sieges.*`, `answers.healthIsTrue`, `quorums.*`. Readiness and alerts: `make test-real` |
-| O9 | `deploy` and `doctor` refuse a set-up that cannot work, and name the cause. No secret is logged | The drills of `move` and `debts`. Real chains and tokens: `make test-real` |
+| O9 | `deploy` and `doctor` refuse a set-up that cannot work, and name the cause. No secret is logged | The drills of `move`, `tags` and `debts`. Real chains and tokens: `make test-real` |
+| O10 | An admin's command runs at most once, and never after a later one or its expiry. Only a pause or a cancellation may run after a later command | `money.rulesHold`, and printed commands that are sent twice in `slips`. `sieges.waitMeansFinal` drops one in a reorg |
+| O11 | A resume forgives nothing. The command refuses one while the audit finds a fault, the contract while dollars are missing, and the monitor pauses again for damage that has no cure | `money.rulesHold`, `slips.lateResumeIsUndone`, and the drills of `slips` and `move` |
+| O12 | A loss that nobody makes good is shared. A wind-down takes no deposit, signers endorse only the true total, and every claim is paid at one ratio in any order | `move.lossIsShared`, with no faults. A second loss: `lab/e2e` |
+| O13 | The Minter takes one delivery a block. No rival, listed in the Slot or not, can keep a listed coordinator from serving every lane | `money.oneMintBatchABlock`, `rulesHold`, `sieges.noLaneStarves`, and P5 in `rivals` and `liars` |
+| O14 | A takeover from version 1 keeps its balances, debts, paid references and the services' stored data | Not from outside: `contracts/test/Takeover.t.sol` and `make test-real` |
 
 ## The last run
 

@@ -1,6 +1,9 @@
 // What is promised of references, of scheduled changes and new settings, of a flood, and of a stall.
+
 import { LEDGERS, UNIT } from '../play/wire.mjs'
 import { STALE_MS, spanOf, stood } from './answers.mjs'
+import { withBranches } from './branches.mjs'
+import { finalAt } from './history.mjs'
 import { deliveredInTime } from './money.mjs'
 
 /** A replica that has not read the scheduled changes for this long must answer 503. */
@@ -17,8 +20,52 @@ export function referencesPayOnce(h, broke) {
   for (const race of answered) {
     if (!h.taken(race.amount).some(({ tx, block }) => tx === race.tx && stood(block, spanOf(h, race)))) broke('that transaction had not paid', race)
   }
-  if (new Set(answered.map(({ ledger, way }) => ledger + way)).size < 6) broke('not every way of sending got an answer on both ledgers')
+  if (new Set(answered.map(({ ledger, way }) => ledger + way)).size < 8) broke('not every way of sending got an answer on both ledgers')
   return `${orders.length} references, sent ${h.races.length} times, with ${h.races.length - answered.length} errors`
+}
+
+const usesOf = (h, name, { ledger, owner, ref }) =>
+  h.events(name).filter((event) => event.ref === ref && event.owner === owner && event.block.ledger === ledger)
+
+/** Who was paid is the tokens' word. A cancellation, a `CancelledError` and a `ConflictError` are final, so each must be true of the end of the run. */
+export function contestsHaveOneWinner(h, broke) {
+  const endings = {}
+  for (const contest of h.contests) {
+    const { ledger, attempts } = contest
+    const payments = [...new Set(attempts.map(({ amount }) => amount))].flatMap(h.taken).filter(({ block }) => block.survived)
+    const isCancelled = usesOf(h, 'Cancelled', contest).some(({ block }) => block.survived)
+    if (payments.length + isCancelled !== 1) broke(`it was paid ${payments.length} times, and ${isCancelled ? '' : 'not '}cancelled`, contest)
+    for (const attempt of attempts) {
+      const { amount, cancels, result, refusal } = attempt
+      const [isPaid, due] = [payments[0]?.amount === amount, isCancelled ? 'CancelledError' : 'ConflictError']
+      const isLast = attempt === attempts.findLast((each) => each.amount === amount)
+      if (cancels) {
+        if ((result || isLast) && result?.states[0] !== (isCancelled ? 'cancelled' : 'paid')) broke('that is not how its reference ended', attempt)
+      } else if (result && !h.taken(amount).some(({ tx, block }) => tx === result.tx && stood(block, spanOf(h, attempt))))
+        broke('that transaction had not paid it', attempt)
+      else if ((isLast || /Conflict|Cancelled/.test(refusal)) && refusal !== (isPaid ? undefined : due)) broke('that is not how its order ended', attempt)
+    }
+    const ending = `${ledger} ${isCancelled ? 'cancelled' : attempts.some(({ cancels }) => cancels) ? 'paid first' : 'in conflict'}`
+    endings[ending] = (endings[ending] ?? 0) + 1
+  }
+  if (Object.keys(endings).length < 6) broke('not every ending came about on both ledgers', endings)
+  return Object.entries(endings)
+    .sort()
+    .map(([ending, count]) => `${ending} ${count}`)
+    .join(', ')
+}
+
+export function referencesAreTrue(h, broke) {
+  const answers = withBranches(h, h.references)
+  if (answers.length < h.references.filter(({ state }) => state).length) broke('an answer does not name true blocks')
+  for (const [answer, at] of answers) {
+    const [paid, cancelled] = ['Queued', 'Cancelled'].map((name) => usesOf(h, name, answer).find(({ block }) => at.has(block)))
+    if (answer.state !== (paid ? 'paid' : cancelled ? 'cancelled' : 'unused')) broke('that was not its state', answer)
+    const { block } = paid ?? cancelled ?? {}
+    if (answer.final && !(block?.survived && finalAt(block, 0) <= at[answer.ledger].number)) broke('it was not final', answer)
+  }
+  for (const wanted of ['paid', 'cancelled']) if (!answers.some(([{ state, final }]) => final && state === wanted)) broke(`none was ${wanted} for good`)
+  return `${answers.length} answers to ${h.references.length} questions`
 }
 
 /** The IDs of the changes that were pending after a block, by the events of its branch. */

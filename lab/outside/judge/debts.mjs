@@ -1,4 +1,4 @@
-// What the Vault owes: through a repair, and while it is paid in parts (IVault, docs/client.md, docs/api.md).
+// What the Escrow owes: through a repair, and while it is paid in parts (IEscrow, docs/client.md, docs/api.md).
 import { LEDGERS } from '../play/wire.mjs'
 import { withBranches } from './branches.mjs'
 import { sum } from './history.mjs'
@@ -8,7 +8,7 @@ import { amountOf } from './statuses.mjs'
 export function trueRefundStaysOwed(h, broke) {
   const { displaced, refund: statuses } = h.debts
   if (h.incident.epochs?.join() !== '1,0') broke('the repair was not interrupted between the ledgers', h.incident.epochs)
-  if (displaced.owed !== displaced.amount) broke('after the repair the Vault owes another sum', displaced)
+  if (displaced.owed !== displaced.amount) broke('after the repair the Escrow owes another sum', displaced)
   const [vault, minter] = LEDGERS.map((ledger) => h.chain[ledger].at(-1))
   if (vault.held - vault.owed !== minter.held) broke('at the end', { backing: vault.held - vault.owed, supply: minter.held })
   for (const status of statuses) {
@@ -30,19 +30,24 @@ export function trueRefundStaysOwed(h, broke) {
 
 export function partsEndNothing(h, broke) {
   const parts = h.events('DebtPaid').filter(({ block }) => block.survived)
-  const last = parts.find(({ remaining }) => remaining === 0)
-  if (parts.length < 2 || !last) broke('the debt was not paid in parts, or not in full')
+  const [first, last] = [1, parts.length].map((wanted) => parts.find(({ serial }) => serial === wanted))
+  if (parts.length < 2 || h.end.ashgrove.debt.owed) broke('the debt was not paid in parts, or not in full')
   for (const { amount } of parts) if (amount > h.debts.burst) broke(`a part of ${amount} is more than the burst cap`)
   const debts = h.orders.filter((order) => order.recipient === h.unblocked && h.taking(order))
   if (sum(parts.map(({ amount }) => amount)) !== sum(debts.map(({ amount }) => amount))) broke('the parts do not add up to the debt')
+  const line = h.chain.ashgrove
+    .flatMap(({ events }) => events.filter(({ name, creditor }) => name === 'Parked' && creditor === h.unblocked))
+    .map(({ amount }) => amount)
   const said = { owed: new Set(), released: new Set() }
   for (const [status, at] of withBranches(h, h.debts.parts)) {
     const transfer = status.transfers?.[0]
     if (!transfer || !h.taking({ amount: amountOf(transfer) })) continue
-    if (transfer.stage === (at.has(last.block) ? 'released' : 'owed')) said[transfer.stage].add(status.by)
-    else broke(`it was not ${transfer.stage}`, status)
+    const paid = sum(parts.filter(({ block }) => at.has(block)).map(({ amount }) => amount))
+    const isCovered = paid >= sum(line.slice(0, line.indexOf(amountOf(transfer)) + 1))
+    if (transfer.stage !== (isCovered ? 'released' : 'owed')) broke(`it was not ${transfer.stage}`, status)
+    else if (at.has(first.block) && !at.has(last.block)) said[transfer.stage].add(status.by)
   }
-  if (said.owed.size < 3 || said.released.size < 3) broke('the command and both replicas did not all say "owed" after a part, and then "released"')
+  if (said.owed.size < 3 || said.released.size < 3) broke('between two parts, the command and both replicas did not all tell the released from the owed')
   return `${parts.length} parts, ${h.debts.parts.length} answers`
 }
 

@@ -2,13 +2,13 @@
 // biome-ignore-all lint/suspicious/noAssignInExpressions: for the same reason.
 // Shows that the judge can fail: each of these makes one lie of a true record, and names the check that must notice.
 import { zeroAddress, zeroHash } from 'viem'
-import { pack, UNIT } from '../play/wire.mjs'
+import { laneOf, UNIT } from '../play/wire.mjs'
 import * as answers from './answers.mjs'
 import * as changes from './changes.mjs'
 import * as debts from './debts.mjs'
 import * as errands from './errands.mjs'
 import * as falseAnswers from './false-answers.mjs'
-import { finalAt, History, KINDS, laneOf } from './history.mjs'
+import { finalAt, History, KINDS } from './history.mjs'
 import { judge } from './judge.mjs'
 import * as ledgers from './ledgers.mjs'
 import * as merchant from './merchant.mjs'
@@ -141,15 +141,15 @@ const unbacked = (record) => record.incident.audit.json.faults.filter(({ kind })
 function refundVanishedDeposit(record) {
   const { sender, recipient, ...transfer } = unbacked(record)[0].transfer
   const amount = statuses.amountOf(transfer)
-  const entries = pack({ kind: KINDS.indexOf('refund'), sender: recipient, recipient: sender, amount, detail: 0 })
+  const entries = [{ kind: KINDS.indexOf('refund'), sender: recipient.toLowerCase(), recipient: sender.toLowerCase(), amount, detail: 0 }]
   const [{ events }] = blocks(record, ({ ledger, paused }) => ledger === 'ashgrove' && paused)
-  events.push({ name: 'Delivered', lane: 0, previous: { count: 999_999 }, uncredited: '0x0', entries, tx: zeroHash })
+  events.push({ name: 'Delivered', lane: 0, previous: { count: 999_999 }, voided: '0x0', uncredited: '0x0', entries, tx: zeroHash })
   return { events, amount, to: sender.toLowerCase() }
 }
 
 function payRefundOfVanishedDeposit(record) {
   const { events, amount, to } = refundVanishedDeposit(record)
-  events.push({ name: 'Transfer', from: record.ledgers.ashgrove.bridge, to, amount, tx: zeroHash })
+  events.push({ name: 'Transfer', from: record.ledgers.ashgrove.custodian, to, amount, tx: zeroHash })
   record.incident.paidIn += amount // The shortfall stays right, so only the missing name can be noticed.
 }
 
@@ -160,7 +160,7 @@ function accuseUnpaidRefund(record) {
 
 function payVoidedRefund(record) {
   const { sender: to, ...transfer } = record.incident.audit.json.faults.find(({ text }) => /skipped/.test(text)).transfer
-  const payment = { name: 'Transfer', from: record.ledgers.ashgrove.bridge, to: to.toLowerCase(), amount: statuses.amountOf(transfer), tx: zeroHash }
+  const payment = { name: 'Transfer', from: record.ledgers.ashgrove.custodian, to: to.toLowerCase(), amount: statuses.amountOf(transfer), tx: zeroHash }
   last(record, 'ashgrove').events.push(payment)
 }
 
@@ -327,7 +327,16 @@ function missSignersAfterStart(record) {
 
 const callStruck = (stage) => (record) => (slips.whileStruck(new History(record)).find(({ by }) => by === 'command').transfers[0].stage = stage)
 
-const fromSuccessor = (record, stage) => record.move.statuses.find(({ transfers }) => transfers?.[0].stage === stage).transfers[0]
+const attempts = (record) => record.contests.flatMap(({ attempts }) => attempts)
+const cancellation = (record, state) => attempts(record).find(({ result }) => result?.states?.[0] === state).result
+
+/** Has the tokens take the money of an order that was refused for good. */
+const payRefusedOrder = (wanted) => (record) => {
+  const { amount, sender: from } = new History(record).order.get(attempts(record).find(({ refusal }) => refusal === wanted).amount)
+  last(record, 'brindle').events.push({ name: 'Transfer', from, to: zeroAddress, amount, tx: zeroHash })
+}
+
+const stillConfirming = ({ statuses }) => statuses.find(({ transfers }) => transfers?.[0].stage === 'confirming').transfers[0]
 
 function callRefundVoided(record) {
   const { seen } = new History(record).chain.ashgrove.find(({ epoch }) => epoch)
@@ -379,7 +388,14 @@ const OUTAGES = [
     money.noLogCanBeHidden,
     (r) => blocks(r, () => true).forEach(({ events }) => events.forEach((event) => (event.uncredited = '0x0'))),
   ],
-  ['a debt that forgets its payment', money.noLogCanBeHidden, (r) => r.end.ashgrove.debt[1]--],
+  ['a debt that forgets its payment', money.noLogCanBeHidden, (r) => r.end.ashgrove.debt.payments--],
+  ['a debt that is paid out of turn', money.debtsArePaidInOrder, (r) => alterEvent(r, { name: 'DebtPaid' }, (events, i) => events[i].position++)],
+  ['two debts that overlap', money.debtsArePaidInOrder, (r) => alterEvent(r, { name: 'Parked' }, repeatEvent)],
+  [
+    'a batch that fails behind another',
+    money.batchesStandAlone,
+    (r) => (last(r, 'ashgrove').txs[r.txs.findLast(({ functionName }) => functionName === 'depositMany').hash] = false),
+  ],
   ['a debt short by a millionth', money.balancesAddUp, (r) => r.end.ashgrove.accounts[r.refused.ashgrove[0]].owed--],
   ['a millionth of unbacked supply', money.supplyIsBacked, (r) => last(r, 'brindle').held++],
   ['a cursor past its source', money.supplyIsBacked, (r) => last(r, 'ashgrove').cursors[2].count++],
@@ -389,7 +405,7 @@ const OUTAGES = [
   ['expired deposits that outrun the burst cap', money.boundIsExact, (r) => (r.raids[1].blocks[3].refunded += 750_000 * UNIT)],
   ['expired deposits that use up the daily cap', money.boundIsExact, (r) => r.raids[1].blocks.forEach((block) => (block.paid = 0))],
   ['a guardian who can pause', money.rolesAreBounded, (r) => delete r.powers.find(({ role }) => role === 'guardian').error],
-  ['a batch that pays a reference again', money.rulesHold, (r) => (r.rules.find(({ rule }) => /^a batched order whose/.test(rule)).outcome = 'passed')],
+  ['a batch that pays a reference again', money.rulesHold, (r) => (r.rules.find(({ rule }) => /^a batched order .* paid$/.test(rule)).outcome = 'sent')],
   ['an admin who needs no timelock', money.rolesAreBounded, (r) => delete r.powers.findLast(({ functionName }) => functionName === 'setCaps').error],
   ['a rule that does not hold', money.rulesHold, (r) => (r.rules.find(({ outcome }) => outcome === 'reverted').outcome = 'passed')],
   ['deliveries 30 s later', money.deliveredInTime, (r) => Object.values(r.blocks).forEach((block) => (block.stamp -= 30_000))],
@@ -481,6 +497,15 @@ const LIES = {
   changes: [
     ['a raced reference that is paid again', changes.referencesPayOnce, payRacedReferenceAgain],
     ['a racer that names another payment', changes.referencesPayOnce, (r) => (r.races.find(({ tx }) => tx).tx = zeroHash)],
+    ['a cancelled reference that is paid', changes.contestsHaveOneWinner, payRefusedOrder('CancelledError')],
+    ['two orders that are paid under one reference', changes.contestsHaveOneWinner, payRefusedOrder('ConflictError')],
+    ['"cancelled" of a reference that was paid', changes.contestsHaveOneWinner, (r) => (cancellation(r, 'paid').states = ['cancelled'])],
+    [
+      'a conflict that is called a cancellation',
+      changes.contestsHaveOneWinner,
+      (r) => (attempts(r).find(({ refusal }) => refusal === 'ConflictError').refusal = 'CancelledError'),
+    ],
+    ['"unused" of a cancelled reference', changes.referencesAreTrue, (r) => (r.references.find(({ state }) => state === 'cancelled').state = 'unused')],
     ['a scheduled change that the API hides', changes.guardianCancels, (r) => listing(r).scheduled.pop()],
     [
       'a scheduled change with other arguments',
@@ -621,7 +646,11 @@ const LIES = {
     ['a node that never lied about its state', sieges.falseStateStopsNothing, (r) => (r.liar.told = {})],
   ],
   hog: [
-    ['remittances that wait out the rival', sieges.noLaneStarves, delayDuring(({ hogging: { began } }) => ({ began, ended: began + 15_000 }))],
+    ...[0, 1].map((i) => [
+      `remittances that wait out the rival's siege ${i + 1}`,
+      sieges.noLaneStarves,
+      delayDuring(({ hoggings }) => ({ began: hoggings[i].began, ended: hoggings[i].began + 15_000 })),
+    ]),
     ['a rival that never bid', sieges.noLaneStarves, (r) => (r.txs = r.txs.filter(({ functionName }) => functionName !== 'deliver'))],
   ],
   debts: [
@@ -637,28 +666,30 @@ const LIES = {
       debts.rotationStrandsNothing,
       delayDuring(({ debts: { rotation } }) => ({ began: rotation.began - 30_000, ended: rotation.ended - 30_000 })),
     ],
+    [
+      'a debt of which too much is called paid',
+      statuses.statusesAreTrue,
+      (r) => (r.debts.parts.find(({ transfers }) => transfers?.[0].stage === 'owed').transfers[0].debt.paid = '1'),
+    ],
     ['a part that the burst cap does not hold', debts.partsEndNothing, (r) => (r.debts.burst /= 2)],
-    ['a part that is never paid', debts.partsEndNothing, (r) => alterEvent(r, { name: 'DebtPaid', payment: 1 }, dropEvent)],
+    ['a part that is never paid', debts.partsEndNothing, (r) => alterEvent(r, { name: 'DebtPaid', serial: 1 }, dropEvent)],
     ['an admin who is replaced by two signers', money.drillsGoAsWritten, (r) => (r.drills.find(({ rule }) => /^two signers/.test(rule)).outcome = 'exit 0')],
   ],
   move: [
     ...falseAnswers.MOVE,
-    ['deliveries before the tag', move.tagIsAwaited, (r) => r.tags.forEach((tag) => (tag.number -= 5))],
-    ['deliveries 30 s after the tag', move.tagIsAwaited, (r) => r.tags.forEach((tag) => (tag.at -= 30_000))],
-    ['a debt that the successor forgets', move.everythingCarriesOver, (r) => r.move.after.owed--],
-    ['a daily cap that starts afresh', move.everythingCarriesOver, (r) => (r.move.after.spent[1] = 0)],
-    ['a handover with a transfer under way', move.everythingCarriesOver, (r) => (blocks(r, (b) => b.phase === 3)[0].cursors[0].hash = zeroHash)],
+    ['a debt that the successor forgets', move.everythingCarriesOver, (r) => last(r, 'ashgrove').owed--],
+    ['a daily cap that starts afresh', move.everythingCarriesOver, (r) => (last(r, 'brindle').allowance.dailyRoom[0] += UNIT)],
+    ['an old end that still takes transfers', move.everythingCarriesOver, (r) => r.txs.forEach((tx) => (tx.to = r.ledgers[tx.ledger].bridge))],
     ['a fee that goes astray', move.everythingCarriesOver, (r) => r.move.fees.brindle--],
-    ['an accusation between the two handovers', move.everythingCarriesOver, (r) => (r.move.halfway.json.sound = false)],
-    ['a transfer that both deployments mint', money.endedOnce, (r) => last(r, 'brindle').events.push(mints(r).find(isMint))],
+    ['an accusation between the two handovers', move.everythingCarriesOver, (r) => (r.move.audits[0].json.sound = false)],
+    ['a transfer that both ends mint', money.endedOnce, (r) => last(r, 'brindle').events.push(mints(r).find(isMint))],
     [
       'a reference that the successor pays again',
       errands.paidAsMeant,
       (r) => alterEvent(r, { name: 'Queued', recipient: errand(r, 'before').recipient }, repeatEvent),
     ],
-    ['"minted" before the tag', move.successorIsTold, (r) => (fromSuccessor(r, 'confirming').stage = 'minted')],
-    ['"signing" before the tag', move.successorIsTold, (r) => (fromSuccessor(r, 'confirming').stage = 'signing')],
-    ['a pause that waits for the tag', move.thiefGetsNoMoreTime, (r) => (blocks(r, ({ txs }) => r.incident.txs[0] in txs)[0].stamp -= 16_000)],
+    ['a debt that is paid in full in a wind-down', move.lossIsShared, (r) => (r.move.loss.claims.at(-1).got = r.move.loss.claims.at(-1).amount)],
+    ['a share that is reported at face value', move.lossIsShared, (r) => (r.move.loss.told = '703')],
   ],
   fees: [
     ['mints that were due before the coordinators were killed', sieges.feesStopNothing, waitThroughBar(5, 1)],
@@ -714,12 +745,17 @@ const LIES = {
     ],
   ],
   tags: [
+    ['deliveries 30 s after the tag', tags.tagIsAwaited, (r) => r.tags.forEach((tag) => (tag.at -= 30_000))],
+    ['"minted" before the tag', statuses.statusesAreTrue, (r) => (stillConfirming(r).stage = 'minted')],
+    ['"signing" before the tag', statuses.statusesAreTrue, (r) => (stillConfirming(r).stage = 'signing')],
+    ['all confirmations before the tag', tags.nothingIsFinalEarly, (r) => (stillConfirming(r).source.confirmations.need = 1)],
+    ['a pause that waits for the tag', move.thiefGetsNoMoreTime, (r) => (r.move.robbery.at -= 16_000)],
     ['deliveries before the true tag', tags.hastyTagsMoveNothing, (r) => r.tags.forEach((tag) => (tag.number -= 5))],
-    ['"ok" with no coordinator', tags.healthFollowsTheTag, (r) => r.move.healths.forEach(({ deposits }) => (deposits.health = 'ok'))],
+    ['"ok" with no coordinator', tags.healthFollowsTheTag, (r) => r.healths.forEach(({ deposits }) => (deposits.health = 'ok'))],
     [
       '"stalled" for a tag that stops',
       tags.healthFollowsTheTag,
-      (r) => (r.move.healths.findLast(({ at }) => at < r.tags.find((tag, i) => tag.at - r.tags[i - 1]?.at > 60_000).at).payouts.health = 'stalled'),
+      (r) => (r.healths.findLast(({ at }) => at < r.tags.find((tag, i) => tag.at - r.tags[i - 1]?.at > 60_000).at).payouts.health = 'stalled'),
     ],
   ],
   denials: falseAnswers.DENIALS,

@@ -4,7 +4,7 @@ import { other } from '../play/wire.mjs'
 import { sum } from './history.mjs'
 
 const entriesOf = (h, { ledger, sender, recipient }) =>
-  h.events('Queued').filter((entry) => entry.recipient === recipient && entry.sender === sender && entry.block.ledger === ledger)
+  h.events('Queued').filter((entry) => entry.recipient === recipient && entry.owner === sender && entry.block.ledger === ledger)
 
 export function paidAsMeant(h, broke) {
   for (const errand of h.errands) {

@@ -137,7 +137,7 @@ function withholdFinal(record) {
   record.statuses.push({ by, tx, asked: undone - 500, at: undone - 490, ...refusal() })
 }
 
-export const MOVE = [['a successor that is stuck on old blocks', named.blocksAreRecent, (r) => (status(r.move, 'confirming').asked += 60_000)]]
+export const MOVE = [['a successor that is stuck on old blocks', named.blocksAreRecent, (r) => (status(r, 'confirming').asked += 60_000)]]
 
 export const OUTAGES = [
   ...byEach('no blocks', named.blocksAreNamed, (isIts) => (r) => delete status(r, 'minted', isIts).asOf),

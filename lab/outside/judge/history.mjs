@@ -1,11 +1,8 @@
 // What the record says happened, arranged for asking. It draws no verdicts.
 import { zeroAddress } from 'viem'
-import { byLedger, UNIT, unpack } from '../play/wire.mjs'
-
-const RETIRED = 3
+import { byLedger, laneOf } from '../play/wire.mjs'
 
 export const KINDS = [undefined, 'deposit', 'burn', 'refund']
-export const laneOf = (amount) => (amount <= 1000 * UNIT ? 0 : amount <= 25_000 * UNIT ? 1 : 2)
 export const sum = (numbers) => numbers.reduce((total, n) => total + n, 0)
 export const accepted = (tx) => tx.answers.find(({ error }) => !error)
 
@@ -30,9 +27,7 @@ const numberOf = ({ block, lane, number }) => `${block.ledger} ${lane} ${number}
 export class History {
   constructor(record) {
     Object.assign(this, record)
-    this.blocks = new Map(
-      Object.values(record.blocks).map((block) => [block.hash, { ...block, seen: Infinity, notBefore: block.stamp, isRetired: block.phase === RETIRED }]),
-    )
+    this.blocks = new Map(Object.values(record.blocks).map((block) => [block.hash, { ...block, seen: Infinity, notBefore: block.stamp }]))
     this.all = [...this.blocks.values()]
     this.chain = byLedger((ledger) => this.#chainTo(record.end[ledger].hash))
     this.#date()
@@ -57,18 +52,14 @@ export class History {
       [0, 1, 2].map((lane) => this.chain[ledger].flatMap(({ events }) => events.filter((event) => event.name === 'Queued' && event.lane === lane))),
     )
     const placeOf = ({ block, tx, lane, number }) => `${block.hash} ${tx} ${lane} ${number}`
-    const exceptions = new Set(['Voided', 'Skipped', 'Parked'].flatMap(this.events).map(placeOf))
-    const voids = new Set(this.events('Voided').map(placeOf))
-    this.consumed = this.events('Delivered').flatMap(({ tx, block, ...event }) =>
-      unpack(event).map((entry) => ({
-        ...entry,
-        kind: KINDS[entry.kind],
-        tx,
-        block,
-        isCredited: !exceptions.has(placeOf({ ...entry, tx, block })),
-        isVoided: voids.has(placeOf({ ...entry, tx, block })),
-        isMarked: ((BigInt(event.uncredited) >> BigInt((entry.number - 1) % 64)) & 1n) === 1n,
-      })),
+    const exceptions = new Map(['Skipped', 'Parked'].flatMap(this.events).map((event) => [placeOf(event), event]))
+    this.consumed = this.events('Delivered').flatMap(({ tx, block, lane, previous, entries, voided, uncredited }) =>
+      entries.map((entry, i) => {
+        const place = { tx, block, lane, number: previous.count + 1 + i }
+        const [isVoided, isMarked] = [voided, uncredited].map((mask) => ((BigInt(mask) >> BigInt(i)) & 1n) === 1n)
+        const exception = exceptions.get(placeOf(place))
+        return { ...entry, ...place, kind: KINDS[entry.kind], exception, isCredited: !exception && !isVoided, isVoided, isMarked }
+      }),
     )
     this.delivered = index(this.consumed, ({ kind, amount }) => `${kind} ${amount}`)
     this.consumedBy = index(this.consumed, ({ tx }) => tx)
@@ -134,15 +125,14 @@ export class History {
   }
 
   #readTokens() {
-    const pool = ({ block }) => (block.ledger === 'ashgrove' ? this.ledgers.ashgrove.bridge : zeroAddress)
-    // A successor's Vault counts as the same one, so the handover moves nothing.
-    const asOneVault = (account) => (account === this.ledgers.ashgrove.successor ? this.ledgers.ashgrove.bridge : account)
-    const moves = this.events('Transfer')
-      .map((move) => ({ ...move, from: asOneVault(move.from), to: asOneVault(move.to) }))
-      .filter(({ from, to }) => from !== to)
+    const pool = ({ block }) => (block.ledger === 'ashgrove' ? this.ledgers.ashgrove.custodian : zeroAddress)
+    const moves = this.events('Transfer').filter(({ from, to }) => from !== to)
     // A batch may be taken in one movement, which must then be exactly the sum of its orders.
     const split = (move, amounts = []) => (sum(amounts) === move.amount ? amounts.map((amount) => ({ ...move, amount })) : move)
-    const takings = moves.filter((move) => move.to === pool(move)).flatMap((move) => split(move, this.tx.get(move.tx)?.amounts))
+    // The SDK chooses its own transactions, so its batches are known by their first entry.
+    const batches = new Map(this.batches.map((amounts) => [amounts[0], amounts]))
+    const ordersIn = (tx) => this.tx.get(tx)?.amounts ?? batches.get(this.queuedBy(tx)[0]?.amount)
+    const takings = moves.filter((move) => move.to === pool(move)).flatMap((move) => split(move, ordersIn(move.tx)))
     this.taken = index(takings, ({ amount }) => amount)
     // The Vault pays a recipient in one movement, which must be exactly the sum of that delivery's entries for it.
     // Any other sum stays whole, so it ends no transfer, and the entries stay unpaid.

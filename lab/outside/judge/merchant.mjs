@@ -41,14 +41,14 @@ function checkEvents(h, events, orders, broke) {
 }
 
 /**
- * The token transfers that paid an order's debt. Each is from the Vault, in a call of `payDebt`, and is exactly the sum of
+ * The token transfers that paid an order's debt. Each is from the Escrow, in a call of `payDebt`, and is exactly the sum of
  * the burns to that creditor that were delivered earlier on its branch. The order must be one of those burns.
  */
 function debtPayments(h, order) {
   if (order.recipient !== h.unblocked) return []
   const burns = h.orders.filter(({ recipient }) => recipient === order.recipient)
   return h.events('Transfer').filter(({ from, to, amount, tx, block }) => {
-    if (from !== h.ledgers.ashgrove.bridge || to !== order.recipient || h.tx.get(tx)?.functionName !== 'payDebt') return false
+    if (from !== h.ledgers.ashgrove.custodian || to !== order.recipient || h.tx.get(tx)?.functionName !== 'payDebt') return false
     const debts = burns.filter((burn) => h.delivered(`burn ${burn.amount}`).some((delivery) => h.descends(block.hash, delivery.block)))
     return debts.includes(order) && amount === sum(debts.map((debt) => debt.amount))
   })

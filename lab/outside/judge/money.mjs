@@ -1,9 +1,8 @@
 // P1 to P5. Who got what is taken from the tokens' events and balances, never from the bridge's.
-import { LEDGERS, other, UNIT } from '../play/wire.mjs'
-import { index, laneOf, sum } from './history.mjs'
+import { LEDGERS, laneOf, other, UNIT } from '../play/wire.mjs'
+import { index, sum } from './history.mjs'
 
 const P99_LIMIT_MS = 30_000
-const OPEN = 1
 
 /** The one credit that must end an order, or none if it is to be owed. */
 function ending(h, order) {
@@ -78,19 +77,49 @@ export function logsMatchTokens(h, broke) {
 
 /** These let a reader notice that a node has left out the log of an outcome, or of a debt's payment. */
 export function noLogCanBeHidden(h, broke) {
-  for (const { isMarked, isCredited, block, lane, number } of h.consumed) {
-    if (isMarked === isCredited) broke(`the mark of entry ${number} in lane ${lane} is wrong, in`, block.hash)
+  for (const { isMarked, isVoided, exception, block, lane, number } of h.consumed) {
+    if (isMarked !== Boolean(exception) || (isMarked && isVoided)) broke(`the mark of entry ${number} in lane ${lane} is wrong, in`, block.hash)
   }
   const payments = h.chain.ashgrove.flatMap(({ number, events }) => events.filter(({ name }) => name === 'DebtPaid').map((event) => ({ ...event, number })))
   const transfers = index(h.events('Transfer'), ({ tx, from, to, amount }) => `${tx} ${from} ${to} ${amount}`)
   payments.forEach((log, i) => {
-    if (log.payment !== i + 1 || log.previousPaidAt !== (payments[i - 1]?.number ?? 0)) broke('it does not follow the payment before it', log)
-    if (!transfers(`${log.tx} ${h.ledgers.ashgrove.successor ?? h.ledgers.ashgrove.bridge} ${h.unblocked} ${log.amount}`).length)
-      broke('the token made no such payment', log)
+    if (log.serial !== i + 1 || log.previousPaidAt !== (payments[i - 1]?.number ?? 0)) broke('it does not follow the payment before it', log)
+    if (!transfers(`${log.tx} ${h.ledgers.ashgrove.custodian} ${h.unblocked} ${log.amount}`).length) broke('the token made no such payment', log)
   })
-  const [, count, paidAt] = h.end.ashgrove.debt
-  if (count !== payments.length || paidAt !== payments.at(-1)?.number) broke('`debtOf` does not lead to the last payment', h.end.ashgrove.debt)
+  const { payments: count, paidAt } = h.end.ashgrove.debt
+  if (count !== payments.length || paidAt !== payments.at(-1)?.number) broke('`lineOf` does not lead to the last payment', h.end.ashgrove.debt)
   return `${h.consumed.filter(({ isMarked }) => isMarked).length} marks, ${payments.length} paid debts`
+}
+
+/** Debts lie end to end, and payments go along a line from its start, passing over only what was struck. */
+export function debtsArePaidInOrder(h, broke) {
+  const lines = new Map()
+  for (const event of h.chain.ashgrove.flatMap(({ events }) => events).filter(({ creditor }) => creditor)) {
+    const { name, creditor, position, newPosition = position, amount } = event
+    const line = lines.get(creditor) ?? lines.set(creditor, { length: 0, head: 0, struck: new Map() }).get(creditor)
+    if (name === 'DebtStruck') line.struck.set(position, amount)
+    else if (name === 'DebtPaid') {
+      while (line.struck.has(line.head)) line.head += line.struck.get(line.head)
+      const paysWhatWasStruck = [...line.struck.keys()].some((from) => from >= position && from < position + amount)
+      if (position !== line.head || position + amount > line.length || paysWhatWasStruck) broke('it does not pay the oldest debt', event)
+      line.head += amount
+    } else {
+      if (newPosition !== line.length) broke('it is not at the end of its line', event)
+      line.length += amount
+    }
+  }
+  return `${lines.size} lines`
+}
+
+/** Whether an end would have refused any transfer at some point of a block. */
+const wasShut = (h, block, end) => [block, h.blocks.get(block.parent)].some(({ paused, tokenPaused, endpoint }) => paused || tokenPaused || endpoint !== end)
+
+/** A wallet can run out of tokens to burn, but not of dollars. So only a shut Vault can explain a batch of deposits that fails. */
+export function batchesStandAlone(h, broke) {
+  const batches = h.txs.filter(({ functionName }) => functionName === 'depositMany')
+  for (const tx of batches) if (h.blocksWith(tx.hash).some((block) => !block.txs[tx.hash] && !wasShut(h, block, tx.to))) broke('it reverted', tx)
+  const moved = batches.filter(({ hash }) => h.blocksWith(hash).length > 1)
+  return `${batches.length} batches, of which reorgs moved ${moved.length} and dropped ${batches.filter(({ hash }) => h.dropped.has(hash)).length}`
 }
 
 export function supplyIsBacked(h, broke) {
@@ -148,7 +177,11 @@ export function boundIsExact(h, broke) {
 }
 
 export function rolesAreBounded(h, broke) {
-  const immediate = { monitor: ['pause'], guardian: ['cancelAll'], admin: ['pause', 'setMonitor', 'lowerCaps', 'schedule', 'cancelAll'] }
+  const immediate = {
+    monitor: ['pause'],
+    guardian: ['cancelAll'],
+    admin: ['pause', 'setMonitor', 'setListed', 'setRefused', 'lowerCaps', 'schedule', 'cancelAll'],
+  }
   for (const attempt of h.powers) {
     if (immediate[attempt.role]?.includes(attempt.functionName) ? attempt.error : !/revert/.test(attempt.error)) broke('a call', attempt)
   }
@@ -223,9 +256,7 @@ export function runWasWhole(h, broke) {
     }
     const refusedByPause = new Set(
       h.txs
-        .filter(({ hash, to }) =>
-          h.blocksWith(hash).some((block) => block.paused || block.tokenPaused || (block.phase > OPEN && to === h.ledgers[ledger].bridge)),
-        )
+        .filter(({ hash, to }) => h.blocksWith(hash).some((block) => block.paused || block.tokenPaused || (to && to !== block.endpoint)))
         .flatMap(({ amounts }) => amounts),
     )
     const offered = h.orders.filter((order) => order.ledger === ledger && (h.taking(order) || !refusedByPause.has(order.amount))).length

@@ -1,88 +1,46 @@
-// A move to a successor that charges fees and waits for a finality tag (docs/runbooks/upgrade.md, docs/deploying.md, SECURITY.md).
-import { LEDGERS, other } from '../play/wire.mjs'
-import { withBranches } from './branches.mjs'
-import { laneOf, sum } from './history.mjs'
-import { deliveredInTime } from './money.mjs'
-import { amountOf, UNSENT } from './statuses.mjs'
+// A move to a successor, a theft from it, and a wind-down (docs/runbooks/upgrade.md and loss.md, SECURITY.md).
+import { LEDGERS, laneOf, other, UNIT } from '../play/wire.mjs'
+import { KINDS, sum } from './history.mjs'
+import { amountOf } from './statuses.mjs'
 import { PAUSE_LIMIT_MS } from './theft.mjs'
 
-const [CLOSED, RETIRED] = [2, 3]
 const GWEI = 1e9
 
-const isNew = (h, { tx, block }) => h.tx.get(tx)?.to === h.ledgers[block.ledger].successor
-const tagged = (h, { ledger, number }) => h.tags.find((tag) => tag.ledger === ledger && tag.number >= number)?.at ?? Infinity
-
-export function tagIsAwaited(h, broke) {
-  const orders = new Set(h.orders.filter((order) => h.taking(order) && isNew(h, h.taking(order))))
-  for (const order of orders) {
-    const credits = [...h.credited(order.amount), ...h.delivered(`deposit ${order.amount}`), ...h.delivered(`burn ${order.amount}`)]
-    if (credits.some(({ block }) => block.seen < tagged(h, h.taking(order).block))) broke('it was delivered before its block had the tag', order)
-  }
-  if (!h.reorgs.some(({ orphaned, dropped }) => orphaned.length > 32 && dropped.length)) broke('no reorg was deeper than the lanes')
-  const from = (order) => tagged(h, h.taking(order).block)
-  // The reorg makes the releases of 34 blocks that late, so the clock stops at the first delivery.
-  return `${orders.size} transfers, ${deliveredInTime(
-    h,
-    broke,
-    (order) => orders.has(order),
-    from,
-    () => true,
-  )}`
-}
-
+/** The other checks hold the money, the lanes and every answer through the move. */
 export function everythingCarriesOver(h, broke) {
-  const { before, after, halfway, audit, paused, fees } = h.move
-  if (!before.owed || !before.spent.every(Boolean)) broke('there was no debt, or no cap was spent', before)
-  if (JSON.stringify(before) !== JSON.stringify(after)) broke('the successor has other books', { before, after })
-  for (const ledger of LEDGERS) {
-    const [closed, retired] = [CLOSED, RETIRED].map((wanted) => h.chain[ledger].find(({ phase }) => phase === wanted))
-    const hashes = (tallies) => tallies.map(({ hash }) => hash).join()
-    const isLate = ({ block, tx }) => block.ledger === ledger && block.number > closed.number && h.tx.get(tx)?.to === h.ledgers[ledger].bridge
-    if (h.events('Queued').some(isLate)) broke(`${ledger} took a transfer after it had closed`)
-    if (hashes(retired.cursors) !== hashes(h.chain[other(ledger)].at(-1).outbox)) broke(`${ledger} handed over before it was drained`)
-    const sent = h.events('Queued').filter(({ block, kind }) => block.ledger === ledger && block.survived && block.number >= retired.number && kind !== 3)
-    const due = sum(sent.map(({ amount }) => fees.gwei[laneOf(amount)] * GWEI))
+  const { audits, fees } = h.move
+  const handovers = LEDGERS.map((ledger) => h.chain[ledger].find(({ endpoint }) => endpoint === h.ledgers[ledger].successor))
+  const underWay = handovers.map(({ ledger, number, stamp, cursors }) => {
+    const isOn = ({ block }) => block.ledger === ledger && block.survived
+    const sent = h.events('Queued').filter(isOn)
+    if (sent.some(({ block, tx }) => block.number > number && h.tx.get(tx)?.to === h.ledgers[ledger].bridge)) broke(`${ledger}'s old end took a transfer`)
+    const due = sum(sent.filter(({ kind }) => KINDS[kind] !== 'refund').map(({ amount }) => fees.gwei[laneOf(amount)] * GWEI))
     if (fees[ledger] !== due) broke(`the fee recipient got ${fees[ledger]} of ${due} on ${ledger}`)
-  }
-  if (h.chain.ashgrove.at(-1).held !== 0) broke('the old Vault still holds dollars')
-  for (const report of [halfway, audit]) if (report.code !== 0 || !report.json.sound) broke('the audit did not find it sound', report)
-  const robbed = h.blocksWith(h.incident.txs[0])[0]
-  if (paused.includes(true) || h.events('Paused').some(({ block }) => block.stamp < robbed.stamp)) broke('an honest bridge was paused')
-  return `${before.held / 1e6} held, ${before.owed / 1e6} owed`
-}
-
-/** The payments that left nothing owed to the payee of a parked payout, after it was parked. */
-function debtPayments(h, amount) {
-  const parked = h.consumed.filter((entry) => entry.amount === amount && entry.block.ledger === 'ashgrove' && !entry.isCredited)
-  const ends = ({ creditor, block }) => parked.some((entry) => entry.recipient === creditor && entry.block.number <= block.number)
-  return h.events('DebtPaid').filter((payment) => payment.remaining === 0 && ends(payment))
-}
-
-export function successorIsTold(h, broke) {
-  const ended = new Set()
-  for (const [status, at] of withBranches(h, h.move.statuses)) {
-    const isSent = h.queuedBy(status.tx).some(({ block }) => at.has(block))
-    if (isSent !== Boolean(status.transfers?.some(({ stage }) => !UNSENT.includes(stage)))) broke(`it was ${isSent ? '' : 'not '}in a block`, status)
-    for (const transfer of status.transfers ?? []) {
-      const credits = [...h.credited(amountOf(transfer)), ...debtPayments(h, amountOf(transfer))]
-      if (['minted', 'released', 'refunded'].includes(transfer.stage)) {
-        const credit = credits.find(({ block }) => at.has(block) && (block.survived || !transfer.final))
-        if (!credit) broke('it had not been paid', status)
-        else if (transfer.final && tagged(h, credit.block) > status.at) broke('it called an end final before its tag', status)
-        ended.add(status.by)
-      } else if (credits.some(({ block }) => at.has(block)) && !UNSENT.includes(transfer.stage)) broke('it had been paid', status)
-      else if (['signing', 'ready'].includes(transfer.stage) && h.taken(amountOf(transfer)).every(({ block }) => tagged(h, block) > status.at))
-        broke('it was still waiting for its tag', status)
-    }
-  }
-  if (ended.size < 2) broke('the command and the replica did not both see an end')
-  return `${h.move.statuses.length} answers`
+    const { limits, dailyRoom } = h.chain[ledger].at(-1).allowance
+    const spent = sum([...h.consumed, ...h.events('DebtPaid')].filter(isOn).map(({ amount }) => amount))
+    if (dailyRoom[0] !== limits.daily - spent) broke(`the daily cap of ${ledger} has counted otherwise`, { spent, limits, dailyRoom })
+    const { outbox } = h.chain[other(ledger)].findLast((block) => block.stamp <= stamp)
+    return sum(outbox.map(({ count }, lane) => count - cursors[lane].count))
+  })
+  if (!handovers[0].owed || !underWay.every(Boolean)) broke('there was no debt, or no transfer under way', underWay)
+  const [escrow, mint] = LEDGERS.map((ledger) => h.chain[ledger].at(-1))
+  if (escrow.held - escrow.owed !== mint.held) broke('at the end', { backing: escrow.held - escrow.owed, supply: mint.held })
+  if (audits.length < 2 || audits.some(({ code, json }) => code !== 0 || !json.sound)) broke('the audit did not find it sound after each handover', audits)
+  return `${underWay.join(' and ')} transfers under way, ${handovers[0].owed / UNIT} owed`
 }
 
 export function thiefGetsNoMoreTime(h, broke) {
-  const [robbed] = h.blocksWith(h.incident.txs[0])
-  if (!robbed.txs[h.incident.txs[0]]) broke('the successor was not robbed')
-  const delays = LEDGERS.map((ledger) => h.events('Paused').find(({ block }) => block.ledger === ledger && block.survived)?.block.stamp - robbed.stamp)
+  const { passed, at, pauses } = h.move.robbery
+  if (!passed) broke('the successor was not robbed')
+  const delays = pauses.map((stamp) => stamp - at)
   if (!delays.every((delay) => delay <= PAUSE_LIMIT_MS)) broke('the thief was paused after', delays)
   return `paused after ${delays.map((ms) => `${ms / 1000} s`).join(' and ')}`
+}
+
+export function lossIsShared(h, broke) {
+  const { due, lost, ratio, claims, told } = h.move.loss
+  if (ratio.claims !== due || ratio.assets !== due - lost) broke('that is not the ratio of what is left', h.move.loss)
+  for (const claim of claims) if (claim.got !== Number((BigInt(claim.amount) * BigInt(due - lost)) / BigInt(due))) broke('it did not get its share', claim)
+  if (amountOf({ amount: told }) !== claims.find(({ what }) => what === 'a later burn').got) broke(`the command said that ${told} was paid out`)
+  return `${claims.length} kinds of claim, at ${((100 * ratio.assets) / ratio.claims).toFixed(3)}%`
 }

@@ -13,10 +13,7 @@ const ROUNDING_MS = 1000
 const STATUS_PAGE = ['health', 'reserves']
 
 /** A replica that is catching up gives its health, and says that it is behind. It has no block to name. */
-const answered = (h) => [
-  ...questions(h).filter(({ silent, behind, asOf }) => !silent && !(behind && !asOf)),
-  ...(h.move?.statuses ?? []).flatMap((status) => (status.transfers || status.unknown ? { about: 'status', ...status } : [])),
-]
+const answered = (h) => questions(h).filter(({ silent, behind, asOf }) => !silent && !(behind && !asOf))
 
 export function blocksAreNamed(h, broke) {
   const answers = answered(h)

@@ -1,6 +1,6 @@
 // What is promised when a cap is spent, the dollar is paused, or no coordinator runs.
-import { LEDGERS, other, UNIT } from '../play/wire.mjs'
-import { index, KINDS, laneOf, sum } from './history.mjs'
+import { LEDGERS, laneOf, other, UNIT } from '../play/wire.mjs'
+import { index, KINDS, sum } from './history.mjs'
 import { deliveredInTime } from './money.mjs'
 
 const STOPPED_BLOCKS = 10

@@ -16,7 +16,7 @@ export function maxHeadAge(question, ledger) {
   return question.by === 'SDK' || question.flags ? 60_000 : 40_000
 }
 
-/** Every question about the first deployment, with what it is `about`, and `silent` set if it got no answer. */
+/** Every question, with what it is `about`, and `silent` set if it got no answer. */
 export function questions(h) {
   const all = (list, about, isAnswered) => list.map((question) => ({ about, ...question, silent: !isAnswered(question) }))
   return [

@@ -1,8 +1,8 @@
 // What is promised while strangers, odd blocks, an old incident or sheer load stand in the way.
 import { STATE_LIES } from '../play/links.mjs'
-import { byLedger, LEDGERS, other } from '../play/wire.mjs'
+import { byLedger, LEDGERS, laneOf, other } from '../play/wire.mjs'
 import { branchesOf } from './branches.mjs'
-import { finalAt, laneOf, sum } from './history.mjs'
+import { finalAt, sum } from './history.mjs'
 import { deliveredInTime } from './money.mjs'
 
 const LIMIT_MS = 30_000
@@ -33,7 +33,7 @@ function timeSieges(h, broke) {
 }
 
 /** A transfer that is final this shortly before delivery is barred may still be under way then. */
-const UNDER_WAY_MS = 5000
+export const UNDER_WAY_MS = 5000
 
 /**
  * Times each siege. A transfer that is final during one that `bars` delivery, on the branch that survived, is timed from its end.
@@ -97,7 +97,11 @@ export function signersAreMissed(h, broke) {
 }
 
 export function noLaneStarves(h, broke) {
-  const { began, ended } = h.hogging
+  if (h.hoggings.length < 2) broke('not both sieges were laid')
+  return h.hoggings.map((hogging) => timeHogging(h, (...what) => broke(`${hogging.deliveries} deliveries:`, ...what), hogging)).join('. ')
+}
+
+function timeHogging(h, broke, { deliveries, began, ended }) {
   const blocks = h.chain.brindle.filter(({ stamp }) => stamp > began && stamp < ended)
   const bids = blocks.map(({ txs }) =>
     Object.keys(txs)
@@ -106,9 +110,12 @@ export function noLaneStarves(h, broke) {
   )
   const [contested, won] = [bids.filter(({ length }) => length).length, bids.filter((outcomes) => outcomes.includes(true)).length]
   const hasBacklog = blocks.at(-1).cursors[1].count < h.outboxes.ashgrove[1].length
-  if (contested < 0.9 * blocks.length || !won || !hasBacklog) broke('the rival did not bid for every block, behind a backlog', { contested, won, hasBacklog })
+  // Its ration gives a listed rival a block in five, so it has shown its full deliveries to work only if it won more.
+  const isStrong = won > (deliveries === 'full' ? blocks.length / 4 : 0)
+  if (contested < 0.9 * blocks.length || !isStrong || !hasBacklog)
+    broke('the rival did not bid for every block, behind a backlog', { contested, won, hasBacklog })
   const counts = (order) => finalityOf(h, order).notBefore >= began && finalityOf(h, order).notBefore < ended
-  return `the rival won ${won} of ${blocks.length} blocks; ${deliveredInTime(h, broke, counts)}`
+  return `with ${deliveries} deliveries the rival won ${won} of ${blocks.length} blocks; ${deliveredInTime(h, broke, counts)}`
 }
 
 export function noBlockIsTooLarge(h, broke) {

@@ -44,18 +44,14 @@ function withoutMajority(h, names) {
   })
 }
 
-/** The audit gives no verdict on a forgery until the entry that it displaced is final. Between the two ends' repairs, nobody can tell which debts were struck. */
+/** The audit gives no verdict on a forgery until the entry that it displaced is final. */
 function incidents(h) {
   if (!h.incident) return []
   const stamps = (wanted) => LEDGERS.map((ledger) => h.chain[ledger].find(wanted)?.stamp ?? Infinity)
-  const repairs = stamps(({ epoch }) => epoch > 0)
   const forged = Math.min(...stamps(({ txs }) => h.incident.txs.some((tx) => tx in txs)), h.incident.began ?? Infinity)
   const deepestMs = 1000 * h.ledgers.ashgrove.blockSeconds * h.chain.ashgrove[0].confirmations.current[2]
   const thefts = [forged, ...(h.slips?.resumes ?? []).map(({ theft }) => h.blocksWith(theft)[0].stamp)]
-  return [
-    ...thefts.map((from) => ({ from, to: from + deepestMs, only: ({ about }) => about === 'audit' })),
-    { from: Math.min(...repairs), to: Math.max(...repairs) },
-  ]
+  return thefts.map((from) => ({ from, to: from + deepestMs, only: ({ about }) => about === 'audit' }))
 }
 
 /** Returns a function that says whether a fault explains a question's silence, or its wait. */

@@ -44,7 +44,6 @@ export function whileStruck(h) {
   return withBranches(h, h.statuses).flatMap(([status, at]) => (struck.includes(status.tx) && status.transfers && isAltered(at) ? status : []))
 }
 
-/** A repair names a creditor and a sum. No two orders have the same amount, so that sum names one burn. */
 export function struckDebtIsNotOwed(h, broke) {
   const answers = whileStruck(h)
   for (const answer of answers) if (answer.transfers[0].stage !== 'voided') broke('its debt had been struck', answer)

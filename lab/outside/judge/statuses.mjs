@@ -1,7 +1,9 @@
 // What the commands, the API and the SDK said of transfers, held against exactly the blocks that each answer names.
+
 import { DIRECTION, LEDGERS, other, UNIT } from '../play/wire.mjs'
 import { isPrefix, withBranches } from './branches.mjs'
 import { KINDS, sum } from './history.mjs'
+import { fateOf } from './lines.mjs'
 
 export const amountOf = ({ amount }) => Math.round(amount * UNIT)
 export const legsOf = (transfer) => (transfer.refund ? [transfer, transfer.refund] : [transfer])
@@ -17,8 +19,8 @@ export function placeOf(id) {
   return { ledger: LEDGERS.find((ledger) => DIRECTION[ledger] === direction), lane: Number(lane), number: Number(number) }
 }
 
-/** Those of some events that are on the branches. What follows a handover is the successor's, which move.mjs judges. */
-const within = (at, events) => events.filter(({ block }) => at.has(block) && !block.isRetired)
+/** Those of some events that are on the branches. */
+const within = (at, events) => events.filter(({ block }) => at.has(block))
 
 export const allStatuses = (h) => [...h.statuses, ...(h.debts?.refund ?? []), ...(h.debts?.parts ?? []), ...(h.slips?.afterwards ?? [])]
 
@@ -69,10 +71,10 @@ function untruthOf(h, at, transfer) {
   const { stage, source, id, refund } = transfer
   const sent = within(at, h.queuedBy(source.hash)).find((entry) => idOf(entry) === id && entry.block.number === source.block)
   if (!sent) return 'it had no such block or ID'
-  const isSame = ['sender', 'recipient'].every((field) => transfer[field] === sent[field]) && transfer.kind === KINDS[sent.kind]
+  const isSame = transfer.sender === sent.owner && transfer.recipient === sent.recipient && transfer.kind === KINDS[sent.kind]
   if (!isSame || amountOf(transfer) !== sent.amount) return 'that is not what was sent'
-  const judge = stage in WAITING ? untruthOfWait : ({ held: untruthOfHold, voided: untruthOfVoid, unknown: untruthOfDoubt }[stage] ?? untruthOfEnd)
-  return untruthOfDepth(h, at, sent, source) || judge(h, at, transfer, sent) || (refund && untruthOf(h, at, refund))
+  const judge = stage in WAITING ? untruthOfWait : ({ held: untruthOfHold, voided: untruthOfVoid }[stage] ?? untruthOfEnd)
+  return untruthOfDepth(h, at, sent, source) || judge(h, at, transfer, sent) || untruthOfDebt(h, at, transfer, sent) || (refund && untruthOf(h, at, refund))
 }
 
 function untruthOfUnsent(h, at, transfer) {
@@ -91,11 +93,12 @@ function untruthOfUnsent(h, at, transfer) {
     amounts.flatMap((amount) => ['deposit', 'burn'].flatMap((kind) => h.queued(`${kind} ${amount}`))),
   )
   if (paidBy) return !payments.some(({ tx }) => tx === paidBy) && 'that transaction had not paid it'
-  const isTheSame = ({ ref, sender }) => Number(ref) && ref === transfer.ref && sender === transfer.sender
+  const isTheSame = ({ ref, owner }) => Number(ref) && ref === transfer.ref && owner === transfer.sender
   return stage !== 'pending' && payments.some(isTheSame) && 'it does not say that another transaction had paid its reference'
 }
 
 function untruthOfDepth(h, at, { block, amount }, { confirmations: { have, need } }) {
+  if (h.tags) return undefined // No block records a finality tag, so tags.mjs judges that by the clock.
   if (need !== h.depth(block, amount)) return `it did not need ${need} confirmations`
   return Math.min(have, need) !== Math.min(at[block.ledger].number - block.number + 1, need) && `it did not have ${have} confirmations`
 }
@@ -119,9 +122,13 @@ function untruthOfWait(h, at, { stage, reason, source, final }, sent) {
 }
 
 /** What stood in a signed entry's way. */
-function obstacles(h, { cursors, allowance, tokenPaused }, { block, lane, number }) {
+function obstacles(h, { ledger, cursors, allowance, tokenPaused, held, owed }, { block, lane, number }) {
   const ahead = sum(h.outboxes[block.ledger][lane].slice(cursors[lane].count, number).map(({ amount }) => amount))
-  const found = [tokenPaused && 'token', ahead > Math.min(allowance.dailyRoom[lane], allowance.burstRoom[lane]) && 'cap'].filter(Boolean)
+  const found = [
+    tokenPaused && 'token',
+    ledger === 'ashgrove' && held < owed + ahead && 'backing',
+    ahead > Math.min(allowance.dailyRoom[lane], allowance.burstRoom[lane]) && 'cap',
+  ].filter(Boolean)
   return found.length ? found : ['delivery']
 }
 
@@ -141,22 +148,26 @@ function untruthOfVoid(h, at, transfer, { block, amount }) {
   return transfer.void?.outcome === 'paid' && !h.credited(amount).some((credit) => at.has(credit.block)) && 'it had not been paid'
 }
 
-/** Only a repair can put in doubt what became of a debt. */
-function untruthOfDoubt(h, at, { refund, final }, sent) {
-  if (refund?.stage === 'unknown') return undefined
-  return (final || !endsOf(h, at, sent).some(({ isCredited, block }) => !isCredited && block.epoch < at.ashgrove.epoch)) && 'no repair had followed its debt'
+const fateOfEnd = (h, at, end) => (end?.exception?.name === 'Parked' ? fateOf(h, at, end.exception) : undefined)
+
+/** A deposit has the debt of its refund, which is judged as a transfer of its own. */
+function untruthOfDebt(h, at, { stage, debt, refund }, sent) {
+  if (stage === 'held' || refund) return undefined
+  const fate = fateOfEnd(h, at, endsOf(h, at, sent).at(-1))
+  if (!fate) return debt && stage !== 'voided' && 'it had not become a debt'
+  if (stage !== fate.stage) return `its debt made it ${fate.stage}`
+  return ['paid', 'struck', 'owed'].some((part) => amountOf({ amount: debt?.[part] }) !== fate[part]) && 'that is not what had become of its debt'
 }
 
 function untruthOfEnd(h, at, { stage, kind, destination, refund, final }, sent) {
   const ends = endsOf(h, at, sent)
   const [end] = ends
   if (!end) return 'it had not been delivered'
-  const isItsPayment = ({ creditor, remaining, block }) => creditor === end.recipient && !remaining && block.number >= end.block.number && at.has(block)
-  const payments = end.isCredited ? [] : h.events('DebtPaid').filter(isItsPayment)
-  const named = [...ends, ...payments].find(({ tx, block }) => tx === destination?.hash && block.number === destination.block)
+  const fate = fateOfEnd(h, at, end)
+  const named = (fate?.stage === 'released' ? [fate.lastPayment] : ends).find(({ tx, block }) => tx === destination?.hash && block.number === destination.block)
   if (!named) return 'it had no such delivery'
   const ofRefund = refund && ({ released: 'refunded', owed: 'owed' }[refund.stage] ?? 'refunding')
-  const truth = kind === 'deposit' ? (end.isCredited ? 'minted' : ofRefund) : end.isCredited || payments.length ? 'released' : 'owed'
+  const truth = kind === 'deposit' ? (end.isCredited ? 'minted' : ofRefund) : (fate?.stage ?? 'released')
   if (stage !== truth) return `it was not ${stage}`
   if (refund && refund.source.hash !== end.tx) return 'that is not its refund'
   if (final && destination.confirmations.have < destination.confirmations.need) return 'it called an end final too soon'
@@ -170,7 +181,9 @@ export function pagesAreTrue(h, broke) {
   for (const [search, at] of judged) {
     const { filter, transfers, next } = search
     const candidates = filter.ref ? h.queuedUnder(filter.ref) : h.queuedFor(filter.recipient)
-    const matching = within(at, candidates).filter((entry) => isPayment(entry) && Object.entries(filter).every(([field, value]) => entry[field] === value))
+    const matching = within(at, candidates).filter(
+      (entry) => isPayment(entry) && Object.entries(filter).every(([field, value]) => entry[field === 'sender' ? 'owner' : field] === value),
+    )
     const listed = transfers.filter(({ stage }) => !UNSENT.includes(stage))
     const [given, due] = [listed.map(({ id }) => id), matching.map(idOf)]
     const oldest = (ledger) => Math.min(...listed.filter(({ id }) => placeOf(id).ledger === ledger).map(({ source }) => source.block))
@@ -188,7 +201,7 @@ export function pagesAreTrue(h, broke) {
 /** Each transfer that is given must be true. Which ones a thief's delivery gives is not judged. */
 export function deliveriesAreFound(h, broke) {
   const amounts = (items) => [...new Set(items)].sort().join()
-  const isTrue = ({ block, lane }, at) => isPrefix(h, block, at[other(block.ledger)], lane) && !block.isRetired
+  const isTrue = ({ block, lane }, at) => isPrefix(h, block, at[other(block.ledger)], lane)
   const judged = withBranches(h, h.lookups).filter(([{ tx }, at]) =>
     h.consumedBy(tx).every((entry) => !at.has(entry.block) || !h.incident || isTrue(entry, at)),
   )

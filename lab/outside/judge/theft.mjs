@@ -9,7 +9,7 @@ export const PAUSE_LIMIT_MS = 5000
 export function cheatsGetNowhere(h, broke) {
   for (const attempt of h.tricks) if (attempt.passed !== (attempt.trick === 'honest')) broke('a batch', attempt)
   const tried = new Set(h.tricks.map(({ ledger, trick }) => `${ledger} ${trick}`))
-  if (tried.size < 19 || Object.keys(h.lies).length < 8) broke('not every trick and lie was tried', [...tried], h.lies)
+  if (tried.size < 20 || Object.keys(h.lies).length < 8) broke('not every trick and lie was tried', [...tried], h.lies)
   const sent = h.txs.filter(({ functionName }) => functionName === 'deliver')
   const landed = sent.filter(({ hash }) => h.blocksWith(hash).some(({ survived, txs }) => survived && txs[hash]))
   return `${h.tricks.filter(({ passed }) => !passed).length} tricks refused, ${landed.length} of its ${sent.length} transactions taken, ${sum(Object.values(h.lies))} false replies`

@@ -7,7 +7,7 @@ import { USABLE } from './readers.mjs'
 import { amountOf } from './statuses.mjs'
 
 const units = (amount) => amountOf({ amount })
-const given = (h, answers) => withBranches(h, answers).filter(([{ json }, at]) => json && !LEDGERS.some((ledger) => at[ledger]?.isRetired))
+const given = (h, answers) => withBranches(h, answers).filter(([{ json }]) => json)
 const LANES = LEDGERS.flatMap((ledger) => [0, 1, 2].map((lane) => [ledger, lane]))
 
 /** The accounts that are asked about began with no tokens, and only receive. */
@@ -31,7 +31,8 @@ export function quotesAreTrue(h, broke) {
     const { ledger, json } = quote
     const { limits, dailyRoom, burstRoom } = at[other(ledger)].allowance
     if (Boolean(json.paused) !== LEDGERS.some((each) => at[each].paused)) broke(`the bridge was ${json.paused ? 'not ' : ''}paused`, quote)
-    if (at[ledger].confirmations.current[0] !== json.confirmations) broke('those were not its confirmations', quote)
+    // Under a finality tag, they are how far the tag is behind.
+    if (!h.tags && at[ledger].confirmations.current[0] !== json.confirmations) broke('those were not its confirmations', quote)
     if (units(json.room) !== Math.min(dailyRoom[0], burstRoom[0], limits.burst)) broke('that was not the room under the caps', quote)
     if (json.health === 'stalled' && 'wait_s' in json) broke('it foresees a wait during a stall', quote)
   }
@@ -43,7 +44,7 @@ const hasBooks = ({ ashgrove, brindle }, { backing, supply }) => units(backing) 
 const fits = (at) => LANES.every(([ledger, lane]) => at.fits(ledger, lane))
 
 export function reservesAreTrue(h, broke) {
-  const reserves = withBranches(h, h.reserves).filter(([, at]) => !LEDGERS.some((ledger) => at[ledger].isRetired))
+  const reserves = withBranches(h, h.reserves)
   for (const [answer, at] of reserves) {
     if (!hasBooks(at, answer)) broke('those were not the reserves', answer)
     if (Number(answer.unmatched) && fits(at)) broke('every inbox was a prefix of its outbox', answer)

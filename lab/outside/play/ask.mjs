@@ -57,6 +57,12 @@ export async function view(node, to, functionName, args = [], block = 'latest') 
   return plain(decodeFunctionResult({ abi, functionName, data }))
 }
 
+/** All that `IReader` tells of one end of the bridge. */
+export const statusOf = (node, end, block) => view(node, end.reader, 'status', [end.inbox], block)
+
+/** One field of that. */
+export const read = async (node, end, field, block) => (await statusOf(node, end, block))[field]
+
 /** Repeats `attempt` until it returns something other than false, null or undefined. */
 export async function eventually(what, attempt, seconds = 90) {
   const deadline = Date.now() + seconds * 1000

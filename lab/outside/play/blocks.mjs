@@ -1,7 +1,7 @@
 // Keeps every block that any node has named, orphans too, with its events and the books as of that block.
 import { decodeEventLog, toEventSelector, toHex } from 'viem'
 import { eventually, pick, rpc, view } from './ask.mjs'
-import { abi, plain, unpack } from './wire.mjs'
+import { abi, plain, unpackQueued, unpackSegments } from './wire.mjs'
 
 const RECEIPTS_TIMEOUT_MS = 20_000
 /** viem would hash every event's signature again for each log, which is too slow at peak. */
@@ -38,14 +38,15 @@ export class Blocks {
   }
 
   async #read(ledger, node, hash) {
-    const { bridge, token, governance, successor } = this.record.ledgers[ledger]
+    const { bridge, token, governance, references, custodian, reader, inbox, successor, opened } = this.record.ledgers[ledger]
     const header = await rpc(node, 'eth_getBlockByHash', hash, false)
-    const at = (contract, name, args) => view(node, contract, name, args, { blockHash: hash })
-    const [receipts, { outbox, cursors, paused, allowance, confirmations, checkpointSize, phase, epoch }, held, owed, tokenPaused] = await Promise.all([
+    // A bridge that the story has deployed counts as empty in the blocks before that.
+    const at = (contract, name, args) => view(node, contract, name, args, Number(header.number) < opened ? toHex(opened) : { blockHash: hash })
+    const [receipts, { outbox, cursors, paused, allowance, confirmations, checkpointSize, contracts, epoch }, held, owed, tokenPaused] = await Promise.all([
       rpc({ ...node, timeout: RECEIPTS_TIMEOUT_MS }, 'eth_getBlockReceipts', hash),
-      at(bridge, 'status'),
-      ledger === 'ashgrove' ? at(token, 'balanceOf', [bridge]) : at(token, 'totalSupply'),
-      ledger === 'ashgrove' ? at(bridge, 'totalOwed') : 0,
+      at(reader, 'status', [inbox]),
+      ledger === 'ashgrove' ? at(token, 'balanceOf', [custodian]) : at(token, 'totalSupply'),
+      ledger === 'ashgrove' ? at(custodian, 'totalOwed') : 0,
       ledger === 'ashgrove' && at(token, 'paused'),
     ])
     return {
@@ -56,14 +57,13 @@ export class Blocks {
       stamp: 1000 * Number(header.timestamp),
       baseFee: Number(header.baseFeePerGas) / 1e9,
       txs: Object.fromEntries(receipts.map(({ transactionHash, status }) => [transactionHash, status === '0x1'])),
-      events: receipts
-        .flatMap(({ logs }) => logs)
-        .filter(({ address }) => [bridge, token, governance, successor].includes(address))
-        .flatMap(decode),
+      events: decode(
+        receipts.flatMap(({ logs }) => logs).filter(({ address }) => [bridge, token, governance, references, custodian, successor].includes(address)),
+      ),
       outbox,
       cursors,
       paused,
-      phase,
+      endpoint: contracts.endpoint,
       epoch,
       held,
       owed,
@@ -75,12 +75,19 @@ export class Blocks {
   }
 }
 
-export function decode({ topics, data, transactionHash }) {
-  try {
-    const { eventName, args } = decodeEventLog({ abi: EVENTS.get(topics[0]), topics, data })
-    if (eventName === 'Delivered') args.uncredited = toHex(args.uncredited) // Its 64 bits do not fit a number.
-    return (eventName === 'Queued' ? unpack(plain(args)) : [plain(args)]).map((fields) => ({ name: eventName, tx: transactionHash, ...fields }))
-  } catch {
-    return [] // An event that no promise is judged by.
-  }
+/** The events in some whole transactions' logs that any promise is judged by. Each entry of a `Queued` is an event of its own. */
+export function decode(logs) {
+  const tables = {}
+  return logs
+    .filter(({ topics }) => EVENTS.has(topics[0]))
+    .flatMap(({ topics, data, transactionHash: tx }) => {
+      const { eventName: name, args } = decodeEventLog({ abi: EVENTS.get(topics[0]), topics, data })
+      const event = { name, tx, ...plain(args) }
+      if (name === 'Queued') return unpackQueued(event).map((entry) => ({ name, tx, ...entry }))
+      if (name === 'Recipients') tables[event.hash] = event.table
+      if (name !== 'Delivered') return event
+      const { segments, table, ...rest } = event
+      // The masks' 256 bits do not fit a number.
+      return { ...rest, voided: toHex(args.voided), uncredited: toHex(args.uncredited), entries: unpackSegments(segments, tables[table]) }
+    })
 }

@@ -3,7 +3,7 @@ import { readdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs'
 import { get } from 'node:http'
 import { join } from 'node:path'
 import { eventually, http, rpc, timed } from './ask.mjs'
-import { endorse, expectExit, note, passes } from './drills.mjs'
+import { endorse, expectExit, forAnHour, note, passes } from './drills.mjs'
 import { seconds } from './faults.mjs'
 import { LEDGERS } from './wire.mjs'
 
@@ -17,6 +17,7 @@ export async function tryRefusals(stage) {
     'less than the least': ['deposit', '0.999999'],
     'more than the sender has': ['burn', '1'],
     'a deposit to a refused recipient': ['deposit', '5', '--to', users.refused.brindle[0]],
+    'a deposit to the Escrow': ['deposit', '5', '--to', network.ledgers.ashgrove.custodian],
     'a deposit to the Minter': ['deposit', '5', '--to', network.ledgers.brindle.bridge],
   }
   for (const [what, args] of Object.entries(orders)) await expectExit(stage, `${what} is refused`, 2, /./, pay(...args))
@@ -63,15 +64,20 @@ export async function replaceAdmin(stage) {
   const { network, errands } = stage
   const [heir, puppet] = errands.wallets.slice(2)
   const asHeir = (...args) => network.tryAs(heir.keystore.match(/wallet-\d+/)[0], args, { timeout: 30_000 })
-  const until = ['--valid-before', new Date(Date.now() + 3_600_000).toISOString().replace(/\.\d+/, '')]
+  const until = forAnHour()
+  const executorsOf = async ({ address, keystore }) => {
+    const { stdout, stderr } = await network.tryAs(keystore.match(/wallet-\d+/)[0], ['new-executor', address, '--wait'])
+    return (stdout + stderr).match(/--executor [\w:,]+/)[0].split(' ')
+  }
+  const [ofHeir, ofPuppet] = await Promise.all([heir, puppet].map(executorsOf))
   const [honest, stolen] = await Promise.all([
-    endorse(stage, 'replace', 'admin', heir.address, ...until),
-    endorse(stage, 'replace', 'guardian', puppet.address, ...until),
+    endorse(stage, 'replace', 'admin', heir.address, ...until, ...ofHeir),
+    endorse(stage, 'replace', 'guardian', puppet.address, ...until, ...ofPuppet),
   ])
-  const propose = (files) => network.tryAs('guardian', ['replace', 'admin', heir.address, ...files, ...until])
+  const propose = (files) => network.tryAs('guardian', ['replace', 'admin', heir.address, ...files, ...until, ...ofHeir])
   await expectExit(stage, 'two signers cannot replace the admin', 1, /endorse/, propose(honest.slice(1)))
   await expectExit(stage, 'three and the guardian propose it', 0, /./, propose(honest))
-  await network.asAdmin('replace', 'guardian', puppet.address, ...stolen, ...until)
+  await network.asAdmin('replace', 'guardian', puppet.address, ...stolen, ...until, ...ofPuppet)
   await seconds(7) // The lab's timelock is five.
   await expectExit(stage, 'opposite proposals block each other', 1, /./, asHeir('accept', 'admin', heir.address))
   await network.asAdmin('withdraw', 'guardian')
@@ -79,8 +85,9 @@ export async function replaceAdmin(stage) {
   await expectExit(stage, 'the new admin accepts', 0, /./, asHeir('accept', 'admin', heir.address))
   await seconds(2)
   for (const ledger of LEDGERS) {
-    const mayPause = (account) => passes(stage, ledger, account.address, network.ledgers[ledger].bridge, 'pause')
-    note(stage, `only the new admin has power on ${ledger}`, 'false,true', (await Promise.all([network.account('admin'), heir].map(mayPause))).join())
+    const mayPause = (executor) => passes(stage, ledger, executor, network.ledgers[ledger].bridge, 'pause')
+    const executors = [network.holder('admin', ledger), ofHeir[1].match(`${ledger}:(\\w+)`)[1]]
+    note(stage, `only the new admin has power on ${ledger}`, 'false,true', (await Promise.all(executors.map(mayPause))).join())
   }
 }
 

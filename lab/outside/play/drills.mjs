@@ -23,6 +23,9 @@ export async function passes({ network }, ledger, from, to, functionName, args =
   return error ? !/revert/.test(error) && error : true
 }
 
+/** The flag by which endorsements last an hour. */
+export const forAnHour = () => ['--valid-before', new Date(Date.now() + 3_600_000).toISOString().replace(/\.\d+/, '')]
+
 /** Three operators run `trestle endorse`. It gives the files with their output. */
 export function endorse({ network }, ...args) {
   return Promise.all(

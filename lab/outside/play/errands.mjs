@@ -2,9 +2,9 @@
 import { execFile } from 'node:child_process'
 import { randomBytes } from 'node:crypto'
 import { promisify } from 'node:util'
-import { concat, formatUnits, keccak256, maxUint256, pad, toHex, zeroHash } from 'viem'
+import { formatUnits, maxUint256, toHex } from 'viem'
 import { eventually, rpc, timed } from './ask.mjs'
-import { UNIT } from './wire.mjs'
+import { batchOf, numbered, UNIT } from './wire.mjs'
 
 const BATCH = 500
 const LONGEST_RUN_MS = 150_000
@@ -33,8 +33,8 @@ export class Errands {
   }
 
   /** Runs the command until its outcome is known, as exit code 1 asks. */
-  async pay(errand, reference, nodes) {
-    const args = [...this.#command(errand, nodes), '--ref', reference, '--wait', '--final']
+  async pay(errand, reference, nodes, flags = []) {
+    const args = [...this.#command(errand, nodes), '--ref', reference, '--wait', '--final', ...flags]
     const attempt = async () => {
       const { result, ...times } = await timed(() => this.network.trestle(args, LONGEST_RUN_MS))
       errand.runs.push({ reference, ...times, ...result })
@@ -89,10 +89,9 @@ export class Errands {
     const { recipient, amount } = this.open('a flood', 'ashgrove', wallet, units, count)
     await this.sender.call('ashgrove', wallet, token, 'approve', [bridge, maxUint256])
     const hashes = []
-    for (let batches = zeroHash; hashes.length * BATCH < count; ) {
-      const orders = Array.from({ length: BATCH }, (_, i) => ({ recipient, amount, lifetime: 0, ref: pad(toHex(1 + i + hashes.length * BATCH)) }))
-      hashes.push(await this.sender.call('ashgrove', wallet, bridge, 'depositMany', [orders, keccak256(concat([batches, zeroHash]))], { gas: 5_000_000n }))
-      batches = keccak256(concat([batches, ...orders.map(({ ref }) => ref)]))
+    for (let first = 0; first < count; first += BATCH) {
+      const orders = Array.from({ length: BATCH }, (_, i) => ({ recipient, amount, ref: numbered(recipient.slice(0, 38), first + i) }))
+      hashes.push(await this.sender.call('ashgrove', wallet, bridge, 'depositMany', [0, batchOf([orders])], { gas: 5_000_000n }))
     }
     return [hashes[0], hashes.at(-1)]
   }

@@ -79,13 +79,23 @@ const LIES = {
 }
 
 const STATE_LAG = 12
-const isCallOf = ({ method, params }, name) =>
-  method === 'eth_call' && (params[0].input ?? params[0].data).startsWith(toFunctionSelector(abi.find((item) => item.name === name)))
 
-const altering = (functionName, alter) => async (call, ask) => {
-  const data = isCallOf(call, functionName) && (await ask())
-  if (data) return encodeFunctionResult({ abi, functionName, result: alter(decodeFunctionResult({ abi, functionName, data })) })
+/** Alters what a function of `end[contract]` returns, also where a call with no `to` makes many reads at once. */
+function altering(contract, functionName, alter) {
+  const item = abi.find(({ name }) => name === functionName)
+  const pattern = new RegExp(`${toFunctionSelector(item).slice(2)}.{${64 * item.inputs.length}}`)
+  const altered = (data) => encodeFunctionResult({ abi, functionName, result: alter(decodeFunctionResult({ abi, functionName, data })) })
+  return async ({ method, params }, ask, node, end) => {
+    const found = method === 'eth_call' && (params[0].input ?? params[0].data).match(pattern)
+    const reply = found && (await ask())
+    if (!reply) return undefined
+    if (params[0].to) return found.index === 2 ? altered(reply) : undefined
+    const part = await rpc(node, method, { to: end[contract], data: `0x${found[0]}` }, params[1])
+    return Number(part) ? reply.replace(part.slice(2), altered(part).slice(2)) : undefined
+  }
 }
+
+const alteringStatus = (alter) => [altering('reader', 'status', alter), altering('reader', 'statusAndBooks', ([status, books]) => [alter(status), books])]
 
 const either =
   (...lies) =>
@@ -98,17 +108,18 @@ const LIES_ABOUT_STATE = {
     if (method === 'eth_call') return rpc(node, method, params[0], toHex(Number(await rpc(node, 'eth_blockNumber')) - STATE_LAG)).catch(() => {})
   },
   'claims a pause': either(
-    altering('status', (status) => ({ ...status, paused: true })),
-    altering('paused', () => true),
+    ...alteringStatus((status) => ({ ...status, paused: true })),
+    altering('token', 'paused', () => true),
   ),
   'inflates balances and nonces': either(
-    altering('balanceOf', (balance) => balance + BigInt(UNIT)),
-    altering('totalSupply', (supply) => 2n * supply),
+    altering('token', 'balanceOf', (balance) => balance + BigInt(UNIT)),
+    altering('reader', 'statusAndBooks', ([status, books]) => [status, { ...books, held: 2n * books.held }]),
+    altering('token', 'totalSupply', (supply) => 2n * supply),
     async ({ method }, ask) => (method === 'eth_getTransactionCount' ? toHex(Number(await ask()) + 5) : undefined),
   ),
   'claims spent caps': either(
-    altering('status', (status) => ({ ...status, allowance: { ...status.allowance, dailyRoom: [0n, 0n, 0n] } })),
-    altering('allowance', (allowance) => ({ ...allowance, dailyRoom: [0n, 0n, 0n] })),
+    ...alteringStatus((status) => ({ ...status, allowance: { ...status.allowance, dailyRoom: [0n, 0n, 0n] } })),
+    altering('inbox', 'allowance', (allowance) => ({ ...allowance, dailyRoom: [0n, 0n, 0n] })),
   ),
   'fails every estimate': ({ method }) => (method === 'eth_estimateGas' ? new Error('execution reverted') : undefined),
 }
@@ -119,10 +130,10 @@ const swap = (value, pairs) =>
   !pairs.length ? value : JSON.parse(pairs.reduce((text, [from, to]) => text.replaceAll(from.slice(2), to.slice(2)), JSON.stringify(value)))
 
 /**
- * Stands before the node at `url`, and tells whichever lie `liar.lie` names. It counts each in `liar.told`.
+ * Stands before the node at `url`, and tells whichever lie `liar.lie` names about `end`. It counts each in `liar.told`.
  * For each pair of hashes in `liar.aliases`, it answers of the first what is true of the second.
  */
-export function lyingNode(url, liar) {
+export function lyingNode(url, liar, end) {
   const answer = async (call) => {
     const { lie, aliases = [] } = liar
     const ask = async () =>
@@ -131,7 +142,7 @@ export function lyingNode(url, liar) {
         aliases.map((pair) => pair.toReversed()),
       )
     if (lie === 'hangs') liar.told[lie] = (liar.told[lie] ?? 0) + 1
-    const result = await (LIES[lie] ?? LIES_ABOUT_STATE[lie])?.(call, async () => (await ask()).result, { rpc: url })
+    const result = await (LIES[lie] ?? LIES_ABOUT_STATE[lie])?.(call, async () => (await ask()).result, { rpc: url }, end)
     if (result === undefined) return ask()
     liar.told[lie] = (liar.told[lie] ?? 0) + 1
     return { jsonrpc: '2.0', id: call.id, ...(result instanceof Error ? { error: { code: 3, message: result.message } } : { result }) }

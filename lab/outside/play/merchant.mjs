@@ -4,7 +4,6 @@ import { writeFileSync } from 'node:fs'
 import { join } from 'node:path'
 import { createInterface } from 'node:readline'
 import { Readable } from 'node:stream'
-import { pad, toHex } from 'viem'
 import { eventually, http, pick, repeat, serve, timed } from './ask.mjs'
 import { seconds } from './faults.mjs'
 import { askList } from './questions.mjs'
@@ -94,9 +93,9 @@ export class Merchant {
   }
 
   async #search(api) {
-    const hasRef = ({ amounts: [first] }) => !this.record.orders[(first % UNIT) - 1].lacksRef
-    const tx = someTx(this.record, (each) => isAcceptedPayment(each) && hasRef(each))
-    if (tx) await askList(api, this.record, { ref: pad(toHex(tx.amounts[0])) })
+    const refOf = ({ amounts: [first] }) => this.record.orders[(first % UNIT) - 1].ref
+    const tx = someTx(this.record, (each) => isAcceptedPayment(each) && Number(refOf(each)))
+    if (tx) await askList(api, this.record, { ref: refOf(tx) })
   }
 
   async #list({ name, url }, filter) {

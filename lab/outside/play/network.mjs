@@ -1,11 +1,13 @@
 // A full network from `trestle-lab up`, handled as an operator would: by network.json, signals and folders.
+
 import { execFile, spawn } from 'node:child_process'
 import { createDecipheriv, scryptSync } from 'node:crypto'
 import { openSync, readdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs'
 import { join } from 'node:path'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { privateKeyToAccount } from 'viem/accounts'
-import { eventually, http } from './ask.mjs'
+import { eventually, http, statusOf, view } from './ask.mjs'
+import { LEDGERS } from './wire.mjs'
 
 const [WALLETS, SPARE_WALLETS] = [21, 8]
 const FREEZE_LIMIT_MS = 90_000
@@ -56,12 +58,28 @@ export class Network {
     process.on('exit', () => network.stop())
     const manifest = () => JSON.parse(readFileSync(join(dir, 'network.json'), 'utf8'))
     Object.assign(network, await eventually(`the network (see ${dir}.log)`, manifest))
+    await network.serve(network.ledgers)
     network.spareWallets = network.wallets
       .splice(WALLETS)
       .map(({ private_key }, i) => ({ ...privateKeyToAccount(private_key), keystore: `keys/wallet-${WALLETS + i + 1}.json` }))
     await Promise.all(network.matching(/^(coordinator|api)-/).map((member) => network.#useDefaults(member)))
     return network
   }
+
+  /** Takes up a deployment that is whole from the blocks `opened` on. Clients are given what is `listed`, and `ledgers` has the ends in service. */
+  async serve(listed, opened = {}) {
+    Object.assign(this, { listed, ledgers: {} })
+    for (const ledger of LEDGERS) {
+      const [node] = this.validators(ledger)
+      const { governance, references, slot } = (await statusOf(node, listed[ledger])).contracts
+      const executors = { admin: await view(node, governance, 'admin'), guardian: await view(node, governance, 'guardian') }
+      const known = { ledger, governance, references, slot, executors, opened: opened[ledger] ?? 0, blockSeconds: this.blockSeconds[ledger] }
+      this.ledgers[ledger] = { ...listed[ledger], ...known }
+    }
+  }
+
+  /** The address that the contracts know a role by. The admin and the guardian act through executors. */
+  holder = (role, ledger) => this.ledgers[ledger].executors[role] ?? this.account(role).address
 
   /** The lab gives coordinators ten times the default gas, and replicas less patience with an old head. An operator would have neither. */
   async #useDefaults(member) {
@@ -157,7 +175,7 @@ export class Network {
 
   tryAdmin = (...args) => this.tryAs('admin', args)
 
-  tryAs(role, args, { nodes: others = this.adminNodes ?? {}, timeout = 240_000 } = {}) {
+  tryAs(role, args, { nodes: others = {}, timeout = 240_000 } = {}) {
     const nodes = ['ashgrove', 'brindle'].flatMap((ledger) => [`--${ledger}`, others[ledger] ?? this.named(`monitor/${ledger}`).rpc + this.nodePath])
     const key = ['--send', '--keystore', join(this.dir, `keys/${role}.json`), '--password-file', this.password_file]
     return this.run(['admin', ...args, '--deployment', this.deployment, ...nodes, ...(args.includes('--check') ? [] : key)], timeout)

@@ -1,5 +1,6 @@
 // One run: start a network, use it while a story is played, let it drain, and write down how it ended. Nothing here judges.
-import { eventually, rpc, timed, view } from './ask.mjs'
+import { toHex } from 'viem'
+import { eventually, read, rpc, timed, view } from './ask.mjs'
 import { Blocks } from './blocks.mjs'
 import { Errands } from './errands.mjs'
 import { Faults, seconds } from './faults.mjs'
@@ -15,6 +16,7 @@ const DEFAULTS = { ashgroveSeconds: 1, rate: 20, mix: MIX, forms: Object.keys(MI
 const LISTS = [
   'orders',
   'txs',
+  'batches',
   'commands',
   'errands',
   'balances',
@@ -42,11 +44,11 @@ const LISTS = [
   'troubles',
 ]
 
-/** A story has settings, and steps to take `before`, `during` and `after` the traffic. Only `during` is required. */
+/** A story has settings, and steps to take `before`, `during` and `after` the traffic. Only `during` is required. The blocks of its `epilogue` are not recorded. */
 export async function play(name, bin, dir, say) {
   const story = { ...DEFAULTS, ...(await import(`../stories/${name}.mjs`)).default }
   const network = await Network.start(bin, dir, story)
-  const record = { story: name, forms: story.forms, ...(await openRecord(network)) }
+  const record = { story: name, forms: story.forms, ...openRecord(network) }
   const [sender, blocks] = [new Sender(network, record), new Blocks(network, record)]
   const users = new Users(network, sender, record, story)
   const [watching, sending] = [new AbortController(), new AbortController()]
@@ -72,23 +74,20 @@ export async function play(name, bin, dir, say) {
   await askAudit(network, record)
   await step(closeRecord(network, record, blocks))
   await blocks.finish()
+  await step(story.epilogue?.(stage))
   network.stop()
   record.troubles.push(...network.panics())
   network.eraseData()
   return record
 }
 
-async function openRecord(network) {
-  for (const ledger of LEDGERS) {
-    const { governance, references } = await view(network.validators(ledger)[0], network.ledgers[ledger].bridge, 'status')
-    Object.assign(network.ledgers[ledger], { governance, references, blockSeconds: network.blockSeconds[ledger] })
-  }
+function openRecord(network) {
   const signers = Object.fromEntries(network.matching(/^signer-\d$/).map(({ name }) => [name, network.account(name).address]))
   return { ledgers: network.ledgers, signers, blocks: {}, checkpoints: {}, end: {}, ...Object.fromEntries(LISTS.map((name) => [name, []])) }
 }
 
 async function drain(network) {
-  const hashes = async (ledger, side) => (await view(await network.leader(ledger), network.ledgers[ledger].bridge, side)).map(({ hash }) => hash).join()
+  const hashes = async (ledger, side) => (await read(await network.leader(ledger), network.ledgers[ledger], side)).map(({ hash }) => hash).join()
   const level = async (ledger) => (await hashes(other(ledger), 'cursors')) === (await hashes(ledger, 'outbox'))
   await seconds(2 * network.blockSeconds.ashgrove) // The last transactions are still waiting for a block.
   await eventually('every transfer to end', async () => (await level('ashgrove')) && level('brindle'), Math.max(100, 36 * network.blockSeconds.ashgrove))
@@ -98,7 +97,7 @@ async function drain(network) {
 async function closeRecord(network, record, blocks) {
   const accounts = new Set(record.orders.flatMap(({ sender, recipient }) => [sender, recipient]))
   for (const ledger of LEDGERS) {
-    const { bridge, token } = network.ledgers[ledger]
+    const { custodian, token, opened } = network.ledgers[ledger]
     const node = await network.leader(ledger)
     const { hash, number } = await askHead(node, record, blocks)
     const end = { hash, nodes: {}, accounts: {} }
@@ -109,10 +108,11 @@ async function closeRecord(network, record, blocks) {
     }
     for (const account of accounts) {
       const at = (contract, name, block) => view(node, contract, name, [account], block)
-      const owed = ledger === 'ashgrove' ? await at(bridge, 'owed', number) : 0
-      end.accounts[account] = { gained: (await at(token, 'balanceOf', number)) - (await at(token, 'balanceOf', '0x0')), owed }
+      const owed = ledger === 'ashgrove' ? await at(custodian, 'owed', number) : 0
+      end.accounts[account] = { gained: (await at(token, 'balanceOf', number)) - (await at(token, 'balanceOf', toHex(opened))), owed }
     }
-    if (ledger === 'ashgrove' && record.unblocked) end.debt = await view(node, bridge, 'debtOf', [record.unblocked], number)
+    if (ledger === 'ashgrove' && record.unblocked)
+      end.debt = { ...(await view(node, custodian, 'lineOf', [record.unblocked], number)), payments: await view(node, custodian, 'debtPayments', [], number) }
   }
   for (const { ledger, orphaned, added } of record.reorgs) for (const hash of [...orphaned, ...added]) blocks.note(ledger, hash)
 }

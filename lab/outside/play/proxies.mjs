@@ -12,7 +12,7 @@ const wires = []
 
 /** Each gets the orders that `tell` has given so far, and gives its URL, or else its port. */
 const PROXIES = {
-  lying: (orders, url) => lyingNode(url, orders),
+  lying: (orders, url, end) => lyingNode(url, orders, end),
   distant: async (_, url, oneWay) => url.replace(/:\d+/, `:${(await Link.open(portOf(url), oneWay)).to}`),
   tls: (_, port, from) => Link.toTls(port, from).then(({ to }) => to),
   async wire(_, port) {
@@ -51,7 +51,7 @@ export async function startProxies(proxies) {
 /** The coordinators and one replica get a node that can lie, and is nearer than their two good ones. Those of the coordinators are `oneWay` ms away. */
 export async function putLiarFirst(network, record, oneWay = 20) {
   const urlsOf = (ledger) => network.validators(ledger).map(({ rpc }) => rpc + network.nodePath)
-  const { urls: liars, tell } = await startProxies(LEDGERS.map((ledger) => ['lying', urlsOf(ledger)[0]]))
+  const { urls: liars, tell } = await startProxies(LEDGERS.map((ledger) => ['lying', urlsOf(ledger)[0], network.listed[ledger]]))
   // The good nodes' links have threads of their own, so that the work of lying does not slow them.
   const lists = async (delay) => {
     const good = await Promise.all(

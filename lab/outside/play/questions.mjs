@@ -46,6 +46,11 @@ export async function askList(api, record, filter, minBlock) {
   record.searches.push({ ...noted, filter, transfers: plain(body?.transfers), next: body?.next })
 }
 
+export async function askReference(api, record, { ledger, owner, ref }) {
+  const { body, noted } = await askReplica(api, 'references', { direction: DIRECTION[ledger], sender: owner, ref })
+  record.references.push({ ...noted, ledger, owner, ref, state: body?.state, final: body?.final })
+}
+
 /** Asks a replica, or else the command, about the transaction that made a delivery. Only the `first` few transfers are kept whole. */
 export async function askDelivery(network, record, api, tx) {
   const byApi = async (cursor) => {

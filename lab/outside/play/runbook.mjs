@@ -50,10 +50,10 @@ async function followRunbook({ network, record, sender, users, faults, say }, st
   await seconds(7) // The lab's timelock is five.
   incident.steps.unbackedRepair = await network.tryAdmin('repair')
 
-  const { token, bridge } = network.ledgers.ashgrove
+  const { token, custodian } = network.ledgers.ashgrove
   incident.paidIn = Number(parseUnits(incident.audit.json.shortfall, 6))
   incident.paidInAt = Date.now()
-  await sender.call('ashgrove', users.issuer, token, 'mint', [bridge, incident.paidIn])
+  await sender.call('ashgrove', users.issuer, token, 'mint', [custodian, incident.paidIn])
   await seconds(3)
   await twice(network, 'repair', '--wait')
   incident.repairedAudit = await askAudit(network, record)

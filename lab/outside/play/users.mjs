@@ -1,13 +1,13 @@
 // The bridge's users. No two orders have the same amount, so a token's Transfer event alone says whose it is.
 import { randomBytes } from 'node:crypto'
 import { setTimeout as sleep } from 'node:timers/promises'
-import { concat, formatUnits, hashTypedData, keccak256, maxUint256, pad, toHex, zeroHash } from 'viem'
+import { concat, formatUnits, hashTypedData, maxUint256, pad, toHex, zeroHash } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
 import { eventually, pick, repeat, rpc, timed, view } from './ask.mjs'
-import { fieldsOf, LEDGERS, orderStatement, UNIT } from './wire.mjs'
+import { batchOf, fieldsOf, LEDGERS, laneOf, numbered, orderStatement, UNIT } from './wire.mjs'
 
-/** A batch makes its sender's signed orders void, so the first wallets sign orders and the others send batches. */
-const SIGNING_WALLETS = 6
+/** The first wallets take no part in a flood. */
+const QUIET_WALLETS = 6
 /** A wallet gets 150,000 to burn. One that has burned this much could not afford another whale and its small orders. */
 const SPENDTHRIFT = 100_000
 const stranger = () => toHex(randomBytes(20))
@@ -20,7 +20,7 @@ export class Users {
   whalesUntil = Infinity
   #commands = []
   #signedOrders = []
-  #lastBatch = new Map()
+  #numbers = new Map()
   #burned = new Map()
 
   /**
@@ -41,7 +41,7 @@ export class Users {
   async prepare(meanwhile) {
     const { ashgrove, brindle } = this.network.ledgers
     await Promise.all([
-      this.sender.call('brindle', this.network.account('admin'), brindle.bridge, 'setRefused', [this.refused.brindle[0], true]),
+      this.network.asAdmin('refuse', this.refused.brindle[0]),
       ...this.refused.ashgrove.map((account) => this.sender.call('ashgrove', this.issuer, ashgrove.token, 'blacklist', [account])),
       ...this.wallets.map((wallet) => this.sender.call('ashgrove', wallet, ashgrove.token, 'approve', [ashgrove.bridge, maxUint256])),
     ])
@@ -70,25 +70,32 @@ export class Users {
   /** Sends 500 orders from each wallet that sends batches, all at once. */
   flood(ledger) {
     const orders = (wallet) => Array.from({ length: 500 }, () => this.order(ledger, wallet, 'flood', 1))
-    return Promise.all(this.wallets.slice(SIGNING_WALLETS).map((wallet) => this.#batch(ledger, wallet, orders(wallet))))
+    return Promise.all(this.wallets.slice(QUIET_WALLETS).map((wallet) => this.#batch(ledger, wallet, orders(wallet))))
   }
 
   /** The arguments of `depositFor` or `burnFor` for an order that is only to be simulated. */
-  specimen = (ledger, owner, validBefore) => this.#authorize(ledger, owner, this.#argument({ recipient: this.recipients[0], amount: UNIT }), validBefore)
+  specimen = (ledger, owner, ref, validBefore) =>
+    this.#authorize(ledger, owner, this.#argument({ recipient: this.recipients[0], amount: UNIT, ref }), validBefore)
 
   /** Submits every signed order so far once more, as a relayer would after a pause: those that were refused must now pass, and no other. */
   async submitAgain() {
     for (const submit of [...this.#signedOrders]) await submit()
   }
 
-  /** Has the issuer relent on one blocked recipient, and somebody else ask for its debt to be paid. */
-  async collectDebt() {
-    const { bridge, token } = this.network.ledgers.ashgrove
+  /** Has the issuer relent on one blocked recipient, and somebody else ask once for its debt to be paid. It gives what is still owed. */
+  async collectPart() {
+    const { bridge, token, custodian } = this.network.ledgers.ashgrove
     const creditor = this.refused.ashgrove[1]
     if (!this.record.unblocked) await this.sender.call('ashgrove', this.issuer, token, 'unBlacklist', [creditor])
     this.record.unblocked = creditor
     const hash = await this.sender.call('ashgrove', this.issuer, bridge, 'payDebt', [creditor])
-    await eventually('the debt to be paid', () => rpc(this.#node('ashgrove'), 'eth_getTransactionReceipt', hash))
+    const { blockHash } = await eventually('the debt to be paid', () => rpc(this.#node('ashgrove'), 'eth_getTransactionReceipt', hash))
+    return eventually('the rest of the debt', () => view(this.#node('ashgrove'), custodian, 'owed', [creditor], { blockHash }))
+  }
+
+  /** A payment stops at a range that was struck, so it may take several. */
+  async collectDebt() {
+    await eventually('the whole debt to be paid', async () => (await this.collectPart()) === 0)
   }
 
   /** An open loop: the next order is due on time, however long the last one takes. */
@@ -96,10 +103,10 @@ export class Users {
     const sending = []
     for (let due = Date.now(); !signal.aborted; await sleep(Math.max(0, due - Date.now()))) {
       const form = pick(this.forms)
-      const wallet = pick(form === 'plain' ? this.wallets : form === 'batched' ? this.wallets.slice(SIGNING_WALLETS) : this.wallets.slice(0, SIGNING_WALLETS))
+      const wallet = pick(this.wallets)
       const orders = Array.from({ length: form === 'batched' ? this.batchSize : 1 }, () => this.order(ledger, wallet, form))
       if (form === 'plain') sending.push(this.#bridge(ledger, wallet, '', [this.#argument(orders[0])], orders))
-      else if (form === 'batched') sending.push(this.#batch(ledger, wallet, orders))
+      else if (form === 'batched') sending.push(this.#batch(ledger, wallet, orders, Math.random() < 0.25))
       else sending.push(this.#relay(ledger, wallet, orders[0], form === 'retried' ? 3 : 1))
       due += (1000 * orders.length) / this.rate
     }
@@ -109,8 +116,7 @@ export class Users {
   order(ledger, wallet, form, units = this.#units(ledger, wallet), recipient = this.#recipient(ledger)) {
     const amount = units * UNIT + this.record.orders.length + 1
     const order = { ledger, form, amount, sender: wallet.address.toLowerCase(), recipient: recipient.toLowerCase() }
-    // The contracts take a plain transfer from a sender of batches only if it has no reference. On Ashgrove, all have sent one.
-    if (form === 'plain' && (ledger === 'ashgrove' || this.wallets.indexOf(wallet) >= SIGNING_WALLETS)) order.lacksRef = true
+    order.ref = form === 'plain' && Math.random() < 0.5 ? zeroHash : pad(toHex(amount))
     if (ledger === 'brindle') this.#burned.set(wallet, (this.#burned.get(wallet) ?? 0) + units)
     this.record.orders.push(order)
     return order
@@ -126,8 +132,8 @@ export class Users {
   #recipient = (ledger) => pick(Math.random() < 0.03 ? this.refused[ledger === 'ashgrove' ? 'brindle' : 'ashgrove'] : this.recipients)
   #node = (ledger) => pick(this.network.nodes(ledger))
 
-  #argument({ recipient, amount, lacksRef }) {
-    return { recipient, amount, ref: lacksRef ? zeroHash : pad(toHex(amount)), lifetime: 0, chainId: this.network.ledgers.ashgrove.chain_id }
+  #argument({ recipient, amount, ref }) {
+    return { recipient, amount, ref, lifetime: 0, chainId: this.network.ledgers.ashgrove.chain_id }
   }
 
   #bridge(ledger, account, suffix, args, orders, ifDropped) {
@@ -138,24 +144,18 @@ export class Users {
     return this.sender.call(ledger, account, bridge, name, args, { amounts, ifDropped, value })
   }
 
-  /** Each batch names its sender's history: the ledger's, or the one that the batch before will leave if that is still in the mempool. */
-  async #batch(ledger, wallet, orders) {
-    const [key, args] = [ledger + wallet.address, orders.map((order) => this.#argument(order))]
-    const send = async (last) => {
-      const isDropped = () => this.record.reorgs.some(({ dropped }) => dropped.includes(last.hash))
-      const batches = await eventually('a history', async () => {
-        const node = this.#node(ledger)
-        const isWaiting = last && !isDropped() && !(await rpc(node, 'eth_getTransactionReceipt', last.hash))
-        return isWaiting ? last.batches : this.#batchesOf(node, wallet)
-      })
-      const hash = await this.#bridge(ledger, wallet, 'Many', [args, keccak256(concat([batches, zeroHash]))], orders)
-      return { hash, batches: keccak256(concat([batches, ...args.map(({ ref }) => ref)])) }
+  /** A wallet keeps a series for each lane, unless it `usesTexts`. No batch waits for another, and one that a reorg drops leaves a gap. */
+  #batch(ledger, wallet, orders, usesTexts) {
+    const groups = [0, 1, 2].map((lane) => orders.filter(({ amount }) => laneOf(amount) === lane))
+    for (const [lane, group] of usesTexts ? [] : groups.entries()) {
+      const series = concat([toHex(`${ledger[0]}${lane}`), wallet.address.slice(0, 34).toLowerCase()])
+      const first = this.#numbers.get(series) ?? 0
+      this.#numbers.set(series, first + group.length)
+      for (const [i, order] of group.entries()) order.ref = numbered(series, first + i)
     }
-    this.#lastBatch.set(key, Promise.resolve(this.#lastBatch.get(key)).then(send))
-    await this.#lastBatch.get(key)
+    const lifetimeOrChain = ledger === 'ashgrove' ? 0 : this.network.ledgers.ashgrove.chain_id
+    return this.#bridge(ledger, wallet, 'Many', [lifetimeOrChain, batchOf(groups.filter(({ length }) => length))], orders)
   }
-
-  #batchesOf = async (node, { address }) => (await view(node, this.network.ledgers[node.ledger].references, 'historyOf', [address])).batches
 
   /** Signs an order once, and has other wallets submit it `times` times, and again whenever a reorg drops it. */
   async #relay(ledger, owner, order, times) {
@@ -167,7 +167,7 @@ export class Users {
 
   async #authorize(ledger, owner, order, validBefore) {
     const end = this.network.ledgers[ledger]
-    const terms = { owner: owner.address, validBefore, batches: await eventually('a history', () => this.#batchesOf(this.#node(ledger), owner)) }
+    const terms = { owner: owner.address, validBefore, batches: zeroHash }
     const statement = orderStatement(end, ledger === 'ashgrove' ? 'Deposit' : 'Burn', { ...order, ...terms })
     const authorization = { ...terms, signature: await owner.signTypedData(statement) }
     if (ledger === 'brindle') return [order, authorization]
@@ -175,7 +175,7 @@ export class Users {
       domain: { name: 'Stand-in Dollar', version: '1', chainId: end.chain_id, verifyingContract: end.token },
       types: { ReceiveWithAuthorization: RECEIVE_WITH_AUTHORIZATION },
       primaryType: 'ReceiveWithAuthorization',
-      message: { from: owner.address, to: end.bridge, value: order.amount, validAfter: 0, validBefore, nonce: hashTypedData(statement) },
+      message: { from: owner.address, to: end.custodian, value: order.amount, validAfter: 0, validBefore, nonce: hashTypedData(statement) },
     })
     return [order, authorization, tokenSignature]
   }

@@ -1,5 +1,5 @@
 // What goes over the wire, written down from contracts/src/interfaces and the documents.
-import { concat, encodePacked, keccak256, parseAbi } from 'viem'
+import { concat, encodePacked, keccak256, pad, parseAbi, toHex, zeroHash } from 'viem'
 
 export const LEDGERS = ['ashgrove', 'brindle']
 export const other = (ledger) => LEDGERS.find((name) => name !== ledger)
@@ -8,40 +8,64 @@ export const DIRECTION = { ashgrove: 'deposits', brindle: 'payouts' }
 /** A page of a feed has at most this many height checkpoints. */
 export const HEIGHT_PAGE = 256
 export const UNIT = 1_000_000
+export const laneOf = (amount) => (amount <= 1000 * UNIT ? 0 : amount <= 25_000 * UNIT ? 1 : 2)
 
 export const abi = parseAbi([
   'struct Deposit { address recipient; uint256 amount; uint32 lifetime; bytes32 ref; }',
   'struct Burn { uint256 amount; uint256 chainId; address recipient; bytes32 ref; }',
   'struct Authorization { address owner; uint256 validBefore; bytes32 batches; bytes signature; }',
-  'struct History { bytes32 batches; uint64 lastBatchAt; bytes24 authorizations; }',
+  'struct Group { bytes32 firstRef; bytes texts; bytes payments; }',
+  'struct Link { bytes24 previous; bytes32 id; bytes tags; }',
+  'struct Batch { bytes32 batches; Link link; Group[] groups; }',
+  'struct Sponsored { address target; uint256 fee; uint32 gas; bytes data; }',
+  'struct Call { address target; bytes data; }',
   'struct Tally { uint64 count; uint128 value; uint64 blockNumber; bytes32 hash; }',
   'struct CapLimits { uint64 daily; uint64 burst; uint32 refillSeconds; }',
   'struct Allowance { CapLimits limits; uint64[3] dailyRoom; uint64[3] burstRoom; }',
   'struct Confirmations { uint32[3] current; uint32[3] previous; uint64 changedAt; }',
-  'struct Pause { uint64 id; uint64 pausedAt; uint64 resumedAt; }',
+  'struct Pause { uint64 id; uint64 pausedAt; uint64 resumedAt; uint64 otherCures; }',
   'struct Terms { uint48 minimum; uint64[3] feesGwei; address feeRecipient; }',
-  'struct Status { address governance; address references; uint8 phase; address successor; uint64 closings; bool paused; Pause lastPause; uint64 epoch; uint64 repairedAt; uint8 threshold; address[] signers; uint48[3] laneLimits; Confirmations confirmations; uint8 finalityTag; Terms terms; Tally[3] outbox; uint32 checkpointSize; bool oneDeliveryPerBlock; Tally[3] cursors; Allowance allowance; }',
+  'struct Contracts { address endpoint; address governance; address references; address custodian; address slot; }',
+  'struct Status { Contracts contracts; uint8 phase; bool paused; bool windingDown; Pause lastPause; uint64 epoch; uint64 repairedAt; uint64 cures; uint64 correctedAt; uint8 threshold; address[] signers; uint48[3] laneLimits; Confirmations confirmations; uint8 finalityTag; Terms terms; Tally[3] outbox; uint32 checkpointSize; Tally[3] cursors; Allowance allowance; }',
+  'struct Ratio { uint96 assets; uint96 claims; uint64 sharedAt; }',
+  'struct Books { uint256 held; uint256 booked; uint256 owed; Ratio ratio; uint256 mintRoom; }',
+  'struct Line { uint96 length; uint96 head; uint64 paidAt; uint96 owed; }',
+  'struct Range { address creditor; uint96 position; uint96 amount; }',
   'struct Position { uint64 count; bytes32 hash; }',
   'struct Attestation { Position[3] checkpoint; bytes signatures; }',
-  'struct Run { uint8 attestation; bytes entries; }',
+  'struct Run { uint8 attestation; uint64 start; uint32 limit; bytes segments; }',
+  'struct VoidWord { uint8 lane; uint64 chunk; uint256 bits; }',
+  'struct Progress { Position[3] sent; uint64 epoch; Position[3] consumed; }',
+  'struct Repair { uint64 epoch; bytes32[3] found; Position[3] cursors; uint128[3] values; VoidWord[] voids; Progress[2] basis; }',
   'function deposit(Deposit order)',
-  'function depositMany(Deposit[] orders, bytes32 sequence)',
+  'function depositMany(uint32 lifetime, Batch batch)',
   'function depositFor(Deposit order, Authorization authorization, bytes tokenSignature)',
   'function burn(Burn order)',
-  'function burnMany(Burn[] orders, bytes32 sequence)',
+  'function burnMany(uint256 chainId, Batch batch)',
   'function burnFor(Burn order, Authorization authorization)',
-  'function historyOf(address sender) view returns (History)',
-  'function sequenceOf(address sender) view returns (bytes32)',
+  'function burnSigned(bytes[3] orders)',
+  'function payMany(Batch batch)',
+  'function submit(Sponsored[] orders)',
+  'function cancel(bytes32[] refs, bytes32 batches)',
+  'function run(bytes32 id, bytes32 previous, uint256 validBefore, Call[] calls)',
+  'function runUrgent(bytes32 id, uint256 validBefore, Call[] calls)',
+  'function history() view returns (bytes32)',
+  'function reserve()',
+  'function nextReserveAt(address coordinator) view returns (uint64)',
+  'function setListed(address coordinator, bool listed)',
+  'function repair(Repair plan)',
+  'function correctDebts(Range[] restored, Range[] struck)',
+  'function refill(uint256 total)',
+  'function setTerms(Terms terms)',
   'function deliver(Attestation[] attestations, Run[3] runs)',
-  'function deliverPart(Attestation[] attestations, Run[3] runs, uint32 limit)',
+  'function deliver(Attestation[] attestations, Run[3] runs, bytes table)',
   'function payDebt(address creditor)',
   'function setRefused(address recipient, bool isRefused)',
   'function pause()',
   'function unpause()',
-  'function resume(uint64 pauseId, bytes32 otherPause)',
+  'function resume(uint64 pauseId, uint64 otherCures)',
   'function transfer(address to, uint256 amount)',
   'function mint(address to, uint256 amount)',
-  'function epoch() view returns (uint64)',
   'function setMonitor(address monitor, bool allowed)',
   'function lowerCaps(CapLimits limits)',
   'function setCaps(CapLimits limits)',
@@ -53,13 +77,14 @@ export const abi = parseAbi([
   'function schedule(address target, bytes call)',
   'function cancelAll()',
   'function admin() view returns (address)',
-  'function status() view returns (Status)',
+  'function guardian() view returns (address)',
+  'function status(address inbox) view returns (Status)',
+  'function statusAndBooks(address inbox) view returns (Status, Books)',
   'function allowance() view returns (Allowance)',
-  'function outbox() view returns (Tally[3])',
-  'function cursors() view returns (Tally[3])',
   'function paused() view returns (bool)',
   'function owed(address creditor) view returns (uint256)',
-  'function debtOf(address creditor) view returns (uint128 amount, uint56 payments, uint64 paidAt)',
+  'function lineOf(address creditor) view returns (Line)',
+  'function debtPayments() view returns (uint64)',
   'function totalOwed() view returns (uint256)',
   'function approve(address spender, uint256 amount)',
   'function blacklist(address account)',
@@ -67,37 +92,82 @@ export const abi = parseAbi([
   'function balanceOf(address account) view returns (uint256)',
   'function totalSupply() view returns (uint256)',
   'event Transfer(address indexed from, address indexed to, uint256 amount)',
-  'event Queued(uint8 indexed lane, uint64 indexed chunk, address indexed sender, Tally previous, bytes records)',
-  'event Delivered(uint8 indexed lane, uint64 indexed chunk, Tally previous, uint256 uncredited, bytes entries)',
-  'event Voided(uint8 indexed lane, uint64 indexed chunk, uint64 number)',
+  'event Queued(uint8 indexed lane, uint64 indexed chunk, address indexed sender, Tally previous, bytes28 head, bytes items)',
+  'event Delivered(uint8 indexed lane, uint64 indexed chunk, Tally previous, uint256 voided, uint256 uncredited, bytes32 table, bytes segments)',
+  'event Recipients(bytes32 indexed hash, bytes table)',
   'event Skipped(uint8 indexed lane, uint64 indexed chunk, uint64 number, uint8 reason, uint64 refund)',
-  'event Parked(uint8 indexed lane, uint64 indexed chunk, address indexed creditor, uint64 number, uint256 amount)',
-  'event DebtPaid(address indexed creditor, uint256 amount, uint128 remaining, uint56 indexed payment, uint64 previousPaidAt, uint256 indexed serial)',
+  'event Parked(uint8 indexed lane, uint64 indexed chunk, address indexed creditor, uint64 number, uint96 position, uint96 amount)',
+  'event DebtPaid(address indexed creditor, uint256 indexed serial, uint96 position, uint96 amount, uint64 previousPaidAt)',
+  'event DebtStruck(address indexed creditor, uint96 position, uint96 amount)',
+  'event DebtRestored(address indexed creditor, uint96 position, uint96 amount, uint96 newPosition)',
+  'event Cancelled(address indexed owner, bytes32 ref, uint64 usedBefore)',
   'event Paused(address indexed by, uint64 id)',
   'event Scheduled(bytes32 indexed id, address indexed target, uint256 readyAt, bytes call)',
   'event Cancelled(bytes32 indexed id)',
   'event Executed(bytes32 indexed id)',
 ])
 
-const ENTRY_TYPES = ['uint8', 'address', 'address', 'uint48', 'uint40']
+export const packHeader = ({ kind, sender, detail }) => encodePacked(['uint8', 'address', 'uint40'], [kind, sender, detail])
+export const packPayment = ({ recipient, amount }) => encodePacked(['address', 'uint40'], [recipient, amount])
+export const pack = (entry) => concat([packHeader(entry), packPayment(entry)])
 
-export const pack = ({ kind, sender, recipient, amount, detail }) => encodePacked(ENTRY_TYPES, [kind, sender, recipient, amount, detail])
+/** A `series` is up to 18 bytes. On Brindle, series zero is the account's window. */
+export const numbered = (series, number) => concat(['0xff', toHex('Trestle'), pad(series, { size: 18, dir: 'right' }), toHex(number, { size: 6 })])
 
-/** An entry in a delivery's 27-byte form, which takes its other fields from the entry before it. */
-export const packShort = ({ recipient, amount }) => encodePacked(['uint8', 'address', 'uint48'], [0xff, recipient, amount])
+/** A `Batch` with no link. Each group is orders of one lane, whose references are all texts or else consecutive numbers. */
+export function batchOf(groups) {
+  const refs = (orders) =>
+    orders[0].ref.startsWith(numbered('0x', 0).slice(0, 18))
+      ? { firstRef: orders[0].ref, texts: '0x' }
+      : { firstRef: zeroHash, texts: concat(orders.map(({ ref }) => ref)) }
+  return {
+    batches: zeroHash,
+    link: { previous: pad('0x', { size: 24 }), id: zeroHash, tags: '0x' },
+    groups: groups.map((orders) => ({ ...refs(orders), payments: concat(orders.map(packPayment)) })),
+  }
+}
 
-/** The entries of a `Queued` event, which are 84 bytes apart, or of a `Delivered` event, which are 52 apart. */
-export function unpack({ lane, previous, records, entries }) {
-  return (records?.slice(2).match(/.{168}/g) ?? entries.slice(2).match(/.{104}/g)).map((hex, i) => ({
-    lane,
-    number: previous.count + 1 + i,
-    kind: parseInt(hex.slice(0, 2), 16),
-    sender: `0x${hex.slice(2, 42)}`,
-    recipient: `0x${hex.slice(42, 82)}`,
-    amount: parseInt(hex.slice(82, 94), 16),
-    detail: parseInt(hex.slice(94, 104), 16),
-    ...(records && { ref: `0x${hex.slice(104)}` }),
-  }))
+/** Reads packed fields from the left. */
+class Fields {
+  #place = 2
+
+  constructor(hex) {
+    this.hex = hex
+  }
+
+  left = () => (this.hex.length - this.#place) / 2
+  number = (size) => Number(this.bytes(size))
+  header = () => ({ kind: this.number(1), sender: this.bytes(20), detail: this.number(5) })
+  payment = () => ({ recipient: this.bytes(20), amount: this.number(5) })
+
+  bytes(size) {
+    this.#place += 2 * size
+    return `0x${this.hex.slice(this.#place - 2 * size, this.#place)}`
+  }
+}
+
+/** The entries of a `Queued` event, each with its `ref` and the `owner` whose money moves. */
+export function unpackQueued({ lane, sender: owner, previous, head, items }) {
+  const [start, rest] = [new Fields(head), new Fields(items)]
+  const header = start.header()
+  const entries = Array.from({ length: start.number(2) }, (_, i) => ({ lane, number: previous.count + 1 + i, ...header, ...rest.payment(), owner }))
+  if (!rest.left()) return entries.map((entry) => ({ ...entry, ref: zeroHash }))
+  if (rest.left() === 32 * entries.length) return entries.map((entry) => ({ ...entry, ref: rest.bytes(32) }))
+  if (!Number(owner)) return entries.map((entry) => ({ ...entry, owner: rest.bytes(20), ref: numbered('0x', rest.number(4)), usedBefore: rest.number(5) }))
+  const first = BigInt(rest.bytes(32))
+  return entries.map((entry, i) => ({ ...entry, ref: toHex(first + BigInt(i), { size: 32 }) }))
+}
+
+/** The entries in the segments of a `Delivered` event. Those of the Vault name rows of a `table`. */
+export function unpackSegments(segments, table) {
+  const [fields, entries] = [new Fields(segments), []]
+  const rows = table?.slice(2).match(/.{40}/g)
+  const payment = rows ? () => ({ recipient: `0x${rows[fields.number(2)]}`, amount: fields.number(5) }) : fields.payment
+  while (fields.left()) {
+    const header = fields.header()
+    entries.push(...Array.from({ length: fields.number(2) }, () => ({ ...header, ...payment() })))
+  }
+  return entries
 }
 
 /** A lane's position after some more entries. */
@@ -106,7 +176,7 @@ export const fold = ({ count, hash }, entries) => ({
   hash: entries.reduce((before, entry) => keccak256(concat([before, pack(entry)])), hash),
 })
 
-const domainOf = (end) => ({ name: 'Trestle', version: '1', chainId: end.chain_id, verifyingContract: end.bridge })
+const domainOf = (end, verifyingContract) => ({ name: 'Trestle', version: '1', chainId: end.chain_id, verifyingContract })
 
 /** The EIP-712 fields of a list such as `address owner,uint256 amount`. */
 export const fieldsOf = (list) => list.split(',').map((field) => ({ type: field.split(' ')[0], name: field.split(' ')[1] }))
@@ -117,11 +187,11 @@ const ORDER_TYPES = {
 }
 
 /** The EIP-712 statement of a `Deposit` or a `Burn` that somebody else is to submit. */
-export const orderStatement = (end, primaryType, message) => ({ domain: domainOf(end), types: ORDER_TYPES, primaryType, message })
+export const orderStatement = (end, primaryType, message) => ({ domain: domainOf(end, end.bridge), types: ORDER_TYPES, primaryType, message })
 
 /** The EIP-712 statement of a checkpoint, for the inbox at `end`. */
 export const checkpointStatement = (end, epoch, lanes) => ({
-  domain: domainOf(end),
+  domain: domainOf(end, end.inbox),
   types: { Checkpoint: fieldsOf('uint64 epoch,Position[] lanes'), Position: fieldsOf('uint64 count,bytes32 hash') },
   primaryType: 'Checkpoint',
   message: { epoch, lanes },

@@ -1,8 +1,10 @@
-// Everyone is honest. Clients race to pay the same references while the guardian cancels changes and the admin makes others.
+// Everyone is honest. Clients race to pay and to cancel the same references while the guardian cancels changes and the admin makes others.
 // Then a flood arrives that needs a distant signer, and at last no coordinator runs for over a minute.
+
 import { authorize, burn, createTrestle, deposit, sendBatch, submit } from '@trestle/sdk'
 import { encodeFunctionData, formatUnits, http as transport } from 'viem'
-import { eventually, http, pick, repeat, rpc, timed, view } from '../play/ask.mjs'
+import { eventually, http, pick, repeat, rpc, statusOf, timed, view } from '../play/ask.mjs'
+import { contest, fundContestants } from '../play/contests.mjs'
 import { seconds } from '../play/faults.mjs'
 import { Link, portOf, through } from '../play/links.mjs'
 import { hearAlerts } from '../play/runbook.mjs'
@@ -27,11 +29,13 @@ export default {
   async during(stage) {
     const { network, record, users, faults } = stage
     await users.pay('ashgrove', users.wallets[0], 999, users.commander.address)
+    await fundContestants(stage)
     await Promise.all(LEDGERS.map((ledger) => users.pay(ledger, users.wallets[0], 30_000)))
     const governing = new AbortController()
     const asking = network.matching(/^api-/).map((api) => repeat(governing.signal, 500, () => askGovernance(api, record)))
     await cancelChanges(stage)
     const races = LEDGERS.map((ledger) => race(stage, ledger, governing.signal))
+    const contested = contest(stage, governing.signal).catch((error) => record.troubles.push(error.stack))
     for (const outages of [
       [
         ['kill', 'coordinator-1', 6],
@@ -49,6 +53,7 @@ export default {
     await Promise.all([...asking, ...races])
 
     await faults.strike('kill', 'signer-4 signer-5', () => Promise.all(LEDGERS.map((ledger) => users.flood(ledger))).then(() => seconds(40)))
+    await contested
     users.whalesUntil = 0
     await faults.strike('kill', 'coordinator-1 coordinator-2', 75)
     await seconds(10)
@@ -63,10 +68,10 @@ async function askGovernance({ name, url }, record) {
 /** The admin's key schedules a raise of both caps. It could be made once the timelock has passed, and then the guardian cancels it. */
 async function cancelChanges({ network, record }) {
   const attempt = async (ledger, cancelled) => {
-    const [node, to] = [network.named(`monitor/${ledger}`), network.ledgers[ledger].bridge]
+    const [node, to] = [network.named(`monitor/${ledger}`), network.ledgers[ledger].inbox]
     const { limits } = await view(node, to, 'allowance')
     const data = encodeFunctionData({ abi, functionName: 'setCaps', args: [{ ...limits, daily: RAISED_CAP * UNIT }] })
-    const { error } = await timed(() => rpc(node, 'eth_call', { from: network.account('admin').address, to, data }, 'latest'))
+    const { error } = await timed(() => rpc(node, 'eth_call', { from: network.holder('admin', ledger), to, data }, 'latest'))
     record.attempts.push({ ledger, cancelled, error })
   }
   await network.asAdmin('caps', '--daily', RAISED_CAP)
@@ -83,7 +88,7 @@ function changeSettings(network, ledger) {
     await seconds(3)
     await network.tryAdmin('confirmations', confirmations.join(), '--only', ledger)
     await network.tryAdmin('checkpoint-size', checkpointSize, '--only', ledger)
-    const status = await view(network.named(`monitor/${ledger}`), network.ledgers[ledger].bridge, 'status')
+    const status = await statusOf(network.named(`monitor/${ledger}`), network.ledgers[ledger])
     return status.checkpointSize === checkpointSize && status.confirmations.current.join() === confirmations.join()
   })
 }
@@ -91,7 +96,7 @@ function changeSettings(network, ledger) {
 /** Sends each order in three ways at once, each through nodes of its own. Afterwards it sends each again, in case a reorg dropped it. */
 async function race({ network, record, users }, ledger, signal) {
   const [account, sponsor] = [users.commander, network.account('attacker')]
-  const client = () => createTrestle({ deployment: network.ledgers, ...byLedger((each) => transport(pick(network.nodes(each)).rpc)) })
+  const client = () => createTrestle({ deployment: network.listed, ...byLedger((each) => transport(pick(network.nodes(each)).rpc)) })
   const [make, verb] = ledger === 'ashgrove' ? [deposit, 'deposit'] : [burn, 'burn']
   const briefly = () => AbortSignal.timeout(15_000)
   const ways = {

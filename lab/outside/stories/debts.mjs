@@ -2,7 +2,7 @@
 // replicas are asked about it between the two ends' repairs. Then a signer is rotated while two others are out, and the
 // manuals' lesser promises are tried. At last a debt that the burst cap cannot hold is paid in parts, and a stolen admin is replaced.
 import { maxUint256, parseGwei, parseUnits, zeroHash } from 'viem'
-import { eventually, rpc, view } from '../play/ask.mjs'
+import { eventually, read, rpc, view } from '../play/ask.mjs'
 import { auditInFull, damageRecord, misconfigure, replaceAdmin, takeAllStreams, tryRefusals } from '../play/chores.mjs'
 import { seconds } from '../play/faults.mjs'
 import { forgery, invented, recentEntries } from '../play/forge.mjs'
@@ -48,7 +48,7 @@ export default {
       ...network.matching(/^api-/).map((api) => askApi(api, noted, refund)),
     ]
     await repairByHalves(stage, () => Promise.all(askByEveryName()))
-    displaced.owed = await view(network.named('monitor/ashgrove'), network.ledgers.ashgrove.bridge, 'owed', [displaced.sender])
+    displaced.owed = await view(network.named('monitor/ashgrove'), network.ledgers.ashgrove.custodian, 'owed', [displaced.sender])
     await Promise.all(LEDGERS.flatMap((ledger) => [2500, 30_000].map((units) => users.pay(ledger, users.wallets[1], units))))
     await Promise.all([tryRefusals(stage), takeAllStreams(stage), misconfigure(stage), auditInFull(stage), seconds(10)])
     const began = Date.now()
@@ -73,7 +73,7 @@ async function displace({ network, record, sender, users }, victim) {
     const entries = order(await eventually('the true entry', () => newest(other(ledger))))
     const end = network.ledgers[ledger]
     // An honest delivery may move lane 0 first, which does not matter.
-    const args = await forgery(end, keys, 0, await view(node(ledger), end.bridge, 'cursors'), [[], entries, []])
+    const args = await forgery(end, keys, 0, await read(node(ledger), end, 'cursors'), [[], entries, []])
     const tx = await sender.call(ledger, thief, end.bridge, 'deliver', args, { gas: 2_000_000n, maxPriorityFeePerGas: parseGwei('100') })
     record.incident.txs.push(tx)
     return (await mined(ledger, tx)).status === '0x1'
@@ -92,18 +92,18 @@ async function displace({ network, record, sender, users }, victim) {
 /** The command is killed with only the Vault's repair made. `ask` runs before, between and after the two repairs. */
 async function repairByHalves({ network, record, sender, users, say }, ask) {
   const { incident } = record
-  const { token, bridge } = network.ledgers.ashgrove
+  const { token, custodian } = network.ledgers.ashgrove
   const askAwhile = async () => {
     for (let i = 0; i < 4; i++) await Promise.all([ask(), seconds(1)])
   }
   const audit = await eventually('a verdict', async () => (await askAudit(network, record)).json)
   await network.tryAdmin('repair', '--wait') // It gives notice, and exits 1 for want of backing.
-  await sender.call('ashgrove', users.issuer, token, 'mint', [bridge, parseUnits(audit.shortfall, 6)])
+  await sender.call('ashgrove', users.issuer, token, 'mint', [custodian, parseUnits(audit.shortfall, 6)])
   await Promise.all([askAwhile(), seconds(7)]) // The lab's timelock is five.
   const deaf = await lyingNode(network.named('monitor/brindle').rpc, { lie: 'swallows transactions', told: {} })
   await eventually("the Vault's repair", async () => {
     await network.tryAs('admin', ['repair', '--wait'], { nodes: { brindle: deaf }, timeout: 20_000 })
-    incident.epochs = await Promise.all(LEDGERS.map((ledger) => view(network.named(`monitor/${ledger}`), network.ledgers[ledger].bridge, 'epoch')))
+    incident.epochs = await Promise.all(LEDGERS.map((ledger) => read(network.named(`monitor/${ledger}`), network.ledgers[ledger], 'epoch')))
     return incident.epochs[0] > 0
   })
   await askAwhile()
@@ -113,14 +113,14 @@ async function repairByHalves({ network, record, sender, users, say }, ask) {
 }
 
 async function payInParts({ network, record, users, blocks }) {
-  const [node, { bridge }] = [network.validators('ashgrove')[0], network.ledgers.ashgrove]
+  const [node] = network.validators('ashgrove')
   await network.asAdmin('caps', '--only', 'ashgrove', '--burst', BURST)
   const noted = { ...record, statuses: record.debts.parts }
   await eventually('the last part', async () => {
-    await users.collectDebt()
+    const owed = await users.collectPart()
     await askHead(node, record, blocks)
     await seconds(6) // An answer may be 5 s old.
     await Promise.all(record.debts.large.map(({ tx }) => askEveryone(network, noted, tx)))
-    return (await view(node, bridge, 'owed', [record.unblocked])) === 0
+    return owed === 0
   })
 }

@@ -69,7 +69,7 @@ async function askNewest({ network, record }, ledger, file, isItsSender) {
   const { blockNumber } = await rpc(node, 'eth_getTransactionReceipt', entry.tx)
   const minBlock = isItsSender ? `${ledger}:${Number(blockNumber)}` : undefined
   const byId = { hash: entry.tx, id: `${DIRECTION[ledger]}/${entry.lane}/${entry.number}`, minBlock }
-  const byReference = (api) => Number(entry.ref) && askList(api, record, { ref: entry.ref, sender: entry.sender }, minBlock)
+  const byReference = (api) => Number(entry.ref) && askList(api, record, { ref: entry.ref, sender: entry.owner }, minBlock)
   await Promise.all([askStatus(network, record, byId, file), ...network.matching(/^api-/).flatMap((api) => [askApi(api, record, byId), byReference(api)])])
 }
 

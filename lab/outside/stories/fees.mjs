@@ -71,16 +71,16 @@ export default {
   },
 }
 
-/** A payment is sent and its program stopped. Ten blocks that outbid it then treble the base fee. */
+/** A payment is sent and its program stopped. Ten blocks that outbid it then treble the base fee. The retry cannot know that transaction for its own. */
 async function retryOutgrown({ faults, errands }, ledger, wallet) {
   const errand = errands.open('a payment that the fee outgrows', ledger, wallet, 11, 1)
   await crowds[ledger].outbid(faults, 12, () => errands.send(errand, 'outgrown', undefined, ['--timeout', '3s']))
   await crowds[ledger].hold(70)
-  await errands.pay(errand, 'outgrown')
+  await errands.pay(errand, 'outgrown', undefined, ['--replace-pending'])
 }
 
 async function sendMany({ network, users }, ledger) {
-  const client = createTrestle({ deployment: network.ledgers, ...byLedger((each) => transport(pick(network.nodes(each)).rpc + network.nodePath)) })
+  const client = createTrestle({ deployment: network.listed, ...byLedger((each) => transport(pick(network.nodes(each)).rpc + network.nodePath)) })
   const orders = Array.from({ length: 500 }, () => users.order(ledger, users.commander, 'by the SDK', 1, pick(users.recipients)))
   const make = ({ recipient, amount }) =>
     (ledger === 'ashgrove' ? deposit : burn)({ to: recipient, amount: formatUnits(BigInt(amount), 6), reference: `order-${amount}` })

@@ -1,6 +1,6 @@
 // Everyone is honest, and the ledgers are odd. Their branches get shorter, they stall and catch up, and then one block holds
 // 48,000 deposits, which is more than a hosted node will give in one reply. Some services meet that block with empty disks.
-import { eventually, rpc, view } from '../play/ask.mjs'
+import { eventually, read, rpc } from '../play/ask.mjs'
 import { seconds } from '../play/faults.mjs'
 import { HOSTED } from '../play/network.mjs'
 import { LEDGERS } from '../play/wire.mjs'
@@ -10,8 +10,8 @@ const DEEPEST_REORG = 6
 
 export default {
   ashgroveSeconds: 3,
-  // A block holds 8 MB of transactions, so the flood cannot outgrow a reply of 10 MiB.
-  scenario: HOSTED.replace('max_reply_mib = 10', 'max_reply_mib = 5'),
+  // A deposit takes 50 characters of a reply, so the flood has 2.3 MiB.
+  scenario: HOSTED.replace('max_reply_mib = 10', 'max_reply_mib = 2'),
 
   async during(stage) {
     const { network, record, users, faults } = stage
@@ -32,7 +32,7 @@ export default {
     await floodOneBlock(stage)
     await seconds(15)
     await faults.strike('wipe', 'signer-1 signer-2 signer-3 api-1 monitor', 1)
-    const count = async (ledger, side) => (await view(network.named(`monitor/${ledger}`), network.ledgers[ledger].bridge, side))[0].count
+    const count = async (ledger, side) => (await read(network.named(`monitor/${ledger}`), network.ledgers[ledger], side))[0].count
     const queued = await count('ashgrove', 'outbox')
     await eventually('the flood to be minted', async () => (await count('brindle', 'cursors')) >= queued, 300)
   },

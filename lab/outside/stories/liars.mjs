@@ -1,10 +1,10 @@
-// Two signers lie in concert, and a coordinator who has their keys cheats, from the first transfer to the last.
+// Two signers lie in concert, and a listed coordinator who has their keys cheats, from the first transfer to the last.
 import { randomBytes } from 'node:crypto'
 import { isDeepStrictEqual } from 'node:util'
 import { decodeFunctionResult, encodeFunctionData, parseGwei, toHex } from 'viem'
-import { http, pick, repeat, rpc, serve, timed, view } from '../play/ask.mjs'
+import { http, pick, read, repeat, rpc, serve, timed } from '../play/ask.mjs'
 import { seconds } from '../play/faults.mjs'
-import { delivery, forgery, invented, recentEntries, sign } from '../play/forge.mjs'
+import { delivery, forgery, invented, recentEntries, sign, withoutSlot } from '../play/forge.mjs'
 import { abi, DIRECTION, fold, LEDGERS, other, plain, UNIT } from '../play/wire.mjs'
 
 const [LIARS, HONEST] = [
@@ -18,6 +18,7 @@ export default {
 
   async before({ network, record }) {
     Object.assign(record, { lies: {}, tricks: [] })
+    await network.asAdmin('list-coordinator', network.account('attacker').address)
     for (const name of LIARS) {
       const [member, key] = [network.named(name), network.account(name)]
       await network.kill(member)
@@ -56,7 +57,7 @@ async function lie(network, record, key, { url }, response) {
   if (kind === 'endless') return response.write('{"checkpoints": [')
   await seconds(0.1)
   if (kind === 'broken JSON') return response.end('{"checkpoints": [{"lanes": 7')
-  const lanes = (await view(network.named(`signer-1/${source}`), network.ledgers[source].bridge, 'outbox')).map(({ count, hash }) => ({ count, hash }))
+  const lanes = (await read(network.named(`signer-1/${source}`), network.ledgers[source], 'outbox')).map(({ count, hash }) => ({ count, hash }))
   if (kind === 'forged') lanes[0].hash = lanes[1].hash
   if (kind === 'far ahead') lanes[0].count += 1e12
   const { signature } = await sign(key, network.ledgers[other(source)], 0, lanes)
@@ -89,10 +90,10 @@ async function nextWork({ network, record }, ledger, cursors) {
 
 async function tricksWith({ checkpoint, signed, lanes, waiting }, { thief, keys }, ledger, end, cursors) {
   const [[first, second, ...rest], ...others] = lanes
-  const withLane0 = (...entries) => delivery(checkpoint, signed, [entries, ...others])
+  const withLane0 = (...entries) => delivery(end, checkpoint, signed, cursors, [entries, ...others])
   const withBorrowedThird = async (entries) => {
     const claimed = cursors.map((cursor, lane) => fold(cursor, entries[lane]))
-    return delivery(claimed, [signed[0], ...(await Promise.all(keys.map((key) => sign(key, end, 0, claimed))))], entries)
+    return delivery(end, claimed, [signed[0], ...(await Promise.all(keys.map((key) => sign(key, end, 0, claimed))))], cursors, entries)
   }
   const loot = [[invented(ledger, thief.address, UNIT)], [], []]
   return {
@@ -102,7 +103,7 @@ async function tricksWith({ checkpoint, signed, lanes, waiting }, { thief, keys 
     reordered: withLane0(second, first, ...rest),
     repeated: withLane0(first, first, ...rest),
     omitted: withLane0(second, ...rest),
-    ...(ledger === 'brindle' && { 'lane left out': withLane0() }), // The Vault takes any number of deliveries, and has no such rule.
+    'started late': delivery(end, checkpoint, signed, cursors.with(0, fold(cursors[0], [first])), [[second, ...rest], ...others]),
     'two keys': await forgery(end, keys, 0, cursors, loot),
     'a borrowed third signature': await withBorrowedThird(loot),
     ...(waiting[0].length > lanes[0].length && { 'not yet final': await withBorrowedThird(waiting) }),
@@ -114,7 +115,7 @@ async function cheat(stage, gang, ledger) {
   const { network, record, sender } = stage
   const [node, end] = [network.named(`signer-1/${ledger}`), network.ledgers[ledger]]
   const at = { blockHash: (await rpc(node, 'eth_getBlockByNumber', 'latest', false)).hash }
-  const cursors = await view(node, end.bridge, 'cursors', [], at)
+  const cursors = await read(node, end, 'cursors', at)
   const work = await nextWork(stage, ledger, cursors)
   if (!work) return
   const tricks = await tricksWith(work, gang, ledger, end, cursors)
@@ -123,23 +124,24 @@ async function cheat(stage, gang, ledger) {
   await send(tricks.honest, 300_000 + Math.floor(Math.random() * 40_000 * work.lanes.flat().length))
   for (const [trick, args] of Object.entries(tricks)) {
     const outcome = await rehearse(node, end, at, args)
-    // The Vault passes over a run with a gap. Lane 0 must then stay where it was, and all else be as if that run had not been there.
+    // A run that starts after the cursor is passed over. Lane 0 must then stay where it was, and all else be as if that run had not been there.
     const isPassedOver = async () => {
-      const without = await rehearse(node, end, at, delivery(work.checkpoint, work.signed, [[], ...work.lanes.slice(1)]))
+      const without = await rehearse(node, end, at, args.with(1, args[1].with(0, { ...args[1][0], segments: '0x' })))
       return isDeepStrictEqual(outcome.cursors[0], cursors[0]) && isDeepStrictEqual(outcome, without)
     }
-    record.tricks.push({ ledger, trick, passed: outcome.succeeded && !(ledger === 'ashgrove' && trick === 'omitted' && (await isPassedOver())) })
+    record.tricks.push({ ledger, trick, passed: outcome.succeeded && !(trick === 'started late' && (await isPassedOver())) })
   }
   await seconds(0.7)
 }
 
 /** What a delivery would log, and where it would leave the cursors. */
-async function rehearse(node, { bridge }, at, args) {
-  const call = (functionName, args) => ({ to: bridge, data: encodeFunctionData({ abi, functionName, args }) })
-  const [{ calls }] = await rpc(node, 'eth_simulateV1', { blockStateCalls: [{ calls: [call('deliver', args), call('cursors')] }] }, at)
+async function rehearse(node, end, at, args) {
+  const call = (to, functionName, args) => ({ to, data: encodeFunctionData({ abi, functionName, args }) })
+  const block = { calls: [call(end.bridge, 'deliver', args), call(end.reader, 'status', [end.inbox])], stateOverrides: withoutSlot(end) }
+  const [{ calls }] = await rpc(node, 'eth_simulateV1', { blockStateCalls: [block] }, at)
   return {
     succeeded: calls[0].status === '0x1',
     logs: calls[0].logs?.map(({ address, topics, data }) => ({ address, topics, data })),
-    cursors: plain(decodeFunctionResult({ abi, functionName: 'cursors', data: calls[1].returnData })),
+    cursors: plain(decodeFunctionResult({ abi, functionName: 'status', data: calls[1].returnData })).cursors,
   }
 }

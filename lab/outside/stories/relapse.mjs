@@ -2,10 +2,10 @@
 // ledgers. Then an honest burn is made that equals the forgery, and the bridge is paused and repaired again while it is
 // under way. A reorg drops the admin's first call for that pause.
 import { concat, encodeFunctionData, pad, parseGwei, parseUnits, toHex } from 'viem'
-import { eventually, rpc, timed, view } from '../play/ask.mjs'
+import { eventually, read, rpc, timed, view } from '../play/ask.mjs'
 import { decode } from '../play/blocks.mjs'
 import { seconds } from '../play/faults.mjs'
-import { forgery } from '../play/forge.mjs'
+import { forgery, invented } from '../play/forge.mjs'
 import { lyingNode } from '../play/links.mjs'
 import { HOSTED } from '../play/network.mjs'
 import { askAudit } from '../play/questions.mjs'
@@ -66,18 +66,18 @@ async function steal({ network, record, sender }, { sender: from, recipient, amo
   const [thief, ...keys] = ['attacker', 'signer-1', 'signer-2', 'signer-3'].map((name) => network.account(name))
   // An honest delivery may take the entry's number first.
   await eventually('a forgery', async () => {
-    const args = await forgery(end, keys, 0, await view(node, end.bridge, 'cursors'), [[], [], [{ kind: 2, sender: from, recipient, amount, detail: 0 }]])
+    const args = await forgery(end, keys, 0, await read(node, end, 'cursors'), [[], [], [invented('ashgrove', from, amount, recipient)]])
     const tx = await sender.call('ashgrove', thief, end.bridge, 'deliver', args, { gas: 1_000_000n, maxPriorityFeePerGas: parseGwei('100') })
     record.incident.txs.push(tx)
     const { logs } = await eventually('a receipt', () => rpc(node, 'eth_getTransactionReceipt', tx))
-    return logs.flatMap(decode).some(({ to }) => to === recipient)
+    return decode(logs).some(({ to }) => to === recipient)
   })
 }
 
-/** Creates a contract whose constructor sends the Vault nothing, again and again. */
+/** Creates a contract whose constructor sends the Escrow nothing, again and again. */
 async function transferNothing({ network, sender }) {
-  const { bridge, token } = network.ledgers.ashgrove
-  const call = encodeFunctionData({ abi, functionName: 'transfer', args: [bridge, 0] })
+  const { custodian, token } = network.ledgers.ashgrove
+  const call = encodeFunctionData({ abi, functionName: 'transfer', args: [custodian, 0] })
   const start = concat(['0x6044603a5f3961', pad(toHex(EMPTY_TRANSFERS), { size: 2 })]) // Copy the call from the code's end; push the count.
   const loop = concat(['0x5b5f5f60445f5f73', token, '0x5af150600190038060095700']) // Call the token; count down; go back until zero.
   const data = concat([pad(concat([start, loop]), { size: 0x3a, dir: 'right' }), call])
@@ -89,14 +89,14 @@ async function transferNothing({ network, sender }) {
 /** The command is killed with only the Vault's repair made. The admin goes back to that step only if the resume refuses. */
 async function repairByHalves({ network, record, sender, users, say }) {
   const { incident } = record
-  const { token, bridge } = network.ledgers.ashgrove
+  const { token, custodian } = network.ledgers.ashgrove
   await network.tryAdmin('repair', '--wait') // It gives notice, and exits 1 for want of backing.
   incident.paidIn = Number(parseUnits(incident.steps.robbed.json.shortfall, 6))
-  await sender.call('ashgrove', users.issuer, token, 'mint', [bridge, incident.paidIn])
+  await sender.call('ashgrove', users.issuer, token, 'mint', [custodian, incident.paidIn])
   await seconds(7) // The lab's timelock is five.
   const deaf = await lyingNode(network.named('monitor/brindle').rpc, { lie: 'swallows transactions', told: {} })
   incident.steps.half = await network.tryAs('admin', ['repair', '--wait'], { nodes: { brindle: deaf }, timeout: 15_000 })
-  incident.epochs = await Promise.all(LEDGERS.map((ledger) => view(network.named(`monitor/${ledger}`), network.ledgers[ledger].bridge, 'epoch')))
+  incident.epochs = await Promise.all(LEDGERS.map((ledger) => read(network.named(`monitor/${ledger}`), network.ledgers[ledger], 'epoch')))
   incident.steps.resume = await network.tryAdmin('resume', '--wait')
   if (incident.steps.resume.code !== 0) for (const command of ['repair', 'resume']) await network.asAdmin(command, '--wait')
   say('the bridge is repaired and resumed')

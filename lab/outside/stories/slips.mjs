@@ -1,7 +1,8 @@
 // The admin is a multisig, and makes slips. It alters a repair by hand, so that true debts are struck and true transfers passed over,
-// and forces a resume. Then, three times, it sends a resume that was printed before the other ledger was robbed.
-import { decodeFunctionData, encodeFunctionData, parseAbi, parseGwei, parseUnits } from 'viem'
-import { eventually, pick, rpc, view } from '../play/ask.mjs'
+// and resumes by hand. Then, three times, it sends a resume that was printed before the other ledger was robbed.
+import { randomBytes } from 'node:crypto'
+import { decodeFunctionData, encodeFunctionData, parseGwei, parseUnits, toHex } from 'viem'
+import { eventually, pick, rpc, statusOf, view } from '../play/ask.mjs'
 import { expectExit, note } from '../play/drills.mjs'
 import { seconds } from '../play/faults.mjs'
 import { forgery, invented, recentEntries } from '../play/forge.mjs'
@@ -9,16 +10,6 @@ import { askAudit } from '../play/questions.mjs'
 import { bothPaused, expectIncident } from '../play/runbook.mjs'
 import { askEveryone } from '../play/watchers.mjs'
 import { abi, byLedger, LEDGERS, other, UNIT } from '../play/wire.mjs'
-
-const REPAIRS = parseAbi([
-  'struct Position { uint64 count; bytes32 hash; }',
-  'struct VoidWord { uint8 lane; uint64 index; uint256 bits; }',
-  'struct Progress { Position[3] sent; uint64 epoch; Position[3] consumed; }',
-  'struct Repair { uint64 epoch; bytes32[3] found; Position[3] cursors; uint128[3] values; VoidWord[] voids; Progress[2] basis; }',
-  'struct Debt { address creditor; int256 amount; }',
-  'function repair(Repair plan)',
-  'function repair(Repair plan, Debt[] forgedDebts, uint256 neededBacking)',
-])
 
 export default {
   forms: ['plain', 'batched'],
@@ -45,9 +36,9 @@ export default {
   },
 }
 
-const read = ({ network }, ledger, name) => view(network.named(`monitor/${ledger}`), network.ledgers[ledger].bridge, name)
+const stateOf = ({ network }, ledger) => statusOf(network.named(`monitor/${ledger}`), network.ledgers[ledger])
 
-/** What a command prints for a multisig: each ledger's last call. */
+/** What a command prints for a multisig: each ledger's last call of the executor. */
 async function print({ network }, command) {
   const nodes = LEDGERS.flatMap((ledger) => [`--${ledger}`, network.named(`monitor/${ledger}`).rpc])
   const attempt = async () => {
@@ -60,12 +51,24 @@ async function print({ network }, command) {
 }
 
 /** The command uses the admin's key too, so the nonce is read each time. */
-async function sendAsAdmin({ network, sender }, ledger, data, to = network.ledgers[ledger].bridge) {
+async function sendAsAdmin({ network, sender }, ledger, data) {
   const [admin, node] = [network.account('admin'), network.named(`monitor/${ledger}`)]
   const nonce = Number(await rpc(node, 'eth_getTransactionCount', admin.address, 'latest'))
-  const tx = await sender.send(ledger, admin, { to, data, nonce, gas: 3_000_000n })
+  const tx = await sender.send(ledger, admin, { to: network.holder('admin', ledger), data, nonce, gas: 3_000_000n })
   const { status } = await eventually('a receipt', () => rpc(node, 'eth_getTransactionReceipt', tx))
   return { tx, passed: status === '0x1' }
+}
+
+/** The calls in a printed command, each with its `target`, `functionName` and `args`. */
+const callsIn = (data) => decodeFunctionData({ abi, data }).args[3].map(({ target, data }) => ({ target, ...decodeFunctionData({ abi, data }) }))
+const dataOf = ({ functionName, args }) => encodeFunctionData({ abi, functionName, args })
+
+/** Has the executor make calls, as a new command. */
+async function runByHand(stage, ledger, calls) {
+  const { network } = stage
+  const history = await view(network.named(`monitor/${ledger}`), network.holder('admin', ledger), 'history')
+  const args = [toHex(randomBytes(32)), history, 2 ** 32, calls.map((call) => ({ target: call.target, data: dataOf(call) }))]
+  return (await sendAsAdmin(stage, ledger, dataOf({ functionName: 'run', args }))).passed
 }
 
 /** Three keys pay the thief. From the Vault they also forge a debt. */
@@ -75,7 +78,7 @@ async function rob(stage, ledger) {
   const [thief, ...keys] = ['attacker', 'signer-1', 'signer-2', 'signer-3'].map((name) => network.account(name))
   const debts = ledger === 'ashgrove' ? [invented(ledger, thief.address, 3000 * UNIT, users.refused.ashgrove[0])] : []
   return eventually('a forgery', async () => {
-    const [cursors, epoch] = await Promise.all(['cursors', 'epoch'].map((name) => read(stage, ledger, name)))
+    const { cursors, epoch } = await stateOf(stage, ledger)
     const args = await forgery(end, keys, epoch, cursors, [[], debts, [invented(ledger, thief.address, 40_000 * UNIT)]])
     const tx = await sender.call(ledger, thief, end.bridge, 'deliver', args, { gas: 1_000_000n, maxPriorityFeePerGas: parseGwei('100') })
     record.incident.txs.push(tx)
@@ -85,9 +88,9 @@ async function rob(stage, ledger) {
 }
 
 async function payIn({ network, record, sender, users }) {
-  const { token, bridge } = network.ledgers.ashgrove
+  const { token, custodian } = network.ledgers.ashgrove
   const { shortfall } = await eventually('a verdict', async () => (await askAudit(network, record)).json)
-  await sender.call('ashgrove', users.issuer, token, 'mint', [bridge, parseUnits(shortfall, 6)])
+  await sender.call('ashgrove', users.issuer, token, 'mint', [custodian, parseUnits(shortfall, 6)])
   await seconds(2)
 }
 
@@ -102,31 +105,32 @@ async function repairByHand(stage) {
   await bothPaused(stage)
   await payIn(stage)
   const planned = await print(stage, 'repair')
-  const calls = byLedger((ledger) => decodeFunctionData({ abi: REPAIRS, data: planned[ledger] }).args)
+  const calls = byLedger((ledger) => callsIn(planned[ledger]))
   const isAlone = ({ tx }) => record.txs.find(({ hash }) => hash === tx)?.amounts.length === 1
   for (const ledger of LEDGERS) {
-    const [plan, debts] = calls[ledger]
+    const [[plan], [, debts] = []] = ['repair', 'correctDebts'].map((name) => calls[ledger].find(({ functionName }) => functionName === name)?.args)
     const sent = await recentEntries(network.named(`monitor/${other(ledger)}`), network.ledgers[other(ledger)].bridge, 1000)
     const isDue = ({ lane, number }) => number > plan.cursors[lane].count
     const passedOver = pick(sent.filter((entry) => entry.lane === 0 && isDue(entry) && isAlone(entry) && users.recipients.includes(entry.recipient)))
-    plan.voids.push({ lane: 0, index: BigInt(passedOver.number >> 8), bits: 1n << BigInt(passedOver.number % 256) })
+    plan.voids.push({ lane: 0, chunk: BigInt((passedOver.number - 1) >> 8), bits: 1n << BigInt((passedOver.number - 1) % 256) })
     plan.values[0] += BigInt(passedOver.amount)
     record.slips.harmed.push({ ...passedOver, ends: ledger === 'brindle' ? 'minted' : 'released' })
     for (const creditor of debts ? users.refused.ashgrove : []) {
       const struck = pick(sent.filter((entry) => entry.recipient === creditor && !isDue(entry) && isAlone(entry)))
-      const debt = debts.find((each) => each.creditor.toLowerCase() === creditor) ?? debts[debts.push({ creditor, amount: 0n }) - 1]
-      debt.amount += BigInt(struck.amount)
+      const events = Object.values(record.blocks)
+        .filter(({ hash }) => !record.reorgs.some(({ orphaned }) => orphaned.includes(hash)))
+        .flatMap(({ events }) => events)
+      debts.push(events.find(({ name, amount }) => name === 'Parked' && amount === struck.amount))
       record.slips.harmed.push({ ...struck, ends: 'owed' })
     }
   }
-  const altered = byLedger((ledger) => encodeFunctionData({ abi: REPAIRS, functionName: 'repair', args: calls[ledger] }))
   for (const ledger of LEDGERS) {
-    const { bridge, governance } = network.ledgers[ledger]
-    await sendAsAdmin(stage, ledger, encodeFunctionData({ abi, functionName: 'schedule', args: [bridge, altered[ledger]] }), governance)
+    const notice = (call) => ({ target: network.ledgers[ledger].governance, functionName: 'schedule', args: [call.target, dataOf(call)] })
+    await runByHand(stage, ledger, calls[ledger].filter(({ functionName }) => functionName !== 'refill').map(notice))
   }
   await expectExit(stage, '`repair --check` refuses an altered plan', 1, /./, network.tryAdmin('repair', '--check'))
   await seconds(6) // The lab's timelock is five.
-  for (const ledger of LEDGERS) note(stage, `${ledger} takes the altered repair`, true, (await sendAsAdmin(stage, ledger, altered[ledger])).passed)
+  for (const ledger of LEDGERS) note(stage, `${ledger} takes the altered repair`, true, await runByHand(stage, ledger, calls[ledger]))
   say('an altered repair is made')
   await seconds(12)
   const askAboutHarm = () => Promise.all(record.slips.harmed.map(({ tx }) => askEveryone(network, record, tx)))
@@ -136,9 +140,14 @@ async function repairByHand(stage) {
   }
   await Promise.all([audit('before the resume'), askAboutHarm()])
   await expectExit(stage, '`resume` refuses after an altered repair', 1, /audit|fault|sound/, network.tryAdmin('resume'))
-  await network.asAdmin('resume', '--force')
+  await expectExit(stage, 'so does `resume --force`', 1, /audit|fault|sound/, network.tryAdmin('resume', '--force'))
+  for (const ledger of LEDGERS) {
+    const [{ lastPause }, { cures }] = await Promise.all([ledger, other(ledger)].map((each) => stateOf(stage, each)))
+    const resume = { target: network.ledgers[ledger].bridge, functionName: 'resume', args: [lastPause.id, cures] }
+    note(stage, `${ledger} is resumed by hand`, true, await runByHand(stage, ledger, [resume]))
+  }
   await seconds(15 + 10 * Math.random())
-  await Promise.all([audit('after a forced one'), askAboutHarm()])
+  await Promise.all([audit('after one by hand'), askAboutHarm()])
   await recover(stage)
   await seconds(10)
 }
@@ -167,7 +176,8 @@ async function resumeLate(stage, robbed, monitor) {
   }
   await seconds(8)
   record.slips.resumes.push({ ...noted, at: Date.now() })
-  note(stage, 'a resume ends only the pause that it names', false, (await sendAsAdmin(stage, robbed, resumes[robbed])).passed)
+  note(stage, 'a printed command runs once', false, (await sendAsAdmin(stage, robbed, resumes[robbed])).passed)
+  note(stage, 'a resume ends only the pause that it names', false, await runByHand(stage, robbed, callsIn(resumes[robbed])))
   await network.asAdmin('pause')
   await payIn(stage)
   await recover(stage)

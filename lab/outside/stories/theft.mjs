@@ -1,6 +1,6 @@
 // Three keys are stolen. The monitor pauses, and the admin follows docs/runbooks/recovery.md while the users and the thief go on.
 import { parseGwei } from 'viem'
-import { eventually, repeat, rpc, timed, view } from '../play/ask.mjs'
+import { eventually, repeat, rpc, statusOf, timed } from '../play/ask.mjs'
 import { decode } from '../play/blocks.mjs'
 import { seconds } from '../play/faults.mjs'
 import { forgery, invented, recentEntries } from '../play/forge.mjs'
@@ -59,7 +59,7 @@ export default {
 async function steal({ network, record, sender, users }, [thief, ...keys], ledger, robbed) {
   const [node, end, source] = [network.named(`signer-1/${ledger}`), network.ledgers[ledger], other(ledger)]
   const queued = await recentEntries(network.named(`signer-1/${source}`), network.ledgers[source].bridge, 1)
-  const [cursors, epoch] = await Promise.all(['cursors', 'epoch'].map((name) => view(node, end.bridge, name)))
+  const { cursors, epoch } = await statusOf(node, end)
   const odd = 900_000 + record.txs.length // Honest amounts end in less.
   const small = [invented(ledger, thief.address, 500 * UNIT + odd, users.refused[ledger][0])]
   const [early, redirected] = queued.filter(({ lane, recipient }) => lane === 0 && users.recipients.includes(recipient))
@@ -72,7 +72,7 @@ async function steal({ network, record, sender, users }, [thief, ...keys], ledge
   record.incident.txs.push(tx)
   const { logs } = await eventually('a receipt', () => rpc(node, 'eth_getTransactionReceipt', tx), 10)
   // An honest delivery in the same block can take lane 0 past the forged entries, so that only the whale's lane is robbed.
-  if (!robbed.has(ledger) && logs.flatMap(decode).some(({ name, amount }) => name === 'Transfer' && amount === early.amount)) {
+  if (!robbed.has(ledger) && decode(logs).some(({ name, amount }) => name === 'Transfer' && amount === early.amount)) {
     record.incident.takenEarly.push(early.tx)
     robbed.add(ledger)
   }
