@@ -126,7 +126,8 @@ func (c *Client) Submit(ctx context.Context, payer Key, a Authorization) (Sent, 
 
 // checkBridge refuses an authorization for an end that has handed over, which the contract would only call a bad signature.
 func (a Authorization) checkBridge(at *view, state ledgerState) error {
-	if a.Bridge != state.Contracts.Endpoint && slices.Contains(at.Earlier, a.Bridge) {
+	isOfVersion1 := a.Bridge == common.Address{} && at.Version1 != common.Address{} // Its authorizations named no end.
+	if isOfVersion1 || a.Bridge != state.Contracts.Endpoint && slices.Contains(at.Earlier, a.Bridge) {
 		return at.refuse("%w", ErrStaleAuthorization)
 	}
 	return nil
