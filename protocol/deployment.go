@@ -107,7 +107,7 @@ func (d Deployment) TakenOver() (old Deployment, found bool) {
 }
 
 // ErrVersion1 is what Validate says of a whole deployment file of version 1. The commands of a takeover accept that.
-var ErrVersion1 = errors.New("it describes a bridge of version 1, which this program can take over but not use: see docs/runbooks/upgrade.md")
+var ErrVersion1 = errors.New("it describes a bridge of version 1, which this program can take over but not use: see docs/runbooks/takeover.md")
 
 // Validate reports the first thing that a deployment file lacks.
 func (d Deployment) Validate() error {

@@ -57,7 +57,7 @@ func adminCommand() *cobra.Command {
 	command.AddCommand(c.roleCommands()...)
 	command.AddCommand(c.recoveryCommands()...)
 	command.AddCommand(
-		c.status(), c.pause(), c.handOver(), c.caps(), c.confirmations(), c.checkpointSize(), c.payoutRules(), c.terms(),
+		c.status(), c.pause(), c.handOver(), c.takeover(), c.caps(), c.confirmations(), c.checkpointSize(), c.payoutRules(), c.terms(),
 		c.task("collect-fees", "Send the fees to the fee recipient; any key will do", cobra.NoArgs,
 			func([]string) (admin.Task, error) { return admin.CollectFees(c.ends), nil }),
 		c.addresses("refuse", "Have the Minter refund deposits to these recipients",

@@ -31,7 +31,7 @@ func endorseCommand() *cobra.Command {
 	e := new(endorser)
 	command := &cobra.Command{
 		Use:   "endorse",
-		Short: "As a signer, approve a move to a successor, the claims in a wind-down, or the replacement of the admin or the guardian",
+		Short: "As a signer, approve a move to a successor, a takeover, the claims in a wind-down, or the replacement of the admin or the guardian",
 		Long: "It reads the signer's own nodes, shows what it would endorse, and signs only if given --sign.\n" +
 			"It sends nothing and may run beside the signer. Give its output to whoever asked for the endorsement.",
 	}
@@ -39,15 +39,18 @@ func endorseCommand() *cobra.Command {
 	command.PersistentFlags().StringVar(&e.only, "only", "", "endorse for one `ledger`, ashgrove or brindle, not for both")
 	command.PersistentFlags().BoolVar(&e.sign, "sign", false, "sign with the signer's key, and print the signatures")
 	registerLeastBlocks(command.PersistentFlags(), &e.minBlock)
-	command.AddCommand(e.handOver(), e.claims(), e.replace())
+	command.AddCommand(e.handOver(), e.takeover(), e.claims(), e.replace())
 	return command
 }
 
-func (e *endorser) open(command *cobra.Command, _ []string) (err error) {
+func (e *endorser) open(*cobra.Command, []string) error { return e.openWith(configfile.LoadDeployment) }
+
+// openWith connects to the bridge that load returns, given the path of the signer's own deployment file.
+func (e *endorser) openWith(load func(path string) (protocol.Deployment, error)) (err error) {
 	if e.config, err = signer.LoadConfig(e.path); err != nil {
 		return err
 	}
-	deployment, err := configfile.LoadDeployment(e.config.Deployment)
+	deployment, err := load(e.config.Deployment)
 	if err != nil {
 		return err
 	}

@@ -125,7 +125,7 @@ func SetPayoutRules(bridge Bridge, gas uint32, probe *bool) Task {
 }
 
 func (r *viewBatch) payoutRules() bindings.IEscrowPayoutRules {
-	return view(r, r.contract.Custodian, escrow.PackPayoutRules(), escrow.UnpackPayoutRules)
+	return view(r, r.status.Contracts.Custodian, escrow.PackPayoutRules(), escrow.UnpackPayoutRules)
 }
 
 // Terms is a change of what a transfer must pay. A zero field keeps its value.

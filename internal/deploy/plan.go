@@ -267,7 +267,7 @@ func (p Plan) before(side protocol.Side) protocol.End {
 func (p Plan) settings(side protocol.Side) bridge.Settings {
 	ledger := p.ledger(side)
 	return bridge.Settings{
-		Executors: true, Coordinators: plain(p.Coordinators),
+		Executors: p.Predecessor == "", Coordinators: plain(p.Coordinators),
 		LaneLimits: protocol.LaneLimits(p.LaneAmounts), Confirmations: [protocol.Lanes]uint32(ledger.Confirmations),
 		FinalityTag: ledger.FinalityTag, Minimum: ledger.Minimum, FeesGwei: [protocol.Lanes]uint64(ledger.FeesGwei), FeeRecipient: ledger.FeeRecipient.Address,
 		CheckpointSize: ledger.CheckpointSize, OneDeliveryPerBlock: ledger.OneDeliveryPerBlock,

@@ -75,13 +75,10 @@ func (d *ledgerDeployer) settle(ctx context.Context, plan Plan, head ethrpc.Head
 		return err
 	}
 	if plan.Predecessor != "" {
-		governance, err := d.address(ctx, d.local.Bridge, bridge.Endpoint.PackGovernance(), head.Hash)
-		if err != nil {
+		if d.settings.Inherited.Governance, err = d.address(ctx, d.local.Bridge, bridge.Endpoint.PackGovernance(), head.Hash); err != nil {
 			return fmt.Errorf("the predecessor: %w", err)
 		}
-		roles, err := d.bridge().Roles(ctx, governance, head.Hash)
-		d.settings.Inherited.Governance, d.settings.Admin, d.settings.Guardian = governance, roles.Admin, roles.Guardian
-		return err
+		return nil
 	}
 	admin, err := d.nodes.Code(ctx, d.plan.Admin.Address, head.Hash)
 	if err == nil && !IsContract(admin) && !plan.Rehearsal {

@@ -176,6 +176,8 @@ func (n *Node) answer(ctx context.Context, ledger ethrpc.Client, r Request) (any
 			return n.onWire(ledger.Head(ctx))
 		case !strings.HasPrefix(name, "0x"):
 			return n.onWire(ledger.HeaderByTag(ctx, name))
+		case param[bool](r, 1):
+			return n.creationsIn(ledger.HeaderByNumber(ctx, uint64(param[hexutil.Uint64](r, 0))))
 		}
 		return n.onWire(ledger.HeaderByNumber(ctx, uint64(param[hexutil.Uint64](r, 0))))
 	case "eth_call":
@@ -223,6 +225,21 @@ func (n *Node) answer(ctx context.Context, ledger ethrpc.Client, r Request) (any
 		return tx.Hash(), ledger.Send(ctx, &tx)
 	}
 	return nil, errors.New("the method does not exist")
+}
+
+// creationsIn answers a request for a block's whole transactions with those that create contracts, one for each sender at most.
+func (n *Node) creationsIn(header ethrpc.Header, err error) (any, error) {
+	if err != nil {
+		return nil, err
+	}
+	var creations []any
+	for _, tx := range n.At(header.Number).Txs {
+		if tx.creates {
+			nonce := n.At(header.Number - 1).State.Copy().GetNonce(tx.From)
+			creations = append(creations, map[string]any{"from": tx.From, "nonce": hexutil.Uint64(nonce), "input": hexutil.Bytes(tx.Data)})
+		}
+	}
+	return map[string]any{"transactions": creations}, nil
 }
 
 // onWire lists a block's transactions that have logged something.

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/version1"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -20,10 +21,7 @@ import (
 // Unknown is the stage of a transfer of version 1 whose end those tables do not show. It is never final.
 const Unknown transfer.Stage = "unknown"
 
-const (
-	version1Schema = 13
-	version1Closed = 2 // the first phase in which an end took no more transfers
-)
+const version1Schema = 13
 
 // archive describes version 1's tables.
 type archive struct {
@@ -88,7 +86,9 @@ func (s *Store) CheckVersion1() error {
 	return nil
 }
 
-func hasClosed(old *Summary) bool { return old.State != nil && old.State.Phase >= version1Closed }
+func hasClosed(old *Summary) bool {
+	return old.State != nil && version1.Phase(old.State.Phase) >= version1.Closed
+}
 
 // Version1Setting returns what version 1 saved under a name, or "".
 func (s *Store) Version1Setting(ctx context.Context, name string) (value string, err error) {

@@ -20,12 +20,6 @@ import (
 // ErrNoLog means that a node's logs lack something that the contracts' state shows.
 var ErrNoLog = errors.New("the node lacks the log; ask again, or use a node that keeps old logs")
 
-var (
-	// QueuedTopic is the first topic of version 1's Queued event.
-	QueuedTopic    = crypto.Keccak256Hash([]byte("Queued(uint8,uint64,address,(uint64,uint128,uint64,bytes32),bytes)"))
-	batchSentTopic = crypto.Keccak256Hash([]byte("BatchSent(address,address,uint256,(bytes32,uint64,bytes24))"))
-)
-
 const (
 	// A Queued log has six words, and then records: kind (1), sender (20), recipient (20), amount (6), detail (5) and reference (32).
 	recordsOffset, recordLength = 6 * common.HashLength, 84

@@ -36,7 +36,7 @@ func pack(function string, arguments ...any) []byte {
 	return must.Get(oldABI.Pack(function, arguments...))
 }
 
-// World is a bridge of version 1. From Close on, the embedded World's methods act on the bridge that takes it over.
+// World is a bridge of version 1. From Deploy on, the embedded World's methods act on the bridge that takes it over.
 type World struct {
 	*audittest.World
 	// Old is the deployment file of version 1.
@@ -46,6 +46,8 @@ type World struct {
 	users   []common.Address
 	sent    [2]protocol.Checkpoint    // by source
 	waiting [2][protocol.Lanes][]byte // the packed entries that RelayOld has yet to deliver
+
+	deployments byte
 }
 
 // New deploys version 1. Each user has audittest.Opening dollars and has approved the Vault. Nobody has backed tokens.
@@ -187,27 +189,40 @@ func (w *World) RelayOld() {
 	}
 }
 
-// Close deploys the bridge that takes over, makes its file the world's, and closes version 1.
-func (w *World) Close() {
+// Deploy creates a bridge that can take over, and makes its file the world's.
+func (w *World) Deploy() {
 	w.t.Helper()
 	var settings [2]bridge.Settings
 	var layouts [2]bridge.Layout
-	for i, end := range []*protocol.End{&w.Deployment.Ashgrove, &w.Deployment.Brindle} {
+	ends := []*protocol.End{&w.Deployment.Ashgrove, &w.Deployment.Brindle}
+	for i, end := range ends {
 		side := protocol.Side(i)
 		settings[side] = settingsOf(side)
 		settings[side].Inherited.Governance = w.partOf(side, bridge.Endpoint.PackGovernance())
-		layouts[side] = bridge.Layout{Deployer: common.Address{0x02, 0xd0, byte(side)}, Parts: settings[side].Parts()}
+		layouts[side] = bridge.Layout{Deployer: common.Address{0x02, 0xd0, byte(side), w.deployments}, Parts: settings[side].Parts()}
 		*end = layouts[side].End(w.Old.End(side))
 		end.DeployedAt = w.Source(side.Outbound()).Tip().Number + 1 + uint64(slices.Index(layouts[side].Parts, bridge.EndPart))
 	}
-	for _, side := range protocol.Sides {
+	for i, end := range ends {
+		side := protocol.Side(i)
 		ledger, route := w.Source(side.Outbound()), w.Deployment.Route(side.Outbound())
 		for _, part := range layouts[side].Parts {
 			w.Must(ledger.Mine(evmtest.Creation(layouts[side].Deployer, settings[side].Creation(part, layouts[side], route).Input())))
+			end.CreatedIn = append(end.CreatedIn, ledger.Tip().Number)
 		}
-		closing := pack("close", route.Source.Custodian)
+	}
+	w.deployments++
+}
+
+// Close calls Deploy, and closes version 1.
+func (w *World) Close() {
+	w.t.Helper()
+	w.Deploy()
+	for _, side := range protocol.Sides {
+		ledger, route := w.Source(side.Outbound()), w.Deployment.Route(side.Outbound())
+		closing := version1.PackClose(route.Source.Custodian)
 		notice := bridge.Governance.PackSchedule(route.Source.Version1, closing)
-		w.Must(ledger.Mine(evmtest.Tx{From: audittest.Admin, To: settings[side].Inherited.Governance, Data: notice}))
+		w.Must(ledger.Mine(evmtest.Tx{From: audittest.Admin, To: w.partOf(side, bridge.Endpoint.PackGovernance()), Data: notice}))
 		w.CallOld(side, audittest.Admin, closing)
 	}
 }
@@ -217,7 +232,7 @@ func (w *World) HandOverOld(sides ...protocol.Side) {
 	w.t.Helper()
 	for _, side := range sides {
 		digest := w.view(side, w.Old.End(side).Bridge, pack("handoverDigest"))
-		w.CallOld(side, audittest.Admin, pack("handOver", evmtest.Sign(digest, audittest.Signers...)))
+		w.CallOld(side, audittest.Admin, version1.PackHandOver(evmtest.Sign(digest, audittest.Signers...)))
 	}
 }
 

@@ -1,0 +1,233 @@
+package admin
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/deploy"
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/version1"
+	"trestle.example/trestle/internal/version1/version1test"
+	"trestle.example/trestle/protocol"
+)
+
+// lab/e2e/anvil follows the runbook with the real programs of version 1. These tests have what can go wrong.
+
+const oldDeposit = 1_000 * protocol.Unit
+
+type takeoverWorld struct {
+	*world
+	old *version1test.World
+	Takeover
+}
+
+func newTakeoverWorld(t *testing.T) *takeoverWorld {
+	t.Parallel()
+	old := version1test.New(t, remitter)
+	old.SendOld(protocol.Deposits, remitter, version1.Payment{To: remitter, Amount: oldDeposit})
+	old.RelayOld()
+	return deployHeir(t, old)
+}
+
+func deployHeir(t *testing.T, old *version1test.World) *takeoverWorld {
+	old.Deploy()
+	w := &takeoverWorld{world: newPlainWorld(t, old.World), old: old}
+	for _, contract := range w.bridge {
+		node := w.ledger(contract.Side)
+		contract.Nodes = ethrpc.DialQuorum(contract.ChainID, node.Serve(t, node))
+		t.Cleanup(contract.Nodes.Close)
+	}
+	w.Bridge = w.bridge
+	return w
+}
+
+func (w *takeoverWorld) oldStatus(side protocol.Side) version1.Status {
+	return must.Get(version1.ReadStatus(w.t.Context(), w.End(side), w.ledger(side).Tip().Hash))
+}
+
+// auditOld stands in for version 1's audit.
+func (w *takeoverWorld) auditOld(faults ...version1.Fault) *version1.Audit {
+	audited := func(side protocol.Side) version1.AuditedEnd {
+		tip := w.ledger(side).Tip()
+		return version1.AuditedEnd{Block: tip.Number, Hash: tip.Hash, Phase: "closed", Delivered: w.oldStatus(side).Cursors[0].Count}
+	}
+	w.Takeover.Audit = &version1.Audit{Ashgrove: audited(protocol.Ashgrove), Brindle: audited(protocol.Brindle), Faults: faults}
+	return w.Takeover.Audit
+}
+
+func (w *takeoverWorld) endorseTakeover() (notes string, endorsements []protocol.Signature) {
+	w.t.Helper()
+	lines, statements, err := w.Statements(w.t.Context(), w.ends)
+	w.Must(err)
+	for _, statement := range statements {
+		endorsements = append(endorsements, w.sign(statement)...)
+	}
+	return strings.Join(lines, "\n"), endorsements
+}
+
+func (w *takeoverWorld) closeAndEndorse() []protocol.Signature {
+	w.t.Helper()
+	w.carryOut(audittest.Admin, w.Close())
+	w.auditOld()
+	_, endorsements := w.endorseTakeover()
+	return endorsements
+}
+
+// finish makes a task's calls until it has no more.
+func (w *takeoverWorld) finish(from common.Address, task Task) {
+	w.t.Helper()
+	for calls := w.plan(task); len(calls) > 0; calls = w.plan(task) {
+		w.Must(w.mine(from, calls...))
+	}
+}
+
+// bothRefuse requires that of the signers and of the admin.
+func (w *takeoverWorld) bothRefuse(why string) {
+	w.t.Helper()
+	w.refuses(w.Takeover.HandOver(w.ends, nil), why)
+	if _, statements, err := w.Statements(w.t.Context(), w.ends); err == nil || !strings.Contains(err.Error(), why) || len(statements) > 0 {
+		w.t.Errorf("want the signers to refuse with %q, got %v", why, err)
+	}
+}
+
+func (w *takeoverWorld) wantTakenOver(backing protocol.Amount) {
+	w.t.Helper()
+	if report := w.World.Audit(); !report.Sound || report.Waiting || report.Backing != backing {
+		w.t.Errorf("after the takeover:\n%s", report)
+	}
+}
+
+func TestATakeoverWaitsUntilTheOldBridgeIsDrainedWithFinality(t *testing.T) {
+	w := newTakeoverWorld(t)
+	for _, side := range protocol.Sides { // The new ends need only one.
+		deeper := endpoint.PackSetConfirmations([3]uint32{2, 3, 9})
+		notice := governance.PackSchedule(w.old.Old.End(side).Bridge, deeper)
+		w.Must(w.ledger(side).Mine(evmtest.Tx{From: audittest.Admin, To: w.Status(side).Contracts.Governance, Data: notice}))
+		w.old.CallOld(side, audittest.Admin, deeper)
+	}
+	w.old.SendOld(protocol.Deposits, remitter, version1.Payment{To: relative, Amount: remittance})
+	closings := w.schedule(audittest.Admin, w.Close())
+	w.Must(w.mine(audittest.Admin, closings[protocol.Brindle]))
+	w.bothRefuse("the old Vault is not closed")
+	w.finality()
+	w.Must(w.mine(audittest.Admin, closings[protocol.Ashgrove]))
+	w.bothRefuse("1 entries of ashgrove's lane 0 have yet to be delivered")
+	w.old.RelayOld()
+	w.auditOld()
+	for _, side := range protocol.Sides {
+		w.ledger(side).Pass(7)
+		w.bothRefuse("too early: the old " + side.Contract())
+		w.ledger(side).Pass(1)
+	}
+	w.Ashgrove.Hide = func(types.Log) bool { return true }
+	w.bothRefuse("they show 0 of")
+	w.Ashgrove.Hide = nil
+
+	notes, endorsements := w.endorseTakeover()
+	if _, differences, _ := strings.Cut(notes, "differs in these"); !strings.Contains(differences, "after [2 3 9] confirmations") {
+		t.Errorf("the signers are shown:\n%s", notes)
+	}
+	w.finish(audittest.Admin, w.Takeover.HandOver(w.ends, endorsements))
+	w.wantTakenOver(oldDeposit + remittance)
+}
+
+func TestATakeoverNeedsAnAuditOfTheDrainedBridgeThatFindsNothingToRepair(t *testing.T) {
+	w := newTakeoverWorld(t)
+	w.auditOld()
+	w.carryOut(audittest.Admin, w.Close())
+	w.bothRefuse("make it again")
+	w.Takeover.Audit = nil
+	w.bothRefuse("must be audited first")
+	w.auditOld().Brindle.Hash[0]++
+	w.bothRefuse("make it again")
+	w.auditOld().Brindle.Delivered++
+	w.bothRefuse("make it again")
+	w.auditOld().Doubts = []string{"burn 0/1 may have been paid"}
+	w.bothRefuse("may have been paid")
+	for _, kind := range []string{"diverged", "bad_debt"} {
+		w.auditOld(version1.Fault{Kind: kind})
+		w.bothRefuse("needs a repair")
+	}
+	w.auditOld(version1.Fault{Kind: "shortfall", Text: "the Vault is 5 short"}, version1.Fault{Kind: "diverged", Text: "in the deployment with the Vault 0x01, lane 0"})
+	if notes, _ := w.endorseTakeover(); strings.Count(notes, "WARNING") != 2 {
+		t.Errorf("the signers are shown:\n%s", notes)
+	}
+}
+
+func TestATakeoverByOtherCodeIsRefusedAtEveryStep(t *testing.T) {
+	w := newTakeoverWorld(t)
+	w.closeAndEndorse()
+	for _, contract := range w.bridge {
+		ledger := w.ledger(contract.Side)
+		for _, address := range []common.Address{contract.End.Bridge, contract.Custodian, contract.Inbox, w.Status(contract.Side).Contracts.References} {
+			code := ledger.Tip().State.GetCode(address)
+			w.Must(ledger.Mine(evmtest.Tx{Effect: func(world *state.StateDB) { world.SetCode(address, append(slices.Clone(code), 0), 0) }}))
+			w.refuses(w.Close(), deploy.ErrNotOurs.Error())
+			w.bothRefuse(deploy.ErrNotOurs.Error())
+			w.Must(ledger.Mine(evmtest.Tx{Effect: func(world *state.StateDB) { world.SetCode(address, code, 0) }}))
+		}
+	}
+	w.bridge[protocol.Brindle].CreatedIn = nil
+	w.refuses(w.Close(), deploy.ErrNoCreation.Error())
+	w.bridge[protocol.Ashgrove].Earlier = []common.Address{newcomer}
+	w.refuses(w.Close(), "is not a takeover's")
+	w.refuses(Takeover{Bridge: newPlainWorld(t, audittest.New(t)).bridge}.Close(), "is not a takeover's")
+}
+
+func TestBothOldEndsGoToTheSameBridge(t *testing.T) {
+	first := newTakeoverWorld(t)
+	stale := first.closeAndEndorse()
+	second := deployHeir(t, first.old)
+	second.bothRefuse("as its successor")
+	second.closeAndEndorse()
+
+	first.carryOut(audittest.Admin, first.Close())
+	first.auditOld()
+	first.refuses(first.Takeover.HandOver(first.ends, stale), "the endorsements of 0")
+	_, endorsements := first.endorseTakeover()
+	first.finish(audittest.Admin, first.Takeover.HandOver(first.ends[protocol.Brindle:], endorsements))
+	second.refuses(second.Close(), "the old Minter has handed over to")
+}
+
+func TestAHandoverInPiecesIsFinishedByAnyAccountThoughPaused(t *testing.T) {
+	w := newTakeoverWorld(t)
+	endorsements := w.closeAndEndorse()
+	w.Ashgrove.LimitTransfers(w.Deployment.Ashgrove.Token, uint64(oldDeposit/250))
+	if proposal := must.Get(w.Takeover.HandOver(w.ends, endorsements)(t.Context())); !proposal.isStep || w.mine(audittest.Admin, proposal.Calls...) != nil {
+		t.Fatal("the first calls fail, or are taken for the last")
+	}
+	if w.Status(protocol.Ashgrove).InPhase() != bridge.Waiting {
+		t.Fatal("one call has moved every dollar")
+	}
+	w.old.CallOld(protocol.Ashgrove, audittest.Admin, endpoint.PackPause())
+	w.finish(newcomer, Takeover{Bridge: w.bridge}.HandOver(w.ends, nil))
+	if w.wantTakenOver(oldDeposit); !w.Status(protocol.Ashgrove).Paused {
+		t.Error("the pause is lost")
+	}
+}
+
+func TestALaneThatARetiredEndLeftBehindDoesNotLockTheDollarsIn(t *testing.T) {
+	w := newTakeoverWorld(t)
+	w.old.SendOld(protocol.Deposits, remitter, version1.Payment{To: relative, Amount: remittance})
+	w.carryOut(audittest.Admin, w.Close())
+	if _, err := w.Drained()(t.Context()); !errors.Is(err, ErrTooEarly) {
+		t.Fatalf("with a deposit under way: %v", err)
+	}
+	w.old.HandOverOld(protocol.Brindle)
+	notes, endorsements := w.endorseTakeover()
+	if !strings.Contains(notes, "WARNING: the old Minter is retired") || len(endorsements) != len(audittest.Signers) {
+		t.Errorf("the signers sign %d times, and are shown:\n%s", len(endorsements), notes)
+	}
+	w.finish(audittest.Admin, w.Takeover.HandOver(w.ends, endorsements))
+	w.wantTakenOver(oldDeposit + remittance)
+}
