@@ -2,7 +2,7 @@
 # `make tools` fetches the rest. CONTRIBUTING.md describes each tier of the tests.
 .PHONY: build release demo tools test test-extra test-go test-lab test-e2e test-real test-timed test-contracts test-model
 .PHONY: test-race test-chaos planted planted-contracts mutate sim fuzz check-promises vuln lint lint-go lint-contracts lint-ts fmt
-.PHONY: contracts typescript real-release gas gas-table bench bindings check-bindings sdk sdk-types check-sdk-types web check-web
+.PHONY: contracts typescript real-release version1 gas gas-table bench bindings check-bindings sdk sdk-types check-sdk-types web check-web
 
 GOLANGCI_VERSION := v2.15.0
 GOVULNCHECK_VERSION := v1.11.0
@@ -73,7 +73,7 @@ test-e2e: tools build sdk
 	$(LAB_TEST) -count 1 -skip $(TIMED_PATTERN) ./e2e/...
 
 # Runs the release binary with parts that we did not write: anvil, geth, Circle's USDC and a Safe.
-test-real: tools sdk real-release
+test-real: tools sdk real-release version1
 	$(LAB_TEST) -count 1 -tags anvil -skip $(TIMED_PATTERN) ./e2e/anvil
 
 # Listing the tests catches one that was renamed, and also compiles every package before the first clock starts.
@@ -84,6 +84,10 @@ test-timed: tools build real-release
 
 real-release:
 	scripts/release .run/release $$(go env GOHOSTOS)/$$(go env GOHOSTARCH)
+
+# The programs that the test of a takeover starts from.
+version1:
+	scripts/build-version1
 
 test-contracts: $(NPM)
 	scripts/forge test

@@ -25,6 +25,8 @@ jobs:
         target: [test, test-extra, vuln]
     steps:
       - uses: actions/checkout@v4
+        with:
+          fetch-depth: 0 # The test of a takeover builds version 1 from the history.
       - run: git config --global --add safe.directory "$GITHUB_WORKSPACE"
       - uses: actions/setup-go@v5
         with:

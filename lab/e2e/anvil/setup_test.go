@@ -25,7 +25,9 @@ var creations = [2]uint64{9, 10}
 var signers = []string{"signer-1", "signer-2", "signer-3", "signer-4", "signer-5"}
 
 // makeKeys has each party make its own. The first signer's is on the token, if there is one. A key in a KMS exists already.
-func (w *world) makeKeys(token *keys.PKCS11) {
+func (w *world) makeKeys(token *keys.PKCS11) { w.makeKeysWith(released(w.t, "trestle-*64"), token) }
+
+func (w *world) makeKeysWith(program string, token *keys.PKCS11) {
 	commands := map[string]string{"deployer": "", "admin": "", "guardian": "", "alice": "", "coordinator": "coordinator", "monitor": "monitor", "api": "api"}
 	for _, name := range signers {
 		commands[name] = "signer"
@@ -33,7 +35,7 @@ func (w *world) makeKeys(token *keys.PKCS11) {
 	var making errgroup.Group
 	making.SetLimit(4) // Each takes 256 MB.
 	for name, command := range commands {
-		p := &party{world: w, name: name, command: command, program: released(w.t, "trestle-*64"), public: w.newAddress(), ops: w.newAddress()}
+		p := &party{world: w, name: name, command: command, program: program, public: w.newAddress(), ops: w.newAddress()}
 		w.parties[name] = p
 		p.keyTable = "[key]\nkeystore = 'key.json'\npassword_file = 'password'\n"
 		if name == signers[0] && token != nil {
