@@ -44,7 +44,7 @@ const LISTS = [
   'troubles',
 ]
 
-/** A story has settings, and steps to take `before`, `during` and `after` the traffic. Only `during` is required. The blocks of its `epilogue` are not recorded. */
+/** A story has settings, and steps to take `before`, `during` and `after` the traffic. Only `during` is required. The blocks and transactions of its `epilogue` are not recorded. */
 export async function play(name, bin, dir, say) {
   const story = { ...DEFAULTS, ...(await import(`../stories/${name}.mjs`)).default }
   const network = await Network.start(bin, dir, story)
@@ -74,7 +74,9 @@ export async function play(name, bin, dir, say) {
   await askAudit(network, record)
   await step(closeRecord(network, record, blocks))
   await blocks.finish()
+  const recorded = record.txs.length
   await step(story.epilogue?.(stage))
+  record.txs.splice(recorded)
   network.stop()
   record.troubles.push(...network.panics())
   network.eraseData()

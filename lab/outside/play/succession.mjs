@@ -19,10 +19,10 @@ const LOOT = 40_000 * UNIT
 const nodeOf = (network, ledger) => network.named(`monitor/${ledger}`)
 
 /**
- * Deploys from a plan with the settings `top` and `each(ledger)`, and gives the file and its tables. First each of `mistakes` is tried, which has
- * a URL for Brindle's node and the words of its refusal. The first run of the true plan is killed.
+ * Deploys so many `contracts` on each ledger from a plan with the settings `top` and `each(ledger)`, and gives the file and its tables. First each of
+ * `mistakes` is tried, which has a URL for Brindle's node and the words of its refusal. The first run of the true plan is killed.
  */
-export async function deploy(stage, name, deployer, { top, each = () => '', mistakes }) {
+export async function deploy(stage, name, deployer, { contracts, top, each = () => '', mistakes }) {
   const { network } = stage
   const [config, file] = [`${name}-plan.toml`, `${name}.toml`].map((path) => join(network.dir, path))
   const run = (brindle, timeout = 180_000) => {
@@ -48,7 +48,7 @@ export async function deploy(stage, name, deployer, { top, each = () => '', mist
       .matchAll(/^(\w+) = (.*)/gm)
     return Object.fromEntries([...lines].map(([, key, value]) => [key, JSON.parse(value.replaceAll("'", '"'))]))
   })
-  note(stage, 'it creates each contract once', LEDGERS.map((ledger) => tables[ledger].created_in.length).join(), (await nonces()).join())
+  note(stage, 'it creates each contract once', contracts.join(), (await nonces()).join())
   return { file, tables }
 }
 
@@ -62,7 +62,7 @@ export function publish({ deployment }, file) {
 /** The runbook's six steps. */
 export async function move(stage) {
   const { network, record, sender, users, faults, errands, say } = stage
-  const { file, tables } = await deploy(stage, 'successor', errands.wallets[7], { top: 'predecessor = "deployment.toml"' })
+  const { file, tables } = await deploy(stage, 'successor', errands.wallets[7], { contracts: [3, 3], top: 'predecessor = "deployment.toml"' })
   for (const ledger of LEDGERS) record.ledgers[ledger].successor = tables[ledger].bridge
   const approve = (wallet) =>
     sender.call('ashgrove', wallet, tables.ashgrove.token, 'approve', [tables.ashgrove.bridge, maxUint256], { ifDropped: () => approve(wallet) })
