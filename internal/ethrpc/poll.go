@@ -35,6 +35,8 @@ type poll[T any] struct {
 	isOfHeads bool
 	// late, if set, is given each reply of a dialled node that comes after the poll has ended.
 	late func(reply[T])
+	// isAtHash means that the answer never changes. A node that lags is then asked once it has caught up, and its reply is late.
+	isAtHash bool
 }
 
 // run returns the replies in the order of their arrival.
@@ -50,9 +52,19 @@ func (p poll[T]) run(ctx context.Context, q *Quorum) (replies []reply[T]) {
 	began, arrived, owing := time.Now(), make(chan reply[T], len(q.seats)), map[int]bool{}
 	var requests sync.WaitGroup
 	for i, node := range q.seats {
-		if owing[i] = true; q.isBestEffort && !q.countsLaggards && !p.isOfHeads && node.lags.Load() {
+		lacked := node.lacks.Load()
+		if owing[i] = true; q.isBestEffort && !q.countsLaggards && !p.isOfHeads && lacked > 0 {
 			delete(owing, i)
 			replies = append(replies, reply[T]{member: i, err: errLags})
+			if p.isAtHash && len(q.dialled) > 0 {
+				requests.Go(func() {
+					if node.reaches(asking, lacked) {
+						answer, err := p.ask(asking, node)
+						p.late(reply[T]{i, answer, err})
+					}
+				})
+				continue
+			}
 		}
 		isCounted := owing[i]
 		node.owesSince.CompareAndSwap(nil, &began)
@@ -119,6 +131,16 @@ func (p poll[T]) collect(ctx context.Context, q *Quorum, began time.Time, replie
 		}
 	}
 	return replies
+}
+
+// reaches waits until the node has named a head of that height, and returns false if ctx ends first.
+func (s *seat) reaches(ctx context.Context, height uint64) bool {
+	for s.height.Load() < height {
+		if !pause(ctx, askEvery) {
+			return false
+		}
+	}
+	return true
 }
 
 // silentSince returns when a request began, or the earlier time since which the node has long given no reply at all.

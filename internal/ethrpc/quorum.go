@@ -50,8 +50,8 @@ type seat struct {
 	height atomic.Uint64
 	// isUnlinked means that it has not answered the last request for a block below its head.
 	isUnlinked atomic.Bool
-	// lags means that the last head of best effort was taken on the word of others.
-	lags  atomic.Bool
+	// lacks is the number of the last head of best effort, if that was taken on the word of others, and otherwise zero.
+	lacks atomic.Uint64
 	heads *lru.Cache[common.Hash, Header]
 }
 

@@ -166,7 +166,11 @@ func (q *Quorum) bestHead(heads []reply[Header], shared *Header, isOnBranch func
 		best.answer = *shared
 	}
 	for _, node := range q.seats {
-		node.lags.Store(node.height.Load() < best.answer.Number && (shared == nil || shared.Number < best.answer.Number))
+		if node.height.Load() < best.answer.Number && (shared == nil || shared.Number < best.answer.Number) {
+			node.lacks.Store(best.answer.Number)
+		} else {
+			node.lacks.Store(0)
+		}
 	}
 	return best.answer
 }

@@ -172,6 +172,30 @@ func TestGoodNodesThatAreSlowStillContradictALiar(t *testing.T) {
 	}
 }
 
+// The liar's head is taken before the others have it, so they have no vote on any block's state.
+func TestGoodNodesThatLagStillContradictALiar(t *testing.T) {
+	for _, lag := range []time.Duration{600 * time.Millisecond, 900 * time.Millisecond} {
+		inBubble(t, lag.String(), func(t *testing.T) {
+			later := func() *fake { return &fake{lag: lag, delay: 10 * time.Millisecond, isWatched: true} }
+			q := ethrpc.AsIfDialled(quorumOf(&fake{says: lie, isWatched: true}, later(), later())).Eager()
+			var read ethrpc.Header
+			believed := 0
+			for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+				if head, _ := q.Head(t.Context()); head.Hash != read.Hash { // A coordinator reads each block once.
+					read = head
+					if nonce, _ := q.Nonce(t.Context(), common.Address{}, head.Hash); nonce != truth {
+						believed++
+					}
+				}
+			}
+			if believed > 2 {
+				t.Errorf("the liar was believed about %d of 60 blocks", believed)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
 func TestOneNodeDoesNotSetTheTipOfABlockThatOnlyItHas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := quorumOf(&fake{invents: 1, says: lie}, &fake{}, &fake{}).Eager()

@@ -21,6 +21,7 @@ type question[T any] struct {
 	lacks func(error) bool
 	// isOfLogs marks an answer that may be long, and that its reader checks.
 	isOfLogs bool
+	isAtHash bool // See poll.
 }
 
 func decide[T any](ctx context.Context, q *Quorum, asked question[T]) (T, error) {
@@ -43,11 +44,12 @@ func decide[T any](ctx context.Context, q *Quorum, asked question[T]) (T, error)
 			if believed == nil || asked.isOfLogs || !isServed(other.err) || isNotFound(other.err) || IsRevert(other.err) && IsRevert(believed.err) {
 				return
 			}
-			if ballot(other) != ballot(*believed) {
+			if ballot := ballotOf(asked.key); ballot(other) != ballot(*believed) { // Late replies are checked concurrently.
 				q.trust.dispute(believed.member)
 			}
 		}
-		replies := poll[T]{ask: asked.ask, wait: waitForVotes(q, ballot, limit), late: func(got reply[T]) { <-settled; check(got) }}.run(ctx, q)
+		late := func(got reply[T]) { <-settled; check(got) }
+		replies := poll[T]{ask: asked.ask, wait: waitForVotes(q, ballot, limit), late: late, isAtHash: asked.isAtHash}.run(ctx, q)
 		same, reverts, served := commonest(replies, ballot), those(replies, IsRevert), those(replies, isServed)
 		mayJoin = len(served) > 0 && len(those(replies, asked.lacks)) > 0
 		if len(served) > 0 {
@@ -145,7 +147,7 @@ func holds(ctx context.Context, node Client, block Header) error {
 }
 
 func atHash[T any](ctx context.Context, q *Quorum, key func(T) string, read func(context.Context, *seat) (T, error)) (T, error) {
-	return decide(ctx, q, question[T]{ask: orMoved(q, read), key: key, lacks: lacksState})
+	return decide(ctx, q, question[T]{ask: orMoved(q, read), key: key, lacks: lacksState, isAtHash: true})
 }
 
 func byNumber[T any](ctx context.Context, q *Quorum, key func(T) string, read func(context.Context, *seat) (T, error)) (T, error) {
@@ -206,13 +208,13 @@ func (q *Quorum) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.
 		return q.comparable(logs), err
 	}
 	if query.BlockHash != nil {
-		return decide(ctx, q, question[[]types.Log]{orMoved(q, read), digestOf, lacksLogs, true})
+		return decide(ctx, q, question[[]types.Log]{ask: orMoved(q, read), key: digestOf, lacks: lacksLogs, isOfLogs: true})
 	}
 	read = onBranchOf(q, read)
 	if logs, isServed := q.fromQuickest(ctx, query.ToBlock.Uint64(), read); isServed {
 		return logs, nil
 	}
-	return decide(ctx, q, question[[]types.Log]{read, digestOf, isMoved, true})
+	return decide(ctx, q, question[[]types.Log]{ask: read, key: digestOf, lacks: isMoved, isOfLogs: true})
 }
 
 func lacksLogs(err error) bool { return lacksState(err) && !IsTooLarge(err) }
