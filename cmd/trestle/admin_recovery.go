@@ -11,9 +11,7 @@ import (
 
 func (c *console) recoveryCommands() []*cobra.Command {
 	return []*cobra.Command{
-		c.resume(), c.repair(), c.claims(),
-		c.task("refill", "Book the dollars that have been sent to the Escrow to make a loss good", cobra.NoArgs,
-			func([]string) (admin.Task, error) { return admin.Refill(c.bridge), nil }),
+		c.resume(), c.repair(), c.refill(), c.claims(),
 		c.task("rebook", "Book the backed token's supply, after someone other than the bridge has changed it (timelocked)", cobra.NoArgs,
 			func([]string) (admin.Task, error) { return admin.Rebook(c.bridge), nil }),
 		c.task("wind-down", "Stop deposits and minting for good, after a loss that nobody makes good (timelocked)", cobra.NoArgs,
@@ -35,6 +33,14 @@ func (c *console) resume() *cobra.Command {
 	command := c.task("resume", "Start again, if the audit finds the bridge sound", cobra.NoArgs,
 		func([]string) (admin.Task, error) { return admin.Resume(c.bridge, c.ends, force), nil })
 	command.Flags().BoolVar(&force, "force", false, "go on if the audit cannot be made or has a doubt, or a cure is not final; a fault still stops it")
+	return command
+}
+
+func (c *console) refill() *cobra.Command {
+	var force bool
+	command := c.task("refill", "Book the dollars that have been sent to the Escrow to make a loss good", cobra.NoArgs,
+		func([]string) (admin.Task, error) { return admin.Refill(c.bridge, force), nil })
+	command.Flags().BoolVar(&force, "force", false, "go on while a debt is wrong, so that no repair takes a repeated payout out of it")
 	return command
 }
 

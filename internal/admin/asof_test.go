@@ -27,7 +27,7 @@ func TestTheAdminsAnswersNameTheTimesOfTheirBlocks(t *testing.T) {
 		"a plan":        run(SetCheckpointSize(w.ends, 77), Options{}),
 		"calldata":      run(CancelAll(w.ends), Options{Calldata: true}),
 		"a refusal": func(out io.Writer) error {
-			return errors.Join(run(Refill(w.bridge), Options{})(out), run(Rebook(w.bridge), Options{})(out))
+			return errors.Join(run(Refill(w.bridge, false), Options{})(out), run(Rebook(w.bridge), Options{})(out))
 		},
 		"an endorsement": func(out io.Writer) error {
 			statements, err := w.replacement(Admin, time.Hour).Statements(t.Context(), w.ends)

@@ -13,7 +13,9 @@ var errNotPaused = errors.New("it is not paused: run `trestle admin pause` first
 
 // Refill books the dollars that the Escrow needs, once it holds them. It does that once in each pause even if the books are right,
 // because only a cure tells a monitor that a past incident has been dealt with.
-func Refill(bridge Bridge) Task {
+//
+// SECURITY: after a refill, no repair sets a repeated payout off against its recipient's debts. So unless forced, it waits until the debts are right.
+func Refill(bridge Bridge, force bool) Task {
 	return func(ctx context.Context) (proposal Proposal, _ error) {
 		snapshot, err := bridge.audit(ctx)
 		if err != nil {
@@ -26,6 +28,8 @@ func Refill(bridge Bridge) Task {
 				return nil, errNotPaused
 			case found.Waiting:
 				return nil, errors.New("the books mean nothing until version 1 has handed over on both ledgers")
+			case len(found.WrongDebts) > 0 && !force:
+				return nil, fmt.Errorf("the debt to %s is wrong: run `trestle admin repair`, which corrects it and refills", found.WrongDebts[0].Creditor)
 			case found.Shortfall > 0:
 				return nil, r.contract.shortBy(found.Shortfall)
 			case found.Unbooked == 0 && r.isCorrectedInThisPause():

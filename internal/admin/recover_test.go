@@ -107,7 +107,7 @@ func TestAWrittenOffDeliverySwallowsNoLaterTransfer(t *testing.T) {
 		}},
 		"only the harmed end is repaired, and the resume is forced": {recover: func(w *world, direction protocol.Direction) {
 			w.send(on(direction.Destination(), w.planRepair())...)
-			w.send(w.plan(Refill(w.bridge))...)
+			w.send(w.plan(Refill(w.bridge, false))...)
 			w.Resume()
 		}},
 		"only the other end is repaired, and the resume is forced": {unsound: true, recover: func(w *world, direction protocol.Direction) {
@@ -206,7 +206,7 @@ func TestResumeWaitsUntilTheBackingIsFinal(t *testing.T) {
 		drain(w)
 		w.Ashgrove.KeepsStates, w.Ashgrove.Finalized = 4, w.Ashgrove.Tip().Number-10
 		w.Issue(audittest.Dollar.PackMint(vault.Custodian, million))
-		w.carryOut(theAdmin, Refill(w.bridge))
+		w.carryOut(theAdmin, Refill(w.bridge, false))
 		paidAt, resume := w.Ashgrove.Tip().Number, Resume(w.bridge, w.ends, false)
 		w.refuses(resume, "too early")
 		w.Ashgrove.Pass(10)

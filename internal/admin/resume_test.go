@@ -54,9 +54,9 @@ func TestNotEvenAForcedResumeForgivesABadState(t *testing.T) {
 	}
 	repair := func(w *world) { w.send(w.planRepair()...) }
 	refill := func(w *world) {
-		w.refuses(Refill(w.bridge), "first send 10 of")
+		w.refuses(Refill(w.bridge, false), "first send 10 of")
 		w.Give(remittance)
-		w.carryOut(theAdmin, Refill(w.bridge))
+		w.carryOut(theAdmin, Refill(w.bridge, false))
 	}
 	for name, c := range map[string]struct{ harm, cure func(*world) }{
 		"forged behind the outbox": {forge(1), repair},
@@ -101,7 +101,7 @@ func TestACureThatChangesNothingIsMadeOnceInEachPause(t *testing.T) {
 	for pauses := uint64(1); pauses <= 2; pauses++ {
 		w.Give(remittance)
 		w.OnBoth(endpoint.PackPause())
-		w.carryOut(theAdmin, Refill(w.bridge))
+		w.carryOut(theAdmin, Refill(w.bridge, false))
 		w.carryOut(theAdmin, Rebook(w.bridge))
 		w.send(w.planResume()...)
 		if booked := w.Read().Booked; w.Status(protocol.Ashgrove).Cures != pauses || w.Status(protocol.Brindle).Cures != pauses || booked != audittest.Opening {
