@@ -176,7 +176,7 @@ func TestScaleARepairedIncidentCostsNoMoreAsItAges(t *testing.T) {
 			t.Fatalf("wrong report:\n%s", r)
 		}
 	}
-	if requests[1] > requests[0]+5 {
+	if requests[0] > 35 || requests[1] > requests[0]+5 {
 		t.Errorf("the audit took %d requests, and twice as long after the incident it took %d", requests[0], requests[1])
 	}
 }

@@ -191,8 +191,11 @@ func (m *laneMatcher) changedWords(has, wants marks, count uint64) (words []bind
 	return words
 }
 
-// explainUnbacked looks for the newest settled copy of each unbacked delivery. That only helps the reader of a report, so it does
-// not search further than a chunk either way from the delivery's own number.
+// copyReach is how many entries on either side of a delivery's number are searched for its copy. That only helps the reader of
+// a report, and in a quiet lane every few entries cost a request.
+const copyReach = 64
+
+// explainUnbacked looks for the newest settled copy of each unbacked delivery.
 func (m *laneMatcher) explainUnbacked() (explained []Unbacked) {
 	if len(m.unbacked) == 0 {
 		return nil
@@ -201,7 +204,7 @@ func (m *laneMatcher) explainUnbacked() (explained []Unbacked) {
 	for _, consumed := range m.unbacked {
 		number := consumed.After.Count
 		copies[contentOf(consumed.Entry)] = 0
-		nearby = append(nearby, span{number - min(number, protocol.ChunkSize), number + protocol.ChunkSize})
+		nearby = append(nearby, span{number - min(number, copyReach), number + copyReach})
 	}
 	for sent := range m.sent(join(nearby, 0).within(m.all()).minus(m.due)) {
 		if _, wanted := copies[contentOf(sent.Entry)]; wanted {
