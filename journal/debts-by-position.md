@@ -26,8 +26,8 @@ A correction's logs must have consecutive indexes, back to the timelock's `Execu
 | The same after three incidents | 119, 119 | 155, 136 |
 | Logs read during a flood of single deposits | 78 KB | 297 KB |
 
-These come from `go test ./internal/audit -run Scale -v`. The last row is one chunk, which grew from 64 entries to 256. The two rows before it are worse too, and were not
-traced. Those histories have no debts, so the likely cause is the search for an entry in the larger chunks.
+These come from `go test ./internal/audit -run Scale -v`. The last row is one chunk, which grew from 64 entries to 256. The two rows before it were worse too. The guess was the search
+for an entry in the larger chunks. [The review](reviewing-the-monitor-and-the-audit.md) found another cause, and they are now 29 and 117.
 
 ## Options that were not built
 

@@ -46,4 +46,5 @@ remembering the last final cure, the ratio, waiting for version 1 to drain, and 
 - **The proof that needs no clock stopped finding early releases** on a year-old bridge. It looked for a mint in one block of Brindle, and larger deliveries left most blocks without one. It now looks through 12 s of blocks.
 - **A baseline does not cross a cure,** since a refill books gifts. Until the cure is final, a covered loss shows only between two heads that the monitor has seen in a row. Three tests that resumed at once found that.
   Both ends are still paused then, because the command waits for finality, and the replay of final blocks finds the loss anyway. So the tests were changed, and no code was added.
+  That was slower than before, and [the review](reviewing-the-monitor-and-the-audit.md) fixed it and restored the tests.
 - **The code shrank by 400 lines, where the plan said 1,600** with parts of the signer and the protocol. The plan also dropped the review and the search for covered outflows, which stay. The takeover is new.

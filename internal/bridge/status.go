@@ -19,6 +19,15 @@ import (
 // ErrMoved means that the end in service is newer than the deployment file.
 var ErrMoved = errors.New("the bridge has moved: use its new deployment file")
 
+// MovedError is ErrMoved with the end that the node named.
+type MovedError struct{ InService common.Address }
+
+func (e MovedError) Error() string {
+	return fmt.Sprintf("the node reports that %s is in service; if so, %v", e.InService, ErrMoved)
+}
+
+func (MovedError) Unwrap() error { return ErrMoved }
+
 // Status is the state of one ledger's contracts at one block. Calls for the Vault or the Minter go to Contracts.Endpoint.
 type Status bindings.IReaderStatus
 
@@ -60,7 +69,7 @@ func (b Bridge) checked(status Status) (Status, error) {
 		return Status{}, fmt.Errorf("the node reports the custodian %s; %w", status.Contracts.Custodian, ErrOtherContract)
 	// SECURITY: users give the end in service an allowance, so a node must not be able to name one that the file does not.
 	case !slices.Contains(b.Ends(), status.Contracts.Endpoint):
-		return Status{}, fmt.Errorf("the node reports that %s is in service; if so, %w", status.Contracts.Endpoint, ErrMoved)
+		return Status{}, MovedError{status.Contracts.Endpoint}
 	}
 	return status, nil
 }

@@ -1,11 +1,9 @@
 package monitor
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
-	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 )
@@ -24,7 +22,7 @@ const (
 	maxReviewBacklog = 10 * time.Minute
 )
 
-// These are the names of the alerts. Only Incident, which reports an open finding, comes with a pause.
+// These are the names of the alerts. Only Incident, which reports a finding, comes with a pause.
 const (
 	Incident            = "incident"
 	NotPaused           = "not_paused"
@@ -60,7 +58,7 @@ type Alert struct {
 
 // Alerts returns the alerts that are firing.
 func (m *Monitor) Alerts(now time.Time) (alerts []Alert) {
-	for _, f := range m.incidents.Open {
+	for _, f := range m.incidents.Reported(&m.heads) {
 		alerts = append(alerts, Alert{Name: Incident, Ledger: f.Side.String(), ID: f.ID(), Text: f.Summary, Evidence: Evidence(f)})
 	}
 	for _, w := range m.watchers {
@@ -74,8 +72,8 @@ func (m *Monitor) Alerts(now time.Time) (alerts []Alert) {
 		if m.mustPause(w.side) && !w.state.Paused {
 			fire(NotPaused, "The %s has to be paused, and has not been seen paused yet. If this lasts, pause it as the admin.", contract)
 		}
-		if errors.Is(w.stepErr, bridge.ErrMoved) {
-			fire(Moving, "The monitor can neither check nor pause %s until it is restarted with the new deployment file: %v.", w.side, w.stepErr)
+		if w.unlistedEnds > 0 {
+			fire(Moving, "The %s has moved to %s, which the deployment file lacks. The monitor takes its node's word for that until it is restarted with the new file.", contract, w.End.Bridge)
 		}
 		if short, found, _ := m.heads.Shortfall(); found && short.Side == w.side && m.isStopped() {
 			fire(Unrepaired, "%s An end that is resumed now will be paused again.", short.Summary)

@@ -245,12 +245,12 @@ func TestAGiftThatBecomesFinalShowsASecondLossThatTheHeadsHid(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := start(t)
 			w.idle, w.quiet = true, true
-			w.lose(ashgrove, unit)
-			w.wantPaused(30*time.Second, judge.Unexplained)
-			w.cure(ashgrove)
 			w.gift(1_000 * unit)
 			w.nextBlock(ashgrove)
 			finalAt := w.now.Add(time.Duration(confirmations[ashgrove][2]-1) * 12 * time.Second)
+			w.lose(ashgrove, unit)
+			w.wantPaused(30*time.Second, judge.Unexplained)
+			w.cure(ashgrove)
 			w.asAdmin(brindle, w.resumption(brindle))
 			hide(w)
 			w.run(finalAt.Sub(w.now))
@@ -287,7 +287,6 @@ func TestAGiftThatBecomesFinalPausesTheMinterForALossThatTheAdminHasNotSeen(t *t
 			w.run(2 * time.Minute)
 			w.gift(400 * unit)
 			w.cure(ashgrove)
-			w.awaitFinalCures()
 			w.asAdmin(brindle, w.resumption(brindle))
 			w.stop()
 			w.lose(ashgrove, 400*unit)

@@ -1,14 +1,20 @@
 package monitor_test
 
 import (
+	"context"
 	"fmt"
 	"math/big"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/monitor/judge"
@@ -85,15 +91,6 @@ func (w *world) mend() {
 		isOff := [2]bool{books.Held.Cmp(books.Booked) < 0 || books.Booked.Cmp(books.ShareOf(w.claims())) < 0, books.Held.Cmp(books.Booked) != 0}[side]
 		if isOff || slices.Contains(isTrue[:], false) || slices.ContainsFunc(memory.Incidents.Open, func(f judge.Finding) bool { return f.Side == side }) {
 			w.cure(side)
-		}
-	}
-}
-
-// awaitFinalCures waits as `trestle admin resume` does.
-func (w *world) awaitFinalCures() {
-	for _, side := range protocol.Sides {
-		for status := w.status(side); w.ledgers[side].Tip().Number < status.Depth().FinalAt(2, max(status.RepairedAt, status.CorrectedAt)); {
-			w.nextBlock(side)
 		}
 	}
 }
@@ -279,4 +276,115 @@ func (w *world) postponeAllAfter(number uint64) {
 	}
 	l.Rebuild(contents...)
 	w.run(time.Second)
+}
+
+// The bridge is resumed on a cure that is not final, and no two heads in a row show the loss.
+func TestACoveredLossSoonAfterACureIsPausedAtOnce(t *testing.T) {
+	for name, hide := range map[string]func(*world){
+		"a restart":     func(w *world) { w.stop(); w.lose(ashgrove, unit); w.restart() },
+		"an empty disk": func(w *world) { w.stop(); w.lose(ashgrove, unit); w.wipe() },
+		"a reorg": func(w *world) {
+			w.ledgers[ashgrove].Rebuild(w.ledgers[ashgrove].Withhold(func() { w.drain(unit) }))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startStill(t, 1_000*unit)
+			w.nodes[ashgrove].Refuse = nil
+			w.asAdmin(ashgrove, vault.PackPause())
+			w.refillTo(new(big.Int).Add(w.books(ashgrove).Booked, wide(400*unit)))
+			w.asAdmin(ashgrove, w.resumption(ashgrove))
+			w.restart()
+			w.nextBlock(ashgrove)
+			w.wantCalm()
+			hide(w)
+			if took := w.wantPaused(12*time.Second, judge.Unexplained); took[brindle] > 2*time.Second {
+				t.Errorf("the Minter took %s", took[brindle])
+			}
+		})
+	}
+}
+
+// twoBranches is a node that gives one block from a branch that it has left.
+type twoBranches struct {
+	*evmtest.Node
+	orphan ethrpc.Header
+	left   *evmtest.Node
+}
+
+func (n twoBranches) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Header, error) {
+	if number == n.orphan.Number {
+		return n.orphan, nil
+	}
+	return n.Node.HeaderByNumber(ctx, number)
+}
+
+func (n twoBranches) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	if at == n.orphan.Hash {
+		return n.left.Call(ctx, call, at)
+	}
+	return n.Node.Call(ctx, call, at)
+}
+
+func TestAGiftThatAReorgDropsFromTheBlockOfACureIsNoLoss(t *testing.T) {
+	w := startStill(t, 1_000*unit)
+	w.asAdmin(ashgrove, vault.PackPause())
+	w.gift(unit)
+	w.refill()
+	ledger, left := w.ledgers[ashgrove], &evmtest.Node{Chain: w.ledgers[ashgrove].Clone(&w.now)}
+	node := twoBranches{w.nodes[ashgrove], must.Get(left.Head(t.Context())), left}
+	ledger.Rebuild(ledger.Tip().Txs[1:])
+	w.asAdmin(ashgrove, w.resumption(ashgrove))
+	w.monitor = monitor.New(w.config, w.deployment(), [2]ethrpc.Client{node, w.nodes[brindle]}, pauseKey, w.monitor.Memory())
+	w.run(30 * time.Second)
+	if w.wantRunning(); w.status(ashgrove).Cures != 1 {
+		t.Error("the reorg has dropped the cure too")
+	}
+}
+
+// The admin cures the Vault for another reason. The forgery is proved only afterwards, once the Brindle node has caught up.
+func TestAFindingThatACureAnswersIsReportedUntilTheResume(t *testing.T) {
+	for name, wait := range map[string]time.Duration{"a recent cure": 0, "a final cure": 7 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			w, dir := startStill(t, 0), t.TempDir()
+			w.nodes[brindle].Lag = time.Hour
+			w.forge(ashgrove, 3, w.loot(ashgrove, 30_000*unit))
+			w.run(time.Second)
+			w.ledgers[ashgrove].Rebuild(w.signedPause(ashgrove))
+			w.cure(ashgrove)
+			if w.run(wait); len(w.found) > 0 {
+				t.Fatal("the forgery was proved before the cure")
+			}
+			w.nodes[brindle].Lag = 0
+			w.run(8 * time.Minute)
+			w.restart()
+			w.run(time.Second)
+			w.wantAlert(monitor.Incident, ashgrove)
+			must.Get(monitor.Save(dir, w.deployment(), w.monitor.Memory()))
+			if len(must.Get(filepath.Glob(filepath.Join(dir, "evidence", "ashgrove-*-forgery-*")))) != 1 {
+				t.Error("it has left no evidence")
+			}
+			w.asAdmin(ashgrove, w.resumption(ashgrove))
+			w.run(time.Minute)
+			if w.wantCalm(); len(w.monitor.Memory().Incidents.Answered) > 0 {
+				t.Error("the finding is kept for good")
+			}
+		})
+	}
+}
+
+// The ledger goes back to before a cure that was final, and stays below that height for minutes.
+func TestARollbackPastAFinalCureHidesNoTheft(t *testing.T) {
+	w := start(t)
+	w.idle, w.quiet = true, true
+	w.run(24 * time.Second)
+	backup := w.ledgers[brindle].Tip().Number
+	w.run(3 * time.Minute)
+	w.asAdmin(brindle, vault.PackPause())
+	w.cure(brindle)
+	w.asAdmin(brindle, w.resumption(brindle))
+	w.run(time.Minute)
+	w.ledgers[brindle].Rewind(backup)
+	w.run(5 * time.Second)
+	w.forge(brindle, 1, w.loot(brindle, 900*unit))
+	w.wantPaused(30*time.Second, forged...)
 }

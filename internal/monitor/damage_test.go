@@ -116,7 +116,7 @@ func TestAHungNodeUndoesAResumeOnlyForALossThatTheAdminHasNotSeen(t *testing.T) 
 					map[rune]func(){
 						'l': func() { w.lose(robbed, unit) },
 						'p': func() { w.asAdmin(robbed, vault.PackPause()) },
-						'r': func() { w.cure(robbed); w.mend(); w.awaitFinalCures(); resume = w.signedResume(robbed.Other()) },
+						'r': func() { w.cure(robbed); w.mend(); resume = w.signedResume(robbed.Other()) },
 					}[step]()
 				}
 				w.run(time.Second)

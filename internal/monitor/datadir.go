@@ -76,9 +76,9 @@ func inherit(old Memory, content json.RawMessage) Memory {
 	return memory
 }
 
-// save writes the evidence of each open finding, and then the memory. Evidence is never removed.
+// save writes the evidence of each finding, and then the memory. Evidence is never removed.
 func (f dataDir) save(memory Memory) error {
-	for _, finding := range memory.Incidents.Open {
+	for _, finding := range memory.Incidents.All() {
 		path, text := filepath.Join(f.dir, evidenceDir, finding.ID()+".txt"), Evidence(finding)
 		if old, _ := os.ReadFile(path); len(old) < len(text) { // A finding's details can arrive a step later.
 			if err := fsutil.Replace(path, []byte(text), fileMode); err != nil {

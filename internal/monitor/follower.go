@@ -72,7 +72,7 @@ type headUpdate struct {
 }
 
 // advance moves the follower to a new head. It changes nothing if it fails. The usual cost is one round trip, or two if
-// heads were skipped. A start or a reorg adds two, and a gift that is not final adds one.
+// heads were skipped. A start or a reorg adds two, or four soon after a cure, and a gift that is not final adds one.
 func (f *follower) advance(ctx context.Context, head ethrpc.Header, now time.Time) (headUpdate, error) {
 	next := *f
 	next.head, next.bookReads = head, backoff{}
@@ -84,8 +84,8 @@ func (f *follower) advance(ctx context.Context, head ethrpc.Header, now time.Tim
 	if err != nil {
 		return headUpdate{}, err
 	}
-	if !got.extends {
-		next.recent = judge.Baseline{}
+	if !got.extends || next.state.Cures != f.state.Cures {
+		next.recent = next.lostSinceCure(ctx)
 	} else if f.state.HasBooks() && f.side == protocol.Ashgrove {
 		next.recent = judge.BaselineAt(f.state)
 	}
@@ -219,6 +219,26 @@ func (f *follower) noteMissed() {
 		}
 	}
 	b.Seen = final
+}
+
+// lostSinceCure returns a surplus that the Escrow has had since a cure that is not final, if the head has only part of it.
+// A cure can book gifts, so the bookmark has no baseline until it is final. If a read fails, that baseline shows the loss later.
+func (f *follower) lostSinceCure(ctx context.Context) judge.Baseline {
+	from := max(f.state.CuredAt, f.finalHeight())
+	isCovered := f.side == protocol.Ashgrove && f.state.HasBooks() && f.state.Surplus().Sign() >= 0
+	if !isCovered || f.state.CuredAt <= f.settledHeight() || from >= f.head.Number {
+		return judge.Baseline{}
+	}
+	states, err := f.statesUpTo(ctx, from, 1)
+	if err != nil || states[0].Surplus().Cmp(f.state.Surplus()) <= 0 {
+		return judge.Baseline{}
+	}
+	// SECURITY: a gift on another branch would look like a loss.
+	between, err := f.ancestors(ctx, f.head, f.head.Number-from)
+	if err != nil || between[len(between)-1].Hash != states[0].Block.Hash {
+		return judge.Baseline{}
+	}
+	return judge.BaselineAt(states[0])
 }
 
 // addFinalGifts raises the baseline as gifts become final. If it cannot read the final state, it tries again at the next head.

@@ -50,6 +50,7 @@ type watcher struct {
 	review   review
 	pauser   *pauser
 
+	unlistedEnds int // successors that the node has named, and the deployment file lacks
 	reachable    bool
 	headSince    time.Time // when the head was first seen
 	stale        bool      // the verifier has not been run against the latest heads
@@ -114,6 +115,7 @@ func (m *Monitor) Step(ctx context.Context, now time.Time) error {
 		updates[w.side], err = w.readHead(ctx, now)
 		return err
 	})
+	m.followMoves(headErrs)
 	m.observe(updates, now)
 	// SECURITY: the monitor first acts on what the states that it already has can prove. That needs no request, so neither
 	// an unresponsive node nor a slow log query can prevent or delay the pause.
@@ -201,7 +203,7 @@ func (m *Monitor) observe(updates [2]headUpdate, now time.Time) {
 		}
 		w.verifier.Observe(w.state)
 	}
-	m.incidents.Settle(&m.heads)
+	m.incidents.Settle(&m.heads, now)
 	for _, w := range m.watchers {
 		for _, baseline := range []judge.Baseline{w.recent, w.bookmark.Baseline} {
 			if finding, found := baseline.Check(w.side, w.state); found {

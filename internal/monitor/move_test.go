@@ -150,9 +150,48 @@ func TestAnOutdatedFileRaisesAnAlertAtOnce(t *testing.T) {
 	w.wantAlert(monitor.Moving, brindle)
 	w.run(2 * time.Minute)
 	w.wantAlert(monitor.Moving, brindle)
-	w.wantAlert(monitor.Blind, brindle)
 	w.wantRunning()
 	swapFile()
 	w.run(30 * time.Second)
 	w.wantCalm()
+}
+
+// startOutdated moves both ends, and leaves the monitor with the old file.
+func startOutdated(t *testing.T) *world {
+	w, _ := startMove(t)
+	w.move(brindle, w.scheduleHandover(brindle))
+	w.move(ashgrove, w.scheduleHandover(ashgrove))
+	return w
+}
+
+func TestAnOutdatedFilePausesNothing(t *testing.T) {
+	w := startOutdated(t)
+	w.run(8 * time.Minute)
+	w.wantRunning()
+	if alerts := w.monitor.Alerts(w.now); len(alerts) != 2 || alerts[0].Name != monitor.Moving || alerts[1].Name != monitor.Moving {
+		t.Errorf("the alerts are %+v", alerts)
+	}
+}
+
+func TestAnOutdatedFileHidesNoTheft(t *testing.T) {
+	for _, i := range incidents {
+		t.Run(i.name, func(t *testing.T) {
+			w := startOutdated(t)
+			w.run(3*time.Minute + 2*time.Second) // The deep reorgs must not reach the move.
+			i.commit(w)
+			w.wantPaused(30*time.Second, i.kinds...)
+		})
+	}
+}
+
+// Only the successor's log shows that the entry has another recipient.
+func TestAnOutdatedFileHidesNoForgeryInsideABlock(t *testing.T) {
+	w, _ := startMove(t)
+	w.move(ashgrove, w.scheduleHandover(ashgrove))
+	w.fatBlock(10)
+	w.nodes[ashgrove].Unreadable = nil
+	entry := w.undelivered(brindle, confirmations[ashgrove])[0][0]
+	entry.Recipient = robber
+	w.forge(brindle, 1, entry)
+	w.wantPaused(15*time.Second, judge.Forgery)
 }

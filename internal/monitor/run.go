@@ -51,7 +51,7 @@ func Run(ctx context.Context, config Config) error {
 		err := monitor.Step(ctx, time.Now())
 		now := time.Now()
 		latest := &outcome{monitor.Memory(), errors.Join(monitor.watchers[protocol.Ashgrove].blindness(now, 0), monitor.watchers[protocol.Brindle].blindness(now, 0))}
-		if len(last.Swap(latest).memory.Incidents.Open) != len(latest.memory.Incidents.Open) {
+		if len(last.Swap(latest).memory.Incidents.All()) != len(latest.memory.Incidents.All()) {
 			newFinding.Poke()
 		}
 		alerts := monitor.Alerts(now)

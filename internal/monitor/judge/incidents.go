@@ -59,23 +59,28 @@ func (f Finding) repeats(other Finding) bool {
 // cure has left is then found anew.
 type Incidents struct {
 	Open []Finding `json:"open"`
-	// Answered are kept until their cure is final, and open again if a reorg removes it.
+	// Answered are kept until their cure is final and their end is resumed. They open again if a reorg removes the cure.
 	Answered []Finding `json:"answered,omitempty"`
 	// Cured is each ledger's last final cure, so that a node which goes back to before it reopens nothing.
 	Cured [2]Cure `json:"cured,omitzero"`
 }
 
-// Cure is the number of a ledger's cure, and its block.
+// Cure is the number of a ledger's cure, its block, and a time by which it had been made.
 type Cure struct {
-	Number uint64 `json:"number"`
-	Block  uint64 `json:"block"`
+	Number uint64    `json:"number"`
+	Block  uint64    `json:"block"`
+	MadeBy time.Time `json:"made_by"`
 }
+
+// follows reports whether a block may be an ancestor of the cure's.
+// SECURITY: a height alone would also excuse every theft on a ledger that was rolled back, until it had regained that height.
+func (c Cure) follows(block Block) bool { return block.Number < c.Block && !block.Time.After(c.MadeBy) }
 
 // Raise adds a finding, unless it repeats one. One from before the last cure is answered already.
 func (d *Incidents) Raise(finding Finding, heads *Pair) {
 	if !slices.ContainsFunc(d.Open, finding.repeats) && !slices.ContainsFunc(d.Answered, finding.repeats) {
 		d.Open = append(d.Open, finding)
-		d.Settle(heads)
+		d.Settle(heads, finding.FoundAt)
 	}
 }
 
@@ -86,27 +91,41 @@ func (d *Incidents) Clear(side protocol.Side, kind Kind) {
 }
 
 // Settle sorts the findings by the cures that the heads show.
-func (d *Incidents) Settle(heads *Pair) {
+func (d *Incidents) Settle(heads *Pair, now time.Time) {
 	for side, head := range heads.States {
-		if heads.isRead[side] && head.Block.Number >= d.Cured[side].Block && head.CuredAt <= heads.final[side] {
-			d.Cured[side] = Cure{head.Cures, head.CuredAt}
+		last := &d.Cured[side]
+		isNew := head.Cures != last.Number || head.CuredAt != last.Block
+		if heads.isRead[side] && isNew && !last.follows(head.Block) && head.CuredAt <= heads.final[side] {
+			*last = Cure{head.Cures, head.CuredAt, now.UTC()}
 		}
 	}
-	all, wereOpen := slices.Concat(d.Open, d.Answered), len(d.Open)
+	all, wereOpen := d.All(), len(d.Open)
 	d.Open, d.Answered = nil, nil
 	for i, f := range all {
 		head, cured := heads.States[f.Side], d.Cured[f.Side]
 		isOpen := i < wereOpen
 		if heads.isRead[f.Side] {
-			isOpen = f.Cures >= head.Cures && (f.Cures >= cured.Number || head.Block.Number >= cured.Block)
+			isOpen = f.Cures >= head.Cures && (f.Cures >= cured.Number || !cured.follows(head.Block))
 		}
 		if isOpen {
 			d.Open = append(d.Open, f)
-		} else if f.Cures >= head.Cures || head.CuredAt > heads.final[f.Side] {
+		} else if f.Cures >= head.Cures || head.CuredAt > heads.final[f.Side] || head.awaitsResume() {
 			d.Answered = append(d.Answered, f)
 		}
 	}
 }
+
+func (s State) awaitsResume() bool { return s.Paused && s.ResumedAt < s.CuredAt }
+
+// Reported returns the findings that the admin has to read. A cure may have answered one before anyone saw it, so it is
+// reported until its end is resumed.
+func (d *Incidents) Reported(heads *Pair) []Finding {
+	cured := slices.DeleteFunc(slices.Clone(d.Answered), func(f Finding) bool { return !heads.States[f.Side].awaitsResume() })
+	return slices.Concat(d.Open, cured)
+}
+
+// All returns the open findings, and then the answered ones.
+func (d *Incidents) All() []Finding { return slices.Concat(d.Open, d.Answered) }
 
 // MustPause reports whether an end has to be paused. Damage on the other ledger pauses it too, unless its resume names a
 // later cure there: the monitor's node of that ledger is then lagging.
