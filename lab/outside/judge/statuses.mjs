@@ -81,7 +81,9 @@ function untruthOfUnsent(h, at, transfer) {
   const { stage, source, paid_by: paidBy } = transfer
   const blocks = h.blocksWith(source.hash)
   const block = blocks.find(at.has)
-  const hasFailed = block && !block.txs[source.hash]
+  // A sponsor's batch that comes back after a reorg passes over a used reference, and does not revert.
+  const queued = h.queuedBy(source.hash)
+  const hasFailed = block && (!block.txs[source.hash] || (queued.length > 0 && !within(at, queued).length))
   if (stage === 'failed' && !hasFailed) return 'it had not failed'
   // A replica's `reorged` claims only that the transaction has sent nothing, since its index does not hold reverts.
   if (stage !== 'failed' && block && !(stage === 'reorged' && hasFailed && at.isOfReplica)) return 'it was in a block'
@@ -151,10 +153,14 @@ function untruthOfVoid(h, at, transfer, { block, amount }) {
 const fateOfEnd = (h, at, end) => (end?.exception?.name === 'Parked' ? fateOf(h, at, end.exception) : undefined)
 
 /** A deposit has the debt of its refund, which is judged as a transfer of its own. */
-function untruthOfDebt(h, at, { stage, debt, refund }, sent) {
+function untruthOfDebt(h, at, { stage, debt, refund, void: earlier }, sent) {
   if (stage === 'held' || refund) return undefined
-  const fate = fateOfEnd(h, at, endsOf(h, at, sent).at(-1))
+  const end = endsOf(h, at, sent).at(-1)
+  const fate = fateOfEnd(h, at, end)
   if (!fate) return debt && stage !== 'voided' && 'it had not become a debt'
+  // A repair that moves the cursor back voids what was delivered since, and leaves its debts alone.
+  const isPassedOver = end.block.epoch < at.ashgrove.epoch && h.consumedAs(`ashgrove ${end.lane} ${end.number}`).some(({ isVoided }) => isVoided)
+  if (stage === 'voided' && isPassedOver) return (earlier.outcome !== 'owed' || earlier.tx !== end.tx) && 'it does not name its debt'
   if (stage !== fate.stage) return `its debt made it ${fate.stage}`
   return ['paid', 'struck', 'owed'].some((part) => amountOf({ amount: debt?.[part] }) !== fate[part]) && 'that is not what had become of its debt'
 }
