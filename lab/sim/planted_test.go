@@ -103,12 +103,8 @@ var bugs = []plantedBug{
 		"if r.blocks == 1 && r.chunks == 1 {", "if true {", "stalled|late",
 	},
 	{
-		"a standby that any progress satisfies", "internal/coordinator/destination.go",
-		"areSignaturesVoid || hasGoneBack {", "areSignaturesVoid || before.Consumed() != status.Consumed() {", "late",
-	},
-	{
 		"leaving every other block of the Minter unused", "internal/coordinator/send.go",
-		"return r.hasRoomInFlight(len(r.pending), costOf(r.pending))\n", "return r.hasRoomInFlight(len(r.pending), costOf(r.pending)) && (!r.status.OneDeliveryPerBlock || r.head.Number%2 == 0)\n", "late",
+		"return r.hasRoomInFlight(len(r.pending), costOf(r.pending))\n", "return r.hasRoomInFlight(len(r.pending), costOf(r.pending)) && (!r.status.HasSlot() || r.head.Number%2 == 0)\n", "late",
 	},
 	{
 		"a monitor that does not wait for its node", "internal/monitor/judge/claim.go",
@@ -142,6 +138,12 @@ var stagedBugs = map[string][]plantedBug{
 		{
 			"going on behind a single request that was lost", "internal/txmgr/txmgr.go",
 			"case !ethrpc.IsUnderpriced(err):\n", "case !ethrpc.IsUnderpriced(err):\ns.next++\n", "bad batch",
+		},
+	},
+	"TestALoneStandbySeesThroughARivalThatDeliversInEveryBlock": {
+		{
+			"a standby that any progress satisfies", "internal/coordinator/destination.go",
+			"areSignaturesVoid || hasGoneBack {", "areSignaturesVoid || before.Consumed() != status.Consumed() {", "late",
 		},
 	},
 	"TestAStandbyReleasesInTimeAfterASignerIsLateForAnEpoch": {

@@ -488,3 +488,12 @@ func TestMintsCatchUpOnceALimitNoLongerApplies(t *testing.T) {
 		})
 	}
 }
+
+func TestALoneStandbySeesThroughARivalThatDeliversInEveryBlock(t *testing.T) {
+	onMinter(t, func(s *stage) {
+		s.coordinators[0].gone, s.beforeBlock = true, func() { s.hog(full) }
+		s.send(12_000, 10)
+		s.run(12, 0)
+		s.demandThroughput(s.ledger)
+	})
+}
