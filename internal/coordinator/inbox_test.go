@@ -13,13 +13,17 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/version1/version1test"
 	"trestle.example/trestle/protocol"
 )
 
@@ -128,6 +132,47 @@ func TestTheMinterAcceptsEveryBatchAndNothingDeliverableIsLeft(t *testing.T) {
 			drain()
 			if consumed := w.relayer.status.Consumed(); consumed != sent {
 				t.Fatalf("the cursors are at %s, and the outbox at %s", consumed, sent)
+			}
+		})
+	}
+}
+
+// The same 2,000 people are paid twice. The node's estimates have no margin, and deliver fails if a batch runs out of gas.
+func TestEitherTokensMintsFillATransaction(t *testing.T) {
+	t.Parallel()
+	user := common.Address{1}
+	for name, c := range map[string]struct {
+		deploy func(*testing.T) *audittest.World
+		least  [2]uint64 // in a batch of new holders, and of returning ones
+	}{
+		"its own": {func(t *testing.T) *audittest.World { return audittest.New(t, user) }, [2]uint64{600, 1_850}},
+		"version 1's": {func(t *testing.T) *audittest.World {
+			w := version1test.New(t, user)
+			w.TakeOver()
+			return w.World
+		}, [2]uint64{450, 1_000}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			world := c.deploy(t)
+			f := newFeeds(world.Deployment.Route(protocol.Deposits), uint64(world.Status(protocol.Brindle).CheckpointSize))
+			w := newRealInbox(t, f, world.Brindle, world.Ashgrove, world.Brindle, DefaultConfig().Brindle)
+			var payments []byte
+			for i := range 2_000 {
+				payments = protocol.AppendPayment(payments, crypto.CreateAddress(user, uint64(i)), protocol.Unit)
+			}
+			for _, least := range c.least {
+				call := bridge.Endpoint.PackDepositMany(0, bindings.Batch{Groups: []bindings.Group{{Payments: payments}}})
+				world.Must(world.Ashgrove.Mine(evmtest.Tx{From: user, To: world.InService(protocol.Ashgrove), Data: call}))
+				w.observe(t, world.Ashgrove)
+				var largest uint64
+				for world.Brindle.Pass(12); w.deliver(); world.Brindle.Pass(12) {
+					largest = max(largest, w.relayer.pending[0].size())
+				}
+				t.Logf("the largest batch had %d mints", largest)
+				if got := world.Status(protocol.Brindle).Consumed(); got != world.Status(protocol.Ashgrove).Sent() || largest < least {
+					t.Errorf("the cursors are at %s", got)
+				}
 			}
 		})
 	}
