@@ -40,7 +40,15 @@ No release waited over 12 s in any row.
 | Timing, in the block after a reorg of six that shuffles their deliveries | 4 batches revert | 71 |
 | A spoiled turn counts as a turn, between lanes 1 and 2 | All keep P5 | Lane 1 waits 31 s |
 
-REALRUNS
+On real processes, with 150 s of traffic, in one run each on a machine that was busy with other work:
+
+| Scenario | Mint p99 | Release p99 | Ashgrove's gas a block: mean, and most |
+| --- | --: | --: | --- |
+| `real-peak` | 2.10 s | 12.05 s | 9.34M, 10.13M |
+| `five-peaks` | 10.17 s | 12.14 s | 27.18M, 29.06M |
+| `five-peaks`, with pieces of 128 and looser bounds | 12.16 s | 12.10 s | 27.14M, 29.14M |
+
+No batch reverted. Other tokens need no prices of their own. With exact estimates, a transaction held 640 new or 1,914 returning holders of the bridge's token, 520 or 1,268 of version 1's, and 449 or 900 of Circle's.
 
 ## A smaller planner
 
@@ -51,7 +59,7 @@ What is left divides the caps' room and then takes an entry of each lane in turn
 At 128 a key that takes 100 ms for a signature would fall behind five times peak. At 490, new holders of Circle's token would not fit a transaction.
 
 **Receipts.** A node cannot be asked for a receipt without its logs, and a full batch has 1,900 of them. The fee that the account paid gives the gas, and only a batch that succeeded uses over half of its limit but not all.
-So the receipt of a large batch of mints is read only if that arithmetic fails.
+So the receipt of a large batch of mints is read only if that arithmetic fails. The gain is small: between the two runs of `five-peaks`, which differed in more than this, the leader went from 37 s of CPU to 34 s, and the standby from 32 s to 35 s.
 
 ## Wrong guesses
 
