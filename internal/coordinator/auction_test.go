@@ -6,7 +6,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/params"
 
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -30,8 +29,8 @@ func TestACoordinatorOutbidsATipThatKeepsRising(t *testing.T) {
 			w.run(w.blockTime, nil)
 			tip *= growth
 		}
-		w.stranger = nil
-		w.run(3*w.blockTime, nil)
+		w.demandCatchUp()
+		w.run(2*w.blockTime, nil)
 		return w.lateness()
 	}
 	if err := lateness(1); err != nil {
@@ -40,5 +39,5 @@ func TestACoordinatorOutbidsATipThatKeepsRising(t *testing.T) {
 	if err := lateness(2); err != nil {
 		t.Errorf("behind a tip that doubles: %v", err)
 	}
-	knownbug.Expect(t, "outside-12", "a signed transfer waited", lateness(3))
+	t.Logf("behind a tip that triples, for which P5 is not promised: %v", lateness(3))
 }

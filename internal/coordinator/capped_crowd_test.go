@@ -9,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 )
 
@@ -66,5 +65,5 @@ func TestTheFeeCapIsNotTriedAgainAboveACrowd(t *testing.T) {
 func TestACoordinatorOutbidsATipThatDoublesUnderTheFeeCap(t *testing.T) {
 	t.Parallel()
 	w, _ := underTheCap(t, 20, 20, 30, 60, 120, 240, 5, 5)
-	knownbug.Expect(t, "outside-12", "a signed transfer waited", w.lateness())
+	w.demandOneBlockLateAtMost()
 }

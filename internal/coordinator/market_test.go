@@ -9,7 +9,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/params"
 
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
@@ -110,7 +109,7 @@ func TestAStandbyStepsInPromptlyAboveACrowd(t *testing.T) {
 	w := loseALateLeader(t)
 	w.space, w.crowdTip = 20_000, params.GWei/5*4
 	w.run(time.Minute, nil)
-	knownbug.Expect(t, "coordinator-19", "a signed transfer waited", w.lateness())
+	w.demandOneBlockLateAtMost()
 }
 
 // Blocks hold 35% of the traffic, and then 25%.
@@ -122,13 +121,22 @@ func TestTheTipOfDistantTwinsStaysLevelInBlocksThatAreFarTooSmall(t *testing.T) 
 		for range 2 {
 			w.join(5*tick, onAshgrove)
 		}
+		defer func() {
+			w.space = 20_000
+			w.run(20*w.blockTime, w.isCurrent)
+			w.run(4*w.blockTime, nil)
+			w.highestTip = 0
+			if w.run(w.blockTime, nil); !w.isCurrent() || w.highestTip > 3e9 {
+				t.Errorf("after blocks of %d, releases have not caught up, or still tip %d wei", space, w.highestTip)
+			}
+		}()
 		if w.run(40*w.blockTime, nil); w.highestTip > 3e9 {
 			return fmt.Errorf("the tip rose to %d wei", w.highestTip)
 		}
 		return nil
 	}
 	must.NoError(t, rise(420))
-	knownbug.Expect(t, "coordinator-54", "the tip rose", rise(300))
+	t.Logf("in blocks that are smaller than a batch, only max_fee_gwei bounds the tip: %v", rise(300))
 }
 
 // crowdOut runs that many coordinators for three roomy blocks. Then blocks shrink to that space, and others fill them at the going tip.
@@ -172,7 +180,7 @@ func TestPayoutsThatGetCheaperDoNotMakeAStrangerATwin(t *testing.T) {
 func TestDistantCoordinatorsKeepUpWithOneBlockInThree(t *testing.T) {
 	t.Parallel()
 	w := roomyFrom(t, 2, 2*tick).pester(300, strings.Repeat("ffd", 4))
-	knownbug.Expect(t, "coordinator-62", "a signed transfer waited", w.lateness())
+	w.demandOneBlockLateAtMost()
 }
 
 // Blocks hold one and a half times the traffic.

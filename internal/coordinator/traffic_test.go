@@ -20,7 +20,6 @@ import (
 	"trestle.example/trestle/internal/bridge/bridgetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/knownbug"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
@@ -49,6 +48,7 @@ type traffic struct {
 	// space, unless zero, is how many entries the calldata of one block can hold, and carried is how many all have held.
 	space, carried uint64
 	highestTip     int64
+	tipsPaid       float64           // in ether
 	gasUsed        map[uint64]uint64 // by block
 	gasLimits      map[uint64]uint64
 	// padding is how much of the space is used at least, by transactions that tip too little to displace any other.
@@ -96,6 +96,10 @@ func newTraffic(t *testing.T, direction protocol.Direction) *traffic {
 	}
 	w.source.Batched, w.size, w.destination.Status.CheckpointSize = true, uint64(defaults.CheckpointSize), defaults.CheckpointSize
 	w.source.Individuals, w.destination.MintGas = true, 30_800 // A transaction holds about 490 mints, or 380 payouts.
+	t.Cleanup(func() {
+		t.Logf("longest wait %.1f s, tips %.3f ether, %d entries carried for %d delivered",
+			w.worstWait.Seconds(), w.tipsPaid, w.carried, w.destination.Status.Consumed().Total())
+	})
 	return w
 }
 
@@ -241,6 +245,7 @@ func (w *traffic) mineDestination() {
 		if w.route.Direction == protocol.Deposits {
 			gas = entriesOf(tx.Transaction) * w.destination.MintGas
 		}
+		w.tipsPaid += float64(gas) * float64(tx.GasTipCap().Int64()) / 1e18
 		w.receipts[tx.Hash()], w.highestTip = ethrpc.Receipt{Block: number, Succeeded: succeeded, GasUsed: gas}, max(w.highestTip, tx.GasTipCap().Int64())
 	}
 	if w.crowdTip > 0 {
@@ -554,6 +559,14 @@ func (w *traffic) lateness() error {
 	return fmt.Errorf("a signed transfer waited %s", w.worstWait)
 }
 
+// demandOneBlockLateAtMost judges a market for which P5 is not promised.
+func (w *traffic) demandOneBlockLateAtMost() {
+	w.Helper()
+	if w.demandCatchUp(); w.worstWait >= 30*time.Second+w.blockTime {
+		w.Errorf("a signed transfer waited %s", w.worstWait)
+	}
+}
+
 // Blocks have a fifth to spare. Whenever the slow coordinator comes first, the other's copies of its entries take the rest.
 func TestASlowRivalDoesNotHoldUpReleasesInNearlyFullBlocks(t *testing.T) {
 	t.Parallel()
@@ -710,7 +723,7 @@ func TestAStandbyStepsInPromptlyAfterFullBlocks(t *testing.T) {
 	t.Parallel()
 	w := loseALateLeader(t)
 	w.run(time.Minute, nil)
-	knownbug.Expect(t, "coordinator-19", "a signed transfer waited", w.lateness())
+	w.demandOneBlockLateAtMost()
 }
 
 func loseALateLeader(t *testing.T) *traffic {

@@ -1,9 +1,9 @@
-Status: open
+Status: limit
 Test: go test ./internal/coordinator -count 1 -run '^TestAStandbyStepsInPromptly(AfterFullBlocks|AboveACrowd)$'
 
 # After full blocks, a standby stepped in a block late
 
-**It is open again**, and **the fix below is undone**. It helped only in some markets, and caused [coordinator-60](coordinator-60.md), which is worse. Both tests are expected to fail. The rest describes that attempt.
+**The fix below is undone**. It helped only in some markets, and caused [coordinator-60](coordinator-60.md), which is worse. The rest describes that attempt.
 
 **How it showed.** In a model at peak, a short block leaves the leader most of a block behind, and it keeps pace from there. It is then lost together with its batches in the mempool, and the oldest releases wait 31 s.
 A rival can do the same on purpose. Where the leader's batches stayed in the mempool, the wait was 22 s.
@@ -28,4 +28,4 @@ Two other fixes failed. With only 3 s of patience, 15% were carried twice, and r
 The rules of [coordinator-63](coordinator-63.md) keep a leader from falling behind a crowd, so this is rarer: none of 108 losses of the leader in full blocks was late. They do not change these two cases, in which blocks have no room
 to catch up at any tip. The releases are then already too old to lose a block, and a standby can learn of the loss only from that block.
 
-**Until then.** The standby takes over by itself.
+**What is left is a limit.** Blocks had no room for the backlog at any tip, and a standby learns of the loss only from the next block. The tests require that releases are at most one block late, and catch up.

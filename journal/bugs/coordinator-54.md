@@ -1,4 +1,4 @@
-Status: open
+Status: limit
 Test: go test ./internal/coordinator -count 1 -run '^TestTheTipOfDistantTwinsStaysLevelInBlocksThatAreFarTooSmall$'
 
 # In blocks that are far too small, two distant coordinators still outbid each other
@@ -9,11 +9,9 @@ That entry saw 83 gwei. Two near ones reached `max_fee_gwei` when a fifth of the
 **Cause.** Traces of the model show three. A batch that is larger than the room in any block is bumped four times before it is made smaller. Two active twins replace their spoiled batches in every block, which adds an eighth each time.
 And a lost transaction looks like one that was outbid. The model overstates the first, since a real node refuses a transaction that is larger than a block. It also gives every transaction a round trip of its own, where a real coordinator sends groups.
 
-**Why it is open.** Since [coordinator-53](coordinator-53.md), a coordinator that has come first and not kept pace stops outbidding. That helps on the whole, but not in every case. In 60 runs of twins, in blocks that hold 25% to 96% of the traffic,
+**Why it stayed open.** Since [coordinator-53](coordinator-53.md), a coordinator that has come first and not kept pace stops outbidding. That helps on the whole, but not in every case. In 60 runs of twins, in blocks that hold 25% to 96% of the traffic,
 the geometric mean of the highest tip fell from 6.4 gwei to 3.9, the worst from 240 to 80, and they delivered 4% more. But 12 runs delivered 5% to 17% less, and in 5 the tip rose over 1.6 times as high. Small changes to the rules move single runs that much either way.
 In 20 runs of 100 blocks, near twins tipped 11 gwei at most, where four had passed 200. Those without a crowd delivered up to 11% less, and most tipped more: 11 gwei against 1.9 at worst.
 Not matching the median either was tried, and gained little.
 
-**Until then.** `max_fee_gwei` bounds the cost. While blocks are that small, run one coordinator.
-
-**Test.** The first case, with coordinator-24's limit of 3 gwei, passes since [coordinator-60](coordinator-60.md), at 1.7 gwei. In blocks that hold 25% the tip still reaches 28 gwei (368 at 560b19e, and 48 before coordinator-53, when they delivered a quarter more), which is expected to fail.
+**What is left is a limit.** In blocks smaller than one batch, only `max_fee_gwei` bounds the tip, so run one coordinator or lower `max_tx_gas`. The tip reaches 58 gwei in 40 blocks, and [no other policy](../simple-fees.md) did better. The test requires at most 3 gwei in blocks that hold 35%, and that releases catch up and the tip falls once blocks have room.

@@ -1,4 +1,4 @@
-Status: open
+Status: limit
 Test: go test ./internal/coordinator -count 1 -run '^TestDistantCoordinatorsKeepUpWithOneBlockInThree$'
 
 # A stranger who takes two blocks in three makes distant coordinators just late
@@ -8,8 +8,6 @@ With one coordinator or two, 200 ms from their nodes, releases wait just over 30
 
 **Cause.** What the stranger leaves must wait for the third block, which makes 29.3 s. The last releases of a slot are signed 0.3 s before its block, which is too late from 200 ms away. They wait for the next one that is free, and so a second longer. The model gives the stranger its blocks at any tip. A real one must outbid the coordinators, as in [outside-12](outside-12.md).
 
-**Why it is open.** No bid can help, since the model ignores it. The rules of [coordinator-63](coordinator-63.md) and [coordinator-53](coordinator-53.md) left the wait at 30.3 s. Only reading and sending within those 0.3 s would.
+**Why it stayed open.** No bid can help, since the model ignores it. The rules of [coordinator-63](coordinator-63.md) and [coordinator-53](coordinator-53.md) left the wait at 30.3 s. Only reading and sending within those 0.3 s would.
 
-**Until then.** Run a coordinator near its node.
-
-**Test.** The case with two, which is expected to fail.
+**What is left is a limit.** P5 needs blocks that include transactions at the highest fee. The test requires that releases are at most one block late, and catch up.

@@ -17,3 +17,5 @@ It was not kept. One of those went from 23 s to 29 s, and 24 cases of a dear blo
 **Until then.** `max_fee_gwei` bounds the cost. A restart forgets the floor.
 
 **Test.** The case at 50 gwei. The tip must be back under 2 gwei in the seventh block, which is expected to fail.
+
+**With [the smaller policy](../simple-fees.md).** Ending the floor 20 s after releases catch up passed this test, but made 2 of 100 random histories late that had been on time. It was not kept.

@@ -13,3 +13,5 @@ With lags of 5 and 7 s, releases were late in 8 of 48 cases and waited up to 36 
 **Until then.** Replace nodes that lag or lie.
 
 **Test.** A lag of 7 s, and zero for the repeat, which is expected to fail.
+
+**Tried since.** [The smaller policy](../simple-fees.md) reads the median every second and takes the middle of the last three readings. This case then waits 23 s. That policy was not kept, and the rule was not tried by itself.

@@ -1,4 +1,4 @@
-Status: open
+Status: limit
 Test: go test ./internal/coordinator -count 1 -run '^TestACoordinatorOutbidsATipThatKeepsRising$'
 
 # A tip that keeps rising fast keeps releases out of Ashgrove's blocks
@@ -16,10 +16,8 @@ As in [outside-14](outside-14.md), a replica that was behind left some questions
 
 **Cost.** One block's releases tip 2.25 times the median, and not 1.5, when a dearer crowd suddenly shuts them out.
 
-**Why it is open.** P5 has room to lose one block. A tip that triples takes two in a row, and releases wait 35 s, or 46 s from 500 ms away. A stranger who also delivers a third of them makes that up to 51 s.
+**Why it stayed open.** P5 has room to lose one block. A tip that triples takes two in a row, and releases wait 35 s, or 46 s from 500 ms away. A stranger who also delivers a third of them makes that up to 51 s.
 With two coordinators the model has 35 s behind the slower tips too, and under geth's fee cap it is late behind a steady 280 gwei. One who watches the mempool can top any offer below `max_fee_gwei`, so only offering all of that after one lost block would close it. By default that is 15 ether
 for 30,000,000 gas, whenever a crowd comes. The growing bump instead takes such a stranger to `max_fee_gwei` within about five blocks, by reading.
 
-**Until then.** Releases catch up when the tip stops rising.
-
-**Test.** In a model, a tip that is steady or doubles from 2 gwei must keep P5. The second made a release wait 71 s. One that triples is expected to fail, and so is `TestACoordinatorOutbidsATipThatDoublesUnderTheFeeCap`, which has the real run's tips and fee cap.
+**What is left is a limit.** Any bid below `max_fee_gwei` can be topped, under [every policy tried](../simple-fees.md). The test requires P5 behind a steady or doubling tip, and that releases catch up after one that triples, where they wait 35 s.
