@@ -172,7 +172,10 @@ func TestAForgedRefundThatIsSetOffAgainstARestorationIsNotCalledReleased(t *test
 // More copies of a deposit of 20 are forged than were made, and a repair lets one stand for each deposit.
 func TestAfterForgedCopiesTheStatusesAddUpToWhatIsOwedAndPaid(t *testing.T) {
 	// d: a deposit; b: a burn; s: a strike of the first debt; a copy that is minted (m), or whose refund is parked (r) or paid (p)
-	for _, moves := range []string{"rdr", "brdrb", "rddrr", "rdmb", "pdrb", "rdp", "bsr", "bspb"} {
+	// Each payout is then owed (o), released (r) or voided (v).
+	for moves, want := range map[string]string{
+		"rdr": "ov", "brdrb": "oovo", "rddrr": "oov", "rdmb": "vo", "pdrb": "rvo", "rdp": "or", "bsr": "ov", "bspb": "oro",
+	} {
 		t.Run(moves, func(t *testing.T) {
 			const amount = 20 * dollar
 			w, refused := audittest.New(t, sender, creditor), common.Address{8}
@@ -200,9 +203,15 @@ func TestAfterForgedCopiesTheStatusesAddUpToWhatIsOwedAndPaid(t *testing.T) {
 			w.Relay()
 			for range 2 {
 				called, has := map[transfer.Stage]protocol.Amount{}, balanceOf(t, w)
+				var got []byte
 				for number := range w.Status(protocol.Brindle).Outbox[0].Count {
-					called[statusOf(t, w, protocol.Payouts, number+1).Stage] += amount
+					stage := statusOf(t, w, protocol.Payouts, number+1).Stage
+					got, called[stage] = append(got, stage[0]), called[stage]+amount
 				}
+				if string(got) != want {
+					t.Errorf("the payouts are %s, and should be %s", got, want)
+				}
+				want = strings.ReplaceAll(want, "o", "r")
 				paid := has.Ashgrove.Tokens + protocol.Amount(strings.Count(moves, "d"))*amount - audittest.Opening
 				if called[transfer.Owed] != has.Owed || called[transfer.Released] != paid {
 					t.Errorf("%s is owed and %s was paid, but the statuses say %v", has.Owed, paid, called)
