@@ -19,8 +19,9 @@ const account = privateKeyToAccount(process.env.TRESTLE_KEY as Hex)
 
 /** All that makes a payment what it is. Each sender has references of its own, on each ledger of each bridge. */
 function keyOf({ direction, to, amount, reference, numbered }: Order): string {
-  const { chain_id, inbox } = direction === 'deposits' ? deployment.ashgrove : deployment.brindle
-  return JSON.stringify({ chain_id, inbox, from: account.address, direction, to, amount, reference, numbered })
+  const end = direction === 'deposits' ? deployment.ashgrove : deployment.brindle
+  const bridge = end.version1_bridge ?? end.earlier_bridges?.[0] ?? end.bridge // A takeover or a move keeps the references.
+  return JSON.stringify({ chain_id: end.chain_id, bridge, from: account.address, direction, to, amount, reference, numbered })
 }
 
 async function settle(order: Order): Promise<void> {

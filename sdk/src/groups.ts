@@ -17,24 +17,27 @@ const gasPerSlot = 115_000n
 
 export const packPayment = ({ to, amount }: Order): Hex => concat([to.toLowerCase() as Hex, toHex(toUnits(amount), { size: 5 })])
 
-/** Makes a group of each run of consecutive numbers in one lane, in ascending order, and one of each lane's texts. */
+/**
+ * Makes a group of each run of texts in one lane, and of each run of consecutive numbers in one lane. The texts keep their order,
+ * because callers match a batch's transfers by position. The numbers ascend, which is the order in which they cost least.
+ */
 export function groupsOf(status: Pick<Status, 'laneLimits'>, orders: readonly Order[]): Group[] {
   const items = orders.map((order) => ({ ref: refOfOrder(order), lane: laneOf(status, order), payment: packPayment(order) }))
+  const texts = items.filter(({ ref }) => !isNumbered(ref))
   const numbered = items.filter(({ ref }) => isNumbered(ref)).sort((a, b) => (a.ref < b.ref ? -1 : 1))
   const groups: Group[] = []
+  for (const [i, { ref, lane, payment }] of texts.entries()) {
+    const run = texts[i - 1]?.lane === lane ? groups.pop() : undefined
+    groups.push({
+      firstRef: zeroHash,
+      texts: concat([run?.texts ?? '0x', ref]),
+      payments: concat([run?.payments ?? '0x', payment]),
+    })
+  }
   for (const [i, { ref, lane, payment }] of numbered.entries()) {
     const [before, run] = [numbered[i - 1], groups.at(-1)]
     if (run && before?.lane === lane && refPlus(before.ref, 1) === ref) run.payments = `${run.payments}${payment.slice(2)}`
     else groups.push({ firstRef: ref, texts: '0x', payments: payment })
-  }
-  for (const lane of status.laneLimits.keys()) {
-    const texts = items.filter((item) => item.lane === lane && !isNumbered(item.ref))
-    if (texts.length === 0) continue
-    groups.push({
-      firstRef: zeroHash,
-      texts: concat(texts.map(({ ref }) => ref)),
-      payments: concat(texts.map(({ payment }) => payment)),
-    })
   }
   return groups
 }

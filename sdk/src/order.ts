@@ -2,7 +2,7 @@ import { type Address, type Hash, isAddress, isAddressEqual, zeroAddress } from 
 import { type Amount, toUnits } from './amount.ts'
 import { type Deployment, type Direction, type End, endsOf } from './client.ts'
 import { RefusedError } from './errors.ts'
-import type { Numbered } from './numbered.ts'
+import { isInWindow, type Numbered } from './numbered.ts'
 import { type Reference, refOf, validateReference } from './reference.ts'
 
 /** One payment across the bridge. It is plain JSON. */
@@ -47,6 +47,11 @@ export function validate(deployment: Deployment, order: Order): void {
 
 export const referenceOf = ({ reference, numbered }: Order): Reference => numbered ?? reference ?? ''
 export const refOfOrder = (order: Order): Hash => refOf(referenceOf(order))
+
+/** An order's number, if it is a burn in its sender's window. */
+export function windowNumberOf(order: Order): number | undefined {
+  return order.direction === 'payouts' && isInWindow(refOfOrder(order)) ? order.numbered?.number : undefined
+}
 
 /** What a quote is for. */
 export type Terms = Pick<Order, 'direction' | 'amount' | 'lifetime'> & { to?: Address }

@@ -12,7 +12,7 @@ import type { Payment } from './payment.ts'
 import { referenceProblem, spell } from './reference.ts'
 import { findPayments } from './search.ts'
 import { CancelledError, ConflictError, ExpiredError, ReferenceUsedError, type Used } from './used.ts'
-import { batchesOf, checkStanding, isFreshlyCancelled, type Use, usesOf } from './uses.ts'
+import { batchesOf, checkStanding, isFreshlyCancelled, isFreshlyExpired, type Use, usesOf } from './uses.ts'
 
 /** The transaction that carried a payment. It is in a block, but a reorg may yet undo it. */
 export type Sent = {
@@ -112,11 +112,11 @@ async function paymentsOf(ledger: Ledger, { from, ref, state, searchFrom, paymen
   return state === 'paid' ? (payments ?? findPayments(ledger, from, ref, searchFrom, head)) : []
 }
 
-/** Whether no reorg is expected to undo a reference's payment or its cancellation. */
+/** Whether no reorg is expected to undo a reference's payment, cancellation or expiry. */
 export async function isFinal(ledger: Ledger, use: Use, head: Head): Promise<boolean> {
   const payments = await paymentsOf(ledger, use, head)
   for (const { block, lane } of payments) if (block > (await finalBlock(ledger, head, lane))) return false
-  return !(await isFreshlyCancelled(ledger, use, head))
+  return !(await isFreshlyCancelled(ledger, use, head)) && !(await isFreshlyExpired(ledger, use, head))
 }
 
 function refusalOf(findings: readonly Finding[]): ReferenceUsedError {

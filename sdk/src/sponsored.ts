@@ -9,7 +9,8 @@ import { TrestleError, UnconfirmedError } from './errors.ts'
 import { type Head, refuse } from './head.ts'
 import type { Job, Progress, Step } from './job.ts'
 import { feeOf, statusOf } from './ledger.ts'
-import { referenceOf } from './order.ts'
+import { windowSize } from './numbered.ts'
+import { referenceOf, windowNumberOf } from './order.ts'
 import { admitOwnAddress } from './own.ts'
 import type { PaymentLookup } from './paid.ts'
 import { contested, revertReason } from './transact.ts'
@@ -70,6 +71,7 @@ export class SponsoredOrders implements Pick<Job, 'check' | 'next'> {
     await this.#sift(({ authorization, lookup }, i) =>
       passes[i] ? admitOwnAddress(trestle, lookup, this.#account, head) : refuseFailing(setting, authorization),
     )
+    await this.#sift(windowCheck(signedOf(this.#open), head))
     // Only orders that would be carried out count towards the queue, so that one without funds cannot crowd out the others.
     const admitArrival = await arrivalCheck(
       trestle,
@@ -94,6 +96,20 @@ export class SponsoredOrders implements Pick<Job, 'check' | 'next'> {
       if (!(result.reason instanceof TrestleError)) throw result.reason
       item.error = result.reason
     }
+  }
+}
+
+/** Returns a function that refuses a burn which would make another of the same call expire, before its payment could be seen. */
+function windowCheck(signed: readonly Authorization[], head: Head): (item: Item) => void {
+  const lowest = new Map<string, number>()
+  for (const { from, order } of signed) {
+    const sender = from.toLowerCase()
+    lowest.set(sender, Math.min(lowest.get(sender) ?? Infinity, windowNumberOf(order) ?? Infinity))
+  }
+  return ({ authorization: { from, order } }) => {
+    const [first, number] = [lowest.get(from.toLowerCase()) ?? Infinity, windowNumberOf(order) ?? 0]
+    if (number - first < windowSize) return
+    refuse(head, `The numbers ${first} and ${number} do not fit one window of ${windowSize}. Send the lower first.`)
   }
 }
 

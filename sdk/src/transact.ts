@@ -22,7 +22,7 @@ const idleAfter = 30_000
 /** The most gas that a transaction may have (EIP-7825). */
 const maxGas = 2n ** 24n
 
-export const contested = 'a payment or a cancellation has used the reference, and is not final yet.'
+export const contested = 'a payment, a cancellation or an expiry has used the reference, and is not final yet.'
 
 export const noAttempts = (signer: Signer): Attempts => ({
   hashes: [],
@@ -97,7 +97,7 @@ async function gasFor(ledger: Ledger, account: Address, step: Step, head: Head):
     const reason = revertReason(cause)
     if (reason) refuse(head, new RefusedError(`${ledger.name} would reject it with ${reason}.`, { cause }))
     if (/gas required exceeds|out of gas/i.test(describe(cause))) {
-      const advice = 'Send fewer orders at once, or give them consecutive numbers in a series for each lane.'
+      const advice = 'Send fewer orders at once, sort them by amount, or give them consecutive numbers in a series for each lane.'
       refuse(head, new RefusedError(`It needs more gas than ${ledger.name} allows a transaction. ${advice}`, { cause }))
     }
     throw cause

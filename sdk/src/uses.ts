@@ -2,11 +2,11 @@
 import { type Address, type Hash, zeroHash } from 'viem'
 import { getBlock, readContract } from 'viem/actions'
 import type { Ledger } from './client.ts'
-import { referencesAbi } from './generated/abi.ts'
+import { mintAbi, referencesAbi } from './generated/abi.ts'
 import { type Head, readOnce } from './head.ts'
 import { finalBlock, statusOf } from './ledger.ts'
 import { inGroups, readMany } from './multicall.ts'
-import { isNumbered } from './numbered.ts'
+import { isNumbered, numberOf, windowSize } from './numbered.ts'
 import type { Payment } from './payment.ts'
 import { type Reference, refOf, twinsOf } from './reference.ts'
 import { cancelledIn } from './search.ts'
@@ -34,11 +34,12 @@ type Recorded = { state: number; searchFrom: bigint }
 
 /** The values of IReferences.State. The last is `Unrecorded`, which is unused unless an old batch has paid it. */
 const states = ['unused', 'paid', 'cancelled', 'expired', 'unused'] as const
-const unrecorded = 4
 /** Keeps a call within the gas and the size that nodes allow. */
 const refsPerCall = 1000
 /** A sender with more references than this gets a request of its own. */
 const refsPerSharedCall = 64
+/** How many blocks back a node is sure to have state. Most keep 128. */
+const keptStates = 64n
 
 /** Returns a use for each question, in order. */
 export async function usesOf(ledger: Ledger, questions: readonly Question[], head: Head): Promise<Use[]> {
@@ -47,16 +48,20 @@ export async function usesOf(ledger: Ledger, questions: readonly Question[], hea
     return [undefined, ...twins].map((twin) => ({ from, reference, twin, ref: refOf(twin ?? reference) }))
   })
   const records = await readRecords(ledger, spelled.flat(), head)
+  // SECURITY: one hash in a call lets all of its texts through, and a text can be cancelled though an old batch has paid it.
+  // So unless all of a sender's texts are unused, each is checked against the old batches, whatever the node says of it.
+  const doubted = spelled.flat().filter(({ from, ref }) => !isNumbered(ref) && records.get(from + ref)?.state !== 0)
+  const mayHaveBatches = new Set(ledger.version1_bridge ? doubted.map(({ from }) => from) : [])
   const resolve = async (asked: Pick<Use, 'from' | 'reference' | 'twin' | 'ref'>): Promise<Use> => {
     const record = records.get(asked.from + asked.ref)
     const state = record && states[record.state]
     if (!state) throw new Error(`The node of ${ledger.name} gave no state for a reference.`)
     const use = { ...asked, state, searchFrom: record.searchFrom, batches: zeroHash }
-    // SECURITY: the contract lets a text be cancelled even if an old batch has paid it.
-    if (record.state !== unrecorded && (state !== 'cancelled' || isNumbered(use.ref))) return use
+    if (isNumbered(use.ref) || !mayHaveBatches.has(use.from)) return use
     const old = await readOnce(head, `old batches of ${use.from}`, () => oldBatchesOf(ledger, use.from, head))
-    const payments = old.payments.get(use.ref)
-    return payments ? { ...use, state: 'paid', payments } : { ...use, batches: old.hash }
+    // Version 1 let a careless caller use a reference again. Its first payment is the one that counts.
+    const payments = old.payments.get(use.ref)?.filter(({ block }) => state !== 'paid' || block < use.searchFrom)
+    return payments?.length ? { ...use, state: 'paid', payments } : { ...use, batches: old.hash }
   }
   const resolved = await Promise.all(spelled.map((spellings) => Promise.all(spellings.map(resolve))))
   return resolved.flatMap((uses) => uses.find(({ state }) => state === 'paid') ?? uses.slice(0, 1))
@@ -102,6 +107,25 @@ export async function isFreshlyCancelled(ledger: Ledger, { from, ref, state }: U
     return new Set(traces.map((trace) => trace.ref))
   })
   return fresh.has(ref)
+}
+
+/** Whether a reorg could still bring an expired number back. The final block's state may be pruned, so it may read a later one's. */
+export async function isFreshlyExpired(ledger: Ledger, { from, ref, state }: Use, head: Head): Promise<boolean> {
+  if (state !== 'expired') return false
+  const final = await finalBlock(ledger, head)
+  if (final < (ledger.deployed_at ?? 0)) return true
+  const { highest, usedAt } = await readOnce(head, `window of ${from}`, async () => {
+    const blockNumber = final > head.number - keptStates ? final : head.number - keptStates
+    const { hash: blockHash } = await getBlock(ledger.node, { blockNumber })
+    return readContract(ledger.node, {
+      address: ledger.custodian,
+      abi: mintAbi,
+      functionName: 'windowOf',
+      args: [from],
+      blockHash,
+    })
+  })
+  return usedAt > final || highest - numberOf(ref) < windowSize
 }
 
 /** Logs and tags are asked for by number and by name, so a reorg between two reads can mix branches. This notices that. */

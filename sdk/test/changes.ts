@@ -1,5 +1,7 @@
 // Scenes in which the bridge changes under a client. lab/e2e/sdk serves their ledgers from memory, and makes each change.
 import assert from 'node:assert/strict'
+import { once } from 'node:events'
+import { createServer } from 'node:http'
 import { createInterface } from 'node:readline'
 import {
   authorize,
@@ -19,8 +21,20 @@ import {
   submit,
   submitBatch,
   type Trestle,
+  wait,
 } from '@trestle/sdk'
-import { type Address, createWalletClient, custom, erc20Abi, type Hex, http, parseAbi, publicActions, zeroHash } from 'viem'
+import {
+  type Address,
+  createWalletClient,
+  custom,
+  erc20Abi,
+  type Hex,
+  http,
+  parseAbi,
+  publicActions,
+  toFunctionSelector,
+  zeroHash,
+} from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
 import { referencesAbi } from '../src/generated/abi.ts'
 import type { Between, Call } from './client.ts'
@@ -37,6 +51,15 @@ function connect(between: Between = (call, forward) => forward(call)): Trestle {
     custom({ request: (call: Call) => between(call, http(url)({}).request) }, { retryCount: 0 }),
   )
   return createTrestle({ deployment, ashgrove, brindle, pollingInterval: 5, maxHeadAge: Infinity })
+}
+
+/** Calls an action with an API that shows one transfer in every transaction, or none. */
+async function withApi<T>(trestle: Trestle, transfer: object | undefined, action: (client: Trestle) => Promise<T>): Promise<T> {
+  const body = JSON.stringify({ transfers: [transfer], as_of: { behind: false } })
+  const server = createServer((_, reply) => reply.writeHead(transfer ? 200 : 404, { connection: 'close' }).end(body))
+  await once(server.listen(0, '127.0.0.1'), 'listening')
+  const { api } = createTrestle({ deployment, api: `http://127.0.0.1:${Object(server.address()).port}` })
+  return action({ ...trestle, api }).finally(() => server.close())
 }
 
 const replies = createInterface({ input: process.stdin })
@@ -59,6 +82,7 @@ const bothWays = (reference: string): [Order, Order] => [
   deposit({ to, amount: '2', reference }),
   burn({ to, amount: '2', reference }),
 ]
+const inWindow = (number: number) => burn({ to, amount: '2', numbered: { series: 'window', number } })
 const sendBoth = (trestle: Trestle, reference: string) =>
   Promise.all(bothWays(reference).map((order) => send(trestle, { account, order })))
 
@@ -115,11 +139,10 @@ const scenes: Record<string, () => Promise<void>> = {
 
   async "issuer's token"() {
     const [trestle, spent] = [connect(), await spending()]
-    const orderOf = (number: number) => burn({ to, amount: '2', numbered: { series: 'window', number } })
-    await send(trestle, { account, order: orderOf(1) })
-    await sendBatch(trestle, { account, orders: [orderOf(2), orderOf(3)] })
+    await send(trestle, { account, order: inWindow(1) })
+    await sendBatch(trestle, { account, orders: [inWindow(2), inWindow(3)] })
     const { token: address, custodian } = deployment.brindle
-    await assert.rejects(authorize(trestle, { account, order: orderOf(4) }), RegExp(`approve the mint, ${custodian}`, 'i'))
+    await assert.rejects(authorize(trestle, { account, order: inWindow(4) }), RegExp(`approve the mint, ${custodian}`, 'i'))
     await node(1).writeContract({
       address,
       abi: erc20Abi,
@@ -129,7 +152,7 @@ const scenes: Record<string, () => Promise<void>> = {
       gas: 500_000n,
     })
     const authorizations = await Promise.all(
-      Array.from({ length: 64 }, (_, i) => authorize(trestle, { account, order: orderOf(4 + i) })),
+      Array.from({ length: 64 }, (_, i) => authorize(trestle, { account, order: inWindow(4 + i) })),
     )
     const outcomes = await submitBatch(trestle, { account: sponsor, authorizations })
     assert.deepEqual(
@@ -137,6 +160,42 @@ const scenes: Record<string, () => Promise<void>> = {
       [],
     )
     assert.deepEqual(await spent(), [0, 134])
+  },
+
+  async 'order of a batch'() {
+    const trestle = connect()
+    const orders = ['1', '2000', '2', '2001'].map((amount) => deposit({ to, amount, reference: amount }))
+    await sendBatch(trestle, { account, orders })
+    const { number } = await node(0).getBlock()
+    const logs = await node(0).getLogs({ address: deployment.ashgrove.bridge, fromBlock: number, toBlock: number })
+    const [logged, refs] = [logs.map(({ data }) => data).join(), orders.map(({ amount }) => refOf(amount).slice(2))]
+    assert.match(logged, RegExp(refs.join('.*')))
+  },
+
+  // Sent together, the first would be paid and expire in one block, and nobody could learn that it was paid.
+  async 'signed burns that outrun a window'() {
+    const [trestle, spent] = [connect(), await spending()]
+    const authorizations = await Promise.all([1, 2, 65].map((number) => authorize(trestle, { account, order: inWindow(number) })))
+    const outcomes = await submitBatch(trestle, { account: sponsor, authorizations })
+    assert.deepEqual(
+      [outcomes.map(({ error }) => error?.name), await spent()],
+      [
+        [undefined, undefined, 'RefusedError'],
+        [0, 4],
+      ],
+    )
+  },
+
+  // A reorg could bring the number back, and a signed order for it could then be paid.
+  async 'expiry under a finality tag'() {
+    const trestle = connect()
+    await send(trestle, { account, order: inWindow(64) })
+    await assert.rejects(authorize(trestle, { account, order: inWindow(0) }), { name: 'UnconfirmedError' })
+    await change('pass')
+    await assert.rejects(authorize(trestle, { account, order: inWindow(0) }), { name: 'UnconfirmedError' })
+    await change('finalize')
+    await send(trestle, { account, order: inWindow(65) })
+    await assert.rejects(authorize(trestle, { account, order: inWindow(0) }), { name: 'ExpiredError' })
   },
 
   async 'few requests under a finality tag'() {
@@ -168,7 +227,23 @@ const scenes: Record<string, () => Promise<void>> = {
         assert.deepEqual(await submit(connect(), { account: sponsor, authorization }), sent)
         assert.deepEqual(await submitBatch(connect(), { account: sponsor, authorizations: [authorization] }), [{ sent }])
         const used = [{ reference: order.reference, state: 'paid', tx: sent.tx, to, amount: '2' }]
-        await assert.rejects(pay(trestle, { account, order }), { name: 'ReferenceUsedError', used })
+        const old = {
+          ...order,
+          id: `${direction}/0/1`,
+          sender: from,
+          recipient: to,
+          ref: refOf(order.reference ?? ''),
+          source: {},
+        }
+        const payWith = (transfer?: object) =>
+          withApi(trestle, transfer, (client) => pay(client, { account, order, final: true }))
+        assert.equal((await payWith({ ...old, stage: 'refunded', final: true })).stage, 'refunded')
+        const untraced = { ...old, stage: 'unknown', final: false }
+        await assert.rejects(
+          withApi(trestle, untraced, (client) => wait(client, { ...sent, final: true })),
+          /does not show how/,
+        )
+        for (const unknown of [undefined, untraced]) await assert.rejects(payWith(unknown), { name: 'ReferenceUsedError', used })
         await assert.rejects(send(trestle, { account, order: { ...order, amount: '3' } }), { name: 'ConflictError', used })
       }
       assert.equal((await sendBatch(trestle, { account, orders: ['c', 'd'].map(orderOf) })).repeat, true)
@@ -188,6 +263,18 @@ const scenes: Record<string, () => Promise<void>> = {
       assert.deepEqual(states, ['paid', 'paid', 'paid', 'cancelled', 'unused'])
     }
     assert.deepEqual(await spent(), [8, 8])
+  },
+
+  async 'takeover with a lying node'() {
+    const [spent, selector] = [await spending(), toFunctionSelector('lookUp(address,bytes32[])')]
+    const forgetful = connect(async (call, forward) => {
+      const result = await forward(call)
+      const isLookUp = Object(call.params?.[0]).data?.startsWith(selector)
+      return isLookUp ? String(result).replace('4'.padStart(64, '0'), '0'.repeat(64)) : result
+    })
+    const orders = ['b', 'new'].map((text) => bothWays(text)[0])
+    const outcome = await sendBatch(forgetful, { account, orders }).catch(({ name }) => name)
+    assert.deepEqual([await spent(), outcome], [[0, 0], 'ReferenceUsedError'])
   },
 
   async 'takeover with missing logs'() {

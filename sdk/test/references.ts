@@ -109,10 +109,10 @@ await play({
     const spent = await spending(from)
     const orders = [
       numberedDeposit('a', 3),
-      deposit({ to, amount: '1500', reference: 'large' }),
+      deposit({ to, amount: '1500', reference: 'large', lifetime: 7200 }),
       numberedDeposit('a', 2, '1001'),
       numberedDeposit('b', 4),
-      deposit({ to: from, amount: '5', reference: 'small' }),
+      deposit({ to: from, amount: '5', reference: 'small', lifetime: 1200 }),
       numberedDeposit('a', 1),
       numberedDeposit('a', 7),
     ]
@@ -123,9 +123,10 @@ await play({
       orders.map(({ amount }) => ['minted', amount]),
     )
     assert.equal(await spent(), 2514)
+    const { timestamp } = await node('ashgrove').getBlock({ blockNumber: BigInt(transfers[0]?.source.block ?? 0) })
+    for (const { deadline } of transfers) assert.equal(Date.parse(String(deadline)) / 1000, Number(timestamp) + 1200)
     for (const [orders, message] of [
       [[numberedDeposit('a', 9), numberedDeposit('0x610000000000000000000000000000000000', 9)], /twice/],
-      [[numberedDeposit('a', 9), { ...numberedDeposit('a', 10), lifetime: 7200 }], /one lifetime/],
       [[1, 65].map((number) => burn({ to, amount: '2', numbered: { series: 'window', number } })), /its own expire/],
     ] as const) {
       await assert.rejects(sendBatch(trestle, { account, orders }), { name: 'RefusedError', message })

@@ -79,6 +79,24 @@ func TestTheSDKMakesFewRequestsUnderAFinalityTag(t *testing.T) {
 	play(t, "few requests under a finality tag", [2]*evmtest.Node{w.Ashgrove, w.Brindle}, &w.Deployment, nil)
 }
 
+func TestTheSDKsBatchesCanBeMatchedWithTheirOrders(t *testing.T) {
+	for _, scene := range []string{"order of a batch", "signed burns that outrun a window"} {
+		t.Run(scene, func(t *testing.T) {
+			w := audittest.New(t, sender)
+			play(t, scene, [2]*evmtest.Node{w.Ashgrove, w.Brindle}, &w.Deployment, nil)
+		})
+	}
+}
+
+func TestTheSDKWaitsUntilAnExpiryIsFinal(t *testing.T) {
+	w := audittest.NewTagged(t, sender)
+	w.Brindle.KeepsStates = 128
+	play(t, "expiry under a finality tag", [2]*evmtest.Node{w.Ashgrove, w.Brindle}, &w.Deployment, map[string]func(){
+		"pass":     func() { w.Brindle.Pass(300) },
+		"finalize": func() { w.Brindle.Finalized = w.Brindle.Tip().Number - 300 },
+	})
+}
+
 func TestTheSDKApprovesTheMintOfAnIssuersToken(t *testing.T) {
 	contracts, err := thirdparty.Load(networktest.Root(t))
 	must.NoError(t, err)

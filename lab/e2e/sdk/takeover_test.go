@@ -16,7 +16,7 @@ func oldPayment(text string) version1.Payment {
 }
 
 func TestTheSDKPaysNoReferenceOfVersion1Again(t *testing.T) {
-	for _, scene := range []string{"takeover", "takeover with missing logs"} {
+	for _, scene := range []string{"takeover", "takeover with missing logs", "takeover with a lying node"} {
 		t.Run(scene, func(t *testing.T) {
 			w := version1test.New(t, sender)
 			w.SendOld(protocol.Deposits, sender, version1.Payment{To: sender, Amount: 500 * protocol.Unit})

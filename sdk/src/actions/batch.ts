@@ -5,10 +5,10 @@ import { RefusedError } from '../errors.ts'
 import { minterAbi, vaultAbi } from '../generated/abi.ts'
 import { groupsOf, spareGasOf } from '../groups.ts'
 import { checkChain, statusOf } from '../ledger.ts'
-import { isInWindow, numberOf, windowSize } from '../numbered.ts'
+import { windowSize } from '../numbered.ts'
 import { type SenderOptions, sendOnce } from '../once.ts'
-import { type Order, referenceOf, refOfOrder, validate } from '../order.ts'
-import { PaymentLookup, type Sent } from '../paid.ts'
+import { type Order, referenceOf, refOfOrder, validate, windowNumberOf } from '../order.ts'
+import { PaymentLookup, type Sent, type Subject } from '../paid.ts'
 import { paymentSize } from '../payment.ts'
 import { defaultLifetime } from '../queue.ts'
 import { spell } from '../reference.ts'
@@ -27,8 +27,9 @@ export type BatchParameters = SenderOptions & { orders: readonly Order[] }
  * It is idempotent. If one transaction has paid all of the orders, it returns that transaction. If only some have been paid, it
  * refuses the batch and names them.
  */
-export async function sendBatch(trestle: Trestle, { orders, ...sender }: BatchParameters): Promise<Sent> {
-  validateAll(trestle.deployment, orders)
+export async function sendBatch(trestle: Trestle, { orders: given, ...sender }: BatchParameters): Promise<Sent> {
+  validateAll(trestle.deployment, given)
+  const orders = withShortestLifetime(given)
   const { direction, lifetime = 0 } = orders[0]
   const lookup = new PaymentLookup(sourceOf(trestle, direction), addressOf(sender.account), orders)
   await checkChain(lookup.source)
@@ -45,6 +46,12 @@ export async function sendBatch(trestle: Trestle, { orders, ...sender }: BatchPa
   })
 }
 
+/** The Vault keeps one deadline for a batch. With the shortest, no deposit is minted later than it may be. */
+function withShortestLifetime([first, ...rest]: Subject['orders']): Subject['orders'] {
+  const { lifetime } = rest.reduce((a, b) => ((b.lifetime ?? defaultLifetime) < (a.lifetime ?? defaultLifetime) ? b : a), first)
+  return [{ ...first, lifetime }, ...rest.map((order) => ({ ...order, lifetime }))]
+}
+
 function validateAll(deployment: Deployment, orders: readonly Order[]): asserts orders is readonly [Order, ...Order[]] {
   if (orders.length === 0 || orders.length > maxBatch) {
     throw new RefusedError(`A batch holds 1 to ${maxBatch} orders, not ${orders.length}.`)
@@ -53,14 +60,11 @@ function validateAll(deployment: Deployment, orders: readonly Order[]): asserts 
   for (const order of orders) {
     validate(deployment, order)
     if (order.direction !== orders[0]?.direction) throw new RefusedError('A batch holds deposits or burns, not both.')
-    if ((order.lifetime ?? defaultLifetime) !== (orders[0].lifetime ?? defaultLifetime)) {
-      throw new RefusedError('The deposits of a batch have one lifetime. Send a batch for each.')
-    }
     const ref = refOfOrder(order)
     if (seen.has(ref)) throw new RefusedError(`The batch has the reference ${spell(referenceOf(order))} twice.`)
     seen.add(ref)
   }
-  const numbers = orders[0]?.direction === 'payouts' ? [...seen].filter(isInWindow).map(numberOf) : []
+  const numbers = orders.flatMap((order) => windowNumberOf(order) ?? [])
   if (Math.max(...numbers) - Math.min(...numbers) >= windowSize) {
     throw new RefusedError(`The window holds ${windowSize} numbers, so this batch would make its own expire. Use another series.`)
   }

@@ -1,6 +1,7 @@
 import { type Address, type Hash, TransactionReceiptNotFoundError } from 'viem'
 import { getTransactionReceipt } from 'viem/actions'
 import { addressOf, type Signer } from '../account.ts'
+import { ApiError } from '../api.ts'
 import { type Ledger, sourceOf, type Trestle } from '../client.ts'
 import { RefusedError, UnconfirmedError } from '../errors.ts'
 import { type Order, referenceOf, refOfOrder } from '../order.ts'
@@ -21,29 +22,28 @@ export async function pay(trestle: Trestle, { account, order, ...options }: PayP
   const from = addressOf(account)
   const show = onChange(options.onProgress)
 
-  const sendHere = async () => {
-    const { tx, otherBridge } = await send(trestle, { account, order, signal, minBlock })
-    if (!otherBridge) return tx
-    throw new ReferenceUsedError(
-      `The reference has been paid in transaction ${tx}, through the bridge at ${otherBridge}. Follow it there.`,
-      [{ reference: referenceOf(order), state: 'paid', tx, to: order.to, amount: order.amount }],
-    )
-  }
-
-  let tx = await sendHere()
+  let sent = await send(trestle, { account, order, signal, minBlock })
   for (; ; await pause(trestle, options)) {
     try {
-      if (!(await stands(source, tx, from, order))) tx = await sendHere()
-      const { transfers, behind } = await getTransfers(trestle, { tx, signal, minBlock })
+      if (!sent.otherBridge && !(await stands(source, sent.tx, from, order))) {
+        sent = await send(trestle, { account, order, signal, minBlock })
+      }
+      const { transfers, behind } = await getTransfers(trestle, { tx: sent.tx, signal, minBlock })
       const ours = transfers.find((transfer) => transfer.id && isTransferOf(transfer, from, order))
+      if (sent.otherBridge && !behind && (!ours || ours.stage === 'unknown')) break
       if (ours) show(ours)
       if (ours && isOver(ours, behind, options)) return end(trestle, ours)
     } catch (error) {
       if (error instanceof RefusedError) throw new UnconfirmedError(error) // The reorged transaction may still return.
       if (error instanceof UnconfirmedError) throw error
+      if (sent.otherBridge && error instanceof ApiError && !error.isTransient) break
       options.onTrouble?.(error)
     }
   }
+  throw new ReferenceUsedError(
+    `The reference has been paid in transaction ${sent.tx}, through the bridge at ${sent.otherBridge}. The API does not show how that ended.`,
+    [{ reference: referenceOf(order), state: 'paid', tx: sent.tx, to: order.to, amount: order.amount }],
+  )
 }
 
 /**

@@ -69,6 +69,9 @@ export async function wait(
       show(transfers)
       const [first] = transfers
       if (!first || behind) continue
+      if (transfers.some(({ stage }) => stage === 'unknown')) {
+        throw new TrestleError(`Transaction ${tx} went through version 1, and the API does not show how it ended.`)
+      }
       if (first.paid_by) throw new UnconfirmedError(`transaction ${tx} has not paid its reference, and ${first.paid_by} has.`)
       if (first.stage === 'failed') throw new UnconfirmedError(`transaction ${tx} failed, but another may carry its orders.`)
       if (first.stage === 'pending' || first.stage === 'reorged') {
