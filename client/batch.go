@@ -18,17 +18,19 @@ const MaxBatch = 500
 
 // These are the most gas that each part of a batch takes.
 const (
-	gasPerPayment = 1_500
-	gasPerText    = 30_500 // after a takeover, when version 1 is asked about it too
+	gasPerPayment    = 1_500
+	gasPerText       = 28_500 // after a takeover, when version 1 is asked about it too
+	gasPerRunOfTexts = 13_600
 	// gasPerRun is for up to 128 consecutive numbers in one lane. Most of it is spent only if higher numbers get there first.
 	gasPerRun = 65_000
 	// maxBatchGas is what a transaction has left for those parts.
 	maxBatchGas = params.MaxTxGas - 200_000
 )
 
-// SendBatch sends many orders of one direction and one lifetime in one transaction, so that either all of them are paid or
+// SendBatch sends many orders of one direction in one transaction, so that either all of them are paid or
 // none is. It returns once they are in a block. It first approves their total where an allowance is needed and is less.
 // An account can have any number of batches in flight. Consecutive numbers in one lane cost the least gas.
+// Texts are sent in the order given, and numbers after them in ascending order. All deposits get the shortest of their lifetimes.
 //
 // It is safe to call again. If one transaction has paid all of the orders, SendBatch returns that transaction. If any of
 // the references has been used otherwise, the error is a *UsedError that names them.
@@ -36,6 +38,7 @@ func (c *Client) SendBatch(ctx context.Context, key Key, orders []Order) (Sent, 
 	if err := validateBatch(c.deployment, orders); err != nil {
 		return Sent{}, err
 	}
+	orders = withShortestLifetime(orders)
 	p := &payment{from: key.Address(), orders: orders}
 	allowance := &draw{owner: p.from, amount: totalOf(orders)}
 	defer allowance.end()
@@ -43,8 +46,8 @@ func (c *Client) SendBatch(ctx context.Context, key Key, orders []Order) (Sent, 
 		batch := bindings.Batch{Batches: oldBatchesOf(p.found), Groups: groupsOf(state.Limits(), orders)}
 		most, spare := gasOf(batch.Groups)
 		if most > maxBatchGas {
-			return step{}, refuse("the batch falls into %d runs of consecutive numbers in one lane, which may not fit a transaction; "+
-				"send it in parts, or keep a series for each lane", len(batch.Groups))
+			return step{}, refuse("the batch falls into %d runs of texts or of consecutive numbers in one lane, which may not fit a transaction; "+
+				"sort texts by amount, keep a series of numbers for each lane, or send it in parts", len(batch.Groups))
 		}
 		if approval, err := allowance.approval(ctx, at); approval.isApproval || err != nil {
 			return approval, err
@@ -59,8 +62,20 @@ func (c *Client) SendBatch(ctx context.Context, key Key, orders []Order) (Sent, 
 	})
 }
 
-// groupsOf packs orders into as few groups as it can: one for the texts of each lane, and one for each run of consecutive
-// numbers in a lane. The numbers ascend, which is the order in which they cost least.
+// withShortestLifetime gives some orders the one deadline that the Vault keeps for a batch. None is then minted later than it may be.
+func withShortestLifetime(orders []Order) []Order {
+	shortest := slices.MinFunc(orders, func(a, b Order) int {
+		return cmp.Compare(cmp.Or(a.Lifetime, transfer.DefaultLifetime), cmp.Or(b.Lifetime, transfer.DefaultLifetime))
+	})
+	orders = slices.Clone(orders)
+	for i := range orders {
+		orders[i].Lifetime = shortest.Lifetime
+	}
+	return orders
+}
+
+// groupsOf makes a group of each run of texts in a lane, and of each run of consecutive numbers in a lane. The texts keep their
+// order, because callers match a batch's transfers by position. The numbers ascend, which is the order in which they cost least.
 func groupsOf(limits protocol.LaneLimits, orders []Order) (groups []bindings.Group) {
 	type item struct {
 		ref     common.Hash
@@ -68,17 +83,17 @@ func groupsOf(limits protocol.LaneLimits, orders []Order) (groups []bindings.Gro
 		payment []byte
 	}
 	var numbered []item
-	ofLane := map[int]int{}
+	lane := -1
 	for _, order := range orders {
 		one := item{order.Ref(), limits.LaneOf(order.Amount), protocol.AppendPayment(nil, order.To, order.Amount)}
 		if ReferenceOf(order).isNumbered() {
 			numbered = append(numbered, one)
 			continue
 		}
-		if _, exists := ofLane[one.lane]; !exists {
-			ofLane[one.lane], groups = len(groups), append(groups, bindings.Group{})
+		if one.lane != lane {
+			lane, groups = one.lane, append(groups, bindings.Group{})
 		}
-		group := &groups[ofLane[one.lane]]
+		group := &groups[len(groups)-1]
 		group.Texts, group.Payments = append(group.Texts, one.ref[:]...), append(group.Payments, one.payment...)
 	}
 	slices.SortFunc(numbered, func(a, b item) int { return a.ref.Cmp(b.ref) })
@@ -97,12 +112,14 @@ func groupsOf(limits protocol.LaneLimits, orders []Order) (groups []bindings.Gro
 func gasOf(groups []bindings.Group) (most, spare uint64) {
 	for _, group := range groups {
 		count := uint64(len(group.Payments) / protocol.PaymentSize)
-		most += count*gasPerPayment + uint64(len(group.Texts)/common.HashLength)*gasPerText
-		spare += gasPerRun
+		most += count * gasPerPayment
 		if _, first, isNumbered := protocol.SplitRef(group.FirstRef); isNumbered {
-			spare += (first%128 + count - 1) / 128 * gasPerRun
+			spare += (1 + (first%128+count-1)/128) * gasPerRun
+		} else {
+			most += gasPerRunOfTexts + count*gasPerText
 		}
 	}
+	spare = max(spare, gasPerRun)
 	return most + spare, spare
 }
 
@@ -118,8 +135,6 @@ func validateBatch(d protocol.Deployment, orders []Order) error {
 			return blame(orders, i, err)
 		case order.Direction != orders[0].Direction:
 			return refuse("a batch holds deposits or burns, not both")
-		case cmp.Or(order.Lifetime, transfer.DefaultLifetime) != cmp.Or(orders[0].Lifetime, transfer.DefaultLifetime):
-			return refuse("the deposits of a batch must have one lifetime")
 		case seen[order.Ref()]:
 			return refuse("the batch has %s twice", ReferenceOf(order))
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/errgroup"
@@ -67,10 +68,10 @@ func TestScaleTheTenThousandthBatchCostsWhatTheFirstDid(t *testing.T) {
 				}
 				lastToSend, lastInAll, last := cost(9_999)
 				w.t.Logf("requests until sent: %d and %d; at the source in all: %d and %d; gas: %d, %d and %d", toSend, lastToSend, inAll, lastInAll, first, second, last)
-				if toSend > 15 || lastToSend != toSend || lastInAll > inAll || last > first || last > second+100 {
+				if toSend > mostRequests || lastToSend != toSend || lastInAll > inAll || last > first || last > second+100 {
 					w.t.Error("the last batch cost more")
 				}
-				if single := w.requestsToSend(direction, func() (Sent, error) { return w.send(orderOf(direction, Text("rent"))) }); single > 15 {
+				if single := w.requestsToSend(direction, func() (Sent, error) { return w.send(orderOf(direction, Text("rent"))) }); single > mostRequests {
 					w.t.Errorf("a payment after them took %d requests", single)
 				}
 				before := node.requests
@@ -120,7 +121,7 @@ func TestTheDearestBatchesFitATransactionOrAreRefused(t *testing.T) {
 		must.Get(w.send(NumberedDeposit(creditor, dollar, "scattered", 1<<40)))
 		var texts, scattered []Order
 		for i := range uint64(MaxBatch) {
-			texts = append(texts, Deposit(common.MaxAddress, []protocol.Amount{1, 2_000, 30_000}[i%3]*dollar, fmt.Sprint(i)))
+			texts = append(texts, Deposit(common.MaxAddress, []protocol.Amount{1, 2_000, 30_000}[i/5%3]*dollar, fmt.Sprint(i)))
 			scattered = append(scattered, NumberedDeposit(common.MaxAddress, dollar, "scattered", 1_000*i))
 		}
 		for name, orders := range map[string][]Order{"texts": texts, "scattered": scattered[:maxBatchGas/(gasPerRun+gasPerPayment)]} {
@@ -161,13 +162,13 @@ func TestABatchNamesTheOrderThatHoldsItUp(t *testing.T) {
 
 func TestInvalidBatchesAndDeadEndsAreRefusedUnsent(t *testing.T) {
 	goLive(t, audittest.New(t, alice.Address()), func(w *live) {
-		both, long := Deposit(creditor, dollar, "r"), Deposit(creditor, dollar, "long")
-		both.Numbered, long.Lifetime = Number("s", 1).Numbered, 2*transfer.DefaultLifetime
+		both := Deposit(creditor, dollar, "r")
+		both.Numbered = Number("s", 1).Numbered
 		for _, c := range []struct {
 			why   string
 			order Order
 		}{
-			{"not both", both}, {"one lifetime", long}, {"not a series", NumberedDeposit(creditor, dollar, "", 1)},
+			{"not both", both}, {"not a series", NumberedDeposit(creditor, dollar, "", 1)},
 			{"twice", NumberedDeposit(creditor, dollar, "0x73"+strings.Repeat("00", 17), 1)},
 			{"nobody could spend", Deposit(w.Deployment.Ashgrove.Custodian, dollar, "r")},
 			{"nobody could spend", Deposit(w.Deployment.Brindle.Inbox, dollar, "r")},
@@ -176,6 +177,48 @@ func TestInvalidBatchesAndDeadEndsAreRefusedUnsent(t *testing.T) {
 			_, err := w.SendBatch(w.ctx, alice, []Order{NumberedDeposit(creditor, dollar, "s", 1), c.order})
 			if !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), c.why) {
 				w.t.Errorf("want a refusal that says %q, got %v", c.why, err)
+			}
+		}
+	})
+}
+
+func TestABatchOfTextsKeepsItsOrderAndTakesItsShortestLifetime(t *testing.T) {
+	goLive(t, audittest.New(t, alice.Address()), func(w *live) {
+		var orders []Order
+		for i, dollars := range []protocol.Amount{1, 2_000, 2, 30_000, 2_001, 3} {
+			orders = append(orders, Deposit(creditor, dollars*dollar, fmt.Sprint(i)))
+		}
+		expect := func(orders []Order, lifetime time.Duration) {
+			sent := must.Get(w.SendBatch(w.ctx, alice, orders))
+			block := must.Get(w.Ashgrove.HeaderByNumber(w.ctx, sent.MinBlock[protocol.Ashgrove]))
+			got := must.Get(statusOfTx(w.t, w.World, protocol.Deposits, sent.Tx))
+			if !slices.EqualFunc(got, orders, func(t transfer.Transfer, o Order) bool {
+				return t.Ref == o.Ref() && t.Deadline.Equal(time.Unix(int64(block.Time), 0).Add(lifetime))
+			}) {
+				w.t.Errorf("its transfers are %+v", got)
+			}
+		}
+		expect(orders[:3], transfer.DefaultLifetime)
+		orders[3].Lifetime, orders[4].Lifetime = 2*time.Hour, 20*time.Minute
+		expect(orders[3:], 20*time.Minute)
+	})
+}
+
+// A new connection also asks each node for its chain's ID.
+const mostRequests = 15 - len(protocol.Sides)
+
+func TestAPaymentTakesFewRequestsUnderAFinalityTag(t *testing.T) {
+	goLive(t, audittest.NewTagged(t, alice.Address()), func(w *live) {
+		for _, direction := range protocol.Directions {
+			single := w.requestsToSend(direction, func() (Sent, error) { return w.newClient().Send(w.ctx, alice, orderOf(direction, Text("a"))) })
+			batch := func(size uint64) int {
+				orders := numbered(direction, fmt.Sprint(size), 0, size)
+				return w.requestsToSend(direction, func() (Sent, error) { return w.newClient().SendBatch(w.ctx, alice, orders) })
+			}
+			small, large := batch(80), batch(MaxBatch)
+			w.t.Logf("%s: %d requests alone, %d for 80 and %d for 500", direction, single, small, large)
+			if max(single, small) > mostRequests || large > mostRequests+3 {
+				w.t.Error("that is too many")
 			}
 		}
 	})

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -23,6 +24,7 @@ type conditions struct {
 	queue     transfer.Queue
 	// overrun is how much of a new deposit's lifetime the wait for the source's finality tag would use up.
 	overrun time.Duration
+	tagLag  uint64 // in blocks
 }
 
 // preflight refuses valid orders of one direction that would revert now, or that would end in a refund or a debt. It
@@ -57,7 +59,7 @@ func (c *Client) readConditions(ctx context.Context, both views, senders []commo
 	var hourly []byte
 	err := both.together(ctx, func(ctx context.Context) (err error) {
 		if found.snapshot, err = c.takeSnapshot(ctx, direction, both); err == nil {
-			found.overrun, err = found.tagOverrun(ctx)
+			err = source.named(found.readTag(ctx))
 		}
 		return err
 	}, func(ctx context.Context) (err error) {
@@ -103,13 +105,18 @@ func (v *view) readWelcome(ctx context.Context, orders []Order) (hourly []byte, 
 	return answers[0], isBlocked, nil
 }
 
-func (s *snapshot) tagOverrun(ctx context.Context) (time.Duration, error) {
-	if s.sourceRule.TagLag == 0 {
-		return 0, nil
+func (c *conditions) readTag(ctx context.Context) error {
+	tag, head := c.outbox.Tag(), c.source.head
+	if tag == protocol.NoTag {
+		return nil
 	}
-	head := s.source.head
-	tagged, err := s.source.RPC.HeaderByNumber(ctx, head.Number-s.sourceRule.TagLag)
-	return transfer.TagOverrun(time.Duration(head.Time-min(tagged.Time, head.Time)) * time.Second), err
+	tagged, err := c.source.unpinned.HeaderByTag(ctx, tag.String())
+	if err != nil {
+		return fmt.Errorf("read the %s block, which the bridge waits for: %w", tag, err)
+	}
+	c.tagLag = head.Number - min(tagged.Number, head.Number)
+	c.overrun = transfer.TagOverrun(time.Duration(head.Time-min(tagged.Time, head.Time)) * time.Second)
+	return nil
 }
 
 // queueOf gathers what transfer.Queue needs to predict a wait for the caps.

@@ -30,8 +30,8 @@ var (
 	// ErrMoved means that the deployment file is out of date.
 	ErrMoved = bridge.ErrMoved
 
-	// ErrVersion1 means that a transaction belongs to the bridge that this one took over.
-	ErrVersion1 = errors.New("went through the bridge of version 1, whose transfers this client cannot follow")
+	// ErrVersion1 means that a transaction belongs to the bridge that this one took over, whose logs do not show how it ended.
+	ErrVersion1 = errors.New("went through the bridge of version 1, and this client cannot follow it")
 
 	// ErrStaleAuthorization comes with ErrRefused or ErrUnconfirmed. The order is unpaid, and must be signed again.
 	ErrStaleAuthorization = errors.New("the bridge has moved since the sender signed, so it must authorize the order again")

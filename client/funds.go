@@ -59,6 +59,18 @@ func (v *view) fundsOf(ctx context.Context, owner common.Address) (funds, error)
 }
 
 func (v *view) readFunds(ctx context.Context, owners []common.Address) (map[common.Address]funds, error) {
+	found := make(map[common.Address]funds, len(owners))
+	return found, v.named(v.inquire(ctx, v.head.Hash, v.aboutFunds(owners, func(owner common.Address, f funds) { found[owner] = f })))
+}
+
+// fundsAhead is an inquiry after which fundsOf needs no request.
+func (v *view) fundsAhead(ctx context.Context, owner common.Address) inquiry {
+	return v.aboutFunds([]common.Address{owner}, func(_ common.Address, f funds) {
+		_, _ = v.funds.get(ctx, owner, func() (funds, error) { return f, nil })
+	})
+}
+
+func (v *view) aboutFunds(owners []common.Address, keep func(common.Address, funds)) inquiry {
 	spenders := v.spenders()
 	questions := []bridge.Question{
 		bridge.Word(v.Token, token.PackAuthorizationState(common.Address{}, common.Hash{})), bridge.Word(v.Token, token.PackDOMAINSEPARATOR()),
@@ -69,25 +81,23 @@ func (v *view) readFunds(ctx context.Context, owners []common.Address) (map[comm
 			questions = append(questions, bridge.Word(v.Token, token.PackAllowance(owner, spender)))
 		}
 	}
-	answers, err := bridge.Bundle(ctx, v.RPC, v.head.Hash, questions...)
-	if err != nil {
-		return nil, v.named(err)
-	}
-	if answers[0] == nil {
-		answers[1] = nil
-	}
-	found, rest := make(map[common.Address]funds, len(owners)), answers[2:]
-	for _, owner := range owners {
-		if rest[1] == nil {
-			return nil, v.named(fmt.Errorf("%s does not give balances; %w", v.Token, bridge.ErrOtherContract))
+	return inquiry{questions, func(answers [][]byte) error {
+		if answers[0] == nil {
+			answers[1] = nil
 		}
-		f := funds{hasCode: amountOf(rest[0]) > 0, balance: amountOf(rest[1]), allowed: map[common.Address]protocol.Amount{}, domain: answers[1]}
-		for i, spender := range spenders {
-			f.allowed[spender] = amountOf(rest[2+i])
+		for i, owner := range owners {
+			own := answers[2+i*(2+len(spenders)):]
+			if own[1] == nil {
+				return fmt.Errorf("%s does not give balances; %w", v.Token, bridge.ErrOtherContract)
+			}
+			f := funds{hasCode: amountOf(own[0]) > 0, balance: amountOf(own[1]), allowed: map[common.Address]protocol.Amount{}, domain: answers[1]}
+			for j, spender := range spenders {
+				f.allowed[spender] = amountOf(own[2+j])
+			}
+			keep(owner, f)
 		}
-		found[owner], rest = f, rest[2+len(spenders):]
-	}
-	return found, nil
+		return nil
+	}}
 }
 
 // amountOf decodes a number of tokens. An unlimited allowance becomes the largest Amount.

@@ -89,3 +89,35 @@ func (v *view) searchBack(ctx context.Context, query ethereum.FilterQuery, to ui
 	}
 	return errNoLog
 }
+
+// laterLogs has the logs of a query from one block on, oldest first, as far as they have been read.
+type laterLogs struct {
+	reader           *rangeReader
+	first, next, end uint64
+	logs             []types.Log
+}
+
+func (v *view) logsFrom(query ethereum.FilterQuery, first uint64) *laterLogs {
+	return &laterLogs{reader: newRangeReader(v.RPC, query), first: first, next: first, end: v.head.Number + 1}
+}
+
+// readUntil doubles the blocks that it has read until their logs are enough. It reports false if the blocks run out first.
+func (l *laterLogs) readUntil(ctx context.Context, isEnough func([]types.Log) bool) (bool, error) {
+	for !isEnough(l.logs) {
+		if l.next >= l.end {
+			return false, nil
+		}
+		var more []types.Log
+		stop := min(l.next+max(l.next-l.first, commonSpan), l.end)
+		for end := stop; end > l.next; {
+			logs, blocks, err := l.reader.read(ctx, l.next, end-1)
+			if err != nil {
+				return false, err
+			}
+			more, end = append(more, logs...), end-blocks
+		}
+		slices.Reverse(more)
+		l.logs, l.next = append(l.logs, more...), stop
+	}
+	return true, nil
+}

@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -15,16 +17,18 @@ import (
 // refsPerCall keeps one lookUp under 16 million gas, also where it has to ask version 1 about each text.
 const refsPerCall = 1_000
 
-// unrecorded is a text that is unused unless one of its owner's batches of version 1 has it.
-const unrecorded State = "unrecorded"
-
-// states has the values of IReferences.State.
-var states = [...]State{Unused, Paid, Cancelled, Expired, unrecorded}
+// states has the values of IReferences.State. The last is Unrecorded, which is unused unless addOldBatches finds it.
+var states = [...]State{Unused, Paid, Cancelled, Expired, Unused}
 
 // ownRef is a reference of one account.
 type ownRef struct {
 	owner common.Address
 	ref   common.Hash
+}
+
+func (r ownRef) isText() bool {
+	_, _, isNumbered := protocol.SplitRef(r.ref)
+	return !isNumbered
 }
 
 // claim is a reference, and what has been found out about it.
@@ -50,8 +54,8 @@ func claimsOf(owner common.Address, references []Reference) []claim {
 func (c claim) isUsed() bool { return c.State != Unused }
 
 // lookUp returns what has become of some references, with the payment of each that is paid. A text whose twin is paid
-// counts as paid. It reads no logs for a reference that is not.
-func (v *view) lookUp(ctx context.Context, asked []claim) ([]claim, error) {
+// counts as paid. It reads no logs for a reference that is not. Any other inquiries share its first request.
+func (v *view) lookUp(ctx context.Context, asked []claim, others ...inquiry) ([]claim, error) {
 	all := slices.Clone(asked)
 	var twinOf []int
 	for i, one := range asked {
@@ -61,11 +65,11 @@ func (v *view) lookUp(ctx context.Context, asked []claim) ([]claim, error) {
 			}
 		}
 	}
-	err := v.readStates(ctx, v.head.Hash, all)
-	if err != nil {
+	if err := v.readStates(ctx, v.head.Hash, all, others...); err != nil {
 		return nil, err
 	}
-	if err = v.addOldBatches(ctx, all); err == nil {
+	err := v.addOldBatches(ctx, all)
+	if err == nil {
 		err = v.addPayments(ctx, all)
 	}
 	if err != nil {
@@ -81,7 +85,7 @@ func (v *view) lookUp(ctx context.Context, asked []claim) ([]claim, error) {
 }
 
 // readStates asks the References contract about some claims, as of a block.
-func (v *view) readStates(ctx context.Context, at common.Hash, claims []claim) error {
+func (v *view) readStates(ctx context.Context, at common.Hash, claims []claim, inquiries ...inquiry) error {
 	state, err := v.state(ctx)
 	if err != nil {
 		return err
@@ -95,55 +99,91 @@ func (v *view) readStates(ctx context.Context, at common.Hash, claims []claim) e
 		group := &groups[open[claims[i].owner]]
 		*group = append(*group, &claims[i])
 	}
-	questions := make([]bridge.Question, len(groups))
-	for i, group := range groups {
-		refs := make([][32]byte, len(group))
-		for j, one := range group {
-			refs[j] = one.ref
-		}
-		questions[i] = bridge.Question{To: state.Contracts.References, Input: references.PackLookUp(group[0].owner, refs), Size: 64 + 64*len(refs)}
+	for _, group := range groups {
+		inquiries = append(inquiries, v.aboutClaims(state.Contracts.References, group))
 	}
-	answers, err := bridge.Bundle(ctx, v.RPC, at, questions...)
-	if err != nil {
-		return err
+	return v.inquire(ctx, at, inquiries...)
+}
+
+// aboutClaims asks for the states of one owner's claims, and after a takeover for the hash of its old batches.
+func (v *view) aboutClaims(record common.Address, group []*claim) inquiry {
+	refs, owner := make([][32]byte, len(group)), group[0].owner
+	for i, one := range group {
+		refs[i] = one.ref
 	}
-	for i, group := range groups {
-		uses, _ := references.UnpackLookUp(answers[i])
-		for j, one := range group {
-			if len(uses) != len(group) || int(uses[j].State) >= len(states) {
-				return fmt.Errorf("%s does not say which references are used; %w", state.Contracts.References, bridge.ErrOtherContract)
+	questions := []bridge.Question{{To: record, Input: references.PackLookUp(owner, refs), Size: 64 + 64*len(refs)}}
+	if v.Version1 != (common.Address{}) && slices.ContainsFunc(group, (*claim).isText) {
+		questions = append(questions, bridge.Word(record, references.PackOldBatches(owner)))
+	}
+	return inquiry{questions, func(answers [][]byte) error {
+		uses, _ := references.UnpackLookUp(answers[0])
+		for i, one := range group {
+			if len(uses) != len(group) || int(uses[i].State) >= len(states) || answers[len(answers)-1] == nil {
+				return fmt.Errorf("%s does not say which references are used; %w", record, bridge.ErrOtherContract)
 			}
-			one.State, one.searchFrom = states[uses[j].State], uses[j].SearchFrom
+			if one.State, one.searchFrom = states[uses[i].State], uses[i].SearchFrom; len(answers) > 1 && one.isText() {
+				one.batches = common.Hash(answers[1])
+			}
 		}
-	}
-	return nil
+		return nil
+	}}
 }
 
 // markFinal sets Final in what lookUp returned. A cancellation has no amount, so it is held to the deepest lane.
 func (v *view) markFinal(ctx context.Context, found []claim) error {
-	state, err := v.state(ctx)
+	rule, err := v.rule(ctx)
 	if err != nil {
 		return err
 	}
-	var ended []claim
-	var places []int
+	state, _ := v.state(ctx) // rule has read it.
+	var ended []*claim
 	for i, one := range found {
 		if one.State == Paid {
-			found[i].Final = state.rule.FinalAt(state.Limits().LaneOf(one.Payment.Amount), one.Payment.Block) <= v.head.Number
+			found[i].Final = rule.FinalAt(state.Limits().LaneOf(one.Payment.Amount), one.Payment.Block) <= v.head.Number
 		} else if one.isUsed() {
-			ended, places = append(ended, one), append(places, i)
+			ended = append(ended, &found[i])
 		}
 	}
-	number := state.rule.FinalBlock(protocol.Lanes-1, v.head.Number)
-	if len(ended) == 0 || number < v.DeployedAt {
-		return nil
+	if final := rule.FinalBlock(protocol.Lanes-1, v.head.Number); len(ended) > 0 && final >= v.DeployedAt {
+		return v.markEndedBy(ctx, final, state.Contracts.References, ended)
 	}
-	final, err := v.RPC.HeaderByNumber(ctx, number)
-	if err == nil {
-		err = v.readStates(ctx, final.Hash, ended)
+	return nil
+}
+
+// markEndedBy sets Final in those of one owner's claims that were already cancelled or expired at the final block. That
+// block's state may be pruned. So it reads the oldest state that nodes keep, and rules out what happened between the two.
+func (v *view) markEndedBy(ctx context.Context, final uint64, record common.Address, ended []*claim) error {
+	kept, err := v.RPC.HeaderByNumber(ctx, max(final, v.head.Number-min(v.head.Number, maxStepBack)))
+	if err != nil {
+		return err
 	}
-	for i, then := range ended {
-		found[places[i]].Final = err == nil && then.State == found[places[i]].State
+	then, owner := make([]claim, len(ended)), ended[0].owner
+	for i, one := range ended {
+		then[i] = *one
 	}
-	return err
+	if err := v.readStates(ctx, kept.Hash, then); err != nil {
+		return err
+	}
+	since := v.logsFrom(filter([]common.Address{record}, cancelledTopic, addressTopic(owner)), final+1)
+	isFresh := map[common.Hash]bool{}
+	if _, err := since.readUntil(ctx, func([]types.Log) bool { return false }); err != nil {
+		return err
+	}
+	for i := range since.logs {
+		event, err := references.UnpackCancelledEvent(&since.logs[i])
+		if err != nil {
+			return err
+		}
+		isFresh[event.Ref] = true
+	}
+	var window bindings.IMintWindow
+	if slices.ContainsFunc(ended, func(one *claim) bool { return one.State == Expired }) {
+		if window, err = v.windowOf(ctx, kept.Hash, owner); err != nil {
+			return err
+		}
+	}
+	for i, one := range ended {
+		one.Final = then[i].State == one.State && !isFresh[one.ref] && (one.State != Expired || window.UsedAt.Uint64() <= final)
+	}
+	return nil
 }

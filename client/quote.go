@@ -92,7 +92,7 @@ func (c *conditions) quote(from common.Address, order Order) Quote {
 	quote := Quote{
 		Fits:           wait == 0,
 		Lane:           lane,
-		Confirmations:  c.sourceRule.Required(lane, c.source.head.Number+1),
+		Confirmations:  c.outbox.Depth().WithTagLag(c.tagLag).Required(lane, c.source.head.Number+1),
 		FinalityTag:    c.outbox.Tag(),
 		Signatures:     uint64(c.inbox.Threshold),
 		Paused:         c.outbox.Paused || c.inbox.Paused,

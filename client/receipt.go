@@ -19,8 +19,7 @@ type receipt struct {
 	Status    hexutil.Uint64 `json:"status"`
 	Logs      ethrpc.LogList `json:"logs"`
 
-	events       []bridge.Event
-	isOfVersion1 bool // The bridge that this one took over has logged something in it.
+	events []bridge.Event
 }
 
 // receipt returns a transaction's receipt. The error is ErrNotFound if the nodes have none up to the view's block.
@@ -35,11 +34,14 @@ func (v *view) receipt(ctx context.Context, tx common.Hash) (*receipt, error) {
 	if uint64(found.Block) > v.head.Number {
 		return nil, ethrpc.ErrNotFound
 	}
-	found.isOfVersion1 = slices.ContainsFunc(found.Logs, func(log types.Log) bool { return log.Address == v.Version1 })
+	return &found, found.decode(v)
+}
+
+func (r *receipt) decode(v *view) (err error) {
 	sources := v.Sources()
 	// SECURITY: any other contract in the transaction can log a lookalike of the bridge's events.
-	found.events, err = v.Decode(slices.DeleteFunc(found.Logs, func(log types.Log) bool { return !slices.Contains(sources, log.Address) }))
-	return &found, err
+	r.events, err = v.Decode(slices.DeleteFunc(slices.Clone(r.Logs), func(log types.Log) bool { return !slices.Contains(sources, log.Address) }))
+	return err
 }
 
 // holds returns ErrNotFound unless a receipt's block is one of the view's. Some kinds of node keep the receipts

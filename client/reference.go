@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -164,9 +165,13 @@ func checkClean(found []claim) error {
 func (c *Client) NextInWindow(ctx context.Context, owner common.Address) (uint64, error) {
 	return read(ctx, c, func(both views) (uint64, error) {
 		v := both[protocol.Brindle]
-		window, err := bridge.View(ctx, v.RPC, v.Custodian, v.head.Hash, bridge.Mint.PackWindowOf(owner), bridge.Mint.UnpackWindowOf)
+		window, err := v.windowOf(ctx, v.head.Hash, owner)
 		return uint64(window.Highest) + 1, errors.Join(err, v.behind)
 	})
+}
+
+func (v *view) windowOf(ctx context.Context, at common.Hash, owner common.Address) (bindings.IMintWindow, error) {
+	return bridge.View(ctx, v.RPC, v.Custodian, at, bridge.Mint.PackWindowOf(owner), bridge.Mint.UnpackWindowOf)
 }
 
 // windowSize is how many numbers a window holds.

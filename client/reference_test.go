@@ -278,7 +278,7 @@ func TestAMoveKeepsReferencesAndVoidsSignedOrders(t *testing.T) {
 		}
 		must.Get(w.Submit(w.ctx, sponsor, w.sign(alice, orders[2])))
 		must.Get(w.SendBatch(w.ctx, alice, orders[3:])) // It has to approve the new Vault.
-		if again := must.Get(w.send(orders[0])); again.Tx != first.Tx || again.Traceable() != nil {
+		if again := must.Get(w.send(orders[0])); again.Tx != first.Tx || again.OtherBridge != (common.Address{}) {
 			w.t.Errorf("a retry gave %+v", again)
 		}
 		w.expectQueued(protocol.Deposits, 4*dollar)
@@ -299,6 +299,26 @@ func TestScaleTheLongestSearchForANumberTakesFewRoundTrips(t *testing.T) {
 		got := must.Get(clientOf(w, ethrpc.NewQuorum(w.Ashgrove), ethrpc.NewQuorum(provider)).LookUp(t.Context(), protocol.Payouts, alice.Address(), Number("s", 0)))
 		if t.Logf("with ranges of %d: %d requests", maxRange, provider.Requests); got.Uses[0].Payment.Tx != tx || provider.Requests > most {
 			t.Errorf("it gave %v", got.Uses)
+		}
+	}
+}
+
+// A node keeps the state of 128 blocks, and a tag can be thousands behind.
+func TestACancellationOrAnExpiryBecomesFinalWithoutOldState(t *testing.T) {
+	w := audittest.NewTagged(t, alice.Address())
+	w.Brindle.KeepsStates = 128
+	before, asked := w.Brindle.Tip().Number, []Reference{Text("rent"), Number(transfer.WindowSeries, 0)}
+	callUnchecked(w, w.Status(protocol.Brindle).Contracts.References, references.PackCancel([][32]byte{asked[0].Ref()}, common.Hash{}))
+	burnUnchecked(w, Number(transfer.WindowSeries, windowSize))
+	for _, later := range []int{1, 300} {
+		w.Brindle.Pass(later)
+		for final := range uint64(3) {
+			w.Brindle.Finalized = before + final
+			got, err := inMemory(w).LookUp(t.Context(), protocol.Payouts, alice.Address(), asked...)
+			want := []Use{{Reference: asked[0], State: Cancelled, Final: final >= 1}, {Reference: asked[1], State: Expired, Final: final >= 2}}
+			if err != nil || !slices.Equal(got.Uses, want) {
+				t.Errorf("%d blocks later, with %d of the two final: %#v, %v", later, final, got.Uses, err)
+			}
 		}
 	}
 }

@@ -28,23 +28,11 @@ type Sent struct {
 	OtherBridge common.Address `json:"other_bridge,omitzero"`
 }
 
-// Traceable returns nil if this client's Status and Wait can follow the payment, and otherwise an ErrRefused that says why not.
-func (s Sent) Traceable() error {
-	if s.OtherBridge == (common.Address{}) {
-		return nil
-	}
-	return refuse("the reference has been paid in transaction %s, through the bridge of version 1 at %s, whose transfers this client cannot follow",
-		s.Tx, s.OtherBridge)
-}
-
 // Pay sends an order and waits until the transfer has ended. It resends the order if a reorg drops it.
 // It is safe to call again with the same order.
 func (c *Client) Pay(ctx context.Context, key Key, order Order, options WaitOptions) (transfer.Transfer, error) {
 	for again := false; ; again = true {
 		sent, err := c.send(ctx, key, order, true)
-		if err == nil {
-			err = sent.Traceable()
-		}
 		if again && errors.Is(err, ErrRefused) {
 			err = refusedAgain(err)
 		}
@@ -58,6 +46,8 @@ func (c *Client) Pay(ctx context.Context, key Key, order Order, options WaitOpti
 		case errors.Is(err, errResend):
 			sleep(ctx, pollEvery)
 			continue
+		case errors.Is(err, ErrVersion1):
+			return transfer.Transfer{}, refuse("the reference has been paid in %w", err)
 		case ours < 0:
 			return transfer.Transfer{}, err
 		}
@@ -111,7 +101,11 @@ func (p *payment) isUsed(ctx context.Context, at *view) (_ bool, err error) {
 	for i, order := range p.orders {
 		asked[i] = claimOf(p.from, ReferenceOf(order))
 	}
-	p.found, err = at.lookUp(ctx, asked)
+	var others []inquiry
+	if p.found == nil {
+		others = append(others, at.fundsAhead(ctx, p.from))
+	}
+	p.found, err = at.lookUp(ctx, asked, others...)
 	return slices.ContainsFunc(p.found, claim.isUsed), err
 }
 
@@ -181,7 +175,7 @@ func (p *payment) result(ctx context.Context, at *view, ours []common.Hash) (sen
 		sent = Sent{paid.Tx, transfer.MinBlockOn(at.side, paid.Block), !slices.Contains(ours, paid.Tx), paid.OtherBridge}
 	}
 	switch {
-	case isWhole && (len(ours) > 0 || at.behind == nil || p.willWait && sent.Traceable() == nil):
+	case isWhole && (len(ours) > 0 || at.behind == nil || p.willWait):
 		return sent, nil
 	case len(ours) > 0:
 		// SECURITY: what this call sent is public, and is good again if a reorg drops the other use.

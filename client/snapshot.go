@@ -26,7 +26,7 @@ type snapshot struct {
 	source, destination *view
 
 	outbox, inbox    bridge.Status          // of the source and of the destination
-	sourceRule, rule protocol.Confirmations // what is final on each
+	sourceRule, rule protocol.Confirmations // what is final on each, after readFinality
 	books            bridge.Books           // the destination's
 	// through is the last entry of each lane that the request is about, so that one read can fetch many.
 	through [protocol.Lanes]uint64
@@ -65,11 +65,19 @@ func (c *Client) takeSnapshot(ctx context.Context, direction protocol.Direction,
 	); err != nil {
 		return nil, err
 	}
-	s.outbox, s.sourceRule, s.inbox, s.rule, s.books = source.Status, source.rule, destination.Status, destination.rule, destination.books
+	s.outbox, s.inbox, s.books = source.Status, destination.Status, destination.books
 	for lane, tip := range s.outbox.Outbox {
 		s.outboxLogs[lane] = &laneLog{contract: s.source.Bridge, lane: lane, event: bridge.QueuedTopic, tip: bridge.TallyOf(tip)}
 	}
 	return s, nil
+}
+
+// readFinality is a step of its own because a payment needs none of it, and a finality tag makes it cost requests.
+func (s *snapshot) readFinality(ctx context.Context, both views) error {
+	return both.together(ctx,
+		func(ctx context.Context) (err error) { s.rule, err = s.destination.rule(ctx); return err },
+		func(ctx context.Context) (err error) { s.sourceRule, err = s.source.rule(ctx); return err },
+	)
 }
 
 func (s *snapshot) status() bridge.DirectionStatus {

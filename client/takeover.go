@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,41 +13,34 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/fsutil"
 	"trestle.example/trestle/internal/version1"
-	"trestle.example/trestle/protocol"
 )
 
 // addOldBatches settles the texts whose owners may have sent batches through version 1. The contract cannot see into those,
 // so it calls a text cancelled even if one of them has paid it.
+//
+// SECURITY: one hash in a call lets all of its texts through. So each is checked, whatever a node has said of its state.
 func (v *view) addOldBatches(ctx context.Context, claims []claim) error {
-	texts := map[common.Address][]*claim{}
+	texts, hashes := map[common.Address][]*claim{}, map[common.Address]common.Hash{}
 	for i, one := range claims {
-		_, _, isNumbered := protocol.SplitRef(one.ref)
-		if one.State == unrecorded || one.isUsed() && !isNumbered && v.Version1 != (common.Address{}) {
-			texts[one.owner] = append(texts[one.owner], &claims[i])
+		if one.isText() {
+			texts[one.owner], hashes[one.owner] = append(texts[one.owner], &claims[i]), cmp.Or(hashes[one.owner], one.batches)
 		}
 	}
 	state, err := v.state(ctx)
-	if err != nil || len(texts) == 0 {
-		return err
-	}
-	owners := slices.Collect(maps.Keys(texts))
-	questions := make([]bridge.Question, len(owners))
-	for i, owner := range owners {
-		questions[i] = bridge.Word(state.Contracts.References, references.PackOldBatches(owner))
-	}
-	hashes, err := v.words(ctx, questions...)
-	for i := 0; err == nil && i < len(owners); i++ {
-		if hashes[i] != (common.Hash{}) {
-			err = v.searchOldBatches(ctx, owners[i], hashes[i], texts[owners[i]])
+	// SECURITY: the hash does not cover recipients and amounts. So neither one node's word is kept, nor what a reorg may replace.
+	isSettled := !v.isAlone && state.InPhase() != bridge.Waiting
+	for owner, hash := range hashes {
+		if err == nil && hash != (common.Hash{}) {
+			err = v.searchOldBatches(ctx, owner, hash, texts[owner], isSettled)
 		}
 	}
 	return err
 }
 
 // searchOldBatches reads an owner's batches if no earlier call has. Their file is only a cache, so its errors are ignored.
-func (v *view) searchOldBatches(ctx context.Context, owner common.Address, hash common.Hash, texts []*claim) error {
+func (v *view) searchOldBatches(ctx context.Context, owner common.Address, hash common.Hash, texts []*claim, isSettled bool) error {
 	kept, folder := &v.oldBatches, v.cacheDir
-	if v.isAlone { // SECURITY: the hash does not cover recipients and amounts, so one node's word is not kept.
+	if !isSettled {
 		kept, folder = &v.hearsayBatches, ""
 	}
 	path := filepath.Join(folder, fmt.Sprintf("batches-%d-%x-%x", v.ChainID, v.Version1, owner))
@@ -70,8 +62,6 @@ func (v *view) searchOldBatches(ctx context.Context, owner common.Address, hash 
 			one.batches = hash
 			if sent, found := batches.Find(one.ref); found && (one.State != Paid || sent.Block < one.searchFrom) {
 				one.State, one.Payment = Paid, oldPayment(sent, sent.Payments[0])
-			} else if one.State == unrecorded {
-				one.State = Unused
 			}
 		}
 		return nil

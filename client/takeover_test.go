@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -9,10 +11,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/internal/version1"
 	"trestle.example/trestle/internal/version1/version1test"
@@ -123,7 +127,7 @@ func TestOldBatchesAreReadOnceAndTheirCacheIsSafeToLose(t *testing.T) {
 		w.Ashgrove.Hide = func(log types.Log) bool { return log.BlockNumber > 100 && log.BlockNumber < 300 }
 		w.t.Logf("the payment that read the rest took %d requests", pay("first"))
 		warm := pay("second")
-		if restart(); max(warm, pay("third")) > 15 {
+		if restart(); max(warm, pay("third")) > mostRequests {
 			w.t.Error("a later payment took over 15 requests")
 		}
 
@@ -154,7 +158,7 @@ func TestAfterATakeoverTheLargestBatchesStillFit(t *testing.T) {
 	goLive(t, old.World, func(w *live) {
 		var texts []Order
 		for i := range MaxBatch {
-			texts = append(texts, Deposit(common.MaxAddress, dollar, fmt.Sprint(i)))
+			texts = append(texts, Deposit(common.MaxAddress, protocol.Amount(1+i/5%2*2_000)*dollar, fmt.Sprint(i)))
 		}
 		must.Get(w.SendBatch(w.ctx, alice, texts))
 		if most, _ := gasOf(batchOf(texts...).Groups); w.nodes[protocol.Ashgrove].lastGas > most {
@@ -186,8 +190,8 @@ func TestADebtOfVersion1IsPaidAheadOfNewOnes(t *testing.T) {
 	if got, err := c.Status(t.Context(), payment); err != nil || len(got) != 1 || got[0].Debt != (transfer.Fate{Paid: 5 * dollar}) {
 		t.Errorf("the payment shows %+v, %v", got, err)
 	}
-	if _, err := c.Status(t.Context(), oldDeposit); err == nil || errors.Is(err, ErrUnknown) || !strings.Contains(err.Error(), "version 1") {
-		t.Errorf("a deposit into version 1 gave %v", err)
+	if got, err := c.Status(t.Context(), oldDeposit); err != nil || got[0].Stage != transfer.Minted {
+		t.Errorf("a deposit into version 1 gave %+v, %v", got, err)
 	}
 }
 
@@ -195,14 +199,69 @@ func TestBeforeTheHandoverNothingIsPaidOrCancelled(t *testing.T) {
 	old := version1test.New(t, alice.Address())
 	tx := old.SendOldBatch(protocol.Deposits, alice.Address(), oldPayments("a")...)
 	old.Close()
+	_, err := dialed(t, old.World, served(t, old.Ashgrove)).Pay(t.Context(), alice, oldOrder(protocol.Deposits, "a"), WaitOptions{})
+	if !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), "has been paid in transaction "+tx.Hex()) {
+		t.Errorf("a wait for a payment that version 1 has yet to deliver gave %v", err)
+	}
 	goLive(t, old.World, func(w *live) {
 		_, err := w.send(oldOrder(protocol.Deposits, "b"))
 		_, uncancelled := w.Cancel(w.ctx, alice, protocol.Deposits, Text("b"))
 		if !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), "not open yet") || !errors.Is(uncancelled, ErrRefused) {
 			w.t.Errorf("it gave %v and %v", err, uncancelled)
 		}
-		if _, err := w.Pay(w.ctx, alice, oldOrder(protocol.Deposits, "a"), WaitOptions{}); err == nil || !strings.Contains(err.Error(), "has been paid in transaction "+tx.Hex()) {
-			w.t.Errorf("a wait for an old payment gave %v", err)
+	})
+}
+
+// forgetful says that the first of the references that it is asked about is unused, whatever its owner's old batches have.
+type forgetful struct{ *miner }
+
+func (f forgetful) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	output, err := f.miner.Call(ctx, call, at)
+	if bytes.Contains(call.Data, references.PackLookUp(alice.Address(), nil)[:4]) {
+		output = bytes.Replace(output, common.Hash{31: 4}.Bytes(), common.Hash{}.Bytes(), 1)
+	}
+	return output, err
+}
+
+func TestALyingNodeCannotHaveAnOldBatchPaidAgainBesideANewText(t *testing.T) {
+	old, _ := takenOver(t)
+	goLive(t, old.World, func(w *live) {
+		honest, brindle := w.nodes[protocol.Ashgrove], ethrpc.NewQuorum(w.nodes[protocol.Brindle])
+		for _, nodes := range [][]ethrpc.Client{{forgetful{honest}, honest, honest}, {forgetful{honest}}} {
+			orders := []Order{oldOrder(protocol.Deposits, "b"), oldOrder(protocol.Deposits, "new")}
+			_, err := clientOf(w.World, ethrpc.NewQuorum(nodes...), brindle).SendBatch(w.ctx, alice, orders)
+			w.expectQueued(protocol.Deposits, 0)
+			w.expectRefusedAs(err, ErrUsed)
 		}
 	})
+}
+
+func TestAnOrderThatWasSignedForVersion1IsStale(t *testing.T) {
+	old, _ := takenOver(t)
+	goLive(t, old.World, func(w *live) {
+		a := Authorization{Order: Burn(creditor, dollar, "r"), From: alice.Address(), ValidBefore: 1 << 39, Bridge: old.Old.Brindle.Bridge}
+		a.Signature = must.Get(accountOf(alice).sign(w.digest(a)))
+		a.Bridge = common.Address{} // Version 1 had no such field.
+		_, alone := w.Submit(w.ctx, sponsor, a)
+		for _, err := range []error{alone, w.SubmitBatch(w.ctx, sponsor, []Authorization{a})[0].Err} {
+			if !errors.Is(err, ErrStaleAuthorization) {
+				w.t.Errorf("it gave %v", err)
+			}
+		}
+	})
+}
+
+// The running hash covers only the references, so it is the same on both branches.
+func TestABatchThatWasReadBeforeTheHandoverIsNotKeptThroughAReorg(t *testing.T) {
+	folder := t.TempDir()
+	for _, amount := range []protocol.Amount{dollar, 2 * dollar} {
+		branch := version1test.New(t, alice.Address())
+		branch.SendOldBatch(protocol.Deposits, alice.Address(), version1.Payment{Ref: Text("a").Ref(), To: creditor, Amount: amount})
+		branch.Close()
+		c := inMemory(branch.World)
+		c.ashgrove.cacheDir = folder
+		if got := must.Get(c.LookUp(t.Context(), protocol.Deposits, alice.Address(), Text("a"))).Uses[0]; got.Payment.Amount != amount {
+			t.Errorf("%s was paid, but %s", amount, got)
+		}
+	}
 }

@@ -24,7 +24,10 @@ func (tr *tracer) snapshot(ctx context.Context, direction protocol.Direction) (s
 	if s = tr.snapshots[direction]; s != nil {
 		return s, nil
 	}
-	if s, err = tr.client.takeSnapshot(ctx, direction, tr.views); err != nil {
+	if s, err = tr.client.takeSnapshot(ctx, direction, tr.views); err == nil {
+		err = s.readFinality(ctx, tr.views)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if tr.snapshots == nil {

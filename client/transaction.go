@@ -137,9 +137,8 @@ func (tr *tracer) byReceipt(ctx context.Context, direction protocol.Direction, t
 	if transfers := slices.Concat(sent, delivered, paid); len(transfers) > 0 {
 		return transfers, nil
 	}
-	if included.isOfVersion1 {
-		return nil, fmt.Errorf("transaction %s is in %s block %d, and %w; look up its reference to see what it paid",
-			tx, source.name, placed.Block, ErrVersion1)
+	if transfers, err := tr.byOldLogs(ctx, source, included.Logs); err != nil || len(transfers) > 0 {
+		return transfers, err
 	}
 	if slices.ContainsFunc(included.events, isDelivery) {
 		return nil, tr.unknown(false, "Transaction %s is in %s block %d, and delivered entries that their source does not show. "+

@@ -22,6 +22,8 @@ type view struct {
 	bridge.Bridge
 	nodes *ethrpc.Quorum
 	head  ethrpc.Header
+	// unpinned is nodes without the check that an answer is of head's branch, which is good enough for an estimate.
+	unpinned *ethrpc.Quorum
 
 	// behind is why the view is good only for what is final, and for sending.
 	behind error
@@ -30,24 +32,24 @@ type view struct {
 	isAlone bool
 
 	states memo[struct{}, ledgerState]
+	rules  memo[struct{}, protocol.Confirmations]
 	funds  memo[common.Address, funds]
 	pages  memo[page, logged]
 }
 
-// ledgerState is the state of one ledger's contracts, and what is final there.
+// ledgerState is the state of one ledger's contracts.
 type ledgerState struct {
 	bridge.Status
 	books bridge.Books
-	rule  protocol.Confirmations
 }
 
 // at returns the ledger as of a block, as most of the listed nodes show it.
 func (l *endpoint) at(head ethrpc.Header) *view { return l.through(l.nodes, head) }
 
-func (l *endpoint) through(nodes *ethrpc.Quorum, head ethrpc.Header) *view {
-	nodes = nodes.At(head)
+func (l *endpoint) through(unpinned *ethrpc.Quorum, head ethrpc.Header) *view {
+	nodes := unpinned.At(head)
 	return &view{
-		endpoint: l, Bridge: bridge.Bridge{RPC: nodes, End: l.End}, nodes: nodes, head: head,
+		endpoint: l, Bridge: bridge.Bridge{RPC: nodes, End: l.End}, nodes: nodes, head: head, unpinned: unpinned,
 		behind: l.named(ethrpc.Behind(head, 0, l.maxHeadAge, time.Now())),
 	}
 }
@@ -88,11 +90,41 @@ func (l *endpoint) named(err error) error {
 // state reads the contracts' state once.
 func (v *view) state(ctx context.Context) (ledgerState, error) {
 	return v.states.get(ctx, struct{}{}, func() (s ledgerState, err error) {
-		if s.Status, s.books, err = v.StatusAndBooks(ctx, v.head.Hash); err == nil {
-			s.rule, err = v.Finality(ctx, s.Status, v.head.Number)
-		}
+		s.Status, s.books, err = v.StatusAndBooks(ctx, v.head.Hash)
 		return s, v.named(err)
 	})
+}
+
+// rule reads what is final once.
+func (v *view) rule(ctx context.Context) (protocol.Confirmations, error) {
+	return v.rules.get(ctx, struct{}{}, func() (rule protocol.Confirmations, _ error) {
+		state, err := v.state(ctx)
+		if err != nil {
+			return rule, err
+		}
+		rule, err = v.Finality(ctx, state.Status, v.head.Number)
+		return rule, v.named(err)
+	})
+}
+
+// inquiry is some questions, and what to do with their answers.
+type inquiry struct {
+	questions []bridge.Question
+	take      func(answers [][]byte) error
+}
+
+// inquire makes some inquiries at a block, in as few requests as they fit.
+func (v *view) inquire(ctx context.Context, at common.Hash, inquiries ...inquiry) error {
+	var questions []bridge.Question
+	for _, one := range inquiries {
+		questions = append(questions, one.questions...)
+	}
+	answers, err := bridge.Bundle(ctx, v.RPC, at, questions...)
+	for i := 0; err == nil && i < len(inquiries); i++ {
+		count := len(inquiries[i].questions)
+		answers, err = answers[count:], inquiries[i].take(answers[:count])
+	}
+	return err
 }
 
 // words returns the words of the answers to some questions, all of which must be answered.

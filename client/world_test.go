@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
@@ -84,6 +85,20 @@ func statusOf(t *testing.T, w *audittest.World, direction protocol.Direction, nu
 	got, err := tracerOf(t, w).byID(t.Context(), transfer.ID{Direction: direction, Number: number})
 	must.NoError(t, err)
 	return got
+}
+
+// statusOfTx is Status without a server, for a transaction that has logged something.
+func statusOfTx(t *testing.T, w *audittest.World, direction protocol.Direction, tx common.Hash) ([]transfer.Transfer, error) {
+	tr, found := tracerOf(t, w), &receipt{Status: 1}
+	for _, block := range w.Source(direction).Blocks {
+		for _, log := range block.Logs {
+			if log.TxHash == tx {
+				found.Block, found.Logs = hexutil.Uint64(block.Number), append(found.Logs, log)
+			}
+		}
+	}
+	must.NoError(t, found.decode(tr.views[direction.Source()]))
+	return tr.byReceipt(t.Context(), direction, tx, found)
 }
 
 // paying returns the transaction of a batch that holds one deposit.

@@ -135,6 +135,8 @@ type Transfer struct {
 	Reason    Reason             `json:"reason,omitempty"` // empty once it has ended
 	Direction protocol.Direction `json:"direction"`
 	ID        ID                 `json:"id,omitzero"`
+	// Version1 means that it went through the bridge that this one took over. This bridge gives its ID to another transfer.
+	Version1 bool `json:"version1,omitempty"`
 
 	Kind      string          `json:"kind,omitempty"` // deposit, burn or refund
 	Sender    common.Address  `json:"sender,omitzero"`

@@ -47,6 +47,9 @@ func describe(d protocol.Deployment, transfers ...transfer.Transfer) string {
 		if t.Kind != "" {
 			row(t.Kind, "%s, %s from %s to %s", t.ID, t.Amount, t.Sender, t.Recipient)
 		}
+		if t.Version1 {
+			row("bridge", "version 1, whose IDs this one uses again, so ask by the transaction")
+		}
 		crossing(t)
 		if t.Refund != nil {
 			row("refund", "%s", t.Refund.ID)
@@ -58,7 +61,9 @@ func describe(d protocol.Deployment, transfers ...transfer.Transfer) string {
 		if t.PaidBy != (common.Hash{}) {
 			row("paid by", "%s", t.PaidBy)
 		}
-		if t.Reason == transfer.ForDelivery || t.Stage == transfer.Owed {
+		if t.Version1 && t.Stage == transfer.Owed {
+			row("to finish", "trestle pay-debt %s", t.Leg().Recipient)
+		} else if t.Reason == transfer.ForDelivery || t.Stage == transfer.Owed {
 			row("to finish", "trestle relay %s", t.ID)
 		}
 	}

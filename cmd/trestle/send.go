@@ -151,9 +151,6 @@ type payer interface {
 
 func (s *sending) pay(ctx context.Context, w *wallet, bridge payer, key client.Key, order client.Order) (client.Sent, transfer.Transfer, error) {
 	sent, err := bridge.Send(ctx, key, order)
-	if err == nil && s.waits() {
-		err = sent.Traceable()
-	}
 	if err != nil {
 		return sent, transfer.Transfer{}, err
 	}
@@ -170,7 +167,8 @@ func (s *sending) pay(ctx context.Context, w *wallet, bridge payer, key client.K
 func (s *sending) follow(ctx context.Context, w *wallet, bridge payer, key client.Key, order client.Order, sent client.Sent) (transfer.Transfer, error) {
 	if s.waits() {
 		paid, err := bridge.Pay(ctx, key, order, w.watching(s.final))
-		if errors.Is(err, client.ErrRefused) { // Pay does not know that this run may have sent something, even if another paid.
+		// Pay does not know that this run may have sent something, even if another paid.
+		if errors.Is(err, client.ErrRefused) && !errors.Is(err, client.ErrVersion1) {
 			reason := strings.TrimPrefix(err.Error(), client.ErrRefused.Error()+": ")
 			err = fmt.Errorf("%w, but cannot be sent again now: %s", client.ErrUnconfirmed, reason)
 		}
@@ -180,11 +178,8 @@ func (s *sending) follow(ctx context.Context, w *wallet, bridge payer, key clien
 		Direction: order.Direction, Sender: key.Address(), Recipient: order.To, Amount: order.Amount, Ref: order.Ref(), Numbered: order.Numbered,
 		Source: transfer.Tx{Hash: sent.Tx, Block: sent.MinBlock[order.Direction.Source()]},
 	}
-	if sent.Traceable() != nil {
-		return stageless, nil
-	}
 	transfers, err := bridge.Status(ctx, sent.Tx)
-	if errors.Is(err, client.ErrCannotTell) && ctx.Err() == nil {
+	if isOld := (sent.OtherBridge != common.Address{}); (errors.Is(err, client.ErrCannotTell) || isOld && err != nil) && ctx.Err() == nil {
 		w.say("its stage: %v", err)
 		return stageless, nil
 	}

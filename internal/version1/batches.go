@@ -21,7 +21,7 @@ import (
 var ErrNoLog = errors.New("the node lacks the log; ask again, or use a node that keeps old logs")
 
 const (
-	// A Queued log has six words, and then records: kind (1), sender (20), recipient (20), amount (6), detail (5) and reference (32).
+	// A Queued log has six words, and then records: an entry and its reference.
 	recordsOffset, recordLength = 6 * common.HashLength, 84
 	// batchesPerQuery keeps a reply under 3 MB, unless one block has more of them.
 	batchesPerQuery = 32
@@ -53,13 +53,10 @@ func RecordsOf(data []byte) [][]byte {
 }
 
 // SentIn returns what a sender queued in a block, through the end that a bridge took over or through one before that.
-func SentIn(ctx context.Context, heir bridge.Bridge, at common.Hash, sender common.Address, block uint64) (_ []Sent, err error) {
-	var ends []common.Address
-	for end := heir.Version1; end != (common.Address{}) && !slices.Contains(ends, end); {
-		ends = append(ends, end)
-		if end, err = bridge.View(ctx, heir.RPC, end, at, bridge.Endpoint.PackPredecessor(), bridge.Endpoint.UnpackPredecessor); err != nil {
-			return nil, err
-		}
+func SentIn(ctx context.Context, heir bridge.Bridge, at common.Hash, sender common.Address, block uint64) ([]Sent, error) {
+	ends, err := Ends(ctx, heir, at)
+	if err != nil {
+		return nil, err
 	}
 	return sentBetween(ctx, heir.RPC, ends, sender, block, block)
 }
@@ -72,10 +69,8 @@ func sentBetween(ctx context.Context, node ethrpc.Client, ends []common.Address,
 	for _, log := range logs {
 		one := Sent{Tx: log.TxHash, Block: log.BlockNumber, End: log.Address, index: log.Index}
 		for _, record := range RecordsOf(log.Data) {
-			// A refund names the deposit's recipient as its sender.
-			if protocol.Kind(record[0]) != protocol.Refund {
-				amount := protocol.Amount(uint64(record[41])<<40 | protocol.Uint40(record[42:]))
-				one.Payments = append(one.Payments, Payment{common.Hash(record[52:]), common.Address(record[21:]), amount})
+			if entry := entryOf(record); entry.Kind != protocol.Refund { // A refund names the deposit's recipient as its sender.
+				one.Payments = append(one.Payments, Payment{common.Hash(record[entryLength:]), entry.Recipient, entry.Amount})
 			}
 		}
 		sent = append(sent, one)

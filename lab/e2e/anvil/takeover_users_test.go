@@ -184,6 +184,7 @@ func (w *takeover) retryOldReferences() {
 			sdk.Expect(0, tx)
 		}
 		wantRepeat(bridge.SendBatch(ctx, key, []client.Order{kind(bob, protocol.Unit, "batch 1a"), kind(bob, protocol.Unit, "batch 1b")}))
+		alice.expect(0, [...]string{"minted", "released"}[side], verb, "1", "--to", bob.Hex(), "--ref", "batch 1a", "--wait")
 		alice.expect(2, "", verb, "2", "--to", bob.Hex(), "--ref", "batch 2b")
 	}
 

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/version1"
+	"trestle.example/trestle/internal/version1/version1test"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+func TestAPayoutScriptThatIsRunAgainAfterATakeoverSeesItsTransfersEnd(t *testing.T) {
+	t.Parallel()
+	w, paid := takenOver(t)
+	c := dialed(t, w.World, served(t, w.Ashgrove))
+	for direction, stage := range map[protocol.Direction]transfer.Stage{protocol.Deposits: transfer.Minted, protocol.Payouts: transfer.Released} {
+		for text, tx := range paid[direction] {
+			order := oldOrder(direction, text)
+			got, err := c.Pay(t.Context(), alice, order, WaitOptions{Final: true})
+			if err != nil || got.Stage != stage || !got.Version1 || !order.SentAs(got, alice.Address(), tx) {
+				t.Errorf("%q gave %+v, %v", text, got, err)
+			}
+		}
+	}
+}
+
+func TestEachTransferOfVersion1ShowsHowItEnded(t *testing.T) {
+	t.Parallel()
+	w, refused, early := version1test.New(t, sender), common.Address{8}, common.Address{9}
+	var deposits []version1.Payment
+	for i := range 70 { // They fill more than a chunk.
+		deposits = append(deposits, version1.Payment{To: []common.Address{sender, refused}[i%2], Amount: 5 * dollar})
+	}
+	txs := map[protocol.Direction]common.Hash{protocol.Deposits: w.SendOldBatch(protocol.Deposits, sender, deposits...)}
+	w.CallOld(protocol.Brindle, audittest.Admin, bridge.Mint.PackSetRefused(refused, true))
+	w.Brindle.Pass(commonSpan)
+	w.RelayOld()
+	w.Issue(token.PackBlacklist(creditor))
+	w.Issue(token.PackBlacklist(early))
+	txs[protocol.Payouts] = w.SendOldBatch(protocol.Payouts, sender,
+		version1.Payment{To: creditor, Amount: dollar}, version1.Payment{To: early, Amount: dollar}, version1.Payment{To: sender, Amount: dollar})
+	w.Close()
+	if got, err := statusOfTx(t, w.World, protocol.Payouts, txs[protocol.Payouts]); !errors.Is(err, ErrVersion1) {
+		t.Errorf("before their delivery, the burns are %+v, %v", got, err)
+	}
+	w.RelayOld()
+	w.Issue(token.PackUnBlacklist(early))
+	paidEarly := w.CallOld(protocol.Ashgrove, sender, vault.PackPayDebt(early))
+
+	expect := func(debt transfer.Stage) func(hidden string) {
+		return func(hidden string) {
+			for direction, want := range map[protocol.Direction][]transfer.Stage{
+				protocol.Deposits: slices.Repeat([]transfer.Stage{transfer.Minted, transfer.Refunded}, 35),
+				protocol.Payouts:  {debt, transfer.Released, transfer.Released},
+			} {
+				got, err := statusOfTx(t, w.World, direction, txs[direction])
+				isRight := slices.EqualFunc(got, want, func(t transfer.Transfer, stage transfer.Stage) bool { return t.Stage == stage && t.Final() })
+				if !isRight && (hidden == "" || err == nil) {
+					t.Fatalf("without %q, the %s are %.600s, %v", hidden, direction, fmt.Sprint(got), err)
+				}
+			}
+		}
+	}
+	expect(transfer.Owed)("")
+	w.HandOverOld(protocol.Brindle, protocol.Ashgrove)
+	expect(transfer.Owed)("")
+	eachLogHidden(w.Ashgrove, expect(transfer.Owed))
+	eachLogHidden(w.Brindle, expect(transfer.Owed))
+	paidLate := payCreditor(w.World)
+	expect(transfer.Released)("")
+	if got := must.Get(statusOfTx(t, w.World, protocol.Payouts, txs[protocol.Payouts])); got[0].Destination.Hash != paidLate || got[1].Destination.Hash != paidEarly {
+		t.Errorf("the debts are said to be paid by %s and %s", got[0].Destination.Hash, got[1].Destination.Hash)
+	}
+}
