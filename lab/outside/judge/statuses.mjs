@@ -88,14 +88,13 @@ function untruthOfUnsent(h, at, transfer) {
   // A replica's `reorged` claims only that the transaction has sent nothing, since its index does not hold reverts.
   if (stage !== 'failed' && block && !(stage === 'reorged' && hasFailed && at.isOfReplica)) return 'it was in a block'
   if (stage === 'reorged' && blocks.every(({ survived }) => survived)) return 'no reorg had taken it from a block'
-  // No two orders have the same amount, so a transaction that queued this one's is the payment of its reference.
+  // No two orders have the same amount, so a transaction that queued this one's is the payment of its reference. So is that of an order in conflict with it.
   const amounts = transfer.amount ? [amountOf(transfer)] : (h.tx.get(source.hash)?.amounts ?? [])
-  const payments = within(
-    at,
-    amounts.flatMap((amount) => ['deposit', 'burn'].flatMap((kind) => h.queued(`${kind} ${amount}`))),
-  )
-  if (paidBy) return !payments.some(({ tx }) => tx === paidBy) && 'that transaction had not paid it'
   const isTheSame = ({ ref, owner }) => Number(ref) && ref === transfer.ref && owner === transfer.sender
+  const entries = amounts.flatMap((amount) => ['deposit', 'burn'].flatMap((kind) => h.queued(`${kind} ${amount}`)))
+  const conflicts = entries.filter(isTheSame).flatMap(({ ref, kind }) => h.queuedUnder(ref).filter((entry) => isTheSame(entry) && entry.kind === kind))
+  const payments = within(at, [...entries, ...conflicts])
+  if (paidBy) return !payments.some(({ tx }) => tx === paidBy) && 'that transaction had not paid it'
   return stage !== 'pending' && payments.some(isTheSame) && 'it does not say that another transaction had paid its reference'
 }
 

@@ -1,6 +1,6 @@
 // Under a finality tag, the true one counts, whatever a minority of the nodes says (docs/api.md, docs/deploying.md).
 
-import { DIRECTION, LEDGERS } from '../play/wire.mjs'
+import { DIRECTION, LEDGERS, other } from '../play/wire.mjs'
 import { STALE_MS } from './answers.mjs'
 import { withBranches } from './branches.mjs'
 import { KINDS } from './history.mjs'
@@ -31,8 +31,14 @@ export function nothingIsFinalEarly(h, broke) {
   const confirmed = withBranches(h, h.statuses).flatMap(([status]) =>
     (status.transfers ?? [])
       .flatMap(legsOf)
-      .flatMap(({ source, destination }) => [source, destination])
-      .filter((tx) => tx?.confirmations?.have >= tx?.confirmations?.need && tx.block)
+      .flatMap(({ direction, source, destination }) => {
+        const ledger = LEDGERS.find((each) => DIRECTION[each] === direction)
+        return [
+          { ...source, ledger },
+          { ...destination, ledger: other(ledger) },
+        ]
+      })
+      .filter((tx) => tx.confirmations?.have >= tx.confirmations?.need && tx.block)
       .map((tx) => [status, tx]),
   )
   for (const [status, { ledger, block }] of confirmed) if (tagged(h, { ledger, number: block }) > status.at) broke('it was still waiting for its tag', status)
