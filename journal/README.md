@@ -22,14 +22,21 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [audit-at-any-age](audit-at-any-age.md) | How do the audit and the repair avoid reading all history? |
 | [contract-gas](contract-gas.md) | Where does the gas go? |
 | [batches](batches.md) | How does peak fit half of an Ethereum block, and ten times peak one delivery a second? |
-| **The next contracts** | |
+| **The permanent contracts** | |
 | [permanent-contracts](permanent-contracts.md) | What is permanent, and what does a move replace? |
 | [references-by-state](references-by-state.md) | How does paying once cost the same after a year? |
 | [books-and-debts](books-and-debts.md) | How does a resume forgive nothing, and how is a loss shared? |
 | [compact-gas](compact-gas.md) | How near to its floor can a numbered entry come? |
 | [rationed-slot](rationed-slot.md) | Who may make the Minter's one delivery a block? |
-| [next-contracts-invariants](next-contracts-invariants.md) | What do random runs, the models and planted bugs show, and which guards lack a test? |
+| [next-contracts-invariants](next-contracts-invariants.md) | What do random runs, the models and planted bugs show? |
 | [next-contracts-review](next-contracts-review.md) | What did two hostile readings find? |
+| [files-name-the-ends](files-name-the-ends.md) | How does a program find the end in service, and how are ten contracts deployed and verified? |
+| [takeover](takeover.md) | How is a bridge of version 1 taken over? |
+| [planning-by-cost](planning-by-cost.md), [simple-fees](simple-fees.md) | How does a coordinator fill and time a delivery, and why did a simpler policy for fees lose? |
+| [judging-the-present](judging-the-present.md), [debts-by-position](debts-by-position.md) | What answers a monitor's finding, and how does a repair correct debts? |
+| [client-by-state](client-by-state.md), [sdk-pay-once](sdk-pay-once.md) | How does a payment take 15 requests? |
+| [index-by-ranges](index-by-ranges.md), [lab-on-permanent-contracts](lab-on-permanent-contracts.md) | What did the port change in the index and the lab? |
+| [clients-review](clients-review.md), [reviewing-the-monitor-and-the-audit](reviewing-the-monitor-and-the-audit.md) | What did a second reading of each ported part find? |
 | **The services and clients** | |
 | [step-costs](step-costs.md) | What does one step of each component cost, and what bounds it? |
 | [when-to-deliver](when-to-deliver.md) | At once, or in fewer batches? |
