@@ -33,4 +33,4 @@ Nearly every finding was about wiring, a move, or a fact that no log led to. Of 
 
 **Left as it is.** The reviewers measured cases that cost over 3% more gas than in version 1 ([permanent-contracts.md](permanent-contracts.md)). They also questioned the shortcut by which permanent contracts know their
 first end without reading storage. It is safe only because a retired end refuses every transfer, which a test checks, and without it a single burn would miss the 3%.
-The limits that they listed are in [PORTING.md](../contracts/PORTING.md).
+The limits that they listed are in [docs/limits.md](../docs/limits.md) and [the contracts' page](../contracts/README.md#limits).
