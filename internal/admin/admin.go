@@ -103,8 +103,9 @@ func (s *sender) runApart(ctx context.Context, tasks []Task) error {
 				if proposal, failures[i] = task(ctx); failures[i] == nil {
 					again, failures[i] = s.carryOut(ctx, proposal)
 				}
-				if revert, _ := errors.AsType[bridge.Revert](failures[i]); revert.Name == "WrongPhase" && service.Sleep(ctx, pollEvery) {
-					again, failures[i] = true, nil // The end has just handed over, so a pause must go to its successor.
+				revert, _ := errors.AsType[bridge.Revert](failures[i])
+				if (revert.Name == "WrongPhase" || errors.Is(failures[i], errMisdirected)) && service.Sleep(ctx, pollEvery) {
+					again, failures[i] = true, nil // Another contract is in service, so the call is planned again.
 				}
 			}
 			if failures[i] != nil && s.UntilFinal && ctx.Err() == nil {

@@ -109,14 +109,26 @@ func (c *Contract) readAnyAge(ctx context.Context) *viewBatch {
 	soon, cancel := context.WithTimeout(ctx, agreeWithin)
 	defer cancel()
 	head, err := c.Nodes.Head(soon)
-	return c.readAt(ctx, c.Nodes, head, err)
+	return c.readAt(ctx, c.Nodes, head, err).followMove()
 }
 
 // readAnyNode is for an urgent call. Nothing that it reads may be reported as a fact.
 func (c *Contract) readAnyNode(ctx context.Context) *viewBatch {
 	nodes := c.Nodes.Overtaking(c.Fresh.MaxAge)
 	head, err := nodes.Head(ctx)
-	return c.readAt(ctx, nodes, head, err)
+	return c.readAt(ctx, nodes, head, err).followMove()
+}
+
+// followMove reads on through an end in service that the deployment file lacks.
+//
+// SECURITY: a forgotten file must hold up neither a pause nor a cancellation, and neither gives the end anything.
+func (r *viewBatch) followMove() *viewBatch {
+	if moved, hasMoved := errors.AsType[bridge.MovedError](r.err); hasMoved {
+		r.branch.Earlier, r.branch.Bridge = r.branch.Ends(), moved.InService
+		r.status, r.err = r.branch.Status(r.ctx, r.head.Hash)
+		r.err = r.contract.wrap(r.err)
+	}
+	return r
 }
 
 // readAudited starts a viewBatch at the block of an audit, so that a command names the history on which the audit rests.

@@ -69,6 +69,8 @@ type Candidate struct {
 	Owner common.Address
 	// Executors may leave out one that the ledger names already.
 	Executors Executors
+	// isAdminsChoice is set while the admin itself offers the role.
+	isAdminsChoice bool
 }
 
 var errNoExecutor = errors.New("no executor is known")
@@ -148,7 +150,8 @@ func (r *viewBatch) verifyExecutor(address, owner common.Address, at ethrpc.Head
 
 // check refuses an owner who has another role.
 //
-// SECURITY: Governance keeps the roles apart too, but it sees only the executors.
+// SECURITY: Governance keeps the roles apart too, but it sees only the executors. A stolen admin can make any account a monitor at
+// once, so that must not keep its heir from being endorsed, proposed or accepted.
 func (c Candidate) check(r *viewBatch) error {
 	switch {
 	case c.Owner == common.Address{}:
@@ -158,7 +161,7 @@ func (c Candidate) check(r *viewBatch) error {
 	case c.Owner == r.holder(c.Role).Owner: // It gains nothing.
 	case c.Owner == r.holder(c.Role.other()).Owner:
 		return fmt.Errorf("%s is the %s, which cannot also be the %s", c.Owner, c.Role.other(), c.Role)
-	case slices.Contains(r.roles().Monitors, c.Owner) || slices.Contains(r.status.Signers, c.Owner):
+	case slices.Contains(r.status.Signers, c.Owner), slices.Contains(r.roles().Monitors, c.Owner) && (c.Role == Guardian || c.isAdminsChoice):
 		return fmt.Errorf("%s is a monitor or a signer, and the %s can be none of those", c.Owner, c.Role)
 	}
 	return nil

@@ -15,8 +15,6 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/deploy"
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/must"
-	"trestle.example/trestle/internal/version1/version1test"
 	"trestle.example/trestle/protocol"
 )
 
@@ -138,12 +136,12 @@ func TestAPlainAdminSendsWhatGivesItsRoleToItsOwnExecutor(t *testing.T) {
 	})
 }
 
-func TestAPauseDuringATakeoverSaysThatVersion1StillRuns(t *testing.T) {
-	old := version1test.New(t)
-	old.Close()
-	w := newPlainWorld(t, old.World)
-	w.shows("waiting for its predecessor")
-	if notes := must.Get(propose(t.Context(), Pause(w.ends))).Notes; len(notes) != 2 || !strings.Contains(notes[0], "version 1 is still in service") {
-		t.Errorf("it says %q", notes)
-	}
+func TestAStolenAdminCannotBlockItsHeirByMakingItAMonitor(t *testing.T) {
+	w := newWorld(t, audittest.New(t))
+	p := w.replacement(Admin, time.Hour)
+	w.carryOut(theAdmin, SetMonitors(w.ends, []common.Address{p.Owner, p.Executors[0]}, true))
+	w.carryOut(theGuardian, p.Propose(w.ends, w.endorse(p, 0, 1, 2)))
+	w.finality()
+	w.carryOut(p.Owner, p.Accept(w.ends))
+	w.carryOut(p.Owner, SetMonitors(w.ends, []common.Address{p.Owner}, false))
 }

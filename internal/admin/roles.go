@@ -27,6 +27,7 @@ const maxCoordinators = 8
 // Give has the admin nominate a new admin, who must then Accept, or set a new guardian, unless the present one cancels that.
 // It first creates the candidate's executor on each ledger that names none.
 func (c Candidate) Give(contracts []*Contract) Task {
+	c.isAdminsChoice = true
 	give := onEach(contracts, func(r *viewBatch) ([]Call, error) {
 		if err := c.check(r); err != nil || c.holds(r) {
 			return nil, err
@@ -82,6 +83,9 @@ func (c Candidate) Accept(contracts []*Contract) Task {
 		case err != nil && !errors.Is(err, errNoExecutor):
 			return nil, err
 		case err == nil && next.Address == nominee:
+			if r.status.InPhase() == bridge.Waiting {
+				return nil, errors.New("version 1 is still in service, and its program could not resume or repair it through an executor: accept after the handover")
+			}
 			data = governance.PackAcceptAdmin()
 		case err != nil || next.Address != proposed.Account || state.lapsed():
 			return nil, fmt.Errorf("an executor of %s is neither nominated nor proposed as the %s", c.Owner, c.Role)

@@ -178,10 +178,13 @@ func (s *sender) advance(ctx context.Context, tx *pendingTx, untilFinal bool) (i
 	if r.err == nil {
 		block, r.err = tx.ranAt(ctx, r.branch.RPC, r.head)
 	}
+	isMisdirected := block != 0 && tx.isUrgent() && (!r.isInService(tx.command) || tx.block == 0 && !r.hasRole(tx.command))
 	switch {
 	case r.err != nil:
 		s.explain(contract, fmt.Errorf("the call to %s is sent, but most nodes do not confirm it: %w", tx.summary(), r.err))
 		return s.goesOn, nil
+	case isMisdirected:
+		return false, errMisdirected
 	case block == tx.block:
 	case block == 0:
 		s.say("%s: block %d is gone, and with it the call to %s", contract.Side, tx.block, tx.summary())

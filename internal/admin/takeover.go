@@ -112,7 +112,7 @@ func (e oldEnd) handOver(r *viewBatch, endorsements []protocol.Signature) ([]Cal
 	switch {
 	case r.status.InPhase() != bridge.Waiting:
 		return nil, nil
-	case e.InPhase() == version1.Retired:
+	case e.isRetired():
 		summary := "move more of the dollars, whose token limits a transfer, to " + e.Successor.Hex()
 		return []Call{{Contract: r.contract, To: r.contract.Version1, Data: version1.PackHandOver(nil), Summary: summary}}, nil
 	case e.Paused:
@@ -138,7 +138,7 @@ func (t Takeover) read(ctx context.Context) (ends [2]oldEnd, err error) {
 		if end.Status, err = version1.ReadStatus(ctx, end.heir.branch, end.heir.head.Hash); err != nil {
 			return ends, contract.wrap(fmt.Errorf("read the old %s: %w", contract.Side.Contract(), err))
 		}
-		if ends[side] = end; end.InPhase() == version1.Retired && end.Successor != contract.Custodian {
+		if ends[side] = end; end.isRetired() && end.Successor != contract.Custodian {
 			return ends, contract.wrap(fmt.Errorf("the old %s has handed over to %s: give the file that has that custodian", contract.Side.Contract(), end.Successor))
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"trestle.example/trestle/internal/version1"
@@ -45,6 +46,8 @@ func (t Takeover) readDrained(ctx context.Context) (drained drainedBridge, err e
 	return drained, nil
 }
 
+func (e oldEnd) isRetired() bool { return e.InPhase() == version1.Retired }
+
 func (e oldEnd) checkClosed() error {
 	switch contract, at := e.heir.contract, asOf(e.heir.premise()); {
 	case e.InPhase() < version1.Closed:
@@ -58,19 +61,23 @@ func (e oldEnd) checkClosed() error {
 // checkDelivered requires that the other end has consumed exactly what the source has queued.
 func (d *drainedBridge) checkDelivered(ctx context.Context, source protocol.Side) error {
 	destination := d.ends[source.Other()]
+	retired := slices.IndexFunc(d.ends[:], oldEnd.isRetired)
 	for lane, sent := range d.ends[source].Outbox {
 		switch consumed := destination.Cursors[lane]; {
 		case consumed.Hash == sent.Hash && consumed.Count == sent.Count:
-		case destination.InPhase() == version1.Retired:
-			// A thief or a too-deep reorg can change an outbox after its inbox has gone. To wait for that inbox would lock every dollar in for good.
-			block, err := version1.RetiredAt(ctx, destination.heir.branch, destination.heir.head.Number)
-			if err := cmp.Or(destination.heir.contract.wrap(err), destination.checkFinal(ctx, "handover", block)); err != nil {
+		case consumed.Count < sent.Count && !destination.isRetired():
+			return fmt.Errorf("%w: %d entries of %s's lane %d have yet to be delivered", ErrTooEarly, sent.Count-consumed.Count, source, lane)
+		case retired >= 0:
+			// A thief or a too-deep reorg can change one end after the other has gone. Version 1's program can then make no repair,
+			// so to wait for one would lock every dollar in for good.
+			gone := d.ends[retired]
+			block, err := version1.RetiredAt(ctx, gone.heir.branch, gone.heir.head.Number)
+			if err := cmp.Or(gone.heir.contract.wrap(err), gone.checkFinal(ctx, "handover", block)); err != nil {
 				return err
 			}
-			d.warnings = append(d.warnings, fmt.Sprintf("WARNING: the old %s is retired, and the %d entries that it consumed in lane %d are not the %d that %s queued. "+
-				"A true transfer among them must be paid by hand.", source.Other().Contract(), consumed.Count, lane, sent.Count, source))
-		case consumed.Count < sent.Count:
-			return fmt.Errorf("%w: %d entries of %s's lane %d have yet to be delivered", ErrTooEarly, sent.Count-consumed.Count, source, lane)
+			d.warnings = append(d.warnings, fmt.Sprintf("WARNING: the old %s is retired, and the %d entries that %s consumed in lane %d are not the %d that %s queued. "+
+				"A true transfer that is left must be paid by hand, and what was forged is the new bridge's shortfall.",
+				gone.heir.contract.Side.Contract(), consumed.Count, source.Other(), lane, sent.Count, source))
 		case consumed.Count > sent.Count: // Nodes that lag show this too.
 			return fmt.Errorf("%w: %s has consumed entries of lane %d that %s's nodes do not show; if that lasts, run version 1's audit",
 				ErrTooEarly, source.Other(), lane, source)
@@ -99,7 +106,7 @@ func (t Takeover) readAudited(ctx context.Context) (drainedBridge, error) {
 	switch {
 	case err != nil:
 		return drained, err
-	case drained.ends[0].InPhase() == version1.Retired || drained.ends[1].InPhase() == version1.Retired:
+	case slices.ContainsFunc(drained.ends[:], oldEnd.isRetired):
 		return drained, nil // The takeover must be finished, whatever an audit finds.
 	case t.Audit == nil:
 		return drained, errors.New("the old bridge must be audited first: save what `trestle audit --json` of version 1 prints, and name that file with --audit")

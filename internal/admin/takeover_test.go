@@ -231,3 +231,46 @@ func TestALaneThatARetiredEndLeftBehindDoesNotLockTheDollarsIn(t *testing.T) {
 	w.finish(audittest.Admin, w.Takeover.HandOver(w.ends, endorsements))
 	w.wantTakenOver(oldDeposit + remittance)
 }
+
+func TestATheftAfterTheFirstHandoverDoesNotStopTheSecond(t *testing.T) {
+	for _, first := range protocol.Sides {
+		t.Run(first.String(), func(t *testing.T) {
+			w := newTakeoverWorld(t)
+			w.finish(audittest.Admin, w.Takeover.HandOver(w.ends[first:first+1], w.closeAndEndorse()))
+			w.old.ForgeOld(first.Outbound(), version1.Payment{To: newcomer, Amount: remittance})
+			notes, endorsements := w.endorseTakeover()
+			w.finish(audittest.Admin, w.Takeover.HandOver(w.ends, endorsements))
+			if report := w.World.Audit(); !strings.Contains(notes, "WARNING") || report.Waiting || report.Shortfall != remittance {
+				t.Fatalf("the signers are shown:\n%s\nand the audit says:\n%s", notes, report)
+			}
+
+			w.schedule(audittest.Admin, Pause(w.ends))
+			w.carryOut(audittest.Admin, Candidate{Owner: theAdmin}.Give(w.ends))
+			w.carryOut(theAdmin, Candidate{Owner: theAdmin}.Accept(w.ends))
+			w.Give(remittance)
+			w.carryOut(theAdmin, Refill(w.bridge, false))
+			w.send(w.planResume()...)
+			w.wantTakenOver(w.World.Audit().Supply)
+		})
+	}
+}
+
+func TestAPauseDuringATakeoverStopsBothVersions(t *testing.T) {
+	w := newTakeoverWorld(t)
+	w.shows("waiting for its predecessor")
+	w.schedule(audittest.Admin, Pause(w.ends))
+	for _, side := range protocol.Sides {
+		if !w.oldStatus(side).Paused || !w.Status(side).Paused {
+			t.Errorf("a %s still runs", side.Contract())
+		}
+	}
+}
+
+// Only version 1's program can resume or repair an old end, and it knows of no executor.
+func TestTheAdminStaysAPlainAccountUntilVersion1HasHandedOver(t *testing.T) {
+	w, admin := newTakeoverWorld(t), Candidate{Owner: audittest.Admin}
+	w.carryOut(audittest.Admin, admin.Give(w.ends))
+	w.refuses(admin.Accept(w.ends), "version 1 is still in service")
+	w.finish(audittest.Admin, w.Takeover.HandOver(w.ends, w.closeAndEndorse()))
+	w.carryOut(audittest.Admin, admin.Accept(w.ends))
+}

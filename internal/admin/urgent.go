@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,23 +14,49 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/version1"
 )
 
 // Pause pauses the contracts, whatever their nodes show. A monitor's key can send it too.
 func Pause(contracts []*Contract) Task {
 	return apart(contracts, func(ctx context.Context, contract *Contract) (Proposal, error) {
 		r := contract.readAnyNode(ctx)
-		call := urgent(r.immediate(r.endpoint(), endpoint.PackPause(), "pause"))
-		call.pauseAgain = endpoint.PackPauseUnlessResumed(r.status.LastPause.ResumedAt)
+		proposal := Proposal{Calls: []Call{r.pause(r.status, "pause")}}
+		if r.err == nil && r.status.InPhase() == bridge.Waiting {
+			old, err := version1.ReadStatus(ctx, r.branch, r.head.Hash)
+			proposal.Calls, r.err = slices.Insert(proposal.Calls, 0, r.pause(old.Status, "pause version 1, which is still in service")), contract.wrap(err)
+		}
 		if r.err != nil {
 			return Proposal{}, r.err
 		}
-		proposal := Proposal{Calls: []Call{call}}
-		if r.status.InPhase() == bridge.Waiting {
-			proposal.Notes = []string{fmt.Sprintf("WARNING: %s: version 1 is still in service, and this pauses only its successor.", contract.Side)}
+		if !slices.Contains(contract.Ends(), r.endpoint()) {
+			proposal.Notes = []string{fmt.Sprintf("WARNING: %s: %v.", contract.Side, bridge.MovedError{InService: r.endpoint()})}
 		}
 		return proposal, nil
 	})
+}
+
+func (r *viewBatch) pause(end bridge.Status, summary string) Call {
+	call := urgent(r.immediate(end.Contracts.Endpoint, endpoint.PackPause(), "%s", summary))
+	call.pauseAgain = endpoint.PackPauseUnlessResumed(end.LastPause.ResumedAt)
+	return call
+}
+
+var errMisdirected = errors.New("it went to a contract that most nodes do not show in service")
+
+// isInService reports whether an urgent command that has run went to the true contracts. An end that has handed over since
+// counts, because its successor took over the pause.
+//
+// SECURITY: one node may have named them, and a reorg may have undone the handover to an end.
+func (r *viewBatch) isInService(c command) bool {
+	ends := r.branch.Ends()
+	targets := append(slices.Clip(ends[:slices.Index(ends, r.endpoint())+1]), r.governance(), r.contract.Version1)
+	return !slices.ContainsFunc(c.calls, func(call Call) bool { return !slices.Contains(targets, call.To) })
+}
+
+// hasRole reports whether the executor that a command went through, if any, is the admin's or the guardian's.
+func (r *viewBatch) hasRole(c command) bool {
+	return !c.holder.IsExecutor || c.holder.Address == r.roles().Admin || c.holder.Address == r.roles().Guardian
 }
 
 // Cancel cancels a scheduled change on each ledger that has it.
@@ -142,7 +169,7 @@ func (c *Contract) proposeUrgently(ctx context.Context, missing func(*viewBatch)
 	soon, cancel := context.WithTimeout(ctx, agreeWithin)
 	head, err := c.Fresh.Head(soon, c.Nodes)
 	cancel()
-	r := c.readAt(ctx, c.Nodes, head, err)
+	r := c.readAt(ctx, c.Nodes, head, err).followMove()
 	doubt := r.err
 	if doubt != nil {
 		r = c.readAnyNode(ctx)

@@ -110,6 +110,7 @@ func ReadStatus(ctx context.Context, heir bridge.Bridge, at common.Hash) (Status
 		Contracts: contracts, Phase: wire.Phase, Paused: wire.Paused, Epoch: wire.Epoch, RepairedAt: wire.RepairedAt,
 		Threshold: wire.Threshold, Signers: wire.Signers, LaneLimits: wire.LaneLimits, Confirmations: wire.Confirmations, FinalityTag: wire.FinalityTag,
 		Terms: wire.Terms, Outbox: wire.Outbox, CheckpointSize: wire.CheckpointSize, Cursors: wire.Cursors, Allowance: wire.Allowance,
+		LastPause: bindings.IControlsPause{Id: wire.LastPause.ID, PausedAt: wire.LastPause.PausedAt, ResumedAt: wire.LastPause.ResumedAt},
 	}}, err
 }
 

@@ -121,12 +121,28 @@ func (w *World) CallOld(side protocol.Side, from common.Address, data []byte) co
 		}
 		lane := log.Topics[1][common.HashLength-1]
 		for _, record := range version1.RecordsOf(log.Data) {
-			entry, sent := record[:len(record)-common.HashLength], &w.sent[side][lane]
-			w.waiting[side][lane] = append(w.waiting[side][lane], entry...)
-			sent.Count, sent.Hash = sent.Count+1, crypto.Keccak256Hash(sent.Hash[:], entry)
+			w.queue(side, lane, record[:len(record)-common.HashLength])
 		}
 	}
 	return ledger.Tip().Hash
+}
+
+func (w *World) queue(source protocol.Side, lane byte, entry []byte) {
+	sent := &w.sent[source][lane]
+	w.waiting[source][lane] = append(w.waiting[source][lane], entry...)
+	sent.Count, sent.Hash = sent.Count+1, crypto.Keccak256Hash(sent.Hash[:], entry)
+}
+
+// ForgeOld delivers a transfer of the first lane that nobody has sent, as a thief with the signers' keys can.
+func (w *World) ForgeOld(direction protocol.Direction, payment version1.Payment) {
+	w.t.Helper()
+	kind, deadline := protocol.Burn, [5]byte{}
+	if direction == protocol.Deposits {
+		kind, deadline[0] = protocol.Deposit, 0xff
+	}
+	amount := big.NewInt(int64(payment.Amount)).FillBytes(make([]byte, 6))
+	w.queue(direction.Source(), 0, slices.Concat([]byte{byte(kind)}, payment.To[:], payment.To[:], amount, deadline[:]))
+	w.RelayOld()
 }
 
 func (w *World) view(side protocol.Side, contract common.Address, input []byte) common.Hash {
