@@ -92,13 +92,29 @@ func (l Layout) End(before protocol.End) protocol.End {
 type Creation struct {
 	Name            string
 	Code, Arguments []byte
+	// routeWords counts the first words of Arguments that Prefix has.
+	routeWords int
+}
+
+// Prefix is how the transaction's data must begin, whatever the settings are. It has the code, and the addresses
+// that the constructor only stores, which no comparison of the deployed code would show to be false.
+func (c Creation) Prefix() []byte {
+	return slices.Concat(c.Code, c.Arguments[:c.routeWords*common.HashLength])
+}
+
+// The addresses and chain IDs come first in InboxConfig and in Config.
+const inboxRouteWords, endRouteWords = 4, 9
+
+func (c Creation) storingRoute(words int) Creation {
+	c.routeWords = words
+	return c
 }
 
 // Input is the transaction's data.
 func (c Creation) Input() []byte { return slices.Concat(c.Code, c.Arguments) }
 
 func creation(name string, contract *bind.MetaData, arguments []byte) Creation {
-	return Creation{name, common.FromHex(contract.Bin), arguments}
+	return Creation{Name: name, Code: common.FromHex(contract.Bin), Arguments: arguments}
 }
 
 // Creation returns what creates one part at the route's source.
@@ -124,9 +140,9 @@ func (s Settings) Creation(part Part, l Addresses, route protocol.Route) Creatio
 		return s.custodian(l, route)
 	default:
 		if route.Direction == protocol.Deposits {
-			return creation("Vault", &bindings.VaultMetaData, Endpoint.PackConstructor(s.config(l, route)))
+			return creation("Vault", &bindings.VaultMetaData, Endpoint.PackConstructor(s.config(l, route))).storingRoute(endRouteWords)
 		}
-		return creation("Minter", &bindings.MinterMetaData, Minter.PackConstructor(s.config(l, route)))
+		return creation("Minter", &bindings.MinterMetaData, Minter.PackConstructor(s.config(l, route))).storingRoute(endRouteWords)
 	}
 }
 
@@ -153,9 +169,9 @@ func (s Settings) inbox(l Addresses, route protocol.Route) Creation {
 		TakesDeposits: route.Direction == protocol.Payouts, CheckpointSize: s.CheckpointSize, Caps: PackCaps(s.Caps),
 	})
 	if route.Source.Version1 != (common.Address{}) {
-		return creation("LegacyInbox", &bindings.LegacyInboxMetaData, arguments)
+		return creation("LegacyInbox", &bindings.LegacyInboxMetaData, arguments).storingRoute(inboxRouteWords)
 	}
-	return creation("Inbox", &bindings.InboxMetaData, arguments)
+	return creation("Inbox", &bindings.InboxMetaData, arguments).storingRoute(inboxRouteWords)
 }
 
 func references(route protocol.Route) Creation {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -121,6 +122,29 @@ func TestOnlyOurExecutorHasAnOwner(t *testing.T) {
 	for _, other := range []common.Address{executor, audittest.Admin} {
 		if _, err := end.VerifyExecutor(t.Context(), w.Brindle.Tip().Hash, other); !errors.Is(err, ErrNotOurs) {
 			t.Errorf("%s gives %v", other, err)
+		}
+	}
+}
+
+// The Inbox only hashes its remote into its cursors, and an end has just two bytes of the other ledger's custodian in its code.
+func TestAnAddressThatAConstructorOnlyStoresMustBeTheFiles(t *testing.T) {
+	for name, falsified := range map[string]bridge.Part{"Inbox": bridge.InboxPart, "Minter": bridge.EndPart} {
+		w, file := audittest.New(t), audittest.Deployment
+		settings := audittest.Settings(protocol.Brindle, [3]uint32{1, 1, 1})
+		layout := bridge.Layout{Deployer: common.Address{0xaa}, Parts: settings.Parts()}
+		file.Brindle = layout.End(protocol.End{ChainID: file.Brindle.ChainID})
+		for _, part := range layout.Parts {
+			route := file.Route(protocol.Payouts)
+			if part == falsified {
+				map[string]*common.Address{"Inbox": &route.Destination.Bridge, "Minter": &route.Destination.Custodian}[name][0]++
+			}
+			w.Must(w.Brindle.Mine(evmtest.Creation(layout.Deployer, settings.Creation(part, layout, route).Input())))
+			file.Brindle.CreatedIn, file.Brindle.DeployedAt = append(file.Brindle.CreatedIn, w.Brindle.Tip().Number), w.Brindle.Tip().Number
+		}
+		minter := At(serve(t, w.Brindle), file, protocol.Brindle)
+		w.Must(minter.VerifyCode(t.Context(), w.Brindle.Tip().Hash))
+		if err := minter.VerifyCreation(t.Context()); !errors.Is(err, ErrNotOurs) || !strings.Contains(err.Error(), name) {
+			t.Errorf("a false %s gives %v", name, err)
 		}
 	}
 }
