@@ -201,7 +201,8 @@ func TestMistakesAreRefusedBeforeTheTimelock(t *testing.T) {
 func TestSettingsThatWouldStopEveryTransferAreRefused(t *testing.T) {
 	w := newWorld(t, audittest.NewOld(t))
 	for _, contract := range w.ends {
-		contract.list(evmtest.Pruned(w.Source(contract.Side.Outbound()), new(bridgetest.Meter)))
+		node := w.ledger(contract.Side)
+		contract.list(withCode{evmtest.Pruned(node, new(bridgetest.Meter)), node})
 	}
 	w.refuses(SetConfirmations(w.ends, [3]uint32{3, 4, 140}), "need the state of 172 blocks")
 	w.refuses(SetCheckpointSize(w.ends, 2_000), "fits no transaction")

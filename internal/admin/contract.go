@@ -85,6 +85,7 @@ var endpoint, inbox, escrow, mint, governance = bridge.Endpoint, bridge.Inbox, b
 type viewBatch struct {
 	ctx      context.Context
 	contract *Contract
+	nodes    *ethrpc.Quorum // those of branch
 	branch   bridge.Bridge
 	head     ethrpc.Header
 	status   bridge.Status
@@ -137,7 +138,8 @@ func (b Bridge) readAudited(ctx context.Context, snapshot *audit.Snapshot, side 
 }
 
 func (c *Contract) readAt(ctx context.Context, nodes *ethrpc.Quorum, block ethrpc.Header, err error) *viewBatch {
-	r := &viewBatch{ctx: ctx, contract: c, branch: bridge.Bridge{RPC: nodes.At(block), End: c.End}, head: block, holders: map[common.Address]roleHolder{}}
+	r := &viewBatch{ctx: ctx, contract: c, nodes: nodes.At(block), head: block, holders: map[common.Address]roleHolder{}}
+	r.branch = bridge.Bridge{RPC: r.nodes, End: c.End}
 	if err == nil {
 		r.status, err = r.branch.Status(ctx, block.Hash)
 	}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -93,13 +94,21 @@ func (h roleHolder) String() string {
 	return fmt.Sprintf("%s (a plain account, with no executor)", h.Address)
 }
 
+// readHolder asks an address for its owner only if its own code has an executor's function.
+//
+// SECURITY: whoever steals a key or a Safe can make it give any answer, but cannot give it that code.
 func (r *viewBatch) readHolder(address common.Address) (holder roleHolder, err error) {
+	plain := roleHolder{Address: address, Owner: address}
+	code, err := r.nodes.Code(r.ctx, address, r.head.Hash)
+	if err != nil || !deploy.IsContract(code) || !bytes.Contains(code, bridge.Executor.GetABI().Methods["runUrgent"].ID) {
+		return plain, err
+	}
 	holder = roleHolder{Address: address, IsExecutor: true}
 	if holder.History, err = bridge.View(r.ctx, r.branch.RPC, address, r.head.Hash, bridge.Executor.PackHistory(), bridge.Executor.UnpackHistory); err == nil {
 		holder.Owner, err = bridge.View(r.ctx, r.branch.RPC, address, r.head.Hash, bridge.Executor.PackOwner(), bridge.Executor.UnpackOwner)
 	}
 	if ethrpc.IsRevert(err) || errors.Is(err, bridge.ErrOtherContract) {
-		return roleHolder{Address: address, Owner: address}, nil
+		return plain, nil
 	}
 	return holder, err
 }

@@ -9,6 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/deploy"
 	"trestle.example/trestle/protocol"
 )
@@ -114,9 +117,25 @@ func (m Move) readVerified(ctx context.Context, successor Bridge) (ends [2]*view
 		if err := cmp.Or(pair[side].VerifyCode(ctx, ends[side].head.Hash), pair[side].VerifyCreation(ctx)); err != nil {
 			return ends, nil, old.wrap(fmt.Errorf("the successor: %w", err))
 		}
-		notes = append(notes, fmt.Sprintf("%s: the successor %s has this build's code.", old.Side, m.To.End(old.Side).Bridge))
+		notes = append(notes, fmt.Sprintf("%s: the successor %s has this build's code%s.", old.Side, m.To.End(old.Side).Bridge, ends[side].describeNewSlot()))
+		if ends[side].err != nil {
+			return ends, nil, ends[side].err
+		}
 	}
 	return ends, notes, deploy.VerifyPair(ctx, pair)
+}
+
+// describeNewSlot says how the successor differs in the one setting that it does not take over, as the end of a sentence.
+func (r *viewBatch) describeNewSlot() string {
+	switch slot := view(r, r.contract.End.Bridge, endpoint.PackSlot(), endpoint.UnpackSlot); slot {
+	case r.status.Contracts.Slot:
+		return ""
+	case common.Address{}:
+		return ", and unlike its predecessor it takes any number of deliveries a block"
+	default:
+		listed := view(r, slot, bridge.Slot.PackCoordinators(), bridge.Slot.UnpackCoordinators)
+		return fmt.Sprintf(", and unlike its predecessor it takes one delivery a block, with the coordinators %v", listed)
+	}
 }
 
 // next returns the ledger whose end has to hand over next, or nil if that is none of the contracts.

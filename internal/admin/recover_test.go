@@ -215,6 +215,21 @@ func TestResumeWaitsUntilTheBackingIsFinal(t *testing.T) {
 		w.Ashgrove.Finalized = paidAt
 		w.carryOut(theAdmin, resume)
 	})
+	t.Run("by a tag, without a refill", func(t *testing.T) {
+		for _, keepsStates := range []uint64{4, 128} {
+			w := newWorld(t, audittest.NewTagged(t, remitter))
+			drain(w)
+			w.Ashgrove.KeepsStates, w.Ashgrove.Finalized = keepsStates, w.Ashgrove.Tip().Number-10
+			w.Give(1_000_000 * protocol.Unit)
+			paidAt, resume := w.Ashgrove.Tip().Number, Resume(w.bridge, w.ends, false)
+			w.refuses(resume, "too early")
+			w.Ashgrove.Pass(10)
+			w.Ashgrove.Finalized = paidAt - 1
+			w.refuses(resume, "too early")
+			w.Ashgrove.Finalized = paidAt
+			w.carryOut(theAdmin, resume)
+		}
+	})
 	t.Run("but not for traffic or a gift that it does not need", func(t *testing.T) {
 		w := newDeepWorld(t)
 		w.Issue(audittest.Dollar.PackBlacklist(relative))
@@ -300,7 +315,7 @@ func TestTransfersOfNothingDoNotPreventARepair(t *testing.T) {
 		w.Ashgrove.Submit(evmtest.Tx{From: newcomer, To: vault.Token, Data: audittest.Dollar.PackTransferFrom(vault.Custodian, newcomer, common.Big0)})
 	}
 	w.Ashgrove.Pass(1)
-	w.ends[0].list(&bridgetest.Provider{Client: ticking{w.Ashgrove}, Meter: new(bridgetest.Meter), MaxLogs: mostLogs})
+	w.ends[0].list(withCode{&bridgetest.Provider{Client: ticking{w.Ashgrove}, Meter: new(bridgetest.Meter), MaxLogs: mostLogs}, w.Ashgrove})
 
 	w.send(w.planRepair()...)
 	w.send(w.planResume()...)
@@ -318,7 +333,7 @@ func TestAYearOldBridgeIsRepairedAndResumedInAFewRequests(t *testing.T) {
 		node := w.Source(contract.Side.Outbound())
 		provider := evmtest.Pruned(node, meter)
 		provider.Client = ticking{node}
-		contract.list(provider)
+		contract.list(withCode{provider, node})
 	}
 	w.Send(protocol.Deposits, remitter, relative, remittance)
 	w.Must(w.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Recipient: newcomer, Amount: remittance, Detail: 1 << 39}))

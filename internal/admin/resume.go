@@ -18,6 +18,9 @@ import (
 // forcedAuditWithin is the most that a forced resume waits for the audit.
 const forcedAuditWithin = 30 * time.Second
 
+// mostOpenBlocks is the most blocks since a finality tag whose state a resume reads.
+const mostOpenBlocks = 256
+
 // Resume resumes the contracts, unless the audit finds a fault. Unless forced, it also requires that the audit can be made,
 // that it has no doubt, and that whatever made the state good is final.
 func Resume(bridge Bridge, contracts []*Contract, force bool) Task {
@@ -36,6 +39,8 @@ type resumption struct {
 
 	pauses    map[*Contract]pause
 	histories map[*Contract]common.Hash
+	// backedAt is Ashgrove's block in the first audit that found the bridge sound.
+	backedAt ethrpc.Header
 }
 
 // pause names its block, because a reorg can put another pause under the same ID.
@@ -62,7 +67,7 @@ func (s *resumption) propose(ctx context.Context) (Proposal, error) {
 		return Proposal{}, fmt.Errorf("audit before resuming: %w", err)
 	}
 	if err = checkGood(snapshot); err == nil && !s.force {
-		err = s.bridge.checkSettled(ctx, snapshot)
+		err = s.checkSettled(ctx, snapshot)
 	}
 	proposal.Notes = []string{"The audit finds the bridge sound."}
 	return proposal, err
@@ -121,21 +126,41 @@ func checkGood(snapshot *audit.Snapshot) error {
 	return nil
 }
 
-func (b Bridge) checkSettled(ctx context.Context, snapshot *audit.Snapshot) error {
+func (s *resumption) checkSettled(ctx context.Context, snapshot *audit.Snapshot) error {
 	if err := checkRepaired(snapshot); err != nil {
 		return fmt.Errorf("not resuming: %w", err)
 	}
-	return b.readAudited(ctx, snapshot, protocol.Ashgrove).checkBalanceFinal()
+	return s.checkBalanceFinal(s.bridge.readAudited(ctx, snapshot, protocol.Ashgrove), snapshot.Ledgers[protocol.Ashgrove].Finality)
 }
 
-// checkBalanceFinal requires that the Escrow has held what is booked in every block that lacks its confirmations.
+// checkBalanceFinal requires that the Escrow has held what is booked in every block that is not final.
 //
 // SECURITY: a loss may have been paid back without a refill. That payment is another account's, so a reorg can drop it and keep the resume.
-func (r *viewBatch) checkBalanceFinal() error {
+func (s *resumption) checkBalanceFinal(r *viewBatch, rule protocol.Confirmations) error {
 	if r.err != nil {
 		return r.err
 	}
-	nodes, from := r.branch.RPC, min(r.deepest(), r.head.Number)
+	final := min(max(rule.FinalBlock(lastLane, r.head.Number), r.contract.DeployedAt), r.head.Number)
+	if isTagged := rule.Tag != protocol.NoTag; !isTagged || r.head.Number-final <= mostOpenBlocks {
+		if err := r.checkSoundSince(final); !isTagged || err == nil || errors.Is(err, ErrTooEarly) {
+			return err
+		}
+	}
+	// A node has no state at a distant tag. The proof is then a refill or a good audit, once its block is final.
+	if r.isCorrectedInThisPause() {
+		return r.checkSoundSince(min(r.deepest(), r.head.Number))
+	}
+	if block, err := r.nodes.HeaderByNumber(r.ctx, s.backedAt.Number); err != nil || block.Hash != s.backedAt.Hash {
+		s.backedAt = r.head
+	}
+	if s.backedAt.Number > final {
+		return fmt.Errorf("%w: the state since the %s block cannot be read, so only --wait can see the backing of block %d become final", ErrTooEarly, rule.Tag, s.backedAt.Number)
+	}
+	return nil
+}
+
+func (r *viewBatch) checkSoundSince(from uint64) error {
+	nodes := r.nodes
 	sound, err := ethrpc.Each(r.ctx, nodes, int(r.head.Number-from), func(ctx context.Context, i int) (bool, error) {
 		block, err := nodes.HeaderByNumber(ctx, from+uint64(i))
 		if err != nil {

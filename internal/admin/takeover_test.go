@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
@@ -252,6 +253,30 @@ func TestATheftAfterTheFirstHandoverDoesNotStopTheSecond(t *testing.T) {
 			w.send(w.planResume()...)
 			w.wantTakenOver(w.World.Audit().Supply)
 		})
+	}
+}
+
+// The new Minter is open and robbed, while a true burn and a forged refund wait for the new Vault.
+func TestAForgedRefundToAWaitingVaultIsNotPaid(t *testing.T) {
+	w := newTakeoverWorld(t)
+	endorsements := w.closeAndEndorse()
+	w.finish(audittest.Admin, w.Takeover.HandOver(w.ends[protocol.Brindle:], endorsements))
+	w.Send(protocol.Payouts, remitter, relative, remittance)
+	w.Must(w.Deliver(protocol.Deposits, protocol.Entry{Kind: protocol.Deposit, Sender: newcomer, Recipient: newcomer, Amount: 2 * remittance, Detail: 1}))
+	w.schedule(audittest.Admin, Pause(w.ends))
+	w.refuses(w.Takeover.HandOver(w.ends, endorsements), "a paused end cannot hand over")
+	resumeOld := append(crypto.Keccak256([]byte("resume(uint64,bytes32)"))[:4], endpoint.PackResume(1, 0)[4:]...)
+	w.old.CallOld(protocol.Ashgrove, audittest.Admin, resumeOld)
+	w.finish(audittest.Admin, w.Takeover.HandOver(w.ends, endorsements))
+
+	w.carryOut(audittest.Admin, Candidate{Owner: theAdmin}.Give(w.ends))
+	w.carryOut(theAdmin, Candidate{Owner: theAdmin}.Accept(w.ends))
+	w.refuses(Resume(w.bridge, w.ends, true), "not resuming")
+	w.carryOut(theAdmin, Repair{Bridge: w.bridge}.Task())
+	w.send(w.planResume()...)
+	w.Relay()
+	if w.wantTakenOver(oldDeposit - remittance); w.received(protocol.Payouts) != remittance {
+		t.Errorf("the true burn was paid %s", w.received(protocol.Payouts))
 	}
 }
 

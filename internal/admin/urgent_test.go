@@ -5,10 +5,12 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
@@ -55,7 +57,20 @@ func (m misnaming) Call(ctx context.Context, call ethereum.CallMsg, at common.Ha
 	return bytes.ReplaceAll(output, common.LeftPadBytes(m.genuine[:], common.HashLength), common.LeftPadBytes(m.decoy[:], common.HashLength)), err
 }
 
-// Only the liar answers while the call is planned. Its decoy takes every call, belongs to the admin, and has run every command.
+func (m misnaming) Code(ctx context.Context, account common.Address, at common.Hash) ([]byte, error) {
+	if account == m.decoy {
+		account = m.genuine
+	}
+	return m.pooled.Code(ctx, account, at)
+}
+
+// decoyOf is the code of a contract that takes every call, names that owner, and has run every command.
+func decoyOf(owner common.Address) []byte {
+	ownerOrOne := program.New().Push(4).Op(vm.CALLDATASIZE, vm.EQ).Push(owner).Op(vm.EXP)
+	return ownerOrOne.Push0().Op(vm.MSTORE).Return(0, common.HashLength).Bytes()
+}
+
+// Only the liar answers while the call is planned.
 func TestOneNodeCannotDivertAnUrgentCall(t *testing.T) {
 	for _, c := range []struct{ task, contract string }{{"pause", "executor"}, {"pause", "end"}, {"cancel-all", "executor"}, {"cancel-all", "Governance"}} {
 		t.Run(c.task+" to a false "+c.contract, func(t *testing.T) {
@@ -63,8 +78,7 @@ func TestOneNodeCannotDivertAnUrgentCall(t *testing.T) {
 				task, contracts := w.urgent(urgentTasks[c.task], run), w.Status(protocol.Brindle).Contracts
 				genuine := map[string]common.Address{"executor": audittest.Admin, "end": contracts.Endpoint, "Governance": contracts.Governance}
 				liar := misnaming{pool, genuine[c.contract], common.Address{0xde, 0xc0}}
-				ownerOrOne := program.New().Push(4).Op(vm.CALLDATASIZE, vm.EQ).Push(theAdmin).Op(vm.EXP).Push0().Op(vm.MSTORE).Return(0, common.HashLength)
-				w.Must(pool.Mine(evmtest.Tx{Effect: func(world *state.StateDB) { world.SetCode(liar.decoy, ownerOrOne.Bytes(), 0) }}))
+				w.Must(pool.Mine(evmtest.Tx{Effect: func(world *state.StateDB) { world.SetCode(liar.decoy, decoyOf(theAdmin), 0) }}))
 				w.ends[0].list(liar, dead{}, dead{})
 				w.wantEffectOf(c.task, run(apart(w.ends, func(ctx context.Context, contract *Contract) (Proposal, error) {
 					defer contract.list(pool)
@@ -91,4 +105,25 @@ func TestAPauseOutlastsAReorgThatUndoesAHandover(t *testing.T) {
 			w.t.Errorf("the old Minter runs, and the command said:\n%s", said)
 		}
 	})
+}
+
+// A thief can give a plain account any code by delegation, and a Safe any answers by a fallback handler.
+func TestAStolenPlainAdminCannotPassForAnExecutor(t *testing.T) {
+	guardian, handler := evmtest.Key("guardian").Address(), common.Address{0xde, 0xc0}
+	for name, code := range map[string][]byte{"the guardian's": decoyOf(guardian), "the heir's": decoyOf(newcomer), "unreadable": {byte(vm.INVALID)}} {
+		t.Run(name, func(t *testing.T) {
+			w := newPlainWorld(t, audittest.New(t))
+			w.ends = w.ends[:1]
+			w.Must(w.Govern(protocol.Payouts, governance.PackSchedule(handler, nil)))
+			w.Must(w.Ashgrove.Mine(evmtest.Tx{Effect: func(world *state.StateDB) {
+				world.SetCode(handler, code, 0)
+				world.SetCode(audittest.Admin, types.AddressToDelegation(handler), 0)
+			}}))
+			w.carryOut(guardian, CancelShown(w.ends))
+			p := w.replacement(Admin, time.Hour)
+			w.carryOut(guardian, p.Propose(w.ends, w.endorse(p, 0, 1, 2)))
+			w.finality()
+			w.carryOut(newcomer, Candidate{Owner: newcomer}.Accept(w.ends))
+		})
+	}
 }

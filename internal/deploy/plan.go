@@ -88,8 +88,8 @@ type LedgerPlan struct {
 	DailyCap            protocol.Amount  `toml:"daily_cap"`
 	BurstCap            protocol.Amount  `toml:"burst_cap"`
 	BurstRefill         service.Duration `toml:"burst_refill"`
-	CheckpointSize      uint32           `toml:"checkpoint_size"` // zero for the default, or less if that does not fit
-	OneDeliveryPerBlock bool             `toml:"one_delivery_per_block"`
+	CheckpointSize      uint32           `toml:"checkpoint_size"`        // zero for the default, or less if that does not fit
+	OneDeliveryPerBlock *bool            `toml:"one_delivery_per_block"` // nil for the default, which in a move is the predecessor's
 }
 
 // Address is an address that has passed its checksum.
@@ -104,8 +104,7 @@ func (a *Address) UnmarshalText(text []byte) (err error) {
 // DefaultPlan holds the settings that a file may leave out.
 func DefaultPlan() Plan {
 	ledger := func(side protocol.Side) LedgerPlan {
-		usual := bridge.DefaultSettings(side)
-		return LedgerPlan{MaxFeeGwei: 500, Minimum: usual.Minimum, OneDeliveryPerBlock: usual.OneDeliveryPerBlock}
+		return LedgerPlan{MaxFeeGwei: 500, Minimum: bridge.DefaultSettings(side).Minimum}
 	}
 	return Plan{
 		Threshold: minThreshold, LaneAmounts: slices.Clone(protocol.DefaultLaneLimits[:]), PayoutGas: protocol.DefaultPayoutGas,
@@ -270,7 +269,7 @@ func (p Plan) settings(side protocol.Side) bridge.Settings {
 		Executors: p.Predecessor == "", Coordinators: plain(p.Coordinators),
 		LaneLimits: protocol.LaneLimits(p.LaneAmounts), Confirmations: [protocol.Lanes]uint32(ledger.Confirmations),
 		FinalityTag: ledger.FinalityTag, Minimum: ledger.Minimum, FeesGwei: [protocol.Lanes]uint64(ledger.FeesGwei), FeeRecipient: ledger.FeeRecipient.Address,
-		CheckpointSize: ledger.CheckpointSize, OneDeliveryPerBlock: ledger.OneDeliveryPerBlock,
+		CheckpointSize: ledger.CheckpointSize, OneDeliveryPerBlock: *cmp.Or(ledger.OneDeliveryPerBlock, new(bridge.DefaultSettings(side).OneDeliveryPerBlock)),
 		Caps:      protocol.CapLimits{Daily: ledger.DailyCap, Burst: ledger.BurstCap, Refill: ledger.BurstRefill.Duration},
 		PayoutGas: p.PayoutGas, TokenName: p.TokenName, TokenSymbol: p.TokenSymbol,
 		Signers: plain(p.Signers), Threshold: uint8(p.Threshold), Monitors: plain(p.Monitors),

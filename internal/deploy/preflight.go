@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -99,7 +100,8 @@ func (d *ledgerDeployer) inherit(ctx context.Context, plan Plan, head ethrpc.Hea
 		return errors.New("the predecessor is not yet in service: name the file of the bridge that is")
 	}
 	d.settings = settingsOf(d.side, status)
-	d.settings.Inherited, d.settings.OneDeliveryPerBlock, d.settings.Coordinators = status.Contracts, d.plan.OneDeliveryPerBlock, plain(plan.Coordinators)
+	d.settings.Inherited, d.settings.Coordinators = status.Contracts, plain(plan.Coordinators)
+	d.settings.OneDeliveryPerBlock = *cmp.Or(d.plan.OneDeliveryPerBlock, new(status.HasSlot()))
 	return nil
 }
 

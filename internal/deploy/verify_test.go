@@ -148,3 +148,13 @@ func TestAnAddressThatAConstructorOnlyStoresMustBeTheFiles(t *testing.T) {
 		}
 	}
 }
+
+func TestASuccessorTakesDeliveriesAsItsPredecessorDoesUnlessThePlanSays(t *testing.T) {
+	w, plan := audittest.New(t), DefaultPlan() // Unlike a usual one, its Minter has no Slot.
+	for stated, want := range map[*bool]bool{plan.Brindle.OneDeliveryPerBlock: false, new(true): true} {
+		d := &ledgerDeployer{Contract: At(serve(t, w.Brindle), audittest.Deployment, protocol.Brindle), plan: LedgerPlan{OneDeliveryPerBlock: stated}}
+		if w.Must(d.inherit(t.Context(), plan, w.Brindle.Tip().Header)); d.settings.OneDeliveryPerBlock != want {
+			t.Errorf("one_delivery_per_block should be %t", want)
+		}
+	}
+}
