@@ -148,7 +148,7 @@ export const OUTAGES = [
   ...byEach('an answer of a minute before', named.blocksAreRecent, (isIts) => (r) => (status(r, 'confirming', isIts).asked += 60_000)),
   ...byEach('no answer with one node of three down', silence.answersAreGiven, (isIts) => askWhenCalm(isIts, refusal, hasOneNodeDown)),
   ['the hash of no block', named.blocksAreNamed, (r) => (status(r, 'minted').asOf.brindle_hash = zeroHash)],
-  ['the height of the next block', named.blocksAreNamed, (r) => given(r.balances).asOf.ashgrove++],
+  ['the height of the next block', named.blocksAreNamed, (r) => given(r.balances, READERS['the command']).asOf.ashgrove++],
   ['the time of the later block', named.blocksAreNamed, (r) => (given(r.quotes).asOf.time = new Date().toISOString())],
   ['eight blocks that wait to be indexed', named.blocksAreRecent, (r) => goBack(r, status(r, 'confirming', READERS['a replica']), 'ashgrove', 8)],
   ['a list from a replica that is behind', named.blocksAreRecent, (r) => (page(r, 1).asOf.behind = true)],

@@ -125,7 +125,7 @@ async function deliveries({ network, ledger, node, end, at, now, call }) {
   const keys = ['signer-1', 'signer-2', 'signer-3'].map((name) => network.account(name))
   const entry = invented(ledger, network.account('attacker').address, 1000 * UNIT)
   const deliver = async (change) => call('attacker', 'deliver', await forgery(end, keys, 0, cursors, [[{ ...entry, ...change }], [], []]))
-  const [plain, spendCap] = [await deliver(), [call('admin', 'lowerCaps', [{ ...limits, daily: limits.daily - dailyRoom[0] }])]]
+  const [plain, spendCap] = [await deliver(), [call('admin', 'lowerCaps', [{ ...limits, daily: limits.daily - dailyRoom[0] }], end.inbox)]]
   const both = [
     ['a delivery after 100 days', 'paid', [], 100 * DAY, plain],
     ['an entry too large for its lane', 'reverted', [], 1, await deliver({ amount: entry.amount + 1 })],

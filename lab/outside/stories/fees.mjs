@@ -79,11 +79,12 @@ async function retryOutgrown({ faults, errands }, ledger, wallet) {
   await errands.pay(errand, 'outgrown', undefined, ['--replace-pending'])
 }
 
+/** It uses numbers, because 500 texts take 12,300,000 gas, which the fee cap refuses above about 65 gwei. */
 async function sendMany({ network, users }, ledger) {
   const client = createTrestle({ deployment: network.listed, ...byLedger((each) => transport(pick(network.nodes(each)).rpc + network.nodePath)) })
   const orders = Array.from({ length: 500 }, () => users.order(ledger, users.commander, 'by the SDK', 1, pick(users.recipients)))
-  const make = ({ recipient, amount }) =>
-    (ledger === 'ashgrove' ? deposit : burn)({ to: recipient, amount: formatUnits(BigInt(amount), 6), reference: `order-${amount}` })
+  const make = ({ recipient, amount }, number) =>
+    (ledger === 'ashgrove' ? deposit : burn)({ to: recipient, amount: formatUnits(BigInt(amount), 6), numbered: { series: 'payroll', number } })
   const { result, error } = await timed(() => sendBatch(client, { account: users.commander, orders: orders.map(make), signal: AbortSignal.timeout(30_000) }))
   if (result)
     users.record.txs.push({ ledger, hash: result.tx.toLowerCase(), amounts: orders.map(({ amount }) => amount), answers: [{ error: 'not recorded' }] })
