@@ -70,7 +70,7 @@ func withMoved(ranges []bridge.Range, from bridge.Range, to protocol.Amount) []b
 func (s *snapshot) addDebt(ctx context.Context, f *transfer.Facts, position protocol.Amount) error {
 	ranges := []bridge.Range{{Creditor: f.Entry.Recipient, Position: position, Amount: f.Entry.Amount}}
 	fate, err := s.destination.Fate(ctx, s.destination.head.Hash, ranges[0])
-	if f.Delivery.Fate = transfer.Fate(fate); err != nil || fate.Owed == f.Entry.Amount {
+	if f.Delivery.Fate = transfer.Fate(fate); err != nil || (fate.Owed == f.Entry.Amount && !s.isRecent(s.inbox.CorrectedAt, f.ID.Lane)) {
 		return err
 	}
 	corrections, err := s.correctionsOf(ctx, f.Entry.Recipient)
@@ -78,9 +78,13 @@ func (s *snapshot) addDebt(ctx context.Context, f *transfer.Facts, position prot
 		return err
 	}
 	for _, c := range corrections {
+		if overlapOfAll(ranges, c.Range) == 0 {
+			continue
+		}
+		f.Delivery.IsFateRecent = s.isRecent(c.block, f.ID.Lane)
 		if c.Kind == bridge.DebtRestored {
 			ranges = withMoved(ranges, c.Range, c.NewPosition)
-		} else if overlapOfAll(ranges, c.Range) > 0 {
+		} else {
 			f.Repair = s.destinationTx(c.tx, c.block, protocol.Lanes-1)
 		}
 	}
@@ -88,6 +92,11 @@ func (s *snapshot) addDebt(ctx context.Context, f *transfer.Facts, position prot
 		return fmt.Errorf("a repair struck %s: %w", f.ID, errNoLog)
 	}
 	return s.addDebtPayments(ctx, f, ranges)
+}
+
+// isRecent reports whether a block of the destination lacks a lane's confirmations.
+func (s *snapshot) isRecent(block uint64, lane int) bool {
+	return !s.destinationTx(common.Hash{}, block, lane).Confirmations.Reached()
 }
 
 // addDebtPayments goes back through a creditor's payments until they add up to what was paid of some ranges.
@@ -104,6 +113,7 @@ func (s *snapshot) addDebtPayments(ctx context.Context, f *transfer.Facts, range
 		}
 		if f.Delivery.DebtPayment == nil {
 			f.Delivery.DebtPayment = new(s.destinationTx(payment.tx, payment.block, f.ID.Lane))
+			f.Delivery.IsFateRecent = f.Delivery.IsFateRecent || s.isRecent(payment.block, f.ID.Lane)
 		}
 		ratio, err := s.ratioAt(ctx, payment.place)
 		if err != nil {

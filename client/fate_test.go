@@ -65,6 +65,30 @@ func expectPayouts(t *testing.T, w *audittest.World, stages ...transfer.Stage) {
 	}
 }
 
+func TestADebtIsNotFinalWhileAReorgCanChangeIt(t *testing.T) {
+	t.Parallel()
+	w := audittest.NewDeep(t, [3]uint32{4, 4, 4}, sender)
+	parkBurns(w, 10)
+	correctByHand(w, bridge.DebtStruck, 0, 10)
+	w.Brindle.Pass(4)
+	w.Ashgrove.Pass(4)
+	becomes := func(stage transfer.Stage) {
+		t.Helper()
+		for _, isFinal := range []bool{false, true} {
+			if got := statusOf(t, w, protocol.Payouts, 1); got.Stage != stage || got.Final() != isFinal {
+				t.Errorf("it is %s (final: %t), and should be %s (final: %t)", got.Stage, got.Final(), stage, isFinal)
+			}
+			w.Ashgrove.Pass(3)
+		}
+	}
+	correctByHand(w, bridge.DebtRestored, 0, 10)
+	becomes(transfer.Owed)
+	correctByHand(w, bridge.DebtStruck, 16, 4)
+	w.Ashgrove.Pass(4)
+	payCreditor(w)
+	becomes(transfer.Voided)
+}
+
 // A model follows each dollar of the line through random strikes, restorations, payments and moves.
 func TestEachDebtShowsWhatWasPaidAndStruckAndByWhichTransaction(t *testing.T) {
 	type unit struct {

@@ -172,7 +172,7 @@ func (tr *oldTracer) addOldDebt(ctx context.Context, s *snapshot, f *transfer.Fa
 	if isStruck {
 		return fmt.Errorf("transaction %s %w: it became a debt to %s, part of whose debts a repair has struck", f.Source.Hash, ErrVersion1, creditor)
 	}
-	if f.Delivery.Fate.Owed = f.Entry.Amount; f.Delivery.DebtPayment != nil {
+	if f.Delivery.DebtPayment != nil {
 		f.Delivery.Fate = transfer.Fate{Paid: f.Entry.Amount}
 	}
 	return err

@@ -65,6 +65,8 @@ type Delivery struct {
 	Refund *Transfer
 	// Fate is what the Escrow says has become of a parked entry.
 	Fate Fate
+	// IsFateRecent means that a payment, a strike or a restoration of a parked entry lacks its lane's confirmations.
+	IsFateRecent bool
 	// DebtPayment is the transaction that paid the last of a parked entry. It is needed once all of it is paid.
 	DebtPayment *Tx
 	// PaidOut is what has been sent for a payout. It is needed only if some of it was sent after a loss was shared.
@@ -137,6 +139,7 @@ func (t *Transfer) setWaiting(f Facts) {
 func (t *Transfer) setDelivered(f Facts) {
 	d := f.Delivery
 	t.Signatures.Have, t.Destination, t.Debt, t.PaidOut = f.Threshold, new(d.Tx), d.Fate, d.PaidOut
+	t.isFateRecent = d.IsFateRecent
 	switch {
 	case d.Outcome == protocol.Credited && f.Entry.Kind == protocol.Deposit:
 		t.Stage = Minted

@@ -157,7 +157,7 @@ type Transfer struct {
 	// PaidOut is what was really sent for it, or for its refund, in a wind-down. Amount stays the face value.
 	// It is rounded down, so one token transfer that combines several payouts can exceed their sum by a millionth for each.
 	PaidOut *protocol.Amount `json:"paid_out,omitempty"`
-	// Debt is set if it, or its refund, became a debt.
+	// Debt is set if it, or its refund, became a debt. One of version 1 has none until it is paid, since only a creditor's sum is known.
 	Debt Fate `json:"debt,omitzero"`
 
 	Skipped SkipCause `json:"skipped,omitempty"`
@@ -168,6 +168,8 @@ type Transfer struct {
 
 	// AsOf names the blocks of which all this is true. Describe leaves it to the reader, and a Refund shares its deposit's.
 	AsOf AsOf `json:"as_of,omitzero"`
+
+	isFateRecent bool
 }
 
 // Fate is what has become of a debt, at face value. The three add up to its amount.
@@ -202,7 +204,7 @@ func (t Transfer) Ended() bool { return t.Reason == "" }
 func (t Transfer) Final() bool {
 	last := t.Leg()
 	switch {
-	case !t.Ended() || !t.Source.Confirmations.Reached() || !last.Source.Confirmations.Reached():
+	case !t.Ended() || !t.Source.Confirmations.Reached() || !last.Source.Confirmations.Reached() || last.isFateRecent:
 		return false
 	case last.Stage == Voided: // The repair decides, and not the delivery that later passes over the entry.
 		return last.Repair.Confirmations.Reached()
@@ -255,8 +257,12 @@ func (t Transfer) Explain(d protocol.Deployment) string {
 		}
 		return fmt.Sprintf("%s was paid to %s on %s.", t.Amount, t.Recipient, destination)
 	case Owed:
+		kept := "whatever is unpaid"
+		if t.Debt.Owed > 0 {
+			kept = t.Debt.Owed.String()
+		}
 		return fmt.Sprintf("The dollar refused to pay %s, so the Escrow keeps %s for it. "+
-			"Once the issuer lifts its block, anyone can have the debt paid.", t.Recipient, t.Debt.Owed)
+			"Once the issuer lifts its block, anyone can have the debt paid.", t.Recipient, kept)
 	case Voided:
 		return t.explainVoid()
 	}

@@ -141,6 +141,9 @@ func TestTheOldBridgesTransfersAreFoundAfterATakeover(t *testing.T) {
 		toCarol := "/v1/transfers?recipient=" + carol.Hex() + "&"
 		r.payPart(4)
 		r.expectPages(toCarol, "owed 9 final", "old owed 4 final", "old owed 3 final")
+		if old := fetch[TransferPage](r, "/v1/transfers?ref=invoice-3").Transfers[0]; old.Debt.Owed != 0 {
+			t.Errorf("only the sum of carol's old debts is known, but one is given as %+v", old.Debt)
+		}
 		fork := r.Ashgrove.Tip().Number
 		r.payCarol()
 		r.expectPages("/v1/transactions/"+r.Ashgrove.Tip().Hash.Hex()+"?", "old released 3 final", "old released 4 final", "released 9 final")

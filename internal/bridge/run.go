@@ -204,16 +204,16 @@ func (b Bridge) parseDelivered(log *types.Log, results map[entryID]Result) (Run,
 	if err != nil {
 		return Run{}, err
 	}
-	if run.table, run.releases = table, segments; table == (common.Hash{}) {
-		_ = run.resolve(nil) // CountItems has checked the segments.
-	}
-	run.Results = make([]Result, count)
+	run.table, run.releases, run.Results = table, segments, make([]Result, count)
 	for i := range voided.BitLen() {
 		if voided.Bit(i) == 1 {
 			run.Results[i].Outcome = protocol.Voided
 		}
 	}
-	return run, run.setUncredited(uncredited, results)
+	if err = run.setUncredited(uncredited, results); err == nil && table == (common.Hash{}) {
+		err = run.resolve(nil)
+	}
+	return run, err
 }
 
 // resolve fills in a delivery's entries from its table of recipients, which is nil at the Minter.
@@ -221,6 +221,12 @@ func (r *Run) resolve(table []byte) error {
 	entries, err := protocol.UnpackSegments(r.releases, table)
 	if err != nil {
 		return errImpossibleRun
+	}
+	// SECURITY: the lane's hash covers an entry's kind but not its outcome, and readers rely on the two fitting together.
+	for i, result := range r.Results {
+		if isDeposit := entries[i].Kind == protocol.Deposit; (isDeposit && result.Outcome == protocol.Parked) || (!isDeposit && result.Outcome.Skipped()) {
+			return errImpossibleRun
+		}
 	}
 	r.table, r.releases = common.Hash{}, nil
 	r.setEntries(entries)

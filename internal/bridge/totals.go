@@ -90,7 +90,8 @@ func (t *Totals) Add(event Event) error {
 	case Repair:
 		t.Epoch++
 		for lane, cursor := range e.Cursors {
-			if t.Inbox[lane].Hash != e.Found[lane] {
+			// SECURITY: the repair replaces the lane's value, so no later state would reveal a false mark of a void entry.
+			if found := e.Previous[lane]; t.Inbox[lane] != laneTotalOf(found.Count, found.Hash, found.Value) {
 				return fmt.Errorf("a repair found lane %d elsewhere than its deliveries left it", lane)
 			}
 			t.Inbox[lane] = laneTotalOf(cursor.Count, cursor.Hash, e.Values[lane])

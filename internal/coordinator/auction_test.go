@@ -29,8 +29,9 @@ func TestACoordinatorOutbidsATipThatKeepsRising(t *testing.T) {
 			w.run(w.blockTime, nil)
 			tip *= growth
 		}
-		w.demandCatchUp()
-		w.run(2*w.blockTime, nil)
+		w.stranger = nil
+		w.run(3*w.blockTime, nil)
+		w.demandOneBlockLateAtMost()
 		return w.lateness()
 	}
 	if err := lateness(1); err != nil {

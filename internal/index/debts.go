@@ -76,10 +76,13 @@ func (s *Snapshot) addFate(f *transfer.Facts, t *Transfer, payout Consumed) (err
 	}
 	d := f.Delivery
 	for i := 0; err == nil && i < len(settlements); i++ {
-		switch one := settlements[i]; one.kind {
+		one := settlements[i]
+		tx := one.by.txAt(one.Place, payout.Lane)
+		d.IsFateRecent = !tx.Confirmations.Reached()
+		switch one.kind {
 		case bridge.DebtPaid:
 			if d.Fate.Paid += one.amount; d.Fate.Paid == payout.Amount {
-				d.DebtPayment, t.DeliveredAt = new(one.by.txAt(one.Place, payout.Lane)), Clock(one.Time)
+				d.DebtPayment, t.DeliveredAt = &tx, Clock(one.Time)
 			}
 			d.PaidOut, err = s.paidOut(d.PaidOut, d.Fate.Paid-one.amount, one.amount, one.Pos)
 		case bridge.DebtStruck:
@@ -88,7 +91,9 @@ func (s *Snapshot) addFate(f *transfer.Facts, t *Transfer, payout Consumed) (err
 			d.Fate.Struck -= one.amount
 		}
 	}
-	d.Fate.Owed = payout.Amount - d.Fate.Paid - d.Fate.Struck
+	if !s.isVersion1 { // Any part of an old creditor's sum may have been paid.
+		d.Fate.Owed = payout.Amount - d.Fate.Paid - d.Fate.Struck
+	}
 	return err
 }
 

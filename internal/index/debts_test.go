@@ -101,6 +101,29 @@ func TestAPayoutWhoseDebtWasRestoredIsOwedAgain(t *testing.T) {
 	}
 }
 
+func TestADebtIsNotFinalWhileAReorgCanChangeIt(t *testing.T) {
+	f := newFixture(t, func() string { return t.TempDir() + "/index.db" })
+	f.Issue(audittest.Dollar.PackBlacklist(carol))
+	burn := f.send(protocol.Payouts, alice, carol, 10)
+	f.Relay()
+	f.correctDebts(nil, between(6, 10))
+	f.Ashgrove.Pass(4)
+	becomes := func(stage transfer.Stage) {
+		t.Helper()
+		if f.expect(burn, stage, "").Final() {
+			t.Errorf("it is finally %s after one of two confirmations", stage)
+		}
+		if f.Ashgrove.Pass(1); !f.expect(burn, stage, "").Final() {
+			t.Errorf("it is not finally %s after two", stage)
+		}
+	}
+	f.payDebt(carol)
+	becomes(transfer.Voided)
+	f.OnBoth(bridge.Endpoint.PackPause())
+	f.Must(f.Execute(protocol.Payouts, bridge.Escrow.PackCorrectDebts(between(6, 10), nil)))
+	becomes(transfer.Owed)
+}
+
 // It counts allocations, which do not depend on the load, so it cannot be parallel.
 func TestReadingADebtCostsNoMoreAfterOthersAreCorrected(t *testing.T) {
 	f := newFixture(t, func() string { return t.TempDir() + "/index.db" })

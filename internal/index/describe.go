@@ -139,7 +139,7 @@ func (s *Snapshot) addDelivery(f *transfer.Facts, t *Transfer, consumed Consumed
 			return err
 		}
 		if t.Back == nil {
-			return fmt.Errorf("the index lacks the refund of %s; delete it, and it will be rebuilt", f.ID)
+			return fmt.Errorf("the index lacks the refund of %s; rebuild it as docs/api.md says", f.ID)
 		}
 		f.Delivery.Refund = new(t.Back.Transfer)
 	}
@@ -210,7 +210,7 @@ func (s *Snapshot) obstacle(sent Sent) (_ transfer.Reason, err error) {
 		}
 	}
 	if *front == nil {
-		return "", fmt.Errorf("the index lacks entry %d of lane %d of %s; delete it, and it will be rebuilt", cursor.Count+1, sent.Lane, source)
+		return "", fmt.Errorf("the index lacks entry %d of lane %d of %s; rebuild it as docs/api.md says", cursor.Count+1, sent.Lane, source)
 	}
 
 	needed := sent.Ahead + sent.Amount - (*front).Ahead

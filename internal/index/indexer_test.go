@@ -44,6 +44,74 @@ func TestEveryMissingLogIsCaught(t *testing.T) {
 	})
 }
 
+// The node says that a parked payout was skipped, and hides its payment, so every total is right.
+func TestAnOutcomeThatTheEntryCannotHaveIsCaught(t *testing.T) {
+	f := newFixture(t, func() string { return t.TempDir() + "/index.db" })
+	f.Issue(audittest.Dollar.PackBlacklist(carol))
+	burn := f.send(protocol.Payouts, alice, carol, 5)
+	f.Brindle.Pass(1)
+	f.Relay()
+	logs := f.Ashgrove.Tip().Logs
+	lie := &logs[slices.IndexFunc(logs, func(log types.Log) bool { return hasTopic(log, bridge.ParkedTopic) })]
+	truth := *lie
+	f.payDebt(carol)
+	lie.Topics, lie.Data = []common.Hash{bridge.SkippedTopic, {}, {}}, slices.Repeat(common.Hash{31: 1}.Bytes(), 3)
+	f.Ashgrove.Hide = func(log types.Log) bool { return hasTopic(log, bridge.DebtPaidTopic) }
+	if err := f.follow(protocol.Ashgrove); !errors.Is(err, ErrBadLogs) {
+		t.Errorf("the lie gives %v", err)
+	}
+	*lie, f.Ashgrove.Hide = truth, nil
+	f.expect(burn, transfer.Released, "")
+}
+
+// Each log is cut short at every word and topic, and each word is replaced.
+func TestNoDamageToALogChangesAnEntryUnnoticed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, func() string { return t.TempDir() + "/index.db" })
+	f.everything()
+	for _, side := range protocol.Sides {
+		var logs []types.Log
+		for _, block := range f.ledger(side).Blocks {
+			logs = append(logs, block.Logs...)
+		}
+		logs = slices.DeleteFunc(logs, func(log types.Log) bool { return !hasTopic(log, bridge.TransferTopics...) })
+		read := func() (entries []protocol.Entry, _ bridge.Totals, _ error) {
+			c := collector{side: side, bridge: f.End(side), totals: f.indexers[side].opening}
+			facts, err := c.add(logs)
+			for _, sent := range facts.Sent {
+				entries = append(entries, sent.Entry)
+			}
+			for _, consumed := range facts.Consumed {
+				if consumed.Outcome == protocol.Credited {
+					entries = append(entries, consumed.Entry)
+				}
+			}
+			return entries, c.totals, err
+		}
+		want, wantTotals, err := read()
+		f.Must(err)
+		for i, log := range logs {
+			try := func(topics []common.Hash, data []byte) {
+				logs[i].Topics, logs[i].Data = topics, data
+				if got, totals, err := read(); err == nil && totals == wantTotals && !slices.Equal(got, want) {
+					t.Errorf("%s believes %x with %x", side, topics, data)
+				}
+				logs[i] = log
+			}
+			for _, word := range []common.Hash{{}, {31: 1}, {24: 0x3f}, common.MaxHash} {
+				for at := range log.Topics {
+					try(log.Topics[:at], log.Data)
+					try(slices.Replace(slices.Clone(log.Topics), at, at+1, word), log.Data)
+				}
+				for at := 0; at < len(log.Data); at += len(word) {
+					try(log.Topics, log.Data[:at:at])
+					try(log.Topics, slices.Concat(log.Data[:at], word[:], log.Data[at+len(word):]))
+				}
+			}
+		}
+	}
+}
+
 func TestWhatCouldNotBeCheckedIsNotServedAndIsReadAgain(t *testing.T) {
 	each(t, func(t *testing.T, f *fixture) {
 		f.Issue(audittest.Dollar.PackBlacklist(carol))

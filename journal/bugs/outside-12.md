@@ -20,4 +20,4 @@ As in [outside-14](outside-14.md), a replica that was behind left some questions
 With two coordinators the model has 35 s behind the slower tips too, and under geth's fee cap it is late behind a steady 280 gwei. One who watches the mempool can top any offer below `max_fee_gwei`, so only offering all of that after one lost block would close it. By default that is 15 ether
 for 30,000,000 gas, whenever a crowd comes. The growing bump instead takes such a stranger to `max_fee_gwei` within about five blocks, by reading.
 
-**What is left is a limit.** Any bid below `max_fee_gwei` can be topped, under [every policy tried](../simple-fees.md). The test requires P5 behind a steady or doubling tip, and that releases catch up after one that triples, where they wait 35 s.
+**What is left is a limit.** Any bid below `max_fee_gwei` can be topped, under [every policy tried](../simple-fees.md). The test requires P5 behind a steady or doubling tip, and that releases are at most one block late behind one that triples, where they wait 35 s.
