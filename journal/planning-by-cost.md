@@ -71,4 +71,4 @@ So the receipt of a large batch of mints is read only if that arithmetic fails. 
 ## What timing costs
 
 A coordinator that dies just before it sends loses the whole block's releases, and not only the last seconds'. The longest wait is the same as when it died just after a block, but it is reached more often.
-That made [coordinator-104](bugs/coordinator-104.md) more frequent. A partner that is blocked after its releases were priced costs one block: at five times peak the p99 was 24 s.
+That made [coordinator-104](bugs/coordinator-104.md) more frequent, so [light traffic is no longer held](coordinator-review.md). A partner that is blocked after its releases were priced costs one block: at five times peak the p99 was 24 s.

@@ -53,7 +53,7 @@ func (r *Relayer) appraise(ctx context.Context, lane int) read {
 	if len(pieces) == 0 {
 		return nil
 	}
-	a := appraiser{r.destination, r.status.Contracts.Endpoint, r.head.Hash}
+	a := appraiser{r.destination, r.status.Contracts.Endpoint, r.head.Hash, r.options.Limits.GasPerEntry}
 	ask := [...]func(context.Context, []protocol.Entry) ([]price, error){protocol.Ashgrove: a.payouts, protocol.Brindle: a.mints}[side]
 	return func() func() error {
 		prices, err := ethrpc.Each(ctx, a.RPC, len(pieces), func(ctx context.Context, i int) ([]price, error) { return ask(ctx, pieces[i]) })
@@ -86,6 +86,9 @@ type appraiser struct {
 	bridge.Bridge
 	endpoint common.Address
 	at       common.Hash
+	// gasPerEntry bounds each price. A higher one would shrink batches until the Slot rationed them, whereas gasModel
+	// lets them grow, and learns only from whole batches.
+	gasPerEntry uint64
 }
 
 func (a appraiser) message(data []byte) ethereum.CallMsg {
@@ -113,9 +116,9 @@ func (a appraiser) mints(ctx context.Context, entries []protocol.Entry) ([]price
 		return nil, err
 	}
 	count := uint64(len(entries))
-	gas = min(gas-min(params.TxGas+callGas+uint64(len(payments))*params.TxDataNonZeroGasEIP2028, gas), count*maxExtraPerEntry)
+	gas = min(gas-min(params.TxGas+callGas+uint64(len(payments))*params.TxDataNonZeroGasEIP2028, gas), count*a.gasPerEntry)
 	if a.Token != a.Custodian {
-		gas += gas / 16 // Other tokens than the bridge's own forget a holder who cashes out in the meantime.
+		gas = min(gas+gas/16, count*a.gasPerEntry) // Other tokens than the bridge's own forget a holder who cashes out in the meantime.
 	}
 	prices := make([]price, count)
 	for i := range prices {

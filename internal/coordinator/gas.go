@@ -23,7 +23,9 @@ const (
 	// These bound what a node's absurd answer can teach.
 	maxExtraFixed, maxExtraPerEntry = 8_000_000, 500_000
 	// gasMemory is long because anyone can alternate cheap and costly recipients, and each surprise costs a revert.
-	gasMemory    = time.Hour
+	gasMemory = time.Hour
+	// distrustFor is short because mints without their prices keep up with peak, but not with much more.
+	distrustFor  = time.Minute
 	unlimitedGas = math.MaxUint64
 )
 
@@ -31,7 +33,12 @@ var errWouldRevert = errors.New("the inbox would refuse the next batch")
 
 // gasModel is what batches have been seen to need beyond their planned cost, after a repricing, an upgrade of the
 // token, or a rise in a rollup's charge for data.
-type gasModel struct{ fixed, perEntry peak }
+type gasModel struct {
+	fixed, perEntry peak
+	// ranOutAt is when a batch of mints last ran out of gas. Where a token forgets a holder who has nothing, recipients
+	// can empty their accounts just before each batch, and refill them before each simulation.
+	ranOutAt time.Time
+}
 
 // peak is the highest recent value of a cost. It halves for each gasMemory in which nothing comes close to it.
 type peak struct {
@@ -50,6 +57,7 @@ func (p *peak) observe(gas uint64, now time.Time) {
 // apply returns the configured limits at the learned prices.
 func (m *gasModel) apply(l limits, now time.Time) limits {
 	l.extraFixed, l.extraEach = m.fixed.at(now), m.perEntry.at(now)
+	l.ignoresPrices = now.Sub(m.ranOutAt) < distrustFor
 	return l
 }
 

@@ -33,6 +33,7 @@ type limits struct {
 	fixedBytes, fixedGas  uint64
 	gasPerEntry           uint64 // of a mint or a payout whose price is not known
 	extraFixed, extraEach uint64 // the surcharge, for the batch and for each entry
+	ignoresPrices         bool
 }
 
 // limitsOf takes the gas that the Escrow gives its token for a payout, which must still be left at the last one.
@@ -113,7 +114,7 @@ func (l *load) carry(lane int, entries []heldEntry) (newRows []common.Address) {
 // settle returns the gas to carry out an entry.
 func (l *load) settle(lane int, entry *heldEntry) (gas uint64) {
 	switch {
-	case !entry.isAppraised:
+	case !entry.isAppraised || l.ignoresPrices:
 		return l.gasPerEntry
 	case l.side == protocol.Ashgrove:
 		if gas = admitReleaseGas; !l.rows[entry.Recipient] {

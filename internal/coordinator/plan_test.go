@@ -119,3 +119,27 @@ func TestTheLogsOfManyMintsAreNotRead(t *testing.T) {
 		}
 	}
 }
+
+// A price stays with its entry, so one that left only short deliveries would slow a backlog long after the lie.
+func TestAnAbsurdPriceLeavesBatchesAsLargeAsNoPrice(t *testing.T) {
+	w := newWorld(t, protocol.Deposits, false)
+	w.size, w.destination.Status.CheckpointSize = protocol.DefaultDepositCheckpointSize, protocol.DefaultDepositCheckpointSize
+	w.destination.MintGas = 1 << 40
+	w.destination.Mine()
+	w.restart(func(o *Options) { o.Limits = DefaultConfig().Brindle })
+	w.mineSigned(1, smalls(1_000)...)
+	must.NoError(t, w.step())
+	if size := w.relayer.pending[0].size(); size < 430 || w.relayer.source.windows[0].appraised < size {
+		t.Errorf("the batch has %d mints, and %d have a price", size, w.relayer.source.windows[0].appraised)
+	}
+}
+
+func TestNoTableHasMoreRowsThanTheVaultTakes(t *testing.T) {
+	l := newLoad(limitsOf(protocol.Ashgrove, LedgerConfig{MaxTxGas: 1 << 40, MaxTxBytes: 1 << 40}, 3, 0), 0)
+	for row := range int64(protocol.MaxRows + 1) {
+		entries := []heldEntry{{Entry: protocol.Entry{Recipient: common.BigToAddress(big.NewInt(row))}}}
+		if fits := l.add(int(row%protocol.Lanes), &entries[0], entries); fits != (row < protocol.MaxRows) {
+			t.Fatalf("row %d fits: %t", row, fits)
+		}
+	}
+}

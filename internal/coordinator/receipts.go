@@ -6,6 +6,7 @@ import (
 	"math/big"
 
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/protocol"
 )
 
 // inferReceipt takes the one batch of ours in the head, and the account's balance before and after that block. A receipt
@@ -60,6 +61,9 @@ func (r *Relayer) applyReceipt(tx pendingTx, receipt ethrpc.Receipt, isLast bool
 	}
 	if tx.isEarly && receipt.Block == r.deliveredAt {
 		r.unsteadyUntil = receipt.Block + unsteadyFor
+	}
+	if !receipt.Succeeded && receipt.GasUsed > tx.gas-tx.gas/8 && r.options.Route.Direction == protocol.Deposits {
+		r.gas.ranOutAt = r.receiptsJob.ended
 	}
 	switch {
 	case receipt.Succeeded:

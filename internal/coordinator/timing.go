@@ -12,6 +12,9 @@ const (
 	maxTimedBlock = 15 * time.Second
 	// flowGap is the longest pause between signed checkpoints while traffic is steady.
 	flowGap = 1500 * time.Millisecond
+	// leastHeld is how many releases must arrive for each block before they are gathered. A coordinator that stops while
+	// it holds them costs them that block, which only the gas of heavy traffic is worth.
+	leastHeld = 512
 )
 
 // timing is what the relayer needs to gather a block's payouts into few deliveries. Each delivery pays for its signatures,
@@ -45,7 +48,7 @@ func (r *Relayer) isTooEarly(b batch, now time.Time) bool {
 		return now.Sub(closes) < blockTime/3 // It is too late for this block, unless that is long overdue.
 	}
 	// After a failure there must be time to try again. In full blocks, small batches fit the gaps, and early ones win ties.
-	if r.simulateNext || r.sendErr != nil || isFull(r.head) || blockTime < 3*sendAhead {
+	if r.simulateNext || r.sendErr != nil || isFull(r.head) || blockTime < 3*sendAhead || slices.Min(r.arrivals[:]) < leastHeld {
 		return false
 	}
 	opens := due.Add(min(lateness, 0) - sendAhead - 2*trip)

@@ -15,6 +15,7 @@ The one that was kept helps in most histories, but not in all: the test's wait i
 
 **Until then.** Keep `max_fee_gwei` well above the base fee, or the Vault's burst cap well above the largest transfer.
 
-**Since releases are timed.** `makeWay` and `holdsBack` are gone, and a block's releases are [planned together](../planning-by-cost.md). The first history now passes. In 32 histories with one coordinator at 500 ms that restarts every 17 to 31 s, the large release was late in 8, against 15 before. A new process still cannot replace what the last one sent at the max fee.
+**Since releases are timed.** `makeWay` and `holdsBack` are gone, and [no batch is sent as a block falls due](../planning-by-cost.md). The first history now passes.
+In [48 histories](../coordinator-review.md) with one coordinator at 500 ms that restarts every 17 to 31 s, the large release is late in 2, against 29 before. A new process still cannot replace what the last one sent at the max fee.
 
-**Test.** The first history must be on time. One with a restart every 23 s is expected to fail.
+**Test.** Three histories must be on time. One with a restart every 29 s is expected to fail.

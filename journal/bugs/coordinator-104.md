@@ -13,6 +13,8 @@ Both longer holds in coordinator-100 were tried. No fix is shown to be impossibl
 
 **Until then.** Keep `max_fee_gwei` well above the base fee, or the Vault's burst cap well above the largest transfer.
 
-**Since releases are timed.** Now that all releases [wait until just before their block](../planning-by-cost.md), a restart in those seconds costs all of them a block, and the large one takes the next. In 32 histories with one coordinator at 500 ms that restarts every 17 to 31 s, the smaller releases' p99 was 30 s or more in 19, against 4 before, and at worst 42 s. So the bug has become more frequent. It still needs the least burst cap, a base fee near `max_fee_gwei`, and restarts.
+**Since releases are timed.** [Gathering releases](../planning-by-cost.md) at any traffic made this far more frequent, so only heavy traffic is gathered now.
+In 48 histories with one coordinator at 500 ms that restarts every 17 to 31 s, the smaller releases' p99 is 30 s or more in 4, and at worst 33 s. Before timing it was so in 2 others, and at worst 30 s.
+[The review](../coordinator-review.md) has the attempts. It still needs the least burst cap, a base fee near `max_fee_gwei`, and restarts.
 
-**Test.** The first history, with a restart every 29 s, is still expected to fail. Another must be on time.
+**Test.** One history, with a restart every 29 s, is expected to fail. Four others must be on time.

@@ -14,4 +14,7 @@ No transfer is wrong.
 The third had `MostGas` allow for one rise of the base fee in place of two. The test's case then kept P5, but the bug only moved up by an eighth: the p99 was 36 s at 66 gwei, and 48 s at 70, against 58 and 74.
 It was not kept, for the reasons in [coordinator-94](coordinator-94.md).
 
-**Fix.** A batch is [filled by what it costs](../planning-by-cost.md), so it no longer needs most of the blocks. The test keeps P5, with a different holder for each mint in place of one for all. If every mint is to a new holder, the p99 after four minutes is still 39 s. That is the distance of [coordinator-31](coordinator-31.md) together with the fee cap of [coordinator-32](coordinator-32.md), which are both limits.
+**Fix.** A batch is [filled by what it costs](../planning-by-cost.md), so it no longer needs most of the blocks. The test keeps P5, with a different holder for each mint in place of one for all.
+
+**What is not fixed.** The test above always minted to one holder, and now has 2% new ones. If every mint is to a new holder, which it never played, the p99 after four minutes is 39 s.
+That takes distance ([coordinator-31](coordinator-31.md)) and the fee cap ([coordinator-32](coordinator-32.md)) together, and less of each than either limit needs alone.

@@ -35,4 +35,7 @@ so the tests of cutting at that fee would stop testing it. These are the p99s at
 From 20 ms, all were between 11 and 16 s either way. So it helps in most cases, makes one worse, and closes neither this bug nor [coordinator-89](coordinator-89.md). It was not kept.
 It is the most promising start for another attempt, which must also move `noteCost`'s threshold and the fees of those tests.
 
-**Fix.** [The Slot](../rationed-slot.md) replaced announcements and the rule for parts. A batch can end anywhere, so there is no cut to guess at. Both cases keep P5, with a different holder for each mint in place of one for all. If every mint is to a new holder, the p99 after four minutes is still 32 s. That is the distance of [coordinator-31](coordinator-31.md) together with the fee cap of [coordinator-32](coordinator-32.md), which are both limits.
+**Fix.** [The Slot](../rationed-slot.md) replaced announcements and the rule for parts. A batch can end anywhere, so there is no cut to guess at. Both cases keep P5, with a different holder for each mint in place of one for all.
+
+**What is not fixed.** The test above always minted to one holder, and now has 2% new ones. If every mint is to a new holder, which it never played, the p99 after four minutes is 32 s.
+That takes distance ([coordinator-31](coordinator-31.md)) and the fee cap ([coordinator-32](coordinator-32.md)) together, and less of each than either limit needs alone.

@@ -116,7 +116,7 @@ func TestAMissedSlotEndsTheWaitForALargeRelease(t *testing.T) {
 		s.runBesideALargeBurn(28, 47)
 		s.blockTicks = 60
 		s.runBesideALargeBurn(28, 60)
-		if delivered := len(s.waits[0]); delivered < 50 || len(s.waits[2]) != 1 {
+		if delivered := len(s.waits[0]); delivered < 50 || len(s.waits[2]) > 0 {
 			t.Errorf("%d small releases were delivered, and the large one waited %v", delivered, s.waits[2])
 		}
 	})
@@ -136,9 +136,9 @@ func (s *stage) restartFarCoordinator(seconds int) {
 	}}
 }
 
-// despiteRestarts plays two histories, each an interval of restarts and the time of the first large burn. The first must be on
-// time, and the second shows an open bug.
-func despiteRestarts(t *testing.T, bug string, histories [2][2]int, wait func(s *stage, large int) int) {
+// despiteRestarts plays histories, each an interval of restarts and the time of the first large burn. The last shows an
+// open bug, and the others must be on time.
+func despiteRestarts(t *testing.T, bug string, histories [][2]int, wait func(s *stage, large int) int) {
 	t.Parallel()
 	for i, history := range histories {
 		t.Run(fmt.Sprint(history), func(t *testing.T) {
@@ -148,7 +148,7 @@ func despiteRestarts(t *testing.T, bug string, histories [2][2]int, wait func(s 
 				if waited := wait(s, s.longestLargeWait(history[1])); waited >= p5 {
 					err = fmt.Errorf("a release waited %d s", waited)
 				}
-				if i == 0 {
+				if i < len(histories)-1 {
 					must.NoError(t, err)
 				} else {
 					knownbug.Expect(t, bug, "a release waited", err)
@@ -159,11 +159,11 @@ func despiteRestarts(t *testing.T, bug string, histories [2][2]int, wait func(s 
 }
 
 func TestALargeReleaseGoesThroughAtTheMaxFeeDespiteRestarts(t *testing.T) {
-	despiteRestarts(t, "coordinator-103", [2][2]int{{17, 30}, {23, 34}}, func(_ *stage, large int) int { return large })
+	despiteRestarts(t, "coordinator-103", [][2]int{{17, 30}, {23, 30}, {23, 34}, {29, 39}}, func(_ *stage, large int) int { return large })
 }
 
 func TestHoldingBackMakesNoSmallReleaseLateDespiteRestarts(t *testing.T) {
-	despiteRestarts(t, "coordinator-104", [2][2]int{{31, 49}, {29, 47}}, func(s *stage, _ int) int {
+	despiteRestarts(t, "coordinator-104", [][2]int{{31, 49}, {29, 47}, {23, 39}, {19, 49}, {29, 30}}, func(s *stage, _ int) int {
 		waits := slices.Sorted(slices.Values(slices.Concat(s.waits[0], s.waits[1])))
 		return waits[len(waits)*99/100]
 	})

@@ -125,6 +125,29 @@ func (s *stage) playRivalOfLargeDeposits(distance time.Duration, remittances int
 	}
 }
 
+// rivalsBlocks counts the blocks whose delivery was the stranger's, and those in which it came before any
+// coordinator and the Slot refused it.
+func (s *stage) rivalsBlocks() (won, barred int) {
+	for _, b := range s.chain() {
+		hasWon, isBarred := false, false
+		for _, r := range b.receipts {
+			if r.delivered(s.ledger) {
+				hasWon = r.tx.from == attacker
+				break
+			}
+			if r.tx.from == attacker && r.Err != nil {
+				isBarred = isBarred || slices.Contains([]string{"BlockReserved", "ShortDeliveryTooSoon"}, errorName(r.Err))
+			}
+		}
+		if hasWon {
+			won++
+		} else if isBarred {
+			barred++
+		}
+	}
+	return won, barred
+}
+
 // Large deposits outrun the bucket for the whole test, so the rival has something of theirs to deliver in every block.
 func TestARivalThatWinsEveryBlockStarvesNoLaneOfTheMinter(t *testing.T) {
 	t.Parallel()
@@ -144,9 +167,10 @@ func TestARivalThatWinsEveryBlockStarvesNoLaneOfTheMinter(t *testing.T) {
 						t.Error("the remittances would fall behind in a longer run")
 					}
 					s.demandP5(1, 0)
-					// It comes first in every block, and loses only those that are reserved.
-					if won := s.coverage["attacker's delivery accepted"]; won < 30 || s.coverage["attacker's delivery refused: BlockReserved"] == 0 || len(s.waits[2]) < 200 {
-						t.Errorf("the rival won %d blocks, and %d of the large deposits were minted", won, len(s.waits[2]))
+					won, barred := s.rivalsBlocks()
+					t.Logf("the rival won %d blocks, the Slot kept it from %d, and %d of the large deposits were minted", won, barred, len(s.waits[2]))
+					if won < 30 || won+barred < 100 || len(s.waits[2]) < 200 {
+						t.Fail()
 					}
 				})
 			})

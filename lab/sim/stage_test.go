@@ -98,21 +98,22 @@ func (s *stage) serve(percentNew int) { s.serveAmong(12*peak, percentNew) }
 
 // serveAmong is serve for more traffic than peak. With fewer holders than one block has transfers, some mints are cheaper.
 func (s *stage) serveAmong(holders, percentNew int) {
-	address := func(n int) common.Address {
-		return common.BytesToAddress(crypto.Keccak256(fmt.Append(nil, "customer", n)))
-	}
 	storage, state := [...]evmtest.TokenStorage{evmtest.DollarStorage, evmtest.BackedStorage}[s.Side], s.head().state
 	for n := range holders {
-		state.SetState(s.Token, storage.Slot(address(n)), storage.Word(1-uint64(s.Side))) // The backed supply must not change.
+		state.SetState(s.Token, storage.Slot(customerAddress(n)), storage.Word(1-uint64(s.Side))) // The backed supply must not change.
 	}
 	state.Finalise(s.evm.Rules.Rules(common.Big1, true, s.head().Time))
 	served := 0
 	s.customer = func() common.Address {
 		if served++; served*percentNew%100 < percentNew {
-			return address(holders + served)
+			return customerAddress(holders + served)
 		}
-		return address(served % holders)
+		return customerAddress(served % holders)
 	}
+}
+
+func customerAddress(n int) common.Address {
+	return common.BytesToAddress(crypto.Keccak256(fmt.Append(nil, "customer", n)))
 }
 
 // run lets seconds pass, in each of which that many remittances are sent.
