@@ -244,6 +244,16 @@ func TestACombinedPayoutHidesNoWrongPayment(t *testing.T) {
 }
 
 func TestCatchesAnInboxThatBreaksItsRules(t *testing.T) {
+	misreportsAMint := func(spoil func(*bindings.VaultDelivered)) func(*world, entry, entry) {
+		return func(w *world, d, _ entry) {
+			w.mine(brindle, w.tx(func(b *draft) {
+				delivered := b.delivery(d)
+				spoil(&delivered)
+				b.move(common.Address{}, bob, d.amount)
+				b.log(delivered)
+			}))
+		}
+	}
 	for name, play := range map[string]func(w *world, d, b entry){
 		"skips a good recipient": func(w *world, d, _ entry) { w.mine(brindle, w.tx(func(b *draft) { b.skip(d); b.consume(d) })) },
 		"parks a good recipient": func(w *world, _, b entry) {
@@ -253,7 +263,9 @@ func TestCatchesAnInboxThatBreaksItsRules(t *testing.T) {
 			w.now = w.now.Add(2 * time.Hour)
 			w.mine(brindle, w.tx(func(b *draft) { b.move(common.Address{}, bob, d.amount); b.consume(d) }))
 		},
-		"delivers while paused": func(w *world, d, _ entry) { w.mine(brindle, w.pause(), w.deliver(d)) },
+		"logs under the wrong chunk":   misreportsAMint(func(e *bindings.VaultDelivered) { e.Chunk++ }),
+		"marks a mint as not credited": misreportsAMint(func(e *bindings.VaultDelivered) { e.Uncredited = common.Big1 }),
+		"delivers while paused":        func(w *world, d, _ entry) { w.mine(brindle, w.pause(), w.deliver(d)) },
 		"mints twice in a block": func(w *world, d, _ entry) {
 			next := w.finalize(ashgrove, bob, 5)
 			w.mine(brindle, w.deliver(d), w.deliver(next.entry))
