@@ -137,7 +137,7 @@ func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint6
 	if hasGoneBack { // A batch that had succeeded may have reverted on the new branch.
 		r.simulateNext, r.failedAt = true, head.Hash
 	}
-	if !r.isRunning() || !r.sender.CanPayBaseFee() || areSignaturesVoid || hasGoneBack {
+	if !r.isRunning() || !r.sender.CanPayBaseFee() || status.Epoch != before.Epoch || hasGoneBack {
 		r.failover.forget()
 	}
 	consumed := sum(r.cursors())

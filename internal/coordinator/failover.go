@@ -128,7 +128,8 @@ func (f *failover) skip(blocks uint64) {
 	}
 }
 
-// forget drops all deadlines. A pause, a reorg or a change of the signers makes the rival start again too.
+// forget drops all deadlines. A pause, a repair or a reorg makes the rival start again too. A change of the signers may
+// also cost a healthy rival a block, but P5 has no room to wait for another and find out.
 func (f *failover) forget() { f.watched, f.base, f.due, f.pace = nil, counts{}, counts{}, counts{} }
 
 // won records that one of our batches succeeded.

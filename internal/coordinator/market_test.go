@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/params"
 
+	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
@@ -187,4 +188,17 @@ func TestDistantCoordinatorsKeepUpWithOneBlockInThree(t *testing.T) {
 func TestACoordinatorMakesUpForTheFirstBlockOfACrowd(t *testing.T) {
 	t.Parallel()
 	must.NoError(t, crowdOut(t, 1, 1_800, 8).lateness())
+}
+
+func TestAStandbyStepsInPromptlyThoughASignerIsReplacedInTheBlockThatItsRivalMisses(t *testing.T) {
+	t.Parallel()
+	w := newTraffic(t, protocol.Payouts)
+	w.join(0, nil)
+	w.join(0, nil)
+	w.run(38*time.Second, nil)
+	w.peers = w.peers[1:]
+	signers := w.destination.Status.Signers
+	w.destination.Status.Signers = append(slices.Clone(signers[:len(signers)-1]), evmtest.Key(98, 0).Address())
+	w.run(time.Minute, nil)
+	must.NoError(t, w.lateness())
 }

@@ -143,7 +143,7 @@ var stagedBugs = map[string][]plantedBug{
 	"TestALoneStandbySeesThroughARivalThatDeliversInEveryBlock": {
 		{
 			"a standby that any progress satisfies", "internal/coordinator/destination.go",
-			"areSignaturesVoid || hasGoneBack {", "areSignaturesVoid || before.Consumed() != status.Consumed() {", "late",
+			"before.Epoch || hasGoneBack {", "before.Epoch || before.Consumed() != status.Consumed() {", "late",
 		},
 	},
 	"TestAStandbyReleasesInTimeAfterASignerIsLateForAnEpoch": {
