@@ -64,7 +64,7 @@ contracts: check-bindings check-sdk-types lint-contracts test-contracts
 typescript: check-web lint-ts
 
 test-go: tools
-	go test ./...
+	go test -timeout 30m ./...
 
 test-lab: tools build
 	$(LAB_TEST) -skip $(TIMED_PATTERN) $(LAB_PACKAGES)

@@ -36,7 +36,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [judging-the-present](judging-the-present.md), [debts-by-position](debts-by-position.md) | What answers a monitor's finding, and how does a repair correct debts? |
 | [client-by-state](client-by-state.md), [sdk-pay-once](sdk-pay-once.md) | How does a payment take 15 requests? |
 | [index-by-ranges](index-by-ranges.md), [lab-on-permanent-contracts](lab-on-permanent-contracts.md) | What did the port change in the index and the lab? |
-| [clients-review](clients-review.md), [reviewing-the-monitor-and-the-audit](reviewing-the-monitor-and-the-audit.md) | What did a second reading of each ported part find? |
+| [clients-review](clients-review.md), [admin-review](admin-review.md), [coordinator-review](coordinator-review.md), [reviewing-the-api](reviewing-the-api.md), [reviewing-the-monitor-and-the-audit](reviewing-the-monitor-and-the-audit.md) | What did a second reading of each ported part find? |
 | **The services and clients** | |
 | [step-costs](step-costs.md) | What does one step of each component cost, and what bounds it? |
 | [when-to-deliver](when-to-deliver.md) | At once, or in fewer batches? |
@@ -73,6 +73,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [model](model.md), [contract-tests](contract-tests.md), [invariant-tests](invariant-tests.md), [simulation](simulation.md) | What does each kind of test show? |
 | [simulated-distance](simulated-distance.md) | How can requests take time in a simulation that must replay exactly, and what did that find? |
 | [contract-review](contract-review.md), [service-review](service-review.md) | What did hostile reading find, and which risks stay? |
+| [five-peaks](five-peaks.md), [scenarios-after-the-port](scenarios-after-the-port.md) | How much do the permanent contracts carry, and do the earlier scenarios still pass? |
 | [separate-machines](separate-machines.md) | What do distance, power cuts, an hour and ten times the load do? |
 | [real-parts](real-parts.md) | What did Circle's USDC, a Safe and geth show? |
 | [promises](promises.md), [old-promises](old-promises.md) | What do users and operators rely on, and what became of each earlier promise? |
