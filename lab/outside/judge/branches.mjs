@@ -15,9 +15,9 @@ function hashAt(h, head, lane, count) {
   if (count === 0) return h.chain[head.ledger][0].outbox[lane].hash
   const { block } = h.queuedAs(`${head.ledger} ${lane} ${count}`).find((entry) => isOn(h, entry.block, head))
   if (count === block.outbox[lane].count) return block.outbox[lane].hash
-  const entries = block.events.filter((event) => event.name === 'Queued' && event.lane === lane && event.number <= count)
+  const entries = () => block.events.filter((event) => event.name === 'Queued' && event.lane === lane && event.number <= count)
   block.hashes ??= {}
-  block.hashes[`${lane} ${count}`] ??= fold(h.blocks.get(block.parent).outbox[lane], entries).hash
+  block.hashes[`${lane} ${count}`] ??= fold(h.blocks.get(block.parent).outbox[lane], entries()).hash
   return block.hashes[`${lane} ${count}`]
 }
 
