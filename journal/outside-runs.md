@@ -6,6 +6,52 @@ Those up to 9d57691 were judged against the old list of promises. IDs such as N8
 
 ## The runs
 
+**At 3aa7326**, six stories were played together on an otherwise idle machine. `liars`, `denials`, `move` and `blackout` kept every check. No money went astray, no answer was false, and all 58 planted lies were noticed.
+
+| Story | What broke | Cause |
+| --- | --- | --- |
+| `deceit` | P5: while the nearest of a coordinator's three nodes claimed that the caps were spent, releases had a p99 of 31 s, and mints of 24 s | [Good nodes that lagged were never heard](#a-liar-beside-two-nodes-that-lag) |
+| `fees` | U10: a retry did not get past its own earlier transaction, which the fee had outgrown, and so paid nothing | The story retries without `--replace-pending`, and the command said to use it. U10 holds for a command only with that flag |
+
+**From dd30d90 to 5ce74c9**, every story was played on 32 cores beside other work, and most were played again as the product changed. There has been no run of all of them at one commit
+on an idle machine. The table has each story's last run. Those had 424,622 transfers and kept 704 of 711 checks, and the judge noticed 308 of 309 planted lies.
+No money went astray, and no answer in them was false of its blocks. In `peak` the p99 to the first delivery was 9.3 s for mints and 23.8 s for releases. To the release that survived the reorg it was 81.5 s.
+
+| Story | Commit | Transfers | Checks kept | Planted lies noticed |
+| --- | --- | --- | --- | --- |
+| `outages` | dd30d90 | 9,758 | 46 of 46 | 126 of 127 |
+| `liars` | dd30d90 | 6,708 | 34 of 35 | 2 of 2 |
+| `obstacles` | dd30d90 | 12,000 | 38 of 38 | 8 of 8 |
+| `changes` | a393621 | 26,233 | 38 of 38 | 19 of 19 |
+| `theft` | a393621 | 11,013 | 29 of 29 | 27 of 27 |
+| `upheaval` | d0d15fd | 8,483 | 29 of 29 | 17 of 17 |
+| `partitions` | 5ce74c9 | 17,331 | 40 of 41 | 12 of 12 |
+| `rivals` | d0d15fd | 17,725 | 34 of 34 | 5 of 5 |
+| `flood` | a393621 | 11,957 | 35 of 35 | 4 of 4 |
+| `relapse` | a393621 | 9,223 | 27 of 27 | 6 of 6 |
+| `deceit` | d0d15fd | 9,155 | 36 of 37 | 15 of 15 |
+| `hog` | dd30d90 | 5,560 | 35 of 35 | 2 of 2 |
+| `debts` | bbd70f6 | 6,208 | 27 of 27 | 7 of 7 |
+| `move` | dd30d90 | 6,530 | 27 of 28 | 13 of 13 |
+| `fees` | dd30d90 | 67,342 | 35 of 37 | 6 of 6 |
+| `regrowth` | a393621 | 11,555 | 34 of 34 | 7 of 7 |
+| `blackout` | d0d15fd | 13,231 | 37 of 38 | 13 of 13 |
+| `slips` | a393621 | 6,680 | 27 of 27 | 5 of 5 |
+| `tags` | dd30d90 | 10,364 | 27 of 27 | 3 of 3 |
+| `denials` | 5ce74c9 | 6,079 | 34 of 34 | 9 of 9 |
+| `peak` | 5ce74c9 | 151,487 | 35 of 35 | 2 of 2 |
+
+Every broken check is about time:
+
+| Story | What broke | Cause |
+| --- | --- | --- |
+| `partitions` | U6: a status and a quote took 4.2 s beside a node that hangs | Each was asked within 0.4 s of a reorg, on a quiet machine. A reader whose two good nodes differ waits for the third. That is [rpc-65](bugs/rpc-65.md), which is open |
+| `blackout` | U6: one status took 4.8 s beside a node that hangs | Not traced. The load average was over 130 |
+| `deceit` | U6: one audit took 4.5 s through two distant nodes | Not traced. It was in the same minute as that status |
+| `liars`, `fees`, `move` | U4, U5: one balance took 3.3 s, and replicas fell over 7 s behind their nodes, in `fees` with 503s | Put down to a lack of CPU, since the load average was between 200 and 830. They were not played again |
+
+`outages`, `move`, `tags`, `regrowth` and `slips` are given as the corrected judge found their records. The lie that `outages` misses needs a field that its record lacks, and is noticed in that of `denials`.
+
 **While the readers were rebuilt**, the stories found these faults of the product:
 
 | Story | Commit | Fault | Since |
@@ -572,6 +618,42 @@ their promises, and 088dce5 tightened them. The port's last records pass the tig
 | "Lane left out" is no longer tried on the Vault (db5199a) | As strict as IInbox, whose rule 4 applies only where there is one delivery a block |
 | Confirmations by block, the two rooms, the new roles and trials, and `voided` (db5199a) | As strict or stricter, by reading. A `voided` answer must now name its outcome and its delivery |
 | The thief goes on until lane 0 is robbed (90261ab) | Stricter. No check or limit changed, the monitor's 5 s still count from when it is let go, and the story can no longer go on without a redirected and a renumbered transfer on each ledger |
+
+### A liar beside two nodes that lag
+
+In `deceit` a coordinator's nearest node lies about the state, and its two good nodes are 250 ms away and polled every 500 ms. An eager quorum takes one node's
+head after 400 ms, and it threw away the replies of the nodes that lacked that head. A coordinator reads each block once, so the liar was contradicted only when
+a good node happened to come in time. That is why the story broke in some runs, and under a different lie each time.
+
+| | Blocks about which the liar was believed, in `TestGoodNodesThatLagStillContradictALiar` | Worst p99 of a siege in `deceit` |
+| --- | --- | --- |
+| Before | 60 of 60 | 35.1 s at 59e00ae, under a load average of about 55 |
+| A node that lags is asked once it has the block, and its reply is checked | at most 2 | 11.9 s at a8bd456, under a load average of over 200 |
+
+That adds no request. Checking the immediate reply would not do, because a node that lacks the block only refuses. Reads by number are not deferred, since a
+reorg would then pass for a lie. Good nodes that are both over 4 s behind are still never heard, which is outside P5's conditions.
+
+### What the port to the permanent contracts changed in this check
+
+No limit of time changed. Nobody but the porter has read these changes yet.
+
+| Check or story | Change |
+| --- | --- |
+| `hog` | The old rival would now win one block in 12. The new one is listed, reserves turns, and has a second siege with full deliveries, in which it won 35 of 50 blocks |
+| `liars` | The cheat is listed. Leaving out a lane is now allowed, so `hog` covers it. A run that starts late is a new trick |
+| Simulated forgeries | They run with the Slot's code removed, or its ration would refuse them for the wrong reason |
+| `debts` | A payout was owed until its creditor's last part. It must now be released exactly when its own range is paid |
+| Silence | The excuse for the time between two repairs is gone, and so is the stage `unknown` |
+| `move`, `tags` | A move cannot bring in a tag, so `tags` deploys a bridge with one, moves it, and has taken over the reorg of 34 blocks. `move` gains every check of an honest bridge, and a wind-down. The checks of closing and draining went with those steps |
+| `slips` | `resume --force` must now refuse a fault, so the story resumes by hand |
+| `flood` | Logs are smaller, so the nodes' limit falls from 5 MiB to 2 MiB, which the block's 2.3 MiB still exceed |
+| `fees` | The retry passes `--replace-pending`. The SDK's batches use numbers. With 500 texts the batch failed at 250 gwei, where it used to pass: its fee of 3.94 ETH is over geth's cap. That is a cost of recording each text, and is in the SDK's limits |
+
+The first runs showed three answers that the judge called false, and that are true:
+
+- After a second repair, a payout that had been parked is `voided` with the outcome `owed`. The new check of debts expected `owed`. It now requires the answer to name that debt.
+- A sponsor's batch came back after a reorg and passed over its order. The API called it `failed`, though it had not reverted.
+- Its `paid_by` named the payment of a conflicting order under the same reference. The client's manual said that `paid_by` paid the order, and now says the reference.
 
 ## Fault tests that were replaced
 

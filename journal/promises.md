@@ -64,49 +64,43 @@ P1 to P3 assume at most two bad signers, and no reorg as deep as a lane waits.
 
 `make check-promises` ends with a table, which goes here with its commit. The one that it replaces goes to [outside-runs.md](outside-runs.md).
 
-**At 3aa7326**, six stories were played together on an otherwise idle machine. `liars`, `denials`, `move` and `blackout` kept every check. No money went astray, no answer was false, and all 58 planted lies were noticed.
-
-| Story | What broke | Cause |
-| --- | --- | --- |
-| `deceit` | P5: while the nearest of a coordinator's three nodes claimed that the caps were spent, releases had a p99 of 31 s, and mints of 24 s | Not traced, and it has no test of its own yet. The story kept this check at d0d15fd and at 45899b9, so it may be a cost of the quorum's eager mode |
-| `fees` | U10: a retry did not get past its own earlier transaction, which the fee had outgrown, and so paid nothing | The story retries without `--replace-pending`, and the command said to use it. The story has yet to be changed, and U10 holds for a command only with that flag |
-
-**From dd30d90 to 5ce74c9**, every story was played on 32 cores beside other work, and most were played again as the product changed. There has been no run of all of them at one commit
-on an idle machine. The table has each story's last run. Those had 424,622 transfers and kept 704 of 711 checks, and the judge noticed 308 of 309 planted lies.
-No money went astray, and no answer in them was false of its blocks. In `peak` the p99 to the first delivery was 9.3 s for mints and 23.8 s for releases. To the release that survived the reorg it was 81.5 s.
+**From 1573fdc to 5e128e7**, every story was played, three at a time, on 32 cores that other work had overloaded. There has been no run at one commit on an idle machine.
+The table has each story's last run. Those had 315,538 transfers and kept 763 of 773 checks, and the judge noticed 320 of 321 planted lies.
+No money went astray, and no answer was false of its blocks. **`peak` did not reach its load, so this run does not show P5 at peak.**
 
 | Story | Commit | Transfers | Checks kept | Planted lies noticed |
 | --- | --- | --- | --- | --- |
-| `outages` | dd30d90 | 9,758 | 46 of 46 | 126 of 127 |
-| `liars` | dd30d90 | 6,708 | 34 of 35 | 2 of 2 |
-| `obstacles` | dd30d90 | 12,000 | 38 of 38 | 8 of 8 |
-| `changes` | a393621 | 26,233 | 38 of 38 | 19 of 19 |
-| `theft` | a393621 | 11,013 | 29 of 29 | 27 of 27 |
-| `upheaval` | d0d15fd | 8,483 | 29 of 29 | 17 of 17 |
-| `partitions` | 5ce74c9 | 17,331 | 40 of 41 | 12 of 12 |
-| `rivals` | d0d15fd | 17,725 | 34 of 34 | 5 of 5 |
-| `flood` | a393621 | 11,957 | 35 of 35 | 4 of 4 |
-| `relapse` | a393621 | 9,223 | 27 of 27 | 6 of 6 |
-| `deceit` | d0d15fd | 9,155 | 36 of 37 | 15 of 15 |
-| `hog` | dd30d90 | 5,560 | 35 of 35 | 2 of 2 |
-| `debts` | bbd70f6 | 6,208 | 27 of 27 | 7 of 7 |
-| `move` | dd30d90 | 6,530 | 27 of 28 | 13 of 13 |
-| `fees` | dd30d90 | 67,342 | 35 of 37 | 6 of 6 |
-| `regrowth` | a393621 | 11,555 | 34 of 34 | 7 of 7 |
-| `blackout` | d0d15fd | 13,231 | 37 of 38 | 13 of 13 |
-| `slips` | a393621 | 6,680 | 27 of 27 | 5 of 5 |
-| `tags` | dd30d90 | 10,364 | 27 of 27 | 3 of 3 |
-| `denials` | 5ce74c9 | 6,079 | 34 of 34 | 9 of 9 |
-| `peak` | 5ce74c9 | 151,487 | 35 of 35 | 2 of 2 |
+| `outages` | 5e128e7 | 19,691 | 47 of 48 | 130 of 130 |
+| `liars` | 99ac643 | 6,529 | 37 of 37 | 2 of 2 |
+| `obstacles` | a8bd456 | 10,761 | 40 of 40 | 8 of 8 |
+| `changes` | 59e00ae | 25,894 | 41 of 42 | 24 of 24 |
+| `theft` | 1573fdc | 10,469 | 31 of 31 | 27 of 27 |
+| `upheaval` | 073d732 | 8,107 | 29 of 31 | 17 of 17 |
+| `partitions` | 99ac643 | 17,671 | 43 of 43 | 12 of 12 |
+| `rivals` | 59e00ae | 17,763 | 35 of 36 | 5 of 5 |
+| `flood` | 073d732 | 8,667 | 37 of 37 | 4 of 4 |
+| `relapse` | a8bd456 | 9,234 | 28 of 29 | 6 of 6 |
+| `deceit` | a8bd456 | 8,974 | 39 of 39 | 15 of 15 |
+| `hog` | 59e00ae | 6,818 | 36 of 37 | 3 of 3 |
+| `debts` | 1573fdc | 6,229 | 29 of 29 | 8 of 8 |
+| `move` | 073d732 | 6,991 | 42 of 42 | 10 of 10 |
+| `fees` | 5e128e7 | 45,660 | 39 of 39 | 6 of 6 |
+| `regrowth` | 073d732 | 11,667 | 35 of 36 | 7 of 7 |
+| `blackout` | 5e128e7 | 13,237 | 40 of 40 | 13 of 13 |
+| `slips` | 1573fdc | 6,820 | 29 of 29 | 5 of 5 |
+| `tags` | 59e00ae | 13,406 | 35 of 35 | 8 of 8 |
+| `denials` | 5e128e7 | 6,132 | 36 of 36 | 9 of 9 |
+| `peak` | 073d732 | 54,818 | 35 of 37 | 1 of 2 |
 
-Every broken check is about time:
+Every broken check is about time. Each came under overload, but none has been shown to go away on an idle machine.
 
-| Story | What broke | Cause |
+| Story | What broke | Load average |
 | --- | --- | --- |
-| `partitions` | U6: a status and a quote took 4.2 s beside a node that hangs | Each was asked within 0.4 s of a reorg, on a quiet machine. A reader whose two good nodes differ waits for the third. That is [rpc-65](bugs/rpc-65.md), which is open |
-| `blackout` | U6: one status took 4.8 s beside a node that hangs | Not traced. The load average was over 130 |
-| `deceit` | U6: one audit took 4.5 s through two distant nodes | Not traced. It was in the same minute as that status |
-| `liars`, `fees`, `move` | U4, U5: one balance took 3.3 s, and replicas fell over 7 s behind their nodes, in `fees` with 503s | Put down to a lack of CPU, since the load average was between 200 and 830. They were not played again |
+| `changes`, `hog`, `relapse`, `regrowth`, `outages` | U5: `trestle status` of a delivery took 3.0 to 5.3 s, six times in all. Those in the first two had 7,022 and 4,014 transfers. One of 3,000 takes a second of CPU | 90, 150, 300, 300, 310 |
+| `rivals` | U5: both replicas were behind for about 25 s. A replica of another network stalled in the same seconds | 510 |
+| `upheaval` | U4, U5: one replica fell 9 s behind its nodes, and refused three quotes | 220 |
+| `peak` | The player could send only a third of its 300 + 300 transfers a second, so the lie that halves the rate went unnoticed too. Both replicas were 8 s late with a block | 210 to 440 |
 
-`outages`, `move`, `tags`, `regrowth` and `slips` are given as the corrected judge found their records. The lie that `outages` misses needs a field that its record lacks, and is noticed in that of `denials`.
-[outside-runs.md](outside-runs.md#the-runs) has the earlier runs at these commits, and the bugs that they found.
+`slips`, `tags` and `changes` are given as the corrected judge found their records. Four stories were played twice: `deceit` after
+[a fix of the product](outside-runs.md#a-liar-beside-two-nodes-that-lag), `move` and `outages` after mistakes in the player, and `fees` after
+[a change of its batches](outside-runs.md#what-the-port-to-the-permanent-contracts-changed-in-this-check).
