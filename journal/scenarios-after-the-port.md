@@ -1,0 +1,83 @@
+# The scenarios after the port
+
+## The problem
+Every scenario that passed on version 1 should pass on the new contracts and coordinator. These runs show that only in part.
+Of the 25 files that were played, 22 passed. `hostile`, `slow-rival` and `hosted-nodes` have no passing run. No run broke a safety promise.
+
+**Not played:** `rotation`, `rolling-restart`, `theft-two-keys`, `app-peak`, `mixed-peak`, `outage`, `triple-peak` and `ten-peaks`.
+This page also leaves out `peak`, `real-peak`, `five-peaks`, `theft`, `too-shallow`, `smoke`, `mixes/` and `hosts/`.
+
+## The runs
+The files were unchanged. The machine had 32 cores and was overloaded by these runs and by other tests, so the times are no benchmark.
+Version 1 was not played beside them. "With the fix" is a build with the change of c27c3c7d, and without d820ff23, which also changed the coordinator. 6af1e10d has both.
+
+| Scenario | Commit | Load average: mean, highest | Mint p99 (s) | Release p99 (s) | Result |
+| --- | --- | --- | --- | --- | --- |
+| `api-faults` | 59e00ae4 | 196, 205 | 4.1 | 1.1 | passed |
+| `backlog` | 59e00ae4 | 210, 405 | 542.2 | 485.4 | passed; first deliveries after 3.4 s and 9.9 s, then 3,400 mints and 9,612 releases a second |
+| `regressions/chaos-112` | 59e00ae4 | 320, 331 | 12.0 | 16.0 | passed |
+| `regressions/chaos-141` | 59e00ae4 | 266, 292 | 24.1 | 15.9 | passed |
+| `regressions/chaos-170` | 59e00ae4 | 173, 232 | 16.4 | 12.0 | passed |
+| `regressions/chaos-92025` | 59e00ae4 | 172, 205 | 5.0 | 9.0 | passed |
+| `regressions/chaos-theft-205` | 59e00ae4 | 141, 169 |  |  | passed |
+| `regressions/chaos-theft-206` | 59e00ae4 | 159, 199 |  |  | passed |
+| `regressions/chaos-theft-207` | 59e00ae4 | 184, 199 |  |  | passed |
+| `default-limits` | 59e00ae4 | 232, 451 | 18.2 | 14.2 | passed, beside two other runs at peak |
+| `dropped-admin` | 59e00ae4 | 344, 405 | 6.0 | 3.2 | passed |
+| `every-fault` | 59e00ae4 | 191, 204 | 11.0 | 7.0 | passed |
+| `failover` | 59e00ae4 | 381, 540 |  |  | **stopped** after 3 min, to relieve the machine |
+| `failover`, run 2 | 59e00ae4 | 178, 331 | 7.2 | 24.6 | passed; 7.8 s and 26.6 s in the worst minute |
+| `false-alarms` | 59e00ae4 | 235, 405 | 28.9 | 27.1 | passed |
+| `false-alarms-short-branches` | 59e00ae4 | 210, 405 | 51.9 | 56.6 | passed |
+| `far-nodes` | 59e00ae4 | 387, 540 | 8.6 | 5.0 | passed |
+| `flood` | 59e00ae4 | 233, 540 | 82.0 | 24.0 | passed; no service took over 185 MiB |
+| `full-reorg` | 6af1e10d | 46, 74 | 5.1 | 12.8 | passed |
+| `hosted-nodes` | with the fix | 213, 451 | 23.0 | 71.2 | **FAILED** |
+| `hostile` | 59e00ae4 | 379, 540 |  |  | **stopped** after 3 min, to relieve the machine |
+| `hostile`, run 2 | 59e00ae4 | 204, 405 | 18.4 | 32.5 | **FAILED** |
+| `hostile`, run 3 | with the fix | 313, 451 |  |  | **stopped** after 5 min, already late |
+| `lagging-reorg` | with the fix | 96, 247 | 43.5 | 14.6 | passed; version 1 had 43.1 s and 13.4 s |
+| `least-burst` | 59e00ae4 | 305, 540 |  | 13.7 | passed |
+| `signers` | 59e00ae4 | 184, 221 | 1.6 | 12.3 | passed |
+| `slow-rival` | 59e00ae4 | 219, 540 | 23.1 | 23.4 | **FAILED** |
+| `spent-burst` | 59e00ae4 | 384, 540 | 7.8 | 8.1 | passed |
+| `spent-day` | 59e00ae4 | 107, 153 | 5.0 | 4.0 | passed |
+| `theft-unwatched` | 6af1e10d | 68, 93 |  |  | passed |
+
+## The failures
+**`hostile`, run 2, found a bug.** Releases took 37.6 s in the worst minute. The leader turned hostile at 168 s, and the standby did not deliver until 204 s, two
+blocks after the first that the leader missed. The rotation had finished at 184 s, where a run of version 1 had it at 169 s. A standby dropped all its deadlines when
+the signers changed, so a rotation in the block that should expose the leader gave the leader another block.
+
+The run's logs were not kept, so the cause was inferred from its report and then reproduced on a simulated clock, in
+`TestAStandbyStepsInPromptlyThoughASignerIsReplacedInTheBlockThatItsRivalMisses`.
+
+| Coordinator | Longest wait |
+| --- | --- |
+| Before the port (87674bd) | 33.3 s |
+| After the port | 35.3 s |
+| Keeping the deadlines (c27c3c7d) | 23.3 s |
+
+The fix can cost gas. If a rotation makes a healthy leader's batch revert, the standby steps in until it loses a race.
+
+**`slow-rival`** met its expectations, but failed with `load_not_offered`: 12,196 of 90,674 burns waited over 33 s for a block. Brindle missed about 60 blocks.
+
+**`hosted-nodes`** failed with `load_not_offered` too, for 37,342 of 90,067 burns, and its releases were late. Brindle made 72 blocks in the first 145 s, and the
+coordinator's sends failed with "too few validators answered". No release that became final after 195 s took over 20 s.
+
+**`hostile`, run 3,** shared those minutes. Brindle made 14 blocks in 45 s, and releases stood still for a minute, so the run says nothing about the fix.
+
+Starved ledgers explain these three runs, but could hide a regression. They must be played again on a quiet machine.
+
+It was a wrong guess that three runs at peak and four light ones would fit beside other work. They took the load average to 540.
+A run at peak needs about 8 free cores during its traffic, and up to 9 GB of disk.
+
+## Is the lab as strict as before?
+| Part | Compared with 87674bd |
+| --- | --- |
+| The checker | Reading found no lost check. Owners, debts and the books are checked more closely |
+| Its tests | A wrong chunk and a false mark of "not credited" had moved from the Minter to the Vault, whose logs have another format. Both ends have them now |
+| Liars, poison and floods | Reading found none weaker |
+| The thief | In `theft-unwatched` it left 2,410,106 of the Minter's daily cap of 100,000,000 unspent, where an [early run](monitor.md) left 282. The cause was not traced. It left 631 of the Vault's. Its test still demands 95% of what honest traffic leaves, and it got 97% |
+| Gas limits | One is looser. A plain deposit costs 66,417, and its limit went from 66,000 to 66,941 |
+| The test of creations | It holds a contract to the price of its input only above 16,777,216 gas, which is the only case in which `trestle deploy` relies on that price |
