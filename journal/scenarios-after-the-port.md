@@ -2,7 +2,7 @@
 
 ## The problem
 Every scenario that passed on version 1 should pass on the new contracts and coordinator. These runs show that only in part.
-Of the 25 files that were played, 22 passed. `hostile`, `slow-rival` and `hosted-nodes` have no passing run. No run broke a safety promise.
+Of the 27 files that were played, 24 passed. `hostile`, `slow-rival` and `hosted-nodes` have no passing run. No run broke a safety promise.
 
 **Not played:** `rotation`, `rolling-restart`, `theft-two-keys`, `app-peak`, `mixed-peak`, `outage`, `triple-peak` and `ten-peaks`.
 This page also leaves out `peak`, `real-peak`, `five-peaks`, `theft`, `too-shallow`, `smoke`, `mixes/` and `hosts/`.
