@@ -3,7 +3,7 @@
 This is the record as it stood at 9d57691. Most of the costs in availability went with [the redesign of answers](answers.md),
 and [docs/limits.md](../docs/limits.md) has what users still meet.
 
-The figures in docs/performance.md were from before the fixes that `journal/bugs/*.md` record, except for the gas table. Each figure here is one run, pinned to some cores
+The figures in [measured-version-1.md](measured-version-1.md) were from before the fixes that `journal/bugs/*.md` record, except for the gas table. Each figure here is one run, pinned to some cores
 of a machine that was doing other work. Times are the p99 of mints and of releases. The figures of 7c56a28 are its recorded ones, from 32 cores, so
 the last column is the fairer comparison.
 

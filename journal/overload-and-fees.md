@@ -26,7 +26,7 @@ traffic clears that in 150 s.
 - The Minter's bucket only has to smooth the deposits of one Ashgrove block, which are 2,400,000 at peak and 7,200,000 at three times peak. Those take
   five Minter blocks, in which 5,000,000 and four seconds of refill are enough.
 
-[docs/performance.md](../docs/performance.md) has the measured losses.
+[measured-version-1.md](measured-version-1.md#with-three-keys-stolen) has the measured losses.
 
 ## Fees, and what still costs too little
 

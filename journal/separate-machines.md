@@ -3,7 +3,7 @@
 **Problem.** On one machine a round trip is free, a killed process keeps its page cache, and 26 processes share the
 cores. So it cannot show whether a power cut loses anything, what distance costs, or where the ceiling is.
 
-These runs are of early versions. [The performance page](../docs/performance.md#on-separate-machines) has later ones, in which ten times
+These runs are of early versions. [measured-version-1.md](measured-version-1.md#on-separate-machines) has later ones, in which ten times
 peak and 2,000 single transfers a second keep P5, and a cold coordinator mints within 4 s.
 
 ## Layout
@@ -26,7 +26,7 @@ machines' own cores. The processors were AMD EPYCs whose speed varied: Ashgrove 
 and 5.2 s on another. So read a difference of a third between two single runs with care.
 
 The scenarios are in [`lab/scenarios/hosts/`](../lab/scenarios/hosts). The reports, with the injected faults added and release latencies thinned to each 12
-seconds' worst, are `docs/results/hosts-*.json`. Block times, depths and durability were the defaults, and every run was
+seconds' worst, are `journal/results/hosts-*.json`. Block times, depths and durability were the defaults, and every run was
 drained to its last transfer.
 
 ## Partitions, power cuts, full disks and new machines

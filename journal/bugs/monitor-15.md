@@ -54,7 +54,7 @@ The table counts those releases to their first delivery. At 20 transfers a secon
 of Brindle, and a 6-block reorg of Ashgrove. Releases to an idle Ashgrove took up to 24 s in place of 12 s.
 
 `lagging-reorg` is not the reason. It failed once on a crowded machine, with a p99 of 100 s for releases. On 12 cores of its own it passed, with 44.5 s for mints and 13.4 s for releases,
-or 81 s to the delivery that survived. The [recorded run](../../docs/results/lagging-reorg.json) without the attempt has 81 s too.
+or 81 s to the delivery that survived. The [recorded run](../results/lagging-reorg.json) without the attempt has 81 s too.
 
 **Its last variant failed too.** For releases only, a coordinator expected the head's timestamp plus the time since it saw the head.
 

@@ -1,4 +1,4 @@
-// Command plot draws the figures of docs/performance.md. It is apart from trestle-lab to keep fonts out of that.
+// Command plot draws charts from the results of runs. It is apart from trestle-lab to keep fonts out of that.
 //
 //	plot latency REPORT.json OUT.svg     each second's p99 over a run, with its faults marked
 //	plot load POINTS.csv OUT.svg         p99 against load, from rows of: series, transfers a second, p99
