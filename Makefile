@@ -162,7 +162,7 @@ gas:
 gas-table: $(NPM)
 	go run -C lab ./gas -table
 
-# About two hours. For some of them: make bench ONLY="scale answers peak failover". `scale` is the measurements that need no network.
+# About four hours. For some of them: make bench ONLY="scale answers peak failover". `scale` is the measurements that need no network.
 bench: build sdk
 ifneq ($(filter scale,$(or $(ONLY),scale)),)
 	TRESTLE_SCALE=full go test -count 1 -p 1 -timeout 1h -v -run '^TestScale' ./...

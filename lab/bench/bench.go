@@ -19,6 +19,7 @@ type Benchmark struct {
 	Scenario string  // a file in lab/scenarios/
 	Signers  int     // zero for the usual five
 	Pace     float64 // if set, it replaces that of the scenario's first fault
+	Overload float64 // if set, it replaces both rates of the first phase, and transfers may be late
 	Probe    bool
 	figures  []figure
 }
@@ -31,7 +32,7 @@ type figure struct {
 }
 
 // All is in the order in which they run.
-var All = []Benchmark{
+var All = slices.Concat([]Benchmark{
 	{Name: "peak", Scenario: "peak.toml", figures: []figure{
 		mintP99(4), releaseP99(15),
 		cores("signer", 0.1), memory("signer", 128),
@@ -71,6 +72,21 @@ var All = []Benchmark{
 	{Name: "signers-5", Scenario: "signers.toml", figures: growth},
 	{Name: "signers-9", Scenario: "signers.toml", Signers: 9, figures: growth},
 	{Name: "signers-19", Scenario: "signers.toml", Signers: 19, figures: growth},
+},
+	mix("few-new", 2200), mix("quarter-new", 1550), mix("all-new", 760), mix("individuals", 450),
+	mix("blocked-partner", 2200), mix("singles", 90), mix("usdc", 2200),
+)
+
+// mix plays a file of mixes/ at its own rate, which must be on time, and at a rate that the ledgers cannot carry.
+func mix(name string, overload float64) []Benchmark {
+	file := "mixes/" + name + ".toml"
+	return []Benchmark{
+		{Name: name, Scenario: file, figures: timely},
+		{Name: name + "-overload", Scenario: file, Overload: overload, figures: []figure{
+			{"mints a second", "", 0, func(r *run.Report, _ float64) float64 { return r.Mint.SustainedRate }},
+			{"releases a second", "", 0, func(r *run.Report, _ float64) float64 { return r.Release.SustainedRate }},
+		}},
+	}
 }
 
 // draining gives the drain rate as the time that a second of peak traffic takes, so that less is better, as for the rest.

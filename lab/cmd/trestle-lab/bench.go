@@ -25,7 +25,7 @@ func benchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "bench [NAME...]",
 		Short: "Run the benchmarks, check every answer, and compare the figures with their targets",
-		Long: "Runs the named benchmarks, or all of them, which takes about two hours and wants a quiet machine\n" +
+		Long: "Runs the named benchmarks, or all of them, which takes about four hours and wants a quiet machine\n" +
 			"with 32 cores and 64 GB: " + strings.Join(names, ", ") + ".\nIt fails on a wrong answer or a broken promise, not on a missed target.",
 		ValidArgs: names,
 		Args:      cobra.OnlyValidArgs,
@@ -48,6 +48,11 @@ func benchCommand() *cobra.Command {
 				}
 				if benchmark.Pace > 0 {
 					options.Scenario.Faults[0].Pace = benchmark.Pace
+				}
+				if benchmark.Overload > 0 {
+					phase, expect := &options.Scenario.Traffic[0], &options.Scenario.Expect
+					phase.Deposits, phase.Burns = benchmark.Overload, benchmark.Overload
+					expect.MintP99, expect.ReleaseP99 = nil, nil
 				}
 				if command.Flags().Changed("seed") {
 					options.Scenario.Seed = seed
