@@ -635,7 +635,7 @@ reorg would then pass for a lie. Good nodes that are both over 4 s behind are st
 
 ### What the port to the permanent contracts changed in this check
 
-No limit of time changed. Nobody but the porter has read these changes yet.
+No limit of time changed. A second reading covered the three corrections below, and found them right. It did not cover the code behind this table.
 
 | Check or story | Change |
 | --- | --- |
