@@ -20,7 +20,7 @@ The latencies are at their floors of 10, 2 and 12 s. The 10M for `real-peak` is 
 A whole run takes 13 minutes, half of which is the deepest lane's confirmations. So the comparison and the mixes had 150 s of traffic, Ashgrove confirmations of 2, 3 and 4, and at most 150 s to drain.
 Both versions played the same file. The whole `real-peak` shows what the shortening hides: 0.1 s and 1% of the gas.
 
-**One change came after these runs.** The coordinator now gathers releases only after two blocks with 512 or more. A short `real-peak` at fe2d7ca, with seed 81401 and a tenth of the users, made 43 deliveries in place of 31.
+**One change came after these runs.** The coordinator now gathers releases only after two blocks with 512 or more. A short `real-peak` at cdfeacc, with seed 81401 and a tenth of the users, made 43 deliveries in place of 31.
 Its mean rose from 9.41M to 9.93M, and its fullest block to 13.8M. That fits one block at the start that was not gathered, and would put a whole run near 9.8M. No whole run was repeated.
 
 **What it cost elsewhere.** A signer's memory went from 47 to 63 MiB, and a coordinator's from 58 to 74. `admin status` makes 114 requests in place of 33, and takes 2.0 s in place of 0.7 s from nodes 100 ms away.

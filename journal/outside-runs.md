@@ -627,8 +627,8 @@ a good node happened to come in time. That is why the story broke in some runs, 
 
 | | Blocks about which the liar was believed, in `TestGoodNodesThatLagStillContradictALiar` | Worst p99 of a siege in `deceit` |
 | --- | --- | --- |
-| Before | 60 of 60 | 35.1 s at 59e00ae, under a load average of about 55 |
-| A node that lags is asked once it has the block, and its reply is checked | at most 2 | 11.9 s at a8bd456, under a load average of over 200 |
+| Before | 60 of 60 | 35.1 s at 6af2bfd, under a load average of about 55 |
+| A node that lags is asked once it has the block, and its reply is checked | at most 2 | 11.9 s at f52148f, under a load average of over 200 |
 
 That adds no request. Checking the immediate reply would not do, because a node that lacks the block only refuses. Reads by number are not deferred, since a
 reorg would then pass for a lie. Good nodes that are both over 4 s behind are still never heard, which is outside P5's conditions.

@@ -64,33 +64,33 @@ P1 to P3 assume at most two bad signers, and no reorg as deep as a lane waits.
 
 `make check-promises` ends with a table, which goes here with its commit. The one that it replaces goes to [outside-runs.md](outside-runs.md).
 
-**From 1573fdc to 5e128e7**, every story was played, three at a time, on 32 cores that other work had overloaded. There has been no run at one commit on an idle machine.
+**From 23df244 to 360c0e1**, every story was played, three at a time, on 32 cores that other work had overloaded. There has been no run at one commit on an idle machine.
 The table has each story's last run. Those had 315,538 transfers and kept 763 of 773 checks, and the judge noticed 320 of 321 planted lies.
 No money went astray, and no answer was false of its blocks. **`peak` did not reach its load, so this run does not show P5 at peak.**
 
 | Story | Commit | Transfers | Checks kept | Planted lies noticed |
 | --- | --- | --- | --- | --- |
-| `outages` | 5e128e7 | 19,691 | 47 of 48 | 130 of 130 |
-| `liars` | 99ac643 | 6,529 | 37 of 37 | 2 of 2 |
-| `obstacles` | a8bd456 | 10,761 | 40 of 40 | 8 of 8 |
-| `changes` | 59e00ae | 25,894 | 41 of 42 | 24 of 24 |
-| `theft` | 1573fdc | 10,469 | 31 of 31 | 27 of 27 |
-| `upheaval` | 073d732 | 8,107 | 29 of 31 | 17 of 17 |
-| `partitions` | 99ac643 | 17,671 | 43 of 43 | 12 of 12 |
-| `rivals` | 59e00ae | 17,763 | 35 of 36 | 5 of 5 |
-| `flood` | 073d732 | 8,667 | 37 of 37 | 4 of 4 |
-| `relapse` | a8bd456 | 9,234 | 28 of 29 | 6 of 6 |
-| `deceit` | a8bd456 | 8,974 | 39 of 39 | 15 of 15 |
-| `hog` | 59e00ae | 6,818 | 36 of 37 | 3 of 3 |
-| `debts` | 1573fdc | 6,229 | 29 of 29 | 8 of 8 |
-| `move` | 073d732 | 6,991 | 42 of 42 | 10 of 10 |
-| `fees` | 5e128e7 | 45,660 | 39 of 39 | 6 of 6 |
-| `regrowth` | 073d732 | 11,667 | 35 of 36 | 7 of 7 |
-| `blackout` | 5e128e7 | 13,237 | 40 of 40 | 13 of 13 |
-| `slips` | 1573fdc | 6,820 | 29 of 29 | 5 of 5 |
-| `tags` | 59e00ae | 13,406 | 35 of 35 | 8 of 8 |
-| `denials` | 5e128e7 | 6,132 | 36 of 36 | 9 of 9 |
-| `peak` | 073d732 | 54,818 | 35 of 37 | 1 of 2 |
+| `outages` | 360c0e1 | 19,691 | 47 of 48 | 130 of 130 |
+| `liars` | ec02ce4 | 6,529 | 37 of 37 | 2 of 2 |
+| `obstacles` | f52148f | 10,761 | 40 of 40 | 8 of 8 |
+| `changes` | 6af2bfd | 25,894 | 41 of 42 | 24 of 24 |
+| `theft` | 23df244 | 10,469 | 31 of 31 | 27 of 27 |
+| `upheaval` | 0c2c2b4 | 8,107 | 29 of 31 | 17 of 17 |
+| `partitions` | ec02ce4 | 17,671 | 43 of 43 | 12 of 12 |
+| `rivals` | 6af2bfd | 17,763 | 35 of 36 | 5 of 5 |
+| `flood` | 0c2c2b4 | 8,667 | 37 of 37 | 4 of 4 |
+| `relapse` | f52148f | 9,234 | 28 of 29 | 6 of 6 |
+| `deceit` | f52148f | 8,974 | 39 of 39 | 15 of 15 |
+| `hog` | 6af2bfd | 6,818 | 36 of 37 | 3 of 3 |
+| `debts` | 23df244 | 6,229 | 29 of 29 | 8 of 8 |
+| `move` | 0c2c2b4 | 6,991 | 42 of 42 | 10 of 10 |
+| `fees` | 360c0e1 | 45,660 | 39 of 39 | 6 of 6 |
+| `regrowth` | 0c2c2b4 | 11,667 | 35 of 36 | 7 of 7 |
+| `blackout` | 360c0e1 | 13,237 | 40 of 40 | 13 of 13 |
+| `slips` | 23df244 | 6,820 | 29 of 29 | 5 of 5 |
+| `tags` | 6af2bfd | 13,406 | 35 of 35 | 8 of 8 |
+| `denials` | 360c0e1 | 6,132 | 36 of 36 | 9 of 9 |
+| `peak` | 0c2c2b4 | 54,818 | 35 of 37 | 1 of 2 |
 
 Every broken check is about time. Each came under overload, but none has been shown to go away on an idle machine.
 

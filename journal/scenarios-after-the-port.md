@@ -9,40 +9,40 @@ This page also leaves out `peak`, `real-peak`, `five-peaks`, `theft`, `too-shall
 
 ## The runs
 The files were unchanged. The machine had 32 cores and was overloaded by these runs and by other tests, so the times are no benchmark.
-Version 1 was not played beside them. "With the fix" is a build with the change of c27c3c7d, and without d820ff23, which also changed the coordinator. 6af1e10d has both.
+Version 1 was not played beside them. "With the fix" is a build with the change of d83d4dab, and without 242ac612, which also changed the coordinator. 6fe36d13 has both.
 
 | Scenario | Commit | Load average: mean, highest | Mint p99 (s) | Release p99 (s) | Result |
 | --- | --- | --- | --- | --- | --- |
-| `api-faults` | 59e00ae4 | 196, 205 | 4.1 | 1.1 | passed |
-| `backlog` | 59e00ae4 | 210, 405 | 542.2 | 485.4 | passed; first deliveries after 3.4 s and 9.9 s, then 3,400 mints and 9,612 releases a second |
-| `regressions/chaos-112` | 59e00ae4 | 320, 331 | 12.0 | 16.0 | passed |
-| `regressions/chaos-141` | 59e00ae4 | 266, 292 | 24.1 | 15.9 | passed |
-| `regressions/chaos-170` | 59e00ae4 | 173, 232 | 16.4 | 12.0 | passed |
-| `regressions/chaos-92025` | 59e00ae4 | 172, 205 | 5.0 | 9.0 | passed |
-| `regressions/chaos-theft-205` | 59e00ae4 | 141, 169 |  |  | passed |
-| `regressions/chaos-theft-206` | 59e00ae4 | 159, 199 |  |  | passed |
-| `regressions/chaos-theft-207` | 59e00ae4 | 184, 199 |  |  | passed |
-| `default-limits` | 59e00ae4 | 232, 451 | 18.2 | 14.2 | passed, beside two other runs at peak |
-| `dropped-admin` | 59e00ae4 | 344, 405 | 6.0 | 3.2 | passed |
-| `every-fault` | 59e00ae4 | 191, 204 | 11.0 | 7.0 | passed |
-| `failover` | 59e00ae4 | 381, 540 |  |  | **stopped** after 3 min, to relieve the machine |
-| `failover`, run 2 | 59e00ae4 | 178, 331 | 7.2 | 24.6 | passed; 7.8 s and 26.6 s in the worst minute |
-| `false-alarms` | 59e00ae4 | 235, 405 | 28.9 | 27.1 | passed |
-| `false-alarms-short-branches` | 59e00ae4 | 210, 405 | 51.9 | 56.6 | passed |
-| `far-nodes` | 59e00ae4 | 387, 540 | 8.6 | 5.0 | passed |
-| `flood` | 59e00ae4 | 233, 540 | 82.0 | 24.0 | passed; no service took over 185 MiB |
-| `full-reorg` | 6af1e10d | 46, 74 | 5.1 | 12.8 | passed |
+| `api-faults` | 6af2bfdd | 196, 205 | 4.1 | 1.1 | passed |
+| `backlog` | 6af2bfdd | 210, 405 | 542.2 | 485.4 | passed; first deliveries after 3.4 s and 9.9 s, then 3,400 mints and 9,612 releases a second |
+| `regressions/chaos-112` | 6af2bfdd | 320, 331 | 12.0 | 16.0 | passed |
+| `regressions/chaos-141` | 6af2bfdd | 266, 292 | 24.1 | 15.9 | passed |
+| `regressions/chaos-170` | 6af2bfdd | 173, 232 | 16.4 | 12.0 | passed |
+| `regressions/chaos-92025` | 6af2bfdd | 172, 205 | 5.0 | 9.0 | passed |
+| `regressions/chaos-theft-205` | 6af2bfdd | 141, 169 |  |  | passed |
+| `regressions/chaos-theft-206` | 6af2bfdd | 159, 199 |  |  | passed |
+| `regressions/chaos-theft-207` | 6af2bfdd | 184, 199 |  |  | passed |
+| `default-limits` | 6af2bfdd | 232, 451 | 18.2 | 14.2 | passed, beside two other runs at peak |
+| `dropped-admin` | 6af2bfdd | 344, 405 | 6.0 | 3.2 | passed |
+| `every-fault` | 6af2bfdd | 191, 204 | 11.0 | 7.0 | passed |
+| `failover` | 6af2bfdd | 381, 540 |  |  | **stopped** after 3 min, to relieve the machine |
+| `failover`, run 2 | 6af2bfdd | 178, 331 | 7.2 | 24.6 | passed; 7.8 s and 26.6 s in the worst minute |
+| `false-alarms` | 6af2bfdd | 235, 405 | 28.9 | 27.1 | passed |
+| `false-alarms-short-branches` | 6af2bfdd | 210, 405 | 51.9 | 56.6 | passed |
+| `far-nodes` | 6af2bfdd | 387, 540 | 8.6 | 5.0 | passed |
+| `flood` | 6af2bfdd | 233, 540 | 82.0 | 24.0 | passed; no service took over 185 MiB |
+| `full-reorg` | 6fe36d13 | 46, 74 | 5.1 | 12.8 | passed |
 | `hosted-nodes` | with the fix | 213, 451 | 23.0 | 71.2 | **FAILED** |
-| `hostile` | 59e00ae4 | 379, 540 |  |  | **stopped** after 3 min, to relieve the machine |
-| `hostile`, run 2 | 59e00ae4 | 204, 405 | 18.4 | 32.5 | **FAILED** |
+| `hostile` | 6af2bfdd | 379, 540 |  |  | **stopped** after 3 min, to relieve the machine |
+| `hostile`, run 2 | 6af2bfdd | 204, 405 | 18.4 | 32.5 | **FAILED** |
 | `hostile`, run 3 | with the fix | 313, 451 |  |  | **stopped** after 5 min, already late |
 | `lagging-reorg` | with the fix | 96, 247 | 43.5 | 14.6 | passed; version 1 had 43.1 s and 13.4 s |
-| `least-burst` | 59e00ae4 | 305, 540 |  | 13.7 | passed |
-| `signers` | 59e00ae4 | 184, 221 | 1.6 | 12.3 | passed |
-| `slow-rival` | 59e00ae4 | 219, 540 | 23.1 | 23.4 | **FAILED** |
-| `spent-burst` | 59e00ae4 | 384, 540 | 7.8 | 8.1 | passed |
-| `spent-day` | 59e00ae4 | 107, 153 | 5.0 | 4.0 | passed |
-| `theft-unwatched` | 6af1e10d | 68, 93 |  |  | passed |
+| `least-burst` | 6af2bfdd | 305, 540 |  | 13.7 | passed |
+| `signers` | 6af2bfdd | 184, 221 | 1.6 | 12.3 | passed |
+| `slow-rival` | 6af2bfdd | 219, 540 | 23.1 | 23.4 | **FAILED** |
+| `spent-burst` | 6af2bfdd | 384, 540 | 7.8 | 8.1 | passed |
+| `spent-day` | 6af2bfdd | 107, 153 | 5.0 | 4.0 | passed |
+| `theft-unwatched` | 6fe36d13 | 68, 93 |  |  | passed |
 
 ## The failures
 **`hostile`, run 2, found a bug.** Releases took 37.6 s in the worst minute. The leader turned hostile at 168 s, and the standby did not deliver until 204 s, two
@@ -56,7 +56,7 @@ The run's logs were not kept, so the cause was inferred from its report and then
 | --- | --- |
 | Before the port (87674bd) | 33.3 s |
 | After the port | 35.3 s |
-| Keeping the deadlines (c27c3c7d) | 23.3 s |
+| Keeping the deadlines (d83d4dab) | 23.3 s |
 
 The fix can cost gas. If a rotation makes a healthy leader's batch revert, the standby steps in until it loses a race.
 

@@ -8,7 +8,7 @@ A replacement had to pass the same tests with less code, and keep on time every 
 
 ## The options
 
-- **Simple** ([patch](simple-fees.patch), against 87157e9). Add half to the tip for each block that leaves a batch out, and let it decay. A standby acts while
+- **Simple** ([patch](simple-fees.patch), against 9610dc3). Add half to the tip for each block that leaves a batch out, and let it decay. A standby acts while
   the oldest signed entry is older than its patience. Nobody reads another's tip or models a rival.
 - **Smaller** ([patch](smaller-fees.patch), against the commit that added this page). It keeps the median, the floor above a crowd and the standby's pace.
   The coordinator that was overtaken gives way to a rival that keeps pace, or does as well as it could itself. Underbidding, wariness, second thoughts,
