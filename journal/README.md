@@ -69,7 +69,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [governing](governing.md) | How do people carry out a replacement or a move? |
 | [probing](probing.md) | How does `deploy` learn that a chain, node or token cannot work? |
 | **The evidence** | |
-| [baseline](baseline.md) | How fast was it before any tuning? |
+| [baseline](baseline.md), [measured-version-1](measured-version-1.md) | How fast were the first contracts, before any tuning and after? |
 | [model](model.md), [contract-tests](contract-tests.md), [invariant-tests](invariant-tests.md), [simulation](simulation.md) | What does each kind of test show? |
 | [simulated-distance](simulated-distance.md) | How can requests take time in a simulation that must replay exactly, and what did that find? |
 | [contract-review](contract-review.md), [service-review](service-review.md) | What did hostile reading find, and which risks stay? |
