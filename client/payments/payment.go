@@ -1,0 +1,110 @@
+// Package payments is the Go client of a gateway's HTTP API, and defines what that API sends and receives.
+package payments
+
+import (
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// Speed says how a payment reaches Brindle.
+type Speed string
+
+// The speeds.
+const (
+	Standard Speed = "standard" // across the bridge
+	Instant  Speed = "instant"  // from the company's float on Brindle
+)
+
+// Request asks for one payment. It has either a Recipient and an Amount, which the treasury pays, or a customer's Order.
+type Request struct {
+	Direction protocol.Direction `json:"direction,omitempty"` // deposits, if it is empty
+	Recipient common.Address     `json:"recipient,omitzero"`
+	Amount    protocol.Amount    `json:"amount,omitzero"`
+	Speed     Speed              `json:"speed,omitempty"`
+	// LedgerReference is a text that the ledger lets the treasury pay once, for ever. It costs about 26,000 gas.
+	LedgerReference string `json:"ledger_reference,omitempty"`
+
+	// Order is signed by a customer, whose money moves. The gateway pays its gas and its fee.
+	Order *client.Authorization `json:"order,omitempty"`
+
+	// Reference and Metadata are the company's own. They stay in the gateway, and need not be unique.
+	Reference string            `json:"reference,omitempty"`
+	Metadata  map[string]string `json:"metadata,omitempty"`
+}
+
+// Status is how far a payment has come.
+type Status string
+
+// A payment on its way has one of these. A reorg can move it back, as far as Sending.
+const (
+	Queued    Status = "queued"    // it is on disk, and can be cancelled
+	Sending   Status = "sending"   // it is in a batch, which may have been signed
+	Sent      Status = "sent"      // it is in a block of its source
+	Delivered Status = "delivered" // the recipient can spend it, in a block that is not final yet
+	Owed      Status = "owed"      // the dollar token refused the recipient, so the Escrow keeps it as a debt until it can be paid
+)
+
+// A payment ends with one of these, which never changes.
+const (
+	Succeeded Status = "succeeded"
+	Refunded  Status = "refunded"  // Brindle did not mint it, and the sender has the money back
+	Voided    Status = "voided"    // a repair of the bridge cancelled it
+	Failed    Status = "failed"    // the gateway has not paid it, and will not
+	Cancelled Status = "cancelled" // the same, because the company asked
+)
+
+// Ended reports whether the status can no longer change.
+func (s Status) Ended() bool {
+	return s == Succeeded || s == Refunded || s == Voided || s == Failed || s == Cancelled
+}
+
+// Reason says why a payment waits, or did not succeed. Programs should use the Code.
+type Reason struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+// Tx is a transaction in a block.
+type Tx struct {
+	Hash  common.Hash `json:"hash"`
+	Block uint64      `json:"block"`
+}
+
+// Progress is the part of a payment that changes.
+type Progress struct {
+	Status Status `json:"status"`
+	Reason Reason `json:"reason,omitzero"`
+	// Transfer is the bridge's ID for it. An instant payment has none, and its Source is its Destination.
+	Transfer    transfer.ID `json:"transfer,omitzero"`
+	Source      Tx          `json:"source,omitzero"`
+	Destination Tx          `json:"destination,omitzero"` // for a refunded payment, the refund's
+	// PaidOut is set in a wind-down, when less than the amount was paid.
+	PaidOut *protocol.Amount `json:"paid_out,omitempty"`
+	// AsOf names the blocks at which the gateway saw this.
+	AsOf transfer.AsOf `json:"as_of,omitzero"`
+}
+
+// Payment is a request that a gateway has acknowledged.
+type Payment struct {
+	ID             string             `json:"id"`
+	IdempotencyKey string             `json:"idempotency_key"`
+	Created        time.Time          `json:"created"`
+	Direction      protocol.Direction `json:"direction"`
+	Speed          Speed              `json:"speed"`
+	Sender         common.Address     `json:"sender"`
+	Recipient      common.Address     `json:"recipient"`
+	Amount         protocol.Amount    `json:"amount"`
+	// Ref is the sender's reference on the ledger. A payment from the treasury may have none while it is queued.
+	Ref             common.Hash       `json:"ref,omitzero"`
+	LedgerReference string            `json:"ledger_reference,omitempty"`
+	Reference       string            `json:"reference,omitempty"`
+	Metadata        map[string]string `json:"metadata,omitempty"`
+	Sponsored       bool              `json:"sponsored,omitempty"` // it is a customer's order
+	Refill          bool              `json:"refill,omitempty"`    // the gateway made it, to refill the float
+	Progress
+}

@@ -1,0 +1,96 @@
+// Package store is the gateway's database, in SQLite or PostgreSQL. It makes no request to a ledger.
+package store
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/protocol"
+)
+
+// ID names a payment. It depends on the idempotency key alone, so it outlives the database.
+type ID [16]byte
+
+// IDOf returns the ID of the payment that has an idempotency key.
+func IDOf(key string) ID {
+	sum := sha256.Sum256([]byte("trestle payment " + key))
+	return ID(sum[:])
+}
+
+// Tag is the part of the ID that goes on the ledger.
+func (id ID) Tag() client.Tag { return client.Tag(id[:]) }
+
+// Route is a way to pay. Each has its own queue, and a batch has payments of one.
+type Route uint8
+
+// The routes. Their numbers are stored.
+const (
+	Deposits Route = iota
+	Burns
+	Instant
+	SponsoredDeposits
+	SponsoredBurns
+)
+
+// Routes lists them all.
+var Routes = [...]Route{Deposits, Burns, Instant, SponsoredDeposits, SponsoredBurns}
+
+func (r Route) String() string {
+	return [...]string{"deposits", "burns", "instant", "sponsored_deposits", "sponsored_burns"}[r]
+}
+
+// Source is the ledger on which the route's batches run.
+func (r Route) Source() protocol.Side {
+	if r == Deposits || r == SponsoredDeposits {
+		return protocol.Ashgrove
+	}
+	return protocol.Brindle
+}
+
+// Payment is what was acknowledged. It never changes.
+type Payment struct {
+	Seq      int64 // its place in the order of arrival
+	ID       ID
+	Key      string
+	Route    Route
+	Request  payments.Request
+	Caller   string // the name of the API key
+	Created  time.Time
+	IsRefill bool
+}
+
+// Member is a payment's place in a batch. A ledger pays its Sender's Ref once.
+type Member struct {
+	Seq       int64
+	Tag       client.Tag
+	Sender    common.Address
+	Recipient common.Address
+	Amount    protocol.Amount
+	Ref       common.Hash
+	Progress  payments.Progress
+}
+
+// Batch is payments that are sent together. It is on disk before anything is signed for it, so any replica may send it at any time.
+type Batch struct {
+	Number int64 // its place in the order of sealing
+	Route  Route
+	// Link is its place in the treasury's chain. It is zero for customers' orders, and for payments that were found already made.
+	Link client.Link
+	// After is a final block of the source, up to which none of the members was paid.
+	After   uint64
+	Members []Member
+	// IsCarried means that every member is in a final block of the source, so nothing is left to send.
+	IsCarried bool
+}
+
+// Verdict takes a queued payment out of its queue.
+type Verdict struct {
+	Seq    int64
+	Reason payments.Reason
+	// Until is when the payment is back in its place in the queue. If it is zero, the payment has failed.
+	Until time.Time
+}
