@@ -24,14 +24,14 @@ import (
 
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/database/databasetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/index"
-	"trestle.example/trestle/internal/index/indextest"
 	"trestle.example/trestle/protocol"
 )
 
-func TestMain(m *testing.M) { indextest.Main(m) }
+func TestMain(m *testing.M) { databasetest.Main(m) }
 
 var alice, bob, carol = common.Address{0xa1}, common.Address{0xb0}, common.Address{0xca}
 
@@ -109,7 +109,7 @@ func startReplica(t *testing.T, adjust ...func(*Config)) *replica {
 
 // eachDatabase runs a test with a replica on SQLite, and with one on PostgreSQL.
 func eachDatabase(t *testing.T, test func(*testing.T, *replica)) {
-	indextest.Each(t, func(t *testing.T, fresh func() string) {
+	databasetest.Each(t, func(t *testing.T, fresh func() string) {
 		test(t, newReplica(t, newWorld(t), func(config *Config) { config.Database = fresh() }))
 	})
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"trestle.example/trestle/internal/database/databasetest"
 	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/index/indextest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -36,7 +36,7 @@ func (r *replica) neverDenies(paths ...string) {
 // back as it was before the deposit, or empty.
 func afterALoss(t *testing.T, empty bool, test func(*replica)) {
 	t.Parallel()
-	location := indextest.Postgres(t)
+	location := databasetest.Postgres(t)
 	start := func(r *replica) *replica {
 		r = newReplica(t, r.World, func(c *Config) { c.Database = location })
 		r.index()

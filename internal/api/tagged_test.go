@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/database/databasetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/index"
-	"trestle.example/trestle/internal/index/indextest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -221,7 +221,7 @@ func TestAWaitOfUnknownLengthIsNeitherOKNorAStall(t *testing.T) {
 // The tag reaches a deposit 15 minutes after the source's last block, and then the database comes back empty.
 func TestARebuiltIndexCallsNoShortWaitAStall(t *testing.T) {
 	t.Parallel()
-	location := indextest.Postgres(t)
+	location := databasetest.Postgres(t)
 	r := newReplica(t, audittest.NewTagged(t, alice), func(c *Config) { c.Database = location })
 	pass := func(seconds uint64) {
 		r.Brindle.Wait(seconds - 1)

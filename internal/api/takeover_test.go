@@ -13,8 +13,8 @@ import (
 
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/database/databasetest"
 	"trestle.example/trestle/internal/index"
-	"trestle.example/trestle/internal/index/indextest"
 	"trestle.example/trestle/internal/version1"
 	"trestle.example/trestle/protocol"
 )
@@ -55,7 +55,7 @@ func heardOf(t *testing.T, story string) *receiver {
 
 // The receiver was down while version 1 drained. The replica is restarted after each of its first requests.
 func TestAReceiverMissesNothingAcrossATakeover(t *testing.T) {
-	indextest.Each(t, func(t *testing.T, fresh func() string) {
+	databasetest.Each(t, func(t *testing.T, fresh func() string) {
 		o, to := newOldBridge(t).begin().drain(), heardOf(t, "begun")
 		to.hook.MaxBodyBytes, to.keepsAll = 4000, true
 		r := o.replicaOn(o.restore("drained", fresh()))
@@ -124,7 +124,7 @@ func TestAnEmptyIndexOfATakeoverVoidsNoOldEvent(t *testing.T) {
 }
 
 func TestTheOldBridgesTransfersAreFoundAfterATakeover(t *testing.T) {
-	indextest.Each(t, func(t *testing.T, fresh func() string) {
+	databasetest.Each(t, func(t *testing.T, fresh func() string) {
 		o := newOldBridge(t).begin().drain()
 		r := o.replicaOn(o.restore("drained", fresh()))
 		r.expectPages("/v1/transactions/"+o.payment.Hex()+"?", "old released 5")
@@ -236,7 +236,7 @@ func TestWhatVersion1DidNotIndexIsNotGuessed(t *testing.T) {
 }
 
 func TestADatabaseOfVersion1OpensOnlyForItsTakeover(t *testing.T) {
-	indextest.Each(t, func(t *testing.T, fresh func() string) {
+	databasetest.Each(t, func(t *testing.T, fresh func() string) {
 		o := newOldBridge(t).begin().drain()
 		location, other := o.restore("drained", fresh()), o.Deployment
 		other.Brindle.Version1[0]++

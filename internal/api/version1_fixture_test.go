@@ -23,9 +23,9 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/database/databasetest"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/index"
-	"trestle.example/trestle/internal/index/indextest"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/internal/version1"
 	"trestle.example/trestle/internal/version1/version1test"
@@ -158,7 +158,7 @@ func TestWriteTheFixturesOfVersion1(t *testing.T) {
 	if *version1Binary == "" {
 		t.Skip("it needs -version1")
 	}
-	indextest.Each(t, func(t *testing.T, fresh func() string) {
+	databasetest.Each(t, func(t *testing.T, fresh func() string) {
 		o, location, to := newOldBridge(t).begin(), fresh(), newReceiver(t)
 		down := httptest.NewServer(http.NotFoundHandler())
 		defer down.Close()

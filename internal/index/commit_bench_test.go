@@ -8,7 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/internal/index/indextest"
+	"trestle.example/trestle/internal/database/databasetest"
 	"trestle.example/trestle/protocol"
 )
 
@@ -48,7 +48,7 @@ func (t *traffic) block(side protocol.Side, base *Summary, transfers int) Batch 
 // One operation stores 12 s of 1,500 transfers a second each way.
 func BenchmarkFiveTimesPeak(b *testing.B) {
 	for name, fresh := range map[string]func(testing.TB) string{
-		"sqlite": func(b testing.TB) string { return b.TempDir() + "/index.db" }, "postgres": indextest.Postgres,
+		"sqlite": func(b testing.TB) string { return b.TempDir() + "/index.db" }, "postgres": databasetest.Postgres,
 	} {
 		b.Run(name, func(b *testing.B) {
 			store, err := Open(b.Context(), fresh(b), protocol.Deployment{})

@@ -12,14 +12,14 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/database/databasetest"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/index/indextest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
-func TestMain(m *testing.M) { indextest.Main(m) }
+func TestMain(m *testing.M) { databasetest.Main(m) }
 
 var (
 	alice, bob, carol = common.Address{0xa1}, common.Address{0xb0}, common.Address{0xca}
@@ -38,7 +38,7 @@ type fixture struct {
 }
 
 func each(t *testing.T, test func(t *testing.T, f *fixture)) {
-	indextest.Each(t, func(t *testing.T, fresh func() string) { test(t, newFixture(t, fresh)) })
+	databasetest.Each(t, func(t *testing.T, fresh func() string) { test(t, newFixture(t, fresh)) })
 }
 
 func newFixture(t *testing.T, fresh func() string) *fixture {

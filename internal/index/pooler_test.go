@@ -3,13 +3,13 @@ package index
 import (
 	"testing"
 
-	"trestle.example/trestle/internal/index/indextest"
+	"trestle.example/trestle/internal/database/databasetest"
 )
 
 // A pooler such as PgBouncer may run each transaction on another connection, so none may need what an earlier one prepared.
 func TestPostgresCanBeUsedWithoutNamedStatements(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, func() string { return indextest.Postgres(t) + "&default_query_exec_mode=exec" })
+	f := newFixture(t, func() string { return databasetest.Postgres(t) + "&default_query_exec_mode=exec" })
 	f.everything()
 	if len(f.list(All(), 10)) == 0 {
 		t.Error("nothing is listed")

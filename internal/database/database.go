@@ -1,0 +1,102 @@
+// Package database opens SQLite or PostgreSQL, and lets both run SQL that is written once, for PostgreSQL.
+package database
+
+import (
+	"database/sql"
+	"errors"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+
+	_ "github.com/jackc/pgx/v5/stdlib" // the driver "pgx"
+	_ "modernc.org/sqlite"             // the driver "sqlite"
+)
+
+// Options says how a database is used.
+type Options struct {
+	// IsDurable makes SQLite sync each commit to disk. Without it, a power cut can lose the last commits, but never part of one.
+	// PostgreSQL's own settings decide that for it.
+	IsDurable bool
+	// Readers and Writers are the sizes of the two pools. Each has at least one connection, and SQLite has one writer.
+	Readers, Writers int
+}
+
+// DB is an open database. Writers have connections of their own, so that no number of readers can keep them waiting.
+type DB struct {
+	Reader, Writer *sql.DB
+	IsPostgres     bool
+	// Snapshot begins a transaction whose reads all see the same state.
+	Snapshot sql.TxOptions
+	// Path is SQLite's file, and LogPath its write-ahead log. They are empty for PostgreSQL.
+	Path, LogPath string
+}
+
+// IsPostgres reports whether a location is a PostgreSQL URL and not the path of an SQLite file.
+func IsPostgres(location string) bool {
+	return strings.HasPrefix(location, "postgres://") || strings.HasPrefix(location, "postgresql://")
+}
+
+// Open prepares to use the database at a path or a PostgreSQL URL. The first query connects, and creates an SQLite file.
+func Open(location string, options Options) (*DB, error) {
+	if IsPostgres(location) {
+		db := &DB{IsPostgres: true, Snapshot: sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true}}
+		return db.open("pgx", location, location, options)
+	}
+	path, err := filepath.Abs(location)
+	if err == nil {
+		err = os.MkdirAll(filepath.Dir(path), 0o750)
+	}
+	if err != nil {
+		return nil, err
+	}
+	synchronous := "&_pragma=synchronous(normal)"
+	if options.IsDurable {
+		synchronous = "&_pragma=synchronous(full)&_pragma=fullfsync(on)"
+	}
+	// A large commit fills the writer's cache, which then takes about twice the 24 MB that it is given here.
+	reader := (&url.URL{Scheme: "file", Path: path}).String() + "?_pragma=busy_timeout(10000)"
+	writer := reader + "&_txlock=immediate&_pragma=journal_mode(wal)" + synchronous +
+		"&_pragma=cache_size(-24576)&_pragma=wal_autocheckpoint(8192)&_pragma=journal_size_limit(268435456)"
+	options.Writers = 1
+	return (&DB{Path: path, LogPath: path + "-wal"}).open("sqlite", reader, writer, options)
+}
+
+func (db *DB) open(driver, reader, writer string, options Options) (*DB, error) {
+	var readErr, writeErr error
+	db.Reader, readErr = openPool(driver, reader, options.Readers)
+	db.Writer, writeErr = openPool(driver, writer, options.Writers)
+	if err := errors.Join(readErr, writeErr); err != nil {
+		db.Close()
+		return nil, err
+	}
+	return db, nil
+}
+
+func openPool(driver, source string, connections int) (*sql.DB, error) {
+	pool, err := sql.Open(driver, source)
+	if err == nil {
+		pool.SetMaxOpenConns(max(connections, 1))
+		pool.SetMaxIdleConns(max(connections, 1))
+	}
+	return pool, err
+}
+
+var toSQLite = strings.NewReplacer("BIGINT PRIMARY KEY", "INTEGER PRIMARY KEY", "BYTEA", "BLOB", "$", "?")
+
+// Adapt returns a statement as this database takes it.
+func (db *DB) Adapt(text string) string {
+	if db.IsPostgres {
+		return text
+	}
+	return toSQLite.Replace(text)
+}
+
+// Close waits for running queries and closes the database.
+func (db *DB) Close() {
+	for _, pool := range []*sql.DB{db.Reader, db.Writer} {
+		if pool != nil {
+			_ = pool.Close() // Everything has been committed already.
+		}
+	}
+}
