@@ -1,0 +1,90 @@
+package payments
+
+import (
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
+)
+
+// MaxMany is the most payments that one request may create.
+const MaxMany = 1_000
+
+// Keyed is a request with its idempotency key.
+type Keyed struct {
+	IdempotencyKey string `json:"idempotency_key"`
+	Request
+}
+
+// Many asks for several payments, each of which is accepted or refused by itself.
+type Many struct {
+	Payments []Keyed `json:"payments" minItems:"1" maxItems:"1000" nullable:"false"`
+}
+
+// Result has either a Payment or an Error.
+type Result struct {
+	Payment *Payment `json:"payment,omitempty"`
+	Error   *Error   `json:"error,omitempty"`
+}
+
+// Results answers Many, in the same order.
+type Results struct {
+	Results []Result `json:"results" nullable:"false"`
+}
+
+// Page is a part of a list of payments, the newest first.
+type Page struct {
+	Payments []Payment `json:"payments" nullable:"false"`
+	Next     string    `json:"next,omitempty"` // the cursor of the next page, if there may be one
+}
+
+// Event says that a payment has changed.
+type Event struct {
+	Number  int64     `json:"number"` // It is higher for each later event.
+	Created time.Time `json:"created"`
+	Payment Payment   `json:"payment"` // as it was after the change
+}
+
+// Events is the answer to a request for events, and the body of a webhook. The oldest is first.
+type Events struct {
+	Events []Event `json:"events" nullable:"false"`
+}
+
+// Account describes the gateway, and the API key that asks.
+type Account struct {
+	Treasury common.Address `json:"treasury"`
+	// Balances is missing until the replica has read both ledgers.
+	Balances *Balances       `json:"balances,omitempty"`
+	Float    protocol.Amount `json:"float"` // the backed tokens that it keeps for instant payments
+	// MaxQueueSeconds is how long it may need to send what is queued, before it answers 429.
+	MaxQueueSeconds float64 `json:"max_queue_seconds"`
+	// RetentionSeconds is how long it remembers an idempotency key after the payment has ended.
+	RetentionSeconds float64 `json:"retention_seconds"`
+	Queues           []Queue `json:"queues" nullable:"false"`
+	APIKey           APIKey  `json:"api_key"`
+}
+
+// Balances is what the treasury held when the replica last read the ledgers.
+type Balances struct {
+	Dollars protocol.Amount `json:"dollars"` // on Ashgrove
+	Backed  protocol.Amount `json:"backed"`  // on Brindle
+	Read    time.Time       `json:"read"`
+}
+
+// Queue is the queued payments of one kind.
+type Queue struct {
+	Name    string          `json:"name" enum:"deposits,burns,instant,sponsored_deposits,sponsored_burns"`
+	Count   int64           `json:"count"`
+	Amount  protocol.Amount `json:"amount"`
+	Waiting Reason          `json:"waiting,omitzero"` // why they cannot go now
+}
+
+// APIKey is what a caller may do. A limit that is missing does not apply.
+type APIKey struct {
+	Name              string          `json:"name"`
+	Scopes            []string        `json:"scopes" nullable:"false"`
+	MaxAmount         protocol.Amount `json:"max_amount,omitzero"`
+	DailyAmount       protocol.Amount `json:"daily_amount,omitzero"`
+	DailySponsoredGas uint64          `json:"daily_sponsored_gas,omitzero"`
+}

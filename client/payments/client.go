@@ -1,0 +1,174 @@
+package payments
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	defaultAttemptTimeout = 5 * time.Second
+	waitEvery             = 500 * time.Millisecond
+	// maxConnections applies to each replica. Further calls wait for a connection.
+	maxConnections = 1_024
+)
+
+// Config says where a gateway is.
+type Config struct {
+	URLs   []string // of its replicas, such as "https://pay.example.com"
+	APIKey string
+	// AttemptTimeout is how long to wait for one replica before asking the next. Zero means 5 seconds.
+	AttemptTimeout time.Duration
+	HTTP           *http.Client // optional
+}
+
+// Client calls a gateway, and is safe for concurrent use. When it gets no answer, a 429 or a 5xx, it repeats the request
+// at the next replica, until the call's context ends. A refusal is an *Error.
+type Client struct {
+	config Config
+	// preferred is the replica that last answered after another had failed.
+	preferred atomic.Int64
+}
+
+// Open returns a client. It makes no request.
+func Open(config Config) (*Client, error) {
+	if len(config.URLs) == 0 || !isHeaderText(config.APIKey) {
+		return nil, errors.New("a gateway's client needs at least one URL, and an API key with no space or line break around it")
+	}
+	for _, text := range config.URLs {
+		if parsed, err := url.Parse(text); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+			return nil, fmt.Errorf("%q is not an http or https URL", text)
+		}
+	}
+	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
+	if config.HTTP == nil {
+		config.HTTP = &http.Client{Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: time.Minute,
+		}}
+	}
+	return &Client{config: config}, nil
+}
+
+// Close closes idle connections.
+func (c *Client) Close() { c.config.HTTP.CloseIdleConnections() }
+
+// Create returns once the gateway has the payment on disk. However often it is called with one key, one payment is made.
+func (c *Client) Create(ctx context.Context, idempotencyKey string, request Request) (Payment, error) {
+	if err := CheckKey(idempotencyKey); err != nil {
+		return Payment{}, err
+	}
+	return call[Payment](ctx, c, outgoing{method: http.MethodPost, path: "/v1/payments", idempotencyKey: idempotencyKey, body: request})
+}
+
+// CreateMany is Create for any number of payments, and returns a Result for each. If it also returns an error, the payments
+// whose Result is empty may or may not have been made.
+func (c *Client) CreateMany(ctx context.Context, requests []Keyed) ([]Result, error) {
+	results, open := make([]Result, len(requests)), make([]int, len(requests))
+	for i := range open {
+		open[i] = i
+	}
+	for len(open) > 0 {
+		part := open[:min(len(open), partSize)]
+		again, err := c.createPart(ctx, requests, part, results)
+		if err != nil {
+			return results, err
+		}
+		if open = append(again, open[len(part):]...); len(again) > 0 && !sleep(ctx, maxBackoff) {
+			return results, fmt.Errorf("%w: %w", ErrUnknown, ctx.Err())
+		}
+	}
+	return results, nil
+}
+
+// partSize keeps a request under the gateway's limit on a body, even with the most metadata.
+const partSize = 250
+
+// createPart fills in the results at some indexes, and returns the indexes to try again.
+func (c *Client) createPart(ctx context.Context, requests []Keyed, part []int, results []Result) (again []int, _ error) {
+	var many Many
+	for _, i := range part {
+		many.Payments = append(many.Payments, requests[i])
+	}
+	answer, err := call[Results](ctx, c, outgoing{method: http.MethodPost, path: "/v1/payments/batch", body: many})
+	if err != nil {
+		return nil, err
+	}
+	if len(answer.Results) != len(part) {
+		return nil, fmt.Errorf("%w: it gave %d results for %d payments", ErrUnknown, len(answer.Results), len(part))
+	}
+	for at, result := range answer.Results {
+		if result.Error != nil && isTemporary(result.Error.Status) {
+			again = append(again, part[at])
+		} else {
+			results[part[at]] = result
+		}
+	}
+	return again, nil
+}
+
+// Get returns the payment that has an ID.
+func (c *Client) Get(ctx context.Context, id string) (Payment, error) {
+	return call[Payment](ctx, c, outgoing{method: http.MethodGet, path: "/v1/payments/" + url.PathEscape(id)})
+}
+
+// Cancel stops a payment that is still queued. For any other that is not already cancelled, the error is NotCancellable.
+func (c *Client) Cancel(ctx context.Context, id string) (Payment, error) {
+	return call[Payment](ctx, c, outgoing{method: http.MethodPost, path: "/v1/payments/" + url.PathEscape(id) + "/cancel"})
+}
+
+// Filter selects payments. Its zero value selects all.
+type Filter struct {
+	IdempotencyKey string
+	Reference      string
+	Status         Status
+	Limit          int    // Zero means 25.
+	Cursor         string // the Next of the page before
+}
+
+// List returns one page of payments.
+func (c *Client) List(ctx context.Context, filter Filter) (Page, error) {
+	query := url.Values{}
+	for name, value := range map[string]string{
+		"idempotency_key": filter.IdempotencyKey, "reference": filter.Reference, "status": string(filter.Status), "cursor": filter.Cursor,
+	} {
+		if value != "" {
+			query.Set(name, value)
+		}
+	}
+	if filter.Limit != 0 {
+		query.Set("limit", strconv.Itoa(filter.Limit))
+	}
+	return call[Page](ctx, c, outgoing{method: http.MethodGet, path: "/v1/payments?" + query.Encode()})
+}
+
+// Events returns up to 1,000 of the events after the one with that Number. Zero starts from the oldest that is kept.
+func (c *Client) Events(ctx context.Context, after int64) ([]Event, error) {
+	answer, err := call[Events](ctx, c, outgoing{method: http.MethodGet, path: "/v1/events?limit=1000&after=" + strconv.FormatInt(after, 10)})
+	return answer.Events, err
+}
+
+// Account returns the treasury's address and balances, the queues, and the API key's limits.
+func (c *Client) Account(ctx context.Context) (Account, error) {
+	return call[Account](ctx, c, outgoing{method: http.MethodGet, path: "/v1/account"})
+}
+
+// Wait returns a payment once it has ended, or has one of the given statuses. Check its Status, since it may have failed.
+// It polls, so use Events or a webhook to follow many payments.
+func (c *Client) Wait(ctx context.Context, id string, until ...Status) (Payment, error) {
+	for {
+		payment, err := c.Get(ctx, id)
+		if err != nil || payment.Status.Ended() || slices.Contains(until, payment.Status) {
+			return payment, err
+		}
+		if !sleep(ctx, waitEvery) {
+			return payment, ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,53 @@
+package payments
+
+import "errors"
+
+// Code says what kind of Error a gateway answered. It is an error too, so errors.Is(err, payments.LimitExceeded) works.
+type Code string
+
+// The codes, with their HTTP statuses. A Client repeats a request that gets 429 or 503.
+const (
+	InvalidRequest      Code = "invalid_request"      // 400
+	InvalidSignature    Code = "invalid_signature"    // 400
+	OrderExpired        Code = "order_expired"        // 400
+	Unauthorized        Code = "unauthorized"         // 401
+	Forbidden           Code = "forbidden"            // 403: the API key lacks the scope
+	LimitExceeded       Code = "limit_exceeded"       // 403
+	NotFound            Code = "not_found"            // 404
+	IdempotencyConflict Code = "idempotency_conflict" // 409: the key was used with another body
+	ReferenceInUse      Code = "reference_in_use"     // 409: another payment has the order or the ledger_reference
+	NotCancellable      Code = "not_cancellable"      // 409
+	TooLarge            Code = "too_large"            // 413
+	QueueFull           Code = "queue_full"           // 429
+	Unavailable         Code = "unavailable"          // 503: the request may or may not have been stored
+	NeedsRecovery       Code = "needs_recovery"       // 503
+)
+
+func (c Code) Error() string { return string(c) }
+
+// ErrUnknown means that the context ended before any replica gave a definite answer. The request may have been carried out,
+// so repeat it with the same idempotency key.
+var ErrUnknown = errors.New("no replica of the gateway gave a definite answer")
+
+// Error is a gateway's refusal.
+type Error struct {
+	Status  int    `json:"status"` // the HTTP status
+	Code    Code   `json:"code" enum:"invalid_request,invalid_signature,order_expired,unauthorized,forbidden,limit_exceeded,not_found,idempotency_conflict,reference_in_use,not_cancellable,too_large,queue_full,unavailable,needs_recovery"`
+	Message string `json:"message"`
+	Field   string `json:"field,omitempty"` // the part of the request that is wrong, such as "order.signature"
+}
+
+func (e *Error) Error() string {
+	if e.Field != "" {
+		return e.Field + ": " + e.Message
+	}
+	return e.Message
+}
+
+// Unwrap returns the Code.
+func (e *Error) Unwrap() error { return e.Code }
+
+// Failure is the body of every answer that is not a success.
+type Failure struct {
+	Error *Error `json:"error"`
+}

@@ -1,0 +1,104 @@
+package payments
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	firstBackoff   = 50 * time.Millisecond
+	maxBackoff     = time.Second
+	maxAnswerBytes = 64 << 20
+)
+
+// outgoing is a request that is safe to repeat.
+type outgoing struct {
+	method, path, idempotencyKey string
+	body                         any
+}
+
+func isTemporary(status int) bool {
+	return status == http.StatusTooManyRequests || status == http.StatusRequestTimeout || status >= http.StatusInternalServerError
+}
+
+// call asks each replica in turn, and pauses after each round.
+func call[Answer any](ctx context.Context, c *Client, out outgoing) (none Answer, err error) {
+	var body []byte
+	if out.body != nil {
+		if body, err = json.Marshal(out.body); err != nil {
+			return none, err
+		}
+	}
+	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		first, pause := int(c.preferred.Load()), backoff
+		for turn := range c.config.URLs {
+			var answer Answer
+			replica := (first + turn) % len(c.config.URLs)
+			retryAfter, failure := c.attempt(ctx, c.config.URLs[replica], out, body, &answer)
+			if refusal, isAnswered := errors.AsType[*Error](failure); failure == nil || isAnswered && !isTemporary(refusal.Status) {
+				c.preferred.CompareAndSwap(int64(first), int64(replica))
+				return answer, failure
+			}
+			if pause = max(pause, retryAfter); err == nil || ctx.Err() == nil {
+				err = failure
+			}
+		}
+		if !sleep(ctx, pause+rand.N(backoff)) { //nolint:gosec // Jitter needs no secret.
+			// The last failure is not wrapped, so that an *Error always means a refusal.
+			return none, fmt.Errorf("%w (%s): %w", ErrUnknown, err.Error(), ctx.Err())
+		}
+	}
+}
+
+func (c *Client) attempt(ctx context.Context, base string, out outgoing, body []byte, answer any) (retryAfter time.Duration, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, out.method, strings.TrimSuffix(base, "/")+out.path, bytes.NewReader(body))
+	if err != nil {
+		return 0, err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.config.APIKey)
+	request.Header.Set("Content-Type", "application/json")
+	if out.idempotencyKey != "" {
+		request.Header.Set("Idempotency-Key", out.idempotencyKey)
+	}
+	response, err := c.config.HTTP.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
+	if err != nil {
+		return 0, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return 0, json.Unmarshal(text, answer)
+	}
+
+	var failure Failure
+	if json.Unmarshal(text, &failure) != nil || failure.Error == nil { // A proxy has answered.
+		failure.Error = &Error{Message: "the server answered " + response.Status}
+	}
+	failure.Error.Status = response.StatusCode
+	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After")) // Without it, the usual backoff applies.
+	return time.Duration(seconds) * time.Second, failure.Error
+}
+
+// sleep waits for the duration, and reports false if ctx ended first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

@@ -1,0 +1,135 @@
+// Package gateway is the service through which a company pays over HTTP. It wires together the packages below it.
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/configfile"
+	"trestle.example/trestle/internal/gateway/intake"
+	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/protocol"
+)
+
+// DatabaseFile is the name of the SQLite database within the data folder.
+const DatabaseFile = "gateway.db"
+
+// Config is a replica's TOML file. Replicas of one gateway differ only in their addresses and nodes.
+type Config struct {
+	Deployment string `toml:"deployment"` // path of the public deployment file
+	Listen     string `toml:"listen"`
+	// DataDir holds the payments, unless Database is the URL of a PostgreSQL database that all replicas share.
+	DataDir  string   `toml:"data_dir,omitempty"`
+	Database string   `toml:"database,omitempty"`
+	Signers  []string `toml:"signers"` // their feeds
+	// SignersCA is a PEM file of authorities to trust for the feeds, besides the system's.
+	SignersCA string `toml:"signers_ca,omitempty"`
+
+	// Float is the backed tokens to keep on Brindle for instant payments. Without it they are refused.
+	Float protocol.Amount `toml:"float,omitempty"`
+	// MaxQueue is how long the gateway may need to send what is queued. Beyond that it answers 429.
+	MaxQueue service.Duration `toml:"max_queue"`
+	// Retention is how long a payment, and so its idempotency key, is kept after it has ended.
+	Retention service.Duration `toml:"retention"`
+
+	Ashgrove  client.NodeConfig `toml:"ashgrove"`
+	Brindle   client.NodeConfig `toml:"brindle"`
+	Key       keys.Config       `toml:"key"` // the treasury's, which also pays all gas
+	APIKeys   []intake.APIKey   `toml:"api_key"`
+	Screening Screening         `toml:"screening,omitempty"`
+	Webhooks  []Webhook         `toml:"webhook,omitempty"`
+	TLS       service.TLS       `toml:"tls,omitempty"`
+	Ops       service.Ops       `toml:"ops"`
+}
+
+// Screening is the company's hook, which is asked about every payment before it is sent.
+type Screening struct {
+	URL        string `toml:"url"`
+	SecretFile string `toml:"secret_file"`
+}
+
+// Webhook is a receiver of events.
+type Webhook struct {
+	// Name is the key under which the database stores the webhook's progress.
+	Name       string `toml:"name"`
+	URL        string `toml:"url"`
+	SecretFile string `toml:"secret_file"`
+}
+
+// DefaultConfig holds the settings that a file may leave out.
+func DefaultConfig() Config {
+	return Config{
+		MaxQueue:  service.Duration{Duration: time.Minute},
+		Retention: service.Duration{Duration: 30 * 24 * time.Hour},
+	}
+}
+
+// LoadConfig reads and validates a file.
+func LoadConfig(path string) (Config, error) {
+	config := DefaultConfig()
+	err := configfile.Load(path, &config)
+	configfile.Resolve(path, &config.Deployment, &config.DataDir, &config.SignersCA, &config.Screening.SecretFile)
+	configfile.Resolve(path, config.Key.Files()...)
+	configfile.Resolve(path, config.TLS.Files()...)
+	configfile.Resolve(path, config.Ops.TLS.Files()...)
+	for i := range config.Webhooks {
+		configfile.Resolve(path, &config.Webhooks[i].SecretFile)
+	}
+	return config, err
+}
+
+// Validate implements configfile.Validator.
+func (c Config) Validate() error {
+	switch {
+	case (c.DataDir == "") == (c.Database == ""):
+		return errors.New("one of data_dir and database is required")
+	case c.Database != "" && !strings.HasPrefix(c.Database, "postgres"):
+		return errors.New("database must be a postgres:// URL")
+	case c.MaxQueue.Duration <= 0:
+		return errors.New("max_queue must be positive")
+	case c.Retention.Duration < 24*time.Hour:
+		return errors.New(`retention must be at least "24h", because a request that is repeated after it is paid again`)
+	case c.Screening != Screening{} && (!isHTTP(c.Screening.URL) || c.Screening.SecretFile == ""):
+		return errors.New("[screening] needs an http or https url, and a secret_file")
+	}
+	file := client.File{DeploymentFile: c.Deployment, Config: c.Client(protocol.Deployment{})}
+	return errors.Join(file.Validate(), c.validateAPIKeys(), service.CheckListen("listen", c.Listen), c.TLS.Check("tls"), c.Key.Validate(), c.Ops.Validate())
+}
+
+func (c Config) validateAPIKeys() error {
+	if len(c.APIKeys) == 0 {
+		return errors.New("there is no [[api_key]]; make one with `trestle gateway api-key`")
+	}
+	isTaken := map[string]bool{}
+	for i, key := range c.APIKeys {
+		if err := key.Validate(); err != nil {
+			return fmt.Errorf("api_key %d: %w", i+1, err)
+		}
+		hash := strings.ToLower(key.SHA256)
+		if isTaken[hash] {
+			return fmt.Errorf("api_key %d has the sha256 of an earlier one", i+1)
+		}
+		isTaken[hash] = true
+	}
+	return nil
+}
+
+func isHTTP(text string) bool {
+	parsed, err := url.Parse(text)
+	return err == nil && parsed.Host != "" && (parsed.Scheme == "http" || parsed.Scheme == "https")
+}
+
+// Client is the configuration with which the gateway reaches the bridge.
+func (c Config) Client(deployment protocol.Deployment) client.Config {
+	return client.Config{Deployment: deployment, Signers: c.Signers, SignersCA: c.SignersCA, Ashgrove: c.Ashgrove, Brindle: c.Brindle}
+}
+
+// Location is the database's URL or file.
+func (c Config) Location() string { return cmp.Or(c.Database, filepath.Join(c.DataDir, DatabaseFile)) }

@@ -1,0 +1,66 @@
+// Package intake is the gateway's HTTP API. It checks requests and stores them, and makes no request to a ledger.
+package intake
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+
+	"trestle.example/trestle/protocol"
+)
+
+// Scope is something that an API key may do.
+type Scope string
+
+// The scopes.
+const (
+	Pay     Scope = "pay"     // pay from the treasury
+	Sponsor Scope = "sponsor" // submit a customer's signed order
+	Read    Scope = "read"
+	Cancel  Scope = "cancel"
+)
+
+// Scopes lists them all.
+var Scopes = []Scope{Pay, Sponsor, Read, Cancel}
+
+// APIKey is an [[api_key]] table. A limit that is zero does not apply.
+type APIKey struct {
+	// Name is what spending is counted under. Two keys may share one, so that a secret can be replaced without an outage.
+	Name   string  `toml:"name"`
+	SHA256 string  `toml:"sha256"` // of the secret, in hex
+	Scopes []Scope `toml:"scopes"`
+
+	MaxAmount   protocol.Amount `toml:"max_amount,omitempty"`   // of one payment from the treasury
+	DailyAmount protocol.Amount `toml:"daily_amount,omitempty"` // from the treasury, in a day of UTC
+	// DailySponsoredGas counts each customer's order at the most gas that its kind can use.
+	DailySponsoredGas uint64 `toml:"daily_sponsored_gas,omitempty"`
+}
+
+// NewAPIKey returns a random secret, and the table that accepts it.
+func NewAPIKey(name string, scopes ...Scope) (secret string, key APIKey) {
+	secret = "trestle_" + rand.Text()
+	return secret, APIKey{Name: name, SHA256: HashSecret(secret), Scopes: scopes}
+}
+
+// HashSecret returns an APIKey's SHA256. A secret has 128 random bits, so it needs no slow hash.
+func HashSecret(secret string) string {
+	sum := sha256.Sum256([]byte(secret))
+	return hex.EncodeToString(sum[:])
+}
+
+// Validate implements configfile.Validator.
+func (k APIKey) Validate() error {
+	if k.Name == "" {
+		return errors.New("it needs a name")
+	}
+	if sum, err := hex.DecodeString(k.SHA256); err != nil || len(sum) != sha256.Size {
+		return errors.New("sha256 must be the 64 hexadecimal digits that `trestle gateway api-key` prints, and not the secret")
+	}
+	if len(k.Scopes) == 0 || slices.ContainsFunc(k.Scopes, func(s Scope) bool { return !slices.Contains(Scopes, s) }) {
+		return fmt.Errorf("its scopes are %q, and must be some of %q", k.Scopes, Scopes)
+	}
+	return nil
+}
