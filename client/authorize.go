@@ -156,15 +156,17 @@ func (c *Client) authorizedStep(a Authorization) step {
 	return next
 }
 
-// digest is the EIP-712 hash of an authorization. It is computed locally, so that a malicious node cannot trick the
+func (c *Client) digest(a Authorization) common.Hash { return a.Digest(c.deployment) }
+
+// Digest is the EIP-712 hash of an authorization. It is computed locally, so that a malicious node cannot trick the
 // key into signing a different order.
-func (c *Client) digest(a Authorization) common.Hash {
+func (a Authorization) Digest(d protocol.Deployment) common.Hash {
 	amount, ref, validBefore := wordOf(uint64(a.Amount)), a.Ref().Bytes(), wordOf(a.ValidBefore)
 	if a.Direction == protocol.Deposits {
 		lifetime := wordOf(uint64(a.asDeposit().Lifetime))
-		return c.ashgrove.TypedDigest(a.Bridge, hashWords(depositType, a.From[:], a.To[:], amount, lifetime, ref, validBefore, a.Batches[:]))
+		return d.Ashgrove.TypedDigest(a.Bridge, hashWords(depositType, a.From[:], a.To[:], amount, lifetime, ref, validBefore, a.Batches[:]))
 	}
-	return c.brindle.TypedDigest(a.Bridge, hashWords(burnType, a.From[:], wordOf(c.ashgrove.ChainID), a.To[:], amount, ref, validBefore, a.Batches[:]))
+	return d.Brindle.TypedDigest(a.Bridge, hashWords(burnType, a.From[:], wordOf(d.Ashgrove.ChainID), a.To[:], amount, ref, validBefore, a.Batches[:]))
 }
 
 // signForToken signs the EIP-3009 transfer of a deposit to the Escrow. Its nonce ties it to that one authorization.

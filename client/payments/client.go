@@ -88,7 +88,7 @@ func (c *Client) CreateMany(ctx context.Context, requests []Keyed) ([]Result, er
 }
 
 // partSize keeps a request under the gateway's limit on a body, even with the most metadata.
-const partSize = 250
+const partSize = 200
 
 // createPart fills in the results at some indexes, and returns the indexes to try again.
 func (c *Client) createPart(ctx context.Context, requests []Keyed, part []int, results []Result) (again []int, _ error) {

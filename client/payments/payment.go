@@ -22,15 +22,18 @@ const (
 
 // Request asks for one payment. It has either a Recipient and an Amount, which the treasury pays, or a customer's Order.
 type Request struct {
-	Direction protocol.Direction `json:"direction,omitempty"` // deposits, if it is empty
+	Direction protocol.Direction `json:"direction,omitempty" enum:"deposits,payouts"` // deposits, if it is empty
 	Recipient common.Address     `json:"recipient,omitzero"`
 	Amount    protocol.Amount    `json:"amount,omitzero"`
-	Speed     Speed              `json:"speed,omitempty"`
+	Speed     Speed              `json:"speed,omitempty" enum:"standard,instant"`
 	// LedgerReference is a text that the ledger lets the treasury pay once, for ever. It costs about 26,000 gas.
 	LedgerReference string `json:"ledger_reference,omitempty"`
 
 	// Order is signed by a customer, whose money moves. The gateway pays its gas and its fee.
 	Order *client.Authorization `json:"order,omitempty"`
+	// ContractAccount says that the order's sender is a contract (EIP-1271). Only the ledger can check its signature, so a
+	// bad one makes the payment fail later. Any other order's signature is checked before it is accepted.
+	ContractAccount bool `json:"contract_account,omitempty"`
 
 	// Reference and Metadata are the company's own. They stay in the gateway, and need not be unique.
 	Reference string            `json:"reference,omitempty"`
@@ -77,7 +80,7 @@ type Tx struct {
 
 // Progress is the part of a payment that changes.
 type Progress struct {
-	Status Status `json:"status"`
+	Status Status `json:"status" enum:"queued,sending,sent,delivered,owed,succeeded,refunded,voided,failed,cancelled"`
 	Reason Reason `json:"reason,omitzero"`
 	// Transfer is the bridge's ID for it. An instant payment has none, and its Source is its Destination.
 	Transfer    transfer.ID `json:"transfer,omitzero"`
@@ -94,8 +97,8 @@ type Payment struct {
 	ID             string             `json:"id"`
 	IdempotencyKey string             `json:"idempotency_key"`
 	Created        time.Time          `json:"created"`
-	Direction      protocol.Direction `json:"direction"`
-	Speed          Speed              `json:"speed"`
+	Direction      protocol.Direction `json:"direction" enum:"deposits,payouts"`
+	Speed          Speed              `json:"speed" enum:"standard,instant"`
 	Sender         common.Address     `json:"sender"`
 	Recipient      common.Address     `json:"recipient"`
 	Amount         protocol.Amount    `json:"amount"`

@@ -52,7 +52,7 @@ func call[Answer any](ctx context.Context, c *Client, out outgoing) (none Answer
 				err = failure
 			}
 		}
-		if !sleep(ctx, pause+rand.N(backoff)) { //nolint:gosec // Jitter needs no secret.
+		if !sleep(ctx, pause+rand.N(backoff)) {
 			// The last failure is not wrapped, so that an *Error always means a refusal.
 			return none, fmt.Errorf("%w (%s): %w", ErrUnknown, err.Error(), ctx.Err())
 		}

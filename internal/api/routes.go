@@ -3,12 +3,10 @@ package api
 import (
 	"context"
 	"net/http"
-	"reflect"
 
 	"github.com/danielgtaylor/huma/v2"
-	"github.com/danielgtaylor/huma/v2/adapters/humago"
-	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/httpapi"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -83,19 +81,9 @@ type streamRequest struct {
 
 const problemJSON = "application/problem+json"
 
-type reply[T any] struct{ Body T }
-
 // register adds every operation to mux.
 func (s *server) register(mux *http.ServeMux) huma.API {
-	config := huma.DefaultConfig("Trestle", "1")
-	config.Info.Description = "Where a transfer across the Trestle bridge is, and why. Amounts are exact decimals of dollars."
-	config.CreateHooks, config.DocsPath, config.SchemasPath = nil, "", "" // huma's viewer would load third-party scripts.
-	config.RejectUnknownQueryParameters = true                            // A misspelt filter must not match everything.
-	api := humago.New(mux, config)
-	schemas := api.OpenAPI().Components.Schemas
-	schemas.RegisterTypeAlias(reflect.TypeFor[common.Hash](), reflect.TypeFor[hashText]())
-	schemas.RegisterTypeAlias(reflect.TypeFor[common.Address](), reflect.TypeFor[addressText]())
-	schemas.RegisterTypeAlias(reflect.TypeFor[protocol.Amount](), reflect.TypeFor[amountText]())
+	api := httpapi.New(mux, "Trestle", "Where a transfer across the Trestle bridge is, and why. Amounts are exact decimals of dollars.")
 
 	get(s, api, "getTransaction", "/v1/transactions/{hash}", "The transfers that a transaction sent or delivered, in its order", s.transaction,
 		http.StatusNotFound, http.StatusGone)
@@ -115,11 +103,7 @@ func (s *server) register(mux *http.ServeMux) huma.API {
 		"Every change, as server-sent events whose data is an Event", http.StatusGone), s.events)
 	huma.Register(api, streamOperation[TransferPage](api, "watchTransaction", "/v1/transactions/{hash}/events",
 		"The answer of getTransaction, as a server-sent event now and whenever it changes", http.StatusNotFound), s.watch)
-	api.OpenAPI().Webhooks = map[string]*huma.PathItem{"events": {Post: &huma.Operation{
-		Summary:     "Events, in order and at least once, signed as the Standard Webhooks specification says",
-		RequestBody: &huma.RequestBody{Content: map[string]*huma.MediaType{"application/json": {Schema: schemaOf[Delivery](api)}}},
-		Responses:   map[string]*huma.Response{"2XX": {Description: "Taken. Any other answer is retried."}},
-	}}}
+	httpapi.DescribeWebhook[Delivery](api)
 	return api
 }
 
@@ -132,27 +116,23 @@ func operation(api huma.API, id, path, summary string, failures ...int) huma.Ope
 		}
 		op.Responses["404"] = &huma.Response{
 			Description: "There is none up to the blocks in as_of.",
-			Content:     map[string]*huma.MediaType{problemJSON: {Schema: schemaOf[NotFound](api)}},
+			Content:     map[string]*huma.MediaType{problemJSON: {Schema: httpapi.SchemaOf[NotFound](api)}},
 		}
 	}
 	return op
 }
 
-func schemaOf[T any](api huma.API) *huma.Schema {
-	return api.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[T](), true, "")
-}
-
 func get[Request request, Body any](
 	s *server, api huma.API, id, path, summary string, answer func(context.Context, *Request) (Body, error), failures ...int,
 ) {
-	huma.Register(api, operation(api, id, path, summary, failures...), func(ctx context.Context, request *Request) (*reply[Body], error) {
+	huma.Register(api, operation(api, id, path, summary, failures...), func(ctx context.Context, request *Request) (*httpapi.Reply[Body], error) {
 		ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 		defer cancel()
 		if err := s.catchUpTo(ctx, *request); err != nil {
 			return nil, err
 		}
 		body, err := answer(ctx, request)
-		return &reply[Body]{body}, err
+		return &httpapi.Reply[Body]{Body: body}, err
 	})
 }
 
@@ -170,22 +150,7 @@ func fromTips[Body any](s *server, answer func(index.Tips) Body) func(context.Co
 func streamOperation[Data any](api huma.API, id, path, summary string, failures ...int) huma.Operation {
 	op := operation(api, id, path, summary, failures...)
 	op.Responses["200"] = &huma.Response{
-		Description: "The schema is that of each message's data.", Content: map[string]*huma.MediaType{eventStream: {Schema: schemaOf[Data](api)}},
+		Description: "The schema is that of each message's data.", Content: map[string]*huma.MediaType{eventStream: {Schema: httpapi.SchemaOf[Data](api)}},
 	}
 	return op
 }
-
-// These types provide the schemas of values that JSON encodes as strings.
-type (
-	hashText    string
-	addressText string
-	amountText  string
-)
-
-func textSchema(pattern string) *huma.Schema {
-	return &huma.Schema{Type: huma.TypeString, Pattern: pattern}
-}
-
-func (hashText) Schema(huma.Registry) *huma.Schema    { return textSchema("^0x[0-9a-f]{64}$") }
-func (addressText) Schema(huma.Registry) *huma.Schema { return textSchema("^0x[0-9a-f]{40}$") }
-func (amountText) Schema(huma.Registry) *huma.Schema  { return textSchema(`^[0-9]+(\.[0-9]{1,6})?$`) }

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/feed"
+	"trestle.example/trestle/internal/httpapi"
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/web"
@@ -110,23 +110,12 @@ func (s *server) guard(next http.Handler) http.Handler {
 		case r.Method != http.MethodGet && r.Method != http.MethodHead:
 			header.Set("Allow", "GET, HEAD, OPTIONS")
 			writeProblem(w, huma.Error405MethodNotAllowed("This API only reads. Transfers are sent to the ledgers."))
-		case strings.Count(r.URL.RawQuery, "=") != countValues(r):
+		case !httpapi.HasSoundQuery(r):
 			writeProblem(w, huma.Error400BadRequest("The query is malformed, or has a parameter twice or without a value."))
 		default:
 			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), quotaKey{}, quota)))
 		}
 	})
-}
-
-// countValues counts the query parameters that will be used. A parameter that was silently dropped would widen a search.
-func countValues(r *http.Request) (count int) {
-	for _, values := range r.URL.Query() {
-		if values[0] == "" {
-			return -1
-		}
-		count++
-	}
-	return count
 }
 
 func writeProblem(w http.ResponseWriter, problem huma.StatusError) {

@@ -1,0 +1,85 @@
+// Package httpapi is what the HTTP APIs have in common: huma's settings, and the schemas of the bridge's values.
+package httpapi
+
+import (
+	"net/http"
+	"reflect"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"trestle.example/trestle/protocol"
+)
+
+// Reply is an operation's answer, as huma takes it.
+type Reply[T any] struct{ Body T }
+
+// New returns an API that adds its operations to mux, and serves /openapi.json there.
+func New(mux *http.ServeMux, title, description string, transformers ...huma.Transformer) huma.API {
+	config := huma.DefaultConfig(title, "1")
+	config.Info.Description, config.Transformers = description, transformers
+	config.CreateHooks, config.DocsPath, config.SchemasPath = nil, "", "" // huma's viewer would load third-party scripts.
+	config.RejectUnknownQueryParameters = true                            // A misspelt filter must not match everything.
+	api := humago.New(mux, config)
+	Alias[common.Hash, hashText](api)
+	Alias[common.Address, addressText](api)
+	Alias[hexutil.Bytes, bytesText](api)
+	Alias[protocol.Amount, amountText](api)
+	return api
+}
+
+// Alias gives one type the schema of another.
+func Alias[Type, Other any](api huma.API) {
+	api.OpenAPI().Components.Schemas.RegisterTypeAlias(reflect.TypeFor[Type](), reflect.TypeFor[Other]())
+}
+
+// SchemaOf returns a reference to a type's schema.
+func SchemaOf[T any](api huma.API) *huma.Schema {
+	return api.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[T](), true, "")
+}
+
+// JSONOf describes a body of one type.
+func JSONOf[T any](api huma.API) map[string]*huma.MediaType {
+	return map[string]*huma.MediaType{"application/json": {Schema: SchemaOf[T](api)}}
+}
+
+// DescribeWebhook adds the request with which a service delivers its events.
+func DescribeWebhook[Body any](api huma.API) {
+	api.OpenAPI().Webhooks = map[string]*huma.PathItem{"events": {Post: &huma.Operation{
+		Summary:     "Events, in order and at least once, signed as the Standard Webhooks specification says",
+		RequestBody: &huma.RequestBody{Content: JSONOf[Body](api)},
+		Responses:   map[string]*huma.Response{"2XX": {Description: "Taken. Any other answer is retried."}},
+	}}}
+}
+
+// HasSoundQuery reports whether every query parameter will be used. A parameter that was silently dropped would widen a search.
+func HasSoundQuery(r *http.Request) bool {
+	query := r.URL.Query()
+	for _, values := range query {
+		if values[0] == "" {
+			return false
+		}
+	}
+	return strings.Count(r.URL.RawQuery, "=") == len(query)
+}
+
+// These types provide the schemas of values that JSON encodes as strings.
+type (
+	hashText    string
+	addressText string
+	bytesText   string
+	amountText  string
+)
+
+// TextSchema describes a string that matches a pattern.
+func TextSchema(pattern string) *huma.Schema {
+	return &huma.Schema{Type: huma.TypeString, Pattern: pattern}
+}
+
+func (hashText) Schema(huma.Registry) *huma.Schema    { return TextSchema("^0x[0-9a-f]{64}$") }
+func (addressText) Schema(huma.Registry) *huma.Schema { return TextSchema("^0x[0-9a-f]{40}$") }
+func (bytesText) Schema(huma.Registry) *huma.Schema   { return TextSchema("^0x([0-9a-fA-F]{2})*$") }
+func (amountText) Schema(huma.Registry) *huma.Schema  { return TextSchema(`^[0-9]+(\.[0-9]{1,6})?$`) }
