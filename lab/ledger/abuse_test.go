@@ -145,3 +145,14 @@ func TestCallWithMillionsOfArgumentsCostsANodeLittle(t *testing.T) {
 		t.Errorf("it peaked at %d MiB", peak)
 	}
 }
+
+func TestATransactionMayBeAsLargeAsConfigured(t *testing.T) {
+	t.Parallel()
+	nodes := ledgertest.Start(t, ledgertest.Options{Followers: 1, Alloc: funded(), Adjust: func(c *ledger.Config) { c.Chain.MaxTxKiB = 1024 }}).Nodes
+	client := dial(t, nodes[1].HTTP)
+	sized := func(kib int) *types.Transaction {
+		return newWallet(0).next(func(tx *types.DynamicFeeTx) { tx.Gas, tx.Data = 20_000_000, make([]byte, kib<<10) })
+	}
+	expectError(t, client.SendTransaction(t.Context(), sized(1024)), "oversized data")
+	awaitReceipt(t, client, send(t, client, sized(1023)))
+}

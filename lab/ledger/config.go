@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/lab/ledger/peer"
 )
 
 // Defaults for the keys that a config may leave out.
@@ -21,6 +22,7 @@ const (
 	// DefaultMaxTxGas fits the coordinator's largest batch. With package chain's limit on work, it bounds
 	// the time and memory that one transaction can take.
 	DefaultMaxTxGas    = 200_000_000
+	DefaultMaxTxKiB    = 128 // as in go-ethereum's pool, so what passes here passes on real networks
 	DefaultPoolSize    = 200_000
 	DefaultCacheMiB    = 384
 	DefaultRaftLogSize = 64
@@ -61,6 +63,7 @@ type Chain struct {
 	BlockTime service.Duration `toml:"block_time"` // whole seconds
 	GasLimit  uint64           `toml:"gas_limit,omitempty"`
 	MaxTxGas  uint64           `toml:"max_tx_gas,omitempty"`
+	MaxTxKiB  uint64           `toml:"max_tx_kib,omitempty"`
 	Fork      string           `toml:"fork,omitempty"` // "prague" (the default) or "osaka"
 }
 
@@ -93,6 +96,7 @@ func (c *Config) Validate() error {
 	c.RaftLogSize = cmp.Or(c.RaftLogSize, DefaultRaftLogSize)
 	c.Chain.GasLimit = cmp.Or(c.Chain.GasLimit, DefaultGasLimit)
 	c.Chain.MaxTxGas = cmp.Or(c.Chain.MaxTxGas, DefaultMaxTxGas)
+	c.Chain.MaxTxKiB = cmp.Or(c.Chain.MaxTxKiB, DefaultMaxTxKiB)
 	c.Chain.Fork = cmp.Or(c.Chain.Fork, "prague")
 	if c.Clock == nil {
 		c.Clock = time.Now
@@ -119,6 +123,7 @@ func (c *Chain) check(p *problems) {
 	p.require(blockTime >= time.Second && blockTime%time.Second == 0,
 		"chain.block_time is %s: it must be whole seconds, at least 1s, because block timestamps are", blockTime)
 	p.require(c.GasLimit >= params.TxGas && c.GasLimit <= params.MaxGasLimit, "chain.gas_limit %d is out of range", c.GasLimit)
+	p.require(c.MaxTxKiB <= peer.MaxBatchSize>>10, "chain.max_tx_kib is %d: it must be at most %d", c.MaxTxKiB, peer.MaxBatchSize>>10)
 	p.require(c.Fork == "prague" || c.Fork == "osaka", `chain.fork is %q: use "prague" or "osaka"`, c.Fork)
 }
 

@@ -144,7 +144,7 @@ func (n *Node) openReplica() error {
 	c, err := chain.Open(chain.Config{
 		DataDir: n.cfg.DataDir, GenesisDir: n.cfg.GenesisDir, CacheMiB: n.cfg.CacheMiB,
 		ChainID: n.cfg.Chain.ID, GasLimit: n.cfg.Chain.GasLimit, Osaka: n.cfg.Chain.Fork == "osaka",
-		MaxTxGas: n.cfg.Chain.MaxTxGas, MaxCallGas: max(n.cfg.Chain.MaxTxGas, DefaultMaxTxGas),
+		MaxTxBytes: n.cfg.Chain.MaxTxKiB << 10, MaxTxGas: n.cfg.Chain.MaxTxGas, MaxCallGas: max(n.cfg.Chain.MaxTxGas, DefaultMaxTxGas),
 	})
 	if err != nil {
 		return err

@@ -98,6 +98,7 @@ func (w *wiring) nodeConfig(m Member) any {
 		},
 	}
 	config.Chain.GasLimit, config.Chain.MaxTxGas = w.GasLimits(m.Chain)
+	config.Chain.MaxTxKiB = rules.MaxTxKiB
 	if m.Role == Validator {
 		config.Listen.Peer, config.Listen.Raft = w.listen(m, PeerPort), w.listen(m, RaftPort)
 	}

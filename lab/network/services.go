@@ -1,6 +1,7 @@
 package network
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -37,6 +38,7 @@ func (w *wiring) coordinatorConfig(m Member) any {
 		if maxTxGas > params.MaxTxGas { // Within Ethereum's limit, the coordinator keeps its default.
 			ledger.MaxTxGas = deliveryGas
 		}
+		ledger.MaxTxBytes = cmp.Or(w.Scenario.Ledger(protocol.Side(chain)).MaxTxKiB<<10, ledger.MaxTxBytes)
 		ledger.URLs, ledger.MaxTxGas = w.dialAll(m, w.Validators(protocol.Side(chain))), min(ledger.MaxTxGas, maxTxGas)
 	}
 	return &config

@@ -44,6 +44,7 @@ type ChainSettings struct {
 	Confirmations []uint64 `toml:"confirmations"`        // by lane
 	GasLimit      uint64   `toml:"gas_limit,omitempty"`  // of a block; zero leaves it to the network
 	MaxTxGas      uint64   `toml:"max_tx_gas,omitempty"` // zero leaves it to the network
+	MaxTxKiB      uint64   `toml:"max_tx_kib,omitempty"` // zero leaves it to the network
 	// DropAdmin lets a reorg drop the admin's and the guardian's transactions, as it does the users'.
 	DropAdmin bool `toml:"drop_admin,omitempty"`
 }

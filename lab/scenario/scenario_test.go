@@ -24,6 +24,7 @@ reorg_depth = [2, 6]
 confirmations = [2, 3, 4]
 gas_limit = 60_000_000
 max_tx_gas = 16_777_216
+max_tx_kib = 512
 
 [providers]
 max_reply_mib = 10
@@ -156,6 +157,7 @@ func TestErrorsNameFileLineAndKey(t *testing.T) {
 
 		head + "dollar = 'euro'":               `test.toml:2: dollar: must be "usdc"`,
 		head + "[users]\nblocked_partners = 1": `test.toml:3: users.blocked_partners: must be from 0 to partners`,
+		head + "[brindle]\nmax_tx_kib = 2048":  `test.toml:3: brindle.max_tx_kib: must be from 64 to 1024`,
 		head + "[[traffic]]\nnew_share = 2":    `test.toml:3: traffic[0].new_share: a share`,
 
 		fault + "until = \"1s\"":                                             `test.toml:6: unknown key "fault.until"`,

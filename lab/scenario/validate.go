@@ -80,6 +80,9 @@ func (s *Scenario) Validate() error {
 	return nil
 }
 
+// A transaction must hold an app's largest batch, and a node relays none above 1 MiB.
+const minTxKiB, maxTxKiB = 64, 1024
+
 func (l ChainSettings) validate() *keyError {
 	switch {
 	case l.BlockTime.Duration <= 0:
@@ -92,6 +95,8 @@ func (l ChainSettings) validate() *keyError {
 		return badKey("gas_limit", "must be at least %d", minGas)
 	case l.MaxTxGas != 0 && l.MaxTxGas < minGas:
 		return badKey("max_tx_gas", "must be at least %d", minGas)
+	case l.MaxTxKiB != 0 && (l.MaxTxKiB < minTxKiB || l.MaxTxKiB > maxTxKiB):
+		return badKey("max_tx_kib", "must be from %d to %d", minTxKiB, maxTxKiB)
 	}
 	return nil
 }

@@ -37,6 +37,7 @@ type Config struct {
 	ChainID    uint64
 	GasLimit   uint64
 	MaxTxGas   uint64
+	MaxTxBytes uint64
 	MaxCallGas uint64 // of eth_call and eth_estimateGas
 	Osaka      bool
 	CacheMiB   int
@@ -44,16 +45,16 @@ type Config struct {
 
 // Chain is an open chain. Reads may be concurrent; one goroutine at a time may move the head.
 type Chain struct {
-	stack    *node.Node
-	eth      *eth.Ethereum
-	blocks   *core.BlockChain
-	signer   types.Signer
-	caches   blockCaches
-	maxTxGas uint64
-	logs     *logSearch
-	reorg    sync.RWMutex // held for writing while the head moves to another branch
-	stop     context.CancelFunc
-	tasks    sync.WaitGroup
+	stack  *node.Node
+	eth    *eth.Ethereum
+	blocks *core.BlockChain
+	signer types.Signer
+	caches blockCaches
+	cfg    Config
+	logs   *logSearch
+	reorg  sync.RWMutex // held for writing while the head moves to another branch
+	stop   context.CancelFunc
+	tasks  sync.WaitGroup
 }
 
 // Open locks the data folder, clones the genesis folder if there is no chain yet, and starts go-ethereum.
@@ -78,7 +79,7 @@ func Open(cfg Config) (*Chain, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Chain{
 		stack: stack, eth: backend, blocks: blocks, signer: types.LatestSigner(blocks.Config()), caches: findCaches(blocks),
-		maxTxGas: cfg.MaxTxGas, logs: newLogSearch(backend), stop: stop,
+		cfg: cfg, logs: newLogSearch(backend), stop: stop,
 	}
 	c.tasks.Go(func() { c.guardOrphans(ctx) })
 	return c, nil

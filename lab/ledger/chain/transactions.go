@@ -13,21 +13,18 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 )
 
-// maxTransactionSize is what go-ethereum's own pool takes, so what passes here passes on real networks.
-const maxTransactionSize = 128 * 1024
-
 // Check applies the rules that do not depend on the sender's account.
 func (c *Chain) Check(tx *types.Transaction) error {
 	if !tx.Protected() {
 		return errors.New("only replay-protected (EIP-155) transactions allowed over RPC")
 	}
-	if tx.Gas() > c.maxTxGas && tx.Gas() <= c.Head().GasLimit {
-		return fmt.Errorf("%w (cap: %d, tx: %d)", core.ErrGasLimitTooHigh, c.maxTxGas, tx.Gas())
+	if tx.Gas() > c.cfg.MaxTxGas && tx.Gas() <= c.Head().GasLimit {
+		return fmt.Errorf("%w (cap: %d, tx: %d)", core.ErrGasLimitTooHigh, c.cfg.MaxTxGas, tx.Gas())
 	}
 	return txpool.ValidateTransaction(tx, c.Head(), c.signer, &txpool.ValidationOptions{
 		Config:  c.blocks.Config(),
 		Accept:  1<<types.LegacyTxType | 1<<types.AccessListTxType | 1<<types.DynamicFeeTxType | 1<<types.SetCodeTxType,
-		MaxSize: maxTransactionSize,
+		MaxSize: c.cfg.MaxTxBytes,
 		MinTip:  new(big.Int),
 	})
 }

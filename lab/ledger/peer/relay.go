@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	maxBatchSize  = 1 << 20 // bytes
+	// MaxBatchSize is the most bytes relayed at once, and so bounds a transaction.
+	MaxBatchSize  = 1 << 20
 	probeInterval = time.Second
 )
 
@@ -140,7 +141,7 @@ func (l *link) run(ctx context.Context) {
 	defer probe.Stop()
 	var upToDate string // the validator's run that has been offered the whole pool
 	for ctx.Err() == nil {
-		batch, more := l.take(maxBatchSize)
+		batch, more := l.take(MaxBatchSize)
 		run, err := l.send(ctx, batch)
 		switch {
 		case err != nil:

@@ -64,7 +64,7 @@ func (v Validator) Handler() http.Handler {
 
 func (v Validator) judge(body io.Reader) ([]string, error) {
 	var txs []*types.Transaction
-	if err := rlp.NewStream(body, 2*maxBatchSize).Decode(&txs); err != nil {
+	if err := rlp.NewStream(body, 2*MaxBatchSize).Decode(&txs); err != nil {
 		return nil, err
 	}
 	errs, err := v.Admit(txs)
