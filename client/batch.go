@@ -52,14 +52,16 @@ func (c *Client) SendBatch(ctx context.Context, key Key, orders []Order) (Sent, 
 		if approval, err := allowance.approval(ctx, at); approval.isApproval || err != nil {
 			return approval, err
 		}
-		next := step{spareGas: spare}
-		if orders[0].Direction == protocol.Deposits {
-			next.Data = vault.PackDepositMany(orders[0].asDeposit().Lifetime, batch)
-		} else {
-			next.Data = minter.PackBurnMany(bigOf(c.ashgrove.ChainID), batch)
-		}
-		return next, nil
+		return step{Call: Call{Data: c.packBatch(orders[0], batch)}, spareGas: spare}, nil
 	})
+}
+
+// packBatch returns the calldata of a batch, with the direction and the lifetime of its first order.
+func (c *Client) packBatch(first Order, batch bindings.Batch) []byte {
+	if first.Direction == protocol.Deposits {
+		return vault.PackDepositMany(first.asDeposit().Lifetime, batch)
+	}
+	return minter.PackBurnMany(bigOf(c.ashgrove.ChainID), batch)
 }
 
 // withShortestLifetime gives some orders the one deadline that the Vault keeps for a batch. None is then minted later than it may be.
@@ -105,6 +107,17 @@ func groupsOf(limits protocol.LaneLimits, orders []Order) (groups []bindings.Gro
 		last.Payments = append(last.Payments, one.payment...)
 	}
 	return groups
+}
+
+// refInGroup returns the reference of a group's payment, or zero if it has none.
+func refInGroup(first common.Hash, texts []byte, index int) common.Hash {
+	switch {
+	case len(texts) >= (index+1)*common.HashLength:
+		return common.Hash(texts[index*common.HashLength:])
+	case first == common.Hash{}:
+		return first
+	}
+	return protocol.RefPlus(first, uint64(index))
 }
 
 // gasOf returns the most gas that some groups take, and how much of that an estimate can miss. Other transactions can get

@@ -75,18 +75,22 @@ func (c *Client) ensure(ctx context.Context, l *endpoint, key Key, call idempote
 			next, err := sent.prepare(ctx, account, call)
 			return next, forEnsure(err)
 		},
-		Signed: sent.note, Replace: txmgr.ReplaceStuck, Trouble: c.config.Trouble,
+		Signed: sent.note, Replace: c.replacePolicy(), Trouble: c.config.Trouble,
 	}
 	if call.final != nil {
 		job.Final = func(context.Context, ethrpc.Header, uint64) (bool, error) { return call.final(sent.checked) }
-	}
-	if c.config.KeepPending {
-		job.Replace = txmgr.ReplaceNever
 	}
 	if _, err := txmgr.Ensure(ctx, payer.account, job); err != nil {
 		return nil, sent, sent.explain(err)
 	}
 	return sent.checked, sent, nil
+}
+
+func (c *Client) replacePolicy() txmgr.Policy {
+	if c.config.KeepPending {
+		return txmgr.ReplaceNever
+	}
+	return txmgr.ReplaceStuck
 }
 
 // forEnsure says which errors end a call, and which pass by themselves.

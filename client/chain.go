@@ -1,24 +1,199 @@
 package client
 
 import (
-	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/txmgr"
+	"trestle.example/trestle/protocol"
 )
 
-// LinkHash names the end of a sender's chain of batches on one ledger. It is zero before the first.
-type LinkHash [24]byte
+// ErrOtherChain means that the ledger's last link of a sender is not one of the Chain's. Unless the nodes lag or a reorg
+// undoes that link, another program has sent batches with the key, or the caller's records are out of date.
+var ErrOtherChain = errors.New("the ledger's last batch of this account is not a known one")
 
-// Link is a place in a sender's chain of batches. The ledger runs a linked batch only straight after the one that it names,
-// so of all the transactions that name one Previous, at most one runs.
-type Link struct {
-	Previous LinkHash
-	ID       common.Hash // random, and never zero
+// Chain sends one key's linked batches on one ledger. They run in the order in which they were added, and any number can be
+// in flight. It shares the key's nonces with the Client's other calls, and is safe for concurrent use.
+//
+// Store each batch before adding it. After a restart, or in another process, add again those that were not settled.
+// If the bridge needs an allowance, the Chain grants an unlimited one, since each approval would hold it up for a block.
+type Chain struct {
+	client *Client
+	ledger *endpoint
+	key    Key
+	grown  chan struct{}
+	looked atomic.Pointer[view]
+
+	mu      sync.Mutex
+	base    LinkHash       // what the first open batch follows
+	open    []*packedBatch // Those that are not settled. Its elements never change, so a copy of the slice stays good.
+	trouble error
+
+	// Only Run uses these.
+	settled  int
+	searched uint64 // No open batch is in this block or before it.
 }
 
-// Hash is the end of the chain once the link has run.
-func (l Link) Hash() LinkHash {
-	return LinkHash(crypto.Keccak256(common.RightPadBytes(l.Previous[:], common.HashLength), l.ID[:]))
+// NewChain returns a chain whose first batch will follow a link. The key must be an ordinary account's.
+func (c *Client) NewChain(key Key, side protocol.Side, previous LinkHash) *Chain {
+	return &Chain{client: c, ledger: c.source(side.Outbound()), key: key, base: previous, grown: make(chan struct{}, 1)}
 }
 
-// Tag is logged with a payment of a linked batch, so that a sender who has lost its records can recognise the payment.
-type Tag [4]byte
+// End returns what the next batch must follow.
+func (ch *Chain) End() LinkHash {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	return ch.end()
+}
+
+func (ch *Chain) end() LinkHash {
+	if len(ch.open) == 0 {
+		return ch.base
+	}
+	return ch.open[len(ch.open)-1].hash
+}
+
+// Add queues a batch for Run. If the ledger would reject some of its orders by the time it is sent, it goes without them.
+// Once its link is in a final block, Run calls settled with the indexes of the orders that it did not pay, and never will.
+func (ch *Chain) Add(batch LinkedBatch, settled func(unpaid []int)) error {
+	packed, err := ch.pack(batch, settled)
+	if err != nil {
+		return err
+	}
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	if batch.Link.Previous != ch.end() {
+		return refuse("the batch does not follow the one that was added before it")
+	}
+	ch.open = append(ch.open, packed)
+	select {
+	case ch.grown <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+// Trouble returns what kept Run's last attempt from sending a batch, or nil.
+func (ch *Chain) Trouble() error {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	return ch.trouble
+}
+
+// Run sends the batches, and sends them again whenever the ledger lacks them, until ctx ends. Call it once.
+func (ch *Chain) Run(ctx context.Context) {
+	payer, leave := ch.ledger.payerOf(ch.key)
+	defer leave()
+	var at *view
+	var open []*packedBatch
+	var done int
+	txmgr.EnsureInOrder(ctx, payer.account, txmgr.Sequence{
+		Progress: func(ctx context.Context, head ethrpc.Header) (progress txmgr.Progress, err error) {
+			if at, err = payer.viewAt(head); err != nil {
+				return progress, err
+			}
+			if err = ch.settle(ctx, at); err != nil {
+				return progress, err
+			}
+			open, done, err = ch.standing(ctx, at)
+			return txmgr.Progress{Final: ch.settled, Done: ch.settled + done, Total: ch.settled + len(open)}, err
+		},
+		Next: func(ctx context.Context, _ ethrpc.Header, index int) (txmgr.Call, bool, error) {
+			next, err := ch.stepFor(ctx, at, open[index-ch.settled], valueOf(open[done:index-ch.settled]))
+			return txmgr.Call{To: &next.To, Value: next.Value, Data: next.Data, Gas: next.gas}, next.isApproval, forEnsure(err)
+		},
+		Grown: ch.grown, Replace: ch.client.replacePolicy(),
+		Trouble: func(err error) {
+			ch.mu.Lock()
+			defer ch.mu.Unlock()
+			ch.trouble = reasonOf(err)
+		},
+	})
+}
+
+// standing returns the open batches, and how many of them have run by a block.
+func (ch *Chain) standing(ctx context.Context, at *view) (open []*packedBatch, done int, _ error) {
+	ch.mu.Lock()
+	base, open := ch.base, ch.open
+	ch.mu.Unlock()
+	last, err := at.lastLink(ctx, ch.key.Address())
+	if err != nil {
+		return nil, 0, err
+	}
+	done = 1 + slices.IndexFunc(open, func(b *packedBatch) bool { return b.hash == last.Hash })
+	if done == 0 && last.Hash != base {
+		return nil, 0, fmt.Errorf("%w, as of %s block %d", ErrOtherChain, at.name, at.head.Number)
+	}
+	return open, done, nil
+}
+
+// settle reports the batches whose links have become final, and forgets them.
+func (ch *Chain) settle(ctx context.Context, at *view) error {
+	open, done, err := ch.standing(ctx, at)
+	if err != nil || done == 0 || at.isAlone {
+		return err
+	}
+	final, err := at.deepestFinal(ctx)
+	if ch.searched = max(ch.searched, open[0].after); err != nil || final <= ch.searched {
+		return err
+	}
+	state, _ := at.state(ctx) // standing has read it.
+	query := linkedFilter(state, ch.key.Address())
+	for page, err := range ethrpc.Pages(ctx, at.RPC, query, max(ch.searched+1, at.DeployedAt), final) {
+		if err != nil {
+			return at.named(err)
+		}
+		for i := 0; i < len(page.Logs) && len(open) > 0; i++ {
+			link, tags, err := parseLinked(&page.Logs[i])
+			if err != nil {
+				return err
+			}
+			switch place := slices.IndexFunc(open, func(b *packedBatch) bool { return b.hash == link.Hash }); {
+			case place > 0:
+				return ch.searchAgain(at)
+			case place == 0:
+				if err := ch.settleFirst(ctx, at, open[0], link.ChainEnd, len(tags)); err != nil {
+					return err
+				}
+				open, done = open[1:], done-1
+			}
+		}
+		if ch.searched = page.To; done <= 0 {
+			return nil
+		}
+	}
+	if last, _ := at.lastLink(ctx, ch.key.Address()); last.Block <= final {
+		return ch.searchAgain(at)
+	}
+	return nil
+}
+
+func (ch *Chain) searchAgain(at *view) error {
+	ch.searched = 0
+	return fmt.Errorf("a batch has run on %s: %w", at.name, errNoLog)
+}
+
+// settleFirst settles the first open batch, whose link is final and has so many tags.
+//
+// SECURITY: the link's hash does not cover the orders, and any copy of the batch may have run. Only the logs say who was paid.
+func (ch *Chain) settleFirst(ctx context.Context, at *view, first *packedBatch, ran ChainEnd, tags int) error {
+	var unpaid []int
+	if tags != len(first.tags) {
+		links, err := at.linksUpTo(ctx, ch.key.Address(), ran)
+		if err != nil {
+			return err
+		}
+		unpaid = first.missingFrom(links[0].Payments)
+	}
+	ch.mu.Lock()
+	ch.base, ch.open = first.hash, slices.Clone(ch.open[1:])
+	ch.mu.Unlock()
+	ch.settled++
+	first.settled(unpaid)
+	return nil
+}

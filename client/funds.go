@@ -142,16 +142,21 @@ func (d *draw) approval(ctx context.Context, at *view) (step, error) {
 	if wanted == 0 {
 		return step{}, err
 	}
-	approve := token.PackApprove(spender, bigOf(uint64(wanted)))
+	return at.approval(ctx, d.owner, spender, held, bigOf(uint64(wanted)))
+}
+
+// approval returns the next step towards an allowance of some amount.
+func (v *view) approval(ctx context.Context, owner, spender common.Address, held funds, amount *big.Int) (step, error) {
+	approve := token.PackApprove(spender, amount)
 	if held.allowed[spender] > 0 { // A token such as USDT changes an allowance only to or from zero.
-		_, err := at.RPC.Call(ctx, ethereum.CallMsg{From: d.owner, To: &at.Token, Data: approve}, at.head.Hash)
+		_, err := v.RPC.Call(ctx, ethereum.CallMsg{From: owner, To: &v.Token, Data: approve}, v.head.Hash)
 		if ethrpc.IsRevert(err) {
 			approve = token.PackApprove(spender, new(big.Int))
 		} else if err != nil {
 			return step{}, err
 		}
 	}
-	return step{Call: Call{To: at.Token, Data: approve}, isApproval: true}, nil
+	return step{Call: Call{To: v.Token, Data: approve}, isApproval: true}, nil
 }
 
 // claim takes the payment's part of what is allowed, or else returns how much it must approve.

@@ -146,34 +146,30 @@ func (v *view) readPage(ctx context.Context, p page) (logged, error) {
 
 // add decodes a Cancelled, a Paid or a Queued event of a page that begins at a block.
 func (l logged) add(contracts bridge.Bridge, log *types.Log, first uint64) error {
-	note := func(used ownRef, usedBefore uint64, payment *Payment) {
-		if l.payments[used] = payment; payment != nil {
-			payment.Tx, payment.Block = log.TxHash, log.BlockNumber
-		}
-		if 0 < usedBefore && usedBefore < first {
+	return eachUse(contracts, log, func(used ownRef, usedBefore uint64, payment *Payment) {
+		if l.payments[used] = payment; 0 < usedBefore && usedBefore < first {
 			l.before[used.series()] = max(l.before[used.series()], usedBefore)
 		}
-	}
+	})
+}
+
+// eachUse calls note for each reference that such an event uses, in order. A cancelled one has no payment.
+func eachUse(contracts bridge.Bridge, log *types.Log, note func(used ownRef, usedBefore uint64, payment *Payment)) error {
 	if event, err := references.UnpackCancelledEvent(log); err == nil {
 		note(ownRef{event.Owner, event.Ref}, event.UsedBefore, nil)
 		return nil
 	}
 	if event, err := minter.UnpackPaidEvent(log); err == nil {
 		for i := range len(event.Payments) / protocol.PaymentSize {
-			ref, packed := common.Hash(event.FirstRef), event.Payments[i*protocol.PaymentSize:]
-			if len(event.Texts) >= (i+1)*len(ref) {
-				ref = common.Hash(event.Texts[i*len(ref):])
-			} else if ref != (common.Hash{}) {
-				ref = protocol.RefPlus(ref, uint64(i))
-			}
+			ref, packed := refInGroup(event.FirstRef, event.Texts, i), event.Payments[i*protocol.PaymentSize:]
 			amount := protocol.Amount(protocol.Uint40(packed[common.AddressLength:]))
-			note(ownRef{event.Sender, ref}, event.UsedBefore, &Payment{To: common.Address(packed), Amount: amount, Instant: true})
+			note(ownRef{event.Sender, ref}, event.UsedBefore, &Payment{To: common.Address(packed), Amount: amount, Tx: log.TxHash, Block: log.BlockNumber, Instant: true})
 		}
 		return nil
 	}
 	run, err := contracts.ParseQueued(log)
 	for i, n := range run.Notes {
-		note(ownRef{n.Owner, n.Ref}, n.UsedBefore, &Payment{To: run.Entries[i].Recipient, Amount: run.Entries[i].Amount})
+		note(ownRef{n.Owner, n.Ref}, n.UsedBefore, &Payment{To: run.Entries[i].Recipient, Amount: run.Entries[i].Amount, Tx: log.TxHash, Block: log.BlockNumber})
 	}
 	return err
 }

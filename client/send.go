@@ -129,10 +129,7 @@ func (c *Client) sendOnce(ctx context.Context, payer Key, p *payment, next func(
 			}
 			paying, err := next(at, state)
 			if err == nil && !paying.isApproval {
-				paying.To, paying.Value = state.Contracts.Endpoint, new(big.Int)
-				for _, order := range p.orders {
-					paying.Value.Add(paying.Value, state.Fee(order.Amount))
-				}
+				paying.To, paying.Value = state.Contracts.Endpoint, state.feesOf(p.orders)
 			}
 			return paying, err
 		},
@@ -156,6 +153,14 @@ func (c *Client) sendOnce(ctx context.Context, payer Key, p *payment, next func(
 		}
 		return sent, err
 	}
+}
+
+func (s ledgerState) feesOf(orders []Order) *big.Int {
+	fees := new(big.Int)
+	for _, order := range orders {
+		fees.Add(fees, s.Fee(order.Amount))
+	}
+	return fees
 }
 
 // result explains a look at which isUsed returned true. ours are the transactions that this call sent.

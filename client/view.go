@@ -35,6 +35,7 @@ type view struct {
 	rules  memo[struct{}, protocol.Confirmations]
 	funds  memo[common.Address, funds]
 	pages  memo[page, logged]
+	links  memo[common.Address, ChainEnd]
 }
 
 // ledgerState is the state of one ledger's contracts.

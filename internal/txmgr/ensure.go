@@ -69,12 +69,17 @@ type run struct {
 	slot    *slot // nil until the job has a nonce
 	front   front
 	trouble error
+	// A call of a Sequence is ordered. It takes no nonce below least.
+	isOrdered bool
+	least     uint64
 
 	polled   common.Hash // the head of the last attempt
 	polledAt time.Time
 	checked  common.Hash    // the last head that Done has answered for
 	shownAt  *ethrpc.Header // the block since which the effect shows, or nil
 }
+
+func (r *run) isOnce() bool { return !r.isOrdered && (r.Once || r.Done == nil || r.Nonce != nil) }
 
 // poll does what the newest head calls for. It only reports the errors of a job that is waiting its turn.
 func (r *run) poll(ctx context.Context, after time.Time) (finished bool, _ error) {
@@ -253,7 +258,7 @@ func (r *run) begin(ctx context.Context, at position) error {
 		return err
 	}
 	for range maxAttempts {
-		if r.slot = r.account.takeNext(from); r.slot == nil {
+		if r.slot = r.account.takeNext(max(from, r.least)); r.slot == nil {
 			return err
 		}
 		err = r.account.offer(ctx, r.slot, d, false, r.signed)

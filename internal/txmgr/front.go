@@ -39,6 +39,9 @@ type front struct {
 }
 
 func (r *run) watchFront(at position) {
+	if r.slot != nil && r.slot.nonce < at.included {
+		r.slot.isAccepted = false // It has left the mempools, and a reorg need not put it back.
+	}
 	if r.front.nonce == at.included && !r.front.since.time.IsZero() {
 		return
 	}
@@ -85,7 +88,7 @@ func (r *run) isPassedOver(s *slot, at position) bool {
 // moveIntoGap gives the job an earlier nonce if nothing holds one, as after a reorg. Its old transaction may still be
 // included, which a Once job cannot allow.
 func (r *run) moveIntoGap(ctx context.Context, at position) (isGap bool, _ error) {
-	if r.isOnce() || r.slot.nonce == at.included {
+	if r.isOnce() || r.isOrdered || r.slot.nonce == at.included {
 		return false, nil
 	}
 	pending, err := r.account.pendingNonce(ctx, time.Now())

@@ -41,8 +41,6 @@ type Job struct {
 	Trouble func(error)
 }
 
-func (j Job) isOnce() bool { return j.Once || j.Done == nil || j.Nonce != nil }
-
 // Call is a transaction without its nonce and fees.
 type Call struct {
 	To         *common.Address // nil creates a contract

@@ -114,9 +114,7 @@ func (a *Account) offer(ctx context.Context, s *slot, d draft, mayReplace bool, 
 			return err
 		case !ethrpc.IsUnderpriced(err):
 			if ethrpc.IsRefusal(err) {
-				a.mu.Lock()
-				a.refusals++
-				a.mu.Unlock()
+				a.nextVariant()
 			} else if tx != nil && !errors.Is(err, ErrTooMuchGas) {
 				s.tx, s.isAccepted = tx, false // It may be in a mempool, so it goes again as it is until a node says.
 			}
@@ -132,6 +130,12 @@ func (a *Account) offer(ctx context.Context, s *slot, d draft, mayReplace bool, 
 			return err
 		}
 	}
+}
+
+func (a *Account) nextVariant() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.refusals++
 }
 
 // offerAgain sends a slot's transaction again as it is, in case the nodes have lost it. If they have taken it, and it is
@@ -166,6 +170,7 @@ func (a *Account) offerAgain(ctx context.Context, s *slot, head ethrpc.Header, i
 		return offer()
 	case ethrpc.IsRefusal(err) && !s.isAccepted:
 		s.floor = nil // No block will pass it over, and no node is known to have it.
+		a.nextVariant()
 		return offer()
 	default:
 		return err

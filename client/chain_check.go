@@ -1,0 +1,210 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// Obstacle is the kind of thing that keeps an order from being paid.
+type Obstacle string
+
+// The obstacles.
+const (
+	RecipientRefused Obstacle = "recipient_refused"
+	AmountOutOfRange Obstacle = "amount_out_of_range"
+	InvalidReference Obstacle = "invalid_reference"
+	ReferenceUsed    Obstacle = "reference_used"
+	WindingDown      Obstacle = "winding_down"
+	FundsShort       Obstacle = "insufficient_funds"
+	CapsFull         Obstacle = "caps_full" // The deposit would wait so long that it would be refunded.
+)
+
+// Verdict says why an order cannot be paid. It is zero if it can.
+type Verdict struct {
+	Obstacle Obstacle
+	Err      error
+	Use      *Use // with ReferenceUsed
+}
+
+// CheckOptions say how some orders would be paid.
+type CheckOptions struct {
+	// Instant is as in LinkedBatch. Such orders keep their turn: once one lacks funds, so do all after it.
+	Instant bool
+	// Reserve is how much of the sender's balance the orders must leave.
+	Reserve protocol.Amount
+}
+
+// Checked is the result of Check.
+type Checked struct {
+	Verdicts []Verdict // for each order
+	Limits   protocol.LaneLimits
+	Final    uint64 // the newest block that is final in every lane
+	Pending  int    // how many of the chain's batches are not in a block
+}
+
+// Check judges each of many orders by itself, as if they followed the batches that have been added. It needs a request for
+// every 180 recipients, and a few more. An order may lack its reference. An error is about all of them, and matches
+// ErrRefused if the bridge is paused or not open.
+func (ch *Chain) Check(ctx context.Context, orders []Order, options CheckOptions) (checked Checked, _ error) {
+	at, pending, err := ch.look(ctx)
+	if err != nil {
+		return checked, err
+	}
+	if checked.Final, err = at.deepestFinal(ctx); err != nil {
+		return checked, err
+	}
+	state, _ := at.state(ctx) // deepestFinal has read it.
+	checked.Limits, checked.Pending = state.Limits(), len(pending)
+	if options.Reserve += valueOf(pending); len(orders) > 0 {
+		checked.Verdicts, err = ch.judge(ctx, at, orders, options)
+	}
+	return checked, err
+}
+
+// Unspent returns the tokens that the sender will have left once the batches that have been added have run.
+func (ch *Chain) Unspent(ctx context.Context) (protocol.Amount, error) {
+	at, pending, err := ch.look(ctx)
+	if err != nil {
+		return 0, err
+	}
+	held, err := at.fundsOf(ctx, ch.key.Address())
+	return held.balance - min(held.balance, valueOf(pending)), err
+}
+
+// look returns the ledger at its newest block, and the batches that it lacks. Looks at one block share what they read.
+func (ch *Chain) look(ctx context.Context) (_ *view, pending []*packedBatch, _ error) {
+	at, err := ch.ledger.look(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	if at.behind != nil {
+		return nil, nil, at.behind
+	}
+	if last := ch.looked.Load(); last != nil && last.head.Hash == at.head.Hash {
+		at = last
+	}
+	ch.looked.Store(at)
+	open, done, err := ch.standing(ctx, at)
+	return at, open[done:], err
+}
+
+func (ch *Chain) judge(ctx context.Context, at *view, orders []Order, options CheckOptions) ([]Verdict, error) {
+	from := ch.key.Address()
+	found, err := ch.conditionsFor(ctx, at, orders, options.Instant)
+	if err != nil {
+		return nil, err
+	}
+	if err := found.views.behind(); err != nil {
+		return nil, err
+	}
+	j := judgement{conditions: found, from: from, isInstant: options.Instant, left: found.funds[from].balance}
+	j.left -= min(j.left, options.Reserve)
+	if err := found.checkOpen(); err != nil && !j.hasEnded() {
+		return nil, err
+	}
+	texts, err := at.lookUpTexts(ctx, from, orders)
+	if err == nil {
+		err = at.markFinal(ctx, texts)
+	}
+	if err != nil {
+		return nil, err
+	}
+	verdicts := make([]Verdict, len(orders))
+	for i, order := range orders {
+		if order.Reference != "" {
+			text := texts[0]
+			if texts = texts[1:]; text.isUsed() {
+				verdicts[i] = Verdict{ReferenceUsed, &UsedError{[]Use{text.Use}}, &text.Use}
+				continue
+			}
+		}
+		if obstacle, err := j.admit(order); err != nil {
+			verdicts[i] = Verdict{Obstacle: obstacle, Err: reasonOf(err)}
+		}
+	}
+	return verdicts, nil
+}
+
+// conditionsFor is conditionsAt. An instant payment has Brindle at both ends, so it goes on whatever happens to Ashgrove.
+func (ch *Chain) conditionsFor(ctx context.Context, at *view, orders []Order, isInstant bool) (*conditions, error) {
+	senders := []common.Address{ch.key.Address()}
+	if isInstant {
+		return ch.client.readConditions(ctx, views{at, at}, senders, orders)
+	}
+	return ch.client.conditionsAt(ctx, at, senders, orders)
+}
+
+// lookUpTexts is lookUp for those of some orders that have a text.
+func (v *view) lookUpTexts(ctx context.Context, from common.Address, orders []Order) (texts []claim, _ error) {
+	for _, order := range orders {
+		if order.Reference != "" {
+			texts = append(texts, claimOf(from, Text(order.Reference)))
+		}
+	}
+	if len(texts) == 0 {
+		return nil, nil
+	}
+	return v.lookUp(ctx, texts)
+}
+
+// judgement admits one sender's orders in turn. Each uses up funds, and room in the caps.
+type judgement struct {
+	*conditions
+	from      common.Address
+	isInstant bool
+	left      protocol.Amount
+	short     error // why an earlier instant payment lacks funds
+}
+
+func (j *judgement) hasEnded() bool {
+	return j.isWindingDown() && (j.isInstant || j.route.Direction == protocol.Deposits)
+}
+
+func (j *judgement) admit(order Order) (Obstacle, error) {
+	if obstacle, err := j.checkAlone(order); err != nil {
+		return obstacle, err
+	}
+	if j.short != nil {
+		return FundsShort, j.short
+	}
+	if order.Amount > j.left {
+		err := fmt.Errorf("%s has %s to spare on %s, and needs %s", j.from, j.left, j.source.name, order.Amount)
+		if j.isInstant {
+			j.short = err
+		}
+		return FundsShort, err
+	}
+	if !j.isInstant {
+		if err := j.checkQueue([]Order{order}); err != nil {
+			return CapsFull, err
+		}
+		j.queue.InFlight[j.outbox.Limits().LaneOf(order.Amount)] += order.Amount
+	}
+	j.left -= order.Amount
+	return "", nil
+}
+
+// checkAlone makes the checks that no other order affects. Its Obstacle counts only with an error.
+func (j *judgement) checkAlone(order Order) (Obstacle, error) {
+	if err := transfer.CheckReference(order.Reference); err != nil {
+		return InvalidReference, err
+	}
+	switch {
+	case j.hasEnded():
+		return WindingDown, errors.New("the bridge is winding down, and takes only burns")
+	case isDeadEnd(j.deployment, order.To):
+		return RecipientRefused, refuseDeadEnd(order.To)
+	case j.isInstant && j.isBlocked[order.To]:
+		return RecipientRefused, fmt.Errorf("%s refuses to credit %s", j.source.name, order.To)
+	}
+	if err := j.checkRecipient(order.To); err != nil {
+		return RecipientRefused, err
+	}
+	return AmountOutOfRange, j.checkAmount(order.Amount)
+}
