@@ -3,6 +3,8 @@ package store
 
 import (
 	"crypto/sha256"
+	"encoding/hex"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -19,6 +21,19 @@ type ID [16]byte
 func IDOf(key string) ID {
 	sum := sha256.Sum256([]byte("trestle payment " + key))
 	return ID(sum[:])
+}
+
+const idPrefix = "pay_"
+
+func (id ID) String() string { return idPrefix + hex.EncodeToString(id[:]) }
+
+// ParseID reads the form that String writes. It returns ErrNotFound for any other text.
+func ParseID(text string) (id ID, err error) {
+	raw, _ := hex.DecodeString(strings.TrimPrefix(text, idPrefix)) // The comparison finds any error.
+	if copy(id[:], raw); id.String() != text {
+		return ID{}, ErrNotFound
+	}
+	return id, nil
 }
 
 // Tag is the part of the ID that goes on the ledger.

@@ -1,0 +1,229 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/protocol"
+)
+
+const (
+	// fullGroup is the number of submissions at which a commit takes no further call.
+	fullGroup = 1_000
+	// groupEvery spaces a busy replica's commits, each of which costs as much as dozens of payments.
+	groupEvery = 8 * time.Millisecond
+)
+
+// Spending is what an API key has had accepted in one day, in UTC. A payment counts even if it later fails or is cancelled.
+type Spending struct {
+	Amount protocol.Amount `json:",omitzero"` // from the treasury
+	Gas    uint64          `json:",omitzero"` // for customers' orders
+}
+
+// Submission asks for a payment. Accept sets its Seq, ID and Created.
+type Submission struct {
+	Payment
+	// Gas is what sponsoring its order is expected to cost.
+	Gas uint64
+	// Daily limits its Caller. A field that is zero sets no limit.
+	Daily Spending
+	// Refusal, if set, is the answer unless the key is known. It is for what must not refuse a retry, such as a full queue.
+	Refusal error
+}
+
+// Acceptance is the answer to a Submission.
+type Acceptance struct {
+	Payment  payments.Payment
+	IsRepeat bool
+	// Err is ErrConflict, ErrReferenceInUse, ErrLimit or the submission's Refusal. Nothing has been stored for it.
+	Err error
+}
+
+// arrival is a call of Accept that waits for a commit.
+type arrival struct {
+	candidates []*candidate
+	done       chan error
+}
+
+// candidate is a submission, with all that can be worked out before the lock is taken.
+type candidate struct {
+	Submission
+	claim  claim
+	body   []byte
+	answer Acceptance
+}
+
+// Accept returns once the payments are on disk. Concurrent calls share a commit. After an error, any of them may have been stored.
+func (s *Store) Accept(ctx context.Context, submissions []Submission) ([]Acceptance, error) {
+	call := &arrival{done: make(chan error, 1), candidates: mapped(submissions, func(one Submission) *candidate {
+		one.ID = IDOf(one.Key)
+		return &candidate{Submission: one, claim: s.claimOf(one.Payment), body: encode(paymentFormat, &one.Payment)}
+	})}
+	select {
+	case s.arrivals <- call:
+	case <-s.closed:
+		return nil, errors.New("the database is closed")
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	select {
+	case err := <-call.done:
+		if err != nil {
+			return nil, err
+		}
+		return mapped(call.candidates, func(c *candidate) Acceptance { return c.answer }), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (s *Store) acceptGroups(ctx context.Context) {
+	for {
+		select {
+		case first := <-s.arrivals:
+			next := time.Now().Add(groupEvery)
+			if calls, size := s.acceptGroup(ctx, first); calls > 1 && size < fullGroup {
+				service.Sleep(ctx, time.Until(next))
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// acceptGroup commits a call, and all those that arrive before it has the lock.
+func (s *Store) acceptGroup(ctx context.Context, first *arrival) (calls, size int) {
+	group, candidates := []*arrival{first}, first.candidates
+	err := s.write(ctx, func(t *session) error {
+		for hasMore := true; hasMore && len(candidates) < fullGroup; {
+			select {
+			case next := <-s.arrivals:
+				group, candidates = append(group, next), append(candidates, next.candidates...)
+			default:
+				hasMore = false
+			}
+		}
+		return t.accept(candidates)
+	})
+	// Those who waited through a failure share it. Otherwise each would wait for a timeout of its own.
+	for hasMore := err != nil; hasMore; {
+		select {
+		case next := <-s.arrivals:
+			group = append(group, next)
+		default:
+			hasMore = false
+		}
+	}
+	for _, call := range group {
+		call.done <- err
+	}
+	return len(group), len(candidates)
+}
+
+func (t *session) accept(candidates []*candidate) error {
+	if err := t.state.checkFresh(); err != nil {
+		return err
+	}
+	known, holders, err := t.findEarlier(candidates)
+	if err != nil {
+		return err
+	}
+	var rows []row
+	var repeats []*candidate
+	for _, c := range candidates {
+		earlier, isKnown := known[c.ID]
+		holder, isHeld := holders[c.claim]
+		switch {
+		case isKnown && isSame(earlier, c.Payment):
+			c.Payment, repeats = earlier, append(repeats, c)
+		case isKnown:
+			c.answer.Err = ErrConflict
+		case c.Refusal != nil:
+			c.answer.Err = c.Refusal
+		case isHeld && c.claim != claim{}:
+			c.answer.Err = fmt.Errorf("%w: %v", ErrReferenceInUse, holder)
+		default:
+			if c.answer.Err = t.spend(c.Submission); c.answer.Err == nil {
+				rows = append(rows, t.enqueue(c))
+				known[c.ID], holders[c.claim] = c.Payment, c.ID
+			}
+		}
+	}
+	described, err := t.describe(mapped(repeats, func(c *candidate) Payment { return c.Payment }))
+	if err != nil {
+		return err
+	}
+	for i, c := range repeats {
+		c.answer = Acceptance{Payment: described[i], IsRepeat: true}
+	}
+	return t.insert("gateway_payments", rows, "")
+}
+
+// findEarlier returns the payments that have the candidates' keys, and those that hold their claims.
+func (t *session) findEarlier(candidates []*candidate) (map[ID]Payment, map[claim]ID, error) {
+	var ids, claims []int64
+	for _, c := range candidates {
+		if ids = append(ids, short(c.ID[:])); c.claim != (claim{}) {
+			claims = append(claims, c.claim.short())
+		}
+	}
+	earlier, err := t.selectPayments("id = ANY($1)", ids)
+	if err == nil && len(claims) > 0 {
+		var more []Payment
+		more, err = t.selectPayments("claim = ANY($1) AND claim <> 0", claims)
+		earlier = append(earlier, more...)
+	}
+	if err == nil {
+		err = t.loadSlots(append(seqsOf(earlier), t.state.Newest.Seq+1)...)
+	}
+	known, holders := make(map[ID]Payment, len(candidates)), make(map[claim]ID, len(claims))
+	for _, p := range earlier {
+		known[p.ID] = p
+		if at := t.slot(p.Seq).stage; at != failed && at != cancelled {
+			holders[t.store.claimOf(p)] = p.ID
+		}
+	}
+	return known, holders, err
+}
+
+func (t *session) enqueue(c *candidate) row {
+	created := max(t.now, t.state.Newest.Created+1) // Times thus rise with Seqs.
+	c.Seq, c.Created = t.state.Newest.Seq+1, timeOf(created)
+	t.state.Newest = mark{c.Seq, created}
+	t.setSlot(c.Seq, slot{stage: queued, route: c.Route, isRefill: c.IsRefill, amount: c.amount()})
+	c.answer.Payment = t.store.present(c.Payment, c.claim.ref, payments.Progress{Status: payments.Queued, Reason: t.state.Routes[c.Route].Waiting})
+	return row{[]int64{c.Seq, short(c.ID[:]), c.claim.short(), shortOfText(c.Request.Reference), created}, c.body}
+}
+
+// isSame compares two requests as parsed values, in which a default may be left out.
+func isSame(a, b Payment) bool {
+	canonical := func(p Payment) []byte {
+		p.Request.Direction = cmp.Or(p.Request.Direction, p.Route.direction())
+		p.Request.Speed = cmp.Or(p.Request.Speed, payments.Standard)
+		return encode(requestFormat, &p.Request)
+	}
+	return a.Route == b.Route && a.IsRefill == b.IsRefill && bytes.Equal(canonical(a), canonical(b))
+}
+
+// spend counts a submission against its caller's limits, unless it would pass one.
+func (t *session) spend(s Submission) error {
+	if today := t.now / (24 * time.Hour).Microseconds(); today > t.state.Day {
+		t.state.Day, t.state.Spent = today, nil
+	}
+	spent := t.state.Spent[s.Caller]
+	if s.Request.Order == nil {
+		if spent.Amount += s.amount(); s.Daily.Amount != 0 && spent.Amount > s.Daily.Amount {
+			return fmt.Errorf("%w: it would have paid %v today (UTC), and may pay %v", ErrLimit, spent.Amount, s.Daily.Amount)
+		}
+	} else if spent.Gas += s.Gas; s.Daily.Gas != 0 && spent.Gas > s.Daily.Gas {
+		return fmt.Errorf("%w: it would have sponsored %d gas today (UTC), and may sponsor %d", ErrLimit, spent.Gas, s.Daily.Gas)
+	}
+	put(&t.state.Spent, s.Caller, spent)
+	return nil
+}

@@ -1,0 +1,217 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"database/sql"
+	"fmt"
+	"slices"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/protocol"
+)
+
+// Seal stores all of the batches and verdicts, or none, and returns the batches with their numbers. It returns ErrChanged if a
+// payment is no longer queued, or a link does not follow the end of its chain.
+func (term *Term) Seal(ctx context.Context, batches []Batch, verdicts []Verdict) ([]Batch, error) {
+	sealed, seqs := slices.Clone(batches), mapped(verdicts, func(v Verdict) int64 { return v.Seq })
+	for i := range sealed {
+		sealed[i].Members = slices.Clone(sealed[i].Members)
+		seqs = append(seqs, sealed[i].seqs()...)
+	}
+	err := term.write(ctx, func(t *session) error {
+		if err := cmp.Or(t.state.checkFresh(), t.checkHistory(term.newest.Load()), t.loadSlots(seqs...)); err != nil {
+			return err
+		}
+		for i := range sealed {
+			if err := t.seal(&sealed[i]); err != nil {
+				return err
+			}
+		}
+		return t.judge(verdicts)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return sealed, nil
+}
+
+func (t *session) seal(b *Batch) error {
+	var link int64
+	if b.Link != (client.Link{}) {
+		if b.Link.Previous != t.state.chainEnd(b.Route.Source()) {
+			return ErrChanged
+		}
+		// A link is known by the batch that follows it. A ledger's last link thus stays known after its own batch is pruned.
+		link = short(b.Link.Previous[:])
+		t.state.setChainEnd(b.Route.Source(), b.Link.Hash())
+	}
+	t.state.LastBatch++
+	b.Number = t.state.LastBatch
+	var changes []change
+	for i := range b.Members {
+		m := &b.Members[i]
+		if at := t.slot(m.Seq); at.stage != queued || at.route != b.Route {
+			return ErrChanged
+		}
+		if m.Progress.Status = cmp.Or(m.Progress.Status, payments.Sending); m.Progress.Status != payments.Sending {
+			changes = append(changes, change{m.Seq, m.Progress})
+		}
+		if err := checkMemberStatus(m.Progress.Status); err != nil {
+			return err
+		}
+		t.move(m.Seq, stageOf(m.Progress.Status), b.Number)
+	}
+	if err := t.exec("INSERT INTO gateway_batches VALUES ($1, $2, $3)", b.Number, link, encode(batchFormat, b)); err != nil {
+		return err
+	}
+	if err := t.exec("INSERT INTO gateway_progress VALUES ($1, $2, $3, $4)", b.Number, t.endOf(b), len(b.Members), encode(batchProgressFormat, b)); err != nil {
+		return err
+	}
+	return t.announce(b.Number, changes)
+}
+
+// SECURITY: something signed may pay a member, so it can be neither queued, failed nor cancelled until Carried has released it.
+func checkMemberStatus(status payments.Status) error {
+	if at := stageOf(status); at < sending || at > voided {
+		return fmt.Errorf("a member of a batch cannot have the status %q", status)
+	}
+	return nil
+}
+
+// Carried records that nothing is left to send for a batch, and puts its unpaid members back in their queue.
+func (term *Term) Carried(ctx context.Context, number int64, unpaid []int64) error {
+	return term.write(ctx, func(t *session) error { return t.carried(number, unpaid) })
+}
+
+func (t *session) carried(number int64, unpaid []int64) error {
+	changes := map[int64]payments.Progress{}
+	for _, seq := range unpaid {
+		changes[seq] = payments.Progress{Status: payments.Queued}
+	}
+	return t.update(number, true, changes)
+}
+
+// Record stores the progress of some members of a batch, by Seq, and appends an event for each. It passes over a member that has
+// ended, has left the batch, or has that progress already, so it may be repeated.
+func (term *Term) Record(ctx context.Context, number int64, changes map[int64]payments.Progress) error {
+	for _, progress := range changes {
+		if err := checkMemberStatus(progress.Status); err != nil {
+			return err
+		}
+	}
+	return term.write(ctx, func(t *session) error { return t.update(number, false, changes) })
+}
+
+func (t *session) update(number int64, isCarried bool, changes map[int64]payments.Progress) error {
+	b, err := t.batch(number)
+	if err != nil {
+		return err
+	}
+	b.IsCarried = b.IsCarried || isCarried
+	made := make([]change, 0, len(changes))
+	for i := range b.Members {
+		m := &b.Members[i]
+		if next, isNamed := changes[m.Seq]; isNamed && !m.hasLeft() && !m.Progress.Status.Ended() && !isSameProgress(m.Progress, next) {
+			m.Progress, made = next, append(made, change{m.Seq, next})
+		}
+	}
+	if err := t.loadSlots(mapped(made, func(c change) int64 { return c.seq })...); err != nil {
+		return err
+	}
+	var left int
+	for _, c := range made {
+		if c.Status == payments.Queued {
+			t.move(c.seq, queued, 0)
+			left++
+		} else {
+			t.move(c.seq, stageOf(c.Status), number)
+		}
+	}
+	if err := t.exec("UPDATE gateway_progress SET ended = $2, kept = kept - $3, body = $4 WHERE number = $1",
+		number, t.endOf(&b), left, encode(batchProgressFormat, &b)); err != nil {
+		return err
+	}
+	return t.announce(number, made)
+}
+
+func isSameProgress(a, b payments.Progress) bool {
+	if a.PaidOut != nil && b.PaidOut != nil && *a.PaidOut == *b.PaidOut {
+		a.PaidOut = b.PaidOut
+	}
+	return a == b
+}
+
+// endOf returns the present time if nothing is left to do for a batch, and otherwise 0.
+func (t *session) endOf(b *Batch) int64 {
+	if len(b.Members) == 0 && !b.IsCarried || slices.ContainsFunc(b.Members, func(m Member) bool { return !m.hasLeft() && !m.Progress.Status.Ended() }) {
+		return 0
+	}
+	return t.now
+}
+
+// A member that has gone back to its queue stays in the stored batch, but callers are not shown it.
+func (m Member) hasLeft() bool { return m.Progress.Status == payments.Queued }
+
+func (b Batch) withoutLeavers() Batch {
+	b.Members = slices.DeleteFunc(b.Members, Member.hasLeft)
+	return b
+}
+
+func (b Batch) seqs() []int64 { return mapped(b.Members, func(m Member) int64 { return m.Seq }) }
+
+// Batch returns a batch with its members' present progress.
+func (s *Store) Batch(ctx context.Context, number int64) (Batch, error) {
+	b, err := reading(ctx, s, func(t *session) (Batch, error) { return t.batch(number) })
+	return b.withoutLeavers(), err
+}
+
+// OpenBatches returns the first batches after a number that still have to be sent or followed, in order.
+func (s *Store) OpenBatches(ctx context.Context, after int64, limit int) ([]Batch, error) {
+	return reading(ctx, s, func(t *session) ([]Batch, error) {
+		numbers, err := column[int64](t, "SELECT number FROM gateway_progress WHERE ended = 0 AND number > $1 ORDER BY number LIMIT $2", after, limit)
+		open := make([]Batch, len(numbers))
+		for i := 0; i < len(open) && err == nil; i++ {
+			open[i], err = t.batch(numbers[i])
+		}
+		return mapped(open, Batch.withoutLeavers), err
+	})
+}
+
+func (t *session) batch(number int64) (b Batch, err error) {
+	err = t.each(func(rows *sql.Rows) error {
+		var fixed, progress sql.RawBytes
+		if err := rows.Scan(&b.Number, &fixed, &progress); err != nil {
+			return err
+		}
+		return cmp.Or(decode(batchFormat, fixed, &b), decode(batchProgressFormat, progress, &b))
+	}, "SELECT number, b.body, p.body FROM gateway_batches b JOIN gateway_progress p USING (number) WHERE number = $1", number)
+	if err == nil && b.Number == 0 {
+		err = fmt.Errorf("the database has no batch %d", number)
+	}
+	return b, err
+}
+
+// ChainEnd returns the hash of the last link that was sealed for a ledger.
+func (s *Store) ChainEnd(ctx context.Context, side protocol.Side) (client.LinkHash, error) {
+	return reading(ctx, s, func(t *session) (client.LinkHash, error) { return t.state.chainEnd(side), nil })
+}
+
+// KnowsLink reports whether a ledger's chain has ended at a hash, as far as the database remembers. Every chain began at zero.
+func (s *Store) KnowsLink(ctx context.Context, side protocol.Side, hash client.LinkHash) (bool, error) {
+	return reading(ctx, s, func(t *session) (isKnown bool, err error) {
+		isKnown = hash == client.LinkHash{} || hash == t.state.chainEnd(side)
+		err = t.each(func(rows *sql.Rows) error {
+			var b Batch
+			var body sql.RawBytes
+			if err := rows.Scan(&body); err != nil {
+				return err
+			}
+			err := decode(batchFormat, body, &b)
+			isKnown = isKnown || b.Route.Source() == side && b.Link.Previous == hash
+			return err
+		}, "SELECT body FROM gateway_batches WHERE link = $1 AND link <> 0", short(hash[:]))
+		return isKnown, err
+	})
+}

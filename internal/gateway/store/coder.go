@@ -1,0 +1,121 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+)
+
+var errCorrupt = errors.New("a row of the gateway's database is corrupt")
+
+// coder writes values to bytes, or reads them back, so that one function gives a format in both directions.
+type coder struct {
+	data                []byte
+	isReading, isBroken bool
+}
+
+func encode[T any](format func(*coder, *T), value *T) []byte {
+	c := coder{data: make([]byte, 0, 256)}
+	format(&c, value)
+	return c.data
+}
+
+func decode[T any](format func(*coder, *T), data []byte, into *T) error {
+	c := coder{data: data, isReading: true}
+	if format(&c, into); c.isBroken || len(c.data) > 0 {
+		return errCorrupt
+	}
+	return nil
+}
+
+func number[T ~uint8 | ~int | ~int64 | ~uint64](c *coder, n *T) {
+	if !c.isReading {
+		c.data = binary.AppendUvarint(c.data, uint64(*n))
+	} else if value, size := binary.Uvarint(c.data); size > 0 {
+		*n, c.data = T(value), c.data[size:]
+	} else {
+		c.isBroken = true
+	}
+}
+
+// near codes a number as its distance from the last one, which it then replaces.
+func near[T ~int64 | ~uint64](c *coder, n, last *T) {
+	if !c.isReading {
+		c.data = binary.AppendVarint(c.data, int64(*n-*last))
+	} else if distance, size := binary.Varint(c.data); size > 0 {
+		*n, c.data = *last+T(distance), c.data[size:]
+	} else {
+		c.isBroken = true
+	}
+	*last = *n
+}
+
+// length codes how many items follow, each of at least a byte.
+func (c *coder) length(n int) int {
+	if number(c, &n); c.isReading && (n < 0 || n > len(c.data)) {
+		c.isBroken = true
+		return 0
+	}
+	return n
+}
+
+func text[T ~string | ~[]byte](c *coder, value *T) {
+	if n := c.length(len(*value)); !c.isReading {
+		c.data = append(c.data, *value...)
+	} else if n > 0 {
+		*value, c.data = T(slices.Clone(c.data[:n])), c.data[n:]
+	}
+}
+
+func list[T any](c *coder, items *[]T, each func(*T)) {
+	if n := c.length(len(*items)); c.isReading && n > 0 {
+		*items = make([]T, n)
+	}
+	for i := range *items {
+		each(&(*items)[i])
+	}
+}
+
+func (c *coder) flag(isSet *bool) {
+	var bit uint8
+	if *isSet {
+		bit = 1
+	}
+	if number(c, &bit); c.isReading {
+		*isSet = bit == 1
+	}
+}
+
+func optional[T any](c *coder, value **T, format func(*coder, *T)) {
+	isSet := *value != nil
+	if c.flag(&isSet); !isSet {
+		return
+	}
+	if c.isReading {
+		*value = new(T)
+	}
+	format(c, *value)
+}
+
+var zeros [32]byte
+
+// array codes an address or a hash, in one byte if it is zero.
+func (c *coder) array(value []byte) { c.like(value, zeros[:len(value)]) }
+
+// like codes an array without the prefix that it shares with another.
+func (c *coder) like(value, other []byte) {
+	var shared uint8
+	for !c.isReading && int(shared) < len(value) && value[shared] == other[shared] {
+		shared++
+	}
+	number(c, &shared)
+	switch rest := len(value) - int(shared); {
+	case !c.isReading:
+		c.data = append(c.data, value[shared:]...)
+	case rest < 0 || rest > len(c.data):
+		c.isBroken = true
+	default:
+		copy(value, other[:shared])
+		c.data = c.data[copy(value[shared:], c.data):]
+	}
+}

@@ -1,0 +1,91 @@
+package store
+
+import (
+	"context"
+	"database/sql"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client/payments"
+)
+
+// announce appends an event for each change, all in one row. Writes take turns, so no event appears behind one that has been read.
+// Numbers keep up with the clock's microseconds, so those of a restored database are still higher than any that a reader has seen.
+func (t *session) announce(batch int64, changes []change) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	t.state.LastEvent = max(t.state.LastEvent, t.now) + int64(len(changes))
+	return t.exec("INSERT INTO gateway_events VALUES ($1, $2, $3, $4)", t.state.LastEvent, t.now, batch, encode(changesFormat, &changes))
+}
+
+// event is one change of a row of events.
+type event struct {
+	number, created, batch int64
+	change
+}
+
+// Events returns the first events whose numbers are above a number. Accepting, deferring and sealing a payment make none.
+func (s *Store) Events(ctx context.Context, after int64, limit int) ([]payments.Event, error) {
+	return reading(ctx, s, func(t *session) ([]payments.Event, error) {
+		events, err := t.events(after, limit)
+		if err != nil {
+			return nil, err
+		}
+		stored, err := t.payments(mapped(events, func(e event) int64 { return e.seq }))
+		if err != nil {
+			return nil, err
+		}
+		shown := make([]payments.Event, len(events))
+		var refs map[int64]common.Hash
+		for i, e := range events {
+			if i == 0 || e.batch != events[i-1].batch {
+				if refs, err = t.refs(e.batch); err != nil {
+					return nil, err
+				}
+			}
+			ref, isMember := refs[e.seq]
+			if !isMember || e.Status == payments.Queued {
+				ref = s.claimOf(stored[i]).ref
+			}
+			shown[i] = payments.Event{Number: e.number, Created: timeOf(e.created), Payment: s.present(stored[i], ref, e.Progress)}
+		}
+		return shown, nil
+	})
+}
+
+func (t *session) events(after int64, limit int) (events []event, err error) {
+	for atOnce, hasMore := 4, true; err == nil && hasMore && len(events) < limit && after < t.state.LastEvent; atOnce *= 2 {
+		hasMore = false
+		err = t.each(func(rows *sql.Rows) error {
+			var e event
+			var last int64
+			var body sql.RawBytes
+			if err := rows.Scan(&last, &e.created, &e.batch, &body); err != nil || len(events) == limit {
+				return err
+			}
+			var changes []change
+			err := decode(changesFormat, body, &changes)
+			for i := range changes {
+				if e.number, e.change = last-int64(len(changes)-1-i), changes[i]; e.number > after && len(events) < limit {
+					events, after, hasMore = append(events, e), e.number, true
+				}
+			}
+			return err
+		}, "SELECT last, created, batch, body FROM gateway_events WHERE last > $1 ORDER BY last LIMIT $2", after, atOnce)
+	}
+	return events, err
+}
+
+// refs returns the Ref of each member of a batch, by Seq.
+func (t *session) refs(number int64) (map[int64]common.Hash, error) {
+	if number == 0 {
+		return nil, nil
+	}
+	b, err := t.batch(number)
+	refs := make(map[int64]common.Hash, len(b.Members))
+	for i := range b.Members {
+		refs[b.Members[i].Seq] = b.Members[i].Ref
+	}
+	return refs, err
+}

@@ -1,0 +1,181 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+)
+
+// These functions are the stored formats. A change to one needs a new schemaVersion and a migration.
+
+// paymentFormat leaves out Seq and Created, which are columns, and the ID, which follows from the Key.
+func paymentFormat(c *coder, p *Payment) {
+	text(c, &p.Key)
+	number(c, &p.Route)
+	text(c, &p.Caller)
+	c.flag(&p.IsRefill)
+	requestFormat(c, &p.Request)
+}
+
+func requestFormat(c *coder, r *payments.Request) {
+	text(c, &r.Direction)
+	c.array(r.Recipient[:])
+	number(c, &r.Amount)
+	text(c, &r.Speed)
+	text(c, &r.LedgerReference)
+	optional(c, &r.Order, orderFormat)
+	c.flag(&r.ContractAccount)
+	text(c, &r.Reference)
+	names := slices.Sorted(maps.Keys(r.Metadata))
+	list(c, &names, func(name *string) {
+		text(c, name)
+		value := r.Metadata[*name]
+		if text(c, &value); c.isReading {
+			put(&r.Metadata, *name, value)
+		}
+	})
+}
+
+func orderFormat(c *coder, a *client.Authorization) {
+	text(c, &a.Direction)
+	c.array(a.From[:])
+	c.like(a.To[:], a.From[:])
+	number(c, &a.Amount)
+	text(c, &a.Reference)
+	text(c, &a.Numbered.Series)
+	number(c, &a.Numbered.Number)
+	number(c, &a.Lifetime)
+	c.flag(&a.IgnoreQueue)
+	number(c, &a.ValidBefore)
+	c.array(a.Bridge[:])
+	c.array(a.Batches[:])
+	text(c, &a.Signature)
+	text(c, &a.TokenSignature)
+}
+
+// batchFormat is the part of a batch that never changes.
+func batchFormat(c *coder, b *Batch) {
+	number(c, &b.Route)
+	c.array(b.Link.Previous[:])
+	c.array(b.Link.ID[:])
+	number(c, &b.After)
+	var seq int64
+	last := new(Member)
+	list(c, &b.Members, func(m *Member) {
+		near(c, &m.Seq, &seq)
+		c.array(m.Tag[:])
+		c.like(m.Sender[:], last.Sender[:])
+		c.like(m.Recipient[:], m.Sender[:])
+		number(c, &m.Amount)
+		c.like(m.Ref[:], last.Ref[:])
+		last = m
+	})
+}
+
+// change is a payment's new Progress.
+type change struct {
+	seq int64
+	payments.Progress
+}
+
+// batchProgressFormat is the rest of a batch. It is read after batchFormat.
+func batchProgressFormat(c *coder, b *Batch) {
+	c.flag(&b.IsCarried)
+	var series progressSeries
+	for i := range b.Members {
+		series.next(c, &b.Members[i].Progress)
+	}
+}
+
+func changesFormat(c *coder, changes *[]change) {
+	var seq int64
+	var series progressSeries
+	list(c, changes, func(one *change) {
+		near(c, &one.seq, &seq)
+		series.next(c, &one.Progress)
+	})
+}
+
+// progressSeries codes Progresses that mostly differ only in their transfer's number. All else is spelled out once, and then
+// named by its index, so that a typical one takes two bytes.
+type progressSeries struct {
+	distinct []payments.Progress
+	indexes  map[payments.Progress]int
+	index    int
+	transfer uint64
+}
+
+func (s *progressSeries) next(c *coder, p *payments.Progress) {
+	shared := *p
+	shared.Transfer.Number = 0
+	if !c.isReading {
+		s.find(shared)
+	}
+	if number(c, &s.index); s.index < 0 || s.index > len(s.distinct) {
+		c.isBroken = true
+		return
+	}
+	if s.index == len(s.distinct) {
+		s.distinct = append(s.distinct, shared)
+		progressFormat(c, &s.distinct[s.index])
+	}
+	if c.isReading {
+		*p = s.distinct[s.index]
+	}
+	near(c, &p.Transfer.Number, &s.transfer)
+}
+
+func (s *progressSeries) find(shared payments.Progress) {
+	if s.indexes == nil {
+		s.indexes = map[payments.Progress]int{}
+	} else if s.distinct[s.index] == shared {
+		return
+	}
+	var isKnown bool
+	if s.index, isKnown = s.indexes[shared]; !isKnown {
+		s.index, s.indexes[shared] = len(s.distinct), len(s.distinct)
+	}
+}
+
+func progressFormat(c *coder, p *payments.Progress) {
+	text(c, &p.Status)
+	reasonFormat(c, &p.Reason)
+	text(c, &p.Transfer.Direction)
+	number(c, &p.Transfer.Lane)
+	for _, tx := range []*payments.Tx{&p.Source, &p.Destination} {
+		c.array(tx.Hash[:])
+		number(c, &tx.Block)
+	}
+	optional(c, &p.PaidOut, number)
+	number(c, &p.AsOf.Ashgrove)
+	number(c, &p.AsOf.Brindle)
+	c.array(p.AsOf.AshgroveHash[:])
+	c.array(p.AsOf.BrindleHash[:])
+	for _, blockTime := range []*time.Time{&p.AsOf.AshgroveTime, &p.AsOf.BrindleTime, &p.AsOf.Time} {
+		seconds := blockTime.Unix()
+		if near(c, &seconds, new(int64)); c.isReading {
+			*blockTime = time.Unix(seconds, 0).UTC()
+		}
+	}
+}
+
+func reasonFormat(c *coder, r *payments.Reason) {
+	text(c, &r.Code)
+	text(c, &r.Message)
+}
+
+func slotsFormat(c *coder, slots *[pageSize]slot) {
+	var batch int64
+	for i := range slots {
+		s := &slots[i]
+		if number(c, &s.stage); s.stage != vacant {
+			number(c, &s.route)
+			c.flag(&s.isRefill)
+			number(c, &s.amount)
+			near(c, &s.batch, &batch)
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+// lease gives one replica a job. Its holder may go on after it expires, until another replica takes it.
+type lease struct {
+	Replica string
+	Token   string
+	Expires int64
+	Writes  int64 // how many its holder has made
+}
+
+// holder is a replica's side of a lease.
+type holder struct {
+	store      *Store
+	job, token string
+	life       time.Duration
+	writes     atomic.Int64
+}
+
+func (h *holder) take(ctx context.Context, s *Store, job, replica string, life time.Duration) error {
+	h.store, h.job, h.token, h.life = s, job, rand.Text(), life
+	return s.write(ctx, func(t *session) error {
+		if held := t.state.Leases[job]; held.Expires > t.now {
+			return fmt.Errorf("%w: %s does", ErrNotLeader, held.Replica)
+		}
+		put(&t.state.Leases, job, lease{Replica: replica, Token: h.token, Expires: t.now + life.Microseconds()})
+		return nil
+	})
+}
+
+// write commits only if the lease is still this holder's, and then renews it.
+func (h *holder) write(ctx context.Context, do func(*session) error) error {
+	var held lease
+	err := h.store.write(ctx, func(t *session) error {
+		// A restored database can have the right token, and lack what the holder has written since.
+		if held = t.state.Leases[h.job]; held.Token != h.token || held.Writes < h.writes.Load() {
+			return ErrNotLeader
+		}
+		held.Writes, held.Expires = held.Writes+1, t.now+h.life.Microseconds()
+		t.state.Leases[h.job] = held
+		return do(t)
+	})
+	if err == nil {
+		h.writes.Store(held.Writes)
+	}
+	return err
+}
+
+// Renew makes the lease last for its whole life again. It returns ErrNotLeader if another replica has taken it.
+func (h *holder) Renew(ctx context.Context) error {
+	return h.write(ctx, func(*session) error { return nil })
+}
+
+// Resign lets another replica take the lease at once.
+func (h *holder) Resign(ctx context.Context) error {
+	return h.write(ctx, func(t *session) error {
+		delete(t.state.Leases, h.job)
+		return nil
+	})
+}
+
+const dispatching = "dispatch"
+
+// Term is one replica's time as the leader. Once another has begun, its methods return ErrNotLeader. It is safe for concurrent use.
+type Term struct {
+	holder
+	// newest was the last payment when the term last read a queue.
+	newest atomic.Pointer[mark]
+	// heads has what Queued last returned for each route, so that a payment that waits is read once.
+	heads [len(Routes)]atomic.Pointer[[]Payment]
+}
+
+// Lease begins a term. It returns ErrNotLeader while another term's lease lasts, by the database's clock.
+func (s *Store) Lease(ctx context.Context, replica string, life time.Duration) (*Term, error) {
+	term := new(Term)
+	if err := term.take(ctx, s, dispatching, replica, life); err != nil {
+		return nil, err
+	}
+	return term, nil
+}
+
+// checkHistory ends a term that has read payments which the database has since lost.
+// SECURITY: their Seqs may now be those of other payments, which a batch that was planned before would be taken to pay.
+func (t *session) checkHistory(seen *mark) error {
+	if seen == nil || *seen == t.state.Newest {
+		return nil
+	}
+	others, err := column[int64](t, "SELECT seq FROM gateway_payments WHERE seq = $1 AND created <> $2", seen.Seq, seen.Created)
+	if err == nil && (len(others) > 0 || t.state.Newest.Seq < seen.Seq) {
+		return fmt.Errorf("%w: the database has lost payments", ErrNotLeader)
+	}
+	return err
+}

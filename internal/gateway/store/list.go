@@ -1,0 +1,183 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/protocol"
+)
+
+const (
+	defaultListed, mostListed = 25, 1_000
+	// One call of List looks through at most this many pages, or payments that have a reference.
+	pagesSearched, referencesSearched = 32_768, 2_000
+)
+
+// Filter selects payments. Its zero value selects all.
+type Filter struct {
+	Reference string
+	Status    payments.Status
+	Direction protocol.Direction
+	// From and Before bound the time of creation. From itself is included.
+	From, Before  time.Time
+	IsOldestFirst bool
+	Limit         int
+	Cursor        string // the Next of the page before
+}
+
+// List returns payments, by default the newest first. Its work is bounded, so a page may be short or empty and still have a Next.
+func (s *Store) List(ctx context.Context, f Filter) (payments.Page, error) {
+	within, err := f.span()
+	if err != nil {
+		return payments.Page{}, err
+	}
+	f.Limit = min(cmp.Or(max(f.Limit, 0), defaultListed), mostListed)
+	return reading(ctx, s, func(t *session) (listed payments.Page, err error) {
+		search := t.searchPages
+		if f.Reference != "" {
+			search = t.searchReference
+		}
+		seqs, next, err := search(f, within)
+		if err != nil {
+			return listed, err
+		}
+		var found []Payment
+		for len(seqs) > 0 && len(found) <= f.Limit {
+			part, err := t.payments(seqs[:min(len(seqs), f.Limit+1)])
+			if err != nil {
+				return listed, err
+			}
+			seqs = seqs[len(part):]
+			found = append(found, slices.DeleteFunc(part, f.excludes)...)
+		}
+		if len(found) > f.Limit {
+			found, next = found[:f.Limit], found[f.Limit-1].Seq
+		}
+		if next != 0 {
+			listed.Next = strconv.FormatInt(next, 10)
+		}
+		listed.Payments, err = t.describe(found)
+		return listed, err
+	})
+}
+
+// kinds returns the kinds of slot that the filter selects.
+func (f Filter) kinds() (kinds int64) {
+	for at := queued; at <= cancelled; at++ {
+		for _, route := range Routes {
+			if (f.Status == "" || f.Status == statuses[at]) && (f.Direction == "" || f.Direction == route.direction()) {
+				kinds |= kind(at, route)
+			}
+		}
+	}
+	return kinds
+}
+
+// excludes applies the part of the filter that a slot cannot decide.
+func (f Filter) excludes(p Payment) bool {
+	return f.Reference != "" && f.Reference != p.Request.Reference || p.Created.Before(f.From) || !f.Before.IsZero() && !p.Created.Before(f.Before)
+}
+
+// span is the Seqs from first to last.
+type span struct{ first, last int64 }
+
+// span returns what lies beyond the cursor, which is the last Seq that has been searched.
+func (f Filter) span() (span, error) {
+	cursor, err := strconv.ParseUint(f.Cursor, 10, 62)
+	switch {
+	case f.Cursor == "":
+		return span{0, math.MaxInt64}, nil
+	case err != nil:
+		return span{}, ErrCursor
+	case f.IsOldestFirst:
+		return span{int64(cursor) + 1, math.MaxInt64}, nil
+	}
+	return span{0, int64(cursor) - 1}, nil
+}
+
+func (f Filter) orderBy(column string) string {
+	if f.IsOldestFirst {
+		return " ORDER BY " + column
+	}
+	return " ORDER BY " + column + " DESC"
+}
+
+// searchReference returns the Seqs that may match, in the list's order, and where the search stopped if it is unfinished.
+func (t *session) searchReference(f Filter, within span) (seqs []int64, next int64, err error) {
+	most := referencesSearched
+	if f.Status == "" && f.Direction == "" && f.From.IsZero() && f.Before.IsZero() {
+		most = f.Limit + 1
+	}
+	seqs, err = column[int64](t, "SELECT seq FROM gateway_payments WHERE reference = $1 AND reference <> 0 AND seq >= $2 AND seq <= $3"+
+		f.orderBy("seq")+" LIMIT $4", shortOfText(f.Reference), within.first, within.last, most)
+	if err == nil {
+		err = t.loadSlots(seqs...)
+	}
+	if len(seqs) == most {
+		next = seqs[most-1]
+	}
+	kinds := f.kinds()
+	return slices.DeleteFunc(seqs, func(seq int64) bool { return kinds&kind(t.slot(seq).stage, t.slot(seq).route) == 0 }), next, err
+}
+
+// searchPages is searchReference for a filter with no reference.
+func (t *session) searchPages(f Filter, within span) (seqs []int64, next int64, _ error) {
+	first, last, err := t.pageRange(f, within)
+	if err != nil {
+		return nil, 0, err
+	}
+	if last-first > pagesSearched && f.IsOldestFirst {
+		last = first + pagesSearched
+		next = (last+1)*pageSize - 1
+	} else if last-first > pagesSearched {
+		first = last - pagesSearched
+		next = first * pageSize
+	}
+	// Each page has a match, except perhaps those at the two ends.
+	kinds := f.kinds()
+	numbers, err := column[int64](t, "SELECT number FROM gateway_pages WHERE number >= $1 AND number <= $2 AND kinds & $3 <> 0"+
+		f.orderBy("number")+" LIMIT $4", first, last, kinds, f.Limit+3)
+	for part := range slices.Chunk(numbers, 32) {
+		if err != nil || len(seqs) > f.Limit+2*pageSize {
+			break
+		}
+		var pages []*page
+		pages, err = t.selectPages("number = ANY($1)", part)
+		for _, p := range pages {
+			for seq, s := range p.all() {
+				if within.first <= seq && seq <= within.last && kinds&kind(s.stage, s.route) != 0 {
+					seqs = append(seqs, seq)
+				}
+			}
+		}
+	}
+	if slices.Sort(seqs); !f.IsOldestFirst {
+		slices.Reverse(seqs)
+	}
+	return seqs, next, err
+}
+
+// pageRange returns the first and last of the pages that exist, and can hold payments of a span and of the filter's period.
+func (t *session) pageRange(f Filter, within span) (first, last int64, err error) {
+	first, last = within.first/pageSize, within.last/pageSize
+	const lastBegunBefore = "SELECT number FROM gateway_pages WHERE created < $1 ORDER BY created DESC LIMIT 1"
+	narrow := func(query string, argument, otherwise int64) int64 {
+		found, failure := column[int64](t, query, argument)
+		err = cmp.Or(err, failure)
+		return append(found, otherwise)[0]
+	}
+	if !f.From.IsZero() {
+		first = max(first, narrow(lastBegunBefore, f.From.UnixMicro()+1, 0))
+	}
+	if !f.Before.IsZero() {
+		last = min(last, narrow(lastBegunBefore, f.Before.UnixMicro()+1, -1))
+	}
+	first = narrow("SELECT number FROM gateway_pages WHERE number >= $1 ORDER BY number LIMIT 1", first, last+1)
+	last = narrow("SELECT number FROM gateway_pages WHERE number <= $1 ORDER BY number DESC LIMIT 1", last, -1)
+	return first, last, err
+}

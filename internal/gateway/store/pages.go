@@ -1,0 +1,184 @@
+package store
+
+import (
+	"database/sql"
+	"iter"
+	"slices"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/protocol"
+)
+
+// pageSize keeps a page under the 2 kB at which PostgreSQL would store it outside its row.
+const pageSize = 128
+
+// stage is a Status as it is stored, except that it tells deferred payments from other queued ones.
+type stage uint8
+
+const (
+	vacant stage = iota // not yet used, or pruned
+	queued
+	deferred
+	sending
+	sent
+	delivered
+	owed
+	succeeded
+	refunded
+	voided
+	failed
+	cancelled
+)
+
+var statuses = [...]payments.Status{
+	queued: payments.Queued, deferred: payments.Queued, sending: payments.Sending, sent: payments.Sent, delivered: payments.Delivered,
+	owed: payments.Owed, succeeded: payments.Succeeded, refunded: payments.Refunded, voided: payments.Voided,
+	failed: payments.Failed, cancelled: payments.Cancelled,
+}
+
+func stageOf(status payments.Status) stage { return stage(max(slices.Index(statuses[:], status), 0)) }
+
+func (s stage) isQueued() bool { return s == queued || s == deferred }
+func (s stage) hasEnded() bool { return statuses[s].Ended() }
+
+// slot says where one payment is.
+type slot struct {
+	stage    stage
+	route    Route
+	isRefill bool
+	amount   protocol.Amount
+	batch    int64 // or 0
+}
+
+// kind is a bit of its own for each pair of a stage and a route.
+func kind(s stage, route Route) int64 { return 1 << (int(s)*len(Routes) + int(route)) }
+
+// page holds the slots of consecutive payments in one row, so that moving a batch rewrites a few rows. Pages are also the queues,
+// and the index of lists.
+type page struct {
+	number    int64
+	created   int64 // when its first payment was
+	ended     int64 // when a payment in it last ended, or 0 if it has none that has
+	slots     [pageSize]slot
+	isChanged bool
+}
+
+// all yields each slot with its payment's Seq.
+func (p *page) all() iter.Seq2[int64, *slot] {
+	return func(yield func(int64, *slot) bool) {
+		for i := range p.slots {
+			if !yield(p.number*pageSize+int64(i), &p.slots[i]) {
+				return
+			}
+		}
+	}
+}
+
+// selectPages reads the pages that the end of a query selects.
+func (t *session) selectPages(where string, args ...any) (found []*page, err error) {
+	err = t.each(func(rows *sql.Rows) error {
+		p := new(page)
+		var slots sql.RawBytes
+		if err := rows.Scan(&p.number, &p.created, &p.ended, &slots); err != nil {
+			return err
+		}
+		if t.pages[p.number] == nil {
+			t.pages[p.number] = p
+		}
+		found = append(found, t.pages[p.number])
+		return decode(slotsFormat, slots, &p.slots)
+	}, "SELECT number, created, ended, slots FROM gateway_pages WHERE "+where, args...)
+	return found, err
+}
+
+// loadSlots must come before slot and move.
+func (t *session) loadSlots(seqs ...int64) error {
+	var missing []int64
+	for _, seq := range seqs {
+		if t.pages[seq/pageSize] == nil {
+			missing = append(missing, seq/pageSize)
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	slices.Sort(missing)
+	_, err := t.selectPages("number = ANY($1)", slices.Compact(missing))
+	return err
+}
+
+func (t *session) slot(seq int64) slot {
+	if p := t.pages[seq/pageSize]; p != nil {
+		return p.slots[seq%pageSize]
+	}
+	return slot{}
+}
+
+func (t *session) move(seq int64, to stage, batch int64) {
+	s := t.slot(seq)
+	s.stage, s.batch = to, batch
+	t.setSlot(seq, s)
+}
+
+// setSlot is the only way in which a slot changes, so the tallies always agree with the pages.
+func (t *session) setSlot(seq int64, s slot) {
+	p := t.pages[seq/pageSize]
+	if p == nil {
+		p = &page{number: seq / pageSize, created: t.state.Newest.Created}
+		t.pages[p.number] = p
+	}
+	t.state.count(p.slots[seq%pageSize], -1)
+	t.state.count(s, 1)
+	if p.slots[seq%pageSize], p.isChanged = s, true; s.stage.hasEnded() {
+		p.ended = max(p.ended, t.now)
+	}
+}
+
+func (s *state) count(one slot, sign int64) {
+	route, amount := &s.Routes[one.route], protocol.Amount(sign)*one.amount
+	if one.stage.isQueued() {
+		route.Queued += sign
+		route.QueuedAmount += amount
+	}
+	if one.stage == deferred {
+		route.Deferred += sign
+	}
+	if one.stage == sending {
+		route.Sending += sign
+		route.SendingAmount += amount
+	}
+	if one.isRefill && one.stage != vacant && one.stage < delivered {
+		s.Refills += amount
+	}
+}
+
+func (t *session) savePages() error {
+	var rows []row
+	var empty []int64
+	for _, p := range t.pages {
+		if !p.isChanged {
+			continue
+		}
+		var queues, kinds int64
+		for _, s := range p.all() {
+			if s.stage != vacant {
+				kinds |= kind(s.stage, s.route)
+			}
+			if s.stage == queued {
+				queues |= 1 << s.route
+			}
+		}
+		if kinds == 0 {
+			empty = append(empty, p.number)
+		} else {
+			rows = append(rows, row{[]int64{p.number, p.created, p.ended, queues, kinds}, encode(slotsFormat, &p.slots)})
+		}
+	}
+	if len(empty) > 0 {
+		if err := t.exec("DELETE FROM gateway_pages WHERE number = ANY($1)", empty); err != nil {
+			return err
+		}
+	}
+	return t.insert("gateway_pages", rows,
+		"ON CONFLICT (number) DO UPDATE SET ended = excluded.ended, queues = excluded.queues, kinds = excluded.kinds, slots = excluded.slots")
+}

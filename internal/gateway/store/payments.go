@@ -1,0 +1,212 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"database/sql"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/protocol"
+)
+
+// Get returns a payment as it is now, or ErrNotFound.
+func (s *Store) Get(ctx context.Context, id ID) (payments.Payment, error) {
+	return reading(ctx, s, func(t *session) (payments.Payment, error) {
+		_, described, err := t.get(id)
+		return described, err
+	})
+}
+
+// Cancel ends a queued payment, and may be repeated. Any other payment is returned with ErrNotCancellable.
+func (s *Store) Cancel(ctx context.Context, id ID) (described payments.Payment, err error) {
+	err = s.write(ctx, func(t *session) (err error) {
+		if err := t.state.checkFresh(); err != nil {
+			return err
+		}
+		var seq int64
+		if seq, described, err = t.get(id); err != nil || described.Status == payments.Cancelled {
+			return err
+		}
+		if described.Status != payments.Queued {
+			return fmt.Errorf("%w, and this one's status is %s", ErrNotCancellable, described.Status)
+		}
+		described.Progress = payments.Progress{Status: payments.Cancelled}
+		t.move(seq, cancelled, 0)
+		return t.announce(0, []change{{seq, described.Progress}})
+	})
+	return described, err
+}
+
+// Payments returns the payments that have some Seqs, in the same order.
+func (s *Store) Payments(ctx context.Context, seqs []int64) ([]Payment, error) {
+	return reading(ctx, s, func(t *session) ([]Payment, error) { return t.payments(seqs) })
+}
+
+func (t *session) get(id ID) (seq int64, _ payments.Payment, _ error) {
+	found, err := t.selectPayments("id = $1", short(id[:]))
+	if found = slices.DeleteFunc(found, func(p Payment) bool { return p.ID != id }); err != nil || len(found) == 0 {
+		return 0, payments.Payment{}, cmp.Or(err, t.state.checkFresh(), ErrNotFound)
+	}
+	described, err := t.describe(found)
+	if err != nil {
+		return 0, payments.Payment{}, err
+	}
+	return found[0].Seq, described[0], nil
+}
+
+func (t *session) payments(seqs []int64) ([]Payment, error) {
+	if len(seqs) == 0 {
+		return nil, nil
+	}
+	found, err := t.selectPayments("seq = ANY($1) ORDER BY seq", seqs)
+	if err != nil {
+		return nil, err
+	}
+	sorted, ordered := seqsOf(found), make([]Payment, len(seqs))
+	for i, seq := range seqs {
+		at, isFound := slices.BinarySearch(sorted, seq)
+		if !isFound {
+			return nil, fmt.Errorf("payment number %d: %w", seq, ErrNotFound)
+		}
+		ordered[i] = found[at]
+	}
+	return ordered, nil
+}
+
+func (t *session) selectPayments(where string, args ...any) (found []Payment, err error) {
+	var created int64
+	var body sql.RawBytes
+	err = t.each(func(rows *sql.Rows) error {
+		found = append(found, Payment{})
+		p := &found[len(found)-1]
+		if err := rows.Scan(&p.Seq, &created, &body); err != nil {
+			return err
+		}
+		err := decode(paymentFormat, body, p)
+		p.ID, p.Created = IDOf(p.Key), timeOf(created)
+		return err
+	}, "SELECT seq, created, body FROM gateway_payments WHERE "+where, args...)
+	return found, err
+}
+
+// describe adds each payment's progress, from its batch or its verdict.
+func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
+	if err := t.loadSlots(seqsOf(stored)...); err != nil {
+		return nil, err
+	}
+	var judged []int64
+	batched := map[int64]map[int64]bool{}
+	for _, p := range stored {
+		if at := t.slot(p.Seq); at.stage == deferred || at.stage == failed {
+			judged = append(judged, p.Seq)
+		} else if batched[at.batch] != nil {
+			batched[at.batch][p.Seq] = true
+		} else if at.batch != 0 {
+			batched[at.batch] = map[int64]bool{p.Seq: true}
+		}
+	}
+	reasons, err := t.reasons(judged)
+	if err != nil {
+		return nil, err
+	}
+	members := map[int64]Member{}
+	for number, isWanted := range batched {
+		batch, err := t.batch(number)
+		if err != nil {
+			return nil, err
+		}
+		for i := range batch.Members {
+			if m := &batch.Members[i]; isWanted[m.Seq] {
+				members[m.Seq] = *m
+			}
+		}
+	}
+	return mapped(stored, func(p Payment) payments.Payment {
+		if member, isBatched := members[p.Seq]; isBatched {
+			return t.store.present(p, member.Ref, member.Progress)
+		}
+		at := t.slot(p.Seq).stage
+		progress := payments.Progress{Status: statuses[at], Reason: reasons[p.Seq]}
+		if at == queued {
+			progress.Reason = t.state.Routes[p.Route].Waiting
+		}
+		return t.store.present(p, t.store.claimOf(p).ref, progress)
+	}), nil
+}
+
+// present returns a payment as the API shows it.
+func (s *Store) present(p Payment, ref common.Hash, progress payments.Progress) payments.Payment {
+	shown := payments.Payment{
+		ID: p.ID.String(), IdempotencyKey: p.Key, Created: p.Created, Direction: p.Route.direction(), Speed: payments.Standard,
+		Sender: s.treasury, Recipient: p.Request.Recipient, Amount: p.amount(), Ref: ref, LedgerReference: p.Request.LedgerReference,
+		Reference: p.Request.Reference, Metadata: p.Request.Metadata, Refill: p.IsRefill, Progress: progress,
+	}
+	if order := p.Request.Order; order != nil {
+		shown.Sender, shown.Recipient, shown.Sponsored = order.From, order.To, true
+	}
+	if p.Route == Instant {
+		shown.Speed = payments.Instant
+	}
+	return shown
+}
+
+func (p Payment) amount() protocol.Amount {
+	if p.Request.Order != nil {
+		return p.Request.Order.Amount
+	}
+	return p.Request.Amount
+}
+
+func (r Route) direction() protocol.Direction {
+	if r == Burns || r == SponsoredBurns {
+		return protocol.Payouts
+	}
+	return protocol.Deposits
+}
+
+// claim is a reference that a request brings with it, and that a ledger pays once. It is zero if the gateway chooses one.
+type claim struct {
+	side   protocol.Side
+	sender common.Address
+	ref    common.Hash
+}
+
+func (s *Store) claimOf(p Payment) claim {
+	if order := p.Request.Order; order != nil {
+		return claim{p.Route.Source(), order.From, order.Ref()}
+	}
+	if p.Request.LedgerReference != "" {
+		return claim{p.Route.Source(), s.treasury, client.Order{Reference: p.Request.LedgerReference}.Ref()}
+	}
+	return claim{}
+}
+
+func (c claim) short() int64 {
+	if c == (claim{}) {
+		return 0
+	}
+	return shortOfText(string(slices.Concat([]byte{byte(c.side)}, c.sender[:], c.ref[:])))
+}
+
+// short returns the part of a hash that is indexed. It is never 0.
+func short(hash []byte) int64 { return int64(binary.BigEndian.Uint64(hash) | 1) }
+
+func shortOfText(text string) int64 {
+	if text == "" {
+		return 0
+	}
+	sum := sha256.Sum256([]byte(text))
+	return short(sum[:])
+}
+
+func seqsOf(stored []Payment) []int64 { return mapped(stored, func(p Payment) int64 { return p.Seq }) }
+
+func timeOf(microseconds int64) time.Time { return time.UnixMicro(microseconds).UTC() }

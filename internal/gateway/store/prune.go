@@ -1,0 +1,108 @@
+package store
+
+import (
+	"context"
+	"database/sql"
+	"time"
+)
+
+// One commit of Prune deletes at most this much, so that it holds up payments for a few milliseconds.
+const (
+	pagesAtOnce = 16
+	rowsAtOnce  = 64
+)
+
+// Prune deletes the payments that ended before a time, with their batches and events. It keeps what a webhook has yet to receive.
+// A payment stays as long as any of the 128 in its page that has ended. Any replica may call it.
+func (s *Store) Prune(ctx context.Context, before time.Time) error {
+	for hasMore := true; hasMore; {
+		if err := s.write(ctx, func(t *session) (err error) {
+			hasMore, err = t.prune(before.UnixMicro())
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	if s.db.IsPostgres {
+		return nil
+	}
+	// By itself, SQLite starts its log afresh only at a moment when nobody is reading.
+	_, err := s.db.Writer.ExecContext(ctx, "PRAGMA wal_checkpoint(RESTART)")
+	return err
+}
+
+func (t *session) prune(before int64) (hasDeleted bool, _ error) {
+	for _, position := range t.state.Webhooks {
+		if unsent, err := t.firstEventAfter(position); err != nil {
+			return false, err
+		} else if unsent != 0 {
+			before = min(before, unsent)
+		}
+	}
+	// Events name payments, and both name batches.
+	for _, step := range []func(int64) (bool, error){t.pruneEvents, t.prunePayments, t.pruneBatches} {
+		if hasDeleted, err := step(before); hasDeleted || err != nil {
+			return hasDeleted, err
+		}
+	}
+	return false, nil
+}
+
+func (t *session) pruneEvents(before int64) (bool, error) {
+	var old []int64
+	err := t.each(func(rows *sql.Rows) error {
+		var last, created int64
+		err := rows.Scan(&last, &created)
+		if created < before {
+			old = append(old, last)
+		}
+		return err
+	}, "SELECT last, created FROM gateway_events ORDER BY last LIMIT $1", rowsAtOnce)
+	if err != nil || len(old) == 0 {
+		return false, err
+	}
+	return true, t.exec("DELETE FROM gateway_events WHERE last = ANY($1)", old)
+}
+
+func (t *session) prunePayments(before int64) (bool, error) {
+	pages, err := t.selectPages("ended <> 0 AND ended < $1 ORDER BY ended LIMIT $2", before, pagesAtOnce)
+	if err != nil || len(pages) == 0 {
+		return false, err
+	}
+	var seqs, judged []int64
+	members := map[int64]int{}
+	for _, p := range pages {
+		for seq, s := range p.all() {
+			if !s.stage.hasEnded() {
+				continue
+			}
+			if seqs = append(seqs, seq); s.batch == 0 {
+				judged = append(judged, seq)
+			} else {
+				members[s.batch]++
+			}
+			t.setSlot(seq, slot{})
+		}
+		p.ended = 0
+	}
+	for number, count := range members {
+		if err := t.exec("UPDATE gateway_progress SET kept = kept - $2 WHERE number = $1", number, count); err != nil {
+			return false, err
+		}
+	}
+	if err := t.exec("DELETE FROM gateway_verdicts WHERE seq = ANY($1)", judged); err != nil {
+		return false, err
+	}
+	return true, t.exec("DELETE FROM gateway_payments WHERE seq = ANY($1)", seqs)
+}
+
+func (t *session) pruneBatches(before int64) (bool, error) {
+	numbers, err := column[int64](t, "SELECT number FROM gateway_progress WHERE kept = 0 AND ended > 0 AND ended < $1 ORDER BY ended LIMIT $2", before, rowsAtOnce)
+	if err != nil || len(numbers) == 0 {
+		return false, err
+	}
+	if err := t.exec("DELETE FROM gateway_progress WHERE number = ANY($1)", numbers); err != nil {
+		return false, err
+	}
+	return true, t.exec("DELETE FROM gateway_batches WHERE number = ANY($1)", numbers)
+}

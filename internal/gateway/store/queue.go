@@ -1,0 +1,209 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"database/sql"
+	"slices"
+	"time"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/protocol"
+)
+
+// restoreAtOnce is how many deferred payments one commit puts back in their queues.
+const restoreAtOnce = 4_000
+
+// Backlog is what the gateway has yet to get into a block.
+type Backlog struct {
+	Routes [len(Routes)]RouteBacklog
+	// Refills is the sum of the refills that have been neither delivered nor ended.
+	Refills protocol.Amount
+	// Stale is what NeedsRecovery returns.
+	Stale string
+	// Leader is the replica whose lease is running, or "".
+	Leader string
+}
+
+// RouteBacklog is one route's part of a Backlog.
+type RouteBacklog struct {
+	// Queued and Sending count the payments that have those statuses. The queued ones include the deferred.
+	Queued, Deferred, Sending   int64
+	QueuedAmount, SendingAmount protocol.Amount
+	// Oldest is when the first queued payment that is not deferred was accepted, or zero.
+	Oldest  time.Time
+	Waiting payments.Reason
+}
+
+// Backlog reads tallies that every commit keeps, so it counts no rows.
+func (s *Store) Backlog(ctx context.Context) (Backlog, error) {
+	return reading(ctx, s, func(t *session) (Backlog, error) {
+		backlog := Backlog{Refills: t.state.Refills, Stale: t.state.Stale}
+		if held := t.state.Leases[dispatching]; held.Expires > t.now {
+			backlog.Leader = held.Replica
+		}
+		for _, route := range Routes {
+			sum := t.state.Routes[route]
+			backlog.Routes[route] = RouteBacklog{
+				Queued: sum.Queued, Deferred: sum.Deferred, Sending: sum.Sending,
+				QueuedAmount: sum.QueuedAmount, SendingAmount: sum.SendingAmount, Waiting: sum.Waiting,
+			}
+			first, err := t.head(route, 1, nil)
+			if err != nil {
+				return Backlog{}, err
+			}
+			if len(first) > 0 {
+				backlog.Routes[route].Oldest = first[0].Created
+			}
+		}
+		return backlog, nil
+	})
+}
+
+// Queued returns the first payments of a route's queue, in order, without those that are deferred.
+func (term *Term) Queued(ctx context.Context, route Route, limit int) ([]Payment, error) {
+	head, isAnyDue, err := term.readQueue(ctx, route, limit)
+	if err == nil && isAnyDue {
+		if err = term.write(ctx, (*session).restoreDue); err == nil {
+			head, _, err = term.readQueue(ctx, route, limit)
+		}
+	}
+	return slices.Clone(head), err
+}
+
+func (term *Term) readQueue(ctx context.Context, route Route, limit int) (head []Payment, isAnyDue bool, err error) {
+	known, seen := cmp.Or(term.heads[route].Load(), new([]Payment)), term.newest.Load()
+	err = term.store.read(ctx, func(t *session) (err error) {
+		if t.state.Leases[dispatching].Token != term.token {
+			return ErrNotLeader
+		}
+		if err := t.checkHistory(seen); err != nil {
+			return err
+		}
+		if head, err = t.head(route, limit, *known); err != nil {
+			return err
+		}
+		term.newest.Store(new(t.state.Newest))
+		term.heads[route].Store(new(head))
+		isAnyDue = t.state.NextDue != 0 && t.state.NextDue <= time.Now().UnixMicro()
+		return nil
+	})
+	return head, isAnyDue, err
+}
+
+// head returns the first payments of a queue. It reads only those that are not among the known, which are in order.
+func (t *session) head(route Route, limit int, known []Payment) ([]Payment, error) {
+	seqs, err := t.queuedSeqs(route, min(limit, int(t.state.Routes[route].Queued-t.state.Routes[route].Deferred)))
+	if err != nil {
+		return nil, err
+	}
+	head, knownSeqs := make([]Payment, len(seqs)), seqsOf(known)
+	var missing []int
+	for i, seq := range seqs {
+		if at, isKnown := slices.BinarySearch(knownSeqs, seq); isKnown {
+			head[i] = known[at]
+		} else {
+			missing = append(missing, i)
+		}
+	}
+	read, err := t.payments(mapped(missing, func(i int) int64 { return seqs[i] }))
+	if err != nil {
+		return nil, err
+	}
+	for at, i := range missing {
+		head[i] = read[at]
+	}
+	return head, nil
+}
+
+func (t *session) queuedSeqs(route Route, count int) (seqs []int64, _ error) {
+	for from, atOnce := int64(0), 2*count/pageSize+2; len(seqs) < count; atOnce *= 2 {
+		pages, err := t.selectPages("queues <> 0 AND queues & $1 <> 0 AND number >= $2 ORDER BY number LIMIT $3", 1<<route, from, atOnce)
+		if err != nil || len(pages) == 0 {
+			return nil, cmp.Or(err, errCorrupt)
+		}
+		for _, p := range pages {
+			for seq, s := range p.all() {
+				if s.stage == queued && s.route == route && len(seqs) < count {
+					seqs = append(seqs, seq)
+				}
+			}
+			from = p.number + 1
+		}
+	}
+	return seqs, nil
+}
+
+// SetWaiting says why a route's queued payments cannot go now. A zero reason says that they can.
+func (term *Term) SetWaiting(ctx context.Context, route Route, reason payments.Reason) error {
+	return term.write(ctx, func(t *session) error {
+		t.state.Routes[route].Waiting = reason
+		return nil
+	})
+}
+
+// judge fails or defers queued payments, whose slots are loaded.
+func (t *session) judge(verdicts []Verdict) error {
+	var rows []row
+	var failures []change
+	for _, v := range verdicts {
+		if t.slot(v.Seq).stage != queued {
+			return ErrChanged
+		}
+		var due int64
+		if v.Until.IsZero() {
+			t.move(v.Seq, failed, 0)
+			failures = append(failures, change{v.Seq, payments.Progress{Status: payments.Failed, Reason: v.Reason}})
+		} else {
+			t.move(v.Seq, deferred, 0)
+			due = max(v.Until.UnixMicro(), 1)
+			t.state.NextDue = min(cmp.Or(t.state.NextDue, due), due)
+		}
+		rows = append(rows, row{[]int64{v.Seq, due}, encode(reasonFormat, &v.Reason)})
+	}
+	if err := t.insert("gateway_verdicts", rows, ""); err != nil {
+		return err
+	}
+	return t.announce(0, failures)
+}
+
+// restoreDue goes by the leader's clock, as verdicts do.
+func (t *session) restoreDue() error {
+	seqs, err := column[int64](t, "SELECT seq FROM gateway_verdicts WHERE due <> 0 AND due >= $1 AND due <= $2 ORDER BY due LIMIT $3",
+		t.state.NextDue, time.Now().UnixMicro(), restoreAtOnce)
+	if err == nil {
+		err = t.loadSlots(seqs...)
+	}
+	if err == nil {
+		err = t.exec("DELETE FROM gateway_verdicts WHERE seq = ANY($1)", seqs)
+	}
+	if err != nil {
+		return err
+	}
+	for _, seq := range seqs {
+		if t.slot(seq).stage == deferred { // It may have been cancelled.
+			t.move(seq, queued, 0)
+		}
+	}
+	next, err := column[int64](t, "SELECT due FROM gateway_verdicts WHERE due <> 0 AND due >= $1 ORDER BY due LIMIT 1", t.state.NextDue)
+	t.state.NextDue = cmp.Or(next...)
+	return err
+}
+
+func (t *session) reasons(seqs []int64) (map[int64]payments.Reason, error) {
+	reasons := map[int64]payments.Reason{}
+	if len(seqs) == 0 {
+		return reasons, nil
+	}
+	return reasons, t.each(func(rows *sql.Rows) error {
+		var seq int64
+		var body sql.RawBytes
+		var reason payments.Reason
+		if err := rows.Scan(&seq, &body); err != nil {
+			return err
+		}
+		err := decode(reasonFormat, body, &reason)
+		reasons[seq] = reason
+		return err
+	}, "SELECT seq, reason FROM gateway_verdicts WHERE seq = ANY($1)", seqs)
+}

@@ -1,0 +1,73 @@
+package store
+
+import (
+	"context"
+	"encoding/json"
+)
+
+const schemaVersion = 1
+
+// A payment's row is written once and deleted once. What changes is packed, by page and by batch. Times are Unix microseconds.
+// The columns id, claim, reference and link hold 8 bytes of a hash, or 0 for none, so readers compare the whole value.
+const schema = `
+CREATE TABLE gateway_payments (
+	seq BIGINT PRIMARY KEY, id BIGINT NOT NULL, claim BIGINT NOT NULL, reference BIGINT NOT NULL, created BIGINT NOT NULL, body BYTEA NOT NULL);
+CREATE INDEX gateway_payments_by_id ON gateway_payments (id);
+CREATE INDEX gateway_payments_by_claim ON gateway_payments (claim) WHERE claim <> 0;
+CREATE INDEX gateway_payments_by_reference ON gateway_payments (reference, seq) WHERE reference <> 0;
+
+CREATE TABLE gateway_pages (
+	number BIGINT PRIMARY KEY, created BIGINT NOT NULL, ended BIGINT NOT NULL, queues BIGINT NOT NULL, kinds BIGINT NOT NULL, slots BYTEA NOT NULL);
+CREATE INDEX gateway_pages_by_created ON gateway_pages (created);
+CREATE INDEX gateway_pages_by_ended ON gateway_pages (ended) WHERE ended <> 0;
+CREATE INDEX gateway_pages_queued ON gateway_pages (number) WHERE queues <> 0;
+
+CREATE TABLE gateway_verdicts (seq BIGINT PRIMARY KEY, due BIGINT NOT NULL, reason BYTEA NOT NULL);
+CREATE INDEX gateway_verdicts_by_due ON gateway_verdicts (due) WHERE due <> 0;
+
+CREATE TABLE gateway_batches (number BIGINT PRIMARY KEY, link BIGINT NOT NULL, body BYTEA NOT NULL);
+CREATE INDEX gateway_batches_by_link ON gateway_batches (link) WHERE link <> 0;
+
+CREATE TABLE gateway_progress (number BIGINT PRIMARY KEY, ended BIGINT NOT NULL, kept BIGINT NOT NULL, body BYTEA NOT NULL);
+CREATE INDEX gateway_progress_open ON gateway_progress (number) WHERE ended = 0;
+CREATE INDEX gateway_progress_unused ON gateway_progress (ended) WHERE kept = 0;
+
+CREATE TABLE gateway_events (last BIGINT PRIMARY KEY, created BIGINT NOT NULL, batch BIGINT NOT NULL, body BYTEA NOT NULL);
+`
+
+// By default PostgreSQL vacuums a table once a fifth of it is dead, which for a day's payments is too seldom.
+// Truncating a table would lock it, and hashes do not compress.
+const postgresTuning = `
+ALTER TABLE gateway_state SET (vacuum_truncate = false);
+ALTER TABLE gateway_payments SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor = 0.05);
+ALTER TABLE gateway_pages SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000);
+ALTER TABLE gateway_progress SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 2000);
+ALTER TABLE gateway_batches ALTER body SET STORAGE EXTERNAL;
+ALTER TABLE gateway_progress ALTER body SET STORAGE EXTERNAL;
+ALTER TABLE gateway_events ALTER body SET STORAGE EXTERNAL;
+`
+
+// create makes the tables of an empty database, and checks that any other is this gateway's.
+func (s *Store) create(ctx context.Context) error {
+	return s.locked(ctx, func(t *session) error {
+		if err := t.exec("CREATE TABLE IF NOT EXISTS gateway_state (version BIGINT PRIMARY KEY, body BYTEA NOT NULL)"); err != nil {
+			return err
+		}
+		versions, err := column[int64](t, "SELECT version FROM gateway_state ORDER BY version DESC LIMIT 1")
+		if err != nil {
+			return err
+		}
+		if len(versions) > 0 {
+			return t.loadState()
+		}
+		statements := schema
+		if s.db.IsPostgres {
+			statements += postgresTuning
+		}
+		if err := t.exec(statements); err != nil {
+			return err
+		}
+		body, _ := json.Marshal(state{Identity: s.identity}) // A state always encodes.
+		return t.exec("INSERT INTO gateway_state VALUES (0, $1)", body)
+	})
+}

@@ -1,0 +1,104 @@
+package store
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/protocol"
+)
+
+// state is the one row that every transaction reads, and every write replaces. It is stored as JSON.
+type state struct {
+	Identity string
+	Stale    string `json:",omitempty"` // why the database needs a recovery
+
+	Newest               mark
+	LastBatch, LastEvent int64
+	ChainEnds            [2][]byte
+	Routes               [len(Routes)]tally
+	Refills              protocol.Amount `json:",omitzero"`
+	NextDue              int64           `json:",omitzero"` // No deferred payment is due before this.
+
+	Day      int64               // since 1970, in UTC
+	Spent    map[string]Spending // on that day, by the name of the API key
+	Leases   map[string]lease
+	Webhooks map[string]int64 // the last event that each has received
+}
+
+// mark names a payment in a way that tells it from one that got the same Seq after a loss of data.
+type mark struct{ Seq, Created int64 }
+
+// tally sums up one route.
+type tally struct {
+	Queued, Deferred, Sending   int64           `json:",omitzero"`
+	QueuedAmount, SendingAmount protocol.Amount `json:",omitzero"`
+	Waiting                     payments.Reason `json:",omitzero"`
+}
+
+// loadState also reads the time, from the one clock that all replicas share.
+func (t *session) loadState() error {
+	clock := "CAST(unixepoch('subsec') * 1000000 AS BIGINT)"
+	if t.store.db.IsPostgres {
+		clock = "CAST(extract(epoch FROM clock_timestamp()) * 1000000 AS BIGINT)"
+	}
+	var body []byte
+	row := t.tx.QueryRowContext(t.ctx, "SELECT version, body, "+clock+" FROM gateway_state ORDER BY version DESC LIMIT 1")
+	if err := row.Scan(&t.version, &body, &t.now); err != nil {
+		return err
+	}
+	if err := json.Unmarshal(body, &t.state); err != nil {
+		return err
+	}
+	if t.state.Identity != t.store.identity {
+		return ErrForeign
+	}
+	return nil
+}
+
+func (t *session) saveState() error {
+	body, _ := json.Marshal(t.state) // A state always encodes.
+	// A new key lets readers find the row at once, even while a long backup keeps all its old versions.
+	old := t.version
+	t.version = max(old, t.store.version.Load()) + 1
+	return t.exec("UPDATE gateway_state SET version = $1, body = $2 WHERE version = $3", t.version, body, old)
+}
+
+func (s *state) checkFresh() error {
+	if s.Stale != "" {
+		return fmt.Errorf("%w: %s", ErrStale, s.Stale)
+	}
+	return nil
+}
+
+func (s *state) chainEnd(side protocol.Side) (end client.LinkHash) {
+	copy(end[:], s.ChainEnds[side])
+	return end
+}
+
+func (s *state) setChainEnd(side protocol.Side, end client.LinkHash) { s.ChainEnds[side] = end[:] }
+
+// put sets a key of a map that may be nil.
+func put[V any](m *map[string]V, key string, value V) {
+	if *m == nil {
+		*m = map[string]V{}
+	}
+	(*m)[key] = value
+}
+
+// NeedsRecovery returns why the database is known to have lost data, or "". Accept, Cancel and Seal then fail with ErrStale.
+func (s *Store) NeedsRecovery(ctx context.Context) (string, error) {
+	return reading(ctx, s, func(t *session) (string, error) { return t.state.Stale, nil })
+}
+
+// MarkStale records that the database has lost data. Only a recovery undoes that.
+func (s *Store) MarkStale(ctx context.Context, why string) error {
+	return s.write(ctx, func(t *session) error {
+		if t.state.Stale == "" {
+			t.state.Stale = why
+		}
+		return nil
+	})
+}

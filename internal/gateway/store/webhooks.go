@@ -1,0 +1,57 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"time"
+)
+
+// SetWebhooks names all the webhooks. Events are kept until each has received them. A new one starts at the oldest that is kept.
+func (s *Store) SetWebhooks(ctx context.Context, names []string) error {
+	return s.write(ctx, func(t *session) error {
+		positions := map[string]int64{}
+		for _, name := range names {
+			positions[name] = t.state.Webhooks[name]
+		}
+		t.state.Webhooks = positions
+		return nil
+	})
+}
+
+// Feed is one replica's turn to send a webhook's events.
+type Feed struct {
+	holder
+	name string
+}
+
+// LeaseFeed begins a turn, and returns the number of the last event that the webhook has received. It returns ErrNotLeader during another turn.
+func (s *Store) LeaseFeed(ctx context.Context, name, replica string, life time.Duration) (feed *Feed, position int64, err error) {
+	feed = &Feed{name: name}
+	if err := feed.take(ctx, s, "webhook "+name, replica, life); err != nil {
+		return nil, 0, err
+	}
+	position, err = reading(ctx, s, func(t *session) (int64, error) { return t.state.Webhooks[name], nil })
+	return feed, position, err
+}
+
+// Save records that the webhook has received the events up to a number, and renews the lease.
+func (f *Feed) Save(ctx context.Context, position int64) error {
+	return f.write(ctx, func(t *session) error {
+		put(&t.state.Webhooks, f.name, position)
+		return nil
+	})
+}
+
+// WebhookLag returns the age of the oldest event that a webhook has yet to receive, or 0.
+func (s *Store) WebhookLag(ctx context.Context, name string) (time.Duration, error) {
+	return reading(ctx, s, func(t *session) (time.Duration, error) {
+		since, err := t.firstEventAfter(t.state.Webhooks[name])
+		return time.Duration(t.now-cmp.Or(since, t.now)) * time.Microsecond, err
+	})
+}
+
+// firstEventAfter returns when the event after a number was made, or 0 if there is none.
+func (t *session) firstEventAfter(number int64) (int64, error) {
+	created, err := column[int64](t, "SELECT created FROM gateway_events WHERE last > $1 ORDER BY last LIMIT 1", number)
+	return cmp.Or(created...), err
+}
