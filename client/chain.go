@@ -20,7 +20,7 @@ var ErrOtherChain = errors.New("the ledger's last batch of this account is not a
 // Chain sends one key's linked batches on one ledger. They run in the order in which they were added, and any number can be
 // in flight. It shares the key's nonces with the Client's other calls, and is safe for concurrent use.
 //
-// Store each batch before adding it. After a restart, or in another process, add again those that were not settled.
+// Store each batch before adding it. After a restart, or in another process, first add again those that are unfinished, in order.
 // If the bridge needs an allowance, the Chain grants an unlimited one, since each approval would hold it up for a block.
 type Chain struct {
 	client *Client
@@ -30,7 +30,7 @@ type Chain struct {
 	looked atomic.Pointer[view]
 
 	mu      sync.Mutex
-	base    LinkHash       // what the first open batch follows
+	end     LinkHash
 	open    []*packedBatch // Those that are not settled. Its elements never change, so a copy of the slice stays good.
 	trouble error
 
@@ -39,23 +39,16 @@ type Chain struct {
 	searched uint64 // No open batch is in this block or before it.
 }
 
-// NewChain returns a chain whose first batch will follow a link. The key must be an ordinary account's.
-func (c *Client) NewChain(key Key, side protocol.Side, previous LinkHash) *Chain {
-	return &Chain{client: c, ledger: c.source(side.Outbound()), key: key, base: previous, grown: make(chan struct{}, 1)}
+// NewChain returns a chain that ends with the last batch that was stored. The key must be an ordinary account's.
+func (c *Client) NewChain(key Key, side protocol.Side, end LinkHash) *Chain {
+	return &Chain{client: c, ledger: c.source(side.Outbound()), key: key, end: end, grown: make(chan struct{}, 1)}
 }
 
-// End returns what the next batch must follow.
+// End returns what the next new batch must follow.
 func (ch *Chain) End() LinkHash {
 	ch.mu.Lock()
 	defer ch.mu.Unlock()
-	return ch.end()
-}
-
-func (ch *Chain) end() LinkHash {
-	if len(ch.open) == 0 {
-		return ch.base
-	}
-	return ch.open[len(ch.open)-1].hash
+	return ch.end
 }
 
 // Add queues a batch for Run. If the ledger would reject some of its orders by the time it is sent, it goes without them.
@@ -67,8 +60,8 @@ func (ch *Chain) Add(batch LinkedBatch, settled func(unpaid []int)) error {
 	}
 	ch.mu.Lock()
 	defer ch.mu.Unlock()
-	if batch.Link.Previous != ch.end() {
-		return refuse("the batch does not follow the one that was added before it")
+	if batch.Link.Previous == ch.end {
+		ch.end = packed.hash
 	}
 	ch.open = append(ch.open, packed)
 	select {
@@ -119,14 +112,16 @@ func (ch *Chain) Run(ctx context.Context) {
 // standing returns the open batches, and how many of them have run by a block.
 func (ch *Chain) standing(ctx context.Context, at *view) (open []*packedBatch, done int, _ error) {
 	ch.mu.Lock()
-	base, open := ch.base, ch.open
+	end, open := ch.end, ch.open
 	ch.mu.Unlock()
 	last, err := at.lastLink(ctx, ch.key.Address())
 	if err != nil {
 		return nil, 0, err
 	}
-	done = 1 + slices.IndexFunc(open, func(b *packedBatch) bool { return b.hash == last.Hash })
-	if done == 0 && last.Hash != base {
+	if last.Hash == end {
+		return open, len(open), nil
+	}
+	if done = slices.IndexFunc(open, func(b *packedBatch) bool { return b.link.Previous == last.Hash }); done < 0 {
 		return nil, 0, fmt.Errorf("%w, as of %s block %d", ErrOtherChain, at.name, at.head.Number)
 	}
 	return open, done, nil
@@ -184,14 +179,16 @@ func (ch *Chain) searchAgain(at *view) error {
 func (ch *Chain) settleFirst(ctx context.Context, at *view, first *packedBatch, ran ChainEnd, tags int) error {
 	var unpaid []int
 	if tags != len(first.tags) {
-		links, err := at.linksUpTo(ctx, ch.key.Address(), ran)
-		if err != nil {
-			return err
+		for links, err := range at.linksBack(ctx, ch.key.Address(), ran) {
+			if err != nil {
+				return err
+			}
+			unpaid = first.missingFrom(links[0].Payments)
+			break
 		}
-		unpaid = first.missingFrom(links[0].Payments)
 	}
 	ch.mu.Lock()
-	ch.base, ch.open = first.hash, slices.Clone(ch.open[1:])
+	ch.open = slices.Clone(ch.open[1:])
 	ch.mu.Unlock()
 	ch.settled++
 	first.settled(unpaid)

@@ -283,7 +283,15 @@ func TestABatchThatRevertsGoesAgainWithoutItsBadOrders(t *testing.T) {
 		}
 
 		last := must.Get(chain.client.LastLink(c.ctx, c.side, alice.Address()))
-		links := must.Get(chain.client.LinksUpTo(c.ctx, c.side, alice.Address(), last))
+		readBack := func() (links []LoggedLink, _ error) {
+			for page, err := range chain.client.LinksBack(c.ctx, c.side, alice.Address(), last) {
+				if links = append(links, page...); err != nil {
+					return nil, err
+				}
+			}
+			return links, nil
+		}
+		links := must.Get(readBack())
 		slices.Reverse(links)
 		for i, skipped := range []int{1, 1, 0} {
 			batch := c.batches[i]
@@ -295,7 +303,7 @@ func TestABatchThatRevertsGoesAgainWithoutItsBadOrders(t *testing.T) {
 			}
 		}
 		c.node.Hide = func(log types.Log) bool { return log.Topics[0] == paidTopic }
-		if _, err := chain.client.LinksUpTo(c.ctx, c.side, alice.Address(), last); !errors.Is(err, errNoLog) {
+		if _, err := readBack(); !errors.Is(err, errNoLog) {
 			c.t.Errorf("a node that leaves out payments gives %v", err)
 		}
 	})

@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"iter"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
@@ -59,6 +61,8 @@ type ChainEnd struct {
 type LoggedLink struct {
 	ChainEnd
 	Previous ChainEnd
+	// Since is the timestamp of its block or of an earlier one.
+	Since    time.Time
 	Payments []TaggedPayment
 }
 
@@ -92,87 +96,117 @@ func (v *view) lastLink(ctx context.Context, sender common.Address) (ChainEnd, e
 	})
 }
 
-// LinksUpTo returns a link and those before it in its block, newest first, with their payments. To read a chain back, call
-// it again with the Previous of the last.
-func (c *Client) LinksUpTo(ctx context.Context, side protocol.Side, sender common.Address, end ChainEnd) ([]LoggedLink, error) {
+// LinksBack reads a sender's chain back from a final link to the first, with the payments of each. It yields the links
+// newest first, in pages of at least one link and at most one block more than 10,000 payments.
+func (c *Client) LinksBack(ctx context.Context, side protocol.Side, sender common.Address, end ChainEnd) iter.Seq2[[]LoggedLink, error] {
 	at, err := c.source(side.Outbound()).look(ctx)
 	if err != nil {
-		return nil, err
+		return func(yield func([]LoggedLink, error) bool) { yield(nil, err) }
 	}
-	return at.linksUpTo(ctx, sender, end)
+	return at.linksBack(ctx, sender, end)
 }
 
-func (v *view) linksUpTo(ctx context.Context, sender common.Address, end ChainEnd) (chain []LoggedLink, _ error) {
-	block := end.Block
-	links, err := v.linksIn(ctx, sender, block)
-	if err != nil {
-		return nil, v.named(err)
+// linksBack reads only final blocks, so it goes on if the view's own block is replaced.
+func (v *view) linksBack(ctx context.Context, sender common.Address, end ChainEnd) iter.Seq2[[]LoggedLink, error] {
+	walk := func(yield func([]LoggedLink, error) bool) error {
+		state, err := v.state(ctx)
+		if err != nil || end == (ChainEnd{}) {
+			return err
+		}
+		for page, err := range ethrpc.PagesBackward(ctx, v.unpinned, linkedFilter(state, sender), v.DeployedAt, end.Block) {
+			for rest := page.Logs; err == nil && len(rest) > 0; {
+				var links []LoggedLink
+				first := startOfLastPage(rest)
+				if links, err = v.readLinks(ctx, sender, rest[first:], end); len(links) > 0 {
+					if end = links[len(links)-1].Previous; !yield(links, nil) || end == (ChainEnd{}) {
+						return nil
+					}
+				}
+				rest = rest[:first]
+			}
+			if err != nil {
+				return err
+			} else if end.Block >= page.From {
+				break
+			}
+		}
+		return fmt.Errorf("%s has a link in block %d: %w", sender, end.Block, errNoLog)
 	}
-	for _, link := range slices.Backward(links) {
-		if link.ChainEnd == end {
-			chain, end = append(chain, link), link.Previous
+	return func(yield func([]LoggedLink, error) bool) {
+		if err := walk(yield); err != nil {
+			yield(nil, v.named(err))
 		}
 	}
-	if end.Block == block {
-		return nil, fmt.Errorf("%s has a link of %s in block %d: %w", v.name, sender, block, errNoLog)
-	}
-	return chain, nil
 }
 
 func linkedFilter(state ledgerState, sender common.Address) ethereum.FilterQuery {
 	return filter([]common.Address{state.Contracts.References}, linkedTopic, addressTopic(sender))
 }
 
-// linksIn reads a sender's links in one block. The payments of each are logged straight after it.
-func (v *view) linksIn(ctx context.Context, sender common.Address, block uint64) (links []LoggedLink, _ error) {
-	state, err := v.state(ctx)
-	if err != nil {
-		return nil, err
-	}
-	queries := []ethereum.FilterQuery{
-		linkedFilter(state, sender),
-		filter(v.Ends(), bridge.QueuedTopic, common.Hash{}, common.Hash{}, addressTopic(sender)),
-		filter(v.Ends(), paidTopic, addressTopic(sender)),
-	}
-	replies, err := ethrpc.Each(ctx, v.RPC, len(queries), func(ctx context.Context, i int) ([]types.Log, error) {
-		return v.RPC.Logs(ctx, between(queries[i], block, block))
-	})
-	if err != nil {
-		return nil, err
-	}
-	paying := slices.Concat(replies[1:]...)
-	slices.SortFunc(paying, func(a, b types.Log) int { return int(a.Index) - int(b.Index) })
-	for i := range replies[0] {
-		link, err := v.parseLink(&replies[0][i], paying)
-		if err != nil {
-			return nil, err
+// startOfLastPage splits some Linked events between two blocks.
+func startOfLastPage(logs []types.Log) int {
+	const paymentsPerPage = 10_000
+	first := len(logs) - 1
+	for size := len(logs[first].Data); first > 0; first-- {
+		if size += len(logs[first-1].Data); size > paymentsPerPage*len(Tag{}) && logs[first-1].BlockNumber != logs[first].BlockNumber {
+			break
 		}
-		links = append(links, link)
+	}
+	return first
+}
+
+// readLinks returns those of some Linked events that lead up to a link, newest first.
+func (v *view) readLinks(ctx context.Context, sender common.Address, logs []types.Log, end ChainEnd) (links []LoggedLink, _ error) {
+	first, last := logs[0].BlockNumber, logs[len(logs)-1].BlockNumber
+	var queued, paid []types.Log
+	var oldest ethrpc.Header
+	read := func(into *[]types.Log, topics ...common.Hash) ethrpc.Task {
+		return func(ctx context.Context) (err error) {
+			*into, err = v.unpinned.Logs(ctx, between(filter(v.Ends(), topics...), first, last))
+			return err
+		}
+	}
+	if err := v.unpinned.Parallel(ctx,
+		read(&queued, bridge.QueuedTopic, common.Hash{}, common.Hash{}, addressTopic(sender)), read(&paid, paidTopic, addressTopic(sender)),
+		func(ctx context.Context) (err error) { oldest, err = v.unpinned.HeaderByNumber(ctx, first); return err },
+	); err != nil {
+		return nil, err
+	}
+	paying := map[common.Hash][]types.Log{}
+	for _, log := range append(queued, paid...) {
+		paying[log.TxHash] = append(paying[log.TxHash], log)
+	}
+	for _, log := range slices.Backward(logs) {
+		link, tags, err := parseLinked(&log)
+		if err == nil && link.ChainEnd == end {
+			link.Since = time.Unix(int64(oldest.Time), 0)
+			link.Payments, err = v.tagged(paying[log.TxHash], tags)
+			links, end = append(links, link), link.Previous
+		}
+		if err != nil {
+			return nil, fmt.Errorf("transaction %s: %w", log.TxHash, err)
+		}
 	}
 	return links, nil
 }
 
-// parseLink decodes a Linked event, and gives each of its tags the next payment of its transaction.
-func (v *view) parseLink(log *types.Log, paying []types.Log) (LoggedLink, error) {
-	link, tags, err := parseLinked(log)
-	for i := 0; err == nil && i < len(paying) && len(link.Payments) < len(tags); i++ {
-		if paying[i].TxHash == log.TxHash && paying[i].Index > log.Index {
-			err = eachUse(v.Bridge, &paying[i], func(used ownRef, _ uint64, payment *Payment) {
-				link.Payments = append(link.Payments, TaggedPayment{Payment: *payment, Ref: used.ref})
-			})
+// tagged pairs the payments of one transaction with their tags.
+func (v *view) tagged(logs []types.Log, tags []Tag) (payments []TaggedPayment, _ error) {
+	for i := range logs {
+		if err := eachUse(v.Bridge, &logs[i], func(used ownRef, _ uint64, payment *Payment) {
+			payments = append(payments, TaggedPayment{Payment: *payment, Ref: used.ref})
+		}); err != nil {
+			return nil, err
 		}
 	}
-	if err != nil {
-		return link, err
-	}
 	// SECURITY: a payment whose log the nodes leave out would count as unpaid, and be paid again.
-	if len(link.Payments) != len(tags) {
-		return link, fmt.Errorf("transaction %s has %d tags and %d payments: %w", log.TxHash, len(tags), len(link.Payments), errNoLog)
+	if len(payments) != len(tags) {
+		return nil, fmt.Errorf("it has %d tags and %d payments: %w", len(tags), len(payments), errNoLog)
 	}
 	for i, tag := range tags {
-		link.Payments[i].Tag = tag
+		payments[i].Tag = tag
 	}
-	return link, nil
+	return payments, nil
 }
 
 func parseLinked(log *types.Log) (link LoggedLink, tags []Tag, _ error) {
