@@ -78,35 +78,36 @@ func withShortestLifetime(orders []Order) []Order {
 
 // groupsOf makes a group of each run of texts in a lane, and of each run of consecutive numbers in a lane. The texts keep their
 // order, because callers match a batch's transfers by position. The numbers ascend, which is the order in which they cost least.
-func groupsOf(limits protocol.LaneLimits, orders []Order) (groups []bindings.Group) {
-	type item struct {
-		ref     common.Hash
-		lane    int
-		payment []byte
+func groupsOf(limits protocol.LaneLimits, orders []Order) []bindings.Group {
+	untagged := make([]LinkedOrder, len(orders))
+	for i, order := range orders {
+		untagged[i] = LinkedOrder{To: order.To, Amount: order.Amount, Ref: order.Ref()}
 	}
-	var numbered []item
-	lane := -1
-	for _, order := range orders {
-		one := item{order.Ref(), limits.LaneOf(order.Amount), protocol.AppendPayment(nil, order.To, order.Amount)}
-		if ReferenceOf(order).isNumbered() {
-			numbered = append(numbered, one)
-			continue
-		}
-		if one.lane != lane {
-			lane, groups = one.lane, append(groups, bindings.Group{})
+	groups, _ := taggedGroupsOf(limits, untagged)
+	return groups
+}
+
+// taggedGroupsOf is groupsOf, and also returns the tags in the order of the groups.
+func taggedGroupsOf(limits protocol.LaneLimits, orders []LinkedOrder) (groups []bindings.Group, tags []byte) {
+	numbered := slices.DeleteFunc(slices.Clone(orders), LinkedOrder.isText)
+	slices.SortFunc(numbered, func(a, b LinkedOrder) int { return a.Ref.Cmp(b.Ref) })
+	orders = append(slices.DeleteFunc(slices.Clone(orders), func(o LinkedOrder) bool { return !o.isText() }), numbered...)
+	continues := func(before, o LinkedOrder) bool {
+		return limits.LaneOf(o.Amount) == limits.LaneOf(before.Amount) && (o.isText() || o.Ref == protocol.RefPlus(before.Ref, 1))
+	}
+	for i, order := range orders {
+		if i == 0 || !continues(orders[i-1], order) {
+			groups = append(groups, bindings.Group{})
 		}
 		group := &groups[len(groups)-1]
-		group.Texts, group.Payments = append(group.Texts, one.ref[:]...), append(group.Payments, one.payment...)
-	}
-	slices.SortFunc(numbered, func(a, b item) int { return a.ref.Cmp(b.ref) })
-	for i, one := range numbered {
-		if i == 0 || one.lane != numbered[i-1].lane || one.ref != protocol.RefPlus(numbered[i-1].ref, 1) {
-			groups = append(groups, bindings.Group{FirstRef: one.ref})
+		if order.isText() {
+			group.Texts = append(group.Texts, order.Ref[:]...)
+		} else if len(group.Payments) == 0 {
+			group.FirstRef = order.Ref
 		}
-		last := &groups[len(groups)-1]
-		last.Payments = append(last.Payments, one.payment...)
+		group.Payments, tags = protocol.AppendPayment(group.Payments, order.To, order.Amount), append(tags, order.Tag[:]...)
 	}
-	return groups
+	return groups, tags
 }
 
 // refInGroup returns the reference of a group's payment, or zero if it has none.

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/txmgr"
 	"trestle.example/trestle/protocol"
@@ -31,7 +33,7 @@ type Chain struct {
 
 	mu      sync.Mutex
 	end     LinkHash
-	open    []*packedBatch // Those that are not settled. Its elements never change, so a copy of the slice stays good.
+	open    []*openBatch // Those that are not settled. Its elements never change, so a copy of the slice stays good.
 	trouble error
 
 	// Only Run uses these.
@@ -51,19 +53,28 @@ func (ch *Chain) End() LinkHash {
 	return ch.end
 }
 
-// Add queues a batch for Run. If the ledger would reject some of its orders by the time it is sent, it goes without them.
+// Add queues a batch for Run, and keeps its slice. If the ledger would reject some of its orders by the time it is sent, it goes without them.
 // Once its link is in a final block, Run calls settled with the indexes of the orders that it did not pay, and never will.
 func (ch *Chain) Add(batch LinkedBatch, settled func(unpaid []int)) error {
-	packed, err := ch.pack(batch, settled)
-	if err != nil {
-		return err
+	switch {
+	case batch.Link.ID == common.Hash{}:
+		return refuse("a linked batch needs an ID")
+	case batch.Instant && ch.ledger.side != protocol.Brindle:
+		return refuse("%s has no instant payments", ch.ledger.name)
+	}
+	added := &openBatch{LinkedBatch: batch, hash: batch.Link.Hash(), settled: settled}
+	for _, order := range batch.Orders {
+		if order.Ref == (common.Hash{}) || order.Amount > protocol.MaxAmount {
+			return refuse("each order needs a reference, and an amount of at most %s", protocol.MaxAmount)
+		}
+		added.value += order.Amount
 	}
 	ch.mu.Lock()
 	defer ch.mu.Unlock()
 	if batch.Link.Previous == ch.end {
-		ch.end = packed.hash
+		ch.end = added.hash
 	}
-	ch.open = append(ch.open, packed)
+	ch.open = append(ch.open, added)
 	select {
 	case ch.grown <- struct{}{}:
 	default:
@@ -83,7 +94,7 @@ func (ch *Chain) Run(ctx context.Context) {
 	payer, leave := ch.ledger.payerOf(ch.key)
 	defer leave()
 	var at *view
-	var open []*packedBatch
+	var open []*openBatch
 	var done int
 	txmgr.EnsureInOrder(ctx, payer.account, txmgr.Sequence{
 		Progress: func(ctx context.Context, head ethrpc.Header) (progress txmgr.Progress, err error) {
@@ -110,7 +121,7 @@ func (ch *Chain) Run(ctx context.Context) {
 }
 
 // standing returns the open batches, and how many of them have run by a block.
-func (ch *Chain) standing(ctx context.Context, at *view) (open []*packedBatch, done int, _ error) {
+func (ch *Chain) standing(ctx context.Context, at *view) (open []*openBatch, done int, _ error) {
 	ch.mu.Lock()
 	end, open := ch.end, ch.open
 	ch.mu.Unlock()
@@ -121,7 +132,7 @@ func (ch *Chain) standing(ctx context.Context, at *view) (open []*packedBatch, d
 	if last.Hash == end {
 		return open, len(open), nil
 	}
-	if done = slices.IndexFunc(open, func(b *packedBatch) bool { return b.link.Previous == last.Hash }); done < 0 {
+	if done = slices.IndexFunc(open, func(b *openBatch) bool { return b.Link.Previous == last.Hash }); done < 0 {
 		return nil, 0, fmt.Errorf("%w, as of %s block %d", ErrOtherChain, at.name, at.head.Number)
 	}
 	return open, done, nil
@@ -134,7 +145,7 @@ func (ch *Chain) settle(ctx context.Context, at *view) error {
 		return err
 	}
 	final, err := at.deepestFinal(ctx)
-	if ch.searched = max(ch.searched, open[0].after); err != nil || final <= ch.searched {
+	if ch.searched = max(ch.searched, open[0].After); err != nil || final <= ch.searched {
 		return err
 	}
 	state, _ := at.state(ctx) // standing has read it.
@@ -148,7 +159,7 @@ func (ch *Chain) settle(ctx context.Context, at *view) error {
 			if err != nil {
 				return err
 			}
-			switch place := slices.IndexFunc(open, func(b *packedBatch) bool { return b.hash == link.Hash }); {
+			switch place := slices.IndexFunc(open, func(b *openBatch) bool { return b.hash == link.Hash }); {
 			case place > 0:
 				return ch.searchAgain(at)
 			case place == 0:
@@ -176,9 +187,9 @@ func (ch *Chain) searchAgain(at *view) error {
 // settleFirst settles the first open batch, whose link is final and has so many tags.
 //
 // SECURITY: the link's hash does not cover the orders, and any copy of the batch may have run. Only the logs say who was paid.
-func (ch *Chain) settleFirst(ctx context.Context, at *view, first *packedBatch, ran ChainEnd, tags int) error {
+func (ch *Chain) settleFirst(ctx context.Context, at *view, first *openBatch, ran ChainEnd, tags int) error {
 	var unpaid []int
-	if tags != len(first.tags) {
+	if tags != len(first.Orders) {
 		for links, err := range at.linksBack(ctx, ch.key.Address(), ran) {
 			if err != nil {
 				return err

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -44,12 +46,12 @@ type CheckOptions struct {
 type Checked struct {
 	Verdicts []Verdict // for each order
 	Limits   protocol.LaneLimits
+	Minimum  protocol.Amount
 	Final    uint64 // the newest block that is final in every lane
-	Pending  int    // how many of the chain's batches are not in a block
 }
 
 // Check judges each of many orders by itself, as if they followed the batches that have been added. It needs a request for
-// every 180 recipients, and a few more. An order may lack its reference. An error is about all of them, and matches
+// every 180 recipients, and a few more. It looks up texts, and not numbers. An error is about all of them, and matches
 // ErrRefused if the bridge is paused or not open.
 func (ch *Chain) Check(ctx context.Context, orders []Order, options CheckOptions) (checked Checked, _ error) {
 	at, pending, err := ch.look(ctx)
@@ -60,9 +62,15 @@ func (ch *Chain) Check(ctx context.Context, orders []Order, options CheckOptions
 		return checked, err
 	}
 	state, _ := at.state(ctx) // deepestFinal has read it.
-	checked.Limits, checked.Pending = state.Limits(), len(pending)
+	checked.Limits, checked.Minimum = state.Limits(), protocol.Amount(state.Terms.Minimum.Uint64())
+	texts := map[int]claim{}
+	for i, order := range orders {
+		if order.Reference != "" {
+			texts[i] = claimOf(ch.key.Address(), Text(order.Reference))
+		}
+	}
 	if options.Reserve += valueOf(pending); len(orders) > 0 {
-		checked.Verdicts, err = ch.judge(ctx, at, orders, options)
+		checked.Verdicts, err = ch.judge(ctx, at, orders, texts, options)
 	}
 	return checked, err
 }
@@ -78,7 +86,7 @@ func (ch *Chain) Unspent(ctx context.Context) (protocol.Amount, error) {
 }
 
 // look returns the ledger at its newest block, and the batches that it lacks. Looks at one block share what they read.
-func (ch *Chain) look(ctx context.Context) (_ *view, pending []*packedBatch, _ error) {
+func (ch *Chain) look(ctx context.Context) (_ *view, pending []*openBatch, _ error) {
 	at, err := ch.ledger.look(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -94,7 +102,7 @@ func (ch *Chain) look(ctx context.Context) (_ *view, pending []*packedBatch, _ e
 	return at, open[done:], err
 }
 
-func (ch *Chain) judge(ctx context.Context, at *view, orders []Order, options CheckOptions) ([]Verdict, error) {
+func (ch *Chain) judge(ctx context.Context, at *view, orders []Order, texts map[int]claim, options CheckOptions) ([]Verdict, error) {
 	from := ch.key.Address()
 	found, err := ch.conditionsFor(ctx, at, orders, options.Instant)
 	if err != nil {
@@ -108,18 +116,18 @@ func (ch *Chain) judge(ctx context.Context, at *view, orders []Order, options Ch
 	if err := found.checkOpen(); err != nil && !j.hasEnded() {
 		return nil, err
 	}
-	texts, err := at.lookUpTexts(ctx, from, orders)
+	uses, err := at.lookUpTexts(ctx, texts)
 	if err == nil {
-		err = at.markFinal(ctx, texts)
+		err = at.markFinal(ctx, uses)
 	}
 	if err != nil {
 		return nil, err
 	}
 	verdicts := make([]Verdict, len(orders))
 	for i, order := range orders {
-		if order.Reference != "" {
-			text := texts[0]
-			if texts = texts[1:]; text.isUsed() {
+		if _, hasText := texts[i]; hasText {
+			text := uses[0]
+			if uses = uses[1:]; text.isUsed() {
 				verdicts[i] = Verdict{ReferenceUsed, &UsedError{[]Use{text.Use}}, &text.Use}
 				continue
 			}
@@ -140,17 +148,15 @@ func (ch *Chain) conditionsFor(ctx context.Context, at *view, orders []Order, is
 	return ch.client.conditionsAt(ctx, at, senders, orders)
 }
 
-// lookUpTexts is lookUp for those of some orders that have a text.
-func (v *view) lookUpTexts(ctx context.Context, from common.Address, orders []Order) (texts []claim, _ error) {
-	for _, order := range orders {
-		if order.Reference != "" {
-			texts = append(texts, claimOf(from, Text(order.Reference)))
-		}
-	}
+// lookUpTexts is lookUp for some claims, in the order of their keys.
+func (v *view) lookUpTexts(ctx context.Context, texts map[int]claim) (asked []claim, _ error) {
 	if len(texts) == 0 {
 		return nil, nil
 	}
-	return v.lookUp(ctx, texts)
+	for _, i := range slices.Sorted(maps.Keys(texts)) {
+		asked = append(asked, texts[i])
+	}
+	return v.lookUp(ctx, asked)
 }
 
 // judgement admits one sender's orders in turn. Each uses up funds, and room in the caps.

@@ -103,9 +103,9 @@ func (c *chained) addTo(chain *Chain, i int) {
 // add adds batches of payments of a dollar.
 func (c *chained) add(chain *Chain, batches int, size uint64, instant bool) {
 	for range batches {
-		batch := LinkedBatch{Link: NewLink(chain.End()), Instant: instant, Orders: numbered(c.side.Outbound(), "chain", c.numbers, size)}
-		for i := range batch.Orders {
-			batch.Tags = append(batch.Tags, Tag{1, 2, byte(len(c.batches) + 1), byte(i + 1)})
+		batch := LinkedBatch{Link: NewLink(chain.End()), Instant: instant}
+		for i, o := range numbered(c.side.Outbound(), "chain", c.numbers, size) {
+			batch.Orders = append(batch.Orders, LinkedOrder{o.To, Tag{1, 2, byte(len(c.batches) + 1), byte(i + 1)}, o.Amount, o.Ref()})
 		}
 		c.numbers, c.batches = c.numbers+size, append(c.batches, batch)
 		c.addTo(chain, len(c.batches)-1)
@@ -295,8 +295,8 @@ func TestABatchThatRevertsGoesAgainWithoutItsBadOrders(t *testing.T) {
 		slices.Reverse(links)
 		for i, skipped := range []int{1, 1, 0} {
 			batch := c.batches[i]
-			isSame := slices.EqualFunc(links[i].Payments, batch.Orders[skipped:], func(p TaggedPayment, o Order) bool {
-				return p.Ref == o.Ref() && p.To == o.To && p.Amount == o.Amount && p.Instant == batch.Instant && p.Tag == batch.Tags[slices.Index(batch.Orders, o)]
+			isSame := slices.EqualFunc(links[i].Payments, batch.Orders[skipped:], func(p TaggedPayment, o LinkedOrder) bool {
+				return o == LinkedOrder{p.To, p.Tag, p.Amount, p.Ref} && p.Instant == batch.Instant
 			})
 			if !isSame || links[i].Previous.Hash != batch.Link.Previous {
 				c.t.Errorf("batch %d reads back as %+v", i, links[i])
