@@ -134,9 +134,16 @@ func (t *session) accept(candidates []*candidate) error {
 	if err != nil {
 		return err
 	}
+	made, err := lookalikes(t, candidates...)
+	if err != nil {
+		return err
+	}
 	var rows []row
 	var repeats []*candidate
 	for _, c := range candidates {
+		if len(made[c.likeness()]) > 0 { // It is a retry, of a request that the database has lost.
+			c.Refusal, c.Daily = nil, Spending{}
+		}
 		earlier, isKnown := known[c.ID]
 		holder, isHeld := holders[c.claim]
 		switch {

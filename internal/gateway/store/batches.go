@@ -200,18 +200,20 @@ func (s *Store) ChainEnd(ctx context.Context, side protocol.Side) (client.LinkHa
 
 // KnowsLink reports whether a ledger's chain has ended at a hash, as far as the database remembers. Every chain began at zero.
 func (s *Store) KnowsLink(ctx context.Context, side protocol.Side, hash client.LinkHash) (bool, error) {
-	return reading(ctx, s, func(t *session) (isKnown bool, err error) {
-		isKnown = hash == client.LinkHash{} || hash == t.state.chainEnd(side)
-		err = t.each(func(rows *sql.Rows) error {
-			var b Batch
-			var body sql.RawBytes
-			if err := rows.Scan(&body); err != nil {
-				return err
-			}
-			err := decode(batchFormat, body, &b)
-			isKnown = isKnown || b.Route.Source() == side && b.Link.Previous == hash
+	return reading(ctx, s, func(t *session) (bool, error) { return t.knowsLink(side, hash) })
+}
+
+func (t *session) knowsLink(side protocol.Side, hash client.LinkHash) (isKnown bool, err error) {
+	isKnown = hash == client.LinkHash{} || hash == t.state.chainEnd(side)
+	err = t.each(func(rows *sql.Rows) error {
+		var b Batch
+		var body sql.RawBytes
+		if err := rows.Scan(&body); err != nil {
 			return err
-		}, "SELECT body FROM gateway_batches WHERE link = $1 AND link <> 0", short(hash[:]))
-		return isKnown, err
-	})
+		}
+		err := decode(batchFormat, body, &b)
+		isKnown = isKnown || b.Route.Source() == side && b.Link.Previous == hash
+		return err
+	}, "SELECT body FROM gateway_batches WHERE link = $1 AND link <> 0", short(hash[:]))
+	return isKnown, err
 }

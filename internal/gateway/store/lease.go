@@ -73,6 +73,8 @@ type Term struct {
 	holder
 	// newest was the last payment when the term last read a queue.
 	newest atomic.Pointer[mark]
+	// hasFound says whether gateway_found had rows at that time.
+	hasFound atomic.Bool
 	// heads has what Queued last returned for each route, so that a payment that waits is read once.
 	heads [len(Routes)]atomic.Pointer[[]Payment]
 }

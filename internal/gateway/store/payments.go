@@ -31,16 +31,19 @@ func (s *Store) Cancel(ctx context.Context, id ID) (described payments.Payment, 
 		if err := t.state.checkFresh(); err != nil {
 			return err
 		}
-		var seq int64
-		if seq, described, err = t.get(id); err != nil || described.Status == payments.Cancelled {
+		var p Payment
+		if p, described, err = t.get(id); err != nil || described.Status == payments.Cancelled {
 			return err
 		}
 		if described.Status != payments.Queued {
 			return fmt.Errorf("%w, and this one's status is %s", ErrNotCancellable, described.Status)
 		}
+		if made, err := lookalikes(t, p); err != nil || len(made[p.likeness()]) > 0 {
+			return cmp.Or(err, fmt.Errorf("%w, and this one was sent before the database lost data", ErrNotCancellable))
+		}
 		described.Progress = payments.Progress{Status: payments.Cancelled}
-		t.move(seq, cancelled, 0)
-		return t.announce(0, []change{{seq, described.Progress}})
+		t.move(p.Seq, cancelled, 0)
+		return t.announce(0, []change{{p.Seq, described.Progress}})
 	})
 	return described, err
 }
@@ -50,16 +53,16 @@ func (s *Store) Payments(ctx context.Context, seqs []int64) ([]Payment, error) {
 	return reading(ctx, s, func(t *session) ([]Payment, error) { return t.payments(seqs) })
 }
 
-func (t *session) get(id ID) (seq int64, _ payments.Payment, _ error) {
+func (t *session) get(id ID) (Payment, payments.Payment, error) {
 	found, err := t.selectPayments("id = $1", short(id[:]))
 	if found = slices.DeleteFunc(found, func(p Payment) bool { return p.ID != id }); err != nil || len(found) == 0 {
-		return 0, payments.Payment{}, cmp.Or(err, t.state.checkFresh(), ErrNotFound)
+		return Payment{}, payments.Payment{}, cmp.Or(err, t.state.checkFresh(), ErrNotFound)
 	}
 	described, err := t.describe(found)
 	if err != nil {
-		return 0, payments.Payment{}, err
+		return Payment{}, payments.Payment{}, err
 	}
-	return found[0].Seq, described[0], nil
+	return found[0], described[0], nil
 }
 
 func (t *session) payments(seqs []int64) ([]Payment, error) {

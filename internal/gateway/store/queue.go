@@ -84,6 +84,7 @@ func (term *Term) readQueue(ctx context.Context, route Route, limit int) (head [
 			return err
 		}
 		term.newest.Store(new(t.state.Newest))
+		term.hasFound.Store(t.state.FoundAt != 0)
 		term.heads[route].Store(new(head))
 		isAnyDue = t.state.NextDue != 0 && t.state.NextDue <= time.Now().UnixMicro()
 		return nil

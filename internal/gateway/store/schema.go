@@ -32,6 +32,8 @@ CREATE TABLE gateway_progress (number BIGINT PRIMARY KEY, ended BIGINT NOT NULL,
 CREATE INDEX gateway_progress_open ON gateway_progress (number) WHERE ended = 0;
 CREATE INDEX gateway_progress_unused ON gateway_progress (ended) WHERE kept = 0;
 
+CREATE TABLE gateway_found (likeness BIGINT, ref BIGINT, body BYTEA NOT NULL, PRIMARY KEY (likeness, ref));
+
 CREATE TABLE gateway_events (last BIGINT PRIMARY KEY, created BIGINT NOT NULL, batch BIGINT NOT NULL, body BYTEA NOT NULL);
 `
 

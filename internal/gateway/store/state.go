@@ -15,6 +15,9 @@ type state struct {
 	Identity string
 	Stale    string `json:",omitempty"` // why the database needs a recovery
 
+	Recoveries [len(protocol.Sides)]Recovery `json:",omitzero"`
+	FoundAt    int64                         `json:",omitzero"` // when a row was last added to gateway_found, or 0 if that is empty
+
 	Newest               mark
 	LastBatch, LastEvent int64
 	ChainEnds            [2][]byte

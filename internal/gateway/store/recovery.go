@@ -1,0 +1,94 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/protocol"
+)
+
+// Recovery is how far a recovery has come on one ledger.
+type Recovery struct {
+	// Cut is the final link that shut out all older batches.
+	Cut client.ChainEnd
+	// Next is the newest link that has yet to be read, or zero once enough have been.
+	Next client.ChainEnd
+	// IsKnown means that the database has the payments of Next and of all links before it.
+	IsKnown bool
+	// Found and Amount sum up the payments that the database lacked.
+	Found  int64
+	Amount protocol.Amount `json:",omitzero"`
+}
+
+// ExpectLink marks the database as stale, for some reason, unless it knows a link. It returns ErrStale if the database is stale.
+func (s *Store) ExpectLink(ctx context.Context, side protocol.Side, hash client.LinkHash, why string) error {
+	var isKnown bool
+	var stale error
+	check := func(t *session) (err error) {
+		stale = t.state.checkFresh()
+		isKnown, err = t.knowsLink(side, hash)
+		return err
+	}
+	err := s.read(ctx, check)
+	if err == nil && !isKnown && stale == nil {
+		err = s.write(ctx, func(t *session) error {
+			if err := check(t); err != nil || isKnown || stale != nil { // A recovery may have ended meanwhile.
+				return err
+			}
+			t.state.Stale = why
+			stale = t.state.checkFresh()
+			return nil
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return stale
+}
+
+// Recovery returns what SaveRecovery stored, or zero if no recovery is under way.
+func (s *Store) Recovery(ctx context.Context, side protocol.Side) (Recovery, error) {
+	return reading(ctx, s, func(t *session) (Recovery, error) { return t.state.Recoveries[side], nil })
+}
+
+// SaveRecovery takes a recovery from one step to the next. In the same commit it stores the payments that were found, and does as
+// Term.Carried does for each batch in unpaid. It returns ErrChanged if the recovery is not at the first of those steps.
+func (s *Store) SaveRecovery(ctx context.Context, side protocol.Side, from, to Recovery, found []Found, unpaid map[int64][]int64) error {
+	return s.write(ctx, func(t *session) error {
+		if t.state.Stale == "" || t.state.Recoveries[side] != from {
+			return ErrChanged
+		}
+		t.state.Recoveries[side] = to
+		for number, seqs := range unpaid {
+			if err := t.carried(number, seqs); err != nil {
+				return err
+			}
+		}
+		return t.addFound(found)
+	})
+}
+
+// EndRecovery makes the cuts the ends of the chains, and lets the gateway go on with a new term.
+func (s *Store) EndRecovery(ctx context.Context, finished [len(protocol.Sides)]Recovery) error {
+	return s.write(ctx, func(t *session) error {
+		if t.state.Stale == "" || t.state.Recoveries != finished {
+			return ErrChanged
+		}
+		for _, side := range protocol.Sides {
+			t.state.setChainEnd(side, finished[side].Cut.Hash)
+		}
+		clear(t.state.Recoveries[:])
+		delete(t.state.Leases, dispatching)
+		t.state.Stale = ""
+		return nil
+	})
+}
+
+// FirstAccepted returns a time before which none of the stored payments was accepted.
+func (s *Store) FirstAccepted(ctx context.Context) (time.Time, error) {
+	return reading(ctx, s, func(t *session) (time.Time, error) {
+		first, err := column[int64](t, "SELECT created FROM gateway_pages ORDER BY number LIMIT 1")
+		return timeOf(append(first, t.now)[0]), err
+	})
+}
