@@ -58,6 +58,7 @@ type endpoint struct {
 	maxHeadAge                 time.Duration
 	cacheDir                   string
 	oldBatches, hearsayBatches memo[common.Address, version1.Batches]
+	expired                    expiredPayments
 	sendState
 }
 
@@ -66,6 +67,13 @@ func Open(config Config) (*Client, error) {
 	if err := errors.Join(config.Deployment.Validate(), config.check()); err != nil {
 		return nil, err
 	}
+	return OpenThrough(config, func(side protocol.Side) *ethrpc.Quorum {
+		return ethrpc.DialQuorum(config.Deployment.End(side).ChainID, [...]NodeConfig{config.Ashgrove, config.Brindle}[side].URLs...)
+	})
+}
+
+// OpenThrough is Open with nodes that have no URL, such as the in-memory ledgers of this module's tests.
+func OpenThrough(config Config, dial func(protocol.Side) *ethrpc.Quorum) (*Client, error) {
 	feeds, err := feed.NewReader(config.SignersCA)
 	if err != nil {
 		return nil, err
@@ -76,14 +84,14 @@ func Open(config Config) (*Client, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{config: config, deployment: config.Deployment, feeds: feeds, stop: stop}
-	c.ashgrove, c.brindle = c.connect(ctx, protocol.Ashgrove, config.Ashgrove), c.connect(ctx, protocol.Brindle, config.Brindle)
+	c.ashgrove, c.brindle = c.connect(ctx, protocol.Ashgrove, config.Ashgrove, dial), c.connect(ctx, protocol.Brindle, config.Brindle, dial)
 	return c, nil
 }
 
 // connect returns an endpoint whose connections last until ctx ends.
-func (c *Client) connect(ctx context.Context, side protocol.Side, settings NodeConfig) *endpoint {
+func (c *Client) connect(ctx context.Context, side protocol.Side, settings NodeConfig, dial func(protocol.Side) *ethrpc.Quorum) *endpoint {
 	end := c.deployment.End(side)
-	nodes, watched := ethrpc.DialQuorum(end.ChainID, settings.URLs...), ethrpc.DialQuorum(end.ChainID, settings.URLs...)
+	nodes, watched := dial(side), dial(side)
 	isNeeded := make(chan struct{})
 	c.watchers.Go(func() {
 		defer nodes.Close()

@@ -193,7 +193,7 @@ func (v *view) readLinks(ctx context.Context, sender common.Address, logs []type
 // tagged pairs the payments of one transaction with their tags.
 func (v *view) tagged(logs []types.Log, tags []Tag) (payments []TaggedPayment, _ error) {
 	for i := range logs {
-		if err := eachUse(v.Bridge, &logs[i], func(used ownRef, _ uint64, payment *Payment) {
+		if err := eachUse(v.Bridge, &logs[i], func(used ownRef, _ uint64, payment *Payment, _ entryID) {
 			payments = append(payments, TaggedPayment{Payment: *payment, Ref: used.ref})
 		}); err != nil {
 			return nil, err

@@ -35,6 +35,7 @@ func (r ownRef) isText() bool {
 type claim struct {
 	ownRef
 	Use
+	entry      entryID     // of its payment, if that is a transfer of this bridge
 	searchFrom uint64      // the next block in which to look for its payment
 	batches    common.Hash // what a call must name to use it
 }

@@ -180,7 +180,7 @@ func mixedHistory(w *audittest.World, series string) map[Reference]Payment {
 		case i%5 == 3 && series == transfer.WindowSeries:
 			a := Authorization{Order: order, From: alice.Address(), ValidBefore: 1 << 39, Bridge: end}
 			a.Signature = must.Get(accountOf(alice).sign(c.digest(a)))
-			callUnchecked(w, end, minter.PackBurnSigned([3][]byte{c.compactForm(a)}))
+			callUnchecked(w, end, minter.PackBurnSigned([3][]byte{c.compactForm(a, false)}))
 		default:
 			callUnchecked(w, end, minter.PackBurn(order.asBurn(w.Deployment)))
 		}

@@ -38,9 +38,20 @@ type page struct {
 
 // logged is what a page has.
 type logged struct {
-	payments map[ownRef]*Payment
+	payments map[ownRef]loggedPayment
 	// before has the last earlier block that used each series, under the series' number zero.
 	before map[ownRef]uint64
+}
+
+type loggedPayment struct {
+	payment *Payment // nil if the reference was cancelled
+	entry   entryID
+}
+
+// entryID is a payment's place in its outbox.
+type entryID struct {
+	lane   int
+	number uint64
 }
 
 func (r ownRef) series() ownRef {
@@ -117,14 +128,15 @@ func (v *view) searchPages(ctx context.Context, from logKind, open []*claim, rou
 	for i, p := range pages {
 		round.uses += uint64(len(found[i].payments))
 		for _, one := range wanted[p] {
-			one.Payment, round.next[one] = found[i].payments[one.ownRef], max(round.next[one], found[i].before[one.series()])
+			paid := found[i].payments[one.ownRef]
+			one.Payment, one.entry, round.next[one] = paid.payment, paid.entry, max(round.next[one], found[i].before[one.series()])
 		}
 	}
 	return err
 }
 
 func (v *view) readPage(ctx context.Context, p page) (logged, error) {
-	found := logged{map[ownRef]*Payment{}, map[ownRef]uint64{}}
+	found := logged{map[ownRef]loggedPayment{}, map[ownRef]uint64{}}
 	query := filter(v.Ends(), bridge.QueuedTopic, common.Hash{}, common.Hash{})
 	switch p.kind {
 	case fromVersion1:
@@ -146,30 +158,32 @@ func (v *view) readPage(ctx context.Context, p page) (logged, error) {
 
 // add decodes a Cancelled, a Paid or a Queued event of a page that begins at a block.
 func (l logged) add(contracts bridge.Bridge, log *types.Log, first uint64) error {
-	return eachUse(contracts, log, func(used ownRef, usedBefore uint64, payment *Payment) {
-		if l.payments[used] = payment; 0 < usedBefore && usedBefore < first {
+	return eachUse(contracts, log, func(used ownRef, usedBefore uint64, payment *Payment, entry entryID) {
+		if l.payments[used] = (loggedPayment{payment, entry}); 0 < usedBefore && usedBefore < first {
 			l.before[used.series()] = max(l.before[used.series()], usedBefore)
 		}
 	})
 }
 
 // eachUse calls note for each reference that such an event uses, in order. A cancelled one has no payment.
-func eachUse(contracts bridge.Bridge, log *types.Log, note func(used ownRef, usedBefore uint64, payment *Payment)) error {
+func eachUse(contracts bridge.Bridge, log *types.Log, note func(used ownRef, usedBefore uint64, payment *Payment, entry entryID)) error {
 	if event, err := references.UnpackCancelledEvent(log); err == nil {
-		note(ownRef{event.Owner, event.Ref}, event.UsedBefore, nil)
+		note(ownRef{event.Owner, event.Ref}, event.UsedBefore, nil, entryID{})
 		return nil
 	}
 	if event, err := minter.UnpackPaidEvent(log); err == nil {
 		for i := range len(event.Payments) / protocol.PaymentSize {
 			ref, packed := refInGroup(event.FirstRef, event.Texts, i), event.Payments[i*protocol.PaymentSize:]
 			amount := protocol.Amount(protocol.Uint40(packed[common.AddressLength:]))
-			note(ownRef{event.Sender, ref}, event.UsedBefore, &Payment{To: common.Address(packed), Amount: amount, Tx: log.TxHash, Block: log.BlockNumber, Instant: true})
+			payment := &Payment{To: common.Address(packed), Amount: amount, Tx: log.TxHash, Block: log.BlockNumber, Instant: true}
+			note(ownRef{event.Sender, ref}, event.UsedBefore, payment, entryID{})
 		}
 		return nil
 	}
 	run, err := contracts.ParseQueued(log)
 	for i, n := range run.Notes {
-		note(ownRef{n.Owner, n.Ref}, n.UsedBefore, &Payment{To: run.Entries[i].Recipient, Amount: run.Entries[i].Amount, Tx: log.TxHash, Block: log.BlockNumber})
+		payment := &Payment{To: run.Entries[i].Recipient, Amount: run.Entries[i].Amount, Tx: log.TxHash, Block: log.BlockNumber}
+		note(ownRef{n.Owner, n.Ref}, n.UsedBefore, payment, entryID{run.Lane, run.First() + uint64(i)})
 	}
 	return err
 }

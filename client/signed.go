@@ -3,7 +3,6 @@ package client
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -32,28 +31,36 @@ func (l *endpoint) maxSignedBurns() int {
 
 func (a Authorization) checkForBatch(at *view) error {
 	if a.ValidBefore <= at.head.Time {
-		return at.refuse("its time is up, so the sender must authorize the order again")
+		return at.refuse("%w", ErrTimeUp)
 	}
-	if len(a.Signature)+len(a.TokenSignature) > maxSignatureBytes {
+	if !a.FitsBatch() {
 		return refuse("its signatures have over %d bytes, which is too much for a batch; submit it alone", maxSignatureBytes)
 	}
 	return nil
 }
 
 // compactForm returns an order as burnSigned takes it, or nil unless it is a burn that a key has signed with a number of its window.
-func (c *Client) compactForm(a Authorization) []byte {
-	number, isInWindow := a.windowNumber()
-	if !isInWindow || number > math.MaxUint32 || a.ValidBefore >= 1<<40 || a.Batches != (common.Hash{}) || len(a.Signature) != crypto.SignatureLength {
+func (c *Client) compactForm(a Authorization, isProved bool) []byte {
+	if !a.suitsBurnSigned() || len(a.Signature) != crypto.SignatureLength || !isProved && !a.IsSignedByKey(c.deployment) {
 		return nil
 	}
+	number, _ := a.windowNumber()
 	signature := protocol.Signature(a.Signature)
-	if signer, err := signature.Recover(c.digest(a)); err != nil || signer != a.From {
-		return nil
-	}
 	packed := protocol.AppendUint40(protocol.AppendPayment(nil, a.To, a.Amount), a.ValidBefore)
 	packed = binary.BigEndian.AppendUint32(append(packed, a.From[:]...), uint32(number))
 	signature[32] |= (signature[64] - 27) << 7 // EIP-2098 keeps v in the top bit of s.
 	return append(packed, signature[:64]...)
+}
+
+// checkCompact makes the checks of burnSigned that only a trial run would make for another order.
+func (a Authorization) checkCompact(at *view, state ledgerState, held funds) error {
+	switch spender := at.spender(state); {
+	case a.Bridge != state.Contracts.Endpoint:
+		return at.refuse("it is signed for %s, and the Minter is %s", a.Bridge, state.Contracts.Endpoint)
+	case spender != common.Address{} && held.allowed[spender] < a.Amount:
+		return at.refuse("%s must first approve the mint, %s, for %s", a.From, spender, a.Amount)
+	}
+	return nil
 }
 
 // carrying returns the one call that submits some orders, of which all have a compact form or none has.

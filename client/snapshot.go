@@ -33,8 +33,9 @@ type snapshot struct {
 
 	outboxLogs      [protocol.Lanes]*laneLog
 	inboxLogs       map[laneEpoch]*laneLog
-	queued          [protocol.Lanes][]bridge.Run // of the chunk that was last read from a known block
-	delivered       [protocol.Lanes]bridge.Run   // of the transaction that the request names
+	queued          [protocol.Lanes]queuedChunk     // the last that was read from a known block
+	listed          [protocol.Lanes][]bridge.Queued // the entries of the last run, each of which costs a hash
+	delivered       [protocol.Lanes]bridge.Run      // of the transaction that the request names
 	signatureCounts [protocol.Lanes]signatureCount
 	sentAtCursor    [protocol.Lanes]*protocol.Position // the outbox at the count that the inbox has consumed, or at its end
 	tokenFlags      []bool
@@ -89,27 +90,32 @@ func (s *snapshot) run(ctx context.Context, lane int, number, block uint64) (bri
 	if block == 0 {
 		return s.outboxLogs[lane].find(ctx, number, s.through[lane])
 	}
-	for isFresh := false; ; isFresh = true {
-		for _, run := range s.queued[lane] {
-			if run.Has(number) {
-				return run, nil
-			}
-		}
-		if isFresh {
-			return bridge.Run{}, fmt.Errorf("entry %d of lane %d is in block %d: %w", number, lane, block, errNoLog)
-		}
-		query := s.source.ChunkFilter([]common.Hash{bridge.QueuedTopic}, lane, protocol.ChunkOf(number))
-		logs, err := s.source.RPC.Logs(ctx, between(query, block, block))
+	cached, chunk := &s.queued[lane], protocol.ChunkOf(number)
+	if cached.block != block || cached.chunk != chunk {
+		logs, err := s.source.RPC.Logs(ctx, between(s.source.ChunkFilter([]common.Hash{bridge.QueuedTopic}, lane, chunk), block, block))
 		if err != nil {
 			return bridge.Run{}, err
 		}
-		s.queued[lane] = make([]bridge.Run, len(logs))
+		runs := make([]bridge.Run, len(logs))
 		for i := range logs {
-			if s.queued[lane][i], err = s.source.ParseQueued(&logs[i]); err != nil {
+			if runs[i], err = s.source.ParseQueued(&logs[i]); err != nil {
 				return bridge.Run{}, err
 			}
 		}
+		*cached = queuedChunk{chunk, block, runs}
 	}
+	for _, run := range cached.runs {
+		if run.Has(number) {
+			return run, nil
+		}
+	}
+	return bridge.Run{}, fmt.Errorf("entry %d of lane %d is in block %d: %w", number, lane, block, errNoLog)
+}
+
+// queuedChunk is what one block has of one chunk.
+type queuedChunk struct {
+	chunk, block uint64
+	runs         []bridge.Run
 }
 
 // entry is run for a caller that wants only the one entry.
@@ -118,7 +124,10 @@ func (s *snapshot) entry(ctx context.Context, lane int, number, block uint64) (b
 	if err != nil {
 		return bridge.Queued{}, err
 	}
-	return run.Queued()[number-run.First()], nil
+	if listed := s.listed[lane]; len(listed) != len(run.Entries) || listed[0].Number() != run.First() {
+		s.listed[lane] = run.Queued()
+	}
+	return s.listed[lane][number-run.First()], nil
 }
 
 // facts gathers what transfer.Describe needs to know about an entry. If the entry was skipped, it also returns the

@@ -29,31 +29,16 @@ type Result struct {
 // It is safe to call again, with the orders in any grouping. It does not wait for a conflicting use of a reference to become
 // final. Until then, that order's error is a *UsedError without ErrRefused.
 func (c *Client) SubmitBatch(ctx context.Context, payer Key, orders []Authorization) []Result {
-	type kind struct {
-		direction protocol.Direction
-		isCompact bool
-	}
-	results, kinds := make([]Result, len(orders)), map[kind][]*submitted{}
+	results, valid := make([]Result, len(orders)), make([]*submitted, 0, len(orders))
 	for i, a := range orders {
 		if results[i].Err = a.validate(c.deployment); results[i].Err == nil {
-			one := &submitted{Authorization: a, result: &results[i], compact: c.compactForm(a)}
-			k := kind{a.Direction, one.compact != nil}
-			kinds[k] = append(kinds[k], one)
+			valid = append(valid, &submitted{Authorization: a, result: &results[i], compact: c.compactForm(a, false)})
 		}
 	}
+	sortByTurn(valid)
 	var parts sync.WaitGroup
-	for k, alike := range kinds {
-		size := maxSponsored
-		if k.isCompact {
-			size = c.brindle.maxSignedBurns()
-		}
-		// A sender's numbers go together and in order, since none may be far ahead of its window.
-		slices.SortStableFunc(alike, func(a, b *submitted) int {
-			return cmp.Or(a.From.Cmp(b.From), cmp.Compare(a.Numbered.Number, b.Numbered.Number))
-		})
-		for part := range slices.Chunk(alike, size) {
-			parts.Go(func() { (&submission{client: c, payer: payer, orders: part}).run(ctx) })
-		}
+	for _, part := range c.pack(valid) {
+		parts.Go(func() { (&submission{client: c, payer: payer, orders: part}).run(ctx) })
 	}
 	parts.Wait()
 	isReported := map[ownRef]bool{} // Of an order's copies, only one has moved money.
@@ -65,6 +50,32 @@ func (c *Client) SubmitBatch(ctx context.Context, payer Key, orders []Authorizat
 	return results
 }
 
+// sortByTurn puts a sender's numbers together and in order, since none may be far ahead of its window.
+func sortByTurn(orders []*submitted) {
+	slices.SortStableFunc(orders, func(a, b *submitted) int {
+		return cmp.Or(a.From.Cmp(b.From), cmp.Compare(a.Numbered.Number, b.Numbered.Number))
+	})
+}
+
+// pack divides orders among transactions.
+func (c *Client) pack(orders []*submitted) (parts [][]*submitted) {
+	var compact []*submitted
+	var others [len(protocol.Sides)][]*submitted
+	for _, o := range orders {
+		if side := o.Direction.Source(); o.compact == nil {
+			others[side] = append(others[side], o)
+		} else {
+			compact = append(compact, o)
+		}
+	}
+	for _, alike := range others {
+		parts = slices.AppendSeq(parts, slices.Chunk(alike, maxSponsored))
+	}
+	return slices.AppendSeq(parts, slices.Chunk(compact, c.brindle.maxSignedBurns()))
+}
+
+var errNoOrderLeft = errors.New("no order is left")
+
 // submitted is an order of SubmitBatch.
 type submitted struct {
 	Authorization
@@ -73,7 +84,10 @@ type submitted struct {
 
 	found      claim // at the last look that succeeded
 	isAdmitted bool
+	spare      protocol.Amount // what its sender had left after it, when it was admitted
+	isTried    bool            // It has just been found to succeed, so its next transaction needs no trial run.
 	refusal    error
+	obstacle   Obstacle // the kind of the refusal, if it is of one
 	wasSent    bool
 }
 
@@ -137,12 +151,15 @@ func (s *submission) next(ctx context.Context, at *view) (step, error) {
 	if err == nil {
 		err = s.admit(ctx, at, state)
 	}
-	if err == nil && len(s.open()) > 0 {
+	if err == nil && slices.ContainsFunc(s.open(), func(o *submitted) bool { return !o.isTried }) {
 		err = s.refuseFailing(ctx, at, state)
 	}
 	open := s.open()
 	if err != nil || len(open) == 0 {
-		return step{}, cmp.Or(err, refuse("no order is left"))
+		return step{}, cmp.Or(err, refuse("%w", errNoOrderLeft))
+	}
+	for _, o := range open {
+		o.isTried = false
 	}
 	carrying := s.client.carrying(at, state, open)
 	carrying.signed = func() {
@@ -171,9 +188,16 @@ func (s *submission) admit(ctx context.Context, at *view, state ledgerState) err
 	for _, o := range fresh {
 		held := found.funds[o.From]
 		err := cmp.Or(o.checkBridge(at, state), o.checkForBatch(at), found.judge(o.From, o.Order))
+		if err != nil {
+			o.obstacle, _ = (&judgement{conditions: new(*found), from: o.From, left: held.balance}).admit(o.Order)
+		}
 		if first, isKnown := lowest[o.From]; err == nil && isKnown {
 			err = checkWindowSpan(first, o.Numbered.Number)
 		}
+		if err == nil && o.compact != nil {
+			err = o.checkCompact(at, state, held)
+		}
+		o.spare = held.balance - min(held.balance, o.Amount)
 		// A sender that pays itself without having shown a key may yet get code, so it is checked again.
 		if o.isAdmitted = o.compact != nil || o.To != o.From; err == nil && !o.isAdmitted && held.hasCode {
 			o.isAdmitted, err = s.client.checkOwnAddress(ctx, at, accountOf(s.payer), o.From, o.Order)
@@ -181,6 +205,9 @@ func (s *submission) admit(ctx context.Context, at *view, state ledgerState) err
 		// SECURITY: only a compact order's signature has been verified, and a forged order must not crowd out a true one.
 		if o.refusal = err; err == nil && o.compact != nil {
 			held.balance -= o.Amount
+			for spender := range held.allowed {
+				held.allowed[spender] -= o.Amount
+			}
 			found.funds[o.From] = held
 			if _, isKnown := lowest[o.From]; !isKnown {
 				lowest[o.From] = o.Numbered.Number

@@ -72,7 +72,7 @@ func (v *view) readOldSingles(ctx context.Context, p page, into logged) error {
 	found, err := version1.SentIn(ctx, v.Bridge, v.head.Hash, p.owner, p.last)
 	for _, sent := range slices.Backward(found) { // Version 1 let a later batch use a reference again.
 		for _, payment := range sent.Payments {
-			into.payments[ownRef{p.owner, payment.Ref}] = oldPayment(sent, payment)
+			into.payments[ownRef{p.owner, payment.Ref}] = loggedPayment{payment: oldPayment(sent, payment)}
 		}
 	}
 	return err

@@ -31,11 +31,12 @@ type view struct {
 	// good only for sending.
 	isAlone bool
 
-	states memo[struct{}, ledgerState]
-	rules  memo[struct{}, protocol.Confirmations]
-	funds  memo[common.Address, funds]
-	pages  memo[page, logged]
-	links  memo[common.Address, ChainEnd]
+	states  memo[struct{}, ledgerState]
+	rules   memo[struct{}, protocol.Confirmations]
+	funds   memo[common.Address, funds]
+	pages   memo[page, logged]
+	links   memo[common.Address, ChainEnd]
+	headers memo[uint64, ethrpc.Header]
 }
 
 // ledgerState is the state of one ledger's contracts.
@@ -106,6 +107,23 @@ func (v *view) rule(ctx context.Context) (protocol.Confirmations, error) {
 		rule, err = v.Finality(ctx, state.Status, v.head.Number)
 		return rule, v.named(err)
 	})
+}
+
+// header reads a block of the view's branch once.
+func (v *view) header(ctx context.Context, number uint64) (ethrpc.Header, error) {
+	return v.headers.get(ctx, number, func() (ethrpc.Header, error) {
+		header, err := v.RPC.HeaderByNumber(ctx, number)
+		return header, v.named(err)
+	})
+}
+
+// follows reports whether a block is the view's, or an ancestor of it.
+func (v *view) follows(ctx context.Context, block ethrpc.Header) (bool, error) {
+	if block.Hash == (common.Hash{}) || block.Number+1 >= v.head.Number {
+		return block.Hash == v.head.Hash || block.Hash == v.head.Parent, nil
+	}
+	header, err := v.header(ctx, block.Number)
+	return header.Hash == block.Hash, err
 }
 
 // inquiry is some questions, and what to do with their answers.

@@ -32,3 +32,9 @@ type Plan struct {
 	// Waiting says why the rest of the queue cannot go now, if it cannot.
 	Waiting payments.Reason
 }
+
+// Explainer is a Carrier that can say why the ledger does not take a member of a batch.
+type Explainer interface {
+	// Obstacle returns the zero Reason if the member is expected in a block. It is called from any goroutine.
+	Obstacle(seq int64) payments.Reason
+}

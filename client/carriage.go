@@ -1,0 +1,189 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/protocol"
+)
+
+// longestRetry is the longest pause between two trial runs of an order that the ledger passes over.
+const longestRetry = time.Minute
+
+// Reports are what Carry tells its caller, one at a time.
+type Reports struct {
+	// PassedOver says why the ledger would not take an order. The error is nil once that no longer holds.
+	PassedOver func(id int64, why error)
+	// Trouble says why the batch as a whole could not be sent. It is tried again.
+	Trouble func(error)
+	// Done is called once final blocks show of each order that it is paid as signed, or that it never can be.
+	Done func(unpaid []int64)
+}
+
+// retries is what Carry remembers about an order.
+type retries struct {
+	judgedAt common.Hash // a block at which it is unused
+	foundAt  uint64      // the height of its last look-up
+	rounds   int         // how many have sent it
+	pause    time.Duration
+	retryAt  time.Time // when its refusal is forgotten, or zero if that has yet to be reported
+}
+
+// Carry starts to send a batch that Judge has returned, in this process or an earlier one, and returns at once. Only ctx stops it.
+//
+// An order that has been sent is public, and anyone can have it paid until its time is up. So one that the ledger passes over stays
+// in its batch until then. It is sent again only after a trial run has succeeded, and only a few times.
+func (s *Sponsor) Carry(ctx context.Context, offers []*Offer, reports Reports) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, o := range offers {
+		o.order.isAdmitted = true
+		o.isPending.Store(true)
+		s.carried[o.order.From] = append(s.carried[o.order.From], o)
+	}
+	go (&carriage{Sponsor: s, Reports: reports, offers: slices.Clone(offers)}).run(ctx)
+}
+
+func (s *Sponsor) forget(o *Offer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	from := o.order.From
+	if s.carried[from] = slices.DeleteFunc(s.carried[from], func(other *Offer) bool { return other == o }); len(s.carried[from]) == 0 {
+		delete(s.carried, from)
+	}
+}
+
+// carriage is one call of Carry.
+type carriage struct {
+	*Sponsor
+	Reports
+	offers []*Offer // whose ends are not final
+	unpaid []int64
+	seen   ethrpc.Header // where most nodes last confirmed the uses that have been found
+}
+
+func (c *carriage) run(ctx context.Context) {
+	for {
+		_, _, err := c.client.ensure(ctx, c.client.source(c.direction), c.payer, idempotentCall{
+			done: func(at *view) (bool, error) { return c.look(ctx, at) },
+			next: func(at *view) (step, error) {
+				defer c.reportRefusals()
+				return c.submissionOf(c.offers).next(ctx, at)
+			},
+			final: func(*view) (bool, error) { return !slices.ContainsFunc(c.offers, (*Offer).isUsed), nil },
+		})
+		if ctx.Err() != nil {
+			return
+		} else if len(c.offers) == 0 {
+			c.Done(c.unpaid)
+			return
+		}
+		if !sleep(ctx, c.endRound(err)) {
+			return
+		}
+	}
+}
+
+func (o *Offer) isUsed() bool { return o.order.found.State != "" && o.order.found.isUsed() }
+
+// endRound gives up on the orders that have cost too much, and returns how long to wait for the next round.
+func (c *carriage) endRound(err error) time.Duration {
+	isFailing, pause := errors.Is(err, ErrFailingAuthorization), longestRetry
+	if err != nil && !isFailing && !errors.Is(err, errNoOrderLeft) {
+		c.Trouble(err)
+	}
+	for _, o := range c.offers {
+		if o.order.wasSent && !o.isUsed() && (isFailing || o.order.refusal != nil) {
+			if o.rounds++; o.rounds == maxSponsoredFailures || o.order.refusal == nil {
+				o.order.refusal, o.retryAt = ErrFailingAuthorization, time.Time{}
+			}
+		}
+		o.order.wasSent, pause = false, min(pause, time.Until(o.retryAt))
+	}
+	c.reportRefusals()
+	return max(pause, recheckEvery)
+}
+
+func (c *carriage) reportRefusals() {
+	for _, o := range c.offers {
+		if o.order.refusal != nil && o.retryAt.IsZero() {
+			o.pause = min(2*o.pause+recheckEvery, longestRetry)
+			o.retryAt = time.Now().Add(o.pause)
+			c.PassedOver(o.ID, reasonOf(o.order.refusal))
+		}
+		o.isPending.Store(o.order.refusal == nil && !o.isUsed())
+	}
+}
+
+// look reports whether nothing is to be sent at a block. It asks again about a used reference only after a reorg.
+func (c *carriage) look(ctx context.Context, at *view) (isDone bool, _ error) {
+	stands, err := at.follows(ctx, c.seen)
+	if err != nil {
+		return false, err
+	}
+	asked := slices.DeleteFunc(slices.Clone(c.offers), func(o *Offer) bool {
+		return o.isUsed() && stands || !o.isUsed() && o.judgedAt == at.head.Hash
+	})
+	if err := lookUpOffers(ctx, at, asked); err != nil {
+		return false, err
+	}
+	if c.seen = at.head; at.isAlone {
+		c.seen = ethrpc.Header{}
+	} else if err := c.settle(ctx, at); err != nil {
+		return false, err
+	}
+	for _, o := range c.offers {
+		switch isDue := o.order.refusal != nil && time.Now().After(o.retryAt); {
+		case o.isUsed() && o.order.refusal != nil:
+			o.order.refusal, o.retryAt = nil, time.Time{}
+		case !o.isUsed() && o.order.ValidBefore <= at.head.Time && (isDue || o.order.refusal == nil):
+			o.order.refusal, o.retryAt = ErrTimeUp, time.Time{}
+		case isDue && errors.Is(o.order.refusal, ErrFailingAuthorization):
+			o.retryAt = time.Time{}
+		case isDue:
+			o.order.refusal, o.retryAt = nil, time.Time{}
+		}
+	}
+	c.reportRefusals()
+	return !slices.ContainsFunc(c.offers, func(o *Offer) bool { return o.isPending.Load() }), nil
+}
+
+// settle lets go of the orders whose ends are final.
+func (c *carriage) settle(ctx context.Context, at *view) error {
+	rule, err := at.rule(ctx)
+	if err != nil {
+		return err
+	}
+	final, err := at.header(ctx, rule.FinalBlock(protocol.Lanes-1, at.head.Number))
+	if err != nil {
+		return err
+	}
+	state, _ := at.state(ctx) // rule has read it.
+	limits := state.Limits()
+	c.offers = slices.DeleteFunc(c.offers, func(o *Offer) (isFinal bool) {
+		switch {
+		case o.isPaid():
+			isFinal = rule.FinalAt(limits.LaneOf(o.order.Amount), o.order.found.Payment.Block) <= at.head.Number
+		case o.isUsed():
+			isFinal = o.foundAt <= final.Number
+		default:
+			isFinal = o.order.ValidBefore <= final.Time
+		}
+		if !isFinal {
+			return false
+		}
+		if c.forget(o); !o.isPaid() {
+			c.unpaid = append(c.unpaid, o.ID)
+		}
+		if o.pause > 0 {
+			c.PassedOver(o.ID, nil)
+		}
+		return true
+	})
+	return nil
+}

@@ -1,0 +1,261 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
+)
+
+// Sponsor is SubmitBatch for a service with a steady stream of orders, which stores each batch between judging and sending it.
+// Unlike separate calls of SubmitBatch, its batches respect each other's funds and windows, and are sent until they are final.
+type Sponsor struct {
+	client    *Client
+	payer     Key
+	direction protocol.Direction
+
+	mu      sync.Mutex
+	carried map[common.Address][]*Offer // by sender, until their ends are final
+}
+
+// NewSponsor returns a Sponsor for the orders of one direction.
+func (c *Client) NewSponsor(payer Key, direction protocol.Direction) *Sponsor {
+	return &Sponsor{client: c, payer: payer, direction: direction, carried: map[common.Address][]*Offer{}}
+}
+
+// Offer is a signed order in the hands of a Sponsor.
+type Offer struct {
+	ID int64 // the caller's own
+	// Err is why Judge has put the order in no batch, or nil if the order is paid as signed in a final block.
+	Err error
+	// Wait is set if Err may pass, and says when to judge the order again.
+	Wait time.Duration
+
+	order     submitted
+	isPending atomic.Bool // It is expected to take its amount in a coming block.
+	retries
+}
+
+// Offer wraps an order. isProved means that the caller has checked IsSignedByKey, which is too costly to repeat.
+func (s *Sponsor) Offer(id int64, a Authorization, isProved bool) *Offer {
+	return &Offer{ID: id, order: submitted{Authorization: a, compact: s.client.compactForm(a, isProved)}}
+}
+
+// Obstacle returns the kind of Err, or "".
+func (o *Offer) Obstacle() Obstacle { return o.order.obstacle }
+
+// Order returns what was signed.
+func (o *Offer) Order() Authorization { return o.order.Authorization }
+
+// These are among the errors of an Offer.
+var (
+	ErrTimeUp      = errors.New("its time is up, so the sender must authorize the order again")
+	ErrOutOfTurn   = errors.New("it waits for its sender's earlier orders")
+	ErrNotAccepted = errors.New("no order can be sent now") // Judge returns it.
+)
+
+// WindowNumber is a number in an account's window.
+type WindowNumber struct {
+	Owner  common.Address
+	Number uint64
+}
+
+// Promised returns those of some numbers for which the caller has an order that it has yet to send.
+type Promised func(context.Context, []WindowNumber) ([]WindowNumber, error)
+
+// Judge returns the offers that can be sent now, in batches for Carry, and sets Err in the others. It signs nothing.
+func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised) (batches [][]*Offer, _ error) {
+	both, err := s.client.look(ctx)
+	if err != nil {
+		return nil, err
+	}
+	at := both[s.direction.Source()]
+	if at.behind != nil {
+		return nil, at.behind
+	}
+	ends, err := s.client.takeSnapshot(ctx, s.direction, both)
+	if err != nil {
+		return nil, err
+	}
+	if err := ends.checkOpen(); err != nil && (s.direction != protocol.Deposits || !ends.isWindingDown()) {
+		return nil, fmt.Errorf("%w: %s", ErrNotAccepted, reasonOf(err).Error())
+	}
+	if offers, err = s.keepUnused(ctx, at, offers); err == nil {
+		offers, err = s.keepInTurn(ctx, at, offers, promised)
+	}
+	if err != nil {
+		return nil, err
+	}
+	state, _ := at.state(ctx) // takeSnapshot has read it.
+	offerOf := make(map[*submitted]*Offer, len(offers))
+	for _, o := range offers {
+		offerOf[&o.order] = o
+	}
+	all := s.submissionOf(offers)
+	sortByTurn(all.orders)
+	if err := all.admit(ctx, at, state); err != nil {
+		return nil, err
+	}
+	for _, o := range offers {
+		if o.order.refusal == nil && o.order.spare < s.pendingOf(o.order.From) {
+			o.order.refusal = fmt.Errorf("%w, which may leave too little for it", ErrOutOfTurn)
+		}
+	}
+	for _, orders := range s.client.pack(all.open()) {
+		part := &submission{client: s.client, payer: s.payer, orders: orders}
+		if orders[0].compact == nil { // admit has made all of the contract's checks of a compact order.
+			if err := part.refuseFailing(ctx, at, state); err != nil {
+				return nil, err
+			}
+		}
+		var batch []*Offer
+		for _, o := range part.open() {
+			o.isTried, batch = true, append(batch, offerOf[o])
+			offerOf[o].judgedAt = at.head.Hash
+		}
+		if len(batch) > 0 {
+			batches = append(batches, batch)
+		}
+	}
+	for _, o := range offers {
+		if err := o.order.refusal; errors.Is(err, ErrRefused) {
+			if o.Err = reasonOf(err); o.Obstacle() == CapsFull && !errors.Is(err, ErrTimeUp) {
+				o.Wait = reviewAfter
+			}
+		} else if err != nil {
+			o.Err, o.Wait = err, recheckEvery
+		}
+	}
+	return batches, nil
+}
+
+func (s *Sponsor) submissionOf(offers []*Offer) *submission {
+	orders := make([]*submitted, len(offers))
+	for i, o := range offers {
+		orders[i] = &o.order
+	}
+	return &submission{client: s.client, payer: s.payer, orders: orders}
+}
+
+// keepUnused returns the valid offers whose references are unused.
+func (s *Sponsor) keepUnused(ctx context.Context, at *view, offers []*Offer) (unused []*Offer, _ error) {
+	offers = slices.DeleteFunc(slices.Clone(offers), func(o *Offer) bool {
+		o.Err = reasonOf(o.order.validate(s.client.deployment))
+		return o.Err != nil
+	})
+	if err := lookUpOffers(ctx, at, offers); err != nil {
+		return nil, err
+	}
+	for _, o := range offers {
+		if !o.order.found.isUsed() {
+			unused = append(unused, o)
+			continue
+		}
+		used := []claim{o.order.found}
+		if err := at.markFinal(ctx, used); err != nil {
+			return nil, err
+		}
+		used[0].Conflict = used[0].State == Paid && !o.isPaid()
+		if cause := (&UsedError{usesOf(used)}); !used[0].Final {
+			o.Err, o.Wait = fmt.Errorf("%w, %w", cause, errNotFinal), 3*recheckEvery
+		} else if !o.isPaid() {
+			o.Err = cause
+		}
+	}
+	return unused, nil
+}
+
+func lookUpOffers(ctx context.Context, at *view, offers []*Offer) error {
+	asked := make([]claim, len(offers))
+	for i, o := range offers {
+		asked[i] = claimOf(o.order.From, ReferenceOf(o.order.Order))
+	}
+	found, err := at.lookUpBehind(ctx, asked)
+	for i := 0; err == nil && i < len(offers); i++ {
+		offers[i].order.found, offers[i].foundAt = found[i], at.head.Number
+	}
+	return err
+}
+
+// isPaid reports whether the last look found the order paid as it was signed.
+func (o *Offer) isPaid() bool {
+	paid := o.order.found.Payment
+	return paid != nil && paid.To == o.order.To && paid.Amount == o.order.Amount && !paid.Instant && paid.Spelling == ""
+}
+
+// keepInTurn returns the offers whose numbers their windows would take, and that would make no other order expire.
+// Using a number makes those expire that are 64 or more below it.
+func (s *Sponsor) keepInTurn(ctx context.Context, at *view, offers []*Offer, promised Promised) ([]*Offer, error) {
+	highest := map[common.Address]uint64{}
+	for _, o := range offers {
+		if number, isInWindow := o.order.windowNumber(); isInWindow && number >= windowSize {
+			highest[o.order.From] = max(highest[o.order.From], number)
+		}
+	}
+	windows, err := at.windowsOf(ctx, slices.Collect(maps.Keys(highest)))
+	if err != nil {
+		return nil, err
+	}
+	var atRisk []WindowNumber
+	lowest := map[common.Address]uint64{} // that must stay in the window
+	for owner, window := range windows {
+		top := uint64(window.Highest)
+		lowest[owner] = s.lowestCarried(owner, top+1)
+		for back := range min(windowSize, top+1) {
+			if window.Used>>back&1 == 0 && top-back+windowSize <= highest[owner] {
+				atRisk = append(atRisk, WindowNumber{owner, top - back})
+			}
+		}
+	}
+	if len(atRisk) > 0 {
+		if atRisk, err = promised(ctx, atRisk); err != nil {
+			return nil, err
+		}
+	}
+	for _, kept := range atRisk {
+		lowest[kept.Owner] = min(lowest[kept.Owner], kept.Number)
+	}
+	return slices.DeleteFunc(offers, func(o *Offer) bool {
+		number, isInWindow := o.order.windowNumber()
+		if first := lowest[o.order.From]; isInWindow && number >= first+windowSize {
+			const longestWait = 30
+			o.Err = fmt.Errorf("%w: its number, %d, does not fit one window of %d with %d", ErrOutOfTurn, number, windowSize, first)
+			o.Wait = time.Duration(min((number-first)/windowSize, longestWait)) * recheckEvery
+			if o.order.ValidBefore <= at.head.Time {
+				o.Err, o.Wait = ErrTimeUp, 0
+			}
+		}
+		return o.Err != nil
+	}), nil
+}
+
+// lowestCarried returns the lowest number of a window that a reorg could leave unpaid, or limit if that is lower.
+func (s *Sponsor) lowestCarried(owner common.Address, limit uint64) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, o := range s.carried[owner] {
+		if number, isInWindow := o.order.windowNumber(); isInWindow {
+			limit = min(limit, number)
+		}
+	}
+	return limit
+}
+
+func (s *Sponsor) pendingOf(owner common.Address) (total protocol.Amount) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, o := range s.carried[owner] {
+		if o.isPending.Load() {
+			total += o.order.Amount
+		}
+	}
+	return total
+}

@@ -1,0 +1,164 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// unlikelyFor is how many blocks pass between two looks for a payment that is not expected.
+const unlikelyFor = 16
+
+// Tracked is a payment that a Tracker is asked about.
+type Tracked struct {
+	From, To  common.Address
+	Amount    protocol.Amount
+	Ref       common.Hash
+	IsInstant bool
+	// IsUnlikely means that no transaction is known to be on its way to pay it.
+	IsUnlikely bool
+	// ID and Block say where it was last seen, if anywhere, which saves a search.
+	ID    transfer.ID
+	Block uint64
+}
+
+// Track calls report with the index and the transfer of each of some payments from one ledger, in any order. A payment that is in no
+// block is Pending. An instant payment has no ID, and is Released by its own transaction. If Track fails, the reports are void.
+// The answers are as of the blocks of the last Advance, which must reach least.
+func (t *Tracker) Track(
+	ctx context.Context, source protocol.Side, least transfer.MinBlock, payments []Tracked, report func(int, *transfer.Transfer),
+) (*Watch, error) {
+	ledgers, now := t.ledgers(), time.Now()
+	tr := &tracking{tracer: tracer{client: t.client}, side: source, payments: payments, watch: new(Watch)}
+	var blocks [len(protocol.Sides)]transfer.Block
+	isCrossing := slices.ContainsFunc(payments, func(p Tracked) bool { return !p.IsInstant })
+	for _, side := range protocol.Sides {
+		v := ledgers[side].view
+		if (isCrossing || side == source) && (v == nil || v.head.Number < least[side]) {
+			return nil, fmt.Errorf("%w until the nodes show %s block %d", ErrCannotTell, t.client.deployment.Name(side), least[side])
+		} else if v != nil {
+			blocks[side] = transfer.Block{Number: v.head.Number, Hash: v.head.Hash, Time: v.head.Time}
+		}
+		tr.views[side], tr.watch.sides[side].forks = v, len(ledgers[side].forks)
+	}
+	asOf, debts := transfer.NewAsOf(blocks[protocol.Ashgrove], blocks[protocol.Brindle]), ledgers[protocol.Ashgrove].debts
+	var current transfer.Transfer
+	tr.report = func(i int, found transfer.Transfer) {
+		if current = found; found.ID.Valid() {
+			tr.watch.add(&current, &debts, now)
+		}
+		current.AsOf = asOf
+		report(i, &current)
+	}
+	var seen []spot
+	var unseen []int
+	for i, p := range payments {
+		if p.ID.Valid() {
+			seen = append(seen, spot{entryID{p.ID.Lane, p.ID.Number}, p.Block, i})
+		} else {
+			unseen = append(unseen, i)
+		}
+	}
+	moved, err := tr.describe(ctx, seen)
+	if err == nil {
+		seen, err = tr.locate(ctx, append(unseen, moved...))
+	}
+	if err == nil {
+		moved, err = tr.describe(ctx, seen)
+	}
+	if err == nil && len(moved) > 0 {
+		err = fmt.Errorf("the reference %s is paid: %w", payments[moved[0]].Ref, errNoLog)
+	}
+	return tr.watch, err
+}
+
+// tracking is one call of Track.
+type tracking struct {
+	tracer
+	side     protocol.Side
+	payments []Tracked
+	watch    *Watch
+	report   func(int, transfer.Transfer)
+}
+
+// spot is where a payment was seen.
+type spot struct {
+	entryID
+	block uint64
+	index int // among the payments
+}
+
+// describe reports the payments that are still where they were seen, and returns the others.
+func (tr *tracking) describe(ctx context.Context, seen []spot) (moved []int, _ error) {
+	if len(seen) == 0 {
+		return nil, nil
+	}
+	s, err := tr.snapshot(ctx, tr.side.Outbound())
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(seen, func(a, b spot) int { return cmp.Or(cmp.Compare(a.lane, b.lane), cmp.Compare(a.number, b.number)) })
+	for _, at := range seen {
+		s.through[at.lane] = at.number
+	}
+	for _, at := range seen {
+		p := tr.payments[at.index]
+		entry, err := s.entry(ctx, at.lane, at.number, at.block)
+		if err != nil && !errors.Is(err, errNoLog) {
+			return nil, err
+		}
+		if entry.Owner != p.From || entry.Ref != p.Ref || entry.Recipient != p.To || entry.Amount != p.Amount {
+			moved = append(moved, at.index)
+			continue
+		}
+		found, err := tr.trace(ctx, tr.side.Outbound(), entry)
+		if err != nil {
+			return nil, err
+		}
+		tr.report(at.index, found)
+	}
+	return moved, nil
+}
+
+// locate finds payments by their references. It reports those that are in no outbox, and returns the others.
+func (tr *tracking) locate(ctx context.Context, indexes []int) (seen []spot, _ error) {
+	v, asked := tr.views[tr.side], make([]claim, len(indexes))
+	for n, i := range indexes {
+		asked[n].ownRef = ownRef{tr.payments[i].From, tr.payments[i].Ref}
+	}
+	found, err := v.lookUpBehind(ctx, asked)
+	if err != nil {
+		return nil, err
+	}
+	rule, err := v.rule(ctx)
+	if err != nil {
+		return nil, err
+	}
+	state, _ := v.state(ctx) // rule has read it.
+	for n, i := range indexes {
+		switch p, paid := tr.payments[i], found[n].Payment; {
+		case paid == nil || paid.To != p.To || paid.Amount != p.Amount || paid.Instant != p.IsInstant || paid.OtherBridge != common.Address{}:
+			next := v.head.Number + 1
+			if p.IsUnlikely {
+				next += unlikelyFor
+			}
+			lower(&tr.watch.sides[tr.side].height, next)
+			tr.report(i, transfer.Describe(transfer.Facts{Inclusion: transfer.InMempool, ID: transfer.ID{Direction: tr.side.Outbound()}}))
+		case paid.Instant:
+			tx := transfer.NewTx(paid.Tx, paid.Block, v.head.Number, rule.Required(state.Limits().LaneOf(min(p.Amount, state.Limits().Max())), paid.Block))
+			tr.watch.awaitFinal(tr.side, &tx)
+			tr.report(i, transfer.Transfer{Stage: transfer.Released, Sender: p.From, Recipient: p.To, Amount: p.Amount, Source: tx, Destination: &tx})
+		default:
+			seen = append(seen, spot{found[n].entry, paid.Block, i})
+		}
+	}
+	return seen, nil
+}

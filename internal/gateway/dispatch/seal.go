@@ -1,0 +1,132 @@
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/gateway/store"
+	"trestle.example/trestle/internal/service"
+)
+
+const (
+	// pollEvery is how often a queue is read. Payments come through every replica, so only the database knows of them all.
+	pollEvery = 50 * time.Millisecond
+	// restFor is how long a queue is left alone after an attempt that moved nothing.
+	restFor = 500 * time.Millisecond
+)
+
+var (
+	forBlocks    = payments.Reason{Code: "ledger_busy", Message: "Earlier batches are still waiting for a block."}
+	forNodes     = payments.Reason{Code: "ledger_unreachable", Message: "The gateway cannot read the ledgers."}
+	forScreening = payments.Reason{Code: "screening_unavailable", Message: "The screening hook gives no valid answer."}
+)
+
+// sealFor seals the queues of one carrier, until ctx ends.
+func (l *leader) sealFor(ctx context.Context, carrier Carrier) {
+	var queues []*queue
+	for _, route := range carrier.Routes() {
+		queues = append(queues, &queue{leader: l, route: route, packing: packings[route], screen: screen{Screener: l.options.Screen}})
+	}
+	again := service.NewWake()
+	service.Loop(ctx, l.options.Log.With("task", "seal"), again, pollEvery, func(ctx context.Context) (failures error) {
+		for _, q := range queues {
+			if time.Now().After(q.restUntil) {
+				if q.failure = q.step(ctx, again); q.failure != nil {
+					q.restUntil = time.Now().Add(restFor)
+				}
+			}
+			if q.failure != nil {
+				failures = errors.Join(failures, fmt.Errorf("%s: %w", q.route, q.failure))
+			}
+		}
+		return failures
+	})
+}
+
+// queue is the sealing of one route.
+type queue struct {
+	*leader
+	packing
+	route  store.Route
+	screen screen
+
+	restUntil time.Time
+	failure   error            // of the last step
+	waiting   *payments.Reason // as it is stored, if that is known
+}
+
+// step seals what is due. It pokes again if there may be more.
+func (q *queue) step(term context.Context, again service.Wake) error {
+	ctx, cancel := context.WithTimeout(term, stepTimeout)
+	defer cancel()
+	newest, blockTime := q.tracker.Pace(q.route.Source())
+	if q.follower.inFlight(q.route) >= mostInFlight(blockTime) {
+		return q.setWaiting(ctx, forBlocks)
+	}
+	began := time.Now()
+	queued, err := q.term.Queued(ctx, q.route, q.page)
+	if err != nil {
+		return err
+	} else if len(queued) == 0 {
+		return q.setWaiting(ctx, payments.Reason{})
+	}
+	cutOff := q.cutOff(began, newest, blockTime)
+	if whole := len(queued) - len(queued)%q.full; !slices.ContainsFunc(queued[whole:], func(p store.Payment) bool { return p.Created.Before(cutOff) }) {
+		queued = queued[:whole]
+	}
+	if len(queued) == 0 {
+		return nil
+	}
+	plan, err := q.plan(ctx, queued)
+	if err != nil || len(plan.Batches)+len(plan.Verdicts) == 0 {
+		q.restUntil = time.Now().Add(restFor)
+		return errors.Join(err, q.setWaiting(ctx, plan.Waiting))
+	}
+	sealed, err := q.term.Seal(ctx, plan.Batches, plan.Verdicts)
+	if errors.Is(err, store.ErrChanged) {
+		return nil
+	} else if err != nil {
+		q.end(fmt.Errorf("seal %s: %w", q.route, err)) // The commit may have happened, and only a new term reads the batches again.
+		return err
+	}
+	for _, batch := range sealed {
+		q.adopt(term, batch)
+	}
+	q.metrics.noteSealed(q.route, plan, time.Since(began))
+	if len(queued) == q.page {
+		again.Poke()
+	}
+	return q.setWaiting(ctx, plan.Waiting)
+}
+
+// plan screens some payments, and has the carrier judge those that pass. Its Waiting is set after an error too.
+func (q *queue) plan(ctx context.Context, queued []store.Payment) (plan Plan, _ error) {
+	allowed, verdicts, err := q.screen.sift(ctx, queued)
+	if err != nil {
+		q.metrics.screeningFailures.Inc()
+		return Plan{Waiting: forScreening}, err
+	}
+	if len(allowed) > 0 {
+		if plan, err = q.carriers[q.route].Plan(ctx, q.route, allowed); err != nil {
+			return Plan{Waiting: forNodes}, err
+		}
+	}
+	plan.Verdicts = append(plan.Verdicts, verdicts...)
+	return plan, nil
+}
+
+func (q *queue) setWaiting(ctx context.Context, reason payments.Reason) error {
+	if q.waiting != nil && *q.waiting == reason {
+		return nil
+	}
+	q.waiting = nil
+	err := q.term.SetWaiting(ctx, q.route, reason)
+	if err == nil {
+		q.waiting = &reason
+	}
+	return err
+}
