@@ -101,7 +101,7 @@ func (p *position) advance(snapshot *index.Snapshot, account *common.Address, ou
 	}
 	defer func() { p.wasFull = out.isFull }()
 	for range readsPerBody {
-		changes, next, err := snapshot.Changes(p.cursor, account, max(out.maxBytes/readsPerBody/leastEventBytes, 1))
+		changes, next, err := snapshot.Changes(p.cursor, account, max(out.MaxBytes/readsPerBody/leastEventBytes, 1))
 		if err != nil {
 			return err
 		}
@@ -116,7 +116,7 @@ func (p *position) advance(snapshot *index.Snapshot, account *common.Address, ou
 		}
 		p.moveTo(next)
 	}
-	return p.addLists(snapshot, out, len(out.events) > 0)
+	return p.addLists(snapshot, out, !out.IsEmpty())
 }
 
 func (p *position) addLists(snapshot *index.Snapshot, out *outgoing, hasRequest bool) error {

@@ -115,6 +115,6 @@ func (s *server) registerGauges(registry prometheus.Registerer) {
 	}
 	for _, sender := range s.webhooks {
 		gauge("webhook_failures", "The attempts in a row that have failed.", prometheus.Labels{"webhook": sender.Name},
-			func() float64 { return float64(sender.failures.Load()) })
+			func() float64 { return float64(sender.Failures.Load()) })
 	}
 }

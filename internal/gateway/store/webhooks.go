@@ -46,7 +46,10 @@ func (f *Feed) Save(ctx context.Context, position int64) error {
 func (s *Store) WebhookLag(ctx context.Context, name string) (time.Duration, error) {
 	return reading(ctx, s, func(t *session) (time.Duration, error) {
 		since, err := t.firstEventAfter(t.state.Webhooks[name])
-		return time.Duration(t.now-cmp.Or(since, t.now)) * time.Microsecond, err
+		if since == 0 {
+			return 0, err
+		}
+		return time.Duration(max(t.now-since, 1)) * time.Microsecond, err
 	})
 }
 
