@@ -21,8 +21,10 @@ type Reports struct {
 	PassedOver func(id int64, why error)
 	// Trouble says why the batch as a whole could not be sent. It is tried again.
 	Trouble func(error)
-	// Done is called once final blocks show of each order that it is paid as signed, or that it never can be.
-	Done func(unpaid []int64)
+	// Unpaid names orders of which final blocks show that they can never be paid.
+	Unpaid func(ids []int64)
+	// Done is called once final blocks show that all the others are paid as signed.
+	Done func()
 }
 
 // retries is what Carry remembers about an order.
@@ -62,8 +64,7 @@ func (s *Sponsor) forget(o *Offer) {
 type carriage struct {
 	*Sponsor
 	Reports
-	offers []*Offer // whose ends are not final
-	unpaid []int64
+	offers []*Offer      // whose ends are not final
 	seen   ethrpc.Header // where most nodes last confirmed the uses that have been found
 }
 
@@ -80,7 +81,7 @@ func (c *carriage) run(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		} else if len(c.offers) == 0 {
-			c.Done(c.unpaid)
+			c.Done()
 			return
 		}
 		if !sleep(ctx, c.endRound(err)) {
@@ -165,6 +166,7 @@ func (c *carriage) settle(ctx context.Context, at *view) error {
 	}
 	state, _ := at.state(ctx) // rule has read it.
 	limits := state.Limits()
+	var unpaid []int64
 	c.offers = slices.DeleteFunc(c.offers, func(o *Offer) (isFinal bool) {
 		switch {
 		case o.isPaid():
@@ -178,12 +180,15 @@ func (c *carriage) settle(ctx context.Context, at *view) error {
 			return false
 		}
 		if c.forget(o); !o.isPaid() {
-			c.unpaid = append(c.unpaid, o.ID)
+			unpaid = append(unpaid, o.ID)
 		}
 		if o.pause > 0 {
 			c.PassedOver(o.ID, nil)
 		}
 		return true
 	})
+	if len(unpaid) > 0 {
+		c.Unpaid(unpaid)
+	}
 	return nil
 }

@@ -29,6 +29,7 @@ type leader struct {
 type carried struct {
 	number int64
 	unpaid []int64
+	store  func(ctx context.Context, number int64, unpaid []int64) error
 }
 
 func newLeader(d *Dispatcher, term *store.Term, end context.CancelCauseFunc) *leader {
@@ -47,6 +48,9 @@ func (l *leader) start(ctx context.Context) error {
 		for _, route := range carrier.Routes() {
 			l.carriers[route] = carrier
 		}
+		if releaser, releases := carrier.(Releaser); releases {
+			releaser.OnUnpaid(func(number int64, unpaid []int64) { l.note(carried{number, unpaid, l.term.Release}) })
+		}
 	}
 	for after, isLast := int64(0), false; !isLast; {
 		page, err := l.options.Store.OpenBatches(ctx, after, batchesPerPage)
@@ -54,7 +58,7 @@ func (l *leader) start(ctx context.Context) error {
 			return fmt.Errorf("read the open batches: %w", err)
 		}
 		for _, batch := range page {
-			l.adopt(ctx, batch)
+			l.take(ctx, batch)
 			after = batch.Number
 		}
 		isLast = len(page) < batchesPerPage
@@ -67,16 +71,20 @@ func (l *leader) start(ctx context.Context) error {
 	return nil
 }
 
-// adopt has a batch that is on disk sent and followed.
-func (l *leader) adopt(ctx context.Context, batch store.Batch) {
-	l.follower.add(batch)
-	if number := batch.Number; !batch.IsCarried {
-		l.carriers[batch.Route].Carry(ctx, batch, func(unpaid []int64) {
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			l.carried = append(l.carried, carried{number, unpaid})
-		})
+// take has batches that are on disk sent and followed.
+func (l *leader) take(ctx context.Context, batches ...store.Batch) {
+	for _, batch := range batches {
+		l.follower.add(batch)
+		if number := batch.Number; !batch.IsCarried {
+			l.carriers[batch.Route].Carry(ctx, batch, func(unpaid []int64) { l.note(carried{number, unpaid, l.term.Carried}) })
+		}
 	}
+}
+
+func (l *leader) note(c carried) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.carried = append(l.carried, c)
 }
 
 func (l *leader) storeCarried(ctx context.Context) error {
@@ -85,7 +93,7 @@ func (l *leader) storeCarried(ctx context.Context) error {
 	l.mu.Unlock()
 	for _, c := range waiting {
 		if b := l.follower.find(c.number); b != nil { // Otherwise its members have all ended, and it may have been pruned.
-			if err := l.term.Carried(ctx, c.number, c.unpaid); err != nil {
+			if err := c.store(ctx, c.number, c.unpaid); err != nil {
 				return fmt.Errorf("note that batch %d is sent: %w", c.number, err)
 			} else if len(c.unpaid) > 0 {
 				l.follower.setStale(b, true)

@@ -38,3 +38,9 @@ type Explainer interface {
 	// Obstacle returns the zero Reason if the member is expected in a block. It is called from any goroutine.
 	Obstacle(seq int64) payments.Reason
 }
+
+// Releaser is a Carrier that can tell that some members of a batch are unpaid long before it can tell of the others.
+type Releaser interface {
+	// OnUnpaid is called before any Carry. The carrier passes such members to release, and not to done.
+	OnUnpaid(release func(batch int64, unpaid []int64))
+}

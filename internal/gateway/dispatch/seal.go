@@ -1,10 +1,10 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"trestle.example/trestle/client/payments"
@@ -54,6 +54,7 @@ type queue struct {
 	route  store.Route
 	screen screen
 
+	heldSince time.Time // when the first queued payment was seen, by this replica's clock
 	restUntil time.Time
 	failure   error            // of the last step
 	waiting   *payments.Reason // as it is stored, if that is known
@@ -72,35 +73,48 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 	if err != nil {
 		return err
 	} else if len(queued) == 0 {
+		q.heldSince = time.Time{}
 		return q.setWaiting(ctx, payments.Reason{})
 	}
-	cutOff := q.cutOff(began, newest, blockTime)
-	if whole := len(queued) - len(queued)%q.full; !slices.ContainsFunc(queued[whole:], func(p store.Payment) bool { return p.Created.Before(cutOff) }) {
-		queued = queued[:whole]
+	isMore := len(queued) == q.page
+	if q.heldSince = cmp.Or(q.heldSince, began); !q.heldSince.Before(q.cutOff(began, newest, blockTime)) {
+		queued = queued[:len(queued)-len(queued)%q.full]
 	}
 	if len(queued) == 0 {
 		return nil
 	}
+	// SECURITY: a payment that was made before the database was lost must not be planned again.
+	found, queued, err := q.term.Adopt(ctx, queued)
+	if err != nil {
+		return q.afterFailedSeal(err)
+	}
+	q.take(term, found...)
 	plan, err := q.plan(ctx, queued)
-	if err != nil || len(plan.Batches)+len(plan.Verdicts) == 0 {
+	if err != nil || len(found)+len(plan.Batches)+len(plan.Verdicts) == 0 {
 		q.restUntil = time.Now().Add(restFor)
 		return errors.Join(err, q.setWaiting(ctx, plan.Waiting))
 	}
 	sealed, err := q.term.Seal(ctx, plan.Batches, plan.Verdicts)
-	if errors.Is(err, store.ErrChanged) {
-		return nil
-	} else if err != nil {
-		q.end(fmt.Errorf("seal %s: %w", q.route, err)) // The commit may have happened, and only a new term reads the batches again.
-		return err
+	if err != nil {
+		return q.afterFailedSeal(err)
 	}
-	for _, batch := range sealed {
-		q.adopt(term, batch)
-	}
+	q.take(term, sealed...)
 	q.metrics.noteSealed(q.route, plan, time.Since(began))
-	if len(queued) == q.page {
+	if isMore {
 		again.Poke()
+	} else {
+		q.heldSince = began
 	}
 	return q.setWaiting(ctx, plan.Waiting)
+}
+
+func (q *queue) afterFailedSeal(err error) error {
+	if errors.Is(err, store.ErrChanged) {
+		return nil
+	} else if !errors.Is(err, store.ErrStale) {
+		q.end(fmt.Errorf("seal %s: %w", q.route, err)) // The commit may have happened, and only a new term reads the batches again.
+	}
+	return err
 }
 
 // plan screens some payments, and has the carrier judge those that pass. Its Waiting is set after an error too.

@@ -23,6 +23,7 @@ type Carrier struct {
 	store   *store.Store
 	route   store.Route
 	log     *slog.Logger
+	release func(batch int64, unpaid []int64)
 
 	planned    map[int64]*client.Offer // by Seq, in the batches of the last plan
 	passedOver sync.Map                // a payments.Reason, by Seq
@@ -115,7 +116,7 @@ func (c *Carrier) Carry(ctx context.Context, batch store.Batch, done func(unpaid
 			inherited = append(inherited, m.Seq)
 		}
 	}
-	log := c.log.With("batch", batch.Number)
+	number, log := batch.Number, c.log.With("batch", batch.Number)
 	for len(inherited) > 0 && ctx.Err() == nil {
 		stored, err := c.store.Payments(ctx, inherited)
 		if err != nil {
@@ -131,7 +132,8 @@ func (c *Carrier) Carry(ctx context.Context, batch store.Batch, done func(unpaid
 	c.sponsor.Carry(ctx, offers, client.Reports{
 		PassedOver: c.notePassedOver,
 		Trouble:    func(err error) { log.Warn("cannot send a batch; will retry", "error", err) },
-		Done:       done,
+		Unpaid:     func(seqs []int64) { c.release(number, seqs) },
+		Done:       func() { done(nil) },
 	})
 }
 
@@ -144,6 +146,9 @@ func (c *Carrier) notePassedOver(seq int64, why error) {
 		Code: "passed_over", Message: "The ledger does not take the order now. It fails unless it is paid before its valid_before: " + why.Error(),
 	})
 }
+
+// OnUnpaid implements dispatch.Releaser.
+func (c *Carrier) OnUnpaid(release func(batch int64, unpaid []int64)) { c.release = release }
 
 // Obstacle implements dispatch.Explainer.
 func (c *Carrier) Obstacle(seq int64) payments.Reason {

@@ -85,12 +85,21 @@ func (term *Term) Carried(ctx context.Context, number int64, unpaid []int64) err
 	return term.write(ctx, func(t *session) error { return t.carried(number, unpaid) })
 }
 
+// Release is Carried for a batch that still has other members to send.
+func (term *Term) Release(ctx context.Context, number int64, unpaid []int64) error {
+	return term.write(ctx, func(t *session) error { return t.update(number, false, requeued(unpaid)) })
+}
+
 func (t *session) carried(number int64, unpaid []int64) error {
+	return t.update(number, true, requeued(unpaid))
+}
+
+func requeued(unpaid []int64) map[int64]payments.Progress {
 	changes := map[int64]payments.Progress{}
 	for _, seq := range unpaid {
 		changes[seq] = payments.Progress{Status: payments.Queued}
 	}
-	return t.update(number, true, changes)
+	return changes
 }
 
 // Record stores the progress of some members of a batch, by Seq, and appends an event for each. It passes over a member that has

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
@@ -43,7 +45,7 @@ type tally struct {
 
 // loadState also reads the time, from the one clock that all replicas share.
 func (t *session) loadState() error {
-	clock := "CAST(unixepoch('subsec') * 1000000 AS BIGINT)"
+	clock := "0" // SQLite shares this machine's.
 	if t.store.db.IsPostgres {
 		clock = "CAST(extract(epoch FROM clock_timestamp()) * 1000000 AS BIGINT)"
 	}
@@ -52,6 +54,7 @@ func (t *session) loadState() error {
 	if err := row.Scan(&t.version, &body, &t.now); err != nil {
 		return err
 	}
+	t.now = cmp.Or(t.now, time.Now().UnixMicro())
 	if err := json.Unmarshal(body, &t.state); err != nil {
 		return err
 	}

@@ -1,0 +1,147 @@
+package dispatch_test
+
+import (
+	"fmt"
+	"math/big"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/gateway/store"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/protocol"
+)
+
+// expectTrue compares payments that have crossed the bridge with what a new client says of their transfers.
+func (w *world) expectTrue(ids []store.ID) {
+	w.Helper()
+	c, _ := w.Connect()
+	defer c.Close()
+	for _, id := range ids {
+		p := w.get(id)
+		t := must.Get(c.StatusOf(w.Context(), p.Transfer))
+		if last := t.Leg().Destination; !t.Final() || t.Sender != p.Sender || t.Ref != p.Ref || t.Recipient != p.Recipient || t.Amount != p.Amount ||
+			p.Source != (payments.Tx{Hash: t.Source.Hash, Block: t.Source.Block}) || p.Destination != (payments.Tx{Hash: last.Hash, Block: last.Block}) {
+			w.Fatalf("the gateway says %+v, and the ledgers %+v", p, t)
+		}
+	}
+}
+
+func TestAReorgMovesAPaymentBackOnEitherLedger(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start("a")
+		ids, random := w.accept(w.burn(alice, 1)), rand.New(rand.NewPCG(1, 1))
+		w.await(3*time.Second, payments.Sent, "depth", ids...)
+		w.Halt(protocol.Brindle, true)
+		w.Reorg(protocol.Brindle, 2, random)
+		w.await(time.Second, payments.Sending, "", ids...)
+		rival := bridge.Minter.PackBurn(bindings.IMinterBurn{Amount: big.NewInt(int64(dollar + 1)), ChainId: common.Big1, Recipient: shop})
+		w.Submit(protocol.Brindle, evmtest.Tx{From: alice.Address(), To: w.Deployment.Brindle.Bridge, Data: rival}) // An equal entry takes its number.
+		w.Halt(protocol.Brindle, false)
+
+		w.await(20*time.Second, payments.Delivered, "", ids...)
+		w.Halt(protocol.Ashgrove, true)
+		w.Reorg(protocol.Ashgrove, 2, random)
+		w.await(time.Second, payments.Sent, "quorum", ids...)
+		w.Halt(protocol.Ashgrove, false)
+		if got := w.succeed(ids...); got.Transfer.Number != 2 {
+			w.Errorf("it is %s", got.Transfer)
+		}
+		w.expectTrue(ids)
+	})
+}
+
+func TestARefundAndADebtAreFollowedToTheirEndsByANewLeader(t *testing.T) {
+	inWorld(t, func(w *world) {
+		first := w.start("a")
+		deposit := w.accept(w.signed(alice, client.Deposit(suspect, dollar, "in"), time.Hour))
+		w.await(10*time.Second, payments.Sent, "depth", deposit...)
+		w.govern(protocol.Brindle, w.Deployment.Brindle.Custodian, bridge.Mint.PackSetRefused(suspect, true))
+		burn := w.accept(w.signed(alice, client.Burn(suspect, dollar, "out"), time.Hour))
+		w.await(10*time.Second, payments.Sent, "depth", burn...)
+		w.govern(protocol.Ashgrove, w.Deployment.Ashgrove.Token, audittest.Dollar.PackBlacklist(suspect))
+
+		w.await(20*time.Second, payments.Sent, "refunding", deposit...)
+		w.await(20*time.Second, payments.Owed, "recipient_blocked", burn...)
+		first.kill()
+		w.start("b")
+		w.await(time.Minute, payments.Refunded, "recipient_refused", deposit...)
+		w.govern(protocol.Ashgrove, w.Deployment.Ashgrove.Token, audittest.Dollar.PackUnBlacklist(suspect))
+		w.govern(protocol.Ashgrove, w.Deployment.Ashgrove.Bridge, bridge.Endpoint.PackPayDebt(suspect))
+		w.await(10*time.Second, payments.Delivered, "", burn...)
+		w.succeed(burn...)
+		w.expectTrue(append(burn, deposit...))
+	})
+}
+
+func TestAPauseIsGivenAsTheReasonAndFailsNothing(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start("a")
+		sent := w.accept(w.burn(alice, 1))
+		w.await(3*time.Second, payments.Sent, "depth", sent...)
+		w.govern(protocol.Ashgrove, w.Deployment.Ashgrove.Bridge, bridge.Endpoint.PackPause())
+		w.await(40*time.Second, payments.Sent, "pause", sent...)
+		queued := w.accept(w.burn(alice, 2))
+		w.await(2*time.Second, payments.Queued, "paused", queued...)
+
+		var resume []byte
+		w.With(func(world *audittest.World) {
+			resume = bridge.Endpoint.PackResume(world.Status(protocol.Ashgrove).LastPause.Id, 0)
+		})
+		w.govern(protocol.Ashgrove, w.Deployment.Ashgrove.Bridge, resume)
+		w.succeed(sent[0], queued[0])
+	})
+}
+
+func TestAPaymentThatARepairVoidsSaysWhoGotTheMoney(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start("a")
+		ids := w.accept(w.burns(alice, 1, 2)...)
+		w.await(3*time.Second, payments.Sent, "depth", ids...)
+		second := w.Outbox(protocol.Payouts)[1].Entry
+		w.With(func(world *audittest.World) { world.Must(world.Deliver(protocol.Payouts, second)) })
+		w.await(time.Second, payments.Sent, "repair", ids...)
+		w.With(func(world *audittest.World) {
+			world.Ashgrove.Pass(10)
+			world.Brindle.Pass(10)
+			world.Repair()
+			world.Resume()
+		})
+		w.await(2*time.Minute, payments.Voided, "void_paid", ids[1])
+		w.succeed(ids[0])
+	})
+}
+
+func TestABacklogOfSentPaymentsCostsABoundedNumberOfRequests(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start("a")
+		w.Halt(protocol.Ashgrove, true)
+		time.Sleep(500 * time.Millisecond) // Counting begins and ends between blocks.
+		requestsWhileIdle := func() int {
+			time.Sleep(5 * time.Second)
+			before, _ := w.Counts(protocol.Brindle)
+			time.Sleep(5 * time.Second)
+			after, _ := w.Counts(protocol.Brindle)
+			return after - before
+		}
+		var ids []store.ID
+		none := requestsWhileIdle()
+		for i := range 30 {
+			ids = append(ids, w.accept(w.signed(alice, client.Burn(shop, dollar, fmt.Sprint(i)), time.Hour))...)
+			time.Sleep(500 * time.Millisecond)
+		}
+		if many := requestsWhileIdle(); many != none {
+			w.Errorf("five blocks took %d requests with 30 open batches, and %d with none", many, none)
+		}
+		w.Halt(protocol.Ashgrove, false)
+		w.succeed(ids...)
+	})
+}

@@ -1,0 +1,35 @@
+package dispatch_test
+
+import (
+	"testing"
+	"time"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/protocol"
+)
+
+func TestTheOtherReplicaTakesOverWithinSeconds(t *testing.T) {
+	for name, fail := range map[string]func(*replica){
+		"killed":  func(r *replica) { r.kill() },
+		"cut off": func(r *replica) { r.Cut(time.Hour) },
+		"stalled": func(r *replica) { r.Stall(15 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				first := w.start("a")
+				w.await(3*time.Second, payments.Sent, "depth", w.accept(w.burn(alice, 1))...)
+				second := w.start("b")
+				if time.Sleep(5 * time.Second); !first.IsLeader() || second.IsLeader() {
+					w.Fatal("the lease has moved without a fault")
+				}
+				fail(first)
+				ids := w.accept(w.burn(alice, 2))
+				w.await(7*time.Second, payments.Sent, "depth", ids...)
+				if w.succeed(ids...); first.IsLeader() || !second.IsLeader() {
+					w.Error("the lease is not the second replica's alone")
+				}
+				w.expectSent(protocol.Payouts, 2)
+			})
+		})
+	}
+}
