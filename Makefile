@@ -162,7 +162,7 @@ gas:
 gas-table: $(NPM)
 	go run -C lab ./gas -table
 
-# About four hours. For some of them: make bench ONLY="scale answers peak failover". `scale` is the measurements that need no network.
+# About four hours. For some of them: make bench ONLY="scale answers sending peak failover". `scale` is the measurements that need no network.
 bench: build sdk
 ifneq ($(filter scale,$(or $(ONLY),scale)),)
 	TRESTLE_SCALE=full go test -count 1 -p 1 -timeout 1h -v -run '^TestScale' ./...
@@ -170,8 +170,11 @@ endif
 ifneq ($(filter answers,$(or $(ONLY),answers)),)
 	bin/trestle-lab answers
 endif
-ifneq ($(filter-out scale answers,$(or $(ONLY),all)),)
-	bin/trestle-lab bench $(filter-out scale answers,$(ONLY))
+ifneq ($(filter sending,$(or $(ONLY),sending)),)
+	bin/trestle-lab sending
+endif
+ifneq ($(filter-out scale answers sending,$(or $(ONLY),all)),)
+	bin/trestle-lab bench $(filter-out scale answers sending,$(ONLY))
 endif
 
 # Run after any change to the contracts.
