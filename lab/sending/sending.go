@@ -9,7 +9,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/math"
+
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/meter"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/scenario"
@@ -77,7 +81,9 @@ func measure(ctx context.Context, out io.Writer, from account, name string, opti
 	}
 	defer nodes.Close()
 
-	trials := []trial{inBatches(options.Duration), allAtOnce(options.Calls)}
+	trials := []trial{
+		inBatches("batches", options.Duration, false), allAtOnce(options.Calls), inBatches("batches, with an allowance", options.Duration, true),
+	}
 	options.Progress(name + ": depositing what the burns will spend")
 	if err := fund(ctx, bridge, key, trials); err != nil {
 		return err
@@ -85,6 +91,12 @@ func measure(ctx context.Context, out io.Writer, from account, name string, opti
 	var failures error
 	for _, t := range trials {
 		options.Progress(name + ": " + t.name)
+		if vault := genesis.Deployment.Ashgrove; t.isApproved {
+			approval := bindings.NewDollarToken().PackApprove(vault.Bridge, math.MaxBig256)
+			if err := from.Transact(ctx, network.WalletKey(from.wallet), protocol.Ashgrove, vault.Token, approval); err != nil {
+				return err
+			}
+		}
 		nodes.Reset()
 		results, err := send(ctx, from, nodes, t.calls)
 		if err != nil {

@@ -37,11 +37,13 @@ type result struct {
 type trial struct {
 	name  string
 	calls []call
+	// isApproved means that the account first gives the Vault a large allowance, as a busy sender should.
+	isApproved bool
 }
 
 // inBatches sends a batch each second in each direction, however many are still under way.
-func inBatches(duration time.Duration) trial {
-	t, next := trial{name: "peak in batches"}, newOrders("batches")
+func inBatches(name string, duration time.Duration, isApproved bool) trial {
+	t, next := trial{name: name, isApproved: isApproved}, newOrders()
 	for second := range int(duration.Seconds()) {
 		for _, direction := range protocol.Directions {
 			orders := make([]client.Order, peak)
@@ -55,7 +57,7 @@ func inBatches(duration time.Duration) trial {
 }
 
 func allAtOnce(count int) trial {
-	t, next := trial{name: "single calls at once"}, newOrders("singles")
+	t, next := trial{name: "single calls at once"}, newOrders()
 	for range count {
 		for _, direction := range protocol.Directions {
 			t.calls = append(t.calls, call{Orders: []client.Order{next(direction)}})
@@ -65,10 +67,10 @@ func allAtOnce(count int) trial {
 }
 
 // newOrders returns a source of orders of 1 to 3 dollars, with consecutive numbers in each direction.
-func newOrders(series string) func(protocol.Direction) client.Order {
+func newOrders() func(protocol.Direction) client.Order {
 	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
 	base, rank := common.BigToAddress(big.NewInt(random.Int64())), rand.NewZipf(random, 1.1, 10, recipients-1)
-	numbers := map[protocol.Direction]uint64{}
+	series, numbers := fmt.Sprint(random.Uint32()), map[protocol.Direction]uint64{}
 	return func(direction protocol.Direction) client.Order {
 		numbers[direction]++
 		return client.Order{
@@ -96,7 +98,9 @@ func awaitArrival(ctx context.Context, bridge *client.Client, t trial) error {
 	minted, released := t.owed(protocol.Deposits), t.owed(protocol.Payouts)
 	for _, sums := range []map[common.Address]protocol.Amount{minted, released} {
 		for to := range sums {
-			isExact := func(b client.Balance) bool { return b.Brindle.Tokens == minted[to] && b.Ashgrove.Tokens == released[to] }
+			isExact := func(b client.Balance) bool {
+				return b.Brindle.Tokens == minted[to] && b.Ashgrove.Tokens == released[to]
+			}
 			if err := awaitBalance(ctx, bridge, to, isExact); err != nil {
 				return fmt.Errorf("%s: %w; it should have %s and %s", t.name, err, released[to], minted[to])
 			}

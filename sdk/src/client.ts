@@ -1,4 +1,5 @@
 import { type Address, type Chain, type Client, createClient, defineChain, isAddress, type Transport } from 'viem'
+import type { Allowance } from './allowance.ts'
 import { type Api, createApi } from './api.ts'
 import type { Seen, Side } from './blocks.ts'
 import { RefusedError } from './errors.ts'
@@ -53,8 +54,7 @@ export type Payer = {
   turns: Semaphore
   /** The nonces that those calls are using. */
   nonces: Set<number>
-  /** What they will take from the account's allowance. */
-  spending: bigint
+  allowance: Allowance
 }
 
 export type Ledger = End & {

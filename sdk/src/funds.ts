@@ -1,6 +1,7 @@
 // What a sender holds, and how the bridge can take it: by a signature, by an allowance, or by its own right to burn.
 import { type Address, domainSeparator, encodeFunctionData, isAddressEqual, type TypedDataDomain, zeroHash } from 'viem'
 import { call } from 'viem/actions'
+import type { Share } from './allowance.ts'
 import type { Ledger } from './client.ts'
 import { dollarAbi } from './generated/abi.ts'
 import { type Head, readOnce } from './head.ts'
@@ -49,13 +50,16 @@ export async function needsAllowance(ledger: Ledger, owner: Address, head: Head,
   return kind !== 'plain' || !domain
 }
 
-/** Returns the next step towards letting the bridge take exactly the amount needed, unless it already may. */
-export async function approval(source: Ledger, owner: Address, needed: bigint, head: Head): Promise<Step | undefined> {
+/** Returns the next step towards letting the bridge take the amount needed, unless it already may. */
+export async function approval(source: Ledger, owner: Address, needed: bigint, share: Share, head: Head): Promise<Step | undefined> {
   const { spender, allowance } = await fundsOf(source, owner, head)
-  if (allowance >= needed) return undefined
+  if (allowance >= needed) {
+    share.covered()
+    return undefined
+  }
   const approve = (amount: bigint) => encodeFunctionData({ abi: dollarAbi, functionName: 'approve', args: [spender, amount] })
   // A token such as USDT changes an allowance only to or from zero.
-  const direct = { account: owner, to: source.token, data: approve(needed), blockHash: head.hash }
+  const direct = { account: owner, to: source.token, data: approve(share.toApprove()), blockHash: head.hash }
   const canChange = allowance === 0n || (await call(source.node, direct).then(() => true, ifReverted(false)))
   return { to: source.token, data: canChange ? direct.data : approve(0n), value: 0n, spareGas: 0n, isApproval: true }
 }

@@ -2,6 +2,7 @@
 import type { Address, Hex } from 'viem'
 import { addressOf, type Signer } from './account.ts'
 import { admit } from './admit.ts'
+import type { Share } from './allowance.ts'
 import { type ReadOptions, remember } from './blocks.ts'
 import type { Trestle } from './client.ts'
 import { approval, fundsOf, needsAllowance } from './funds.ts'
@@ -13,7 +14,7 @@ import { admitContract, admitOwnAddress, provesKey } from './own.ts'
 import type { PaymentLookup, Sent } from './paid.ts'
 import type { Abortable } from './poll.ts'
 import { transact } from './transact.ts'
-import { inTurn, withPayer } from './turns.ts'
+import { inTurn, unconfirmedIfAborted, withPayer } from './turns.ts'
 
 /** Who pays for the gas. */
 export type SenderOptions = Abortable & ReadOptions & { account: Signer }
@@ -29,7 +30,8 @@ export async function sendOnce(
   build: Build,
 ): Promise<Sent> {
   const { source, from, orders } = lookup
-  let [isAdmitted, spends] = [false, 0n]
+  let isAdmitted = false
+  let share: Share | undefined
   const job: Job = {
     ...options,
     check: (head) => lookup.check(head),
@@ -44,20 +46,22 @@ export async function sendOnce(
       }
       const status = await statusOf(source, head)
       const { endpoint } = status.contracts
-      const call = await build({ head, endpoint, byAllowance: spends > 0n })
-      const first = spends > 0n ? await approval(source, from, spends, head) : undefined
+      const call = await build({ head, endpoint, byAllowance: share !== undefined })
+      const first = share && (await approval(source, from, totalOf(orders), share, head))
       return first ?? { ...call, to: endpoint, value: feeOf(status, orders) }
     },
   }
   const attempts = await withPayer(source, addressOf(account), async (payer) => {
     const head = await readHead(trestle, source, options)
-    if (!options.isSponsored && (await needsAllowance(source, from, head, isBatch))) spends = totalOf(orders)
-    const allowance = spends > 0n ? (await fundsOf(source, from, head)).allowance : 0n
-    return inTurn(payer, { ...options, spends, allowance }, () => {
-      // A call that has waited for no other goes on with what it has read.
-      const start = payer.isShared ? undefined : head
-      return transact(trestle, source, account, payer, { ...job, start })
-    })
+    // A call that has waited for no other goes on with what it has read.
+    const start = () => (payer.isShared ? undefined : head)
+    const run = (given?: Share) => {
+      share = given
+      return inTurn(payer, options, () => transact(trestle, source, account, payer, { ...job, start: start() }))
+    }
+    if (options.isSponsored || !(await needsAllowance(source, from, head, isBatch))) return run()
+    const read = async () => (await fundsOf(source, from, start() ?? (await readHead(trestle, source, options)))).allowance
+    return unconfirmedIfAborted(payer.allowance.spend({ ...options, amount: totalOf(orders), read }, run), options)
   })
   const sent = lookup.result(attempts)
   remember(trestle.seen, sent.minBlock)

@@ -1,5 +1,6 @@
 // The calls that one account pays for take turns, however many there are.
 import { type Address, getAddress } from 'viem'
+import { Allowance } from './allowance.ts'
 import type { Ledger, Payer } from './client.ts'
 import { UnconfirmedError } from './errors.ts'
 import type { Abortable } from './poll.ts'
@@ -8,9 +9,6 @@ import { Semaphore } from './semaphore.ts'
 /** How many of an account's calls are under way at once. */
 const maxInFlight = 256
 
-/** What a call takes from the account's allowance, and what that is. An approval replaces the last, so two must not overlap. */
-type Needs = { spends?: bigint; allowance?: bigint }
-
 export async function withPayer<T>(ledger: Ledger, account: Address, call: (payer: Payer) => Promise<T>): Promise<T> {
   const address = getAddress(account)
   const payer: Payer = ledger.payers.get(address) ?? {
@@ -18,7 +16,7 @@ export async function withPayer<T>(ledger: Ledger, account: Address, call: (paye
     isShared: false,
     turns: new Semaphore(maxInFlight),
     nonces: new Set(),
-    spending: 0n,
+    allowance: new Allowance(),
   }
   ledger.payers.set(address, payer)
   if (++payer.calls > 1) payer.isShared = true
@@ -29,18 +27,11 @@ export async function withPayer<T>(ledger: Ledger, account: Address, call: (paye
   }
 }
 
-export async function inTurn<T>(
-  payer: Payer,
-  { spends = 0n, allowance = 0n, signal }: Needs & Abortable,
-  call: () => Promise<T>,
-): Promise<T> {
-  payer.spending += spends
-  try {
-    const isAlone = spends > 0n && payer.spending > allowance
-    return await payer.turns.run(call, { weight: isAlone ? maxInFlight : 1, signal })
-  } catch (error) {
-    throw signal?.aborted && error === signal.reason ? new UnconfirmedError(error) : error
-  } finally {
-    payer.spending -= spends
-  }
+export function inTurn<T>(payer: Payer, { signal }: Abortable, call: () => Promise<T>): Promise<T> {
+  return unconfirmedIfAborted(payer.turns.run(call, { signal }), { signal })
+}
+
+/** Gives a call that was aborted while it waited the same error as one that was under way. */
+export function unconfirmedIfAborted<T>(call: Promise<T>, { signal }: Abortable): Promise<T> {
+  return call.catch((error) => Promise.reject(signal?.aborted && error === signal.reason ? new UnconfirmedError(error) : error))
 }

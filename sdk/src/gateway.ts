@@ -1,0 +1,177 @@
+// The client of `trestle gateway`. It belongs on a server, since its API key can spend the treasury.
+import createClient, { type Client } from 'openapi-fetch'
+import type { Authorization } from './authorization.ts'
+import { describe, RefusedError, TrestleError } from './errors.ts'
+import type { components, operations, paths } from './generated/gateway.ts'
+import { type Abortable, nextTick } from './poll.ts'
+import { Semaphore } from './semaphore.ts'
+
+/** Every request and reply of the gateway, by its name in the OpenAPI file. */
+export type GatewaySchemas = components['schemas']
+export type Payment = GatewaySchemas['Payment']
+/** Either a `recipient` and an `amount`, which the treasury pays, or a customer's `order`: see {@link gatewayOrder}. */
+export type PaymentRequest = GatewaySchemas['Keyed']
+type Result = GatewaySchemas['Result']
+type Filter = operations['listPayments']['parameters']['query']
+
+export type GatewayConfig = {
+  /** The gateway's replicas. */
+  urls: string | readonly string[]
+  apiKey: string
+  /** The milliseconds to wait for one replica before asking the next. The default is 5,000. */
+  attemptTimeout?: number
+}
+
+/** The gateway has refused a request, which changed nothing. */
+export class GatewayError extends RefusedError {
+  override name = 'GatewayError'
+  readonly status: number
+  /** It is missing if a proxy answered. */
+  readonly code?: GatewaySchemas['Error']['code']
+  /** The part of the request that is wrong, such as `order.signature`. */
+  readonly field?: string
+
+  constructor(status: number, { code, field, message }: Partial<GatewaySchemas['Error']> = {}) {
+    super([field, message ?? `The server answered with status ${status}.`].filter(Boolean).join(': '))
+    this.status = status
+    this.code = code
+    this.field = field
+  }
+}
+
+/** The signal aborted before any replica gave a definite answer, so the request may or may not have been carried out. */
+export class NoAnswerError extends TrestleError {
+  override name = 'NoAnswerError'
+
+  constructor(cause: unknown) {
+    super(`The gateway gave no definite answer: ${describe(cause)} Try again with the same idempotency key.`, { cause })
+  }
+}
+
+const maxOpenRequests = 256
+/** Keeps a request under the gateway's limit on a body, even with the most metadata. */
+const partSize = 200
+const [firstBackoff, maxBackoff, waitEvery] = [50, 1000, 500]
+
+const isTemporary = (status = 0) => status === 408 || status === 429 || status >= 500
+
+/** When a call gets no answer, a 429 or a 5xx, it repeats its request at the next replica, until its signal aborts. */
+export class Gateway {
+  readonly #client: Client<paths>
+  readonly #replicas: string[]
+  readonly #attemptTimeout: number
+  readonly #turns = new Semaphore(maxOpenRequests)
+
+  constructor({ urls, apiKey, attemptTimeout = 5000 }: GatewayConfig) {
+    this.#replicas = [urls].flat().map((url) => String(url).replace(/\/$/, ''))
+    const [baseUrl] = this.#replicas
+    if (!apiKey || !baseUrl || !this.#replicas.every((url) => /^https?:\/\//.test(url) && URL.canParse(url))) {
+      throw new RefusedError('A gateway needs an apiKey, and at least one URL. Each URL must begin with http:// or https://.')
+    }
+    this.#attemptTimeout = attemptTimeout
+    this.#client = createClient<paths>({ baseUrl, headers: { Authorization: `Bearer ${apiKey}` } })
+  }
+
+  /** Returns once the gateway has the payment on disk. However often it is called with one key, one payment is made. */
+  async create({ idempotency_key: key, ...body }: PaymentRequest, options: Abortable = {}): Promise<Payment> {
+    // SECURITY: a header would trim the key, or turn a missing one into a text that every such call shares.
+    if (typeof key !== 'string' || !/^[!-~]([ -~]*[!-~])?$/.test(key)) {
+      const message = 'it must be printable ASCII characters, with no space at either end'
+      throw new GatewayError(400, { code: 'invalid_request', field: 'idempotency_key', message })
+    }
+    const params = { header: { 'Idempotency-Key': key } }
+    return this.#call((to) => this.#client.POST('/v1/payments', { ...to, params, body }), options)
+  }
+
+  /** `create` for any number of payments. Each result has a `payment` or an `error`. */
+  async createMany(requests: readonly PaymentRequest[], options: Abortable = {}): Promise<Result[]> {
+    const [results, open] = [[] as Result[], [...requests.entries()]]
+    while (open.length > 0) {
+      const part = open.splice(0, partSize)
+      const body = { payments: part.map(([, request]) => request) }
+      const answer = await this.#call((to) => this.#client.POST('/v1/payments/batch', { ...to, body }), options)
+      for (const [at, [i]] of part.entries()) results[i] = answer.results[at] as Result
+      const again = part.filter(([i]) => isTemporary(results[i]?.error?.status))
+      open.unshift(...again)
+      if (again.length > 0) await nextTick(maxBackoff, options.signal)
+    }
+    return results
+  }
+
+  get(id: string, options: Abortable = {}): Promise<Payment> {
+    return this.#call((to) => this.#client.GET('/v1/payments/{id}', { ...to, params: { path: { id } } }), options)
+  }
+
+  /** Returns one page. Pass its `next` as `cursor` for the following one. */
+  list(query: Filter = {}, options: Abortable = {}): Promise<GatewaySchemas['Page']> {
+    return this.#call((to) => this.#client.GET('/v1/payments', { ...to, params: { query } }), options)
+  }
+
+  /** Stops a payment that is still queued. */
+  cancel(id: string, options: Abortable = {}): Promise<Payment> {
+    return this.#call((to) => this.#client.POST('/v1/payments/{id}/cancel', { ...to, params: { path: { id } } }), options)
+  }
+
+  /** Returns up to 1,000 of the events after the one with that number. */
+  async events(after = 0, options: Abortable = {}): Promise<GatewaySchemas['Event'][]> {
+    const params = { query: { after, limit: 1000 } }
+    return (await this.#call((to) => this.#client.GET('/v1/events', { ...to, params }), options)).events
+  }
+
+  /** Returns the treasury's address and balances, the queues, and the API key's limits. */
+  account(options: Abortable = {}): Promise<GatewaySchemas['Account']> {
+    return this.#call((to) => this.#client.GET('/v1/account', to), options)
+  }
+
+  /** Polls until a payment has ended, or has a status in `until`. Check its status, since it may have failed. */
+  async wait(id: string, { until = [], signal }: Abortable & { until?: readonly Payment['status'][] } = {}): Promise<Payment> {
+    for (; ; await nextTick(waitEvery, signal)) {
+      const payment = await this.get(id, { signal })
+      if (['succeeded', 'refunded', 'voided', 'failed', 'cancelled', ...until].includes(payment.status)) return payment
+    }
+  }
+
+  async #call<Body>(ask: (to: Attempt) => Promise<Answer<Body>>, { signal }: Abortable): Promise<Body> {
+    let cause: unknown
+    for (let backoff = firstBackoff; !signal?.aborted; backoff = Math.min(2 * backoff, maxBackoff)) {
+      for (const baseUrl of [...this.#replicas]) {
+        const { data, error, response } = await ask({ baseUrl, fetch: (request) => this.#fetch(request, signal) })
+        if (data !== undefined) return data
+        const failure = new GatewayError(response.status, Object(Object(error).error))
+        if (!isTemporary(response.status)) throw failure
+        if (!signal?.aborted) cause = failure
+        if (response.status === 429) backoff = maxBackoff
+        this.#replicas.push(...this.#replicas.splice(this.#replicas.indexOf(baseUrl), 1))
+      }
+      await nextTick(backoff, signal)
+    }
+    throw new NoAnswerError(cause ?? signal.reason)
+  }
+
+  /** Turns a lost or a torn answer into a 503. */
+  async #fetch(request: Request, signal?: AbortSignal): Promise<Response> {
+    const fetchWhole = async () => {
+      const timeout = AbortSignal.timeout(this.#attemptTimeout)
+      const response = await fetch(request, { signal: signal ? AbortSignal.any([signal, timeout]) : timeout })
+      const whole = response.ok ? Response.json(await response.json()) : new Response(await response.text(), response)
+      timeout.throwIfAborted() // This use keeps the timeout alive: Node may collect one that only AbortSignal.any holds.
+      return whole
+    }
+    return this.#turns.run(fetchWhole, { signal }).catch((error) => Response.json({ error: { message: describe(error) } }, { status: 503 }))
+  }
+}
+
+type Attempt = { baseUrl: string; fetch(request: Request): Promise<Response> }
+type Answer<Body> = { data?: Body; error?: unknown; response: Response }
+
+/** Converts what `authorize` returns to the `order` of a {@link PaymentRequest}. */
+export function gatewayOrder({ order, validBefore, tokenSignature, from, bridge, batches, signature }: Authorization): GatewaySchemas['Authorization'] {
+  const { direction, to, amount, reference, numbered, lifetime, ignoreQueue } = order
+  return {
+    ...{ direction, to, amount, reference, numbered, from, bridge, batches, signature },
+    lifetime: lifetime && lifetime * 1e9,
+    ignore_queue: ignoreQueue,
+    valid_before: validBefore,
+    token_signature: tokenSignature,
+  }
+}
