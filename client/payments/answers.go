@@ -33,7 +33,7 @@ type Results struct {
 	Results []Result `json:"results" nullable:"false"`
 }
 
-// Page is a part of a list of payments, the newest first.
+// Page is a part of a list of payments.
 type Page struct {
 	Payments []Payment `json:"payments" nullable:"false"`
 	Next     string    `json:"next,omitempty"` // the cursor of the next page, if there may be one

@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"sync/atomic"
 	"time"
+
+	"trestle.example/trestle/protocol"
 )
 
 const (
@@ -128,19 +130,31 @@ type Filter struct {
 	IdempotencyKey string
 	Reference      string
 	Status         Status
-	Limit          int    // Zero means 25.
+	Direction      protocol.Direction
+	From, Before   time.Time // of creation
+	OldestFirst    bool
+	Limit          int    // Zero means 25, and the most is 1,000.
 	Cursor         string // the Next of the page before
 }
 
-// List returns one page of payments.
+// List returns one page of payments. A page may be short or empty and still have a Next.
 func (c *Client) List(ctx context.Context, filter Filter) (Page, error) {
 	query := url.Values{}
 	for name, value := range map[string]string{
 		"idempotency_key": filter.IdempotencyKey, "reference": filter.Reference, "status": string(filter.Status), "cursor": filter.Cursor,
+		"direction": string(filter.Direction),
 	} {
 		if value != "" {
 			query.Set(name, value)
 		}
+	}
+	for name, at := range map[string]time.Time{"created_from": filter.From, "created_before": filter.Before} {
+		if !at.IsZero() {
+			query.Set(name, at.Format(time.RFC3339Nano))
+		}
+	}
+	if filter.OldestFirst {
+		query.Set("oldest_first", "true")
 	}
 	if filter.Limit != 0 {
 		query.Set("limit", strconv.Itoa(filter.Limit))

@@ -16,7 +16,7 @@ func doctorCommand() *cobra.Command {
 		Long:  "It changes nothing, and may run beside the service. It exits 0 unless it finds a fault; a warning is none.",
 	}
 	for name, examine := range map[string]func(context.Context, string) doctor.Report{
-		"signer": doctor.Signer, "coordinator": doctor.Coordinator, "monitor": doctor.Monitor, "api": doctor.API,
+		"signer": doctor.Signer, "coordinator": doctor.Coordinator, "monitor": doctor.Monitor, "api": doctor.API, "gateway": doctor.Gateway,
 	} {
 		var path string
 		check := &cobra.Command{

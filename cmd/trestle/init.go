@@ -42,7 +42,7 @@ var presets = map[string]preset{
 	},
 }
 
-var initRoles = []string{"plan", "signer", "coordinator", "monitor", "api", "client"}
+var initRoles = []string{"plan", "signer", "coordinator", "monitor", "api", "gateway", "client"}
 
 //go:embed init.tmpl
 var initTemplates string

@@ -27,7 +27,7 @@ func main() {
 	}
 
 	root.AddCommand(initCommand(), keysCommand(), deployCommand(), doctorCommand())
-	root.AddCommand(signerCommand(), coordinatorCommand(), monitorCommand(), apiCommand())
+	root.AddCommand(signerCommand(), coordinatorCommand(), monitorCommand(), apiCommand(), gatewayCommand())
 	root.AddCommand(depositCommand(), burnCommand(), cancelCommand(), statusCommand(), referencesCommand(), balanceCommand(), relayCommand(), payDebtCommand())
 	root.AddCommand(auditCommand(), adminCommand(), endorseCommand())
 

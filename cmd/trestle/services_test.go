@@ -16,6 +16,7 @@ import (
 	"trestle.example/trestle/internal/configfile"
 	"trestle.example/trestle/internal/coordinator"
 	"trestle.example/trestle/internal/deploy"
+	"trestle.example/trestle/internal/gateway"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/internal/signer"
@@ -26,11 +27,11 @@ func TestWhatInitWritesLoadsOnceItIsFilledIn(t *testing.T) {
 	address := func(n int) string { return common.BigToAddress(big.NewInt(int64(n))).Hex() }
 	fill := strings.NewReplacer("ASHGROVE_NODE_URL", "ws://a", "BRINDLE_NODE_URL", "ws://b", "SIGNER_FEED_URLS", "https://s",
 		"SIGNER_ADDRESSES", strings.Join([]string{address(1), address(2), address(3), address(4), address(5)}, `", "`),
-		"MONITOR_ADDRESS", address(6), "ADMIN_ADDRESS", address(7), "GUARDIAN_ADDRESS", address(8), "FEE_RECIPIENT_ADDRESS", address(9))
+		"API_KEY_SHA256", strings.Repeat("ab", 32), "MONITOR_ADDRESS", address(6), "ADMIN_ADDRESS", address(7), "GUARDIAN_ADDRESS", address(8), "FEE_RECIPIENT_ADDRESS", address(9))
 	for _, pair := range [][2]string{{"ethereum", "op"}, {"op", "arbitrum"}, {"arbitrum", "ethereum"}} {
 		for role, blank := range map[string]configfile.Validator{
 			"plan": new(deploy.DefaultPlan()), "signer": new(signer.DefaultConfig()), "coordinator": new(coordinator.DefaultConfig()),
-			"monitor": new(monitor.DefaultConfig()), "api": new(api.DefaultConfig()), "client": new(client.File),
+			"monitor": new(monitor.DefaultConfig()), "api": new(api.DefaultConfig()), "gateway": new(gateway.DefaultConfig()), "client": new(client.File),
 		} {
 			path, command := filepath.Join(t.TempDir(), role), initCommand()
 			command.SetArgs([]string{role, "--ashgrove", pair[0], "--brindle", pair[1], "--config", path})

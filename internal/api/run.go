@@ -2,8 +2,6 @@ package api
 
 import (
 	"context"
-	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,12 +27,7 @@ const (
 
 // Run serves until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(memoryLimit)
-	}
+	daemon.TuneCollector(gcPercent, memoryLimit)
 	deployment, err := configfile.LoadDeployment(config.Deployment)
 	if err != nil {
 		return err

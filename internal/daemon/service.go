@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"os"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -70,6 +71,16 @@ func Open(name string, ops service.Ops, deploymentFile string, key keys.Config) 
 	return s, err
 }
 
+// TuneCollector sets Go's garbage collector, except where GOGC or GOMEMLIMIT has.
+func TuneCollector(percent int, memoryLimit int64) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(percent)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memoryLimit)
+	}
+}
+
 // DialQuorum connects to one ledger's nodes. While the service runs, it follows their heads and calls onHead for each new one.
 func (s *Service) DialQuorum(side protocol.Side, onHead func(), urls ...string) *ethrpc.Quorum {
 	nodes := ethrpc.DialQuorum(s.Deployment.End(side).ChainID, urls...)
@@ -89,6 +100,9 @@ func (s *Service) Go(task func(context.Context)) {
 		return nil
 	})
 }
+
+// Try is Go for a task whose error stops the service.
+func (s *Service) Try(task func(context.Context) error) { s.tasks = append(s.tasks, task) }
 
 // Serve adds an HTTP listener for Run to start. Requests' contexts are cancelled when the service stops.
 func (s *Service) Serve(address string, secure service.TLS, handler http.Handler) {

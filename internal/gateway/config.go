@@ -36,17 +36,20 @@ type Config struct {
 	Float protocol.Amount `toml:"float,omitempty"`
 	// MaxQueue is how long the gateway may need to send what is queued. Beyond that it answers 429.
 	MaxQueue service.Duration `toml:"max_queue"`
+	// SendRate is the payments a second that the ledgers are taken to carry from one queue.
+	SendRate int `toml:"send_rate"`
 	// Retention is how long a payment, and so its idempotency key, is kept after it has ended.
 	Retention service.Duration `toml:"retention"`
 
-	Ashgrove  client.NodeConfig `toml:"ashgrove"`
-	Brindle   client.NodeConfig `toml:"brindle"`
-	Key       keys.Config       `toml:"key"` // the treasury's, which also pays all gas
-	APIKeys   []intake.APIKey   `toml:"api_key"`
-	Screening Screening         `toml:"screening,omitempty"`
-	Webhooks  []Webhook         `toml:"webhook,omitempty"`
-	TLS       service.TLS       `toml:"tls,omitempty"`
-	Ops       service.Ops       `toml:"ops"`
+	Ashgrove   client.NodeConfig `toml:"ashgrove"`
+	Brindle    client.NodeConfig `toml:"brindle"`
+	Key        keys.Config       `toml:"key"`                   // the treasury's
+	SponsorKey keys.Config       `toml:"sponsor_key,omitempty"` // pays for customers' orders, in place of the treasury's
+	APIKeys    []intake.APIKey   `toml:"api_key"`
+	Screening  Screening         `toml:"screening,omitempty"`
+	Webhooks   []Webhook         `toml:"webhook,omitempty"`
+	TLS        service.TLS       `toml:"tls,omitempty"`
+	Ops        service.Ops       `toml:"ops"`
 }
 
 // Screening is the company's hook, which is asked about every payment before it is sent.
@@ -66,7 +69,8 @@ type Webhook struct {
 // DefaultConfig holds the settings that a file may leave out.
 func DefaultConfig() Config {
 	return Config{
-		MaxQueue:  service.Duration{Duration: time.Minute},
+		MaxQueue:  service.Duration{Duration: 2 * time.Minute},
+		SendRate:  2_000,
 		Retention: service.Duration{Duration: 30 * 24 * time.Hour},
 	}
 }
@@ -77,6 +81,7 @@ func LoadConfig(path string) (Config, error) {
 	err := configfile.Load(path, &config)
 	configfile.Resolve(path, &config.Deployment, &config.DataDir, &config.SignersCA, &config.Screening.SecretFile)
 	configfile.Resolve(path, config.Key.Files()...)
+	configfile.Resolve(path, config.SponsorKey.Files()...)
 	configfile.Resolve(path, config.TLS.Files()...)
 	configfile.Resolve(path, config.Ops.TLS.Files()...)
 	for i := range config.Webhooks {
@@ -92,12 +97,15 @@ func (c Config) Validate() error {
 		return errors.New("one of data_dir and database is required")
 	case c.Database != "" && !strings.HasPrefix(c.Database, "postgres"):
 		return errors.New("database must be a postgres:// URL")
-	case c.MaxQueue.Duration <= 0:
-		return errors.New("max_queue must be positive")
-	case c.Retention.Duration < 24*time.Hour:
-		return errors.New(`retention must be at least "24h", because a request that is repeated after it is paid again`)
+	case c.MaxQueue.Duration <= 0 || c.SendRate <= 0:
+		return errors.New("max_queue and send_rate must be positive")
+	case c.Retention.Duration < time.Minute:
+		return errors.New(`retention must be at least "1m", and longer than any client goes on repeating a request`)
 	case c.Screening != Screening{} && (!isHTTP(c.Screening.URL) || c.Screening.SecretFile == ""):
 		return errors.New("[screening] needs an http or https url, and a secret_file")
+	}
+	if err := c.SponsorKey.Validate(); err != nil && c.SponsorKey != (keys.Config{}) {
+		return fmt.Errorf("[sponsor_key] takes the same settings as [key]: %w", err)
 	}
 	file := client.File{DeploymentFile: c.Deployment, Config: c.Client(protocol.Deployment{})}
 	return errors.Join(file.Validate(), c.validateAPIKeys(), service.CheckListen("listen", c.Listen), c.TLS.Check("tls"), c.Key.Validate(), c.Ops.Validate())

@@ -32,7 +32,6 @@ func (s *Server) create(ctx context.Context, input *createInput) (payments.Payme
 	if err != nil {
 		return payments.Payment{}, err
 	}
-	s.Accepted()
 	return accepted[0].Payment, accepted[0].Err
 }
 
@@ -61,7 +60,6 @@ func (s *Server) createMany(ctx context.Context, input *manyInput) (payments.Res
 	if err != nil {
 		return payments.Results{}, err
 	}
-	s.Accepted()
 	for i, one := range accepted {
 		if one.Err != nil {
 			places[i].Error = s.explain(one.Err).wire()
@@ -99,8 +97,8 @@ func (s *Server) prepare(caller *APIKey, keyed payments.Keyed, now time.Time) (s
 
 	route := routeOf(request)
 	submission := store.Submission{
-		Payment:     store.Payment{ID: store.IDOf(key), Key: key, Route: route, Request: request, Caller: caller.Name, Created: now},
-		DailyAmount: caller.DailyAmount, DailyGas: caller.DailySponsoredGas,
+		Payment: store.Payment{Key: key, Route: route, Request: request, Caller: caller.Name},
+		Daily:   store.Spending{Amount: caller.DailyAmount, Gas: caller.DailySponsoredGas},
 	}
 	if request.Order != nil {
 		submission.Gas = request.Order.SponsoredGas(!request.ContractAccount)

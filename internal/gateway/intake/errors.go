@@ -60,11 +60,14 @@ func (s *Server) explain(err error) *refusal {
 	}
 	for known, code := range map[error]payments.Code{
 		store.ErrConflict: payments.IdempotencyConflict, store.ErrReferenceInUse: payments.ReferenceInUse, store.ErrLimit: payments.LimitExceeded,
-		store.ErrNotFound: payments.NotFound, store.ErrNotCancellable: payments.NotCancellable, store.ErrNeedsRecovery: payments.NeedsRecovery,
+		store.ErrNotFound: payments.NotFound, store.ErrNotCancellable: payments.NotCancellable, store.ErrStale: payments.NeedsRecovery,
 	} {
 		if errors.Is(err, known) {
 			return refuse(code, "", "%v", err)
 		}
+	}
+	if errors.Is(err, store.ErrCursor) {
+		return invalid("cursor", "%v", err)
 	}
 	if !errors.Is(err, context.Canceled) {
 		s.warning.Do(func() { s.Log.Warn("cannot answer requests", "error", err) })

@@ -36,14 +36,10 @@ type Options struct {
 	MaxQueue time.Duration
 	SendRate int
 
-	// Stale returns an error, at once, while the database is known to lack batches that a ledger has run.
-	Stale func() error
-	// Verify compares the database with the ledgers now.
+	// Verify compares the database with the ledgers now, and returns store.ErrStale if it lacks a batch that they have run.
 	Verify func(context.Context) error
 	// Balances returns the treasury's at once, or nil.
 	Balances func() *payments.Balances
-	// Accepted is called when there are new payments to send.
-	Accepted func()
 
 	Log      *slog.Logger
 	Registry prometheus.Registerer
@@ -78,6 +74,11 @@ func (s *Server) Handler() http.Handler {
 		Name: "trestle_gateway_request_seconds", Help: "The time to answer.",
 	}, []string{"code"})
 	return promhttp.InstrumentHandlerDuration(took, s.guard(mux))
+}
+
+// Starting answers for a replica that has no Server yet.
+func Starting(w http.ResponseWriter) {
+	refuse(payments.Unavailable, "", "this replica is waiting for its database or its nodes; repeat the same request").write(w)
 }
 
 type callerKey struct{}
