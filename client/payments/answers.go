@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // MaxMany is the most payments that one request may create.
@@ -69,7 +70,7 @@ type Account struct {
 type Balances struct {
 	Dollars protocol.Amount `json:"dollars"` // on Ashgrove
 	Backed  protocol.Amount `json:"backed"`  // on Brindle
-	Read    time.Time       `json:"read"`
+	AsOf    transfer.AsOf   `json:"as_of"`
 }
 
 // Queue is the queued payments of one kind.

@@ -58,6 +58,8 @@ func New(name string, ops service.Ops) *Service {
 	promauto.With(metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "trestle_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"service": name, "version": service.Version()},
 	}).Set(1)
+	promauto.With(metrics).NewCounterFunc(prometheus.CounterOpts{Name: "trestle_node_requests_total", Help: "JSON-RPC calls sent to nodes."},
+		func() float64 { return float64(ethrpc.Requests()) })
 	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: ops.LogLevel}))
 	return &Service{Log: logger.With("service", name), Metrics: metrics, ops: ops, maxConnections: maxConnections}
 }

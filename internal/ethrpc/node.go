@@ -36,6 +36,11 @@ var (
 	errClosed = errors.New("the client was closed")
 )
 
+var requestsMade atomic.Uint64
+
+// Requests counts the JSON-RPC calls that this process has sent to any node.
+func Requests() uint64 { return requestsMade.Load() }
+
 // Node is the Client of one JSON-RPC endpoint. A service that must trust only its operator's node is given one of these.
 type Node struct {
 	url     string
@@ -138,6 +143,7 @@ func (n *Node) call(ctx context.Context, result any, method string, args ...any)
 	link := n.linkFor(method)
 	client, err := link.connect(ctx)
 	if err == nil {
+		requestsMade.Add(1)
 		err = client.CallContext(timeToWrite{ctx}, result, method, args...)
 		if failure := client.verified(ctx); failure != nil {
 			err = failure
