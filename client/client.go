@@ -18,10 +18,12 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
+const pollEvery = 200 * time.Millisecond
+
+// The defaults of a NodeConfig.
 const (
-	pollEvery         = 200 * time.Millisecond
-	defaultMaxFeeGwei = 500
-	defaultMaxHeadAge = 40 * time.Second
+	DefaultMaxFeeGwei = 500
+	DefaultMaxHeadAge = 40 * time.Second
 )
 
 var (
@@ -79,8 +81,8 @@ func OpenThrough(config Config, dial func(protocol.Side) *ethrpc.Quorum) (*Clien
 		return nil, err
 	}
 	for _, settings := range []*NodeConfig{&config.Ashgrove, &config.Brindle} {
-		settings.MaxFeeGwei = cmp.Or(settings.MaxFeeGwei, defaultMaxFeeGwei)
-		settings.MaxHeadAge.Duration = cmp.Or(settings.MaxHeadAge.Duration, defaultMaxHeadAge)
+		settings.MaxFeeGwei = cmp.Or(settings.MaxFeeGwei, DefaultMaxFeeGwei)
+		settings.MaxHeadAge.Duration = cmp.Or(settings.MaxHeadAge.Duration, DefaultMaxHeadAge)
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{config: config, deployment: config.Deployment, feeds: feeds, stop: stop}

@@ -56,7 +56,7 @@ func TestATransactionIsSaidToHaveSentNothingOnlyIfThatIsFinalOrCurrent(t *testin
 	for _, want := range []error{ErrCannotTell, ErrUnknown} {
 		// These nodes stamp every block with zero, so none is current.
 		c := clientOf(w, limited(t, w.End(protocol.Ashgrove), blocks).endpoint.nodes, limited(t, w.End(protocol.Brindle), nil).endpoint.nodes)
-		c.ashgrove.maxHeadAge = defaultMaxHeadAge
+		c.ashgrove.maxHeadAge = DefaultMaxHeadAge
 		if _, err := c.Status(t.Context(), tx); !errors.Is(err, want) || errors.Is(err, ErrUnknown) != errors.Is(want, ErrUnknown) {
 			t.Errorf("it gives %v, and not %v", err, want)
 		}

@@ -66,7 +66,7 @@ func tipsOf(ashgrove, brindle *evmtest.Node) transfer.AsOf {
 }
 
 func withDefaultAge(c *Client) *Client {
-	c.ashgrove.maxHeadAge, c.brindle.maxHeadAge = defaultMaxHeadAge, defaultMaxHeadAge
+	c.ashgrove.maxHeadAge, c.brindle.maxHeadAge = DefaultMaxHeadAge, defaultMaxHeadAge
 	return c
 }
 
@@ -75,13 +75,13 @@ func TestEveryAnswerComesAtOnceUnlessTheBlocksAreOld(t *testing.T) {
 	t.Parallel()
 	w, made, questions := askedWorld(t)
 	for name, ask := range questions {
-		for _, age := range []time.Duration{30 * time.Second, defaultMaxHeadAge + time.Second} {
+		for _, age := range []time.Duration{30 * time.Second, DefaultMaxHeadAge + time.Second} {
 			synctest.Test(t, func(t *testing.T) {
 				time.Sleep(time.Until(made.Add(age)))
 				c := withDefaultAge(inMemory(w))
 				c.config.Signers = []string{"unused:1", "unused:2", "unused:3"}
 				asOf, err := ask(t.Context(), c)
-				if age > defaultMaxHeadAge && name != "final" {
+				if age > DefaultMaxHeadAge && name != "final" {
 					if !errors.Is(err, ErrCannotTell) || errors.Is(err, ErrUnknown) {
 						t.Errorf("%s, from blocks that are %s old: %v", name, age, err)
 					}
@@ -249,7 +249,7 @@ func TestNodesThatDifferForAMomentFailNoAnswer(t *testing.T) {
 func TestARefusalRestsOnlyOnRecentBlocks(t *testing.T) {
 	t.Parallel()
 	w, made, _ := askedWorld(t)
-	for age, isRefused := range map[time.Duration]bool{30 * time.Second: true, defaultMaxHeadAge + time.Second: false} {
+	for age, isRefused := range map[time.Duration]bool{30 * time.Second: true, DefaultMaxHeadAge + time.Second: false} {
 		synctest.Test(t, func(t *testing.T) {
 			time.Sleep(time.Until(made.Add(age)))
 			_, err := withDefaultAge(inMemory(w)).Authorize(t.Context(), evmtest.Key(9), Deposit(creditor, protocol.Unit, "rent"), time.Hour)

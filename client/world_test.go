@@ -28,7 +28,7 @@ var (
 
 func endpointOf(end protocol.End, side protocol.Side, nodes *ethrpc.Quorum) *endpoint {
 	return &endpoint{
-		Bridge: bridge.Bridge{RPC: nodes, End: end}, name: side.Title(), side: side, maxHeadAge: anyAge, maxFeeGwei: defaultMaxFeeGwei,
+		Bridge: bridge.Bridge{RPC: nodes, End: end}, name: side.Title(), side: side, maxHeadAge: anyAge, maxFeeGwei: DefaultMaxFeeGwei,
 		nodes: nodes, watched: func() *ethrpc.Quorum { return nodes },
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/internal/configfile"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/service"
@@ -78,6 +80,8 @@ type target struct {
 	ops        service.Ops
 	feeds      []string
 	feedsCA    string
+	// own, if set, makes the service's own checks, once its key and both ledgers have passed.
+	own func(*Report, protocol.Deployment, common.Address, []*ledgerView)
 }
 
 // role is the permission that the contracts must have given to a service's key.
@@ -141,6 +145,9 @@ func (t target) check(ctx context.Context, configErr error) (r Report) {
 	if len(views) == len(protocol.Sides) {
 		r.checkPair(ctx, views)
 		r.checkFeeds(ctx, t.feeds, t.feedsCA, views[protocol.Brindle].status)
+		if t.own != nil && key != nil {
+			t.own(&r, deployment, *key, views)
+		}
 	}
 	return r
 }

@@ -39,19 +39,24 @@ func Signer(ctx context.Context, path string) Report {
 func Coordinator(ctx context.Context, path string) Report {
 	config, err := coordinator.LoadConfig(path)
 	paying := func(l coordinator.LedgerConfig) ledgerSettings {
-		return ledgerSettings{urls: l.URLs, maxHeadAge: usualHeadAge, skew: usualSkew, spending: &spending{
-			gas:      l.MaxTxGas,
-			topPrice: func(*big.Int) *big.Int { return times(big.NewInt(params.GWei), l.MaxFeeGwei) },
-			wantedBalance: func(baseFee, tip *big.Int, gas uint64) *big.Int {
-				return times(new(big.Int).Add(baseFee, tip), gas*batchesToAfford)
-			},
-		}}
+		return ledgerSettings{urls: l.URLs, maxHeadAge: usualHeadAge, skew: usualSkew, spending: inBatches(l.MaxTxGas, l.MaxFeeGwei)}
 	}
 	return target{
 		deployment: config.Deployment, key: &config.Key, role: delivers, ops: config.Ops,
 		ledgers: [2]ledgerSettings{paying(config.Ashgrove), paying(config.Brindle)},
 		feeds:   config.Signers, feedsCA: config.SignersCA,
 	}.check(ctx, err)
+}
+
+// inBatches is the spending of a service that sends many large transactions.
+func inBatches(gas, maxFeeGwei uint64) *spending {
+	return &spending{
+		gas:      gas,
+		topPrice: func(*big.Int) *big.Int { return times(big.NewInt(params.GWei), maxFeeGwei) },
+		wantedBalance: func(baseFee, tip *big.Int, gas uint64) *big.Int {
+			return times(new(big.Int).Add(baseFee, tip), gas*batchesToAfford)
+		},
+	}
 }
 
 // Monitor examines a monitor's configuration file.

@@ -17,6 +17,12 @@ type account struct {
 	balance atomic.Pointer[client.Balance]
 }
 
+func (r *replica) newAccount(role string, key client.Key) *account {
+	a := &account{bridge: r.bridge, address: key.Address()}
+	a.export(r.Metrics, role)
+	return a
+}
+
 func (a *account) refresh(ctx context.Context) error {
 	balance, err := a.bridge.Balance(ctx, a.address)
 	if err == nil {

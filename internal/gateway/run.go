@@ -68,20 +68,23 @@ func (r *replica) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	}
 }
 
-// await repeats a step of the start until it succeeds, or fails with the one error that waiting cannot cure.
+// await repeats a step of the start until it succeeds or ctx ends. It returns only the one error that waiting cannot cure.
 func (r *replica) await(ctx context.Context, incurable error, step func(context.Context) error) (err error) {
 	waiting, stop := context.WithCancel(ctx)
 	defer stop()
 	service.Loop(waiting, r.Log, nil, retryEvery, func(context.Context) error {
-		if err = step(ctx); err == nil || errors.Is(err, incurable) {
-			stop()
-			return nil
+		failure := step(ctx)
+		if failure != nil && !errors.Is(failure, incurable) {
+			return r.database.set(failure)
 		}
-		return r.database.set(err)
+		err = failure
+		stop()
+		return nil
 	})
 	return err
 }
 
+// openStore returns neither a store nor an error if ctx ends first.
 func (r *replica) openStore(ctx context.Context) (db *store.Store, err error) {
 	err = r.await(ctx, store.ErrForeign, func(ctx context.Context) (err error) {
 		db, err = store.Open(ctx, r.config.Location(), r.Deployment, r.Key.Address())

@@ -51,7 +51,13 @@ export async function needsAllowance(ledger: Ledger, owner: Address, head: Head,
 }
 
 /** Returns the next step towards letting the bridge take the amount needed, unless it already may. */
-export async function approval(source: Ledger, owner: Address, needed: bigint, share: Share, head: Head): Promise<Step | undefined> {
+export async function approval(
+  source: Ledger,
+  owner: Address,
+  needed: bigint,
+  share: Share,
+  head: Head,
+): Promise<Step | undefined> {
   const { spender, allowance } = await fundsOf(source, owner, head)
   if (allowance >= needed) {
     share.covered()

@@ -157,7 +157,9 @@ export class Gateway {
       timeout.throwIfAborted() // This use keeps the timeout alive: Node may collect one that only AbortSignal.any holds.
       return whole
     }
-    return this.#turns.run(fetchWhole, { signal }).catch((error) => Response.json({ error: { message: describe(error) } }, { status: 503 }))
+    return this.#turns
+      .run(fetchWhole, { signal })
+      .catch((error) => Response.json({ error: { message: describe(error) } }, { status: 503 }))
   }
 }
 
@@ -165,7 +167,15 @@ type Attempt = { baseUrl: string; fetch(request: Request): Promise<Response> }
 type Answer<Body> = { data?: Body; error?: unknown; response: Response }
 
 /** Converts what `authorize` returns to the `order` of a {@link PaymentRequest}. */
-export function gatewayOrder({ order, validBefore, tokenSignature, from, bridge, batches, signature }: Authorization): GatewaySchemas['Authorization'] {
+export function gatewayOrder({
+  order,
+  validBefore,
+  tokenSignature,
+  from,
+  bridge,
+  batches,
+  signature,
+}: Authorization): GatewaySchemas['Authorization'] {
   const { direction, to, amount, reference, numbered, lifetime, ignoreQueue } = order
   return {
     ...{ direction, to, amount, reference, numbered, from, bridge, batches, signature },

@@ -27,7 +27,16 @@ export {
   TrestleError,
   UnconfirmedError,
 } from './errors.ts'
-export { Gateway, type GatewayConfig, GatewayError, type GatewaySchemas, gatewayOrder, NoAnswerError, type Payment, type PaymentRequest } from './gateway.ts'
+export {
+  Gateway,
+  type GatewayConfig,
+  GatewayError,
+  type GatewaySchemas,
+  gatewayOrder,
+  NoAnswerError,
+  type Payment,
+  type PaymentRequest,
+} from './gateway.ts'
 export { type Numbered, newSeries } from './numbered.ts'
 export { burn, deposit, type Order } from './order.ts'
 export type { Sent } from './paid.ts'

@@ -1,0 +1,74 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"trestle.example/trestle/internal/gateway/intake"
+	"trestle.example/trestle/internal/gateway/store"
+	"trestle.example/trestle/internal/service"
+)
+
+const (
+	backlogEvery  = 250 * time.Millisecond
+	balancesEvery = 5 * time.Second
+	pruneEvery    = 10 * time.Second
+)
+
+// task runs until its context ends.
+type task = func(context.Context)
+
+// work runs everything that needs the database.
+func (r *replica) work(ctx context.Context) error {
+	db, err := r.openStore(ctx)
+	if db == nil {
+		return err
+	}
+	defer db.Close()
+	tasks, err := r.tasks(db)
+	if err != nil {
+		return err
+	}
+	var running sync.WaitGroup
+	for _, run := range tasks {
+		running.Go(func() { run(ctx) })
+	}
+	running.Wait()
+	return nil
+}
+
+func (r *replica) tasks(db *store.Store) ([]task, error) {
+	own, sponsors := r.newAccount("treasury", r.Key), r.newAccount("sponsor", r.sponsorKey)
+	server := intake.New(intake.Options{
+		Store: db, Deployment: r.Deployment, Treasury: own.address, APIKeys: r.config.APIKeys, Float: r.config.Float,
+		Retention: r.config.Retention.Duration, MaxQueue: r.config.MaxQueue.Duration, SendRate: r.config.SendRate,
+		Verify: func(context.Context) error { return nil }, Balances: own.describe, Log: r.Log, Registry: r.Metrics,
+	})
+	r.exportBacklog(server)
+	return []task{
+		func(ctx context.Context) { r.serve(ctx, server) },
+		r.every(balancesEvery, "balances", func(ctx context.Context) error { return r.ledgers.set(own.refresh(ctx)) }),
+		r.every(balancesEvery, "balances", sponsors.refresh),
+		r.every(pruneEvery, "pruning", func(ctx context.Context) error { return db.Prune(ctx, time.Now().Add(-r.config.Retention.Duration)) }),
+	}, nil
+}
+
+// serve lets requests through to a server once its database has been compared with the ledgers, and keeps the server current.
+func (r *replica) serve(ctx context.Context, server *intake.Server) {
+	if err := r.await(ctx, store.ErrStale, server.Verify); err != nil {
+		r.Log.Error("sending nothing", "error", err)
+	}
+	handler := server.Handler()
+	r.every(backlogEvery, "backlog", func(ctx context.Context) error {
+		if err := server.Refresh(ctx); err != nil {
+			return r.database.set(err)
+		}
+		r.handler.Store(&handler)
+		return r.database.set(server.Stale())
+	})(ctx)
+}
+
+func (r *replica) every(interval time.Duration, name string, step func(context.Context) error) task {
+	return func(ctx context.Context) { service.Loop(ctx, r.Log.With("task", name), nil, interval, step) }
+}
