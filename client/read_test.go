@@ -66,7 +66,7 @@ func tipsOf(ashgrove, brindle *evmtest.Node) transfer.AsOf {
 }
 
 func withDefaultAge(c *Client) *Client {
-	c.ashgrove.maxHeadAge, c.brindle.maxHeadAge = DefaultMaxHeadAge, defaultMaxHeadAge
+	c.ashgrove.maxHeadAge, c.brindle.maxHeadAge = DefaultMaxHeadAge, DefaultMaxHeadAge
 	return c
 }
 

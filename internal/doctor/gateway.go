@@ -100,6 +100,10 @@ func (r *Report) checkCallers(config gateway.Config) {
 			r.add(Warning, "api_key", "set its daily_sponsored_gas", "%q may spend any amount of gas", key.Name)
 		}
 	}
+	for _, hook := range config.Webhooks {
+		_, err := hook.Receiver()
+		r.fault("webhook", err, "correct the secret_file of "+hook.Name)
+	}
 	if config.Retention.Duration < leastRetention {
 		r.add(Warning, "retention", `set it to "24h" or more`, "a request that is repeated %s after its payment has ended is paid again", config.Retention)
 	}

@@ -12,7 +12,9 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/configfile"
+	"trestle.example/trestle/internal/database"
 	"trestle.example/trestle/internal/gateway/intake"
+	"trestle.example/trestle/internal/gateway/notify"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
@@ -47,7 +49,7 @@ type Config struct {
 	SponsorKey keys.Config       `toml:"sponsor_key,omitempty"` // pays for customers' orders, in place of the treasury's
 	APIKeys    []intake.APIKey   `toml:"api_key"`
 	Screening  Screening         `toml:"screening,omitempty"`
-	Webhooks   []Webhook         `toml:"webhook,omitempty"`
+	Webhooks   []notify.Config   `toml:"webhook,omitempty"`
 	TLS        service.TLS       `toml:"tls,omitempty"`
 	Ops        service.Ops       `toml:"ops"`
 }
@@ -58,20 +60,12 @@ type Screening struct {
 	SecretFile string `toml:"secret_file"`
 }
 
-// Webhook is a receiver of events.
-type Webhook struct {
-	// Name is the key under which the database stores the webhook's progress.
-	Name       string `toml:"name"`
-	URL        string `toml:"url"`
-	SecretFile string `toml:"secret_file"`
-}
-
 // DefaultConfig holds the settings that a file may leave out.
 func DefaultConfig() Config {
 	return Config{
 		MaxQueue:  service.Duration{Duration: 2 * time.Minute},
 		SendRate:  2_000,
-		Retention: service.Duration{Duration: 30 * 24 * time.Hour},
+		Retention: service.Duration{Duration: 24 * time.Hour},
 	}
 }
 
@@ -85,7 +79,7 @@ func LoadConfig(path string) (Config, error) {
 	configfile.Resolve(path, config.TLS.Files()...)
 	configfile.Resolve(path, config.Ops.TLS.Files()...)
 	for i := range config.Webhooks {
-		configfile.Resolve(path, &config.Webhooks[i].SecretFile)
+		configfile.Resolve(path, config.Webhooks[i].Files()...)
 	}
 	return config, err
 }
@@ -95,7 +89,7 @@ func (c Config) Validate() error {
 	switch {
 	case (c.DataDir == "") == (c.Database == ""):
 		return errors.New("one of data_dir and database is required")
-	case c.Database != "" && !strings.HasPrefix(c.Database, "postgres"):
+	case c.Database != "" && !database.IsPostgres(c.Database):
 		return errors.New("database must be a postgres:// URL")
 	case c.MaxQueue.Duration <= 0 || c.SendRate <= 0:
 		return errors.New("max_queue and send_rate must be positive")
@@ -108,7 +102,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("[sponsor_key] takes the same settings as [key]: %w", err)
 	}
 	file := client.File{DeploymentFile: c.Deployment, Config: c.Client(protocol.Deployment{})}
-	return errors.Join(file.Validate(), c.validateAPIKeys(), service.CheckListen("listen", c.Listen), c.TLS.Check("tls"), c.Key.Validate(), c.Ops.Validate())
+	return errors.Join(file.Validate(), c.validateAPIKeys(), notify.Validate(c.Webhooks),
+		service.CheckListen("listen", c.Listen), c.TLS.Check("tls"), c.Key.Validate(), c.Ops.Validate())
 }
 
 func (c Config) validateAPIKeys() error {

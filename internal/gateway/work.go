@@ -2,12 +2,19 @@ package gateway
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"sync"
 	"time"
 
+	"trestle.example/trestle/internal/gateway/dispatch"
 	"trestle.example/trestle/internal/gateway/intake"
+	"trestle.example/trestle/internal/gateway/notify"
+	"trestle.example/trestle/internal/gateway/sponsor"
 	"trestle.example/trestle/internal/gateway/store"
+	"trestle.example/trestle/internal/gateway/treasury"
 	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/protocol"
 )
 
 const (
@@ -39,14 +46,33 @@ func (r *replica) work(ctx context.Context) error {
 }
 
 func (r *replica) tasks(db *store.Store) ([]task, error) {
+	host, _ := os.Hostname() // The name is only shown to operators.
+	name := fmt.Sprintf("%s (%s)", host, r.config.Listen)
+	notifier, err := notify.New(db, r.config.Webhooks, name, r.Log, r.Metrics)
+	if err != nil {
+		return nil, err
+	}
+	payer := treasury.New(treasury.Config{Client: r.bridge, Key: r.Key, Store: db, Float: r.config.Float, Log: r.Log, Registry: r.Metrics})
+	dispatcher := dispatch.New(dispatch.Options{
+		Store: db, Client: r.bridge, Replica: name, Log: r.Log, Registry: r.Metrics,
+		Carriers: func(term context.Context, _ *store.Term) ([]dispatch.Carrier, error) {
+			carriers, err := payer.Carriers(term)
+			for _, direction := range protocol.Directions {
+				carriers = append(carriers, sponsor.New(r.bridge, db, r.sponsorKey, direction, r.Log))
+			}
+			return carriers, err
+		},
+	})
+
 	own, sponsors := r.newAccount("treasury", r.Key), r.newAccount("sponsor", r.sponsorKey)
 	server := intake.New(intake.Options{
 		Store: db, Deployment: r.Deployment, Treasury: own.address, APIKeys: r.config.APIKeys, Float: r.config.Float,
 		Retention: r.config.Retention.Duration, MaxQueue: r.config.MaxQueue.Duration, SendRate: r.config.SendRate,
-		Verify: func(context.Context) error { return nil }, Balances: own.describe, Log: r.Log, Registry: r.Metrics,
+		Verify: payer.Check, Balances: own.describe, Log: r.Log, Registry: r.Metrics,
 	})
 	r.exportBacklog(server)
 	return []task{
+		dispatcher.Run, payer.Watch, notifier.Run,
 		func(ctx context.Context) { r.serve(ctx, server) },
 		r.every(balancesEvery, "balances", func(ctx context.Context) error { return r.ledgers.set(own.refresh(ctx)) }),
 		r.every(balancesEvery, "balances", sponsors.refresh),
