@@ -1,0 +1,144 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/database/databasetest"
+)
+
+// eventually repeats a call, as a client does after an error.
+func (f *fixture) eventually(call func() error) {
+	f.Helper()
+	for deadline := time.Now().Add(time.Minute); call() != nil; time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.is(call(), nil)
+		}
+	}
+}
+
+func (f *fixture) tryDeposit(key string) func() error {
+	return func() error { return errOf(f.Accept(f.Context(), []Submission{deposit(key)})) }
+}
+
+// onEachTable runs statements in which %[1]s stands for a table.
+func (f *fixture) onEachTable(statements string) {
+	query := "SELECT name FROM sqlite_schema WHERE type = 'table' AND name LIKE 'gateway%'"
+	if f.db.IsPostgres {
+		query = "SELECT tablename FROM pg_tables WHERE tablename LIKE 'gateway%'"
+	}
+	f.is(f.locked(f.Context(), func(t *session) error {
+		for _, table := range ok(column[string](t, query)) {
+			f.is(t.exec(fmt.Sprintf(statements, table)), nil)
+		}
+		return nil
+	}), nil)
+}
+
+func (f *fixture) backUp() (restore func()) {
+	f.onEachTable("CREATE TABLE old_%[1]s AS SELECT * FROM %[1]s")
+	return func() { f.onEachTable("DELETE FROM %[1]s; INSERT INTO %[1]s SELECT * FROM old_%[1]s") }
+}
+
+func TestARunningReplicaNoticesAnOldOrEmptyDatabase(t *testing.T) {
+	databasetest.Each(t, func(t *testing.T, fresh func() string) {
+		for _, isEmpty := range []bool{false, true} {
+			f := replicaOf(t, fresh()).lead(time.Minute)
+			f.deposits(1, 1)
+			restore := f.backUp()
+			ok(f.Cancel(t.Context(), IDOf("1")))
+			if restore(); isEmpty && f.db.IsPostgres {
+				f.onEachTable("DROP TABLE %[1]s")
+			}
+			if p, err := f.Get(t.Context(), IDOf("1")); err == nil {
+				t.Errorf("a cancelled payment is shown as %s", p.Status)
+			}
+			f.is(f.term.Renew(t.Context()), ErrNotLeader)
+			f.is(f.tryDeposit("2")(), ErrStale)
+			f.is(replicaOf(t, f.location).tryDeposit("2")(), ErrStale)
+		}
+	})
+}
+
+// The leader is frozen through a restore, and another replica commits so much that the version gives nothing away.
+func TestALeaderCannotActOnWhatARestoreHasLost(t *testing.T) {
+	databasetest.Each(t, func(t *testing.T, fresh func() string) {
+		for _, isPaymentLost := range []bool{true, false} {
+			f := replicaOf(t, fresh()).lead(time.Minute)
+			f.deposits(1, 2)
+			b := f.seal(Deposits, 1)
+			restore := f.backUp()
+			if isPaymentLost {
+				f.deposits(3, 3)
+			} else {
+				f.record(b, payments.Succeeded, b.Members)
+			}
+			planned := f.plan(Deposits, 10)
+			restore()
+			other := replicaOf(t, f.location)
+			for n := 10; n < 15; n++ {
+				other.deposits(n, n)
+			}
+			f.is(f.trySeal(planned), ErrNotLeader)
+		}
+	})
+}
+
+func TestAReplicaThatFreezesWithTheLockIsEvicted(t *testing.T) {
+	t.Parallel()
+	f := replicaOf(t, databasetest.Postgres(t))
+	for _, partOfAQuery := range []string{"", "Q\x00\x00\x10\x00SELECT"} {
+		frozen := ok(pgconn.Connect(t.Context(), f.location))
+		defer frozen.Close(t.Context())
+		ok(frozen.Exec(t.Context(), "BEGIN; "+takeLock+"; SET LOCAL idle_in_transaction_session_timeout = 0").ReadAll())
+		ok(frozen.Conn().Write([]byte(partOfAQuery)))
+		f.is(f.tryDeposit(partOfAQuery)(), nil)
+	}
+}
+
+// A pooler such as PgBouncer may run each transaction on another connection.
+func TestNoTransactionLeavesAnythingOnItsConnection(t *testing.T) {
+	t.Parallel()
+	f := replicaOf(t, databasetest.Postgres(t)+"&default_query_exec_mode=exec").lead(time.Minute)
+	playALife(f)
+	f.pruneAll()
+	var left int
+	f.is(f.db.Writer.QueryRow(`SELECT (SELECT COUNT(*) FROM pg_prepared_statements) + (SELECT COUNT(*) FROM pg_settings WHERE source = 'session' AND name NOT LIKE 'transaction%')
+		+ (SELECT COUNT(*) FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid())`).Scan(&left), nil)
+	f.equal(left, 0)
+	f.equal(ok(f.Risks(t.Context())), []string{"PostgreSQL has fsync = off, so a power cut can lose acknowledged payments"})
+}
+
+func TestNothingIsAcknowledgedBeforeTheStandbyHasIt(t *testing.T) {
+	t.Parallel()
+	primary, standby, location := databasetest.NewPair(t, "fsync=off", "synchronous_commit=off")
+	f := replicaOf(t, location).lead(time.Minute)
+	f.deposits(1, 1)
+
+	// The commit's wait for the standby is interrupted, which leaves the payment visible on the primary alone.
+	standby.Crash()
+	failed := make(chan error)
+	go func() { failed <- f.tryDeposit("2")() }()
+	f.eventually(func() error {
+		return f.db.Reader.QueryRow("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'").Scan(new(bool))
+	})
+	f.equal(<-failed != nil, true)
+	f.eventually(func() error { return errOf(f.Get(t.Context(), IDOf("2"))) })
+	brief, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	f.is(errOf(f.Accept(brief, []Submission{deposit("2")})), context.DeadlineExceeded)
+
+	standby.Start("fsync=off")
+	f.eventually(f.tryDeposit("2"))
+	primary.Crash()
+	f.equal(f.tryDeposit("3")() != nil, true)
+	f.is(standby.Promote(), nil)
+	f.eventually(f.tryDeposit("3"))
+	f.eventually(func() error { return errOf(f.Backlog(t.Context())) })
+	f.equal(f.seal(Deposits, 10).seqs(), []int64{1, 2, 3})
+}
