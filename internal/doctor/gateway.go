@@ -104,6 +104,8 @@ func (r *Report) checkCallers(config gateway.Config) {
 		_, err := hook.Receiver()
 		r.fault("webhook", err, "correct the secret_file of "+hook.Name)
 	}
+	_, err := config.Screening.Open()
+	r.fault("screening", err, "correct its secret_file")
 	if config.Retention.Duration < leastRetention {
 		r.add(Warning, "retention", `set it to "24h" or more`, "a request that is repeated %s after its payment has ended is paid again", config.Retention)
 	}

@@ -13,6 +13,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/configfile"
 	"trestle.example/trestle/internal/database"
+	"trestle.example/trestle/internal/gateway/dispatch"
 	"trestle.example/trestle/internal/gateway/intake"
 	"trestle.example/trestle/internal/gateway/notify"
 	"trestle.example/trestle/internal/keys"
@@ -58,6 +59,14 @@ type Config struct {
 type Screening struct {
 	URL        string `toml:"url"`
 	SecretFile string `toml:"secret_file"`
+}
+
+// Open reads the hook's secret. It returns nil if there is no hook.
+func (s Screening) Open() (dispatch.Screener, error) {
+	if s == (Screening{}) {
+		return nil, nil
+	}
+	return dispatch.NewHook(s.URL, s.SecretFile)
 }
 
 // DefaultConfig holds the settings that a file may leave out.

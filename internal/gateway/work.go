@@ -52,9 +52,13 @@ func (r *replica) tasks(db *store.Store) ([]task, error) {
 	if err != nil {
 		return nil, err
 	}
+	screen, err := r.config.Screening.Open()
+	if err != nil {
+		return nil, err
+	}
 	payer := treasury.New(treasury.Config{Client: r.bridge, Key: r.Key, Store: db, Float: r.config.Float, Log: r.Log, Registry: r.Metrics})
 	dispatcher := dispatch.New(dispatch.Options{
-		Store: db, Client: r.bridge, Replica: name, Log: r.Log, Registry: r.Metrics,
+		Store: db, Client: r.bridge, Replica: name, Screen: screen, Log: r.Log, Registry: r.Metrics,
 		Carriers: func(term context.Context, _ *store.Term) ([]dispatch.Carrier, error) {
 			carriers, err := payer.Carriers(term)
 			for _, direction := range protocol.Directions {
