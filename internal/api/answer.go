@@ -72,6 +72,8 @@ func (s *server) read(ctx context.Context, look func(*index.Snapshot) error) err
 		return nil
 	case errors.Is(err, index.ErrUnchecked):
 		return behindError(index.ErrUnchecked)
+	case errors.Is(err, index.ErrPruned):
+		return s.beyondRetention()
 	case errors.Is(err, index.ErrPagesMoved):
 		return huma.Error410Gone("A reorg has moved these transfers since the last page. Start again from the first.")
 	case ctx.Err() == nil:
@@ -150,10 +152,13 @@ func (s *server) checkReach(tips index.Tips, least transfer.MinBlock) error {
 	return nil
 }
 
-// notFound says that there is no such transfer up to some blocks.
-func (s *server) notFound(asOf AsOf, what string) error {
-	detail := fmt.Sprintf("There is no %s up to %s.", what, asOf.Blocks(s.contracts))
-	return &NotFound{huma.ErrorModel{Title: http.StatusText(http.StatusNotFound), Status: http.StatusNotFound, Detail: detail}, asOf}
+// notFound says that there is no such transfer up to the blocks of an empty page.
+func (s *server) notFound(page TransferPage, what string) error {
+	detail := fmt.Sprintf("There is no %s up to %s", what, page.AsOf.Blocks(s.contracts))
+	if !page.PrunedBefore.IsZero() {
+		detail += ", unless it ended before " + page.PrunedBefore.Format(time.RFC3339) + ", which is beyond this replica's retention"
+	}
+	return &NotFound{huma.ErrorModel{Title: http.StatusText(http.StatusNotFound), Status: http.StatusNotFound, Detail: detail + "."}, page.AsOf, page.PrunedBefore}
 }
 
 func tryAgain(problem error) error {

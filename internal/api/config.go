@@ -11,9 +11,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/configfile"
+	"trestle.example/trestle/internal/database"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/feed"
-	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
@@ -29,6 +29,8 @@ type Config struct {
 	DataDir  string   `toml:"data_dir,omitempty"`
 	Database string   `toml:"database,omitempty"`
 	Signers  []string `toml:"signers"` // their feeds
+	// Retention is how long the index keeps a transfer after it has ended. Zero keeps everything.
+	Retention service.Duration `toml:"retention,omitempty"`
 	// SignersCA is a PEM file of authorities to trust for the feeds, besides the system's.
 	SignersCA string `toml:"signers_ca,omitempty"`
 
@@ -77,7 +79,7 @@ func DefaultConfig() Config {
 	return Config{
 		Ashgrove: NodeConfig{MaxHeadAge: service.Duration{Duration: 40 * time.Second}},
 		Brindle:  NodeConfig{MaxHeadAge: service.Duration{Duration: 8 * time.Second}},
-		Limits:   Limits{Rate: 200, NodeRate: 50, Streams: 256},
+		Limits:   Limits{Rate: 200, NodeRate: 50, Streams: 8_192},
 	}
 }
 
@@ -99,8 +101,10 @@ func (c Config) Validate() error {
 	switch {
 	case c.Deployment == "" || (c.DataDir == "") == (c.Database == ""):
 		return errors.New("deployment is required, and one of data_dir and database")
-	case c.Database != "" && !index.IsPostgres(c.Database):
+	case c.Database != "" && !database.IsPostgres(c.Database):
 		return errors.New("database must be a postgres:// URL")
+	case c.Retention.Duration != 0 && c.Retention.Duration < minRetention:
+		return errors.New(`retention must be at least "1m"; leave it out to keep every transfer`)
 	case min(c.Limits.Rate, c.Limits.NodeRate, c.Limits.Streams) <= 0:
 		return errors.New("[limits] rate, node_rate and streams must be positive")
 	}

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
@@ -15,7 +16,7 @@ func TestOneClientsStreamsStarveNoOther(t *testing.T) {
 	t.Parallel()
 	t.Run("each client gets a turn", func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
-			s := &server{limiter: newLimiter(DefaultConfig().Limits), streamReads: make(chan struct{}, 1)}
+			s := &server{limiter: newLimiter(DefaultConfig().Limits), streamReads: newTurn()}
 			var order []string
 			ask := func(client string) {
 				request := httptest.NewRequest(http.MethodGet, "/", nil)
@@ -25,11 +26,12 @@ func TestOneClientsStreamsStarveNoOther(t *testing.T) {
 				synctest.Wait()
 			}
 			s.streamReads <- struct{}{}
-			for range DefaultConfig().Limits.Streams / 8 {
+			for range 32 {
 				ask("192.0.2.66")
 			}
 			ask("192.0.2.1")
 			<-s.streamReads
+			time.Sleep(time.Second)
 			if synctest.Wait(); len(order) != 33 || order[1] != "192.0.2.1" {
 				t.Errorf("the turns went to %v", order)
 			}
@@ -37,6 +39,7 @@ func TestOneClientsStreamsStarveNoOther(t *testing.T) {
 	})
 	t.Run("a stream that falls behind is ended", func(t *testing.T) {
 		r := startReplica(t)
+		r.stopFanOut()
 		r.Brindle.Pass(16)
 		r.index()
 		stream := listen(t, r.url+"/v1/events", "")
@@ -44,16 +47,12 @@ func TestOneClientsStreamsStarveNoOther(t *testing.T) {
 		r.index()
 		expectEvent(stream, "sent 1")
 
-		for range streamReaders { // Others have every turn for a minute.
-			r.streamReads <- struct{}{}
-		}
+		r.streamReads <- struct{}{} // Others have every turn for a minute.
 		for range 60 {
 			r.Send(protocol.Payouts, alice, bob, 2*protocol.Unit)
 			r.index()
 		}
-		for range streamReaders {
-			<-r.streamReads
-		}
+		<-r.streamReads
 		for lines := stream.lines; lines.Scan(); {
 			if cursor, _ := index.ParseCursor(lines.Text()[min(4, len(lines.Text())):]); cursor[protocol.Brindle].Block == r.Brindle.Tip().Number {
 				t.Fatal("the stream went on, a minute behind")

@@ -87,12 +87,13 @@ func (n *node) Receipt(_ context.Context, tx common.Hash) (ethrpc.Receipt, error
 type replica struct {
 	*audittest.World
 	*server
-	t         testing.TB
-	nodes     [2]*node
-	clock     atomic.Int64
-	handler   http.Handler
-	url       string
-	usualHold [2]time.Duration
+	t          testing.TB
+	nodes      [2]*node
+	clock      atomic.Int64
+	handler    http.Handler
+	url        string
+	usualHold  [2]time.Duration
+	stopFanOut func()
 }
 
 func newWorld(t testing.TB) *audittest.World {
@@ -134,6 +135,11 @@ func newReplica(t testing.TB, world *audittest.World, adjust ...func(*Config)) *
 	for side, ledger := range r.ledgers { // Most tests want a forgery indexed at once.
 		r.usualHold[side], ledger.holdFor = ledger.holdFor, 0
 	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var fanning sync.WaitGroup
+	fanning.Go(func() { r.fanOutEvents(ctx) })
+	r.stopFanOut = func() { cancel(); fanning.Wait() }
+	t.Cleanup(r.stopFanOut)
 	r.handler = r.server.handler(prometheus.NewRegistry())
 	listener := httptest.NewServer(r.handler)
 	t.Cleanup(listener.Close)

@@ -18,6 +18,8 @@ const (
 	maxClients = 1 << 16
 	// maxWaiting is how many requests may wait for their min_block. It leaves most of the server's connections to other requests.
 	maxWaiting = 1_024
+	// maxUnfiltered is how many of the streams may carry every event.
+	maxUnfiltered = 256
 	// modestClients is how many clients can each have their modest share of the nodes.
 	modestClients = 25
 )
@@ -28,16 +30,16 @@ type limiter struct {
 	quotas *lru.Cache[netip.Prefix, *quota]
 	nodes  *rate.Limiter
 
-	slotsMu          sync.Mutex // also guards each quota's counts
-	streams, waiting int
+	slotsMu                      sync.Mutex // also guards each quota's counts
+	streams, unfiltered, waiting int
 }
 
 // quota is what one client may still use.
 type quota struct {
-	requests, nodes  *rate.Limiter
-	modest           *rate.Limiter // the part of nodes that goes before other clients' further requests
-	streams, waiting int
-	turn             chan struct{} // held by the one stream of the client that reads the index or waits to
+	requests, nodes              *rate.Limiter
+	modest                       *rate.Limiter // the part of nodes that goes before other clients' further requests
+	streams, unfiltered, waiting int
+	turn                         turn // held by the one stream of the client that reads the index or waits to
 }
 
 // quotaKey is the context key of a request's quota.
@@ -66,7 +68,7 @@ func (l *limiter) quota(r *http.Request) *quota {
 		return known
 	}
 	fresh := &quota{
-		requests: perSecond(l.Rate), nodes: toNodes(l.NodeRate / 2), modest: toNodes(l.NodeRate / modestClients), turn: make(chan struct{}, 1),
+		requests: perSecond(l.Rate), nodes: toNodes(l.NodeRate / 2), modest: toNodes(l.NodeRate / modestClients), turn: newTurn(),
 	}
 	if known, found, _ := l.quotas.PeekOrAdd(network, fresh); found {
 		return known
@@ -99,7 +101,15 @@ func (l *limiter) charge(ctx context.Context, requests, spare int) bool {
 
 // admitStream reserves a stream slot until ctx ends.
 func (l *limiter) admitStream(ctx context.Context) error {
-	release := l.take(l.Streams, &l.streams, &quotaOf(ctx).streams)
+	return holdUntilDone(ctx, l.take(l.Streams, &l.streams, &quotaOf(ctx).streams))
+}
+
+// admitUnfiltered reserves the further slot that a stream of every event needs.
+func (l *limiter) admitUnfiltered(ctx context.Context) error {
+	return holdUntilDone(ctx, l.take(maxUnfiltered, &l.unfiltered, &quotaOf(ctx).unfiltered))
+}
+
+func holdUntilDone(ctx context.Context, release func()) error {
 	if release == nil {
 		return tryAgain(huma.Error429TooManyRequests("Too many streams are open. Close one, or poll instead."))
 	}

@@ -87,7 +87,7 @@ func (s *server) register(mux *http.ServeMux) huma.API {
 
 	get(s, api, "getTransaction", "/v1/transactions/{hash}", "The transfers that a transaction sent or delivered, in its order", s.transaction,
 		http.StatusNotFound, http.StatusGone)
-	get(s, api, "getTransfer", "/v1/transfers/{direction}/{lane}/{number}", "The transfer that has an ID", s.transfer, http.StatusNotFound)
+	get(s, api, "getTransfer", "/v1/transfers/{direction}/{lane}/{number}", "The transfer that has an ID", s.transfer, http.StatusNotFound, http.StatusGone)
 	get(s, api, "listTransfers", "/v1/transfers", "Transfers, newest first: all, or by one filter, or by ref and sender", s.list, http.StatusGone)
 	get(s, api, "getReference", "/v1/references", "Whether a sender has paid or cancelled a reference", s.reference)
 	get(s, api, "getQuote", "/v1/quote", "What a transfer would meet if it were sent now", s.quote)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,15 +20,13 @@ import (
 const (
 	retryEvery     = 500 * time.Millisecond
 	pollFeedsEvery = 500 * time.Millisecond
-	// The heap is small, so with the default setting the collector would run many times a second and delay requests.
-	gcPercent = 800
-	// memoryLimit makes it run more often when a large block fills the heap. SQLite's caches come on top of it.
-	memoryLimit = 96 << 20
+	// With the default setting the collector would run many times a second, and delay requests.
+	gcPercent = 200
 )
 
 // Run serves until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	daemon.TuneCollector(gcPercent, memoryLimit)
+	daemon.TuneCollector(gcPercent, math.MaxInt64) // Clients and streams decide how large the heap is, so they could fill any limit.
 	deployment, err := configfile.LoadDeployment(config.Deployment)
 	if err != nil {
 		return err
@@ -79,6 +78,15 @@ func Run(ctx context.Context, config Config) error {
 		}
 		svc.Go(sender.run)
 	}
+	if retention := config.Retention.Duration; retention > 0 {
+		every(pruneEvery(retention), func(ctx context.Context) {
+			if err := s.prune(ctx); err != nil && ctx.Err() == nil {
+				svc.Log.Warn("cannot prune the index; will retry", "error", err)
+			}
+		})
+	}
+	svc.Go(s.fanOutEvents)
+	svc.AllowConnections(config.Limits.Streams)
 	svc.Serve(config.Listen, config.TLS, s.handler(svc.Metrics))
 	s.registerGauges(svc.Metrics)
 	return svc.Run(ctx, s.behind)

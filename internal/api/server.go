@@ -37,21 +37,23 @@ type server struct {
 	// These are the constants of the same names, except in tests.
 	blockWait, nodeWait time.Duration
 
-	ledgers     [2]*indexedLedger
-	tallies     [2]*signatureTally // by source
-	measured    atomic.Pointer[measurement]
-	governed    [2]atomic.Pointer[governanceReading]
-	changed     broadcast
-	receipts    *lru.Cache[common.Hash, keptReceipt]
-	limiter     *limiter
-	webhooks    []*webhookSender
-	streamReads chan struct{}
+	ledgers  [2]*indexedLedger
+	tallies  [2]*signatureTally // by source
+	measured atomic.Pointer[measurement]
+	governed [2]atomic.Pointer[governanceReading]
+	changed  broadcast
+	receipts *lru.Cache[common.Hash, keptReceipt]
+	limiter  *limiter
+	webhooks []*webhookSender
+	fanOut   fanOut
+
+	streamReads, webhookReads turn
 }
 
 func newServer(config Config, deployment protocol.Deployment, store *index.Store, nodes [2]*ethrpc.Quorum, log *slog.Logger) *server {
 	s := &server{config: config, contracts: deployment, store: store, log: log, now: time.Now, blockWait: blockWait, nodeWait: nodeWait, limiter: newLimiter(config.Limits)}
 	s.receipts, _ = lru.New[common.Hash, keptReceipt](keptReceipts) // The size is positive.
-	s.streamReads = make(chan struct{}, streamReaders)
+	s.streamReads, s.webhookReads = newTurn(), newTurn()
 	for _, side := range protocol.Sides {
 		ledger := &indexedLedger{
 			side: side, name: deployment.Name(side), nodes: nodes[side], store: store, indexer: index.NewIndexer(store, deployment, side, nodes[side]),

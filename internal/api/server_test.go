@@ -237,4 +237,4 @@ type impatient struct {
 	hangUp func()
 }
 
-func (i *impatient) Flush() { time.AfterFunc(2*readEvery, i.hangUp) }
+func (i *impatient) Flush() { time.AfterFunc(50*time.Millisecond, i.hangUp) }

@@ -25,10 +25,6 @@ const (
 	eventStream = "text/event-stream"
 
 	factsPerRead = 250
-	// streamReaders is how many streams may read the index at once. It leaves most database connections free for lookups.
-	streamReaders = 2
-	// readEvery keeps a stream that is far behind from using a whole core. It still allows 10,000 facts a second.
-	readEvery = 25 * time.Millisecond
 	// A stream that has lost maxSlip against the head, and maxSlipBlocks too, is ended, so that its client tries the other replica.
 	maxSlip, maxSlipBlocks = 10 * time.Second, 3
 	// watchEvery is the minimum time between two lookups of a watched transaction.
@@ -38,6 +34,8 @@ const (
 	// aheadBlocks is more than one current replica can be ahead of another.
 	aheadBlocks = 64
 	keepAlive   = 5 * time.Second
+	// maxPending is how many bytes of shared events a stream gathers before it writes them.
+	maxPending = 64 << 10
 	// writeTimeout is how long a client may leave its messages unread.
 	writeTimeout = 20 * time.Second
 )
@@ -75,6 +73,11 @@ func (s *server) events(ctx context.Context, request *streamRequest) (*huma.Stre
 	if err := s.limiter.admitStream(ctx); err != nil {
 		return nil, err
 	}
+	if request.Address == "" {
+		if err := s.limiter.admitUnfiltered(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.catchUpTo(ctx, request); err != nil {
 		return nil, err
 	}
@@ -86,52 +89,52 @@ func (s *server) events(ctx context.Context, request *streamRequest) (*huma.Stre
 	if request.Address != "" {
 		account = new(common.HexToAddress(request.Address))
 	}
-	return stream(func(out *sender) {
-		// A message with only an id advances the client's cursor, so that a quiet stream resumes from a recent block.
-		out.send(cursor.String(), nil)
-		leastLag := [2]uint64{math.MaxUint64, math.MaxUint64}
-		for told := s.now(); out.flush() && service.Sleep(ctx, readEvery); {
-			changed := s.changed.next()
-			var messages []message
-			var next index.Cursor
-			if s.inTurn(ctx, func() (err error) {
-				messages, next, err = s.readEvents(ctx, cursor, account)
-				return err
-			}) != nil {
-				return
-			}
-			for _, m := range messages {
-				out.send(m.after.String(), m.Event)
-			}
-			if s.now().Sub(told) >= keepAlive {
-				out.send(next.String(), nil)
-				told = s.now()
-			}
-			if s.slips(next, &leastLag) && len(messages) > 0 {
-				out.flush()
-				return
-			}
-			// A replica that is behind closes the stream. The client learns why when it reconnects.
-			if next == cursor && (!out.flush() || s.behind() != nil || !await(ctx, changed)) {
-				return
-			}
-			cursor = next
-		}
-	}), nil
+	return stream(func(out *sender) { s.sendEvents(ctx, out, cursor, account) }), nil
 }
 
-// inTurn runs a stream's read of the index. A client's streams queue among themselves first, so each client gets an equal share of
-// the reads however many streams it has.
-func (s *server) inTurn(ctx context.Context, read func() error) error {
-	for _, turn := range []chan struct{}{quotaOf(ctx).turn, s.streamReads} {
-		select {
-		case turn <- struct{}{}:
-			defer func() { <-turn }()
-		case <-ctx.Done():
-			return ctx.Err()
+func (s *server) sendEvents(ctx context.Context, out *sender, cursor index.Cursor, account *common.Address) {
+	defer s.fanOut.join()()
+	// A message with only an id advances the client's cursor, so that a quiet stream resumes from a recent block.
+	out.send(cursor.String(), nil)
+	leastLag := [2]uint64{math.MaxUint64, math.MaxUint64}
+	for told := s.now(); out.flush() && ctx.Err() == nil; {
+		changed := s.fanOut.grew.next()
+		next, isShared := s.sendShared(out, cursor, account)
+		if !isShared {
+			var err error
+			changed = s.changed.next()
+			if next, err = s.sendOwn(ctx, out, cursor, account); err != nil {
+				return
+			}
 		}
+		hasEvents := len(out.pending) > 0
+		if s.now().Sub(told) >= keepAlive {
+			out.send(next.String(), nil)
+			told = s.now()
+		}
+		if s.slips(next, &leastLag) && hasEvents {
+			out.flush()
+			return
+		}
+		// A replica that is behind closes the stream. The client learns why when it reconnects.
+		if next == cursor && (!out.flush() || s.behind() != nil || !await(ctx, changed)) {
+			return
+		}
+		cursor = next
 	}
-	return read()
+}
+
+// sendOwn queues the next events of a stream that has to read the index by itself.
+func (s *server) sendOwn(ctx context.Context, out *sender, cursor index.Cursor, account *common.Address) (next index.Cursor, err error) {
+	var messages []message
+	err = s.inTurn(ctx, func() (err error) {
+		messages, next, err = s.readEvents(ctx, cursor, account)
+		return err
+	})
+	for _, m := range messages {
+		out.send(m.after.String(), m.Event)
+	}
+	return next, err
 }
 
 // slips reports whether a stream is much further behind the index than it has been, and keeps track of that least lag.
@@ -172,6 +175,8 @@ func (s *server) resume(ctx context.Context, after string) (cursor index.Cursor,
 	err = s.read(ctx, func(snapshot *index.Snapshot) (err error) {
 		if tips = snapshot.Tips; after == "" {
 			cursor, err = snapshot.Now()
+		} else if !snapshot.Horizon.Precedes(cursor) {
+			return index.ErrPruned
 		}
 		for side := 0; side < len(known) && err == nil; side++ {
 			if known[side], err = snapshot.Knows(protocol.Side(side), cursor[side]); err == nil {
@@ -252,7 +257,8 @@ func (s *server) watch(ctx context.Context, request *transactionRequest) (*huma.
 	}
 	return stream(func(out *sender) {
 		out.send("", last)
-		for told := s.now(); out.flush() && await(ctx, changed) && service.Sleep(ctx, watchEvery); {
+		// Each look counts as one of the client's requests, or its many streams would get round the rate limit.
+		for told := s.now(); out.flush() && await(ctx, changed) && service.Sleep(ctx, watchEvery) && quotaOf(ctx).requests.Wait(ctx) == nil; {
 			changed = s.changed.next()
 			page, isUnasked, err := look()
 			switch {
@@ -271,8 +277,9 @@ func (s *server) watch(ctx context.Context, request *transactionRequest) (*huma.
 
 // sender writes server-sent events.
 type sender struct {
-	w       http.ResponseWriter
-	pending []byte
+	w         http.ResponseWriter
+	pending   []byte
+	hasFailed bool
 }
 
 func stream(write func(*sender)) *huma.StreamResponse {
@@ -300,14 +307,23 @@ func (s *sender) send(id string, data any) {
 	s.pending = fmt.Appendf(s.pending, "data: %s\n\n", text)
 }
 
+// sendEncoded is send for an event that has been encoded, with the two halves of its id.
+func (s *sender) sendEncoded(id [2][]byte, data []byte) {
+	if len(s.pending) >= maxPending {
+		s.flush()
+	}
+	s.pending = index.AppendCursor(append(s.pending, "id: "...), id)
+	s.pending = append(append(append(s.pending, "\ndata: "...), data...), "\n\n"...)
+}
+
 // flush writes the queued messages, and reports whether the client is still connected.
 func (s *sender) flush() bool {
-	if len(s.pending) == 0 {
-		return true
+	if len(s.pending) > 0 && !s.hasFailed {
+		control := http.NewResponseController(s.w)
+		_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
+		_, err := s.w.Write(s.pending)
+		s.hasFailed = err != nil || control.Flush() != nil
 	}
-	control := http.NewResponseController(s.w)
-	_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
-	_, err := s.w.Write(s.pending)
 	s.pending = s.pending[:0]
-	return err == nil && control.Flush() == nil
+	return !s.hasFailed
 }

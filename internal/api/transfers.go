@@ -27,7 +27,7 @@ func (s *server) transaction(ctx context.Context, request *transactionRequest) (
 	return page, err
 }
 
-// findTransaction also reports whether a 404 is for want of the nodes' word, so that the transaction may be pending or failed.
+// findTransaction also reports whether an error is for want of the nodes' word, so that the transaction may be pending or failed.
 func (s *server) findTransaction(ctx context.Context, request *transactionRequest) (page TransferPage, isUnasked bool, err error) {
 	after, err := s.bookmark(ctx, request.Paging)
 	if err != nil {
@@ -39,8 +39,16 @@ func (s *server) findTransaction(ctx context.Context, request *transactionReques
 		return page, false, err
 	}
 	unlogged, hasAsked := s.findUnlogged(ctx, tx, page.tips)
-	if unlogged == nil {
-		return page, !hasAsked, s.notFound(page.AsOf, "transfer under transaction "+tx.Hex())
+	kept, _ := s.receipts.Peek(tx)
+	switch {
+	case unlogged != nil:
+	case kept.Succeeded && !s.store.Horizon().Covers(kept.side, kept.Block):
+		return page, false, s.beyondRetention()
+	case !hasAsked && !page.PrunedBefore.IsZero():
+		return page, true, tryAgain(huma.Error503ServiceUnavailable("This replica has no such transfer, and cannot tell whether it has pruned one: " +
+			"its nodes do not answer, or node_rate is spent. Ask another, or ask again."))
+	default:
+		return page, !hasAsked, s.notFound(page, "transfer under transaction "+tx.Hex())
 	}
 	page.Transfers = []Transfer{*s.render(unlogged)}
 	return page, false, nil
@@ -59,7 +67,7 @@ func (s *server) transfer(ctx context.Context, request *transferRequest) (OneTra
 	case err != nil:
 		return OneTransfer{}, err
 	case len(page.Transfers) == 0:
-		return OneTransfer{}, s.notFound(page.AsOf, "transfer "+id.String())
+		return OneTransfer{}, s.notFound(page, "transfer "+id.String())
 	}
 	return OneTransfer{page.Transfers[0], page.AsOf}, nil
 }
@@ -135,6 +143,9 @@ func (s *server) readPage(
 	}
 	next, _ := found.Next.MarshalText()
 	page := TransferPage{Transfers: make([]Transfer, len(found.Transfers)), Next: string(next), AsOf: AsOf{blocksOf(tips), behind != nil}, tips: tips}
+	if found.MayLack {
+		page.PrunedBefore = s.prunedBefore()
+	}
 	for i, t := range found.Transfers {
 		page.Transfers[i] = *s.present(t, tips)
 	}

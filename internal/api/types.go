@@ -22,7 +22,8 @@ type AsOf struct {
 // NotFound is the problem that says that there is no such transfer up to some blocks.
 type NotFound struct {
 	huma.ErrorModel
-	AsOf AsOf `json:"as_of"`
+	AsOf         AsOf      `json:"as_of"`
+	PrunedBefore time.Time `json:"pruned_before,omitzero" doc:"If present, the replica no longer has the transfers that ended before this time, and says nothing of them."`
 }
 
 // Tx is a transaction at one end of a transfer.
@@ -72,9 +73,10 @@ type OneTransfer struct {
 
 // TransferPage is part of a list.
 type TransferPage struct {
-	Transfers []Transfer `json:"transfers" nullable:"false"`
-	Next      string     `json:"next,omitempty" doc:"Pass it as cursor for the next page. Absent on the last."`
-	AsOf      AsOf       `json:"as_of"`
+	Transfers    []Transfer `json:"transfers" nullable:"false"`
+	Next         string     `json:"next,omitempty" doc:"Pass it as cursor for the next page. Absent on the last."`
+	AsOf         AsOf       `json:"as_of"`
+	PrunedBefore time.Time  `json:"pruned_before,omitzero" doc:"If present, the page reaches beyond the replica's retention, and may lack transfers that ended before this time."`
 
 	tips index.Tips
 }

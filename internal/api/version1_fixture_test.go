@@ -23,9 +23,9 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/audit/audittest"
 	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/database"
 	"trestle.example/trestle/internal/database/databasetest"
 	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/internal/version1"
 	"trestle.example/trestle/internal/version1/version1test"
@@ -123,7 +123,7 @@ func (o *oldBridge) voidSecond() *oldBridge {
 }
 
 func openDatabase(location string) (db *sql.DB, engine string) {
-	if index.IsPostgres(location) {
+	if database.IsPostgres(location) {
 		return must.Get(sql.Open("pgx", location)), "postgres"
 	}
 	return must.Get(sql.Open("sqlite", location)), "sqlite"
@@ -180,7 +180,7 @@ func TestWriteTheFixturesOfVersion1(t *testing.T) {
 // runVersion1 runs the old API until it has indexed both ledgers, and has told the receiver if url is its own.
 func (o *oldBridge) runVersion1(location string, to *receiver, url string) {
 	folder, store := o.t.TempDir(), fmt.Sprintf("database = %q", location)
-	if !index.IsPostgres(location) {
+	if !database.IsPostgres(location) {
 		store = fmt.Sprintf("data_dir = %q", filepath.Dir(location))
 	}
 	config := fmt.Appendf(nil, "deployment = 'old.toml'\nlisten = '127.0.0.1:0'\nsigners = [%q]\n%s\n[ops]\nlisten = '127.0.0.1:0'\n", o.Ashgrove.Serve(o.t, o.Ashgrove), store)
@@ -217,7 +217,7 @@ func (o *oldBridge) runVersion1(location string, to *receiver, url string) {
 // dump writes a database with the engine's own tool. One story is enough for PostgreSQL.
 func (o *oldBridge) dump(story, location string) {
 	tool, name := exec.CommandContext(o.t.Context(), "sqlite3", location, ".dump"), story+".sqlite.sql"
-	if index.IsPostgres(location) {
+	if database.IsPostgres(location) {
 		if story != "drained" {
 			return
 		}

@@ -97,9 +97,12 @@ func (w *webhookSender) run(ctx context.Context) {
 // step makes at most one request. It reads the index again for every attempt, so that it never sends what a reorg undid while
 // the receiver was down.
 func (w *webhookSender) step(ctx context.Context, told progress) (next progress, sent bool, err error) {
+	if told, err = w.withinRetention(told); err != nil {
+		return told, false, err
+	}
 	out := &outgoing{Body: webhook.Body{MaxBytes: cmp.Or(w.MaxBodyBytes, defaultMaxBodyBytes)}}
 	now := w.now() // The request is as old as what it says, however long this process is frozen before it is sent.
-	if w.read(ctx, func(snapshot *index.Snapshot) error {
+	if w.readForWebhook(ctx, func(snapshot *index.Snapshot) error {
 		lag := max(w.config.Ashgrove.MaxHeadAge.Duration, w.config.Brindle.MaxHeadAge.Duration) // of another sender
 		next = told
 		next.refresh(w.store.Losses(), now, relistAfter+lag)

@@ -64,6 +64,9 @@ func New(name string, ops service.Ops) *Service {
 	return &Service{Log: logger.With("service", name), Metrics: metrics, ops: ops, maxConnections: maxConnections}
 }
 
+// AllowConnections lets each listener hold so many more connections than usual. Call it before Run.
+func (s *Service) AllowConnections(more int) { s.maxConnections += more }
+
 // Open is New for a service that signs. It also reads the deployment file and unlocks the key.
 func Open(name string, ops service.Ops, deploymentFile string, key keys.Config) (s *Service, err error) {
 	s = New(name, ops)

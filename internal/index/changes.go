@@ -38,6 +38,8 @@ type Change struct {
 	Block     uint64
 	BlockHash common.Hash // zero for WasReorged, Reorg and Blocks
 	Transfer  *Transfer   // as it is now, except that a BecameFinal shows a debt as its block left it; nil for Reorg and Blocks
+	// Accounts are those whose changes include this one. It is nil for Reorg and Blocks, which concern all.
+	Accounts []common.Address
 	// For Reorg and Blocks, Hashes has the ledger's blocks from Block to Through that have facts. A change at one of these
 	// heights is true only if its BlockHash is among them, so a reader need not know who told it, or in what order.
 	Through uint64
@@ -51,43 +53,23 @@ type Change struct {
 // phase reads one kind of change from a block. A block's phases always run in the same order.
 type phase struct {
 	kind  ChangeKind
-	query statement
 	lane  int  // A BecameFinal phase reads the next block that has this lane's confirmations.
 	debts bool // It is the second of two, and reads the entries whose debts the block settled.
 }
 
-// A phase's query takes the range of the block's keys, the last key already read, and a limit. Unless it reads debts, it
-// then takes an account or NULL. One that reads deliveries last takes the key before which Brindle's facts are confirmed.
 var phases = func() []phase {
-	const (
-		// SQLite starts its search from only one lower bound. With two, each read of a large block would start at its beginning.
-		inBlock   = "pos > CASE WHEN CAST($3 AS BIGINT) > CAST($1 AS BIGINT) THEN $3 ELSE $1 END AND pos < $2"
-		involving = "CAST($5 AS BYTEA) IS NULL OR sender = $5 OR recipient = $5"
-		// Only Brindle knows a burn's owner, so a burn is passed over only if it is confirmed there as another's.
-		mayOwn = `kind = 2 AND NOT EXISTS (
-			SELECT 1 FROM @sent s WHERE s.side = 1 AND s.lane = c.lane AND s.number = c.number AND s.sender <> $5 AND s.pos + 0 < $6)`
-		rest = " ORDER BY pos LIMIT $4"
-	)
-	sent := preparePair(inBlock + " AND (" + involving + ") AND kind <> 3" + rest)
-	consumed := func(conditions string) statement {
-		return prepare("SELECT " + consumedColumns + " FROM @consumed c WHERE " + inBlock + conditions + " AND (" + involving + " OR " + mayOwn + ")" + rest)
-	}
-	settled := func(conditions string) statement {
-		return prepareBoth(
-			"SELECT DISTINCT payout, inherited FROM @settlements WHERE block = $1 AND pos + 0 < $2 AND payout > $3"+conditions+" ORDER BY payout, inherited LIMIT $4",
-			"SELECT pos, FALSE FROM consumed WHERE settled > 0 AND settled > $1 AND settled < $2 AND pos > $3"+conditions+rest)
-	}
-	phases := []phase{
-		{kind: WasReorged, query: sent.orphaned}, {kind: WasSent, query: sent.sent},
-		{kind: WasDelivered, query: consumed("")}, {kind: WasDelivered, query: settled(""), debts: true},
-	}
+	phases := []phase{{kind: WasReorged}, {kind: WasSent}, {kind: WasDelivered}, {kind: WasDelivered, debts: true}}
 	for lane := range protocol.Lanes {
-		inLane := fmt.Sprint(" AND lane = ", lane)
-		ended := fmt.Sprintf("%s AND outcome < %d", inLane, protocol.Refused) // A skipped deposit ends with its refund.
-		phases = append(phases, phase{BecameFinal, consumed(ended), lane, false}, phase{BecameFinal, settled(inLane), lane, true})
+		phases = append(phases, phase{BecameFinal, lane, false}, phase{BecameFinal, lane, true})
 	}
 	return phases
 }()
+
+// selectSettled takes the range of a block's keys, the last payout already read, a limit, and a range of lanes.
+var selectSettled = prepareBoth(
+	`SELECT DISTINCT payout, inherited FROM @settlements
+	WHERE block = $1 AND pos + 0 < $2 AND payout > $3 AND lane BETWEEN $5 AND $6 ORDER BY payout, inherited LIMIT $4`,
+	"SELECT pos, FALSE FROM consumed WHERE settled > 0 AND settled > $1 AND settled < $2 AND pos > $3 AND lane BETWEEN $5 AND $6 ORDER BY pos LIMIT $4")
 
 var firstFinalPhase = slices.IndexFunc(phases, func(p phase) bool { return p.kind == BecameFinal })
 
@@ -121,34 +103,53 @@ const blocksPerRead = 8
 
 // Changes returns what has happened to an account's transfers since a cursor, or to all transfers if account is nil. It reads
 // about limit facts of each side, and none of a side that is Behind, whose branch may be a replaced one. If it returns the
-// cursor that it was given, there is nothing more for now.
+// cursor that it was given, there is nothing more for now. The error is ErrPruned if some of them are gone.
 func (s *Snapshot) Changes(cursor Cursor, account *common.Address, limit int) ([]Change, Cursor, error) {
-	r := &changeReader{Snapshot: s, cursor: cursor, hashes: map[Pos]common.Hash{}, anchors: map[Pos]uint64{}}
-	if account != nil {
-		r.account, r.accountArg = account, account[:]
-	}
+	r := s.newChangeReader(cursor, account, blocksPerRead)
 	for _, side := range protocol.Sides {
-		if s.Behind[side] {
-			continue
-		}
-		r.side, r.point, r.left = side, &r.cursor[side], limit
-		ready, err := r.backUp()
-		if ready && err == nil {
-			err = errors.Join(r.readBlocks(), r.setAnchor())
-		}
-		if err != nil {
+		if err := r.readSide(side, limit); err != nil {
 			return nil, cursor, err
 		}
 	}
 	return r.changes, r.cursor, nil
 }
 
+// BlockChanges is Changes for all transfers of one side. It stops at the end of the next block.
+func (s *Snapshot) BlockChanges(side protocol.Side, from Point, limit int) ([]Change, Point, error) {
+	r := s.newChangeReader(Cursor{from, from}, nil, 0)
+	if from.IsAtEnd() {
+		r.newBlocks = 1
+	}
+	err := r.readSide(side, limit)
+	return r.changes, r.cursor[side], err
+}
+
+func (s *Snapshot) newChangeReader(cursor Cursor, account *common.Address, newBlocks int) *changeReader {
+	return &changeReader{Snapshot: s, account: account, cursor: cursor, newBlocks: newBlocks, hashes: map[Pos]common.Hash{}, anchors: map[Pos]uint64{}}
+}
+
+func (r *changeReader) readSide(side protocol.Side, limit int) error {
+	if r.Behind[side] {
+		return nil
+	}
+	r.side, r.point, r.left = side, &r.cursor[side], limit
+	open := r.point.FirstOpen()
+	ready, err := r.backUp()
+	if !r.Horizon.Covers(side, min(open, r.point.FirstOpen())) {
+		return ErrPruned
+	}
+	if !ready || err != nil {
+		return err
+	}
+	return errors.Join(r.readBlocks(), r.setAnchor())
+}
+
 type changeReader struct {
 	*Snapshot
-	account    *common.Address
-	accountArg any
-	cursor     Cursor
-	changes    []Change
+	account   *common.Address
+	cursor    Cursor
+	changes   []Change
+	newBlocks int // how many blocks of a side it may begin
 
 	side  protocol.Side
 	point *Point
@@ -175,7 +176,7 @@ func (r *changeReader) append(change Change) error {
 }
 
 // add appends a change, with an ID derived from its block and the fact that caused it.
-func (r *changeReader) add(kind ChangeKind, block uint64, cause Item, t *Transfer) error {
+func (r *changeReader) add(kind ChangeKind, block uint64, cause Item, t *Transfer, sent *Sent) error {
 	var hash common.Hash
 	if key := PosOf(r.side, block); kind != WasReorged {
 		if hash = r.hashes[key]; hash == (common.Hash{}) {
@@ -186,7 +187,7 @@ func (r *changeReader) add(kind ChangeKind, block uint64, cause Item, t *Transfe
 		}
 	}
 	id := changeID(kind, r.side, block, hash, cause.Tx, cause.Lane, cause.Number)
-	return r.append(Change{ID: id, Kind: kind, Side: r.side, Block: block, BlockHash: hash, Transfer: t})
+	return r.append(Change{ID: id, Kind: kind, Side: r.side, Block: block, BlockHash: hash, Transfer: t, Accounts: []common.Address{sent.Owner, sent.Recipient}})
 }
 
 func (r *changeReader) enter(block uint64) {
@@ -265,7 +266,7 @@ func (r *changeReader) readBlocks() error {
 			}
 			continue
 		}
-		if blocks++; r.point.Block == tip || blocks > blocksPerRead {
+		if blocks++; r.point.Block == tip || blocks > r.newBlocks {
 			break
 		}
 		r.enter(r.point.Block + 1)
@@ -283,11 +284,11 @@ func (r *changeReader) readPhase(p phase) (err error) {
 			return nil
 		}
 	}
-	args := []any{PosOf(r.side, block), PosOf(r.side, block+1), r.point.Done, r.left}
+	after, end := max(r.point.Done, PosOf(r.side, block)), PosOf(r.side, block+1)
 	if p.kind == WasSent || p.kind == WasReorged {
-		err = r.readSent(p, block, append(args, r.accountArg))
+		err = r.readSent(p, block, after, end)
 	} else {
-		err = r.readConsumed(p, block, args)
+		err = r.readConsumed(p, block, after, end)
 	}
 	switch {
 	case r.left == 0:
@@ -299,46 +300,85 @@ func (r *changeReader) readPhase(p phase) (err error) {
 	return err
 }
 
-func (r *changeReader) pass(kind ChangeKind, block uint64, cause Item, t *Transfer) error {
+func (r *changeReader) pass(kind ChangeKind, block uint64, cause Item, t *Transfer, sent *Sent) error {
 	r.left, r.point.Done = r.left-1, cause.Pos
 	if t == nil {
 		return nil
 	}
-	return r.add(kind, block, cause, t)
+	return r.add(kind, block, cause, t, sent)
 }
 
-func (r *changeReader) readSent(p phase, block uint64, args []any) error {
-	rows, err := r.find(p.query, p.kind == WasReorged, args...)
-	for _, row := range rows {
+// involves reports whether an entry is of the account that is being read, if there is one.
+func (r *changeReader) involves(sent *Sent) bool {
+	return r.account == nil || *r.account == sent.Owner || *r.account == sent.Recipient
+}
+
+func (r *changeReader) readSent(p phase, block uint64, after, end Pos) error {
+	from := sentTable
+	if p.kind == WasReorged {
+		from = orphanedTable
+	}
+	entries, err := r.entriesAfter(from, after, end, r.left, func(e *entry) bool { return e.isListed() && r.involves(&e.Sent) })
+	for _, row := range r.found(entries) {
 		t, err := r.describe(row)
 		if err != nil {
 			return err
 		}
-		if err := r.pass(p.kind, block, row.Item, t); err != nil {
+		if err := r.pass(p.kind, block, row.Item, t, &row.Sent); err != nil {
 			return err
 		}
 	}
 	return err
 }
 
-func (r *changeReader) readConsumed(p phase, block uint64, args []any) (err error) {
-	var rows []taken
+// consumedIn returns the next deliveries that a phase has to consider.
+func (r *changeReader) consumedIn(p phase, block uint64, after, end Pos) (rows []taken, _ error) {
 	if p.debts {
-		rows, err = r.settledPayouts(p.query, args...)
-	} else {
-		confirmed := r.finalBlock(protocol.Brindle, protocol.Lanes-1, r.Tips[protocol.Brindle].Number)
-		rows, err = r.findTaken(p.query, append(args, r.accountArg, PosOf(protocol.Brindle, confirmed+1))...)
+		lastLane := protocol.Lanes - 1
+		if p.kind == BecameFinal {
+			lastLane = p.lane
+		}
+		return r.settledPayouts(selectSettled, PosOf(r.side, block), end, r.point.Done, r.left, p.lane, lastLane)
 	}
+	confirmed := r.finalBlock(protocol.Brindle, protocol.Lanes-1, r.Tips[protocol.Brindle].Number)
+	for {
+		entries, err := r.entriesAfter(consumedTable, after, end, r.left, func(e *entry) bool {
+			hasEnded := e.Lane == p.lane && !e.outcome.Skipped() // A skipped deposit ends with its refund.
+			return (p.kind != BecameFinal || hasEnded) && (e.Kind == protocol.Burn || r.involves(&e.Sent))
+		})
+		for i := 0; err == nil && i < len(entries) && len(rows) < r.left; i++ {
+			// Only Brindle knows a burn's owner, so a burn is passed over only if it is confirmed there as another's.
+			var burn *Sent
+			e := &entries[i]
+			if after = e.Pos; !r.involves(&e.Sent) {
+				burn, err = r.sent(protocol.Brindle, e.Lane, e.Number)
+			}
+			if burn == nil || burn.Owner == *r.account || burn.Pos.Block() > confirmed {
+				rows = append(rows, taken{e.consumed(), r.Snapshot})
+			}
+		}
+		if err != nil || len(entries) < r.left || len(rows) == r.left {
+			return rows, err
+		}
+	}
+}
+
+func (r *changeReader) readConsumed(p phase, block uint64, after, end Pos) error {
+	rows, err := r.consumedIn(p, block, after, end)
 	if err != nil {
 		return err
 	}
 	for _, consumed := range rows {
-		t, decided, err := r.subject(p, block, consumed)
+		sent, err := consumed.by.sent(r.side.Other(), consumed.Lane, consumed.Number)
+		if err != nil {
+			return err
+		}
+		t, decided, err := r.subject(p, block, consumed, sent)
 		if err != nil || !decided {
 			r.left = 0
 			return err
 		}
-		if err := r.pass(p.kind, block, consumed.Item, t); err != nil {
+		if err := r.pass(p.kind, block, consumed.Item, t, sent); err != nil {
 			return err
 		}
 	}
@@ -347,18 +387,16 @@ func (r *changeReader) readConsumed(p phase, block uint64, args []any) (err erro
 
 // subject returns the transfer to announce for something that an inbox consumed, or nil if there is none. A change that is
 // passed over never comes again, so it reports that the matter is undecided while more blocks could change the answer.
-func (r *changeReader) subject(p phase, block uint64, consumed taken) (t *Transfer, decided bool, err error) {
+func (r *changeReader) subject(p phase, block uint64, consumed taken, sent *Sent) (t *Transfer, decided bool, err error) {
 	s, source := consumed.by, r.side.Other()
-	sent, err := s.sent(source, consumed.Lane, consumed.Number)
 	if sent == nil {
-		return nil, s.IsPast(source, consumed.Time), err
+		return nil, s.IsPast(source, consumed.Time), nil
 	}
 	// SECURITY: until the source's entry is confirmed, it may be another transfer's, on a branch that a reorg has replaced.
 	if !s.txAt(sent.Place, sent.Lane).Confirmations.Reached() {
 		return nil, false, nil
 	}
-	isOthers := r.account != nil && *r.account != sent.Owner && *r.account != sent.Recipient
-	if isOthers || (p.debts && consumed.Pos.Block() == block) { // Its delivery has a change with the same ID.
+	if !r.involves(sent) || (p.debts && consumed.Pos.Block() == block) { // Its delivery has a change with the same ID.
 		return nil, true, nil
 	}
 	// SECURITY: each end of a debt has a change of its own, and a reader must not be told twice that it was paid.
@@ -419,7 +457,7 @@ func (s *Snapshot) refundedBy(sent Sent) (*Transfer, error) {
 	if sent.Kind != protocol.Refund {
 		return nil, nil
 	}
-	deposit, err := s.ByID(transfer.ID{Direction: protocol.Deposits, Lane: sent.Lane, Number: sent.Detail})
+	deposit, err := s.byID(transfer.ID{Direction: protocol.Deposits, Lane: sent.Lane, Number: sent.Detail})
 	if deposit == nil || deposit.Back == nil || deposit.Back.ID.Number != sent.Number {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/version1"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // ErrBadLogs means that a node left a log out, or made one up.
@@ -33,11 +34,11 @@ type collector struct {
 
 // add takes the next logs, whose BlockTimestamp is set, and returns their facts.
 func (c *collector) add(logs []types.Log) (Facts, error) {
-	c.facts = Facts{Blocks: map[uint64]common.Hash{}}
+	c.facts = Facts{Blocks: map[uint64]transfer.Block{}}
 	own := slices.Clone(c.table)
 	for _, log := range logs {
 		if log.Address == c.bridge.Version1 && hasTopic(log, version1.HandedOverTopic) {
-			c.handedOverAt, c.facts.Blocks[log.BlockNumber] = log.BlockNumber, log.BlockHash
+			c.handedOverAt, c.facts.Blocks[log.BlockNumber] = log.BlockNumber, blockOf(&log)
 			continue
 		}
 		if own = append(own, log); hasTopic(log, bridge.RecipientsTopic) {
@@ -73,7 +74,11 @@ func (c *collector) addsUpTo(state *reading) bool {
 func (c *collector) enter(log *types.Log) {
 	c.finish(log.BlockNumber)
 	c.at = Place{max(c.at.Pos, PosOf(c.side, log.BlockNumber)), log.TxHash, log.BlockTimestamp}
-	c.facts.Blocks[log.BlockNumber] = log.BlockHash
+	c.facts.Blocks[log.BlockNumber] = blockOf(log)
+}
+
+func blockOf(log *types.Log) transfer.Block {
+	return transfer.Block{Number: log.BlockNumber, Hash: log.BlockHash, Time: log.BlockTimestamp}
 }
 
 // finish records the totals so far in the summaries of the blocks before the given one.

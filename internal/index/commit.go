@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -27,35 +26,70 @@ type Batch struct {
 var errMoved = errors.New("the database is not as this process left it; give each replica a database of its own")
 
 var (
-	insertSent      = prepareInsertion("@sent", sentColumns, "")
-	insertConsumed  = prepareInsertion("@consumed", consumedColumns, "")
 	insertRatio     = prepareInsertion("@ratios", "pos, assets, claims", "")
-	insertVoids     = prepareInsertion("@voids", "pos, side, lane, word, bits", "")
 	insertSummary   = prepare("INSERT INTO @marks VALUES ($1, $2, $3)")
 	deleteSummaries = prepare("DELETE FROM @marks WHERE pos >= $1 AND pos < $2")
 	selectTip       = prepare("SELECT hash FROM @marks WHERE pos >= $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
 
-	insertFork  = prepare("INSERT INTO @forks VALUES ($1, $2) ON CONFLICT (hash) DO UPDATE SET parted = excluded.parted")
-	deleteFork  = prepare("DELETE FROM @forks WHERE hash = $1")
-	insertBlock = prepare("INSERT INTO @blocks VALUES ($1, $2) ON CONFLICT (pos) DO NOTHING")
+	insertFork   = prepare("INSERT INTO @forks VALUES ($1, $2) ON CONFLICT (hash) DO UPDATE SET parted = excluded.parted")
+	deleteFork   = prepare("DELETE FROM @forks WHERE hash = $1")
+	insertBlock  = prepare("INSERT INTO @blocks VALUES ($1, $2, $3) ON CONFLICT (pos) DO NOTHING")
+	deleteBlocks = prepare("DELETE FROM @blocks WHERE pos >= $1 AND pos < $2")
+	insertVoids  = prepare(`INSERT INTO @voids VALUES ($1, $2, $3, $4, $5,
+		COALESCE((SELECT pos FROM @consumed WHERE pos > $6 AND pos < $1 ORDER BY pos DESC LIMIT 1), 0))`)
 	// A transaction that is back in a block is no longer an orphan.
 	deleteReturned = prepare("DELETE FROM @orphaned WHERE tx IN (SELECT tx FROM @sent WHERE pos >= $1 AND pos < $2)")
 )
 
-// keepOrphans copies the transfers that a reorg removed. Each keeps its block number, and is keyed after that height's earlier
-// orphans.
-var keepOrphans = prepare(fmt.Sprintf(`INSERT INTO @orphaned (%s)
-		SELECT pos + COALESCE((
-			SELECT o.pos %% %[3]d FROM @orphaned o WHERE o.pos >= s.pos - s.pos %% %[3]d AND o.pos < s.pos - s.pos %% %[3]d + %[3]d
-			ORDER BY o.pos DESC LIMIT 1), 0), %[2]s
-		FROM @sent s WHERE pos >= $1 AND pos < $2 AND kind <> 3`, sentColumns, sentColumns[len("pos, "):], 1<<ordinalBits))
+// entriesPerCopy bounds the entries that are in memory while those of a reorg or a repair are copied.
+const entriesPerCopy = 4_096
 
-// keepRewound copies the last thing consumed under each number that a repair rewinds, unless it was void (outcome 2).
-var keepRewound = prepare(`INSERT INTO @rewound
-		SELECT CAST($1 AS BIGINT), tx, kind, sender, recipient, amount, outcome, lane, refund FROM @consumed c
-		WHERE side = $2 AND lane = $3 AND number > $4 AND number <= $5 AND outcome <> 2 AND pos = (
-			SELECT l.pos FROM @consumed l WHERE l.side = c.side AND l.lane = c.lane AND l.number = c.number AND l.pos < $1
-			ORDER BY l.pos DESC LIMIT 1)`)
+var selectLastOrphan = prepare("SELECT pos FROM @orphaned WHERE pos >= $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
+
+// keepOrphans copies the transfers after a key, which a reorg removes. Each keeps its block number, and is keyed after that
+// height's earlier orphans.
+func (t *session) keepOrphans(after Pos) error {
+	side, shifts := after.Side(), map[uint64]Pos{}
+	for {
+		orphans, err := t.entriesAfter(sentTable, after, endOf(side), entriesPerCopy, (*entry).isListed)
+		if err != nil || len(orphans) == 0 {
+			return err
+		}
+		after = orphans[len(orphans)-1].Pos
+		for i := range orphans {
+			block := orphans[i].Pos.Block()
+			if _, isKnown := shifts[block]; !isKnown {
+				last := PosOf(side, block)
+				if _, err := t.scan(selectLastOrphan, []any{last, PosOf(side, block+1)}, &last); err != nil {
+					return err
+				}
+				shifts[block] = last - PosOf(side, block)
+			}
+			orphans[i].Pos += shifts[block]
+		}
+		if err := t.addEntries(orphanedTable, len(orphans), func(i int) entry { return orphans[i] }); err != nil {
+			return err
+		}
+	}
+}
+
+var insertRewound = prepareInsertion("@rewound", "repair, tx, kind, sender, recipient, amount, outcome, lane, refund", "")
+
+// keepRewound copies the last thing consumed under each number that a repair rewinds, unless it was void.
+func (t *session) keepRewound(rewind Rewind) error {
+	for first := rewind.To + 1; first <= rewind.From; first += entriesPerCopy {
+		entries, err := t.numbered(consumedTable, rewind.Pos.Side(), rewind.Lane, first, min(first+entriesPerCopy-1, rewind.From), rewind.Pos)
+		entries = slices.DeleteFunc(entries, func(e *entry) bool { return e == nil || e.outcome == protocol.Voided })
+		err = errors.Join(err, insertAll(t, insertRewound, entries, func(row **entry) []any {
+			e := *row
+			return []any{rewind.Pos, e.Tx[:], int64(e.Kind), e.Sender[:], e.Recipient[:], int64(e.Amount), int64(e.outcome), e.Lane, int64(e.refund)}
+		}))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // undo holds the statements that roll back a range of keys.
 var undo = []statement{
@@ -66,7 +100,7 @@ var undo = []statement{
 	prepare("DELETE FROM @ratios WHERE pos >= $1 AND pos < $2"),
 	prepare("DELETE FROM @voids WHERE pos >= $1 AND pos < $2"),
 	prepare("DELETE FROM @rewound WHERE repair >= $1 AND repair < $2"),
-	prepare("DELETE FROM @blocks WHERE pos >= $1 AND pos < $2"),
+	deleteBlocks,
 	prepare("UPDATE @forks SET parted = $1 WHERE parted > $1 AND parted < $2"),
 	deleteSummaries,
 }
@@ -75,6 +109,9 @@ var undo = []statement{
 func (s *Store) Commit(ctx context.Context, batch Batch) error {
 	s.committing.Lock()
 	defer s.committing.Unlock()
+	if !s.Horizon().Covers(batch.Side, batch.start().Block()) {
+		return s.startAgain(ctx)
+	}
 	history := s.History(batch.Side)
 	kept := slices.IndexFunc(history, func(summary *Summary) bool { return summary.Hash == batch.Base.hash() }) + 1
 	for _, summary := range batch.Summaries {
@@ -98,7 +135,7 @@ func (s *Store) Commit(ctx context.Context, batch Batch) error {
 				return err
 			}
 		}
-		return t.addSummaries(batch, next)
+		return errors.Join(t.post(), t.addSummaries(batch, next))
 	})
 	if err != nil {
 		// A commit whose reply was lost may have happened, and a database that failed over may have gone back.
@@ -126,13 +163,8 @@ func (t *session) replace(batch Batch, replaced History) error {
 		return nil
 	}
 	// Blocks older than the history are only being read again, and copying them would take minutes.
-	if err := t.exec(keepOrphans, PosOf(batch.Side, replaced[0].Number), endOf(batch.Side)); err != nil {
+	if err := errors.Join(t.keepOrphans(PosOf(batch.Side, replaced[0].Number)), t.undo(batch.start())); err != nil {
 		return err
-	}
-	for _, s := range undo {
-		if err := t.exec(s, batch.start(), endOf(batch.Side)); err != nil {
-			return err
-		}
 	}
 	for _, summary := range replaced {
 		if err := t.exec(insertFork, summary.Hash[:], batch.start()); err != nil {
@@ -142,24 +174,41 @@ func (t *session) replace(batch Batch, replaced History) error {
 	return nil
 }
 
+// undo rolls a side back to a key.
+func (t *session) undo(from Pos) error {
+	for _, s := range undo {
+		if err := t.exec(s, from, endOf(from.Side())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (t *session) addFacts(side protocol.Side, facts Facts) error {
-	for number, hash := range facts.Blocks {
-		if err := t.exec(insertBlock, PosOf(side, number), hash[:]); err != nil {
+	for number, block := range facts.Blocks {
+		if err := t.exec(insertBlock, PosOf(side, number), block.Hash[:], int64(block.Time)); err != nil {
 			return err
 		}
 	}
 	err := errors.Join(
-		insertAll(t, insertSent, facts.Sent, (*Sent).values),
-		insertAll(t, insertConsumed, facts.Consumed, (*Consumed).values),
+		t.addEntries(sentTable, len(facts.Sent), func(i int) entry { return entry{Sent: facts.Sent[i]} }),
+		t.addEntries(consumedTable, len(facts.Consumed), func(i int) entry {
+			c := &facts.Consumed[i]
+			return entry{Sent: Sent{Item: c.Item, Owner: c.Sender}, outcome: c.Outcome, refund: c.Refund}
+		}),
 		insertAll(t, insertParked, facts.Parked, (*Parked).values),
 		insertAll(t, insertRatio, facts.Ratios, (*Ratio).values),
-		insertAll(t, insertVoids, facts.Voids, (*Voids).values),
 	)
 	if err != nil {
 		return err
 	}
+	for _, word := range facts.Voids {
+		if err := t.exec(insertVoids, word.Pos, int64(side), word.Lane, int64(word.Word), word.Bits[:], PosOf(side, 0)); err != nil {
+			return err
+		}
+	}
 	for _, rewind := range facts.Rewinds {
-		if err := t.exec(keepRewound, rewind.Pos, rewind.Pos.Side(), rewind.Lane, int64(rewind.To), int64(rewind.From)); err != nil {
+		if err := t.keepRewound(rewind); err != nil {
 			return err
 		}
 	}

@@ -39,6 +39,14 @@ type Point struct {
 // FirstOpen is the first block that is not yet final in every lane. All changes of earlier blocks have been read.
 func (p Point) FirstOpen() uint64 { return min(slices.Min(p.Final[:]), p.Block) }
 
+// IsAtEnd reports whether all changes of the point's block have been read.
+func (p Point) IsAtEnd() bool { return p.Phase == len(phases) }
+
+// IsBeforeEndOf reports whether another point is the end of a block, which this one has yet to reach.
+func (p Point) IsBeforeEndOf(other Point) bool {
+	return other.IsAtEnd() && (p.Block < other.Block || p.Block == other.Block && p.Phase < other.Phase)
+}
+
 // anchored is the block before which Anchor covers the facts.
 func (p Point) anchored() uint64 {
 	if p.Hash == (common.Hash{}) {
@@ -66,9 +74,13 @@ func (t Tips) Now() (cursor Cursor) {
 }
 
 // Beginning is the cursor before all changes.
-func Beginning(deployment protocol.Deployment) (cursor Cursor) {
-	for _, side := range protocol.Sides {
-		first := deployment.End(side).DeployedAt
+func Beginning(deployment protocol.Deployment) Cursor {
+	return Before([2]uint64{deployment.Ashgrove.DeployedAt, deployment.Brindle.DeployedAt})
+}
+
+// Before is the cursor before the changes of a block of each side.
+func Before(blocks [2]uint64) (cursor Cursor) {
+	for side, first := range blocks {
 		cursor[side] = Point{Block: first, Final: [protocol.Lanes]uint64{first, first, first}}
 	}
 	return cursor
@@ -76,13 +88,18 @@ func Beginning(deployment protocol.Deployment) (cursor Cursor) {
 
 const pointFormat = "%d.%d.%x.%d.%d.%d.%x.%d.%x.%x"
 
+// Append appends the point's half of a cursor's text.
+func (p Point) Append(to []byte) []byte {
+	return fmt.Appendf(to, pointFormat, p.Block, p.Phase, int64(p.Done), p.Final[0], p.Final[1], p.Final[2], p.Anchor, p.Reach, p.ReachAnchor, p.Hash[:])
+}
+
+// AppendCursor appends a cursor's text, given those of its points.
+func AppendCursor(to []byte, points [2][]byte) []byte {
+	return append(append(append(to, points[0]...), '-'), points[1]...)
+}
+
 func (c Cursor) String() string {
-	texts := make([]string, len(c))
-	for side, point := range c {
-		texts[side] = fmt.Sprintf(pointFormat, point.Block, point.Phase, int64(point.Done), point.Final[0], point.Final[1], point.Final[2],
-			point.Anchor, point.Reach, point.ReachAnchor, point.Hash[:])
-	}
-	return strings.Join(texts, "-")
+	return string(AppendCursor(nil, [2][]byte{c[0].Append(nil), c[1].Append(nil)}))
 }
 
 // ParseCursor reads the form that String writes.

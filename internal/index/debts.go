@@ -118,8 +118,6 @@ func shareOf(claim, assets, claims protocol.Amount) protocol.Amount {
 	return amountOf(bridge.Ratio{Assets: number(assets), Claims: number(claims)}.Of(number(claim)))
 }
 
-var selectPayout = prepare("SELECT " + consumedColumns + " FROM @consumed WHERE pos = $1")
-
 // settledPayouts runs a query for the keys of payouts, each with whether it is version 1's.
 func (s *Snapshot) settledPayouts(query statement, args ...any) ([]taken, error) {
 	payouts, err := selectAll(s.session, query, func(rows *sql.Rows) (taken, error) {
@@ -131,7 +129,12 @@ func (s *Snapshot) settledPayouts(query statement, args ...any) ([]taken, error)
 		return payout, err
 	}, args...)
 	for i := 0; err == nil && i < len(payouts); i++ {
-		_, err = payouts[i].by.scan(selectPayout, []any{payouts[i].Pos}, payouts[i].fields()...)
+		var at []entry
+		payout := &payouts[i]
+		if at, err = payout.by.entriesAfter(consumedTable, payout.Pos-1, endOf(protocol.Ashgrove), 1, everyEntry); len(at) == 0 || at[0].Pos != payout.Pos {
+			return nil, cmp.Or(err, errDamaged)
+		}
+		payout.Consumed = at[0].consumed()
 	}
 	return payouts, err
 }

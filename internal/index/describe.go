@@ -3,6 +3,7 @@ package index
 import (
 	"database/sql"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -51,16 +52,12 @@ func (t *Transfer) FailedIn(block uint64, tip *Summary) *Transfer {
 }
 
 var (
-	selectConsumed  = prepare("SELECT " + consumedColumns + " FROM @consumed WHERE side = $1 AND lane = $2 AND number = $3 ORDER BY pos DESC LIMIT 1")
-	selectBetween   = prepare("SELECT " + sentColumns + " FROM @sent WHERE side = $1 AND lane = $2 AND number > $3 AND number < $4 ORDER BY number")
 	selectVoidWords = prepare("SELECT DISTINCT word FROM @voids WHERE side = $1 AND lane = $2 AND word >= $3 ORDER BY word")
 	selectVoids     = prepare("SELECT pos, bits FROM @voids WHERE side = $1 AND lane = $2 AND word = $3 AND pos < $4 ORDER BY pos DESC LIMIT 1")
 
-	// The "+ 0" keeps the planner from walking a whole side.
-	selectPayer = prepare("SELECT tx FROM @sent WHERE ref = $1 AND sender = $2 AND side + 0 = $3 ORDER BY time, pos LIMIT 1")
-
-	selectLastDelivery = prepare("SELECT pos FROM @consumed WHERE pos > $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
-	selectRewound      = prepare(`SELECT DISTINCT tx, outcome FROM @rewound
+	selectLastDelivery = prepareBoth(
+		"SELECT delivered FROM @voids WHERE pos = $2 AND delivered > $1", "SELECT pos FROM consumed WHERE pos > $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
+	selectRewound = prepare(`SELECT DISTINCT tx, outcome FROM @rewound
 		WHERE recipient = $1 AND sender = $2 AND amount = $3 AND kind = $4 AND repair > $5 AND repair < $6`)
 )
 
@@ -80,7 +77,7 @@ func (s *Snapshot) gather(row found) (t *Transfer, err error) {
 	if row.orphaned {
 		f.Inclusion, f.Source.Hash = transfer.Orphaned, row.Tx
 		if row.Ref != (common.Hash{}) {
-			_, err = s.scan(selectPayer, []any{row.Ref[:], row.Owner[:], source}, &f.PaidBy)
+			f.PaidBy, err = s.payerOf(row.Sent)
 		}
 		return Describe(f), err
 	}
@@ -112,6 +109,18 @@ func (s *Snapshot) gather(row found) (t *Transfer, err error) {
 	return t, err
 }
 
+// payerOf returns the transaction that paid an orphan's reference in its place, or zero.
+func (s *Snapshot) payerOf(orphan Sent) (common.Hash, error) {
+	entries, err := s.listed(LabelledBy(orphan.Ref, orphan.Owner)[0], Bookmark{Time: math.MaxInt64}, math.MaxInt32)
+	first := Place{Pos: math.MaxInt64}
+	for i := range entries {
+		if e := &entries[i]; e.table == sentTable && e.Pos.Side() == orphan.Pos.Side() && e.Pos < first.Pos {
+			first = e.Place
+		}
+	}
+	return first.Tx, err
+}
+
 // Clock converts a ledger's time.
 func Clock(unix uint64) time.Time { return time.Unix(int64(unix), 0).UTC() }
 
@@ -135,7 +144,7 @@ func (s *Snapshot) addDelivery(f *transfer.Facts, t *Transfer, consumed Consumed
 	case consumed.Kind != protocol.Deposit:
 		f.Delivery.PaidOut, err = s.paidOut(nil, 0, consumed.Amount, consumed.Pos)
 	case consumed.Outcome.Skipped():
-		if t.Back, err = s.ByID(transfer.ID{Direction: protocol.Payouts, Lane: consumed.Lane, Number: consumed.Refund}); err != nil {
+		if t.Back, err = s.byID(transfer.ID{Direction: protocol.Payouts, Lane: consumed.Lane, Number: consumed.Refund}); err != nil {
 			return err
 		}
 		if t.Back == nil {
@@ -250,11 +259,12 @@ func (s *Snapshot) waitingVoids(source protocol.Side, lane int, cursor uint64) (
 	}, source.Other(), lane, int64(protocol.ChunkOf(cursor+1)))
 	voids := []Sent{}
 	for _, word := range words {
-		rows, err := selectAll(s.session, selectBetween, s.scanSent, source, lane, max(int64(cursor), protocol.ChunkSize*word), protocol.ChunkSize*(word+1)+1)
-		for i := 0; err == nil && i < len(rows); i++ {
+		first := protocol.ChunkSize * uint64(word)
+		entries, err := s.numbered(sentTable, source, lane, max(cursor, first)+1, first+protocol.ChunkSize, endOf(source))
+		for i := 0; err == nil && i < len(entries) && entries[i] != nil; i++ {
 			var void bool
-			if void, err = s.isVoid(source.Other(), lane, rows[i].Number); void {
-				voids = append(voids, rows[i])
+			if void, err = s.isVoid(source.Other(), lane, entries[i].Number); void {
+				voids = append(voids, entries[i].Sent)
 			}
 		}
 		if err != nil {

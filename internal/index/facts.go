@@ -111,8 +111,8 @@ type Facts struct {
 	Voids    []Voids
 	Rewinds  []Rewind
 	Ratios   []Ratio
-	// Blocks has the hash of each block that logged any of them.
-	Blocks map[uint64]common.Hash
+	// Blocks has each block that logged any of them.
+	Blocks map[uint64]transfer.Block
 }
 
 // Summary describes a ledger as of one indexed block.

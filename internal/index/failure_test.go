@@ -27,8 +27,8 @@ func limitPages(t *testing.T, store *Store, pages int) {
 	}
 }
 
-func countRows(t *testing.T, store *Store, table string) (count int) {
-	if err := store.reader.QueryRowContext(t.Context(), "SELECT COUNT(*) FROM "+tablePrefix+table).Scan(&count); err != nil {
+func countEntries(t *testing.T, store *Store, table string) (count int) {
+	if err := store.reader.QueryRowContext(t.Context(), "SELECT COALESCE(SUM(size), 0) FROM "+tablePrefix+table).Scan(&count); err != nil {
 		t.Fatal(err)
 	}
 	return count
@@ -42,7 +42,7 @@ func emptyBlock(side protocol.Side, base *Summary, number uint64) Batch {
 func largeBlock() Batch {
 	block, start := emptyBlock(protocol.Ashgrove, nil, 1), PosOf(protocol.Ashgrove, 1)
 	for n := range 3600 {
-		block.Sent = append(block.Sent, Sent{Item: Item{Place: Place{Pos: start + Pos(n+1)}, Number: uint64(n + 1)}})
+		block.Sent = append(block.Sent, Sent{Item: Item{Place: Place{Pos: start + Pos(n+1), Tx: common.Hash{byte(n)}}, Number: uint64(n + 1)}})
 	}
 	block.Consumed = []Consumed{{Item: Item{Place: Place{Pos: start + 4000}, Number: 1}}}
 	return block
@@ -56,14 +56,14 @@ func TestAFullDiskStoresNoPartOfABlock(t *testing.T) {
 	if err := store.Commit(t.Context(), block); err == nil || !strings.Contains(err.Error(), "full") {
 		t.Fatal("on the full disk:", err)
 	}
-	if rows := countRows(t, store, "sent") + countRows(t, store, "consumed"); rows != 0 {
+	if rows := countEntries(t, store, "sent") + countEntries(t, store, "consumed"); rows != 0 {
 		t.Errorf("%d rows of the block were stored", rows)
 	}
 	limitPages(t, store, 1_000_000)
 	if err := store.Commit(t.Context(), block); err != nil {
 		t.Fatal("with room again:", err)
 	}
-	if rows := countRows(t, store, "sent") + countRows(t, store, "consumed"); rows != 3601 {
+	if rows := countEntries(t, store, "sent") + countEntries(t, store, "consumed"); rows != 3601 {
 		t.Errorf("%d rows of 3601 were stored", rows)
 	}
 }

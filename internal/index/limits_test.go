@@ -39,7 +39,7 @@ func TestOverlappingReadersCannotFillTheDisk(t *testing.T) {
 		})
 		<-reading
 		f.Must(f.store.SaveSetting(t.Context(), "filler", strings.Repeat(string(rune('A'+i)), write)))
-		log, err := os.Stat(f.store.logPath)
+		log, err := os.Stat(f.store.db.LogPath)
 		if f.Must(err); log.Size() > limit {
 			t.Fatalf("after %d writes the log has %d kB", i+1, log.Size()>>10)
 		}

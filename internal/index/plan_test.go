@@ -15,10 +15,10 @@ var (
 	sqliteScan = regexp.MustCompile(`SCAN [a-z]`)
 )
 
-// scansAll reports whether a plan reads a whole table or index, or sorts what a list's filter matches.
-func scansAll(driver, text, plan string) bool {
-	isList := strings.Contains(text, "time DESC")
-	if driver == sqlite.driver {
+// scansAll reports whether a plan reads a whole table or index, or sorts postings.
+func scansAll(isPostgres bool, text, plan string) bool {
+	isList := strings.Contains(text, "postings")
+	if !isPostgres {
 		return sqliteScan.MatchString(plan) || (isList && strings.Contains(plan, "TEMP B-TREE"))
 	}
 	return strings.Contains(plan, "Seq Scan") || (isList && strings.Contains(plan, "Sort")) ||
@@ -29,8 +29,8 @@ func (f *fixture) plan(text string) string {
 	count := len(slices.Compact(slices.Sorted(slices.Values(parameter.FindAllString(text, -1)))))
 	var lines []string
 	f.Must(f.store.write(f.t.Context(), func(t *session) error {
-		explain, args := "EXPLAIN QUERY PLAN "+sqlite.adapt.Replace(text), make([]any, count)
-		if f.store.driver == postgres.driver {
+		explain, args := "EXPLAIN QUERY PLAN "+f.store.db.Adapt(text), make([]any, count)
+		if f.store.db.IsPostgres {
 			// Its planner would rightly scan tables this small. Forbidden to, it still does if it has no other way.
 			_, err := t.tx.Exec("SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off; SET LOCAL plan_cache_mode = force_generic_plan; PREPARE asked AS " + text)
 			if err != nil {
@@ -62,7 +62,7 @@ func TestNoStatementScansATable(t *testing.T) {
 	each(t, func(t *testing.T, f *fixture) {
 		for _, text := range statements {
 			plan := f.plan(text)
-			if scansAll(f.store.driver, text, plan) {
+			if scansAll(f.store.db.IsPostgres, text, plan) {
 				t.Errorf("%s\n%s", text, plan)
 			}
 			// A list by the wrong index would be a range too, but of every transfer.
@@ -73,7 +73,7 @@ func TestNoStatementScansATable(t *testing.T) {
 				}
 			}
 		}
-		if text := withPrefix("SELECT pos FROM @sent WHERE amount = $1 ORDER BY pos"); !scansAll(f.store.driver, text, f.plan(text)) {
+		if text := withPrefix("SELECT pos FROM @sent WHERE time = $1 ORDER BY pos"); !scansAll(f.store.db.IsPostgres, text, f.plan(text)) {
 			t.Errorf("the check passes a query that has no index:\n%s", f.plan(text))
 		}
 	})

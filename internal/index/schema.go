@@ -6,18 +6,19 @@ import (
 )
 
 // schemaVersion rises with any change to what is stored. There are no migrations: the index is rebuilt.
-const schemaVersion = 14
+const schemaVersion = 15
 
 // tablePrefix stands for the @ before each name in the SQL. Version 1's tables have none, so one database can hold both.
 const tablePrefix = "v2_"
 
 // schema is written for PostgreSQL. A dialect adapts it.
-var schema = sentTable("@sent") + sentTable("@orphaned") + `
-CREATE UNIQUE INDEX @sent_by_id ON @sent (side, lane, number);
+var schema = runsTable(sentTable) + runsTable(orphanedTable) + runsTable(consumedTable) + `
+CREATE UNIQUE INDEX @sent_by_id ON @sent (side, lane, number, size);
+CREATE INDEX @consumed_by_id ON @consumed (side, lane, number, size);
+CREATE INDEX @orphaned_by_tx ON @orphaned (tx);
 
-CREATE TABLE @consumed (` + itemSchema + `, outcome SMALLINT NOT NULL, refund BIGINT NOT NULL);
-CREATE INDEX @consumed_by_id ON @consumed (side, lane, number, pos);
-CREATE INDEX @consumed_by_tx ON @consumed (tx, pos);
+CREATE TABLE @segments (id BIGINT PRIMARY KEY, size BIGINT NOT NULL, since BIGINT NOT NULL, target BIGINT NOT NULL);
+CREATE TABLE @postings (segment BIGINT NOT NULL, last BYTEA NOT NULL, body BYTEA NOT NULL, PRIMARY KEY (segment, last));
 
 -- Where each parked payout lies in its creditor's line. A restoration gives a part of it a further place.
 CREATE TABLE @lines (
@@ -35,7 +36,9 @@ CREATE INDEX @settlements_by_payout ON @settlements (payout, pos);
 
 CREATE TABLE @ratios (pos BIGINT PRIMARY KEY, assets BIGINT NOT NULL, claims BIGINT NOT NULL);
 
-CREATE TABLE @voids (pos BIGINT PRIMARY KEY, side SMALLINT NOT NULL, lane SMALLINT NOT NULL, word BIGINT NOT NULL, bits BYTEA NOT NULL);
+-- The column delivered has the key of the inbox's last delivery before the word was written.
+CREATE TABLE @voids (
+	pos BIGINT PRIMARY KEY, side SMALLINT NOT NULL, lane SMALLINT NOT NULL, word BIGINT NOT NULL, bits BYTEA NOT NULL, delivered BIGINT NOT NULL);
 CREATE INDEX @voids_by_word ON @voids (side, lane, word, pos);
 
 -- What an inbox had carried out beyond the cursor that a repair rewound it to. The repair's key is in the column repair.
@@ -55,34 +58,16 @@ CREATE TABLE @forks (hash BYTEA PRIMARY KEY, parted BIGINT NOT NULL);
 CREATE INDEX @forks_by_block ON @forks (parted);
 
 -- The hashes of the blocks that have facts.
-CREATE TABLE @blocks (pos BIGINT PRIMARY KEY, hash BYTEA NOT NULL);
+CREATE TABLE @blocks (pos BIGINT PRIMARY KEY, hash BYTEA NOT NULL, time BIGINT NOT NULL);
 `
 
 const settingsSchema = `CREATE TABLE IF NOT EXISTS @settings (name TEXT PRIMARY KEY, value TEXT NOT NULL)`
 
-const itemSchema = `
-	pos BIGINT PRIMARY KEY, side SMALLINT NOT NULL, tx BYTEA NOT NULL, time BIGINT NOT NULL, lane SMALLINT NOT NULL, number BIGINT NOT NULL,
-	kind SMALLINT NOT NULL, sender BYTEA NOT NULL, recipient BYTEA NOT NULL, amount BIGINT NOT NULL, detail BIGINT NOT NULL`
-
-// sentTable defines sent, and orphaned, which keeps the transactions that a reorg took away and that have sent nothing since.
-// Lists leave refunds (kind 3) out, since each is shown within its deposit. The sender of a burn is its owner.
-func sentTable(name string) string {
-	return fmt.Sprintf(`
-CREATE TABLE %[1]s (`+itemSchema+`, previous BIGINT NOT NULL, ahead BIGINT NOT NULL, ref BYTEA);
-CREATE INDEX %[1]s_by_tx ON %[1]s (tx, pos);
-CREATE INDEX %[1]s_by_time ON %[1]s (time, pos) WHERE kind <> 3;
-CREATE INDEX %[1]s_by_sender ON %[1]s (sender, time, pos) WHERE kind <> 3;
-CREATE INDEX %[1]s_by_recipient ON %[1]s (recipient, time, pos) WHERE kind <> 3;
-CREATE INDEX %[1]s_by_ref ON %[1]s (ref, time, pos) WHERE ref IS NOT NULL;
-CREATE INDEX %[1]s_by_ref_and_sender ON %[1]s (ref, sender, time, pos) WHERE ref IS NOT NULL;
-`, name)
+func runsTable(name table) string {
+	return fmt.Sprintf(`CREATE TABLE %s (
+	pos BIGINT PRIMARY KEY, time BIGINT NOT NULL, number BIGINT NOT NULL, side SMALLINT NOT NULL, lane SMALLINT NOT NULL,
+	size SMALLINT NOT NULL, tx BYTEA NOT NULL, body BYTEA NOT NULL);`, name)
 }
-
-const (
-	itemColumns     = "pos, side, tx, time, lane, number, kind, sender, recipient, amount, detail"
-	sentColumns     = itemColumns + ", previous, ahead, ref"
-	consumedColumns = itemColumns + ", outcome, refund"
-)
 
 // statement is SQL that is declared in advance. The index runs no other queries, so a test can check every plan.
 type statement int
@@ -93,14 +78,14 @@ var statements, version1Statements = map[statement]string{}, map[statement]strin
 func prepare(text string) statement { return prepareBoth(text, text) }
 
 func prepareBoth(text, forVersion1 string) statement {
-	s := prepareVersion1(strings.ReplaceAll(forVersion1, "@", ""))
+	s := prepareVersion1(forVersion1)
 	statements[s] = withPrefix(text)
 	return s
 }
 
 func prepareVersion1(text string) statement {
 	s := statement(len(version1Statements))
-	version1Statements[s] = text
+	version1Statements[s] = strings.ReplaceAll(text, "@", "")
 	return s
 }
 
@@ -109,7 +94,7 @@ func withPrefix(text string) string { return strings.ReplaceAll(text, "@", table
 // insertion adds rows to a table, one or bulkRows at a time.
 type insertion struct{ one, bulk statement }
 
-const bulkRows = 100
+const bulkRows = 16
 
 func prepareInsertion(table, columns, onConflict string) insertion {
 	width := strings.Count(columns, ",") + 1

@@ -5,10 +5,6 @@ import (
 	"context"
 	"database/sql"
 	"errors"
-
-	"github.com/ethereum/go-ethereum/common"
-
-	"trestle.example/trestle/protocol"
 )
 
 // session is one database transaction. Once a statement has failed it runs no other, and does not commit: SQLite ends a
@@ -20,6 +16,9 @@ type session struct {
 	bound  map[statement]runner
 	failed error
 
+	unposted []posting // of the runs that it has added
+	swept    *sweep    // nil until the index has been pruned
+
 	archive    *archive // nil unless the database has version 1's tables
 	isVersion1 bool     // The statements run on those tables.
 }
@@ -27,7 +26,7 @@ type session struct {
 func (s *Store) read(ctx context.Context, work func(*session) error) error {
 	s.reading.RLock()
 	defer s.reading.RUnlock()
-	return s.transact(ctx, &s.reader, &s.snapshot, work)
+	return s.transact(ctx, &s.reader, &s.db.Snapshot, work)
 }
 
 func (s *Store) write(ctx context.Context, work func(*session) error) error {
@@ -41,7 +40,10 @@ func (s *Store) transact(ctx context.Context, p *pool, options *sql.TxOptions, w
 		return err
 	}
 	defer func() { _ = tx.Rollback() }() // Rollback does nothing after a commit.
-	t := &session{ctx: ctx, tx: tx, pool: p, bound: map[statement]runner{}, archive: s.archive.Load()}
+	t := &session{ctx: ctx, tx: tx, pool: p, bound: map[statement]runner{}, archive: s.archive.Load(), swept: s.swept.Load()}
+	if !s.db.IsPostgres { // SQLite's driver would start a goroutine for each statement to watch the context, which ends the transaction anyway.
+		t.ctx = context.WithoutCancel(ctx)
+	}
 	if err := work(t); err != nil || t.failed != nil {
 		return cmp.Or(t.failed, err)
 	}
@@ -79,7 +81,7 @@ func (t *session) run(s statement, use func(runner) error) error {
 	case t.failed != nil:
 		return t.failed
 	case t.isVersion1:
-		t.bound[s] = byText{t.tx, t.pool.adapt.Replace(version1Statements[s])}
+		t.bound[s] = byText{t.tx, t.pool.adapt(version1Statements[s])}
 	case t.pool.prepared == nil:
 		t.bound[s] = byText{t.tx, statements[s]}
 	case t.bound[s] == nil:
@@ -90,12 +92,8 @@ func (t *session) run(s statement, use func(runner) error) error {
 }
 
 func (t *session) exec(s statement, args ...any) error {
-	ctx := t.ctx
-	if !t.pool.bulk { // SQLite's driver would start a goroutine for each row to watch the context, which ends the transaction anyway.
-		ctx = context.WithoutCancel(ctx)
-	}
 	return t.run(s, func(query runner) error {
-		_, err := query.ExecContext(ctx, args...)
+		_, err := query.ExecContext(t.ctx, args...)
 		return err
 	})
 }
@@ -112,21 +110,28 @@ func (t *session) scan(s statement, args []any, into ...any) (found bool, err er
 	return found, err
 }
 
-func selectAll[T any](t *session, s statement, scan func(*sql.Rows) (T, error), args ...any) (all []T, err error) {
-	err = t.run(s, func(query runner) error {
+// each visits a query's rows.
+func (t *session) each(s statement, args []any, visit func(*sql.Rows) error) error {
+	return t.run(s, func(query runner) error {
 		rows, err := query.QueryContext(t.ctx, args...)
 		if err != nil {
 			return err
 		}
 		defer rows.Close()
 		for rows.Next() {
-			row, err := scan(rows)
-			if err != nil {
+			if err := visit(rows); err != nil {
 				return err
 			}
-			all = append(all, row)
 		}
 		return rows.Err()
+	})
+}
+
+func selectAll[T any](t *session, s statement, scan func(*sql.Rows) (T, error), args ...any) (all []T, err error) {
+	err = t.each(s, args, func(rows *sql.Rows) error {
+		row, err := scan(rows)
+		all = append(all, row)
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -134,63 +139,8 @@ func selectAll[T any](t *session, s statement, scan func(*sql.Rows) (T, error), 
 	return all, nil
 }
 
-// selectOne returns a query's first row, or nil.
-func selectOne[T any](t *session, s statement, scan func(*sql.Rows) (T, error), args ...any) (*T, error) {
-	rows, err := selectAll(t, s, scan, args...)
-	if len(rows) == 0 {
-		return nil, err
-	}
-	return &rows[0], err
-}
-
-// values and fields are in the order of itemColumns.
-func (i *Item) values() []any {
-	return []any{
-		int64(i.Pos), int64(i.Pos.Side()), i.Tx[:], int64(i.Time), int64(i.Lane), int64(i.Number),
-		int64(i.Kind), i.Sender[:], i.Recipient[:], int64(i.Amount), int64(i.Detail),
-	}
-}
-
-func (i *Item) fields() []any {
-	return []any{&i.Pos, new(protocol.Side), &i.Tx, &i.Time, &i.Lane, &i.Number, &i.Kind, &i.Sender, &i.Recipient, &i.Amount, &i.Detail}
-}
-
-func (s *Sent) values() []any {
-	var ref any // Storing NULL for "no reference" keeps the row out of two indexes.
-	if s.Ref != (common.Hash{}) {
-		ref = s.Ref[:]
-	}
-	item := s.Item
-	item.Sender = s.Owner
-	return append(item.values(), s.Previous, int64(s.Ahead), ref)
-}
-
-func (t *session) scanSent(rows *sql.Rows) (s Sent, err error) {
-	var ref []byte
-	var ahead int64
-	err = rows.Scan(append(s.fields(), &s.Previous, &ahead, &ref)...)
-	s.Owner, s.Ahead, s.Ref = s.Sender, protocol.Amount(ahead), common.BytesToHash(ref)
-	if s.Kind == protocol.Burn && !t.isVersion1 {
-		s.Sender = common.Address{}
-	}
-	return s, err
-}
-
-func (c *Consumed) values() []any { return append(c.Item.values(), int64(c.Outcome), int64(c.Refund)) }
-
-func (c *Consumed) fields() []any { return append(c.Item.fields(), &c.Outcome, &c.Refund) }
-
-func scanConsumed(rows *sql.Rows) (c Consumed, err error) {
-	err = rows.Scan(c.fields()...)
-	return c, err
-}
-
 func (p *Parked) values() []any {
 	return []any{p.Recipient[:], int64(p.Position), int64(p.Position + p.Amount), int64(p.Pos), int64(p.Lane), int64(p.Pos)}
 }
 
 func (r *Ratio) values() []any { return []any{int64(r.Pos), int64(r.Assets), int64(r.Claims)} }
-
-func (v *Voids) values() []any {
-	return []any{int64(v.Pos), int64(v.Pos.Side()), int64(v.Lane), int64(v.Word), v.Bits[:]}
-}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"database/sql"
 	"errors"
 	"fmt"
 	"math"
@@ -47,7 +46,8 @@ func (s *Store) Tips() (Tips, error) {
 
 // Snapshot is the index at one moment.
 type Snapshot struct {
-	Tips Tips
+	Tips    Tips
+	Horizon Horizon
 	// Behind marks the sides whose newest block is too old, and Skew is how many seconds the ledgers' clocks may differ by.
 	// The caller sets them, for the sake of Changes.
 	Behind [2]bool
@@ -67,10 +67,15 @@ type Snapshot struct {
 	fits        [2][protocol.Lanes]*bool // by source
 	voidsAhead  [2][protocol.Lanes][]Sent
 	voids       map[voidWord]common.Hash
+	windows     map[window]windowState
+	runsOfTx    map[common.Hash][]posting
 }
 
 func newSnapshot(t *session, first [2]uint64, signatures Signatures) *Snapshot {
-	return &Snapshot{session: t, first: first, signatures: signatures, voids: map[voidWord]common.Hash{}}
+	return &Snapshot{
+		session: t, first: first, signatures: signatures,
+		voids: map[voidWord]common.Hash{}, windows: map[window]windowState{}, runsOfTx: map[common.Hash][]posting{},
+	}
 }
 
 // Read calls look with a snapshot that is valid until look returns. The error is ErrUnchecked if the index is not verified yet.
@@ -96,7 +101,7 @@ func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snap
 		if err := snapshot.Tips.check(); err != nil {
 			return err
 		}
-		if t.archive != nil {
+		if snapshot.Horizon = s.Horizon(); t.archive != nil {
 			snapshot.addVersion1()
 		}
 		return look(snapshot)
@@ -113,37 +118,11 @@ func (s *Snapshot) IsPast(source protocol.Side, unix uint64) bool {
 	return s.isVersion1 || (!s.Behind[source] && s.Tips[source].Time > unix+s.Skew)
 }
 
-// queryPair is the same query prepared for the tables sent and orphaned.
-type queryPair struct{ sent, orphaned statement }
-
-func preparePair(conditions string) queryPair {
-	return queryPair{
-		prepare("SELECT " + sentColumns + " FROM @sent WHERE " + conditions),
-		prepare("SELECT " + sentColumns + " FROM @orphaned WHERE " + conditions),
-	}
-}
-
-func prepareList(filter string) queryPair {
-	return preparePair(filter + " AND (time, pos) < ($1, $2) ORDER BY time DESC, pos DESC LIMIT $3")
-}
-
-var (
-	selectByID = prepare("SELECT " + sentColumns + " FROM @sent WHERE side = $1 AND lane = $2 AND number = $3")
-	selectByTx = preparePair("tx = $1 AND pos > $2 ORDER BY pos LIMIT $3")
-
-	selectDeliveredBy = prepare("SELECT " + consumedColumns + " FROM @consumed WHERE tx = $1 AND pos > $2 ORDER BY pos LIMIT $3")
-	selectPaidBy      = prepareBoth(
-		fmt.Sprintf("SELECT DISTINCT payout, inherited FROM @settlements WHERE tx = $1 AND payout > $2 AND kind = %d ORDER BY payout, inherited LIMIT $3", bridge.DebtPaid),
-		// The "+ 0" keeps the planner from walking all deliveries in the order of their keys.
-		`SELECT pos, FALSE FROM consumed
+var selectPaidBy = prepareBoth(
+	fmt.Sprintf("SELECT DISTINCT payout, inherited FROM @settlements WHERE tx = $1 AND payout > $2 AND kind = %d ORDER BY payout, inherited LIMIT $3", bridge.DebtPaid),
+	// The "+ 0" keeps the planner from walking all deliveries in the order of their keys.
+	`SELECT pos, FALSE FROM consumed
 		WHERE settled > 0 AND settled IN (SELECT d.pos FROM debts d WHERE d.tx = $1 AND d.paid) AND pos + 0 > $2 ORDER BY pos + 0 LIMIT $3`)
-
-	listAll            = prepareList("kind <> 3")
-	listBySender       = prepareList("sender = $4 AND kind <> 3")
-	listByRecipient    = prepareList("recipient = $4 AND kind <> 3")
-	listByRef          = prepareList("ref = $4")
-	listByRefAndSender = prepareList("ref = $4 AND sender = $5")
-)
 
 // found is a row of sent or of orphaned.
 type found struct {
@@ -158,33 +137,24 @@ type taken struct {
 	by *Snapshot
 }
 
-func (s *Snapshot) findTaken(query statement, args ...any) ([]taken, error) {
-	return selectAll(s.session, query, func(rows *sql.Rows) (taken, error) {
-		consumed, err := scanConsumed(rows)
-		return taken{consumed, s}, err
-	}, args...)
-}
-
-func (s *Snapshot) find(query statement, orphaned bool, args ...any) ([]found, error) {
-	rows, err := selectAll(s.session, query, s.scanSent, args...)
-	all := make([]found, len(rows))
-	for i, row := range rows {
-		all[i] = found{row, orphaned, s}
+func (s *Snapshot) found(entries []entry) []found {
+	rows := make([]found, len(entries))
+	for i := range entries {
+		rows[i] = found{entries[i].Sent, entries[i].table == orphanedTable, s}
 	}
-	return all, err
+	return rows
 }
 
-func (s *Snapshot) sent(side protocol.Side, lane int, number uint64) (*Sent, error) {
-	return selectOne(s.session, selectByID, s.scanSent, side, lane, int64(number))
-}
-
-// consumed returns what an inbox last took under a number, or nil.
-func (s *Snapshot) consumed(side protocol.Side, lane int, number uint64) (*Consumed, error) {
-	return selectOne(s.session, selectConsumed, scanConsumed, side, lane, int64(number))
-}
-
-// ByID returns the transfer that has an ID, or nil.
+// ByID returns the transfer that has an ID, or nil. The error is ErrPruned if the index no longer has it.
 func (s *Snapshot) ByID(id transfer.ID) (*Transfer, error) {
+	t, err := s.byID(id)
+	if t == nil && err == nil && s.Horizon != (Horizon{}) && id.Number > 0 && id.Number <= s.Tips[id.Direction.Source()].Totals.Outbox[id.Lane].Count {
+		return nil, ErrPruned
+	}
+	return t, err
+}
+
+func (s *Snapshot) byID(id transfer.ID) (*Transfer, error) {
 	sent, err := s.sent(id.Direction.Source(), id.Lane, id.Number)
 	if sent == nil {
 		return nil, err
@@ -244,6 +214,9 @@ func (s *Snapshot) seal(blocks [2]uint64, salt Pos) (uint64, error) {
 func (s *Snapshot) turn(after Bookmark, salt Pos, read func() (Page, error)) (Page, error) {
 	if after != (Bookmark{}) {
 		if seal, err := s.seal(after.Blocks, salt); err != nil || seal != after.Seal {
+			if after.Time < s.Horizon.Time {
+				return Page{}, cmp.Or(err, ErrPruned)
+			}
 			return Page{}, cmp.Or(err, ErrPagesMoved)
 		}
 	}
@@ -265,6 +238,8 @@ func (s *Snapshot) turn(after Bookmark, salt Pos, read func() (Page, error)) (Pa
 type Page struct {
 	Transfers []*Transfer
 	Next      Bookmark
+	// MayLack means that the page reaches back before the Horizon, so transfers that have ended may be missing from it.
+	MayLack bool
 }
 
 func (s *Snapshot) page(rows []found, limit int) (page Page, err error) {
@@ -285,7 +260,9 @@ func (s *Snapshot) page(rows []found, limit int) (page Page, err error) {
 func (s *Snapshot) ByTx(tx common.Hash, after Bookmark, limit int) (Page, error) {
 	page, err := s.byTx(tx, after, limit)
 	if err == nil && len(page.Transfers) == 0 && s.Version1 != nil {
-		return s.Version1.ByTx(tx, after, limit)
+		old, err := s.Version1.ByTx(tx, after, limit)
+		old.MayLack = page.MayLack && len(old.Transfers) == 0
+		return old, err
 	}
 	if err != nil || (after == Bookmark{} && page.Next == Bookmark{}) {
 		return page, err
@@ -306,6 +283,7 @@ func (s *Snapshot) byTx(tx common.Hash, after Bookmark, limit int) (page Page, e
 			return Page{}, err
 		}
 		for _, fact := range facts {
+			page.MayLack = page.MayLack || !s.Horizon.Covers(fact.Pos.Side(), fact.Pos.Block())
 			t, err := fact.transfer()
 			switch {
 			case err != nil:
@@ -323,11 +301,13 @@ func (s *Snapshot) byTx(tx common.Hash, after Bookmark, limit int) (page Page, e
 	if len(page.Transfers) > 0 {
 		return page, nil
 	}
-	orphans, err := s.find(selectByTx.orphaned, true, tx[:], after.Pos, limit+1)
+	orphans, err := s.loggedBy(selectOrphans, tx, after.Pos, limit+1)
 	if err != nil {
 		return Page{}, err
 	}
-	return s.page(orphans, limit)
+	page, err = s.page(s.found(orphans), limit)
+	page.MayLack = len(orphans) == 0 && s.Horizon != Horizon{}
+	return page, err
 }
 
 // txFact is something that a transaction logged. Its transfer is nil for a forged entry, and for a refund that is
@@ -339,56 +319,27 @@ type txFact struct {
 
 // factsOf returns a transaction's first facts after a key.
 func (s *Snapshot) factsOf(tx common.Hash, after Pos, limit int) (facts []txFact, err error) {
-	sent, err := s.find(selectByTx.sent, false, tx[:], after, limit)
-	for _, row := range sent {
-		facts = append(facts, txFact{row.Place, func() (*Transfer, error) {
-			if deposit, err := s.refundedBy(row.Sent); err != nil || (deposit != nil && deposit.facts.Delivery.Tx.Hash == tx) {
+	logged, err := s.loggedBy(selectLogged, tx, after, limit)
+	for i := range logged {
+		e := &logged[i]
+		facts = append(facts, txFact{e.Place, func() (*Transfer, error) {
+			if e.table == consumedTable {
+				return s.owner(e.consumed())
+			}
+			if deposit, err := s.refundedBy(e.Sent); err != nil || (deposit != nil && deposit.facts.Delivery.Tx.Hash == tx) {
 				return nil, err
 			}
-			return s.describe(row)
+			return s.describe(found{Sent: e.Sent})
 		}})
 	}
-	delivered, deliveredErr := s.findTaken(selectDeliveredBy, tx[:], after, limit)
 	paid, paidErr := s.settledPayouts(selectPaidBy, tx[:], after, limit)
-	for _, row := range slices.Concat(delivered, paid) {
+	for _, row := range paid {
 		facts = append(facts, txFact{row.Place, func() (*Transfer, error) { return row.by.owner(row.Consumed) }})
 	}
 	slices.SortFunc(facts, func(a, b txFact) int { return cmp.Compare(a.Pos, b.Pos) })
 	facts = slices.CompactFunc(facts, func(a, b txFact) bool { return a.Pos == b.Pos })
-	return facts[:min(len(facts), limit)], errors.Join(err, deliveredErr, paidErr)
+	return facts[:min(len(facts), limit)], errors.Join(err, paidErr)
 }
-
-// Filter selects transfers. Its constructors allow only the queries that a database index supports.
-type Filter []listing
-
-// listing is a query with its arguments.
-type listing struct {
-	queryPair
-	args []any
-}
-
-// All selects every transfer.
-func All() Filter { return Filter{{listAll, nil}} }
-
-// From selects what an account sent.
-func From(sender common.Address) Filter { return Filter{{listBySender, []any{sender[:]}}} }
-
-// To selects what was sent to an account.
-func To(recipient common.Address) Filter { return Filter{{listByRecipient, []any{recipient[:]}}} }
-
-// Involving selects what an account sent or received.
-func Involving(account common.Address) Filter { return From(account).Or(To(account)) }
-
-// Labelled selects what anyone sent under a reference.
-func Labelled(ref common.Hash) Filter { return Filter{{listByRef, []any{ref[:]}}} }
-
-// LabelledBy selects what one account sent under a reference.
-func LabelledBy(ref common.Hash, sender common.Address) Filter {
-	return Filter{{listByRefAndSender, []any{ref[:], sender[:]}}}
-}
-
-// Or selects what either filter does.
-func (f Filter) Or(other Filter) Filter { return slices.Concat(f, other) }
 
 // List returns deposits and burns, newest first, including those that a reorg removed.
 func (s *Snapshot) List(filter Filter, after Bookmark, limit int) (Page, error) {
@@ -399,34 +350,27 @@ func (s *Snapshot) list(filter Filter, after Bookmark, limit int) (Page, error) 
 	if after == (Bookmark{}) {
 		after.Time = math.MaxInt64
 	}
-	rows, err := s.listed(filter, after, limit)
-	if err == nil && s.Version1 != nil {
-		var older []found
-		older, err = s.Version1.listed(filter, after, limit)
-		rows = append(rows, older...)
-	}
-	if err != nil {
-		return Page{}, err
-	}
-	// A reorg can give an orphan and its replacement the same time and position. The stable sort keeps the orphan second.
-	slices.SortStableFunc(rows, func(a, b found) int { return cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(b.Pos, a.Pos)) })
-	return s.page(slices.Compact(rows), limit) // An account may send to itself.
-}
-
-// listed returns the rows that a page may have, with the orphans last.
-func (s *Snapshot) listed(filter Filter, after Bookmark, limit int) ([]found, error) {
-	var rows, orphanRows []found
+	var rows []found
 	for _, list := range filter {
-		args := append([]any{int64(after.Time), after.Pos, limit + 1}, list.args...)
-		live, err := s.find(list.sent, false, args...)
-		if after.OrphanFollows {
-			args[1] = after.Pos + 1
+		for in := s; in != nil; in = in.Version1 {
+			entries, err := in.listed(list, after, limit)
+			if err != nil {
+				return Page{}, err
+			}
+			rows = append(rows, in.found(entries)...)
 		}
-		orphans, orphansErr := s.find(list.orphaned, true, args...)
-		if err := errors.Join(err, orphansErr); err != nil {
-			return nil, err
-		}
-		rows, orphanRows = append(rows, live...), append(orphanRows, orphans...)
 	}
-	return append(rows, orphanRows...), nil
+	slices.SortFunc(rows, func(a, b found) int {
+		order := cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(b.Pos, a.Pos))
+		switch {
+		case order != 0 || a.orphaned == b.orphaned:
+			return order
+		case a.orphaned: // A reorg can give an orphan and its replacement the same time and position.
+			return 1
+		}
+		return -1
+	})
+	page, err := s.page(slices.Compact(rows), limit) // An account may send to itself.
+	page.MayLack = page.Next.Time < s.Horizon.Time
+	return page, err
 }

@@ -205,7 +205,7 @@ func TestAVoidedDebtIsNotPaidByALaterOne(t *testing.T) {
 func TestListsArePagedWithoutGapOrRepeat(t *testing.T) {
 	each(t, func(t *testing.T, f *fixture) {
 		ref := protocol.Series{7}.Ref(1)
-		batch := f.depositMany(alice, bob, 2*bulkRows+5, ref)
+		batch := f.depositMany(alice, bob, 205, ref)
 		f.depositMany(bob, bob, 3, ref)
 		f.send(protocol.Payouts, bob, carol, 999)
 		for name, c := range map[string]struct {

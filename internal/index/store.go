@@ -6,17 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/url"
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
-	_ "github.com/jackc/pgx/v5/stdlib" // the driver "pgx"
-	_ "modernc.org/sqlite"             // the driver "sqlite"
-
+	"trestle.example/trestle/internal/database"
 	"trestle.example/trestle/protocol"
 )
 
@@ -29,32 +24,9 @@ const (
 // ErrForeign means that a database was created for another deployment, or by another version.
 var ErrForeign = errors.New("the index belongs to another deployment or version; check the deployment file, or give this replica an empty database")
 
-// dialect holds the differences between SQLite and PostgreSQL.
-type dialect struct {
-	driver   string
-	adapt    *strings.Replacer
-	snapshot sql.TxOptions
-	// hasVersion1 is the query of whether version 1's tables exist.
-	hasVersion1 string
-}
-
-var (
-	sqlite = dialect{
-		driver:      "sqlite",
-		adapt:       strings.NewReplacer("BIGINT PRIMARY KEY", "INTEGER PRIMARY KEY", "BYTEA", "BLOB", "$", "?"),
-		hasVersion1: "SELECT COUNT(*) > 0 FROM sqlite_schema WHERE name = 'orphaned'",
-	}
-	postgres = dialect{
-		driver: "pgx", adapt: strings.NewReplacer(),
-		snapshot:    sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true},
-		hasVersion1: "SELECT to_regclass('orphaned') IS NOT NULL",
-	}
-)
-
 // Store is the index's database. It is safe for concurrent use, and belongs to one process.
 type Store struct {
-	dialect
-	// The writer has a connection of its own, so that no number of readers can keep it waiting.
+	db             *database.DB
 	reader, writer pool
 
 	deployment protocol.Deployment
@@ -63,64 +35,37 @@ type Store struct {
 	committing sync.Mutex
 	histories  [2]atomic.Pointer[History]
 	losses     atomic.Uint64
+	horizon    atomic.Pointer[Horizon]
+	swept      atomic.Pointer[sweep]
 
 	// reading is shared by all readers, so that the writer can hold them back while it empties SQLite's log.
 	reading  sync.RWMutex
-	logPath  string
 	logLimit int64
 }
 
 type pool struct {
 	*sql.DB
-	adapt    *strings.Replacer
+	adapt    func(string) string
 	prepared map[statement]*sql.Stmt
 	// bulk inserts many rows per statement, which helps when each statement costs a network round trip.
 	bulk bool
 }
 
-// IsPostgres reports whether a location is a PostgreSQL URL and not the path of an SQLite file.
-func IsPostgres(location string) bool {
-	return strings.HasPrefix(location, "postgres://") || strings.HasPrefix(location, "postgresql://")
-}
-
 // Open opens the index at a path or a PostgreSQL URL, and creates it if needed.
 func Open(ctx context.Context, location string, deployment protocol.Deployment) (*Store, error) {
-	s := &Store{dialect: postgres, deployment: deployment}
-	reader, writer := location, location
-	if !IsPostgres(location) {
-		path, err := filepath.Abs(location)
-		if err == nil {
-			err = os.MkdirAll(filepath.Dir(path), 0o750)
-		}
-		if err != nil {
-			return nil, err
-		}
-		// A power cut can lose the last commits, but never part of one. The indexer reads those blocks again.
-		// A large block fills the writer's cache, which then takes about twice the 24 MB that it is given here.
-		reader = (&url.URL{Scheme: "file", Path: path}).String() + "?_pragma=busy_timeout(10000)"
-		writer = reader + "&_txlock=immediate&_pragma=journal_mode(wal)&_pragma=synchronous(normal)" +
-			"&_pragma=cache_size(-24576)&_pragma=wal_autocheckpoint(8192)&_pragma=journal_size_limit(268435456)"
-		s.dialect, s.logPath, s.logLimit = sqlite, path+"-wal", maxLogBytes
-	}
-
-	s.reader.adapt, s.writer.adapt, s.writer.bulk = s.adapt, s.adapt, IsPostgres(location)
-	err := errors.Join(s.writer.open(s.driver, writer, 1), s.reader.open(s.driver, reader, readConnections))
-	if err == nil {
-		err = s.start(ctx)
-	}
+	db, err := database.Open(location, database.Options{Readers: readConnections, Writers: 1})
 	if err != nil {
+		return nil, fmt.Errorf("open the index: %w", err)
+	}
+	s := &Store{
+		db: db, deployment: deployment, logLimit: maxLogBytes,
+		reader: pool{DB: db.Reader, adapt: db.Adapt}, writer: pool{DB: db.Writer, adapt: db.Adapt, bulk: db.IsPostgres},
+	}
+	if err := s.start(ctx); err != nil {
 		s.Close()
 		return nil, fmt.Errorf("open the index: %w", err)
 	}
 	return s, nil
-}
-
-func (p *pool) open(driver, source string, connections int) (err error) {
-	if p.DB, err = sql.Open(driver, source); err == nil {
-		p.SetMaxOpenConns(connections)
-		p.SetMaxIdleConns(connections)
-	}
-	return err
 }
 
 func (s *Store) start(ctx context.Context) error {
@@ -128,18 +73,18 @@ func (s *Store) start(ctx context.Context) error {
 		return err
 	}
 	// pgx prepares and caches statements by itself, unless its URL says that a pooler rules that out.
-	if s.driver == sqlite.driver {
+	if !s.db.IsPostgres {
 		if err := errors.Join(s.writer.prepareAll(ctx), s.reader.prepareAll(ctx)); err != nil {
 			return err
 		}
 	}
-	return errors.Join(s.loadHistory(ctx, protocol.Ashgrove), s.loadHistory(ctx, protocol.Brindle))
+	return errors.Join(s.loadHistory(ctx, protocol.Ashgrove), s.loadHistory(ctx, protocol.Brindle), s.loadHorizon(ctx))
 }
 
 func (p *pool) prepareAll(ctx context.Context) error {
 	p.prepared = map[statement]*sql.Stmt{}
 	for s, text := range statements {
-		prepared, err := p.PrepareContext(ctx, p.adapt.Replace(text))
+		prepared, err := p.PrepareContext(ctx, p.adapt(text))
 		if err != nil {
 			return fmt.Errorf("prepare %.80q: %w", text, err)
 		}
@@ -150,7 +95,7 @@ func (p *pool) prepareAll(ctx context.Context) error {
 
 func (s *Store) create(ctx context.Context) error {
 	identity := fmt.Sprintf("version %d of %v", schemaVersion, s.deployment.Identity())
-	adapt := func(text string) string { return s.adapt.Replace(withPrefix(text)) }
+	adapt := func(text string) string { return s.db.Adapt(withPrefix(text)) }
 	return s.write(ctx, func(t *session) error {
 		old, err := s.findArchive(t)
 		if err != nil {
@@ -174,13 +119,7 @@ func (s *Store) create(ctx context.Context) error {
 }
 
 // Close waits for running queries and closes the database.
-func (s *Store) Close() {
-	for _, p := range []pool{s.reader, s.writer} {
-		if p.DB != nil {
-			_ = p.Close() // Everything has been committed already.
-		}
-	}
-}
+func (s *Store) Close() { s.db.Close() }
 
 // History returns a side's recent block summaries. The caller must not modify them.
 func (s *Store) History(side protocol.Side) History { return *s.histories[side].Load() }
@@ -207,7 +146,7 @@ func (s *Store) reload(ctx context.Context) error {
 	if err := s.create(ctx); err != nil {
 		return err
 	}
-	return errors.Join(s.loadHistory(ctx, protocol.Ashgrove), s.loadHistory(ctx, protocol.Brindle))
+	return errors.Join(s.loadHistory(ctx, protocol.Ashgrove), s.loadHistory(ctx, protocol.Brindle), s.loadHorizon(ctx))
 }
 
 func (s *Store) recover(ctx context.Context) error {
@@ -222,7 +161,7 @@ func (s *Store) Losses() uint64 { return s.losses.Load() }
 // trimLog empties SQLite's write-ahead log if it is too large. SQLite does that only at a moment when nobody is reading, and one
 // client can see to it that there is none.
 func (s *Store) trimLog(ctx context.Context) {
-	if info, err := os.Stat(s.logPath); err != nil || info.Size() <= s.logLimit {
+	if info, err := os.Stat(s.db.LogPath); err != nil || info.Size() <= s.logLimit {
 		return
 	}
 	// If these fail, the next commit tries again. The first does most of the copying while readers go on.

@@ -35,8 +35,12 @@ var selectLastFacts = prepareVersion1("SELECT pos, hash FROM blocks WHERE pos >=
 
 // findArchive returns nil unless version 1 has indexed both ledgers in this database.
 func (s *Store) findArchive(t *session) (*archive, error) {
+	hasTables := "SELECT COUNT(*) > 0 FROM sqlite_schema WHERE name = 'orphaned'"
+	if s.db.IsPostgres {
+		hasTables = "SELECT to_regclass('orphaned') IS NOT NULL"
+	}
 	var exists bool
-	if err := t.tx.QueryRowContext(t.ctx, s.hasVersion1).Scan(&exists); !exists {
+	if err := t.tx.QueryRowContext(t.ctx, hasTables).Scan(&exists); !exists {
 		return nil, err
 	}
 	old, found := t.version1(), new(archive)
@@ -155,9 +159,9 @@ func (s *Snapshot) Heights(side protocol.Side) (first, end uint64) {
 		end = tip.State.Finality().FinalBlock(protocol.Lanes-1, tip.Number) + 1
 		return s.first[side], min(end, cmp.Or(s.heir.Tips[side].HandedOverAt, end))
 	case s.isTakeover:
-		return cmp.Or(tip.HandedOverAt, tip.Number+1), tip.Number + 1
+		return max(cmp.Or(tip.HandedOverAt, tip.Number+1), s.Horizon.Blocks[side]), tip.Number + 1
 	}
-	return s.first[side], tip.Number + 1
+	return max(s.first[side], s.Horizon.Blocks[side]), tip.Number + 1
 }
 
 // doubt withdraws what version 1's tables say of a transfer, if that may have changed since.

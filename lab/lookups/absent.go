@@ -99,9 +99,9 @@ func absentLookup(random *rand.Rand, pending []common.Hash) lookup {
 	case 0:
 		return lookup{path: "/v1/quote?direction=deposits&amount=10", want: `"fits":true`}
 	case 1, 2, 3:
-		return lookup{"/v1/transactions/" + pending[rand.NewZipf(random, 1.2, 1, pendingCount-1).Uint64()].Hex(), pendingStage, true}
+		return lookup{path: "/v1/transactions/" + pending[rand.NewZipf(random, 1.2, 1, pendingCount-1).Uint64()].Hex(), want: pendingStage, mayBeAbsent: true}
 	case 4, 5, 6:
-		return lookup{"/v1/transactions/" + unknown.Hex(), "a 404", true}
+		return lookup{path: "/v1/transactions/" + unknown.Hex(), want: "a 404", mayBeAbsent: true}
 	}
 	return lookup{path: fmt.Sprint("/v1/transfers?address=", common.BytesToAddress(unknown[:])), want: `"transfers":[]`}
 }

@@ -30,6 +30,9 @@ func (l *load) watchLag(ctx context.Context) (lags []time.Duration) {
 					defer mu.Unlock()
 					if head, err := node.Head(ctx); err == nil && head.Number > highest {
 						highest, announced[ledger][head.Number] = head.Number, time.Now()
+						l.mu.Lock()
+						l.announced[ledger][head.Number] = time.Now()
+						l.mu.Unlock()
 					}
 				})
 			})

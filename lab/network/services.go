@@ -2,9 +2,6 @@ package network
 
 import (
 	"cmp"
-	"errors"
-	"os"
-	"path/filepath"
 
 	"github.com/ethereum/go-ethereum/params"
 
@@ -13,7 +10,6 @@ import (
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/monitor"
 	"trestle.example/trestle/internal/signer"
-	"trestle.example/trestle/lab/supervisor"
 	"trestle.example/trestle/protocol"
 )
 
@@ -69,28 +65,6 @@ func (w *wiring) apiConfig(m Member) any {
 		ledger.MaxHeadAge.Duration = max(w.Shape.APIHeadAge, api.DefaultConfig().Brindle.MaxHeadAge.Duration, 3*w.Scenario.Ledger(protocol.Side(chain)).BlockTime.Duration)
 	}
 	return &config
-}
-
-// SeedAPI gives the first replica a copy of an SQLite index to start from.
-func (p *Plan) SeedAPI(index string) error {
-	replicas := p.WithRole(API)
-	if len(replicas) == 0 {
-		return errors.New("this network has no API to seed")
-	}
-	dir := p.path(replicas[0].folder(), dataDir)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	path := filepath.Join(dir, api.IndexFile)
-	if err := supervisor.CopyFile(index, path); err != nil {
-		return err
-	}
-	// Otherwise gigabytes would be on their way to the disk during the run.
-	copied, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(copied.Sync(), copied.Close())
 }
 
 // ownNode returns the URL of a service's own node, or of a validator in a shape without those.

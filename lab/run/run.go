@@ -32,8 +32,6 @@ type Options struct {
 	KeepData bool
 	// Attach is the folder of a network that is already running, and has had no traffic. No network is started.
 	Attach string
-	// APIIndex is an SQLite index for the first API replica to start from.
-	APIIndex string
 	// Probe also requires the audit and the API to answer once the transfers have ended.
 	Probe    bool
 	Progress func(line string)
@@ -122,11 +120,6 @@ func (r *run) awaitNetwork(ctx context.Context) (err error) {
 	defer cancel()
 	if r.Attach != "" {
 		return r.plan.AwaitUsable(ctx, r.plan.Members(), r.Progress)
-	}
-	if r.APIIndex != "" {
-		if err := r.plan.SeedAPI(r.APIIndex); err != nil {
-			return err
-		}
 	}
 	r.network, err = r.plan.Start(ctx, network.StartOptions{Programs: r.Programs, Progress: r.Progress, Schedule: r.schedule})
 	return err

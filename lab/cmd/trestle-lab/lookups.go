@@ -3,12 +3,15 @@ package main
 import (
 	"encoding/json"
 	"errors"
+	"path/filepath"
 	"runtime/debug"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"trestle.example/trestle/internal/api"
+	"trestle.example/trestle/internal/database"
 	"trestle.example/trestle/lab/lookups"
 	"trestle.example/trestle/lab/network"
 )
@@ -17,21 +20,30 @@ func lookupsCommand() *cobra.Command {
 	var options lookups.Options
 	var dir string
 	seed := &cobra.Command{
-		Use:   "seed FILE",
-		Short: "Write an index of past transfers, for 'run --api-index FILE'",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) error {
-			return lookups.Seed(command.Context(), args[0], options.Seeded, progressTo(command.OutOrStdout()))
+		Use:   "seed",
+		Short: "Write an index of past transfers, and say what each costs",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			location := options.Replica.Index
+			if !database.IsPostgres(location) {
+				location = filepath.Join(location, api.IndexFile)
+			}
+			return options.Past.Seed(command.Context(), location, progressTo(command.OutOrStdout()))
 		},
 	}
 	load := &cobra.Command{
 		Use:   "load --dir DIR",
-		Short: "Put look-ups to api-1 of a running network, and time them and its lag",
+		Short: "Add a replica with that index to a running network, and time its look-ups, its streams and its lag",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if options.Plan, err = network.Load(dir); err != nil {
 				return err
 			}
+			programs, err := network.FindPrograms()
+			if err != nil {
+				return err
+			}
+			options.Replica.Program = programs.Trestle
 			debug.SetGCPercent(800) // Its own pauses would count against the replica.
 			result, err := lookups.Run(command.Context(), options)
 			if result == nil {
@@ -41,12 +53,22 @@ func lookupsCommand() *cobra.Command {
 		},
 	}
 	load.Flags().StringVar(&dir, "dir", "", "the network's folder, which is a run's --out")
-	load.Flags().IntVar(&options.Rate, "rate", 2000, "look-ups a second")
+	load.Flags().IntVar(&options.Rate, "rate", 5000, "look-ups a second")
 	load.Flags().DurationVar(&options.Duration, "duration", 2*time.Minute, "how long to go on")
+	load.Flags().StringSliceVar(&options.Kinds, "kinds", lookups.Kinds, "the kinds of look-ups")
+	load.Flags().StringVar(&options.Replica.Cores, "cores", "", "keep the replica on these cores, such as 0-3")
+	load.Flags().IntVar(&options.Streams.OfUsers, "streams", 5000, "streams of one user's events")
+	load.Flags().IntVar(&options.Streams.Unfiltered, "unfiltered", 10, "streams of all events")
+	load.Flags().IntVar(&options.Streams.CatchingUp, "catching-up", 4, "streams that start at the first past transfer")
 	_ = load.MarkFlagRequired("dir")
 
 	command := &cobra.Command{Use: "lookups", Short: "Benchmark an API replica"}
-	command.PersistentFlags().Uint64Var(&options.Seeded, "transfers", 5_000_000, "how many past transfers the index holds")
+	command.PersistentFlags().Uint64Var(&options.Past.Transfers, "transfers", 20_000_000, "how many past transfers the index holds")
+	command.PersistentFlags().Uint64Var(&options.Past.Batch, "batch", 500, "how many of them one transaction sent")
+	for _, user := range []*cobra.Command{seed, load} {
+		user.Flags().StringVar(&options.Replica.Index, "index", "", "the folder of an SQLite index, or the URL of a PostgreSQL database")
+		_ = user.MarkFlagRequired("index")
+	}
 	command.AddCommand(seed, load, absentCommand())
 	return command
 }

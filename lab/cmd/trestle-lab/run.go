@@ -47,7 +47,6 @@ any broken promise, or unmet [expect], makes that nonzero. No process is left ru
 	flags.BoolVar(&options.Probe, "probe", false, "at the end, also require the audit and the API to answer")
 	flags.BoolVar(&options.KeepData, "keep-data", false, "keep the processes' data, so that 'up --dir DIR' resumes the network")
 	flags.StringVar(&options.Attach, "attach", "", "use the running network that this folder describes, and start none")
-	flags.StringVar(&options.APIIndex, "api-index", "", "start api-1 with a copy of this index, from 'lookups seed'")
 	_ = command.MarkFlagRequired("out")
 	return command
 }

@@ -590,6 +590,11 @@ export interface components {
              */
             instance?: string;
             /**
+             * Format: date-time
+             * @description If present, the replica no longer has the transfers that ended before this time, and says nothing of them.
+             */
+            pruned_before?: string;
+            /**
              * Format: int64
              * @description HTTP status code
              * @example 400
@@ -903,6 +908,11 @@ export interface components {
             as_of: components["schemas"]["AsOf"];
             /** @description Pass it as cursor for the next page. Absent on the last. */
             next?: string;
+            /**
+             * Format: date-time
+             * @description If present, the page reaches beyond the replica's retention, and may lack transfers that ended before this time.
+             */
+            pruned_before?: string;
             transfers: components["schemas"]["Transfer"][];
         };
         Tx: {
@@ -1830,6 +1840,15 @@ export interface operations {
                 };
                 content: {
                     "application/problem+json": components["schemas"]["NotFound"];
+                };
+            };
+            /** @description Gone */
+            410: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
                 };
             };
             /** @description Unprocessable Entity */

@@ -1,0 +1,84 @@
+package lookups
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"trestle.example/trestle/internal/api"
+	"trestle.example/trestle/internal/database"
+	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/lab/network"
+)
+
+// Replica describes the replica that a load starts for itself.
+type Replica struct {
+	Program string // the path of trestle
+	Index   string // the folder of a seeded SQLite index, or the URL of a seeded PostgreSQL database
+	Cores   string // those that it runs on, as taskset takes them; empty for all
+}
+
+// startReplica starts a replica with the settings of the network's first, and waits until it has caught up.
+func (l *load) startReplica(ctx context.Context) (stop func(), _ error) {
+	model := l.Plan.ConfigFile(l.Plan.WithRole(network.API)[0])
+	config, err := api.LoadConfig(model)
+	if err != nil {
+		return nil, err
+	}
+	if config.DataDir, config.Database = "", l.Replica.Index; !database.IsPostgres(l.Replica.Index) {
+		config.Database = ""
+		config.DataDir, err = filepath.Abs(l.Replica.Index)
+	}
+	if err := errors.Join(err, pickAddresses(ctx, &config.Listen, &config.Ops.Listen)); err != nil {
+		return nil, err
+	}
+	l.url, l.opsURL = "http://"+config.Listen, "http://"+config.Ops.Listen
+	file := filepath.Join(filepath.Dir(model), "lookups.toml")
+	text, err := toml.Marshal(config)
+	if err := errors.Join(err, os.WriteFile(file, text, 0o600)); err != nil {
+		return nil, err
+	}
+	words := []string{l.Replica.Program, "api", "--config", file}
+	if l.Replica.Cores != "" {
+		words = append([]string{"taskset", "--cpu-list", l.Replica.Cores}, words...)
+	}
+	running, end := context.WithCancel(ctx)
+	command, ended := exec.CommandContext(running, words[0], words[1:]...), make(chan error, 1)
+	command.Stderr = os.Stderr
+	go func() { ended <- command.Run(); end() }()
+	for service.Sleep(running, 100*time.Millisecond) {
+		if l.getJSON(running, "/v1/transfers?limit=1", new(api.TransferPage)) {
+			return func() { end(); <-ended }, nil
+		}
+	}
+	return nil, errors.Join(errors.New("the replica ended before it had caught up"), <-ended)
+}
+
+func pickAddresses(ctx context.Context, addresses ...*string) error {
+	for _, address := range addresses {
+		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		*address = listener.Addr().String()
+	}
+	return nil
+}
+
+// metric returns one of the replica's metrics that has no labels, or zero.
+func (l *load) metric(ctx context.Context, name string) (value float64) {
+	text, _ := l.get(ctx, http.DefaultClient, l.opsURL+"/metrics")
+	_, line, _ := bytes.Cut(text, []byte("\n"+name+" "))
+	_, _ = fmt.Fscan(bytes.NewReader(line), &value)
+	return value
+}
