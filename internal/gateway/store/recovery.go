@@ -80,7 +80,8 @@ func (s *Store) EndRecovery(ctx context.Context, finished [len(protocol.Sides)]R
 		}
 		clear(t.state.Recoveries[:])
 		delete(t.state.Leases, dispatching)
-		t.state.Stale = ""
+		// The time is above any version of the lost database, so a replica that remembers one does not ask for another recovery.
+		t.state.Stale, t.leastVersion = "", t.now
 		return nil
 	})
 }

@@ -39,10 +39,11 @@ type session struct {
 	store *Store
 	tx    *sql.Tx
 
-	version int64
-	now     int64
-	state   state
-	pages   map[int64]*page // those that it has read
+	version      int64
+	leastVersion int64 // for the state that it commits
+	now          int64
+	state        state
+	pages        map[int64]*page // those that it has read
 }
 
 // read runs queries on one snapshot.

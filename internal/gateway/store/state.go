@@ -68,7 +68,7 @@ func (t *session) saveState() error {
 	body, _ := json.Marshal(t.state) // A state always encodes.
 	// A new key lets readers find the row at once, even while a long backup keeps all its old versions.
 	old := t.version
-	t.version = max(old, t.store.version.Load()) + 1
+	t.version = max(old, t.store.version.Load(), t.leastVersion) + 1
 	return t.exec("UPDATE gateway_state SET version = $1, body = $2 WHERE version = $3", t.version, body, old)
 }
 

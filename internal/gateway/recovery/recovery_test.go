@@ -1,0 +1,194 @@
+package recovery_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/gateway/gatewaytest"
+	"trestle.example/trestle/internal/gateway/recovery"
+	"trestle.example/trestle/internal/gateway/store"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/protocol"
+)
+
+const dollar = protocol.Unit
+
+var shop = common.Address{7}
+
+type world struct {
+	*testing.T
+	*gatewaytest.Ledgers
+}
+
+func inWorld(t *testing.T, test func(world)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { test(world{t, gatewaytest.Run(t, gatewaytest.Treasury.Address())}) })
+}
+
+func (w world) start(folder string) *gatewaytest.Payer { return w.StartPayer(w.T, folder, dollar) }
+
+// alike returns two payments of each route, which only their keys tell apart. Together they pay 2 dollars and 4 backed tokens.
+func alike(name string) (all []store.Submission) {
+	for _, route := range []store.Route{store.Deposits, store.Burns, store.Instant} {
+		all = append(all, gatewaytest.Payments(name, 2, route, shop, dollar)...)
+	}
+	return all
+}
+
+func (w world) halt(isHalted bool) {
+	for _, side := range protocol.Sides {
+		w.Halt(side, isHalted)
+	}
+}
+
+// intoMempool halts the ledgers, and has some payments sent to them.
+func (w world) intoMempool(p *gatewaytest.Payer, some []store.Submission) {
+	w.halt(true)
+	p.Accept(some...)
+	p.Await(payments.Sending, "", some...)
+	time.Sleep(time.Second)
+}
+
+func (w world) recover(p *gatewaytest.Payer, since time.Time) (string, error) {
+	var said strings.Builder
+	ctx, cancel := context.WithTimeout(w.Context(), 3*time.Minute)
+	defer cancel()
+	c, _ := w.Connect()
+	defer c.Close()
+	err := recovery.Run(ctx, recovery.Config{Client: c, Key: gatewaytest.Treasury, Store: p.Store, Since: since, Out: io.MultiWriter(&said, w.Output())})
+	return said.String(), err
+}
+
+func (w world) expectStale(p *gatewaytest.Payer) {
+	w.Helper()
+	time.Sleep(2 * gatewaytest.AshgroveBlockTime)
+	if _, err := p.Store.Accept(w.Context(), alike("refused")); !errors.Is(err, store.ErrStale) {
+		w.Fatalf("the old database answers %v", err)
+	}
+}
+
+func pay(p *gatewaytest.Payer, groups ...[]store.Submission) {
+	p.Accept(slices.Concat(groups...)...)
+	p.Await(payments.Succeeded, "", slices.Concat(groups...)...)
+}
+
+func TestAnOldCopyPaysNothingTwice(t *testing.T) {
+	inWorld(t, func(w world) {
+		live, backup := w.TempDir(), w.TempDir()
+		ended, sealed, queued, lost, pending := alike("ended"), alike("sealed"), alike("queued"), alike("lost"), alike("pending")
+		p := w.start(live)
+		pay(p, ended)
+		w.intoMempool(p, sealed)
+		p.Cut(time.Hour)
+		p.Accept(queued...)
+		p.Kill()
+		must.NoError(w, os.CopyFS(backup, os.DirFS(live)))
+
+		w.halt(false)
+		p = w.start(live)
+		pay(p, sealed, queued, lost)
+		w.intoMempool(p, pending)
+		p.Kill()
+
+		p = w.start(backup)
+		w.expectStale(p)
+		p.Cut(time.Minute)
+		time.AfterFunc(3*time.Second, func() { w.halt(false) })
+		must.Get(w.recover(p, time.Now()))
+		if _, err := p.Store.Cancel(w.Context(), store.IDOf(queued[0].Key)); !errors.Is(err, store.ErrNotCancellable) {
+			w.Errorf("cancelling a payment that was made gives %v", err)
+		}
+		lost[0].Daily.Amount, lost[1].Refusal = 1, errors.New("the queue is full")
+		pay(p, alike("new"), ended, sealed, queued, lost, pending)
+		p.ExpectHolds(shop, 12*dollar, 24*dollar)
+	})
+}
+
+// The ledgers show nothing that the copy lacks, so it seals the retries itself. Its batches and the lost ones name the same link.
+func TestACopyThatLacksOnlyWhatIsInAMempoolPaysNothingTwice(t *testing.T) {
+	inWorld(t, func(w world) {
+		live, backup := w.TempDir(), w.TempDir()
+		p := w.start(live)
+		pay(p, alike("ended"))
+		p.Kill()
+		must.NoError(w, os.CopyFS(backup, os.DirFS(live)))
+		p = w.start(live)
+		w.intoMempool(p, alike("pending"))
+		p.Kill()
+
+		p = w.start(backup)
+		w.intoMempool(p, append(alike("pending"), alike("new")...))
+		w.halt(false)
+		w.expectStale(p)
+		must.Get(w.recover(p, time.Time{}))
+		pay(p, alike("pending"), alike("new"))
+		p.ExpectHolds(shop, 6*dollar, 12*dollar)
+	})
+}
+
+func TestAFrozenGatewayThatStillHasItsDatabaseIsShutOut(t *testing.T) {
+	inWorld(t, func(w world) {
+		frozen := w.start(w.TempDir())
+		pay(frozen, alike("ended"))
+		frozen.Stall(90 * time.Second)
+		frozen.Accept(alike("unsent")...)
+
+		p := w.start(w.TempDir())
+		w.expectStale(p)
+		must.Get(w.recover(p, time.Time{}))
+		pay(p, alike("ended"), alike("unsent"))
+		time.Sleep(time.Minute)
+		w.expectStale(frozen)
+		pay(p, alike("new"))
+		p.ExpectHolds(shop, 6*dollar, 12*dollar)
+	})
+}
+
+func TestARecoveryStopsAtAMissingLogAndKeepsItsProgress(t *testing.T) {
+	inWorld(t, func(w world) {
+		p := w.start(w.TempDir())
+		pay(p, alike("forgotten"))
+		pay(p, alike("at the horizon"))
+		since := time.Now()
+		pay(p, alike("first"))
+		hidden := p.Await(payments.Succeeded, "", alike("first")[0]).Source.Block
+		pay(p, alike("second"))
+		p.Kill()
+		hide := func(isHidden func(block uint64) bool) {
+			w.With(func(a *audittest.World) {
+				a.Ashgrove.Hide = func(log types.Log) bool { return log.Topics[0] == bridge.QueuedTopic && isHidden(log.BlockNumber) }
+			})
+		}
+
+		p = w.start(w.TempDir())
+		hide(func(block uint64) bool { return block == hidden })
+		if _, err := w.recover(p, since); err == nil {
+			w.Fatal("it finished without a batch's payments")
+		}
+		w.expectStale(p)
+		hide(func(block uint64) bool { return block > hidden }) // It must not need these again.
+		if said := must.Get(w.recover(p, since)); !strings.Contains(said, "Ashgrove: carrying on") {
+			w.Errorf("it began again:\n%s", said)
+		}
+		hide(func(uint64) bool { return false })
+		pay(p, alike("first"))
+		if said := must.Get(w.recover(p, since)); strings.Count(said, "found 0 payments") != 2 {
+			w.Errorf("a whole database lacks something:\n%s", said)
+		}
+		pay(p, alike("second"))
+		p.ExpectHolds(shop, 8*dollar, 16*dollar)
+	})
+}

@@ -1,0 +1,149 @@
+package treasury_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/gateway/gatewaytest"
+	"trestle.example/trestle/internal/gateway/store"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/protocol"
+)
+
+const dollar = protocol.Unit
+
+var (
+	own, shop, suspect = gatewaytest.Treasury.Address(), common.Address{7}, common.Address{8}
+	some               = gatewaytest.Payments
+)
+
+func onLedgers(t *testing.T, test func(*testing.T, *gatewaytest.Ledgers)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { test(t, gatewaytest.Run(t, own)) })
+}
+
+func setBalance(l *gatewaytest.Ledgers, side protocol.Side, amount protocol.Amount) {
+	l.With(func(w *audittest.World) {
+		w.Source(side.Outbound()).SetBalance(l.Deployment.End(side).Token, own, uint64(amount))
+	})
+}
+
+func ofEachRoute(name string, count int) []store.Submission {
+	return slices.Concat(some(name, count, store.Deposits, shop, dollar), some(name, count, store.Burns, shop, dollar), some(name, count, store.Instant, shop, dollar))
+}
+
+func TestEachPaymentIsMadeOnceThroughReorgsAndRestarts(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		folder, random := t.TempDir(), rand.New(rand.NewPCG(1, 2))
+		p := l.StartPayer(t, folder, dollar)
+		all := some("large", 1, store.Deposits, suspect, 100_000*dollar) // Its batch stays open after later ones have ended.
+		p.Accept(all...)
+		for round := range 40 {
+			more := ofEachRoute(string(rune('A'+round)), 3)
+			p.Accept(more...)
+			all = append(all, more...)
+			switch time.Sleep(900 * time.Millisecond); round % 10 {
+			case 3, 7:
+				l.Reorg(protocol.Side(round/5%2), 2, random)
+			case 8:
+				p.Kill()
+				p = l.StartPayer(t, folder, dollar)
+			}
+		}
+		p.Await(payments.Succeeded, "", all...)
+		p.ExpectHolds(shop, 120*dollar, 240*dollar)
+	})
+}
+
+func TestABadPaymentHoldsUpNoOther(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		setBalance(l, protocol.Ashgrove, 100*dollar)
+		p := l.StartPayer(t, t.TempDir(), dollar)
+		unfunded, huge := some("unfunded", 1, store.Deposits, suspect, 200*dollar), some("huge", 1, store.Burns, shop, 300_000*dollar)
+		good, refusedSince := ofEachRoute("good", 2), some("refused", 1, store.Instant, common.Address{9}, dollar)
+		l.Halt(protocol.Brindle, true)
+		p.Accept(slices.Concat(unfunded, huge, refusedSince, good)...)
+		p.Await(payments.Sending, "", refusedSince...)
+		refusal := bridge.Mint.PackSetRefused(common.Address{9}, true)
+		l.Submit(protocol.Brindle, evmtest.Tx{From: audittest.Admin, To: l.Deployment.Brindle.Custodian, Data: refusal})
+		l.Halt(protocol.Brindle, false)
+
+		p.Await(payments.Succeeded, "", good...)
+		p.Await(payments.Failed, "amount_out_of_range", huge...)
+		p.Await(payments.Failed, "recipient_refused", refusedSince...)
+		p.Await(payments.Queued, "insufficient_funds", unfunded...)
+		setBalance(l, protocol.Ashgrove, 200*dollar)
+		p.Await(payments.Succeeded, "", unfunded...)
+		p.ExpectHolds(shop, 2*dollar, 4*dollar)
+	})
+}
+
+func TestInstantPaymentsWaitInOrderForTheFloatWhileOthersGoOn(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		const float = 1_000 * dollar
+		setBalance(l, protocol.Brindle, float)
+		p := l.StartPayer(t, t.TempDir(), float)
+		large, small := some("large", 2, store.Instant, shop, 700*dollar), some("small", 1, store.Instant, shop, 50*dollar)
+		deposit, burn := some("other", 1, store.Deposits, suspect, dollar), some("other", 1, store.Burns, suspect, dollar)
+		p.Accept(slices.Concat(large, small, deposit, burn)...)
+
+		p.Await(payments.Succeeded, "", large[0], deposit[0])
+		p.Await(payments.Queued, "float_short", large[1], small[0])
+		first, second := p.Await(payments.Succeeded, "", large[1]), p.Await(payments.Succeeded, "", small[0])
+		if second.Source.Block < first.Source.Block || first.Transfer.Number+second.Transfer.Number != 0 {
+			t.Errorf("they were paid as %+v and %+v", first.Progress, second.Progress)
+		}
+		time.Sleep(time.Minute)
+		p.Await(payments.Queued, "insufficient_funds", burn...)
+		p.ExpectHolds(own, audittest.Opening-1_451*dollar, float)
+	})
+}
+
+func TestInstantPaymentsHonourAPauseAndNeedNoAshgrove(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		p := l.StartPayer(t, t.TempDir(), dollar)
+		l.Halt(protocol.Ashgrove, true)
+		time.Sleep(time.Minute)
+		both := some("instant", 2, store.Instant, shop, dollar)
+		p.Accept(both[0])
+		p.Await(payments.Succeeded, "", both[0])
+
+		l.Submit(protocol.Brindle, evmtest.Tx{From: audittest.Admin, To: l.Deployment.Brindle.Bridge, Data: bridge.Endpoint.PackPause()})
+		time.Sleep(2 * time.Second)
+		p.Accept(both[1])
+		p.Await(payments.Queued, "paused", both[1])
+	})
+}
+
+func TestALedgerReferenceIsPaidOnce(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		p := l.StartPayer(t, t.TempDir(), dollar)
+		byHand := []client.Order{client.Burn(shop, dollar, "same"), client.Burn(shop, dollar, "other amount"), client.Burn(shop, dollar, "other speed")}
+		sent := must.Get(p.Client.SendBatch(t.Context(), gatewaytest.Treasury, byHand))
+		named := func(text string, route store.Route, amount protocol.Amount) store.Submission {
+			one := some(text, 1, route, shop, amount)[0]
+			one.Request.LedgerReference = text
+			p.Accept(one)
+			return one
+		}
+		same, fresh := named("same", store.Burns, dollar), named("fresh", store.Instant, dollar)
+		p.Await(payments.Failed, "reference_used", named("other amount", store.Burns, 2*dollar), named("other speed", store.Instant, dollar))
+		if adopted := p.Await(payments.Succeeded, "", fresh, same); adopted.Source.Hash != sent.Tx {
+			t.Errorf("it shows the transaction %s, and not %s", adopted.Source.Hash, sent.Tx)
+		}
+		if use := must.Get(p.Client.LookUp(t.Context(), protocol.Payouts, own, client.Text("fresh"))).Uses[0]; use.State != client.Paid {
+			t.Error(use)
+		}
+		p.ExpectHolds(shop, 3*dollar, dollar)
+	})
+}
