@@ -96,8 +96,8 @@ func (l *ledger) horizon(ctx context.Context) (time.Time, error) {
 		return time.Time{}, err
 	}
 	first, err := l.Store.FirstAccepted(ctx)
-	if first = first.Add(-clockSlack); first.Before(l.Since) {
-		return first, err
+	if earliest := first.Add(-clockSlack); !first.IsZero() && earliest.Before(l.Since) {
+		return earliest, err
 	}
 	return l.Since, err
 }

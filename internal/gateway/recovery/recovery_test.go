@@ -180,8 +180,8 @@ func TestARecoveryStopsAtAMissingLogAndKeepsItsProgress(t *testing.T) {
 		}
 		w.expectStale(p)
 		hide(func(block uint64) bool { return block > hidden }) // It must not need these again.
-		if said := must.Get(w.recover(p, since)); !strings.Contains(said, "Ashgrove: carrying on") {
-			w.Errorf("it began again:\n%s", said)
+		if said := must.Get(w.recover(p, since)); !strings.Contains(said, "Ashgrove: carrying on") || !strings.Contains(said, "left unread") {
+			w.Errorf("it began again, or went on past its horizon:\n%s", said)
 		}
 		hide(func(uint64) bool { return false })
 		pay(p, alike("first"))

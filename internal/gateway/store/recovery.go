@@ -86,10 +86,13 @@ func (s *Store) EndRecovery(ctx context.Context, finished [len(protocol.Sides)]R
 	})
 }
 
-// FirstAccepted returns a time before which none of the stored payments was accepted.
+// FirstAccepted returns a time before which none of the stored payments was accepted, or zero if there are none.
 func (s *Store) FirstAccepted(ctx context.Context) (time.Time, error) {
 	return reading(ctx, s, func(t *session) (time.Time, error) {
 		first, err := column[int64](t, "SELECT created FROM gateway_pages ORDER BY number LIMIT 1")
-		return timeOf(append(first, t.now)[0]), err
+		if len(first) == 0 {
+			return time.Time{}, err
+		}
+		return timeOf(first[0]), err
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"trestle.example/trestle/client"
@@ -16,19 +17,25 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-// deferFor is how long a payment that cannot go now stays out of the way of the others.
-const deferFor = 10 * time.Second
+const (
+	// deferFor is how long a payment that cannot go now stays out of the way of the others.
+	deferFor = 10 * time.Second
+	// stalledAfter is how long sending may fail before payments stay in their queue, where they show why and can be cancelled.
+	stalledAfter = 5 * time.Second
+)
 
 var (
-	forFloat = payments.Reason{Code: "float_short", Message: "The float is short, so instant payments wait in order for its refills."}
-	forPause = payments.Reason{Code: "paused", Message: "The bridge is paused, or not open yet."}
+	forFloat   = payments.Reason{Code: "float_short", Message: "The float is short, so instant payments wait in order for its refills."}
+	forSending = payments.Reason{Code: "cannot_send", Message: "Earlier batches cannot be sent, for example for lack of gas. The gateway's log says why."}
+	forPause   = payments.Reason{Code: "paused", Message: "The bridge is paused, or not open yet."}
 )
 
 // carrier is the dispatch.Carrier of one ledger.
 type carrier struct {
 	*Treasury
-	side  protocol.Side
-	chain *client.Chain
+	side      protocol.Side
+	chain     *client.Chain
+	isStalled atomic.Bool
 	// next has a series for each lane, and a last one for instant payments.
 	// SECURITY: they are random, and last for one term. So no number is used twice, whatever the database has lost.
 	next [protocol.Lanes + 1]transfer.Numbered
@@ -57,6 +64,9 @@ func (c *carrier) Plan(ctx context.Context, route store.Route, queued []store.Pa
 		return dispatch.Plan{Waiting: forPause}, nil
 	} else if err != nil {
 		return plan, err
+	}
+	if c.isStalled.Load() {
+		return dispatch.Plan{Waiting: forSending}, nil
 	}
 	var payable []client.LinkedOrder
 	var members []store.Member
@@ -145,11 +155,16 @@ func (c *carrier) Carry(_ context.Context, batch store.Batch, done func(unpaid [
 
 // reportTrouble logs why the chain cannot send, until ctx ends.
 func (c *carrier) reportTrouble(ctx context.Context) {
-	isStalled := c.metrics.stalled.WithLabelValues(c.side.String())
-	defer isStalled.Set(0)
+	gauge := c.metrics.stalled.WithLabelValues(c.side.String())
+	defer gauge.Set(0)
+	workedAt := time.Now()
 	service.Loop(ctx, c.config.Log.With("task", "send", "ledger", c.side.Title()), nil, time.Second, func(context.Context) error {
 		err := c.chain.Trouble()
-		isStalled.Set(service.Indicator(err != nil))
+		if err == nil {
+			workedAt = time.Now()
+		}
+		c.isStalled.Store(time.Since(workedAt) >= stalledAfter)
+		gauge.Set(service.Indicator(c.isStalled.Load()))
 		return err
 	})
 }

@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
@@ -18,6 +21,7 @@ import (
 	"trestle.example/trestle/internal/gateway/store"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 const dollar = protocol.Unit
@@ -97,7 +101,7 @@ func TestInstantPaymentsWaitInOrderForTheFloatWhileOthersGoOn(t *testing.T) {
 		deposit, burn := some("other", 1, store.Deposits, suspect, dollar), some("other", 1, store.Burns, suspect, dollar)
 		p.Accept(slices.Concat(large, small, deposit, burn)...)
 
-		p.Await(payments.Succeeded, "", large[0], deposit[0])
+		p.Await(payments.Sent, string(transfer.ForDepth), deposit...)
 		p.Await(payments.Queued, "float_short", large[1], small[0])
 		first, second := p.Await(payments.Succeeded, "", large[1]), p.Await(payments.Succeeded, "", small[0])
 		if second.Source.Block < first.Source.Block || first.Transfer.Number+second.Transfer.Number != 0 {
@@ -145,5 +149,22 @@ func TestALedgerReferenceIsPaidOnce(t *testing.T) {
 			t.Error(use)
 		}
 		p.ExpectHolds(shop, 3*dollar, dollar)
+	})
+}
+
+func TestPaymentsStayQueuedWhileTheTreasuryHasNoGas(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		setCoin := func(wei uint64) {
+			l.Submit(protocol.Brindle, evmtest.Tx{Effect: func(s *state.StateDB) { s.SetBalance(own, uint256.NewInt(wei), 0) }})
+			time.Sleep(2 * time.Second)
+		}
+		setCoin(1)
+		p, both := l.StartPayer(t, t.TempDir(), dollar), some("instant", 2, store.Instant, shop, dollar)
+		p.Accept(both[0])
+		time.Sleep(10 * time.Second)
+		p.Accept(both[1])
+		p.Await(payments.Queued, "cannot_send", both[1])
+		setCoin(params.Ether)
+		p.Await(payments.Succeeded, "", both...)
 	})
 }
