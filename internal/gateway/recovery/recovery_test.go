@@ -160,11 +160,10 @@ func TestAFrozenGatewayThatStillHasItsDatabaseIsShutOut(t *testing.T) {
 func TestARecoveryStopsAtAMissingLogAndKeepsItsProgress(t *testing.T) {
 	inWorld(t, func(w world) {
 		p := w.start(w.TempDir())
-		pay(p, alike("forgotten"))
-		pay(p, alike("at the horizon"))
 		since := time.Now()
 		pay(p, alike("first"))
 		hidden := p.Await(payments.Succeeded, "", alike("first")[0]).Source.Block
+		time.Sleep(time.Minute) // The two are then in different pages.
 		pay(p, alike("second"))
 		p.Kill()
 		hide := func(isHidden func(block uint64) bool) {
@@ -180,8 +179,8 @@ func TestARecoveryStopsAtAMissingLogAndKeepsItsProgress(t *testing.T) {
 		}
 		w.expectStale(p)
 		hide(func(block uint64) bool { return block > hidden }) // It must not need these again.
-		if said := must.Get(w.recover(p, since)); !strings.Contains(said, "Ashgrove: carrying on") || !strings.Contains(said, "left unread") {
-			w.Errorf("it began again, or went on past its horizon:\n%s", said)
+		if said := must.Get(w.recover(p, since)); !strings.Contains(said, "Ashgrove: carrying on") {
+			w.Errorf("it began again:\n%s", said)
 		}
 		hide(func(uint64) bool { return false })
 		pay(p, alike("first"))
@@ -189,6 +188,31 @@ func TestARecoveryStopsAtAMissingLogAndKeepsItsProgress(t *testing.T) {
 			w.Errorf("a whole database lacks something:\n%s", said)
 		}
 		pay(p, alike("second"))
-		p.ExpectHolds(shop, 8*dollar, 16*dollar)
+		p.ExpectHolds(shop, 4*dollar, 8*dollar)
+	})
+}
+
+func TestTheHorizonHoldsOnlyForADatabaseWithNothingOlder(t *testing.T) {
+	inWorld(t, func(w world) {
+		live, backup := w.TempDir(), w.TempDir()
+		p := w.start(live)
+		p.Cut(time.Hour)
+		p.Accept(alike("queued")...)
+		p.Kill()
+		must.NoError(w, os.CopyFS(backup, os.DirFS(live)))
+		p = w.start(live)
+		pay(p, alike("queued"))
+		p.Kill()
+
+		since := time.Now().Add(time.Hour)
+		p = w.start(w.TempDir())
+		if said := must.Get(w.recover(p, since)); strings.Count(said, "left unread") != 2 {
+			w.Errorf("it went past its horizon:\n%s", said)
+		}
+		p.Kill()
+		p = w.start(backup)
+		must.Get(w.recover(p, since))
+		pay(p, alike("queued"))
+		p.ExpectHolds(shop, 2*dollar, 4*dollar)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/gateway/store"
+	"trestle.example/trestle/protocol"
 )
 
 const (
@@ -66,7 +67,7 @@ func (f float) refill(ctx context.Context) error {
 		return fmt.Errorf("refill the float: %w", checked.Verdicts[0].Err)
 	}
 	if _, err = f.config.Store.Accept(ctx, refills); err == nil {
-		f.metrics.refilled.Add(float64(len(refills)) * inTokens(size))
+		f.metrics.refilled.Add(float64(len(refills)) * float64(size) / float64(protocol.Unit))
 	}
 	return err
 }

@@ -33,7 +33,7 @@ type Treasury struct {
 
 // New returns a Treasury that does nothing until Carriers or Watch is called.
 func New(config Config) *Treasury {
-	return &Treasury{config, newMetrics(config.Registry, config.Float)}
+	return &Treasury{config, newMetrics(config.Registry)}
 }
 
 // Carriers returns a carrier for each ledger. They send, and the float is refilled, until the term's context ends.

@@ -8,21 +8,16 @@ import (
 	"sync"
 	"time"
 
-	"trestle.example/trestle/internal/gateway/store"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
 )
 
 const (
-	checkEvery    = time.Second
-	balancesEvery = 5 * time.Second
-	stepTimeout   = 30 * time.Second
+	checkEvery  = time.Second
+	stepTimeout = 30 * time.Second
 )
 
-// ErrOldDatabase is store.ErrStale.
-var ErrOldDatabase = store.ErrStale
-
-// Check compares the database with both ledgers. If it lacks a batch that has run, Check marks it as stale and returns ErrOldDatabase.
+// Check compares the database with both ledgers. If it lacks a batch that has run, Check marks it as stale and returns store.ErrStale.
 func (t *Treasury) Check(ctx context.Context) error {
 	return errors.Join(t.check(ctx, protocol.Ashgrove), t.check(ctx, protocol.Brindle))
 }
@@ -45,13 +40,6 @@ func (t *Treasury) Watch(ctx context.Context) {
 		log := t.config.Log.With("task", "check", "ledger", side.Title())
 		tasks.Go(func() { repeat(ctx, log, checkEvery, func(ctx context.Context) error { return t.check(ctx, side) }) })
 	}
-	repeat(ctx, t.config.Log.With("task", "balances"), balancesEvery, func(ctx context.Context) error {
-		balance, err := t.config.Client.Balance(ctx, t.config.Key.Address())
-		if err == nil {
-			t.metrics.noteBalance(balance)
-		}
-		return err
-	})
 }
 
 // repeat is service.Loop with a time limit on each step.
