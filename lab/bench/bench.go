@@ -51,6 +51,12 @@ var All = slices.Concat([]Benchmark{
 		mintP99(12), releaseP99(15), ashgroveGas(30),
 		{"deposit to a block, p99", "s", 13, func(r *run.Report, _ float64) float64 { return float64(r.Deposits.InclusionP99) }},
 	}},
+	{Name: "gateway", Scenario: "gateway.toml", figures: slices.Concat(timely, paying)},
+	{Name: "gateway-sqlite", Scenario: "gateway-sqlite.toml", figures: slices.Concat(timely, paying)},
+	{Name: "gateway-failover", Scenario: "gateway-failover.toml", figures: timely},
+	{Name: "instant", Scenario: "instant.toml", figures: []figure{
+		{"instant payment, p99", "s", 2, func(r *run.Report, _ float64) float64 { return float64(r.Payments.InstantP99) }},
+	}},
 	{Name: "ten-peaks", Scenario: "ten-peaks.toml", figures: timely},
 	{Name: "full-reorg", Scenario: "full-reorg.toml", figures: []figure{
 		{"mint p99, worst minute", "s", 9, func(r *run.Report, _ float64) float64 { return float64(r.Mint.WorstMinuteP99) }},
@@ -76,6 +82,12 @@ var All = slices.Concat([]Benchmark{
 	mix("few-new", 2200), mix("quarter-new", 1550), mix("all-new", 760), mix("individuals", 450),
 	mix("blocked-partner", 2200), mix("singles", 90), mix("usdc", 2200),
 )
+
+var paying = []figure{
+	{"acknowledgement, p99", "ms", 100, func(r *run.Report, _ float64) float64 { return 1000 * float64(r.Payments.AcceptP99) }},
+	{"acknowledgement to a block, p99", "s", 14, func(r *run.Report, _ float64) float64 { return float64(r.Payments.ToBlockP99) }},
+	cores("gateway", 2), memory("gateway", 512),
+}
 
 // mix plays a file of mixes/ at its own rate, which must be on time, and at a rate that the ledgers cannot carry.
 func mix(name string, overload float64) []Benchmark {
@@ -141,10 +153,10 @@ func memory(service string, target float64) figure {
 	}}
 }
 
-// heaviest is the most that any process of a service used, its nodes aside.
+// heaviest is the most that any process of a service used, its nodes and its database aside.
 func heaviest(r *run.Report, service string) (most run.ProcessUsage) {
 	for name, used := range r.Processes {
-		if strings.HasPrefix(name, service) && !strings.Contains(name, "/") {
+		if strings.HasPrefix(name, service) && !strings.Contains(name, "/") && name != service+"-db" {
 			most.CPUSeconds, most.PeakRSSMiB = max(most.CPUSeconds, used.CPUSeconds), max(most.PeakRSSMiB, used.PeakRSSMiB)
 		}
 	}

@@ -10,6 +10,9 @@
 //   - For the report, replay.go plays both ledgers' blocks in the order in which
 //     they were published, undoing orphans, and matches every delivery to a transfer.
 //
+// A transfer that was asked of the gateway is known by its request. till.go matches the ledgers' payments to requests,
+// payments.go follows each request to its end, and statement.go checks what the gateway said of it.
+//
 // Only collect.go touches the network.
 package checker
 

@@ -41,6 +41,8 @@ func (s Seconds) String() string {
 		return "never"
 	case !s.finite():
 		return "-"
+	case s < 1:
+		return fmt.Sprintf("%.3fs", float64(s))
 	}
 	return fmt.Sprintf("%.2fs", float64(s))
 }

@@ -42,6 +42,7 @@ type events struct {
 	moves     []move
 	queued    []entry
 	delivered []delivery
+	payments  []payment
 	tables    map[common.Hash][]byte // of recipients, by their true hashes
 	outcomes  map[place]outcome      // of the skipped and parked entries, until their Delivered log
 	parked    map[place]debt
@@ -101,6 +102,8 @@ func (e *events) addEndEvent(name string, log *types.Log) error {
 	switch name {
 	case "Queued":
 		return with(log, vaultABI.UnpackQueuedEvent, e.addQueued)
+	case "Paid":
+		return with(log, minterABI.UnpackPaidEvent, e.addPaid)
 	case "Recipients":
 		return with(log, vaultABI.UnpackRecipientsEvent, func(r *bindings.VaultRecipients) {
 			if crypto.Keccak256Hash(r.Table) == r.Hash {

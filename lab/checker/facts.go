@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"math"
 	"strconv"
 	"time"
 
@@ -21,7 +22,13 @@ const (
 	refund
 )
 
+// instant is the kind of a payment from the float, which is no entry.
+const instant kind = math.MaxUint8
+
 func (k kind) String() string {
+	if k == instant {
+		return "instant payment"
+	}
 	if k < deposit || k > refund {
 		return fmt.Sprintf("entry of kind %d", uint8(k))
 	}
@@ -129,6 +136,7 @@ type block struct {
 
 	queued    []entry
 	delivered []delivery
+	payments  []payment
 	gaps      []gap
 	moves     []move
 	debts     []debt

@@ -58,6 +58,7 @@ func (l *blockTree) inspect(raw Block, parent *block) (*block, error) {
 	}
 	// These are kept for the whole run, so give back what append reserved.
 	in.queued, in.delivered, in.moves = slices.Clone(in.queued), slices.Clone(in.delivered), slices.Clone(in.moves)
+	in.payments = slices.Clone(in.payments)
 	return in.block, nil
 }
 
@@ -80,7 +81,7 @@ func (in *inspection) transaction(e *events) {
 	}
 	in.administer(e)
 	paidDebts := slices.DeleteFunc(slices.Clone(e.debts), func(d debt) bool { return d.change != paid })
-	if in.paused && len(e.queued)+len(e.delivered)+len(paidDebts) > 0 {
+	if in.paused && len(e.queued)+len(e.delivered)+len(e.payments)+len(paidDebts) > 0 {
 		in.report(BrokenRule, "money moved while the bridge was paused", e.tx)
 	}
 
@@ -93,6 +94,7 @@ func (in *inspection) transaction(e *events) {
 	if in.chain == protocol.Ashgrove {
 		in.splitPayouts(e, unclaimed)
 	}
+	in.addPayments(e, unclaimed)
 	refunds := in.addQueued(e)
 	in.addDelivered(e, unclaimed, refunds)
 	for _, d := range e.debts {

@@ -25,14 +25,14 @@ const (
 	recoveryBlocks = 15
 )
 
-// Counts follows the scheduled transfers of one direction.
+// Counts follows the scheduled transfers of one direction. The gateway's refills take the place of its instant payments.
 type Counts struct {
 	Scheduled int `json:"scheduled"`
 	Included  int `json:"included"`  // on the surviving branch
 	Finalized int `json:"finalized"` // of those included
 	Ended     int `json:"ended"`     // of those finalized: credited, refunded or recorded as owed
 	Dropped   int `json:"dropped"`   // for good, by a reorg
-	Refused   int `json:"refused"`   // by a paused bridge
+	Refused   int `json:"refused"`   // by a paused bridge, or by the gateway
 	Owed      int `json:"owed"`      // of those ended
 
 	SendLagP99   Seconds `json:"send_lag_p99_s"`  // from the schedule to the first attempt
@@ -53,13 +53,12 @@ type offer struct {
 	sendLag, waiting []Seconds
 }
 
-func (r *replay) checkOffer(s *side, schedule *scenario.Schedule, sent record.Record) Counts {
+func (r *replay) checkOffer(s *side, schedule *scenario.Schedule, sent record.Record, requests *cashier) Counts {
 	o := offer{
 		replay: r, side: s, start: sent.Start,
 		blockTime: schedule.Scenario.Ledger(s.chain).BlockTime.Duration,
 		disturbed: disturbs(schedule.Scenario, s.chain),
 		reverts:   map[common.Hash]bool{},
-		counts:    Counts{Scheduled: len(schedule.Transfers[s.chain])},
 	}
 	for b := s.tip; b != nil; b = b.parent {
 		for _, tx := range b.reverted {
@@ -67,13 +66,22 @@ func (r *replay) checkOffer(s *side, schedule *scenario.Schedule, sent record.Re
 		}
 	}
 	for i, scheduled := range schedule.Transfers[s.chain] {
+		if !scheduled.Instant {
+			o.counts.Scheduled++
+		}
 		if all := sent.Sent[s.chain]; i >= len(all) || all[i].Transfer != scheduled || all[i].Attempts == 0 {
 			o.fail(fmt.Sprintf("the transfer due at %s was never sent", scheduled.At.Round(time.Millisecond)))
+		} else if scheduled.ViaGateway {
+			o.followRequest(requests.follow(s.chain, &all[i]))
 		} else {
 			o.follow(&all[i])
 		}
 	}
-	if total := float64(o.counts.Scheduled); float64(len(o.late)) > lateSendShare*total {
+	for _, refill := range s.refills() {
+		o.counts.Scheduled++
+		o.count(refill)
+	}
+	if total := float64(len(schedule.Transfers[s.chain])); float64(len(o.late)) > lateSendShare*total {
 		o.fail(fmt.Sprintf("%d of %.0f transfers were sent more than %s late", len(o.late), total, sendTolerance), o.late...)
 	} else if !o.disturbed && float64(len(o.slow)) > slowQueueShare*total {
 		o.fail(fmt.Sprintf("the ledger fell behind: %d of %.0f transfers waited more than %s for a block", len(o.slow), total, o.patience()), o.slow...)
@@ -88,11 +96,28 @@ func (o *offer) fail(message string, txs ...*common.Hash) {
 	o.report(LoadNotOffered, o.start, fmt.Sprintf("on %s, %s", o.chain, message), txs...)
 }
 
-func (o *offer) follow(sent *record.Sent) {
+func (o *offer) timeSending(sent *record.Sent) {
 	o.sendLag = append(o.sendLag, Seconds((sent.SentAt - sent.At).Seconds()))
 	if sent.SentAt-sent.At > sendTolerance {
 		o.late = append(o.late, &sent.Tx)
 	}
+}
+
+// followRequest counts a request that the cashier has judged. Its wait for a block is the gateway's, and not the ledger's.
+func (o *offer) followRequest(f fate) {
+	o.timeSending(f.Sent)
+	switch {
+	case f.transfer != nil:
+		f.transfer.submitted = o.start.Add(f.At)
+		o.waiting = append(o.waiting, Seconds(f.first.published.Sub(f.transfer.submitted).Seconds()))
+		o.count(f.transfer)
+	case !f.Instant && (f.isRightlyFailed() || f.Exchange.Refusal != 0):
+		o.counts.Refused++
+	}
+}
+
+func (o *offer) follow(sent *record.Sent) {
+	o.timeSending(sent)
 	waitingSince := o.start.Add(sent.SentAt)
 	t := o.transfers[origin{sent.Tx, sent.Nth}]
 	if t != nil {
@@ -107,7 +132,8 @@ func (o *offer) follow(sent *record.Sent) {
 	}
 	switch whilePaused, reverted := o.reverts[sent.Tx]; {
 	case t != nil && t.queuedIn != nil:
-		o.count(sent, t)
+		o.checkTerms(sent, t)
+		o.count(t)
 	case o.dropped[sent.Tx]:
 		o.counts.Dropped++
 	case reverted && whilePaused:
@@ -119,10 +145,13 @@ func (o *offer) follow(sent *record.Sent) {
 	}
 }
 
-func (o *offer) count(sent *record.Sent, t *transfer) {
+func (o *offer) checkTerms(sent *record.Sent, t *transfer) {
 	if asked := (terms{t.entry.kind, t.entry.sender, sent.To, int64(sent.Amount)}); asked != t.entry.terms || sent.From != t.entry.owner {
 		o.report(BrokenRule, t.queuedIn.published, fmt.Sprintf("a %s was queued as a %s from %s", asked, t.entry.terms, t.entry.owner), &sent.Tx)
 	}
+}
+
+func (o *offer) count(t *transfer) {
 	o.counts.Included++
 	if t.final == nil {
 		return

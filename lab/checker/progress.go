@@ -80,6 +80,18 @@ func (c *Checker) Drain(ctx context.Context, pending Pending) {
 func (c *Checker) seal(pending Pending, regardless bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.sealed = regardless || c.isQuiet(pending)
+	return c.sealed
+}
+
+// IsQuiet tells whether Drain would return now.
+func (c *Checker) IsQuiet(pending Pending) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.isQuiet(pending)
+}
+
+func (c *Checker) isQuiet(pending Pending) bool {
 	progress := c.progress()
 	// A pause that the scenario expects may come after the last delivery.
 	expectPause := c.schedule.Scenario.Expect.Paused
@@ -89,6 +101,5 @@ func (c *Checker) seal(pending Pending, regardless bool) bool {
 		done = done && count == 0 && head == l.head().hash
 		done = done && (l.head().flooded >= c.schedule.Scenario.Flooded(l.chain) || l.head().paused)
 	}
-	c.sealed = done || regardless
-	return c.sealed
+	return done
 }

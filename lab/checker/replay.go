@@ -90,6 +90,7 @@ type side struct {
 // replay follows both ledgers at once.
 type replay struct {
 	sides     [2]*side
+	till      till
 	inFlight  int64 // queued on one present branch, and not delivered on the other
 	shortfall int64 // of the backing, at the present tips
 
@@ -98,8 +99,8 @@ type replay struct {
 	firstForgery          time.Time
 }
 
-func newReplay(ledgers [2]*blockTree, stolenFrom time.Time) *replay {
-	r := &replay{stolenFrom: stolenFrom, violations: Violations{}, tolerated: Violations{}}
+func newReplay(ledgers [2]*blockTree, tabs till, stolenFrom time.Time) *replay {
+	r := &replay{till: tabs, stolenFrom: stolenFrom, violations: Violations{}, tolerated: Violations{}}
 	for chain, l := range ledgers {
 		s := &side{
 			blockTree: l,
@@ -172,6 +173,7 @@ func (r *replay) apply(s *side, b *block) {
 	}
 	r.moveTokens(s, b, 1)
 	r.applyDebts(s, b)
+	r.applyPayments(s, b)
 	for _, g := range b.gaps {
 		r.passOver(s, b, g)
 	}
@@ -225,6 +227,7 @@ func (r *replay) undo(s *side, replacement *block) {
 	s.orphans++
 	r.moveTokens(s, b, -1)
 	s.undoDebts(b)
+	r.till.undo(b)
 	for lane, kept := range b.parent.queuedCount {
 		for _, t := range s.outbox[lane][kept:] {
 			s.formerly[t.entry.place] = append(s.formerly[t.entry.place], holder{t, t.entry})

@@ -26,6 +26,8 @@ type Report struct {
 	Mint     Latency `json:"mint"`
 	Release  Latency `json:"release"`
 	Refund   Latency `json:"refund"`
+	// Payments are the requests to the gateway. Those that are not instant are among the deposits and burns too.
+	Payments Payments `json:"payments"`
 
 	Paused     bool    `json:"paused"` // both ledgers ended paused
 	PauseAfter Seconds `json:"pause_after_s"`
@@ -101,19 +103,21 @@ func (c *Checker) Report(sent record.Record) *Report {
 	if at, stolen := s.QuorumStolenAt(); stolen {
 		stolenFrom = sent.Start.Add(at)
 	}
-	r := newReplay(c.ledgers, stolenFrom)
+	r := newReplay(c.ledgers, newTill(s, sent), stolenFrom)
 	r.run()
+	requests := r.newCashier(c.schedule, sent)
 
 	ashgrove, brindle := r.sides[protocol.Ashgrove], r.sides[protocol.Brindle]
 	report := &Report{
 		Name:     s.Name,
 		Seed:     s.Seed,
-		Deposits: r.checkOffer(ashgrove, c.schedule, sent),
-		Burns:    r.checkOffer(brindle, c.schedule, sent),
+		Deposits: r.checkOffer(ashgrove, c.schedule, sent, requests),
+		Burns:    r.checkOffer(brindle, c.schedule, sent, requests),
 		Ashgrove: r.describe(ashgrove, s, sent.Start),
 		Brindle:  r.describe(brindle, s, sent.Start),
 		Paused:   ashgrove.tip.paused && brindle.tip.paused,
 	}
+	report.Payments = requests.total()
 	mints, refunds := r.samples(ashgrove, sent.Start)
 	releases, _ := r.samples(brindle, sent.Start)
 	report.Mint, report.Release, report.Refund = latencyOf(mints), latencyOf(releases), latencyOf(refunds)
@@ -184,6 +188,8 @@ func (r *Report) checkExpectations(expect scenario.Expect, unended []*transfer) 
 	}
 	checkLimit("mint_p99", expect.MintP99, r.Mint.P99)
 	checkLimit("release_p99", expect.ReleaseP99, r.Release.P99)
+	checkLimit("accept_p99", expect.AcceptP99, r.Payments.AcceptP99)
+	checkLimit("instant_p99", expect.InstantP99, r.Payments.InstantP99)
 	checkLimit("worst_minute_p99 of mints", expect.WorstMinuteP99, r.Mint.WorstMinuteP99)
 	checkLimit("worst_minute_p99 of releases", expect.WorstMinuteP99, r.Release.WorstMinuteP99)
 	checkLimit("cleared_by of mints", expect.ClearedBy, r.Mint.ClearedAt)

@@ -64,6 +64,11 @@ func (r *Report) writeTables(out *strings.Builder) {
 	latency("mint", r.Mint)
 	latency("release", r.Release)
 	latency("refund", r.Refund)
+	if p := r.Payments; p.Scheduled > 0 {
+		row()
+		row("", "scheduled", "acknowledged", "ended", "retried", "accept p99", "to a block p99", "instant", "instant p99")
+		row("payments", p.Scheduled, p.Acknowledged, p.Ended, p.Retried, p.AcceptP99, p.ToBlockP99, p.InstantCount, p.InstantP99)
+	}
 	_ = table.Flush() // a strings.Builder cannot fail
 }
 

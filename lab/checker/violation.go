@@ -28,6 +28,12 @@ const (
 	LoadNotOffered    Kind = "load_not_offered"
 	NotDrained        Kind = "not_drained"
 	Unexpected        Kind = "expectation"
+
+	PaidTwice      Kind = "paid_twice"
+	PaymentLost    Kind = "payment_lost"
+	RefusedButPaid Kind = "refused_but_paid"
+	Unrequested    Kind = "unrequested"
+	Misreported    Kind = "misreported"
 )
 
 // quorumCanCause lists what three stolen keys can bring about with the contracts working as designed.

@@ -7,6 +7,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
 )
 
 // These sizes are in bytes, as contracts/README.md gives them.
@@ -15,6 +17,7 @@ const (
 	paymentSize = 25 // recipient (20), amount (5)
 	releaseSize = 7  // row in the table of recipients (2), amount (5)
 	ownerSize   = 29 // a signed burn's note: owner (20), number (4), block (5)
+	runSize     = 37 // the note of consecutive references: the first (32), block (5)
 )
 
 // chunkSize is how many entries share a topic.
@@ -37,7 +40,47 @@ func (e *events) addQueued(q *bindings.VaultQueued) {
 			e.object("entry %s has a header that no %s of %s has", queued.place, queued.kind, queued.owner)
 		}
 		e.queued = append(e.queued, queued)
+		if queued.kind != refund {
+			e.addPayment(order{kind: queued.kind, owner: queued.owner, recipient: queued.recipient, amount: queued.amount}, refIn(note, i, count), queued.place)
+		}
 	}
+}
+
+// refIn reads the reference of payment i from the note of a Queued log.
+func refIn(note []byte, i, count int) common.Hash {
+	switch len(note) {
+	case runSize:
+		return protocol.RefPlus(common.Hash(note), uint64(i))
+	case count * common.HashLength:
+		return common.Hash(note[i*common.HashLength:])
+	case count * ownerSize:
+		return protocol.Window.Ref(bigEndian(note[i*ownerSize+common.AddressLength:][:4]))
+	}
+	return common.Hash{}
+}
+
+// addPaid reads one group of instant payments.
+func (e *events) addPaid(p *bindings.MinterPaid) {
+	count := len(p.Payments) / paymentSize
+	for i := range count {
+		item, ref := p.Payments[i*paymentSize:][:paymentSize], protocol.RefPlus(p.FirstRef, uint64(i))
+		if len(p.Texts) > 0 {
+			ref = refIn(p.Texts, i, count)
+		}
+		e.addPayment(order{kind: instant, owner: p.Sender, recipient: common.Address(item), amount: int64(bigEndian(item[common.AddressLength:]))}, ref, place{})
+	}
+}
+
+// addPayment keeps a payment if only the gateway can have sent it.
+func (e *events) addPayment(o order, ref common.Hash, at place) {
+	series, number, isNumbered := protocol.SplitRef(ref)
+	if o.owner != scenario.Treasury {
+		if o.kind != burn || !isNumbered || series != protocol.Window {
+			return
+		}
+		o.number = number
+	}
+	e.payments = append(e.payments, payment{order: o, ref: ref, place: at, tx: e.tx})
 }
 
 // addDelivered reads the entries and their masks. The Vault's refer to a table that the transaction has logged.

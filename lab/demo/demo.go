@@ -109,7 +109,11 @@ func (t Tour) run(ctx context.Context, args ...string) error {
 
 func (t Tour) suggest(app string) {
 	names := []string{"APP", app, "PROGRAM", nearby(t.Trestle), "CONFIG", t.Plan.ClientFile(), "MANIFEST", nearby(t.Plan.ManifestFile())}
-	t.heading(strings.NewReplacer(names...).Replace(`The network is still running. Send and follow a transfer in a browser:
+	gateway := ""
+	if t.Plan.Scenario.HasGateway() {
+		gateway = "Or pay through the company's gateway, from its float. Run it again to see the same payment, further along:\n\n  " + t.Plan.CurlExample() + "\n\n"
+	}
+	t.heading(strings.NewReplacer(append(names, "GATEWAY\n", gateway)...).Replace(`The network is still running. Send and follow a transfer in a browser:
 
   APP
 
@@ -122,6 +126,7 @@ Or in another terminal, from this folder, try:
   PROGRAM status deposits/0/2
   PROGRAM balance
 
+GATEWAY
 MANIFEST has the ID of every process. Kill two signers, and transfers still arrive.
 Kill the coordinators, and finish a transfer yourself with: PROGRAM relay TX
 Ctrl-C here stops everything.`))

@@ -109,7 +109,7 @@ func (s Spec) Write(ctx context.Context, chain protocol.Side, dir string, cache 
 		defer os.RemoveAll(scratch)
 		cache = Cache(scratch)
 	}
-	return cache.with(ctx, users{chain, layoutOf(s.Schedule.Scenario, chain), opening.Balances}, func(base string) error {
+	return cache.with(ctx, usersOf(s.Schedule.Scenario, chain, opening), func(base string) error {
 		_, err := statedir.Extend(base, dir, contracts)
 		return err
 	})

@@ -50,9 +50,20 @@ type users struct {
 	chain    protocol.Side
 	token    layout
 	balances map[common.Address]uint64
+	// withCoin are the only users who hold any for gas. If it is nil, all do.
+	withCoin []common.Address
 }
 
-// accounts gives each user coin, its tokens and, on Ashgrove, an unlimited allowance for the vault.
+// usersOf gives coin to everyone, unless there is a gateway. Its customers hold none.
+func usersOf(s *scenario.Scenario, chain protocol.Side, opening scenario.Opening) users {
+	u := users{chain: chain, token: layoutOf(s, chain), balances: opening.Balances}
+	if s.HasGateway() {
+		u.withCoin = opening.Senders
+	}
+	return u
+}
+
+// accounts gives each user any coin, its tokens and, on Ashgrove, an unlimited allowance for the vault.
 func (u users) accounts() iter.Seq2[common.Address, types.Account] {
 	return func(yield func(common.Address, types.Account) bool) {
 		storage := make(map[common.Hash]common.Hash, 2*len(u.balances))
@@ -61,6 +72,11 @@ func (u users) accounts() iter.Seq2[common.Address, types.Account] {
 			if u.chain == protocol.Ashgrove {
 				storage[entrySlot(entrySlot(u.token.allowances, user), Deployment.End(u.chain).Bridge)] = common.MaxHash
 			}
+			if u.withCoin == nil && !yield(user, types.Account{Balance: coin}) {
+				return
+			}
+		}
+		for _, user := range u.withCoin {
 			if !yield(user, types.Account{Balance: coin}) {
 				return
 			}
@@ -73,7 +89,7 @@ func (u users) accounts() iter.Seq2[common.Address, types.Account] {
 // what users are given does not meet a stale cache.
 func (u users) fingerprint() string {
 	digest := sha256.New()
-	for address, account := range (users{u.chain, u.token, map[common.Address]uint64{{}: 1}}).accounts() {
+	for address, account := range (users{u.chain, u.token, map[common.Address]uint64{{}: 1}, u.withCoin}).accounts() {
 		_, _ = fmt.Fprint(digest, address, account)
 	}
 	for _, user := range slices.SortedFunc(maps.Keys(u.balances), common.Address.Cmp) {

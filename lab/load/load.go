@@ -4,6 +4,9 @@
 // A transfer's nonce is fixed by the schedule, so its transaction can be signed
 // again, byte for byte, at any time. tracker.go decides what to send, without
 // I/O; nodes.go finds a node that takes it.
+//
+// Transfers that go through the gateway are HTTP requests instead. company.go
+// sends those, and bookkeeper.go reads back what the gateway reports of them.
 package load
 
 import (
@@ -33,7 +36,9 @@ const (
 
 // Generator offers one schedule to both ledgers. It is safe for concurrent use.
 type Generator struct {
-	streams [2]*stream
+	schedule *scenario.Schedule
+	streams  [2]*stream
+	company  *company // nil without a gateway
 
 	mu    sync.Mutex
 	start time.Time
@@ -46,15 +51,24 @@ type stream struct {
 	tracker *tracker
 }
 
-// New prepares the load, which goes to the plan's validators.
+// New prepares the load, which goes to the plan's validators and gateways.
 func New(schedule *scenario.Schedule, plan *network.Plan) (*Generator, error) {
-	g := &Generator{}
+	g := &Generator{schedule: schedule}
+	if urls := plan.GatewayURLs(); len(urls) > 0 {
+		g.company = newCompany(schedule, urls, plan.APIKey)
+	}
 	for _, chain := range protocol.Sides {
 		nodes, err := dial(network.URLs(plan.Validators(chain)))
 		if err != nil {
 			return nil, fmt.Errorf("load on %s: %w", chain, err)
 		}
-		g.streams[chain] = &stream{newWallet(chain), nodes, newTracker(schedule.Transfers[chain])}
+		var direct []scenario.Transfer
+		for _, t := range schedule.Transfers[chain] {
+			if !t.ViaGateway {
+				direct = append(direct, t)
+			}
+		}
+		g.streams[chain] = &stream{newWallet(chain), nodes, newTracker(direct)}
 	}
 	return g, nil
 }
@@ -67,6 +81,10 @@ func (g *Generator) Run(ctx context.Context, start time.Time) {
 	g.mu.Unlock()
 
 	var wg sync.WaitGroup
+	if g.company != nil {
+		defer g.company.replicas.http.CloseIdleConnections()
+		wg.Go(func() { g.company.run(ctx, start) })
+	}
 	for _, s := range g.streams {
 		wg.Go(func() {
 			every(ctx, tick, func() {
@@ -88,6 +106,15 @@ func (g *Generator) Run(ctx context.Context, start time.Time) {
 	for _, s := range g.streams {
 		s.nodes.close()
 	}
+}
+
+// Reconcile runs beside Run, and adds what the gateway reports of each payment to the record. It returns once isQuiet
+// has said that the ledgers are, and every payment is settled. When patience ends, it reads what there is and returns.
+func (g *Generator) Reconcile(ctx, patience context.Context, start time.Time, isQuiet func() bool) error {
+	if g.company == nil {
+		return nil
+	}
+	return newBookkeeper(g.company, start).reconcile(ctx, patience, isQuiet)
 }
 
 func every(ctx context.Context, period time.Duration, do func()) {
@@ -126,13 +153,30 @@ func (g *Generator) Pending(chain protocol.Side) (count int, head common.Hash) {
 	return g.streams[chain].tracker.pending()
 }
 
+// Acknowledged counts the requests that the gateway has acknowledged since the last call.
+func (g *Generator) Acknowledged() (count int, slowest time.Duration) {
+	if c := g.company; c != nil {
+		c.change(func() { count, slowest, c.acknowledged, c.slowest = c.acknowledged, c.slowest, 0, 0 })
+	}
+	return count, slowest
+}
+
 // Record is what has been sent so far.
 func (g *Generator) Record() record.Record {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	r := record.Record{Start: g.start}
 	for chain, s := range g.streams {
-		r.Sent[chain] = s.tracker.record()
+		direct := s.tracker.record()
+		r.Sent[chain] = make([]record.Sent, len(g.schedule.Transfers[chain]))
+		for i, t := range g.schedule.Transfers[chain] {
+			if !t.ViaGateway {
+				r.Sent[chain][i], direct = direct[0], direct[1:]
+			}
+		}
+	}
+	if g.company != nil {
+		g.company.fill(r.Sent)
 	}
 	return r
 }

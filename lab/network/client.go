@@ -35,7 +35,7 @@ func (p *Plan) clientFile() client.File {
 		}
 	}
 	for side, nodes := range []*client.NodeConfig{&file.Ashgrove, &file.Brindle} {
-		nodes.MaxHeadAge.Duration = max(40*time.Second, 3*p.Scenario.Ledger(protocol.Side(side)).BlockTime.Duration)
+		nodes.MaxHeadAge.Duration = p.clientHeadAge(protocol.Side(side))
 	}
 	if p.Wallets > 0 {
 		file.Key = client.KeyFile{
@@ -43,6 +43,10 @@ func (p *Plan) clientFile() client.File {
 		}
 	}
 	return file
+}
+
+func (p *Plan) clientHeadAge(side protocol.Side) time.Duration {
+	return max(40*time.Second, 3*p.Scenario.Ledger(side).BlockTime.Duration)
 }
 
 // Transact sends a call from the named key through a ledger's first validator, and waits for it to succeed.

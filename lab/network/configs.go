@@ -31,6 +31,8 @@ type wiring struct {
 	configs  map[string]any
 	edges    []edge
 	nextPort int
+
+	gatewayURLs []string
 }
 
 func (p *Plan) wire() *wiring {
@@ -40,6 +42,7 @@ func (p *Plan) wire() *wiring {
 	for _, m := range members {
 		w.configs[m.Name] = configBuilders[m.Role](w, m)
 	}
+	w.gatewayURLs = w.dialAll(customers, p.WithRole(Gateway))
 	if w.nextPort > p.FirstPort+PortsPerNetwork {
 		panic("the network has outgrown PortsPerNetwork")
 	}
@@ -54,6 +57,8 @@ var configBuilders = map[Role]func(*wiring, Member) any{
 	Coordinator: (*wiring).coordinatorConfig,
 	Monitor:     (*wiring).monitorConfig,
 	API:         (*wiring).apiConfig,
+	Gateway:     (*wiring).gatewayConfig,
+	Database:    (*wiring).databaseConfig,
 }
 
 // dial returns the address at which client reaches one of server's ports.

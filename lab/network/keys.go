@@ -16,6 +16,7 @@ import (
 
 	"trestle.example/trestle/internal/fsutil"
 	"trestle.example/trestle/lab/genesis"
+	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/lab/supervisor"
 )
 
@@ -26,6 +27,7 @@ const (
 	IssuerKey   = "issuer"   // of the dollar token
 	AttackerKey = "attacker" // has coin on both ledgers, and no role
 	FlooderKey  = "flooder"  // pays the gas of floods
+	TreasuryKey = "treasury" // the gateways'; only in a network that has them
 	monitorKey  = "monitor"
 )
 
@@ -85,6 +87,11 @@ func (p *Plan) generateKeys() error {
 		}
 		p.Accounts[name] = key.Address
 		encrypting.Go(func() error { return p.writeKey(name, key, password) })
+	}
+	if p.Scenario.HasGateway() {
+		p.Accounts[TreasuryKey], p.APIKey = scenario.Treasury, "trestle_"+rand.Text()
+		key := &keystore.Key{Id: uuid.New(), Address: scenario.Treasury, PrivateKey: scenario.TreasuryUser.Key()}
+		encrypting.Go(func() error { return p.writeKey(TreasuryKey, key, password) })
 	}
 	return encrypting.Wait()
 }

@@ -16,6 +16,7 @@ type Manifest struct {
 	Deployment   string              `json:"deployment"`
 	PasswordFile string              `json:"password_file"`
 	ControlToken string              `json:"control_token"`
+	APIKey       string              `json:"api_key,omitempty"` // the gateway's
 	Admin        WalletInfo          `json:"admin"`
 	Guardian     WalletInfo          `json:"guardian"`
 	Wallets      []WalletInfo        `json:"wallets,omitempty"`
@@ -49,7 +50,7 @@ func (p *Plan) ManifestFile() string { return p.path(manifestFile) }
 
 func (n *Network) writeManifest() error {
 	manifest := Manifest{
-		Ledgers: genesis.Deployment, Deployment: n.DeploymentFile(), PasswordFile: n.PasswordFile(), ControlToken: n.ControlToken,
+		Ledgers: genesis.Deployment, Deployment: n.DeploymentFile(), PasswordFile: n.PasswordFile(), ControlToken: n.ControlToken, APIKey: n.APIKey,
 	}
 	for _, m := range n.local {
 		process := n.Process(m.Name)

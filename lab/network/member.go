@@ -22,6 +22,8 @@ const (
 	Coordinator Role = "coordinator"
 	Monitor     Role = "monitor"
 	API         Role = "api"
+	Gateway     Role = "gateway"
+	Database    Role = "database" // the gateways'; a subcommand of trestle-lab
 )
 
 // Port is one of the addresses that a member listens on, as an offset from its first port.
@@ -84,7 +86,7 @@ func (m Member) Address(port Port) string {
 
 // URL is where a node serves JSON-RPC, over HTTP and WebSocket, or a service its HTTP.
 func (m Member) URL() string {
-	if m.Role == Coordinator || m.Role == Monitor { // they serve the public nothing
+	if m.Role == Coordinator || m.Role == Monitor || m.Role == Database { // they serve the public nothing
 		return m.ControlURL()
 	}
 	return "http://" + m.Address(PublicPort)

@@ -17,11 +17,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
 	"trestle.example/trestle/lab/genesis"
+	"trestle.example/trestle/lab/postgres"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/lab/supervisor"
 	"trestle.example/trestle/protocol"
@@ -87,6 +89,9 @@ func (n *Network) start(ctx context.Context, options StartOptions) error {
 	if err := n.writeGenesis(ctx, options); err != nil {
 		return err
 	}
+	if options.Host != "" {
+		syscall.Sync() // The copied folder and the genesis must outlive a power cut, like the data that rests on them.
+	}
 	if err := n.launch(options.Programs, options.Progress); err != nil {
 		return err
 	}
@@ -138,6 +143,11 @@ func (n *Network) claim(options StartOptions) error {
 		n.held = append(n.held, guard)
 	}
 	n.local = n.where(func(m Member) bool { return options.Host == "" || m.Host == options.Host })
+	if slices.ContainsFunc(n.local, func(m Member) bool { return m.Role == Database }) {
+		if _, err := postgres.Find(); err != nil {
+			return err
+		}
+	}
 	return n.checkPorts(n.local)
 }
 
@@ -206,6 +216,8 @@ func (n *Network) launch(programs Programs, progress func(string)) (err error) {
 		command := []string{programs.Trestle, string(m.Role)}
 		if m.IsNode() {
 			command = []string{programs.Lab, "node"}
+		} else if m.Role == Database {
+			command[0] = programs.Lab
 		}
 		_, err := n.Supervisor.Start(supervisor.Spec{
 			Name:    m.Name,
@@ -213,6 +225,7 @@ func (n *Network) launch(programs Programs, progress func(string)) (err error) {
 			Dir:     n.path(m.folder()),
 			DataDir: n.path(m.folder(), dataDir),
 			LogFile: n.LogFile(m),
+			Forks:   m.Role == Database,
 		})
 		if err != nil {
 			return err

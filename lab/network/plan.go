@@ -63,6 +63,7 @@ type Plan struct {
 	ScenarioTOML string `json:"scenario"`
 	FirstPort    int    `json:"first_port"` // BasePort, or the range that was picked
 	ControlToken string `json:"control_token"`
+	APIKey       string `json:"api_key,omitempty"` // the gateway's, with every scope
 	// Accounts has the address of each key in the folder, by name.
 	Accounts map[string]common.Address `json:"accounts"`
 }
@@ -108,6 +109,8 @@ func (o Options) validate() error {
 		return fmt.Errorf("faults can be played on at most %d signers", Full.Signers)
 	case len(o.Hosts) > 0 && (o.Linked || o.BasePort == 0):
 		return errors.New("a network over several hosts needs a base port, and has no links")
+	case len(o.Hosts) > 0 && len(o.Hosts) <= len(companyMembers(o.Scenario)):
+		return fmt.Errorf("each gateway, and their database, gets a host of its own, so this scenario needs at least %d hosts", len(companyMembers(o.Scenario))+1)
 	case slices.Contains(o.Hosts, ""):
 		return errors.New("a host's name is empty")
 	case o.BasePort < 0 || o.BasePort+PortsPerNetwork > 1<<16:
@@ -182,19 +185,27 @@ func (p *Plan) remove(names ...string) error {
 	return nil
 }
 
-// Members lists the network's processes, each with its host and ports.
+// Members lists the network's processes, each with its host and ports. The company's have the last hosts to themselves.
 func (p *Plan) Members() []Member {
-	members := p.Shape.members()
+	members, company := p.Shape.members(), companyMembers(p.Scenario)
 	hosts := p.Hosts
 	if len(hosts) == 0 {
-		hosts = []string{loopback}
+		hosts = slices.Repeat([]string{loopback}, 1+len(company))
 	}
-	port, site := p.FirstPort+1, 0 // the first port is the range's guard
+	dealt, site := len(hosts)-len(company), 0
 	for i := range members {
 		if i > 0 && members[i].site != members[i-1].site {
 			site++
 		}
-		members[i].Host, members[i].firstPort = hosts[site%len(hosts)], port
+		members[i].Host = hosts[site%dealt]
+	}
+	for i, m := range company {
+		m.Host = hosts[dealt+i]
+		members = append(members, m)
+	}
+	port := p.FirstPort + 1 // the first port is the range's guard
+	for i := range members {
+		members[i].firstPort = port
 		port += int(members[i].portCount())
 	}
 	return members

@@ -6,6 +6,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"strconv"
 	"time"
@@ -28,10 +29,24 @@ type Sent struct {
 	scenario.Transfer
 	Tx         common.Hash   // zero if it was never sent; for a batch that a reorg dropped, its replacement
 	SentAt     time.Duration // the first attempt
-	AcceptedAt time.Duration // when a node first took it; zero if none did
+	AcceptedAt time.Duration // when a node or the gateway first took it; zero if none did
 	Attempts   int
-	Fillers    int    // transactions that took its nonce after a reorg dropped it
-	LastError  string // the last refusal by a node, or failure to reach one
+	Fillers    int       // transactions that took its nonce after a reorg dropped it
+	LastError  string    // the last refusal by a node, or failure to reach one
+	Exchange   *Exchange // nil unless it was sent to the gateway
+}
+
+// Requests yields what was sent to the gateway, with the ledger whose schedule has it.
+func (r Record) Requests() iter.Seq2[protocol.Side, *Sent] {
+	return func(yield func(protocol.Side, *Sent) bool) {
+		for chain, all := range r.Sent {
+			for i := range all {
+				if all[i].Exchange != nil && !yield(protocol.Side(chain), &all[i]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Write saves the record as CSV. Times are seconds from the start, amounts base units.
@@ -44,15 +59,15 @@ func (r Record) Write(path string) (err error) {
 
 	out := csv.NewWriter(file)
 	// A failed write is remembered, and reported by Error below.
-	_ = out.Write([]string{"ledger", "tx", "from", "to", "amount", "nonce", "due_s", "sent_s", "accepted_s", "attempts", "fillers", "last_error"})
+	_ = out.Write(append([]string{"ledger", "tx", "from", "to", "amount", "nonce", "due_s", "sent_s", "accepted_s", "attempts", "fillers", "last_error"}, requestHeadings...))
 	for chain, all := range r.Sent {
-		for _, s := range all {
-			_ = out.Write([]string{
-				protocol.Side(chain).String(), s.Tx.Hex(), hexutil.Encode(s.From[:]), hexutil.Encode(s.To[:]),
+		for i, s := range all {
+			_ = out.Write(append([]string{
+				protocol.Side(chain).String(), s.tx().Hex(), hexutil.Encode(s.From[:]), hexutil.Encode(s.To[:]),
 				strconv.FormatUint(s.Amount, 10), strconv.FormatUint(s.Nonce, 10),
 				seconds(s.At), seconds(s.SentAt), seconds(s.AcceptedAt),
 				strconv.Itoa(s.Attempts), strconv.Itoa(s.Fillers), s.LastError,
-			})
+			}, s.requestColumns(Key(protocol.Side(chain), i))...))
 		}
 	}
 	out.Flush()

@@ -58,12 +58,20 @@ func (r *run) play(ctx context.Context) (*Report, error) {
 	})
 	var crashes []supervisor.Crash
 	tasks.Go(func() error {
-		crashes = r.watch(ctx, judge, start)
+		crashes = r.watch(ctx, judge, generator, start)
 		return nil
 	})
+	series := map[string][]network.Sample{}
+	if r.network != nil {
+		tasks.Go(func() error {
+			r.network.WatchUsage(ctx, start, func(name string, s network.Sample) { series[name] = append(series[name], s) })
+			return nil
+		})
+	}
 
 	draining, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
+	unread := reconcile(ctx, deadline, generator, judge, start, func() bool { return time.Now().After(trafficEnds) && isClosed(played) })
 	await(draining, time.After(time.Until(trafficEnds)))
 	await(draining, played)
 	judge.Drain(draining, generator.Pending)
@@ -72,7 +80,7 @@ func (r *run) play(ctx context.Context) (*Report, error) {
 	_ = tasks.Wait() // a task that failed is the cause above
 
 	// The faults' last evidence, and the processes' usage, are read while all still stands as the run left it.
-	report := &Report{Faults: r.faults.Records(), Processes: usage(processes), WallSeconds: time.Since(start).Round(time.Millisecond).Seconds()}
+	report := &Report{Faults: r.faults.Records(), Processes: usage(processes, series), WallSeconds: time.Since(start).Round(time.Millisecond).Seconds()}
 	for r.network != nil && len(r.network.OptionalCrashes) > 0 {
 		report.Warnings = append(report.Warnings, (<-r.network.OptionalCrashes).Error())
 	}
@@ -80,7 +88,34 @@ func (r *run) play(ctx context.Context) (*Report, error) {
 	sent := generator.Record()
 	report.Report = judge.Report(sent)
 	report.addOwnViolations(crashes, cutShort)
+	if unread != nil && cutShort == nil {
+		report.Fail(Unanswered, "the gateway did not report its payments: "+unread.Error())
+	}
 	return report, sent.Write(filepath.Join(r.Out, recordFile))
+}
+
+// reconcile waits for the gateway, if there is one, to report the end of every payment. A paused bridge will end none.
+func reconcile(ctx context.Context, deadline time.Time, generator *load.Generator, judge *checker.Checker, start time.Time, isPlayed func() bool) error {
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(probePatience))
+	defer cancel()
+	patience, giveUp := context.WithDeadline(ctx, deadline)
+	defer giveUp()
+	return generator.Reconcile(ctx, patience, start, func() bool {
+		isQuiet := isPlayed() && judge.IsQuiet(generator.Pending)
+		if isQuiet && judge.Progress().Paused() {
+			giveUp()
+		}
+		return isQuiet
+	})
+}
+
+func isClosed(event <-chan struct{}) bool {
+	select {
+	case <-event:
+		return true
+	default:
+		return false
+	}
 }
 
 func await[T any](ctx context.Context, event <-chan T) {
@@ -105,7 +140,7 @@ func CheckerSetup(plan *network.Plan) checker.Setup {
 }
 
 // watch shows progress until ctx ends, and returns the crashes that it saw.
-func (r *run) watch(ctx context.Context, judge *checker.Checker, start time.Time) (crashes []supervisor.Crash) {
+func (r *run) watch(ctx context.Context, judge *checker.Checker, generator *load.Generator, start time.Time) (crashes []supervisor.Crash) {
 	var crashed <-chan supervisor.Crash
 	if r.network != nil {
 		crashed = r.network.Crashes
@@ -124,7 +159,11 @@ func (r *run) watch(ctx context.Context, judge *checker.Checker, start time.Time
 			if elapsed > r.Scenario.Duration.Duration {
 				phase = "drain"
 			}
-			r.Progress(fmt.Sprintf("%s %s | %s", phase, elapsed, judge.Progress()))
+			line := fmt.Sprintf("%s %s | %s", phase, elapsed, judge.Progress())
+			if count, slowest := generator.Acknowledged(); count > 0 {
+				line += fmt.Sprintf(" | gateway: %d more acknowledged, the slowest in %s", count, slowest.Round(time.Millisecond))
+			}
+			r.Progress(line)
 		}
 	}
 }

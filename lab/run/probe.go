@@ -13,7 +13,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// Unanswered is the violation of a probed run whose audit or API failed at the end.
+// Unanswered is the violation of a run whose gateway failed to answer at the end, or whose audit or API did if it was probed.
 const Unanswered checker.Kind = "unanswered"
 
 const probePatience = 2 * time.Minute

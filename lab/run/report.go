@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +13,7 @@ import (
 
 	"trestle.example/trestle/lab/checker"
 	"trestle.example/trestle/lab/fault"
+	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/supervisor"
 )
 
@@ -41,20 +41,22 @@ type ProcessUsage struct {
 	CPUSeconds float64 `json:"cpu_s"`
 	PeakRSSMiB float64 `json:"peak_rss_mib"`
 	DiskMiB    float64 `json:"disk_mib"`
+	// Series has a sample for every ten seconds of the run.
+	Series []network.Sample `json:"series"`
 }
 
-func usage(processes *supervisor.Supervisor) map[string]ProcessUsage {
+func usage(processes *supervisor.Supervisor, series map[string][]network.Sample) map[string]ProcessUsage {
 	all := map[string]ProcessUsage{}
 	if processes == nil {
 		return all
 	}
-	mib := func(bytes float64) float64 { return math.Round(bytes/(1<<20)*100) / 100 }
 	for _, p := range processes.Processes() {
 		used := p.Usage()
 		all[p.Name] = ProcessUsage{
 			CPUSeconds: float64(used.CPU.Milliseconds()) / 1000,
-			PeakRSSMiB: mib(float64(used.PeakRSSBytes)),
-			DiskMiB:    mib(float64(p.DiskBytes())),
+			PeakRSSMiB: network.MiB(used.PeakRSSBytes),
+			DiskMiB:    network.MiB(p.DiskBytes()),
+			Series:     series[p.Name],
 		}
 	}
 	return all
@@ -101,7 +103,7 @@ func (r *Report) Summary(w io.Writer) error {
 		for _, name := range slices.Sorted(maps.Keys(r.Processes)) {
 			u := r.Processes[name]
 			row(name, u)
-			total = ProcessUsage{total.CPUSeconds + u.CPUSeconds, total.PeakRSSMiB + u.PeakRSSMiB, total.DiskMiB + u.DiskMiB}
+			total = ProcessUsage{total.CPUSeconds + u.CPUSeconds, total.PeakRSSMiB + u.PeakRSSMiB, total.DiskMiB + u.DiskMiB, nil}
 		}
 		row("all", total)
 		fmt.Fprintln(table)

@@ -61,6 +61,10 @@ func (s *Scenario) intoTransactions(chain protocol.Side, arrivals []draft) []dra
 
 	sent, nonces := arrivals[:0], map[User]uint64{}
 	for _, tx := range transactions {
+		if tx.drafts[0].ViaGateway {
+			sent = append(sent, tx.drafts...)
+			continue
+		}
 		// A batch has one group for each lane.
 		slices.SortStableFunc(tx.drafts, func(a, b draft) int { return cmp.Compare(LaneOf(a.Amount), LaneOf(b.Amount)) })
 		sender := tx.drafts[0].Sender

@@ -100,7 +100,7 @@ type grammar struct {
 }
 
 var (
-	processKinds = []Kind{Signer, SignerNode, Operator, Coordinator, Monitor, MonitorNode, API, WholeLedger, Validator, Leader}
+	processKinds = []Kind{Signer, SignerNode, Operator, Coordinator, Monitor, MonitorNode, API, Gateway, GatewayDB, WholeLedger, Validator, Leader}
 	nodeKinds    = []Kind{SignerNode, Operator, MonitorNode, Validator, Leader}
 
 	grammars = map[Verb]grammar{

@@ -21,19 +21,21 @@ const USDC = "usdc"
 
 // Scenario is one scenario file, with its defaults filled in.
 type Scenario struct {
-	Name      string        `toml:"name"`
-	Seed      int64         `toml:"seed"`
-	Duration  Duration      `toml:"duration"`
-	Drain     Duration      `toml:"drain"`
-	Dollar    string        `toml:"dollar,omitempty"` // Ashgrove's token: USDC, or else the stand-in
-	Ashgrove  ChainSettings `toml:"ashgrove"`
-	Brindle   ChainSettings `toml:"brindle"`
-	Caps      Caps          `toml:"caps,omitempty"`
-	Providers Providers     `toml:"providers,omitempty"`
-	Users     Users         `toml:"users"`
-	Traffic   []Phase       `toml:"traffic,omitempty"`
-	Faults    []Fault       `toml:"fault,omitempty"`
-	Expect    Expect        `toml:"expect,omitempty"`
+	Name      string          `toml:"name"`
+	Seed      int64           `toml:"seed"`
+	Duration  Duration        `toml:"duration"`
+	Drain     Duration        `toml:"drain"`
+	Dollar    string          `toml:"dollar,omitempty"` // Ashgrove's token: USDC, or else the stand-in
+	Ashgrove  ChainSettings   `toml:"ashgrove"`
+	Brindle   ChainSettings   `toml:"brindle"`
+	Caps      Caps            `toml:"caps,omitempty"`
+	Providers Providers       `toml:"providers,omitempty"`
+	Users     Users           `toml:"users"`
+	Gateway   GatewaySettings `toml:"gateway,omitempty"`
+	API       APISettings     `toml:"api,omitempty"`
+	Traffic   []Phase         `toml:"traffic,omitempty"`
+	Faults    []Fault         `toml:"fault,omitempty"`
+	Expect    Expect          `toml:"expect,omitempty"`
 }
 
 // ChainSettings sets one ledger's pace and how unsettled it is.
@@ -93,6 +95,10 @@ type Phase struct {
 	// The apps send these transfers, many to a transaction.
 	BatchDeposits bool `toml:"batch_deposits,omitempty"`
 	BatchBurns    bool `toml:"batch_burns,omitempty"`
+	// Via is ViaGateway or empty. The shares below need it.
+	Via          string  `toml:"via,omitempty"`
+	InstantShare float64 `toml:"instant_share,omitempty"` // of the deposits of up to 1,000
+	RetryShare   float64 `toml:"retry_share,omitempty"`   // of requests, which are also sent to the other replica
 }
 
 // Band is a range of whole amounts, drawn log-uniformly.
@@ -109,6 +115,9 @@ const BacklogAge = 30 * time.Second
 type Expect struct {
 	MintP99    *Duration `toml:"mint_p99,omitempty"`
 	ReleaseP99 *Duration `toml:"release_p99,omitempty"`
+	// AcceptP99 and InstantP99 run from when a request to the gateway was due, to its acknowledgement and to its credit.
+	AcceptP99  *Duration `toml:"accept_p99,omitempty"`
+	InstantP99 *Duration `toml:"instant_p99,omitempty"`
 	// WorstMinuteP99 limits mints and releases in each minute of the run.
 	WorstMinuteP99 *Duration `toml:"worst_minute_p99,omitempty"`
 	// ClearedBy is a moment from which no mint or release may have waited longer than BacklogAge.

@@ -25,6 +25,7 @@ type Transfer struct {
 	Nth       int  // its index in its transaction
 	From, To  common.Address
 	ToRefused bool // the other ledger will not credit To
+	Request
 }
 
 // Schedule is all that a scenario's users will send. It is a pure function of the scenario.
@@ -41,7 +42,7 @@ type Schedule struct {
 type Opening struct {
 	Balances map[common.Address]uint64 // token balances in base units
 	Supply   uint64                    // their sum
-	Senders  []common.Address          // these need coin for gas, and on Ashgrove an allowance for the vault
+	Senders  []common.Address          // these send transactions, and so need coin for gas
 	Refused  []common.Address
 }
 
@@ -67,7 +68,7 @@ func (s *Scenario) Schedule() *Schedule {
 	}
 	addresses := addressesOf(users)
 	if s.Users.FundAll {
-		schedule.everyone = addresses
+		schedule.everyone = slices.DeleteFunc(slices.Clone(addresses), func(a common.Address) bool { return a == Treasury })
 	}
 	for _, chain := range protocol.Sides {
 		refused := Refused(chain.Other())
@@ -96,9 +97,10 @@ type draft struct {
 // own random stream, so that changing the burns leaves the deposits as they were.
 func (s *Scenario) draw(chain protocol.Side) (drafts []draft) {
 	random := rand.New(rand.NewPCG(uint64(s.Seed), uint64(chain)))
-	// Apps, partners and newcomers are drawn from other streams, so that they leave a seed's amounts and arrivals as they were.
+	// Apps, partners, newcomers and requests are drawn from other streams, so that they leave a seed's amounts and arrivals as they were.
 	companies := rand.New(rand.NewPCG(uint64(s.Seed), uint64(chain)+2))
 	newcomers := rand.New(rand.NewPCG(uint64(s.Seed), uint64(chain)+4))
+	requests, numbers := rand.New(rand.NewPCG(uint64(s.Seed), uint64(chain)+6)), map[User]uint64{}
 	for i, phase := range s.Traffic {
 		rate, refusedShare, batched := phase.Deposits, phase.StuckShare, phase.BatchDeposits
 		if chain == protocol.Brindle {
@@ -118,6 +120,9 @@ func (s *Scenario) draw(chain protocol.Side) (drafts []draft) {
 			}, s.Users.draw(random), chain == protocol.Ashgrove && newcomers.Float64() < phase.NewShare}
 			if batched {
 				d.Sender = User(s.Users.Count + companies.IntN(s.Users.Apps))
+			}
+			if phase.Via == ViaGateway {
+				s.intoRequest(&d, phase, chain, requests, numbers)
 			}
 			if chain == protocol.Brindle && s.Users.Partners > 0 {
 				partner := companies.IntN(s.Users.Partners)
@@ -178,12 +183,17 @@ func (s *Schedule) Opening(chain protocol.Side) Opening {
 	}
 	for _, t := range s.Transfers[chain] {
 		give(t.From, t.Amount)
-		if t.Nonce == 0 && t.Nth == 0 {
+		if t.Nonce == 0 && t.Nth == 0 && !t.ViaGateway {
 			opening.Senders = append(opening.Senders, t.From)
 		}
 	}
 	for _, user := range s.everyone {
 		give(user, fundAllBalance)
+	}
+	if s.Scenario.HasGateway() {
+		// On Ashgrove, the float's worth lets refills run ahead of the instant payments that they replace.
+		give(Treasury, s.Scenario.Gateway.Float*Unit)
+		opening.Senders = append(opening.Senders, Treasury)
 	}
 	if flooded := s.Scenario.Flooded(chain); flooded > 0 {
 		give(Flooder, uint64(flooded)*FloodAmount)

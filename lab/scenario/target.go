@@ -25,6 +25,8 @@ const (
 	Monitor          // monitor
 	MonitorNode      // monitor/CHAIN
 	API              // api-N
+	Gateway          // gateway-N
+	GatewayDB        // gateway-db
 	WholeLedger      // CHAIN
 	Validator        // CHAIN/validator-N
 	Leader           // CHAIN/leader: whichever validator makes blocks when the fault begins
@@ -40,12 +42,14 @@ var spellings = map[Kind]*regexp.Regexp{
 	Monitor:     regexp.MustCompile(`^monitor$`),
 	MonitorNode: regexp.MustCompile(`^monitor/(ashgrove|brindle)$`),
 	API:         regexp.MustCompile(`^api-[12]$`),
+	Gateway:     regexp.MustCompile(`^gateway-[12]$`),
+	GatewayDB:   regexp.MustCompile(`^gateway-db$`),
 	WholeLedger: regexp.MustCompile(`^(ashgrove|brindle)$`),
 	Validator:   regexp.MustCompile(`^(ashgrove|brindle)/validator-[1-3]$`),
 	Leader:      regexp.MustCompile(`^(ashgrove|brindle)/leader$`),
 }
 
-const targetHelp = "use signer-N or operator-N (1 to 5), coordinator-N or api-N (1 or 2), monitor, " +
+const targetHelp = "use signer-N or operator-N (1 to 5), coordinator-N, api-N or gateway-N (1 or 2), gateway-db, monitor, " +
 	"signer-N/LEDGER, monitor/LEDGER, LEDGER, LEDGER/validator-N (1 to 3) or LEDGER/leader, " +
 	"where LEDGER is ashgrove or brindle"
 

@@ -56,13 +56,19 @@ func (s *Scenario) Validate() error {
 	if err := s.Users.validate(); err != nil {
 		return err.within("users")
 	}
+	if err := s.Gateway.validate(); err != nil {
+		return err.within("gateway")
+	}
 	transfers := 0.0
 	for i, phase := range s.Traffic {
-		if err := phase.validate(); err != nil {
+		if err := cmp.Or(phase.validate(), phase.validateVia()); err != nil {
 			return err.within("traffic[%d]", i)
 		}
 		if (phase.BatchDeposits || phase.BatchBurns) && s.Users.Apps == 0 {
 			return badKey("apps", "must be 1 or more, because traffic[%d] is sent in batches", i).within("users")
+		}
+		if phase.InstantShare > 0 && s.Gateway.Float == 0 {
+			return badKey("instant_share", "needs a float under [gateway] to be paid from").within("traffic[%d]", i)
 		}
 		if i > 0 && phase.At.Duration <= s.Traffic[i-1].At.Duration {
 			return badKey("at", "must be later than the phase before it").within("traffic[%d]", i)

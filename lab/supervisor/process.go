@@ -22,6 +22,8 @@ type Spec struct {
 	DataDir string
 	// LogFile is appended to with the process's output.
 	LogFile string
+	// Forks says that the program starts processes of its own. Faults and usage then cover those too.
+	Forks bool
 }
 
 // Process is one program, through all its restarts.
@@ -46,6 +48,7 @@ type life struct {
 	doomed atomic.Bool   // the supervisor means it to end
 	ended  chan struct{} // closed once cmd.ProcessState is set
 	frozen bool
+	forks  bool
 	// crashed says that it ended by itself. It may be read once ended is closed.
 	crashed bool
 }
@@ -157,7 +160,7 @@ func (p *Process) start() error {
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	l := &life{cmd: cmd, ended: make(chan struct{})}
+	l := &life{cmd: cmd, forks: p.Forks, ended: make(chan struct{})}
 	p.life = l
 	go func() {
 		_ = cmd.Wait() // the outcome is in cmd.ProcessState
@@ -179,13 +182,10 @@ func (l *life) setFrozen(frozen bool) {
 	if l.frozen == frozen {
 		return
 	}
-	l.frozen = frozen
-	if !frozen {
-		_ = l.cmd.Process.Signal(syscall.SIGCONT)
-		return
-	}
-	if err := l.cmd.Process.Signal(syscall.SIGSTOP); !errors.Is(err, os.ErrProcessDone) {
-		awaitStopped(l.cmd.Process.Pid)
+	if l.frozen = frozen; frozen {
+		l.stopFamily()
+	} else {
+		l.continueFamily()
 	}
 }
 
@@ -195,7 +195,7 @@ func (p *Process) end(grace time.Duration) {
 	if l == nil {
 		return
 	}
-	p.used.PeakRSSBytes = p.usage().PeakRSSBytes // the kernel forgets it at exit
+	last := p.usage() // At exit the kernel forgets the peak, and the descendants that were killed.
 	l.doomed.Store(true)
 	if grace > 0 && !l.frozen {
 		_ = l.cmd.Process.Signal(syscall.SIGTERM)
@@ -204,9 +204,9 @@ func (p *Process) end(grace time.Duration) {
 		case <-time.After(grace):
 		}
 	}
-	_ = l.cmd.Process.Kill()
+	l.killFamily()
 	<-l.ended
-	p.used = p.usage()
+	p.used = Usage{CPU: max(last.CPU, p.usage().CPU), PeakRSSBytes: last.PeakRSSBytes}
 	p.life = nil
 	if !l.crashed && isFault(l.cmd.ProcessState) {
 		p.report(l)

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -42,6 +43,11 @@ func (p *Process) usage() Usage {
 		usage.RSSBytes = status.VmRSS
 		usage.PeakRSSBytes = max(usage.PeakRSSBytes, status.VmHWM)
 	}
+	cpu, memoryBytes := p.life.descendantsUsage()
+	usage.CPU, usage.RSSBytes = usage.CPU+cpu, usage.RSSBytes+memoryBytes
+	// The kernel keeps no peak for a family, so that is the most that was ever read here.
+	usage.PeakRSSBytes = max(usage.PeakRSSBytes, usage.RSSBytes)
+	p.used.PeakRSSBytes = usage.PeakRSSBytes
 	return usage
 }
 
@@ -61,18 +67,24 @@ func (p *Process) State() string {
 	return stat.State
 }
 
-// awaitStopped waits for SIGSTOP to reach every thread: one that is inside a write finishes it first.
-func awaitStopped(pid int) {
+// Sets of the kernel's letters for states.
+const (
+	dead          = "ZX"
+	stoppedOrDead = "T" + dead
+)
+
+// awaitStates waits for a signal to reach every thread: one that is inside a write finishes it first.
+func awaitStates(pid int, states string) {
 	const patience = 5 * time.Second
-	for start := time.Now(); time.Since(start) < patience && hasRunningThread(pid); {
+	for start := time.Now(); time.Since(start) < patience && hasThreadOutside(pid, states); {
 		time.Sleep(time.Millisecond)
 	}
 }
 
-func hasRunningThread(pid int) bool {
+func hasThreadOutside(pid int, states string) bool {
 	threads, _ := procfs.AllThreads(pid)
 	for _, thread := range threads {
-		if stat, err := thread.Stat(); err == nil && stat.State != "T" && stat.State != "Z" {
+		if stat, err := thread.Stat(); err == nil && !strings.Contains(states, stat.State) {
 			return true
 		}
 	}

@@ -41,5 +41,6 @@ funded test wallet. Ctrl-C stops everything.`,
 		},
 	}
 	layout.register(command)
+	layout.registerFloat(command)
 	return command
 }

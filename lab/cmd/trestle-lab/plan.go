@@ -20,6 +20,7 @@ func planCommand() *cobra.Command {
 		Use:   "plan --dir DIR --hosts A,B,...",
 		Short: "Lay a network out over several machines",
 		Long: `Writes the keys and configs of a network that spans the hosts, and starts nothing.
+Each gateway, and their database, has one of the last hosts to itself.
 Copy DIR to each host, and there run: trestle-lab up --dir DIR --host NAME`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -47,6 +48,7 @@ type layoutFlags struct {
 	dir, scenario string
 	light         bool
 	leastAPIs     int
+	float         uint64
 	blockTimes    [2]time.Duration
 	options       network.Options
 }
@@ -63,6 +65,11 @@ func (l *layoutFlags) register(command *cobra.Command) {
 		flags.DurationVar(&l.blockTimes[chain], chain.String()+"-block-time", 0, fmt.Sprintf("whole seconds (default %s)", usual))
 	}
 	_ = command.MarkFlagRequired("dir")
+}
+
+// registerFloat is for the commands that start a gateway for people to try.
+func (l *layoutFlags) registerFloat(command *cobra.Command) {
+	command.Flags().Uint64Var(&l.float, "float", 1_000_000, "the gateway's float, in dollars; 0 starts no gateway. A scenario with traffic or a gateway decides for itself")
 }
 
 const lightUsage = "the least that carries a transfer: one validator a ledger, three signers, one coordinator"
@@ -97,6 +104,12 @@ func (l *layoutFlags) create() (plan *network.Plan, err error) {
 	for chain, ledger := range []*scenario.ChainSettings{&s.Ashgrove, &s.Brindle} {
 		if l.blockTimes[chain] != 0 {
 			ledger.BlockTime.Duration = l.blockTimes[chain]
+		}
+	}
+	if l.float > 0 && len(s.Traffic) == 0 && !s.HasGateway() {
+		s.Gateway = scenario.GatewaySettings{Float: l.float, Database: scenario.SQLite}
+		if err := s.Validate(); err != nil {
+			return nil, err
 		}
 	}
 	l.options.Scenario, l.options.Shape = s, shape(l.light)

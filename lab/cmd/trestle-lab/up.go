@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -19,7 +20,7 @@ func upCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "up --dir DIR",
 		Short: "Start a whole network, and keep it running",
-		Long: `Starts both ledgers and the bridge, each node and service a process of its own.
+		Long: `Starts both ledgers, the bridge and a gateway, each node and service a process of its own.
 An empty folder gets a new network; one that holds a network resumes it.
 Once all is ready, DIR/network.json lists the processes and some funded wallets.
 Ctrl-C stops everything.`,
@@ -34,6 +35,7 @@ Ctrl-C stops everything.`,
 		},
 	}
 	layout.register(command)
+	layout.registerFloat(command)
 	command.Flags().StringVar(&host, "host", "", "which host's share to start, of a network made by the plan command")
 	return command
 }
@@ -59,6 +61,15 @@ func up(ctx context.Context, plan *network.Plan, host string, say func(string), 
 	}
 	say(fmt.Sprintf("ready: %s lists every process. Ctrl-C stops them all", plan.ManifestFile()))
 	say("to use it: export TRESTLE_CLIENT=" + plan.ClientFile())
+	if plan.Scenario.HasGateway() {
+		say("to pay through the gateway: " + plan.CurlExample())
+	}
+	if host != "" { // An attached run cannot see this host's processes.
+		go running.WatchUsage(ctx, time.Unix(0, 0), func(name string, s network.Sample) {
+			sample, _ := json.Marshal(s) // It has only finite numbers.
+			say(fmt.Sprintf("usage of %s: %s", name, sample))
+		})
+	}
 	if then != nil {
 		if err := then(programs); err != nil && ctx.Err() == nil {
 			return err

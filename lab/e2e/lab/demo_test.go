@@ -2,6 +2,8 @@ package lab
 
 import (
 	"bufio"
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,6 +24,7 @@ func TestDemoRunsTwice(t *testing.T) {
 	must.NoError(t, os.WriteFile(quick, text, 0o600))
 	networktest.ShowLogsOnFailure(t, dir)
 
+	var curl string
 	watch := func(phrases []string, meanwhile func()) {
 		t.Helper()
 		demo := lab(t, "demo", "--dir", dir, "--light", "--scenario", quick, "--ashgrove-block-time", "1s")
@@ -31,6 +34,9 @@ func TestDemoRunsTwice(t *testing.T) {
 		must.NoError(t, demo.Start())
 		for lines := bufio.NewScanner(out); lines.Scan(); {
 			t.Log(lines.Text())
+			if strings.HasPrefix(lines.Text(), "  curl ") {
+				curl = lines.Text()
+			}
 			if len(phrases) == 0 || !strings.Contains(lines.Text(), phrases[0]) {
 				continue
 			}
@@ -51,5 +57,11 @@ func TestDemoRunsTwice(t *testing.T) {
 		if output, err := status.CombinedOutput(); err != nil || !strings.HasPrefix(string(output), "refunded") {
 			t.Errorf("after the tour, a suggested command gave %v:\n%s", err, output)
 		}
+		networktest.Eventually(t, func() error {
+			if output, err := exec.CommandContext(t.Context(), "sh", "-c", curl).Output(); !strings.Contains(string(output), `"succeeded"`) {
+				return errors.Join(fmt.Errorf("%s gives %s", curl, output), err)
+			}
+			return nil
+		})
 	})
 }

@@ -23,6 +23,7 @@ type report struct {
 	OK, Paused      bool
 	Violations      []checker.Violation
 	Deposits, Burns struct{ Scheduled, Ended, Owed int }
+	Payments        checker.Payments
 	Refund          struct{ Count int }
 	Stolen          struct {
 		Minted, Expired float64

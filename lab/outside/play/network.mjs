@@ -48,7 +48,7 @@ export class Network {
     const network = Object.assign(new Network(), { bin, dir, program: join(bin, 'trestle'), nodePath: scenario ? '/provider' : '' })
     network.client = join(dir, 'client.toml')
     network.blockSeconds = { ashgrove: ashgroveSeconds, brindle: 1 }
-    const flags = ['--dir', dir, '--wallets', WALLETS + SPARE_WALLETS, '--ashgrove-block-time', `${ashgroveSeconds}s`]
+    const flags = ['--dir', dir, '--float', 0, '--wallets', WALLETS + SPARE_WALLETS, '--ashgrove-block-time', `${ashgroveSeconds}s`]
     if (scenario) {
       writeFileSync(`${dir}.toml`, scenario)
       flags.push('--scenario', `${dir}.toml`)

@@ -1,0 +1,210 @@
+package checker
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/lab/record"
+	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
+)
+
+// Payments follows the requests to the gateway.
+type Payments struct {
+	Scheduled    int `json:"scheduled"`
+	Acknowledged int `json:"acknowledged"`
+	Ended        int `json:"ended"`   // of those acknowledged: credited, refunded, recorded as owed, or rightly failed
+	Failed       int `json:"failed"`  // of those ended: not sent, because the recipient is refused
+	Settled      int `json:"settled"` // of those acknowledged: the gateway had reported their end
+	Retried      int `json:"retried"` // sent again for want of an answer
+	Refills      int `json:"refills"`
+	PaymentTimes
+	ByMinute []PaymentTimes `json:"by_minute"` // in which the requests were due
+}
+
+// PaymentTimes is the clock's reading for some requests.
+type PaymentTimes struct {
+	AcceptP50    Seconds `json:"accept_p50_s"` // from when a request was due to its acknowledgement
+	AcceptP99    Seconds `json:"accept_p99_s"`
+	AcceptMax    Seconds `json:"accept_max_s"`
+	ToBlockP99   Seconds `json:"to_block_p99_s"` // from the acknowledgement to the first block on the source ledger
+	InstantCount int     `json:"instant_count"`
+	InstantP99   Seconds `json:"instant_p99_s"` // from when a request was due to the first block that credits it
+}
+
+type paymentDelays struct{ accept, toBlock, instant []Seconds }
+
+func (d paymentDelays) times() PaymentTimes {
+	accept := spreadOf(d.accept)
+	return PaymentTimes{accept.P50, accept.P99, accept.Max, p99Of(d.toBlock), len(d.instant), p99Of(d.instant)}
+}
+
+// cashier checks each request to the gateway against the surviving branches.
+type cashier struct {
+	*replay
+	start  time.Time
+	paired map[*record.Sent]*payment
+	// mayWait says that the run may end with payments still on their way.
+	mayWait bool
+
+	counts   Payments
+	byMinute []paymentDelays
+}
+
+func (r *replay) newCashier(schedule *scenario.Schedule, sent record.Record) *cashier {
+	drained := schedule.Scenario.Expect.Drained
+	c := &cashier{replay: r, start: sent.Start, paired: r.till.pair(sent)}
+	c.mayWait = r.sides[0].tip.paused || r.sides[1].tip.paused || !r.stolenFrom.IsZero() || (drained != nil && !*drained)
+	for _, transfers := range schedule.Transfers {
+		for _, t := range transfers {
+			if t.ViaGateway {
+				c.counts.Scheduled++
+			}
+		}
+	}
+	return c
+}
+
+// fate is what the ledgers show of one request.
+type fate struct {
+	*record.Sent
+	chain    protocol.Side // whose schedule has it
+	payment  *payment      // nil if it is in no surviving block
+	first    *block        // that held the payment, on any branch
+	transfer *transfer     // nil for an instant payment too
+
+	// These are zero until it has ended.
+	status  string // as the gateway should report it
+	endedIn *block
+	endedBy *common.Hash
+	endedOn protocol.Side
+}
+
+func (c *cashier) fateOf(chain protocol.Side, sent *record.Sent) fate {
+	f := fate{Sent: sent, chain: chain, payment: c.paired[sent]}
+	if f.payment == nil {
+		return f
+	}
+	f.first = c.till[f.payment.order].firstBlock(f.payment)
+	if sent.Instant {
+		f.status, f.endedIn, f.endedBy, f.endedOn = "succeeded", f.payment.in, f.payment.tx, protocol.Brindle
+		return f
+	}
+	f.transfer = c.sides[chain].at(f.payment.place)
+	if end := f.transfer.ending(); end != nil {
+		f.status, f.endedIn, f.endedBy, f.endedOn = "succeeded", end.in, end.tx, chain.Other()
+		if end.kind == refund {
+			f.status, f.endedOn = "refunded", chain
+		}
+		if end.outcome == parked {
+			f.status = "owed"
+		}
+	}
+	return f
+}
+
+// isRightlyFailed tells whether the gateway declined to send money to a recipient that would not be credited.
+func (f fate) isRightlyFailed() bool {
+	return f.ToRefused && f.payment == nil && f.Exchange.Statement.Status == "failed"
+}
+
+func (c *cashier) fail(kind Kind, f fate, format string, args ...any) {
+	var txs []*common.Hash
+	if f.payment != nil {
+		txs = append(txs, f.payment.tx)
+	}
+	what := fmt.Sprintf("the %s, due at %s, ", orderOf(f.chain, f.Sent), f.At.Round(time.Millisecond))
+	c.report(kind, c.start, what+fmt.Sprintf(format, args...), txs...)
+}
+
+// follow judges one request that was sent.
+func (c *cashier) follow(chain protocol.Side, sent *record.Sent) fate {
+	f, answers := c.fateOf(chain, sent), sent.Exchange
+	c.time(f)
+	if sent.LastError != "" && answers.Refusal == 0 {
+		c.counts.Retried++
+	}
+	if sent.Instant && sent.ToRefused && f.payment != nil {
+		c.fail(BrokenRule, f, "was paid, though Brindle refuses its recipient")
+	}
+	switch {
+	case answers.Payment != "":
+		c.checkAcknowledged(f)
+	case c.sides[0].pausedAt.IsZero() && c.sides[1].pausedAt.IsZero():
+		c.fail(LoadNotOffered, f, "was never acknowledged (last error: %q)", sent.LastError)
+	}
+	return f
+}
+
+func (c *cashier) checkAcknowledged(f fate) {
+	answers := f.Exchange
+	c.counts.Acknowledged++
+	if answers.Statement.IsSettled() {
+		c.counts.Settled++
+	}
+	switch {
+	case f.endedIn != nil:
+		c.counts.Ended++
+	case f.isRightlyFailed():
+		c.counts.Ended++
+		c.counts.Failed++
+	case f.payment == nil && (!c.mayWait || answers.Statement.IsSettled()):
+		c.fail(PaymentLost, f, "was acknowledged as %s, and is in no block (the gateway says %q, %q)",
+			answers.Payment, answers.Statement.Status, answers.Statement.Reason)
+	case !c.mayWait:
+		c.fail(NotDrained, f, "was acknowledged as %s, and had not ended when the run did", answers.Payment)
+	}
+	if untruth := c.untruth(f); untruth != "" {
+		c.fail(Misreported, f, "was acknowledged as %s, but %s", answers.Payment, untruth)
+	}
+}
+
+func (c *cashier) time(f fate) {
+	minute := int(f.At / time.Minute)
+	for len(c.byMinute) <= minute {
+		c.byMinute = append(c.byMinute, paymentDelays{})
+	}
+	delays := &c.byMinute[minute]
+	since := func(at time.Duration) Seconds {
+		if f.first == nil {
+			return never
+		}
+		return Seconds(max(0, f.first.published.Sub(c.start.Add(at)).Seconds())) // An answer can be later than the block.
+	}
+	if f.Instant && !f.ToRefused {
+		delays.instant = append(delays.instant, since(f.At))
+	}
+	if f.Exchange.Payment == "" {
+		delays.accept = append(delays.accept, never)
+		return
+	}
+	delays.accept = append(delays.accept, Seconds((f.AcceptedAt - f.At).Seconds()))
+	if !f.isRightlyFailed() {
+		delays.toBlock = append(delays.toBlock, since(f.AcceptedAt))
+	}
+}
+
+// refills lists a ledger's surviving deposits from the treasury to itself.
+func (s *side) refills() (transfers []*transfer) {
+	for b := s.tip; b != nil; b = b.parent {
+		for _, p := range b.payments {
+			if p.isRefill() {
+				transfers = append(transfers, s.at(p.place))
+			}
+		}
+	}
+	return transfers
+}
+
+func (c *cashier) total() Payments {
+	total, all := c.counts, paymentDelays{}
+	total.Refills, total.ByMinute = len(c.sides[protocol.Ashgrove].refills()), []PaymentTimes{}
+	for _, d := range c.byMinute {
+		total.ByMinute = append(total.ByMinute, d.times())
+		all = paymentDelays{append(all.accept, d.accept...), append(all.toBlock, d.toBlock...), append(all.instant, d.instant...)}
+	}
+	total.PaymentTimes = all.times()
+	return total
+}

@@ -1,0 +1,184 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/lab/genesis"
+	"trestle.example/trestle/lab/record"
+	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+const (
+	// acceptPatience is how long a client waits for one replica to acknowledge.
+	acceptPatience = 2 * time.Second
+	orderLife      = time.Hour
+)
+
+// company is the load that goes through the gateway: one HTTP request for each transfer.
+type company struct {
+	schedule *scenario.Schedule
+	replicas *replicas
+	windows  *windows
+	requests []request     // in order of time
+	answered chan struct{} // is closed once every request and every copy has been
+
+	mu           sync.Mutex // guards what changes in the requests, too
+	acknowledged int
+	slowest      time.Duration
+}
+
+// request is one transfer, and what has become of it.
+type request struct {
+	*scenario.Transfer
+	chain protocol.Side
+	index int // in that ledger's schedule
+
+	sentAt, acceptedAt time.Duration
+	attempts           int
+	lastError          string
+	exchange           record.Exchange
+}
+
+func newCompany(schedule *scenario.Schedule, urls []string, apiKey string) *company {
+	c := &company{schedule: schedule, replicas: newReplicas(urls, apiKey), windows: newWindows(), answered: make(chan struct{})}
+	type position struct {
+		*scenario.Transfer
+		chain protocol.Side
+		index int
+	}
+	var order []position
+	for _, chain := range protocol.Sides {
+		for i := range schedule.Transfers[chain] {
+			if t := &schedule.Transfers[chain][i]; t.ViaGateway {
+				order = append(order, position{t, chain, i})
+			}
+		}
+	}
+	slices.SortFunc(order, func(a, b position) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.index, b.index)) })
+	c.requests = make([]request, len(order))
+	for i, p := range order {
+		c.requests[i] = request{Transfer: p.Transfer, chain: p.chain, index: p.index}
+	}
+	return c
+}
+
+// run sends each request when it is due, and returns once all are answered or ctx has ended.
+func (c *company) run(ctx context.Context, start time.Time) {
+	var clients sync.WaitGroup
+	for i := range c.requests {
+		r := &c.requests[i]
+		if early := r.At - time.Since(start); ctx.Err() != nil || (early > 0 && !service.Sleep(ctx, early)) {
+			break
+		}
+		clients.Go(func() {
+			if r.chain == protocol.Brindle && !c.windows.await(ctx, numbered{r.Sender, r.Number}) {
+				return
+			}
+			body := r.body()
+			if r.Repeated {
+				clients.Go(func() {
+					if service.Sleep(ctx, r.RepeatAfter) {
+						c.send(ctx, start, r, body, i+1)
+					}
+				})
+			}
+			c.send(ctx, start, r, body, i)
+		})
+		// A customer's wait for its window is the gateway's doing, so it does not make the load late.
+		c.change(func() { r.sentAt = time.Since(start) })
+	}
+	clients.Wait()
+	close(c.answered)
+}
+
+func (c *company) change(apply func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	apply()
+}
+
+func (r *request) body() []byte {
+	asked := payments.Request{Recipient: r.To, Amount: protocol.Amount(r.Amount)}
+	if r.Instant {
+		asked.Speed = payments.Instant
+	}
+	if r.chain == protocol.Brindle {
+		asked = payments.Request{Order: r.sign()}
+	}
+	body, err := json.Marshal(asked)
+	if err != nil {
+		panic(err) // every field is ours
+	}
+	return body
+}
+
+func (r *request) sign() *client.Authorization {
+	order := &client.Authorization{
+		Order: client.NumberedBurn(r.To, protocol.Amount(r.Amount), transfer.WindowSeries, r.Number),
+		From:  r.From, ValidBefore: uint64(time.Now().Add(orderLife).Unix()), Bridge: genesis.Deployment.Brindle.Bridge,
+	}
+	raw, err := crypto.Sign(order.Digest(genesis.Deployment).Bytes(), r.Sender.Key())
+	if err != nil {
+		panic(err) // the digest and the key are ours
+	}
+	signature := protocol.NewSignature([crypto.SignatureLength]byte(raw))
+	order.Signature = signature[:]
+	return order
+}
+
+// send repeats a request, or its copy, until it is acknowledged or refused.
+func (c *company) send(ctx context.Context, start time.Time, r *request, body []byte, replica int) {
+	c.change(func() { r.attempts++ })
+	got, ok := c.replicas.insist(ctx, call{
+		method: http.MethodPost, path: "/v1/payments", key: record.Key(r.chain, r.index), body: body, patience: acceptPatience, replica: replica,
+		failed: func(err error) { c.change(func() { r.attempts, r.lastError = r.attempts+1, err.Error() }) },
+	})
+	if !ok {
+		return
+	}
+	now := time.Since(start)
+	var acknowledged struct {
+		ID string `json:"id"`
+	}
+	_ = json.Unmarshal(got.body, &acknowledged) // An answer without an ID acknowledges nothing.
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if r.chain == protocol.Brindle && r.exchange.Payment == "" && r.exchange.Refusal == 0 {
+		c.windows.answer(numbered{r.Sender, r.Number})
+	}
+	switch {
+	case record.IsRefusal(got.status) || acknowledged.ID == "":
+		r.exchange.Refusal, r.lastError = got.status, got.String()
+	case r.exchange.Payment == "":
+		r.exchange.Payment, r.acceptedAt = acknowledged.ID, now
+		c.acknowledged, c.slowest = c.acknowledged+1, max(c.slowest, now-r.At)
+	case r.exchange.Payment != acknowledged.ID:
+		r.exchange.OtherPayment = acknowledged.ID
+	}
+}
+
+// fill writes the requests into their places in a record.
+func (c *company) fill(sent [2][]record.Sent) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := range c.requests {
+		r := &c.requests[i]
+		sent[r.chain][r.index] = record.Sent{
+			Transfer: *r.Transfer, SentAt: r.sentAt, AcceptedAt: r.acceptedAt, Attempts: r.attempts, LastError: r.lastError, Exchange: new(r.exchange),
+		}
+	}
+}

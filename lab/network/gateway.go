@@ -1,0 +1,60 @@
+package network
+
+import (
+	"cmp"
+	"fmt"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/gateway"
+	"trestle.example/trestle/internal/gateway/intake"
+	"trestle.example/trestle/lab/postgres"
+	"trestle.example/trestle/lab/scenario"
+	"trestle.example/trestle/protocol"
+)
+
+// customers is the client's end of the links through which the load reaches the gateways.
+var customers = Member{Name: "customers"}
+
+// companyMembers lists the gateway's processes. The scenario decides those, and not the shape.
+func companyMembers(s *scenario.Scenario) []Member {
+	members := []Member{{Name: numbered(Gateway, 1), Role: Gateway}, {Name: numbered(Gateway, 2), Role: Gateway}, {Name: "gateway-db", Role: Database}}
+	switch {
+	case !s.HasGateway():
+		return nil
+	case s.Gateway.Database == scenario.SQLite:
+		return members[:1]
+	}
+	return members
+}
+
+// GatewayURLs are where clients reach the replicas. In a linked network they lead through links, so a cut silences them too.
+func (p *Plan) GatewayURLs() []string { return p.wire().gatewayURLs }
+
+func (w *wiring) gatewayConfig(m Member) any {
+	config := gateway.DefaultConfig()
+	config.Deployment, config.DataDir, config.Key = shared(deploymentFile), dataDir, keyConfig(Member{Name: TreasuryKey})
+	config.Listen, config.Ops.Listen = w.listen(m, PublicPort), w.listen(m, ControlPort)
+	for _, database := range w.WithRole(Database) {
+		config.DataDir, config.Database = "", postgres.URL(w.dial(m, database, PublicPort), w.ControlToken)
+	}
+	config.Signers = w.dialAll(m, w.WithRole(Signer))
+	config.Float = protocol.Amount(w.Scenario.Gateway.Float) * protocol.Unit
+	config.Retention.Duration = cmp.Or(w.Scenario.Gateway.Retention.Duration, config.Retention.Duration)
+	config.APIKeys = []intake.APIKey{{Name: "lab", SHA256: intake.HashSecret(w.APIKey), Scopes: intake.Scopes}}
+	for chain, ledger := range []*client.NodeConfig{&config.Ashgrove, &config.Brindle} {
+		ledger.URLs = w.dialAll(m, w.Validators(protocol.Side(chain)))
+		ledger.MaxHeadAge.Duration = w.clientHeadAge(protocol.Side(chain))
+	}
+	return &config
+}
+
+func (w *wiring) databaseConfig(m Member) any {
+	return &postgres.Config{DataDir: dataDir, Listen: w.listen(m, PublicPort), Ops: w.listen(m, ControlPort), Password: w.ControlToken}
+}
+
+// CurlExample is a shell command that pays the first wallet from the float.
+func (p *Plan) CurlExample() string {
+	return fmt.Sprintf(`curl %s/v1/payments -H 'Authorization: Bearer %s' -H 'Idempotency-Key: invoice-1' -H 'Content-Type: application/json' `+
+		`-d '{"recipient": "%s", "amount": "12.50", "speed": "instant"}'`,
+		p.WithRole(Gateway)[0].URL(), p.APIKey, cmp.Or(p.Accounts[WalletKey(1)], p.Accounts[AdminKey]))
+}

@@ -1,0 +1,80 @@
+package record
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
+)
+
+// Key is the idempotency key of the nth transfer that is scheduled on a ledger.
+func Key(chain protocol.Side, n int) string { return fmt.Sprintf("%s-%d", chain, n) }
+
+// Exchange is what the gateway answered to one request, its copy and their retries.
+type Exchange struct {
+	Payment string // the ID that it acknowledged; empty if it never did
+	Refusal int    // the status with which it refused, or zero
+	// OtherPayment is a second ID that it gave for the same key.
+	OtherPayment string
+	Statement    Statement
+}
+
+// IsRefusal tells whether an HTTP status says that nothing was stored, and that a retry will not help.
+func IsRefusal(status int) bool {
+	return status >= http.StatusBadRequest && status < http.StatusInternalServerError && status != http.StatusTooManyRequests
+}
+
+// Statement is the last that the gateway reported of a payment, in its own words.
+type Statement struct {
+	AskedAt             time.Duration
+	Status              string // empty if it never answered, and NotFound if it did not know the payment
+	Reason              string
+	Sender, Recipient   common.Address
+	Amount              uint64
+	Ref                 common.Hash
+	Transfer            string // such as "deposits/0/17"
+	Source, Destination Inclusion
+}
+
+// NotFound is the Status of a payment that the gateway says it does not have.
+const NotFound = "not_found"
+
+// Inclusion is a transaction in a block.
+type Inclusion struct {
+	Hash  common.Hash `json:"hash"`
+	Block uint64      `json:"block"`
+}
+
+// IsSettled tells whether the gateway has nothing more to do for the payment.
+func (s Statement) IsSettled() bool {
+	switch s.Status {
+	case "", "queued", "sending", "sent", "delivered":
+		return false
+	}
+	return true
+}
+
+// tx is the transaction that sent the transfer. For a request, that is the gateway's word.
+func (s Sent) tx() common.Hash {
+	if s.Exchange != nil {
+		return s.Exchange.Statement.Source.Hash
+	}
+	return s.Tx
+}
+
+var requestHeadings = []string{"key", "instant", "number", "payment", "refusal", "asked_s", "status", "reason", "transfer"}
+
+func (s Sent) requestColumns(key string) []string {
+	if s.Exchange == nil {
+		return make([]string, len(requestHeadings))
+	}
+	said := s.Exchange.Statement
+	return []string{
+		key, strconv.FormatBool(s.Instant), strconv.FormatUint(s.Number, 10), s.Exchange.Payment, strconv.Itoa(s.Exchange.Refusal),
+		seconds(said.AskedAt), said.Status, said.Reason, said.Transfer,
+	}
+}

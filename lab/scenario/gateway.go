@@ -1,0 +1,105 @@
+package scenario
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"trestle.example/trestle/protocol"
+)
+
+// ViaGateway is the Via of a phase whose transfers are HTTP requests to the company's gateway.
+const ViaGateway = "gateway"
+
+// The gateway's databases.
+const (
+	PostgreSQL = "postgresql"
+	SQLite     = "sqlite"
+)
+
+const (
+	// largestInstant is the most that a payment asks to be paid at once.
+	largestInstant = 1_000 * Unit
+	// latestRepeat is how long after a request its copy may be sent.
+	latestRepeat = time.Minute
+)
+
+// TreasuryUser is the company's account, whose key the gateway has.
+const TreasuryUser = User(math.MaxUint32)
+
+// Treasury is the address of TreasuryUser.
+var Treasury = TreasuryUser.Address()
+
+// GatewaySettings describe the company's gateway.
+type GatewaySettings struct {
+	Float     uint64   `toml:"float,omitempty"`     // whole units
+	Database  string   `toml:"database,omitempty"`  // SQLite with one replica, or else PostgreSQL with two
+	Retention Duration `toml:"retention,omitempty"` // zero leaves it to the gateway
+}
+
+// APISettings describe both replicas of the status API.
+type APISettings struct {
+	Retention Duration `toml:"retention,omitempty"` // of the index; zero keeps everything
+}
+
+// HasGateway tells whether the scenario's network runs a gateway.
+func (s *Scenario) HasGateway() bool {
+	return s.Gateway != GatewaySettings{} ||
+		slices.ContainsFunc(s.Traffic, func(p Phase) bool { return p.Via == ViaGateway }) ||
+		slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Hits(Gateway) || f.Hits(GatewayDB) })
+}
+
+// Hits tells whether one of the fault's targets is of a kind.
+func (f Fault) Hits(kind Kind) bool {
+	return slices.ContainsFunc(f.Target, func(t Target) bool { return t.Kind() == kind })
+}
+
+// Request is how a transfer is asked of the gateway. It is zero for one that is sent straight to a ledger.
+type Request struct {
+	ViaGateway  bool
+	Instant     bool
+	Repeated    bool // a copy goes to the other replica, RepeatAfter later
+	RepeatAfter time.Duration
+	Number      uint64 // of a burn, in its owner's window; from 1
+}
+
+// intoRequest makes a draft a request to the gateway. Half of the copies race their originals.
+func (s *Scenario) intoRequest(d *draft, p Phase, chain protocol.Side, random *rand.Rand, numbers map[User]uint64) {
+	instant, repeated, delay := random.Float64(), random.Float64(), 2*random.Float64()-1
+	d.ViaGateway = true
+	if d.Repeated = repeated < p.RetryShare; d.Repeated {
+		d.RepeatAfter = time.Duration(max(0, delay) * float64(min(latestRepeat, s.Duration.Duration)))
+	}
+	if chain == protocol.Ashgrove {
+		d.Sender, d.Instant = TreasuryUser, d.Amount <= largestInstant && instant < p.InstantShare
+		return
+	}
+	numbers[d.Sender]++
+	d.Number = numbers[d.Sender]
+}
+
+func (g GatewaySettings) validate() *keyError {
+	switch {
+	case g.Float > maxWholeUnits:
+		return badKey("float", "must be at most %d", uint64(maxWholeUnits))
+	case g.Database != "" && g.Database != PostgreSQL && g.Database != SQLite:
+		return badKey("database", "must be %q or %q", PostgreSQL, SQLite)
+	}
+	return nil
+}
+
+func (p Phase) validateVia() *keyError {
+	switch isDirect := p.Via == ""; {
+	case !isDirect && p.Via != ViaGateway:
+		return badKey("via", "must be %q, or left out for transfers that go straight to the ledgers", ViaGateway)
+	case !isDirect && (p.BatchDeposits || p.BatchBurns):
+		return badKey("via", "excludes batch_deposits and batch_burns, because the gateway makes its own batches")
+	case isDirect && p.InstantShare != 0:
+		return badKey("instant_share", "needs via = %q", ViaGateway)
+	case isDirect && p.RetryShare != 0:
+		return badKey("retry_share", "needs via = %q", ViaGateway)
+	}
+	return cmp.Or(checkShare("instant_share", p.InstantShare), checkShare("retry_share", p.RetryShare))
+}
