@@ -192,7 +192,7 @@ func (t *session) findEarlier(candidates []*candidate) (map[ID]Payment, map[clai
 	known, holders := make(map[ID]Payment, len(candidates)), make(map[claim]ID, len(claims))
 	for _, p := range earlier {
 		known[p.ID] = p
-		if at := t.slot(p.Seq).stage; at != failed && at != cancelled {
+		if !t.slot(p.Seq).stage.isUnpaid() {
 			holders[t.store.claimOf(p)] = p.ID
 		}
 	}

@@ -114,24 +114,35 @@ func TestNoTransactionLeavesAnythingOnItsConnection(t *testing.T) {
 	f.equal(ok(f.Risks(t.Context())), []string{"PostgreSQL has fsync = off, so a power cut can lose acknowledged payments"})
 }
 
+// interruptCommit ends a write while it waits for the standby.
+func (f *fixture) interruptCommit(write func() error) {
+	failed := make(chan error)
+	go func() { failed <- write() }()
+	f.eventually(func() error {
+		return f.db.Reader.QueryRow("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE wait_event = 'SyncRep'").Scan(new(bool))
+	})
+	f.equal(<-failed != nil, true)
+}
+
 func TestNothingIsAcknowledgedBeforeTheStandbyHasIt(t *testing.T) {
 	t.Parallel()
 	primary, standby, location := databasetest.NewPair(t, "fsync=off", "synchronous_commit=off")
 	f := replicaOf(t, location).lead(time.Minute)
 	f.deposits(1, 1)
 
-	// The commit's wait for the standby is interrupted, which leaves the payment visible on the primary alone.
+	// A payment and a cancellation become visible on the primary alone.
 	standby.Crash()
-	failed := make(chan error)
-	go func() { failed <- f.tryDeposit("2")() }()
-	f.eventually(func() error {
-		return f.db.Reader.QueryRow("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'").Scan(new(bool))
-	})
-	f.equal(<-failed != nil, true)
-	f.eventually(func() error { return errOf(f.Get(t.Context(), IDOf("2"))) })
-	brief, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
-	defer cancel()
-	f.is(errOf(f.Accept(brief, []Submission{deposit("2")})), context.DeadlineExceeded)
+	f.interruptCommit(f.tryDeposit("2"))
+	f.interruptCommit(func() error { return errOf(f.Cancel(t.Context(), IDOf("1"))) })
+	f.equal(f.queue(Deposits), []int64{2})
+	brief := func() context.Context {
+		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		t.Cleanup(cancel)
+		return ctx
+	}
+	f.equal(errOf(f.Get(brief(), IDOf("1"))) != nil, true)
+	f.equal(errOf(f.Events(brief(), 0, 1)) != nil, true)
+	f.equal(errOf(f.Accept(brief(), []Submission{deposit("2")})) != nil, true)
 
 	standby.Start("fsync=off")
 	f.eventually(f.tryDeposit("2"))
@@ -140,5 +151,5 @@ func TestNothingIsAcknowledgedBeforeTheStandbyHasIt(t *testing.T) {
 	f.is(standby.Promote(), nil)
 	f.eventually(f.tryDeposit("3"))
 	f.eventually(func() error { return errOf(f.Backlog(t.Context())) })
-	f.equal(f.seal(Deposits, 10).seqs(), []int64{1, 2, 3})
+	f.equal(f.seal(Deposits, 10).seqs(), []int64{2, 3})
 }

@@ -31,10 +31,49 @@ func BenchmarkLoad(b *testing.B) {
 			b.ReportMetric(float64(server.Crash().Microseconds())/float64(b.N), "server-µs/op")
 		})
 	}
+	b.Run("large-3000", func(b *testing.B) {
+		location := databasetest.NewServer(b, settings...).URL("postgres")
+		replicaOf(b, location).fillIndexes(min(200*b.N, 20_000_000))
+		playLoad(b, 3_000, time.Hour, location, location)
+	})
 	b.Run("replicated-and-pruned-3000", func(b *testing.B) {
 		_, _, location := databasetest.NewPair(b, settings...)
 		playLoad(b, 3_000, 20*time.Second, location, location)
 	})
+}
+
+// fillIndexes adds rows that belong to no payment. Building the indexes afterwards is much quicker than inserting into them.
+func (f *fixture) fillIndexes(count int) {
+	var drop, create string
+	ok(0, f.db.Writer.QueryRow(`SELECT string_agg('DROP INDEX ' || indexname, ';'), string_agg(indexdef, ';')
+		FROM pg_indexes WHERE indexname LIKE 'gateway_payments_by%'`).Scan(&drop, &create))
+	for _, statement := range []string{drop, fmt.Sprintf(`INSERT INTO gateway_payments
+		SELECT n, hashint8extended(n, 1), n %% 2 * hashint8extended(n, 2), hashint8extended(n, 3), 0, '' FROM generate_series(%d, -1) n`, -count),
+		"SET maintenance_work_mem = '1GB';" + create, "VACUUM ANALYZE", "CHECKPOINT",
+	} {
+		ok(f.db.Writer.Exec(statement))
+	}
+}
+
+// BenchmarkRead reads payments that are in batches of 1,000.
+func BenchmarkRead(b *testing.B) {
+	f := replicaOf(b, databasetest.Postgres(b)).lead(time.Minute)
+	for n := range 20 {
+		f.deposits(n*1_000, n*1_000+999)
+		batch := f.seal(Deposits, 1_000)
+		f.record(batch, payments.Sent, batch.Members)
+	}
+	for name, read := range map[string]func(){
+		"get":         func() { f.get("7500") },
+		"list-1000":   func() { ok(f.List(b.Context(), Filter{Limit: 1_000})) },
+		"events-4000": func() { ok(f.Events(b.Context(), 0, 4_000)) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				read()
+			}
+		})
+	}
 }
 
 func playLoad(b *testing.B, rate int, retention time.Duration, locations ...string) {
@@ -72,7 +111,9 @@ func playLoad(b *testing.B, rate int, retention time.Duration, locations ...stri
 		slices.Sort(part)
 		p99s = append(p99s, part[len(part)*99/100].Milliseconds())
 	}
-	b.Logf("every 10 s: p99 %v ms, size %v MB", p99s, megabytes)
+	if b.N > 1 {
+		b.Logf("every 10 s: p99 %v ms, size %v MB", p99s, megabytes)
+	}
 	slices.Sort(waits)
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(waits[b.N/2].Seconds()*1000, "p50-ms")

@@ -137,6 +137,7 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 			return t.store.present(p, member.Ref, member.Progress)
 		}
 		at := t.slot(p.Seq).stage
+		t.showsUnpaid = t.showsUnpaid || at.isUnpaid()
 		progress := payments.Progress{Status: statuses[at], Reason: reasons[p.Seq]}
 		if at == queued {
 			progress.Reason = t.state.Routes[p.Route].Waiting

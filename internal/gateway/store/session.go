@@ -44,6 +44,8 @@ type session struct {
 	now          int64
 	state        state
 	pages        map[int64]*page // those that it has read
+	// showsUnpaid means that its answer says of some payment that it will never be made.
+	showsUnpaid bool
 }
 
 // read runs queries on one snapshot.
@@ -62,7 +64,17 @@ func (s *Store) read(ctx context.Context, do func(*session) error) error {
 	if t.version < committed {
 		return fmt.Errorf("%w: %s", ErrStale, wentBack)
 	}
-	return do(t)
+	if err := do(t); err != nil || !t.showsUnpaid || t.version <= s.version.Load() {
+		return err
+	}
+	// SECURITY: if a failover lost that verdict, the payment could still be made. A later commit proves that the standby has it.
+	t.rollback()
+	return s.write(ctx, func(later *session) error {
+		if later.version < t.version {
+			return errors.New("the database has lost what was just read")
+		}
+		return nil
+	})
 }
 
 func reading[T any](ctx context.Context, s *Store, do func(*session) (T, error)) (result T, err error) {
