@@ -69,6 +69,7 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 		return q.setWaiting(ctx, forBlocks)
 	}
 	began := time.Now()
+	q.restUntil = began.Add(q.linger/4 - pollEvery/2) // A route that lingers is read less often.
 	queued, err := q.term.Queued(ctx, q.route, q.page)
 	if err != nil {
 		return err
@@ -101,6 +102,7 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 	q.take(term, sealed...)
 	q.metrics.noteSealed(q.route, plan, time.Since(began))
 	if isMore {
+		q.restUntil = time.Time{}
 		again.Poke()
 	} else {
 		q.heldSince = began
