@@ -130,8 +130,12 @@ func (c *carriage) look(ctx context.Context, at *view) (isDone bool, _ error) {
 	asked := slices.DeleteFunc(slices.Clone(c.offers), func(o *Offer) bool {
 		return o.isUsed() && stands || !o.isUsed() && o.judgedAt == at.head.Hash
 	})
-	if err := lookUpOffers(ctx, at, asked); err != nil {
+	found, err := at.lookUpBehind(ctx, claimsOfOffers(asked))
+	if err != nil {
 		return false, err
+	}
+	for i, o := range asked {
+		o.order.found, o.foundAt = found[i], at.head.Number
 	}
 	if c.seen = at.head; at.isAlone {
 		c.seen = ethrpc.Header{}

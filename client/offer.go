@@ -21,6 +21,7 @@ type Sponsor struct {
 	client    *Client
 	payer     Key
 	direction protocol.Direction
+	inquests  inquests
 
 	mu      sync.Mutex
 	carried map[common.Address][]*Offer // by sender, until their ends are final
@@ -143,46 +144,6 @@ func (s *Sponsor) submissionOf(offers []*Offer) *submission {
 		orders[i] = &o.order
 	}
 	return &submission{client: s.client, payer: s.payer, orders: orders}
-}
-
-// keepUnused returns the valid offers whose references are unused.
-func (s *Sponsor) keepUnused(ctx context.Context, at *view, offers []*Offer) (unused []*Offer, _ error) {
-	offers = slices.DeleteFunc(slices.Clone(offers), func(o *Offer) bool {
-		o.Err = reasonOf(o.order.validate(s.client.deployment))
-		return o.Err != nil
-	})
-	if err := lookUpOffers(ctx, at, offers); err != nil {
-		return nil, err
-	}
-	for _, o := range offers {
-		if !o.order.found.isUsed() {
-			unused = append(unused, o)
-			continue
-		}
-		used := []claim{o.order.found}
-		if err := at.markFinal(ctx, used); err != nil {
-			return nil, err
-		}
-		used[0].Conflict = used[0].State == Paid && !o.isPaid()
-		if cause := (&UsedError{usesOf(used)}); !used[0].Final {
-			o.Err, o.Wait = fmt.Errorf("%w, %w", cause, errNotFinal), 3*recheckEvery
-		} else if !o.isPaid() {
-			o.Err = cause
-		}
-	}
-	return unused, nil
-}
-
-func lookUpOffers(ctx context.Context, at *view, offers []*Offer) error {
-	asked := make([]claim, len(offers))
-	for i, o := range offers {
-		asked[i] = claimOf(o.order.From, ReferenceOf(o.order.Order))
-	}
-	found, err := at.lookUpBehind(ctx, asked)
-	for i := 0; err == nil && i < len(offers); i++ {
-		offers[i].order.found, offers[i].foundAt = found[i], at.head.Number
-	}
-	return err
 }
 
 // isPaid reports whether the last look found the order paid as it was signed.

@@ -36,19 +36,22 @@ func (d *Dispatcher) reachesLedgers() bool {
 }
 
 func (d *Dispatcher) campaign(ctx context.Context) {
-	idleSince := time.Now()
+	takenAt := time.Now() // when the lease was last known to have a holder
 	service.Loop(ctx, d.options.Log.With("task", "lease"), nil, standEvery, func(ctx context.Context) error {
-		if !d.reachesLedgers() && time.Since(idleSince) < headStart {
-			return nil
-		}
 		asking, cancel := context.WithTimeout(ctx, leaseLife)
 		defer cancel()
+		if backlog, err := d.options.Store.Backlog(asking); err != nil || backlog.Leader != "" {
+			takenAt = time.Now()
+			return err
+		} else if !d.reachesLedgers() && time.Since(takenAt) < headStart {
+			return nil
+		}
 		term, err := d.options.Store.Lease(asking, d.options.Replica, leaseLife)
 		if errors.Is(err, store.ErrNotLeader) {
 			return nil
 		} else if err == nil {
 			d.serve(ctx, term)
-			idleSince = time.Now()
+			takenAt = time.Now()
 		}
 		return err
 	})

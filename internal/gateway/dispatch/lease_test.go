@@ -33,3 +33,16 @@ func TestTheOtherReplicaTakesOverWithinSeconds(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplicaThatIsCutOffLeavesAVacantLeaseToOneThatIsNot(t *testing.T) {
+	inWorld(t, func(w *world) {
+		first := w.start("a")
+		time.Sleep(time.Second)
+		w.start("b").Cut(time.Hour)
+		time.Sleep(10 * time.Second)
+		first.kill()
+		time.Sleep(3500 * time.Millisecond)
+		w.start("a, again")
+		w.await(3*time.Second, payments.Sent, "depth", w.accept(w.burn(alice, 1))...)
+	})
+}

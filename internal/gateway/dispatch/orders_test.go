@@ -11,6 +11,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
@@ -174,4 +175,23 @@ func screenBy(decide func(payments.Candidate) payments.Action) func(context.Cont
 		}
 		return decisions, nil
 	}
+}
+
+func TestAnOrderWhoseEarlierPaymentTheNodesCannotShowHoldsUpNoOther(t *testing.T) {
+	inWorld(t, func(w *world) {
+		old, recent := w.burn(bob, 1), w.burn(carol, 1)
+		w.submitElsewhere(old)
+		w.submitElsewhere(recent)
+		block := w.Outbox(protocol.Payouts)[0].Block
+		w.With(func(world *audittest.World) {
+			world.Brindle.Hide = func(log types.Log) bool { return log.BlockNumber == block }
+		})
+		time.Sleep(10 * time.Second)
+		ids := w.accept(old, recent, w.burn(alice, 1))
+		w.start("a")
+		w.succeed(ids[1:]...)
+		w.await(2*time.Second, payments.Queued, "reference_used", ids[0])
+		w.With(func(world *audittest.World) { world.Brindle.Hide = nil })
+		w.succeed(ids[0])
+	})
 }

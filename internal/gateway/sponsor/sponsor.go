@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/gateway/dispatch"
@@ -19,11 +21,12 @@ import (
 
 // Carrier is the dispatch.Carrier of one direction's orders.
 type Carrier struct {
-	sponsor *client.Sponsor
-	store   *store.Store
-	route   store.Route
-	log     *slog.Logger
-	release func(batch int64, unpaid []int64)
+	sponsor  *client.Sponsor
+	store    *store.Store
+	route    store.Route
+	log      *slog.Logger
+	warnings *rate.Sometimes
+	release  func(batch int64, unpaid []int64)
 
 	planned    map[int64]*client.Offer // by Seq, in the batches of the last plan
 	passedOver sync.Map                // a payments.Reason, by Seq
@@ -35,7 +38,10 @@ func New(c *client.Client, db *store.Store, key client.Key, direction protocol.D
 	if direction == protocol.Deposits {
 		route = store.SponsoredDeposits
 	}
-	return &Carrier{sponsor: c.NewSponsor(key, direction), store: db, route: route, log: log.With("route", route.String())}
+	return &Carrier{
+		sponsor: c.NewSponsor(key, direction), store: db, route: route,
+		log: log.With("route", route.String()), warnings: &rate.Sometimes{Interval: 10 * time.Second},
+	}
 }
 
 // Routes implements dispatch.Carrier.
@@ -131,7 +137,7 @@ func (c *Carrier) Carry(ctx context.Context, batch store.Batch, done func(unpaid
 	}
 	c.sponsor.Carry(ctx, offers, client.Reports{
 		PassedOver: c.notePassedOver,
-		Trouble:    func(err error) { log.Warn("cannot send a batch; will retry", "error", err) },
+		Trouble:    func(err error) { c.warnings.Do(func() { log.Warn("cannot send a batch; will retry", "error", err) }) },
 		Unpaid:     func(seqs []int64) { c.release(number, seqs) },
 		Done:       func() { done(nil) },
 	})
