@@ -53,7 +53,7 @@ func (w *wiring) monitorConfig(m Member) any {
 
 func (w *wiring) apiConfig(m Member) any {
 	config := api.DefaultConfig()
-	config.Deployment, config.DataDir = shared(deploymentFile), dataDir
+	config.Deployment, config.DataDir, config.Retention.Duration = shared(deploymentFile), dataDir, w.Scenario.API.Retention.Duration
 	config.Listen, config.Ops.Listen = w.listen(m, PublicPort), w.listen(m, ControlPort)
 	config.Signers = w.dialAll(m, w.WithRole(Signer))
 	for chain, ledger := range []*api.NodeConfig{&config.Ashgrove, &config.Brindle} {
