@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxLinked is the most orders in a linked batch. A batch's own gas is then about a tenth of the whole.
+	// maxLinked is the most orders in a linked batch. Twice as many would save under 2% of the gas.
 	maxLinked = 1_000
 	// gasPerInstant is the most that an instant payment takes: that of an issuer's token, to an account that holds none.
 	gasPerInstant = 45_000

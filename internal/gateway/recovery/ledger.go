@@ -165,7 +165,11 @@ func (l *ledger) foundOf(p client.TaggedPayment) store.Found {
 	} else if l.side == protocol.Brindle {
 		route = store.Burns
 	}
-	return store.Found{Likeness: store.Likeness{Route: route, Tag: p.Tag, Recipient: p.To, Amount: p.Amount}, Ref: p.Ref, Block: p.Block}
+	likeness := store.Likeness{Route: route, Tag: p.Tag, Recipient: p.To, Amount: p.Amount}
+	if _, _, isNumbered := protocol.SplitRef(p.Ref); !isNumbered {
+		likeness.Text = p.Ref
+	}
+	return store.Found{Likeness: likeness, Ref: p.Ref, Block: p.Block}
 }
 
 // requeueUnsettled deals with the batches that readBack has not met. They have not run, and now never can.

@@ -89,6 +89,7 @@ func TestAnOldCopyPaysNothingTwice(t *testing.T) {
 	inWorld(t, func(w world) {
 		live, backup := w.TempDir(), w.TempDir()
 		ended, sealed, queued, lost, pending := alike("ended"), alike("sealed"), alike("queued"), alike("lost"), alike("pending")
+		queued[0].Request.LedgerReference = "invoice 1"
 		p := w.start(live)
 		pay(p, ended)
 		w.intoMempool(p, sealed)

@@ -21,6 +21,7 @@ type Likeness struct {
 	Tag       client.Tag
 	Recipient common.Address
 	Amount    protocol.Amount
+	Text      common.Hash // the Ref of its ledger reference, if it has one
 }
 
 // Found is a payment that a recovery found in a final block, and whose request the database lacks or takes to be unsent.
@@ -35,6 +36,7 @@ func likenessFormat(c *coder, l *Likeness) {
 	c.array(l.Tag[:])
 	c.array(l.Recipient[:])
 	number(c, &l.Amount)
+	c.array(l.Text[:])
 }
 
 func foundFormat(c *coder, f *Found) {
@@ -44,7 +46,11 @@ func foundFormat(c *coder, f *Found) {
 }
 
 func (p Payment) likeness() Likeness {
-	return Likeness{p.Route, p.ID.Tag(), p.Request.Recipient, p.Request.Amount}
+	l := Likeness{Route: p.Route, Tag: p.ID.Tag(), Recipient: p.Request.Recipient, Amount: p.Request.Amount}
+	if p.Request.LedgerReference != "" {
+		l.Text = client.Text(p.Request.LedgerReference).Ref()
+	}
+	return l
 }
 
 func (l Likeness) short() int64 { return shortOfText(string(encode(likenessFormat, &l))) }
