@@ -216,3 +216,63 @@ groups:
         annotations:
           summary: "The receiver {{ $labels.webhook }} takes no events."
           runbook: docs/runbooks/alerts.md#webhookfailing
+
+  - name: gateway
+    rules:
+      - alert: GatewayNeedsRecovery
+        expr: max(trestle_gateway_needs_recovery) == 1
+        labels: { severity: page }
+        annotations:
+          summary: "The gateway's database lacks batches that a ledger has run, so it takes and sends nothing."
+          runbook: docs/runbooks/alerts.md#gatewayneedsrecovery
+      - alert: GatewayHasNoLeader
+        expr: max(trestle_gateway_leader) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No replica of the gateway holds the lease, so no payment is sent."
+          runbook: docs/runbooks/alerts.md#gatewayhasnoleader
+      - alert: GatewayQueueStuck
+        expr: max by (route) (trestle_gateway_oldest_queued_seconds) > 60
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The gateway's queue of {{ $labels.route }} has waited over a minute; /v1/account says why."
+          runbook: docs/runbooks/alerts.md#gatewayqueuestuck
+      - alert: GatewayCannotSend
+        expr: max by (ledger) (trestle_gateway_treasury_stalled) == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The gateway cannot send the treasury's batches on {{ $labels.ledger }}."
+          runbook: docs/runbooks/alerts.md#gatewaycannotsend
+      - alert: GatewayPaymentsWaiting
+        expr: >-
+          max by (route) (trestle_gateway_deferred + trestle_gateway_sending) > 0
+          unless sum by (route) (rate(trestle_gateway_changes_total{status=~"sent|delivered"}[5m])) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The gateway has {{ $labels.route }} to send, and none has reached a block for ten minutes."
+          runbook: docs/runbooks/alerts.md#gatewaypaymentswaiting
+      - alert: GatewayFloatLow
+        expr: trestle_gateway_balance_dollars{account="treasury",ledger="brindle"} < ignoring (account, ledger) trestle_gateway_float_dollars / 4
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Under a quarter of the float for instant payments is left."
+          runbook: docs/runbooks/alerts.md#gatewayfloatlow
+      - alert: GatewayLowOnCoin
+        expr: predict_linear(trestle_gateway_coin_wei[1h], 24 * 3600) <= 0 or trestle_gateway_coin_wei < 1e16
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The gateway's {{ $labels.account }} is out of coin on {{ $labels.ledger }}, or will be in a day."
+          runbook: docs/runbooks/alerts.md#gatewaylowoncoin
+      - alert: GatewayWebhookBehind
+        expr: max by (webhook) (trestle_gateway_webhook_lag_seconds) > 300
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The gateway's receiver {{ $labels.webhook }} is over five minutes behind."
+          runbook: docs/runbooks/alerts.md#gatewaywebhookbehind

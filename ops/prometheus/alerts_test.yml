@@ -197,3 +197,47 @@ tests:
           - { labels: '{alertname="ReplacementProposed"}', value: 1 }
           - { labels: '{alertname="BridgeMoving"}', value: 1 }
           - { labels: '{alertname="CapNearlySpent"}', value: 1 }
+
+  - name: a busy gateway, through a change of leader, wakes nobody
+    interval: 30s
+    input_series:
+      - { series: 'trestle_gateway_needs_recovery', values: "0x40" }
+      - { series: 'trestle_gateway_leader{instance="a"}', values: "1x9 stale" }
+      - { series: 'trestle_gateway_leader{instance="b"}', values: "0x10 1x29" }
+      - { series: 'trestle_gateway_oldest_queued_seconds', values: "1x9 20 1x29" }
+      - { series: 'trestle_gateway_deferred', values: "3x40" }
+      - { series: 'trestle_gateway_sending', values: "9000x40" }
+      - { series: 'trestle_gateway_changes_total{status="sent"}', values: "0+9000x40" }
+      - { series: 'trestle_gateway_treasury_stalled', values: "0x9 1 0x29" }
+      - { series: 'trestle_gateway_balance_dollars{account="treasury",ledger="brindle"}', values: "500x40" }
+      - { series: 'trestle_gateway_float_dollars', values: "1000x40" }
+      - { series: 'trestle_gateway_coin_wei', values: "1e20-1e14x40" }
+      - { series: 'trestle_gateway_webhook_lag_seconds', values: "2x40" }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[20m])', eval_time: 20m, exp_samples: [] }
+
+  - name: a gateway in every kind of trouble
+    interval: 30s
+    input_series:
+      - { series: 'trestle_gateway_needs_recovery', values: "1x40" }
+      - { series: 'trestle_gateway_leader', values: "0x40" }
+      - { series: 'trestle_gateway_oldest_queued_seconds', values: "0+30x40" }
+      - { series: 'trestle_gateway_deferred', values: "0x40" }
+      - { series: 'trestle_gateway_sending', values: "5x40" }
+      - { series: 'trestle_gateway_treasury_stalled', values: "1x40" }
+      - { series: 'trestle_gateway_balance_dollars{account="treasury",ledger="brindle"}', values: "200x40" }
+      - { series: 'trestle_gateway_float_dollars', values: "1000x40" }
+      - { series: 'trestle_gateway_coin_wei', values: "1e20-1e18x40" }
+      - { series: 'trestle_gateway_webhook_lag_seconds', values: "0+30x40" }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="GatewayNeedsRecovery"}', value: 1 }
+          - { labels: '{alertname="GatewayHasNoLeader"}', value: 1 }
+          - { labels: '{alertname="GatewayQueueStuck"}', value: 1 }
+          - { labels: '{alertname="GatewayCannotSend"}', value: 1 }
+          - { labels: '{alertname="GatewayPaymentsWaiting"}', value: 1 }
+          - { labels: '{alertname="GatewayFloatLow"}', value: 1 }
+          - { labels: '{alertname="GatewayLowOnCoin"}', value: 1 }
+          - { labels: '{alertname="GatewayWebhookBehind"}', value: 1 }

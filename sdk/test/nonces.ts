@@ -369,10 +369,10 @@ await play({
     })
   },
 
-  // The dollar seems to have no EIP-3009, so each payment needs an approval. No transaction may revert.
+  // The dollar seems to have no EIP-3009, so each payment needs an allowance. One approval serves all, and no transaction may revert.
   async 'batches and approvals at once'() {
     const plain = through(withoutEip3009)
-    await expectCost({ dollars: 9, transactions: 12 }, () =>
+    await expectCost({ dollars: 9, transactions: 7 }, () =>
       Promise.all([
         ...ordersOf('approved', 3).map((order) => sendBy(plain, order)),
         ...['a', 'b', 'c'].map((name) => sendBatch(plain, { account, orders: ordersOf(name, 2) })),

@@ -88,6 +88,7 @@ func (w *world) play(token *keys.PKCS11) {
 		{"late signers", w.replaceTwoSigners},
 		{"pause and resume", w.pause},
 		{"audit", w.audit},
+		{"a gateway", w.payThroughAGateway},
 		{"metrics", w.checkMetrics},
 		{"secrets", func() { w.checkSecrets(token) }},
 	})

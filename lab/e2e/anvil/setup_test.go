@@ -164,7 +164,7 @@ func (w *world) shareDeployment() {
 func (p *party) config() string {
 	certificate := fmt.Sprintf("cert_file = %q\nkey_file = %q\n", p.certFile, p.keyFile)
 	text, tables, nodes := "deployment = 'deployment.toml'\n", p.keyTable, "[%s]\nurls = [%q]\n"
-	if p.command == "signer" || p.command == "api" {
+	if p.command == "signer" || p.command == "api" || p.command == "gateway" {
 		text += fmt.Sprintf("listen = %q\n", p.public)
 		tables += "[tls]\n" + certificate
 	}
@@ -181,7 +181,7 @@ func (p *party) config() string {
 	if p.command != "" {
 		tables += fmt.Sprintf("[ops]\nlisten = %q\nlog_level = 'DEBUG'\n[ops.tls]\n%s", p.ops, certificate)
 	}
-	if p.command == "api" { // Nothing answers there.
+	if p.command == "api" || p.command == "gateway" { // Nothing answers there.
 		p.write("password", "whsec_c2VjcmV0IG9mIHRoZSB3ZWJob29rIGhlcmUh")
 		tables += fmt.Sprintf("[[webhook]]\nname = 'app'\nurl = 'http://127.0.0.1:1/%s'\nsecret_file = 'password'\n", apiKey("webhook"))
 	}

@@ -1,0 +1,80 @@
+// Runs against the network and the gateway that sdk_test.go starts.
+import assert from 'node:assert/strict'
+import { once } from 'node:events'
+import { createServer, type RequestListener } from 'node:http'
+import type { AddressInfo } from 'node:net'
+import { type TestContext, test } from 'node:test'
+import { authorize, balance, burn, createTrestle, deposit, Gateway, gatewayOrder } from '@trestle/sdk'
+import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
+import { deployment, find, transport } from './network.ts'
+
+const [url, apiKey] = [find('gateway-1').url, process.env.API_KEY ?? '']
+const gateway = new Gateway({ urls: url, apiKey })
+const trestle = createTrestle({ deployment, ashgrove: transport('ashgrove'), brindle: transport('brindle') })
+const stranger = () => privateKeyToAccount(generatePrivateKey())
+
+async function serve(t: TestContext, listener: RequestListener): Promise<string> {
+  const server = createServer(listener).listen(0, '127.0.0.1')
+  t.after(() => server.close().closeAllConnections())
+  await once(server, 'listening')
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`
+}
+
+test("a gateway's client", { concurrency: true }, async (t) => {
+  await Promise.all([
+    t.test('gets past replicas that hang, die, tear or shed a request, and pays once', async (t) => {
+      const faults: RequestListener[] = [
+        () => {},
+        (request) => request.socket.destroy(),
+        (_, response) => response.end('{"id":'),
+        (_, response) => response.writeHead(502).end('<html>'),
+        (_, response) => response.writeHead(429).end(),
+      ]
+      const urls = [...(await Promise.all(faults.map((fault) => serve(t, fault)))), url]
+      const request = { idempotency_key: 'once', recipient: stranger().address, amount: '2.50' }
+      const { id } = await new Gateway({ urls, apiKey, attemptTimeout: 2000 }).create(request)
+      assert.equal((await gateway.create(request)).id, id)
+      assert.equal((await gateway.wait(id)).status, 'succeeded')
+      assert.equal((await balance(trestle, { direction: 'payouts', address: request.recipient })).amount, '2.5')
+      assert.equal((await gateway.list({ idempotency_key: 'once' })).payments[0]?.id, id)
+      assert.ok((await gateway.events()).some(({ payment }) => payment.id === id && payment.status === 'succeeded'))
+      await assert.rejects(gateway.cancel(id), { name: 'GatewayError', code: 'not_cancellable' })
+      await assert.rejects(gateway.create({ ...request, amount: '3' }), { status: 409, code: 'idempotency_conflict' })
+      await assert.rejects(gateway.create({ ...request, idempotency_key: undefined as never }), { field: 'idempotency_key' })
+    }),
+
+    t.test('does not call an unanswered request refused', async (t) => {
+      const impatient = new AbortController()
+      const silent = new Gateway({ urls: await serve(t, () => impatient.abort()), apiKey })
+      await assert.rejects(silent.create({ idempotency_key: 'lost' }, impatient), { name: 'NoAnswerError' })
+    }),
+
+    t.test('gives each of many payments its own result', async () => {
+      const [recipient, amounts] = [stranger().address, Array.from({ length: 205 }, (_, i) => (i === 202 ? 'ten' : `1.${i}1`))]
+      const results = await gateway.createMany(amounts.map((amount) => ({ idempotency_key: amount, recipient, amount })))
+      const expected = amounts.map((amount) => (amount === 'ten' ? 'amount' : amount))
+      assert.deepEqual(
+        results.map(({ payment, error }) => payment?.amount ?? error?.field),
+        expected,
+      )
+    }),
+
+    t.test("has a customer's orders sponsored in both directions", async () => {
+      const account = stranger()
+      const terms = { to: account.address, amount: '30' }
+      const gift = await gateway.create({ idempotency_key: 'gift', recipient: terms.to, amount: '30', speed: 'instant' })
+      await gateway.wait(gift.id)
+      for (const order of [
+        burn({ ...terms, numbered: { series: 'window', number: 1 } }),
+        deposit({ ...terms, reference: 'back', lifetime: 1800 }),
+      ]) {
+        const signed = gatewayOrder(await authorize(trestle, { account, order }))
+        const { status, sender } = await gateway.wait(
+          (await gateway.create({ idempotency_key: order.direction, order: signed })).id,
+        )
+        assert.deepEqual([status, sender], ['succeeded', account.address.toLowerCase()])
+      }
+      assert.equal((await balance(trestle, { direction: 'payouts', address: account.address })).amount, '30')
+    }),
+  ])
+})
