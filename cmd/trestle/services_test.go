@@ -64,6 +64,14 @@ func TestTheManualsConfigurationsLoadAndMistakesAreNamed(t *testing.T) {
 			func(path string) error { _, err := signer.LoadConfig(path); return err },
 			[]mistake{{`"2m"`, `"0s"`, "max_head_age"}, {`"ws://`, `"ws://spare", "ws://`, "exactly one"}},
 		},
+		"gateway": {
+			func(path string) error { _, err := gateway.LoadConfig(path); return err },
+			[]mistake{
+				{`"cancel"`, `"write"`, "api_key 1: its scopes"}, {`sha256 = "`, `sha256 = "trestle_`, "not the secret"}, {`"24h"`, `"0s"`, "retention"},
+				{`"100000"`, "100000", "in quotes"}, {`"10000"`, "10_000", "in quotes"}, {`"1000000"`, "1000000", "in quotes"},
+				{`"100000"`, `"100,000"`, "not an amount"}, {"https://app.example/screen", "app", "[screening]"}, {"https://app.example/events", "app", "webhook 1"},
+			},
+		},
 		"coordinator": {
 			func(path string) error { _, err := coordinator.LoadConfig(path); return err },
 			[]mistake{{"= 500", "= 0", "[ashgrove] must be positive"}},

@@ -38,6 +38,7 @@ func TestAMalformedRequestNamesItsFieldAndStoresNothing(t *testing.T) {
 		"amount": {
 			with(`"amount": "500"`), paying(bob.Hex(), "5"), paying(bob.Hex(), "null"), paying(bob.Hex(), `"0"`), paying(bob.Hex(), `"-5"`),
 			paying(bob.Hex(), `"1,000"`), paying(bob.Hex(), `"1.0000001"`), paying(bob.Hex(), `"1099512"`),
+			paying(bob.Hex(), `"1000.01", "speed": "instant"`),
 		},
 		"recipient": {
 			"{}", "null", paying(strings.Replace(bob.Hex(), "aA", "AA", 1), `"5"`), paying(bob.Hex()[:41], `"5"`),

@@ -149,6 +149,8 @@ func (s *Server) admit(caller *APIKey, r payments.Request, now time.Time) *refus
 		return invalid("recipient", "%v", err)
 	case r.Speed == payments.Instant && s.Float == 0:
 		return invalid("speed", "this gateway keeps no float, so it makes no instant payments")
+	case r.Speed == payments.Instant && r.Amount > s.Float: // It would wait for ever, and so would all behind it.
+		return invalid("amount", "an instant payment may be at most the float, which is %s", s.Float)
 	case caller.MaxAmount != 0 && r.Amount > caller.MaxAmount:
 		return refuse(payments.LimitExceeded, "amount", "the API key %q may pay at most %s at once", caller.Name, caller.MaxAmount)
 	}
