@@ -13,6 +13,9 @@ import (
 	"trestle.example/trestle/internal/tooltest"
 )
 
+// GatewaySettings are those of docs/runbooks/gateway-database.md.
+var GatewaySettings = []string{"shared_buffers=1GB", "max_wal_size=4GB", "wal_compression=lz4", "autovacuum_naptime=10s"}
+
 // Server is a PostgreSQL server that one test has to itself.
 type Server struct {
 	*pgserver.Server
@@ -27,8 +30,11 @@ func NewServer(t testing.TB, settings ...string) *Server {
 
 // NewPair starts a primary and its synchronous standby, as docs/runbooks/gateway-database.md says, and returns a URL that names both.
 func NewPair(t testing.TB, settings ...string) (primary, standby *Server, location string) {
-	primary = NewServer(t, append([]string{"synchronous_standby_names=standby"}, settings...)...)
+	primary = NewServer(t, settings...)
 	standby = newServer(t, func(s *pgserver.Server) error { return s.Follow(primary.Server) }, settings)
+	primary.check(primary.Run("psql", primary.URL("postgres"), "-c", "ALTER SYSTEM SET synchronous_standby_names = 'standby'", "-c", "SELECT pg_reload_conf()"))
+	primary.check(primary.Run("psql", primary.URL("postgres"), "-c", "SET statement_timeout = '3min'", "-c", `DO $$ BEGIN
+		WHILE NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync') LOOP PERFORM pg_sleep(0.02), pg_stat_clear_snapshot(); END LOOP; END $$`))
 	return primary, standby, fmt.Sprintf("%s,%s", primary.URL("postgres"), standby.Folder)
 }
 

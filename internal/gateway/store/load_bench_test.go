@@ -20,7 +20,7 @@ import (
 // BenchmarkLoad sends payments on a fixed schedule, one to a call, while a leader seals them and records three changes of each.
 // Half are signed orders, and all have a UUID and a reference. An operation is a payment, so give a count such as -benchtime 180000x.
 func BenchmarkLoad(b *testing.B) {
-	settings := []string{"shared_buffers=1GB", "max_wal_size=4GB", "wal_compression=lz4", "autovacuum_naptime=10s"}
+	settings := databasetest.GatewaySettings
 	for _, rate := range []int{600, 3_000} {
 		b.Run(fmt.Sprint("sqlite-", rate), func(b *testing.B) { playLoad(b, rate, time.Hour, filepath.Join(b.TempDir(), "gateway.db")) })
 	}
