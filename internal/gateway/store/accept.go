@@ -9,15 +9,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/client/payments"
-	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/protocol"
-)
-
-const (
-	// fullGroup is the number of submissions at which a commit takes no further call.
-	fullGroup = 1_000
-	// groupEvery spaces a busy replica's commits, each of which costs as much as dozens of payments.
-	groupEvery = 8 * time.Millisecond
 )
 
 // Spending is what an API key has had accepted in one day, in UTC. A payment counts even if it later fails or is cancelled.
@@ -43,12 +35,6 @@ type Acceptance struct {
 	IsRepeat bool
 	// Err is ErrConflict, ErrReferenceInUse, ErrLimit or the submission's Refusal. Nothing has been stored for it.
 	Err error
-}
-
-// arrival is a call of Accept that waits for a commit.
-type arrival struct {
-	candidates []*candidate
-	done       chan error
 }
 
 // candidate is a submission, with all that can be worked out before the lock is taken.
@@ -83,49 +69,6 @@ func (s *Store) Accept(ctx context.Context, submissions []Submission) ([]Accepta
 	}
 }
 
-func (s *Store) acceptGroups(ctx context.Context) {
-	for {
-		select {
-		case first := <-s.arrivals:
-			next := time.Now().Add(groupEvery)
-			if calls, size := s.acceptGroup(ctx, first); calls > 1 && size < fullGroup {
-				service.Sleep(ctx, time.Until(next))
-			}
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// acceptGroup commits a call, and all those that arrive before it has the lock.
-func (s *Store) acceptGroup(ctx context.Context, first *arrival) (calls, size int) {
-	group, candidates := []*arrival{first}, first.candidates
-	err := s.write(ctx, func(t *session) error {
-		for hasMore := true; hasMore && len(candidates) < fullGroup; {
-			select {
-			case next := <-s.arrivals:
-				group, candidates = append(group, next), append(candidates, next.candidates...)
-			default:
-				hasMore = false
-			}
-		}
-		return t.accept(candidates)
-	})
-	// Those who waited through a failure share it. Otherwise each would wait for a timeout of its own.
-	for hasMore := err != nil; hasMore; {
-		select {
-		case next := <-s.arrivals:
-			group = append(group, next)
-		default:
-			hasMore = false
-		}
-	}
-	for _, call := range group {
-		call.done <- err
-	}
-	return len(group), len(candidates)
-}
-
 func (t *session) accept(candidates []*candidate) error {
 	if err := t.state.checkFresh(); err != nil {
 		return err
@@ -139,7 +82,6 @@ func (t *session) accept(candidates []*candidate) error {
 		return err
 	}
 	var rows []row
-	var repeats []*candidate
 	for _, c := range candidates {
 		if len(made[c.likeness()]) > 0 { // It is a retry, of a request that the database has lost.
 			c.Refusal, c.Daily = nil, Spending{}
@@ -148,7 +90,7 @@ func (t *session) accept(candidates []*candidate) error {
 		holder, isHeld := holders[c.claim]
 		switch {
 		case isKnown && isSame(earlier, c.Payment):
-			c.Payment, repeats = earlier, append(repeats, c)
+			c.Payment, c.answer.IsRepeat = earlier, true
 		case isKnown:
 			c.answer.Err = ErrConflict
 		case c.Refusal != nil:
@@ -161,13 +103,6 @@ func (t *session) accept(candidates []*candidate) error {
 				known[c.ID], holders[c.claim] = c.Payment, c.ID
 			}
 		}
-	}
-	described, err := t.describe(mapped(repeats, func(c *candidate) Payment { return c.Payment }))
-	if err != nil {
-		return err
-	}
-	for i, c := range repeats {
-		c.answer = Acceptance{Payment: described[i], IsRepeat: true}
 	}
 	return t.insert("gateway_payments", rows, "")
 }

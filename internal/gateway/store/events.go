@@ -48,7 +48,7 @@ func (s *Store) Events(ctx context.Context, after int64, limit int) ([]payments.
 			if !isMember || e.Status == payments.Queued {
 				ref = s.claimOf(stored[i]).ref
 			}
-			t.showsUnpaid = t.showsUnpaid || stageOf(e.Status).isUnpaid()
+			t.needsConfirming = t.needsConfirming || !stageOf(e.Status).isOnLedger()
 			shown[i] = payments.Event{Number: e.number, Created: timeOf(e.created), Payment: s.present(stored[i], ref, e.Progress)}
 		}
 		return shown, nil

@@ -2,7 +2,11 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -114,6 +118,44 @@ func TestNoTransactionLeavesAnythingOnItsConnection(t *testing.T) {
 	f.equal(ok(f.Risks(t.Context())), []string{"PostgreSQL has fsync = off, so a power cut can lose acknowledged payments"})
 }
 
+// The log's own writer is held back, so a commit that nobody waited for is lost with the server's memory.
+func TestACrashOfPostgresLosesNothingThatWasAcknowledged(t *testing.T) {
+	t.Parallel()
+	server := databasetest.NewServer(t, "fsync=off", "synchronous_commit=off", "wal_writer_delay=10s")
+	var count atomic.Int64
+	var acknowledged [40][]Submission
+	var clients sync.WaitGroup
+	replicas := []*fixture{replicaOf(t, server.URL("postgres")), replicaOf(t, server.URL("postgres"))}
+	paying, stop := context.WithCancel(t.Context())
+	defer stop()
+	for i := range acknowledged {
+		clients.Go(func() {
+			for n := 0; paying.Err() == nil; n++ {
+				if key := fmt.Sprint(i, "-", n); replicas[i%2].tryDeposit(key)() == nil {
+					acknowledged[i] = append(acknowledged[i], deposit(key))
+					count.Add(1)
+				}
+			}
+		})
+	}
+	f := replicas[0]
+	f.eventually(func() error {
+		if count.Load() < 400 {
+			return errors.New("too few payments are acknowledged")
+		}
+		return nil
+	})
+	server.Crash()
+	stop()
+	clients.Wait()
+	server.Start("fsync=off")
+	f.eventually(func() error {
+		answers, err := f.Accept(t.Context(), slices.Concat(acknowledged[:]...))
+		f.equal(slices.IndexFunc(answers, func(a Acceptance) bool { return !a.IsRepeat }), -1)
+		return err
+	})
+}
+
 // interruptCommit ends a write while it waits for the standby.
 func (f *fixture) interruptCommit(write func() error) {
 	failed := make(chan error)
@@ -141,6 +183,7 @@ func TestNothingIsAcknowledgedBeforeTheStandbyHasIt(t *testing.T) {
 		return ctx
 	}
 	f.equal(errOf(f.Get(brief(), IDOf("1"))) != nil, true)
+	f.equal(errOf(f.Get(brief(), IDOf("2"))) != nil, true)
 	f.equal(errOf(f.Events(brief(), 0, 1)) != nil, true)
 	f.equal(errOf(f.Accept(brief(), []Submission{deposit("2")})) != nil, true)
 
@@ -150,6 +193,10 @@ func TestNothingIsAcknowledgedBeforeTheStandbyHasIt(t *testing.T) {
 	f.equal(f.tryDeposit("3")() != nil, true)
 	f.is(standby.Promote(), nil)
 	f.eventually(f.tryDeposit("3"))
-	f.eventually(func() error { return errOf(f.Backlog(t.Context())) })
-	f.equal(f.seal(Deposits, 10).seqs(), []int64{2, 3})
+	var queue []Payment
+	f.eventually(func() (err error) { // Each connection to the old primary fails once.
+		queue, err = f.term.Queued(t.Context(), Deposits, 10)
+		return err
+	})
+	f.equal(seqsOf(queue), []int64{2, 3})
 }

@@ -48,7 +48,7 @@ func (h *holder) write(ctx context.Context, do func(*session) error) error {
 		return do(t)
 	})
 	if err == nil {
-		h.writes.Store(held.Writes)
+		raise(&h.writes, held.Writes)
 	}
 	return err
 }

@@ -31,6 +31,10 @@ func BenchmarkLoad(b *testing.B) {
 			b.ReportMetric(float64(server.Crash().Microseconds())/float64(b.N), "server-µs/op")
 		})
 	}
+	b.Run("slow-disk-3000", func(b *testing.B) { // Each sync takes 20 ms longer.
+		location := databasetest.NewServer(b, append([]string{"commit_delay=20000", "commit_siblings=0"}, settings...)...).URL("postgres")
+		playLoad(b, 3_000, time.Hour, location, location)
+	})
 	b.Run("large-3000", func(b *testing.B) {
 		location := databasetest.NewServer(b, settings...).URL("postgres")
 		replicaOf(b, location).fillIndexes(min(200*b.N, 20_000_000))

@@ -38,9 +38,10 @@ var statuses = [...]payments.Status{
 
 func stageOf(status payments.Status) stage { return stage(max(slices.Index(statuses[:], status), 0)) }
 
-func (s stage) isQueued() bool { return s == queued || s == deferred }
-func (s stage) isUnpaid() bool { return s == failed || s == cancelled }
-func (s stage) hasEnded() bool { return statuses[s].Ended() }
+func (s stage) isQueued() bool   { return s == queued || s == deferred }
+func (s stage) isUnpaid() bool   { return s == failed || s == cancelled }
+func (s stage) isOnLedger() bool { return sent <= s && s <= voided }
+func (s stage) hasEnded() bool   { return statuses[s].Ended() }
 
 // slot says where one payment is.
 type slot struct {

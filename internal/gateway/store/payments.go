@@ -108,6 +108,7 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 	var judged []int64
 	batched := map[int64]map[int64]bool{}
 	for _, p := range stored {
+		t.needsConfirming = t.needsConfirming || !t.slot(p.Seq).stage.isOnLedger()
 		if at := t.slot(p.Seq); at.stage == deferred || at.stage == failed {
 			judged = append(judged, p.Seq)
 		} else if batched[at.batch] != nil {
@@ -137,7 +138,6 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 			return t.store.present(p, member.Ref, member.Progress)
 		}
 		at := t.slot(p.Seq).stage
-		t.showsUnpaid = t.showsUnpaid || at.isUnpaid()
 		progress := payments.Progress{Status: statuses[at], Reason: reasons[p.Seq]}
 		if at == queued {
 			progress.Reason = t.state.Routes[p.Route].Waiting

@@ -5,6 +5,8 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -18,9 +20,13 @@ const (
 	configure = `SELECT set_config('enable_seqscan', 'off', true), set_config('enable_bitmapscan', 'off', true),
 		set_config('jit', 'off', true), set_config('idle_in_transaction_session_timeout', '10s', true)`
 
-	takeLock = configure + `, set_config('lock_timeout', '250ms', true),
-		CASE WHEN current_setting('synchronous_commit') <> 'remote_apply' THEN set_config('synchronous_commit', 'on', true) END,
+	takeLock = configure + `, set_config('lock_timeout', '250ms', true), set_config('synchronous_commit', 'off', true),
 		pg_advisory_xact_lock(1953654131, 1)`
+
+	// confirm adds an empty record to the log. The transaction's commit then waits until the disk and the synchronous standby
+	// have that record, and with it every commit that is visible now.
+	confirm = configure + `, pg_logical_emit_message(true, 'trestle', ''),
+		CASE WHEN current_setting('synchronous_commit') <> 'remote_apply' THEN set_config('synchronous_commit', 'on', true) END`
 
 	// evictFrozen ends the session that holds the lock, if it has been waiting for its client. No timeout of the server covers
 	// a client that froze halfway through sending a statement or receiving its rows.
@@ -44,8 +50,8 @@ type session struct {
 	now          int64
 	state        state
 	pages        map[int64]*page // those that it has read
-	// showsUnpaid means that its answer says of some payment that it will never be made.
-	showsUnpaid bool
+	// needsConfirming means that a read shows something that no ledger does, and that a crash must not take back.
+	needsConfirming bool
 }
 
 // read runs queries on one snapshot.
@@ -64,17 +70,13 @@ func (s *Store) read(ctx context.Context, do func(*session) error) error {
 	if t.version < committed {
 		return fmt.Errorf("%w: %s", ErrStale, wentBack)
 	}
-	if err := do(t); err != nil || !t.showsUnpaid || t.version <= s.version.Load() {
+	if err := do(t); err != nil || !t.needsConfirming || !s.db.IsPostgres {
 		return err
 	}
-	// SECURITY: if a failover lost that verdict, the payment could still be made. A later commit proves that the standby has it.
-	t.rollback()
-	return s.write(ctx, func(later *session) error {
-		if later.version < t.version {
-			return errors.New("the database has lost what was just read")
-		}
-		return nil
-	})
+	if err := t.exec(confirm); err != nil {
+		return err
+	}
+	return t.tx.Commit()
 }
 
 func reading[T any](ctx context.Context, s *Store, do func(*session) (T, error)) (result T, err error) {
@@ -86,9 +88,7 @@ func reading[T any](ctx context.Context, s *Store, do func(*session) (T, error))
 }
 
 // write runs do at most once, with no other write of any replica beside it, and commits the state and pages that it changed.
-//
-// SECURITY: it writes the state even if nothing changed. PostgreSQL can show a commit that has not reached the standby, if the
-// wait for that was interrupted. Only a later commit proves that what do has read will survive a failover.
+// It returns once they are durable, and so is all that do has read.
 func (s *Store) write(ctx context.Context, do func(*session) error) error {
 	var isEmpty, isOld bool
 	err := s.locked(ctx, func(t *session) error {
@@ -120,10 +120,11 @@ func (s *Store) locked(ctx context.Context, do func(*session) error) error {
 	defer cancel()
 	select {
 	case s.writing <- struct{}{}:
-		defer func() { <-s.writing }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	admitNext := sync.OnceFunc(func() { <-s.writing })
+	defer admitNext()
 	t, err := s.lock(ctx)
 	if err != nil {
 		return err
@@ -132,11 +133,25 @@ func (s *Store) locked(ctx context.Context, do func(*session) error) error {
 	if err := do(t); err != nil {
 		return err
 	}
+	if s.db.IsPostgres {
+		// The lock is freed before the wait for the disk, so that writes share that wait instead of queuing for one each.
+		// SECURITY: chaining keeps both transactions in one session, so no crash or failover can come between them unnoticed.
+		if err := t.exec("COMMIT AND CHAIN; " + confirm); err != nil {
+			return fmt.Errorf("commit: %w", err)
+		}
+		admitNext()
+	}
 	if err := t.tx.Commit(); err != nil {
 		return fmt.Errorf("commit: %w", err)
 	}
-	s.version.Store(max(t.version, s.version.Load()))
+	raise(&s.version, t.version)
 	return nil
+}
+
+func raise(highest *atomic.Int64, to int64) {
+	for old := highest.Load(); old < to && !highest.CompareAndSwap(old, to); {
+		old = highest.Load()
+	}
 }
 
 func (s *Store) lock(ctx context.Context) (*session, error) {

@@ -14,7 +14,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-const readConnections = 8
+const readConnections, writeConnections = 8, 12
 
 // The errors that callers act on. After any other error from a write, the write may or may not have been committed.
 var (
@@ -38,7 +38,7 @@ type Store struct {
 
 	// writing admits one write of this process at a time, in order of arrival.
 	writing chan struct{}
-	// version is that of this process's last commit. A database with a lower one has lost data.
+	// version is that of this process's last durable commit. A database with a lower one has lost data.
 	version atomic.Int64
 
 	arrivals chan *arrival
@@ -49,7 +49,7 @@ type Store struct {
 
 // Open opens the database at a path or a PostgreSQL URL, and creates its tables if needed.
 func Open(ctx context.Context, location string, deployment protocol.Deployment, treasury common.Address) (*Store, error) {
-	db, err := database.Open(withDefaults(location), database.Options{IsDurable: true, Readers: readConnections})
+	db, err := database.Open(withDefaults(location), database.Options{IsDurable: true, Readers: readConnections, Writers: writeConnections})
 	if err != nil {
 		return nil, fmt.Errorf("open the gateway's database: %w", err)
 	}
