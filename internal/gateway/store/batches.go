@@ -21,7 +21,7 @@ func (term *Term) Seal(ctx context.Context, batches []Batch, verdicts []Verdict)
 		seqs = append(seqs, sealed[i].seqs()...)
 	}
 	err := term.write(ctx, func(t *session) error {
-		if err := cmp.Or(t.state.checkFresh(), t.checkHistory(term.newest.Load()), t.loadSlots(seqs...)); err != nil {
+		if err := cmp.Or(t.state.checkFresh(), term.checkHistory(t), t.loadSlots(seqs...)); err != nil {
 			return err
 		}
 		for i := range sealed {

@@ -89,6 +89,7 @@ func TestALeaderCannotActOnWhatARestoreHasLost(t *testing.T) {
 				other.deposits(n, n)
 			}
 			f.is(f.trySeal(planned), ErrNotLeader)
+			f.is(f.term.Renew(t.Context()), ErrNotLeader)
 		}
 	})
 }
@@ -152,6 +153,7 @@ func TestACrashOfPostgresLosesNothingThatWasAcknowledged(t *testing.T) {
 	f.eventually(func() error {
 		answers, err := f.Accept(t.Context(), slices.Concat(acknowledged[:]...))
 		f.equal(slices.IndexFunc(answers, func(a Acceptance) bool { return !a.IsRepeat }), -1)
+		f.equal(errors.Is(err, ErrStale), false)
 		return err
 	})
 }

@@ -97,7 +97,7 @@ func (term *Term) Adopt(ctx context.Context, queued []Payment) (sealed []Batch, 
 	}
 	err = term.write(ctx, func(t *session) error {
 		found, err := lookalikes(t, queued...)
-		if err = cmp.Or(err, t.state.checkFresh(), t.checkHistory(term.newest.Load()), t.loadSlots(seqsOf(queued)...)); err != nil {
+		if err = cmp.Or(err, t.state.checkFresh(), term.checkHistory(t), t.loadSlots(seqsOf(queued)...)); err != nil {
 			return err
 		}
 		sealed, rest = t.store.match(queued, found)

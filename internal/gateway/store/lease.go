@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -71,12 +72,11 @@ const dispatching = "dispatch"
 // Term is one replica's time as the leader. Once another has begun, its methods return ErrNotLeader. It is safe for concurrent use.
 type Term struct {
 	holder
-	// newest was the last payment when the term last read a queue.
-	newest atomic.Pointer[mark]
+
+	// heads has what Queued last returned for each route, so that a payment that waits is read once.
+	heads [len(Routes)]atomic.Pointer[queueHead]
 	// hasFound says whether gateway_found had rows at that time.
 	hasFound atomic.Bool
-	// heads has what Queued last returned for each route, so that a payment that waits is read once.
-	heads [len(Routes)]atomic.Pointer[[]Payment]
 }
 
 // Lease begins a term. It returns ErrNotLeader while another term's lease lasts, by the database's clock.
@@ -88,15 +88,32 @@ func (s *Store) Lease(ctx context.Context, replica string, life time.Duration) (
 	return term, nil
 }
 
+// queueHead is the result of reading a queue.
+type queueHead struct {
+	payments []Payment
+	newest   mark // of the whole database
+}
+
+// Renew makes the lease last for its whole life again. It returns ErrNotLeader if the term is over.
+func (term *Term) Renew(ctx context.Context) error { return term.write(ctx, term.checkHistory) }
+
+func (term *Term) checkHistory(t *session) error {
+	return t.checkHistory(mapped(Routes[:], func(route Route) *queueHead { return term.heads[route].Load() })...)
+}
+
 // checkHistory ends a term that has read payments which the database has since lost.
 // SECURITY: their Seqs may now be those of other payments, which a batch that was planned before would be taken to pay.
-func (t *session) checkHistory(seen *mark) error {
-	if seen == nil || *seen == t.state.Newest {
+func (t *session) checkHistory(heads ...*queueHead) error {
+	heads = slices.DeleteFunc(heads, func(h *queueHead) bool { return h == nil || h.newest == t.state.Newest })
+	if len(heads) == 0 {
 		return nil
 	}
-	others, err := column[int64](t, "SELECT seq FROM gateway_payments WHERE seq = $1 AND created <> $2", seen.Seq, seen.Created)
-	if err == nil && (len(others) > 0 || t.state.Newest.Seq < seen.Seq) {
-		return fmt.Errorf("%w: the database has lost payments", ErrNotLeader)
+	stored, err := t.selectPayments("seq = ANY($1)", mapped(heads, func(h *queueHead) int64 { return h.newest.Seq }))
+	for _, h := range heads {
+		isAnother := func(p Payment) bool { return p.Seq == h.newest.Seq && p.Created.UnixMicro() != h.newest.Created }
+		if t.state.Newest.Seq < h.newest.Seq || slices.ContainsFunc(stored, isAnother) {
+			return fmt.Errorf("%w: the database has lost payments", ErrNotLeader)
+		}
 	}
 	return err
 }

@@ -72,20 +72,19 @@ func (term *Term) Queued(ctx context.Context, route Route, limit int) ([]Payment
 }
 
 func (term *Term) readQueue(ctx context.Context, route Route, limit int) (head []Payment, isAnyDue bool, err error) {
-	known, seen := cmp.Or(term.heads[route].Load(), new([]Payment)), term.newest.Load()
+	known := cmp.Or(term.heads[route].Load(), new(queueHead))
 	err = term.store.read(ctx, func(t *session) (err error) {
 		if t.state.Leases[dispatching].Token != term.token {
 			return ErrNotLeader
 		}
-		if err := t.checkHistory(seen); err != nil {
+		if err := t.checkHistory(known); err != nil {
 			return err
 		}
-		if head, err = t.head(route, limit, *known); err != nil {
+		if head, err = t.head(route, limit, known.payments); err != nil {
 			return err
 		}
-		term.newest.Store(new(t.state.Newest))
 		term.hasFound.Store(t.state.FoundAt != 0)
-		term.heads[route].Store(new(head))
+		term.heads[route].Store(&queueHead{head, t.state.Newest})
 		isAnyDue = t.state.NextDue != 0 && t.state.NextDue <= time.Now().UnixMicro()
 		return nil
 	})
