@@ -63,7 +63,7 @@ var configBuilders = map[Role]func(*wiring, Member) any{
 
 // dial returns the address at which client reaches one of server's ports.
 func (w *wiring) dial(client, server Member, port Port) string {
-	if !w.Linked {
+	if !w.Linked || w.isSparedLinks(server) {
 		return server.Address(port)
 	}
 	listen := net.JoinHostPort(loopback, strconv.Itoa(w.nextPort))

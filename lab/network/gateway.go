@@ -3,6 +3,7 @@ package network
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/gateway"
@@ -27,8 +28,16 @@ func companyMembers(s *scenario.Scenario) []Member {
 	return members
 }
 
-// GatewayURLs are where clients reach the replicas. In a linked network they lead through links, so a cut silences them too.
+// GatewayURLs are where clients reach the replicas. A cut silences those connections too.
 func (p *Plan) GatewayURLs() []string { return p.wire().gatewayURLs }
+
+// isSparedLinks tells whether a server is reached directly even in a linked network. The gateways and their database
+// answer thousands of round trips a second, so they get links only if the scenario will use them.
+func (w *wiring) isSparedLinks(server Member) bool {
+	return (server.Role == Gateway || server.Role == Database) && !slices.ContainsFunc(w.Scenario.Faults, func(f scenario.Fault) bool {
+		return (f.Do == scenario.Cut || f.Do == scenario.Slow) && (f.Hits(scenario.Gateway) || f.Hits(scenario.GatewayDB))
+	})
+}
 
 func (w *wiring) gatewayConfig(m Member) any {
 	config := gateway.DefaultConfig()
