@@ -8,7 +8,6 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/lab/scenario"
-	"trestle.example/trestle/protocol"
 )
 
 // These sizes are in bytes, as contracts/README.md gives them.
@@ -46,15 +45,26 @@ func (e *events) addQueued(q *bindings.VaultQueued) {
 	}
 }
 
+// A numbered reference is a marker (8), a series (18) and a number (6). window is the first reference of series zero.
+const numberAt = 26
+
+var window = common.Hash{0xff, 'T', 'r', 'e', 's', 't', 'l', 'e'}
+
+func refPlus(ref common.Hash, count uint64) common.Hash {
+	last := ref[common.HashLength-8:]
+	binary.BigEndian.PutUint64(last, bigEndian(last)+count)
+	return ref
+}
+
 // refIn reads the reference of payment i from the note of a Queued log.
 func refIn(note []byte, i, count int) common.Hash {
 	switch len(note) {
 	case runSize:
-		return protocol.RefPlus(common.Hash(note), uint64(i))
+		return refPlus(common.Hash(note), uint64(i))
 	case count * common.HashLength:
 		return common.Hash(note[i*common.HashLength:])
 	case count * ownerSize:
-		return protocol.Window.Ref(bigEndian(note[i*ownerSize+common.AddressLength:][:4]))
+		return refPlus(window, bigEndian(note[i*ownerSize+common.AddressLength:][:4]))
 	}
 	return common.Hash{}
 }
@@ -63,7 +73,7 @@ func refIn(note []byte, i, count int) common.Hash {
 func (e *events) addPaid(p *bindings.MinterPaid) {
 	count := len(p.Payments) / paymentSize
 	for i := range count {
-		item, ref := p.Payments[i*paymentSize:][:paymentSize], protocol.RefPlus(p.FirstRef, uint64(i))
+		item, ref := p.Payments[i*paymentSize:][:paymentSize], refPlus(p.FirstRef, uint64(i))
 		if len(p.Texts) > 0 {
 			ref = refIn(p.Texts, i, count)
 		}
@@ -73,12 +83,10 @@ func (e *events) addPaid(p *bindings.MinterPaid) {
 
 // addPayment keeps a payment if only the gateway can have sent it.
 func (e *events) addPayment(o order, ref common.Hash, at place) {
-	series, number, isNumbered := protocol.SplitRef(ref)
 	if o.owner != scenario.Treasury {
-		if o.kind != burn || !isNumbered || series != protocol.Window {
+		if o.number = bigEndian(ref[numberAt:]); o.kind != burn || ref != refPlus(window, o.number) {
 			return
 		}
-		o.number = number
 	}
 	e.payments = append(e.payments, payment{order: o, ref: ref, place: at, tx: e.tx})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -24,16 +25,18 @@ import (
 const (
 	// acceptPatience is how long a client waits for one replica to acknowledge.
 	acceptPatience = 2 * time.Second
-	orderLife      = time.Hour
+	// orderLife is how long an order outlasts the run.
+	orderLife = time.Hour
 )
 
 // company is the load that goes through the gateway: one HTTP request for each transfer.
 type company struct {
-	schedule *scenario.Schedule
-	replicas *replicas
-	windows  *windows
-	requests []request     // in order of time
-	answered chan struct{} // is closed once every request and every copy has been
+	schedule    *scenario.Schedule
+	replicas    *replicas
+	windows     *windows
+	validBefore time.Time     // of every order
+	requests    []request     // in order of time
+	answered    chan struct{} // is closed once every request and every copy has been
 
 	mu           sync.Mutex // guards what changes in the requests, too
 	acknowledged int
@@ -43,8 +46,9 @@ type company struct {
 // request is one transfer, and what has become of it.
 type request struct {
 	*scenario.Transfer
-	chain protocol.Side
-	index int // in that ledger's schedule
+	chain     protocol.Side
+	index     int                // in that ledger's schedule
+	signature protocol.Signature // of a burn
 
 	sentAt, acceptedAt time.Duration
 	attempts           int
@@ -72,7 +76,28 @@ func newCompany(schedule *scenario.Schedule, urls []string, apiKey string) *comp
 	for i, p := range order {
 		c.requests[i] = request{Transfer: p.Transfer, chain: p.chain, index: p.index}
 	}
+	c.validBefore = time.Now().Add(schedule.Scenario.Duration.Duration + schedule.Scenario.Drain.Duration + orderLife)
+	c.signAll()
 	return c
+}
+
+// signAll signs the burns on every core before the clock starts, so that the run does not pay for it.
+func (c *company) signAll() {
+	var signers sync.WaitGroup
+	for part := range slices.Chunk(c.requests, len(c.requests)/runtime.GOMAXPROCS(0)+1) {
+		signers.Go(func() {
+			for i := range part {
+				if r := &part[i]; r.chain == protocol.Brindle {
+					raw, err := crypto.Sign(c.order(r).Digest(genesis.Deployment).Bytes(), r.Sender.Key())
+					if err != nil {
+						panic(err) // the digest and the key are ours
+					}
+					r.signature = protocol.NewSignature([crypto.SignatureLength]byte(raw))
+				}
+			}
+		})
+	}
+	signers.Wait()
 }
 
 // run sends each request when it is due, and returns once all are answered or ctx has ended.
@@ -87,7 +112,7 @@ func (c *company) run(ctx context.Context, start time.Time) {
 			if r.chain == protocol.Brindle && !c.windows.await(ctx, numbered{r.Sender, r.Number}) {
 				return
 			}
-			body := r.body()
+			body := c.body(r)
 			if r.Repeated {
 				clients.Go(func() {
 					if service.Sleep(ctx, r.RepeatAfter) {
@@ -110,13 +135,13 @@ func (c *company) change(apply func()) {
 	apply()
 }
 
-func (r *request) body() []byte {
+func (c *company) body(r *request) []byte {
 	asked := payments.Request{Recipient: r.To, Amount: protocol.Amount(r.Amount)}
 	if r.Instant {
 		asked.Speed = payments.Instant
 	}
 	if r.chain == protocol.Brindle {
-		asked = payments.Request{Order: r.sign()}
+		asked = payments.Request{Order: c.order(r)}
 	}
 	body, err := json.Marshal(asked)
 	if err != nil {
@@ -125,18 +150,11 @@ func (r *request) body() []byte {
 	return body
 }
 
-func (r *request) sign() *client.Authorization {
-	order := &client.Authorization{
+func (c *company) order(r *request) *client.Authorization {
+	return &client.Authorization{
 		Order: client.NumberedBurn(r.To, protocol.Amount(r.Amount), transfer.WindowSeries, r.Number),
-		From:  r.From, ValidBefore: uint64(time.Now().Add(orderLife).Unix()), Bridge: genesis.Deployment.Brindle.Bridge,
+		From:  r.From, ValidBefore: uint64(c.validBefore.Unix()), Bridge: genesis.Deployment.Brindle.Bridge, Signature: r.signature[:],
 	}
-	raw, err := crypto.Sign(order.Digest(genesis.Deployment).Bytes(), r.Sender.Key())
-	if err != nil {
-		panic(err) // the digest and the key are ours
-	}
-	signature := protocol.NewSignature([crypto.SignatureLength]byte(raw))
-	order.Signature = signature[:]
-	return order
 }
 
 // send repeats a request, or its copy, until it is acknowledged or refused.
