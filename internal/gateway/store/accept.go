@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"trestle.example/trestle/client/payments"
@@ -69,11 +70,11 @@ func (s *Store) Accept(ctx context.Context, submissions []Submission) ([]Accepta
 	}
 }
 
-func (t *session) accept(candidates []*candidate) error {
+func (t *session) accept(candidates []*candidate, earlier []Payment) error {
 	if err := t.state.checkFresh(); err != nil {
 		return err
 	}
-	known, holders, err := t.findEarlier(candidates)
+	known, holders, err := t.sortEarlier(earlier, candidates)
 	if err != nil {
 		return err
 	}
@@ -104,29 +105,38 @@ func (t *session) accept(candidates []*candidate) error {
 			}
 		}
 	}
-	return t.insert("gateway_payments", rows, "")
+	t.insert("gateway_payments", rows, "")
+	return nil
 }
 
-// findEarlier returns the payments that have the candidates' keys, and those that hold their claims.
-func (t *session) findEarlier(candidates []*candidate) (map[ID]Payment, map[claim]ID, error) {
+// queueEarlier asks for the payments that may have the candidates' keys or claims, and for the page that new ones will join.
+func (t *session) queueEarlier(earlier *[]Payment, candidates []*candidate) {
 	var ids, claims []int64
 	for _, c := range candidates {
 		if ids = append(ids, short(c.ID[:])); c.claim != (claim{}) {
 			claims = append(claims, c.claim.short())
 		}
 	}
-	earlier, err := t.selectPayments("id = ANY($1)", ids)
-	if err == nil && len(claims) > 0 {
-		var more []Payment
-		more, err = t.selectPayments("claim = ANY($1) AND claim <> 0", claims)
-		earlier = append(earlier, more...)
-	}
-	if err == nil {
-		err = t.loadSlots(append(seqsOf(earlier), t.state.Newest.Seq+1)...)
-	}
-	known, holders := make(map[ID]Payment, len(candidates)), make(map[claim]ID, len(claims))
+	*earlier = nil
+	t.queuePayments(earlier, "id = ANY($1)", ids)
+	t.queuePayments(earlier, "claim = ANY($1) AND claim <> 0", claims)
+	t.queuePages(new([]*page), "number >= 0 ORDER BY number DESC LIMIT 1")
+}
+
+// sortEarlier returns the payments that have the candidates' keys, and those that hold the claims of the other candidates.
+func (t *session) sortEarlier(earlier []Payment, candidates []*candidate) (map[ID]Payment, map[claim]ID, error) {
+	known, isWanted, holders := make(map[ID]Payment, len(candidates)), map[claim]bool{}, map[claim]ID{}
 	for _, p := range earlier {
 		known[p.ID] = p
+	}
+	for _, c := range candidates {
+		if _, isKnown := known[c.ID]; !isKnown && c.claim != (claim{}) {
+			isWanted[c.claim] = true
+		}
+	}
+	rivals := slices.DeleteFunc(earlier, func(p Payment) bool { return !isWanted[t.store.claimOf(p)] })
+	err := t.loadSlots(seqsOf(rivals)...)
+	for _, p := range rivals {
 		if !t.slot(p.Seq).stage.isUnpaid() {
 			holders[t.store.claimOf(p)] = p.ID
 		}

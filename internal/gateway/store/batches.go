@@ -3,8 +3,9 @@ package store
 import (
 	"cmp"
 	"context"
-	"database/sql"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"trestle.example/trestle/client"
@@ -20,8 +21,8 @@ func (term *Term) Seal(ctx context.Context, batches []Batch, verdicts []Verdict)
 		sealed[i].Members = slices.Clone(sealed[i].Members)
 		seqs = append(seqs, sealed[i].seqs()...)
 	}
-	err := term.write(ctx, func(t *session) error {
-		if err := cmp.Or(t.state.checkFresh(), term.checkHistory(t), t.loadSlots(seqs...)); err != nil {
+	err := term.writeAfter(ctx, func(t *session) { t.queueSlots(seqs) }, func(t *session) error {
+		if err := cmp.Or(t.state.checkFresh(), term.checkHistory(t)); err != nil {
 			return err
 		}
 		for i := range sealed {
@@ -63,13 +64,10 @@ func (t *session) seal(b *Batch) error {
 		}
 		t.move(m.Seq, stageOf(m.Progress.Status), b.Number)
 	}
-	if err := t.exec("INSERT INTO gateway_batches VALUES ($1, $2, $3)", b.Number, link, encode(batchFormat, b)); err != nil {
-		return err
-	}
-	if err := t.exec("INSERT INTO gateway_progress VALUES ($1, $2, $3, $4)", b.Number, t.endOf(b), len(b.Members), encode(batchProgressFormat, b)); err != nil {
-		return err
-	}
-	return t.announce(b.Number, changes)
+	t.exec("INSERT INTO gateway_batches VALUES ($1, $2, $3)", b.Number, link, encode(batchFormat, b))
+	t.exec("INSERT INTO gateway_progress VALUES ($1, $2, $3, $4)", b.Number, t.endOf(b), len(b.Members), encode(batchProgressFormat, b))
+	t.announce(b.Number, changes)
+	return nil
 }
 
 // SECURITY: something signed may pay a member, so it can be neither queued, failed nor cancelled until Carried has released it.
@@ -110,7 +108,16 @@ func (term *Term) Record(ctx context.Context, number int64, changes map[int64]pa
 			return err
 		}
 	}
-	return term.write(ctx, func(t *session) error { return t.update(number, false, changes) })
+	var b Batch
+	return term.writeAfter(ctx, func(t *session) {
+		t.queueBatch(&b, number)
+		t.queueSlots(slices.Collect(maps.Keys(changes)))
+	}, func(t *session) error {
+		if err := b.checkFound(); err != nil {
+			return err
+		}
+		return t.apply(b, changes)
+	})
 }
 
 func (t *session) update(number int64, isCarried bool, changes map[int64]payments.Progress) error {
@@ -119,6 +126,10 @@ func (t *session) update(number int64, isCarried bool, changes map[int64]payment
 		return err
 	}
 	b.IsCarried = b.IsCarried || isCarried
+	return t.apply(b, changes)
+}
+
+func (t *session) apply(b Batch, changes map[int64]payments.Progress) error {
 	made := make([]change, 0, len(changes))
 	for i := range b.Members {
 		m := &b.Members[i]
@@ -135,14 +146,13 @@ func (t *session) update(number int64, isCarried bool, changes map[int64]payment
 			t.move(c.seq, queued, 0)
 			left++
 		} else {
-			t.move(c.seq, stageOf(c.Status), number)
+			t.move(c.seq, stageOf(c.Status), b.Number)
 		}
 	}
-	if err := t.exec("UPDATE gateway_progress SET ended = $2, kept = kept - $3, body = $4 WHERE number = $1",
-		number, t.endOf(&b), left, encode(batchProgressFormat, &b)); err != nil {
-		return err
-	}
-	return t.announce(number, made)
+	t.exec("UPDATE gateway_progress SET ended = $2, kept = kept - $3, body = $4 WHERE number = $1",
+		b.Number, t.endOf(&b), left, encode(batchProgressFormat, &b))
+	t.announce(b.Number, made)
+	return nil
 }
 
 func isSameProgress(a, b payments.Progress) bool {
@@ -189,17 +199,29 @@ func (s *Store) OpenBatches(ctx context.Context, after int64, limit int) ([]Batc
 }
 
 func (t *session) batch(number int64) (b Batch, err error) {
-	err = t.each(func(rows *sql.Rows) error {
-		var fixed, progress sql.RawBytes
+	t.queueBatch(&b, number)
+	if err := t.flush(); err != nil {
+		return b, err
+	}
+	return b, b.checkFound()
+}
+
+func (t *session) queueBatch(b *Batch, number int64) {
+	*b = Batch{}
+	t.queue(func(rows scanner) error {
+		var fixed, progress []byte
 		if err := rows.Scan(&b.Number, &fixed, &progress); err != nil {
 			return err
 		}
-		return cmp.Or(decode(batchFormat, fixed, &b), decode(batchProgressFormat, progress, &b))
+		return cmp.Or(decode(batchFormat, fixed, b), decode(batchProgressFormat, progress, b))
 	}, "SELECT number, b.body, p.body FROM gateway_batches b JOIN gateway_progress p USING (number) WHERE number = $1", number)
-	if err == nil && b.Number == 0 {
-		err = fmt.Errorf("the database has no batch %d", number)
+}
+
+func (b Batch) checkFound() error {
+	if b.Number == 0 {
+		return errors.New("the database has no such batch")
 	}
-	return b, err
+	return nil
 }
 
 // ChainEnd returns the hash of the last link that was sealed for a ledger.
@@ -214,9 +236,9 @@ func (s *Store) KnowsLink(ctx context.Context, side protocol.Side, hash client.L
 
 func (t *session) knowsLink(side protocol.Side, hash client.LinkHash) (isKnown bool, err error) {
 	isKnown = hash == client.LinkHash{} || hash == t.state.chainEnd(side)
-	err = t.each(func(rows *sql.Rows) error {
+	err = t.each(func(rows scanner) error {
 		var b Batch
-		var body sql.RawBytes
+		var body []byte
 		if err := rows.Scan(&body); err != nil {
 			return err
 		}

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"database/sql"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -11,12 +10,12 @@ import (
 
 // announce appends an event for each change, all in one row. Writes take turns, so no event appears behind one that has been read.
 // Numbers keep up with the clock's microseconds, so those of a restored database are still higher than any that a reader has seen.
-func (t *session) announce(batch int64, changes []change) error {
+func (t *session) announce(batch int64, changes []change) {
 	if len(changes) == 0 {
-		return nil
+		return
 	}
 	t.state.LastEvent = max(t.state.LastEvent, t.now) + int64(len(changes))
-	return t.exec("INSERT INTO gateway_events VALUES ($1, $2, $3, $4)", t.state.LastEvent, t.now, batch, encode(changesFormat, &changes))
+	t.exec("INSERT INTO gateway_events VALUES ($1, $2, $3, $4)", t.state.LastEvent, t.now, batch, encode(changesFormat, &changes))
 }
 
 // event is one change of a row of events.
@@ -58,10 +57,10 @@ func (s *Store) Events(ctx context.Context, after int64, limit int) ([]payments.
 func (t *session) events(after int64, limit int) (events []event, err error) {
 	for atOnce, hasMore := 4, true; err == nil && hasMore && len(events) < limit && after < t.state.LastEvent; atOnce *= 2 {
 		hasMore = false
-		err = t.each(func(rows *sql.Rows) error {
+		err = t.each(func(rows scanner) error {
 			var e event
 			var last int64
-			var body sql.RawBytes
+			var body []byte
 			if err := rows.Scan(&last, &e.created, &e.batch, &body); err != nil || len(events) == limit {
 				return err
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -38,7 +39,9 @@ func (f *fixture) onEachTable(statements string) {
 	}
 	f.is(f.locked(f.Context(), func(t *session) error {
 		for _, table := range ok(column[string](t, query)) {
-			f.is(t.exec(fmt.Sprintf(statements, table)), nil)
+			for statement := range strings.SplitSeq(statements, ";") {
+				t.exec(fmt.Sprintf(statement, table))
+			}
 		}
 		return nil
 	}), nil)

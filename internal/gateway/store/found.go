@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"database/sql"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -60,18 +59,19 @@ func (t *session) addFound(found []Found) error {
 	if len(found) > 0 {
 		t.state.FoundAt = t.now
 	}
-	return t.insert("gateway_found", mapped(found, func(f Found) row {
+	t.insert("gateway_found", mapped(found, func(f Found) row {
 		return row{[]int64{f.short(), shortOfText(string(f.Ref[:]))}, encode(foundFormat, &f)}
 	}), "ON CONFLICT DO NOTHING")
+	return nil
 }
 
 // lookalikes returns the found payments that are like any of some payments. It makes no query if there are none at all.
 func lookalikes[P interface{ likeness() Likeness }](t *session, of ...P) (found map[Likeness][]Found, err error) {
 	if t.state.FoundAt != 0 {
 		found = map[Likeness][]Found{}
-		err = t.each(func(rows *sql.Rows) error {
+		err = t.each(func(rows scanner) error {
 			var f Found
-			var body sql.RawBytes
+			var body []byte
 			if err := rows.Scan(&body); err != nil {
 				return err
 			}
@@ -137,9 +137,7 @@ func (t *session) replaceFound(left map[Likeness][]Found) error {
 	for likeness, alike := range left {
 		keys, kept = append(keys, likeness.short()), append(kept, alike...)
 	}
-	if err := t.exec("DELETE FROM gateway_found WHERE likeness = ANY($1)", keys); err != nil {
-		return err
-	}
+	t.exec("DELETE FROM gateway_found WHERE likeness = ANY($1)", keys)
 	return t.addFound(kept)
 }
 
@@ -156,5 +154,6 @@ func (t *session) pruneFound(before int64) (bool, error) {
 		t.state.FoundAt = 0
 		return false, nil
 	}
-	return true, t.exec("DELETE FROM gateway_found WHERE likeness = ANY($1)", keys)
+	t.exec("DELETE FROM gateway_found WHERE likeness = ANY($1)", keys)
+	return true, nil
 }

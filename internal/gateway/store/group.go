@@ -37,16 +37,21 @@ func (s *Store) acceptGroups(ctx context.Context) {
 	}
 }
 
-// acceptGroup commits a call, and all those that arrive before it has the lock.
+// acceptGroup commits a call, and all those that arrive before it asks for the lock.
 func (s *Store) acceptGroup(ctx context.Context, first *arrival, onGathered func()) {
 	group := []*arrival{first}
-	err := s.write(ctx, func(t *session) error {
-		group = s.gather(first)
+	var earlier []Payment
+	var hadLock bool
+	err := s.writeAfter(ctx, func(t *session) {
+		group = s.gather(group)
+		t.queueEarlier(&earlier, candidatesOf(group))
+	}, func(t *session) error {
+		hadLock = true
 		onGathered()
-		return t.accept(candidatesOf(group))
+		return t.accept(candidatesOf(group), earlier)
 	})
-	if err != nil && len(group) == 1 { // Those who waited through the failure share it, instead of waiting for one each.
-		group = s.gather(first)
+	if !hadLock { // Those who waited through the failure share it, instead of waiting for one each.
+		group = s.gather(group)
 	}
 	onGathered()
 
@@ -66,9 +71,8 @@ func (s *Store) acceptGroup(ctx context.Context, first *arrival, onGathered func
 	}
 }
 
-func (s *Store) gather(first *arrival) []*arrival {
-	group := []*arrival{first}
-	for size := len(first.candidates); size < fullGroup; {
+func (s *Store) gather(group []*arrival) []*arrival {
+	for size := len(candidatesOf(group)); size < fullGroup; {
 		select {
 		case next := <-s.arrivals:
 			group, size = append(group, next), size+len(next.candidates)

@@ -38,8 +38,12 @@ func (h *holder) take(ctx context.Context, s *Store, job, replica string, life t
 
 // write commits only if the lease is still this holder's, and then renews it.
 func (h *holder) write(ctx context.Context, do func(*session) error) error {
+	return h.writeAfter(ctx, func(*session) {}, do)
+}
+
+func (h *holder) writeAfter(ctx context.Context, queueReads func(*session), do func(*session) error) error {
 	var held lease
-	err := h.store.write(ctx, func(t *session) error {
+	err := h.store.writeAfter(ctx, queueReads, func(t *session) error {
 		// A restored database can have the right token, and lack what the holder has written since.
 		if held = t.state.Leases[h.job]; held.Token != h.token || held.Writes < h.writes.Load() {
 			return ErrNotLeader
@@ -72,7 +76,6 @@ const dispatching = "dispatch"
 // Term is one replica's time as the leader. Once another has begun, its methods return ErrNotLeader. It is safe for concurrent use.
 type Term struct {
 	holder
-
 	// heads has what Queued last returned for each route, so that a payment that waits is read once.
 	heads [len(Routes)]atomic.Pointer[queueHead]
 	// hasFound says whether gateway_found had rows at that time.

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"database/sql"
 	"iter"
 	"slices"
 
@@ -78,35 +77,42 @@ func (p *page) all() iter.Seq2[int64, *slot] {
 
 // selectPages reads the pages that the end of a query selects.
 func (t *session) selectPages(where string, args ...any) (found []*page, err error) {
-	err = t.each(func(rows *sql.Rows) error {
+	t.queuePages(&found, where, args...)
+	err = t.flush()
+	return found, err
+}
+
+func (t *session) queuePages(found *[]*page, where string, args ...any) {
+	t.queue(func(rows scanner) error {
 		p := new(page)
-		var slots sql.RawBytes
+		var slots []byte
 		if err := rows.Scan(&p.number, &p.created, &p.ended, &slots); err != nil {
 			return err
 		}
 		if t.pages[p.number] == nil {
 			t.pages[p.number] = p
 		}
-		found = append(found, t.pages[p.number])
+		*found = append(*found, t.pages[p.number])
 		return decode(slotsFormat, slots, &p.slots)
 	}, "SELECT number, created, ended, slots FROM gateway_pages WHERE "+where, args...)
-	return found, err
 }
 
 // loadSlots must come before slot and move.
 func (t *session) loadSlots(seqs ...int64) error {
+	t.queueSlots(seqs)
+	return t.flush()
+}
+
+func (t *session) queueSlots(seqs []int64) {
 	var missing []int64
 	for _, seq := range seqs {
 		if t.pages[seq/pageSize] == nil {
 			missing = append(missing, seq/pageSize)
 		}
 	}
-	if len(missing) == 0 {
-		return nil
+	if slices.Sort(missing); len(missing) > 0 {
+		t.queuePages(new([]*page), "number = ANY($1)", slices.Compact(missing))
 	}
-	slices.Sort(missing)
-	_, err := t.selectPages("number = ANY($1)", slices.Compact(missing))
-	return err
 }
 
 func (t *session) slot(seq int64) slot {
@@ -154,7 +160,7 @@ func (s *state) count(one slot, sign int64) {
 	}
 }
 
-func (t *session) savePages() error {
+func (t *session) savePages() {
 	var rows []row
 	var empty []int64
 	for _, p := range t.pages {
@@ -177,10 +183,8 @@ func (t *session) savePages() error {
 		}
 	}
 	if len(empty) > 0 {
-		if err := t.exec("DELETE FROM gateway_pages WHERE number = ANY($1)", empty); err != nil {
-			return err
-		}
+		t.exec("DELETE FROM gateway_pages WHERE number = ANY($1)", empty)
 	}
-	return t.insert("gateway_pages", rows,
+	t.insert("gateway_pages", rows,
 		"ON CONFLICT (number) DO UPDATE SET ended = excluded.ended, queues = excluded.queues, kinds = excluded.kinds, slots = excluded.slots")
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"database/sql"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -43,7 +42,8 @@ func (s *Store) Cancel(ctx context.Context, id ID) (described payments.Payment, 
 		}
 		described.Progress = payments.Progress{Status: payments.Cancelled}
 		t.move(p.Seq, cancelled, 0)
-		return t.announce(0, []change{{p.Seq, described.Progress}})
+		t.announce(0, []change{{p.Seq, described.Progress}})
+		return nil
 	})
 	return described, err
 }
@@ -85,11 +85,17 @@ func (t *session) payments(seqs []int64) ([]Payment, error) {
 }
 
 func (t *session) selectPayments(where string, args ...any) (found []Payment, err error) {
+	t.queuePayments(&found, where, args...)
+	err = t.flush()
+	return found, err
+}
+
+func (t *session) queuePayments(found *[]Payment, where string, args ...any) {
 	var created int64
-	var body sql.RawBytes
-	err = t.each(func(rows *sql.Rows) error {
-		found = append(found, Payment{})
-		p := &found[len(found)-1]
+	var body []byte
+	t.queue(func(rows scanner) error {
+		*found = append(*found, Payment{})
+		p := &(*found)[len(*found)-1]
 		if err := rows.Scan(&p.Seq, &created, &body); err != nil {
 			return err
 		}
@@ -97,7 +103,6 @@ func (t *session) selectPayments(where string, args ...any) (found []Payment, er
 		p.ID, p.Created = IDOf(p.Key), timeOf(created)
 		return err
 	}, "SELECT seq, created, body FROM gateway_payments WHERE "+where, args...)
-	return found, err
 }
 
 // describe adds each payment's progress, from its batch or its verdict.

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"database/sql"
 	"time"
 )
 
@@ -50,7 +49,7 @@ func (t *session) prune(before int64) (hasDeleted bool, _ error) {
 
 func (t *session) pruneEvents(before int64) (bool, error) {
 	var old []int64
-	err := t.each(func(rows *sql.Rows) error {
+	err := t.each(func(rows scanner) error {
 		var last, created int64
 		err := rows.Scan(&last, &created)
 		if created < before {
@@ -61,7 +60,8 @@ func (t *session) pruneEvents(before int64) (bool, error) {
 	if err != nil || len(old) == 0 {
 		return false, err
 	}
-	return true, t.exec("DELETE FROM gateway_events WHERE last = ANY($1)", old)
+	t.exec("DELETE FROM gateway_events WHERE last = ANY($1)", old)
+	return true, nil
 }
 
 func (t *session) prunePayments(before int64) (bool, error) {
@@ -86,14 +86,11 @@ func (t *session) prunePayments(before int64) (bool, error) {
 		p.ended = 0
 	}
 	for number, count := range members {
-		if err := t.exec("UPDATE gateway_progress SET kept = kept - $2 WHERE number = $1", number, count); err != nil {
-			return false, err
-		}
+		t.exec("UPDATE gateway_progress SET kept = kept - $2 WHERE number = $1", number, count)
 	}
-	if err := t.exec("DELETE FROM gateway_verdicts WHERE seq = ANY($1)", judged); err != nil {
-		return false, err
-	}
-	return true, t.exec("DELETE FROM gateway_payments WHERE seq = ANY($1)", seqs)
+	t.exec("DELETE FROM gateway_verdicts WHERE seq = ANY($1)", judged)
+	t.exec("DELETE FROM gateway_payments WHERE seq = ANY($1)", seqs)
+	return true, nil
 }
 
 func (t *session) pruneBatches(before int64) (bool, error) {
@@ -101,8 +98,7 @@ func (t *session) pruneBatches(before int64) (bool, error) {
 	if err != nil || len(numbers) == 0 {
 		return false, err
 	}
-	if err := t.exec("DELETE FROM gateway_progress WHERE number = ANY($1)", numbers); err != nil {
-		return false, err
-	}
-	return true, t.exec("DELETE FROM gateway_batches WHERE number = ANY($1)", numbers)
+	t.exec("DELETE FROM gateway_progress WHERE number = ANY($1)", numbers)
+	t.exec("DELETE FROM gateway_batches WHERE number = ANY($1)", numbers)
+	return true, nil
 }

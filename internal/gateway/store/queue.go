@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"database/sql"
 	"slices"
 	"time"
 
@@ -161,10 +160,9 @@ func (t *session) judge(verdicts []Verdict) error {
 		}
 		rows = append(rows, row{[]int64{v.Seq, due}, encode(reasonFormat, &v.Reason)})
 	}
-	if err := t.insert("gateway_verdicts", rows, ""); err != nil {
-		return err
-	}
-	return t.announce(0, failures)
+	t.insert("gateway_verdicts", rows, "")
+	t.announce(0, failures)
+	return nil
 }
 
 // restoreDue goes by the leader's clock, as verdicts do.
@@ -174,12 +172,10 @@ func (t *session) restoreDue() error {
 	if err == nil {
 		err = t.loadSlots(seqs...)
 	}
-	if err == nil {
-		err = t.exec("DELETE FROM gateway_verdicts WHERE seq = ANY($1)", seqs)
-	}
 	if err != nil {
 		return err
 	}
+	t.exec("DELETE FROM gateway_verdicts WHERE seq = ANY($1)", seqs)
 	for _, seq := range seqs {
 		if t.slot(seq).stage == deferred { // It may have been cancelled.
 			t.move(seq, queued, 0)
@@ -195,9 +191,9 @@ func (t *session) reasons(seqs []int64) (map[int64]payments.Reason, error) {
 	if len(seqs) == 0 {
 		return reasons, nil
 	}
-	return reasons, t.each(func(rows *sql.Rows) error {
+	return reasons, t.each(func(rows scanner) error {
 		var seq int64
-		var body sql.RawBytes
+		var body []byte
 		var reason payments.Reason
 		if err := rows.Scan(&seq, &body); err != nil {
 			return err

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/json"
+	"strings"
 )
 
 const schemaVersion = 1
@@ -52,7 +53,8 @@ ALTER TABLE gateway_events ALTER body SET STORAGE EXTERNAL;
 // create makes the tables of an empty database, and checks that any other is this gateway's.
 func (s *Store) create(ctx context.Context) error {
 	return s.locked(ctx, func(t *session) error {
-		if err := t.exec("CREATE TABLE IF NOT EXISTS gateway_state (version BIGINT PRIMARY KEY, body BYTEA NOT NULL)"); err != nil {
+		t.exec("CREATE TABLE IF NOT EXISTS gateway_state (version BIGINT PRIMARY KEY, body BYTEA NOT NULL)")
+		if err := t.flush(); err != nil {
 			return err
 		}
 		versions, err := column[int64](t, "SELECT version FROM gateway_state ORDER BY version DESC LIMIT 1")
@@ -66,10 +68,14 @@ func (s *Store) create(ctx context.Context) error {
 		if s.db.IsPostgres {
 			statements += postgresTuning
 		}
-		if err := t.exec(statements); err != nil {
+		for statement := range strings.SplitSeq(strings.TrimSuffix(statements, ";\n"), ";") {
+			t.exec(statement)
+		}
+		if err := t.flush(); err != nil {
 			return err
 		}
 		body, _ := json.Marshal(state{Identity: s.identity}) // A state always encodes.
-		return t.exec("INSERT INTO gateway_state VALUES (0, $1)", body)
+		t.exec("INSERT INTO gateway_state VALUES (0, $1)", body)
+		return nil
 	})
 }

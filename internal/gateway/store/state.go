@@ -50,8 +50,8 @@ func (t *session) loadState() error {
 		clock = "CAST(extract(epoch FROM clock_timestamp()) * 1000000 AS BIGINT)"
 	}
 	var body []byte
-	row := t.tx.QueryRowContext(t.ctx, "SELECT version, body, "+clock+" FROM gateway_state ORDER BY version DESC LIMIT 1")
-	if err := row.Scan(&t.version, &body, &t.now); err != nil {
+	scan := func(row scanner) error { return row.Scan(&t.version, &body, &t.now) }
+	if err := t.each(scan, "SELECT version, body, "+clock+" FROM gateway_state ORDER BY version DESC LIMIT 1"); err != nil {
 		return err
 	}
 	t.now = cmp.Or(t.now, time.Now().UnixMicro())
@@ -64,12 +64,12 @@ func (t *session) loadState() error {
 	return nil
 }
 
-func (t *session) saveState() error {
+func (t *session) saveState() {
 	body, _ := json.Marshal(t.state) // A state always encodes.
 	// A new key lets readers find the row at once, even while a long backup keeps all its old versions.
 	old := t.version
 	t.version = max(old, t.store.version.Load(), t.leastVersion) + 1
-	return t.exec("UPDATE gateway_state SET version = $1, body = $2 WHERE version = $3", t.version, body, old)
+	t.exec("UPDATE gateway_state SET version = $1, body = $2 WHERE version = $3", t.version, body, old)
 }
 
 func (s *state) checkFresh() error {

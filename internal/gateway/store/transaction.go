@@ -1,0 +1,62 @@
+package store
+
+import (
+	"context"
+	"database/sql"
+)
+
+// transaction hides the differences between the two databases. Statements are queued, and flush runs them in order, which
+// PostgreSQL does in one round trip.
+type transaction interface {
+	// queue adds a statement. scan is called for each of its rows, and is nil if it has none.
+	queue(scan func(scanner) error, text string, args ...any)
+	// insert queues rows for a table. onConflict may be empty.
+	insert(table string, rows []row, onConflict string)
+	flush() error
+	// commit returns once all that the transaction has written or read is durable. It calls onUnlocked when another may write.
+	commit(onUnlocked func()) error
+}
+
+type scanner interface{ Scan(into ...any) error }
+
+// row is the shape of every table: some integers, and then bytes.
+type row struct {
+	integers []int64
+	body     []byte
+}
+
+// transact rolls back what do has not committed. A write's statements run with no other write of any replica beside them.
+func (s *Store) transact(ctx context.Context, pool *sql.DB, do func(*session) error) error {
+	run := func(tx transaction) error {
+		return do(&session{transaction: tx, store: s, pages: map[int64]*page{}})
+	}
+	if s.db.IsPostgres {
+		return onPostgres(ctx, pool, pool == s.db.Writer, run)
+	}
+	return onSQLite(ctx, s.db, pool, run)
+}
+
+func (t *session) exec(text string, args ...any) { t.queue(nil, text, args...) }
+
+// each calls scan for every row of a query.
+func (t *session) each(scan func(scanner) error, text string, args ...any) error {
+	t.queue(scan, text, args...)
+	return t.flush()
+}
+
+// column returns the rows of a query that selects one value.
+func column[T any](t *session, text string, args ...any) (values []T, err error) {
+	err = t.each(func(rows scanner) error {
+		values = append(values, *new(T))
+		return rows.Scan(&values[len(values)-1])
+	}, text, args...)
+	return values, err
+}
+
+func mapped[From, To any](items []From, convert func(From) To) []To {
+	converted := make([]To, len(items))
+	for i, item := range items {
+		converted[i] = convert(item)
+	}
+	return converted
+}
