@@ -166,12 +166,13 @@ func (ch *Chain) settle(ctx context.Context, at *view) error {
 				if err := ch.settleFirst(ctx, at, open[0], link.ChainEnd, len(tags)); err != nil {
 					return err
 				}
-				open, done = open[1:], done-1
+				open, done, ch.searched = open[1:], done-1, link.Block-1
 			}
 		}
-		if ch.searched = page.To; done <= 0 {
+		if done <= 0 { // The rest of the page may have a batch that is yet to be added again.
 			return nil
 		}
+		ch.searched = page.To
 	}
 	if last, _ := at.lastLink(ctx, ch.key.Address()); last.Block <= final {
 		return ch.searchAgain(at)

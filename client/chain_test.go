@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,9 +59,7 @@ type chained struct {
 	node    *sequencer
 	batches []LinkedBatch
 	numbers uint64
-
-	mu     sync.Mutex
-	unpaid map[int][]int // of each settled batch
+	unpaid  map[int][]int // of each settled batch
 }
 
 func goChained(t *testing.T, side protocol.Side, test func(*chained)) {
@@ -94,8 +91,8 @@ func (c *chained) start() (_ *Chain, stop func()) {
 
 func (c *chained) addTo(chain *Chain, i int) {
 	must.NoError(c.t, chain.Add(c.batches[i], func(unpaid []int) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
+		c.node.mu.Lock()
+		defer c.node.mu.Unlock()
 		c.unpaid[i] = unpaid
 	}))
 }
@@ -112,8 +109,12 @@ func (c *chained) add(chain *Chain, batches int, size uint64, instant bool) {
 	}
 }
 
-// rest lets the clients do all that they would before the next block. It ends between two of their polls.
-func (*chained) rest() {
+// rest lets the clients do all that they would before the next block. It ends between two of their polls, so the test can
+// use the world until it rests again. Taking the locks shows that order to the race detector.
+func (c *chained) rest() {
+	for _, node := range c.nodes {
+		node.serve()()
+	}
 	time.Sleep(3*time.Second + time.Microsecond)
 	synctest.Wait()
 }

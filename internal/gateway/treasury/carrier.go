@@ -93,6 +93,8 @@ func (c *carrier) Plan(ctx context.Context, route store.Route, queued []store.Pa
 func (c *carrier) setAside(plan *dispatch.Plan, p *store.Payment, verdict client.Verdict) {
 	var until time.Time
 	switch use := verdict.Use; {
+	case verdict.Obstacle == client.FundsShort && p.Route == store.Instant && p.Request.Amount > c.config.Float:
+		verdict = client.Verdict{Obstacle: client.AmountOutOfRange, Err: fmt.Errorf("%s is more than the whole float, %s", p.Request.Amount, c.config.Float)}
 	case verdict.Obstacle == client.FundsShort && p.Route == store.Instant:
 		plan.Waiting = forFloat
 		return

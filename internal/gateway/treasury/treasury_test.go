@@ -99,8 +99,10 @@ func TestInstantPaymentsWaitInOrderForTheFloatWhileOthersGoOn(t *testing.T) {
 		p := l.StartPayer(t, t.TempDir(), float)
 		large, small := some("large", 2, store.Instant, shop, 700*dollar), some("small", 1, store.Instant, shop, 50*dollar)
 		deposit, burn := some("other", 1, store.Deposits, suspect, dollar), some("other", 1, store.Burns, suspect, dollar)
-		p.Accept(slices.Concat(large, small, deposit, burn)...)
+		overFloat := some("over", 1, store.Instant, shop, 2*float) // The float may have been lowered since it was accepted.
+		p.Accept(slices.Concat(overFloat, large, small, deposit, burn)...)
 
+		p.Await(payments.Failed, "amount_out_of_range", overFloat...)
 		p.Await(payments.Sent, string(transfer.ForDepth), deposit...)
 		p.Await(payments.Queued, "float_short", large[1], small[0])
 		first, second := p.Await(payments.Succeeded, "", large[1]), p.Await(payments.Succeeded, "", small[0])
