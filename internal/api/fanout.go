@@ -68,21 +68,30 @@ func (s *server) fanOutEvents(ctx context.Context) {
 	f := &s.fanOut
 	for ctx.Err() == nil {
 		wake, hasMoved := f.joined.next(), false
-		isFollowing := f.streams.Load() > 0
-		if isFollowing {
-			wake = s.changed.next()
-			isFollowing = s.behind() == nil && s.read(ctx, func(snapshot *index.Snapshot) (err error) {
-				hasMoved, err = s.extendFanOut(snapshot)
-				return err
-			}) == nil
+		isWanted := f.streams.Load() > 0
+		if isWanted {
+			wake, isWanted = s.changed.next(), s.behind() == nil
 		}
+		isFollowing := isWanted && s.read(ctx, func(snapshot *index.Snapshot) (err error) {
+			hasMoved, err = s.extendFanOut(snapshot)
+			return err
+		}) == nil
 		if !isFollowing {
-			f.mu.Lock()
-			f.sides = [2]fanOutSide{}
-			f.mu.Unlock()
+			f.halt(isWanted)
 		}
 		if f.grew.notify(); !hasMoved || !isFollowing {
 			await(ctx, wake)
+		}
+	}
+}
+
+// halt tells the streams to read for themselves.
+func (f *fanOut) halt(keepsPlace bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for side := range f.sides {
+		if f.sides[side].isLive = false; !keepsPlace {
+			f.sides[side] = fanOutSide{}
 		}
 	}
 }
@@ -96,7 +105,7 @@ func (s *server) extendFanOut(snapshot *index.Snapshot) (hasMoved bool, _ error)
 	for _, side := range protocol.Sides {
 		own := &s.fanOut.sides[side]
 		from := own.head
-		if from == (index.Point{}) {
+		if from == (index.Point{}) || !snapshot.Horizon.Covers(side, from.FirstOpen()) {
 			from = now[side]
 		}
 		changes, to, err := snapshot.BlockChanges(side, from, factsPerBundle)
@@ -165,6 +174,14 @@ func (f *fanOut) after(side protocol.Side, point index.Point, history index.Hist
 		}
 	}
 	return nil, 0, false
+}
+
+// isShared reports whether the fan-out can serve a cursor.
+func (s *server) isShared(cursor index.Cursor) bool {
+	return !slices.ContainsFunc(protocol.Sides[:], func(side protocol.Side) bool {
+		_, _, isOnTheWay := s.fanOut.after(side, cursor[side], s.store.History(side))
+		return !isOnTheWay
+	})
 }
 
 // sendShared queues the next events of both ledgers from the fan-out, unless that lacks the cursor.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -103,7 +104,9 @@ func (s *server) sendEvents(ctx context.Context, out *sender, cursor index.Curso
 		if !isShared {
 			var err error
 			changed = s.changed.next()
-			if next, err = s.sendOwn(ctx, out, cursor, account); err != nil {
+			if next, err = s.sendOwn(ctx, out, cursor, account); errors.Is(err, errShared) {
+				continue
+			} else if err != nil {
 				return
 			}
 		}
@@ -124,10 +127,15 @@ func (s *server) sendEvents(ctx context.Context, out *sender, cursor index.Curso
 	}
 }
 
+var errShared = errors.New("the fan-out has got there while the stream waited for its turn")
+
 // sendOwn queues the next events of a stream that has to read the index by itself.
 func (s *server) sendOwn(ctx context.Context, out *sender, cursor index.Cursor, account *common.Address) (next index.Cursor, err error) {
 	var messages []message
 	err = s.inTurn(ctx, func() (err error) {
+		if s.isShared(cursor) {
+			return errShared
+		}
 		messages, next, err = s.readEvents(ctx, cursor, account)
 		return err
 	})
