@@ -34,7 +34,7 @@ func (s *server) findTransaction(ctx context.Context, request *transactionReques
 		return page, false, err
 	}
 	tx := common.HexToHash(request.Hash)
-	page, err = s.readPage(ctx, request, areFinal, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.ByTx(tx, after, request.Limit) })
+	page, err = s.readPage(ctx, *request, areFinal, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.ByTx(tx, after, request.Limit) })
 	if err != nil || len(page.Transfers) > 0 || request.Cursor != "" {
 		return page, false, err
 	}
@@ -56,7 +56,7 @@ func (s *server) findTransaction(ctx context.Context, request *transactionReques
 
 func (s *server) transfer(ctx context.Context, request *transferRequest) (OneTransfer, error) {
 	id := transfer.ID{Direction: request.Direction, Lane: request.Lane, Number: uint64(request.Number)}
-	page, err := s.readPage(ctx, request, areFinal, func(snapshot *index.Snapshot) (page index.Page, err error) {
+	page, err := s.readPage(ctx, *request, areFinal, func(snapshot *index.Snapshot) (page index.Page, err error) {
 		t, err := snapshot.ByID(id)
 		if t != nil {
 			page.Transfers = []*index.Transfer{t}
@@ -82,7 +82,7 @@ func (s *server) list(ctx context.Context, request *listRequest) (TransferPage, 
 		return TransferPage{}, err
 	}
 	mayGrow := func([]*index.Transfer) bool { return false }
-	return s.readPage(ctx, request, mayGrow, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.List(filter, after, request.Limit) })
+	return s.readPage(ctx, *request, mayGrow, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.List(filter, after, request.Limit) })
 }
 
 func (r listRequest) filter() (index.Filter, error) {
@@ -123,13 +123,8 @@ func (s *server) readPage(
 	if err != nil {
 		return TransferPage{}, err
 	}
-	var found index.Page
-	var tips index.Tips
-	err = s.read(ctx, func(snapshot *index.Snapshot) (err error) {
-		tips = snapshot.Tips
-		found, err = look(snapshot)
-		return err
-	})
+	found, err := s.findPage(ctx, request, look)
+	tips := found.tips
 	if err == nil {
 		err = s.checkReach(tips, least) // A reorg may have shortened a ledger since the request's wait.
 	}

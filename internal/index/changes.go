@@ -324,7 +324,7 @@ func (r *changeReader) readSent(p phase, block uint64, after, end Pos) error {
 		if err != nil {
 			return err
 		}
-		if err := r.pass(p.kind, block, row.Item, t, &row.Sent); err != nil {
+		if err := r.pass(p.kind, block, row.Item, t, row.Sent); err != nil {
 			return err
 		}
 	}
@@ -349,7 +349,7 @@ func (r *changeReader) consumedIn(p phase, block uint64, after, end Pos) (rows [
 		for i := 0; err == nil && i < len(entries) && len(rows) < r.left; i++ {
 			// Only Brindle knows a burn's owner, so a burn is passed over only if it is confirmed there as another's.
 			var burn *Sent
-			e := &entries[i]
+			e := entries[i]
 			if after = e.Pos; !r.involves(&e.Sent) {
 				burn, err = r.sent(protocol.Brindle, e.Lane, e.Number)
 			}
@@ -449,7 +449,7 @@ func (s *Snapshot) ownerOf(sent *Sent, consumed Consumed) (*Transfer, error) {
 	if deposit, err := s.refundedBy(*sent); deposit != nil || err != nil {
 		return deposit, err
 	}
-	return s.describe(found{Sent: *sent})
+	return s.describe(found{Sent: sent})
 }
 
 // refundedBy returns the deposit that an entry refunds. It is nil if the entry is no refund, or refunds a forgery.

@@ -29,7 +29,6 @@ var (
 	insertRatio     = prepareInsertion("@ratios", "pos, assets, claims", "")
 	insertSummary   = prepare("INSERT INTO @marks VALUES ($1, $2, $3)")
 	deleteSummaries = prepare("DELETE FROM @marks WHERE pos >= $1 AND pos < $2")
-	selectTip       = prepare("SELECT hash FROM @marks WHERE pos >= $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
 
 	insertFork   = prepare("INSERT INTO @forks VALUES ($1, $2) ON CONFLICT (hash) DO UPDATE SET parted = excluded.parted")
 	deleteFork   = prepare("DELETE FROM @forks WHERE hash = $1")
@@ -67,7 +66,7 @@ func (t *session) keepOrphans(after Pos) error {
 			}
 			orphans[i].Pos += shifts[block]
 		}
-		if err := t.addEntries(orphanedTable, len(orphans), func(i int) entry { return orphans[i] }); err != nil {
+		if err := t.addEntries(orphanedTable, len(orphans), func(i int) entry { return *orphans[i] }); err != nil {
 			return err
 		}
 	}
@@ -121,7 +120,7 @@ func (s *Store) Commit(ctx context.Context, batch Batch) error {
 	next = next[max(0, len(next)-historyLength):]
 
 	err := s.write(ctx, func(t *session) error {
-		if tip, err := t.tipHash(batch.Side); err != nil || tip != history.Tip().hash() || (kept == 0 && batch.Base != nil) {
+		if tips, err := t.tipHashes(); err != nil || tips[batch.Side] != history.Tip().hash() || (kept == 0 && batch.Base != nil) {
 			return cmp.Or(err, errMoved)
 		}
 		if err := t.replace(batch, history[kept:]); err != nil {
@@ -145,9 +144,14 @@ func (s *Store) Commit(ctx context.Context, batch Batch) error {
 	return nil
 }
 
-func (t *session) tipHash(side protocol.Side) (hash common.Hash, err error) {
-	_, err = t.scan(selectTip, []any{PosOf(side, 0), endOf(side)}, &hash)
-	return hash, err
+var selectTips = prepare(`SELECT
+	(SELECT hash FROM @marks WHERE pos < $1 ORDER BY pos DESC LIMIT 1), (SELECT hash FROM @marks WHERE pos >= $1 ORDER BY pos DESC LIMIT 1)`)
+
+// tipHashes returns the hash of each side's newest block, or zero.
+func (t *session) tipHashes() ([2]common.Hash, error) {
+	var ashgrove, brindle []byte
+	_, err := t.scan(selectTips, []any{int64(PosOf(protocol.Brindle, 0))}, &ashgrove, &brindle)
+	return [2]common.Hash{common.BytesToHash(ashgrove), common.BytesToHash(brindle)}, err
 }
 
 // start is the key before the batch's facts.

@@ -129,7 +129,7 @@ func (s *Snapshot) settledPayouts(query statement, args ...any) ([]taken, error)
 		return payout, err
 	}, args...)
 	for i := 0; err == nil && i < len(payouts); i++ {
-		var at []entry
+		var at []*entry
 		payout := &payouts[i]
 		if at, err = payout.by.entriesAfter(consumedTable, payout.Pos-1, endOf(protocol.Ashgrove), 1, everyEntry); len(at) == 0 || at[0].Pos != payout.Pos {
 			return nil, cmp.Or(err, errDamaged)

@@ -77,7 +77,7 @@ func (s *Snapshot) gather(row found) (t *Transfer, err error) {
 	if row.orphaned {
 		f.Inclusion, f.Source.Hash = transfer.Orphaned, row.Tx
 		if row.Ref != (common.Hash{}) {
-			f.PaidBy, err = s.payerOf(row.Sent)
+			f.PaidBy, err = s.payerOf(*row.Sent)
 		}
 		return Describe(f), err
 	}
@@ -98,7 +98,7 @@ func (s *Snapshot) gather(row found) (t *Transfer, err error) {
 	if consumed != nil {
 		err = s.addDelivery(&f, t, *consumed)
 	} else {
-		err = s.addWait(&f, row.Sent)
+		err = s.addWait(&f, *row.Sent)
 	}
 	if err != nil {
 		return nil, err
@@ -113,8 +113,8 @@ func (s *Snapshot) gather(row found) (t *Transfer, err error) {
 func (s *Snapshot) payerOf(orphan Sent) (common.Hash, error) {
 	entries, err := s.listed(LabelledBy(orphan.Ref, orphan.Owner)[0], Bookmark{Time: math.MaxInt64}, math.MaxInt32)
 	first := Place{Pos: math.MaxInt64}
-	for i := range entries {
-		if e := &entries[i]; e.table == sentTable && e.Pos.Side() == orphan.Pos.Side() && e.Pos < first.Pos {
+	for _, e := range entries {
+		if e.table == sentTable && e.Pos.Side() == orphan.Pos.Side() && e.Pos < first.Pos {
 			first = e.Place
 		}
 	}
@@ -199,7 +199,7 @@ func (s *Snapshot) addWait(f *transfer.Facts, sent Sent) (err error) {
 	case f.MarkedVoid:
 		err = s.addCopies(f, endOf(destination))
 	case f.Confirmed() && !f.Diverged:
-		f.Signatures = s.signatures(f.ID)
+		f.Signatures = s.Signatures(f.ID)
 		if f.Signed() {
 			f.Obstacle, err = s.obstacle(sent)
 		}

@@ -87,7 +87,7 @@ func (s *Store) Prune(ctx context.Context, retention time.Duration, readers ...C
 	for _, from := range []table{sentTable, orphanedTable, consumedTable} {
 		for _, side := range protocol.Sides {
 			for after, end := PosOf(side, 0), PosOf(side, horizon.Blocks[side]); after < end; {
-				var ended [][]entry
+				var ended [][]*entry
 				err := s.Read(ctx, func(transfer.ID) uint64 { return 0 }, func(snapshot *Snapshot) (err error) {
 					ended, after, err = snapshot.endedRuns(from, after, end, done)
 					return err
@@ -126,10 +126,10 @@ func (s *Store) advanceHorizon(ctx context.Context, retention time.Duration, rea
 	}
 	next, now := s.Horizon(), min(tips[protocol.Ashgrove].Time, tips[protocol.Brindle].Time)
 	err = s.write(ctx, func(t *session) error {
+		if hashes, err := t.tipHashes(); hashes[protocol.Ashgrove] != tips[protocol.Ashgrove].Hash || hashes[protocol.Brindle] != tips[protocol.Brindle].Hash {
+			return errors.Join(err, ErrUnchecked)
+		}
 		for _, side := range protocol.Sides {
-			if tip, err := t.tipHash(side); tip != tips[side].Hash {
-				return errors.Join(err, ErrUnchecked)
-			}
 			end := tips.Now()[side].FirstOpen()
 			for _, cursor := range readers {
 				end = min(end, cursor[side].FirstOpen())
@@ -156,7 +156,7 @@ func (s *Store) advanceHorizon(ctx context.Context, retention time.Duration, rea
 }
 
 // endedRuns judges the next runs after a key. It returns those that can go and the key to go on from, and notes the others in done.
-func (s *Snapshot) endedRuns(from table, after, end Pos, done *sweep) (ended [][]entry, next Pos, _ error) {
+func (s *Snapshot) endedRuns(from table, after, end Pos, done *sweep) (ended [][]*entry, next Pos, _ error) {
 	keys, err := selectAll(s.session, selectRunKeys[from], func(rows *sql.Rows) (key Pos, err error) {
 		err = rows.Scan(&key)
 		return key, err
@@ -178,7 +178,7 @@ func (s *Snapshot) endedRuns(from table, after, end Pos, done *sweep) (ended [][
 		entries = entries[len(run):]
 		canGo := true
 		for i := 0; canGo && i < len(run); i++ {
-			if canGo, err = s.canPrune(&run[i]); err != nil {
+			if canGo, err = s.canPrune(run[i]); err != nil {
 				return nil, 0, err
 			}
 		}
@@ -207,7 +207,7 @@ func (s *Snapshot) canPrune(e *entry) (bool, error) {
 	if deposit, err := s.refundedBy(e.Sent); deposit != nil || err != nil {
 		return false, err
 	}
-	t, err := s.describe(found{Sent: e.Sent})
+	t, err := s.describe(found{Sent: &e.Sent})
 	if err != nil || !t.Final() {
 		return false, err
 	}
@@ -227,9 +227,9 @@ func (s *Snapshot) canPrune(e *entry) (bool, error) {
 	return true, nil
 }
 
-func (t *session) deleteRuns(runs [][]entry) error {
+func (t *session) deleteRuns(runs [][]*entry) error {
 	for _, run := range runs {
-		last := &run[len(run)-1]
+		last := run[len(run)-1]
 		err := t.exec(deleteRun[last.table], int64(last.Pos))
 		for i := range run {
 			if run[i].outcome == protocol.Parked {

@@ -210,15 +210,15 @@ func prepareRuns(from table, conditions string) statement {
 }
 
 // entries runs a query of runs, and returns those of their entries that keep accepts. The argument of keep does not outlast the call.
-func (t *session) entries(query statement, keep func(*entry) bool, args ...any) (kept []entry, _ error) {
-	scan := scanRun
+func (t *session) entries(query statement, keep func(*entry) bool, args ...any) (kept []*entry, _ error) {
+	scan := new(runRow).scan
 	if t.isVersion1 {
 		scan = scanVersion1Run
 	}
 	err := t.each(query, args, func(rows *sql.Rows) error {
 		return scan(rows, func(e *entry) {
 			if keep(e) {
-				kept = append(kept, *e)
+				kept = append(kept, new(*e))
 			}
 		})
 	})
@@ -228,17 +228,34 @@ func (t *session) entries(query statement, keep func(*entry) bool, args ...any) 
 	return kept, nil
 }
 
-func scanRun(rows *sql.Rows, visit func(*entry)) error {
-	var from, pos, time, lane, number, size int64
-	var tx, body sql.RawBytes
-	if err := rows.Scan(&from, &pos, &tx, &time, &lane, &number, &size, &body); err != nil {
+// runRow is where a query's rows are read to, one after another.
+type runRow struct {
+	table, pos, time, lane, number, size integer
+	tx, body                             sql.RawBytes
+	entry                                entry
+}
+
+// integer is scanned without the detour through text that database/sql takes for an int64.
+type integer int64
+
+func (i *integer) Scan(value any) error {
+	number, isInteger := value.(int64)
+	if *i = integer(number); !isInteger {
+		return errDamaged
+	}
+	return nil
+}
+
+func (row *runRow) scan(rows *sql.Rows, visit func(*entry)) error {
+	if err := rows.Scan(&row.table, &row.pos, &row.tx, &row.time, &row.lane, &row.number, &row.size, &row.body); err != nil {
 		return err
 	}
-	e, r := entry{table: table(from)}, unpacker{rest: body}
-	e.Place, e.Lane, e.Number = Place{Pos(pos - size), common.BytesToHash(tx), uint64(time)}, int(lane), uint64(number-size)
-	for range size {
+	e, r := &row.entry, unpacker{rest: row.body}
+	*e = entry{table: table(row.table)}
+	e.Place, e.Lane, e.Number = Place{Pos(row.pos - row.size), common.BytesToHash(row.tx), uint64(row.time)}, int(row.lane), uint64(row.number-row.size)
+	for range row.size {
 		e.unpack(&r)
-		visit(&e)
+		visit(e)
 	}
 	if r.isShort || len(r.rest) > 0 {
 		return errDamaged
@@ -260,7 +277,7 @@ func scanVersion1Run(rows *sql.Rows, visit func(*entry)) error {
 var selectAfter = forEachTable(func(of table) statement { return prepareRuns(of, "pos > $1 AND pos < $2 ORDER BY pos LIMIT $3") })
 
 // entriesAfter returns the first entries after a key that keep accepts, up to the start of a block.
-func (t *session) entriesAfter(from table, after, end Pos, limit int, keep func(*entry) bool) (all []entry, _ error) {
+func (t *session) entriesAfter(from table, after, end Pos, limit int, keep func(*entry) bool) (all []*entry, _ error) {
 	const mostRuns = 256
 	for runs := limit/16 + 1; len(all) < limit; runs = min(4*runs, mostRuns) {
 		room, seen := limit-len(all), 0
@@ -298,9 +315,9 @@ func (t *session) numbered(from table, side protocol.Side, lane int, first, last
 	entries, err := t.entries(selectNumbered[from], func(e *entry) bool { return first <= e.Number && e.Number <= last && e.Pos < before },
 		int64(side), int64(lane), int64(first), int64(last))
 	slots := make([]*entry, last-first+1)
-	for i := range entries {
-		if slot := &slots[entries[i].Number-first]; *slot == nil || (*slot).Pos < entries[i].Pos {
-			*slot = &entries[i]
+	for _, e := range entries {
+		if slot := &slots[e.Number-first]; *slot == nil || (*slot).Pos < e.Pos {
+			*slot = e
 		}
 	}
 	return slots, err

@@ -6,7 +6,7 @@ import (
 )
 
 // schemaVersion rises with any change to what is stored. There are no migrations: the index is rebuilt.
-const schemaVersion = 15
+const schemaVersion = 16
 
 // tablePrefix stands for the @ before each name in the SQL. Version 1's tables have none, so one database can hold both.
 const tablePrefix = "v2_"

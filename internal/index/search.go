@@ -23,10 +23,11 @@ const (
 	byRefAndSender
 )
 
+// keyOf puts the keys of one account side by side, so that a search for both reads the same pages.
 func keyOf(by byte, hash common.Hash, account common.Address) searchKey {
-	var text [1 + common.HashLength + common.AddressLength]byte
-	sum := sha256.Sum256(append(append(append(text[:0], by), hash[:]...), account[:]...))
-	return searchKey(binary.BigEndian.Uint64(sum[:]))
+	var text [common.HashLength + common.AddressLength]byte
+	sum := sha256.Sum256(append(append(text[:0], hash[:]...), account[:]...))
+	return searchKey(binary.BigEndian.Uint64(sum[:])) + searchKey(by)
 }
 
 // nearby stands for 32 consecutive references, so that a batch in a series needs few postings. A sender pays each only once.
@@ -143,7 +144,7 @@ var (
 )
 
 // listed returns the entries that follow a bookmark, in no order: more than limit of the first, or else all.
-func (t *session) listed(list listing, after Bookmark, limit int) (entries []entry, _ error) {
+func (t *session) listed(list listing, after Bookmark, limit int) (entries []*entry, _ error) {
 	compare := func(e *entry, time uint64, pos Pos) int {
 		return cmp.Or(cmp.Compare(e.Time, time), cmp.Compare(e.Pos, pos))
 	}
@@ -164,7 +165,7 @@ func (t *session) listed(list listing, after Bookmark, limit int) (entries []ent
 	err := t.search(list.key, after.Time, min(after.Pos, math.MaxInt64-maxRun)+maxRun, func(p posting) (bool, error) {
 		newer := 0
 		for i := 0; len(entries) > limit && i < len(entries); i++ {
-			newer += max(0, compare(&entries[i], p.time, p.pos))
+			newer += max(0, compare(entries[i], p.time, p.pos))
 		}
 		if newer > limit || p.isOfRun(last) || (p.time == after.Time && p.pos-Pos(p.size) >= after.Pos) {
 			return newer <= limit, nil
@@ -179,7 +180,7 @@ func (t *session) listed(list listing, after Bookmark, limit int) (entries []ent
 func (p posting) isOfRun(other posting) bool { return p.pos == other.pos && p.time == other.time }
 
 // loggedBy returns a transaction's first entries after a key, for selectLogged or selectOrphans.
-func (s *Snapshot) loggedBy(query statement, tx common.Hash, after Pos, limit int) (entries []entry, _ error) {
+func (s *Snapshot) loggedBy(query statement, tx common.Hash, after Pos, limit int) (entries []*entry, _ error) {
 	if s.isVersion1 {
 		return s.entries(query, everyEntry, tx[:], after, limit)
 	}

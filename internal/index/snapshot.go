@@ -46,8 +46,9 @@ func (s *Store) Tips() (Tips, error) {
 
 // Snapshot is the index at one moment.
 type Snapshot struct {
-	Tips    Tips
-	Horizon Horizon
+	Tips       Tips
+	Horizon    Horizon
+	Signatures Signatures
 	// Behind marks the sides whose newest block is too old, and Skew is how many seconds the ledgers' clocks may differ by.
 	// The caller sets them, for the sake of Changes.
 	Behind [2]bool
@@ -62,7 +63,6 @@ type Snapshot struct {
 	isTakeover  bool
 	debtsBefore Pos // If it is set, descriptions leave out later settlements.
 	histories   [2]History
-	signatures  Signatures
 	fronts      [2][protocol.Lanes]*Sent
 	fits        [2][protocol.Lanes]*bool // by source
 	voidsAhead  [2][protocol.Lanes][]Sent
@@ -73,7 +73,7 @@ type Snapshot struct {
 
 func newSnapshot(t *session, first [2]uint64, signatures Signatures) *Snapshot {
 	return &Snapshot{
-		session: t, first: first, signatures: signatures,
+		session: t, first: first, Signatures: signatures,
 		voids: map[voidWord]common.Hash{}, windows: map[window]windowState{}, runsOfTx: map[common.Hash][]posting{},
 	}
 }
@@ -84,10 +84,10 @@ func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snap
 	err := s.read(ctx, func(t *session) error {
 		snapshot := newSnapshot(t, [2]uint64{s.deployment.Ashgrove.DeployedAt, s.deployment.Brindle.DeployedAt}, signatures)
 		_, snapshot.isTakeover = s.deployment.TakenOver()
+		hashes, err := t.tipHashes()
 		for _, side := range protocol.Sides {
-			hash, err := t.tipHash(side)
 			history := s.History(side)
-			if err == nil && hash != history.Tip().hash() { // A commit happened since the transaction began.
+			if err == nil && hashes[side] != history.Tip().hash() { // A commit happened since the transaction began.
 				history, err = t.summaries(side, stateKept)
 			}
 			if err != nil {
@@ -126,7 +126,7 @@ var selectPaidBy = prepareBoth(
 
 // found is a row of sent or of orphaned.
 type found struct {
-	Sent
+	*Sent
 	orphaned bool
 	in       *Snapshot
 }
@@ -137,10 +137,10 @@ type taken struct {
 	by *Snapshot
 }
 
-func (s *Snapshot) found(entries []entry) []found {
+func (s *Snapshot) found(entries []*entry) []found {
 	rows := make([]found, len(entries))
 	for i := range entries {
-		rows[i] = found{entries[i].Sent, entries[i].table == orphanedTable, s}
+		rows[i] = found{&entries[i].Sent, entries[i].table == orphanedTable, s}
 	}
 	return rows
 }
@@ -159,7 +159,7 @@ func (s *Snapshot) byID(id transfer.ID) (*Transfer, error) {
 	if sent == nil {
 		return nil, err
 	}
-	return s.describe(found{Sent: *sent})
+	return s.describe(found{Sent: sent})
 }
 
 // Bookmark is the last transfer of a page. The zero Bookmark is before the first page.
@@ -320,8 +320,7 @@ type txFact struct {
 // factsOf returns a transaction's first facts after a key.
 func (s *Snapshot) factsOf(tx common.Hash, after Pos, limit int) (facts []txFact, err error) {
 	logged, err := s.loggedBy(selectLogged, tx, after, limit)
-	for i := range logged {
-		e := &logged[i]
+	for _, e := range logged {
 		facts = append(facts, txFact{e.Place, func() (*Transfer, error) {
 			if e.table == consumedTable {
 				return s.owner(e.consumed())
@@ -329,7 +328,7 @@ func (s *Snapshot) factsOf(tx common.Hash, after Pos, limit int) (facts []txFact
 			if deposit, err := s.refundedBy(e.Sent); err != nil || (deposit != nil && deposit.facts.Delivery.Tx.Hash == tx) {
 				return nil, err
 			}
-			return s.describe(found{Sent: e.Sent})
+			return s.describe(found{Sent: &e.Sent})
 		}})
 	}
 	paid, paidErr := s.settledPayouts(selectPaidBy, tx[:], after, limit)
@@ -370,7 +369,8 @@ func (s *Snapshot) list(filter Filter, after Bookmark, limit int) (Page, error) 
 		}
 		return -1
 	})
-	page, err := s.page(slices.Compact(rows), limit) // An account may send to itself.
+	rows = slices.CompactFunc(rows, func(a, b found) bool { return *a.Sent == *b.Sent && a.orphaned == b.orphaned }) // An account may send to itself.
+	page, err := s.page(rows, limit)
 	page.MayLack = page.Next.Time < s.Horizon.Time
 	return page, err
 }

@@ -57,6 +57,7 @@ func RunAbsent(ctx context.Context, dir string, start network.StartOptions, opti
 	if err != nil {
 		return nil, err
 	}
+	l.url = plan.WithRole(network.API)[0].URL()
 	nodes, err := meter.Open(plan)
 	if err != nil {
 		return nil, err

@@ -102,11 +102,10 @@ type load struct {
 }
 
 func newLoad(options Options) (*load, error) {
-	replicas := options.Plan.WithRole(network.API)
-	if len(replicas) == 0 || len(options.Plan.Hosts) > 0 || options.Rate <= 0 || options.Rate > 200*perAddress {
-		return nil, fmt.Errorf("it takes a network with an API on this machine, and a rate from 1 to %d", 200*perAddress)
+	if len(options.Plan.Hosts) > 0 || options.Rate <= 0 || options.Rate > 200*perAddress {
+		return nil, fmt.Errorf("it takes a network on this machine, and a rate from 1 to %d", 200*perAddress)
 	}
-	l := &load{Options: options, url: replicas[0].URL(), found: map[string]int{}, byKind: map[string][]time.Duration{}}
+	l := &load{Options: options, found: map[string]int{}, byKind: map[string][]time.Duration{}}
 	l.announced = [2]map[uint64]time.Time{{}, {}}
 	for i := range options.Rate/perAddress + 1 {
 		dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, byte(2+i))}}

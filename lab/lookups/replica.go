@@ -18,6 +18,7 @@ import (
 	"trestle.example/trestle/internal/database"
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/lab/network"
+	"trestle.example/trestle/protocol"
 )
 
 // Replica describes the replica that a load starts for itself.
@@ -27,13 +28,11 @@ type Replica struct {
 	Cores   string // those that it runs on, as taskset takes them; empty for all
 }
 
-// startReplica starts a replica with the settings of the network's first, and waits until it has caught up.
-func (l *load) startReplica(ctx context.Context) (stop func(), _ error) {
-	model := l.Plan.ConfigFile(l.Plan.WithRole(network.API)[0])
-	config, err := api.LoadConfig(model)
-	if err != nil {
-		return nil, err
-	}
+// startReplica starts a replica with default settings, and waits until it has caught up.
+func (l *load) startReplica(ctx context.Context) (stop func(), err error) {
+	config := api.DefaultConfig()
+	config.Deployment, config.Signers = l.Plan.DeploymentFile(), network.URLs(l.Plan.WithRole(network.Signer))
+	config.Ashgrove.URLs, config.Brindle.URLs = l.Plan.Sockets(protocol.Ashgrove), l.Plan.Sockets(protocol.Brindle)
 	if config.DataDir, config.Database = "", l.Replica.Index; !database.IsPostgres(l.Replica.Index) {
 		config.Database = ""
 		config.DataDir, err = filepath.Abs(l.Replica.Index)
@@ -42,7 +41,7 @@ func (l *load) startReplica(ctx context.Context) (stop func(), _ error) {
 		return nil, err
 	}
 	l.url, l.opsURL = "http://"+config.Listen, "http://"+config.Ops.Listen
-	file := filepath.Join(filepath.Dir(model), "lookups.toml")
+	file := filepath.Join(l.Plan.Dir, "lookups.toml")
 	text, err := toml.Marshal(config)
 	if err := errors.Join(err, os.WriteFile(file, text, 0o600)); err != nil {
 		return nil, err
