@@ -37,10 +37,11 @@ type retries struct {
 }
 
 // Carry starts to send a batch that Judge has returned, in this process or an earlier one, and returns at once. Only ctx stops it.
+// since is the height that Judge returned with it.
 //
 // An order that has been sent is public, and anyone can have it paid until its time is up. So one that the ledger passes over stays
 // in its batch until then. It is sent again only after a trial run has succeeded, and only a few times.
-func (s *Sponsor) Carry(ctx context.Context, offers []*Offer, reports Reports) {
+func (s *Sponsor) Carry(ctx context.Context, offers []*Offer, since uint64, reports Reports) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, o := range offers {
@@ -48,7 +49,7 @@ func (s *Sponsor) Carry(ctx context.Context, offers []*Offer, reports Reports) {
 		o.isPending.Store(true)
 		s.carried[o.order.From] = append(s.carried[o.order.From], o)
 	}
-	go (&carriage{Sponsor: s, Reports: reports, offers: slices.Clone(offers)}).run(ctx)
+	go (&carriage{Sponsor: s, Reports: reports, offers: slices.Clone(offers), since: since}).run(ctx)
 }
 
 func (s *Sponsor) forget(o *Offer) {
@@ -64,7 +65,8 @@ func (s *Sponsor) forget(o *Offer) {
 type carriage struct {
 	*Sponsor
 	Reports
-	offers []*Offer      // whose ends are not final
+	offers []*Offer // whose ends are not final
+	since  uint64
 	seen   ethrpc.Header // where most nodes last confirmed the uses that have been found
 }
 
@@ -130,7 +132,7 @@ func (c *carriage) look(ctx context.Context, at *view) (isDone bool, _ error) {
 	asked := slices.DeleteFunc(slices.Clone(c.offers), func(o *Offer) bool {
 		return o.isUsed() && stands || !o.isUsed() && o.judgedAt == at.head.Hash
 	})
-	found, err := at.lookUpBehind(ctx, claimsOfOffers(asked))
+	found, err := at.lookUpSince(ctx, claimsOfOffers(asked), c.since)
 	if err != nil {
 		return false, err
 	}

@@ -61,6 +61,7 @@ type endpoint struct {
 	cacheDir                   string
 	oldBatches, hearsayBatches memo[common.Address, version1.Batches]
 	expired                    expiredPayments
+	signedBurns                recentMemos[common.Hash, logged] // by block
 	sendState
 }
 

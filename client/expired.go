@@ -93,10 +93,7 @@ func (v *view) searchBehind(ctx context.Context, sought []*claim) error {
 			next[owner] = page.before[ownRef{owner, protocol.Window.Ref(0)}]
 		}
 		sought = slices.DeleteFunc(sought, func(one *claim) bool {
-			if paid := page.payments[one.ownRef]; paid.payment != nil {
-				one.State, one.Payment, one.entry = Paid, paid.payment, paid.entry
-			}
-			return one.Payment != nil || next[one.owner] == 0 || page.predates(one.ownRef)
+			return page.pays(one) || next[one.owner] == 0 || page.predates(one.ownRef)
 		})
 	}
 	return nil

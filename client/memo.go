@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"sync"
+
+	"github.com/ethereum/go-ethereum/common/lru"
 )
 
 // memo keeps what concurrent calls would otherwise each read. Its zero value is empty.
@@ -37,4 +39,24 @@ func (m *memo[K, V]) get(ctx context.Context, key K, read func() (V, error)) (va
 		return err
 	})
 	return value, err
+}
+
+// recentMemos has a memo for each of the keys that were used last. Its zero value is empty.
+type recentMemos[K comparable, V any] struct {
+	mu   sync.Mutex
+	kept *lru.Cache[K, *memo[struct{}, V]]
+}
+
+func (r *recentMemos[K, V]) of(key K, capacity int) *memo[struct{}, V] {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.kept == nil {
+		r.kept = lru.NewCache[K, *memo[struct{}, V]](capacity)
+	}
+	m, isKept := r.kept.Get(key)
+	if !isKept {
+		m = new(memo[struct{}, V])
+		r.kept.Add(key, m)
+	}
+	return m
 }

@@ -72,28 +72,29 @@ type WindowNumber struct {
 // Promised returns those of some numbers for which the caller has an order that it has yet to send.
 type Promised func(context.Context, []WindowNumber) ([]WindowNumber, error)
 
-// Judge returns the offers that can be sent now, in batches for Carry, and sets Err in the others. It signs nothing.
-func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised) (batches [][]*Offer, _ error) {
+// Judge returns the offers that can be sent now, in batches for Carry, and the source's height. It sets Err in the other offers,
+// and signs nothing.
+func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised) (batches [][]*Offer, height uint64, _ error) {
 	both, err := s.client.look(ctx)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	at := both[s.direction.Source()]
 	if at.behind != nil {
-		return nil, at.behind
+		return nil, 0, at.behind
 	}
 	ends, err := s.client.takeSnapshot(ctx, s.direction, both)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if err := ends.checkOpen(); err != nil && (s.direction != protocol.Deposits || !ends.isWindingDown()) {
-		return nil, fmt.Errorf("%w: %s", ErrNotAccepted, reasonOf(err).Error())
+		return nil, 0, fmt.Errorf("%w: %s", ErrNotAccepted, reasonOf(err).Error())
 	}
 	if offers, err = s.keepUnused(ctx, at, offers); err == nil {
 		offers, err = s.keepInTurn(ctx, at, offers, promised)
 	}
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	state, _ := at.state(ctx) // takeSnapshot has read it.
 	offerOf := make(map[*submitted]*Offer, len(offers))
@@ -103,7 +104,7 @@ func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised)
 	all := s.submissionOf(offers)
 	sortByTurn(all.orders)
 	if err := all.admit(ctx, at, state); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	for _, o := range offers {
 		if o.order.refusal == nil && o.order.spare < s.pendingOf(o.order.From) {
@@ -114,7 +115,7 @@ func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised)
 		part := &submission{client: s.client, payer: s.payer, orders: orders}
 		if orders[0].compact == nil { // admit has made all of the contract's checks of a compact order.
 			if err := part.refuseFailing(ctx, at, state); err != nil {
-				return nil, err
+				return nil, 0, err
 			}
 		}
 		var batch []*Offer
@@ -135,7 +136,7 @@ func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised)
 			o.Err, o.Wait = err, recheckEvery
 		}
 	}
-	return batches, nil
+	return batches, at.head.Number, nil
 }
 
 func (s *Sponsor) submissionOf(offers []*Offer) *submission {

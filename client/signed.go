@@ -21,6 +21,9 @@ const (
 	maxSignatureBytes  = 2_000
 )
 
+// gasAroundSignedBurns is the most that burnSigned takes apart from its orders, with three lanes that have never been used.
+const gasAroundSignedBurns = 500_000
+
 // maxSignedBurns is how many compact orders fit a transaction. A mint that is not its own token calls the token for each.
 func (l *endpoint) maxSignedBurns() int {
 	if l.Token == l.Custodian {

@@ -33,7 +33,7 @@ type snapshot struct {
 
 	outboxLogs      [protocol.Lanes]*laneLog
 	inboxLogs       map[laneEpoch]*laneLog
-	queued          [protocol.Lanes]queuedChunk     // the last that was read from a known block
+	queued          [protocol.Lanes]queuedChunks    // the last that were read from a known block
 	listed          [protocol.Lanes][]bridge.Queued // the entries of the last run, each of which costs a hash
 	delivered       [protocol.Lanes]bridge.Run      // of the transaction that the request names
 	signatureCounts [protocol.Lanes]signatureCount
@@ -91,8 +91,12 @@ func (s *snapshot) run(ctx context.Context, lane int, number, block uint64) (bri
 		return s.outboxLogs[lane].find(ctx, number, s.through[lane])
 	}
 	cached, chunk := &s.queued[lane], protocol.ChunkOf(number)
-	if cached.block != block || cached.chunk != chunk {
-		logs, err := s.source.RPC.Logs(ctx, between(s.source.ChunkFilter([]common.Hash{bridge.QueuedTopic}, lane, chunk), block, block))
+	if cached.block != block || !slices.Contains(cached.chunks, chunk) {
+		chunks := []uint64{chunk}
+		for next := chunk + 1; len(chunks) < chunksAtOnce && next*protocol.ChunkSize < s.through[lane]; next++ {
+			chunks = append(chunks, next)
+		}
+		logs, err := s.source.RPC.Logs(ctx, between(s.source.ChunkFilter([]common.Hash{bridge.QueuedTopic}, lane, chunks...), block, block))
 		if err != nil {
 			return bridge.Run{}, err
 		}
@@ -102,7 +106,7 @@ func (s *snapshot) run(ctx context.Context, lane int, number, block uint64) (bri
 				return bridge.Run{}, err
 			}
 		}
-		*cached = queuedChunk{chunk, block, runs}
+		*cached = queuedChunks{chunks, block, runs}
 	}
 	for _, run := range cached.runs {
 		if run.Has(number) {
@@ -112,10 +116,11 @@ func (s *snapshot) run(ctx context.Context, lane int, number, block uint64) (bri
 	return bridge.Run{}, fmt.Errorf("entry %d of lane %d is in block %d: %w", number, lane, block, errNoLog)
 }
 
-// queuedChunk is what one block has of one chunk.
-type queuedChunk struct {
-	chunk, block uint64
-	runs         []bridge.Run
+// queuedChunks is what one block has of some chunks.
+type queuedChunks struct {
+	chunks []uint64
+	block  uint64
+	runs   []bridge.Run
 }
 
 // entry is run for a caller that wants only the one entry.
@@ -168,11 +173,17 @@ func (s *snapshot) hasDiverged(ctx context.Context, entry bridge.Queued) (bool, 
 	case cursor.Count == entry.Before.Count:
 		s.sentAtCursor[lane] = &entry.Before
 	default:
-		run, err := s.outboxLogs[lane].find(ctx, cursor.Count+1, 0)
+		sent, err := s.source.positions.get(ctx, entryID{lane, cursor.Count}, func() (none protocol.Position, _ error) {
+			run, err := s.outboxLogs[lane].find(ctx, cursor.Count+1, 0)
+			if err != nil {
+				return none, err
+			}
+			return run.At(cursor.Count).Position, nil
+		})
 		if err != nil {
 			return false, fmt.Errorf("look at the front of the lane: %w", err)
 		}
-		s.sentAtCursor[lane] = new(run.At(cursor.Count).Position)
+		s.sentAtCursor[lane] = &sent
 	}
 	return *s.sentAtCursor[lane] != cursor, nil
 }

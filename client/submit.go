@@ -158,10 +158,13 @@ func (s *submission) next(ctx context.Context, at *view) (step, error) {
 	if err != nil || len(open) == 0 {
 		return step{}, cmp.Or(err, refuse("%w", errNoOrderLeft))
 	}
+	carrying := s.client.carrying(at, state, open)
+	if open[0].isTried && open[0].compact != nil && at.Token == at.Custodian { // An estimate would have the nodes recover every signature many times.
+		carrying.gas = uint64(len(open))*gasPerSignedBurn + gasAroundSignedBurns
+	}
 	for _, o := range open {
 		o.isTried = false
 	}
-	carrying := s.client.carrying(at, state, open)
 	carrying.signed = func() {
 		for _, o := range open {
 			o.wasSent = true

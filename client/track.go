@@ -25,6 +25,8 @@ type Tracked struct {
 	IsInstant bool
 	// IsUnlikely means that no transaction is known to be on its way to pay it.
 	IsUnlikely bool
+	// Since is a block soon after which it was sent, or zero.
+	Since uint64
 	// ID and Block say where it was last seen, if anywhere, which saves a search.
 	ID    transfer.ID
 	Block uint64
@@ -131,10 +133,12 @@ func (tr *tracking) describe(ctx context.Context, seen []spot) (moved []int, _ e
 // locate finds payments by their references. It reports those that are in no outbox, and returns the others.
 func (tr *tracking) locate(ctx context.Context, indexes []int) (seen []spot, _ error) {
 	v, asked := tr.views[tr.side], make([]claim, len(indexes))
+	var since uint64
 	for n, i := range indexes {
 		asked[n].ownRef = ownRef{tr.payments[i].From, tr.payments[i].Ref}
+		lower(&since, tr.payments[i].Since)
 	}
-	found, err := v.lookUpBehind(ctx, asked)
+	found, err := v.lookUpSince(ctx, asked, since)
 	if err != nil {
 		return nil, err
 	}

@@ -130,6 +130,15 @@ type Watch struct {
 	reviewAt time.Time
 }
 
+// NextBlock returns a Watch for payments that are about to be sent on a ledger.
+func (t *Tracker) NextBlock(source protocol.Side) *Watch {
+	w, l := new(Watch), t.ledgers()[source]
+	if w.sides[source].height = 1; l.view != nil {
+		w.sides[source].height += l.view.head.Number
+	}
+	return w
+}
+
 // Urgency says whether to Track some payments again.
 type Urgency int
 

@@ -31,12 +31,13 @@ type view struct {
 	// good only for sending.
 	isAlone bool
 
-	states  memo[struct{}, ledgerState]
-	rules   memo[struct{}, protocol.Confirmations]
-	funds   memo[common.Address, funds]
-	pages   memo[page, logged]
-	links   memo[common.Address, ChainEnd]
-	headers memo[uint64, ethrpc.Header]
+	states    memo[struct{}, ledgerState]
+	rules     memo[struct{}, protocol.Confirmations]
+	funds     memo[common.Address, funds]
+	pages     memo[page, logged]
+	links     memo[common.Address, ChainEnd]
+	positions memo[entryID, protocol.Position] // of the outbox
+	headers   memo[uint64, ethrpc.Header]
 }
 
 // ledgerState is the state of one ledger's contracts.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/gateway/store"
 	"trestle.example/trestle/internal/service"
 )
@@ -16,7 +17,7 @@ import (
 const (
 	// visitors is how many batches of one route are in memory at once.
 	visitors = 3
-	// reviewEvery spaces out the visits that may find nothing new, which a pause or a paid debt calls for in every open batch.
+	// reviewEvery spaces out the visits that may find nothing new, which a takeover, a pause or a paid debt calls for in every open batch.
 	reviewEvery = 100 * time.Millisecond
 	// retryAfter is how long a batch is left alone after a visit has failed.
 	retryAfter = time.Second
@@ -41,16 +42,23 @@ type followed struct {
 
 // findings are what a visit leaves behind.
 type findings struct {
-	watch      *client.Watch // nil once every member has ended
+	watch      *client.Watch // nil once every member has ended, and until an inherited batch is reviewed
 	isInFlight bool
 }
 
-func (f *follower) add(batch store.Batch) {
+// add starts to follow a batch. Of those that an earlier leader left, only the unsent are urgent: visiting them all at once would
+// take the nodes and the database away from sealing.
+func (f *follower) add(batch store.Batch, isInherited bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	b := &followed{number: batch.Number, route: batch.Route, isStale: true}
+	b := &followed{number: batch.Number, route: batch.Route}
+	if !isInherited && !batch.IsCarried {
+		b.watch = f.tracker.NextBlock(batch.Route.Source())
+	} else {
+		b.isStale = slices.ContainsFunc(batch.Members, func(m store.Member) bool { return m.Progress.Status == payments.Sending })
+	}
 	f.open = append(f.open, b)
-	f.update(b, findings{isInFlight: isInFlight(batch.Members)})
+	f.update(b, findings{b.watch, isInFlight(batch.Members)})
 	f.metrics.open.WithLabelValues(b.route.String()).Inc()
 }
 
@@ -99,7 +107,8 @@ func (f *follower) run(ctx context.Context) {
 				moved, doubtful := f.due(route)
 				if len(moved) == visitors {
 					again.Poke()
-				} else if doubtful != nil && time.Since(reviewedAt) >= reviewEvery {
+				}
+				if doubtful != nil && time.Since(reviewedAt) >= reviewEvery {
 					moved, reviewedAt = append(moved, doubtful), time.Now()
 				}
 				return f.visitAll(ctx, moved)
@@ -119,8 +128,10 @@ func (f *follower) due(route store.Route) (moved []*followed, doubtful *followed
 		if b.route != route || now.Before(b.restUntil) {
 			continue
 		}
-		urgency := client.Moved
-		if !b.isStale {
+		urgency := client.Doubtful
+		if b.isStale {
+			urgency = client.Moved
+		} else if b.watch != nil {
 			urgency = f.tracker.Due(b.watch, now)
 		}
 		switch {

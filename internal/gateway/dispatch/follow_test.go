@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
@@ -18,6 +19,7 @@ import (
 	"trestle.example/trestle/internal/gateway/store"
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // expectTrue compares payments that have crossed the bridge with what a new client says of their transfers.
@@ -142,6 +144,33 @@ func TestABacklogOfSentPaymentsCostsABoundedNumberOfRequests(t *testing.T) {
 			w.Errorf("five blocks took %d requests with 30 open batches, and %d with none", many, none)
 		}
 		w.Halt(protocol.Ashgrove, false)
+		w.succeed(ids...)
+	})
+}
+
+// A look-up of a busy window goes back through every block since the payment, so it must not be how a batch is found.
+func TestANewLeaderFindsABusySendersOrdersWithoutReadingEveryBlockForEachBatch(t *testing.T) {
+	inWorld(t, func(w *world) {
+		first := w.start("a")
+		var ids []store.ID
+		for number := range uint64(12) {
+			ids = append(ids, w.accept(w.signed(alice, client.NumberedBurn(shop, 30_000*dollar, transfer.WindowSeries, number), time.Hour))...)
+			time.Sleep(600 * time.Millisecond)
+		}
+		w.Halt(protocol.Ashgrove, true)
+		w.Halt(protocol.Brindle, true)
+		first.kill()
+		served := 0
+		w.With(func(world *audittest.World) { world.Brindle.Alter = func(*types.Log) { served++ } })
+		w.start("b")
+		time.Sleep(10 * time.Second)
+		w.With(func(*audittest.World) {
+			if w.Logf("the node served %d logs", served); served > 5*len(ids) {
+				w.Fail()
+			}
+		})
+		w.Halt(protocol.Ashgrove, false)
+		w.Halt(protocol.Brindle, false)
 		w.succeed(ids...)
 	})
 }

@@ -58,7 +58,7 @@ func (l *leader) start(ctx context.Context) error {
 			return fmt.Errorf("read the open batches: %w", err)
 		}
 		for _, batch := range page {
-			l.take(ctx, batch)
+			l.take(ctx, true, batch)
 			after = batch.Number
 		}
 		isLast = len(page) < batchesPerPage
@@ -72,9 +72,9 @@ func (l *leader) start(ctx context.Context) error {
 }
 
 // take has batches that are on disk sent and followed.
-func (l *leader) take(ctx context.Context, batches ...store.Batch) {
+func (l *leader) take(ctx context.Context, areInherited bool, batches ...store.Batch) {
 	for _, batch := range batches {
-		l.follower.add(batch)
+		l.follower.add(batch, areInherited)
 		if number := batch.Number; !batch.IsCarried {
 			l.carriers[batch.Route].Carry(ctx, batch, func(unpaid []int64) { l.note(carried{number, unpaid, l.term.Carried}) })
 		}

@@ -13,6 +13,9 @@ const (
 	leaseLife  = 3 * time.Second
 	renewEvery = 500 * time.Millisecond
 	standEvery = 250 * time.Millisecond
+	// silenceLimit is how long a leader goes on without an answer from the database. It is longer than the lease, because a slow
+	// database is slow for every replica, and a term that has been replaced can store nothing.
+	silenceLimit = 10 * time.Second
 	// outOfReachAfter is how long a ledger may show no current block before the replica counts as cut off from it.
 	outOfReachAfter = 4 * time.Second
 	// A replica that is cut off leaves the lease to others for a head start. If none takes it, the ledger itself may be down, so the
@@ -97,7 +100,7 @@ func (d *Dispatcher) hold(ctx context.Context, term *store.Term) error {
 		if !service.Sleep(ctx, renewEvery) {
 			return ctx.Err()
 		}
-		askedAt, lapse := time.Now(), renewedAt.Add(leaseLife)
+		askedAt, lapse := time.Now(), renewedAt.Add(silenceLimit)
 		asking, cancel := context.WithDeadline(ctx, lapse)
 		err := term.Renew(asking)
 		cancel()

@@ -89,7 +89,7 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 	if err != nil {
 		return q.afterFailedSeal(err)
 	}
-	q.take(term, found...)
+	q.take(term, false, found...)
 	plan, err := q.plan(ctx, queued)
 	if err != nil || len(found)+len(plan.Batches)+len(plan.Verdicts) == 0 {
 		q.restUntil = time.Now().Add(restFor)
@@ -99,7 +99,7 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 	if err != nil {
 		return q.afterFailedSeal(err)
 	}
-	q.take(term, sealed...)
+	q.take(term, false, sealed...)
 	q.metrics.noteSealed(q.route, plan, time.Since(began))
 	if isMore {
 		q.restUntil = time.Time{}

@@ -25,7 +25,7 @@ func (l *leader) visit(ctx context.Context, number int64) (findings, error) {
 		m := &members[i]
 		tracked[i] = client.Tracked{
 			From: m.Sender, To: m.Recipient, Amount: m.Amount, Ref: m.Ref, IsInstant: batch.Route == store.Instant,
-			IsUnlikely: isPassedOver(m.Progress), ID: m.Progress.Transfer, Block: m.Progress.Source.Block,
+			IsUnlikely: isPassedOver(m.Progress), Since: batch.After, ID: m.Progress.Transfer, Block: m.Progress.Source.Block,
 		}
 		least = least.Max(transfer.MinBlock{m.Progress.AsOf.Ashgrove, m.Progress.AsOf.Brindle})
 	}

@@ -57,7 +57,7 @@ func (c *Carrier) Plan(ctx context.Context, _ store.Route, queued []store.Paymen
 	for i, p := range queued {
 		offers[i], tags[p.Seq] = c.offer(p), p.ID.Tag()
 	}
-	batches, err := c.sponsor.Judge(ctx, offers, c.store.Promised)
+	batches, height, err := c.sponsor.Judge(ctx, offers, c.store.Promised)
 	if errors.Is(err, client.ErrNotAccepted) {
 		return dispatch.Plan{Waiting: payments.Reason{Code: "paused", Message: err.Error()}}, nil
 	} else if err != nil {
@@ -76,7 +76,7 @@ func (c *Carrier) Plan(ctx context.Context, _ store.Route, queued []store.Paymen
 		for i, o := range batch {
 			members[i], c.planned[o.ID] = memberOf(o), o
 		}
-		plan.Batches = append(plan.Batches, store.Batch{Route: c.route, Members: members})
+		plan.Batches = append(plan.Batches, store.Batch{Route: c.route, After: height, Members: members})
 	}
 	adopted, now := store.Batch{Route: c.route, IsCarried: true}, time.Now()
 	for _, o := range offers {
@@ -135,7 +135,7 @@ func (c *Carrier) Carry(ctx context.Context, batch store.Batch, done func(unpaid
 		}
 		inherited = nil
 	}
-	c.sponsor.Carry(ctx, offers, client.Reports{
+	c.sponsor.Carry(ctx, offers, batch.After, client.Reports{
 		PassedOver: c.notePassedOver,
 		Trouble:    func(err error) { c.warnings.Do(func() { log.Warn("cannot send a batch; will retry", "error", err) }) },
 		Unpaid:     func(seqs []int64) { c.release(number, seqs) },

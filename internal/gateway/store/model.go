@@ -95,7 +95,7 @@ type Batch struct {
 	Route  Route
 	// Link is its place in the treasury's chain. It is zero for customers' orders, and for payments that were found already made.
 	Link client.Link
-	// After is a final block of the source, up to which none of the members was paid.
+	// After is a block of the source, up to which none of the members was paid. In a linked batch it is a final one.
 	After   uint64
 	Members []Member
 	// IsCarried means that every member is in a final block of the source, so nothing is left to send.

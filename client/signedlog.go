@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
+)
+
+const (
+	// keptSignedBlocks is how many blocks' signed burns stay in memory, for all the batches that are looked for in them.
+	keptSignedBlocks = 24
+	// maxSignedBlocks is how many blocks after its sending a batch is looked for.
+	maxSignedBlocks = 256
+)
+
+// lookUpSince is lookUpBehind for references that were sent together after some block.
+//
+// A look-up goes back from a window's last use, so for a busy sender it reads every block since the payment, and the later it
+// is asked the more it costs. This goes forward from the sending instead, and reads a block once for all its callers.
+func (v *view) lookUpSince(ctx context.Context, asked []claim, since uint64) ([]claim, error) {
+	found := slices.Clone(asked)
+	var sought []*claim
+	for i := range found {
+		if series, _, isNumbered := protocol.SplitRef(found[i].ref); isNumbered && series == protocol.Window && v.side == protocol.Brindle && since > 0 {
+			sought = append(sought, &found[i])
+		}
+	}
+	if len(sought) > 0 && since+keptSignedBlocks < v.head.Number { // Old blocks are not read for what is unpaid.
+		if err := v.readStates(ctx, v.head.Hash, found); err != nil {
+			return nil, err
+		}
+		sought = slices.DeleteFunc(sought, func(one *claim) bool { return one.State != Paid && one.State != Expired })
+	}
+	for number := since + 1; len(sought) > 0 && number <= min(v.head.Number, since+maxSignedBlocks); number++ {
+		block, err := v.signedBurnsIn(ctx, number)
+		if err != nil {
+			return nil, err
+		}
+		sought = slices.DeleteFunc(sought, block.pays)
+	}
+	left := slices.DeleteFunc(slices.Clone(found), func(one claim) bool { return one.Payment != nil })
+	left, err := v.lookUpBehind(ctx, left)
+	for i := 0; err == nil && i < len(found); i++ {
+		if found[i].Payment == nil {
+			found[i], left = left[0], left[1:]
+		}
+	}
+	return found, err
+}
+
+// pays marks a claim as paid, and returns true, if the page has its payment.
+func (l logged) pays(one *claim) bool {
+	paid := l.payments[one.ownRef]
+	if paid.payment != nil {
+		one.State, one.Payment, one.entry = Paid, paid.payment, paid.entry
+	}
+	return paid.payment != nil
+}
+
+func (v *view) signedBurnsIn(ctx context.Context, number uint64) (logged, error) {
+	hash := v.head.Parent
+	if number+1 != v.head.Number {
+		header, err := v.header(ctx, number)
+		if err != nil {
+			return logged{}, err
+		}
+		hash = header.Hash
+	}
+	return v.signedBurns.of(hash, keptSignedBlocks).get(ctx, struct{}{}, func() (logged, error) {
+		return v.readPage(ctx, page{fromSignedBurns, common.Address{}, number, number})
+	})
+}
