@@ -14,6 +14,7 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
+	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/protocol"
 )
 
@@ -27,6 +28,13 @@ func TestSDKActions(t *testing.T) {
 	refused := common.Address{0xba, 0xd0}
 	w.adminCalls(protocol.Brindle, bridge.Mint.PackSetRefused(refused, true))
 	w.runTypeScript("sdk/test/actions.test.ts", "PAID_BY_GO="+paid.Hex(), "REFUSED="+refused.Hex())
+}
+
+func TestTheSDKPaysThroughAGateway(t *testing.T) {
+	s := networktest.Quick()
+	s.Gateway = scenario.GatewaySettings{Float: 1_000, Database: scenario.SQLite}
+	w := start(t, network.Options{Scenario: s})
+	w.runTypeScript("sdk/test/gateway.test.ts", "API_KEY="+w.net.APIKey)
 }
 
 func TestTheManualsFirstExampleWorks(t *testing.T) {
