@@ -3,6 +3,8 @@ import type { Allowance } from './allowance.ts'
 import { type Api, createApi } from './api.ts'
 import type { Seen, Side } from './blocks.ts'
 import { RefusedError } from './errors.ts'
+import { Overlap } from './overlap.ts'
+import type { SeriesInBlock } from './search.ts'
 import type { Semaphore } from './semaphore.ts'
 import { shared } from './shared.ts'
 import { repeatingTornReads } from './torn.ts'
@@ -63,6 +65,8 @@ export type Ledger = End & {
   node: Client<Transport, Chain, undefined>
   maxFee: bigint
   payers: Map<Address, Payer>
+  /** Without this, each of a block's hundreds of calls would decode the logs of them all. */
+  searches: Overlap<SeriesInBlock>
 }
 
 /** The first argument of every action. It holds no key, and no state that has to survive a restart. */
@@ -126,6 +130,7 @@ function openLedger(side: Side, end: End, given: Transport, maxFee: bigint): Led
     name,
     maxFee,
     payers: new Map(),
+    searches: new Overlap(),
     node: createClient({ chain, transport, ccipRead: false, cacheTime: 0 }),
   }
 }

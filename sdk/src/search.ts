@@ -40,7 +40,8 @@ export async function findPayments(
   let block = searchFrom
   for (;;) {
     const key = `uses by ${owner} of ${isNumbered(ref) ? ref.slice(0, -12) : 'texts'} in ${block}`
-    const { payments, before } = await readOnce(head, key, () => seriesIn(ledger, owner, ref, block, head))
+    const search = () => seriesIn(ledger, owner, ref, block, head)
+    const { payments, before } = await readOnce(head, key, () => ledger.searches.join(`${key} at ${head.hash}`, search))
     const payment = payments.get(ref)
     if (payment) return [payment]
     if (before === 0n) break
@@ -53,14 +54,10 @@ export async function findPayments(
   return old.filter((payment) => payment.ref === ref)
 }
 
-/** Returns an owner's payments in one block, and the block before it in which a reference's series was used. */
-async function seriesIn(
-  ledger: Ledger,
-  owner: Address,
-  ref: Hash,
-  block: bigint,
-  head: Head,
-): Promise<{ payments: Map<Hash, Payment | undefined>; before: bigint }> {
+/** An owner's payments in one block, and the block before it in which a reference's series was used. */
+export type SeriesInBlock = { payments: Map<Hash, Payment | undefined>; before: bigint }
+
+async function seriesIn(ledger: Ledger, owner: Address, ref: Hash, block: bigint, head: Head): Promise<SeriesInBlock> {
   const query = { address: endsOf(ledger), fromBlock: block, toBlock: block, strict: true } as const
   const isMinter = ledger.side === 'brindle'
   const senders = isMinter && isInWindow(ref) ? [owner, zeroAddress] : [owner]

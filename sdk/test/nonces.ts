@@ -1,6 +1,6 @@
 // Scenes about nonces and fees, for which sdk_faults_test.go prepares a network.
 import assert from 'node:assert/strict'
-import { createTrestle, deposit, type Order, refOf, send, sendBatch, type Trestle, UnconfirmedError } from '@trestle/sdk'
+import { deposit, type Order, refOf, send, sendBatch, type Trestle, UnconfirmedError } from '@trestle/sdk'
 import { type Hex, keccak256, parseGwei, parseTransaction, type TransactionSerializableEIP1559, toHex } from 'viem'
 import { account, approve, type Between, config, from, through, to, trestle, withoutEip3009 } from './client.ts'
 import { control, node, passBlocks, play, spending, until } from './network.ts'
@@ -380,8 +380,9 @@ await play({
     )
   },
 
+  // The second and the third call queue behind the first one's approval.
   async 'aborted in the queue'() {
-    const [client, impatient] = [createTrestle(config), new AbortController()]
+    const [client, impatient] = [through(withoutEip3009), new AbortController()]
     await expectCost({ dollars: 2 }, async () => {
       await control('/halt', true)
       const nonce = await nextNonce()

@@ -86,9 +86,9 @@ func (w *world) play(token *keys.PKCS11) {
 		{"a reorg drops a deposit", w.dropADeposit},
 		{"a reorg undoes a mint", w.undoAMint},
 		{"late signers", w.replaceTwoSigners},
+		{"a gateway", w.payThroughAGateway},
 		{"pause and resume", w.pause},
 		{"audit", w.audit},
-		{"a gateway", w.payThroughAGateway},
 		{"metrics", w.checkMetrics},
 		{"secrets", func() { w.checkSecrets(token) }},
 	})
@@ -214,7 +214,7 @@ func (w *world) pause() {
 func (w *world) audit() {
 	alice := w.parties["alice"]
 	alice.expect(0, "Sound", "audit")
-	const supply = 30_000 - 2_000 + bulk + 120 - 3 + 5
+	const supply = 30_000 - 2_000 + bulk + 120 + 4 - 3 + 5
 	w.ashgrove.awaitBalance(w.ashgrove.Custodian, supply)
 	w.ashgrove.awaitBalance(bob, 2_003)
 	w.brindle.awaitBalance(bob, 125)
