@@ -55,6 +55,9 @@ func Open(config Config) (*Client, error) {
 			Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: time.Minute,
 		}}
 	}
+	config.HTTP = new(*config.HTTP)
+	// A redirect would turn a POST into a GET, whose success would pass for a payment.
+	config.HTTP.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return &Client{config: config}, nil
 }
 

@@ -25,7 +25,7 @@ const (
 
 func (c Code) Error() string { return string(c) }
 
-// ErrUnknown means that the context ended before any replica gave a definite answer. The request may have been carried out,
+// ErrUnknown means that no replica gave a definite answer, usually before the context ended. The request may have been carried out,
 // so repeat it with the same idempotency key.
 var ErrUnknown = errors.New("no replica of the gateway gave a definite answer")
 

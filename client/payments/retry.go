@@ -30,6 +30,11 @@ func isTemporary(status int) bool {
 	return status == http.StatusTooManyRequests || status == http.StatusRequestTimeout || status >= http.StatusInternalServerError
 }
 
+// hasLooked is false for a refusal by a proxy, or of the API key. That says nothing about an earlier attempt at another replica.
+func (e *Error) hasLooked() bool {
+	return e.Code != "" && e.Code != Unauthorized && e.Code != Forbidden
+}
+
 // call asks each replica in turn, and pauses after each round.
 func call[Answer any](ctx context.Context, c *Client, out outgoing) (none Answer, err error) {
 	var body []byte
@@ -45,6 +50,9 @@ func call[Answer any](ctx context.Context, c *Client, out outgoing) (none Answer
 			replica := (first + turn) % len(c.config.URLs)
 			retryAfter, failure := c.attempt(ctx, c.config.URLs[replica], out, body, &answer)
 			if refusal, isAnswered := errors.AsType[*Error](failure); failure == nil || isAnswered && !isTemporary(refusal.Status) {
+				if isAnswered && err != nil && !refusal.hasLooked() {
+					return none, fmt.Errorf("%w (%s; then %s)", ErrUnknown, err.Error(), refusal.Message)
+				}
 				c.preferred.CompareAndSwap(int64(first), int64(replica))
 				return answer, failure
 			}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/url"
 	"path/filepath"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/feed"
 	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/webhook"
 	"trestle.example/trestle/protocol"
 )
 
@@ -110,7 +110,7 @@ func (c Config) Validate() error {
 	}
 	named := map[string]bool{"": true}
 	for i, hook := range c.Webhooks {
-		if named[hook.Name] || !isHTTP(hook.URL) || hook.SecretFile == "" {
+		if named[hook.Name] || !webhook.IsURL(hook.URL) || hook.SecretFile == "" {
 			return fmt.Errorf("webhook %d needs a name of its own, an http or https url, and a secret_file", i+1)
 		}
 		if hook.MaxBodyBytes < 0 || hook.MaxBodyBytes > mostBodyBytes {
@@ -127,11 +127,6 @@ func (l NodeConfig) validate(name string) error {
 		return fmt.Errorf("%s.max_head_age must be positive", name)
 	}
 	return ethrpc.CheckURLs(name+".urls", l.URLs...)
-}
-
-func isHTTP(text string) bool {
-	parsed, err := url.Parse(text)
-	return err == nil && parsed.Host != "" && (parsed.Scheme == "http" || parsed.Scheme == "https")
 }
 
 func (c Config) ledger(side protocol.Side) NodeConfig {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/url"
 	"path/filepath"
 	"strings"
 	"time"
@@ -21,6 +20,7 @@ import (
 	"trestle.example/trestle/internal/gateway/notify"
 	"trestle.example/trestle/internal/keys"
 	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/webhook"
 	"trestle.example/trestle/protocol"
 )
 
@@ -126,7 +126,7 @@ func (c Config) Validate() error {
 		return errors.New("max_queue and send_rate must be positive")
 	case c.Retention.Duration < time.Minute:
 		return errors.New(`retention must be at least "1m", and longer than any client goes on repeating a request`)
-	case c.Screening != Screening{} && (!isHTTP(c.Screening.URL) || c.Screening.SecretFile == ""):
+	case c.Screening != Screening{} && (!webhook.IsURL(c.Screening.URL) || c.Screening.SecretFile == ""):
 		return errors.New("[screening] needs an http or https url, and a secret_file")
 	}
 	if err := c.SponsorKey.Validate(); err != nil && c.SponsorKey != (keys.Config{}) {
@@ -153,11 +153,6 @@ func (c Config) validateAPIKeys() error {
 		isTaken[hash] = true
 	}
 	return nil
-}
-
-func isHTTP(text string) bool {
-	parsed, err := url.Parse(text)
-	return err == nil && parsed.Host != "" && (parsed.Scheme == "http" || parsed.Scheme == "https")
 }
 
 // Client is the configuration with which the gateway reaches the bridge.

@@ -54,7 +54,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer r.bridge.Close()
 
-	r.database.set(errors.New("it has yet to open its database, and compare that with the ledgers"))
+	_ = r.database.set(errors.New("it has yet to open its database, and compare that with the ledgers"))
 	svc.Try(r.work)
 	svc.Serve(config.Listen, config.TLS, r)
 	return svc.Run(ctx, func() error { return errors.Join(r.database.get(), r.ledgers.get()) })

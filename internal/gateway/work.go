@@ -19,7 +19,7 @@ import (
 
 const (
 	backlogEvery  = 250 * time.Millisecond
-	balancesEvery = 5 * time.Second
+	balancesEvery = 2 * time.Second
 	pruneEvery    = 10 * time.Second
 )
 
@@ -68,20 +68,23 @@ func (r *replica) tasks(db *store.Store) ([]task, error) {
 		},
 	})
 
-	own, sponsors := r.newAccount("treasury", r.Key), r.newAccount("sponsor", r.sponsorKey)
+	own := r.newAccount("treasury", r.Key)
 	server := intake.New(intake.Options{
 		Store: db, Deployment: r.Deployment, Treasury: own.address, APIKeys: r.config.APIKeys, Float: r.config.Float,
 		Retention: r.config.Retention.Duration, MaxQueue: r.config.MaxQueue.Duration, SendRate: r.config.SendRate,
 		Verify: payer.Check, Balances: own.describe, Log: r.Log, Registry: r.Metrics,
 	})
 	r.exportBacklog(server)
-	return []task{
+	tasks := []task{
 		dispatcher.Run, payer.Watch, notifier.Run,
 		func(ctx context.Context) { r.serve(ctx, server) },
 		r.every(balancesEvery, "balances", func(ctx context.Context) error { return r.ledgers.set(own.refresh(ctx)) }),
-		r.every(balancesEvery, "balances", sponsors.refresh),
 		r.every(pruneEvery, "pruning", func(ctx context.Context) error { return db.Prune(ctx, time.Now().Add(-r.config.Retention.Duration)) }),
-	}, nil
+	}
+	if r.sponsorKey.Address() != own.address {
+		tasks = append(tasks, r.every(balancesEvery, "balances", r.newAccount("sponsor", r.sponsorKey).refresh))
+	}
+	return tasks, nil
 }
 
 // serve lets requests through to a server once its database has been compared with the ledgers, and keeps the server current.

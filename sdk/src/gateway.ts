@@ -39,7 +39,7 @@ export class GatewayError extends RefusedError {
   }
 }
 
-/** The signal aborted before any replica gave a definite answer, so the request may or may not have been carried out. */
+/** No replica gave a definite answer, usually before the signal aborted. The request may or may not have been carried out. */
 export class NoAnswerError extends TrestleError {
   override name = 'NoAnswerError'
 
@@ -69,7 +69,8 @@ export class Gateway {
       throw new RefusedError('A gateway needs an apiKey, and at least one URL. Each URL must begin with http:// or https://.')
     }
     this.#attemptTimeout = attemptTimeout
-    this.#client = createClient<paths>({ baseUrl, headers: { Authorization: `Bearer ${apiKey}` } })
+    // A redirect would turn a POST into a GET, whose success would pass for a payment.
+    this.#client = createClient<paths>({ baseUrl, redirect: 'manual', headers: { Authorization: `Bearer ${apiKey}` } })
   }
 
   /** Returns once the gateway has the payment on disk. However often it is called with one key, one payment is made. */
@@ -138,7 +139,9 @@ export class Gateway {
         const { data, error, response } = await ask({ baseUrl, fetch: (request) => this.#fetch(request, signal) })
         if (data !== undefined) return data
         const failure = new GatewayError(response.status, Object(Object(error).error))
-        if (!isTemporary(response.status)) throw failure
+        // A refusal by a proxy, or of the API key, says nothing about an earlier attempt at another replica.
+        const isDefinite = !cause || ![undefined, 'unauthorized', 'forbidden'].includes(failure.code)
+        if (!isTemporary(response.status)) throw isDefinite ? failure : new NoAnswerError(failure)
         if (!signal?.aborted) cause = failure
         if (response.status === 429) backoff = maxBackoff
         this.#replicas.push(...this.#replicas.splice(this.#replicas.indexOf(baseUrl), 1))

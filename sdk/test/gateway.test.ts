@@ -47,6 +47,15 @@ test("a gateway's client", { concurrency: true }, async (t) => {
       const impatient = new AbortController()
       const silent = new Gateway({ urls: await serve(t, () => impatient.abort()), apiKey })
       await assert.rejects(silent.create({ idempotency_key: 'lost' }, impatient), { name: 'NoAnswerError' })
+      const rotated = new Gateway({ urls: [await serve(t, (request) => request.socket.destroy()), url], apiKey: 'new' })
+      await assert.rejects(rotated.create({ idempotency_key: 'lost' }), { name: 'NoAnswerError' })
+    }),
+
+    t.test('follows no redirect', async (t) => {
+      const urls = await serve(t, ({ method }, response) =>
+        response.writeHead(method === 'GET' ? 200 : 301, { location: '/' }).end('{}'),
+      )
+      await assert.rejects(new Gateway({ urls, apiKey }).create({ idempotency_key: 'moved' }), { status: 301 })
     }),
 
     t.test('gives each of many payments its own result', async () => {

@@ -42,8 +42,8 @@ func (s *Server) createMany(ctx context.Context, input *manyInput) (payments.Res
 	if refused := decode(input.RawBody, &many, asEnvelope); refused != nil {
 		return payments.Results{}, refused
 	}
-	if count := len(many.Payments); count == 0 || count > payments.MaxMany {
-		return payments.Results{}, invalid("payments", "it has %d payments, and must have from 1 to %d", count, payments.MaxMany)
+	if len(many.Payments) == 0 {
+		return payments.Results{}, invalid("payments", "at least one payment is required")
 	}
 
 	results, now := make([]payments.Result, len(many.Payments)), time.Now()

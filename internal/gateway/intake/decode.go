@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/protocol"
 )
 
@@ -26,7 +27,15 @@ var strictly = json.JoinOptions(json.RejectUnknownMembers(true), json.WithUnmars
 )))
 
 // asEnvelope reads a list of raw values, and leaves their faults to be found one by one.
-var asEnvelope = json.JoinOptions(strictly, jsontext.AllowInvalidUTF8(true))
+var asEnvelope = json.JoinOptions(json.RejectUnknownMembers(true), jsontext.AllowInvalidUTF8(true),
+	json.WithUnmarshalers(json.UnmarshalFromFunc(func(decoder *jsontext.Decoder, raw *jsontext.Value) error {
+		if _, count := decoder.StackIndex(decoder.StackDepth()); count >= payments.MaxMany {
+			return fmt.Errorf("a request may have %d payments", payments.MaxMany)
+		}
+		value, err := decoder.ReadValue()
+		*raw = value.Clone()
+		return err
+	})))
 
 func fromText[T any](parse func(string) (T, error), example string) *json.Unmarshalers {
 	return json.UnmarshalFromFunc(func(decoder *jsontext.Decoder, into *T) error {

@@ -27,7 +27,7 @@ func TestAMalformedRequestNamesItsFieldAndStoresNothing(t *testing.T) {
 	signed := func(change func(*client.Authorization)) string { return textOf(signedBurn(1, change)) }
 	for field, bodies := range map[string][]string{
 		"":                 {"", "[]", `{"amount": "5"} {}`, "amount=5"},
-		"ammount":          {with(`"ammount": "5"`)},
+		"dollars":          {with(`"dollars": "5"`)},
 		"Amount":           {with(`"Amount": "500"`)},
 		"direction":        {with(`"direction": "burn"`)},
 		"speed":            {with(`"speed": "fast"`), with(`"speed": "instant", "direction": "payouts"`), `{"speed": "instant",` + order[1:]},
@@ -66,7 +66,7 @@ func TestAMalformedRequestNamesItsFieldAndStoresNothing(t *testing.T) {
 	f.wantRefusal("expired", f.send("all", create, "key", signed(func(a *client.Authorization) { a.ValidBefore = 1 })), payments.OrderExpired, "order.valid_before")
 	f.wantRefusal("large", f.send("all", create, "key", order+strings.Repeat(" ", maxOneBytes)), payments.TooLarge, "")
 	f.wantRefusal("none", f.send("all", create+"/batch", "", `{"payments": []}`), payments.InvalidRequest, "payments")
-	f.wantRefusal("too many", f.send("all", create+"/batch", "", textOf(payments.Many{Payments: make([]payments.Keyed, 1_001)})), payments.InvalidRequest, "payments")
+	f.wantRefusal("too many", f.send("all", create+"/batch", "", textOf(payments.Many{Payments: make([]payments.Keyed, 1_001)})), payments.InvalidRequest, "payments.1000")
 	for query, field := range map[string]string{
 		"stauts=sent": "stauts", "status=paid": "status", "limit=0": "limit", "cursor=x": "cursor", "reference=%00": "reference", "reference=%e9": "reference",
 		"reference=": "", "limit=1&limit=2": "", "created_from=today": "created_from", "idempotency_key=a&status=sent": "idempotency_key",

@@ -141,6 +141,23 @@ func TestTheClientRepeatsARequestWhoseAnswerWasLost(t *testing.T) {
 	}
 }
 
+func TestTheClientTakesNoStrangersAnswerForTheGateways(t *testing.T) {
+	f := newFixture(t)
+	// A redirect turns a POST into a GET, whose answer is a list.
+	moved := serve(t, http.RedirectHandler(f.url+"/v1/payments", http.StatusMovedPermanently))
+	if got, err := f.as("all", moved).Create(t.Context(), "key", toBob(5)); err == nil {
+		t.Errorf("a redirect gave %+v", got)
+	}
+	// The first replica may have known the API key, and stored the payment.
+	dying := serve(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	if _, err := f.as("new", dying).Create(t.Context(), "key", toBob(5)); !errors.Is(err, payments.ErrUnknown) {
+		t.Errorf("a 401 after a lost answer gave %v", err)
+	}
+	if _, err := f.as("new").Create(t.Context(), "key", toBob(5)); !errors.Is(err, payments.Unauthorized) {
+		t.Errorf("a 401 at once gave %v", err)
+	}
+}
+
 // BenchmarkAccept includes SQLite's share of the work, and leaves out the network's.
 func BenchmarkAccept(b *testing.B) {
 	for name, request := range map[string]func(uint64) payments.Request{

@@ -2,7 +2,6 @@ package notify
 
 import (
 	"fmt"
-	"net/url"
 
 	"trestle.example/trestle/internal/webhook"
 )
@@ -31,9 +30,8 @@ func (c *Config) Files() []*string { return []*string{&c.SecretFile, &c.OldSecre
 func Validate(configs []Config) error {
 	isTaken := map[string]bool{"": true}
 	for i, c := range configs {
-		parsed, err := url.Parse(c.URL)
 		switch {
-		case isTaken[c.Name] || err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" || c.SecretFile == "":
+		case isTaken[c.Name] || !webhook.IsURL(c.URL) || c.SecretFile == "":
 			return fmt.Errorf("webhook %d needs a name of its own, an http or https url, and a secret_file", i+1)
 		case c.MaxBodyBytes < 0 || c.MaxBodyBytes > webhook.MostBodyBytes:
 			return fmt.Errorf("webhook %s: max_body_bytes must be from 1 to %d", c.Name, webhook.MostBodyBytes)
