@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	// deferFor is how long a payment that cannot go now stays out of the way of the others.
-	deferFor = 10 * time.Second
+	// A payment that cannot go now stays out of the way of the others for as long again as it has waited, within these bounds.
+	// An empty treasury would otherwise keep the leader busy with judging its whole queue.
+	leastDeferral, mostDeferral = 10 * time.Second, time.Minute
 	// stalledAfter is how long sending may fail before payments stay in their queue, where they show why and can be cancelled.
 	stalledAfter = 5 * time.Second
 )
@@ -99,7 +100,7 @@ func (c *carrier) setAside(plan *dispatch.Plan, p *store.Payment, verdict client
 		plan.Waiting = forFloat
 		return
 	case verdict.Obstacle == client.FundsShort, verdict.Obstacle == client.CapsFull, use != nil && !use.Final:
-		until = time.Now().Add(deferFor)
+		until = time.Now().Add(min(max(time.Since(p.Created), leastDeferral), mostDeferral))
 	case use != nil && isSame(use.Payment, p):
 		made := store.Batch{Route: p.Route, After: use.Payment.Block - 1, Members: []store.Member{c.memberOf(p, use.Reference)}, IsCarried: true}
 		plan.Batches = append(plan.Batches, made)
@@ -162,6 +163,9 @@ func (c *carrier) reportTrouble(ctx context.Context) {
 	workedAt := time.Now()
 	service.Loop(ctx, c.config.Log.With("task", "send", "ledger", c.side.Title()), nil, time.Second, func(context.Context) error {
 		err := c.chain.Trouble()
+		if errors.Is(err, client.ErrOtherChain) { // That is normal while a new leader reads its batches. If it lasts, Plan and Watch report it.
+			err = nil
+		}
 		if err == nil {
 			workedAt = time.Now()
 		}
