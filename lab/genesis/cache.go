@@ -41,7 +41,7 @@ func (c Cache) with(ctx context.Context, u users, use func(dir string) error) er
 	}
 	defer lock.Close()
 
-	dir := filepath.Join(shelf, u.fingerprint())
+	dir := filepath.Join(shelf, fmt.Sprintf("%s-v%d", u.fingerprint(), statedir.Format))
 	if _, err := statedir.Root(dir); err == nil && use(dir) == nil {
 		return os.Chtimes(dir, time.Now(), time.Now())
 	}

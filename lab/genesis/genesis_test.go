@@ -13,7 +13,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/ethdb"
-	"github.com/ethereum/go-ethereum/triedb"
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/bridge"
@@ -21,6 +20,7 @@ import (
 	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/lab/adversary/flood"
 	"trestle.example/trestle/lab/ledger/statedir"
+	"trestle.example/trestle/lab/ledger/states"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/lab/thirdparty"
 	"trestle.example/trestle/protocol"
@@ -50,7 +50,7 @@ func onLedger(t *testing.T, s Spec, chain protocol.Side, check func(ledger *evmt
 	must.NoError(t, s.Write(t.Context(), chain, dir, Cache(t.TempDir())))
 	err := statedir.Clone(dir, dir+"-clone", func(db ethdb.Database) error {
 		ledger := evmtest.NewChain(Deployment.End(chain).ChainID, new(time.Unix(0, 0)))
-		ledger.Tip().State = must.Get(state.New(must.Get(statedir.Root(dir)), state.NewDatabase(triedb.NewDatabase(db, triedb.HashDefaults), nil)))
+		ledger.Tip().State = must.Get(state.New(must.Get(statedir.Root(dir)), state.NewDatabase(states.Tries(db), nil)))
 		check(ledger, func(to common.Address, input []byte) uint64 {
 			return new(big.Int).SetBytes(view(ledger, to, input)).Uint64()
 		})

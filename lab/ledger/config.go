@@ -13,6 +13,7 @@ import (
 
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/lab/ledger/peer"
+	"trestle.example/trestle/lab/ledger/states"
 )
 
 // Defaults for the keys that a config may leave out.
@@ -129,8 +130,8 @@ func (c *Chain) check(p *problems) {
 
 func (r *Reorgs) check(p *problems) {
 	p.require(r.Every.Duration >= 0, "reorgs.every must not be negative")
-	p.require(r.Every.Duration == 0 || (1 <= r.Depth[0] && r.Depth[0] <= r.Depth[1]),
-		"reorgs.depth is %v: it must be [least, most], with 1 <= least <= most", r.Depth)
+	p.require(r.Every.Duration == 0 || (1 <= r.Depth[0] && r.Depth[0] <= r.Depth[1] && r.Depth[1] <= states.AlwaysKept),
+		"reorgs.depth is %v: it must be [least, most], with 1 <= least <= most <= %d", r.Depth, states.AlwaysKept)
 	p.require(r.DropShare >= 0 && r.DropShare <= 1, "reorgs.drop_share must be from 0 to 1")
 }
 

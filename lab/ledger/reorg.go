@@ -16,6 +16,7 @@ import (
 	"trestle.example/trestle/internal/service"
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/ledger/entry"
+	"trestle.example/trestle/lab/ledger/states"
 )
 
 // draw returns the depth of the random reorg that follows a block, or 0. It depends on the seed and the
@@ -37,6 +38,9 @@ func (p *producer) reorg(ctx context.Context, request control.Reorg) (evidence c
 	if request.Depth < 1 || request.ReplaceWith < 0 || request.DropShare < 0 || request.DropShare > 1 {
 		return evidence, fmt.Errorf("cannot replace %d blocks with %d and drop a share of %g: the counts are at least 1, the share from 0 to 1",
 			request.Depth, request.ReplaceWith, request.DropShare)
+	}
+	if request.Depth > states.AlwaysKept {
+		return evidence, fmt.Errorf("cannot replace %d blocks: nodes are only sure to have the states of the last %d", request.Depth, states.AlwaysKept)
 	}
 	earlier, err := p.replica.Reply(request.Key)
 	if err != nil {

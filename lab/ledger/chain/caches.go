@@ -1,9 +1,6 @@
 package chain
 
 import (
-	"fmt"
-	"reflect"
-
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/core"
@@ -14,7 +11,7 @@ import (
 // which suits blocks of 200 transactions and is gigabytes with blocks of 3,600.
 const cachedBlocks = 12
 
-// blockCaches are private to go-ethereum, hence the reflection. If an upgrade renames one, no chain opens.
+// blockCaches are private to go-ethereum.
 type blockCaches struct {
 	blocks   *lru.Cache[common.Hash, *types.Block]
 	bodies   *lru.Cache[common.Hash, *types.Body]
@@ -30,11 +27,7 @@ func findCaches(chain *core.BlockChain) blockCaches {
 }
 
 func findCache[V any](chain *core.BlockChain, name string) *lru.Cache[common.Hash, V] {
-	field := reflect.ValueOf(chain).Elem().FieldByName(name)
-	if !field.IsValid() || field.Type() != reflect.TypeFor[*lru.Cache[common.Hash, V]]() {
-		panic(fmt.Sprintf("go-ethereum's BlockChain no longer has the %s that this package bounds", name))
-	}
-	return (*lru.Cache[common.Hash, V])(field.UnsafePointer())
+	return privateField(chain, name).Interface().(*lru.Cache[common.Hash, V])
 }
 
 // admit caches a new head as it was executed, senders and all, which spares its readers working them out again.

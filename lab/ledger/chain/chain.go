@@ -10,7 +10,6 @@ import (
 	"math"
 	"math/big"
 	"os"
-	"path/filepath"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,14 +20,16 @@ import (
 	"github.com/ethereum/go-ethereum/eth/ethconfig"
 	"github.com/ethereum/go-ethereum/eth/filters"
 	"github.com/ethereum/go-ethereum/ethdb"
-	"github.com/ethereum/go-ethereum/ethdb/pebble"
 	"github.com/ethereum/go-ethereum/node"
 	"github.com/ethereum/go-ethereum/p2p"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"trestle.example/trestle/lab/ledger/statedir"
+	"trestle.example/trestle/lab/ledger/states"
 )
+
+const databaseHandles = 1024
 
 // Config says where a chain lives, and what its block 0 is.
 type Config struct {
@@ -45,16 +46,19 @@ type Config struct {
 
 // Chain is an open chain. Reads may be concurrent; one goroutine at a time may move the head.
 type Chain struct {
-	stack  *node.Node
-	eth    *eth.Ethereum
-	blocks *core.BlockChain
-	signer types.Signer
-	caches blockCaches
-	cfg    Config
-	logs   *logSearch
-	reorg  sync.RWMutex // held for writing while the head moves to another branch
-	stop   context.CancelFunc
-	tasks  sync.WaitGroup
+	stack     *node.Node
+	eth       *eth.Ethereum
+	blocks    *core.BlockChain
+	signer    types.Signer
+	states    *states.Store
+	rpc       *rpc.Server
+	caches    blockCaches
+	cfg       Config
+	logs      *logSearch
+	executing sync.Mutex   // held while states are built, restored or pruned
+	reorg     sync.RWMutex // held for writing while the head moves to another branch
+	stop      context.CancelFunc
+	tasks     sync.WaitGroup
 }
 
 // Open locks the data folder, clones the genesis folder if there is no chain yet, and starts go-ethereum.
@@ -79,26 +83,23 @@ func Open(cfg Config) (*Chain, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Chain{
 		stack: stack, eth: backend, blocks: blocks, signer: types.LatestSigner(blocks.Config()), caches: findCaches(blocks),
-		cfg: cfg, logs: newLogSearch(backend), stop: stop,
+		cfg: cfg, rpc: rpc.NewServer(), logs: newLogSearch(backend), stop: stop,
+	}
+	c.states, err = states.Open(blocks.TrieDB(), blocks.CodeDB())
+	if err := errors.Join(err, stopStateHistory(blocks.TrieDB()), c.Serve(c.rpc)); err != nil {
+		return nil, errors.Join(corrupt(cfg.DataDir, err), c.Close())
 	}
 	c.tasks.Go(func() { c.guardOrphans(ctx) })
 	return c, nil
 }
 
 func start(stack *node.Node, cfg Config, root common.Hash) (*eth.Ethereum, error) {
-	path, genesis := stack.ResolvePath("chaindata"), cfg.genesis(root)
+	path, prepare := stack.ResolvePath("chaindata"), resume
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		if err := create(path, cfg, genesis); err != nil {
-			return nil, err
-		}
+		prepare = create
 	}
-	stored, err := storedGenesis(path)
-	if err != nil {
-		return nil, corrupt(cfg.DataDir, err)
-	}
-	if stored != genesis.Hash() {
-		return nil, fmt.Errorf("%s holds another ledger: its block 0 is %s, but genesis_dir and [chain] give %s; "+
-			"put the config back, or use an empty data_dir", cfg.DataDir, stored, genesis.Hash())
+	if err := prepare(path, cfg, cfg.genesis(root)); err != nil {
+		return nil, err
 	}
 	backend, err := eth.New(stack, cfg.geth())
 	if err != nil {
@@ -110,54 +111,6 @@ func start(stack *node.Node, cfg Config, root common.Hash) (*eth.Ethereum, error
 		return nil, err
 	}
 	return backend, stack.Start()
-}
-
-func corrupt(dir string, cause error) error {
-	return fmt.Errorf("the chain in %s is unreadable (%w): move the folder away, and the node will catch up from the validators", dir, cause)
-}
-
-func create(path string, cfg Config, genesis *types.Block) error {
-	drafts, _ := filepath.Glob(path + ".draft-*") // left by a crash during an earlier attempt
-	for _, draft := range drafts {
-		if err := os.RemoveAll(draft); err != nil {
-			return err
-		}
-	}
-	return statedir.Clone(cfg.GenesisDir, path, func(db ethdb.Database) error {
-		hash := genesis.Hash()
-		rawdb.WriteBlock(db, genesis)
-		rawdb.WriteReceipts(db, hash, 0, nil)
-		rawdb.WriteCanonicalHash(db, hash, 0)
-		rawdb.WriteHeadBlockHash(db, hash)
-		rawdb.WriteHeadFastBlockHash(db, hash)
-		rawdb.WriteHeadHeaderHash(db, hash)
-		rawdb.WriteChainConfig(db, hash, cfg.rules())
-		rawdb.WriteTxIndexTail(db, 0) // or receipts would answer "indexing in progress" until block 1
-		return nil
-	})
-}
-
-// storedGenesis opens the database read-only, since go-ethereum would "repair" a damaged one by resetting it.
-func storedGenesis(path string) (hash common.Hash, err error) {
-	defer func() {
-		if cause := recover(); cause != nil { // pebble panics on some kinds of damage
-			err = fmt.Errorf("%v", cause)
-		}
-	}()
-	store, err := pebble.New(path, 0, 0, "", true)
-	if err != nil {
-		return hash, err
-	}
-	defer store.Close()
-	db := rawdb.NewDatabase(store)
-	head := rawdb.ReadHeadBlock(db)
-	if head == nil {
-		return hash, errors.New("its head block is missing")
-	}
-	if !rawdb.HasLegacyTrieNode(db, head.Root()) {
-		return hash, errors.New("the state of its head block is missing")
-	}
-	return rawdb.ReadCanonicalHash(db, 0), nil
 }
 
 func (cfg Config) rules() *params.ChainConfig {
@@ -193,11 +146,10 @@ func (cfg Config) genesis(root common.Hash) *types.Block {
 func (cfg Config) geth() *ethconfig.Config {
 	c := ethconfig.Defaults
 	c.SyncMode = ethconfig.FullSync
-	c.StateScheme, c.NoPruning = rawdb.HashScheme, true
-	c.DatabaseCache, c.TrieCleanCache = cfg.CacheMiB/3, cfg.CacheMiB-cfg.CacheMiB/3
-	c.TrieDirtyCache, c.SnapshotCache = 0, 0
-	c.NoPrefetch = true // see warm
-	c.DatabaseHandles = 1024
+	c.StateScheme = rawdb.PathScheme
+	c.DatabaseCache, c.TrieCleanCache = cfg.CacheMiB/2, cfg.CacheMiB/3
+	c.TrieDirtyCache, c.SnapshotCache = cfg.CacheMiB/12, cfg.CacheMiB/12
+	c.DatabaseHandles = databaseHandles
 	c.TransactionHistory = 0
 	c.LogNoHistory = true
 	c.RPCGasCap, c.RPCTxFeeCap = min(cfg.MaxCallGas, cfg.GasLimit), 0
@@ -213,7 +165,9 @@ func (cfg Config) geth() *ethconfig.Config {
 func (c *Chain) Close() error {
 	c.stop()
 	c.tasks.Wait()
-	return c.stack.Close()
+	c.rpc.Stop()
+	// Closed first, the path database saves no journal, and every start is like one after a crash.
+	return errors.Join(c.blocks.TrieDB().Close(), c.stack.Close())
 }
 
 // DB is the chain's database. Writes to it survive a crash in the order that they were made.
@@ -235,6 +189,7 @@ func (c *Chain) Receipts(block common.Hash) []byte { return c.blocks.GetReceipts
 func (c *Chain) Serve(server *rpc.Server) error {
 	for _, api := range c.eth.APIs() {
 		if api.Namespace == "eth" || api.Namespace == "net" {
+			replaceBackend(api.Service, stateBackend{c.eth.APIBackend, c})
 			if err := server.RegisterName(api.Namespace, api.Service); err != nil {
 				return err
 			}
@@ -263,4 +218,4 @@ func (c *Chain) Header(ctx context.Context, block rpc.BlockNumberOrHash) (*types
 }
 
 // Attach returns a client of go-ethereum's own methods, for the methods that wrap them.
-func (c *Chain) Attach() *rpc.Client { return c.stack.Attach() }
+func (c *Chain) Attach() *rpc.Client { return rpc.DialInProc(c.rpc) }

@@ -12,7 +12,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/consensus/misc/eip1559"
 	"github.com/ethereum/go-ethereum/core"
-	"github.com/ethereum/go-ethereum/core/rawdb"
 	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/tracing"
 	"github.com/ethereum/go-ethereum/core/txpool"
@@ -39,7 +38,8 @@ const (
 var errBlockFull = errors.New("the block is full")
 
 // Draft is a block under construction. Unlike go-ethereum's miner it keeps the resulting state, so that
-// the leader can store its own block without executing it again. Every draft must be sealed.
+// the leader can store its own block without executing it again. Every draft must be sealed: until then no other
+// block is executed, since that could take away the state that the draft reads.
 type Draft struct {
 	chain    *Chain
 	parent   *types.Header
@@ -69,8 +69,10 @@ func (c *Chain) Draft(parent *types.Header, timestamp, salt uint64) (*Draft, err
 		ExcessBlobGas:    new(uint64),
 		ParentBeaconRoot: new(common.Hash),
 	}
-	world, err := c.blocks.StateAt(parent.Root, parent.Number, parent.Time)
+	c.executing.Lock()
+	world, err := c.states.Build(parent.Root)
 	if err != nil {
+		c.executing.Unlock()
 		return nil, fmt.Errorf("open the state of block %d: %w", parent.Number, err)
 	}
 	world.StartPrefetcher("draft", nil)
@@ -133,7 +135,6 @@ func (d *Draft) fail(tx *types.Transaction, message core.Message) (*types.Receip
 // Fill adds what it can of txs, in that order, until the deadline, if there is one. Time spent on those that cannot go
 // in does not count: they pay nothing whatever tip they offer, and could keep all others out of every block.
 func (d *Draft) Fill(txs []*types.Transaction, deadline time.Time) {
-	defer d.chain.warm(d.parent, d.header, txs)()
 	left, behindGap := max(time.Until(deadline), 1), map[common.Address]bool{}
 	var (
 		last                  common.Address // the sender of the last transaction that went in
@@ -184,6 +185,7 @@ func lazily(pooled map[common.Address][]*types.Transaction) map[common.Address][
 
 // Seal finishes the block. Nothing is written until Store.
 func (d *Draft) Seal() (*types.Block, error) {
+	defer d.chain.executing.Unlock()
 	defer d.evm.Release()
 	defer d.world.StopPrefetcher()
 	var logs []*types.Log
@@ -209,17 +211,11 @@ func (d *Draft) Seal() (*types.Block, error) {
 
 // Store writes the sealed block and its state, as Import would have.
 func (d *Draft) Store() error {
-	blocks, number := d.chain.blocks, d.block.NumberU64()
-	root, err := d.world.Commit(blocks.Config().Rules(d.block.Number(), true, d.block.Time()), number)
-	if err == nil {
-		err = blocks.TrieDB().Commit(root, false)
+	c := d.chain
+	c.executing.Lock()
+	defer c.executing.Unlock()
+	if err := c.states.Restore(d.parent.Root); err != nil { // Another leader's blocks may have come since the seal.
+		return err
 	}
-	if err != nil {
-		return fmt.Errorf("store the state of block %d: %w", number, err)
-	}
-	batch := d.chain.DB().NewBatch()
-	defer batch.Close()
-	rawdb.WriteBlock(batch, d.block)
-	rawdb.WriteReceipts(batch, d.block.Hash(), number, d.receipts)
-	return batch.Write()
+	return c.store(d.block, d.receipts, d.world)
 }

@@ -7,7 +7,10 @@ import (
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/rawdb"
+	"github.com/ethereum/go-ethereum/core/state"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/trie"
 )
 
@@ -31,6 +34,7 @@ func (c *Chain) Last(n uint64) (*types.Header, []*types.Block, error) {
 // Import executes and stores a branch that starts on parent, and leaves the head alone.
 // Blocks that are already stored are not executed again.
 func (c *Chain) Import(parent *types.Header, branch []*types.Block) error {
+	c.RecoverSenders(branch)
 	for _, block := range branch {
 		if block.ParentHash() != parent.Hash() {
 			return fmt.Errorf("block %d (%s) does not build on this node's block %d (%s)",
@@ -45,22 +49,51 @@ func (c *Chain) Import(parent *types.Header, branch []*types.Block) error {
 }
 
 func (c *Chain) execute(parent *types.Header, block *types.Block) error {
-	if c.blocks.HasBlockAndState(block.Hash(), block.NumberU64()) {
+	if c.blocks.HasBlock(block.Hash(), block.NumberU64()) {
 		// A hash covers only the header, and this copy's body is about to be indexed.
 		if types.DeriveSha(block.Transactions(), trie.NewStackTrie(nil)) != block.TxHash() {
 			return errors.New("its transactions do not match its header")
 		}
 		return nil
 	}
-	if err := c.blocks.Engine().VerifyHeader(c.blocks, block.Header()); err != nil { // warm trusts the header
+	if err := c.blocks.Engine().VerifyHeader(c.blocks, block.Header()); err != nil {
 		return err
 	}
-	defer c.warm(parent, block.Header(), block.Transactions())()
 	if len(block.Extra()) > saltSize {
 		return c.redraft(parent, block)
 	}
-	_, err := c.blocks.InsertBlockWithoutSetHead(context.Background(), block, false)
-	return err
+	c.executing.Lock()
+	defer c.executing.Unlock()
+	world, err := c.states.Build(parent.Root)
+	if err != nil {
+		return err
+	}
+	if err := c.blocks.Validator().ValidateBody(block); err != nil {
+		return err
+	}
+	world.StartPrefetcher("import", nil)
+	defer world.StopPrefetcher()
+	result, err := c.blocks.Processor().Process(context.Background(), block, world, c.blocks.JumpDestCache(), nil, vm.Config{}, nil)
+	if err != nil {
+		return err
+	}
+	if err := c.blocks.Validator().ValidateState(block, world, result, false); err != nil {
+		return err
+	}
+	return c.store(block, result.Receipts, world)
+}
+
+// store writes the block last, so that a stored block always has its state.
+func (c *Chain) store(block *types.Block, receipts types.Receipts, world *state.StateDB) error {
+	number := block.NumberU64()
+	if _, err := world.Commit(c.blocks.Config().Rules(block.Number(), true, block.Time()), number); err != nil {
+		return fmt.Errorf("store the state of block %d: %w", number, err)
+	}
+	batch := c.DB().NewBatch()
+	defer batch.Close()
+	rawdb.WriteBlock(batch, block)
+	rawdb.WriteReceipts(batch, block.Hash(), number, receipts)
+	return batch.Write()
 }
 
 // redraft checks and stores a block in which a transaction ran out of work, of which go-ethereum knows nothing.
@@ -91,11 +124,16 @@ func (c *Chain) SetHead(block *types.Block) error {
 		c.reorg.Lock()
 		defer c.reorg.Unlock()
 	}
+	c.executing.Lock()
+	defer c.executing.Unlock()
+	if err := c.states.Restore(block.Root()); err != nil {
+		return fmt.Errorf("restore the state of block %d: %w", block.Number(), err)
+	}
 	c.caches.admit(block)
 	if _, err := c.blocks.SetCanonical(block); err != nil {
 		return fmt.Errorf("make block %d the head: %w", block.Number(), err)
 	}
-	return nil
+	return c.states.Prune(block.NumberU64())
 }
 
 // Rewind makes an earlier head the latest again.

@@ -39,7 +39,7 @@ func (c *Chain) CheckFee(tx *types.Transaction) error {
 
 // Account returns an account's next nonce and balance at the head.
 func (c *Chain) Account(address common.Address) (uint64, *big.Int, error) {
-	world, err := c.blocks.State()
+	world, err := c.states.View(c.Head().Root)
 	if err != nil {
 		return 0, nil, err
 	}

@@ -26,8 +26,12 @@ const (
 	fileHandles  = 512
 )
 
+// Format changes whenever a node could not use the folders that were written before.
+const Format = 2
+
 type manifest struct {
-	Root common.Hash `json:"root"`
+	Format int         `json:"format"`
+	Root   common.Hash `json:"root"`
 }
 
 // Root returns the state root of a finished folder.
@@ -39,6 +43,9 @@ func Root(dir string) (common.Hash, error) {
 	}
 	if err != nil {
 		return common.Hash{}, fmt.Errorf("%s is not a finished genesis folder: %w", dir, err)
+	}
+	if m.Format != Format {
+		return common.Hash{}, fmt.Errorf("%s was written by another version of trestle-lab: create the network anew", dir)
 	}
 	return m.Root, nil
 }
@@ -74,7 +81,7 @@ func create(base, dir string, fill func(ethdb.Database) (common.Hash, error)) (r
 		if err := withDatabase(path, func(ethdb.Database) error { return nil }); err != nil {
 			return err
 		}
-		data, err := json.Marshal(manifest{root})
+		data, err := json.Marshal(manifest{Format, root})
 		if err != nil {
 			return err
 		}

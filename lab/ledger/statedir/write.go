@@ -1,7 +1,7 @@
 package statedir
 
 import (
-	"bytes"
+	"errors"
 	"fmt"
 	"iter"
 	"math/big"
@@ -18,7 +18,10 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/ethereum/go-ethereum/trie"
 	"github.com/ethereum/go-ethereum/triedb"
+	"github.com/ethereum/go-ethereum/triedb/pathdb"
 	"github.com/holiman/uint256"
+
+	"trestle.example/trestle/lab/ledger/states"
 )
 
 // systemContracts are what Prague's rules call in every block.
@@ -33,7 +36,7 @@ var systemContracts = types.GenesisAlloc{
 // state root. It adds the system contracts. For a map of accounts, pass maps.All(alloc).
 func Write(dir string, accounts iter.Seq2[common.Address, types.Account]) (common.Hash, error) {
 	return create("", dir, func(db ethdb.Database) (common.Hash, error) {
-		b := builder{db: db}
+		b := builder{batch: db.NewBatch()}
 		for address, account := range systemContracts {
 			if err := b.add(address, account); err != nil {
 				return common.Hash{}, err
@@ -44,11 +47,11 @@ func Write(dir string, accounts iter.Seq2[common.Address, types.Account]) (commo
 				return common.Hash{}, fmt.Errorf("account %s: %w", address, err)
 			}
 		}
-		root, err := b.hashTrie(b.accounts)
+		root, err := b.hashTrie(common.Hash{}, b.accounts)
 		if err != nil {
 			return common.Hash{}, fmt.Errorf("an account is given twice: %w", err)
 		}
-		return root, b.flush()
+		return root, b.finish(db, root)
 	})
 }
 
@@ -60,21 +63,25 @@ func Extend(base, dir string, changes types.GenesisAlloc) (common.Hash, error) {
 		return common.Hash{}, err
 	}
 	return create(base, dir, func(db ethdb.Database) (common.Hash, error) {
-		tries := triedb.NewDatabase(db, triedb.HashDefaults)
-		defer tries.Close()
-		world, err := state.New(baseRoot, state.NewDatabase(tries, nil))
-		if err != nil {
-			return common.Hash{}, err
-		}
-		for address, change := range changes {
-			overwrite(world, address, change)
-		}
-		root, err := world.Commit(params.Rules{}, 0)
-		if err != nil {
-			return common.Hash{}, err
-		}
-		return root, tries.Commit(root, false)
+		tries := states.Tries(db)
+		root, err := extend(tries, baseRoot, changes)
+		return root, errors.Join(err, tries.Close())
 	})
+}
+
+func extend(tries *triedb.Database, base common.Hash, changes types.GenesisAlloc) (common.Hash, error) {
+	world, err := state.New(base, state.NewDatabase(tries, nil))
+	if err != nil {
+		return common.Hash{}, err
+	}
+	for address, change := range changes {
+		overwrite(world, address, change)
+	}
+	root, err := world.Commit(params.Rules{}, 0)
+	if err != nil || root == base {
+		return root, err
+	}
+	return root, tries.Commit(root, false)
 }
 
 func overwrite(world *state.StateDB, address common.Address, change types.Account) {
@@ -92,45 +99,40 @@ func overwrite(world *state.StateDB, address common.Address, change types.Accoun
 	}
 }
 
-// pair is a leaf of a trie, or a node of one.
+// pair is a leaf of a trie.
 type pair struct {
 	key   common.Hash
 	value []byte
 }
 
-func sortByKey(pairs []pair) {
-	slices.SortFunc(pairs, func(a, b pair) int { return a.key.Cmp(b.key) })
-}
-
 // builder hashes tries bottom-up, which takes a fraction of the memory of inserting into them.
 type builder struct {
-	db       ethdb.Database
+	batch    ethdb.Batch
 	accounts []pair
-	nodes    []pair
 }
 
 func (b *builder) add(address common.Address, account types.Account) (err error) {
-	leaf := types.NewEmptyStateAccount()
+	owner, leaf := crypto.Keccak256Hash(address[:]), types.NewEmptyStateAccount()
 	leaf.Nonce = account.Nonce
 	if account.Balance != nil {
 		leaf.Balance = uint256.MustFromBig(account.Balance)
 	}
 	if len(account.Code) > 0 {
 		hash := crypto.Keccak256Hash(account.Code)
-		rawdb.WriteCode(b.db, hash, account.Code)
+		rawdb.WriteCode(b.batch, hash, account.Code)
 		leaf.CodeHash = hash[:]
 	}
 	if len(account.Storage) > 0 {
-		if leaf.Root, err = b.hashStorage(account.Storage); err != nil {
+		if leaf.Root, err = b.hashStorage(owner, account.Storage); err != nil {
 			return err
 		}
 	}
 	value, err := rlp.EncodeToBytes(leaf)
-	b.accounts = append(b.accounts, pair{crypto.Keccak256Hash(address[:]), value})
+	b.accounts = append(b.accounts, pair{owner, value})
 	return err
 }
 
-func (b *builder) hashStorage(storage map[common.Hash]common.Hash) (common.Hash, error) {
+func (b *builder) hashStorage(owner common.Hash, storage map[common.Hash]common.Hash) (common.Hash, error) {
 	leaves := make([]pair, 0, len(storage))
 	for slot, word := range storage {
 		if word == (common.Hash{}) {
@@ -142,38 +144,58 @@ func (b *builder) hashStorage(storage map[common.Hash]common.Hash) (common.Hash,
 		}
 		leaves = append(leaves, pair{crypto.Keccak256Hash(slot[:]), value})
 	}
-	return b.hashTrie(leaves)
+	return b.hashTrie(owner, leaves)
 }
 
-func (b *builder) hashTrie(leaves []pair) (common.Hash, error) {
-	sortByKey(leaves)
-	stack := trie.NewStackTrie(func(_ []byte, hash common.Hash, node []byte) {
-		b.nodes = append(b.nodes, pair{hash, bytes.Clone(node)})
+// hashTrie writes a trie's nodes, and then its leaves again as flat state. The owner of the accounts' trie is zero.
+// Both come nearly in key order, so that the database's tables hardly overlap.
+func (b *builder) hashTrie(owner common.Hash, leaves []pair) (common.Hash, error) {
+	slices.SortFunc(leaves, func(a, b pair) int { return a.key.Cmp(b.key) })
+	stack := trie.NewStackTrie(func(path []byte, hash common.Hash, node []byte) {
+		rawdb.WriteTrieNode(b.batch, owner, path, hash, node, rawdb.PathScheme)
 	})
-	for i := range leaves {
-		if err := stack.Update(leaves[i].key[:], leaves[i].value); err != nil {
+	for _, leaf := range leaves {
+		if err := errors.Join(stack.Update(leaf.key[:], leaf.value), b.spill()); err != nil {
 			return common.Hash{}, err
 		}
 	}
-	return stack.Hash(), nil
-}
-
-// flush writes the nodes in key order, so that the database's tables do not overlap.
-func (b *builder) flush() error {
-	sortByKey(b.nodes)
-	batch := b.db.NewBatch()
-	for _, node := range b.nodes {
-		rawdb.WriteLegacyTrieNode(batch, node.key, node.value)
-		if batch.ValueSize() >= ethdb.IdealBatchSize {
-			if err := batch.Write(); err != nil {
-				return err
-			}
-			batch.Reset()
+	root := stack.Hash()
+	for _, leaf := range leaves {
+		if err := errors.Join(b.writeFlat(owner, leaf), b.spill()); err != nil {
+			return common.Hash{}, err
 		}
 	}
-	if err := batch.Write(); err != nil {
+	return root, nil
+}
+
+func (b *builder) writeFlat(owner common.Hash, leaf pair) error {
+	if owner != (common.Hash{}) {
+		rawdb.WriteStorageSnapshot(b.batch, owner, leaf.key, leaf.value)
+		return nil
+	}
+	account, err := types.FullAccount(leaf.value)
+	if err == nil {
+		rawdb.WriteAccountSnapshot(b.batch, leaf.key, types.SlimAccountRLP(*account))
+	}
+	return err
+}
+
+// spill writes the batch once it is full.
+func (b *builder) spill() error {
+	if b.batch.ValueSize() < ethdb.IdealBatchSize {
+		return nil
+	}
+	defer b.batch.Reset()
+	return b.batch.Write()
+}
+
+// finish marks the flat state as complete, and compacts. Otherwise every clone would do both, each into files of its own.
+func (b *builder) finish(db ethdb.Database, root common.Hash) error {
+	if err := b.batch.Write(); err != nil {
 		return err
 	}
-	// Compacting now saves every clone from doing it, each into files of its own.
-	return b.db.Compact(nil, nil)
+	config := *pathdb.Defaults
+	config.SnapshotNoBuild = true
+	tries := pathdb.New(db, &config, false)
+	return errors.Join(tries.AdoptSyncedState(root), tries.Close(), db.Compact(nil, nil))
 }
