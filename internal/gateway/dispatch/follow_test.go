@@ -148,8 +148,7 @@ func TestABacklogOfSentPaymentsCostsABoundedNumberOfRequests(t *testing.T) {
 	})
 }
 
-// A look-up of a busy window goes back through every block since the payment, so it must not be how a batch is found.
-func TestANewLeaderFindsABusySendersOrdersWithoutReadingEveryBlockForEachBatch(t *testing.T) {
+func TestANewLeaderReadsEachLogOnlyAFewTimes(t *testing.T) {
 	inWorld(t, func(w *world) {
 		first := w.start("a")
 		var ids []store.ID

@@ -1,0 +1,38 @@
+package client
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+func TestABusySendersBatchesAreFoundWithOneReadOfEachBlock(t *testing.T) {
+	goLive(t, audittest.New(t, alice.Address()), func(w *live) {
+		var sent []Sent
+		for number := range uint64(20) {
+			order := w.signBlindly(alice, NumberedBurn(creditor, dollar, transfer.WindowSeries, 10*number)) // The first ones expire.
+			result := w.SubmitBatch(w.ctx, sponsor, []Authorization{order})[0]
+			must.NoError(w.t, result.Err)
+			sent = append(sent, result.Sent)
+		}
+		var served atomic.Int64
+		w.Brindle.Alter = func(*types.Log) { served.Add(1) }
+		for i, payment := range sent {
+			at := must.Get(w.brindle.look(w.ctx))
+			asked := []claim{claimOf(alice.Address(), Number(transfer.WindowSeries, 10*uint64(i)))}
+			found := must.Get(at.lookUpSince(w.ctx, asked, payment.MinBlock[protocol.Brindle]-1))
+			if found[0].State != Paid || found[0].Payment.Tx != payment.Tx {
+				w.t.Errorf("order %d: %s", i, found[0].Use)
+			}
+		}
+		if served.Load() != int64(len(sent)) {
+			w.t.Errorf("the node served %d logs for %d batches", served.Load(), len(sent))
+		}
+	})
+}
