@@ -25,8 +25,9 @@ func (s *Store) Prune(ctx context.Context, before time.Time) error {
 	if s.db.IsPostgres {
 		return nil
 	}
-	// By itself, SQLite starts its log afresh only at a moment when nobody is reading.
-	_, err := s.db.Writer.ExecContext(ctx, "PRAGMA wal_checkpoint(RESTART)")
+	// By itself, SQLite starts its log afresh only at a moment when nobody is reading. Writes wait while this does, so it
+	// gives up on a long reader, such as a backup.
+	_, err := s.db.Writer.Exec("PRAGMA busy_timeout = 50; PRAGMA wal_checkpoint(RESTART); PRAGMA busy_timeout = 10000")
 	return err
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -66,5 +67,17 @@ func TestPruningWaitsForEveryWebhook(t *testing.T) {
 		f.is(f.SetWebhooks(ctx, []string{"books"}), nil)
 		f.pruneAll()
 		f.equal(f.rows(), make([]int, 6))
+	})
+}
+
+func TestPruningDoesNotWaitForABackup(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		backup := ok(f.db.Reader.BeginTx(f.Context(), &f.db.Snapshot))
+		defer func() { f.is(backup.Rollback(), nil) }()
+		f.is(backup.QueryRow("SELECT version FROM gateway_state").Scan(new(int)), nil)
+		ctx, cancel := context.WithTimeout(f.Context(), transactionTimeout)
+		defer cancel()
+		f.is(f.Prune(ctx, time.Now()), nil)
+		f.is(ctx.Err(), nil)
 	})
 }

@@ -45,6 +45,7 @@ ALTER TABLE gateway_state SET (vacuum_truncate = false);
 ALTER TABLE gateway_payments SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor = 0.05);
 ALTER TABLE gateway_pages SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000);
 ALTER TABLE gateway_progress SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 2000);
+ALTER TABLE gateway_events SET (vacuum_truncate = false, autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 10000);
 ALTER TABLE gateway_batches ALTER body SET STORAGE EXTERNAL;
 ALTER TABLE gateway_progress ALTER body SET STORAGE EXTERNAL;
 ALTER TABLE gateway_events ALTER body SET STORAGE EXTERNAL;
