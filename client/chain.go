@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -29,7 +28,6 @@ type Chain struct {
 	ledger *endpoint
 	key    Key
 	grown  chan struct{}
-	looked atomic.Pointer[view]
 
 	mu      sync.Mutex
 	end     LinkHash

@@ -85,19 +85,12 @@ func (ch *Chain) Unspent(ctx context.Context) (protocol.Amount, error) {
 	return held.balance - min(held.balance, valueOf(pending)), err
 }
 
-// look returns the ledger at its newest block, and the batches that it lacks. Looks at one block share what they read.
+// look returns the ledger at its newest block, and the batches that it lacks.
 func (ch *Chain) look(ctx context.Context) (_ *view, pending []*openBatch, _ error) {
-	at, err := ch.ledger.look(ctx)
+	at, err := ch.ledger.lookCurrent(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	if at.behind != nil {
-		return nil, nil, at.behind
-	}
-	if last := ch.looked.Load(); last != nil && last.head.Hash == at.head.Hash {
-		at = last
-	}
-	ch.looked.Store(at)
 	open, done, err := ch.standing(ctx, at)
 	return at, open[done:], err
 }

@@ -75,14 +75,26 @@ type TaggedPayment struct {
 
 // LastLink returns the end of a sender's chain, at the newest block that most nodes of one ledger have.
 func (c *Client) LastLink(ctx context.Context, side protocol.Side, sender common.Address) (ChainEnd, error) {
-	at, err := c.source(side.Outbound()).look(ctx)
+	at, err := c.source(side.Outbound()).lookCurrent(ctx)
 	if err != nil {
 		return ChainEnd{}, err
 	}
-	if at.behind != nil {
-		return ChainEnd{}, at.behind
-	}
 	return at.lastLink(ctx, sender)
+}
+
+// lookCurrent is look, but fails if the nodes are behind. Its callers share what they read at one block.
+func (l *endpoint) lookCurrent(ctx context.Context) (*view, error) {
+	at, err := l.look(ctx)
+	if err != nil {
+		return nil, err
+	} else if at.behind != nil {
+		return nil, at.behind
+	}
+	if last := l.current.Load(); last != nil && last.head.Hash == at.head.Hash {
+		return last, nil
+	}
+	l.current.Store(at)
+	return at, nil
 }
 
 func (v *view) lastLink(ctx context.Context, sender common.Address) (ChainEnd, error) {

@@ -21,6 +21,7 @@ const keptViews = 64
 type sendState struct {
 	payers     perAccount[*payer]
 	allowances perAccount[*allowance]
+	current    atomic.Pointer[view] // the last that lookCurrent returned
 }
 
 // payer is a key that pays for gas, and the ledger as its txmgr.Account sees it.

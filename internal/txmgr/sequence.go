@@ -60,6 +60,7 @@ type line struct {
 
 	polled   common.Hash
 	polledAt time.Time
+	filledAt time.Time
 }
 
 type orderedRun struct {
@@ -161,6 +162,10 @@ func (l *line) send(ctx context.Context, at position, open []*orderedRun) (next 
 
 // fillGaps deals with the nonces below end that the mempool lacks. A call cannot move into one, so an empty call takes it.
 func (l *line) fillGaps(ctx context.Context, at position, open []*orderedRun, end uint64) error {
+	if l.filledAt.After(at.since) && time.Since(l.filledAt) < retryEvery {
+		return nil
+	}
+	l.filledAt = time.Now()
 	for from := at.included; ; {
 		gap, err := l.account.pendingNonce(ctx, time.Now())
 		if err != nil || gap < from || gap >= end {
