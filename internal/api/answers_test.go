@@ -14,6 +14,7 @@ import (
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/index"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -219,5 +220,22 @@ func TestADebtIsShownAlikeBetweenAndAfterTheTwoEndsRepairs(t *testing.T) {
 	for _, side := range protocol.Sides {
 		r.Must(r.Run(side, plan.Commands(side)...))
 		r.expectBurns(transfer.Voided, transfer.Owed)
+	}
+}
+
+func TestARepeatedLookUpIsReadOnceForEachBlock(t *testing.T) {
+	r := startReplica(t)
+	r.deposit(alice, bob, 1)
+	reads := 0
+	for range 2 {
+		r.Ashgrove.Pass(1)
+		r.index()
+		for range 3 {
+			_, err := r.findPage(t.Context(), listRequest{}, func(*index.Snapshot) (index.Page, error) { reads++; return index.Page{}, nil })
+			r.Must(err)
+		}
+	}
+	if reads != 2 {
+		t.Errorf("it was read %d times", reads)
 	}
 }

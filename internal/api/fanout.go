@@ -79,7 +79,10 @@ func (s *server) fanOutEvents(ctx context.Context) {
 		if !isFollowing {
 			f.halt(isWanted)
 		}
-		if f.grew.notify(); !hasMoved || !isFollowing {
+		if hasMoved || !f.sides[protocol.Ashgrove].isLive || !f.sides[protocol.Brindle].isLive {
+			f.grew.notify()
+		}
+		if !hasMoved || !isFollowing {
 			await(ctx, wake)
 		}
 	}

@@ -48,14 +48,14 @@ type server struct {
 	webhooks []*webhookSender
 	fanOut   fanOut
 
-	streamReads, webhookReads turn
+	lookUpReads, streamReads, webhookReads turn
 }
 
 func newServer(config Config, deployment protocol.Deployment, store *index.Store, nodes [2]*ethrpc.Quorum, log *slog.Logger) *server {
 	s := &server{config: config, contracts: deployment, store: store, log: log, now: time.Now, blockWait: blockWait, nodeWait: nodeWait, limiter: newLimiter(config.Limits)}
 	s.receipts, _ = lru.New[common.Hash, keptReceipt](keptReceipts) // The size is positive.
 	s.pages, _ = lru.New2Q[request, keptPage](keptPages)
-	s.streamReads, s.webhookReads = newTurn(), newTurn()
+	s.lookUpReads, s.streamReads, s.webhookReads = make(turn, lookUpReaders), newTurn(), newTurn()
 	for _, side := range protocol.Sides {
 		ledger := &indexedLedger{
 			side: side, name: deployment.Name(side), nodes: nodes[side], store: store, indexer: index.NewIndexer(store, deployment, side, nodes[side]),

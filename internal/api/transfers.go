@@ -131,6 +131,7 @@ func (s *server) readPage(
 	if err != nil {
 		return TransferPage{}, err
 	}
+	found.Transfers = slices.Clone(found.Transfers)
 	s.addReceipts(ctx, found.Transfers, tips)
 	behind := s.behindAt(tips)
 	if behind != nil && !lasts(found.Transfers) {

@@ -7,7 +7,7 @@ import (
 	"trestle.example/trestle/internal/index"
 )
 
-// turn is held by one reader of the index at a time.
+// turn is a queue for the index. Its capacity is how many may read at once.
 type turn chan struct{}
 
 func newTurn() turn { return make(turn, 1) }

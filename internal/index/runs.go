@@ -331,7 +331,7 @@ type window struct {
 	first uint64
 }
 
-const windowSize, askedBeforeWindow = 128, 2
+const windowSize, askedBeforeWindow = 64, 2
 
 type windowState struct {
 	asked   int

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	readConnections = 8
+	// ReadConnections is how many snapshots can be open at once.
+	ReadConnections = 12
 	// maxLogBytes is the size at which SQLite's write-ahead log is emptied. At peak it is a third of that, unless readers overlap.
 	maxLogBytes = 128 << 20
 )
@@ -53,7 +54,7 @@ type pool struct {
 
 // Open opens the index at a path or a PostgreSQL URL, and creates it if needed.
 func Open(ctx context.Context, location string, deployment protocol.Deployment) (*Store, error) {
-	db, err := database.Open(location, database.Options{Readers: readConnections, Writers: 1})
+	db, err := database.Open(location, database.Options{Readers: ReadConnections, Writers: 1})
 	if err != nil {
 		return nil, fmt.Errorf("open the index: %w", err)
 	}

@@ -51,15 +51,17 @@ func (l *load) startReplica(ctx context.Context) (stop func(), err error) {
 		words = append([]string{"taskset", "--cpu-list", l.Replica.Cores}, words...)
 	}
 	running, end := context.WithCancel(ctx)
-	command, ended := exec.CommandContext(running, words[0], words[1:]...), make(chan error, 1)
+	command, ended := exec.CommandContext(running, words[0], words[1:]...), make(chan struct{})
 	command.Stderr = os.Stderr
-	go func() { ended <- command.Run(); end() }()
+	var exit error
+	go func() { exit = command.Run(); end(); close(ended) }()
 	for service.Sleep(running, 100*time.Millisecond) {
 		if l.getJSON(running, "/v1/transfers?limit=1", new(api.TransferPage)) {
 			return func() { end(); <-ended }, nil
 		}
 	}
-	return nil, errors.Join(errors.New("the replica ended before it had caught up"), <-ended)
+	<-ended
+	return nil, errors.Join(errors.New("the replica ended before it had caught up"), exit)
 }
 
 func pickAddresses(ctx context.Context, addresses ...*string) error {
