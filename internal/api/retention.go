@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -41,9 +42,17 @@ func (s *server) prunedBefore() time.Time {
 	return time.Time{}
 }
 
+// pruned is the problem of a question that is beyond the retention. Its field tells it from a 410 after a reorg.
+type pruned struct {
+	huma.ErrorModel
+	PrunedBefore time.Time `json:"pruned_before"`
+}
+
 func (s *server) beyondRetention() error {
-	return huma.Error410Gone(fmt.Sprintf("That is beyond this replica's retention: it no longer has the transfers that ended before %s, nor any event from before then.",
-		s.prunedBefore().Format(time.RFC3339)))
+	before := s.prunedBefore()
+	return &pruned{huma.ErrorModel{Title: http.StatusText(http.StatusGone), Status: http.StatusGone, Detail: fmt.Sprintf(
+		"That is beyond this replica's retention: it no longer has the transfers that ended before %s, nor any event from before then.", before.Format(time.RFC3339),
+	)}, before}
 }
 
 var errEventsPruned = errors.New("the index has pruned events that this receiver never got; " +

@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,6 +50,10 @@ func TestAnswersSayWhenTheyReachBeyondTheRetention(t *testing.T) {
 	r.nodes[protocol.Ashgrove].isDown.Store(false)
 	r.nodes[protocol.Ashgrove].outcomes.Store(block.Hash, ethrpc.Receipt{Block: block.Number, BlockHash: block.Hash, Succeeded: true})
 	r.refuses("/v1/transactions/"+pruned, http.StatusGone, "beyond this replica's retention")
+
+	if body := r.request("/v1/transactions/" + pruned).Body.String(); !strings.Contains(body, `"pruned_before":`) {
+		t.Errorf("a client cannot tell this from a reorg: %s", body)
+	}
 
 	for path, mayLack := range map[string]bool{
 		"transactions/" + halfDelivered: true, "transfers?sender=" + alice.Hex(): true, "transfers?sender=" + carol.Hex(): true, "transfers?limit=3": true,

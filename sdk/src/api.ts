@@ -17,10 +17,13 @@ export class ApiError extends TrestleError {
   /** The HTTP status, or 0 if no replica could be reached. */
   readonly status: number
   readonly asOf?: AsOf
+  /** If a 404 or a 410 has this time, the replica no longer has the transfers that ended before then. */
+  readonly prunedBefore?: string
 
-  constructor(status: number, message: string, options?: ErrorOptions & { asOf?: AsOf }) {
+  constructor(status: number, message: string, options?: ErrorOptions & { asOf?: AsOf; prunedBefore?: string }) {
     super(message, options)
     this.asOf = options?.asOf
+    this.prunedBefore = options?.prunedBefore
     this.status = status
   }
 
@@ -90,6 +93,6 @@ function isBehind(body: string): boolean {
 export async function answer<Body>(request: Promise<{ data?: Body; error?: unknown; response: Response }>): Promise<Body> {
   const { data, error, response } = await request
   if (data !== undefined) return data
-  const { detail = `The API answered with status ${response.status}.`, as_of: asOf } = Object(error)
-  throw new ApiError(response.status, detail, { asOf })
+  const { detail = `The API answered with status ${response.status}.`, as_of: asOf, pruned_before: prunedBefore } = Object(error)
+  throw new ApiError(response.status, detail, { asOf, prunedBefore })
 }

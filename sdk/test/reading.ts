@@ -244,5 +244,10 @@ await play({
       assert.ok(error instanceof UnconfirmedError && error.message.includes(none.detail), String(error))
       api.reverse()
     }
+
+    // Unlike one after a reorg, a 410 beyond the retention will never pass.
+    const pruned = { detail: "That is beyond this replica's retention.", pruned_before: '2027-01-01T00:00:00Z' }
+    mock.method(globalThis, 'fetch', async () => Response.json(pruned, { status: 410 }))
+    await assert.rejects(wait(createTrestle({ ...config, api }), { tx: zeroHash }), { message: pruned.detail })
   },
 })

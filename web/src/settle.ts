@@ -7,6 +7,8 @@ import { routes } from './format.ts'
 
 /** The seconds of blocks after an attempt's time, beyond which no reorg is expected to bring it in. */
 const reorgMargin = 3600
+/** The milliseconds by which this browser's clock may be ahead. */
+const clockMargin = 24 * 3600_000
 
 export type Outcome =
   | { kind: 'paid'; transfer: Transfer }
@@ -26,7 +28,7 @@ export async function settle(site: Site, attempt: Attempt): Promise<Outcome> {
   const source = routes[order.direction].from
   if (!isOwnBridge(attempt)) return { kind: 'unknown' } // Its references are not this API's.
   const query = { sender, ref: refOf(order.reference), limit: 100 }
-  const { transfers, as_of: asOf } = await answer(api.GET('/v1/transfers', { params: { query } }))
+  const { transfers, as_of: asOf, pruned_before: prunedBefore } = await answer(api.GET('/v1/transfers', { params: { query } }))
   if (asOf.behind) return { kind: 'unknown' }
 
   // Another tab, or this one's form, may have stored more while the answer was on its way.
@@ -45,6 +47,10 @@ export async function settle(site: Site, attempt: Attempt): Promise<Outcome> {
   }
   // The index may begin at the takeover, so it cannot show that version 1 did not pay.
   if (isSameAddress(bridge, site[source].version1_bridge ?? '')) return { kind: 'unknown' }
+  // SECURITY: a payment that was made and then pruned must not be called unpaid.
+  const mayBePruned =
+    prunedBefore && [attempt, ...attempts].some(({ startedAt }) => startedAt - clockMargin < Date.parse(prunedBefore))
+  if (mayBePruned) return { kind: 'unknown' }
   const time = Date.parse(asOf[`${source}_time`]) / 1000
   const hasLapsed = attempts.every(({ validBefore = Infinity }) => time > validBefore + reorgMargin)
   // A visitor who never saw the transaction is told anew when it comes back, as it may after a reorg.

@@ -28,21 +28,26 @@ export type Paid = { from: Address; orders: readonly Order[] }
 /** A transfer, and the blocks that it is true of. The pages of a large batch may be of different blocks. */
 export type Found = Transfer & { asOf: Schemas['AsOf'] }
 
-/** Returns a transaction's transfers in order, and whether the API replica that answered is behind. */
+/**
+ * Returns a transaction's transfers in order, and whether the API replica that answered is behind. If there is a `prunedBefore`, those
+ * that ended before that time may be missing.
+ */
 export async function getTransfers(
   { api }: Pick<Trestle, 'api'>,
   { tx, signal, minBlock }: Abortable & ReadOptions & { tx: Hash },
 ) {
   const transfers: Found[] = []
   let behind = false
+  let prunedBefore: string | undefined
   let cursor: string | undefined
   for (;;) {
     const params = { path: { hash: tx }, query: { limit: 100, cursor, min_block: minBlock } }
     const page = await answer(api.GET('/v1/transactions/{hash}', { params, signal }))
     transfers.push(...page.transfers.map((transfer) => ({ ...transfer, asOf: page.as_of })))
     behind ||= page.as_of.behind
+    prunedBefore ??= page.pruned_before
     cursor = page.next
-    if (!cursor) return { transfers, behind, asOf: page.as_of }
+    if (!cursor) return { transfers, behind, asOf: page.as_of, ...(prunedBefore && { prunedBefore }) }
   }
 }
 
@@ -59,7 +64,7 @@ export async function wait(
   let outSince: { block: number; time: number } | undefined
   for (let foundAt = Date.now(); ; await pause(trestle, options)) {
     try {
-      const { transfers: all, behind, asOf } = await getTransfers(trestle, { ...options, tx })
+      const { transfers: all, behind, asOf, prunedBefore } = await getTransfers(trestle, { ...options, tx })
       foundAt = Date.now()
       const ours = of?.orders.map((order) => {
         const ref = refOfOrder(order)
@@ -68,6 +73,9 @@ export async function wait(
       const transfers = ours?.every((transfer) => transfer !== undefined) ? ours : all
       show(transfers)
       const [first] = transfers
+      if (prunedBefore && transfers === all && (ours || all.every((each) => isOver(each, behind, options)))) {
+        throw new TrestleError(`The API may have pruned those transfers of transaction ${tx} that ended before ${prunedBefore}.`)
+      }
       if (!first || behind) continue
       if (transfers.some(({ stage }) => stage === 'unknown')) {
         throw new TrestleError(`Transaction ${tx} went through version 1, and the API does not show how it ended.`)
@@ -87,7 +95,7 @@ export async function wait(
       const isEarly = Date.now() - foundAt < notFoundGrace
       if (!(error instanceof ApiError)) throw error
       if (error.status === 404 && !isEarly) throw new UnconfirmedError(error)
-      const isCursorVoid = error.status === 410 // A reorg came between two pages.
+      const isCursorVoid = error.status === 410 && !error.prunedBefore // A reorg came between two pages.
       if (!(error.isTransient || isCursorVoid || error.status === 404)) throw error
       options.onTrouble?.(error)
     }

@@ -16,7 +16,7 @@ import { type Attempt, loadAttempts, updatePayment } from '../drafts.ts'
 import { blocksOf, dollars, duration, explorerLink, ledgerNames, moment, routeName, routes } from '../format.ts'
 import { resumeLink, searchLink, txLink } from '../links.ts'
 import { Hex } from '../parts/hex.tsx'
-import { Await, Badge, Empty, Fact, Heading, Notice, UpTo, useTitle } from '../parts/states.tsx'
+import { Await, Badge, Empty, Fact, Heading, Notice, Pruned, UpTo, useTitle } from '../parts/states.tsx'
 import { Timeline } from '../parts/timeline.tsx'
 import { kindNames, Pager, TransferList, useRestart } from '../parts/transfer-list.tsx'
 import { closeIfFinal } from '../settle.ts'
@@ -25,8 +25,9 @@ import { labelOf, summaryOf } from '../story.ts'
 const everyMs = 1000
 
 /** A 404 is an answer, and replaces the previous one: there is no such transfer up to its blocks. */
-function noneUpTo(error: unknown): { none: AsOf } {
-  if (error instanceof ApiError && error.status === 404 && error.asOf) return { none: error.asOf }
+function noneUpTo(error: unknown): { none: AsOf; pruned_before?: string } {
+  if (error instanceof ApiError && error.status === 404 && error.asOf)
+    return { none: error.asOf, pruned_before: error.prunedBefore }
   throw error
 }
 
@@ -73,7 +74,7 @@ export function TransactionPage({ hash, repeat }: { hash: Hash; repeat: boolean 
             </>
           )
           return (
-            <Unknown asOf={'none' in page ? page.none : page.as_of} advice={advice}>
+            <Unknown asOf={'none' in page ? page.none : page.as_of} advice={advice} prunedBefore={page.pruned_before}>
               This transaction has sent or delivered no transfer
             </Unknown>
           )
@@ -97,6 +98,7 @@ export function TransactionPage({ hash, repeat }: { hash: Hash; repeat: boolean 
                 transfers={page.transfers}
                 link={({ id, version1 }) => (version1 ? txLink(hash) : `#/transfer/${id}`)}
               />
+              <Pruned before={page.pruned_before} />
               <Pager cursors={cursors} next={page.next} go={setCursors} />
             </section>
           </div>
@@ -117,12 +119,23 @@ function Lookup<Data>(props: { live: Live<Data>; children: (data: Data) => Compo
   )
 }
 
-function Unknown({ asOf, advice, children }: { asOf: AsOf; advice?: ComponentChildren; children: ComponentChildren }) {
+function Unknown({
+  asOf,
+  prunedBefore,
+  advice,
+  children,
+}: {
+  asOf: AsOf
+  prunedBefore?: string
+  advice?: ComponentChildren
+  children: ComponentChildren
+}) {
   return (
     <Untitled>
       <Empty title="Not found so far">
         {children} <UpTo asOf={asOf} />. This page keeps looking. {advice}
       </Empty>
+      <Pruned before={prunedBefore} />
     </Untitled>
   )
 }

@@ -2,7 +2,7 @@ import { type AsOf, answer } from '@trestle/sdk'
 import { useState } from 'preact/hooks'
 import { isAddress } from 'viem'
 import { api, useLive } from '../data.ts'
-import { Await, Empty, Heading, Notice, UpTo } from '../parts/states.tsx'
+import { Await, Empty, Heading, Notice, Pruned, UpTo } from '../parts/states.tsx'
 import { Pager, TransferList, useRestart } from '../parts/transfer-list.tsx'
 
 export function useTransfers(search: string, limit: number, cursor?: string) {
@@ -28,7 +28,7 @@ export function TransfersPage({ search }: { search: string }) {
       </Heading>
       <section class="card" aria-label="Results">
         <Await live={live}>
-          {({ transfers, next, as_of }) => (
+          {({ transfers, next, as_of, pruned_before }) => (
             <>
               {isReference && transfers.length > 0 && (
                 <Notice tone="busy">Anyone can use any reference. Check the sender before relying on a match.</Notice>
@@ -38,6 +38,7 @@ export function TransfersPage({ search }: { search: string }) {
               ) : (
                 <Nothing search={search} isReference={isReference} asOf={as_of} />
               )}
+              <Pruned before={pruned_before} />
               <Pager cursors={cursors} next={next} go={setCursors} />
             </>
           )}

@@ -3,7 +3,7 @@ import { type AsOf, describe } from '@trestle/sdk'
 import type { ComponentChildren } from 'preact'
 import { useEffect } from 'preact/hooks'
 import type { Live } from '../data.ts'
-import { blocksOf } from '../format.ts'
+import { blocksOf, moment } from '../format.ts'
 import { Icon, type IconName } from './icon.tsx'
 
 export type Tone = 'good' | 'busy' | 'warn' | 'bad'
@@ -92,4 +92,9 @@ export function Fact({ label, children }: { label: string } & Children) {
       <dd>{children}</dd>
     </div>
   )
+}
+
+/** Says that an answer reaches beyond the API's retention, if it does. */
+export function Pruned({ before }: { before?: string }) {
+  return before ? <Notice tone="busy">This site no longer has the transfers that ended before {moment(before)}.</Notice> : null
 }
