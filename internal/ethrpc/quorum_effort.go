@@ -23,8 +23,10 @@ const (
 )
 
 var (
-	errLags   = errors.New("a node lags")
-	errMisled = errors.New("a node was believed alone, and another contradicts it")
+	errLags = errors.New("a node lags")
+	// These are the reasons that Misled gives. Honest nodes can differ about the branch, but not about a block.
+	errContradicted = errors.New("a node was believed alone, and another contradicts it, so one may be lying")
+	errBranches     = errors.New("a node was believed alone about a branch that the others have not followed, as happens in a reorg")
 )
 
 // effort is how far a quorum goes without a majority. The zero value is not at all.
@@ -54,11 +56,10 @@ func (q *Quorum) Eager() *Quorum {
 func (q *Quorum) Misled() error {
 	q.trust.mu.Lock()
 	defer q.trust.mu.Unlock()
-	if q.trust.endTurnIfDue(); !q.trust.isMisled {
-		return nil
-	}
-	q.trust.isMisled = false
-	return errMisled
+	q.trust.endTurnIfDue()
+	reason := q.trust.misled
+	q.trust.misled = nil
+	return reason
 }
 
 // Rotate is for a caller that has found an answer to be false. Another node is then believed where there is no majority.
@@ -76,10 +77,11 @@ type trust struct {
 	mu             sync.Mutex
 	order          []int // the nodes, from the one that is believed first
 	contradictedAt time.Time
-	// disputed is a node that was believed and contradicted. At turnEnds, unless that is zero, it goes last.
-	disputed int
-	turnEnds time.Time
-	isMisled bool
+	// disputed is a node that was believed and contradicted. At turnEnds, unless that is zero, it goes last,
+	// and the reason becomes what Misled reports.
+	disputed       int
+	turnEnds       time.Time
+	reason, misled error
 
 	// lone is the oldest head that one node has named, and most have yet to. isLoneTaken means that the caller was given it.
 	lone        *reply[Header]
@@ -94,7 +96,7 @@ func (t *trust) demote(member int) {
 func (t *trust) endTurnIfDue() {
 	if !t.turnEnds.IsZero() && !time.Now().Before(t.turnEnds) {
 		t.demote(t.disputed)
-		t.turnEnds, t.isMisled, t.lone = time.Time{}, true, nil
+		t.turnEnds, t.misled, t.lone = time.Time{}, t.reason, nil
 	}
 }
 
@@ -105,9 +107,9 @@ func (t *trust) isShaken() bool {
 }
 
 // dispute notes that a node whose word was taken has been contradicted. The first time, its turn ends at once.
-func (t *trust) dispute(believed int) { t.disputeSince(believed, time.Now()) }
+func (t *trust) dispute(believed int, reason error) { t.disputeSince(believed, reason, time.Now()) }
 
-func (t *trust) disputeSince(believed int, since time.Time) {
+func (t *trust) disputeSince(believed int, reason error, since time.Time) {
 	length := turn
 	if !t.isShaken() {
 		length = 0
@@ -115,7 +117,7 @@ func (t *trust) disputeSince(believed int, since time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.contradictedAt = time.Now(); t.turnEnds.IsZero() {
-		t.disputed, t.turnEnds = believed, since.Add(length)
+		t.disputed, t.reason, t.turnEnds = believed, reason, since.Add(length)
 	}
 }
 
@@ -161,7 +163,7 @@ func (q *Quorum) bestHead(heads []reply[Header], shared *Header, isOnBranch func
 	}
 	switch {
 	case shared == nil && q.isMost(len(heads)):
-		q.trust.dispute(best.member)
+		q.trust.dispute(best.member, errBranches)
 	case shared != nil && !q.overtakes(best, *shared, len(heads), isOnBranch):
 		best.answer = *shared
 	}
@@ -187,7 +189,7 @@ func (q *Quorum) overtakes(best reply[Header], shared Header, up int, isOnBranch
 	isCurrent := !q.isOverdue(shared)
 	if isDue := lone != nil && lone.answer.Number <= shared.Number; isDue || lone != nil && isCurrent && now.Sub(since) > turn {
 		if wasTaken && (!isDue || !isOnBranch(lone.answer)) {
-			t.disputeSince(lone.member, since)
+			t.disputeSince(lone.member, errBranches, since)
 		}
 		lone = nil
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/big"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -120,6 +121,19 @@ func TestOneGoodNodeAndOneLiarAreBelievedInTurns(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestOnlyAContradictionAboutOneBlockIsCalledALie(t *testing.T) {
+	for name, want := range map[string]string{"has another branch": "as happens in a reorg", "misstates the state": "may be lying"} {
+		inBubble(t, name, func(t *testing.T) {
+			q := quorumOf(faults[name](), &fake{}).Eager()
+			head, _ := q.Head(t.Context())
+			_, _ = q.Nonce(t.Context(), common.Address{}, head.Hash)
+			if reason := q.Misled(); reason == nil || !strings.HasSuffix(reason.Error(), want) {
+				t.Errorf("the reason is %v", reason)
+			}
+		})
 	}
 }
 

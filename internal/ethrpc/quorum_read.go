@@ -24,6 +24,14 @@ type question[T any] struct {
 	isAtHash bool // See poll.
 }
 
+// disagreement says what it means if two nodes answer differently.
+func (asked question[T]) disagreement() error {
+	if asked.isAtHash {
+		return errContradicted
+	}
+	return errBranches
+}
+
 func decide[T any](ctx context.Context, q *Quorum, asked question[T]) (T, error) {
 	if len(q.seats) == 1 {
 		return asked.ask(ctx, q.seats[0])
@@ -45,7 +53,7 @@ func decide[T any](ctx context.Context, q *Quorum, asked question[T]) (T, error)
 				return
 			}
 			if ballot := ballotOf(asked.key); ballot(other) != ballot(*believed) { // Late replies are checked concurrently.
-				q.trust.dispute(believed.member)
+				q.trust.dispute(believed.member, asked.disagreement())
 			}
 		}
 		late := func(got reply[T]) { <-settled; check(got) }

@@ -193,7 +193,7 @@ func (q *Quorum) Send(ctx context.Context, tx *types.Transaction) error {
 	replies := poll[struct{}]{late: func(got reply[struct{}]) {
 		if <-settled; len(taken) > 0 && isOverLimit(got.err) {
 			if refusals = append(refusals, got); q.isMost(len(refusals)) {
-				q.trust.dispute(taken[0].member)
+				q.trust.dispute(taken[0].member, errContradicted)
 			}
 		}
 	}, ask: func(ctx context.Context, node *seat) (none struct{}, _ error) {
