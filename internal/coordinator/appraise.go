@@ -21,6 +21,8 @@ const (
 	pieceSize, leastPiece = 64, 16
 	// maxPieces are appraised in one round trip.
 	maxPieces = ethrpc.MaxParallel / 2
+	// A standby asks the price of one in sampleEvery pieces of deposits, which is enough to judge a rival's pace.
+	sampleEvery = 8
 	// callGas is the part of an estimate that a delivery pays only once: the check of the caller, and the supply.
 	callGas = 7_000
 	// priceWait is how long a batch may wait for one round of appraisals.
@@ -32,6 +34,19 @@ type price struct {
 	isAppraised, isRefused, opensPiece bool
 	// pieceGas is what all the mints of its piece cost together, and meanGas that divided among them.
 	pieceGas, meanGas uint32
+}
+
+// stepAppraisals keeps the windows priced. After a takeover it starts again, since a standby has asked only for samples.
+func (r *Relayer) stepAppraisals(ctx context.Context, now time.Time) {
+	wasSampling := r.isSampling
+	r.isSampling = !r.failover.active && r.options.Route.Direction == protocol.Deposits
+	for lane := range r.appraisalJobs {
+		if wasSampling && !r.isSampling {
+			r.source.windows[lane].forgetPrices()
+			r.appraisalJobs[lane] = job{}
+		}
+		r.appraisalJobs[lane].step(now, r.options.Background, func() read { return r.appraise(ctx, lane) })
+	}
 }
 
 // appraise asks the destination what the next of a lane's entries will cost, usually before they are final.
@@ -55,11 +70,19 @@ func (r *Relayer) appraise(ctx context.Context, lane int) read {
 	}
 	a := appraiser{r.destination, r.status.Contracts.Endpoint, r.head.Hash, r.options.Limits.GasPerEntry}
 	ask := [...]func(context.Context, []protocol.Entry) ([]price, error){protocol.Ashgrove: a.payouts, protocol.Brindle: a.mints}[side]
+	stride := 1
+	if r.isSampling {
+		stride = sampleEvery
+	}
 	return func() func() error {
-		prices, err := ethrpc.Each(ctx, a.RPC, len(pieces), func(ctx context.Context, i int) ([]price, error) { return ask(ctx, pieces[i]) })
+		prices, err := ethrpc.Each(ctx, a.RPC, (len(pieces)-1)/stride+1, func(ctx context.Context, i int) ([]price, error) { return ask(ctx, pieces[i*stride]) })
 		return func() error {
-			for i := 0; i < len(prices) && prices[i] != nil; i++ {
-				w.setPrices(ends[i], prices[i])
+			for i := 0; i < len(pieces) && prices[i/stride] != nil; i++ {
+				if sample := prices[i/stride]; i%stride == 0 {
+					w.setPrices(ends[i], sample)
+				} else {
+					w.setPrices(ends[i], mintPrices(len(pieces[i]), uint64(sample[0].meanGas)*uint64(len(pieces[i]))))
+				}
 			}
 			if err != nil {
 				r.options.Log.Debug("the node would not price some entries, which count at gas_per_entry until it does", "error", err)
@@ -120,11 +143,18 @@ func (a appraiser) mints(ctx context.Context, entries []protocol.Entry) ([]price
 	if a.Token != a.Custodian {
 		gas = min(gas+gas/16, count*a.gasPerEntry) // Other tokens than the bridge's own forget a holder who cashes out in the meantime.
 	}
-	prices := make([]price, count)
+	prices := mintPrices(len(entries), gas)
 	for i := range prices {
-		prices[i] = price{isAppraised: true, isRefused: refusals.Bit(i) == 1, opensPiece: i == 0, pieceGas: uint32(gas), meanGas: uint32(gas/count + 1)}
+		prices[i].isRefused = refusals.Bit(i) == 1
 	}
 	return prices, nil
+}
+
+// mintPrices describes a piece of that many mints, which cost that much together.
+func mintPrices(count int, gas uint64) []price {
+	prices := slices.Repeat([]price{{isAppraised: true, pieceGas: uint32(gas), meanGas: uint32(gas/uint64(count) + 1)}}, count)
+	prices[0].opensPiece = true
+	return prices
 }
 
 func (a appraiser) payouts(ctx context.Context, entries []protocol.Entry) ([]price, error) {

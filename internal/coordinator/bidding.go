@@ -161,7 +161,7 @@ func (r *Relayer) overtake(ctx context.Context, now time.Time) {
 func (r *Relayer) withdraw(ctx context.Context) {
 	if r.passedOver = false; r.head.Number < r.failover.crowdedUntil && !r.status.HasSlot() && r.underbidAt != r.head.Hash {
 		r.abandon()
-		r.sender.CancelCalls(ctx, r.emptyGas())
+		r.sender.CancelAbandoned(ctx, r.emptyGas())
 	}
 }
 

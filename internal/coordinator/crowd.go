@@ -19,6 +19,8 @@ func isFull(block ethrpc.Header) bool { return block.MaxGas > 0 && block.Gas >= 
 type crowd struct {
 	// median is the head's median tip, or nil if the head had room.
 	median *big.Int
+	// Before the block expectedUntil, every head counts as full. See expectCrowd.
+	expectedUntil uint64
 	// rereads is how many more times that is to be read, and rereadAt when next.
 	rereads  int
 	rereadAt time.Time

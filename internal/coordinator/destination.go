@@ -23,10 +23,12 @@ func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header) read 
 		account          = r.sender.Address()
 		knownSlot        = r.status.Contracts.Slot
 		isContested      = head.Number < r.contest.until
+		isReorg          = r.isReorg(head)
 		status           bridge.Status
 		books            bridge.Books
 		payouts          bindings.IEscrowPayoutRules
 		slot             slotState
+		before           hindsight
 		median, balance  *big.Int
 	)
 	tasks, observe := r.sender.Prepare(head)
@@ -44,7 +46,7 @@ func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header) read 
 			status, err = contract.Status(ctx, head.Hash)
 			return err
 		}, viewInto(&payouts, contract.RPC, contract.Custodian, head.Hash, bridge.Escrow.PackPayoutRules(), bridge.Escrow.UnpackPayoutRules))
-		if isFull(head) {
+		if isFull(head) || isReorg || head.Number < r.crowd.expectedUntil {
 			tasks = append(tasks, func(ctx context.Context) error {
 				if tip, err := contract.RPC.MedianTip(ctx, head.Number); err == nil { // Without it, the block counts as one with room.
 					median = tip
@@ -52,6 +54,9 @@ func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header) read 
 				return nil
 			})
 		}
+	}
+	if r.failover.active && r.wasAway(head) {
+		tasks = append(tasks, before.task(contract, account, head.Parent))
 	}
 	if parent.Hash != head.Parent && head.Number > 0 {
 		tasks = append(tasks, func(ctx context.Context) error {
@@ -81,6 +86,10 @@ func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header) read 
 			}
 			isNext, unread := r.head.Hash == head.Parent, len(r.mined)
 			r.adopt(head, status, observe(), median, r.destinationJob.ended)
+			r.failover.standAside(before.deliveredByOthers(sum(r.cursors()), *r.nonce))
+			if isReorg {
+				r.expectCrowd()
+			}
 			if isNext && len(r.mined) == unread+1 {
 				r.inferReceipt(&r.mined[unread], r.balance, balance)
 			}
@@ -105,7 +114,7 @@ func (r *Relayer) roundTrip() time.Duration { return slices.Min(r.roundTrips[len
 
 func (r *Relayer) isFarFromNode() bool { return r.roundTrip() >= r.blockTime()/5 }
 
-// adopt moves the relayer to a new head of the destination. The median tip is nil unless that is a full block of the Vault's.
+// adopt moves the relayer to a new head of the destination. The median tip is nil unless that is a block of the Vault's that counts as full.
 func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint64, median *big.Int, now time.Time) {
 	if status.HasSlot() && head.Number > r.head.Number {
 		r.failover.skip(head.Number - r.head.Number - 1)
@@ -114,6 +123,7 @@ func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint6
 	r.head, r.status, r.sendAgainAt = head, status, time.Time{}
 	r.quietSince = now
 	// A reorg can shorten the chain by hundreds of blocks, and no deadline may wait for it to grow back.
+	r.crowd.expectedUntil = min(r.crowd.expectedUntil, head.Number+aftermath)
 	r.contest.until = min(r.contest.until, head.Number+contestFor)
 	for i := range r.pending {
 		r.pending[i].at.height = min(r.pending[i].at.height, r.announced)
@@ -135,7 +145,7 @@ func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint6
 	areSignaturesVoid := status.Epoch != before.Epoch || status.Threshold != before.Threshold || !slices.Equal(status.Signers, before.Signers)
 	hasGoneBack := !before.Consumed().Within(status.Consumed())
 	if hasGoneBack { // A batch that had succeeded may have reverted on the new branch.
-		r.simulateNext, r.failedAt = true, head.Hash
+		r.simulateNext, r.failedAt, r.hasOrphans = true, head.Hash, true
 	}
 	if !r.isRunning() || !r.sender.CanPayBaseFee() || status.Epoch != before.Epoch || hasGoneBack {
 		r.failover.forget()

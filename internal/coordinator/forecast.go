@@ -26,8 +26,8 @@ type forecast struct {
 	time         uint64 // the block's timestamp
 	// served orders the lanes by when each last had a delivery.
 	served counts
-	// isBehind means that batches of ours come first in the same block.
-	isBehind bool
+	// gasAhead bounds the gas of our batches that come first in the same block.
+	gasAhead uint64
 	ration   ration
 }
 
@@ -47,7 +47,7 @@ func forecastOf(status bridge.Status, timestamp uint64) forecast {
 func (f forecast) later(by time.Duration) forecast {
 	seconds, period := protocol.Amount(min(by, f.caps.Refill)/time.Second), protocol.Amount(f.caps.Refill/time.Second)
 	refill := f.caps.Burst/period*seconds + f.caps.Burst%period*seconds/period // The plain product could overflow.
-	f.time, f.isBehind = f.time+uint64(by/time.Second), false
+	f.time, f.gasAhead = f.time+uint64(by/time.Second), 0
 	// Only lane 0's room shows how much of the reserve has been spent, which the refill must replace first.
 	if f.burst[0] += min(refill, f.caps.Burst-min(f.burst[0], f.caps.Burst)); refill > 0 {
 		for lane := 1; lane < protocol.Lanes; lane++ {

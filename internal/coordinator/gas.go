@@ -20,6 +20,10 @@ const (
 	smallBatch = 16
 	// maxHeadroom bounds the gas that a batch is given beyond its expected need.
 	maxHeadroom = 2_000_000
+	// A block takes a transaction only if its whole gas limit fits, and payouts to holders use under a third of theirs. So
+	// the batches that a block may end in each ask for only one of this many parts of it. Where a block holds only
+	// two transactions, such batches would be mostly proof. See journal/filling-blocks.md.
+	tailParts = 8
 	// These bound what a node's absurd answer can teach.
 	maxExtraFixed, maxExtraPerEntry = 8_000_000, 500_000
 	// gasMemory is long because anyone can alternate cheap and costly recipients, and each surprise costs a revert.
@@ -93,6 +97,9 @@ func (r *Relayer) nextBatch(p planner, f forecast, now time.Time) (*batch, uint6
 		most += extra
 	}
 	preferred := min(most, r.sender.MaxGas(), r.estimableGas)
+	if blockGas := r.head.MaxGas; blockGas > 2*most && f.gasAhead >= 2*blockGas {
+		preferred = min(preferred, blockGas/tailParts)
+	}
 	gas := preferred
 	if r.status.HasSlot() { // A block has no second batch, so size comes before the margin on the fee.
 		gas = min(most, max(preferred, r.sender.MostGas()), r.estimableGas)

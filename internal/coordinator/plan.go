@@ -80,7 +80,7 @@ func (p planner) divideRoom(f forecast) (goal counts, crowdedOut int) {
 	if f.ration.applies() { // Lane 0 needs no more room than the block's one transaction can use.
 		claim = p.fill(f, counts{claim}, math.MaxUint64).reach[0]
 	}
-	mayOpen := rest.advance(&p.windows[0], 0, claim) == claim && !f.isBehind
+	mayOpen := rest.advance(&p.windows[0], 0, claim) == claim && f.gasAhead == 0
 	rest.cursors[0] = new(f).advance(&p.windows[0], 0, p.last(0))
 
 	lanes := []int{1, 2}
@@ -142,7 +142,7 @@ func (p planner) execute(f forecast, b batch) forecast {
 // behind returns the forecast for the batch that follows one in flight.
 func (p planner) behind(f forecast, b batch) forecast {
 	next := p.execute(f, b)
-	if next.isBehind = true; !f.ration.applies() {
+	if next.gasAhead += b.cost; !f.ration.applies() {
 		return next
 	}
 	consumed := sum(next.cursors) - sum(f.cursors)

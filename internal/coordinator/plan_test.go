@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 
@@ -131,6 +132,36 @@ func TestAnAbsurdPriceLeavesBatchesAsLargeAsNoPrice(t *testing.T) {
 	must.NoError(t, w.step())
 	if size := w.relayer.pending[0].size(); size < 430 || w.relayer.source.windows[0].appraised < size {
 		t.Errorf("the batch has %d mints, and %d have a price", size, w.relayer.source.windows[0].appraised)
+	}
+}
+
+// estimates counts the appraisals of mints.
+type estimates struct {
+	ethrpc.Client
+	count int
+}
+
+func (e *estimates) EstimateGas(ctx context.Context, call ethereum.CallMsg, at common.Hash) (uint64, error) {
+	e.count++
+	return e.Client.EstimateGas(ctx, call, at)
+}
+
+func TestAStandbyPricesASampleOfMintsAndSendsNoneAtThatPrice(t *testing.T) {
+	w := newWorld(t, protocol.Deposits, true)
+	w.size, w.destination.Status.CheckpointSize = protocol.DefaultDepositCheckpointSize, protocol.DefaultDepositCheckpointSize
+	w.destination.MintGas = 9_000
+	w.destination.Mine()
+	node := &estimates{Client: w.destination}
+	w.restart(func(o *Options) { o.Limits, o.Destination = DefaultConfig().Brindle, node })
+	w.mineSigned(1, smalls(32*pieceSize)...)
+	if w.expect(); node.count != 32/sampleEvery || w.relayer.failover.pace[0] < 1_400 {
+		t.Errorf("after %d estimates, it expects %d mints a block", node.count, w.relayer.failover.pace[0])
+	}
+	w.destination.MintGas = 26_000
+	w.destination.Idle(3)
+	must.NoError(t, w.step())
+	if size := w.relayer.pending[0].size(); size < 580 || size*w.destination.MintGas > params.MaxTxGas {
+		t.Errorf("its first batch has %d mints", size)
 	}
 }
 

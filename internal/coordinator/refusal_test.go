@@ -40,6 +40,17 @@ func TestABatchThatIsRefusedInUnknownWordsGoesInParts(t *testing.T) {
 	}
 }
 
+// A node that is busy with a reorg can refuse anything for a moment.
+func TestARefusalThatPassesLeavesOnlyOneBatchSmall(t *testing.T) {
+	w, refusals := newWorld(t, protocol.Payouts, false), 0
+	w.restart(func(o *Options) { o.Limits.MaxTxGas = gasOf(protocol.Payouts, o.Limits, 200) })
+	w.refusing(func(*types.Transaction) bool { refusals++; return refusals <= 2 })
+	w.mineSigned(1, slices.Repeat([]protocol.Amount{small}, 200)...)
+	if err := w.step(); err != nil || len(w.destination.Sent) != 2 {
+		t.Errorf("the releases went in %d batches: %v", len(w.destination.Sent), err)
+	}
+}
+
 func TestARefusalOfEverySizeCostsLittleAndEndsWithItsCause(t *testing.T) {
 	w, isDown := newWorld(t, protocol.Payouts, false), true
 	offered := w.refusing(func(*types.Transaction) bool { return isDown })

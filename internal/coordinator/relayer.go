@@ -83,13 +83,17 @@ type Relayer struct {
 	quietSince time.Time   // when there was last a new head, or a transaction was sent
 
 	destinationJob, receiptsJob, medianJob job
-	appraisalJobs                          [protocol.Lanes]job
+	// isSampling means that the prices in the windows may rest on samples.
+	isSampling    bool
+	appraisalJobs [protocol.Lanes]job
 
 	nonce   *uint64     // the account's, at head; nil until it has been read
 	pending []pendingTx // sent and not yet included, in nonce order
 	mined   []pendingTx // included, but their receipts have not been read yet
 	// stranded are the last group's batches from a lost request on. The mempool probably has those behind that one.
 	stranded []pendingTx
+	// hasOrphans means that the mempool may hold batches from before the cursors went back, or before a reset.
+	hasOrphans bool
 	// passedOver means that the head left out a pending batch, hadOurs that it had others of ours, and hadRivals that it
 	// had a good part of the work from someone else.
 	passedOver, hadOurs, hadRivals bool
@@ -167,7 +171,8 @@ func (r *Relayer) Step(ctx context.Context, now time.Time) error {
 	// Entries that were read earlier can be delivered even while the source is unreachable.
 	sourceErr := r.observeSource(ctx, now)
 	r.receiptsJob.step(now, r.options.Background, func() read { return r.readReceipts(ctx) })
-	if err = r.destinationJob.err; err == nil && r.status.CheckpointSize != 0 {
+	isLooking := r.wasAway(head) && now.Sub(r.destinationJob.started) < lookFirstFor
+	if err = r.destinationJob.err; err == nil && r.status.CheckpointSize != 0 && !isLooking {
 		err = r.deliver(ctx, now)
 	}
 	return errors.Join(cmp.Or(err, r.sender.OutOfCoin()), sourceErr, r.receiptsJob.err, r.staleness(head, now))
@@ -179,9 +184,11 @@ func (r *Relayer) forgetLies() {
 		return
 	}
 	if reason := r.options.Misled(); reason != nil {
-		r.options.Log.Warn("a node may be lying; reading everything again, from another if there is one", "reason", reason)
-		wasActive := r.failover.active
+		r.options.Log.Warn("the nodes disagree; reading everything again, from another if there is one", "reason", reason)
+		wasActive, sender := r.failover.active, r.sender
 		r.reset(r.options, r.metrics)
+		r.sender.Inherit(sender)
+		r.hasOrphans = true
 		r.failover.active = r.failover.active || wasActive
 	}
 }
@@ -193,9 +200,6 @@ func (r *Relayer) deliver(ctx context.Context, now time.Time) error {
 		return nil
 	}
 
-	for lane := range r.appraisalJobs {
-		r.appraisalJobs[lane].step(now, r.options.Background, func() read { return r.appraise(ctx, lane) })
-	}
 	r.timing.observe(sum(r.signatures.signed()), now)
 
 	// The batches will run in the next block, so they are planned for the room that the caps will have then.
@@ -203,6 +207,7 @@ func (r *Relayer) deliver(ctx context.Context, now time.Time) error {
 	if !r.failover.active && r.sender.CanPayBaseFee() {
 		r.watchRival(ctx, p, f, now)
 	}
+	r.stepAppraisals(ctx, now)
 	send := r.sendBatches
 	if !r.failover.active {
 		r.sendErr, send = nil, r.underbid
@@ -212,6 +217,7 @@ func (r *Relayer) deliver(ctx context.Context, now time.Time) error {
 		if r.sendErr = send(ctx, r.withinFlightLimit(p), f, now); r.sendErr != nil {
 			r.sendAgainAt = now.Add(retryAfter)
 		} else if r.failover.active {
+			r.cancelOrphans(ctx)
 			r.sendErr = r.wakeLedger(ctx, p, f, now)
 		}
 	}

@@ -62,6 +62,7 @@ func (r *Relayer) sendBatches(ctx context.Context, p planner, f forecast, now ti
 		}
 		switch err := r.send(ctx, *tx, now); {
 		case err == nil:
+			refused = unlimitedGas
 			if f = p.behind(f, tx.batch); len(r.pending) >= txmgr.GroupAfter && r.maySend(now) {
 				if f, err = r.sendGroup(ctx, p, f, ready, now); err != nil {
 					return err

@@ -57,7 +57,7 @@ func (s *slotState) isReserved() bool { return s.holder != common.Address{} }
 // contest is a rival's attempt to waste the Slot.
 type contest struct {
 	until uint64 // a block
-	// losses are the blocks lost since a batch last succeeded.
+	// losses are the blocks lost to a rival's delivery since a batch last succeeded.
 	losses int
 	// yielded is the batch that would have gone, had another coordinator not held the next block.
 	yielded *batch
@@ -94,9 +94,11 @@ func (r *Relayer) ration() ration {
 	if !r.status.HasSlot() {
 		return ration{}
 	}
+	// From near, it can first read the block before its turn. Planned without that, a batch repeats the last holder's.
+	isAimed := r.isFarFromNode() && r.hasTurnAhead() && r.arrivalBlock()-r.slot.turn < turnGrace
 	return ration{
 		full: (uint64(r.status.CheckpointSize) + 1) / 2, rest: r.slot.nextShortAt - min(r.head.Number+1, r.slot.nextShortAt),
-		isHolder: r.slot.holder == r.sender.Address() || (r.hasTurnAhead() && r.arrivalBlock()-r.slot.turn < turnGrace),
+		isHolder: r.slot.holder == r.sender.Address() || isAimed,
 	}
 }
 
@@ -127,9 +129,14 @@ func (r *Relayer) loseSlot() {
 }
 
 // judgeHolder takes a new head. A holder that has not done the work which was left to it has wasted the block.
+// One that delivers nothing wins no race either, so the rest of the turn that it forfeits is used at once.
 func (r *Relayer) judgeHolder() {
-	if b := r.contest.yielded; b != nil && !r.isDone(*b) {
+	switch b := r.contest.yielded; {
+	case b == nil || r.isDone(*b):
+	case r.delivered > 0:
 		r.loseSlot()
+	default:
+		r.contest.until = r.head.Number + contestFor
 	}
 	r.contest.yielded = nil
 }

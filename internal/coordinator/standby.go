@@ -35,7 +35,7 @@ func (r *Relayer) watchRival(ctx context.Context, p planner, f forecast, now tim
 	if r.failover.hasJustLost(r.head.Number) && r.blockTime() <= secondThoughts {
 		slack += secondThoughts
 	}
-	r.failover.check(r.clock.local(r.head), now, slack)
+	r.failover.check(r.clock.local(r.head), sum(planned.cursors)-sum(f.cursors), now, slack)
 	// The rival may have stopped because the inbox refuses every batch.
 	if r.failover.active {
 		r.simulateNext = true

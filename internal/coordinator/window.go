@@ -74,6 +74,14 @@ func (w *window) setPrices(end protocol.Position, prices []price) {
 // doubtPrices has every entry appraised again. Until then its old price stands.
 func (w *window) doubtPrices() { w.appraised = w.cursor.Count }
 
+// forgetPrices is doubtPrices, but until then the entries have no price.
+func (w *window) forgetPrices() {
+	w.doubtPrices()
+	for i := range w.entries {
+		w.entries[i].price = price{}
+	}
+}
+
 // follow moves the start of the window to the cursor. It empties the window if a reorg or a repair has moved the
 // cursor back, or if another coordinator has moved it past the end.
 func (w *window) follow(cursor protocol.Position) {

@@ -164,6 +164,10 @@ func (w *world) expect(want ...string) {
 	}
 	var got []string
 	for _, tx := range w.destination.Sent[w.seen:] {
+		if len(tx.Data()) == 0 {
+			got = append(got, fmt.Sprint(tx.Nonce(), ": cancelled"))
+			continue
+		}
 		var sizes counts
 		_, runs := decode(tx)
 		for lane, run := range runs {

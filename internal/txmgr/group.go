@@ -73,7 +73,8 @@ func (g *Group) Submit(ctx context.Context) (sent []Sent, err error) {
 	})
 	for i, tx := range g.txs {
 		if failures[i] == nil {
-			s.offers[tx.Nonce()], s.floors[tx.Nonce()], s.stranded[tx.Nonce()] = tx, tx, tx
+			s.stranded[tx.Nonce()] = tx
+			s.noteAccepted(tx)
 		}
 	}
 	for i, tx := range g.txs {

@@ -83,7 +83,8 @@ func TestGroupsSurviveLossesAndRestarts(t *testing.T) {
 				}
 			}
 		}
-		sender.CancelCalls(t.Context(), 21_000)
+		sender.Abandon()
+		sender.CancelAbandoned(t.Context(), 21_000)
 		for nonce, tx := range pool.txs {
 			if (pool.loss == 0 && len(tx.Data()) > 0) || tx.GasTipCap().Int64() > 5e9 {
 				t.Fatalf("seed %d: nonce %d is left with %d bytes, and tips %s wei", seed, nonce, len(tx.Data()), tx.GasTipCap())
@@ -146,7 +147,8 @@ func TestCallsAreCancelledTogetherAndUnderbidBehindThat(t *testing.T) {
 		send()
 	}
 	ledger.count = 0
-	if sender.CancelCalls(t.Context(), 21_000); ledger.count != 2 {
+	sender.Abandon()
+	if sender.CancelAbandoned(t.Context(), 21_000); ledger.count != 2 {
 		t.Errorf("cancelling took %d round trips", ledger.count)
 	}
 	sender.Underbid(75, send)

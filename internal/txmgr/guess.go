@@ -1,6 +1,7 @@
 package txmgr
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -13,6 +14,9 @@ type guess struct {
 	gas     uint64 // the most to try, or zero for no limit
 	refused uint64 // the gas of the last transaction that was refused at this head, or zero
 	rest    int    // how many more refusals at this head to take as they are
+	// lifted is the limit that seemed to cure a refusal, while it is tried whether that has passed by itself.
+	lifted      uint64
+	isConfirmed bool
 }
 
 // restAfterWrongGuess spares a node that has refused the caller's smallest transaction too. It is a count, because an idle
@@ -24,13 +28,28 @@ func (g guess) atNextHead() guess {
 	if g.gas > math.MaxUint32 {
 		return guess{}
 	}
-	return guess{gas: 2 * g.gas}
+	return guess{gas: 2 * cmp.Or(g.gas, g.lifted)}
+}
+
+// accepted follows a transaction with that much gas. A node that was only busy also takes the smaller one, so a limit
+// stands only once a second refusal has confirmed it.
+func (g guess) accepted(gas uint64) guess {
+	switch {
+	case g.refused != 0 && !g.isConfirmed:
+		return guess{lifted: g.gas}
+	case g.lifted != 0 && gas > 2*g.lifted:
+		return guess{}
+	}
+	return g
 }
 
 // explain returns the error for a refusal in unknown words. It matches ErrTooMuchGas if a smaller transaction is worth a try.
 func (s *Sender) explain(tx *types.Transaction, refusal error) error {
 	gas, old := tx.Gas(), s.offers[tx.Nonce()]
 	switch {
+	case s.guess.lifted != 0 && gas > s.guess.lifted:
+		s.guess = guess{gas: s.guess.lifted, refused: gas, isConfirmed: true}
+		return fmt.Errorf("send from %s: %w", s.Address(), maybeTooLargeError{refusal})
 	case tx.Nonce() > s.included: // Once it is first, a refusal says more.
 		return fmt.Errorf("send from %s, behind %d pending transactions, which may be all that the node holds for an account: %w",
 			s.Address(), tx.Nonce()-s.included, refusal)

@@ -57,6 +57,8 @@ type Sender struct {
 	offers map[uint64]*types.Transaction
 	// floors holds the last that was accepted or refused as underpriced. The next for that nonce must offer more.
 	floors map[uint64]*types.Transaction
+	// calls holds the fees of each nonce whose last transaction had data, and keeps them for a while after its inclusion.
+	calls map[uint64]bid
 	// stranded holds those that a node accepted behind a failure in their group, of which the caller has not been told.
 	stranded map[uint64]*types.Transaction
 	// gasLimit is the most gas to give a transaction until the block time gasLimitEnd.
@@ -81,6 +83,7 @@ func New(ledger ethrpc.Client, chainID uint64, key keys.Key, maxFeeGwei uint64) 
 		maxFee:    inWei(maxFeeGwei),
 		premium:   par,
 		offers:    map[uint64]*types.Transaction{},
+		calls:     map[uint64]bid{},
 		stranded:  map[uint64]*types.Transaction{},
 		floors:    map[uint64]*types.Transaction{},
 	}
@@ -153,6 +156,7 @@ func (s *Sender) Prepare(head ethrpc.Header) (tasks []ethrpc.Task, observe func(
 		maps.DeleteFunc(s.offers, isUsed)
 		maps.DeleteFunc(s.floors, isUsed)
 		maps.DeleteFunc(s.stranded, isUsed)
+		s.recallOrphans()
 		return included
 	}
 }
@@ -259,7 +263,8 @@ func (s *Sender) send(ctx context.Context, nonce uint64, to common.Address, data
 		tx, err := s.submitter.submit(ctx, s.head, types.DynamicFeeTx{Nonce: nonce, Gas: gas, To: &to, Data: data}, fees)
 		switch {
 		case err == nil:
-			s.next, s.offers[nonce], s.floors[nonce] = max(s.next, nonce+1), tx, tx
+			s.next = max(s.next, nonce+1)
+			s.noteAccepted(tx)
 			return Sent{tx.Nonce(), tx.Hash()}, nil
 		case ethrpc.IsUnaffordable(err) && s.premium > par:
 			// Otherwise only a success lowers the fees, so a rival who bid them above our balance could stop us for
@@ -295,29 +300,6 @@ func (s *Sender) send(ctx context.Context, nonce uint64, to common.Address, data
 		}
 		if attempt == maxAttempts {
 			return Sent{}, fmt.Errorf("send from %s: %w", s.key.Address(), err)
-		}
-	}
-}
-
-// Abandon gives up on every pending transaction. Later ones reuse their nonces and replace them in the mempool.
-func (s *Sender) Abandon() { s.next = s.included }
-
-// CancelCalls abandons every pending transaction, and tries once to replace each that has data with one that does nothing.
-func (s *Sender) CancelCalls(ctx context.Context, gas uint64) {
-	defer s.Abandon()
-	isEmpty := func(nonce uint64) bool { return len(s.offers[nonce].Data()) == 0 }
-	for calls := slices.DeleteFunc(slices.Sorted(maps.Keys(s.offers)), isEmpty); len(calls) > 0; calls = calls[1:] {
-		if isEmpty(calls[0]) {
-			continue
-		}
-		if _, err := s.Replace(ctx, calls[0], s.Address(), nil, gas); err != nil {
-			delete(s.offers, calls[0])
-		} else if len(calls) > 1 {
-			group := s.Group()
-			for i := 1; i < len(calls) && !group.IsFull(); i++ {
-				_ = group.Replace(calls[i], s.Address(), nil, gas) // Whatever fails here has its turn in the loop.
-			}
-			_, _ = group.Submit(ctx)
 		}
 	}
 }

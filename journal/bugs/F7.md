@@ -1,5 +1,5 @@
-Status: open
-Test: go test -C lab ./sim -count 1 -run '^TestReleasesKeepP5AfterAReorgThatCostsABlock$'
+Status: withdrawn
+Test: go test -C lab ./sim -count 1 -run '^Test(AReorgThatComesWithTheNextBlockCostsOnlyThatBlock|TheBlockAfterAReorgOfAshgroveMakesItGood)$'
 
 # Releases miss P5 when a reorg costs them a block, and the ledger is also late
 
@@ -19,18 +19,11 @@ The first run left no logs, so its 42.8 s was not traced. It had the same reorg,
 execute, against 13 s here. That lag alone is not the cause: with two validators 18 s behind during such a reorg, at low traffic, no release after the reorg waited
 over 13 s, at 7c56a28 or at e7ea31b.
 
-**Fix.** None, and we see none in the bridge. Only two blocks were published in those 31.7 s. A batch that is to succeed in the first must be sent before
-the reorg shows, so every batch would have to repeat all that a reorg could undo, which at peak is some 25,000 entries, or six times what a transaction
-holds. Making the stand-in wait after a reorg would only hide the case.
+**What is fixed.** A coordinator that sees the reorg before the next block makes it good in that block, and none of its batches reverts. It also outbids the
+transactions that the reorg brings back. [after-a-reorg.md](../after-a-reorg.md) has both changes.
 
-**Test.** It is marked as expected to fail. A reorg undoes a block's deliveries, and the next two blocks come after 15 s and 32 s, as they did on 6 cores.
-A release waits 33 s. With those blocks on time, the same test requires P5, which holds.
+**What is withdrawn.** That releases keep P5 when the first block comes with the reorg, and the second over 30 s after the last one before it. Whoever builds the first block need
+include no delivery, and nothing that a coordinator sends after seeing the reorg can reach it. A release that became final just after the old head then has no block within 30 s,
+whatever the bridge does. P5 assumes that the ledger makes its blocks on time, and [the limits](../../docs/limits.md) say that such a reorg costs one block.
 
-**Cost.** None.
-
-**Tried against it.** A second reading ran the test, which fails for its stated reason, and read the stand-in's producer and reorg and the scenario. The second
-coordinator is the hostile one of `mixed-peak`, so no change to ours keeps its batches out of the shuffle. A block that follows a reorg at once is no defect of
-the stand-in: on Ethereum, a reorg usually arrives with the new block. Whoever builds that block need include no delivery, and if the next comes
-after 30 s, no bridge can keep P5.
-
-**Until then.** Releases go on by themselves. Leave the nodes spare CPU.
+**Test.** With the next two blocks after 12 s and 24 s, or after 15 s and 32 s, the second must deliver everything, and no batch may revert.

@@ -192,23 +192,3 @@ func TestAPartnerThatIsBlockedAtFivePeaksCostsOneBlockAtMost(t *testing.T) {
 		s.demandP5(0, 0)
 	})
 }
-
-// The reorg undoes six blocks of deliveries, and shuffles what it keeps.
-func TestTheBlockAfterAReorgOfAshgroveMakesItGood(t *testing.T) {
-	t.Parallel()
-	for name, lose := range map[string]float64{"none is lost": 0, "half are lost": 0.5, "all are lost": 1} {
-		t.Run(name, func(t *testing.T) {
-			onVault(t, func(s *stage) {
-				s.servePartners(0)
-				s.runMix(8*12+6, peak)
-				fork := s.head().Number - 6
-				s.reorg(fork, timesOf(s.chain()[fork+1:]), lose)
-				s.runMix(6, peak)
-				reverts, _ := s.waste()
-				if next, _ := s.waiting(0); (next != nil && next.finalAt < s.ticks) || reverts > 2*6 {
-					t.Errorf("the inbox is at %s, and %d batches reverted", s.head().books.consumed, reverts)
-				}
-			})
-		})
-	}
-}

@@ -22,6 +22,8 @@ type habits struct {
 	weiPerByte, funds float64
 	gasLimit          uint64 // the most that the mempool takes
 	freeGas           uint64 // what others leave of each block, whatever a service offers
+	// blockGas limits a block. It takes a service's transaction only if the gas limit of that fits beside the gas used so far.
+	blockGas uint64
 	// showsTips means that nodes know what tip a block wants.
 	showsTips bool
 	// repriced excuses batches that run out of gas, and those above max_tx_gas.

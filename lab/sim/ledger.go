@@ -260,13 +260,13 @@ func (l *ledger) build(parent *block, timestamp uint64, offered []*transaction) 
 	b := &block{
 		Header: ethrpc.Header{
 			Number: parent.Number + 1, Hash: l.w.freshHash(), Parent: parent.Hash,
-			Time: max(timestamp, parent.Time+uint64(1-min(l.blocksPerTick, 1))), BaseFee: big.NewInt(l.baseFee),
+			Time: max(timestamp, parent.Time+uint64(1-min(l.blocksPerTick, 1))), BaseFee: big.NewInt(l.baseFee), MaxGas: l.blockGas,
 		},
 		serial: len(l.blocks), state: parent.state, answers: map[string][]byte{}, timeless: parent.timeless,
 	}
 	for waiting := slices.Clone(offered); ; {
 		i := slices.IndexFunc(waiting, func(tx *transaction) bool {
-			return !tx.signed || (tx.nonce == b.state.GetNonce(tx.from) && tx.isAffordable(b.state))
+			return !tx.signed || (tx.nonce == b.state.GetNonce(tx.from) && tx.isAffordable(b.state) && (b.MaxGas == 0 || b.Gas+tx.gas <= b.MaxGas))
 		})
 		if i < 0 {
 			break
@@ -275,6 +275,7 @@ func (l *ledger) build(parent *block, timestamp uint64, offered []*transaction) 
 			b.state, b.timeless = parent.state.Copy(), map[string][]byte{}
 		}
 		r := l.apply(b.Header, b.state, waiting[i])
+		b.Gas = min(b.Gas+r.GasUsed, b.MaxGas)
 		if b.receipts = append(b.receipts, r); r.tx.signed { // The EVM has charged the base fee.
 			b.state.SubBalance(r.tx.from, cost(r.GasUsed, min(r.tx.tip, r.tx.feeCap-l.baseFee)), 0)
 			b.state.Finalise(l.evm.Rules.Rules(common.Big1, true, b.Time))

@@ -49,8 +49,9 @@ type FakeChain struct {
 	Batched bool
 	// Individuals gives each transfer a recipient of its own.
 	Individuals bool
-	// NextShortAt and Holder are the Slot's answers, and MintRoom is the token's, at every block.
+	// NextShortAt, Turn and Holder are the Slot's answers, and MintRoom is the token's, at every block.
 	NextShortAt uint64
+	Turn        uint64
 	Holder      common.Address
 	MintRoom    uint64
 	// MintGas is what each mint costs the custodian. If it is zero, no call of the custodian can be simulated.
@@ -292,7 +293,7 @@ func (l *FakeChain) Call(_ context.Context, call ethereum.CallMsg, at common.Has
 	case "holderAt":
 		return method.Outputs.Pack(l.Holder)
 	case "nextReserveAt":
-		return method.Outputs.Pack(uint64(0))
+		return method.Outputs.Pack(l.Turn)
 	case "coordinators":
 		return method.Outputs.Pack([]common.Address{})
 	case "mintMany", "payRows":

@@ -1,0 +1,43 @@
+package coordinator
+
+import (
+	"errors"
+	"testing"
+
+	"trestle.example/trestle/protocol"
+)
+
+func TestNodesThatDisagreeLeaveNoForgottenBatchToRevert(t *testing.T) {
+	w := newWorld(t, protocol.Payouts, false)
+	var reason error
+	w.restart(func(o *Options) {
+		o.Misled = func() (err error) { err, reason = reason, nil; return err }
+	})
+	w.mineSigned(1, small)
+	w.mineSigned(1, small)
+	w.expect("0: [1 0 0]", "1: [1 0 0]")
+	reason = errors.New("they are on different branches")
+	w.sign(0, 1, 2)
+	w.expect("0: [2 0 0]", "1: cancelled")
+}
+
+// A node suggests a tip from each block's cheapest transactions, which may be ours.
+func TestReleasesOutbidTheCrowdThatAReorgBringsBack(t *testing.T) {
+	w := newWorld(t, protocol.Payouts, false)
+	w.mineSigned(1, small)
+	w.expect("0: [1 0 0]")
+	usual := w.lastTip()
+
+	w.destination.MarketTip = 5 * usual.Int64()
+	w.destination.Rewind(1)
+	w.destination.Mine()
+	if w.expect("0: [1 0 0]"); w.lastTip().Int64() <= w.destination.MarketTip {
+		t.Errorf("after the reorg, the tip is %s wei", w.lastTip())
+	}
+	w.land(true, 1)
+	w.destination.Idle(aftermath - 1)
+	w.mineSigned(1, small)
+	if w.expect("1: [1 0 0]"); w.lastTip().Cmp(usual) != 0 {
+		t.Errorf("once blocks have had room, the tip is %s wei", w.lastTip())
+	}
+}

@@ -1,0 +1,26 @@
+# Filling blocks with releases to individuals
+
+**Problem.** Releases to individuals held 250 a second under Ethereum's limits, and reached 280 in an overload, where gas allows 385. No block used over 49,000,000 of its 60,000,000.
+
+**Cause.** A block takes a transaction only if its gas limit fits beside the gas that is used so far. A batch of 380 asks for 16,777,216 and uses 4,600,000, so no batch starts after 43,200,000.
+The simulation had no limit on a block, and so could not show it. It has one now.
+
+| Option | Releases in a block of 60,000,000 | Cost at 200 a second |
+| --- | --- | --- |
+| Every batch asks for 16,777,216 | 3,768, for 46,200,000 | 28,000,000 a block |
+| Batches behind one block's worth of limits ask for an eighth of a block | 4,008, for 53,000,000 | 30,000,000 |
+| The same behind two blocks' worth. **Kept** | 4,264, for 54,200,000 | none, by arithmetic: it begins at about 240 a second |
+| Price payouts by simulation, as mints are | Not built | |
+
+A small batch carries up to 255 entries as proof, which is why fewer of them do better.
+
+Pricing was the first guess, and by arithmetic it gains nothing alone: three exact batches use 47,000,000, and the fourth does not fit. It would also let recipients who empty their accounts
+revert a block's releases, since the dollar forgets a holder who has nothing.
+
+The rule at first applied to any block. Where one holds a single transaction, two coordinators then bid the tip up from under 3 gwei to 3.4, so it needs a block that holds more than two.
+
+**On real processes.** One short run of `individuals` at 320 a second delivered 302, with a p99 of 20.2 s and a backlog that grew slowly. Its full blocks used 52,000,000 to 54,000,000.
+While one coordinator sent alone, a block had about 3,750 releases, or 312 a second. Once the backlog grew, the standby took over and the two changed places three times, which wasted 0.7% of the gas.
+The highest rate that holds was not measured again.
+
+**What is left.** The last eighth of a block, and about 500 gas of overhead on each release.

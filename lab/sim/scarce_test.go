@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"testing"
+
+	"trestle.example/trestle/protocol"
+)
+
+func TestALeaderThatComesBackSendsNoCopiesOfTheStandbysReleases(t *testing.T) {
+	t.Parallel()
+	for name, isKilled := range map[string]bool{"killed": true, "frozen": false} {
+		t.Run(name, func(t *testing.T) {
+			onVault(t, func(s *stage) {
+				leader, standby := s.coordinators[0], s.coordinators[1]
+				s.run(32, 50)
+				if leader.off = true; isKilled {
+					leader.crash()
+					leader.clockError = 0
+				}
+				s.run(30, 50)
+				leader.off = false
+				s.run(48, 50)
+				standby.gone = true
+				s.run(48, 50)
+				if reverts, _ := s.waste(); reverts > 0 {
+					t.Errorf("%d batches reverted", reverts)
+				}
+				s.demandP5(0, 0)
+			})
+		})
+	}
+}
+
+func TestACoordinatorThatStartsLeavesNoBlockToARivalThatLags(t *testing.T) {
+	onVault(t, func(s *stage) {
+		s.coordinators[0].off, s.coordinators[1].gone = true, true
+		s.beforeBlock = func() { s.rivalDelivers(3, usualFee) }
+		s.run(26, 20)
+		s.coordinators[0].off = false
+		s.run(10, 20)
+		if next, _ := s.waiting(0); next != nil && next.finalAt < s.ticks {
+			t.Errorf("the inbox is at %s", s.head().books.consumed)
+		}
+	})
+}
+
+// A payout to a holder uses under a third of the gas that its batch must ask for.
+func TestReleasesToIndividualsFillABlock(t *testing.T) {
+	t.Parallel()
+	onStage(t, protocol.Ashgrove, uncapped, func(s *stage) {
+		s.blockGas, s.coordinators[0].off, s.coordinators[1].gone = 60_000_000, true, true
+		s.serveAmong(5_000, 0)
+		s.send(5_000, 10)
+		s.run(12, 0)
+		s.coordinators[0].off = false
+		s.run(12, 0)
+		t.Logf("the block had %d releases, for %d gas", len(s.waits[0]), s.head().Gas)
+		if s.demandNoWaste(); len(s.waits[0]) < 4_100 {
+			t.Fail()
+		}
+	})
+}
