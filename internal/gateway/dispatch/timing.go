@@ -44,7 +44,9 @@ func (p packing) cutOff(now, newestBlock time.Time, blockTime time.Duration) tim
 	return now.Add(-ago)
 }
 
-// mostInFlight is how many batches of a route may be in no block before sealing waits. The rest of a backlog can still be cancelled.
-func mostInFlight(blockTime time.Duration) int {
-	return 16 + 2*int(min(blockTime, maxTimedBlock)/time.Second)
+// mostInFlight is how many batches may be in no block before sealing waits. The rest of a backlog can still be cancelled.
+// It allows for two full batches a second until the block is due, and for all the short ones of some seconds more.
+func (p packing) mostInFlight(blockTime time.Duration) int {
+	const slack = 6400 * time.Millisecond
+	return 2*int(min(blockTime, maxTimedBlock)/time.Second) + int(slack/p.linger)
 }
