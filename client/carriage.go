@@ -92,7 +92,7 @@ func (c *carriage) run(ctx context.Context) {
 	}
 }
 
-func (o *Offer) isUsed() bool { return o.order.found.State != "" && o.order.found.isUsed() }
+func (o *Offer) isUsed() bool { return o.order.found.isUsed() }
 
 // endRound gives up on the orders that have cost too much, and returns how long to wait for the next round.
 func (c *carriage) endRound(err error) time.Duration {
@@ -132,7 +132,14 @@ func (c *carriage) look(ctx context.Context, at *view) (isDone bool, _ error) {
 	asked := slices.DeleteFunc(slices.Clone(c.offers), func(o *Offer) bool {
 		return o.isUsed() && stands || !o.isUsed() && o.judgedAt == at.head.Hash
 	})
-	found, err := at.lookUpSince(ctx, claimsOfOffers(asked), c.since)
+	since := c.since
+	// SECURITY: only the ledger's state may show that an order whose time is up is unpaid.
+	if slices.ContainsFunc(asked, func(o *Offer) bool {
+		return o.order.compact == nil || o.order.ValidBefore <= at.head.Time && at.head.Number <= since+awaitedBlocks
+	}) {
+		since = 0
+	}
+	found, err := at.lookUpSince(ctx, claimsOfOffers(asked), since)
 	if err != nil {
 		return false, err
 	}

@@ -140,7 +140,7 @@ func (v *view) readUses(ctx context.Context, owners []common.Address, first, las
 func (v *view) windowsOf(ctx context.Context, owners []common.Address) (map[common.Address]bindings.IMintWindow, error) {
 	questions := make([]bridge.Question, len(owners))
 	for i, owner := range owners {
-		questions[i] = bridge.Question{To: v.Custodian, Input: bridge.Mint.PackWindowOf(owner), Size: 3 * common.HashLength}
+		questions[i] = v.aboutWindow(owner)
 	}
 	answers, err := bridge.Bundle(ctx, v.RPC, v.head.Hash, questions...)
 	windows := make(map[common.Address]bindings.IMintWindow, len(owners))

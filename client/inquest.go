@@ -35,12 +35,18 @@ func (s *Sponsor) keepUnused(ctx context.Context, at *view, offers []*Offer) ([]
 		o.Err = CheckOrder(s.client.deployment, o.order.Order)
 		return o.Err != nil
 	})
-	claims := claimsOfOffers(offers)
+	if err := at.readStandings(ctx, s.submissionOf(offers).orders); err != nil {
+		return nil, err
+	}
+	doubtful := slices.DeleteFunc(slices.Clone(offers), func(o *Offer) bool {
+		return o.order.standing != nil && o.order.standing.isUnused(o.order.Numbered.Number)
+	})
+	claims := claimsOfOffers(doubtful)
 	if err := at.readStates(ctx, at.head.Hash, claims); err != nil {
 		return nil, err
 	}
 	var texts, used, unused []*Offer
-	for i, o := range offers {
+	for i, o := range doubtful {
 		if o.order.found = claims[i]; !o.isUsed() && claims[i].isText() {
 			texts = append(texts, o)
 		}

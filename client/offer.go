@@ -47,7 +47,7 @@ type Offer struct {
 
 // Offer wraps an order. isProved means that the caller has checked IsSignedByKey, which is too costly to repeat.
 func (s *Sponsor) Offer(id int64, a Authorization, isProved bool) *Offer {
-	return &Offer{ID: id, order: submitted{Authorization: a, compact: s.client.compactForm(a, isProved)}}
+	return &Offer{ID: id, order: submitted{Authorization: a, compact: s.client.compactForm(a, isProved), found: claim{Use: Use{State: Unused}}}}
 }
 
 // Obstacle returns the kind of Err, or "".

@@ -12,6 +12,8 @@ import (
 const (
 	// keptSignedBlocks is how many blocks' signed burns stay in memory, for all the batches that are looked for in them.
 	keptSignedBlocks = 24
+	// awaitedBlocks is how long a batch is taken to be on its way.
+	awaitedBlocks = 6
 	// maxSignedBlocks is how many blocks after its sending a batch is looked for.
 	maxSignedBlocks = 256
 )
@@ -20,6 +22,7 @@ const (
 //
 // A look-up goes back from a window's last use, so for a busy sender it reads every block since the payment, and the later it
 // is asked the more it costs. This goes forward from the sending instead, and reads a block once for all its callers.
+// While a batch is on its way no state is read, so a use that was not a signed burn can be found up to awaitedBlocks late.
 func (v *view) lookUpSince(ctx context.Context, asked []claim, since uint64) ([]claim, error) {
 	found := slices.Clone(asked)
 	var sought []*claim
@@ -40,6 +43,12 @@ func (v *view) lookUpSince(ctx context.Context, asked []claim, since uint64) ([]
 			return nil, err
 		}
 		sought = slices.DeleteFunc(sought, block.pays)
+	}
+	if len(sought) == len(found) && v.head.Number <= since+awaitedBlocks {
+		for i := range found {
+			found[i].State = Unused
+		}
+		return found, nil
 	}
 	left := slices.DeleteFunc(slices.Clone(found), func(one claim) bool { return one.Payment != nil })
 	left, err := v.lookUpBehind(ctx, left)

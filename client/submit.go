@@ -82,7 +82,8 @@ type submitted struct {
 	compact []byte // its form for burnSigned, if it has one
 	result  *Result
 
-	found      claim // at the last look that succeeded
+	found      claim     // at the last look that succeeded
+	standing   *standing // if it has been read at the block of its admission
 	isAdmitted bool
 	spare      protocol.Amount // what its sender had left after it, when it was admitted
 	isTried    bool            // It has just been found to succeed, so its next transaction needs no trial run.
@@ -181,7 +182,9 @@ func (s *submission) admit(ctx context.Context, at *view, state ledgerState) err
 	}
 	orders, senders := make([]Order, len(fresh)), map[common.Address]bool{}
 	for i, o := range fresh {
-		orders[i], senders[o.From] = o.Order, true
+		if orders[i] = o.Order; o.standing == nil {
+			senders[o.From] = true
+		}
 	}
 	found, err := s.client.conditionsAt(ctx, at, slices.Collect(maps.Keys(senders)), orders)
 	if err != nil {
@@ -189,6 +192,9 @@ func (s *submission) admit(ctx context.Context, at *view, state ledgerState) err
 	}
 	lowest := map[common.Address]uint64{}
 	for _, o := range fresh {
+		if _, isKnown := found.funds[o.From]; !isKnown {
+			found.funds[o.From] = o.standing.funds
+		}
 		held := found.funds[o.From]
 		err := cmp.Or(o.checkBridge(at, state), o.checkForBatch(at), found.judge(o.From, o.Order))
 		if err != nil {

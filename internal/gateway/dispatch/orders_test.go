@@ -195,3 +195,15 @@ func TestAnOrderWhoseEarlierPaymentTheNodesCannotShowHoldsUpNoOther(t *testing.T
 		w.succeed(ids[0])
 	})
 }
+
+func TestANumberThatItsSenderHasCancelledIsNotSent(t *testing.T) {
+	inWorld(t, func(w *world) {
+		c, _ := w.Connect()
+		defer c.Close()
+		must.Get(c.Cancel(w.Context(), alice, protocol.Payouts, client.Number(transfer.WindowSeries, 2)))
+		ids := w.accept(w.burns(alice, 1, 3)...)
+		w.start("a")
+		w.await(3*time.Second, payments.Failed, "reference_used", ids[1])
+		w.succeed(ids[0], ids[2])
+	})
+}
