@@ -58,6 +58,7 @@ var All = slices.Concat([]Benchmark{
 		{"instant payment, p99", "s", 2, func(r *run.Report, _ float64) float64 { return float64(r.Payments.InstantP99) }},
 	}},
 	{Name: "ten-peaks", Scenario: "ten-peaks.toml", figures: timely},
+	{Name: "twenty-peaks", Scenario: "twenty-peaks.toml", figures: timely},
 	{Name: "full-reorg", Scenario: "full-reorg.toml", figures: []figure{
 		{"mint p99, worst minute", "s", 9, func(r *run.Report, _ float64) float64 { return float64(r.Mint.WorstMinuteP99) }},
 	}},
