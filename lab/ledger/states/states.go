@@ -71,9 +71,6 @@ func (c *change) key() []byte {
 }
 
 func (s *Store) add(c *change) {
-	if s.byRoot[c.Roots[after]] != nil { // Rival blocks can have the same effect.
-		return
-	}
 	i, _ := slices.BinarySearchFunc(s.byAge, c, (*change).compare)
 	s.byRoot[c.Roots[after]], s.byAge, s.bytes = c, slices.Insert(s.byAge, i, c), s.bytes+c.size
 }
@@ -98,12 +95,18 @@ func (s *Store) route(from, to common.Hash) (route, error) {
 
 // Restore makes sure that the path database has a state. It may lose it at the next change.
 func (s *Store) Restore(root common.Hash) error {
+	way, err := s.route(s.newest, root)
+	if err != nil || len(way) == 0 {
+		return err
+	}
+	if isAncestor := way[0].side == before; !isAncestor {
+		// go-ethereum can list another branch's state after losing the layers under it. A flush drops such states.
+		if err := s.flush(); err != nil {
+			return err
+		}
+	}
 	if _, err := s.tries.NodeReader(root); err == nil {
 		return nil
-	}
-	way, err := s.route(s.newest, root)
-	if err != nil {
-		return err
 	}
 	world, err := state.New(s.newest, s.db)
 	if err != nil {
@@ -152,7 +155,11 @@ type recorder struct {
 
 // Commit writes the changes first, so that whichever state a crash leaves on disk has a route to the head.
 func (r recorder) Commit(update *state.StateUpdate) error {
-	s, c := r.store, changeOf(update)
+	s := r.store
+	if s.byRoot[update.Root] != nil { // Rival blocks can have the same effect.
+		return s.Restore(update.Root)
+	}
+	c := changeOf(update)
 	data, err := rlp.EncodeToBytes(c)
 	if err != nil {
 		return err
@@ -177,7 +184,7 @@ func (s *Store) Prune(head uint64) error {
 		}
 		if slices.ContainsFunc(unwritten, func(needed step) bool { return needed.Number <= oldest.Number }) {
 			// So little has changed that go-ethereum has written nothing for that long. A start would need these changes.
-			return s.advance(s.newest, s.flush)
+			return s.flush()
 		}
 		if err := s.tries.Disk().Delete(oldest.key()); err != nil {
 			return err
@@ -195,7 +202,7 @@ func (s *Store) flush() error {
 	if unwritten, _, _ := s.tries.Size(); unwritten == 0 {
 		return nil
 	}
-	return s.tries.Commit(s.newest, false)
+	return s.advance(s.newest, func() error { return s.tries.Commit(s.newest, false) })
 }
 
 // Recover brings the state on disk to root. It is for a database that go-ethereum has not opened yet.

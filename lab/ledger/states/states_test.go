@@ -3,6 +3,7 @@ package states
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -181,5 +182,28 @@ func TestAViewStaysTrueWhileBlocksComeAndGo(t *testing.T) {
 	readers.Wait()
 	if got := describe(early); got != want {
 		t.Errorf("a view that was opened before the reorgs read\n%s\nwant\n%s", got, want)
+	}
+}
+
+// A leader that loses the lead while it makes a reorg goes back to the old branch.
+func TestTheOldBranchGoesOnAfterARivalOfAnyLengthIsAbandoned(t *testing.T) {
+	t.Parallel()
+	h := newHistory(t)
+	for length := range 2 * layers {
+		for range 2 * layers {
+			h.extend()
+		}
+		old := slices.Clone(h.branch)
+		h.branch = h.branch[:len(old)-1]
+		for range length {
+			h.extend()
+		}
+		h.branch = old
+		world := must.Get(h.Build(h.head()))
+		for i := range byte(accounts) {
+			world.SetNonce(common.Address{i}, 2, tracing.NonceChangeUnspecified)
+		}
+		world.IntermediateRoot(rules)
+		must.NoError(t, world.Error())
 	}
 }
