@@ -25,3 +25,10 @@ The lost database may also have signed batches that are still in a mempool, or i
 - A node that left out one payment's log would cause a second payment. Each link logs one tag for each payment, and names the link before it, so both kinds of omission stop the command.
 
 With the matching taken out, the tests in `internal/gateway/recovery` fail with recipients paid twice.
+
+## Speed
+
+One run on a busy machine, with PostgreSQL and one local node: 60,000 deposits were sent at 1,500 a second, and the database was then emptied. Once its link was final, the command found all of them in under a second, and its memory peaked at 156 MB.
+Half of the requests were sent again in order, and had ended 3 s after the first. The other half were shuffled, which spreads each page of the queue over more blocks, and took 7 s. The treasury paid exactly 60,000 dollars.
+
+At that rate a day at the target, 130 million payments, takes 36 minutes to read. That is only a lower bound, since the table's index would no longer fit in memory. No larger recovery has been run.
