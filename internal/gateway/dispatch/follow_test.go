@@ -140,7 +140,7 @@ func TestABacklogOfSentPaymentsCostsABoundedNumberOfRequests(t *testing.T) {
 			ids = append(ids, w.accept(w.signed(alice, client.Burn(shop, dollar, fmt.Sprint(i)), time.Hour))...)
 			time.Sleep(500 * time.Millisecond)
 		}
-		if many := requestsWhileIdle(); many >= none+len(ids)/2 { // The treasury has polls of its own, which are not in step with the blocks.
+		if many := requestsWhileIdle(); many >= none+len(ids)/2 { // The treasury makes some too, and a few more or less.
 			w.Errorf("five blocks took %d requests with 30 open batches, and %d with none", many, none)
 		}
 		w.Halt(protocol.Ashgrove, false)
