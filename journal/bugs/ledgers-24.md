@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./ledger/chain -count 1 -run '^TestTheDeadlinePartsASendersTransactionsOnlyIfTheyAreCostly$'
+Test: go test -C lab ./ledger/chain -count 1 -run '^TestTheDeadlineLeavesOutNothingThatFitsABlockOfEthereum$'
 
 # A busy leader split a flood that fitted its block
 
@@ -10,14 +10,13 @@ The flood is three transactions with 42,000,000 gas in all, for a block of 60,00
 That run's logs for the block are lost. With a deadline of 10 ms, the same scenario failed with the same message. The limit on work has no
 part in it: these transactions all succeeded, and are too small to be traced.
 
-**Fix.** The deadline does not part a sender's consecutive transactions while together they need at most 60,000,000 gas, and have used no more
-than a quarter of one transaction's work.
+**Fix.** The deadline ends a block only once it has used 60,000,000 gas, or one transaction's work. A first fix only kept one sender's consecutive
+transactions together. In `gateway.toml` on ten cores, the sponsor's burns then used up the deadline, and the delivery missed half of the blocks, which had 35,000,000 gas free.
 
-**Test.** With the deadline already past, a block takes all of a sender's cheap transactions, only some costly ones, and nobody else's.
-Without the fix it took one. The scenario is unchanged, and with the fix it passed with the deadline of 10 ms.
+**Test.** With the deadline already past, a block takes everybody's cheap transactions, and only some costly ones.
+Without either fix it took one. The scenario is unchanged, and with the first fix it passed with the deadline of 10 ms.
 
-**Cost.** A block can overrun its deadline by 60,000,000 gas of one sender's, where it could already by one transaction of 200,000,000.
+**Cost.** A starved leader makes late blocks instead of small ones.
 
 **Tried against it.** The test's cases of much gas and much work. A split flood of over 60,000,000 gas still depends on the leader's speed,
 and the fault's message now names `block_time`.
-A second reading ran the test under `-race`, and read `Fill` for transactions that fail, have no sender or overflow the sum of gas. None gets past the limits, and a reorg's draft has no deadline.

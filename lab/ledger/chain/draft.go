@@ -28,12 +28,9 @@ const maxBodySize = params.MaxBlockSize - 1<<20
 // A block's extra data is its salt, and one more byte if a transaction in it ran out of work.
 const saltSize = 8
 
-// The deadline does not part a sender's consecutive transactions while together they are within these limits, which
-// are well below what a single one may take. So what fits one block on Ethereum does here, however busy the leader is.
-const (
-	unpartedGas  = 60_000_000
-	unpartedWork = minWork / 4
-)
+// The deadline ends a block only once it has used this much gas, or as much work as any one transaction may. So what
+// fits one block on Ethereum does here, however busy the leader's machine is.
+const untimedGas, untimedWork = 60_000_000, minWork
 
 var errBlockFull = errors.New("the block is full")
 
@@ -136,27 +133,20 @@ func (d *Draft) fail(tx *types.Transaction, message core.Message) (*types.Receip
 // in does not count: they pay nothing whatever tip they offer, and could keep all others out of every block.
 func (d *Draft) Fill(txs []*types.Transaction, deadline time.Time) {
 	left, behindGap := max(time.Until(deadline), 1), map[common.Address]bool{}
-	var (
-		last                  common.Address // the sender of the last transaction that went in
-		gasBefore, workBefore uint64         // what the block had used before that sender's run of them
-	)
 	for _, tx := range txs {
-		start, gas, work := time.Now(), d.gas.Used(), d.meter.spent
+		if !deadline.IsZero() && left <= 0 && (d.gas.Used() >= untimedGas || d.meter.spent >= untimedWork) {
+			return
+		}
+		start := time.Now()
 		sender, _ := types.Sender(d.chain.signer, tx) // add fails if this does
 		if behindGap[sender] {
 			continue
-		}
-		late := !deadline.IsZero() && left <= 0
-		if late && (sender != last || gas-gasBefore+tx.Gas() > unpartedGas || work-workBefore > unpartedWork) {
-			return
 		}
 		if err := d.add(tx); err != nil { // it stays in the pool, or goes back there, for a later block
 			behindGap[sender] = errors.Is(err, core.ErrNonceTooHigh)
 			continue
 		}
-		if left -= time.Since(start); sender != last {
-			last, gasBefore, workBefore = sender, gas, work
-		}
+		left -= time.Since(start)
 	}
 }
 

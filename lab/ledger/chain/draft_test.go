@@ -18,7 +18,7 @@ import (
 	"trestle.example/trestle/lab/ledger/statedir"
 )
 
-func TestTheDeadlinePartsASendersTransactionsOnlyIfTheyAreCostly(t *testing.T) {
+func TestTheDeadlineLeavesOutNothingThatFitsABlockOfEthereum(t *testing.T) {
 	t.Parallel()
 	first, second := must.Get(crypto.GenerateKey()), must.Get(crypto.GenerateKey())
 	funds := types.Account{Balance: big.NewInt(9 * params.Ether)}
@@ -35,9 +35,9 @@ func TestTheDeadlinePartsASendersTransactionsOnlyIfTheyAreCostly(t *testing.T) {
 		code []byte
 		want int
 	}{
-		"cheap":     {nil, 5},
-		"much gas":  {[]byte{byte(vm.INVALID)}, 3},
-		"much work": {times(30_000, func(p *program.Program) { p.Op(vm.DUP1, vm.DUP1, vm.TSTORE) }), 2},
+		"cheap":     {nil, 6},
+		"much gas":  {[]byte{byte(vm.INVALID)}, 4},
+		"much work": {times(110_000, func(p *program.Program) { p.Op(vm.DUP1, vm.DUP1, vm.TSTORE) }), 2},
 	} {
 		var txs []*types.Transaction
 		for nonce := range uint64(5) {

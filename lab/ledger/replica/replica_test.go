@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/rawdb"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/ethdb"
@@ -126,16 +127,18 @@ func TestOrphansOutliveTheFreezer(t *testing.T) {
 // A transaction behind a gap never pays, so it can offer any tip, and stands first in line for every block.
 func TestTransactionsThatCannotRunDoNotUseUpABlocksTime(t *testing.T) {
 	cfg := chain.Config{
-		DataDir: t.TempDir(), GenesisDir: filepath.Join(t.TempDir(), "genesis"), ChainID: 1337, GasLimit: 30e6, MaxCallGas: 30e6, CacheMiB: 48,
+		DataDir: t.TempDir(), GenesisDir: filepath.Join(t.TempDir(), "genesis"), ChainID: 1337, GasLimit: 90e6, MaxCallGas: 30e6, CacheMiB: 48,
 	}
 	key := must.Get(crypto.GenerateKey())
 	must.Get(statedir.Write(cfg.GenesisDir, maps.All(types.GenesisAlloc{crypto.PubkeyToAddress(key.PublicKey): {Balance: big.NewInt(1e18)}})))
 	c := must.Get(chain.Open(cfg))
 	defer func() { must.NoError(t, c.Close()) }()
 	stuck := types.MustSignNewTx(must.Get(crypto.GenerateKey()), c.Signer(), &types.LegacyTx{Nonce: 1, Gas: 1e5, GasPrice: big.NewInt(1e12)})
-	pause := types.MustSignNewTx(key, c.Signer(), &types.LegacyTx{Gas: 1e5, GasPrice: big.NewInt(1e10)})
+	pause := types.MustSignNewTx(key, c.Signer(), &types.LegacyTx{Nonce: 1, Gas: 1e5, GasPrice: big.NewInt(1e10)})
 
 	draft := must.Get(c.Draft(c.Head(), c.Head().Time+1, 1))
+	invalid := &types.LegacyTx{Data: []byte{byte(vm.INVALID)}, Gas: 60e6, GasPrice: big.NewInt(1e10)} // Now the deadline applies.
+	draft.Fill([]*types.Transaction{types.MustSignNewTx(key, c.Signer(), invalid)}, time.Time{})
 	draft.Fill(append(slices.Repeat([]*types.Transaction{stuck}, 10_000), pause), time.Now().Add(time.Millisecond))
 	if must.Get(draft.Seal()).Transaction(pause.Hash()) == nil {
 		t.Error("the only transaction that could run was left out")
