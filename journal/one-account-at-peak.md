@@ -1,0 +1,38 @@
+# Can one account send peak without a gateway?
+
+The lab's own sender reached peak, but no real client had been shown to. `trestle-lab sending` now plays the same traffic through the Go client and the SDK: a batch of 300
+in each direction every second, and 3,600 single calls at once. It checks each recipient's balance on the destination. All runs here were on 12 cores that other work
+had overloaded, and none was repeated three times, so trust the counts and the CPU times more than the latencies.
+
+## The SDK's approvals
+
+A batch of deposits is taken from an allowance, and an approval replaces the last. The SDK therefore sent a call that lacked an allowance alone: one block for its
+approval, and one for its batch. Eight batches took 190 s, which is 13 deposits a second.
+
+| Option | Outcome |
+| --- | --- |
+| Tell users to approve a large amount first | It works, and is still the advice. But the default stays 24 times too slow, and only shows that under load |
+| Approve an unlimited amount | Not built. A library should not grant more than its caller is sending |
+| **One approval for all waiting calls,** as the Go client does | 300 a second. The worst call took 60 s in a run of one minute, and 49 s in a run of two, so no backlog grows |
+
+## The SDK's single calls
+
+None of 3,600 failed, but Node took 122 s of CPU and 1,560 MB. I had expected signing to cost most. But the 256 calls of one block shared the request for its logs,
+and then each decoded all of them. Searches that overlap now share the decoding too. That alone gave 41 s and 585 MB, and the worst deposit went from 183 s to 96 s,
+which is the eight blocks that 1,800 calls need at 256 a block.
+
+## Result
+
+The median and the worst time to a block, with two minutes of batches. No call failed.
+
+| Client | Traffic | Deposits | Burns | Node requests |
+| --- | --- | --- | --- | --- |
+| Go | Batches, with no allowance at the start | 15.1 s, 71.1 s | 1.0 s, 1.0 s | 4,438 |
+| Go | Batches, with a large allowance | 7.1 s, 12.4 s | 0.9 s, 1.0 s | 4,244 |
+| Go | Single calls at once | 28.0 s, 52.1 s | 3.3 s, 5.1 s | 33,380 |
+| SDK | Batches, with no allowance at the start | 36.1 s, 48.9 s | 0.9 s, 3.4 s | 4,168 |
+| SDK | Batches, with a large allowance | 7.7 s, 15.6 s | 1.4 s, 4.5 s | 5,000 |
+| SDK | Single calls at once | 48.8 s, 95.9 s | 25.5 s, 35.0 s | 18,410 |
+
+The Go client needed no change. Without an allowance, its worst batch took 49 s in a run of one minute and 71 s in a run of two, while the median fell from 20 s to 15 s.
+I have not traced that tail.
