@@ -6,7 +6,7 @@ import (
 	"trestle.example/trestle/internal/webhook"
 )
 
-// defaultConnections carries 18,000 events a second to a receiver that answers in 50 ms.
+// defaultConnections carries 16,000 events a second to a receiver that answers in 50 ms.
 const defaultConnections = 16
 
 // Config is one [[webhook]] of a gateway's file. All replicas list the same ones.
