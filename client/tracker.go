@@ -218,7 +218,9 @@ func (w *Watch) add(t *transfer.Transfer, debts *debtMark, now time.Time) {
 		lower(&w.sides[to].numbers[t.ID.Lane], t.ID.Number)
 		lower(&source.signsAt, finalAt(t.Source))
 		return
-	case t.Stage != transfer.Held: // A held transfer's number may be taken already.
+	case t.Stage == transfer.Held: // Its number may be taken already, if only because the source is read at an earlier moment.
+		w.awaitFinal(t.Direction.Source(), &t.Source)
+	default:
 		lower(&w.sides[to].numbers[t.ID.Lane], t.ID.Number)
 	}
 	w.reviewAt = now.Add(reviewAfter)

@@ -23,6 +23,9 @@ the database, and at most four batches of a route are in memory.
 Some changes are shown by no cursor or height: a pause, a spent cap, missing signers, a paid debt. They can concern every open batch at
 once, so those batches are reviewed at ten a second for each route. A reason can therefore be late, but it names the blocks of which it is true.
 
+The two ledgers are read independently, so a delivery can be seen before the source's last confirmation. `Describe` calls that `held`. A test that
+failed now and then showed such a payment waiting for a "repair" for 30 s. It now waits for its confirmations, and is described again when it has them.
+
 ## The first run collapsed
 
 We found each member by its reference, with the client's look-up, and expected that to read one block. For the treasury it does.

@@ -110,7 +110,7 @@ func TestAPaymentThatARepairVoidsSaysWhoGotTheMoney(t *testing.T) {
 		w.await(3*time.Second, payments.Sent, "depth", ids...)
 		second := w.Outbox(protocol.Payouts)[1].Entry
 		w.With(func(world *audittest.World) { world.Must(world.Deliver(protocol.Payouts, second)) })
-		w.await(time.Second, payments.Sent, "repair", ids...)
+		w.await(3*time.Second, payments.Sent, "repair", ids...) // They lack two confirmations.
 		w.With(func(world *audittest.World) {
 			world.Ashgrove.Pass(10)
 			world.Brindle.Pass(10)
@@ -171,5 +171,19 @@ func TestANewLeaderReadsEachLogOnlyAFewTimes(t *testing.T) {
 		w.Halt(protocol.Ashgrove, false)
 		w.Halt(protocol.Brindle, false)
 		w.succeed(ids...)
+	})
+}
+
+// That is how a delivery looks while the gateway's nodes of the source are a block behind the signers'.
+func TestADeliveryThatIsSeenBeforeItsLastConfirmationRaisesNoAlarm(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start("a")
+		ids := w.accept(w.burn(alice, 1))
+		w.await(3*time.Second, payments.Sent, "depth", ids...)
+		entry := w.Outbox(protocol.Payouts)[0].Entry
+		w.With(func(world *audittest.World) { world.Must(world.Deliver(protocol.Payouts, entry)) })
+		time.Sleep(time.Second)
+		w.await(0, payments.Sent, "depth", ids...)
+		w.await(2*time.Second, payments.Delivered, "", ids...)
 	})
 }

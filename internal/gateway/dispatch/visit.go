@@ -77,7 +77,7 @@ func differs(a, b payments.Progress) bool {
 		a.Destination != b.Destination || (a.PaidOut == nil) != (b.PaidOut == nil) || a.PaidOut != nil && *a.PaidOut != *b.PaidOut
 }
 
-// progressOf puts a transfer in a payment's terms. It leaves out the reason's message.
+// progressOf puts a transfer in a payment's terms. It may leave out the reason's message.
 func progressOf(t *transfer.Transfer) payments.Progress {
 	p := payments.Progress{
 		Status: payments.Sent, Reason: payments.Reason{Code: string(t.Reason)}, Transfer: t.ID,
@@ -105,16 +105,19 @@ func progressOf(t *transfer.Transfer) payments.Progress {
 		p.Status, p.Reason.Code = payments.Refunded, "deadline_passed"
 	case t.Refund != nil:
 		p.Reason.Code = string(transfer.Refunding)
+	case t.Stage == transfer.Held && !t.Source.Confirmations.Reached(): // Nodes that lag by a block look like that too.
+		p.Reason = payments.Reason{Code: string(transfer.ForDepth), Message: forDepth}
 	}
 	return p
 }
 
+const (
+	forDepth  = "It is waiting for confirmations."
+	forQuorum = "It is waiting for the signers."
+)
+
 // explain is Explain without the counts, which would be out of date a block later.
 func explain(t *transfer.Transfer, d *protocol.Deployment) string {
-	const (
-		forDepth  = "It is waiting for confirmations."
-		forQuorum = "It is waiting for the signers."
-	)
 	switch {
 	case t.Refund != nil && !t.Ended():
 		return "It was not minted, and is on its way back to its sender."
