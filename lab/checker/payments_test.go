@@ -37,6 +37,15 @@ func (w *world) ask(k kind, to common.Address, units int64) asked {
 	return asked{orderOf(chain, &sent), sent.Exchange}
 }
 
+func (a asked) hear(statuses ...string) {
+	a.Events = &record.Events{}
+	for _, status := range statuses {
+		said := a.Statement
+		said.Status = status
+		a.Events.Add(said)
+	}
+}
+
 func (o order) source() protocol.Side {
 	if o.kind == deposit {
 		return ashgrove
@@ -134,27 +143,32 @@ func TestCatchesAGatewayThatGetsAPaymentWrong(t *testing.T) {
 		spoil func(*world, asked)
 		want  []Kind
 	}{
-		"nothing":               {func(*world, asked) {}, nil},
-		"pays it twice":         {func(w *world, a asked) { w.carry(a.order) }, []Kind{PaidTwice}},
-		"pays another too":      {func(w *world, a asked) { a.recipient = thief; w.carry(a.order) }, []Kind{Unrequested}},
-		"loses another":         {func(w *world, a asked) { w.ask(a.kind, bob, 1) }, []Kind{PaymentLost}},
-		"fails a good one":      {func(w *world, a asked) { w.ask(a.kind, bob, 1).Statement.Status = "failed" }, []Kind{PaymentLost}},
-		"claims it for a twin":  {func(w *world, a asked) { w.ask(a.kind, bob, 100).Statement = a.Statement }, []Kind{PaymentLost, Misreported}},
-		"refuses it":            {func(_ *world, a asked) { a.Payment, a.Refusal = "", http.StatusBadRequest }, []Kind{RefusedButPaid, LoadNotOffered}},
-		"never answers":         {func(_ *world, a asked) { a.Payment = "" }, []Kind{LoadNotOffered}},
-		"refuses its copy":      {func(_ *world, a asked) { a.Refusal = http.StatusConflict }, misreported},
-		"gives it two IDs":      {func(_ *world, a asked) { a.OtherPayment = "pay_2" }, misreported},
-		"forgets it":            {func(_ *world, a asked) { a.Statement = record.Statement{Status: record.NotFound} }, misreported},
-		"says nothing of it":    {func(_ *world, a asked) { a.Statement = record.Statement{} }, misreported},
-		"calls it failed":       {func(_ *world, a asked) { a.Statement.Status = "failed" }, misreported},
-		"calls it refunded":     {func(_ *world, a asked) { a.Statement.Status = "refunded" }, misreported},
-		"names another amount":  {func(_ *world, a asked) { a.Statement.Amount++ }, misreported},
-		"names another ref":     {func(_ *world, a asked) { a.Statement.Ref[31]++ }, misreported},
-		"names another block":   {func(_ *world, a asked) { a.Statement.Source.Block++ }, misreported},
-		"names another credit":  {func(_ *world, a asked) { a.Statement.Destination.Hash[0]++ }, misreported},
-		"names another's entry": {func(_ *world, a asked) { a.Statement.Transfer = "deposits/0/9" }, misreported},
-		"is a moment behind":    {func(_ *world, a asked) { a.Statement.Status, a.Statement.AskedAt = "delivered", time.Minute }, nil},
-		"stops following it":    {func(_ *world, a asked) { a.Statement.Status, a.Statement.AskedAt = "delivered", 2*time.Minute }, misreported},
+		"nothing":                 {func(*world, asked) {}, nil},
+		"pays it twice":           {func(w *world, a asked) { w.carry(a.order) }, []Kind{PaidTwice}},
+		"pays another too":        {func(w *world, a asked) { a.recipient = thief; w.carry(a.order) }, []Kind{Unrequested}},
+		"loses another":           {func(w *world, a asked) { w.ask(a.kind, bob, 1) }, []Kind{PaymentLost}},
+		"fails a good one":        {func(w *world, a asked) { w.ask(a.kind, bob, 1).Statement.Status = "failed" }, []Kind{PaymentLost}},
+		"claims it for a twin":    {func(w *world, a asked) { w.ask(a.kind, bob, 100).Statement = a.Statement }, []Kind{PaymentLost, Misreported}},
+		"refuses it":              {func(_ *world, a asked) { a.Payment, a.Refusal = "", http.StatusBadRequest }, []Kind{RefusedButPaid, LoadNotOffered}},
+		"never answers":           {func(_ *world, a asked) { a.Payment = "" }, []Kind{LoadNotOffered}},
+		"refuses its copy":        {func(_ *world, a asked) { a.Refusal = http.StatusConflict }, misreported},
+		"gives it two IDs":        {func(_ *world, a asked) { a.OtherPayment = "pay_2" }, misreported},
+		"forgets it":              {func(_ *world, a asked) { a.Statement = record.Statement{Status: record.NotFound} }, misreported},
+		"says nothing of it":      {func(_ *world, a asked) { a.Statement = record.Statement{} }, misreported},
+		"calls it failed":         {func(_ *world, a asked) { a.Statement.Status = "failed" }, misreported},
+		"calls it refunded":       {func(_ *world, a asked) { a.Statement.Status = "refunded" }, misreported},
+		"names another amount":    {func(_ *world, a asked) { a.Statement.Amount++ }, misreported},
+		"names another ref":       {func(_ *world, a asked) { a.Statement.Ref[31]++ }, misreported},
+		"names another block":     {func(_ *world, a asked) { a.Statement.Source.Block++ }, misreported},
+		"names another credit":    {func(_ *world, a asked) { a.Statement.Destination.Hash[0]++ }, misreported},
+		"names another's entry":   {func(_ *world, a asked) { a.Statement.Transfer = "deposits/0/9" }, misreported},
+		"is a moment behind":      {func(_ *world, a asked) { a.Statement.Status, a.Statement.AskedAt = "delivered", time.Minute }, nil},
+		"stops following it":      {func(_ *world, a asked) { a.Statement.Status, a.Statement.AskedAt = "delivered", 2*time.Minute }, misreported},
+		"stores it anew":          {func(w *world, a asked) { a.Recognise(a.Payment, w.now) }, misreported},
+		"announces its end":       {func(_ *world, a asked) { a.hear("sent", "sending", "sent", "succeeded") }, nil},
+		"never announces its end": {func(_ *world, a asked) { a.hear("sent") }, misreported},
+		"announces another end":   {func(_ *world, a asked) { a.hear("succeeded"); a.Events.Last.Source.Block++ }, misreported},
+		"takes back a failure":    {func(_ *world, a asked) { a.hear("failed", "sent", "succeeded") }, misreported},
 		"leaks from the treasury": {
 			func(w *world, a asked) { w.mine(a.source(), w.tx(func(d *draft) { d.move(treasury, thief, unit) })) }, []Kind{Unrequested},
 		},

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -25,9 +26,24 @@ func (c *cashier) untruth(f fate) string {
 	case said.Sender != f.From || said.Recipient != f.To || said.Amount != f.Amount:
 		return fmt.Sprintf("is reported as %s from %s to %s", dollars(int64(said.Amount)), said.Sender, said.Recipient)
 	case said.IsSettled():
-		return f.untrueEnd(said)
+		return cmp.Or(f.untrueEnd(said), untrueEvents(f.Exchange.Events, said))
 	}
-	return c.untrueProgress(f, said)
+	return cmp.Or(c.untrueProgress(f, said), untrueEvents(f.Exchange.Events, said))
+}
+
+// untrueEvents holds a payment's events to the gateway's last statement, which is itself held to the ledgers.
+func untrueEvents(events *record.Events, said record.Statement) string {
+	if events == nil {
+		return ""
+	}
+	last := events.Last
+	switch last.AskedAt = said.AskedAt; {
+	case events.Retracted != "":
+		return fmt.Sprintf("an event called it %s, and another event followed", events.Retracted)
+	case said.IsFinal() && last != said:
+		return fmt.Sprintf("its last event says %+v, and it is reported as %+v", last, said)
+	}
+	return ""
 }
 
 // untrueEnd holds a statement that can no longer change to the surviving branches, in every detail.

@@ -189,16 +189,19 @@ func (b *bookkeeper) get(ctx context.Context, path string, into any) (status int
 	return got.status, json.Unmarshal(got.body, into)
 }
 
-// note records what the gateway said, and tells whether the payment is settled.
-func (b *bookkeeper) note(r *request, p reported, askedAt time.Duration) bool {
-	said := record.Statement{
+func (p reported) statement(askedAt time.Duration) record.Statement {
+	return record.Statement{
 		AskedAt: askedAt, Status: p.Status, Reason: p.Reason.Message, Sender: p.Sender, Recipient: p.Recipient, Amount: uint64(p.Amount),
 		Ref: p.Ref, Transfer: p.Transfer, Source: p.Source, Destination: p.Destination,
 	}
+}
+
+// note records what the gateway said, and tells whether the payment is settled.
+func (b *bookkeeper) note(r *request, p reported, askedAt time.Duration) bool {
+	said := p.statement(askedAt)
 	b.change(func() {
-		if r.exchange.Statement = said; r.exchange.Payment != "" && r.exchange.Payment != p.ID {
-			r.exchange.OtherPayment = p.ID
-		}
+		r.exchange.Statement = said
+		r.exchange.Recognise(p.ID, p.Created)
 	})
 	return said.IsSettled()
 }

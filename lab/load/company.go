@@ -37,6 +37,8 @@ type company struct {
 	validBefore time.Time     // of every order
 	requests    []request     // in order of time
 	answered    chan struct{} // is closed once every request and every copy has been
+	// events is by idempotency key, and nil unless the scenario follows them.
+	events map[string]*record.Events
 
 	mu           sync.Mutex // guards what changes in the requests, too
 	acknowledged int
@@ -78,6 +80,9 @@ func newCompany(schedule *scenario.Schedule, urls []string, apiKey string) *comp
 	}
 	c.validBefore = time.Now().Add(schedule.Scenario.Duration.Duration + schedule.Scenario.Drain.Duration + orderLife)
 	c.signAll()
+	if schedule.Scenario.Gateway.FollowEvents {
+		c.expectEvents()
+	}
 	return c
 }
 
@@ -169,7 +174,8 @@ func (c *company) send(ctx context.Context, start time.Time, r *request, body []
 	}
 	now := time.Since(start)
 	var acknowledged struct {
-		ID string `json:"id"`
+		ID      string    `json:"id"`
+		Created time.Time `json:"created"`
 	}
 	_ = json.Unmarshal(got.body, &acknowledged) // An answer without an ID acknowledges nothing.
 
@@ -182,10 +188,10 @@ func (c *company) send(ctx context.Context, start time.Time, r *request, body []
 	case record.IsRefusal(got.status) || acknowledged.ID == "":
 		r.exchange.Refusal, r.lastError = got.status, got.String()
 	case r.exchange.Payment == "":
-		r.exchange.Payment, r.acceptedAt = acknowledged.ID, now
+		r.exchange.Payment, r.exchange.Created, r.acceptedAt = acknowledged.ID, acknowledged.Created, now
 		c.acknowledged, c.slowest = c.acknowledged+1, max(c.slowest, now-r.At)
-	case r.exchange.Payment != acknowledged.ID:
-		r.exchange.OtherPayment = acknowledged.ID
+	default:
+		r.exchange.Recognise(acknowledged.ID, acknowledged.Created)
 	}
 }
 

@@ -6,11 +6,13 @@
 // I/O; nodes.go finds a node that takes it.
 //
 // Transfers that go through the gateway are HTTP requests instead. company.go
-// sends those, and bookkeeper.go reads back what the gateway reports of them.
+// sends those, bookkeeper.go reads back what the gateway reports of them, and
+// listener.go follows its events.
 package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -18,6 +20,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"golang.org/x/sync/errgroup"
 
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/network"
@@ -114,7 +117,14 @@ func (g *Generator) Reconcile(ctx, patience context.Context, start time.Time, is
 	if g.company == nil {
 		return nil
 	}
-	return newBookkeeper(g.company, start).reconcile(ctx, patience, isQuiet)
+	books, reconciled := newBookkeeper(g.company, start), make(chan struct{})
+	var listening errgroup.Group
+	if books.events != nil {
+		listening.Go(func() error { return books.listen(ctx, reconciled) })
+	}
+	err := books.reconcile(ctx, patience, isQuiet)
+	close(reconciled)
+	return errors.Join(err, listening.Wait())
 }
 
 func every(ctx context.Context, period time.Duration, do func()) {

@@ -16,11 +16,36 @@ func Key(chain protocol.Side, n int) string { return fmt.Sprintf("%s-%d", chain,
 
 // Exchange is what the gateway answered to one request, its copy and their retries.
 type Exchange struct {
-	Payment string // the ID that it acknowledged; empty if it never did
-	Refusal int    // the status with which it refused, or zero
-	// OtherPayment is a second ID that it gave for the same key.
+	Payment string    // the ID that it acknowledged; empty if it never did
+	Refusal int       // the status with which it refused, or zero
+	Created time.Time // according to that acknowledgement
+	// OtherPayment is a second payment that it gave for the same key.
 	OtherPayment string
 	Statement    Statement
+	Events       *Events // nil unless they were followed
+}
+
+// Recognise compares a later answer with the acknowledgement. An ID follows from its key, so only the time of creation
+// shows that a payment was lost and then made again by a copy of its request.
+func (e *Exchange) Recognise(id string, created time.Time) {
+	if e.Payment != "" && (id != e.Payment || !created.Equal(e.Created)) {
+		e.OtherPayment = fmt.Sprintf("%s, created %s later", id, created.Sub(e.Created))
+	}
+}
+
+// Events is what the gateway announced of one payment while the run went on.
+type Events struct {
+	Last Statement
+	// Retracted is a status that never changes, if another event followed it.
+	Retracted string
+}
+
+// Add takes the payment's next event.
+func (e *Events) Add(said Statement) {
+	if e.Last.IsFinal() {
+		e.Retracted = e.Last.Status
+	}
+	e.Last = said
 }
 
 // IsRefusal tells whether an HTTP status says that nothing was stored, and that a retry will not help.
@@ -57,6 +82,9 @@ func (s Statement) IsSettled() bool {
 	}
 	return true
 }
+
+// IsFinal tells whether the status is one that never changes. A debt may yet be paid.
+func (s Statement) IsFinal() bool { return s.IsSettled() && s.Status != "owed" }
 
 // tx is the transaction that sent the transfer. For a request, that is the gateway's word.
 func (s Sent) tx() common.Hash {

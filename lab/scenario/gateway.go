@@ -37,6 +37,9 @@ type GatewaySettings struct {
 	Float     uint64   `toml:"float,omitempty"`     // whole units
 	Database  string   `toml:"database,omitempty"`  // SQLite with one replica, or else PostgreSQL with two
 	Retention Duration `toml:"retention,omitempty"` // zero leaves it to the gateway
+	// FollowEvents has the load read every event as it appears, for the checker to judge. It is off by default because it
+	// takes CPU from a measured run. Turn it on to test faults (journal/gateway-power-cuts.md).
+	FollowEvents bool `toml:"follow_events,omitempty"`
 }
 
 // APISettings describe both replicas of the status API.
