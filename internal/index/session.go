@@ -24,8 +24,9 @@ type session struct {
 }
 
 func (s *Store) read(ctx context.Context, work func(*session) error) error {
-	s.reading.RLock()
-	defer s.reading.RUnlock()
+	reading := s.reading.Load()
+	reading.RLock()
+	defer reading.RUnlock()
 	return s.transact(ctx, &s.reader, &s.db.Snapshot, work)
 }
 

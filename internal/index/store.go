@@ -39,8 +39,8 @@ type Store struct {
 	horizon    atomic.Pointer[Horizon]
 	swept      atomic.Pointer[sweep]
 
-	// reading is shared by all readers, so that the writer can hold them back while it empties SQLite's log.
-	reading  sync.RWMutex
+	// reading is held by every reader, so that the writer can replace it and wait for those that began before.
+	reading  atomic.Pointer[sync.RWMutex]
 	logLimit int64
 }
 
@@ -62,6 +62,7 @@ func Open(ctx context.Context, location string, deployment protocol.Deployment) 
 		db: db, deployment: deployment, logLimit: maxLogBytes,
 		reader: pool{DB: db.Reader, adapt: db.Adapt}, writer: pool{DB: db.Writer, adapt: db.Adapt, bulk: db.IsPostgres},
 	}
+	s.reading.Store(new(sync.RWMutex))
 	if err := s.start(ctx); err != nil {
 		s.Close()
 		return nil, fmt.Errorf("open the index: %w", err)
@@ -165,11 +166,18 @@ func (s *Store) trimLog(ctx context.Context) {
 	if info, err := os.Stat(s.db.LogPath); err != nil || info.Size() <= s.logLimit {
 		return
 	}
-	// If these fail, the next commit tries again. The first does most of the copying while readers go on.
-	_, _ = s.writer.ExecContext(ctx, "PRAGMA wal_checkpoint(PASSIVE)")
-	s.reading.Lock()
-	defer s.reading.Unlock()
-	_, _ = s.writer.ExecContext(ctx, "PRAGMA wal_checkpoint(TRUNCATE)")
+	writer, err := s.writer.Conn(ctx) // Nothing may be written meanwhile.
+	if err != nil {
+		return
+	}
+	defer writer.Close()
+	// The log can be copied once the readers of older commits have ended. Readers that begin after that do not use it, so none has to wait.
+	for _, mode := range []string{"PRAGMA wal_checkpoint(PASSIVE)", "PRAGMA wal_checkpoint(TRUNCATE)"} {
+		earlier := s.reading.Swap(new(sync.RWMutex))
+		earlier.Lock()
+		earlier.Unlock()                     //nolint:gocritic,staticcheck // It only waits.
+		_, _ = writer.ExecContext(ctx, mode) // If this fails, the next commit tries again.
+	}
 }
 
 func (t *session) summaries(side protocol.Side, count int) (History, error) {

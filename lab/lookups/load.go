@@ -107,7 +107,7 @@ func newLoad(options Options) (*load, error) {
 	}
 	l := &load{Options: options, found: map[string]int{}, byKind: map[string][]time.Duration{}}
 	l.announced = [2]map[uint64]time.Time{{}, {}}
-	for i := range options.Rate/perAddress + 1 {
+	for i := range min(max(options.Rate, options.Streams.OfUsers)/perAddress, 200) + 1 {
 		dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, byte(2+i))}}
 		l.clients = append(l.clients, &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: perAddress}, Timeout: patience})
 	}
