@@ -149,8 +149,8 @@ func (r *run) check(ctx context.Context, at position) error {
 		return nil
 	}
 	isDone, err := r.Done(ctx, at.head)
-	stands := false
-	if err == nil && isDone && r.shownAt != nil {
+	stands := r.shownAt != nil && at.head.Parent == r.checked
+	if err == nil && isDone && r.shownAt != nil && !stands {
 		stands, err = r.holds(ctx, at, r.shownAt.Number, r.shownAt.Hash)
 	}
 	switch {
