@@ -34,8 +34,8 @@ type step struct {
 	spareGas   uint64 // how much more than its estimate this particular call may need
 	// isSponsored means that somebody else's code may decide whether it succeeds.
 	isSponsored bool
-	gas         uint64 // its gas limit, if that is not to be estimated
-	signed      func() // if set, it is called before each transaction of the step leaves
+	gas         uint64             // its gas limit, if that is not to be estimated
+	signed      func(nonce uint64) // if set, it is called before each transaction of the step leaves
 }
 
 // attempts is what has been signed for one idempotentCall.
@@ -139,7 +139,7 @@ func (a *attempts) note(tx *types.Transaction) error {
 		}
 	}
 	if a.step.signed != nil {
-		a.step.signed()
+		a.step.signed(tx.Nonce())
 	}
 	a.hashes = append(a.hashes, tx.Hash())
 	return nil

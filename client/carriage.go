@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"trestle.example/trestle/internal/ethrpc"
 	"trestle.example/trestle/protocol"
 )
@@ -29,11 +27,9 @@ type Reports struct {
 
 // retries is what Carry remembers about an order.
 type retries struct {
-	judgedAt common.Hash // a block at which it is unused
-	foundAt  uint64      // the height of its last look-up
-	rounds   int         // how many have sent it
-	pause    time.Duration
-	retryAt  time.Time // when its refusal is forgotten, or zero if that has yet to be reported
+	foundAt uint64 // the height of its last look-up
+	pause   time.Duration
+	retryAt time.Time // when its refusal is forgotten, or zero if that has yet to be reported
 }
 
 // Carry starts to send a batch that Judge has returned, in this process or an earlier one, and returns at once. Only ctx stops it.
@@ -101,12 +97,11 @@ func (c *carriage) endRound(err error) time.Duration {
 		c.Trouble(err)
 	}
 	for _, o := range c.offers {
-		if o.order.wasSent && !o.isUsed() && (isFailing || o.order.refusal != nil) {
-			if o.rounds++; o.rounds == maxSponsoredFailures || o.order.refusal == nil {
-				o.order.refusal, o.retryAt = ErrFailingAuthorization, time.Time{}
-			}
+		isUnpaid := !o.isUsed() && (isFailing || o.order.refusal != nil)
+		if isUnpaid && o.order.sends >= maxSponsoredFailures && !errors.Is(o.order.refusal, ErrFailingAuthorization) {
+			o.order.refusal, o.retryAt = ErrFailingAuthorization, time.Time{}
 		}
-		o.order.wasSent, pause = false, min(pause, time.Until(o.retryAt))
+		pause = min(pause, time.Until(o.retryAt))
 	}
 	c.reportRefusals()
 	return max(pause, recheckEvery)
@@ -130,16 +125,15 @@ func (c *carriage) look(ctx context.Context, at *view) (isDone bool, _ error) {
 		return false, err
 	}
 	asked := slices.DeleteFunc(slices.Clone(c.offers), func(o *Offer) bool {
-		return o.isUsed() && stands || !o.isUsed() && o.judgedAt == at.head.Hash
+		// SECURITY: only the ledger's state may show that an order whose time is up is unpaid.
+		isJustJudged := o.order.isTried && at.head.Number <= c.since+awaitedBlocks && o.order.ValidBefore > at.head.Time
+		return o.isUsed() && stands || !o.isUsed() && isJustJudged
 	})
 	since := c.since
-	// SECURITY: only the ledger's state may show that an order whose time is up is unpaid.
-	if slices.ContainsFunc(asked, func(o *Offer) bool {
-		return o.order.compact == nil || o.order.ValidBefore <= at.head.Time && at.head.Number <= since+awaitedBlocks
-	}) {
+	if slices.ContainsFunc(asked, func(o *Offer) bool { return o.order.compact == nil }) {
 		since = 0
 	}
-	found, err := at.lookUpSince(ctx, claimsOfOffers(asked), since)
+	found, err := at.lookUpSince(ctx, claimsOfOffers(asked), since, false)
 	if err != nil {
 		return false, err
 	}
@@ -160,7 +154,7 @@ func (c *carriage) look(ctx context.Context, at *view) (isDone bool, _ error) {
 		case isDue && errors.Is(o.order.refusal, ErrFailingAuthorization):
 			o.retryAt = time.Time{}
 		case isDue:
-			o.order.refusal, o.retryAt = nil, time.Time{}
+			o.order.refusal, o.order.isSuspect, o.retryAt = nil, true, time.Time{}
 		}
 	}
 	c.reportRefusals()

@@ -121,7 +121,6 @@ func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised)
 		var batch []*Offer
 		for _, o := range part.open() {
 			o.isTried, batch = true, append(batch, offerOf[o])
-			offerOf[o].judgedAt = at.head.Hash
 		}
 		if len(batch) > 0 {
 			batches = append(batches, batch)
@@ -149,8 +148,7 @@ func (s *Sponsor) submissionOf(offers []*Offer) *submission {
 
 // isPaid reports whether the last look found the order paid as it was signed.
 func (o *Offer) isPaid() bool {
-	paid := o.order.found.Payment
-	return paid != nil && paid.To == o.order.To && paid.Amount == o.order.Amount && !paid.Instant && paid.Spelling == ""
+	return o.order.found.Payment.is(o.order.To, o.order.Amount, false)
 }
 
 // keepInTurn returns the offers whose numbers their windows would take, and that would make no other order expire.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/big"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -88,24 +89,27 @@ func (c *Client) carrying(at *view, state ledgerState, orders []*submitted) step
 	return next
 }
 
-// failingOf returns the orders that are known to fail, given the output of carrying's call. burnSigned only counts those
-// that it carried out. So one that fails goes along with the others, and is found once they are paid.
-func failingOf(orders []*submitted, output []byte) (failing []*submitted, _ error) {
+// failingOf returns the orders that fail or may fail, given the output of carrying's call. burnSigned only counts those
+// that it carried out. So unless it is a suspect, one that fails goes along with the others, and is found once they are paid.
+func failingOf(orders []*submitted, output []byte) (failing []*submitted, areCertain bool, _ error) {
 	if orders[0].compact != nil {
 		burned, err := minter.UnpackBurnSigned(output)
-		if err != nil || burned.Sign() > 0 {
-			return nil, err
+		switch {
+		case err != nil || burned.Int64() == int64(len(orders)):
+			return nil, true, err
+		case burned.Sign() > 0:
+			return slices.DeleteFunc(slices.Clone(orders), func(o *submitted) bool { return !o.isSuspect }), false, nil
 		}
-		return orders, nil
+		return orders, true, nil
 	}
 	made, err := bridge.Sponsor.UnpackSubmit(output)
 	if err != nil || len(made) != len(orders) {
-		return nil, errors.New("the Sponsor does not say which orders it made")
+		return nil, true, errors.New("the Sponsor does not say which orders it made")
 	}
 	for i, o := range orders {
 		if !made[i] {
 			failing = append(failing, o)
 		}
 	}
-	return failing, nil
+	return failing, true, nil
 }

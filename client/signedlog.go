@@ -22,8 +22,8 @@ const (
 //
 // A look-up goes back from a window's last use, so for a busy sender it reads every block since the payment, and the later it
 // is asked the more it costs. This goes forward from the sending instead, and reads a block once for all its callers.
-// While a batch is on its way no state is read, so a use that was not a signed burn can be found up to awaitedBlocks late.
-func (v *view) lookUpSince(ctx context.Context, asked []claim, since uint64) ([]claim, error) {
+// With mayBeLate, no state is read while a batch is on its way, so a use can be missed for up to awaitedBlocks.
+func (v *view) lookUpSince(ctx context.Context, asked []claim, since uint64, mayBeLate bool) ([]claim, error) {
 	found := slices.Clone(asked)
 	var sought []*claim
 	for i := range found {
@@ -44,7 +44,7 @@ func (v *view) lookUpSince(ctx context.Context, asked []claim, since uint64) ([]
 		}
 		sought = slices.DeleteFunc(sought, block.pays)
 	}
-	if len(sought) == len(found) && v.head.Number <= since+awaitedBlocks {
+	if mayBeLate && len(sought) == len(found) && v.head.Number <= since+awaitedBlocks {
 		for i := range found {
 			found[i].State = Unused
 		}

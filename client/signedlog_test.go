@@ -26,7 +26,7 @@ func TestABusySendersBatchesAreFoundWithOneReadOfEachBlock(t *testing.T) {
 		for i, payment := range sent {
 			at := must.Get(w.brindle.look(w.ctx))
 			asked := []claim{claimOf(alice.Address(), Number(transfer.WindowSeries, 10*uint64(i)))}
-			found := must.Get(at.lookUpSince(w.ctx, asked, payment.MinBlock[protocol.Brindle]-1))
+			found := must.Get(at.lookUpSince(w.ctx, asked, payment.MinBlock[protocol.Brindle]-1, false))
 			if found[0].State != Paid || found[0].Payment.Tx != payment.Tx {
 				w.t.Errorf("order %d: %s", i, found[0].Use)
 			}

@@ -87,9 +87,11 @@ type submitted struct {
 	isAdmitted bool
 	spare      protocol.Amount // what its sender had left after it, when it was admitted
 	isTried    bool            // It has just been found to succeed, so its next transaction needs no trial run.
+	isSuspect  bool            // It was refused before, so it goes with others only if it succeeds alone.
 	refusal    error
 	obstacle   Obstacle // the kind of the refusal, if it is of one
-	wasSent    bool
+	sends      int      // how many nonces have carried it
+	nonce      uint64   // the last of them
 }
 
 // submission is the orders of one transaction of SubmitBatch. Either all have a compact form or none has.
@@ -112,17 +114,17 @@ func (s *submission) run(ctx context.Context) {
 	})
 	for _, o := range s.orders {
 		var hashes []common.Hash
-		if o.wasSent {
+		if o.sends > 0 {
 			hashes = ours.hashes
 		}
 		switch at := s.seenAt; {
-		case at != nil && o.found.isUsed() && (!at.isAlone || !o.wasSent):
+		case at != nil && o.found.isUsed() && (!at.isAlone || o.sends == 0):
 			p := payment{from: o.From, orders: []Order{o.Order}, found: []claim{o.found}}
 			o.result.Sent, o.result.Err = p.result(ctx, at, hashes)
 			s.client.saw(o.result.MinBlock)
 		case o.refusal == nil:
 			o.result.Err = err
-		case o.wasSent:
+		case o.sends > 0:
 			o.result.Err = refusedAgain(o.refusal)
 		default:
 			o.result.Err = o.refusal
@@ -166,9 +168,11 @@ func (s *submission) next(ctx context.Context, at *view) (step, error) {
 	for _, o := range open {
 		o.isTried = false
 	}
-	carrying.signed = func() {
+	carrying.signed = func(nonce uint64) {
 		for _, o := range open {
-			o.wasSent = true
+			if o.sends == 0 || o.nonce != nonce {
+				o.sends, o.nonce = o.sends+1, nonce
+			}
 		}
 	}
 	return carrying, nil
@@ -238,13 +242,15 @@ func (s *submission) refuseFailing(ctx context.Context, at *view, state ledgerSt
 	} else if err != nil {
 		return err
 	}
-	failing, err := failingOf(open, output)
+	failing, areCertain, err := failingOf(open, output)
 	if err != nil {
 		return errors.Join(err, bridge.ErrOtherContract)
 	}
 	_, err = ethrpc.Each(ctx, at.RPC, len(failing), func(ctx context.Context, i int) (none struct{}, _ error) {
 		o := failing[i]
 		switch _, err := try(ctx, Call{state.Contracts.Endpoint, state.Fee(o.Amount), s.client.authorizedStep(o.Authorization).Data}); {
+		case err == nil && !areCertain:
+			return none, nil
 		case err == nil:
 			o.refusal = at.refuse("it fails in this batch, because of an earlier order or for lack of gas; submit it alone")
 		case ethrpc.IsRevert(err):

@@ -14,9 +14,6 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-// unlikelyFor is how many blocks pass between two looks for a payment that is not expected.
-const unlikelyFor = 16
-
 // Tracked is a payment that a Tracker is asked about.
 type Tracked struct {
 	From, To  common.Address
@@ -35,11 +32,13 @@ type Tracked struct {
 // Track calls report with the index and the transfer of each of some payments from one ledger, in any order. A payment that is in no
 // block is Pending. An instant payment has no ID, and is Released by its own transaction. If Track fails, the reports are void.
 // The answers are as of the blocks of the last Advance, which must reach least.
+//
+// Unless it is nil, last is the Watch of the same payments. Those of a lane that it shows to be unchanged are not reported.
 func (t *Tracker) Track(
-	ctx context.Context, source protocol.Side, least transfer.MinBlock, payments []Tracked, report func(int, *transfer.Transfer),
+	ctx context.Context, source protocol.Side, least transfer.MinBlock, payments []Tracked, last *Watch, report func(int, *transfer.Transfer),
 ) (*Watch, error) {
 	ledgers, now := t.ledgers(), time.Now()
-	tr := &tracking{tracer: tracer{client: t.client}, side: source, payments: payments, watch: new(Watch)}
+	tr := &tracking{tracer: tracer{client: t.client}, side: source, payments: payments, now: now}
 	var blocks [len(protocol.Sides)]transfer.Block
 	isCrossing := slices.ContainsFunc(payments, func(p Tracked) bool { return !p.IsInstant })
 	for _, side := range protocol.Sides {
@@ -49,13 +48,15 @@ func (t *Tracker) Track(
 		} else if v != nil {
 			blocks[side] = transfer.Block{Number: v.head.Number, Hash: v.head.Hash, Time: v.head.Time}
 		}
-		tr.views[side], tr.watch.sides[side].forks = v, len(ledgers[side].forks)
+		tr.views[side] = v
 	}
-	asOf, debts := transfer.NewAsOf(blocks[protocol.Ashgrove], blocks[protocol.Brindle]), ledgers[protocol.Ashgrove].debts
+	watch, isUnchanged := resume(last, ledgers[source].state.Limits(), &ledgers, now)
+	tr.watch = watch
+	asOf := transfer.NewAsOf(blocks[protocol.Ashgrove], blocks[protocol.Brindle])
 	var current transfer.Transfer
 	tr.report = func(i int, found transfer.Transfer) {
 		if current = found; found.ID.Valid() {
-			tr.watch.add(&current, &debts, now)
+			tr.watch.lanes[found.ID.Lane].add(&current, &ledgers[protocol.Ashgrove], now)
 		}
 		current.AsOf = asOf
 		report(i, &current)
@@ -63,9 +64,11 @@ func (t *Tracker) Track(
 	var seen []spot
 	var unseen []int
 	for i, p := range payments {
-		if p.ID.Valid() {
+		switch {
+		case p.ID.Valid() && isUnchanged[p.ID.Lane], !p.ID.Valid() && isUnchanged[watch.limits.LaneOf(p.Amount)]:
+		case p.ID.Valid():
 			seen = append(seen, spot{entryID{p.ID.Lane, p.ID.Number}, p.Block, i})
-		} else {
+		default:
 			unseen = append(unseen, i)
 		}
 	}
@@ -88,6 +91,7 @@ type tracking struct {
 	side     protocol.Side
 	payments []Tracked
 	watch    *Watch
+	now      time.Time
 	report   func(int, transfer.Transfer)
 }
 
@@ -133,12 +137,13 @@ func (tr *tracking) describe(ctx context.Context, seen []spot) (moved []int, _ e
 // locate finds payments by their references. It reports those that are in no outbox, and returns the others.
 func (tr *tracking) locate(ctx context.Context, indexes []int) (seen []spot, _ error) {
 	v, asked := tr.views[tr.side], make([]claim, len(indexes))
-	var since uint64
+	since, isNew := uint64(0), true
 	for n, i := range indexes {
+		isNew = isNew && !tr.payments[i].ID.Valid()
 		asked[n].ownRef = ownRef{tr.payments[i].From, tr.payments[i].Ref}
 		lower(&since, tr.payments[i].Since)
 	}
-	found, err := v.lookUpSince(ctx, asked, since)
+	found, err := v.lookUpSince(ctx, asked, since, isNew)
 	if err != nil {
 		return nil, err
 	}
@@ -146,23 +151,29 @@ func (tr *tracking) locate(ctx context.Context, indexes []int) (seen []spot, _ e
 	if err != nil {
 		return nil, err
 	}
-	state, _ := v.state(ctx) // rule has read it.
 	for n, i := range indexes {
-		switch p, paid := tr.payments[i], found[n].Payment; {
-		case paid == nil || paid.To != p.To || paid.Amount != p.Amount || paid.Instant != p.IsInstant || paid.OtherBridge != common.Address{}:
-			next := v.head.Number + 1
+		p, paid := tr.payments[i], found[n].Payment
+		lane := tr.watch.limits.LaneOf(p.Amount)
+		switch watch := &tr.watch.lanes[lane]; {
+		case !paid.is(p.To, p.Amount, p.IsInstant):
 			if p.IsUnlikely {
-				next += unlikelyFor
+				watch.reviewAt = tr.now.Add(reviewAfter)
+			} else {
+				lower(&watch.sides[tr.side].height, v.head.Number+1)
 			}
-			lower(&tr.watch.sides[tr.side].height, next)
 			tr.report(i, transfer.Describe(transfer.Facts{Inclusion: transfer.InMempool, ID: transfer.ID{Direction: tr.side.Outbound()}}))
 		case paid.Instant:
-			tx := transfer.NewTx(paid.Tx, paid.Block, v.head.Number, rule.Required(state.Limits().LaneOf(min(p.Amount, state.Limits().Max())), paid.Block))
-			tr.watch.awaitFinal(tr.side, &tx)
+			tx := transfer.NewTx(paid.Tx, paid.Block, v.head.Number, rule.Required(lane, paid.Block))
+			watch.awaitFinal(tr.side, &tx)
 			tr.report(i, transfer.Transfer{Stage: transfer.Released, Sender: p.From, Recipient: p.To, Amount: p.Amount, Source: tx, Destination: &tx})
 		default:
 			seen = append(seen, spot{found[n].entry, paid.Block, i})
 		}
 	}
 	return seen, nil
+}
+
+// is reports whether there is a payment, of an amount to a recipient, that can be followed on this bridge under its own reference.
+func (p *Payment) is(to common.Address, amount protocol.Amount, isInstant bool) bool {
+	return p != nil && *p == Payment{To: to, Amount: amount, Instant: isInstant, Tx: p.Tx, Block: p.Block}
 }

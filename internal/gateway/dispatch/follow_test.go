@@ -124,6 +124,7 @@ func TestAPaymentThatARepairVoidsSaysWhoGotTheMoney(t *testing.T) {
 
 func TestABacklogOfSentPaymentsCostsABoundedNumberOfRequests(t *testing.T) {
 	inWorld(t, func(w *world) {
+		w.lacksTreasury = true // Its requests are not in step with the blocks.
 		w.start("a")
 		w.Halt(protocol.Ashgrove, true)
 		time.Sleep(500 * time.Millisecond) // Counting begins and ends between blocks.
@@ -140,7 +141,7 @@ func TestABacklogOfSentPaymentsCostsABoundedNumberOfRequests(t *testing.T) {
 			ids = append(ids, w.accept(w.signed(alice, client.Burn(shop, dollar, fmt.Sprint(i)), time.Hour))...)
 			time.Sleep(500 * time.Millisecond)
 		}
-		if many := requestsWhileIdle(); many >= none+len(ids)/2 { // The treasury makes some too, and a few more or less.
+		if many := requestsWhileIdle(); many != none {
 			w.Errorf("five blocks took %d requests with 30 open batches, and %d with none", many, none)
 		}
 		w.Halt(protocol.Ashgrove, false)
@@ -185,5 +186,92 @@ func TestADeliveryThatIsSeenBeforeItsLastConfirmationRaisesNoAlarm(t *testing.T)
 		time.Sleep(time.Second)
 		w.await(0, payments.Sent, "depth", ids...)
 		w.await(2*time.Second, payments.Delivered, "", ids...)
+	})
+}
+
+func TestADebtIsSeenPaidWhenAReorgPutsItsPaymentInPlaceOfAnother(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start("a")
+		var ids []store.ID
+		for _, creditor := range []common.Address{suspect, shop} {
+			ids = append(ids, w.accept(w.signed(alice, client.Burn(creditor, dollar, creditor.Hex()), time.Hour))...)
+			w.await(3*time.Second, payments.Sent, "depth", ids[len(ids)-1])
+			w.govern(protocol.Ashgrove, w.Deployment.Ashgrove.Token, audittest.Dollar.PackBlacklist(creditor))
+		}
+		w.await(20*time.Second, payments.Owed, "recipient_blocked", ids...)
+		w.govern(protocol.Ashgrove, w.Deployment.Ashgrove.Token, audittest.Dollar.PackUnBlacklist(suspect))
+		w.govern(protocol.Ashgrove, w.Deployment.Ashgrove.Token, audittest.Dollar.PackUnBlacklist(shop))
+		time.Sleep(30 * time.Second)
+
+		w.Halt(protocol.Ashgrove, true)
+		w.govern(protocol.Ashgrove, w.Deployment.Ashgrove.Bridge, bridge.Endpoint.PackPayDebt(suspect))
+		w.Step(protocol.Ashgrove)
+		w.await(2*time.Second, payments.Delivered, "", ids[0])
+		time.Sleep(time.Second)
+		w.govern(protocol.Ashgrove, w.Deployment.Ashgrove.Bridge, bridge.Endpoint.PackPayDebt(shop))
+		w.Replace(protocol.Ashgrove)
+		w.Halt(protocol.Ashgrove, false)
+		w.succeed(ids[1])
+		w.await(0, payments.Owed, "recipient_blocked", ids[0])
+	})
+}
+
+func TestABatchWhoseLogsAreSlowHoldsUpNoOther(t *testing.T) {
+	inWorld(t, func(w *world) {
+		leader := w.start("a")
+		slow := w.accept(w.signed(bob, client.Burn(shop, 30_000*dollar, "text"), time.Hour))
+		leader.HangOnLogs(w.await(3*time.Second, payments.Sent, "depth", slow...).Source.Block)
+		for number := range uint64(20) {
+			w.await(3*time.Second, payments.Sent, "depth", w.accept(w.burn(alice, number))...)
+		}
+		leader.HangOnLogs(0)
+		w.succeed(slow...)
+	})
+}
+
+func TestPaymentsEndThroughAMoveOfTheBridge(t *testing.T) {
+	inWorld(t, func(w *world) {
+		outdated := []payments.Request{w.burn(bob, 1), w.signed(bob, client.Deposit(shop, dollar, "late"), time.Hour)}
+		early := []payments.Request{w.burn(alice, 1), w.signed(alice, client.Deposit(shop, dollar, "early"), time.Hour)}
+		sealed := w.signed(carol, client.NumberedBurn(shop, dollar, transfer.WindowSeries, 1), time.Minute)
+		w.With(func(world *audittest.World) { world.Move(); w.Deployment = world.Deployment })
+		w.start("a")
+		ids := w.accept(early...)
+		w.await(10*time.Second, payments.Sent, "depth", ids[1])
+		w.Halt(protocol.Brindle, true)
+		overtaken := w.accept(sealed)
+		w.await(2*time.Second, payments.Sending, "", overtaken...)
+		w.With(func(world *audittest.World) { world.HandOver(protocol.Brindle, protocol.Ashgrove) })
+		w.Halt(protocol.Brindle, false)
+
+		w.await(10*time.Second, payments.Failed, "order_refused", w.accept(outdated...)...)
+		ids = append(ids, w.accept(w.burn(alice, 2), payments.Request{Direction: protocol.Deposits, Recipient: shop, Amount: dollar})...)
+		w.succeed(ids...)
+		w.await(2*time.Minute, payments.Failed, "order_refused", overtaken...)
+		w.expectTrue(ids)
+	})
+}
+
+func TestALaneIsNotReadAgainWhenOthersOfItsBatchMove(t *testing.T) {
+	inWorld(t, func(w *world) {
+		deliveries := 0
+		w.With(func(world *audittest.World) {
+			world.Ashgrove.Alter = func(log *types.Log) {
+				if log.Topics[0] == bridge.DeliveredTopic {
+					deliveries++
+				}
+			}
+		})
+		var requests []payments.Request
+		for number, dollars := range []protocol.Amount{1, 2_000, 30_000} {
+			requests = append(requests, w.signed(alice, client.NumberedBurn(shop, dollars*dollar, transfer.WindowSeries, uint64(number)), time.Hour))
+		}
+		w.start("a")
+		w.succeed(w.accept(requests...)...)
+		w.With(func(*audittest.World) {
+			if deliveries != 2*len(requests) { // when it is made, and when it is final
+				w.Errorf("three deliveries were read %d times", deliveries)
+			}
+		})
 	})
 }

@@ -65,7 +65,7 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 	ctx, cancel := context.WithTimeout(term, stepTimeout)
 	defer cancel()
 	newest, blockTime := q.tracker.Pace(q.route.Source())
-	if q.follower.inFlight(q.route) >= q.mostInFlight(blockTime) {
+	if q.followers[q.route].inFlight() >= q.mostInFlight(blockTime) {
 		return q.setWaiting(ctx, forBlocks)
 	}
 	began := time.Now()

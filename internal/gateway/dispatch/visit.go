@@ -12,13 +12,15 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-// visit reads a batch, asks the ledgers about its unfinished members, and stores what has changed.
-func (l *leader) visit(ctx context.Context, number int64) (findings, error) {
+// visit reads a batch, asks the ledgers about its unfinished members, and stores what has changed. With the last visit's Watch,
+// it asks only about the lanes that have moved.
+func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (findings, error) {
 	batch, err := l.options.Store.Batch(ctx, number)
 	if err != nil {
 		return findings{}, fmt.Errorf("read batch %d: %w", number, err)
 	}
 	l.metrics.visits.WithLabelValues(batch.Route.String()).Inc()
+	size := len(batch.Members)
 	members := slices.DeleteFunc(batch.Members, func(m store.Member) bool { return m.Progress.Status.Ended() })
 	tracked, least := make([]client.Tracked, len(members)), transfer.MinBlock{}
 	for i := range members {
@@ -31,7 +33,7 @@ func (l *leader) visit(ctx context.Context, number int64) (findings, error) {
 	}
 	explainer, _ := l.carriers[batch.Route].(Explainer)
 	changes, deployment := map[int64]payments.Progress{}, l.options.Client.Config().Deployment
-	watch, err := l.tracker.Track(ctx, batch.Route.Source(), least, tracked, func(i int, t *transfer.Transfer) {
+	watch, err := l.tracker.Track(ctx, batch.Route.Source(), least, tracked, last, func(i int, t *transfer.Transfer) {
 		m, now := &members[i], progressOf(t)
 		if now.Status == payments.Sending && explainer != nil {
 			now.Reason = explainer.Obstacle(m.Seq)
@@ -53,22 +55,23 @@ func (l *leader) visit(ctx context.Context, number int64) (findings, error) {
 	if !slices.ContainsFunc(members, func(m store.Member) bool { return !m.Progress.Status.Ended() }) {
 		return findings{}, nil
 	}
-	return findings{watch, isInFlight(members) && len(members) == len(batch.Members)}, nil
+	batch.Members = members
+	return findings{watch, isInFlight(batch) && len(members) == size}, nil
 }
 
 func isPassedOver(p payments.Progress) bool {
 	return p.Status == payments.Sending && p.Reason.Code != ""
 }
 
+// isExpected reports whether a member is expected in a block.
+func isExpected(m store.Member) bool {
+	return m.Progress.Status == payments.Sending && !isPassedOver(m.Progress)
+}
+
 // isInFlight reports whether no block has any of a batch's members, and some are expected in one.
-func isInFlight(members []store.Member) (isExpected bool) {
-	for i := range members {
-		if members[i].Progress.Status != payments.Sending {
-			return false
-		}
-		isExpected = isExpected || !isPassedOver(members[i].Progress)
-	}
-	return isExpected
+func isInFlight(b store.Batch) bool {
+	isInBlock := func(m store.Member) bool { return m.Progress.Status != payments.Sending }
+	return !b.IsCarried && !slices.ContainsFunc(b.Members, isInBlock) && slices.ContainsFunc(b.Members, isExpected)
 }
 
 // differs reports whether there is news for the company. Later blocks alone are none.

@@ -39,10 +39,11 @@ var (
 type world struct {
 	*testing.T
 	*gatewaytest.Ledgers
-	file     string
-	db       *store.Store
-	screen   dispatch.Screener
-	accepted int
+	file          string
+	db            *store.Store
+	screen        dispatch.Screener
+	accepted      int
+	lacksTreasury bool
 }
 
 func inWorld(t *testing.T, test func(*world)) {
@@ -72,14 +73,18 @@ func (w *world) start(name string) *replica {
 	own := treasury.New(treasury.Config{Client: c, Key: company, Store: db, Log: log, Registry: prometheus.NewRegistry()})
 	d := dispatch.New(dispatch.Options{
 		Store: db, Client: c, Replica: name, Screen: w.screen, Log: log,
-		Carriers: func(ctx context.Context, _ *store.Term) ([]dispatch.Carrier, error) {
-			carriers, err := own.Carriers(ctx)
+		Carriers: func(ctx context.Context, _ *store.Term) (carriers []dispatch.Carrier, err error) {
+			if !w.lacksTreasury {
+				carriers, err = own.Carriers(ctx)
+			}
 			return append(carriers, sponsor.New(c, db, company, protocol.Deposits, log), sponsor.New(c, db, company, protocol.Payouts, log)), err
 		},
 	})
 	ctx, stop := context.WithCancel(w.Context())
 	var running sync.WaitGroup
-	running.Go(func() { own.Watch(ctx) })
+	if !w.lacksTreasury {
+		running.Go(func() { own.Watch(ctx) })
+	}
 	running.Go(func() { d.Run(ctx) })
 	kill := sync.OnceFunc(func() {
 		synctest.Wait()

@@ -79,18 +79,29 @@ func (l *Ledgers) tick() {
 	now := time.Now()
 	l.world.Brindle.Wait(1) // The world's own methods stamp their blocks by that clock.
 	for _, side := range protocol.Sides {
-		at := &l.ledgers[side]
-		if at.isHalted || side == protocol.Ashgrove && !now.Truncate(AshgroveBlockTime).Equal(now) {
-			continue
+		if !l.ledgers[side].isHalted && (side == protocol.Brindle || now.Truncate(AshgroveBlockTime).Equal(now)) {
+			l.mine(side)
 		}
-		txs := slices.Concat(at.direct, at.takePool(), l.delivery(side))
-		at.direct = nil
-		at.MinePending(max(uint64(now.Unix()), at.Tip().Time))
-		at.Rebuild(txs)
 	}
 }
 
+func (l *Ledgers) mine(side protocol.Side) {
+	at := &l.ledgers[side]
+	txs := append(at.takePool(), l.delivery(side)...)
+	at.MinePending(max(uint64(time.Now().Unix()), at.Tip().Time))
+	at.Rebuild(txs)
+}
+
+// Step makes one block, even on a ledger that is halted.
+func (l *Ledgers) Step(side protocol.Side) { l.With(func(*audittest.World) { l.mine(side) }) }
+
+// Replace puts a block of the waiting transactions in place of a ledger's last one.
+func (l *Ledgers) Replace(side protocol.Side) {
+	l.With(func(*audittest.World) { l.ledgers[side].Rebuild(l.ledgers[side].takePool()) })
+}
+
 func (l *ledger) takePool() (txs []evmtest.Tx) {
+	txs, l.direct = l.direct, nil
 	for _, from := range slices.SortedFunc(maps.Keys(l.pool), common.Address.Cmp) {
 		for nonce := l.Tip().State.GetNonce(from); l.pool[from][nonce] != nil; nonce++ {
 			tx := l.pool[from][nonce]

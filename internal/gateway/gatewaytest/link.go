@@ -21,6 +21,7 @@ import (
 type Link struct {
 	ledgers              *Ledgers
 	cutUntil, stallUntil atomic.Int64 // Unix nanoseconds
+	slowBlock            atomic.Uint64
 }
 
 // Connect returns a new client, which the caller must close, and its link.
@@ -36,6 +37,9 @@ func (k *Link) Cut(duration time.Duration) { k.cutUntil.Store(time.Now().Add(dur
 
 // Stall holds up every request for a while. A transaction arrives afterwards even if its sender has given up, as a frozen process's does.
 func (k *Link) Stall(duration time.Duration) { k.stallUntil.Store(time.Now().Add(duration).UnixNano()) }
+
+// HangOnLogs leaves every request for the logs of one of Brindle's blocks unanswered. Zero ends that for new requests.
+func (k *Link) HangOnLogs(block uint64) { k.slowBlock.Store(block) }
 
 func (k *Link) stall() time.Duration { return time.Until(time.Unix(0, k.stallUntil.Load())) }
 
@@ -141,6 +145,10 @@ func (n node) Code(ctx context.Context, account common.Address, at common.Hash) 
 }
 
 func (n node) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	if slow := n.link.slowBlock.Load(); slow != 0 && n.ledger == &n.link.ledgers.ledgers[protocol.Brindle] &&
+		query.BlockHash == nil && query.FromBlock.Uint64() == slow && query.ToBlock.Uint64() == slow {
+		<-ctx.Done()
+	}
 	return serve(ctx, n, func() ([]types.Log, error) { return n.ledger.Logs(ctx, query) })
 }
 

@@ -1,0 +1,28 @@
+package store
+
+import "context"
+
+// Head is what can be read of a Batch without decoding its members.
+type Head struct {
+	Number    int64
+	Route     Route
+	IsCarried bool
+}
+
+// OpenHeads is OpenBatches without the members. The route is the first byte of batchFormat, and IsCarried that of batchProgressFormat.
+func (s *Store) OpenHeads(ctx context.Context, after int64, limit int) ([]Head, error) {
+	return reading(ctx, s, func(t *session) (heads []Head, _ error) {
+		err := t.each(func(row scanner) error {
+			var head Head
+			var route, isCarried []byte
+			if err := row.Scan(&head.Number, &route, &isCarried); err != nil {
+				return err
+			}
+			err := decode(func(c *coder, h *Head) { number(c, &h.Route); c.flag(&h.IsCarried) }, append(route, isCarried...), &head)
+			heads = append(heads, head)
+			return err
+		}, `SELECT number, (SELECT substr(b.body, 1, 1) FROM gateway_batches b WHERE b.number = p.number), substr(p.body, 1, 1)
+			FROM gateway_progress p WHERE ended = 0 AND number > $1 ORDER BY number LIMIT $2`, after, limit)
+		return heads, err
+	})
+}
