@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum"
@@ -113,9 +114,9 @@ var errAwaitsApproval = errors.New("it waits for an approval that another paymen
 // allowance shares one account's allowance among its concurrent payments. An approval replaces the one before it, so
 // one payment at a time approves what all of them need.
 type allowance struct {
-	mu              sync.Mutex
-	wanted, granted protocol.Amount // by the payments that are under way, and to those of them that may be sent
-	approver        *draw
+	mu       sync.Mutex
+	draws    []*draw // of the payments that are under way, in order of arrival
+	approver *draw
 }
 
 // draw is one payment's part in an allowance.
@@ -168,22 +169,34 @@ func (d *draw) claim(l *endpoint, allowed protocol.Amount) (protocol.Amount, err
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if isNew {
-		d.wanted += d.amount
+		d.draws = append(d.draws, d)
 	}
 	if d.approver == d {
 		d.approver = nil
 	}
-	switch {
+	switch ahead, wanted := d.sums(); {
 	case d.isGranted && allowed >= d.amount:
-	case !d.isGranted && allowed >= d.granted+d.amount:
-		d.isGranted, d.granted = true, d.granted+d.amount
+	case !d.isGranted && allowed >= ahead+d.amount:
+		d.isGranted = true
 	case d.approver == nil || d.isGranted: // One that may hold an earlier nonce must not wait for a later one.
 		d.approver = d
-		return d.wanted, nil
+		return wanted, nil
 	default:
 		return 0, errAwaitsApproval
 	}
 	return 0, nil
+}
+
+// sums returns what is kept for the payments that came earlier or may be sent, and what all payments want.
+// Payments look at a block in any order, so a later one could otherwise take an earlier one's part at block after block.
+func (d *draw) sums() (ahead, wanted protocol.Amount) {
+	place := slices.Index(d.draws, d)
+	for i, other := range d.draws {
+		if wanted += other.amount; i < place || i > place && other.isGranted {
+			ahead += other.amount
+		}
+	}
+	return ahead, wanted
 }
 
 // end gives up the payment's part.
@@ -194,9 +207,7 @@ func (d *draw) end() {
 	defer d.leave()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.wanted -= d.amount; d.isGranted {
-		d.granted -= d.amount
-	}
+	d.draws = slices.DeleteFunc(d.draws, func(other *draw) bool { return other == d })
 	if d.approver == d {
 		d.approver = nil
 	}

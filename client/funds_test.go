@@ -1,0 +1,37 @@
+package client
+
+import (
+	"errors"
+	"testing"
+)
+
+// Calls look at a new block in any order. If the quickest took the allowance, a slow one could lose at every block.
+func TestALaterPaymentLeavesAnApprovalToThoseThatWaitedForIt(t *testing.T) {
+	ledger := new(endpoint)
+	first, second, third := &draw{amount: 10}, &draw{amount: 10}, &draw{amount: 10}
+	if approve, err := first.claim(ledger, 0); approve != 10 || err != nil {
+		t.Fatalf("the first approves %d: %v", approve, err)
+	}
+	for _, later := range []*draw{second, third} {
+		if _, err := later.claim(ledger, 0); !errors.Is(err, errAwaitsApproval) {
+			t.Fatalf("a later one does not wait: %v", err)
+		}
+	}
+	for _, later := range []*draw{third, second} {
+		if _, _ = later.claim(ledger, 10); later.isGranted {
+			t.Error("a later one has taken what was approved for the first")
+		}
+	}
+	if _, err := first.claim(ledger, 10); !first.isGranted {
+		t.Errorf("the first may not go: %v", err)
+	}
+
+	// One that has given up or fallen silent holds up nobody.
+	first.end()
+	if approve, err := third.claim(ledger, 10); approve != 20 || err != nil {
+		t.Errorf("the third approves %d: %v", approve, err)
+	}
+	if _, err := third.claim(ledger, 20); !third.isGranted {
+		t.Errorf("the third may not go: %v", err)
+	}
+}
