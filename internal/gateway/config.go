@@ -9,12 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pelletier/go-toml/v2"
-
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/configfile"
 	"trestle.example/trestle/internal/database"
-	"trestle.example/trestle/internal/fsutil"
 	"trestle.example/trestle/internal/gateway/dispatch"
 	"trestle.example/trestle/internal/gateway/intake"
 	"trestle.example/trestle/internal/gateway/notify"
@@ -85,9 +82,6 @@ func DefaultConfig() Config {
 func LoadConfig(path string) (Config, error) {
 	config := DefaultConfig()
 	err := configfile.Load(path, &config)
-	if err == nil {
-		err = checkQuotes(path)
-	}
 	configfile.Resolve(path, &config.Deployment, &config.DataDir, &config.SignersCA, &config.Screening.SecretFile)
 	configfile.Resolve(path, config.Key.Files()...)
 	configfile.Resolve(path, config.SponsorKey.Files()...)
@@ -97,22 +91,6 @@ func LoadConfig(path string) (Config, error) {
 		configfile.Resolve(path, config.Webhooks[i].Files()...)
 	}
 	return config, err
-}
-
-// checkQuotes refuses an amount that is written as a number, which the TOML decoder would take for millionths of a dollar.
-func checkQuotes(path string) error {
-	var amounts struct {
-		Float   string `toml:"float"`
-		APIKeys []struct {
-			Max   string `toml:"max_amount"`
-			Daily string `toml:"daily_amount"`
-		} `toml:"api_key"`
-	}
-	text, err := fsutil.ReadText(path)
-	if err == nil && toml.Unmarshal(text, &amounts) != nil {
-		return fmt.Errorf(`%s: write float, max_amount and daily_amount as dollars in quotes, such as "25000"`, path)
-	}
-	return err
 }
 
 // Validate implements configfile.Validator.
