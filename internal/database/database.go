@@ -9,8 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	_ "github.com/jackc/pgx/v5/stdlib" // the driver "pgx"
-	_ "modernc.org/sqlite"             // the driver "sqlite"
+	_ "modernc.org/sqlite" // the driver "sqlite"
 )
 
 // Options says how a database is used.
@@ -41,7 +40,9 @@ func IsPostgres(location string) bool {
 func Open(location string, options Options) (*DB, error) {
 	if IsPostgres(location) {
 		db := &DB{IsPostgres: true, Snapshot: sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true}}
-		return db.open("pgx", location, location, options)
+		hosts := &connector{url: location}
+		db.Reader, db.Writer = sql.OpenDB(hosts), sql.OpenDB(hosts)
+		return db.sized(options.Readers, options.Writers), nil
 	}
 	path, err := filepath.Abs(location)
 	if err == nil {
@@ -58,28 +59,23 @@ func Open(location string, options Options) (*DB, error) {
 	reader := (&url.URL{Scheme: "file", Path: path}).String() + "?_pragma=busy_timeout(10000)"
 	writer := reader + "&_txlock=immediate&_pragma=journal_mode(wal)" + synchronous +
 		"&_pragma=cache_size(-24576)&_pragma=wal_autocheckpoint(8192)&_pragma=journal_size_limit(268435456)"
-	options.Writers = 1
-	return (&DB{Path: path, LogPath: path + "-wal"}).open("sqlite", reader, writer, options)
-}
-
-func (db *DB) open(driver, reader, writer string, options Options) (*DB, error) {
+	db := &DB{Path: path, LogPath: path + "-wal"}
 	var readErr, writeErr error
-	db.Reader, readErr = openPool(driver, reader, options.Readers)
-	db.Writer, writeErr = openPool(driver, writer, options.Writers)
+	db.Reader, readErr = sql.Open("sqlite", reader)
+	db.Writer, writeErr = sql.Open("sqlite", writer)
 	if err := errors.Join(readErr, writeErr); err != nil {
 		db.Close()
 		return nil, err
 	}
-	return db, nil
+	return db.sized(options.Readers, 1), nil
 }
 
-func openPool(driver, source string, connections int) (*sql.DB, error) {
-	pool, err := sql.Open(driver, source)
-	if err == nil {
+func (db *DB) sized(readers, writers int) *DB {
+	for pool, connections := range map[*sql.DB]int{db.Reader: readers, db.Writer: writers} {
 		pool.SetMaxOpenConns(max(connections, 1))
 		pool.SetMaxIdleConns(max(connections, 1))
 	}
-	return pool, err
+	return db
 }
 
 var toSQLite = strings.NewReplacer("BIGINT PRIMARY KEY", "INTEGER PRIMARY KEY", "BYTEA", "BLOB", "$", "?")

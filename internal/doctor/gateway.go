@@ -93,10 +93,10 @@ func (r *Report) checkPayments(ctx context.Context, config gateway.Config, deplo
 
 func (r *Report) checkCallers(config gateway.Config) {
 	for _, key := range config.APIKeys {
-		if slices.Contains(key.Scopes, intake.Pay) && key.DailyAmount == 0 {
+		if slices.Contains(key.Scopes, intake.Pay) && key.DailyAmount == nil {
 			r.add(Warning, "api_key", "set its daily_amount", "%q may spend the whole treasury", key.Name)
 		}
-		if slices.Contains(key.Scopes, intake.Sponsor) && key.DailySponsoredGas == 0 {
+		if slices.Contains(key.Scopes, intake.Sponsor) && key.DailySponsoredGas == nil {
 			r.add(Warning, "api_key", "set its daily_sponsored_gas", "%q may spend any amount of gas", key.Name)
 		}
 	}

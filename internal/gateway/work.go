@@ -79,7 +79,7 @@ func (r *replica) tasks(db *store.Store) ([]task, error) {
 		dispatcher.Run, payer.Watch, notifier.Run,
 		func(ctx context.Context) { r.serve(ctx, server) },
 		r.every(balancesEvery, "balances", func(ctx context.Context) error { return r.ledgers.set(own.refresh(ctx)) }),
-		r.every(pruneEvery, "pruning", func(ctx context.Context) error { return db.Prune(ctx, time.Now().Add(-r.config.Retention.Duration)) }),
+		r.every(pruneEvery, "pruning", func(ctx context.Context) error { return db.Prune(ctx, r.config.Retention.Duration) }),
 	}
 	if r.sponsorKey.Address() != own.address {
 		tasks = append(tasks, r.every(balancesEvery, "balances", r.newAccount("sponsor", r.sponsorKey).refresh))

@@ -26,17 +26,17 @@ const (
 // Scopes lists them all.
 var Scopes = []Scope{Pay, Sponsor, Read, Cancel}
 
-// APIKey is an [[api_key]] table. A limit that is zero does not apply.
+// APIKey is an [[api_key]] table. A limit that is nil does not apply.
 type APIKey struct {
 	// Name is what spending is counted under. Two keys may share one, so that a secret can be replaced without an outage.
 	Name   string  `toml:"name"`
 	SHA256 string  `toml:"sha256"` // of the secret, in hex
 	Scopes []Scope `toml:"scopes"`
 
-	MaxAmount   protocol.Amount `toml:"max_amount,omitempty"`   // of one payment from the treasury
-	DailyAmount protocol.Amount `toml:"daily_amount,omitempty"` // from the treasury, in a day of UTC
+	MaxAmount   *protocol.Amount `toml:"max_amount,omitempty"`   // of one payment from the treasury
+	DailyAmount *protocol.Amount `toml:"daily_amount,omitempty"` // from the treasury, in a day of UTC
 	// DailySponsoredGas counts each customer's order at the most gas that its kind can use.
-	DailySponsoredGas uint64 `toml:"daily_sponsored_gas,omitempty"`
+	DailySponsoredGas *uint64 `toml:"daily_sponsored_gas,omitempty"`
 }
 
 // NewAPIKey returns a random secret, and the table that accepts it.
@@ -62,5 +62,18 @@ func (k APIKey) Validate() error {
 	if len(k.Scopes) == 0 || slices.ContainsFunc(k.Scopes, func(s Scope) bool { return !slices.Contains(Scopes, s) }) {
 		return fmt.Errorf("its scopes are %q, and must be some of %q", k.Scopes, Scopes)
 	}
+	if isZero(k.MaxAmount) || isZero(k.DailyAmount) || isZero(k.DailySponsoredGas) {
+		return errors.New("a limit must be above 0: leave it out to have none, or remove the scope to allow nothing")
+	}
 	return nil
+}
+
+func isZero[T ~uint64](limit *T) bool { return limit != nil && *limit == 0 }
+
+// orZero returns a limit as the store and the API have it.
+func orZero[T ~uint64](limit *T) T {
+	if limit == nil {
+		return 0
+	}
+	return *limit
 }

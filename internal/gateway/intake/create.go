@@ -98,7 +98,7 @@ func (s *Server) prepare(caller *APIKey, keyed payments.Keyed, now time.Time) (s
 	route := routeOf(request)
 	submission := store.Submission{
 		Payment: store.Payment{Key: key, Route: route, Request: request, Caller: caller.Name},
-		Daily:   store.Spending{Amount: caller.DailyAmount, Gas: caller.DailySponsoredGas},
+		Daily:   store.Spending{Amount: orZero(caller.DailyAmount), Gas: orZero(caller.DailySponsoredGas)},
 	}
 	if request.Order != nil {
 		submission.Gas = request.Order.SponsoredGas(!request.ContractAccount)

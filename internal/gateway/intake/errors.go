@@ -25,6 +25,7 @@ var statuses = map[payments.Code]int{
 	payments.IdempotencyConflict: http.StatusConflict,
 	payments.ReferenceInUse:      http.StatusConflict,
 	payments.NotCancellable:      http.StatusConflict,
+	payments.EventsPruned:        http.StatusGone,
 	payments.TooLarge:            http.StatusRequestEntityTooLarge,
 	payments.QueueFull:           http.StatusTooManyRequests,
 	payments.Unavailable:         http.StatusServiceUnavailable,
@@ -61,6 +62,7 @@ func (s *Server) explain(err error) *refusal {
 	for known, code := range map[error]payments.Code{
 		store.ErrConflict: payments.IdempotencyConflict, store.ErrReferenceInUse: payments.ReferenceInUse, store.ErrLimit: payments.LimitExceeded,
 		store.ErrNotFound: payments.NotFound, store.ErrNotCancellable: payments.NotCancellable, store.ErrStale: payments.NeedsRecovery,
+		store.ErrPruned: payments.EventsPruned,
 	} {
 		if errors.Is(err, known) {
 			return refuse(code, "", "%v", err)

@@ -50,7 +50,7 @@ func newFixture(t testing.TB, adjust ...func(*Options)) *fixture {
 		APIKeys: []APIKey{
 			{Name: "all", Scopes: Scopes}, {Name: "reader", Scopes: []Scope{Read}},
 			{Name: "payer", Scopes: []Scope{Pay}}, {Name: "sponsor", Scopes: []Scope{Sponsor}},
-			{Name: "limited", Scopes: Scopes, MaxAmount: 10 * protocol.Unit, DailyAmount: 50 * protocol.Unit, DailySponsoredGas: 50_000},
+			{Name: "limited", Scopes: Scopes, MaxAmount: new(10 * protocol.Unit), DailyAmount: new(50 * protocol.Unit), DailySponsoredGas: new(uint64(50_000))},
 		},
 	}
 	for i, key := range options.APIKeys {

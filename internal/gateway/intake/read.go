@@ -78,7 +78,9 @@ func (s *Server) account(ctx context.Context, _ *struct{}) (payments.Account, er
 	caller := callerOf(ctx)
 	account := payments.Account{
 		Treasury: s.Treasury, Balances: s.Balances(), Float: s.Float, MaxQueueSeconds: s.MaxQueue.Seconds(), RetentionSeconds: s.Retention.Seconds(),
-		APIKey: payments.APIKey{Name: caller.Name, MaxAmount: caller.MaxAmount, DailyAmount: caller.DailyAmount, DailySponsoredGas: caller.DailySponsoredGas},
+		APIKey: payments.APIKey{
+			Name: caller.Name, MaxAmount: orZero(caller.MaxAmount), DailyAmount: orZero(caller.DailyAmount), DailySponsoredGas: orZero(caller.DailySponsoredGas),
+		},
 	}
 	for _, scope := range caller.Scopes {
 		account.APIKey.Scopes = append(account.APIKey.Scopes, string(scope))

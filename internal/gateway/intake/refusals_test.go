@@ -13,6 +13,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/configfile"
 	"trestle.example/trestle/internal/gateway/store"
 	"trestle.example/trestle/internal/must"
 )
@@ -49,6 +50,7 @@ func TestAMalformedRequestNamesItsFieldAndStoresNothing(t *testing.T) {
 			with(`"reference": "` + strings.Repeat("x", 256) + `"`),
 		},
 		"order":              {with(order[1 : len(order)-1]), signed(func(a *client.Authorization) { a.Numbered.Series = "no such" })},
+		"order.from":         {`{"contract_account": true,` + signed(func(a *client.Authorization) { a.From = f.Treasury })[1:]},
 		"order.tip":          {strings.Replace(order, `"from"`, `"tip": 1, "from"`, 1)},
 		"order.signature":    {strings.Replace(order, `"signature":"0x`, `"signature":"0xzz`, 1)},
 		"order.to":           {signed(func(a *client.Authorization) { a.To = deployment.Ashgrove.Bridge })},
@@ -161,6 +163,15 @@ func TestLaterAStoppedQueueAndAnExpiredOrderRefuseOnlyNewKeys(t *testing.T) {
 			if got != want {
 				t.Errorf("case %d, key %q: got %q, want %q", i, key, got, want)
 			}
+		}
+	}
+}
+
+func TestALimitOfZeroIsNotTakenForNone(t *testing.T) {
+	for limit, isValid := range map[string]bool{"": true, `max_amount = "1"`: true, `max_amount = "0"`: false, `daily_amount = "0"`: false, "daily_sponsored_gas = 0": false} {
+		table := fmt.Appendf(nil, "name = 'app'\nsha256 = %q\nscopes = ['pay']\n%s", HashSecret("app"), limit)
+		if err := configfile.Parse("file", table, new(APIKey)); (err == nil) != isValid {
+			t.Errorf("with %q, the error is %v", limit, err)
 		}
 	}
 }

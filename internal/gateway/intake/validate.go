@@ -100,6 +100,8 @@ func (s *Server) validateOrder(r payments.Request) *refusal {
 		return invalid("order.direction", "it is %q, and the payment's direction is %q", order.Direction, r.Direction)
 	case order.From == common.Address{}:
 		return invalid("order.from", "the sender is required")
+	case order.From == s.Treasury: // SECURITY: it would hold one of the treasury's references without the scope pay, and outside its limits.
+		return invalid("order.from", "it is the treasury, whose payments need a recipient and an amount in place of an order")
 	case order.Amount == 0 || order.Amount > maxAmount:
 		return invalid("order.amount", "an amount above 0 and up to %s is required", maxAmount)
 	case !order.FitsBatch():
@@ -151,7 +153,7 @@ func (s *Server) admit(caller *APIKey, r payments.Request, now time.Time) *refus
 		return invalid("speed", "this gateway keeps no float, so it makes no instant payments")
 	case r.Speed == payments.Instant && r.Amount > s.Float: // It would wait for ever, and so would all behind it.
 		return invalid("amount", "an instant payment may be at most the float, which is %s", s.Float)
-	case caller.MaxAmount != 0 && r.Amount > caller.MaxAmount:
+	case caller.MaxAmount != nil && r.Amount > *caller.MaxAmount:
 		return refuse(payments.LimitExceeded, "amount", "the API key %q may pay at most %s at once", caller.Name, caller.MaxAmount)
 	}
 	return nil

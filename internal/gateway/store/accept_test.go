@@ -108,3 +108,14 @@ func TestADatabaseOfAnotherTreasuryIsRefused(t *testing.T) {
 		f.is(errOf(Open(f.Context(), f.location, protocol.Deployment{}, common.Address{1})), ErrForeign)
 	})
 }
+
+func TestADatabaseOfALaterReleaseIsNeitherOpenedNorWritten(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		f.is(f.write(f.Context(), func(t *session) error {
+			t.state.Schema++
+			return nil
+		}), nil)
+		f.is(f.tryDeposit("1")(), ErrForeign)
+		f.is(errOf(Open(f.Context(), f.location, protocol.Deployment{}, testTreasury)), ErrForeign)
+	})
+}

@@ -127,3 +127,21 @@ func TestAStaleDatabaseConfirmsNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestAPaymentThatComesBackDoesNotMakeItsQueueLookStuck(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		oldest := func() time.Time { return ok(f.Backlog(f.Context())).Routes[Deposits].Oldest }
+		f.deposits(1, 2)
+		f.judge(Verdict{Seq: 1, Until: time.Unix(1, 0)})
+		f.equal(f.queue(Deposits), []int64{1, 2})
+		f.equal(oldest(), f.get("2").Created)
+
+		f.deposits(3, 2*pageSize-2)
+		b := f.seal(Deposits, 1_000)
+		f.is(f.term.Carried(f.Context(), b.Number, b.seqs()), nil)
+		f.equal(oldest(), time.Time{})
+		f.accept(order("of another route"))
+		f.deposits(0, 0)
+		f.equal(oldest(), f.get("0").Created)
+	})
+}

@@ -25,8 +25,12 @@ type event struct {
 }
 
 // Events returns the first events whose numbers are above a number. Accepting, deferring and sealing a payment make none.
+// It returns ErrPruned if some are gone, unless the number is 0.
 func (s *Store) Events(ctx context.Context, after int64, limit int) ([]payments.Event, error) {
 	return reading(ctx, s, func(t *session) ([]payments.Event, error) {
+		if after != 0 && after < t.state.PrunedEvent {
+			return nil, ErrPruned
+		}
 		events, err := t.events(after, limit)
 		if err != nil {
 			return nil, err
@@ -35,6 +39,7 @@ func (s *Store) Events(ctx context.Context, after int64, limit int) ([]payments.
 		if err != nil {
 			return nil, err
 		}
+		t.needsConfirming = len(events) > 0 // Its reader never asks for a lower number again.
 		shown := make([]payments.Event, len(events))
 		var refs map[int64]common.Hash
 		for i, e := range events {
@@ -47,7 +52,6 @@ func (s *Store) Events(ctx context.Context, after int64, limit int) ([]payments.
 			if !isMember || e.Status == payments.Queued {
 				ref = s.claimOf(stored[i]).ref
 			}
-			t.needsConfirming = t.needsConfirming || !stageOf(e.Status).isOnLedger()
 			shown[i] = payments.Event{Number: e.number, Created: timeOf(e.created), Payment: s.present(stored[i], ref, e.Progress)}
 		}
 		return shown, nil

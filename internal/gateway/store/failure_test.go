@@ -161,14 +161,43 @@ func TestACrashOfPostgresLosesNothingThatWasAcknowledged(t *testing.T) {
 	})
 }
 
+// After the first, PostgreSQL closes the connection. After the second, it reports that the commit succeeded.
+const byTerminating, byCancelling = "pg_terminate_backend(pid, 60000)", "pg_cancel_backend(pid)"
+
 // interruptCommit ends a write while it waits for the standby.
-func (f *fixture) interruptCommit(write func() error) {
+func (f *fixture) interruptCommit(how string, write func() error) {
+	f.Helper()
 	failed := make(chan error)
 	go func() { failed <- write() }()
 	f.eventually(func() error {
-		return f.db.Reader.QueryRow("SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity WHERE wait_event = 'SyncRep'").Scan(new(bool))
+		return f.db.Reader.QueryRow("SELECT " + how + " FROM pg_stat_activity WHERE wait_event = 'SyncRep'").Scan(new(bool))
 	})
 	f.equal(<-failed != nil, true)
+}
+
+func (f *fixture) brief() context.Context {
+	ctx, cancel := context.WithTimeout(f.Context(), 300*time.Millisecond)
+	f.Cleanup(cancel)
+	return ctx
+}
+
+// A caller who hears of a failure pays again under a new key, and one who has seen an event asks only for later ones.
+func TestNoRefusalOrEventRestsOnThePrimaryAlone(t *testing.T) {
+	t.Parallel()
+	_, standby, location := databasetest.NewPair(t, "fsync=off")
+	f := replicaOf(t, location).lead(time.Minute)
+	f.deposits(1, 2)
+	b := f.seal(Deposits, 1)
+
+	standby.Crash()
+	f.interruptCommit(byTerminating, func() error { return f.term.Record(t.Context(), b.Number, reaching(payments.Sent, b.Members)) })
+	if events, err := f.Events(f.brief(), 0, 1); err == nil {
+		t.Errorf("it shows %+v", events)
+	}
+	f.interruptCommit(byTerminating, func() error { return errOf(f.term.Seal(t.Context(), nil, []Verdict{{Seq: 2}})) })
+	if _, err := f.Cancel(f.brief(), IDOf("2")); err == nil || errors.Is(err, ErrNotCancellable) {
+		t.Errorf("it answers: %v", err)
+	}
 }
 
 func TestNothingIsAcknowledgedBeforeTheStandbyHasIt(t *testing.T) {
@@ -179,18 +208,13 @@ func TestNothingIsAcknowledgedBeforeTheStandbyHasIt(t *testing.T) {
 
 	// A payment and a cancellation become visible on the primary alone.
 	standby.Crash()
-	f.interruptCommit(f.tryDeposit("2"))
-	f.interruptCommit(func() error { return errOf(f.Cancel(t.Context(), IDOf("1"))) })
+	f.interruptCommit(byCancelling, f.tryDeposit("2"))
+	f.interruptCommit(byTerminating, func() error { return errOf(f.Cancel(t.Context(), IDOf("1"))) })
 	f.equal(f.queue(Deposits), []int64{2})
-	brief := func() context.Context {
-		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
-		t.Cleanup(cancel)
-		return ctx
-	}
-	f.equal(errOf(f.Get(brief(), IDOf("1"))) != nil, true)
-	f.equal(errOf(f.Get(brief(), IDOf("2"))) != nil, true)
-	f.equal(errOf(f.Events(brief(), 0, 1)) != nil, true)
-	f.equal(errOf(f.Accept(brief(), []Submission{deposit("2")})) != nil, true)
+	f.equal(errOf(f.Get(f.brief(), IDOf("1"))) != nil, true)
+	f.equal(errOf(f.Get(f.brief(), IDOf("2"))) != nil, true)
+	f.equal(errOf(f.Events(f.brief(), 0, 1)) != nil, true)
+	f.equal(errOf(f.Accept(f.brief(), []Submission{deposit("2")})) != nil, true)
 
 	standby.Start("fsync=off")
 	f.eventually(f.tryDeposit("2"))

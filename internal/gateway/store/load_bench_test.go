@@ -90,7 +90,7 @@ func playLoad(b *testing.B, rate int, retention time.Duration, locations ...stri
 	var megabytes []int64
 	background.Go(func() {
 		for service.Sleep(leading, 10*time.Second) {
-			ok(0, leader.Prune(b.Context(), time.Now().Add(-retention)))
+			ok(0, leader.Prune(b.Context(), retention))
 			megabytes = append(megabytes, leader.size()/1e6)
 		}
 	})

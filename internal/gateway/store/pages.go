@@ -135,7 +135,11 @@ func (t *session) setSlot(seq int64, s slot) {
 		p = &page{number: seq / pageSize, created: t.state.Newest.Created}
 		t.pages[p.number] = p
 	}
-	t.state.count(p.slots[seq%pageSize], -1)
+	old := p.slots[seq%pageSize]
+	if route := &t.state.Routes[s.route]; s.stage == queued && old.stage > queued {
+		route.Returned = max(route.Returned, seq)
+	}
+	t.state.count(old, -1)
 	t.state.count(s, 1)
 	if p.slots[seq%pageSize], p.isChanged = s, true; s.stage.hasEnded() {
 		p.ended = max(p.ended, t.now)

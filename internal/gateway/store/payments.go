@@ -31,11 +31,8 @@ func (s *Store) Cancel(ctx context.Context, id ID) (described payments.Payment, 
 			return err
 		}
 		var p Payment
-		if p, described, err = t.get(id); err != nil || described.Status == payments.Cancelled {
-			return err
-		}
-		if described.Status != payments.Queued {
-			return fmt.Errorf("%w, and this one's status is %s", ErrNotCancellable, described.Status)
+		if p, described, err = t.get(id); err != nil || described.Status != payments.Queued {
+			return err // A refusal commits too, so that the status which it names is durable.
 		}
 		if made, err := lookalikes(t, p); err != nil || len(made[p.likeness()]) > 0 {
 			return cmp.Or(err, fmt.Errorf("%w, and this one was sent before the database lost data", ErrNotCancellable))
@@ -45,6 +42,9 @@ func (s *Store) Cancel(ctx context.Context, id ID) (described payments.Payment, 
 		t.announce(0, []change{{p.Seq, described.Progress}})
 		return nil
 	})
+	if err == nil && described.Status != payments.Cancelled {
+		err = fmt.Errorf("%w, and this one's status is %s", ErrNotCancellable, described.Status)
+	}
 	return described, err
 }
 

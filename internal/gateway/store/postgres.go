@@ -10,6 +10,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/stdlib"
+
+	"trestle.example/trestle/internal/database"
 )
 
 // PostgreSQL's settings last for one transaction, since a pooler may give the next one another connection. Every query has an
@@ -23,7 +25,7 @@ const (
 
 	// confirm adds an empty record to the log. The transaction's commit then waits until the disk and the synchronous standby
 	// have that record, and with it every commit that is visible now.
-	confirm = configure + `, pg_logical_emit_message(true, 'trestle', ''),
+	confirm = configure + `, pg_logical_emit_message(true, 'trestle', ''), set_config('client_min_messages', 'warning', true),
 		CASE WHEN current_setting('synchronous_commit') <> 'remote_apply' THEN set_config('synchronous_commit', 'on', true) END`
 
 	// evictFrozen ends the session that holds the lock, if it has been waiting for its client. No timeout of the server covers
@@ -43,6 +45,11 @@ type postgresTransaction struct {
 
 // onPostgres runs do again if it has not got the lock. Its first flush has then failed.
 func onPostgres(ctx context.Context, pool *sql.DB, isWrite bool, do func(transaction) error) error {
+	defer func() {
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			database.CloseIdle(pool)
+		}
+	}()
 	pooled, err := pool.Conn(ctx)
 	if err != nil {
 		return err
@@ -128,6 +135,10 @@ func (t *postgresTransaction) commit(onUnlocked func()) error {
 	}
 	onUnlocked()
 	_, err := t.conn.Exec(t.ctx, "COMMIT")
+	// SECURITY: if somebody cancels the wait for the standby, PostgreSQL reports success and only adds a warning.
+	if warning := database.TakeWarning(t.conn.PgConn()); warning != nil && warning.Routine == "SyncRepWaitForLSN" {
+		return warning
+	}
 	return err
 }
 

@@ -11,12 +11,13 @@ const (
 	rowsAtOnce  = 64
 )
 
-// Prune deletes the payments that ended before a time, with their batches and events. It keeps what a webhook has yet to receive.
+// Prune deletes the payments that ended longer ago than a retention, with their batches and events. It goes by the database's clock,
+// which dated them, and keeps what a webhook has yet to receive.
 // A payment stays as long as any of the 128 in its page that has ended. Any replica may call it.
-func (s *Store) Prune(ctx context.Context, before time.Time) error {
+func (s *Store) Prune(ctx context.Context, retention time.Duration) error {
 	for hasMore := true; hasMore; {
 		if err := s.write(ctx, func(t *session) (err error) {
-			hasMore, err = t.prune(before.UnixMicro())
+			hasMore, err = t.prune(t.now - retention.Microseconds())
 			return err
 		}); err != nil {
 			return err
@@ -61,6 +62,7 @@ func (t *session) pruneEvents(before int64) (bool, error) {
 	if err != nil || len(old) == 0 {
 		return false, err
 	}
+	t.state.PrunedEvent = max(t.state.PrunedEvent, old[len(old)-1])
 	t.exec("DELETE FROM gateway_events WHERE last = ANY($1)", old)
 	return true, nil
 }

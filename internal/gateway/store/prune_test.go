@@ -9,7 +9,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-func (f *fixture) pruneAll() { f.is(f.Prune(f.Context(), time.Now().Add(time.Hour)), nil) }
+func (f *fixture) pruneAll() { f.is(f.Prune(f.Context(), -time.Hour), nil) }
 
 // rows counts payments, pages, verdicts, batches, their progress, and events.
 func (f *fixture) rows() []int {
@@ -28,7 +28,7 @@ func TestPruningLeavesOnlyWhatIsRecentOrUnfinished(t *testing.T) {
 		f.record(second, payments.Succeeded, second.Members[1:])
 		f.record(second, payments.Owed, second.Members[:1])
 		before, owed := f.rows(), f.get("1003")
-		f.is(f.Prune(f.Context(), time.Now().Add(-time.Hour)), nil)
+		f.is(f.Prune(f.Context(), time.Hour), nil)
 		f.equal(f.rows(), before)
 
 		f.pruneAll()
@@ -77,7 +77,19 @@ func TestPruningDoesNotWaitForABackup(t *testing.T) {
 		f.is(backup.QueryRow("SELECT version FROM gateway_state").Scan(new(int)), nil)
 		ctx, cancel := context.WithTimeout(f.Context(), transactionTimeout)
 		defer cancel()
-		f.is(f.Prune(ctx, time.Now()), nil)
+		f.is(f.Prune(ctx, 0), nil)
 		f.is(ctx.Err(), nil)
+	})
+}
+
+func TestAReaderIsToldOfEventsThatItHasMissed(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		f.deposits(1, 2)
+		f.judge(Verdict{Seq: 1}, Verdict{Seq: 2})
+		events := ok(f.Events(f.Context(), 0, 10))
+		f.pruneAll()
+		f.is(errOf(f.Events(f.Context(), events[0].Number, 10)), ErrPruned)
+		f.is(errOf(f.Events(f.Context(), events[1].Number, 10)), nil)
+		f.is(errOf(f.Events(f.Context(), 0, 10)), nil)
 	})
 }

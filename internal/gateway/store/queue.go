@@ -29,7 +29,8 @@ type RouteBacklog struct {
 	// Queued and Sending count the payments that have those statuses. The queued ones include the deferred.
 	Queued, Deferred, Sending   int64
 	QueuedAmount, SendingAmount protocol.Amount
-	// Oldest is when the first queued payment that is not deferred was accepted, or zero.
+	// Oldest is when the first payment in the queue was accepted, or zero. It counts only those behind the last that has come back,
+	// from being deferred or from a batch, since that one's age says nothing about the queue.
 	Oldest  time.Time
 	Waiting payments.Reason
 }
@@ -42,21 +43,31 @@ func (s *Store) Backlog(ctx context.Context) (Backlog, error) {
 			backlog.Leader = held.Replica
 		}
 		for _, route := range Routes {
-			sum := t.state.Routes[route]
-			backlog.Routes[route] = RouteBacklog{
-				Queued: sum.Queued, Deferred: sum.Deferred, Sending: sum.Sending,
-				QueuedAmount: sum.QueuedAmount, SendingAmount: sum.SendingAmount, Waiting: sum.Waiting,
-			}
-			first, err := t.head(route, 1, nil)
+			oldest, err := t.oldest(route)
 			if err != nil {
 				return Backlog{}, err
 			}
-			if len(first) > 0 {
-				backlog.Routes[route].Oldest = first[0].Created
+			sum := t.state.Routes[route]
+			backlog.Routes[route] = RouteBacklog{
+				Queued: sum.Queued, Deferred: sum.Deferred, Sending: sum.Sending,
+				QueuedAmount: sum.QueuedAmount, SendingAmount: sum.SendingAmount, Oldest: oldest, Waiting: sum.Waiting,
 			}
 		}
 		return backlog, nil
 	})
+}
+
+func (t *session) oldest(route Route) (none time.Time, _ error) {
+	sum := t.state.Routes[route]
+	seqs, err := t.queuedSeqs(route, sum.Returned, min(1, int(sum.Queued-sum.Deferred)))
+	if err != nil {
+		return none, err
+	}
+	first, err := t.payments(seqs)
+	if len(first) == 0 {
+		return none, err
+	}
+	return first[0].Created, nil
 }
 
 // Queued returns the first payments of a route's queue, in order, without those that are deferred.
@@ -92,7 +103,7 @@ func (term *Term) readQueue(ctx context.Context, route Route, limit int) (head [
 
 // head returns the first payments of a queue. It reads only those that are not among the known, which are in order.
 func (t *session) head(route Route, limit int, known []Payment) ([]Payment, error) {
-	seqs, err := t.queuedSeqs(route, min(limit, int(t.state.Routes[route].Queued-t.state.Routes[route].Deferred)))
+	seqs, err := t.queuedSeqs(route, 0, min(limit, int(t.state.Routes[route].Queued-t.state.Routes[route].Deferred)))
 	if err != nil {
 		return nil, err
 	}
@@ -115,15 +126,16 @@ func (t *session) head(route Route, limit int, known []Payment) ([]Payment, erro
 	return head, nil
 }
 
-func (t *session) queuedSeqs(route Route, count int) (seqs []int64, _ error) {
-	for from, atOnce := int64(0), 2*count/pageSize+2; len(seqs) < count; atOnce *= 2 {
+// queuedSeqs returns the first of a queue's Seqs that are above one.
+func (t *session) queuedSeqs(route Route, after int64, count int) (seqs []int64, _ error) {
+	for from, atOnce := after/pageSize, 2*count/pageSize+2; len(seqs) < count; atOnce *= 2 {
 		pages, err := t.selectPages("queues <> 0 AND queues & $1 <> 0 AND number >= $2 ORDER BY number LIMIT $3", 1<<route, from, atOnce)
 		if err != nil || len(pages) == 0 {
-			return nil, cmp.Or(err, errCorrupt)
+			return seqs, err
 		}
 		for _, p := range pages {
 			for seq, s := range p.all() {
-				if s.stage == queued && s.route == route && len(seqs) < count {
+				if s.stage == queued && s.route == route && seq > after && len(seqs) < count {
 					seqs = append(seqs, seq)
 				}
 			}

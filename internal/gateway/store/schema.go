@@ -6,6 +6,8 @@ import (
 	"strings"
 )
 
+// schemaVersion covers the tables, formats.go and the fields of state, of which a replica drops any that it does not know.
+// A release that changes one raises it, and migrates older databases in create.
 const schemaVersion = 1
 
 // A payment's row is written once and deleted once. What changes is packed, by page and by batch. Times are Unix microseconds.
@@ -75,7 +77,7 @@ func (s *Store) create(ctx context.Context) error {
 		if err := t.flush(); err != nil {
 			return err
 		}
-		body, _ := json.Marshal(state{Identity: s.identity}) // A state always encodes.
+		body, _ := json.Marshal(state{Schema: schemaVersion, Identity: s.identity}) // A state always encodes.
 		t.exec("INSERT INTO gateway_state VALUES (0, $1)", body)
 		return nil
 	})

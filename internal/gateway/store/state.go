@@ -14,6 +14,8 @@ import (
 
 // state is the one row that every transaction reads, and every write replaces. It is stored as JSON.
 type state struct {
+	// Schema is the schemaVersion that wrote the database. Every later version keeps this field, and the table that holds it.
+	Schema   int
 	Identity string
 	Stale    string `json:",omitempty"` // why the database needs a recovery
 
@@ -22,6 +24,7 @@ type state struct {
 
 	Newest               mark
 	LastBatch, LastEvent int64
+	PrunedEvent          int64 `json:",omitzero"` // the last that has been deleted
 	ChainEnds            [2][]byte
 	Routes               [len(Routes)]tally
 	Refills              protocol.Amount `json:",omitzero"`
@@ -41,6 +44,7 @@ type tally struct {
 	Queued, Deferred, Sending   int64           `json:",omitzero"`
 	QueuedAmount, SendingAmount protocol.Amount `json:",omitzero"`
 	Waiting                     payments.Reason `json:",omitzero"`
+	Returned                    int64           `json:",omitzero"` // the highest Seq that has left the queue and come back
 }
 
 // loadState also reads the time, from the one clock that all replicas share.
@@ -55,11 +59,14 @@ func (t *session) loadState() error {
 		return err
 	}
 	t.now = cmp.Or(t.now, time.Now().UnixMicro())
-	if err := json.Unmarshal(body, &t.state); err != nil {
-		return err
-	}
-	if t.state.Identity != t.store.identity {
-		return ErrForeign
+	// Unmarshal goes on after a field of the wrong type. Every transaction checks, since another replica may migrate at any time.
+	switch err := json.Unmarshal(body, &t.state); {
+	case t.state.Schema != schemaVersion && json.Valid(body):
+		return fmt.Errorf("%w: it has schema %d, and this release reads schema %d", ErrForeign, t.state.Schema, schemaVersion)
+	case err != nil:
+		return fmt.Errorf("%w: %w", errCorrupt, err)
+	case t.state.Identity != t.store.identity:
+		return fmt.Errorf("%w: it is for %s, but the key and the deployment file are for %s", ErrForeign, t.state.Identity, t.store.identity)
 	}
 	return nil
 }

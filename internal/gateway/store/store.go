@@ -18,7 +18,7 @@ const readConnections, writeConnections = 8, 12
 
 // The errors that callers act on. After any other error from a write, the write may or may not have been committed.
 var (
-	ErrForeign        = errors.New("the database belongs to another bridge, treasury or version; check the deployment file and the key")
+	ErrForeign        = errors.New("this gateway cannot use the database")
 	ErrStale          = errors.New("the database has lost data; run `trestle gateway recover`")
 	ErrNotFound       = errors.New("the gateway has no such payment")
 	ErrConflict       = errors.New("the idempotency key was used for a different request")
@@ -26,6 +26,7 @@ var (
 	ErrLimit          = errors.New("over the API key's limit")
 	ErrNotCancellable = errors.New("only a queued payment can be cancelled")
 	ErrCursor         = errors.New("the cursor is not one that a list returned")
+	ErrPruned         = errors.New("events after that number are past the gateway's retention; start again from 0")
 	ErrNotLeader      = errors.New("this replica does not hold the lease")
 	ErrChanged        = errors.New("the queue or the chain of batches has changed")
 )
@@ -56,7 +57,7 @@ func Open(ctx context.Context, location string, deployment protocol.Deployment, 
 	s := &Store{
 		db: db, treasury: treasury, writing: make(chan struct{}, 1), arrivals: make(chan *arrival),
 		// A move of the bridge keeps the tokens, so it keeps the database too.
-		identity: fmt.Sprintf("version %d for %v, %v on %d, %v on %d", schemaVersion, treasury,
+		identity: fmt.Sprintf("the treasury %v, with the tokens %v on chain %d and %v on chain %d", treasury,
 			deployment.Ashgrove.Token, deployment.Ashgrove.ChainID, deployment.Brindle.Token, deployment.Brindle.ChainID),
 	}
 	if err := s.create(ctx); err != nil {

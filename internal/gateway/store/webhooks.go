@@ -30,7 +30,7 @@ func (s *Store) LeaseFeed(ctx context.Context, name, replica string, life time.D
 	if err := feed.take(ctx, s, "webhook "+name, replica, life); err != nil {
 		return nil, 0, err
 	}
-	position, err = reading(ctx, s, func(t *session) (int64, error) { return t.state.Webhooks[name], nil })
+	position, err = reading(ctx, s, func(t *session) (int64, error) { return max(t.state.Webhooks[name], t.state.PrunedEvent), nil })
 	return feed, position, err
 }
 

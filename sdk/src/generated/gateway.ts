@@ -214,7 +214,7 @@ export interface components {
         };
         Error: {
             /** @enum {string} */
-            code: "invalid_request" | "invalid_signature" | "order_expired" | "unauthorized" | "forbidden" | "limit_exceeded" | "not_found" | "idempotency_conflict" | "reference_in_use" | "not_cancellable" | "too_large" | "queue_full" | "unavailable" | "needs_recovery";
+            code: "invalid_request" | "invalid_signature" | "order_expired" | "unauthorized" | "forbidden" | "limit_exceeded" | "not_found" | "idempotency_conflict" | "reference_in_use" | "not_cancellable" | "events_pruned" | "too_large" | "queue_full" | "unavailable" | "needs_recovery";
             field?: string;
             message: string;
             /** Format: int64 */

@@ -1,0 +1,74 @@
+package database
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"errors"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/stdlib"
+)
+
+// connector tries first the host that worked last. In the URL's order, every new connection would wait for a host that is dead.
+type connector struct {
+	url       string
+	preferred atomic.Int64
+}
+
+func (*connector) Driver() driver.Driver { return stdlib.GetDefaultDriver() }
+
+func (c *connector) Connect(ctx context.Context) (_ driver.Conn, failures error) {
+	config, err := pgx.ParseConfig(c.url) // This reads certificates and password files, which may have been replaced.
+	if err != nil {
+		return nil, err
+	}
+	config.OnNotice = keepWarning
+	hosts := hostsOf(config)
+	for first, turn := c.preferred.Load(), int64(0); turn < int64(len(hosts)); turn++ {
+		ways := hosts[(first+turn)%int64(len(hosts))]
+		config.Host, config.Port, config.TLSConfig, config.Fallbacks = ways[0].Host, ways[0].Port, ways[0].TLSConfig, ways[1:]
+		conn, err := stdlib.GetConnector(*config).Connect(ctx)
+		if err == nil {
+			c.preferred.Store(first + turn)
+			return conn, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return nil, failures
+}
+
+// hostsOf returns the ways to reach each host, such as with and without TLS.
+func hostsOf(config *pgx.ConnConfig) [][]*pgconn.FallbackConfig {
+	hosts := [][]*pgconn.FallbackConfig{{{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}}}
+	for _, way := range config.Fallbacks {
+		if last := hosts[len(hosts)-1][0]; way.Host != last.Host || way.Port != last.Port {
+			hosts = append(hosts, nil)
+		}
+		hosts[len(hosts)-1] = append(hosts[len(hosts)-1], way)
+	}
+	return hosts
+}
+
+const warningKey = "warning"
+
+func keepWarning(conn *pgconn.PgConn, notice *pgconn.Notice) {
+	if notice.SeverityUnlocalized == "WARNING" {
+		conn.CustomData()[warningKey] = (*pgconn.PgError)(notice)
+	}
+}
+
+// TakeWarning returns the last warning that PostgreSQL has sent on a connection since the previous call, or nil.
+func TakeWarning(conn *pgconn.PgConn) *pgconn.PgError {
+	warning, _ := conn.CustomData()[warningKey].(*pgconn.PgError)
+	delete(conn.CustomData(), warningKey)
+	return warning
+}
+
+// CloseIdle closes a pool's idle connections. Call it after a timeout: if their host has gone silent, each would cost another.
+func CloseIdle(pool *sql.DB) {
+	pool.SetMaxIdleConns(0)
+	pool.SetMaxIdleConns(pool.Stats().MaxOpenConnections)
+}
