@@ -51,7 +51,8 @@ func (ch *Chain) End() LinkHash {
 	return ch.end
 }
 
-// Add queues a batch for Run, and keeps its slice. If the ledger would reject some of its orders by the time it is sent, it goes without them.
+// Add queues a batch for Run, and keeps its slice. If the ledger would reject some of its orders by the time it is sent, it goes without them,
+// and without any that no longer fit.
 // Once its link is in a final block, Run calls settled with the indexes of the orders that it did not pay, and never will.
 func (ch *Chain) Add(batch LinkedBatch, settled func(unpaid []int)) error {
 	switch {

@@ -55,6 +55,17 @@ func FitLinked(orders []LinkedOrder, instant bool) int {
 	return len(orders)
 }
 
+// fitting returns the first orders of a batch, as many as surely fit a transaction. That is all of those that FitLinked allowed,
+// unless orders that are left out, or new limits of the lanes, have split them into many groups.
+func fitting(limits protocol.LaneLimits, orders []LinkedOrder) []LinkedOrder {
+	for ; ; orders = orders[:len(orders)/2] {
+		groups, _ := taggedGroupsOf(limits, orders)
+		if gas, _ := gasOf(groups); gas <= maxBatchGas*3/4 {
+			return orders
+		}
+	}
+}
+
 func (o LinkedOrder) isText() bool { return ownRef{ref: o.Ref}.isText() }
 
 // openBatch is a batch that has been added, and is not settled.
@@ -142,14 +153,15 @@ func (ch *Chain) estimated(ctx context.Context, at *view, b LinkedBatch) (step, 
 		return step{}, err
 	}
 	state, _ := at.state(ctx) // lastLink has read it.
+	limits := state.Limits()
+	if b.Instant { // A group may mix lanes.
+		limits = protocol.LaneLimits{protocol.MaxAmount, protocol.MaxAmount, protocol.MaxAmount}
+	}
+	b.Orders = fitting(limits, b.Orders)
 	orders, texts := ch.unpack(b.Orders)
 	found, err := at.lookUpTexts(ctx, texts)
 	if err != nil {
 		return step{}, err
-	}
-	limits := state.Limits()
-	if b.Instant { // A group may mix lanes.
-		limits = protocol.LaneLimits{protocol.MaxAmount, protocol.MaxAmount, protocol.MaxAmount}
 	}
 	batch := bindings.Batch{Link: bindings.Link{Id: b.Link.ID}}
 	batch.Groups, batch.Link.Tags = taggedGroupsOf(limits, b.Orders)

@@ -374,3 +374,22 @@ func TestCheckJudgesEachOrderByItself(t *testing.T) {
 		}
 	})
 }
+
+// Each gap in the numbers starts a group, and 500 groups take more gas than a transaction may have.
+func TestABatchWithManyBadOrdersStillFitsATransaction(t *testing.T) {
+	goChained(t, protocol.Ashgrove, func(c *chained) {
+		batch := LinkedBatch{Link: NewLink(LinkHash{})}
+		for i, o := range numbered(protocol.Deposits, "gaps", 0, maxLinked) {
+			batch.Orders = append(batch.Orders, LinkedOrder{To: []common.Address{o.To, {}}[i%2], Amount: dollar, Ref: o.Ref()})
+		}
+		c.batches = append(c.batches, batch)
+		chain, _ := c.start()
+		c.add(chain, 1, 1, false)
+		c.blocks(6)
+		c.expectAllRan(chain, 2)
+		if gas := c.node.mined[0].Gas(); gas > maxBatchGas {
+			c.t.Errorf("it asks for %d gas", gas)
+		}
+		c.expectQueued(protocol.Deposits, protocol.Amount(1+maxLinked-len(c.unpaid[0]))*dollar)
+	})
+}
