@@ -26,6 +26,8 @@ The lost database may also have signed batches that are still in a mempool, or i
 
 With the matching taken out, the tests in `internal/gateway/recovery` fail with recipients paid twice.
 
+A [review](treasury-review.md) found more.
+
 ## Speed
 
 One run on a busy machine, with PostgreSQL and one local node: 60,000 deposits were sent at 1,500 a second, and the database was then emptied. Once its link was final, the command found all of them in under a second, and its memory peaked at 156 MB.

@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/configfile"
+	"trestle.example/trestle/internal/fsutil"
 	"trestle.example/trestle/internal/gateway"
 	"trestle.example/trestle/internal/gateway/recovery"
 	"trestle.example/trestle/internal/gateway/store"
@@ -20,7 +23,8 @@ import (
 const unfinishedFor = 24 * time.Hour
 
 func recoverCommand() *cobra.Command {
-	var path string
+	var path, cancelPath string
+	var options recovery.Config
 	var lookBack time.Duration
 	command := &cobra.Command{
 		Use:   "recover",
@@ -37,16 +41,37 @@ func recoverCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return recoverGateway(command, config, cmp.Or(lookBack, config.Retention.Duration+unfinishedFor))
+			if cancelPath != "" {
+				if options.Cancel, err = readIdempotencyKeys(cancelPath); err != nil {
+					return err
+				}
+			}
+			options.Since = time.Now().Add(-cmp.Or(lookBack, config.Retention.Duration+unfinishedFor))
+			return recoverGateway(command, config, options)
 		},
 	}
 	command.Flags().StringVar(&path, "config", "gateway.toml", "the TOML configuration `file`")
 	command.Flags().DurationVar(&lookBack, "look-back", 0,
 		"for an empty database, how far back to read, such as 72h; an older request is paid again if it is repeated (default: the retention and a day)")
+	command.Flags().StringVar(&cancelPath, "cancel", "", "cancel the queued payments whose idempotency keys are in this `file`, one on each line")
+	command.Flags().BoolVar(&options.PayQueued, "pay-queued", false, "pay the other queued payments, instead of listing them and stopping")
 	return command
 }
 
-func recoverGateway(command *cobra.Command, config gateway.Config, lookBack time.Duration) error {
+func readIdempotencyKeys(path string) (found []string, _ error) {
+	text, err := fsutil.ReadText(path)
+	for i, line := range strings.Split(string(text), "\n") {
+		if key := strings.TrimSpace(line); key != "" {
+			if err := payments.CheckKey(key); err != nil {
+				return nil, fmt.Errorf("%s, line %d: %w", path, i+1, err)
+			}
+			found = append(found, key)
+		}
+	}
+	return found, err
+}
+
+func recoverGateway(command *cobra.Command, config gateway.Config, options recovery.Config) error {
 	deployment, err := configfile.LoadDeployment(config.Deployment)
 	if err != nil {
 		return err
@@ -67,5 +92,6 @@ func recoverGateway(command *cobra.Command, config gateway.Config, lookBack time
 		return err
 	}
 	defer db.Close()
-	return recovery.Run(command.Context(), recovery.Config{Client: ledgers, Key: key, Store: db, Since: time.Now().Add(-lookBack), Out: command.OutOrStdout()})
+	options.Client, options.Key, options.Store, options.Out = ledgers, key, db, command.OutOrStdout()
+	return recovery.Run(command.Context(), options)
 }

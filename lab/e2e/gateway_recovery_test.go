@@ -113,7 +113,7 @@ func (p *payroll) lose(replace func() (release func() error, err error)) {
 		return nil
 	})
 
-	recovering := p.trestle("gateway", "recover", "--config", p.net.ConfigFile(other))
+	recovering := p.trestle("gateway", "recover", "--pay-queued", "--config", p.net.ConfigFile(other))
 	for _, side := range protocol.Sides {
 		p.halt(side, false)
 	}

@@ -16,6 +16,7 @@ import (
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/gateway/dispatch"
+	"trestle.example/trestle/internal/gateway/sponsor"
 	"trestle.example/trestle/internal/gateway/store"
 	"trestle.example/trestle/internal/gateway/treasury"
 	"trestle.example/trestle/internal/must"
@@ -36,15 +37,37 @@ type Payer struct {
 	t *testing.T
 }
 
+// OpenStore opens the database in a folder.
+func (l *Ledgers) OpenStore(t *testing.T, folder string) *store.Store {
+	db := must.Get(store.Open(t.Context(), filepath.Join(folder, "gateway.db"), l.Deployment, Treasury.Address()))
+	t.Cleanup(db.Close)
+	return db
+}
+
 // StartPayer starts a replica on the database in a folder.
 func (l *Ledgers) StartPayer(t *testing.T, folder string, float protocol.Amount) *Payer {
-	p := &Payer{t: t, Store: must.Get(store.Open(t.Context(), filepath.Join(folder, "gateway.db"), l.Deployment, Treasury.Address()))}
+	return l.start(t, folder, float, nil)
+}
+
+// StartSponsor is StartPayer for a replica that also carries customers' orders, with the same key. Its screen may be nil.
+func (l *Ledgers) StartSponsor(t *testing.T, folder string, screen dispatch.Screener) *Payer {
+	return l.start(t, folder, protocol.Unit, screen, protocol.Directions[:]...)
+}
+
+func (l *Ledgers) start(t *testing.T, folder string, float protocol.Amount, screen dispatch.Screener, sponsored ...protocol.Direction) *Payer {
+	p := &Payer{t: t, Store: l.OpenStore(t, folder)}
 	p.Client, p.Link = l.Connect()
 	log := slog.New(slog.NewTextHandler(t.Output(), nil)).With("replica", filepath.Base(folder))
 	account := treasury.New(treasury.Config{Client: p.Client, Key: Treasury, Store: p.Store, Float: float, Log: log})
 	d := dispatch.New(dispatch.Options{
-		Store: p.Store, Client: p.Client, Replica: folder, Log: log,
-		Carriers: func(ctx context.Context, _ *store.Term) ([]dispatch.Carrier, error) { return account.Carriers(ctx) },
+		Store: p.Store, Client: p.Client, Replica: folder, Screen: screen, Log: log,
+		Carriers: func(ctx context.Context, _ *store.Term) ([]dispatch.Carrier, error) {
+			carriers, err := account.Carriers(ctx)
+			for _, direction := range sponsored {
+				carriers = append(carriers, sponsor.New(p.Client, p.Store, Treasury, direction, log))
+			}
+			return carriers, err
+		},
 	})
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup

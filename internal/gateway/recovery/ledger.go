@@ -108,6 +108,9 @@ func (l *ledger) readBack(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if horizon.IsZero() && !l.Since.IsZero() && l.at.Next != (client.ChainEnd{}) {
+		l.say("%s: reading back to the database's last batch or recovery, whatever the look-back.", l.name)
+	}
 	reported := time.Now()
 	for links, err := range l.Client.LinksBack(ctx, l.side, l.Key.Address(), l.at.Next) {
 		if err == nil {

@@ -25,6 +25,10 @@ type Config struct {
 	// Since is how far back to read a ledger on which the database has never sent anything. Otherwise it reads back to the last
 	// batch that the database has.
 	Since time.Time
+	// Cancel has the idempotency keys of payments that were cancelled, or failed, in the data that was lost.
+	Cancel []string
+	// PayQueued says that all other queued payments are to be paid. Without it, Run lists any and returns ErrUnreviewed.
+	PayQueued bool
 	// Out gets a line for each step.
 	Out io.Writer
 }
@@ -53,6 +57,9 @@ func Run(ctx context.Context, config Config) error {
 	err := group.Wait()
 	if err == nil {
 		err = errors.Join(ledgers[0].checkCut(ctx), ledgers[1].checkCut(ctx))
+	}
+	if err == nil {
+		err = config.review(ctx, say)
 	}
 	if err == nil {
 		err = config.Store.EndRecovery(ctx, [...]store.Recovery{ledgers[0].at, ledgers[1].at})

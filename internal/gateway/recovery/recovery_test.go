@@ -35,7 +35,9 @@ type world struct {
 
 func inWorld(t *testing.T, test func(world)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { test(world{t, gatewaytest.Run(t, gatewaytest.Treasury.Address())}) })
+	synctest.Test(t, func(t *testing.T) {
+		test(world{t, gatewaytest.Run(t, gatewaytest.Treasury.Address(), customer.Address())})
+	})
 }
 
 func (w world) start(folder string) *gatewaytest.Payer { return w.StartPayer(w.T, folder, dollar) }
@@ -62,13 +64,18 @@ func (w world) intoMempool(p *gatewaytest.Payer, some []store.Submission) {
 	time.Sleep(time.Second)
 }
 
-func (w world) recover(p *gatewaytest.Payer, since time.Time) (string, error) {
+func (w world) recover(db *store.Store, since time.Time) (string, error) {
+	return w.recoverWith(db, recovery.Config{Since: since, PayQueued: true})
+}
+
+func (w world) recoverWith(db *store.Store, config recovery.Config) (string, error) {
 	var said strings.Builder
 	ctx, cancel := context.WithTimeout(w.Context(), 3*time.Minute)
 	defer cancel()
 	c, _ := w.Connect()
 	defer c.Close()
-	err := recovery.Run(ctx, recovery.Config{Client: c, Key: gatewaytest.Treasury, Store: p.Store, Since: since, Out: io.MultiWriter(&said, w.Output())})
+	config.Client, config.Key, config.Store, config.Out = c, gatewaytest.Treasury, db, io.MultiWriter(&said, w.Output())
+	err := recovery.Run(ctx, config)
 	return said.String(), err
 }
 
@@ -80,6 +87,21 @@ func (w world) expectStale(p *gatewaytest.Payer) {
 	}
 }
 
+// backUpQueued returns the folders of a new database in which some payments are queued, and of a copy.
+func (w world) backUpQueued(queued ...[]store.Submission) (live, backup string) {
+	live = w.TempDir()
+	db := w.OpenStore(w.T, live)
+	must.Get(db.Accept(w.Context(), slices.Concat(queued...)))
+	db.Close()
+	return live, w.copyOf(live)
+}
+
+func (w world) copyOf(folder string) string {
+	backup := w.TempDir()
+	must.NoError(w, os.CopyFS(backup, os.DirFS(folder)))
+	return backup
+}
+
 func pay(p *gatewaytest.Payer, groups ...[]store.Submission) {
 	p.Accept(slices.Concat(groups...)...)
 	p.Await(payments.Succeeded, "", slices.Concat(groups...)...)
@@ -87,7 +109,7 @@ func pay(p *gatewaytest.Payer, groups ...[]store.Submission) {
 
 func TestAnOldCopyPaysNothingTwice(t *testing.T) {
 	inWorld(t, func(w world) {
-		live, backup := w.TempDir(), w.TempDir()
+		live := w.TempDir()
 		ended, sealed, queued, lost, pending := alike("ended"), alike("sealed"), alike("queued"), alike("lost"), alike("pending")
 		queued[0].Request.LedgerReference = "invoice 1"
 		p := w.start(live)
@@ -96,7 +118,7 @@ func TestAnOldCopyPaysNothingTwice(t *testing.T) {
 		p.Cut(time.Hour)
 		p.Accept(queued...)
 		p.Kill()
-		must.NoError(w, os.CopyFS(backup, os.DirFS(live)))
+		backup := w.copyOf(live)
 
 		w.halt(false)
 		p = w.start(live)
@@ -108,7 +130,7 @@ func TestAnOldCopyPaysNothingTwice(t *testing.T) {
 		w.expectStale(p)
 		p.Cut(time.Minute)
 		time.AfterFunc(3*time.Second, func() { w.halt(false) })
-		must.Get(w.recover(p, time.Now()))
+		must.Get(w.recover(p.Store, time.Now()))
 		if _, err := p.Store.Cancel(w.Context(), store.IDOf(queued[0].Key)); !errors.Is(err, store.ErrNotCancellable) {
 			w.Errorf("cancelling a payment that was made gives %v", err)
 		}
@@ -121,11 +143,11 @@ func TestAnOldCopyPaysNothingTwice(t *testing.T) {
 // The ledgers show nothing that the copy lacks, so it seals the retries itself. Its batches and the lost ones name the same link.
 func TestACopyThatLacksOnlyWhatIsInAMempoolPaysNothingTwice(t *testing.T) {
 	inWorld(t, func(w world) {
-		live, backup := w.TempDir(), w.TempDir()
+		live := w.TempDir()
 		p := w.start(live)
 		pay(p, alike("ended"))
 		p.Kill()
-		must.NoError(w, os.CopyFS(backup, os.DirFS(live)))
+		backup := w.copyOf(live)
 		p = w.start(live)
 		w.intoMempool(p, alike("pending"))
 		p.Kill()
@@ -134,7 +156,7 @@ func TestACopyThatLacksOnlyWhatIsInAMempoolPaysNothingTwice(t *testing.T) {
 		w.intoMempool(p, append(alike("pending"), alike("new")...))
 		w.halt(false)
 		w.expectStale(p)
-		must.Get(w.recover(p, time.Time{}))
+		must.Get(w.recover(p.Store, time.Time{}))
 		pay(p, alike("pending"), alike("new"))
 		p.ExpectHolds(shop, 6*dollar, 12*dollar)
 	})
@@ -149,7 +171,7 @@ func TestAFrozenGatewayThatStillHasItsDatabaseIsShutOut(t *testing.T) {
 
 		p := w.start(w.TempDir())
 		w.expectStale(p)
-		must.Get(w.recover(p, time.Time{}))
+		must.Get(w.recover(p.Store, time.Time{}))
 		pay(p, alike("ended"), alike("unsent"))
 		time.Sleep(time.Minute)
 		w.expectStale(frozen)
@@ -175,17 +197,17 @@ func TestARecoveryStopsAtAMissingLogAndKeepsItsProgress(t *testing.T) {
 
 		p = w.start(w.TempDir())
 		hide(func(block uint64) bool { return block == hidden })
-		if _, err := w.recover(p, since); err == nil {
+		if _, err := w.recover(p.Store, since); err == nil {
 			w.Fatal("it finished without a batch's payments")
 		}
 		w.expectStale(p)
 		hide(func(block uint64) bool { return block > hidden }) // It must not need these again.
-		if said := must.Get(w.recover(p, since)); !strings.Contains(said, "Ashgrove: carrying on") {
+		if said := must.Get(w.recover(p.Store, since)); !strings.Contains(said, "Ashgrove: carrying on") {
 			w.Errorf("it began again:\n%s", said)
 		}
 		hide(func(uint64) bool { return false })
 		pay(p, alike("first"))
-		if said := must.Get(w.recover(p, since)); strings.Count(said, "found 0 payments") != 2 {
+		if said := must.Get(w.recover(p.Store, since)); strings.Count(said, "found 0 payments") != 2 {
 			w.Errorf("a whole database lacks something:\n%s", said)
 		}
 		pay(p, alike("second"))
@@ -195,24 +217,19 @@ func TestARecoveryStopsAtAMissingLogAndKeepsItsProgress(t *testing.T) {
 
 func TestTheHorizonHoldsOnlyForADatabaseWithNothingOlder(t *testing.T) {
 	inWorld(t, func(w world) {
-		live, backup := w.TempDir(), w.TempDir()
+		live, backup := w.backUpQueued(alike("queued"))
 		p := w.start(live)
-		p.Cut(time.Hour)
-		p.Accept(alike("queued")...)
-		p.Kill()
-		must.NoError(w, os.CopyFS(backup, os.DirFS(live)))
-		p = w.start(live)
 		pay(p, alike("queued"))
 		p.Kill()
 
 		since := time.Now().Add(time.Hour)
 		p = w.start(w.TempDir())
-		if said := must.Get(w.recover(p, since)); strings.Count(said, "left unread") != 2 {
+		if said := must.Get(w.recover(p.Store, since)); strings.Count(said, "left unread") != 2 {
 			w.Errorf("it went past its horizon:\n%s", said)
 		}
 		p.Kill()
 		p = w.start(backup)
-		must.Get(w.recover(p, since))
+		must.Get(w.recover(p.Store, since))
 		pay(p, alike("queued"))
 		p.ExpectHolds(shop, 2*dollar, 4*dollar)
 	})

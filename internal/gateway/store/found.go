@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/protocol"
 )
 
@@ -55,14 +56,10 @@ func (p Payment) likeness() Likeness {
 func (l Likeness) short() int64 { return shortOfText(string(encode(likenessFormat, &l))) }
 
 // addFound passes over what it has already.
-func (t *session) addFound(found []Found) error {
-	if len(found) > 0 {
-		t.state.FoundAt = t.now
-	}
+func (t *session) addFound(found []Found) {
 	t.insert("gateway_found", mapped(found, func(f Found) row {
 		return row{[]int64{f.short(), shortOfText(string(f.Ref[:]))}, encode(foundFormat, &f)}
 	}), "ON CONFLICT DO NOTHING")
-	return nil
 }
 
 // lookalikes returns the found payments that are like any of some payments. It makes no query if there are none at all.
@@ -81,6 +78,23 @@ func lookalikes[P interface{ likeness() Likeness }](t *session, of ...P) (found 
 		}, "SELECT body FROM gateway_found WHERE likeness = ANY($1)", mapped(of, func(p P) int64 { return p.likeness().short() }))
 	}
 	return found, err
+}
+
+// AreFound returns the keys of those of some payments that a recovery has found to be made.
+func (s *Store) AreFound(ctx context.Context, shown []payments.Payment) (map[string]bool, error) {
+	ids := mapped(shown, func(p payments.Payment) int64 { id := IDOf(p.IdempotencyKey); return short(id[:]) })
+	return reading(ctx, s, func(t *session) (map[string]bool, error) {
+		stored, err := t.selectPayments("id = ANY($1)", ids)
+		if err != nil {
+			return nil, err
+		}
+		made, err := lookalikes(t, stored...)
+		isFound := map[string]bool{}
+		for _, p := range stored {
+			isFound[p.Key] = len(made[p.likeness()]) > 0
+		}
+		return isFound, err
+	})
 }
 
 // Adopt seals those of some queued payments that a recovery has found to be made already, and returns the rest.
@@ -106,7 +120,8 @@ func (term *Term) Adopt(ctx context.Context, queued []Payment) (sealed []Batch, 
 				return err
 			}
 		}
-		return t.replaceFound(found)
+		t.replaceFound(found)
+		return nil
 	})
 	return sealed, rest, err
 }
@@ -131,20 +146,25 @@ func (s *Store) match(queued []Payment, found map[Likeness][]Found) (batches []B
 	return batches, rest
 }
 
-func (t *session) replaceFound(left map[Likeness][]Found) error {
+func (t *session) replaceFound(left map[Likeness][]Found) {
 	var keys []int64
 	var kept []Found
 	for likeness, alike := range left {
 		keys, kept = append(keys, likeness.short()), append(kept, alike...)
 	}
 	t.exec("DELETE FROM gateway_found WHERE likeness = ANY($1)", keys)
-	return t.addFound(kept)
+	t.addFound(kept)
 }
 
 // pruneFound keeps what a recovery found for as long as a payment that ended at that time.
+//
+// SECURITY: a request that came within that time may still be queued, behind a pause or an outage, and has yet to pass Adopt.
 func (t *session) pruneFound(before int64) (bool, error) {
 	if t.state.FoundAt == 0 || t.state.FoundAt >= before || t.state.Stale != "" {
 		return false, nil
+	}
+	if isWaiting, err := t.hasQueuedFrom(t.state.FoundAt + t.now - before); err != nil || isWaiting {
+		return false, err
 	}
 	keys, err := column[int64](t, "SELECT likeness FROM gateway_found ORDER BY likeness LIMIT $1", foundAtOnce)
 	if err != nil {
@@ -156,4 +176,12 @@ func (t *session) pruneFound(before int64) (bool, error) {
 	}
 	t.exec("DELETE FROM gateway_found WHERE likeness = ANY($1)", keys)
 	return true, nil
+}
+
+// hasQueuedFrom reports whether a page that was begun by some time has a queued or deferred payment.
+func (t *session) hasQueuedFrom(latest int64) (bool, error) {
+	// "+ 0" keeps the planner to the small indexes.
+	pages, err := column[int64](t, `SELECT number FROM gateway_pages WHERE queues <> 0 AND created + 0 <= $1 UNION ALL
+		SELECT number FROM gateway_verdicts JOIN gateway_pages ON number = seq / $2 WHERE due <> 0 AND created + 0 <= $1 LIMIT 1`, latest, pageSize)
+	return len(pages) > 0, err
 }

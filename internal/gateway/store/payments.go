@@ -25,9 +25,13 @@ func (s *Store) Get(ctx context.Context, id ID) (payments.Payment, error) {
 }
 
 // Cancel ends a queued payment, and may be repeated. Any other payment is returned with ErrNotCancellable.
-func (s *Store) Cancel(ctx context.Context, id ID) (described payments.Payment, err error) {
+func (s *Store) Cancel(ctx context.Context, id ID) (payments.Payment, error) {
+	return s.cancel(ctx, id, (*state).checkFresh)
+}
+
+func (s *Store) cancel(ctx context.Context, id ID, check func(*state) error) (described payments.Payment, err error) {
 	err = s.write(ctx, func(t *session) (err error) {
-		if err := t.state.checkFresh(); err != nil {
+		if err := check(&t.state); err != nil {
 			return err
 		}
 		var p Payment

@@ -86,7 +86,7 @@ func (t *session) prunePayments(before int64) (bool, error) {
 			}
 			t.setSlot(seq, slot{})
 		}
-		p.ended = 0
+		p.ended, p.isChanged = 0, true // A recovery may have reopened all of its payments that had ended.
 	}
 	for number, count := range members {
 		t.exec("UPDATE gateway_progress SET kept = kept - $2 WHERE number = $1", number, count)

@@ -22,12 +22,15 @@ type Recovery struct {
 }
 
 // ExpectLink marks the database as stale, for some reason, unless it knows a link. It returns ErrStale if the database is stale.
-func (s *Store) ExpectLink(ctx context.Context, side protocol.Side, hash client.LinkHash, why string) error {
+func (s *Store) ExpectLink(ctx context.Context, side protocol.Side, last client.ChainEnd, why string) error {
 	var isKnown bool
 	var stale error
 	check := func(t *session) (err error) {
 		stale = t.state.checkFresh()
-		isKnown, err = t.knowsLink(side, hash)
+		// A node that lags can still show one of the lost links, which a recovery has dealt with.
+		if isKnown = last.Block <= t.state.CutBlocks[side]; !isKnown {
+			isKnown, err = t.knowsLink(side, last.Hash)
+		}
 		return err
 	}
 	err := s.read(ctx, check)
@@ -65,7 +68,36 @@ func (s *Store) SaveRecovery(ctx context.Context, side protocol.Side, from, to R
 				return err
 			}
 		}
-		return t.addFound(found)
+		if len(found) > 0 {
+			t.state.FoundAt = t.now
+		}
+		t.addFound(found)
+		return nil
+	})
+}
+
+// CancelRecovered is Cancel for a recovery that has read both ledgers.
+func (s *Store) CancelRecovered(ctx context.Context, id ID) error {
+	_, err := s.cancel(ctx, id, func(now *state) error {
+		for _, r := range now.Recoveries {
+			if r == (Recovery{}) || r.Next != (client.ChainEnd{}) {
+				return ErrChanged
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+// Reopen queues a failed or cancelled payment that a recovery has found to be made, so that Adopt takes it up.
+func (s *Store) Reopen(ctx context.Context, id ID) error {
+	return s.write(ctx, func(t *session) error {
+		p, _, err := t.get(id)
+		if err == nil && t.slot(p.Seq).stage.isUnpaid() {
+			t.move(p.Seq, queued, 0)
+			t.exec("DELETE FROM gateway_verdicts WHERE seq = $1", p.Seq)
+		}
+		return err
 	})
 }
 
@@ -77,6 +109,10 @@ func (s *Store) EndRecovery(ctx context.Context, finished [len(protocol.Sides)]R
 		}
 		for _, side := range protocol.Sides {
 			t.state.setChainEnd(side, finished[side].Cut.Hash)
+			t.state.CutBlocks[side] = finished[side].Cut.Block
+		}
+		if t.state.FoundAt != 0 {
+			t.state.FoundAt = t.now
 		}
 		clear(t.state.Recoveries[:])
 		delete(t.state.Leases, dispatching)

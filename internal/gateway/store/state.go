@@ -20,7 +20,8 @@ type state struct {
 	Stale    string `json:",omitempty"` // why the database needs a recovery
 
 	Recoveries [len(protocol.Sides)]Recovery `json:",omitzero"`
-	FoundAt    int64                         `json:",omitzero"` // when a row was last added to gateway_found, or 0 if that is empty
+	CutBlocks  [len(protocol.Sides)]uint64   `json:",omitzero"` // those of the last recovery that ended
+	FoundAt    int64                         `json:",omitzero"` // when a recovery last stored or ended with rows in gateway_found, or 0 if that is empty
 
 	Newest               mark
 	LastBatch, LastEvent int64

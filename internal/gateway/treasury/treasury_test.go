@@ -1,6 +1,7 @@
 package treasury_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -168,5 +169,29 @@ func TestPaymentsStayQueuedWhileTheTreasuryHasNoGas(t *testing.T) {
 		p.Await(payments.Queued, "cannot_send", both[1])
 		setCoin(params.Ether)
 		p.Await(payments.Succeeded, "", both...)
+	})
+}
+
+// The ledger asks for no signature from the account that sends the transaction, and by default the treasury is the sponsor.
+func TestAnOrderThatTheTreasuryDidNotSignCannotSpendItsMoney(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		p, first := l.StartSponsor(t, t.TempDir(), nil), some("approves", 1, store.Deposits, shop, dollar)
+		p.Accept(first...)
+		p.Await(payments.Succeeded, "", first...)
+		var unsigned []store.Submission
+		for _, route := range []store.Route{store.SponsoredDeposits, store.SponsoredBurns} {
+			for _, signature := range [][]byte{nil, evmtest.Sign(common.Hash{1}, evmtest.Key("customer"))} {
+				name := fmt.Sprint(route, len(signature))
+				order := client.Authorization{
+					Order: client.Order{Direction: route.Source().Outbound(), To: suspect, Amount: dollar, Reference: name}, From: own,
+					ValidBefore: uint64(time.Now().Add(time.Hour).Unix()), Bridge: l.Deployment.End(route.Source()).Bridge, Signature: signature,
+				}
+				request := payments.Request{Direction: order.Direction, Order: &order, ContractAccount: true}
+				unsigned = append(unsigned, store.Submission{Payment: store.Payment{Key: name, Route: route, Request: request}})
+			}
+		}
+		p.Accept(unsigned...)
+		p.Await(payments.Failed, "order_refused", unsigned...)
+		p.ExpectHolds(suspect, 0, 0)
 	})
 }

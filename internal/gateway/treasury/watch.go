@@ -29,10 +29,10 @@ func (t *Treasury) check(ctx context.Context, side protocol.Side) error {
 		return err
 	}
 	name := t.config.Client.Config().Deployment.Name(side)
-	return t.config.Store.ExpectLink(ctx, side, last.Hash, fmt.Sprintf("it lacks the treasury's batch in %s block %d", name, last.Block))
+	return t.config.Store.ExpectLink(ctx, side, last, fmt.Sprintf("it lacks the treasury's batch in %s block %d", name, last.Block))
 }
 
-// Watch repeats Check, and keeps the metrics of the balances, until ctx ends. Every replica runs it.
+// Watch repeats Check until ctx ends. Every replica runs it.
 func (t *Treasury) Watch(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()

@@ -1,0 +1,36 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/protocol"
+)
+
+func TestAFoundPaymentOutlastsTheRetentionWhileItsRequestWaits(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		f.deposits(1, 1)
+		made := ok(f.term.Queued(f.Context(), Deposits, 1))[0]
+		f.judge(Verdict{Seq: made.Seq, Reason: payments.Reason{Code: "screening_denied"}})
+		isFound := func() bool { return ok(f.AreFound(f.Context(), []payments.Payment{{IdempotencyKey: "1"}}))["1"] }
+
+		read := Recovery{Cut: client.ChainEnd{Hash: client.LinkHash{1}, Block: 9}}
+		f.is(f.MarkStale(f.Context(), "it was restored"), nil)
+		f.is(f.SaveRecovery(f.Context(), protocol.Ashgrove, Recovery{}, read, []Found{{made.likeness(), common.Hash{1}, 5}}, nil), nil)
+		f.is(f.CancelRecovered(f.Context(), made.ID), ErrChanged)
+		f.is(f.SaveRecovery(f.Context(), protocol.Brindle, Recovery{}, read, nil, nil), nil)
+		f.is(f.Reopen(f.Context(), made.ID), nil)
+		f.is(f.CancelRecovered(f.Context(), made.ID), ErrNotCancellable)
+		f.is(f.EndRecovery(f.Context(), [...]Recovery{read, read}), nil)
+
+		f.is(f.Prune(f.Context(), 0), nil)
+		f.equal(isFound(), true)
+		f.lead(time.Minute).judge(Verdict{Seq: made.Seq, Until: time.Now().Add(time.Hour)})
+		f.is(f.Prune(f.Context(), 0), nil)
+		f.equal(isFound(), true)
+	})
+}
