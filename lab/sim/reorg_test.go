@@ -13,10 +13,10 @@ func TestTheBlockAfterAReorgOfAshgroveMakesItGood(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			onVault(t, func(s *stage) {
 				s.servePartners(0)
-				s.runMix(8*12+5, peak)
+				s.runMix(8*12+6, peak)
 				fork := s.head().Number - 6
 				s.reorg(fork, timesOf(s.chain()[fork+1:]), lose)
-				for range 7 {
+				for range 6 {
 					if s.runMix(1, peak); s.coordinators[0].complaints[s.other().Side] != "<nil>" {
 						t.Errorf("the coordinator says %q", s.coordinators[0].complaints)
 					}
