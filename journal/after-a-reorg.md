@@ -24,7 +24,7 @@ Each run has 140 s of peak in single transfers on 10 cores, with a reorg of 6 bl
 | All | 90 s | 22.9 s | 22.1 s |
 | All, another seed | 88 s | 20.5 s | 16.5 s |
 
-The last two also had the stand-in's path database, so the gain is not the coordinator's alone. In all three, the coordinator logged no revert. What is left is the time that the ledger's leader takes to
+The last two also had the stand-in's path database, so the gain is not the coordinator's alone. In all three, the coordinator logged no revert. The first wasted 1.0% of the gas on reverts, which were not traced and may be users'. What is left is the time that the ledger's leader takes to
 execute the new branch. A run before any change shared its cores with two others by accident. Its ledger made no block for 40 s, so its latency says nothing, but its logs showed the last two causes.
 
 ## What did not work

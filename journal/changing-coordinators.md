@@ -9,6 +9,10 @@ The Minter has only a sixth to spare, so each block that it loses afterwards tak
 | A frozen coordinator forfeits its turn after two blocks. The other counted those as lost races, and waited for a turn of its own | Only a block that a rival delivered in counts as lost | The turn costs 2 blocks | 6 blocks, three times in three minutes |
 | Two that take turns each opened a turn before reading the last block, with a copy of the other's batch. That minted about 130 of 1,800, and kept the contest going | Only a coordinator that is far from its node aims at a turn | A full batch | One block in 12 was lost, and at times one in 6 |
 
+With all three, the worst minute of mints took 24.0 s, and their p99 over the run fell from 29.95 s to 22.0 s. The gas wasted on reverts fell from 2.3% on Ashgrove and 1.6% on Brindle to 0.0% on both.
+That is one run each. The first shared its cores, and the second had faster ledgers and about 38,800 deposits in its largest block, so the latency overstates the gain.
+The p99 of releases rose from 20.1 s to 22.2 s: the standby now keeps the job, so its freeze costs a second block. Their worst minute stayed at 24 s.
+
 **Options for the first.** Starting every coordinator as a standby is simpler, but a lone one that restarts would lose a block of releases. So would one that stood aside for any delivery, beside a stranger who
 delivers a trickle. It therefore stands aside only while the head delivered at least half of what it could deliver next. The price is two requests at a start, and that the configured leader does not get its job back.
 
@@ -25,3 +29,5 @@ Each Brindle validator that served both coordinators used 360 s to 400 s of CPU 
 | A standby prices one piece in eight, and starts again when it takes over | Kept. Two coordinators make 1.125 requests where they made 2 |
 
 It forgives a rival an eighth of its pace, which is more than a sample is usually off by. No batch rests on a sample.
+
+In the second run a validator used 85 s to 111 s more than a follower, against 175 s to 215 s. The followers had also become 30% cheaper, so the ratio is the fairer figure: from 2.0 to 1.7.
