@@ -173,5 +173,10 @@ func (c cluster) create(ctx context.Context, password string) error {
 	if err := initdb.Run(); err != nil {
 		return err
 	}
+	// The gateways may be on other hosts.
+	err = fsutil.Replace(filepath.Join(dir, draftDir, "pg_hba.conf"), []byte("host all all all scram-sha-256\n"), 0o600)
+	if err := errors.Join(err, c.handOver()); err != nil {
+		return err
+	}
 	return errors.Join(os.Rename(filepath.Join(dir, draftDir), filepath.Join(dir, clusterDir)), c.folder.Sync())
 }
