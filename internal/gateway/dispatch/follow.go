@@ -29,7 +29,8 @@ const (
 )
 
 // visitors is how many batches of one route are in memory at once. Each errand has its own, so a slow visit holds up none of another kind.
-var visitors = [errands]int{toFindInBlock: 2, toCatchUp: 3, toReview: 2}
+// A visit takes up to ten round trips in turn, so these must cover 20 visits a second to nodes that are far away.
+var visitors = [errands]int{toFindInBlock: 8, toCatchUp: 16, toReview: 8}
 
 // follower decides which open batch of one route to visit next. Between visits it keeps about 600 bytes for a batch, and nothing for a member.
 type follower struct {

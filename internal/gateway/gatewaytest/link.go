@@ -21,6 +21,7 @@ import (
 type Link struct {
 	ledgers              *Ledgers
 	cutUntil, stallUntil atomic.Int64 // Unix nanoseconds
+	roundTrip            atomic.Int64
 	slowBlock            atomic.Uint64
 }
 
@@ -41,6 +42,9 @@ func (k *Link) Stall(duration time.Duration) { k.stallUntil.Store(time.Now().Add
 // HangOnLogs leaves every request for the logs of one of Brindle's blocks unanswered. Zero ends that for new requests.
 func (k *Link) HangOnLogs(block uint64) { k.slowBlock.Store(block) }
 
+// Delay makes every request take a round trip.
+func (k *Link) Delay(roundTrip time.Duration) { k.roundTrip.Store(int64(roundTrip)) }
+
 func (k *Link) stall() time.Duration { return time.Until(time.Unix(0, k.stallUntil.Load())) }
 
 type node struct {
@@ -50,7 +54,7 @@ type node struct {
 }
 
 func serve[T any](ctx context.Context, n node, answer func() (T, error)) (none T, _ error) {
-	if wait := n.link.stall(); wait > 0 {
+	if wait := max(n.link.stall(), time.Duration(n.link.roundTrip.Load())); wait > 0 {
 		select {
 		case <-ctx.Done():
 		case <-time.After(wait):
