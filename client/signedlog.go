@@ -14,8 +14,9 @@ const (
 	keptSignedBlocks = 24
 	// awaitedBlocks is how long a batch is taken to be on its way.
 	awaitedBlocks = 6
-	// maxSignedBlocks is how many blocks after its sending a batch is looked for.
-	maxSignedBlocks = 256
+	// maxSignedBlocks is how many blocks after its sending a batch is looked for. They all stay in memory, so a search that is
+	// interrupted keeps its progress. A later payment is found from its window's last use.
+	maxSignedBlocks = 16
 )
 
 // lookUpSince is lookUpBehind for references that were sent together after some block.

@@ -66,3 +66,22 @@ func TestAnOrderThatAReorgPutsInAnEarlierBlockIsNotSaidToBePassedOver(t *testing
 		}
 	})
 }
+
+func TestAnOrderThatIsPaidLongAfterItsBatchIsFoundInFewRequests(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const blocks = 250
+		w.start("a")
+		customer := evmtest.Key("customer")
+		ids := w.passOver(client.NumberedBurn(shop, dollar, transfer.WindowSeries, 1), customer)
+		before, _ := w.Counts(protocol.Brindle)
+		for range blocks {
+			w.Step(protocol.Brindle)
+		}
+		w.give(alice.Address(), customer.Address(), dollar)
+		w.await(time.Minute, payments.Succeeded, "", ids...)
+		after, _ := w.Counts(protocol.Brindle)
+		if w.Logf("it took %d requests", after-before); after-before > 4*blocks { // One search of them all would take that many.
+			w.Fail()
+		}
+	})
+}
