@@ -59,6 +59,6 @@ to the gateway's requests, 860 a second over six nodes. The last two changes ans
 
 ## What is left
 
-- A batch is read from the database and the ledger two or three times for each of its lanes. Skipping the lanes that have not moved would save about half.
 - With three nodes every read is made three times, and each read of logs is followed by a check of the node's branch.
-- A new leader reads every open batch from the database before it seals. That has not been timed with a million members.
+
+[gateway-dispatch-review.md](gateway-dispatch-review.md) has the later changes to watches, visits and takeovers.
