@@ -96,10 +96,11 @@ test-model: .tools/spin
 	lab/model/check
 
 # The product runs no EVM, and instrumenting the one in its tests would only make them several times slower.
+# SQLite's translated C is not instrumented either, since that would triple the time of the gateway's tests.
 # The simulation is left out, because each seed runs on one goroutine.
 test-race: tools build
 	go test -race -timeout 30m -gcflags='github.com/ethereum/go-ethereum/core/vm=-race=false' \
-		-gcflags='github.com/holiman/uint256=-race=false' ./...
+		-gcflags='github.com/holiman/uint256=-race=false' -gcflags='modernc.org/sqlite/lib=-race=false' ./...
 	$(LAB_TEST) -race -skip $(TIMED_PATTERN) $(filter-out %/sim,$(LAB_PACKAGES))
 
 # Plays a sample of seeds, and every scenario that chaos has ever failed on.
