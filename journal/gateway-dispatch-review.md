@@ -14,6 +14,7 @@ Each has a test that failed on the real contracts before its fix. None moved mon
 | A paid debt stayed `owed` | A reorg put its payment in place of another, so the count of payments did not change | A debt's answer rests on the head |
 | An order in a block was said to be `passed_over` | A reorg put it below the block from which its batch is searched, and the search read no state for six blocks | Only an order that has yet to be sent, or to be seen, skips that read |
 | One batch with slow logs kept all others of its route from being followed | Visits ran in groups that waited for each other | Visits are independent, and those that sealing waits for have their own visitors |
+| A denial failed an order that was paid already, during a pause or before that payment was final | The denial stood unless a trial plan adopted the order | It stands only if the trial finds the reference unused |
 | An order that was paid 250 blocks after its batch cost 2,219 requests | The forward search covered 256 blocks and kept 24, so on a distant node it could time out and begin again for ever | It covers 16. The same test takes 295 |
 
 A move of the bridge under traffic had no test, and passed the new one. We found no way round the screening hook.

@@ -94,11 +94,7 @@ func TestAPauseIsGivenAsTheReasonAndFailsNothing(t *testing.T) {
 		queued := w.accept(w.burn(alice, 2))
 		w.await(2*time.Second, payments.Queued, "paused", queued...)
 
-		var resume []byte
-		w.With(func(world *audittest.World) {
-			resume = bridge.Endpoint.PackResume(world.Status(protocol.Ashgrove).LastPause.Id, 0)
-		})
-		w.govern(protocol.Ashgrove, w.Deployment.Ashgrove.Bridge, resume)
+		w.resume()
 		w.succeed(sent[0], queued[0])
 	})
 }

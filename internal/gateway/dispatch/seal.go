@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"trestle.example/trestle/client/payments"
@@ -138,33 +137,6 @@ func (q *queue) plan(ctx context.Context, queued []store.Payment) (plan Plan, _ 
 	}
 	plan.Batches, plan.Verdicts = append(plan.Batches, made...), append(plan.Verdicts, verdicts...)
 	return plan, nil
-}
-
-// spareMade returns batches for the denied payments that the ledger has made already, and the verdicts on all others.
-//
-// SECURITY: a database that has lost data would otherwise report them as failed.
-func (q *queue) spareMade(ctx context.Context, queued []store.Payment, verdicts []store.Verdict) ([]store.Batch, []store.Verdict, error) {
-	isDenied := map[int64]bool{}
-	for _, v := range verdicts {
-		isDenied[v.Seq] = v.Until.IsZero()
-	}
-	var denied []store.Payment
-	for i := range queued {
-		if isDenied[queued[i].Seq] {
-			denied = append(denied, queued[i])
-		}
-	}
-	if len(denied) == 0 {
-		return nil, verdicts, nil
-	}
-	trial, err := q.carriers[q.route].Plan(ctx, q.route, denied)
-	made, isMade := slices.DeleteFunc(trial.Batches, func(b store.Batch) bool { return !b.IsCarried }), map[int64]bool{}
-	for _, b := range made {
-		for i := range b.Members {
-			isMade[b.Members[i].Seq] = true
-		}
-	}
-	return made, slices.DeleteFunc(verdicts, func(v store.Verdict) bool { return isMade[v.Seq] }), err
 }
 
 func (q *queue) setWaiting(ctx context.Context, reason payments.Reason) error {

@@ -11,6 +11,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/gateway/gatewaytest"
 	"trestle.example/trestle/internal/gateway/store"
 	"trestle.example/trestle/internal/must"
@@ -89,4 +90,29 @@ func TestSlowBlocksGetFewTransactionsAndLeaveFewPaymentsBehind(t *testing.T) {
 			w.Errorf("%d blocks took %d transactions", blocks, sent)
 		}
 	})
+}
+
+// The order is paid as it would be by a gateway that has since lost its database.
+func TestADenialFailsNoOrderThatIsPaidAlready(t *testing.T) {
+	t.Parallel()
+	for _, reason := range []string{"reference_used", "paused"} {
+		t.Run(reason, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.screen = screenBy(func(payments.Candidate) payments.Action { return payments.Deny })
+				paid := w.signed(alice, client.Burn(shop, 30_000*dollar, "text"), time.Hour)
+				if w.submitElsewhere(paid); reason == "paused" {
+					w.govern(protocol.Ashgrove, w.Deployment.Ashgrove.Bridge, bridge.Endpoint.PackPause())
+					w.Step(protocol.Ashgrove)
+				}
+				ids := w.accept(paid, w.burn(bob, 1))
+				w.start("a")
+				if w.await(3*time.Second, payments.Queued, reason, ids[0]); reason == "paused" {
+					w.resume()
+				}
+				w.succeed(ids[0])
+				w.await(time.Minute, payments.Failed, "screening_denied", ids[1])
+				w.expectSent(protocol.Payouts, 1)
+			})
+		})
+	}
 }

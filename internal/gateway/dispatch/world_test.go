@@ -16,6 +16,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/evmtest"
 	"trestle.example/trestle/internal/gateway/dispatch"
 	"trestle.example/trestle/internal/gateway/gatewaytest"
@@ -183,4 +184,13 @@ func (w *world) expectSent(direction protocol.Direction, want int) {
 func (w *world) transactions(side protocol.Side) int {
 	_, transactions := w.Counts(side)
 	return transactions
+}
+
+// resume ends a pause of the Vault.
+func (w *world) resume() {
+	var resume []byte
+	w.With(func(world *audittest.World) {
+		resume = bridge.Endpoint.PackResume(world.Status(protocol.Ashgrove).LastPause.Id, 0)
+	})
+	w.govern(protocol.Ashgrove, w.Deployment.Ashgrove.Bridge, resume)
 }

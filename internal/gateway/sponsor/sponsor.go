@@ -103,7 +103,7 @@ func reasonOf(o *client.Offer) payments.Reason {
 	case errors.Is(err, client.ErrTimeUp):
 		reason.Code = "order_expired"
 	case errors.Is(err, client.ErrExpired):
-		reason.Code = "number_expired"
+		reason.Code = dispatch.NumberExpired
 	case errors.Is(err, client.ErrUsed):
 		reason.Code = string(client.ReferenceUsed)
 	}
