@@ -86,10 +86,11 @@ func newCompany(schedule *scenario.Schedule, urls []string, apiKey string) *comp
 	return c
 }
 
-// signAll signs the burns on every core before the clock starts, so that the run does not pay for it.
+// signAll signs the burns before the clock starts, so that the run does not pay for it. It leaves half of the cores to
+// the network, whose links run in this process.
 func (c *company) signAll() {
 	var signers sync.WaitGroup
-	for part := range slices.Chunk(c.requests, len(c.requests)/runtime.GOMAXPROCS(0)+1) {
+	for part := range slices.Chunk(c.requests, 2*len(c.requests)/runtime.GOMAXPROCS(0)+1) {
 		signers.Go(func() {
 			for i := range part {
 				if r := &part[i]; r.chain == protocol.Brindle {

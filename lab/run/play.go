@@ -34,6 +34,10 @@ func (r *run) play(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	judge := checker.New(r.schedule, CheckerSetup(r.plan))
+	// Preparing a large load takes long enough to disturb a network that was ready.
+	if err := r.plan.AwaitReady(ctx, r.plan.WithRole(network.Gateway), r.Progress); err != nil {
+		return nil, err
+	}
 	var processes *supervisor.Supervisor
 	if r.network != nil {
 		processes = r.network.Supervisor
