@@ -125,6 +125,8 @@ type draw struct {
 	owner     common.Address
 	amount    protocol.Amount
 	isGranted bool
+	// hasPutOff means that it has put off its next approval once.
+	hasPutOff bool
 	leave     func()
 }
 
@@ -178,8 +180,12 @@ func (d *draw) claim(l *endpoint, allowed protocol.Amount) (protocol.Amount, err
 	case d.isGranted && allowed >= d.amount:
 	case !d.isGranted && allowed >= ahead+d.amount:
 		d.isGranted = true
+	case d.approver == nil && !d.isGranted && !d.hasPutOff && slices.ContainsFunc(d.draws, func(other *draw) bool { return other.isGranted }):
+		// The payments of the newest block count twice until their calls have ended, so the allowance may only seem short.
+		d.hasPutOff = true
+		return 0, errAwaitsApproval
 	case d.approver == nil || d.isGranted: // One that may hold an earlier nonce must not wait for a later one.
-		d.approver = d
+		d.approver, d.hasPutOff = d, false
 		return wanted, nil
 	default:
 		return 0, errAwaitsApproval
@@ -187,14 +193,14 @@ func (d *draw) claim(l *endpoint, allowed protocol.Amount) (protocol.Amount, err
 	return 0, nil
 }
 
-// sums returns what is kept for the payments that came earlier or may be sent, and what all payments want.
+// sums returns what is kept for the payments that came earlier, and what all payments want.
 // Payments look at a block in any order, so a later one could otherwise take an earlier one's part at block after block.
 func (d *draw) sums() (ahead, wanted protocol.Amount) {
-	place := slices.Index(d.draws, d)
-	for i, other := range d.draws {
-		if wanted += other.amount; i < place || i > place && other.isGranted {
-			ahead += other.amount
+	for _, other := range d.draws {
+		if other == d {
+			ahead = wanted
 		}
+		wanted += other.amount
 	}
 	return ahead, wanted
 }

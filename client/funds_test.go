@@ -35,3 +35,20 @@ func TestALaterPaymentLeavesAnApprovalToThoseThatWaitedForIt(t *testing.T) {
 		t.Errorf("the third may not go: %v", err)
 	}
 }
+
+func TestAPaymentDoesNotApproveAgainBecauseAnotherIsSlowToEnd(t *testing.T) {
+	ledger, paid, approver := new(endpoint), &draw{amount: 10}, &draw{amount: 10}
+	_, _ = paid.claim(ledger, 10)
+	_, _ = approver.claim(ledger, 10)
+	if approve, err := approver.claim(ledger, 10); approve != 20 {
+		t.Fatalf("it approves %d: %v", approve, err)
+	}
+	// A block has the approval and then the other payment, whose call is still reading its logs.
+	if approve, _ := approver.claim(ledger, 10); approve != 0 {
+		t.Errorf("it loses a block by approving %d again", approve)
+	}
+	paid.end()
+	if _, err := approver.claim(ledger, 10); !approver.isGranted {
+		t.Errorf("it may not go: %v", err)
+	}
+}
