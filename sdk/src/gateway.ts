@@ -84,13 +84,17 @@ export class Gateway {
     return this.#call((to) => this.#client.POST('/v1/payments', { ...to, params, body }), options)
   }
 
-  /** `create` for any number of payments. Each result has a `payment` or an `error`. */
+  /** `create` for any number of payments. Each result has a `payment` or an `error`. After a `NoAnswerError`, call it again with all. */
   async createMany(requests: readonly PaymentRequest[], options: Abortable = {}): Promise<Result[]> {
     const [results, open] = [[] as Result[], [...requests.entries()]]
     while (open.length > 0) {
       const part = open.splice(0, partSize)
       const body = { payments: part.map(([, request]) => request) }
-      const answer = await this.#call((to) => this.#client.POST('/v1/payments/batch', { ...to, body }), options)
+      const answer = await this.#call((to) => this.#client.POST('/v1/payments/batch', { ...to, body }), options).catch(
+        (error) => {
+          throw error instanceof GatewayError && results.length > 0 ? new NoAnswerError(error) : error // Earlier parts are stored.
+        },
+      )
       for (const [at, [i]] of part.entries()) results[i] = answer.results[at] as Result
       const again = part.filter(([i]) => isTemporary(results[i]?.error?.status))
       open.unshift(...again)

@@ -68,6 +68,16 @@ test("a gateway's client", { concurrency: true }, async (t) => {
       )
     }),
 
+    t.test('does not call many payments refused once some are stored', async () => {
+      const requests = Array.from({ length: 201 }, () => ({
+        idempotency_key: 'early',
+        recipient: stranger().address,
+        amount: '1',
+      }))
+      const tooLarge = { idempotency_key: 'late', reference: 'x'.repeat(4 << 20) }
+      await assert.rejects(gateway.createMany([...requests, tooLarge]), { name: 'NoAnswerError', message: /too large/ })
+    }),
+
     t.test("has a customer's orders sponsored in both directions", async () => {
       const account = stranger()
       const terms = { to: account.address, amount: '30' }
