@@ -18,7 +18,7 @@ func VerifyWebhook(secret string, header http.Header, body []byte) ([]Event, err
 }
 
 func verify(secret string, header http.Header, body []byte, into any) error {
-	verifier, err := standardwebhooks.NewWebhook(strings.TrimSpace(secret))
+	verifier, err := standardwebhooks.NewWebhook(strings.Trim(secret, "\ufeff \t\r\n"))
 	if err != nil {
 		return fmt.Errorf("read the secret: %w", err)
 	}

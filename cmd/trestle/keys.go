@@ -23,11 +23,12 @@ func keysCommand() *cobra.Command {
 	var path string
 	command.PersistentFlags().StringVar(&path, "config", "", "the TOML `file` whose [key] is meant")
 	_ = command.MarkPersistentFlagRequired("config")
+	isSponsor := command.PersistentFlags().Bool("sponsor", false, "act on a gateway's [sponsor_key] instead")
 	show := func(use, summary string, get func(keys.Config) (keys.Key, error)) *cobra.Command {
 		return &cobra.Command{
 			Use: use, Short: summary, Args: cobra.NoArgs,
 			RunE: func(command *cobra.Command, _ []string) error {
-				config, err := loadKeyTable(path)
+				config, err := loadKeyTable(path, *isSponsor)
 				if err != nil {
 					return err
 				}
@@ -46,15 +47,19 @@ func keysCommand() *cobra.Command {
 }
 
 // loadKeyTable ignores the rest of the file, which cannot be complete before the keys exist.
-func loadKeyTable(path string) (keys.Config, error) {
+func loadKeyTable(path string, isSponsor bool) (keys.Config, error) {
 	var file struct {
-		Key keys.Config `toml:"key"`
+		Key        keys.Config `toml:"key"`
+		SponsorKey keys.Config `toml:"sponsor_key"`
 	}
 	text, err := fsutil.ReadText(path)
 	if err != nil {
 		return file.Key, err
 	}
 	if err = toml.Unmarshal(text, &file); err == nil {
+		if isSponsor {
+			file.Key = file.SponsorKey
+		}
 		err = file.Key.Validate()
 	}
 	if err != nil {

@@ -122,7 +122,7 @@ func (t target) check(ctx context.Context, configErr error) (r Report) {
 		return r
 	}
 	r.fine("config", "it is valid")
-	key := r.checkKey(t.key)
+	key := r.checkKey("key", "trestle keys new", t.key)
 	r.checkDataDir(t.dataDir)
 	r.checkListeners(t.public, t.ops)
 

@@ -38,7 +38,7 @@ func Gateway(ctx context.Context, path string) Report {
 		public:  &listener{config.Listen, config.TLS}, ops: config.Ops, feeds: config.Signers, feedsCA: config.SignersCA,
 		own: func(r *Report, deployment protocol.Deployment, treasury common.Address, views []*ledgerView) {
 			if config.SponsorKey != (keys.Config{}) {
-				sponsor := r.checkKey(&config.SponsorKey)
+				sponsor := r.checkKey("sponsor_key", "trestle keys new --sponsor", &config.SponsorKey)
 				for _, e := range views {
 					r.checkAccount(ctx, e, sponsor, anyone)
 				}

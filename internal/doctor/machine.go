@@ -18,16 +18,16 @@ import (
 const renewWithin = 14 * 24 * time.Hour
 
 // checkKey returns the key's address, or nil if the service has no key or the key does not unlock.
-func (r *Report) checkKey(config *keys.Config) *common.Address {
+func (r *Report) checkKey(table, command string, config *keys.Config) *common.Address {
 	if config == nil {
 		return nil
 	}
 	key, err := keys.Open(*config)
-	if r.fault("key", err, "correct [key], or make the key with `trestle keys new`") {
+	if r.fault(table, err, "correct ["+table+"], or make the key with `"+command+"`") {
 		return nil
 	}
-	r.fine("key", "it unlocks, and is %s", key.Address())
-	r.checkPrivate("key", config.SecretFile())
+	r.fine(table, "it unlocks, and is %s", key.Address())
+	r.checkPrivate(table, config.SecretFile())
 	return new(key.Address())
 }
 

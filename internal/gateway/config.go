@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -129,6 +131,10 @@ func (c Config) validateAPIKeys() error {
 			return fmt.Errorf("api_key %d has the sha256 of an earlier one", i+1)
 		}
 		isTaken[hash] = true
+		first := slices.IndexFunc(c.APIKeys, func(other intake.APIKey) bool { return other.Name == key.Name })
+		if !reflect.DeepEqual(key.Limits(), c.APIKeys[first].Limits()) { // Otherwise replacing a secret could drop them.
+			return fmt.Errorf("api_key %d has the name of api_key %d, so it needs the same max_amount, daily_amount and daily_sponsored_gas", i+1, first+1)
+		}
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 
+	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/protocol"
 )
 
@@ -66,6 +67,11 @@ func (k APIKey) Validate() error {
 		return errors.New("a limit must be above 0: leave it out to have none, or remove the scope to allow nothing")
 	}
 	return nil
+}
+
+// Limits returns the key's name and limits, as the API shows them.
+func (k APIKey) Limits() payments.APIKey {
+	return payments.APIKey{Name: k.Name, MaxAmount: orZero(k.MaxAmount), DailyAmount: orZero(k.DailyAmount), DailySponsoredGas: orZero(k.DailySponsoredGas)}
 }
 
 func isZero[T ~uint64](limit *T) bool { return limit != nil && *limit == 0 }

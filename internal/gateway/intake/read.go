@@ -78,9 +78,7 @@ func (s *Server) account(ctx context.Context, _ *struct{}) (payments.Account, er
 	caller := callerOf(ctx)
 	account := payments.Account{
 		Treasury: s.Treasury, Balances: s.Balances(), Float: s.Float, MaxQueueSeconds: s.MaxQueue.Seconds(), RetentionSeconds: s.Retention.Seconds(),
-		APIKey: payments.APIKey{
-			Name: caller.Name, MaxAmount: orZero(caller.MaxAmount), DailyAmount: orZero(caller.DailyAmount), DailySponsoredGas: orZero(caller.DailySponsoredGas),
-		},
+		APIKey: caller.Limits(),
 	}
 	for _, scope := range caller.Scopes {
 		account.APIKey.Scopes = append(account.APIKey.Scopes, string(scope))

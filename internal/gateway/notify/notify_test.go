@@ -140,7 +140,7 @@ func TestReplicasTakeTurnsAndKeepEachPaymentsEventsInOrder(t *testing.T) {
 
 	told := map[string][]payments.Status{}
 	for _, r := range f.delivered() {
-		if ok(payments.VerifyWebhook(secret("old"), r.header, r.body)); len(r.body) > f.config.MaxBodyBytes {
+		if ok(payments.VerifyWebhook("\ufeff"+secret("old"), r.header, r.body)); len(r.body) > f.config.MaxBodyBytes {
 			t.Errorf("a body has %d bytes", len(r.body))
 		}
 		for _, event := range ok(payments.VerifyWebhook(secret("new"), r.header, r.body)) {
