@@ -34,5 +34,17 @@ The median and the worst time to a block, with two minutes of batches. No call f
 | SDK | Batches, with a large allowance | 7.7 s, 15.6 s | 1.4 s, 4.5 s | 5,000 |
 | SDK | Single calls at once | 48.8 s, 95.9 s | 25.5 s, 35.0 s | 18,410 |
 
-The Go client needed no change. Without an allowance, its worst batch took 49 s in a run of one minute and 71 s in a run of two, while the median fell from 20 s to 15 s.
-I have not traced that tail.
+## The Go client's tail
+
+A call should need three blocks at most: one to wait for an approval that is under way, one for the next approval, and one for itself. The worst above took six.
+
+| Change | Median, worst, in one run each |
+| --- | --- |
+| None | 15.1 s, 71.1 s |
+| Calls get the allowance in order of arrival | 20.3 s, 77.4 s |
+| **Also: a call counts only earlier ones, and looks again after a second before it approves** | 20.3 s, 34.3 s |
+
+The first guess was that later calls took an earlier one's allowance. They could, but fixing only that gained nothing. The ledger's blocks showed more: no transaction reverted,
+and one call approved again when enough for 14 batches was allowed and 4 were left. At a new block, the batches in it have lowered the allowance, and still count as in flight until
+their calls have read the logs. The last approver has no logs to read. It therefore looked first, found the allowance short, and spent its turn on another approval.
+The median may be 5 s worse for this, though the old code also gave 20 s in a run of one minute.
