@@ -39,8 +39,9 @@ type front struct {
 }
 
 func (r *run) watchFront(at position) {
-	if r.slot != nil && r.slot.nonce < at.included {
-		r.slot.isAccepted = false // It has left the mempools, and a reorg need not put it back.
+	// A transaction that a block takes leaves the mempools, and a reorg need not put it back. The job may never have seen that block.
+	if r.slot != nil && (r.slot.nonce < at.included || at.included < r.front.nonce) {
+		r.slot.isAccepted = false
 	}
 	if r.front.nonce == at.included && !r.front.since.time.IsZero() {
 		return

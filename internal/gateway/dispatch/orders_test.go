@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"context"
+	"fmt"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -206,4 +207,27 @@ func TestANumberThatItsSenderHasCancelledIsNotSent(t *testing.T) {
 		w.await(3*time.Second, payments.Failed, "reference_used", ids[1])
 		w.succeed(ids[0], ids[2])
 	})
+}
+
+func TestOrdersAreBackInABlockRightAfterAReorgThatDropsSome(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				const batches = 6
+				w.start("a")
+				w.Halt(protocol.Brindle, true)
+				for number := range uint64(batches) {
+					w.accept(w.burn(alice, number))
+					if time.Sleep(1010 * time.Millisecond); number%3 == 2 {
+						w.Step(protocol.Brindle)
+					}
+				}
+				w.Reorg(protocol.Brindle, 2, rand.New(rand.NewPCG(seed, 1))) // The gateway has yet to see the second block.
+				time.Sleep(time.Second)
+				w.Step(protocol.Brindle)
+				w.expectSent(protocol.Payouts, batches)
+			})
+		})
+	}
 }
