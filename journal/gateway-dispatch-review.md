@@ -19,6 +19,12 @@ Each has a test that failed on the real contracts before its fix. None moved mon
 
 A move of the bridge under traffic had no test, and passed the new one. We found no way round the screening hook.
 
+## After a reorg
+
+In a run of `gateway-failover.toml`, almost no order reached the seven blocks after a reorg of Brindle. We reproduced two causes in tests, and did not trace that run itself.
+A transaction that was dropped from a block which its sender had never seen still counted as pending, so it waited three blocks or more and held up all later nonces.
+Every pending transaction is now sent again as soon as the account's nonce goes back. And each batch that was falsely `passed_over`, as above, made a trial run for each of its orders.
+
 ## A takeover
 
 These are the database reads before a new leader can seal, with 1,000,000 open members in 1,500 batches on PostgreSQL. Half are deposits that are not
