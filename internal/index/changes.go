@@ -179,7 +179,8 @@ func (r *changeReader) append(change Change) error {
 func (r *changeReader) add(kind ChangeKind, block uint64, cause Item, t *Transfer, sent *Sent) error {
 	var hash common.Hash
 	if key := PosOf(r.side, block); kind != WasReorged {
-		if hash = r.hashes[key]; hash == (common.Hash{}) {
+		var isKnown bool
+		if hash, isKnown = r.hashes[key]; !isKnown {
 			if _, err := r.scan(selectBlock, []any{key}, &hash); err != nil {
 				return err
 			}

@@ -134,6 +134,7 @@ func (s *Store) Commit(ctx context.Context, batch Batch) error {
 				return err
 			}
 		}
+		s.lastCommits[batch.Side].Store(&[2]History{history, next})
 		return errors.Join(t.post(), t.addSummaries(batch, next))
 	})
 	if err != nil {

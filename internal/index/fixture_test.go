@@ -80,6 +80,7 @@ func (f *fixture) follow(side protocol.Side) error {
 func (f *fixture) look(look func(*Snapshot) error) {
 	f.t.Helper()
 	f.Must(f.follow(protocol.Ashgrove))
+	f.Must(f.store.RefreshBlooms(f.t.Context())) // Brindle's next segments have none.
 	f.Must(f.follow(protocol.Brindle))
 	f.peek(look)
 }

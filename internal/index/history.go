@@ -61,8 +61,8 @@ func (t History) Before(unix uint64) *Summary {
 
 // BlockTime is the usual gap between recent blocks, or zero before there are two. It is a median, which a halt does not skew.
 func (t History) BlockTime() time.Duration {
-	var gaps []time.Duration
-	for i := max(1, len(t)-16); i < len(t); i++ {
+	gaps := make([]time.Duration, 0, 16)
+	for i := max(1, len(t)-cap(gaps)); i < len(t); i++ {
 		if t[i-1].Number > 0 && t[i].Time >= t[i-1].Time { // The time of block 0 is arbitrary.
 			gaps = append(gaps, time.Duration(t[i].Time-t[i-1].Time)*time.Second/time.Duration(t[i].Number-t[i-1].Number))
 		}

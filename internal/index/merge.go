@@ -39,6 +39,13 @@ var (
 	deletePages    = prepare("DELETE FROM @postings WHERE segment = $1 AND last <= $2")
 )
 
+func (t *session) allSegments() ([]*segment, error) {
+	return selectAll(t, selectSegments, func(rows *sql.Rows) (*segment, error) {
+		s := new(segment)
+		return s, rows.Scan(&s.id, &s.size, &s.since, &s.target)
+	}, 0)
+}
+
 func (t *session) saveSegment(s *segment) error {
 	return t.exec(upsertSegment, s.id, s.size, s.since, s.target)
 }
@@ -49,10 +56,7 @@ func (t *session) post() error {
 	if t.unposted = nil; len(postings) == 0 {
 		return nil
 	}
-	segments, err := selectAll(t, selectSegments, func(rows *sql.Rows) (*segment, error) {
-		s := new(segment)
-		return s, rows.Scan(&s.id, &s.size, &s.since, &s.target)
-	}, 0)
+	segments, err := t.allSegments()
 	if err != nil {
 		return err
 	}
@@ -60,7 +64,7 @@ func (t *session) post() error {
 	fresh := m.newSegment()
 	fresh.size, fresh.since = int64(len(postings)), int64(postings[0].time)
 	slices.SortFunc(postings, posting.compare)
-	err = errors.Join(t.saveSegment(fresh), t.addPages(fresh.id, postings))
+	err = errors.Join(t.saveSegment(fresh), t.addPages(fresh.id, slices.Compact(postings))) // An orphan and its replacement may share one.
 	for effort := mergeEffort * len(postings); effort > 0 && err == nil; effort -= pagesPerStep * pagePostings {
 		if err := m.plan(); err != nil {
 			return err

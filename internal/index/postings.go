@@ -76,15 +76,16 @@ func (t *session) eachPage(query statement, args []any, visit func(page []byte, 
 	})
 }
 
+// selectNextPages takes the segments to leave out as a text, which is the only kind of list that both databases can bind.
 var selectNextPages = prepare(`SELECT (SELECT p.body FROM @postings p WHERE p.segment = s.id AND p.last >= $1 ORDER BY p.last LIMIT 1)
-	FROM @segments s WHERE s.id > 0`)
+	FROM @segments s WHERE s.id > 0 AND $2 NOT LIKE '%,' || s.id || ',%'`)
 
 // search visits a key's postings, newest first, from a time and position on, until visit returns false.
 func (t *session) search(key searchKey, time uint64, pos Pos, visit func(posting) (more bool, err error)) error {
 	for from := (posting{key, min(time, maxTime), pos, 0}); ; from.size++ {
 		var found []posting
 		var horizon *posting // Up to here, no segment has a posting that its page lacks.
-		err := t.eachPage(selectNextPages, []any{from.pack(nil)}, func(page []byte, count int) {
+		err := t.eachPage(selectNextPages, []any{from.pack(nil), t.blooms.lacking(key)}, func(page []byte, count int) {
 			for i := sort.Search(count, func(i int) bool { return postingAt(page, i).compare(from) >= 0 }); i < count && postingAt(page, i).key == key; i++ {
 				found = append(found, postingAt(page, i))
 			}

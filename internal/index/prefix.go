@@ -3,6 +3,7 @@ package index
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/protocol"
@@ -18,16 +19,23 @@ func (s *Snapshot) isPrefix(source protocol.Side, lane int, cursor protocol.Posi
 	return next != nil && next.Previous == fingerprint(cursor.Hash), err
 }
 
+// laneFits has what is known of whether each lane's two ends fit together. All snapshots of one pair of blocks share it.
+type laneFits struct {
+	tips     Tips
+	bySource [2][protocol.Lanes]atomic.Pointer[bool]
+}
+
 // hasDiverged reports whether a lane's two ends do not fit together at the snapshot's blocks.
 func (s *Snapshot) hasDiverged(source protocol.Side, lane int) (bool, error) {
-	if s.fits[source][lane] == nil {
+	known := &s.fits.bySource[source][lane]
+	if known.Load() == nil {
 		fits, err := s.isPrefix(source, lane, s.Tips[source.Other()].Totals.Inbox[lane].Position)
 		if err != nil {
 			return false, err
 		}
-		s.fits[source][lane] = &fits
+		known.Store(&fits)
 	}
-	return !*s.fits[source][lane], nil
+	return !*known.Load(), nil
 }
 
 // isConfirmedPrefix reports whether a cursor is a prefix of what the source has confirmed in a lane.

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -83,13 +85,17 @@ func (s *Store) Prune(ctx context.Context, retention time.Duration, readers ...C
 		return err
 	}
 	done := &sweep{Horizon: *horizon, overdue: horizon.Time - min(horizon.Time, uint64(retention.Seconds())/2)}
+	orphaned, err := s.orphanedRefs(ctx)
+	if err != nil {
+		return err
+	}
 	// A deposit goes before its refund, and an entry before its delivery, so what is left can always be described.
 	for _, from := range []table{sentTable, orphanedTable, consumedTable} {
 		for _, side := range protocol.Sides {
 			for after, end := PosOf(side, 0), PosOf(side, horizon.Blocks[side]); after < end; {
 				var ended [][]*entry
 				err := s.Read(ctx, func(transfer.ID) uint64 { return 0 }, func(snapshot *Snapshot) (err error) {
-					ended, after, err = snapshot.endedRuns(from, after, end, done)
+					ended, after, err = snapshot.endedRuns(from, after, end, orphaned, done)
 					return err
 				})
 				if err == nil && len(ended) > 0 {
@@ -103,6 +109,25 @@ func (s *Store) Prune(ctx context.Context, retention time.Duration, readers ...C
 	}
 	slices.Sort(done.kept)
 	return s.whileHorizonIs(horizon, func() error { s.swept.Store(done); return nil })
+}
+
+type usedRef struct {
+	owner common.Address
+	ref   common.Hash
+}
+
+// orphanedRefs returns the references of all orphans. What paid one in an orphan's place must stay, so that the orphan can name it.
+func (s *Store) orphanedRefs(ctx context.Context) (map[usedRef]bool, error) {
+	refs := map[usedRef]bool{}
+	return refs, s.read(ctx, func(t *session) error {
+		_, err := t.entriesAfter(orphanedTable, 0, endOf(protocol.Brindle), 1, func(e *entry) bool {
+			if e.Ref != (common.Hash{}) {
+				refs[usedRef{e.Owner, e.Ref}] = true
+			}
+			return false
+		})
+		return err
+	})
 }
 
 // whileHorizonIs does something unless the database has been loaded anew since a horizon was set.
@@ -156,7 +181,7 @@ func (s *Store) advanceHorizon(ctx context.Context, retention time.Duration, rea
 }
 
 // endedRuns judges the next runs after a key. It returns those that can go and the key to go on from, and notes the others in done.
-func (s *Snapshot) endedRuns(from table, after, end Pos, done *sweep) (ended [][]*entry, next Pos, _ error) {
+func (s *Snapshot) endedRuns(from table, after, end Pos, orphaned map[usedRef]bool, done *sweep) (ended [][]*entry, next Pos, _ error) {
 	keys, err := selectAll(s.session, selectRunKeys[from], func(rows *sql.Rows) (key Pos, err error) {
 		err = rows.Scan(&key)
 		return key, err
@@ -176,7 +201,7 @@ func (s *Snapshot) endedRuns(from table, after, end Pos, done *sweep) (ended [][
 	for _, key := range keys {
 		run := entries[:key-entries[0].Pos+1]
 		entries = entries[len(run):]
-		canGo := true
+		canGo := !slices.ContainsFunc(run, func(e *entry) bool { return orphaned[usedRef{e.Owner, e.Ref}] })
 		for i := 0; canGo && i < len(run); i++ {
 			if canGo, err = s.canPrune(run[i]); err != nil {
 				return nil, 0, err

@@ -154,3 +154,20 @@ func TestAReorgBeyondTheHorizonRebuildsBothSides(t *testing.T) {
 		f.expectLeft(1)
 	})
 }
+
+func TestAnOrphanKeepsThePaymentThatTookItsPlace(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		fork, ref := f.Ashgrove.Tip().Number, protocol.Series{1}.Ref(1)
+		orphan := f.depositMany(alice, bob, 1, ref)
+		f.now()
+		f.Ashgrove.Rewind(fork)
+		f.send(protocol.Deposits, alice, bob, 2)
+		payer := f.depositMany(alice, bob, 1, ref)
+		f.Relay()
+		f.age(100)
+		if got := f.transfer(orphan); got.PaidBy != payer {
+			t.Error("it says: ", got.Explain(f.Deployment))
+		}
+		f.expectLeft(1, 1)
+	})
+}

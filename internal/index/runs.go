@@ -323,7 +323,7 @@ func (t *session) numbered(from table, side protocol.Side, lane int, first, last
 	return slots, err
 }
 
-// window is windowSize consecutive numbers of a lane. A snapshot reads all of them once it has been asked for a few.
+// window is windowSize consecutive numbers of a lane. A snapshot reads all of them once it has been asked for a second.
 type window struct {
 	table table
 	side  protocol.Side
@@ -331,7 +331,7 @@ type window struct {
 	first uint64
 }
 
-const windowSize, askedBeforeWindow = 64, 2
+const windowSize, askedBeforeWindow = 64, 1
 
 type windowState struct {
 	asked   int

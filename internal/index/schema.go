@@ -2,6 +2,7 @@ package index
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 )
 
@@ -75,11 +76,14 @@ type statement int
 // statements has the text of each statement, and version1Statements its text for version 1's tables.
 var statements, version1Statements = map[statement]string{}, map[statement]string{}
 
+// SQLite compiles a statement again each time that a bare parameter of LIMIT is bound.
+var boundLimit = regexp.MustCompile(`LIMIT (\$[0-9]+)`)
+
 func prepare(text string) statement { return prepareBoth(text, text) }
 
 func prepareBoth(text, forVersion1 string) statement {
 	s := prepareVersion1(forVersion1)
-	statements[s] = withPrefix(text)
+	statements[s] = withPrefix(boundLimit.ReplaceAllString(text, "LIMIT CAST($1 AS BIGINT)"))
 	return s
 }
 

@@ -38,6 +38,9 @@ func TestASearchFindsEveryPostingAtEveryStageOfAMerge(t *testing.T) {
 				slices.SortFunc(postings, posting.compare)
 				return cmp.Or(s.saveSegment(&segment{id: id, size: int64(len(postings))}), s.addPages(id, postings))
 			}))
+			if commit%2 == 0 {
+				f.Must(f.store.RefreshBlooms(t.Context()))
+			}
 			halfMerged += min(1, f.count("SELECT COUNT(*) FROM @segments WHERE target > 0"))
 			for _, key := range []searchKey{0, 1 << 53, 1<<53 + 1, 1_000 << 53, 1_999 << 53} {
 				var got []posting
@@ -102,4 +105,16 @@ func TestABatchedTransferTakesUnder250Bytes(t *testing.T) {
 	if each := size / blocks / transfers; err != nil || each > 250 {
 		t.Errorf("it takes %d: %v", each, err)
 	}
+}
+
+// A reorg can give an orphan and its replacement the same posting. Here the twin would be alone on the last page.
+func TestTwinPostingsAreStored(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		f.Must(f.store.write(t.Context(), func(s *session) error {
+			for i := range pagePostings + 1 {
+				s.unposted = append(s.unposted, posting{searchKey(min(i, pagePostings-1)), 1, 1, 1})
+			}
+			return s.post()
+		}))
+	})
 }

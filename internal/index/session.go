@@ -18,6 +18,7 @@ type session struct {
 
 	unposted []posting // of the runs that it has added
 	swept    *sweep    // nil until the index has been pruned
+	blooms   blooms
 
 	archive    *archive // nil unless the database has version 1's tables
 	isVersion1 bool     // The statements run on those tables.
@@ -36,12 +37,13 @@ func (s *Store) write(ctx context.Context, work func(*session) error) error {
 }
 
 func (s *Store) transact(ctx context.Context, p *pool, options *sql.TxOptions, work func(*session) error) error {
+	filters := s.currentBlooms() // Later ones may lack what this transaction still sees in a segment.
 	tx, err := p.BeginTx(ctx, options)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = tx.Rollback() }() // Rollback does nothing after a commit.
-	t := &session{ctx: ctx, tx: tx, pool: p, bound: map[statement]runner{}, archive: s.archive.Load(), swept: s.swept.Load()}
+	t := &session{ctx: ctx, tx: tx, pool: p, bound: map[statement]runner{}, archive: s.archive.Load(), swept: s.swept.Load(), blooms: filters}
 	if !s.db.IsPostgres { // SQLite's driver would start a goroutine for each statement to watch the context, which ends the transaction anyway.
 		t.ctx = context.WithoutCancel(ctx)
 	}

@@ -64,7 +64,7 @@ type Snapshot struct {
 	debtsBefore Pos // If it is set, descriptions leave out later settlements.
 	histories   [2]History
 	fronts      [2][protocol.Lanes]*Sent
-	fits        [2][protocol.Lanes]*bool // by source
+	fits        *laneFits
 	voidsAhead  [2][protocol.Lanes][]Sent
 	voids       map[voidWord]common.Hash
 	windows     map[window]windowState
@@ -73,7 +73,7 @@ type Snapshot struct {
 
 func newSnapshot(t *session, first [2]uint64, signatures Signatures) *Snapshot {
 	return &Snapshot{
-		session: t, first: first, Signatures: signatures,
+		session: t, first: first, Signatures: signatures, fits: new(laneFits),
 		voids: map[voidWord]common.Hash{}, windows: map[window]windowState{}, runsOfTx: map[common.Hash][]posting{},
 	}
 }
@@ -85,11 +85,11 @@ func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snap
 		snapshot := newSnapshot(t, [2]uint64{s.deployment.Ashgrove.DeployedAt, s.deployment.Brindle.DeployedAt}, signatures)
 		_, snapshot.isTakeover = s.deployment.TakenOver()
 		hashes, err := t.tipHashes()
+		if err != nil {
+			return err
+		}
 		for _, side := range protocol.Sides {
-			history := s.History(side)
-			if err == nil && hashes[side] != history.Tip().hash() { // A commit happened since the transaction began.
-				history, err = t.summaries(side, stateKept)
-			}
+			history, err := s.historyAt(t, side, hashes[side])
 			if err != nil {
 				return err
 			}
@@ -100,6 +100,12 @@ func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snap
 		}
 		if err := snapshot.Tips.check(); err != nil {
 			return err
+		}
+		if known := s.fits.Load(); known != nil && known.tips == snapshot.Tips {
+			snapshot.fits = known
+		} else {
+			snapshot.fits.tips = snapshot.Tips
+			s.fits.Store(snapshot.fits)
 		}
 		if snapshot.Horizon = s.Horizon(); t.archive != nil {
 			snapshot.addVersion1()

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/internal/database"
 	"trestle.example/trestle/protocol"
 )
@@ -35,9 +37,13 @@ type Store struct {
 
 	committing sync.Mutex
 	histories  [2]atomic.Pointer[History]
-	losses     atomic.Uint64
-	horizon    atomic.Pointer[Horizon]
-	swept      atomic.Pointer[sweep]
+	// lastCommits has each side's history before and after its newest commit, which may still be under way.
+	lastCommits [2]atomic.Pointer[[2]History]
+	fits        atomic.Pointer[laneFits] // at the last snapshot's blocks
+	losses      atomic.Uint64
+	horizon     atomic.Pointer[Horizon]
+	swept       atomic.Pointer[sweep]
+	blooms      atomic.Pointer[blooms]
 
 	// reading is held by every reader, so that the writer can replace it and wait for those that began before.
 	reading  atomic.Pointer[sync.RWMutex]
@@ -126,6 +132,18 @@ func (s *Store) Close() { s.db.Close() }
 // History returns a side's recent block summaries. The caller must not modify them.
 func (s *Store) History(side protocol.Side) History { return *s.histories[side].Load() }
 
+// historyAt returns the history that a transaction sees, given its newest block. That is from the database only as a last resort,
+// because decoding it costs as much as many look-ups.
+func (s *Store) historyAt(t *session, side protocol.Side, tip common.Hash) (History, error) {
+	last := s.lastCommits[side].Load()
+	for _, history := range []History{s.History(side), last[1], last[0]} {
+		if history.Tip().hash() == tip {
+			return history, nil
+		}
+	}
+	return t.summaries(side, stateKept)
+}
+
 var selectSummaries = prepare("SELECT body FROM @marks WHERE pos >= $1 AND pos < $2 ORDER BY pos DESC LIMIT $3")
 
 func (s *Store) loadHistory(ctx context.Context, side protocol.Side) error {
@@ -137,6 +155,7 @@ func (s *Store) loadHistory(ctx context.Context, side protocol.Side) error {
 		if known := s.histories[side].Load(); known != nil && history.serial() < known.serial() {
 			s.losses.Add(1)
 		}
+		s.lastCommits[side].Store(&[2]History{history, history})
 		s.histories[side].Store(&history)
 		return nil
 	})
