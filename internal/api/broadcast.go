@@ -1,6 +1,9 @@
 package api
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // broadcast wakes every goroutine that is waiting for a change.
 type broadcast struct {
@@ -23,6 +26,16 @@ func (b *broadcast) notify() {
 	defer b.mu.Unlock()
 	if b.ch != nil {
 		close(b.ch)
+		b.ch = nil
+	}
+}
+
+// notifyAfter wakes those that are waiting now, after a delay.
+func (b *broadcast) notifyAfter(delay time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if ch := b.ch; ch != nil {
+		time.AfterFunc(delay, func() { close(ch) })
 		b.ch = nil
 	}
 }

@@ -2,7 +2,7 @@ package api
 
 import (
 	"context"
-	"encoding/json"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +19,9 @@ const (
 	// The fan-out keeps each ledger's events for fanOutAge, as far as they fit in fanOutBytes.
 	fanOutAge   = maxSlip
 	fanOutBytes = 32 << 20
+	// Streams are woken in waves. Thousands at once would fill the run queues, and look-ups would wait behind them.
+	streamsPerWave, maxWaves = 100, 64
+	waveGap                  = 5 * time.Millisecond
 )
 
 // fanOut reads and encodes the newest events once, for all the streams that are up to date. It is only a cache: a stream whose
@@ -26,7 +29,7 @@ const (
 type fanOut struct {
 	streams atomic.Int64 // It rests while there are none.
 	joined  broadcast
-	grew    broadcast
+	grew    [maxWaves]broadcast
 
 	mu    sync.RWMutex
 	sides [2]fanOutSide
@@ -63,16 +66,25 @@ func (f *fanOut) join() (leave func()) {
 	return func() { f.streams.Add(-1) }
 }
 
+// grown returns a channel that is closed soon after the fan-out has next changed.
+func (f *fanOut) grown() <-chan struct{} {
+	return f.grew[rand.N(min(f.streams.Load()/streamsPerWave+1, maxWaves))].next()
+}
+
 // fanOutEvents keeps the fan-out up to date until ctx ends.
 func (s *server) fanOutEvents(ctx context.Context) {
 	f := &s.fanOut
-	for ctx.Err() == nil {
+	for losses := s.store.Losses(); ctx.Err() == nil; {
 		wake, hasMoved := f.joined.next(), false
 		isWanted := f.streams.Load() > 0
 		if isWanted {
 			wake, isWanted = s.changed.next(), s.behind() == nil
 		}
 		isFollowing := isWanted && s.read(ctx, func(snapshot *index.Snapshot) (err error) {
+			if now := s.store.Losses(); now != losses { // Its bundles may be of a branch that the index no longer knows.
+				f.halt(false)
+				losses = now
+			}
 			hasMoved, err = s.extendFanOut(snapshot)
 			return err
 		}) == nil
@@ -80,7 +92,9 @@ func (s *server) fanOutEvents(ctx context.Context) {
 			f.halt(isWanted)
 		}
 		if hasMoved || !f.sides[protocol.Ashgrove].isLive || !f.sides[protocol.Brindle].isLive {
-			f.grew.notify()
+			for wave := range f.grew {
+				f.grew[wave].notifyAfter(time.Duration(wave) * waveGap)
+			}
 		}
 		if !hasMoved || !isFollowing {
 			await(ctx, wake)
@@ -136,8 +150,11 @@ func (s *server) extendFanOut(snapshot *index.Snapshot) (hasMoved bool, _ error)
 func (s *server) encode(changes []index.Change, tips index.Tips) *bundle {
 	b := &bundle{events: make([]encodedEvent, len(changes)), byAccount: map[common.Address][]int32{}, readAt: s.now()}
 	b.hasReorg = len(changes) > 0 && changes[0].Kind == index.Reorg
+	var scratch []byte
+	presenter := s.newPresenter(tips)
 	for i, change := range changes {
-		data, _ := json.Marshal(s.event(change, tips)) // These types always encode.
+		scratch = presenter.event(change).appendJSON(scratch[:0])
+		data := slices.Clone(scratch)
 		after := change.After[change.Side]
 		b.events[i], b.bytes = encodedEvent{after, after.Append(nil), data}, b.bytes+len(data)
 		for _, account := range slices.Compact(change.Accounts) {

@@ -34,7 +34,7 @@ func (r *replica) neverDenies(paths ...string) {
 
 // afterALoss has a replica on PostgreSQL index a deposit to its end. Then, while the replica runs on, its database comes
 // back as it was before the deposit, or empty.
-func afterALoss(t *testing.T, empty bool, test func(*replica)) {
+func afterALoss(t *testing.T, empty bool, test func(*replica), before ...func(*replica)) {
 	t.Parallel()
 	location := databasetest.Postgres(t)
 	start := func(r *replica) *replica {
@@ -64,6 +64,9 @@ func afterALoss(t *testing.T, empty bool, test func(*replica)) {
 	if got := fetch[OneTransfer](r, firstDeposit[1]).Transfer; !got.Final {
 		t.Fatalf("%+v", got)
 	}
+	for _, prepare := range before {
+		prepare(r)
+	}
 	run("DROP DATABASE " + name + " WITH (FORCE)")
 	run("ALTER DATABASE old_" + name + " RENAME TO " + name)
 	test(r)
@@ -82,6 +85,28 @@ func TestADatabaseThatWentBackDeniesNothing(t *testing.T) {
 		if got := fetch[OneTransfer](r, firstDeposit[1]).Transfer; !got.Final {
 			r.t.Errorf("%+v", got)
 		}
+	})
+}
+
+// The index may never see the block that the stream is in, nor so the reorg that replaces it. Only resuming checks for that.
+func TestAStreamThatSleptThroughALossEnds(t *testing.T) {
+	var stream *listener
+	afterALoss(t, false, func(r *replica) {
+		for r.store.Losses() == 0 {
+			r.measure(t.Context())
+		}
+		r.deposit(alice, bob, 6)
+		r.index()
+		<-r.streamReads
+		for stream.lines.Scan() {
+			if strings.HasPrefix(stream.lines.Text(), "data:") {
+				t.Fatal("the stream goes on")
+			}
+		}
+	}, func(r *replica) {
+		r.stopFanOut()
+		r.streamReads <- struct{}{}
+		stream = listen(t, r.url+"/v1/events", "")
 	})
 }
 

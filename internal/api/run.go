@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	retryEvery     = 500 * time.Millisecond
-	pollFeedsEvery = 500 * time.Millisecond
+	retryEvery         = 500 * time.Millisecond
+	pollFeedsEvery     = 500 * time.Millisecond
+	refreshBloomsEvery = time.Second
 	// With the default setting the collector would run many times a second, and delay requests.
 	gcPercent = 200
 )
@@ -63,6 +64,7 @@ func Run(ctx context.Context, config Config) error {
 		})
 	}
 	every(measureEvery, s.measure)
+	every(refreshBloomsEvery, func(ctx context.Context) { _ = store.RefreshBlooms(ctx) }) // The indexers report a database that fails.
 	for _, side := range protocol.Sides {
 		every(readGovernanceEvery, func(ctx context.Context) { s.readGovernance(ctx, side) })
 	}

@@ -43,7 +43,7 @@ type server struct {
 	governed [2]atomic.Pointer[governanceReading]
 	changed  broadcast
 	receipts *lru.Cache[common.Hash, keptReceipt]
-	pages    *lru.TwoQueueCache[request, keptPage]
+	pages    *lru.TwoQueueCache[request, *keptPage]
 	limiter  *limiter
 	webhooks []*webhookSender
 	fanOut   fanOut
@@ -54,7 +54,7 @@ type server struct {
 func newServer(config Config, deployment protocol.Deployment, store *index.Store, nodes [2]*ethrpc.Quorum, log *slog.Logger) *server {
 	s := &server{config: config, contracts: deployment, store: store, log: log, now: time.Now, blockWait: blockWait, nodeWait: nodeWait, limiter: newLimiter(config.Limits)}
 	s.receipts, _ = lru.New[common.Hash, keptReceipt](keptReceipts) // The size is positive.
-	s.pages, _ = lru.New2Q[request, keptPage](keptPages)
+	s.pages, _ = lru.New2Q[request, *keptPage](keptPages)
 	s.lookUpReads, s.streamReads, s.webhookReads = make(turn, lookUpReaders), newTurn(), newTurn()
 	for _, side := range protocol.Sides {
 		ledger := &indexedLedger{

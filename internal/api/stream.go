@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -52,22 +51,13 @@ func (s *server) readEvents(ctx context.Context, from index.Cursor, account *com
 	err = s.read(ctx, func(snapshot *index.Snapshot) (err error) {
 		var changes []index.Change
 		changes, next, err = snapshot.Changes(from, account, factsPerRead)
+		presenter := s.newPresenter(snapshot.Tips)
 		for _, c := range changes {
-			messages = append(messages, message{s.event(c, snapshot.Tips), c.After})
+			messages = append(messages, message{presenter.event(c), c.After})
 		}
 		return err
 	})
 	return messages, next, err
-}
-
-func (s *server) event(c index.Change, tips index.Tips) Event {
-	event := Event{ID: c.ID, Type: string(c.Kind), Ledger: c.Side.String(), Block: c.Block, BlockHash: c.BlockHash}
-	if c.Transfer != nil {
-		event.Transfer = s.present(c.Transfer, tips)
-	} else {
-		event.Through, event.Hashes, event.FinalBlocks = &c.Through, c.Hashes, c.Final[:]
-	}
-	return event
 }
 
 func (s *server) events(ctx context.Context, request *streamRequest) (*huma.StreamResponse, error) {
@@ -82,6 +72,7 @@ func (s *server) events(ctx context.Context, request *streamRequest) (*huma.Stre
 	if err := s.catchUpTo(ctx, request); err != nil {
 		return nil, err
 	}
+	losses := s.store.Losses()
 	cursor, err := s.resume(ctx, cmp.Or(request.LastEventID, request.After))
 	if err != nil {
 		return nil, err
@@ -90,16 +81,17 @@ func (s *server) events(ctx context.Context, request *streamRequest) (*huma.Stre
 	if request.Address != "" {
 		account = new(common.HexToAddress(request.Address))
 	}
-	return stream(func(out *sender) { s.sendEvents(ctx, out, cursor, account) }), nil
+	return stream(func(out *sender) { s.sendEvents(ctx, out, cursor, account, losses) }), nil
 }
 
-func (s *server) sendEvents(ctx context.Context, out *sender, cursor index.Cursor, account *common.Address) {
+// sendEvents ends once the database has had a further loss. The index may then lack the stream's branch, which only resume checks.
+func (s *server) sendEvents(ctx context.Context, out *sender, cursor index.Cursor, account *common.Address, losses uint64) {
 	defer s.fanOut.join()()
 	// A message with only an id advances the client's cursor, so that a quiet stream resumes from a recent block.
 	out.send(cursor.String(), nil)
 	leastLag := [2]uint64{math.MaxUint64, math.MaxUint64}
 	for told := s.now(); out.flush() && ctx.Err() == nil; {
-		changed := s.fanOut.grew.next()
+		changed := s.fanOut.grown()
 		next, isShared := s.sendShared(out, cursor, account)
 		if !isShared {
 			var err error
@@ -109,6 +101,9 @@ func (s *server) sendEvents(ctx context.Context, out *sender, cursor index.Curso
 			} else if err != nil {
 				return
 			}
+		}
+		if s.store.Losses() != losses {
+			return
 		}
 		hasEvents := len(out.pending) > 0
 		if s.now().Sub(told) >= keepAlive {
@@ -131,17 +126,17 @@ var errShared = errors.New("the fan-out has got there while the stream waited fo
 
 // sendOwn queues the next events of a stream that has to read the index by itself.
 func (s *server) sendOwn(ctx context.Context, out *sender, cursor index.Cursor, account *common.Address) (next index.Cursor, err error) {
-	var messages []message
-	err = s.inTurn(ctx, func() (err error) {
+	err = s.inTurn(ctx, func() error {
 		if s.isShared(cursor) {
 			return errShared
 		}
-		messages, next, err = s.readEvents(ctx, cursor, account)
+		messages, after, err := s.readEvents(ctx, cursor, account)
+		for _, m := range messages { // This costs more than the read, so it must be in the turn too.
+			out.send(m.after.String(), m.Event)
+		}
+		next = after
 		return err
 	})
-	for _, m := range messages {
-		out.send(m.after.String(), m.Event)
-	}
 	return next, err
 }
 
@@ -311,8 +306,7 @@ func (s *sender) send(id string, data any) {
 		s.pending = append(s.pending, ":\n\n"...)
 		return
 	}
-	text, _ := json.Marshal(data) // These types always encode.
-	s.pending = fmt.Appendf(s.pending, "data: %s\n\n", text)
+	s.pending = fmt.Appendf(s.pending, "data: %s\n\n", marshal(data))
 }
 
 // sendEncoded is send for an event that has been encoded, with the two halves of its id.

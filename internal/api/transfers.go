@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -50,7 +49,7 @@ func (s *server) findTransaction(ctx context.Context, request *transactionReques
 	default:
 		return page, !hasAsked, s.notFound(page, "transfer under transaction "+tx.Hex())
 	}
-	page.Transfers = []Transfer{*s.render(unlogged)}
+	page.Transfers, page.encoded = []Transfer{s.render(unlogged)}, nil
 	return page, false, nil
 }
 
@@ -81,7 +80,7 @@ func (s *server) list(ctx context.Context, request *listRequest) (TransferPage, 
 	if err != nil {
 		return TransferPage{}, err
 	}
-	mayGrow := func([]*index.Transfer) bool { return false }
+	mayGrow := func([]Transfer) bool { return false }
 	return s.readPage(ctx, *request, mayGrow, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.List(filter, after, request.Limit) })
 }
 
@@ -111,70 +110,31 @@ func (r listRequest) filter() (index.Filter, error) {
 	return filter, err
 }
 
-func areFinal(transfers []*index.Transfer) bool {
-	return len(transfers) > 0 && !slices.ContainsFunc(transfers, func(t *index.Transfer) bool { return !t.Final() })
+func areFinal(transfers []Transfer) bool {
+	return len(transfers) > 0 && !slices.ContainsFunc(transfers, func(t Transfer) bool { return !t.Final })
 }
 
 // readPage runs a query of the index. A replica that is behind gives the result only if it lasts.
 func (s *server) readPage(
-	ctx context.Context, request request, lasts func([]*index.Transfer) bool, look func(*index.Snapshot) (index.Page, error),
+	ctx context.Context, request request, lasts func([]Transfer) bool, look func(*index.Snapshot) (index.Page, error),
 ) (TransferPage, error) {
 	least, err := request.least()
 	if err != nil {
 		return TransferPage{}, err
 	}
 	found, err := s.findPage(ctx, request, look)
-	tips := found.tips
 	if err == nil {
-		err = s.checkReach(tips, least) // A reorg may have shortened a ledger since the request's wait.
+		err = s.checkReach(found.tips, least) // A reorg may have shortened a ledger since the request's wait.
 	}
 	if err != nil {
 		return TransferPage{}, err
 	}
-	found.Transfers = slices.Clone(found.Transfers)
-	s.addReceipts(ctx, found.Transfers, tips)
-	behind := s.behindAt(tips)
-	if behind != nil && !lasts(found.Transfers) {
-		return TransferPage{}, behindError(behind)
-	}
-	next, _ := found.Next.MarshalText()
-	page := TransferPage{Transfers: make([]Transfer, len(found.Transfers)), Next: string(next), AsOf: AsOf{blocksOf(tips), behind != nil}, tips: tips}
-	if found.MayLack {
-		page.PrunedBefore = s.prunedBefore()
-	}
-	for i, t := range found.Transfers {
-		page.Transfers[i] = *s.present(t, tips)
+	page := s.show(ctx, found)
+	if behind := s.behindAt(found.tips); behind != nil {
+		if !lasts(page.Transfers) {
+			return TransferPage{}, behindError(behind)
+		}
+		page.AsOf.Behind, page.encoded = true, nil
 	}
 	return page, nil
-}
-
-// present renders a transfer together with its expected delivery time.
-func (s *server) present(t *index.Transfer, tips index.Tips) *Transfer {
-	shown, leg := s.render(t), cmp.Or(t.Back, t)
-	if leg.Stage == transfer.Confirming || leg.Stage == transfer.Signing || leg.Stage == transfer.Ready {
-		shown.ExpectedAt = s.forecast(leg.Direction, tips).delivery(leg)
-	}
-	if t.Back != nil {
-		shown.Refund.ExpectedAt = shown.ExpectedAt
-	}
-	return shown
-}
-
-func (s *server) render(t *index.Transfer) *Transfer {
-	shown := &Transfer{
-		Stage: t.Stage, Reason: t.Reason, Explanation: t.Explain(s.contracts), Final: t.Final(), Direction: t.Direction,
-		Kind: t.Kind, Sender: t.Sender, Recipient: t.Recipient, Amount: t.Amount, Ref: t.Ref, Numbered: t.Numbered, Deadline: t.Deadline,
-		Signatures: t.Signatures, Skipped: t.Skipped, Void: t.Void, PaidBy: t.PaidBy, Debt: t.Debt, PaidOut: t.PaidOut, IsVersion1: t.IsVersion1,
-		Source: Tx{t.Direction.Source().String(), t.Source.Hash, t.Source.Block, t.SentAt, t.Source.Confirmations},
-	}
-	if t.ID.Number != 0 {
-		shown.ID = t.ID.String()
-	}
-	if to := t.Destination; to != nil {
-		shown.Destination = &Tx{t.Direction.Destination().String(), to.Hash, to.Block, t.DeliveredAt, to.Confirmations}
-	}
-	if t.Back != nil {
-		shown.Refund = s.render(t.Back)
-	}
-	return shown
 }

@@ -21,14 +21,20 @@ func (t turn) take(ctx context.Context) error {
 	}
 }
 
-// atHalfPace runs a read in its turn, and keeps the next waiting for as long again. So all readers together use at most half a
-// core, however far behind they are, and leave the rest to look-ups.
-func (t turn) atHalfPace(ctx context.Context, read func() error) error {
-	if err := t.take(ctx); err != nil {
+// paced runs a read in its turn, and then keeps the next waiting. So all readers of one queue together use at most half a core,
+// however far behind they are, and a quarter while look-ups are being read.
+func (s *server) paced(ctx context.Context, queue turn, read func() error) error {
+	if err := queue.take(ctx); err != nil {
 		return err
 	}
 	began := time.Now()
-	defer func() { time.AfterFunc(time.Since(began)+time.Microsecond, func() { <-t }) }()
+	defer func() {
+		rest := time.Since(began) + time.Microsecond
+		if len(s.lookUpReads) > 0 {
+			rest *= 3
+		}
+		time.AfterFunc(rest, func() { <-queue })
+	}()
 	return read()
 }
 
@@ -40,10 +46,10 @@ func (s *server) inTurn(ctx context.Context, read func() error) error {
 		return err
 	}
 	defer func() { <-own }()
-	return s.streamReads.atHalfPace(ctx, read)
+	return s.paced(ctx, s.streamReads, read)
 }
 
 // readForWebhook is read in the webhooks' turn, which no stream can keep from them.
 func (s *server) readForWebhook(ctx context.Context, look func(*index.Snapshot) error) error {
-	return s.webhookReads.atHalfPace(ctx, func() error { return s.read(ctx, look) })
+	return s.paced(ctx, s.webhookReads, func() error { return s.read(ctx, look) })
 }

@@ -79,6 +79,8 @@ type TransferPage struct {
 	PrunedBefore time.Time  `json:"pruned_before,omitzero" doc:"If present, the page reaches beyond the replica's retention, and may lack transfers that ended before this time."`
 
 	tips index.Tips
+	// encoded, if set, returns the JSON of the other fields.
+	encoded func() []byte
 }
 
 // Event is one change, in the stream or in a webhook.

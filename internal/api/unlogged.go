@@ -101,12 +101,15 @@ func withReceipt(t *index.Transfer, receipt ethrpc.Receipt, tip *index.Summary) 
 
 // addReceipts finds which of a page's reorged transactions have returned to a block, and sent nothing there. One that the
 // nodes say nothing of stays reorged, which claims only that it has sent no transfer.
-func (s *server) addReceipts(ctx context.Context, transfers []*index.Transfer, tips index.Tips) {
+func (s *server) addReceipts(ctx context.Context, transfers []*index.Transfer, tips index.Tips) (hasAsked bool) {
 	orphans := map[common.Hash][]int{}
 	for i, t := range transfers {
 		if t.Stage == transfer.Reorged {
 			orphans[t.Source.Hash] = append(orphans[t.Source.Hash], i)
 		}
+	}
+	if len(orphans) == 0 {
+		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.nodeWait)
 	defer cancel()
@@ -121,4 +124,5 @@ func (s *server) addReceipts(ctx context.Context, transfers []*index.Transfer, t
 		})
 	}
 	requests.Wait()
+	return true
 }

@@ -107,7 +107,7 @@ func (w *webhookSender) step(ctx context.Context, told progress) (next progress,
 		next = told
 		next.refresh(w.store.Losses(), now, relistAfter+lag)
 		next.version1.refresh(w.store.Losses(), now, relistAfter+lag)
-		out.event = func(change index.Change) Event { return w.event(change, snapshot.Tips) }
+		out.event = w.newPresenter(snapshot.Tips).event
 		return next.advance(snapshot, w.Address, out)
 	}) != nil {
 		return told, false, nil //nolint:nilerr // The replica is behind, which it reports elsewhere, and the receiver has not failed.

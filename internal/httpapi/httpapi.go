@@ -2,6 +2,7 @@
 package httpapi
 
 import (
+	"io"
 	"net/http"
 	"reflect"
 	"strings"
@@ -23,12 +24,25 @@ func New(mux *http.ServeMux, title, description string, transformers ...huma.Tra
 	config.Info.Description, config.Transformers = description, transformers
 	config.CreateHooks, config.DocsPath, config.SchemasPath = nil, "", "" // huma's viewer would load third-party scripts.
 	config.RejectUnknownQueryParameters = true                            // A misspelt filter must not match everything.
+	format := huma.Format{Marshal: marshal, Unmarshal: huma.DefaultJSONFormat.Unmarshal}
+	config.Formats = map[string]huma.Format{"application/json": format, "json": format}
 	api := humago.New(mux, config)
 	Alias[common.Hash, hashText](api)
 	Alias[common.Address, addressText](api)
 	Alias[hexutil.Bytes, bytesText](api)
 	Alias[protocol.Amount, amountText](api)
 	return api
+}
+
+// Encoded is a body that may have its JSON already. It returns nil if it has not.
+type Encoded interface{ Encoded() []byte }
+
+func marshal(w io.Writer, body any) error {
+	if known, mayBeEncoded := body.(Encoded); mayBeEncoded && known.Encoded() != nil {
+		_, err := w.Write(known.Encoded())
+		return err
+	}
+	return huma.DefaultJSONFormat.Marshal(w, body)
 }
 
 // Alias gives one type the schema of another.

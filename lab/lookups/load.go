@@ -56,13 +56,15 @@ type Result struct {
 	Latency    Spread `json:"latency"` // from when each was due
 	Lag        Spread `json:"lag"`     // from when a validator first announced a block until the replica had indexed it
 
-	ByKind    map[string]Spread `json:"by_kind,omitempty"`
-	StreamLag Spread            `json:"stream_lag,omitzero"`  // from the same moment until a stream had sent the block's events
-	Events    int64             `json:"events,omitempty"`     // that the streams got
-	OldEvents int64             `json:"old_events,omitempty"` // that those got which were catching up
-	Cores     float64           `json:"cores,omitempty"`      // that the replica used
-	MiB       float64           `json:"mib,omitempty"`        // its resident memory at the end
-	Misses    []string          `json:"misses"`
+	ByKind        map[string]Spread `json:"by_kind,omitempty"`
+	StreamLag     Spread            `json:"stream_lag,omitzero"`  // from the same moment until a stream had sent the block's events
+	Events        int64             `json:"events,omitempty"`     // that the streams got
+	OldEvents     int64             `json:"old_events,omitempty"` // that those got which were catching up
+	WebhookEvents int64             `json:"webhook_events,omitempty"`
+	CPU           float64           `json:"cpu_ms,omitempty"` // all that the replica used, divided by the look-ups
+	Cores         float64           `json:"cores,omitempty"`  // that the replica used
+	MiB           float64           `json:"mib,omitempty"`    // its resident memory at the end
+	Misses        []string          `json:"misses"`
 }
 
 // Spread sums up some durations.
@@ -87,9 +89,9 @@ func spreadOf(durations []time.Duration) Spread {
 // load is a run in progress.
 type load struct {
 	Options
-	url, opsURL       string
-	events, oldEvents atomic.Int64
-	clients           []*http.Client
+	url, opsURL                      string
+	events, oldEvents, webhookEvents atomic.Int64
+	clients                          []*http.Client
 	// recent are transfers that the network itself has just made.
 	recent atomic.Pointer[[]api.Transfer]
 
@@ -147,7 +149,8 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	l.run(ctx, func(random *rand.Rand) lookup {
 		return l.lookupOf(l.Kinds[random.IntN(len(l.Kinds))], random.Uint64N(l.Past.Transfers))
 	})
-	l.result.Cores = (l.metric(ctx, "process_cpu_seconds_total") - used) / time.Since(began).Seconds()
+	used = l.metric(ctx, "process_cpu_seconds_total") - used
+	l.result.Cores, l.result.CPU = used/time.Since(began).Seconds(), 1000*used/float64(max(l.result.Lookups, 1))
 	l.result.MiB = l.metric(ctx, "process_resident_memory_bytes") / (1 << 20)
 	stop()
 	awaitStreams()
@@ -168,7 +171,7 @@ func (l *load) run(ctx context.Context, choose func(*rand.Rand) lookup) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.result.Latency, l.result.StreamLag, l.result.ByKind = spreadOf(l.took), spreadOf(l.streamLags), map[string]Spread{}
-	l.result.Events, l.result.OldEvents = l.events.Load(), l.oldEvents.Load()
+	l.result.Events, l.result.OldEvents, l.result.WebhookEvents = l.events.Load(), l.oldEvents.Load(), l.webhookEvents.Load()
 	for _, kind := range l.Kinds {
 		l.result.ByKind[kind] = spreadOf(l.byKind[kind])
 	}

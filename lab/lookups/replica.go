@@ -3,10 +3,14 @@ package lookups
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
+	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,9 +27,10 @@ import (
 
 // Replica describes the replica that a load starts for itself.
 type Replica struct {
-	Program string // the path of trestle
-	Index   string // the folder of a seeded SQLite index, or the URL of a seeded PostgreSQL database
-	Cores   string // those that it runs on, as taskset takes them; empty for all
+	Program  string // the path of trestle
+	Index    string // the folder of a seeded SQLite index, or the URL of a seeded PostgreSQL database
+	Cores    string // those that it runs on, as taskset takes them; empty for all
+	Webhooks int    // that are new, and so start at the first past transfer
 }
 
 // startReplica starts a replica with default settings, and waits until it has caught up.
@@ -41,6 +46,15 @@ func (l *load) startReplica(ctx context.Context) (stop func(), err error) {
 		return nil, err
 	}
 	l.url, l.opsURL = "http://"+config.Listen, "http://"+config.Ops.Listen
+	running, end := context.WithCancel(ctx)
+	defer func() {
+		if err != nil {
+			end()
+		}
+	}()
+	if config.Webhooks, err = l.receiveWebhooks(running); err != nil {
+		return nil, err
+	}
 	file := filepath.Join(l.Plan.Dir, "lookups.toml")
 	text, err := toml.Marshal(config)
 	if err := errors.Join(err, os.WriteFile(file, text, 0o600)); err != nil {
@@ -50,7 +64,6 @@ func (l *load) startReplica(ctx context.Context) (stop func(), err error) {
 	if l.Replica.Cores != "" {
 		words = append([]string{"taskset", "--cpu-list", l.Replica.Cores}, words...)
 	}
-	running, end := context.WithCancel(ctx)
 	command, ended := exec.CommandContext(running, words[0], words[1:]...), make(chan struct{})
 	command.Stderr = os.Stderr
 	var exit error
@@ -62,6 +75,20 @@ func (l *load) startReplica(ctx context.Context) (stop func(), err error) {
 	}
 	<-ended
 	return nil, errors.Join(errors.New("the replica ended before it had caught up"), exit)
+}
+
+// receiveWebhooks counts the events of the replica's webhooks until ctx ends.
+func (l *load) receiveWebhooks(ctx context.Context) (hooks []api.Webhook, _ error) {
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		l.webhookEvents.Add(int64(bytes.Count(body, []byte(`"type":`))))
+	}))
+	context.AfterFunc(ctx, receiver.Close)
+	secret := filepath.Join(l.Plan.Dir, "lookups.secret")
+	for i := range l.Replica.Webhooks {
+		hooks = append(hooks, api.Webhook{Name: fmt.Sprint("load-", time.Now().Unix(), "-", i), URL: receiver.URL, SecretFile: secret})
+	}
+	return hooks, os.WriteFile(secret, base64.StdEncoding.AppendEncode(nil, []byte(rand.Text()+rand.Text())), 0o600)
 }
 
 func pickAddresses(ctx context.Context, addresses ...*string) error {

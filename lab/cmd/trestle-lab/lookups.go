@@ -60,6 +60,7 @@ func lookupsCommand() *cobra.Command {
 	load.Flags().IntVar(&options.Streams.OfUsers, "streams", 5000, "streams of one user's events")
 	load.Flags().IntVar(&options.Streams.Unfiltered, "unfiltered", 10, "streams of all events")
 	load.Flags().IntVar(&options.Streams.CatchingUp, "catching-up", 4, "streams that start at the first past transfer")
+	load.Flags().IntVar(&options.Replica.Webhooks, "webhooks", 2, "webhooks that start there too")
 	_ = load.MarkFlagRequired("dir")
 
 	command := &cobra.Command{Use: "lookups", Short: "Benchmark an API replica"}
