@@ -153,7 +153,8 @@ type recorder struct {
 	store *Store
 }
 
-// Commit writes the changes first, so that whichever state a crash leaves on disk has a route to the head.
+// Commit writes the changes before the state, so that whichever state a crash leaves on disk has a route to the head.
+// New code comes before both, since the changes have only its hash.
 func (r recorder) Commit(update *state.StateUpdate) error {
 	s := r.store
 	if s.byRoot[update.Root] != nil { // Rival blocks can have the same effect.
@@ -163,6 +164,9 @@ func (r recorder) Commit(update *state.StateUpdate) error {
 	data, err := rlp.EncodeToBytes(c)
 	if err != nil {
 		return err
+	}
+	for _, code := range update.Codes {
+		rawdb.WriteCode(s.tries.Disk(), code.Hash, code.Blob)
 	}
 	if err := s.tries.Disk().Put(c.key(), data); err != nil {
 		return err

@@ -95,13 +95,19 @@ func (h *history) reorg(depth int) {
 	}
 }
 
-// crash keeps only what has been written so far.
-func (h *history) crash() {
+func (h *history) written() ethdb.Database {
 	left, rows := rawdb.NewMemoryDatabase(), h.disk.NewIterator(nil, nil)
 	defer rows.Release()
 	for rows.Next() {
 		must.NoError(h.t, left.Put(rows.Key(), rows.Value()))
 	}
+	return left
+}
+
+// crash keeps only what has been written so far.
+func (h *history) crash() { h.restart(h.written()) }
+
+func (h *history) restart(left ethdb.Database) {
 	must.NoError(h.t, h.tries.Close())
 	must.NoError(h.t, Recover(left, common.Hash(must.Get(left.Get(headKey)))))
 	h.open(left)
@@ -205,5 +211,43 @@ func TestTheOldBranchGoesOnAfterARivalOfAnyLengthIsAbandoned(t *testing.T) {
 		}
 		world.IntermediateRoot(rules)
 		must.NoError(t, world.Error())
+	}
+}
+
+// watchedDisk calls afterPut after each write that is not part of a batch.
+type watchedDisk struct {
+	ethdb.Database
+	afterPut func(key []byte)
+}
+
+func (d watchedDisk) Put(key, value []byte) error {
+	defer d.afterPut(key)
+	return d.Database.Put(key, value)
+}
+
+func TestABlockThatCreatesAContractRunsAgainAfterACrashThatFollowsItsChanges(t *testing.T) {
+	t.Parallel()
+	h, contract, code := newHistory(t), common.Address{1}, "new code"
+	h.extend()
+	h.crash()
+	must.NoError(t, h.tries.Close())
+	var left ethdb.Database
+	h.open(watchedDisk{h.disk, func(key []byte) {
+		if strings.HasPrefix(string(key), changePrefix) {
+			left = h.written()
+		}
+	}})
+	create := func() common.Hash {
+		world := must.Get(h.Build(h.head()))
+		world.SetCode(contract, []byte(code), tracing.CodeChangeUnspecified)
+		root, err := world.Commit(rules, 2)
+		must.NoError(t, err)
+		return root
+	}
+	create()
+	h.restart(left)
+	root := create()
+	if got := must.Get(h.View(root)).GetCode(contract); string(got) != code {
+		t.Errorf("the contract has the code %q", got)
 	}
 }
