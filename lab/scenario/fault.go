@@ -179,8 +179,8 @@ func (f Fault) validateValues() *keyError {
 	if (f.Do == Rotate || f.Do == Restart || f.Do == Flood) && f.For.Duration != 0 {
 		return badKey("for", "means nothing to %s, which is never undone: remove it", f.Do)
 	}
-	if f.Depth < 0 {
-		return badKey("depth", "must be at least 1")
+	if f.Depth < 0 || f.Depth > maxReorgDepth {
+		return badKey("depth", "must be at least 1 and at most %d", maxReorgDepth)
 	}
 	if f.NewBlocks() < 1 && f.Do == Reorg {
 		return badKey("replace_with", "must be at least 1, because a node changes branch only for a new block")

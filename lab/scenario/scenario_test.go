@@ -165,6 +165,8 @@ func TestErrorsNameFileLineAndKey(t *testing.T) {
 		fault + "do = \"lie\"\nmode = \"censor\"\npace = 0.5":                `test.toml:8: fault[1].pace: means nothing to the lie censor`,
 		fault + "do = \"melt\"":                                              `test.toml:6: fault[1].do: "melt" is not a verb`,
 		fault + "do = \"kill\"\ntarget = \"signer-6\"":                       `test.toml:7: fault[1].target: "signer-6" is not a target`,
+		head + "[brindle]\nreorg_depth=[1, 129]":                             `test.toml:3: brindle.reorg_depth: must be at most 128`,
+		fault + "do = \"reorg\"\ndepth = 129":                                `test.toml:7: fault[1].depth: must be at least 1 and at most 128`,
 		fault + "do = \"reorg\"\ndepth = 2\nreplace_with = 0":                `test.toml:8: fault[1].replace_with: must be at least 1`,
 		fault + "do = \"kill\"\ncatch_up = true":                             `test.toml:7: fault[1].catch_up: means nothing to kill`,
 		fault + "do = \"halt\"\ntarget = \"signer-1\"":                       `test.toml:7: fault[1].target: halt acts on a whole ledger`,

@@ -89,12 +89,17 @@ func (s *Scenario) Validate() error {
 // A transaction must hold an app's largest batch, and a node relays none above 1 MiB.
 const minTxKiB, maxTxKiB = 64, 1024
 
+// maxReorgDepth is as many states as a ledger's nodes are sure to keep.
+const maxReorgDepth = 128
+
 func (l ChainSettings) validate() *keyError {
 	switch {
 	case l.BlockTime.Duration <= 0:
 		return badKey("block_time", "must be above zero")
 	case len(l.ReorgDepth) != 2 || l.ReorgDepth[0] < 1 || l.ReorgDepth[0] > l.ReorgDepth[1]:
 		return badKey("reorg_depth", "must be [least, most], starting at 1 or more")
+	case l.ReorgDepth[1] > maxReorgDepth:
+		return badKey("reorg_depth", "must be at most %d", maxReorgDepth)
 	case len(l.Confirmations) != len(LaneLimits) || l.Confirmations[0] < 1 || !slices.IsSorted(l.Confirmations):
 		return badKey("confirmations", "must be three depths, one a lane, that start at 1 or more and never fall")
 	case l.GasLimit != 0 && l.GasLimit < minGas:
