@@ -127,7 +127,7 @@ unless its row says otherwise. The Solidity tests and the reruns ran at 72f3463 
 | [D5](bugs/D5.md) | USDT in the SDK; a lone burn on an idle chain | `TestABridgeFromInitCarriesADollarLikeUSDT`, `TestRealChains` | no script | A dollar like USDT, and a simulated idle chain |
 | [coordinator-7a](bugs/coordinator-7a.md) | A full checkpoint with 8 signatures | `TestAFullCheckpointFitsWithManySignatures` | ported | The default checkpoint now has 360 entries, and had 400 |
 | [coordinator-7b](bugs/coordinator-7b.md) | A standby's clock up to an hour ahead | `TestAStandbyStepsInWhateverItsClock` | ported | |
-| [F7](bugs/F7.md) | `mixed-peak` on 12 saturated cores | `TestReleasesKeepP5AfterAReorgThatCostsABlock` | open | The entry has two later runs of that window |
+| [F7](bugs/F7.md) | `mixed-peak` on 12 saturated cores | `TestAReorgThatComesWithTheNextBlockCostsOnlyThatBlock` | changed | Late blocks are a limit, and the second must deliver everything. The entry has two later runs of that window |
 | [C5](bugs/C5.md) | A look-up's time behind 52,000 deposits | `TestALookUpCostsNoMoreDuringACappedBacklog` | changed | The original only measured. The test counts allocations, behind 2,000 |
 | [judge](bugs/judge.md) | `make check-promises` | | rerun | `upheaval` and `outages` passed at 45899b9. The command exited 2, for [checks-14](bugs/checks-14.md) |
 | [A17](bugs/A17.md) | Six guards, each removed in turn | `TestARecordSurvivesAPowerCutDuringAndAfterASave` and 6 more | rerun earlier | The tests were run with the guards in place |

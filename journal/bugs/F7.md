@@ -1,4 +1,4 @@
-Status: withdrawn
+Status: limit
 Test: go test -C lab ./sim -count 1 -run '^Test(AReorgThatComesWithTheNextBlockCostsOnlyThatBlock|TheBlockAfterAReorgOfAshgroveMakesItGood)$'
 
 # Releases miss P5 when a reorg costs them a block, and the ledger is also late
@@ -22,8 +22,10 @@ over 13 s, at 7c56a28 or at e7ea31b.
 **What is fixed.** A coordinator that sees the reorg before the next block makes it good in that block, and none of its batches reverts. It also outbids the
 transactions that the reorg brings back. [after-a-reorg.md](../after-a-reorg.md) has both changes.
 
-**What is withdrawn.** That releases keep P5 when the first block comes with the reorg, and the second over 30 s after the last one before it. Whoever builds the first block need
-include no delivery, and nothing that a coordinator sends after seeing the reorg can reach it. A release that became final just after the old head then has no block within 30 s,
-whatever the bridge does. P5 assumes that the ledger makes its blocks on time, and [the limits](../../docs/limits.md) say that such a reorg costs one block.
+**What is left is a limit.** A block that comes together with the reorg delivers nothing, and that is how both traced runs lost theirs. A batch that is to succeed in it must be sent before
+the reorg shows, so every batch would have to repeat all that a reorg could undo: some 25,000 entries at peak. Even then its builder need not include it.
+
+P5 stands. With blocks on time, the next one delivers everything within 25 s. Releases miss 30 s only if that block is over 5 s late, and P5 is promised only while the ledgers make their blocks
+on time, as [the limits](../../docs/limits.md) say.
 
 **Test.** With the next two blocks after 12 s and 24 s, or after 15 s and 32 s, the second must deliver everything, and no batch may revert.
