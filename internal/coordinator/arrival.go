@@ -8,10 +8,17 @@ import (
 
 	"trestle.example/trestle/internal/bridge"
 	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/protocol"
 )
 
-// lookFirstFor is how long a relayer that was away waits for the newest block's state, before it plans on an older one's.
-const lookFirstFor = time.Second
+const (
+	// lookFirstFor is how long a relayer that was away waits for the newest block's state, before it plans on an older one's.
+	lookFirstFor = time.Second
+	// unwatchedHeads is how many heads may have passed over work before a relayer that was away had watched it for long.
+	unwatchedHeads = 2
+	// signedWithin is how long an entry may take from finality to a quorum, by two ledgers' timestamps in whole seconds.
+	signedWithin = 2 * time.Second
+)
 
 // wasAway reports whether the relayer has just started, or has missed so much before a head that another may have taken over.
 func (r *Relayer) wasAway(head ethrpc.Header) bool {
@@ -45,4 +52,45 @@ func (h *hindsight) deliveredByOthers(consumed, nonce uint64) uint64 {
 		return 0
 	}
 	return consumed - min(h.consumed, consumed)
+}
+
+// firstLook judges the head of a rival that this coordinator found at work, while it has no deadlines to go by.
+type firstLook struct {
+	// credit is how many signed entries it leaves to that rival, or zero for any number.
+	credit uint64
+	// unwatched counts down the heads whose leftovers are dated, and leftFor is how long the oldest had been signed by the head.
+	unwatched int
+	isDated   [protocol.Lanes]bool
+	leftFor   time.Duration
+}
+
+func (l *firstLook) date(lane int, signedFor time.Duration) {
+	l.isDated[lane], l.leftFor = true, max(l.leftFor, signedFor)
+}
+
+// dateOldest asks the source when the oldest entries of a standby's plan became final. The standby's own deadlines run
+// from when it first saw them, so just after it was away, they could let a rival cost those entries a second block.
+// P5 has room for that only where blocks are quick.
+func (r *Relayer) dateOldest(ctx context.Context, planned counts) read {
+	if r.failover.unwatched == 0 || r.blockTime() <= secondThoughts {
+		return nil
+	}
+	for lane, reach := range planned {
+		w := &r.source.windows[lane]
+		if reach == w.cursor.Count || r.failover.isDated[lane] {
+			continue
+		}
+		// Under a finality tag that is too early, which costs only a race.
+		source, head, finalAt := r.source.RPC, r.head, w.entries[0].block+r.source.status.Depth().Current[lane]-1
+		return func() func() error {
+			final, err := source.HeaderByNumber(ctx, finalAt)
+			return func() error {
+				if err == nil && r.head.Hash == head.Hash {
+					r.failover.date(lane, time.Duration(head.Time-min(final.Time, head.Time))*time.Second-signedWithin)
+				}
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -48,8 +48,7 @@ type failover struct {
 	// share is the work that the rival did in that block, and fullGas the gas that the block used, until judge has seen
 	// them. Before the block waryUntil, it gives way to nobody.
 	share, fullGas, waryUntil uint64
-	// credit is how many signed entries it leaves to a rival that it found at work in the head, or zero. See standAside.
-	credit uint64
+	firstLook
 	// base is how far the rival should have come by the head, and due how far by the block after it. pace is that block's share.
 	base, due, pace counts
 }
@@ -90,15 +89,16 @@ func (f *failover) expect(cursors, planned, deliverable counts, now moment) {
 // taken over keeps the job, since a race for it would fill blocks with copies. Nothing is known yet of that rival's pace,
 // so it is left the next block only while at most twice as much is waiting.
 func (f *failover) standAside(delivered uint64) {
-	if f.credit = 2 * delivered; delivered > 0 {
-		f.active = false
+	if f.firstLook = (firstLook{credit: 2 * delivered, unwatched: max(f.unwatched-1, 0)}); delivered > 0 {
+		f.active, f.unwatched = false, unwatchedHeads
 	}
 }
 
-// check makes this coordinator active if the rival has missed a deadline, or more entries are waiting than it has credit
-// for. The slack is added to the patience.
+// check makes this coordinator active if the rival has missed a deadline, or failed the first look.
+// The slack is added to the patience.
 func (f *failover) check(head ethrpc.Header, waiting uint64, now time.Time, slack time.Duration) {
-	if (f.credit > 0 && waiting > f.credit) || (len(f.watched) > 0 && f.watched[0].since.missedBy(head, now, f.patience+slack)) {
+	lags := (f.credit > 0 && waiting > f.credit) || f.leftFor > f.patience
+	if lags || (len(f.watched) > 0 && f.watched[0].since.missedBy(head, now, f.patience+slack)) {
 		if f.takeOver(head.Number); f.hasJustLost(head.Number) {
 			f.distrustUntil = head.Number + probation
 		}

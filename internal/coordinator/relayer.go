@@ -47,6 +47,7 @@ type Relayer struct {
 	metrics     *metrics
 	signatures  signaturePool
 	failover    failover
+	rehearsal   rehearsal
 	crowd       crowd
 	contest     contest
 	timing      timing
@@ -82,7 +83,7 @@ type Relayer struct {
 	wokenAt    common.Hash // the last head at which wakeLedger asked for a block
 	quietSince time.Time   // when there was last a new head, or a transaction was sent
 
-	destinationJob, receiptsJob, medianJob job
+	destinationJob, receiptsJob, medianJob, datingJob job
 	// isSampling means that the prices in the windows may rest on samples.
 	isSampling    bool
 	appraisalJobs [protocol.Lanes]job

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/protocol"
 )
 
@@ -15,18 +17,12 @@ func (r *Relayer) watchRival(ctx context.Context, p planner, f forecast, now tim
 		deliverable[lane] = new(f).advance(&p.windows[lane], lane, p.last(lane))
 	}
 	f.ration.rest = 0 // The rival has a ration of its own.
-	planned, limited, since := f, r.withinFlightLimit(p), moment{now, r.head.Number}
-	for count, gas := 0, uint64(0); r.hasRoomInFlight(count, gas) && (count == 0 || !r.status.HasSlot()); count++ {
-		next, _, _ := r.nextBatch(limited, planned, now)
-		if next == nil {
-			break
-		}
-		planned, gas = p.behind(planned, *next), gas+next.cost
-	}
-	if rested := r.head.Number + 1 - r.lastDeliveryAt(); sum(planned.cursors)-sum(f.cursors) < f.ration.full && rested < listedRest {
+	planned, since := r.rehearse(p, f, now), moment{now, r.head.Number}
+	r.datingJob.step(now, r.options.Background, func() read { return r.dateOldest(ctx, planned) })
+	if rested := r.head.Number + 1 - r.lastDeliveryAt(); sum(planned)-sum(f.cursors) < f.ration.full && rested < listedRest {
 		since.time = now.Add(time.Duration(listedRest-rested) * r.blockTime()) // It may have spent that on the last delivery.
 	}
-	r.failover.expect(f.cursors, planned.cursors, deliverable, since)
+	r.failover.expect(f.cursors, planned, deliverable, since)
 	// The rival is probably as far from its node as we are, and needs a round trip to read and another to send.
 	slack := 2 * min(r.roundTrip(), time.Second)
 	if r.isKeepingUp && r.head.Number < r.failover.crowdedUntil {
@@ -35,18 +31,51 @@ func (r *Relayer) watchRival(ctx context.Context, p planner, f forecast, now tim
 	if r.failover.hasJustLost(r.head.Number) && r.blockTime() <= secondThoughts {
 		slack += secondThoughts
 	}
-	r.failover.check(r.clock.local(r.head), sum(planned.cursors)-sum(f.cursors), now, slack)
+	r.failover.check(r.clock.local(r.head), sum(planned)-sum(f.cursors), now, slack)
 	// The rival may have stopped because the inbox refuses every batch.
 	if r.failover.active {
 		r.simulateNext = true
 		r.abandon()
 		// Just after a block, most of what the next one must carry has yet to arrive.
 		traffic := slices.Min(r.arrivals[:])
-		if keepsPace := r.flightLimit() >= traffic && sum(planned.cursors) >= min(sum(f.cursors)+traffic, sum(deliverable)); keepsPace {
+		if keepsPace := r.flightLimit() >= traffic && sum(planned) >= min(sum(f.cursors)+traffic, sum(deliverable)); keepsPace {
 			r.failover.judge(r.head, r.delivered, traffic)
 			r.overtake(ctx, now)
 		}
 	}
+}
+
+// rehearsal is a standby's last plan, and what it was made from.
+type rehearsal struct {
+	from  planInputs
+	reach counts
+}
+
+type planInputs struct {
+	head common.Hash
+	// These are how many stops each lane has, the count at its last, and how far it is priced up to there.
+	stops, signed, priced counts
+}
+
+// rehearse returns how far this standby would take each lane in the next block. Most steps bring nothing that changes that.
+func (r *Relayer) rehearse(p planner, f forecast, now time.Time) counts {
+	from := planInputs{head: r.head.Hash}
+	for lane, stops := range p.stops {
+		from.stops[lane], from.signed[lane], from.priced[lane] = uint64(len(stops)), p.last(lane), min(p.windows[lane].appraised, p.last(lane))
+	}
+	if from == r.rehearsal.from {
+		return r.rehearsal.reach
+	}
+	limited := r.withinFlightLimit(p)
+	for count, gas := 0, uint64(0); r.hasRoomInFlight(count, gas) && (count == 0 || !r.status.HasSlot()); count++ {
+		next, _, _ := r.nextBatch(limited, f, now)
+		if next == nil {
+			break
+		}
+		f, gas = p.behind(f, *next), gas+next.cost
+	}
+	r.rehearsal = rehearsal{from, f.cursors}
+	return f.cursors
 }
 
 // cappedLanes returns the lanes that the head's deliveries took about as far as the caps allowed.

@@ -22,7 +22,8 @@ type window struct {
 
 type heldEntry struct {
 	protocol.Entry
-	hash common.Hash // of the lane after this entry
+	hash  common.Hash // of the lane after this entry
+	block uint64      // of the source, that queued it
 	price
 }
 
@@ -114,7 +115,7 @@ func (w *window) extend(runs []bridge.Run, through uint64) bool {
 		for end.Count < min(run.End.Count, through) {
 			entry := run.Entry(end.Count + 1)
 			end = end.Extend(entry)
-			w.entries = append(w.entries, heldEntry{Entry: entry, hash: end.Hash})
+			w.entries = append(w.entries, heldEntry{Entry: entry, hash: end.Hash, block: run.Block})
 		}
 	}
 	return true

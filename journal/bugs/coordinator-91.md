@@ -6,6 +6,7 @@ Test: go test ./internal/ethrpc -count 1 -run '^TestOneNodeDoesNotSetTheTipWhile
 **How it shows.** It is what is left of [coordinator-73](coordinator-73.md), and breaks T13. In the model, over the real `ethrpc.Checked`, a near node gave 1,000 gwei.
 The other two were 520 ms away and got each block 1.5 s late, so each needed two round trips. Twenty full blocks cost 217 to 600 ether in tips, against 2 to 68. No release was late.
 With near nodes that both missed only the first reading, the tips were nine times as high in all. By reading, a liar that invents a block needs no lag.
+Since releases [outbid the median after a reorg](../after-a-reorg.md), it can also invent a reorg, in place of a full block that left batches out. It still needs the only say.
 
 **Cause.** `ethrpc.Quorum` has replaced `ethrpc.Checked`, with the same rule. The median is taken of the answers that come within a second of the first, however few.
 

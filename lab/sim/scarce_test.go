@@ -44,6 +44,38 @@ func TestACoordinatorThatStartsLeavesNoBlockToARivalThatLags(t *testing.T) {
 	})
 }
 
+// The standby has taken over and delivered in the newest block, but has stopped since.
+func TestALeaderThatStartsLeavesOneBlockAtMostToAStandbyThatHasStopped(t *testing.T) {
+	t.Parallel()
+	for name, startsAfter := range map[string]int{"early in the block": 0, "just before the next": 9} {
+		t.Run(name, func(t *testing.T) {
+			onVault(t, func(s *stage) {
+				leader, standby := s.coordinators[0], s.coordinators[1]
+				leader.off = true
+				s.run(37, 20)
+				standby.gone = true
+				s.run(startsAfter, 20)
+				leader.off = false
+				s.run(36, 20)
+				s.demandP5(0, 0)
+			})
+		})
+	}
+}
+
+// The stranger delivers a block's worth in each block, but stays most of a block behind, and stops once a coordinator runs.
+func TestACoordinatorThatStartsLeavesNoOldReleasesToARival(t *testing.T) {
+	onVault(t, func(s *stage) {
+		s.coordinators[0].off, s.coordinators[1].gone = true, true
+		s.run(13, 20)
+		s.beforeBlock = func() { s.rivalDelivers(12, usualFee) }
+		s.run(24, 20)
+		s.coordinators[0].off, s.beforeBlock = false, func() {}
+		s.run(24, 20)
+		s.demandP5(0, 0)
+	})
+}
+
 // A payout to a holder uses under a third of the gas that its batch must ask for.
 func TestReleasesToIndividualsFillABlock(t *testing.T) {
 	t.Parallel()
