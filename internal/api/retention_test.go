@@ -94,3 +94,16 @@ func TestARetentionLosesNoWebhookAnEventInSilence(t *testing.T) {
 	r.call(renamed).tell()
 	renamed.expect("sent 3")
 }
+
+// The SDK gives up on a transaction whose page has pruned_before and lacks its orders.
+func TestNothingOfAPendingTransactionIsCalledPruned(t *testing.T) {
+	r := startReplica(t, withRetention)
+	r.deposit(alice, bob, 1)
+	r.Relay()
+	r.outlive()
+	pending := common.Hash{1}
+	r.nodes[protocol.Ashgrove].outcomes.Store(pending, nil)
+	if page := fetch[TransferPage](r, "/v1/transactions/"+pending.Hex()); len(page.Transfers) != 1 || !page.PrunedBefore.IsZero() {
+		t.Errorf("%d transfers, pruned before %s", len(page.Transfers), page.PrunedBefore)
+	}
+}

@@ -49,8 +49,7 @@ func (s *server) findTransaction(ctx context.Context, request *transactionReques
 	default:
 		return page, !hasAsked, s.notFound(page, "transfer under transaction "+tx.Hex())
 	}
-	page.Transfers, page.encoded = []Transfer{s.render(unlogged)}, nil
-	return page, false, nil
+	return TransferPage{Transfers: []Transfer{s.render(unlogged)}, AsOf: page.AsOf}, false, nil
 }
 
 func (s *server) transfer(ctx context.Context, request *transferRequest) (OneTransfer, error) {
