@@ -1,5 +1,7 @@
 # How a node stores and executes blocks
 
+The hash scheme and the warming that are chosen here have since been replaced: see [ledger-states](ledger-states.md).
+
 **Problem.** A signer learns that deposits are final only when its node has executed the next Ashgrove block, so that
 import is part of the main number. And twenty nodes must share one machine at 2 GB each, and come back quickly from
 SIGKILL. go-ethereum's defaults suit neither.

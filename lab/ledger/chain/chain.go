@@ -142,7 +142,7 @@ func (cfg Config) genesis(root common.Hash) *types.Block {
 	return block.WithSeal(header)
 }
 
-// geth departs from go-ethereum's defaults for the reasons in journal/ledger-storage.md.
+// geth departs from go-ethereum's defaults for the reasons in journal/ledger-storage.md and ledger-states.md.
 func (cfg Config) geth() *ethconfig.Config {
 	c := ethconfig.Defaults
 	c.SyncMode = ethconfig.FullSync

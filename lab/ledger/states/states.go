@@ -3,7 +3,7 @@
 // go-ethereum's path database holds one state on disk, and the newest few in memory. Each block's changes are saved
 // beside it, with the values before and after. Any recent state is then the newest one, with some blocks undone and some
 // done again. That serves calls at an old block, a deep reorg, and a start after a crash, none of which executes a block.
-// journal/ledger-storage.md says why go-ethereum's own history of states is not used.
+// journal/ledger-states.md says why go-ethereum's own history of states is not used.
 package states
 
 import (
