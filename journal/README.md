@@ -60,6 +60,20 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [keys-in-a-kms](keys-in-a-kms.md) | How does a role keep its key in a cloud, and what does that cost a program that does not? |
 | [other-nodes](other-nodes.md) | What does a sender do with a refusal in words that it does not know? |
 | [operations](operations.md) | How do five operators set it up, on other people's chains? |
+| **The gateway** | |
+| [gateway-intake](gateway-intake.md), [gateway-storage](gateway-storage.md) | How are 3,000 requests a second checked and put on disk, while a replica may freeze? |
+| [gateway-dispatch](gateway-dispatch.md), [gateway-following](gateway-following.md) | Who seals a batch and when, and how are a million payments followed? |
+| [linked-batches](linked-batches.md), [gateway-recovery](gateway-recovery.md) | How is nothing paid twice when the database is lost? |
+| [gateway-orders](gateway-orders.md), [float](float.md) | How are customers' orders kept from expiring, and how is the float refilled? |
+| [one-account-at-peak](one-account-at-peak.md) | Can one account send peak without a gateway? |
+| [treasury-review](treasury-review.md), [gateway-dispatch-review](gateway-dispatch-review.md), [gateway-store-review](gateway-store-review.md) | What did a second reading of each part find? |
+| [gateway-in-the-lab](gateway-in-the-lab.md), [gateway-power-cuts](gateway-power-cuts.md) | How is a payment judged, and what did the runs on one machine and on many show? |
+| **The top of the load** | |
+| [after-a-reorg](after-a-reorg.md), [changing-coordinators](changing-coordinators.md), [review-of-standing-aside](review-of-standing-aside.md) | How do a reorg and a change of coordinator waste no scarce block? |
+| [filling-blocks](filling-blocks.md) | Why do releases to individuals stop short of a full block? |
+| [index-storage](index-storage.md) | How does the index keep a transfer in 146 bytes, forget it, and serve thousands of streams? |
+| [ledger-states](ledger-states.md) | How do the stand-in ledgers keep recent states and no more? |
+| [twenty-peaks](twenty-peaks.md) | What gives way at 6,000 + 6,000 a second? |
 | **The lab** | |
 | [ledger-consensus](ledger-consensus.md), [ledger-pool](ledger-pool.md), [ledger-storage](ledger-storage.md) | How do the stand-in ledgers agree, accept and store? |
 | [genesis-layers](genesis-layers.md), [load](load.md) | Where do two million users and their traffic come from? |
