@@ -1,0 +1,55 @@
+# Playing scenarios through the gateway
+
+The lab knew a transfer by the transaction that its own load had signed. Through a gateway there is no such transaction: the client has an
+HTTP request and an answer, and the gateway chooses the batch, the reference and the block. The checker had to judge "paid once" without
+believing the gateway, at 3,000 requests a second.
+
+## Knowing a payment by its request
+
+| Option | Why not, or why |
+| --- | --- |
+| Believe the transfer ID that the gateway reports | A gateway that pays twice reports one of the two. |
+| Read the 4-byte tags in the `Linked` logs | The checker would repeat the product's own derivation. Among 450,000 keys, about 24 pairs of tags collide. |
+| Give every request its own amount | Scenario files promise whole amounts, and the hard case for a gateway is two requests that look the same. |
+| **Count** | Chosen. A burn is known by its owner and number. The treasury's payments are grouped by speed, recipient and amount. No branch may have more payments than requests, and the surviving one must have one for each that was acknowledged. |
+
+Counting alone cannot see one twin paid twice and the other never. No balance differs in that case, and the second check sees it: each request is
+paired with the payment whose reference the gateway reported, and the transaction and block in the report must be that payment's.
+
+The gateway fails a payment to a recipient that is already refused, so `stuck_share` makes no refunds in these runs. The checker accepts either end.
+
+## Reading the reports back
+
+Looking up 900,000 payments one by one would be a second load test, and following the event feed would put several times the requests' data on
+the gateway while it is being timed. So the load lists every payment once, 1,000 to a page, after the ledgers are quiet, and looks up only those
+still on their way. Under a short retention the list trails the traffic by three quarters of the retention.
+
+## PostgreSQL under the supervisor
+
+- Each of its processes calls `setsid`, so a signal to the process group misses them, and a frozen postmaster goes on serving. The supervisor
+  finds descendants through `/proc`, and stops them all before it kills any.
+- It will not run as root, and `nobody` cannot enter root's temporary folders. It gets its folder as an open descriptor, `/dev/fd/3`.
+- `initdb` writes into a draft that is renamed, so a power cut during the first start leaves nothing half made.
+
+## The runs
+
+All ran on one virtual machine with 32 AMD EPYC cores, whose other cores and disk were busy with other work.
+
+| Run | Commit | Cores | Result |
+| --- | --- | --- | --- |
+| `gateway`, stopped at 180 s | 3a23d8d | 10 | **Failed.** Acknowledgements had a median of 0.2 s and a p99 of 1.44 s. There were nine terms of the lease, and from 100 s on only 200 burns a second reached blocks. |
+| `instant` for 150 s on SQLite, light network, 4 s blocks, retention 70 s | 251b2cd | 12, overloaded | **Failed** on acknowledgements, at 321 ms. All 90,327 payments ended once, the instant p99 was 1.70 s, and the file stopped growing at 52 MiB. |
+| `gateway`, stopped at 235 s | a5d424d | 10 | **Failed.** The p99 of acknowledgements was 85 ms in the first minute and 188 ms in the third. Mints fell to 600 a second. |
+| `gateway` | 98c682a | 20 | **Passed.** Acknowledged in 49 ms and in a block in 12.4 s at p99. Mints took 12.2 s and releases 11.9 s. |
+RUNS
+
+**The first run** had three causes. The leader searched each busy customer's window backwards through the logs, so being late made it later: that took 1.2 of its
+1.7 cores, and most of the 0.9 core by which each Brindle validator exceeded a follower. Every write held one database lock over about eight round trips, and the lease's renewal waited
+behind them. And the lab's own TCP links lay in each of those round trips. The first two are in [gateway-following.md](gateway-following.md) and
+[gateway-storage.md](gateway-storage.md). Links now stand before the gateways and their database only in a scenario that cuts or slows one.
+Orders are also signed before the clock starts, which takes 120 µs each, or 0.18 core, out of the run. These changes were measured only together:
+the first minute's p99 went from 1,150 ms to 85 ms, and the leader from 1.7 cores to 0.8.
+
+**The second run** was limited by the lab. The nine Brindle nodes took 6.8 of the 10 cores, since each recovers 1,500 signatures and writes 3,000 balances a second.
+Brindle's leader needed up to 1.2 s for a block, stopped filling it at a deadline, and so left the delivery out of half of the blocks. The deadline now applies only beyond 60,000,000 gas.
+The gateway also read each order's state four times and more, and now reads it once. The guess that `gateway` would fit the cores that `five-peaks` needs was wrong: it uses about 14.
