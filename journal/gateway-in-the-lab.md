@@ -41,7 +41,7 @@ All ran on one virtual machine with 32 AMD EPYC cores, whose other cores and dis
 | `instant` for 150 s on SQLite, light network, 4 s blocks, retention 70 s | 251b2cd | 12, overloaded | **Failed** on acknowledgements, at 321 ms. All 90,327 payments ended once, the instant p99 was 1.70 s, and the file stopped growing at 52 MiB. |
 | `gateway`, stopped at 235 s | a5d424d | 10 | **Failed.** The p99 of acknowledgements was 85 ms in the first minute and 188 ms in the third. Mints fell to 600 a second. |
 | `gateway` | 98c682a | 20 | **Passed.** Acknowledged in 49 ms and in a block in 12.4 s at p99. Mints took 12.2 s and releases 11.9 s. |
-RUNS
+| `gateway-failover` | 98c682a | 20 | **Failed** on mints, at 44.1 s. All 1,259,263 payments ended once. |
 
 **The first run** had three causes. The leader searched each busy customer's window backwards through the logs, so being late made it later: that took 1.2 of its
 1.7 cores, and most of the 0.9 core by which each Brindle validator exceeded a follower. Every write held one database lock over about eight round trips, and the lease's renewal waited
@@ -53,3 +53,8 @@ the first minute's p99 went from 1,150 ms to 85 ms, and the leader from 1.7 core
 **The second run** was limited by the lab. The nine Brindle nodes took 6.8 of the 10 cores, since each recovers 1,500 signatures and writes 3,000 balances a second.
 Brindle's leader needed up to 1.2 s for a block, stopped filling it at a deadline, and so left the delivery out of half of the blocks. The deadline now applies only beyond 60,000,000 gas.
 The gateway also read each order's state four times and more, and now reads it once. The guess that `gateway` would fit the cores that `five-peaks` needs was wrong: it uses about 14.
+
+**The first failover run** rode out every fault of the gateway: a takeover took about 5 s, and the slowest request around the database's 5 s outage took 11 s.
+The reorg of Ashgrove then put 45,000 deposits in one block and 26,000 in the next. The Minter takes 1,850 a second, so that is a wait of 25 s even if
+every Brindle block has a delivery, and 11 of blocks 363 to 398 had none. In four, the gateway's burns filled the block at the coordinator's own tip, after Brindle's reorg had held them up
+for seven blocks. In six, the delivery came too late, while the nodes were taking most of a second to apply a block. One was the reorg's own.
