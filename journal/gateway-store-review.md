@@ -24,8 +24,9 @@ The webhook received all 217 events of that run, through the promotion.
 ## Amounts without quotes
 
 `daily_cap = 10000000` in a deployment plan was ten dollars, and the monitor's `max_unverified` was misread likewise. The released manual says dollars, and always shows quotes.
-Reading such a number as dollars would silently multiply by a million the cap of anyone who had meant millionths. So it is refused, and the message gives both spellings.
-A zero and a number with a decimal point were read correctly, and still load.
+Reading such a number as dollars would silently multiply by a million the cap of anyone who had meant millionths. The first fix refused it everywhere,
+but then an upgrade could leave a monitor stopped. So released files keep their meaning, and `deploy`, `doctor` and the monitor's log warn with the value in dollars.
+The gateway's file is new, and refuses it. A zero and a number with a decimal point are read correctly.
 
 ## Changed tests
 

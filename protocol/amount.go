@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"bytes"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -48,13 +47,4 @@ func (a Amount) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
 func (a *Amount) UnmarshalText(text []byte) (err error) {
 	*a, err = ParseAmount(string(text))
 	return err
-}
-
-// UnmarshalTOML takes a value as it is written in a file. It refuses a whole number without quotes, which may mean dollars or
-// millionths, and which a decoder would take for millionths.
-func (a *Amount) UnmarshalTOML(value []byte) error {
-	if number, err := strconv.ParseInt(string(value), 0, 64); err == nil && number > 0 {
-		return fmt.Errorf(`write the amount %s as dollars in quotes: "%d", or "%s" if you meant millionths`, value, number, Amount(number))
-	}
-	return a.UnmarshalText(bytes.Trim(value, `"'`))
 }

@@ -32,7 +32,7 @@ func Load(path string, config Validator) error {
 // Parse is Load for text that is already in memory. An unknown key is an error, since a
 // misspelt limit would otherwise be ignored.
 func Parse(name string, text []byte, config Validator) error {
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().EnableUnmarshalerInterface().Decode(config)
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(config)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("%s:%d: unknown key %q", name, line, strings.Join(unknown.Errors[0].Key(), "."))

@@ -1,6 +1,7 @@
 package configfile_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -44,17 +45,19 @@ type amounts struct {
 	} `toml:"table"`
 }
 
-func TestAnAmountIsNeverReadAsMillionths(t *testing.T) {
-	for _, text := range []string{"cap = 25000", "Cap = 25_000", `lanes = ["1", 25000]`, "[[table]]\nlimit = 25000", "table = [{limit = 25000}]"} {
+func TestEveryAmountThatIsReadAsMillionthsIsNamed(t *testing.T) {
+	const named = "25000 without quotes, which means 0.025 dollars"
+	for text, want := range map[string]int{
+		"cap = 25000": 1, "\ufeffCap = 25_000\r\n": 1, `lanes = ["1", 25000, 25000]`: 2, "[[table]]\nlimit = 25000": 1, "table = [{limit = 25000}]": 1,
+		`cap = "25000"`: 0, "cap = 0": 0, "cap = 25000.5": 0,
+	} {
+		path := filepath.Join(t.TempDir(), "config.toml")
+		must.Do(os.WriteFile(path, []byte(text), 0o600))
 		var config amounts
-		if err := configfile.Parse("file", []byte(text), &config); err == nil || !strings.Contains(err.Error(), "25000") || !strings.Contains(err.Error(), "in quotes") {
-			t.Errorf("%s loads as %+v: %v", text, config, err)
-		}
-	}
-	for text, want := range map[string]protocol.Amount{`cap = "2.5" # dollars`: 2_500_000, "cap = '3'\r\n": 3 * protocol.Unit, "cap = 0": 0, "cap = 0.5": 500_000} {
-		config := amounts{Cap: 1}
-		if err := configfile.Parse("file", []byte(text), &config); err != nil || config.Cap != want {
-			t.Errorf("%s loads as %s: %v", text, config.Cap, err)
+		must.NoError(t, configfile.Load(path, &config))
+		found := configfile.Unquoted(path, "cap", "lanes", "limit")
+		if len(found) != want || strings.Count(fmt.Sprint(found), named) != want || strings.Count(fmt.Sprint(config), "0.025") != want {
+			t.Errorf("%q loads as %v, with %q", text, config, found)
 		}
 	}
 }

@@ -60,6 +60,9 @@ type Plan struct {
 	Brindle  LedgerPlan  `toml:"brindle"`
 	Key      keys.Config `toml:"key"`
 
+	// Warnings is what LoadPlan found doubtful in the file.
+	Warnings []string `toml:"-"`
+
 	predecessor protocol.Deployment // zero for a new bridge
 }
 
@@ -116,6 +119,7 @@ func DefaultPlan() Plan {
 func LoadPlan(path string) (Plan, error) {
 	plan := DefaultPlan()
 	err := configfile.Load(path, &plan)
+	plan.Warnings = configfile.Unquoted(path, "lane_amounts", "minimum", "daily_cap", "burst_cap")
 	configfile.Resolve(path, plan.Key.Files()...)
 	if err != nil || plan.Predecessor == "" {
 		return plan, err

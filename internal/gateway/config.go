@@ -84,6 +84,9 @@ func DefaultConfig() Config {
 func LoadConfig(path string) (Config, error) {
 	config := DefaultConfig()
 	err := configfile.Load(path, &config)
+	for _, unquoted := range configfile.Unquoted(path, "float", "max_amount", "daily_amount") {
+		err = errors.Join(err, fmt.Errorf("%s: %s", path, unquoted))
+	}
 	configfile.Resolve(path, &config.Deployment, &config.DataDir, &config.SignersCA, &config.Screening.SecretFile)
 	configfile.Resolve(path, config.Key.Files()...)
 	configfile.Resolve(path, config.SponsorKey.Files()...)
