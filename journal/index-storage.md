@@ -81,5 +81,43 @@ One more run on PostgreSQL had not begun its look-ups after 150 s, with a millio
 | `mmap_size` for readers | Dropped: a tenth less CPU, but the driver maps only the first 2 GB |
 
 The estimate for a search was 100 µs, and it takes about 250. SQLite in Go spends 13 µs on each segment, and all connections share one lock
-for their page caches. A look-up of this mix costs about 0.9 ms, half of it in the database. The likeliest next steps are a filter in memory that spares most
-segments, one query for a page's runs, and keeping encoded answers. The p99 is over 50 ms well before the cores are full, and why was not established.
+for their page caches. A look-up of this mix costs about 0.9 ms, half of it in the database.
+
+## A second attempt at the look-ups
+
+The floor is about 0.16 ms for a look-up of this mix: 60 µs of `pread`, 50 µs to write the answer and 20 µs to encode it, all from the profile, and an
+estimated 30 µs of HTTP. The target allows about 0.5 ms. **It is still missed.**
+
+These runs have 20,000,000 transfers in tmpfs, five times peak, 5,000 users' streams and 10 unfiltered ones. Each was made once, for 24 s.
+"Catching up" is 4 streams and 2 webhooks. The code before answered about 2,800 a second with the 4 streams alone.
+
+| Database | Offered, answered a second | Catching up | p50, p99 | Cores |
+| --- | --- | --- | --- | --- |
+| SQLite, while being profiled | 5,000, 3,540 | yes | 5.4 s, 9.7 s | 3.5 |
+| | 5,000, 4,920 | no | 180 ms, 1.1 s | 3.8 |
+| | 3,000, all | yes | 2.4 ms, 363 ms | 3.3 |
+| The same, once webhooks saved a backlog's progress only each second | 3,000, all | yes | 2.0 ms, 156 ms | 3.2 |
+| PostgreSQL, whose server shared six cores with the ledgers and the load | 2,000, 1,850 | yes | 212 ms, 1.9 s | 2.4 |
+
+The changes were not timed one by one on quiet cores. These gains are from profiles and small benchmarks on shared ones.
+
+| Change | What it gained |
+| --- | --- |
+| A Bloom filter for each whole segment, of a byte a posting | Reading by reference fell from 580 to 270 µs, by transaction from 680 to 500, and by address from 1,400 to 1,020. That was before the two largest segments had filters too. They take 50 MB |
+| A read beside a commit takes the history from memory | Until `Commit` returned, which includes a checkpoint, every read decoded 64 summaries. That was 2 to 3% of the CPU, all in bursts |
+| Snapshots of the same blocks share whether the lanes fit | A statement for each lane of an answer, which was 3% |
+| `LIMIT CAST(? AS BIGINT)` | SQLite compiled each statement with a bare `LIMIT ?` at every use, which was 1 to 3% |
+| Transfers are encoded without reflection | 3.0 µs each, from 7.3 |
+| A repeated look-up shares its JSON too, and a page makes one forecast | With the row above, presenting and encoding pages fell from 15 to 22% of the profile to under 10% |
+| Streams are woken in waves of 100, 5 ms apart | Not measured by itself. It adds up to 0.3 s to their lag |
+| Catching up counts its encoding, and gets a quarter of a core beside look-ups | Streams took 0.16 core and webhooks 0.14, for about 9,000 and 12,000 events a second |
+| A page cache of 100 pages for each reader | Dropped: within the noise |
+
+Two guesses were wrong. Pacing their CPU was meant to keep webhooks from slowing look-ups, but they also committed after each request, and any commit empties the
+page cache of every SQLite reader. The overloaded run was not repeated after that was fixed. And the filters were meant to halve the database's part, which is
+still 0.47 ms of a look-up: a user's page reads two rows for each transfer, from pages that no cache holds. Fetching pages is half of SQLite's time, and only half
+of that is `pread`. The rest is the driver's page cache, with its one lock and one allocator for all connections.
+
+The likeliest cause of the p99 is now Ashgrove's block. Every 12 s it brings 54,000 events, and for about 2 s the fan-out, the indexer and ten unfiltered streams
+want over a core more than their mean. No trace has confirmed that. What remains to try is to spread that burst, to store a delivery beside its entry, and to
+send PostgreSQL one query for all the runs of a page.

@@ -21,6 +21,8 @@ const (
 	leastEventBytes = 256
 
 	saveIdleEvery = 10 * time.Second
+	// A backlog's progress is not saved after each request, because every commit empties the page caches of SQLite's readers.
+	saveBacklogEvery = time.Second
 	// listEvery is how many blocks must have become final before a request is made only to list their hashes.
 	listEvery = 8
 	// relistAfter is twice the age at which a receiver refuses a request.
@@ -85,7 +87,7 @@ func (w *webhookSender) run(ctx context.Context) {
 		}
 		if told == before {
 			await(ctx, changed)
-		} else if sent || w.now().Sub(saved) > saveIdleEvery {
+		} else if age := w.now().Sub(saved); age > saveIdleEvery || (sent && (!told.wasFull || age >= saveBacklogEvery)) {
 			if err := w.save(ctx, told); err != nil && ctx.Err() == nil {
 				w.log.Warn("a webhook's progress was not saved, so a restart will repeat events", "webhook", w.Name, "error", err)
 			}
