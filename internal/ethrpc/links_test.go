@@ -226,6 +226,26 @@ func TestAnEscapedKeyIsRedacted(t *testing.T) {
 	}
 }
 
+// The client reads through nodes that it does not watch.
+func TestAHalfDeadWebSocketIsReplacedWithoutAWatch(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(serveBusy(t, "ws"))
+	t.Cleanup(server.Close)
+	address, forget := middlebox(t, server.Listener.Addr().String(), 0)
+	node := ethrpc.Dial(chainID, "ws://"+address)
+	defer node.Close()
+	if _, err := node.Head(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	forget()
+	if _, err := node.Head(t.Context()); err == nil {
+		t.Fatal("the dead connection answered")
+	}
+	if _, err := node.Head(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // The monitor reads both ledgers in one loop, on the ground that a node that hangs holds it for about 6 s.
 func TestARequestEndsWhenItsNodeIsFoundSilent(t *testing.T) {
 	t.Parallel()

@@ -20,12 +20,19 @@ const (
 	busyBytes = 64 << 10
 )
 
-// Head implements Client. While Watch runs, it answers from memory.
+// Head implements Client. While Watch runs, it answers from memory. Otherwise it is also the probe of a WebSocket, which
+// go-ethereum does not ping while requests are being written to it.
 func (n *Node) Head(ctx context.Context) (Header, error) {
 	if latest := n.watched.Load(); latest != nil {
 		return latest.answer, latest.err
 	}
-	return retry(ctx, func() (Header, error) { return n.head(ctx) })
+	began, before := time.Now(), n.received.Load()
+	head, err := retry(ctx, func() (Header, error) { return n.head(ctx) })
+	if n.subscribes() && time.Since(began) >= probeTimeout && n.received.Load() == before {
+		n.abandon(errSilent)
+		n.disconnect()
+	}
+	return head, err
 }
 
 // Watch follows the node's head until ctx ends, and calls changed for each new one.
