@@ -66,12 +66,13 @@ func (c *crowd) measure(head ethrpc.Header, delivered uint64, wasTooSmall bool) 
 // doubt has the head's median tip read again, because batches have just been priced by it.
 func (c *crowd) doubt(now time.Time) { c.rereads, c.rereadAt = medianRereads, now.Add(medianEvery) }
 
-// leastTip returns what a batch must offer, or nil if the head had room.
-func (c *crowd) leastTip() *big.Int {
-	if c.median != nil && c.tip == nil {
+// leastTip returns what a batch must offer, or nil if it can do without winning ties. A batch of mints never can: nothing
+// announces a full block, and the Minter cannot make up for a lost one with two deliveries in the next.
+func (r *Relayer) leastTip() *big.Int {
+	if r.crowd.tip == nil && (r.crowd.median != nil || r.status.HasSlot()) {
 		return new(big.Int)
 	}
-	return c.tip
+	return r.crowd.tip
 }
 
 func above(tip *big.Int) *big.Int { return new(big.Int).Add(tip, new(big.Int).Rsh(tip, 3)) }

@@ -158,7 +158,7 @@ func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint6
 	r.delivered = consumed - min(before.Consumed().Total(), consumed)
 	r.backlog, r.isKeepingUp = backlog, r.delivered > 0 && backlog <= r.backlog
 	r.crowd.observe(head, median, median != nil && r.sender.MayHaveSet(median), r.delivered)
-	r.sender.StayAbove(r.crowd.leastTip())
+	r.sender.StayAbove(r.leastTip())
 	r.failover.observe(r.cursors(), r.cappedLanes())
 	r.judgeHolder()
 	r.reconcile(included, areSignaturesVoid, now)

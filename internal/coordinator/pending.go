@@ -19,6 +19,8 @@ type pendingTx struct {
 	data []byte
 	gas  uint64
 	at   moment
+	// plannedOn is the head that had been read when a batch went to the Minter.
+	plannedOn uint64
 	// needsBump is set until the transaction has been replaced by the same one at a higher fee.
 	needsBump bool
 	// isEarly means that the batch before it had not been included yet, although the inbox takes one delivery a block.

@@ -104,7 +104,7 @@ func (c receiptCounter) Receipt(ctx context.Context, tx common.Hash) (ethrpc.Rec
 
 // The work is done in every case, but only a large fee that fits the price shows that it was done by us.
 func TestTheLogsOfManyMintsAreNotRead(t *testing.T) {
-	const price = 2 * params.GWei
+	const price = 2*params.GWei + 1
 	for fee, want := range map[int64]int{9_000_000 * price: 0, 300_000 * price: 1, 9_000_000*price - 1: 1} {
 		w, wei, reads := newWorld(t, protocol.Deposits, false), big.NewInt(params.Ether), 0
 		w.restart(func(o *Options) {

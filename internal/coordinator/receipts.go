@@ -78,6 +78,7 @@ func (r *Relayer) applyReceipt(tx pendingTx, receipt ethrpc.Receipt, isLast bool
 			r.usedPerEntry = receipt.GasUsed / tx.size()
 		}
 		r.deliveredAt, r.contest.losses = receipt.Block, 0
+		r.noteLateNews(tx, receipt.Block)
 		r.learnGas(tx.batch, receipt.GasUsed+r.payoutGas, r.receiptsJob.ended)
 		r.sender.DecayFee()
 		r.feeSettledAt = receipt.Block

@@ -108,6 +108,8 @@ type Relayer struct {
 	lateBatches int
 	// deliveredAt is the last block in which a batch succeeded. Until the block unsteadyUntil, batches go further apart.
 	deliveredAt, unsteadyUntil uint64
+	// Until the block lateNewsUntil, a block that is overdue is taken to have been made.
+	lateNewsUntil uint64
 	// simulateNext is set at the start and after a batch fails, so that the next is estimated before it is sent.
 	simulateNext bool
 	gas          gasModel

@@ -310,11 +310,11 @@ func TestOnlyARivalsDeliveryMakesARevertRaiseTheTip(t *testing.T) {
 		tip       int64
 	}{
 		"a pause of the Vault":  {protocol.Payouts, func(w *world) { w.destination.Status.Paused = true }, 1e9},
-		"a pause of the Minter": {protocol.Deposits, func(w *world) { w.destination.Status.Paused = true }, 1e9},
+		"a pause of the Minter": {protocol.Deposits, func(w *world) { w.destination.Status.Paused = true }, 1e9 + 1},
 		"a smaller batch": {protocol.Deposits, func(w *world) {
 			w.destination.Consume(w.source.Outbox(1))
 			w.destination.Status.Cursors[0].BlockNumber = 2
-		}, 1.5e9},
+		}, 1.5e9 + 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, c.direction, false)

@@ -15,10 +15,6 @@ const (
 	// maxBatchesInFlight holds a block's traffic at peak even in the smallest parts that geth's fee cap leads to. Its
 	// mempool limits an account to 64 transactions only behind a gap in the nonces.
 	maxBatchesInFlight = 256
-	// maxBlocksAhead bounds the batches in flight to an inbox that takes one delivery a block.
-	maxBlocksAhead = 4
-	// unsteadyFor is in blocks. See maySend.
-	unsteadyFor = 128
 	// blocksInFlight bounds the gas of the batches in flight, in blocks. A payout can use as little as a quarter of its bound.
 	blocksInFlight = 4
 )
@@ -108,12 +104,6 @@ func (r *Relayer) prepare(ctx context.Context, p planner, tx pendingTx, now time
 }
 
 // maySend reports whether another batch may be sent before those in flight are included.
-//
-// Where there is one delivery a block, a relayer near its node waits to see each batch included. From far away, the
-// news and the next batch would take longer than a block to travel, and every other block would be lost. So a distant
-// relayer sends its batches one block time apart, which puts them in consecutive blocks if the delay is steady. So does one
-// with a backlog whose node is near, but far from the block producer. Once two batches have met in a block, which spoils
-// all those behind them too, it leaves more time between them for a while.
 func (r *Relayer) maySend(now time.Time) bool {
 	if r.simulateNext && len(r.pending) > 0 {
 		return false // The batch in flight may be about to revert, and one behind it cannot be simulated.
@@ -121,13 +111,7 @@ func (r *Relayer) maySend(now time.Time) bool {
 	if !r.status.HasSlot() || len(r.pending) == 0 {
 		return r.hasRoomInFlight(len(r.pending), costOf(r.pending))
 	}
-	last, blockTime := r.pending[len(r.pending)-1], r.blockTime()
-	isLate := r.lateBatches >= maxBlocksAhead && r.backlog > 2*last.size()
-	isDistant, gap := blockTime > 0 && (r.isFarFromNode() || isLate), blockTime
-	if r.head.Number < r.unsteadyUntil {
-		gap += blockTime / 4
-	}
-	return isDistant && len(r.pending) < maxBlocksAhead && now.Sub(last.at.time) >= gap && r.announced > last.at.height
+	return r.maySendEarly(now)
 }
 
 // hasRoomInFlight reports whether another batch may follow that many, which need that much gas. More would only keep other
@@ -173,7 +157,10 @@ func (r *Relayer) send(ctx context.Context, tx pendingTx, now time.Time) (err er
 	if r.estimableGas != unlimitedGas {
 		r.unestimated, r.estimableGas = new(tx.from), unlimitedGas
 	}
-	tx.isEarly, tx.wasRisked = r.status.HasSlot() && len(r.pending) > 0, r.simulateNext
+	tx.isEarly, tx.wasRisked, tx.plannedOn = r.status.HasSlot() && len(r.pending) > 0, r.simulateNext, r.head.Number
+	if tx.isEarly {
+		tx.at.time = r.paced(tx.at.time)
+	}
 	r.pending, r.quietSince, r.failover.isUntried = append(r.pending, tx), now, false
 	r.options.Log.Debug("sent a batch", "tx", tx.Hash, "nonce", tx.Nonce, "entries", tx.size(), "reach", tx.reach, "gas", tx.gas)
 	return nil

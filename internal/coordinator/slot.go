@@ -126,6 +126,9 @@ func (r *Relayer) awaitsTurn() bool {
 // loseSlot follows a block whose one delivery was a rival's, and left our work undone.
 func (r *Relayer) loseSlot() {
 	r.contest.until, r.contest.losses = r.head.Number+contestFor, r.contest.losses+1
+	if r.contest.losses >= racesBeforeTurn {
+		r.lateNewsUntil = 0 // An early batch is wasted if the one ahead loses its race.
+	}
 }
 
 // judgeHolder takes a new head. A holder that has not done the work which was left to it has wasted the block.

@@ -59,6 +59,8 @@ type traffic struct {
 	gasPerEntry uint64
 	// stranger, if set, comes first in each block, and returns how much of the space it has taken.
 	stranger func(block uint64) uint64
+	// shownAfter is how long the nodes take to apply a block, by its number.
+	shownAfter map[uint64]time.Duration
 }
 
 type arrival struct {
@@ -85,6 +87,8 @@ type peer struct {
 	nonce          uint64
 	nonces         map[common.Hash]uint64
 	sent, reverted int
+	// stallEvery, unless zero, is how often it misses a step.
+	stallEvery time.Duration
 }
 
 func newTraffic(t *testing.T, direction protocol.Direction) *traffic {
@@ -136,7 +140,10 @@ func (p *peer) stamp(header ethrpc.Header, err error) (ethrpc.Header, error) {
 func (p *peer) Head(ctx context.Context) (ethrpc.Header, error) {
 	head, err := p.stamp(p.Client.Head(ctx))
 	if p.t.clock > p.t.blockTime && p.t.clock%p.t.blockTime < 3*tick+p.roundTrip/2 {
-		return p.HeaderByHash(ctx, head.Parent)
+		head, err = p.HeaderByHash(ctx, head.Parent)
+	}
+	for err == nil && bridgetest.Start.Add(p.t.clock).Sub(time.Unix(int64(head.Time), 0)) < p.t.shownAfter[head.Number] {
+		head, err = p.HeaderByHash(ctx, head.Parent)
 	}
 	return head, err
 }
@@ -203,7 +210,7 @@ func (p *peer) step() {
 	for _, read := range p.reads[w.clock] {
 		read()
 	}
-	if delete(p.reads, w.clock); w.clock < p.busy {
+	if delete(p.reads, w.clock); w.clock < p.busy || (p.stallEvery > 0 && w.clock%p.stallEvery == 0) {
 		return
 	}
 	must.Do(p.relayer.Step(w.Context(), bridgetest.Start.Add(w.clock)))

@@ -48,7 +48,7 @@ type Sender struct {
 	// realTips are what each of them paid, which is less than it offered if its max fee left no room for that.
 	realTips []*big.Int
 
-	// leastTip is offered at least, and keeps transactions above a crowd. It is nil while blocks have room.
+	// leastTip is offered at least, and keeps transactions above a crowd. It is nil while ties do not matter.
 	leastTip *big.Int
 
 	isDisowned bool // some were included, but too few to set the head's median tip

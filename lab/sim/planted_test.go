@@ -40,7 +40,7 @@ var bugs = []plantedBug{
 	},
 	{
 		"sending the Minter two batches for one block after a repair", "internal/coordinator/send.go",
-		"return isDistant &&", "return (len(r.pending) == 1 && r.status.Epoch > 0) || isDistant &&", "bad batch",
+		"return r.maySendEarly(", "return (len(r.pending) == 1 && r.status.Epoch > 0) || r.maySendEarly(", "bad batch",
 	},
 	{
 		"sending a short delivery without the ration", "internal/coordinator/plan.go",
