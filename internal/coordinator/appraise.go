@@ -16,10 +16,11 @@ import (
 )
 
 const (
-	// A piece is the entries of a lane that are appraised together. It has at most pieceSize deposits, or that many
-	// recipients of payouts. Fewer than leastPiece entries are not worth a request.
+	// A piece is the entries of a lane that are appraised together. One request covers at most pieceSize deposits, or that
+	// many recipients of payouts. Fewer than leastPiece entries are not worth a request.
 	pieceSize, leastPiece = 64, 16
-	// maxPieces are appraised in one round trip.
+	// maxPieces of deposits are appraised in one round trip. One piece of payouts takes their place, so that a partner is
+	// asked about only once.
 	maxPieces = ethrpc.MaxParallel / 2
 	// A standby asks the price of one in sampleEvery pieces of deposits, which is enough to judge a rival's pace.
 	sampleEvery = 8
@@ -61,7 +62,8 @@ func (r *Relayer) appraise(ctx context.Context, lane int) read {
 	}
 	var pieces [][]protocol.Entry
 	var ends []protocol.Position
-	for from := w.appraised; w.end() >= from+leastPiece && len(pieces) < maxPieces; {
+	most := [...]int{protocol.Ashgrove: 1, protocol.Brindle: maxPieces}[side]
+	for from := w.appraised; w.end() >= from+leastPiece && len(pieces) < most; {
 		to := pieceEnd(w, side, from)
 		pieces, ends, from = append(pieces, w.copyOf(from, to)), append(ends, w.at(to)), to
 	}
@@ -98,7 +100,7 @@ func pieceEnd(w *window, side protocol.Side, from uint64) uint64 {
 	if side == protocol.Brindle {
 		return min(from-from%pieceSize+pieceSize, w.end())
 	}
-	for recipients := map[common.Address]bool{}; from < w.end() && len(recipients) < pieceSize; from++ {
+	for recipients := map[common.Address]bool{}; from < w.end() && len(recipients) < maxPieces*pieceSize; from++ {
 		recipients[w.entry(from+1).Recipient] = true
 	}
 	return from
@@ -167,18 +169,22 @@ func (a appraiser) payouts(ctx context.Context, entries []protocol.Entry) ([]pri
 		}
 		rows[row].Add(rows[row], new(big.Int).SetUint64(uint64(entry.Amount)))
 	}
-	output, err := a.RPC.Call(ctx, a.message(bridge.Escrow.PackPayRows(rows)), a.at)
-	if err != nil {
-		return nil, err
-	}
-	refused, err := bridge.Escrow.UnpackPayRows(output)
+	parts := slices.Collect(slices.Chunk(rows, pieceSize))
+	refusals, err := ethrpc.Each(ctx, a.RPC, len(parts), func(ctx context.Context, i int) ([]*big.Int, error) {
+		output, err := a.RPC.Call(ctx, a.message(bridge.Escrow.PackPayRows(parts[i])), a.at)
+		if err != nil {
+			return nil, err
+		}
+		return bridge.Escrow.UnpackPayRows(output)
+	})
 	if err != nil {
 		return nil, err
 	}
 	prices := slices.Repeat([]price{{isAppraised: true}}, len(entries))
 	for i, entry := range entries {
 		row := int(table.Row(entry.Recipient))
-		prices[i].isRefused = row < len(refused) && refused[row].Sign() != 0
+		refused, place := refusals[row/pieceSize], row%pieceSize
+		prices[i].isRefused = place < len(refused) && refused[place].Sign() != 0
 	}
 	return prices, nil
 }
