@@ -112,6 +112,9 @@ func (r *Relayer) nextBatch(p planner, f forecast, now time.Time) (*batch, uint6
 			bound, headroom := next.cost+p.limits.surcharge(next.size()), 3*next.size()*(p.limits.gasPerEntry+p.limits.extraEach)
 			return next, max(bound, min(bound+min(headroom, maxHeadroom), preferred)), nil
 		}
+		if gas == most && f.gasAhead > 0 {
+			return nil, 0, nil // A nearer checkpoint may yet be signed while the batches ahead are in flight.
+		}
 		if err == nil || gas == most {
 			return nil, 0, err
 		}

@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"math/big"
 	"slices"
 	"strings"
@@ -172,5 +174,24 @@ func TestNoTableHasMoreRowsThanTheVaultTakes(t *testing.T) {
 		if fits := l.add(int(row%protocol.Lanes), &entries[0], entries); fits != (row < protocol.MaxRows) {
 			t.Fatalf("row %d fits: %t", row, fits)
 		}
+	}
+}
+
+// A height checkpoint can get its quorum before the lane checkpoints that divide its entries into batches.
+func TestACheckpointBehindBatchesInFlightIsNotYetTooLarge(t *testing.T) {
+	w := newWorld(t, protocol.Payouts, false)
+	w.restart(func(o *Options) { o.Limits.MaxTxBytes = limitsOf(protocol.Ashgrove, o.Limits, 3, 0).fixedBytes + 300 })
+	w.mine(1, smalls(100)...)
+	maps.DeleteFunc(w.positions[0], func(count uint64, _ protocol.Position) bool { return count > 4 })
+	w.sign(0, 1, 2)
+	w.expect("0: [4 0 0]")
+
+	consumed := w.route.Origin()
+	consumed[0] = w.positions[0][4]
+	w.destination.Consume(consumed)
+	w.destination.AccountNonce++
+	w.destination.Mine()
+	if err := w.step(); !errors.Is(err, errTooLarge) {
+		t.Errorf("with nothing in flight, the error is %v", err)
 	}
 }
