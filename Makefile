@@ -2,6 +2,7 @@
 # `make tools` fetches the rest. CONTRIBUTING.md describes each tier of the tests.
 .PHONY: build release demo tools test test-extra test-go test-lab test-e2e test-real test-timed test-contracts test-model
 .PHONY: test-race test-chaos planted planted-contracts mutate sim fuzz check-promises vuln lint lint-go lint-contracts lint-ts fmt
+.PHONY: test-real-release test-real-others test-race-go test-race-lab lab-extra
 .PHONY: contracts typescript real-release version1 gas gas-table bench bindings check-bindings sdk sdk-types check-sdk-types web check-web
 
 GOLANGCI_VERSION := v2.15.0
@@ -24,7 +25,7 @@ CHAOS_AT_ONCE := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
 TIMED := TestLosingTheLeaderCostsSecondsAndNothingElse TestAWrongClockDoesNotStopTheLedger \
 	TestSubscriberThatStopsReadingDoesNotStallTheOthers TestSmokeScenario TestRotatingASignerStrandsNothing \
 	TestMonitorStopsAThief TestAThiefIsPausedOnStockGeth TestEveryLieIsToldAndDoesNoHarm \
-	TestSlowestTransactionKeepsNoBlockWaitingForLong
+	TestSlowestTransactionKeepsNoBlockWaitingForLong TestUnwatchedThiefTakesWhatTheCapsLeave
 TIMED_PATTERN := '^($(subst $() ,|,$(TIMED)))$$'
 LAB_TEST := go test -C lab -timeout 30m
 LAB_PACKAGES = $(shell go list -C lab ./... | grep -v /lab/e2e)
@@ -57,7 +58,10 @@ test:
 # CI runs this after `make test`. Chaos runs alone, because its scenarios have limits on latency.
 test-extra: tools
 	@$(MAKE) --no-print-directory build
-	@scripts/run-tiers "planted test-race planted-contracts" test-chaos
+	@scripts/run-tiers "lab-extra test-race-go planted-contracts" test-chaos
+
+# The lab's ledgers keep real time, so their race tests wait until the planted bugs no longer take every core.
+lab-extra: planted test-race-lab
 
 # The targets of each group share their build folders, so they must not run side by side.
 contracts: check-bindings check-sdk-types lint-contracts test-contracts
@@ -73,8 +77,15 @@ test-e2e: tools build sdk
 	$(LAB_TEST) -count 1 -skip $(TIMED_PATTERN) ./e2e/...
 
 # Runs the release binary with parts that we did not write: anvil, geth, Circle's USDC and a Safe.
-test-real: tools sdk real-release version1
-	$(LAB_TEST) -count 1 -tags anvil -skip $(TIMED_PATTERN) ./e2e/anvil
+# TestTheRelease changes its environment, so it needs a process of its own to run beside the other tests.
+test-real:
+	@$(MAKE) --no-print-directory -k -j 2 test-real-release test-real-others
+
+test-real-release: tools sdk real-release
+	$(LAB_TEST) -count 1 -tags anvil -run '^TestTheRelease$$' ./e2e/anvil
+
+test-real-others: tools sdk real-release version1
+	$(LAB_TEST) -count 1 -tags anvil -skip '^TestTheRelease$$|'$(TIMED_PATTERN) ./e2e/anvil
 
 # Listing the tests catches one that was renamed, and also compiles every package before the first clock starts.
 test-timed: tools build real-release
@@ -95,12 +106,16 @@ test-contracts: $(NPM)
 test-model: .tools/spin
 	lab/model/check
 
+test-race: test-race-go test-race-lab
+
 # The product runs no EVM, and instrumenting the one in its tests would only make them several times slower.
 # SQLite's translated C is not instrumented either, since that would triple the time of the gateway's tests.
-# The simulation is left out, because each seed runs on one goroutine.
-test-race: tools build
+test-race-go: tools
 	go test -race -timeout 30m -gcflags='github.com/ethereum/go-ethereum/core/vm=-race=false' \
 		-gcflags='github.com/holiman/uint256=-race=false' -gcflags='modernc.org/sqlite/lib=-race=false' ./...
+
+# The simulation is left out, because each seed runs on one goroutine.
+test-race-lab: tools build
 	$(LAB_TEST) -race -skip $(TIMED_PATTERN) $(filter-out %/sim,$(LAB_PACKAGES))
 
 # Plays a sample of seeds, and every scenario that chaos has ever failed on.
