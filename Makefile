@@ -109,10 +109,11 @@ test-model: .tools/spin
 test-race: test-race-go test-race-lab
 
 # The product runs no EVM, and instrumenting the one in its tests would only make them several times slower.
-# SQLite's translated C is not instrumented either, since that would triple the time of the gateway's tests.
+# The same goes for SQLite's translated C, with its C library and allocator.
+UNINSTRUMENTED := github.com/ethereum/go-ethereum/core/vm github.com/holiman/uint256 \
+	modernc.org/sqlite/lib modernc.org/libc modernc.org/memory
 test-race-go: tools
-	go test -race -timeout 30m -gcflags='github.com/ethereum/go-ethereum/core/vm=-race=false' \
-		-gcflags='github.com/holiman/uint256=-race=false' -gcflags='modernc.org/sqlite/lib=-race=false' ./...
+	go test -race -timeout 30m $(UNINSTRUMENTED:%=-gcflags=%=-race=false) ./...
 
 # The simulation is left out, because each seed runs on one goroutine.
 test-race-lab: tools build
