@@ -193,7 +193,7 @@ func (w *world) restart() {
 	if w.monitor != nil {
 		w.stop()
 	}
-	w.monitor = monitor.New(w.config, w.deployment(), [2]ethrpc.Client{w.nodes[ashgrove], w.nodes[brindle]}, pauseKey, w.memory)
+	w.monitor = monitor.New(w.config, w.deployment(), [2]ethrpc.Client{&echoing{Node: w.nodes[ashgrove]}, &echoing{Node: w.nodes[brindle]}}, pauseKey, w.memory)
 }
 
 // describeLedgers restarts the monitor with the ledgers' true block time, and the promise that neither backdates blocks.
