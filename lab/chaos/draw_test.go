@@ -40,8 +40,14 @@ func TestFiftySeedsUseEveryVerbModeAndKindOfTarget(t *testing.T) {
 			t.Errorf("nobody lies by %s", mode)
 		}
 	}
-	if len(verbs) != 14 || len(kinds) != int(scenario.Leader) {
-		t.Errorf("only the verbs %v and the kinds %v", verbs, kinds)
+	if len(verbs) != 14 {
+		t.Errorf("only the verbs %v", verbs)
+	}
+	// Chaos sends nothing through a gateway, so its networks have none.
+	for kind := scenario.Signer; kind <= scenario.Leader; kind++ {
+		if want := kind != scenario.Gateway && kind != scenario.GatewayDB; kinds[kind] != want {
+			t.Errorf("kind %d is drawn: %t, want %t", kind, kinds[kind], want)
+		}
 	}
 }
 
