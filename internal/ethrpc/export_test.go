@@ -17,3 +17,6 @@ func AsIfDialled(q *Quorum) *Quorum {
 	q.dialled = make([]*Node, len(q.seats))
 	return q
 }
+
+// ErrSilent ends the requests to a node that has stopped answering.
+var ErrSilent = errSilent

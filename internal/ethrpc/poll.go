@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 )
@@ -70,7 +71,7 @@ func (p poll[T]) run(ctx context.Context, q *Quorum) (replies []reply[T]) {
 		node.owesSince.CompareAndSwap(nil, &began)
 		requests.Go(func() {
 			answer, err := p.ask(asking, node)
-			switch wasHeard := asking.Err() == nil && !isTimeout(err); {
+			switch wasHeard := asking.Err() == nil && !isTimeout(err) && !errors.Is(err, errSilent); {
 			case wasHeard && !p.isOfHeads:
 				node.owesSince.Store(nil)
 			case wasHeard, time.Since(began) < patience:

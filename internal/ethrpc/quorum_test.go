@@ -144,17 +144,19 @@ func TestNoDelayMakesAHeadOfABlockThatMostNodesLack(t *testing.T) {
 
 // Where the good nodes differ, the third is worth waiting for, until it has been silent for long.
 func TestANodeThatHangsIsWaitedForOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		q, began := quorumOf(&fake{delay: never}, &fake{says: 2}, &fake{says: 3}), time.Now()
-		for range 20 {
-			if tip, err := q.SuggestTip(t.Context()); err != nil || tip.Int64() != 2 {
-				t.Fatalf("got %v, %v", tip, err)
+	for _, hanging := range []*fake{{delay: never}, {delay: 2 * time.Second, fails: ethrpc.ErrSilent}} {
+		synctest.Test(t, func(t *testing.T) {
+			q, began := quorumOf(hanging, &fake{says: 2}, &fake{says: 3}), time.Now()
+			for range 20 {
+				if tip, err := q.SuggestTip(t.Context()); err != nil || tip.Int64() != 2 {
+					t.Fatalf("got %v, %v", tip, err)
+				}
 			}
-		}
-		if took := time.Since(began); took > 4100*time.Millisecond {
-			t.Errorf("twenty requests took %s", took)
-		}
-	})
+			if took := time.Since(began); took > 4100*time.Millisecond {
+				t.Errorf("twenty requests took %s", took)
+			}
+		})
+	}
 }
 
 func TestALiarDoesNotChooseTheTipWhileAGoodNodeIsSlow(t *testing.T) {
