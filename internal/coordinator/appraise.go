@@ -63,7 +63,7 @@ func (r *Relayer) appraise(ctx context.Context, lane int) read {
 	var pieces [][]protocol.Entry
 	var ends []protocol.Position
 	most := [...]int{protocol.Ashgrove: 1, protocol.Brindle: maxPieces}[side]
-	for from := w.appraised; w.end() >= from+leastPiece && len(pieces) < most; {
+	for from := w.appraised; w.end()-from >= leastPiece && len(pieces) < most; {
 		to := pieceEnd(w, side, from)
 		pieces, ends, from = append(pieces, w.copyOf(from, to)), append(ends, w.at(to)), to
 	}
