@@ -45,10 +45,10 @@ func TestMintsLoseNoBlockToTrafficAtTheSuggestedTip(t *testing.T) {
 }
 
 // showLate has the nodes take that many milliseconds to show each of the next blocks, and returns how many blocks that cost.
-func (w *traffic) showLate(delaysMs ...time.Duration) (unused int) {
+func (w *traffic) showLate(delaysMs ...int) (unused int) {
 	w.shownAfter = map[uint64]time.Duration{}
 	for i, delay := range delaysMs {
-		w.shownAfter[must.Get(w.destination.Head(w.Context())).Number+1+uint64(i)] = delay * time.Millisecond
+		w.shownAfter[must.Get(w.destination.Head(w.Context())).Number+1+uint64(i)] = time.Duration(delay) * time.Millisecond
 	}
 	return w.unusedBlocks(len(delaysMs) + 4)
 }
@@ -56,14 +56,14 @@ func (w *traffic) showLate(delaysMs ...time.Duration) (unused int) {
 func TestOnlyTheFirstBlockThatTheNodesShowLateCostsMintsABlock(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		delaysMs   []time.Duration
+		delaysMs   []int
 		stallEvery time.Duration
 		losesARace bool
 	}{
-		"every block":                 {delaysMs: slices.Repeat([]time.Duration{1100}, 12)},
-		"every block, and some steps": {delaysMs: slices.Repeat([]time.Duration{1100}, 24), stallEvery: 3 * tick},
-		"after one lost race":         {delaysMs: slices.Repeat([]time.Duration{1100}, 12), losesARace: true},
-		"as measured on busy validators": {delaysMs: []time.Duration{
+		"every block":                 {delaysMs: slices.Repeat([]int{1100}, 12)},
+		"every block, and some steps": {delaysMs: slices.Repeat([]int{1100}, 24), stallEvery: 3 * tick},
+		"after one lost race":         {delaysMs: slices.Repeat([]int{1100}, 12), losesARace: true},
+		"as measured on busy validators": {delaysMs: []int{
 			710, 670, 530, 920, 2550, 2280, 1790, 1150, 1240, 870, 690, 730, 680, 560, 670, 670, 1040, 590, 760, 1010, 1150, 1050, 730, 950, 670,
 		}},
 	} {
@@ -87,12 +87,12 @@ func TestOnlyTheFirstBlockThatTheNodesShowLateCostsMintsABlock(t *testing.T) {
 // the block after, and uses up the nonce of its replacement, which costs one more.
 func TestMintsRecoverAtOnceAfterEarlyBatchesHaveMet(t *testing.T) {
 	t.Parallel()
-	for delayMs, mostLost := range map[time.Duration]int{700: 1, 1100: 3} {
+	for delayMs, mostLost := range map[int]int{700: 1, 1100: 3} {
 		w, _, _ := newMintBacklog(t)
 		w.showLate(1200)
 		full := must.Get(w.destination.Head(t.Context())).Number + 6
 		w.space, w.stranger = 10_000, func(block uint64) uint64 { return map[uint64]uint64{full: w.space}[block] }
-		if lost := w.showLate(slices.Repeat([]time.Duration{delayMs}, 16)...); lost > mostLost {
+		if lost := w.showLate(slices.Repeat([]int{delayMs}, 16)...); lost > mostLost {
 			t.Errorf("with blocks shown %d ms late, %d had no delivery", delayMs, lost)
 		}
 	}
