@@ -18,8 +18,8 @@ BINDINGS := contracts/bindings/bindings.go
 BUNDLE := npx esbuild web/src/app.tsx web/src/app.css web/src/index.html web/src/icon.svg --bundle --minify --format=esm \
 	--target=es2022 --loader:.html=copy --loader:.svg=copy --log-level=warning
 PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
-# Each chaos run needs about eight cores to itself.
-CHAOS_AT_ONCE := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
+# A chaos run needs about eight cores to itself, and so does each half of test-real.
+HEAVY_AT_ONCE := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
 
 # These tests assert a limit on elapsed time. test-timed runs them one at a time, and every other tier skips them.
 TIMED := TestLosingTheLeaderCostsSecondsAndNothingElse TestAWrongClockDoesNotStopTheLedger \
@@ -78,8 +78,8 @@ test-e2e: tools build sdk
 
 # Runs the release binary with parts that we did not write: anvil, geth, Circle's USDC and a Safe.
 # TestTheRelease changes its environment, so it needs a process of its own to run beside the other tests.
-test-real:
-	@$(MAKE) --no-print-directory -k -j 2 test-real-release test-real-others
+test-real: tools sdk
+	@$(MAKE) --no-print-directory -k -j $(HEAVY_AT_ONCE) test-real-release test-real-others
 
 test-real-release: tools sdk real-release
 	$(LAB_TEST) -count 1 -tags anvil -run '^TestTheRelease$$' ./e2e/anvil
@@ -121,7 +121,7 @@ test-race-lab: tools build
 
 # Plays a sample of seeds, and every scenario that chaos has ever failed on.
 test-chaos: build
-	bin/trestle-lab chaos --runs 3 --parallel $(CHAOS_AT_ONCE) $(wildcard lab/scenarios/regressions/*.toml)
+	bin/trestle-lab chaos --runs 3 --parallel $(HEAVY_AT_ONCE) $(wildcard lab/scenarios/regressions/*.toml)
 
 # Shows that the simulation finds bugs that are planted in the services.
 planted:
