@@ -70,8 +70,9 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [gateway-in-the-lab](gateway-in-the-lab.md), [gateway-power-cuts](gateway-power-cuts.md) | How is a payment judged, and what did the runs on one machine and on many show? |
 | **The top of the load** | |
 | [after-a-reorg](after-a-reorg.md), [changing-coordinators](changing-coordinators.md), [review-of-standing-aside](review-of-standing-aside.md) | How do a reorg and a change of coordinator waste no scarce block? |
+| [every-block](every-block.md) | How does a backlog of mints get a delivery into every block? |
 | [filling-blocks](filling-blocks.md) | Why do releases to individuals stop short of a full block? |
-| [index-storage](index-storage.md) | How does the index keep a transfer in 146 bytes, forget it, and serve thousands of streams? |
+| [index-storage](index-storage.md), [index-review](index-review.md) | How does the index keep a transfer in 146 bytes, forget it, and serve thousands of streams? |
 | [ledger-states](ledger-states.md) | How do the stand-in ledgers keep recent states and no more? |
 | [twenty-peaks](twenty-peaks.md) | What gives way at 6,000 + 6,000 a second? |
 | **The lab** | |
