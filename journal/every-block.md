@@ -49,6 +49,9 @@ These are blocks without a delivery in `internal/coordinator/pace_test.go`, on a
 
 The standby also stepped in without either of the first two changes, and does not with them.
 
+In the scenario's second run, with these changes, blocks 364 to 397 delivered 60,200 mints, which is 33 full batches in 34 blocks. Blocks 364 to 398 of the first run delivered 45,700.
+The gateway had also changed in between, so that gain is not the coordinator's alone.
+
 **What remains.** The first late block in 600 still costs one. A block filled at a higher tip costs itself, and three in all if the news takes over a block,
 because a spoiled batch then uses the nonce of its replacement. I had expected two.
 
