@@ -42,6 +42,9 @@ All ran on one virtual machine with 32 AMD EPYC cores, whose other cores and dis
 | `gateway`, stopped at 235 s | a5d424d | 10 | **Failed.** The p99 of acknowledgements was 85 ms in the first minute and 188 ms in the third. Mints fell to 600 a second. |
 | `gateway` | 98c682a | 20 | **Passed.** Acknowledged in 49 ms and in a block in 12.4 s at p99. Mints took 12.2 s and releases 11.9 s. |
 | `gateway-failover` | 98c682a | 20 | **Failed** on mints, at 44.1 s. All 1,259,263 payments ended once. |
+| `gateway-sqlite` | a650f76 | 10, with the next | **Failed** on acknowledgements, at 205 ms. All 181,090 payments ended once. |
+| `instant` | a650f76 | 10, with the last | **Failed** on acknowledgements, at 485 ms, and instant payments, at 2.90 s. All 395,603 payments ended once. |
+| `gateway-half-hour`, stopped at 21 minutes | 0b187b1 | 16, on a saturated machine | **Failed.** Mints fell behind without bound. The p99 of acknowledgements was 344 ms. |
 
 **The first run** had three causes. The leader searched each busy customer's window backwards through the logs, so being late made it later: that took 1.2 of its
 1.7 cores, and most of the 0.9 core by which each Brindle validator exceeded a follower. Every write held one database lock over about eight round trips, and the lease's renewal waited
@@ -58,3 +61,18 @@ The gateway also read each order's state four times and more, and now reads it o
 The reorg of Ashgrove then put 45,000 deposits in one block and 26,000 in the next. The Minter takes 1,850 a second, so that is a wait of 25 s even if
 every Brindle block has a delivery, and 11 of blocks 363 to 398 had none. In four, the gateway's burns filled the block at the coordinator's own tip, after Brindle's reorg had held them up
 for seven blocks. In six, the delivery came too late, while the nodes were taking most of a second to apply a block. One was the reorg's own.
+
+**Two networks on ten cores** was a mistake. They kept the cores 84% busy. Nearly all of `instant`'s miss came from one stall of 30 s, during which every Brindle follower's CPU doubled.
+Its cause was not traced. In the five minutes after it, with the other network's traffic over, acknowledgements took at most 59 ms at p99 and instant payments 1.44 s.
+
+**The half hour** found what no shorter run could. Brindle's blocks held 37,000,000 gas against a target of 30,000,000, and an idle start had left the base fee so low that its growth went unnoticed:
+
+| Block | 150 | 250 | 350 | 450 | 550 | 650 | 800 | 1,000 |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| Base fee, gwei | 0.0001 | 0.0013 | 0.027 | 0.43 | 4.7 | 63 | 398 | 475 |
+| Mean gas of the last 48 blocks, millions | 26 | 36 | 37 | 37 | 34 | 37 | 31 | 31 |
+
+At the cap on fees, the burns nearly kept up and the mints took the shortage. The wrong guess was that a load is carried if it fits the block's limit; it has to fit half.
+The first suspect was the saturated machine, and that was a cause too: mints had waited up to 57 s by the tenth minute, with the coordinator that missed blocks in the failover run.
+The load had read the gateway's reports of 2,331,000 payments by the end. Nothing had been paid twice or without a request, but a run that is stopped cannot show that none was lost.
+Once deposits were late, the load's own look-ups of them added to the replicas' work, so the CPU figures after the twelfth minute overstate the gateway's.
