@@ -45,6 +45,9 @@ All ran on one virtual machine with 32 AMD EPYC cores, whose other cores and dis
 | `gateway-sqlite` | a650f76 | 10, with the next | **Failed** on acknowledgements, at 205 ms. All 181,090 payments ended once. |
 | `instant` | a650f76 | 10, with the last | **Failed** on acknowledgements, at 485 ms, and instant payments, at 2.90 s. All 395,603 payments ended once. |
 | `gateway-half-hour`, stopped at 21 minutes | 0b187b1 | 16, on a saturated machine | **Failed.** Mints fell behind without bound. The p99 of acknowledgements was 344 ms. |
+| `instant` | 0f3d3e4 | 7 | **Passed.** Acknowledged in 68 ms, and instant payments credited in 1.58 s. The worst minute had 92 ms, and another 1.99 s. |
+| `gateway-sqlite` | 3623b18 | 7 | **Failed** on acknowledgements, at 157 ms. The first two minutes had 76 ms. The next three, once the run below shared the disk, had 283, 242 and 122 ms. |
+| `gateway-failover` | 3623b18 | 16, and 23 from 205 s | **Passed.** Mints took 25.2 s at p99 and 28.3 s at most, and releases 12.1 s. |
 
 **The first run** had three causes. The leader searched each busy customer's window backwards through the logs, so being late made it later: that took 1.2 of its
 1.7 cores, and most of the 0.9 core by which each Brindle validator exceeded a follower. Every write held one database lock over about eight round trips, and the lease's renewal waited
@@ -61,6 +64,7 @@ The gateway also read each order's state four times and more, and now reads it o
 The reorg of Ashgrove then put 45,000 deposits in one block and 26,000 in the next. The Minter takes 1,850 a second, so that is a wait of 25 s even if
 every Brindle block has a delivery, and 11 of blocks 363 to 398 had none. In four, the gateway's burns filled the block at the coordinator's own tip, after Brindle's reorg had held them up
 for seven blocks. In six, the delivery came too late, while the nodes were taking most of a second to apply a block. One was the reorg's own.
+Before the second run, the gateway learned to resend at once what a reorg drops, and the coordinator to [deliver in every block](every-block.md). That run also had three more cores at its worst moment.
 
 **Two networks on ten cores** was a mistake. They kept the cores 84% busy. Nearly all of `instant`'s miss came from one stall of 30 s, during which every Brindle follower's CPU doubled.
 Its cause was not traced. In the five minutes after it, with the other network's traffic over, acknowledgements took at most 59 ms at p99 and instant payments 1.44 s.
