@@ -2,7 +2,7 @@
 
 **Question.** What gives way at 6,000 + 6,000 transfers a second, on ledgers with room?
 
-**Answer.** The machine's cores, three quarters of whose work is Brindle's nine nodes. The bridge's ten processes take 1.6 cores together.
+**Answer.** Nothing, on 32 quiet cores. With fewer, it is the machine's cores, three quarters of whose work is Brindle's nine nodes. The bridge's ten processes take 1.6 cores together.
 
 | Cores | Traffic | Mints a second | Mint p99 | Release p99 |
 | --- | --- | --- | --- | --- |
@@ -10,8 +10,9 @@
 | 20, with builds on the machine's other 12 | the whole file, stopped at 270 s | 4,358 | 50 s and growing | at most 15.3 s for any block |
 | 32 | 96 s, twice | 5,905 and 6,117 | 16.1 and 10.8 s | 12.8 and 12.5 s |
 | 32, on a host that kept them waiting for 2,000 s | 96 s | 4,154 | 54.3 s | 17.7 s |
+| 32, about 55% busy, at 28e8834 | the whole file, which **passes** | 5,769 | 17.6 s | 13.7 s |
 
-The short runs had confirmations of 2, 3 and 4. The whole file has not been played on 32 cores, and 10,000 + 10,000 has not been offered.
+The short runs had confirmations of 2, 3 and 4. The last run shared the machine with one light network, and one that was draining.
 
 ## Before and after
 
@@ -54,6 +55,29 @@ JSON in all the services together is under half a core of 15, so it was left alo
 
 1. **Cores.** At 4,358 mints a second the network took 15 cores by its profiles, and the 20 were 90% busy. All nine nodes load their tries at the same moment, while the leader builds the next block.
    A delivery of about 15,000 mints then takes it 1 to 4 s, and each late block loses the Minter a slot.
-2. **Pricing.** The coordinators' simulations reach all three validators, and take about 3.5 cores there. Asking one node would save two thirds of that. Not built.
-3. **The leader's one goroutine.** On 32 cores its slowest tenth of blocks took 0.75 to 1.4 s to build. It executes, hashes and stores a delivery in turn, so we expect it to stop
-   not far above 10,000 mints a second on any machine. Not measured.
+2. **Pricing.** The coordinators' simulations reach all three validators, and take about 3.5 cores there. Asking one node would save two thirds of that, but would let a lying node make mints late.
+   Payouts are now priced [once a round for each recipient](every-block.md).
+3. **The leader's one goroutine.** On 32 cores its slowest tenth of blocks took 0.75 to 1.4 s to build. It executes, hashes and stores a delivery in turn, so we expected it to stop
+   not far above 10,000 mints a second. It stops sooner, as the next section shows.
+
+## 10,000 + 10,000
+
+28e8834 played the same file at that rate for 84 s, with a burst cap of 400,000,000 and confirmations of 2, 3 and 4. Every transfer ended once. Releases kept up, at a p99 of 14.3 s.
+Mints reached 7,078 a second, and their p99 was 41.8 s. The 32 cores were 75% busy. Two light networks started during the drain, which lengthened the last waits.
+
+| | CPU seconds in the whole run |
+| --- | --: |
+| Brindle's leader | 405 |
+| Its other two validators, each | 357 |
+| Its six followers, each | 166 |
+| Ashgrove's nine nodes together | 194 |
+| The two coordinators | 48 and 38 |
+| An API server | 43 |
+| A signer | 12 |
+| The monitor | 9 |
+
+The limit is the leader's one goroutine. Of 31 blocks with over 100,000,000 gas, the median had 154,000,000, took 1.00 s to build (at most 1.95 s) and 0.22 s more to apply.
+Blocks are then late, and 8.4% more gas went on deliveries that reverted, against 2.4% at 6,000. We did not trace those reverts. A delivery that is sent
+[by the ledger's schedule](every-block.md) reverts when the producer is late, which would explain them.
+
+The nodes' profiles of this run were not captured, so the table of the section above is the newest by function. Separate machines were not tried, since they would not shorten one goroutine's work.
