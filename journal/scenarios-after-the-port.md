@@ -2,9 +2,9 @@
 
 ## The problem
 Every scenario that passed on version 1 should pass on the new contracts and coordinator. These runs show that only in part.
-Each of the 31 files that were played has a passing run, but `hostile`, `slow-rival` and `hosted-nodes` failed first. No run broke a safety promise.
+Each of the 35 files that were played has a passing run, but `hostile`, `slow-rival` and `hosted-nodes` failed first. No run broke a safety promise.
 
-**Not played:** `mixed-peak`, `outage`, `triple-peak` and `ten-peaks`.
+**Played only with `--light`,** which has one node for each ledger, three signers and one coordinator: `outage`, `triple-peak` and `ten-peaks`.
 This page also leaves out `peak`, `real-peak`, `five-peaks`, `theft`, `too-shallow`, `smoke`, `mixes/` and `hosts/`.
 
 ## The runs
@@ -87,7 +87,20 @@ These have every fix of the coordinator. Each was pinned to 7 to 14 cores. The f
 | `five-peaks` | 55430f0b | 11.74 | 12.33 | passed; a mean of 27.8M gas, and 12.04 s for a deposit to enter a block |
 | `real-peak` | 55430f0b | **3.42** | 12.07 | passed, but over its target of 3 s; a mean of 9.66M gas, and at most 13.9M |
 
-`real-peak` had 2.13 s on a quiet machine, before those fixes. It has to be played alone to show whether the load or the fixes made the difference.
+`real-peak` had 2.13 s on a quiet machine, before those fixes. With cores of its own it had 2.10 s again, as the next table shows.
+
+## With the ledgers' new storage
+We first started `real-peak`, `ten-peaks` and `triple-peak` of 992d93bb together, on 7, 9 and 16 cores, and then built and tested on the same cores. That repeated the wrong guess above.
+The load average passed 220, and `triple-peak` alone took 24 GB of disk. `ten-peaks` **failed**, with p99s of 158 s and 82 s, and Brindle was 30 blocks behind its clock when the traffic ended.
+The other two were stopped, and so was a `mixed-peak` that had joined them. These runs came after [the ledgers' storage](ledger-states.md) and the coordinator had changed.
+
+| Scenario | Commit | Network | Mint p99 (s) | Release p99 (s) | Result |
+| --- | --- | --- | --- | --- | --- |
+| `real-peak` | 0b187b1f | full, on 4 cores | 2.10 | 12.10 | passed; a mean of 9.65M gas, and at most 13.3M |
+| `mixed-peak` | between 159bbbbe and 90af903f | full, on 10 cores | 44.0 | 59.6 | passed |
+| `outage` | 28e88344 | light | 598.7 | 596.1 | passed |
+| `ten-peaks` | 28e88344 | light | 9.1 | 14.0 | passed |
+| `triple-peak` | 28e88344 | light | 6.1 | 15.8 | passed |
 
 ## Is the lab as strict as before?
 | Part | Compared with 87674bd |
