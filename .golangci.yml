@@ -34,21 +34,23 @@ linters:
           list-mode: lax
           files:
             - "${config-path}/{protocol,contracts/bindings}/*.go"
-            - "${config-path}/internal/{monitor,monitor/judge,bridge,configfile,ethrpc,fsutil,keys,service,daemon,txmgr,version1}/*.go"
+            - "${config-path}/internal/services/{monitor,monitor/judge}/*.go"
+            - "${config-path}/internal/chain/{bridge,ethrpc,txmgr,version1}/*.go"
+            - "${config-path}/internal/plumbing/{configfile,fsutil,keys,service,daemon}/*.go"
             - "!$test"
           allow:
             - trestle.example/trestle/protocol$
             - trestle.example/trestle/contracts/bindings$
-            - trestle.example/trestle/internal/bridge$
-            - trestle.example/trestle/internal/configfile$
-            - trestle.example/trestle/internal/ethrpc$
-            - trestle.example/trestle/internal/fsutil$
-            - trestle.example/trestle/internal/keys$
-            - trestle.example/trestle/internal/service$
-            - trestle.example/trestle/internal/daemon$
-            - trestle.example/trestle/internal/txmgr$
-            - trestle.example/trestle/internal/version1$
-            - trestle.example/trestle/internal/monitor/judge$
+            - trestle.example/trestle/internal/chain/bridge$
+            - trestle.example/trestle/internal/plumbing/configfile$
+            - trestle.example/trestle/internal/chain/ethrpc$
+            - trestle.example/trestle/internal/plumbing/fsutil$
+            - trestle.example/trestle/internal/plumbing/keys$
+            - trestle.example/trestle/internal/plumbing/service$
+            - trestle.example/trestle/internal/plumbing/daemon$
+            - trestle.example/trestle/internal/chain/txmgr$
+            - trestle.example/trestle/internal/chain/version1$
+            - trestle.example/trestle/internal/services/monitor/judge$
           deny:
             - { pkg: trestle.example/trestle/, desc: "the monitor links this package, and must share no logic with the signers" }
         # A bug that the lab's checker shared with the bridge could hide itself.
@@ -71,7 +73,7 @@ linters:
         foundations:
           list-mode: lax
           files:
-            - "${config-path}/{protocol,contracts/bindings,internal/ethrpc,internal/fsutil}/*.go"
+            - "${config-path}/{protocol,contracts/bindings,internal/chain/ethrpc,internal/plumbing/fsutil}/*.go"
             - "!$test"
           deny:
             - { pkg: trestle.example/trestle/, desc: this package imports no other package of the project }
@@ -81,26 +83,22 @@ linters:
             - "${config-path}/client/*.go"
             - "!$test"
           deny:
-            - { pkg: trestle.example/trestle/internal/api, desc: the client must link no server }
-            - { pkg: trestle.example/trestle/internal/coordinator, desc: the client must link no server }
-            - { pkg: trestle.example/trestle/internal/index, desc: the client must link no server }
-            - { pkg: trestle.example/trestle/internal/monitor, desc: the client must link no server }
-            - { pkg: trestle.example/trestle/internal/daemon, desc: the client must link no server }
-            - { pkg: trestle.example/trestle/internal/signer, desc: the client must link no server }
+            - { pkg: trestle.example/trestle/internal/services, desc: the client must link no server }
+            - { pkg: trestle.example/trestle/internal/plumbing/daemon, desc: the client must link no server }
         keys:
           list-mode: lax
           files:
-            - "${config-path}/{internal/keys,kms/awskms,kms/googlekms}/*.go"
+            - "${config-path}/{internal/plumbing/keys,kms/awskms,kms/googlekms}/*.go"
             - "!$test"
           deny:
-            - { pkg: trestle.example/trestle/internal/daemon, desc: the client links keys and must link no server }
+            - { pkg: trestle.example/trestle/internal/plumbing/daemon, desc: the client links keys and must link no server }
         audit:
           list-mode: lax
           files:
-            - "${config-path}/internal/{audit,history}/*.go"
+            - "${config-path}/internal/tools/{audit,history}/*.go"
             - "!$test"
           deny:
-            - { pkg: trestle.example/trestle/internal/repair, desc: the audit checks repairs and must not depend on their planner }
+            - { pkg: trestle.example/trestle/internal/tools/repair, desc: the audit checks repairs and must not depend on their planner }
         transfer:
           list-mode: lax
           files:
@@ -113,7 +111,7 @@ linters:
         index:
           list-mode: lax
           files:
-            - "${config-path}/internal/index/*.go"
+            - "${config-path}/internal/services/api/index/*.go"
             - "!$test"
           deny:
             - { pkg: trestle.example/trestle/client, desc: what the index and the client share belongs in transfer }

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"trestle.example/trestle/internal/audit/audittest"
-	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )

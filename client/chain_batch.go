@@ -9,7 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/math"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/protocol"
 )
 

@@ -10,10 +10,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/feed"
-	"trestle.example/trestle/internal/version1"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/version1"
+	"trestle.example/trestle/internal/plumbing/feed"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )

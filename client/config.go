@@ -7,10 +7,10 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/configfile"
-	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/feed"
-	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/configfile"
+	"trestle.example/trestle/internal/plumbing/feed"
+	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/protocol"
 )
 

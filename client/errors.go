@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/transfer"
 )
 

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"trestle.example/trestle/internal/audit/audittest"
-	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )

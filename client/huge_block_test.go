@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/bridge/bridgetest"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/bridge/bridgetest"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/chain/ethrpc"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/keys/kmstest"
+	"trestle.example/trestle/internal/plumbing/keys/kmstest"
 )
 
 // Importing expvar or net/http/pprof is enough to publish a program's command line on http.DefaultServeMux.
@@ -17,7 +17,7 @@ func TestLinksNoServerAndNoMetrics(t *testing.T) {
 	if err != nil || !strings.Contains(string(out), "/trestle/client/relay\n") {
 		t.Fatalf("list dependencies: %v\n%s", err, out)
 	}
-	forbidden := regexp.MustCompile(`(?m)^(expvar|net/http/pprof|golang.org/x/net/trace|.*prometheus.*|.*/internal/daemon|.*aws-sdk.*|cloud.google.com/.*|google.golang.org/(api|grpc).*)$`)
+	forbidden := regexp.MustCompile(`(?m)^(expvar|net/http/pprof|golang.org/x/net/trace|.*prometheus.*|.*/internal/plumbing/daemon|.*aws-sdk.*|cloud.google.com/.*|google.golang.org/(api|grpc).*)$`)
 	if linked := forbidden.FindAllString(string(out), -1); len(linked) > 0 {
 		t.Errorf("the client links %v", linked)
 	}

@@ -16,10 +16,10 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
-	"trestle.example/trestle/internal/audit/audittest"
-	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 )
 

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/protocol"
 )
 

@@ -10,8 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 
-	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/txmgr"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/txmgr"
 )
 
 // keptViews is how many heads may pass between a call's being given one and its first read there.

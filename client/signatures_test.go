@@ -5,7 +5,7 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"trestle.example/trestle/internal/audit/audittest"
+	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )

@@ -8,7 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/chain/ethrpc"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/fsutil"
-	"trestle.example/trestle/internal/version1"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/version1"
+	"trestle.example/trestle/internal/plumbing/fsutil"
 )
 
 // addOldBatches settles the texts whose owners may have sent batches through version 1. The contract cannot see into those,

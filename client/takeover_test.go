@@ -15,11 +15,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/must"
-	"trestle.example/trestle/internal/version1"
-	"trestle.example/trestle/internal/version1/version1test"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/version1"
+	"trestle.example/trestle/internal/chain/version1/version1test"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )

@@ -10,8 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/version1"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/version1"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )

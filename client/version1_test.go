@@ -8,11 +8,11 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/audit/audittest"
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/must"
-	"trestle.example/trestle/internal/version1"
-	"trestle.example/trestle/internal/version1/version1test"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/version1"
+	"trestle.example/trestle/internal/chain/version1/version1test"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )

@@ -57,7 +57,7 @@ Against one liar of two, about half is the most that any rule can give ([rpc-20]
 `lab/scenarios/failover.toml` (peak, with machines failing) was run once, on a machine under a load of 45 to 100. The p99 was 9.4 s for mints and 18.0 s for releases in the worst minute, and no coordinator started afresh.
 Earlier runs on a quiet machine gave about 6.5 s and 18 to 27 s, so this shows that P5 holds, and not whether mints are slower.
 
-`internal/ethrpc` went from 4,161 lines to about 2,700, without its tests.
+`internal/chain/ethrpc` went from 4,161 lines to about 2,700, without its tests.
 
 ## What it costs
 - Every listed node gets every request, except a coordinator's queries of logs. It checks those against the running hash, so they go to the quickest node alone. After a failure or a lie, all are asked for ten minutes.

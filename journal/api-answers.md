@@ -5,7 +5,7 @@ clock with the signers', and asked the nodes about every hash that it lacked. Th
 nothing: delay every message and clock alike, and the replica gets the same bytes. Where two ledgers did not fit together it asked the
 signers which was right, and answered 503 for a whole page if one of them was down.
 
-**The decision.** An answer is true of the blocks in `as_of`. A caller that needs its own payment passes `min_block`. `internal/api` lost
+**The decision.** An answer is true of the blocks in `as_of`. A caller that needs its own payment passes `min_block`. `internal/services/api` lost
 its waits, the signers' clock, heads and testimony, the list of distrusted nodes, and the queue of denials.
 
 ## What it gained

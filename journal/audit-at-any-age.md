@@ -43,7 +43,7 @@ Two gaps remained: a block whose token logs were too large to read, and a hidden
 confirmations have since been replaced by [changes to the contracts](next-cliff.md), which close those gaps.
 
 ## Measurements
-`TRESTLE_SCALE=full go test ./internal/audit -run Scale -v`, with nodes 50 ms away that keep 128 states and allow 2,000
+`TRESTLE_SCALE=full go test ./internal/tools/audit -run Scale -v`, with nodes 50 ms away that keep 128 states and allow 2,000
 blocks, 10,000 logs and 10 MiB a query. Times count round trips only, not the transfer of the bytes.
 
 | Case | Time | Requests | Logs |

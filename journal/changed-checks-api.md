@@ -1,6 +1,6 @@
 # The API's changed tests
 
-When the API began to [answer from its index at once](api-answers.md), 63 tests of `internal/api` and `internal/index` were deleted or changed.
+When the API began to [answer from its index at once](api-answers.md), 63 tests of `internal/services/api` and `internal/services/api/index` were deleted or changed.
 A second model, which had not written that change, compared each with its text at 9d57691. The question was whether every outcome that is
 still promised is tested as strictly.
 

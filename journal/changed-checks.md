@@ -21,7 +21,7 @@
 | Tests of the index and the API that mine one more block of the source, and the skip in `TestEachEndIsAnnouncedOnceAndFinalOnlyAtDepth` | They expected an end for a transfer that was not confirmed | Right, and as strict: the same expectations |
 | `TestAReceiverThatFollowsTheManualKeepsEveryEventThroughReorgs`, `TestAStreamResumesOnAnotherReplicaOrSaysThatItCannot`, `TestAWebhookIsSignedRetriedAndResumed` | Events are voided by hash, and an unseen branch gets a `reorg` | As strict: the same events must stand, and a reorg that is too deep is still a 410 |
 | `TestStatusesAndQuotesFollowTheFinalityTag` | Its clock moves with the chain, since blocks from the future are refused | As strict |
-| `TestLinksNoServerAndNoMetrics` | It forbade `internal/service` and `internal/coordinator`, whose servers moved to `internal/daemon` | As strict: expvar, pprof, x/net/trace and Prometheus stay forbidden, and it now covers `client/relay` |
+| `TestLinksNoServerAndNoMetrics` | It forbade `internal/plumbing/service` and `internal/services/coordinator`, whose servers moved to `internal/plumbing/daemon` | As strict: expvar, pprof, x/net/trace and Prometheus stay forbidden, and it now covers `client/relay` |
 | `TestAVoidedTransferExitsByWhoGotTheMoney` | The outcome `owed` exits 1, and no longer 3 | Right: 3 says that the recipient was not paid, and the debt may have been paid since. The code is still exact, and the other rows are unchanged |
 | `TestMinorityMakesNoBlocksAndTakesNoTransactions` | It expected a restarted validator to vote with the third dead, which is ledgers-2 | Right, and as strict: it checks the wait, and still needs two of three to make blocks |
 | The regressions `chaos-141`, `chaos-170` and `chaos-theft-205` | A validator was lost for good while another restarted (ledgers-2) | Right. Each first form was played once, and failed only with `not_drained` or `fault_failed`, for want of a leader. Each new form still holds its case: a `steal` that has to outlast its time, a `lag` of 62 ms, and a `rotate` among cut-off validators. But in the first two the final loss came after the last delivery, so they now have more traffic after it |
@@ -67,7 +67,7 @@
 | `testADepositThatNeverFitsIsRefunded`, and the invariants' nine tenths | The first fix of contracts-10 let a large transfer use the last tenth | Wrong, since that weakened M13. The fix was undone, and both are restored |
 | `testNoCapIsSoLowThatTheLargestTransferNeverFits`, the seeds' least caps, and seven tests with a daily cap of 280,000 or 300,000 | The contracts now refuse a daily cap under 312,500 (contracts-10), so they use that | Made by the second reading. Only the cap changed, and one quoted room that follows from it |
 | `TestASmallerCheckpointSizeFreesEntriesThatDoNotFit`, and contracts-8's expected failure | The Minter takes parts, and the honest side now calls `offer` | Right, by reading: the case of too much gas has its own test, and the rival and the assertion are the same |
-| The tests of internal/repair that executed a blank or old basis | The contracts refuse those calls | As strict: each requires the refusal, and then keeps its assertions. `TestAPlanVoidsWhatAWrongRepairLeftDue` lost an exception |
+| The tests of internal/tools/repair that executed a blank or old basis | The contracts refuse those calls | As strict: each requires the refusal, and then keeps its assertions. `TestAPlanVoidsWhatAWrongRepairLeftDue` lost an exception |
 | `TestEachBreachIsNamed`, "dollars that vanish", and the tests that read `DebtPaid` | The full audit finds the fall, and the event has a new form and place | Right, and the first is stricter |
 | `TestATrueRefundIsNotCalledVoidedBetweenTheTwoEndsRepairs`, `TestANodeIsStillWaitedForAfterTwoReorgs` | Expected failures that now pass (api-30, api-29) | As strict, by reading: the same cases, and the first also requires `Undecided` in the window and not after |
 | The API's tests that expect a 404, and now make a block while it waits | They expected a denial with no new block, which is api-27 | Right, and as strict, by reading: the same requests and answers |
@@ -169,7 +169,7 @@
 | `TestAHandoverBetweenTwoPaymentsShowsBoth`, now `…IsNotListedInPart` | The expected failure now passes (rpc-62). It took both payouts or "cannot tell", and now demands the latter, with receipts and without | Stricter, by a second reading: the steps are the same, it demands the reason too, and both cases fail without the fix. That reading added the expected failure of rpc-64 to it |
 | `TestARestorationDoesNotMakeEachLookUpReadEveryStruckPayout` | The expected failure now passes (api-104), with the same steps and the same limit. Its strike moved into a helper. The expected failure of api-102 has a fifth case | As strict, by a second reading: the helper makes the same calls, the limit is still twice the work, and it fails without the fix. The four old cases of api-102 are unchanged |
 | The expected failures of clients-69 and rpc-64 | Both now pass. The first watched a waiting question for 30 s. It now waits until the heads of 0 have been asked for, watches that question and a new one for 1 s, and demands an answer once the heads are back. The second took both payouts or "cannot tell", and now demands the latter with its reason | Stricter, by a second reading, and both fail without the fix. The 1 s is enough, since it begins once the heads of 0 have been asked for: without the fix, both questions were answered at once. It also fails if 0 counts as no answer. The second has the same steps, and one more case |
-| `fitful` in the client's tests, and the scripted nodes of `internal/ethrpc` and `internal/monitor` | They make no timer for a delay of zero ([checks-1](bugs/checks-1.md)) | As strict, by a second reading: no delay or assertion changed. Without a delay, `fitful` now always gives its head to a call that is cancelled, where it did so by chance. `distantNode` is as it was, and its delays are 250 ms or more |
+| `fitful` in the client's tests, and the scripted nodes of `internal/chain/ethrpc` and `internal/services/monitor` | They make no timer for a delay of zero ([checks-1](bugs/checks-1.md)) | As strict, by a second reading: no delay or assertion changed. Without a delay, `fitful` now always gives its head to a call that is cancelled, where it did so by chance. `distantNode` is as it was, and its delays are 250 ms or more |
 | `TestTheSignersHeadsShowALagThatTheStampsHide` | Its two signers that understate gave 0, which since clients-69 counts as the highest head. The test then passed with a client that takes one signer's word. They now give 2, and the old case stays under another name | Stricter, by a second reading: the old case is unchanged but for its name. With a client that takes one signer's word, the new case failed, and the other five passed |
 | `TestAClockThatIsSetDuringARequestHidesNoLag`, `TestTheSDKJudgesARecipientAtTheNewBlock` | The expected failures now pass (api-106, sdk-58). The first rejected a 404. After the same steps it now gets the deposit's block, and demands a 200. The second has the same scene, and one more | Stricter, by a second reading: the old steps are all there, and the test and both scenes fail without their fixes. No scene has a source whose head lacks the contract, which is clients-80 |
 | `TestTheSDKStopsANewContractFromPayingItsOwnAddress` | The expected failure now passes ([clients-80](bugs/clients-80.md)). Its scene moved to a function that clients-81's test shares | As strict, by a second reading: the fake, the steps and the assertion are the same, and it fails without the fix. No scene has code at the head and none at `latest` |

@@ -33,7 +33,7 @@ also what keeps a gift from hiding a leak.
 
 ## What went wrong
 The test that forbids the checker to link the bridge's code failed the first time that it met the real feed. The
-feed's client used a sleep helper from `internal/service`, which imports `protocol`. A test of direct imports would
+feed's client used a sleep helper from `internal/plumbing/service`, which imports `protocol`. A test of direct imports would
 have missed that; this one reads `go list -deps`.
 
 On `too-shallow.toml` the first version reported supply above backing 94 times, once for every block from the

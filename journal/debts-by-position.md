@@ -26,7 +26,7 @@ A correction's logs must have consecutive indexes, back to the timelock's `Execu
 | The same after three incidents | 119, 119 | 155, 136 |
 | Logs read during a flood of single deposits | 78 KB | 297 KB |
 
-These come from `go test ./internal/audit -run Scale -v`. The last row is one chunk, which grew from 64 entries to 256. The two rows before it were worse too. The guess was the search
+These come from `go test ./internal/tools/audit -run Scale -v`. The last row is one chunk, which grew from 64 entries to 256. The two rows before it were worse too. The guess was the search
 for an entry in the larger chunks. [The review](reviewing-the-monitor-and-the-audit.md) found another cause, and they are now 29 and 117.
 
 ## Options that were not built
@@ -54,5 +54,5 @@ used the lane's last delivery in place of that time. On the year-old test bridge
 
 ## Checks
 
-The random histories of `internal/repair` pass with 600 seeds each. Eight bugs were planted one at a time, and the tests found each: no check of a correction's indexes, no
+The random histories of `internal/tools/repair` pass with 600 seeds each. Eight bugs were planted one at a time, and the tests found each: no check of a correction's indexes, no
 allowance for rounding, version 1's mints counted, no end to the set-off, no set-off, no second strike after a restoration, a restored forgery forgotten, and a burn matched by its sender.

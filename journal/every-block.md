@@ -38,7 +38,7 @@ I first counted a miss from the newest block that had been announced. When two b
 
 ## What each change gains by itself
 
-These are blocks without a delivery in `internal/coordinator/pace_test.go`, on a simulated clock. Each row has only its change switched off, except that the second and third lack the fourth too.
+These are blocks without a delivery in `internal/services/coordinator/pace_test.go`, on a simulated clock. Each row has only its change switched off, except that the second and third lack the fourth too.
 
 | Change | Case | With it | Without it |
 | --- | --- | --: | --: |

@@ -16,7 +16,7 @@ status API shares, so a transformer gives errors the gateway's shape instead.
 
 ## What a request costs
 
-From CPU profiles of `go test ./internal/gateway/intake -run XX -bench Accept -benchtime 20000x -cpu 2`, one run each, on an AMD EPYC that other work had
+From CPU profiles of `go test ./internal/services/gateway/intake -run XX -bench Accept -benchtime 20000x -cpu 2`, one run each, on an AMD EPYC that other work had
 overloaded. They include SQLite and leave out the socket.
 
 | Request | CPU in all | Decoding and checks | Of that, the signature | The store |

@@ -24,7 +24,7 @@ The lost database may also have signed batches that are still in a mempool, or i
 - A replica also marks a database whose version is below one that it has committed. A frozen replica would do that on waking, long after the recovery. So a recovery sets the version to the time in microseconds.
 - A node that left out one payment's log would cause a second payment. Each link logs one tag for each payment, and names the link before it, so both kinds of omission stop the command.
 
-With the matching taken out, the tests in `internal/gateway/recovery` fail with recipients paid twice.
+With the matching taken out, the tests in `internal/services/gateway/recovery` fail with recipients paid twice.
 
 A [review](treasury-review.md) found more.
 

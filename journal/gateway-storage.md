@@ -3,7 +3,7 @@
 The gateway has to acknowledge 3,000 payments a second within 100 ms, each synced to disk, while the leader moves every payment four times.
 That is 259 million payments a day. Limits must be exact across replicas, events must be readable in order, and any replica may freeze.
 
-The figures are from `BenchmarkLoad` in `internal/gateway/store`, on 10 cores of an AMD EPYC with PostgreSQL 15. Other work shared the disk, so p99s vary a lot between runs.
+The figures are from `BenchmarkLoad` in `internal/services/gateway/store`, on 10 cores of an AMD EPYC with PostgreSQL 15. Other work shared the disk, so p99s vary a lot between runs.
 
 ## What is written
 
@@ -74,4 +74,4 @@ an index page that is not cached is read under the lock.
 ## Webhooks
 
 Five times peak makes 9,000 events a second. With bodies of 64 KiB and a receiver that answers in 50 ms, one request at a time carried 1,291 a second, and 16 carried 16,271
-(`BenchmarkBacklog` in `internal/gateway/notify`). So by default only each payment's events are in order.
+(`BenchmarkBacklog` in `internal/services/gateway/notify`). So by default only each payment's events are in order.

@@ -79,7 +79,7 @@ both when it is read and when it is signed. For an older block, the node must gi
 Without the fold, a proxy that answers every call from its newest state would also have gone unnoticed, so a state must
 not name a later block than its own.
 
-**Measured** by `TRESTLE_SCALE=full go test -v -run TestScale ./internal/signer`, behind a provider's limits. Times are
+**Measured** by `TRESTLE_SCALE=full go test -v -run TestScale ./internal/services/signer`, behind a provider's limits. Times are
 those spent waiting for the node, and leave out the processor's.
 
 | Case | Result |

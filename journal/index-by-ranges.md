@@ -37,7 +37,7 @@ which called one final too early. Then the Escrow's payment of an old debt was c
 
 Transfers' IDs repeat. The clients work an ID out from the ledger, so the API cannot offset it alone. Receivers add `source.hash` to their key, which is an upgrade step.
 
-The fixtures were written by the binary of 9d57691, on both databases: `go test ./internal/api -run WriteTheFixtures -version1 PATH`.
+The fixtures were written by the binary of 9d57691, on both databases: `go test ./internal/services/api -run WriteTheFixtures -version1 PATH`.
 
 ## Five times peak
 

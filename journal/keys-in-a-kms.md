@@ -28,11 +28,11 @@ Parsing the contracts' ABIs at start costs more than both libraries, 12 to 15 ms
 
 ## Who links them
 
-`internal/keys` holds the settings, the retries and the verification, and knows a cloud only as two methods. Importing `kms/awskms` or
+`internal/plumbing/keys` holds the settings, the retries and the verification, and knows a cloud only as two methods. Importing `kms/awskms` or
 `kms/googlekms` supplies those, as with a driver of `database/sql`. Google's library also adds two pages to `http.DefaultServeMux`,
 which is one more reason why `client` must not link it.
 
-The tests began in `internal/keys`. `go mod tidy` then added both clouds to the `go.sum` of the lab, which links neither, because tidy follows
+The tests began in `internal/plumbing/keys`. `go mod tidy` then added both clouds to the `go.sum` of the lab, which links neither, because tidy follows
 the tests of dependencies. They are now in `kms/`.
 
 ## One loop of retries

@@ -22,7 +22,7 @@ resumed while the monitor's Brindle node shows a block between the two repairs. 
 the sum shows a shortfall that is not there. So `repairedAt` only bounds which delivery logs count.
 
 ## Measurements
-All are in simulated time, on real bytecode, with pruned nodes behind a provider's limits (`go test -run Scale ./internal/monitor`).
+All are in simulated time, on real bytecode, with pruned nodes behind a provider's limits (`go test -run Scale ./internal/services/monitor`).
 
 | Case | Result |
 | --- | --- |

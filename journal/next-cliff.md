@@ -46,8 +46,8 @@ These were found by reading, and were not measured.
 
 ## The coordinator, the admin commands, the API and the SDK
 
-This review read `internal/coordinator`, `internal/txmgr`, `internal/admin` (only the loops of `settings.go` and `safe.go`),
-the handlers in `internal/api` with the index's main queries, and `sdk/src`, and compared them with [step-costs](step-costs.md).
+This review read `internal/services/coordinator`, `internal/chain/txmgr`, `internal/tools/admin` (only the loops of `settings.go` and `safe.go`),
+the handlers in `internal/services/api` with the index's main queries, and `sdk/src`, and compared them with [step-costs](step-costs.md).
 **Everything below was found by reading, and was not measured.** The most serious comes first. Three causes in the first three rows
 are now fixed: a cursor's `Final` heights are checked, the SDK bumps a fee only when it was too low, and `pause` does not wait for its key.
 The rest of the table stays.

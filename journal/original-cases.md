@@ -135,4 +135,4 @@ unless its row says otherwise. The Solidity tests and the reruns ran at 72f3463 
 | [sim](bugs/sim.md) | A reading of the simulation | `TestSample` | no script | It passed at 72f3463 with the fix of checks-11, and was not run at a53425f |
 | [lab](bugs/lab.md) | A reading of the lab | `TestNeverResendsWhatWasAccepted` and 3 more | no script | |
 | [fuzz](bugs/fuzz.md) | A minute of `FuzzNodeReplies` | `FuzzNodeReplies` | rerun | The minute ran 582 inputs, on busy cores |
-| [E2](bugs/E2.md) | `make test` on a fresh machine; `go test ./...` on a fresh clone | | not run | The tests of `internal/tooltest` pass, with a stub of `apt-get`. The entry records the second case, and **the first was never rerun** |
+| [E2](bugs/E2.md) | `make test` on a fresh machine; `go test ./...` on a fresh clone | | not run | The tests of `internal/testrig/tooltest` pass, with a stub of `apt-get`. The entry records the second case, and **the first was never rerun** |

@@ -34,7 +34,7 @@ P1 to P3 assume at most two bad signers, and no reorg as deep as a lane waits.
 | U7 | Where an inbox is not a prefix of the other ledger's confirmed outbox, that lane's unfinished transfers are `held`. Ordinary lag does not show as that. After the repair, a `voided` transfer says who got the money | `statuses.statusesAreTrue`, which folds both hashes itself. `named.lagHoldsNothing`. `theft`, `upheaval`, `debts` and `slips` |
 | U8 | A receiver that keeps to the three rules of events ends with every true event and no false one, by stream or webhook, from either replica | `merchant.*` in `outages` and `partitions` |
 | U9 | What a payment reports is true: exit code 0 names what paid, 2 means that this run sent nothing, and `--final` holds. An amount is never rounded | `answers.commandsAreTrue`, `errands.endsAreTheOrders`, and the refusals in `debts` |
-| U10 | A retry gets past a stuck transaction of its key, within `max_fee_gwei`. A command does so only with `--replace-pending`, even if an earlier run of the same command sent it. The libraries need no flag, and leave a wallet's nonces alone | The command with the flag, in `fees`. The rest not from outside: `internal/txmgr`, `sdk/test` and `lab/e2e` |
+| U10 | A retry gets past a stuck transaction of its key, within `max_fee_gwei`. A command does so only with `--replace-pending`, even if an earlier run of the same command sent it. The libraries need no flag, and leave a wallet's nonces alone | The command with the flag, in `fees`. The rest not from outside: `internal/chain/txmgr`, `sdk/test` and `lab/e2e` |
 | U11 | The web app signs only what its form shows, whatever the API says, and keeps an open order through a crash | Not from outside, which runs no browser: `web/test` and `TestInABrowser` |
 | U12 | A reference whose cancellation is final is never paid. If a payment gets there first, `cancel` says so. Nobody can cancel another's | `changes.contestsHaveOneWinner`, `referencesAreTrue`, `money.rulesHold` |
 | U13 | An order whose reference has paid another recipient or amount is never called paid. It is refused as a conflict once that payment is final | `changes.contestsHaveOneWinner` for the SDK, and a drill of `move` for the command |
@@ -45,7 +45,7 @@ P1 to P3 assume at most two bad signers, and no reorg as deep as a lane waits.
 
 | | Promise | Checked by |
 | --- | --- | --- |
-| O1 | The monitor pauses both ledgers on a forgery, a deep reorg or a shortfall, and alerts with evidence. It does not pause an honest bridge | `theft.monitorPauses`, `money.neverPaused`, `slips.lateResumeIsUndone`. A shortfall and a lying node: `internal/monitor` |
+| O1 | The monitor pauses both ledgers on a forgery, a deep reorg or a shortfall, and alerts with evidence. It does not pause an honest bridge | `theft.monitorPauses`, `money.neverPaused`, `slips.lateResumeIsUndone`. A shortfall and a lying node: `internal/services/monitor` |
 | O2 | The audit's verdict is true of the blocks that it names. It names each bad transfer, and no other | `views.verdictsAreTrue`, `money.auditAgrees`, `theft.auditNamesIt`, `relapse` |
 | O3 | After the runbook, each honest transfer has ended once and the supply is exactly backed. An admin's command can be repeated, and `--wait` means final | `theft`, `upheaval`, `relapse`, `debts`, `slips`. A Safe and a hardware module: `make test-real` |
 | O4 | No role can do more than [SECURITY.md](../SECURITY.md) says. Privileged changes go through a timelock, in public, and a pause stops everything | `money.rolesAreBounded`, `rulesHold`, `changes.guardianCancels`, `theft.pauseStopsEverything`. `contracts/test` |

@@ -22,7 +22,7 @@ unverified, in a space of that feed's own, and verifies them once a threshold of
 rejected by argument: a dishonest signer has a valid key, and could cost 448 verifications with every reply.
 
 ## Options that were measured
-These figures come from `internal/coordinator/traffic_test.go`, which runs the real relayer on a simulated clock against a
+These figures come from `internal/services/coordinator/traffic_test.go`, which runs the real relayer on a simulated clock against a
 model of the inbox, with the peak scenario's amounts. Each alternative is a change of one line, and was not committed.
 
 | Question | Option | Result |

@@ -45,7 +45,7 @@ replays, reorgs that renumber and drop, and reorgs that overtake a repair. It fo
 | 2 | A burn has no deadline. So when a dropped burn was sent again, the lane got the very hash under which the orphan had been paid, and the written-off payout looked regular. | `TestAWrittenOffPayoutDoesNotSettleALaterOne` |
 | 432 | A parked refund was rightly voided, a reorg then undid the mint that it duplicated, and the voided debt was taken to have settled the deposit. The plan now restores it. | `TestAVoidedDebtSettlesNothing` |
 
-After both fixes 1,500 histories pass (`go test ./internal/repair -run Random -histories 1500`). Hiding each log in turn
+After both fixes 1,500 histories pass (`go test ./internal/tools/repair -run Random -histories 1500`). Hiding each log in turn
 showed a third: the last delivery before a repair could be missing unnoticed, until the replay checked the repair's `found`.
 
 The oracle can fail. With one rule of the planner removed at a time, this many of the 40 default seeds fail: forged

@@ -16,7 +16,7 @@ A replacement had to pass the same tests with less code, and keep on time every 
 
 | | Present | Simple | Smaller |
 | --- | --: | --: | --: |
-| Code lines of `internal/coordinator` and `internal/txmgr`, without tests | 4,243 | 3,813 | 4,152 |
+| Code lines of `internal/services/coordinator` and `internal/chain/txmgr`, without tests | 4,243 | 3,813 | 4,152 |
 | Coordinator tests that fail, of 117 run | 0 | 36 | 0 |
 | Their modelled markets that become late (30 s or more) | | 28 of 83 | 0 of 86 |
 | Tips in those, as the geometric mean of the ratios | 1 | 0.67 | 1.10 |
@@ -28,7 +28,7 @@ A replacement had to pass the same tests with less code, and keep on time every 
 | The longest wait in each, median and worst | 26 s, 114 s | not run | 25 s, 118 s |
 | Tips, in ether and as a mean ratio | 745 | not run | 546, 1.14 |
 
-The model is deterministic, so each was run once: `TRESTLE_SCALE=full go test ./internal/coordinator -v -run CatchUpAfterAny`. Nothing was played on real processes.
+The model is deterministic, so each was run once: `TRESTLE_SCALE=full go test ./internal/services/coordinator -v -run CatchUpAfterAny`. Nothing was played on real processes.
 Of the simple policy's 36 failures, four are expected failures that no longer show, and about four assert a mechanism. The smaller policy's 1.10 includes a catch-up
 phase that was added to one test after the present policy had been measured.
 

@@ -11,7 +11,7 @@ bridge can still owe a forged debt, and the new Escrow takes inherited debts to 
 
 | Option | Verdict |
 | --- | --- |
-| Keep the old audit in `internal/version1` | It needs the old `history` and `audit` packages with their replay of debts, which the new contracts were meant to delete |
+| Keep the old audit in `internal/chain/version1` | It needs the old `history` and `audit` packages with their replay of debts, which the new contracts were meant to delete |
 | Only tell operators to audit first | It drops a check that version 1 enforced. A theft and a repair can also come after that audit, during the timelock |
 | Run the old program as a child process | The signer's command would execute another binary beside its key, and pass it the nodes' secret URLs |
 | Read the old audit's JSON | Chosen, in under 100 lines |
@@ -51,4 +51,4 @@ webhook worked at the first run. Writing and running it showed two faults:
 The test took 235 s with 3 to 5 confirmations and a wait for finality after most commands. It takes 169 s with 2, and with waits only where the runbook has them.
 
 It does not cover an old bridge that has been repaired or has itself moved, a finality tag, or PostgreSQL. A dollar that limits a transfer, a
-change of successor and a lane that was left behind are tested on the real old contracts in memory, in `internal/admin`, with a made-up audit report.
+change of successor and a lane that was left behind are tested on the real old contracts in memory, in `internal/tools/admin`, with a made-up audit report.

@@ -4,7 +4,7 @@
 checkpoint at once puts twelve transactions in a block, and each pays again for its envelope, its three signatures and
 the cursors' storage. We expected that to matter, and that one well-timed transaction a block would be nearly free.
 
-Both were built. The loser is `internal/coordinator/hold.go` in a80ddd1. It holds payouts until 1.5 s before the next
+Both were built. The loser is `internal/services/coordinator/hold.go` in a80ddd1. It holds payouts until 1.5 s before the next
 block is due, or before every fifth. One run each: three minutes of burns alone, real block times and depths, the peak
 scenario's users and amounts, on the light network (one validator a ledger, three signers) and a busy machine.
 

@@ -21,11 +21,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/pelletier/go-toml/v2"
 
-	"trestle.example/trestle/internal/configfile"
-	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/keys/keystest"
-	"trestle.example/trestle/internal/keys/kmstest"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/configfile"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/plumbing/keys/keystest"
+	"trestle.example/trestle/internal/plumbing/keys/kmstest"
+	"trestle.example/trestle/internal/plumbing/must"
 	_ "trestle.example/trestle/kms/awskms"
 	_ "trestle.example/trestle/kms/googlekms"
 )

@@ -12,8 +12,8 @@ import (
 	"strings"
 	"testing"
 
-	"trestle.example/trestle/internal/must"
-	"trestle.example/trestle/internal/tooltest"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/testrig/tooltest"
 )
 
 func read(t *testing.T, path string) string {

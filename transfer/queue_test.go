@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/transfer"
 )
 

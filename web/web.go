@@ -16,7 +16,7 @@ import (
 	"sync"
 	"time"
 
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/protocol"
 )
 

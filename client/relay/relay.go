@@ -15,11 +15,11 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/coordinator"
-	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/feed"
-	"trestle.example/trestle/internal/service"
-	"trestle.example/trestle/internal/txmgr"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/txmgr"
+	"trestle.example/trestle/internal/plumbing/feed"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/coordinator"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )

@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/admin"
-	"trestle.example/trestle/internal/configfile"
-	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/plumbing/configfile"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/tools/admin"
 	"trestle.example/trestle/protocol"
 )
 

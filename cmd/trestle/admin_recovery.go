@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"trestle.example/trestle/internal/admin"
+	"trestle.example/trestle/internal/tools/admin"
 	"trestle.example/trestle/protocol"
 )
 

@@ -8,8 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
-	"trestle.example/trestle/internal/admin"
-	"trestle.example/trestle/internal/fsutil"
+	"trestle.example/trestle/internal/plumbing/fsutil"
+	"trestle.example/trestle/internal/tools/admin"
 	"trestle.example/trestle/protocol"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"trestle.example/trestle/internal/audit"
+	"trestle.example/trestle/internal/tools/audit"
 	"trestle.example/trestle/protocol"
 )
 

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"trestle.example/trestle/internal/deploy"
-	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/tools/deploy"
 )
 
 func deployCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"trestle.example/trestle/internal/doctor"
+	"trestle.example/trestle/internal/tools/doctor"
 )
 
 func doctorCommand() *cobra.Command {

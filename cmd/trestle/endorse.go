@@ -6,12 +6,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"trestle.example/trestle/internal/admin"
-	"trestle.example/trestle/internal/audit"
-	"trestle.example/trestle/internal/configfile"
-	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/signer"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/configfile"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/services/signer"
+	"trestle.example/trestle/internal/tools/admin"
+	"trestle.example/trestle/internal/tools/audit"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )

@@ -6,8 +6,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 
-	"trestle.example/trestle/internal/gateway"
-	"trestle.example/trestle/internal/gateway/intake"
+	"trestle.example/trestle/internal/services/gateway"
+	"trestle.example/trestle/internal/services/gateway/intake"
 )
 
 func gatewayCommand() *cobra.Command {

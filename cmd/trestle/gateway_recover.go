@@ -11,12 +11,12 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
-	"trestle.example/trestle/internal/configfile"
-	"trestle.example/trestle/internal/fsutil"
-	"trestle.example/trestle/internal/gateway"
-	"trestle.example/trestle/internal/gateway/recovery"
-	"trestle.example/trestle/internal/gateway/store"
-	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/plumbing/configfile"
+	"trestle.example/trestle/internal/plumbing/fsutil"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/services/gateway"
+	"trestle.example/trestle/internal/services/gateway/recovery"
+	"trestle.example/trestle/internal/services/gateway/store"
 )
 
 // unfinishedFor is allowed between a payment's being sent and its end, from which the retention counts.

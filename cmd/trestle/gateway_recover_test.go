@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 )
 
 func TestTheKeysToCancelAreReadAsPeopleSaveThem(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"trestle.example/trestle/internal/fsutil"
+	"trestle.example/trestle/internal/plumbing/fsutil"
 	"trestle.example/trestle/protocol"
 )
 

@@ -6,9 +6,9 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 
-	"trestle.example/trestle/internal/configfile"
-	"trestle.example/trestle/internal/fsutil"
-	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/plumbing/configfile"
+	"trestle.example/trestle/internal/plumbing/fsutil"
+	"trestle.example/trestle/internal/plumbing/keys"
 	_ "trestle.example/trestle/kms/awskms"    // for [key.aws_kms]
 	_ "trestle.example/trestle/kms/googlekms" // for [key.google_kms]
 )

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 )
 
 func TestKeysMakesAGatewaysSponsorKey(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/plumbing/service"
 )
 
 func main() {

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/fsutil"
+	"trestle.example/trestle/internal/plumbing/fsutil"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 )
 
 func TestAListOfReferencesReadsTheSameHoweverItWasSaved(t *testing.T) {

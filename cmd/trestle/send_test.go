@@ -10,8 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )

@@ -5,11 +5,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"trestle.example/trestle/internal/api"
-	"trestle.example/trestle/internal/coordinator"
-	"trestle.example/trestle/internal/coordinator/serve"
-	"trestle.example/trestle/internal/monitor"
-	"trestle.example/trestle/internal/signer"
+	"trestle.example/trestle/internal/services/api"
+	"trestle.example/trestle/internal/services/coordinator"
+	"trestle.example/trestle/internal/services/coordinator/serve"
+	"trestle.example/trestle/internal/services/monitor"
+	"trestle.example/trestle/internal/services/signer"
 )
 
 func signerCommand() *cobra.Command {

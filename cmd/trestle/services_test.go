@@ -12,14 +12,14 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/api"
-	"trestle.example/trestle/internal/configfile"
-	"trestle.example/trestle/internal/coordinator"
-	"trestle.example/trestle/internal/deploy"
-	"trestle.example/trestle/internal/gateway"
-	"trestle.example/trestle/internal/monitor"
-	"trestle.example/trestle/internal/must"
-	"trestle.example/trestle/internal/signer"
+	"trestle.example/trestle/internal/plumbing/configfile"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/api"
+	"trestle.example/trestle/internal/services/coordinator"
+	"trestle.example/trestle/internal/services/gateway"
+	"trestle.example/trestle/internal/services/monitor"
+	"trestle.example/trestle/internal/services/signer"
+	"trestle.example/trestle/internal/tools/deploy"
 )
 
 // lab/e2e/anvil starts a bridge from these files. Here every preset, on either side, must give a file that loads.

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )

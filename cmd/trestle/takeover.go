@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"trestle.example/trestle/internal/admin"
-	"trestle.example/trestle/internal/configfile"
-	"trestle.example/trestle/internal/version1"
+	"trestle.example/trestle/internal/chain/version1"
+	"trestle.example/trestle/internal/plumbing/configfile"
+	"trestle.example/trestle/internal/tools/admin"
 	"trestle.example/trestle/protocol"
 )
 

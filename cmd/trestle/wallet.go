@@ -17,7 +17,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/transfer"
 )
 

@@ -19351,4 +19351,3 @@ func (vault *Vault) UnpackWrongPhaseError(raw []byte) (*VaultWrongPhase, error) 
 	}
 	return out, nil
 }
-

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestThiefIsPausedAfterABlockWhoseLogsCannotBeRead)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestThiefIsPausedAfterABlockWhoseLogsCannotBeRead)$'
 
 # One unreadable block hid every later forgery in its lane
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAnEventThatReplacesAVoidOneHasAnotherID$'
+Test: go test ./internal/services/api -count 1 -run '^TestAnEventThatReplacesAVoidOneHasAnotherID$'
 
 # An event that replaced a void one had its ID (also F5)
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/index -count 1 -run '^TestADeliveryOrADebtsPaymentIsFoundByItsHash$'
+Test: go test ./internal/services/api/index -count 1 -run '^TestADeliveryOrADebtsPaymentIsFoundByItsHash$'
 
 # A delivery's hash was not found, or gave strangers' refunds
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test -C lab ./e2e -count 1 -run '^(TestThereAndBack)$' && go test ./cmd/trestle ./internal/signer -count 1 -run '^(TestAWrongPINHasItsOwnExitCodeInEveryCommand|TestTheOperatorIsToldWhyTheEpochIsUnknown|TestASignerThatFallsBehindSaysSo)$'
+Test: go test -C lab ./e2e -count 1 -run '^(TestThereAndBack)$' && go test ./cmd/trestle ./internal/services/signer -count 1 -run '^(TestAWrongPINHasItsOwnExitCodeInEveryCommand|TestTheOperatorIsToldWhyTheEpochIsUnknown|TestASignerThatFallsBehindSaysSo)$'
 
 # Usage errors exited "run it again", and a signer misreported its trouble
 

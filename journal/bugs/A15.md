@@ -6,9 +6,9 @@ Test: go test ./client -count 1 -run '^(TestLinksNoServerAndNoMetrics)$'
 **How it showed.** `client` linked pprof and expvar, which register on the default HTTP mux. An integrator that served that mux
 published its command line, password included. After the first fix, importing `client/relay` still did.
 
-**Cause.** Relaying runs the coordinator's code, which links `internal/service` and Prometheus, and Prometheus imports expvar.
+**Cause.** Relaying runs the coordinator's code, which links `internal/plumbing/service` and Prometheus, and Prometheus imports expvar.
 
-**Fix.** `client` links neither. Nor does `client/relay`: what serves HTTP has moved from `internal/service` to `internal/daemon`, and the
+**Fix.** `client` links neither. Nor does `client/relay`: what serves HTTP has moved from `internal/plumbing/service` to `internal/plumbing/daemon`, and the
 coordinator takes its metrics through an interface.
 
 **Test.** It lists the dependencies of every package that another module can import. It failed while `client/relay` linked Prometheus.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/daemon ./internal/api -count 1 -run '^(TestAFloodOfConnectionsCutsNeitherAStreamNorANewcomer|TestAFewClientsCannotTakeEveryStream)$'
+Test: go test ./internal/plumbing/daemon ./internal/services/api -count 1 -run '^(TestAFloodOfConnectionsCutsNeitherAStreamNorANewcomer|TestAFewClientsCannotTakeEveryStream)$'
 
 # Idle connections cut other people's streams
 

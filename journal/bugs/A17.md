@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer ./internal/monitor/... -count 1 -run '^(TestARecordSurvivesAPowerCutDuringAndAfterASave|TestARecordOlderThanTheWindowIsStillCompared|TestMonitorFrozenInMidStepPausesNothing|TestAClaimIsDatedOnlyByAClockReadAfterIt|TestLogsFromAnotherBranchConvictNobody|TestGiftOnAnotherBranchIsNoLoss|TestSkippedBlockFromAnotherBranchConvictsNobody)$'
+Test: go test ./internal/services/signer ./internal/services/monitor/... -count 1 -run '^(TestARecordSurvivesAPowerCutDuringAndAfterASave|TestARecordOlderThanTheWindowIsStillCompared|TestMonitorFrozenInMidStepPausesNothing|TestAClaimIsDatedOnlyByAClockReadAfterIt|TestLogsFromAnotherBranchConvictNobody|TestGiftOnAnotherBranchIsNoLoss|TestSkippedBlockFromAnotherBranchConvictsNobody)$'
 
 # Six guards could be removed with no test failing
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestEarlyReleaseInTheMonitorsAbsenceIsReported|TestLossSmallerThanAGiftFromTheSameAbsenceIsFound|TestLossInPrunedBlocksIsSuspectedFromTheTokensLogs)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestEarlyReleaseInTheMonitorsAbsenceIsReported|TestLossSmallerThanAGiftFromTheSameAbsenceIsFound|TestLossInPrunedBlocksIsSuspectedFromTheTokensLogs)$'
 
 # Early releases and small losses went unseen after an absence
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestPauseGetsThroughADifficultNode)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestPauseGetsThroughADifficultNode)$'
 
 # Stock geth refused every pause after the first bid
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer ./internal/monitor -count 1 -run '^(TestAFastClockIsToldFromStaleNodes|TestSlowClockAlertDoesNotFlap)$' && go test -C lab ./ledger -count 1 -run '^(TestAWrongClockDoesNotStopTheLedger|TestOutvotedClockIsNeverAheadOfTheOthers)$'
+Test: go test ./internal/services/signer ./internal/services/monitor -count 1 -run '^(TestAFastClockIsToldFromStaleNodes|TestSlowClockAlertDoesNotFlap)$' && go test -C lab ./ledger -count 1 -run '^(TestAWrongClockDoesNotStopTheLedger|TestOutvotedClockIsNeverAheadOfTheOthers)$'
 
 # Wrong clocks
 

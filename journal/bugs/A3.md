@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestScaleWipedMonitorOnAYearOldBridgePausesAThiefInTime|TestScaleStartOnAYearOldBridge)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestScaleWipedMonitorOnAYearOldBridgePausesAThiefInTime|TestScaleStartOnAYearOldBridge)$'
 
 # A new monitor never started on an old bridge with a pruned node
 

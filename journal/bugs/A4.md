@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestShortfallIsFoundAfterARepairInUnequalParts)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestShortfallIsFoundAfterARepairInUnequalParts)$'
 
 # Unequal epochs turned the solvency check off
 

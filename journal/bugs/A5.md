@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestShorterBranchPausesNothing|TestBranchOneBlockShorterRaisesNoAlert)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestShorterBranchPausesNothing|TestBranchOneBlockShorterRaisesNoAlert)$'
 
 # The monitor paused an honest bridge after a reorg to a shorter branch
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestSequencerCatchUpPausesNothing)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestSequencerCatchUpPausesNothing)$'
 
 # The monitor paused an honest bridge after a sequencer's stall
 

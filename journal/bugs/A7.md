@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestDismissedMonitorAlertsAndSendsNothing|TestPausesThatFailOnlyOnTheLedgerCostLittle)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestDismissedMonitorAlertsAndSendsNothing|TestPausesThatFailOnlyOnTheLedgerCostLittle)$'
 
 # A dismissed monitor spent its balance on pauses that reverted
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^(TestHealth|TestNothingIsPromisedWhileTransfersAreStuck)$'
+Test: go test ./internal/services/api -count 1 -run '^(TestHealth|TestNothingIsPromisedWhileTransfersAreStuck)$'
 
 # Status, quotes and expected times said that all was well while nothing moved
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestALossIsSharedAmongHolders$' && go test -C lab ./e2e -count 1 -run '^TestDrillOfAWindDown'
+Test: go test ./internal/tools/audit -count 1 -run '^TestALossIsSharedAmongHolders$' && go test -C lab ./e2e -count 1 -run '^TestDrillOfAWindDown'
 
 # A loss falls on the last holder to leave
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer -count 1 -run '^TestScaleFastBlocksFromAFarNode$'
+Test: go test ./internal/services/signer -count 1 -run '^TestScaleFastBlocksFromAFarNode$'
 
 # A signer 500 ms from its node fell behind without limit
 

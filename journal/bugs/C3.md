@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer ./internal/coordinator -count 1 -run '^Test(ScaleAWipedSignerBehindABacklog|ScaleOneCappedTransferWaitsWhileLaneZeroFlows|ScaleABacklogDrainsInBoundedMemory|ScaleMemoryIsFlatWhileOneCappedTransferWaits|IdleLanesDoNotKeepARestartedSignerBehind)$'
+Test: go test ./internal/services/signer ./internal/services/coordinator -count 1 -run '^Test(ScaleAWipedSignerBehindABacklog|ScaleOneCappedTransferWaitsWhileLaneZeroFlows|ScaleABacklogDrainsInBoundedMemory|ScaleMemoryIsFlatWhileOneCappedTransferWaits|IdleLanesDoNotKeepARestartedSignerBehind)$'
 
 # Behind a long backlog, or two idle lanes, a restarted service never caught up (also signer-8)
 

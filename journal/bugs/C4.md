@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestAYearOldBridgeIsRepairedAndResumedInAFewRequests$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestAYearOldBridgeIsRepairedAndResumedInAFewRequests$'
 
 # The audit held all history, so an old bridge could not be repaired
 
@@ -13,7 +13,7 @@ full replay holds one page at a time.
 
 **Test.** The test runs the tasks of `repair` and `resume` after a theft on a year-old bridge, with a billion transfers each way, through
 pruned nodes with a provider's limits. It allows 250 requests and 1 MB of logs. The old audit cannot run on that fixture, so this form
-was not seen to fail; the original form measured 7c56a28. The tests `TestScale…` in internal/audit bound the replay's heap, and cover the
+was not seen to fail; the original form measured 7c56a28. The tests `TestScale…` in internal/tools/audit bound the replay's heap, and cover the
 audit's part of C1: a block larger than any reply is audited, repaired and replayed.
 
 **Cost.** Only `--full` lists older incidents and past losses.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/index -count 1 -run '^TestALookUpCostsNoMoreDuringACappedBacklog$'
+Test: go test ./internal/services/api/index -count 1 -run '^TestALookUpCostsNoMoreDuringACappedBacklog$'
 
 # During a backlog a look-up took 281 ms and more
 

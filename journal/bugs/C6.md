@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^Test(FullBlocksBumpWhatIsPendingAndNothingOverlaps|OnlyARivalsDeliveryMakesARevertRaiseTheTip)$'
+Test: go test ./internal/services/coordinator -count 1 -run '^Test(FullBlocksBumpWhatIsPendingAndNothingOverlaps|OnlyARivalsDeliveryMakesARevertRaiseTheTip)$'
 
 # Full blocks caused overlapping batches, and one pause multiplied the tip by 38
 

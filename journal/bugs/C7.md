@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestAStandbyWithTheDefaultLimitsTakesOverFromASlowRival$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestAStandbyWithTheDefaultLimitsTakesOverFromASlowRival$'
 
 # A slow coordinator kept the standby idle
 

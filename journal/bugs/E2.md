@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/tooltest -count 1
+Test: go test ./internal/testrig/tooltest -count 1
 
 # The README's commands failed on a fresh machine
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/index -count 1 -run '^TestScaleLargeBlocksAreReadInPages$'
+Test: go test ./internal/services/api/index -count 1 -run '^TestScaleLargeBlocksAreReadInPages$'
 
 # One huge block stopped every API replica
 

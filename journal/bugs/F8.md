@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAListSaysThatAReorgedTransactionHasFailed$'
+Test: go test ./internal/services/api -count 1 -run '^TestAListSaysThatAReorgedTransactionHasFailed$'
 
 # Lists said for ever that a failed transaction waited for a block
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestADeliveryIsAnnouncedWhenTheClocksDiffer$'
+Test: go test ./internal/services/api -count 1 -run '^TestADeliveryIsAnnouncedWhenTheClocksDiffer$'
 
 # `delivered` and `final` were skipped when the ledgers' clocks differed
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/index -count 1 -run '^TestReadingADebtCostsNoMoreAfterOthersAreCorrected$'
+Test: go test ./internal/services/api/index -count 1 -run '^TestReadingADebtCostsNoMoreAfterOthersAreCorrected$'
 
 # After a restoration, the events of a creditor with many struck payouts hold up every stream
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAPlanThatStrikesASecondCopyLeavesTheBurnAnEnd$'
+Test: go test ./internal/services/api -count 1 -run '^TestAPlanThatStrikesASecondCopyLeavesTheBurnAnEnd$'
 
 # A plan that strikes a burn's second copy can leave the burn without an end
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAReferenceThatLooksLikeAHashIsFound$'
+Test: go test ./internal/services/api -count 1 -run '^TestAReferenceThatLooksLikeAHashIsFound$'
 
 # A reference that looked like a hash was not found
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestPagesNeitherSkipNorRepeatAcrossAReorg$'
+Test: go test ./internal/services/api -count 1 -run '^TestPagesNeitherSkipNorRepeatAcrossAReorg$'
 
 # A batch's pages skipped or repeated across a reorg
 

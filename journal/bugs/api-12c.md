@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAnHonestBridgeIsNotReportedAsRobbed$'
+Test: go test ./internal/services/api -count 1 -run '^TestAnHonestBridgeIsNotReportedAsRobbed$'
 
 # An honest bridge's reserves were reported as robbed
 

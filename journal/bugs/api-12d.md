@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestADatabaseThatCameBackEmptyIsRebuilt$'
+Test: go test ./internal/services/api -count 1 -run '^TestADatabaseThatCameBackEmptyIsRebuilt$'
 
 # A database that came back empty was never rebuilt
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAReceiverOfTwoReplicasEndsWithTheTrueEvents$'
+Test: go test ./internal/services/api -count 1 -run '^TestAReceiverOfTwoReplicasEndsWithTheTrueEvents$'
 
 # Replicas gave different IDs to the events of a block that came back
 

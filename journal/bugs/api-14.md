@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/index -count 1 -run '^TestADebtIsAnnouncedAsFinalThoughItsPaymentIsUndone$'
+Test: go test ./internal/services/api/index -count 1 -run '^TestADebtIsAnnouncedAsFinalThoughItsPaymentIsUndone$'
 
 # A debt got no `final` if a reorg undid its payment
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAnEndIsAnnouncedWhenTheTagMovesOnAnIdleChain$'
+Test: go test ./internal/services/api -count 1 -run '^TestAnEndIsAnnouncedWhenTheTagMovesOnAnIdleChain$'
 
 # Under a finality tag, `final` waited for the next block
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAnOldScheduleIsNotPassedOffAsCurrent$'
+Test: go test ./internal/services/api -count 1 -run '^TestAnOldScheduleIsNotPassedOffAsCurrent$'
 
 # An old list of scheduled changes was passed off as current
 

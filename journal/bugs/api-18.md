@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestARequestThatArrivesLateLeavesNoFalseEvent$'
+Test: go test ./internal/services/api -count 1 -run '^TestARequestThatArrivesLateLeavesNoFalseEvent$'
 
 # A request that arrived late left a false event for good
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^(TestAReplicaOnAnOldBranchVoidsNoFinalEvent|TestAReorgThatIsTooDeepVoidsAFinalEvent)$'
+Test: go test ./internal/services/api -count 1 -run '^(TestAReplicaOnAnOldBranchVoidsNoFinalEvent|TestAReorgThatIsTooDeepVoidsAFinalEvent)$'
 
 # A replica on an old branch voided `final` events
 

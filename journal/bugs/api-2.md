@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAReplicaThatComesBackVoidsNothingTrue$'
+Test: go test ./internal/services/api -count 1 -run '^TestAReplicaThatComesBackVoidsNothingTrue$'
 
 # A replica that came back made a receiver void final events
 

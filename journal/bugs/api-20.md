@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestADebtThatWasPaidIsAnnouncedAsPaidOnce$'
+Test: go test ./internal/services/api -count 1 -run '^TestADebtThatWasPaidIsAnnouncedAsPaidOnce$'
 
 # A debt that was paid was announced as paid twice
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^(TestAStreamThatIsCutOffAfterAReorgIsToldOfTheNext|TestAStreamIsToldOfAReorgHoweverManyBlocksAreOpen)$'
+Test: go test ./internal/services/api -count 1 -run '^(TestAStreamThatIsCutOffAfterAReorgIsToldOfTheNext|TestAStreamIsToldOfAReorgHoweverManyBlocksAreOpen)$'
 
 # A stream left false events standing
 

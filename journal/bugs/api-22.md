@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestOneLiarOfThreeCannotHaveABurnCalledPaid$'
+Test: go test ./internal/services/api -count 1 -run '^TestOneLiarOfThreeCannotHaveABurnCalledPaid$'
 
 # One lying node of three had an unpaid burn called released and final
 

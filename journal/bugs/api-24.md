@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^Test(OneLiarOfThreeCannotRenameATransaction|OneBadNodeOfThreeChangesNoLookUp)$'
+Test: go test ./internal/services/api -count 1 -run '^Test(OneLiarOfThreeCannotRenameATransaction|OneBadNodeOfThreeChangesNoLookUp)$'
 
 # One lying node could show a transfer under another transaction
 
@@ -16,5 +16,5 @@ nodes. A tag is where more than half of them have it.
 **Cost.** Every listed node gets every request, so three nodes do three times the work, and the replica decodes each log two or three times.
 With one node down, both others must answer.
 
-**Tried against it.** A false tag and a false call, in `internal/ethrpc`. By a second reading, honest nodes may differ in a log's time, a base fee, gas used or a revert's
+**Tried against it.** A false tag and a false call, in `internal/chain/ethrpc`. By a second reading, honest nodes may differ in a log's time, a base fee, gas used or a revert's
 wording, but not in the order or the indexes of logs. If two differ while the third hangs, a request waits for it, for up to 15 s.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/index -count 1 -run '^TestTheTrueRefundOfADisplacedDepositIsNotStruck$'
+Test: go test ./internal/services/api/index -count 1 -run '^TestTheTrueRefundOfADisplacedDepositIsNotStruck$'
 
 # The index called a true refund voided after a repair
 

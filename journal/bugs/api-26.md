@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestOneLiarOfThreeCannotKeepAReplicaBehind$'
+Test: go test ./internal/services/api -count 1 -run '^TestOneLiarOfThreeCannotKeepAReplicaBehind$'
 
 # One lying node of three kept a replica behind for ever
 

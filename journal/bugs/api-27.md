@@ -1,5 +1,5 @@
 Status: withdrawn
-Test: go test ./internal/api -count 1 -run '^Test(EveryAnswerNamesItsBlocksAndWaitsForNoOther|ACallerThatPassesMinBlockSeesItsOwnPayment)$'
+Test: go test ./internal/services/api -count 1 -run '^Test(EveryAnswerNamesItsBlocksAndWaitsForNoOther|ACallerThatPassesMinBlockSeesItsOwnPayment)$'
 
 # A replica that was cut off with most of its nodes denied a new transfer
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^(TestAReplicaFollowsAReorgThatGainsNoHeight|TestACallerThatPassesMinBlockSeesItsOwnPayment)$'
+Test: go test ./internal/services/api -count 1 -run '^(TestAReplicaFollowsAReorgThatGainsNoHeight|TestACallerThatPassesMinBlockSeesItsOwnPayment)$'
 
 # A replica with one node crashed with a stack overflow
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^(TestEveryAnswerNamesItsBlocksAndWaitsForNoOther|TestACallerThatPassesMinBlockSeesItsOwnPayment|TestADatabaseThatWentBackDeniesNothing|TestAReplicaFollowsAReorgThatGainsNoHeight)$'
+Test: go test ./internal/services/api -count 1 -run '^(TestEveryAnswerNamesItsBlocksAndWaitsForNoOther|TestACallerThatPassesMinBlockSeesItsOwnPayment|TestADatabaseThatWentBackDeniesNothing|TestAReplicaFollowsAReorgThatGainsNoHeight)$'
 
 # A 404 or an empty list was lag, in four ways
 

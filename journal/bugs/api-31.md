@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/index -count 1 -run '^TestNothingThatIsSaidDuringARepairIsTakenBack$'
+Test: go test ./internal/services/api/index -count 1 -run '^TestNothingThatIsSaidDuringARepairIsTakenBack$'
 
 # After a repair, the index struck the wrong refunds when a thief had delivered equal deposits
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/index -count 1 -run '^TestAPayoutWhoseDebtWasRestoredIsOwedAgain$'
+Test: go test ./internal/services/api/index -count 1 -run '^TestAPayoutWhoseDebtWasRestoredIsOwedAgain$'
 
 # The index misread a restored debt, unless it mirrored one strike and no reorg undid it
 

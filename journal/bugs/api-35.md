@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAFewClientsCannotTakeAllOfTheNodes$'
+Test: go test ./internal/services/api -count 1 -run '^TestAFewClientsCannotTakeAllOfTheNodes$'
 
 # Two clients could use up all of `node_rate`
 

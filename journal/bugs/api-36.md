@@ -1,5 +1,5 @@
 Status: withdrawn
-Test: go test ./internal/api -count 1 -run '^Test(AHaltAndACutAreReportedByTheSameTwoFacts)$'
+Test: go test ./internal/services/api -count 1 -run '^Test(AHaltAndACutAreReportedByTheSameTwoFacts)$'
 
 # A halt during which the signers restarted was never `stalled`
 

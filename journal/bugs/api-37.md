@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestHealth$'
+Test: go test ./internal/services/api -count 1 -run '^TestHealth$'
 
 # A replica that was cut off together with one signer reported a stall
 

@@ -1,5 +1,5 @@
 Status: withdrawn
-Test: go test ./internal/api -count 1 -run '^(TestAHaltAndACutAreReportedByTheSameTwoFacts|TestHealth)$' && go test ./ops -count 1
+Test: go test ./internal/services/api -count 1 -run '^(TestAHaltAndACutAreReportedByTheSameTwoFacts|TestHealth)$' && go test ./ops -count 1
 
 # A stall is `degraded` if the destination makes no blocks and most signers cannot be heard
 

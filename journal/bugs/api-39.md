@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^Test(AFloodOfLookUpsIsAnsweredWithinTheNodeRate|AFewClientsCannotTakeAllOfTheNodes)$'
+Test: go test ./internal/services/api -count 1 -run '^Test(AFloodOfLookUpsIsAnsweredWithinTheNodeRate|AFewClientsCannotTakeAllOfTheNodes)$'
 
 # A few clients could turn everyone's denials of a hash into a 429
 

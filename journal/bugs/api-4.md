@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestWhatALiarInventedGoesWithTheLiar$'
+Test: go test ./internal/services/api -count 1 -run '^TestWhatALiarInventedGoesWithTheLiar$'
 
 # What a lying node invented outlived the node
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestATagOfAnotherBranchMakesNothingFinal$'
+Test: go test ./internal/services/api -count 1 -run '^TestATagOfAnotherBranchMakesNothingFinal$'
 
 # The API called a mint final by the tag of the branch that had replaced it
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/index -count 1 -run '^TestOneLiarOfThreeCannotHoldTheIndexAtABlockFullOfPaidDebts$'
+Test: go test ./internal/services/api/index -count 1 -run '^TestOneLiarOfThreeCannotHoldTheIndexAtABlockFullOfPaidDebts$'
 
 # One lying node of three could hold the index at a block full of paid debts
 

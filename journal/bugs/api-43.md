@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAWait(BeginsWhenTheTagMovesOnAnIdleChain|OfUnknownLengthIsNeitherOKNorAStall)$'
+Test: go test ./internal/services/api -count 1 -run '^TestAWait(BeginsWhenTheTagMovesOnAnIdleChain|OfUnknownLengthIsNeitherOKNorAStall)$'
 
 # On a source that idles, a transfer was `stalled` the moment that it became final
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAReplicaOnAnOldBranchDoesNotEndAStreamForGood$'
+Test: go test ./internal/services/api -count 1 -run '^TestAReplicaOnAnOldBranchDoesNotEndAStreamForGood$'
 
 # A replica on an old branch told a stream that final blocks had been replaced
 

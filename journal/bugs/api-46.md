@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^(TestAReplicaThatCannotReadATagIsNotHealthy)$'
+Test: go test ./internal/services/api -count 1 -run '^(TestAReplicaThatCannotReadATagIsNotHealthy)$'
 
 # A replica that could not read an idle ledger's tag stopped counting a wait, and did not say so
 

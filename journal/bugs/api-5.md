@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/index -count 1 -run '^TestOverlappingReadersCannotFillTheDisk$'
+Test: go test ./internal/services/api/index -count 1 -run '^TestOverlappingReadersCannotFillTheDisk$'
 
 # One client, within its limits, filled the API's disk
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestARebuiltIndexCallsNoShortWaitAStall$'
+Test: go test ./internal/services/api -count 1 -run '^TestARebuiltIndexCallsNoShortWaitAStall$'
 
 # After its database was lost, a replica called a short wait on an idle source a stall
 

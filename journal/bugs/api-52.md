@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestATagOfAnotherBranchMakesNothingFinalBehindALoadBalancer$'
+Test: go test ./internal/services/api -count 1 -run '^TestATagOfAnotherBranchMakesNothingFinalBehindALoadBalancer$'
 
 # Behind a load balancer, the tag of another branch could still make a block final
 

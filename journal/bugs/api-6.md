@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestOneClientsStreamsStarveNoOther$'
+Test: go test ./internal/services/api -count 1 -run '^TestOneClientsStreamsStarveNoOther$'
 
 # One client starved every other event stream
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestANodesTagCountsOnlyOnItsOwnBranch$'
+Test: go test ./internal/chain/ethrpc -count 1 -run '^TestANodesTagCountsOnlyOnItsOwnBranch$'
 
 # The old tag of a stopped node behind a load balancer was linked anew each time
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestANodesTagCountsOnlyOnItsOwnBranch$'
+Test: go test ./internal/chain/ethrpc -count 1 -run '^TestANodesTagCountsOnlyOnItsOwnBranch$'
 
 # An index that was catching up near the tag read the headers up to the head again and again
 

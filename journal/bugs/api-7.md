@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/index -count 1 -run '^TestARebuildEndsOnAPrunedNode$'
+Test: go test ./internal/services/api/index -count 1 -run '^TestARebuildEndsOnAPrunedNode$'
 
 # A rebuild never ended on a pruned node
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^Test(ANodeThatMisstatesItsHeadLeavesAReplicaCurrent)$'
+Test: go test ./internal/services/api -count 1 -run '^Test(ANodeThatMisstatesItsHeadLeavesAReplicaCurrent)$'
 
 # One lying node of three could keep a replica behind for good
 

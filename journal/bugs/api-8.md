@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestFinalIsNeverUndone$'
+Test: go test ./internal/services/api -count 1 -run '^TestFinalIsNeverUndone$'
 
 # `final` was said of `failed` and `voided`, which were then undone
 

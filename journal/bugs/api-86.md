@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestASignerThatHasNotBeenTriedIsNotCalledUnreachable$'
+Test: go test ./internal/services/api -count 1 -run '^TestASignerThatHasNotBeenTriedIsNotCalledUnreachable$'
 
 # Just after a start, a replica called signers unreachable that it had not tried
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAReceiverIsToldOfAReorgThatItsReplicaMissed$'
+Test: go test ./internal/services/api -count 1 -run '^TestAReceiverIsToldOfAReorgThatItsReplicaMissed$'
 
 # A receiver was never told of a reorg
 

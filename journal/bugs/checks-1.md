@@ -1,16 +1,16 @@
 Status: fixed
-Test: go test ./internal/bridge/bridgetest -count 1 -run '^TestAfterMakesNoTimerThatIsAlreadyDue$'
+Test: go test ./internal/chain/bridge/bridgetest -count 1 -run '^TestAfterMakesNoTimerThatIsAlreadyDue$'
 
 # Tests with a delay of zero crash the race detector now and then
 
-**How it shows.** `go test -race -count 6 ./internal/ethrpc` ended with a SIGSEGV inside the race runtime, under `(*timer).unlockAndRun`, in `TestNoDelayMakesABlockSharedThatMostNodesLack`.
+**How it shows.** `go test -race -count 6 ./internal/chain/ethrpc` ended with a SIGSEGV inside the race runtime, under `(*timer).unlockAndRun`, in `TestNoDelayMakesABlockSharedThatMostNodesLack`.
 It could fail CI. The product is not affected.
 
 **Cause.** Go 1.26.8 has one race context for all the timers of a synctest bubble. A goroutine that waits for a timer which is already due runs it itself (`maybeRunChan`), so two of them
 can use that context at once. Scripted nodes waited for `time.After(delay)` with a delay of zero. A test with nothing but four goroutines that receive from `time.After(0)` in a bubble
 crashed in 1 of 10 runs. With one goroutine, or a delay of 1 ns, it passed 10 of 10.
 
-**Fix.** In tests only. `bridgetest.After` gives a channel that is ready, and no timer, for a delay of zero. `branchNode` and `slowTips` in `internal/ethrpc` and `slowNode` in `internal/monitor` use it,
+**Fix.** In tests only. `bridgetest.After` gives a channel that is ready, and no timer, for a delay of zero. `branchNode` and `slowTips` in `internal/chain/ethrpc` and `slowNode` in `internal/services/monitor` use it,
 so their `select` has the same ready cases at the same times. The client's `fitful` does not sleep for zero, though only one goroutine at a time was seen there. No assertion or delay has changed.
 
 **Test.** It checks that `After` makes no such timer, and fails if it always calls `time.After`. It does not notice a new test that makes one.

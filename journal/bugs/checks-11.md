@@ -1,5 +1,5 @@
 Status: fixed
-Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKGetsPastWhateverBlocksItsKey$/^cancelled_payment$' && go test ./internal/txmgr -count 1 -run '^TestARunNeverSendsTheCallOfAnEarlierRun$'
+Test: make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKGetsPastWhateverBlocksItsKey$/^cancelled_payment$' && go test ./internal/chain/txmgr -count 1 -run '^TestARunNeverSendsTheCallOfAnEarlierRun$'
 
 # A replaced payment was offered to an empty mempool if two nodes gave no nonce
 
@@ -17,6 +17,6 @@ If none does, they are down, and keep nothing stuck. A node that hangs now count
 **Cost.** Such a payment stays stuck while two nodes give no count and one of them is up. A node that hangs costs five more seconds, and two cost ten.
 
 **Tried against it.** By its author. By reading, the limit of [clients-57](clients-57.md) stands: a replacement is not seen while its node is down, or refuses the offer for its rate limit too.
-A second reading saw the Go test fail without the fix, and found [sdk-67](sdk-67.md). A third saw the SDK's test fail without it too. Only the client calls the function that changed in `internal/ethrpc`, so no other code is affected.
+A second reading saw the Go test fail without the fix, and found [sdk-67](sdk-67.md). A third saw the SDK's test fail without it too. Only the client calls the function that changed in `internal/chain/ethrpc`, so no other code is affected.
 
 **Since then.** The SDK reads no mempool and never offers an earlier run's transaction ([sdk-69](sdk-69.md)), so the code that had this fault is gone.

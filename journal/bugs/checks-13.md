@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/daemon -count 1 -run '^TestAFreeAddressIsNotGivenOutAgain$'
+Test: go test ./internal/plumbing/daemon -count 1 -run '^TestAFreeAddressIsNotGivenOutAgain$'
 
 # The daemon's tests can lose the port that they chose
 

@@ -28,4 +28,4 @@ node listed beside the stale one, and a reorg that renumbers a batch under `stat
 found no other way to a twin.
 
 **The API's events.** The stream waits until the source's entry is confirmed before it announces a delivery, so it neither names the twin
-nor skips `final`. `TestADroppedBurnIsNotAnnouncedAsItsTwin`, in `internal/api`, checks that and the look-up, and fails without the wait.
+nor skips `final`. `TestADroppedBurnIsNotAnnouncedAsItsTwin`, in `internal/services/api`, checks that and the look-up, and fails without the wait.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/txmgr -count 1 -run '^TestAnotherProgramsTransactionIsReplacedOnlyIfItIsStuckAndThatIsAllowed$' && go test -C lab -tags anvil ./e2e/anvil -count 1 -run '^TestARetryGetsPastAStuckPaymentOnlyWithReplacePending$'
+Test: go test ./internal/chain/txmgr -count 1 -run '^TestAnotherProgramsTransactionIsReplacedOnlyIfItIsStuckAndThatIsAllowed$' && go test -C lab -tags anvil ./e2e/anvil -count 1 -run '^TestARetryGetsPastAStuckPaymentOnlyWithReplacePending$'
 
 # A retry waits behind the stuck transaction of an earlier run
 

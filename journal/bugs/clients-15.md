@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/txmgr -count 1 -run '^TestOnlyUnderpricedRaisesAFee$'
+Test: go test ./internal/chain/txmgr -count 1 -run '^TestOnlyUnderpricedRaisesAFee$'
 
 # A node that merely failed drove a payment's fee up
 

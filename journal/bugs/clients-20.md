@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/txmgr -count 1 -run '^TestOnlyTheTransactionThatBlocksPassOverIsRaised$'
+Test: go test ./internal/chain/txmgr -count 1 -run '^TestOnlyTheTransactionThatBlocksPassOverIsRaised$'
 
 # Waiting behind another nonce drove the fee to its limit
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestAStuckTransactionOnAnIdleLedgerIsSentAgain$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestAStuckTransactionOnAnIdleLedgerIsSentAgain$'
 
 # An admin's stuck transaction was never sent again on a ledger that idles
 

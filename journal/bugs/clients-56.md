@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/txmgr -count 1 -run '^TestAnotherProgramsTransactionIsReplacedOnlyIfItIsStuckAndThatIsAllowed$'
+Test: go test ./internal/chain/txmgr -count 1 -run '^TestAnotherProgramsTransactionIsReplacedOnlyIfItIsStuckAndThatIsAllowed$'
 
 # A remembered payment stayed stuck on nodes that have other words for "already known"
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/txmgr -count 1 -run '^TestARunNeverSendsTheCallOfAnEarlierRun$'
+Test: go test ./internal/chain/txmgr -count 1 -run '^TestARunNeverSendsTheCallOfAnEarlierRun$'
 
 # A payment that a wallet had replaced was put back into an empty mempool
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/txmgr -count 1 -run '^TestARunNeverSendsTheCallOfAnEarlierRun$'
+Test: go test ./internal/chain/txmgr -count 1 -run '^TestARunNeverSendsTheCallOfAnEarlierRun$'
 
 # A rate limit still let a replaced payment into an empty mempool
 

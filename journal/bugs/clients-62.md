@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestTheAdminsAnswersNameTheTimesOfTheirBlocks$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestTheAdminsAnswersNameTheTimesOfTheirBlocks$'
 
 # The admin's answers did not name the times that the README said to check
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestANodeThatLagsDoesNotSayThatThereIsNothingToCancel$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestANodeThatLagsDoesNotSayThatThereIsNothingToCancel$'
 
 # A thief could keep `cancel-all --send` from ever ending
 

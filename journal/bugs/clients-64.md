@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestACallIsMadeOnceThoughItsNonceWasJustUsed$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestACallIsMadeOnceThoughItsNonceWasJustUsed$'
 
 # `admin replace` gave up if `cancel-all --watch` had just used its nonce
 

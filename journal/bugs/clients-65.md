@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestARefusedCallIsMadeOnceThoughItsReceiptIsLate$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestARefusedCallIsMadeOnceThoughItsReceiptIsLate$'
 
 # An admin's call was made twice after "nonce too low"
 

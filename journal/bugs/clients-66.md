@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestACallIsMadeOnceThoughItsReceiptIsTenBlocksLate$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestACallIsMadeOnceThoughItsReceiptIsTenBlocksLate$'
 
 # An admin's call is made again if the nodes withhold its receipt
 

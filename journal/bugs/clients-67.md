@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestAnUrgentCallDoesNotWaitForTheReceiptOfARefusedOne$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestAnUrgentCallDoesNotWaitForTheReceiptOfARefusedOne$'
 
 # A cancellation or a pause waited six blocks after "nonce too low"
 

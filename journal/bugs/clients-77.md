@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/txmgr -count 1 -run '^TestAnotherProgramsTransactionIsReplacedOnlyIfItIsStuckAndThatIsAllowed$'
+Test: go test ./internal/chain/txmgr -count 1 -run '^TestAnotherProgramsTransactionIsReplacedOnlyIfItIsStuckAndThatIsAllowed$'
 
 # A node that refuses every transaction keeps a remembered payment from being sped up
 

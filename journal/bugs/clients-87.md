@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestACallIsMadeOnceThoughItsCommandIsRunAgainBeforeAReorg$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestACallIsMadeOnceThoughItsCommandIsRunAgainBeforeAReorg$'
 
 # An admin's call is made twice if its command is run again, and a reorg gives the first run its nonce back
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestAPauseWhoseReceiptIsWithheldDoesNotUndoAResume$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestAPauseWhoseReceiptIsWithheldDoesNotUndoAResume$'
 
 # A pause whose receipt the nodes withhold undoes a resume that comes meanwhile
 

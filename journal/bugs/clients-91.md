@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestACommandThatIsRunAgainLeavesNoCopyToUndoALaterOne$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestACommandThatIsRunAgainLeavesNoCopyToUndoALaterOne$'
 
 # A command that is run again after losing its nonce can leave a copy that undoes a later command
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestACallIsReportedAfterAnOutageThoughItsFirstBlockIsReplacedAndPruned$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestACallIsReportedAfterAnOutageThoughItsFirstBlockIsReplacedAndPruned$'
 
 # An admin's call that had lost its nonce waited for good if its first block was replaced and pruned
 

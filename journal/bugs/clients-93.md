@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestACallThatGetsItsNonceBackCancelsNoPause$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestACallThatGetsItsNonceBackCancelsNoPause$'
 
 # Withdrawing a call's spare copy cancelled a pause
 

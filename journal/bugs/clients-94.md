@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestACallIsMadeOnceThoughTheReplyToItsBumpIsLost$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestACallIsMadeOnceThoughTheReplyToItsBumpIsLost$'
 
 # An admin's call was made twice if the reply to its fee bump was lost
 

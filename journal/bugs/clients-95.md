@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestACallIsMadeOnceThoughOneNodeTookWhatTheOthersRefused$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestACallIsMadeOnceThoughOneNodeTookWhatTheOthersRefused$'
 
 # An admin's call was made twice if one node took a transaction in silence, and the others refused it
 

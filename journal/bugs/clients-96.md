@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestFillingAGapCancelsNoPauseThatWaitsBehindIt$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestFillingAGapCancelsNoPauseThatWaitsBehindIt$'
 
 # A command with --replace-pending cancels a pause that a reorg has put back into the mempool
 

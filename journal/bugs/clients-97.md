@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestAnEarlierCommandsTransactionDoesNotPassForThisOnes$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestAnEarlierCommandsTransactionDoesNotPassForThisOnes$'
 
 # Through a node that lagged, `admin pause` said "done" and the bridge ran
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestAnEarlierCommandsTransactionDoesNotPassWhateverTheClockSays$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestAnEarlierCommandsTransactionDoesNotPassWhateverTheClockSays$'
 
 # Through a node that lagged, `refuse` could still say "done" for an earlier command's transaction
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestAnEarlierExecutionOfATimelockedCallDoesNotPassForThisOne$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestAnEarlierExecutionOfATimelockedCallDoesNotPassForThisOne$'
 
 # Through a node that lags, an earlier execution of a timelocked change could pass for this one
 

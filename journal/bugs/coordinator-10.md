@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestScaleTenPeaksNeedNoSetting$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestScaleTenPeaksNeedNoSetting$'
 
 # Ten times peak needed `max_entries_in_flight` raised
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestLanesShareABatch$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestLanesShareABatch$'
 
 # Preferring a batch that no delay spoils leaves small mints waiting
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestNoBatchCountsOnOneThatTheSlotWillRefuse$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestNoBatchCountsOnOneThatTheSlotWillRefuse$'
 
 # A distant coordinator sends a batch behind one that a rival has put out of turn
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestABatchThatWasRiskedIsSimulatedBeforeItsFeeIsBumped$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestABatchThatWasRiskedIsSimulatedBeforeItsFeeIsBumped$'
 
 # A fee bump bought a revert while the token was paused
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestCoordinatorsStartNoFeeWarInBlocksThatAreTooSmall$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestCoordinatorsStartNoFeeWarInBlocksThatAreTooSmall$'
 
 # In blocks that were too small, a coordinator outbid itself and its twin
 

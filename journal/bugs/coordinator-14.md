@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestANonceThatNoBatchCanTakeOverIsUsedUp$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestANonceThatNoBatchCanTakeOverIsUsedUp$'
 
 # Under a node's fee cap, a small transaction blocked all larger ones
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestTheTipStaysLevelInBlocksThatAreTooSmall$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestTheTipStaysLevelInBlocksThatAreTooSmall$'
 
 # While blocks stayed too small for the traffic, two coordinators' tips crept up
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^(TestASlowRivalDoesNotHoldUpReleasesInNearlyFullBlocks|TestTheFasterCoordinatorKeepsNearlyFullBlocks)$'
+Test: go test ./internal/services/coordinator -count 1 -run '^(TestASlowRivalDoesNotHoldUpReleasesInNearlyFullBlocks|TestTheFasterCoordinatorKeepsNearlyFullBlocks)$'
 
 # In nearly full blocks, another coordinator's copies held up releases
 

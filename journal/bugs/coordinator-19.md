@@ -1,5 +1,5 @@
 Status: limit
-Test: go test ./internal/coordinator -count 1 -run '^TestAStandbyStepsInPromptly(AfterFullBlocks|AboveACrowd)$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestAStandbyStepsInPromptly(AfterFullBlocks|AboveACrowd)$'
 
 # After full blocks, a standby stepped in a block late
 

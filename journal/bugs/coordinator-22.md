@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestAPartInFlightIsCountedFromARivalsDelivery$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestAPartInFlightIsCountedFromARivalsDelivery$'
 
 # After a rival's delivery, a coordinator sent a part that its earlier one made needless
 

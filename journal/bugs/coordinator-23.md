@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestMintsKeepUpWhateverTheWayToTheBlockProducer$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestMintsKeepUpWhateverTheWayToTheBlockProducer$'
 
 # With the default limits, mints fell behind peak on a long or unsteady way to the block producer
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestTheTipStaysLevelInBlocksThatAreFarTooSmall$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestTheTipStaysLevelInBlocksThatAreFarTooSmall$'
 
 # While blocks were far too small for the traffic, two coordinators outbid each other
 

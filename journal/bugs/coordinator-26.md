@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestAStrangerWhoFillsOneBlockDoesNotGetTheNext$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestAStrangerWhoFillsOneBlockDoesNotGetTheNext$'
 
 # A stranger who filled one block had a lone coordinator give up the next
 

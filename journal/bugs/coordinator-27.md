@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestAStrangerWhoHasFilledTwoBlocksCannotSetThePace$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestAStrangerWhoHasFilledTwoBlocksCannotSetThePace$'
 
 # After two full blocks, a stranger could set a slow pace by filling every other block
 

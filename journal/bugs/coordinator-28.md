@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestASlowStandbyDoesNotOutbidAFasterLeader$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestASlowStandbyDoesNotOutbidAFasterLeader$'
 
 # After a short block, a standby that could not keep up outbid a leader that could
 

@@ -9,7 +9,7 @@ At 1 s and half of peak, a rival that prefers lane 0 makes the largest deposits 
 With a signer 15 s behind, and two dishonest ones that let a stranger announce early ([contracts-20](contracts-20.md)), the remittances' p99 over five minutes is 34 s at 100 ms, and 48 s and growing at 200 ms.
 Without the stranger it is 28 s and 27 s. The fix of [contracts-22](contracts-22.md) made this case worse: before it, the figures were 28 s and 30 s.
 In a model with one coordinator 1 s away and 300 ms of jitter, a stranger who fills every fifth or tenth block makes mints wait 35 s to 82 s within three minutes, by the timing.
-`TestAFarCoordinatorCatchesUpAfterSomeOfTheMintersBlocksWereFull` in `internal/coordinator` plays that.
+`TestAFarCoordinatorCatchesUpAfterSomeOfTheMintersBlocksWereFull` in `internal/services/coordinator` plays that.
 
 **Cause.** Peak needs eight of the Minter's twelve blocks. A distant coordinator reaches about two in three once its batches have met another's, since it then spaces them out, and simulates before it sends again.
 The larger lanes' turns take from those. From 1 s away it leaves four blocks idle, which postpones those turns ([contracts-22](contracts-22.md)).

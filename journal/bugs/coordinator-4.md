@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^Test(OneBadNodeOfThree|AnEagerQuorumKeepsPace|SendingGoesToAll)'
+Test: go test ./internal/chain/ethrpc -count 1 -run '^Test(OneBadNodeOfThree|AnEagerQuorumKeepsPace|SendingGoesToAll)'
 
 # One bad node of three stopped delivery
 

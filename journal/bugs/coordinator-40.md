@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/txmgr -count 1 -run '^TestGroups(SurviveLossesAndRestarts|DoNotBidAgainstThemselvesAtAHighBaseFee)$'
+Test: go test ./internal/chain/txmgr -count 1 -run '^TestGroups(SurviveLossesAndRestarts|DoNotBidAgainstThemselvesAtAHighBaseFee)$'
 
 # Over a lossy link, groups of batches bid against themselves
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestACoordinatorUsesTheRoomAboveACrowd$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestACoordinatorUsesTheRoomAboveACrowd$'
 
 # After three full blocks, a coordinator left room unused for a stranger that lags
 

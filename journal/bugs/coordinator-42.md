@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestSimulatesAfterARevertThatARivalHides$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestSimulatesAfterARevertThatARivalHides$'
 
 # A rival's delivery hid a revert, and the coordinator paid for another
 

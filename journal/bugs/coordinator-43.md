@@ -18,7 +18,7 @@ The limit allows one block for each checkpoint, and 22 s besides. The coordinato
 | Give it the missing steps | Only 32 to 35 are unused, and the seed passes with 21 s to spare |
 
 No coordinator could use such a block: a batch sent for it would land in the block before, which takes only one. A real one steps at every head, and ten times a second.
-At that pace it uses 60 blocks of 60 (`TestANearCoordinatorUsesEveryBlockOfTheMinter`, in `internal/coordinator`). The case was not played on real processes.
+At that pace it uses 60 blocks of 60 (`TestANearCoordinatorUsesEveryBlockOfTheMinter`, in `internal/services/coordinator`). The case was not played on real processes.
 
 **What changed.** Only the simulation's check of pace. While it measures, a near coordinator that has had no step since the last block gets one, and each of the first five such blocks comes off the time allowed.
 That alone caught a slow coordinator less often than before, so a near one may now also leave only four blocks unused straight after a delivery of its own. No more than two were seen in about 4,500 runs.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestARivalsDeliveryDoesNotStandInForASimulation$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestARivalsDeliveryDoesNotStandInForASimulation$'
 
 # A rival's delivery stood in for a simulation, and the coordinator sent into a paused token
 

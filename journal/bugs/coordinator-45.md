@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestARivalsDeliveryProvesNothingAfterAReorg$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestARivalsDeliveryProvesNothingAfterAReorg$'
 
 # After a reorg, a rival's delivery was taken for proof that the token was not paused
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestCheapPayoutsDoNotMakeAStrangerATwin$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestCheapPayoutsDoNotMakeAStrangerATwin$'
 
 # With cheap payouts, a stranger who did a third of the work passed for a twin
 

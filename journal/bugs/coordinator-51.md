@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestTwoCoordinatorsThatBumpTogetherDoNotAlternate$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestTwoCoordinatorsThatBumpTogetherDoNotAlternate$'
 
 # After full blocks, two coordinators' copies alternated at the same tip
 

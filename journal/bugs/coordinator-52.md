@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestAStandbyThatMissesHeadsSeesThroughASlowRival$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestAStandbyThatMissesHeadsSeesThroughASlowRival$'
 
 # A standby that missed some of the Minter's heads left a backlog to a rival at half pace
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestACoordinatorOutbidsAStrangerWhoDeliversMostOfTheTraffic$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestACoordinatorOutbidsAStrangerWhoDeliversMostOfTheTraffic$'
 
 # A stranger who delivers over half of the releases, and fills the blocks, is never outbid
 

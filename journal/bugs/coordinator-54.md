@@ -1,5 +1,5 @@
 Status: limit
-Test: go test ./internal/coordinator -count 1 -run '^TestTheTipOfDistantTwinsStaysLevelInBlocksThatAreFarTooSmall$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestTheTipOfDistantTwinsStaysLevelInBlocksThatAreFarTooSmall$'
 
 # In blocks that are far too small, two distant coordinators still outbid each other
 

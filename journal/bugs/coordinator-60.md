@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestTwinsKeepPaceInNearlyFullBlocksAboveACrowd$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestTwinsKeepPaceInNearlyFullBlocksAboveACrowd$'
 
 # A standby's cheap copies made releases fall further and further behind
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestPayoutsThatGetCheaperDoNotMakeAStrangerATwin$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestPayoutsThatGetCheaperDoNotMakeAStrangerATwin$'
 
 # If payouts get cheaper, a stranger who does a third of the work passes for a twin
 

@@ -1,5 +1,5 @@
 Status: limit
-Test: go test ./internal/coordinator -count 1 -run '^TestDistantCoordinatorsKeepUpWithOneBlockInThree$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestDistantCoordinatorsKeepUpWithOneBlockInThree$'
 
 # A stranger who takes two blocks in three makes distant coordinators just late
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestACoordinatorMakesUpForTheFirstBlockOfACrowd$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestACoordinatorMakesUpForTheFirstBlockOfACrowd$'
 
 # A block lost to a sudden crowd makes releases late, if blocks have little to spare
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestATipAtTheLimitDoesNotSustainItself$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestATipAtTheLimitDoesNotSustainItself$'
 
 # After one very dear block, a coordinator paid `max_fee_gwei` for as long as blocks stayed full
 

@@ -1,5 +1,5 @@
 Status: open
-Test: go test ./internal/coordinator -count 1 -run '^TestOneDearBlockDoesNotSetTheTipForLong$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestOneDearBlockDoesNotSetTheTipForLong$'
 
 # One dear block sets the tip of releases for 16, where they take over half of blocks that stay full
 

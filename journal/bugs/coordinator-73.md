@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestOneNodeDoesNotSetTheTipOfABlockThatOnlyItHas$'
+Test: go test ./internal/chain/ethrpc -count 1 -run '^TestOneNodeDoesNotSetTheTipOfABlockThatOnlyItHas$'
 
 # One node of three set the median tip of a block that only it had
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestAMedianTipIsNotAwaitedForAWholeBlock$'
+Test: go test ./internal/chain/ethrpc -count 1 -run '^TestAMedianTipIsNotAwaitedForAWholeBlock$'
 
 # A node that hung on `eth_feeHistory` held up the reading of each full block
 

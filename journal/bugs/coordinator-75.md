@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^Test(BatchesThatTheFeeCapHoldsBelowACrowdAreMadeSmaller|TheFeeCapIsNotTriedAgainAboveACrowd)$'
+Test: go test ./internal/services/coordinator -count 1 -run '^Test(BatchesThatTheFeeCapHoldsBelowACrowdAreMadeSmaller|TheFeeCapIsNotTriedAgainAboveACrowd)$'
 
 # Under geth's fee cap, batches stayed below a crowd that smaller ones could outbid
 

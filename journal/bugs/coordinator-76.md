@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestACrowdIsOutbidAlthoughMostNodesGetItsBlockLate$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestACrowdIsOutbidAlthoughMostNodesGetItsBlockLate$'
 
 # If two honest nodes of three got a block a second late, a sudden crowd cost two blocks
 

@@ -1,5 +1,5 @@
 Status: open
-Test: go test ./internal/coordinator -count 1 -run '^TestACrowdIsOutbidAlthoughMostNodesAreABlockBehind$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestACrowdIsOutbidAlthoughMostNodesAreABlockBehind$'
 
 # If most of a coordinator's Ashgrove nodes lag by over 7 s, a sudden crowd costs two blocks
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^(TestATakeoverOutbidsACrowdThatMostNodesShowLate|TestTheTipStaysAboveACrowdThatMostNodesShowLate)$'
+Test: go test ./internal/services/coordinator -count 1 -run '^(TestATakeoverOutbidsACrowdThatMostNodesShowLate|TestTheTipStaysAboveACrowdThatMostNodesShowLate)$'
 
 # A median tip that most nodes gave late reached neither a takeover nor later batches
 

@@ -1,5 +1,5 @@
 Status: open
-Test: go test ./internal/coordinator -count 1 -run '^(TestACoordinatorDoesNotOutbidItsOwnTipOfTheBlockBefore|TestADistantCoordinatorKeepsUpWithCrowdsThatMostNodesShowLate)$'
+Test: go test ./internal/services/coordinator -count 1 -run '^(TestACoordinatorDoesNotOutbidItsOwnTipOfTheBlockBefore|TestADistantCoordinatorKeepsUpWithCrowdsThatMostNodesShowLate)$'
 
 # If most of its Ashgrove nodes lag by a second, a coordinator overpays in full blocks, and a distant one can be late
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestAFullCheckpointFitsWithManySignatures$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestAFullCheckpointFitsWithManySignatures$'
 
 # With many signers, a full checkpoint fitted no transaction
 

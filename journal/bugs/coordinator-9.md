@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestTwoCoordinatorsDoNotCrowdEachOtherOutOfFullBlocks$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestTwoCoordinatorsDoNotCrowdEachOtherOutOfFullBlocks$'
 
 # In full blocks, two coordinators crowded each other out
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestOneFalseRereadingDoesNotSetTheTip$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestOneFalseRereadingDoesNotSetTheTip$'
 
 # One false rereading of a median tip made a coordinator pay `max_fee_gwei`
 

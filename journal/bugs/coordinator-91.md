@@ -1,5 +1,5 @@
 Status: open
-Test: go test ./internal/ethrpc -count 1 -run '^TestOneNodeDoesNotSetTheTipWhileTheOthersAreSlow$'
+Test: go test ./internal/chain/ethrpc -count 1 -run '^TestOneNodeDoesNotSetTheTipWhileTheOthersAreSlow$'
 
 # One node of three sets a full block's median tip if the others answer a second after it
 

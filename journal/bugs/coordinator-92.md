@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestALateTipCountsIfItsRepeatFails$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestALateTipCountsIfItsRepeatFails$'
 
 # A late median tip was dropped if its repeat failed
 

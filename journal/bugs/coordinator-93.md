@@ -1,5 +1,5 @@
 Status: open
-Test: go test ./internal/coordinator -count 1 -run '^TestALateTipCountsIfALiarAloneAnswersItsRepeat$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestALateTipCountsIfALiarAloneAnswersItsRepeat$'
 
 # A liar that alone answers the repeat of a rereading hides a late tip
 

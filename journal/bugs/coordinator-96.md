@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestTheMinterAcceptsEveryBatchAndNothingDeliverableIsLeft$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestTheMinterAcceptsEveryBatchAndNothingDeliverableIsLeft$'
 
 # A small batch that is right on time and 30 s late can revert in between
 
@@ -20,7 +20,7 @@ The oracle is right: `maxDelay` says that a batch is sure to pass for 30 s.
 **Fix.** The planner tries each second up to `maxDelay`, and prefers a plan that passes at all of them and takes lane 0 as far ([coordinator-101](coordinator-101.md)). If there is none, it sends the one that it sent before, so no mint waits for the refill.
 A batch that opens a block for a large transfer has no such choice, and had the same fault. If a delay could spoil it, the same run goes as a part, which the rule exempts.
 
-**Test.** That seed, and `TestABatchThatOpensABlockSurvivesAShortDelay` in `internal/coordinator`. Each fails without its half of the fix.
+**Test.** That seed, and `TestABatchThatOpensABlockSurvivesAShortDelay` in `internal/services/coordinator`. Each fails without its half of the fix.
 
 **Cost.** Planning a batch of mints walks its entries 29 more times. A plan of 1,500 entries took 0.23 ms in place of 0.05 ms, on a busy machine.
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^FuzzNodeReplies$'
+Test: go test ./internal/chain/ethrpc -count 1 -run '^FuzzNodeReplies$'
 
 # FuzzNodeReplies failed within seconds
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestLossThatAGiftInItsBlockMakesUpForIsPaused|TestLossThatARecentGiftCoversIsPausedAtOnce|TestMissingLogsOfPayoutsAreNoLoss|TestSlowLogsOfTheTokenDelayNoPause|TestTheftThatBeginsWhileTheTokensLogsAreReadIsPausedInTime|TestLaggingNodeDoesNotKeepTheTokensLogsFromBeingRead)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestLossThatAGiftInItsBlockMakesUpForIsPaused|TestLossThatARecentGiftCoversIsPausedAtOnce|TestMissingLogsOfPayoutsAreNoLoss|TestSlowLogsOfTheTokenDelayNoPause|TestTheftThatBeginsWhileTheTokensLogsAreReadIsPausedInTime|TestLaggingNodeDoesNotKeepTheTokensLogsFromBeingRead)$'
 
 # A gift hid a loss from the vault
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestLogsThatFailForAMomentLoseNoProofOfAnEarlyMint|TestOneGarbledReplyLosesNoProofOfALossThatAGiftMakesUpFor)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestLogsThatFailForAMomentLoseNoProofOfAnEarlyMint|TestOneGarbledReplyLosesNoProofOfALossThatAGiftMakesUpFor)$'
 
 # One failed or garbled reply turned a pause into an alert, for good
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestScaleStartOnAYearOfEarlyDeliveries$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestScaleStartOnAYearOfEarlyDeliveries$'
 
 # The review of early deliveries made more requests in a step than its limit
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestTheReviewDoesNotHoldUpTheSearchForAForgery$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestTheReviewDoesNotHoldUpTheSearchForAForgery$'
 
 # The review of the past held up the search that proves a forgery
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestAProposalIsRenewedBeforeItLapses$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestAProposalIsRenewedBeforeItLapses$'
 
 # A proposal could not be renewed, so a thief could take over the guardian's role
 

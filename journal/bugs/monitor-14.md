@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestAnEarlierResumeDoesNotAnswerATheftInABackdatedBlock$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestAnEarlierResumeDoesNotAnswerATheftInABackdatedBlock$'
 
 # A theft in a backdated block paused only one ledger
 

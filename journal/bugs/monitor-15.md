@@ -1,5 +1,5 @@
 Status: withdrawn
-Test: go test ./internal/monitor -count 1 -run '^TestEarlyDeliveriesInTheMonitorsAbsenceOnlyRaiseAnAlertWhereSignersDoNotWait$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestEarlyDeliveriesInTheMonitorsAbsenceOnlyRaiseAnAlertWhereSignersDoNotWait$'
 
 # Where signers do not wait, a true transfer that was delivered early in the monitor's absence only raises an alert
 

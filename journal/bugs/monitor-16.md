@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestATheftThatAnotherPausesInBackdatedBlocksPausesTheVault$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestATheftThatAnotherPausesInBackdatedBlocksPausesTheVault$'
 
 # If somebody else pauses the robbed ledger in a backdated block, the other ledger was left running
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestALiarThatTakesAPauseCannotStateAFeeCap$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestALiarThatTakesAPauseCannotStateAFeeCap$'
 
 # One lying node of three could keep a pause from being sent
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestAFindingFromBeforeItsOwnPauseDoesNotUndoAResume$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestAFindingFromBeforeItsOwnPauseDoesNotUndoAResume$'
 
 # A monitor whose node lagged undid the admin's resume
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestANodeThatHangsLeavesAPauseWithinThirtySeconds$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestANodeThatHangsLeavesAPauseWithinThirtySeconds$'
 
 # A node that hung could make a pause take 41 s
 

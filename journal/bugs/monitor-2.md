@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestTrueDepositsMintedEarlyArePausedWithTheDefaultSettings)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestTrueDepositsMintedEarlyArePausedWithTheDefaultSettings)$'
 
 # True deposits that were minted early only raised an alert
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestAPauseThatWasLostLongAgoHidesNoLaterTheft|TestAFailedReadAfterItsBackdatedPauseDoesNotLeaveTheVaultRunning)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestAPauseThatWasLostLongAgoHidesNoLaterTheft|TestAFailedReadAfterItsBackdatedPauseDoesNotLeaveTheVaultRunning)$'
 
 # A monitor did not credit its own backdated pause, and left the other ledger running
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor ./internal/signer -count 1 -run '^(TestEarlyMintsInTheMonitorsAbsenceArePaused(WithOneConfirmation|UnderAshgrovesTag)|TestWithOneConfirmationSignersWaitForADestinationThatMakesEmptyBlocks|TestUnderTheSourcesTagSignersWaitForTheDestinationAndStillAgree)$'
+Test: go test ./internal/services/monitor ./internal/services/signer -count 1 -run '^(TestEarlyMintsInTheMonitorsAbsenceArePaused(WithOneConfirmation|UnderAshgrovesTag)|TestWithOneConfirmationSignersWaitForADestinationThatMakesEmptyBlocks|TestUnderTheSourcesTagSignersWaitForTheDestinationAndStillAgree)$'
 
 # An early mint in the monitor's absence only alerted under Ashgrove's tag, or with one confirmation on a Brindle that makes empty blocks
 

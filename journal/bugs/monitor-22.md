@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/deploy -count 1 -run '^TestOnlyASteadyChainIsSaidToMakeEmptyBlocks$'
+Test: go test ./internal/tools/deploy -count 1 -run '^TestOnlyASteadyChainIsSaidToMakeEmptyBlocks$'
 
 # `deploy` could take a chain that idles for one that makes empty blocks, and could write two different files
 

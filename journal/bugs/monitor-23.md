@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestAPauseThatLandsMinutesLateDoesNotUndoAResume$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestAPauseThatLandsMinutesLateDoesNotUndoAResume$'
 
 # A pause that landed minutes late could make a lagging monitor undo a resume
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestForgeryAgainstAnIdleSourceIsPausedInTime|TestAskingForABlockDelaysNoPause|TestForgeryAgainstAnIdleSourceIsPausedBetweenTwoResumes|TestForgeryAgainstASlowSourceThatGoesIdleIsPausedInTime)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestForgeryAgainstAnIdleSourceIsPausedInTime|TestAskingForABlockDelaysNoPause|TestForgeryAgainstAnIdleSourceIsPausedBetweenTwoResumes|TestForgeryAgainstASlowSourceThatGoesIdleIsPausedInTime)$'
 
 # A theft against an idle source was bounded only by the caps
 

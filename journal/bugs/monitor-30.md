@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestAnEarlierPauseThatANodeGoesBackToAnswersNoTheft$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestAnEarlierPauseThatANodeGoesBackToAnswersNoTheft$'
 
 # A node that went back to an earlier pause let a stale resume answer a theft
 

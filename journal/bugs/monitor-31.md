@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestAResumeThatWaitsDoesNotNameALaterPause$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestAResumeThatWaitsDoesNotNameALaterPause$'
 
 # `resume --only --wait` answered an incident that began while it waited
 

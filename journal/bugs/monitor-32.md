@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestATheftInTheLastBlockBeforeAStallPausesTheVault|TestACoveredLossInTheLastBlockBeforeAStallPausesTheVault)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestATheftInTheLastBlockBeforeAStallPausesTheVault|TestACoveredLossInTheLastBlockBeforeAStallPausesTheVault)$'
 
 # A theft in a backdated block left the Vault running while Brindle stalled again
 

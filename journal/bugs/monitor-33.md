@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestALossInAPausedVaultDuringAnAbsencePausesTheResumedMinter$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestALossInAPausedVaultDuringAnAbsencePausesTheResumedMinter$'
 
 # A loss in a paused Vault during the monitor's absence never paused the Minter
 

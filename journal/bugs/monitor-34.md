@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestAResumeDoesNotAnswerALaterLossOnAPausedLedger$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestAResumeDoesNotAnswerALaterLossOnAPausedLedger$'
 
 # A loss on a ledger that is already paused can leave the other running
 

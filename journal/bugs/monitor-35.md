@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestAReorgThatMovesThePauseAndTheCureDoesNotUndoAResume$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestAReorgThatMovesThePauseAndTheCureDoesNotUndoAResume$'
 
 # A reorg of the named pause can make the monitor undo a resume
 

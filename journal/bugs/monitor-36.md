@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestAReorgThatRemovesThePauseAndTheResumeBeforeItPausesTheVault$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestAReorgThatRemovesThePauseAndTheResumeBeforeItPausesTheVault$'
 
 # After a reorg removes a resume and the named pause, the other ledger is paused late
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestALossAndAPauseThatAHungNodeShowsLateDoNotUndoAResume$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestALossAndAPauseThatAHungNodeShowsLateDoNotUndoAResume$'
 
 # A loss that a hung node shows late makes the monitor undo a resume
 

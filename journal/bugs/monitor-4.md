@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestCountingOnTheNextSlotCannotBeTurnedOn)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestCountingOnTheNextSlotCannotBeTurnedOn)$'
 
 # The option count_on_next_slot could pause an honest bridge
 

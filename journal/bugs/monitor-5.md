@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor ./internal/signer -count 1 -run '^(TestTrueDepositsMintedEarlyInTheMonitorsAbsenceArePausedWithTheDefaultSettings|TestDepositsMintedALittleEarlyInTheMonitorsAbsenceArePaused|TestNoDepositIsSignedAheadOfAStalledDestination)$'
+Test: go test ./internal/services/monitor ./internal/services/signer -count 1 -run '^(TestTrueDepositsMintedEarlyInTheMonitorsAbsenceArePausedWithTheDefaultSettings|TestDepositsMintedALittleEarlyInTheMonitorsAbsenceArePaused|TestNoDepositIsSignedAheadOfAStalledDestination)$'
 
 # A true deposit that was minted early in the monitor's absence only raised an alert
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestATakeoverInSeveralTransactionsIsWatched$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestATakeoverInSeveralTransactionsIsWatched$'
 
 # No alert came for a loss from a waiting Vault that a gift made up for
 

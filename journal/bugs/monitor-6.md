@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestOneGarbledReplyPausesNothing|TestGarbledRepliesPauseNothingAndHideNothing|TestGarbledTimeOfAHeadPausesNothing|TestGarbledTimeOfAnOldBlockPausesNothing|TestOneLiarOfThreeNodesPausesNothingAndHidesNothing)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestOneGarbledReplyPausesNothing|TestGarbledRepliesPauseNothingAndHideNothing|TestGarbledTimeOfAHeadPausesNothing|TestGarbledTimeOfAnOldBlockPausesNothing|TestOneLiarOfThreeNodesPausesNothingAndHidesNothing)$'
 
 # One garbled reply from the monitor's own node paused an honest bridge
 

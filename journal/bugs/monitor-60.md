@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestATheftInThePlaceOfThePauseBeforeAStallPausesTheVault|TestACoveredLossInTheLastBlockBeforeAStallPausesTheVault)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestATheftInThePlaceOfThePauseBeforeAStallPausesTheVault|TestACoveredLossInTheLastBlockBeforeAStallPausesTheVault)$'
 
 # A theft in the place of the named pause left the Vault running while Brindle stalled
 

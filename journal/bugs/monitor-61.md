@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestAReorgThatMovesThePauseAndTheCureDoesNotUndoAResume$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestAReorgThatMovesThePauseAndTheCureDoesNotUndoAResume$'
 
 # After a reorg of the named pause, a resume is undone once the loss is final
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestResumesThatWereSignedBeforeAFinalLossDoNotAcceptIt$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestResumesThatWereSignedBeforeAFinalLossDoNotAcceptIt$'
 
 # Two resumes that were signed before a loss left the bridge running short
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestAResumeDoesNotAnswerALaterLossThatTheSurplusCovers$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestAResumeDoesNotAnswerALaterLossThatTheSurplusCovers$'
 
 # A resume cannot say whether the admin saw a loss that the surplus covers
 

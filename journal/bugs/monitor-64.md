@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestATheftThatReplacesThePauseUnseenOrBelowItPausesTheVault$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestATheftThatReplacesThePauseUnseenOrBelowItPausesTheVault$'
 
 # After a reorg to a shorter branch with a forgery, a stall can delay the other ledger's pause
 

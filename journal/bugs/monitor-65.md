@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestAResumeThatWaitsDoesNotNameAPauseThatReplacesTheFirst$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestAResumeThatWaitsDoesNotNameAPauseThatReplacesTheFirst$'
 
 # `resume --wait` named a pause that a reorg had put in the place of the first
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestAForgeryAheadOfAPauseWhoseResumeIsOrphanedPausesTheOtherLedger$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestAForgeryAheadOfAPauseWhoseResumeIsOrphanedPausesTheOtherLedger$'
 
 # A forgery below a resume that a reorg had removed was never reported
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestAMovePausesNothing)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestAMovePausesNothing)$'
 
 # A restart paused again for a handover that the admin had answered
 

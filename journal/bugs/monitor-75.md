@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestATheftThatReplacesThePauseUnseenOrBelowItPausesTheVault$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestATheftThatReplacesThePauseUnseenOrBelowItPausesTheVault$'
 
 # A monitor that never saw the pause which a forced resume names can be late for a forgery below it
 
@@ -16,7 +16,7 @@ It was also seen in a monitor that had seen the pause, but restarted before its 
 - Saving the last true cursors, and comparing their hash with the word, cures it too. But one honest mint between the monitor's stop and the pause brought it back, so it helps only on a quiet bridge.
 
 **Narrowed.** `trestle admin resume --force` now compares the other ledger's three cursors with the outbox, which needs no audit, and says in the word if they are true. The monitor already took that bit
-to mean that the admin saw no forgery, so it pauses at once. It uses the bit only to pause. `TestAForcedResumeSaysWhetherTheOtherLedgersCursorsAreTrue` in `internal/admin` failed without the change,
+to mean that the admin saw no forgery, so it pauses at once. It uses the bit only to pause. `TestAForcedResumeSaysWhetherTheOtherLedgersCursorsAreTrue` in `internal/tools/admin` failed without the change,
 and `TestAForgeryBelowAnUnseenPausePausesTheVaultAfterAnEarlierIncident` shows the pause.
 
 **What was left.** The word cannot rule the delivery out, and the monitor sees the same as from a node that lags:

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestARefillDoesNotAnswerAChangeOfTheSupplyThatAReorgAdds$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestARefillDoesNotAnswerAChangeOfTheSupplyThatAReorgAdds$'
 
 # A resume that accepted the Vault's loss also answered a change of the supply
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestRepairsThatMoveClaimsDoNotUndoAResume$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestRepairsThatMoveClaimsDoNotUndoAResume$'
 
 # Repairs brought back a shortfall that the admin had accepted
 

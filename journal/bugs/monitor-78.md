@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestDustThatAReorgDropsDoesNotUndoAResume$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestDustThatAReorgDropsDoesNotUndoAResume$'
 
 # A stranger's dust and a reorg undid a forced resume of the Vault
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestAResumeThatANodeDatedInTheFutureHidesNoLaterTheft$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestAResumeThatANodeDatedInTheFutureHidesNoLaterTheft$'
 
 # A node that misdated the Vault's pause made the Minter's resume answer later losses
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestAResumeThatANodeDatedInTheFutureHidesNoLaterTheft)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestAResumeThatANodeDatedInTheFutureHidesNoLaterTheft)$'
 
 # One garbled header could keep a ledger from being paused
 

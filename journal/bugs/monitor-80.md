@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestRepairsThatMoveClaimsDoNotUndoAResume$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestRepairsThatMoveClaimsDoNotUndoAResume$'
 
 # After repairs under an accepted shortfall, the monitor undoes the Minter's resume once
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestAGiftThatBecomesFinalPausesTheMinterForALossThatTheAdminHasNotSeen$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestAGiftThatBecomesFinalPausesTheMinterForALossThatTheAdminHasNotSeen$'
 
 # Dating a loss by the Vault's pause left the Minter running after losses that the admin had not seen
 

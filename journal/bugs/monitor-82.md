@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestALossAfterRepairsPausesTheResumedMinter$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestALossAfterRepairsPausesTheResumedMinter$'
 
 # The fix of monitor-80 left the Minter running after real losses
 

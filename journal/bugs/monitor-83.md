@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestAGiftThatBecomesFinalPausesTheMinterThoughALossHasBeenReported$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestAGiftThatBecomesFinalPausesTheMinterThoughALossHasBeenReported$'
 
 # Not repeating a reported loss left the Minter running after losses that the admin had not seen
 

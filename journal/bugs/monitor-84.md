@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestCosignersOfAForcedResumeGetTheSameCalldata$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestCosignersOfAForcedResumeGetTheSameCalldata$'
 
 # Cosigners of a forced resume can get different calldata
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestResumeThatReturnsAfterAReorgAcceptsNothingThatTheReorgAdded$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestResumeThatReturnsAfterAReorgAcceptsNothingThatTheReorgAdded$'
 
 # A resume that came back from the mempool accepted a theft that the admin had never seen
 

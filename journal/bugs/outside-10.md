@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/txmgr -count 1 -run '^TestFeesFollowTheBaseFeeWithinTheNodesCap$' && make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKGetsPastWhateverBlocksItsKey$/^large_batch_under_a_fee_cap$'
+Test: go test ./internal/chain/txmgr -count 1 -run '^TestFeesFollowTheBaseFeeWithinTheNodesCap$' && make sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKGetsPastWhateverBlocksItsKey$/^large_batch_under_a_fee_cap$'
 
 # Under a node's fee cap, a payment waits behind a stuck batch that it could speed up
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer -count 1 -run '^TestAThawedSignerDoesNotTakeAnOldHeadForThePresent$'
+Test: go test ./internal/services/signer -count 1 -run '^TestAThawedSignerDoesNotTakeAnOldHeadForThePresent$'
 
 # A signer that was frozen says `signing` for a moment, far behind its node
 

@@ -1,5 +1,5 @@
 Status: limit
-Test: go test ./internal/coordinator -count 1 -run '^TestACoordinatorOutbidsATipThatKeepsRising$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestACoordinatorOutbidsATipThatKeepsRising$'
 
 # A tip that keeps rising fast keeps releases out of Ashgrove's blocks
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestACoordinator(KeepsUpBehindASteadyTip|OutbidsATipEqualToItsOwn)$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestACoordinator(KeepsUpBehindASteadyTip|OutbidsATipEqualToItsOwn)$'
 
 # In full blocks with a steady tip, releases stay a block behind and then miss the 30 s
 

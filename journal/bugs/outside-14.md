@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestAFailoverKeepsUpBehindASteadyTip$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestAFailoverKeepsUpBehindASteadyTip$'
 
 # In full blocks with a steady tip, a change of coordinator makes releases miss the 30 s
 

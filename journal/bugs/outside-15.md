@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestOneLateNodeLeavesAReplicaCurrent|^TestANodeThatIsAheadAndThenHangs'
+Test: go test ./internal/services/api -count 1 -run '^TestOneLateNodeLeavesAReplicaCurrent|^TestANodeThatIsAheadAndThenHangs'
 
 # One late node of three could put a replica behind
 

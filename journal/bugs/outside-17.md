@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestAReplicaThatHasAskedNoSignerReportsNoLostQuorum$'
+Test: go test ./internal/services/api -count 1 -run '^TestAReplicaThatHasAskedNoSignerReportsNoLostQuorum$'
 
 # Just after a start, a replica says that no signer is signing
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer -count 1 -run '^TestAFarSignerKeepsSigningThroughAnAllowedReorg$'
+Test: go test ./internal/services/signer -count 1 -run '^TestAFarSignerKeepsSigningThroughAnAllowedReorg$'
 
 # A far signer stops, and then abstains, after a reorg of six blocks
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer -count 1 -run '^TestADeliveredCheckpointIsServedUntilItsDeliveryIsFinal$'
+Test: go test ./internal/services/signer -count 1 -run '^TestADeliveredCheckpointIsServedUntilItsDeliveryIsFinal$'
 
 # A signer let go of a checkpoint before its delivery was final
 

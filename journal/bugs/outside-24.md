@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^(TestANodeThatMisstatesItsHeadLeavesAReplicaCurrent|TestOneLiarOfThreeCannotKeepAReplicaBehind)$'
+Test: go test ./internal/services/api -count 1 -run '^(TestANodeThatMisstatesItsHeadLeavesAReplicaCurrent|TestOneLiarOfThreeCannotKeepAReplicaBehind)$'
 
 # One node of three that overstates its head and then hangs makes a look-up a 503
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer -count 1 -run '^TestASignerThatWasFrozenDoesNotSayThatItHasCaughtUp$'
+Test: go test ./internal/services/signer -count 1 -run '^TestASignerThatWasFrozenDoesNotSayThatItHasCaughtUp$'
 
 # A signer that was frozen says `signing` before it has caught up
 

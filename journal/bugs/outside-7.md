@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestGoodNodesThatAreSlowStillContradictALiar$'
+Test: go test ./internal/chain/ethrpc -count 1 -run '^TestGoodNodesThatAreSlowStillContradictALiar$'
 
 # A coordinator never doubted a lying node if its good nodes were slow
 

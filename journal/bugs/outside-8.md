@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer -count 1 -run '^TestAStateThatTimedOutLeavesNoGapInTheRecentHeights$'
+Test: go test ./internal/services/signer -count 1 -run '^TestAStateThatTimedOutLeavesNoGapInTheRecentHeights$'
 
 # A signer left a gap in its recent heights after its node had timed out
 

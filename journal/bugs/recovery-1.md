@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestAWrittenOffDeliverySwallowsNoLaterTransfer$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestAWrittenOffDeliverySwallowsNoLaterTransfer$'
 
 # A repair voided a later honest transfer
 
@@ -13,7 +13,7 @@ were matched against every later entry.
 
 **Fix.** Each repair call carries its `basis`: both outboxes and both inboxes, as the plan found them. The contracts only log
 it. From the moment that either end executes one call, nothing consumed by then can be matched with an entry sent afterwards,
-in either direction (`bound`, in internal/history/incidents.go). The two ends' repairs are paired by equal bases, and no clock
+in either direction (`bound`, in internal/tools/history/incidents.go). The two ends' repairs are paired by equal bases, and no clock
 or `Resumed` log is read. A new basis gives both ends a call, and `resume` refuses while only one end has had its call.
 
 **Test.** Seven endings, in both directions. Without the fix eleven of the twelve cases with a mishap failed, nine of them

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestOneWrongBitOnDiskNeitherCrashesNorPauses)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestOneWrongBitOnDiskNeitherCrashesNorPauses)$'
 
 # One wrong bit on disk crashed the monitor, or paused an honest bridge
 

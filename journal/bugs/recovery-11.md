@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestDustBeforeAResumePausesNothing|TestLaggingNodeDoesNotUndoAResumeAfterAnothersPause)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestDustBeforeAResumePausesNothing|TestLaggingNodeDoesNotUndoAResumeAfterAnothersPause)$'
 
 # A stranger's dust, or a lagging node, made the monitor pause a sound bridge
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestScaleBurnInAnIdleLaneHoldsUpNoStep)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestScaleBurnInAnIdleLaneHoldsUpNoStep)$'
 
 # One transfer in an idle lane held up a running monitor
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestTheVaultMovesOnlyOnceTheMintersHandoverIsFinal$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestTheVaultMovesOnlyOnceTheMintersHandoverIsFinal$'
 
 # A missing log made a closing look final
 

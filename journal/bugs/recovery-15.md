@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestSettingsThatWouldStopEveryTransferAreRefused$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestSettingsThatWouldStopEveryTransferAreRefused$'
 
 # The admin's commands accepted settings that `deploy` refuses
 

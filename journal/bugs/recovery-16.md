@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestAResumeThatWaitsDoesNotEndALaterPause$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestAResumeThatWaitsDoesNotEndALaterPause$'
 
 # `resume --wait` ended a pause that began while it waited
 

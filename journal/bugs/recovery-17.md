@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestARangeThatEndsBeforeADeliverysSourceAccusesNobody$'
+Test: go test ./internal/tools/audit -count 1 -run '^TestARangeThatEndsBeforeADeliverysSourceAccusesNobody$'
 
 # An audit of a range accused an honest bridge
 

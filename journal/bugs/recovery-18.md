@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^(TestAPlanVoidsWhatAWrongRepairLeftDue|TestWrongRepairsThatAreCaughtInTimeChangeNoEnding)$'
+Test: go test ./internal/tools/repair -count 1 -run '^(TestAPlanVoidsWhatAWrongRepairLeftDue|TestWrongRepairsThatAreCaughtInTimeChangeNoEnding)$'
 
 # After a wrong repair and a forced resume, the next repair paid a transfer twice
 
@@ -18,5 +18,5 @@ starts from no repair that left an entry due which a later one has voided.
 **Cost.** An audit may match one incident more.
 
 **Tried against it.** 300 histories with up to three wrong or partial calls, with and without a resume, and with reorgs that undid some.
-800 seeds of each random test of internal/repair. A wrong call with a blank basis is [recovery-24](recovery-24.md).
+800 seeds of each random test of internal/tools/repair. A wrong call with a blank basis is [recovery-24](recovery-24.md).
 A further reading found that this fix could void a later transfer: [recovery-26](recovery-26.md).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestABlockFullOfPaidDebtsDoesNotPreventARepair$'
+Test: go test ./internal/tools/audit -count 1 -run '^TestABlockFullOfPaidDebtsDoesNotPreventARepair$'
 
 # One block full of paid debts made a repair impossible
 

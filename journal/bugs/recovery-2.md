@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestTransfersOfNothingDoNotPreventARepair$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestTransfersOfNothingDoNotPreventARepair$'
 
 # One block of transfers of nothing made a repair impossible for ever
 
@@ -13,7 +13,7 @@ bridge's own entries in it, and goes on. One more query could be flooded: a cred
 debt was voided. A block that has too many is now read by entry number.
 
 **Test.** The test floods both queries past a hosted node's limit, and then repairs, resumes and replays. Its original form failed at
-7c56a28, and it fails if the replay gives up on the block. `TestABlockFullOfOneCreditorsDebtsDoesNotPreventARepair`, in internal/audit,
+7c56a28, and it fails if the replay gives up on the block. `TestABlockFullOfOneCreditorsDebtsDoesNotPreventARepair`, in internal/tools/audit,
 has the other query, and fails without its fix. The original case, with 120,000 transfers on a running ledger, was played again
 by hand: all three commands and `audit --full` exit 0.
 

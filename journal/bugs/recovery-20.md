@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^(TestAVoidedDebtThatTurnsOutTrueIsRestoredInFull|TestOneOfTwoEqualVoidedPayoutsThatTurnsOutTrueIsRestored)$'
+Test: go test ./internal/tools/repair -count 1 -run '^(TestAVoidedDebtThatTurnsOutTrueIsRestoredInFull|TestOneOfTwoEqualVoidedPayoutsThatTurnsOutTrueIsRestored)$'
 
 # A voided debt that turned out to be true was restored only in part
 

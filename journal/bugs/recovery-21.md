@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^TestAVoidedRestOfADebtThatTurnsOutTrueIsRestored$'
+Test: go test ./internal/tools/repair -count 1 -run '^TestAVoidedRestOfADebtThatTurnsOutTrueIsRestored$'
 
 # The voided rest of a debt could not be restored if it turned out to be true
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestAPastLossIsListedIfTheNodeHidesItsRefillToo$'
+Test: go test ./internal/tools/audit -count 1 -run '^TestAPastLossIsListedIfTheNodeHidesItsRefillToo$'
 
 # `audit --full` missed a past loss if the logs of both the loss and its refill were missing
 

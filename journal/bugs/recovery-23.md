@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestABlockFullOfPaymentsToAForgedCreditorDoesNotPreventARepair$'
+Test: go test ./internal/tools/audit -count 1 -run '^TestABlockFullOfPaymentsToAForgedCreditorDoesNotPreventARepair$'
 
 # A block full of payments to one creditor stopped the audit on a node that limits its replies
 

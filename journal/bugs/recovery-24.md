@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^TestAPlanVoidsWhatAWrongRepairLeftDue$'
+Test: go test ./internal/tools/repair -count 1 -run '^TestAPlanVoidsWhatAWrongRepairLeftDue$'
 
 # A wrong repair of one end, with a blank basis, was not put right once it had been resumed
 
@@ -18,6 +18,6 @@ end alone minted 50. `testRejectsABasisThatIsBlankOrFalse` and `testTheBasisIsWh
 **Cost.** A changed contract. A repair writes two more slots, up to about 45,000 gas. A reorg that changes an end's own outbox between the plan and the call now
 makes the call revert, and it must be scheduled again.
 
-**Tried against it.** The random tests of internal/repair and the invariants, whose repairs follow one another with and without deliveries. An end cannot check
+**Tried against it.** The random tests of internal/tools/repair and the invariants, whose repairs follow one another with and without deliveries. An end cannot check
 what the basis says of the other outbox: [recovery-30](recovery-30.md).
 A second reading ran these tests, and looked by reading for a way in which a stranger could cause `FalseBasis`. A paused end's outbox and cursors cannot move.

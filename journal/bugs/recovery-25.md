@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestANodeThatLagsDoesNotSayThatThereIsNothingToCancel$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestANodeThatLagsDoesNotSayThatThereIsNothingToCancel$'
 
 # `cancel-all` said "Nothing to do" through a node that lagged by seconds
 

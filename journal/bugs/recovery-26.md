@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^(TestAResumeDoesNotChangeWhatARepairLeftDue|TestAResumeChangesNoVerdict|TestARightRepairWithAnOldBasisIsNotUndone)$'
+Test: go test ./internal/tools/repair -count 1 -run '^(TestAResumeDoesNotChangeWhatARepairLeftDue|TestAResumeChangesNoVerdict|TestARightRepairWithAnOldBasisIsNotUndone)$'
 
 # The fix of recovery-18 had a plan void one transfer, and repeat another
 
@@ -17,5 +17,5 @@ deliveries left settled.
 
 **Cost.** None.
 
-**Tried against it.** 4,000 histories with reorgs past earlier repairs, and 300 seeds of each other random test of internal/repair.
+**Tried against it.** 4,000 histories with reorgs past earlier repairs, and 300 seeds of each other random test of internal/tools/repair.
 A further reading read the change and ran 300 new seeds of each random test, and found nothing.

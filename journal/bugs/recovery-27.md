@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^TestATrueDebtFromBeforeEarlierRepairsIsRestored$'
+Test: go test ./internal/tools/repair -count 1 -run '^TestATrueDebtFromBeforeEarlierRepairsIsRestored$'
 
 # The audit said Sound after a wrong repair had voided an old true debt
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^TestAnOldCallWithABlankBasisHasNothingPaidTwice$'
+Test: go test ./internal/tools/repair -count 1 -run '^TestAnOldCallWithABlankBasisHasNothingPaidTwice$'
 
 # The fix of recovery-24 had a deposit minted twice after an older call with a blank basis
 
@@ -15,6 +15,6 @@ plan left that deposit due, even if the call had rightly voided it and nothing h
 **Cost.** None now. The contracts have since come to refuse a blank basis, and `sentBefore` is gone ([recovery-29](recovery-29.md)).
 
 **Tried against it.** Giving no bound to a call that does not stand fails `TestAnUnresumedRepairWithABlankBasisSwallowsNoLaterDeposit`.
-Each random test of internal/repair passed 300 new seeds.
+Each random test of internal/tools/repair passed 300 new seeds.
 A second reading found nothing. The change applies only to a blank basis, which no plan has: 300 new random histories of planned calls never reached it.
 Another 180 passed in which planned repairs followed a call with a blank basis that changed nothing, on either end or both.

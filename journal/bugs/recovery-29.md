@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^TestTwoRepairsWithABlankBasisSwallowNoBackdatedTransfer$'
+Test: go test ./internal/tools/repair -count 1 -run '^TestTwoRepairsWithABlankBasisSwallowNoBackdatedTransfer$'
 
 # After calls with a blank basis on both ends, a plan could void a backdated transfer
 
@@ -15,5 +15,5 @@ before two wrong calls left the same record, so no guess was right for both.
 
 **Cost.** That of recovery-24.
 
-**Tried against it.** The five other cases of `TestARepairWithABlankBasisSwallowsNoLaterTransfer`, and the random tests of internal/repair.
+**Tried against it.** The five other cases of `TestARepairWithABlankBasisSwallowsNoLaterTransfer`, and the random tests of internal/tools/repair.
 A second reading ran them again, and checked that both cases keep their assertion.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestTheftInTheBlockOfAResumeIsPausedInTime|TestResumeThatAReorgMovesAcceptsNoLaterForgery|TestResumeThatAReorgRemovedHidesNoForgery|TestResumeAcceptsNoLossFromThePause|TestResumeThatAReorgMovesAcceptsNothingThatTheReorgAdded|TestResumeThatAReorgMovesStillHolds)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestTheftInTheBlockOfAResumeIsPausedInTime|TestResumeThatAReorgMovesAcceptsNoLaterForgery|TestResumeThatAReorgRemovedHidesNoForgery|TestResumeAcceptsNoLossFromThePause|TestResumeThatAReorgMovesAcceptsNothingThatTheReorgAdded|TestResumeThatAReorgMovesStillHolds)$'
 
 # A theft in the block of a resume was taken for accepted
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestARepairIsNotPlannedOnABasisThatMayBeFalse$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestARepairIsNotPlannedOnABasisThatMayBeFalse$'
 
 # A basis that misstated the other end's outbox had a plan repeat a transfer, or void one
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestNoCommandPassesOverADoubtInSilence$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestNoCommandPassesOverADoubtInSilence$'
 
 # A transfer in doubt could be carried out twice without `--force`, and without a word
 
@@ -15,5 +15,5 @@ would have let the deposit in doubt be minted again. `repair --check` told a gua
 
 **Cost.** Under a doubt, a resume needs a repair first, or `--force`.
 
-**Tried against it.** The other tests of internal/admin, none of which is refused.
+**Tried against it.** The other tests of internal/tools/admin, none of which is refused.
 In `TestARobbedAndRepairedBridgeIsResumedAndMoved`, a thief repeats its forgeries as true transfers after each of two repairs, and no command refuses.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestDebtsAreCorrectedAcrossMoves$'
+Test: go test ./internal/tools/audit -count 1 -run '^TestDebtsAreCorrectedAcrossMoves$'
 
 # No plan restored a debt to a creditor of the predecessor
 
@@ -15,6 +15,6 @@ voided. The plan restores the rest.
 
 **Cost.** Such an audit also matches every incident of the predecessor.
 
-**Tried against it.** The tests of internal/audit and internal/repair. A second reading added histories with two predecessors and with payments, and found [recovery-35](recovery-35.md).
+**Tried against it.** The tests of internal/tools/audit and internal/tools/repair. A second reading added histories with two predecessors and with payments, and found [recovery-35](recovery-35.md).
 
 **Since then.** A move now keeps the Escrow and its lines of debts, so no debt is inherited and no predecessor is reconciled. The code above is gone, and the test named at the top checks the outcome ([debts by position](../debts-by-position.md)).

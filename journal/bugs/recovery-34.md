@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestOneIndexCarriesOnAcrossMoves$'
+Test: go test ./internal/services/api -count 1 -run '^TestOneIndexCarriesOnAcrossMoves$'
 
 # One full block of a successor stopped the index of the retired Vault
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestDebtsAreCorrectedAcrossMoves$'
+Test: go test ./internal/tools/audit -count 1 -run '^TestDebtsAreCorrectedAcrossMoves$'
 
 # An inherited forgery that had been paid still excused the voiding of a true debt
 
@@ -15,7 +15,7 @@ is settled when its repair is reached, so that a later restoration cannot be set
 
 **Cost.** For a creditor with an inherited forgery and a voided sum, the audit reads that creditor's earlier payments.
 
-**Tried against it.** The tests of internal/audit, internal/repair and internal/admin.
+**Tried against it.** The tests of internal/tools/audit, internal/tools/repair and internal/tools/admin.
 A second reading played 500 random histories of the same steps, with up to three moves, against a model of the true debt, and found no difference.
 
 **Since then.** A move now keeps the Escrow and its lines of debts, so no debt is inherited and no predecessor is reconciled. The code above is gone, and the test named at the top checks the outcome ([debts by position](../debts-by-position.md)).

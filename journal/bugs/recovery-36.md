@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^TestATakeoverInSeveralTransactionsIsWatched$'
+Test: go test ./internal/services/monitor -count 1 -run '^TestATakeoverInSeveralTransactionsIsWatched$'
 
 # The monitor suspected the later calls of a handover of being a drain
 

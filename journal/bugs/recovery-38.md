@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestOneIndexCarriesOnAcrossMoves$'
+Test: go test ./internal/services/api -count 1 -run '^TestOneIndexCarriesOnAcrossMoves$'
 
 # The API sent a creditor to a successor that did not yet owe it anything
 
@@ -14,7 +14,7 @@ to the successor. The successor takes the debts over with the last call.
 
 **Cost.** None.
 
-**Tried against it.** The tests of internal/api.
+**Tried against it.** The tests of internal/services/api.
 A second reading, of the change alone, found nothing. A further one had a reorg undo the opening, which is told rightly, and moved a second time, which found [recovery-56](recovery-56.md).
 
 **Since the permanent contracts.** Debts stay in the Escrow, and one index follows every end ([the index on those contracts](../index-by-ranges.md)).

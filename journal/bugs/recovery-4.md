@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin ./internal/monitor -count 1 -run '^(TestResumeWaitsUntilTheBackingIsFinal|TestShortfallThatAReorgBringsBackIsPaused|TestACureAnswersNoDamageThatItLeaves)$'
+Test: go test ./internal/tools/admin ./internal/services/monitor -count 1 -run '^(TestResumeWaitsUntilTheBackingIsFinal|TestShortfallThatAReorgBringsBackIsPaused|TestACureAnswersNoDamageThatItLeaves)$'
 
 # `resume` trusted a payment that was not final, and the monitor then accepted the shortfall
 
@@ -21,7 +21,7 @@ the tag's lag.
 **The monitor's half.** It took the state at a resume for accepted anew each time a reorg moved that resume. It now knows a resume by the
 pause that it ends, and keeps the higher slack, so it pauses when the restoring payment is dropped. `unrepaired` fires for as long as the
 backing is short, accepted or not, which covers a monitor that never saw the payment. `TestShortfallThatAReorgBringsBackIsPaused` and
-`TestACureAnswersNoDamageThatItLeaves`, in internal/monitor, failed before the change.
+`TestACureAnswersNoDamageThatItLeaves`, in internal/services/monitor, failed before the change.
 
 **A second case.** The check looked only at the last final block. If the loss was not final either, it passed, and a reorg could keep the loss and
 drop its refill. It now looks at every block since, which costs about four requests each. Under a tag that is more than 256 blocks behind, it needs `--wait`.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestANodeThatIsBehindDuringAReorgAccusesNobody$'
+Test: go test ./internal/tools/audit -count 1 -run '^TestANodeThatIsBehindDuringAReorgAccusesNobody$'
 
 # The audit accused an honest bridge when its node lagged during an allowed reorg
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestABridgeMovesWhateverStateItIsIn$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestABridgeMovesWhateverStateItIsIn$'
 
 # A resume trusted a refill that was not final, just after the successor had opened
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestABridgeMovesWhateverStateItIsIn$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestABridgeMovesWhateverStateItIsIn$'
 
 # After a theft from a successor that was half open, neither bridge could be resumed
 

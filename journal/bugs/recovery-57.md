@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^TestABasisThatComesTrueAgainSwallowsNoLaterBurn$'
+Test: go test ./internal/tools/repair -count 1 -run '^TestABasisThatComesTrueAgainSwallowsNoLaterBurn$'
 
 # After a reorg past a repair, the next repair voided a new burn
 
@@ -14,7 +14,7 @@ off. An equal burn was then sent. The audit called the bridge unsound, and its p
 
 **Cost.** None.
 
-**Tried against it.** 6,000 random histories as in `TestACreditorIsPaidInFullWhateverCameBetween`, and the other random tests of internal/repair with `-histories 250`.
+**Tried against it.** 6,000 random histories as in `TestACreditorIsPaidInFullWhateverCameBetween`, and the other random tests of internal/tools/repair with `-histories 250`.
 With the first version of the fix they found [recovery-59](recovery-59.md) and [recovery-60](recovery-60.md), which failed without it too.
 A second reading saw the tests of recovery-57 to -60 fail without their fixes. It played over 10,000 random histories of 30 steps, with equal transfers, forgeries, reorgs past repairs, repairs of one end,
 false bases, and debts voided and restored by hand. After each honest step both audits had to be sound, and the end was counted. They found recovery-61 to -64, -66 and -67.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^TestABasisThatComesTrueAgainHasNoPayoutRepeated$'
+Test: go test ./internal/tools/repair -count 1 -run '^TestABasisThatComesTrueAgainHasNoPayoutRepeated$'
 
 # After a reorg past two repairs, an honest payout was called unbacked and paid again
 
@@ -14,5 +14,5 @@ the Vault's repairs. After one more repair an equal burn was sent and paid. The 
 
 **Cost.** None.
 
-**Tried against it.** 6,000 random histories as in `TestACreditorIsPaidInFullWhateverCameBetween`, and the other random tests of internal/repair with `-histories 250`.
+**Tried against it.** 6,000 random histories as in `TestACreditorIsPaidInFullWhateverCameBetween`, and the other random tests of internal/tools/repair with `-histories 250`.
 A second reading found [recovery-64](recovery-64.md).

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^TestAnOvertakenRepairDoesNotComeToStandAgain$'
+Test: go test ./internal/tools/repair -count 1 -run '^TestAnOvertakenRepairDoesNotComeToStandAgain$'
 
 # After a reorg past a repair, a later burn had an old one paid twice
 
@@ -14,5 +14,5 @@ burn of the same amount took the number that had been marked. The audit accused 
 
 **Cost.** None.
 
-**Tried against it.** 6,000 random histories as in `TestACreditorIsPaidInFullWhateverCameBetween`, and the other random tests of internal/repair with `-histories 250`.
+**Tried against it.** 6,000 random histories as in `TestACreditorIsPaidInFullWhateverCameBetween`, and the other random tests of internal/tools/repair with `-histories 250`.
 A second reading is described in [recovery-57](recovery-57.md).

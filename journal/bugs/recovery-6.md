@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestANodeThatIsCutOffVouchesForNobody$'
+Test: go test ./internal/tools/audit -count 1 -run '^TestANodeThatIsCutOffVouchesForNobody$'
 
 # The audit said `Sound` of a robbed bridge when its node was cut off
 
@@ -12,7 +12,7 @@ node `admin cancel` and `remove-monitor` said "Nothing to do", and `repair --che
 of the listed nodes are. Otherwise they say `cannot tell`. A pause is sent regardless. So is a cancellation of what the nodes do show,
 but it then exits 1.
 
-**Test.** This one and `TestNodesThatAreCutOffLeaveNothingDone`, in internal/admin, both failed with the check of the age taken out.
+**Test.** This one and `TestNodesThatAreCutOffLeaveNothingDone`, in internal/tools/admin, both failed with the check of the age taken out.
 
 **Cost.** Availability: no verdict, status, repair or resume while half of the listed nodes are down, or while a ledger has made no block
 for a minute, unless the operator lists other nodes or raises the limit. Each query of logs takes a second request.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^(TestOneRepairRestoresADebtThatWholePayoutsExplainInPart|TestARestorationUndoesNoEarlierPlan)$'
+Test: go test ./internal/tools/repair -count 1 -run '^(TestOneRepairRestoresADebtThatWholePayoutsExplainInPart|TestARestorationUndoesNoEarlierPlan)$'
 
 # After a right repair that restored a debt, the audit accused the bridge
 
@@ -15,6 +15,6 @@ cancelled other payouts or none. Those that had been delivered again then looked
 
 **Cost.** The audit matches every incident once more for each restoration that was made by hand.
 
-**Tried against it.** 6,000 random histories as in `TestACreditorIsPaidInFullWhateverCameBetween`, and the other random tests of internal/repair with `-histories 250`. Also 400 seeds of each test of debts.
+**Tried against it.** 6,000 random histories as in `TestACreditorIsPaidInFullWhateverCameBetween`, and the other random tests of internal/tools/repair with `-histories 250`. Also 400 seeds of each test of debts.
 A second reading found that the fix had caused [recovery-63](recovery-63.md), and had left [recovery-61](recovery-61.md), [-62](recovery-62.md) and [-66](recovery-66.md).
 The fix of [recovery-71](recovery-71.md) has replaced the search for payouts that this rested on.

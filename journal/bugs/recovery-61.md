@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^TestVoidingAWrongRestorationCancelsNoTruePayout$'
+Test: go test ./internal/tools/repair -count 1 -run '^TestVoidingAWrongRestorationCancelsNoTruePayout$'
 
 # After a wrong restoration had been voided, a true payout was made twice
 

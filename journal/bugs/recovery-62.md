@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^TestARestorationInAnOlderIncidentHasNoBurnPaidTwice$'
+Test: go test ./internal/tools/repair -count 1 -run '^TestARestorationInAnOlderIncidentHasNoBurnPaidTwice$'
 
 # The default audit lost sight of a restoration, and its plan paid a burn twice
 

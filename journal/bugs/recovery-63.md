@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^(TestASumIsNotSetAgainstTwoRestorations|TestAnExcessThatWasVoidedAgainIsNotStillOwed)$'
+Test: go test ./internal/tools/repair -count 1 -run '^(TestASumIsNotSetAgainstTwoRestorations|TestAnExcessThatWasVoidedAgainIsNotStillOwed)$'
 
 # A restoration that was too large had a payout repeated, or stopped the audit
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^TestARepairOfThe(Vault|Minter)AloneOverrulesABasisThatComesTrueAgain$'
+Test: go test ./internal/tools/repair -count 1 -run '^TestARepairOfThe(Vault|Minter)AloneOverrulesABasisThatComesTrueAgain$'
 
 # With the later repair on one end only, a burn was still voided or paid twice
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestABridgeMovesWhateverStateItIsIn$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestABridgeMovesWhateverStateItIsIn$'
 
 # A reorg between the two handovers stopped the move, and `drained` hid a stranded transfer
 

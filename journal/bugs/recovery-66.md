@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^TestADebtThatIsRestoredAfterItsPayoutWasRepeatedIsVoided$'
+Test: go test ./internal/tools/repair -count 1 -run '^TestADebtThatIsRestoredAfterItsPayoutWasRepeatedIsVoided$'
 
 # A debt that was restored after its payout had been repeated was paid too
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^TestACallThatStatesTooFewDeliveriesSwallowsNoBurn$'
+Test: go test ./internal/tools/repair -count 1 -run '^TestACallThatStatesTooFewDeliveriesSwallowsNoBurn$'
 
 # A call that stated too few deliveries had a new burn voided
 

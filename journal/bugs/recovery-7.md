@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestAMissingLogChangesNeitherTheVerdictNorThePlan$'
+Test: go test ./internal/tools/audit -count 1 -run '^TestAMissingLogChangesNeitherTheVerdictNorThePlan$'
 
 # One missing log changed the audit's verdict and the plan
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^Test(TakingBackAForgery|RepeatingAnotherCreditorsPayout)MakesNoVoidedDebtGood$'
+Test: go test ./internal/tools/repair -count 1 -run '^Test(TakingBackAForgery|RepeatingAnotherCreditorsPayout)MakesNoVoidedDebtGood$'
 
 # A debt that was rightly restored was taken for forged, and its burn was paid twice
 

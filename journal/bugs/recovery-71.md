@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^Test(RepeatingOnePayoutMakesNoOtherVoidedDebtGood|PlansPayExactlyAfterAnyCallsMadeByHand)$'
+Test: go test ./internal/tools/repair -count 1 -run '^Test(RepeatingOnePayoutMakesNoOtherVoidedDebtGood|PlansPayExactlyAfterAnyCallsMadeByHand)$'
 
 # A call that repeats one payout and voids another had a burn paid twice
 

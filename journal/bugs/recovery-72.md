@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestAPlanTakesNoOlderRepairOnTrust$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestAPlanTakesNoOlderRepairOnTrust$'
 
 # After two wrong repairs in a row, no plan put the first one right
 

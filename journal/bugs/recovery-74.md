@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^TestTheDefaultAuditTakesNoOlderRepairOnTrust$'
+Test: go test ./internal/tools/repair -count 1 -run '^TestTheDefaultAuditTakesNoOlderRepairOnTrust$'
 
 # The default audit called a bridge sound after two wrong repairs in a row
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/repair -count 1 -run '^TestARepeatThatIsPaidBesideOneThatIsParkedIsVoidedOnce$'
+Test: go test ./internal/tools/repair -count 1 -run '^TestARepeatThatIsPaidBesideOneThatIsParkedIsVoidedOnce$'
 
 # A delivery that paid one repeat and parked another blocked the repair, or had a true debt voided
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestScaleAWrongVoidThatWasPutRightCostsNoMoreAsItAges$'
+Test: go test ./internal/tools/audit -count 1 -run '^TestScaleAWrongVoidThatWasPutRightCostsNoMoreAsItAges$'
 
 # A wrong void made every later audit and plan slower with each day
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestDebtsAreJudgedWithoutSearchingTheirLogs$'
+Test: go test ./internal/tools/audit -count 1 -run '^TestDebtsAreJudgedWithoutSearchingTheirLogs$'
 
 # After a repeated payout, an old bridge could not be repaired through a pruned node
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestADroppedCallIsSentAgainAndWaitOutlastsAnyAllowedReorg$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestADroppedCallIsSentAgainAndWaitOutlastsAnyAllowedReorg$'
 
 # An admin command hung after a one-block reorg, and `--wait` did not wait for finality
 

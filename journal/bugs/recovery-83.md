@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestAMissingPaymentDoesNotMakeAWrongVoidLookRight$'
+Test: go test ./internal/tools/audit -count 1 -run '^TestAMissingPaymentDoesNotMakeAWrongVoidLookRight$'
 
 # A node that left out a payment made a wrong void look right
 

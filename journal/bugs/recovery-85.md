@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestDebtsAreCorrectedAcrossMoves$'
+Test: go test ./internal/tools/audit -count 1 -run '^TestDebtsAreCorrectedAcrossMoves$'
 
 # After a move, a node that left out a payment made a wrong void look right
 

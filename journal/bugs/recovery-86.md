@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestAMissingParkedPayoutDoesNotMakeAWrongVoidLookRight$'
+Test: go test ./internal/tools/audit -count 1 -run '^TestAMissingParkedPayoutDoesNotMakeAWrongVoidLookRight$'
 
 # A node that left out a parked payout made a wrong void look right
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestDebtsAreCorrectedAcrossMoves$'
+Test: go test ./internal/tools/audit -count 1 -run '^TestDebtsAreCorrectedAcrossMoves$'
 
 # A payment in the block of a handover could leave the audit without a verdict
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestDebtsAreJudgedWithoutSearchingTheirLogs$'
+Test: go test ./internal/tools/audit -count 1 -run '^TestDebtsAreJudgedWithoutSearchingTheirLogs$'
 
 # The search for payments of forged debts could outlast the audited state
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestAMissingParkedPayoutDoesNotMakeAWrongVoidLookRight$'
+Test: go test ./internal/tools/audit -count 1 -run '^TestAMissingParkedPayoutDoesNotMakeAWrongVoidLookRight$'
 
 # Two missing logs could cancel if a debt was parked and paid in one block
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/monitor -count 1 -run '^(TestRedirectedAlertIsNotTakenForDelivered|TestAlertThatIsStillFiringOutlastsAnOutageOfTheWebhook|TestAlertThatTheWebhookRefusesHoldsUpNoOther)$'
+Test: go test ./internal/services/monitor -count 1 -run '^(TestRedirectedAlertIsNotTakenForDelivered|TestAlertThatIsStillFiringOutlastsAnOutageOfTheWebhook|TestAlertThatTheWebhookRefusesHoldsUpNoOther)$'
 
 # Alerts were lost to a redirect or a full queue
 

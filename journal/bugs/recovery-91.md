@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestDebtsAreCorrectedAcrossMoves$'
+Test: go test ./internal/tools/audit -count 1 -run '^TestDebtsAreCorrectedAcrossMoves$'
 
 # The shortfall was wrong if a Vault was retired with a wrong debt
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestAHugeReceiptDoesNotKeepBreakingAWebSocket$'
+Test: go test ./internal/chain/ethrpc -count 1 -run '^TestAHugeReceiptDoesNotKeepBreakingAWebSocket$'
 
 # Each look-up of a huge receipt broke a service's WebSocket
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/txmgr ./internal/admin -count 1 -run '^TestOneNodeOfThreeCannotHideTheOthersFeeCap(FromAPause)?$'
+Test: go test ./internal/chain/txmgr ./internal/tools/admin -count 1 -run '^TestOneNodeOfThreeCannotHideTheOthersFeeCap(FromAPause)?$'
 
 # One node of three could hide the others' fee cap
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/admin -count 1 -run '^TestACallIsFoundThoughMostNodesRefusedTheTransactionThatMadeIt$'
+Test: go test ./internal/tools/admin -count 1 -run '^TestACallIsFoundThoughMostNodesRefusedTheTransactionThatMadeIt$'
 
 # An admin's command could miss its own transaction, and make the call again
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestALiarDoesNotChooseTheTipWhileAGoodNodeIsSlow$'
+Test: go test ./internal/chain/ethrpc -count 1 -run '^TestALiarDoesNotChooseTheTipWhileAGoodNodeIsSlow$'
 
 # Beside a slow node, a liar chose the tip, the estimate or the nonce
 

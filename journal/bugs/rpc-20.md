@@ -1,5 +1,5 @@
 Status: withdrawn
-Test: go test ./internal/coordinator -count 1 -run '^TestOneGoodNodeAndOneLiarDelayOnlyMintsAndOnlyMeanwhile$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestOneGoodNodeAndOneLiarDelayOnlyMintsAndOnlyMeanwhile$'
 
 # With one good node and one liar, mints fall behind peak
 

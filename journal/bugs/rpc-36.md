@@ -1,5 +1,5 @@
 Status: withdrawn
-Test: go test ./internal/ethrpc -count 1 -run '^TestOneBadNodeOfThreeChangesNoAnswerAndCostsNoTime$'
+Test: go test ./internal/chain/ethrpc -count 1 -run '^TestOneBadNodeOfThreeChangesNoAnswerAndCostsNoTime$'
 
 # Behind a load balancer, a transaction that a reorg had removed looked final
 

@@ -1,5 +1,5 @@
 Status: withdrawn
-Test: go test ./internal/ethrpc -count 1 -run '^TestOneBadNodeOfThreeChangesNoAnswerAndCostsNoTime$'
+Test: go test ./internal/chain/ethrpc -count 1 -run '^TestOneBadNodeOfThreeChangesNoAnswerAndCostsNoTime$'
 
 # Under a tag, an old block of a very long replaced branch passed for final behind a load balancer
 

@@ -15,7 +15,7 @@ transaction is put to a vote. Moving on whenever nothing is delivered would not 
 
 A signer takes exactly one node of a ledger, its operator's own, and SECURITY.md says what follows if that one lies. So does a monitor, unless it lists three and takes their vote ([monitor-12](monitor-12.md)).
 
-**Test.** The original case, and four more lies on a network. With the check taken out of the service, all failed but the reverting estimate, which a sound node can answer by chance. `checked_test.go` in `internal/ethrpc` has invented blocks, one node against one,
+**Test.** The original case, and four more lies on a network. With the check taken out of the service, all failed but the reverting estimate, which a sound node can answer by chance. `checked_test.go` in `internal/chain/ethrpc` has invented blocks, one node against one,
 a node that accepts every transaction, false tips, and a lone good node beside others that are down, refuse or lag.
 
 **Cost.** Each of a coordinator's nodes now gets its calls of state, about three for each block, though not its queries of logs. A liar delays delivery by 2 to 15 s every ten minutes, and the batch that was

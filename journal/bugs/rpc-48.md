@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/audit -count 1 -run '^TestADistantTagCostsTheAuditNoRequestForEachBlock$'
+Test: go test ./internal/tools/audit -count 1 -run '^TestADistantTagCostsTheAuditNoRequestForEachBlock$'
 
 # An audit failed if the node dropped its block's state during a long link
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/api -count 1 -run '^TestTheOldBridgesTransfersAreFoundAfterATakeover$'
+Test: go test ./internal/services/api -count 1 -run '^TestTheOldBridgesTransfersAreFoundAfterATakeover$'
 
 # A successor's API denied its payment of an inherited debt
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestANodeThatHangsCostsLittleAsAReorgLands$'
+Test: go test ./internal/chain/ethrpc -count 1 -run '^TestANodeThatHangsCostsLittleAsAReorgLands$'
 
 # Beside a node that hangs, a question that is asked as a reorg lands takes 4 s
 

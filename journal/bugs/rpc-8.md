@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestARequestWhoseDeadlinePassesBreaksNoOther$'
+Test: go test ./internal/chain/ethrpc -count 1 -run '^TestARequestWhoseDeadlinePassesBreaksNoOther$'
 
 # A request whose deadline passed could break the connection for all others
 

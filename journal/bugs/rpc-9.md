@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^Test(ALiarThatAnswersFirstCannotKeepATransactionFromTheOthers|SendingGoesToAllAndOneNodeTeachesNoLimit)$'
+Test: go test ./internal/chain/ethrpc -count 1 -run '^Test(ALiarThatAnswersFirstCannotKeepATransactionFromTheOthers|SendingGoesToAllAndOneNodeTeachesNoLimit)$'
 
 # One node of three could keep a payment or a pause from the others
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: make sdk && go test ./internal/ethrpc -count 1 -run '^TestARead(ThatIsTornByMining|FromTheNextBlocksState)' && go test -C lab ./e2e -count 1 -run '^TestTheSDKRepeatsAReadThatIsTornByMining$'
+Test: make sdk && go test ./internal/chain/ethrpc -count 1 -run '^TestARead(ThatIsTornByMining|FromTheNextBlocksState)' && go test -C lab ./e2e -count 1 -run '^TestTheSDKRepeatsAReadThatIsTornByMining$'
 
 # A read failed, or came from the next block, while anvil was mining
 
@@ -12,7 +12,7 @@ negative after a delivery. The other 83 had the new one, and gave no error. All 
 
 By reading, the silent kind is the worse: a monitor that got the status from one block and the backing from the next would pause the bridge.
 
-**Fix.** In `internal/ethrpc`, which every Go program uses, and in the SDK's transport. The contracts are unchanged.
+**Fix.** In `internal/chain/ethrpc`, which every Go program uses, and in the SDK's transport. The contracts are unchanged.
 
 - On any chain, a read that reverts with `Panic(0x11)` is retried for up to six seconds. One that goes on reverting is still a revert.
 - On chain IDs 31337 and 31338, a read at a named block is repeated until it has the same result twice in a row.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: make build sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKGetsPastWhateverBlocksItsKey$/^cancelled_payment$' && go test ./internal/txmgr -count 1 -run '^TestARunNeverSendsTheCallOfAnEarlierRun$'
+Test: make build sdk && go test -C lab ./e2e -count 1 -run '^TestTheSDKGetsPastWhateverBlocksItsKey$/^cancelled_payment$' && go test ./internal/chain/txmgr -count 1 -run '^TestARunNeverSendsTheCallOfAnEarlierRun$'
 
 # Two nodes at their rate limits passed for dead, and were offered a replaced payment
 

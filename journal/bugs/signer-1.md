@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/daemon -count 1 -run '^TestAStalledTLSConnection.*$'
+Test: go test ./internal/plumbing/daemon -count 1 -run '^TestAStalledTLSConnection.*$'
 
 # A stalled TLS connection stopped a listener for good (also api-1)
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc ./internal/signer -count 1 -run '^Test(ARequestEndsWhenItsNodeIsFoundSilent|AHaltNamesTheBlockThatWasSigned)$'
+Test: go test ./internal/chain/ethrpc ./internal/services/signer -count 1 -run '^Test(ARequestEndsWhenItsNodeIsFoundSilent|AHaltNamesTheBlockThatWasSigned)$'
 
 # A frozen node held a request, and so a pause, for 15 s
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer -count 1 -run '^TestConfirmationsDeeperThanTheNodesKeepStateStopNoSigner$'
+Test: go test ./internal/services/signer -count 1 -run '^TestConfirmationsDeeperThanTheNodesKeepStateStopNoSigner$'
 
 # Raising confirmations beyond a node's state blinded every signer to that ledger's inbox
 

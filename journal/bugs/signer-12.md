@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer ./internal/api -count 1 -run '^Test(NodesThatAreDelayedAlikeDoNotPassForCurrent|ASignerWithAFastClockKeepsUpIfItsHeightDoes)$'
+Test: go test ./internal/services/signer ./internal/services/api -count 1 -run '^Test(NodesThatAreDelayedAlikeDoNotPassForCurrent|ASignerWithAFastClockKeepsUpIfItsHeightDoes)$'
 
 # A signer whose two nodes were delayed alike said that it had caught up
 

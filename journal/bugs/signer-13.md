@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer -count 1 -run '^TestADestinationThatStaysFarBehindOnlyDelaysDeposits$'
+Test: go test ./internal/services/signer -count 1 -run '^TestADestinationThatStaysFarBehindOnlyDelaysDeposits$'
 
 # No deposit was ever signed while Brindle's time stayed over 32 of Ashgrove's blocks behind
 

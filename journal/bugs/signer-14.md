@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer -count 1 -run '^(TestSignersStopWaitingOnceTheDestinationHasOneConfirmation|TestBlocksThatShareATimestampDoNotMakeASignerAbstain)$'
+Test: go test ./internal/services/signer -count 1 -run '^(TestSignersStopWaitingOnceTheDestinationHasOneConfirmation|TestBlocksThatShareATimestampDoNotMakeASignerAbstain)$'
 
 # Signers waited for Brindle when they had no need to
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer -count 1 -run '^TestAHeightThatWaitedIsSignedOnlyIfTheRecordCoversIt$'
+Test: go test ./internal/services/signer -count 1 -run '^TestAHeightThatWaitedIsSignedOnlyIfTheRecordCoversIt$'
 
 # A signer that waited for Brindle could sign more than its record covered
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer -count 1 -run 'ShorterBranch|BelowItsRecord|HeldBackWaits|AViewBefore' && go test -C lab ./sim -count 1 -run '^TestFinalDepositsMoveWhileAShorterBranchRegrows$'
+Test: go test ./internal/services/signer -count 1 -run 'ShorterBranch|BelowItsRecord|HeldBackWaits|AViewBefore' && go test -C lab ./sim -count 1 -run '^TestFinalDepositsMoveWhileAShorterBranchRegrows$'
 
 # After a reorg to a shorter branch, signers abstained until it had regrown
 
@@ -18,7 +18,7 @@ the signatures, and they can be missing: after a restart, or while deposits [wai
 - The head is stamped no earlier than the head at which the record was made. A node that lags or resyncs fails that, so the signer signs nothing from it, as before.
 - Under a tag, it is the confirmations that have moved the final block back, and not the tag.
 
-**Tests.** The seed, whose story and oracle are unchanged. In internal/signer: after a restart, after a wait for Brindle, and under a tag, which all failed without the fix.
+**Tests.** The seed, whose story and oracle are unchanged. In internal/services/signer: after a restart, after a wait for Brindle, and under a tag, which all failed without the fix.
 Others require silence beside a node that lags, an orphan of the past, a branch without the anchor, and a disk that cannot sync. Taking out the check of the time, either check of the anchor,
 or that of checkpoints that were held back makes one of them fail.
 

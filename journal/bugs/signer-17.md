@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer -count 1 -run '^TestNoSecondHashIsSignedForARecordedCount$'
+Test: go test ./internal/services/signer -count 1 -run '^TestNoSecondHashIsSignedForARecordedCount$'
 
 # A signer could sign a second hash for the very count that its record had
 

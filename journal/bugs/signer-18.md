@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer -count 1 -run '^TestUnderATagMissingLogsDelayOnlyLaneCheckpoints$'
+Test: go test ./internal/services/signer -count 1 -run '^TestUnderATagMissingLogsDelayOnlyLaneCheckpoints$'
 
 # Under a tag, missing logs kept signers from agreeing on any height
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer -count 1 -run '^TestADeepReorgDoesNotCostARoundTripForEachBlock$'
+Test: go test ./internal/services/signer -count 1 -run '^TestADeepReorgDoesNotCostARoundTripForEachBlock$'
 
 # A deep reorg stopped a signer for one round trip for each block
 

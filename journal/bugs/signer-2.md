@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestAHalfDeadConnection(ToAFeed)?IsReplaced$'
+Test: go test ./internal/chain/ethrpc -count 1 -run '^TestAHalfDeadConnection(ToAFeed)?IsReplaced$'
 
 # A half-dead HTTP/2 connection blinded a service for nine minutes
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer -count 1 -run '^TestAnOutageLeavesNoGapInTheRecentHeights$'
+Test: go test ./internal/services/signer -count 1 -run '^TestAnOutageLeavesNoGapInTheRecentHeights$'
 
 # A signer still left a gap in its recent heights after a longer outage
 

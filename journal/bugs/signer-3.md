@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestASpareNodeThatIsDownFailsNoSlowRequest$'
+Test: go test ./internal/chain/ethrpc -count 1 -run '^TestASpareNodeThatIsDownFailsNoSlowRequest$'
 
 # A spare node that was down made every slow request fail
 

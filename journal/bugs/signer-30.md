@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer -count 1 -run '^TestATagOfAnotherBranchMakesNoRepairFinal$'
+Test: go test ./internal/services/signer -count 1 -run '^TestATagOfAnotherBranchMakesNoRepairFinal$'
 
 # A signer took a repair for final by the tag of the branch that had removed it
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer -count 1 -run '^TestSharedBlocksThatCannotBeReadAreNotAskedForInABusyLoop$'
+Test: go test ./internal/services/signer -count 1 -run '^TestSharedBlocksThatCannotBeReadAreNotAskedForInABusyLoop$'
 
 # Under a tag, a signer without logs asked its node in a busy loop
 

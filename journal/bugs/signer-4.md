@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^TestTheProbeSparesAReplyThatIsArriving$'
+Test: go test ./internal/chain/ethrpc -count 1 -run '^TestTheProbeSparesAReplyThatIsArriving$'
 
 # The probe killed a WebSocket whose reply was arriving
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/coordinator -count 1 -run '^TestOnlyASignerThatIsSigningCountsAsUp$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestOnlyASignerThatIsSigningCountsAsUp$'
 
 # QuorumAtRisk never fired for signers that abstained or had halted
 

@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer -count 1 -run '^TestAStartBesideAn.*$'
+Test: go test ./internal/services/signer -count 1 -run '^TestAStartBesideAn.*$'
 
 # A signer beside an old destination node signed before it had caught up
 

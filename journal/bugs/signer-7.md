@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer ./internal/daemon -count 1 -run '^Test(ASignerWhoseKeyHangsSaysSo|ATaskThatHangsDoesNotKeepAServiceFromStopping)$'
+Test: go test ./internal/services/signer ./internal/plumbing/daemon -count 1 -run '^Test(ASignerWhoseKeyHangsSaysSo|ATaskThatHangsDoesNotKeepAServiceFromStopping)$'
 
 # A signer whose key or disk hung said that it was signing
 

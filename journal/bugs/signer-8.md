@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/signer -count 1 -run '^TestIdleLanesDoNotKeepARestartedSignerBehind$'
+Test: go test ./internal/services/signer -count 1 -run '^TestIdleLanesDoNotKeepARestartedSignerBehind$'
 
 # Two idle lanes kept a restarted signer behind for good
 

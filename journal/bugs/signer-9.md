@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/ethrpc -count 1 -run '^Test(AKeyInAClosingFrame|AnEscapedKey)IsRedacted$'
+Test: go test ./internal/chain/ethrpc -count 1 -run '^Test(AKeyInAClosingFrame|AnEscapedKey)IsRedacted$'
 
 # A node's API key reached the log and /readyz
 

@@ -17,7 +17,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/kms/types"
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/plumbing/keys"
 )
 
 func init() { keys.AWS.Connect = connect }

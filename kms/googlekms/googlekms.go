@@ -17,8 +17,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"google.golang.org/api/option"
 
-	"trestle.example/trestle/internal/fsutil"
-	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/plumbing/fsutil"
+	"trestle.example/trestle/internal/plumbing/keys"
 )
 
 func init() { keys.Google.Connect = connect }

@@ -19,8 +19,8 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/scenario"

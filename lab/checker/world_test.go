@@ -14,7 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/record"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/protocol"

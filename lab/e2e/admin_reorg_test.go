@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"trestle.example/trestle/internal/audit"
-	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/tools/audit"
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/load"
 	"trestle.example/trestle/lab/network"

@@ -15,8 +15,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/api"
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/api"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/protocol"

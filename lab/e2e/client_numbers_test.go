@@ -14,8 +14,8 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"

@@ -23,9 +23,9 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/relay"
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/protocol"

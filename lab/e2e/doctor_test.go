@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"trestle.example/trestle/internal/doctor"
+	"trestle.example/trestle/internal/tools/doctor"
 	"trestle.example/trestle/lab/network"
 )
 

@@ -5,8 +5,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/audit"
-	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/tools/audit"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/record"
 	"trestle.example/trestle/lab/scenario"

@@ -16,9 +16,9 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/audit"
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/tools/audit"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"

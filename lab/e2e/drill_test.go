@@ -13,9 +13,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"trestle.example/trestle/internal/audit"
-	"trestle.example/trestle/internal/feed"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/feed"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/tools/audit"
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/load"
 	"trestle.example/trestle/lab/network"

@@ -17,8 +17,8 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
-	"trestle.example/trestle/internal/must"
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/protocol"

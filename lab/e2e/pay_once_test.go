@@ -23,7 +23,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/protocol"

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/transfer"
 )

@@ -17,8 +17,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/lab/scenario"

@@ -26,7 +26,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"

@@ -18,9 +18,9 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/ethclient"
 
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/fault"
 
 	"github.com/ethereum/go-ethereum/common"

@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/lab/supervisor"

@@ -11,8 +11,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
 
-	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/must"
 )
 
 // pickyNode refuses nonce 1 until it has been offered three times, and makes a block as soon as it can.

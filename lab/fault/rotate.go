@@ -10,9 +10,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/admin"
-	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/tools/admin"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/protocol"

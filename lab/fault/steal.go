@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/lab/adversary/thief"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/network"

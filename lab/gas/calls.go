@@ -11,8 +11,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/protocol"
 )
 

@@ -14,9 +14,9 @@ import (
 	"github.com/holiman/uint256"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/lab/thirdparty"
 	"trestle.example/trestle/protocol"
 )

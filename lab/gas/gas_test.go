@@ -12,10 +12,10 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/lab/thirdparty"
 	"trestle.example/trestle/protocol"
 )

@@ -22,8 +22,8 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/lab/adversary/flood"
 	"trestle.example/trestle/lab/ledger/statedir"
 	"trestle.example/trestle/lab/scenario"

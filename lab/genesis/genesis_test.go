@@ -15,9 +15,9 @@ import (
 	"github.com/ethereum/go-ethereum/ethdb"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/lab/adversary/flood"
 	"trestle.example/trestle/lab/ledger/statedir"
 	"trestle.example/trestle/lab/ledger/states"

@@ -13,7 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/protocol"
 )

@@ -17,7 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/gorilla/websocket"
 
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/ledger"
 	"trestle.example/trestle/lab/ledger/ledgertest"
 )

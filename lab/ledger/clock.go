@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/lab/ledger/peer"
 )
 

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/lab/ledger/entry"
 	"trestle.example/trestle/lab/ledger/peer"
 	"trestle.example/trestle/lab/ledger/replica"

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/plumbing/service"
 )
 
 var errHeldBack = errors.New("this validator lags, and has not applied the entry yet")

@@ -13,7 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/ledger/entry"
 	"trestle.example/trestle/lab/ledger/states"

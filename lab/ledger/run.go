@@ -10,8 +10,8 @@ import (
 
 	gethlog "github.com/ethereum/go-ethereum/log"
 
-	"trestle.example/trestle/internal/configfile"
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/plumbing/configfile"
+	"trestle.example/trestle/internal/plumbing/service"
 )
 
 // heapLimit leaves a node at peak, caches included, under 2 GB. Above peak the live heap alone comes near that,

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 )
 
 // quiet is how long a test listens before it concludes that nothing is coming.

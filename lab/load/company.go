@@ -14,7 +14,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/record"
 	"trestle.example/trestle/lab/scenario"

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/lab/record"
 )
 

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/checker"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/ledger/control"

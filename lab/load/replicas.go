@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"time"
 
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/lab/record"
 )
 

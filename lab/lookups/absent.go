@@ -12,7 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/params"
 
-	"trestle.example/trestle/internal/api"
+	"trestle.example/trestle/internal/services/api"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/meter"
 	"trestle.example/trestle/lab/network"

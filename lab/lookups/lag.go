@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"trestle.example/trestle/internal/api"
-	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/api"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/protocol"
 )

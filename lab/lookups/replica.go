@@ -18,9 +18,9 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"trestle.example/trestle/internal/api"
-	"trestle.example/trestle/internal/database"
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/plumbing/database"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/api"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/protocol"
 )

@@ -12,8 +12,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/database"
-	"trestle.example/trestle/internal/index"
+	"trestle.example/trestle/internal/plumbing/database"
+	"trestle.example/trestle/internal/services/api/index"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/protocol"
 )

@@ -12,9 +12,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/api"
-	"trestle.example/trestle/internal/index"
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/api"
+	"trestle.example/trestle/internal/services/api/index"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/protocol"
 )

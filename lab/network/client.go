@@ -19,7 +19,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/protocol"
 )

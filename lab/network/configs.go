@@ -12,8 +12,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/pelletier/go-toml/v2"
 
-	"trestle.example/trestle/internal/fsutil"
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/plumbing/fsutil"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/lab/adversary/flood"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/ledger"

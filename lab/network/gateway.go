@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/gateway"
-	"trestle.example/trestle/internal/gateway/intake"
+	"trestle.example/trestle/internal/services/gateway"
+	"trestle.example/trestle/internal/services/gateway/intake"
 	"trestle.example/trestle/lab/postgres"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/protocol"

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"trestle.example/trestle/internal/gateway"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
 )

@@ -14,7 +14,7 @@ import (
 	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
 
-	"trestle.example/trestle/internal/fsutil"
+	"trestle.example/trestle/internal/plumbing/fsutil"
 	"trestle.example/trestle/lab/genesis"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/lab/supervisor"

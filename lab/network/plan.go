@@ -12,7 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/fsutil"
+	"trestle.example/trestle/internal/plumbing/fsutil"
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/protocol"

@@ -13,10 +13,10 @@ import (
 
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/internal/configfile"
-	"trestle.example/trestle/internal/coordinator"
-	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/configfile"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/coordinator"
 	"trestle.example/trestle/lab/ledger"
 	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/protocol"

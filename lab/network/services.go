@@ -5,11 +5,11 @@ import (
 
 	"github.com/ethereum/go-ethereum/params"
 
-	"trestle.example/trestle/internal/api"
-	"trestle.example/trestle/internal/coordinator"
-	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/monitor"
-	"trestle.example/trestle/internal/signer"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/services/api"
+	"trestle.example/trestle/internal/services/coordinator"
+	"trestle.example/trestle/internal/services/monitor"
+	"trestle.example/trestle/internal/services/signer"
 	"trestle.example/trestle/protocol"
 )
 

@@ -18,8 +18,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"trestle.example/trestle/internal/database/pgserver"
-	"trestle.example/trestle/internal/fsutil"
+	"trestle.example/trestle/internal/plumbing/database/pgserver"
+	"trestle.example/trestle/internal/plumbing/fsutil"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"os/exec"
 	"time"
 
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/lab/checker"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/protocol"

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/lab/meter"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/protocol"

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"maps"
 
-	"trestle.example/trestle/internal/signer"
+	"trestle.example/trestle/internal/services/signer"
 	"trestle.example/trestle/protocol"
 )
 

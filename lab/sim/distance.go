@@ -10,8 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"trestle.example/trestle/internal/bridge/bridgetest"
-	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/chain/bridge/bridgetest"
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/protocol"
 )
 

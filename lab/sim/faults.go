@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/protocol"
 )
 

@@ -12,7 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/internal/ethrpc"
+	"trestle.example/trestle/internal/chain/ethrpc"
 )
 
 // garbler is a node that, while its fault lasts, now and then gives an answer that is well-formed JSON-RPC and

@@ -12,8 +12,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/coordinator"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/services/coordinator"
 	"trestle.example/trestle/protocol"
 )
 

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"trestle.example/trestle/internal/knownbug"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 

@@ -10,10 +10,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/protocol"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/monitor/judge"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/services/monitor/judge"
 	"trestle.example/trestle/protocol"
 )
 

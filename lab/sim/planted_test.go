@@ -21,65 +21,65 @@ type plantedBug struct {
 // bugs are planted through the compiler's -overlay, so the programs need no switch that makes them misbehave.
 var bugs = []plantedBug{
 	{
-		"signing one block early", "internal/signer/window.go",
+		"signing one block early", "internal/services/signer/window.go",
 		"latest.rule.FinalBlock(lane, height)", "min(latest.rule.FinalBlock(lane, height)+1, height)", "signed wrongly",
 	},
 	{
-		"trusting a signer's reply", "internal/coordinator/signaturepool.go",
+		"trusting a signer's reply", "internal/services/coordinator/signaturepool.go",
 		"p.route.Verify(p.epoch, p.signers, signed)", "common.Address{byte(feed + 1), signed.Signature[0]}, error(nil)", "bad batch|stalled|late",
 	},
 	{
-		"not resubmitting after a reorg", "internal/coordinator/destination.go",
+		"not resubmitting after a reorg", "internal/services/coordinator/destination.go",
 		"before := r.status\n",
 		"before := r.status\nif !before.Consumed().Within(status.Consumed()) { status.Cursors = before.Cursors }\n", "bad batch|stalled|late",
 	},
 	// The next five waste gas and delay nobody, so only the check of each revert's cause can find them.
 	{
-		"sending to a paused inbox", "internal/coordinator/destination.go",
+		"sending to a paused inbox", "internal/services/coordinator/destination.go",
 		"return !r.status.Paused && ", "return ", "bad batch",
 	},
 	{
-		"sending the Minter two batches for one block after a repair", "internal/coordinator/send.go",
+		"sending the Minter two batches for one block after a repair", "internal/services/coordinator/send.go",
 		"return r.maySendEarly(", "return (len(r.pending) == 1 && r.status.Epoch > 0) || r.maySendEarly(", "bad batch",
 	},
 	{
-		"sending a short delivery without the ration", "internal/coordinator/plan.go",
+		"sending a short delivery without the ration", "internal/services/coordinator/plan.go",
 		"if !f.ration.allows(b.size()) {", "if false {", "bad batch",
 	},
 	{
-		"paying for every batch that a paused token reverts", "internal/coordinator/send.go",
+		"paying for every batch that a paused token reverts", "internal/services/coordinator/send.go",
 		"if r.simulateNext {\n\t\tif trial", "if false {\nif trial", "bad batch",
 	},
 	{
-		"forgetting the batches in flight after a repair", "internal/coordinator/send.go",
+		"forgetting the batches in flight after a repair", "internal/services/coordinator/send.go",
 		"f = p.behind(f, sent.batch)", "if r.status.Epoch == 0 { f = p.behind(f, sent.batch) }", "bad batch",
 	},
 	{
-		"keeping a nonce that a reorg has freed", "internal/txmgr/txmgr.go",
+		"keeping a nonce that a reorg has freed", "internal/chain/txmgr/txmgr.go",
 		"if included < s.included || included > s.next {", "if included = max(included, s.included); included > s.next {", "bad batch|stalled|late",
 	},
 	{
-		"signing without a record", "internal/signer/attester.go",
+		"signing without a record", "internal/services/signer/attester.go",
 		"if err := a.store.Save(a.epoch.number, record); err != nil {", "if err := a.store.Save(a.epoch.number, record); false {", "signed wrongly",
 	},
 	{
-		"following a node that contradicts the record", "internal/signer/attester.go",
+		"following a node that contradicts the record", "internal/services/signer/attester.go",
 		"a.epoch.record.Halt, a.epoch.unsaved = reason, true", "a.epoch.record, a.epoch.heights = Record{}, nil\n_ = reason\nreturn nil", "contradiction",
 	},
 	{
-		"letting a backlog hold up the other lanes", "internal/coordinator/plan.go",
+		"letting a backlog hold up the other lanes", "internal/services/coordinator/plan.go",
 		"if goal == f.cursors {", "if goal == f.cursors || (goal[2] == f.cursors[2] && goal[2] < p.last(2)) {", "stalled|late",
 	},
 	{
-		"signing a lane checkpoint before it is final", "internal/signer/lanes.go",
+		"signing a lane checkpoint before it is final", "internal/services/signer/lanes.go",
 		"found && count <= final {", "found {", "signed wrongly",
 	},
 	{
-		"signing a position that a reorg has replaced since it was read", "internal/signer/lanes.go",
+		"signing a position that a reorg has replaced since it was read", "internal/services/signer/lanes.go",
 		"return !needed || (", "return !needed || false && (", "signed wrongly|contradiction",
 	},
 	{
-		"counting lane checkpoints from the cursor", "internal/signer/lanes.go",
+		"counting lane checkpoints from the cursor", "internal/services/signer/lanes.go",
 		"unsigned = append(unsigned, i*size)", "unsigned = append(unsigned, min(i*size+cursor%size, tip))", "signed wrongly",
 	},
 	{
@@ -87,35 +87,35 @@ var bugs = []plantedBug{
 		"if block := under(c.Previous[lane]); block < c.ChangedAt {", "if block := under(c.Current[lane]); true {", "signed wrongly|needless halt|false alarm",
 	},
 	{
-		"signing only the block that has the tag", "internal/signer/tagged.go",
+		"signing only the block that has the tag", "internal/services/signer/tagged.go",
 		"return a.signSharedBlocks(ctx, final.Number, final.Sent())", "return nil", "stalled|late",
 	},
 	{
-		"going by the confirmations under a tag", "internal/bridge/tagged.go",
+		"going by the confirmations under a tag", "internal/chain/bridge/tagged.go",
 		"min(block.Number, t.rule.FinalBlock(0, t.head().Number))", "t.rule.FinalBlock(0, t.head().Number)", "signed wrongly|false alarm",
 	},
 	{
-		"making requests one after another", "internal/signer/window.go",
+		"making requests one after another", "internal/services/signer/window.go",
 		"err = w.source.RPC.Parallel(ctx, tasks...)", "for _, task := range tasks { if failed := task(ctx); failed != nil { err = failed } }", "stalled|late",
 	},
 	{
-		"repeating a query that the provider has refused", "internal/bridge/lanereader.go",
+		"repeating a query that the provider has refused", "internal/chain/bridge/lanereader.go",
 		"if r.blocks == 1 && r.chunks == 1 {", "if true {", "stalled|late",
 	},
 	{
-		"leaving every other block of the Minter unused", "internal/coordinator/send.go",
+		"leaving every other block of the Minter unused", "internal/services/coordinator/send.go",
 		"return r.hasRoomInFlight(len(r.pending), costOf(r.pending))\n", "return r.hasRoomInFlight(len(r.pending), costOf(r.pending)) && (!r.status.HasSlot() || r.head.Number%2 == 0)\n", "late",
 	},
 	{
-		"a monitor that does not wait for its node", "internal/monitor/judge/claim.go",
+		"a monitor that does not wait for its node", "internal/services/monitor/judge/claim.go",
 		"timestamp.After(c.MadeBy.Add(skew))", "true", "false alarm",
 	},
 	{
-		"a monitor that pauses one ledger only", "internal/monitor/judge/incidents.go",
+		"a monitor that pauses one ledger only", "internal/services/monitor/judge/incidents.go",
 		"f.Side == side || (f.Kind != FalseResume && f.Cures >= heads.Expected(f.Side))", "f.Side == side", "robbed and open",
 	},
 	{
-		"a monitor that believes the cures that a resume names", "internal/monitor/judge/pair.go",
+		"a monitor that believes the cures that a resume names", "internal/services/monitor/judge/pair.go",
 		"} else if other.laterAt == 0 {", "} else if false {", "robbed and open",
 	},
 }
@@ -124,35 +124,35 @@ var bugs = []plantedBug{
 var stagedBugs = map[string][]plantedBug{
 	"TestAGapInTheNoncesIsClosedBeforeMoreIsSent": {
 		{
-			"skipping a nonce in a group", "internal/txmgr/group.go",
+			"skipping a nonce in a group", "internal/chain/txmgr/group.go",
 			"return g.Replace(g.sender.next, to", "return g.Replace(g.sender.next+uint64(len(g.txs)%2), to", "bad batch",
 		},
 		{
-			"not repeating the lost request of a group", "internal/txmgr/group.go",
+			"not repeating the lost request of a group", "internal/chain/txmgr/group.go",
 			"if failures[i] != nil && !isTooLarge {", "if false {", "bad batch",
 		},
 		{
-			"going on behind a group's request that was lost twice", "internal/txmgr/group.go",
+			"going on behind a group's request that was lost twice", "internal/chain/txmgr/group.go",
 			"s.next = max(g.next, tx.Nonce())\n", "", "bad batch",
 		},
 		{
-			"going on behind a single request that was lost", "internal/txmgr/txmgr.go",
+			"going on behind a single request that was lost", "internal/chain/txmgr/txmgr.go",
 			"case !ethrpc.IsUnderpriced(err):\n", "case !ethrpc.IsUnderpriced(err):\ns.next++\n", "bad batch",
 		},
 	},
 	"TestALoneStandbySeesThroughARivalThatDeliversInEveryBlock": {
 		{
-			"a standby that any progress satisfies", "internal/coordinator/destination.go",
+			"a standby that any progress satisfies", "internal/services/coordinator/destination.go",
 			"before.Epoch || hasGoneBack {", "before.Epoch || before.Consumed() != status.Consumed() {", "late",
 		},
 	},
 	"TestAStandbyReleasesInTimeAfterASignerIsLateForAnEpoch": {
 		{
-			"entering an epoch a block late", "internal/signer/attester.go",
+			"entering an epoch a block late", "internal/services/signer/attester.go",
 			"head.Number+1-newest.Finality()", "head.Number+2-newest.Finality()", "stalled",
 		},
 		{
-			"a standby that waits 10 s longer after a repair", "internal/coordinator/standby.go",
+			"a standby that waits 10 s longer after a repair", "internal/services/coordinator/standby.go",
 			"slack := 2 * min(r.roundTrip(), time.Second)", "slack := 2*min(r.roundTrip(), time.Second) + time.Duration(r.status.Epoch)*10*time.Second", "stalled",
 		},
 	},

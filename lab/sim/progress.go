@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"trestle.example/trestle/internal/coordinator"
-	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/services/coordinator"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/protocol"
 )
 

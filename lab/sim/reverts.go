@@ -10,9 +10,9 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/protocol"
 )
 

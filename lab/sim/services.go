@@ -13,14 +13,14 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/internal/bridge/bridgetest"
-	"trestle.example/trestle/internal/coordinator"
-	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/monitor"
-	"trestle.example/trestle/internal/must"
-	"trestle.example/trestle/internal/signer"
+	"trestle.example/trestle/internal/chain/bridge/bridgetest"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/coordinator"
+	"trestle.example/trestle/internal/services/monitor"
+	"trestle.example/trestle/internal/services/signer"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/protocol"
 )
 

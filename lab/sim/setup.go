@@ -10,10 +10,10 @@ import (
 	"github.com/holiman/uint256"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/coordinator"
-	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/coordinator"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/protocol"
 )
 

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/sim"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/params"
 
-	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/protocol"
 )
 

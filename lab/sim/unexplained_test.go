@@ -3,7 +3,7 @@ package sim_test
 import (
 	"testing"
 
-	"trestle.example/trestle/internal/knownbug"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/lab/sim"
 )
 

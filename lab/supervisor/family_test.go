@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 )
 
 func TestFaultsReachTheChildrenOfAProgramThatForks(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 )
 
 func eventually(t *testing.T, what string, holds func() bool) {

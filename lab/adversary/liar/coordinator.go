@@ -13,12 +13,12 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/coordinator"
-	"trestle.example/trestle/internal/daemon"
-	"trestle.example/trestle/internal/feed"
-	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/plumbing/daemon"
+	"trestle.example/trestle/internal/plumbing/feed"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/coordinator"
 	"trestle.example/trestle/protocol"
 )
 

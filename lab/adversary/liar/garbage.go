@@ -10,7 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/lab/adversary/thief"
 	"trestle.example/trestle/protocol"
 )

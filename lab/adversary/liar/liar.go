@@ -15,10 +15,10 @@ import (
 	"sync"
 	"time"
 
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/daemon"
-	"trestle.example/trestle/internal/ethrpc"
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/daemon"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/lab/ledger"
 	"trestle.example/trestle/protocol"
 )

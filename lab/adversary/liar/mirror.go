@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sort"
 
-	"trestle.example/trestle/internal/bridge"
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/protocol"
 )
 

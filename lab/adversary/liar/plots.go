@@ -8,8 +8,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/evmtest"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/protocol"
 )
 

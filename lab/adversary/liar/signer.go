@@ -10,11 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"trestle.example/trestle/internal/daemon"
-	"trestle.example/trestle/internal/feed"
-	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/service"
-	"trestle.example/trestle/internal/signer"
+	"trestle.example/trestle/internal/plumbing/daemon"
+	"trestle.example/trestle/internal/plumbing/feed"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/signer"
 	"trestle.example/trestle/protocol"
 )
 

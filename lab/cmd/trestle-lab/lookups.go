@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"trestle.example/trestle/internal/api"
-	"trestle.example/trestle/internal/database"
+	"trestle.example/trestle/internal/plumbing/database"
+	"trestle.example/trestle/internal/services/api"
 	"trestle.example/trestle/lab/lookups"
 	"trestle.example/trestle/lab/network"
 )

@@ -16,9 +16,9 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/keys"
-	"trestle.example/trestle/internal/keys/kmstest"
-	"trestle.example/trestle/internal/keys/softhsm"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/plumbing/keys/kmstest"
+	"trestle.example/trestle/internal/plumbing/keys/softhsm"
 	"trestle.example/trestle/protocol"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client/payments"
-	"trestle.example/trestle/internal/gateway/intake"
+	"trestle.example/trestle/internal/services/gateway/intake"
 	"trestle.example/trestle/protocol"
 )
 

@@ -14,8 +14,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/protocol"
 )
 

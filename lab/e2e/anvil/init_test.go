@@ -16,7 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/protocol"
 )

@@ -25,10 +25,10 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/pelletier/go-toml/v2"
 
-	"trestle.example/trestle/internal/bridge"
-	"trestle.example/trestle/internal/deploy"
-	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/tools/deploy"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/protocol"
 )

@@ -13,8 +13,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/lab/thirdparty"
 )
 

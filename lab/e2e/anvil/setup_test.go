@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/protocol"
 )
 

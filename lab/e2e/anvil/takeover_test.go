@@ -13,8 +13,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/configfile"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/configfile"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/protocol"
 )

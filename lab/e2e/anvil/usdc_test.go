@@ -18,7 +18,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/contracts/bindings"
-	"trestle.example/trestle/internal/keys"
+	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/lab/thirdparty"
 	"trestle.example/trestle/protocol"

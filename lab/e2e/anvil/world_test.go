@@ -17,9 +17,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/internal/keys/kmstest"
-	"trestle.example/trestle/internal/must"
-	"trestle.example/trestle/internal/service/tlstest"
+	"trestle.example/trestle/internal/plumbing/keys/kmstest"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/plumbing/service/tlstest"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/lab/supervisor"

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"testing"
 
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/network/networktest"
 )
 

@@ -3,7 +3,7 @@ package lab
 import (
 	"testing"
 
-	"trestle.example/trestle/internal/tooltest"
+	"trestle.example/trestle/internal/testrig/tooltest"
 	"trestle.example/trestle/lab/postgres"
 )
 

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/checker"
 	"trestle.example/trestle/lab/network/networktest"
 )

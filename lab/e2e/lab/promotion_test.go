@@ -10,9 +10,9 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"trestle.example/trestle/internal/database/databasetest"
-	"trestle.example/trestle/internal/gateway"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/database/databasetest"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/lab/run"

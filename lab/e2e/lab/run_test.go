@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"testing"
 
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/checker"
 	"trestle.example/trestle/lab/fault"
 	"trestle.example/trestle/lab/network"

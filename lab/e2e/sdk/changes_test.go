@@ -16,9 +16,9 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
-	"trestle.example/trestle/internal/audit/audittest"
-	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/lab/thirdparty"
 	"trestle.example/trestle/protocol"

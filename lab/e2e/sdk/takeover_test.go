@@ -5,9 +5,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"trestle.example/trestle/internal/evmtest"
-	"trestle.example/trestle/internal/version1"
-	"trestle.example/trestle/internal/version1/version1test"
+	"trestle.example/trestle/internal/chain/version1"
+	"trestle.example/trestle/internal/chain/version1/version1test"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/protocol"
 )
 

@@ -16,7 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/ledger/statedir"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 )
 
 // holdHeartbeat sends a heartbeat of a newer term, and stops the goroutine that handles it just before it saves that

@@ -9,7 +9,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 )
 
 // install has b send a snapshot that ends at an entry of its own term.

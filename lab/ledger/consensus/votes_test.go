@@ -11,7 +11,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/ledger/peer"
 )
 

@@ -15,8 +15,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/core/types"
 
-	"trestle.example/trestle/internal/must"
-	"trestle.example/trestle/internal/service"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/lab/ledger"
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/ledger/statedir"

@@ -16,7 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/ethdb"
 	"github.com/ethereum/go-ethereum/ethdb/pebble"
 
-	"trestle.example/trestle/internal/fsutil"
+	"trestle.example/trestle/internal/plumbing/fsutil"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 )
 
 // Command prepares a program, which is killed after the limit or when the test ends.

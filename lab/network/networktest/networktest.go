@@ -14,7 +14,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"trestle.example/trestle/internal/must"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/ledger/control"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/scenario"

@@ -1,0 +1,210 @@
+// Package daemon runs a long-running program: structured logs, metrics, health checks and a graceful stop.
+// Importing it registers pprof and expvar on http.DefaultServeMux, so no package that other modules can import may link it.
+package daemon
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/configfile"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/protocol"
+)
+
+const (
+	shutdownGrace = 3 * time.Second
+	// stopWithin bounds the wait for a task that is in a call which cannot be cancelled, as to a key or a disk.
+	stopWithin = 30 * time.Second
+)
+
+var errStuck = errors.New("a task has not stopped " + stopWithin.String() + " after it was told to; check the key and the disk")
+
+// Service runs a program's tasks until one fails or its context ends.
+type Service struct {
+	Log     *slog.Logger
+	Metrics *prometheus.Registry
+	// Deployment and Key are set by Open.
+	Deployment protocol.Deployment
+	Key        keys.Key
+
+	maxConnections int
+	ops            service.Ops
+	tasks          []func(context.Context) error
+}
+
+// New returns a service that logs JSON to standard error.
+func New(name string, ops service.Ops) *Service {
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	promauto.With(metrics).NewGauge(prometheus.GaugeOpts{
+		Name: "trestle_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"service": name, "version": service.Version()},
+	}).Set(1)
+	promauto.With(metrics).NewCounterFunc(prometheus.CounterOpts{Name: "trestle_node_requests_total", Help: "JSON-RPC calls sent to nodes."},
+		func() float64 { return float64(ethrpc.Requests()) })
+	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: ops.LogLevel}))
+	return &Service{Log: logger.With("service", name), Metrics: metrics, ops: ops, maxConnections: maxConnections}
+}
+
+// AllowConnections lets each listener hold so many more connections than usual. Call it before Run.
+func (s *Service) AllowConnections(more int) { s.maxConnections += more }
+
+// Open is New for a service that signs. It also reads the deployment file and unlocks the key.
+func Open(name string, ops service.Ops, deploymentFile string, key keys.Config) (s *Service, err error) {
+	s = New(name, ops)
+	if s.Deployment, err = configfile.LoadDeployment(deploymentFile); err == nil {
+		s.Key, err = keys.Open(key)
+	}
+	return s, err
+}
+
+// TuneCollector sets Go's garbage collector, except where GOGC or GOMEMLIMIT has.
+func TuneCollector(percent int, memoryLimit int64) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(percent)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memoryLimit)
+	}
+}
+
+// DialQuorum connects to one ledger's nodes. While the service runs, it follows their heads and calls onHead for each new one.
+func (s *Service) DialQuorum(side protocol.Side, onHead func(), urls ...string) *ethrpc.Quorum {
+	nodes := ethrpc.DialQuorum(s.Deployment.End(side).ChainID, urls...)
+	s.Go(func(ctx context.Context) { nodes.Watch(ctx, onHead) })
+	return nodes
+}
+
+// Loop adds a task that runs the function Loop.
+func (s *Service) Loop(log *slog.Logger, wake service.Wake, interval time.Duration, step func(context.Context) error) {
+	s.Go(func(ctx context.Context) { service.Loop(ctx, log, wake, interval, step) })
+}
+
+// Go adds a task for Run to start. A task returns when its context ends.
+func (s *Service) Go(task func(context.Context)) {
+	s.tasks = append(s.tasks, func(ctx context.Context) error {
+		task(ctx)
+		return nil
+	})
+}
+
+// Try is Go for a task whose error stops the service.
+func (s *Service) Try(task func(context.Context) error) { s.tasks = append(s.tasks, task) }
+
+// Serve adds an HTTP listener for Run to start. Requests' contexts are cancelled when the service stops.
+func (s *Service) Serve(address string, secure service.TLS, handler http.Handler) {
+	s.tasks = append(s.tasks, func(ctx context.Context) error { return s.serve(ctx, address, secure, handler) })
+}
+
+// Run blocks until every task has stopped. While ready returns an error, /readyz answers 503 with its text.
+func (s *Service) Run(ctx context.Context, ready func() error) error {
+	s.Serve(s.ops.Listen, s.ops.TLS, s.opsHandler(ready))
+	promauto.With(s.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "trestle_ready", Help: "1 while /readyz answers 200."},
+		func() float64 { return service.Indicator(ready() == nil) })
+	return s.runTasks(ctx)
+}
+
+func (s *Service) runTasks(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, task := range s.tasks {
+		group.Go(func() error { return task(ctx) })
+	}
+	s.Log.Info("started", "version", service.Version())
+	defer s.Log.Info("stopped")
+	stopped := make(chan error, 1)
+	go func() { stopped <- group.Wait() }()
+	<-ctx.Done()
+	select {
+	case err := <-stopped:
+		return err
+	case <-time.After(stopWithin):
+		return fmt.Errorf("%w (%s)", errStuck, context.Cause(ctx).Error())
+	}
+}
+
+func (s *Service) opsHandler(ready func() error) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := ready(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+	return mux
+}
+
+func (s *Service) serve(ctx context.Context, address string, secure service.TLS, handler http.Handler) error {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if err != nil {
+		return fmt.Errorf("%w; stop what uses that address, or configure another", err)
+	}
+	defer listener.Close()
+	if secure.Enabled() {
+		config, err := secure.ServerConfig(s.Log)
+		if err != nil {
+			return err
+		}
+		listener = tls.NewListener(listener, config)
+	}
+	connections := newConnLimiter(s.maxConnections)
+	server := &http.Server{
+		Handler:        handler,
+		BaseContext:    func(net.Listener) context.Context { return ctx },
+		ConnState:      connections.track,
+		ReadTimeout:    10 * time.Second,
+		WriteTimeout:   time.Minute,
+		IdleTimeout:    2 * time.Minute,
+		MaxHeaderBytes: 16 << 10,
+		ErrorLog:       log.New(serverLog{s.Log}, "", 0),
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return fmt.Errorf("serve %s: %w", address, err)
+	case <-ctx.Done():
+	}
+
+	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownGrace)
+	defer cancel()
+	context.AfterFunc(grace, connections.cutAll) // Shutdown and Close can both be stuck in closing one.
+	if err := server.Shutdown(grace); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return server.Close()
+}
+
+// serverLog forwards an http.Server's error log to slog.
+type serverLog struct{ *slog.Logger }
+
+func (l serverLog) Write(line []byte) (int, error) {
+	level := slog.LevelWarn
+	if strings.Contains(string(line), "TLS handshake error") { // Anybody can cause these, as many as they like.
+		level = slog.LevelDebug
+	}
+	l.Log(context.Background(), level, strings.TrimSpace(string(line)))
+	return len(line), nil
+}

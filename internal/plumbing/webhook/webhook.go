@@ -1,0 +1,119 @@
+// Package webhook sends requests that are signed according to the Standard Webhooks specification, and retries them.
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"trestle.example/trestle/internal/plumbing/fsutil"
+)
+
+const (
+	// MostConnections is how many connections to one receiver are kept open.
+	MostConnections = 64
+
+	minSecretBytes = 24
+)
+
+// Receiver is a URL, with the secrets that sign what is sent to it. It is safe for concurrent use.
+type Receiver struct {
+	url     string
+	signers []*standardwebhooks.Webhook
+	client  *http.Client
+}
+
+// NewReceiver reads the secrets. Every request is signed with each of them, so that one can replace another without a gap.
+func NewReceiver(url string, secretFiles ...string) (*Receiver, error) {
+	transport := http.DefaultTransport.(*http.Transport).Clone() // Nothing else can then close its connections.
+	transport.MaxIdleConnsPerHost = MostConnections
+	r := &Receiver{url: url, client: &http.Client{
+		Transport: transport, Timeout: 15 * time.Second,
+		// SECURITY: redirects are not followed, so a receiver cannot forward a signed request to another server.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}}
+	for _, file := range secretFiles {
+		text, err := fsutil.ReadText(file)
+		if err != nil {
+			return nil, err
+		}
+		secret, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(strings.TrimSpace(string(text)), "whsec_"))
+		if err != nil || len(secret) < minSecretBytes {
+			return nil, fmt.Errorf("the secret must be %d bytes or more in base64, as from `openssl rand -base64 32`, and that of %s is not", minSecretBytes, file)
+		}
+		signer, _ := standardwebhooks.NewWebhookRaw(secret) // This fails only for an empty secret.
+		r.signers = append(r.signers, signer)
+	}
+	return r, nil
+}
+
+// Post sends JSON once. The request's ID depends on the body alone.
+func (r *Receiver) Post(ctx context.Context, body []byte, now time.Time) error {
+	answer, err := r.Ask(ctx, body, now)
+	if err != nil {
+		return err
+	}
+	drain(answer)
+	return nil
+}
+
+// Ask is Post for a receiver whose answer matters. The caller closes that.
+func (r *Receiver) Ask(ctx context.Context, body []byte, now time.Time) (answer io.ReadCloser, _ error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	digest := sha256.Sum256(body)
+	id, signatures := hex.EncodeToString(digest[:16]), make([]string, len(r.signers))
+	for i, signer := range r.signers {
+		signatures[i], _ = signer.Sign(id, now, body) // Signing with an HMAC cannot fail.
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(standardwebhooks.HeaderWebhookID, id)
+	request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+	request.Header.Set(standardwebhooks.HeaderWebhookSignature, strings.Join(signatures, " "))
+
+	response, err := r.client.Do(request)
+	if withURL, ok := errors.AsType[*url.Error](err); ok {
+		return nil, withURL.Err // The URL may hold a token.
+	}
+	if response.StatusCode/100 != 2 {
+		drain(response.Body)
+		return nil, refusal{response.StatusCode, parseRetryAfter(response.Header.Get("Retry-After"), now)}
+	}
+	return response.Body, nil
+}
+
+// drain lets the connection be reused.
+func drain(body io.ReadCloser) {
+	defer body.Close()
+	_, _ = io.CopyN(io.Discard, body, 4<<10)
+}
+
+// refusal is an answer that is not a success.
+type refusal struct {
+	status     int
+	retryAfter time.Duration
+}
+
+func (r refusal) Error() string { return fmt.Sprintf("the receiver answered with status %d", r.status) }
+
+func parseRetryAfter(header string, now time.Time) time.Duration {
+	if date, err := http.ParseTime(header); err == nil {
+		return date.Sub(now)
+	}
+	seconds, _ := strconv.ParseUint(header, 10, 32) // Without it, the usual backoff applies.
+	return time.Duration(seconds) * time.Second
+}

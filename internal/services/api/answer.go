@@ -1,0 +1,176 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"trestle.example/trestle/internal/services/api/index"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// An answer is true of the blocks that it names, and claims nothing about later ones. The errors in this file are HTTP responses.
+
+const (
+	// blockWait is how long a request waits for the blocks that it asks for.
+	blockWait = 5 * time.Second
+	// maxSkew is how many seconds the two ledgers' clocks may differ by. It is more than the default limits on a head's age allow.
+	maxSkew = 90
+)
+
+// tips returns the newest indexed blocks, unless the replica is catching up.
+func (s *server) tips() (index.Tips, error) {
+	losses := s.store.Losses()
+	for _, ledger := range s.ledgers { // This comes first, so that the blocks are from after it.
+		if ledger.sighting() == nil {
+			return index.Tips{}, behindError(ledger.behindAt(nil, s.now()))
+		}
+	}
+	tips, err := s.store.Tips()
+	if err != nil || s.store.Losses() != losses {
+		return tips, behindError(index.ErrUnchecked)
+	}
+	return tips, nil
+}
+
+// freshTips is tips, unless the replica is behind.
+func (s *server) freshTips() (index.Tips, error) {
+	tips, err := s.tips()
+	if err != nil {
+		return tips, err
+	}
+	if err := s.behindAt(tips); err != nil {
+		return tips, behindError(err)
+	}
+	return tips, nil
+}
+
+// read calls look with a snapshot of the index, unless the replica is catching up.
+func (s *server) read(ctx context.Context, look func(*index.Snapshot) error) error {
+	losses := s.store.Losses()
+	if _, err := s.tips(); err != nil {
+		return err
+	}
+	err := s.store.Read(ctx, s.signatures, func(snapshot *index.Snapshot) error {
+		if s.store.Losses() != losses {
+			return index.ErrUnchecked
+		}
+		for side, ledger := range s.ledgers {
+			snapshot.Behind[side] = ledger.behindAt(snapshot.Tips[side], s.now()) != nil
+		}
+		snapshot.Skew = maxSkew
+		return look(snapshot)
+	})
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, index.ErrUnchecked):
+		return behindError(index.ErrUnchecked)
+	case errors.Is(err, index.ErrPruned):
+		return s.beyondRetention()
+	case errors.Is(err, index.ErrPagesMoved):
+		return huma.Error410Gone("A reorg has moved these transfers since the last page. Start again from the first.")
+	case ctx.Err() == nil:
+		s.log.Error("cannot read the index", "error", err)
+	}
+	return behindError(errors.New("its index cannot be read"))
+}
+
+// behindAt says why a pair of blocks is too old to answer from. It is no HTTP response.
+func (s *server) behindAt(tips index.Tips) error {
+	now := s.now()
+	return errors.Join(s.ledgers[protocol.Ashgrove].behindAt(tips[protocol.Ashgrove], now), s.ledgers[protocol.Brindle].behindAt(tips[protocol.Brindle], now))
+}
+
+func (s *server) behind() error {
+	return s.behindAt(index.Tips{s.ledgers[protocol.Ashgrove].tip(), s.ledgers[protocol.Brindle].tip()})
+}
+
+func (s *server) asOf(tips index.Tips) AsOf { return AsOf{blocksOf(tips), s.behindAt(tips) != nil} }
+
+func blocksOf(tips index.Tips) transfer.AsOf {
+	block := func(tip *index.Summary) transfer.Block {
+		return transfer.Block{Number: tip.Number, Hash: tip.Hash, Time: tip.Time}
+	}
+	return transfer.NewAsOf(block(tips[protocol.Ashgrove]), block(tips[protocol.Brindle]))
+}
+
+func (r Since) least() (transfer.MinBlock, error) {
+	least, err := transfer.ParseMinBlock(r.MinBlock)
+	if err != nil {
+		return least, huma.Error422UnprocessableEntity("The min_block is wrong: " + err.Error() + ".")
+	}
+	return least, nil
+}
+
+// catchUpTo waits briefly until the index has a request's min_block.
+func (s *server) catchUpTo(ctx context.Context, request request) error {
+	least, err := request.least()
+	if err != nil {
+		return err
+	}
+	return s.reach(ctx, least, s.tips)
+}
+
+// reach waits briefly until the blocks that newest returns are as high as a request asks. No other read waits for a block.
+func (s *server) reach(ctx context.Context, least transfer.MinBlock, newest func() (index.Tips, error)) error {
+	check := func() error {
+		tips, err := newest()
+		if err != nil {
+			return err
+		}
+		return s.checkReach(tips, least)
+	}
+	if least == (transfer.MinBlock{}) || check() == nil {
+		return nil
+	}
+	release := s.limiter.admitWait(ctx)
+	if release == nil {
+		return check()
+	}
+	defer release()
+	ctx, cancel := context.WithTimeout(ctx, s.blockWait)
+	defer cancel()
+	for {
+		changed := s.changed.next()
+		if err := check(); err == nil || !await(ctx, changed) {
+			return err
+		}
+	}
+}
+
+func (s *server) checkReach(tips index.Tips, least transfer.MinBlock) error {
+	if blocks := blocksOf(tips); !blocks.Reaches(least) {
+		return behindError(fmt.Errorf("it has reached %s, and the request needs %s", blocks.Blocks(s.contracts), least))
+	}
+	return nil
+}
+
+// notFound says that there is no such transfer up to the blocks of an empty page.
+func (s *server) notFound(page TransferPage, what string) error {
+	detail := fmt.Sprintf("There is no %s up to %s", what, page.AsOf.Blocks(s.contracts))
+	if !page.PrunedBefore.IsZero() {
+		detail += ", unless it ended before " + page.PrunedBefore.Format(time.RFC3339) + ", which is beyond this replica's retention"
+	}
+	return &NotFound{huma.ErrorModel{Title: http.StatusText(http.StatusNotFound), Status: http.StatusNotFound, Detail: detail + "."}, page.AsOf, page.PrunedBefore}
+}
+
+func tryAgain(problem error) error {
+	return huma.ErrorWithHeaders(problem, http.Header{"Retry-After": {"1"}})
+}
+
+func behindError(why error) error {
+	return tryAgain(huma.Error503ServiceUnavailable("This replica is behind, and cannot tell: " +
+		strings.ReplaceAll(why.Error(), "\n", "; ") + ". Ask another, or ask again."))
+}
+
+// nodesFailed leaves out the cause, which could reveal a node's URL.
+func (s *server) nodesFailed(side protocol.Side) error {
+	return behindError(fmt.Errorf("its nodes of %s do not answer", s.contracts.Name(side)))
+}

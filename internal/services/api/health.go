@@ -1,0 +1,257 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/services/api/index"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+const (
+	// lateAfter is the time within which 99% of final transfers should be delivered.
+	lateAfter = 30 * time.Second
+	// lateFinality is half of what a deposit's deadline allows for a finality tag.
+	lateFinality = protocol.TagAllowance / 2
+	stalledAfter = 60 * time.Second
+
+	measureEvery = 250 * time.Millisecond
+	// maxMeasurementAge is how old the last reading of the backlogs may be before the view counts as stale.
+	maxMeasurementAge = 5 * time.Second
+)
+
+// The values of Health.Health.
+const (
+	healthOK       = "ok"
+	healthDegraded = "degraded"
+	healthStalled  = "stalled"
+	healthPaused   = "paused"
+)
+
+// healthStates lists the states from best to worst.
+var healthStates = []string{healthOK, healthDegraded, healthStalled, healthPaused}
+
+var (
+	errNotMeasured = errors.New("it has not read the backlog from its index lately")
+	errTagUnseen   = errors.New("it did not see when a waiting transfer became final")
+	errUnheard     = errors.New("it has just started, and has yet to hear from the signers")
+)
+
+// measurement is one reading of all backlogs. Requests share it, so that reporting health needs no database query.
+type measurement struct {
+	takenAt time.Time
+	queues  [2]queue // by source
+}
+
+// queue summarises the backlogs of one direction, as of the indexed blocks.
+type queue struct {
+	// oldest is how long ago the oldest undelivered transfer became final, and unexplained is the same without the lanes that
+	// a cap holds.
+	oldest, unexplained time.Duration
+	// proven is the part of unexplained that the destination's blocks show. After its newest block, a ledger that has stopped
+	// and nodes that lag look alike.
+	proven           time.Duration
+	capped, diverged bool
+	// lacks is what keeps the destination's custodian from crediting the oldest transfer of a lane.
+	lacks transfer.Reason
+	// mayBeLonger means that a transfer may have become final long before the replica saw that, and so may be late already.
+	mayBeLonger bool
+}
+
+// measure reads the backlogs. If that fails, the previous measurement is kept and soon counts as stale.
+func (s *server) measure(ctx context.Context) {
+	now := s.now()
+	m := &measurement{takenAt: now}
+	err := s.read(ctx, func(snapshot *index.Snapshot) error {
+		for _, source := range protocol.Sides {
+			q := &m.queues[source]
+			for lane := range protocol.Lanes {
+				backlog, err := snapshot.Backlog(source, lane)
+				if err != nil {
+					return err
+				}
+				if leap := s.ledgers[source].leapOver(backlog.Block); leap != nil {
+					backlog.Since = later(backlog.Since, leap.seenAt)
+					q.mayBeLonger = q.mayBeLonger || (now.Sub(leap.seenAt) <= stalledAfter && now.Sub(leap.after) > lateAfter)
+				}
+				q.add(backlog, snapshot.Tips, source, lane, now, s.store.History(source.Other()))
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		s.measured.Store(m)
+	}
+}
+
+func (q *queue) add(backlog index.Backlog, tips index.Tips, source protocol.Side, lane int, now time.Time, destination index.History) {
+	q.diverged = q.diverged || backlog.Diverged
+	if backlog.Since.IsZero() {
+		return
+	}
+	inbox, shownAt := tips[source.Other()].State, index.Clock(tips[source.Other()].Time)
+	age, proven := later(now, shownAt).Sub(backlog.Since).Truncate(time.Second), shownAt.Sub(backlog.Since)
+	q.oldest, q.lacks = max(q.oldest, age), cmp.Or(q.lacks, tips[source.Other()].Lacks(source.Other(), backlog.First))
+
+	// The burst cap refills between deliveries, so the first transfer often fits while the cap sets the pace. A bucket
+	// that is over half spent shows that. A large backlog does not: if nobody relays, the bucket fills up and stays full.
+	caps, room := inbox.Allowance, inbox.Room(lane)
+	throttled := caps.BurstRoom[0] < caps.Limits.Burst/2 && (backlog.Value > room || age > lateAfter) &&
+		movedOrHeld(destination, lane, backlog.First, later(now, shownAt).Add(-stalledAfter))
+	if !backlog.Diverged && (backlog.First > room || throttled) {
+		q.capped = true
+	} else {
+		q.unexplained, q.proven = max(q.unexplained, age), max(q.proven, proven)
+	}
+}
+
+// movedOrHeld reports whether a lane has made a delivery since a time, or has lacked the room for its first transfer. If not,
+// other lanes have spent the bucket, and it is not what this one waits for.
+func movedOrHeld(destination index.History, lane int, first protocol.Amount, since time.Time) bool {
+	for _, summary := range slices.Backward(destination) {
+		if summary.Totals.Inbox[lane].Count != destination.Tip().Totals.Inbox[lane].Count {
+			return true
+		}
+		if index.Clock(summary.Time).Before(since) {
+			return false
+		}
+		if summary.State != nil && summary.State.Room(lane) < first {
+			return true
+		}
+	}
+	return true // The history is too short to tell.
+}
+
+// conditions are the facts that decide one direction's health and its expected times.
+type conditions struct {
+	deployment protocol.Deployment // for the names of the ledgers
+	queue
+	isMeasured           bool // lately
+	direction            protocol.Direction
+	paused, tokenStopped bool
+	// closed means that the source takes no new transfers, and unopened that the destination takes no deliveries yet.
+	closed, unopened bool
+	stale            error
+	// signing counts the signers that are keeping up.
+	signing, threshold int
+	// tagLag is about how old the source's newest final block is, if the source is final by a tag.
+	tagLag time.Duration
+}
+
+func (s *server) conditions(direction protocol.Direction) conditions {
+	source := direction.Source()
+	c := conditions{deployment: s.contracts, direction: direction, stale: s.behind()}
+	if m := s.measured.Load(); m != nil {
+		c.queue, c.isMeasured = m.queues[source], s.now().Sub(m.takenAt) <= maxMeasurementAge
+	}
+	for _, ledger := range s.ledgers {
+		if tip := ledger.tip(); tip != nil && tip.State != nil && tip.State.Paused {
+			c.paused = true
+		}
+		// Where max_head_age allows a ledger to idle, nothing else shows that its nodes or its tag are out of reach.
+		if last := ledger.sighting(); c.stale == nil && last != nil && s.now().Sub(last.at) > lateAfter {
+			c.stale = fmt.Errorf("it has not been able to follow %s lately", ledger.name)
+		}
+	}
+	if c.stale == nil && !c.isMeasured {
+		c.stale = errNotMeasured
+	}
+	if c.stale == nil && c.mayBeLonger {
+		c.stale = errTagUnseen
+	}
+	if tips, err := s.store.Tips(); err == nil {
+		inbox := tips[source.Other()].State
+		c.tokenStopped, c.threshold = inbox.TokenStopped, int(inbox.Threshold)
+		c.closed, c.unopened = isClosed(source, tips[source].State), inbox.InPhase() == bridge.Waiting
+		c.tagLag = s.store.History(source).TagLag()
+		hasPending := s.tallies[source].hasPending() // It is read first, so that the count is no older.
+		c.signing = s.tallies[source].keepingUp(inbox.Signers, tips[source].Number, s.store.History(source).BlockTime())
+		if c.stale == nil && hasPending && c.signing <= c.threshold {
+			c.stale = errUnheard
+		}
+	}
+	return c
+}
+
+func (c conditions) health() Health {
+	h := Health{Health: healthDegraded, OldestWaitingSeconds: c.oldest.Seconds()}
+	h.Reason, h.Explanation = c.worstProblem()
+	switch {
+	case c.paused:
+		h.Health = healthPaused
+	case c.proven > stalledAfter:
+		h.Health = healthStalled
+	case h.Reason == "":
+		h.Health = healthOK
+	}
+	return h
+}
+
+// unexplainedSeconds is for the alert rule, which sees all replicas. It is NaN if this one has nothing to say.
+func (c conditions) unexplainedSeconds() float64 {
+	switch {
+	case !c.isMeasured:
+		return math.NaN()
+	case c.paused:
+		return 0
+	}
+	return c.unexplained.Seconds()
+}
+
+// worstProblem returns the most serious problem, or an empty reason if there is none.
+func (c conditions) worstProblem() (reason, explanation string) {
+	source, destination := c.deployment.Name(c.direction.Source()), c.deployment.Name(c.direction.Destination())
+	signers := fmt.Sprintf("%d signers are keeping up with %s, and a transfer needs %d.", c.signing, source, c.threshold)
+	switch {
+	case c.paused:
+		return "pause", "Transfers wait until the admin resumes the bridge."
+	case c.stale != nil:
+		return "stale", "This replica's view is out of date: " + strings.ReplaceAll(c.stale.Error(), "\n", "; ") + "."
+	case c.unopened:
+		return "handover", fmt.Sprintf("Transfers wait until the previous bridge hands over to this one on %s.", destination)
+	case c.diverged:
+		return "repair", fmt.Sprintf("%s has taken transfers that %s does not show. The bridge needs a repair.", destination, source)
+	case c.tokenStopped || c.lacks == transfer.ForToken:
+		return "token", fmt.Sprintf("The issuer of the token on %s has stopped the bridge from paying.", destination)
+	case c.lacks == transfer.ForBacking:
+		return "backing", "The Escrow holds too little to pay. Payouts go on once the loss is made good or shared."
+	case c.signing < c.threshold:
+		return "quorum", "Only " + signers
+	case c.unexplained > lateAfter:
+		return "delivery", fmt.Sprintf("A transfer became final %.0f s ago, and is not delivered as of the newest block of %s.", c.unexplained.Seconds(), destination)
+	case c.tagLag > lateFinality:
+		return "finality", fmt.Sprintf("%s has made no block of the last %.0f minutes final, and transfers wait for that.", source, c.tagLag.Minutes())
+	case c.capped:
+		return "cap", fmt.Sprintf("%s's caps are holding transfers, which go on as the caps refill.", destination)
+	case c.closed:
+		return "closed", fmt.Sprintf("The bridge takes no new transfers on %s. Those under way are still delivered.", source)
+	case c.signing == c.threshold:
+		return "signers", "There is no signer to spare: " + signers
+	}
+	return "", "Transfers are being delivered on time."
+}
+
+// predictable is false while deliveries wait for something whose duration is unknown.
+func (c conditions) predictable() bool {
+	return !c.paused && !c.unopened && c.stale == nil && !c.diverged && !c.tokenStopped && c.lacks == "" &&
+		c.signing >= c.threshold && c.unexplained <= lateAfter
+}
+
+// worse returns the health of the direction that is worse off, with the longest wait of either.
+func worse(a, b Health) Health {
+	rankA, rankB := slices.Index(healthStates, a.Health), slices.Index(healthStates, b.Health)
+	// Having no signer to spare delays nothing yet, so any other reason matters more.
+	if rankB > rankA || (rankB == rankA && a.Reason == "signers" && b.Reason != a.Reason) {
+		a, b = b, a
+	}
+	a.OldestWaitingSeconds = max(a.OldestWaitingSeconds, b.OldestWaitingSeconds)
+	return a
+}

@@ -1,0 +1,128 @@
+package index
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/version1"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// ErrBadLogs means that a node left a log out, or made one up.
+var ErrBadLogs = errors.New("the node's logs do not add up to the contract's own counts")
+
+// collector turns one ledger's events into facts, and keeps the totals that they add up to.
+type collector struct {
+	side   protocol.Side
+	bridge bridge.Bridge
+	totals bridge.Totals
+	facts  Facts
+	at     Place // of the last fact
+	// table is the last Recipients log, if any. The rest of its delivery may come with the next logs.
+	table        []types.Log
+	handedOverAt uint64
+	// unfinished has the summaries whose blocks may have more logs.
+	unfinished History
+}
+
+// add takes the next logs, whose BlockTimestamp is set, and returns their facts.
+func (c *collector) add(logs []types.Log) (Facts, error) {
+	c.facts = Facts{Blocks: map[uint64]transfer.Block{}}
+	own := slices.Clone(c.table)
+	for _, log := range logs {
+		if log.Address == c.bridge.Version1 && hasTopic(log, version1.HandedOverTopic) {
+			c.handedOverAt, c.facts.Blocks[log.BlockNumber] = log.BlockNumber, blockOf(&log)
+			continue
+		}
+		if own = append(own, log); hasTopic(log, bridge.RecipientsTopic) {
+			c.table = []types.Log{log}
+		}
+	}
+	events, err := c.bridge.Decode(own)
+	if err != nil {
+		return Facts{}, fmt.Errorf("%w: %w", ErrBadLogs, err)
+	}
+	for _, event := range events {
+		log := event.Log
+		c.enter(log)
+		c.addFacts(event)
+		if err := c.totals.Add(event); err != nil {
+			return Facts{}, fmt.Errorf("%w: block %d: %w", ErrBadLogs, log.BlockNumber, err)
+		}
+	}
+	return c.facts, nil
+}
+
+func hasTopic(log types.Log, events ...common.Hash) bool {
+	return len(log.Topics) > 0 && slices.Contains(events, log.Topics[0])
+}
+
+// addsUpTo reports whether the logs so far account for a state.
+func (c *collector) addsUpTo(state *reading) bool {
+	hasTakenOver := c.bridge.Version1 != common.Address{} && state.InPhase() != bridge.Waiting
+	return c.totals == state.Totals && (c.handedOverAt > 0 || !hasTakenOver)
+}
+
+// enter moves on to a log's block and transaction.
+func (c *collector) enter(log *types.Log) {
+	c.finish(log.BlockNumber)
+	c.at = Place{max(c.at.Pos, PosOf(c.side, log.BlockNumber)), log.TxHash, log.BlockTimestamp}
+	c.facts.Blocks[log.BlockNumber] = blockOf(log)
+}
+
+func blockOf(log *types.Log) transfer.Block {
+	return transfer.Block{Number: log.BlockNumber, Hash: log.BlockHash, Time: log.BlockTimestamp}
+}
+
+// finish records the totals so far in the summaries of the blocks before the given one.
+func (c *collector) finish(block uint64) {
+	for ; len(c.unfinished) > 0 && c.unfinished[0].Number < block; c.unfinished = c.unfinished[1:] {
+		if c.unfinished[0].Totals = c.totals; c.handedOverAt <= c.unfinished[0].Number {
+			c.unfinished[0].HandedOverAt = c.handedOverAt
+		}
+	}
+}
+
+// addFacts must be called before the event is added to the totals.
+func (c *collector) addFacts(event bridge.Event) {
+	switch e := event.Value.(type) {
+	case bridge.Queued:
+		item := Item{c.next(), e.Lane, e.Number(), e.Entry}
+		c.facts.Sent = append(c.facts.Sent, Sent{item, cmp.Or(e.Sender, e.Owner), fingerprint(e.Before.Hash), c.totals.Outbox[e.Lane].Value, e.Ref})
+	case bridge.Delivery:
+		for i, result := range e.Results {
+			item := Item{c.next(), e.Lane, e.First() + uint64(i), e.Entries[i]}
+			c.facts.Consumed = append(c.facts.Consumed, Consumed{Item: item, Outcome: result.Outcome, Refund: result.Refund})
+			if result.Outcome == protocol.Parked {
+				c.facts.Parked = append(c.facts.Parked, Parked{item, result.Position})
+			}
+		}
+	case bridge.Debt:
+		if e.Kind != bridge.DebtParked {
+			c.facts.Debts = append(c.facts.Debts, Debt{c.next(), e})
+		}
+	case bridge.Ratio:
+		c.facts.Ratios = append(c.facts.Ratios, Ratio{c.next().Pos, amountOf(e.Assets), amountOf(e.Claims)})
+	case bridge.Repair:
+		for lane, cursor := range e.Cursors {
+			if from := c.totals.Inbox[lane].Count; cursor.Count < from {
+				c.facts.Rewinds = append(c.facts.Rewinds, Rewind{c.next().Pos, lane, from, cursor.Count})
+			}
+		}
+		for _, word := range e.Voids {
+			c.facts.Voids = append(c.facts.Voids, Voids{c.next().Pos, int(word.Lane), word.Chunk, common.BigToHash(word.Bits)})
+		}
+	}
+}
+
+func (c *collector) next() Place {
+	c.at.Pos++
+	return c.at
+}

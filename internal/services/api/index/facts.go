@@ -1,0 +1,175 @@
+package index
+
+import (
+	"encoding/binary"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// Pos is a fact's primary key: 1 bit for the side, 38 for the block, and 24 for the fact's order in that block. One block, or
+// everything that a reorg replaces, is therefore a range of keys.
+type Pos int64
+
+const (
+	ordinalBits = 24
+	blockBits   = 38
+	maxBlock    = 1<<blockBits - 2
+)
+
+// PosOf returns the key before all facts of a block.
+func PosOf(side protocol.Side, block uint64) Pos {
+	return Pos(side)<<(blockBits+ordinalBits) | Pos(block)<<ordinalBits
+}
+
+// Side is the ledger that logged the fact.
+func (p Pos) Side() protocol.Side { return protocol.Side(p >> (blockBits + ordinalBits)) }
+
+// Block is the block that logged it.
+func (p Pos) Block() uint64 { return uint64(p>>ordinalBits) & (1<<blockBits - 1) }
+
+// endOf is the key after all facts of the side.
+func endOf(s protocol.Side) Pos { return PosOf(s, maxBlock+1) }
+
+// Place is where a fact was logged.
+type Place struct {
+	Pos  Pos
+	Tx   common.Hash
+	Time uint64 // of the block
+}
+
+// Item is an entry under its number, in an outbox or an inbox.
+type Item struct {
+	Place
+	Lane   int
+	Number uint64
+	protocol.Entry
+}
+
+// Sent is an entry that an outbox queued.
+type Sent struct {
+	Item
+	Owner    common.Address // the entry's Sender, or whose tokens a burn took
+	Previous int64          // the fingerprint of the lane before it
+	// Ahead is the value of all earlier entries of the lane, so the value between two entries takes no scan to find.
+	Ahead protocol.Amount
+	Ref   common.Hash
+}
+
+// fingerprint shortens a running hash. It is enough to detect that an inbox has diverged from its source.
+func fingerprint(hash common.Hash) int64 { return int64(binary.BigEndian.Uint64(hash[:])) }
+
+// Consumed is an entry that an inbox accepted. After a forgery, it differs from the source's entry with that number.
+type Consumed struct {
+	Item
+	Outcome protocol.Outcome
+	Refund  uint64 // the refund's number, if it was refused or had expired
+}
+
+// Parked is a consumed entry that became a debt, with its position in its recipient's line.
+type Parked struct {
+	Item
+	Position protocol.Amount
+}
+
+// Debt is a payment, a strike or a restoration of a range of a creditor's line.
+type Debt struct {
+	Place
+	bridge.Debt
+}
+
+// Ratio is the share at which the Escrow pays from a key on.
+type Ratio struct {
+	Pos            Pos
+	Assets, Claims protocol.Amount
+}
+
+// Voids is one 256-bit word that a repair wrote to the bitmap of void entries.
+type Voids struct {
+	Pos  Pos
+	Lane int
+	Word uint64
+	Bits common.Hash
+}
+
+// Rewind is a repair's move of a lane's cursor from one count back to another.
+type Rewind struct {
+	Pos      Pos
+	Lane     int
+	From, To uint64
+}
+
+// Facts are the decoded events of some blocks of one ledger. Each slice is in the ledger's order.
+type Facts struct {
+	Sent     []Sent
+	Consumed []Consumed
+	Parked   []Parked
+	Debts    []Debt
+	Voids    []Voids
+	Rewinds  []Rewind
+	Ratios   []Ratio
+	// Blocks has each block that logged any of them.
+	Blocks map[uint64]transfer.Block
+}
+
+// Summary describes a ledger as of one indexed block.
+type Summary struct {
+	Number uint64
+	Hash   common.Hash
+	Time   uint64
+	Totals bridge.Totals
+	// HandedOverAt is the block in which the end of version 1 retired, or zero.
+	HandedOverAt uint64 `json:",omitempty"`
+	// Serial counts the side's commits, and shows when the database has gone back.
+	Serial uint64
+	// State is nil if the block was committed together with later ones, or if the nodes had pruned it. The logs so far are
+	// then checked at a later block.
+	State *State
+
+	// tagStops are where the finality tag was before each move that it made while this was the newest block.
+	tagStops []tagStop
+}
+
+// ShareOf returns what the Escrow sends for a claim, given a summary of Ashgrove.
+func (m *Summary) ShareOf(claim protocol.Amount) protocol.Amount {
+	return shareOf(claim, m.Totals.Assets, m.Totals.Claims)
+}
+
+// Lacks returns what keeps the ledger's custodian from crediting an amount, if anything does.
+func (m *Summary) Lacks(side protocol.Side, amount protocol.Amount) transfer.Reason {
+	switch state := m.State; {
+	case state.InPhase() == bridge.Waiting: // The books mean nothing yet.
+	case state.TokenStopped, side == protocol.Brindle && !state.WindingDown && amount > state.MintRoom:
+		return transfer.ForToken
+	case side == protocol.Ashgrove && m.ShareOf(state.Owed+amount) > state.Held:
+		return transfer.ForBacking
+	}
+	return ""
+}
+
+// tagStop is a block that a finality tag had not passed by some time.
+type tagStop struct{ block, until uint64 }
+
+// State is the contracts' state at a block.
+type State struct {
+	bridge.Status
+	// These are the custodian's books. Held is the Escrow's dollars on Ashgrove, and the supply on Brindle.
+	// Until version 1 has handed over, Held and Owed include its Vault's.
+	Held, Booked, Owed, MintRoom protocol.Amount
+	// Inherited is what the Vault of version 1 owes, or owed when it handed over.
+	Inherited protocol.Amount
+	// Hourly is what was spent of the daily cap in this clock hour, and in each of the 24 before it.
+	Hourly [25]protocol.Amount
+	// TokenStopped means that the dollar is paused, or has blocked the Escrow.
+	TokenStopped bool
+	// HasArchive means that the ledger has the blocks whose facts are in version 1's tables.
+	HasArchive bool `json:",omitempty"`
+	// TagLag is how many blocks the finality tag was behind this block when it was read, if there is a tag.
+	TagLag uint64 `json:",omitempty"`
+}
+
+// Finality returns the rule that made the outbox's entries final when the state was read.
+func (s *State) Finality() protocol.Confirmations { return s.Depth().WithTagLag(s.TagLag) }

@@ -1,0 +1,62 @@
+package api
+
+import (
+	"cmp"
+
+	"trestle.example/trestle/internal/services/api/index"
+	"trestle.example/trestle/transfer"
+)
+
+// presenter turns what one snapshot found into the API's types.
+type presenter struct {
+	*server
+	blocks    index.Tips
+	forecasts [2]*forecast // by source, once needed
+}
+
+func (s *server) newPresenter(tips index.Tips) *presenter { return &presenter{server: s, blocks: tips} }
+
+func (p *presenter) event(c index.Change) Event {
+	event := Event{ID: c.ID, Type: string(c.Kind), Ledger: c.Side.String(), Block: c.Block, BlockHash: c.BlockHash}
+	if c.Transfer != nil {
+		event.Transfer = new(p.present(c.Transfer))
+	} else {
+		event.Through, event.Hashes, event.FinalBlocks = new(c.Through), c.Hashes, new(c.Final)[:]
+	}
+	return event
+}
+
+// present renders a transfer together with its expected delivery time.
+func (p *presenter) present(t *index.Transfer) Transfer {
+	shown, leg := p.render(t), cmp.Or(t.Back, t)
+	if leg.Stage == transfer.Confirming || leg.Stage == transfer.Signing || leg.Stage == transfer.Ready {
+		source := leg.Direction.Source()
+		if p.forecasts[source] == nil {
+			p.forecasts[source] = new(p.forecast(leg.Direction, p.blocks))
+		}
+		shown.ExpectedAt = p.forecasts[source].delivery(leg)
+	}
+	if t.Back != nil {
+		shown.Refund.ExpectedAt = shown.ExpectedAt
+	}
+	return shown
+}
+
+func (s *server) render(t *index.Transfer) Transfer {
+	shown := Transfer{
+		Stage: t.Stage, Reason: t.Reason, Explanation: t.Explain(s.contracts), Final: t.Final(), Direction: t.Direction,
+		Kind: t.Kind, Sender: t.Sender, Recipient: t.Recipient, Amount: t.Amount, Ref: t.Ref, Numbered: t.Numbered, Deadline: t.Deadline,
+		Signatures: t.Signatures, Skipped: t.Skipped, Void: t.Void, PaidBy: t.PaidBy, Debt: t.Debt, PaidOut: t.PaidOut, IsVersion1: t.IsVersion1,
+		Source: Tx{t.Direction.Source().String(), t.Source.Hash, t.Source.Block, t.SentAt, t.Source.Confirmations},
+	}
+	if t.ID.Number != 0 {
+		shown.ID = t.ID.String()
+	}
+	if to := t.Destination; to != nil {
+		shown.Destination = &Tx{t.Direction.Destination().String(), to.Hash, to.Block, t.DeliveredAt, to.Confirmations}
+	}
+	if t.Back != nil {
+		shown.Refund = new(s.render(t.Back))
+	}
+	return shown
+}

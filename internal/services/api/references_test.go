@@ -1,0 +1,74 @@
+package api
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+func (r *replica) numbered(series string, number uint64) common.Hash {
+	ref, err := transfer.Numbered{Series: series, Number: number}.Ref()
+	r.Must(err)
+	return ref
+}
+
+func TestATransferIsFoundByItsNumberedReference(t *testing.T) {
+	r := startReplica(t)
+	r.depositMany(3, r.numbered("payroll", 16))
+	r.depositMany(1, r.numbered(transfer.DefaultSeries, 0))
+	r.index()
+	for query, want := range map[string]transfer.Numbered{
+		"series=payroll&number=17":                       {Series: "payroll", Number: 17},
+		"series=payroll&number=18&sender=" + alice.Hex(): {Series: "payroll", Number: 18},
+		"ref=" + r.numbered("payroll", 16).Hex():         {Series: "payroll", Number: 16},
+		"number=0":                                       {Series: transfer.DefaultSeries},
+	} {
+		if got := fetch[TransferPage](r, "/v1/transfers?"+query).Transfers; len(got) != 1 || got[0].Numbered != want {
+			t.Errorf("%s gives %+v", query, got)
+		}
+	}
+	for _, query := range []string{"number=17", "ref=17", "series=payroll&number=17&sender=" + bob.Hex()} {
+		if got := fetch[TransferPage](r, "/v1/transfers?"+query).Transfers; len(got) != 0 {
+			t.Errorf("%s gives %+v", query, got)
+		}
+	}
+	for _, query := range []string{
+		"series=payroll", "number=1&ref=a", "number=-1", "number=281474976710655", "number=1&series=pay%20roll", "number=1&recipient=" + bob.Hex(),
+	} {
+		r.refuses("/v1/transfers?"+query, http.StatusUnprocessableEntity, "")
+	}
+}
+
+func TestACancelledReferenceIsToldFromAnUnusedOne(t *testing.T) {
+	r := startReplica(t)
+	path := "/v1/references?direction=deposits&sender=" + alice.Hex()
+	expect := func(query, state string, isFinal bool) {
+		t.Helper()
+		r.index()
+		if got := fetch[Reference](r, path+query); got.State != state || got.Final != isFinal {
+			t.Errorf("%s is %+v", query, got)
+		}
+	}
+	r.depositMany(1, r.numbered(transfer.DefaultSeries, 1))
+	r.Ashgrove.Pass(4)
+	refs := [][32]byte{r.numbered(transfer.DefaultSeries, 1), r.numbered(transfer.DefaultSeries, 2), crypto.Keccak256Hash([]byte("invoice-7"))}
+	r.Must(r.Ashgrove.Mine(evmtest.Tx{From: alice, To: r.Status(protocol.Ashgrove).Contracts.References, Data: bridge.References.PackCancel(refs, common.Hash{})}))
+	r.Ashgrove.Pass(2)
+	for _, isFinal := range []bool{false, true} {
+		expect("&number=1", "paid", true)
+		expect("&number=2", "cancelled", isFinal)
+		expect("&ref=invoice-7%20", "cancelled", isFinal)
+		expect("&number=3", "unused", false)
+		r.Ashgrove.Pass(1)
+	}
+	r.refuses(path, http.StatusUnprocessableEntity, "Give either")
+	r.Ashgrove.Rewind(1)
+	r.refuses(path+"&number=2", http.StatusServiceUnavailable, "do not answer")
+}

@@ -1,0 +1,123 @@
+package api
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/configfile"
+	"trestle.example/trestle/internal/plumbing/daemon"
+	"trestle.example/trestle/internal/plumbing/feed"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/api/index"
+	"trestle.example/trestle/protocol"
+)
+
+const (
+	retryEvery         = 500 * time.Millisecond
+	pollFeedsEvery     = 500 * time.Millisecond
+	refreshBloomsEvery = time.Second
+	// With the default setting the collector would run many times a second, and delay requests.
+	gcPercent = 200
+)
+
+// Run serves until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	daemon.TuneCollector(gcPercent, math.MaxInt64) // Clients and streams decide how large the heap is, so they could fill any limit.
+	deployment, err := configfile.LoadDeployment(config.Deployment)
+	if err != nil {
+		return err
+	}
+	store, err := index.Open(ctx, config.indexLocation(), deployment)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+
+	svc := daemon.New("api", config.Ops)
+	svc.Deployment = deployment
+	if err := store.CheckVersion1(); err != nil {
+		svc.Log.Warn("the old bridge's later transfers and events are missing from this replica; see docs/api.md", "cause", err)
+	}
+	var nodes [2]*ethrpc.Quorum
+	wakes := [2]service.Wake{service.NewWake(), service.NewWake()}
+	for _, side := range protocol.Sides {
+		nodes[side] = svc.DialQuorum(side, wakes[side].Poke, config.ledger(side).URLs...)
+		defer nodes[side].Close()
+	}
+	s := newServer(config, deployment, store, nodes, svc.Log)
+	if s.feeds, err = feed.NewReader(config.SignersCA); err != nil {
+		return err
+	}
+	for side, ledger := range s.ledgers {
+		svc.Loop(svc.Log.With("ledger", ledger.side.String()), wakes[side], retryEvery, ledger.follow)
+	}
+	every := func(interval time.Duration, task func(context.Context)) {
+		svc.Go(func(ctx context.Context) {
+			for service.Sleep(ctx, interval) {
+				task(ctx)
+			}
+		})
+	}
+	every(measureEvery, s.measure)
+	every(refreshBloomsEvery, func(ctx context.Context) { _ = store.RefreshBlooms(ctx) }) // The indexers report a database that fails.
+	for _, side := range protocol.Sides {
+		every(readGovernanceEvery, func(ctx context.Context) { s.readGovernance(ctx, side) })
+	}
+	for _, direction := range protocol.Directions {
+		for signer := range config.Signers {
+			every(pollFeedsEvery, func(ctx context.Context) { s.pollFeed(ctx, direction, signer) })
+		}
+	}
+	for _, hook := range config.Webhooks {
+		sender, err := s.newWebhookSender(hook)
+		if err != nil {
+			return err
+		}
+		svc.Go(sender.run)
+	}
+	if retention := config.Retention.Duration; retention > 0 {
+		every(pruneEvery(retention), func(ctx context.Context) {
+			if err := s.prune(ctx); err != nil && ctx.Err() == nil {
+				svc.Log.Warn("cannot prune the index; will retry", "error", err)
+			}
+		})
+	}
+	svc.Go(s.fanOutEvents)
+	svc.AllowConnections(config.Limits.Streams)
+	svc.Serve(config.Listen, config.TLS, s.handler(svc.Metrics))
+	s.registerGauges(svc.Metrics)
+	return svc.Run(ctx, s.behind)
+}
+
+func (s *server) registerGauges(registry prometheus.Registerer) {
+	gauge := func(name, help string, labels prometheus.Labels, value func() float64) {
+		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: "trestle_api_" + name, Help: help, ConstLabels: labels}, value)
+	}
+	for _, ledger := range s.ledgers {
+		labels := prometheus.Labels{"ledger": ledger.side.String()}
+		gauge("behind", "1 while this replica is behind the ledger.", labels, func() float64 { return service.Indicator(ledger.behind() != nil) })
+		gauge("indexed_block", "The newest block in the index.", labels, func() float64 { return float64(ledger.status().Indexed) })
+		gauge("block_age_seconds", "How old that block is.", labels, func() float64 { return ledger.status().AgeSeconds })
+	}
+	for _, direction := range protocol.Directions {
+		labels := prometheus.Labels{"direction": string(direction)}
+		health := func() Health { return s.conditions(direction).health() }
+		gauge("oldest_waiting_seconds", "How long ago the oldest undelivered transfer became final.", labels,
+			func() float64 { return health().OldestWaitingSeconds })
+		gauge("unexplained_waiting_seconds", "The same, unless a cap or a pause explains it. It is NaN while the replica is catching up.", labels,
+			func() float64 { return s.conditions(direction).unexplainedSeconds() })
+		for _, state := range healthStates {
+			gauge("health", "1 for the health that /v1/status reports.", prometheus.Labels{"direction": string(direction), "health": state},
+				func() float64 { return service.Indicator(health().Health == state) })
+		}
+	}
+	for _, sender := range s.webhooks {
+		gauge("webhook_failures", "The attempts in a row that have failed.", prometheus.Labels{"webhook": sender.Name},
+			func() float64 { return float64(sender.Failures.Load()) })
+	}
+}

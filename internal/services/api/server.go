@@ -1,0 +1,132 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/ethereum/go-ethereum/common"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/feed"
+	"trestle.example/trestle/internal/plumbing/httpapi"
+	"trestle.example/trestle/internal/services/api/index"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/web"
+)
+
+// answerTimeout is the deadline of every request except a stream.
+const answerTimeout = 8 * time.Second
+
+// server is one replica.
+type server struct {
+	feeds     feed.Reader
+	config    Config
+	contracts protocol.Deployment
+	store     *index.Store
+	log       *slog.Logger
+	now       func() time.Time
+	// These are the constants of the same names, except in tests.
+	blockWait, nodeWait time.Duration
+
+	ledgers  [2]*indexedLedger
+	tallies  [2]*signatureTally // by source
+	measured atomic.Pointer[measurement]
+	governed [2]atomic.Pointer[governanceReading]
+	changed  broadcast
+	receipts *lru.Cache[common.Hash, keptReceipt]
+	pages    *lru.TwoQueueCache[request, *keptPage]
+	limiter  *limiter
+	webhooks []*webhookSender
+	fanOut   fanOut
+
+	lookUpReads, streamReads, webhookReads turn
+}
+
+func newServer(config Config, deployment protocol.Deployment, store *index.Store, nodes [2]*ethrpc.Quorum, log *slog.Logger) *server {
+	s := &server{config: config, contracts: deployment, store: store, log: log, now: time.Now, blockWait: blockWait, nodeWait: nodeWait, limiter: newLimiter(config.Limits)}
+	s.receipts, _ = lru.New[common.Hash, keptReceipt](keptReceipts) // The size is positive.
+	s.pages, _ = lru.New2Q[request, *keptPage](keptPages)
+	s.lookUpReads, s.streamReads, s.webhookReads = make(turn, lookUpReaders), newTurn(), newTurn()
+	for _, side := range protocol.Sides {
+		ledger := &indexedLedger{
+			side: side, name: deployment.Name(side), nodes: nodes[side], store: store, indexer: index.NewIndexer(store, deployment, side, nodes[side]),
+			maxHeadAge: config.ledger(side).MaxHeadAge.Duration, holdFor: min(config.ledger(side.Other()).MaxHeadAge.Duration, maxHold),
+			newestEnd: deployment.End(side).Bridge, changed: &s.changed, now: func() time.Time { return s.now() },
+		}
+		ledger.indexer.HoldsBack = ledger.holdsBack
+		s.ledgers[side], s.tallies[side] = ledger, newSignatureTally(deployment.Route(side.Outbound()), len(config.Signers))
+	}
+	return s
+}
+
+// handler serves the public port.
+func (s *server) handler(registry prometheus.Registerer) http.Handler {
+	operations := http.NewServeMux()
+	s.register(operations)
+	operations.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+		writeProblem(w, huma.Error404NotFound("There is no such operation. /openapi.json lists them."))
+	})
+	took := promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
+		Name: "trestle_api_request_seconds", Help: "The time to answer, or the life of a stream.",
+	}, []string{"code"})
+	guarded := promhttp.InstrumentHandlerDuration(took, s.guard(operations))
+
+	mux := http.NewServeMux()
+	web.Register(mux, s.webEnd(protocol.Ashgrove), s.webEnd(protocol.Brindle))
+	for _, path := range []string{"/v1/", "/openapi.json"} {
+		for _, method := range []string{http.MethodGet, http.MethodOptions, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete} {
+			mux.Handle(method+" "+path, guarded)
+		}
+	}
+	return mux
+}
+
+func (s *server) webEnd(side protocol.Side) web.End {
+	end := s.contracts.End(side)
+	end.Name = s.contracts.Name(side)
+	return web.End{End: end, RPC: s.config.ledger(side).PublicURLs}
+}
+
+// guard rejects writes, malformed queries and requests over the rate limit. All data is public, so CORS allows any origin.
+func (s *server) guard(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		header := w.Header()
+		header.Set("Access-Control-Allow-Origin", "*")
+		header.Set("Access-Control-Expose-Headers", "Retry-After")
+		header.Set("Cache-Control", "no-store")
+		header.Set("X-Content-Type-Options", "nosniff")
+		quota := s.limiter.quota(r)
+		switch {
+		case !quota.requests.Allow():
+			writeProblem(w, huma.Error429TooManyRequests("Your address has sent too many requests. Try again in a second."))
+		case r.Method == http.MethodOptions:
+			header.Set("Access-Control-Allow-Headers", "*")
+			w.WriteHeader(http.StatusNoContent)
+		case r.Method != http.MethodGet && r.Method != http.MethodHead:
+			header.Set("Allow", "GET, HEAD, OPTIONS")
+			writeProblem(w, huma.Error405MethodNotAllowed("This API only reads. Transfers are sent to the ledgers."))
+		case !httpapi.HasSoundQuery(r):
+			writeProblem(w, huma.Error400BadRequest("The query is malformed, or has a parameter twice or without a value."))
+		default:
+			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), quotaKey{}, quota)))
+		}
+	})
+}
+
+func writeProblem(w http.ResponseWriter, problem huma.StatusError) {
+	if problem.GetStatus() == http.StatusTooManyRequests {
+		w.Header().Set("Retry-After", "1")
+	}
+	w.Header().Set("Content-Type", problemJSON)
+	w.WriteHeader(problem.GetStatus())
+	_ = json.NewEncoder(w).Encode(problem) // This fails only if the client has disconnected.
+}

@@ -1,0 +1,139 @@
+package api
+
+import (
+	"context"
+	"slices"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/services/api/index"
+	"trestle.example/trestle/transfer"
+)
+
+// bookmark reads a request's cursor.
+func (s *server) bookmark(ctx context.Context, p Paging) (after index.Bookmark, err error) {
+	if err := after.UnmarshalText([]byte(p.Cursor)); err != nil {
+		return after, huma.Error422UnprocessableEntity("The cursor is wrong: " + err.Error() + ".")
+	}
+	// It may be from a replica that is a block ahead. If its blocks do not come, the index refuses it.
+	_ = s.reach(ctx, after.Blocks, s.tips)
+	return after, nil
+}
+
+func (s *server) transaction(ctx context.Context, request *transactionRequest) (TransferPage, error) {
+	page, _, err := s.findTransaction(ctx, request)
+	return page, err
+}
+
+// findTransaction also reports whether an error is for want of the nodes' word, so that the transaction may be pending or failed.
+func (s *server) findTransaction(ctx context.Context, request *transactionRequest) (page TransferPage, isUnasked bool, err error) {
+	after, err := s.bookmark(ctx, request.Paging)
+	if err != nil {
+		return page, false, err
+	}
+	tx := common.HexToHash(request.Hash)
+	page, err = s.readPage(ctx, *request, areFinal, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.ByTx(tx, after, request.Limit) })
+	if err != nil || len(page.Transfers) > 0 || request.Cursor != "" {
+		return page, false, err
+	}
+	unlogged, hasAsked := s.findUnlogged(ctx, tx, page.tips)
+	kept, _ := s.receipts.Peek(tx)
+	switch {
+	case unlogged != nil:
+	case kept.Succeeded && !s.store.Horizon().Covers(kept.side, kept.Block):
+		return page, false, s.beyondRetention()
+	case !hasAsked && !page.PrunedBefore.IsZero():
+		return page, true, tryAgain(huma.Error503ServiceUnavailable("This replica has no such transfer, and cannot tell whether it has pruned one: " +
+			"its nodes do not answer, or node_rate is spent. Ask another, or ask again."))
+	default:
+		return page, !hasAsked, s.notFound(page, "transfer under transaction "+tx.Hex())
+	}
+	return TransferPage{Transfers: []Transfer{s.render(unlogged)}, AsOf: page.AsOf}, false, nil
+}
+
+func (s *server) transfer(ctx context.Context, request *transferRequest) (OneTransfer, error) {
+	id := transfer.ID{Direction: request.Direction, Lane: request.Lane, Number: uint64(request.Number)}
+	page, err := s.readPage(ctx, *request, areFinal, func(snapshot *index.Snapshot) (page index.Page, err error) {
+		t, err := snapshot.ByID(id)
+		if t != nil {
+			page.Transfers = []*index.Transfer{t}
+		}
+		return page, err
+	})
+	switch {
+	case err != nil:
+		return OneTransfer{}, err
+	case len(page.Transfers) == 0:
+		return OneTransfer{}, s.notFound(page, "transfer "+id.String())
+	}
+	return OneTransfer{page.Transfers[0], page.AsOf}, nil
+}
+
+func (s *server) list(ctx context.Context, request *listRequest) (TransferPage, error) {
+	filter, err := request.filter()
+	if err != nil {
+		return TransferPage{}, err
+	}
+	after, err := s.bookmark(ctx, request.Paging)
+	if err != nil {
+		return TransferPage{}, err
+	}
+	mayGrow := func([]Transfer) bool { return false }
+	return s.readPage(ctx, *request, mayGrow, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.List(filter, after, request.Limit) })
+}
+
+func (r listRequest) filter() (index.Filter, error) {
+	switch r.Paging, r.Since = (Paging{}), (Since{}); r {
+	case listRequest{}:
+		return index.All(), nil
+	case listRequest{Address: r.Address}:
+		return index.Involving(common.HexToAddress(r.Address)), nil
+	case listRequest{Sender: r.Sender}:
+		return index.From(common.HexToAddress(r.Sender)), nil
+	case listRequest{Recipient: r.Recipient}:
+		return index.To(common.HexToAddress(r.Recipient)), nil
+	}
+	if r.Address != "" || r.Recipient != "" {
+		return nil, huma.Error422UnprocessableEntity("Give one of address, sender, recipient and ref, or ref with sender. A number can take the place of ref.")
+	}
+	refs, err := r.refs()
+	var filter index.Filter
+	for _, ref := range refs {
+		if r.Sender == "" {
+			filter = filter.Or(index.Labelled(ref))
+		} else {
+			filter = filter.Or(index.LabelledBy(ref, common.HexToAddress(r.Sender)))
+		}
+	}
+	return filter, err
+}
+
+func areFinal(transfers []Transfer) bool {
+	return len(transfers) > 0 && !slices.ContainsFunc(transfers, func(t Transfer) bool { return !t.Final })
+}
+
+// readPage runs a query of the index. A replica that is behind gives the result only if it lasts.
+func (s *server) readPage(
+	ctx context.Context, request request, lasts func([]Transfer) bool, look func(*index.Snapshot) (index.Page, error),
+) (TransferPage, error) {
+	least, err := request.least()
+	if err != nil {
+		return TransferPage{}, err
+	}
+	found, err := s.findPage(ctx, request, look)
+	if err == nil {
+		err = s.checkReach(found.tips, least) // A reorg may have shortened a ledger since the request's wait.
+	}
+	if err != nil {
+		return TransferPage{}, err
+	}
+	page := s.show(ctx, found)
+	if behind := s.behindAt(found.tips); behind != nil {
+		if !lasts(page.Transfers) {
+			return TransferPage{}, behindError(behind)
+		}
+		page.AsOf.Behind, page.encoded = true, nil
+	}
+	return page, nil
+}

@@ -1,0 +1,91 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/configfile"
+	"trestle.example/trestle/internal/plumbing/feed"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/plumbing/service"
+)
+
+// DefaultInFlight is max_entries_in_flight unless that is set. It is the releases that fill a block of 60,000,000 gas.
+const DefaultInFlight = 120_000
+
+// Config is a coordinator's TOML file. It names no data folder, because a coordinator is stateless.
+type Config struct {
+	Deployment string   `toml:"deployment"` // path of the public deployment file
+	Signers    []string `toml:"signers"`    // base URLs of the signers' feeds
+	// SignersCA is a PEM file of authorities to trust for the feeds, besides the system's.
+	SignersCA string `toml:"signers_ca,omitempty"`
+
+	// Standby makes this coordinator start passive, and step down first when two collide. Set it on all coordinators
+	// but one.
+	Standby bool `toml:"standby"`
+	// Patience is the failover timeout: how long signed work may go undelivered before a standby takes over.
+	Patience service.Duration `toml:"patience"`
+
+	Ashgrove LedgerConfig `toml:"ashgrove"`
+	Brindle  LedgerConfig `toml:"brindle"`
+	Key      keys.Config  `toml:"key"` // pays for gas, and has no other power
+	Ops      service.Ops  `toml:"ops"`
+}
+
+// LedgerConfig says how to reach a ledger, and what one delivery to it may cost.
+type LedgerConfig struct {
+	// URLs are nodes of the same ledger. One that is current is enough, and three outvote a liar.
+	URLs       []string `toml:"urls"`
+	MaxTxGas   uint64   `toml:"max_tx_gas"`
+	MaxTxBytes uint64   `toml:"max_tx_bytes"`
+	// GasPerEntry is what one mint, or the payout to one recipient, is expected to cost at most. If it turns out to cost more, the coordinator learns that.
+	GasPerEntry uint64 `toml:"gas_per_entry"`
+	// MaxEntriesInFlight keeps one lane's backlog from swamping a block. It applies to each lane. Zero means DefaultInFlight.
+	MaxEntriesInFlight uint64 `toml:"max_entries_in_flight,omitempty"`
+	// MaxFeeGwei bounds the gas price, however often a delivery's fee is bumped.
+	MaxFeeGwei uint64 `toml:"max_fee_gwei"`
+}
+
+// DefaultConfig holds the settings that a file may leave out. They suit any EVM chain.
+func DefaultConfig() Config {
+	ledger := func(gasPerEntry uint64) LedgerConfig {
+		return LedgerConfig{
+			MaxTxGas: 1 << 24, MaxTxBytes: 128 << 10, GasPerEntry: gasPerEntry, MaxFeeGwei: 500,
+		}
+	}
+	return Config{
+		Patience: service.Duration{Duration: 2 * time.Second},
+		Ashgrove: ledger(40_000),
+		Brindle:  ledger(36_000),
+	}
+}
+
+// LoadConfig reads and validates a file.
+func LoadConfig(path string) (Config, error) {
+	config := DefaultConfig()
+	err := configfile.Load(path, &config)
+	configfile.Resolve(path, &config.Deployment, &config.SignersCA)
+	configfile.Resolve(path, config.Key.Files()...)
+	configfile.Resolve(path, config.Ops.TLS.Files()...)
+	return config, err
+}
+
+// Validate implements configfile.Validator.
+func (c Config) Validate() error {
+	if c.Deployment == "" || len(c.Signers) == 0 {
+		return errors.New("deployment and signers are required")
+	}
+	if c.Patience.Duration <= 0 {
+		return errors.New("patience must be positive")
+	}
+	return errors.Join(feed.CheckURLs(c.Signers), c.Ashgrove.validate("ashgrove"), c.Brindle.validate("brindle"), c.Key.Validate(), c.Ops.Validate())
+}
+
+func (l LedgerConfig) validate(name string) error {
+	if l.MaxTxGas == 0 || l.MaxTxBytes == 0 || l.GasPerEntry == 0 || l.MaxFeeGwei == 0 {
+		return fmt.Errorf("every limit under [%s] must be positive", name)
+	}
+	return ethrpc.CheckURLs(name+".urls", l.URLs...)
+}

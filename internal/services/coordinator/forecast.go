@@ -1,0 +1,90 @@
+package coordinator
+
+import (
+	"math"
+	"time"
+
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/protocol"
+)
+
+type (
+	counts  = [protocol.Lanes]uint64
+	amounts = [protocol.Lanes]protocol.Amount
+)
+
+// within reports whether no count of a is greater than that of b.
+func within(a, b counts) bool { return a[0] <= b[0] && a[1] <= b[1] && a[2] <= b[2] }
+
+func sum(c counts) uint64 { return c[0] + c[1] + c[2] }
+
+// forecast is the inbox as the next batch will find it, unless someone else delivers first.
+type forecast struct {
+	cursors      counts
+	daily, burst amounts // each lane's room
+	caps         protocol.CapLimits
+	time         uint64 // the block's timestamp
+	// served orders the lanes by when each last had a delivery.
+	served counts
+	// gasAhead bounds the gas of our batches that come first in the same block.
+	gasAhead uint64
+	ration   ration
+}
+
+func forecastOf(status bridge.Status, timestamp uint64) forecast {
+	f := forecast{caps: status.Caps(), time: timestamp}
+	if status.WindingDown {
+		f.time = math.MaxInt64 // Every deposit counts as expired.
+	}
+	for lane, cursor := range status.Cursors {
+		f.cursors[lane], f.served[lane] = cursor.Count, cursor.BlockNumber
+		f.daily[lane], f.burst[lane] = protocol.Amount(status.Allowance.DailyRoom[lane]), protocol.Amount(status.Allowance.BurstRoom[lane])
+	}
+	return f
+}
+
+// later returns the forecast for a later block, by which time the burst bucket has refilled.
+func (f forecast) later(by time.Duration) forecast {
+	seconds, period := protocol.Amount(min(by, f.caps.Refill)/time.Second), protocol.Amount(f.caps.Refill/time.Second)
+	refill := f.caps.Burst/period*seconds + f.caps.Burst%period*seconds/period // The plain product could overflow.
+	f.time, f.gasAhead = f.time+uint64(by/time.Second), 0
+	// Only lane 0's room shows how much of the reserve has been spent, which the refill must replace first.
+	if f.burst[0] += min(refill, f.caps.Burst-min(f.burst[0], f.caps.Burst)); refill > 0 {
+		for lane := 1; lane < protocol.Lanes; lane++ {
+			f.burst[lane] = f.burst[0] - min(protocol.Reserve(f.caps.Burst), f.burst[0])
+		}
+	}
+	return f
+}
+
+// advance moves a lane toward a count while its window and the caps allow, and returns its cursor. It does not know which
+// entries a repair has voided. They spend nothing, so the inbox can only have more room than this says.
+func (f *forecast) advance(w *window, lane int, through uint64) uint64 {
+	if through = min(through, w.end()); through <= f.cursors[lane] {
+		return f.cursors[lane]
+	}
+	var daily, burst protocol.Amount
+	entries := w.between(f.cursors[lane], through)
+	for i := range entries {
+		cost, amount := entries[i].Amount, entries[i].Amount
+		if entries[i].isExpiredAt(f.time) {
+			cost = 0
+		}
+		if daily+cost > f.daily[lane] || burst+amount > f.burst[lane] {
+			break
+		}
+		daily, burst = daily+cost, burst+amount
+		f.cursors[lane]++
+	}
+	for lane := range protocol.Lanes {
+		f.daily[lane] -= min(daily, f.daily[lane])
+		f.burst[lane] -= min(burst, f.burst[lane])
+	}
+	return f.cursors[lane]
+}
+
+// affords reports whether a lane's next entry is in its window and fits the caps.
+func (f forecast) affords(w *window, lane int) bool {
+	next := f.cursors[lane] + 1
+	return f.advance(w, lane, next) == next
+}

@@ -1,0 +1,281 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/protocol"
+)
+
+const (
+	// maxHeld bounds the height checkpoints that the pool holds with a quorum, and maxHeldOfLane each lane's checkpoints.
+	maxHeld, maxHeldOfLane = 256, 512
+	// maxVotes bounds the signatures of one feed that are waiting for a quorum.
+	maxVotes = maxHeld + protocol.Lanes*maxHeldOfLane
+	// maxDelivered bounds the checkpoints that are kept after their delivery. It covers a few minutes at peak.
+	maxDelivered = 512
+	// voteLifetime is how long a feed's signature may wait for a quorum before all of that feed's are fetched again.
+	// This is how the pool recovers from anything that a feed has said, without having to know what was wrong with it.
+	voteLifetime = 10 * time.Second
+)
+
+// signaturePool collects signatures until enough signers have signed the same checkpoint. Honest signers sign identical
+// checkpoints, so the pool verifies signatures only once a threshold of feeds agree. A liar therefore fills only its
+// own feed's space, and costs at most one failed verification for each reply.
+type signaturePool struct {
+	route protocol.Route
+	now   time.Time
+
+	epoch     uint64
+	signers   []common.Address
+	threshold int
+	// Lane checkpoints are wanted at multiples of size, for span entries after the cursors.
+	consumed   protocol.Checkpoint
+	size, span uint64
+
+	feeds     []map[protocol.Checkpoint]vote // without a quorum so far
+	faults    map[int]error                  // why each feed's signatures were rejected, until its reply reports that
+	attested  []*attestation                 // in order of arrival
+	delivered []*attestation                 // the latest that were consumed
+}
+
+type vote struct {
+	signature protocol.Signature
+	signer    common.Address // zero until it has been verified
+	heard     time.Time
+}
+
+// attestation is a checkpoint with a quorum's signatures, as the contract takes them.
+type attestation struct {
+	checkpoint protocol.Checkpoint
+	signatures []byte
+	isOfLane   bool
+}
+
+func (a *attestation) count(lane int) uint64 { return a.checkpoint[lane].Count }
+
+// follow adopts the destination's state. It keeps the latest quorums that were consumed, so that a reorg which moves the
+// cursors back can be made good even if some of those signers have gone down since.
+func (p *signaturePool) follow(status bridge.Status, window uint64) {
+	if status.Epoch != p.epoch || int(status.Threshold) != p.threshold || !slices.Equal(status.Signers, p.signers) {
+		p.epoch, p.signers, p.threshold = status.Epoch, status.Signers, int(status.Threshold)
+		p.feeds, p.faults, p.attested, p.delivered = nil, map[int]error{}, nil, nil
+	}
+	p.consumed, p.size = status.Consumed(), uint64(status.CheckpointSize)
+	p.span = min(window, maxHeldOfLane*p.size)
+	held := slices.Concat(p.delivered, p.attested)
+	p.delivered, p.attested = nil, nil
+	for _, a := range held {
+		if a.checkpoint.Within(p.consumed) {
+			p.delivered = append(p.delivered, a)
+		} else if p.isAhead(a.checkpoint) {
+			p.attested = append(p.attested, a)
+		}
+	}
+	p.delivered = p.delivered[max(0, len(p.delivered)-maxDelivered):]
+	p.dropUnwantedVotes()
+}
+
+// expire empties every feed that has a signature older than voteLifetime.
+func (p *signaturePool) expire(now time.Time) {
+	p.now = now
+	for _, votes := range p.feeds {
+		for _, v := range votes {
+			if now.Sub(v.heard) >= voteLifetime {
+				clear(votes)
+			}
+		}
+	}
+}
+
+// Add takes a feed's reply, and returns the number of checkpoints that it gave a quorum. A signature is verified only
+// when others agree with it, so the error can be about the feed's previous reply.
+func (p *signaturePool) Add(feed int, page protocol.Page) (quorums int, err error) {
+	quorums, err = p.add(feed, page)
+	err = cmp.Or(err, p.faults[feed])
+	delete(p.faults, feed)
+	return quorums, err
+}
+
+func (p *signaturePool) add(feed int, page protocol.Page) (quorums int, err error) {
+	offered := slices.Concat(page.LaneCheckpoints, page.Checkpoints)
+	if p.threshold == 0 || len(offered) == 0 {
+		return 0, nil
+	}
+	if page.Epoch != p.epoch {
+		return 0, fmt.Errorf("the signer is in epoch %d, and the destination in epoch %d", page.Epoch, p.epoch)
+	}
+	for len(p.feeds) <= feed {
+		p.feeds = append(p.feeds, map[protocol.Checkpoint]vote{})
+	}
+	defer p.dropUnwantedVotes()
+
+	votes, isWanted := p.feeds[feed], p.wanted()
+	for _, signed := range offered {
+		if _, isKnown := votes[signed.Lanes]; isKnown || len(votes) >= maxVotes || !isWanted(signed.Lanes) {
+			continue
+		}
+		votes[signed.Lanes] = vote{signature: signed.Signature, heard: p.now}
+		if p.count(signed.Lanes) {
+			quorums++
+		}
+		if len(votes) == 0 {
+			break // That signature was bad.
+		}
+	}
+	return quorums, nil
+}
+
+// count forms a checkpoint's quorum if it can. A feed with a bad signature loses all of its others.
+func (p *signaturePool) count(checkpoint protocol.Checkpoint) (formed bool) {
+	var voters []int
+	for feed, votes := range p.feeds {
+		if _, voted := votes[checkpoint]; voted {
+			voters = append(voters, feed)
+		}
+	}
+	if len(voters) < p.threshold {
+		return false
+	}
+
+	bySigner := map[common.Address]protocol.Signature{} // Two feeds may serve one key's signature, and it counts once.
+	for _, feed := range voters {
+		v := p.feeds[feed][checkpoint]
+		if v.signer == (common.Address{}) {
+			signed := protocol.SignedCheckpoint{Lanes: checkpoint, Signature: v.signature}
+			signer, err := p.route.Verify(p.epoch, p.signers, signed)
+			if err != nil {
+				p.faults[feed] = err
+				clear(p.feeds[feed])
+				continue
+			}
+			v.signer = signer
+			p.feeds[feed][checkpoint] = v
+		}
+		bySigner[v.signer] = v.signature
+	}
+	if len(bySigner) < p.threshold {
+		return false
+	}
+
+	a := &attestation{checkpoint: checkpoint}
+	_, a.isOfLane = checkpoint.OnlyLane()
+	for _, signer := range slices.SortedFunc(maps.Keys(bySigner), common.Address.Cmp)[:p.threshold] {
+		signature := bySigner[signer]
+		a.signatures = append(a.signatures, signature[:]...)
+	}
+	p.attested = append(p.attested, a)
+	// Height checkpoints pile up while a cap holds one lane. The newest covers all that the older ones do.
+	if heights := slices.DeleteFunc(slices.Clone(p.attested), func(a *attestation) bool { return a.isOfLane }); len(heights) > maxHeld {
+		p.discard(heights[:1])
+	}
+	return true
+}
+
+// query returns what to ask a feed for. It is worked out afresh each time from what the pool lacks, so a feed that has
+// lied, or has been wiped or rotated, is simply asked again.
+func (p *signaturePool) query(feed int) protocol.FeedQuery {
+	query := protocol.FeedQuery{After: p.newest(), Lanes: new(counts)}
+	held := map[[2]uint64]bool{}
+	hold := func(checkpoint protocol.Checkpoint) {
+		if lane, isOfLane := checkpoint.OnlyLane(); isOfLane {
+			held[[2]uint64{uint64(lane), checkpoint[lane].Count}] = true
+		} else {
+			query.After = max(query.After, checkpoint.Total())
+		}
+	}
+	for _, a := range p.attested {
+		hold(a.checkpoint)
+	}
+	if feed < len(p.feeds) {
+		for checkpoint := range p.feeds[feed] {
+			hold(checkpoint)
+		}
+	}
+
+	for lane, cursor := range p.consumed {
+		query.Lanes[lane] = math.MaxInt64 // This asks for none.
+		for count := cursor.Count; p.size > 0; {
+			next := count - count%p.size + p.size
+			if next > cursor.Count+p.span {
+				break
+			}
+			if !held[[2]uint64{uint64(lane), next}] {
+				query.Lanes[lane] = count
+				break
+			}
+			count = next
+		}
+	}
+	return query
+}
+
+// beyond returns the attestations past a count in a lane, in ascending order. Among those at one count, the newest
+// is first, which the other lanes are likely to share.
+func (p *signaturePool) beyond(lane int, count uint64) []*attestation {
+	found := slices.DeleteFunc(slices.Clone(p.attested), func(a *attestation) bool { return a.count(lane) <= count })
+	slices.SortStableFunc(found, func(a, b *attestation) int {
+		return cmp.Or(cmp.Compare(a.count(lane), b.count(lane)), cmp.Compare(b.checkpoint.Total(), a.checkpoint.Total()))
+	})
+	return found
+}
+
+// signed returns how far each lane has been signed or consumed.
+func (p *signaturePool) signed() (furthest counts) {
+	for lane, cursor := range p.consumed {
+		furthest[lane] = cursor.Count
+		for _, a := range p.attested {
+			furthest[lane] = max(furthest[lane], a.count(lane))
+		}
+	}
+	return furthest
+}
+
+func (p *signaturePool) discard(attestations []*attestation) {
+	p.attested = slices.DeleteFunc(p.attested, func(a *attestation) bool { return slices.Contains(attestations, a) })
+}
+
+// newest returns the Total that a height checkpoint must exceed to be of use.
+func (p *signaturePool) newest() uint64 {
+	total := p.consumed.Total()
+	for _, a := range p.attested {
+		if !a.isOfLane {
+			total = max(total, a.checkpoint.Total())
+		}
+	}
+	return total
+}
+
+// isAhead reports whether a checkpoint has entries to deliver, and is not a lane checkpoint beyond the span.
+func (p *signaturePool) isAhead(checkpoint protocol.Checkpoint) bool {
+	lane, isOfLane := checkpoint.OnlyLane()
+	return !checkpoint.Within(p.consumed) && (!isOfLane || checkpoint[lane].Count <= p.consumed[lane].Count+p.span)
+}
+
+// wanted returns a test of whether a checkpoint still needs signatures.
+func (p *signaturePool) wanted() func(protocol.Checkpoint) bool {
+	newest, isAttested := p.newest(), map[protocol.Checkpoint]bool{}
+	for _, a := range p.attested {
+		isAttested[a.checkpoint] = true
+	}
+	return func(checkpoint protocol.Checkpoint) bool {
+		if lane, isOfLane := checkpoint.OnlyLane(); isOfLane {
+			return p.isAhead(checkpoint) && checkpoint[lane].Count%p.size == 0 && !isAttested[checkpoint]
+		}
+		return checkpoint.Total() > newest
+	}
+}
+
+func (p *signaturePool) dropUnwantedVotes() {
+	isWanted := p.wanted()
+	for _, votes := range p.feeds {
+		maps.DeleteFunc(votes, func(checkpoint protocol.Checkpoint, _ vote) bool { return !isWanted(checkpoint) })
+	}
+}

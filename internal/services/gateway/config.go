@@ -1,0 +1,151 @@
+// Package gateway is the service through which a company pays over HTTP. It wires together the packages below it.
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/plumbing/configfile"
+	"trestle.example/trestle/internal/plumbing/database"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/plumbing/webhook"
+	"trestle.example/trestle/internal/services/gateway/dispatch"
+	"trestle.example/trestle/internal/services/gateway/intake"
+	"trestle.example/trestle/internal/services/gateway/notify"
+	"trestle.example/trestle/protocol"
+)
+
+// DatabaseFile is the name of the SQLite database within the data folder.
+const DatabaseFile = "gateway.db"
+
+// Config is a replica's TOML file. Replicas of one gateway differ only in their addresses and nodes.
+type Config struct {
+	Deployment string `toml:"deployment"` // path of the public deployment file
+	Listen     string `toml:"listen"`
+	// DataDir holds the payments, unless Database is the URL of a PostgreSQL database that all replicas share.
+	DataDir  string   `toml:"data_dir,omitempty"`
+	Database string   `toml:"database,omitempty"`
+	Signers  []string `toml:"signers"` // their feeds
+	// SignersCA is a PEM file of authorities to trust for the feeds, besides the system's.
+	SignersCA string `toml:"signers_ca,omitempty"`
+
+	// Float is the backed tokens to keep on Brindle for instant payments. Without it they are refused.
+	Float protocol.Amount `toml:"float,omitempty"`
+	// MaxQueue is how long the gateway may need to send what is queued. Beyond that it answers 429.
+	MaxQueue service.Duration `toml:"max_queue"`
+	// SendRate is the payments a second that the ledgers are taken to carry from one queue.
+	SendRate int `toml:"send_rate"`
+	// Retention is how long a payment, and so its idempotency key, is kept after it has ended.
+	Retention service.Duration `toml:"retention"`
+
+	Ashgrove   client.NodeConfig `toml:"ashgrove"`
+	Brindle    client.NodeConfig `toml:"brindle"`
+	Key        keys.Config       `toml:"key"`                   // the treasury's
+	SponsorKey keys.Config       `toml:"sponsor_key,omitempty"` // pays for customers' orders, in place of the treasury's
+	APIKeys    []intake.APIKey   `toml:"api_key"`
+	Screening  Screening         `toml:"screening,omitempty"`
+	Webhooks   []notify.Config   `toml:"webhook,omitempty"`
+	TLS        service.TLS       `toml:"tls,omitempty"`
+	Ops        service.Ops       `toml:"ops"`
+}
+
+// Screening is the company's hook, which is asked about every payment before it is sent.
+type Screening struct {
+	URL        string `toml:"url"`
+	SecretFile string `toml:"secret_file"`
+}
+
+// Open reads the hook's secret. It returns nil if there is no hook.
+func (s Screening) Open() (dispatch.Screener, error) {
+	if s == (Screening{}) {
+		return nil, nil
+	}
+	return dispatch.NewHook(s.URL, s.SecretFile)
+}
+
+// DefaultConfig holds the settings that a file may leave out.
+func DefaultConfig() Config {
+	return Config{
+		MaxQueue:  service.Duration{Duration: 2 * time.Minute},
+		SendRate:  2_000,
+		Retention: service.Duration{Duration: 24 * time.Hour},
+	}
+}
+
+// LoadConfig reads and validates a file.
+func LoadConfig(path string) (Config, error) {
+	config := DefaultConfig()
+	err := configfile.Load(path, &config)
+	for _, unquoted := range configfile.Unquoted(path, "float", "max_amount", "daily_amount") {
+		err = errors.Join(err, fmt.Errorf("%s: %s", path, unquoted))
+	}
+	configfile.Resolve(path, &config.Deployment, &config.DataDir, &config.SignersCA, &config.Screening.SecretFile)
+	configfile.Resolve(path, config.Key.Files()...)
+	configfile.Resolve(path, config.SponsorKey.Files()...)
+	configfile.Resolve(path, config.TLS.Files()...)
+	configfile.Resolve(path, config.Ops.TLS.Files()...)
+	for i := range config.Webhooks {
+		configfile.Resolve(path, config.Webhooks[i].Files()...)
+	}
+	return config, err
+}
+
+// Validate implements configfile.Validator.
+func (c Config) Validate() error {
+	switch {
+	case (c.DataDir == "") == (c.Database == ""):
+		return errors.New("one of data_dir and database is required")
+	case c.Database != "" && !database.IsPostgres(c.Database):
+		return errors.New("database must be a postgres:// URL")
+	case c.MaxQueue.Duration <= 0 || c.SendRate <= 0:
+		return errors.New("max_queue and send_rate must be positive")
+	case c.Retention.Duration < time.Minute:
+		return errors.New(`retention must be at least "1m", and longer than any client goes on repeating a request`)
+	case c.Screening != Screening{} && (!webhook.IsURL(c.Screening.URL) || c.Screening.SecretFile == ""):
+		return errors.New("[screening] needs an http or https url, and a secret_file")
+	}
+	if err := c.SponsorKey.Validate(); err != nil && c.SponsorKey != (keys.Config{}) {
+		return fmt.Errorf("[sponsor_key] takes the same settings as [key]: %w", err)
+	}
+	file := client.File{DeploymentFile: c.Deployment, Config: c.Client(protocol.Deployment{})}
+	return errors.Join(file.Validate(), c.validateAPIKeys(), notify.Validate(c.Webhooks),
+		service.CheckListen("listen", c.Listen), c.TLS.Check("tls"), c.Key.Validate(), c.Ops.Validate())
+}
+
+func (c Config) validateAPIKeys() error {
+	if len(c.APIKeys) == 0 {
+		return errors.New("there is no [[api_key]]; make one with `trestle gateway api-key`")
+	}
+	isTaken := map[string]bool{}
+	for i, key := range c.APIKeys {
+		if err := key.Validate(); err != nil {
+			return fmt.Errorf("api_key %d: %w", i+1, err)
+		}
+		hash := strings.ToLower(key.SHA256)
+		if isTaken[hash] {
+			return fmt.Errorf("api_key %d has the sha256 of an earlier one", i+1)
+		}
+		isTaken[hash] = true
+		first := slices.IndexFunc(c.APIKeys, func(other intake.APIKey) bool { return other.Name == key.Name })
+		if !reflect.DeepEqual(key.Limits(), c.APIKeys[first].Limits()) { // Otherwise replacing a secret could drop them.
+			return fmt.Errorf("api_key %d has the name of api_key %d, so it needs the same max_amount, daily_amount and daily_sponsored_gas", i+1, first+1)
+		}
+	}
+	return nil
+}
+
+// Client is the configuration with which the gateway reaches the bridge.
+func (c Config) Client(deployment protocol.Deployment) client.Config {
+	return client.Config{Deployment: deployment, Signers: c.Signers, SignersCA: c.SignersCA, Ashgrove: c.Ashgrove, Brindle: c.Brindle}
+}
+
+// Location is the database's URL or file.
+func (c Config) Location() string { return cmp.Or(c.Database, filepath.Join(c.DataDir, DatabaseFile)) }

@@ -1,0 +1,70 @@
+package dispatch
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/services/gateway/store"
+)
+
+// NumberExpired is the reason of an order whose number is behind its window.
+const NumberExpired = "number_expired"
+
+// doubtFor is how long a denied payment is deferred when its carrier cannot judge it.
+const doubtFor = 10 * time.Second
+
+// spareMade returns batches for the denied payments that the ledger has made already, and the verdicts on all others. A denial stands
+// only after a trial plan, which fails on a chain that the database does not know, and must find any own reference of the payment unused.
+//
+// SECURITY: a database that has lost data would otherwise report as failed what it has paid.
+func (q *queue) spareMade(ctx context.Context, queued []store.Payment, verdicts []store.Verdict) (made []store.Batch, _ []store.Verdict, _ error) {
+	denials := map[int64]store.Verdict{}
+	for _, v := range verdicts {
+		if v.Until.IsZero() {
+			denials[v.Seq] = v
+		}
+	}
+	var doubted []store.Payment
+	for i := range queued {
+		if _, isDenied := denials[queued[i].Seq]; isDenied {
+			doubted = append(doubted, queued[i])
+		}
+	}
+	if len(doubted) == 0 {
+		return nil, verdicts, nil
+	}
+	trial, err := q.carriers[q.route].Plan(ctx, q.route, doubted)
+	if err != nil {
+		return nil, nil, err
+	}
+	instead := map[int64]store.Verdict{} // zero if the payment is made
+	for i := range doubted {
+		if p := &doubted[i]; p.Request.Order != nil || p.Request.LedgerReference != "" {
+			instead[p.Seq] = store.Verdict{Seq: p.Seq, Reason: trial.Waiting, Until: time.Now().Add(doubtFor)}
+		}
+	}
+	for _, v := range trial.Verdicts {
+		if instead[v.Seq] = denials[v.Seq]; v.Reason.Code == string(client.ReferenceUsed) || v.Reason.Code == NumberExpired {
+			instead[v.Seq] = v
+		}
+	}
+	for _, b := range trial.Batches {
+		for i := range b.Members {
+			seq := b.Members[i].Seq
+			if instead[seq] = denials[seq]; b.IsCarried {
+				instead[seq] = store.Verdict{}
+			}
+		}
+		if b.IsCarried {
+			made = append(made, b)
+		}
+	}
+	for i, v := range verdicts {
+		if other, isDoubted := instead[v.Seq]; isDoubted {
+			verdicts[i] = other
+		}
+	}
+	return made, slices.DeleteFunc(verdicts, func(v store.Verdict) bool { return v.Seq == 0 }), nil
+}

@@ -1,0 +1,78 @@
+package dispatch
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/protocol"
+)
+
+const (
+	lookEvery = 200 * time.Millisecond
+	// stepTimeout ends a step that waits on a connection which has gone silent.
+	stepTimeout = 30 * time.Second
+)
+
+// Options are what a Dispatcher works with.
+type Options struct {
+	Store   *store.Store
+	Client  *client.Client
+	Replica string
+	// Carriers is called at the start of each term, with a context that ends with the term. After an error the lease is given up.
+	Carriers func(ctx context.Context, term *store.Term) ([]Carrier, error)
+	Screen   Screener // nil allows every payment
+	Log      *slog.Logger
+	Registry prometheus.Registerer
+}
+
+// Dispatcher is one replica's part in sealing, sending and following, all of which it does only while it has the lease.
+type Dispatcher struct {
+	options   Options
+	tracker   *client.Tracker
+	metrics   metrics
+	isLeader  atomic.Bool
+	reachedAt [len(protocol.Sides)]atomic.Pointer[time.Time] // when each ledger last showed a current block
+}
+
+// New returns a Dispatcher that does nothing until it is Run.
+func New(options Options) *Dispatcher {
+	return &Dispatcher{options: options, tracker: options.Client.NewTracker(), metrics: newMetrics(options.Registry)}
+}
+
+// IsLeader reports whether this replica believes that it has the lease.
+func (d *Dispatcher) IsLeader() bool { return d.isLeader.Load() }
+
+// Run competes for the lease, and leads whenever it has it, until ctx ends.
+func (d *Dispatcher) Run(ctx context.Context) {
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	for _, side := range protocol.Sides {
+		watchers.Go(func() {
+			repeat(ctx, d.options.Log.With("ledger", side.Title()), lookEvery, func(ctx context.Context) error {
+				err := d.tracker.Advance(ctx, side)
+				if err == nil {
+					d.reachedAt[side].Store(new(time.Now()))
+				}
+				return err
+			})
+		})
+	}
+	d.campaign(ctx)
+}
+
+// repeat is service.Loop with a time limit on each step.
+func repeat(ctx context.Context, log *slog.Logger, interval time.Duration, step func(context.Context) error) {
+	service.Loop(ctx, log, nil, interval, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+		defer cancel()
+		return step(ctx)
+	})
+}

@@ -1,0 +1,179 @@
+package dispatch
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/gateway/store"
+)
+
+const (
+	// reviewEvery spaces out the visits that may find nothing new, which a takeover, a pause or a paid debt calls for in every open batch.
+	reviewEvery = 100 * time.Millisecond
+	// retryAfter is how long a batch is left alone after a visit has failed.
+	retryAfter = time.Second
+)
+
+// errand is why a batch is visited.
+type errand int
+
+const (
+	toFindInBlock errand = iota // Sealing may wait for these.
+	toCatchUp
+	toReview
+	errands
+)
+
+// visitors is how many batches of one route are in memory at once. Each errand has its own, so a slow visit holds up none of another kind.
+// A visit takes up to ten round trips in turn, so these must cover 20 visits a second to nodes that are far away.
+var visitors = [errands]int{toFindInBlock: 8, toCatchUp: 16, toReview: 8}
+
+// follower decides which open batch of one route to visit next. Between visits it keeps about 600 bytes for a batch, and nothing for a member.
+type follower struct {
+	*leader
+	route store.Route
+
+	mu         sync.Mutex
+	open       []*followed // roughly oldest first
+	flying     int
+	visiting   [errands]int
+	reviewedAt time.Time
+}
+
+// followed is an open batch.
+type followed struct {
+	number int64
+	findings
+	isStale   bool // It has changed since its last visit began.
+	isVisited bool
+	visitedAt time.Time
+	failure   error // of its last visit
+}
+
+// findings are what a visit leaves behind.
+type findings struct {
+	watch      *client.Watch // nil once every member has ended, and until an inherited batch is reviewed
+	isInFlight bool
+}
+
+func (f *follower) add(b *followed) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.open = append(f.open, b); b.isInFlight {
+		f.flying++
+	}
+	f.export()
+}
+
+func (f *follower) export() {
+	f.metrics.inFlight.WithLabelValues(f.route.String()).Set(float64(f.flying))
+	f.metrics.open.WithLabelValues(f.route.String()).Set(float64(len(f.open)))
+}
+
+// inFlight counts the batches that are waiting for a block.
+func (f *follower) inFlight() int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.flying
+}
+
+// find returns an open batch, or nil.
+func (f *follower) find(number int64) *followed {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if i := slices.IndexFunc(f.open, func(b *followed) bool { return b.number == number }); i >= 0 {
+		return f.open[i]
+	}
+	return nil
+}
+
+func (f *follower) markStale(b *followed) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	b.isStale = true
+}
+
+// run visits batches until ctx ends.
+func (f *follower) run(ctx context.Context) {
+	again := service.NewWake()
+	service.Loop(ctx, f.options.Log.With("task", "follow", "route", f.route.String()), again, reviewEvery, func(ctx context.Context) (failure error) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		var doubtful *followed // that which has waited longest
+		now := time.Now()
+		for _, b := range f.open {
+			if b.failure != nil {
+				failure = b.failure
+			}
+			switch urgency := f.urgencyOf(b, now); {
+			case urgency == client.Moved && b.isInFlight:
+				f.begin(ctx, b, toFindInBlock, again)
+			case urgency == client.Moved && b.failure == nil: // Batches that keep failing must not crowd out the others.
+				f.begin(ctx, b, toCatchUp, again)
+			case urgency != client.Unchanged && (doubtful == nil || b.visitedAt.Before(doubtful.visitedAt)):
+				doubtful = b
+			}
+		}
+		if doubtful != nil && now.Sub(f.reviewedAt) >= reviewEvery {
+			f.reviewedAt = now
+			f.begin(ctx, doubtful, toReview, again)
+		}
+		return failure
+	})
+}
+
+func (f *follower) urgencyOf(b *followed, now time.Time) client.Urgency {
+	switch {
+	case b.isVisited || b.failure != nil && now.Sub(b.visitedAt) < retryAfter:
+		return client.Unchanged
+	case b.isStale:
+		return client.Moved
+	case b.watch == nil:
+		return client.Doubtful
+	}
+	return f.tracker.Due(b.watch, now)
+}
+
+// begin starts a visit, if its errand has a visitor to spare. The caller holds mu.
+func (f *follower) begin(ctx context.Context, b *followed, why errand, again service.Wake) {
+	if f.visiting[why] == visitors[why] {
+		return
+	}
+	last := b.watch
+	if b.isStale || why == toReview {
+		last = nil
+	}
+	f.visiting[why]++
+	b.isVisited, b.isStale = true, false
+	f.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+		defer cancel()
+		found, err := f.visit(ctx, b.number, last)
+		f.conclude(b, why, found, err)
+		again.Poke()
+	})
+}
+
+func (f *follower) conclude(b *followed, why errand, found findings, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.visiting[why]--
+	if b.isVisited, b.visitedAt, b.failure = false, time.Now(), err; err != nil {
+		b.isStale = true
+		return
+	}
+	if found.watch == nil {
+		f.open = slices.DeleteFunc(f.open, func(other *followed) bool { return other == b })
+	}
+	if b.isInFlight {
+		f.flying--
+	}
+	if b.findings = found; b.isInFlight {
+		f.flying++
+	}
+	f.export()
+}

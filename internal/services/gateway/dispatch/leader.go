@@ -1,0 +1,145 @@
+package dispatch
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"trestle.example/trestle/internal/services/gateway/store"
+)
+
+// headsPerPage is how many open batches one query lists.
+const headsPerPage = 4_000
+
+// leader is a Dispatcher during one term.
+type leader struct {
+	*Dispatcher
+	term      *store.Term
+	end       context.CancelCauseFunc
+	tasks     sync.WaitGroup
+	carriers  [len(store.Routes)]Carrier
+	followers [len(store.Routes)]*follower
+
+	mu      sync.Mutex
+	carried []carried // yet to be stored
+}
+
+// carried is what a Carrier has said of a batch.
+type carried struct {
+	number int64
+	unpaid []int64
+	store  func(ctx context.Context, number int64, unpaid []int64) error
+}
+
+func newLeader(d *Dispatcher, term *store.Term, end context.CancelCauseFunc) *leader {
+	l := &leader{Dispatcher: d, term: term, end: end}
+	for _, route := range store.Routes {
+		l.followers[route] = &follower{leader: l, route: route}
+	}
+	return l
+}
+
+// start starts the tasks that run until ctx ends. Before a carrier seals, it waits only for the batches that it may have to send.
+func (l *leader) start(ctx context.Context) error {
+	carriers, err := l.options.Carriers(ctx, l.term)
+	if err != nil {
+		return err
+	}
+	for _, carrier := range carriers {
+		for _, route := range carrier.Routes() {
+			l.carriers[route] = carrier
+		}
+		if releaser, releases := carrier.(Releaser); releases {
+			releaser.OnUnpaid(func(number int64, unpaid []int64) { l.note(carried{number, unpaid, l.term.Release}) })
+		}
+	}
+	uncarried, err := l.inherit(ctx)
+	if err != nil {
+		return fmt.Errorf("list the open batches: %w", err)
+	}
+	for _, carrier := range carriers {
+		l.tasks.Go(func() {
+			for _, number := range uncarried[carrier] {
+				reading, cancel := context.WithTimeout(ctx, stepTimeout)
+				batch, err := l.options.Store.Batch(reading, number)
+				if cancel(); err != nil {
+					l.end(fmt.Errorf("read batch %d: %w", number, err))
+					return
+				}
+				l.take(ctx, true, batch)
+			}
+			l.sealFor(ctx, carrier)
+		})
+	}
+	for _, f := range l.followers {
+		l.tasks.Go(func() { f.run(ctx) })
+	}
+	l.tasks.Go(func() { repeat(ctx, l.options.Log.With("task", "carry"), 250*time.Millisecond, l.storeCarried) })
+	return nil
+}
+
+// inherit follows the open batches that are carried, and returns the numbers of the others.
+func (l *leader) inherit(ctx context.Context) (map[Carrier][]int64, error) {
+	uncarried := map[Carrier][]int64{}
+	for after := int64(0); ; {
+		reading, cancel := context.WithTimeout(ctx, stepTimeout)
+		page, err := l.options.Store.OpenHeads(reading, after, headsPerPage)
+		if cancel(); err != nil {
+			return nil, err
+		}
+		for _, head := range page {
+			if after = head.Number; head.IsCarried {
+				l.followers[head.Route].add(&followed{number: head.Number})
+			} else {
+				uncarried[l.carriers[head.Route]] = append(uncarried[l.carriers[head.Route]], head.Number)
+			}
+		}
+		if len(page) < headsPerPage {
+			return uncarried, nil
+		}
+	}
+}
+
+// take has batches that are on disk sent and followed. Only those that are expected in a block are urgent. Visiting at once all
+// that an earlier leader left would take the nodes and the database away from sealing.
+func (l *leader) take(ctx context.Context, areInherited bool, batches ...store.Batch) {
+	for _, batch := range batches {
+		b := &followed{number: batch.Number, findings: findings{isInFlight: isInFlight(batch)}}
+		if slices.ContainsFunc(batch.Members, isExpected) {
+			b.watch, b.isStale = l.tracker.NextBlock(batch.Route.Source()), areInherited || batch.IsCarried
+		}
+		l.followers[batch.Route].add(b)
+		if number := batch.Number; !batch.IsCarried {
+			l.carriers[batch.Route].Carry(ctx, batch, func(unpaid []int64) { l.note(carried{number, unpaid, l.term.Carried}) })
+		}
+	}
+}
+
+func (l *leader) note(c carried) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.carried = append(l.carried, c)
+}
+
+func (l *leader) storeCarried(ctx context.Context) error {
+	l.mu.Lock()
+	waiting := l.carried
+	l.mu.Unlock()
+	for _, c := range waiting {
+		for _, f := range l.followers {
+			if b := f.find(c.number); b != nil { // If none has it, its members have all ended, and it may have been pruned.
+				if err := c.store(ctx, c.number, c.unpaid); err != nil {
+					return fmt.Errorf("note that batch %d is sent: %w", c.number, err)
+				} else if len(c.unpaid) > 0 {
+					f.markStale(b)
+				}
+			}
+		}
+		l.mu.Lock()
+		l.carried = l.carried[1:]
+		l.mu.Unlock()
+	}
+	return nil
+}

@@ -1,0 +1,116 @@
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/gateway/store"
+)
+
+const (
+	leaseLife  = 3 * time.Second
+	renewEvery = 500 * time.Millisecond
+	standEvery = 250 * time.Millisecond
+	// silenceLimit is how long a leader goes on without an answer from the database. It is longer than the lease, because a slow
+	// database is slow for every replica, and a term that has been replaced can store nothing.
+	silenceLimit = 10 * time.Second
+	// outOfReachAfter is how long a ledger may show no current block before the replica counts as cut off from it.
+	outOfReachAfter = 4 * time.Second
+	// A replica that is cut off leaves the lease to others for a head start. If none takes it, the ledger itself may be down, so the
+	// replica leads for the sake of the other ledger, and offers the lease again after a while.
+	headStart     = 2 * time.Second
+	caretakerTerm = time.Minute
+)
+
+var (
+	errLeaseLapsed = errors.New("the lease could not be renewed in time")
+	errCutOff      = errors.New("a ledger is out of reach")
+)
+
+func (d *Dispatcher) reachesLedgers() bool {
+	for side := range d.reachedAt {
+		if at := d.reachedAt[side].Load(); at == nil || time.Since(*at) > outOfReachAfter {
+			return false
+		}
+	}
+	return true
+}
+
+func (d *Dispatcher) campaign(ctx context.Context) {
+	takenAt := time.Now() // when the lease was last known to have a holder
+	service.Loop(ctx, d.options.Log.With("task", "lease"), nil, standEvery, func(ctx context.Context) error {
+		asking, cancel := context.WithTimeout(ctx, leaseLife)
+		defer cancel()
+		if backlog, err := d.options.Store.Backlog(asking); err != nil || backlog.Leader != "" {
+			takenAt = time.Now()
+			return err
+		} else if !d.reachesLedgers() && time.Since(takenAt) < headStart {
+			return nil
+		}
+		term, err := d.options.Store.Lease(asking, d.options.Replica, leaseLife)
+		if errors.Is(err, store.ErrNotLeader) {
+			return nil
+		} else if err == nil {
+			d.serve(ctx, term)
+			takenAt = time.Now()
+		}
+		return err
+	})
+}
+
+// serve leads for one term.
+func (d *Dispatcher) serve(ctx context.Context, term *store.Term) {
+	d.options.Log.Info("this replica now leads")
+	d.setLeader(true)
+	d.metrics.terms.Inc()
+	leading, end := context.WithCancelCause(ctx)
+	l := newLeader(d, term, end)
+	l.tasks.Go(func() {
+		if err := l.start(leading); err != nil {
+			end(err)
+		}
+	})
+	end(d.hold(leading, term))
+	d.setLeader(false)
+	d.options.Log.Info("this replica no longer leads", "why", context.Cause(leading))
+
+	resigning, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	_ = term.Resign(resigning) // Otherwise the lease runs out.
+	l.tasks.Wait()
+	d.metrics.clear()
+}
+
+func (d *Dispatcher) setLeader(isLeader bool) {
+	d.isLeader.Store(isLeader)
+	d.metrics.leader.Set(service.Indicator(isLeader))
+}
+
+// hold renews the lease, and returns why it has stopped.
+func (d *Dispatcher) hold(ctx context.Context, term *store.Term) error {
+	renewedAt, patientUntil := time.Now(), time.Now().Add(caretakerTerm)
+	for {
+		if d.reachesLedgers() {
+			patientUntil = time.Time{}
+		} else if time.Now().After(patientUntil) {
+			return errCutOff
+		}
+		if !service.Sleep(ctx, renewEvery) {
+			return ctx.Err()
+		}
+		askedAt, lapse := time.Now(), renewedAt.Add(silenceLimit)
+		asking, cancel := context.WithDeadline(ctx, lapse)
+		err := term.Renew(asking)
+		cancel()
+		switch {
+		case err == nil:
+			renewedAt = askedAt
+		case errors.Is(err, store.ErrNotLeader):
+			return err
+		case !time.Now().Before(lapse):
+			return errors.Join(errLeaseLapsed, err)
+		}
+	}
+}

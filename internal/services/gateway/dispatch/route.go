@@ -1,0 +1,46 @@
+// Package dispatch runs on the replica that holds the lease. It seals queued payments into batches, and has them sent.
+package dispatch
+
+import (
+	"context"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/services/gateway/store"
+)
+
+// Carrier knows how the payments of some routes get onto one ledger. It lives for one term of the lease. The dispatcher calls
+// it from one goroutine: first Carry for each batch that is not yet carried, in order, and then Plan and Carry in turn.
+type Carrier interface {
+	// Routes are the queues that it serves. They have one source.
+	Routes() []store.Route
+
+	// Plan judges the first payments of a route's queue at the ledger's newest block. It signs nothing. A plan may be dropped,
+	// for example because one of its payments has been cancelled meanwhile.
+	Plan(ctx context.Context, route store.Route, queued []store.Payment) (Plan, error)
+
+	// Carry starts to send a sealed batch, and returns at once. The carrier sends it again whenever the ledger lacks it,
+	// until final blocks show for each member that it is paid, or that nothing signed for this batch can pay it.
+	// It then calls done with the Seq of the unpaid members, which go back to their queue. Nothing else but ctx ends it.
+	Carry(ctx context.Context, batch store.Batch, done func(unpaid []int64))
+}
+
+// Plan says what to do with some queued payments. Those that it does not name stay queued.
+type Plan struct {
+	// Batches are to be sealed, in order. One whose payments were found already made in final blocks has IsCarried set.
+	Batches  []store.Batch
+	Verdicts []store.Verdict
+	// Waiting says why the rest of the queue cannot go now, if it cannot.
+	Waiting payments.Reason
+}
+
+// Explainer is a Carrier that can say why the ledger does not take a member of a batch.
+type Explainer interface {
+	// Obstacle returns the zero Reason if the member is expected in a block. It is called from any goroutine.
+	Obstacle(seq int64) payments.Reason
+}
+
+// Releaser is a Carrier that can tell that some members of a batch are unpaid long before it can tell of the others.
+type Releaser interface {
+	// OnUnpaid is called before any Carry. The carrier passes such members to release, and not to done.
+	OnUnpaid(release func(batch int64, unpaid []int64))
+}

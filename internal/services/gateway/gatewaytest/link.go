@@ -1,0 +1,161 @@
+package gatewaytest
+
+import (
+	"context"
+	"errors"
+	"math/big"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/protocol"
+)
+
+// Link is one machine's way to both ledgers.
+type Link struct {
+	ledgers              *Ledgers
+	cutUntil, stallUntil atomic.Int64 // Unix nanoseconds
+	roundTrip            atomic.Int64
+	slowBlock            atomic.Uint64
+}
+
+// Connect returns a new client, which the caller must close, and its link.
+func (l *Ledgers) Connect() (*client.Client, *Link) {
+	link := &Link{ledgers: l}
+	return must.Get(client.OpenThrough(client.Config{Deployment: l.Deployment}, func(side protocol.Side) *ethrpc.Quorum {
+		return ethrpc.NewQuorum(node{l.ledgers[side].Node, link, &l.ledgers[side]})
+	})), link
+}
+
+// Cut makes every request fail for a while.
+func (k *Link) Cut(duration time.Duration) { k.cutUntil.Store(time.Now().Add(duration).UnixNano()) }
+
+// Stall holds up every request for a while. A transaction arrives afterwards even if its sender has given up, as a frozen process's does.
+func (k *Link) Stall(duration time.Duration) { k.stallUntil.Store(time.Now().Add(duration).UnixNano()) }
+
+// HangOnLogs leaves every request for the logs of one of Brindle's blocks unanswered. Zero ends that for new requests.
+func (k *Link) HangOnLogs(block uint64) { k.slowBlock.Store(block) }
+
+// Delay makes every request take a round trip.
+func (k *Link) Delay(roundTrip time.Duration) { k.roundTrip.Store(int64(roundTrip)) }
+
+func (k *Link) stall() time.Duration { return time.Until(time.Unix(0, k.stallUntil.Load())) }
+
+type node struct {
+	ethrpc.Client
+	link   *Link
+	ledger *ledger
+}
+
+func serve[T any](ctx context.Context, n node, answer func() (T, error)) (none T, _ error) {
+	if wait := max(n.link.stall(), time.Duration(n.link.roundTrip.Load())); wait > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(wait):
+		}
+	}
+	if ctx.Err() != nil {
+		return none, ctx.Err()
+	} else if time.Now().UnixNano() < n.link.cutUntil.Load() {
+		return none, errors.New("connection refused")
+	}
+	n.link.ledgers.mu.Lock()
+	defer n.link.ledgers.mu.Unlock()
+	n.ledger.requests++
+	return answer()
+}
+
+func (n node) Send(ctx context.Context, tx *types.Transaction) error {
+	arrive := func(ctx context.Context) error {
+		_, err := serve(ctx, n, func() (bool, error) { return true, n.ledger.admit(tx) })
+		return err
+	}
+	if wait := n.link.stall(); wait > 0 {
+		time.AfterFunc(wait, func() { _ = arrive(context.WithoutCancel(ctx)) })
+	}
+	return arrive(ctx)
+}
+
+func (l *ledger) admit(tx *types.Transaction) error {
+	from := must.Get(types.Sender(types.LatestSigner(l.Rules), tx))
+	switch rival := l.pool[from][tx.Nonce()]; {
+	case tx.Nonce() < l.Tip().State.GetNonce(from):
+		return refusal("nonce too low")
+	case rival != nil && rival.Hash() != tx.Hash() && (tx.GasTipCapCmp(rival) <= 0 || tx.GasFeeCapCmp(rival) <= 0):
+		return refusal("replacement transaction underpriced")
+	case l.pool[from] == nil:
+		l.pool[from] = map[uint64]*types.Transaction{}
+	}
+	l.pool[from][tx.Nonce()] = tx
+	return nil
+}
+
+// refusal is a JSON-RPC error.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+func (refusal) ErrorCode() int  { return -32000 }
+
+func (n node) PendingNonce(ctx context.Context, account common.Address) (uint64, error) {
+	return serve(ctx, n, func() (uint64, error) {
+		nonce := n.ledger.Tip().State.GetNonce(account)
+		for n.ledger.pool[account][nonce] != nil {
+			nonce++
+		}
+		return nonce, nil
+	})
+}
+
+func (n node) SuggestTip(ctx context.Context) (*big.Int, error) {
+	return serve(ctx, n, func() (*big.Int, error) { return big.NewInt(1), nil })
+}
+
+func (n node) Head(ctx context.Context) (ethrpc.Header, error) {
+	return serve(ctx, n, func() (ethrpc.Header, error) { n.ledger.requests--; return n.ledger.Head(ctx) })
+}
+
+func (n node) HeaderByHash(ctx context.Context, hash common.Hash) (ethrpc.Header, error) {
+	return serve(ctx, n, func() (ethrpc.Header, error) { return n.ledger.HeaderByHash(ctx, hash) })
+}
+
+func (n node) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Header, error) {
+	return serve(ctx, n, func() (ethrpc.Header, error) { return n.ledger.HeaderByNumber(ctx, number) })
+}
+
+func (n node) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	return serve(ctx, n, func() ([]byte, error) { return n.ledger.Call(ctx, call, at) })
+}
+
+func (n node) EstimateGas(ctx context.Context, call ethereum.CallMsg, at common.Hash) (uint64, error) {
+	return serve(ctx, n, func() (uint64, error) { return n.ledger.EstimateGas(ctx, call, at) })
+}
+
+func (n node) Nonce(ctx context.Context, account common.Address, at common.Hash) (uint64, error) {
+	return serve(ctx, n, func() (uint64, error) { return n.ledger.Nonce(ctx, account, at) })
+}
+
+func (n node) Balance(ctx context.Context, account common.Address, at common.Hash) (*big.Int, error) {
+	return serve(ctx, n, func() (*big.Int, error) { return n.ledger.Balance(ctx, account, at) })
+}
+
+func (n node) Code(ctx context.Context, account common.Address, at common.Hash) ([]byte, error) {
+	return serve(ctx, n, func() ([]byte, error) { return n.ledger.Code(ctx, account, at) })
+}
+
+func (n node) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	if slow := n.link.slowBlock.Load(); slow != 0 && n.ledger == &n.link.ledgers.ledgers[protocol.Brindle] &&
+		query.BlockHash == nil && query.FromBlock.Uint64() == slow && query.ToBlock.Uint64() == slow {
+		<-ctx.Done()
+	}
+	return serve(ctx, n, func() ([]types.Log, error) { return n.ledger.Logs(ctx, query) })
+}
+
+func (n node) Receipt(ctx context.Context, tx common.Hash) (ethrpc.Receipt, error) {
+	return serve(ctx, n, func() (ethrpc.Receipt, error) { return n.ledger.Receipt(ctx, tx) })
+}

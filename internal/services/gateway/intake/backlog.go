@@ -1,0 +1,47 @@
+package intake
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/services/gateway/store"
+)
+
+// Refresh reads the backlog, so that a request need not.
+func (s *Server) Refresh(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	backlog, err := s.Store.Backlog(ctx)
+	if err != nil {
+		return fmt.Errorf("read the database: %w", err)
+	}
+	s.backlog.Store(&backlog)
+	return nil
+}
+
+// Backlog returns what Refresh last read.
+func (s *Server) Backlog() *store.Backlog { return s.backlog.Load() }
+
+// Stale returns store.ErrStale, with its cause, while the database needs recovery.
+func (s *Server) Stale() error {
+	if why := s.Backlog().Stale; why != "" {
+		return fmt.Errorf("%w (%s)", store.ErrStale, why)
+	}
+	return nil
+}
+
+// checkRoom refuses a payment whose queue is too long or has stopped. Each route has its own queue, so none refuses another's
+// payments. Instant payments are meant to wait for a refill of the float, which takes minutes, so only their count is bounded.
+func (s *Server) checkRoom(route store.Route, now time.Time) *refusal {
+	queue := s.Backlog().Routes[route]
+	isLong := float64(queue.Queued-queue.Deferred+queue.Sending) >= s.MaxQueue.Seconds()*float64(s.SendRate)
+	isOld := route != store.Instant && !queue.Oldest.IsZero() && now.Sub(queue.Oldest) > s.MaxQueue
+	if !isLong && !isOld {
+		return nil
+	}
+	return refuse(payments.QueueFull, "", "the queue of %s would take over %s to send: %s",
+		route, s.MaxQueue, cmp.Or(queue.Waiting.Message, "payments arrive faster than they leave"))
+}

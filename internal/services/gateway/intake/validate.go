@@ -1,0 +1,178 @@
+package intake
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+const (
+	maxReferenceBytes = 255
+	maxMetadataKeys   = 20
+	maxMetadataBytes  = 2_000
+	// maxAmount is what a batch has room for. The bridge's own limits are lower, and are checked against the ledger later.
+	maxAmount protocol.Amount = 1<<40 - 1
+	// maxOrderLife bounds how long an order that cannot be carried out stays open, since until then it might still be.
+	maxOrderLife = 24 * time.Hour
+)
+
+// normalize fills in the defaults, so that two bodies that mean the same are equal.
+func normalize(r *payments.Request) {
+	if r.Order != nil {
+		r.Direction = cmp.Or(r.Direction, r.Order.Direction)
+	}
+	r.Direction, r.Speed = cmp.Or(r.Direction, protocol.Deposits), cmp.Or(r.Speed, payments.Standard)
+	if len(r.Metadata) == 0 {
+		r.Metadata = nil
+	}
+}
+
+func routeOf(r payments.Request) store.Route {
+	switch isDeposit := r.Direction == protocol.Deposits; {
+	case r.Order != nil && isDeposit:
+		return store.SponsoredDeposits
+	case r.Order != nil:
+		return store.SponsoredBurns
+	case r.Speed == payments.Instant:
+		return store.Instant
+	case isDeposit:
+		return store.Deposits
+	}
+	return store.Burns
+}
+
+func scopeOf(r payments.Request) Scope {
+	if r.Order != nil {
+		return Sponsor
+	}
+	return Pay
+}
+
+// validate refuses a request that no gateway of this bridge could ever have accepted.
+func (s *Server) validate(r payments.Request) *refusal {
+	switch {
+	case r.Direction != protocol.Deposits && r.Direction != protocol.Payouts:
+		return invalid("direction", "it must be %q or %q", protocol.Deposits, protocol.Payouts)
+	case r.Speed != payments.Standard && r.Speed != payments.Instant:
+		return invalid("speed", "it must be %q or %q", payments.Standard, payments.Instant)
+	case r.Speed == payments.Instant && (r.Order != nil || r.Direction != protocol.Deposits):
+		return invalid("speed", "only a deposit from the treasury can be instant")
+	}
+	if refused := cmp.Or(checkText("reference", r.Reference, maxReferenceBytes), checkMetadata(r.Metadata)); refused != nil {
+		return refused
+	}
+	if r.Order != nil {
+		return s.validateOrder(r)
+	}
+	return validateOwn(r)
+}
+
+func validateOwn(r payments.Request) *refusal {
+	switch {
+	case r.Recipient == common.Address{}:
+		return invalid("recipient", "a recipient other than the zero address is required")
+	case r.Amount == 0 || r.Amount > maxAmount:
+		return invalid("amount", "an amount above 0 and up to %s is required", maxAmount)
+	case r.ContractAccount:
+		return invalid("contract_account", "it applies only to an order")
+	}
+	if err := transfer.CheckReference(r.LedgerReference); err != nil {
+		return invalid("ledger_reference", "%v", err)
+	}
+	return checkText("ledger_reference", r.LedgerReference, maxReferenceBytes)
+}
+
+func (s *Server) validateOrder(r payments.Request) *refusal {
+	switch order := r.Order; {
+	case r.Recipient != common.Address{} || r.Amount != 0 || r.LedgerReference != "":
+		return invalid("order", "an order has its own recipient, amount and reference, so leave out recipient, amount and ledger_reference")
+	case r.Direction != order.Direction:
+		return invalid("order.direction", "it is %q, and the payment's direction is %q", order.Direction, r.Direction)
+	case order.From == common.Address{}:
+		return invalid("order.from", "the sender is required")
+	case order.From == s.Treasury: // SECURITY: it would hold one of the treasury's references without the scope pay, and outside its limits.
+		return invalid("order.from", "it is the treasury, whose payments need a recipient and an amount in place of an order")
+	case order.Amount == 0 || order.Amount > maxAmount:
+		return invalid("order.amount", "an amount above 0 and up to %s is required", maxAmount)
+	case !order.FitsBatch():
+		return invalid("order.signature", "the signatures are too long for a batch")
+	case !r.ContractAccount && !order.IsSignedByKey(s.Deployment):
+		return refuse(payments.InvalidSignature, "order.signature",
+			"the key of %s did not sign this order; if that account is a contract, set contract_account", order.From)
+	}
+	if err := transfer.CheckReference(r.Order.Reference); err != nil {
+		return invalid("order.reference", "%v", err)
+	}
+	return checkText("order.reference", r.Order.Reference, maxReferenceBytes)
+}
+
+func checkMetadata(metadata map[string]string) *refusal {
+	size := 0
+	for name, value := range metadata {
+		if refused := cmp.Or(checkText("metadata", name, maxMetadataBytes), checkText("metadata."+name, value, maxMetadataBytes)); refused != nil {
+			return refused
+		}
+		size += len(name) + len(value)
+	}
+	if len(metadata) > maxMetadataKeys || size > maxMetadataBytes {
+		return invalid("metadata", "it has %d keys and %d bytes, and may have %d and %d", len(metadata), size, maxMetadataKeys, maxMetadataBytes)
+	}
+	return nil
+}
+
+func checkText(field, text string, maxBytes int) *refusal {
+	switch {
+	case len(text) > maxBytes:
+		return invalid(field, "it has %d bytes, and may have %d", len(text), maxBytes)
+	case strings.ContainsRune(text, 0) || !utf8.ValidString(text):
+		return invalid(field, "it must be UTF-8, with no NUL character")
+	}
+	return nil
+}
+
+// admit refuses a valid request for a reason that depends on the time or on the configuration. The same request may
+// have been accepted before, so the store applies this only to a new key.
+func (s *Server) admit(caller *APIKey, r payments.Request, now time.Time) *refusal {
+	if r.Order != nil {
+		return s.admitOrder(*r.Order, now)
+	}
+	switch err := client.CheckRecipient(s.Deployment, r.Recipient); {
+	case err != nil:
+		return invalid("recipient", "%v", err)
+	case r.Speed == payments.Instant && s.Float == 0:
+		return invalid("speed", "this gateway keeps no float, so it makes no instant payments")
+	case r.Speed == payments.Instant && r.Amount > s.Float: // It would wait for ever, and so would all behind it.
+		return invalid("amount", "an instant payment may be at most the float, which is %s", s.Float)
+	case caller.MaxAmount != nil && r.Amount > *caller.MaxAmount:
+		return refuse(payments.LimitExceeded, "amount", "the API key %q may pay at most %s at once", caller.Name, caller.MaxAmount)
+	}
+	return nil
+}
+
+func (s *Server) admitOrder(order client.Authorization, now time.Time) *refusal {
+	if err := client.CheckRecipient(s.Deployment, order.To); err != nil {
+		return invalid("order.to", "%v", err)
+	}
+	if err := client.CheckOrder(s.Deployment, order.Order); err != nil {
+		return invalid("order", "%v", err)
+	}
+	switch end := s.Deployment.End(order.Direction.Source()); {
+	case !slices.Contains(end.Ends(), order.Bridge):
+		return invalid("order.bridge", "the order is signed for %s, and this bridge is %s", order.Bridge, end.Bridge)
+	case order.ValidBefore <= uint64(now.Unix()):
+		return refuse(payments.OrderExpired, "order.valid_before", "its time is up, so the sender must sign the order again")
+	case order.ValidBefore > uint64(now.Add(maxOrderLife).Unix()):
+		return invalid("order.valid_before", "it is in Unix seconds, and may be at most %.0f hours ahead", maxOrderLife.Hours())
+	}
+	return nil
+}

@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"math"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/plumbing/daemon"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/gateway/intake"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/protocol"
+)
+
+func dollars(amount protocol.Amount) float64 { return float64(amount) / float64(protocol.Unit) }
+
+// exportBacklog registers what every replica reads from the database.
+func (r *replica) exportBacklog(server *intake.Server) {
+	gauge := func(name, help string, value func() float64) {
+		promauto.With(r.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
+	}
+	gauge("trestle_gateway_needs_recovery", "1 while the database lacks batches that a ledger has run.",
+		func() float64 { return service.Indicator(server.Stale() != nil) })
+	gauge("trestle_gateway_float_dollars", "The float that is configured.", func() float64 { return dollars(r.config.Float) })
+	for _, route := range store.Routes {
+		metrics := daemon.Labelled(r.Metrics, "route", route.String())
+		queue := func() store.RouteBacklog { return server.Backlog().Routes[route] }
+		metrics.GaugeFunc("trestle_gateway_queued", "Payments that are in no batch yet.", func() float64 { return float64(queue().Queued) })
+		metrics.GaugeFunc("trestle_gateway_deferred", "Queued payments that wait for a reason of their own.", func() float64 { return float64(queue().Deferred) })
+		metrics.GaugeFunc("trestle_gateway_sending", "Payments that are in a batch, and in no block.", func() float64 { return float64(queue().Sending) })
+		metrics.GaugeFunc("trestle_gateway_oldest_queued_seconds", "The age of the first payment in the queue that is not deferred.", func() float64 {
+			if oldest := queue().Oldest; !oldest.IsZero() {
+				return time.Since(oldest).Seconds()
+			}
+			return 0
+		})
+	}
+}
+
+// export registers an account's balances, which are NaN until they have been read.
+func (a *account) export(registry prometheus.Registerer, role string) {
+	for _, side := range protocol.Sides {
+		read := func(of func(client.Holding) float64) func() float64 {
+			return func() float64 {
+				if b := a.balance.Load(); b != nil {
+					return of([...]client.Holding{b.Ashgrove, b.Brindle}[side])
+				}
+				return math.NaN()
+			}
+		}
+		metrics := daemon.Labelled(prometheus.WrapRegistererWith(prometheus.Labels{"account": role}, registry), "ledger", side.String())
+		metrics.GaugeFunc("trestle_gateway_balance_dollars", "The account's dollars or backed tokens.", read(func(h client.Holding) float64 { return dollars(h.Tokens) }))
+		metrics.GaugeFunc("trestle_gateway_coin_wei", "The account's native token, which pays for gas and fees.", read(func(h client.Holding) float64 {
+			wei, _ := h.CoinWei.Float64()
+			return wei
+		}))
+	}
+}

@@ -1,0 +1,214 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/protocol"
+)
+
+const (
+	batchesPerPage = 32
+	reportEvery    = 10 * time.Second
+	// clockSlack is how far a ledger's clock may be behind the database's.
+	clockSlack = time.Hour
+)
+
+var errOtherSender = errors.New("a gateway on another database is sending with this key; stop it, and run this command again")
+
+// ledger is the recovery of the treasury's chain on one side.
+type ledger struct {
+	Config
+	side protocol.Side
+	name string
+	say  func(format string, args ...any)
+
+	at store.Recovery // as it is stored
+	// unsettled has the numbers of the database's batches that may or may not have run.
+	unsettled map[client.LinkHash]int64
+	after     uint64 // a block up to which none of them had run
+	requeued  int
+}
+
+func (l *ledger) recover(ctx context.Context) error {
+	for _, step := range []func(context.Context) error{l.cut, l.listUnsettled, l.readBack, l.requeueUnsettled} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	l.say("%s: found %d payments, of %s in all, that the database did not know were made. Queued %d again that were sealed and never made.",
+		l.name, l.at.Found, l.at.Amount, l.requeued)
+	return nil
+}
+
+// SECURITY: until the cut is final, a mempool, a frozen replica or a reorg can still bring a batch that the database lacks.
+func (l *ledger) cut(ctx context.Context) (err error) {
+	if l.at, err = l.Store.Recovery(ctx, l.side); err != nil {
+		return err
+	}
+	if l.at != (store.Recovery{}) {
+		if err := l.checkCut(ctx); !errors.Is(err, errOtherSender) {
+			l.say("%s: carrying on with the recovery that began in block %d.", l.name, l.at.Cut.Block)
+			return err
+		}
+	}
+	l.say("%s: sending a transaction that shuts out all earlier batches, and waiting until it is final.", l.name)
+	cut, err := l.Client.CutChain(ctx, l.Key, l.side)
+	if err != nil {
+		return fmt.Errorf("%s: %w", l.name, err)
+	}
+	return l.save(ctx, store.Recovery{Cut: cut, Next: cut}, nil, nil)
+}
+
+func (l *ledger) checkCut(ctx context.Context) error {
+	last, err := l.Client.LastLink(ctx, l.side, l.Key.Address())
+	if err == nil && last != l.at.Cut {
+		err = fmt.Errorf("%s block %d has a new batch: %w", l.name, last.Block, errOtherSender)
+	}
+	return err
+}
+
+func (l *ledger) listUnsettled(ctx context.Context) error {
+	l.unsettled, l.after = map[client.LinkHash]int64{}, l.at.Cut.Block
+	for number := int64(0); ; {
+		page, err := l.Store.OpenBatches(ctx, number, batchesPerPage)
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		for _, batch := range page {
+			if number = batch.Number; batch.Route.Source() == l.side && batch.Link != (client.Link{}) && !batch.IsCarried {
+				l.unsettled[batch.Link.Hash()], l.after = number, min(l.after, batch.After)
+			}
+		}
+	}
+}
+
+// horizon returns the time before which no payment matters, or zero. Any payment that is queued may have been made since it came.
+func (l *ledger) horizon(ctx context.Context) (time.Time, error) {
+	end, err := l.Store.ChainEnd(ctx, l.side)
+	if err != nil || end != (client.LinkHash{}) {
+		return time.Time{}, err
+	}
+	first, err := l.Store.FirstAccepted(ctx)
+	if earliest := first.Add(-clockSlack); !first.IsZero() && earliest.Before(l.Since) {
+		return earliest, err
+	}
+	return l.Since, err
+}
+
+// readBack commits a page of links at a time, so that it needs little memory and keeps its progress.
+func (l *ledger) readBack(ctx context.Context) error {
+	horizon, err := l.horizon(ctx)
+	if err != nil {
+		return err
+	}
+	if horizon.IsZero() && !l.Since.IsZero() && l.at.Next != (client.ChainEnd{}) {
+		l.say("%s: reading back to the database's last batch or recovery, whatever the look-back.", l.name)
+	}
+	reported := time.Now()
+	for links, err := range l.Client.LinksBack(ctx, l.side, l.Key.Address(), l.at.Next) {
+		if err == nil {
+			err = l.take(ctx, links)
+		}
+		if err != nil || l.at.Next == (client.ChainEnd{}) {
+			return err
+		}
+		oldest := links[len(links)-1]
+		if oldest.Since.Before(horizon) {
+			l.say("%s: payments before block %d (%s) are left unread.", l.name, oldest.Block, oldest.Since.UTC().Format(time.RFC3339))
+			ended := l.at
+			ended.Next = client.ChainEnd{}
+			return l.save(ctx, ended, nil, nil)
+		}
+		if time.Since(reported) >= reportEvery {
+			l.say("%s: read back to block %d (%s), and found %d payments so far.", l.name, oldest.Block, oldest.Since.UTC().Format(time.RFC3339), l.at.Found)
+			reported = time.Now()
+		}
+	}
+	return nil
+}
+
+// take stores what the database lacks of some links, which are newest first.
+func (l *ledger) take(ctx context.Context, links []client.LoggedLink) (err error) {
+	var found []store.Found
+	to, unpaid := l.at, map[int64][]int64{}
+	for _, link := range links {
+		if to.Next = link.Previous; !to.IsKnown {
+			if to.IsKnown, err = l.Store.KnowsLink(ctx, l.side, link.Hash); err != nil {
+				return err
+			}
+		}
+		if number, isUnsettled := l.unsettled[link.Hash]; isUnsettled {
+			if unpaid[number], err = l.unpaid(ctx, number, link.Payments); err != nil {
+				return err
+			}
+			delete(l.unsettled, link.Hash)
+		} else if !to.IsKnown {
+			for _, payment := range link.Payments {
+				found, to.Found, to.Amount = append(found, l.foundOf(payment)), to.Found+1, to.Amount+payment.Amount
+			}
+		}
+	}
+	if to.IsKnown && (len(l.unsettled) == 0 || to.Next.Block <= l.after) {
+		to.Next = client.ChainEnd{}
+	}
+	return l.save(ctx, to, found, unpaid)
+}
+
+func (l *ledger) foundOf(p client.TaggedPayment) store.Found {
+	route := store.Deposits
+	if p.Instant {
+		route = store.Instant
+	} else if l.side == protocol.Brindle {
+		route = store.Burns
+	}
+	likeness := store.Likeness{Route: route, Tag: p.Tag, Recipient: p.To, Amount: p.Amount}
+	if _, _, isNumbered := protocol.SplitRef(p.Ref); !isNumbered {
+		likeness.Text = p.Ref
+	}
+	return store.Found{Likeness: likeness, Ref: p.Ref, Block: p.Block}
+}
+
+// requeueUnsettled deals with the batches that readBack has not met. They have not run, and now never can.
+func (l *ledger) requeueUnsettled(ctx context.Context) error {
+	for _, number := range l.unsettled {
+		seqs, err := l.unpaid(ctx, number, nil)
+		if err == nil {
+			err = l.save(ctx, l.at, nil, map[int64][]int64{number: seqs})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unpaid returns the members of a batch that are not among some payments.
+func (l *ledger) unpaid(ctx context.Context, number int64, paid []client.TaggedPayment) (seqs []int64, _ error) {
+	isPaid := make(map[common.Hash]bool, len(paid))
+	for _, payment := range paid {
+		isPaid[payment.Ref] = true
+	}
+	batch, err := l.Store.Batch(ctx, number)
+	for i := range batch.Members {
+		if m := &batch.Members[i]; !isPaid[m.Ref] {
+			seqs = append(seqs, m.Seq)
+		}
+	}
+	l.requeued += len(seqs)
+	return seqs, err
+}
+
+func (l *ledger) save(ctx context.Context, to store.Recovery, found []store.Found, unpaid map[int64][]int64) error {
+	err := l.Store.SaveRecovery(ctx, l.side, l.at, to, found, unpaid)
+	if err == nil {
+		l.at = to
+	}
+	return err
+}

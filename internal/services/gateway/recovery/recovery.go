@@ -1,0 +1,74 @@
+// Package recovery brings a gateway's database that has lost data back in line with the ledgers, so that a request which is
+// sent again is not paid again. docs/runbooks/gateway-recovery.md says what it cannot bring back.
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/protocol"
+)
+
+// Config is what a recovery works with.
+type Config struct {
+	Client *client.Client
+	Key    client.Key
+	Store  *store.Store
+	// Since is how far back to read a ledger on which the database has never sent anything. Otherwise it reads back to the last
+	// batch that the database has.
+	Since time.Time
+	// Cancel has the idempotency keys of payments that were cancelled, or failed, in the data that was lost.
+	Cancel []string
+	// PayQueued says that all other queued payments are to be paid. Without it, Run lists any and returns ErrUnreviewed.
+	PayQueued bool
+	// Out gets a line for each step.
+	Out io.Writer
+}
+
+// Run stops the gateway from accepting and sealing, recovers both ledgers, and lets it go on. Replicas may be running.
+// If Run is interrupted, the next call carries on from where it was.
+func Run(ctx context.Context, config Config) error {
+	var printing sync.Mutex
+	say := func(format string, args ...any) {
+		printing.Lock()
+		defer printing.Unlock()
+		fmt.Fprintf(config.Out, format+"\n", args...)
+	}
+	if err := config.Store.MarkStale(ctx, "a recovery has begun"); err != nil {
+		return err
+	}
+	say("The gateway answers 503 until this command has finished. If it is interrupted, run it again.")
+
+	var ledgers [len(protocol.Sides)]*ledger
+	group, reading := errgroup.WithContext(ctx)
+	for _, side := range protocol.Sides {
+		l := &ledger{Config: config, side: side, name: config.Client.Config().Deployment.Name(side), say: say}
+		ledgers[side] = l
+		group.Go(func() error { return l.recover(reading) })
+	}
+	err := group.Wait()
+	if err == nil {
+		err = errors.Join(ledgers[0].checkCut(ctx), ledgers[1].checkCut(ctx))
+	}
+	if err == nil {
+		err = config.review(ctx, say)
+	}
+	if err == nil {
+		err = config.Store.EndRecovery(ctx, [...]store.Recovery{ledgers[0].at, ledgers[1].at})
+	}
+	if errors.Is(err, store.ErrChanged) {
+		return errors.New("another recovery of this database is running, or has just finished")
+	} else if err != nil {
+		return err
+	}
+	say("The gateway takes payments again. Send again every request that the database may lack, with the same Idempotency-Key and body.")
+	return nil
+}

@@ -1,0 +1,236 @@
+package recovery_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/services/gateway/recovery"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/tools/audit/audittest"
+	"trestle.example/trestle/protocol"
+)
+
+const dollar = protocol.Unit
+
+var shop = common.Address{7}
+
+type world struct {
+	*testing.T
+	*gatewaytest.Ledgers
+}
+
+func inWorld(t *testing.T, test func(world)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		test(world{t, gatewaytest.Run(t, gatewaytest.Treasury.Address(), customer.Address())})
+	})
+}
+
+func (w world) start(folder string) *gatewaytest.Payer { return w.StartPayer(w.T, folder, dollar) }
+
+// alike returns two payments of each route, which only their keys tell apart. Together they pay 2 dollars and 4 backed tokens.
+func alike(name string) (all []store.Submission) {
+	for _, route := range []store.Route{store.Deposits, store.Burns, store.Instant} {
+		all = append(all, gatewaytest.Payments(name, 2, route, shop, dollar)...)
+	}
+	return all
+}
+
+func (w world) halt(isHalted bool) {
+	for _, side := range protocol.Sides {
+		w.Halt(side, isHalted)
+	}
+}
+
+// intoMempool halts the ledgers, and has some payments sent to them.
+func (w world) intoMempool(p *gatewaytest.Payer, some []store.Submission) {
+	w.halt(true)
+	p.Accept(some...)
+	p.Await(payments.Sending, "", some...)
+	time.Sleep(time.Second)
+}
+
+func (w world) recover(db *store.Store, since time.Time) (string, error) {
+	return w.recoverWith(db, recovery.Config{Since: since, PayQueued: true})
+}
+
+func (w world) recoverWith(db *store.Store, config recovery.Config) (string, error) {
+	var said strings.Builder
+	ctx, cancel := context.WithTimeout(w.Context(), 3*time.Minute)
+	defer cancel()
+	c, _ := w.Connect()
+	defer c.Close()
+	config.Client, config.Key, config.Store, config.Out = c, gatewaytest.Treasury, db, io.MultiWriter(&said, w.Output())
+	err := recovery.Run(ctx, config)
+	return said.String(), err
+}
+
+func (w world) expectStale(p *gatewaytest.Payer) {
+	w.Helper()
+	time.Sleep(2 * gatewaytest.AshgroveBlockTime)
+	if _, err := p.Store.Accept(w.Context(), alike("refused")); !errors.Is(err, store.ErrStale) {
+		w.Fatalf("the old database answers %v", err)
+	}
+}
+
+// backUpQueued returns the folders of a new database in which some payments are queued, and of a copy.
+func (w world) backUpQueued(queued ...[]store.Submission) (live, backup string) {
+	live = w.TempDir()
+	db := w.OpenStore(w.T, live)
+	must.Get(db.Accept(w.Context(), slices.Concat(queued...)))
+	db.Close()
+	return live, w.copyOf(live)
+}
+
+func (w world) copyOf(folder string) string {
+	backup := w.TempDir()
+	must.NoError(w, os.CopyFS(backup, os.DirFS(folder)))
+	return backup
+}
+
+func pay(p *gatewaytest.Payer, groups ...[]store.Submission) {
+	p.Accept(slices.Concat(groups...)...)
+	p.Await(payments.Succeeded, "", slices.Concat(groups...)...)
+}
+
+func TestAnOldCopyPaysNothingTwice(t *testing.T) {
+	inWorld(t, func(w world) {
+		live := w.TempDir()
+		ended, sealed, queued, lost, pending := alike("ended"), alike("sealed"), alike("queued"), alike("lost"), alike("pending")
+		queued[0].Request.LedgerReference = "invoice 1"
+		p := w.start(live)
+		pay(p, ended)
+		w.intoMempool(p, sealed)
+		p.Cut(time.Hour)
+		p.Accept(queued...)
+		p.Kill()
+		backup := w.copyOf(live)
+
+		w.halt(false)
+		p = w.start(live)
+		pay(p, sealed, queued, lost)
+		w.intoMempool(p, pending)
+		p.Kill()
+
+		p = w.start(backup)
+		w.expectStale(p)
+		p.Cut(time.Minute)
+		time.AfterFunc(3*time.Second, func() { w.halt(false) })
+		must.Get(w.recover(p.Store, time.Now()))
+		if _, err := p.Store.Cancel(w.Context(), store.IDOf(queued[0].Key)); !errors.Is(err, store.ErrNotCancellable) {
+			w.Errorf("cancelling a payment that was made gives %v", err)
+		}
+		lost[0].Daily.Amount, lost[1].Refusal = 1, errors.New("the queue is full")
+		pay(p, alike("new"), ended, sealed, queued, lost, pending)
+		p.ExpectHolds(shop, 12*dollar, 24*dollar)
+	})
+}
+
+// The ledgers show nothing that the copy lacks, so it seals the retries itself. Its batches and the lost ones name the same link.
+func TestACopyThatLacksOnlyWhatIsInAMempoolPaysNothingTwice(t *testing.T) {
+	inWorld(t, func(w world) {
+		live := w.TempDir()
+		p := w.start(live)
+		pay(p, alike("ended"))
+		p.Kill()
+		backup := w.copyOf(live)
+		p = w.start(live)
+		w.intoMempool(p, alike("pending"))
+		p.Kill()
+
+		p = w.start(backup)
+		w.intoMempool(p, append(alike("pending"), alike("new")...))
+		w.halt(false)
+		w.expectStale(p)
+		must.Get(w.recover(p.Store, time.Time{}))
+		pay(p, alike("pending"), alike("new"))
+		p.ExpectHolds(shop, 6*dollar, 12*dollar)
+	})
+}
+
+func TestAFrozenGatewayThatStillHasItsDatabaseIsShutOut(t *testing.T) {
+	inWorld(t, func(w world) {
+		frozen := w.start(w.TempDir())
+		pay(frozen, alike("ended"))
+		frozen.Stall(90 * time.Second)
+		frozen.Accept(alike("unsent")...)
+
+		p := w.start(w.TempDir())
+		w.expectStale(p)
+		must.Get(w.recover(p.Store, time.Time{}))
+		pay(p, alike("ended"), alike("unsent"))
+		time.Sleep(time.Minute)
+		w.expectStale(frozen)
+		pay(p, alike("new"))
+		p.ExpectHolds(shop, 6*dollar, 12*dollar)
+	})
+}
+
+func TestARecoveryStopsAtAMissingLogAndKeepsItsProgress(t *testing.T) {
+	inWorld(t, func(w world) {
+		p := w.start(w.TempDir())
+		since := time.Now()
+		pay(p, alike("first"))
+		hidden := p.Await(payments.Succeeded, "", alike("first")[0]).Source.Block
+		time.Sleep(time.Minute) // The two are then in different pages.
+		pay(p, alike("second"))
+		p.Kill()
+		hide := func(isHidden func(block uint64) bool) {
+			w.With(func(a *audittest.World) {
+				a.Ashgrove.Hide = func(log types.Log) bool { return log.Topics[0] == bridge.QueuedTopic && isHidden(log.BlockNumber) }
+			})
+		}
+
+		p = w.start(w.TempDir())
+		hide(func(block uint64) bool { return block == hidden })
+		if _, err := w.recover(p.Store, since); err == nil {
+			w.Fatal("it finished without a batch's payments")
+		}
+		w.expectStale(p)
+		hide(func(block uint64) bool { return block > hidden }) // It must not need these again.
+		if said := must.Get(w.recover(p.Store, since)); !strings.Contains(said, "Ashgrove: carrying on") {
+			w.Errorf("it began again:\n%s", said)
+		}
+		hide(func(uint64) bool { return false })
+		pay(p, alike("first"))
+		if said := must.Get(w.recover(p.Store, since)); strings.Count(said, "found 0 payments") != 2 {
+			w.Errorf("a whole database lacks something:\n%s", said)
+		}
+		pay(p, alike("second"))
+		p.ExpectHolds(shop, 4*dollar, 8*dollar)
+	})
+}
+
+func TestTheHorizonHoldsOnlyForADatabaseWithNothingOlder(t *testing.T) {
+	inWorld(t, func(w world) {
+		live, backup := w.backUpQueued(alike("queued"))
+		p := w.start(live)
+		pay(p, alike("queued"))
+		p.Kill()
+
+		since := time.Now().Add(time.Hour)
+		p = w.start(w.TempDir())
+		if said := must.Get(w.recover(p.Store, since)); strings.Count(said, "left unread") != 2 {
+			w.Errorf("it went past its horizon:\n%s", said)
+		}
+		p.Kill()
+		p = w.start(backup)
+		must.Get(w.recover(p.Store, since))
+		pay(p, alike("queued"))
+		p.ExpectHolds(shop, 2*dollar, 4*dollar)
+	})
+}

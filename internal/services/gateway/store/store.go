@@ -1,0 +1,107 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/plumbing/database"
+	"trestle.example/trestle/protocol"
+)
+
+const readConnections, writeConnections = 8, 12
+
+// The errors that callers act on. After any other error from a write, the write may or may not have been committed.
+var (
+	ErrForeign        = errors.New("this gateway cannot use the database")
+	ErrStale          = errors.New("the database has lost data; run `trestle gateway recover`")
+	ErrNotFound       = errors.New("the gateway has no such payment")
+	ErrConflict       = errors.New("the idempotency key was used for a different request")
+	ErrReferenceInUse = errors.New("another payment has this order or ledger reference")
+	ErrLimit          = errors.New("over the API key's limit")
+	ErrNotCancellable = errors.New("only a queued payment can be cancelled")
+	ErrCursor         = errors.New("the cursor is not one that a list returned")
+	ErrPruned         = errors.New("events after that number are past the gateway's retention; start again from 0")
+	ErrNotLeader      = errors.New("this replica does not hold the lease")
+	ErrChanged        = errors.New("the queue or the chain of batches has changed")
+)
+
+// Store is safe for concurrent use, and any number of processes may share its database.
+type Store struct {
+	db       *database.DB
+	identity string
+	treasury common.Address
+
+	// writing admits one write of this process at a time, in order of arrival.
+	writing chan struct{}
+	// version is that of this process's last durable commit. A database with a lower one has lost data.
+	version atomic.Int64
+
+	arrivals chan *arrival
+	closed   <-chan struct{}
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+}
+
+// Open opens the database at a path or a PostgreSQL URL, and creates its tables if needed.
+func Open(ctx context.Context, location string, deployment protocol.Deployment, treasury common.Address) (*Store, error) {
+	db, err := database.Open(withDefaults(location), database.Options{IsDurable: true, Readers: readConnections, Writers: writeConnections})
+	if err != nil {
+		return nil, fmt.Errorf("open the gateway's database: %w", err)
+	}
+	s := &Store{
+		db: db, treasury: treasury, writing: make(chan struct{}, 1), arrivals: make(chan *arrival),
+		// A move of the bridge keeps the tokens, so it keeps the database too.
+		identity: fmt.Sprintf("the treasury %v, with the tokens %v on chain %d and %v on chain %d", treasury,
+			deployment.Ashgrove.Token, deployment.Ashgrove.ChainID, deployment.Brindle.Token, deployment.Brindle.ChainID),
+	}
+	if err := s.create(ctx); err != nil {
+		db.Close()
+		return nil, fmt.Errorf("open the gateway's database: %w", err)
+	}
+	background, stop := context.WithCancel(context.WithoutCancel(ctx))
+	s.closed, s.stop = background.Done(), stop
+	s.running.Go(func() { s.acceptGroups(background) })
+	return s, nil
+}
+
+// withDefaults makes a PostgreSQL URL pass over hosts that are standbys or do not answer, unless it says otherwise.
+func withDefaults(location string) string {
+	for _, setting := range [][2]string{{"target_session_attrs=", "read-write"}, {"connect_timeout=", "2"}} {
+		if database.IsPostgres(location) && !strings.Contains(location, setting[0]) {
+			separator := "?"
+			if strings.Contains(location, "?") {
+				separator = "&"
+			}
+			location += separator + setting[0] + setting[1]
+		}
+	}
+	return location
+}
+
+// Close waits for running queries and closes the database.
+func (s *Store) Close() {
+	s.stop()
+	s.running.Wait()
+	s.db.Close()
+}
+
+// Risks names each setting of the database by which it can lose an acknowledged payment.
+func (s *Store) Risks(ctx context.Context) (risks []string, err error) {
+	if !s.db.IsPostgres {
+		return nil, nil
+	}
+	return reading(ctx, s, func(t *session) ([]string, error) {
+		return column[string](t, `
+			SELECT 'PostgreSQL has ' || name || ' = off, so a power cut can lose acknowledged payments' FROM pg_settings
+			WHERE name IN ('fsync', 'full_page_writes') AND setting = 'off'
+			UNION ALL
+			SELECT 'PostgreSQL has a standby but no synchronous_standby_names, so a failover can lose acknowledged payments'
+			WHERE current_setting('synchronous_standby_names') = '' AND EXISTS (SELECT FROM pg_stat_replication)`)
+	})
+}

@@ -1,0 +1,176 @@
+package treasury
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/gateway/dispatch"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+const (
+	// A payment that cannot go now stays out of the way of the others for as long again as it has waited, within these bounds.
+	// An empty treasury would otherwise keep the leader busy with judging its whole queue.
+	leastDeferral, mostDeferral = 10 * time.Second, time.Minute
+	// stalledAfter is how long sending may fail before payments stay in their queue, where they show why and can be cancelled.
+	stalledAfter = 5 * time.Second
+)
+
+var (
+	forFloat   = payments.Reason{Code: "float_short", Message: "The float is short, so instant payments wait in order for its refills."}
+	forSending = payments.Reason{Code: "cannot_send", Message: "Earlier batches cannot be sent, for example for lack of gas. The gateway's log says why."}
+	forPause   = payments.Reason{Code: "paused", Message: "The bridge is paused, or not open yet."}
+)
+
+// carrier is the dispatch.Carrier of one ledger.
+type carrier struct {
+	*Treasury
+	side      protocol.Side
+	chain     *client.Chain
+	isStalled atomic.Bool
+	// next has a series for each lane, and a last one for instant payments.
+	// SECURITY: they are random, and last for one term. So no number is used twice, whatever the database has lost.
+	next [protocol.Lanes + 1]transfer.Numbered
+}
+
+// Routes implements dispatch.Carrier.
+func (c *carrier) Routes() []store.Route {
+	if c.side == protocol.Ashgrove {
+		return []store.Route{store.Deposits}
+	}
+	return []store.Route{store.Instant, store.Burns}
+}
+
+// Plan implements dispatch.Carrier.
+func (c *carrier) Plan(ctx context.Context, route store.Route, queued []store.Payment) (plan dispatch.Plan, _ error) {
+	orders := make([]client.Order, len(queued))
+	for i, p := range queued {
+		orders[i] = client.Order{Direction: c.side.Outbound(), To: p.Request.Recipient, Amount: p.Request.Amount, Reference: p.Request.LedgerReference}
+	}
+	options := client.CheckOptions{Instant: route == store.Instant}
+	if route == store.Burns {
+		options.Reserve = c.config.Float
+	}
+	checked, err := c.chain.Check(ctx, orders, options)
+	if errors.Is(err, client.ErrRefused) {
+		return dispatch.Plan{Waiting: forPause}, nil
+	} else if err != nil {
+		return plan, err
+	}
+	if c.isStalled.Load() {
+		return dispatch.Plan{Waiting: forSending}, nil
+	}
+	var payable []client.LinkedOrder
+	var members []store.Member
+	for i, verdict := range checked.Verdicts {
+		if verdict.Err != nil {
+			c.setAside(&plan, &queued[i], verdict)
+			continue
+		}
+		if orders[i].Reference == "" {
+			orders[i].Numbered = c.nextNumber(route, checked.Limits.LaneOf(orders[i].Amount))
+		}
+		member := c.memberOf(&queued[i], client.ReferenceOf(orders[i]))
+		payable, members = append(payable, orderOf(&member)), append(members, member)
+	}
+	for previous := c.chain.End(); len(members) > 0; {
+		size, link := client.FitLinked(payable, options.Instant), client.NewLink(previous)
+		plan.Batches = append(plan.Batches, store.Batch{Route: route, Link: link, After: checked.Final, Members: members[:size:size]})
+		previous, payable, members = link.Hash(), payable[size:], members[size:]
+	}
+	return plan, nil
+}
+
+// setAside deals with a payment that cannot be sent.
+func (c *carrier) setAside(plan *dispatch.Plan, p *store.Payment, verdict client.Verdict) {
+	var until time.Time
+	switch use := verdict.Use; {
+	case verdict.Obstacle == client.FundsShort && p.Route == store.Instant && p.Request.Amount > c.config.Float:
+		verdict = client.Verdict{Obstacle: client.AmountOutOfRange, Err: fmt.Errorf("%s is more than the whole float, %s", p.Request.Amount, c.config.Float)}
+	case verdict.Obstacle == client.FundsShort && p.Route == store.Instant:
+		plan.Waiting = forFloat
+		return
+	case verdict.Obstacle == client.FundsShort, verdict.Obstacle == client.CapsFull, use != nil && !use.Final:
+		until = time.Now().Add(min(max(time.Since(p.Created), leastDeferral), mostDeferral))
+	case use != nil && isSame(use.Payment, p):
+		made := store.Batch{Route: p.Route, After: use.Payment.Block - 1, Members: []store.Member{c.memberOf(p, use.Reference)}, IsCarried: true}
+		plan.Batches = append(plan.Batches, made)
+		return
+	}
+	reason := payments.Reason{Code: string(verdict.Obstacle), Message: verdict.Err.Error()}
+	plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: reason, Until: until})
+}
+
+// isSame reports whether a text has made exactly some payment, in a way that can be followed.
+func isSame(paid *client.Payment, p *store.Payment) bool {
+	return paid != nil &&
+		*paid == client.Payment{To: p.Request.Recipient, Amount: p.Request.Amount, Instant: p.Route == store.Instant, Tx: paid.Tx, Block: paid.Block}
+}
+
+func (c *carrier) nextNumber(route store.Route, lane int) transfer.Numbered {
+	if route == store.Instant {
+		lane = protocol.Lanes
+	}
+	next := &c.next[lane]
+	if next.Number++; next.Series == "" {
+		next.Series = rand.Text()[:len(protocol.Series{})]
+	}
+	return *next
+}
+
+func (c *carrier) memberOf(p *store.Payment, reference client.Reference) store.Member {
+	return store.Member{
+		Seq: p.Seq, Tag: p.ID.Tag(), Sender: c.config.Key.Address(), Recipient: p.Request.Recipient, Amount: p.Request.Amount, Ref: reference.Ref(),
+	}
+}
+
+func orderOf(m *store.Member) client.LinkedOrder {
+	return client.LinkedOrder{To: m.Recipient, Amount: m.Amount, Ref: m.Ref, Tag: m.Tag}
+}
+
+// Carry implements dispatch.Carrier.
+func (c *carrier) Carry(_ context.Context, batch store.Batch, done func(unpaid []int64)) {
+	orders, seqs := make([]client.LinkedOrder, len(batch.Members)), make([]int64, len(batch.Members))
+	for i := range batch.Members {
+		orders[i], seqs[i] = orderOf(&batch.Members[i]), batch.Members[i].Seq
+	}
+	linked := client.LinkedBatch{Link: batch.Link, Instant: batch.Route == store.Instant, Orders: orders, After: batch.After}
+	err := c.chain.Add(linked, func(left []int) {
+		unpaid := make([]int64, len(left))
+		for i, place := range left {
+			unpaid[i] = seqs[place]
+		}
+		done(unpaid)
+	})
+	if err != nil {
+		panic(fmt.Sprintf("batch %d is not as Plan made it: %v", batch.Number, err))
+	}
+}
+
+// reportTrouble logs why the chain cannot send, until ctx ends.
+func (c *carrier) reportTrouble(ctx context.Context) {
+	gauge := c.metrics.stalled.WithLabelValues(c.side.String())
+	defer gauge.Set(0)
+	workedAt := time.Now()
+	service.Loop(ctx, c.config.Log.With("task", "send", "ledger", c.side.Title()), nil, time.Second, func(context.Context) error {
+		err := c.chain.Trouble()
+		if errors.Is(err, client.ErrOtherChain) { // That is normal while a new leader reads its batches. If it lasts, Plan and Watch report it.
+			err = nil
+		}
+		if err == nil {
+			workedAt = time.Now()
+		}
+		c.isStalled.Store(time.Since(workedAt) >= stalledAfter)
+		gauge.Set(service.Indicator(c.isStalled.Load()))
+		return err
+	})
+}

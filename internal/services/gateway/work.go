@@ -1,0 +1,107 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/gateway/dispatch"
+	"trestle.example/trestle/internal/services/gateway/intake"
+	"trestle.example/trestle/internal/services/gateway/notify"
+	"trestle.example/trestle/internal/services/gateway/sponsor"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/services/gateway/treasury"
+	"trestle.example/trestle/protocol"
+)
+
+const (
+	backlogEvery  = 250 * time.Millisecond
+	balancesEvery = 2 * time.Second
+	pruneEvery    = 10 * time.Second
+)
+
+// task runs until its context ends.
+type task = func(context.Context)
+
+// work runs everything that needs the database.
+func (r *replica) work(ctx context.Context) error {
+	db, err := r.openStore(ctx)
+	if db == nil {
+		return err
+	}
+	defer db.Close()
+	tasks, err := r.tasks(db)
+	if err != nil {
+		return err
+	}
+	var running sync.WaitGroup
+	for _, run := range tasks {
+		running.Go(func() { run(ctx) })
+	}
+	running.Wait()
+	return nil
+}
+
+func (r *replica) tasks(db *store.Store) ([]task, error) {
+	host, _ := os.Hostname() // The name is only shown to operators.
+	name := fmt.Sprintf("%s (%s)", host, r.config.Listen)
+	notifier, err := notify.New(db, r.config.Webhooks, name, r.Log, r.Metrics)
+	if err != nil {
+		return nil, err
+	}
+	screen, err := r.config.Screening.Open()
+	if err != nil {
+		return nil, err
+	}
+	payer := treasury.New(treasury.Config{Client: r.bridge, Key: r.Key, Store: db, Float: r.config.Float, Log: r.Log, Registry: r.Metrics})
+	dispatcher := dispatch.New(dispatch.Options{
+		Store: db, Client: r.bridge, Replica: name, Screen: screen, Log: r.Log, Registry: r.Metrics,
+		Carriers: func(term context.Context, _ *store.Term) ([]dispatch.Carrier, error) {
+			carriers, err := payer.Carriers(term)
+			for _, direction := range protocol.Directions {
+				carriers = append(carriers, sponsor.New(r.bridge, db, r.sponsorKey, direction, r.Log))
+			}
+			return carriers, err
+		},
+	})
+
+	own := r.newAccount("treasury", r.Key)
+	server := intake.New(intake.Options{
+		Store: db, Deployment: r.Deployment, Treasury: own.address, APIKeys: r.config.APIKeys, Float: r.config.Float,
+		Retention: r.config.Retention.Duration, MaxQueue: r.config.MaxQueue.Duration, SendRate: r.config.SendRate,
+		Verify: payer.Check, Balances: own.describe, Log: r.Log, Registry: r.Metrics,
+	})
+	r.exportBacklog(server)
+	tasks := []task{
+		dispatcher.Run, payer.Watch, notifier.Run,
+		func(ctx context.Context) { r.serve(ctx, server) },
+		r.every(balancesEvery, "balances", func(ctx context.Context) error { return r.ledgers.set(own.refresh(ctx)) }),
+		r.every(pruneEvery, "pruning", func(ctx context.Context) error { return db.Prune(ctx, r.config.Retention.Duration) }),
+	}
+	if r.sponsorKey.Address() != own.address {
+		tasks = append(tasks, r.every(balancesEvery, "balances", r.newAccount("sponsor", r.sponsorKey).refresh))
+	}
+	return tasks, nil
+}
+
+// serve lets requests through to a server once its database has been compared with the ledgers, and keeps the server current.
+func (r *replica) serve(ctx context.Context, server *intake.Server) {
+	if err := r.await(ctx, store.ErrStale, server.Verify); err != nil {
+		r.Log.Error("sending nothing", "error", err)
+	}
+	handler := server.Handler()
+	r.every(backlogEvery, "backlog", func(ctx context.Context) error {
+		if err := server.Refresh(ctx); err != nil {
+			return r.database.set(err)
+		}
+		r.handler.Store(&handler)
+		return r.database.set(server.Stale())
+	})(ctx)
+}
+
+func (r *replica) every(interval time.Duration, name string, step func(context.Context) error) task {
+	return func(ctx context.Context) { service.Loop(ctx, r.Log.With("task", name), nil, interval, step) }
+}

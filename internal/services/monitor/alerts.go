@@ -1,0 +1,142 @@
+package monitor
+
+import (
+	"fmt"
+	"time"
+
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/protocol"
+)
+
+const (
+	// blindGrace delays the blind alert, so that a reorg during a read or a node's restart wakes nobody.
+	blindGrace = 10 * time.Second
+	// A cap counts as nearly spent when less than a fifth is left. Lanes 1 and 2 stop when a tenth is left.
+	capWarningDivisor = 5
+	// suspicionHold keeps a suspicion's alert up for long enough that somebody sees it.
+	suspicionHold = 15 * time.Minute
+	// A monitor is falling behind if one step takes longer than maxStepTime, or if the review has had a backlog for
+	// longer than maxReviewBacklog.
+	maxStepTime      = 5 * time.Second
+	slowStepHold     = time.Minute
+	maxReviewBacklog = 10 * time.Minute
+)
+
+// These are the names of the alerts. Only Incident, which reports a finding, comes with a pause.
+const (
+	Incident            = "incident"
+	NotPaused           = "not_paused"
+	Unrepaired          = "unrepaired"
+	Suspicious          = "suspicious"
+	Blind               = "blind"
+	FallingBehind       = "falling_behind"
+	ClockBehind         = "clock_behind"
+	CapNearlySpent      = "cap_nearly_spent"
+	FeeBalanceLow       = "fee_balance_low"
+	NotAuthorized       = "not_authorized"
+	ChangeScheduled     = "change_scheduled"
+	AdminNominated      = "admin_nominated"
+	ReplacementProposed = "replacement_proposed"
+	Moving              = "moving"
+)
+
+var alertNames = []string{
+	Incident, NotPaused, Unrepaired, Suspicious, Blind, FallingBehind, ClockBehind, CapNearlySpent, FeeBalanceLow, NotAuthorized,
+	ChangeScheduled, AdminNominated, ReplacementProposed, Moving,
+}
+
+// Alert is something that a person should look at. It is also the body of a webhook's request.
+type Alert struct {
+	Name   string `json:"alert"`
+	Ledger string `json:"ledger"`
+	// ID is the same when the alert fires and when it is resolved.
+	ID       string `json:"id"`
+	Resolved bool   `json:"resolved"`
+	Text     string `json:"text"`
+	Evidence string `json:"evidence,omitempty"`
+}
+
+// Alerts returns the alerts that are firing.
+func (m *Monitor) Alerts(now time.Time) (alerts []Alert) {
+	for _, f := range m.incidents.Reported(&m.heads) {
+		alerts = append(alerts, Alert{Name: Incident, Ledger: f.Side.String(), ID: f.ID(), Text: f.Summary, Evidence: Evidence(f)})
+	}
+	for _, w := range m.watchers {
+		fire := func(name, format string, args ...any) {
+			alerts = append(alerts, Alert{Name: name, Ledger: w.side.String(), ID: name + "-" + w.side.String(), Text: fmt.Sprintf(format, args...)})
+		}
+		contract := w.side.Contract()
+		if err := w.blindness(now, blindGrace); err != nil {
+			fire(Blind, "The monitor cannot check %s: %v.", w.side, err)
+		}
+		if m.mustPause(w.side) && !w.state.Paused {
+			fire(NotPaused, "The %s has to be paused, and has not been seen paused yet. If this lasts, pause it as the admin.", contract)
+		}
+		if w.unlistedEnds > 0 {
+			fire(Moving, "The %s has moved to %s, which the deployment file lacks. The monitor takes its node's word for that until it is restarted with the new file.", contract, w.End.Bridge)
+		}
+		if short, found, _ := m.heads.Shortfall(); found && short.Side == w.side && m.isStopped() {
+			fire(Unrepaired, "%s An end that is resumed now will be paused again.", short.Summary)
+		}
+		if w.suspicion.holds(now) {
+			fire(Suspicious, "%s A reorg, a sequencer's catch-up or a missing log could explain this, so the monitor has not paused.", w.suspicion.text)
+		}
+		if m.slowStep.holds(now) {
+			fire(FallingBehind, "%s", m.slowStep.text)
+		} else if backlog := now.Sub(w.review.startedAt); !w.review.startedAt.IsZero() && backlog > maxReviewBacklog {
+			fire(FallingBehind, "The review of the %s's past deliveries has been behind for %s. It is at block %d of %d.",
+				contract, backlog.Round(time.Minute), w.bookmark.Reviewed, w.head.Number)
+		}
+		if w.clockBehind.holds(now) {
+			fire(ClockBehind, "%s", w.clockBehind.text)
+		}
+		if left, limit := w.status.Allowance.DailyRoom[0], w.status.Allowance.Limits.Daily; left < limit/capWarningDivisor {
+			fire(CapNearlySpent, "The %s has %s left of its daily cap of %s.", contract, protocol.Amount(left), protocol.Amount(limit))
+		}
+		alerts = append(alerts, w.governanceAlerts()...)
+		if w.pauser.inspectedAt.IsZero() {
+			continue
+		}
+		account := w.pauser.key.Address()
+		if wanted := w.settings.WantedBalance(w.head.BaseFee, w.pauser.gas); w.pauser.balance.Cmp(wanted) < 0 {
+			fire(FeeBalanceLow, "%s has %s wei on %s, and needs %s to be sure of outbidding a thief.", account, w.pauser.balance, w.side, wanted)
+		}
+	}
+	return alerts
+}
+
+// warning is an alert about a single event. It stays up for a while, so that it does not flap.
+type warning struct {
+	text  string
+	until time.Time
+}
+
+func (a warning) holds(now time.Time) bool { return now.Before(a.until) }
+
+// checkPace warns of a slow step, and of a clock that is behind the ledgers.
+func (m *Monitor) checkPace(now time.Time) {
+	if took := now.Sub(m.steppedAt); !m.steppedAt.IsZero() && took > maxStepTime {
+		text := fmt.Sprintf("The monitor went %s without looking at the heads, so a pause could be as late.", took.Round(time.Second))
+		m.slowStep = warning{text, now.Add(slowStepHold)}
+	}
+	m.steppedAt = now
+	for _, w := range m.watchers {
+		// A slow clock shows only while a head is new, so the warning lasts until the next head is overdue.
+		if ahead := w.state.Block.Time.Sub(now); ahead > w.settings.Skew.Duration {
+			text := fmt.Sprintf("A head of %s was stamped ahead of this machine's clock by more than skew, which is %s.", w.side, w.settings.Skew.Duration)
+			w.clockBehind = warning{text, now.Add(w.settings.MaxHeadAge.Duration)}
+		}
+	}
+}
+
+// blindness returns an error if steps have been failing for at least grace, or if the node's head is too old.
+func (w *watcher) blindness(now time.Time, grace time.Duration) error {
+	if w.stepErr != nil && now.Sub(w.failingSince) >= grace {
+		return w.stepErr
+	}
+	read := ethrpc.Header{Time: uint64(w.state.Block.Time.Unix())}
+	if w.outbox != nil && ethrpc.ReasonOf(ethrpc.Behind(read, 0, w.settings.MaxHeadAge.Duration, now)) == ethrpc.Stale { // See checkPace for the future.
+		return fmt.Errorf("its node's newest block, number %d, is %s old", w.head.Number, now.Sub(w.state.Block.Time).Round(time.Second))
+	}
+	return nil
+}

@@ -1,0 +1,155 @@
+package monitor
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"trestle.example/trestle/internal/plumbing/service"
+)
+
+const (
+	webhookTimeout = 10 * time.Second
+	maxUnsent      = 1_000
+)
+
+var errRefused = errors.New("it refused an alert")
+
+// webhookClient follows no redirect, because the answer of a proxy's sign-in page would be taken for the receiver's.
+var webhookClient = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+
+// notifier reports to the log and the webhook when an alert fires or is resolved. It never blocks the monitor.
+type notifier struct {
+	log    *slog.Logger
+	url    string
+	wake   service.Wake
+	firing []Alert
+
+	mu      sync.Mutex
+	unsent  []*Alert
+	told    map[string]bool // the IDs of the alerts that the receiver knows to be firing
+	posting string          // the ID of the latest post
+}
+
+// announce takes the alerts that are firing now, and reports what changed since the last call.
+func (n *notifier) announce(alerts []Alert) {
+	for _, alert := range missingFrom(n.firing, alerts) {
+		n.log.Error("ALARM: "+alert.Text, "alert", alert.Name, "id", alert.ID)
+		n.enqueue(alert)
+	}
+	for _, alert := range missingFrom(alerts, n.firing) {
+		n.log.Info("resolved", "alert", alert.Name, "id", alert.ID)
+		alert.Resolved, alert.Text = true, "Resolved: "+alert.Text
+		n.enqueue(alert)
+	}
+	n.firing = alerts
+}
+
+// missingFrom returns the alerts that known lacks.
+func missingFrom(known, alerts []Alert) []Alert {
+	return slices.DeleteFunc(slices.Clone(alerts), func(alert Alert) bool {
+		return slices.ContainsFunc(known, func(other Alert) bool { return other.ID == alert.ID })
+	})
+}
+
+// enqueue keeps at most the last beginning and the last end of each alert, so one that flaps takes no more room.
+// SECURITY: a stolen admin key can cause any number of alerts. Only those that ended unheard ever make way for others.
+func (n *notifier) enqueue(alert Alert) {
+	if n.url == "" {
+		return
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.unsent = slices.DeleteFunc(n.unsent, func(old *Alert) bool { return old.ID == alert.ID && old.Resolved == alert.Resolved })
+	if n.unsent = append(n.unsent, &alert); len(n.unsent) > maxUnsent {
+		last := map[string]*Alert{}
+		for _, a := range n.unsent {
+			last[a.ID] = a
+		}
+		if i := slices.IndexFunc(n.unsent, func(a *Alert) bool {
+			return last[a.ID].Resolved && a.Name != Incident && !n.told[a.ID] && a.ID != n.posting
+		}); i >= 0 {
+			id := n.unsent[i].ID
+			n.unsent = slices.DeleteFunc(n.unsent, func(a *Alert) bool { return a.ID == id })
+		}
+	}
+	n.wake.Poke()
+}
+
+// flush posts the queued alerts in order. An alert leaves the queue only when the receiver has accepted it. One that the
+// receiver may be refusing for its contents holds up no other.
+func (n *notifier) flush(ctx context.Context) (err error) {
+	refused := map[string]bool{}
+	for alert := n.next(refused); alert != nil; alert = n.next(refused) {
+		postErr := n.post(ctx, *alert)
+		if postErr == nil {
+			n.accepted(alert)
+			continue
+		}
+		if err = fmt.Errorf("call the webhook: %w", postErr); !errors.Is(err, errRefused) {
+			break
+		}
+		refused[alert.ID] = true
+	}
+	return err
+}
+
+func (n *notifier) next(refused map[string]bool) *Alert {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	i := slices.IndexFunc(n.unsent, func(a *Alert) bool { return !refused[a.ID] })
+	if i < 0 {
+		return nil
+	}
+	n.posting = n.unsent[i].ID
+	return n.unsent[i]
+}
+
+func (n *notifier) accepted(alert *Alert) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.unsent = slices.DeleteFunc(n.unsent, func(a *Alert) bool { return a == alert })
+	if n.told == nil {
+		n.told = map[string]bool{}
+	}
+	if n.told[alert.ID] = true; alert.Resolved {
+		delete(n.told, alert.ID)
+	}
+}
+
+func (n *notifier) post(ctx context.Context, alert Alert) error {
+	body, err := json.Marshal(alert)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, webhookTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, n.url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := webhookClient.Do(request)
+	if withURL, ok := errors.AsType[*url.Error](err); ok {
+		return withURL.Err // A webhook's URL is usually its secret.
+	}
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if code := response.StatusCode; code >= http.StatusBadRequest && code <= http.StatusInternalServerError && code != http.StatusTooManyRequests {
+		return fmt.Errorf("%w with %s", errRefused, response.Status)
+	}
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("it answered %s", response.Status)
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package signer
+
+import (
+	"errors"
+	"time"
+
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/configfile"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/plumbing/service"
+)
+
+// Config is a signer's TOML file. It sets no confirmation depths, because those are read from the contracts.
+type Config struct {
+	Deployment string      `toml:"deployment"` // path of the public deployment file
+	DataDir    string      `toml:"data_dir"`
+	Listen     string      `toml:"listen"` // the public feed of signatures
+	TLS        service.TLS `toml:"tls,omitempty"`
+
+	Ashgrove NodeConfig  `toml:"ashgrove"`
+	Brindle  NodeConfig  `toml:"brindle"`
+	Key      keys.Config `toml:"key"`
+	Ops      service.Ops `toml:"ops"`
+}
+
+// NodeConfig names the operator's own node of one ledger. There is deliberately no failover: an attacker could force a
+// signer onto someone else's node by attacking its own.
+type NodeConfig struct {
+	URLs []string `toml:"urls"` // exactly one
+	// MaxHeadAge is how old the node's newest block may be before the signer abstains.
+	MaxHeadAge service.Duration `toml:"max_head_age"`
+}
+
+// DefaultConfig holds the settings that a file may leave out.
+func DefaultConfig() Config {
+	node := NodeConfig{MaxHeadAge: service.Duration{Duration: 2 * time.Minute}}
+	return Config{Ashgrove: node, Brindle: node}
+}
+
+// LoadConfig reads and validates a file.
+func LoadConfig(path string) (Config, error) {
+	config := DefaultConfig()
+	err := configfile.Load(path, &config)
+	configfile.Resolve(path, &config.Deployment, &config.DataDir)
+	configfile.Resolve(path, config.TLS.Files()...)
+	configfile.Resolve(path, config.Key.Files()...)
+	configfile.Resolve(path, config.Ops.TLS.Files()...)
+	return config, err
+}
+
+// Validate implements configfile.Validator.
+func (c Config) Validate() error {
+	if c.Deployment == "" || c.DataDir == "" {
+		return errors.New("deployment and data_dir are required")
+	}
+	if c.Ashgrove.MaxHeadAge.Duration <= 0 || c.Brindle.MaxHeadAge.Duration <= 0 {
+		return errors.New("max_head_age must be positive")
+	}
+	return errors.Join(
+		service.CheckListen("listen", c.Listen),
+		c.TLS.Check("tls"),
+		ethrpc.CheckOwnNode("ashgrove.urls", c.Ashgrove.URLs),
+		ethrpc.CheckOwnNode("brindle.urls", c.Brindle.URLs),
+		c.Key.Validate(),
+		c.Ops.Validate(),
+	)
+}

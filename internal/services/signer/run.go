@@ -1,0 +1,166 @@
+package signer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/daemon"
+	"trestle.example/trestle/internal/plumbing/fsutil"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/protocol"
+)
+
+const (
+	retryEvery = 500 * time.Millisecond
+	warnEvery  = time.Minute
+)
+
+// Run signs until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	svc, err := daemon.Open("signer", config.Ops, config.Deployment, config.Key)
+	if err != nil {
+		return err
+	}
+	lock, err := lockDataDir(config.DataDir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+
+	ledgers := [2]NodeConfig{config.Ashgrove, config.Brindle}
+	var nodes [2]ethrpc.Client
+	var onHead [2]func()
+	for side, ledger := range ledgers {
+		own := ethrpc.Dial(svc.Deployment.End(protocol.Side(side)).ChainID, ledger.URLs[0])
+		nodes[side] = own
+		svc.Go(func(ctx context.Context) { own.Watch(ctx, func() { onHead[side]() }) })
+	}
+	feeds := map[protocol.Direction]*Feed{}
+	for _, source := range protocol.Sides {
+		route := svc.Deployment.Route(source.Outbound())
+		attester := NewAttester(route, nodes[source], nodes[source.Other()], svc.Key,
+			FileStore{Dir: config.DataDir, Route: route}, ledgers[source].MaxHeadAge.Duration)
+		attester.maxDestinationAge = ledgers[source.Other()].MaxHeadAge.Duration
+		feeds[route.Direction], onHead[source] = attester.Feed(), drive(svc, attester)
+	}
+	svc.Serve(config.Listen, config.TLS, Handler(feeds))
+	svc.Log.Info("attesting", "address", svc.Key.Address())
+	return svc.Run(ctx, func() error { return readiness(feeds) })
+}
+
+// drive adds the tasks that run an attester in real time. It returns the function to call for each new source block.
+func drive(svc *daemon.Service, attester *Attester) (onHead func()) {
+	log := svc.Log.With("direction", attester.route.Direction)
+	report := newReporter(svc.Metrics, log, attester)
+	sign, read, lag := service.NewWake(), service.NewWake(), &attester.feed.lag
+
+	svc.Go(func(ctx context.Context) { lag.Log(ctx, log) })
+	attester.Feed().expectSteps()
+	svc.Loop(log, nil, retryEvery, attester.Settle)
+	svc.Loop(log, read, retryEvery, func(ctx context.Context) error {
+		err := attester.readLogs(ctx, sign.Poke)
+		if err == nil && attester.unread() > 0 {
+			read.Poke()
+		}
+		return err
+	})
+	svc.Loop(log, sign, retryEvery, func(ctx context.Context) error {
+		defer report()
+		err := lag.Step(func() error { return attester.Step(ctx, time.Now()) })
+		if attester.MoreToSign() {
+			sign.Poke()
+		}
+		if attester.unread() > 0 {
+			read.Poke()
+		}
+		return err
+	})
+	return func() {
+		lag.Notify()
+		sign.Poke()
+	}
+}
+
+// newReporter returns a function that updates the metrics after each step, and logs an alarm on a halt.
+func newReporter(registry prometheus.Registerer, log *slog.Logger, a *Attester) func() {
+	metrics := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"direction": string(a.route.Direction)}, registry))
+	// These two are read when they are scraped, because they change while a slow step is running.
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "trestle_signer_signing", Help: "1 while the signer is caught up and attesting."},
+		func() float64 { return service.Indicator(a.feed.status().State == protocol.Signing) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "trestle_signer_lag_seconds", Help: "How long the oldest unprocessed source block has waited."},
+		a.feed.lag.Seconds)
+	gauge := func(name, help string) prometheus.Gauge {
+		return metrics.NewGauge(prometheus.GaugeOpts{Name: "trestle_signer_" + name, Help: help})
+	}
+	var (
+		halted  = gauge("halted", "1 once its node has contradicted what it signed, until the next epoch.")
+		height  = gauge("height", "The newest source block judged.")
+		epoch   = gauge("epoch", "The repair epoch being signed for.")
+		entries = gauge("entries_signed", "Entries under the newest signed checkpoint.")
+		served  = gauge("checkpoints_served", "Height and lane checkpoints in the feed.")
+		unread  = gauge("lane_checkpoints_unread", "Lane checkpoints in the window whose logs have not been read yet.")
+		clock   = gauge("clock_error_seconds", "How far the clock is ahead of both ledgers, once that exceeds max_head_age.")
+		was     protocol.SignerState
+		warned  time.Time
+	)
+	return func() {
+		page := a.feed.status()
+		if page.State == protocol.Halted && was != protocol.Halted {
+			log.Error("ALARM: the node contradicts what was signed; see docs/signer.md", "reason", page.Reason)
+		}
+		was = page.State
+		if a.clockError > 0 && time.Since(warned) > warnEvery {
+			log.Warn("this machine's clock is ahead of both ledgers; set it, or if it is right, find what delays both nodes",
+				"seconds", int(a.clockError.Seconds()))
+			warned = time.Now()
+		}
+		clock.Set(a.clockError.Seconds())
+		unread.Set(float64(a.unread()))
+		halted.Set(service.Indicator(page.State == protocol.Halted))
+		height.Set(float64(page.Height))
+		epoch.Set(float64(page.Epoch))
+		if a.epoch != nil {
+			entries.Set(float64(a.epoch.record.Signed.Total()))
+			served.Set(float64(len(a.epoch.heights) + len(a.epoch.lanes[0]) + len(a.epoch.lanes[1]) + len(a.epoch.lanes[2])))
+		}
+	}
+}
+
+func readiness(feeds map[protocol.Direction]*Feed) error {
+	var reasons []error
+	for _, direction := range protocol.Directions {
+		if err := feeds[direction].Err(); err != nil {
+			reasons = append(reasons, fmt.Errorf("%s: %w", direction, err))
+		}
+	}
+	return errors.Join(reasons...)
+}
+
+// lockDataDir keeps two processes from overwriting each other's records.
+func lockDataDir(dir string) (*flock.Flock, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("create data_dir: %w", err)
+	}
+	if err := fsutil.SyncDir(filepath.Dir(filepath.Clean(dir))); err != nil {
+		return nil, fmt.Errorf("create data_dir: %w", err)
+	}
+	lock := flock.New(filepath.Join(dir, "lock"))
+	held, err := lock.TryLock()
+	if err != nil {
+		return nil, fmt.Errorf("lock data_dir: %w", err)
+	}
+	if !held {
+		return nil, fmt.Errorf("another signer is using %s; stop it first", dir)
+	}
+	return lock, nil
+}

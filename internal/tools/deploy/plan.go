@@ -1,0 +1,282 @@
+// Package deploy puts the bridge's contracts on two ledgers, and proves that those on a ledger are ours.
+//
+// A plan holds only the operators' addresses, so whoever deploys never has another's key. The deployer's own key
+// gets no role, and creates the contracts with its first transactions on each ledger. That fixes their addresses
+// beforehand, as they must know one another's, and lets a second run read from the ledgers what the first did.
+package deploy
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/configfile"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/protocol"
+)
+
+// MinTimelock is the shortest delay that lets people in every time zone notice a change and object.
+const MinTimelock = 24 * time.Hour
+
+const (
+	minThreshold    = 3
+	maxCoordinators = 8 // as in Slot.sol
+)
+
+// Plan is the TOML file that `trestle deploy` carries out.
+type Plan struct {
+	// Predecessor is the deployment file of the bridge that the new one is to replace, or empty. A successor shares its
+	// predecessor's roles, timelock and tokens, and its settings too unless that is of version 1. Its plan leaves those out.
+	Predecessor string `toml:"predecessor"`
+
+	Signers   []Address        `toml:"signers"`
+	Threshold int              `toml:"threshold"`
+	Monitors  []Address        `toml:"monitors"`
+	Timelock  service.Duration `toml:"timelock"`
+	// Coordinators are listed in the Slot of a ledger that takes one delivery a block.
+	Coordinators []Address `toml:"coordinators"`
+	// Dollar is Ashgrove's token. Brindle's is created with TokenName and TokenSymbol.
+	Dollar      Address `toml:"dollar"`
+	TokenName   string  `toml:"token_name"`
+	TokenSymbol string  `toml:"token_symbol"`
+	// DollarHolder is an account with whose dollars a transfer is simulated. It is needed only if none has moved lately.
+	DollarHolder Address `toml:"dollar_holder"`
+	// Rehearsal allows a short timelock and an admin that is a single key, for test networks.
+	Rehearsal bool `toml:"rehearsal"`
+
+	LaneAmounts []protocol.Amount `toml:"lane_amounts"`
+	PayoutGas   uint32            `toml:"payout_gas"`
+
+	Ashgrove LedgerPlan  `toml:"ashgrove"`
+	Brindle  LedgerPlan  `toml:"brindle"`
+	Key      keys.Config `toml:"key"`
+
+	// Warnings is what LoadPlan found doubtful in the file.
+	Warnings []string `toml:"-"`
+
+	predecessor protocol.Deployment // zero for a new bridge
+}
+
+// LedgerPlan is the part of a Plan for one ledger.
+type LedgerPlan struct {
+	URLs       []string `toml:"urls"`
+	ChainID    uint64   `toml:"chain_id"`
+	MaxFeeGwei uint64   `toml:"max_fee_gwei"`
+	Admin      Address  `toml:"admin"`
+	Guardian   Address  `toml:"guardian"`
+
+	// Name and Explorer go into the deployment file, for customers. A successor inherits them.
+	Name     string `toml:"name"`
+	Explorer string `toml:"explorer"`
+
+	// These settings govern what leaves the ledger. DeepestReorg has no default, because the bridge's safety rests on
+	// it, and FeesGwei has none, because a fee that was forgotten takes a timelock to add.
+	DeepestReorg  *uint32              `toml:"deepest_reorg"`
+	Confirmations []uint32             `toml:"confirmations"`
+	FinalityTag   protocol.FinalityTag `toml:"finality_tag"`
+	Minimum       protocol.Amount      `toml:"minimum"`
+	FeesGwei      []uint64             `toml:"fees_gwei"`
+	FeeRecipient  Address              `toml:"fee_recipient"`
+
+	// These settings govern what arrives on it.
+	DailyCap            protocol.Amount  `toml:"daily_cap"`
+	BurstCap            protocol.Amount  `toml:"burst_cap"`
+	BurstRefill         service.Duration `toml:"burst_refill"`
+	CheckpointSize      uint32           `toml:"checkpoint_size"`        // zero for the default, or less if that does not fit
+	OneDeliveryPerBlock *bool            `toml:"one_delivery_per_block"` // nil for the default, which in a move is the predecessor's
+}
+
+// Address is an address that has passed its checksum.
+type Address struct{ common.Address }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (a *Address) UnmarshalText(text []byte) (err error) {
+	a.Address, err = protocol.ParseAddress(string(text))
+	return err
+}
+
+// DefaultPlan holds the settings that a file may leave out.
+func DefaultPlan() Plan {
+	ledger := func(side protocol.Side) LedgerPlan {
+		return LedgerPlan{MaxFeeGwei: 500, Minimum: bridge.DefaultSettings(side).Minimum}
+	}
+	return Plan{
+		Threshold: minThreshold, LaneAmounts: slices.Clone(protocol.DefaultLaneLimits[:]), PayoutGas: protocol.DefaultPayoutGas,
+		Ashgrove: ledger(protocol.Ashgrove), Brindle: ledger(protocol.Brindle),
+	}
+}
+
+// LoadPlan reads a file, and refuses it if it is unsafe.
+func LoadPlan(path string) (Plan, error) {
+	plan := DefaultPlan()
+	err := configfile.Load(path, &plan)
+	plan.Warnings = configfile.Unquoted(path, "lane_amounts", "minimum", "daily_cap", "burst_cap")
+	configfile.Resolve(path, plan.Key.Files()...)
+	if err != nil || plan.Predecessor == "" {
+		return plan, err
+	}
+	configfile.Resolve(path, &plan.Predecessor)
+	if plan.predecessor, err = configfile.LoadDeployment(plan.Predecessor); err != nil && !errors.Is(err, protocol.ErrVersion1) {
+		return plan, err
+	}
+	if plan.predecessor.Ashgrove.ChainID != plan.Ashgrove.ChainID || plan.predecessor.Brindle.ChainID != plan.Brindle.ChainID {
+		return plan, fmt.Errorf("%s has other chain IDs than the plan, and a successor stays on the same chains", plan.Predecessor)
+	}
+	var v violations
+	if plan.isMove() {
+		plan.validateMove(&v)
+	} else {
+		plan.validateSettings(&v)
+	}
+	if err := errors.Join(v...); err != nil {
+		return plan, fmt.Errorf("%s: %w", path, err)
+	}
+	return plan, nil
+}
+
+// isMove reports whether the permanent contracts exist already.
+func (p Plan) isMove() bool { return p.predecessor.Ashgrove.Inbox != common.Address{} }
+
+// violations collects every problem with a plan, so that one run reports them all.
+type violations []error
+
+func (v *violations) require(ok bool, format string, args ...any) {
+	if !ok {
+		*v = append(*v, fmt.Errorf(format, args...))
+	}
+}
+
+// Validate implements configfile.Validator. The checks that need a node are in Run.
+func (p Plan) Validate() error {
+	var v violations
+	if p.Predecessor == "" {
+		p.validateRolesAndTokens(&v)
+		p.validateSettings(&v)
+	} else {
+		v.require(!slices.ContainsFunc(append(p.roles(), p.Dollar), func(a Address) bool { return a != Address{} }) &&
+			p.Threshold == minThreshold && p.Timelock.Duration == 0 && p.TokenName+p.TokenSymbol == "",
+			"a successor keeps its predecessor's signers, threshold, monitors, admin, guardian, timelock and tokens: leave them out")
+	}
+	v.require(p.Ashgrove.ChainID != p.Brindle.ChainID, "the two ledgers have the same chain_id")
+	v.require(len(p.Coordinators) <= maxCoordinators && !slices.Contains(p.Coordinators, Address{}), "coordinators must be at most %d addresses", maxCoordinators)
+	for _, side := range protocol.Sides {
+		l := p.ledger(side)
+		v = append(v, ethrpc.CheckURLs(side.String()+".urls", l.URLs...), protocol.Labels{Explorer: l.Explorer}.Check())
+		v.require(l.ChainID != 0 && l.MaxFeeGwei != 0, "[%s] needs a chain_id, and max_fee_gwei above zero", side)
+	}
+	return errors.Join(append(v, p.Key.Validate())...)
+}
+
+// validateMove refuses the settings that a move would ignore.
+func (p Plan) validateMove(v *violations) {
+	usual := DefaultPlan()
+	v.require(slices.Equal(p.LaneAmounts, usual.LaneAmounts) && p.PayoutGas == usual.PayoutGas,
+		"a successor keeps its predecessor's lane_amounts and payout_gas: leave them out")
+	for _, side := range protocol.Sides {
+		l := p.ledger(side)
+		v.require(reflect.DeepEqual(l, LedgerPlan{
+			URLs: l.URLs, ChainID: l.ChainID, MaxFeeGwei: l.MaxFeeGwei, Name: l.Name, Explorer: l.Explorer,
+			OneDeliveryPerBlock: l.OneDeliveryPerBlock, Minimum: usual.ledger(side).Minimum,
+		}), "[%s] a successor keeps its predecessor's settings, which `trestle admin` changes: "+
+			"give only urls, chain_id, max_fee_gwei, name, explorer and one_delivery_per_block", side)
+	}
+}
+
+func (p Plan) validateSettings(v *violations) {
+	amounts := p.LaneAmounts
+	v.require(len(amounts) == protocol.Lanes && 0 < amounts[0] && amounts[0] < amounts[1] && amounts[1] < amounts[2] && amounts[2] <= protocol.MaxAmount,
+		"lane_amounts must be %d rising amounts, of at most %s", protocol.Lanes, protocol.MaxAmount)
+	for _, side := range protocol.Sides {
+		p.ledger(side).validate(side, v)
+		// The daily cap is at least twice this one, which is more than the contracts ask of it.
+		if burst := p.ledger(side).BurstCap; len(amounts) == protocol.Lanes {
+			v.require(burst-protocol.Reserve(burst) >= amounts[2],
+				"[%s] nine tenths of burst_cap must hold the largest transfer, %s, or it could never pass: the contracts would answer CapTooLow", side, amounts[2])
+		}
+	}
+}
+
+func (p Plan) validateRolesAndTokens(v *violations) {
+	v.require(p.Threshold >= minThreshold && p.Threshold > len(p.Signers)/2 && p.Threshold <= math.MaxUint8,
+		"threshold must be at least %d, and a majority of the %d signers", minThreshold, len(p.Signers))
+	v.require(p.Threshold < len(p.Signers), "there must be more signers than the threshold, or one lost key stops the bridge")
+	v.require(len(p.Monitors) > 0, "monitors is empty: with nobody to pause, three stolen keys take the whole daily cap")
+	v.require(p.Timelock.Duration >= time.Second && p.Timelock.Seconds() <= math.MaxUint32, `timelock is required, such as "72h"`)
+	v.require(p.Timelock.Duration >= MinTimelock || p.Rehearsal,
+		"timelock is under %s, too short for anyone to notice a thief with the admin's keys", MinTimelock)
+	v.require(p.Dollar != Address{}, "dollar must be the address of Ashgrove's token")
+	v.require(p.TokenName != "" && p.TokenSymbol != "" && len(p.TokenName) <= maxTokenName,
+		"token_name, of at most %d bytes, and token_symbol are required: Brindle's token keeps them for good", maxTokenName)
+	v.require(p.Ashgrove.Name != "" && p.Brindle.Name != "" || p.Rehearsal, `each ledger needs the name that customers know it by, such as name = "Ethereum"`)
+	roles := p.roles()
+	for i, holder := range roles {
+		v.require(holder != Address{}, "each signer and monitor, and each ledger's admin and guardian, needs an address")
+		v.require(!slices.Contains(roles[:i], holder), "%s is listed twice: each signer, monitor, admin and guardian needs a key of its own", holder)
+	}
+}
+
+// maxTokenName is the longest name that the token's EIP-712 domain can hold.
+const maxTokenName = 31
+
+func (p Plan) roles() []Address {
+	return slices.Concat(p.Signers, p.Monitors,
+		slices.Compact([]Address{p.Ashgrove.Admin, p.Brindle.Admin}), slices.Compact([]Address{p.Ashgrove.Guardian, p.Brindle.Guardian}))
+}
+
+func (l LedgerPlan) validate(side protocol.Side, v *violations) {
+	v.require(l.DeepestReorg != nil || l.FinalityTag != protocol.NoTag,
+		"[%s] needs deepest_reorg, the most blocks that you assume it ever replaces, or a finality_tag", side)
+	v.require(len(l.Confirmations) == protocol.Lanes && slices.IsSorted(l.Confirmations) && l.Confirmations[0] > 0,
+		"[%s] confirmations must be %d numbers above zero, the smallest first", side, protocol.Lanes)
+	if l.DeepestReorg != nil && len(l.Confirmations) > 0 && l.FinalityTag == protocol.NoTag {
+		v.require(l.Confirmations[0] > *l.DeepestReorg,
+			"[%s] every lane's confirmations must exceed deepest_reorg, or a transfer can be credited and then vanish", side)
+	}
+	v.require(len(l.FeesGwei) == protocol.Lanes, "[%s] needs fees_gwei, with one fee for each of the %d lanes; [0, 0, 0] charges nothing", side, protocol.Lanes)
+	v.require(l.FeeRecipient != Address{}, "[%s] needs a fee_recipient, even if the fees are zero", side)
+	v.require(l.Minimum > 0 && l.Minimum <= protocol.MaxAmount, "[%s] minimum must be above zero, and no more than the largest transfer", side)
+	v.require(l.BurstCap > 0 && l.BurstCap <= l.DailyCap/2,
+		"[%s] needs daily_cap, and a burst_cap of at most half of it, or a thief is done before a monitor can pause", side)
+	v.require(l.BurstCap < 1<<56, "[%s] burst_cap must be under %s", side, protocol.Amount(1<<56))
+	v.require(l.BurstRefill.Duration >= time.Second && l.BurstRefill.Duration%time.Second == 0 && l.BurstRefill.Seconds() <= math.MaxUint32,
+		`[%s] needs burst_refill in whole seconds, such as "12s"`, side)
+	v.require(l.CheckpointSize <= protocol.MaxRows, "[%s] checkpoint_size must be 1 to %d", side, protocol.MaxRows) // The probes check that it fits.
+}
+
+func (p Plan) ledger(side protocol.Side) LedgerPlan {
+	return [...]LedgerPlan{p.Ashgrove, p.Brindle}[side]
+}
+
+// before returns what is known of a ledger's entry in the deployment file before any contract is laid out.
+func (p Plan) before(side protocol.Side) protocol.End {
+	ledger, end := p.ledger(side), p.predecessor.End(side)
+	end.ChainID, end.Name, end.Explorer = ledger.ChainID, cmp.Or(ledger.Name, end.Name), cmp.Or(ledger.Explorer, end.Explorer)
+	if side == protocol.Ashgrove {
+		end.Token = cmp.Or(end.Token, p.Dollar.Address)
+	}
+	return end
+}
+
+// settings returns what the plan says of the contracts on one side.
+func (p Plan) settings(side protocol.Side) bridge.Settings {
+	ledger := p.ledger(side)
+	return bridge.Settings{
+		Executors: p.Predecessor == "", Coordinators: plain(p.Coordinators),
+		LaneLimits: protocol.LaneLimits(p.LaneAmounts), Confirmations: [protocol.Lanes]uint32(ledger.Confirmations),
+		FinalityTag: ledger.FinalityTag, Minimum: ledger.Minimum, FeesGwei: [protocol.Lanes]uint64(ledger.FeesGwei), FeeRecipient: ledger.FeeRecipient.Address,
+		CheckpointSize: ledger.CheckpointSize, OneDeliveryPerBlock: *cmp.Or(ledger.OneDeliveryPerBlock, new(bridge.DefaultSettings(side).OneDeliveryPerBlock)),
+		Caps:      protocol.CapLimits{Daily: ledger.DailyCap, Burst: ledger.BurstCap, Refill: ledger.BurstRefill.Duration},
+		PayoutGas: p.PayoutGas, TokenName: p.TokenName, TokenSymbol: p.TokenSymbol,
+		Signers: plain(p.Signers), Threshold: uint8(p.Threshold), Monitors: plain(p.Monitors),
+		Admin: ledger.Admin.Address, Guardian: ledger.Guardian.Address, Timelock: uint32(p.Timelock.Seconds()),
+	}
+}

@@ -1,0 +1,112 @@
+package doctor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/services/gateway"
+	"trestle.example/trestle/internal/services/gateway/intake"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/protocol"
+)
+
+// leastRetention is how long a careful client may go on repeating a request.
+const leastRetention = 24 * time.Hour
+
+// Gateway examines a gateway's configuration file. It creates the tables in a PostgreSQL database that has none.
+func Gateway(ctx context.Context, path string) Report {
+	config, err := gateway.LoadConfig(path)
+	paying := func(l client.NodeConfig) ledgerSettings {
+		return ledgerSettings{
+			urls: l.URLs, maxHeadAge: cmp.Or(l.MaxHeadAge.Duration, client.DefaultMaxHeadAge), skew: usualSkew,
+			spending: inBatches(params.MaxTxGas, cmp.Or(l.MaxFeeGwei, client.DefaultMaxFeeGwei)),
+		}
+	}
+	return target{
+		deployment: config.Deployment, dataDir: config.DataDir, key: &config.Key,
+		ledgers: [2]ledgerSettings{paying(config.Ashgrove), paying(config.Brindle)},
+		public:  &listener{config.Listen, config.TLS}, ops: config.Ops, feeds: config.Signers, feedsCA: config.SignersCA,
+		own: func(r *Report, deployment protocol.Deployment, treasury common.Address, views []*ledgerView) {
+			if config.SponsorKey != (keys.Config{}) {
+				sponsor := r.checkKey("sponsor_key", "trestle keys new --sponsor", &config.SponsorKey)
+				for _, e := range views {
+					r.checkAccount(ctx, e, sponsor, anyone)
+				}
+			}
+			r.checkTreasury(ctx, config, deployment, treasury)
+			r.checkPayments(ctx, config, deployment, treasury)
+			r.checkCallers(config)
+		},
+	}.check(ctx, err)
+}
+
+func (r *Report) checkTreasury(ctx context.Context, config gateway.Config, deployment protocol.Deployment, treasury common.Address) {
+	bridge, err := client.Open(config.Client(deployment))
+	if r.fault("treasury", err, "correct the file") {
+		return
+	}
+	defer bridge.Close()
+	balance, err := bridge.Balance(ctx, treasury)
+	switch dollars, backed := balance.Ashgrove.Tokens, balance.Brindle.Tokens; {
+	case r.fault("treasury", err, "mend the nodes, and run this again"):
+	case dollars == 0 || dollars+backed < config.Float:
+		r.add(Warning, "treasury", "send dollars to "+treasury.Hex(),
+			"it has %s dollars and %s backed tokens, for a float of %s, so payments will wait", dollars, backed, config.Float)
+	default:
+		r.fine("treasury", "it has %s dollars and %s backed tokens", dollars, backed)
+	}
+}
+
+func (r *Report) checkPayments(ctx context.Context, config gateway.Config, deployment protocol.Deployment, treasury common.Address) {
+	const manual = "see docs/runbooks/gateway-database.md"
+	if _, err := os.Stat(config.Location()); config.Database == "" && errors.Is(err, fs.ErrNotExist) {
+		r.fine("database", "the first start will create it")
+		return
+	}
+	db, err := store.Open(ctx, config.Location(), deployment, treasury)
+	if r.fault("database", err, manual) {
+		return
+	}
+	defer db.Close()
+	risks, risksErr := db.Risks(ctx)
+	for _, risk := range risks {
+		r.add(Warning, "database", manual, "%s", risk)
+	}
+	switch why, err := db.NeedsRecovery(ctx); {
+	case r.fault("database", cmp.Or(risksErr, err), manual):
+	case why != "":
+		r.add(Fault, "database", "run `trestle gateway recover`", "%s", why)
+	default:
+		r.fine("database", "it opens, and is this treasury's")
+	}
+}
+
+func (r *Report) checkCallers(config gateway.Config) {
+	for _, key := range config.APIKeys {
+		if slices.Contains(key.Scopes, intake.Pay) && key.DailyAmount == nil {
+			r.add(Warning, "api_key", "set its daily_amount", "%q may spend the whole treasury", key.Name)
+		}
+		if slices.Contains(key.Scopes, intake.Sponsor) && key.DailySponsoredGas == nil {
+			r.add(Warning, "api_key", "set its daily_sponsored_gas", "%q may spend any amount of gas", key.Name)
+		}
+	}
+	for _, hook := range config.Webhooks {
+		_, err := hook.Receiver()
+		r.fault("webhook", err, "correct the secret_file of "+hook.Name)
+	}
+	_, err := config.Screening.Open()
+	r.fault("screening", err, "correct its secret_file")
+	if config.Retention.Duration < leastRetention {
+		r.add(Warning, "retention", `set it to "24h" or more`, "a request that is repeated %s after its payment has ended is paid again", config.Retention)
+	}
+}

@@ -1,0 +1,96 @@
+package doctor
+
+import (
+	"context"
+	"math/big"
+	"time"
+
+	"github.com/ethereum/go-ethereum/params"
+
+	"trestle.example/trestle/internal/services/api"
+	"trestle.example/trestle/internal/services/coordinator"
+	"trestle.example/trestle/internal/services/monitor"
+	"trestle.example/trestle/internal/services/signer"
+)
+
+// These defaults apply to services that configure no such limits.
+const (
+	usualHeadAge = 2 * time.Minute
+	usualSkew    = 5 * time.Second
+)
+
+// batchesToAfford is how many of the largest batches a coordinator's balance should cover at current fees.
+const batchesToAfford = 20
+
+// Signer examines a signer's configuration file.
+func Signer(ctx context.Context, path string) Report {
+	config, err := signer.LoadConfig(path)
+	own := func(node signer.NodeConfig) ledgerSettings {
+		return ledgerSettings{urls: node.URLs, maxHeadAge: node.MaxHeadAge.Duration, skew: usualSkew}
+	}
+	return target{
+		deployment: config.Deployment, dataDir: config.DataDir, key: &config.Key, role: signs,
+		ledgers: [2]ledgerSettings{own(config.Ashgrove), own(config.Brindle)},
+		public:  &listener{config.Listen, config.TLS}, ops: config.Ops,
+	}.check(ctx, err)
+}
+
+// Coordinator examines a coordinator's configuration file.
+func Coordinator(ctx context.Context, path string) Report {
+	config, err := coordinator.LoadConfig(path)
+	paying := func(l coordinator.LedgerConfig) ledgerSettings {
+		return ledgerSettings{urls: l.URLs, maxHeadAge: usualHeadAge, skew: usualSkew, spending: inBatches(l.MaxTxGas, l.MaxFeeGwei)}
+	}
+	return target{
+		deployment: config.Deployment, key: &config.Key, role: delivers, ops: config.Ops,
+		ledgers: [2]ledgerSettings{paying(config.Ashgrove), paying(config.Brindle)},
+		feeds:   config.Signers, feedsCA: config.SignersCA,
+	}.check(ctx, err)
+}
+
+// inBatches is the spending of a service that sends many large transactions.
+func inBatches(gas, maxFeeGwei uint64) *spending {
+	return &spending{
+		gas:      gas,
+		topPrice: func(*big.Int) *big.Int { return times(big.NewInt(params.GWei), maxFeeGwei) },
+		wantedBalance: func(baseFee, tip *big.Int, gas uint64) *big.Int {
+			return times(new(big.Int).Add(baseFee, tip), gas*batchesToAfford)
+		},
+	}
+}
+
+// Monitor examines a monitor's configuration file.
+func Monitor(ctx context.Context, path string) Report {
+	config, err := monitor.LoadConfig(path)
+	own := func(l monitor.LedgerConfig) ledgerSettings {
+		return ledgerSettings{
+			urls: l.URLs, maxHeadAge: l.MaxHeadAge.Duration, skew: l.Skew.Duration,
+			spending: &spending{
+				gas: monitor.FallbackPauseGas, topPrice: l.WantedPrice,
+				wantedBalance: func(baseFee, _ *big.Int, gas uint64) *big.Int { return l.WantedBalance(baseFee, gas) },
+			},
+		}
+	}
+	report := target{
+		deployment: config.Deployment, dataDir: config.DataDir, key: &config.Key, role: pauses,
+		ledgers: [2]ledgerSettings{own(config.Ashgrove), own(config.Brindle)}, ops: config.Ops,
+	}.check(ctx, err)
+	for _, warning := range config.Warnings {
+		report.add(Warning, "config", "correct the file", "%s", warning)
+	}
+	return report
+}
+
+// API examines an API replica's configuration file, but not its PostgreSQL database.
+func API(ctx context.Context, path string) Report {
+	config, err := api.LoadConfig(path)
+	reading := func(l api.NodeConfig) ledgerSettings {
+		return ledgerSettings{urls: l.URLs, maxHeadAge: l.MaxHeadAge.Duration, skew: usualSkew}
+	}
+	return target{
+		deployment: config.Deployment, dataDir: config.DataDir,
+		ledgers: [2]ledgerSettings{reading(config.Ashgrove), reading(config.Brindle)},
+		public:  &listener{config.Listen, config.TLS}, ops: config.Ops,
+		feeds: config.Signers, feedsCA: config.SignersCA,
+	}.check(ctx, err)
+}
