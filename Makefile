@@ -208,6 +208,7 @@ check-bindings: $(NPM)
 sdk: sdk/dist/index.js
 
 sdk/dist/index.js: $(NPM) tsconfig.json sdk/tsconfig.json $(shell find sdk/src)
+	rm -rf sdk/dist
 	npx tsc -p sdk
 
 # Run after a change to what a sender calls in the contracts, or to docs/openapi.json.

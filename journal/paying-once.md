@@ -18,7 +18,7 @@ that makes the ledger refuse, and never of a receipt, because a retry cannot kno
 
 ## How the client uses it
 
-`client/paid.go` and [`sdk/src/paid.ts`](../sdk/src/paid.ts) read the marks and the sender's history at one
+`client/paid.go` and [`sdk/src/paying/paid.ts`](../sdk/src/paying/paid.ts) read the marks and the sender's history at one
 block hash. They then walk the sender's batches backward, and each batch's references must extend the hash before it to the hash
 after it. A missing log breaks that chain, so it causes an error. The call names the history that was checked. If a batch or an
 authorization lands first, the contract reverts with `HistoryChanged`, and the next round reads only the new batches.

@@ -1,8 +1,8 @@
 import createClient, { type Client } from 'openapi-fetch'
-import { type AsOf, maxBlock, type Seen } from './blocks.ts'
-import { describe, TrestleError } from './errors.ts'
 import type { components, paths } from './generated/openapi.ts'
-import { Semaphore } from './semaphore.ts'
+import { type AsOf, maxBlock, type Seen } from './model/blocks.ts'
+import { describe, TrestleError } from './model/errors.ts'
+import { Semaphore } from './plumbing/semaphore.ts'
 
 /** Every reply of the API, by its name in the OpenAPI file. */
 export type Schemas = components['schemas']

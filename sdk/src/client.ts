@@ -1,36 +1,14 @@
-import { type Address, type Chain, type Client, createClient, defineChain, isAddress, type Transport } from 'viem'
-import type { Allowance } from './allowance.ts'
+import { type Address, type Chain, type Client, createClient, defineChain, type Transport } from 'viem'
 import { type Api, createApi } from './api.ts'
-import type { Seen, Side } from './blocks.ts'
-import { RefusedError } from './errors.ts'
-import { Overlap } from './overlap.ts'
-import type { SeriesInBlock } from './search.ts'
-import type { Semaphore } from './semaphore.ts'
-import { shared } from './shared.ts'
-import { repeatingTornReads } from './torn.ts'
-
-/** `deposits` go from Ashgrove to Brindle, and `payouts` come back. */
-export type Direction = 'deposits' | 'payouts'
-
-/** The bridge's contracts on one ledger, as the deployment file and the API list them. */
-export type End = {
-  chain_id: number
-  /** The newest Vault or Minter, which may still wait for its handover. */
-  bridge: Address
-  /** The ends before it, oldest first. */
-  earlier_bridges?: readonly Address[]
-  token: Address
-  inbox: Address
-  /** The Escrow or the mint. */
-  custodian: Address
-  reader: Address
-  sponsor: Address
-  deployed_at: number
-  /** The end of version 1 that this bridge took over. */
-  version1_bridge?: Address
-  name?: string
-}
-export type Deployment = { ashgrove: End; brindle: End }
+import type { Seen, Side } from './model/blocks.ts'
+import { checkDeployment, type Deployment, type Direction, type End } from './model/deployment.ts'
+import { RefusedError } from './model/errors.ts'
+import type { SeriesInBlock } from './model/payment.ts'
+import type { Allowance } from './plumbing/allowance.ts'
+import { Overlap } from './plumbing/overlap.ts'
+import type { Semaphore } from './plumbing/semaphore.ts'
+import { shared } from './plumbing/shared.ts'
+import { repeatingTornReads } from './plumbing/torn.ts'
 
 export type Config = {
   /** The deployment decides where money goes, so keep your own copy and do not fetch it from an API. */
@@ -102,21 +80,6 @@ export function createTrestle({
     pollingInterval,
     maxHeadAge,
   }
-}
-
-function checkDeployment(deployment: Deployment): void {
-  for (const side of ['ashgrove', 'brindle'] as const) {
-    const keys = ['bridge', 'token', 'inbox', 'custodian', 'reader', 'sponsor'] as const
-    const missing = keys.filter((key) => !isAddress(String(deployment[side]?.[key]), { strict: false }))
-    if (missing.length === 0) continue
-    const advice = missing.includes('inbox') ? ' If it is a file of version 1, use that of the bridge which took over.' : ''
-    throw new RefusedError(`The deployment has no address for ${missing.join(', ')} on ${side}.${advice}`)
-  }
-}
-
-/** Every Vault or Minter that the deployment lists for a ledger, oldest first. */
-export function endsOf({ earlier_bridges = [], bridge }: End): Address[] {
-  return [...earlier_bridges, bridge]
 }
 
 function openLedger(side: Side, end: End, given: Transport, maxFee: bigint): Ledger {

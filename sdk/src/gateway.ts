@@ -1,10 +1,10 @@
 // The client of `trestle gateway`. It belongs on a server, since its API key can spend the treasury.
 import createClient, { type Client } from 'openapi-fetch'
-import type { Authorization } from './authorization.ts'
-import { describe, RefusedError, TrestleError } from './errors.ts'
 import type { components, operations, paths } from './generated/gateway.ts'
-import { type Abortable, nextTick } from './poll.ts'
-import { Semaphore } from './semaphore.ts'
+import { describe, RefusedError, TrestleError } from './model/errors.ts'
+import type { Authorization } from './paying/authorization.ts'
+import { type Abortable, nextTick } from './plumbing/poll.ts'
+import { Semaphore } from './plumbing/semaphore.ts'
 
 /** Every request and reply of the gateway, by its name in the OpenAPI file. */
 export type GatewaySchemas = components['schemas']

@@ -22,8 +22,8 @@ import {
 } from '@trestle/sdk'
 import { type Address, custom, type Hex, http, parseTransaction } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
-import { capWait, outlasts } from '../src/queue.ts'
-import { cleanReference, referenceProblem, twinsOf } from '../src/reference.ts'
+import { capWait, outlasts } from '../src/model/queue.ts'
+import { cleanReference, referenceProblem, twinsOf } from '../src/model/reference.ts'
 
 const { ledgers, processes, wallets } = JSON.parse(readFileSync(process.env.NETWORK ?? '', 'utf8'))
 const find = (name: string) => processes.find((each: { name: string }) => each.name === name)

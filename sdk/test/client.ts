@@ -3,8 +3,8 @@ import assert from 'node:assert/strict'
 import { type Config, createTrestle, type Order, type Trestle } from '@trestle/sdk'
 import { type Address, custom, erc20Abi, type Hash, toFunctionSelector, toHex, zeroHash } from 'viem'
 import { vaultAbi } from '../src/generated/abi.ts'
-import { groupsOf } from '../src/groups.ts'
-import { totalOf } from '../src/order.ts'
+import { totalOf } from '../src/model/order.ts'
+import { groupsOf } from '../src/paying/groups.ts'
 import { deployment, find, node, transport, wallet } from './network.ts'
 
 export const config = {

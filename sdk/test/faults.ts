@@ -46,8 +46,8 @@ import {
 } from 'viem'
 import { toSimple7702SmartAccount } from 'viem/account-abstraction'
 import { readContract } from 'viem/actions'
-import { callOf } from '../src/authorization.ts'
 import { readerAbi } from '../src/generated/abi.ts'
+import { callOf } from '../src/paying/authorization.ts'
 import { account, approve, type Call, config, from, mined, payUnchecked, through, to, trestle, withoutEip3009 } from './client.ts'
 import { control, deployment, find, node, passBlocks, play, reorgAway, spending, until, wallet } from './network.ts'
 

@@ -1,12 +1,13 @@
 import type { Address } from 'viem'
 import { readContract } from 'viem/actions'
-import { type Amount, fromUnits } from '../amount.ts'
-import type { AsOf, ReadOptions } from '../blocks.ts'
-import { type Direction, sourceOf, type Trestle } from '../client.ts'
+import { sourceOf, type Trestle } from '../client.ts'
 import { dollarAbi } from '../generated/abi.ts'
-import { checkCurrent, readHead } from '../head.ts'
-import { checkChain } from '../ledger.ts'
-import type { Abortable } from '../poll.ts'
+import { type Amount, fromUnits } from '../model/amount.ts'
+import type { AsOf, ReadOptions } from '../model/blocks.ts'
+import type { Direction } from '../model/deployment.ts'
+import type { Abortable } from '../plumbing/poll.ts'
+import { checkCurrent, readHead } from '../reading/head.ts'
+import { checkChain } from '../reading/ledger.ts'
 
 export type BalanceParameters = Abortable & ReadOptions & { direction: Direction; address: Address }
 export type Balance = { amount: Amount; asOf: AsOf }

@@ -1,10 +1,10 @@
-import { fromUnits, toUnits } from '../amount.ts'
 import { ApiError, answer, type Schemas } from '../api.ts'
-import type { ReadOptions } from '../blocks.ts'
 import type { Trestle } from '../client.ts'
-import { RefusedError } from '../errors.ts'
-import { type Terms, validateTerms } from '../order.ts'
-import type { Abortable } from '../poll.ts'
+import { fromUnits, toUnits } from '../model/amount.ts'
+import type { ReadOptions } from '../model/blocks.ts'
+import { RefusedError } from '../model/errors.ts'
+import { type Terms, validateTerms } from '../model/order.ts'
+import type { Abortable } from '../plumbing/poll.ts'
 
 /** An `Order` can be passed as it is. */
 export type QuoteParameters = Abortable & ReadOptions & Terms

@@ -1,10 +1,10 @@
-import { addressOf } from '../account.ts'
-import { type Authorization, callOf } from '../authorization.ts'
 import { sourceOf, type Trestle } from '../client.ts'
-import { checkChain } from '../ledger.ts'
-import { type SenderOptions, sendOnce } from '../once.ts'
-import { type Order, validate } from '../order.ts'
-import { PaymentLookup, type Sent } from '../paid.ts'
+import { type Order, validate } from '../model/order.ts'
+import { type Authorization, callOf } from '../paying/authorization.ts'
+import { type SenderOptions, sendOnce } from '../paying/once.ts'
+import { PaymentLookup, type Sent } from '../paying/paid.ts'
+import { checkChain } from '../reading/ledger.ts'
+import { addressOf } from '../transactions/account.ts'
 import { signForToken, unsigned } from './authorize.ts'
 
 export type SendParameters = SenderOptions & {

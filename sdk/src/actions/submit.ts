@@ -1,8 +1,8 @@
-import { type Authorization, callOf, refuseIfStale, validateAuthorization } from '../authorization.ts'
 import { sourceOf, type Trestle } from '../client.ts'
-import { checkChain } from '../ledger.ts'
-import { type SenderOptions, sendOnce } from '../once.ts'
-import { PaymentLookup, type Sent } from '../paid.ts'
+import { type Authorization, callOf, refuseIfStale, validateAuthorization } from '../paying/authorization.ts'
+import { type SenderOptions, sendOnce } from '../paying/once.ts'
+import { PaymentLookup, type Sent } from '../paying/paid.ts'
+import { checkChain } from '../reading/ledger.ts'
 
 export type SubmitParameters = SenderOptions & { authorization: Authorization }
 

@@ -1,11 +1,11 @@
 import type { Address, Hash } from 'viem'
-import { toUnits } from '../amount.ts'
 import { ApiError, answer, type Schemas, type Transfer } from '../api.ts'
-import { type ReadOptions, remember } from '../blocks.ts'
 import type { Trestle } from '../client.ts'
-import { TrestleError, UnconfirmedError } from '../errors.ts'
-import { type Order, refOfOrder } from '../order.ts'
-import { type Abortable, nextTick } from '../poll.ts'
+import { toUnits } from '../model/amount.ts'
+import { type ReadOptions, remember } from '../model/blocks.ts'
+import { TrestleError, UnconfirmedError } from '../model/errors.ts'
+import { type Order, refOfOrder } from '../model/order.ts'
+import { type Abortable, nextTick } from '../plumbing/poll.ts'
 
 /** How long a transaction may take to reach the API's node, before a wait for it ends. */
 const notFoundGrace = 30_000

@@ -16,6 +16,9 @@ export type Payment = {
   endpoint: Address
 }
 
+/** An owner's payments in one block, and the block before it in which a reference's series was used. */
+export type SeriesInBlock = { payments: Map<Hash, Payment | undefined>; before: bigint }
+
 /** The bytes of a packed payment: a recipient (20) and an amount (5). */
 export const paymentSize = 25
 

@@ -2,11 +2,11 @@
 // A sender may thus pay its own address only if it is a key, or a contract on both ledgers.
 import { type Address, isAddressEqual, type TypedDataDefinition } from 'viem'
 import { getTransactionCount } from 'viem/actions'
-import { accountOf, isByKey, type Signer, saysContract, sign } from './account.ts'
-import { destinationOf, type Ledger, type Trestle } from './client.ts'
-import { describe, RefusedError } from './errors.ts'
-import { type Head, readHead, refuse } from './head.ts'
-import { checkChain, kindOf } from './ledger.ts'
+import { destinationOf, type Ledger, type Trestle } from '../client.ts'
+import { describe, RefusedError } from '../model/errors.ts'
+import { type Head, readHead, refuse } from '../reading/head.ts'
+import { checkChain, kindOf } from '../reading/ledger.ts'
+import { accountOf, isByKey, type Signer, saysContract, sign } from '../transactions/account.ts'
 import type { Subject } from './paid.ts'
 
 /**

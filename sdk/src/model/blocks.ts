@@ -1,5 +1,5 @@
 // The blocks that an answer is true of, and the least blocks that a caller wants it to be true of.
-import type { components } from './generated/openapi.ts'
+import type { components } from '../generated/openapi.ts'
 
 export type Side = 'ashgrove' | 'brindle'
 

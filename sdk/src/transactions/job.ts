@@ -1,8 +1,8 @@
 // What the sending loop, its callers and the owners of nonces say to each other.
 import type { Address, Hash, Hex } from 'viem'
-import type { ReadOptions } from './blocks.ts'
-import type { Head } from './head.ts'
-import type { Abortable } from './poll.ts'
+import type { ReadOptions } from '../model/blocks.ts'
+import type { Abortable } from '../plumbing/poll.ts'
+import type { Head } from '../reading/head.ts'
 
 /** `contested` means that there is nothing to send, and no answer until a block that a reorg may undo is final. */
 export type Progress = 'undone' | 'contested' | 'done'

@@ -1,6 +1,6 @@
 import type { ContractFunctionParameters, Hash, MulticallContracts, MulticallReturnType, Narrow } from 'viem'
 import { multicall } from 'viem/actions'
-import type { Ledger } from './client.ts'
+import type { Ledger } from '../client.ts'
 
 /** The bytes of calldata in one request. A deployless call and its answer have the size limits of a contract's creation. */
 const batchSize = 3600

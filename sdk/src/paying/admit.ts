@@ -1,15 +1,15 @@
 // Refuses orders that would revert, or that would end in a refund or a debt, before anything is signed.
 import type { Address, ContractFunctionParameters } from 'viem'
-import { fromUnits, toUnits } from './amount.ts'
-import { destinationOf, type Ledger, type Trestle } from './client.ts'
+import { destinationOf, type Ledger, type Trestle } from '../client.ts'
+import { dollarAbi, inboxAbi, mintAbi, vaultAbi } from '../generated/abi.ts'
+import { fromUnits, toUnits } from '../model/amount.ts'
+import { type Order, totalOf } from '../model/order.ts'
+import { capWait, outlasts } from '../model/queue.ts'
+import { type Head, readHead, refuse } from '../reading/head.ts'
+import { checkChain, laneOf, type Status, statusOf, taggedBlock, waiting } from '../reading/ledger.ts'
+import { readMany } from '../reading/multicall.ts'
 import { fundsOf } from './funds.ts'
-import { dollarAbi, inboxAbi, mintAbi, vaultAbi } from './generated/abi.ts'
-import { type Head, readHead, refuse } from './head.ts'
-import { checkChain, laneOf, type Status, statusOf, taggedBlock, waiting } from './ledger.ts'
-import { readMany } from './multicall.ts'
-import { type Order, totalOf } from './order.ts'
 import type { Subject } from './paid.ts'
-import { capWait, outlasts } from './queue.ts'
 
 /** The seconds that a Vault with a finality tag adds to each deadline. */
 const tagAllowance = 2 * 3600

@@ -1,15 +1,15 @@
 // The one loop that sends: at each block, stop if the ledger shows the effect, and otherwise send what is due.
 import { type Address, decodeErrorResult } from 'viem'
 import { estimateGas } from 'viem/actions'
+import type { Ledger, Payer, Trestle } from '../client.ts'
+import { dollarAbi, minterAbi, referencesAbi, vaultAbi } from '../generated/abi.ts'
+import { describe, RefusedError, UnconfirmedError } from '../model/errors.ts'
+import { nextTick } from '../plumbing/poll.ts'
+import { revertData } from '../plumbing/torn.ts'
+import { type Head, readHead, refuse } from '../reading/head.ts'
 import { accountOf, type Signer } from './account.ts'
-import type { Ledger, Payer, Trestle } from './client.ts'
-import { describe, RefusedError, UnconfirmedError } from './errors.ts'
-import { dollarAbi, minterAbi, referencesAbi, vaultAbi } from './generated/abi.ts'
-import { type Head, readHead, refuse } from './head.ts'
 import type { Attempts, Job, Step } from './job.ts'
 import { KeyNonces } from './key.ts'
-import { nextTick } from './poll.ts'
-import { revertData } from './torn.ts'
 import { WalletNonces } from './wallet.ts'
 
 /** Covers storage that was warm or set when gas was estimated, and is not when the call runs. */

@@ -1,12 +1,13 @@
 // Contract reads that the actions share.
 import { type Address, BaseError, type ContractFunctionReturnType, type GetBlockReturnType, isAddressEqual } from 'viem'
 import { getBlock, getChainId, getCode, readContract } from 'viem/actions'
-import { toUnits } from './amount.ts'
-import { endsOf, type Ledger } from './client.ts'
-import { MovedError, RefusedError } from './errors.ts'
-import { readerAbi } from './generated/abi.ts'
+import type { Ledger } from '../client.ts'
+import { readerAbi } from '../generated/abi.ts'
+import { toUnits } from '../model/amount.ts'
+import { endsOf } from '../model/deployment.ts'
+import { MovedError, RefusedError } from '../model/errors.ts'
+import type { Order } from '../model/order.ts'
 import { type Head, readOnce, refuse } from './head.ts'
-import type { Order } from './order.ts'
 
 export type Status = ContractFunctionReturnType<typeof readerAbi, 'view', 'status'>
 

@@ -11,8 +11,8 @@ import {
   UserRejectedRequestError,
 } from 'viem'
 import { signTypedData } from 'viem/actions'
-import type { Ledger } from './client.ts'
-import { RefusedError } from './errors.ts'
+import type { Ledger } from '../client.ts'
+import { RefusedError } from '../model/errors.ts'
 
 /** A smart account that is a contract, such as a Safe or an ERC-4337 account, driven by its own library. */
 export type ContractAccount = {

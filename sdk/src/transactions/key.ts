@@ -1,9 +1,9 @@
 import { type Hash, type Hex, keccak256, type LocalAccount, TransactionReceiptNotFoundError } from 'viem'
 import { getBalance, getTransactionCount, getTransactionReceipt, sendRawTransaction } from 'viem/actions'
-import type { Ledger } from './client.ts'
-import { FailingAuthorizationError, UnconfirmedError } from './errors.ts'
+import type { Ledger } from '../client.ts'
+import { FailingAuthorizationError, UnconfirmedError } from '../model/errors.ts'
+import { type Head, refuse } from '../reading/head.ts'
 import { Bid, isKnown, isNonceTaken, isOverFeeCap, isUnderpriced, type Price } from './fees.ts'
-import { type Head, refuse } from './head.ts'
 import { type Attempts, type Job, type NonceOwner, patienceBlocks, type Step } from './job.ts'
 
 /** A transaction of another run or program that holds the key's first free nonce for this many blocks is replaced. */

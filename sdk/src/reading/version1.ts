@@ -1,11 +1,11 @@
 // All that the SDK knows of version 1 (commit 9d57691): how to find the payments of a bridge that this one has taken over.
 import { type Address, concat, type Hash, keccak256, parseAbi, parseAbiItem, size, zeroAddress, zeroHash } from 'viem'
 import { getLogs, readContract } from 'viem/actions'
-import type { Ledger } from './client.ts'
+import type { Ledger } from '../client.ts'
+import { field, missingLog, type Payment, placeOf } from '../model/payment.ts'
+import { Semaphore } from '../plumbing/semaphore.ts'
 import type { Head } from './head.ts'
 import { statusOf, waiting } from './ledger.ts'
-import { field, missingLog, type Payment, placeOf } from './payment.ts'
-import { Semaphore } from './semaphore.ts'
 
 const abi = parseAbi([
   'function predecessor() view returns (address)',

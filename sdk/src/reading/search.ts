@@ -12,12 +12,13 @@ import {
   zeroHash,
 } from 'viem'
 import { getLogs } from 'viem/actions'
-import { endsOf, type Ledger } from './client.ts'
-import { minterAbi, referencesAbi, vaultAbi } from './generated/abi.ts'
+import type { Ledger } from '../client.ts'
+import { minterAbi, referencesAbi, vaultAbi } from '../generated/abi.ts'
+import { endsOf } from '../model/deployment.ts'
+import { isInWindow, isNumbered, isSameSeries, numberedRef, refPlus, windowSeries } from '../model/numbered.ts'
+import { field, type MinedLog, missingLog, type Payment, paymentSize, placeOf, type SeriesInBlock } from '../model/payment.ts'
 import { type Head, readOnce } from './head.ts'
 import { statusOf } from './ledger.ts'
-import { isInWindow, isNumbered, isSameSeries, numberedRef, refPlus, windowSeries } from './numbered.ts'
-import { field, type MinedLog, missingLog, type Payment, paymentSize, placeOf } from './payment.ts'
 import { oldPaymentsIn } from './version1.ts'
 
 const queued = getAbiItem({ abi: vaultAbi, name: 'Queued' })
@@ -53,9 +54,6 @@ export async function findPayments(
   if (!old.some((payment) => payment.ref === ref)) throw missingLog(ledger.name, block)
   return old.filter((payment) => payment.ref === ref)
 }
-
-/** An owner's payments in one block, and the block before it in which a reference's series was used. */
-export type SeriesInBlock = { payments: Map<Hash, Payment | undefined>; before: bigint }
 
 async function seriesIn(ledger: Ledger, owner: Address, ref: Hash, block: bigint, head: Head): Promise<SeriesInBlock> {
   const query = { address: endsOf(ledger), fromBlock: block, toBlock: block, strict: true } as const

@@ -1,6 +1,6 @@
 import { type Address, type Hash, isAddress, isAddressEqual, zeroAddress } from 'viem'
 import { type Amount, toUnits } from './amount.ts'
-import { type Deployment, type Direction, type End, endsOf } from './client.ts'
+import { type Deployment, type Direction, type End, endsOf } from './deployment.ts'
 import { RefusedError } from './errors.ts'
 import { isInWindow, type Numbered } from './numbered.ts'
 import { type Reference, refOf, validateReference } from './reference.ts'

@@ -1,6 +1,6 @@
 import { estimateMaxPriorityFeePerGas } from 'viem/actions'
-import type { Ledger } from './client.ts'
-import { type Head, refuse } from './head.ts'
+import type { Ledger } from '../client.ts'
+import { type Head, refuse } from '../reading/head.ts'
 
 export type Fees = { maxFeePerGas: bigint; maxPriorityFeePerGas: bigint }
 

@@ -1,11 +1,11 @@
 import { type Account, type Address, type Hash, type Hex, TransactionNotFoundError } from 'viem'
 import { getBlockNumber, getTransaction, sendTransaction } from 'viem/actions'
+import type { Ledger } from '../client.ts'
+import { UnconfirmedError } from '../model/errors.ts'
+import type { Head } from '../reading/head.ts'
+import { kindOf } from '../reading/ledger.ts'
 import { type ContractAccount, declined } from './account.ts'
-import type { Ledger } from './client.ts'
-import { UnconfirmedError } from './errors.ts'
-import type { Head } from './head.ts'
 import { type Attempts, type NonceOwner, patienceBlocks, type Step } from './job.ts'
-import { kindOf } from './ledger.ts'
 
 /** The milliseconds for which a wallet's transaction or proposal is awaited. It may be stuck, or have been dropped unseen. */
 const walletPatience = 600_000

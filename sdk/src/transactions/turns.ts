@@ -1,10 +1,10 @@
 // The calls that one account pays for take turns, however many there are.
 import { type Address, getAddress } from 'viem'
-import { Allowance } from './allowance.ts'
-import type { Ledger, Payer } from './client.ts'
-import { UnconfirmedError } from './errors.ts'
-import type { Abortable } from './poll.ts'
-import { Semaphore } from './semaphore.ts'
+import type { Ledger, Payer } from '../client.ts'
+import { UnconfirmedError } from '../model/errors.ts'
+import { Allowance } from '../plumbing/allowance.ts'
+import type { Abortable } from '../plumbing/poll.ts'
+import { Semaphore } from '../plumbing/semaphore.ts'
 
 /** How many of an account's calls are under way at once. */
 const maxInFlight = 256

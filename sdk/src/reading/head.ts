@@ -1,10 +1,10 @@
 // The block that a read rests on, and the one check of whether its node is behind.
 import type { Hash } from 'viem'
 import { getBlock } from 'viem/actions'
-import { type AsOf, heightsOf, type ReadOptions } from './blocks.ts'
-import type { Ledger, Trestle } from './client.ts'
-import { CannotTellError, RefusedError } from './errors.ts'
-import { type Abortable, nextTick } from './poll.ts'
+import type { Ledger, Trestle } from '../client.ts'
+import { type AsOf, heightsOf, type ReadOptions } from '../model/blocks.ts'
+import { CannotTellError, RefusedError } from '../model/errors.ts'
+import { type Abortable, nextTick } from '../plumbing/poll.ts'
 
 /** The milliseconds for which a node is given to reach `minBlock`. */
 const minBlockPatience = 5000

@@ -1,9 +1,9 @@
 // The compact form of a batch. Types.sol has its layout.
 import { concat, type Hash, type Hex, toHex, zeroHash } from 'viem'
-import { toUnits } from './amount.ts'
-import { laneOf, type Status } from './ledger.ts'
-import { isNumbered, numberOf, refPlus } from './numbered.ts'
-import { type Order, refOfOrder } from './order.ts'
+import { toUnits } from '../model/amount.ts'
+import { isNumbered, numberOf, refPlus } from '../model/numbered.ts'
+import { type Order, refOfOrder } from '../model/order.ts'
+import { laneOf, type Status } from '../reading/ledger.ts'
 
 export type Group = { firstRef: Hash; texts: Hex; payments: Hex }
 

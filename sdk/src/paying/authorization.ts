@@ -10,12 +10,12 @@ import {
   isHex,
   type TypedDataDefinition,
 } from 'viem'
-import type { Deployment } from './client.ts'
-import { RefusedError, StaleAuthorizationError } from './errors.ts'
-import { minterAbi, vaultAbi } from './generated/abi.ts'
+import { minterAbi, vaultAbi } from '../generated/abi.ts'
+import type { Deployment } from '../model/deployment.ts'
+import { RefusedError, StaleAuthorizationError } from '../model/errors.ts'
+import { asBurn, asDeposit, type Order, refOfOrder, validate } from '../model/order.ts'
+import { type Head, refuse } from '../reading/head.ts'
 import { spareGasOf } from './groups.ts'
-import { type Head, refuse } from './head.ts'
-import { asBurn, asDeposit, type Order, refOfOrder, validate } from './order.ts'
 
 /** An order signed by its sender, as plain JSON. Anyone may submit it and pay its gas, and nobody can alter it. */
 export type Authorization = {

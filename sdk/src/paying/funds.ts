@@ -1,13 +1,13 @@
 // What a sender holds, and how the bridge can take it: by a signature, by an allowance, or by its own right to burn.
 import { type Address, domainSeparator, encodeFunctionData, isAddressEqual, type TypedDataDomain, zeroHash } from 'viem'
 import { call } from 'viem/actions'
-import type { Share } from './allowance.ts'
-import type { Ledger } from './client.ts'
-import { dollarAbi } from './generated/abi.ts'
-import { type Head, readOnce } from './head.ts'
-import type { Step } from './job.ts'
-import { ifReverted, kindOf, statusOf } from './ledger.ts'
-import { readMany } from './multicall.ts'
+import type { Ledger } from '../client.ts'
+import { dollarAbi } from '../generated/abi.ts'
+import type { Share } from '../plumbing/allowance.ts'
+import { type Head, readOnce } from '../reading/head.ts'
+import { ifReverted, kindOf, statusOf } from '../reading/ledger.ts'
+import { readMany } from '../reading/multicall.ts'
+import type { Step } from '../transactions/job.ts'
 
 export type Funds = {
   balance: bigint

@@ -1,0 +1,40 @@
+import { type Address, isAddress } from 'viem'
+import { RefusedError } from './errors.ts'
+
+/** `deposits` go from Ashgrove to Brindle, and `payouts` come back. */
+export type Direction = 'deposits' | 'payouts'
+
+/** The bridge's contracts on one ledger, as the deployment file and the API list them. */
+export type End = {
+  chain_id: number
+  /** The newest Vault or Minter, which may still wait for its handover. */
+  bridge: Address
+  /** The ends before it, oldest first. */
+  earlier_bridges?: readonly Address[]
+  token: Address
+  inbox: Address
+  /** The Escrow or the mint. */
+  custodian: Address
+  reader: Address
+  sponsor: Address
+  deployed_at: number
+  /** The end of version 1 that this bridge took over. */
+  version1_bridge?: Address
+  name?: string
+}
+export type Deployment = { ashgrove: End; brindle: End }
+
+export function checkDeployment(deployment: Deployment): void {
+  for (const side of ['ashgrove', 'brindle'] as const) {
+    const keys = ['bridge', 'token', 'inbox', 'custodian', 'reader', 'sponsor'] as const
+    const missing = keys.filter((key) => !isAddress(String(deployment[side]?.[key]), { strict: false }))
+    if (missing.length === 0) continue
+    const advice = missing.includes('inbox') ? ' If it is a file of version 1, use that of the bridge which took over.' : ''
+    throw new RefusedError(`The deployment has no address for ${missing.join(', ')} on ${side}.${advice}`)
+  }
+}
+
+/** Every Vault or Minter that the deployment lists for a ledger, oldest first. */
+export function endsOf({ earlier_bridges = [], bridge }: End): Address[] {
+  return [...earlier_bridges, bridge]
+}
