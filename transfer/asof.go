@@ -39,6 +39,14 @@ func NewAsOf(ashgrove, brindle Block) AsOf {
 	}
 }
 
+// Block returns the block of one ledger.
+func (a AsOf) Block(side protocol.Side) Block {
+	if side == protocol.Ashgrove {
+		return Block{a.Ashgrove, a.AshgroveHash, uint64(a.AshgroveTime.Unix())}
+	}
+	return Block{a.Brindle, a.BrindleHash, uint64(a.BrindleTime.Unix())}
+}
+
 // Reaches reports whether both blocks are at least as high as a caller asked.
 func (a AsOf) Reaches(least MinBlock) bool {
 	return a.Ashgrove >= least[protocol.Ashgrove] && a.Brindle >= least[protocol.Brindle]

@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // Reply is an operation's answer, as huma takes it.
@@ -31,6 +32,7 @@ func New(mux *http.ServeMux, title, description string, transformers ...huma.Tra
 	Alias[common.Address, addressText](api)
 	Alias[hexutil.Bytes, bytesText](api)
 	Alias[protocol.Amount, amountText](api)
+	Alias[transfer.Difference, differenceText](api)
 	return api
 }
 
@@ -82,10 +84,11 @@ func HasSoundQuery(r *http.Request) bool {
 
 // These types provide the schemas of values that JSON encodes as strings.
 type (
-	hashText    string
-	addressText string
-	bytesText   string
-	amountText  string
+	hashText       string
+	addressText    string
+	bytesText      string
+	amountText     string
+	differenceText string
 )
 
 // TextSchema describes a string that matches a pattern.
@@ -97,3 +100,6 @@ func (hashText) Schema(huma.Registry) *huma.Schema    { return TextSchema("^0x[0
 func (addressText) Schema(huma.Registry) *huma.Schema { return TextSchema("^0x[0-9a-f]{40}$") }
 func (bytesText) Schema(huma.Registry) *huma.Schema   { return TextSchema("^0x([0-9a-fA-F]{2})*$") }
 func (amountText) Schema(huma.Registry) *huma.Schema  { return TextSchema(`^[0-9]+(\.[0-9]{1,6})?$`) }
+func (differenceText) Schema(huma.Registry) *huma.Schema {
+	return TextSchema(`^-?[0-9]+(\.[0-9]{1,6})?$`)
+}
