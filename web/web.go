@@ -23,8 +23,8 @@ import (
 //go:embed dist
 var dist embed.FS
 
-// policy matters because the page asks a wallet to move money: it runs only its own code, and in nobody's frame.
-const policy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; object-src 'none'"
+// basePolicy matters because the page asks a wallet to move money: it runs only its own code, and in nobody's frame.
+const basePolicy = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; object-src 'none'"
 
 // End is what the app needs to know of one ledger.
 type End struct {
@@ -33,26 +33,34 @@ type End struct {
 	RPC []string `json:"rpc,omitempty"`
 }
 
+// site is deployment.json.
+type site struct {
+	Ashgrove End      `json:"ashgrove"`
+	Brindle  End      `json:"brindle"`
+	Gateway  Gateways `json:"gateway,omitempty"`
+}
+
 // Register serves the app at the root of mux, with the deployment.json that tells it where to send money. It leaves every
 // other path alone.
-func Register(mux *http.ServeMux, ashgrove, brindle End) {
-	deployment := must.Get(json.MarshalIndent(map[string]End{"ashgrove": ashgrove, "brindle": brindle}, "", "  "))
-	mux.Handle("GET /deployment.json", serve("deployment.json", deployment))
-	mux.Handle("GET /{$}", serveBuilt("index.html"))
+func Register(mux *http.ServeMux, ashgrove, brindle End, gateways Gateways) {
+	deployment := must.Get(json.MarshalIndent(site{ashgrove, brindle, gateways}, "", "  "))
+	policy := strings.Join(append([]string{basePolicy + "; connect-src 'self'"}, gateways.sources()...), " ")
+	mux.Handle("GET /deployment.json", serve("deployment.json", deployment, policy))
+	mux.Handle("GET /{$}", serveBuilt("index.html", policy))
 	for _, name := range []string{"app.js", "app.css", "icon.svg"} {
-		mux.Handle("GET /"+name, serveBuilt(name))
+		mux.Handle("GET /"+name, serveBuilt(name, policy))
 	}
 }
 
-func serveBuilt(name string) http.HandlerFunc {
+func serveBuilt(name, policy string) http.HandlerFunc {
 	plain, err := dist.ReadFile("dist/" + name)
 	if err != nil {
 		panic(fmt.Sprintf("the web app was built without %s", name))
 	}
-	return serve(name, plain)
+	return serve(name, plain, policy)
 }
 
-func serve(name string, plain []byte) http.HandlerFunc {
+func serve(name string, plain []byte, policy string) http.HandlerFunc {
 	tag := fmt.Sprintf(`W/"%x"`, sha256.Sum256(plain))
 	packed := sync.OnceValue(func() []byte {
 		var buffer bytes.Buffer

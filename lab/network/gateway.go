@@ -50,6 +50,10 @@ func (w *wiring) gatewayConfig(m Member) any {
 	config.Float = protocol.Amount(w.Scenario.Gateway.Float) * protocol.Unit
 	config.Retention.Duration = cmp.Or(w.Scenario.Gateway.Retention.Duration, config.Retention.Duration)
 	config.APIKeys = []intake.APIKey{{Name: "lab", SHA256: intake.HashSecret(w.APIKey), Scopes: intake.Scopes}}
+	config.PublicOrders = &intake.PublicOrders{
+		Origins:    []string{"http://127.0.0.1:*", "http://localhost:*"},
+		Directions: []protocol.Direction{protocol.Deposits, protocol.Payouts}, DailyOrders: 10_000,
+	}
 	for chain, ledger := range []*client.NodeConfig{&config.Ashgrove, &config.Brindle} {
 		ledger.URLs = w.dialAll(m, w.Validators(protocol.Side(chain)))
 		ledger.MaxHeadAge.Duration = w.clientHeadAge(protocol.Side(chain))

@@ -56,6 +56,7 @@ func (w *wiring) apiConfig(m Member) any {
 	config.Deployment, config.DataDir, config.Retention.Duration = shared(deploymentFile), dataDir, w.Scenario.API.Retention.Duration
 	config.Listen, config.Ops.Listen = w.listen(m, PublicPort), w.listen(m, ControlPort)
 	config.Signers = w.dialAll(m, w.WithRole(Signer))
+	config.GatewayURLs = URLs(w.WithRole(Gateway))
 	for chain, ledger := range []*api.NodeConfig{&config.Ashgrove, &config.Brindle} {
 		validators := w.Validators(protocol.Side(chain))
 		ledger.URLs = w.dialAll(m, validators)

@@ -16,6 +16,7 @@ import (
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/plumbing/webhook"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/web"
 )
 
 // IndexFile is the name of the SQLite index within the data folder.
@@ -33,6 +34,8 @@ type Config struct {
 	Retention service.Duration `toml:"retention,omitempty"`
 	// SignersCA is a PEM file of authorities to trust for the feeds, besides the system's.
 	SignersCA string `toml:"signers_ca,omitempty"`
+	// GatewayURLs are the replicas of a gateway that sponsors the web app's visitors, as their browsers reach them.
+	GatewayURLs web.Gateways `toml:"gateway_urls,omitempty"`
 
 	Ashgrove NodeConfig  `toml:"ashgrove"`
 	Brindle  NodeConfig  `toml:"brindle"`
@@ -119,7 +122,7 @@ func (c Config) Validate() error {
 		named[hook.Name] = true
 	}
 	return errors.Join(service.CheckListen("listen", c.Listen), c.TLS.Check("tls"), feed.CheckURLs(c.Signers),
-		c.Ashgrove.validate("ashgrove"), c.Brindle.validate("brindle"), c.Ops.Validate())
+		c.Ashgrove.validate("ashgrove"), c.Brindle.validate("brindle"), c.GatewayURLs.Validate(), c.Ops.Validate())
 }
 
 func (l NodeConfig) validate(name string) error {

@@ -81,7 +81,7 @@ func (s *server) handler(registry prometheus.Registerer) http.Handler {
 	guarded := promhttp.InstrumentHandlerDuration(took, s.guard(operations))
 
 	mux := http.NewServeMux()
-	web.Register(mux, s.webEnd(protocol.Ashgrove), s.webEnd(protocol.Brindle))
+	web.Register(mux, s.webEnd(protocol.Ashgrove), s.webEnd(protocol.Brindle), s.config.GatewayURLs)
 	for _, path := range []string{"/v1/", "/openapi.json"} {
 		for _, method := range []string{http.MethodGet, http.MethodOptions, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete} {
 			mux.Handle(method+" "+path, guarded)

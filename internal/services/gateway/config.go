@@ -45,6 +45,8 @@ type Config struct {
 	SendRate int `toml:"send_rate"`
 	// Retention is how long a payment, and so its idempotency key, is kept after it has ended.
 	Retention service.Duration `toml:"retention"`
+	// PublicOrders, if set, has the gateway sponsor orders that come without an API key.
+	PublicOrders *intake.PublicOrders `toml:"public_orders,omitempty"`
 
 	Ashgrove   client.NodeConfig `toml:"ashgrove"`
 	Brindle    client.NodeConfig `toml:"brindle"`
@@ -116,7 +118,7 @@ func (c Config) Validate() error {
 		return fmt.Errorf("[sponsor_key] takes the same settings as [key]: %w", err)
 	}
 	file := client.File{DeploymentFile: c.Deployment, Config: c.Client(protocol.Deployment{})}
-	return errors.Join(file.Validate(), c.validateAPIKeys(), notify.Validate(c.Webhooks),
+	return errors.Join(file.Validate(), c.validateAPIKeys(), c.PublicOrders.Validate(), notify.Validate(c.Webhooks),
 		service.CheckListen("listen", c.Listen), c.TLS.Check("tls"), c.Key.Validate(), c.Ops.Validate())
 }
 

@@ -70,7 +70,7 @@ func (r *replica) tasks(db *store.Store) ([]task, error) {
 
 	own := r.newAccount("treasury", r.Key)
 	server := intake.New(intake.Options{
-		Store: db, Deployment: r.Deployment, Treasury: own.address, APIKeys: r.config.APIKeys, Float: r.config.Float,
+		Store: db, Deployment: r.Deployment, Treasury: own.address, APIKeys: r.config.APIKeys, Public: r.config.PublicOrders, Float: r.config.Float,
 		Retention: r.config.Retention.Duration, MaxQueue: r.config.MaxQueue.Duration, SendRate: r.config.SendRate,
 		Verify: payer.Check, Balances: own.describe, Log: r.Log, Registry: r.Metrics,
 	})

@@ -105,6 +105,24 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/public-orders": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** What the gateway sponsors without an API key */
+        get: operations["getPublicTerms"];
+        put?: never;
+        /** Have a signed order sponsored, or send it again to see its status */
+        post: operations["submitPublicOrder"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
 }
 export interface webhooks {
     events: {
@@ -290,6 +308,15 @@ export interface components {
             /** @enum {string} */
             status: "queued" | "sending" | "sent" | "delivered" | "owed" | "succeeded" | "refunded" | "voided" | "failed" | "cancelled";
             transfer?: string;
+        };
+        PublicProgress: {
+            /** @description The code of the payment's reason, unless that comes from screening. */
+            reason?: string;
+            /** @enum {string} */
+            status: "queued" | "sending" | "sent" | "delivered" | "owed" | "succeeded" | "refunded" | "voided" | "failed" | "cancelled";
+        };
+        PublicTerms: {
+            directions: ("deposits" | "payouts")[];
         };
         Queue: {
             amount: string;
@@ -614,6 +641,86 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Payment"];
+                };
+            };
+            /** @description The request may or may not have been carried out. Repeat it, at any replica. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+            /** @description The request changed nothing. After a 429, repeat it when Retry-After says. */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+        };
+    };
+    getPublicTerms: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["PublicTerms"];
+                };
+            };
+            /** @description The request may or may not have been carried out. Repeat it, at any replica. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+            /** @description The request changed nothing. After a 429, repeat it when Retry-After says. */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+        };
+    };
+    submitPublicOrder: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["Authorization"];
+            };
+        };
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["PublicProgress"];
                 };
             };
             /** @description The request may or may not have been carried out. Repeat it, at any replica. */

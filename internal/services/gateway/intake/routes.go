@@ -45,6 +45,7 @@ func (s *Server) register(mux *http.ServeMux) huma.API {
 	handle(s, api, operation(api, "cancelPayment", http.MethodPost, "/v1/payments/{id}/cancel", "Cancel a payment that is still queued"), s.cancel, Cancel)
 	handle(s, api, operation(api, "listEvents", http.MethodGet, "/v1/events", "Changes to payments, oldest first"), s.events, Read)
 	handle(s, api, operation(api, "getAccount", http.MethodGet, "/v1/account", "The treasury, the queues and the caller's limits"), s.account, Read)
+	s.registerPublic(api)
 	httpapi.DescribeWebhook[payments.Events](api)
 	return api
 }

@@ -30,6 +30,7 @@ type Options struct {
 	Deployment protocol.Deployment
 	Treasury   common.Address
 	APIKeys    []APIKey
+	Public     *PublicOrders // or nil
 	Float      protocol.Amount
 	Retention  time.Duration
 	// A queue is full when it takes longer than MaxQueue to send, at SendRate payments a second.
@@ -85,12 +86,15 @@ type callerKey struct{}
 
 // guard authenticates a request before its body is read.
 func (s *Server) guard(next http.Handler) http.Handler {
+	public := s.guardPublic(next)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		switch caller := s.authenticate(r.Header.Get("Authorization")); {
 		case r.URL.Path == "/openapi.json":
 			next.ServeHTTP(w, r)
+		case r.URL.Path == publicPath:
+			public.ServeHTTP(w, r)
 		case caller == nil:
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			refuse(payments.Unauthorized, "", "send a valid API key, in the header Authorization: Bearer KEY").write(w)
