@@ -121,7 +121,7 @@ func (ch *Chain) judge(ctx context.Context, at *view, orders []Order, texts map[
 		if _, hasText := texts[i]; hasText {
 			text := uses[0]
 			if uses = uses[1:]; text.isUsed() {
-				verdicts[i] = Verdict{ReferenceUsed, &UsedError{[]Use{text.Use}}, &text.Use}
+				verdicts[i] = usedVerdict(text.Use)
 				continue
 			}
 		}

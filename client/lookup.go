@@ -78,7 +78,7 @@ func (v *view) lookUp(ctx context.Context, asked []claim, others ...inquiry) ([]
 	}
 	for i, twin := range all[len(asked):] {
 		if clean := &all[twinOf[i]]; twin.State == Paid && clean.State != Paid {
-			clean.State, clean.Payment = Paid, new(*twin.Payment)
+			clean.State, clean.Payment, clean.entry = Paid, new(*twin.Payment), twin.entry
 			clean.Payment.Spelling = twin.Text
 		}
 	}

@@ -38,7 +38,7 @@ func (t *Tracker) Track(
 	ctx context.Context, source protocol.Side, least transfer.MinBlock, payments []Tracked, last *Watch, report func(int, *transfer.Transfer),
 ) (*Watch, error) {
 	ledgers, now := t.ledgers(), time.Now()
-	tr := &tracking{tracer: tracer{client: t.client}, side: source, payments: payments, now: now}
+	tr := &tracking{tracer: &tracer{client: t.client}, side: source, payments: payments, now: now}
 	var blocks [len(protocol.Sides)]transfer.Block
 	isCrossing := slices.ContainsFunc(payments, func(p Tracked) bool { return !p.IsInstant })
 	for _, side := range protocol.Sides {
@@ -87,7 +87,7 @@ func (t *Tracker) Track(
 
 // tracking is one call of Track.
 type tracking struct {
-	tracer
+	*tracer
 	side     protocol.Side
 	payments []Tracked
 	watch    *Watch

@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"math/big"
+	"time"
+
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/protocol"
+)
+
+// gasPerBatch is about what a batch of texts takes besides its payments.
+const gasPerBatch = 150_000
+
+// Estimate is what many payments would cost and wait for.
+type Estimate struct {
+	FeeWei *big.Int `json:"fee_wei"` // the bridge's fees
+	GasWei *big.Int `json:"gas_wei"` // at the present price of gas
+	// CapWaitSeconds is how long the destination's caps would hold back the last of them.
+	CapWaitSeconds uint64 `json:"cap_wait_s"`
+	// PaidOut is what burns would really pay in all, once a loss has been shared.
+	PaidOut *protocol.Amount `json:"paid_out,omitempty"`
+}
+
+// Estimate prices any number of payments with text references, sent in full batches. The error is ErrRefused if the bridge
+// takes no payments in that direction now.
+func (c *Client) Estimate(ctx context.Context, direction protocol.Direction, amounts []protocol.Amount) (Estimate, error) {
+	if err := checkDirection(direction); err != nil {
+		return Estimate{}, err
+	}
+	return read(ctx, c, func(both views) (Estimate, error) {
+		if err := both.behind(); err != nil {
+			return Estimate{}, err
+		}
+		found, err := c.readConditions(ctx, both, nil, []Order{{Direction: direction}})
+		if err != nil {
+			return Estimate{}, err
+		}
+		if err := found.checkOpen(); err != nil {
+			return Estimate{}, refuse("%w (as of %s)", reasonOf(err), both.asOf().Blocks(c.deployment))
+		}
+		tip, err := found.source.RPC.SuggestTip(ctx)
+		if err != nil {
+			return Estimate{}, found.source.named(err)
+		}
+		return found.estimate(amounts, new(big.Int).Add(tip, found.source.head.BaseFee)), nil
+	})
+}
+
+func (c *conditions) estimate(amounts []protocol.Amount, gasPrice *big.Int) Estimate {
+	gas := len(amounts)*(gasPerPayment+gasPerText) + (len(amounts)+MaxBatch-1)/MaxBatch*gasPerBatch
+	estimate := Estimate{FeeWei: new(big.Int), GasWei: new(big.Int).Mul(gasPrice, bigOf(uint64(gas)))}
+	var total protocol.Amount
+	queue, limits := c.queue, c.outbox.Limits()
+	for _, amount := range amounts {
+		total += amount
+		queue.InFlight[limits.LaneOf(min(amount, limits.Max()))] += amount
+		estimate.FeeWei.Add(estimate.FeeWei, c.outbox.Fee(min(amount, limits.Max())))
+	}
+	for lane := range protocol.Lanes {
+		if queue.InFlight[lane] > c.queue.InFlight[lane] {
+			estimate.CapWaitSeconds = max(estimate.CapWaitSeconds, uint64((queue.Wait(lane, 0)+time.Second-1)/time.Second))
+		}
+	}
+	estimate.PaidOut = sharedOf(bridge.Ratio(c.books.Ratio), total)
+	return estimate
+}
