@@ -28,7 +28,7 @@ func main() {
 
 	root.AddCommand(initCommand(), keysCommand(), deployCommand(), doctorCommand())
 	root.AddCommand(signerCommand(), coordinatorCommand(), monitorCommand(), apiCommand(), gatewayCommand())
-	root.AddCommand(depositCommand(), burnCommand(), cancelCommand(), statusCommand(), referencesCommand(), balanceCommand(), relayCommand(), payDebtCommand())
+	root.AddCommand(depositCommand(), burnCommand(), payCommand(), cancelCommand(), statusCommand(), referencesCommand(), balanceCommand(), relayCommand(), payDebtCommand())
 	root.AddCommand(auditCommand(), adminCommand(), endorseCommand())
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -1,0 +1,156 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/fsutil"
+	"trestle.example/trestle/internal/tools/payroll"
+	"trestle.example/trestle/protocol"
+)
+
+// paying is a run of a payroll, as the flags describe it.
+type paying struct {
+	gateways, earlier        []string
+	apiKeyFile               string
+	burn, yes, dryRun, check bool
+	answers                  io.Reader
+}
+
+func payCommand() *cobra.Command {
+	var p paying
+	command := walletCommand(&cobra.Command{
+		Use:   "pay FILE",
+		Short: "Pay each row of a CSV file once",
+		Long: `Pay each row of a CSV file once.
+
+FILE has the columns recipient, amount and reference. The command checks all of it, shows what is unpaid,
+and asks before it sends. It writes each row's result beside the file: payroll.csv gets payroll.results.csv.
+Running it again from the same account pays only what is unpaid, even after a crash or an edit.`,
+		Args: cobra.ExactArgs(1),
+	}, func(ctx context.Context, w *wallet, args []string) error {
+		return w.listProblems(p.run(ctx, w, args[0]))
+	})
+	flags := command.Flags()
+	flags.BoolVar(&p.burn, "burn", false, "burn backed tokens and release dollars, in place of deposits")
+	flags.StringArrayVar(&p.gateways, "gateway", nil, "pay from the treasury of the gateway at this `URL`; repeat it for each replica")
+	flags.StringVar(&p.apiKeyFile, "api-key-file", "", "the `file` with the gateway's API key (default $TRESTLE_API_KEY has the key)")
+	flags.StringArrayVar(&p.earlier, "earlier-payer", nil, "finish a file that this `address` began, and leave out the rows that it has paid")
+	flags.BoolVar(&p.yes, "yes", false, "send without asking")
+	flags.BoolVar(&p.dryRun, "dry-run", false, "show what is paid and what the rest would cost, and send and write nothing")
+	flags.BoolVar(&p.check, "check", false, "only read the file, which needs no nodes and no client's file")
+	command.MarkFlagsMutuallyExclusive("dry-run", "check")
+
+	withLedgers := command.RunE
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if p.answers = command.InOrStdin(); !p.check {
+			return withLedgers(command, args)
+		}
+		w := wallet{out: command.OutOrStdout()}
+		w.json, _ = flags.GetBool("json")
+		return w.listProblems(w.checkPayroll(args[0]))
+	}
+	return withReplacePending(command)
+}
+
+func (p *paying) run(ctx context.Context, w *wallet, path string) (err error) {
+	options := payroll.Options{Bridge: w.Client, Path: path, Payer: payroll.Payer{Direction: protocol.Deposits}, Say: w.say}
+	if p.burn {
+		options.Payer.Direction = protocol.Payouts
+	}
+	for _, text := range p.earlier {
+		address, err := protocol.ParseAddress(text)
+		if err != nil {
+			return usageError(fmt.Errorf("--earlier-payer: %w", err))
+		}
+		options.Earlier = append(options.Earlier, address)
+	}
+	if options.Rows, err = payroll.Load(path); err != nil {
+		return err
+	}
+	if err := p.chooseRoute(ctx, w, &options); err != nil {
+		return err
+	}
+	if !p.dryRun {
+		unlock, err := payroll.Lock(path)
+		if err != nil {
+			return err
+		}
+		defer unlock()
+	}
+	run, err := payroll.Plan(ctx, options)
+	if err != nil {
+		return err
+	}
+	plan, err := describePlan(w.file.Deployment, run), run.CheckMeans()
+	if p.dryRun && err == nil {
+		return w.result(reportOf(run), plan)
+	}
+	if fmt.Fprint(w.aside, plan); err != nil {
+		return err
+	}
+	if !p.yes && run.Cost != nil && !p.confirms(ctx, w) {
+		return fmt.Errorf("%w: the answer was not yes; --yes skips the question", client.ErrRefused)
+	}
+	return w.concludePayroll(run, run.Pay(ctx))
+}
+
+// chooseRoute sets the route, and the account that it pays from.
+func (p *paying) chooseRoute(ctx context.Context, w *wallet, options *payroll.Options) (err error) {
+	switch {
+	case len(p.gateways) > 0:
+		var gateway *payments.Client
+		if gateway, err = p.openGateway(); err != nil {
+			return usageError(err)
+		}
+		options.Route, options.Payer.Address, err = payroll.Gateway(ctx, gateway)
+	case p.apiKeyFile != "":
+		return usageError(errors.New("--api-key-file needs --gateway"))
+	case p.dryRun:
+		options.Route = payroll.Direct(w.Client, nil)
+		options.Payer.Address, err = w.address()
+	default:
+		var key client.Key
+		if key, err = w.key(); err == nil {
+			options.Route, options.Payer.Address = payroll.Direct(w.Client, key), key.Address()
+		}
+	}
+	return err
+}
+
+func (p *paying) openGateway() (_ *payments.Client, err error) {
+	secret := []byte(os.Getenv("TRESTLE_API_KEY"))
+	if p.apiKeyFile != "" {
+		if secret, err = fsutil.ReadText(p.apiKeyFile); err != nil {
+			return nil, err
+		}
+	}
+	if len(secret) == 0 {
+		return nil, errors.New("--gateway needs an API key, in --api-key-file or $TRESTLE_API_KEY")
+	}
+	return payments.Open(payments.Config{URLs: p.gateways, APIKey: strings.TrimSpace(string(secret))})
+}
+
+func (p *paying) confirms(ctx context.Context, w *wallet) bool {
+	fmt.Fprint(w.aside, "Pay the unpaid rows? [y/N] ")
+	answered := make(chan string, 1)
+	go func() { // A read cannot be interrupted, and Ctrl-C must end the question.
+		line, _ := bufio.NewReader(p.answers).ReadString('\n')
+		answered <- strings.ToLower(strings.TrimSpace(line))
+	}()
+	select {
+	case answer := <-answered:
+		return answer == "y" || answer == "yes"
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,155 @@
+package payroll
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/big"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/text/encoding/unicode"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/plumbing/sheet"
+	"trestle.example/trestle/transfer"
+)
+
+const (
+	header   = "recipient,amount,reference\n"
+	ana, ben = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed", "0xfB6916095ca1df60bB79Ce92cE3Ea74c37c5d359"
+)
+
+var expand = strings.NewReplacer("ANA", ana, "BEN", ben).Replace
+
+// savedForms all hold the same two payments.
+var savedForms = map[string]string{
+	"clean":             header + "ANA,1250.5,José 1\nBEN,7,007\n",
+	"Excel":             "\ufeffRecipient,Amount,Reference\r\nANA,\"$1,250.50 \",José 1\r\nBEN,$7.00 ,'007\r\n,,\r\n",
+	"German Excel":      "sep=;\r\nLöhne, \"Januar\";;\r\n;;\r\nREFERENCE;Name;AMOUNT;recipient\r\nJosé 1;M\xfcller;1.250,50;ANA\r\n\r\n007;\"a\r\nb\";7,00;BEN",
+	"French tabs":       "\tamount\treference\trecipient\n\t1\u202f250,5\tJose\u0301\u00a01 \tANA\n\t7\t\u200b007\tBEN\n",
+	"Macintosh":         "recipient,amount,reference\rANA,1250.5,José 1\rBEN,7,007\r",
+	"typed":             "recipient, amount, reference\n ANA , 1250.500000, José 1,\n" + strings.ToLower(ben) + ", 7, 007,\n",
+	"a column unfilled": "reference,recipient,amount,note\nJosé 1,ANA,1'250.50\n007,BEN,7,50\n",
+}
+
+func written(t testing.TB, path, text string) string {
+	must.NoError(t, os.WriteFile(path, []byte(expand(text)), 0o600))
+	return path
+}
+
+func load(t testing.TB, text string) ([]*Row, error) {
+	return Load(written(t, filepath.Join(t.TempDir(), "wages.csv"), text))
+}
+
+func paymentsOf(rows []*Row) (text string) {
+	for _, row := range rows {
+		text += fmt.Sprintf("%s,%s,%s\n", row.Recipient, row.Amount, row.Reference)
+	}
+	return text
+}
+
+func TestAFileMeansTheSameHoweverItIsSaved(t *testing.T) {
+	want := expand(strings.TrimPrefix(savedForms["clean"], header))
+	for name, text := range savedForms {
+		if rows, err := load(t, text); paymentsOf(rows) != want {
+			t.Errorf("%s gives %q, %v", name, paymentsOf(rows), err)
+		}
+	}
+	wide := must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(expand(savedForms["French tabs"])))
+	if rows, err := load(t, wide); paymentsOf(rows) != want {
+		t.Errorf("UTF-16 gives %q, %v", paymentsOf(rows), err)
+	}
+}
+
+func expectRefusal(t testing.TB, err error, phrase string) {
+	t.Helper()
+	if !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), phrase) {
+		t.Errorf("want a refusal that says %q, got %v", phrase, err)
+	}
+}
+
+func TestABadRowIsRefusedWithItsNumberAndCause(t *testing.T) {
+	for row, cause := range map[string]string{
+		`BEN,"1,250",b`: "ambiguous", "BEN,1.000,b": "ambiguous", "BEN,12 50,b": "not an amount", "BEN,1.2E+3,b": "scientific",
+		`BEN,"1,25.5",b`: "not an amount", "BEN,-5,b": "not an amount", "BEN,€5,b": "not an amount", "BEN,0,b": "out of range",
+		"BEN,18446744073709,b": "out of range", "BEN,1.0000001,b": "decimal places", "BEN,,b": "no amount", "BEN,1,250.00,b": "may be one amount",
+		"1.43E+48,5,b": "not an address", strings.Replace(ben, "fB", "Fb", 1) + ",5,b": "checksum", ",12,": "a total",
+		"BEN,5": "no reference", "BEN,5,a ": "repeated from row 2", "BEN,5,1.2E+11": "rewrites", "BEN,5,8-Jan": "rewrites", "BEN,5,#NAME?": "rewrites",
+		"BEN,5,Jos\xe9": "UTF-8", "BEN,5," + strings.Repeat("é", 128): "256 bytes", "BEN,5,Smith, Ben": "more cells", "BEN,5,\"b\nBEN,6,c": "quotation mark",
+	} {
+		_, err := load(t, header+"ANA,1,\"a\n\"\n\n"+row+"\n")
+		if problems, _ := errors.AsType[Problems](err); len(problems) != 1 || problems[0].Row != 4 {
+			t.Errorf("%q gives %v", row, err)
+		}
+		expectRefusal(t, err, cause)
+	}
+}
+
+func TestABadFileIsRefused(t *testing.T) {
+	for text, cause := range map[string]string{
+		"":                                    "no column named recipient or amount or reference",
+		"recipient;amount;ref\nANA;1;a":       "no column named reference;",
+		"recipient,amount,reference,Amount\n": "two columns amount",
+		header:                                "no rows",
+		"BEN,2,b\n" + header + "ANA,1,a":      "row 1: it has a recipient, but is above the header",
+		"PK\x03\x04\x14\x00":                  "CSV UTF-8",
+		"reference,recipient,amount,\na,ANA,12,50": "12,50 may be one amount",
+		header + strings.Repeat("x\n", 500):        "and 480 more",
+		header + strings.Repeat("x\n", MaxRows+1):  "limit of 1000000 rows",
+	} {
+		_, err := load(t, text)
+		expectRefusal(t, err, cause)
+	}
+	huge := written(t, filepath.Join(t.TempDir(), "huge.csv"), header)
+	must.NoError(t, os.Truncate(huge, MaxBytes+1))
+	_, err := Load(huge)
+	expectRefusal(t, err, "limit of 256 MiB")
+}
+
+func FuzzAnAcceptedFileMeansTheSameWhenItIsWrittenOutAgain(f *testing.F) {
+	for _, text := range savedForms {
+		f.Add([]byte(expand(text)))
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		rows, err := parse(text)
+		if err != nil {
+			expectRefusal(t, err, "")
+			return
+		}
+		lines := [][]string{columnNames[:payerColumn]}
+		for _, row := range rows {
+			must.NoError(t, transfer.CheckReference(row.Reference))
+			lines = append(lines, []string{row.Recipient.Hex(), fmt.Sprintf("%d.%06d", uint64(row.Amount/dollar), uint64(row.Amount%dollar)), sheet.Text(row.Reference)})
+		}
+		var again bytes.Buffer
+		must.NoError(t, sheet.NewWriter(&again).WriteAll(lines))
+		if same, err := parse(bytes.TrimPrefix(again.Bytes(), []byte("\ufeff"))); paymentsOf(same) != paymentsOf(rows) {
+			t.Errorf("%q became %q, %v", paymentsOf(rows), paymentsOf(same), err)
+		}
+	})
+}
+
+// wages returns some rows, each with a recipient of its own.
+func wages(first, count int) string {
+	var text []byte
+	for i := first; i < first+count; i++ {
+		text = fmt.Appendf(text, "%s,%d.25,wage %07d\n", common.BigToAddress(big.NewInt(int64(0xabcdef<<32+i))), 1+i%900, i)
+	}
+	return string(text)
+}
+
+func BenchmarkLoad(b *testing.B) {
+	for _, count := range []int{10, 10_000, MaxRows} {
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			path := written(b, filepath.Join(b.TempDir(), "wages.csv"), header+wages(0, count))
+			for b.Loop() {
+				must.Get(Load(path))
+			}
+		})
+	}
+}

@@ -1,0 +1,82 @@
+package payroll
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/tools/audit/audittest"
+	"trestle.example/trestle/protocol"
+)
+
+func TestAnotherPayerIsRefusedUnlessTheFirstIsNamed(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.approve()
+		o.abandon(wages(0, 3))
+		original, results := o.Path, ResultsPath(o.Path)
+		written(o.t, results, strings.NewReplacer(",", ";", ".", ",", "\n", "\r\n").Replace(string(must.Get(os.ReadFile(results)))))
+
+		o.Payer.Direction = protocol.Payouts
+		o.refuses(wages(0, 5), "another payer")
+		o.Payer.Direction = protocol.Deposits
+		o.useGateway(1_000)
+		o.refuses(wages(3, 2), "--earlier-payer "+clerk.Address().Hex())
+		o.Path = filepath.Join(filepath.Dir(original), "wages (2).csv")
+		o.refuses(wages(0, 5), "wages.results.csv shows another payer")
+
+		o.Halt(protocol.Ashgrove, false)
+		o.awaitSent(3)
+		o.Path = filepath.Join(o.t.TempDir(), "copy.csv")
+		o.refuses(wages(0, 5), "the ledger shows another payer")
+		must.Get(o.plan("ANA,5,wage 0000001\n")) // Another company may use the same references.
+
+		o.Path, o.Earlier = original, []common.Address{clerk.Address()}
+		o.pay(wages(0, 5))
+		o.expectSent(5)
+		o.pay(wages(3, 2))
+		o.Earlier = nil
+		o.refuses(wages(3, 2), "wages.results.csv shows another payer")
+		written(o.t, results, "notes")
+		o.refuses(wages(3, 2), "cannot be read")
+	})
+}
+
+func TestARowThatAReorgTakesFromAnEarlierPayerIsNotPaidByTheNext(t *testing.T) {
+	inOffice(t, func(o *office) {
+		must.Get(o.Bridge.Send(o.ctx, gatewaytest.Treasury, client.Deposit(common.HexToAddress(ana), 5*dollar, "a")))
+		o.Earlier = []common.Address{gatewaytest.Treasury.Address()}
+		finish := o.start("ANA,5,a\n")
+		time.Sleep(time.Second)
+		o.With(func(w *audittest.World) { w.Ashgrove.Reorg(1, false) })
+		finish(Failed)
+		o.expectSent(0)
+	})
+}
+
+func TestAReferenceThatHasChangedSinceTheLastRunIsNoticed(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.pay("ANA,5,007\nBEN,6,Rent-3\nBEN,7,12345678901234567\n")
+		o.refuses("ANA,5,7\n", `row 2: the reference "7" was "007"`)
+		o.refuses("BEN,6,rent 3\n", `was "Rent-3"`)
+		o.refuses("BEN,7,12345678901234500\n", `was "12345678901234567"`)
+		if run := must.Get(o.plan("ANA,5,008\nBEN,9,Rent-4\n")); run.Lookalikes != 1 {
+			o.t.Errorf("it warns of %d rows", run.Lookalikes)
+		}
+	})
+}
+
+func TestOneRunAtATimeHasAFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "wages.csv")
+	unlock := must.Get(Lock(path))
+	_, err := Lock(path)
+	expectRefusal(t, err, "another run")
+	unlock()
+	must.Get(Lock(path))()
+}

@@ -1,0 +1,147 @@
+package payroll
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/transfer"
+)
+
+const (
+	rowsPerReview = 1_000
+	readsAtOnce   = 4
+)
+
+// look brings the outcomes of some rows up to date.
+func (r *Run) look(ctx context.Context, rows []*Row) error {
+	reviews, reviewing := errgroup.WithContext(ctx)
+	reviews.SetLimit(readsAtOnce)
+	var mu sync.Mutex
+	open, done := those(rows, func(row *Row) bool { return !row.hasEnded() }), 0
+	for part := range slices.Chunk(open, rowsPerReview) {
+		reviews.Go(func() error {
+			asOf, err := r.review(reviewing, part)
+			mu.Lock()
+			defer mu.Unlock()
+			if done += len(part); err == nil {
+				if r.AsOf = asOf; done%(100*rowsPerReview) == 0 {
+					r.Say("looked up %d of %d rows", done, len(open))
+				}
+			}
+			return err
+		})
+	}
+	return reviews.Wait()
+}
+
+// review asks the ledgers what each payer has done with some rows' references.
+func (r *Run) review(ctx context.Context, rows []*Row) (transfer.AsOf, error) {
+	outcomes, asOf, err := r.outcomesFor(ctx, r.Payer, rows)
+	if err != nil {
+		return asOf, err
+	}
+	for _, earlier := range r.earlier {
+		theirs, _, err := r.outcomesFor(ctx, earlier, rows)
+		if err != nil {
+			return asOf, err
+		}
+		for i, other := range theirs {
+			switch own := &outcomes[i]; {
+			case other.Tx != common.Hash{} && own.Tx != common.Hash{}:
+				own.Result, own.isFinal = Conflict, own.isFinal && other.isFinal
+				own.Detail = fmt.Sprintf("its reference was paid by %s in transaction %s, and also by %s in %s", own.Payer, own.Tx, earlier, other.Tx)
+			case other.Tx != common.Hash{}:
+				*own = other
+			case own.Result == Pending && rows[i].Payer == earlier:
+				// SECURITY: the earlier payer's transaction is public, and can be included again.
+				*own = Outcome{Result: Failed, Payer: earlier, Detail: "a reorg undid the earlier payer's payment, which may still be made again"}
+			}
+		}
+	}
+	for i, row := range rows {
+		if outcomes[i].Result != Pending || row.Result != Pending { // A row that is still pending keeps what its route said.
+			row.Outcome = outcomes[i]
+		}
+	}
+	return asOf, nil
+}
+
+// outcomesFor also asks about each reference as the file spells it, since another program may have paid it uncleaned.
+func (r *Run) outcomesFor(ctx context.Context, payer Payer, rows []*Row) ([]Outcome, transfer.AsOf, error) {
+	orders := make([]client.Order, len(rows))
+	var unclean []int
+	for i, row := range rows {
+		order := row.order(payer.Direction)
+		if orders[i] = order; row.spelling != row.Reference {
+			order.Reference = row.spelling
+			orders, unclean = append(orders, order), append(unclean, i)
+		}
+	}
+	review, err := r.Bridge.Review(ctx, payer.Address, orders)
+	if err != nil {
+		return nil, review.AsOf, err
+	}
+	outcomes := make([]Outcome, len(rows))
+	for i, row := range rows {
+		outcomes[i] = outcomeOf(row, payer, review, i)
+	}
+	for n, i := range unclean {
+		if raw := outcomeOf(rows[i], payer, review, len(rows)+n); raw.Tx != (common.Hash{}) && outcomes[i].Tx == (common.Hash{}) {
+			outcomes[i] = raw
+		}
+	}
+	return outcomes, review.AsOf, nil
+}
+
+func outcomeOf(row *Row, payer Payer, review client.Review, order int) Outcome {
+	verdict, sent := review.Verdicts[order], review.Transfers[order]
+	use := verdict.Use
+	switch {
+	case verdict.Err == nil:
+		return Outcome{Result: Pending, Payer: payer}
+	case use == nil:
+		return Outcome{Result: Failed, Payer: payer, Detail: verdict.Err.Error()}
+	case use.Payment == nil:
+		return Outcome{Result: Cancelled, Payer: payer, Detail: "its reference is cancelled; to pay it, give it a new one", isFinal: use.Final}
+	}
+	paid := use.Payment
+	outcome := Outcome{Result: Sent, Payer: payer, Tx: paid.Tx, isFinal: use.Final}
+	switch {
+	case paid.To != row.Recipient || paid.Amount != row.Amount:
+		outcome.Result, outcome.Detail = Conflict, use.String()+"; restore or delete the row, and pay any difference under a new reference"
+	case !use.Final:
+	case paid.Instant:
+		outcome.Result, outcome.Detail = Paid, "it was paid on Brindle, without crossing the bridge"
+	case sent == nil:
+		outcome.Result, outcome.Detail = Unknown, "it "+client.ErrVersion1.Error()
+	default:
+		if outcome.Result, outcome.Detail = resultOf(sent); !sent.Version1 { // This bridge uses version 1's IDs again.
+			outcome.Transfer = sent.ID
+		}
+	}
+	return outcome
+}
+
+func resultOf(t *transfer.Transfer) (_ Result, detail string) {
+	switch {
+	case !t.Ended():
+		return Sent, fmt.Sprintf("its stage is %s, and it waits for: %s", t.Stage, t.Reason)
+	case !t.Final():
+		return Sent, fmt.Sprintf("its stage is %s, which is not final yet", t.Stage)
+	case t.Stage == transfer.Minted || t.Stage == transfer.Released || t.Void.Outcome == transfer.VoidPaid:
+		return Paid, ""
+	case t.Stage == transfer.Refunded || t.Void.Outcome == transfer.VoidRefunded:
+		return Refunded, "it was not minted, and went back to the payer; to pay it again, give it a new reference"
+	case t.Stage == transfer.Owed && t.Refund != nil:
+		return Refunded, "it was not minted, and the Escrow owes it to the payer; to pay it again, give it a new reference"
+	case t.Stage == transfer.Owed:
+		return Owed, "the Escrow will pay it once the dollar's issuer allows that; do not pay it again"
+	}
+	return Unknown, "a repair of the bridge voided it; check the recipient's token transfers"
+}

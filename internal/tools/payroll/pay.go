@@ -1,0 +1,119 @@
+package payroll
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/transfer"
+)
+
+const (
+	// window is how many rows are offered at once. Their gas fills two of Ethereum's blocks.
+	window = 8 * client.MaxBatch
+	// patience is how many rounds in a row may fail to send anything. One can lose a race with a killed run's transactions.
+	patience = 3
+	// leastPause is the shortest time between two rounds, and between two writes of the results.
+	leastPause = time.Second
+)
+
+// Pay sends the pending rows, and returns once every row has ended. The results file is current when it returns, with or
+// without an error. The error matches client.ErrRefused only if nothing was sent.
+func (r *Run) Pay(ctx context.Context) error {
+	// SECURITY: the payer is on record before anything is sent.
+	if err := r.save(); err != nil {
+		return refuse("the results cannot be written: %w", err)
+	}
+	if err := errors.Join(r.settle(ctx), r.save()); err != nil {
+		return errors.New(strings.ReplaceAll(err.Error(), client.ErrRefused.Error()+": ", "")) // That was true of one batch only.
+	}
+	return nil
+}
+
+// settle offers what the ledger does not show and looks again, until all rows have ended. That also covers a reorg.
+func (r *Run) settle(ctx context.Context) error {
+	waiting := those(r.sorted, isPending)
+	active := those(r.sorted, func(row *Row) bool { return !isPending(row) && !row.hasEnded() })
+	progress := reporter{Run: r}
+	for failures := 0; len(active)+len(waiting) > 0; {
+		more := min(len(waiting), max(0, window-len(those(active, isPending))))
+		if err := r.lookAgain(ctx, waiting[:more]); err != nil { // The plan may be hours old.
+			return err
+		}
+		active, waiting = append(active, waiting[:more]...), waiting[more:]
+		offered := those(active, isPending)
+		failure := r.Route.offer(ctx, r.Payer.Direction, offered)
+		r.awaitBlock(ctx)
+		if err := r.lookAgain(ctx, active); err != nil {
+			return err
+		}
+		if failure == nil || len(those(offered, isPending)) < len(offered) {
+			failures = 0
+		} else if failures++; failures == patience {
+			return failure
+		}
+		active = slices.DeleteFunc(active, (*Row).hasEnded)
+		progress.report(active)
+	}
+	return nil
+}
+
+// awaitBlock waits a few seconds at most for a block that the last look did not see.
+func (r *Run) awaitBlock(ctx context.Context) {
+	source := r.Payer.Direction.Source()
+	seen := transfer.MinBlock{r.AsOf.Ashgrove, r.AsOf.Brindle}[source]
+	service.Sleep(ctx, leastPause)
+	_ = r.Bridge.Await(ctx, transfer.MinBlockOn(source, seen+1))
+}
+
+// lookAgain is look, for as long as the nodes need to answer.
+func (r *Run) lookAgain(ctx context.Context, rows []*Row) error {
+	for said := ""; ; {
+		err := r.look(ctx, rows)
+		if err == nil || ctx.Err() != nil || errors.Is(err, client.ErrMoved) {
+			return cmp.Or(ctx.Err(), err)
+		}
+		if err.Error() != said {
+			said = err.Error()
+			r.Say("still trying: %s", said)
+		}
+		service.Sleep(ctx, leastPause)
+	}
+}
+
+// reporter shows a run's progress, on the screen and in its results file.
+type reporter struct {
+	*Run
+	said     string
+	nextSave time.Time
+}
+
+func (p *reporter) report(active []*Row) {
+	total, sums := Tally(p.Rows)
+	var parts []string
+	for _, result := range Results {
+		if count := sums[result].Rows; count > 0 {
+			parts = append(parts, fmt.Sprint(count, " ", result))
+		}
+	}
+	line := fmt.Sprintf("of %d rows, %s", total.Rows, strings.Join(parts, ", "))
+	if i := slices.IndexFunc(active, func(row *Row) bool { return row.Detail != "" }); i >= 0 {
+		line += fmt.Sprintf(" (row %d: %s)", active[i].Number, active[i].Detail)
+	}
+	if line != p.said {
+		p.said = line
+		p.Say("%s", line)
+	}
+	if started := time.Now(); started.After(p.nextSave) {
+		if err := p.save(); err != nil { // On Windows, a spreadsheet that has the file open causes that.
+			p.Say("the results cannot be written now: %v", err)
+		}
+		p.nextSave = started.Add(max(leastPause, 20*time.Since(started))) // A million rows take seconds to write.
+	}
+}

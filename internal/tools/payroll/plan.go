@@ -1,0 +1,124 @@
+package payroll
+
+import (
+	"context"
+	"math/big"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/gofrs/flock"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// Options describe a run.
+type Options struct {
+	Bridge *client.Client
+	Path   string
+	Rows   []*Row // as Load returned them; the run updates their outcomes
+	Payer  Payer
+	Route  Route
+	// Earlier are other accounts whose payments of the rows count, in either direction. The payer's own stands for its other direction.
+	Earlier []common.Address
+	// Say prints a line of progress.
+	Say func(format string, args ...any)
+}
+
+// Run is a file that has been compared with the ledgers.
+type Run struct {
+	Options
+	// Held is what the payer had before the run, and Cost is that of the rows that were pending then, if any were.
+	Held client.Holding
+	Cost *client.Estimate
+	// Lookalikes counts the pending rows whose recipient and amount the file's last run had under another reference.
+	Lookalikes int
+	// AsOf names the blocks of the last look-up of references.
+	AsOf transfer.AsOf
+
+	earlier []Payer
+	// sorted has the rows by reference, which is the order of paying. Rows that are looked up together are then in the same
+	// few blocks, however the file is reordered.
+	sorted []*Row
+}
+
+// Lock keeps other runs off a file, so that two payers cannot both find it new.
+func Lock(path string) (unlock func(), _ error) {
+	folder, name := filepath.Split(ResultsPath(path))
+	lock := flock.New(filepath.Join(folder, "."+name+".lock"))
+	if isHeld, err := lock.TryLock(); err != nil {
+		return nil, refuse("the results cannot be written beside the file: %w", err)
+	} else if !isHeld {
+		return nil, refuse("another run is paying %s", path)
+	}
+	return func() { _ = lock.Unlock() }, nil
+}
+
+// Plan finds out what is unpaid, and refuses a file that has a row which cannot be paid. It sends and writes nothing.
+func Plan(ctx context.Context, options Options) (*Run, error) {
+	r := &Run{Options: options, sorted: slices.Clone(options.Rows)}
+	slices.SortFunc(r.sorted, func(a, b *Row) int { return strings.Compare(a.Reference, b.Reference) })
+	for _, address := range r.Earlier {
+		for _, direction := range protocol.Directions {
+			if payer := (Payer{address, direction}); payer != r.Payer && !slices.Contains(r.earlier, payer) {
+				r.earlier = append(r.earlier, payer)
+			}
+		}
+	}
+	past, err := r.readHistory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := past.checkPayers(r.Payer, r.earlier); err != nil {
+		return nil, err
+	}
+	// The balance comes first. A row that a killed run left on its way could otherwise count as both spent and unpaid.
+	balance, err := r.Bridge.Balance(ctx, r.Payer.Address)
+	if err != nil {
+		return nil, err
+	}
+	r.Held = [...]client.Holding{balance.Ashgrove, balance.Brindle}[r.Payer.Direction.Source()]
+	if err := r.look(ctx, r.sorted); err != nil {
+		return nil, err
+	}
+	pending := those(r.Rows, isPending)
+	var problems Problems
+	problems, r.Lookalikes = past.renamed(pending)
+	for _, row := range r.Rows {
+		if row.Result == Conflict || row.Result == Failed {
+			problems = append(problems, Problem{row.Number, row.Detail})
+		}
+	}
+	if err := problems.orNil(); err != nil || len(pending) == 0 {
+		return r, err
+	}
+	amounts := make([]protocol.Amount, len(pending))
+	for i, row := range pending {
+		amounts[i] = row.Amount
+	}
+	cost, err := r.Bridge.Estimate(ctx, r.Payer.Direction, amounts)
+	r.Cost = &cost
+	return r, err
+}
+
+func isPending(row *Row) bool { return row.Result == Pending }
+
+// CheckMeans refuses a run that would stop half way, for lack of tokens or gas, or at a limit of its route.
+func (r *Run) CheckMeans() error {
+	if r.Cost == nil {
+		return nil
+	}
+	pending := those(r.Rows, isPending)
+	due, _ := Tally(pending)
+	source := r.Bridge.Config().Deployment.Name(r.Payer.Direction.Source())
+	if spare := r.Held.Tokens - min(r.Held.Tokens, r.Route.reserve(r.Payer.Direction)); spare < due.Amount {
+		return refuse("%s has %s to spend on %s, and the unpaid rows need %s", r.Payer.Address, spare, source, due.Amount)
+	}
+	if needed := new(big.Int).Add(r.Cost.FeeWei, r.Cost.GasWei); r.Held.CoinWei.Cmp(needed) < 0 {
+		return refuse("%s has too little coin on %s for the fees and the gas of the unpaid rows", r.Payer.Address, source)
+	}
+	return r.Route.admit(pending)
+}

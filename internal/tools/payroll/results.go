@@ -1,0 +1,84 @@
+package payroll
+
+import (
+	"bytes"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/plumbing/fsutil"
+	"trestle.example/trestle/internal/plumbing/sheet"
+	"trestle.example/trestle/protocol"
+)
+
+const resultsSuffix = ".results.csv"
+
+// ResultsPath names a payroll's results file. It is the same for payroll.csv and payroll.txt.
+func ResultsPath(path string) string {
+	return strings.TrimSuffix(filepath.Clean(path), filepath.Ext(path)) + resultsSuffix
+}
+
+// save replaces the results file. Each earlier payer gets a line of its own, so that it stays on record without any rows.
+func (r *Run) save() error {
+	var text bytes.Buffer
+	w := sheet.NewWriter(&text)
+	write := func(cells ...string) { _ = w.Write(cells) } // A buffer takes every write.
+	write("row", "reference", "recipient", "amount", "result", "payer", "direction", "transaction", "transfer", "detail")
+	for _, row := range r.Rows {
+		var tx, id string
+		if row.Tx != (common.Hash{}) {
+			tx = row.Tx.Hex()
+		}
+		if row.Transfer.Valid() {
+			id = row.Transfer.String()
+		}
+		write(strconv.Itoa(row.Number), sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(row.Result),
+			row.Address.Hex(), string(row.Direction), tx, id, sheet.Text(row.Detail))
+	}
+	for _, payer := range r.earlier {
+		write("", "", "", "", "earlier_payer", payer.Address.Hex(), string(payer.Direction), "", "", "")
+	}
+	w.Flush()
+	return fsutil.Replace(ResultsPath(r.Path), text.Bytes(), 0o600)
+}
+
+// readResults visits the rows of a results file, which a spreadsheet may have saved again. Only their payers must be whole.
+// A file that has the name but not the columns is an error only if it is the run's own, which the run would overwrite.
+func readResults(path string, isOwn bool, visit func(Row)) error {
+	text, err := fsutil.ReadText(path)
+	if err != nil {
+		return err
+	}
+	table, err := sheet.Open(text, columnNames...)
+	if err != nil && isOwn {
+		return err
+	} else if err != nil {
+		return nil
+	}
+	for line, err := range table.Rows() {
+		if line.Number <= table.Header.Number {
+			continue
+		}
+		cell := func(column int) string { return line.Cell(table.Columns[column]) }
+		row := Row{Reference: strings.TrimPrefix(cell(referenceColumn), "'")}
+		if err == nil && row.Reference+cell(payerColumn) == "" { // Somebody has added a total.
+			continue
+		}
+		row.Recipient, row.Direction = common.HexToAddress(cell(recipientColumn)), protocol.Direction(cell(directionColumn))
+		row.Amount, _ = protocol.ParseAmount(strings.Replace(cell(amountColumn), ",", ".", 1))
+		if err == nil {
+			row.Address, err = protocol.ParseAddress(cell(payerColumn))
+		}
+		if err == nil && row.Direction != protocol.Deposits && row.Direction != protocol.Payouts {
+			err = fmt.Errorf("%q is not a direction", row.Direction)
+		}
+		if err != nil {
+			return fmt.Errorf("row %d: %w", line.Number, err)
+		}
+		visit(row)
+	}
+	return nil
+}

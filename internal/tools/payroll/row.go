@@ -1,0 +1,138 @@
+// Package payroll pays the rows of a CSV file, each once. docs/payrolls.md is its manual.
+//
+// Only the ledger says what is paid: each row's reference is its payer's text reference there. So a run keeps no state that
+// a later run needs, except the record of who the payer was.
+package payroll
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// Result is what has become of a row.
+type Result string
+
+// The results.
+const (
+	Pending   Result = "pending"   // the ledger does not show it, though it may be on its way there
+	Sent      Result = "sent"      // it has left the payer, and has not ended for good
+	Paid      Result = "paid"      // the recipient has it, in a final block
+	Refunded  Result = "refunded"  // the payer has it back
+	Owed      Result = "owed"      // the Escrow keeps it for a recipient whom the dollar blocks
+	Cancelled Result = "cancelled" // the payer has cancelled its reference
+	Conflict  Result = "conflict"  // its reference has paid something else
+	Failed    Result = "failed"    // the bridge or the gateway refuses it
+	Unknown   Result = "unknown"   // it has left the payer, and the ledgers do not show who got it
+)
+
+// Results lists them all.
+var Results = []Result{Paid, Sent, Pending, Refunded, Owed, Cancelled, Conflict, Failed, Unknown}
+
+// Payer is what has references of its own: an account, in one direction.
+type Payer struct {
+	Address   common.Address     `json:"payer,omitzero"`
+	Direction protocol.Direction `json:"direction,omitempty"`
+}
+
+func (p Payer) String() string { return fmt.Sprintf("%s (%s)", p.Address, p.Direction) }
+
+// Row is one payment of a file, and what the ledgers last showed of it.
+type Row struct {
+	Number    int             `json:"row"`
+	Reference string          `json:"reference"`
+	Recipient common.Address  `json:"recipient"`
+	Amount    protocol.Amount `json:"amount"`
+	Outcome
+
+	spelling string // the reference as the file has it
+}
+
+// Outcome is the part of a row that changes.
+type Outcome struct {
+	Result Result `json:"result,omitempty"`
+	Payer
+	Tx       common.Hash `json:"transaction,omitzero"`
+	Transfer transfer.ID `json:"transfer,omitzero"`
+	Detail   string      `json:"detail,omitempty"`
+
+	isFinal bool // no reorg is expected to free its reference
+}
+
+// hasEnded reports whether a run has nothing more to wait for.
+func (o Outcome) hasEnded() bool { return o.Result == Failed || o.isFinal && o.Result != Sent }
+
+func (r *Row) order(direction protocol.Direction) client.Order {
+	return client.Order{Direction: direction, To: r.Recipient, Amount: r.Amount, Reference: r.Reference}
+}
+
+// Sum counts some rows.
+type Sum struct {
+	Rows   int             `json:"rows"`
+	Amount protocol.Amount `json:"amount"`
+}
+
+// Tally sums all rows, and those of each result.
+func Tally(rows []*Row) (total Sum, byResult map[Result]Sum) {
+	byResult = map[Result]Sum{}
+	for _, row := range rows {
+		total = Sum{total.Rows + 1, total.Amount + row.Amount}
+		if sum := byResult[row.Result]; row.Result != "" {
+			byResult[row.Result] = Sum{sum.Rows + 1, sum.Amount + row.Amount}
+		}
+	}
+	return total, byResult
+}
+
+func those(rows []*Row, keep func(*Row) bool) (kept []*Row) {
+	for _, row := range rows {
+		if keep(row) {
+			kept = append(kept, row)
+		}
+	}
+	return kept
+}
+
+// Problem is why one row cannot be paid.
+type Problem struct {
+	Row   int    `json:"row"`
+	Cause string `json:"cause"`
+}
+
+// Problems refuses a file. It matches client.ErrRefused.
+type Problems []Problem
+
+func (p Problems) Error() string {
+	const mostShown = 20
+	var text strings.Builder
+	text.WriteString(client.ErrRefused.Error() + ":")
+	for _, problem := range p[:min(len(p), mostShown)] {
+		fmt.Fprintf(&text, "\n  row %d: %.500s", problem.Row, problem.Cause)
+	}
+	if len(p) > mostShown {
+		fmt.Fprintf(&text, "\n  and %d more, which --json lists", len(p)-mostShown)
+	}
+	return text.String()
+}
+
+// Unwrap returns client.ErrRefused.
+func (Problems) Unwrap() error { return client.ErrRefused }
+
+func (p Problems) orNil() error {
+	if len(p) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(p, func(a, b Problem) int { return cmp.Compare(a.Row, b.Row) })
+	return p
+}
+
+func refuse(format string, args ...any) error {
+	return fmt.Errorf("%w: %w", client.ErrRefused, fmt.Errorf(format, args...))
+}

@@ -1,0 +1,161 @@
+package payroll
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/services/gateway/intake"
+	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/protocol"
+)
+
+const dollar = protocol.Unit
+
+var clerk = evmtest.Key("clerk")
+
+// office runs payrolls on ledgers in memory. Its Options are those of the next run.
+type office struct {
+	*gatewaytest.Ledgers
+	Options
+	t       *testing.T
+	ctx     context.Context
+	link    *gatewaytest.Link
+	gateway *intake.Server
+	said    strings.Builder
+}
+
+func inOffice(t *testing.T, test func(*office)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		o := &office{t: t, Ledgers: gatewaytest.Run(t, clerk.Address(), gatewaytest.Treasury.Address())}
+		var cancel context.CancelFunc
+		o.ctx, cancel = context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		o.Bridge, o.link = o.Connect()
+		defer o.Bridge.Close()
+		o.Path, o.Payer, o.Route = filepath.Join(t.TempDir(), "wages.csv"), Payer{clerk.Address(), protocol.Deposits}, Direct(o.Bridge, clerk)
+		o.Say = func(format string, args ...any) { fmt.Fprintf(&o.said, format+"\n", args...) }
+		test(o)
+	})
+}
+
+func byBothRoutes(t *testing.T, test func(*office)) {
+	t.Parallel()
+	t.Run("direct", func(t *testing.T) { inOffice(t, test) })
+	t.Run("gateway", func(t *testing.T) { inOffice(t, func(o *office) { o.useGateway(1_000); test(o) }) })
+}
+
+// useGateway starts a real gateway whose queue holds so many payments, and makes it the route.
+func (o *office) useGateway(queue int) {
+	o.gateway = intake.New(intake.Options{
+		Store: o.StartPayer(o.t, o.t.TempDir(), 0).Store, Deployment: o.Deployment, Treasury: gatewaytest.Treasury.Address(),
+		APIKeys:  []intake.APIKey{{Name: "office", SHA256: intake.HashSecret("secret"), Scopes: intake.Scopes}},
+		MaxQueue: 100 * time.Second, SendRate: queue / 100, Log: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(),
+		Verify: func(context.Context) error { return nil }, Balances: func() *payments.Balances { return nil },
+	})
+	caller := must.Get(payments.Open(payments.Config{URLs: []string{"http://gateway.test"}, APIKey: "secret", HTTP: &http.Client{Transport: wire{o.gateway, o.gateway.Handler()}}}))
+	var err error
+	o.Route, o.Payer.Address, err = Gateway(o.ctx, caller)
+	must.NoError(o.t, err)
+}
+
+// wire reaches a gateway without a socket.
+type wire struct {
+	server  *intake.Server
+	handler http.Handler
+}
+
+func (w wire) RoundTrip(request *http.Request) (*http.Response, error) {
+	if err := w.server.Refresh(request.Context()); err != nil {
+		return nil, err
+	}
+	answer := httptest.NewRecorder()
+	w.handler.ServeHTTP(answer, request)
+	return answer.Result(), nil
+}
+
+func (o *office) plan(rows string) (*Run, error) {
+	if last, is := o.Route.(*gateway); is { // A route serves one run.
+		o.Route = &gateway{last.client, last.account, rand.Text()}
+	}
+	options := o.Options
+	options.Rows = must.Get(Load(written(o.t, o.Path, header+rows)))
+	run, err := Plan(o.ctx, options)
+	if err == nil {
+		err = run.CheckMeans()
+	}
+	return run, err
+}
+
+func (o *office) refuses(rows, phrase string) {
+	o.t.Helper()
+	_, err := o.plan(rows)
+	expectRefusal(o.t, err, phrase)
+}
+
+// start begins a run. finish waits for its end, and checks the results of its first rows. All others must be paid.
+func (o *office) start(rows string) (finish func(...Result)) {
+	run, ended := must.Get(o.plan(rows)), make(chan error, 1)
+	go func() { ended <- run.Pay(o.ctx) }()
+	return func(want ...Result) {
+		o.t.Helper()
+		if err := <-ended; err != nil {
+			o.t.Fatalf("%v, after:\n%s", err, &o.said)
+		}
+		for i, row := range run.Rows {
+			if want = append(want, Paid); row.Result != want[i] {
+				o.t.Fatalf("row %d is %s (%s), and not %s", row.Number, row.Result, row.Detail, want[i])
+			}
+		}
+	}
+}
+
+func (o *office) pay(rows string, want ...Result) { o.t.Helper(); o.start(rows)(want...) }
+
+// abandon leaves some rows on their way to a ledger that is halted.
+func (o *office) abandon(rows string) {
+	o.Halt(protocol.Ashgrove, true)
+	ctx, cancel := context.WithTimeout(o.ctx, 8*time.Second)
+	defer cancel()
+	if err := must.Get(o.plan(rows)).Pay(ctx); err == nil || errors.Is(err, client.ErrRefused) {
+		o.t.Fatalf("a run that was stopped gives %v", err)
+	}
+}
+
+func (o *office) awaitSent(count int) {
+	for len(o.Outbox(o.Payer.Direction)) < count {
+		must.NoError(o.t, o.ctx.Err())
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func (o *office) expectSent(count int) {
+	o.t.Helper()
+	time.Sleep(3 * gatewaytest.AshgroveBlockTime)
+	if got := len(o.Outbox(o.Payer.Direction)); got != count {
+		o.t.Errorf("%d payments were made, and not %d", got, count)
+	}
+}
+
+// call makes a transaction in a block of its own.
+func (o *office) call(side protocol.Side, from, to common.Address, data []byte) {
+	o.Submit(side, evmtest.Tx{From: from, To: to, Data: data})
+	o.Step(side)
+}
