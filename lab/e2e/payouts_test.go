@@ -13,9 +13,10 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/client"
-	"trestle.example/trestle/lab/network"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/network/networktest"
+	"trestle.example/trestle/lab/scenario"
 	"trestle.example/trestle/protocol"
 )
 
@@ -23,128 +24,90 @@ const payoutCount = 5
 
 // TestPayoutServicePaysEachReferenceOnce gives the example service four lives in each direction:
 //
-//  1. It is killed with its transactions in the pool.
-//  2. It finds nothing paid, sends them all again, and is killed too.
-//  3. It follows those that won, until a reorg drops them for good. It must notice, and finish.
-//  4. Its record of what it has settled is lost.
+//  1. It is killed once the gateway has its payouts, which are in no block.
+//  2. It asks for them all again, and is killed too.
+//  3. It waits for them, while a reorg drops their transactions.
+//  4. It runs again after all have been paid.
 //
-// The tokens' own events then have to show each order once at each end.
+// Both directions use the same references. The tokens' own events then have to show each payout once at each end.
 func TestPayoutServicePaysEachReferenceOnce(t *testing.T) {
 	s := networktest.Quick()
 	deep := []uint64{8, 8, 8} // so that the reorg comes before finality
 	s.Ashgrove.Confirmations, s.Brindle.Confirmations = deep, deep
-	w := start(t, network.Options{Scenario: s, Shape: withPatientAPI()})
-	self, customer := w.alice.Address(), w.bob.Address()
+	w, gateway := startWithGateway(t, s)
+	self, customer := scenario.Treasury, w.bob.Address()
 
 	deposits := w.newPayoutService(protocol.Deposits, self, 100)
-	deposits.crashAndRecover()
+	deposits.crashAndRecover(gateway)
 	burns := w.newPayoutService(protocol.Payouts, customer, 10)
-	burns.crashAndRecover()
+	burns.crashAndRecover(gateway)
+	w.newPayoutService(protocol.Deposits, customer, 100).start().Expect(1) // Its references have paid somebody else.
 
 	deposits.expectOnce(protocol.Ashgrove, self, deployed.Ashgrove.Custodian)
 	deposits.expectOnce(protocol.Brindle, common.Address{}, self)
 	burns.expectOnce(protocol.Brindle, self, common.Address{})
 	burns.expectOnce(protocol.Ashgrove, deployed.Ashgrove.Custodian, customer)
+	w.trestle("references", "burn", self.Hex(), "--ref", "invoice 0").Expect(0, "has already paid 10") // That outlasts the gateway's retention.
 }
 
-// Each ledger has references of its own, so a reference that is settled as a deposit says nothing about a burn.
-func TestPayoutServiceSkipsOnlyTheOrdersThatItPaid(t *testing.T) {
-	w := start(t, network.Options{Shape: withAPI()})
-	deposits := w.newPayoutService(protocol.Deposits, w.alice.Address(), 100)
-	deposits.finish(deposits.start())
-
-	burns := w.newPayoutService(protocol.Payouts, w.bob.Address(), 10)
-	burns.settled = deposits.settled // as it is by default
-	w.must(burns.run())
-	burns.expectOnce(protocol.Ashgrove, deployed.Ashgrove.Custodian, w.bob.Address())
-
-	altered := w.newPayoutService(protocol.Deposits, w.bob.Address(), 100)
-	altered.settled = deposits.settled
-	if altered.run() == nil {
-		t.Error("the service exits 0 for orders whose references have paid somebody else")
-	}
-}
-
-// payoutService is the example, with a file of orders whose amounts all differ.
+// payoutService is the example, with a file of payouts whose amounts all differ.
 type payoutService struct {
 	*world
-	source           protocol.Side
-	orders           []client.Order
-	payouts, settled string
+	direction protocol.Direction
+	orders    []payments.Request
+	file      string
 }
 
 func (w *world) newPayoutService(direction protocol.Direction, to common.Address, least protocol.Amount) *payoutService {
-	dir := w.t.TempDir()
-	s := &payoutService{world: w, source: direction.Source(), payouts: filepath.Join(dir, "payouts.json"), settled: filepath.Join(dir, "settled")}
+	s := &payoutService{world: w, direction: direction, file: filepath.Join(w.t.TempDir(), "payouts.json")}
 	for i := range protocol.Amount(payoutCount) {
 		reference := fmt.Sprintf("invoice %d", uint64(i))
-		s.orders = append(s.orders, client.Order{Direction: direction, To: to, Amount: (least + i) * protocol.Unit, Reference: reference})
+		s.orders = append(s.orders, payments.Request{Direction: direction, Recipient: to, Amount: (least + i) * protocol.Unit, Reference: reference})
 	}
-	text, err := json.Marshal(map[string]any{
-		"deployment": deployed, "api": network.URLs(w.net.WithRole(network.API)), "orders": s.orders,
-		"ashgrove": w.url(protocol.Ashgrove), "brindle": w.url(protocol.Brindle),
-	})
-	s.must(err)
-	s.must(os.WriteFile(s.payouts, text, 0o600))
+	s.must(os.WriteFile(s.file, must.Get(json.Marshal(s.orders)), 0o600))
 	return s
 }
 
-func (s *payoutService) crashAndRecover() {
-	t := s.t
-	before := s.halt(s.source, true)
-	for life := 1; life <= 2; life++ {
-		process, _ := s.start()
-		networktest.AwaitPooled(t, s.net, s.source, life*payoutCount)
+func (s *payoutService) crashAndRecover(gateway *payments.Client) {
+	t, source := s.t, s.direction.Source()
+	before := s.halt(source, true)
+	for range 2 {
+		process := s.command()
+		output := bufio.NewReader(must.Get(process.StdoutPipe()))
+		s.must(process.Start())
+		if line := must.Get(output.ReadString('\n')); !strings.Contains(line, "has 5 of 5") {
+			t.Fatalf("the service says %q", line)
+		}
 		s.must(process.Process.Kill())
 		_ = process.Wait() // It says only that it was killed.
 	}
-	s.halt(s.source, false)
-	s.awaitEmptyPool(s.source)
-	s.halt(s.source, true)
 
-	process, lines := s.start()
-	for confirming := map[string]bool{}; len(confirming) < payoutCount; {
-		if !lines.Scan() {
-			t.Fatalf("the service stopped, having seen %v confirming", confirming)
+	third := s.start()
+	s.halt(source, false)
+	networktest.Eventually(t, func() error {
+		if sent := must.Get(gateway.List(s.ctx, payments.Filter{Direction: s.direction, Status: payments.Sent})).Payments; len(sent) < payoutCount {
+			return fmt.Errorf("%d payouts are in a block", len(sent))
 		}
-		t.Log(lines.Text())
-		if reference, _, found := strings.Cut(lines.Text(), ": confirming:"); found {
-			confirming[reference] = true
-		}
-	}
-	networktest.ReorgFrom(t, s.net, s.source, before+1)
-	s.finish(process, lines)
-
-	s.must(os.Remove(s.settled))
+		return nil
+	})
+	s.halt(source, true)
+	networktest.ReorgFrom(t, s.net, source, before+1)
+	s.finish(third)
 	s.finish(s.start())
-	s.awaitEmptyPool(s.source)
+	s.awaitEmptyPool(source)
 }
 
-func (s *payoutService) start() (*exec.Cmd, *bufio.Scanner) {
-	process := networktest.TypeScript(s.t, "sdk/examples/payout-service.ts", s.payouts, s.settled)
-	process.Env = append(process.Env, "TRESTLE_KEY="+s.hexKey(network.WalletKey(1)))
-	output, err := process.StdoutPipe()
-	s.must(err)
-	s.must(process.Start())
-	return process, bufio.NewScanner(output)
+func (s *payoutService) command() *exec.Cmd {
+	process := networktest.TypeScript(s.t, "sdk/examples/payout-service.ts", s.file, s.net.GatewayURLs()[0])
+	process.Env = append(process.Env, "TRESTLE_API_KEY="+s.net.APIKey)
+	return process
 }
 
-func (s *payoutService) run() error {
-	process, lines := s.start()
-	for lines.Scan() {
-		s.t.Log(lines.Text())
-	}
-	return process.Wait()
-}
+func (s *payoutService) start() *networktest.Running { return networktest.Begin(s.t, s.command()) }
 
-func (s *payoutService) finish(process *exec.Cmd, lines *bufio.Scanner) {
-	for lines.Scan() {
-		s.t.Log(lines.Text())
-	}
-	s.must(process.Wait())
-	settled, err := os.ReadFile(s.settled)
-	if err != nil || strings.Count(string(settled), "\n") != payoutCount {
-		s.t.Fatalf("the service's record is incomplete: %v\n%s", err, settled)
+func (s *payoutService) finish(service *networktest.Running) {
+	if output := service.Expect(0); strings.Count(output, ": succeeded: 0x") != payoutCount {
+		s.t.Fatalf("the service's report is incomplete:\n%s", output)
 	}
 }
 
@@ -159,7 +122,15 @@ func (s *payoutService) expectOnce(chain protocol.Side, from, to common.Address)
 	for _, order := range s.orders {
 		want[order.Amount] = 1
 	}
-	if !maps.Equal(got, want) {
+	isSource := chain == s.direction.Source() // There, one event has the sum of a batch.
+	if isSource && sumOf(got) != sumOf(want) || !isSource && !maps.Equal(got, want) {
 		s.t.Errorf("from %s to %s, %s moved each amount this often: %v; want %v", from, to, chain, got, want)
 	}
+}
+
+func sumOf(counts map[protocol.Amount]int) (sum protocol.Amount) {
+	for amount, count := range counts {
+		sum += amount * protocol.Amount(count)
+	}
+	return sum
 }
