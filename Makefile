@@ -2,7 +2,7 @@
 # `make tools` fetches the rest. CONTRIBUTING.md describes each tier of the tests.
 .PHONY: build release demo tools test test-extra test-go test-lab test-e2e test-real test-timed test-contracts test-model
 .PHONY: test-race test-chaos planted planted-contracts mutate sim fuzz check-promises vuln lint lint-go lint-contracts lint-ts fmt
-.PHONY: test-real-release test-real-others test-race-go test-race-lab lab-extra
+.PHONY: test-real-release test-real-others test-race-go test-race-lab lab-extra test-sdk-errors
 .PHONY: contracts typescript real-release version1 gas gas-table bench bindings check-bindings sdk sdk-types check-sdk-types web check-web
 
 GOLANGCI_VERSION := v2.15.0
@@ -65,7 +65,7 @@ lab-extra: planted test-race-lab
 
 # The targets of each group share their build folders, so they must not run side by side.
 contracts: check-bindings check-sdk-types lint-contracts test-contracts
-typescript: check-web lint-ts
+typescript: check-web lint-ts test-sdk-errors
 
 test-go: tools
 	go test -timeout 30m ./...
@@ -99,6 +99,9 @@ real-release:
 # The programs that the test of a takeover starts from.
 version1:
 	scripts/build-version1
+
+test-sdk-errors: sdk
+	npx tsx --test sdk/test/errors.test.ts
 
 test-contracts: $(NPM)
 	scripts/forge test

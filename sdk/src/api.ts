@@ -1,6 +1,7 @@
 import createClient, { type Client } from 'openapi-fetch'
 import type { components, paths } from './generated/openapi.ts'
 import { type AsOf, maxBlock, type Seen } from './model/blocks.ts'
+import type { ErrorCode } from './model/codes.ts'
 import { describe, TrestleError } from './model/errors.ts'
 import { Semaphore } from './plumbing/semaphore.ts'
 
@@ -21,7 +22,7 @@ export class ApiError extends TrestleError {
   readonly prunedBefore?: string
 
   constructor(status: number, message: string, options?: ErrorOptions & { asOf?: AsOf; prunedBefore?: string }) {
-    super(message, options)
+    super(message, { ...options, code: codeOf(status) })
     this.asOf = options?.asOf
     this.prunedBefore = options?.prunedBefore
     this.status = status
@@ -29,8 +30,13 @@ export class ApiError extends TrestleError {
 
   /** Whether a retry may succeed. */
   get isTransient(): boolean {
-    return this.status === 0 || this.status === 429 || this.status >= 500
+    return this.code === 'api_unavailable'
   }
+}
+
+function codeOf(status: number): ErrorCode {
+  if (status === 0 || status === 429 || status >= 500) return 'api_unavailable'
+  return status === 404 ? 'not_found' : 'api_refused'
 }
 
 /** It leaves a replica the five seconds for which it waits for `min_block`. */

@@ -102,7 +102,9 @@ function openLedger(side: Side, end: End, given: Transport, maxFee: bigint): Led
 export function sourceOf(trestle: Trestle, direction: Direction): Ledger {
   const ledger = trestle.ledgers[direction]
   if (ledger) return ledger
-  throw new RefusedError(`Sending ${direction} needs a transport for ${direction === 'deposits' ? 'ashgrove' : 'brindle'}.`)
+  throw new RefusedError(`Sending ${direction} needs a transport for ${direction === 'deposits' ? 'ashgrove' : 'brindle'}.`, {
+    code: 'invalid_config',
+  })
 }
 
 /** The ledger on which a direction's transfers end, if the client has a transport for it. */

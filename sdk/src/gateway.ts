@@ -26,15 +26,14 @@ export type GatewayConfig = {
 export class GatewayError extends RefusedError {
   override name = 'GatewayError'
   readonly status: number
-  /** It is missing if a proxy answered. */
-  readonly code?: GatewaySchemas['Error']['code']
+  override readonly code: GatewaySchemas['Error']['code'] | 'proxy_refused'
   /** The part of the request that is wrong, such as `order.signature`. */
   readonly field?: string
 
   constructor(status: number, { code, field, message }: Partial<GatewaySchemas['Error']> = {}) {
     super([field, message ?? `The server answered with status ${status}.`].filter(Boolean).join(': '))
     this.status = status
-    this.code = code
+    this.code = code ?? 'proxy_refused'
     this.field = field
   }
 }
@@ -44,7 +43,10 @@ export class NoAnswerError extends TrestleError {
   override name = 'NoAnswerError'
 
   constructor(cause: unknown) {
-    super(`The gateway gave no definite answer: ${describe(cause)} Try again with the same idempotency key.`, { cause })
+    super(`The gateway gave no definite answer: ${describe(cause)} Try again with the same idempotency key.`, {
+      code: 'no_answer',
+      cause,
+    })
   }
 }
 
@@ -66,7 +68,9 @@ export class Gateway {
     this.#replicas = [urls].flat().map((url) => String(url).replace(/\/$/, ''))
     const [baseUrl] = this.#replicas
     if (!apiKey || !baseUrl || !this.#replicas.every((url) => /^https?:\/\//.test(url) && URL.canParse(url))) {
-      throw new RefusedError('A gateway needs an apiKey, and at least one URL. Each URL must begin with http:// or https://.')
+      throw new RefusedError('A gateway needs an apiKey, and at least one URL. Each URL must begin with http:// or https://.', {
+        code: 'invalid_config',
+      })
     }
     this.#attemptTimeout = attemptTimeout
     // A redirect would turn a POST into a GET, whose success would pass for a payment.
@@ -144,7 +148,7 @@ export class Gateway {
         if (data !== undefined) return data
         const failure = new GatewayError(response.status, Object(Object(error).error))
         // A refusal by a proxy, or of the API key, says nothing about an earlier attempt at another replica.
-        const isDefinite = !cause || ![undefined, 'unauthorized', 'forbidden'].includes(failure.code)
+        const isDefinite = !cause || !['proxy_refused', 'unauthorized', 'forbidden'].includes(failure.code)
         if (!isTemporary(response.status)) throw isDefinite ? failure : new NoAnswerError(failure)
         if (!signal?.aborted) cause = failure
         if (response.status === 429) backoff = maxBackoff

@@ -25,6 +25,7 @@ export {
 } from './gateway.ts'
 export { type Amount, fromUnits, shareOf, toUnits } from './model/amount.ts'
 export { type AsOf, type MinBlock, maxBlock, type Seen } from './model/blocks.ts'
+export { type ErrorCode, errorCodes } from './model/codes.ts'
 export { type Deployment, type Direction, endsOf } from './model/deployment.ts'
 export {
   CannotTellError,

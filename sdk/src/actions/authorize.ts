@@ -2,7 +2,7 @@ import { type Address, type Hex, hashTypedData } from 'viem'
 import { sourceOf, type Trestle } from '../client.ts'
 import { toUnits } from '../model/amount.ts'
 import type { ReadOptions } from '../model/blocks.ts'
-import { UnconfirmedError } from '../model/errors.ts'
+import { action, UnconfirmedError } from '../model/errors.ts'
 import { type Order, validate } from '../model/order.ts'
 import { admit } from '../paying/admit.ts'
 import { type Authorization, typedOrder } from '../paying/authorization.ts'
@@ -36,45 +36,45 @@ const types = {
  * Validates and signs an order, without any gas. An order is paid once however often it is signed. If it has been paid already,
  * nothing is signed, and `submit` of the result returns the transaction that paid.
  */
-export async function authorize(
-  trestle: Trestle,
-  { account, order, validFor, minBlock }: AuthorizeParameters,
-): Promise<Authorization> {
-  validate(trestle.deployment, order)
-  const [source, from] = [sourceOf(trestle, order.direction), addressOf(account)]
-  await checkChain(source)
-  const lookup = new PaymentLookup(source, from, [order])
-  const { head, progress } = await checkAtHead(trestle, source, { minBlock, check: (head) => lookup.check(head) })
-  if (progress === 'contested') throw new UnconfirmedError(contested)
-  const authorization = unsigned(lookup, (await statusOf(source, head)).contracts.endpoint, head, validFor)
-  if (progress === 'done') {
-    lookup.result() // It throws if the reference has paid something else.
-    return { ...authorization, validBefore: 0 }
-  }
-  await admit(trestle, lookup, head)
-  const isAdmitted = await admitOwnAddress(trestle, lookup, account, head)
+export const authorize = action(
+  async (trestle: Trestle, { account, order, validFor, minBlock }: AuthorizeParameters): Promise<Authorization> => {
+    validate(trestle.deployment, order)
+    const [source, from] = [sourceOf(trestle, order.direction), addressOf(account)]
+    await checkChain(source)
+    const lookup = new PaymentLookup(source, from, [order])
+    const { head, progress } = await checkAtHead(trestle, source, { minBlock, check: (head) => lookup.check(head) })
+    if (progress === 'contested') throw new UnconfirmedError(contested)
+    const authorization = unsigned(lookup, (await statusOf(source, head)).contracts.endpoint, head, validFor)
+    if (progress === 'done') {
+      lookup.result() // It throws if the reference has paid something else.
+      return { ...authorization, validBefore: 0 }
+    }
+    await admit(trestle, lookup, head)
+    const isAdmitted = await admitOwnAddress(trestle, lookup, account, head)
 
-  const { spender, allowance, domain } = await fundsOf(source, from, head)
-  const [isDeposit, isAllowed] = [order.direction === 'deposits', allowance >= toUnits(order.amount)]
-  const byAllowance = await needsAllowance(source, from, head)
-  if (byAllowance && !isAllowed && !(isDeposit && domain)) {
-    const [cause, role] = isDeposit
-      ? ['This dollar token cannot be moved by a signature (EIP-3009)', 'Vault']
-      : ["An issuer's token is burned by allowance", 'mint']
-    refuse(
-      head,
-      `${cause}, so ${from} must first approve the ${role}, ${spender}, for ${order.amount}. Or send the order from that account, which approves it.`,
-    )
-  }
-  const typed = typedOrder(trestle.deployment, authorization)
-  authorization.signature = await sign(source, account, typed)
-  // A wallet does not say that its account is a contract, but its signature does.
-  if (!isAdmitted && !(await isByKey(from, typed, authorization.signature))) await admitContract(trestle, lookup, false)
-  if (isDeposit && !(byAllowance && isAllowed)) {
-    authorization.tokenSignature = await signForToken(trestle, account, authorization, head)
-  }
-  return authorization
-}
+    const { spender, allowance, domain } = await fundsOf(source, from, head)
+    const [isDeposit, isAllowed] = [order.direction === 'deposits', allowance >= toUnits(order.amount)]
+    const byAllowance = await needsAllowance(source, from, head)
+    if (byAllowance && !isAllowed && !(isDeposit && domain)) {
+      const [cause, role] = isDeposit
+        ? ['This dollar token cannot be moved by a signature (EIP-3009)', 'Vault']
+        : ["An issuer's token is burned by allowance", 'mint']
+      refuse(
+        head,
+        'insufficient_allowance',
+        `${cause}, so ${from} must first approve the ${role}, ${spender}, for ${order.amount}. Or send the order from that account, which approves it.`,
+      )
+    }
+    const typed = typedOrder(trestle.deployment, authorization)
+    authorization.signature = await sign(source, account, typed)
+    // A wallet does not say that its account is a contract, but its signature does.
+    if (!isAdmitted && !(await isByKey(from, typed, authorization.signature))) await admitContract(trestle, lookup, false)
+    if (isDeposit && !(byAllowance && isAllowed)) {
+      authorization.tokenSignature = await signForToken(trestle, account, authorization, head)
+    }
+    return authorization
+  },
+)
 
 /** Returns an authorization, without signatures, of an order that the lookup has just found unpaid. */
 export function unsigned(

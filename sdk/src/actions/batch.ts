@@ -2,7 +2,7 @@ import { encodeFunctionData, type Hash, size, toHex, zeroHash } from 'viem'
 import { sourceOf, type Trestle } from '../client.ts'
 import { minterAbi, vaultAbi } from '../generated/abi.ts'
 import type { Deployment } from '../model/deployment.ts'
-import { RefusedError } from '../model/errors.ts'
+import { action, RefusedError } from '../model/errors.ts'
 import { windowSize } from '../model/numbered.ts'
 import { type Order, referenceOf, refOfOrder, validate, windowNumberOf } from '../model/order.ts'
 import { paymentSize } from '../model/payment.ts'
@@ -28,7 +28,7 @@ export type BatchParameters = SenderOptions & { orders: readonly Order[] }
  * It is idempotent. If one transaction has paid all of the orders, it returns that transaction. If only some have been paid, it
  * refuses the batch and names them.
  */
-export async function sendBatch(trestle: Trestle, { orders: given, ...sender }: BatchParameters): Promise<Sent> {
+export const sendBatch = action(async (trestle: Trestle, { orders: given, ...sender }: BatchParameters): Promise<Sent> => {
   validateAll(trestle.deployment, given)
   const orders = withShortestLifetime(given)
   const { direction, lifetime = 0 } = orders[0]
@@ -45,7 +45,7 @@ export async function sendBatch(trestle: Trestle, { orders: given, ...sender }: 
     const spareGas = groups.reduce((gas, { firstRef, payments }) => gas + spareGasOf(firstRef, size(payments) / paymentSize), 0n)
     return { data, spareGas }
   })
-}
+})
 
 /** The Vault keeps one deadline for a batch. With the shortest, no deposit is minted later than it may be. */
 function withShortestLifetime([first, ...rest]: Subject['orders']): Subject['orders'] {

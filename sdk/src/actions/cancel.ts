@@ -3,7 +3,7 @@ import { sourceOf, type Trestle } from '../client.ts'
 import { referencesAbi } from '../generated/abi.ts'
 import { remember } from '../model/blocks.ts'
 import type { Direction } from '../model/deployment.ts'
-import { RefusedError } from '../model/errors.ts'
+import { action, RefusedError } from '../model/errors.ts'
 import { type Reference, validateReference } from '../model/reference.ts'
 import { spareGasOf } from '../paying/groups.ts'
 import type { SenderOptions } from '../paying/once.ts'
@@ -25,40 +25,39 @@ export type CancelParameters = SenderOptions & { direction: Direction; reference
  * Uses up those of the account's references that are unused, and waits until each one's cancellation or payment is final. One
  * that it reports as `cancelled` will never be paid. It is idempotent, and works while the bridge is paused.
  */
-export async function cancel(
-  trestle: Trestle,
-  { account, direction, references, ...options }: CancelParameters,
-): Promise<States> {
-  if (references.length > maxCancel)
-    throw new RefusedError(`One call cancels up to ${maxCancel} references, not ${references.length}.`)
-  references.forEach(validateReference)
-  const [source, from] = [sourceOf(trestle, direction), addressOf(account)]
-  await checkChain(source)
+export const cancel = action(
+  async (trestle: Trestle, { account, direction, references, ...options }: CancelParameters): Promise<States> => {
+    if (references.length > maxCancel)
+      throw new RefusedError(`One call cancels up to ${maxCancel} references, not ${references.length}.`)
+    references.forEach(validateReference)
+    const [source, from] = [sourceOf(trestle, direction), addressOf(account)]
+    await checkChain(source)
 
-  let uses: Use[] = []
-  let asOf: States['asOf'] = {}
-  const job: Job = {
-    ...options,
-    async check(head) {
-      uses = await usesOf(
-        source,
-        references.map((reference) => ({ from, reference })),
-        head,
-      )
-      asOf = head.asOf
-      refuseUnclean(uses, head)
-      if (uses.some(({ state }) => state === 'unused')) return 'undone'
-      return (await Promise.all(uses.map((use) => isFinal(source, use, head)))).includes(false) ? 'contested' : 'done'
-    },
-    async next(head) {
-      // In ascending order, no number of the window makes another expire before its turn.
-      const refs = uses.flatMap(({ state, ref }) => (state === 'unused' ? ref : [])).sort()
-      const data = encodeFunctionData({ abi: referencesAbi, functionName: 'cancel', args: [refs, batchesOf(uses)] })
-      const spareGas = refs.reduce((gas, ref) => gas + spareGasOf(ref, 1), 0n)
-      return { to: (await statusOf(source, head)).contracts.references, data, value: 0n, spareGas }
-    },
-  }
-  await withPayer(source, from, (payer) => inTurn(payer, options, () => transact(trestle, source, account, payer, job)))
-  remember(trestle.seen, `${source.side}:${asOf[source.side]}`)
-  return { states: uses.map(({ state }) => state), asOf }
-}
+    let uses: Use[] = []
+    let asOf: States['asOf'] = {}
+    const job: Job = {
+      ...options,
+      async check(head) {
+        uses = await usesOf(
+          source,
+          references.map((reference) => ({ from, reference })),
+          head,
+        )
+        asOf = head.asOf
+        refuseUnclean(uses, head)
+        if (uses.some(({ state }) => state === 'unused')) return 'undone'
+        return (await Promise.all(uses.map((use) => isFinal(source, use, head)))).includes(false) ? 'contested' : 'done'
+      },
+      async next(head) {
+        // In ascending order, no number of the window makes another expire before its turn.
+        const refs = uses.flatMap(({ state, ref }) => (state === 'unused' ? ref : [])).sort()
+        const data = encodeFunctionData({ abi: referencesAbi, functionName: 'cancel', args: [refs, batchesOf(uses)] })
+        const spareGas = refs.reduce((gas, ref) => gas + spareGasOf(ref, 1), 0n)
+        return { to: (await statusOf(source, head)).contracts.references, data, value: 0n, spareGas }
+      },
+    }
+    await withPayer(source, from, (payer) => inTurn(payer, options, () => transact(trestle, source, account, payer, job)))
+    remember(trestle.seen, `${source.side}:${asOf[source.side]}`)
+    return { states: uses.map(({ state }) => state), asOf }
+  },
+)

@@ -4,6 +4,7 @@ import { sourceOf, type Trestle } from '../client.ts'
 import { mintAbi } from '../generated/abi.ts'
 import type { AsOf, ReadOptions } from '../model/blocks.ts'
 import type { Direction } from '../model/deployment.ts'
+import { action } from '../model/errors.ts'
 import { type Numbered, windowSeries } from '../model/numbered.ts'
 import { type Reference, validateReference } from '../model/reference.ts'
 import { refuseUnclean } from '../paying/paid.ts'
@@ -18,39 +19,40 @@ export type LookUpParameters = Abortable & ReadOptions & { direction: Direction;
 export type States = { states: ReferenceState[]; asOf: AsOf }
 
 /** Says which of a sender's references are used, as of the newest block. A reorg may yet change that. */
-export async function lookUp(trestle: Trestle, { direction, from, references, ...options }: LookUpParameters): Promise<States> {
-  references.forEach(validateReference)
-  const source = sourceOf(trestle, direction)
-  const head = await readHead(trestle, source, options)
-  await checkChain(source)
-  checkCurrent(head, 'What the references have paid')
-  const uses = await usesOf(
-    source,
-    references.map((reference) => ({ from, reference })),
-    head,
-  )
-  refuseUnclean(uses, head)
-  return { states: uses.map(({ state }) => state), asOf: head.asOf }
-}
+export const lookUp = action(
+  async (trestle: Trestle, { direction, from, references, ...options }: LookUpParameters): Promise<States> => {
+    references.forEach(validateReference)
+    const source = sourceOf(trestle, direction)
+    const head = await readHead(trestle, source, options)
+    await checkChain(source)
+    checkCurrent(head, 'What the references have paid')
+    const uses = await usesOf(
+      source,
+      references.map((reference) => ({ from, reference })),
+      head,
+    )
+    refuseUnclean(uses, head)
+    return { states: uses.map(({ state }) => state), asOf: head.asOf }
+  },
+)
 
 /**
  * Returns the number after the highest that an account has used in its window on Brindle. The ledger does not know of orders that
  * are signed and not yet sent, so call this once for an account, and count on from there.
  */
-export async function nextInWindow(
-  trestle: Trestle,
-  { address, ...options }: Abortable & ReadOptions & { address: Address },
-): Promise<Numbered> {
-  const source = sourceOf(trestle, 'payouts')
-  const head = await readHead(trestle, source, options)
-  await checkChain(source)
-  checkCurrent(head, 'The next number')
-  const query = {
-    address: source.custodian,
-    abi: mintAbi,
-    functionName: 'windowOf',
-    args: [address],
-    blockHash: head.hash,
-  } as const
-  return { series: windowSeries, number: (await readContract(source.node, query)).highest + 1 }
-}
+export const nextInWindow = action(
+  async (trestle: Trestle, { address, ...options }: Abortable & ReadOptions & { address: Address }): Promise<Numbered> => {
+    const source = sourceOf(trestle, 'payouts')
+    const head = await readHead(trestle, source, options)
+    await checkChain(source)
+    checkCurrent(head, 'The next number')
+    const query = {
+      address: source.custodian,
+      abi: mintAbi,
+      functionName: 'windowOf',
+      args: [address],
+      blockHash: head.hash,
+    } as const
+    return { series: windowSeries, number: (await readContract(source.node, query)).highest + 1 }
+  },
+)

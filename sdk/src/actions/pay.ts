@@ -2,7 +2,7 @@ import { type Address, type Hash, TransactionReceiptNotFoundError } from 'viem'
 import { getTransactionReceipt } from 'viem/actions'
 import { ApiError } from '../api.ts'
 import { type Ledger, sourceOf, type Trestle } from '../client.ts'
-import { RefusedError, UnconfirmedError } from '../model/errors.ts'
+import { action, RefusedError, UnconfirmedError } from '../model/errors.ts'
 import { type Order, referenceOf, refOfOrder } from '../model/order.ts'
 import { ReferenceUsedError } from '../model/used.ts'
 import { queuedBy } from '../reading/search.ts'
@@ -16,7 +16,7 @@ export type PayParameters = WaitOptions<Found> & { account: Signer; order: Order
  * Sends an order and waits for the transfer to end, resending it if a reorg drops it. It is idempotent. Only the ledger's state
  * decides whether to send, and the API is used only to follow progress.
  */
-export async function pay(trestle: Trestle, { account, order, ...options }: PayParameters): Promise<Found> {
+export const pay = action(async (trestle: Trestle, { account, order, ...options }: PayParameters): Promise<Found> => {
   const { signal, minBlock } = options
   const source = sourceOf(trestle, order.direction)
   const from = addressOf(account)
@@ -44,7 +44,7 @@ export async function pay(trestle: Trestle, { account, order, ...options }: PayP
     `The reference has been paid in transaction ${sent.tx}, through the bridge at ${sent.otherBridge}. The API does not show how that ended.`,
     [{ reference: referenceOf(order), state: 'paid', tx: sent.tx, to: order.to, amount: order.amount }],
   )
-}
+})
 
 /**
  * Whether a transaction still carries the order. One that a reorg has returned to the mempool counts as lost, since a nonce gap

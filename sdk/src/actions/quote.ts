@@ -2,7 +2,7 @@ import { ApiError, answer, type Schemas } from '../api.ts'
 import type { Trestle } from '../client.ts'
 import { fromUnits, toUnits } from '../model/amount.ts'
 import type { ReadOptions } from '../model/blocks.ts'
-import { RefusedError } from '../model/errors.ts'
+import { action, RefusedError } from '../model/errors.ts'
 import { type Terms, validateTerms } from '../model/order.ts'
 import type { Abortable } from '../plumbing/poll.ts'
 
@@ -13,14 +13,16 @@ export type QuoteParameters = Abortable & ReadOptions & Terms
  * Returns the lane, expected wait, room under the caps and pause state for a transfer that is sent now. Like `send`, it refuses
  * an amount, a recipient or a lifetime that the bridge never takes.
  */
-export async function quote(
-  { api, deployment }: Pick<Trestle, 'api' | 'deployment'>,
-  { signal, minBlock, ...terms }: QuoteParameters,
-): Promise<Schemas['Quote']> {
-  validateTerms(deployment, terms)
-  const { direction, amount, to, lifetime } = terms
-  const query = { direction, amount: fromUnits(toUnits(amount)), recipient: to, lifetime, min_block: minBlock }
-  return answer(api.GET('/v1/quote', { params: { query }, signal })).catch((cause) => {
-    throw cause instanceof ApiError && cause.status === 422 ? new RefusedError(cause.message, { cause }) : cause
-  })
-}
+export const quote = action(
+  async (
+    { api, deployment }: Pick<Trestle, 'api' | 'deployment'>,
+    { signal, minBlock, ...terms }: QuoteParameters,
+  ): Promise<Schemas['Quote']> => {
+    validateTerms(deployment, terms)
+    const { direction, amount, to, lifetime } = terms
+    const query = { direction, amount: fromUnits(toUnits(amount)), recipient: to, lifetime, min_block: minBlock }
+    return answer(api.GET('/v1/quote', { params: { query }, signal })).catch((cause) => {
+      throw cause instanceof ApiError && cause.status === 422 ? new RefusedError(cause.message, { cause }) : cause
+    })
+  },
+)

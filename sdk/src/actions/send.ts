@@ -1,4 +1,5 @@
 import { sourceOf, type Trestle } from '../client.ts'
+import { action } from '../model/errors.ts'
 import { type Order, validate } from '../model/order.ts'
 import { type Authorization, callOf } from '../paying/authorization.ts'
 import { type SenderOptions, sendOnce } from '../paying/once.ts'
@@ -22,7 +23,7 @@ export type SendParameters = SenderOptions & {
  * EIP-3009. Otherwise `send` first approves a deposit's amount, if the Vault's allowance is less. It does the same for the
  * mint before a burn of an issuer's token.
  */
-export async function send(trestle: Trestle, { order, onAuthorized, ...sender }: SendParameters): Promise<Sent> {
+export const send = action(async (trestle: Trestle, { order, onAuthorized, ...sender }: SendParameters): Promise<Sent> => {
   validate(trestle.deployment, order)
   const [source, from] = [sourceOf(trestle, order.direction), addressOf(sender.account)]
   const lookup = new PaymentLookup(source, from, [order])
@@ -39,4 +40,4 @@ export async function send(trestle: Trestle, { order, onAuthorized, ...sender }:
     }
     return callOf(trestle.deployment, authorization)
   })
-}
+})

@@ -1,7 +1,7 @@
 import { size } from 'viem'
 import { type Ledger, sourceOf, type Trestle } from '../client.ts'
 import { remember } from '../model/blocks.ts'
-import { RefusedError, UnconfirmedError } from '../model/errors.ts'
+import { action, RefusedError, type TrestleError, UnconfirmedError, withCode } from '../model/errors.ts'
 import { refOfOrder } from '../model/order.ts'
 import { type Authorization, validateAuthorization } from '../paying/authorization.ts'
 import { type Carrier, carrierOf, maxSignatureBytes } from '../paying/carriers.ts'
@@ -18,31 +18,33 @@ import { inTurn, withPayer } from '../transactions/turns.ts'
 export type SubmitBatchParameters = SenderOptions & { authorizations: readonly Authorization[] }
 
 /** What `submit` would have returned for one order, or what it would have thrown. */
-export type Outcome = { sent: Sent; error?: undefined } | { sent?: undefined; error: Error }
+export type Outcome = { sent: Sent; error?: undefined } | { sent?: undefined; error: TrestleError }
 
 /**
  * Sends many senders' signed orders in as few transactions as they fit, and pays their gas and fees from this account. A bad order
  * holds up no other. It is idempotent, and returns an outcome for each authorization, in order.
  */
-export async function submitBatch(trestle: Trestle, { authorizations, ...payer }: SubmitBatchParameters): Promise<Outcome[]> {
-  const outcomes = new Map<Item, Outcome>()
-  const entries = authorizations.map((authorization) => itemOf(trestle, authorization))
-  for (const items of inRounds(entries.filter((entry) => 'lookup' in entry))) {
-    const carriers = await Promise.all(items.map(({ authorization }) => carrierOf(trestle.deployment, authorization)))
-    const sending: Promise<[Item, Outcome][]>[] = []
-    for (const source of new Set(items.map(({ lookup }) => lookup.source))) {
-      for (const carrier of new Set(carriers)) {
-        const alike = items.filter(({ lookup }, i) => lookup.source === source && carriers[i] === carrier)
-        for (const group of inGroups(alike, carrier.capacity(source)))
-          sending.push(submitGroup(trestle, payer, source, carrier, group))
+export const submitBatch = action(
+  async (trestle: Trestle, { authorizations, ...payer }: SubmitBatchParameters): Promise<Outcome[]> => {
+    const outcomes = new Map<Item, Outcome>()
+    const entries = authorizations.map((authorization) => itemOf(trestle, authorization))
+    for (const items of inRounds(entries.filter((entry) => 'lookup' in entry))) {
+      const carriers = await Promise.all(items.map(({ authorization }) => carrierOf(trestle.deployment, authorization)))
+      const sending: Promise<[Item, Outcome][]>[] = []
+      for (const source of new Set(items.map(({ lookup }) => lookup.source))) {
+        for (const carrier of new Set(carriers)) {
+          const alike = items.filter(({ lookup }, i) => lookup.source === source && carriers[i] === carrier)
+          for (const group of inGroups(alike, carrier.capacity(source)))
+            sending.push(submitGroup(trestle, payer, source, carrier, group))
+        }
       }
+      for (const [item, outcome] of (await Promise.all(sending)).flat()) outcomes.set(item, outcome)
     }
-    for (const [item, outcome] of (await Promise.all(sending)).flat()) outcomes.set(item, outcome)
-  }
-  return entries.flatMap((entry) => ('lookup' in entry ? (outcomes.get(entry) ?? []) : entry))
-}
+    return entries.flatMap((entry) => ('lookup' in entry ? (outcomes.get(entry) ?? []) : entry))
+  },
+)
 
-function itemOf(trestle: Trestle, authorization: Authorization): Item | { error: Error } {
+function itemOf(trestle: Trestle, authorization: Authorization): Item | { error: TrestleError } {
   try {
     validateAuthorization(trestle.deployment, authorization)
     const { order, from, signature, tokenSignature = '0x' } = authorization
@@ -51,7 +53,7 @@ function itemOf(trestle: Trestle, authorization: Authorization): Item | { error:
     }
     return { authorization, lookup: new PaymentLookup(sourceOf(trestle, order.direction), from, [order]) }
   } catch (error) {
-    return { error: error as Error }
+    return { error: withCode(error) }
   }
 }
 
@@ -98,6 +100,6 @@ function outcomeOf(trestle: Trestle, { lookup, isUsed, error }: Item, attempts: 
     return { sent }
   } catch (cause) {
     const isInDoubt = attempts.hashes.length > 0 && !(cause instanceof UnconfirmedError)
-    return { error: isInDoubt ? new UnconfirmedError(cause) : (cause as Error) }
+    return { error: isInDoubt ? new UnconfirmedError(cause) : withCode(cause) }
   }
 }

@@ -3,7 +3,7 @@ import { ApiError, answer, type Schemas, type Transfer } from '../api.ts'
 import type { Trestle } from '../client.ts'
 import { toUnits } from '../model/amount.ts'
 import { type ReadOptions, remember } from '../model/blocks.ts'
-import { TrestleError, UnconfirmedError } from '../model/errors.ts'
+import { action, TrestleError, UnconfirmedError } from '../model/errors.ts'
 import { type Order, refOfOrder } from '../model/order.ts'
 import { type Abortable, nextTick } from '../plumbing/poll.ts'
 
@@ -32,75 +32,78 @@ export type Found = Transfer & { asOf: Schemas['AsOf'] }
  * Returns a transaction's transfers in order, and whether the API replica that answered is behind. If there is a `prunedBefore`, those
  * that ended before that time may be missing.
  */
-export async function getTransfers(
-  { api }: Pick<Trestle, 'api'>,
-  { tx, signal, minBlock }: Abortable & ReadOptions & { tx: Hash },
-) {
-  const transfers: Found[] = []
-  let behind = false
-  let prunedBefore: string | undefined
-  let cursor: string | undefined
-  for (;;) {
-    const params = { path: { hash: tx }, query: { limit: 100, cursor, min_block: minBlock } }
-    const page = await answer(api.GET('/v1/transactions/{hash}', { params, signal }))
-    transfers.push(...page.transfers.map((transfer) => ({ ...transfer, asOf: page.as_of })))
-    behind ||= page.as_of.behind
-    prunedBefore ??= page.pruned_before
-    cursor = page.next
-    if (!cursor) return { transfers, behind, asOf: page.as_of, ...(prunedBefore && { prunedBefore }) }
-  }
-}
+export const getTransfers = action(
+  async ({ api }: Pick<Trestle, 'api'>, { tx, signal, minBlock }: Abortable & ReadOptions & { tx: Hash }) => {
+    const transfers: Found[] = []
+    let behind = false
+    let prunedBefore: string | undefined
+    let cursor: string | undefined
+    for (;;) {
+      const params = { path: { hash: tx }, query: { limit: 100, cursor, min_block: minBlock } }
+      const page = await answer(api.GET('/v1/transactions/{hash}', { params, signal }))
+      transfers.push(...page.transfers.map((transfer) => ({ ...transfer, asOf: page.as_of })))
+      behind ||= page.as_of.behind
+      prunedBefore ??= page.pruned_before
+      cursor = page.next
+      if (!cursor) return { transfers, behind, asOf: page.as_of, ...(prunedBefore && { prunedBefore }) }
+    }
+  },
+)
 
 /**
  * Waits until a transaction's transfers have ended: those of the orders in `of`, in that order, or else all. Check their stages,
  * since a transfer may be refunded. If the transaction fails, or stays out of the blocks, it throws an {@link UnconfirmedError}:
  * another transaction may carry the same orders, and sending them again finds out.
  */
-export async function wait(
-  trestle: Trestle,
-  { tx, of, ...options }: WaitOptions<Found[]> & { tx: Hash; of?: Paid },
-): Promise<Found[]> {
-  const show = onChange(options.onProgress)
-  let outSince: { block: number; time: number } | undefined
-  for (let foundAt = Date.now(); ; await pause(trestle, options)) {
-    try {
-      const { transfers: all, behind, asOf, prunedBefore } = await getTransfers(trestle, { ...options, tx })
-      foundAt = Date.now()
-      const ours = of?.orders.map((order) => {
-        const ref = refOfOrder(order)
-        return all.find((transfer) => transfer.ref === ref && isTransferOf(transfer, of.from, order))
-      })
-      const transfers = ours?.every((transfer) => transfer !== undefined) ? ours : all
-      show(transfers)
-      const [first] = transfers
-      if (prunedBefore && transfers === all && (ours || all.every((each) => isOver(each, behind, options)))) {
-        throw new TrestleError(`The API may have pruned those transfers of transaction ${tx} that ended before ${prunedBefore}.`)
+export const wait = action(
+  async (trestle: Trestle, { tx, of, ...options }: WaitOptions<Found[]> & { tx: Hash; of?: Paid }): Promise<Found[]> => {
+    const show = onChange(options.onProgress)
+    let outSince: { block: number; time: number } | undefined
+    for (let foundAt = Date.now(); ; await pause(trestle, options)) {
+      try {
+        const { transfers: all, behind, asOf, prunedBefore } = await getTransfers(trestle, { ...options, tx })
+        foundAt = Date.now()
+        const ours = of?.orders.map((order) => {
+          const ref = refOfOrder(order)
+          return all.find((transfer) => transfer.ref === ref && isTransferOf(transfer, of.from, order))
+        })
+        const transfers = ours?.every((transfer) => transfer !== undefined) ? ours : all
+        show(transfers)
+        const [first] = transfers
+        if (prunedBefore && transfers === all && (ours || all.every((each) => isOver(each, behind, options)))) {
+          throw new TrestleError(
+            `The API may have pruned those transfers of transaction ${tx} that ended before ${prunedBefore}.`,
+            { code: 'not_indexed' },
+          )
+        }
+        if (!first || behind) continue
+        if (transfers.some(({ stage }) => stage === 'unknown')) {
+          throw new TrestleError(`Transaction ${tx} went through version 1, and the API does not show how it ended.`, {
+            code: 'not_indexed',
+          })
+        }
+        if (first.paid_by) throw new UnconfirmedError(`transaction ${tx} has not paid its reference, and ${first.paid_by} has.`)
+        if (first.stage === 'failed') throw new UnconfirmedError(`transaction ${tx} failed, but another may carry its orders.`)
+        if (first.stage === 'pending' || first.stage === 'reorged') {
+          const block = asOf[first.source.ledger]
+          outSince ??= { block, time: foundAt }
+          if (block - outSince.block < lostAfter.blocks && foundAt - outSince.time < lostAfter.milliseconds) continue
+          throw new UnconfirmedError(`transaction ${tx} has sent no transfer up to block ${block}, and may never send one.`)
+        }
+        outSince = undefined
+        if (ours?.includes(undefined)) throw new UnconfirmedError(`transaction ${tx} does not carry these orders.`)
+        if (transfers.every((each) => isOver(each, behind, options))) return transfers.map((each) => end(trestle, each))
+      } catch (error) {
+        const isEarly = Date.now() - foundAt < notFoundGrace
+        if (!(error instanceof ApiError)) throw error
+        if (error.status === 404 && !isEarly) throw new UnconfirmedError(error)
+        const isCursorVoid = error.status === 410 && !error.prunedBefore // A reorg came between two pages.
+        if (!(error.isTransient || isCursorVoid || error.status === 404)) throw error
+        options.onTrouble?.(error)
       }
-      if (!first || behind) continue
-      if (transfers.some(({ stage }) => stage === 'unknown')) {
-        throw new TrestleError(`Transaction ${tx} went through version 1, and the API does not show how it ended.`)
-      }
-      if (first.paid_by) throw new UnconfirmedError(`transaction ${tx} has not paid its reference, and ${first.paid_by} has.`)
-      if (first.stage === 'failed') throw new UnconfirmedError(`transaction ${tx} failed, but another may carry its orders.`)
-      if (first.stage === 'pending' || first.stage === 'reorged') {
-        const block = asOf[first.source.ledger]
-        outSince ??= { block, time: foundAt }
-        if (block - outSince.block < lostAfter.blocks && foundAt - outSince.time < lostAfter.milliseconds) continue
-        throw new UnconfirmedError(`transaction ${tx} has sent no transfer up to block ${block}, and may never send one.`)
-      }
-      outSince = undefined
-      if (ours?.includes(undefined)) throw new UnconfirmedError(`transaction ${tx} does not carry these orders.`)
-      if (transfers.every((each) => isOver(each, behind, options))) return transfers.map((each) => end(trestle, each))
-    } catch (error) {
-      const isEarly = Date.now() - foundAt < notFoundGrace
-      if (!(error instanceof ApiError)) throw error
-      if (error.status === 404 && !isEarly) throw new UnconfirmedError(error)
-      const isCursorVoid = error.status === 410 && !error.prunedBefore // A reorg came between two pages.
-      if (!(error.isTransient || isCursorVoid || error.status === 404)) throw error
-      options.onTrouble?.(error)
     }
-  }
-}
+  },
+)
 
 /**
  * Whether a transfer is a sender's order. Its sender and reference do not show that alone: the same transaction may deliver a
@@ -134,10 +137,11 @@ export function end({ seen }: Trestle, transfer: Found): Found {
   return transfer
 }
 
-export async function pause({ pollingInterval }: Trestle, { signal }: Abortable): Promise<void> {
+export const pause = action(async ({ pollingInterval }: Trestle, { signal }: Abortable): Promise<void> => {
   await nextTick(pollingInterval, signal)
-  if (signal?.aborted) throw new TrestleError('Stopped waiting, which does not stop the transfer.', { cause: signal.reason })
-}
+  if (signal?.aborted)
+    throw new TrestleError('Stopped waiting, which does not stop the transfer.', { code: 'aborted', cause: signal.reason })
+})
 
 /** Passes on only the values that differ from the one before in more than their blocks. */
 export function onChange<Value>(listener?: (value: Value) => void): (value: Value) => void {

@@ -1,5 +1,6 @@
 // The blocks that an answer is true of, and the least blocks that a caller wants it to be true of.
 import type { components } from '../generated/openapi.ts'
+import { RefusedError } from './errors.ts'
 
 export type Side = 'ashgrove' | 'brindle'
 
@@ -21,7 +22,7 @@ export function heightsOf(...minBlocks: (MinBlock | undefined)[]): Partial<Recor
   const heights: Partial<Record<Side, number>> = {}
   for (const part of minBlocks.flatMap((each) => (each ? each.split(',') : []))) {
     const [, side, height] = /^(ashgrove|brindle):(\d{1,15})$/.exec(part) ?? []
-    if (!side) throw new TypeError(`"${part}" is not a minBlock, such as "ashgrove:123".`)
+    if (!side) throw new RefusedError(`"${part}" is not a minBlock, such as "ashgrove:123".`)
     heights[side as Side] = Math.max(heights[side as Side] ?? 0, Number(height))
   }
   return heights

@@ -30,7 +30,9 @@ export function checkDeployment(deployment: Deployment): void {
     const missing = keys.filter((key) => !isAddress(String(deployment[side]?.[key]), { strict: false }))
     if (missing.length === 0) continue
     const advice = missing.includes('inbox') ? ' If it is a file of version 1, use that of the bridge which took over.' : ''
-    throw new RefusedError(`The deployment has no address for ${missing.join(', ')} on ${side}.${advice}`)
+    throw new RefusedError(`The deployment has no address for ${missing.join(', ')} on ${side}.${advice}`, {
+      code: 'invalid_config',
+    })
   }
 }
 

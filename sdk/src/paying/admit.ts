@@ -22,20 +22,25 @@ export async function admit(trestle: Trestle, { source, from, orders }: Subject,
   const [status, { balance }] = await Promise.all([statusOf(source, head), fundsOf(source, from, head)])
   for (const order of orders) admitAtSource(source, status, order, head)
   const needed = totalOf(orders)
-  if (balance < needed) refuse(head, `${from} has ${fromUnits(balance)} on ${source.name}, and needs ${fromUnits(needed)}.`)
+  if (balance < needed)
+    refuse(head, 'insufficient_balance', `${from} has ${fromUnits(balance)} on ${source.name}, and needs ${fromUnits(needed)}.`)
   orders.forEach(await arrivalCheck(trestle, source, orders, head))
 }
 
 export function admitAtSource(source: Ledger, status: Status, order: Order, head: Head): void {
   if (status.phase === waiting) {
-    refuse(head, `The bridge is not open yet on ${source.name}, because its predecessor has not handed over.`)
+    refuse(head, 'not_open', `The bridge is not open yet on ${source.name}, because its predecessor has not handed over.`)
   }
   refuseIfStopped(source, status, order, head)
   if (toUnits(order.amount) < status.terms.minimum) {
-    refuse(head, `${order.amount} is less than the smallest transfer, ${fromUnits(status.terms.minimum)}.`)
+    refuse(head, 'amount_out_of_range', `${order.amount} is less than the smallest transfer, ${fromUnits(status.terms.minimum)}.`)
   }
   if (laneOf(status, order) < 0) {
-    refuse(head, `${order.amount} is more than the largest transfer, ${fromUnits(status.laneLimits[2])}. Send it in parts.`)
+    refuse(
+      head,
+      'amount_out_of_range',
+      `${order.amount} is more than the largest transfer, ${fromUnits(status.laneLimits[2])}. Send it in parts.`,
+    )
   }
 }
 
@@ -60,6 +65,7 @@ export async function arrivalCheck(
     if (there.blocked.has(order.to)) {
       refuse(
         there.head,
+        'recipient_blocked',
         isDeposit
           ? `${ledger.name} refuses to credit ${order.to}, so the deposit would only be refunded.`
           : `The dollar's issuer blocks ${order.to}, so the money would be owed to it and not paid.`,
@@ -80,14 +86,16 @@ function admitWait(head: Head, { direction, ignoreQueue, lifetime }: Order, wait
   if (direction !== 'deposits' || ignoreQueue || !outlasts(wait, lifetime)) return
   refuse(
     head,
+    'would_expire',
     `${culprit} would hold the deposit for about ${Math.round(wait / 60)} minutes, so it would be refunded and not minted. ` +
       'Try again later, give it a longer lifetime, or set ignoreQueue.',
   )
 }
 
 function refuseIfStopped({ name }: Ledger, { paused, windingDown }: Status, { direction }: Order, head: Head): void {
-  if (windingDown && direction === 'deposits') refuse(head, `The bridge is winding down on ${name}, and takes no more deposits.`)
-  if (paused) refuse(head, `The bridge is paused on ${name}. Try again once it has resumed.`)
+  if (windingDown && direction === 'deposits')
+    refuse(head, 'winding_down', `The bridge is winding down on ${name}, and takes no more deposits.`)
+  if (paused) refuse(head, 'paused', `The bridge is paused on ${name}. Try again once it has resumed.`)
 }
 
 /** The end's `remoteChainId` shows that the node is on the right chain, and costs no request. */

@@ -14,7 +14,7 @@ import { minterAbi, vaultAbi } from '../generated/abi.ts'
 import type { Deployment } from '../model/deployment.ts'
 import { RefusedError, StaleAuthorizationError } from '../model/errors.ts'
 import { asBurn, asDeposit, type Order, refOfOrder, validate } from '../model/order.ts'
-import { type Head, refuse } from '../reading/head.ts'
+import { type Head, refuseWith } from '../reading/head.ts'
 import { spareGasOf } from './groups.ts'
 
 /** An order signed by its sender, as plain JSON. Anyone may submit it and pay its gas, and nobody can alter it. */
@@ -70,7 +70,7 @@ export function validateAuthorization(deployment: Deployment, authorization: Aut
 }
 
 export function refuseIfStale({ bridge }: Authorization, endpoint: Address, head: Head): void {
-  if (!isAddress(String(bridge)) || !isAddressEqual(bridge, endpoint)) refuse(head, new StaleAuthorizationError())
+  if (!isAddress(String(bridge)) || !isAddressEqual(bridge, endpoint)) refuseWith(head, new StaleAuthorizationError())
 }
 
 /** The EIP-712 message of an authorization, in which a wallet can show the recipient and the amount. */

@@ -36,7 +36,10 @@ export async function provesKey(source: Ledger, signer: Signer, from: Address): 
   const signature = await sign(source, signer, typed).catch((cause) => {
     if (cause instanceof RefusedError) throw cause
     const advice = `Try again, send any transaction on ${source.name} first, or name another recipient.`
-    throw new RefusedError(`The wallet did not sign to show that ${from} is a key's. ${describe(cause)} ${advice}`, { cause })
+    throw new RefusedError(`The wallet did not sign to show that ${from} is a key's. ${describe(cause)} ${advice}`, {
+      code: 'own_address_unproven',
+      cause,
+    })
   })
   return isByKey(from, typed, signature)
 }
@@ -52,12 +55,14 @@ export async function admitContract(trestle: Trestle, { source, from, orders }: 
       hasCode
         ? `${from} is a contract, which may not exist on the other ledger. Name another recipient, or add that ledger's transport.`
         : `${unproven} For a contract that is on both ledgers, add the other's transport.`,
+      { code: 'own_address_unproven' },
     )
   }
   const [, there] = await Promise.all([checkChain(destination), readHead(trestle, destination, {})])
   if ((await kindOf(destination, from, there)) !== 'plain') return
   refuse(
     there,
+    'own_address_unproven',
     hasCode ? `${from} is a contract on ${source.name} and not on ${destination.name}. Name another recipient.` : unproven,
   )
 }

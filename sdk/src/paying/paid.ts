@@ -105,7 +105,7 @@ export class PaymentLookup implements Subject {
 export function refuseUnclean(uses: readonly Use[], head: Head): void {
   for (const { reference, state } of uses) {
     const problem = state === 'unused' && typeof reference === 'string' && referenceProblem(reference)
-    if (problem) refuse(head, problem)
+    if (problem) refuse(head, 'unclean_reference', problem)
   }
 }
 

@@ -109,7 +109,11 @@ function windowCheck(signed: readonly Authorization[], head: Head): (item: Item)
   return ({ authorization: { from, order } }) => {
     const [first, number] = [lowest.get(from.toLowerCase()) ?? Infinity, windowNumberOf(order) ?? 0]
     if (number - first < windowSize) return
-    refuse(head, `The numbers ${first} and ${number} do not fit one window of ${windowSize}. Send the lower first.`)
+    refuse(
+      head,
+      'invalid_request',
+      `The numbers ${first} and ${number} do not fit one window of ${windowSize}. Send the lower first.`,
+    )
   }
 }
 
@@ -118,5 +122,5 @@ async function refuseFailing({ deployment, source, status, head, payer }: Settin
   const alone = { account: payer, to: status.contracts.endpoint, data, value, gas: BigInt(gasPerOrder), blockHash: head.hash }
   const reason = await call(source.node, alone).then(() => undefined, revertReason)
   const how = reason ? `with ${reason}` : `after the orders before it, or for needing over ${gasPerOrder} gas`
-  return refuse(head, `${source.name} would reject it ${how}.`)
+  return refuse(head, 'would_revert', `${source.name} would reject it ${how}.`)
 }

@@ -3,6 +3,7 @@ import type { Hash } from 'viem'
 import { getBlock } from 'viem/actions'
 import type { Ledger, Trestle } from '../client.ts'
 import { type AsOf, heightsOf, type ReadOptions } from '../model/blocks.ts'
+import type { ErrorCode } from '../model/codes.ts'
 import { CannotTellError, RefusedError } from '../model/errors.ts'
 import { type Abortable, nextTick } from '../plumbing/poll.ts'
 
@@ -55,8 +56,11 @@ export function checkCurrent({ behind }: Head, what: string): void {
 }
 
 /** Refuses an order for what a block shows. */
-export function refuse(head: Head, reason: string | RefusedError): never {
-  const refusal = typeof reason === 'string' ? new RefusedError(reason) : reason
+export function refuse(head: Head, code: ErrorCode, reason: string): never {
+  refuseWith(head, new RefusedError(reason, { code }))
+}
+
+export function refuseWith(head: Head, refusal: RefusedError): never {
   refusal.message += ` That is as of ${head.label}.`
   refusal.asOf = head.asOf
   checkCurrent(head, `${refusal.message} Whether it still holds`)

@@ -7,7 +7,7 @@ import { toUnits } from '../model/amount.ts'
 import { endsOf } from '../model/deployment.ts'
 import { MovedError, RefusedError } from '../model/errors.ts'
 import type { Order } from '../model/order.ts'
-import { type Head, readOnce, refuse } from './head.ts'
+import { type Head, readOnce, refuseWith } from './head.ts'
 
 export type Status = ContractFunctionReturnType<typeof readerAbi, 'view', 'status'>
 
@@ -19,7 +19,9 @@ const gwei = 1_000_000_000n
 export async function checkChain(ledger: Ledger): Promise<void> {
   const id = await getChainId(ledger.node)
   if (id !== ledger.chain_id) {
-    throw new RefusedError(`The wallet or node is on chain ${id}, and ${ledger.name} is chain ${ledger.chain_id}.`)
+    throw new RefusedError(`The wallet or node is on chain ${id}, and ${ledger.name} is chain ${ledger.chain_id}.`, {
+      code: 'wrong_chain',
+    })
   }
 }
 
@@ -35,7 +37,7 @@ export function statusOf(ledger: Ledger, head: Head): Promise<Status> {
       blockHash: head.hash,
     })
     const { endpoint } = status.contracts
-    if (!endsOf(ledger).some((end) => isAddressEqual(end, endpoint))) refuse(head, new MovedError(name, endpoint))
+    if (!endsOf(ledger).some((end) => isAddressEqual(end, endpoint))) refuseWith(head, new MovedError(name, endpoint))
     return status
   })
 }

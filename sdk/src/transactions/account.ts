@@ -58,5 +58,5 @@ export function isByKey(address: Address, typed: TypedDataDefinition, signature:
 /** Returns a RefusedError if the wallet's owner rejected the request. */
 export function declined(cause: unknown): RefusedError | undefined {
   const isNo = cause instanceof BaseError && cause.walk((inner) => inner instanceof UserRejectedRequestError)
-  return isNo ? new RefusedError('The request was declined in the wallet.', { cause }) : undefined
+  return isNo ? new RefusedError('The request was declined in the wallet.', { code: 'declined', cause }) : undefined
 }

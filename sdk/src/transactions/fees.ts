@@ -21,7 +21,7 @@ export class Bid {
 
   async price(ledger: Ledger, head: Head): Promise<Price> {
     const baseFee = head.baseFeePerGas ?? 0n
-    if (baseFee > ledger.maxFee) refuse(head, `Gas on ${ledger.name} costs more than maxFeeGwei allows.`)
+    if (baseFee > ledger.maxFee) refuse(head, 'fee_too_high', `Gas on ${ledger.name} costs more than maxFeeGwei allows.`)
     const suggested = minTip + (await estimateMaxPriorityFeePerGas(ledger.node))
     const cap = min(max(suggested + 2n * baseFee, this.#floor.maxFeePerGas), ledger.maxFee)
     const tip = min(max(suggested, this.#floor.maxPriorityFeePerGas), cap)

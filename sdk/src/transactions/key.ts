@@ -82,7 +82,8 @@ export class KeyNonces implements NonceOwner {
       getBalance(node, { address, blockNumber: head.number }),
       this.#count({ blockTag: 'pending' }),
     ])
-    if (coin < value + gas * price.fees.maxFeePerGas) refuse(head, `${address} has too little coin on ${name} to pay for gas.`)
+    if (coin < value + gas * price.fees.maxFeePerGas)
+      refuse(head, 'insufficient_gas', `${address} has too little coin on ${name} to pay for gas.`)
 
     if (this.#front.nonce < 0) this.#front = { nonce: pending, since: head.number } // The next block corrects that, if need be.
     const nonce = this.#nonce ?? this.#takeUnused(Math.max(pending, this.#front.nonce))

@@ -6,7 +6,7 @@ import { dollarAbi, minterAbi, referencesAbi, vaultAbi } from '../generated/abi.
 import { describe, RefusedError, UnconfirmedError } from '../model/errors.ts'
 import { nextTick } from '../plumbing/poll.ts'
 import { revertData } from '../plumbing/torn.ts'
-import { type Head, readHead, refuse } from '../reading/head.ts'
+import { type Head, readHead, refuseWith } from '../reading/head.ts'
 import { accountOf, type Signer } from './account.ts'
 import type { Attempts, Job, Step } from './job.ts'
 import { KeyNonces } from './key.ts'
@@ -95,10 +95,17 @@ async function gasFor(ledger: Ledger, account: Address, step: Step, head: Head):
     return wanted <= maxGas || gas > maxGas ? wanted : maxGas
   } catch (cause) {
     const reason = revertReason(cause)
-    if (reason) refuse(head, new RefusedError(`${ledger.name} would reject it with ${reason}.`, { cause }))
+    if (reason)
+      refuseWith(head, new RefusedError(`${ledger.name} would reject it with ${reason}.`, { code: 'would_revert', cause }))
     if (/gas required exceeds|out of gas/i.test(describe(cause))) {
       const advice = 'Send fewer orders at once, sort them by amount, or give them consecutive numbers in a series for each lane.'
-      refuse(head, new RefusedError(`It needs more gas than ${ledger.name} allows a transaction. ${advice}`, { cause }))
+      refuseWith(
+        head,
+        new RefusedError(`It needs more gas than ${ledger.name} allows a transaction. ${advice}`, {
+          code: 'too_much_gas',
+          cause,
+        }),
+      )
     }
     throw cause
   }
