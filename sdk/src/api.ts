@@ -1,5 +1,5 @@
 import createClient, { type Client } from 'openapi-fetch'
-import type { components, paths } from './generated/openapi.ts'
+import type { components, operations, paths } from './generated/openapi.ts'
 import { type AsOf, maxBlock, type Seen } from './model/blocks.ts'
 import type { ErrorCode } from './model/codes.ts'
 import { describe, TrestleError } from './model/errors.ts'
@@ -8,6 +8,9 @@ import { Semaphore } from './plumbing/semaphore.ts'
 /** Every reply of the API, by its name in the OpenAPI file. */
 export type Schemas = components['schemas']
 export type Transfer = Schemas['Transfer']
+export type Statement = Schemas['Statement']
+/** Selects transfers by account or reference, by when they were sent, and by direction, stage and lateness. */
+export type TransferFilter = NonNullable<operations['exportTransfers']['parameters']['query']>
 
 /** A typed client for every route: `await answer(api.GET('/v1/status'))`. */
 export type Api = Client<paths>
@@ -45,7 +48,7 @@ const maxOpenRequests = 64
 /** A placeholder for the URL of the replica that is tried. */
 const anyReplica = 'http://replica.invalid'
 /** The routes whose answers a payment changes. The others describe the bridge, and must answer while a replica lags. */
-const showsPayments = /^\/v1\/(transfers|transactions|quote)/
+const showsPayments = /^\/v1\/(transfers|transactions|quote|statement)/
 
 /**
  * Uses the replica that answered last, and fails over to the others when it is down, behind or rate limited. It asks for answers
@@ -101,4 +104,32 @@ export async function answer<Body>(request: Promise<{ data?: Body; error?: unkno
   if (data !== undefined) return data
   const { detail = `The API answered with status ${response.status}.`, as_of: asOf, pruned_before: prunedBefore } = Object(error)
   throw new ApiError(response.status, detail, { asOf, prunedBefore })
+}
+
+/**
+ * Yields every transfer that a filter selects, newest first. If the replica may have pruned some of them, it ends with an
+ * {@link ApiError} that has `prunedBefore`.
+ */
+export async function* listTransfers(api: Api, filter: TransferFilter = {}, signal?: AbortSignal): AsyncGenerator<Transfer> {
+  let cursor: string | undefined
+  do {
+    const page = await answer(api.GET('/v1/transfers', { params: { query: { ...filter, limit: 100, cursor } }, signal }))
+    yield* page.transfers
+    cursor = page.next
+    if (!cursor && page.pruned_before) {
+      const message = `The replica no longer has the transfers that ended before ${page.pruned_before}. Pass that time as from.`
+      throw new ApiError(410, message, { prunedBefore: page.pruned_before })
+    }
+  } while (cursor)
+}
+
+/** Returns what an account sent and received from one time up to, but without, another. Each is a date or in RFC 3339's form. */
+export function getStatement(api: Api, query: operations['getStatement']['parameters']['query']): Promise<Statement> {
+  return answer(api.GET('/v1/statement', { params: { query } }))
+}
+
+/** Returns where a replica streams all that a filter selects as CSV. Link to it, or `fetch` it and pipe the body. */
+export function exportUrl(replica: string, filter: TransferFilter = {}): string {
+  const given = Object.entries(filter).flatMap(([name, value]) => (value === undefined ? [] : [[name, String(value)]]))
+  return [`${replica.replace(/\/$/, '')}/v1/transfers.csv`, String(new URLSearchParams(given))].filter(Boolean).join('?')
 }

@@ -11,7 +11,19 @@ export { send } from './actions/send.ts'
 export { submit } from './actions/submit.ts'
 export { type Outcome, submitBatch } from './actions/submit-batch.ts'
 export { type Found, getTransfers, isOver, isTransferOf, type Paid, wait } from './actions/wait.ts'
-export { type Api, ApiError, answer, createApi, type Schemas, type Transfer } from './api.ts'
+export {
+  type Api,
+  ApiError,
+  answer,
+  createApi,
+  exportUrl,
+  getStatement,
+  listTransfers,
+  type Schemas,
+  type Statement,
+  type Transfer,
+  type TransferFilter,
+} from './api.ts'
 export { type Config, createTrestle, type Trestle } from './client.ts'
 export {
   Gateway,

@@ -89,12 +89,12 @@ func marshal(value any) []byte {
 func (t *Transfer) appendJSON(to []byte) []byte {
 	o := object(append(to, '{')).text("stage", string(t.Stage), required).text("reason", string(t.Reason), optional)
 	o = strconv.AppendBool(o.text("explanation", t.Explanation, required).key("final"), t.Final)
-	o = o.time("expected_at", t.ExpectedAt).text("direction", string(t.Direction), required).text("id", t.ID, optional)
+	o = rare(o, "late", t.IsLate).time("expected_at", t.ExpectedAt).text("direction", string(t.Direction), required).text("id", t.ID, optional)
 	o = rare(o, "version1", t.IsVersion1).text("kind", t.Kind, optional).hex("sender", t.Sender[:], optional).hex("recipient", t.Recipient[:], optional)
 	if t.Amount != 0 {
 		o = o.text("amount", t.Amount.String(), required)
 	}
-	if o = o.hex("ref", t.Ref[:], optional); t.Numbered != (transfer.Numbered{}) {
+	if o = o.text("fee_wei", t.FeeWei, optional).hex("ref", t.Ref[:], optional); t.Numbered != (transfer.Numbered{}) {
 		o = append(append(o.key("numbered"), '{').text("series", t.Numbered.Series, required).number("number", t.Numbered.Number, required), '}')
 	}
 	o = o.time("deadline", t.Deadline).tx("source", &t.Source).progress("signatures", t.Signatures).tx("destination", t.Destination)

@@ -22,7 +22,7 @@ func TestOneClientsStreamsStarveNoOther(t *testing.T) {
 				request := httptest.NewRequest(http.MethodGet, "/", nil)
 				request.RemoteAddr = client + ":1"
 				ctx := context.WithValue(t.Context(), quotaKey{}, s.limiter.quota(request))
-				go func() { _ = s.inTurn(ctx, func() error { order = append(order, client); return nil }) }()
+				go func() { _ = s.inTurn(ctx, s.streamReads, func() error { order = append(order, client); return nil }) }()
 				synctest.Wait()
 			}
 			s.streamReads <- struct{}{}

@@ -17,8 +17,7 @@ import (
 )
 
 const (
-	// lateAfter is the time within which 99% of final transfers should be delivered.
-	lateAfter = 30 * time.Second
+	lateAfter = index.LateAfter
 	// lateFinality is half of what a deposit's deadline allows for a finality tag.
 	lateFinality = protocol.TagAllowance / 2
 	stalledAfter = 60 * time.Second

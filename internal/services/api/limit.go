@@ -20,6 +20,8 @@ const (
 	maxWaiting = 1_024
 	// maxUnfiltered is how many of the streams may carry every event.
 	maxUnfiltered = 256
+	// maxExports is how many exports may be open at once.
+	maxExports = 64
 	// modestClients is how many clients can each have their modest share of the nodes.
 	modestClients = 25
 )
@@ -30,16 +32,17 @@ type limiter struct {
 	quotas *lru.Cache[netip.Prefix, *quota]
 	nodes  *rate.Limiter
 
-	slotsMu                      sync.Mutex // also guards each quota's counts
-	streams, unfiltered, waiting int
+	slotsMu                               sync.Mutex // also guards each quota's counts
+	streams, unfiltered, exports, waiting int
 }
 
 // quota is what one client may still use.
 type quota struct {
-	requests, nodes              *rate.Limiter
-	modest                       *rate.Limiter // the part of nodes that goes before other clients' further requests
-	streams, unfiltered, waiting int
-	turn                         turn // held by the one stream of the client that reads the index or waits to
+	requests, nodes                       *rate.Limiter
+	modest                                *rate.Limiter // the part of nodes that goes before other clients' further requests
+	streams, unfiltered, exports, waiting int
+	turn                                  turn // held by the one stream of the client that reads the index or waits to
+	reports                               turn // the same for its statements and searches
 }
 
 // quotaKey is the context key of a request's quota.
@@ -68,7 +71,7 @@ func (l *limiter) quota(r *http.Request) *quota {
 		return known
 	}
 	fresh := &quota{
-		requests: perSecond(l.Rate), nodes: toNodes(l.NodeRate / 2), modest: toNodes(l.NodeRate / modestClients), turn: newTurn(),
+		requests: perSecond(l.Rate), nodes: toNodes(l.NodeRate / 2), modest: toNodes(l.NodeRate / modestClients), turn: newTurn(), reports: newTurn(),
 	}
 	if known, found, _ := l.quotas.PeekOrAdd(network, fresh); found {
 		return known
@@ -107,6 +110,15 @@ func (l *limiter) admitStream(ctx context.Context) error {
 // admitUnfiltered reserves the further slot that a stream of every event needs.
 func (l *limiter) admitUnfiltered(ctx context.Context) error {
 	return holdUntilDone(ctx, l.take(maxUnfiltered, &l.unfiltered, &quotaOf(ctx).unfiltered))
+}
+
+// admitExport reserves an export's slot until ctx ends.
+func (l *limiter) admitExport(ctx context.Context) error {
+	release := l.take(maxExports, &l.exports, &quotaOf(ctx).exports)
+	if release == nil {
+		return tryAgain(huma.Error429TooManyRequests("Too many exports are under way. Wait for one to end."))
+	}
+	return holdUntilDone(ctx, release)
 }
 
 func holdUntilDone(ctx context.Context, release func()) error {

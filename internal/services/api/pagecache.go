@@ -14,9 +14,14 @@ import (
 
 const (
 	keptPages = 512
-	// lookUpReaders leaves a connection each to the two indexers, the health's measurement, the fan-out, the streams and the webhooks.
-	lookUpReaders = index.ReadConnections - 6
+	// lookUpReaders leaves a connection each to the two indexers, the tallies, the health's measurement, the fan-out, the streams,
+	// the webhooks and the exports.
+	lookUpReaders = index.ReadConnections - 8
+	// reportReaders is how many of the look-ups may be statements or searches, which can take a thousand times as long as the rest.
+	reportReaders = 2
 )
+
+var errBusy = errors.New("it has more requests than it can answer")
 
 // keptPage is the result of a query, with all that it depends on. Many clients ask the same within one block: for the newest
 // transfers, a partner's, or the batch that they are all in.
@@ -46,7 +51,7 @@ func (s *server) findPage(ctx context.Context, request request, look func(*index
 		return page, nil
 	}
 	if s.lookUpReads.take(ctx) != nil {
-		return nil, behindError(errors.New("it has more requests than it can answer"))
+		return nil, behindError(errBusy)
 	}
 	defer func() { <-s.lookUpReads }()
 	if page, isKept := s.pages.Peek(request); isKept && s.isCurrent(page) { // The same request may have been ahead in the queue.

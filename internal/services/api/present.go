@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"strconv"
 
 	"trestle.example/trestle/internal/services/api/index"
 	"trestle.example/trestle/transfer"
@@ -44,8 +45,8 @@ func (p *presenter) present(t *index.Transfer) Transfer {
 
 func (s *server) render(t *index.Transfer) Transfer {
 	shown := Transfer{
-		Stage: t.Stage, Reason: t.Reason, Explanation: t.Explain(s.contracts), Final: t.Final(), Direction: t.Direction,
-		Kind: t.Kind, Sender: t.Sender, Recipient: t.Recipient, Amount: t.Amount, Ref: t.Ref, Numbered: t.Numbered, Deadline: t.Deadline,
+		Stage: t.Stage, Reason: t.Reason, Explanation: t.Explain(s.contracts), Final: t.Final(), IsLate: t.IsLate, Direction: t.Direction,
+		Kind: t.Kind, Sender: t.Sender, Recipient: t.Recipient, Amount: t.Amount, FeeWei: weiOf(t.FeeGwei), Ref: t.Ref, Numbered: t.Numbered, Deadline: t.Deadline,
 		Signatures: t.Signatures, Skipped: t.Skipped, Void: t.Void, PaidBy: t.PaidBy, Debt: t.Debt, PaidOut: t.PaidOut, IsVersion1: t.IsVersion1,
 		Source: Tx{t.Direction.Source().String(), t.Source.Hash, t.Source.Block, t.SentAt, t.Source.Confirmations},
 	}
@@ -59,4 +60,14 @@ func (s *server) render(t *index.Transfer) Transfer {
 		shown.Refund = new(s.render(t.Back))
 	}
 	return shown
+}
+
+func weiOf(gwei *uint64) string {
+	switch {
+	case gwei == nil:
+		return ""
+	case *gwei == 0:
+		return "0"
+	}
+	return strconv.FormatUint(*gwei, 10) + "000000000"
 }

@@ -55,12 +55,39 @@ type referenceRequest struct {
 	Since
 }
 
-type listRequest struct {
+// Selection holds the parameters that select transfers.
+type Selection struct {
 	Address   string `query:"address" pattern:"^0x[0-9a-fA-F]{40}$" doc:"Sent or received by this account."`
 	Sender    string `query:"sender" pattern:"^0x[0-9a-fA-F]{40}$"`
 	Recipient string `query:"recipient" pattern:"^0x[0-9a-fA-F]{40}$"`
 	Label
+	From      string             `query:"from" maxLength:"40" example:"2027-01-31" doc:"Sent at this time or later. It is in RFC 3339's form, or is a date, which stands for its first second in UTC."`
+	To        string             `query:"to" maxLength:"40" example:"2027-02-01T09:00:00Z" doc:"Sent before this time."`
+	Direction protocol.Direction `query:"direction" enum:"deposits,payouts"`
+	Stage     string             `query:"stage" maxLength:"200" example:"refunded,owed" doc:"In one of these stages, joined by commas. No list has pending or failed transactions."`
+	IsLate    bool               `query:"late" doc:"If true, only the transfers that are late."`
+}
+
+type listRequest struct {
+	Selection
 	Paging
+	Since
+}
+
+type exportRequest struct {
+	Selection
+	Since
+}
+
+type transactionExportRequest struct {
+	Hash string `path:"hash" pattern:"^0x[0-9a-fA-F]{64}$"`
+	Since
+}
+
+type statementRequest struct {
+	Address string `query:"address" pattern:"^0x[0-9a-fA-F]{40}$" required:"true"`
+	From    string `query:"from" maxLength:"40" required:"true" example:"2027-01-31" doc:"The period's first second. It is in RFC 3339's form, or is a date, which stands for its first second in UTC."`
+	To      string `query:"to" maxLength:"40" required:"true" example:"2027-02-01" doc:"The first second after the period."`
 	Since
 }
 
@@ -88,7 +115,8 @@ func (s *server) register(mux *http.ServeMux) huma.API {
 	get(s, api, "getTransaction", "/v1/transactions/{hash}", "The transfers that a transaction sent or delivered, in its order", s.transaction,
 		http.StatusNotFound, http.StatusGone)
 	get(s, api, "getTransfer", "/v1/transfers/{direction}/{lane}/{number}", "The transfer that has an ID", s.transfer, http.StatusNotFound, http.StatusGone)
-	get(s, api, "listTransfers", "/v1/transfers", "Transfers, newest first: all, or by one filter, or by ref and sender", s.list, http.StatusGone)
+	get(s, api, "listTransfers", "/v1/transfers", "Transfers, newest first. A page that has a next can be short or empty", s.list, http.StatusGone)
+	get(s, api, "getStatement", "/v1/statement", "What an account sent and received in a period, with its balances", s.statement, http.StatusGone)
 	get(s, api, "getReference", "/v1/references", "Whether a sender has paid or cancelled a reference", s.reference)
 	get(s, api, "getQuote", "/v1/quote", "What a transfer would meet if it were sent now", s.quote)
 	get(s, api, "getStatus", "/v1/status", "Whether transfers are moving and why not, and whether this replica is behind", s.status)
@@ -99,6 +127,8 @@ func (s *server) register(mux *http.ServeMux) huma.API {
 	get(s, api, "getGovernance", "/v1/governance", "Who holds each role, and every change that is waiting for the timelock", s.governance)
 	get(s, api, "getDeployment", "/v1/deployment", "Where the contracts are", fromTips(s, s.deployment))
 
+	huma.Register(api, exportOperation(api, "exportTransfers", "/v1/transfers.csv", "Every page of listTransfers, as CSV"), s.exportList)
+	huma.Register(api, exportOperation(api, "exportTransaction", "/v1/transactions/{hash}/transfers.csv", "Every page of getTransaction, as CSV"), s.exportTransaction)
 	huma.Register(api, streamOperation[Event](api, "streamEvents", "/v1/events",
 		"Every change, as server-sent events whose data is an Event", http.StatusGone), s.events)
 	huma.Register(api, streamOperation[TransferPage](api, "watchTransaction", "/v1/transactions/{hash}/events",

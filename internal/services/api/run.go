@@ -21,6 +21,7 @@ const (
 	retryEvery         = 500 * time.Millisecond
 	pollFeedsEvery     = 500 * time.Millisecond
 	refreshBloomsEvery = time.Second
+	tallyEvery         = 2 * time.Second
 	// With the default setting the collector would run many times a second, and delay requests.
 	gcPercent = 200
 )
@@ -64,6 +65,7 @@ func Run(ctx context.Context, config Config) error {
 		})
 	}
 	every(measureEvery, s.measure)
+	every(tallyEvery, s.tally)
 	every(refreshBloomsEvery, func(ctx context.Context) { _ = store.RefreshBlooms(ctx) }) // The indexers report a database that fails.
 	for _, side := range protocol.Sides {
 		every(readGovernanceEvery, func(ctx context.Context) { s.readGovernance(ctx, side) })

@@ -48,7 +48,7 @@ type server struct {
 	webhooks []*webhookSender
 	fanOut   fanOut
 
-	lookUpReads, streamReads, webhookReads turn
+	lookUpReads, streamReads, webhookReads, exportReads, reportReads turn
 }
 
 func newServer(config Config, deployment protocol.Deployment, store *index.Store, nodes [2]*ethrpc.Quorum, log *slog.Logger) *server {
@@ -56,6 +56,7 @@ func newServer(config Config, deployment protocol.Deployment, store *index.Store
 	s.receipts, _ = lru.New[common.Hash, keptReceipt](keptReceipts) // The size is positive.
 	s.pages, _ = lru.New2Q[request, *keptPage](keptPages)
 	s.lookUpReads, s.streamReads, s.webhookReads = make(turn, lookUpReaders), newTurn(), newTurn()
+	s.exportReads, s.reportReads = newTurn(), make(turn, reportReaders)
 	for _, side := range protocol.Sides {
 		ledger := &indexedLedger{
 			side: side, name: deployment.Name(side), nodes: nodes[side], store: store, indexer: index.NewIndexer(store, deployment, side, nodes[side]),

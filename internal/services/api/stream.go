@@ -126,7 +126,7 @@ var errShared = errors.New("the fan-out has got there while the stream waited fo
 
 // sendOwn queues the next events of a stream that has to read the index by itself.
 func (s *server) sendOwn(ctx context.Context, out *sender, cursor index.Cursor, account *common.Address) (next index.Cursor, err error) {
-	err = s.inTurn(ctx, func() error {
+	err = s.inTurn(ctx, s.streamReads, func() error {
 		if s.isShared(cursor) {
 			return errShared
 		}

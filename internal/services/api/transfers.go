@@ -70,45 +70,6 @@ func (s *server) transfer(ctx context.Context, request *transferRequest) (OneTra
 	return OneTransfer{page.Transfers[0], page.AsOf}, nil
 }
 
-func (s *server) list(ctx context.Context, request *listRequest) (TransferPage, error) {
-	filter, err := request.filter()
-	if err != nil {
-		return TransferPage{}, err
-	}
-	after, err := s.bookmark(ctx, request.Paging)
-	if err != nil {
-		return TransferPage{}, err
-	}
-	mayGrow := func([]Transfer) bool { return false }
-	return s.readPage(ctx, *request, mayGrow, func(snapshot *index.Snapshot) (index.Page, error) { return snapshot.List(filter, after, request.Limit) })
-}
-
-func (r listRequest) filter() (index.Filter, error) {
-	switch r.Paging, r.Since = (Paging{}), (Since{}); r {
-	case listRequest{}:
-		return index.All(), nil
-	case listRequest{Address: r.Address}:
-		return index.Involving(common.HexToAddress(r.Address)), nil
-	case listRequest{Sender: r.Sender}:
-		return index.From(common.HexToAddress(r.Sender)), nil
-	case listRequest{Recipient: r.Recipient}:
-		return index.To(common.HexToAddress(r.Recipient)), nil
-	}
-	if r.Address != "" || r.Recipient != "" {
-		return nil, huma.Error422UnprocessableEntity("Give one of address, sender, recipient and ref, or ref with sender. A number can take the place of ref.")
-	}
-	refs, err := r.refs()
-	var filter index.Filter
-	for _, ref := range refs {
-		if r.Sender == "" {
-			filter = filter.Or(index.Labelled(ref))
-		} else {
-			filter = filter.Or(index.LabelledBy(ref, common.HexToAddress(r.Sender)))
-		}
-	}
-	return filter, err
-}
-
 func areFinal(transfers []Transfer) bool {
 	return len(transfers) > 0 && !slices.ContainsFunc(transfers, func(t Transfer) bool { return !t.Final })
 }

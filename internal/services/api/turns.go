@@ -38,15 +38,28 @@ func (s *server) paced(ctx context.Context, queue turn, read func() error) error
 	return read()
 }
 
-// inTurn runs a stream's read of the index. A client's streams queue among themselves first, so each client gets an equal share of
-// the reads however many streams it has.
-func (s *server) inTurn(ctx context.Context, read func() error) error {
+// inTurn runs a stream's or an export's read of the index. A client's reads queue among themselves first, so each client gets an
+// equal share however many it has.
+func (s *server) inTurn(ctx context.Context, queue turn, read func() error) error {
 	own := quotaOf(ctx).turn
 	if err := own.take(ctx); err != nil {
 		return err
 	}
 	defer func() { <-own }()
-	return s.paced(ctx, s.streamReads, read)
+	return s.paced(ctx, queue, read)
+}
+
+// admitReport waits for a turn among the costly look-ups, of which a client has one at a time.
+func (s *server) admitReport(ctx context.Context) (release func(), _ error) {
+	own := quotaOf(ctx).reports
+	if own.take(ctx) != nil {
+		return nil, behindError(errBusy)
+	}
+	if s.reportReads.take(ctx) != nil {
+		<-own
+		return nil, behindError(errBusy)
+	}
+	return func() { <-s.reportReads; <-own }, nil
 }
 
 // readForWebhook is read in the webhooks' turn, which no stream can keep from them.

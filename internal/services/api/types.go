@@ -41,6 +41,7 @@ type Transfer struct {
 	Reason      transfer.Reason `json:"reason,omitempty" enum:"block,depth,quorum,delivery,cap,pause,token,backing,wind_down,repair" doc:"What it waits for. Absent once it has ended."`
 	Explanation string          `json:"explanation" doc:"Where the money is and what comes next, in words for a customer."`
 	Final       bool            `json:"final" doc:"It has ended, so deep that no reorg is expected to undo that."`
+	IsLate      bool            `json:"late,omitempty" doc:"It, or its refund, became final over 30 s before the newer block of as_of, and is not delivered."`
 	ExpectedAt  time.Time       `json:"expected_at,omitzero" doc:"When it should end, which is in the past if it is slightly overdue. Absent if it has ended, if deliveries are over 30 s late, or if it depends on a person, the daily cap or missing signers."`
 
 	Direction  protocol.Direction `json:"direction" enum:"deposits,payouts"`
@@ -50,6 +51,7 @@ type Transfer struct {
 	Sender     common.Address     `json:"sender,omitzero"`
 	Recipient  common.Address     `json:"recipient,omitzero"`
 	Amount     protocol.Amount    `json:"amount,omitempty"`
+	FeeWei     string             `json:"fee_wei,omitempty" pattern:"^[0-9]+$" doc:"The bridge's fee, in the source's native token, which the sending transaction paid. Gas is not included. Absent for a refund, for a transfer that is in no block, and where the index does not know it."`
 	Ref        common.Hash        `json:"ref,omitzero" doc:"The sender's own label. Anyone can use any label: check the sender too."`
 	Numbered   transfer.Numbered  `json:"numbered,omitzero" doc:"The parts of ref, if it is a numbered reference."`
 	Deadline   time.Time          `json:"deadline,omitzero" doc:"A deposit delivered after this is refunded."`

@@ -155,6 +155,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/statement": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** What an account sent and received in a period, with its balances */
+        get: operations["getStatement"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/status": {
         parameters: {
             query?: never;
@@ -206,6 +223,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/transactions/{hash}/transfers.csv": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Every page of getTransaction, as CSV */
+        get: operations["exportTransaction"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/transfers": {
         parameters: {
             query?: never;
@@ -213,8 +247,25 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** Transfers, newest first: all, or by one filter, or by ref and sender */
+        /** Transfers, newest first. A page that has a next can be short or empty */
         get: operations["listTransfers"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/transfers.csv": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Every page of listTransfers, as CSV */
+        get: operations["exportTransfers"];
         put?: never;
         post?: never;
         delete?: never;
@@ -308,6 +359,56 @@ export interface components {
              */
             time: string;
         };
+        Balance: {
+            /** @description What the token itself reports. Absent if the nodes could not say. */
+            amount?: string;
+            /**
+             * Format: int64
+             * @description Absent if the nodes could not be asked which block it is.
+             */
+            block?: number;
+            /** @description Why amount is absent, in words. */
+            missing?: string;
+        };
+        Book: {
+            /** @description At the last block of the period, up to as_of. */
+            closing: components["schemas"]["Balance"];
+            /** @description What the Escrow owes the account. It is all zeros on Brindle. */
+            debt: components["schemas"]["Debts"];
+            /** @description The account's transfers from this ledger that reached their recipients. */
+            delivered: components["schemas"]["Total"];
+            /** @description The bridge's fees for sent, in the ledger's native token, whoever paid them. Gas is not included. */
+            fees_wei: string;
+            /** @description The same when the period ended. */
+            in_flight: components["schemas"]["Total"];
+            /** @description The account's transfers from this ledger that were on their way, or on their way back, when the period began. */
+            in_flight_before: components["schemas"]["Total"];
+            /** @description Transfers to the account on this ledger that were on their way when the period ended. */
+            incoming: components["schemas"]["Total"];
+            /** @description What a wind-down kept back from the payments to the account. */
+            loss: string;
+            /** @description At the last block before the period. */
+            opening: components["schemas"]["Balance"];
+            /** @description The change of balance that the bridge's transfers do not explain, such as instant payments and other token transfers. It is worked out by subtraction, and checks nothing. Absent unless both balances are known. */
+            outside?: string;
+            /** @description The account's transfers from this ledger that became debts, or whose refunds did. */
+            owed: components["schemas"]["Total"];
+            /** @description Minted or released to the account. */
+            received: components["schemas"]["Total"];
+            /** @description The account's deposits that were paid back to it. */
+            refunded: components["schemas"]["Total"];
+            /** @description Paid to the account by deliveries that a repair has since rewound: forgeries, and copies of voided transfers. */
+            rewound: components["schemas"]["Total"];
+            /** @description Deposited or burned by the account. */
+            sent: components["schemas"]["Total"];
+            /**
+             * Format: int64
+             * @description How many of sent are left out of fees_wei, because the index does not know their fee.
+             */
+            unpriced?: number;
+            /** @description The account's transfers from this ledger that were passed over after a repair. */
+            voided: components["schemas"]["Total"];
+        };
         CapUse: {
             burst_cap: string;
             burst_left: string;
@@ -326,6 +427,14 @@ export interface components {
             deposits: components["schemas"]["CapUse"];
             /** @description The Vault's caps. */
             payouts: components["schemas"]["CapUse"];
+        };
+        Debts: {
+            /** @description Payouts that the dollar refused, and struck debts that were restored. */
+            added: string;
+            closing: string;
+            opening: string;
+            paid: string;
+            struck: string;
         };
         Delivery: {
             events: components["schemas"]["Event"][];
@@ -809,6 +918,28 @@ export interface components {
             /** Format: int32 */
             threshold: number;
         };
+        Statement: {
+            account: Hex;
+            as_of: components["schemas"]["AsOf"];
+            /** @description The account's dollars, and its deposits. */
+            ashgrove: components["schemas"]["Book"];
+            /** @description The account's backed tokens, and its burns. */
+            brindle: components["schemas"]["Book"];
+            /** @description Both ledgers have a final block after the period, and agree. Until then the figures can change. */
+            final: boolean;
+            /**
+             * Format: date-time
+             * @description The period's first second.
+             */
+            from: string;
+            /** @description What the figures leave out, in words. */
+            notes?: string[];
+            /**
+             * Format: date-time
+             * @description The first second after the period.
+             */
+            to: string;
+        };
         Status: {
             /** @description Absent while the replica is catching up. */
             as_of?: components["schemas"]["AsOf"];
@@ -841,6 +972,11 @@ export interface components {
             /** @description One end or both have begun a wind-down, which is for good. */
             winding_down: boolean;
         };
+        Total: {
+            amount: string;
+            /** Format: int64 */
+            count: number;
+        };
         Transfer: {
             amount?: string;
             /**
@@ -861,6 +997,8 @@ export interface components {
             expected_at?: string;
             /** @description Where the money is and what comes next, in words for a customer. */
             explanation: string;
+            /** @description The bridge's fee, in the source's native token, which the sending transaction paid. Gas is not included. Absent for a refund, for a transfer that is in no block, and where the index does not know it. */
+            fee_wei?: string;
             /** @description It has ended, so deep that no reorg is expected to undo that. */
             final: boolean;
             /**
@@ -870,6 +1008,8 @@ export interface components {
             id?: string;
             /** @enum {string} */
             kind?: "deposit" | "burn" | "refund";
+            /** @description It, or its refund, became final over 30 s before the newer block of as_of, and is not delivered. */
+            late?: boolean;
             /** @description The parts of ref, if it is a numbered reference. */
             numbered?: components["schemas"]["Numbered"];
             /** @description For a reorged or failed transfer whose reference is known, another transaction that paid the same sender's reference. */
@@ -1511,6 +1651,79 @@ export interface operations {
             };
         };
     };
+    getStatement: {
+        parameters: {
+            query: {
+                address: Hex;
+                /** @description The period's first second. It is in RFC 3339's form, or is a date, which stands for its first second in UTC. */
+                from: string;
+                /** @description The first second after the period. */
+                to: string;
+                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                min_block?: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Statement"];
+                };
+            };
+            /** @description Gone */
+            410: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Unprocessable Entity */
+            422: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Too Many Requests */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Internal Server Error */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Service Unavailable */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+        };
+    };
     getStatus: {
         parameters: {
             query?: {
@@ -1727,6 +1940,76 @@ export interface operations {
             };
         };
     };
+    exportTransaction: {
+        parameters: {
+            query?: {
+                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                min_block?: string;
+            };
+            header?: never;
+            path: {
+                hash: Hex;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description A row for each transfer. If the export cannot be finished, the connection is broken off. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "text/csv": string;
+                };
+            };
+            /** @description Gone */
+            410: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Unprocessable Entity */
+            422: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Too Many Requests */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Internal Server Error */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Service Unavailable */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+        };
+    };
     listTransfers: {
         parameters: {
             query?: {
@@ -1740,6 +2023,15 @@ export interface operations {
                 number?: string;
                 /** @description The series of number. Without it, that is the series named default. */
                 series?: string;
+                /** @description Sent at this time or later. It is in RFC 3339's form, or is a date, which stands for its first second in UTC. */
+                from?: string;
+                /** @description Sent before this time. */
+                to?: string;
+                direction?: "deposits" | "payouts";
+                /** @description In one of these stages, joined by commas. No list has pending or failed transactions. */
+                stage?: string;
+                /** @description If true, only the transfers that are late. */
+                late?: boolean;
                 limit?: number;
                 /** @description The next of the page before. */
                 cursor?: string;
@@ -1759,6 +2051,93 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["TransferPage"];
+                };
+            };
+            /** @description Gone */
+            410: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Unprocessable Entity */
+            422: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Too Many Requests */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Internal Server Error */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Service Unavailable */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+        };
+    };
+    exportTransfers: {
+        parameters: {
+            query?: {
+                /** @description Sent or received by this account. */
+                address?: Hex;
+                sender?: Hex;
+                recipient?: Hex;
+                /** @description The sender's own label: 32 bytes in hex, or the text that the clients make those from. The exact text and its clean form are both searched for. */
+                ref?: string;
+                /** @description A numbered reference, in place of ref. */
+                number?: string;
+                /** @description The series of number. Without it, that is the series named default. */
+                series?: string;
+                /** @description Sent at this time or later. It is in RFC 3339's form, or is a date, which stands for its first second in UTC. */
+                from?: string;
+                /** @description Sent before this time. */
+                to?: string;
+                direction?: "deposits" | "payouts";
+                /** @description In one of these stages, joined by commas. No list has pending or failed transactions. */
+                stage?: string;
+                /** @description If true, only the transfers that are late. */
+                late?: boolean;
+                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                min_block?: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description A row for each transfer. If the export cannot be finished, the connection is broken off. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "text/csv": string;
                 };
             };
             /** @description Gone */

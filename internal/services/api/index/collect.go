@@ -49,12 +49,17 @@ func (c *collector) add(logs []types.Log) (Facts, error) {
 	if err != nil {
 		return Facts{}, fmt.Errorf("%w: %w", ErrBadLogs, err)
 	}
-	for _, event := range events {
-		log := event.Log
-		c.enter(log)
-		c.addFacts(event)
-		if err := c.totals.Add(event); err != nil {
-			return Facts{}, fmt.Errorf("%w: block %d: %w", ErrBadLogs, log.BlockNumber, err)
+	for i := range own {
+		log := &own[i]
+		if err := c.addFeeChange(log); err != nil {
+			return Facts{}, err
+		}
+		for ; len(events) > 0 && events[0].Log == log; events = events[1:] {
+			c.enter(log)
+			c.addFacts(events[0])
+			if err := c.totals.Add(events[0]); err != nil {
+				return Facts{}, fmt.Errorf("%w: block %d: %w", ErrBadLogs, log.BlockNumber, err)
+			}
 		}
 	}
 	return c.facts, nil

@@ -78,7 +78,10 @@ var insertRewound = prepareInsertion("@rewound", "repair, tx, kind, sender, reci
 func (t *session) keepRewound(rewind Rewind) error {
 	for first := rewind.To + 1; first <= rewind.From; first += entriesPerCopy {
 		entries, err := t.numbered(consumedTable, rewind.Pos.Side(), rewind.Lane, first, min(first+entriesPerCopy-1, rewind.From), rewind.Pos)
-		entries = slices.DeleteFunc(entries, func(e *entry) bool { return e == nil || e.outcome == protocol.Voided })
+		if entries = slices.DeleteFunc(entries, func(e *entry) bool { return e == nil }); len(entries) > 0 {
+			err = errors.Join(err, t.exec(deleteSheets[rewind.Pos.Side()], entries[0].Pos, rewind.Pos))
+		}
+		entries = slices.DeleteFunc(entries, func(e *entry) bool { return e.outcome == protocol.Voided })
 		err = errors.Join(err, insertAll(t, insertRewound, entries, func(row **entry) []any {
 			e := *row
 			return []any{rewind.Pos, e.Tx[:], int64(e.Kind), e.Sender[:], e.Recipient[:], int64(e.Amount), int64(e.outcome), e.Lane, int64(e.refund)}
@@ -99,6 +102,9 @@ var undo = []statement{
 	prepare("DELETE FROM @ratios WHERE pos >= $1 AND pos < $2"),
 	prepare("DELETE FROM @voids WHERE pos >= $1 AND pos < $2"),
 	prepare("DELETE FROM @rewound WHERE repair >= $1 AND repair < $2"),
+	prepare("DELETE FROM @tariffs WHERE pos >= $1 AND pos < $2"),
+	prepare("DELETE FROM @owing WHERE pos >= $1 AND pos < $2"),
+	deleteSheets[protocol.Ashgrove], deleteSheets[protocol.Brindle],
 	deleteBlocks,
 	prepare("UPDATE @forks SET parted = $1 WHERE parted > $1 AND parted < $2"),
 	deleteSummaries,
@@ -202,6 +208,7 @@ func (t *session) addFacts(side protocol.Side, facts Facts) error {
 			return entry{Sent: Sent{Item: c.Item, Owner: c.Sender}, outcome: c.Outcome, refund: c.Refund}
 		}),
 		insertAll(t, insertParked, facts.Parked, (*Parked).values),
+		t.noteParked(facts.Parked),
 		insertAll(t, insertRatio, facts.Ratios, (*Ratio).values),
 	)
 	if err != nil {
@@ -219,6 +226,11 @@ func (t *session) addFacts(side protocol.Side, facts Facts) error {
 	}
 	for _, debt := range facts.Debts {
 		if err := t.settle(debt); err != nil {
+			return err
+		}
+	}
+	for _, change := range facts.feeChanges {
+		if err := t.changeFees(change); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"database/sql"
 	"math/big"
+	"slices"
 
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/protocol"
@@ -28,7 +29,7 @@ var (
 	insertRestored    = prepare("INSERT INTO @lines SELECT creditor, " + overlapLow + " + $4, " + overlapHigh + " + $4, payout, lane, CAST($5 AS BIGINT)" + overlapping)
 
 	selectSettlements = prepare("SELECT pos, tx, time, kind, amount FROM @settlements WHERE payout = $1 AND pos < $2 ORDER BY pos")
-	selectRatio       = prepare("SELECT assets, claims FROM @ratios WHERE pos < $1 ORDER BY pos DESC LIMIT 1")
+	selectRatios      = prepare("SELECT pos, assets, claims FROM @ratios WHERE pos >= $1 ORDER BY pos")
 )
 
 func (d *Debt) values() []any {
@@ -41,7 +42,7 @@ func (d *Debt) values() []any {
 // settle records what a payment, a strike or a restoration does to each payout.
 func (t *session) settle(debt Debt) error {
 	values := debt.values()
-	if err := t.exec(insertSettlements, values...); err != nil {
+	if err := cmp.Or(t.exec(insertSettlements, values...), t.noteDebt(debt)); err != nil {
 		return err
 	}
 	if debt.Kind == bridge.DebtRestored {
@@ -99,18 +100,37 @@ func (s *Snapshot) addFate(f *transfer.Facts, t *Transfer, payout Consumed) (err
 
 // paidOut adds a payment to what has been sent for a payout. That is nil as long as all was sent at its face value, paid.
 func (s *Snapshot) paidOut(sent *protocol.Amount, paid, payment protocol.Amount, at Pos) (*protocol.Amount, error) {
-	s = cmp.Or(s.heir, s)
-	if s.Tips[protocol.Ashgrove].Totals.Claims == 0 {
-		return nil, nil
-	}
-	var assets, claims int64
-	if isShared, err := s.scan(selectRatio, []any{at}, &assets, &claims); !isShared {
+	shares, err := cmp.Or(s.heir, s).allRatios()
+	if len(shares) == 0 || shares[0].Pos >= at {
 		return nil, err
 	}
 	if sent != nil {
 		paid = *sent
 	}
-	return new(paid + shareOf(payment, protocol.Amount(assets), protocol.Amount(claims))), nil
+	return new(paid + payment - shares.loss(payment, at)), nil
+}
+
+// ratios are all that the Escrow has paid at, in order.
+type ratios []Ratio
+
+func (s *Snapshot) allRatios() (_ ratios, err error) {
+	if s.ratios == nil && s.Tips[protocol.Ashgrove].Totals.Claims != 0 {
+		s.ratios, err = selectAll(s.session, selectRatios, func(rows *sql.Rows) (r Ratio, err error) {
+			err = rows.Scan(&r.Pos, &r.Assets, &r.Claims)
+			return r, err
+		}, 0)
+	}
+	return s.ratios, err
+}
+
+// loss returns what was kept back from a payment at a key.
+func (all ratios) loss(claim protocol.Amount, at Pos) protocol.Amount {
+	for _, r := range slices.Backward(all) {
+		if r.Pos < at && at.Side() == protocol.Ashgrove {
+			return claim - shareOf(claim, r.Assets, r.Claims)
+		}
+	}
+	return 0
 }
 
 func shareOf(claim, assets, claims protocol.Amount) protocol.Amount {

@@ -20,6 +20,10 @@ type Transfer struct {
 	Back *Transfer
 	// IsVersion1 marks a transfer of the bridge that was taken over. This bridge gives its ID to another.
 	IsVersion1 bool
+	// FeeGwei is nil for a refund, and if the index does not know the fee.
+	FeeGwei *uint64
+	// IsLate means that it, or its refund, has been final for over LateAfter and is not delivered.
+	IsLate bool
 
 	facts     transfer.Facts
 	isUnknown bool // what became of its debt
@@ -88,9 +92,8 @@ func (s *Snapshot) gather(row found) (t *Transfer, err error) {
 	f.Threshold, f.Paused, f.WindingDown = uint64(inbox.State.Threshold), inbox.State.Paused, inbox.State.WindingDown
 	f.Source, t.SentAt = s.txAt(row.Place, row.Lane), Clock(row.Time)
 
-	// An entry that a repair has rewound will be consumed again, so an earlier delivery of its number does not count.
 	var consumed *Consumed
-	if rewound := inbox.Totals.Epoch > 0 && row.Number > inbox.Totals.Inbox[row.Lane].Count; !rewound {
+	if !s.isRewound(source.Other(), row.Lane, row.Number) {
 		if consumed, err = s.consumed(source.Other(), row.Lane, row.Number); err != nil {
 			return nil, err
 		}
@@ -105,19 +108,34 @@ func (s *Snapshot) gather(row found) (t *Transfer, err error) {
 	}
 	if t.Transfer, t.facts = transfer.Describe(f), f; t.Refund == nil {
 		t.Back = nil // A held deposit's may be its twin's.
+		t.IsLate = !s.isVersion1 && !t.Ended() && s.isLate(row.Sent)
+	} else {
+		t.IsLate = t.Back.IsLate
 	}
+	t.FeeGwei, err = s.feeOf(row.Sent)
 	return t, err
 }
 
 // payerOf returns the transaction that paid an orphan's reference in its place, or zero.
 func (s *Snapshot) payerOf(orphan Sent) (common.Hash, error) {
-	entries, err := s.listed(LabelledBy(orphan.Ref, orphan.Owner)[0], Bookmark{Time: math.MaxInt64}, math.MaxInt32)
-	first := Place{Pos: math.MaxInt64}
-	for _, e := range entries {
-		if e.table == sentTable && e.Pos.Side() == orphan.Pos.Side() && e.Pos < first.Pos {
-			first = e.Place
+	list, first := LabelledBy(orphan.Ref, orphan.Owner)[0], Place{Pos: math.MaxInt64}
+	note := func(entries []*entry) {
+		for _, e := range entries {
+			if e.Pos.Side() == orphan.Pos.Side() && e.Pos < first.Pos {
+				first = e.Place
+			}
 		}
 	}
+	if s.isVersion1 {
+		entries, err := s.entries(list.version1[sentTable], list.selects, append([]any{int64(math.MaxInt64), 0, math.MaxInt32}, list.args...)...)
+		note(entries)
+		return first.Tx, err
+	}
+	err := s.search(list.key, maxTime, math.MaxInt64, func(p posting) (bool, error) {
+		entries, err := s.entries(selectSentRun, list.selects, int64(p.pos), int64(p.time))
+		note(entries)
+		return true, err
+	})
 	return first.Tx, err
 }
 

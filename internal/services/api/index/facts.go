@@ -113,6 +113,8 @@ type Facts struct {
 	Ratios   []Ratio
 	// Blocks has each block that logged any of them.
 	Blocks map[uint64]transfer.Block
+
+	feeChanges []feeChange
 }
 
 // Summary describes a ledger as of one indexed block.

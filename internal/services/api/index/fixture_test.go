@@ -138,7 +138,7 @@ func (f *fixture) byTx(tx common.Hash, limit int) []*Transfer {
 }
 
 func (f *fixture) list(filter Filter, limit int) []*Transfer {
-	return f.pages(func(s *Snapshot, after Bookmark) (Page, error) { return s.List(filter, after, limit) })
+	return f.pages(func(s *Snapshot, after Bookmark) (Page, error) { return s.List(Query{Filter: filter}, after, limit) })
 }
 
 func (f *fixture) pages(read func(*Snapshot, Bookmark) (Page, error)) (all []*Transfer) {

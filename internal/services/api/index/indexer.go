@@ -414,7 +414,10 @@ func (ix *Indexer) commit(ctx context.Context, history History, s *span, logs []
 		if c.finish(s.To + 1); s.State != nil && !c.addsUpTo(s.State) {
 			return fmt.Errorf("%w, at block %d", ErrBadLogs, s.To)
 		}
-		return t.clearStaged(ix.side)
+		if s.State != nil {
+			err = t.checkFees(ix.side, batch.Summaries.Tip())
+		}
+		return errors.Join(err, t.clearStaged(ix.side))
 	}
 	if err := ix.store.Commit(ctx, batch); err != nil {
 		return fmt.Errorf("store blocks %d to %d: %w", s.From, s.To, err)

@@ -33,6 +33,7 @@ const (
 // unchunkedTopics are the events about transfers that belong to no lane and chunk.
 var unchunkedTopics = []common.Hash{
 	bridge.RepairedTopic, bridge.DebtPaidTopic, bridge.DebtStruckTopic, bridge.DebtRestoredTopic, bridge.CorrectedTopic, bridge.LossSharedTopic,
+	termsSetTopic, handedOverTopic,
 }
 
 // feed is the logs of one lane of the outbox or the inbox, from a chunk on.
@@ -91,7 +92,7 @@ func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, fr
 		}
 	}
 	if first {
-		queries = append(queries, ethereum.FilterQuery{Addresses: []common.Address{ix.bridge.Inbox, ix.bridge.Custodian}, Topics: [][]common.Hash{unchunkedTopics}})
+		queries = append(queries, ethereum.FilterQuery{Addresses: ix.bridge.Sources(), Topics: [][]common.Hash{unchunkedTopics}})
 		if ix.isTakeover() {
 			queries = append(queries, ethereum.FilterQuery{Addresses: []common.Address{ix.bridge.Version1}, Topics: [][]common.Hash{{version1.HandedOverTopic}}})
 		}

@@ -19,10 +19,11 @@ func (s *Snapshot) isPrefix(source protocol.Side, lane int, cursor protocol.Posi
 	return next != nil && next.Previous == fingerprint(cursor.Hash), err
 }
 
-// laneFits has what is known of whether each lane's two ends fit together. All snapshots of one pair of blocks share it.
+// laneFits has what is known of whether each lane's two ends fit together, and of the fees. All snapshots of one pair of blocks share it.
 type laneFits struct {
 	tips     Tips
 	bySource [2][protocol.Lanes]atomic.Pointer[bool]
+	tariffs  [2]atomic.Pointer[tariffs]
 }
 
 // hasDiverged reports whether a lane's two ends do not fit together at the snapshot's blocks.

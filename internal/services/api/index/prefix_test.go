@@ -31,7 +31,7 @@ func TestALaggingSideHoldsNoTransferOfAnHonestBridge(t *testing.T) {
 			round(1 + i)
 			f.Must(f.follow(ahead))
 			f.peek(func(s *Snapshot) error {
-				page, err := s.List(All(), Bookmark{}, 100)
+				page, err := s.List(Query{Filter: All()}, Bookmark{}, 100)
 				for _, got := range page.Transfers {
 					for ; got != nil; got = got.Back {
 						if got.Stage == transfer.Held {

@@ -175,7 +175,7 @@ func (s *Store) advanceHorizon(ctx context.Context, retention time.Duration, rea
 		}
 		text, _ := json.Marshal(next) // This type always encodes.
 		s.horizon.Store(&next)        // Readers learn of it before they can see what it removes.
-		return t.exec(upsertSetting, horizonSetting, string(text))
+		return errors.Join(t.exec(upsertSetting, horizonSetting, string(text)), t.pruneSheets(next.Time))
 	})
 	return &next, err
 }

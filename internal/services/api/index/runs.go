@@ -39,6 +39,12 @@ type entry struct {
 	outcome protocol.Outcome
 	refund  uint64
 	table   table
+	run     runKey // of the row that has it
+}
+
+type runKey struct {
+	pos  Pos // of the last entry
+	size uint8
 }
 
 func (e *entry) consumed() Consumed { return Consumed{e.Item, e.outcome, e.refund} }
@@ -251,7 +257,7 @@ func (row *runRow) scan(rows *sql.Rows, visit func(*entry)) error {
 		return err
 	}
 	e, r := &row.entry, unpacker{rest: row.body}
-	*e = entry{table: table(row.table)}
+	*e = entry{table: table(row.table), run: runKey{Pos(row.pos), uint8(row.size)}}
 	e.Place, e.Lane, e.Number = Place{Pos(row.pos - row.size), common.BytesToHash(row.tx), uint64(row.time)}, int(row.lane), uint64(row.number-row.size)
 	for range row.size {
 		e.unpack(&r)

@@ -6,8 +6,8 @@ import (
 	"strings"
 )
 
-// schemaVersion rises with any change to what is stored. There are no migrations: the index is rebuilt.
-const schemaVersion = 16
+// schemaVersion rises with any change to what is stored. migrate.go brings the version before up to it.
+const schemaVersion = 17
 
 // tablePrefix stands for the @ before each name in the SQL. Version 1's tables have none, so one database can hold both.
 const tablePrefix = "v2_"
@@ -60,6 +60,26 @@ CREATE INDEX @forks_by_block ON @forks (parted);
 
 -- The hashes of the blocks that have facts.
 CREATE TABLE @blocks (pos BIGINT PRIMARY KEY, hash BYTEA NOT NULL, time BIGINT NOT NULL);
+` + booksSchema
+
+// booksSchema has the tables of fees.go, owing.go and tally.go.
+const booksSchema = `
+CREATE INDEX @rewound_by_sender ON @rewound (sender);
+
+CREATE TABLE @tariffs (pos BIGINT PRIMARY KEY, body BYTEA NOT NULL);
+
+CREATE TABLE @owing (
+	creditor BYTEA NOT NULL, pos BIGINT NOT NULL, time BIGINT NOT NULL, kind SMALLINT NOT NULL, amount BIGINT NOT NULL,
+	own BIGINT NOT NULL, PRIMARY KEY (creditor, pos));
+CREATE INDEX @owing_by_pos ON @owing (pos);
+
+CREATE TABLE @sheets (
+	id BIGINT PRIMARY KEY, after_time BIGINT NOT NULL, after_pos BIGINT NOT NULL, time BIGINT NOT NULL, pos BIGINT NOT NULL,
+	ashgrove BIGINT NOT NULL, brindle BIGINT NOT NULL, ended BIGINT NOT NULL, ashgrove_reach BIGINT NOT NULL, brindle_reach BIGINT NOT NULL);
+CREATE INDEX @sheets_by_end ON @sheets (ended, id);
+CREATE INDEX @sheets_by_ashgrove ON @sheets (ashgrove_reach);
+CREATE INDEX @sheets_by_brindle ON @sheets (brindle_reach);
+CREATE TABLE @tallies (sheet BIGINT NOT NULL, account BYTEA NOT NULL, body BYTEA NOT NULL, PRIMARY KEY (sheet, account));
 `
 
 const settingsSchema = `CREATE TABLE IF NOT EXISTS @settings (name TEXT PRIMARY KEY, value TEXT NOT NULL)`

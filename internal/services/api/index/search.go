@@ -8,6 +8,9 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // searchKey is a hash of something that entries can be found by. Two that collide cost time, and change no answer.
@@ -21,7 +24,36 @@ const (
 	byRecipient
 	byRef
 	byRefAndSender
+	byOrphaned
+	bySkipped
+	byUncredited // parked or voided, itself or its refund
 )
+
+// rareStages has the stages that the transfers under each kind of rare key can be in.
+var rareStages = map[byte][]transfer.Stage{
+	byOrphaned: {transfer.Reorged}, bySkipped: {transfer.Refunded}, byUncredited: {transfer.Owed, transfer.Voided},
+}
+
+// rareKey is for the transfers that an account sent or received, or for all if it is zero.
+func rareKey(by byte, account common.Address) searchKey { return keyOf(by, common.Hash{}, account) }
+
+func appendRarePostings(postings []posting, by byte, e *entry) []posting {
+	for _, account := range [...]common.Address{{}, e.Owner, e.Recipient} {
+		postings = append(postings, posting{rareKey(by, account), e.Time, e.run.pos, e.run.size})
+	}
+	return postings
+}
+
+// appendOutcomePostings appends none for a transfer that was simply credited.
+func appendOutcomePostings(postings []posting, ended *journey) []posting {
+	if ended.back != nil {
+		postings = appendRarePostings(postings, bySkipped, ended.entry)
+	}
+	if ended.end().outcome != protocol.Credited {
+		postings = appendRarePostings(postings, byUncredited, ended.entry)
+	}
+	return postings
+}
 
 // keyOf puts the keys of one account side by side, so that a search for both reads the same pages.
 func keyOf(by byte, hash common.Hash, account common.Address) searchKey {
@@ -55,6 +87,9 @@ func appendPostings(postings []posting, run []entry) []posting {
 		if before == nil {
 			add(byNothing, common.Hash{}, common.Address{})
 		}
+		if e.run = (runKey{last.Pos, uint8(len(run))}); e.table == orphanedTable {
+			postings = appendRarePostings(postings, byOrphaned, e)
+		}
 		isNewSender := before == nil || e.Owner != before.Owner
 		if isNewSender {
 			add(bySender, common.Hash{}, e.Owner)
@@ -80,7 +115,11 @@ type listing struct {
 	// version1 has the same query of version 1's sent and orphaned rows, which takes args.
 	version1 [2]statement
 	args     []any
+	// account is that of the rare keys which cover the listing, or nil if none do.
+	account *common.Address
 }
+
+func (l listing) selects(e *entry) bool { return e.isListed() && l.matches(e) }
 
 func prepareVersion1List(filter string) (queries [2]statement) {
 	for from := range queries {
@@ -99,18 +138,18 @@ var (
 
 // All selects every transfer.
 func All() Filter {
-	return Filter{{keyOf(byNothing, common.Hash{}, common.Address{}), everyEntry, listAll, nil}}
+	return Filter{{keyOf(byNothing, common.Hash{}, common.Address{}), everyEntry, listAll, nil, new(common.Address)}}
 }
 
 // From selects what an account sent. The sender of a burn is its owner.
 func From(sender common.Address) Filter {
-	return Filter{{keyOf(bySender, common.Hash{}, sender), func(e *entry) bool { return e.Owner == sender }, listBySender, []any{sender[:]}}}
+	return Filter{{keyOf(bySender, common.Hash{}, sender), func(e *entry) bool { return e.Owner == sender }, listBySender, []any{sender[:]}, &sender}}
 }
 
 // To selects what was sent to an account.
 func To(recipient common.Address) Filter {
 	matches := func(e *entry) bool { return e.Recipient == recipient }
-	return Filter{{keyOf(byRecipient, common.Hash{}, recipient), matches, listByRecipient, []any{recipient[:]}}}
+	return Filter{{keyOf(byRecipient, common.Hash{}, recipient), matches, listByRecipient, []any{recipient[:]}, &recipient}}
 }
 
 // Involving selects what an account sent or received.
@@ -118,13 +157,13 @@ func Involving(account common.Address) Filter { return From(account).Or(To(accou
 
 // Labelled selects what anyone sent under a reference.
 func Labelled(ref common.Hash) Filter {
-	return Filter{{keyOf(byRef, ref, common.Address{}), func(e *entry) bool { return e.Ref == ref }, listByRef, []any{ref[:]}}}
+	return Filter{{keyOf(byRef, ref, common.Address{}), func(e *entry) bool { return e.Ref == ref }, listByRef, []any{ref[:]}, nil}}
 }
 
 // LabelledBy selects what one account sent under a reference.
 func LabelledBy(ref common.Hash, sender common.Address) Filter {
 	matches := func(e *entry) bool { return e.Ref == ref && e.Owner == sender }
-	return Filter{{keyOf(byRefAndSender, nearby(ref), sender), matches, listByRefAndSender, []any{ref[:], sender[:]}}}
+	return Filter{{keyOf(byRefAndSender, nearby(ref), sender), matches, listByRefAndSender, []any{ref[:], sender[:]}, nil}}
 }
 
 // Or selects what either filter does.
@@ -142,39 +181,6 @@ var (
 		selectVersion1Runs(sentTable)+ofTx+" UNION ALL "+selectVersion1Runs(consumedTable)+ofTx+" ORDER BY pos LIMIT $3")
 	selectOrphans = prepareBoth(selectRuns(orphanedTable)+posted, selectVersion1Runs(orphanedTable)+ofTx+" ORDER BY pos LIMIT $3")
 )
-
-// listed returns the entries that follow a bookmark, in no order: more than limit of the first, or else all.
-func (t *session) listed(list listing, after Bookmark, limit int) (entries []*entry, _ error) {
-	compare := func(e *entry, time uint64, pos Pos) int {
-		return cmp.Or(cmp.Compare(e.Time, time), cmp.Compare(e.Pos, pos))
-	}
-	read := func(query statement, args ...any) error {
-		some, err := t.entries(query, func(e *entry) bool {
-			order := compare(e, after.Time, after.Pos)
-			return list.matches(e) && e.isListed() && (order < 0 || order == 0 && after.OrphanFollows && e.table == orphanedTable)
-		}, args...)
-		entries = append(entries, some...)
-		return err
-	}
-	if t.isVersion1 {
-		args := append([]any{int64(after.Time), after.Pos + 1, limit + 2}, list.args...)
-		err := cmp.Or(read(list.version1[sentTable], args...), read(list.version1[orphanedTable], args...))
-		return entries, err
-	}
-	var last posting
-	err := t.search(list.key, after.Time, min(after.Pos, math.MaxInt64-maxRun)+maxRun, func(p posting) (bool, error) {
-		newer := 0
-		for i := 0; len(entries) > limit && i < len(entries); i++ {
-			newer += max(0, compare(entries[i], p.time, p.pos))
-		}
-		if newer > limit || p.isOfRun(last) || (p.time == after.Time && p.pos-Pos(p.size) >= after.Pos) {
-			return newer <= limit, nil
-		}
-		last = p
-		return true, read(selectListed, int64(p.pos), int64(p.time))
-	})
-	return entries, err
-}
 
 // isOfRun reports whether two postings lead to the same row, as they may after blocks were read again.
 func (p posting) isOfRun(other posting) bool { return p.pos == other.pos && p.time == other.time }

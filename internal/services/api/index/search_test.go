@@ -82,7 +82,10 @@ func TestRunsGiveBackEveryFieldOfEveryEntry(t *testing.T) {
 		f.Must(f.store.write(t.Context(), func(s *session) error {
 			f.Must(s.addEntries(sentTable, len(want), func(i int) entry { return want[i] }))
 			got, err := s.entriesAfter(sentTable, 0, endOf(protocol.Ashgrove), len(want)+1, everyEntry)
-			if !slices.EqualFunc(got, want, func(a *entry, b entry) bool { return *a == b }) {
+			if !slices.EqualFunc(got, want, func(a *entry, b entry) bool {
+				b.run = a.run
+				return *a == b && a.Pos <= a.run.pos && a.Pos > a.run.pos-Pos(a.run.size)
+			}) {
 				t.Errorf("%d entries of %d came back, or not as they were", len(got), len(want))
 			}
 			return err

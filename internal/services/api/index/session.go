@@ -19,6 +19,7 @@ type session struct {
 	unposted []posting // of the runs that it has added
 	swept    *sweep    // nil until the index has been pruned
 	blooms   blooms
+	effort   int // how many runs a page may read of each listing
 
 	archive    *archive // nil unless the database has version 1's tables
 	isVersion1 bool     // The statements run on those tables.
@@ -43,7 +44,7 @@ func (s *Store) transact(ctx context.Context, p *pool, options *sql.TxOptions, w
 		return err
 	}
 	defer func() { _ = tx.Rollback() }() // Rollback does nothing after a commit.
-	t := &session{ctx: ctx, tx: tx, pool: p, bound: map[statement]runner{}, archive: s.archive.Load(), swept: s.swept.Load(), blooms: filters}
+	t := &session{ctx: ctx, tx: tx, pool: p, bound: map[statement]runner{}, archive: s.archive.Load(), swept: s.swept.Load(), blooms: filters, effort: s.effort}
 	if !s.db.IsPostgres { // SQLite's driver would start a goroutine for each statement to watch the context, which ends the transaction anyway.
 		t.ctx = context.WithoutCancel(ctx)
 	}
@@ -86,7 +87,7 @@ func (t *session) run(s statement, use func(runner) error) error {
 	case t.isVersion1:
 		t.bound[s] = byText{t.tx, t.pool.adapt(version1Statements[s])}
 	case t.pool.prepared == nil:
-		t.bound[s] = byText{t.tx, statements[s]}
+		t.bound[s] = byText{t.tx, t.pool.adapt(statements[s])}
 	case t.bound[s] == nil:
 		t.bound[s] = t.tx.StmtContext(t.ctx, t.pool.prepared[s])
 	}

@@ -65,6 +65,7 @@ type Snapshot struct {
 	histories   [2]History
 	fronts      [2][protocol.Lanes]*Sent
 	fits        *laneFits
+	ratios      ratios
 	voidsAhead  [2][protocol.Lanes][]Sent
 	voids       map[voidWord]common.Hash
 	windows     map[window]windowState
@@ -248,10 +249,13 @@ type Page struct {
 	MayLack bool
 }
 
+func bookmarkBetween(last, next found) Bookmark {
+	return Bookmark{Time: last.Time, Pos: last.Pos, OrphanFollows: next.mark() == last.mark()}
+}
+
 func (s *Snapshot) page(rows []found, limit int) (page Page, err error) {
 	if len(rows) > limit {
-		last, next := rows[limit-1], rows[limit]
-		rows, page.Next = rows[:limit], Bookmark{Time: last.Time, Pos: last.Pos, OrphanFollows: next.Time == last.Time && next.Pos == last.Pos}
+		rows, page.Next = rows[:limit], bookmarkBetween(rows[limit-1], rows[limit])
 	}
 	page.Transfers = make([]*Transfer, len(rows))
 	for i, row := range rows {
@@ -344,39 +348,4 @@ func (s *Snapshot) factsOf(tx common.Hash, after Pos, limit int) (facts []txFact
 	slices.SortFunc(facts, func(a, b txFact) int { return cmp.Compare(a.Pos, b.Pos) })
 	facts = slices.CompactFunc(facts, func(a, b txFact) bool { return a.Pos == b.Pos })
 	return facts[:min(len(facts), limit)], errors.Join(err, paidErr)
-}
-
-// List returns deposits and burns, newest first, including those that a reorg removed.
-func (s *Snapshot) List(filter Filter, after Bookmark, limit int) (Page, error) {
-	return s.turn(after, 0, func() (Page, error) { return s.list(filter, after, limit) })
-}
-
-func (s *Snapshot) list(filter Filter, after Bookmark, limit int) (Page, error) {
-	if after == (Bookmark{}) {
-		after.Time = math.MaxInt64
-	}
-	var rows []found
-	for _, list := range filter {
-		for in := s; in != nil; in = in.Version1 {
-			entries, err := in.listed(list, after, limit)
-			if err != nil {
-				return Page{}, err
-			}
-			rows = append(rows, in.found(entries)...)
-		}
-	}
-	slices.SortFunc(rows, func(a, b found) int {
-		order := cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(b.Pos, a.Pos))
-		switch {
-		case order != 0 || a.orphaned == b.orphaned:
-			return order
-		case a.orphaned: // A reorg can give an orphan and its replacement the same time and position.
-			return 1
-		}
-		return -1
-	})
-	rows = slices.CompactFunc(rows, func(a, b found) bool { return *a.Sent == *b.Sent && a.orphaned == b.orphaned }) // An account may send to itself.
-	page, err := s.page(rows, limit)
-	page.MayLack = page.Next.Time < s.Horizon.Time
-	return page, err
 }

@@ -19,7 +19,7 @@ import (
 
 const (
 	// ReadConnections is how many snapshots can be open at once.
-	ReadConnections = 12
+	ReadConnections = 14
 	// maxLogBytes is the size at which SQLite's write-ahead log is emptied. At peak it is a third of that, unless readers overlap.
 	maxLogBytes = 128 << 20
 )
@@ -48,6 +48,9 @@ type Store struct {
 	// reading is held by every reader, so that the writer can replace it and wait for those that began before.
 	reading  atomic.Pointer[sync.RWMutex]
 	logLimit int64
+	// These are usualSheet and runsPerListing, except in tests.
+	shape  sheetShape
+	effort int
 }
 
 type pool struct {
@@ -65,7 +68,7 @@ func Open(ctx context.Context, location string, deployment protocol.Deployment) 
 		return nil, fmt.Errorf("open the index: %w", err)
 	}
 	s := &Store{
-		db: db, deployment: deployment, logLimit: maxLogBytes,
+		db: db, deployment: deployment, logLimit: maxLogBytes, shape: usualSheet, effort: runsPerListing,
 		reader: pool{DB: db.Reader, adapt: db.Adapt}, writer: pool{DB: db.Writer, adapt: db.Adapt, bulk: db.IsPostgres},
 	}
 	s.reading.Store(new(sync.RWMutex))
@@ -102,7 +105,8 @@ func (p *pool) prepareAll(ctx context.Context) error {
 }
 
 func (s *Store) create(ctx context.Context) error {
-	identity := fmt.Sprintf("version %d of %v", schemaVersion, s.deployment.Identity())
+	identityAt := func(version int) string { return fmt.Sprintf("version %d of %v", version, s.deployment.Identity()) }
+	identity := identityAt(schemaVersion)
 	adapt := func(text string) string { return s.db.Adapt(withPrefix(text)) }
 	return s.write(ctx, func(t *session) error {
 		old, err := s.findArchive(t)
@@ -119,6 +123,8 @@ func (s *Store) create(ctx context.Context) error {
 			if _, err = t.tx.ExecContext(ctx, adapt(schema)); err == nil {
 				_, err = t.tx.ExecContext(ctx, adapt("INSERT INTO @settings VALUES ('identity', $1)"), identity)
 			}
+		} else if err == nil && found == identityAt(16) {
+			return errors.Join(t.migrateFrom16(), t.exec(upsertSetting, "identity", identity))
 		} else if err == nil && found != identity {
 			return ErrForeign
 		}

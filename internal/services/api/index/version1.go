@@ -70,7 +70,7 @@ func (s *Store) findArchive(t *session) (*archive, error) {
 
 // version1 returns the same transaction, for reading version 1's tables.
 func (t *session) version1() *session {
-	return &session{ctx: t.ctx, tx: t.tx, pool: t.pool, bound: map[statement]runner{}, isVersion1: true}
+	return &session{ctx: t.ctx, tx: t.tx, pool: t.pool, bound: map[statement]runner{}, effort: t.effort, isVersion1: true}
 }
 
 // CheckVersion1 says why version 1's tables, if there are any, lack the end of the old bridge.

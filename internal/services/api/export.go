@@ -1,0 +1,155 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"trestle.example/trestle/internal/plumbing/sheet"
+	"trestle.example/trestle/internal/services/api/index"
+	"trestle.example/trestle/transfer"
+)
+
+const (
+	csvType = "text/csv"
+	// rowsPerRead bounds an export's memory, and how long it holds a connection to the index.
+	rowsPerRead = 1_000
+)
+
+func exportOperation(api huma.API, id, path, summary string) huma.Operation {
+	op := operation(api, id, path, summary, http.StatusGone)
+	op.Responses["200"] = &huma.Response{
+		Description: "A row for each transfer. If the export cannot be finished, the connection is broken off.",
+		Content:     map[string]*huma.MediaType{csvType: {Schema: &huma.Schema{Type: huma.TypeString}}},
+	}
+	return op
+}
+
+func (s *server) exportList(ctx context.Context, request *exportRequest) (*huma.StreamResponse, error) {
+	query, err := request.query()
+	if err != nil {
+		return nil, err
+	}
+	return s.export(ctx, request, func(snapshot *index.Snapshot, after index.Bookmark) (index.Page, error) {
+		if snapshot.Horizon.MayHide(query) { // A file has no place for pruned_before.
+			return index.Page{}, index.ErrPruned
+		}
+		return snapshot.List(query, after, rowsPerRead)
+	})
+}
+
+func (s *server) exportTransaction(ctx context.Context, request *transactionExportRequest) (*huma.StreamResponse, error) {
+	return s.export(ctx, request, func(snapshot *index.Snapshot, after index.Bookmark) (index.Page, error) {
+		page, err := snapshot.ByTx(common.HexToHash(request.Hash), after, rowsPerRead)
+		if page.MayLack {
+			return index.Page{}, index.ErrPruned
+		}
+		return page, err
+	})
+}
+
+// export reads each page from a snapshot of its own, and holds none while the client reads. It reads the first before it answers.
+func (s *server) export(ctx context.Context, request request, look func(*index.Snapshot, index.Bookmark) (index.Page, error)) (*huma.StreamResponse, error) {
+	least, err := request.least()
+	if err := cmp.Or(err, s.limiter.admitExport(ctx)); err != nil {
+		return nil, err
+	}
+	if err := s.catchUpTo(ctx, request); err != nil {
+		return nil, err
+	}
+	var page index.Page
+	out := new(sender)
+	rows := sheet.NewWriter(out)
+	_ = rows.Write(exportColumns) // A sender takes all that it is given.
+	readPage := func() error {
+		var tips index.Tips
+		err := s.read(ctx, func(snapshot *index.Snapshot) (err error) {
+			tips = snapshot.Tips
+			page, err = look(snapshot, page.Next)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if behind := s.behindAt(tips); behind != nil {
+			return behindError(behind)
+		}
+		for _, t := range page.Transfers {
+			_ = rows.Write(exportRow(t, tips))
+		}
+		rows.Flush()
+		return s.checkReach(tips, least)
+	}
+	if err := s.inTurn(ctx, s.exportReads, readPage); err != nil {
+		return nil, err
+	}
+	return &huma.StreamResponse{Body: func(reply huma.Context) {
+		asked, w := humago.Unwrap(reply)
+		w.Header().Set("Content-Type", csvType+"; charset=utf-8")
+		w.Header().Set("Content-Disposition", `attachment; filename="transfers.csv"`)
+		_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // This fails only if the connection has no deadlines.
+		for out.w = w; asked.Method != http.MethodHead && out.flush() && page.Next != (index.Bookmark{}); {
+			if s.inTurn(ctx, s.exportReads, readPage) != nil {
+				panic(http.ErrAbortHandler) // A reply that ended in good order would pass for the whole file.
+			}
+		}
+	}}, nil
+}
+
+// Write queues bytes.
+func (s *sender) Write(data []byte) (int, error) {
+	s.pending = append(s.pending, data...)
+	return len(data), nil
+}
+
+var exportColumns = []string{
+	"sent_at", "direction", "id", "sender", "recipient", "amount", "fee_wei", "stage", "reason", "final", "late", "ref", "series", "number",
+	"source_tx", "delivered_at", "destination_tx", "refunded_at", "refund_tx", "owed", "struck", "paid_out", "version1", "as_of_ashgrove", "as_of_brindle",
+}
+
+func exportRow(t *index.Transfer, tips index.Tips) []string {
+	var id, ref, number, paidOut, refundedAt, refundTx string
+	if t.ID.Number != 0 {
+		id = t.ID.String()
+	}
+	if t.Ref != (common.Hash{}) {
+		ref = t.Ref.Hex()
+	}
+	if t.Numbered != (transfer.Numbered{}) {
+		number = strconv.FormatUint(t.Numbered.Number, 10)
+	}
+	if t.PaidOut != nil {
+		paidOut = t.PaidOut.String()
+	}
+	deliveredAt, destinationTx := deliveryCells(t)
+	if t.Stage == transfer.Refunded {
+		refundedAt, refundTx = deliveryCells(t.Back)
+	}
+	return []string{
+		timeCell(t.SentAt), string(t.Direction), id, hexutil.Encode(t.Sender[:]), hexutil.Encode(t.Recipient[:]), t.Amount.String(), weiOf(t.FeeGwei),
+		string(t.Stage), string(t.Reason), strconv.FormatBool(t.Final()), strconv.FormatBool(t.IsLate), ref, sheet.Text(t.Numbered.Series), number,
+		t.Source.Hash.Hex(), deliveredAt, destinationTx, refundedAt, refundTx, t.Debt.Owed.String(), t.Debt.Struck.String(), paidOut,
+		strconv.FormatBool(t.IsVersion1), strconv.FormatUint(tips[0].Number, 10), strconv.FormatUint(tips[1].Number, 10),
+	}
+}
+
+func deliveryCells(t *index.Transfer) (at, tx string) {
+	if t.Destination == nil {
+		return "", ""
+	}
+	return timeCell(t.DeliveredAt), t.Destination.Hash.Hex()
+}
+
+func timeCell(at time.Time) string {
+	if at.IsZero() {
+		return ""
+	}
+	return at.Format(time.RFC3339)
+}

@@ -1,0 +1,296 @@
+package index
+
+import (
+	"database/sql"
+	"errors"
+	"math/big"
+	"slices"
+	"sort"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// ErrTooMuch means that a statement would take more than its share of the index.
+var ErrTooMuch = errors.New("the period has too many transfers for one statement")
+
+const (
+	// statementEffort is how many queries a statement may make. A row of a query counts for rowsPerQuery times less.
+	statementEffort, rowsPerQuery = 100_000, 8
+	// runsPerJoin bounds the entries that a statement holds in memory.
+	runsPerJoin = 256
+)
+
+// Statement sums an account's transfers. It leaves the balances and as_of to the caller. The error is ErrPruned if the period
+// begins before the Horizon.
+func (s *Snapshot) Statement(account common.Address, asked transfer.Period) (*transfer.Statement, error) {
+	a := accountant{Snapshot: s, account: account, period: periodOf(asked), rowsLeft: statementEffort * rowsPerQuery}
+	if a.from < s.Horizon.Time {
+		return nil, ErrPruned
+	}
+	a.result = &transfer.Statement{Account: account, From: asked.From, To: asked.To, Final: true}
+	for _, step := range []func() error{a.prepare, a.addTransfers, a.addRewound, a.addRewoundRefunds, a.addDebts, a.judge} {
+		if err := step(); err != nil {
+			return nil, err
+		}
+	}
+	return a.result, nil
+}
+
+// accountant makes one statement.
+type accountant struct {
+	*Snapshot
+	period
+	account  common.Address
+	rowsLeft int
+	shares   ratios
+	fees     [2]tariffs
+
+	sums   sums
+	gwei   [2]big.Int
+	result *transfer.Statement
+}
+
+func (a *accountant) prepare() (err error) {
+	a.shares, err = a.allRatios()
+	for side := 0; err == nil && side < len(a.fees); side++ {
+		a.fees[side], err = a.tariffsOf(protocol.Side(side))
+	}
+	return err
+}
+
+func (a *accountant) spend(rows int) error {
+	if a.rowsLeft -= rows; a.rowsLeft < 0 {
+		return ErrTooMuch
+	}
+	return nil
+}
+
+// price charges for the transfers of a side that have been added since it was last called.
+func (a *accountant) price(side protocol.Side, by tariff) {
+	for lane, count := range a.sums[side].sentInLane {
+		if by.Gwei == nil {
+			a.result.Book(side).Unpriced += count
+		} else if count > 0 && by.Gwei[lane] > 0 {
+			fee := new(big.Int).SetUint64(by.Gwei[lane])
+			a.gwei[side].Add(&a.gwei[side], fee.Mul(fee, new(big.Int).SetUint64(count)))
+		}
+	}
+	clear(a.sums[side].sentInLane[:])
+}
+
+// stretch is the runs after one mark, up to another.
+type stretch struct{ after, last mark }
+
+func (a *accountant) addTransfers() error {
+	unread, err := a.addTallies()
+	for i := 0; err == nil && i < len(unread); i++ {
+		err = a.addRuns(unread[i])
+	}
+	for _, side := range protocol.Sides {
+		book := a.result.Book(side)
+		book.Flows, book.FeesWei = a.sums[side].Flows, new(big.Int).Mul(&a.gwei[side], big.NewInt(params.GWei)).String()
+	}
+	return err
+}
+
+var selectSheets = prepare("SELECT " + sheetColumns + `, (SELECT t.body FROM @tallies t WHERE t.sheet = s.id AND t.account = $1)
+	FROM @sheets s WHERE id > $2 ORDER BY id LIMIT $3`)
+
+// addTallies goes over the sheets whose transfers can touch the period. It returns what no tally stands for.
+func (a *accountant) addTallies() (unread []stretch, _ error) {
+	const sheetsPerQuery = 256
+	end := mark{time: a.to + a.Skew} // A delivery can bear an earlier time than its entry.
+	leave := func(s stretch) {
+		if s.last = slices.MinFunc([]mark{s.last, end}, mark.compare); s.after.compare(s.last) >= 0 {
+			return
+		}
+		if len(unread) > 0 && unread[len(unread)-1].last == s.after {
+			s.after, unread = unread[len(unread)-1].after, unread[:len(unread)-1]
+		}
+		unread = append(unread, s)
+	}
+	newest, err := a.lastSheet()
+	var s sheet
+	if err == nil {
+		_, err = a.scan(selectLastOldSheet, []any{int64(a.from)}, &s.id)
+	}
+	for err == nil && s.id < newest.id && s.last.compare(end) < 0 {
+		var tally sql.RawBytes
+		err = a.each(selectSheets, []any{a.account[:], s.id, sheetsPerQuery}, func(rows *sql.Rows) error {
+			if err := errors.Join(rows.Scan(append(s.fields(), &tally)...), a.spend(1)); err != nil {
+				return err
+			}
+			isAdded, err := a.addTally(&s, tally)
+			if !isAdded {
+				leave(stretch{s.after, s.last})
+			}
+			return err
+		})
+	}
+	leave(stretch{newest.last, end})
+	return unread, err
+}
+
+// addTally adds a sheet's tally, if there is one, all of it lies in the period, and its fees did not change.
+func (a *accountant) addTally(s *sheet, tally []byte) (bool, error) {
+	changes := func(t tariff) bool { return t.Time != 0 && s.after.time <= t.Time && t.Time <= s.last.time }
+	if len(tally) == 0 || s.after.time < a.from || s.ended >= a.to || slices.ContainsFunc(a.fees[0], changes) || slices.ContainsFunc(a.fees[1], changes) {
+		return false, nil
+	}
+	err := a.sums.addPacked(tally)
+	for _, side := range protocol.Sides {
+		a.price(side, a.fees[side].last(func(t tariff) bool { return t.Time <= s.after.time }))
+	}
+	return true, err
+}
+
+var selectSentRun = prepare(selectRuns(sentTable) + posted)
+
+// addRuns adds the account's transfers in a stretch, one by one.
+func (a *accountant) addRuns(within stretch) error {
+	for _, role := range []struct {
+		listing
+		add func(*journey, period, ratios)
+	}{{From(a.account)[0], a.sums.addSent}, {To(a.account)[0], a.sums.addIncoming}} {
+		var sent []*entry
+		join := func() error {
+			journeys, err := a.follow(sent)
+			for i := range journeys {
+				j := &journeys[i]
+				role.add(j, a.period, a.shares)
+				a.price(j.Pos.Side(), a.fees[j.Pos.Side()].at(j.Pos))
+			}
+			sent = sent[:0]
+			return err
+		}
+		var last posting
+		runs := 0
+		err := a.search(role.key, within.last.time, within.last.pos, func(p posting) (bool, error) {
+			if isWithin := p.mark().compare(within.after) > 0; !isWithin || p.isOfRun(last) {
+				return isWithin, nil
+			}
+			some, err := a.entries(selectSentRun, role.selects, int64(p.pos), int64(p.time))
+			if sent, last, runs = append(sent, some...), p, runs+1; err == nil && runs%runsPerJoin == 0 {
+				err = join()
+			}
+			return true, errors.Join(err, a.spend(2*rowsPerQuery))
+		})
+		if err := errors.Join(err, join(), a.spend(rowsPerQuery)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var selectRewoundTo = prepare("SELECT tx, amount, outcome FROM @rewound WHERE recipient = $1")
+
+// addRewound adds the deliveries that no transfer claims any longer.
+func (a *accountant) addRewound() error {
+	paid := map[common.Hash]transfer.Total{}
+	err := a.each(selectRewoundTo, []any{a.account[:]}, func(rows *sql.Rows) error {
+		var one Consumed
+		err := rows.Scan(&one.Tx, &one.Amount, &one.Outcome)
+		if total := paid[one.Tx]; one.Outcome == protocol.Credited {
+			paid[one.Tx] = transfer.Total{Count: total.Count + 1, Amount: total.Amount + one.Amount}
+		}
+		return errors.Join(err, a.spend(1))
+	})
+	for tx := range paid {
+		facts, err := a.loggedBy(selectLogged, tx, 0, 1)
+		if err := errors.Join(err, a.spend(2*rowsPerQuery)); err != nil {
+			return err
+		}
+		if len(facts) > 0 && a.has(facts[0].Time) {
+			book := a.result.Book(facts[0].Pos.Side())
+			book.Rewound.Add(paid[tx])
+			book.Loss += a.shares.loss(paid[tx].Amount, facts[0].Pos)
+		}
+	}
+	return err
+}
+
+var selectRewoundFrom = prepare("SELECT lane, refund, outcome FROM @rewound WHERE sender = $1")
+
+// addRewoundRefunds adds the refunds that such deliveries had sent back.
+func (a *accountant) addRewoundRefunds() error {
+	rewound, err := selectAll(a.session, selectRewoundFrom, func(rows *sql.Rows) (id transfer.ID, _ error) {
+		var outcome protocol.Outcome
+		err := errors.Join(rows.Scan(&id.Lane, &id.Number, &outcome), a.spend(1))
+		if !outcome.Skipped() {
+			id.Number = 0
+		}
+		return id, err
+	}, a.account[:])
+	for _, id := range rewound {
+		if id.Number == 0 || a.isRewound(protocol.Ashgrove, id.Lane, id.Number) {
+			continue
+		}
+		refund, err := a.consumed(protocol.Ashgrove, id.Lane, id.Number)
+		if err := errors.Join(err, a.spend(rowsPerQuery)); err != nil {
+			return err
+		}
+		if refund != nil && refund.Kind == protocol.Refund && refund.Recipient == a.account && refund.Outcome == protocol.Credited && a.has(refund.Time) {
+			a.result.Ashgrove.Rewound.Add(transfer.Total{Count: 1, Amount: refund.Amount})
+			a.result.Ashgrove.Loss += a.shares.loss(refund.Amount, refund.Pos)
+		}
+	}
+	return err
+}
+
+// judge says whether the figures can still change, and what they leave out.
+func (a *accountant) judge() error {
+	isHeld := false
+	for _, side := range protocol.Sides {
+		tip, history := a.Tips[side], a.histories[side]
+		final := tip.State.Finality().FinalBlock(protocol.Lanes-1, tip.Number)
+		newest := history[:sort.Search(len(history), func(i int) bool { return history[i].Number > final })].Tip()
+		a.result.Final = a.result.Final && newest != nil && newest.Time >= a.to
+		holds, err := a.mayHold(side)
+		if isHeld = isHeld || holds; err != nil {
+			return err
+		}
+	}
+	if isHeld {
+		a.result.Final = false
+		a.result.Notes = append(a.result.Notes, "The ledgers disagree about a lane. Until they agree or are repaired, "+
+			"a delivery that matches no transfer counts as outside the bridge.")
+	}
+	if a.isTakeover {
+		a.result.Notes = append(a.result.Notes, "Transfers over version 1 of the bridge count as outside it, and its debts show only when they are paid.")
+	}
+	return nil
+}
+
+var selectBlockFrom = prepare("SELECT pos, hash, time FROM @blocks WHERE pos >= $1 AND pos < $2 ORDER BY pos LIMIT 1")
+
+// Around returns the nearest blocks that the index knows before a time and from it on. The first is zero if it knows none,
+// and the second is the tip if it knows none.
+func (s *Snapshot) Around(side protocol.Side, unix uint64) (low, high transfer.Block, _ error) {
+	history := s.histories[side]
+	blockOf := func(m *Summary) transfer.Block { return transfer.Block{Number: m.Number, Hash: m.Hash, Time: m.Time} }
+	earlier := sort.Search(len(history), func(i int) bool { return history[i].Time >= unix })
+	if high = blockOf(history[min(earlier, len(history)-1)]); earlier > 0 {
+		low = blockOf(history[earlier-1])
+	}
+	for end := high.Number; low.Number+1 < end; { // The index has no block from end up to high.
+		var pos Pos
+		var next transfer.Block
+		middle := low.Number + (end-low.Number)/2
+		isFound, err := s.scan(selectBlockFrom, []any{PosOf(side, middle), PosOf(side, end)}, &pos, &next.Hash, &next.Time)
+		switch next.Number = pos.Block(); {
+		case err != nil:
+			return low, high, err
+		case !isFound:
+			end = middle
+		case next.Time < unix:
+			low = next
+		default:
+			high, end = next, middle
+		}
+	}
+	return low, high, nil
+}

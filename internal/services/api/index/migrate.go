@@ -1,0 +1,42 @@
+package index
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/protocol"
+)
+
+// fillOwing leaves out the debts that were pruned, which were paid in full before the horizon.
+var fillOwing = fmt.Sprintf(`
+INSERT INTO @owing SELECT creditor, block, MAX(time), %d, SUM(amount), SUM(amount) FROM (
+	SELECT creditor, payout - payout %% %d AS block, high - low AS amount,
+		(SELECT c.time FROM @consumed c WHERE c.pos >= l.payout ORDER BY c.pos LIMIT 1) AS time
+	FROM @lines l WHERE since = payout) parked GROUP BY creditor, block;
+INSERT INTO @owing SELECT l.creditor, s.pos, s.time, s.kind, SUM(s.amount), SUM(s.amount)
+	FROM @settlements s JOIN @lines l ON l.since = s.payout WHERE NOT s.inherited GROUP BY l.creditor, s.pos, s.time, s.kind;`,
+	bridge.DebtParked, 1<<ordinalBits)
+
+// migrateFrom16 adds what statements and filters need, and changes nothing that was stored. The fees of the blocks that are
+// indexed already stay unknown, and the sheets are made as usual.
+func (t *session) migrateFrom16() error {
+	if _, err := t.tx.ExecContext(t.ctx, t.pool.adapt(withPrefix(booksSchema+fillOwing))); err != nil {
+		return err
+	}
+	for _, side := range protocol.Sides {
+		history, err := t.summaries(side, 1)
+		if err == nil && len(history) > 0 {
+			err = t.saveTariff(tariff{After: PosOf(side, 0)})
+		}
+		if err := errors.Join(err, t.clearStaged(side)); err != nil { // Staged logs lack the changes of fees.
+			return err
+		}
+	}
+	_, err := t.entries(selectAfter[orphanedTable], func(e *entry) bool {
+		t.unposted = appendRarePostings(t.unposted, byOrphaned, e)
+		return false
+	}, 0, endOf(protocol.Brindle), int64(math.MaxInt64))
+	return errors.Join(err, t.post())
+}
