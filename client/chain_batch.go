@@ -114,7 +114,11 @@ func (ch *Chain) stepFor(ctx context.Context, at *view, b *openBatch, ahead prot
 	if err != nil {
 		return step{}, err
 	}
-	if spender := at.spender(state); spender != (common.Address{}) {
+	spender := at.spender(state)
+	if b.Instant && at.Token != at.Custodian { // The mint of version 1's token can burn without an allowance, but not transfer.
+		spender = at.Custodian
+	}
+	if spender != (common.Address{}) {
 		held, err := at.fundsOf(ctx, ch.key.Address())
 		if err != nil {
 			return step{}, err
