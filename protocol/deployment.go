@@ -57,6 +57,11 @@ func (e End) Predecessor() common.Address {
 	return e.Earlier[len(e.Earlier)-1]
 }
 
+// MintsIssuersToken reports whether the end, which is of that side, mints Circle's FiatToken and not a token of the bridge's own.
+func (e End) MintsIssuersToken(side Side) bool {
+	return side == Brindle && e.Token != e.Custodian && e.Version1 == common.Address{}
+}
+
 // Labels are what customers are shown of a ledger. No contract or signature depends on them, so they may be edited.
 type Labels struct {
 	Name        string `toml:"name,omitempty"         json:"name,omitempty"` // such as "Ethereum"

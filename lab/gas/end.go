@@ -17,7 +17,7 @@ import (
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/internal/testrig/evmtest"
-	"trestle.example/trestle/lab/thirdparty"
+	"trestle.example/trestle/internal/testrig/thirdparty"
 	"trestle.example/trestle/protocol"
 )
 
@@ -58,6 +58,8 @@ type end struct {
 type setting struct {
 	amsterdam bool
 	usdc      *thirdparty.Contracts
+	// mintsUSDC puts Circle's token on Brindle too.
+	mintsUSDC bool
 }
 
 func (s setting) String() string {
@@ -67,6 +69,9 @@ func (s setting) String() string {
 	}
 	if s.usdc != nil {
 		token = "USDC"
+	}
+	if s.mintsUSDC {
+		token = "FiatToken"
 	}
 	return fork + ", " + token
 }
@@ -89,6 +94,9 @@ func (s setting) newEnd(inbound protocol.Direction) *end {
 			e.err = cmp.Or(e.err, e.Mine(tx.From(issuer)))
 		}
 	}
+	if s.mintsUSDC {
+		deployment.Brindle.Token = deployment.Ashgrove.Token
+	}
 	e.route = deployment.Route(inbound)
 	e.End, e.cursors = e.route.Destination, e.route.Origin()
 	for i := range signers {
@@ -102,6 +110,9 @@ func (s setting) newEnd(inbound protocol.Direction) *end {
 	if inbound == protocol.Payouts {
 		e.as(issuer, tokenABI.PackMint(e.Custodian, big.NewInt(int64(settings.Caps.Daily))))
 		e.call(e.Token, tokenABI.PackApprove(e.Bridge, math.MaxBig256))
+	} else if s.mintsUSDC {
+		e.as(issuer, s.usdc.FiatToken.Pack("configureMinter", e.Custodian, math.MaxBig256))
+		e.call(e.Token, tokenABI.PackApprove(e.Custodian, math.MaxBig256))
 	}
 	return e
 }
@@ -164,7 +175,7 @@ func (e *end) balance(account common.Address) protocol.Amount {
 
 // refuse makes the ledger refuse a recipient.
 func (e *end) refuse(recipient common.Address) {
-	if e.route.Direction == protocol.Deposits {
+	if e.Token == e.Custodian {
 		e.call(e.Custodian, bridge.Mint.PackSetRefused(recipient, true))
 	} else {
 		e.as(issuer, tokenABI.PackBlacklist(recipient))

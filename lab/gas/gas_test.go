@@ -16,7 +16,7 @@ import (
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
-	"trestle.example/trestle/lab/thirdparty"
+	"trestle.example/trestle/internal/testrig/thirdparty"
 	"trestle.example/trestle/protocol"
 )
 
@@ -51,18 +51,10 @@ func TestFiguresAreWithinTheLimitsAndCommitted(t *testing.T) {
 	}
 }
 
-func loadUSDC(t *testing.T) *thirdparty.Contracts {
-	usdc, err := thirdparty.Load("../..")
-	if err != nil && os.Getenv("TRESTLE_REQUIRE_TOOLS") == "" {
-		t.Skip(err)
-	}
-	must.NoError(t, err)
-	return usdc
-}
-
 // A delivery must carry every entry up to its checkpoint, and one that consumes only some pays for the rest again later.
 // Each case is an end's first delivery, when every slot is empty, and carries all five signatures.
 func TestTheCostliestCheckpointFitsOneTransaction(t *testing.T) {
+	usdc := thirdparty.ForTest(t)
 	for _, c := range []struct {
 		name    string
 		inbound protocol.Direction
@@ -74,7 +66,7 @@ func TestTheCostliestCheckpointFitsOneTransaction(t *testing.T) {
 		{"payouts to new holders", protocol.Payouts, protocol.DefaultPayoutCheckpointSize, false},
 		{"debts to new creditors", protocol.Payouts, protocol.DefaultPayoutCheckpointSize, true},
 	} {
-		for _, s := range settings(loadUSDC(t)) {
+		for _, s := range append(settings(usdc), tokenSettings(usdc)[1:]...) {
 			t.Run(fmt.Sprint(s, ", ", c.name), func(t *testing.T) {
 				t.Parallel()
 				e := s.newEnd(c.inbound)
@@ -100,7 +92,7 @@ func TestTheCostliestCheckpointFitsOneTransaction(t *testing.T) {
 // Under Amsterdam, a transaction with less than params.MaxTxGas pays for new state out of the gas that the token is
 // given. If that gas were too little, a submitter could turn the payouts of new holders into debts.
 func TestThePayoutGasCoversANewHolderUnderAmsterdam(t *testing.T) {
-	e := setting{amsterdam: true, usdc: loadUSDC(t)}.newEnd(protocol.Payouts)
+	e := setting{amsterdam: true, usdc: thirdparty.ForTest(t)}.newEnd(protocol.Payouts)
 	e.txGas = 5_000_000
 	entries := e.entries(1)
 	used := e.deliver(entries, threshold)

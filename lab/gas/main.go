@@ -14,7 +14,7 @@ import (
 	"fmt"
 	"os"
 
-	"trestle.example/trestle/lab/thirdparty"
+	"trestle.example/trestle/internal/testrig/thirdparty"
 )
 
 func main() {

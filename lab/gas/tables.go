@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"trestle.example/trestle/lab/thirdparty"
+	"trestle.example/trestle/internal/testrig/thirdparty"
 )
 
 // version1JSON has the same steps, measured on the contracts of commit 9d57691. Those have only text references, take
@@ -113,7 +113,9 @@ func tables(usdc *thirdparty.Contracts) (string, error) {
 		p.row(target.name, commas(old.sum(target.step)), commas(now.sum(target.step)), commas(target.most))
 	}
 	p.compare(old, now)
-	err = p.compareSettings(usdc)
+	if err = p.compareSettings(usdc); err == nil {
+		err = p.compareTokens(usdc)
+	}
 	return p.String(), err
 }
 

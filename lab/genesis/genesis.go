@@ -24,10 +24,10 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/testrig/thirdparty"
 	"trestle.example/trestle/lab/adversary/flood"
 	"trestle.example/trestle/lab/ledger/statedir"
 	"trestle.example/trestle/lab/scenario"
-	"trestle.example/trestle/lab/thirdparty"
 	"trestle.example/trestle/protocol"
 )
 

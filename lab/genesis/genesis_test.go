@@ -18,11 +18,11 @@ import (
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/testrig/thirdparty"
 	"trestle.example/trestle/lab/adversary/flood"
 	"trestle.example/trestle/lab/ledger/statedir"
 	"trestle.example/trestle/lab/ledger/states"
 	"trestle.example/trestle/lab/scenario"
-	"trestle.example/trestle/lab/thirdparty"
 	"trestle.example/trestle/protocol"
 )
 

@@ -26,7 +26,7 @@ type Bookmark struct {
 	Baseline judge.Baseline `json:"gifts,omitzero"`
 	// Unreplayed are final blocks of Ashgrove whose backing has not been compared with their parent's.
 	Unreplayed BlockRanges `json:"unreplayed,omitempty"`
-	// Untraced are final blocks of Ashgrove in which the token's transfers from the Escrow have not been checked.
+	// Untraced are final blocks that have not had their tokenCheck. Brindle needs one only with an issuer's token.
 	Untraced BlockRanges `json:"untraced,omitempty"`
 	// Nudged is one more than the nonce of the last transaction that asked the ledger for a block, or zero.
 	Nudged uint64 `json:"nudged,omitempty"`
@@ -209,12 +209,12 @@ func (f *follower) finalBlock(lane int) uint64 {
 // finalHeight returns the newest block that is final for every lane.
 func (f *follower) finalHeight() uint64 { return f.finalBlock(protocol.Lanes - 1) }
 
-// noteMissed records the blocks of Ashgrove that have become final, and those of them that may not have been checked as heads.
+// noteMissed records the blocks that have become final, and those of Ashgrove's that may not have been checked as heads.
 func (f *follower) noteMissed() {
 	b, final := &f.bookmark, f.finalHeight()
 	b.Unreplayed, b.Untraced = b.Unreplayed.below(final+1), b.Untraced.below(final+1) // The node's head may have moved back.
-	if seen := max(b.Seen, f.DeployedAt); f.side == protocol.Ashgrove && final > seen {
-		if b.Untraced = b.Untraced.with(seen+1, final); final > seen+1 && !f.final.waiting {
+	if seen := max(b.Seen, f.DeployedAt); final > seen && (f.side == protocol.Ashgrove || f.MintsIssuersToken(f.side)) {
+		if b.Untraced = b.Untraced.with(seen+1, final); f.side == protocol.Ashgrove && final > seen+1 && !f.final.waiting {
 			b.Unreplayed = b.Unreplayed.with(seen+1, final)
 		}
 	}

@@ -49,7 +49,7 @@ func (r BlockRanges) newest() BlockRange { return r[len(r)-1] }
 // replayState is what reading old blocks has revealed about the node's limits.
 type replayState struct {
 	failures int    // steps in a row that could not read an old state
-	blocks   uint64 // in the next query for the Escrow's outflows
+	blocks   uint64 // in the next query for the token's logs
 	retries  backoff
 	tracedAt time.Time // when that query last had its turn
 	// unconfirmed is how many attempts in a row have failed to compare a suspicious outflow with the state.

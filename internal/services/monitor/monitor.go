@@ -377,7 +377,7 @@ func (m *Monitor) catchUp(ctx context.Context, now time.Time) {
 					return nil
 				}
 				w.replay.tracedAt = now
-				return w.replay.retries.try(now, func() (err error) { traced[w.side], err = w.traceOutflows(ctx, oldest); return err })
+				return w.replay.retries.try(now, func() (err error) { traced[w.side], err = w.traceToken(ctx, oldest); return err })
 			},
 			w.readTag,
 			func(ctx context.Context) error {

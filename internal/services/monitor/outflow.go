@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
@@ -13,104 +12,26 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
-	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/services/monitor/judge"
 	"trestle.example/trestle/protocol"
-)
-
-// The range of a query for the Escrow's outflows doubles while it holds fewer than outflowLogs, and is halved otherwise.
-const (
-	maxOutflowBlocks = 32 // At 1,500 releases a second, their Delivered logs take 10 MB.
-	outflowLogs      = 1_000
-)
-
-const (
-	// outflowTimeout bounds a query for the token's logs, so that a theft which begins meanwhile is still paused within 30 s.
-	outflowTimeout = 4 * time.Second
-	// maxTraceWait is the longest that those queries give way to deliveries that await their proof.
-	maxTraceWait = time.Minute
-	// confirmAttempts is how often the state is asked to confirm a loss before it is assumed to be pruned.
-	confirmAttempts = 5
 )
 
 // transferTopic is the ERC-20 event, which the dollar token emits too.
 var transferTopic = bridge.Mint.GetABI().Events[bindings.BackedTokenTransferEventName].ID
 
-// traceOutflows looks for transactions in which the token's logs show more leaving the Escrow than the bridge's logs account
+// outflowsCheck looks for transactions in which the token's logs show more leaving the Escrow than the bridge's logs account
 // for. That finds a loss that a gift in the same block makes up for, and one in a block whose state is pruned. It is only a
 // suspicion until the state confirms it, because a node can leave out a log.
-func (f *follower) traceOutflows(ctx context.Context, oldest time.Time) (result judge.Result, _ error) {
-	b := &f.bookmark
-	if len(b.Untraced) == 0 || b.Untraced.newest().To <= f.state.CuredAt {
-		b.Untraced = nil
-		return result, nil
+func (f *follower) outflowsCheck() tokenCheck {
+	payments := ethereum.FilterQuery{Addresses: f.Sources(), Topics: [][]common.Hash{{bridge.DeliveredTopic, bridge.DebtPaidTopic}}}
+	return tokenCheck{
+		subject: "Escrow's outflows", queries: []ethereum.FilterQuery{f.outflowFilter(), payments}, confirm: f.confirmOutflow,
+		suspect: func(logs [][]types.Log) ([]judge.Finding, error) { return f.unexplainedOutflows(logs[0], logs[1]) },
 	}
-	if f.state.Books == nil {
-		return result, nil
-	}
-	blocks, size := b.Untraced.newest(), max(f.replay.blocks, 1)
-	from := max(blocks.From, f.state.CuredAt+1, blocks.To+1-min(size, blocks.To))
-	var top judge.Block
-	var outflows, payments []types.Log
-	read := func(logs *[]types.Log, query ethereum.FilterQuery) ethrpc.Task {
-		return func(ctx context.Context) (err error) {
-			*logs, err = logsInTime(ctx, f.once, query, from, blocks.To)
-			return err
-		}
-	}
-	err := f.RPC.Parallel(ctx,
-		func(ctx context.Context) (err error) { top, err = f.block(ctx, blocks.To); return err },
-		read(&outflows, f.outflowFilter()),
-		read(&payments, ethereum.FilterQuery{
-			Addresses: f.Sources(), Topics: [][]common.Hash{{bridge.DeliveredTopic, bridge.DebtPaidTopic}},
-		}))
-	size = blocks.To + 1 - from
-	if f.replay.blocks = size / 2; err == nil && len(outflows)+len(payments) < outflowLogs {
-		f.replay.blocks = min(2*size, maxOutflowBlocks)
-	}
-	switch {
-	case err != nil && size > 1:
-		return result, nil
-	case err != nil && (f.replay.retries.delay < maxRetryDelay || top.Time.IsZero()):
-		return result, fmt.Errorf("read the Escrow's outflows in block %d: %w", from, err)
-	case !top.Time.IsZero() && top.Time.Before(oldest):
-		b.Untraced = nil
-		return result, nil
-	case err != nil: // The token's logs cannot be read in pages, so a block that has too many must not hold up the older ones.
-		b.Untraced = b.Untraced.below(from)
-		result.Suspicions = []judge.Finding{{Summary: fmt.Sprintf("The vault's outflows in block %d could not be read, and were not checked: %v.", from, err)}}
-		return result, nil
-	}
-	suspicions, err := f.unexplainedOutflows(outflows, payments)
-	if err != nil || len(suspicions) == 0 {
-		if err == nil {
-			b.Untraced = b.Untraced.below(from)
-		}
-		return result, err
-	}
-	// One step confirms one block, and the next reads the older ones again.
-	newest := suspicions[len(suspicions)-1]
-	switch finding, found, err := f.confirmOutflow(ctx, newest); {
-	case err != nil:
-		result.Suspicions = []judge.Finding{newest}
-		if f.replay.unconfirmed++; f.replay.unconfirmed < confirmAttempts {
-			return result, fmt.Errorf("confirm the Escrow's outflows in block %d: %w", newest.Block.Number, err)
-		}
-	case found:
-		result.Findings = []judge.Finding{finding}
-	}
-	b.Untraced, f.replay.unconfirmed = b.Untraced.below(min(max(newest.Block.Number, from), blocks.To)), 0
-	return result, nil
 }
 
 func (f *follower) outflowFilter() ethereum.FilterQuery {
 	return ethereum.FilterQuery{Addresses: []common.Address{f.Token}, Topics: [][]common.Hash{{transferTopic}, {common.BytesToHash(f.Custodian[:])}}}
-}
-
-func logsInTime(ctx context.Context, node ethrpc.Client, query ethereum.FilterQuery, from, to uint64) ([]types.Log, error) {
-	ctx, cancel := context.WithTimeout(ctx, outflowTimeout)
-	defer cancel()
-	return logsIn(ctx, node, query, from, to)
 }
 
 // confirmOutflow compares what the token logged as leaving the Escrow in a block with what its books say that it paid.

@@ -308,7 +308,7 @@ func (j *judge) replays() {
 		return
 	}
 	for _, ledger := range j.snapshot.Ledgers {
-		what := [...]string{protocol.Ashgrove: "the Escrow's balance fell", protocol.Brindle: "the supply rose"}[ledger.Side]
+		what := [...]string{protocol.Ashgrove: "the Escrow's balance fell", protocol.Brindle: "mints raised the supply"}[ledger.Side]
 		for _, block := range slices.Sorted(maps.Keys(ledger.Replayed.Unexplained)) {
 			text := fmt.Sprintf("%s by %s more than the bridge's transfers explain", what, ledger.Replayed.Unexplained[block])
 			j.add(ledger.Side, Finding{Promise: "P3", Kind: Unexplained, Place: history.Place{Block: block}, Text: text}, j.reconciled.IsBacked())

@@ -44,8 +44,10 @@ type Plan struct {
 	Timelock  service.Duration `toml:"timelock"`
 	// Coordinators are listed in the Slot of a ledger that takes one delivery a block.
 	Coordinators []Address `toml:"coordinators"`
-	// Dollar is Ashgrove's token. Brindle's is created with TokenName and TokenSymbol.
+	// Dollar is Ashgrove's token. Brindle's is either IssuerToken, a FiatToken that exists already, or is created with
+	// TokenName and TokenSymbol.
 	Dollar      Address `toml:"dollar"`
+	IssuerToken Address `toml:"issuer_token"`
 	TokenName   string  `toml:"token_name"`
 	TokenSymbol string  `toml:"token_symbol"`
 	// DollarHolder is an account with whose dollars a transfer is simulated. It is needed only if none has moved lately.
@@ -162,7 +164,7 @@ func (p Plan) Validate() error {
 		p.validateRolesAndTokens(&v)
 		p.validateSettings(&v)
 	} else {
-		v.require(!slices.ContainsFunc(append(p.roles(), p.Dollar), func(a Address) bool { return a != Address{} }) &&
+		v.require(!slices.ContainsFunc(append(p.roles(), p.Dollar, p.IssuerToken), func(a Address) bool { return a != Address{} }) &&
 			p.Threshold == minThreshold && p.Timelock.Duration == 0 && p.TokenName+p.TokenSymbol == "",
 			"a successor keeps its predecessor's signers, threshold, monitors, admin, guardian, timelock and tokens: leave them out")
 	}
@@ -214,8 +216,12 @@ func (p Plan) validateRolesAndTokens(v *violations) {
 	v.require(p.Timelock.Duration >= MinTimelock || p.Rehearsal,
 		"timelock is under %s, too short for anyone to notice a thief with the admin's keys", MinTimelock)
 	v.require(p.Dollar != Address{}, "dollar must be the address of Ashgrove's token")
-	v.require(p.TokenName != "" && p.TokenSymbol != "" && len(p.TokenName) <= maxTokenName,
-		"token_name, of at most %d bytes, and token_symbol are required: Brindle's token keeps them for good", maxTokenName)
+	if p.IssuerToken == (Address{}) {
+		v.require(p.TokenName != "" && p.TokenSymbol != "" && len(p.TokenName) <= maxTokenName,
+			"token_name, of at most %d bytes, and token_symbol are required, unless there is an issuer_token: Brindle's token keeps them for good", maxTokenName)
+	} else {
+		v.require(p.TokenName+p.TokenSymbol == "", "an issuer_token has its own name and symbol: leave out token_name and token_symbol")
+	}
 	v.require(p.Ashgrove.Name != "" && p.Brindle.Name != "" || p.Rehearsal, `each ledger needs the name that customers know it by, such as name = "Ethereum"`)
 	roles := p.roles()
 	for i, holder := range roles {
@@ -260,9 +266,7 @@ func (p Plan) ledger(side protocol.Side) LedgerPlan {
 func (p Plan) before(side protocol.Side) protocol.End {
 	ledger, end := p.ledger(side), p.predecessor.End(side)
 	end.ChainID, end.Name, end.Explorer = ledger.ChainID, cmp.Or(ledger.Name, end.Name), cmp.Or(ledger.Explorer, end.Explorer)
-	if side == protocol.Ashgrove {
-		end.Token = cmp.Or(end.Token, p.Dollar.Address)
-	}
+	end.Token = cmp.Or(end.Token, [...]Address{p.Dollar, p.IssuerToken}[side].Address)
 	return end
 }
 

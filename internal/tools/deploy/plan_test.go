@@ -13,7 +13,7 @@ import (
 
 // What only a ledger can refuse, and deploying itself, are tested in lab/e2e/anvil.
 func TestTheManualsPlanLoadsAndEachUnsafeChangeIsRefused(t *testing.T) {
-	manual, err := os.ReadFile("../../docs/deploying.md")
+	manual, err := os.ReadFile("../../../docs/deploying.md")
 	must.NoError(t, err)
 	example := string(regexp.MustCompile("(?s)```toml\n(.*?)```").FindSubmatch(manual)[1])
 	load := func(text string) error {
@@ -52,6 +52,7 @@ func TestTheManualsPlanLoadsAndEachUnsafeChangeIsRefused(t *testing.T) {
 		{"fees_gwei ", "# ", "needs fees_gwei"},
 		{"fee_recipient ", "# ", "needs a fee_recipient"},
 		{"token_symbol ", "# ", "token_symbol are required"},
+		{"threshold = 3", "issuer_token = " + address("e"), "leave out token_name"},
 		{"threshold = 3", `lane_amounts = ["5", "5", "6"]`, "rising amounts"},
 		{"threshold = 3", `predecessor = "deployment.toml"`, "leave them out"},
 	} {

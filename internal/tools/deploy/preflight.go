@@ -118,7 +118,18 @@ func (d *ledgerDeployer) preflight(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(blocks) == len(d.creations) {
+	isCreated := len(blocks) == len(d.creations)
+	if d.local.MintsIssuersToken(d.side) && len(d.local.Earlier) == 0 {
+		if !isCreated {
+			if err := d.checkIssuersToken(ctx, head); err != nil {
+				return err
+			}
+		}
+		if err := d.briefIssuer(ctx, head); err != nil {
+			return err
+		}
+	}
+	if isCreated {
 		d.logf("the %s is at %s already, since block %d", d.side.Contract(), d.local.Bridge, slices.Max(blocks))
 		return nil
 	}

@@ -37,6 +37,8 @@ const (
 	// The worst entry costs this much more than a new storage slot in the Minter, and than a transfer in the Vault, where it
 	// ends as a debt. lab/gas measures the whole.
 	mintOverhead, payoutOverhead = 10_400, 16_000
+	// issuerOverhead is what the calls of an issuer's token add to the worst entry in the Minter.
+	issuerOverhead = 9_000
 )
 
 // ErrNotMeasured means that a cost could not be measured, so nothing is known to be wrong.
@@ -219,6 +221,9 @@ func (c Contract) MeasureCosts(ctx context.Context, head ethrpc.Header, holder c
 	}
 	// A coordinator keeps to EIP-7825's limit by default, even where the chain allows more.
 	costs := Costs{PerEntry: words[0].Uint64() + mintOverhead, Transaction: min(uint64(block.GasLimit), params.MaxTxGas)}
+	if c.local.MintsIssuersToken(c.side) {
+		costs.PerEntry += issuerOverhead
+	}
 	if c.side == protocol.Brindle {
 		return costs, nil
 	}

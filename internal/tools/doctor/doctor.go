@@ -135,6 +135,7 @@ func (t target) check(ctx context.Context, configErr error) (r Report) {
 		if e := r.checkLedger(ctx, deployment, side, t.ledgers[side]); e != nil {
 			defer e.nodes.Close()
 			r.checkChain(ctx, e)
+			r.checkIssuer(ctx, e)
 			r.checkGovernance(ctx, e)
 			r.checkPhase(ctx, e)
 			r.checkAccount(ctx, e, key, t.role)

@@ -19,12 +19,14 @@ import (
 	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/internal/plumbing/keys/kmstest"
 	"trestle.example/trestle/internal/plumbing/keys/softhsm"
+	"trestle.example/trestle/internal/testrig/thirdparty"
 	"trestle.example/trestle/protocol"
 )
 
 var (
 	refused = common.HexToAddress("0x000000000000000000000000000000000000dEaD")
 	bob     = common.HexToAddress("0x0000000000000000000000000000000000000B0b")
+	robber  = common.HexToAddress("0x0000000000000000000000000000000000000Bad")
 )
 
 func TestTheRelease(t *testing.T) {
@@ -48,6 +50,13 @@ func TestTheRelease(t *testing.T) {
 				l.provider = newProvider(t, "http://"+l.address)
 			}
 			w.play(nil)
+		})
+	})
+	all.Go(func() {
+		t.Run("with an issuer's token", func(t *testing.T) {
+			w := newWorld(t, startAnvil)
+			w.kms = clouds
+			fiatWorld{w, thirdparty.ForTest(t)}.play()
 		})
 	})
 	for _, fork := range []fork{osaka, amsterdam} {
@@ -86,7 +95,7 @@ func (w *world) play(token *keys.PKCS11) {
 		{"a reorg drops a deposit", w.dropADeposit},
 		{"a reorg undoes a mint", w.undoAMint},
 		{"late signers", w.replaceTwoSigners},
-		{"a gateway", w.payThroughAGateway},
+		{"a gateway", func() { w.payThroughAGateway() }},
 		{"pause and resume", w.pause},
 		{"audit", w.audit},
 		{"metrics", w.checkMetrics},
@@ -196,9 +205,7 @@ func (w *world) pause() {
 	w.ashgrove.do("eth_sendTransaction", map[string]any{
 		"from": w.ashgrove.Custodian, "to": w.ashgrove.Token, "input": fmt.Sprintf("%#x", erc20.PackTransfer(refused, dollars(1))),
 	})
-	for _, l := range []*ledger{w.ashgrove, w.brindle} {
-		w.awaitMetric("monitor", fmt.Sprintf(`trestle_monitor_paused{ledger=%q} 1`, l.name))
-	}
+	w.awaitPause()
 	alice.expect(2, "paused", "deposit", "5")
 	alice.expect(1, "unsound", "audit")
 
@@ -221,10 +228,22 @@ func (w *world) audit() {
 	if got := w.brindle.view(erc20.PackTotalSupply()); got != supply*protocol.Unit {
 		w.t.Errorf("the supply is %s, not %d", got, supply)
 	}
+	w.awaitPage("/v1/transfers/deposits/2/1", `"minted"`)
+}
+
+func (w *world) awaitPause() {
+	w.t.Helper()
+	for _, l := range []*ledger{w.ashgrove, w.brindle} {
+		w.awaitMetric("monitor", fmt.Sprintf(`trestle_monitor_paused{ledger=%q} 1`, l.name))
+	}
+}
+
+func (w *world) awaitPage(path, want string) {
+	w.t.Helper()
 	w.eventually(func() error {
-		page, err := w.get(w.parties["api"].public, "/v1/transfers/deposits/2/1")
-		if err == nil && !strings.Contains(page, `"minted"`) {
-			err = fmt.Errorf("the API says of the first deposit: %s", page)
+		page, err := w.get(w.parties["api"].public, path)
+		if err == nil && !strings.Contains(page, want) {
+			err = fmt.Errorf("the API's %s lacks %s: %s", path, want, page)
 		}
 		return err
 	})

@@ -23,8 +23,8 @@ import (
 	"github.com/ethereum/go-ethereum/version"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/testrig/thirdparty"
 	"trestle.example/trestle/lab/network/networktest"
-	"trestle.example/trestle/lab/thirdparty"
 	"trestle.example/trestle/protocol"
 )
 

@@ -4,6 +4,7 @@ package anvil
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"time"
 
@@ -15,23 +16,33 @@ import (
 )
 
 // payThroughAGateway runs one whose treasury is Alice's account.
-func (w *world) payThroughAGateway() {
+func (w *world) payThroughAGateway() *payments.Client {
 	alice, secret, payee := w.parties["alice"], apiKey("company"), common.Address{0x6a, 0x7e}
 	p := &party{world: w, name: "gateway", command: "gateway", program: alice.program, public: w.newAddress(), ops: w.newAddress()}
-	p.keyTable = fmt.Sprintf("[key]\nkeystore = %q\npassword_file = %q\n[[api_key]]\nname = 'app'\nsha256 = %q\nscopes = ['pay', 'read']\n",
+	p.keyTable = fmt.Sprintf("[key]\nkeystore = %q\npassword_file = %q\n[[api_key]]\nname = 'app'\nsha256 = %q\nscopes = ['pay', 'sponsor', 'read']\n",
 		alice.path("key.json"), alice.path("password"), intake.HashSecret(secret))
 	w.parties[p.name] = p
 	p.write("deployment.toml", w.read(alice.path("deployment.toml")))
 	p.write("config.toml", "float = '100'\n"+p.config())
 	w.launch(p.name)
 
-	ctx, cancel := context.WithTimeout(w.t.Context(), 3*time.Minute)
-	defer cancel()
 	gateway, err := payments.Open(payments.Config{URLs: []string{"https://" + p.public}, APIKey: secret, HTTP: w.https})
 	w.must(err)
+	w.settle(gateway,
+		payments.Request{Recipient: payee, Amount: 4 * protocol.Unit, Speed: payments.Standard},
+		payments.Request{Recipient: payee, Amount: 4 * protocol.Unit, Speed: payments.Instant})
+	w.brindle.awaitBalance(payee, 8)
+	return gateway
+}
+
+// settle makes payments through a gateway, and waits until all have succeeded.
+func (w *world) settle(gateway *payments.Client, requests ...payments.Request) {
+	w.t.Helper()
+	ctx, cancel := context.WithTimeout(w.t.Context(), 3*time.Minute)
+	defer cancel()
 	var ids []string
-	for _, speed := range []payments.Speed{payments.Standard, payments.Instant} {
-		payment, err := gateway.Create(ctx, string(speed), payments.Request{Recipient: payee, Amount: 4 * protocol.Unit, Speed: speed})
+	for _, request := range requests {
+		payment, err := gateway.Create(ctx, rand.Text(), request)
 		w.must(err)
 		ids = append(ids, payment.ID)
 	}
@@ -40,5 +51,4 @@ func (w *world) payThroughAGateway() {
 			w.t.Fatalf("the payment is %+v: %v", payment, err)
 		}
 	}
-	w.brindle.awaitBalance(payee, 8)
 }

@@ -51,7 +51,7 @@ func TestARecoveryAndAMoveOnAnIdleLedger(t *testing.T) {
 	slices.SortFunc(stolen, func(a, b keys.Key) int { return a.Address().Cmp(b.Address()) })
 	thief := b.newThief(protocol.Deployment{Ashgrove: a.End, Brindle: b.End}.Route(protocol.Deposits), stolen)
 	thief.step()
-	b.awaitBalance(refused, 900)
+	b.awaitBalance(robber, 900)
 
 	// A command without a key needs somebody's transaction, as the runbook says.
 	withBlocks := func(code int, want string, args ...string) {

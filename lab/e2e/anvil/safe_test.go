@@ -15,7 +15,7 @@ import (
 
 	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/internal/testrig/evmtest"
-	"trestle.example/trestle/lab/thirdparty"
+	"trestle.example/trestle/internal/testrig/thirdparty"
 )
 
 // The issuer's first transactions create these, so that they have the same addresses on both ledgers.

@@ -20,8 +20,8 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/testrig/thirdparty"
 	"trestle.example/trestle/lab/network/networktest"
-	"trestle.example/trestle/lab/thirdparty"
 	"trestle.example/trestle/protocol"
 )
 

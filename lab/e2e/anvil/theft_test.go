@@ -71,7 +71,7 @@ func TestAThiefIsPausedOnStockGeth(t *testing.T) {
 		return err
 	})
 	for i, l := range ledgers {
-		took, loot := thieves[i].stoppedAt.Sub(began), l.balance(refused)
+		took, loot := thieves[i].stoppedAt.Sub(began), l.balance(robber)
 		t.Logf("%s was paused %.1f s after the first forgery was sent, and lost %s", l.name, took.Seconds(), loot)
 		if took > 30*time.Second || loot == 0 {
 			t.Errorf("%s should have been robbed, and paused within 30 s", l.name)
@@ -108,7 +108,7 @@ func (t *thief) step() {
 		t.stoppedAt = time.Now()
 		return
 	}
-	entry := protocol.Entry{Kind: protocol.Burn, Sender: refused, Recipient: refused, Amount: 900 * protocol.Unit}
+	entry := protocol.Entry{Kind: protocol.Burn, Sender: robber, Recipient: robber, Amount: 900 * protocol.Unit}
 	if t.route.Direction == protocol.Deposits {
 		entry.Kind, entry.Detail = protocol.Deposit, head.Time+3_600
 	}

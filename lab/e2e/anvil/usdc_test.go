@@ -19,8 +19,8 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/testrig/thirdparty"
 	"trestle.example/trestle/lab/network/networktest"
-	"trestle.example/trestle/lab/thirdparty"
 	"trestle.example/trestle/protocol"
 )
 
@@ -31,7 +31,7 @@ func (w *world) playWithUSDC() {
 		{"full checkpoints", w.transferInBulk},
 		{"gasless deposits", func() { w.depositWithoutGas(customer) }},
 		{"a blocklisted recipient", w.payABlocklistedRecipient},
-		{"theft and pause", w.robTheVault},
+		{"theft and pause", func() { w.rob(protocol.Payouts, signers[:3]...) }},
 		{"old state is pruned", w.awaitPruning},
 		{"late signers", w.replaceTwoSigners},
 		{"repair and resume", w.repair},
@@ -141,21 +141,21 @@ func (w *world) payABlocklistedRecipient() {
 	alice.expect(0, "Sound", "audit")
 }
 
-// robTheVault forges releases with three stolen keys, until the monitor has paused both ledgers.
-func (w *world) robTheVault() {
+// rob forges deliveries with the keys of three signers, until the monitor has paused both ledgers.
+func (w *world) rob(direction protocol.Direction, victims ...string) {
 	var stolen []keys.Key
-	for _, name := range signers[:3] {
+	for _, name := range victims {
 		stolen = append(stolen, keys.InMemory(w.parties[name].stealKey()))
 	}
 	deployment := protocol.Deployment{Ashgrove: w.ashgrove.End, Brindle: w.brindle.End}
-	thief := w.ashgrove.newThief(deployment.Route(protocol.Payouts), stolen)
+	thief := [...]*ledger{w.ashgrove, w.brindle}[direction.Destination()].newThief(deployment.Route(direction), stolen)
 	w.eventually(func() error {
 		if thief.step(); thief.stoppedAt.IsZero() {
-			return errors.New("the Vault is not paused")
+			return fmt.Errorf("%s is not paused", thief.name)
 		}
 		return nil
 	})
-	w.awaitMetric("monitor", `trestle_monitor_paused{ledger="brindle"} 1`)
+	w.awaitPause()
 	w.parties["alice"].expect(1, "unsound", "audit")
 	w.parties["admin"].expect(1, "not resuming", "admin", "resume", "--safe-dir", "never")
 }
@@ -175,7 +175,7 @@ func (w *world) awaitPruning() {
 
 func (w *world) repair() {
 	l, alice := w.ashgrove, w.parties["alice"]
-	loot := l.balance(refused)
+	loot := l.balance(robber)
 	if loot == 0 {
 		w.t.Fatal("the thief took nothing")
 	}

@@ -20,10 +20,10 @@ import (
 	"trestle.example/trestle/internal/plumbing/keys/kmstest"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/plumbing/service/tlstest"
+	"trestle.example/trestle/internal/testrig/thirdparty"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/lab/supervisor"
-	"trestle.example/trestle/lab/thirdparty"
 )
 
 // world is two chains, and a folder for each party that stands for its machine.

@@ -70,12 +70,16 @@ func Settings(side protocol.Side, confirmations [3]uint32) bridge.Settings {
 	return s
 }
 
-func deploy(t testing.TB, confirmations [3]uint32, tag protocol.FinalityTag, old bool, users []common.Address) *World {
+func blank(t testing.TB) *World {
 	clock := time.Unix(1_800_000_000, 0)
-	w := &World{
+	return &World{
 		Ashgrove: &evmtest.Node{Chain: evmtest.NewChain(1, &clock)}, Brindle: &evmtest.Node{Chain: evmtest.NewChain(2, &clock)},
 		Deployment: Deployment, t: t, clock: &clock,
 	}
+}
+
+func deploy(t testing.TB, confirmations [3]uint32, tag protocol.FinalityTag, old bool, users []common.Address) *World {
+	w := blank(t)
 	for _, direction := range protocol.Directions {
 		settings := Settings(direction.Source(), confirmations)
 		settings.FinalityTag = tag
