@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -24,7 +26,7 @@ const (
 	ReferenceUsed    Obstacle = "reference_used"
 	WindingDown      Obstacle = "winding_down"
 	FundsShort       Obstacle = "insufficient_funds"
-	CapsFull         Obstacle = "caps_full" // The deposit would wait so long that it would be refunded.
+	CapsFull         Obstacle = "caps_full" // The deposit would wait so long that it would be refunded, or an issuer's token has no room for it.
 )
 
 // Verdict says why an order cannot be paid. It is zero if it can.
@@ -52,7 +54,7 @@ type Checked struct {
 
 // Check judges each of many orders by itself, as if they followed the batches that have been added. It needs a request for
 // every 180 recipients, and a few more. It looks up texts, and not numbers. An error is about all of them, and matches
-// ErrRefused if the bridge is paused or not open.
+// ErrRefused if the bridge is paused or not open, or the issuer of Brindle's token has stopped the bridge or the sender.
 func (ch *Chain) Check(ctx context.Context, orders []Order, options CheckOptions) (checked Checked, _ error) {
 	at, pending, err := ch.look(ctx)
 	if err != nil {
@@ -106,7 +108,10 @@ func (ch *Chain) judge(ctx context.Context, at *view, orders []Order, texts map[
 	}
 	j := judgement{conditions: found, from: from, isInstant: options.Instant, left: found.funds[from].balance}
 	j.left -= min(j.left, options.Reserve)
-	if err := found.checkOpen(); err != nil && !j.hasEnded() {
+	if options.Instant && found.mintStop == bridge.NotAMinter {
+		found.mintStop = "" // An instant payment neither mints nor burns.
+	}
+	if err := cmp.Or(found.checkOpen(), found.checkSender(from)); err != nil && !j.hasEnded() {
 		return nil, err
 	}
 	uses, err := at.lookUpTexts(ctx, texts)

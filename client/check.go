@@ -147,7 +147,7 @@ func (c *conditions) refusal(from common.Address, orders []Order) error {
 			return blame(orders, i, refuse("%w", err))
 		}
 	}
-	if err := c.checkOpen(); err != nil {
+	if err := cmp.Or(c.checkOpen(), c.checkSender(from)); err != nil {
 		return err
 	}
 	var total protocol.Amount
@@ -161,6 +161,13 @@ func (c *conditions) refusal(from common.Address, orders []Order) error {
 		return refuse("%s has %s on %s, and needs %s", from, held.balance, c.source.name, total)
 	}
 	return c.checkQueue(orders)
+}
+
+func (c *conditions) checkSender(from common.Address) error {
+	if c.funds[from].isBlacklisted {
+		return refuse("the token's issuer has blacklisted %s, so its tokens cannot move", from)
+	}
+	return nil
 }
 
 func (c *conditions) checkRecipient(to common.Address) error {
@@ -183,6 +190,8 @@ func (s *snapshot) checkOpen() error {
 		return refuse("the bridge is not open yet on %s, because its predecessor has not handed over", s.source.name)
 	case s.outbox.Paused || s.inbox.Paused:
 		return refuse("the bridge is paused; try again once it has resumed")
+	case s.route.Direction == protocol.Payouts && s.mintStop != "":
+		return refuse("%s", s.mintStop.Explain(s.source.name))
 	}
 	return nil
 }
@@ -215,10 +224,25 @@ func (c *conditions) checkQueue(orders []Order) error {
 		queue.InFlight[limits.LaneOf(order.Amount)] += order.Amount
 	}
 	for _, order := range orders {
+		if err := c.checkMintRoom(queue.Total()); err != nil && !order.IgnoreQueue {
+			return err
+		}
 		if wait := queue.Wait(limits.LaneOf(order.Amount), 0) + c.overrun; !order.IgnoreQueue && transfer.Outlasts(wait, order.Lifetime) {
 			return refuse("%s would hold the deposit for about %s, so it would be refunded and not minted; "+
 				"try again later, give it a longer lifetime, or ignore the queue", cause, wait.Round(time.Minute))
 		}
+	}
+	return nil
+}
+
+// checkMintRoom takes the value of all the deposits that would be in flight. Nothing says when an issuer will make room for them.
+func (c *conditions) checkMintRoom(needed protocol.Amount) error {
+	const advice = "the deposit would wait, and might be refunded, so try again later or ignore the queue"
+	switch room := amountOf(c.books.MintRoom.Bytes()); {
+	case c.mintStop != "":
+		return refuse("%s; %s", c.mintStop.Explain(c.destination.name), advice)
+	case needed > room:
+		return refuse("the token's issuer lets the bridge mint only %s more, and %s would be in flight; %s", room, needed, advice)
 	}
 	return nil
 }

@@ -22,6 +22,8 @@ type funds struct {
 	balance protocol.Amount
 	allowed map[common.Address]protocol.Amount // for each of the ledger's spenders
 	hasCode bool
+	// isBlacklisted is read only of an issuer's token on Brindle.
+	isBlacklisted bool
 	// domain is the token's EIP-712 domain, or nil if a signature cannot move the token (EIP-3009).
 	domain []byte
 }
@@ -30,23 +32,23 @@ type funds struct {
 // code about any signature, and an EIP-7702 delegate may reject its own key's.
 func (f funds) prefersAllowance() bool { return f.hasCode || f.domain == nil }
 
-// spenders lists the contracts that may need a sender's allowance: the Vaults, or the mint of an issuer's token.
+// spenders lists the contracts that may need a sender's allowance: the Vaults, or a mint that is not its own token.
 func (l *endpoint) spenders() []common.Address {
 	switch {
 	case l.side == protocol.Ashgrove:
 		return l.Ends()
-	case l.Token != l.Custodian && l.Version1 == common.Address{}:
+	case l.Token != l.Custodian:
 		return []common.Address{l.Custodian}
 	}
 	return nil
 }
 
-// spender returns the one that needs it now, or zero.
+// spender returns the one that needs it now for a transfer, or zero.
 func (l *endpoint) spender(state ledgerState) (none common.Address) {
 	switch {
 	case l.side == protocol.Ashgrove:
 		return state.Contracts.Endpoint
-	case len(l.spenders()) > 0:
+	case l.MintsIssuersToken(l.side):
 		return l.Custodian
 	}
 	return none
@@ -72,33 +74,48 @@ func (v *view) fundsAhead(ctx context.Context, owner common.Address) inquiry {
 }
 
 func (v *view) aboutFunds(owners []common.Address, keep func(common.Address, funds)) inquiry {
-	spenders := v.spenders()
 	questions := []bridge.Question{
 		bridge.Word(v.Token, token.PackAuthorizationState(common.Address{}, common.Hash{})), bridge.Word(v.Token, token.PackDOMAINSEPARATOR()),
 	}
 	for _, owner := range owners {
-		questions = append(questions, bridge.Word(owner, nil), bridge.Word(v.Token, token.PackBalanceOf(owner)))
-		for _, spender := range spenders {
-			questions = append(questions, bridge.Word(v.Token, token.PackAllowance(owner, spender)))
-		}
+		questions = append(append(questions, bridge.Word(owner, nil)), v.aboutHolder(owner, v.spenders())...)
 	}
 	return inquiry{questions, func(answers [][]byte) error {
 		if answers[0] == nil {
 			answers[1] = nil
 		}
 		for i, owner := range owners {
-			own := answers[2+i*(2+len(spenders)):]
+			own := answers[2+i*(len(answers)-2)/len(owners):]
 			if own[1] == nil {
 				return fmt.Errorf("%s does not give balances; %w", v.Token, bridge.ErrOtherContract)
 			}
-			f := funds{hasCode: amountOf(own[0]) > 0, balance: amountOf(own[1]), allowed: map[common.Address]protocol.Amount{}, domain: answers[1]}
-			for j, spender := range spenders {
-				f.allowed[spender] = amountOf(own[2+j])
-			}
+			f := v.holderOf(own[1:], v.spenders())
+			f.hasCode, f.domain = amountOf(own[0]) > 0, answers[1]
 			keep(owner, f)
 		}
 		return nil
 	}}
+}
+
+// aboutHolder asks the token for an account's balance first, and then for what else holderOf needs.
+func (l *endpoint) aboutHolder(owner common.Address, spenders []common.Address) []bridge.Question {
+	questions := []bridge.Question{bridge.Word(l.Token, token.PackBalanceOf(owner))}
+	for _, spender := range spenders {
+		questions = append(questions, bridge.Word(l.Token, token.PackAllowance(owner, spender)))
+	}
+	if l.MintsIssuersToken(l.side) {
+		questions = append(questions, bridge.Word(l.Token, token.PackIsBlacklisted(owner)))
+	}
+	return questions
+}
+
+func (l *endpoint) holderOf(answers [][]byte, spenders []common.Address) funds {
+	f := funds{balance: amountOf(answers[0]), allowed: map[common.Address]protocol.Amount{}}
+	for i, spender := range spenders {
+		f.allowed[spender] = amountOf(answers[1+i])
+	}
+	f.isBlacklisted = l.MintsIssuersToken(l.side) && amountOf(answers[1+len(spenders)]) != 0
+	return f
 }
 
 // amountOf decodes a number of tokens. An unlimited allowance becomes the largest Amount.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/big"
@@ -28,6 +29,7 @@ type snapshot struct {
 	outbox, inbox    bridge.Status          // of the source and of the destination
 	sourceRule, rule protocol.Confirmations // what is final on each, after readFinality
 	books            bridge.Books           // the destination's
+	mintStop         bridge.MintStop        // Brindle's
 	// through is the last entry of each lane that the request is about, so that one read can fetch many.
 	through [protocol.Lanes]uint64
 
@@ -67,6 +69,7 @@ func (c *Client) takeSnapshot(ctx context.Context, direction protocol.Direction,
 		return nil, err
 	}
 	s.outbox, s.inbox, s.books = source.Status, destination.Status, destination.books
+	s.mintStop = cmp.Or(source.mintStop, destination.mintStop)
 	for lane, tip := range s.outbox.Outbox {
 		s.outboxLogs[lane] = &laneLog{contract: s.source.Bridge, lane: lane, event: bridge.QueuedTopic, tip: bridge.TallyOf(tip)}
 	}
@@ -206,13 +209,14 @@ func (s *snapshot) obstacle(ctx context.Context, entry bridge.Queued) (transfer.
 	if err != nil {
 		return "", err
 	}
-	// An expired deposit spends only the burst cap. Deadlines are nearly in order, so the first and the last stand for all.
+	// An expired deposit mints nothing, and spends only the burst cap. Deadlines are nearly in order, so the first and the last stand for all.
+	hasExpired := false
 	if entry.Kind == protocol.Deposit && entry.Detail < s.destination.head.Time {
 		front, err := s.entry(ctx, lane, s.inbox.Cursors[lane].Count+1, 0)
 		if err != nil {
 			return "", err
 		}
-		if front.Detail < s.destination.head.Time {
+		if hasExpired = front.Detail < s.destination.head.Time; hasExpired {
 			room = protocol.Amount(s.inbox.Allowance.BurstRoom[lane])
 		}
 	}
@@ -221,6 +225,8 @@ func (s *snapshot) obstacle(ctx context.Context, entry bridge.Queued) (transfer.
 	needed := new(big.Int).Sub(run.At(entry.Number()).Value, s.inbox.Cursors[lane].Value)
 	if needed.Add(needed, bigOf(uint64(voidBehind))).Cmp(bigOf(uint64(room))) > 0 {
 		return transfer.ForCap, err
+	} else if hasExpired {
+		return "", err
 	}
 	return s.shortage(needed), err
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/chain/bridge"
-	"trestle.example/trestle/protocol"
 )
 
 // standing is all that burnSigned reads about a sender.
@@ -25,16 +24,17 @@ func (s standing) isUnused(number uint64) bool {
 // a node one read of its disk for a sender, where a look-up and readFunds cost four.
 func (v *view) readStandings(ctx context.Context, orders []*submitted) error {
 	var questions []bridge.Question
-	first, spenders := map[common.Address]int{}, v.spenders()
+	var spenders []common.Address
+	if v.MintsIssuersToken(v.side) {
+		spenders = v.spenders()
+	}
+	first := map[common.Address]int{}
 	for _, o := range orders {
 		if _, isAsked := first[o.From]; isAsked || o.compact == nil {
 			continue
 		}
 		first[o.From] = len(questions)
-		questions = append(questions, v.aboutWindow(o.From), bridge.Word(v.Token, token.PackBalanceOf(o.From)))
-		for _, spender := range spenders {
-			questions = append(questions, bridge.Word(v.Token, token.PackAllowance(o.From, spender)))
-		}
+		questions = append(append(questions, v.aboutWindow(o.From)), v.aboutHolder(o.From, spenders)...)
 	}
 	answers, err := bridge.Bundle(ctx, v.RPC, v.head.Hash, questions...)
 	if err != nil {
@@ -49,10 +49,7 @@ func (v *view) readStandings(ctx context.Context, orders []*submitted) error {
 			return fmt.Errorf("%s does not give windows and balances; %w", v.Custodian, bridge.ErrOtherContract)
 		}
 		highest, used := amountOf(own[0][:common.HashLength]), amountOf(own[0][common.HashLength:2*common.HashLength])
-		o.standing = &standing{funds{balance: amountOf(own[1]), allowed: map[common.Address]protocol.Amount{}}, uint64(highest), uint64(used)}
-		for i, spender := range spenders {
-			o.standing.allowed[spender] = amountOf(own[2+i])
-		}
+		o.standing = &standing{v.holderOf(own[1:], spenders), uint64(highest), uint64(used)}
 	}
 	return nil
 }

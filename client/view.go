@@ -43,7 +43,8 @@ type view struct {
 // ledgerState is the state of one ledger's contracts.
 type ledgerState struct {
 	bridge.Status
-	books bridge.Books
+	books    bridge.Books
+	mintStop bridge.MintStop
 }
 
 // at returns the ledger as of a block, as most of the listed nodes show it.
@@ -93,7 +94,9 @@ func (l *endpoint) named(err error) error {
 // state reads the contracts' state once.
 func (v *view) state(ctx context.Context) (ledgerState, error) {
 	return v.states.get(ctx, struct{}{}, func() (s ledgerState, err error) {
-		s.Status, s.books, err = v.StatusAndBooks(ctx, v.head.Hash)
+		if s.Status, s.books, err = v.StatusAndBooks(ctx, v.head.Hash); err == nil {
+			s.mintStop, err = v.MintStop(ctx, v.side, s.books, v.head.Hash)
+		}
 		return s, v.named(err)
 	})
 }

@@ -28,6 +28,9 @@ type Queue struct {
 	Now    time.Time // the destination's block time
 }
 
+// Total returns the value that is in flight in all lanes.
+func (q Queue) Total() protocol.Amount { return q.InFlight[0] + q.InFlight[1] + q.InFlight[2] }
+
 // Wait estimates how long the caps would hold back a transfer that joined a lane now. It is zero if the transfer fits.
 //
 // The lanes share the caps, and a delivery serves the lower lanes first, so their transfers count as ahead too.

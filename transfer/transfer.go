@@ -276,6 +276,10 @@ func (t Transfer) Explain(d protocol.Deployment) string {
 	case ForPause:
 		return fmt.Sprintf("The bridge is paused on %s. The Escrow holds the money, and it goes on once the admin resumes.", destination)
 	case ForToken:
+		if t.Direction == protocol.Deposits {
+			return fmt.Sprintf("The issuer of the token on %s has stopped the bridge from minting, or allows it too little. "+
+				"The Escrow holds the money. It is minted once the issuer allows, or refunded if its deadline passes first.", destination)
+		}
 		return fmt.Sprintf("The issuer of the token on %s has stopped the bridge from paying. It goes on once the issuer allows.", destination)
 	case ForBacking:
 		return "The Escrow holds too little to pay it. It goes on once the loss is made good or shared."

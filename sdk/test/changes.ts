@@ -162,6 +162,44 @@ const scenes: Record<string, () => Promise<void>> = {
     assert.deepEqual(await spent(), [0, 134])
   },
 
+  async "issuer's stops"() {
+    const [trestle, spent, order] = [connect(), await spending(), inWindow(1)]
+    const { token: address, custodian } = deployment.brindle
+    await node(1).writeContract({
+      address,
+      abi: erc20Abi,
+      functionName: 'approve',
+      args: [custodian, 2_000_000n],
+      chain: null,
+      gas: 500_000n,
+    })
+    const authorization = await authorize(trestle, { account, order })
+    const expectBurnsRefused = async (message: RegExp) => {
+      const refusal = { name: 'RefusedError', message }
+      await assert.rejects(send(trestle, { account, order }), refusal)
+      await assert.rejects(sendBatch(trestle, { account, orders: [order] }), refusal)
+      await assert.rejects(authorize(trestle, { account, order }), refusal)
+      await assert.rejects(submit(trestle, { account: sponsor, authorization }), refusal)
+      const [outcome] = await submitBatch(trestle, { account: sponsor, authorizations: [authorization] })
+      assert.match(String(outcome?.error), message)
+    }
+    for (const cause of ['has paused the token', "has blacklisted the bridge's mint", 'does not list the bridge as a minter']) {
+      await change(cause)
+      await expectBurnsRefused(RegExp(cause))
+      await assert.rejects(send(trestle, { account, order: bothWays('stopped')[0] }), RegExp(cause))
+      await change(`no longer ${cause}`)
+    }
+
+    await change('allow 3')
+    await send(trestle, { account, order: bothWays('first')[0] })
+    const [second] = bothWays('second')
+    await assert.rejects(send(trestle, { account, order: second }), /only 3 more, and 4 would be in flight/)
+    await send(trestle, { account, order: { ...second, ignoreQueue: true } })
+    await change('blacklist the sender')
+    await expectBurnsRefused(RegExp(`has blacklisted ${from}`, 'i'))
+    assert.deepEqual(await spent(), [4, 0])
+  },
+
   async 'order of a batch'() {
     const trestle = connect()
     const orders = ['1', '2000', '2', '2001'].map((amount) => deposit({ to, amount, reference: amount }))

@@ -59,7 +59,12 @@ func (s *server) quote(ctx context.Context, request *quoteRequest) (Quote, error
 		q.RecipientRefused, err = s.refuses(ctx, side.Other(), tips[side.Other()], common.HexToAddress(request.Recipient))
 	}
 	isRefused := q.Paused || q.Closed || q.WouldExpire || (q.RecipientRefused != nil && *q.RecipientRefused)
-	q.Fits = capWait == 0 && !isRefused
+	mint := tips[protocol.Brindle].State
+	suitsToken := mint.MintStop == "" && (side == protocol.Brindle || forecast.queue.Total()+amount <= mint.MintRoom)
+	q.Fits = capWait == 0 && !isRefused && suitsToken
+	if !suitsToken {
+		q.WaitSeconds = nil
+	}
 	return q, err
 }
 

@@ -136,6 +136,9 @@ type conditions struct {
 	isMeasured           bool // lately
 	direction            protocol.Direction
 	paused, tokenStopped bool
+	// mintStop keeps deposits from being delivered, and burns from being sent.
+	mintStop bridge.MintStop
+	mintRoom protocol.Amount
 	// closed means that the source takes no new transfers, and unopened that the destination takes no deliveries yet.
 	closed, unopened bool
 	stale            error
@@ -169,6 +172,10 @@ func (s *server) conditions(direction protocol.Direction) conditions {
 	if tips, err := s.store.Tips(); err == nil {
 		inbox := tips[source.Other()].State
 		c.tokenStopped, c.threshold = inbox.TokenStopped, int(inbox.Threshold)
+		c.mintStop, c.mintRoom = tips[protocol.Brindle].State.MintStop, inbox.MintRoom
+		if direction == protocol.Deposits {
+			c.lacks = cmp.Or(c.lacks, tips[protocol.Brindle].Lacks(protocol.Brindle, 1))
+		}
 		c.closed, c.unopened = isClosed(source, tips[source].State), inbox.InPhase() == bridge.Waiting
 		c.tagLag = s.store.History(source).TagLag()
 		hasPending := s.tallies[source].hasPending() // It is read first, so that the count is no older.
@@ -218,6 +225,10 @@ func (c conditions) worstProblem() (reason, explanation string) {
 		return "handover", fmt.Sprintf("Transfers wait until the previous bridge hands over to this one on %s.", destination)
 	case c.diverged:
 		return "repair", fmt.Sprintf("%s has taken transfers that %s does not show. The bridge needs a repair.", destination, source)
+	case c.mintStop != "":
+		return "token", fmt.Sprintf("For now %s.", c.mintStop.Explain(c.deployment.Name(protocol.Brindle)))
+	case c.lacks == transfer.ForToken && c.direction == protocol.Deposits:
+		return "token", fmt.Sprintf("The issuer of the token on %s lets the bridge mint only %s more.", destination, c.mintRoom)
 	case c.tokenStopped || c.lacks == transfer.ForToken:
 		return "token", fmt.Sprintf("The issuer of the token on %s has stopped the bridge from paying.", destination)
 	case c.lacks == transfer.ForBacking:

@@ -5,9 +5,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
-	"math/big"
 	"testing"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/state"
@@ -20,7 +18,6 @@ import (
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/lab/network/networktest"
-	"trestle.example/trestle/lab/thirdparty"
 	"trestle.example/trestle/protocol"
 )
 
@@ -97,22 +94,20 @@ func TestTheSDKWaitsUntilAnExpiryIsFinal(t *testing.T) {
 	})
 }
 
-func TestTheSDKApprovesTheMintOfAnIssuersToken(t *testing.T) {
-	contracts, err := thirdparty.Load(networktest.Root(t))
-	must.NoError(t, err)
-	clock, issuer, deployment := time.Now(), common.Address{0x15}, audittest.Deployment
-	nodes := [2]*evmtest.Node{{Chain: evmtest.NewChain(1, &clock)}, {Chain: evmtest.NewChain(2, &clock)}}
-	token, setup := contracts.USDC(issuer, 0)
-	deployment.Brindle.Token = token
-	for _, tx := range append(setup,
-		thirdparty.Tx{To: &token, Data: contracts.FiatToken.Pack("configureMinter", deployment.Brindle.Custodian, common.Big0)},
-		thirdparty.Tx{To: &token, Data: contracts.FiatToken.Pack("mint", sender, big.NewInt(int64(audittest.Opening)))},
-	) {
-		must.NoError(t, nodes[protocol.Brindle].Mine(tx.From(issuer)))
+func TestTheSDKWorksWithAnIssuersToken(t *testing.T) {
+	for _, scene := range []string{"issuer's token", "issuer's stops"} {
+		t.Run(scene, func(t *testing.T) {
+			w := audittest.NewFiat(t, sender)
+			w.Send(protocol.Deposits, sender, sender, 1_000*protocol.Unit)
+			w.Relay()
+			changes := map[string]func(){
+				"allow 3":              func() { w.Allow(3 * protocol.Unit) },
+				"blacklist the sender": func() { w.AsIssuer("blacklist", sender) },
+			}
+			for _, stop := range w.Stops() {
+				changes[stop.Cause], changes["no longer "+stop.Cause] = stop.Begin, stop.Lift
+			}
+			play(t, scene, [2]*evmtest.Node{w.Ashgrove, w.Brindle}, &w.Deployment, changes)
+		})
 	}
-	for _, side := range protocol.Sides {
-		settings := audittest.Settings(side, [3]uint32{1, 1, 1})
-		must.NoError(t, nodes[side].Deploy(deployment.Route(side.Outbound()), audittest.Admin, issuer, settings))
-	}
-	play(t, "issuer's token", nodes, &deployment, nil)
 }

@@ -14,6 +14,7 @@ export const errorCodes = [
   'fee_too_high',
   'too_much_gas',
   'recipient_blocked',
+  'sender_blocked',
   'own_address_unproven',
   'would_expire',
   'not_open',

@@ -9,18 +9,24 @@ import { type Head, readHead, refuse } from '../reading/head.ts'
 import { checkChain, laneOf, type Status, statusOf, taggedBlock, waiting } from '../reading/ledger.ts'
 import { readMany } from '../reading/multicall.ts'
 import { fundsOf } from './funds.ts'
+import { admitBurn, admitMint, type Issuance, readIssuance } from './issuer.ts'
 import type { Subject } from './paid.ts'
 
 /** The seconds that a Vault with a finality tag adds to each deadline. */
 const tagAllowance = 2 * 3600
 
 /** What the destination shows. `blocked` lists the recipients that it would not pay. */
-type Destination = { head: Head; status: Status; hourly: readonly bigint[]; blocked: ReadonlySet<Address> }
+type Destination = { head: Head; status: Status; hourly: readonly bigint[]; blocked: ReadonlySet<Address>; issuance: Issuance }
 
 /** It reads the source at the block where the orders were found unpaid, so that an earlier attempt's success causes no refusal. */
 export async function admit(trestle: Trestle, { source, from, orders }: Subject, head: Head): Promise<void> {
-  const [status, { balance }] = await Promise.all([statusOf(source, head), fundsOf(source, from, head)])
+  const [status, { balance }, issuance] = await Promise.all([
+    statusOf(source, head),
+    fundsOf(source, from, head),
+    readIssuance(source, head, [from]),
+  ])
   for (const order of orders) admitAtSource(source, status, order, head)
+  admitBurn(issuance, from, head)
   const needed = totalOf(orders)
   if (balance < needed)
     refuse(head, 'insufficient_balance', `${from} has ${fromUnits(balance)} on ${source.name}, and needs ${fromUnits(needed)}.`)
@@ -57,7 +63,8 @@ export async function arrivalCheck(
     isDeposit ? tagOverrun(source, outbox, head) : 0,
     ledger && readDestination(trestle, ledger, source, orders),
   ])
-  const waits = there ? capWaits(outbox, there, orders) : []
+  const inFlight = there ? inFlightWith(orders, outbox, there.status) : []
+  const [waits, total] = [there ? capWaits(there, inFlight.map(Number)) : [], inFlight.reduce((sum, value) => sum + value, 0n)]
   return (order) => {
     admitWait(head, order, overrun, `Finality on ${source.name} is late, and`)
     if (!ledger || !there) return
@@ -71,6 +78,7 @@ export async function arrivalCheck(
           : `The dollar's issuer blocks ${order.to}, so the money would be owed to it and not paid.`,
       )
     }
+    if (!order.ignoreQueue) admitMint(there.issuance, total, there.head)
     admitWait(there.head, order, overrun + (waits[laneOf(outbox, order)] ?? 0), `${ledger.name}'s caps`)
   }
 }
@@ -107,8 +115,9 @@ async function readDestination(trestle: Trestle, ledger: Ledger, source: Ledger,
       ? { address: ledger.custodian, abi: mintAbi, functionName: 'refused' }
       : { address: ledger.token, abi: dollarAbi, functionName: 'isBlacklisted' } // A token without it blocks nobody.
   try {
-    const [status, [remote, hourly, ...verdicts]] = await Promise.all([
+    const [status, issuance, [remote, hourly, ...verdicts]] = await Promise.all([
       statusOf(ledger, head),
+      readIssuance(ledger, head),
       readMany<ContractFunctionParameters[]>(ledger, head.hash, [
         { address: ledger.earlier_bridges?.[0] ?? ledger.bridge, abi: vaultAbi, functionName: 'remoteChainId' },
         { address: ledger.inbox, abi: inboxAbi, functionName: 'hourlySpending' },
@@ -119,20 +128,24 @@ async function readDestination(trestle: Trestle, ledger: Ledger, source: Ledger,
       throw new Error(`The node of ${ledger.name} does not show the bridge that the deployment lists.`)
     }
     const blocked = new Set(recipients.filter((_, i) => verdicts[i]?.result))
-    return { head, status, hourly: hourly.result as readonly bigint[], blocked }
+    return { head, status, hourly: hourly.result as readonly bigint[], blocked, issuance }
   } catch (error) {
     await checkChain(ledger)
     throw error
   }
 }
 
-/** Returns the seconds for which the caps would hold the orders of each lane. */
-function capWaits(outbox: Status, { status, hourly, head }: Destination, orders: readonly Order[]): number[] {
-  const { limits, burstRoom } = status.allowance
-  const inFlight = outbox.outbox.map(({ value }, lane) => {
-    const ours = totalOf(orders.filter((order) => laneOf(outbox, order) === lane))
-    return Math.max(0, Number(value - (status.cursors[lane]?.value ?? 0n))) + Number(ours)
+/** Returns the value that each lane would carry with some more orders. */
+function inFlightWith(orders: readonly Order[], outbox: Status, inbox: Status): bigint[] {
+  return outbox.outbox.map(({ value }, lane) => {
+    const ahead = value - (inbox.cursors[lane]?.value ?? 0n)
+    return (ahead > 0n ? ahead : 0n) + totalOf(orders.filter((order) => laneOf(outbox, order) === lane))
   })
+}
+
+/** Returns the seconds for which the caps would hold the orders of each lane. */
+function capWaits({ status, hourly, head }: Destination, inFlight: number[]): number[] {
+  const { limits, burstRoom } = status.allowance
   const caps = { dailyCap: Number(limits.daily), burstCap: Number(limits.burst), refill: limits.refillSeconds }
   const queue = { ...caps, inFlight, burstRoom: burstRoom.map(Number), hourly: hourly.map(Number), now: Number(head.timestamp) }
   return inFlight.map((_, lane) => capWait(queue, lane))

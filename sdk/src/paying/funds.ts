@@ -1,5 +1,5 @@
 // What a sender holds, and how the bridge can take it: by a signature, by an allowance, or by its own right to burn.
-import { type Address, domainSeparator, encodeFunctionData, isAddressEqual, type TypedDataDomain, zeroHash } from 'viem'
+import { type Address, domainSeparator, encodeFunctionData, type TypedDataDomain, zeroHash } from 'viem'
 import { call } from 'viem/actions'
 import type { Ledger } from '../client.ts'
 import { dollarAbi } from '../generated/abi.ts'
@@ -8,6 +8,7 @@ import { type Head, readOnce } from '../reading/head.ts'
 import { ifReverted, kindOf, statusOf } from '../reading/ledger.ts'
 import { readMany } from '../reading/multicall.ts'
 import type { Step } from '../transactions/job.ts'
+import { mintsIssuersToken } from './issuer.ts'
 
 export type Funds = {
   balance: bigint
@@ -44,7 +45,7 @@ export function fundsOf(ledger: Ledger, owner: Address, head: Head): Promise<Fun
  * a token such as USDC asks an account's code about any signature, and an EIP-7702 delegate may reject its own key's.
  */
 export async function needsAllowance(ledger: Ledger, owner: Address, head: Head, isBatch = false): Promise<boolean> {
-  if (ledger.side === 'brindle') return !isAddressEqual(ledger.custodian, ledger.token) && !ledger.version1_bridge
+  if (ledger.side === 'brindle') return mintsIssuersToken(ledger)
   if (isBatch) return true
   const [kind, { domain }] = await Promise.all([kindOf(ledger, owner, head), fundsOf(ledger, owner, head)])
   return kind !== 'plain' || !domain

@@ -13,6 +13,7 @@ import { contested, revertReason } from '../transactions/transact.ts'
 import { admitAtSource, arrivalCheck } from './admit.ts'
 import { type Authorization, callOf, refuseIfStale } from './authorization.ts'
 import { type Carrier, gasPerOrder, type Setting } from './carriers.ts'
+import { admitBurn, readIssuance } from './issuer.ts'
 import { admitOwnAddress } from './own.ts'
 import type { PaymentLookup } from './paid.ts'
 
@@ -61,9 +62,12 @@ export class SponsoredOrders implements Pick<Job, 'check' | 'next'> {
   async next(head: Head): Promise<Step | undefined> {
     const [trestle, source, status] = [this.#trestle, this.#source, await statusOf(this.#source, head)]
     const setting = { deployment: trestle.deployment, source, status, head, payer: addressOf(this.#account) }
+    const senders = signedOf(this.#open).map(({ from }) => from)
+    const issuance = await readIssuance(source, head, senders)
     await this.#sift(({ authorization }) => {
       refuseIfStale(authorization, status.contracts.endpoint, head)
       admitAtSource(source, status, authorization.order, head)
+      admitBurn(issuance, authorization.from, head)
     })
     if (this.#open.length === 0) return undefined
 

@@ -167,6 +167,7 @@ type State struct {
 	Hourly [25]protocol.Amount
 	// TokenStopped means that the dollar is paused, or has blocked the Escrow.
 	TokenStopped bool
+	MintStop     bridge.MintStop `json:",omitempty"`
 	// HasArchive means that the ledger has the blocks whose facts are in version 1's tables.
 	HasArchive bool `json:",omitempty"`
 	// TagLag is how many blocks the finality tag was behind this block when it was read, if there is a tag.

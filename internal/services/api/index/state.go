@@ -47,7 +47,9 @@ func (ix *Indexer) readState(ctx context.Context, number uint64, at common.Hash)
 		}
 	}
 	tasks := []ethrpc.Task{func(ctx context.Context) (err error) {
-		state.Status, books, err = ix.bridge.StatusAndBooks(ctx, at)
+		if state.Status, books, err = ix.bridge.StatusAndBooks(ctx, at); err == nil {
+			state.MintStop, err = ix.bridge.MintStop(ctx, ix.side, books, at)
+		}
 		return err
 	}, func(ctx context.Context) (err error) {
 		hours, err = bridge.View(ctx, ix.bridge.RPC, ix.bridge.Inbox, at, bridge.Inbox.PackHourlySpending(), bridge.Inbox.UnpackHourlySpending)

@@ -28,7 +28,6 @@ const (
 var (
 	forFloat   = payments.Reason{Code: "float_short", Message: "The float is short, so instant payments wait in order for its refills."}
 	forSending = payments.Reason{Code: "cannot_send", Message: "Earlier batches cannot be sent, for example for lack of gas. The gateway's log says why."}
-	forPause   = payments.Reason{Code: "paused", Message: "The bridge is paused, or not open yet."}
 )
 
 // carrier is the dispatch.Carrier of one ledger.
@@ -62,7 +61,7 @@ func (c *carrier) Plan(ctx context.Context, route store.Route, queued []store.Pa
 	}
 	checked, err := c.chain.Check(ctx, orders, options)
 	if errors.Is(err, client.ErrRefused) {
-		return dispatch.Plan{Waiting: forPause}, nil
+		return dispatch.Plan{Waiting: payments.Reason{Code: "paused", Message: err.Error()}}, nil
 	} else if err != nil {
 		return plan, err
 	}
