@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"math/big"
 	"strings"
 	"testing"
 	"time"
@@ -121,5 +122,22 @@ func TestMintsWaitForAnIssuerWithoutSpendingGas(t *testing.T) {
 	w.drain()
 	if refunds := len(w.fiat.Waiting(protocol.Payouts)); refunds != 500 {
 		t.Errorf("%d deposits were refunded", refunds)
+	}
+}
+
+func TestABatchHasTheGasForHoldersWhoCashOutAfterItsAppraisal(t *testing.T) {
+	const count = 800
+	w := newFiatInbox(t)
+	w.pay(count)
+	w.drain()
+	w.pay(count)
+	for range 3 {
+		must.NoError(t, w.relayer.Step(t.Context(), time.Unix(int64(w.node.Tip().Time), 0)))
+	}
+	w.forEach(count/20, func(holder common.Address) (common.Address, []byte) {
+		return holder, audittest.Dollar.PackTransfer(fiatPayer, big.NewInt(int64(protocol.Unit)))
+	})
+	if largest := w.drain(); largest != count {
+		t.Errorf("the batch has %d entries, so the holders were appraised too late", largest)
 	}
 }
