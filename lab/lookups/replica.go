@@ -20,6 +20,7 @@ import (
 
 	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/plumbing/webhook"
 	"trestle.example/trestle/internal/services/api"
 	"trestle.example/trestle/lab/network"
 	"trestle.example/trestle/protocol"
@@ -86,7 +87,7 @@ func (l *load) receiveWebhooks(ctx context.Context) (hooks []api.Webhook, _ erro
 	context.AfterFunc(ctx, receiver.Close)
 	secret := filepath.Join(l.Plan.Dir, "lookups.secret")
 	for i := range l.Replica.Webhooks {
-		hooks = append(hooks, api.Webhook{Name: fmt.Sprint("load-", time.Now().Unix(), "-", i), URL: receiver.URL, SecretFile: secret})
+		hooks = append(hooks, api.Webhook{Config: webhook.Config{Name: fmt.Sprint("load-", time.Now().Unix(), "-", i), URL: receiver.URL, SecretFile: secret}})
 	}
 	return hooks, os.WriteFile(secret, base64.StdEncoding.AppendEncode(nil, []byte(rand.Text()+rand.Text())), 0o600)
 }

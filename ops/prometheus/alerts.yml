@@ -216,6 +216,13 @@ groups:
         annotations:
           summary: "The receiver {{ $labels.webhook }} takes no events."
           runbook: docs/runbooks/alerts.md#webhookfailing
+      - alert: WebhookBehind
+        expr: trestle_api_webhook_lag_seconds > 300
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The receiver {{ $labels.webhook }} is over five minutes behind {{ $labels.instance }}."
+          runbook: docs/runbooks/alerts.md#webhookbehind
 
   - name: gateway
     rules:

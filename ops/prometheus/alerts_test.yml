@@ -29,6 +29,7 @@ tests:
       - { series: 'trestle_api_behind{instance="a"}', values: "0x9 1 0x60" }
       - { series: 'trestle_api_behind{instance="cut off"}', values: "1x70" }
       - { series: trestle_api_webhook_failures, values: "0x9 1 2 3 0x58" }
+      - { series: trestle_api_webhook_lag_seconds, values: "2x9 30+30x14 2x45" }
     promql_expr_test:
       - { expr: 'count_over_time(ALERTS{alertstate="firing"}[35m])', eval_time: 35m, exp_samples: [] }
 
@@ -133,6 +134,17 @@ tests:
           - { labels: '{alertname="BatchesReverting"}', value: 1 }
           - { labels: '{alertname="APIErrors"}', value: 1 }
           - { labels: '{alertname="WebhookFailing"}', value: 1 }
+
+  - name: a receiver that answers every request, but too slowly
+    interval: 30s
+    input_series:
+      - { series: trestle_api_webhook_failures, values: "0x40" }
+      - { series: trestle_api_webhook_lag_seconds, values: "0+15x40" }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="WebhookBehind"}', value: 1 }
 
   - name: a coordinator that has run dry stays low on coin until it is topped up
     interval: 1m

@@ -65,7 +65,7 @@ func JSONOf[T any](api huma.API) map[string]*huma.MediaType {
 // DescribeWebhook adds the request with which a service delivers its events.
 func DescribeWebhook[Body any](api huma.API) {
 	api.OpenAPI().Webhooks = map[string]*huma.PathItem{"events": {Post: &huma.Operation{
-		Summary:     "Events, in order and at least once, signed as the Standard Webhooks specification says",
+		Summary:     "Events, at least once, signed as the Standard Webhooks specification says",
 		RequestBody: &huma.RequestBody{Content: JSONOf[Body](api)},
 		Responses:   map[string]*huma.Response{"2XX": {Description: "Taken. Any other answer is retried."}},
 	}}}

@@ -1,4 +1,5 @@
-// Package webhook sends requests that are signed according to the Standard Webhooks specification, and retries them.
+// Package webhook delivers events as the Standard Webhooks specification describes. A service supplies a Source, and a Sender
+// packs, signs, orders and retries the requests.
 package webhook
 
 import (
@@ -22,9 +23,7 @@ import (
 )
 
 const (
-	// MostConnections is how many connections to one receiver are kept open.
-	MostConnections = 64
-
+	timeout        = 15 * time.Second
 	minSecretBytes = 24
 )
 
@@ -38,9 +37,9 @@ type Receiver struct {
 // NewReceiver reads the secrets. Every request is signed with each of them, so that one can replace another without a gap.
 func NewReceiver(url string, secretFiles ...string) (*Receiver, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone() // Nothing else can then close its connections.
-	transport.MaxIdleConnsPerHost = MostConnections
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = mostConnections, mostConnections
 	r := &Receiver{url: url, client: &http.Client{
-		Transport: transport, Timeout: 15 * time.Second,
+		Transport: transport, Timeout: timeout,
 		// SECURITY: redirects are not followed, so a receiver cannot forward a signed request to another server.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
@@ -59,24 +58,22 @@ func NewReceiver(url string, secretFiles ...string) (*Receiver, error) {
 	return r, nil
 }
 
-// Post sends JSON once. The request's ID depends on the body alone.
-func (r *Receiver) Post(ctx context.Context, body []byte, now time.Time) error {
-	answer, err := r.Ask(ctx, body, now)
-	if err != nil {
-		return err
-	}
-	drain(answer)
-	return nil
+// Ask sends JSON once, and returns the answer, which the caller closes. The request's ID depends on the body alone.
+func (r *Receiver) Ask(ctx context.Context, body []byte, now time.Time) (answer io.ReadCloser, _ error) {
+	return r.post(ctx, messageID("", body), body, now)
 }
 
-// Ask is Post for a receiver whose answer matters. The caller closes that.
-func (r *Receiver) Ask(ctx context.Context, body []byte, now time.Time) (answer io.ReadCloser, _ error) {
+func messageID(salt string, body []byte) string {
+	digest := sha256.Sum256(append([]byte(salt), body...))
+	return hex.EncodeToString(digest[:16])
+}
+
+func (r *Receiver) post(ctx context.Context, id string, body []byte, now time.Time) (answer io.ReadCloser, _ error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	digest := sha256.Sum256(body)
-	id, signatures := hex.EncodeToString(digest[:16]), make([]string, len(r.signers))
+	signatures := make([]string, len(r.signers))
 	for i, signer := range r.signers {
 		signatures[i], _ = signer.Sign(id, now, body) // Signing with an HMAC cannot fail.
 	}
@@ -109,6 +106,12 @@ type refusal struct {
 }
 
 func (r refusal) Error() string { return fmt.Sprintf("the receiver answered with status %d", r.status) }
+
+// retryAfter returns how long a receiver has asked to be left alone, or zero.
+func retryAfter(err error) time.Duration {
+	refused, _ := errors.AsType[refusal](err)
+	return refused.retryAfter
+}
 
 func parseRetryAfter(header string, now time.Time) time.Duration {
 	if date, err := http.ParseTime(header); err == nil {

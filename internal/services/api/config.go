@@ -67,14 +67,9 @@ type Limits struct {
 
 // Webhook is a receiver of events.
 type Webhook struct {
-	// Name is the key under which the index stores the webhook's progress.
-	Name       string `toml:"name"`
-	URL        string `toml:"url"`
-	SecretFile string `toml:"secret_file"`
+	webhook.Config
 	// Address, if set, limits the events to the transfers that this account sends or receives.
 	Address *common.Address `toml:"address,omitempty"`
-	// MaxBodyBytes bounds a request's body, unless one event alone is larger. Zero stands for defaultMaxBodyBytes.
-	MaxBodyBytes int `toml:"max_body_bytes,omitempty"`
 }
 
 // DefaultConfig holds the settings that a file may leave out.
@@ -94,7 +89,7 @@ func LoadConfig(path string) (Config, error) {
 	configfile.Resolve(path, config.TLS.Files()...)
 	configfile.Resolve(path, config.Ops.TLS.Files()...)
 	for i := range config.Webhooks {
-		configfile.Resolve(path, &config.Webhooks[i].SecretFile)
+		configfile.Resolve(path, config.Webhooks[i].Files()...)
 	}
 	return config, err
 }
@@ -111,17 +106,11 @@ func (c Config) Validate() error {
 	case min(c.Limits.Rate, c.Limits.NodeRate, c.Limits.Streams) <= 0:
 		return errors.New("[limits] rate, node_rate and streams must be positive")
 	}
-	named := map[string]bool{"": true}
-	for i, hook := range c.Webhooks {
-		if named[hook.Name] || !webhook.IsURL(hook.URL) || hook.SecretFile == "" {
-			return fmt.Errorf("webhook %d needs a name of its own, an http or https url, and a secret_file", i+1)
-		}
-		if hook.MaxBodyBytes < 0 || hook.MaxBodyBytes > mostBodyBytes {
-			return fmt.Errorf("webhook %s: max_body_bytes must be from 1 to %d", hook.Name, mostBodyBytes)
-		}
-		named[hook.Name] = true
+	var hooks []webhook.Config
+	for _, hook := range c.Webhooks {
+		hooks = append(hooks, hook.Config)
 	}
-	return errors.Join(service.CheckListen("listen", c.Listen), c.TLS.Check("tls"), feed.CheckURLs(c.Signers),
+	return errors.Join(webhook.Validate(hooks), service.CheckListen("listen", c.Listen), c.TLS.Check("tls"), feed.CheckURLs(c.Signers),
 		c.Ashgrove.validate("ashgrove"), c.Brindle.validate("brindle"), c.GatewayURLs.Validate(), c.Ops.Validate())
 }
 

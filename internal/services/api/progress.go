@@ -10,17 +10,32 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
+const (
+	// readsPerRound is in how many parts a round is read from the index. Each covers a few blocks at most.
+	readsPerRound = 16
+	// listEvery is how many blocks must have become final before a request is made only to list their hashes.
+	listEvery = 8
+	// relistAfter is twice the age at which a receiver refuses a request.
+	relistAfter = 10 * time.Minute
+)
+
+// outgoing is the changes of a round, as they are read.
+type outgoing struct {
+	most    int // Each ledger may have about half.
+	changes []index.Change
+}
+
 // progress is how far a receiver has been told of this bridge, and of the bridge that it took over.
 type progress struct {
 	position
 	version1 position
 }
 
-// advance adds the next changes to a request. Those of version 1 happened first.
+// advance adds the next changes to a round. Those of version 1 happened first.
 func (p *progress) advance(snapshot *index.Snapshot, account *common.Address, out *outgoing) error {
 	if old, before := snapshot.Version1, p.version1.cursor; old != nil {
 		old.Behind = snapshot.Behind
-		if err := p.version1.advance(old, account, out); err != nil || p.version1.cursor != before || out.isFull {
+		if err := p.version1.advance(old, account, out); err != nil || p.version1.cursor != before {
 			return err
 		}
 	}
@@ -42,10 +57,6 @@ type position struct {
 	// The blocks before due are to be listed again now, and those before marked a while after markedAt.
 	due, marked [2]uint64
 	markedAt    int64
-
-	// wasFull means that the last request had no room for all that was due. The next begins with the lists, or a backlog of
-	// events would keep them out.
-	wasFull bool
 
 	placed   bool    // The cursor has been compared with the index.
 	reviewed [2]bool // The blocks that are not final have been listed.
@@ -82,7 +93,7 @@ func (p *position) refresh(losses uint64, now time.Time, relistAge time.Duration
 	}
 }
 
-// advance adds the next changes to a request, and moves past those that fit.
+// advance adds the next changes to a round, and moves past them.
 func (p *position) advance(snapshot *index.Snapshot, account *common.Address, out *outgoing) error {
 	for side := 0; !p.placed && side < len(p.cursor); side++ {
 		known, err := snapshot.Knows(protocol.Side(side), p.cursor[side])
@@ -94,14 +105,8 @@ func (p *position) advance(snapshot *index.Snapshot, account *common.Address, ou
 		}
 	}
 	p.placed = true
-	if p.wasFull {
-		if err := p.addLists(snapshot, out, true); err != nil {
-			return err
-		}
-	}
-	defer func() { p.wasFull = out.isFull }()
-	for range readsPerBody {
-		changes, next, err := snapshot.Changes(p.cursor, account, max(out.MaxBytes/readsPerBody/leastEventBytes, 1))
+	for range readsPerRound {
+		changes, next, err := snapshot.Changes(p.cursor, account, max(out.most/readsPerRound/len(p.cursor), 1))
 		if err != nil {
 			return err
 		}
@@ -109,21 +114,15 @@ func (p *position) advance(snapshot *index.Snapshot, account *common.Address, ou
 			break
 		}
 		for _, change := range changes {
-			if !out.add(change) {
-				return nil
-			}
 			p.moveTo(change.After)
 		}
 		p.moveTo(next)
+		out.changes = append(out.changes, changes...)
 	}
-	return p.addLists(snapshot, out, !out.IsEmpty())
-}
-
-func (p *position) addLists(snapshot *index.Snapshot, out *outgoing, hasRequest bool) error {
 	if err := p.relist(snapshot, out); err != nil {
 		return err
 	}
-	return p.list(snapshot, out, hasRequest)
+	return p.list(snapshot, out, len(out.changes) > 0)
 }
 
 // list adds the lists that are due for the first time. Some are only worth adding to a request that is made anyway.
@@ -145,10 +144,8 @@ func (p *position) list(snapshot *index.Snapshot, out *outgoing, hasRequest bool
 		if err != nil {
 			return err
 		}
-		if out.add(list) {
-			p.unlisted[side] = min(list.Through+1, open)
-			p.reviewed[side] = p.reviewed[side] || list.Through >= min(end-1, open+index.MaxHashes-1)
-		}
+		out.changes, p.unlisted[side] = append(out.changes, list), min(list.Through+1, open)
+		p.reviewed[side] = p.reviewed[side] || list.Through >= min(end-1, open+index.MaxHashes-1)
 	}
 	return nil
 }
@@ -165,9 +162,7 @@ func (p *position) relist(snapshot *index.Snapshot, out *outgoing) error {
 		if err != nil {
 			return err
 		}
-		if out.add(list) {
-			p.unconfirmed[side] = list.Through + 1
-		}
+		out.changes, p.unconfirmed[side] = append(out.changes, list), list.Through+1
 	}
 	return nil
 }

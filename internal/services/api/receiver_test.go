@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"sync"
 	"testing"
 
+	"trestle.example/trestle/internal/plumbing/webhook"
 	"trestle.example/trestle/internal/services/api/index"
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
@@ -22,7 +24,7 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-// receiver does as docs/api.md says.
+// receiver does as docs/api.md and docs/webhooks.md say.
 type receiver struct {
 	t    *testing.T
 	hook Webhook
@@ -30,6 +32,7 @@ type receiver struct {
 	mayLoseFinal, keepsAll bool
 	// maxBytes, if set, is the largest body that it takes.
 	maxBytes int64
+	handled  sync.Map // the IDs of requests
 
 	mu   sync.Mutex
 	held []Event
@@ -42,6 +45,7 @@ type receiver struct {
 
 type lateRequest struct {
 	Delivery
+	id    string
 	stamp int64
 }
 
@@ -60,12 +64,15 @@ func newReceiver(t *testing.T) *receiver {
 			w.WriteHeader(http.StatusGatewayTimeout)
 			return
 		}
+		if _, isRetry := r.handled.LoadOrStore(request.Header.Get("Webhook-Id"), true); isRetry {
+			return
+		}
 		for _, event := range delivery.Events {
 			r.take(event)
 		}
 	}))
 	t.Cleanup(server.Close)
-	r.hook = Webhook{Name: "payouts", URL: server.URL, SecretFile: filepath.Join(t.TempDir(), "secret")}
+	r.hook.Config = webhook.Config{Name: "payouts", URL: server.URL, SecretFile: filepath.Join(t.TempDir(), "secret")}
 	if err := os.WriteFile(r.hook.SecretFile, []byte(base64.StdEncoding.EncodeToString(make([]byte, 32))), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -76,7 +83,7 @@ func (r *receiver) holdsUp(delivery Delivery, request *http.Request) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if stamp, _ := strconv.ParseInt(request.Header.Get("Webhook-Timestamp"), 10, 64); r.isSlow {
-		r.late = append(r.late, lateRequest{delivery, stamp})
+		r.late = append(r.late, lateRequest{delivery, request.Header.Get("Webhook-Id"), stamp})
 	}
 	return r.isSlow
 }
@@ -90,7 +97,7 @@ func (r *receiver) slowly(c *caller) {
 	}
 	set(true)
 	defer set(false)
-	c.told, _, _ = c.step(r.t.Context(), c.told)
+	_, _ = c.step()
 }
 
 // takeLate lets the requests arrive that were held up, and refuses those that are over five minutes old.
@@ -156,34 +163,44 @@ func (r *receiver) expect(want ...string) {
 	}
 }
 
-// caller is a replica's sender to one receiver, which makes requests when the test says.
+// caller is a replica's sender to one receiver, which makes requests when the test says. Its disk loses all that it records
+// of them, until the test calls save.
 type caller struct {
-	*webhookSender
+	*webhookSource
 	*replica
-	told progress
 }
 
 func (r *replica) call(to *receiver) *caller {
-	sender, err := r.newWebhookSender(to.hook)
+	source, err := r.newWebhookSource(to.hook, nil)
 	r.Must(err)
-	told, err := sender.load(r.t.Context())
-	r.Must(err)
-	return &caller{sender, r, told}
+	return &caller{source, r}
+}
+
+// step makes one attempt at a round.
+func (c *caller) step() (hasSent bool, _ error) {
+	ctx, store := c.t.Context(), c.replica.store
+	saved, err := store.Setting(ctx, c.setting())
+	c.Must(err)
+	defer func() { c.Must(store.SaveSetting(ctx, c.setting(), saved)) }()
+	c.news = nil
+	return c.sender.Step(ctx, c.webhookSource)
 }
 
 // tell sends all that the index has.
 func (c *caller) tell() *caller {
 	for {
-		next, _, err := c.step(c.t.Context(), c.told)
-		if c.Must(err); next == c.told {
+		hasSent, err := c.step()
+		if errors.Is(err, errCannotCheck) {
 			return c
 		}
-		c.told = next
+		if c.Must(err); !hasSent {
+			return c
+		}
 	}
 }
 
 func (c *caller) save() {
-	c.Must(c.webhookSender.save(c.t.Context(), c.told))
+	c.Must(c.webhookSource.save(c.t.Context(), *c.told.Load(), ""))
 }
 
 // restart stops a replica, and starts another on its disk.

@@ -24,8 +24,8 @@ func (s *server) prune(ctx context.Context) error {
 		return nil //nolint:nilerr // The replica reports that elsewhere.
 	}
 	var readers []index.Cursor
-	for _, sender := range s.webhooks {
-		told, err := sender.load(ctx)
+	for _, source := range s.webhooks {
+		told, _, err := source.load(ctx)
 		if err != nil {
 			return err
 		}
@@ -60,7 +60,7 @@ var errEventsPruned = errors.New("the index has pruned events that this receiver
 
 // withinRetention starts a new receiver at the oldest event that the index has. It fails for any other that is behind that, as one
 // can be that was left out of the configuration for a while.
-func (w *webhookSender) withinRetention(told progress) (progress, error) {
+func (w *webhookSource) withinRetention(told progress) (progress, error) {
 	horizon := w.store.Horizon()
 	switch {
 	case horizon.Precedes(told.cursor):

@@ -83,7 +83,7 @@ func TestARetentionLosesNoWebhookAnEventInSilence(t *testing.T) {
 	r.Relay()
 	r.outlive()
 	back := r.call(to)
-	if _, _, err := back.step(t.Context(), back.told); !errors.Is(err, errEventsPruned) {
+	if _, err := back.step(); !errors.Is(err, errEventsPruned) {
 		t.Errorf("its return gives %v", err)
 	}
 

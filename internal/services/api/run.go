@@ -76,11 +76,12 @@ func Run(ctx context.Context, config Config) error {
 		}
 	}
 	for _, hook := range config.Webhooks {
-		sender, err := s.newWebhookSender(hook)
+		source, err := s.newWebhookSource(hook, svc.Metrics)
 		if err != nil {
 			return err
 		}
-		svc.Go(sender.run)
+		svc.Go(func(ctx context.Context) { source.sender.Run(ctx, source) })
+		svc.Go(func(ctx context.Context) { source.sender.WatchLag(ctx, source.lag) })
 	}
 	if retention := config.Retention.Duration; retention > 0 {
 		every(pruneEvery(retention), func(ctx context.Context) {
@@ -117,9 +118,5 @@ func (s *server) registerGauges(registry prometheus.Registerer) {
 			gauge("health", "1 for the health that /v1/status reports.", prometheus.Labels{"direction": string(direction), "health": state},
 				func() float64 { return service.Indicator(health().Health == state) })
 		}
-	}
-	for _, sender := range s.webhooks {
-		gauge("webhook_failures", "The attempts in a row that have failed.", prometheus.Labels{"webhook": sender.Name},
-			func() float64 { return float64(sender.Failures.Load()) })
 	}
 }

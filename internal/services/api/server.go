@@ -45,7 +45,7 @@ type server struct {
 	receipts *lru.Cache[common.Hash, keptReceipt]
 	pages    *lru.TwoQueueCache[request, *keptPage]
 	limiter  *limiter
-	webhooks []*webhookSender
+	webhooks []*webhookSource
 	fanOut   fanOut
 
 	lookUpReads, streamReads, webhookReads, exportReads, reportReads turn

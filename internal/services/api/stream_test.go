@@ -19,6 +19,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/plumbing/webhook"
 	"trestle.example/trestle/internal/services/api/index"
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/protocol"
@@ -129,14 +130,14 @@ func TestAWebhookIsSignedRetriedAndResumed(t *testing.T) {
 	defer receiver.Close()
 
 	r := startReplica(t)
-	hook := Webhook{Name: "payouts", URL: receiver.URL, SecretFile: filepath.Join(t.TempDir(), "secret")}
+	hook := Webhook{Config: webhook.Config{Name: "payouts", URL: receiver.URL, SecretFile: filepath.Join(t.TempDir(), "secret")}}
 	r.Must(os.WriteFile(hook.SecretFile, []byte("whsec_"+base64.StdEncoding.EncodeToString(secret)+"\n"), 0o600))
 	start := func() (stop func()) {
-		sender, err := r.newWebhookSender(hook)
+		source, err := r.newWebhookSource(hook, nil)
 		r.Must(err)
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
-		running.Go(func() { sender.run(ctx) })
+		running.Go(func() { source.sender.Run(ctx, source) })
 		return func() { cancel(); running.Wait() }
 	}
 	expect := func(tx string) string {

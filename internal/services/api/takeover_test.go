@@ -57,13 +57,14 @@ func heardOf(t *testing.T, story string) *receiver {
 func TestAReceiverMissesNothingAcrossATakeover(t *testing.T) {
 	databasetest.Each(t, func(t *testing.T, fresh func() string) {
 		o, to := newOldBridge(t).begin().drain(), heardOf(t, "begun")
-		to.hook.MaxBodyBytes, to.keepsAll = 4000, true
+		to.hook.MaxBodyBytes, to.hook.Connections, to.keepsAll = 4000, 1, true
 		r := o.replicaOn(o.restore("drained", fresh()))
 		r.Must(r.store.CheckVersion1())
 		for range 4 {
 			c := r.call(to)
-			next, _, err := c.step(t.Context(), c.told)
-			r.Must(errors.Join(err, c.webhookSender.save(t.Context(), next)))
+			_, err := c.step()
+			r.Must(err)
+			c.save()
 			r = r.restart()
 			r.index()
 		}

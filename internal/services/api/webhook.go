@@ -3,136 +3,189 @@ package api
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"strings"
+	"crypto/rand"
+	"errors"
+	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"trestle.example/trestle/internal/plumbing/webhook"
 	"trestle.example/trestle/internal/services/api/index"
+	"trestle.example/trestle/protocol"
 )
 
-const (
-	// defaultMaxBodyBytes holds the longest list of hashes.
-	defaultMaxBodyBytes = webhook.DefaultMaxBodyBytes
-	mostBodyBytes       = webhook.MostBodyBytes
-	// readsPerBody is in how many parts a body is read from the index, so that both ledgers get a share of it.
-	readsPerBody = 16
-	// leastEventBytes is under half the size of an event, so readsPerBody reads of one ledger's facts fill a body.
-	leastEventBytes = 256
-
-	saveIdleEvery = 10 * time.Second
-	// A backlog's progress is not saved after each request, because every commit empties the page caches of SQLite's readers.
-	saveBacklogEvery = time.Second
-	// listEvery is how many blocks must have become final before a request is made only to list their hashes.
-	listEvery = 8
-	// relistAfter is twice the age at which a receiver refuses a request.
-	relistAfter = 10 * time.Minute
-)
+// saveIdleEvery spaces out the saves of a position that moves without events, because every commit empties the page caches of SQLite's readers.
+const saveIdleEvery = 10 * time.Second
 
 // Delivery is the body of a webhook's request.
 type Delivery struct {
 	Events []Event `json:"events" nullable:"false"`
 }
 
-// webhookSender delivers every event to one receiver, in order and at least once. Its queue is a cursor into the index, so it
-// can retry for ever and a receiver that is down costs no space. With a new index it starts from the first event.
-type webhookSender struct {
+// webhookSource is the webhook.Source of one receiver. Its queue is a cursor into the index, so a receiver that is down costs only
+// the space of one round. With a new index it starts from the first event.
+type webhookSource struct {
 	*server
 	Webhook
-	webhook.Retrier
-	receiver *webhook.Receiver
+	sender *webhook.Sender
+
+	// told is what the receiver has taken. It is nil until it has been loaded.
+	told    atomic.Pointer[progress]
+	savedAt time.Time
+	// news is closed once the index has changed since a read that found nothing. It is nil if there may be more to read.
+	news <-chan struct{}
 }
 
-func (s *server) newWebhookSender(hook Webhook) (*webhookSender, error) {
-	receiver, err := webhook.NewReceiver(hook.URL, hook.SecretFile)
+func (s *server) newWebhookSource(hook Webhook, registry prometheus.Registerer) (*webhookSource, error) {
+	sender, err := webhook.NewSender(hook.Config, "api", func() time.Time { return s.now() }, s.log, registry)
 	if err != nil {
-		return nil, fmt.Errorf("webhook %s: %w", hook.Name, err)
+		return nil, err
 	}
-	w := &webhookSender{server: s, Webhook: hook, receiver: receiver}
-	w.Log = s.log.With("webhook", hook.Name)
+	w := &webhookSource{server: s, Webhook: hook, sender: sender}
 	s.webhooks = append(s.webhooks, w)
 	return w, nil
 }
 
-func (w *webhookSender) setting() string { return "webhook " + w.Name }
-
-func (w *webhookSender) load(ctx context.Context) (progress, error) {
-	saved, err := w.store.Setting(ctx, w.setting())
-	own, old, _ := strings.Cut(saved, "\n")
-	if err == nil && old == "" {
-		old, err = w.store.Version1Setting(ctx, w.setting())
-	}
-	takenOver, _ := w.contracts.TakenOver()
-	return progress{parsePosition(own, w.contracts, w.now()), parsePosition(old, takenOver, w.now())}, err
-}
-
-func (w *webhookSender) save(ctx context.Context, told progress) error {
-	return w.store.SaveSetting(ctx, w.setting(), told.position.String()+"\n"+told.version1.String())
-}
-
-func (w *webhookSender) run(ctx context.Context) {
-	var told progress
-	w.Retry(ctx, func() (err error) {
-		told, err = w.load(ctx)
-		return err
-	})
-	for saved := w.now(); ctx.Err() == nil; {
-		changed, before := w.changed.next(), told
-		var sent bool
-		if !w.Retry(ctx, func() (err error) {
-			told, sent, err = w.step(ctx, told)
-			return err
-		}) {
-			return
+// Next implements webhook.Source.
+func (w *webhookSource) Next(ctx context.Context, most int) (webhook.Round, error) {
+	if w.told.Load() == nil {
+		told, text, err := w.load(ctx)
+		if err != nil {
+			return webhook.Round{}, err
 		}
-		if told == before {
-			await(ctx, changed)
-		} else if age := w.now().Sub(saved); age > saveIdleEvery || (sent && (!told.wasFull || age >= saveBacklogEvery)) {
-			if err := w.save(ctx, told); err != nil && ctx.Err() == nil {
-				w.log.Warn("a webhook's progress was not saved, so a restart will repeat events", "webhook", w.Name, "error", err)
-			}
-			saved = w.now()
+		w.told.Store(&told)
+		if begun, err := parseRound(text); err == nil {
+			return w.offer(begun, w.parseProgress(begun.To, begun.Version1To)), nil
+		} else if text != "" {
+			w.log.Warn("a webhook's unfinished requests are unreadable, so their events get new requests", "webhook", w.Name, "error", err)
 		}
 	}
+	for w.hasNews() {
+		news, told := w.changed.next(), *w.told.Load()
+		round, next, err := w.readRound(ctx, told, most)
+		switch {
+		case err != nil:
+			return webhook.Round{}, err
+		case len(round.Events) > 0:
+			return w.offer(round, next), w.save(ctx, told, round.String())
+		case next == told:
+			w.news = news
+		case w.now().Sub(w.savedAt) > saveIdleEvery:
+			err = w.save(ctx, next, "")
+		}
+		if w.told.Store(&next); err != nil {
+			return webhook.Round{}, err
+		}
+	}
+	return webhook.Round{}, nil
 }
 
-// step makes at most one request. It reads the index again for every attempt, so that it never sends what a reorg undid while
-// the receiver was down.
-func (w *webhookSender) step(ctx context.Context, told progress) (next progress, sent bool, err error) {
-	if told, err = w.withinRetention(told); err != nil {
-		return told, false, err
+func (w *webhookSource) hasNews() bool {
+	select {
+	case <-w.news:
+		w.news = nil
+	default:
 	}
-	out := &outgoing{Body: webhook.Body{MaxBytes: cmp.Or(w.MaxBodyBytes, defaultMaxBodyBytes)}}
-	now := w.now() // The request is as old as what it says, however long this process is frozen before it is sent.
+	return w.news == nil
+}
+
+// readRound returns the next events, and the progress after them.
+func (w *webhookSource) readRound(ctx context.Context, told progress, most int) (round storedRound, next progress, err error) {
+	if next, err = w.withinRetention(told); err != nil {
+		return round, told, err
+	}
+	var events []Event
 	if w.readForWebhook(ctx, func(snapshot *index.Snapshot) error {
 		lag := max(w.config.Ashgrove.MaxHeadAge.Duration, w.config.Brindle.MaxHeadAge.Duration) // of another sender
-		next = told
-		next.refresh(w.store.Losses(), now, relistAfter+lag)
-		next.version1.refresh(w.store.Losses(), now, relistAfter+lag)
-		out.event = w.newPresenter(snapshot.Tips).event
-		return next.advance(snapshot, w.Address, out)
+		next.refresh(w.store.Losses(), w.now(), relistAfter+lag)
+		next.version1.refresh(w.store.Losses(), w.now(), relistAfter+lag)
+		out := &outgoing{most: most}
+		err := next.advance(snapshot, w.Address, out)
+		presenter := w.newPresenter(snapshot.Tips)
+		for _, change := range out.changes {
+			events = append(events, presenter.event(change))
+			if basis := &round.Bases[change.Side]; basis.Facts == 0 && err == nil {
+				basis.Block = snapshot.Tips[change.Side].Number
+				basis.Facts, err = snapshot.Fingerprint(change.Side, basis.Block)
+			}
+		}
+		return err
 	}) != nil {
-		return told, false, nil //nolint:nilerr // The replica is behind, which it reports elsewhere, and the receiver has not failed.
+		return storedRound{}, told, nil //nolint:nilerr // The replica is behind, which it reports elsewhere, and the receiver has not failed.
 	}
-	if out.IsEmpty() {
-		return next, false, nil
+	round.Salt, round.To, round.Version1To = rand.Text(), next.position.String(), next.version1.String()
+	for i := range events {
+		round.Events = append(round.Events, webhook.NewEvent(subjectOf(&events[i]), &events[i]))
 	}
-	if err := w.receiver.Post(ctx, out.Bytes(), now); err != nil {
-		return told, false, err
-	}
-	return next, true, nil
+	return round, next, nil
 }
 
-// outgoing is the body of a request, as it is filled.
-type outgoing struct {
-	webhook.Body
-	event  func(index.Change) Event
-	isFull bool // Something has not fitted.
+// subjectOf gives an event with hashes no subject, because it voids or restores the events before it.
+func subjectOf(event *Event) string {
+	if event.Transfer == nil {
+		return ""
+	}
+	return cmp.Or(event.Transfer.ID, event.ID) // A transfer that a reorg has dropped has no ID.
 }
 
-// add reports whether a change fits. The first always does.
-func (o *outgoing) add(change index.Change) bool {
-	fits := o.Add(o.event(change))
-	o.isFull = o.isFull || !fits
-	return fits
+// offer returns a round as the sender takes it.
+func (w *webhookSource) offer(round storedRound, next progress) webhook.Round {
+	return webhook.Round{
+		Salt: round.Salt, Events: round.Events,
+		Check: func(ctx context.Context) error { return w.check(ctx, round.Bases) },
+		Done: func(ctx context.Context) error {
+			w.told.Store(&next)
+			return w.save(ctx, next, "")
+		},
+	}
+}
+
+var errCannotCheck = errors.New("this replica is behind, so it cannot tell whether the events are still true")
+
+// check keeps a request back while the replica cannot tell that its events are still true, and for good once a reorg has undone any.
+func (w *webhookSource) check(ctx context.Context, bases [2]basis) error {
+	var verdict error
+	err := w.read(ctx, func(snapshot *index.Snapshot) error {
+		for side, basis := range bases {
+			switch facts, err := snapshot.Fingerprint(protocol.Side(side), basis.Block); {
+			case err != nil:
+				return err
+			case basis.Facts == 0:
+			case snapshot.Behind[side]:
+				verdict = errCannotCheck
+			case facts != basis.Facts:
+				verdict = webhook.ErrOutdated
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return errors.Join(errCannotCheck, err)
+	}
+	if errors.Is(verdict, webhook.ErrOutdated) { // The receiver may have a part of the round, which the next list of hashes voids.
+		told := *w.told.Load()
+		told.reviewed = [2]bool{}
+		w.told.Store(&told)
+	}
+	return verdict
+}
+
+// lag returns the age of the oldest block whose events the receiver has yet to take.
+func (w *webhookSource) lag(ctx context.Context) (lag time.Duration, _ error) {
+	told := w.told.Load()
+	if told == nil {
+		return 0, nil
+	}
+	err := w.read(ctx, func(snapshot *index.Snapshot) error {
+		for side, point := range told.cursor {
+			if since, err := snapshot.UnreadSince(protocol.Side(side), point); err != nil {
+				return err
+			} else if since != 0 {
+				lag = max(lag, w.now().Sub(index.Clock(since)))
+			}
+		}
+		return nil
+	})
+	return lag, err
 }

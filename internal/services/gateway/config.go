@@ -19,7 +19,6 @@ import (
 	"trestle.example/trestle/internal/plumbing/webhook"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
 	"trestle.example/trestle/internal/services/gateway/intake"
-	"trestle.example/trestle/internal/services/gateway/notify"
 	"trestle.example/trestle/protocol"
 )
 
@@ -54,7 +53,7 @@ type Config struct {
 	SponsorKey keys.Config       `toml:"sponsor_key,omitempty"` // pays for customers' orders, in place of the treasury's
 	APIKeys    []intake.APIKey   `toml:"api_key"`
 	Screening  Screening         `toml:"screening,omitempty"`
-	Webhooks   []notify.Config   `toml:"webhook,omitempty"`
+	Webhooks   []webhook.Config  `toml:"webhook,omitempty"`
 	TLS        service.TLS       `toml:"tls,omitempty"`
 	Ops        service.Ops       `toml:"ops"`
 }
@@ -118,7 +117,7 @@ func (c Config) Validate() error {
 		return fmt.Errorf("[sponsor_key] takes the same settings as [key]: %w", err)
 	}
 	file := client.File{DeploymentFile: c.Deployment, Config: c.Client(protocol.Deployment{})}
-	return errors.Join(file.Validate(), c.validateAPIKeys(), c.PublicOrders.Validate(), notify.Validate(c.Webhooks),
+	return errors.Join(file.Validate(), c.validateAPIKeys(), c.PublicOrders.Validate(), webhook.Validate(c.Webhooks),
 		service.CheckListen("listen", c.Listen), c.TLS.Check("tls"), c.Key.Validate(), c.Ops.Validate())
 }
 

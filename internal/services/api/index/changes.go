@@ -73,8 +73,8 @@ var selectSettled = prepareBoth(
 
 var firstFinalPhase = slices.IndexFunc(phases, func(p phase) bool { return p.kind == BecameFinal })
 
-// MaxHashes is the most blocks that one change lists.
-const MaxHashes = 512
+// MaxHashes is the most blocks that one change lists. They fit in a webhook's body of the default size.
+const MaxHashes = 256
 
 // ListBlocks returns a Blocks or a Reorg for some heights. It ends before through if they have too many blocks to list.
 func (s *Snapshot) ListBlocks(kind ChangeKind, side protocol.Side, from, through uint64) (Change, error) {

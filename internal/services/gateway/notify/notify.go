@@ -3,50 +3,33 @@
 package notify
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/plumbing/webhook"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
-const maxRetryAfter = time.Hour
-
 // Notifier runs on every replica.
 type Notifier struct {
-	store   *store.Store
-	senders []*sender
+	store *store.Store
+	hooks []*hook
 }
 
 // New reads the webhooks' secrets, and registers their metrics.
-func New(s *store.Store, configs []Config, replica string, log *slog.Logger, registry prometheus.Registerer) (*Notifier, error) {
+func New(s *store.Store, configs []webhook.Config, replica string, log *slog.Logger, registry prometheus.Registerer) (*Notifier, error) {
 	n := &Notifier{store: s}
 	for _, config := range configs {
-		receiver, err := config.Receiver()
+		sender, err := webhook.NewSender(config, "gateway", time.Now, log, registry)
 		if err != nil {
-			return nil, fmt.Errorf("webhook %s: %w", config.Name, err)
+			return nil, err
 		}
-		config.MaxBodyBytes = cmp.Or(config.MaxBodyBytes, webhook.DefaultMaxBodyBytes)
-		config.Connections = cmp.Or(config.Connections, defaultConnections)
-		one := &sender{Config: config, store: s, replica: replica, receiver: receiver}
-		one.Log, one.MaxRetryAfter = log.With("webhook", config.Name), maxRetryAfter
-
-		metrics, labels := promauto.With(registry), prometheus.Labels{"webhook": config.Name}
-		one.lag = metrics.NewGauge(prometheus.GaugeOpts{
-			Name: "trestle_gateway_webhook_lag_seconds", Help: "The age of the oldest event that the webhook has not received.", ConstLabels: labels,
-		})
-		metrics.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "trestle_gateway_webhook_failures", Help: "Failed attempts of the requests that this replica is still retrying.", ConstLabels: labels,
-		}, func() float64 { return float64(one.Failures.Load()) })
-		n.senders = append(n.senders, one)
+		n.hooks = append(n.hooks, &hook{name: config.Name, replica: replica, sender: sender, store: s, log: log})
 	}
 	return n, nil
 }
@@ -54,8 +37,8 @@ func New(s *store.Store, configs []Config, replica string, log *slog.Logger, reg
 // Run sends events until ctx ends. It first makes the database forget the webhooks that are no longer listed.
 func (n *Notifier) Run(ctx context.Context) {
 	var names []string
-	for _, one := range n.senders {
-		names = append(names, one.Name)
+	for _, one := range n.hooks {
+		names = append(names, one.name)
 	}
 	for n.store.SetWebhooks(ctx, names) != nil { // The replica reports a database that is down elsewhere.
 		if !service.Sleep(ctx, renewEvery) {
@@ -63,9 +46,9 @@ func (n *Notifier) Run(ctx context.Context) {
 		}
 	}
 	var running sync.WaitGroup
-	for _, one := range n.senders {
+	for _, one := range n.hooks {
 		running.Go(func() { one.run(ctx) })
-		running.Go(func() { one.watchLag(ctx) })
+		running.Go(func() { one.sender.WatchLag(ctx, one.lag) })
 	}
 	<-ctx.Done()
 	running.Wait()

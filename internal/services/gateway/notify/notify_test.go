@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/webhook"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
@@ -47,7 +49,7 @@ type request struct {
 type fixture struct {
 	testing.TB
 	store  *store.Store
-	config Config
+	config webhook.Config
 
 	mutex    sync.Mutex
 	requests []request
@@ -70,7 +72,7 @@ func newFixture(t testing.TB, answer func(w http.ResponseWriter, number int)) *f
 	for _, name := range []string{"new", "old"} {
 		ok(0, os.WriteFile(filepath.Join(folder, name), []byte(secret(name)+"\r\n"), 0o600))
 	}
-	f.config = Config{Name: "books", URL: server.URL, SecretFile: filepath.Join(folder, "new"), OldSecretFile: filepath.Join(folder, "old")}
+	f.config = webhook.Config{Name: "books", URL: server.URL, SecretFile: filepath.Join(folder, "new"), OldSecretFile: filepath.Join(folder, "old")}
 	return f
 }
 
@@ -101,7 +103,7 @@ func (f *fixture) pay(prefix string, count int) {
 func (f *fixture) start(replica string) (_ *prometheus.Registry, stop func()) {
 	ctx, cancel := context.WithCancel(f.Context())
 	registry := prometheus.NewRegistry()
-	n := ok(New(f.store, []Config{f.config}, replica, slog.New(slog.DiscardHandler), registry))
+	n := ok(New(f.store, []webhook.Config{f.config}, replica, slog.New(slog.DiscardHandler), registry))
 	var running sync.WaitGroup
 	running.Go(func() { n.Run(ctx) })
 	stop = func() { cancel(); running.Wait() }
@@ -184,35 +186,49 @@ func TestARefusedRequestIsRepeatedWhenTheReceiverSays(t *testing.T) {
 	}
 }
 
-func TestBadSettingsAreNamed(t *testing.T) {
-	for want, change := range map[string]func(*Config){
-		"name of its own": func(c *Config) { c.Name = "a" },
-		"https url":       func(c *Config) { c.URL = "pay.example" },
-		"max_body_bytes":  func(c *Config) { c.MaxBodyBytes = -1 },
-		"connections":     func(c *Config) { c.Connections = 65 },
-	} {
-		configs := []Config{{Name: "a", URL: "https://pay.example", SecretFile: "a"}, {Name: "b", URL: "https://pay.example", SecretFile: "b"}}
-		ok(0, Validate(configs))
-		change(&configs[1])
-		if err := Validate(configs); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("got %v, want %q", err, want)
+func TestAnotherReplicaRepeatsTheSameRequests(t *testing.T) {
+	t.Parallel()
+	var isUp atomic.Bool
+	f := newFixture(t, func(w http.ResponseWriter, number int) {
+		if number > 1 && !isUp.Load() {
+			w.WriteHeader(http.StatusInternalServerError)
 		}
+	})
+	f.pay("early", 10) // Its second request has room for more.
+	_, stop := f.start("first")
+	f.await("a refusal", func() bool {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		return len(f.requests) > 1
+	})
+	stop()
+	f.pay("late", 10)
+	isUp.Store(true)
+	f.start("second")
+
+	ids := map[int64]string{}
+	for _, r := range f.delivered() {
+		for _, event := range ok(payments.VerifyWebhook(secret("new"), r.header, r.body)) {
+			id := r.header.Get("Webhook-Id")
+			if first, isRepeat := ids[event.Number]; isRepeat && first != id {
+				t.Fatalf("event %d came in the requests %s and %s", event.Number, first, id)
+			}
+			ids[event.Number] = id
+		}
+	}
+	if len(ids) != 20*len(life) {
+		t.Errorf("the receiver has %d events", len(ids))
 	}
 }
 
-// The receiver takes 50 ms to answer. An operation is 1,000 payments, each with three events.
+// The receiver takes 500 ms to answer. An operation is 1,000 payments, each with three events.
 func BenchmarkBacklog(b *testing.B) {
-	for _, connections := range []int{1, defaultConnections} {
-		b.Run(fmt.Sprint("connections=", connections), func(b *testing.B) {
-			f := newFixture(b, func(http.ResponseWriter, int) { time.Sleep(50 * time.Millisecond) })
-			f.config.Connections, f.config.OldSecretFile = connections, ""
-			for n := range b.N {
-				f.pay(fmt.Sprint(n), 1_000)
-			}
-			b.ResetTimer()
-			f.start("only")
-			f.delivered()
-			b.ReportMetric(float64(3_000*b.N)/b.Elapsed().Seconds(), "events/s")
-		})
+	f := newFixture(b, func(http.ResponseWriter, int) { time.Sleep(500 * time.Millisecond) })
+	for n := range b.N {
+		f.pay(fmt.Sprint(n), 1_000)
 	}
+	b.ResetTimer()
+	f.start("only")
+	f.delivered()
+	b.ReportMetric(float64(3_000*b.N)/b.Elapsed().Seconds(), "events/s")
 }

@@ -57,7 +57,7 @@ func TestPruningWaitsForEveryWebhook(t *testing.T) {
 		b := f.seal(Deposits, 2)
 		f.record(b, payments.Succeeded, b.Members)
 		events := ok(f.Events(ctx, 0, 10))
-		feed, _, err := f.LeaseFeed(ctx, "books", "replica", time.Minute)
+		feed, err := f.LeaseFeed(ctx, "books", "replica", time.Minute)
 		f.is(err, nil)
 		f.is(feed.Save(ctx, events[1].Number), nil)
 		f.pruneAll()

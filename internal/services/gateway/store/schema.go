@@ -7,8 +7,8 @@ import (
 )
 
 // schemaVersion covers the tables, formats.go and the fields of state, of which a replica drops any that it does not know.
-// A release that changes one raises it, and migrates older databases in create.
-const schemaVersion = 1
+// A release that changes one adds a migration.
+const schemaVersion = len(migrations)
 
 // A payment's row is written once and deleted once. What changes is packed, by page and by batch. Times are Unix microseconds.
 // The columns id, claim, reference and link hold 8 bytes of a hash, or 0 for none, so readers compare the whole value.
@@ -53,7 +53,13 @@ ALTER TABLE gateway_progress ALTER body SET STORAGE EXTERNAL;
 ALTER TABLE gateway_events ALTER body SET STORAGE EXTERNAL;
 `
 
-// create makes the tables of an empty database, and checks that any other is this gateway's.
+// migrations take a database from each schema to the next. An empty one has schema 0.
+var migrations = [...]struct{ statements, postgresOnly string }{
+	{schema, postgresTuning},
+	{}, // The state has Rounds.
+}
+
+// create checks that a database is empty or this gateway's, and brings it to this release's schema.
 func (s *Store) create(ctx context.Context) error {
 	return s.locked(ctx, func(t *session) error {
 		t.exec("CREATE TABLE IF NOT EXISTS gateway_state (version BIGINT PRIMARY KEY, body BYTEA NOT NULL)")
@@ -64,21 +70,26 @@ func (s *Store) create(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if len(versions) > 0 {
-			return t.loadState()
+		if len(versions) == 0 {
+			body, _ := json.Marshal(state{Identity: s.identity}) // A state always encodes.
+			t.exec("INSERT INTO gateway_state VALUES (0, $1)", body)
 		}
-		statements := schema
-		if s.db.IsPostgres {
-			statements += postgresTuning
-		}
-		for statement := range strings.SplitSeq(strings.TrimSuffix(statements, ";\n"), ";") {
-			t.exec(statement)
-		}
-		if err := t.flush(); err != nil {
+		if err := t.loadStateFrom(0); err != nil || t.state.Schema == schemaVersion {
 			return err
 		}
-		body, _ := json.Marshal(state{Schema: schemaVersion, Identity: s.identity}) // A state always encodes.
-		t.exec("INSERT INTO gateway_state VALUES (0, $1)", body)
+		for _, step := range migrations[t.state.Schema:] {
+			if s.db.IsPostgres {
+				step.statements += step.postgresOnly
+			}
+			for statement := range strings.SplitSeq(step.statements, ";") {
+				if strings.TrimSpace(statement) != "" {
+					t.exec(statement)
+				}
+			}
+		}
+		t.state.Schema = schemaVersion
+		body, _ := json.Marshal(t.state)
+		t.exec("UPDATE gateway_state SET body = $1", body) // Its version stays, so an old or empty database still shows as one.
 		return nil
 	})
 }

@@ -35,6 +35,7 @@ type state struct {
 	Spent    map[string]Spending // on that day, by the name of the API key
 	Leases   map[string]lease
 	Webhooks map[string]int64 // the last event that each has received
+	Rounds   map[string]int   `json:",omitempty"` // how many events after that are being sent to it
 }
 
 // mark names a payment in a way that tells it from one that got the same Seq after a loss of data.
@@ -49,7 +50,9 @@ type tally struct {
 }
 
 // loadState also reads the time, from the one clock that all replicas share.
-func (t *session) loadState() error {
+func (t *session) loadState() error { return t.loadStateFrom(schemaVersion) }
+
+func (t *session) loadStateFrom(oldestSchema int) error {
 	clock := "0" // SQLite shares this machine's.
 	if t.store.db.IsPostgres {
 		clock = "CAST(extract(epoch FROM clock_timestamp()) * 1000000 AS BIGINT)"
@@ -62,7 +65,7 @@ func (t *session) loadState() error {
 	t.now = cmp.Or(t.now, time.Now().UnixMicro())
 	// Unmarshal goes on after a field of the wrong type. Every transaction checks, since another replica may migrate at any time.
 	switch err := json.Unmarshal(body, &t.state); {
-	case t.state.Schema != schemaVersion && json.Valid(body):
+	case (t.state.Schema < oldestSchema || t.state.Schema > schemaVersion) && json.Valid(body):
 		return fmt.Errorf("%w: it has schema %d, and this release reads schema %d", ErrForeign, t.state.Schema, schemaVersion)
 	case err != nil:
 		return fmt.Errorf("%w: %w", errCorrupt, err)

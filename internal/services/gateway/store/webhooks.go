@@ -3,7 +3,11 @@ package store
 import (
 	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"time"
+
+	"trestle.example/trestle/client/payments"
 )
 
 // SetWebhooks names all the webhooks. Events are kept until each has received them. A new one starts at the oldest that is kept.
@@ -14,6 +18,7 @@ func (s *Store) SetWebhooks(ctx context.Context, names []string) error {
 			positions[name] = t.state.Webhooks[name]
 		}
 		t.state.Webhooks = positions
+		maps.DeleteFunc(t.state.Rounds, func(name string, _ int) bool { return !slices.Contains(names, name) })
 		return nil
 	})
 }
@@ -24,20 +29,37 @@ type Feed struct {
 	name string
 }
 
-// LeaseFeed begins a turn, and returns the number of the last event that the webhook has received. It returns ErrNotLeader during another turn.
-func (s *Store) LeaseFeed(ctx context.Context, name, replica string, life time.Duration) (feed *Feed, position int64, err error) {
-	feed = &Feed{name: name}
+// LeaseFeed begins a turn. It returns ErrNotLeader during another turn.
+func (s *Store) LeaseFeed(ctx context.Context, name, replica string, life time.Duration) (*Feed, error) {
+	feed := &Feed{name: name}
 	if err := feed.take(ctx, s, "webhook "+name, replica, life); err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	position, err = reading(ctx, s, func(t *session) (int64, error) { return max(t.state.Webhooks[name], t.state.PrunedEvent), nil })
-	return feed, position, err
+	return feed, nil
+}
+
+// Begin returns the next events that the webhook has not received. Until the next Save it returns the same ones, on any replica.
+func (f *Feed) Begin(ctx context.Context, limit int) ([]payments.Event, error) {
+	now, err := reading(ctx, f.store, func(t *session) (state, error) { return t.state, nil })
+	position := max(now.Webhooks[f.name], now.PrunedEvent)
+	if err != nil || position >= now.LastEvent {
+		return nil, err
+	}
+	events, err := f.store.Events(ctx, position, cmp.Or(now.Rounds[f.name], limit))
+	if err != nil {
+		return nil, err
+	}
+	return events, f.write(ctx, func(t *session) error {
+		put(&t.state.Rounds, f.name, len(events))
+		return nil
+	})
 }
 
 // Save records that the webhook has received the events up to a number, and renews the lease.
 func (f *Feed) Save(ctx context.Context, position int64) error {
 	return f.write(ctx, func(t *session) error {
 		put(&t.state.Webhooks, f.name, position)
+		delete(t.state.Rounds, f.name)
 		return nil
 	})
 }

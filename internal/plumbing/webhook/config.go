@@ -1,0 +1,65 @@
+package webhook
+
+import (
+	"fmt"
+	"net/url"
+)
+
+const (
+	// DefaultMaxBodyBytes is the size that the specification recommends.
+	DefaultMaxBodyBytes = 20_000
+	// MostBodyBytes is the highest limit that may be set.
+	MostBodyBytes = 4 << 20
+
+	// defaultConnections carries the events of 600 transfers a second to a receiver that takes 500 ms. See journal/webhooks.md.
+	defaultConnections = 256
+	mostConnections    = 1_024
+)
+
+// Config is one [[webhook]] of a service's file.
+type Config struct {
+	// Name is the key under which the service stores the webhook's position.
+	Name       string `toml:"name"`
+	URL        string `toml:"url"`
+	SecretFile string `toml:"secret_file"`
+	// OldSecretFile signs each request too, while the receiver changes from that secret to the new one.
+	OldSecretFile string `toml:"old_secret_file,omitempty"`
+	// MaxBodyBytes bounds a request's body, unless one event alone is larger.
+	MaxBodyBytes int `toml:"max_body_bytes,omitempty"`
+	// Connections is the most requests at once. One subject's events are always sent in order, and with 1, all events are.
+	Connections int `toml:"connections,omitempty"`
+}
+
+// Files returns the paths in it, for configfile.Resolve.
+func (c *Config) Files() []*string { return []*string{&c.SecretFile, &c.OldSecretFile} }
+
+// Receiver reads the webhook's secrets.
+func (c *Config) Receiver() (*Receiver, error) {
+	if c.OldSecretFile == "" {
+		return NewReceiver(c.URL, c.SecretFile)
+	}
+	return NewReceiver(c.URL, c.SecretFile, c.OldSecretFile)
+}
+
+// Validate checks a file's webhooks.
+func Validate(configs []Config) error {
+	isTaken := map[string]bool{"": true}
+	for i, c := range configs {
+		switch {
+		case isTaken[c.Name] || !IsURL(c.URL) || c.SecretFile == "":
+			return fmt.Errorf("webhook %d needs a name of its own, an http or https url, and a secret_file", i+1)
+		case c.MaxBodyBytes < 0 || c.MaxBodyBytes > MostBodyBytes:
+			return fmt.Errorf("webhook %s: max_body_bytes must be from 1 to %d", c.Name, MostBodyBytes)
+		case c.Connections < 0 || c.Connections > mostConnections:
+			return fmt.Errorf("webhook %s: connections must be from 1 to %d", c.Name, mostConnections)
+		}
+		isTaken[c.Name] = true
+	}
+	return nil
+}
+
+// IsURL reports whether a text can be a receiver's URL.
+func IsURL(text string) bool {
+	parsed, err := url.Parse(text)
+	return err == nil && parsed.Host != "" && (parsed.Scheme == "http" || parsed.Scheme == "https")
+}

@@ -1,0 +1,109 @@
+package webhook
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+)
+
+const bodyStart, bodyEnd = `{"events":[`, `]}`
+
+// ErrOutdated is what a round's Check returns once its events are no longer true. The rest of the round is dropped.
+var ErrOutdated = errors.New("the events are no longer true")
+
+// Event is one element of a request's list.
+type Event struct {
+	// Subject is what the event is about. One subject's events arrive in order. An event with no subject keeps its place among all.
+	Subject string
+	JSON    json.RawMessage
+}
+
+// NewEvent encodes a value.
+func NewEvent(subject string, value any) Event {
+	text, _ := json.Marshal(value) // Events always encode.
+	return Event{subject, text}
+}
+
+// Round is the events that are sent between two saves of a webhook's position. The same Salt and Events always make the
+// same requests, with the same IDs.
+type Round struct {
+	// Salt tells this round from another with the same events, which a receiver must not take for a retry.
+	Salt   string
+	Events []Event
+	// Check, if it is set, is called before each attempt, from any goroutine. An error keeps the request back.
+	Check func(context.Context) error
+	// Done records that the receiver has all the events.
+	Done func(context.Context) error
+}
+
+// Source is a webhook's queue.
+type Source interface {
+	// Next returns the round that was begun and not finished, even by another process. If there is none, it records and returns
+	// a new one of up to about most events. A round without events means that there is nothing to send.
+	Next(ctx context.Context, most int) (Round, error)
+}
+
+// request is one message, in the specification's terms.
+type request struct {
+	id   string
+	body []byte
+	// waits means that it is sent only once all earlier requests have been taken.
+	waits   bool
+	isTaken bool
+}
+
+// pack divides a round into requests.
+func (c *Config) pack(round Round) (requests []*request) {
+	var last *request
+	var nextWaits bool
+	makeRoom := func(bytes int, waits bool) {
+		if last == nil || len(last.body)+bytes+len(bodyEnd) > c.MaxBodyBytes {
+			last = &request{body: []byte(bodyStart), waits: waits || nextWaits}
+			requests, nextWaits = append(requests, last), false
+		} else {
+			last.body = append(last.body, ',')
+		}
+	}
+	for _, group := range c.group(round.Events) {
+		for i, event := range group {
+			if i == 0 {
+				makeRoom(sizeOf(group...), false)
+			} else {
+				makeRoom(sizeOf(event), true)
+			}
+			if last.body = append(last.body, event.JSON...); event.Subject == "" {
+				last.waits, nextWaits = true, true
+			}
+		}
+	}
+	for i, r := range requests {
+		r.body = append(r.body, bodyEnd...)
+		r.id = messageID(fmt.Sprintln(round.Salt, i), r.body)
+	}
+	return requests
+}
+
+// group brings each subject's events together, so that they share a request and no request has to wait for another.
+// It moves nothing past an event that has no subject, and nothing at all if there is one connection.
+func (c *Config) group(events []Event) (groups [][]Event) {
+	places := map[string]int{}
+	for _, event := range events {
+		if event.Subject == "" || c.Connections == 1 {
+			clear(places)
+		}
+		if place, isKnown := places[event.Subject]; isKnown {
+			groups[place] = append(groups[place], event)
+		} else {
+			places[event.Subject], groups = len(groups), append(groups, []Event{event})
+		}
+	}
+	return groups
+}
+
+func sizeOf(events ...Event) (bytes int) {
+	for _, event := range events {
+		bytes += len(",") + len(event.JSON)
+	}
+	return bytes
+}

@@ -1,0 +1,72 @@
+package notify
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/plumbing/webhook"
+	"trestle.example/trestle/internal/services/gateway/store"
+)
+
+const (
+	leaseLife  = 5 * time.Second
+	renewEvery = time.Second
+)
+
+// hook serves one webhook whenever this replica has its lease.
+type hook struct {
+	name, replica string
+	sender        *webhook.Sender
+	store         *store.Store
+	log           *slog.Logger
+}
+
+func (h *hook) lag(ctx context.Context) (time.Duration, error) {
+	return h.store.WebhookLag(ctx, h.name)
+}
+
+func (h *hook) run(ctx context.Context) {
+	for isRunning := true; isRunning; isRunning = service.Sleep(ctx, renewEvery) {
+		feed, err := h.store.LeaseFeed(ctx, h.name, h.replica, leaseLife)
+		if err == nil {
+			err = h.takeTurn(ctx, feed)
+		}
+		if !errors.Is(err, store.ErrNotLeader) && ctx.Err() == nil {
+			h.log.Warn("a webhook waits for the database", "webhook", h.name, "error", err)
+		}
+	}
+}
+
+// takeTurn sends events until the lease cannot be renewed, and returns the cause.
+func (h *hook) takeTurn(ctx context.Context, feed *store.Feed) (err error) {
+	turn, end := context.WithCancel(ctx)
+	var sending sync.WaitGroup
+	sending.Go(func() { h.sender.Run(turn, source{feed}) })
+	for err == nil && service.Sleep(ctx, renewEvery) {
+		err = feed.Renew(ctx)
+	}
+	end()
+	sending.Wait()
+
+	parting, cancel := context.WithTimeout(context.WithoutCancel(ctx), renewEvery)
+	defer cancel()
+	_ = feed.Resign(parting) // If this fails, the lease expires.
+	return err
+}
+
+// source is a webhook.Source. Its rounds need no salt, since no two events have one number.
+type source struct{ feed *store.Feed }
+
+// Next implements webhook.Source.
+func (s source) Next(ctx context.Context, most int) (webhook.Round, error) {
+	events, err := s.feed.Begin(ctx, most)
+	round := webhook.Round{Done: func(ctx context.Context) error { return s.feed.Save(ctx, events[len(events)-1].Number) }}
+	for i := range events {
+		round.Events = append(round.Events, webhook.NewEvent(events[i].Payment.ID, &events[i]))
+	}
+	return round, err
+}
