@@ -134,7 +134,7 @@ export interface webhooks {
         };
         get?: never;
         put?: never;
-        /** Events, in order and at least once, signed as the Standard Webhooks specification says */
+        /** Events, at least once, signed as the Standard Webhooks specification says */
         post: {
             parameters: {
                 query?: never;
