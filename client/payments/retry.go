@@ -24,6 +24,7 @@ const (
 type outgoing struct {
 	method, path, idempotencyKey string
 	body                         any
+	leastTimeout                 time.Duration
 }
 
 func isTemporary(status int) bool {
@@ -68,8 +69,14 @@ func call[Answer any](ctx context.Context, c *Client, out outgoing) (none Answer
 }
 
 func (c *Client) attempt(ctx context.Context, base string, out outgoing, body []byte, answer any) (retryAfter time.Duration, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, c.config.AttemptTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	timeout := time.AfterFunc(max(c.config.AttemptTimeout, out.leastTimeout), func() { cancel(context.DeadlineExceeded) })
+	stream, isDownload := answer.(*io.ReadCloser)
+	defer func() {
+		if timeout.Stop(); !isDownload || *stream == nil {
+			cancel(nil)
+		}
+	}()
 	request, err := http.NewRequestWithContext(ctx, out.method, strings.TrimSuffix(base, "/")+out.path, bytes.NewReader(body))
 	if err != nil {
 		return 0, err
@@ -82,6 +89,10 @@ func (c *Client) attempt(ctx context.Context, base string, out outgoing, body []
 	response, err := c.config.HTTP.Do(request)
 	if err != nil {
 		return 0, err
+	}
+	if isDownload && response.StatusCode == http.StatusOK {
+		*stream = download{response.Body, cancel}
+		return 0, nil
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
@@ -99,6 +110,17 @@ func (c *Client) attempt(ctx context.Context, base string, out outgoing, body []
 	failure.Error.Status = response.StatusCode
 	seconds, _ := strconv.Atoi(response.Header.Get("Retry-After")) // Without it, the usual backoff applies.
 	return time.Duration(seconds) * time.Second, failure.Error
+}
+
+// download is an answer that may take any time to read.
+type download struct {
+	io.ReadCloser
+	cancel context.CancelCauseFunc
+}
+
+func (d download) Close() error {
+	defer d.cancel(nil)
+	return d.ReadCloser.Close()
 }
 
 // sleep waits for the duration, and reports false if ctx ended first.

@@ -11,6 +11,8 @@ export type GatewaySchemas = components['schemas']
 export type Payment = GatewaySchemas['Payment']
 /** Either a `recipient` and an `amount`, which the treasury pays, or a customer's `order`: see {@link gatewayOrder}. */
 export type PaymentRequest = GatewaySchemas['Keyed']
+/** Each end is a `Date`, a UTC date such as `2027-01-31`, or an RFC 3339 time. The period stops just before `to`. */
+type Period = { from: Date | string; to: Date | string }
 type Result = GatewaySchemas['Result']
 type Filter = operations['listPayments']['parameters']['query']
 
@@ -55,6 +57,11 @@ const maxOpenRequests = 256
 const partSize = 200
 const [firstBackoff, maxBackoff, waitEvery] = [50, 1000, 500]
 
+/** It is longer than a gateway works on a statement. */
+const statementTimeout = 60_000
+
+const textOf = (time: Date | string) => (time instanceof Date ? time.toISOString() : time)
+const periodParams = ({ from, to }: Period) => ({ query: { from: textOf(from), to: textOf(to) } })
 const isTemporary = (status = 0) => status === 408 || status === 429 || status >= 500
 
 /** When a call gets no answer, a 429 or a 5xx, it repeats its request at the next replica, until its signal aborts. */
@@ -132,6 +139,19 @@ export class Gateway {
     return this.#call((to) => this.#client.GET('/v1/account', to), options)
   }
 
+  /** Returns the sums of a period: payments by kind, gas, and the treasury's balances. */
+  statement(period: Period, { signal }: Abortable = {}): Promise<GatewaySchemas['Statement']> {
+    const params = periodParams(period)
+    return this.#call((to) => this.#client.GET('/v1/statement', { ...to, params }), { signal, leastTimeout: statementTimeout })
+  }
+
+  /** Starts to download the payments and transactions that a statement counts. Reading the stream fails if it is cut short. */
+  async statementLines(period: Period, format: 'csv' | 'json', { signal }: Abortable = {}): Promise<ReadableStream<Uint8Array>> {
+    const params = periodParams(period)
+    const ask = (to: Attempt) => this.#client.GET(`/v1/statement/lines.${format}`, { ...to, params, parseAs: 'stream' })
+    return (await this.#call(ask, { signal, leastTimeout: statementTimeout, isDownload: true })) as ReadableStream<Uint8Array>
+  }
+
   /** Polls until a payment has ended, or has a status in `until`. Check its status, since it may have failed. */
   async wait(id: string, { until = [], signal }: Abortable & { until?: readonly Payment['status'][] } = {}): Promise<Payment> {
     for (; ; await nextTick(waitEvery, signal)) {
@@ -140,11 +160,12 @@ export class Gateway {
     }
   }
 
-  async #call<Body>(ask: (to: Attempt) => Promise<Answer<Body>>, { signal }: Abortable): Promise<Body> {
+  async #call<Body>(ask: (to: Attempt) => Promise<Answer<Body>>, options: CallOptions): Promise<Body> {
+    const { signal } = options
     let cause: unknown
     for (let backoff = firstBackoff; !signal?.aborted; backoff = Math.min(2 * backoff, maxBackoff)) {
       for (const baseUrl of [...this.#replicas]) {
-        const { data, error, response } = await ask({ baseUrl, fetch: (request) => this.#fetch(request, signal) })
+        const { data, error, response } = await ask({ baseUrl, fetch: (request) => this.#fetch(request, options) })
         if (data !== undefined) return data
         const failure = new GatewayError(response.status, Object(Object(error).error))
         // A refusal by a proxy, or of the API key, says nothing about an earlier attempt at another replica.
@@ -160,13 +181,18 @@ export class Gateway {
   }
 
   /** Turns a lost or a torn answer into a 503. */
-  async #fetch(request: Request, signal?: AbortSignal): Promise<Response> {
+  async #fetch(request: Request, { signal, leastTimeout = 0, isDownload }: CallOptions): Promise<Response> {
     const fetchWhole = async () => {
-      const timeout = AbortSignal.timeout(this.#attemptTimeout)
-      const response = await fetch(request, { signal: signal ? AbortSignal.any([signal, timeout]) : timeout })
-      const whole = response.ok ? Response.json(await response.json()) : new Response(await response.text(), response)
-      timeout.throwIfAborted() // This use keeps the timeout alive: Node may collect one that only AbortSignal.any holds.
-      return whole
+      const attempt = new AbortController()
+      const giveUp = () => attempt.abort(new DOMException('The operation was aborted due to timeout', 'TimeoutError'))
+      const timer = setTimeout(giveUp, Math.max(this.#attemptTimeout, leastTimeout))
+      try {
+        const response = await fetch(request, { signal: signal ? AbortSignal.any([signal, attempt.signal]) : attempt.signal })
+        if (!response.ok) return new Response(await response.text(), response)
+        return isDownload ? response : Response.json(await response.json())
+      } finally {
+        clearTimeout(timer)
+      }
     }
     return this.#turns
       .run(fetchWhole, { signal })
@@ -174,6 +200,8 @@ export class Gateway {
   }
 }
 
+/** The body of a download may take any time to read. */
+type CallOptions = Abortable & { leastTimeout?: number; isDownload?: boolean }
 type Attempt = { baseUrl: string; fetch(request: Request): Promise<Response> }
 type Answer<Body> = { data?: Body; error?: unknown; response: Response }
 

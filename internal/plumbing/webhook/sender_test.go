@@ -106,7 +106,7 @@ func TestOrderSizeAndIDsHoldWhateverTheReceiverDoes(t *testing.T) {
 			var mutex sync.Mutex
 			var taken []int
 			ids := map[int]string{}
-			runFor(t, time.Hour, config, q, func(w http.ResponseWriter, r *http.Request, body []byte) {
+			runFor(t, 20*time.Minute, config, q, func(w http.ResponseWriter, r *http.Request, body []byte) {
 				time.Sleep(1 + rand.N(time.Second))
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -183,7 +183,7 @@ func TestARetryWaitsAsTheReceiverAsksAndIsSignedAnewWithBothSecrets(t *testing.T
 			q, began := new(queue), time.Now()
 			q.add("a", 0)
 			var waits []time.Duration
-			runFor(t, 2*time.Hour, Config{}, q, func(w http.ResponseWriter, r *http.Request, body []byte) {
+			runFor(t, want+time.Minute, Config{}, q, func(w http.ResponseWriter, r *http.Request, body []byte) {
 				for _, name := range []string{"new", "old"} {
 					if verifier, err := standardwebhooks.NewWebhook(secret(name)); err != nil || verifier.Verify(body, r.Header) != nil {
 						t.Errorf("the %s secret does not verify %v", name, r.Header)

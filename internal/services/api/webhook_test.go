@@ -139,6 +139,8 @@ func TestARequestKeepsItsIDThroughRetriesAndRestarts(t *testing.T) {
 	}) {
 		t.Errorf("the attempts were %+v", to.late)
 	}
+	r.Brindle.Pass(4)
+	r.index()
 	to.isSlow = false
 	c.tell()
 	to.expect("sent 1", "delivered 1", "final 1")

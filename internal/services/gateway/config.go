@@ -46,6 +46,8 @@ type Config struct {
 	Retention service.Duration `toml:"retention"`
 	// PublicOrders, if set, has the gateway sponsor orders that come without an API key.
 	PublicOrders *intake.PublicOrders `toml:"public_orders,omitempty"`
+	// StatementRetention is how long the sums, the gas and the balances of statements are kept.
+	StatementRetention service.Duration `toml:"statement_retention"`
 
 	Ashgrove   client.NodeConfig `toml:"ashgrove"`
 	Brindle    client.NodeConfig `toml:"brindle"`
@@ -75,9 +77,10 @@ func (s Screening) Open() (dispatch.Screener, error) {
 // DefaultConfig holds the settings that a file may leave out.
 func DefaultConfig() Config {
 	return Config{
-		MaxQueue:  service.Duration{Duration: 2 * time.Minute},
-		SendRate:  2_000,
-		Retention: service.Duration{Duration: 24 * time.Hour},
+		MaxQueue:           service.Duration{Duration: 2 * time.Minute},
+		SendRate:           2_000,
+		Retention:          service.Duration{Duration: 50 * time.Hour}, // All of yesterday can be exported all day, even when the clocks change.
+		StatementRetention: service.Duration{Duration: 100 * 24 * time.Hour},
 	}
 }
 
@@ -110,6 +113,8 @@ func (c Config) Validate() error {
 		return errors.New("max_queue and send_rate must be positive")
 	case c.Retention.Duration < time.Minute:
 		return errors.New(`retention must be at least "1m", and longer than any client goes on repeating a request`)
+	case c.StatementRetention.Duration < time.Minute:
+		return errors.New(`statement_retention must be at least "1m"`)
 	case c.Screening != Screening{} && (!webhook.IsURL(c.Screening.URL) || c.Screening.SecretFile == ""):
 		return errors.New("[screening] needs an http or https url, and a secret_file")
 	}

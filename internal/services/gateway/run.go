@@ -9,11 +9,14 @@ import (
 	"time"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/daemon"
 	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/intake"
+	"trestle.example/trestle/internal/services/gateway/statement"
 	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/protocol"
 )
 
 const (
@@ -26,9 +29,10 @@ const (
 // replica is one process of a gateway.
 type replica struct {
 	*daemon.Service
-	config     Config
-	bridge     *client.Client
-	sponsorKey client.Key
+	config      Config
+	bridge      *client.Client
+	sponsorKey  client.Key
+	bookLedgers [len(protocol.Sides)]statement.Ledger
 
 	// handler is nil until the database is open and has been compared with the ledgers.
 	handler atomic.Pointer[http.Handler]
@@ -53,6 +57,12 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer r.bridge.Close()
+	for side, ledger := range []client.NodeConfig{config.Ashgrove, config.Brindle} {
+		end := svc.Deployment.End(protocol.Side(side))
+		nodes := ethrpc.DialQuorum(end.ChainID, ledger.URLs...)
+		defer nodes.Close()
+		r.bookLedgers[side] = statement.NewLedger(nodes, end.Token)
+	}
 
 	_ = r.database.set(errors.New("it has yet to open its database, and compare that with the ledgers"))
 	svc.Try(r.work)

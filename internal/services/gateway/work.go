@@ -4,14 +4,18 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
 	"trestle.example/trestle/internal/services/gateway/intake"
 	"trestle.example/trestle/internal/services/gateway/notify"
 	"trestle.example/trestle/internal/services/gateway/sponsor"
+	"trestle.example/trestle/internal/services/gateway/statement"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/services/gateway/treasury"
 	"trestle.example/trestle/protocol"
@@ -57,8 +61,9 @@ func (r *replica) tasks(db *store.Store) ([]task, error) {
 		return nil, err
 	}
 	payer := treasury.New(treasury.Config{Client: r.bridge, Key: r.Key, Store: db, Float: r.config.Float, Log: r.Log, Registry: r.Metrics})
+	books := &statement.Books{Store: db, Accounts: slices.Compact([]common.Address{r.Key.Address(), r.sponsorKey.Address()}), Ledgers: r.bookLedgers}
 	dispatcher := dispatch.New(dispatch.Options{
-		Store: db, Client: r.bridge, Replica: name, Screen: screen, Log: r.Log, Registry: r.Metrics,
+		Store: db, Client: r.bridge, Replica: name, Screen: screen, Followed: books.Keep, Log: r.Log, Registry: r.Metrics,
 		Carriers: func(term context.Context, _ *store.Term) ([]dispatch.Carrier, error) {
 			carriers, err := payer.Carriers(term)
 			for _, direction := range protocol.Directions {
@@ -70,7 +75,7 @@ func (r *replica) tasks(db *store.Store) ([]task, error) {
 
 	own := r.newAccount("treasury", r.Key)
 	server := intake.New(intake.Options{
-		Store: db, Deployment: r.Deployment, Treasury: own.address, APIKeys: r.config.APIKeys, Public: r.config.PublicOrders, Float: r.config.Float,
+		Store: db, Books: books, Deployment: r.Deployment, Treasury: own.address, APIKeys: r.config.APIKeys, Public: r.config.PublicOrders, Float: r.config.Float,
 		Retention: r.config.Retention.Duration, MaxQueue: r.config.MaxQueue.Duration, SendRate: r.config.SendRate,
 		Verify: payer.Check, Balances: own.describe, Log: r.Log, Registry: r.Metrics,
 	})
@@ -80,6 +85,9 @@ func (r *replica) tasks(db *store.Store) ([]task, error) {
 		func(ctx context.Context) { r.serve(ctx, server) },
 		r.every(balancesEvery, "balances", func(ctx context.Context) error { return r.ledgers.set(own.refresh(ctx)) }),
 		r.every(pruneEvery, "pruning", func(ctx context.Context) error { return db.Prune(ctx, r.config.Retention.Duration) }),
+		r.every(pruneEvery, "pruning", func(ctx context.Context) error {
+			return db.PruneBooks(ctx, max(r.config.StatementRetention.Duration, r.config.Retention.Duration))
+		}),
 	}
 	if r.sponsorKey.Address() != own.address {
 		tasks = append(tasks, r.every(balancesEvery, "balances", r.newAccount("sponsor", r.sponsorKey).refresh))

@@ -123,6 +123,57 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/statement": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** A period's payments, gas and balances, summed */
+        get: operations["getStatement"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/statement/lines.csv": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The payments and transactions that a statement counts, as CSV */
+        get: operations["exportStatementCSV"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/statement/lines.json": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** The payments and transactions that a statement counts */
+        get: operations["exportStatementJSON"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
 }
 export interface webhooks {
     events: {
@@ -225,14 +276,39 @@ export interface components {
             /** Format: int64 */
             valid_before: number;
         };
+        Balance: {
+            /** @description What the token itself reports. Absent if the nodes could not say. */
+            amount?: string;
+            /**
+             * Format: int64
+             * @description Absent if the nodes could not be asked which block it is.
+             */
+            block?: number;
+            /** @description Why amount is absent, in words. */
+            missing?: string;
+        };
         Balances: {
             as_of: components["schemas"]["AsOf"];
             backed: string;
             dollars: string;
         };
+        Book: {
+            /** @description At the last block before through. */
+            closing: components["schemas"]["Balance"];
+            /** @description For the treasury, and for the sponsor's account. */
+            gas: components["schemas"]["Gas"][];
+            /** @description At the last block before from. */
+            opening: components["schemas"]["Balance"];
+            /** @description The rest of the change of balance, such as a top-up. It is worked out by subtraction. Absent unless both balances are known. */
+            outside?: string;
+            /** @description What the gateway's payments took from the treasury. */
+            paid: string;
+            /** @description What they paid to it, such as refills and refunds, less any loss in a wind-down. */
+            received: string;
+        };
         Error: {
             /** @enum {string} */
-            code: "invalid_request" | "invalid_signature" | "order_expired" | "unauthorized" | "forbidden" | "limit_exceeded" | "not_found" | "idempotency_conflict" | "reference_in_use" | "not_cancellable" | "events_pruned" | "too_large" | "queue_full" | "unavailable" | "needs_recovery";
+            code: "invalid_request" | "invalid_signature" | "order_expired" | "unauthorized" | "forbidden" | "limit_exceeded" | "not_found" | "idempotency_conflict" | "reference_in_use" | "not_cancellable" | "not_booked" | "period_pruned" | "events_pruned" | "too_large" | "queue_full" | "unavailable" | "needs_recovery";
             field?: string;
             message: string;
             /** Format: int64 */
@@ -251,6 +327,39 @@ export interface components {
         Failure: {
             error: components["schemas"]["Error"];
         };
+        Flow: {
+            /** @description Paid to their recipients. */
+            delivered: components["schemas"]["Total"];
+            /** @description On their way, on their way back, or kept as debts when the period ended. */
+            in_flight: components["schemas"]["Total"];
+            in_flight_before: components["schemas"]["Total"];
+            /** @description The part of in_flight that was debts, and still is. It falls when a debt is paid, even in a final statement. */
+            owed: components["schemas"]["Total"];
+            /** @description Paid back to their senders. */
+            refunded: components["schemas"]["Total"];
+            /** @description Taken from their senders. */
+            sent: components["schemas"]["Total"];
+            /** @description Struck by a repair. They count when the gateway saw that. */
+            voided: components["schemas"]["Total"];
+        };
+        Gas: {
+            account: Hex;
+            closing_wei?: string;
+            /** @description Sent with the transactions as the bridge's fees. The fee of an order that was passed over comes back, and is in outside_wei. */
+            fees_wei: string;
+            /** @description Including an OP Stack chain's fee for data. */
+            gas_wei: string;
+            opening_wei?: string;
+            /** @description The rest of the change of balance, by subtraction. Absent unless both balances are known. */
+            outside_wei?: string;
+            /**
+             * Format: int64
+             * @description How many of them failed. They cost gas too.
+             */
+            reverted: number;
+            /** Format: int64 */
+            transactions: number;
+        };
         Keyed: {
             amount?: string;
             contract_account?: boolean;
@@ -266,6 +375,38 @@ export interface components {
             reference?: string;
             /** @enum {string} */
             speed?: "standard" | "instant";
+        };
+        Line: {
+            amount?: string;
+            /** @description Only if it was delivered or refunded. */
+            destination?: components["schemas"]["Tx"];
+            fees_wei?: string;
+            gas_wei?: string;
+            id?: string;
+            idempotency_key?: string;
+            /** @enum {string} */
+            kind: "deposit" | "payout" | "instant" | "refill" | "sponsored_deposit" | "sponsored_payout" | "transaction";
+            /**
+             * @description That of source.
+             * @enum {string}
+             */
+            ledger: "ashgrove" | "brindle";
+            ledger_reference?: string;
+            metadata?: {
+                [key: string]: string;
+            };
+            /**
+             * @description When the period ended.
+             * @enum {string}
+             */
+            outcome: "in_flight" | "owed" | "delivered" | "refunded" | "voided" | "ran" | "reverted";
+            recipient?: Hex;
+            reference?: string;
+            sender: Hex;
+            /** @description It counts in in_flight_before, and not in sent. */
+            sent_earlier?: boolean;
+            source: components["schemas"]["Tx"];
+            transfer?: string;
         };
         Many: {
             payments: components["schemas"]["Keyed"][];
@@ -351,6 +492,48 @@ export interface components {
         };
         Results: {
             results: components["schemas"]["Result"][];
+        };
+        Statement: {
+            /** @description The treasury's dollars. */
+            ashgrove: components["schemas"]["Book"];
+            /** @description The treasury's backed tokens, which are the float. */
+            brindle: components["schemas"]["Book"];
+            /** @description From the treasury to others. */
+            deposits: components["schemas"]["Flow"];
+            /** @description The gateway has booked the whole period on both ledgers. */
+            final: boolean;
+            /**
+             * Format: date-time
+             * @description The period's first second.
+             */
+            from: string;
+            /** @description Paid from the float. */
+            instant: components["schemas"]["Flow"];
+            /** @description What the sums lack, in words. Absent if they are whole. */
+            missing?: string[];
+            /** @description Burned by the treasury. */
+            payouts: components["schemas"]["Flow"];
+            /** @description The treasury's deposits to itself, which refill the float. */
+            refills: components["schemas"]["Flow"];
+            /** @description Customers' orders, which move no money of the treasury's unless they pay it. */
+            sponsored_deposits: components["schemas"]["Flow"];
+            sponsored_payouts: components["schemas"]["Flow"];
+            /**
+             * Format: date-time
+             * @description The figures cover the blocks before this time. It is earlier than to until the statement is final.
+             */
+            through: string;
+            /**
+             * Format: date-time
+             * @description The first second after the period.
+             */
+            to: string;
+            treasury: Hex;
+        };
+        Total: {
+            amount: string;
+            /** Format: int64 */
+            count: number;
         };
         Tx: {
             /** Format: int64 */
@@ -721,6 +904,135 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["PublicProgress"];
+                };
+            };
+            /** @description The request may or may not have been carried out. Repeat it, at any replica. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+            /** @description The request changed nothing. After a 429, repeat it when Retry-After says. */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+        };
+    };
+    getStatement: {
+        parameters: {
+            query: {
+                /** @description The period's first second, as a UTC date or an RFC 3339 time. */
+                from: string;
+                /** @description The first second after it. */
+                to: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Statement"];
+                };
+            };
+            /** @description The request may or may not have been carried out. Repeat it, at any replica. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+            /** @description The request changed nothing. After a 429, repeat it when Retry-After says. */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+        };
+    };
+    exportStatementCSV: {
+        parameters: {
+            query: {
+                /** @description The period's first second, as a UTC date or an RFC 3339 time. */
+                from: string;
+                /** @description The first second after it. */
+                to: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description A header, and a row for each line. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "text/csv": string;
+                };
+            };
+            /** @description The request may or may not have been carried out. Repeat it, at any replica. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+            /** @description The request changed nothing. After a 429, repeat it when Retry-After says. */
+            "4XX": {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Failure"];
+                };
+            };
+        };
+    };
+    exportStatementJSON: {
+        parameters: {
+            query: {
+                /** @description The period's first second, as a UTC date or an RFC 3339 time. */
+                from: string;
+                /** @description The first second after it. */
+                to: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description All lines. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Line"][] | null;
                 };
             };
             /** @description The request may or may not have been carried out. Repeat it, at any replica. */

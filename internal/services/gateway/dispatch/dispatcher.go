@@ -29,6 +29,9 @@ type Options struct {
 	// Carriers is called at the start of each term, with a context that ends with the term. After an error the lease is given up.
 	Carriers func(ctx context.Context, term *store.Term) ([]Carrier, error)
 	Screen   Screener // nil allows every payment
+	// Followed, unless it is nil, is called every few seconds of a term, with a final block of each ledger. Every payment's stored
+	// progress has taken in all that happened up to those blocks.
+	Followed func(ctx context.Context, final [len(protocol.Sides)]uint64) error
 	Log      *slog.Logger
 	Registry prometheus.Registerer
 }

@@ -9,6 +9,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/protocol"
 )
 
 const (
@@ -58,6 +59,8 @@ type followed struct {
 type findings struct {
 	watch      *client.Watch // nil once every member has ended, and until an inherited batch is reviewed
 	isInFlight bool
+	// final has the final blocks with which its stored progress is known to agree.
+	final [len(protocol.Sides)]uint64
 }
 
 func (f *follower) add(b *followed) {
@@ -79,6 +82,17 @@ func (f *follower) inFlight() int {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.flying
+}
+
+// lowerToFollowed lowers some final blocks to those with which all open batches agree.
+func (f *follower) lowerToFollowed(final *[len(protocol.Sides)]uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, b := range f.open {
+		for side := range final {
+			final[side] = min(final[side], b.final[side])
+		}
+	}
 }
 
 // find returns an open batch, or nil.
@@ -104,7 +118,7 @@ func (f *follower) run(ctx context.Context) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		var doubtful *followed // that which has waited longest
-		now := time.Now()
+		now, final := time.Now(), f.tracker.Final()
 		for _, b := range f.open {
 			if b.failure != nil {
 				failure = b.failure
@@ -116,6 +130,8 @@ func (f *follower) run(ctx context.Context) {
 				f.begin(ctx, b, toCatchUp, again)
 			case urgency != client.Unchanged && (doubtful == nil || b.visitedAt.Before(doubtful.visitedAt)):
 				doubtful = b
+			case urgency == client.Unchanged && !b.isVisited && !b.isStale:
+				b.final = final
 			}
 		}
 		if doubtful != nil && now.Sub(f.reviewedAt) >= reviewEvery {
@@ -152,7 +168,9 @@ func (f *follower) begin(ctx context.Context, b *followed, why errand, again ser
 	f.tasks.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 		defer cancel()
+		final := f.tracker.Final()
 		found, err := f.visit(ctx, b.number, last)
+		found.final = final
 		f.conclude(b, why, found, err)
 		again.Poke()
 	})

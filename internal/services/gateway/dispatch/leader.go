@@ -5,13 +5,17 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
-// headsPerPage is how many open batches one query lists.
-const headsPerPage = 4_000
+const (
+	// headsPerPage is how many open batches one query lists.
+	headsPerPage        = 4_000
+	reportFollowedEvery = 2 * time.Second
+)
 
 // leader is a Dispatcher during one term.
 type leader struct {
@@ -21,6 +25,8 @@ type leader struct {
 	tasks     sync.WaitGroup
 	carriers  [len(store.Routes)]Carrier
 	followers [len(store.Routes)]*follower
+	// inheriting counts the carriers whose inherited batches are not all followed yet.
+	inheriting atomic.Int64
 
 	mu      sync.Mutex
 	carried []carried // yet to be stored
@@ -59,6 +65,7 @@ func (l *leader) start(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("list the open batches: %w", err)
 	}
+	l.inheriting.Store(int64(len(carriers)))
 	for _, carrier := range carriers {
 		l.tasks.Go(func() {
 			for _, number := range uncarried[carrier] {
@@ -70,6 +77,7 @@ func (l *leader) start(ctx context.Context) error {
 				}
 				l.take(ctx, true, batch)
 			}
+			l.inheriting.Add(-1)
 			l.sealFor(ctx, carrier)
 		})
 	}
@@ -77,7 +85,21 @@ func (l *leader) start(ctx context.Context) error {
 		l.tasks.Go(func() { f.run(ctx) })
 	}
 	l.tasks.Go(func() { repeat(ctx, l.options.Log.With("task", "carry"), 250*time.Millisecond, l.storeCarried) })
+	if l.options.Followed != nil {
+		l.tasks.Go(func() { repeat(ctx, l.options.Log.With("task", "books"), reportFollowedEvery, l.reportFollowed) })
+	}
 	return nil
+}
+
+func (l *leader) reportFollowed(ctx context.Context) error {
+	if l.inheriting.Load() > 0 {
+		return nil
+	}
+	final := l.tracker.Final()
+	for _, f := range l.followers {
+		f.lowerToFollowed(&final)
+	}
+	return l.options.Followed(ctx, final)
 }
 
 // inherit follows the open batches that are carried, and returns the numbers of the others.
@@ -109,6 +131,9 @@ func (l *leader) take(ctx context.Context, areInherited bool, batches ...store.B
 		b := &followed{number: batch.Number, findings: findings{isInFlight: isInFlight(batch)}}
 		if slices.ContainsFunc(batch.Members, isExpected) {
 			b.watch, b.isStale = l.tracker.NextBlock(batch.Route.Source()), areInherited || batch.IsCarried
+		}
+		if !areInherited {
+			b.final = l.tracker.Final() // Nothing has been signed for it.
 		}
 		l.followers[batch.Route].add(b)
 		if number := batch.Number; !batch.IsCarried {

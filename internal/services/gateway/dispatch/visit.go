@@ -56,7 +56,7 @@ func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (f
 		return findings{}, nil
 	}
 	batch.Members = members
-	return findings{watch, isInFlight(batch) && len(members) == size}, nil
+	return findings{watch: watch, isInFlight: isInFlight(batch) && len(members) == size}, nil
 }
 
 func isPassedOver(p payments.Progress) bool {

@@ -29,8 +29,12 @@ type Link struct {
 func (l *Ledgers) Connect() (*client.Client, *Link) {
 	link := &Link{ledgers: l}
 	return must.Get(client.OpenThrough(client.Config{Deployment: l.Deployment}, func(side protocol.Side) *ethrpc.Quorum {
-		return ethrpc.NewQuorum(node{l.ledgers[side].Node, link, &l.ledgers[side]})
+		return ethrpc.NewQuorum(link.node(side))
 	})), link
+}
+
+func (k *Link) node(side protocol.Side) node {
+	return node{k.ledgers.ledgers[side].Node, k, &k.ledgers.ledgers[side]}
 }
 
 // Cut makes every request fail for a while.

@@ -17,6 +17,7 @@ import (
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
 	"trestle.example/trestle/internal/services/gateway/sponsor"
+	"trestle.example/trestle/internal/services/gateway/statement"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/services/gateway/treasury"
 	"trestle.example/trestle/internal/testrig/evmtest"
@@ -31,6 +32,7 @@ type Payer struct {
 	*Link
 	Client *client.Client
 	Store  *store.Store
+	Books  *statement.Books
 	// Kill stops it, and leaves its lease to run out.
 	Kill func()
 
@@ -57,10 +59,11 @@ func (l *Ledgers) StartSponsor(t *testing.T, folder string, screen dispatch.Scre
 func (l *Ledgers) start(t *testing.T, folder string, float protocol.Amount, screen dispatch.Screener, sponsored ...protocol.Direction) *Payer {
 	p := &Payer{t: t, Store: l.OpenStore(t, folder)}
 	p.Client, p.Link = l.Connect()
+	p.Books = p.OpenBooks(p.Store)
 	log := slog.New(slog.NewTextHandler(t.Output(), nil)).With("replica", filepath.Base(folder))
 	account := treasury.New(treasury.Config{Client: p.Client, Key: Treasury, Store: p.Store, Float: float, Log: log})
 	d := dispatch.New(dispatch.Options{
-		Store: p.Store, Client: p.Client, Replica: folder, Screen: screen, Log: log,
+		Store: p.Store, Client: p.Client, Replica: folder, Screen: screen, Followed: p.Books.Keep, Log: log,
 		Carriers: func(ctx context.Context, _ *store.Term) ([]dispatch.Carrier, error) {
 			carriers, err := account.Carriers(ctx)
 			for _, direction := range sponsored {

@@ -11,6 +11,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/services/gateway/statement"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
@@ -25,7 +26,9 @@ var statuses = map[payments.Code]int{
 	payments.IdempotencyConflict: http.StatusConflict,
 	payments.ReferenceInUse:      http.StatusConflict,
 	payments.NotCancellable:      http.StatusConflict,
+	payments.NotBooked:           http.StatusConflict,
 	payments.EventsPruned:        http.StatusGone,
+	payments.PeriodPruned:        http.StatusGone,
 	payments.TooLarge:            http.StatusRequestEntityTooLarge,
 	payments.QueueFull:           http.StatusTooManyRequests,
 	payments.Unavailable:         http.StatusServiceUnavailable,
@@ -62,7 +65,7 @@ func (s *Server) explain(err error) *refusal {
 	for known, code := range map[error]payments.Code{
 		store.ErrConflict: payments.IdempotencyConflict, store.ErrReferenceInUse: payments.ReferenceInUse, store.ErrLimit: payments.LimitExceeded,
 		store.ErrNotFound: payments.NotFound, store.ErrNotCancellable: payments.NotCancellable, store.ErrStale: payments.NeedsRecovery,
-		store.ErrPruned: payments.EventsPruned,
+		store.ErrPruned: payments.EventsPruned, statement.ErrPruned: payments.PeriodPruned, statement.ErrNotBooked: payments.NotBooked,
 	} {
 		if errors.Is(err, known) {
 			return refuse(code, "", "%v", err)

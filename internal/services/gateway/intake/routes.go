@@ -46,6 +46,7 @@ func (s *Server) register(mux *http.ServeMux) huma.API {
 	handle(s, api, operation(api, "listEvents", http.MethodGet, "/v1/events", "Changes to payments, oldest first"), s.events, Read)
 	handle(s, api, operation(api, "getAccount", http.MethodGet, "/v1/account", "The treasury, the queues and the caller's limits"), s.account, Read)
 	s.registerPublic(api)
+	s.registerStatements(api)
 	httpapi.DescribeWebhook[payments.Events](api)
 	return api
 }
@@ -63,6 +64,12 @@ func operation(api huma.API, id, method, path, summary string) huma.Operation {
 
 // handle adds an operation for callers that have at least one of some scopes.
 func handle[Input, Body any](s *Server, api huma.API, op huma.Operation, answer func(context.Context, *Input) (Body, error), scopes ...Scope) {
+	handleWithin(s, api, op, answerTimeout, answer, scopes...)
+}
+
+func handleWithin[Input, Body any](
+	s *Server, api huma.API, op huma.Operation, timeout time.Duration, answer func(context.Context, *Input) (Body, error), scopes ...Scope,
+) {
 	for _, scope := range scopes {
 		op.Security = append(op.Security, map[string][]string{"apiKey": {string(scope)}})
 	}
@@ -74,7 +81,7 @@ func handle[Input, Body any](s *Server, api huma.API, op huma.Operation, answer 
 		if err := s.Stale(); err != nil {
 			return nil, s.explain(err)
 		}
-		ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		body, err := answer(ctx, input)
 		if err != nil {

@@ -17,6 +17,7 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/httpapi"
+	"trestle.example/trestle/internal/services/gateway/statement"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
@@ -27,6 +28,7 @@ const answerTimeout = 4 * time.Second
 // Options is what a Server needs. All of it is required.
 type Options struct {
 	Store      *store.Store
+	Books      *statement.Books
 	Deployment protocol.Deployment
 	Treasury   common.Address
 	APIKeys    []APIKey

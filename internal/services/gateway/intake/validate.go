@@ -104,6 +104,8 @@ func (s *Server) validateOrder(r payments.Request) *refusal {
 		return invalid("order.from", "it is the treasury, whose payments need a recipient and an amount in place of an order")
 	case order.Amount == 0 || order.Amount > maxAmount:
 		return invalid("order.amount", "an amount above 0 and up to %s is required", maxAmount)
+	case order.Bridge == common.Address{}:
+		return invalid("order.bridge", "the contract that the order is signed for is required, and this bridge is %s", s.Deployment.End(order.Direction.Source()).Bridge)
 	case !order.FitsBatch():
 		return invalid("order.signature", "the signatures are too long for a batch")
 	case !r.ContractAccount && !order.IsSignedByKey(s.Deployment):

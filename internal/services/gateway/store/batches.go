@@ -29,6 +29,10 @@ func (term *Term) Seal(ctx context.Context, batches []Batch, verdicts []Verdict)
 			if err := t.seal(&sealed[i]); err != nil {
 				return err
 			}
+			// The payments of a batch that needs no sending were made by somebody else, or are counted already under a key that has expired.
+			if !sealed[i].IsCarried {
+				t.enter(&sealed[i], t.now)
+			}
 		}
 		return t.judge(verdicts)
 	})
@@ -151,6 +155,7 @@ func (t *session) apply(b Batch, changes map[int64]payments.Progress) error {
 	}
 	t.exec("UPDATE gateway_progress SET ended = $2, kept = kept - $3, body = $4 WHERE number = $1",
 		b.Number, t.endOf(&b), left, encode(batchProgressFormat, &b))
+	t.exec("UPDATE gateway_entries SET ended = $2, body = $3 WHERE number = $1", b.Number, t.endOf(&b), t.store.encodeEntries(&b))
 	t.announce(b.Number, made)
 	return nil
 }

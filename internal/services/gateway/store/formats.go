@@ -2,6 +2,7 @@ package store
 
 import (
 	"maps"
+	"math/big"
 	"slices"
 	"time"
 
@@ -165,6 +166,46 @@ func progressFormat(c *coder, p *payments.Progress) {
 func reasonFormat(c *coder, r *payments.Reason) {
 	text(c, &r.Code)
 	text(c, &r.Message)
+}
+
+func entriesFormat(c *coder, entries *[]Entry) {
+	list(c, entries, func(e *Entry) {
+		number(c, &e.Route)
+		c.flag(&e.IsToTreasury)
+		text(c, &e.Status)
+		number(c, &e.SentIn)
+		number(c, &e.EndedIn)
+		number(c, &e.Count)
+		number(c, &e.Amount)
+		number(c, &e.Loss)
+	})
+}
+
+func costsFormat(c *coder, costs *[]Cost) {
+	list(c, costs, func(one *Cost) {
+		number(c, &one.Block)
+		c.array(one.Account[:])
+		c.array(one.Hash[:])
+		c.flag(&one.HasReverted)
+		optional(c, &one.Gas, weiFormat)
+		optional(c, &one.Value, weiFormat)
+	})
+}
+
+func holdingsFormat(c *coder, h *Holdings) {
+	c.array(h.Hash[:])
+	number(c, &h.Tokens)
+	list(c, &h.Coins, func(one *Coins) {
+		c.array(one.Account[:])
+		optional(c, &one.Wei, weiFormat)
+	})
+}
+
+func weiFormat(c *coder, wei *big.Int) {
+	digits := wei.Bytes()
+	if text(c, &digits); c.isReading {
+		wei.SetBytes(digits)
+	}
 }
 
 func slotsFormat(c *coder, slots *[pageSize]slot) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"math/big"
 	"reflect"
 	"testing"
 	"time"
@@ -14,6 +15,10 @@ func fill(v reflect.Value, next *int) {
 	case reflect.Struct:
 		if v.Type() == reflect.TypeFor[time.Time]() {
 			v.Set(reflect.ValueOf(time.Unix(int64(*next), 0).UTC()))
+			return
+		}
+		if wei, isBig := v.Addr().Interface().(*big.Int); isBig {
+			wei.SetInt64(int64(*next))
 			return
 		}
 		for i := range v.NumField() {
@@ -55,4 +60,27 @@ func checkFormat[T any](t *testing.T, format func(*coder, *T), clearUnstored fun
 func TestFormatsKeepEveryField(t *testing.T) {
 	checkFormat(t, paymentFormat, func(p *Payment) { p.Seq, p.ID, p.Created = 0, ID{}, time.Time{} })
 	checkFormat(t, func(c *coder, b *Batch) { batchFormat(c, b); batchProgressFormat(c, b) }, func(b *Batch) { b.Number = 0 })
+	checkFormat(t, entriesFormat, func(*[]Entry) {})
+	checkFormat(t, costsFormat, func(*[]Cost) {})
+	checkFormat(t, holdingsFormat, func(*Holdings) {})
+}
+
+func checkStable[T any](t *testing.T, format func(*coder, *T), data []byte) {
+	var first, second T
+	if decode(format, data, &first) == nil {
+		f, written := &fixture{TB: t}, encode(format, &first)
+		f.is(decode(format, written, &second), nil)
+		f.equal(encode(format, &second), written)
+	}
+}
+
+func FuzzTheFormatsOfTheBooks(f *testing.F) {
+	f.Add(encode(entriesFormat, &[]Entry{{Loss: 5}}))
+	f.Add(encode(costsFormat, &[]Cost{{Gas: big.NewInt(1 << 60)}}))
+	f.Add(encode(holdingsFormat, &Holdings{Coins: []Coins{{Wei: big.NewInt(1)}}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		checkStable(t, entriesFormat, data)
+		checkStable(t, costsFormat, data)
+		checkStable(t, holdingsFormat, data)
+	})
 }

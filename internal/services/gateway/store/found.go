@@ -119,6 +119,7 @@ func (term *Term) Adopt(ctx context.Context, queued []Payment) (sealed []Batch, 
 			if err := t.seal(&sealed[i]); err != nil {
 				return err
 			}
+			t.enter(&sealed[i], undated)
 		}
 		t.replaceFound(found)
 		return nil

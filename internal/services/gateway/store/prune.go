@@ -15,20 +15,24 @@ const (
 // which dated them, and keeps what a webhook has yet to receive.
 // A payment stays as long as any of the 128 in its page that has ended. Any replica may call it.
 func (s *Store) Prune(ctx context.Context, retention time.Duration) error {
-	for hasMore := true; hasMore; {
-		if err := s.write(ctx, func(t *session) (err error) {
-			hasMore, err = t.prune(t.now - retention.Microseconds())
-			return err
-		}); err != nil {
-			return err
-		}
-	}
-	if s.db.IsPostgres {
-		return nil
+	err := s.writeWhile(ctx, func(t *session) (bool, error) { return t.prune(t.now - retention.Microseconds()) })
+	if err != nil || s.db.IsPostgres {
+		return err
 	}
 	// By itself, SQLite starts its log afresh only at a moment when nobody is reading. Writes wait while this does, so it
 	// gives up on a long reader, such as a backup.
-	_, err := s.db.Writer.Exec("PRAGMA busy_timeout = 50; PRAGMA wal_checkpoint(RESTART); PRAGMA busy_timeout = 10000")
+	_, err = s.db.Writer.Exec("PRAGMA busy_timeout = 50; PRAGMA wal_checkpoint(RESTART); PRAGMA busy_timeout = 10000")
+	return err
+}
+
+// writeWhile commits a step again and again, for as long as it reports that there may be more to do.
+func (s *Store) writeWhile(ctx context.Context, step func(*session) (bool, error)) (err error) {
+	for hasMore := true; hasMore && err == nil; {
+		err = s.write(ctx, func(t *session) (err error) {
+			hasMore, err = step(t)
+			return err
+		})
+	}
 	return err
 }
 
@@ -86,6 +90,7 @@ func (t *session) prunePayments(before int64) (bool, error) {
 			}
 			t.setSlot(seq, slot{})
 		}
+		t.state.Books.PaymentsFrom = laterOf(t.state.Books.PaymentsFrom, p.ended)
 		p.ended, p.isChanged = 0, true // A recovery may have reopened all of its payments that had ended.
 	}
 	for number, count := range members {

@@ -63,6 +63,11 @@ func (s *Store) SaveRecovery(ctx context.Context, side protocol.Side, from, to R
 			return ErrChanged
 		}
 		t.state.Recoveries[side] = to
+		booked := &t.state.Books.Ledgers[side]
+		booked.widenGap(booked.Next, to.Cut.Block) // Customers' orders that were lost are not found.
+		for i := range found {
+			booked.widenGap(found[i].Block, to.Cut.Block)
+		}
 		for number, seqs := range unpaid {
 			if err := t.carried(number, seqs); err != nil {
 				return err

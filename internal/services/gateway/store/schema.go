@@ -53,10 +53,26 @@ ALTER TABLE gateway_progress ALTER body SET STORAGE EXTERNAL;
 ALTER TABLE gateway_events ALTER body SET STORAGE EXTERNAL;
 `
 
+// booksSchema is what statements are made from. A key named block also holds the ledger.
+const booksSchema = `
+CREATE TABLE gateway_entries (number BIGINT PRIMARY KEY, sealed BIGINT NOT NULL, ended BIGINT NOT NULL, body BYTEA NOT NULL);
+CREATE INDEX gateway_entries_by_sealed ON gateway_entries (sealed, number);
+CREATE INDEX gateway_entries_long_lived ON gateway_entries (ended) WHERE ` + isLongLived + `;
+
+CREATE TABLE gateway_costs (block BIGINT PRIMARY KEY, created BIGINT NOT NULL, body BYTEA NOT NULL);
+CREATE INDEX gateway_costs_by_created ON gateway_costs (created);
+
+CREATE TABLE gateway_holdings (block BIGINT PRIMARY KEY, created BIGINT NOT NULL, body BYTEA NOT NULL);
+CREATE INDEX gateway_holdings_by_created ON gateway_holdings (created);
+`
+
 // migrations take a database from each schema to the next. An empty one has schema 0.
-var migrations = [...]struct{ statements, postgresOnly string }{
-	{schema, postgresTuning},
-	{}, // The state has Rounds.
+var migrations = [...]struct {
+	statements, postgresOnly string
+	fill                     func(*session) error
+}{
+	{statements: schema, postgresOnly: postgresTuning},
+	{statements: booksSchema, fill: (*session).enterOpenBatches},
 }
 
 // create checks that a database is empty or this gateway's, and brings it to this release's schema.
@@ -85,6 +101,12 @@ func (s *Store) create(ctx context.Context) error {
 				if strings.TrimSpace(statement) != "" {
 					t.exec(statement)
 				}
+			}
+			if err = t.flush(); err == nil && step.fill != nil {
+				err = step.fill(t)
+			}
+			if err != nil {
+				return err
 			}
 		}
 		t.state.Schema = schemaVersion

@@ -31,6 +31,8 @@ type state struct {
 	Refills              protocol.Amount `json:",omitzero"`
 	NextDue              int64           `json:",omitzero"` // No deferred payment is due before this.
 
+	Books Books `json:",omitzero"`
+
 	Day      int64               // since 1970, in UTC
 	Spent    map[string]Spending // on that day, by the name of the API key
 	Leases   map[string]lease

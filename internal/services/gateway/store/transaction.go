@@ -53,6 +53,17 @@ func column[T any](t *session, text string, args ...any) (values []T, err error)
 	return values, err
 }
 
+// decodeLists joins the lists that a query's rows hold.
+func decodeLists[T any](t *session, format func(*coder, *[]T), text string, args ...any) (all []T, _ error) {
+	bodies, err := column[[]byte](t, text, args...)
+	for i := 0; i < len(bodies) && err == nil; i++ {
+		var items []T
+		err = decode(format, bodies[i], &items)
+		all = append(all, items...)
+	}
+	return all, err
+}
+
 func mapped[From, To any](items []From, convert func(From) To) []To {
 	converted := make([]To, len(items))
 	for i, item := range items {

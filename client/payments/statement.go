@@ -1,0 +1,160 @@
+package payments
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// Statement is what a gateway did in a period. Each movement counts at the time of its block, and only final blocks count.
+type Statement struct {
+	Treasury common.Address `json:"treasury"`
+	From     time.Time      `json:"from" doc:"The period's first second."`
+	To       time.Time      `json:"to" doc:"The first second after the period."`
+	Through  time.Time      `json:"through" doc:"The figures cover the blocks before this time. It is earlier than to until the statement is final."`
+	Final    bool           `json:"final" doc:"The gateway has booked the whole period on both ledgers."`
+	Missing  []string       `json:"missing,omitempty" nullable:"false" doc:"What the sums lack, in words. Absent if they are whole."`
+
+	Deposits          Flow `json:"deposits" doc:"From the treasury to others."`
+	Payouts           Flow `json:"payouts" doc:"Burned by the treasury."`
+	Instant           Flow `json:"instant" doc:"Paid from the float."`
+	Refills           Flow `json:"refills" doc:"The treasury's deposits to itself, which refill the float."`
+	SponsoredDeposits Flow `json:"sponsored_deposits" doc:"Customers' orders, which move no money of the treasury's unless they pay it."`
+	SponsoredPayouts  Flow `json:"sponsored_payouts"`
+
+	Ashgrove Book `json:"ashgrove" doc:"The treasury's dollars."`
+	Brindle  Book `json:"brindle" doc:"The treasury's backed tokens, which are the float."`
+}
+
+// Book returns one ledger's part.
+func (s *Statement) Book(side protocol.Side) *Book { return [...]*Book{&s.Ashgrove, &s.Brindle}[side] }
+
+// Kind names a Flow, or else a Line that is no payment.
+type Kind string
+
+// The kinds.
+const (
+	Deposit          Kind = "deposit"
+	Payout           Kind = "payout"
+	InstantPayment   Kind = "instant"
+	Refill           Kind = "refill"
+	SponsoredDeposit Kind = "sponsored_deposit"
+	SponsoredPayout  Kind = "sponsored_payout"
+	Transaction      Kind = "transaction"
+)
+
+// Kinds lists the kinds of payment.
+var Kinds = [...]Kind{Deposit, Payout, InstantPayment, Refill, SponsoredDeposit, SponsoredPayout}
+
+// Flows returns the sums of each kind of payment.
+func (s *Statement) Flows() map[Kind]*Flow {
+	return map[Kind]*Flow{
+		Deposit: &s.Deposits, Payout: &s.Payouts, InstantPayment: &s.Instant, Refill: &s.Refills,
+		SponsoredDeposit: &s.SponsoredDeposits, SponsoredPayout: &s.SponsoredPayouts,
+	}
+}
+
+// Flow sums one kind of payment at face value. What was in flight before, plus what was sent, equals what was delivered, refunded
+// and voided, plus what is in flight.
+type Flow struct {
+	InFlightBefore transfer.Total `json:"in_flight_before"`
+	Sent           transfer.Total `json:"sent" doc:"Taken from their senders."`
+	Delivered      transfer.Total `json:"delivered" doc:"Paid to their recipients."`
+	Refunded       transfer.Total `json:"refunded" doc:"Paid back to their senders."`
+	Voided         transfer.Total `json:"voided" doc:"Struck by a repair. They count when the gateway saw that."`
+	InFlight       transfer.Total `json:"in_flight" doc:"On their way, on their way back, or kept as debts when the period ended."`
+	Owed           transfer.Total `json:"owed" doc:"The part of in_flight that was debts, and still is. It falls when a debt is paid, even in a final statement."`
+}
+
+// Book ties the payments to the treasury's tokens on one ledger.
+type Book struct {
+	Opening  transfer.Balance     `json:"opening" doc:"At the last block before from."`
+	Closing  transfer.Balance     `json:"closing" doc:"At the last block before through."`
+	Paid     protocol.Amount      `json:"paid" doc:"What the gateway's payments took from the treasury."`
+	Received protocol.Amount      `json:"received" doc:"What they paid to it, such as refills and refunds, less any loss in a wind-down."`
+	Outside  *transfer.Difference `json:"outside,omitempty" doc:"The rest of the change of balance, such as a top-up. It is worked out by subtraction. Absent unless both balances are known."`
+	Gas      []Gas                `json:"gas" nullable:"false" doc:"For the treasury, and for the sponsor's account."`
+}
+
+// Gas is what one account's transactions cost, in the ledger's native token.
+type Gas struct {
+	Account      common.Address `json:"account"`
+	Transactions uint64         `json:"transactions"`
+	Reverted     uint64         `json:"reverted" doc:"How many of them failed. They cost gas too."`
+	GasWei       string         `json:"gas_wei" pattern:"^[0-9]+$" doc:"Including an OP Stack chain's fee for data."`
+	FeesWei      string         `json:"fees_wei" pattern:"^[0-9]+$" doc:"Sent with the transactions as the bridge's fees. The fee of an order that was passed over comes back, and is in outside_wei."`
+	OpeningWei   string         `json:"opening_wei,omitempty" pattern:"^[0-9]+$"`
+	ClosingWei   string         `json:"closing_wei,omitempty" pattern:"^[0-9]+$"`
+	OutsideWei   string         `json:"outside_wei,omitempty" pattern:"^-?[0-9]+$" doc:"The rest of the change of balance, by subtraction. Absent unless both balances are known."`
+}
+
+// Outcome is how far a Line had come when the period ended.
+type Outcome string
+
+// The outcomes. The last two are those of a Transaction.
+const (
+	InFlight     Outcome = "in_flight"
+	StillOwed    Outcome = "owed"
+	WasDelivered Outcome = "delivered"
+	WasRefunded  Outcome = "refunded"
+	WasVoided    Outcome = "voided"
+	Ran          Outcome = "ran"
+	Reverted     Outcome = "reverted"
+)
+
+// Line is a payment or a transaction that a Statement counts.
+type Line struct {
+	Kind    Kind           `json:"kind" enum:"deposit,payout,instant,refill,sponsored_deposit,sponsored_payout,transaction"`
+	Outcome Outcome        `json:"outcome" enum:"in_flight,owed,delivered,refunded,voided,ran,reverted" doc:"When the period ended."`
+	Ledger  string         `json:"ledger" enum:"ashgrove,brindle" doc:"That of source."`
+	Sender  common.Address `json:"sender"`
+	Source  Tx             `json:"source"`
+
+	ID              string            `json:"id,omitempty"`
+	IdempotencyKey  string            `json:"idempotency_key,omitempty"`
+	Reference       string            `json:"reference,omitempty"`
+	LedgerReference string            `json:"ledger_reference,omitempty"`
+	Metadata        map[string]string `json:"metadata,omitempty"`
+	Recipient       common.Address    `json:"recipient,omitzero"`
+	Amount          protocol.Amount   `json:"amount,omitzero"`
+	SentEarlier     bool              `json:"sent_earlier,omitempty" doc:"It counts in in_flight_before, and not in sent."`
+	Transfer        transfer.ID       `json:"transfer,omitzero"`
+	Destination     Tx                `json:"destination,omitzero" doc:"Only if it was delivered or refunded."`
+
+	GasWei  string `json:"gas_wei,omitempty"`
+	FeesWei string `json:"fees_wei,omitempty"`
+}
+
+// Format is a form in which a statement's lines are exported.
+type Format string
+
+// The formats.
+const (
+	CSV  Format = "csv"
+	JSON Format = "json" // a list of Line
+)
+
+// statementTimeout is longer than a gateway works on a statement.
+const statementTimeout = time.Minute
+
+// Statement returns the sums of a period, both of whose ends are required.
+func (c *Client) Statement(ctx context.Context, period transfer.Period) (Statement, error) {
+	return call[Statement](ctx, c, statementRequest("", period))
+}
+
+// StatementLines starts to download a statement's lines. The caller closes the result. Reading it fails if it is cut short.
+func (c *Client) StatementLines(ctx context.Context, period transfer.Period, format Format) (io.ReadCloser, error) {
+	return call[io.ReadCloser](ctx, c, statementRequest("/lines."+url.PathEscape(string(format)), period))
+}
+
+func statementRequest(part string, period transfer.Period) outgoing {
+	query := url.Values{"from": {period.From.Format(time.RFC3339Nano)}, "to": {period.To.Format(time.RFC3339Nano)}}
+	return outgoing{method: http.MethodGet, path: "/v1/statement" + part + "?" + query.Encode(), leastTimeout: statementTimeout}
+}

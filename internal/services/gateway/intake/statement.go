@@ -1,0 +1,65 @@
+package intake
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/httpapi"
+	"trestle.example/trestle/transfer"
+)
+
+// statementTimeout is under the server's limit on writing an answer.
+const statementTimeout = 50 * time.Second
+
+var contentTypes = map[payments.Format]string{payments.CSV: "text/csv", payments.JSON: "application/json"}
+
+type periodInput struct {
+	From string `query:"from" required:"true" maxLength:"100" doc:"The period's first second, as a UTC date or an RFC 3339 time."`
+	To   string `query:"to" required:"true" maxLength:"100" doc:"The first second after it."`
+}
+
+func (input *periodInput) parse() (transfer.Period, error) {
+	period, err := transfer.ParsePeriod(input.From, input.To, time.UTC)
+	if err != nil {
+		return period, invalid("", "%v", err)
+	}
+	return period, nil
+}
+
+func (s *Server) registerStatements(api huma.API) {
+	sums := operation(api, "getStatement", http.MethodGet, "/v1/statement", "A period's payments, gas and balances, summed")
+	handleWithin(s, api, sums, statementTimeout, s.statement, Read)
+
+	asCSV := operation(api, "exportStatementCSV", http.MethodGet, "/v1/statement/lines.csv", "The payments and transactions that a statement counts, as CSV")
+	asCSV.Responses["200"] = &huma.Response{Description: "A header, and a row for each line.", Content: map[string]*huma.MediaType{
+		contentTypes[payments.CSV]: {Schema: httpapi.SchemaOf[string](api)},
+	}}
+	handleWithin(s, api, asCSV, statementTimeout, s.export(payments.CSV), Read)
+
+	asJSON := operation(api, "exportStatementJSON", http.MethodGet, "/v1/statement/lines.json", "The payments and transactions that a statement counts")
+	asJSON.Responses["200"] = &huma.Response{Description: "All lines.", Content: httpapi.JSONOf[[]payments.Line](api)}
+	handleWithin(s, api, asJSON, statementTimeout, s.export(payments.JSON), Read)
+}
+
+func (s *Server) statement(ctx context.Context, input *periodInput) (payments.Statement, error) {
+	period, err := input.parse()
+	if err != nil {
+		return payments.Statement{}, err
+	}
+	return s.Books.Statement(ctx, period)
+}
+
+func (s *Server) export(format payments.Format) func(context.Context, *periodInput) (func(huma.Context), error) {
+	return func(ctx context.Context, input *periodInput) (func(huma.Context), error) {
+		period, err := input.parse()
+		if err != nil {
+			return nil, err
+		}
+		write, err := s.Books.Export(ctx, period, format)
+		return httpapi.Download("statement."+string(format), contentTypes[format], s.Log, write), err
+	}
+}

@@ -1,0 +1,152 @@
+package statement
+
+import (
+	"context"
+	"math/big"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// Statement sums the booked part of a period. It reads no payment, so its work grows only with the number of batches and blocks.
+func (b *Books) Statement(ctx context.Context, period transfer.Period) (payments.Statement, error) {
+	s, err := b.open(ctx, period)
+	if err != nil {
+		return payments.Statement{}, err
+	}
+	made := payments.Statement{Treasury: b.Accounts[0], From: period.From, To: period.To, Through: s.To, Final: s.To.Equal(period.To), Missing: s.missing()}
+	flows := made.Flows()
+	var own [len(protocol.Sides)]transfer.Book
+	for batches := range slices.Chunk(s.batches, rowsAtOnce) {
+		entries, err := b.Store.Entries(ctx, batches)
+		if err != nil {
+			return payments.Statement{}, err
+		}
+		for _, e := range entries {
+			if s.has(e.Movement) {
+				s.count(e, flows[kindOf(e.Movement)], &own)
+			}
+		}
+	}
+	for _, side := range protocol.Sides {
+		if *made.Book(side), err = b.tie(ctx, &s, side, &own[side]); err != nil {
+			return payments.Statement{}, err
+		}
+	}
+	return made, b.checkStillKept(ctx, &s)
+}
+
+// count adds an entry to its flow, and to the treasury's books if it moved the treasury's money.
+func (s *span) count(e store.Entry, flow *payments.Flow, own *[len(protocol.Sides)]transfer.Book) {
+	isFromTreasury := e.Route != store.SponsoredDeposits && e.Route != store.SponsoredBurns
+	if s.wasSentEarlier(e.Movement) {
+		flow.InFlightBefore.Add(e.Total)
+	} else if flow.Sent.Add(e.Total); isFromTreasury {
+		own[e.Route.Source()].Sent.Add(e.Total)
+	}
+	var paysTreasury bool
+	switch s.outcomeOf(e.Movement) {
+	case payments.WasDelivered:
+		flow.Delivered.Add(e.Total)
+		paysTreasury = e.IsToTreasury
+	case payments.WasRefunded:
+		flow.Refunded.Add(e.Total)
+		paysTreasury = isFromTreasury
+	case payments.WasVoided:
+		flow.Voided.Add(e.Total)
+	case payments.StillOwed:
+		flow.Owed.Add(e.Total)
+		flow.InFlight.Add(e.Total)
+	default:
+		flow.InFlight.Add(e.Total)
+	}
+	if book := &own[e.EndsOn()]; paysTreasury {
+		book.Received.Add(e.Total)
+		book.Loss += e.Loss
+	}
+}
+
+// tie adds the balances and the gas to what the payments did on one ledger.
+func (b *Books) tie(ctx context.Context, s *span, side protocol.Side, own *transfer.Book) (_ payments.Book, err error) {
+	var tokens [2]transfer.Balance
+	var coins [2][]store.Coins
+	for i, at := range []transfer.Block{s.opening[side], s.closing[side]} {
+		if tokens[i], coins[i], err = b.holdings(ctx, side, at); err != nil {
+			return payments.Book{}, err
+		}
+	}
+	own.SetBalances(tokens[0], tokens[1])
+	book := payments.Book{Opening: own.Opening, Closing: own.Closing, Paid: own.Sent.Amount, Received: own.PaidIn(), Outside: own.Outside}
+
+	var spenders spenders
+	for _, account := range b.Accounts {
+		spenders.find(account)
+	}
+	err = b.eachCost(ctx, s, side, func(costs []store.Cost) error {
+		for _, cost := range costs {
+			spenders.find(cost.Account).add(cost)
+		}
+		return nil
+	})
+	for _, one := range spenders {
+		book.Gas = append(book.Gas, one.between(coins[0], coins[1]))
+	}
+	return book, err
+}
+
+func (b *Books) holdings(ctx context.Context, side protocol.Side, at transfer.Block) (transfer.Balance, []store.Coins, error) {
+	held, err := b.Store.Holdings(ctx, side, at.Number)
+	if err != nil || held.Hash == at.Hash {
+		return transfer.Balance{Block: &at.Number, Amount: &held.Tokens}, held.Coins, err
+	}
+	tokens, coins := b.askHoldings(ctx, side, at)
+	return tokens, coins, nil
+}
+
+// spender sums one account's transactions.
+type spender struct {
+	payments.Gas
+	gas, fees big.Int
+}
+
+// spenders may include a sponsor's account that has since been replaced.
+type spenders []*spender
+
+func (all *spenders) find(account common.Address) *spender {
+	at := slices.IndexFunc(*all, func(s *spender) bool { return s.Account == account })
+	if at < 0 {
+		at, *all = len(*all), append(*all, &spender{Gas: payments.Gas{Account: account}})
+	}
+	return (*all)[at]
+}
+
+func (s *spender) add(cost store.Cost) {
+	s.gas.Add(&s.gas, cost.Gas)
+	s.fees.Add(&s.fees, cost.Value)
+	if s.Transactions++; cost.HasReverted {
+		s.Reverted++
+	}
+}
+
+func (s *spender) between(opening, closing []store.Coins) payments.Gas {
+	s.GasWei, s.FeesWei = s.gas.String(), s.fees.String()
+	isOwn := func(c store.Coins) bool { return c.Account == s.Account }
+	outside := new(big.Int).Add(&s.gas, &s.fees)
+	if at := slices.IndexFunc(opening, isOwn); at >= 0 {
+		s.OpeningWei = opening[at].Wei.String()
+		outside.Sub(outside, opening[at].Wei)
+	}
+	if at := slices.IndexFunc(closing, isOwn); at >= 0 {
+		s.ClosingWei = closing[at].Wei.String()
+		outside.Add(outside, closing[at].Wei)
+	}
+	if s.OpeningWei != "" && s.ClosingWei != "" {
+		s.OutsideWei = outside.String()
+	}
+	return s.Gas
+}

@@ -1,0 +1,70 @@
+package store
+
+import (
+	"math/big"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+func TestADatabaseOfTheFirstSchemaKeepsItsPaymentsAndWebhooks(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		ctx := f.Context()
+		f.deposits(1, 3)
+		ended, open := f.seal(Deposits, 1), f.seal(Deposits, 2)
+		f.record(ended, payments.Succeeded, ended.Members)
+		f.record(open, payments.Sent, open.Members)
+		events, listed := ok(f.Events(ctx, 0, 10)), ok(f.List(ctx, Filter{}))
+		f.is(f.write(ctx, func(t *session) error {
+			for _, table := range []string{"gateway_entries", "gateway_costs", "gateway_holdings"} {
+				t.exec("DROP TABLE " + table)
+			}
+			t.state.Schema, t.state.Webhooks = 1, map[string]int64{"books": events[0].Number}
+			return nil
+		}), nil)
+
+		migrated := replicaOf(f, f.location)
+		f.equal(ok(migrated.List(ctx, Filter{})), listed)
+		f.equal(ok(ok(migrated.LeaseFeed(ctx, "books", "replica", time.Minute)).Begin(ctx, 10)), events[1:])
+		batches := ok(replicaOf(f, f.location).BatchesAround(ctx, transfer.Period{From: time.Now(), To: time.Now()}))
+		f.equal(ok(migrated.Entries(ctx, batches)), []Entry{{
+			Movement: Movement{Route: Deposits, Status: payments.Sent, SentIn: 20}, Total: transfer.Total{Count: 2, Amount: 20 * protocol.Unit},
+		}})
+	})
+}
+
+func TestAPeriodsBatchesIncludeThoseThatStayedOpenForLong(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		ctx, day := f.Context(), func(n float64) time.Time { return time.Unix(1_700_000_000+int64(n*86_400), 0) }
+		f.deposits(1, 6)
+		for _, life := range [][2]float64{{1, 1.1}, {1, 5.5}, {2, 3}, {4.9, 5.01}, {5.5, 5.6}, {7, 7.1}} {
+			number := f.seal(Deposits, 1).Number
+			f.is(f.write(ctx, func(t *session) error {
+				t.exec("UPDATE gateway_entries SET sealed = $2, ended = $3 WHERE number = $1", number, day(life[0]).UnixMicro(), day(life[1]).UnixMicro())
+				return nil
+			}), nil)
+		}
+		f.equal(ok(f.BatchesAround(ctx, transfer.Period{From: day(5), To: day(6)})), []int64{2, 4, 5})
+	})
+}
+
+func TestTwoLeadersBookABlockOnce(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		ctx, costs := f.Context(), []Cost{{Block: 7, Account: testTreasury, HasReverted: true, Gas: new(big.Int).Lsh(common.Big1, 70), Value: common.Big1}}
+		f.is(f.Book(ctx, protocol.Brindle, 0, Booked{Next: 8}, [][]Cost{costs}), nil)
+		f.is(f.Book(ctx, protocol.Brindle, 0, Booked{Next: 9}, [][]Cost{costs}), ErrChanged)
+		f.equal(ok(f.Costs(ctx, protocol.Brindle, 0, 9)), costs)
+		f.equal(len(ok(f.Costs(ctx, protocol.Ashgrove, 0, 9))), 0)
+		for _, held := range []Holdings{{Hash: common.Hash{1}}, {common.Hash{2}, 5, []Coins{{testTreasury, common.Big3}}}} {
+			f.is(f.SaveHoldings(ctx, protocol.Brindle, 7, held), nil)
+			f.equal(ok(f.Holdings(ctx, protocol.Brindle, 7)), held)
+		}
+		f.is(f.PruneBooks(ctx, -time.Second), nil)
+		f.equal(len(ok(f.Costs(ctx, protocol.Brindle, 0, 9))), 0)
+	})
+}

@@ -1,0 +1,156 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// Movement is all that a statement needs to know of a payment that is in a block, except its amount.
+type Movement struct {
+	Route        Route
+	IsToTreasury bool
+	Status       payments.Status // Sent, Owed, Succeeded, Refunded or Voided
+	SentIn       uint64          // a block of the route's source
+	EndedIn      uint64          // the block of EndsOn in which it got any other status than Sent
+}
+
+// EndsOn is the ledger on which the payment is delivered, refunded or owed.
+func (m Movement) EndsOn() protocol.Side {
+	switch {
+	case m.Status == payments.Refunded || m.Status == payments.Owed:
+		return protocol.Ashgrove
+	case m.Route == Instant:
+		return protocol.Brindle
+	}
+	return m.Route.Source().Other()
+}
+
+// Entry sums the members of a batch that have moved alike. Entries outlive their batch and its payments.
+type Entry struct {
+	Movement
+	transfer.Total
+	Loss protocol.Amount // what a wind-down kept back
+}
+
+func (s *Store) movementOf(route Route, m *Member) (_ Movement, isInBlock bool) {
+	p := &m.Progress
+	moved := Movement{route, m.Recipient == s.treasury, p.Status, p.Source.Block, p.Destination.Block}
+	if p.Status == payments.Sent || p.Status == payments.Delivered { // A delivery that is not final is in no statement yet.
+		moved.Status, moved.EndedIn = payments.Sent, 0
+	} else if p.Status == payments.Voided {
+		moved.EndedIn = p.AsOf.Block(moved.EndsOn()).Number
+	}
+	return moved, stageOf(p.Status).isOnLedger()
+}
+
+func (s *Store) encodeEntries(b *Batch) []byte {
+	var entries []Entry
+	for i := range b.Members {
+		m := &b.Members[i]
+		moved, isInBlock := s.movementOf(b.Route, m)
+		if !isInBlock {
+			continue
+		}
+		at := slices.IndexFunc(entries, func(e Entry) bool { return e.Movement == moved })
+		if at < 0 {
+			at, entries = len(entries), append(entries, Entry{Movement: moved})
+		}
+		if entries[at].Add(transfer.Total{Count: 1, Amount: m.Amount}); m.Progress.PaidOut != nil {
+			entries[at].Loss += m.Amount - *m.Progress.PaidOut
+		}
+	}
+	return encode(entriesFormat, &entries)
+}
+
+// enter has statements count a batch. Each change of the batch then rewrites its entries, in the same commit.
+func (t *session) enter(b *Batch, sealed int64) {
+	t.exec("INSERT INTO gateway_entries VALUES ($1, $2, $3, $4)", b.Number, sealed, t.endOf(b), t.store.encodeEntries(b))
+}
+
+// undated is the time of sealing of a batch whose payments may be in any earlier block.
+const undated = 0
+
+// enterOpenBatches is for a database that had no entries. Batches that have ended matter to no period that the books cover.
+func (t *session) enterOpenBatches() error {
+	numbers, err := column[int64](t, "SELECT number FROM gateway_progress WHERE ended = 0")
+	for i := 0; i < len(numbers) && err == nil; i++ {
+		var b Batch
+		if b, err = t.batch(numbers[i]); err == nil {
+			t.enter(&b, undated)
+		}
+	}
+	return err
+}
+
+const (
+	// isLongLived selects the few batches that are open, undated, or took over six hours. The others are found by their time of sealing.
+	isLongLived = "(ended = 0 OR ended - sealed > 21600000000)"
+	longLife    = 6 * time.Hour
+	// clockSlack is far more than a ledger's clock can differ from the database's while the gateway works.
+	clockSlack = time.Hour
+)
+
+// BatchesAround returns, in order, the numbers of some batches that include all that moved or were open in a period.
+func (s *Store) BatchesAround(ctx context.Context, period transfer.Period) ([]int64, error) {
+	return reading(ctx, s, func(t *session) ([]int64, error) {
+		from, to := period.From.Add(-clockSlack).UnixMicro(), period.To.Add(clockSlack).UnixMicro()
+		numbers, err := column[int64](t, "SELECT number FROM gateway_entries WHERE "+isLongLived+" AND (ended = 0 OR ended >= $1)", from)
+		if err != nil {
+			return nil, err
+		}
+		const end = "SELECT number FROM (SELECT number FROM gateway_entries WHERE sealed >= $1 AND sealed <= $2 ORDER BY "
+		ends, err := column[int64](t, end+"sealed, number LIMIT 1) AS oldest UNION ALL "+end+"sealed DESC, number DESC LIMIT 1) AS newest",
+			max(from-longLife.Microseconds(), undated+1), to)
+		if len(ends) > 0 {
+			for number, last := slices.Min(ends), slices.Max(ends); number <= last; number++ {
+				numbers = append(numbers, number)
+			}
+		}
+		slices.Sort(numbers)
+		return slices.Compact(numbers), err
+	})
+}
+
+// Entries returns the entries of some batches.
+func (s *Store) Entries(ctx context.Context, batches []int64) ([]Entry, error) {
+	return reading(ctx, s, func(t *session) ([]Entry, error) {
+		return decodeLists(t, entriesFormat, "SELECT body FROM gateway_entries WHERE number = ANY($1)", batches)
+	})
+}
+
+// Item is one payment of an Entry.
+type Item struct {
+	Movement
+	Payment payments.Payment
+}
+
+// Items returns the payments of a batch whose movements are wanted. It fails if any of them has been pruned.
+func (s *Store) Items(ctx context.Context, batch int64, isWanted func(Movement) bool) ([]Item, error) {
+	entries, err := s.Entries(ctx, []int64{batch})
+	if err != nil || !slices.ContainsFunc(entries, func(e Entry) bool { return isWanted(e.Movement) }) {
+		return nil, err
+	}
+	return reading(ctx, s, func(t *session) ([]Item, error) {
+		b, err := t.batch(batch)
+		if err != nil {
+			return nil, err
+		}
+		b.Members = slices.DeleteFunc(b.Members, func(m Member) bool {
+			moved, isInBlock := s.movementOf(b.Route, &m)
+			return !isInBlock || !isWanted(moved)
+		})
+		stored, err := t.payments(b.seqs())
+		items := make([]Item, len(stored))
+		for i := range stored {
+			m := &b.Members[i]
+			items[i].Movement, _ = s.movementOf(b.Route, m)
+			items[i].Payment = s.present(stored[i], m.Ref, m.Progress)
+		}
+		return items, err
+	})
+}
