@@ -4,6 +4,7 @@ import { once } from 'node:events'
 import { createServer, type RequestListener } from 'node:http'
 import type { AddressInfo } from 'node:net'
 import { type TestContext, test } from 'node:test'
+import { setTimeout as sleep } from 'node:timers/promises'
 import { authorize, balance, burn, createTrestle, deposit, Gateway, gatewayOrder } from '@trestle/sdk'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { deployment, find, transport } from './network.ts'
@@ -41,6 +42,19 @@ test("a gateway's client", { concurrency: true }, async (t) => {
       await assert.rejects(gateway.cancel(id), { name: 'GatewayError', code: 'not_cancellable' })
       await assert.rejects(gateway.create({ ...request, amount: '3' }), { status: 409, code: 'idempotency_conflict' })
       await assert.rejects(gateway.create({ ...request, idempotency_key: undefined as never }), { field: 'idempotency_key' })
+    }),
+
+    t.test('gets a statement, and its lines with the references', async () => {
+      const from = new Date(Date.now() - 60_000)
+      const request = { idempotency_key: 'booked', recipient: stranger().address, amount: '4', reference: '=rent' }
+      const { id } = await gateway.wait((await gateway.create(request)).id)
+      const period = { from, to: new Date() }
+      const isFinal = async () => (await gateway.statement(period)).final
+      while (!(await isFinal().catch((error) => assert.equal(error.code, 'not_booked')))) await sleep(200)
+      const { deposits, ashgrove } = await gateway.statement(period)
+      assert.ok(Number(deposits.delivered.amount) >= 4 && BigInt(ashgrove.gas[0]?.gas_wei ?? 0) > 0n)
+      const csv = await new Response(await gateway.statementLines(period, 'csv')).text()
+      assert.match(csv, new RegExp(`\ndeposit,delivered,.*,${id},booked,'=rent,`))
     }),
 
     t.test('does not call an unanswered request refused', async (t) => {

@@ -54,7 +54,7 @@ func TestAMalformedRequestNamesItsFieldAndStoresNothing(t *testing.T) {
 		"order.tip":          {strings.Replace(order, `"from"`, `"tip": 1, "from"`, 1)},
 		"order.signature":    {strings.Replace(order, `"signature":"0x`, `"signature":"0xzz`, 1)},
 		"order.to":           {signed(func(a *client.Authorization) { a.To = deployment.Ashgrove.Bridge })},
-		"order.bridge":       {signed(func(a *client.Authorization) { a.Bridge = common.Address{1} })},
+		"order.bridge":       {signed(func(a *client.Authorization) { a.Bridge = common.Address{1} }), strings.Replace(order, `"bridge":"0xb1`, `"bridge":"0x00`, 1)},
 		"order.valid_before": {signed(func(a *client.Authorization) { a.ValidBefore *= 1_000 })},
 	} {
 		for _, body := range bodies {

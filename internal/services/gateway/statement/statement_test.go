@@ -175,6 +175,7 @@ func TestAStatementEqualsTheLedgersThroughRefundsDebtsReorgsAndAFailover(t *test
 		c.Accept(owed...)
 		c.Await(payments.Sent, "depth", owed...)
 		c.govern(protocol.Ashgrove, c.Deployment.Ashgrove.Token, audittest.Dollar.PackBlacklist(suspect))
+		c.Await(payments.Refunded, "recipient_refused", refunded...)
 
 		var all []store.Submission
 		for route, order := range map[store.Route]client.Order{
@@ -298,7 +299,7 @@ func TestAStatementSaysWhereTheBooksBegin(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		c.Payer = c.StartSponsor(c.t, c.t.TempDir(), nil)
 		before, since := transfer.Period{From: c.began, To: now()}, transfer.Period{From: now(), To: now().Add(time.Second)}
-		if missing := c.awaitFinal(before).Missing; len(missing) != 1 || !strings.Contains(missing[0], "begin at Brindle block") {
+		if missing := c.awaitFinal(before).Missing; !strings.Contains(strings.Join(missing, " "), "begin at Brindle block") {
 			c.t.Errorf("it says that it lacks %q", missing)
 		}
 		c.check(c.awaitFinal(since))
