@@ -73,6 +73,9 @@ func (r *Report) checkPayments(ctx context.Context, config gateway.Config, deplo
 		r.fine("database", "the first start will create it")
 		return
 	}
+	if !r.checkPostgres(ctx, config.Database) {
+		return
+	}
 	db, err := store.Open(ctx, config.Location(), deployment, treasury)
 	if r.fault("database", err, manual) {
 		return

@@ -81,16 +81,20 @@ func Monitor(ctx context.Context, path string) Report {
 	return report
 }
 
-// API examines an API replica's configuration file, but not its PostgreSQL database.
+// API examines an API replica's configuration file.
 func API(ctx context.Context, path string) Report {
 	config, err := api.LoadConfig(path)
 	reading := func(l api.NodeConfig) ledgerSettings {
 		return ledgerSettings{urls: l.URLs, maxHeadAge: l.MaxHeadAge.Duration, skew: usualSkew}
 	}
-	return target{
+	report := target{
 		deployment: config.Deployment, dataDir: config.DataDir,
 		ledgers: [2]ledgerSettings{reading(config.Ashgrove), reading(config.Brindle)},
 		public:  &listener{config.Listen, config.TLS}, ops: config.Ops,
 		feeds: config.Signers, feedsCA: config.SignersCA,
 	}.check(ctx, err)
+	if err == nil {
+		report.checkPostgres(ctx, config.Database)
+	}
+	return report
 }
