@@ -22,13 +22,14 @@ import (
 	"trestle.example/trestle/internal/tools/deploy"
 )
 
-// lab/e2e/anvil starts a bridge from these files. Here every preset, on either side, must give a file that loads.
+// lab/e2e/anvil starts a bridge from these files. Here every preset and an unknown chain, on either side, must give a file that loads.
 func TestWhatInitWritesLoadsOnceItIsFilledIn(t *testing.T) {
 	address := func(n int) string { return common.BigToAddress(big.NewInt(int64(n))).Hex() }
 	fill := strings.NewReplacer("ASHGROVE_NODE_URL", "ws://a", "BRINDLE_NODE_URL", "ws://b", "SIGNER_FEED_URLS", "https://s",
+		`"DEEPEST_REORG"`, "2", `"CONFIRMATIONS"`, "3, 4, 5", "DOLLAR_ADDRESS", address(10), `name     = ""`, `name = "Other"`,
 		"SIGNER_ADDRESSES", strings.Join([]string{address(1), address(2), address(3), address(4), address(5)}, `", "`),
 		"API_KEY_SHA256", strings.Repeat("ab", 32), "MONITOR_ADDRESS", address(6), "ADMIN_ADDRESS", address(7), "GUARDIAN_ADDRESS", address(8), "FEE_RECIPIENT_ADDRESS", address(9))
-	for _, pair := range [][2]string{{"ethereum", "op"}, {"op", "arbitrum"}, {"arbitrum", "ethereum"}} {
+	for _, pair := range [][2]string{{"ethereum", "op"}, {"op", "arbitrum"}, {"arbitrum", "ethereum"}, {"8453", "777"}} {
 		for role, blank := range map[string]configfile.Validator{
 			"plan": new(deploy.DefaultPlan()), "signer": new(signer.DefaultConfig()), "coordinator": new(coordinator.DefaultConfig()),
 			"monitor": new(monitor.DefaultConfig()), "api": new(api.DefaultConfig()), "gateway": new(gateway.DefaultConfig()), "client": new(client.File),
