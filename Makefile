@@ -37,8 +37,9 @@ build:
 	go build -o bin/ ./cmd/...
 	go build -C lab -o ../bin/ ./cmd/...
 
-release:
+release: sdk
 	scripts/release dist $(PLATFORMS)
+	scripts/package dist
 
 demo: build
 	@exec bin/trestle-lab demo --dir .run/demo $(DEMO_FLAGS)

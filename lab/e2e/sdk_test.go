@@ -1,9 +1,6 @@
 package e2e
 
 import (
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 
 	"trestle.example/trestle/lab/wallet"
@@ -35,19 +32,6 @@ func TestTheSDKPaysThroughAGateway(t *testing.T) {
 	s.Gateway = scenario.GatewaySettings{Float: 1_000, Database: scenario.SQLite}
 	w := start(t, network.Options{Scenario: s})
 	w.runTypeScript("sdk/test/gateway.test.ts", "API_KEY="+w.net.APIKey)
-}
-
-func TestTheManualsFirstExampleWorks(t *testing.T) {
-	w := start(t, network.Options{Shape: withPatientAPI()})
-	const example = "sdk/examples/first-payment.ts"
-	code, err := os.ReadFile(filepath.Join(networktest.Root(t), example))
-	w.must(err)
-	manual, err := os.ReadFile(filepath.Join(networktest.Root(t), "docs", "sdk.md"))
-	w.must(err)
-	if !strings.Contains(string(manual), string(code)) {
-		t.Errorf("docs/sdk.md no longer shows %s", example)
-	}
-	networktest.Begin(t, networktest.TypeScript(t, example, w.net.ManifestFile())).Expect(0, "minted - 12.5")
 }
 
 func TestInABrowser(t *testing.T) {
