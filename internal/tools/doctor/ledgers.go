@@ -49,6 +49,9 @@ func (r *Report) checkLedger(ctx context.Context, deployment protocol.Deployment
 			r.checkCode(ctx, e, label+" code") &&
 			r.checkHistory(ctx, e, label+" state") &&
 			r.checkFinality(ctx, e, label+" finality")
+		if works && settings.spending != nil {
+			r.checkSendersMethods(ctx, e, label+" methods")
+		}
 		if works && first == nil {
 			first = e
 		} else {
