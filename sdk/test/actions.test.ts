@@ -9,6 +9,7 @@ import {
   type Config,
   createTrestle,
   deposit,
+  type ErrorCode,
   newSeries,
   type Order,
   pay,
@@ -101,24 +102,24 @@ test('the SDK', { concurrency: true }, async (t) => {
 
     t.test('refuses what would fail, before signing', async () => {
       const account = wallet(1)
-      const cases: [Partial<Order>, RegExp][] = [
+      const cases: [Partial<Order>, RegExp, ErrorCode?][] = [
         [{ amount: '1.0000001' }, /not an amount/],
-        [{ amount: '0.5' }, /less than the smallest transfer, 1\./],
-        [{ amount: '250000.01' }, /more than the largest transfer/],
+        [{ amount: '0.5' }, /less than the smallest transfer, 1\./, 'amount_out_of_range'],
+        [{ amount: '250000.01' }, /more than the largest transfer/, 'amount_out_of_range'],
         [{ reference: '' }, /no reference/],
         [{ reference: 'both', numbered: { series: 's', number: 1 } }, /has both/],
         [{ to: ledgers.ashgrove.custodian }, /contract of the bridge/],
         [{ to: ledgers.brindle.token }, /contract of the bridge/],
         [{ to: '0xC47D0611c58aaA769f91711B36416ed2385f087b' }, /checksum/],
-        [{ to: process.env.REFUSED as Address }, /would only be refunded/],
-        [{ amount: '250000' }, /so it would be refunded and not minted/],
+        [{ to: process.env.REFUSED as Address }, /would only be refunded/, 'recipient_blocked'],
+        [{ amount: '250000' }, /so it would be refunded and not minted/, 'would_expire'],
         [{ reference: 'cut \ud83d' }, /not valid Unicode/],
         [{ lifetime: 60 }, /The least is 900/],
-        [{ direction: 'payouts', amount: '9000' }, /on Brindle, and needs 9000/],
+        [{ direction: 'payouts', amount: '9000' }, /on Brindle, and needs 9000/, 'insufficient_balance'],
       ]
       const order = deposit({ to: account.address, amount: '5', reference: 'never' })
-      for (const [fault, message] of cases) {
-        await assert.rejects(send(trestle, { account, order: { ...order, ...fault } }), refusal(message))
+      for (const [fault, message, code = 'invalid_request'] of cases) {
+        await assert.rejects(send(trestle, { account, order: { ...order, ...fault } }), { ...refusal(message), code })
       }
       // The quote agrees. It knows no sender, and no reference.
       for (const [fault] of cases.filter(([{ reference, direction }]) => reference === undefined && !direction)) {
