@@ -24,7 +24,7 @@ scripts/package "$RELEASE"
 git archive --prefix=source/ HEAD | tar -x -C "$RELEASE"
 cd "$RELEASE/source"
 git init --quiet --initial-branch main && git add --all --force
-GIT_AUTHOR_DATE=2026-01-01T00:00Z GIT_COMMITTER_DATE=2026-01-01T00:00Z git -c user.name=test -c user.email= commit --quiet --message release
+GIT_AUTHOR_DATE=2026-01-01T00:00Z GIT_COMMITTER_DATE=2026-01-01T00:00Z git -c user.name=test -c user.email= commit --quiet --no-gpg-sign -m release
 `
 
 func TestTheManualsFirstTransfersWork(t *testing.T) {
@@ -43,7 +43,7 @@ func TestTheManualsFirstTransfersWork(t *testing.T) {
 		feeds = append(feeds, signer.URL())
 	}
 	env := []string{
-		"PROGRAM=" + w.net.Programs.Trestle, "RELEASE=" + release, "GIT_CONFIG_GLOBAL=" + release + "/gitconfig",
+		"PROGRAM=" + w.net.Programs.Trestle, "RELEASE=" + release,
 		"DEPLOYMENT=" + filepath.Join(w.net.Dir, "deployment.toml"), "TRESTLE_GIT=file://" + release + "/source",
 		"ASHGROVE_URL=" + w.url(protocol.Ashgrove), "BRINDLE_URL=" + w.url(protocol.Brindle), "FEED_URLS=" + strings.Join(feeds, ","),
 		"API_URL=" + w.net.WithRole(network.API)[0].URL(), "PRIVATE_KEY=" + w.hexKey(network.WalletKey(2)),
@@ -56,7 +56,7 @@ func TestTheManualsFirstTransfersWork(t *testing.T) {
 		return networktest.Begin(t, command).Expect(0, phrases...)
 	}
 	run(root, publish)
-	env = append(env, "TRESTLE_COMMIT="+strings.TrimSpace(run(release, "git -C source rev-parse HEAD")))
+	env = append(env, "GIT_CONFIG_GLOBAL="+release+"/gitconfig", "TRESTLE_COMMIT="+strings.TrimSpace(run(release, "git -C source rev-parse HEAD")))
 
 	run(home, `cp "$DEPLOYMENT" "$RELEASE"/{SHA256SUMS,*.tar.gz} .`)
 	run(home, manual("sh", 0))
