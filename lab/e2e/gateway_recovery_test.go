@@ -153,4 +153,18 @@ func TestNoPaymentIsMadeTwiceAfterTheGatewayLosesItsDatabase(t *testing.T) {
 			t.Errorf("%s has %s dollars and %s backed tokens, and was to get %s", request.Recipient, got.Ashgrove.Tokens, got.Brindle.Tokens, want)
 		}
 	}
+	p.expectStatement(uint64(len(all)))
+}
+
+// expectStatement requires that each payment counts once, and that the losses are named.
+func (p *payroll) expectStatement(count uint64) {
+	period := transfer.Period{From: time.Now().Add(-time.Hour), To: time.Now()}
+	networktest.Eventually(p.t, func() error {
+		made, err := p.gateway.Statement(p.ctx, period)
+		if err == nil && (!made.Final || made.Deposits.Delivered.Count+made.Payouts.Delivered.Count+made.Instant.Delivered.Count != count ||
+			!strings.Contains(strings.Join(made.Missing, " "), "The database lost data")) {
+			return fmt.Errorf("after %d payments the statement is %+v", count, made)
+		}
+		return err
+	})
 }

@@ -110,6 +110,9 @@ type humaContext = huma.Context
 // shapedContext gives an answer the status and the headers that go with the body from shapeErrors.
 type shapedContext struct{ humaContext }
 
+// Unwrap lets a download reach its connection.
+func (c shapedContext) Unwrap() huma.Context { return c.humaContext }
+
 func (c shapedContext) SetStatus(status int) {
 	switch status {
 	case http.StatusUnprocessableEntity:
