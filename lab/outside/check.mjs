@@ -1,7 +1,7 @@
 // Checks Trestle's promises from outside. See README.md in this folder.
 //   node lab/outside/check.mjs              plays every story, and judges each
 //   node lab/outside/check.mjs STORY…       plays those, side by side
-//   node lab/outside/check.mjs RECORD.json  judges an earlier run again
+//   node lab/outside/check.mjs RECORD.jsonl judges an earlier run again
 import { fork } from 'node:child_process'
 import { once } from 'node:events'
 import { existsSync, mkdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs'
@@ -11,6 +11,7 @@ import { fileURLToPath } from 'node:url'
 import { doctor } from './judge/doctor.mjs'
 import { judge, STORIES } from './judge/judge.mjs'
 import { play } from './play/play.mjs'
+import { load, save } from './record.mjs'
 
 const inRepository = (path) => fileURLToPath(new URL(`../../${path}`, import.meta.url))
 const started = Date.now()
@@ -20,13 +21,14 @@ async function playAndSave(story) {
   const out = inRepository(`.run/promises/${story}`)
   rmSync(out, { recursive: true, force: true })
   mkdirSync(out, { recursive: true })
-  writeFileSync(`${out}/record.json`, JSON.stringify(await play(story, inRepository('bin'), `${out}/network`, sayAs(story))))
-  return `${out}/record.json`
+  const reach = (phase) => process.send?.(phase)
+  save(`${out}/record.jsonl`, await play(story, inRepository('bin'), `${out}/network`, sayAs(story), reach))
+  return `${out}/record.jsonl`
 }
 
 async function judgeFile(file) {
-  const text = readFileSync(file, 'utf8')
-  const record = JSON.parse(text)
+  const copy = await load(file)
+  const record = copy()
   const verdicts = await judge(record)
   const lines = verdicts.flatMap(({ promise, covered, breaches }) => [
     `${breaches.length ? 'BROKEN' : 'kept  '}  ${promise} (${covered})`,
@@ -34,7 +36,7 @@ async function judgeFile(file) {
     ...(breaches.length > 3 ? [`          and ${breaches.length - 3} more`] : []),
   ])
   sayAs(record.story)([`the record is ${file}`, ...lines].join('\n'))
-  const { told, missed } = await doctor(record.story, text, verdicts)
+  const { told, missed } = await doctor(record.story, copy, verdicts)
   sayAs(record.story)(`the judge noticed ${told - missed.length} of ${told} lies put into the record${missed.map((lie) => `\n  MISSED  ${lie}`).join('')}`)
   const kept = verdicts.filter(({ breaches }) => !breaches.length).length
   const transfers = parseInt(verdicts[1].covered, 10) // The second check of each story counts them.

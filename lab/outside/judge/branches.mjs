@@ -3,7 +3,7 @@ import { fold, LEDGERS, other } from '../play/wire.mjs'
 import { finalAt } from './history.mjs'
 
 /** Whether `block` is `head` or one of its ancestors. */
-function isOn(h, block, head) {
+export function isOn(h, block, head) {
   let each = head
   while (each && !each.survived && each.number > block.number) each = h.blocks.get(each.parent)
   return each === block || Boolean(each?.survived && block.survived && block.number <= each.number)

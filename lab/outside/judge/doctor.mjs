@@ -8,6 +8,7 @@ import * as changes from './changes.mjs'
 import * as debts from './debts.mjs'
 import * as errands from './errands.mjs'
 import * as falseAnswers from './false-answers.mjs'
+import * as falseReports from './false-reports.mjs'
 import { finalAt, History, KINDS } from './history.mjs'
 import { judge } from './judge.mjs'
 import * as ledgers from './ledgers.mjs'
@@ -16,6 +17,7 @@ import * as money from './money.mjs'
 import * as move from './move.mjs'
 import * as named from './named.mjs'
 import * as obstacles from './obstacles.mjs'
+import * as payrolls from './payrolls.mjs'
 import * as quorums from './quorums.mjs'
 import * as sieges from './sieges.mjs'
 import * as signers from './signers.mjs'
@@ -33,6 +35,10 @@ const checkpoint = (record) => Object.values(record.checkpoints).at(-1)
 const laneCheckpoint = (record) => Object.values(record.checkpoints).find(({ lanes }) => lanes[1].hash === zeroHash)
 const longPage = (record) => record.pages.findLast(({ after, state, totals }) => !after && state === 'signing' && totals.length > 2)
 const loss = (record, count) => record.faults.find(({ ledger, targets }) => ledger && targets.length === count)
+
+const aRow = (record) => record.orders.find(({ form }) => form === 'payroll')
+const wholeRun = (record) => record.payrolls.find(({ code, name }) => code === 0 && name === 'deposits')
+const anExit = (record, ofLoss) => record.exodus.payments.find(({ loss }) => loss === ofLoss)
 
 function answerOneBlockShortAfterWipe(record) {
   const {
@@ -759,6 +765,33 @@ const LIES = {
     ],
   ],
   denials: falseAnswers.DENIALS,
+  gateway: falseReports.GATEWAY,
+  amnesia: falseReports.AMNESIA,
+  payroll: [
+    ['a row that is left out', payrolls.rowsArePaidOnce, (r) => r.orders.push({ ...aRow(r), amount: 1 })],
+    ['a row that a refused file pays', payrolls.rowsArePaidOnce, (r) => (aRow(r).isDue = false)],
+    ['a reference that is paid as it was spelt', payrolls.rowsArePaidOnce, (r) => (aRow(r).text += ' ')],
+    ['a row that is paid by a second payer', money.endedOnce, (r) => (aRow(r).sender = r.company.treasury)],
+    ['"paid" before it is final', payrolls.resultsAreTrue, (r) => (wholeRun(r).at = wholeRun(r).asked)],
+    ["another row's transfer", payrolls.resultsAreTrue, (r) => (wholeRun(r).results[0].transfer += '0')],
+    ['exit code 0 with a row pending', payrolls.resultsAreTrue, (r) => (wholeRun(r).results[0].result = 'pending')],
+  ],
+  exodus: [
+    ['an early leaver who is paid in full', move.exitsShareAlike, (r) => (anExit(r, 0).got = anExit(r, 0).amount)],
+    ['the first share after the second loss', move.exitsShareAlike, (r) => (anExit(r, 0).loss = 1)],
+    ['a gateway that does not say what was paid out', move.exitsShareAlike, (r) => (anExit(r, 1).paidOut = undefined)],
+    ['an instant payment in a wind-down', move.exitsShareAlike, (r) => (anExit(r, undefined).got = 1)],
+    ['nothing left for the last to leave', move.exitsShareAlike, (r) => (r.exodus.left.assets -= UNIT)],
+  ],
+  surge: [
+    [
+      'half a minute of deliveries 30 s later',
+      sieges.surgeIsCarried,
+      delayDuring(({ surge }) => ({ began: surge.began + 20_000, ended: surge.began + 50_000 })),
+    ],
+    ['nine tenths of the rate', sieges.surgeIsCarried, ({ surge }) => (surge.ended += 20_000)],
+    ...falseReports.SURGE,
+  ],
   peak: [
     ['half a minute of deliveries 30 s later', sieges.peakIsCarried, delayDuring(({ peak }) => ({ began: peak.began + 20_000, ended: peak.began + 50_000 }))],
     [
@@ -770,10 +803,10 @@ const LIES = {
 }
 
 /** Returns how many lies were told, and those that added no breach to the true record's `verdicts`. */
-export async function doctor(story, text, verdicts) {
+export async function doctor(story, copy, verdicts) {
   const missed = []
   for (const [lie, check, tell] of LIES[story]) {
-    const record = JSON.parse(text)
+    const record = copy()
     try {
       tell(record)
     } catch {

@@ -132,8 +132,21 @@ export class History {
     // The SDK chooses its own transactions, so its batches are known by their first entry.
     const batches = new Map(this.batches.map((amounts) => [amounts[0], amounts]))
     const ordersIn = (tx) => this.tx.get(tx)?.amounts ?? batches.get(this.queuedBy(tx)[0]?.amount)
-    const takings = moves.filter((move) => move.to === pool(move)).flatMap((move) => split(move, ordersIn(move.tx)))
-    this.taken = index(takings, ({ amount }) => amount)
+    const treasury = this.company?.treasury
+    const payers = new Set([treasury, ...this.orders.filter(({ form }) => form === 'payroll').map(({ sender }) => sender)])
+    // The gateway and `trestle pay` do not say what is in a batch, so its entries do. They must add up to what the token took.
+    const byEntries = (move) => {
+      const entries = this.queuedBy(move.tx).filter(({ block }) => block === move.block)
+      const parts = entries.map(({ amount, recipient }) => ({ ...move, amount, isRefill: recipient === treasury }))
+      return sum(parts.map(({ amount }) => amount)) === move.amount ? parts : move
+    }
+    const takings = moves.filter((move) => move.to === pool(move)).flatMap((move) => (payers.has(move.from) ? byEntries(move) : split(move, ordersIn(move.tx))))
+    this.takings = takings.filter(({ isRefill }) => !isRefill)
+    this.refills = takings.filter(({ isRefill, block }) => isRefill && block.survived)
+    this.taken = index(this.takings, ({ amount }) => amount)
+    // An instant payment goes from one holder to another.
+    this.handovers = moves.filter((move) => move.from !== pool(move) && move.to !== pool(move) && move.from !== zeroAddress)
+    this.handedOver = index(this.handovers, ({ amount }) => amount)
     // The Vault pays a recipient in one movement, which must be exactly the sum of that delivery's entries for it.
     // Any other sum stays whole, so it ends no transfer, and the entries stay unpaid.
     const entriesFor = index(
@@ -151,7 +164,9 @@ export class History {
     this.loot = paid.filter(isLoot)
     // What an errand's recipient gets is judged by its sum, in errands.mjs.
     const isErrand = ({ to, block }) => this.errands.some(({ ledger, recipient }) => recipient === to && ledger !== block.ledger)
-    this.credits = paid.filter((move) => !isLoot(move) && !isErrand(move))
+    // So is the float, in `balancesAddUp`.
+    const isRefill = ({ to, amount, block }) => to === treasury && block.ledger === 'brindle' && this.order.get(amount)?.recipient !== to
+    this.credits = paid.filter((move) => !isLoot(move) && !isErrand(move) && !isRefill(move))
     this.credited = index(this.credits, ({ amount }) => amount)
   }
 }

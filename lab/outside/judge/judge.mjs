@@ -3,6 +3,8 @@ import * as answers from './answers.mjs'
 import * as changes from './changes.mjs'
 import * as debts from './debts.mjs'
 import * as errands from './errands.mjs'
+import * as events from './events.mjs'
+import * as gateway from './gateway.mjs'
 import { History } from './history.mjs'
 import * as ledgers from './ledgers.mjs'
 import * as merchant from './merchant.mjs'
@@ -10,6 +12,7 @@ import * as money from './money.mjs'
 import * as move from './move.mjs'
 import * as named from './named.mjs'
 import * as obstacles from './obstacles.mjs'
+import * as payrolls from './payrolls.mjs'
 import * as quorums from './quorums.mjs'
 import * as sieges from './sieges.mjs'
 import * as signers from './signers.mjs'
@@ -82,7 +85,7 @@ const PROMISES = new Map([
   [move.everythingCarriesOver, 'a move keeps the backing, debts, fees, spent caps and the transfers under way'],
   [tags.nothingIsFinalEarly, 'no reader calls a block final before its true tag'],
   [move.lossIsShared, 'in a wind-down, every kind of claim is paid the same share'],
-  [move.thiefGetsNoMoreTime, 'a theft from a successor is paused as quickly as any'],
+  [move.thiefGetsNoMoreTime, 'a theft from a successor, or in a wind-down, is paused as quickly as any'],
   [tags.hastyTagsMoveNothing, 'nothing is delivered before the true tag, though two signers and a node of three call every block final'],
   [tags.healthFollowsTheTag, 'under a tag, health is never "ok" while a transfer is stuck, and blames no delivery for a tag that stops'],
   [slips.lateResumeIsUndone, 'a resume that was printed before the other ledger was robbed does not stand'],
@@ -99,6 +102,23 @@ const PROMISES = new Map([
   [sieges.incidentIsOver, 'the audit is true of a theft through any node, and an interrupted repair leaves nothing behind'],
   [sieges.waitMeansFinal, "an admin's `--wait` sends again what a reorg drops, and returns once it is final"],
   [sieges.peakIsCarried, 'P5 holds at peak, with real block times and default settings'],
+  [sieges.surgeIsCarried, "P5 holds at five times peak through the gateway, under Ethereum's limits and with failures"],
+  [gateway.acknowledgedEndOnce, 'each payment that the gateway acknowledges ends once and as it should, and none that it refuses is paid'],
+  [gateway.nothingIsUnrequested, 'no money leaves the treasury or a customer without a request'],
+  [gateway.keysGiveOnePayment, 'a key gives one payment at any replica, which is never forgotten, and a request that clashes with it is refused'],
+  [gateway.endsNeverChange, 'a final status never changes'],
+  [gateway.reportsAreTrue, 'every status that the gateway gives or posts is true of the blocks that it names'],
+  [gateway.cancelledIsNeverPaid, 'a cancelled payment is paid on no branch, and only a request cancels one'],
+  [gateway.screeningComesFirst, 'nothing is sent before the screening hook allows it'],
+  [gateway.instantsComeFromTheFloat, 'an instant payment is paid from the float, and never becomes a deposit'],
+  [gateway.shortFloatKeepsOrder, 'while the float is short, instant payments wait in order and all others go on'],
+  [gateway.listsAreWhole, "the gateway's lists have each matching payment once, in order"],
+  [gateway.requestsAreAnswered, 'a replica of the gateway answers unless it or its database is out'],
+  [events.feedMissesNothing, "a reader of the gateway's events misses none, from either replica, and nor does its webhook"],
+  [events.webhookTellsEveryChange, "the gateway's posts are signed, and tell each payment's changes in order up to its end"],
+  [payrolls.rowsArePaidOnce, 'each row of a payroll is paid once under its reference, however the file is run, and a refused file pays nothing'],
+  [payrolls.resultsAreTrue, "a payroll's results and exit code are true, also after a crash"],
+  [move.exitsShareAlike, 'through faults and a second loss, each exit gets the share of its time, and the gateway takes no deposit'],
   [theft.cheatsGetNowhere, 'a coordinator with two keys can alter, reorder, repeat or omit nothing'],
   [obstacles.capsHold, 'P4: a daily cap holds, skips and debts spend it, and its last tenth is for lane 0'],
   [obstacles.remittancesPass, 'a capped lane does not hold up lane 0'],
@@ -160,6 +180,26 @@ const UNROBBED = [
   ...Object.values(quorums),
 ]
 const INCIDENT = [...ALWAYS, theft.monitorPauses, theft.pauseStopsEverything, theft.auditNamesIt, theft.runbookRestores, theft.holdIsTold]
+const ANY_GATEWAY = [
+  gateway.acknowledgedEndOnce,
+  gateway.nothingIsUnrequested,
+  gateway.keysGiveOnePayment,
+  gateway.endsNeverChange,
+  gateway.reportsAreTrue,
+  gateway.listsAreWhole,
+  gateway.requestsAreAnswered,
+  events.webhookTellsEveryChange,
+]
+const COMPANY = [
+  ...UNROBBED,
+  ...ANY_GATEWAY,
+  gateway.cancelledIsNeverPaid,
+  gateway.screeningComesFirst,
+  gateway.instantsComeFromTheFloat,
+  events.feedMissesNothing,
+  money.deliveredInTime,
+  money.drillsGoAsWritten,
+]
 
 /** What is promised in each story of ../stories. */
 export const STORIES = {
@@ -206,6 +246,11 @@ export const STORIES = {
   ],
   denials: [...UNROBBED, silence.noReadWaitsForABlock],
   peak: [...UNROBBED, ledgers.minorityDoesNothing, sieges.peakIsCarried],
+  gateway: [...COMPANY, gateway.shortFloatKeepsOrder],
+  amnesia: COMPANY,
+  payroll: [...UNROBBED, ...Object.values(payrolls), money.deliveredInTime, money.drillsGoAsWritten],
+  exodus: [...UNROBBED, move.lossIsShared, move.exitsShareAlike, move.thiefGetsNoMoreTime, money.drillsGoAsWritten],
+  surge: [...UNROBBED.filter((check) => check !== statuses.deliveriesAreFound), ...ANY_GATEWAY, sieges.surgeIsCarried],
 }
 
 /** Runs checks on a record, and gives for each what it covered and how the promise was broken, if it was. */

@@ -48,6 +48,16 @@ export function balancesAddUp(h, broke) {
     add(`${order.ledger} ${order.sender}`, -order.amount)
     add(ending(h, order) || `${order.recipient === h.unblocked ? 'ashgrove' : 'owed ashgrove'} ${order.recipient}`, order.amount)
   }
+  for (const { from, amount } of h.refills) {
+    add(`ashgrove ${from}`, -amount)
+    add(`brindle ${from}`, amount)
+  }
+  for (const { sender, recipient, amount } of h.orders.filter(
+    ({ form, amount }) => form === 'instant' && h.handedOver(amount).some(({ block }) => block.survived),
+  )) {
+    add(`brindle ${sender}`, -amount)
+    add(`brindle ${recipient}`, amount)
+  }
   for (const { block, to, amount } of h.loot.filter(({ block }) => block.survived)) add(`${block.ledger} ${to}`, amount)
   for (const ledger of LEDGERS) {
     for (const [account, found] of Object.entries(h.end[ledger].accounts)) {
@@ -248,8 +258,10 @@ export function auditAgrees(h, broke) {
 /** A run that sent little, or broke off, keeps every promise for want of trying. */
 export function runWasWhole(h, broke) {
   for (const trouble of h.troubles) broke(trouble)
+  // The gateway's orders and a payroll's rows have checks of their own, which require every one.
+  const orders = h.orders.filter(({ key, form }) => !key && form !== 'payroll')
   for (const ledger of LEDGERS) {
-    const done = h.orders.filter((order) => order.ledger === ledger && h.taking(order))
+    const done = orders.filter((order) => order.ledger === ledger && h.taking(order))
     const kinds = new Set(done.flatMap((order) => [order.form, `lane ${laneOf(order.amount)}`, h.isRefused(order) && 'refused']))
     for (const kind of [...h.forms, 'lane 0', 'lane 1', 'lane 2', 'refused']) {
       if (!kinds.has(kind)) broke(`no ${kind} transfer from ${ledger}`)
@@ -259,7 +271,7 @@ export function runWasWhole(h, broke) {
         .filter(({ hash, to }) => h.blocksWith(hash).some((block) => block.paused || block.tokenPaused || (to && to !== block.endpoint)))
         .flatMap(({ amounts }) => amounts),
     )
-    const offered = h.orders.filter((order) => order.ledger === ledger && (h.taking(order) || !refusedByPause.has(order.amount))).length
+    const offered = orders.filter((order) => order.ledger === ledger && (h.taking(order) || !refusedByPause.has(order.amount))).length
     if (done.length < 0.9 * offered) broke(`only ${done.length} of ${offered} orders were carried out on ${ledger}`)
     if (!h.reorgs.some((reorg) => reorg.ledger === ledger && reorg.dropped.length)) broke(`no reorg of ${ledger} dropped anything`)
   }

@@ -6,6 +6,7 @@ import { finalAt, sum } from './history.mjs'
 import { deliveredInTime } from './money.mjs'
 
 const LIMIT_MS = 30_000
+const ETHEREUMS_GAS_LIMIT = 60_000_000
 const PEAK = 300
 
 const finalityOf = (h, order) => h.finality(h.taking(order).block, order.amount)
@@ -178,6 +179,21 @@ export function peakIsCarried(h, broke) {
   })
   const counts = (order) =>
     finalityOf(h, order).notBefore > began && !(finalityOf(h, order).notBefore > ended - LIMIT_MS && finalityOf(h, order).notBefore < ended + LIMIT_MS)
+  const first = deliveredInTime(h, broke, counts, undefined, () => true)
+  return `${rates.join(', ')}. First deliveries: ${first}. Those that survived: ${deliveredInTime(h, () => {}, counts)}`
+}
+
+/** The rate counts what was in a block within 30 s of the load's end. No transfer that became final after the load began is left out of P5. */
+export function surgeIsCarried(h, broke) {
+  const { began, ended } = h.surge
+  const rates = LEDGERS.map((ledger) => {
+    const blocks = h.chain[ledger].filter(({ stamp }) => stamp > began && stamp <= ended + LIMIT_MS)
+    const rate = (1000 * sum(blocks.map(({ events }) => events.filter(({ name }) => name === 'Queued').length))) / (ended - began)
+    if (rate < 0.99 * 5 * PEAK) broke(`${ledger} took only ${rate.toFixed(0)} transfers a second`)
+    if (blocks.some(({ gasLimit }) => gasLimit > ETHEREUMS_GAS_LIMIT)) broke(`the blocks of ${ledger} were larger than Ethereum's`)
+    return `${rate.toFixed(0)} a second to ${other(ledger)}`
+  })
+  const counts = (order) => finalityOf(h, order).notBefore > began
   const first = deliveredInTime(h, broke, counts, undefined, () => true)
   return `${rates.join(', ')}. First deliveries: ${first}. Those that survived: ${deliveredInTime(h, () => {}, counts)}`
 }

@@ -6,6 +6,8 @@ import { abi, plain, unpackQueued, unpackSegments } from './wire.mjs'
 const RECEIPTS_TIMEOUT_MS = 20_000
 /** viem would hash every event's signature again for each log, which is too slow at peak. */
 const EVENTS = new Map(abi.filter(({ type }) => type === 'event').map((event) => [toEventSelector(event), [event]]))
+/** At five times peak there are too many of these for viem to decode at all. */
+const TRANSFER = toEventSelector('Transfer(address,address,uint256)')
 
 export class Blocks {
   #reading = new Map()
@@ -56,6 +58,8 @@ export class Blocks {
       parent: header.parentHash,
       stamp: 1000 * Number(header.timestamp),
       baseFee: Number(header.baseFeePerGas) / 1e9,
+      gasLimit: Number(header.gasLimit),
+      gasUsed: Number(header.gasUsed),
       txs: Object.fromEntries(receipts.map(({ transactionHash, status }) => [transactionHash, status === '0x1'])),
       events: decode(
         receipts.flatMap(({ logs }) => logs).filter(({ address }) => [bridge, token, governance, references, custodian, successor].includes(address)),
@@ -81,6 +85,7 @@ export function decode(logs) {
   return logs
     .filter(({ topics }) => EVENTS.has(topics[0]))
     .flatMap(({ topics, data, transactionHash: tx }) => {
+      if (topics[0] === TRANSFER) return { name: 'Transfer', tx, from: `0x${topics[1].slice(26)}`, to: `0x${topics[2].slice(26)}`, amount: Number(data) }
       const { eventName: name, args } = decodeEventLog({ abi: EVENTS.get(topics[0]), topics, data })
       const event = { name, tx, ...plain(args) }
       if (name === 'Queued') return unpackQueued(event).map((entry) => ({ name, tx, ...entry }))

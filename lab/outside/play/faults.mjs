@@ -35,7 +35,7 @@ export class Faults {
   async play() {
     const end = Date.now() + PLAY_SECONDS * 1000
     await seconds(5)
-    await Promise.all(this.network.processes.map((member) => this.#copy(member)))
+    await Promise.all(this.network.processes.map((member) => this.copy(member)))
     const tracks = await Promise.allSettled([
       ...LEDGERS.map((ledger) => this.#validators(ledger)),
       this.#reorgs('ashgrove', [6, 1, 6, 3], end),
@@ -121,7 +121,7 @@ export class Faults {
   /** Two validators commit blocks that the third misses. Then the third meets only one of them, whose disk has gone back to before those. */
   async restoreInPlace(ledger) {
     const [witness, forgetful, absent] = this.network.validators(ledger)
-    await this.#copy(forgetful)
+    await this.copy(forgetful)
     await Promise.all([
       this.strike('kill', absent.name, 9),
       seconds(7).then(() => Promise.all([this.strike('kill', witness.name, 10), this.strike('overwrite', forgetful.name, 2)])),
@@ -247,7 +247,7 @@ export class Faults {
     } finally {
       fault.undone = Date.now()
       for (const member of members) {
-        if (verb === 'freeze') process.kill(member.pid, 'SIGCONT')
+        if (verb === 'freeze') this.network.thaw(member)
         else this.network.restart(member)
       }
     }
@@ -256,7 +256,7 @@ export class Faults {
   }
 
   /** Copies a data folder as a crash would leave it, for a later `restore`. */
-  async #copy({ pid, dir, name }) {
+  async copy({ pid, dir, name }) {
     if (name.startsWith('coordinator')) return // It has none.
     const began = Date.now()
     process.kill(pid, 'SIGSTOP')

@@ -21,14 +21,39 @@ function isStopped(pid) {
   }
 }
 
-/** When a process began, if it exists. A busy machine soon gives its ID to another. */
-function birthOf(pid) {
+/** The fields of a process's line in /proc, from its state on. One that has ended has none. */
+function statOf(pid) {
   try {
-    return readFileSync(`/proc/${pid}/stat`, 'utf8').split(') ').at(-1).split(' ')[19]
+    return readFileSync(`/proc/${pid}/stat`, 'utf8').split(') ').at(-1).split(' ')
   } catch {
-    return undefined
+    return []
   }
 }
+
+/** Some processes and all their descendants, parents first. */
+function withDescendants(pids) {
+  const all = readdirSync('/proc').flatMap((name) => (/^\d+$/.test(name) ? { pid: Number(name), parent: Number(statOf(name)[1]) } : []))
+  const from = (pid) => [pid, ...all.filter(({ parent }) => parent === pid).flatMap((child) => from(child.pid))]
+  return pids.flatMap(from)
+}
+
+/** Only the database is more than one process. */
+const pidsOf = ({ name, pid }) => (name === 'gateway-db' ? withDescendants([pid]) : [pid])
+
+/** The first process must exist. Its descendants may have ended by themselves. */
+function signal([first, ...descendants], name) {
+  process.kill(first, name)
+  for (const pid of descendants) {
+    try {
+      process.kill(pid, name)
+    } catch (error) {
+      if (error.code !== 'ESRCH') throw error
+    }
+  }
+}
+
+/** When a process began, if it exists. A busy machine soon gives its ID to another. */
+const birthOf = (pid) => statOf(pid)[19]
 
 /** A scenario in which the services' nodes have the limits of a hosted provider, and stock geth's fee cap. */
 export const HOSTED = 'duration = "1m"\n\n[providers]\nmax_reply_mib = 10\nmax_logs = 10_000\nmax_range = 2_000\nfee_cap = 1\nkeep_states = 128\n'
@@ -62,7 +87,7 @@ export class Network {
     network.spareWallets = network.wallets
       .splice(WALLETS)
       .map(({ private_key }, i) => ({ ...privateKeyToAccount(private_key), keystore: `keys/wallet-${WALLETS + i + 1}.json` }))
-    await Promise.all(network.matching(/^(coordinator|api)-/).map((member) => network.#useDefaults(member)))
+    await Promise.all(network.matching(/^(coordinator|api|gateway)-\d/).map((member) => network.#useDefaults(member)))
     return network
   }
 
@@ -89,7 +114,8 @@ export class Network {
 
   /** The supervisor takes its own processes with it, but not those that were started again by hand. */
   stop() {
-    for (const child of [...this.#restarted, this.up]) child.kill('SIGKILL')
+    const running = [...this.#restarted, this.up].filter(({ exitCode, signalCode }) => exitCode === null && signalCode === null)
+    if (running.length) signal(withDescendants(running.map(({ pid }) => pid)), 'SIGKILL')
   }
 
   eraseData() {
@@ -124,17 +150,20 @@ export class Network {
   }
 
   async kill(member) {
-    const birth = birthOf(member.pid)
-    process.kill(member.pid, 'SIGKILL')
-    await eventually(`${member.name} to end`, () => birthOf(member.pid) !== birth)
+    const pids = pidsOf(member)
+    const births = pids.map(birthOf)
+    signal(pids, 'SIGKILL')
+    await eventually(`${member.name} to end`, () => pids.every((pid, i) => !births[i] || birthOf(pid) !== births[i]))
   }
+
+  thaw = (member) => signal(pidsOf(member), 'SIGCONT')
 
   /**
    * Returns once the process has stopped. Sending SIGSTOP is not enough: the other threads run on until one of them has
    * handled the signal. It polls every millisecond, because the judge cannot use the time before it returns.
    */
   async freeze({ pid, name }) {
-    process.kill(pid, 'SIGSTOP')
+    signal(pidsOf({ pid, name }), 'SIGSTOP')
     for (const deadline = Date.now() + FREEZE_LIMIT_MS; !isStopped(pid); await sleep(1)) {
       if (Date.now() > deadline) throw new Error(`${name} did not stop`)
     }
@@ -183,18 +212,19 @@ export class Network {
 
   trestle = (args, timeout) => this.run([...args, '--json'], timeout)
 
-  /** Runs the `trestle` command. A `timeout` ends it by SIGKILL, and leaves `code` null. */
-  run(args, timeout = 60_000) {
+  /** Runs the `trestle` command. A `timeout` or an `abort` signal ends it by SIGKILL, and leaves `code` null. */
+  run(args, timeout = 60_000, abort = undefined) {
     const options = { timeout, maxBuffer: 2 ** 26, killSignal: 'SIGKILL', env: { TRESTLE_CLIENT: join(this.dir, 'client.toml') } }
-    return new Promise((resolve) =>
-      execFile(this.program, args, options, (error, stdout, stderr) =>
+    return new Promise((resolve) => {
+      const child = execFile(this.program, args, options, (error, stdout, stderr) =>
         resolve({
           code: error ? error.code : 0,
           ...(args.includes('--json') ? { json: /[\]}]\s*$/.test(stdout) ? JSON.parse(stdout) : undefined } : { stdout }),
           stderr,
         }),
-      ),
-    )
+      )
+      abort?.addEventListener('abort', () => child.kill('SIGKILL'))
+    })
   }
 
   /** Opens one of the lab's keystores, whose password lies beside them. */

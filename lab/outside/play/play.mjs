@@ -1,5 +1,4 @@
 // One run: start a network, use it while a story is played, let it drain, and write down how it ended. Nothing here judges.
-import { toHex } from 'viem'
 import { eventually, read, rpc, timed, view } from './ask.mjs'
 import { Blocks } from './blocks.mjs'
 import { Errands } from './errands.mjs'
@@ -12,7 +11,17 @@ import { askHead, watch } from './watchers.mjs'
 import { LEDGERS, other } from './wire.mjs'
 
 const MIX = { plain: 16, batched: 1, gasless: 2, retried: 1 }
-const DEFAULTS = { ashgroveSeconds: 1, rate: 20, mix: MIX, forms: Object.keys(MIX), batchSize: 10, largeShare: 0.04, commandPause: 500, feedsOf: /^signer-\d$/ }
+const DEFAULTS = {
+  ashgroveSeconds: 1,
+  rate: 20,
+  mix: MIX,
+  forms: Object.keys(MIX),
+  batchSize: 10,
+  largeShare: 0.04,
+  commandPause: 500,
+  asksOfDeliveries: true,
+  feedsOf: /^signer-\d$/,
+}
 const LISTS = [
   'orders',
   'txs',
@@ -44,8 +53,11 @@ const LISTS = [
   'troubles',
 ]
 
-/** A story has settings, and steps to take `before`, `during` and `after` the traffic. Only `during` is required. The blocks and transactions of its `epilogue` are not recorded. */
-export async function play(name, bin, dir, say) {
+/**
+ * A story has settings, and steps to take `before` and `during` the traffic, while that is `ending`, and `after` it has. Only `during` is required.
+ * The blocks, orders and faults of its `epilogue` are not recorded. `reach` is told when the network begins to drain.
+ */
+export async function play(name, bin, dir, say, reach) {
   const story = { ...DEFAULTS, ...(await import(`../stories/${name}.mjs`)).default }
   const network = await Network.start(bin, dir, story)
   const record = { story: name, forms: story.forms, ...openRecord(network) }
@@ -58,6 +70,7 @@ export async function play(name, bin, dir, say) {
 
   say('the network is up; funding the users')
   await story.before?.(stage)
+  const opening = await balancesOf(network, users.holders)
   const watched = step(watch(watching.signal, network, record, blocks, story))
   await users.prepare(() => story.funding?.(stage))
   const sent = step(users.send(sending.signal))
@@ -66,17 +79,19 @@ export async function play(name, bin, dir, say) {
   await sent
 
   say('the story is over; waiting for every transfer to end')
+  reach('draining')
+  await step(story.ending?.(stage))
   await step(drain(network))
   watching.abort()
   await watched
   await step(story.after?.(stage))
   if (!record.unblocked) await step(users.collectDebt())
   await askAudit(network, record)
-  await step(closeRecord(network, record, blocks))
+  await step(closeRecord(network, record, blocks, opening))
   await blocks.finish()
-  const recorded = record.txs.length
+  const recorded = ['orders', 'txs', 'faults', 'reorgs'].map((name) => [name, record[name].length])
   await step(story.epilogue?.(stage))
-  record.txs.splice(recorded)
+  for (const [name, length] of recorded) record[name].splice(length)
   network.stop()
   record.troubles.push(...network.panics())
   network.eraseData()
@@ -95,11 +110,21 @@ async function drain(network) {
   await eventually('every transfer to end', async () => (await level('ashgrove')) && level('brindle'), Math.max(100, 36 * network.blockSeconds.ashgrove))
 }
 
+/** Nodes do not keep old state, so the opening balances are read before the first order. */
+async function balancesOf(network, accounts) {
+  const balances = new Map()
+  for (const ledger of LEDGERS) {
+    const [node, { token }] = [await network.leader(ledger), network.ledgers[ledger]]
+    for (const { address } of accounts) balances.set(`${ledger} ${address.toLowerCase()}`, await view(node, token, 'balanceOf', [address]))
+  }
+  return balances
+}
+
 /** Notes the last block of each ledger, what every node has at its height, and every account's balances. */
-async function closeRecord(network, record, blocks) {
+async function closeRecord(network, record, blocks, opening) {
   const accounts = new Set(record.orders.flatMap(({ sender, recipient }) => [sender, recipient]))
   for (const ledger of LEDGERS) {
-    const { custodian, token, opened } = network.ledgers[ledger]
+    const { custodian, token } = network.ledgers[ledger]
     const node = await network.leader(ledger)
     const { hash, number } = await askHead(node, record, blocks)
     const end = { hash, nodes: {}, accounts: {} }
@@ -111,7 +136,7 @@ async function closeRecord(network, record, blocks) {
     for (const account of accounts) {
       const at = (contract, name, block) => view(node, contract, name, [account], block)
       const owed = ledger === 'ashgrove' ? await at(custodian, 'owed', number) : 0
-      end.accounts[account] = { gained: (await at(token, 'balanceOf', number)) - (await at(token, 'balanceOf', toHex(opened))), owed }
+      end.accounts[account] = { gained: (await at(token, 'balanceOf', number)) - (opening.get(`${ledger} ${account}`) ?? 0), owed }
     }
     if (ledger === 'ashgrove' && record.unblocked)
       end.debt = { ...(await view(node, custodian, 'lineOf', [record.unblocked], number)), payments: await view(node, custodian, 'debtPayments', [], number) }

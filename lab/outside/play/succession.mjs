@@ -140,7 +140,8 @@ export async function rob(stage) {
   const { network, record, sender } = stage
   const [node, end] = [nodeOf(network, 'ashgrove'), network.ledgers.ashgrove]
   const [thief, ...keys] = ['attacker', 'signer-1', 'signer-2', 'signer-3'].map((name) => network.account(name))
-  const args = await forgery(end, keys, 0, await read(node, end, 'cursors'), [[], [], [invented('ashgrove', thief.address, LOOT)]])
+  const { epoch, cursors } = await statusOf(node, end)
+  const args = await forgery(end, keys, epoch, cursors, [[], [], [invented('ashgrove', thief.address, LOOT)]])
   const tx = await sender.call('ashgrove', thief, end.bridge, 'deliver', args, { gas: 1_000_000n })
   await bothPaused(stage)
   const stampOf = async (ledger, number) => 1000 * Number((await rpc(nodeOf(network, ledger), 'eth_getBlockByNumber', toHex(Number(number)), false)).timestamp)
@@ -149,9 +150,29 @@ export async function rob(stage) {
   record.move.robbery = { passed: status === '0x1', at: await stampOf('ashgrove', blockNumber), pauses: await Promise.all(LEDGERS.map(pausedAt)) }
 }
 
-/** The Escrow is robbed with a deposit and a burn under way, and nobody makes it good. One claim of each kind then leaves. */
-export async function windDown(stage) {
-  const { network, record, sender, users, errands, say } = stage
+/** The runbook's steps after a theft, when the claims are `due`. `steps` are the admin's commands that only a first loss needs. */
+export async function shareLoss(stage, due, steps) {
+  const { network, say } = stage
+  for (const command of [['pause'], ['repair', '--no-refill']]) await network.asAdmin(...command, '--wait')
+  await expectExit(stage, 'no resume forgives a loss', 1, /short|fault|sound/i, network.tryAdmin('resume', '--force'))
+  for (const step of steps) await network.asAdmin(step, '--wait')
+  const [total, tooLow] = [due, due - 1].map((amount) => formatUnits(BigInt(amount), 6))
+  const signer = join(network.named('signer-1').dir, 'config.toml')
+  await expectExit(
+    stage,
+    'no signer endorses a total that is a millionth out',
+    1,
+    /total|claims/,
+    network.run(['endorse', 'claims', tooLow, '--sign', '--config', signer]),
+  )
+  await network.asAdmin('share-loss', total, ...(await eventually('the endorsements', () => endorse(stage, 'claims', total), 30)), '--wait')
+  await network.asAdmin('resume', '--wait')
+  say('the loss is shared')
+}
+
+/** The Escrow is robbed with a deposit and a burn under way, and nobody makes it good. One claim of each kind then leaves. `meanwhile` runs in the pause. */
+export async function windDown(stage, meanwhile) {
+  const { network, record, sender, users, errands } = stage
   const [node, { token, custodian, bridge, reader, inbox }] = [nodeOf(network, 'ashgrove'), network.ledgers.ashgrove]
   const [depositor, early, late] = errands.wallets.slice(2)
   const [creditor] = users.refused.ashgrove
@@ -169,21 +190,8 @@ export async function windDown(stage) {
   await rob(stage)
   for (const claim of claims) claim.before = await dollarsOf(claim.account)
 
-  for (const command of [['pause'], ['repair', '--no-refill']]) await network.asAdmin(...command, '--wait')
-  await expectExit(stage, 'no resume forgives a loss', 1, /short|fault|sound/i, network.tryAdmin('resume', '--force'))
-  await network.asAdmin('wind-down', '--wait')
-  const [total, tooLow] = [due, due - 1].map((amount) => formatUnits(BigInt(amount), 6))
-  const signer = join(network.named('signer-1').dir, 'config.toml')
-  await expectExit(
-    stage,
-    'no signer endorses a total that is a millionth out',
-    1,
-    /total|claims/,
-    network.run(['endorse', 'claims', tooLow, '--sign', '--config', signer]),
-  )
-  await network.asAdmin('share-loss', total, ...(await eventually('the endorsements', () => endorse(stage, 'claims', total), 30)), '--wait')
-  await network.asAdmin('resume', '--wait')
-  say('the loss is shared')
+  await meanwhile?.()
+  await shareLoss(stage, due, ['wind-down'])
 
   await expectExit(stage, 'a wind-down takes no deposit', 2, /wind/, pay(depositor.keystore, 'deposit', '5'))
   await sender.call('ashgrove', users.issuer, token, 'unBlacklist', [creditor])

@@ -1,19 +1,18 @@
 // The bridge's users. No two orders have the same amount, so a token's Transfer event alone says whose it is.
 import { randomBytes } from 'node:crypto'
 import { setTimeout as sleep } from 'node:timers/promises'
-import { concat, formatUnits, hashTypedData, maxUint256, pad, toHex, zeroHash } from 'viem'
+import { concat, formatUnits, maxUint256, pad, toHex, zeroHash } from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
 import { eventually, pick, repeat, rpc, timed, view } from './ask.mjs'
-import { batchOf, fieldsOf, LEDGERS, laneOf, numbered, orderStatement, UNIT } from './wire.mjs'
+import { authorize } from './orders.mjs'
+import { batchOf, LEDGERS, laneOf, numbered, other, UNIT } from './wire.mjs'
 
 /** The first wallets take no part in a flood. */
 const QUIET_WALLETS = 6
 /** A wallet gets 150,000 to burn. One that has burned this much could not afford another whale and its small orders. */
 const SPENDTHRIFT = 100_000
-const stranger = () => toHex(randomBytes(20))
-const between = (least, most) => least + Math.floor(Math.random() * (most - least))
-
-const RECEIVE_WITH_AUTHORIZATION = fieldsOf('address from,address to,uint256 value,uint256 validAfter,uint256 validBefore,bytes32 nonce')
+export const stranger = () => toHex(randomBytes(20))
+export const between = (least, most) => least + Math.floor(Math.random() * (most - least))
 
 export class Users {
   /** Until when lane 2 is used on Ashgrove. It takes a minute, which the end of the run would have to sit out. */
@@ -35,6 +34,8 @@ export class Users {
     this.recipients = record.recipients = Array.from({ length: 40 }, stranger)
     this.refused = record.refused = { brindle: [stranger()], ashgrove: [stranger(), stranger()] }
     this.issuer = network.account('issuer')
+    /** The accounts that may hold money before the first order. Every other is new. */
+    this.holders = [this.commander, ...this.wallets, ...network.spareWallets, network.account('attacker')]
   }
 
   /** Has some recipients refused, and gives each wallet tokens to burn by way of 3,000 deposits at once. */
@@ -49,7 +50,8 @@ export class Users {
     await Promise.all(this.wallets.map((wallet) => this.#batch('ashgrove', wallet, funding(wallet))))
     const funds = this.record.orders.reduce((sum, { amount }) => sum + amount, 0)
     await meanwhile()
-    const isFunded = async () => (await view(this.#node('brindle'), brindle.token, 'totalSupply')) === funds
+    const balances = () => Promise.all(this.wallets.map(({ address }) => view(this.#node('brindle'), brindle.token, 'balanceOf', [address])))
+    const isFunded = async () => (await sleep(400).then(balances)).reduce((sum, balance) => sum + balance) === funds
     await eventually('the first mints', isFunded, 80 + 10 * this.network.blockSeconds.ashgrove)
   }
 
@@ -67,6 +69,14 @@ export class Users {
 
   sendWhales = () => Promise.all(this.wallets.slice(0, 3).flatMap((wallet) => LEDGERS.map((ledger) => this.pay(ledger, wallet, 30_000))))
 
+  /** Sends what light traffic may not happen to have: a transfer in each deeper lane, and one that is refused or blocked. */
+  sendEveryKind(ledgers = LEDGERS) {
+    const kinds = (ledger) => [[2000], [30_000], [5, this.refused[other(ledger)].at(-1)]]
+    return Promise.all(
+      this.wallets.slice(0, 3).flatMap((wallet) => ledgers.flatMap((ledger) => kinds(ledger).map((kind) => this.pay(ledger, wallet, ...kind)))),
+    )
+  }
+
   /** Sends 500 orders from each wallet that sends batches, all at once. */
   flood(ledger) {
     const orders = (wallet) => Array.from({ length: 500 }, () => this.order(ledger, wallet, 'flood', 1))
@@ -75,7 +85,7 @@ export class Users {
 
   /** The arguments of `depositFor` or `burnFor` for an order that is only to be simulated. */
   specimen = (ledger, owner, ref, validBefore) =>
-    this.#authorize(ledger, owner, this.#argument({ recipient: this.recipients[0], amount: UNIT, ref }), validBefore)
+    authorize(this.network.ledgers[ledger], owner, this.#argument({ recipient: this.recipients[0], amount: UNIT, ref }), validBefore)
 
   /** Submits every signed order so far once more, as a relayer would after a pause: those that were refused must now pass, and no other. */
   async submitAgain() {
@@ -159,25 +169,10 @@ export class Users {
 
   /** Signs an order once, and has other wallets submit it `times` times, and again whenever a reorg drops it. */
   async #relay(ledger, owner, order, times) {
-    const args = await this.#authorize(ledger, owner, this.#argument(order), Math.floor(Date.now() / 1000) + 3600)
+    const args = await authorize(this.network.ledgers[ledger], owner, this.#argument(order), Math.floor(Date.now() / 1000) + 3600)
     const submit = () => this.#bridge(ledger, pick(this.wallets.filter((wallet) => wallet !== owner)), 'For', args, [order], submit)
     this.#signedOrders.push(submit)
     await Promise.all([0, 0, 3000].slice(0, times).map((delay) => sleep(delay).then(submit)))
-  }
-
-  async #authorize(ledger, owner, order, validBefore) {
-    const end = this.network.ledgers[ledger]
-    const terms = { owner: owner.address, validBefore, batches: zeroHash }
-    const statement = orderStatement(end, ledger === 'ashgrove' ? 'Deposit' : 'Burn', { ...order, ...terms })
-    const authorization = { ...terms, signature: await owner.signTypedData(statement) }
-    if (ledger === 'brindle') return [order, authorization]
-    const tokenSignature = await owner.signTypedData({
-      domain: { name: 'Stand-in Dollar', version: '1', chainId: end.chain_id, verifyingContract: end.token },
-      types: { ReceiveWithAuthorization: RECEIVE_WITH_AUTHORIZATION },
-      primaryType: 'ReceiveWithAuthorization',
-      message: { from: owner.address, to: end.custodian, value: order.amount, validAfter: 0, validBefore, nonce: hashTypedData(statement) },
-    })
-    return [order, authorization, tokenSignature]
   }
 
   /** Pays by `trestle deposit`, which is killed part-way and then run again with the same reference. */

@@ -9,7 +9,7 @@ import { DIRECTION, HEIGHT_PAGE, LEDGERS, plain } from './wire.mjs'
 const STALL_MS = 1000
 
 /** `feedsOf` matches the signers whose feeds are read. `commandPause` is the time between one asker's runs of `trestle status`. */
-export function watch(signal, network, record, blocks, { feedsOf, commandPause }) {
+export function watch(signal, network, record, blocks, { feedsOf, commandPause, asksOfDeliveries }) {
   const nodes = LEDGERS.flatMap(network.nodes)
   const feeds = network.matching(feedsOf).flatMap((signer) => LEDGERS.map((ledger) => ({ signer, ledger })))
   const apis = network.matching(/^api-/)
@@ -50,12 +50,13 @@ export function watch(signal, network, record, blocks, { feedsOf, commandPause }
       500,
       about(somePayment, (tx) => sdk().askStatus(tx)),
     ),
-    repeat(
-      signal,
-      1000,
-      about(someDelivery, (tx) => askDelivery(network, record, pick([undefined, ...apis]), tx)),
-    ),
-    repeat(signal, 3000, () => askTheRest(network, record, sdk())),
+    asksOfDeliveries &&
+      repeat(
+        signal,
+        1000,
+        about(someDelivery, (tx) => askDelivery(network, record, pick([undefined, ...apis]), tx)),
+      ),
+    repeat(signal, Math.max(3000, commandPause), () => askTheRest(network, record, sdk())),
     repeat(signal, 15_000, () => askAudit(network, record)),
     noteStalls(signal, record),
   ])

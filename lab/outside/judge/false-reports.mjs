@@ -1,0 +1,132 @@
+// biome-ignore-all lint/suspicious/noAssignInExpressions: each lie is one expression, so that the lies read as a table.
+// Lies about the gateway, for doctor.mjs.
+import { zeroAddress } from 'viem'
+import * as events from './events.mjs'
+import * as gateway from './gateway.mjs'
+import * as money from './money.mjs'
+
+const tip = (r, ledger) => r.blocks[r.end[ledger].hash]
+const orderOf = (r, { amount }) => r.orders[(amount % 1e6) - 1]
+const report = (r, what, status, wanted = () => true) =>
+  r.reports.findLast((each) => each.amount && each.what === what && each.status === status && wanted(orderOf(r, each)))
+const ended = (r, status, form, ledger = 'ashgrove') =>
+  orderOf(
+    r,
+    report(r, 'list', status, (order) => order.form === form && order.ledger === ledger),
+  )
+const without = (r, unwanted) => (r.reports = r.reports.filter((each) => !unwanted(each)))
+
+/** Has Brindle's token move an order's money in the last block. */
+const move = (r, { sender: from, recipient, amount }, to = recipient) => tip(r, 'brindle').events.push({ name: 'Transfer', tx: '0x', from, to, amount })
+
+/** Gives one report a changed copy of its `terms` or its `place`. */
+function rewrite(r, each, part, change) {
+  const value = JSON.parse(r.texts[each[part]])
+  change(value)
+  each[part] = r.texts.push(JSON.stringify(value)) - 1
+}
+
+function neverPay(r) {
+  const { amount } = ended(r, 'succeeded', 'sponsored', 'brindle')
+  for (const block of Object.values(r.blocks)) block.events = block.events.filter((event) => event.name !== 'Transfer' || event.amount !== amount)
+}
+
+function payLast(r) {
+  const waiting = r.reports.filter(({ reason }) => reason === 'float_short').map((each) => orderOf(r, each))
+  const order = waiting.find(({ fate, recipient }) => !fate && r.recipients.includes(recipient))
+  for (const block of Object.values(r.blocks)) block.events = block.events.filter(({ amount }) => amount !== order.amount)
+  move(r, order)
+}
+
+function refuse(r, what, status, code) {
+  const { amount, at } = report(r, 'list', 'succeeded')
+  r.refusals.push({ amount, what, asked: at, at, status, code })
+}
+
+function forgetEvent(way) {
+  return (r, { number } = report(r, 'archive', 'sent')) => without(r, (each) => each.what === way && each.number === number)
+}
+
+export const GATEWAY = [
+  ['an acknowledged payment that is never made', gateway.acknowledgedEndOnce, neverPay],
+  ['an instant payment that is made twice', gateway.acknowledgedEndOnce, (r) => move(r, ended(r, 'succeeded', 'instant'))],
+  ['a failed payment that is made', gateway.acknowledgedEndOnce, (r) => move(r, ended(r, 'failed', 'instant'))],
+  [
+    'a refused request that is paid',
+    gateway.acknowledgedEndOnce,
+    (r) =>
+      move(
+        r,
+        r.orders.find(({ fate }) => fate === 'mistaken'),
+      ),
+  ],
+  ['a payment that stays queued', gateway.acknowledgedEndOnce, (r) => (report(r, 'list', 'succeeded').status = 'queued')],
+  ['a payment that nobody asked for', gateway.nothingIsUnrequested, (r) => move(r, { ...ended(r, 'succeeded', 'instant'), amount: 1 })],
+  ['a treasury that is a millionth short', money.balancesAddUp, (r) => r.end.brindle.accounts[r.company.treasury].gained--],
+  ['a second ID for one key', gateway.keysGiveOnePayment, (r) => rewrite(r, report(r, 'create', 'queued'), 'terms', (terms) => (terms[0] = 'pay_0'))],
+  ['a second time of creation', gateway.keysGiveOnePayment, (r) => rewrite(r, report(r, 'create', 'queued'), 'terms', (terms) => (terms[2] = ''))],
+  ['a reference that has changed', gateway.keysGiveOnePayment, (r) => (ended(r, 'succeeded', 'treasury').reference += ' ')],
+  ['a replica that does not know a payment', gateway.keysGiveOnePayment, (r) => refuse(r, 'get', 404, 'not_found')],
+  ['another body that is taken under a used key', gateway.keysGiveOnePayment, (r) => (report(r, 'get', 'sent').what = 'idempotency_conflict')],
+  ['"sent" after "succeeded"', gateway.endsNeverChange, (r) => r.reports.push({ ...report(r, 'list', 'succeeded'), status: 'sent', asked: Infinity })],
+  ['"failed" after "cancelled"', gateway.endsNeverChange, (r) => (report(r, 'list', 'cancelled').status = 'failed')],
+  ['"delivered" of what was only sent', gateway.reportsAreTrue, (r) => (report(r, 'webhook', 'sent').status = 'delivered')],
+  ['"succeeded" before it is final', gateway.reportsAreTrue, (r) => (report(r, 'webhook', 'delivered', ({ form }) => form !== 'instant').status = 'succeeded')],
+  ['the same of an instant payment', gateway.reportsAreTrue, (r) => (report(r, 'webhook', 'delivered', ({ form }) => form === 'instant').status = 'succeeded')],
+  ['"refunded" of a mint', gateway.reportsAreTrue, (r) => (report(r, 'get', 'succeeded', ({ form }) => form === 'treasury').status = 'refunded')],
+  ["another's transfer", gateway.reportsAreTrue, (r) => (report(r, 'get', 'sent').transfer += '0')],
+  ['another block of its source', gateway.reportsAreTrue, (r) => rewrite(r, report(r, 'get', 'sent'), 'place', ({ source }) => source.block--)],
+  ['a cancelled payment that is made', gateway.cancelledIsNeverPaid, (r) => move(r, ended(r, 'cancelled', 'instant'))],
+  ['a cancellation that nobody asked for', gateway.cancelledIsNeverPaid, (r) => (ended(r, 'cancelled', 'treasury').cancelling = undefined)],
+  [
+    'a denied payment that is made',
+    gateway.screeningComesFirst,
+    (r) =>
+      move(
+        r,
+        r.orders.find(({ fate }) => fate === 'denied'),
+      ),
+  ],
+  ['an instant payment that crosses the bridge', gateway.instantsComeFromTheFloat, (r) => move(r, ended(r, 'succeeded', 'instant'), zeroAddress)],
+  ['an instant payment to another', gateway.instantsComeFromTheFloat, (r) => (ended(r, 'succeeded', 'instant').recipient = r.company.treasury)],
+  ['a payment that is passed while it waits for the float', gateway.shortFloatKeepsOrder, payLast],
+  ['a list that lacks a payment', gateway.listsAreWhole, (r) => r.listings.at(-1).amounts.pop()],
+  ['a list in the wrong order', gateway.listsAreWhole, (r) => r.listings[0].amounts.reverse()],
+  ['a 503 with no fault', gateway.requestsAreAnswered, (r) => r.calls.push({ ...r.calls.at(-1), asked: 0, at: 0, status: 503 })],
+  ['an event that the reader is not given', events.feedMissesNothing, forgetEvent('feed')],
+  ['an event that is not posted', events.feedMissesNothing, forgetEvent('webhook')],
+  ['a post with a wrong signature', events.webhookTellsEveryChange, (r) => (r.signedPosts[0].signature += '=')],
+  ['events out of order', events.webhookTellsEveryChange, (r) => (report(r, 'webhook', 'succeeded', ({ form }) => form === 'treasury').number = 1)],
+  [
+    'an end that is not posted',
+    events.webhookTellsEveryChange,
+    (r, { amount } = report(r, 'list', 'succeeded')) => without(r, (each) => each.what === 'webhook' && each.amount === amount && each.status === 'succeeded'),
+  ],
+]
+
+export const AMNESIA = [
+  ['a payment that is made again after a recovery', gateway.acknowledgedEndOnce, (r) => move(r, ended(r, 'succeeded', 'instant'))],
+  [
+    'a cancellation that a recovery forgets',
+    gateway.cancelledIsNeverPaid,
+    (r) =>
+      move(
+        r,
+        r.orders.find(({ isCancelled }) => isCancelled),
+      ),
+  ],
+  ['a new ID after a recovery', gateway.keysGiveOnePayment, ({ reports: [{ terms }], texts }) => (texts[terms] = texts[terms].replace(/pay_\w+/, 'pay_0'))],
+  [
+    'another transaction after a recovery',
+    gateway.endsNeverChange,
+    (r) =>
+      rewrite(
+        r,
+        r.reports.find(({ status }) => status === 'succeeded'),
+        'place',
+        ({ source }) => (source.hash = '0x'),
+      ),
+  ],
+]
+
+export const SURGE = [['one lost payment in half a million', gateway.acknowledgedEndOnce, neverPay]]

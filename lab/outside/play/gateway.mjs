@@ -1,0 +1,139 @@
+// A client of the gateway that follows docs/gateway.md, and writes down all that it is told of each payment.
+import { setTimeout as sleep } from 'node:timers/promises'
+import { eventually, exchange, pick, timed } from './ask.mjs'
+import { UNIT } from './wire.mjs'
+
+export const ENDS = ['succeeded', 'refunded', 'voided', 'failed', 'cancelled']
+export const PATIENCE_MS = 5000
+const ATTEMPTS = 100
+const PAGE = 1000
+
+export const isDefinite = (status) => status < 500 && status !== 429
+
+export class Gateway {
+  /** The ID of each acknowledged order, and the last status that it was given. Both go by its amount. */
+  ids = new Map()
+  statuses = new Map()
+  #bodies = new Map()
+  #texts = new Map()
+
+  constructor(network, record) {
+    Object.assign(this, { network, record, replicas: network.matching(/^gateway-\d/) })
+    Object.assign(record, { calls: [], refusals: [], reports: [], texts: [], listings: [], losses: [] })
+  }
+
+  /** Makes one request of one replica. */
+  async ask(what, path, { body, key, replica = pick(this.replicas), token = this.network.api_key } = {}) {
+    const headers = { authorization: `Bearer ${token}`, ...(key && { 'idempotency-key': key }) }
+    const text = typeof body === 'string' ? body : JSON.stringify(body)
+    const { result, error, asked, at } = await timed(() => exchange(`${replica.url}/v1/${path}`, text, headers, PATIENCE_MS))
+    const json = result && JSON.parse(result.reply)
+    const call = { what, by: replica.name, asked, at, status: result?.status, code: json?.error?.code, error: json?.error?.message ?? error }
+    this.record.calls.push(call)
+    return { ...call, json }
+  }
+
+  /** Repeats a request at the replicas in turn, until its answer is definite. */
+  async insist(what, path, request = {}) {
+    const first = this.replicas.indexOf(request.replica ?? pick(this.replicas))
+    for (let attempt = 0; attempt < ATTEMPTS; attempt++) {
+      const reply = await this.ask(what, path, { ...request, replica: this.replicas[(first + attempt) % this.replicas.length] })
+      if (isDefinite(reply.status)) return reply
+      await sleep(Math.min(250 * attempt, 2000))
+    }
+    throw new Error(`no replica of the gateway answered ${path}`)
+  }
+
+  /** Remembers the body of an order's request. */
+  draft(order, body) {
+    order.key ??= `key-${order.amount}`
+    this.#bodies.set(order.amount, body)
+    return order
+  }
+
+  bodyOf = ({ amount }) => this.#bodies.get(amount)
+
+  create = async (order, replica) => this.#note(order, await this.insist('create', 'payments', { body: this.bodyOf(order), key: order.key, replica }))
+
+  async createMany(orders) {
+    const payments = orders.map((order) => ({ idempotency_key: order.key, ...this.bodyOf(order) }))
+    const { json, ...call } = await this.insist('batch', 'payments/batch', { body: { payments } })
+    if (call.status !== 200) throw new Error(`a batch was refused: ${call.error}`)
+    const outcomes = json.results.map(({ payment, error }) => ({ ...call, ...error, json: payment }))
+    await Promise.all(orders.map((order, i) => (isDefinite(outcomes[i].status) ? this.#note(order, outcomes[i]) : this.create(order))))
+  }
+
+  /** Sends a request that clashes with an acknowledged order. */
+  clash = async (order, what, key, body) => this.#note(order, await this.insist(what, 'payments', { body, key }))
+
+  async cancel(order) {
+    order.cancelling ??= Date.now()
+    const reply = this.#note(order, await this.insist('cancel', `payments/${this.ids.get(order.amount)}/cancel`, { body: '' }))
+    if (reply.status === 200) order.isCancelled = true
+    // Only a database that has lost the payment does not know it.
+    if (reply.status === 404 && this.record.losses.length) await this.create(order).then(() => this.cancel(order))
+  }
+
+  async lookUp(order) {
+    const [byId, byKey] = await Promise.all([
+      this.ask('get', `payments/${this.ids.get(order.amount)}`),
+      this.ask('find', `payments?idempotency_key=${order.key}`),
+    ])
+    if (isDefinite(byId.status)) this.#note(order, byId)
+    if (byKey.status === 200) this.#note(order, { ...byKey, json: byKey.json.payments[0], status: byKey.json.payments.length ? 200 : 404 })
+  }
+
+  /** Pages through a list. Only the list of all payments is also noted as reports of them. */
+  async list(filter = {}) {
+    const listing = { filter, amounts: [] }
+    for (let cursor = ''; cursor !== undefined; ) {
+      const { json, ...call } = await this.insist('list', `payments?${new URLSearchParams({ ...filter, limit: PAGE, ...(cursor && { cursor }) })}`)
+      for (const payment of Object.keys(filter).length ? [] : json.payments) this.report(payment, call)
+      listing.amounts.push(...json.payments.filter(({ refill }) => !refill).map(amountOf))
+      cursor = json.next
+    }
+    this.record.listings.push(listing)
+  }
+
+  /** Waits until every acknowledged payment has been reported at its end, or as a debt to a recipient who is still blocked. */
+  settle(seconds) {
+    let open = this.record.orders.filter(({ amount }) => this.ids.has(amount))
+    const hasEnded = ({ amount, recipient }, status = this.statuses.get(amount)) =>
+      ENDS.includes(status) || (status === 'owed' && recipient !== this.record.unblocked)
+    const look = async () => {
+      await sleep(1000)
+      open = open.filter((order) => !hasEnded(order))
+      if (open.length) throw new Error(`${open.length} have not, and the first is ${this.statuses.get(open[0].amount)}: ${JSON.stringify(open[0])}`)
+      return true
+    }
+    return eventually("the gateway's payments to end", look, seconds)
+  }
+
+  /** Notes what was said of a payment. The long parts repeat from report to report, so each is kept once, in `texts`. */
+  report(payment, { what, asked, at, number }, amount = payment.refill ? undefined : amountOf(payment)) {
+    const { id, idempotency_key: key, created, direction, speed, sender, recipient, reference, metadata, source, destination, as_of: asOf } = payment
+    const terms = this.#keep([id, key, created, direction, speed, sender, recipient, payment.amount, reference, metadata])
+    const place = asOf && this.#keep({ source, destination, asOf })
+    const { status, reason, transfer, paid_out: paidOut } = payment
+    this.record.reports.push({ amount, what, asked, at, number, status, reason: reason?.code, transfer, paidOut, terms, place })
+    if (!ENDS.includes(this.statuses.get(amount))) this.statuses.set(amount, status)
+  }
+
+  #note({ amount }, reply) {
+    const { what, asked, at, status, code, json } = reply
+    if (status !== 200) this.record.refusals.push({ amount, what, asked, at, status, code })
+    else {
+      this.ids.set(amount, json.id)
+      this.report(json, reply, amount)
+    }
+    return reply
+  }
+
+  #keep(value) {
+    const text = JSON.stringify(value)
+    if (!this.#texts.has(text)) this.#texts.set(text, this.record.texts.push(text) - 1)
+    return this.#texts.get(text)
+  }
+}
+
+export const amountOf = ({ amount }) => Math.round(amount * UNIT)
