@@ -1,95 +1,101 @@
 // Checks Trestle's promises from outside. See README.md in this folder.
-//   node lab/outside/check.mjs              plays every story, and judges each
-//   node lab/outside/check.mjs STORY…       plays those, side by side
-//   node lab/outside/check.mjs RECORD.jsonl judges an earlier run again
+//   node lab/outside/check.mjs               plays every story, and judges each
+//   node lab/outside/check.mjs STORY…        plays those
+//   node lab/outside/check.mjs RECORD.jsonl  judges an earlier run again
 import { fork } from 'node:child_process'
 import { once } from 'node:events'
-import { existsSync, mkdirSync, readFileSync, rmSync, writeFileSync } from 'node:fs'
-import { availableParallelism } from 'node:os'
-import { dirname } from 'node:path'
+import { existsSync, mkdirSync, rmSync, writeFileSync } from 'node:fs'
+import { loadavg } from 'node:os'
+import { dirname, join } from 'node:path'
 import { fileURLToPath } from 'node:url'
 import { doctor } from './judge/doctor.mjs'
 import { judge, STORIES } from './judge/judge.mjs'
 import { play } from './play/play.mjs'
 import { load, save } from './record.mjs'
+import { schedule } from './schedule.mjs'
+
+/** The record of `surge` does not fit Node's default heap. */
+const HEAP_FLAGS = ['--max-old-space-size=24000', '--max-semi-space-size=64']
 
 const inRepository = (path) => fileURLToPath(new URL(`../../${path}`, import.meta.url))
+const RUNS = inRepository('.run/promises')
 const started = Date.now()
-const sayAs = (story) => (line) => console.log(`${((Date.now() - started) / 1000).toFixed(0).padStart(4)}s  ${story.padEnd(9)}  ${line}`)
+const sayAs = (story) => (line) => console.log(`${((Date.now() - started) / 1000).toFixed(0).padStart(4)}s  ${story.padEnd(10)}  ${line}`)
+const hasPassed = (summary) => Boolean(summary) && summary.kept === summary.checks && summary.noticed === summary.lies
 
-async function playAndSave(story) {
-  const out = inRepository(`.run/promises/${story}`)
-  rmSync(out, { recursive: true, force: true })
-  mkdirSync(out, { recursive: true })
-  const reach = (phase) => process.send?.(phase)
-  save(`${out}/record.jsonl`, await play(story, inRepository('bin'), `${out}/network`, sayAs(story), reach))
-  return `${out}/record.jsonl`
+/** Only the verdicts are kept of a story that passes. */
+async function playAndJudge(story) {
+  const [folder, network, file] = ['', 'network', 'record.jsonl'].map((name) => join(RUNS, story, name))
+  const reach = (phase) => process.send({ phase })
+  rmSync(folder, { recursive: true, force: true })
+  mkdirSync(folder)
+  save(file, await play(story, inRepository('bin'), network, sayAs(story), reach))
+  reach('judging')
+  const summary = await judgeFile(file)
+  if (hasPassed(summary)) for (const path of [network, file]) rmSync(path, { recursive: true })
+  return summary
 }
 
 async function judgeFile(file) {
   const copy = await load(file)
-  const record = copy()
-  const verdicts = await judge(record)
+  const { story, verdicts } = await judgeOnce(copy())
   const lines = verdicts.flatMap(({ promise, covered, breaches }) => [
     `${breaches.length ? 'BROKEN' : 'kept  '}  ${promise} (${covered})`,
     ...breaches.slice(0, 3).map((breach) => `          ${breach.slice(0, 1000)}`),
     ...(breaches.length > 3 ? [`          and ${breaches.length - 3} more`] : []),
   ])
-  sayAs(record.story)([`the record is ${file}`, ...lines].join('\n'))
-  const { told, missed } = await doctor(record.story, copy, verdicts)
-  sayAs(record.story)(`the judge noticed ${told - missed.length} of ${told} lies put into the record${missed.map((lie) => `\n  MISSED  ${lie}`).join('')}`)
+  sayAs(story)([`the record is ${file}`, ...lines].join('\n'))
+  const { told, missed } = await doctor(story, copy, verdicts)
+  const lies = [`the judge noticed ${told - missed.length} of ${told} lies put into the record`, ...missed.map((lie) => `  MISSED  ${lie}`)]
+  sayAs(story)(lies.join('\n'))
+  writeFileSync(join(dirname(file), 'verdicts.txt'), `${[...lines, ...lies].join('\n')}\n`)
   const kept = verdicts.filter(({ breaches }) => !breaches.length).length
   const transfers = parseInt(verdicts[1].covered, 10) // The second check of each story counts them.
-  const summary = { transfers, checks: verdicts.length, kept, lies: told, noticed: told - missed.length }
-  writeFileSync(`${dirname(file)}/summary.json`, JSON.stringify(summary))
-  return !missed.length && verdicts.every(({ breaches }) => !breaches.length)
+  return { transfers, checks: verdicts.length, kept, lies: told, noticed: told - missed.length }
 }
 
-/** Each story has a process of its own, so that one's work does not make another's clock readings late. */
-async function playApart(story) {
-  const child = fork(fileURLToPath(import.meta.url), [story])
+/** It lets go of the record, of which the lies need copies of their own. */
+const judgeOnce = async (record) => ({ story: record.story, verdicts: await judge(record) })
+
+/** Each story has a process of its own, so that one's work does not make another's clock readings late. One that breaks off has no summary. */
+async function checkApart(what, reach) {
+  const child = fork(fileURLToPath(import.meta.url), [what], { execArgv: HEAP_FLAGS })
   process.on('exit', () => child.kill())
-  const [code] = await once(child, 'exit')
-  sayAs(story)(code === 0 ? 'passed' : 'FAILED')
-  return code === 0
+  const outcome = { story: what, load: loadavg()[0] }
+  const sampling = setInterval(() => Object.assign(outcome, { load: Math.max(outcome.load, loadavg()[0]) }), 5000)
+  child.on('message', ({ phase, summary }) => (phase ? reach(phase) : Object.assign(outcome, { summary })))
+  await once(child, 'close')
+  clearInterval(sampling)
+  sayAs(what)(hasPassed(outcome.summary) ? 'passed' : 'FAILED')
+  return outcome
 }
 
-const allPass = async (runs) => (await Promise.all(runs)).every(Boolean)
-
-/** The shortest stories start last, so that they are the ones to wait for cores. */
-const LAST = ['move', 'upheaval', 'obstacles', 'liars', 'hog', 'peak']
-
-/** A story starts once it can have two cores. Peak wants twice the eight that it needs. */
-async function playAll() {
-  const [runs, running] = [[], new Set()]
-  for (const story of [...Object.keys(STORIES).filter((story) => !LAST.includes(story)), ...LAST]) {
-    while (running.size && 2 * running.size + (story === 'peak' ? 16 : 2) > availableParallelism()) await Promise.race(running)
-    const run = playApart(story).finally(() => running.delete(run))
-    runs.push(run)
-    running.add(run)
-  }
-  const passed = await allPass(runs)
-  console.log(tabulate())
-  return passed
-}
-
-/** The table for "The last runs" in journal/promises.md. */
-function tabulate() {
-  const rows = Object.keys(STORIES).map((story) => {
-    const file = inRepository(`.run/promises/${story}/summary.json`)
-    if (!existsSync(file)) return `| \`${story}\` | It broke off | | |`
-    const { transfers, checks, kept, lies, noticed } = JSON.parse(readFileSync(file, 'utf8'))
-    return `| \`${story}\` | ${transfers.toLocaleString('en')} | ${kept} of ${checks} | ${noticed} of ${lies} |`
+/** It ends with the table for "The last run" in journal/promises.md. */
+async function checkAll(stories) {
+  mkdirSync(RUNS, { recursive: true })
+  const outcomes = await schedule(stories, RUNS, checkApart)
+  const rows = outcomes.map(({ story, load, summary }) => {
+    if (!summary) return `| \`${story}\` | It broke off | | | ${load.toFixed(0)} |`
+    const { transfers, checks, kept, lies, noticed } = summary
+    return `| \`${story}\` | ${transfers.toLocaleString('en')} | ${kept} of ${checks} | ${noticed} of ${lies} | ${load.toFixed(0)} |`
   })
-  return ['', '| Story | Transfers | Checks kept | Planted lies noticed |', '| --- | --- | --- | --- |', ...rows].join('\n')
+  const total = (name) => outcomes.reduce((sum, { summary }) => sum + (summary?.[name] ?? 0), 0).toLocaleString('en')
+  const header = ['| Story | Transfers | Checks kept | Planted lies noticed | Highest load average |', '| --- | --- | --- | --- | --- |']
+  const sums = `| All | ${total('transfers')} | ${total('kept')} of ${total('checks')} | ${total('noticed')} of ${total('lies')} | |`
+  console.log(['', ...header, ...rows, sums].join('\n'))
+  return outcomes
 }
 
 process.setMaxListeners(0) // Each story adds one.
 for (const signal of ['SIGINT', 'SIGTERM']) process.on(signal, () => process.exit(130)) // Exiting stops the network.
-const [, , what, ...more] = process.argv
-const passed = !what
-  ? await playAll()
-  : more.length
-    ? await allPass([what, ...more].map(playApart))
-    : await judgeFile(what in STORIES ? await playAndSave(what) : what)
-process.exit(passed ? 0 : 1)
+const args = [...new Set(process.argv.slice(2))]
+const unknown = args.find((name) => !(name in STORIES))
+if (process.send) {
+  process.send({ summary: await (unknown ? judgeFile(unknown) : playAndJudge(args[0])) }, () => process.exit())
+} else if (unknown && !(args.length === 1 && existsSync(unknown))) {
+  console.error(`${unknown} is neither a record nor one of the stories: ${Object.keys(STORIES).join(', ')}`)
+  process.exit(2)
+} else {
+  const outcomes = unknown ? [await checkApart(unknown)] : await checkAll(args.length ? args : Object.keys(STORIES))
+  process.exit(outcomes.every(({ summary }) => hasPassed(summary)) ? 0 : 1)
+}

@@ -83,6 +83,7 @@ export class Network {
     process.on('exit', () => network.stop())
     const manifest = () => JSON.parse(readFileSync(join(dir, 'network.json'), 'utf8'))
     Object.assign(network, await eventually(`the network (see ${dir}.log)`, manifest))
+    process.on('exit', () => network.eraseData()) // A story that breaks off must not fill the disk.
     await network.serve(network.ledgers)
     network.spareWallets = network.wallets
       .splice(WALLETS)
