@@ -146,7 +146,7 @@ sim: build
 fuzz:
 	scripts/fuzz
 
-# Uses full networks while their parts fail or lie, and holds what clients saw against each promise. About 20 minutes.
+# Uses full networks while their parts fail or lie, and holds what clients saw against each promise. About 25 minutes on 32 cores.
 # For some of the stories: make check-promises STORIES="theft flood".
 check-promises: build sdk
 	node lab/outside/check.mjs $(STORIES)

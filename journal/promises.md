@@ -38,8 +38,36 @@ P1 to P3 assume at most two bad signers, and no reorg as deep as a lane waits.
 | U11 | The web app signs only what its form shows, whatever the API says, and keeps an open order through a crash | Not from outside, which runs no browser: `web/test` and `TestInABrowser` |
 | U12 | A reference whose cancellation is final is never paid. If a payment gets there first, `cancel` says so. Nobody can cancel another's | `changes.contestsHaveOneWinner`, `referencesAreTrue`, `money.rulesHold` |
 | U13 | An order whose reference has paid another recipient or amount is never called paid. It is refused as a conflict once that payment is final | `changes.contestsHaveOneWinner` for the SDK, and a drill of `move` for the command |
-| U14 | An account can have any number of batches in flight, in any order and through reorgs. Each pays all of its orders or none. In a sponsor's batch, a bad order is passed over | `money.batchesStandAlone` in every story, `changes.referencesPayOnce`, `money.rulesHold`. That the sponsor's other orders are paid: `lab/e2e` |
+| U14 | An account can have any number of batches in flight, in any order and through reorgs. Each pays all of its orders or none. In a sponsor's batch, a bad order is passed over | `money.batchesStandAlone` in every story, `changes.referencesPayOnce`, `money.rulesHold`. G5 for the sponsor's other orders |
 | U15 | Each debt has its own range in its creditor's line, and the oldest is paid first. A transfer says exactly how much of it is paid, struck and owed | `money.debtsArePaidInOrder`, and `statuses.statusesAreTrue`, which follows the ranges itself. `debts`, `slips` |
+
+## A company's gateway
+
+Every story of this table runs while replicas, the database and nodes fail, and while reorgs drop the gateway's transactions.
+
+| | Promise | Checked by |
+| --- | --- | --- |
+| G1 | A payment that was acknowledged is on disk, and ends once: paid, refunded, owed, or unpaid for a reason that is true. A request that got a 4xx other than 429 moves nothing, and nothing moves without a request | `gateway.acknowledgedEndOnce`, `nothingIsUnrequested` and P1 to P3, in `gateway`, `amnesia` and `surge` |
+| G2 | One idempotency key and body give one payment, at any replica, singly or in a batch, and at the same moment. Another body is a 409, and so is the same order or `ledger_reference` under another key. No limit refuses a stored key | `gateway.keysGiveOnePayment`, and the drills of `gateway`. After the retention: `internal/services/gateway` |
+| G3 | A status is true of the blocks in its `as_of`. `succeeded`, `refunded`, `voided`, `failed` and `cancelled` never change | `gateway.reportsAreTrue` and `endsNeverChange`, for every answer, event and post. `voided`: `internal/services/gateway` |
+| G4 | A payment whose cancellation was confirmed is never paid, and a queued one can be cancelled | `gateway.cancelledIsNeverPaid`, with cancellations that race the batch |
+| G5 | A customer's signed order moves her money once, also if somebody else submits it too. A bad order fails, and holds up no other | `gateway.acknowledgedEndOnce`, for deposits and burns |
+| G6 | An instant payment comes from the float, and is never minted early or made a deposit. The float is refilled. While it is short, instant payments wait in order and others go on | `gateway.instantsComeFromTheFloat`, `shortFloatKeepsOrder`, `money.balancesAddUp` |
+| G7 | Nothing is sent until the screening hook allows it, and payments wait while the hook is down | `gateway.screeningComesFirst` |
+| G8 | Each change from `sent` on makes an event with a rising number, and a reader of `/v1/events` misses none. Lists have each matching payment once, in order, with its text unchanged | `events.feedMissesNothing`, `gateway.listsAreWhole`, `keysGiveOnePayment` |
+| G9 | Any replica answers while the database does, and another takes over sending. With a synchronous standby, losing the primary loses nothing | `gateway.requestsAreAnswered`, and G1 through the promotion in `gateway`. A loss of power: [gateway-power-cuts.md](gateway-power-cuts.md) |
+| G10 | A gateway on an old or empty database stops. After `gateway recover`, every request can be sent again, and one that was paid keeps its ID and transaction and is not paid twice | G1 to G8 in `amnesia`, which also kills the command |
+| G11 | An API key can do only what its scopes and limits allow, and daily limits are exact across replicas. Bad input is refused by name | The drills of `gateway`. A full queue: `internal/services/gateway` |
+| G12 | The gateway carries 1,500 + 1,500 payments a second with P5, under Ethereum's limits and while machines fail. [That rate lasts about ten minutes](../docs/limits.md#when-transfers-are-on-time) | `sieges.surgeIsCarried`, for three minutes |
+
+## Payrolls and webhooks
+
+| | Promise | Checked by |
+| --- | --- | --- |
+| B1 | `trestle pay` pays each row once, with a key or through a gateway, however often it is stopped, and however the file is reordered, lengthened or saved. Losing the results changes nothing | `payrolls.rowsArePaidOnce` and P1 and P2, in `payroll` |
+| B2 | A file with a bad row, a changed row or another payer is refused whole. `--earlier-payer` pays only the rest | The same, and the drills of `payroll` |
+| B3 | A row is called `paid` only once it has arrived in a final block, and exit code 0 means that all have | `payrolls.resultsAreTrue`, for every results file, those of killed runs included |
+| B4 | A webhook gets every event, signed with each secret, and one payment's events in order. A retry has the same ID and body, also from another replica of a gateway, and respects `Retry-After`. So a receiver may skip an ID that it has handled | `events.webhookTellsEveryChange`, `webhooks.*`, and U8. The receivers do skip |
 
 ## Operators
 
@@ -56,7 +84,7 @@ P1 to P3 assume at most two bad signers, and no reorg as deep as a lane waits.
 | O9 | `deploy` and `doctor` refuse a set-up that cannot work, and name the cause. No secret is logged | The drills of `move`, `tags` and `debts`. Real chains and tokens: `make test-real` |
 | O10 | An admin's command runs at most once, and never after a later one or its expiry. Only a pause or a cancellation may run after a later command | `money.rulesHold`, and printed commands that are sent twice in `slips`. `sieges.waitMeansFinal` drops one in a reorg |
 | O11 | A resume forgives nothing. The command refuses one while the audit finds a fault, the contract while dollars are missing, and the monitor pauses again for damage that has no cure | `money.rulesHold`, `slips.lateResumeIsUndone`, and the drills of `slips` and `move` |
-| O12 | A loss that nobody makes good is shared. A wind-down takes no deposit, signers endorse only the true total, and every claim is paid at one ratio in any order | `move.lossIsShared`, with no faults. A second loss: `lab/e2e` |
+| O12 | A loss that nobody makes good is shared. A wind-down takes no deposit, signers endorse only the true total, and every claim is paid at one ratio in any order | `move.lossIsShared` for each kind of claim. `exitsShareAlike` in `exodus`, through a gateway, with faults and a second loss |
 | O13 | The Minter takes one delivery a block. No rival, listed in the Slot or not, can keep a listed coordinator from serving every lane | `money.oneMintBatchABlock`, `rulesHold`, `sieges.noLaneStarves`, and P5 in `rivals` and `liars` |
 | O14 | A takeover from version 1 keeps its balances, debts, paid references and the services' stored data | Not from outside: `contracts/test/Takeover.t.sol` and `make test-real` |
 

@@ -4,6 +4,7 @@ import { zeroAddress } from 'viem'
 import * as events from './events.mjs'
 import * as gateway from './gateway.mjs'
 import * as money from './money.mjs'
+import * as webhooks from './webhooks.mjs'
 
 const tip = (r, ledger) => r.blocks[r.end[ledger].hash]
 const orderOf = (r, { amount }) => r.orders[(amount % 1e6) - 1]
@@ -14,6 +15,7 @@ const ended = (r, status, form, ledger = 'ashgrove') =>
     r,
     report(r, 'list', status, (order) => order.form === form && order.ledger === ledger),
   )
+const refusedPost = (r) => r.signedPosts.find(({ retryAfter }) => retryAfter)
 const without = (r, unwanted) => (r.reports = r.reports.filter((each) => !unwanted(each)))
 
 /** Has Brindle's token move an order's money in the last block. */
@@ -96,6 +98,9 @@ export const GATEWAY = [
   ['an event that the reader is not given', events.feedMissesNothing, forgetEvent('feed')],
   ['an event that is not posted', events.feedMissesNothing, forgetEvent('webhook')],
   ['a post with a wrong signature', events.webhookTellsEveryChange, (r) => (r.signedPosts[0].signature += '=')],
+  ['a retry with another body', webhooks.idsNameBodies, (r) => (refusedPost(r).digest = '')],
+  ['a retry under another ID', webhooks.retriesKeepTheRules, (r) => (refusedPost(r).id = '')],
+  ['a retry before its time', webhooks.retriesKeepTheRules, (r) => (refusedPost(r).retryAfter += 2)],
   ['events out of order', events.webhookTellsEveryChange, (r) => (report(r, 'webhook', 'succeeded', ({ form }) => form === 'treasury').number = 1)],
   [
     'an end that is not posted',

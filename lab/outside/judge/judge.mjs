@@ -22,6 +22,7 @@ import * as statuses from './statuses.mjs'
 import * as tags from './tags.mjs'
 import * as theft from './theft.mjs'
 import * as views from './views.mjs'
+import * as webhooks from './webhooks.mjs'
 
 const PROMISES = new Map([
   [money.runWasWhole, 'the run did what it set out to'],
@@ -119,6 +120,8 @@ const PROMISES = new Map([
   [payrolls.rowsArePaidOnce, 'each row of a payroll is paid once under its reference, however the file is run, and a refused file pays nothing'],
   [payrolls.resultsAreTrue, "a payroll's results and exit code are true, also after a crash"],
   [move.exitsShareAlike, 'through faults and a second loss, each exit gets the share of its time, and the gateway takes no deposit'],
+  [webhooks.idsNameBodies, 'a webhook request that comes again under its ID has the same body'],
+  [webhooks.retriesKeepTheRules, 'a refused request is retried under its ID by whichever replica sends, and not before `Retry-After`'],
   [theft.cheatsGetNowhere, 'a coordinator with two keys can alter, reorder, repeat or omit nothing'],
   [obstacles.capsHold, 'P4: a daily cap holds, skips and debts spend it, and its last tenth is for lane 0'],
   [obstacles.remittancesPass, 'a capped lane does not hold up lane 0'],
@@ -189,6 +192,7 @@ const ANY_GATEWAY = [
   gateway.listsAreWhole,
   gateway.requestsAreAnswered,
   events.webhookTellsEveryChange,
+  webhooks.idsNameBodies,
 ]
 const COMPANY = [
   ...UNROBBED,
@@ -215,13 +219,21 @@ export const STORIES = {
     answers.commandsAreTrue,
     statuses.unsentAreTold,
     ...Object.values(merchant),
+    webhooks.idsNameBodies,
   ],
   liars: [...UNROBBED, money.deliveredInTime, theft.cheatsGetNowhere],
   obstacles: [...UNROBBED, ...Object.values(obstacles)],
   changes: [...UNROBBED, ...Object.values(changes)],
   theft: [...INCIDENT, theft.voidsAreExplained],
   upheaval: [...INCIDENT, theft.signersHaltAndReturn],
-  partitions: [...UNROBBED, ledgers.minorityDoesNothing, views.oneBadNodeIsOutvoted, ...Object.values(errands), ...Object.values(merchant)],
+  partitions: [
+    ...UNROBBED,
+    ledgers.minorityDoesNothing,
+    views.oneBadNodeIsOutvoted,
+    ...Object.values(errands),
+    ...Object.values(merchant),
+    webhooks.idsNameBodies,
+  ],
   rivals: [...UNROBBED, sieges.siegesFail],
   flood: [...UNROBBED, errands.paidAsMeant, sieges.noBlockIsTooLarge],
   relapse: [...ALWAYS, ...Object.values(errands), sieges.incidentIsOver, sieges.waitMeansFinal],
@@ -246,7 +258,7 @@ export const STORIES = {
   ],
   denials: [...UNROBBED, silence.noReadWaitsForABlock],
   peak: [...UNROBBED, ledgers.minorityDoesNothing, sieges.peakIsCarried],
-  gateway: [...COMPANY, gateway.shortFloatKeepsOrder],
+  gateway: [...COMPANY, gateway.shortFloatKeepsOrder, webhooks.retriesKeepTheRules],
   amnesia: COMPANY,
   payroll: [...UNROBBED, ...Object.values(payrolls), money.deliveredInTime, money.drillsGoAsWritten],
   exodus: [...UNROBBED, move.lossIsShared, move.exitsShareAlike, move.thiefGetsNoMoreTime, money.drillsGoAsWritten],

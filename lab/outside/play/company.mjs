@@ -28,7 +28,7 @@ export class Company {
   #work = new Set()
 
   /** Gives the replicas their hooks and any other `tables`, and the treasury its dollars. */
-  static async open({ network, record, sender, users }, { customers, screens = true, maxBodyBytes = 65_536, tables = '' }) {
+  static async open({ network, record, sender, users }, { customers, screens = true, maxBodyBytes = 20_000, tables = '' }) {
     const gateway = new Gateway(network, record)
     const listeners = new Listeners(network, record, gateway)
     const company = Object.assign(new Company(), { network, record, sender, users, gateway, listeners, treasury: network.account('treasury') })
@@ -90,6 +90,7 @@ export class Company {
       while (await listeners.follow());
     }
     listeners.refusing.events = 0
+    this.record.company.closed = Date.now()
     await eventually('the webhook to catch up', () => sleep(1000).then(() => this.#webhookHasAll()), 75)
     listeners.refusing.events = 1
   }

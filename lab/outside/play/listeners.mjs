@@ -1,5 +1,5 @@
 // The ways in which a company hears from its gateway: a webhook, a screening hook, and the list of events.
-import { createHmac, randomBytes } from 'node:crypto'
+import { createHash, createHmac, randomBytes } from 'node:crypto'
 import { writeFileSync } from 'node:fs'
 import { join } from 'node:path'
 import { serve } from './ask.mjs'
@@ -11,25 +11,30 @@ const REVIEW_MS = 8000
 export class Listeners {
   /** The share of posts that each hook refuses. */
   refusing = { events: 0.1, screening: 0 }
-  #secret = randomBytes(32)
+  /** The seconds that a refusal of events asks the gateway to wait. */
+  retryAfter = undefined
+  #secrets = { secret_file: randomBytes(32), old_secret_file: randomBytes(32) }
+  #handled = new Set()
   #after = 0
 
   constructor(network, record, gateway) {
-    Object.assign(this, { record, gateway, secretFile: join(network.dir, 'hook.secret') })
+    Object.assign(this, { record, gateway, dir: network.dir })
     Object.assign(record, { signedPosts: [], screenings: [] })
-    writeFileSync(this.secretFile, this.#secret.toString('base64'), { mode: 0o600 })
+    for (const [file, secret] of Object.entries(this.#secrets)) writeFileSync(join(this.dir, file), secret.toString('base64'), { mode: 0o600 })
   }
 
   /** Gives the table for a gateway's file, as `screening` does. */
   async webhook(maxBodyBytes) {
-    const table = await this.#listen('events', ({ events }) => {
+    const table = await this.#listen('events', ['secret_file', 'old_secret_file'], ({ events }, id) => {
+      if (this.#handled.has(id)) return
+      this.#handled.add(id)
       for (const { number, payment } of events) this.gateway.report(payment, { what: 'webhook', at: Date.now(), number })
     })
     return `[[webhook]]\nname = "company"\nmax_body_bytes = ${maxBodyBytes}\n${table}`
   }
 
   screening = async (orderOf) =>
-    `[screening]\n${await this.#listen('screening', ({ payments }) => ({ decisions: payments.map((payment) => this.#decide(payment, orderOf)) }))}`
+    `[screening]\n${await this.#listen('screening', ['secret_file'], ({ payments }) => ({ decisions: payments.map((payment) => this.#decide(payment, orderOf)) }))}`
 
   /** Reads the next events, from either replica. It gives whether there were any. */
   async follow() {
@@ -58,15 +63,18 @@ export class Listeners {
     return { id: payment.id, action, ...(isHeld && { retry_after: 3 }) }
   }
 
-  async #listen(hook, take) {
+  async #listen(hook, files, take) {
     const url = await serve(0, ({ headers }, response, body) => {
       const [id, stamp] = [headers['webhook-id'], headers['webhook-timestamp']]
-      const expected = `v1,${createHmac('sha256', this.#secret).update(`${id}.${stamp}.`).update(body).digest('base64')}`
+      const sign = (file) => `v1,${createHmac('sha256', this.#secrets[file]).update(`${id}.${stamp}.`).update(body).digest('base64')}`
+      const [signature, expected] = [headers['webhook-signature'].split(' '), files.map(sign)].map((signatures) => signatures.sort().join(' '))
       const taken = Math.random() >= this.refusing[hook]
-      const [signature, bytes] = [headers['webhook-signature'], Buffer.byteLength(body)]
-      this.record.signedPosts.push({ hook, at: Date.now(), stamp: 1000 * stamp, signature, expected, taken, bytes })
-      response.writeHead(taken ? 200 : 500, { 'content-type': 'application/json' }).end(taken ? JSON.stringify(take(JSON.parse(body))) : undefined)
+      const retryAfter = !taken && hook === 'events' && this.retryAfter
+      const [digest, bytes] = [createHash('sha256').update(body).digest('base64'), Buffer.byteLength(body)]
+      this.record.signedPosts.push({ hook, id, digest, bytes, at: Date.now(), stamp: 1000 * stamp, signature, expected, taken, retryAfter })
+      if (taken) response.setHeader('content-type', 'application/json').end(JSON.stringify(take(JSON.parse(body), id)))
+      else response.writeHead(503, retryAfter ? { 'retry-after': retryAfter } : {}).end()
     })
-    return `url = "${url}"\nsecret_file = "${this.secretFile}"\n`
+    return [`url = "${url}"`, ...files.map((file) => `${file} = "${join(this.dir, file)}"`), ''].join('\n')
   }
 }

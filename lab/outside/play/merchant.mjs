@@ -1,5 +1,5 @@
 // A business that lives on the API: it follows the stream from replica to replica, takes webhooks, and pages through lists.
-import { createHmac, randomBytes } from 'node:crypto'
+import { createHash, createHmac, randomBytes } from 'node:crypto'
 import { writeFileSync } from 'node:fs'
 import { join } from 'node:path'
 import { createInterface } from 'node:readline'
@@ -16,6 +16,7 @@ const noted = ({ transfer, ...event }) => ({ ...event, ...brief(transfer), lane:
 
 export class Merchant {
   #following = new AbortController()
+  #handled = new Set()
 
   constructor(network, record, account) {
     Object.assign(this, { network, record, account: account.toLowerCase(), apis: network.matching(/^api-/) })
@@ -52,19 +53,22 @@ export class Merchant {
     await this.followed
   }
 
-  /** One post in five is refused, and counts for nothing until it comes again. */
+  /** One post in five is refused, and counts for nothing until it comes again. One whose ID has been handled is skipped. */
   #receive(secret, { headers }, response, body) {
     const [id, stamp] = [headers['webhook-id'], headers['webhook-timestamp']]
     const expected = `v1,${createHmac('sha256', secret).update(`${id}.${stamp}.${body}`).digest('base64')}`
     const taken = Math.random() > 0.2
     this.record.posts.push({
+      id,
+      digest: createHash('sha256').update(body).digest('base64'),
       at: Date.now(),
       stamp: 1000 * stamp,
       signature: headers['webhook-signature'],
       expected,
       taken,
-      events: JSON.parse(body).events.map(noted),
+      events: this.#handled.has(id) ? [] : JSON.parse(body).events.map(noted),
     })
+    if (taken) this.#handled.add(id)
     response.writeHead(taken ? 204 : 500).end()
   }
 

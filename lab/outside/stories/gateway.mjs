@@ -20,6 +20,11 @@ async function plot({ faults, users }) {
     await seconds(lasts)
     refusing[hook] = share
   }
+  const askToWait = async () => {
+    company.listeners.retryAfter = 3
+    await refuseAll('events', 4)
+    company.listeners.retryAfter = undefined
+  }
   const rush = async () => {
     for (let i = 0; i < 30; i++) await company.gateway.create(company.payment('ashgrove', 'instant', i % 2 ? 5 : 2000, users.recipients[i]))
   }
@@ -50,6 +55,7 @@ async function plot({ faults, users }) {
       inTurn(30, [() => faults.strikeLeader('kill', ledger, 7), () => faults.strikeLeader('freeze', ledger, 8), () => faults.strikeLeader('wipe', ledger, 3)]),
     ),
     at(20, () => faults.strike('kill', 'coordinator-1', 12)),
+    askToWait(),
     at(25, () => refuseAll('events', 10)),
     at(35, rush),
     at(70, () => faults.strike('wipe', 'signer-1 signer-2', 5)),

@@ -1,0 +1,34 @@
+// What docs/webhooks.md promises of requests, from the API or from a gateway. The receivers skip an ID that they have handled, as it allows.
+import { index } from './history.mjs'
+
+const eventPosts = (h) => h.posts ?? h.signedPosts.filter(({ hook }) => hook === 'events')
+
+/** The attempts of each request, in order. */
+function requestsOf(h) {
+  const attempts = index(eventPosts(h), ({ id }) => id)
+  return [...new Set(eventPosts(h).map(({ id }) => id))].map(attempts)
+}
+
+export function idsNameBodies(h, broke) {
+  const repeated = requestsOf(h).filter(({ length }) => length > 1)
+  for (const [{ id, digest }, ...retries] of repeated) if (retries.some((retry) => retry.digest !== digest)) broke('two bodies had the ID', id)
+  if (!repeated.length) broke('no request came again with its ID')
+  return `${repeated.length} of ${requestsOf(h).length} requests came again`
+}
+
+/** A replica that starts or takes over has not heard the `Retry-After`. */
+export function retriesKeepTheRules(h, broke) {
+  const faults = h.faults.filter(({ targets }) => targets[0].startsWith('gateway'))
+  const mayHaveChangedHands = (from, to) => faults.some(({ began, ready }) => began <= to && from <= ready)
+  let waits = 0
+  for (const attempts of requestsOf(h)) {
+    if (!attempts.some(({ taken }) => taken) && attempts[0].at < h.company.closed) broke('it was never retried with its ID', attempts[0])
+    for (const [i, { at, retryAfter }] of attempts.slice(0, -1).entries()) {
+      if (!retryAfter || mayHaveChangedHands(at, attempts[i + 1].at)) continue
+      if (attempts[i + 1].at < at + 1000 * retryAfter) broke('it came before `Retry-After`', attempts[i], attempts[i + 1])
+      waits++
+    }
+  }
+  if (!waits) broke('no `Retry-After` was tried')
+  return `${waits} waits`
+}
