@@ -1,17 +1,48 @@
 // A company pays through two replicas of a gateway in every way that there is, and repeats, contradicts and cancels its requests. The
 // replicas, their PostgreSQL, their nodes and the company's own hooks fail, and reorgs drop the gateway's batches. A rush of instant
 // payments empties the float. At last the database's primary is destroyed, and its standby promoted.
-import { eventually, view } from '../play/ask.mjs'
+import { eventually, rpc, view } from '../play/ask.mjs'
 import { Company } from '../play/company.mjs'
 import { searchLogs } from '../play/drills.mjs'
 import { seconds } from '../play/faults.mjs'
 import { API_KEYS, tryRefusals } from '../play/refusals.mjs'
 import { startStandby } from '../play/standby.mjs'
 import { DEALS, topUp, trade } from '../play/trade.mjs'
+import { stranger } from '../play/users.mjs'
 import { LEDGERS, UNIT } from '../play/wire.mjs'
 
 const FLOAT = 20_000
 let company, standby
+
+/** The gateway fails a payment to a refused recipient, so a refund or a debt needs one who is refused while it is on its way. */
+async function refuseLate({ network, sender, users, faults }) {
+  const { gateway } = company
+  const send = async (orders) => {
+    await gateway.createMany(orders)
+    await eventually('payments to be on their way', () => orders.every(({ amount }) => gateway.statuses.get(amount) === 'sent'))
+  }
+  const signed = async (ledger, units, to) => (await company.signed(ledger, units, { to })).order
+  const [refused, ...blocked] = [stranger(), stranger(), stranger()]
+  await send([company.payment('ashgrove', 'treasury', 30_000, refused), await signed('ashgrove', 30_000, refused)])
+  await network.asAdmin('refuse', refused)
+  users.refused.brindle.push(refused)
+  await faults.strike('kill', 'coordinator-1 coordinator-2', async () => {
+    await send(await Promise.all(blocked.map((to) => signed('brindle', 5, to))))
+    const hashes = await Promise.all(blocked.map((to) => sender.call('ashgrove', users.issuer, network.ledgers.ashgrove.token, 'blacklist', [to])))
+    await eventually('the issuer', async () => rpc(await network.leader('ashgrove'), 'eth_getTransactionReceipt', hashes.at(-1)))
+  })
+  users.refused.ashgrove.unshift(...blocked)
+}
+
+/** The float is left with enough for the small payments, which come later. */
+async function emptyFloat({ recipients }) {
+  const { gateway } = company
+  const instants = (units) => recipients.slice(0, 8).map((to) => company.payment('ashgrove', 'instant', units, to))
+  const large = instants(0.15 * FLOAT)
+  await gateway.createMany(large)
+  await gateway.createMany(instants(5))
+  for (let i = 0; i < 10; i++) await seconds(1).then(() => Promise.all(large.map((order) => gateway.lookUp(order))))
+}
 
 async function plot({ faults, users }) {
   const at = (second, fault) => seconds(second).then(fault)
@@ -24,9 +55,6 @@ async function plot({ faults, users }) {
     company.listeners.retryAfter = 3
     await refuseAll('events', 4)
     company.listeners.retryAfter = undefined
-  }
-  const rush = async () => {
-    for (let i = 0; i < 30; i++) await company.gateway.create(company.payment('ashgrove', 'instant', i % 2 ? 5 : 2000, users.recipients[i]))
   }
   const inTurn = async (gap, steps) => {
     for (const step of steps) await seconds(gap).then(step)
@@ -56,8 +84,8 @@ async function plot({ faults, users }) {
     ),
     at(20, () => faults.strike('kill', 'coordinator-1', 12)),
     askToWait(),
+    emptyFloat(users),
     at(25, () => refuseAll('events', 10)),
-    at(35, rush),
     at(70, () => faults.strike('wipe', 'signer-1 signer-2', 5)),
     at(80, () => refuseAll('screening', 8)),
     at(90, () => Object.assign(users, { largeShare: 0 })),
@@ -79,7 +107,7 @@ export default {
 
   async during(stage) {
     company.listen()
-    await Promise.all([stage.users.sendEveryKind(), tryRefusals(stage, company, FLOAT)])
+    await Promise.all([stage.users.sendEveryKind(), tryRefusals(stage, company, FLOAT), refuseLate(stage)])
     await trade(company, DEALS, 12, () => plot(stage))
   },
 

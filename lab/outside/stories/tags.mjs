@@ -30,9 +30,9 @@ export default {
     const { network, record } = stage
     record.tags = []
     const nodes = LEDGERS.flatMap(network.nodes)
-    const { urls, tell } = await startProxies(nodes.map(({ rpc, ledger }) => ['tagged', rpc, ledger]))
-    for (const [i, node] of nodes.entries()) Object.assign(node, { untagged: node.rpc, rpc: `${urls[i]}/${URL_SECRET}` })
-    tags.tell = tell
+    // All of the network's requests pass through these, which is too much for one thread on a busy machine.
+    const threads = await Promise.all([0, 1, 2, 3, 4, 5].map((thread) => putTagsBefore(nodes.filter((_, i) => i % 6 === thread))))
+    tags.tell = (changes) => Promise.all(threads.map((tell) => tell(changes)))
     setInterval(() => timed(() => moveTags(stage)), 3000)
 
     const { file, tables } = await deployWithTags(stage)
@@ -101,6 +101,12 @@ export default {
     await rob(stage)
     searchLogs(stage, [URL_SECRET])
   },
+}
+
+async function putTagsBefore(nodes) {
+  const { urls, tell } = await startProxies(nodes.map(({ rpc, ledger }) => ['tagged', rpc, ledger]))
+  for (const [i, node] of nodes.entries()) Object.assign(node, { untagged: node.rpc, rpc: `${urls[i]}/${URL_SECRET}` })
+  return tell
 }
 
 function deployWithTags(stage) {
