@@ -42,7 +42,10 @@ export class Company {
     const { token } = network.ledgers.ashgrove
     const funded = [company.treasury, ...company.customers.slice(0, DEPOSITORS)]
     for (const { address } of funded) await sender.call('ashgrove', users.issuer, token, 'mint', [address, CAPITAL * UNIT])
-    await eventually("the company's dollars", async () => (await view(await network.leader('ashgrove'), token, 'balanceOf', [funded.at(-1).address])) > 0)
+    await eventually(
+      "the company's dollars",
+      async () => (await view(await network.leader('ashgrove'), token, 'balanceOf', [funded.at(-1).address])) >= CAPITAL * UNIT,
+    )
     users.holders.push(...funded)
     return company
   }

@@ -19,7 +19,7 @@ async function interrupt({ network }, payroll, as) {
   const { ledger, payer } = payroll
   const balance = () => eventually('a balance', async () => view(await network.leader(ledger), network.ledgers[ledger].token, 'balanceOf', [payer.address]))
   const [before, running] = [await balance(), new AbortController()]
-  const run = payroll.run({ as, signal: running.signal })
+  const run = payroll.finish({ as, signal: running.signal })
   await eventually(`the first rows of ${payroll.name}`, async () => (await balance()) < before).finally(() => running.abort())
   await run
 }
