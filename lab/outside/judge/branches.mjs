@@ -47,5 +47,7 @@ export function branchesOf(h, { asOf, by }, ledgers = LEDGERS) {
   }
 }
 
+export const lastBranches = (h) => branchesOf(h, { asOf: { ashgrove_hash: h.end.ashgrove.hash, brindle_hash: h.end.brindle.hash } })
+
 /** Each of `answers` that names true blocks, with their branches. The others are a breach of `blocksAreNamed`. */
 export const withBranches = (h, answers) => answers.map((answer) => [answer, branchesOf(h, answer, answer.ledgers)]).filter(([, branches]) => branches)

@@ -1,9 +1,11 @@
 // biome-ignore-all lint/suspicious/noAssignInExpressions: each lie is one expression, so that the lies read as a table.
-// Lies about the gateway, for doctor.mjs.
+// Lies about the gateway and about statements, for doctor.mjs.
 import { zeroAddress } from 'viem'
+import * as books from './books.mjs'
 import * as events from './events.mjs'
 import * as gateway from './gateway.mjs'
 import * as money from './money.mjs'
+import * as treasury from './treasury.mjs'
 import * as webhooks from './webhooks.mjs'
 
 const tip = (r, ledger) => r.blocks[r.end[ledger].hash]
@@ -49,7 +51,30 @@ function forgetEvent(way) {
   return (r, { number } = report(r, 'archive', 'sent')) => without(r, (each) => each.what === way && each.number === number)
 }
 
+const aStatement = (r) => r.statements.findLast(({ json }) => json?.ashgrove.outside && json.ashgrove.sent.count && !json.final).json
+const aPage = (r) => r.selections.findLast(({ isWhole, pages }) => isWhole && pages.length === 1 && pages[0].transfers[0]?.id).pages[0]
+
+const BOOKS = [
+  ['a statement that lacks a deposit', books.statementsAreTrue, (r) => aStatement(r).ashgrove.sent.count--],
+  ['a closing balance of the block before', books.statementsAreTrue, (r) => aStatement(r).ashgrove.closing.block--],
+  ['a final statement of a period that has not ended', books.statementsAreTrue, (r) => (r.statements.findLast(({ json }) => json).json.final = true)],
+  ['a filtered list that lacks a transfer', books.filtersAreExact, (r) => aPage(r).transfers.shift()],
+  ['a filter that is ignored', books.filtersAreExact, (r) => (r.selections.find(({ pages }) => pages[0] === aPage(r)).filter.from = '2100-01-01')],
+  ['a wrong word on lateness', books.filtersAreExact, (r, [transfer] = aPage(r).transfers) => (transfer.late = !transfer.late)],
+  ['a fee that was not paid', books.filtersAreExact, (r) => (aPage(r).transfers[0].fee_wei = '1')],
+  ['an export that is cut short', books.exportsAreWhole, (r) => r.exports[0].rows.splice(1000)],
+  ['a refill that is not booked', treasury.statementsAddUp, (r) => r.gatewayStatements[0].json.refills.sent.count--],
+  ['gas for a dropped transaction', treasury.statementsAddUp, (r) => r.gatewayStatements[1].json.brindle.gas[0].transactions++],
+  ['a line that comes twice', treasury.statementsAddUp, ({ gatewayStatements: [{ lines }] }) => lines.push(lines.find(({ kind }) => kind === 'instant'))],
+  [
+    'a reference that a spreadsheet would run',
+    treasury.statementsAddUp,
+    (r) => (r.gatewayStatements[0].lines.find(({ reference }) => reference === "'=1+1").reference = '=1+1'),
+  ],
+]
+
 export const GATEWAY = [
+  ...BOOKS,
   ['an acknowledged payment that is never made', gateway.acknowledgedEndOnce, neverPay],
   ['an instant payment that is made twice', gateway.acknowledgedEndOnce, (r) => move(r, ended(r, 'succeeded', 'instant'))],
   ['a failed payment that is made', gateway.acknowledgedEndOnce, (r) => move(r, ended(r, 'failed', 'instant'))],

@@ -1,5 +1,6 @@
 // The promises, each with the check that holds a record against it.
 import * as answers from './answers.mjs'
+import * as books from './books.mjs'
 import * as changes from './changes.mjs'
 import * as debts from './debts.mjs'
 import * as errands from './errands.mjs'
@@ -21,6 +22,7 @@ import * as slips from './slips.mjs'
 import * as statuses from './statuses.mjs'
 import * as tags from './tags.mjs'
 import * as theft from './theft.mjs'
+import * as treasury from './treasury.mjs'
 import * as views from './views.mjs'
 import * as webhooks from './webhooks.mjs'
 
@@ -122,6 +124,10 @@ const PROMISES = new Map([
   [move.exitsShareAlike, 'through faults and a second loss, each exit gets the share of its time, and the gateway takes no deposit'],
   [webhooks.idsNameBodies, 'a webhook request that comes again under its ID has the same body'],
   [webhooks.retriesKeepTheRules, 'a refused request is retried under its ID by whichever replica sends, and not before `Retry-After`'],
+  [books.statementsAreTrue, "every figure of an account's statement is that of the blocks that it names"],
+  [books.filtersAreExact, 'a filtered list has all that matches and nothing else, with the true fee and lateness'],
+  [books.exportsAreWhole, 'an export has every transfer once'],
+  [treasury.statementsAddUp, "the gateway's statements and their lines are what the ledgers show, gas included"],
   [theft.cheatsGetNowhere, 'a coordinator with two keys can alter, reorder, repeat or omit nothing'],
   [obstacles.capsHold, 'P4: a daily cap holds, skips and debts spend it, and its last tenth is for lane 0'],
   [obstacles.remittancesPass, 'a capped lane does not hold up lane 0'],
@@ -201,6 +207,7 @@ const COMPANY = [
   gateway.screeningComesFirst,
   gateway.instantsComeFromTheFloat,
   events.feedMissesNothing,
+  treasury.statementsAddUp,
   money.deliveredInTime,
   money.drillsGoAsWritten,
 ]
@@ -218,6 +225,7 @@ export const STORIES = {
     ledgers.minorityDoesNothing,
     answers.commandsAreTrue,
     statuses.unsentAreTold,
+    ...Object.values(books),
     ...Object.values(merchant),
     webhooks.idsNameBodies,
   ],
@@ -240,10 +248,10 @@ export const STORIES = {
   deceit: [...UNROBBED, views.oneBadNodeIsOutvoted, views.nothingIsInvented, errands.paidAsMeant, sieges.falseStateStopsNothing],
   hog: [...UNROBBED, errands.paidAsMeant, sieges.noLaneStarves],
   debts: [...ALWAYS, ...Object.values(debts), money.drillsGoAsWritten],
-  move: [...UNROBBED, money.deliveredInTime, ...Object.values(errands), ...Object.values(move), money.drillsGoAsWritten],
+  move: [...UNROBBED, ...Object.values(books), money.deliveredInTime, ...Object.values(errands), ...Object.values(move), money.drillsGoAsWritten],
   fees: [...UNROBBED, ...Object.values(errands), sieges.feesStopNothing, money.drillsGoAsWritten],
   regrowth: [...UNROBBED, sieges.shorterBranchStopsNothing],
-  blackout: [...UNROBBED, ...Object.values(errands), views.oneBadNodeIsOutvoted, sieges.signersAreMissed, silence.noReadNeedsASigner],
+  blackout: [...UNROBBED, ...Object.values(books), ...Object.values(errands), views.oneBadNodeIsOutvoted, sieges.signersAreMissed, silence.noReadNeedsASigner],
   slips: [...ALWAYS, slips.lateResumeIsUndone, slips.wrongRepairIsMadeGood, slips.struckDebtIsNotOwed, money.drillsGoAsWritten],
   tags: [
     ...ANY_DEPLOYMENT,
@@ -258,7 +266,7 @@ export const STORIES = {
   ],
   denials: [...UNROBBED, silence.noReadWaitsForABlock],
   peak: [...UNROBBED, ledgers.minorityDoesNothing, sieges.peakIsCarried],
-  gateway: [...COMPANY, gateway.shortFloatKeepsOrder, webhooks.retriesKeepTheRules],
+  gateway: [...COMPANY, ...Object.values(books), gateway.shortFloatKeepsOrder, webhooks.retriesKeepTheRules],
   amnesia: COMPANY,
   payroll: [...UNROBBED, ...Object.values(payrolls), money.deliveredInTime, money.drillsGoAsWritten],
   exodus: [...UNROBBED, move.lossIsShared, move.exitsShareAlike, move.thiefGetsNoMoreTime, money.drillsGoAsWritten],

@@ -23,6 +23,7 @@ export function questions(h) {
     ...all(allStatuses(h), 'status', ({ transfers, unknown }) => transfers || unknown),
     ...all(h.lookups, 'delivery', ({ found, unknown }) => found || unknown),
     ...all(h.searches, 'list', ({ transfers }) => transfers),
+    ...all(h.statements, 'statement', ({ json }) => json),
     ...all(h.balances, 'balance', ({ json }) => json),
     ...all(h.quotes, 'quote', ({ json }) => json),
     ...all(h.audits, 'audit', ({ json }) => json),

@@ -3,6 +3,7 @@
 import { DIRECTION, LEDGERS, other, UNIT } from '../play/wire.mjs'
 import { isPrefix, withBranches } from './branches.mjs'
 import { KINDS, sum } from './history.mjs'
+import { idOf } from './journeys.mjs'
 import { fateOf } from './lines.mjs'
 
 export const amountOf = ({ amount }) => Math.round(amount * UNIT)
@@ -10,7 +11,6 @@ export const legsOf = (transfer) => (transfer.refund ? [transfer, transfer.refun
 
 const WAITING = { confirming: 'depth', signing: 'quorum', ready: 'delivery' }
 export const UNSENT = ['pending', 'reorged', 'failed']
-const idOf = ({ block, lane, number }) => `${DIRECTION[block.ledger]}/${lane}/${number}`
 const isPayment = ({ kind }) => KINDS[kind] !== 'refund'
 
 /** The source, lane and number in an ID. */
@@ -66,7 +66,7 @@ function untruthOfSelection(h, at, { id, tx, next, transfers = [] }) {
   return !next && given.sort().join() !== within(at, h.queuedBy(tx)).map(idOf).sort().join() && 'those are not the transfers that it had sent'
 }
 
-function untruthOf(h, at, transfer) {
+export function untruthOf(h, at, transfer) {
   if (UNSENT.includes(transfer.stage)) return untruthOfUnsent(h, at, transfer)
   const { stage, source, id, refund } = transfer
   const sent = within(at, h.queuedBy(source.hash)).find((entry) => idOf(entry) === id && entry.block.number === source.block)

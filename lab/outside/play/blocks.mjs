@@ -61,6 +61,13 @@ export class Blocks {
       gasLimit: Number(header.gasLimit),
       gasUsed: Number(header.gasUsed),
       txs: Object.fromEntries(receipts.map(({ transactionHash, status }) => [transactionHash, status === '0x1'])),
+      ofTreasury: receipts
+        .filter(({ from }) => from === this.record.company?.treasury)
+        .map((receipt) => ({
+          hash: receipt.transactionHash,
+          ran: receipt.status === '0x1',
+          wei: `${BigInt(receipt.gasUsed) * BigInt(receipt.effectiveGasPrice)}`,
+        })),
       events: decode(
         receipts.flatMap(({ logs }) => logs).filter(({ address }) => [bridge, token, governance, references, custodian, successor].includes(address)),
       ),

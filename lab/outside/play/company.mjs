@@ -2,6 +2,7 @@
 import { setTimeout as sleep } from 'node:timers/promises'
 import { formatUnits, keccak256, toHex, zeroHash } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
+import { askGatewayStatements } from './accountant.mjs'
 import { eventually, pick, repeat, view } from './ask.mjs'
 import { Gateway } from './gateway.mjs'
 import { Listeners } from './listeners.mjs'
@@ -47,6 +48,7 @@ export class Company {
       async () => (await view(await network.leader('ashgrove'), token, 'balanceOf', [funded.at(-1).address])) >= CAPITAL * UNIT,
     )
     users.holders.push(...funded)
+    company.opened = Date.now()
     return company
   }
 
@@ -84,6 +86,8 @@ export class Company {
     const { gateway, listeners } = this
     this.#listening.abort()
     await this.listened
+    if (this.follows) this.meanwhile(askGatewayStatements(this, this.opened))
+    await this.finish()
     this.record.company.sawDebtPaid = Boolean(this.record.unblocked)
     await gateway.list()
     if (this.follows) {

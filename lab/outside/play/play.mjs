@@ -1,4 +1,5 @@
 // One run: start a network, use it while a story is played, let it drain, and write down how it ended. Nothing here judges.
+import { closeBooks } from './accountant.mjs'
 import { eventually, read, rpc, timed, view } from './ask.mjs'
 import { Blocks } from './blocks.mjs'
 import { Errands } from './errands.mjs'
@@ -34,6 +35,9 @@ const LISTS = [
   'drills',
   'lookups',
   'searches',
+  'statements',
+  'selections',
+  'exports',
   'ownPayments',
   'heads',
   'receipts',
@@ -86,6 +90,7 @@ export async function play(name, bin, dir, say, reach) {
   await watched
   await step(story.after?.(stage))
   if (!record.unblocked) await step(users.collectDebt())
+  if (story.keepsBooks) await step(closeBooks(stage))
   await askAudit(network, record)
   await step(closeRecord(network, record, blocks, opening))
   await blocks.finish()
@@ -136,7 +141,8 @@ async function closeRecord(network, record, blocks, opening) {
     for (const account of accounts) {
       const at = (contract, name, block) => view(node, contract, name, [account], block)
       const owed = ledger === 'ashgrove' ? await at(custodian, 'owed', number) : 0
-      end.accounts[account] = { gained: (await at(token, 'balanceOf', number)) - (opening.get(`${ledger} ${account}`) ?? 0), owed }
+      const balance = await at(token, 'balanceOf', number)
+      end.accounts[account] = { balance, gained: balance - (opening.get(`${ledger} ${account}`) ?? 0), owed }
     }
     if (ledger === 'ashgrove' && record.unblocked)
       end.debt = { ...(await view(node, custodian, 'lineOf', [record.unblocked], number)), payments: await view(node, custodian, 'debtPayments', [], number) }

@@ -7,7 +7,7 @@ const BRIEFLY_MS = 12_000
 const PAGE = 10
 
 /** Gives a replica's answer as `body`, also if that is "none". Any other problem is an `error`. */
-async function askReplica({ name, url }, path, query = {}) {
+export async function askReplica({ name, url }, path, query = {}) {
   const parameters = new URLSearchParams(Object.entries(query).filter(([, value]) => value))
   const { result, error, ...times } = await timed(() => http(`${url}/v1/${path}?${parameters}`, { timeout: 30_000 }))
   const unknown = error?.startsWith('404 {')

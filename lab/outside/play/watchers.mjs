@@ -1,6 +1,7 @@
 // Clients that only ask, all through a story: every node for its head and for receipts, every signer for its feed, and the bridge's readers.
 import { randomBytes } from 'node:crypto'
 import { toHex } from 'viem'
+import { askSelection, askStatement } from './accountant.mjs'
 import { http, pick, repeat, rpc, timed } from './ask.mjs'
 import { askApi, askAudit, askBalance, askDelivery, askHealth, askList, askQuote, askReserves, askStatus, auditThrough, quoteByCommand } from './questions.mjs'
 import { Sdk } from './sdk.mjs'
@@ -9,7 +10,7 @@ import { DIRECTION, HEIGHT_PAGE, LEDGERS, plain } from './wire.mjs'
 const STALL_MS = 1000
 
 /** `feedsOf` matches the signers whose feeds are read. `commandPause` is the time between one asker's runs of `trestle status`. */
-export function watch(signal, network, record, blocks, { feedsOf, commandPause, asksOfDeliveries }) {
+export function watch(signal, network, record, blocks, { feedsOf, commandPause, asksOfDeliveries, keepsBooks }) {
   const nodes = LEDGERS.flatMap(network.nodes)
   const feeds = network.matching(feedsOf).flatMap((signer) => LEDGERS.map((ledger) => ({ signer, ledger })))
   const apis = network.matching(/^api-/)
@@ -44,6 +45,7 @@ export function watch(signal, network, record, blocks, { feedsOf, commandPause, 
       repeat(signal, 1000, () => askReserves(api, record)),
       repeat(signal, 1000, () => askHealth(api, record)),
       repeat(signal, 2000, () => askQuote(api, record)),
+      keepsBooks && repeat(signal, 700, () => record.orders.length && Promise.all([askStatement(api, record), askSelection(api, record)])),
     ]),
     repeat(
       signal,

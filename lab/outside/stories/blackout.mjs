@@ -7,6 +7,7 @@ import { byLedger, LEDGERS } from '../play/wire.mjs'
 const SIGNERS = 'signer-1 signer-2 signer-3 signer-4 signer-5'
 
 export default {
+  keepsBooks: true,
   ashgroveSeconds: 2,
   byCommand: true,
 

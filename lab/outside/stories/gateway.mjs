@@ -93,6 +93,7 @@ async function plot({ faults, users }) {
 }
 
 export default {
+  keepsBooks: true,
   ashgroveSeconds: 2,
   rate: 5,
   scenario: `duration = "1m"\n\n[gateway]\nfloat = ${FLOAT}\n`,

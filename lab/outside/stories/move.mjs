@@ -6,6 +6,7 @@ import { collectFees, FEE_RECIPIENT, FEES_GWEI, feeFor, move, tryFees, windDown 
 import { LEDGERS } from '../play/wire.mjs'
 
 export default {
+  keepsBooks: true,
   forms: ['plain', 'batched'],
   rate: 10,
 

@@ -6,6 +6,7 @@ import { Merchant } from '../play/merchant.mjs'
 let merchant
 
 export default {
+  keepsBooks: true,
   ashgroveSeconds: 2,
   rate: 50,
   byCommand: true,

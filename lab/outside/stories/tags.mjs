@@ -24,6 +24,7 @@ const tags = { stand: false }
 
 export default {
   ...move,
+  keepsBooks: false,
   feedsOf: /^$/,
 
   async before(stage) {
