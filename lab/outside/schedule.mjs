@@ -11,7 +11,7 @@ const NEEDS = {
 }
 
 /** The order in which stories start. The longest go first, so that all end at about the same time. */
-const ORDER = `surge tags regrowth slips partitions peak outages move theft exodus fees relapse rivals gateway debts flood upheaval amnesia
+const ORDER = `surge tags exodus outages regrowth peak slips partitions move theft fees relapse rivals gateway debts flood upheaval amnesia
   payroll changes deceit blackout obstacles hog denials liars`.split(/\s+/)
 
 /** Calls `run` for each story, with a function that it must tell of each new phase. A story that needs more than the machine has runs alone. */
