@@ -29,6 +29,7 @@ func main() {
 	root.AddCommand(initCommand(), keysCommand(), deployCommand(), doctorCommand())
 	root.AddCommand(signerCommand(), coordinatorCommand(), monitorCommand(), apiCommand(), gatewayCommand())
 	root.AddCommand(depositCommand(), burnCommand(), payCommand(), cancelCommand(), statusCommand(), referencesCommand(), balanceCommand(), relayCommand(), payDebtCommand())
+	root.AddCommand(transfersCommand(), statementCommand())
 	root.AddCommand(auditCommand(), adminCommand(), endorseCommand())
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -49,7 +50,7 @@ func exitCode(err error) int {
 		return 64 // EX_USAGE, as in sysexits.h.
 	case errors.Is(err, client.ErrRefused):
 		return 2
-	case errors.Is(err, errUnpaid) || errors.Is(err, errNotCancelled):
+	case errors.Is(err, errUnpaid) || errors.Is(err, errNotCancelled) || errors.Is(err, errMismatch):
 		return 3
 	}
 	return 1

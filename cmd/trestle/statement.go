@@ -1,0 +1,124 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"trestle.example/trestle/internal/chain/books"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+var errMismatch = errors.New("the statement and the tokens' events disagree")
+
+// checkedStatement has the tokens' own word too, if --check asked for it.
+type checkedStatement struct {
+	transfer.Statement
+	Check map[string]books.Evidence `json:"check,omitempty"` // by ledger
+}
+
+type statementFlags struct {
+	api            replicas
+	period         periodFlags
+	nodes          bridgeFlags
+	checks, isJSON bool
+}
+
+func statementCommand() *cobra.Command {
+	var f statementFlags
+	command := &cobra.Command{
+		Use:   "statement ADDRESS",
+		Short: "Show what an account sent and received in a period, with its balances",
+		Long: `Shows what an account sent and received in a period, which is today unless flags say otherwise. The figures come from the bridge's API.
+With --check they are compared with both tokens' Transfer events, read from your own nodes. That also gives the balances
+that only an archive node has, and sums what moved outside the bridge.`,
+		Example: "  trestle statement $ME --day yesterday --zone Africa/Nairobi --check",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(command *cobra.Command, args []string) error { return f.run(command, args[0]) },
+	}
+	flags := command.Flags()
+	f.api.register(flags)
+	f.period.register(flags)
+	f.nodes.register(flags)
+	flags.BoolVar(&f.checks, "check", false, "compare it with the tokens' events, and fail if they disagree")
+	flags.BoolVar(&f.isJSON, "json", false, "print JSON")
+	return command
+}
+
+func (f *statementFlags) run(command *cobra.Command, account string) error {
+	query, err := f.query(account)
+	if err != nil {
+		return err
+	}
+	var statement checkedStatement
+	if err := f.api.getJSON(command.Context(), "/v1/statement", query, &statement.Statement); err != nil {
+		return err
+	}
+	if f.checks {
+		if statement.Check, err = f.check(command.Context(), &statement.Statement); err != nil {
+			return err
+		}
+	}
+	if f.isJSON {
+		err = json.NewEncoder(command.OutOrStdout()).Encode(statement)
+	} else {
+		err = statement.print(command.OutOrStdout())
+	}
+	for _, evidence := range statement.Check {
+		if len(evidence.Mismatches) > 0 {
+			return errors.Join(err, errMismatch)
+		}
+	}
+	return err
+}
+
+func (f *statementFlags) query(account string) (url.Values, error) {
+	addresses, err := parseAddresses(account)
+	if err != nil {
+		return nil, err
+	}
+	if f.period.day+f.period.from+f.period.to == "" {
+		f.period.day = "today"
+	} else if f.period.day == "" && (f.period.from == "" || f.period.to == "") {
+		return nil, usageError(errors.New("a statement needs both --from and --to, or --day"))
+	}
+	query := url.Values{"address": {addresses[0].Hex()}}
+	if least := f.nodes.minBlock.String(); least != "" {
+		query.Set("min_block", least)
+	}
+	return query, f.period.addTo(query)
+}
+
+func (f *statementFlags) check(ctx context.Context, statement *transfer.Statement) (map[string]books.Evidence, error) {
+	contracts, err := f.nodes.open(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("--check needs the ledgers' nodes: %w", err)
+	}
+	var evidence [2]books.Evidence
+	group, ctx := errgroup.WithContext(ctx)
+	for _, side := range protocol.Sides {
+		group.Go(func() (err error) {
+			end, tip := contracts[side].End, statement.AsOf.Block(side)
+			nodes := ethrpc.DialQuorum(end.ChainID, [...][]string{f.nodes.ashgrove, f.nodes.brindle}[side]...)
+			defer nodes.Close()
+			header, err := nodes.HeaderByHash(ctx, tip.Hash)
+			if err != nil {
+				return fmt.Errorf("your nodes of %s do not show the API's block %d; run it again: %w", side, tip.Number, err)
+			}
+			if evidence[side], err = books.Check(ctx, bridge.Bridge{RPC: nodes.At(header), End: end}, side, statement); err != nil {
+				return fmt.Errorf("check %s: %w", side, err)
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	return map[string]books.Evidence{protocol.Ashgrove.String(): evidence[protocol.Ashgrove], protocol.Brindle.String(): evidence[protocol.Brindle]}, err
+}
