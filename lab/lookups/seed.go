@@ -104,6 +104,11 @@ func (p Past) Seed(ctx context.Context, location string, progress func(line stri
 				return fmt.Errorf("%w; was the index empty?", err)
 			}
 		}
+		for more := done/perSecond%4 == 0 || end == p.Transfers; more; { // A replica tallies every two seconds.
+			if more, err = store.Tally(ctx); err != nil {
+				return err
+			}
+		}
 		if done = end; done < reported+p.Transfers/20 && done < p.Transfers {
 			continue
 		}

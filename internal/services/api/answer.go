@@ -75,7 +75,8 @@ func (s *server) read(ctx context.Context, look func(*index.Snapshot) error) err
 	case errors.Is(err, index.ErrPruned):
 		return s.beyondRetention()
 	case errors.Is(err, index.ErrTooMuch):
-		return huma.Error422UnprocessableEntity("That period has too many transfers for one statement. Ask for shorter periods, and add them up.")
+		return huma.Error422UnprocessableEntity("That is too much for one statement. Ask for shorter periods, and add them up. " +
+			"If a short one fails too, this replica is still tallying its index, which a late transfer holds up.")
 	case errors.Is(err, index.ErrPagesMoved):
 		return huma.Error410Gone("A reorg has moved these transfers since the last page. Start again from the first.")
 	case ctx.Err() == nil:

@@ -94,8 +94,10 @@ func (s *server) export(ctx context.Context, request request, look func(*index.S
 		asked, w := humago.Unwrap(reply)
 		w.Header().Set("Content-Type", csvType+"; charset=utf-8")
 		w.Header().Set("Content-Disposition", `attachment; filename="transfers.csv"`)
-		_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // This fails only if the connection has no deadlines.
+		control := http.NewResponseController(w)
+		_ = control.SetReadDeadline(time.Time{}) // This fails only if the connection has no deadlines.
 		for out.w = w; asked.Method != http.MethodHead && out.flush() && page.Next != (index.Bookmark{}); {
+			_ = control.SetWriteDeadline(time.Time{}) // A search may find nothing for a while.
 			if s.inTurn(ctx, s.exportReads, readPage) != nil {
 				panic(http.ErrAbortHandler) // A reply that ended in good order would pass for the whole file.
 			}

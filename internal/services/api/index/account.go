@@ -18,8 +18,8 @@ import (
 var ErrTooMuch = errors.New("the period has too many transfers for one statement")
 
 const (
-	// statementEffort is how many queries a statement may make. A row of a query counts for rowsPerQuery times less.
-	statementEffort, rowsPerQuery = 100_000, 8
+	// statementEffort bounds a statement's work, to a few seconds. It counts one for a small row, and more for a run and for a query.
+	statementEffort, runEffort, queryEffort = 800_000, 4, 8
 	// runsPerJoin bounds the entries that a statement holds in memory.
 	runsPerJoin = 256
 )
@@ -27,7 +27,7 @@ const (
 // Statement sums an account's transfers. It leaves the balances and as_of to the caller. The error is ErrPruned if the period
 // begins before the Horizon.
 func (s *Snapshot) Statement(account common.Address, asked transfer.Period) (*transfer.Statement, error) {
-	a := accountant{Snapshot: s, account: account, period: periodOf(asked), rowsLeft: statementEffort * rowsPerQuery}
+	a := accountant{Snapshot: s, account: account, period: periodOf(asked)}
 	if a.from < s.Horizon.Time {
 		return nil, ErrPruned
 	}
@@ -44,10 +44,10 @@ func (s *Snapshot) Statement(account common.Address, asked transfer.Period) (*tr
 type accountant struct {
 	*Snapshot
 	period
-	account  common.Address
-	rowsLeft int
-	shares   ratios
-	fees     [2]tariffs
+	account common.Address
+	spent   int
+	shares  ratios
+	fees    [2]tariffs
 
 	sums   sums
 	gwei   [2]big.Int
@@ -62,8 +62,8 @@ func (a *accountant) prepare() (err error) {
 	return err
 }
 
-func (a *accountant) spend(rows int) error {
-	if a.rowsLeft -= rows; a.rowsLeft < 0 {
+func (a *accountant) spend(effort int) error {
+	if a.spent += effort; a.spent+a.queries*queryEffort > statementEffort {
 		return ErrTooMuch
 	}
 	return nil
@@ -88,7 +88,7 @@ type stretch struct{ after, last mark }
 func (a *accountant) addTransfers() error {
 	unread, err := a.addTallies()
 	for i := 0; err == nil && i < len(unread); i++ {
-		err = a.addRuns(unread[i])
+		err = errors.Join(a.addRuns(unread[i], From(a.account)[0], a.sums.addSent), a.addRuns(unread[i], To(a.account)[0], a.sums.addIncoming))
 	}
 	for _, side := range protocol.Sides {
 		book := a.result.Book(side)
@@ -135,55 +135,73 @@ func (a *accountant) addTallies() (unread []stretch, _ error) {
 	return unread, err
 }
 
-// addTally adds a sheet's tally, if there is one, all of it lies in the period, and its fees did not change.
-func (a *accountant) addTally(s *sheet, tally []byte) (bool, error) {
+// addTally reports whether a sheet has a tally that stands for its runs. That takes one that lies wholly outside the period, or
+// wholly within it and under the same fees.
+func (a *accountant) addTally(s *sheet, packed []byte) (bool, error) {
+	r := unpacker{rest: packed}
 	changes := func(t tariff) bool { return t.Time != 0 && s.after.time <= t.Time && t.Time <= s.last.time }
-	if len(tally) == 0 || s.after.time < a.from || s.ended >= a.to || slices.ContainsFunc(a.fees[0], changes) || slices.ContainsFunc(a.fees[1], changes) {
+	switch began, ended := r.number(), r.number(); {
+	case len(packed) == 0:
+		return false, nil
+	case ended < a.from || began >= a.to:
+		return true, nil
+	case began < a.from || ended >= a.to || slices.ContainsFunc(a.fees[0], changes) || slices.ContainsFunc(a.fees[1], changes):
 		return false, nil
 	}
-	err := a.sums.addPacked(tally)
+	err := a.sums.addPacked(&r)
 	for _, side := range protocol.Sides {
 		a.price(side, a.fees[side].last(func(t tariff) bool { return t.Time <= s.after.time }))
 	}
 	return true, err
 }
 
-var selectSentRun = prepare(selectRuns(sentTable) + posted)
-
 // addRuns adds the account's transfers in a stretch, one by one.
-func (a *accountant) addRuns(within stretch) error {
-	for _, role := range []struct {
-		listing
-		add func(*journey, period, ratios)
-	}{{From(a.account)[0], a.sums.addSent}, {To(a.account)[0], a.sums.addIncoming}} {
-		var sent []*entry
-		join := func() error {
-			journeys, err := a.follow(sent)
-			for i := range journeys {
-				j := &journeys[i]
-				role.add(j, a.period, a.shares)
-				a.price(j.Pos.Side(), a.fees[j.Pos.Side()].at(j.Pos))
-			}
-			sent = sent[:0]
+func (a *accountant) addRuns(within stretch, list listing, add func(*journey, period, ratios)) error {
+	var runs []posting
+	join := func() error {
+		sent, err := a.postedEntries(runs, list.selects)
+		if err != nil {
 			return err
 		}
-		var last posting
-		runs := 0
-		err := a.search(role.key, within.last.time, within.last.pos, func(p posting) (bool, error) {
-			if isWithin := p.mark().compare(within.after) > 0; !isWithin || p.isOfRun(last) {
-				return isWithin, nil
-			}
-			some, err := a.entries(selectSentRun, role.selects, int64(p.pos), int64(p.time))
-			if sent, last, runs = append(sent, some...), p, runs+1; err == nil && runs%runsPerJoin == 0 {
-				err = join()
-			}
-			return true, errors.Join(err, a.spend(2*rowsPerQuery))
-		})
-		if err := errors.Join(err, join(), a.spend(rowsPerQuery)); err != nil {
-			return err
+		journeys, err := a.follow(sent)
+		for i := range journeys {
+			j := &journeys[i]
+			add(j, a.period, a.shares)
+			a.price(j.Pos.Side(), a.fees[j.Pos.Side()].at(j.Pos))
+		}
+		runs, err = runs[:0], errors.Join(err, a.spend(len(runs)*runEffort))
+		return err
+	}
+	var last posting
+	err := a.search(list.key, within.last.time, within.last.pos, func(p posting) (bool, error) {
+		if isWithin := p.mark().compare(within.after) > 0; !isWithin || p.isOfRun(last) {
+			return isWithin, nil
+		}
+		if last, runs = p, append(runs, p); len(runs) < runsPerJoin {
+			return true, nil
+		}
+		return true, join()
+	})
+	return errors.Join(err, join())
+}
+
+var selectSentRuns = prepare(selectRuns(sentTable) + "pos IN ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16)")
+
+// postedEntries reads the runs of the table sent that some postings lead to.
+func (t *session) postedEntries(runs []posting, keep func(*entry) bool) (kept []*entry, _ error) {
+	var keys [16]any
+	for some := range slices.Chunk(runs, len(keys)) {
+		for i := range keys {
+			keys[i] = int64(some[i%len(some)].pos)
+		}
+		entries, err := t.entries(selectSentRuns, func(e *entry) bool {
+			return keep(e) && slices.ContainsFunc(some, posting{time: e.Time, pos: e.run.pos}.isOfRun)
+		}, keys[:]...)
+		if kept = append(kept, entries...); err != nil {
+			return nil, err
 		}
 	}
-	return nil
+	return kept, nil
 }
 
 var selectRewoundTo = prepare("SELECT tx, amount, outcome FROM @rewound WHERE recipient = $1")
@@ -201,7 +219,7 @@ func (a *accountant) addRewound() error {
 	})
 	for tx := range paid {
 		facts, err := a.loggedBy(selectLogged, tx, 0, 1)
-		if err := errors.Join(err, a.spend(2*rowsPerQuery)); err != nil {
+		if err := errors.Join(err, a.spend(runEffort)); err != nil {
 			return err
 		}
 		if len(facts) > 0 && a.has(facts[0].Time) {
@@ -230,7 +248,7 @@ func (a *accountant) addRewoundRefunds() error {
 			continue
 		}
 		refund, err := a.consumed(protocol.Ashgrove, id.Lane, id.Number)
-		if err := errors.Join(err, a.spend(rowsPerQuery)); err != nil {
+		if err := errors.Join(err, a.spend(runEffort)); err != nil {
 			return err
 		}
 		if refund != nil && refund.Kind == protocol.Refund && refund.Recipient == a.account && refund.Outcome == protocol.Credited && a.has(refund.Time) {

@@ -77,7 +77,13 @@ func (s *Snapshot) plan(q Query) (searches []search, err error) {
 	}
 	likely, isByStage := all, len(q.Stages) > 0 || q.IsLate
 	if isByStage {
-		likely, err = s.scopeOf(q)
+		if likely, err = s.scopeOf(q); err != nil {
+			return nil, err
+		}
+	}
+	hasHeldRefunds := false // Their deliveries may have been tallied.
+	if isByStage && q.allows(transfer.Refunding) {
+		hasHeldRefunds, err = s.mayHold(protocol.Brindle)
 	}
 	for _, list := range q.Filter {
 		if s.Version1 != nil && q.allows(version1Stages...) {
@@ -89,7 +95,7 @@ func (s *Snapshot) plan(q Query) (searches []search, err error) {
 		}
 		add(list, likely, s)
 		for by, stages := range rareStages {
-			if list.key = rareKey(by, *list.account); q.allows(stages...) {
+			if list.key = rareKey(by, *list.account); q.allows(stages...) || (by == bySkipped && hasHeldRefunds) {
 				add(list, all, s)
 			}
 		}

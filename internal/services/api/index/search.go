@@ -175,8 +175,9 @@ const (
 )
 
 var (
-	selectListed = prepare(selectRuns(sentTable) + posted + " UNION ALL " + selectRuns(orphanedTable) + posted)
-	selectLogged = prepareBoth(
+	selectSentRun = prepare(selectRuns(sentTable) + posted)
+	selectListed  = prepare(selectRuns(sentTable) + posted + " UNION ALL " + selectRuns(orphanedTable) + posted)
+	selectLogged  = prepareBoth(
 		selectRuns(sentTable)+posted+" UNION ALL "+selectRuns(consumedTable)+posted,
 		selectVersion1Runs(sentTable)+ofTx+" UNION ALL "+selectVersion1Runs(consumedTable)+ofTx+" ORDER BY pos LIMIT $3")
 	selectOrphans = prepareBoth(selectRuns(orphanedTable)+posted, selectVersion1Runs(orphanedTable)+ofTx+" ORDER BY pos LIMIT $3")

@@ -10,11 +10,12 @@ import (
 // session is one database transaction. Once a statement has failed it runs no other, and does not commit: SQLite ends a
 // transaction by itself when the disk is full, and would commit each later statement alone.
 type session struct {
-	ctx    context.Context
-	tx     *sql.Tx
-	pool   *pool
-	bound  map[statement]runner
-	failed error
+	ctx     context.Context
+	tx      *sql.Tx
+	pool    *pool
+	bound   map[statement]runner
+	failed  error
+	queries int // so far
 
 	unposted []posting // of the runs that it has added
 	swept    *sweep    // nil until the index has been pruned
@@ -91,6 +92,7 @@ func (t *session) run(s statement, use func(runner) error) error {
 	case t.bound[s] == nil:
 		t.bound[s] = t.tx.StmtContext(t.ctx, t.pool.prepared[s])
 	}
+	t.queries++
 	t.failed = use(t.bound[s])
 	return t.failed
 }

@@ -74,6 +74,16 @@ func (s *sums) addIncoming(j *journey, p period, shares ratios) {
 	}
 }
 
+// tally is one account's sums in a sheet, with the times of the first and the last of their facts.
+type tally struct {
+	sums
+	began, ended uint64
+}
+
+func (t *tally) cover(j *journey) {
+	t.began, t.ended = min(t.began, j.Time, j.delivery.Time), max(t.ended, j.Time, j.delivery.Time, j.end().Time)
+}
+
 // stored lists the fields that a tally can have, in their stored order.
 func (s *sums) stored() (fields []*uint64) {
 	for side := range s {
@@ -86,15 +96,15 @@ func (s *sums) stored() (fields []*uint64) {
 	return fields
 }
 
-func (s *sums) pack() (body []byte) {
-	for _, field := range s.stored() {
+func (t *tally) pack() (body []byte) {
+	for _, field := range append([]*uint64{&t.began, &t.ended}, t.stored()...) {
 		body = binary.AppendUvarint(body, *field)
 	}
 	return body
 }
 
-func (s *sums) addPacked(body []byte) error {
-	r := unpacker{rest: body}
+// addPacked adds what follows the times of a packed tally.
+func (s *sums) addPacked(r *unpacker) error {
 	for _, field := range s.stored() {
 		*field += r.number()
 	}

@@ -89,7 +89,7 @@ type draft struct {
 	sheet
 	before   sheet
 	tips     Tips
-	tallies  map[common.Address]*sums
+	tallies  map[common.Address]*tally
 	postings []posting
 }
 
@@ -176,9 +176,11 @@ func (s *Snapshot) nextSheet(shape sheetShape) (*draft, error) {
 			d.ended, d.reach[side] = max(d.ended, fact.Time), max(d.reach[side], fact.Pos)
 		}
 		if tally := d.tallies[j.Owner]; tally != nil {
+			tally.cover(j)
 			tally.addSent(j, always, ratios)
 		}
 		if tally := d.tallies[j.Recipient]; tally != nil {
+			tally.cover(j)
 			tally.addIncoming(j, always, ratios)
 		}
 		d.postings = appendOutcomePostings(d.postings, j)
@@ -226,17 +228,17 @@ func (s *Snapshot) cutSheet(runs int) (_ *draft, counts [2]int, _ error) {
 }
 
 // busyAccounts returns an empty tally for each account that is in at least so many runs.
-func busyAccounts(sent []*entry, least int) map[common.Address]*sums {
+func busyAccounts(sent []*entry, least int) map[common.Address]*tally {
 	type presence struct {
 		lastRun Pos
 		runs    int
 	}
-	seen, busy := make(map[common.Address]presence, len(sent)), map[common.Address]*sums{}
+	seen, busy := make(map[common.Address]presence, len(sent)), map[common.Address]*tally{}
 	for _, e := range sent {
 		for _, account := range [...]common.Address{e.Owner, e.Recipient} {
 			if p := seen[account]; p.lastRun != e.run.pos {
 				if seen[account] = (presence{e.run.pos, p.runs + 1}); p.runs+1 == least {
-					busy[account] = new(sums)
+					busy[account] = &tally{began: maxTime}
 				}
 			}
 		}

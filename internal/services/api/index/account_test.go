@@ -1,0 +1,340 @@
+package index
+
+import (
+	"errors"
+	"fmt"
+	"math/big"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/tools/audit/audittest"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// tally brings the index up to date, and makes all sheets that are due, of so many runs each.
+func (f *fixture) tally(runs int) {
+	f.t.Helper()
+	f.now()
+	f.store.shape = sheetShape{runs: runs, busyRuns: min(runs, 2)}
+	for more := true; more; {
+		var err error
+		more, err = f.store.Tally(f.t.Context())
+		f.Must(err)
+	}
+}
+
+func (f *fixture) statement(account common.Address, p period) (statement *transfer.Statement, err error) {
+	f.peek(func(s *Snapshot) error {
+		statement, err = s.Statement(account, transfer.Period{From: Clock(p.from), To: Clock(p.to)})
+		return nil
+	})
+	return statement, err
+}
+
+// moved sums a token's Transfer events from an account, and to it.
+func (f *fixture) moved(side protocol.Side, account common.Address, p period) (out, in protocol.Amount) {
+	end := f.Deployment.End(side)
+	party := [...]common.Address{end.Custodian, {}}[side]
+	for _, block := range f.ledger(side).Blocks {
+		for i := 0; p.has(block.Time) && i < len(block.Logs); i++ {
+			switch event, err := audittest.Dollar.UnpackTransferEvent(&block.Logs[i]); {
+			case err != nil || block.Logs[i].Address != end.Token:
+			case event.From == account && event.To == party:
+				out += amountOf(event.Value)
+			case event.To == account && event.From == party:
+				in += amountOf(event.Value)
+			}
+		}
+	}
+	return out, in
+}
+
+// somePeriods cuts the ledgers' history at about eight of its blocks.
+func (f *fixture) somePeriods() []period {
+	var times []uint64
+	for _, block := range slices.Concat(f.Ashgrove.Blocks, f.Brindle.Blocks) {
+		if len(block.Logs) > 0 {
+			times = append(times, block.Time)
+		}
+	}
+	times = slices.Compact(slices.Sorted(slices.Values(times)))
+	periods, step := []period{always}, max(len(times)/8, 1)
+	for i := step; i < len(times); i += step {
+		periods = append(periods, period{0, times[i]}, period{times[i-step], times[i]}, period{times[i], maxTime})
+	}
+	return periods
+}
+
+// expectTrueStatements compares statements with the tokens' events, and with those of an index that has no tallies.
+func (f *fixture) expectTrueStatements() {
+	f.t.Helper()
+	plain := f.replica()
+	plain.now()
+	for _, p := range f.somePeriods() {
+		for _, account := range []common.Address{alice, bob, carol} {
+			got, err := f.statement(account, p)
+			if isPruned := p.from < f.store.Horizon().Time; isPruned != errors.Is(err, ErrPruned) {
+				f.t.Fatalf("%v gives %v at the horizon %v", p, err, f.store.Horizon())
+			} else if isPruned {
+				continue
+			}
+			want, plainErr := plain.statement(account, p)
+			before, beforeErr := plain.statement(account, period{0, max(p.from, 1)})
+			if f.Must(errors.Join(err, plainErr, beforeErr)); got.Ashgrove != want.Ashgrove || got.Brindle != want.Brindle {
+				f.t.Fatalf("with tallies, %v of %s is\n%+v\nand without them\n%+v", p, account, got, want)
+			}
+			for _, side := range protocol.Sides {
+				b := got.Book(side)
+				if out, in := f.moved(side, account, p); b.Sent.Amount != out || b.PaidIn() != in {
+					f.t.Fatalf("in %v, %s sent %s and got %s on %s, but the statement has %+v", p, account, out, in, side, b)
+				}
+				if b.InFlightBefore.Amount+b.Sent.Amount != b.Delivered.Amount+b.Refunded.Amount+b.Owed.Amount+b.Voided.Amount+b.InFlight.Amount ||
+					b.InFlightBefore != before.Book(side).InFlight || b.Debt.Opening != before.Book(side).Debt.Closing {
+					f.t.Fatalf("%v of %s on %s is\n%+v\nafter\n%+v", p, account, side, b, before.Book(side))
+				}
+			}
+		}
+	}
+	_, books, err := f.End(protocol.Ashgrove).StatusAndBooks(f.t.Context(), f.Ashgrove.Tip().Hash)
+	last, lastErr := f.statement(carol, period{f.store.Horizon().Time, maxTime})
+	if f.Must(errors.Join(err, lastErr)); last.Ashgrove.Debt.Closing != amountOf(books.Owed) {
+		f.t.Fatalf("the Escrow owes %s, and the statement has %+v", amountOf(books.Owed), last.Ashgrove.Debt)
+	}
+}
+
+// expectTrueSearches compares lists by stage, direction and time with a scan, and notes the stages that it saw.
+func (f *fixture) expectTrueSearches(seen map[transfer.Stage]bool) {
+	f.t.Helper()
+	periods := f.somePeriods()
+	p := periods[len(periods)/6*3+2]
+	queries := []Query{
+		{IsLate: true}, {Direction: protocol.Payouts}, {Period: transfer.Period{From: Clock(p.from), To: Clock(p.to)}},
+		{Direction: protocol.Deposits, Stages: []transfer.Stage{transfer.Refunded, transfer.Signing, transfer.Reorged}},
+	}
+	for _, stage := range Stages {
+		queries = append(queries, Query{Stages: []transfer.Stage{stage}})
+	}
+	for i, filter := range []Filter{All(), Involving(carol), From(alice)} {
+		all := f.scanned(filter).Transfers
+		f.store.effort = []int{runsPerListing, -38, runsPerListing}[i] // That leaves each page two runs.
+		for _, q := range queries {
+			q.Filter = filter
+			var got, want []*Transfer
+			f.peek(func(s *Snapshot) (err error) {
+				for page, more := (Page{}), true; more; more = err == nil && page.Next != (Bookmark{}) {
+					page, err = s.List(q, page.Next, 40)
+					got = append(got, page.Transfers...)
+				}
+				return err
+			})
+			if !q.From.IsZero() { // An orphan does not show its time.
+				got = slices.DeleteFunc(got, func(t *Transfer) bool { return t.Stage == transfer.Reorged })
+			}
+			for _, t := range all {
+				if (q.From.IsZero() || p.has(uint64(t.SentAt.Unix()))) && (q.Direction == "" || q.Direction == t.Direction) &&
+					(!q.IsLate || t.IsLate) && (q.Stages == nil || slices.Contains(q.Stages, t.Stage)) {
+					want, seen[t.Stage] = append(want, t), true
+				}
+			}
+			if len(got)+len(want) > 0 && !reflect.DeepEqual(got, want) {
+				f.t.Fatalf("filter %d with %v %v %v %v gives %d transfers of %d, or others", i, q.Period, q.Direction, q.Stages, q.IsLate, len(got), len(want))
+			}
+		}
+	}
+}
+
+func TestStatementsAndSearchesAreTrueThroughARandomHistory(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		step, seen := 0, map[transfer.Stage]bool{}
+		f.wander(1, 24, func() {
+			f.tally(3)
+			if step++; step == 20 {
+				f.Must(f.store.Prune(t.Context(), 30*time.Second))
+			}
+			if step%8 == 0 {
+				f.expectTrueStatements()
+				f.expectTrueSearches(seen)
+			}
+		})
+		if f.count("SELECT COUNT(*) FROM @tallies") == 0 || f.store.Horizon() == (Horizon{}) || !seen[transfer.Refunded] || !seen[transfer.Reorged] {
+			t.Errorf("the history has no tally, no pruning, or only the stages %v", seen)
+		}
+	})
+}
+
+func TestStatementsAndSearchesAreTrueThroughARepairAndAWindDown(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		seen := map[transfer.Stage]bool{}
+		check := func() {
+			t.Helper()
+			f.tally(1)
+			f.expectTrueSearches(seen)
+		}
+		f.refuse(carol)
+		fork := f.Ashgrove.Tip().Number
+		f.send(protocol.Deposits, alice, bob, 5)
+		f.send(protocol.Deposits, alice, carol, 6)
+		check()
+		f.Ashgrove.Pass(4)
+		f.Must(f.Deliver(protocol.Deposits, f.Waiting(protocol.Deposits)...))
+		f.Brindle.Pass(40)
+		check()
+		f.Ashgrove.Rewind(fork) // Both return under other numbers.
+		f.send(protocol.Deposits, bob, bob, 7)
+		f.send(protocol.Deposits, alice, bob, 5)
+		f.send(protocol.Deposits, alice, carol, 6)
+		f.Ashgrove.Pass(4)
+		f.Must(f.Deliver(protocol.Payouts, f.Waiting(protocol.Payouts)...))
+		check()
+		if held, err := f.statement(bob, period{0, 2}); err != nil || held.Final || len(held.Notes) != 1 {
+			t.Errorf("while a lane is held, a statement is %+v, %v", held, err)
+		}
+		f.Repair()
+		f.Resume()
+		f.Relay()
+		check()
+		f.expectTrueStatements()
+
+		f.Issue(audittest.Dollar.PackBlacklist(carol))
+		f.send(protocol.Payouts, bob, carol, 4)
+		f.send(protocol.Payouts, bob, alice, 3)
+		forged := protocol.Entry{Kind: protocol.Burn, Recipient: bob, Amount: 2 * protocol.Unit}
+		f.Brindle.Pass(4)
+		f.Must(f.Deliver(protocol.Payouts, append(f.Waiting(protocol.Payouts), forged)...))
+		check()
+		f.Repair()
+		f.Resume()
+		f.correctDebts(nil, between(0, 1))
+		f.Must(f.Ashgrove.Mine(evmtest.Tx{From: f.Deployment.Ashgrove.Custodian, To: f.Deployment.Ashgrove.Token, Data: audittest.Dollar.PackTransfer(common.Address{9}, big.NewInt(3e6))}))
+		f.send(protocol.Payouts, bob, alice, 2)
+		f.WindDown()
+		f.Ashgrove.Pass(4)
+		f.Brindle.Pass(4)
+		f.ShareLoss()
+		f.Resume()
+		f.Relay()
+		f.payDebt(carol)
+		f.Brindle.Pass(4)
+		check()
+		f.expectTrueStatements()
+		if last, _ := f.statement(alice, always); last.Ashgrove.Loss == 0 || last.Ashgrove.Rewound.Count != 1 || last.Ashgrove.Voided.Count != 2 {
+			t.Errorf("alice's statement is %+v", last.Ashgrove)
+		}
+		for _, stage := range []transfer.Stage{transfer.Confirming, transfer.Refunding, transfer.Held, transfer.Voided, transfer.Owed} {
+			if !seen[stage] {
+				t.Errorf("no transfer was %s", stage)
+			}
+		}
+	})
+}
+
+func TestTalliesAreUndoneWithTheirDeliveries(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		expect := func(inFlight uint64) {
+			t.Helper()
+			f.Ashgrove.Pass(4)
+			f.Brindle.Pass(4)
+			f.tally(1)
+			got, err := f.statement(alice, always)
+			if f.Must(err); got.Ashgrove.InFlight.Count != inFlight || uint64(f.count("SELECT (SELECT COUNT(*) FROM @sent) - COUNT(*) FROM @sheets")) != inFlight {
+				t.Fatalf("%d should be in flight, and not tallied: %+v", inFlight, got.Ashgrove)
+			}
+		}
+		f.send(protocol.Deposits, alice, bob, 5)
+		expect(1)
+		fork := f.Brindle.Tip().Number
+		f.Relay()
+		expect(0)
+		f.Brindle.Rewind(fork)
+		f.Brindle.Pass(4)
+		expect(1)
+		f.Relay()
+		expect(0)
+
+		// No planned repair rewinds a true delivery, but the contracts allow it.
+		tip := f.store.History(protocol.Brindle).Tip()
+		count := tip.Totals.Inbox[0].Count
+		f.Must(f.store.Commit(t.Context(), Batch{Side: protocol.Brindle, Base: tip, Facts: Facts{Rewinds: []Rewind{{PosOf(protocol.Brindle, tip.Number+1), 0, count, count - 1}}}}))
+		if f.count("SELECT (SELECT COUNT(*) FROM @sent) - COUNT(*) FROM @sheets") == 0 {
+			t.Error("a sheet has outlived the repair of its delivery")
+		}
+	})
+}
+
+func (f *fixture) setFee(gwei uint64) {
+	terms := f.Status(protocol.Ashgrove).Terms
+	terms.FeesGwei = [protocol.Lanes]uint64{gwei, 10 * gwei, 100 * gwei}
+	f.Must(f.Execute(protocol.Payouts, bridge.Endpoint.PackSetTerms(terms)))
+}
+
+// payFee deposits for alice. The Vault takes nothing but the exact fee.
+func (f *fixture) payFee(dollars protocol.Amount, gwei uint64) common.Hash {
+	group := bindings.Group{Payments: protocol.AppendPayment(nil, bob, dollars*protocol.Unit)}
+	f.Ashgrove.Tip().State.AddBalance(alice, uint256.NewInt(gwei*1e9), 0)
+	f.Must(f.Ashgrove.Mine(evmtest.Tx{
+		From: alice, To: f.InService(protocol.Ashgrove), Value: gwei * 1e9, Data: bridge.Endpoint.PackDepositMany(0, bindings.Batch{Groups: []bindings.Group{group}}),
+	}))
+	return f.Ashgrove.Tip().Hash
+}
+
+func (f *fixture) expectFees(paid map[common.Hash]uint64, unpriced uint64) {
+	f.t.Helper()
+	var sum uint64
+	for tx, want := range paid {
+		if got := f.transfer(tx).FeeGwei; got == nil || *got != want {
+			f.t.Errorf("a transfer that paid %d gwei has the fee %v", want, got)
+		}
+		sum += want
+	}
+	statement, err := f.statement(alice, always)
+	if f.Must(err); statement.Ashgrove.FeesWei != fmt.Sprint(sum*1e9) || statement.Ashgrove.Unpriced != unpriced {
+		f.t.Errorf("the fees were %d gwei, and the statement has %+v", sum, statement.Ashgrove)
+	}
+}
+
+func TestEachTransferHasTheFeeThatItPaid(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		paid := map[common.Hash]uint64{f.payFee(1, 0): 0}
+		for _, gwei := range []uint64{3, 5} {
+			f.setFee(gwei)
+			for range 3 {
+				paid[f.payFee(1, gwei)], paid[f.payFee(2000, 10*gwei)] = gwei, 10*gwei
+			}
+			f.now()
+		}
+		fork := f.Ashgrove.Tip().Number
+		f.setFee(9)
+		f.now()
+		f.Ashgrove.Rewind(fork)
+		paid[f.payFee(1, 5)] = 5
+		f.Ashgrove.Pass(8)
+		f.Relay()
+		f.tally(2)
+		f.expectFees(paid, 0)
+		f.replica().expectFees(paid, 0)
+
+		f.Move() // The successor has logged fees of its own, which never apply.
+		f.indexers[protocol.Ashgrove] = NewIndexer(f.store, f.Deployment, protocol.Ashgrove, ethrpc.NewQuorum(f.Ashgrove))
+		paid[f.payFee(1, 5)] = 5
+		f.HandOver(protocol.Ashgrove)
+		f.Must(f.Ashgrove.Mine(evmtest.Tx{From: alice, To: f.Deployment.Ashgrove.Token, Data: audittest.Dollar.PackApprove(f.Deployment.Ashgrove.Bridge, big.NewInt(1e6))}))
+		paid[f.payFee(1, 5)] = 5
+		f.expectFees(paid, 0)
+
+		f.setFee(7)
+		f.Ashgrove.Tip().Logs = nil
+		if err := f.follow(protocol.Ashgrove); !errors.Is(err, ErrBadLogs) {
+			t.Errorf("a node that hides a change of fees gives %v", err)
+		}
+	})
+}
