@@ -75,7 +75,7 @@ func (c *Client) ensure(ctx context.Context, l *endpoint, key Key, call idempote
 			next, err := sent.prepare(ctx, account, call)
 			return next, forEnsure(err)
 		},
-		Signed: sent.note, Replace: c.replacePolicy(), Trouble: c.config.Trouble,
+		Signed: sent.note, Replace: c.replacePolicy(), Trouble: c.reportTrouble,
 	}
 	if call.final != nil {
 		job.Final = func(context.Context, ethrpc.Header, uint64) (bool, error) { return call.final(sent.checked) }
@@ -84,6 +84,13 @@ func (c *Client) ensure(ctx context.Context, l *endpoint, key Key, call idempote
 		return nil, sent, sent.explain(err)
 	}
 	return sent.checked, sent, nil
+}
+
+// reportTrouble leaves out a wait for another payment's approval. If that is stuck, the other payment says why.
+func (c *Client) reportTrouble(err error) {
+	if c.config.Trouble != nil && !errors.Is(err, errAwaitsApproval) {
+		c.config.Trouble(err)
+	}
 }
 
 func (c *Client) replacePolicy() txmgr.Policy {

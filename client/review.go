@@ -62,13 +62,17 @@ func (c *Client) Review(ctx context.Context, from common.Address, orders []Order
 		}
 		review := Review{verdicts, make([]*transfer.Transfer, len(orders)), both.asOf()}
 		transfers, err := c.describe(ctx, both, func(tr *tracer) ([]transfer.Transfer, error) { return tr.byClaims(ctx, orders[0].Direction, uses) })
-		byRef := map[ownRef]*transfer.Transfer{}
+		type origin struct {
+			ownRef
+			tx common.Hash // Version 1 could pay a reference in more than one.
+		}
+		byOrigin := map[origin]*transfer.Transfer{}
 		for i, t := range transfers {
-			byRef[ownRef{t.Sender, t.Ref}] = &transfers[i]
+			byOrigin[origin{ownRef{t.Sender, t.Ref}, t.Source.Hash}] = &transfers[i]
 		}
 		for i, one := range uses {
 			if one.Payment != nil {
-				review.Transfers[i] = byRef[ownRef{from, one.paidRef()}]
+				review.Transfers[i] = byOrigin[origin{ownRef{from, one.paidRef()}, one.Payment.Tx}]
 			}
 		}
 		return review, err

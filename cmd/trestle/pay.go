@@ -6,22 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
-	"trestle.example/trestle/internal/plumbing/fsutil"
 	"trestle.example/trestle/internal/tools/payroll"
 	"trestle.example/trestle/protocol"
 )
 
 // paying is a run of a payroll, as the flags describe it.
 type paying struct {
-	gateways, earlier        []string
-	apiKeyFile               string
+	gateway                  gatewayFlags
+	earlier                  []string
 	burn, yes, dryRun, check bool
 	answers                  io.Reader
 }
@@ -42,8 +40,7 @@ Running it again from the same account pays only what is unpaid, even after a cr
 	})
 	flags := command.Flags()
 	flags.BoolVar(&p.burn, "burn", false, "burn backed tokens and release dollars, in place of deposits")
-	flags.StringArrayVar(&p.gateways, "gateway", nil, "pay from the treasury of the gateway at this `URL`; repeat it for each replica")
-	flags.StringVar(&p.apiKeyFile, "api-key-file", "", "the `file` with the gateway's API key (default $TRESTLE_API_KEY has the key)")
+	p.gateway.register(command, "pay from the treasury of")
 	flags.StringArrayVar(&p.earlier, "earlier-payer", nil, "finish a file that this `address` began, and leave out the rows that it has paid")
 	flags.BoolVar(&p.yes, "yes", false, "send without asking")
 	flags.BoolVar(&p.dryRun, "dry-run", false, "show what is paid and what the rest would cost, and send and write nothing")
@@ -107,13 +104,13 @@ func (p *paying) run(ctx context.Context, w *wallet, path string) (err error) {
 // chooseRoute sets the route, and the account that it pays from.
 func (p *paying) chooseRoute(ctx context.Context, w *wallet, options *payroll.Options) (err error) {
 	switch {
-	case len(p.gateways) > 0:
+	case len(p.gateway.urls) > 0:
 		var gateway *payments.Client
-		if gateway, err = p.openGateway(); err != nil {
+		if gateway, err = p.gateway.open(); err != nil {
 			return usageError(err)
 		}
 		options.Route, options.Payer.Address, err = payroll.Gateway(ctx, gateway)
-	case p.apiKeyFile != "":
+	case p.gateway.apiKeyFile != "":
 		return usageError(errors.New("--api-key-file needs --gateway"))
 	case p.dryRun:
 		options.Route = payroll.Direct(w.Client, nil)
@@ -125,19 +122,6 @@ func (p *paying) chooseRoute(ctx context.Context, w *wallet, options *payroll.Op
 		}
 	}
 	return err
-}
-
-func (p *paying) openGateway() (_ *payments.Client, err error) {
-	secret := []byte(os.Getenv("TRESTLE_API_KEY"))
-	if p.apiKeyFile != "" {
-		if secret, err = fsutil.ReadText(p.apiKeyFile); err != nil {
-			return nil, err
-		}
-	}
-	if len(secret) == 0 {
-		return nil, errors.New("--gateway needs an API key, in --api-key-file or $TRESTLE_API_KEY")
-	}
-	return payments.Open(payments.Config{URLs: p.gateways, APIKey: strings.TrimSpace(string(secret))})
 }
 
 func (p *paying) confirms(ctx context.Context, w *wallet) bool {

@@ -1,7 +1,9 @@
 package payroll
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,15 +12,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/transfer"
 )
 
 const (
 	rowsPerReview = 1_000
-	readsAtOnce   = 4
+	readsAtOnce   = 2
 )
 
-// look brings the outcomes of some rows up to date.
+// look brings the outcomes of some rows up to date. It waits for as long as the nodes need to answer.
 func (r *Run) look(ctx context.Context, rows []*Row) error {
 	reviews, reviewing := errgroup.WithContext(ctx)
 	reviews.SetLimit(readsAtOnce)
@@ -26,7 +29,7 @@ func (r *Run) look(ctx context.Context, rows []*Row) error {
 	open, done := those(rows, func(row *Row) bool { return !row.hasEnded() }), 0
 	for part := range slices.Chunk(open, rowsPerReview) {
 		reviews.Go(func() error {
-			asOf, err := r.review(reviewing, part)
+			asOf, err := r.reviewPatiently(reviewing, part)
 			mu.Lock()
 			defer mu.Unlock()
 			if done += len(part); err == nil {
@@ -37,7 +40,20 @@ func (r *Run) look(ctx context.Context, rows []*Row) error {
 			return err
 		})
 	}
-	return reviews.Wait()
+	return cmp.Or(reviews.Wait(), ctx.Err())
+}
+
+func (r *Run) reviewPatiently(ctx context.Context, rows []*Row) (transfer.AsOf, error) {
+	for said := ""; ; service.Sleep(ctx, leastPause) {
+		asOf, err := r.review(ctx, rows)
+		if err == nil || ctx.Err() != nil || errors.Is(err, client.ErrMoved) {
+			return asOf, cmp.Or(ctx.Err(), err)
+		}
+		if err.Error() != said {
+			said = err.Error()
+			r.Say("still trying: %s", said)
+		}
+	}
 }
 
 // review asks the ledgers what each payer has done with some rows' references.

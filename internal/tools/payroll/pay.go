@@ -1,7 +1,6 @@
 package payroll
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,14 +42,14 @@ func (r *Run) settle(ctx context.Context) error {
 	progress := reporter{Run: r}
 	for failures := 0; len(active)+len(waiting) > 0; {
 		more := min(len(waiting), max(0, window-len(those(active, isPending))))
-		if err := r.lookAgain(ctx, waiting[:more]); err != nil { // The plan may be hours old.
+		if err := r.look(ctx, waiting[:more]); err != nil { // The plan may be hours old.
 			return err
 		}
 		active, waiting = append(active, waiting[:more]...), waiting[more:]
 		offered := those(active, isPending)
 		failure := r.Route.offer(ctx, r.Payer.Direction, offered)
 		r.awaitBlock(ctx)
-		if err := r.lookAgain(ctx, active); err != nil {
+		if err := r.look(ctx, active); err != nil {
 			return err
 		}
 		if failure == nil || len(those(offered, isPending)) < len(offered) {
@@ -70,21 +69,6 @@ func (r *Run) awaitBlock(ctx context.Context) {
 	seen := transfer.MinBlock{r.AsOf.Ashgrove, r.AsOf.Brindle}[source]
 	service.Sleep(ctx, leastPause)
 	_ = r.Bridge.Await(ctx, transfer.MinBlockOn(source, seen+1))
-}
-
-// lookAgain is look, for as long as the nodes need to answer.
-func (r *Run) lookAgain(ctx context.Context, rows []*Row) error {
-	for said := ""; ; {
-		err := r.look(ctx, rows)
-		if err == nil || ctx.Err() != nil || errors.Is(err, client.ErrMoved) {
-			return cmp.Or(ctx.Err(), err)
-		}
-		if err.Error() != said {
-			said = err.Error()
-			r.Say("still trying: %s", said)
-		}
-		service.Sleep(ctx, leastPause)
-	}
 }
 
 // reporter shows a run's progress, on the screen and in its results file.

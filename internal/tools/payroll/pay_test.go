@@ -162,3 +162,13 @@ func TestNothingIsSentUnlessThePayerIsOnRecord(t *testing.T) {
 		o.expectSent(0)
 	})
 }
+
+func TestALookUpThatTheNodesFailIsMadeAgain(t *testing.T) {
+	inOffice(t, func(o *office) {
+		run := must.Get(o.plan("ANA,5,a\n"))
+		o.link.Cut(20 * time.Second)
+		if err := run.look(o.ctx, run.Rows); err != nil || !strings.Contains(o.said.String(), "still trying") {
+			o.t.Errorf("it gives %v, and says %q", err, &o.said)
+		}
+	})
+}

@@ -24,7 +24,7 @@ type Options struct {
 	Route  Route
 	// Earlier are other accounts whose payments of the rows count, in either direction. The payer's own stands for its other direction.
 	Earlier []common.Address
-	// Say prints a line of progress.
+	// Say prints a line of progress. It may be called concurrently.
 	Say func(format string, args ...any)
 }
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
+	"log"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -51,7 +51,7 @@ func inOffice(t *testing.T, test func(*office)) {
 		o.Bridge, o.link = o.Connect()
 		defer o.Bridge.Close()
 		o.Path, o.Payer, o.Route = filepath.Join(t.TempDir(), "wages.csv"), Payer{clerk.Address(), protocol.Deposits}, Direct(o.Bridge, clerk)
-		o.Say = func(format string, args ...any) { fmt.Fprintf(&o.said, format+"\n", args...) }
+		o.Say = log.New(&o.said, "", 0).Printf
 		test(o)
 	})
 }

@@ -1,0 +1,60 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/tools/audit/audittest"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+func TestAReviewFollowsWhatVersion1Paid(t *testing.T) {
+	t.Parallel()
+	w, _ := takenOver(t)
+	var orders []Order
+	for _, text := range []string{"new", "single", "a", "b", "e", "twin"} {
+		orders = append(orders, oldOrder(protocol.Deposits, text))
+	}
+	review := must.Get(dialed(t, w.World, served(t, w.Ashgrove)).Review(t.Context(), alice.Address(), orders))
+	if review.Verdicts[0].Err != nil || review.Transfers[0] != nil {
+		t.Errorf("a new order gets %v and %v", review.Verdicts[0], review.Transfers[0])
+	}
+	for i := 1; i < len(orders); i++ {
+		if got := review.Transfers[i]; got == nil || got.Stage != transfer.Minted || !got.Final() || got.Source.Hash != review.Verdicts[i].Use.Payment.Tx {
+			t.Errorf("%q is %+v", orders[i].Reference, got)
+		}
+	}
+}
+
+func TestRecentSendersSeesEachTransferOnce(t *testing.T) {
+	goLive(t, audittest.New(t, alice.Address()), func(w *live) {
+		w.config.Trouble = func(err error) { w.t.Errorf("batches that share an approval report: %v", err) }
+		const batches = 1 + bridge.MaxPageChunks*protocol.ChunkSize/MaxBatch
+		sent := make(chan error)
+		for i := range uint64(batches) {
+			go func() {
+				orders := make([]Order, MaxBatch)
+				for n := range uint64(MaxBatch) {
+					orders[n] = NumberedDeposit(creditor, dollar, "s", i*MaxBatch+n)
+				}
+				_, err := w.SendBatch(w.ctx, alice, orders)
+				sent <- err
+			}()
+		}
+		for range batches {
+			must.NoError(w.t, <-sent)
+		}
+		seen := 0
+		senders := must.Get(w.RecentSenders(w.ctx, protocol.Deposits, func(ref common.Hash, _ Payment) bool {
+			seen++
+			return ref == Number("s", 0).Ref()
+		}))
+		if seen != batches*MaxBatch || !senders[alice.Address()] {
+			w.t.Errorf("it saw %d transfers, and found %v", seen, senders)
+		}
+	})
+}
