@@ -31,6 +31,6 @@ contract NativeUpgradeTest is Fixture, Circle {
         escrow.payRows(rows);
         callAs(address(this), address(usdc), abi.encodeWithSignature("burn(uint256)", bridged.totalSupply()));
 
-        vm.assertEq(abi.encode(usdc.totalSupply(), escrow.booked(), bridged.balanceOf(alice)), abi.encode(0, 0, 1e9));
+        vm.assertEq(abi.encode(usdc.totalSupply(), escrow.held(), bridged.balanceOf(alice)), abi.encode(0, 0, 1e9));
     }
 }
