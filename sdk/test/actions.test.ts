@@ -10,6 +10,9 @@ import {
   createTrestle,
   deposit,
   type ErrorCode,
+  exportUrl,
+  getStatement,
+  listTransfers,
   newSeries,
   type Order,
   pay,
@@ -85,6 +88,33 @@ test('a degraded status is not held up by the other replicas', async (t) => {
     '/v1/status',
   )
   assert.deepEqual([data?.reason, fetching.mock.callCount()], ['quorum', 1])
+})
+
+test('a list goes on past an empty page, and does not pass for whole beyond the retention', async (t) => {
+  const pages: Record<string, object> = {
+    first: { transfers: [{ id: 'deposits/0/2' }], next: 'empty' },
+    empty: { transfers: [], next: 'last' },
+    last: { transfers: [{ id: 'deposits/0/1' }], pruned_before: '2027-01-01T00:00:00Z' },
+  }
+  t.mock.method(globalThis, 'fetch', async (url: string) =>
+    Response.json(pages[new URL(url).searchParams.get('cursor') ?? 'first']),
+  )
+  const ids: unknown[] = []
+  await assert.rejects(
+    async () => {
+      for await (const { id } of listTransfers(trestle.api, { stage: 'refunded' })) ids.push(id)
+    },
+    { prunedBefore: '2027-01-01T00:00:00Z' },
+  )
+  assert.deepEqual(ids, ['deposits/0/2', 'deposits/0/1'])
+})
+
+test("a statement and an export have the Go client's payment", async () => {
+  const query = { address: wallet(1).address, from: '2020-01-01T03:00:00+03:00', to: '9999-01-01' }
+  await wait(trestle, { tx: process.env.PAID_BY_GO as Hex })
+  assert.deepEqual((await getStatement(trestle.api, query)).ashgrove.sent, { count: 2, amount: '100007.25' })
+  const file = await fetch(exportUrl(find('api-1').url, { ...query, stage: undefined }))
+  assert.match(await file.text(), new RegExp(`,7\\.25,.*${process.env.PAID_BY_GO}`))
 })
 
 test('the SDK', { concurrency: true }, async (t) => {

@@ -34,10 +34,16 @@ func Download(name, contentType string, log *slog.Logger, write func(context.Con
 	}
 }
 
-// patientWriter gives each write a deadline of its own.
+// patientWriter sends each write at once, under a deadline of its own.
 type patientWriter struct{ http.ResponseWriter }
 
 func (w patientWriter) Write(data []byte) (int, error) {
-	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(stallTimeout))
-	return w.ResponseWriter.Write(data)
+	control := http.NewResponseController(w.ResponseWriter)
+	_ = control.SetWriteDeadline(time.Now().Add(stallTimeout))
+	written, err := w.ResponseWriter.Write(data)
+	if err == nil {
+		err = control.Flush()
+	}
+	_ = control.SetWriteDeadline(time.Time{}) // Under HTTP/2 it would also end a download that has nothing to write for a while.
+	return written, err
 }

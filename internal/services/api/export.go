@@ -1,17 +1,19 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
-	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"trestle.example/trestle/internal/plumbing/httpapi"
 	"trestle.example/trestle/internal/plumbing/sheet"
 	"trestle.example/trestle/internal/services/api/index"
 	"trestle.example/trestle/transfer"
@@ -65,9 +67,9 @@ func (s *server) export(ctx context.Context, request request, look func(*index.S
 		return nil, err
 	}
 	var page index.Page
-	out := new(sender)
-	rows := sheet.NewWriter(out)
-	_ = rows.Write(exportColumns) // A sender takes all that it is given.
+	var pending bytes.Buffer
+	rows := sheet.NewWriter(&pending)
+	_ = rows.Write(exportColumns) // A buffer takes all that it is given.
 	readPage := func() error {
 		var tips index.Tips
 		err := s.read(ctx, func(snapshot *index.Snapshot) (err error) {
@@ -90,25 +92,16 @@ func (s *server) export(ctx context.Context, request request, look func(*index.S
 	if err := s.inTurn(ctx, s.exportReads, readPage); err != nil {
 		return nil, err
 	}
-	return &huma.StreamResponse{Body: func(reply huma.Context) {
-		asked, w := humago.Unwrap(reply)
-		w.Header().Set("Content-Type", csvType+"; charset=utf-8")
-		w.Header().Set("Content-Disposition", `attachment; filename="transfers.csv"`)
-		control := http.NewResponseController(w)
-		_ = control.SetReadDeadline(time.Time{}) // This fails only if the connection has no deadlines.
-		for out.w = w; asked.Method != http.MethodHead && out.flush() && page.Next != (index.Bookmark{}); {
-			_ = control.SetWriteDeadline(time.Time{}) // A search may find nothing for a while.
-			if s.inTurn(ctx, s.exportReads, readPage) != nil {
-				panic(http.ErrAbortHandler) // A reply that ended in good order would pass for the whole file.
+	return &huma.StreamResponse{Body: httpapi.Download("transfers.csv", csvType, s.log, func(ctx context.Context, file io.Writer) error {
+		for {
+			if _, err := pending.WriteTo(file); err != nil || page.Next == (index.Bookmark{}) {
+				return err
+			}
+			if err := s.inTurn(ctx, s.exportReads, readPage); err != nil {
+				return err
 			}
 		}
-	}}, nil
-}
-
-// Write queues bytes.
-func (s *sender) Write(data []byte) (int, error) {
-	s.pending = append(s.pending, data...)
-	return len(data), nil
+	})}, nil
 }
 
 var exportColumns = []string{

@@ -214,6 +214,8 @@ func FuzzRequests(f *testing.F) {
 		{"transfers", "cursor=7fffffffffffffff-7fffffffffffffff"}, {"quote", "direction=payouts&amount=5&recipient=" + bob.Hex()},
 		{"events", "after=" + index.Beginning(audittest.Deployment).String()}, {"events", "after=" + tips.Now().String()},
 		{"transactions/" + tx + "/events", ""}, {"reserves", ""}, {"latency", ""}, {"signers", ""}, {"deployment", ""},
+		{"transfers", "stage=minted,held&late=true&direction=deposits&from=2020-01-01&to=2099-01-01T00:00:00.5-03:00"},
+		{"statement", "from=1970-01-01&to=9999-12-31T23:59:59Z&address=" + bob.Hex()},
 	} {
 		f.Add(seed[0], seed[1])
 	}
