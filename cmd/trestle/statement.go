@@ -42,6 +42,7 @@ With --check they are compared with both tokens' Transfer events, read from your
 that only an archive node has, and sums what moved outside the bridge.`,
 		Example: "  trestle statement $ME --day yesterday --zone Africa/Nairobi --check",
 		Args:    cobra.ExactArgs(1),
+		PreRunE: func(command *cobra.Command, _ []string) error { return refuseEmptyFlags(command) },
 		RunE:    func(command *cobra.Command, args []string) error { return f.run(command, args[0]) },
 	}
 	flags := command.Flags()

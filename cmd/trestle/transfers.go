@@ -71,13 +71,14 @@ func transfersCommand() *cobra.Command {
 }
 
 func (f *transfersFlags) query(command *cobra.Command) (url.Values, error) {
+	if err := refuseEmptyFlags(command); err != nil {
+		return nil, err
+	}
 	query := url.Values{}
 	for _, selecting := range selectingFlags {
 		flag := command.Flag(selecting.name)
 		switch value := flag.Value.String(); {
 		case !flag.Changed:
-		case value == "": // A script's unset variable must not select everyone's transfers.
-			return nil, usageError(fmt.Errorf("--%s is empty", flag.Name))
 		case selecting.isAddress:
 			addresses, err := parseAddresses(value)
 			if err != nil {

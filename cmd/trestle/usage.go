@@ -51,3 +51,13 @@ func helpOrUnknown(command *cobra.Command, args []string) error {
 	}
 	return cobra.NoArgs(command, args)
 }
+
+// refuseEmptyFlags keeps a script's unset variable from passing for the default, such as a new reference, another key or everyone's transfers.
+func refuseEmptyFlags(command *cobra.Command) (err error) {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if flag.Value.String() == "" {
+			err = usageError(fmt.Errorf("--%s is empty", flag.Name))
+		}
+	})
+	return err
+}

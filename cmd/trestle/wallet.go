@@ -14,7 +14,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/plumbing/keys"
@@ -47,13 +46,7 @@ func walletCommand(command *cobra.Command, run func(context.Context, *wallet, []
 
 	command.RunE = func(command *cobra.Command, args []string) (err error) {
 		w.out, w.aside, w.started = command.OutOrStdout(), command.ErrOrStderr(), time.Now()
-		// A script's unset variable must not pass for the default, which is a new reference, the sender itself, or another key.
-		command.Flags().Visit(func(flag *pflag.Flag) {
-			if flag.Value.String() == "" {
-				err = usageError(fmt.Errorf("--%s is empty", flag.Name))
-			}
-		})
-		if err != nil {
+		if err := refuseEmptyFlags(command); err != nil {
 			return err
 		}
 		w.file, err = client.LoadFile(cmp.Or(path, os.Getenv(clientFileVariable), "client.toml"))
