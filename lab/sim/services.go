@@ -358,9 +358,10 @@ func (p *planWatcher) Head(ctx context.Context) (ethrpc.Header, error) {
 
 func (p *planWatcher) Parallel(ctx context.Context, tasks ...ethrpc.Task) error {
 	var at *block
+	isPart := ctx.Value(nonceBlockKey{}) != nil // of a larger read, which has not ended
 	ctx = context.WithValue(ctx, groupKey{}, group{})
 	err := p.link.Parallel(context.WithValue(ctx, nonceBlockKey{}, &at), tasks...)
-	if err == nil && at != nil {
+	if err == nil && at != nil && !isPart {
 		p.read = at
 	}
 	return err

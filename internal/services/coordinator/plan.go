@@ -146,8 +146,10 @@ func (p planner) behind(f forecast, b batch) forecast {
 		return next
 	}
 	consumed := sum(next.cursors) - sum(f.cursors)
-	if !f.ration.allows(consumed) {
-		next, consumed = f, 0
+	if consumed > 0 && !f.ration.allows(consumed) {
+		// It reverts if it is included now, and succeeds if it comes late. No batch is right behind both outcomes.
+		f.ration = noRation
+		return f
 	}
 	next.ration = f.ration.after(consumed)
 	return next.later(p.blockTime)

@@ -81,6 +81,19 @@ func TestNoBatchCountsOnOneThatTheSlotWillRefuse(t *testing.T) {
 	}
 }
 
+// The Slot would refuse the short batch in flight in the next block, but take it in the one after, and it may come in either.
+func TestNoBatchCountsOnTheSlotRefusingTheOneAhead(t *testing.T) {
+	w := newWorld(t, protocol.Deposits, false)
+	w.mineSigned(1, small)
+	w.expect("0: [1 0 0]")
+	r := w.relayer
+	p, f := planner{windows: &r.source.windows, stops: must.Get(r.stops(w.destination.Now())), limits: r.configuredLimits()}, r.atHead()
+	f.ration.rest = 1
+	if next := must.Get(p.next(p.behind(f, r.pending[0].batch))); next != nil {
+		t.Errorf("a batch from %v to %v would follow it", next.from, next.reach)
+	}
+}
+
 func TestMintsStayWithinWhatTheTokenAllows(t *testing.T) {
 	w := newWorld(t, protocol.Deposits, false)
 	w.destination.MintRoom = 0

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -29,6 +30,9 @@ type ration struct {
 	rest     uint64 // the blocks until a short one is allowed
 	isHolder bool
 }
+
+// noRation allows no delivery.
+var noRation = ration{full: math.MaxInt64, rest: math.MaxInt64}
 
 func (r ration) applies() bool { return r.full > 0 }
 
