@@ -80,7 +80,11 @@ func expectError(t *testing.T, err error, want string) {
 
 func TestAKeyInAKMSSignsForEthereum(t *testing.T) {
 	inEachKMS(t, func(t *testing.T, s *kmstest.Server) {
-		keystest.SignsForEthereum(t, open(t, s))
+		key, isParallel := open(t, s).(keys.Parallel)
+		if !isParallel || key.AtOnce() < 2 {
+			t.Fatal("its signatures would be made one at a time")
+		}
+		keystest.SignsForEthereum(t, key)
 		s.Key.CredentialsFile, s.Key.Endpoint = "", s.Key.Endpoint+"/"
 		keystest.SignsForEthereum(t, open(t, s))
 	})

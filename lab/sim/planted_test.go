@@ -125,7 +125,7 @@ var stagedBugs = map[string][]plantedBug{
 	"TestAGapInTheNoncesIsClosedBeforeMoreIsSent": {
 		{
 			"skipping a nonce in a group", "internal/chain/txmgr/group.go",
-			"return g.Replace(g.sender.next, to", "return g.Replace(g.sender.next+uint64(len(g.txs)%2), to", "bad batch",
+			"g.Replace(g.sender.next, to", "g.Replace(g.sender.next+uint64(len(g.txs)%2), to", "bad batch",
 		},
 		{
 			"not repeating the lost request of a group", "internal/chain/txmgr/group.go",

@@ -52,9 +52,9 @@ func (s *Sender) CancelAbandoned(ctx context.Context, gas uint64) {
 		} else if len(calls) > 1 {
 			group := s.Group()
 			for i := 1; i < len(calls) && !group.IsFull(); i++ {
-				_ = group.Replace(calls[i], s.Address(), nil, gas) // Whatever fails here has its turn in the loop.
+				group.Replace(calls[i], s.Address(), nil, gas)
 			}
-			_, _ = group.Submit(ctx)
+			_, _ = group.Submit(ctx) // Whatever fails here has its turn in the loop.
 		}
 	}
 }

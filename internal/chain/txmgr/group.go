@@ -3,6 +3,7 @@ package txmgr
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -19,7 +20,9 @@ const GroupAfter = 16
 type Group struct {
 	sender *Sender
 	next   uint64 // the sender's, before the first was added
-	txs    []*types.Transaction
+	// txs has a nil for each of unsigned, until Submit signs those together.
+	txs      []*types.Transaction
+	unsigned []*types.DynamicFeeTx
 }
 
 // Group returns an empty group.
@@ -30,26 +33,31 @@ func (s *Sender) Group() *Group { return &Group{sender: s, next: s.next} }
 func (g *Group) IsFull() bool { return len(g.txs) >= ethrpc.MaxParallel }
 
 // Send adds a call with the next nonce.
-func (g *Group) Send(to common.Address, data []byte, gas uint64) error {
-	return g.Replace(g.sender.next, to, data, gas)
+func (g *Group) Send(to common.Address, data []byte, gas uint64) {
+	g.Replace(g.sender.next, to, data, gas)
 }
 
 // Replace adds a call in place of the pending transaction with that nonce. Nonces must be added in order.
-func (g *Group) Replace(nonce uint64, to common.Address, data []byte, gas uint64) error {
+func (g *Group) Replace(nonce uint64, to common.Address, data []byte, gas uint64) {
 	s := g.sender
+	s.next = max(s.next, nonce+1)
 	if s.isStranded(nonce, to, data, gas) {
-		s.next, g.txs = max(s.next, nonce+1), append(g.txs, s.stranded[nonce])
-		return nil
+		g.txs = append(g.txs, s.stranded[nonce])
+		return
 	}
 	tip, feeCap := s.feesFor(nonce, gas)
-	tx, err := keys.SignTx(s.key, &types.DynamicFeeTx{
+	g.txs = append(g.txs, nil)
+	g.unsigned = append(g.unsigned, &types.DynamicFeeTx{
 		ChainID: s.submitter.chainID, Nonce: nonce, GasTipCap: bigMin(tip, feeCap), GasFeeCap: feeCap, Gas: gas, To: &to, Data: data,
 	})
-	if err != nil {
-		return err
+}
+
+func (g *Group) sign() error {
+	signed, err := keys.SignTxs(g.sender.key, g.unsigned...)
+	for _, tx := range signed {
+		g.txs[slices.Index(g.txs, nil)] = tx
 	}
-	s.next, g.txs = max(s.next, nonce+1), append(g.txs, tx)
-	return nil
+	return err
 }
 
 // isStranded reports whether an earlier group left that very call behind a failure, at fees that will still do. It then
@@ -65,6 +73,10 @@ func (s *Sender) isStranded(nonce uint64, to common.Address, data []byte, gas ui
 // unless they are over the node's fee cap, which calls for smaller ones. New nonces behind a failure are abandoned.
 func (g *Group) Submit(ctx context.Context) (sent []Sent, err error) {
 	s := g.sender
+	if err := g.sign(); err != nil {
+		s.next = g.next
+		return nil, err
+	}
 	failures, _ := ethrpc.Each(ctx, s.ledger, len(g.txs), func(ctx context.Context, i int) (error, error) {
 		if err := s.ledger.Send(ctx, g.txs[i]); !ethrpc.IsAlreadyKnown(err) {
 			return err, nil

@@ -6,6 +6,8 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -13,6 +15,7 @@ import (
 	"trestle.example/trestle/internal/chain/bridge/bridgetest"
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/chain/txmgr"
+	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/protocol"
@@ -59,7 +62,7 @@ func TestGroupsSurviveLossesAndRestarts(t *testing.T) {
 			for len(sent) < upTo {
 				group := sender.Group()
 				for i := len(sent); i < upTo && !group.IsFull(); i++ {
-					must.NoError(t, group.Send(common.Address{}, []byte{byte(life), byte(i)}, 50_000))
+					group.Send(common.Address{}, []byte{byte(life), byte(i)}, 50_000)
 				}
 				more, _ := group.Submit(t.Context())
 				sent = append(sent, more...)
@@ -67,7 +70,7 @@ func TestGroupsSurviveLossesAndRestarts(t *testing.T) {
 			for bumped := 0; bumped < upTo*life; {
 				group := sender.Group()
 				for i := bumped; i < upTo && !group.IsFull(); i++ {
-					must.NoError(t, group.Replace(uint64(i), common.Address{}, []byte{byte(life), byte(i)}, 50_000))
+					group.Replace(uint64(i), common.Address{}, []byte{byte(life), byte(i)}, 50_000)
 				}
 				more, _ := group.Submit(t.Context())
 				for _, one := range more {
@@ -107,7 +110,7 @@ func TestGroupsDoNotBidAgainstThemselvesAtAHighBaseFee(t *testing.T) {
 		for sent := 0; sent < 70; {
 			group := sender.Group()
 			for i := sent; i < 70 && !group.IsFull(); i++ {
-				must.NoError(t, group.Send(common.Address{}, []byte{byte(i)}, 50_000))
+				group.Send(common.Address{}, []byte{byte(i)}, 50_000)
 			}
 			more, _ := group.Submit(t.Context())
 			sent += len(more)
@@ -156,4 +159,46 @@ func TestCallsAreCancelledTogetherAndUnderbidBehindThat(t *testing.T) {
 	if low, next := ledger.Sent[20], ledger.Sent[21]; low.Nonce() != 10 || low.GasTipCap().Int64() != 75e7 || next.GasTipCap().Int64() != 1e9 {
 		t.Errorf("nonce %d tipped %s wei, and the next %s", low.Nonce(), low.GasTipCap(), next.GasTipCap())
 	}
+}
+
+// kmsKey takes a second for a signature, however many are under way.
+type kmsKey struct {
+	keys.Key
+	err error
+}
+
+func (*kmsKey) AtOnce() int { return 8 }
+
+func (k *kmsKey) Sign(digest common.Hash) ([65]byte, error) {
+	time.Sleep(time.Second)
+	return must.Get(k.Key.Sign(digest)), k.err
+}
+
+func TestAGroupIsSignedSideBySideOrUsesNoNonce(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		ledger, key := bridgetest.New(protocol.Deposits, [3]uint32{1, 1, 1}), &kmsKey{evmtest.Key(1), errors.New("throttled")}
+		sender := txmgr.New(ledger, 1, key, 500)
+		must.Get(sender.Observe(t.Context(), ledger.Mine()))
+		submit := func() ([]txmgr.Sent, error) {
+			group := sender.Group()
+			for i := range byte(16) {
+				group.Send(common.Address{}, []byte{i}, 50_000)
+			}
+			return group.Submit(t.Context())
+		}
+		if sent, err := submit(); !errors.Is(err, key.err) || len(sent)+len(ledger.Sent) > 0 {
+			t.Fatalf("without a key, %d were sent and the error is %v", len(sent), err)
+		}
+		key.err = nil
+		began := time.Now()
+		if sent := must.Get(submit()); len(sent) != 16 || time.Since(began) != 2*time.Second {
+			t.Fatalf("%d were sent in %s", len(sent), time.Since(began))
+		}
+		for i, tx := range ledger.Sent {
+			if tx.Nonce() != uint64(i) || tx.Data()[0] != byte(i) {
+				t.Errorf("call %d has nonce %d", tx.Data()[0], tx.Nonce())
+			}
+		}
+	})
 }

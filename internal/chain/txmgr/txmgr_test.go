@@ -152,7 +152,7 @@ func TestAGroupLeavesNoGapInTheNonces(t *testing.T) {
 		must.Get(sender.Observe(t.Context(), ledger.Mine()))
 		group := sender.Group()
 		for range 5 {
-			must.NoError(t, group.Send(common.Address{}, nil, 21_000))
+			group.Send(common.Address{}, nil, 21_000)
 		}
 		sent, err := group.Submit(t.Context())
 		if next := must.Get(sender.Send(t.Context(), common.Address{}, nil, 21_000)); len(sent) != c.sent || !errors.Is(err, c.err) || next.Nonce != uint64(c.sent) {

@@ -11,7 +11,6 @@ import (
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 )
 
@@ -165,14 +164,4 @@ func (k memoryKey) Sign(digest common.Hash) (signature [crypto.SignatureLength]b
 	raw, err := crypto.Sign(digest[:], k.private)
 	copy(signature[:], raw)
 	return signature, err
-}
-
-// SignTx signs a transaction for the chain that it names.
-func SignTx(key Key, unsigned *types.DynamicFeeTx) (*types.Transaction, error) {
-	signer, tx := types.LatestSignerForChainID(unsigned.ChainID), types.NewTx(unsigned)
-	signature, err := key.Sign(signer.Hash(tx))
-	if err != nil {
-		return nil, fmt.Errorf("sign a transaction: %w", err)
-	}
-	return tx.WithSignature(signer, signature[:])
 }

@@ -24,6 +24,9 @@ const (
 	firstPause = 100 * time.Millisecond // It doubles after each try.
 )
 
+// kmsAtOnce is modest, because a cloud limits the requests of a whole account.
+const kmsAtOnce = 8
+
 // KMS names a key in a cloud's key management service.
 type KMS struct {
 	Key             string `toml:"key"`                        // AWS's ARN, or the resource name of Google's key version
@@ -139,6 +142,8 @@ func addressOfDER(der []byte) (common.Address, error) {
 }
 
 func (k *cloudKey) Address() common.Address { return k.address }
+
+func (*cloudKey) AtOnce() int { return kmsAtOnce }
 
 func (k *cloudKey) Sign(digest common.Hash) ([crypto.SignatureLength]byte, error) {
 	signature, err := persist(func(ctx context.Context) (none [crypto.SignatureLength]byte, err error) {

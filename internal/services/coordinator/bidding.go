@@ -129,9 +129,7 @@ func (r *Relayer) bumpFees(ctx context.Context, p planner, f forecast, now time.
 func (r *Relayer) bumpGroup(ctx context.Context, txs []pendingTx, now time.Time) {
 	group := r.sender.Group()
 	for i := 0; i < len(txs) && txs[i].needsBump && !group.IsFull(); i++ {
-		if group.Replace(txs[i].Nonce, r.status.Contracts.Endpoint, txs[i].data, txs[i].gas) != nil {
-			break
-		}
+		group.Replace(txs[i].Nonce, r.status.Contracts.Endpoint, txs[i].data, txs[i].gas)
 	}
 	replaced, _ := group.Submit(ctx)
 	for i, sent := range replaced {

@@ -176,9 +176,7 @@ func (r *Relayer) sendGroup(ctx context.Context, p planner, f forecast, ready mo
 			break
 		}
 		data := p.calldata(*next)
-		if group.Send(r.status.Contracts.Endpoint, data, gas) != nil {
-			break
-		}
+		group.Send(r.status.Contracts.Endpoint, data, gas)
 		txs, ahead = append(txs, pendingTx{batch: *next, data: data, gas: gas, at: ready}), p.behind(ahead, *next)
 	}
 	sent, err := group.Submit(ctx)

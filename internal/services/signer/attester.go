@@ -475,14 +475,10 @@ func (a *Attester) signRecorded(atHead protocol.Checkpoint) (err error) {
 	if !ok {
 		return err
 	}
-	for _, held := range due {
-		if err := a.signHeight(held.final, final); err != nil {
-			return err
-		}
-	}
-	if err := a.signHeights(height, final); err != nil {
+	if err := a.signHeights(final, a.heightsUpTo(height, due)...); err != nil {
 		return err
 	}
+	a.dropHeights(final)
 	a.height, a.epoch.allowed = height, &heldHeight{height: height, final: final}
 	v := a.window.view()
 	for lane, position := range final {
@@ -581,28 +577,33 @@ func (a *Attester) stayHalted() error {
 	return errors.Join(fmt.Errorf("%w: %s", ErrHalted, a.epoch.record.Halt), a.flush())
 }
 
-// signHeights signs the checkpoint of each recent height up to last that has none yet.
-func (a *Attester) signHeights(last uint64, newest protocol.Checkpoint) error {
+// heightsUpTo returns the checkpoints that were held back, and then those of the recent heights up to last.
+func (a *Attester) heightsUpTo(last uint64, due []heldHeight) (checkpoints []protocol.Checkpoint) {
+	for _, held := range due {
+		checkpoints = append(checkpoints, held.final)
+	}
 	for height := a.window.firstRecent(); height <= last; height++ {
 		if checkpoint, _, ok := a.window.final(height); ok {
-			if err := a.signHeight(checkpoint, newest); err != nil {
-				return err
-			}
+			checkpoints = append(checkpoints, checkpoint)
 		}
 	}
-	a.dropHeights(newest)
-	return nil
+	return checkpoints
 }
 
-func (a *Attester) signHeight(checkpoint, newest protocol.Checkpoint) error {
+// signHeights signs those height checkpoints that are needed and have no signature yet.
+func (a *Attester) signHeights(newest protocol.Checkpoint, checkpoints ...protocol.Checkpoint) error {
 	epoch := a.epoch
-	if a.isNeedless(checkpoint, newest) || !checkpoint.Within(newest) || !epoch.record.covers(checkpoint) ||
-		slices.ContainsFunc(epoch.heights, func(s protocol.SignedCheckpoint) bool { return s.Lanes == checkpoint }) {
-		return nil
+	var unsigned []protocol.Checkpoint
+	for _, checkpoint := range checkpoints {
+		if a.isNeedless(checkpoint, newest) || !checkpoint.Within(newest) || !epoch.record.covers(checkpoint) || slices.Contains(unsigned, checkpoint) ||
+			slices.ContainsFunc(epoch.heights, func(s protocol.SignedCheckpoint) bool { return s.Lanes == checkpoint }) {
+			continue
+		}
+		unsigned = append(unsigned, checkpoint)
 	}
-	signed, err := a.sign(checkpoint)
-	if err == nil {
-		epoch.heights = slices.Insert(epoch.heights, firstAfter(epoch.heights, checkpoint.Total()), signed)
+	made, err := a.sign(unsigned)
+	for _, signed := range made {
+		epoch.heights = slices.Insert(epoch.heights, firstAfter(epoch.heights, signed.Lanes.Total()), signed)
 	}
 	return err
 }
@@ -632,10 +633,19 @@ func (a *Attester) isNeedless(checkpoint, newest protocol.Checkpoint) bool {
 	return checkpoint.Total() == 0 || (checkpoint != newest && checkpoint.Within(a.settlement.settled))
 }
 
-func (a *Attester) sign(checkpoint protocol.Checkpoint) (protocol.SignedCheckpoint, error) {
-	signature, err := a.key.Sign(a.route.Digest(a.epoch.number, checkpoint))
-	if err != nil {
-		return protocol.SignedCheckpoint{}, redactedError{"its key does not sign", err}
+// sign returns the signatures that the key has made, even with an error.
+func (a *Attester) sign(checkpoints []protocol.Checkpoint) ([]protocol.SignedCheckpoint, error) {
+	digests := make([]common.Hash, len(checkpoints))
+	for i, checkpoint := range checkpoints {
+		digests[i] = a.route.Digest(a.epoch.number, checkpoint)
 	}
-	return protocol.SignedCheckpoint{Lanes: checkpoint, Signature: protocol.NewSignature(signature)}, nil
+	signatures, err := keys.SignAll(a.key, digests)
+	signed := make([]protocol.SignedCheckpoint, len(signatures))
+	for i, signature := range signatures {
+		signed[i] = protocol.SignedCheckpoint{Lanes: checkpoints[i], Signature: protocol.NewSignature(signature)}
+	}
+	if err != nil {
+		return signed, redactedError{"its key does not sign", err}
+	}
+	return signed, nil
 }

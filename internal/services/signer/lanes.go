@@ -179,13 +179,17 @@ func (a *Attester) signLane(lane int, v view, final uint64) error {
 		}
 	}
 	positions, readErr := a.epoch.finders[lane].want(v, unsigned, final)
+	var next []protocol.Checkpoint
 	for _, position := range positions[:min(len(positions), maxLaneSignatures)] {
-		checkpoint, err := a.sign(protocol.LaneCheckpoint(lane, position))
-		if err != nil {
-			return err
-		}
-		i, _ := search(position.Count)
+		next = append(next, protocol.LaneCheckpoint(lane, position))
+	}
+	made, err := a.sign(next)
+	for _, checkpoint := range made {
+		i, _ := search(checkpoint.Lanes[lane].Count)
 		signed = slices.Insert(signed, i, checkpoint)
+	}
+	if err != nil {
+		return err
 	}
 	a.moreToSign = a.moreToSign || len(positions) > maxLaneSignatures
 

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,7 +22,31 @@ func (k *countedKey) Sign(digest common.Hash) ([65]byte, error) {
 	return k.Key.Sign(digest)
 }
 
-// A step signs one checkpoint after another, so a key in a KMS costs it the count of its signatures times their latency.
+// kmsKey is a slow key whose signatures do not wait for each other.
+type kmsKey struct{ slowKey }
+
+func (*kmsKey) AtOnce() int { return 8 }
+
+func TestARestartBehindABacklogSignsSideBySide(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const latency, checkpoints, size = 100 * time.Millisecond, maxLaneSignatures, 4
+		w := newWorld(t)
+		w.resize(size)
+		w.source.Mine(dollars(checkpoints*size, 10)...)
+		w.source.Idle(10)
+		w.attester = NewAttester(testRoute, w.source, w.destination, &kmsKey{slowKey{testKey, latency}}, memoryStore{}, maxHeadAge)
+		began := time.Now()
+		w.run()
+		if height, lane := w.newest(); height.Total() != checkpoints*size || lane != checkpoints*size {
+			t.Fatalf("the checkpoints reach %d and %d", height.Total(), lane)
+		}
+		if took, want := time.Since(began), (1+checkpoints/8)*latency; took != want {
+			t.Errorf("one height and %d lane checkpoints took %s, want %s", checkpoints, took, want)
+		}
+	})
+}
+
+// A hardware module signs one checkpoint after another, so it costs a step the count of its signatures times their latency.
 func TestScaleASlowKeyKeepsUp(t *testing.T) {
 	const latency, peak = 100 * time.Millisecond, 300
 	for _, c := range []struct{ blockSeconds, size, timesPeak int }{

@@ -88,7 +88,7 @@ func (a *Attester) signSharedBlocks(ctx context.Context, height uint64, final pr
 		if err != nil {
 			return redactedError{a.sourceName() + " has not given the outbox at an older final block", err}
 		}
-		if err := a.signHeight(outbox.Sent(), final); err != nil {
+		if err := a.signHeights(final, outbox.Sent()); err != nil {
 			return err
 		}
 		done[outbox.Number], a.moreToSign = outbox.Sent(), a.moreToSign || outbox.Number != number
