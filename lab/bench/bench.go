@@ -51,6 +51,7 @@ var All = slices.Concat([]Benchmark{
 		mintP99(12), releaseP99(15), ashgroveGas(30),
 		{"deposit to a block, p99", "s", 13, func(r *run.Report, _ float64) float64 { return float64(r.Deposits.InclusionP99) }},
 	}},
+	{Name: "five-peaks-kms", Scenario: "five-peaks-kms.toml", figures: timely},
 	{Name: "gateway", Scenario: "gateway.toml", figures: slices.Concat(timely, paying)},
 	{Name: "gateway-sqlite", Scenario: "gateway-sqlite.toml", figures: slices.Concat(timely, paying)},
 	{Name: "gateway-failover", Scenario: "gateway-failover.toml", figures: timely},

@@ -33,12 +33,17 @@ type wiring struct {
 	nextPort int
 
 	gatewayURLs []string
+	kmsPort     int // zero without a KMS
 }
 
 func (p *Plan) wire() *wiring {
 	members := p.Members()
 	last := members[len(members)-1]
 	w := &wiring{Plan: p, configs: map[string]any{}, nextPort: last.firstPort + int(last.portCount())}
+	if p.Scenario.HasKMS() {
+		w.kmsPort = w.nextPort
+		w.nextPort++
+	}
 	for _, m := range members {
 		w.configs[m.Name] = configBuilders[m.Role](w, m)
 	}

@@ -41,7 +41,7 @@ func (w *wiring) isSparedLinks(server Member) bool {
 
 func (w *wiring) gatewayConfig(m Member) any {
 	config := gateway.DefaultConfig()
-	config.Deployment, config.DataDir, config.Key = shared(deploymentFile), dataDir, keyConfig(Member{Name: TreasuryKey})
+	config.Deployment, config.DataDir, config.Key = shared(deploymentFile), dataDir, w.keyConfig(TreasuryKey)
 	config.Listen, config.Ops.Listen = w.listen(m, PublicPort), w.listen(m, ControlPort)
 	for _, database := range w.WithRole(Database) {
 		config.DataDir, config.Database = "", postgres.URL(w.dial(m, database, PublicPort), w.ControlToken)

@@ -68,7 +68,7 @@ type Network struct {
 	OptionalCrashes <-chan supervisor.Crash
 
 	local  []Member
-	held   []io.Closer // the folder's lock and the ports' guard
+	held   []io.Closer // the folder's lock, the ports' guard and the KMS
 	closed sync.Once
 }
 
@@ -91,6 +91,9 @@ func (n *Network) start(ctx context.Context, options StartOptions) error {
 	}
 	if options.Host != "" {
 		syscall.Sync() // The copied folder and the genesis must outlive a power cut, like the data that rests on them.
+	}
+	if err := n.serveKMS(); err != nil {
+		return err
 	}
 	if err := n.launch(options.Programs, options.Progress); err != nil {
 		return err

@@ -18,7 +18,7 @@ const deliveryGas = 160_000_000
 
 func (w *wiring) signerConfig(m Member) any {
 	config := signer.DefaultConfig()
-	config.Deployment, config.DataDir, config.Key = shared(deploymentFile), dataDir, keyConfig(m)
+	config.Deployment, config.DataDir, config.Key = shared(deploymentFile), dataDir, w.keyConfig(m.Name)
 	config.Listen, config.Ops.Listen = w.listen(m, PublicPort), w.listen(m, ControlPort)
 	config.Ashgrove.URLs, config.Brindle.URLs = w.ownNode(m, protocol.Ashgrove), w.ownNode(m, protocol.Brindle)
 	return &config
@@ -26,7 +26,7 @@ func (w *wiring) signerConfig(m Member) any {
 
 func (w *wiring) coordinatorConfig(m Member) any {
 	config := coordinator.DefaultConfig()
-	config.Deployment, config.Key, config.Ops.Listen = shared(deploymentFile), keyConfig(m), w.listen(m, ControlPort)
+	config.Deployment, config.Key, config.Ops.Listen = shared(deploymentFile), w.keyConfig(m.Name), w.listen(m, ControlPort)
 	config.Standby = m.Name != numbered(Coordinator, 1)
 	config.Signers = w.dialAll(m, w.WithRole(Signer))
 	for chain, ledger := range []*coordinator.LedgerConfig{&config.Ashgrove, &config.Brindle} {
@@ -42,7 +42,7 @@ func (w *wiring) coordinatorConfig(m Member) any {
 
 func (w *wiring) monitorConfig(m Member) any {
 	config := monitor.DefaultConfig()
-	config.Deployment, config.DataDir, config.Key = shared(deploymentFile), dataDir, keyConfig(m)
+	config.Deployment, config.DataDir, config.Key = shared(deploymentFile), dataDir, w.keyConfig(m.Name)
 	config.Ops.Listen = w.listen(m, ControlPort)
 	for chain, ledger := range []*monitor.LedgerConfig{&config.Ashgrove, &config.Brindle} {
 		ledger.URLs = w.ownNode(m, protocol.Side(chain))
@@ -89,6 +89,10 @@ func (w *wiring) dialAll(client Member, servers []Member) []string {
 	return urls
 }
 
-func keyConfig(m Member) keys.Config {
-	return keys.Config{Keystore: shared(keysDir, m.Name+".json"), PasswordFile: shared(keysDir, passwordFile)}
+// keyConfig says where a service finds the named key.
+func (w *wiring) keyConfig(name string) keys.Config {
+	if w.Scenario.HasKMS() {
+		return keys.Config{AWSKMS: w.inKMS(name)}
+	}
+	return keys.Config{Keystore: shared(keysDir, name+".json"), PasswordFile: shared(keysDir, passwordFile)}
 }

@@ -30,6 +30,7 @@ type Scenario struct {
 	Brindle   ChainSettings   `toml:"brindle"`
 	Caps      Caps            `toml:"caps,omitempty"`
 	Providers Providers       `toml:"providers,omitempty"`
+	KMS       KMS             `toml:"kms,omitempty"`
 	Users     Users           `toml:"users"`
 	Gateway   GatewaySettings `toml:"gateway,omitempty"`
 	API       APISettings     `toml:"api,omitempty"`
@@ -68,6 +69,14 @@ type Providers struct {
 	FeeCap      float64 `toml:"fee_cap,omitempty"`     // on a transaction's gas times its max fee, in whole native tokens
 	KeepStates  uint64  `toml:"keep_states,omitempty"` // how many of the newest blocks' states can be read
 }
+
+// KMS describes the stand-in for a cloud's key management service.
+type KMS struct {
+	Delay Duration `toml:"delay,omitempty"` // of each signature
+}
+
+// HasKMS tells whether the services keep their keys in a KMS, and not in files.
+func (s *Scenario) HasKMS() bool { return s.KMS != KMS{} }
 
 // Users describes who sends and receives. The first Hot users are the hot ones.
 type Users struct {

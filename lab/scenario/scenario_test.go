@@ -160,6 +160,8 @@ func TestErrorsNameFileLineAndKey(t *testing.T) {
 		head + "[brindle]\nmax_tx_kib = 2048":  `test.toml:3: brindle.max_tx_kib: must be from 64 to 1024`,
 		head + "[[traffic]]\nnew_share = 2":    `test.toml:3: traffic[0].new_share: a share`,
 
+		head + "[kms]\ndelay = '1s'\n[[fault]]\ndo = 'rotate'\ntarget = 'signer-1'": `test.toml:5: fault[0].do: rotate needs keys in files`,
+
 		fault + "until = \"1s\"":                                             `test.toml:6: unknown key "fault.until"`,
 		fault + "do = \"flood\"\ncount = 10\nbatch = 513":                    `test.toml:8: fault[1].batch: must be from 1`,
 		fault + "do = \"lie\"\nmode = \"censor\"\npace = 0.5":                `test.toml:8: fault[1].pace: means nothing to the lie censor`,

@@ -82,6 +82,9 @@ func (s *Scenario) Validate() error {
 		if err := fault.validate(); err != nil {
 			return err.within("fault[%d]", i)
 		}
+		if s.HasKMS() && (fault.Do == Lie || fault.Do == Rotate) {
+			return badKey("do", "%s needs keys in files: remove it or [kms]", fault.Do).within("fault[%d]", i)
+		}
 	}
 	return nil
 }

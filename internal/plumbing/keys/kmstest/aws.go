@@ -1,6 +1,7 @@
 package kmstest
 
 import (
+	"crypto/ecdsa"
 	"crypto/rand"
 	"encoding/json"
 	"net/http"
@@ -8,17 +9,30 @@ import (
 	"testing"
 )
 
-const awsKey = "arn:aws:kms:eu-west-1:111122223333:key/1234abcd-12ab-34cd-56ef-1234567890ab"
+// AWSKey is the name of the key in every server that speaks AWS's protocol.
+const AWSKey = "arn:aws:kms:eu-west-1:111122223333:key/1234abcd-12ab-34cd-56ef-1234567890ab"
+
+const awsTable = "key.aws_kms"
 
 // awsScope checks the access key, region and service of a request, but not its MAC.
 var awsScope = regexp.MustCompile(`^AWS4-HMAC-SHA256 Credential=MADEUP/\d{8}/eu-west-1/kms/aws4_request,`)
 
 // AWS starts a server that speaks AWS's JSON 1.1 protocol.
 func AWS(t testing.TB) *Server {
-	s := start(t, "key.aws_kms", awsKey, serveAWS)
+	s := start(t, awsTable, AWSKey, serveAWS)
 	s.Secret = rand.Text()
-	s.saveCredentials(t, []byte("[default]\naws_access_key_id = MADEUP\naws_secret_access_key = "+s.Secret+"\n"))
+	s.saveCredentials(t, AWSCredentials(s.Secret))
 	return s
+}
+
+// AWSHandler is like AWS, for a caller that brings its own key and listener.
+func AWSHandler(private *ecdsa.PrivateKey) *Server {
+	return newServer(awsTable, AWSKey, serveAWS, private)
+}
+
+// AWSCredentials is the text of a credentials file that the servers accept, whatever the secret.
+func AWSCredentials(secret string) []byte {
+	return []byte("[default]\naws_access_key_id = MADEUP\naws_secret_access_key = " + secret + "\n")
 }
 
 func serveAWS(s *Server, w http.ResponseWriter, r *http.Request, body []byte, fault Fault) {
@@ -39,12 +53,12 @@ func serveAWS(s *Server, w http.ResponseWriter, r *http.Request, body []byte, fa
 		refuse("ThrottlingException", "too many requests")
 	case fault.Deny:
 		refuse("AccessDeniedException", "permission denied")
-	case json.Unmarshal(body, &request) != nil || request.KeyID != awsKey:
+	case json.Unmarshal(body, &request) != nil || request.KeyID != AWSKey:
 		refuse("NotFoundException", "no such key")
 	case action == "TrentService.GetPublicKey":
-		reply(map[string]any{"KeyId": awsKey, "PublicKey": s.publicKey(fault)})
+		reply(map[string]any{"KeyId": AWSKey, "PublicKey": s.publicKey(fault)})
 	case action == "TrentService.Sign" && request.MessageType == "DIGEST" && request.SigningAlgorithm == "ECDSA_SHA_256" && len(request.Message) == 32:
-		reply(map[string]any{"KeyId": awsKey, "SigningAlgorithm": request.SigningAlgorithm, "Signature": s.sign(request.Message, fault)})
+		reply(map[string]any{"KeyId": AWSKey, "SigningAlgorithm": request.SigningAlgorithm, "Signature": s.sign(request.Message, fault)})
 	default:
 		refuse("ValidationException", "malformed request")
 	}

@@ -46,6 +46,7 @@ type Server struct {
 	LoseNextLogin atomic.Bool // The next request for an access token gets no reply.
 
 	private *ecdsa.PrivateKey
+	handle  handler
 
 	mu       sync.Mutex
 	script   []Fault
@@ -53,26 +54,34 @@ type Server struct {
 	signed   int
 }
 
-// start serves a new key until the test ends. The handler gets each request's body and fault, after the fault's delay.
-func start(t testing.TB, table, name string, handle func(s *Server, w http.ResponseWriter, r *http.Request, body []byte, fault Fault)) *Server {
-	s := &Server{Table: table, private: must.Get(crypto.GenerateKey())}
-	s.Address = crypto.PubkeyToAddress(s.private.PublicKey)
-	listener := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		var fault Fault
-		if r.URL.Path != tokenPath {
-			fault = s.nextFault()
-		} else if s.LoseNextLogin.Swap(false) {
-			fault.Delay = time.Hour
-		}
-		select {
-		case <-time.After(fault.Delay):
-			handle(s, w, r, body, fault)
-		case <-r.Context().Done():
-		}
-	}))
+// handler speaks one cloud's protocol. It gets each request's body and fault, after the fault's delay.
+type handler func(s *Server, w http.ResponseWriter, r *http.Request, body []byte, fault Fault)
+
+func newServer(table, name string, handle handler, private *ecdsa.PrivateKey) *Server {
+	return &Server{Table: table, Key: keys.KMS{Key: name}, Address: crypto.PubkeyToAddress(private.PublicKey), private: private, handle: handle}
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	var fault Fault
+	if r.URL.Path != tokenPath {
+		fault = s.nextFault()
+	} else if s.LoseNextLogin.Swap(false) {
+		fault.Delay = time.Hour
+	}
+	select {
+	case <-time.After(fault.Delay):
+		s.handle(s, w, r, body, fault)
+	case <-r.Context().Done():
+	}
+}
+
+// start serves a new key until the test ends.
+func start(t testing.TB, table, name string, handle handler) *Server {
+	s := newServer(table, name, handle, must.Get(crypto.GenerateKey()))
+	listener := httptest.NewServer(s)
 	t.Cleanup(listener.Close)
-	s.Key = keys.KMS{Key: name, Endpoint: listener.URL, CredentialsFile: filepath.Join(t.TempDir(), "credentials")}
+	s.Key.Endpoint, s.Key.CredentialsFile = listener.URL, filepath.Join(t.TempDir(), "credentials")
 	return s
 }
 
