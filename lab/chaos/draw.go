@@ -14,14 +14,18 @@ import (
 )
 
 // Kinds are the sorts of scenario that a seed can give.
-var Kinds = map[string]func(seed int64) *scenario.Scenario{"any": Any, "theft": Theft, "timely": Timely}
+var Kinds = map[string]func(seed int64) *scenario.Scenario{
+	"any": Any, "theft": Theft, "timely": Timely, "gateway": Gateway, "gateway-sqlite": GatewaySQLite,
+}
 
 // Any stays within what safety assumes, and lets the bridge be held up for a while.
-func Any(seed int64) *scenario.Scenario {
-	d := newDrawing("chaos", seed, 20*time.Second)
+func Any(seed int64) *scenario.Scenario { return mustDrain("chaos", seed).withFaults() }
+
+func mustDrain(kind string, seed int64) *drawing {
+	d := newDrawing(kind, seed, 20*time.Second)
 	d.Expect = scenario.Expect{Paused: new(false), Drained: new(true)}
 	d.spare = append(d.spare, monitor...)
-	return d.withFaults()
+	return d
 }
 
 // Theft adds a thief with a quorum of keys. The caps must hold, and the monitor must pause both ledgers once it can.
@@ -89,6 +93,10 @@ func (d *drawing) withFaults() *scenario.Scenario {
 	}
 	d.varyLedgerFaults()
 	d.returnForRestarts()
+	return d.inOrder()
+}
+
+func (d *drawing) inOrder() *scenario.Scenario {
 	slices.SortStableFunc(d.Faults, func(a, b scenario.Fault) int { return int(a.At.Duration - b.At.Duration) })
 	return d.Scenario
 }

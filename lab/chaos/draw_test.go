@@ -43,7 +43,7 @@ func TestFiftySeedsUseEveryVerbModeAndKindOfTarget(t *testing.T) {
 	if len(verbs) != 14 {
 		t.Errorf("only the verbs %v", verbs)
 	}
-	// Chaos sends nothing through a gateway, so its networks have none.
+	// This kind sends nothing through a gateway, so its networks have none.
 	for kind := scenario.Signer; kind <= scenario.Leader; kind++ {
 		if want := kind != scenario.Gateway && kind != scenario.GatewayDB; kinds[kind] != want {
 			t.Errorf("kind %d is drawn: %t, want %t", kind, kinds[kind], want)
@@ -71,5 +71,30 @@ func TestSeedsDrawCatchUpsAndUnevenReorgsThatUndoNothingFinal(t *testing.T) {
 	}
 	if !shorter || !longer || !catchUp {
 		t.Errorf("shorter branch: %t, longer branch: %t, catch-up: %t", shorter, longer, catchUp)
+	}
+}
+
+func TestGatewaySeedsFailEachOfItsProcessesAndKeepItsData(t *testing.T) {
+	for kind, want := range map[string]struct{ processes, mayBeLost int }{"gateway": {3, 1}, "gateway-sqlite": {1, 0}} {
+		drawn, instant, mostLost := map[string]bool{}, false, 0
+		for seed := range int64(20) {
+			s, lost := Kinds[kind](seed), 0
+			instant = instant || slices.ContainsFunc(s.Traffic, func(p scenario.Phase) bool { return p.InstantShare*p.Deposits > 0 })
+			for _, f := range s.Faults {
+				for _, target := range only(f.Target, scenario.Gateway, scenario.GatewayDB) {
+					drawn[string(f.Do)+" "+string(target)] = true
+					if f.For.Duration == 0 {
+						lost++
+					}
+					if f.Do == scenario.Wipe || f.Do == scenario.Rewind || (target == gatewayDB && f.For.Duration == 0) {
+						t.Errorf("%s loses the gateway's data: %+v", s.Name, f)
+					}
+				}
+			}
+			mostLost = max(mostLost, lost)
+		}
+		if len(drawn) != 4*want.processes || !instant || mostLost != want.mayBeLost {
+			t.Errorf("%s: faults %v, instant payments: %t, at most %d replicas lost", kind, drawn, instant, mostLost)
+		}
 	}
 }

@@ -27,7 +27,7 @@ Files that are named, such as earlier failures, are played too.`,
 			out := command.OutOrStdout()
 			draw, known := chaos.Kinds[kind]
 			if !known {
-				return fmt.Errorf("--kind is any, theft or timely, not %q", kind)
+				return fmt.Errorf("--kind is any, theft, timely, gateway or gateway-sqlite, not %q", kind)
 			}
 			if show {
 				text, err := draw(seed).Marshal()
@@ -66,7 +66,8 @@ Files that are named, such as earlier failures, are played too.`,
 	flags.Int64Var(&runs, "runs", 1, "how many seeds")
 	flags.IntVar(&options.Parallel, "parallel", 1, "how many to run at once; each takes about a core and 2.5 GB")
 	flags.StringVar(&options.Out, "out", ".run/chaos", "the folder for those that fail")
-	flags.StringVar(&kind, "kind", "any", "any: safe, never paused and drained; theft: paused by the monitor; timely: within 30 s too")
+	flags.StringVar(&kind, "kind", "any", "any: safe, never paused and drained; theft: paused by the monitor; timely: within 30 s too;\n"+
+		"gateway, gateway-sqlite: any, through a gateway that fails too, on PostgreSQL or SQLite")
 	flags.BoolVar(&show, "print", false, "print the first seed's scenario, and run nothing")
 	return command
 }
