@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -45,7 +46,7 @@ func (c *Client) Review(ctx context.Context, from common.Address, orders []Order
 			return Review{}, err
 		}
 		source := both[orders[0].Direction.Source()]
-		uses, err := source.lookUp(ctx, claimsOf(from, asked))
+		uses, err := source.lookUpPaidFirst(ctx, claimsOf(from, asked))
 		if err == nil {
 			err = source.markFinal(ctx, uses)
 		}
@@ -77,6 +78,33 @@ func (c *Client) Review(ctx context.Context, from common.Address, orders []Order
 		}
 		return review, err
 	})
+}
+
+// lookUpPaidFirst is lookUp in two round trips. It asks for a text's seven or more twins only if the text is not paid,
+// which spares the nodes most of the work of following payments.
+func (v *view) lookUpPaidFirst(ctx context.Context, asked []claim) ([]claim, error) {
+	bare := make([]claim, len(asked))
+	for i, one := range asked {
+		bare[i].ownRef = one.ownRef
+	}
+	found, err := v.lookUp(ctx, bare)
+	if err != nil {
+		return nil, err
+	}
+	unpaid := map[int]claim{}
+	for i, one := range asked {
+		if found[i].Reference = one.Reference; found[i].State != Paid {
+			unpaid[i] = one
+		}
+	}
+	withTwins, err := v.lookUpTexts(ctx, unpaid)
+	if err != nil {
+		return nil, err
+	}
+	for n, i := range slices.Sorted(maps.Keys(unpaid)) {
+		found[i] = withTwins[n]
+	}
+	return found, nil
 }
 
 func usedVerdict(use Use) Verdict { return Verdict{ReferenceUsed, &UsedError{[]Use{use}}, &use} }
