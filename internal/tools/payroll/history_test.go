@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
@@ -79,4 +80,16 @@ func TestOneRunAtATimeHasAFile(t *testing.T) {
 	expectRefusal(t, err, "another run")
 	unlock()
 	must.Get(Lock(path))()
+}
+
+func TestARowWhoseCancellationAReorgUndoesIsNotPaidUnasked(t *testing.T) {
+	inOffice(t, func(o *office) {
+		var record common.Address
+		o.With(func(w *audittest.World) { record = w.Status(protocol.Ashgrove).Contracts.References })
+		o.call(protocol.Ashgrove, clerk.Address(), record, bridge.References.PackCancel([][32]byte{client.Text("a").Ref()}, common.Hash{}))
+		finish := o.start("ANA,5,a\n")
+		o.With(func(w *audittest.World) { w.Ashgrove.Reorg(1, false) })
+		finish(Failed)
+		o.expectSent(0)
+	})
 }

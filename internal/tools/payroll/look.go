@@ -74,14 +74,17 @@ func (r *Run) review(ctx context.Context, rows []*Row) (transfer.AsOf, error) {
 				own.Detail = fmt.Sprintf("its reference was paid by %s in transaction %s, and also by %s in %s", own.Payer, own.Tx, earlier, other.Tx)
 			case other.Tx != common.Hash{}:
 				*own = other
-			case own.Result == Pending && rows[i].Payer == earlier:
-				// SECURITY: the earlier payer's transaction is public, and can be included again.
-				*own = Outcome{Result: Failed, Payer: earlier, Detail: "a reorg undid the earlier payer's payment, which may still be made again"}
 			}
 		}
 	}
 	for i, row := range rows {
-		if outcomes[i].Result != Pending || row.Result != Pending { // A row that is still pending keeps what its route said.
+		switch {
+		case outcomes[i].Result != Pending || row.Result == "":
+			row.Outcome = outcomes[i]
+		case row.Payer != r.Payer || row.Result == Cancelled:
+			// SECURITY: nobody agreed that this run would pay it, and the transaction that was undone can be included again.
+			row.Outcome = Outcome{Result: Failed, Payer: row.Payer, Detail: "a reorg undid its cancellation or an earlier payer's payment, which may yet come back"}
+		case row.Result != Pending: // One that is still pending keeps what its route said.
 			row.Outcome = outcomes[i]
 		}
 	}
