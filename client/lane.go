@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -43,7 +44,7 @@ func (l *laneLog) newReader() *bridge.LaneReader {
 
 // find returns the run that holds an entry. It reads ahead toward entry through, which the caller will ask for later.
 func (l *laneLog) find(ctx context.Context, number, through uint64) (bridge.Run, error) {
-	if i := slices.IndexFunc(l.page, func(run bridge.Run) bool { return run.Has(number) }); i >= 0 {
+	if i := sort.Search(len(l.page), func(i int) bool { return l.page[i].End.Count >= number }); i < len(l.page) && l.page[i].Has(number) {
 		return l.page[i], nil
 	}
 	if l.reader == nil {
