@@ -41,7 +41,7 @@ type taggedChain struct {
 	heights map[string]int64
 }
 
-func (c taggedChain) ChainId() hexutil.Uint64 { return c.id } //nolint:revive // The name is the RPC method's.
+func (c taggedChain) ChainId() hexutil.Uint64 { return c.id } //nolint:revive,staticcheck // The name is the RPC method's.
 
 func (c taggedChain) GetBlockByNumber(tag string, _ bool) (*types.Header, error) {
 	height, isKnown := c.heights[tag]
