@@ -70,7 +70,9 @@ async function dispute({ record, users, errands }, client, ledger, number) {
     number % 2
       ? paying((order) => send(client, { account, order, signal: patiently() }))
       : attempt({ cancels: true }, () => cancel(client, { account, direction: DIRECTION[ledger], references: [reference], signal: patiently() }))
-  await Promise.all([sponsored, rival].map((act) => seconds(Math.random()).then(act)))
+  // A cancellation takes fewer round trips, so on a busy machine it wins every race. One in four therefore comes second.
+  if (number % 8) await Promise.all([sponsored, rival].map((act) => seconds(Math.random()).then(act)))
+  else await sponsored().then(rival)
   return [sponsored, rival]
 }
 

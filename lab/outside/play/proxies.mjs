@@ -13,7 +13,10 @@ const wires = []
 /** Each gets the orders that `tell` has given so far, and gives its URL, or else its port. */
 const PROXIES = {
   lying: (orders, url, end) => lyingNode(url, orders, end),
-  distant: async (_, url, oneWay) => url.replace(/:\d+/, `:${(await Link.open(portOf(url), oneWay)).to}`),
+  async distant({ told }, url, oneWay) {
+    told[url] = await Link.open(portOf(url), oneWay)
+    return url.replace(/:\d+/, `:${told[url].to}`)
+  },
   tls: (_, port, from) => Link.toTls(port, from).then(({ to }) => to),
   async wire(_, port) {
     const link = await Link.open(port)
@@ -37,7 +40,7 @@ if (!isMainThread) {
   })
 }
 
-/** `tell` changes the proxies' orders, or has the `wires` 'cut' or 'heal', and gives how often each lie has been told. */
+/** `tell` changes the proxies' orders, or has the `wires` 'cut' or 'heal', and gives how often each lie has been told, or each distant node's link. */
 export async function startProxies(proxies) {
   const worker = new Worker(new URL(import.meta.url), { workerData: proxies })
   const reply = async () => (await once(worker, 'message'))[0]

@@ -6,7 +6,8 @@ import { encodeFunctionData, formatUnits, http as transport } from 'viem'
 import { eventually, http, pick, repeat, rpc, statusOf, timed, view } from '../play/ask.mjs'
 import { contest, fundContestants } from '../play/contests.mjs'
 import { seconds } from '../play/faults.mjs'
-import { Link, portOf, through } from '../play/links.mjs'
+import { through } from '../play/links.mjs'
+import { startProxies } from '../play/proxies.mjs'
 import { hearAlerts } from '../play/runbook.mjs'
 import { abi, byLedger, LEDGERS, plain, UNIT } from '../play/wire.mjs'
 
@@ -15,15 +16,17 @@ const ONE_WAY_MS = 250
 const SETTINGS = { ashgrove: { confirmations: [10, 18, 34], checkpointSize: 100 }, brindle: { confirmations: [3, 4, 8], checkpointSize: 64 } }
 const RAISED_CAP = 3_000_000_000
 
+let links
+
 export default {
   async before(stage) {
     const { network, record } = stage
     Object.assign(record, { settings: SETTINGS, raisedCap: RAISED_CAP, governance: [], attempts: [], races: [] })
     await hearAlerts(stage)
-    const nodes = await Promise.all(LEDGERS.map((ledger) => Link.open(portOf(network.named(`signer-1/${ledger}`).rpc), ONE_WAY_MS)))
-    await network.reconfigure(network.named('signer-1'), through(nodes))
+    const { tell } = await startProxies(LEDGERS.map((ledger) => ['distant', network.named(`signer-1/${ledger}`).rpc, ONE_WAY_MS]))
+    links = async () => Object.values(await tell({}))
+    await network.reconfigure(network.named('signer-1'), through(await links()))
     await network.ready(network.named('signer-1'))
-    record.distant = nodes
   },
 
   async during(stage) {
@@ -57,6 +60,7 @@ export default {
     users.whalesUntil = 0
     await faults.strike('kill', 'coordinator-1 coordinator-2', 75)
     await seconds(10)
+    record.distant = await links()
   },
 }
 
