@@ -60,7 +60,7 @@ Every story of this table runs while replicas, the database and nodes fail, and 
 | G11 | An API key can do only what its scopes and limits allow, and daily limits are exact across replicas. Bad input is refused by name | The drills of `gateway`. A full queue: `internal/services/gateway` |
 | G12 | The gateway carries 1,500 + 1,500 payments a second with P5, under Ethereum's limits and while machines fail. [That rate lasts about ten minutes](../docs/limits.md#when-transfers-are-on-time) | `sieges.surgeIsCarried`, for three minutes |
 
-## Payrolls and webhooks
+## Payrolls, webhooks and books
 
 | | Promise | Checked by |
 | --- | --- | --- |
@@ -68,6 +68,9 @@ Every story of this table runs while replicas, the database and nodes fail, and 
 | B2 | A file with a bad row, a changed row or another payer is refused whole. `--earlier-payer` pays only the rest | The same, and the drills of `payroll` |
 | B3 | A row is called `paid` only once it has arrived in a final block, and exit code 0 means that all have | `payrolls.resultsAreTrue`, for every results file, those of killed runs included |
 | B4 | A webhook gets every event, signed with each secret, and one payment's events in order. A retry has the same ID and body, also from another replica of a gateway, and respects `Retry-After`. So a receiver may skip an ID that it has handled | `events.webhookTellsEveryChange`, `webhooks.*`, and U8. The receivers do skip |
+| B5 | Every figure of an account's statement is true of the blocks that it names, and a final one does not change | `books.statementsAreTrue`, which works each out again, all through `outages`, `move`, `blackout` and `gateway`. After a repair or in a wind-down: `internal/services/api` |
+| B6 | A list that is filtered by account, time, direction, stage or lateness has all that matches and nothing else. An export has every transfer once | `books.filtersAreExact` and `exportsAreWhole`, in the same stories |
+| B7 | A gateway's statement counts each final movement and all gas once, or says which blocks it lacks. Its lines add up to it, and a user's text in them stays text | `treasury.statementsAddUp`, in `gateway` and `amnesia` |
 
 ## Operators
 
@@ -87,6 +90,7 @@ Every story of this table runs while replicas, the database and nodes fail, and 
 | O12 | A loss that nobody makes good is shared. A wind-down takes no deposit, signers endorse only the true total, and every claim is paid at one ratio in any order | `move.lossIsShared` for each kind of claim. `exitsShareAlike` in `exodus`, through a gateway, with faults and a second loss |
 | O13 | The Minter takes one delivery a block. No rival, listed in the Slot or not, can keep a listed coordinator from serving every lane | `money.oneMintBatchABlock`, `rulesHold`, `sieges.noLaneStarves`, and P5 in `rivals` and `liars` |
 | O14 | A takeover from version 1 keeps its balances, debts, paid references and the services' stored data | Not from outside: `contracts/test/Takeover.t.sol` and `make test-real` |
+| O15 | With an issuer's token, a deposit that the issuer stops waits or is refunded, and the monitor pauses if anyone else mints | Not from outside: `make test-real` and `internal/services/monitor` |
 
 ## The last run
 

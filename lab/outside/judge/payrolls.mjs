@@ -22,7 +22,8 @@ export function rowsArePaidOnce(h, broke) {
   return `${rows.length} rows, of which reorgs dropped ${dropped.length}`
 }
 
-function untruthOf(h, { reference, recipient, amount, result, payer, transaction, transfer }, { at }) {
+function untruthOf(h, { reference, recipient, amount, result, payer, transaction, transfer }, { at, earlierPayer }) {
+  if (result === 'earlier_payer') return (reference || payer !== earlierPayer) && 'that payer was not named'
   const row = h.order.get(amountOf({ amount }))
   if (result === 'conflict') return row && 'its reference had paid nothing else'
   if (row?.text !== reference || row.recipient !== recipient.toLowerCase()) return 'that is not a row of the file'

@@ -54,7 +54,8 @@ export class Payroll {
     const { result, ...times } = await timed(() => this.network.run(args, LONGEST_RUN_MS, signal))
     const results = existsSync(this.results) ? parseCsv(readFileSync(this.results, 'utf8')) : []
     const [amounts, said] = [rows.map(({ amount }) => amount), `${result.stdout}${result.stderr}`.slice(-1000)]
-    this.record.payrolls.push({ name: this.name, isDry: flags.includes('--dry-run'), ...times, code: result.code, said, amounts, results })
+    const earlierPayer = flags.find((_, i) => flags[i - 1] === '--earlier-payer')
+    this.record.payrolls.push({ name: this.name, isDry: flags.includes('--dry-run'), earlierPayer, ...times, code: result.code, said, amounts, results })
     return result
   }
 
