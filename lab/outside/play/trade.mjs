@@ -63,10 +63,11 @@ export const DEALS = {
     await gateway.clash(order, 'idempotency_conflict', order.key, { ...gateway.bodyOf(order), amount: dollars(order.amount + UNIT) })
   },
 
-  /** A signed order or a ledger's reference comes back under another key. */
+  /** A signed order or a ledger's reference comes back under another key. Its recipient is good, since one that has failed may be tried again. */
   async twinned(company, units) {
-    const { gateway, record } = company
-    const order = units % 2 ? (await company.signed('brindle', units)).order : deposit(company, units, { ledger_reference: `twin-${record.orders.length}` })
+    const [{ gateway, record }, to] = [company, pick(company.users.recipients)]
+    const referenced = () => company.payment('ashgrove', 'treasury', units, to, { ledger_reference: `twin-${record.orders.length}` })
+    const order = units % 2 ? (await company.signed('brindle', units, { to })).order : referenced()
     await gateway.create(order)
     await gateway.clash(order, 'reference_in_use', `${order.key}-again`, gateway.bodyOf(order))
   },
