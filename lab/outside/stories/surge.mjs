@@ -59,7 +59,7 @@ export default {
 
   async before(stage) {
     company = await Company.open(stage, { customers: CUSTOMERS, screens: false, maxBodyBytes: 2 ** 19 })
-    company.listeners.refusing.events = 0.001
+    company.listeners.refusing.events = 0.01
   },
 
   // One thread signs under a thousand orders a second, so all are signed beforehand. The deepest lane waits for over six minutes.
