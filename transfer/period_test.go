@@ -10,7 +10,7 @@ import (
 func TestADayIsTheZonesOwn(t *testing.T) {
 	for _, c := range []struct {
 		zone, date, from string
-		hours            time.Duration
+		hours            float64
 	}{
 		{"UTC", " 2027-01-31 ", "2027-01-31T00:00:00Z", 24},
 		{"Africa/Nairobi", "2027-01-31", "2027-01-30T21:00:00Z", 24},
@@ -18,7 +18,7 @@ func TestADayIsTheZonesOwn(t *testing.T) {
 		{"America/Santiago", "2024-09-08", "2024-09-08T04:00:00Z", 23}, // It has no midnight.
 	} {
 		zone, _ := time.LoadLocation(c.zone)
-		if p, err := ParseDay(c.date, zone); err != nil || p.From.Format(time.RFC3339) != c.from || p.To.Sub(p.From) != c.hours*time.Hour {
+		if p, err := ParseDay(c.date, zone); err != nil || p.From.Format(time.RFC3339) != c.from || p.To.Sub(p.From).Hours() != c.hours {
 			t.Errorf("%s in %s is %v, %v", c.date, c.zone, p, err)
 		}
 	}

@@ -6,8 +6,10 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -90,7 +92,7 @@ func benchmarkBooks(b *testing.B, location, ofReplica string) {
 		})
 	}
 	b.Run("export", func(b *testing.B) {
-		const seconds = 100
+		const seconds = 30
 		for b.Loop() {
 			var lines lineCounter
 			if l.download(b, "/v1/transfers.csv?to="+clock(firstTime+seconds), &lines); lines != 1+2*perSecond*seconds {
@@ -99,6 +101,33 @@ func benchmarkBooks(b *testing.B, location, ofReplica string) {
 		}
 		b.ReportMetric(float64(b.N*2*perSecond*seconds)/b.Elapsed().Seconds(), "rows/s")
 	})
+	b.Run("look-ups alone", func(b *testing.B) { l.timeLookUps(b, past) })
+	b.Run("look-ups beside an export", func(b *testing.B) {
+		response, err := http.Get(l.url + "/v1/transfers.csv")
+		must.NoError(b, err)
+		defer response.Body.Close()
+		go func() { _, _ = io.Copy(io.Discard, response.Body) }()
+		l.timeLookUps(b, past)
+	})
+}
+
+// timeLookUps asks for users' lists, within one client's rate.
+func (l *load) timeLookUps(b *testing.B, past Past) {
+	var took []time.Duration
+	for b.Loop() {
+		for range 200 {
+			time.Sleep(5 * time.Millisecond)
+			user, began := past.transfer(2*rand.Uint64N(past.Transfers/2)).Recipient, time.Now()
+			var page api.TransferPage
+			if !l.getJSON(b.Context(), "/v1/transfers?address="+user.Hex(), &page) || len(page.Transfers) == 0 {
+				b.Fatalf("%s has no list", user)
+			}
+			took = append(took, time.Since(began))
+		}
+	}
+	slices.Sort(took)
+	b.ReportMetric(took[len(took)/2].Seconds()*1e3, "p50-ms")
+	b.ReportMetric(took[len(took)*99/100].Seconds()*1e3, "p99-ms")
 }
 
 func (l *load) download(b *testing.B, path string, to io.Writer) {
