@@ -106,7 +106,7 @@ func benchmarkBooks(b *testing.B, location, ofReplica string) {
 		response, err := http.Get(l.url + "/v1/transfers.csv")
 		must.NoError(b, err)
 		defer response.Body.Close()
-		go func() { _, _ = io.Copy(io.Discard, response.Body) }()
+		go func(export io.Reader) { _, _ = io.Copy(io.Discard, export) }(response.Body)
 		l.timeLookUps(b, past)
 	})
 }
