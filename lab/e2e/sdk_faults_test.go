@@ -97,7 +97,7 @@ func (w *world) indexedAt(tx common.Hash) uint64 {
 
 func TestTheSDKOutlivesAReorg(t *testing.T) {
 	w := start(t, network.Options{Scenario: withConfirmations(15, 2), Shape: withPatientAPI()})
-	w.playScenes(sdkScenes, []string{"dropped batch", "freed nonce"})
+	w.playScenes(sdkScenes, []string{"dropped batch", "dropped payment", "freed nonce"})
 }
 
 func TestTheSDKRefusesAnOrderOnlyIfItCannotBePaid(t *testing.T) {

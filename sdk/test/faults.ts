@@ -711,6 +711,21 @@ await play({
     assert.equal(await spent(), 10)
   },
 
+  async 'dropped payment'() {
+    const [spent, order] = [await spending(from), deposit({ to, amount: '10', reference: 'dropped alone' })]
+    let hash: Hex | undefined
+    const paying = pay(trestle, {
+      account,
+      order,
+      onProgress: ({ stage, source }) => {
+        if (stage === 'confirming') hash ??= source.hash
+      },
+    })
+    await reorgAway(await until(() => hash))
+    assert.equal((await paying).stage, 'minted')
+    assert.equal(await spent(), 10)
+  },
+
   async 'torn reads'() {
     // Each distinct read is first answered as anvil can answer it while it mines.
     const asked = new Set<string>()
