@@ -12,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/lab/network"
@@ -42,6 +43,21 @@ func employees(first, count int) (staff []employee) {
 		staff = append(staff, employee(first+i))
 	}
 	return staff
+}
+
+func (w *world) paidBy(payer common.Address, staff []employee) (paid []employee) {
+	references := make([]client.Reference, len(staff))
+	for i, e := range staff {
+		references[i] = client.Text(fmt.Sprintf("José %d", e))
+	}
+	found, err := w.LookUp(w.t.Context(), protocol.Deposits, payer, references...)
+	w.must(err)
+	for i, use := range found.Uses {
+		if use.State == client.Paid {
+			paid = append(paid, staff[i])
+		}
+	}
+	return paid
 }
 
 func plainPayroll(staff []employee) []byte {
@@ -94,7 +110,8 @@ func TestAPayrollThatIsKilledAndEditedPaysEachRowOnce(t *testing.T) {
 		w.must(killed.Process.Kill())
 		t.Logf("killed with %d rows on the ledger: %v", deposited()-before, killed.Finish())
 
-		edited := append(slices.Clone(staff[10:]), employees((i+1)*100_000+rows, 25)...) // The first ten have been sent.
+		removed := w.paidBy([]common.Address{w.alice.Address(), scenario.Treasury}[i], staff)[:10]
+		edited := slices.DeleteFunc(employees(int(staff[0]), rows+25), func(e employee) bool { return slices.Contains(removed, e) })
 		w.must(os.WriteFile(path, resavedPayroll(edited), 0o600))
 		elsewhere := filepath.Join(t.TempDir(), "copy.csv")
 		w.must(os.WriteFile(elsewhere, resavedPayroll(edited), 0o600))
@@ -112,7 +129,7 @@ func TestAPayrollThatIsKilledAndEditedPaysEachRowOnce(t *testing.T) {
 			})
 		}
 		t.Log(pay(elsewhere).Expect(0))
-		for _, e := range slices.Concat(staff[:10], edited) {
+		for _, e := range slices.Concat(removed, edited) {
 			want[e.address()] = []protocol.Amount{e.wage()}
 		}
 	}

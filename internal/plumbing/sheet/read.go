@@ -54,7 +54,10 @@ func Open(text []byte, names ...string) (*Table, error) {
 	}
 	fewest := names
 	for _, separator := range ",;\t|" {
-		for row := range (&Table{Separator: separator, text: text[:len(head)]}).Rows() { // A title need not be valid CSV.
+		for row, err := range (&Table{Separator: separator, text: text[:len(head)]}).Rows() {
+			if err != nil { // A title need not be valid CSV.
+				continue
+			}
 			columns, missing, err := row.find(names)
 			if len(missing) == 0 {
 				return &Table{separator, row, columns, text}, err

@@ -1,4 +1,4 @@
-// Package sheet writes CSV files that people open in a spreadsheet.
+// Package sheet reads and writes CSV files that people keep in a spreadsheet.
 package sheet
 
 import (

@@ -45,6 +45,7 @@ func inOffice(t *testing.T, test func(*office)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		o := &office{t: t, Ledgers: gatewaytest.Run(t, clerk.Address(), gatewaytest.Treasury.Address())}
+		time.Sleep(7 * time.Millisecond) // Blocks come at whole seconds, and must not race with the steps of a test.
 		var cancel context.CancelFunc
 		o.ctx, cancel = context.WithTimeout(t.Context(), 10*time.Minute)
 		defer cancel()
