@@ -10,7 +10,7 @@
 
 Only the third was built. The app cannot tell it from an extension, and the browser test steps in at the wallet's requests:
 to decline one, to lose a reply, or to hold a deposit while the admin refuses its recipient. So refunds and pauses are
-tested without a race. It has no prompts, though, so how a real extension looks and errs is untested.
+tested without a race. It has no prompts, though, so [a scripted wallet](sending-without-gas.md#testing-what-a-wallet-does) was added later.
 
 **Who is believed.** The Go client follows a transfer through nodes and feeds. A browser wallet sees one ledger at a time,
 so the SDK follows through the API instead. It never lets the API decide to send: `pay` resends when the source has no

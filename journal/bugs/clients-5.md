@@ -8,7 +8,7 @@ confirmation left no reference after a reorg, so 1,200 cost 2,400. A draft was s
 
 **Cause.** There was one draft for each direction. It named no sender, and was dropped at the first block.
 
-**Fix.** `web/src/drafts.ts` stores each attempt under a key of its own, with its sender and bridge, so no tab overwrites
+**Fix.** `web/src/send/drafts.ts` stores each attempt under a key of its own, with its sender and bridge, so no tab overwrites
 another's. A payment stays open until a current replica shows its own transfer final, or the visitor forgets it. The form lists
 the open ones, refuses a kept reference from another account or bridge, and asks before it sends an equal payment under a new
 reference.

@@ -109,11 +109,12 @@ func (t Tour) run(ctx context.Context, args ...string) error {
 
 func (t Tour) suggest(app string) {
 	names := []string{"APP", app, "PROGRAM", nearby(t.Trestle), "CONFIG", t.Plan.ClientFile(), "MANIFEST", nearby(t.Plan.ManifestFile())}
-	gateway := ""
+	gateway, sponsor := "", ""
 	if t.Plan.Scenario.HasGateway() {
+		sponsor = ", with your own gas or with the gateway's"
 		gateway = "Or pay through the company's gateway, from its float. Run it again to see the same payment, further along:\n\n  " + t.Plan.CurlExample() + "\n\n"
 	}
-	t.heading(strings.NewReplacer(append(names, "GATEWAY\n", gateway)...).Replace(`The network is still running. Send and follow a transfer in a browser:
+	t.heading(strings.NewReplacer(append(names, "GATEWAY\n", gateway, "SPONSOR", sponsor)...).Replace(`The network is still running. Send and follow a transfer in a browserSPONSOR:
 
   APP
 

@@ -10,6 +10,8 @@ async function request({ method, params = [] }) {
       return [account]
     case 'eth_chainId':
       return chainId
+    case 'wallet_watchAsset':
+      return true
     case 'wallet_switchEthereumChain':
       if (!chainIds.includes(params[0].chainId)) throw Object.assign(new Error('Unknown chain'), { code: 4902 })
       chainId = params[0].chainId

@@ -1,41 +1,53 @@
-import { render } from 'preact'
-import { useEffect, useRef, useState } from 'preact/hooks'
+import { render, type VNode } from 'preact'
+import { useEffect, useLayoutEffect, useRef, useState } from 'preact/hooks'
 import { type Site, useGovernance, useSite, useStatus } from './data.ts'
-import { learnNames, shorten } from './format.ts'
-import { isHash, isTransferId, linkFor, readLocation } from './links.ts'
+import { learnNames } from './format.ts'
+import { isHash, isTransferId, type Place, readLocation } from './links.ts'
 import { SendPage } from './pages/send.tsx'
 import { StatusPage } from './pages/status.tsx'
-import { TransactionPage, TransferPage } from './pages/transfer.tsx'
+import { TransactionPage } from './pages/transaction.tsx'
+import { TransferPage } from './pages/transfer.tsx'
 import { TransfersPage } from './pages/transfers.tsx'
 import { Announcements, Banner } from './parts/banner.tsx'
-import { Icon } from './parts/icon.tsx'
+import { Header } from './parts/header.tsx'
 import { Await, Empty, Heading } from './parts/states.tsx'
+import { Visit } from './visit.ts'
 import { useWallet } from './wallet.ts'
 
-const sections = [
-  { name: 'Send', pages: ['send', 'redeem'] },
-  { name: 'Transfers', pages: ['transfers', 'transfer', 'tx', 'paid'] },
-  { name: 'Status', pages: ['status'] },
-]
-
-function Root() {
+function Root(): VNode {
   return <Await live={useSite()}>{(site) => <App site={site} />}</Await>
 }
 
-function App({ site }: { site: Site }) {
-  const [{ page, subject }, setLocation] = useState(readLocation)
-  const main = useRef<HTMLElement>(null)
-  const [status, governance, wallet] = [useStatus(), useGovernance(), useWallet()]
-  learnNames(site)
+/**
+ * Follows the URL. As a page load would for keyboards and screen readers, a change goes back to the top, unless it was made with a
+ * control that has an ID and is still there, such as a filter.
+ */
+function usePlace(): Place {
+  const [place, setPlace] = useState(readLocation)
+  const control = useRef<string | undefined>(undefined)
   useEffect(() => {
     addEventListener('hashchange', () => {
-      setLocation(readLocation())
-      main.current?.focus({ preventScroll: true }) // A page load would do this for keyboards and screen readers.
-      scrollTo(0, 0)
+      control.current = document.activeElement?.id ?? ''
+      setPlace(readLocation())
     })
+    setPlace(readLocation())
   }, [])
+  useLayoutEffect(() => {
+    if (control.current === undefined) return
+    const kept = document.getElementById(control.current)
+    if (kept) return kept.focus()
+    document.querySelector('main')?.focus({ preventScroll: true })
+    scrollTo(0, 0)
+  }, [place])
+  return place
+}
 
-  function content() {
+function App({ site }: { site: Site }): VNode {
+  const { page, subject, query } = usePlace()
+  const [status, governance, wallet] = [useStatus(), useGovernance(), useWallet()]
+  learnNames(site)
+
+  function content(): VNode {
     if (page === 'send' || page === 'redeem') {
       return (
         <SendPage
@@ -43,16 +55,18 @@ function App({ site }: { site: Site }) {
           direction={page === 'send' ? 'deposits' : 'payouts'}
           site={site}
           resumed={subject}
+          amount={query.get('amount') ?? ''}
           wallet={wallet}
           status={status.data}
         />
       )
     }
     if (page === 'status') return <StatusPage site={site} status={status} governance={governance} />
-    if (page === 'transfers') return <TransfersPage key={subject} search={subject} />
+    if (page === 'transfers') return <TransfersPage search={subject} query={query} />
     if (page === 'transfer' && isTransferId(subject)) return <TransferPage id={subject} />
-    if ((page === 'tx' || page === 'paid') && isHash(subject))
-      return <TransactionPage key={subject} hash={subject} repeat={page === 'paid'} />
+    if ((page === 'tx' || page === 'paid' || page === 'batch') && isHash(subject)) {
+      return <TransactionPage key={`${page}/${subject}`} hash={subject} view={page} cursors={query.getAll('cursor')} />
+    }
     return (
       <>
         <Heading title="No such page" />
@@ -62,63 +76,20 @@ function App({ site }: { site: Site }) {
   }
 
   return (
-    <>
-      <button type="button" class="skip" onClick={() => main.current?.focus()}>
+    <Visit.Provider value={{ site, connection: wallet.connection }}>
+      <button type="button" class="skip" onClick={() => document.querySelector('main')?.focus()}>
         Skip to content
       </button>
       <Banner status={status} />
-      <header class="top">
-        <a class="brand" href="#/send">
-          <img src="icon.svg" alt="" width="30" height="30" /> Trestle
-        </a>
-        <nav aria-label="Main">
-          {sections.map(({ name, pages }) => (
-            <a key={name} href={`#/${pages[0]}`} aria-current={pages.includes(page) ? 'page' : undefined}>
-              {name}
-            </a>
-          ))}
-        </nav>
-        <Search />
-        {wallet.connection && (
-          <a class="account" href={linkFor(wallet.connection.address)} title={`Your transfers, from ${wallet.connection.name}`}>
-            <Icon name="wallet" /> {shorten(wallet.connection.address)}
-          </a>
-        )}
-      </header>
-      <main ref={main} tabIndex={-1}>
+      <Header page={page} wallet={wallet} />
+      <main tabIndex={-1}>
         <Announcements status={status.data} governance={page === 'status' ? undefined : governance.data} />
         {content()}
       </main>
       <footer>
         This site holds no keys, and transfers finish without it. <a href={`${site.api[0]}/openapi.json`}>API</a>
       </footer>
-    </>
-  )
-}
-
-function Search() {
-  function search(event: SubmitEvent) {
-    event.preventDefault()
-    const form = event.currentTarget as HTMLFormElement
-    location.hash = linkFor(String(new FormData(form).get('text')))
-    form.reset()
-  }
-  return (
-    <search>
-      <form onSubmit={search}>
-        <Icon name="search" />
-        <input
-          type="search"
-          name="text"
-          aria-label="Find a transfer"
-          placeholder="Reference, address, transaction or ID"
-          maxLength={256}
-          autocomplete="off"
-          autocapitalize="off"
-          spellcheck={false}
-        />
-      </form>
-    </search>
+    </Visit.Provider>
   )
 }
 

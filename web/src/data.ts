@@ -1,17 +1,20 @@
 // Pages poll the API for as long as they are on screen.
 import { type Api, answer, createApi, createTrestle, type Deployment, type Seen } from '@trestle/sdk'
 import { useEffect, useState } from 'preact/hooks'
-import { learnEnds } from './drafts.ts'
+import { learnEnds } from './send/drafts.ts'
 
 export type SiteEnd = Deployment['ashgrove'] & { token_symbol?: string; explorer?: string; rpc?: string[] }
-/** What deployment.json says. `api` lists the replicas' URLs. */
-export type Site = { ashgrove: SiteEnd; brindle: SiteEnd; api: string[] }
+/** What deployment.json says. `api` and `gateway` list the URLs of each service's replicas. */
+export type Site = { ashgrove: SiteEnd; brindle: SiteEnd; api: string[]; gateway: string[] }
 
 /** The blocks of this page's payments, which every later answer must have reached. */
 export const seen: Seen = { minBlock: '' }
 
 /** It has no replica until the site has loaded, and no page is shown before that. */
 export let api: Api = createApi([])
+
+const resolve = (urls: string | string[]): string[] =>
+  [urls].flat().map((url) => new URL(url, import.meta.url).href.replace(/\/$/, ''))
 
 /**
  * SECURITY: the deployment decides what a wallet is asked to sign, and which nodes it is given. So it comes from beside this
@@ -23,8 +26,8 @@ async function loadSite(): Promise<Site> {
     signal: AbortSignal.timeout(10_000),
   })
   if (!response.ok) throw new Error(`This site's deployment.json cannot be read: status ${response.status}.`)
-  const { ashgrove, brindle, api: urls = '.' } = await response.json()
-  const site = { ashgrove, brindle, api: [urls].flat().map((url) => new URL(url, import.meta.url).href.replace(/\/$/, '')) }
+  const { ashgrove, brindle, api: urls = '.', gateway = [] } = await response.json()
+  const site = { ashgrove, brindle, api: resolve(urls), gateway: resolve(gateway) }
   createTrestle({ deployment: site }) // It names what the file lacks.
   learnEnds(site)
   api = createApi(site.api, seen)

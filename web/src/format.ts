@@ -2,7 +2,7 @@ import { type Amount, type AsOf, type Direction, type Schemas, shareOf } from '@
 import type { Site } from './data.ts'
 
 export const ledgers = ['ashgrove', 'brindle'] as const
-type Ledger = (typeof ledgers)[number]
+export type Ledger = (typeof ledgers)[number]
 
 // These hold until the deployment has been read. They never change afterwards, so they need not be component state.
 export const ledgerNames = { ashgrove: "the Vault's chain", brindle: "the Minter's chain" }
@@ -62,3 +62,4 @@ export function ago(time: string): string {
 }
 
 export const shorten = (hex: string) => `${hex.slice(0, 6)}…${hex.slice(-4)}`
+export const count = (number: number): string => number.toLocaleString('en-US')

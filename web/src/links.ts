@@ -1,11 +1,12 @@
 // Routes are in the URL fragment, so the server does not need to know them.
 import type { Direction, Transfer } from '@trestle/sdk'
 import { type Hash, isAddress } from 'viem'
-import type { Attempt } from './drafts.ts'
+import type { Attempt } from './send/drafts.ts'
 
 export const formLink = (direction: Direction) => (direction === 'deposits' ? '#/send' : '#/redeem')
 export const resumeLink = ({ id, order }: Attempt) => `${formLink(order.direction)}/${id}`
 export const txLink = (hash: string) => `#/tx/${hash}`
+export const batchLink = (hash: string) => `#/batch/${hash}`
 export const searchLink = (text: string) => `#/transfers/${encodeURIComponent(text)}`
 
 /** Links to a transfer by its transaction while a reorg can reassign its ID, or if a takeover has. */
@@ -24,11 +25,25 @@ export function linkFor(typed: string): string {
   return searchLink(text === '' || isAddress(text, { strict: false }) ? text : typed)
 }
 
-export function readLocation(): { page: string; subject: string } {
-  const [, page = '', subject = ''] = /^#\/([^/]*)\/?(.*)$/.exec(location.hash) ?? []
+/** Sets some of a link's parameters. One without a value is removed. */
+export function withQuery(link: string, changes: Record<string, string | string[] | undefined>): string {
+  const [path = '', search] = link.split('?')
+  const query = new URLSearchParams(search)
+  for (const [name, values] of Object.entries(changes)) {
+    query.delete(name)
+    for (const value of [values].flat()) if (value) query.append(name, value)
+  }
+  return [path, String(query)].filter(Boolean).join('?')
+}
+
+export type Place = { page: string; subject: string; query: URLSearchParams }
+
+export function readLocation(): Place {
+  const [, page = '', subject = '', search] = /^#\/([^/?]*)\/?([^?]*)(.*)$/.exec(location.hash) ?? []
+  const query = new URLSearchParams(search)
   try {
-    return { page: page || 'send', subject: decodeURIComponent(subject) }
+    return { page: page || 'send', subject: decodeURIComponent(subject), query }
   } catch {
-    return { page, subject }
+    return { page, subject, query }
   }
 }

@@ -45,11 +45,18 @@ const voids: Record<Schemas['Void']['outcome'], [string, Tone]> = {
   unknown: stages.voided,
 }
 
-export function labelOf({ stage, reason, void: voided, paid_by: paidBy }: Transfer): [string, Tone] {
+export function labelOf({ stage, reason, late, void: voided, paid_by: paidBy }: Transfer): [string, Tone] {
   if (paidBy) return ['Replaced', 'busy']
   if (voided) return voids[voided.outcome]
   const hold = stage !== 'held' && reason && holds[reason]
-  return hold ? [hold, 'warn'] : stages[stage]
+  if (hold) return [hold, 'warn']
+  return late && stages[stage][1] === 'busy' ? ['Late', 'warn'] : stages[stage]
+}
+
+/** The seconds between the blocks in which a transfer was sent and ended, if it has ended. */
+export function secondsTaken({ reason, source, destination, refund }: Transfer): number | undefined {
+  const end = (refund ? refund.destination : destination)?.time
+  return !reason && end && source.time ? Math.max(0, Date.parse(end) - Date.parse(source.time)) / 1000 : undefined
 }
 
 const setbackOf = (stage: Transfer['stage'], direction: Transfer['direction']) =>

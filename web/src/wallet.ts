@@ -1,16 +1,19 @@
 // The visitor's wallet: any EIP-1193 provider, found by EIP-6963 or as window.ethereum.
 import { useEffect, useState } from 'preact/hooks'
-import { type Address, type EIP1193Provider, toHex } from 'viem'
+import { type Address, type Client, createClient, custom, type EIP1193Provider, erc20Abi, getAddress, toHex } from 'viem'
+import { readContract } from 'viem/actions'
 import type { SiteEnd } from './data.ts'
-import { recall } from './drafts.ts'
+import { recall } from './storage.ts'
 
 export type Offer = { name: string; provider: EIP1193Provider }
+export type Connection = Offer & { address: Address; chainId: number }
 
 export type Wallet = {
   /** The wallets that this browser has. */
   offers: Offer[]
-  connection?: Offer & { address: Address; chainId: number }
+  connection?: Connection
   connect(offer: Offer): Promise<void>
+  disconnect(): void
 }
 
 const rememberedKey = 'trestle.wallet'
@@ -28,23 +31,38 @@ function useOffers(): Offer[] {
   return announced.length === 0 && ethereum ? [{ name: 'browser wallet', provider: ethereum }] : announced
 }
 
+async function readConnection(offer: Offer): Promise<Connection | undefined> {
+  const [address] = await offer.provider.request({ method: 'eth_accounts' })
+  return (
+    address && {
+      ...offer,
+      address: getAddress(address),
+      chainId: Number(await offer.provider.request({ method: 'eth_chainId' })),
+    }
+  )
+}
+
 export function useWallet(): Wallet {
   const offers = useOffers()
-  const [chosen, choose] = useState(() => ({ name: recall(rememberedKey) }))
-  const [connection, setConnection] = useState<Wallet['connection']>()
+  const [chosen, choose] = useState(() => ({ name: recall<string>(rememberedKey) }))
+  const [connection, setConnection] = useState<Connection>()
   const offer = offers.find(({ name }) => name === chosen.name)
 
   useEffect(() => {
     if (!offer) return
     const { provider } = offer
+    let newest = 0 // A wallet may answer for an earlier change after a later one.
     const refresh = async () => {
-      const [address] = await provider.request({ method: 'eth_accounts' }).catch(() => [])
-      setConnection(address && { ...offer, address, chainId: Number(await provider.request({ method: 'eth_chainId' })) })
+      const turn = ++newest
+      const found = await readConnection(offer).catch(() => undefined)
+      if (turn === newest) setConnection(found)
     }
     const events = ['accountsChanged', 'chainChanged'] as const
     for (const event of events) provider.on(event, refresh)
     refresh()
     return () => {
+      newest++
+      setConnection(undefined)
       for (const event of events) provider.removeListener(event, refresh)
     }
   }, [offer?.provider, chosen])
@@ -54,8 +72,16 @@ export function useWallet(): Wallet {
     localStorage.setItem(rememberedKey, JSON.stringify(name))
     choose({ name })
   }
-  return { offers, connection, connect }
+
+  function disconnect() {
+    localStorage.removeItem(rememberedKey)
+    choose({ name: undefined })
+  }
+  return { offers, connection, connect, disconnect }
 }
+
+/** Reads the chain that the wallet is on. */
+export const nodeOf = ({ provider }: Offer): Client => createClient({ transport: custom(provider, { retryCount: 0 }) })
 
 const unknownChain = 4902
 
@@ -72,4 +98,15 @@ export async function switchLedger({ provider }: Offer, chainName: string, end: 
       params: [{ chainId, chainName, nativeCurrency, rpcUrls: end.rpc }],
     })
   }
+}
+
+/** Asks the wallet to list a ledger's token (EIP-747), and returns whether it has. A wallet adds it to the chain that it is on. */
+export async function watchToken(connection: Connection, chainName: string, end: SiteEnd): Promise<boolean> {
+  const isThere = async () => Number(await connection.provider.request({ method: 'eth_chainId' })) === end.chain_id
+  if (!(await isThere())) await switchLedger(connection, chainName, end)
+  if (!(await isThere())) throw new Error(`Select ${chainName} in your wallet, and try again.`)
+  // Wallets refuse a symbol other than the contract's own.
+  const symbol = await readContract(nodeOf(connection), { address: end.token, abi: erc20Abi, functionName: 'symbol' })
+  const options = { address: end.token, symbol, decimals: 6 }
+  return connection.provider.request({ method: 'wallet_watchAsset', params: { type: 'ERC20', options } })
 }

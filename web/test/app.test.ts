@@ -69,6 +69,10 @@ async function fill(amount: string, to = '') {
   await page.getByLabel('Recipient').fill(to)
 }
 
+async function tabTo(id: string) {
+  while ((await page.evaluate(() => document.activeElement?.id)) !== id) await page.keyboard.press('Tab')
+}
+
 async function search(text: string) {
   await page.getByLabel('Find a transfer').fill(text)
   await page.keyboard.press('Enter')
@@ -118,15 +122,14 @@ scene('without a wallet or any transfer, it says so', async () => {
 scene('it sends by keyboard alone', async () => {
   await page.goto(APP)
   await page.getByRole('button', { name: 'Connect test wallet' }).waitFor()
-  while ((await page.evaluate(() => document.activeElement?.id)) !== 'amount') await page.keyboard.press('Tab')
+  await tabTo('amount')
   await page.keyboard.press('Enter')
   await see('You have $')
-  await page.keyboard.type('1,5\n')
-  await see('with a point and no commas')
+  await page.keyboard.type('1 5\n')
+  await see('nothing between the thousands')
   await page.keyboard.press('ControlOrMeta+a')
   await page.keyboard.type('1200.5')
-  await page.keyboard.press('Tab')
-  await page.keyboard.press('Tab')
+  await tabTo('reference')
   await page.keyboard.type('rent for May\n')
 
   await seeStep('now', 'Confirming on Ethereum')
@@ -207,7 +210,7 @@ scene('it finds transfers by reference, address, ID and delivery, and says when 
   await seeHeading('$1,200.50 Delivered')
   await search(friend)
   await page.getByRole('link', { name: '$20.25' }).waitFor()
-  assert.equal(await page.locator('.transfers li').count(), 2)
+  assert.equal(await page.locator('.transfers tbody tr').count(), 2)
   await audit()
   await search('deposits/0/2')
   await seeHeading('$40.00 Refunded')

@@ -1,6 +1,10 @@
 // What the browser's scenes share.
+
+import { toUnits } from '@trestle/sdk'
 import { chromium, type Page } from 'playwright-core'
-import { find, passBlocks, wallet } from '../../sdk/test/network.ts'
+import { erc20Abi, type PrivateKeyAccount } from 'viem'
+import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
+import { deployment, find, node, passBlocks, wallet } from '../../sdk/test/network.ts'
 
 export const { APP = '', OTHER_ACCOUNT, CHROMIUM, CONTRACT_WALLET } = process.env
 export const [visitor, friend, third] = [wallet(1).address, wallet(2).address, wallet(3).address]
@@ -13,6 +17,23 @@ context.setDefaultTimeout(60_000)
 export const see = (page: Page, text: string | RegExp) => page.getByText(text).first().waitFor()
 export const click = (page: Page, name: string) => page.getByRole('button', { name }).click()
 
+export const openPayments = (page: Page) => page.getByRole('region', { name: 'Open payments' })
+
+/** Returns a new account that has some dollars, and no coin for gas. */
+export async function newCustomer(dollars: string): Promise<PrivateKeyAccount> {
+  const [customer, token] = [
+    privateKeyToAccount(generatePrivateKey()),
+    { address: deployment.ashgrove.token, abi: erc20Abi, chain: null },
+  ]
+  const hash = await node('ashgrove').writeContract({
+    ...token,
+    functionName: 'transfer',
+    args: [customer.address, toUnits(dollars)],
+  })
+  await node('ashgrove').waitForTransactionReceipt({ hash })
+  return customer
+}
+
 export async function openTab(path = '#/send', site = APP) {
   const page = await context.newPage()
   await page.goto(`${site}/${path}`)
@@ -20,7 +41,7 @@ export async function openTab(path = '#/send', site = APP) {
 }
 
 export async function connect(page: Page) {
-  await click(page, 'Connect test wallet')
+  await page.getByRole('button', { name: /^Connect / }).click()
   await see(page, 'You have $')
 }
 

@@ -37,7 +37,7 @@ await play({
     await see(page, 'You have $')
     await page.getByLabel('Amount').fill('100.01')
     await page.getByLabel('Recipient').fill(friend)
-    await page.locator('.terms', { hasText: '$100.01' }).waitFor()
+    await page.locator('.leg.to', { hasText: '$100.01' }).waitFor()
     await page.evaluate(`Object.defineProperty(document, 'hidden', { value: true, configurable: true }) && 0`) // It stops polling.
     isCurrent = true
     await click(page, 'Redeem $100.01')

@@ -189,11 +189,17 @@ await play({
       if (route.request().url().includes('cursor=')) return route.fulfill({ status: 410, json: { detail: 'Start again.' } })
       const json = await (await route.fetch()).json()
       const [first] = json.transfers
-      await route.fulfill({ json: { ...json, transfers: [first, { ...first, id: 'deposits/0/999' }], next: 'void' } })
+      await route.fulfill({
+        json: {
+          ...json,
+          transfers: Array.from({ length: 20 }, (_, i) => ({ ...first, id: `deposits/0/${i + 1}` })),
+          next: 'void',
+        },
+      })
     })
     for (const path of ['#/transfers', `#/tx/${source.hash}`]) {
       const page = await openTab(path)
-      await Promise.all([page.waitForResponse(/cursor=/), page.getByText('Page 1').locator('+ button').click()])
+      await Promise.all([page.waitForResponse(/cursor=/), page.getByRole('link', { name: 'Next' }).click()])
       await see(page, 'Page 1')
     }
     await context.unrouteAll({ behavior: 'ignoreErrors' })

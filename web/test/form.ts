@@ -3,7 +3,19 @@ import assert from 'node:assert/strict'
 import { deposit } from '@trestle/sdk'
 import type { Page, Route } from 'playwright-core'
 import { deployment, play, spending, until } from '../../sdk/test/network.ts'
-import { browser, connect, friend, openTab, see, send, sendAndLoseTheReply, sent, sentOr, visitor } from './browser.ts'
+import {
+  browser,
+  connect,
+  friend,
+  openPayments,
+  openTab,
+  see,
+  send,
+  sendAndLoseTheReply,
+  sent,
+  sentOr,
+  visitor,
+} from './browser.ts'
 
 /** Opens the form, and returns it with the list of all that the wallet is asked to sign or send. */
 async function openForm() {
@@ -17,8 +29,6 @@ const onSending = (page: Page, act: (route: Route) => Promise<void>) =>
   page.route('**/test-wallet/*', (route) =>
     route.request().postDataJSON().method === 'eth_sendTransaction' ? act(route) : route.fallback(),
   )
-
-const openPayments = (page: Page) => page.getByRole('region', { name: 'Open payments' })
 
 await play({
   // The quote for the form is slow, and then is not to be had. An earlier one, without the recipient, was favourable.
@@ -48,6 +58,13 @@ await play({
     )
     await page.keyboard.press('Enter')
     await sentOr(page, 'this deposit would be refunded')
+
+    // An issuer's token has no room.
+    await page.route('**/v1/quote?*', async (route) =>
+      route.fulfill({ json: { ...(await (await route.fetch()).json()), fits: false } }),
+    )
+    await send(page, '8')
+    await sentOr(page, 'does not let the bridge carry this amount')
     assert.deepEqual(prompts, [])
     await page.unrouteAll({ behavior: 'ignoreErrors' })
   },
@@ -60,9 +77,10 @@ await play({
     }
     for (const [text, problem] of [
       ['1.000', 'Enter 1000 if the point marks thousands, or else 1.00.'],
-      ['12 50', 'no commas or spaces'],
+      ['12 50', 'nothing between the thousands'],
       ['12.345', 'Enter 12345 if the point marks thousands, or else 12.3450.'],
-      ['1,000', 'no commas or spaces'],
+      ['1,000', 'Enter 1000 if the comma marks thousands, or else 1,00.'],
+      ['1.000,50', 'nothing between the thousands'],
     ] as const) {
       await type(text)
       await sentOr(page, problem)

@@ -1,21 +1,22 @@
 import type { Direction, Schemas } from '@trestle/sdk'
+import type { Address } from 'viem'
 import type { Site } from '../data.ts'
+import { useTransfers } from '../explorer/query.ts'
+import { TransferTable } from '../explorer/table.tsx'
 import { destinationName, ledgerNames, percentOf, routes, sourceName, tokenNames } from '../format.ts'
-import { formLink, searchLink } from '../links.ts'
-import { SendForm } from '../parts/send-form.tsx'
+import { searchLink } from '../links.ts'
 import { Await, Empty, Heading, UpTo } from '../parts/states.tsx'
-import { TransferList } from '../parts/transfer-list.tsx'
+import { SendForm } from '../send/form.tsx'
 import type { Wallet } from '../wallet.ts'
-import { useTransfers } from './transfers.tsx'
 
 const wording = {
-  deposits: { tab: 'Send', title: 'Send money', verb: 'Lock' },
-  payouts: { tab: 'Redeem', title: 'Redeem tokens', verb: 'Hand in' },
+  deposits: { title: 'Send money', verb: 'Lock' },
+  payouts: { title: 'Redeem tokens', verb: 'Hand in' },
 }
 
-type Props = { direction: Direction; site: Site; resumed: string; wallet: Wallet; status?: Schemas['Status'] }
+type Props = { direction: Direction; site: Site; resumed: string; amount?: string; wallet: Wallet; status?: Schemas['Status'] }
 
-export function SendPage({ direction, site, resumed, wallet, status }: Props) {
+export function SendPage({ direction, site, resumed, amount, wallet, status }: Props) {
   const [{ title, verb }, { from, to }] = [wording[direction], routes[direction]]
   const isClosed = status?.winding_down && direction === 'deposits'
   const pause = status?.paused ? 'The bridge is paused' : undefined
@@ -28,17 +29,11 @@ export function SendPage({ direction, site, resumed, wallet, status }: Props) {
       <Heading title={title}>{blurb}</Heading>
       <div class="columns">
         <div class="card">
-          <nav class="tabs" aria-label="Direction">
-            {(['deposits', 'payouts'] as const).map((each) => (
-              <a key={each} href={formLink(each)} aria-current={each === direction ? 'page' : undefined}>
-                {wording[each].tab}
-              </a>
-            ))}
-          </nav>
           <SendForm
             direction={direction}
             site={site}
             resumed={resumed}
+            amount={amount}
             wallet={wallet}
             closure={isClosed ? 'Deposits are closed' : pause}
           />
@@ -49,17 +44,17 @@ export function SendPage({ direction, site, resumed, wallet, status }: Props) {
   )
 }
 
-function Recent({ address }: { address: string }) {
+function Recent({ address }: { address: Address }) {
   return (
     <section class="card" aria-labelledby="recent">
       <div class="card-head">
         <h2 id="recent">Your transfers</h2>
         <a href={searchLink(address)}>See all</a>
       </div>
-      <Await live={useTransfers(address, 6)}>
+      <Await live={useTransfers({ address, limit: 6 })}>
         {({ transfers, as_of }) =>
           transfers.length > 0 ? (
-            <TransferList transfers={transfers} />
+            <TransferTable transfers={transfers} account={address} />
           ) : (
             <Empty title="Nothing yet" icon="forward">
               There are none <UpTo asOf={as_of} />. What you send and receive will appear here.

@@ -103,10 +103,22 @@ function Panel({ title, about, children }: { title: string; about: string; child
 function Books({ now }: { now: Schemas['Reserve'] }) {
   return (
     <dl class="books">
-      <Fact label={`Backing on ${ledgerNames.ashgrove}`}>{dollars(now.backing)}</Fact>
-      <Fact label={`Supply on ${ledgerNames.brindle}`}>{dollars(now.supply)}</Fact>
-      <Fact label="On its way">{dollars(now.in_flight)}</Fact>
-      <Fact label="Owed to payees">{dollars(now.owed)}</Fact>
+      <Fact label={`Backing on ${ledgerNames.ashgrove}`}>
+        {dollars(now.backing)}
+        <small>{toUnits(now.owed) > 0n ? `${dollars(now.held)} held` : 'What is held'}, less what is owed to payees</small>
+      </Fact>
+      <Fact label={`Supply on ${ledgerNames.brindle}`}>
+        {dollars(now.supply)}
+        <small>Tokens in circulation</small>
+      </Fact>
+      <Fact label="On its way">
+        {dollars(now.in_flight)}
+        <small>Sent, and not yet delivered</small>
+      </Fact>
+      <Fact label="Owed to payees">
+        {dollars(now.owed)}
+        <small>Payouts that the dollar refused</small>
+      </Fact>
     </dl>
   )
 }

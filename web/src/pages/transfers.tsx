@@ -1,55 +1,76 @@
-import { type AsOf, answer } from '@trestle/sdk'
-import { useState } from 'preact/hooks'
-import { isAddress } from 'viem'
-import { api, useLive } from '../data.ts'
+import { type AsOf, exportUrl, type TransferFilter } from '@trestle/sdk'
+import type { VNode } from 'preact'
+import { useContext } from 'preact/hooks'
+import { addressProblem } from '../address.ts'
+import { Export } from '../explorer/export.tsx'
+import { Filters } from '../explorer/filters.tsx'
+import { Pager, useRestart } from '../explorer/pager.tsx'
+import { choicesOf, filterOf, useTransfers } from '../explorer/query.ts'
+import { TransferTable } from '../explorer/table.tsx'
+import { searchLink } from '../links.ts'
 import { Await, Empty, Heading, Notice, Pruned, UpTo } from '../parts/states.tsx'
-import { Pager, TransferList, useRestart } from '../parts/transfer-list.tsx'
-
-export function useTransfers(search: string, limit: number, cursor?: string) {
-  const filter = isAddress(search, { strict: false }) ? { address: search } : { ref: search || undefined }
-  const query = { ...filter, limit, cursor }
-  return useLive(() => answer(api.GET('/v1/transfers', { params: { query } })), { key: JSON.stringify(query), everyMs: 2000 })
-}
+import { Visit } from '../visit.ts'
 
 /** The newest transfers: all of them, or those of an address or a reference. */
-export function TransfersPage({ search }: { search: string }) {
-  const [cursors, setCursors] = useState<string[]>([])
-  const live = useTransfers(search, 20, cursors.at(-1))
-  useRestart(live, setCursors)
-  const isReference = search !== '' && !isAddress(search, { strict: false })
+export function TransfersPage({ search, query }: { search: string; query: URLSearchParams }): VNode {
+  const choices = choicesOf(query)
+  const filter = filterOf(search, choices)
+  const mistake = /^\s*0x\S{20,55}\s*$/i.test(search) && addressProblem(search.trim())
+  const isReversed = choices.to !== '' && choices.from > choices.to
+  const subject = filter.ref ? `With the reference “${search}”` : `Sent or received by ${search}`
   return (
-    <div class="narrow">
+    <>
       <Heading title={search ? 'Search results' : 'Transfers'}>
-        {search
-          ? isReference
-            ? `With the reference “${search}”`
-            : `Sent or received by ${search}`
-          : 'All that crosses the bridge, newest first.'}
+        {search ? subject : 'All that crosses the bridge, newest first.'}
       </Heading>
+      {mistake && <Notice tone="warn">{mistake}</Notice>}
       <section class="card" aria-label="Results">
-        <Await live={live}>
-          {({ transfers, next, as_of, pruned_before }) => (
-            <>
-              {isReference && transfers.length > 0 && (
-                <Notice tone="busy">Anyone can use any reference. Check the sender before relying on a match.</Notice>
-              )}
-              {transfers.length > 0 ? (
-                <TransferList transfers={transfers} />
-              ) : (
-                <Nothing search={search} isReference={isReference} asOf={as_of} />
-              )}
-              <Pruned before={pruned_before} />
-              <Pager cursors={cursors} next={next} go={setCursors} />
-            </>
+        <div class="toolbar">
+          <Filters choices={choices} />
+          {Object.values(choices).some(Boolean) && (
+            <a class="button" href={searchLink(search)}>
+              Clear
+            </a>
           )}
-        </Await>
+          {!isReversed && <Export urlAt={(replica) => exportUrl(replica, filter)} />}
+        </div>
+        {isReversed ? (
+          <Notice tone="warn">The first day is after the last.</Notice>
+        ) : (
+          <Results filter={filter} cursors={query.getAll('cursor')} />
+        )}
       </section>
-    </div>
+    </>
   )
 }
 
-function Nothing({ search, isReference, asOf }: { search: string; isReference: boolean; asOf: AsOf }) {
-  if (search === '') {
+function Results({ filter, cursors }: { filter: TransferFilter; cursors: string[] }): VNode {
+  const [live, { connection }] = [useTransfers({ ...filter, limit: 20, cursor: cursors.at(-1) }), useContext(Visit)]
+  useRestart(live)
+  return (
+    <Await live={live}>
+      {({ transfers, next, as_of, pruned_before }) => (
+        <>
+          {filter.ref && transfers.length > 0 && (
+            <Notice tone="busy">Anyone can use any reference. Check the sender before relying on a match.</Notice>
+          )}
+          {transfers.length > 0 ? (
+            <TransferTable transfers={transfers} account={connection?.address} />
+          ) : next || cursors.length > 0 ? (
+            <Empty title="No matches on this page">{next ? 'The next page looks further back.' : 'This is the last page.'}</Empty>
+          ) : (
+            <Nothing filter={filter} asOf={as_of} />
+          )}
+          <Pruned before={pruned_before} />
+          <Pager cursors={cursors} next={next} />
+        </>
+      )}
+    </Await>
+  )
+}
+
+function Nothing({ filter, asOf }: { filter: TransferFilter; asOf: AsOf }): VNode {
+  if (!Object.values(filter).some(Boolean)) {
     return (
       <Empty title="No transfers yet" icon="forward">
         There are none <UpTo asOf={asOf} />. The first one will appear here. <a href="#/send">Send money</a>
@@ -59,7 +80,7 @@ function Nothing({ search, isReference, asOf }: { search: string; isReference: b
   return (
     <Empty title="No transfers match">
       There are none <UpTo asOf={asOf} />, and this page keeps looking.{' '}
-      {isReference && 'A reference has to match exactly, capitals and spaces included.'}
+      {filter.ref && 'A reference has to match exactly, capitals and spaces included.'}
     </Empty>
   )
 }

@@ -1,7 +1,7 @@
 import { endsOf, type Schemas } from '@trestle/sdk'
 import type { Site } from '../data.ts'
-import { isSameAddress } from '../drafts.ts'
 import { explorerLink, type ledgers } from '../format.ts'
+import { isSameAddress } from '../send/drafts.ts'
 import { Hex } from './hex.tsx'
 import { Fact, Notice } from './states.tsx'
 

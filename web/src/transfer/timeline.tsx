@@ -1,7 +1,7 @@
 import type { Transfer } from '@trestle/sdk'
 import { moment } from '../format.ts'
+import { Icon } from '../parts/icon.tsx'
 import { stepsOf } from '../story.ts'
-import { Icon } from './icon.tsx'
 
 const marks = { done: 'check', turned: 'back', held: 'pause', now: undefined, later: undefined } as const
 const spoken = { done: 'Done', turned: 'Done', held: 'On hold', now: 'Under way', later: 'To come' }

@@ -1,9 +1,9 @@
 // Finds out what became of a stored attempt. It asks by sender and reference, since the browser may never have heard of the
 // transaction, and another may have taken its place.
-import { type AsOf, answer, isOver, isTransferOf, refOf, type Transfer } from '@trestle/sdk'
-import { api, type Site } from './data.ts'
+import { type AsOf, answer, isOver, isTransferOf, refOf, type Schemas, type Transfer } from '@trestle/sdk'
+import { api, type Site } from '../data.ts'
+import { routes } from '../format.ts'
 import { type Attempt, closePayment, isOwnBridge, isSameAddress, isSamePayment, loadAttempts, updatePayment } from './drafts.ts'
-import { routes } from './format.ts'
 
 /** The seconds of blocks after an attempt's time, beyond which no reorg is expected to bring it in. */
 const reorgMargin = 3600
@@ -22,19 +22,27 @@ export function closeIfFinal(attempt: Attempt, transfer: Transfer, behind: boole
   if (isTransferOf(transfer, attempt.sender, attempt.order) && isOver(transfer, behind, { final: true })) closePayment(attempt)
 }
 
-/** Looks an attempt up, and stores what that shows. */
-export async function settle(site: Site, attempt: Attempt): Promise<Outcome> {
-  const { order, sender, bridge } = attempt
-  const source = routes[order.direction].from
-  if (!isOwnBridge(attempt)) return { kind: 'unknown' } // Its references are not this API's.
+type Found = { ours?: Transfer; other?: Transfer; asOf: Schemas['AsOf']; prunedBefore?: string }
+
+/** Returns the transfer that an attempt's reference has paid: as `ours` if that is the attempt's order, and else as `other`. */
+export async function lookUpAttempt({ order, sender }: Attempt): Promise<Found> {
   const query = { sender, ref: refOf(order.reference), limit: 100 }
   const { transfers, as_of: asOf, pruned_before: prunedBefore } = await answer(api.GET('/v1/transfers', { params: { query } }))
+  const sent = transfers.filter(({ id, kind, direction }) => id && kind !== 'refund' && direction === order.direction)
+  const ours = sent.find((transfer) => isTransferOf(transfer, sender, order))
+  return { ours, other: ours ? undefined : sent[0], asOf, prunedBefore }
+}
+
+/** Looks an attempt up, and stores what that shows. */
+export async function settle(site: Site, attempt: Attempt): Promise<Outcome> {
+  const { order, bridge } = attempt
+  const source = routes[order.direction].from
+  if (!isOwnBridge(attempt)) return { kind: 'unknown' } // Its references are not this API's.
+  const { ours, other, asOf, prunedBefore } = await lookUpAttempt(attempt)
   if (asOf.behind) return { kind: 'unknown' }
 
   // Another tab, or this one's form, may have stored more while the answer was on its way.
   const attempts = loadAttempts().filter((each) => isSamePayment(each, attempt))
-  const sent = transfers.filter(({ id, kind, direction }) => id && kind !== 'refund' && direction === order.direction)
-  const [ours, [other]] = [sent.find((transfer) => isTransferOf(transfer, sender, order)), sent]
   if (ours) {
     const tx = ours.source.hash
     if (!attempts.some((each) => each.tx === tx)) updatePayment(attempt, { tx, isUnseen: true })

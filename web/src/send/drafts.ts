@@ -1,8 +1,9 @@
 // Every attempt at a payment is stored before the wallet is prompted, and stays open until its transfer is final. After a reload, a
 // crash or a reorg the form reuses its reference (the idempotency key), so a retry finds the earlier payment. Each attempt has a
 // key of its own, so that no tab overwrites or removes what another has stored.
-import { type Deployment, endsOf, type Order, toUnits } from '@trestle/sdk'
+import { type Deployment, type Direction, endsOf, type Order, toUnits } from '@trestle/sdk'
 import type { Address, Hash } from 'viem'
+import { recall } from '../storage.ts'
 
 export type Attempt = {
   id: string
@@ -26,20 +27,11 @@ const prefix = 'trestle.attempt.'
 /** A closed attempt still gives its reference to its transfer's page. */
 const closedToKeep = 200
 
-/** A browser that forbids storage cannot send, but can still show every page. */
-export function recall(key: string) {
-  try {
-    return JSON.parse(localStorage.getItem(key) ?? 'null') ?? undefined
-  } catch {
-    return undefined
-  }
-}
-
 /** Returns all of this browser's attempts, newest first. */
 export function loadAttempts(): Attempt[] {
   try {
     const keys = Object.keys(localStorage).filter((key) => key.startsWith(prefix))
-    return keys.flatMap((key): Attempt[] => [recall(key) ?? []].flat()).sort((a, b) => b.startedAt - a.startedAt)
+    return keys.flatMap((key) => recall<Attempt>(key) ?? []).sort((a, b) => b.startedAt - a.startedAt)
   } catch {
     return []
   }
@@ -82,6 +74,20 @@ export const loadUnseen = () => newestOfEach(loadAttempts().filter(({ isUnseen }
 export function isUndecided(attempt: Attempt): boolean {
   const isUsed = (each: Attempt) => each.tx && shareReferences(each, attempt) && each.order.reference === attempt.order.reference
   return !attempt.hasLapsed && !loadAttempts().some(isUsed)
+}
+
+/** Returns the attempt with an ID or, for an empty ID, the newest whose outcome is not known. */
+export function draftOf(direction: Direction, id: string): Attempt | undefined {
+  const drafts = id ? loadAttempts().filter((each) => each.id === id) : loadOpen().filter(isUndecided)
+  return drafts.find(({ order }) => order.direction === direction)
+}
+
+/** Returns an earlier payment under another reference, which a new attempt may be meant to repeat. */
+export function twinOf(attempt: Attempt): Attempt | undefined {
+  if (loadAttempts().some((each) => isSamePayment(each, attempt))) return undefined
+  return [...loadOpen().filter(({ hasLapsed }) => !hasLapsed), ...loadUnseen()].find(({ order }) =>
+    areAlike(order, attempt.order),
+  )
 }
 
 /** Changes every attempt at a payment. */

@@ -1,18 +1,20 @@
 import { type Direction, describe, RefusedError, type Schemas, shareOf } from '@trestle/sdk'
 import { formatEther } from 'viem'
 import type { Live } from '../data.ts'
-import { destinationName, dollars, duration, percentOf } from '../format.ts'
-import { Fact, Notice } from './states.tsx'
+import { dollars, duration, percentOf } from '../format.ts'
+import { Fact, Notice } from '../parts/states.tsx'
 
 /** A quote, as the form shows it. */
 export function Terms({
   terms: { data, error },
   direction,
   amount,
+  isSponsored,
 }: {
   terms: Live<Schemas['Quote']>
   direction: Direction
   amount?: string
+  isSponsored: boolean
 }) {
   const unknown = error === undefined ? '…' : 'Not known'
   const ratio = direction === 'payouts' ? data?.ratio : undefined
@@ -22,16 +24,13 @@ export function Terms({
   return (
     <>
       <dl class="facts terms">
-        <Fact label={`Arrives on ${destinationName(direction)}`}>
-          <strong>{data ? dollars(shareOf(amount ?? '0', ratio)) : unknown}</strong>
-        </Fact>
         <Fact label="Takes">{data ? wait : unknown}</Fact>
         <Fact label="Waits for">
           {data
             ? `${data.finality_tag ? `A ${data.finality_tag} block` : `${data.confirmations} blocks`} and ${data.signatures} signatures`
             : unknown}
         </Fact>
-        <Fact label="Fee">{data ? fee : unknown}</Fact>
+        <Fact label="Fee">{isSponsored ? 'Paid by the sponsor' : data ? fee : unknown}</Fact>
       </dl>
       {ratio && amount && (
         <Notice tone="warn">

@@ -1,10 +1,10 @@
 import { type Site, useLive } from '../data.ts'
-import { type Attempt, closePayment, loadOpen, loadUnseen } from '../drafts.ts'
 import { dollars, shorten } from '../format.ts'
 import { resumeLink, txLink } from '../links.ts'
-import { type Outcome, settle } from '../settle.ts'
+import { Notice, UpTo } from '../parts/states.tsx'
 import { labelOf } from '../story.ts'
-import { Notice, UpTo } from './states.tsx'
+import { type Attempt, closePayment, loadOpen, loadUnseen } from './drafts.ts'
+import { type Outcome, settle } from './settle.ts'
 
 type Props = { site: Site; onChange(): void }
 

@@ -1,0 +1,69 @@
+import { answer, getTransfers, isTransferOf, type Schemas, type Transfer } from '@trestle/sdk'
+import type { VNode } from 'preact'
+import type { Hash } from 'viem'
+import { api, useLive } from '../data.ts'
+import { useRestart } from '../explorer/pager.tsx'
+import { searchLink } from '../links.ts'
+import { Notice } from '../parts/states.tsx'
+import { loadAttempts } from '../send/drafts.ts'
+import { Batch } from '../transfer/batch.tsx'
+import { Details, SendAgain } from '../transfer/details.tsx'
+import { Lookup, noneUpTo, Unknown } from '../transfer/lookup.tsx'
+
+type Props = {
+  hash: Hash
+  /**
+   * `tx` shows the visitor's own transfer or the only one, and otherwise the batch. `paid` adds that the visitor tried to pay its
+   * reference again. `batch` always shows all.
+   */
+  view: 'tx' | 'paid' | 'batch'
+  cursors: string[]
+}
+
+export function TransactionPage({ hash, view, cursors }: Props): VNode {
+  const params = { path: { hash }, query: { cursor: cursors.at(-1) } }
+  const attempt = view === 'batch' ? undefined : loadAttempts().find(({ tx }) => tx === hash)
+  const isOurs = (transfer: Transfer): boolean => !!attempt && isTransferOf(transfer, attempt.sender, attempt.order)
+  async function load(): Promise<Schemas['TransferPage']> {
+    const page = await answer(api.GET('/v1/transactions/{hash}', { params }))
+    if (!attempt || !page.next || page.transfers.some(isOurs)) return page
+    const ours = (await getTransfers({ api }, { tx: hash })).transfers.find(isOurs)
+    return ours ? { transfers: [ours], as_of: ours.asOf } : page
+  }
+  const live = useLive(() => load().catch(noneUpTo), { key: JSON.stringify(params), everyMs: 1000 })
+  useRestart(live)
+  return (
+    <Lookup live={live}>
+      {(page) => {
+        const [first, second] = 'none' in page ? [] : page.transfers
+        if ('none' in page || !first) {
+          const advice = (
+            <>
+              If this is a reference's hash, <a href={searchLink(hash)}>search for that</a>.{' '}
+              {attempt && <SendAgain attempt={attempt} />}
+            </>
+          )
+          return (
+            <Unknown asOf={'none' in page ? page.none : page.as_of} advice={advice} prunedBefore={page.pruned_before}>
+              This transaction has sent or delivered no transfer
+            </Unknown>
+          )
+        }
+        // Anybody can put a signed order in one transaction with transfers of their own, and a reorg can take it out again.
+        const ours = page.transfers.find(isOurs)
+        const isAlone = !second && cursors.length === 0 && !((attempt || view === 'batch') && first.id)
+        if (ours || isAlone) return <Details transfer={ours ?? first} asOf={page.as_of} repeat={view === 'paid'} />
+        return (
+          <>
+            {attempt && (
+              <Notice tone="warn">
+                None of these is your payment with the reference {attempt.order.reference}. <SendAgain attempt={attempt} />
+              </Notice>
+            )}
+            <Batch hash={hash} first={first} page={page} cursors={cursors} />
+          </>
+        )
+      }}
+    </Lookup>
+  )
+}

@@ -1,0 +1,20 @@
+// Amounts as people type them. Many phones' keypads have a comma and no point, so either marks the decimals.
+import type { Amount } from '@trestle/sdk'
+
+/** Much of the world writes a thousand as 1.000, and the rest as 1,000. */
+const isAmbiguous = (text: string): boolean => /^0*[1-9]\d*[.,]\d{3}$/.test(text)
+
+/** Returns the amount that a text means, or else what is wrong with the text. */
+export function readAmount(typed: string): { amount?: Amount; problem?: string } {
+  const text = typed.trim()
+  const [, whole = '', mark = '', fraction = ''] = /^(\d{0,12})(?:([.,])(\d{0,6}))?$/.exec(text) ?? []
+  if (!whole && !fraction) return { problem: 'Enter an amount such as 1250.50 or 1250,50, with nothing between the thousands.' }
+  if (!isAmbiguous(text)) return { amount: [whole || '0', fraction].filter(Boolean).join('.') }
+  const [name, asFraction] = [mark === ',' ? 'comma' : 'point', text.endsWith('0') ? text.slice(0, -1) : `${text}0`]
+  return {
+    problem: `${text} can be read in two ways. Enter ${whole}${fraction} if the ${name} marks thousands, or else ${asFraction}.`,
+  }
+}
+
+/** Writes an amount so that {@link readAmount} accepts it. */
+export const writeAmount = (amount: Amount): string => (isAmbiguous(amount) || /\.\d$/.test(amount) ? `${amount}0` : amount)

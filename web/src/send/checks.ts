@@ -1,0 +1,75 @@
+// What must hold before a wallet is asked for anything. Each check throws a RefusedError.
+import { type Direction, describe, quote, RefusedError, type Schemas, shareOf, toUnits } from '@trestle/sdk'
+import { type Hex, parseAbi } from 'viem'
+import { readContract } from 'viem/actions'
+import { api, type Site } from '../data.ts'
+import { destinationName, dollars, routes, sourceName, tokenNames } from '../format.ts'
+import { type Connection, nodeOf } from '../wallet.ts'
+import { type Attempt, isSameAddress, isSameBridge, loadAttempts, shareReferences } from './drafts.ts'
+import { quoteProblems } from './problems.ts'
+
+/**
+ * SECURITY: the wallet sees only its own ledger, so only a quote shows a pause, a queue or a blocked recipient on the other. The
+ * one on the screen, which had `shownRatio`, may be missing, old, or for what was typed before.
+ */
+export async function checkQuote(site: Site, order: Attempt['order'], shownRatio?: Schemas['Ratio']): Promise<void> {
+  const { direction, amount } = order
+  const data = await quote({ api, deployment: site }, order).catch((error) => {
+    throw new RefusedError(`Nothing was sent, because there is no quote for this payment. ${describe(error)}`)
+  })
+  const objection = data.paused ? 'The bridge is paused.' : Object.values(quoteProblems({ data }, direction)).find(Boolean)
+  if (objection) throw new RefusedError(`Nothing was sent. ${objection}`)
+  const arrives = direction === 'payouts' ? shareOf(amount, data.ratio) : amount
+  if (toUnits(arrives) < toUnits(shareOf(amount, shownRatio))) {
+    throw new RefusedError(`Nothing was sent, because it would pay only ${dollars(arrives)}. Check the new terms and try again.`)
+  }
+}
+
+/** Refuses a reference that this browser has sent from another account or through another bridge, since it would pay again. */
+export function checkOwner(attempt: Attempt): void {
+  const { direction, reference } = attempt.order
+  const other = loadAttempts().find(
+    (each) => each.order.direction === direction && each.order.reference === reference && !shareReferences(each, attempt),
+  )
+  if (!other) return
+  throw new RefusedError(
+    isSameBridge(other, attempt)
+      ? `This reference was sent from ${other.sender}. Select that account in your wallet, or it could be paid twice.`
+      : `This reference was sent through another bridge, at ${other.bridge}. Look for it there, or it could be paid twice.`,
+  )
+}
+
+export const codeOf = ({ provider, address }: Connection): Promise<Hex> =>
+  provider.request({ method: 'eth_getCode', params: [address, 'latest'] })
+
+/** No key controls a contract's address, so on the other ledger it may be nobody's. EIP-7702 code leaves the key in control. */
+export async function checkOwnAddress(connection: Connection, { to, direction }: Attempt['order']): Promise<void> {
+  if (!isSameAddress(to, connection.address)) return
+  const code = await codeOf(connection)
+  if (code === '0x' || code.startsWith('0xef0100')) return
+  throw new RefusedError(
+    `Your account is a contract, which may not exist on ${destinationName(direction)}. Enter a recipient that you control there, other than this address.`,
+  )
+}
+
+const issuerAbi = parseAbi(['function paused() view returns (bool)', 'function isBlacklisted(address) view returns (bool)'])
+
+/** Says how the token's issuer stops the account from sending, if it does. */
+export async function issuerStop(site: Site, connection: Connection, direction: Direction): Promise<string | undefined> {
+  const source = routes[direction].from
+  const [node, token] = [nodeOf(connection), { address: site[source].token, abi: issuerAbi }]
+  const [isPaused, isBlocked] = await Promise.all(
+    [
+      readContract(node, { ...token, functionName: 'paused' }),
+      readContract(node, { ...token, functionName: 'isBlacklisted', args: [connection.address] }),
+    ].map((reading) => reading.catch(() => false)), // A token need have neither function.
+  )
+  const issuer = `The issuer of ${tokenNames[source]} on ${sourceName(direction)}`
+  if (isPaused) return `${issuer} has paused all transfers, so nothing can be sent until it resumes them.`
+  return isBlocked ? `${issuer} has blocked your account, so it cannot send.` : undefined
+}
+
+export async function checkIssuer(site: Site, connection: Connection, direction: Direction): Promise<void> {
+  const stop = await issuerStop(site, connection, direction)
+  if (stop) throw new RefusedError(stop)
+}

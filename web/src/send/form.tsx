@@ -1,0 +1,157 @@
+import type { Direction } from '@trestle/sdk'
+import type { VNode } from 'preact'
+import { useState } from 'preact/hooks'
+import type { Site } from '../data.ts'
+import { destinationName, dollars, routes, shorten, sourceName } from '../format.ts'
+import { Notice } from '../parts/states.tsx'
+import { useTask } from '../task.ts'
+import { switchLedger, type Wallet } from '../wallet.ts'
+import { writeAmount } from './amount.ts'
+import { checkIssuer, checkOwnAddress, checkOwner, checkQuote } from './checks.ts'
+import { type Entry, Field, GasSwitch, Submit } from './controls.tsx'
+import { type Attempt, draftOf, newReference, twinOf } from './drafts.ts'
+import { type Sender, useFunds, useSender } from './funds.ts'
+import { Legs } from './legs.tsx'
+import { Failure, Resumed, Twin } from './notices.tsx'
+import { OpenPayments, UnseenPayments } from './open-payments.tsx'
+import { useOrder } from './order.ts'
+import { type Payment, payWithGas, payWithoutGas } from './pay.ts'
+import type { Fields } from './problems.ts'
+import { useSponsorship } from './sponsor.ts'
+import { Terms } from './terms.tsx'
+
+type Props = {
+  direction: Direction
+  site: Site
+  /** The ID of the stored attempt that the form starts from, or empty. */
+  resumed: string
+  /** What the form starts with, if it has no attempt to start from. */
+  amount?: string
+  wallet: Wallet
+  /** Why the bridge takes nothing now. */
+  closure?: string
+}
+
+const fieldsOf = ({ order }: Attempt): Fields => ({ ...order, amount: writeAmount(order.amount) })
+
+export function SendForm({ direction, site, resumed, amount = '', wallet, closure }: Props): VNode {
+  const [draft] = useState(() => draftOf(direction, resumed))
+  const [fields, setFields] = useState<Fields>(draft ? fieldsOf(draft) : { amount, to: '', reference: newReference() })
+  /** An open payment that this one may be a repeat of, and the reference that the visitor has said is a separate payment. */
+  const [twin, setTwin] = useState<Attempt>()
+  const [separate, setSeparate] = useState<string>()
+  const [, setChanges] = useState(0) // Counts what the list of open payments has stored.
+  const [isChecked, setChecked] = useState(false)
+  const [wantsSponsor, setWantsSponsor] = useState(true)
+  const task = useTask()
+
+  const [{ connection }, source] = [wallet, site[routes[direction].from]]
+  const sender = useSender(site, direction, connection)
+  const funds = useFunds(site, direction, sender)
+  const canBeSponsored = useSponsorship(site, direction) && !funds.data?.hasCode
+  const isSponsored = canBeSponsored && wantsSponsor
+  const { order, terms, ratio, arrives, mistakes, objections } = useOrder(
+    site,
+    direction,
+    fields,
+    connection?.address,
+    funds.data?.amount,
+  )
+  const problemOf = (name: keyof Fields): string | undefined => mistakes[name] ?? objections[name]
+  const stop = closure ?? (funds.data?.issuerStop && 'Stopped by the issuer')
+
+  async function pay(sender: Sender, how: typeof payWithGas, report: Payment['report']): Promise<void> {
+    await Promise.all([checkQuote(site, order, ratio), checkIssuer(site, sender, direction), checkOwnAddress(sender, order)])
+    const [id, startedAt] = [newReference(), Date.now()]
+    const attempt: Attempt = {
+      id,
+      order,
+      sender: sender.address,
+      bridge: source.bridge,
+      startedAt,
+      validBefore: startedAt / 1000,
+    }
+    checkOwner(attempt)
+    const alike = separate === order.reference ? undefined : twinOf(attempt)
+    setTwin(alike)
+    if (alike) return
+    const { tx, repeat } = await how({ site, sender, attempt, report })
+    location.hash = `#/${repeat ? 'paid' : 'tx'}/${tx}`
+  }
+
+  /** Takes the next step: to connect the wallet with that name, to switch its chain, or to pay. */
+  function advance(how: typeof payWithGas, walletName?: string): void {
+    const offer = wallet.offers.find(({ name }) => name === walletName)
+    if (offer) task.run('Look at your wallet…', () => wallet.connect(offer))
+    else if (connection && !sender)
+      task.run('Look at your wallet…', () => switchLedger(connection, sourceName(direction), source))
+    if (!sender) return
+    setChecked(true)
+    const wrong = (['amount', 'to', 'reference'] as const).find(problemOf)
+    if (wrong) document.getElementById(wrong)?.focus()
+    else if (!stop) task.run('Checking…', (report) => pay(sender, how, report))
+  }
+
+  function submit(event: SubmitEvent): void {
+    event.preventDefault()
+    advance(isSponsored ? payWithoutGas : payWithGas, (event.submitter as HTMLButtonElement | null)?.value)
+  }
+
+  function payGasInstead(): void {
+    setWantsSponsor(false)
+    advance(payWithGas)
+  }
+
+  const entry = (name: keyof Fields): Entry => ({
+    name,
+    value: fields[name],
+    problem: isChecked || !mistakes[name] ? problemOf(name) : undefined,
+    isLocked: task.busy !== undefined,
+    set: (value) => setFields({ ...fields, [name]: value }),
+  })
+  const verb = direction === 'deposits' ? 'Send' : 'Redeem'
+  const exchange = (): string => dollars(order.amount) + (ratio && arrives ? ` for ${dollars(arrives)}` : '')
+  const action = stop ?? `${verb} ${problemOf('amount') ? '' : exchange()}`
+
+  return (
+    <form class="send" onSubmit={submit} noValidate>
+      <UnseenPayments />
+      <Resumed draft={draft} reference={order.reference} verb={verb} />
+      <Legs direction={direction} entry={entry('amount')} funds={funds} arrives={arrives} />
+      <Field
+        {...entry('to')}
+        label={`Recipient on ${destinationName(direction)}`}
+        hint="Empty for yourself"
+        placeholder={connection ? `${shorten(connection.address)} (you)` : '0x…'}
+      />
+      <Field {...entry('reference')} label="Reference" hint="To find it later" />
+      {canBeSponsored && <GasSwitch isOn={wantsSponsor} isLocked={!!task.busy} set={setWantsSponsor} />}
+      <Terms
+        terms={terms}
+        direction={direction}
+        amount={problemOf('amount') ? undefined : order.amount}
+        isSponsored={isSponsored}
+      />
+      {funds.data?.issuerStop && <Notice tone="warn">{funds.data.issuerStop}</Notice>}
+      {twin && ![separate, twin.order.reference].includes(order.reference) && (
+        <Twin twin={twin} onResume={() => setFields(fieldsOf(twin))} onSeparate={() => setSeparate(order.reference)} />
+      )}
+      {task.error !== undefined && <Failure error={task.error} onPayGas={payGasInstead} />}
+      {connection ? (
+        <Submit busy={task.busy} isOff={!!stop && !!sender}>
+          {sender ? action : `Switch wallet to ${sourceName(direction)}`}
+        </Submit>
+      ) : (
+        wallet.offers.map(({ name }) => (
+          <Submit key={name} busy={task.busy} value={name}>
+            Connect {name}
+          </Submit>
+        ))
+      )}
+      {wallet.offers.length === 0 && (
+        <Notice tone="busy">This browser has no wallet. Add one, or open this page in your wallet's own browser, to send.</Notice>
+      )}
+      <OpenPayments site={site} onChange={() => setChanges((count) => count + 1)} />
+    </form>
+  )
+}

@@ -1,0 +1,53 @@
+// Makes one attempt at a payment, by a transaction of the wallet's or through a sponsor.
+import { authorize, maxBlock, RefusedError, type Sent, send, submit } from '@trestle/sdk'
+import { type Site, seen } from '../data.ts'
+import { type Attempt, dropAttempt, saveAttempt } from './drafts.ts'
+import type { Sender } from './funds.ts'
+import { haveSponsored } from './sponsor.ts'
+
+export type Payment = { site: Site; sender: Sender; attempt: Attempt; report(step: string): void }
+export type Carried = Pick<Sent, 'tx' | 'repeat'>
+
+export async function payWithGas({ sender: { trestle, address }, attempt, report }: Payment): Promise<Carried> {
+  saveAttempt(attempt)
+  report('Sign in your wallet…')
+  let isAuthorized = false
+  const onAuthorized = ({ validBefore }: { validBefore: number }): void => {
+    isAuthorized = true
+    saveAttempt(Object.assign(attempt, { validBefore }))
+    report('Confirm in your wallet, then wait for a block…')
+  }
+  try {
+    return record(attempt, await send(trestle, { account: address, order: attempt.order, onAuthorized, ...seen }))
+  } catch (error) {
+    if (error instanceof RefusedError || !isAuthorized) dropAttempt(attempt) // It sent nothing. Earlier attempts stay.
+    throw error
+  }
+}
+
+export async function payWithoutGas({ site, sender: { trestle, address }, attempt, report }: Payment): Promise<Carried> {
+  saveAttempt(attempt)
+  report(attempt.order.direction === 'deposits' ? 'Sign twice in your wallet…' : 'Sign in your wallet…')
+  const authorization = await authorize(trestle, { account: address, order: attempt.order, ...seen }).catch((error) => {
+    dropAttempt(attempt)
+    throw error
+  })
+  // Nothing is signed for an order that is paid, and then `submit` only finds its transaction.
+  if (authorization.validBefore === 0) return record(attempt, await submit(trestle, { account: address, authorization, ...seen }))
+
+  // SECURITY: whoever has the signature can use it until it expires, whatever the gateway answers. So from here on no refusal
+  // removes the attempt. Any retry, with or without gas, then has the same reference.
+  saveAttempt(Object.assign(attempt, { validBefore: authorization.validBefore }))
+  report('Waiting for the sponsor to send it…')
+  const tx = await haveSponsored(site, attempt, authorization)
+  saveAttempt({ ...attempt, tx })
+  return { tx, repeat: false }
+}
+
+function record(attempt: Attempt, { tx, repeat, minBlock, otherBridge }: Sent): Carried {
+  if (otherBridge)
+    throw new RefusedError(`This payment was made in ${tx}, through the bridge at ${otherBridge}. Follow it there.`)
+  seen.minBlock = maxBlock(seen.minBlock, minBlock)
+  saveAttempt({ ...attempt, tx })
+  return { tx, repeat }
+}

@@ -1,0 +1,67 @@
+// A gateway's public orders, which need no API key.
+import { type Authorization, type Direction, type GatewaySchemas, gatewayOrder } from '@trestle/sdk'
+import type { Hash } from 'viem'
+import { type Site, useLive } from '../data.ts'
+import type { Attempt } from './drafts.ts'
+import { lookUpAttempt } from './settle.ts'
+
+/** The sponsor has, or may have, a signed order that no block has carried so far. */
+export class NotSponsoredError extends Error {}
+
+const [pollMs, timeoutMs] = [1000, 6000]
+/** How long an order that the gateway has taken is awaited, and how many requests in a row may get no answer. */
+const [patienceMs, mostSilences] = [120_000, 3]
+
+type Answer<Body> = { data?: Body; refusal?: GatewaySchemas['Error'] }
+
+/** Returns the first definite answer of a replica, or neither field if there is none. */
+async function ask<Body>({ gateway }: Site, request: RequestInit = {}): Promise<Answer<Body>> {
+  for (const url of gateway) {
+    try {
+      const response = await fetch(`${url}/v1/public-orders`, {
+        ...request,
+        redirect: 'error',
+        signal: AbortSignal.timeout(timeoutMs),
+      })
+      const body = await response.json()
+      if (response.ok) return { data: body }
+      if (response.status < 500 && response.status !== 429 && body.error?.code) return { refusal: body.error }
+    } catch {
+      // The next replica may answer.
+    }
+  }
+  return {}
+}
+
+/** Whether the site's gateway has offered to sponsor a direction. */
+export function useSponsorship(site: Site, direction: Direction): boolean {
+  const { data: terms } = useLive(() => ask<GatewaySchemas['PublicTerms']>(site), {
+    key: site.gateway.join(),
+    everyMs: 10_000,
+    isSettled: ({ data, refusal }) => !!(data ?? refusal),
+  })
+  return terms?.data?.directions.includes(direction) ?? false
+}
+
+/** Gives an order to the gateway, and returns the transaction in which the API then finds it. */
+export async function haveSponsored(site: Site, attempt: Attempt, authorization: Authorization): Promise<Hash> {
+  const request = {
+    method: 'POST',
+    headers: { 'Content-Type': 'application/json' },
+    body: JSON.stringify(gatewayOrder(authorization)),
+  }
+  const deadline = Date.now() + patienceMs
+  for (let silences = 0; ; await new Promise((resolve) => setTimeout(resolve, pollMs))) {
+    const { data, refusal } = await ask<GatewaySchemas['PublicProgress']>(site, request)
+    const found = await lookUpAttempt(attempt).catch(() => undefined)
+    if (found?.ours) return found.ours.source.hash
+
+    silences = data || refusal ? 0 : silences + 1
+    const why = data?.reason ? ` (${data.reason.replaceAll('_', ' ')})` : ''
+    if (silences === mostSilences) throw new NotSponsoredError('The sponsor does not answer, and may still send this payment.')
+    // With reference_in_use, the gateway is working on an earlier attempt.
+    if (refusal && refusal.code !== 'reference_in_use') throw new NotSponsoredError(`The sponsor declined: ${refusal.message}.`)
+    if (data?.status === 'failed' || data?.status === 'cancelled') throw new NotSponsoredError(`The sponsor declined${why}.`)
+    if (Date.now() > deadline) throw new NotSponsoredError(`The sponsor is taking long${why}, and may still send this payment.`)
+  }
+}
