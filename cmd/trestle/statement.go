@@ -26,24 +26,26 @@ type checkedStatement struct {
 }
 
 type statementFlags struct {
-	api            replicas
-	period         periodFlags
-	nodes          bridgeFlags
-	checks, isJSON bool
+	api                      replicas
+	period                   periodFlags
+	nodes                    bridgeFlags
+	gateway                  gatewayFlags
+	checks, isJSON, hasLines bool
 }
 
 func statementCommand() *cobra.Command {
 	var f statementFlags
 	command := &cobra.Command{
-		Use:   "statement ADDRESS",
+		Use:   "statement {ADDRESS | --gateway URL}",
 		Short: "Show what an account sent and received in a period, with its balances",
 		Long: `Shows what an account sent and received in a period, which is today unless flags say otherwise. The figures come from the bridge's API.
 With --check they are compared with both tokens' Transfer events, read from your own nodes. That also gives the balances
-that only an archive node has, and sums what moved outside the bridge.`,
+that only an archive node has, and sums what moved outside the bridge.
+With --gateway it shows that gateway's statement of its treasury, which has the gas and the float too.`,
 		Example: "  trestle statement $ME --day yesterday --zone Africa/Nairobi --check",
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.MaximumNArgs(1),
 		PreRunE: func(command *cobra.Command, _ []string) error { return refuseEmptyFlags(command) },
-		RunE:    func(command *cobra.Command, args []string) error { return f.run(command, args[0]) },
+		RunE:    f.run,
 	}
 	flags := command.Flags()
 	f.api.register(flags)
@@ -51,10 +53,30 @@ that only an archive node has, and sums what moved outside the bridge.`,
 	f.nodes.register(flags)
 	flags.BoolVar(&f.checks, "check", false, "compare it with the tokens' events, and fail if they disagree")
 	flags.BoolVar(&f.isJSON, "json", false, "print JSON")
+	f.gateway.register(command, "ask")
+	flags.BoolVar(&f.hasLines, "lines", false, "with --gateway, print each payment and transaction, as CSV unless --json is given")
+	command.MarkFlagsMutuallyExclusive("gateway", "check")
 	return command
 }
 
-func (f *statementFlags) run(command *cobra.Command, account string) error {
+func (f *statementFlags) run(command *cobra.Command, args []string) error {
+	if f.period.day+f.period.from+f.period.to == "" {
+		f.period.day = "today"
+	} else if f.period.day == "" && (f.period.from == "" || f.period.to == "") {
+		return usageError(errors.New("a statement needs both --from and --to, or --day"))
+	}
+	switch hasGateway := len(f.gateway.urls) > 0; {
+	case hasGateway == (len(args) > 0):
+		return usageError(errors.New("give either an ADDRESS or --gateway"))
+	case hasGateway:
+		return f.runForGateway(command.Context(), command.OutOrStdout())
+	case f.hasLines || f.gateway.apiKeyFile != "":
+		return usageError(errors.New("--lines and --api-key-file need --gateway; `trestle transfers` lists an account's transfers"))
+	}
+	return f.runForAccount(command, args[0])
+}
+
+func (f *statementFlags) runForAccount(command *cobra.Command, account string) error {
 	query, err := f.query(account)
 	if err != nil {
 		return err
@@ -85,11 +107,6 @@ func (f *statementFlags) query(account string) (url.Values, error) {
 	addresses, err := parseAddresses(account)
 	if err != nil {
 		return nil, err
-	}
-	if f.period.day+f.period.from+f.period.to == "" {
-		f.period.day = "today"
-	} else if f.period.day == "" && (f.period.from == "" || f.period.to == "") {
-		return nil, usageError(errors.New("a statement needs both --from and --to, or --day"))
 	}
 	query := url.Values{"address": {addresses[0].Hex()}}
 	if least := f.nodes.minBlock.String(); least != "" {

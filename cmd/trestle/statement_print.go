@@ -50,22 +50,28 @@ func (t statementTable) total(label string, total transfer.Total) {
 	t.line(label, total.Amount, fmt.Sprintf("(%d)", total.Count))
 }
 
-func (t statementTable) balance(book *transfer.Book) {
-	end := func(label string, balance transfer.Balance) {
-		if balance.Amount == nil || balance.Block == nil {
-			t.line(label, "unknown", balance.Missing+" --check works it out.")
-		} else {
-			t.line(label, *balance.Amount, fmt.Sprint("at block ", *balance.Block))
-		}
-	}
-	end("  Opening balance", book.Opening)
-	t.movements(book)
-	if book.Outside == nil {
-		t.line("+ Outside the bridge", "unknown", "")
+func (t statementTable) end(label string, balance transfer.Balance, advice string) {
+	if balance.Amount == nil || balance.Block == nil {
+		t.line(label, "unknown", balance.Missing+advice)
 	} else {
-		t.line("+ Outside the bridge", *book.Outside, "what the lines above leave over; not checked")
+		t.line(label, *balance.Amount, fmt.Sprint("at block ", *balance.Block))
 	}
-	end("= Closing balance", book.Closing)
+}
+
+func (t statementTable) outside(label string, rest *transfer.Difference) {
+	if rest == nil {
+		t.line(label, "unknown", "")
+	} else {
+		t.line(label, *rest, "what the lines above leave over; not checked")
+	}
+}
+
+func (t statementTable) balance(book *transfer.Book) {
+	const advice = " --check works it out."
+	t.end("  Opening balance", book.Opening, advice)
+	t.movements(book)
+	t.outside("+ Outside the bridge", book.Outside)
+	t.end("= Closing balance", book.Closing, advice)
 }
 
 func (t statementTable) checkedBalance(book *transfer.Book, evidence books.Evidence) {

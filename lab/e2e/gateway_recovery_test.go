@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/big"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -167,4 +168,9 @@ func (p *payroll) expectStatement(count uint64) {
 		}
 		return err
 	})
+	keyFile := filepath.Join(p.t.TempDir(), "api-key")
+	p.must(os.WriteFile(keyFile, []byte(p.net.APIKey), 0o600))
+	command := []string{"statement", "--gateway", p.net.GatewayURLs()[0], "--api-key-file", keyFile, "--from", "2020-01-01", "--to", "2999-01-01"}
+	p.t.Log(p.trestle(command...).Expect(0, "NOT FINAL", "INCOMPLETE: The database lost data", "Instant payments", "- Gas"))
+	p.trestle(append(command, "--lines")...).Expect(0, "deposit,delivered,ashgrove,", ",wage-0,")
 }
