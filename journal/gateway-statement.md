@@ -37,3 +37,9 @@ The gateway sees only a debt's present state, and may be down from its start to 
 The package's main test compares every 7 s window, and statements taken on the way, with the tokens' events and the accounts' state, through refunds, debts, reorgs and two failovers.
 Two runs of real processes were compared with every receipt of both ledgers: 1,473 payments with the leader killed, and 72,305 at peak. Tokens and gas were equal, to the wei.
 The first such run found that the export panicked behind the gateway's own middleware, which no unit test had gone through.
+
+## Measured
+
+`go test ./internal/services/gateway/statement -run '^$' -bench Million -benchtime 1x` stores a million payments in SQLite, in batches of 200, and asks no real node.
+On 16 cores that other work had overloaded, the sums took 12 to 17 ms in three runs. Exporting the million lines took 11 s as CSV and 11 s as JSON, in one run.
+That is over the 5 s that a statement should take. It has not been timed on idle cores, or profiled.
