@@ -80,3 +80,12 @@ At the cap on fees, the burns nearly kept up and the mints took the shortage. Th
 The first suspect was the saturated machine, and that was a cause too: mints had waited up to 57 s by the tenth minute, with the coordinator that missed blocks in the failover run.
 The load had read the gateway's reports of 2,331,000 payments by the end. Nothing had been paid twice or without a request, but a run that is stopped cannot show that none was lost.
 Once deposits were late, the load's own look-ups of them added to the replicas' work, so the CPU figures after the twelfth minute overstate the gateway's.
+
+## Under chaos
+
+The kinds `gateway` and `gateway-sqlite` add the gateway's traffic and faults to a drawn scenario. They are two kinds so that a seed gives the same file whether or not PostgreSQL is installed.
+Of the first 19 seeds, 10 on PostgreSQL and 9 on SQLite, one failed: in seed 3 of `gateway`, 485 requests were still queued at the end, which the checker reports as `payment_lost`.
+
+In one phase, every burn was to a blocked recipient. The gateway refused a busy user's numbers 55 to 118, so the ledger's window stayed at 54, and the contract takes no number that is over 64 above that.
+No program could have sent the later orders. The user has to use or cancel one of the free numbers, and the load never does. So a drawn phase through the gateway now blocks at most half of its burns,
+and seed 3 then passed. The waiting orders said that they were waiting for earlier ones, although those had all failed.

@@ -49,7 +49,7 @@ the new key in silence, and a payer with a new address pays its references again
 
 ## What a signature of 100 ms costs
 
-A step signs one checkpoint after another. `TestScaleASlowKeyKeepsUp` counts the signatures of the real signer, with all transfers
+At first a step signed one checkpoint after another, as it still does with a hardware module. `TestScaleASlowKeyKeepsUp` counts the signatures of the real signer, with all transfers
 in one lane, and multiplies by 100 ms.
 
 | Source | Transfers a second | Signatures a block | Time a block |
@@ -59,7 +59,26 @@ in one lane, and multiplies by 100 ms.
 | Blocks of 1 s, checkpoints of 360 | 300 | 2 | 0.2 s |
 | | 1,500 | 5 | 0.5 s |
 
-So a signer keeps up at five times peak, and signing in parallel was not built. No network was run at that rate with a slow key.
-By the same arithmetic, a source with four blocks a second would use 0.8 s of each second. A signer that restarts with a backlog can sign 32 heights and
-32 checkpoints in each of three lanes before it publishes, which takes 13 s, and its feed reports a stuck step meanwhile. A coordinator also signs its
-transactions in turn. Signing in parallel is the remedy for all three, and a KMS key already allows it.
+From that we concluded that a signer keeps up at five times peak, and did not build parallel signing. The wrong guess was that keeping up is enough.
+A signer publishes nothing until a pass is signed, so that time is added to the latency, and after a restart it signs again all that is waiting.
+
+## Measured, and eight at a time
+
+`keys.SignAll` now makes a KMS key's signatures in rounds of eight. The signer uses it for a step's height checkpoints and for each lane's, and `txmgr` for a group of
+transactions. The goroutines belong to package `keys` and end before it returns. Any other key signs in turn on the caller's goroutine, so the simulation stays deterministic.
+No other width was tried. Eight signs a lane's pass of 32 in 0.4 s, and a larger burst would take more of an account's quota.
+
+`five-peaks-kms.toml` puts every key behind the stand-in for AWS KMS, with 100 ms for a signature, and restarts each of the three signers once. The short copy has 72 s of traffic,
+100,000 users, two confirmations on Ashgrove, and its restarts at 32, 48 and 64 s. Each row is one run on 10 cores.
+
+| Run | Keys | Mint p50 | Mint p99 | Release p50 | Release p99 | Longest wait |
+| --- | --- | --: | --: | --: | --: | --: |
+| Short | In files | 4.94 s | 10.89 s | 7.01 s | 12.11 s | 12.11 s |
+| Short | KMS, in turn | 9.94 s | 18.89 s | 10.10 s | 21.16 s | 23.16 s |
+| Short | KMS, eight at a time | 5.95 s | 10.96 s | 7.04 s | 13.11 s | 13.11 s |
+| Whole | KMS, eight at a time | 5.93 s | 10.97 s | 7.05 s | 12.29 s | 14.23 s |
+
+Signing in turn kept P5, but cost 8 to 9 s at p99. Signing side by side costs up to 1 s. An earlier run of the whole `five-peaks.toml`, with no delay and no restarts, had p99s of 10.10 s and 12.13 s.
+
+The gain is the signer's. These runs had about three deliveries to the Vault in a block, and a coordinator forms groups only beyond 16 pending batches, so signing a group side by side is shown only by its unit test.
+The first 16 are still signed in turn, because each learns from the node's answer to the one before. The gateway was run with its key in the KMS only under a light load.
