@@ -28,6 +28,8 @@ type Bookmark struct {
 	Unreplayed BlockRanges `json:"unreplayed,omitempty"`
 	// Untraced are final blocks that have not had their tokenCheck. Brindle needs one only with an issuer's token.
 	Untraced BlockRanges `json:"untraced,omitempty"`
+	// Tagged is the newest block that was seen to be final by a tag. A reorg can replace any later one, even after its tokenCheck.
+	Tagged uint64 `json:"tagged,omitempty"`
 	// Nudged is one more than the nonce of the last transaction that asked the ledger for a block, or zero.
 	Nudged uint64 `json:"nudged,omitempty"`
 	// Reviewed is the block up to which all deliveries have been reviewed, and Review is the progress beyond it.
@@ -90,6 +92,7 @@ func (f *follower) advance(ctx context.Context, head ethrpc.Header, now time.Tim
 		next.recent = judge.BaselineAt(f.state)
 	}
 	next.addFinalGifts(ctx)
+	next.noteUntraced(got.extends)
 	next.noteMissed()
 	next.noteBlockTime(slices.Concat(finals, got.blocks))
 	next.cache.add(slices.Concat(finals, got.blocks)...) // This comes last, because next shares the cache's memory with f.
@@ -209,14 +212,30 @@ func (f *follower) finalBlock(lane int) uint64 {
 // finalHeight returns the newest block that is final for every lane.
 func (f *follower) finalHeight() uint64 { return f.finalBlock(protocol.Lanes - 1) }
 
-// noteMissed records the blocks that have become final, and those of Ashgrove's that may not have been checked as heads.
+// noteUntraced records the blocks that have gained their confirmations, and under a tag those that a reorg may have replaced.
+func (f *follower) noteUntraced(extends bool) {
+	if f.side == protocol.Brindle && !f.MintsIssuersToken(f.side) {
+		return
+	}
+	b, final := &f.bookmark, f.finalHeight()
+	kept := b.Seen
+	if f.status.Tag() != protocol.NoTag {
+		if b.Tagged = max(b.Tagged, f.settledHeight()); !extends {
+			kept = min(kept, b.Tagged)
+		}
+	}
+	b.Untraced = b.Untraced.below(final + 1) // The node's head may have moved back.
+	if kept = max(kept, f.DeployedAt); final > kept {
+		b.Untraced = b.Untraced.with(kept+1, final)
+	}
+}
+
+// noteMissed records the blocks of Ashgrove that have become final, and may not have been checked as heads.
 func (f *follower) noteMissed() {
 	b, final := &f.bookmark, f.finalHeight()
-	b.Unreplayed, b.Untraced = b.Unreplayed.below(final+1), b.Untraced.below(final+1) // The node's head may have moved back.
-	if seen := max(b.Seen, f.DeployedAt); final > seen && (f.side == protocol.Ashgrove || f.MintsIssuersToken(f.side)) {
-		if b.Untraced = b.Untraced.with(seen+1, final); f.side == protocol.Ashgrove && final > seen+1 && !f.final.waiting {
-			b.Unreplayed = b.Unreplayed.with(seen+1, final)
-		}
+	b.Unreplayed = b.Unreplayed.below(final + 1)
+	if seen := max(b.Seen, f.DeployedAt); f.side == protocol.Ashgrove && final > seen+1 && !f.final.waiting {
+		b.Unreplayed = b.Unreplayed.with(seen+1, final)
 	}
 	b.Seen = final
 }

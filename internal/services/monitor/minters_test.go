@@ -11,6 +11,7 @@ import (
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/monitor/judge"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/testrig/thirdparty"
 	"trestle.example/trestle/protocol"
 )
@@ -18,7 +19,7 @@ import (
 var circle = common.Address{0x15}
 
 // startWithIssuer returns a world that mints Circle's FiatToken, and a function by which the issuer, who is a minter too, calls that.
-func startWithIssuer(t *testing.T) (_ *world, issue func(function string, arguments ...any)) {
+func startWithIssuer(t *testing.T, tag protocol.FinalityTag) (_ *world, issue func(function string, arguments ...any)) {
 	t.Parallel()
 	w, contracts := blank(t), thirdparty.ForTest(t)
 	token, setup := contracts.USDC(circle, 0)
@@ -27,9 +28,9 @@ func startWithIssuer(t *testing.T) (_ *world, issue func(function string, argume
 		genesis := w.ledgers[brindle].Tip()
 		must.Do(must.Get(w.ledgers[brindle].Apply(genesis.Header, genesis.State, tx.From(circle))).Err)
 	}
-	for _, side := range protocol.Sides {
-		w.deploy(side, protocol.NoTag)
-	}
+	w.deploy(ashgrove, protocol.NoTag)
+	w.deploy(brindle, tag)
+	w.tagLag = 12
 	issue = func(function string, arguments ...any) {
 		w.call(brindle, circle, token, contracts.FiatToken.Pack(function, arguments...))
 	}
@@ -72,7 +73,7 @@ func TestAnotherMintersMintPausesTheBridgeUntilARebook(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w, issue := startWithIssuer(t)
+			w, issue := startWithIssuer(t, protocol.NoTag)
 			mint(w, issue)
 			w.nextBlock(brindle)
 			w.timelocked(brindle, w.ends[brindle].Custodian, bridge.Mint.PackRebook(w.books(brindle).Held))
@@ -88,7 +89,7 @@ func TestAnotherMintersMintPausesTheBridgeUntilARebook(t *testing.T) {
 }
 
 func TestNeitherAPausedTokenNorAGarbledMintPausesTheBridge(t *testing.T) {
-	w, issue := startWithIssuer(t)
+	w, issue := startWithIssuer(t, protocol.NoTag)
 	garbled, mint := false, common.BytesToHash(w.ends[brindle].Custodian[:])
 	w.nodes[brindle].Alter = func(log *types.Log) {
 		if !garbled && log.Address == w.ends[brindle].Token && log.Topics[1] == mint {
@@ -101,4 +102,58 @@ func TestNeitherAPausedTokenNorAGarbledMintPausesTheBridge(t *testing.T) {
 		t.Error("the monitor read no mint")
 	}
 	w.wantCalm()
+}
+
+func TestAHiddenMintIsFoundWhileTheOtherLedgersNodeLags(t *testing.T) {
+	w, issue := startWithIssuer(t, protocol.NoTag)
+	w.nodes[ashgrove].Lag = 40 * time.Second
+	w.run(90 * time.Second)
+	issue("mint", circle, wide(7*unit))
+	issue("burn", wide(7*unit))
+	w.run(26 * time.Second)
+	if !w.status(brindle).Paused || !w.found[judge.Unexplained] {
+		t.Error("the mint has not paused the Minter")
+	}
+	w.run(3 * time.Minute)
+	if unread := w.monitor.Memory().Bookmarks[brindle].Untraced; len(unread) > 1 {
+		t.Errorf("the search has fallen behind by the blocks %v", unread)
+	}
+}
+
+func TestAHiddenMintIsFoundInBlocksThatAReorgPutAboveTheTag(t *testing.T) {
+	for name, meanwhile := range map[string]func(*world){"while it watches": func(*world) {}, "in its absence": (*world).restart} {
+		t.Run(name, func(t *testing.T) {
+			w, issue := startWithIssuer(t, protocol.TagFinalized)
+			w.tagLag, w.quiet, w.idle = 600, true, true
+			w.run(time.Minute)
+			blocks := make([][]evmtest.Tx, 40)
+			blocks[0] = w.ledgers[brindle].Withhold(func() {
+				issue("mint", circle, wide(7*unit))
+				issue("burn", wide(7*unit))
+			})
+			w.ledgers[brindle].Rebuild(blocks...)
+			meanwhile(w)
+			w.wantPaused(26*time.Second, judge.Unexplained)
+		})
+	}
+}
+
+func TestABlockWhoseLogsFailIsNotAskedForAgainAtOnce(t *testing.T) {
+	w, queries := start(t), 0
+	transfers := dollar.GetABI().Events["Transfer"].ID
+	w.nodes[ashgrove].Unreadable = func(_ uint64, event common.Hash) bool {
+		if event == transfers {
+			queries++
+		}
+		return event == transfers
+	}
+	for queries == 0 {
+		w.run(time.Second)
+	}
+	for range 4 {
+		w.step()
+	}
+	if queries != 1 {
+		t.Errorf("the monitor made %d queries without a wait, and each can hold up a step for seconds", queries)
+	}
 }

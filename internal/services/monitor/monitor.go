@@ -355,7 +355,9 @@ func (m *Monitor) catchUp(ctx context.Context, now time.Time) {
 	if m.pastReadAt = cmp.Or(m.pastReadAt, now); !searching || now.Sub(m.pastReadAt) >= maxTraceWait {
 		searching, m.pastReadAt = false, now
 	}
-	pressed = pressed || searching
+	// SECURITY: anybody can fill a block of Ashgrove with the token's logs, which then take seconds to read. Only a minter
+	// can log a mint, and Brindle makes more blocks in maxTraceWait than one query reads.
+	traceGivesWay := [2]bool{protocol.Ashgrove: pressed || searching, protocol.Brindle: searching}
 	errs := m.eachLedger(ctx, func(ctx context.Context, w *watcher) error {
 		return w.RPC.Parallel(ctx,
 			func(ctx context.Context) (err error) {
@@ -371,9 +373,8 @@ func (m *Monitor) catchUp(ctx context.Context, now time.Time) {
 				return nil
 			},
 			func(ctx context.Context) error {
-				// SECURITY: anybody can fill a block with the token's logs, which then take seconds to read. But a monitor
-				// whose node lags is always pressed.
-				if w.replay.tracedAt = cmp.Or(w.replay.tracedAt, now); pressed && now.Sub(w.replay.tracedAt) < maxTraceWait {
+				// The wait has a limit, because a monitor whose node lags is always pressed.
+				if w.replay.tracedAt = cmp.Or(w.replay.tracedAt, now); traceGivesWay[w.side] && now.Sub(w.replay.tracedAt) < maxTraceWait {
 					return nil
 				}
 				w.replay.tracedAt = now

@@ -69,7 +69,7 @@ func (f *follower) traceToken(ctx context.Context, oldest time.Time) (result jud
 		f.replay.blocks = min(max(2*read, size), maxTraceBlocks)
 	}
 	switch {
-	case err != nil && size > 1:
+	case err != nil && read > 1:
 		return result, nil
 	case err != nil && (f.replay.retries.delay < maxRetryDelay || top.Time.IsZero()):
 		return result, fmt.Errorf("read the %s in block %d: %w", check.subject, from, err)
