@@ -10,10 +10,8 @@ A release was a bare program, though the manual's next step used files from `ops
 | --- | --- |
 | The chain's ID | Read. A preset's ID selects that preset |
 | `min_block_time` | Not measured. Past blocks show the usual gap and not the least, and too high a value pauses an honest bridge. So it is `"0s"` |
-| Finality | The tag, but only if the finalized block lies strictly between the first block and the head. A node without finality may answer with either end |
+| Finality | A blank. At first the tag was chosen if the finalized block lay between the first block and the head, but [a node cannot prove that](issuer-and-installing-review.md) |
 | `deepest_reorg` | A blank. Ethereum's 6 would look like advice, and on a rollup no number is right |
-
-A chain with instant finality also gets the blank, because one reading cannot tell it from a node that calls every block final.
 
 ## Compose
 The image has a user of its own, and the old `docker run` line needed other paths, other node URLs and key files that this user could read. So the file that

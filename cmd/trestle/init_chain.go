@@ -56,10 +56,12 @@ func findChain(ctx context.Context, flag, given string) (chainFacts, error) {
 	if ethrpc.CheckURLs(flag, given) != nil { // The message leaves the text out, because a URL may hold an API key.
 		return chainFacts{}, usageError(fmt.Errorf("%s must be a node's http or ws URL, a decimal chain ID, or one of %s", flag, presetNames()))
 	}
-	chain, err := probeChain(ctx, given)
+	id, err := askChainID(ctx, given)
 	if err != nil {
-		return chain, fmt.Errorf("%s: %w; without a node, give the chain's ID", flag, err)
+		return chainFacts{}, fmt.Errorf("%s: %w; without a node, give the chain's ID", flag, err)
 	}
+	chain := chainByID(uint64(id))
+	chain.URL = given
 	return chain, nil
 }
 
@@ -74,27 +76,12 @@ func chainByID(id uint64) chainFacts {
 	return chainFacts{ChainID: id, MinBlockTime: "0s", Skew: "5s", MaxHeadAge: "2m"}
 }
 
-func probeChain(ctx context.Context, url string) (chainFacts, error) {
+// askChainID is all that is asked of a node.
+// SECURITY: a node can call any block finalized, and a plan's finality_tag can never be changed. So the deployer chooses that.
+func askChainID(ctx context.Context, url string) (hexutil.Uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
 	node := ethrpc.Dial(ethrpc.AnyChain, url)
 	defer node.Close()
-	id, err := ethrpc.Request[hexutil.Uint64](ctx, node, "eth_chainId")
-	if err != nil {
-		return chainFacts{}, err
-	}
-	chain := chainByID(uint64(id))
-	chain.URL = url
-	if chain.Name != "" {
-		return chain, nil
-	}
-	head, err := node.Head(ctx)
-	if err != nil {
-		return chain, err
-	}
-	// SECURITY: a node without finality may answer with its newest block or its first. Then, as after an error, the plan gets
-	// blanks that the deployer must fill in.
-	final, err := node.HeaderByTag(ctx, "finalized")
-	chain.WaitsForTag = err == nil && final.Number > 0 && final.Number < head.Number
-	return chain, nil
+	return ethrpc.Request[hexutil.Uint64](ctx, node, "eth_chainId")
 }

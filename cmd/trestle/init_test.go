@@ -57,10 +57,8 @@ func TestInitAsksANodeAboutItsChain(t *testing.T) {
 		chain taggedChain
 		want  []string
 	}{
-		"with finality":          {taggedChain{777, map[string]int64{"latest": 90, "finalized": 50}}, []string{"chain_id = 777\n", "DOLLAR_ADDRESS", blank}},
+		"that claims finality":   {taggedChain{777, map[string]int64{"latest": 90, "finalized": 50}}, []string{"chain_id = 777\n", "DOLLAR_ADDRESS", blank}},
 		"without the tag":        {taggedChain{777, map[string]int64{"latest": 90}}, []string{blank}},
-		"whose tag is its head":  {taggedChain{777, map[string]int64{"latest": 90, "finalized": 90}}, []string{blank}},
-		"whose tag never moves":  {taggedChain{777, map[string]int64{"latest": 90, "finalized": 0}}, []string{blank}},
 		"whose ID is a preset's": {taggedChain{id: 10}, []string{"OP Mainnet", byTag}},
 	} {
 		t.Run(name, func(t *testing.T) {
