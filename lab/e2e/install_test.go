@@ -47,7 +47,8 @@ func TestTheManualsFirstTransfersWork(t *testing.T) {
 		"DEPLOYMENT=" + filepath.Join(w.net.Dir, "deployment.toml"), "TRESTLE_GIT=file://" + release + "/source",
 		"ASHGROVE_URL=" + w.url(protocol.Ashgrove), "BRINDLE_URL=" + w.url(protocol.Brindle), "FEED_URLS=" + strings.Join(feeds, ","),
 		"API_URL=" + w.net.WithRole(network.API)[0].URL(), "PRIVATE_KEY=" + w.hexKey(network.WalletKey(2)),
-		"npm_config_prefer_offline=true", "npm_config_audit=false", "npm_config_ignore_scripts=true",
+		// A registry is asked only for packages that are not in its cache.
+		"npm_config_prefer_offline=true", "npm_config_audit=false", "npm_config_update_notifier=false", "npm_config_ignore_scripts=true",
 	}
 	run := func(folder, script string, phrases ...string) string {
 		t.Helper()
@@ -68,6 +69,7 @@ func TestTheManualsFirstTransfersWork(t *testing.T) {
 	run(home, manual("sh", 1), "minted: 12.5 was minted to "+key.Address().Hex())
 
 	write(home, "main.go", manual("go", 0))
+	write(home, "go.sum", read(root, "go.sum")) // Go would otherwise ask its checksum database about each module.
 	run(home, manual("sh", 2), "25 was minted to "+key.Address().Hex())
 	w.holds(key, 62_500_000, 37_500_000)
 
