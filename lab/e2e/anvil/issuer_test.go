@@ -38,6 +38,7 @@ func (w fiatWorld) play() {
 		{"a paused token", w.pauseTheToken},
 		{"full checkpoints", w.transferInBulk},
 		{"a gateway", w.burnThroughAGateway},
+		{"statements", w.checkStatements},
 		{"a hidden mint", w.hideAMint},
 		{"theft and pause", func() { w.rob(protocol.Deposits, signers[0], signers[3], signers[4]) }},
 		{"repair and resume", w.repair},
@@ -129,6 +130,16 @@ func (w fiatWorld) burnThroughAGateway() {
 	w.must(err)
 	w.settle(gateway, payments.Request{Direction: protocol.Payouts, Recipient: payee, Amount: 2 * protocol.Unit}, payments.Request{Order: &signed})
 	w.ashgrove.awaitBalance(payee, 5)
+}
+
+// checkStatements compares with the token's events an account that has burned and paid instantly, and one that has signed a burn.
+func (w fiatWorld) checkStatements() {
+	alice := w.parties["alice"]
+	for _, account := range []common.Address{alice.account, issuer} {
+		alice.expect(0, "lines equal the token's Transfer events", "statement", account.Hex(), "--check",
+			"--from", time.Now().Add(-time.Hour).Format(time.RFC3339), "--to", time.Now().Add(time.Hour).Format(time.RFC3339),
+			"--api", "https://"+w.parties["api"].public)
+	}
 }
 
 // hideAMint mints and burns while the monitor is frozen, so that no head that it reads has a wrong supply.

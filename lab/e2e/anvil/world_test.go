@@ -155,7 +155,7 @@ func (p *party) write(name, text string) {
 // begin starts trestle on the party's machine, with the party's file.
 func (p *party) begin(args []string) *networktest.Running {
 	command := networktest.Command(p.t, networktest.Patience, p.program, append(args, "--config", "config.toml")...)
-	command.Dir, command.Env = p.path(""), append(command.Environ(), "XDG_CACHE_HOME="+p.path("cache"))
+	command.Dir, command.Env = p.path(""), append(command.Environ(), "XDG_CACHE_HOME="+p.path("cache"), "SSL_CERT_FILE="+p.certFile)
 	p.show(command.String())
 	return networktest.Begin(p.t, command)
 }
