@@ -2,7 +2,7 @@ import createClient, { type Client } from 'openapi-fetch'
 import type { components, operations, paths } from './generated/openapi.ts'
 import { type AsOf, maxBlock, type Seen } from './model/blocks.ts'
 import type { ErrorCode } from './model/codes.ts'
-import { describe, TrestleError } from './model/errors.ts'
+import { describe, TrestleError, withCode } from './model/errors.ts'
 import { Semaphore } from './plumbing/semaphore.ts'
 
 /** Every reply of the API, by its name in the OpenAPI file. */
@@ -100,7 +100,7 @@ function isBehind(body: string): boolean {
 
 /** Returns the body of a response, or throws an {@link ApiError}. */
 export async function answer<Body>(request: Promise<{ data?: Body; error?: unknown; response: Response }>): Promise<Body> {
-  const { data, error, response } = await request
+  const { data, error, response } = await request.catch((cause) => Promise.reject(withCode(cause)))
   if (data !== undefined) return data
   const { detail = `The API answered with status ${response.status}.`, as_of: asOf, pruned_before: prunedBefore } = Object(error)
   throw new ApiError(response.status, detail, { asOf, prunedBefore })

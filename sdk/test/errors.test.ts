@@ -74,3 +74,10 @@ test('errors of one class have different codes for different causes', async () =
   assert.equal(new sdk.GatewayError(413).code, 'proxy_refused')
   assert.equal(new sdk.GatewayError(413, { code: 'too_large' }).code, 'too_large')
 })
+
+test("a page that is not the API's gives its readers an error with a code", async (t) => {
+  t.mock.method(globalThis, 'fetch', async () => new Response('<html>'))
+  const api = sdk.createApi('http://127.0.0.1')
+  await assert.rejects(sdk.listTransfers(api).next(), { code: 'interrupted' })
+  await assert.rejects(sdk.answer(api.GET('/v1/status')), { code: 'interrupted' })
+})
