@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"trestle.example/trestle/client"
@@ -135,9 +137,12 @@ func (w fiatWorld) burnThroughAGateway() {
 // checkStatements compares with the token's events an account that has burned and paid instantly, and one that has signed a burn.
 func (w fiatWorld) checkStatements() {
 	alice := w.parties["alice"]
+	var deployed types.Header // Before it the issuer minted and burned by itself, which the check rightly reports.
+	w.must(w.brindle.client.CallContext(w.t.Context(), &deployed, "eth_getBlockByNumber", hexutil.Uint64(w.brindle.DeployedAt), false))
+	from := time.Unix(int64(deployed.Time)+1, 0)
 	for _, account := range []common.Address{alice.account, issuer} {
 		alice.expect(0, "lines equal the token's Transfer events", "statement", account.Hex(), "--check",
-			"--from", time.Now().Add(-time.Hour).Format(time.RFC3339), "--to", time.Now().Add(time.Hour).Format(time.RFC3339),
+			"--from", from.Format(time.RFC3339), "--to", from.Add(time.Hour).Format(time.RFC3339),
 			"--api", "https://"+w.parties["api"].public)
 	}
 }
