@@ -26,5 +26,5 @@ The bridge's own token and that of version 1 cost no request on Brindle.
 its period held a dollar that the issuer had minted and burned before the deployment.
 
 ## The replaced tests
-The SDK's test of an issuer's token keeps its scene, the manual's test keeps both assertions about the first example, and the thefts on anvil keep their amounts and limits.
+The Go client's test of an issuer's token keeps its assertions, the SDK's keeps its scene, the manual's test keeps both assertions about the first example, and the thefts on anvil keep their amounts and limits.
 `init`'s cases of a tag at the head and at the first block went with the probe. The case that remains demands blanks even for a tag that looks sound.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -155,7 +156,10 @@ func (p *party) write(name, text string) {
 // begin starts trestle on the party's machine, with the party's file.
 func (p *party) begin(args []string) *networktest.Running {
 	command := networktest.Command(p.t, networktest.Patience, p.program, append(args, "--config", "config.toml")...)
-	command.Dir, command.Env = p.path(""), append(command.Environ(), "XDG_CACHE_HOME="+p.path("cache"), "SSL_CERT_FILE="+p.certFile)
+	command.Dir, command.Env = p.path(""), append(command.Environ(), "XDG_CACHE_HOME="+p.path("cache"))
+	if slices.Contains(args, "--api") { // Every other command must trust the certificate by its own file.
+		command.Env = append(command.Env, "SSL_CERT_FILE="+p.certFile)
+	}
 	p.show(command.String())
 	return networktest.Begin(p.t, command)
 }
