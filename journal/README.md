@@ -1,100 +1,196 @@
 # The journal
 
-One file for each decision: the problem, the options, what was measured, and the wrong guesses. An entry records the time
-of its decision, and [the manuals](../docs/README.md) the present. An option that was built and lost is in the history,
-at the commit that its entry names. The work between 7c56a28 and f64462f was joined into that one commit, so a hash that git does not know,
-here or in the manuals, names a step within it.
+Each file records one decision: the problem, the options, what was measured, and the wrong guesses. A file and its figures
+describe the time of its decision, and [the manuals](../docs/README.md) describe the present. "Peak" is 300 deposits and 300 burns a second,
+and "version 1" is the contracts of 9d57691.
 
-Each bug has a file of its own, `bugs/ID.md`, which starts with its status and the command that runs its test. [bugs](bugs.md) lists earlier ones.
+An option that was built and lost is in the history, at the commit that its file names. The work between 7c56a28 and f64462f was joined
+into that one commit, so a hash that git does not know, here or in the manuals, names a step within it.
 
-| | Question |
+Each bug has a file of its own, `bugs/ID.md`, which starts with its status and the command that runs its test.
+
+## The protocol
+
+| File | What it found |
 | --- | --- |
-| **The protocol** | |
-| [evm-contracts](evm-contracts.md) | What enforces the rules? |
-| [checkpoints](checkpoints.md) | What do signers sign, if they never talk? |
-| [finality-by-tag](finality-by-tag.md) | How does the bridge wait for a `finalized` block, and why do small transfers wait too? |
-| [lanes](lanes.md), [lanes-or-deferral](lanes-or-deferral.md) | How does a remittance pass a whale? |
-| [caps](caps.md), [notice-or-bucket](notice-or-bucket.md) | How much can three stolen keys take? |
-| [height-and-lane-checkpoints](height-and-lane-checkpoints.md) | What do signers sign, so that no block or backlog is too large, and how is an entry found by its number? |
-| [overload-and-fees](overload-and-fees.md) | What happens when demand exceeds a cap, and what does using up the caps cost? |
-| [guardian-and-successor](guardian-and-successor.md) | Who stops a stolen admin, and how does the bridge move to a new version? |
-| [repair](repair.md) | How does the bridge go on after a forgery? |
-| [audit-at-any-age](audit-at-any-age.md) | How do the audit and the repair avoid reading all history? |
-| [contract-gas](contract-gas.md) | Where does the gas go? |
-| [batches](batches.md) | How does peak fit half of an Ethereum block, and ten times peak one delivery a second? |
-| **The permanent contracts** | |
-| [permanent-contracts](permanent-contracts.md) | What is permanent, and what does a move replace? |
-| [references-by-state](references-by-state.md) | How does paying once cost the same after a year? |
-| [books-and-debts](books-and-debts.md) | How does a resume forgive nothing, and how is a loss shared? |
-| [compact-gas](compact-gas.md) | How near to its floor can a numbered entry come? |
-| [rationed-slot](rationed-slot.md) | Who may make the Minter's one delivery a block? |
-| [next-contracts-invariants](next-contracts-invariants.md) | What do random runs, the models and planted bugs show? |
-| [next-contracts-review](next-contracts-review.md) | What did two hostile readings find? |
-| [files-name-the-ends](files-name-the-ends.md) | How does a program find the end in service, and how are ten contracts deployed and verified? |
-| [takeover](takeover.md) | How is a bridge of version 1 taken over? |
-| [planning-by-cost](planning-by-cost.md), [simple-fees](simple-fees.md) | How does a coordinator fill and time a delivery, and why did a simpler policy for fees lose? |
-| [judging-the-present](judging-the-present.md), [debts-by-position](debts-by-position.md) | What answers a monitor's finding, and how does a repair correct debts? |
-| [client-by-state](client-by-state.md), [sdk-pay-once](sdk-pay-once.md) | How does a payment take 15 requests? |
-| [index-by-ranges](index-by-ranges.md), [lab-on-permanent-contracts](lab-on-permanent-contracts.md) | What did the port change in the index and the lab? |
-| [clients-review](clients-review.md), [admin-review](admin-review.md), [coordinator-review](coordinator-review.md), [reviewing-the-api](reviewing-the-api.md), [reviewing-the-monitor-and-the-audit](reviewing-the-monitor-and-the-audit.md) | What did a second reading of each ported part find? |
-| **The services and clients** | |
-| [step-costs](step-costs.md) | What does one step of each component cost, and what bounds it? |
-| [when-to-deliver](when-to-deliver.md) | At once, or in fewer batches? |
-| [relaying](relaying.md) | How does a coordinator keep up from far away, behind a backlog, or beside a slow rival? |
-| [latency](latency.md) | Where does a mint's time go? |
-| [monitor](monitor.md) | How is a thief told from a lagging node? |
-| [monitor-start-up](monitor-start-up.md) | What can a monitor with an empty disk know, and how soon? |
-| [overload-and-clocks](overload-and-clocks.md) | How does a service know that it is behind, or that its clock is wrong, and whom does it turn away? |
-| [learning-gas](learning-gas.md) | How does a coordinator cope with repricings, fee spikes and rollups, without estimating each batch? |
-| [fee-caps](fee-caps.md) | How does a pause get through a node that limits fees? |
-| [monitor-proof](monitor-proof.md) | What is proof enough to pause, and what if the logs cannot be read? |
-| [monitor-by-number](monitor-by-number.md) | What bounds the monitor's step, and how does it follow a move to a successor? |
-| [paying-once](paying-once.md) | What makes a retry safe? |
-| [answers](answers.md) | What can an answer claim, and why can no reader show that a block is the newest? |
-| [one-sending-loop](one-sending-loop.md), [admin-sending](admin-sending.md) | Who owns a key's nonces, and how is a call that the ledger would repeat made once? |
-| [api-answers](api-answers.md), [audit-at-once](audit-at-once.md) | How do the API and the audit answer at once, and still tell lag from a forgery? |
-| [status-without-an-index](status-without-an-index.md) | How is a transfer found with a node alone? |
-| [api-index](api-index.md) | How is it found among millions, through reorgs? |
-| [api-health](api-health.md) | When may the API say "healthy", "the same event" or "voided"? |
-| [web-and-sdk](web-and-sdk.md) | How does a browser send, with no key on the server? |
-| [keys-in-a-kms](keys-in-a-kms.md) | How does a role keep its key in a cloud, and what does that cost a program that does not? |
-| [other-nodes](other-nodes.md) | What does a sender do with a refusal in words that it does not know? |
-| [operations](operations.md) | How do five operators set it up, on other people's chains? |
-| **The gateway** | |
-| [gateway-intake](gateway-intake.md), [gateway-storage](gateway-storage.md) | How are 3,000 requests a second checked and put on disk, while a replica may freeze? |
-| [gateway-dispatch](gateway-dispatch.md), [gateway-following](gateway-following.md) | Who seals a batch and when, and how are a million payments followed? |
-| [linked-batches](linked-batches.md), [gateway-recovery](gateway-recovery.md) | How is nothing paid twice when the database is lost? |
-| [gateway-orders](gateway-orders.md), [float](float.md) | How are customers' orders kept from expiring, and how is the float refilled? |
-| [one-account-at-peak](one-account-at-peak.md) | Can one account send peak without a gateway? |
-| [treasury-review](treasury-review.md), [gateway-dispatch-review](gateway-dispatch-review.md), [gateway-store-review](gateway-store-review.md) | What did a second reading of each part find? |
-| [gateway-in-the-lab](gateway-in-the-lab.md), [gateway-power-cuts](gateway-power-cuts.md) | How is a payment judged, and what did the runs on one machine and on many show? |
-| **The top of the load** | |
-| [after-a-reorg](after-a-reorg.md), [changing-coordinators](changing-coordinators.md), [review-of-standing-aside](review-of-standing-aside.md) | How do a reorg and a change of coordinator waste no scarce block? |
-| [every-block](every-block.md) | How does a backlog of mints get a delivery into every block? |
-| [filling-blocks](filling-blocks.md) | Why do releases to individuals stop short of a full block? |
-| [index-storage](index-storage.md), [index-review](index-review.md) | How does the index keep a transfer in 146 bytes, forget it, and serve thousands of streams? |
-| [ledger-states](ledger-states.md) | How do the stand-in ledgers keep recent states and no more? |
-| [twenty-peaks](twenty-peaks.md) | What gives way at 6,000 + 6,000 a second? |
-| **The lab** | |
-| [ledger-consensus](ledger-consensus.md), [ledger-pool](ledger-pool.md), [ledger-storage](ledger-storage.md) | How do the stand-in ledgers agree, accept and store? |
-| [genesis-layers](genesis-layers.md), [load](load.md) | Where do two million users and their traffic come from? |
-| [faults-from-outside](faults-from-outside.md), [liars-and-chaos](liars-and-chaos.md) | How is a program broken that has no switch for it? |
-| [floods-and-providers](floods-and-providers.md) | How does the lab imitate a hosted node, a huge block and a slow rival? |
-| [checker](checker.md) | How is a run judged? |
-| [governing](governing.md) | How do people carry out a replacement or a move? |
-| [probing](probing.md) | How does `deploy` learn that a chain, node or token cannot work? |
-| **The evidence** | |
-| [baseline](baseline.md), [measured-version-1](measured-version-1.md) | How fast were the first contracts, before any tuning and after? |
-| [model](model.md), [contract-tests](contract-tests.md), [invariant-tests](invariant-tests.md), [simulation](simulation.md) | What does each kind of test show? |
-| [simulated-distance](simulated-distance.md) | How can requests take time in a simulation that must replay exactly, and what did that find? |
-| [contract-review](contract-review.md), [service-review](service-review.md) | What did hostile reading find, and which risks stay? |
-| [five-peaks](five-peaks.md), [scenarios-after-the-port](scenarios-after-the-port.md) | How much do the permanent contracts carry, and do the earlier scenarios still pass? |
-| [separate-machines](separate-machines.md) | What do distance, power cuts, an hour and ten times the load do? |
-| [real-parts](real-parts.md) | What did Circle's USDC, a Safe and geth show? |
-| [promises](promises.md), [old-promises](old-promises.md) | What do users and operators rely on, and what became of each earlier promise? |
-| [judging-answers](judging-answers.md), [outside-runs](outside-runs.md) | How does the outside check judge an answer, and what did its runs find? |
-| [changed-checks](changed-checks.md), and those of [reading](changed-checks-reading.md), [sending](changed-checks-sending.md), [the API](changed-checks-api.md) and [the SDK](changed-checks-sdk.md) | Which tests were changed, and are they as strict? |
-| [costs-of-fixes](costs-of-fixes.md), [changes-to-9d57691](changes-to-9d57691.md) | What did 552 fixes change, and what did they cost? |
-| [next-cliff](next-cliff.md) | Which costs still grow, and what can a limited or lagging node cause? |
-| [original-cases](original-cases.md) | Was the case that first showed each bug run again? |
-| [bugs](bugs.md) | What has been wrong, and which test guards it now? |
+| [evm-contracts](evm-contracts.md) | The rules are Solidity contracts with no proxy, and the stand-in ledgers embed go-ethereum. |
+| [checkpoints](checkpoints.md) | Signers sign a running hash, so a batch of 300 needs 3 signatures and not 900. **Its choice of checkpoints was replaced** by [height-and-lane-checkpoints](height-and-lane-checkpoints.md). |
+| [height-and-lane-checkpoints](height-and-lane-checkpoints.md) | Signers sign each height, and each lane at fixed counts. A wiped signer behind 3,000,000 entries signs after 0.6 s. |
+| [finality-by-tag](finality-by-tag.md) | Under a finality tag every lane waits for the tag, because a large transfer can be split into small ones. |
+| [lanes](lanes.md) | Each tier of amounts has its own sequence. In one strict sequence a small deposit would wait 288 s longer. |
+| [lanes-or-deferral](lanes-or-deferral.md) | One sequence that defers large deposits is as fast as lanes, but takes 6.4% more gas and more state. |
+| [caps](caps.md) | 25 hourly buckets hold any 24 hours to the daily cap. A calendar day or a token bucket allows twice the cap. |
+| [notice-or-bucket](notice-or-bucket.md) | The burst cap stays. The shortest notice period that stops a thief makes releases take 36 s. |
+| [overload-and-fees](overload-and-fees.md) | An expired deposit spends only the burst cap, so an overload still mints 95% of the daily cap. Fees make using up the caps costly, and do not prevent it. |
+| [guardian-and-successor](guardian-and-successor.md) | Any two of the admin, the guardian and a quorum can replace a role. **Its way to move was replaced** by [permanent-contracts](permanent-contracts.md). |
+
+## The contracts
+
+| File | What it found |
+| --- | --- |
+| [permanent-contracts](permanent-contracts.md) | The money and the inbox stay in permanent contracts, so a move drains nothing. That adds 16,000 to 28,000 gas to a delivery. |
+| [references-by-state](references-by-state.md) | One read of state says whether a reference is used. A number costs a single transfer 10,954 gas. |
+| [books-and-debts](books-and-debts.md) | The books are derived from existing sums, each debt has a position in its creditor's line, and a wind-down pays at a fixed ratio. |
+| [rationed-slot](rationed-slot.md) | Anyone may make a full delivery, short ones are rationed, and listed coordinators reserve turns. Against a rival, turns give a p99 of 7 s in place of over 66 s. |
+| [compact-gas](compact-gas.md) | A batched deposit takes 1,091 gas, a mint 8,481, a release 481 and a signed burn 16,276. |
+| [issuers-token](issuers-token.md) | Minting Circle's token needed no change to the contracts or the coordinator. A mint takes 18,304 gas, or 35,405 to a new holder. |
+| [contract-gas](contract-gas.md) | Version 1 met its gas limits with only 48 gas to spare on a burn. The order of function selectors mattered. |
+| [batches](batches.md) | In version 1, paying each recipient once a delivery was the largest step from 48,370,000 to 28,220,000 gas a block at peak. |
+| [contract-review](contract-review.md) | Version 1 accepted a threshold of two, and a reorg could pay a reference twice. Both were fixed, and the accepted risks are listed. |
+| [next-contracts-review](next-contracts-review.md) | Two reviews of the permanent contracts found no theft on a correctly wired bridge. Most findings were about wiring or a move. |
+
+## The coordinator
+
+| File | What it found |
+| --- | --- |
+| [relaying](relaying.md) | A coordinator holds 40,000 entries of each lane, and plans for the next block's room. A ten-minute outage clears in 156 s. |
+| [planning-by-cost](planning-by-cost.md) | Simulating each entry's cost before finality takes the p99 of mints at peak from 8 s to its floor of 2 s. |
+| [when-to-deliver](when-to-deliver.md) | Holding releases saved version 1 only 2.8% of their gas, so they went at once. **Replaced for heavy traffic** by [planning-by-cost](planning-by-cost.md). |
+| [learning-gas](learning-gas.md) | Gas prices are learned from receipts. A repricing costs two or three reverted batches. |
+| [simple-fees](simple-fees.md) | The policy for fees and failover stays: a simpler one failed 36 of 117 tests. |
+| [after-a-reorg](after-a-reorg.md) | Four separate causes spoiled releases after a reorg. With them fixed, the worst minute took 20.5 to 22.9 s. |
+| [changing-coordinators](changing-coordinators.md) | A restarted leader watches a standby that is delivering. With two other changes, that took the worst minute of mints from 32.1 s to 24.0 s. |
+| [review-of-standing-aside](review-of-standing-aside.md) | A watching leader must date the oldest waiting entry, or a release can wait 34 s in place of 22 s. |
+| [every-block](every-block.md) | One extra wei of tip, and sending early when news is late, gave 33 full deliveries in 34 blocks. |
+| [filling-blocks](filling-blocks.md) | Smaller batches at the end of a block raise its releases to individuals from 3,768 to 4,264. |
+| [other-nodes](other-nodes.md) | After a refusal in unknown words, a sender halves its gas and does not raise its fee. |
+| [coordinator-review](coordinator-review.md) | Planning by cost had four faults. In one, recipients who emptied their accounts stopped all mints. |
+
+## The monitor, the audit and repairs
+
+| File | What it found |
+| --- | --- |
+| [monitor](monitor.md) | The monitor compares running hashes, and keeps no copy of the outboxes. **Its rule for resumes was replaced** by [judging-the-present](judging-the-present.md). |
+| [monitor-proof](monitor-proof.md) | A missing or different entry is proof of a theft. An early one is proof only if no lost branch could have confirmed it in the time. |
+| [monitor-start-up](monitor-start-up.md) | A monitor with an empty disk judges the present first, in 61 requests at any age. **Its search of history was replaced** by [monitor-by-number](monitor-by-number.md). |
+| [monitor-by-number](monitor-by-number.md) | Reading entries by number bounds a step: 0.6 s behind 3,000,000 entries. A theft pauses the Minter within 14 s and the Vault within 25 s. |
+| [judging-the-present](judging-the-present.md) | Only a cure of the ledger answers a finding, and a resume does not. Pauses are as fast as before. |
+| [fee-caps](fee-caps.md) | Every sender learns a node's fee cap from its refusal, so a pause gets through stock geth. |
+| [repair](repair.md) | A repair pays nobody. It rewinds cursors and voids numbers, and what is due is delivered as usual. |
+| [audit-at-any-age](audit-at-any-age.md) | The audit reads logs only from where the hashes part. A billion honest transfers each way take 25 requests. |
+| [audit-at-once](audit-at-once.md) | Without waiting for a new block, an audit takes 47 to 60 ms in place of 8 to 12 s. |
+| [debts-by-position](debts-by-position.md) | A repair strikes debts by position, with no replay of a creditor's history. A payout made twice is set off until a refill. |
+| [reviewing-the-monitor-and-the-audit](reviewing-the-monitor-and-the-audit.md) | Six bugs were fixed. In one, a monitor with the file from before a move paused no theft. |
+
+## Deploying and operating
+
+| File | What it found |
+| --- | --- |
+| [operations](operations.md) | A fresh key makes a deployment resumable with no state, and the doctor compares every byte of the code. |
+| [files-name-the-ends](files-name-the-ends.md) | The deployment file lists every end, because a lying node could otherwise name a thief as the end in service. |
+| [probing](probing.md) | `deploy` measures the dollar through a state override, and refuses a chain that it sees idling. |
+| [installing](installing.md) | `init` reads a chain's ID and finality from a node, and guesses neither its block time nor its deepest reorg. |
+| [keys-in-a-kms](keys-in-a-kms.md) | Signatures of 100 ms add 8 to 9 s to the p99 at five times peak when made in turn, and up to 1 s eight at a time. |
+| [overload-and-clocks](overload-and-clocks.md) | A service measures how long news of a block waits, and a full listener closes connections of the client that holds most. |
+| [governing](governing.md) | Signers endorse a replacement or a move by hand, with a digest computed from their own nodes. |
+| [admin-sending](admin-sending.md) | Each role acts through an `Executor` that runs a command once. One nonce for each call was not enough. |
+| [takeover](takeover.md) | A takeover of version 1 reads the old audit's report, and replaces every service in place except the monitors, which overlap. |
+| [admin-review](admin-review.md) | Ten faults were fixed. In one, a stolen admin could stop its own replacement for good. |
+
+## The clients and the web app
+
+| File | What it found |
+| --- | --- |
+| [answers](answers.md) | No reader can show that a block is the newest, so an answer is true of the blocks that it names. A balance fell from up to 11.5 s to 90 ms. |
+| [status-without-an-index](status-without-an-index.md) | With nodes alone, a transfer is found among a billion in under 15 round trips. It is `held` while the ledgers disagree. |
+| [paying-once](paying-once.md) | Version 1 kept a running hash of each sender's batches, which every payment had to read. **Replaced** by [references-by-state](references-by-state.md) and [client-by-state](client-by-state.md). |
+| [client-by-state](client-by-state.md) | Bundled view calls let the Go client send a payment in 15 requests, whatever the sender's history. |
+| [sdk-pay-once](sdk-pay-once.md) | The SDK sends a deposit in 14 requests, and can have many batches in flight. |
+| [one-sending-loop](one-sending-loop.md) | One loop replaced three, and a refusal raises the fee only if it says "underpriced". A tip that had reached 438 gwei stays at 1. |
+| [one-account-at-peak](one-account-at-peak.md) | One account can send peak through either client, once waiting calls share an approval. |
+| [paying-a-file](paying-a-file.md) | A row's reference on the ledger says that it is paid, so a killed or edited payroll can be run again. 20,050 recipients were paid once each. |
+| [web-and-sdk](web-and-sdk.md) | The demo's wallet is a proxy of the lab's, so `trestle` holds no key. The SDK follows transfers through the API, which can never make it send. |
+| [sending-without-gas](sending-without-gas.md) | The gateway takes browsers' signed orders on one path with no API key, under a daily count of orders. |
+| [clients-review](clients-review.md) | Eight faults were fixed. In one, a lone lying node could cause a second payment. |
+
+## The API
+
+| File | What it found |
+| --- | --- |
+| [api-index](api-index.md) | The index stores what was logged, and computes a stage on reading, so a reorg only deletes. **Its layout was replaced** by [index-storage](index-storage.md). |
+| [index-storage](index-storage.md) | Runs and merged postings store a batched transfer in 146 bytes, in place of 718. The target of 5,000 look-ups a second at a p99 of 50 ms is missed. |
+| [index-by-ranges](index-by-ranges.md) | A debt's state is a sum of appended rows, in 132 lines in place of 715. A takeover leaves version 1's tables beside the new ones. |
+| [api-answers](api-answers.md) | Answering as of the indexed blocks took failed look-ups from over 24,000 of 28,800 to none, at a p99 of about 7 ms. |
+| [api-health](api-health.md) | Health is the wait of the oldest final transfer, and an event's ID rests on its block's hash. **Its rule for stale views was replaced** by [api-answers](api-answers.md). |
+| [statements](statements.md) | Tallies of busy accounts cost 3 µs for each batched transfer. Single transfers now miss the index's target of 30 µs. |
+| [webhooks](webhooks.md) | One sender posts recorded rounds side by side, in bodies of 20 kB. A receiver that takes 500 ms lagged peak by at most 3.8 s. |
+| [index-review](index-review.md) | The old and the new storage gave about 10,700 equal answers. Four faults were fixed. |
+| [reviewing-the-api](reviewing-the-api.md) | Four bugs were fixed. In one, a debt was called final too early. |
+
+## The gateway
+
+| File | What it found |
+| --- | --- |
+| [gateway-intake](gateway-intake.md) | One strict pass parses a request. 1,500 + 1,500 a second take 0.5 core with cgo, and 0.8 without. |
+| [gateway-storage](gateway-storage.md) | A payment's row never changes, and takes 408 bytes in place of 3,133. Writes share one lock, which is freed before the sync. |
+| [gateway-dispatch](gateway-dispatch.md) | A lease of 3 s picks the leader, and safety does not depend on it. On slow ledgers, short batches go 1.5 s and 0.6 s before a block. |
+| [gateway-following](gateway-following.md) | The leader keeps about 150 bytes for each open batch, and reads the batch only when something that it waits for has happened. |
+| [linked-batches](linked-batches.md) | One goroutine sends the chain of batches in order. A payment's tag costs 160 gas. |
+| [gateway-recovery](gateway-recovery.md) | After a lost database, an operator's command cuts the chain and finds payments by their tags. It found 60,000 in under a second. |
+| [gateway-orders](gateway-orders.md) | A customer's order goes only within 64 of her lowest open number. An order that is passed over stays open, since its signature is public. |
+| [float](float.md) | The float is refilled by its level, every second, in deposits of 25,000. |
+| [gateway-statement](gateway-statement.md) | A statement adds up each batch's sums by block, and reads gas from final blocks. Both matched the receipts of 72,305 payments. |
+| [gateway-in-the-lab](gateway-in-the-lab.md) | The checker counts payments against requests. A lasting load must fit half of a block's gas limit, or the base fee climbs to the fee cap. |
+| [gateway-power-cuts](gateway-power-cuts.md) | None of 1,798,503 acknowledged payments was lost or paid twice through power cuts on 15 machines. The worst minute's p99 was 28.1 s. |
+| [treasury-review](treasury-review.md) | Six faults were fixed, one of which paid twice after a recovery. The unlimited allowance stays. |
+| [gateway-dispatch-review](gateway-dispatch-review.md) | Seven bugs were fixed, none of which moved money wrongly. A new leader reads a backlog of a million in at most 1.12 s. |
+| [gateway-store-review](gateway-store-review.md) | Eleven faults were fixed. In one, a payment was acknowledged before the standby database had it. |
+
+## Speed and capacity
+
+| File | What it found |
+| --- | --- |
+| [baseline](baseline.md) | Before any tuning, the p99 at peak was 4.41 s for mints and 12.84 s for releases. |
+| [latency](latency.md) | A mint's time goes mostly to nodes executing Ashgrove's block. The first round of tuning did not show the p99 to improve. |
+| [measured-version-1](measured-version-1.md) | Under Ethereum's limits, version 1 held peak with a mint p99 of 8.1 s, and fell behind at twice peak. |
+| [five-peaks](five-peaks.md) | Under the same limits, five times peak has p99s of 10.10 s and 12.13 s, which are the floors. Four kinds of transfer missed the aim for gas. |
+| [twenty-peaks](twenty-peaks.md) | 6,000 + 6,000 a second pass on 32 cores, on ledgers with room. The stand-in's leader stops at 7,078 mints a second. |
+| [separate-machines](separate-machines.md) | An early version lost nothing to power cuts on 12 machines 80 ms apart. It kept P5 at 1,500 each way, and missed it at 2,000. |
+| [step-costs](step-costs.md) | Lists the round trips, bytes and memory of each step, with their bounds. A signer makes no request before it signs a new head. |
+| [next-cliff](next-cliff.md) | A missing log could give a wrong answer, so `Delivered` now marks what it did not credit. Lists the costs that still grew. |
+
+## The lab
+
+| File | What it found |
+| --- | --- |
+| [ledger-consensus](ledger-consensus.md) | Validators replicate a Raft log of blocks, reorgs and halts. After every start, a validator asks both others before it votes. |
+| [ledger-pool](ledger-pool.md) | A transaction is accepted once two of three validators hold it, in a mempool that never evicts for room. |
+| [ledger-storage](ledger-storage.md) | go-ethereum's hash scheme recovered from a kill in 0.7 s, and its path scheme in 84 s. **Replaced** by [ledger-states](ledger-states.md). |
+| [ledger-states](ledger-states.md) | A node keeps eight layers of state and each block's changes. That saves disk, but a follower's CPU in a network did not fall. |
+| [genesis-layers](genesis-layers.md) | Two million users are cached under each network's contracts, so a start takes 12 s in place of 54. |
+| [load](load.md) | Nonces follow from the schedule, and an empty transaction replaces a dropped one. 6,000 transfers a second take 0.7 core. |
+| [faults-from-outside](faults-from-outside.md) | A proxy for each client and server cuts and slows links without root, for 15 µs a round trip. |
+| [liars-and-chaos](liars-and-chaos.md) | A liar is a process of its own, and a lying node is a proxy. They found two delays in the coordinator. |
+| [floods-and-providers](floods-and-providers.md) | A provider's limits are a path on the node's own port. A flood is mostly batches, since 200,000 single calls stalled the ledger. |
+| [checker](checker.md) | Each ledger is checked live, and both are replayed together at the end, at 422 bytes a transfer. |
+
+## Tests and their results
+
+| File | What it found |
+| --- | --- |
+| [model](model.md) | Spin found no flaw in the protocol, in up to 13,654,297 states. |
+| [contract-tests](contract-tests.md) | Guards are taken from the syntax tree and removed one at a time. None of version 1's 232 mutants survived. |
+| [invariant-tests](invariant-tests.md) | Random runs name each transfer by its amount, and must drain. They caught all 21 planted bugs. |
+| [next-contracts-invariants](next-contracts-invariants.md) | Random runs found no bug in the permanent contracts, and caught all 74 planted ones. Of 803 guards, 23 lacked a test and got one. |
+| [simulation](simulation.md) | The real services and bytecode replay from a seed. That found two overflows and a false pause, which the oracle had at first excused. |
+| [simulated-distance](simulated-distance.md) | Coroutines let requests take time while a seed still replays. 29 of the first 10,000 seeds failed, and seven defects were fixed. |
+| [real-parts](real-parts.md) | With Circle's USDC, 400 debts did not fit a transaction. Under Amsterdam, a default node could not estimate the deployment. |
+| [scenarios-after-the-port](scenarios-after-the-port.md) | Each of 35 scenarios has a passing run on the permanent contracts. Three failed first, one of them by a bug in the standby. |
+| [promises](promises.md) | Lists what users and operators rely on, with the check of each promise. |
+| [old-promises](old-promises.md) | 159 promises became 25. Three claims were withdrawn, because no program can keep them. |
+| [judging-answers](judging-answers.md) | The outside check works out the one right answer for the blocks that an answer names, and allows 3 s for it. |
+| [outside-runs](outside-runs.md) | Records the earlier runs of the outside check. One round kept 704 of 711 checks over 424,622 transfers, and missed only on time. |
+
+## Fixes and changed tests
+
+| File | What it found |
+| --- | --- |
+| [bugs](bugs.md) | Lists the early bugs, with how each was found and the test that guards it. |
+| [original-cases](original-cases.md) | Of 121 bugs from one review, 55 have the original case as their test, and 37 more were run again. |
+| [changes-to-9d57691](changes-to-9d57691.md) | The changelog of 9d57691, whose contracts needed a new deployment. |
+| [costs-of-fixes](costs-of-fixes.md) | After the fixes up to 9d57691, single runs of peak had a mint p99 of 6.3 s, against 3.6 to 4.6 s before. They cannot show the cause. |
+| [changed-checks](changed-checks.md) | Gives a second reading's verdict on each changed test. Where a change had lost a case, a new test holds it. |
+| [changed-checks-reading](changed-checks-reading.md) | Four tests of reading from nodes had been lost, and were restored. The signer and the monitor lost no check. |
+| [changed-checks-sending](changed-checks-sending.md) | Eight tests of sending had lost cases, which are back. The reading also found six bugs. |
+| [changed-checks-api](changed-checks-api.md) | Of 63 changed tests of the API, five groups had lost cases, which are back. |
+| [changed-checks-sdk](changed-checks-sdk.md) | Reading about 45 changed scenes found seven bugs, and six gaps in the outside check were closed. |
