@@ -79,7 +79,8 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [operations](operations.md) | A fresh key makes a deployment resumable with no state, and the doctor compares every byte of the code. |
 | [files-name-the-ends](files-name-the-ends.md) | The deployment file lists every end, because a lying node could otherwise name a thief as the end in service. |
 | [probing](probing.md) | `deploy` measures the dollar through a state override, and refuses a chain that it sees idling. |
-| [installing](installing.md) | `init` reads a chain's ID and finality from a node, and guesses neither its block time nor its deepest reorg. |
+| [installing](installing.md) | `init` reads a chain's ID from a node, and guesses neither its block time nor its deepest reorg. **Its probe of finality was replaced** by [issuer-and-installing-review](issuer-and-installing-review.md). |
+| [issuer-and-installing-review](issuer-and-installing-review.md) | Three faults in the monitor's search of token logs were fixed. `init` no longer infers finality from a node. |
 | [keys-in-a-kms](keys-in-a-kms.md) | Signatures of 100 ms add 8 to 9 s to the p99 at five times peak when made in turn, and up to 1 s eight at a time. |
 | [overload-and-clocks](overload-and-clocks.md) | A service measures how long news of a block waits, and a full listener closes connections of the client that holds most. |
 | [governing](governing.md) | Signers endorse a replacement or a move by hand, with a digest computed from their own nodes. |
@@ -163,11 +164,13 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [liars-and-chaos](liars-and-chaos.md) | A liar is a process of its own, and a lying node is a proxy. They found two delays in the coordinator. |
 | [floods-and-providers](floods-and-providers.md) | A provider's limits are a path on the node's own port. A flood is mostly batches, since 200,000 single calls stalled the ledger. |
 | [checker](checker.md) | Each ledger is checked live, and both are replayed together at the end, at 422 bytes a transfer. |
+| [lab-on-permanent-contracts](lab-on-permanent-contracts.md) | Four attackers were changed so that the new contracts would not blunt them, and three checks became stricter. |
 
 ## Tests and their results
 
 | File | What it found |
 | --- | --- |
+| [service-review](service-review.md) | No way was found to make an honest signer sign what its node did not show as final. The faults lay in recovery after restarts and failed reads. |
 | [model](model.md) | Spin found no flaw in the protocol, in up to 13,654,297 states. |
 | [contract-tests](contract-tests.md) | Guards are taken from the syntax tree and removed one at a time. None of version 1's 232 mutants survived. |
 | [invariant-tests](invariant-tests.md) | Random runs name each transfer by its amount, and must drain. They caught all 21 planted bugs. |
