@@ -87,7 +87,7 @@ func (l *load) receiveWebhooks(ctx context.Context) (hooks []api.Webhook, _ erro
 	context.AfterFunc(ctx, receiver.Close)
 	secret := filepath.Join(l.Plan.Dir, "lookups.secret")
 	for i := range l.Replica.Webhooks {
-		hooks = append(hooks, api.Webhook{Config: webhook.Config{Name: fmt.Sprint("load-", time.Now().Unix(), "-", i), URL: receiver.URL, SecretFile: secret}})
+		hooks = append(hooks, api.Webhook{Config: webhook.Config{Name: fmt.Sprint("load-", time.Now().Unix(), "-", i), URL: receiver.URL, SecretFile: secret, Connections: 256}})
 	}
 	return hooks, os.WriteFile(secret, base64.StdEncoding.AppendEncode(nil, []byte(rand.Text()+rand.Text())), 0o600)
 }

@@ -72,7 +72,7 @@ func newReceiver(t *testing.T) *receiver {
 		}
 	}))
 	t.Cleanup(server.Close)
-	r.hook.Config = webhook.Config{Name: "payouts", URL: server.URL, SecretFile: filepath.Join(t.TempDir(), "secret")}
+	r.hook.Config = webhook.Config{Name: "payouts", URL: server.URL, SecretFile: filepath.Join(t.TempDir(), "secret"), Connections: 256}
 	if err := os.WriteFile(r.hook.SecretFile, []byte(base64.StdEncoding.EncodeToString(make([]byte, 32))), 0o600); err != nil {
 		t.Fatal(err)
 	}

@@ -38,6 +38,9 @@ type webhookSource struct {
 }
 
 func (s *server) newWebhookSource(hook Webhook, registry prometheus.Registerer) (*webhookSource, error) {
+	// With 256, a receiver that takes 500 ms keeps up with peak. That is left to the operator, because a receiver that relies on
+	// all events arriving in order could credit wrongly. See journal/webhooks.md.
+	hook.Connections = cmp.Or(hook.Connections, 1)
 	sender, err := webhook.NewSender(hook.Config, "api", func() time.Time { return s.now() }, s.log, registry)
 	if err != nil {
 		return nil, err

@@ -2,10 +2,14 @@ package api
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -111,6 +115,26 @@ func TestFullRequestsDoNotKeepTheListsOfBlocksBack(t *testing.T) {
 		if final, unlisted := c.told.Load().cursor[protocol.Ashgrove].FirstOpen(), c.told.Load().unlisted[protocol.Ashgrove]; final > unlisted+2*listEvery {
 			t.Fatalf("the receiver has the final events up to block %d, and the hashes up to block %d", final, unlisted)
 		}
+	}
+}
+
+// A receiver may rely on that, for example by adding to a balance without a lock.
+func TestRequestsGoOneAtATimeUnlessTheFileAsksForMore(t *testing.T) {
+	r, to := startReplica(t), newReceiver(t)
+	var open, requests atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		defer open.Add(-1)
+		if requests.Add(1); open.Add(1) > 1 {
+			t.Error("a request came before the last was answered")
+		}
+		time.Sleep(10 * time.Millisecond)
+	}))
+	defer server.Close()
+	to.hook.URL, to.hook.Connections = server.URL, 0
+	r.depositMany(100, r.numbered("payroll", 1))
+	r.index()
+	if r.call(to).tell(); requests.Load() < 4 {
+		t.Errorf("there were only %d requests", requests.Load())
 	}
 }
 
