@@ -3,9 +3,7 @@ package statement
 import (
 	"context"
 	"io"
-	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"runtime"
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/services/gateway/store"
@@ -13,8 +11,9 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-// readers is how many batches an export reads at once. It leaves most of the database's connections to other requests.
-const readers = 3
+// workers has a place for each part of an export that is being read or encoded. All exports share it, so they leave half of the
+// cores, and some of the database's connections, to payments.
+var workers = make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/2, 1), 6))
 
 // Export checks that all lines of a period are kept, and returns the function that writes them.
 func (b *Books) Export(ctx context.Context, period transfer.Period, format payments.Format) (func(context.Context, io.Writer) error, error) {
@@ -26,61 +25,47 @@ func (b *Books) Export(ctx context.Context, period transfer.Period, format payme
 		return nil, err
 	}
 	return func(ctx context.Context, w io.Writer) error {
-		work, ctx := errgroup.WithContext(ctx)
-		parts, out := make(chan []payments.Line, readers), newLineWriter(w, format)
-		work.Go(func() error {
-			defer close(parts)
-			return b.readLines(ctx, &s, func(lines []payments.Line) error {
-				select {
-				case parts <- lines:
-				case <-ctx.Done():
-				}
-				return ctx.Err()
-			})
-		})
-		work.Go(func() error {
-			for lines := range parts {
-				for i := range lines {
-					if err := out.write(&lines[i]); err != nil {
-						return err
-					}
-				}
+		out := newLineWriter(w, format)
+		if err := b.writePayments(ctx, &s, out); err != nil {
+			return err
+		}
+		for _, side := range protocol.Sides {
+			if err := b.eachCost(ctx, &s, side, func(costs []store.Cost) error { return out.write(out.encode(transactionLines(side, costs))) }); err != nil {
+				return err
 			}
-			return nil
-		})
-		if err := work.Wait(); err != nil {
+		}
+		if err := b.checkStillKept(ctx, &s); err != nil {
 			return err
 		}
 		return out.finish()
 	}, nil
 }
 
-// readLines yields the payments in the order of their batches, and then each ledger's transactions.
-func (b *Books) readLines(ctx context.Context, s *span, yield func([]payments.Line) error) error {
-	for batches := range slices.Chunk(s.batches, readers) {
-		var reading errgroup.Group
-		parts := make([][]payments.Line, len(batches))
-		for i, batch := range batches {
-			reading.Go(func() error {
+// writePayments reads and encodes several batches at once, and writes them in order.
+func (b *Books) writePayments(ctx context.Context, s *span, out *lineWriter) error {
+	type part struct {
+		text []byte
+		err  error
+	}
+	var ahead []chan part
+	for unread := s.batches; len(unread)+len(ahead) > 0; ahead = ahead[1:] {
+		for ; len(unread) > 0 && len(ahead) < 4*cap(workers); unread = unread[1:] {
+			batch, done := unread[0], make(chan part, 1)
+			ahead = append(ahead, done)
+			go func() {
+				workers <- struct{}{}
+				defer func() { <-workers }()
 				items, err := b.Store.Items(ctx, batch, s.has)
-				parts[i] = s.paymentLines(items)
-				return err
-			})
+				done <- part{out.encode(s.paymentLines(items)), err}
+			}()
 		}
-		err := reading.Wait()
-		for i := 0; i < len(parts) && err == nil; i++ {
-			err = yield(parts[i])
-		}
-		if err != nil {
+		if next := <-ahead[0]; next.err != nil {
+			return next.err
+		} else if err := out.write(next.text); err != nil {
 			return err
 		}
 	}
-	for _, side := range protocol.Sides {
-		if err := b.eachCost(ctx, s, side, func(costs []store.Cost) error { return yield(transactionLines(side, costs)) }); err != nil {
-			return err
-		}
-	}
-	return b.checkStillKept(ctx, s)
+	return nil
 }
 
 func (s *span) paymentLines(items []store.Item) []payments.Line {

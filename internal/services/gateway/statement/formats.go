@@ -2,6 +2,7 @@ package statement
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/csv"
 	"encoding/json"
 	"io"
@@ -13,21 +14,63 @@ import (
 	"trestle.example/trestle/internal/plumbing/sheet"
 )
 
-type lineWriter interface {
-	write(*payments.Line) error
-	finish() error
+// lineWriter joins the parts of an export. Its buffer keeps the first error, and every later write returns that.
+type lineWriter struct {
+	// encode makes a part. It is safe for concurrent use.
+	encode func([]payments.Line) []byte
+
+	buffer         *bufio.Writer
+	separator, end string
+	hasLines       bool
 }
 
-// newLineWriter writes the beginning to a buffer, so it cannot fail.
-func newLineWriter(w io.Writer, format payments.Format) lineWriter {
+func newLineWriter(w io.Writer, format payments.Format) *lineWriter {
+	buffer := bufio.NewWriterSize(w, 64<<10)
 	if format == payments.CSV {
-		out := &csvLines{Writer: sheet.NewWriter(w)}
-		_ = out.Write(columns[:])
-		return out
+		_ = sheet.NewWriter(buffer).WriteAll([][]string{columns[:]})
+		return &lineWriter{encode: encodeCSV, buffer: buffer}
 	}
-	out := &jsonLines{Writer: bufio.NewWriterSize(w, 64<<10)}
-	_ = out.WriteByte('[')
-	return out
+	_ = buffer.WriteByte('[')
+	return &lineWriter{encode: encodeJSON, buffer: buffer, separator: ",", end: "]\n"}
+}
+
+func (w *lineWriter) write(part []byte) error {
+	if w.hasLines && len(part) > 0 {
+		_, _ = w.buffer.WriteString(w.separator)
+	}
+	w.hasLines = w.hasLines || len(part) > 0
+	_, err := w.buffer.Write(part)
+	return err
+}
+
+func (w *lineWriter) finish() error {
+	_, _ = w.buffer.WriteString(w.end)
+	return w.buffer.Flush()
+}
+
+const usualLineBytes = 600
+
+func encodeJSON(lines []payments.Line) []byte {
+	part := bytes.NewBuffer(make([]byte, 0, len(lines)*usualLineBytes))
+	encoder := json.NewEncoder(part)
+	for i := range lines {
+		if i > 0 {
+			part.WriteByte(',')
+		}
+		_ = encoder.Encode(&lines[i]) // A line always encodes, and a buffer takes all.
+	}
+	return part.Bytes()
+}
+
+func encodeCSV(lines []payments.Line) []byte {
+	part := bytes.NewBuffer(make([]byte, 0, len(lines)*usualLineBytes))
+	encoder := csv.NewWriter(part)
+	for i := range lines {
+		row := rowOf(&lines[i])
+		_ = encoder.Write(row[:]) // A buffer takes all.
+	}
+	encoder.Flush()
+	return part.Bytes()
 }
 
 var columns = [...]string{
@@ -35,12 +78,7 @@ var columns = [...]string{
 	"id", "idempotency_key", "reference", "ledger_reference", "recipient", "amount", "sent_earlier", "transfer", "destination_tx", "destination_block", "metadata",
 }
 
-type csvLines struct {
-	*csv.Writer
-	row [len(columns)]string
-}
-
-func (c *csvLines) write(l *payments.Line) error {
+func rowOf(l *payments.Line) [len(columns)]string {
 	var recipient, amount, sentEarlier, transfer, destinationTx, destinationBlock, metadata string
 	if l.Kind != payments.Transaction {
 		recipient, amount, sentEarlier = hexutil.Encode(l.Recipient[:]), l.Amount.String(), strconv.FormatBool(l.SentEarlier)
@@ -55,32 +93,9 @@ func (c *csvLines) write(l *payments.Line) error {
 		text, _ := json.Marshal(l.Metadata) // Texts always encode. It begins with a brace, so no spreadsheet takes it for anything but text.
 		metadata = string(text)
 	}
-	c.row = [...]string{
+	return [...]string{
 		string(l.Kind), string(l.Outcome), l.Ledger, hexutil.Encode(l.Sender[:]), l.Source.Hash.Hex(), strconv.FormatUint(l.Source.Block, 10), l.GasWei, l.FeesWei,
 		l.ID, sheet.Text(l.IdempotencyKey), sheet.Text(l.Reference), sheet.Text(l.LedgerReference), recipient, amount, sentEarlier, transfer,
 		destinationTx, destinationBlock, metadata,
 	}
-	return c.Write(c.row[:])
-}
-
-func (c *csvLines) finish() error {
-	c.Flush()
-	return c.Error()
-}
-
-// jsonLines writes a list. Its buffer keeps the first error, and every later write returns that.
-type jsonLines struct {
-	*bufio.Writer
-	separator string
-}
-
-func (j *jsonLines) write(l *payments.Line) error {
-	_, _ = j.WriteString(j.separator)
-	j.separator = ","
-	return json.NewEncoder(j).Encode(l)
-}
-
-func (j *jsonLines) finish() error {
-	_, _ = j.WriteString("]\n")
-	return j.Flush()
 }
