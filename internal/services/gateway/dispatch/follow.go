@@ -59,6 +59,8 @@ type followed struct {
 type findings struct {
 	watch      *client.Watch // nil once every member has ended, and until an inherited batch is reviewed
 	isInFlight bool
+	// hasUnwatched means that a member was passed over. Its watch does not show when a retry pays it.
+	hasUnwatched bool
 	// final has the final blocks with which its stored progress is known to agree.
 	final [len(protocol.Sides)]uint64
 }
@@ -130,7 +132,7 @@ func (f *follower) run(ctx context.Context) {
 				f.begin(ctx, b, toCatchUp, again)
 			case urgency != client.Unchanged && (doubtful == nil || b.visitedAt.Before(doubtful.visitedAt)):
 				doubtful = b
-			case urgency == client.Unchanged && !b.isVisited && !b.isStale:
+			case urgency == client.Unchanged && !b.isVisited && !b.isStale && !b.hasUnwatched:
 				b.final = final
 			}
 		}
@@ -160,7 +162,7 @@ func (f *follower) begin(ctx context.Context, b *followed, why errand, again ser
 		return
 	}
 	last := b.watch
-	if b.isStale || why == toReview {
+	if b.isStale || b.hasUnwatched || why == toReview {
 		last = nil
 	}
 	f.visiting[why]++

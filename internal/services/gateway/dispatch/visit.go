@@ -56,7 +56,8 @@ func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (f
 		return findings{}, nil
 	}
 	batch.Members = members
-	return findings{watch: watch, isInFlight: isInFlight(batch) && len(members) == size}, nil
+	hasUnwatched := slices.ContainsFunc(tracked, func(t client.Tracked) bool { return t.IsUnlikely })
+	return findings{watch: watch, isInFlight: isInFlight(batch) && len(members) == size, hasUnwatched: hasUnwatched}, nil
 }
 
 func isPassedOver(p payments.Progress) bool {

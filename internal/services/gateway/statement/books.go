@@ -25,7 +25,7 @@ var (
 // Books is safe for concurrent use, except that only one call of Keep may run at a time.
 type Books struct {
 	Store *store.Store
-	// Accounts are those whose gas is counted. The first is the treasury.
+	// Accounts are those whose gas is counted, with any that were listed before. The first is the treasury.
 	Accounts []common.Address
 	Ledgers  [len(protocol.Sides)]Ledger
 

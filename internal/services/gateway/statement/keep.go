@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -49,14 +50,25 @@ func (b *Books) keepCosts(ctx context.Context, side protocol.Side, booked store.
 	if err != nil || head.Number < final {
 		return err
 	}
-	isIdle, err := b.hasSentNoMore(ctx, ledger, booked, head)
+	// An account stays in the books once it is replaced, since its last transactions are not final then.
+	nonces := map[common.Address]uint64{}
+	for _, account := range b.Accounts {
+		nonces[account] = 0
+	}
+	maps.Copy(nonces, booked.Nonces)
+	booked.Nonces = nonces
+	atHead, err := ledger.noncesAt(ctx, head, nonces)
 	if err != nil {
 		return err
 	}
+	isIdle := maps.Equal(atHead, nonces)
 	if from == 0 && !isIdle { // The books begin here, and lack whatever the accounts sent before.
-		if at, err := ledger.Nodes.HeaderByNumber(ctx, final); err != nil {
+		at, err := ledger.Nodes.HeaderByNumber(ctx, final)
+		if err != nil {
 			return err
-		} else if isNew, _ := b.hasSentNoMore(ctx, ledger, booked, at); !isNew { // The nodes may have dropped that block's state.
+		}
+		// The nodes may have dropped that block's state.
+		if booked.Nonces, err = ledger.noncesAt(ctx, at, nonces); err != nil || !maps.Equal(booked.Nonces, nonces) {
 			booked.First = final + 1
 		}
 	}
@@ -70,26 +82,28 @@ func (b *Books) keepCosts(ctx context.Context, side protocol.Side, booked store.
 	return err
 }
 
-// hasSentNoMore reports whether all of the accounts' transactions up to a block are booked.
-func (b *Books) hasSentNoMore(ctx context.Context, ledger Ledger, booked store.Booked, at ethrpc.Header) (bool, error) {
-	for _, account := range b.Accounts {
-		if nonce, err := ledger.Nodes.Nonce(ctx, account, at.Hash); err != nil || nonce != booked.Nonces[account] {
-			return false, err
+// noncesAt returns a copy of some accounts' nonces that is brought up to a block, as far as it could be before any error.
+func (l Ledger) noncesAt(ctx context.Context, at ethrpc.Header, earlier map[common.Address]uint64) (map[common.Address]uint64, error) {
+	nonces := maps.Clone(earlier)
+	for account := range earlier {
+		nonce, err := l.Nodes.Nonce(ctx, account, at.Hash)
+		if err != nil {
+			return nonces, err
 		}
+		nonces[account] = nonce
 	}
-	return true, nil
+	return nonces, nil
 }
 
 func (b *Books) bookBlocks(ctx context.Context, side protocol.Side, booked store.Booked, count int) (store.Booked, error) {
-	ledger := b.Ledgers[side]
+	ledger, accounts := b.Ledgers[side], slices.Collect(maps.Keys(booked.Nonces))
 	blocks, err := ethrpc.Each(ctx, ledger.Nodes, count, func(ctx context.Context, i int) ([]Transaction, error) {
-		return ledger.Transactions(ctx, booked.Next+uint64(i), b.Accounts)
+		return ledger.Transactions(ctx, booked.Next+uint64(i), accounts)
 	})
 	if err != nil {
 		return booked, fmt.Errorf("read the blocks from %d on: %w", booked.Next, err)
 	}
-	next := store.Booked{First: booked.First, Next: booked.Next + uint64(count), Nonces: map[common.Address]uint64{}}
-	maps.Copy(next.Nonces, booked.Nonces)
+	next := store.Booked{First: booked.First, Next: booked.Next + uint64(count), Nonces: maps.Clone(booked.Nonces)}
 	costs := make([][]store.Cost, count)
 	for i, block := range blocks {
 		for _, tx := range block {

@@ -121,6 +121,9 @@ func (b *Books) eachCost(ctx context.Context, s *span, side protocol.Side, take 
 
 // missing says what the books lack of the span.
 func (s *span) missing() (notes []string) {
+	if s.From.Before(s.kept.UpgradedAt) {
+		notes = append(notes, fmt.Sprintf("Payments that ended before the gateway's upgrade, at %s, may be missing.", s.kept.UpgradedAt.Format(time.RFC3339)))
+	}
 	for _, side := range protocol.Sides {
 		booked, first, last := s.kept.Ledgers[side], s.opening[side].Number+1, s.closing[side].Number
 		if first < booked.First {

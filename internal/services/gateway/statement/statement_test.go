@@ -65,6 +65,14 @@ func (c *company) govern(side protocol.Side, contract common.Address, call []byt
 	c.Submit(side, evmtest.Tx{From: audittest.Admin, To: contract, Data: call})
 }
 
+func (c *company) haltUntil(end time.Time) {
+	for _, isHalted := range []bool{true, false} {
+		c.Halt(protocol.Ashgrove, isHalted)
+		c.Halt(protocol.Brindle, isHalted)
+		time.Sleep(time.Until(end))
+	}
+}
+
 func (c *company) awaitFinal(period transfer.Period) payments.Statement {
 	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(time.Second) {
 		if made, err := c.Books.Statement(c.t.Context(), period); made.Final {
@@ -272,11 +280,7 @@ func TestBalancesAtAQuarterOfAnHourNeedNoArchiveNode(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		quarter := now().Truncate(15 * time.Minute).Add(15 * time.Minute)
 		c.Kill()
-		for _, isHalted := range []bool{true, false} {
-			c.Halt(protocol.Ashgrove, isHalted)
-			c.Halt(protocol.Brindle, isHalted)
-			time.Sleep(time.Until(quarter) - 10*time.Second)
-		}
+		c.haltUntil(quarter.Add(-10 * time.Second))
 		c.Payer = c.StartSponsor(c.t, c.folder, nil)
 		period := transfer.Period{From: c.began, To: quarter}
 		whole, books := c.awaitFinal(period), c.OpenBooks(c.Store)

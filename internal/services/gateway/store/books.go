@@ -15,6 +15,8 @@ type Books struct {
 	Ledgers [len(protocol.Sides)]Booked
 	// PaymentsFrom is a time from which no payment that ended has been pruned, and EntriesFrom is the same for entries and costs.
 	PaymentsFrom, EntriesFrom time.Time
+	// UpgradedAt is when a database that had batches began to keep entries. Those that had ended by then have none.
+	UpgradedAt time.Time `json:",omitzero"`
 }
 
 // Booked is one ledger's part of the Books.

@@ -75,8 +75,11 @@ func (t *session) enter(b *Batch, sealed int64) {
 // undated is the time of sealing of a batch whose payments may be in any earlier block.
 const undated = 0
 
-// enterOpenBatches is for a database that had no entries. Batches that have ended matter to no period that the books cover.
+// enterOpenBatches is for a database that had no entries. Its other batches may be too many for one commit.
 func (t *session) enterOpenBatches() error {
+	if t.state.LastBatch > 0 {
+		t.state.Books.UpgradedAt = timeOf(t.now)
+	}
 	numbers, err := column[int64](t, "SELECT number FROM gateway_progress WHERE ended = 0")
 	for i := 0; i < len(numbers) && err == nil; i++ {
 		var b Batch
