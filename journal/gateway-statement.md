@@ -42,4 +42,4 @@ The first such run found that the export panicked behind the gateway's own middl
 
 `go test ./internal/services/gateway/statement -run '^$' -bench Million -benchtime 1x` stores a million payments in SQLite, in batches of 200, and asks no real node.
 On 16 cores that other work had overloaded, the sums took 12 to 17 ms in three runs. Exporting the million lines took 11 s as CSV and 11 s as JSON, in one run.
-That is over the 5 s that a statement should take. It has not been timed on idle cores, or profiled.
+That is over the 5 s that a statement should take. [The review](webhooks-and-statement-review.md) has the profile and the cure.

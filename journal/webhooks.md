@@ -20,10 +20,10 @@ Only the chosen design was built. The others were set aside by arithmetic, or fo
 | A lane of requests for each share of the transfers, as the gateway had | The API's lists of hashes void earlier events, so they need an order across all lanes |
 | **One transfer's events share a request, and a list waits for all before it** | Chosen. 20 kB holds 19 events, so peak needs 94 requests a second, or 47 open on average |
 
-The default of 256 connections is far above 47, because each Ashgrove block makes about 10,000 events at once. So that 256 requests do not time out at a receiver
+The gateway's default of 256 connections is far above 47, because each Ashgrove block makes about 10,000 events at once. So that 256 requests do not time out at a receiver
 that works through them in turn, the sender starts with one, and widens only while answers take under 5 s.
 
-This breaks the old promise that all events arrive in order. No design keeps that promise, the size and the speed together. `connections = 1` restores it.
+This breaks the old promise that all events arrive in order. No design keeps that promise, the size and the speed together. So the API's default is `connections = 1`: see [the review](webhooks-and-statement-review.md).
 
 | For stable IDs | |
 | --- | --- |
@@ -37,7 +37,7 @@ stored, and drops the round after a reorg. A list of 512 hashes was 35 kB, so a 
 ## Measured
 
 `gateway-sqlite.toml` was cut to 120 s, 200,000 users and three confirmations on Ashgrove, with all signers up, and played on a light network on ten cores. One more API replica and one more gateway replica
-each posted to a Node receiver that waited 500 ms, with default settings. It was run once.
+each posted to a Node receiver that waited 500 ms, with 256 connections. It was run once.
 
 | | Events | Requests | Largest body | Worst lag, sampled each second | CPU of the whole replica |
 | --- | --- | --- | --- | --- | --- |
