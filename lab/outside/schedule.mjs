@@ -5,7 +5,7 @@ import { availableParallelism } from 'node:os'
 /** What a story needs in each of its phases: cores, and gigabytes of disk. */
 const LIGHT = { playing: [2, 2], draining: [2, 2], judging: [1, 0] }
 const NEEDS = {
-  surge: { playing: [24, 12], draining: [8, 12], judging: [2, 1] },
+  surge: { playing: [20, 6], draining: [4, 6], judging: [1, 2] },
   peak: { playing: [12, 6], draining: [4, 6], judging: [1, 0] },
   flood: { ...LIGHT, playing: [4, 3], draining: [4, 3] },
 }

@@ -87,7 +87,7 @@ const askWhenCalm =
   }
 
 const refusal = () => ({ error: 'cannot tell' })
-const taking = (ms) => (asked) => ({ unknown: true, at: asked + ms })
+const taking = (ms) => (asked) => ({ unknown: true, minBlock: undefined, at: asked + ms })
 const hasMinBlock = (_, { minBlock }) => minBlock
 const hasOneNodeDown = ({ faults }, { asked }) =>
   faults.some(({ ledger, targets, began, undone }) => ledger && targets.length === 1 && asked > began && asked < undone)
