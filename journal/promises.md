@@ -68,9 +68,9 @@ Every story of this table runs while replicas, the database and nodes fail, and 
 | B2 | A file with a bad row, a changed row or another payer is refused whole. `--earlier-payer` pays only the rest | The same, and the drills of `payroll` |
 | B3 | A row is called `paid` only once it has arrived in a final block, and exit code 0 means that all have | `payrolls.resultsAreTrue`, for every results file, those of killed runs included |
 | B4 | A webhook gets every event, signed with each secret, and one payment's events in order. A retry has the same ID and body, also from another replica of a gateway, and respects `Retry-After`. So a receiver may skip an ID that it has handled | `events.webhookTellsEveryChange`, `webhooks.*`, and U8. The receivers do skip |
-| B5 | Every figure of an account's statement is true of the blocks that it names, and a final one does not change | `books.statementsAreTrue`, which works each out again, all through `outages`, `move`, `blackout` and `gateway`. After a repair or in a wind-down: `internal/services/api` |
+| B5 | Every figure of an account's statement is true of the blocks that it names, and no reorg undoes a final one | `books.statementsAreTrue`, which works each out again, all through `outages`, `move`, `blackout` and `gateway`. After a repair or in a wind-down: `internal/services/api` |
 | B6 | A list that is filtered by account, time, direction, stage or lateness has all that matches and nothing else. An export has every transfer once | `books.filtersAreExact` and `exportsAreWhole`, in the same stories |
-| B7 | A gateway's statement counts each final movement and all gas once, or says which blocks it lacks. Its lines add up to it, and a user's text in them stays text | `treasury.statementsAddUp`, in `gateway` and `amnesia` |
+| B7 | A gateway's statement counts each final movement and all gas once, or says which blocks it lacks. Its lines add up to it, and a user's text in them stays text | `treasury.statementsAddUp`, in `gateway`. In `amnesia` every statement says that it lacks blocks, so its figures are not judged |
 
 ## Operators
 
@@ -96,7 +96,9 @@ Every story of this table runs while replicas, the database and nodes fail, and 
 
 `make check-promises` ends with a table, which goes here with its commit. The one that it replaces goes to [outside-runs.md](outside-runs.md).
 
-**From 23df244 to 360c0e1**, every story was played, three at a time, on 32 cores that other work had overloaded. There has been no run at one commit on an idle machine.
+The stories `gateway`, `amnesia`, `payroll`, `exodus` and `surge` are newer than this run. [outside-gateway.md](outside-gateway.md) has what they first found.
+
+**From 23df244 to 360c0e1**, every other story was played, three at a time, on 32 cores that other work had overloaded. There has been no run at one commit on an idle machine.
 The table has each story's last run. Those had 315,538 transfers and kept 763 of 773 checks, and the judge noticed 320 of 321 planted lies.
 No money went astray, and no answer was false of its blocks. **`peak` did not reach its load, so this run does not show P5 at peak.**
 

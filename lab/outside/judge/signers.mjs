@@ -11,6 +11,8 @@ const RECENT_HEIGHTS = 32
 const MAX_LAG_MS = 10_000
 /** A page has at most this many checkpoints of each lane. */
 const LANE_PAGE = 64
+/** A signer keeps at most this many checkpoints of a lane behind the destination's cursor. */
+const KEPT_BEHIND = 1024
 
 /** A signer that cannot tell a fast clock from late nodes says that it abstains, and has the same duties as one that signs. */
 const signs = ({ state, reason }) => state === 'signing' || /it signs what is final/.test(reason)
@@ -107,6 +109,9 @@ export function servedUntilSettled(h, broke) {
     const resized = Math.min(...h.all.filter((block) => block.ledger === destination && isResized(h, block)).map(({ number }) => number))
     const sinceResize = h.all.filter((block) => block.ledger === destination && block.number >= resized)
     const isOfAnOldSize = (count, at) => sinceResize.some(({ notBefore, checkpointSize }) => notBefore <= at && count % checkpointSize)
+    const blocks = h.all.filter((block) => block.ledger === destination)
+    const isCrowdedOut = (lane, count, at) =>
+      blocks.some(({ notBefore, cursors, checkpointSize }) => notBefore <= at && cursors[lane].count >= count + KEPT_BEHIND * checkpointSize)
     const lists = [
       {
         of: (page) => page.totals,
@@ -115,7 +120,8 @@ export function servedUntilSettled(h, broke) {
       },
       ...[0, 1, 2].map((lane) => ({
         of: (page) => page.laneCounts[lane],
-        wants: ({ beyond, laneCounts, at }, count) => count > beyond[lane] && !(laneCounts[lane][LANE_PAGE - 1] < count) && !isOfAnOldSize(count, at),
+        wants: ({ beyond, laneCounts, at }, count) =>
+          count > beyond[lane] && !(laneCounts[lane][LANE_PAGE - 1] < count) && !isOfAnOldSize(count, at) && !isCrowdedOut(lane, count, at),
         lanes: (count) => [0, 1, 2].map((each) => ({ count: each === lane ? count : 0 })),
       })),
     ]
