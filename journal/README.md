@@ -131,6 +131,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [gateway-orders](gateway-orders.md) | A customer's order goes only within 64 of her lowest open number. An order that is passed over stays open, since its signature is public. |
 | [float](float.md) | The float is refilled by its level, every second, in deposits of 25,000. |
 | [gateway-statement](gateway-statement.md) | A statement adds up each batch's sums by block, and reads gas from final blocks. Both matched the receipts of 72,305 payments. |
+| [webhooks-and-statement-review](webhooks-and-statement-review.md) | The API keeps all events in order by default. A statement could be short without a note in three ways, which were fixed. |
 | [gateway-in-the-lab](gateway-in-the-lab.md) | The checker counts payments against requests. A lasting load must fit half of a block's gas limit, or the base fee climbs to the fee cap. |
 | [gateway-power-cuts](gateway-power-cuts.md) | None of 1,798,503 acknowledged payments was lost or paid twice through power cuts on 15 machines. The worst minute's p99 was 28.1 s. |
 | [treasury-review](treasury-review.md) | Six faults were fixed, one of which paid twice after a recovery. The unlimited allowance stays. |
