@@ -183,6 +183,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [promises](promises.md) | Lists what users and operators rely on, with the check of each promise. |
 | [old-promises](old-promises.md) | 159 promises became 25. Three claims were withdrawn, because no program can keep them. |
 | [judging-answers](judging-answers.md) | The outside check works out the one right answer for the blocks that an answer names, and allows 3 s for it. |
+| [outside-gateway](outside-gateway.md) | The outside check reached five times peak through the gateway. No payment was wrong, and mints kept P5 by under a second |
 | [outside-runs](outside-runs.md) | Records the earlier runs of the outside check. One round kept 704 of 711 checks over 424,622 transfers, and missed only on time. |
 
 ## Fixes and changed tests

@@ -30,7 +30,7 @@ export class Merchant {
       writeFileSync(join(api.dir, 'hook.secret'), secret.toString('base64'), { mode: 0o600 })
       await this.network.reconfigure(
         api,
-        (toml) => `${toml}\n[[webhook]]\nname = "shop"\nurl = "${url}"\nsecret_file = "hook.secret"\naddress = "${this.account}"\n`,
+        (toml) => `${toml}\n[[webhook]]\nname = "shop"\nconnections = 256\nurl = "${url}"\nsecret_file = "hook.secret"\naddress = "${this.account}"\n`,
       )
       await this.network.ready(api)
     }
