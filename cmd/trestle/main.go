@@ -50,7 +50,7 @@ func exitCode(err error) int {
 		return 64 // EX_USAGE, as in sysexits.h.
 	case errors.Is(err, client.ErrRefused):
 		return 2
-	case errors.Is(err, errUnpaid) || errors.Is(err, errNotCancelled) || errors.Is(err, errMismatch):
+	case errors.Is(err, errUnpaid) || errors.Is(err, errOtherResults) || errors.Is(err, errNotCancelled) || errors.Is(err, errMismatch):
 		return 3
 	}
 	return 1

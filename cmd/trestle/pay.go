@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -21,6 +22,7 @@ type paying struct {
 	gateway                  gatewayFlags
 	earlier                  []string
 	burn, yes, dryRun, check bool
+	hasStopped, areNew       bool
 	answers                  io.Reader
 }
 
@@ -42,6 +44,8 @@ Running it again from the same account pays only what is unpaid, even after a cr
 	flags.BoolVar(&p.burn, "burn", false, "burn backed tokens and release dollars, in place of deposits")
 	p.gateway.register(command, "pay from the treasury of")
 	flags.StringArrayVar(&p.earlier, "earlier-payer", nil, "finish a file that this `address` began, and leave out the rows that it has paid")
+	flags.BoolVar(&p.hasStopped, "earlier-payer-stopped", false, "also pay rows that the earlier payer may have sent: any in its mempool or queue are paid twice")
+	flags.BoolVar(&p.areNew, "new-payments", false, "pay rows whose recipient and amount the file had before under another reference")
 	flags.BoolVar(&p.yes, "yes", false, "send without asking")
 	flags.BoolVar(&p.dryRun, "dry-run", false, "show what is paid and what the rest would cost, and send and write nothing")
 	flags.BoolVar(&p.check, "check", false, "only read the file, which needs no nodes and no client's file")
@@ -61,6 +65,12 @@ Running it again from the same account pays only what is unpaid, even after a cr
 
 func (p *paying) run(ctx context.Context, w *wallet, path string) (err error) {
 	options := payroll.Options{Bridge: w.Client, Path: path, Payer: payroll.Payer{Direction: protocol.Deposits}, Say: w.say}
+	options.EarlierPayerStopped, options.NewPayments = p.hasStopped, p.areNew
+	if w.file.CacheDir == "" {
+		return usageError(errors.New("there is no home folder in which to archive the run; set cache_dir in the client's file"))
+	}
+	home := w.file.Deployment.Ashgrove
+	options.Archive = filepath.Join(w.file.CacheDir, "payrolls", fmt.Sprintf("%d-%s", home.ChainID, home.Token)) // A takeover keeps both.
 	if p.burn {
 		options.Payer.Direction = protocol.Payouts
 	}

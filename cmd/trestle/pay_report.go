@@ -16,17 +16,16 @@ import (
 // payrollReport is what pay prints with --json.
 type payrollReport struct {
 	payroll.Payer
-	Total      payroll.Sum                    `json:"total"`
-	Results    map[payroll.Result]payroll.Sum `json:"results,omitempty"`
-	Cost       *client.Estimate               `json:"cost,omitempty"`
-	Lookalikes int                            `json:"lookalikes,omitempty"`
-	AsOf       transfer.AsOf                  `json:"as_of,omitzero"`
-	Rows       []*payroll.Row                 `json:"rows"`
+	Total   payroll.Sum                    `json:"total"`
+	Results map[payroll.Result]payroll.Sum `json:"results,omitempty"`
+	Cost    *client.Estimate               `json:"cost,omitempty"`
+	AsOf    transfer.AsOf                  `json:"as_of,omitzero"`
+	Rows    []*payroll.Row                 `json:"rows"`
 }
 
 func reportOf(run *payroll.Run) payrollReport {
 	total, results := payroll.Tally(run.Rows)
-	return payrollReport{run.Payer, total, results, run.Cost, run.Lookalikes, run.AsOf, run.Rows}
+	return payrollReport{run.Payer, total, results, run.Cost, run.AsOf, run.Rows}
 }
 
 func (w *wallet) checkPayroll(path string) error {
@@ -79,15 +78,12 @@ func describePlan(d protocol.Deployment, run *payroll.Run) string {
 			text += fmt.Sprintf("The bridge is winding down, so the unpaid rows would pay out only %s.\n", *cost.PaidOut)
 		}
 	}
-	if run.Lookalikes > 0 {
-		text += fmt.Sprintf("Warning: %d unpaid rows have a recipient and an amount that the last run had under another reference. They count as new payments.\n", run.Lookalikes)
-	}
 	return text + fmt.Sprintf("As of %s.\n", run.AsOf.Blocks(d))
 }
 
 // concludePayroll reports a run that has ended with an error or without.
 func (w *wallet) concludePayroll(run *payroll.Run, stopped error) error {
-	if errors.Is(stopped, client.ErrRefused) {
+	if !run.HasBegun {
 		return stopped
 	}
 	err := w.result(reportOf(run), describeSums(run, nil)+fmt.Sprintf("Each row's result is in %s.\n", payroll.ResultsPath(run.Path)))

@@ -2,11 +2,12 @@ package payroll
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -15,18 +16,32 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// history is what is known of earlier runs. It guards against the two things that the ledger would pay twice: a row under
-// another payer, and a row under another reference.
+// history is what is known of earlier runs.
 type history struct {
 	payers map[Payer]string // with what shows each
-	// gone has the rows of the file's last run whose references it no longer has, by recipient.
-	gone map[common.Address][]Row
+	// taken has the rows that each payer's runs have had, whatever became of them.
+	taken map[Payer]map[*Row]bool
+	// spellings and payments have earlier rows whose references the file lacks. Payments are only those of this payroll, since
+	// any month's has the same.
+	spellings map[spelling]goneRow
+	payments  map[payment]goneRow
 }
 
-// readHistory reads the results files in the payroll's folder, since a copy may have been run under another name, and the
-// ledgers' recent transfers, since one may have been run elsewhere.
-func (r *Run) readHistory(ctx context.Context) (*history, error) {
-	h := &history{payers: map[Payer]string{}, gone: map[common.Address][]Row{}}
+type spelling struct {
+	recipient common.Address
+	likeness  string
+}
+
+type payment struct {
+	recipient common.Address
+	amount    protocol.Amount
+}
+
+type goneRow struct{ reference, path string }
+
+// recentPayers reads the ledgers' recent transfers, since a copy of the file may have been run on another machine.
+func (r *Run) recentPayers(ctx context.Context) (map[Payer]string, error) {
+	payers := map[Payer]string{}
 	byRef := make(map[common.Hash]*Row, len(r.Rows))
 	for _, row := range r.Rows {
 		byRef[client.Text(row.Reference).Ref()] = row
@@ -41,71 +56,61 @@ func (r *Run) readHistory(ctx context.Context) (*history, error) {
 			return nil, fmt.Errorf("look for other payers of the file: %w", err)
 		}
 		for sender := range senders {
-			h.payers[Payer{sender, direction}] = "the ledger"
+			payers[Payer{sender, direction}] = "the ledger"
 		}
 	}
-	files, err := os.ReadDir(filepath.Dir(r.Path))
-	if err != nil {
-		return nil, refuse("%w", err)
+	return payers, nil
+}
+
+// readHistory adds to the recent payers the results files in the archive and in the payroll's folder.
+func (r *Run) readHistory(recent map[Payer]string) (*history, error) {
+	h := &history{recent, map[Payer]map[*Row]bool{}, map[spelling]goneRow{}, map[payment]goneRow{}}
+	byReference := make(map[string]*Row, len(r.Rows))
+	isDue := map[common.Address]bool{}
+	for _, row := range r.Rows {
+		byReference[row.Reference], isDue[row.Recipient] = row, true
 	}
-	for _, file := range files {
-		path := filepath.Join(filepath.Dir(r.Path), file.Name())
-		if !strings.HasSuffix(path, resultsSuffix) || file.IsDir() {
-			continue
+	for _, folder := range []string{r.Archive, filepath.Dir(r.Path)} {
+		files, err := os.ReadDir(folder)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, refuse("%w", err)
 		}
-		isOwn := strings.EqualFold(path, ResultsPath(r.Path)) // Some file systems ignore case.
-		err := readResults(path, isOwn, func(old Row) {
-			row := byRef[client.Text(old.Reference).Ref()]
-			if isOwn || row != nil && row.Recipient == old.Recipient {
-				h.payers[old.Payer] = path
+		for _, file := range files {
+			path := filepath.Join(folder, file.Name())
+			if !strings.HasSuffix(path, resultsSuffix) || file.IsDir() {
+				continue
 			}
-			if isOwn && row == nil && old.Reference != "" {
-				h.gone[old.Recipient] = append(h.gone[old.Recipient], old)
+			isOwn := strings.EqualFold(path, ResultsPath(r.Path)) // Some file systems ignore case.
+			if err := h.add(path, isOwn, byReference, isDue); err != nil {
+				return nil, refuse("%s records who paid, and cannot be read: %w; restore it, or move it out of the folder", path, err)
 			}
-		})
-		if err != nil {
-			return nil, refuse("%s records who paid, and cannot be read: %w; restore it, or move it out of the folder", path, err)
 		}
 	}
 	return h, nil
 }
 
-// checkPayers refuses a run unless it looks up the references of every known payer.
-func (h *history) checkPayers(current Payer, earlier []Payer) error {
-	for _, payer := range slices.SortedFunc(maps.Keys(h.payers), func(a, b Payer) int { return strings.Compare(a.String(), b.String()) }) {
-		if payer != current && !slices.Contains(earlier, payer) {
-			return refuse("%s shows another payer for this file: %s, and not %s. References are per payer, so rows would be paid twice.\n"+
-				"Finish it as that payer. Or, once none of that payer's rows is still on its way, add --earlier-payer %s",
-				h.payers[payer], payer, current, payer.Address)
+// add reads one results file. It is of this payroll if it is its own, or has a row's reference and recipient.
+func (h *history) add(path string, isOwn bool, byReference map[string]*Row, isDue map[common.Address]bool) error {
+	isThisPayroll, gone := isOwn, map[payment]goneRow{}
+	err := readResults(path, isOwn, func(old Row) {
+		row := byReference[old.Reference]
+		if row == nil && isDue[old.Recipient] {
+			was := goneRow{old.Reference, path}
+			h.spellings[spelling{old.Recipient, likeness(old.Reference)}], gone[payment{old.Recipient, old.Amount}] = was, was
 		}
-	}
-	return nil
-}
-
-// renamed finds the unpaid rows that may be rows of the last run under new references. Those whose reference only looks
-// altered are problems. The others are counted, since next month's payroll under the same name looks just like them.
-func (h *history) renamed(unpaid []*Row) (problems Problems, lookalikes int) {
-	type trait struct {
-		recipient common.Address
-		amount    protocol.Amount
-		likeness  string
-	}
-	had := map[trait]string{}
-	for recipient, rows := range h.gone {
-		for _, old := range rows {
-			had[trait{recipient, 0, likeness(old.Reference)}], had[trait{recipient, old.Amount, ""}] = old.Reference, old.Reference
+		if !isOwn && (row == nil || row.Recipient != old.Recipient) {
+			return
 		}
-	}
-	for _, row := range unpaid {
-		if h.gone[row.Recipient] == nil {
-			continue
+		isThisPayroll, h.payers[old.Payer] = true, path
+		if row != nil {
+			if h.taken[old.Payer] == nil {
+				h.taken[old.Payer] = map[*Row]bool{}
+			}
+			h.taken[old.Payer][row] = true
 		}
-		if old := had[trait{row.Recipient, 0, likeness(row.Reference)}]; old != "" {
-			problems = append(problems, Problem{row.Number, fmt.Sprintf(
-				"the reference %q was %q in the last run, so it could be paid twice; restore it, or give a new payment a clearly new one", row.Reference, old)})
-		} else if had[trait{row.Recipient, row.Amount, ""}] != "" {
-			lookalikes++
-		}
+	})
+	if isThisPayroll {
+		maps.Copy(h.payments, gone)
 	}
-	return problems, lookalikes
+	return err
 }

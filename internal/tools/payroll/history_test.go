@@ -34,7 +34,8 @@ func TestAnotherPayerIsRefusedUnlessTheFirstIsNamed(t *testing.T) {
 
 		o.Halt(protocol.Ashgrove, false)
 		o.awaitSent(3)
-		o.Path = filepath.Join(o.t.TempDir(), "copy.csv")
+		o.moveToAnotherFolder()
+		o.Archive = o.t.TempDir()
 		o.refuses(wages(0, 5), "the ledger shows another payer")
 		must.Get(o.plan("ANA,5,wage 0000001\n")) // Another company may use the same references.
 
@@ -67,9 +68,8 @@ func TestAReferenceThatHasChangedSinceTheLastRunIsNoticed(t *testing.T) {
 		o.refuses("ANA,5,7\n", `row 2: the reference "7" was "007"`)
 		o.refuses("BEN,6,rent 3\n", `was "Rent-3"`)
 		o.refuses("BEN,7,12345678901234500\n", `was "12345678901234567"`)
-		if run := must.Get(o.plan("ANA,5,008\nBEN,9,Rent-4\n")); run.Lookalikes != 1 {
-			o.t.Errorf("it warns of %d rows", run.Lookalikes)
-		}
+		o.refuses("ANA,5,008\n", "--new-payments")
+		must.Get(o.plan("BEN,9,Rent-4\n"))
 	})
 }
 

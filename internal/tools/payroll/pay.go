@@ -22,13 +22,13 @@ const (
 	leastPause = time.Second
 )
 
-// Pay sends the pending rows, and returns once every row has ended. The results file is current when it returns, with or
+// Pay sends the pending rows, and returns once every row has ended. If the run HasBegun, the results file is then current, with or
 // without an error. The error matches client.ErrRefused only if nothing was sent.
 func (r *Run) Pay(ctx context.Context) error {
-	// SECURITY: the payer is on record before anything is sent.
-	if err := r.save(); err != nil {
-		return refuse("the results cannot be written: %w", err)
+	if err := r.begin(ctx); err != nil {
+		return err
 	}
+	r.HasBegun = true
 	if err := errors.Join(r.settle(ctx), r.save()); err != nil {
 		return errors.New(strings.ReplaceAll(err.Error(), client.ErrRefused.Error()+": ", "")) // That was true of one batch only.
 	}

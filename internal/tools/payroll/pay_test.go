@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math/big"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -58,7 +57,8 @@ func TestAFileOfSeveralWindowsAndLanesIsPaid(t *testing.T) {
 	inOffice(t, func(o *office) {
 		o.pay(strings.ReplaceAll(wages(0, window+1), "1.25,", "101.25,"))
 		o.expectSent(window + 1)
-		o.Path, o.Payer.Direction = filepath.Join(o.t.TempDir(), "copy.csv"), protocol.Payouts
+		o.moveToAnotherFolder()
+		o.Archive, o.Payer.Direction = o.t.TempDir(), protocol.Payouts
 		o.refuses(wages(1, 1), "the ledger shows another payer")
 	})
 }

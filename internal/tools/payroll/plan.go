@@ -24,6 +24,12 @@ type Options struct {
 	Route  Route
 	// Earlier are other accounts whose payments of the rows count, in either direction. The payer's own stands for its other direction.
 	Earlier []common.Address
+	// EarlierPayerStopped is the user's word that those accounts have no row on its way.
+	EarlierPayerStopped bool
+	// NewPayments is the user's word that a row is another payment, even if the payroll had its recipient and amount under another reference.
+	NewPayments bool
+	// Archive is a folder with the results of this machine's runs on this bridge, as each began.
+	Archive string
 	// Say prints a line of progress. It may be called concurrently.
 	Say func(format string, args ...any)
 }
@@ -34,8 +40,8 @@ type Run struct {
 	// Held is what the payer had before the run, and Cost is that of the rows that were pending then, if any were.
 	Held client.Holding
 	Cost *client.Estimate
-	// Lookalikes counts the pending rows whose recipient and amount the file's last run had under another reference.
-	Lookalikes int
+	// HasBegun means that the results file is this run's, and that rows may have been sent.
+	HasBegun bool
 	// AsOf names the blocks of the last look-up of references.
 	AsOf transfer.AsOf
 
@@ -45,7 +51,7 @@ type Run struct {
 	sorted []*Row
 }
 
-// Lock keeps other runs off a file, so that two payers cannot both find it new.
+// Lock keeps other runs off a file and its results.
 func Lock(path string) (unlock func(), _ error) {
 	folder, name := filepath.Split(ResultsPath(path))
 	lock := flock.New(filepath.Join(folder, "."+name+".lock"))
@@ -68,11 +74,15 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 			}
 		}
 	}
-	past, err := r.readHistory(ctx)
+	recent, err := r.recentPayers(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := past.checkPayers(r.Payer, r.earlier); err != nil {
+	past, err := r.readHistory(recent)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.checkPayers(past); err != nil {
 		return nil, err
 	}
 	// The balance comes first. A row that a killed run left on its way could otherwise count as both spent and unpaid.
@@ -85,8 +95,10 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 		return nil, err
 	}
 	pending := those(r.Rows, isPending)
-	var problems Problems
-	problems, r.Lookalikes = past.renamed(pending)
+	problems, err := r.doubts(ctx, past, pending)
+	if err != nil {
+		return nil, err
+	}
 	for _, row := range r.Rows {
 		if row.Result == Conflict || row.Result == Failed {
 			problems = append(problems, Problem{row.Number, row.Detail})

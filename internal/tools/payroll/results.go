@@ -21,8 +21,10 @@ func ResultsPath(path string) string {
 	return strings.TrimSuffix(filepath.Clean(path), filepath.Ext(path)) + resultsSuffix
 }
 
-// save replaces the results file. Each earlier payer gets a line of its own, so that it stays on record without any rows.
-func (r *Run) save() error {
+func (r *Run) save() error { return fsutil.Replace(ResultsPath(r.Path), r.results(), 0o600) }
+
+// results is the text of the results file. Each earlier payer gets a line of its own, so that it stays on record without any rows.
+func (r *Run) results() []byte {
 	var text bytes.Buffer
 	w := sheet.NewWriter(&text)
 	write := func(cells ...string) { _ = w.Write(cells) } // A buffer takes every write.
@@ -42,7 +44,7 @@ func (r *Run) save() error {
 		write("", "", "", "", "earlier_payer", payer.Address.Hex(), string(payer.Direction), "", "", "")
 	}
 	w.Flush()
-	return fsutil.Replace(ResultsPath(r.Path), text.Bytes(), 0o600)
+	return text.Bytes()
 }
 
 // readResults visits the rows of a results file, which a spreadsheet may have saved again. Only their payers must be whole.
@@ -68,7 +70,9 @@ func readResults(path string, isOwn bool, visit func(Row)) error {
 			continue
 		}
 		row.Recipient, row.Direction = common.HexToAddress(cell(recipientColumn)), protocol.Direction(cell(directionColumn))
-		row.Amount, _ = protocol.ParseAmount(strings.Replace(cell(amountColumn), ",", ".", 1))
+		if row.Amount, _ = parseAmount(cell(amountColumn)); row.Amount == 0 { // It was written with three decimals, which a payroll may not have.
+			row.Amount, _ = protocol.ParseAmount(strings.Replace(cell(amountColumn), ",", ".", 1))
+		}
 		if err == nil {
 			row.Address, err = protocol.ParseAddress(cell(payerColumn))
 		}

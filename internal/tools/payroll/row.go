@@ -1,7 +1,7 @@
 // Package payroll pays the rows of a CSV file, each once. docs/payrolls.md is its manual.
 //
 // Only the ledger says what is paid: each row's reference is its payer's text reference there. So a run keeps no state that
-// a later run needs, except the record of who the payer was.
+// a later run needs, except the record of its payer and its rows.
 package payroll
 
 import (

@@ -52,7 +52,7 @@ func inOffice(t *testing.T, test func(*office)) {
 		o.Bridge, o.link = o.Connect()
 		defer o.Bridge.Close()
 		o.Path, o.Payer, o.Route = filepath.Join(t.TempDir(), "wages.csv"), Payer{clerk.Address(), protocol.Deposits}, Direct(o.Bridge, clerk)
-		o.Say = log.New(&o.said, "", 0).Printf
+		o.Say, o.Archive = log.New(&o.said, "", 0).Printf, t.TempDir()
 		test(o)
 	})
 }
