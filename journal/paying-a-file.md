@@ -28,13 +28,13 @@ References are per account and direction, so the ledger would pay a colleague's 
 | Option | Outcome |
 | --- | --- |
 | Ask the API for each reference | Rejected. The client's file names no API, and it is one rate-limited request a row |
-| Remember payers in the user's cache folder | Rejected. It is hidden state, and misses the colleague's machine |
+| Remember payers in the user's cache folder | Rejected at first, as hidden state that misses the colleague's machine. [The review](paying-a-file-review.md) added it |
 | Read the other results files in the folder | Chosen. It covers "Save as", also for rows that are in no block yet |
 | Read the ledger's recent transfers | Chosen. References are logged but not indexed, so the search is bounded at 65,000 transfers a lane: under four minutes at 300 a second |
 
 A stranger's transfer counts only if its reference, recipient and amount all match, since anyone can use `invoice-1`. The flag takes the earlier payer's
 address, in place of a plain override, so that its payments are left out and a payer that no search found can be named. No reader can see another account's
-mempool or gateway queue. Demanding cancellations would close that gap, but would make it impossible to finish after losing a key, so the manual advises them.
+mempool or gateway queue. Demanding cancellations would close that gap, but would make it impossible to finish after losing a key, so they are demanded unless a second flag waives them.
 
 ## Reading the file
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -206,7 +207,7 @@ func (w *world) startThief() {
 func (w *world) trestle(args ...string) *networktest.Running {
 	w.t.Helper()
 	command := networktest.Command(w.t, networktest.Patience, networktest.Programs(w.t).Trestle, args...)
-	command.Env = append(command.Env, "TRESTLE_CLIENT="+w.net.ClientFile())
+	command.Env = append(command.Env, "TRESTLE_CLIENT="+w.net.ClientFile(), "XDG_CACHE_HOME="+filepath.Join(filepath.Dir(w.net.ClientFile()), "cache"))
 	return networktest.Begin(w.t, command)
 }
 

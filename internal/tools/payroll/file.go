@@ -7,6 +7,7 @@ import (
 	"os"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 
@@ -95,11 +96,12 @@ func parse(text []byte) ([]*Row, error) {
 // parseRows uses every core, since an address's checksum and an amount's patterns take microseconds.
 func parseRows(table *sheet.Table, lines []sheet.Row) ([]*Row, []error) {
 	rows, errs := make([]*Row, len(lines)), make([]error, len(lines))
+	isRagged := slices.ContainsFunc(lines, func(line sheet.Row) bool { return len(line.Cells) < len(table.Header.Cells) })
 	var workers sync.WaitGroup
 	for start, share := 0, len(lines)/runtime.GOMAXPROCS(0)+1; start < len(lines); start += share {
 		workers.Go(func() {
 			for i := start; i < min(start+share, len(lines)); i++ {
-				rows[i], errs[i] = parseRow(table, lines[i])
+				rows[i], errs[i] = parseRow(table, lines[i], isRagged)
 			}
 		})
 	}
@@ -107,23 +109,24 @@ func parseRows(table *sheet.Table, lines []sheet.Row) ([]*Row, []error) {
 	return rows, errs
 }
 
-func parseRow(table *sheet.Table, line sheet.Row) (*Row, error) {
+func parseRow(table *sheet.Table, line sheet.Row, isRagged bool) (*Row, error) {
 	row := &Row{Number: line.Number, spelling: line.Cell(table.Columns[referenceColumn])}
 	var ofRecipient, ofAmount, ofReference error
 	row.Recipient, ofRecipient = parseRecipient(line.Cell(table.Columns[recipientColumn]))
 	row.Amount, ofAmount = parseAmount(line.Cell(table.Columns[amountColumn]))
 	row.Reference, ofReference = parseReference(row.spelling)
-	return row, cmp.Or(checkCells(table, line), ofRecipient, ofAmount, ofReference)
+	return row, cmp.Or(checkCells(table, line, isRagged), ofRecipient, ofAmount, ofReference)
 }
 
 var splitAmount = regexp.MustCompile(`^[\s$]*[\d.]+,[\d.]+\s*$`)
 
 // checkCells refuses a row that a separator outside quotation marks may have cut in the wrong place, as in 1,250.00.
-func checkCells(table *sheet.Table, line sheet.Row) error {
+// In a ragged file, whose rows may leave out their last cells, such a row can be just as wide as the header.
+func checkCells(table *sheet.Table, line sheet.Row, isRagged bool) error {
 	at, width := table.Columns[amountColumn], len(table.Header.Cells)
-	if table.Separator == ',' && line.Cell(at+1) != "" && (len(line.Cells) != width || table.Header.Cell(at+1) == "") {
+	if table.Separator == ',' && line.Cell(at+1) != "" && (isRagged || len(line.Cells) > width || table.Header.Cell(at+1) == "") {
 		if joined := line.Cell(at) + "," + line.Cell(at+1); splitAmount.MatchString(joined) {
-			return fmt.Errorf("its cells do not match the header, and %s may be one amount; write it without a comma, or in quotation marks", joined)
+			return fmt.Errorf("%s may be one amount; if so, write it without a comma, and if not, give every row one cell for each name in the header", joined)
 		}
 	}
 	if !line.IsEmptyFrom(width) {

@@ -34,7 +34,8 @@ var savedForms = map[string]string{
 	"French tabs":       "\tamount\treference\trecipient\n\t1\u202f250,5\tJose\u0301\u00a01 \tANA\n\t7\t\u200b007\tBEN\n",
 	"Macintosh":         "recipient,amount,reference\rANA,1250.5,José 1\rBEN,7,007\r",
 	"typed":             "recipient, amount, reference\n ANA , 1250.500000, José 1,\n" + strings.ToLower(ben) + ", 7, 007,\n",
-	"a column unfilled": "reference,recipient,amount,note\nJosé 1,ANA,1'250.50\n007,BEN,7,50\n",
+	"a column unfilled": "reference,recipient,amount,note\nJosé 1,ANA,1'250.50,\n007,BEN,7,50\n",
+	"a column left out": "reference,recipient,amount,note\nJosé 1,ANA,1250.50\n007,BEN,7,late\n",
 }
 
 func written(t testing.TB, path, text string) string {
@@ -98,9 +99,10 @@ func TestABadFileIsRefused(t *testing.T) {
 		header:                                "no rows",
 		"BEN,2,b\n" + header + "ANA,1,a":      "row 1: it has a recipient, but is above the header",
 		"PK\x03\x04\x14\x00":                  "CSV UTF-8",
-		"reference,recipient,amount,\na,ANA,12,50": "12,50 may be one amount",
-		header + strings.Repeat("x\n", 500):        "and 480 more",
-		header + strings.Repeat("x\n", MaxRows+1):  "limit of 1000000 rows",
+		"reference,recipient,amount,\na,ANA,12,50":                   "12,50 may be one amount",
+		"reference,recipient,amount,note\na,ANA,900\nb,BEN,1,250.00": "1,250.00 may be one amount",
+		header + strings.Repeat("x\n", 500):                          "and 480 more",
+		header + strings.Repeat("x\n", MaxRows+1):                    "limit of 1000000 rows",
 	} {
 		_, err := load(t, text)
 		expectRefusal(t, err, cause)

@@ -215,7 +215,8 @@ export class Network {
 
   /** Runs the `trestle` command. A `timeout` or an `abort` signal ends it by SIGKILL, and leaves `code` null. */
   run(args, timeout = 60_000, abort = undefined) {
-    const options = { timeout, maxBuffer: 2 ** 26, killSignal: 'SIGKILL', env: { TRESTLE_CLIENT: join(this.dir, 'client.toml') } }
+    const env = { TRESTLE_CLIENT: join(this.dir, 'client.toml'), XDG_CACHE_HOME: join(this.dir, 'cache') }
+    const options = { timeout, maxBuffer: 2 ** 26, killSignal: 'SIGKILL', env }
     return new Promise((resolve) => {
       const child = execFile(this.program, args, options, (error, stdout, stderr) =>
         resolve({
