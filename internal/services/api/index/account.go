@@ -263,10 +263,12 @@ func (a *accountant) addRewoundRefunds() error {
 func (a *accountant) judge() error {
 	isHeld := false
 	for _, side := range protocol.Sides {
-		tip, history := a.Tips[side], a.histories[side]
-		final := tip.State.Finality().FinalBlock(protocol.Lanes-1, tip.Number)
-		newest := history[:sort.Search(len(history), func(i int) bool { return history[i].Number > final })].Tip()
-		a.result.Final = a.result.Final && newest != nil && newest.Time >= a.to
+		_, next, err := a.Around(side, a.to)
+		if err != nil {
+			return err
+		}
+		tip := a.Tips[side]
+		a.result.Final = a.result.Final && next.Time >= a.to && next.Number <= tip.State.Finality().FinalBlock(protocol.Lanes-1, tip.Number)
 		holds, err := a.mayHold(side)
 		if isHeld = isHeld || holds; err != nil {
 			return err

@@ -97,6 +97,10 @@ func (t *session) changeFees(change feeChange) error {
 	return t.saveTariff(change.tariff)
 }
 
+func (s *State) chargesAs(other *State) bool {
+	return s.Contracts.Endpoint == other.Contracts.Endpoint && s.Terms.FeesGwei == other.Terms.FeesGwei
+}
+
 // checkFees compares the logged fees with a block's state. If none are known, it takes the state's: contracts that a ledger's
 // genesis made have logged nothing.
 func (t *session) checkFees(side protocol.Side, block *Summary) error {

@@ -55,6 +55,8 @@ type Indexer struct {
 	forked bool
 	// recheck is set when logs did not add up. The error may be in blocks indexed earlier, so the next step verifies those.
 	recheck bool
+	// disputed is the state whose fees the logs did not lead to, if that is why.
+	disputed *State
 }
 
 // NewIndexer returns an indexer that continues from what the store has.
@@ -135,7 +137,7 @@ func (ix *Indexer) Step(ctx context.Context, head ethrpc.Header) (more bool, err
 		ix.staged = nil
 	}
 	if err == nil {
-		ix.forked = false
+		ix.forked, ix.disputed = false, nil
 		return ix.staged != nil || s.To < head.Number, nil
 	}
 	if ix.blocks < blocks || ix.width < width || (ix.forked && !forked) { // The next step will ask differently, so it need not wait.
@@ -216,14 +218,21 @@ func (ix *Indexer) findBase(ctx context.Context, history History, head ethrpc.He
 		if !ix.recheck {
 			return summary, nil
 		}
-		if summary.State != nil {
-			// If the node has pruned the state, rely on the check that the block passed when it was indexed.
-			if state, err := ix.readState(ctx, summary.Number, summary.Hash); err != nil || state.Totals == summary.Totals {
-				return summary, nil
-			}
+		if summary.State != nil && ix.stands(ctx, summary) {
+			return summary, nil
 		}
 	}
 	return nil, nil
+}
+
+// stands reports whether the node still shows the state with which a block was indexed. If it has pruned that, the check that
+// the block passed then stands, unless the block's fees may be the ones in dispute.
+func (ix *Indexer) stands(ctx context.Context, summary *Summary) bool {
+	state, err := ix.readState(ctx, summary.Number, summary.Hash)
+	if err != nil {
+		return ix.disputed == nil || ix.disputed.chargesAs(summary.State)
+	}
+	return state.Totals == summary.Totals && state.chargesAs(summary.State)
 }
 
 // readHeaders adds the headers of the given blocks to those already known, in one round trip.
@@ -415,7 +424,9 @@ func (ix *Indexer) commit(ctx context.Context, history History, s *span, logs []
 			return fmt.Errorf("%w, at block %d", ErrBadLogs, s.To)
 		}
 		if s.State != nil {
-			err = t.checkFees(ix.side, batch.Summaries.Tip())
+			if err = t.checkFees(ix.side, batch.Summaries.Tip()); errors.Is(err, ErrBadLogs) {
+				ix.disputed = &s.State.State
+			}
 		}
 		return errors.Join(err, t.clearStaged(ix.side))
 	}
