@@ -19,6 +19,11 @@ const stallTimeout = time.Minute
 func Download(name, contentType string, log *slog.Logger, write func(context.Context, io.Writer) error) func(huma.Context) {
 	return func(reply huma.Context) {
 		request, w := humago.Unwrap(reply)
+		if !request.ProtoAtLeast(1, 1) {
+			refuseHTTP10(w)
+			return
+		}
+		w.Header().Set("X-Accel-Buffering", "no") // Otherwise nginx keeps back the headers of a file that is slow to fill.
 		w.Header().Set("Content-Type", contentType+"; charset=utf-8")
 		w.Header().Set("Content-Disposition", `attachment; filename="`+name+`"`)
 		if request.Method == http.MethodHead {
@@ -32,6 +37,16 @@ func Download(name, contentType string, log *slog.Logger, write func(context.Con
 			panic(http.ErrAbortHandler)
 		}
 	}
+}
+
+func refuseHTTP10(w http.ResponseWriter) {
+	const status = http.StatusHTTPVersionNotSupported
+	w.Header().Set("Content-Type", "application/problem+json")
+	w.WriteHeader(status)
+	_ = marshal(w, huma.ErrorModel{ // This fails only if the client has gone.
+		Title: http.StatusText(status), Status: status,
+		Detail: "Over HTTP/1.0, a file that was cut off would pass for whole. If nginx is in front, it needs proxy_http_version 1.1.",
+	})
 }
 
 // patientWriter sends each write at once, under a deadline of its own.

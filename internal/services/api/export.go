@@ -39,7 +39,7 @@ func (s *server) exportList(ctx context.Context, request *exportRequest) (*huma.
 	if err != nil {
 		return nil, err
 	}
-	return s.export(ctx, request, func(snapshot *index.Snapshot, after index.Bookmark) (index.Page, error) {
+	return s.export(ctx, request, "", func(snapshot *index.Snapshot, after index.Bookmark) (index.Page, error) {
 		if snapshot.Horizon.MayHide(query) { // A file has no place for pruned_before.
 			return index.Page{}, index.ErrPruned
 		}
@@ -48,7 +48,7 @@ func (s *server) exportList(ctx context.Context, request *exportRequest) (*huma.
 }
 
 func (s *server) exportTransaction(ctx context.Context, request *transactionExportRequest) (*huma.StreamResponse, error) {
-	return s.export(ctx, request, func(snapshot *index.Snapshot, after index.Bookmark) (index.Page, error) {
+	return s.export(ctx, request, "transfer under transaction "+request.Hash, func(snapshot *index.Snapshot, after index.Bookmark) (index.Page, error) {
 		page, err := snapshot.ByTx(common.HexToHash(request.Hash), after, rowsPerRead)
 		if page.MayLack {
 			return index.Page{}, index.ErrPruned
@@ -58,7 +58,10 @@ func (s *server) exportTransaction(ctx context.Context, request *transactionExpo
 }
 
 // export reads each page from a snapshot of its own, and holds none while the client reads. It reads the first before it answers.
-func (s *server) export(ctx context.Context, request request, look func(*index.Snapshot, index.Bookmark) (index.Page, error)) (*huma.StreamResponse, error) {
+// If something is sought, finding nothing is a 404.
+func (s *server) export(
+	ctx context.Context, request request, sought string, look func(*index.Snapshot, index.Bookmark) (index.Page, error),
+) (*huma.StreamResponse, error) {
 	least, err := request.least()
 	if err := cmp.Or(err, s.limiter.admitExport(ctx)); err != nil {
 		return nil, err
@@ -67,11 +70,11 @@ func (s *server) export(ctx context.Context, request request, look func(*index.S
 		return nil, err
 	}
 	var page index.Page
+	var tips index.Tips
 	var pending bytes.Buffer
 	rows := sheet.NewWriter(&pending)
 	_ = rows.Write(exportColumns) // A buffer takes all that it is given.
 	readPage := func() error {
-		var tips index.Tips
 		err := s.read(ctx, func(snapshot *index.Snapshot) (err error) {
 			tips = snapshot.Tips
 			page, err = look(snapshot, page.Next)
@@ -91,6 +94,9 @@ func (s *server) export(ctx context.Context, request request, look func(*index.S
 	}
 	if err := s.inTurn(ctx, s.exportReads, readPage); err != nil {
 		return nil, err
+	}
+	if sought != "" && len(page.Transfers) == 0 {
+		return nil, s.notFound(TransferPage{AsOf: AsOf{AsOf: blocksOf(tips)}}, sought)
 	}
 	return &huma.StreamResponse{Body: httpapi.Download("transfers.csv", csvType, s.log, func(ctx context.Context, file io.Writer) error {
 		for {

@@ -91,3 +91,20 @@ func TestAnExportThatCannotBeFinishedDoesNotPassForWhole(t *testing.T) {
 		t.Errorf("the export ended after %d lines with %v", strings.Count(string(body), "\n"), err)
 	}
 }
+
+// Such a reply ends by closing the connection, whether or not it is whole. It is how nginx asks, unless it is told otherwise.
+func TestAnExportOverHTTP10IsRefused(t *testing.T) {
+	r := startReplica(t)
+	r.index()
+	request, reply := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/transfers.csv", nil), httptest.NewRecorder()
+	request.Proto, request.ProtoMinor = "HTTP/1.0", 0
+	if r.handler.ServeHTTP(reply, request); reply.Code != http.StatusHTTPVersionNotSupported || !strings.Contains(reply.Body.String(), "proxy_http_version") {
+		t.Errorf("the answer is %d %s", reply.Code, reply.Body)
+	}
+}
+
+func TestAnUnknownTransactionIsNotExportedAsAnEmptyOne(t *testing.T) {
+	r := startReplica(t)
+	r.index()
+	r.refuses("/v1/transactions/"+common.Hash{1}.Hex()+"/transfers.csv", http.StatusNotFound, "up to")
+}
