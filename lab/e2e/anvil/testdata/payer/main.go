@@ -16,7 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/must"
 	"trestle.example/trestle/protocol"
 )
 
