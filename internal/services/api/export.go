@@ -25,8 +25,8 @@ const (
 	rowsPerRead = 1_000
 )
 
-func exportOperation(api huma.API, id, path, summary string) huma.Operation {
-	op := operation(api, id, path, summary, http.StatusGone)
+func exportOperation(api huma.API, id, path, summary string, failures ...int) huma.Operation {
+	op := operation(api, id, path, summary, append(failures, http.StatusGone)...)
 	op.Responses["200"] = &huma.Response{
 		Description: "A row for each transfer. If the export cannot be finished, the connection is broken off.",
 		Content:     map[string]*huma.MediaType{csvType: {Schema: &huma.Schema{Type: huma.TypeString}}},

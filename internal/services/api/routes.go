@@ -128,7 +128,8 @@ func (s *server) register(mux *http.ServeMux) huma.API {
 	get(s, api, "getDeployment", "/v1/deployment", "Where the contracts are", fromTips(s, s.deployment))
 
 	huma.Register(api, exportOperation(api, "exportTransfers", "/v1/transfers.csv", "Every page of listTransfers, as CSV"), s.exportList)
-	huma.Register(api, exportOperation(api, "exportTransaction", "/v1/transactions/{hash}/transfers.csv", "Every page of getTransaction, as CSV"), s.exportTransaction)
+	huma.Register(api, exportOperation(api, "exportTransaction", "/v1/transactions/{hash}/transfers.csv", "Every page of getTransaction, as CSV", http.StatusNotFound),
+		s.exportTransaction)
 	huma.Register(api, streamOperation[Event](api, "streamEvents", "/v1/events",
 		"Every change, as server-sent events whose data is an Event", http.StatusGone), s.events)
 	huma.Register(api, streamOperation[TransferPage](api, "watchTransaction", "/v1/transactions/{hash}/events",

@@ -1963,6 +1963,15 @@ export interface operations {
                     "text/csv": string;
                 };
             };
+            /** @description There is none up to the blocks in as_of. */
+            404: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["NotFound"];
+                };
+            };
             /** @description Gone */
             410: {
                 headers: {

@@ -281,6 +281,9 @@ func (a *accountant) judge() error {
 	}
 	if a.isTakeover {
 		a.result.Notes = append(a.result.Notes, "Transfers over version 1 of the bridge count as outside it, and its debts show only when they are paid.")
+		if a.fees[protocol.Ashgrove].wereMigratedAfter(a.from) {
+			a.result.Notes = append(a.result.Notes, "Payments of those debts from before this index was migrated count as outside it too, until the index is rebuilt.")
+		}
 	}
 	return nil
 }

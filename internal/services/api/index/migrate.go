@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/protocol"
 )
 
 // fillOwing leaves out the debts that were pruned, which were paid in full before the horizon.
+// It also lacks the payments of version 1's debts, whose amounts were not stored.
 var fillOwing = fmt.Sprintf(`
 INSERT INTO @owing SELECT creditor, block, MAX(time), %d, SUM(amount), SUM(amount) FROM (
 	SELECT creditor, payout - payout %% %d AS block, high - low AS amount,
@@ -39,4 +42,9 @@ func (t *session) migrateFrom16() error {
 		return false
 	}, 0, endOf(protocol.Brindle), int64(math.MaxInt64))
 	return errors.Join(err, t.post())
+}
+
+// wereMigratedAfter reports whether version 16 may have indexed blocks from a time on. Its tariff is the only one without an end.
+func (all tariffs) wereMigratedAfter(unix uint64) bool {
+	return len(all) > 0 && all[0].End == common.Address{} && (len(all) == 1 || all[1].Time >= unix)
 }

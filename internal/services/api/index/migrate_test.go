@@ -35,6 +35,17 @@ func (f *fixture) revertTo16() {
 	}))
 }
 
+func (f *fixture) notesAfterATakeover(from uint64) (count int) {
+	f.look(func(s *Snapshot) error {
+		s.isTakeover = true
+		statement, err := s.Statement(carol, transfer.Period{From: Clock(from)})
+		f.Must(err)
+		count = len(statement.Notes)
+		return nil
+	})
+	return count
+}
+
 func TestAnIndexOfVersion16OpensWhole(t *testing.T) {
 	each(t, func(t *testing.T, f *fixture) {
 		f.refuse(carol)
@@ -89,5 +100,8 @@ func TestAnIndexOfVersion16OpensWhole(t *testing.T) {
 		}
 		f.expectFees(map[common.Hash]uint64{f.payFee(6, 3): 3}, before.Ashgrove.Sent.Count)
 		f.expectChanges(&position, "sent 6")
+		if early, late, rebuilt := f.notesAfterATakeover(0), f.notesAfterATakeover(f.Ashgrove.Tip().Time+1), f.replica().notesAfterATakeover(0); early != 2 || late != 1 || rebuilt != 1 {
+			t.Errorf("only a period from before the migration should have a second note, and there are %d, %d and %d", early, late, rebuilt)
+		}
 	})
 }
