@@ -59,7 +59,7 @@ func (o *Offer) Order() Authorization { return o.order.Authorization }
 // These are among the errors of an Offer.
 var (
 	ErrTimeUp      = errors.New("its time is up, so the sender must authorize the order again")
-	ErrOutOfTurn   = errors.New("it waits for its sender's earlier orders")
+	ErrOutOfTurn   = errors.New("it cannot be sent yet")
 	ErrNotAccepted = errors.New("no order can be sent now") // Judge returns it.
 )
 
@@ -108,7 +108,7 @@ func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised)
 	}
 	for _, o := range offers {
 		if o.order.refusal == nil && o.order.spare < s.pendingOf(o.order.From) {
-			o.order.refusal = fmt.Errorf("%w, which may leave too little for it", ErrOutOfTurn)
+			o.order.refusal = fmt.Errorf("%w: its sender's earlier orders may leave too little for it", ErrOutOfTurn)
 		}
 	}
 	for _, orders := range s.client.pack(all.open()) {
@@ -187,7 +187,7 @@ func (s *Sponsor) keepInTurn(ctx context.Context, at *view, offers []*Offer, pro
 		number, isInWindow := o.order.windowNumber()
 		if first := lowest[o.order.From]; isInWindow && number >= first+windowSize {
 			const longestWait = 30
-			o.Err = fmt.Errorf("%w: its number, %d, does not fit one window of %d with %d", ErrOutOfTurn, number, windowSize, first)
+			o.Err = outOfTurn(number, first, uint64(windows[o.order.From].Highest))
 			o.Wait = time.Duration(min((number-first)/windowSize, longestWait)) * recheckEvery
 			if o.order.ValidBefore <= at.head.Time {
 				o.Err, o.Wait = ErrTimeUp, 0
@@ -195,6 +195,15 @@ func (s *Sponsor) keepInTurn(ctx context.Context, at *view, offers []*Offer, pro
 		}
 		return o.Err != nil
 	}), nil
+}
+
+// outOfTurn says why a number must wait, given the lowest that has to stay in its window, and the highest that is used.
+func outOfTurn(number, lowest, highest uint64) error {
+	if lowest <= highest {
+		return fmt.Errorf("%w: its number, %d, does not fit one window of %d with its sender's earlier order %d", ErrOutOfTurn, number, windowSize, lowest)
+	}
+	return fmt.Errorf("%w: its number, %d, is beyond its sender's window, which moves on when the sender uses or cancels a number from %d to %d",
+		ErrOutOfTurn, number, highest+1, highest+windowSize)
 }
 
 // lowestCarried returns the lowest number of a window that a reorg could leave unpaid, or limit if that is lower.

@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -83,6 +84,19 @@ func TestOrdersFarAheadOfTheirWindowWaitForTheirTurnThroughReorgs(t *testing.T) 
 		}
 		w.succeed(ids...)
 		w.expectSent(protocol.Payouts, 300)
+	})
+}
+
+func TestAnOrderBeyondItsWindowNamesTheNumbersThatLetItThrough(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start("a")
+		w.succeed(w.accept(w.burn(alice, 54))...)
+		ids := w.accept(w.burn(alice, 119))
+		message := w.await(5*time.Second, payments.Queued, "earlier_orders", ids...).Reason.Message
+		if strings.Contains(message, "earlier orders") || !strings.Contains(message, "uses or cancels a number from 55 to 118") {
+			w.Errorf("with no earlier order left, it says: %s", message)
+		}
+		w.succeed(append(w.accept(w.burn(alice, 55)), ids...)...)
 	})
 }
 
