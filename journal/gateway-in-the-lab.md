@@ -89,3 +89,7 @@ Of the first 19 seeds, 10 on PostgreSQL and 9 on SQLite, one failed: in seed 3 o
 In one phase, every burn was to a blocked recipient. The gateway refused a busy user's numbers 55 to 118, so the ledger's window stayed at 54, and the contract takes no number that is over 64 above that.
 No program could have sent the later orders. The user has to use or cancel one of the free numbers, and the load never does. So a drawn phase through the gateway now blocks at most half of its burns,
 and seed 3 then passed. The waiting orders said that they were waiting for earlier ones, although those had all failed.
+They now name the numbers that would let them through.
+
+A second reader agreed that the test was wrong: `Windows.standing` refuses those orders from anyone, and the gateway fails them as `order_expired` when their time is up. Chaos no longer reaches that state,
+so `TestAnOrderBeyondItsWindowNamesTheNumbersThatLetItThrough` stages the gap, and shows that the order is paid once a free number is used.
