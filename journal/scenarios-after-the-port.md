@@ -102,6 +102,16 @@ The other two were stopped, and so was a `mixed-peak` that had joined them. Thes
 | `ten-peaks` | 28e88344 | light | 9.1 | 14.0 | passed |
 | `triple-peak` | 28e88344 | light | 6.1 | 15.8 | passed |
 
+Two of those three were then played on the full network, while builds and tests had the machine's other cores. `triple-peak` was not.
+
+| Scenario | Commit | Cores | Mint p99 (s) | Release p99 (s) | Result |
+| --- | --- | --- | --- | --- | --- |
+| `ten-peaks` | d6b89e8c | 20 | 10.4 | 14.0 | passed |
+| `outage` | 5c1b8baf | 4 | | | stopped after 21 minutes, past its limit. Four cores were too few, and Ashgrove was 40 blocks behind its clock |
+| `outage` | d6b89e8c | 10 | 599.6 | 601.6 | **failed**: releases cleared at 920 s, and the limit is 880 s. Every transfer ended once |
+
+In the failed run, deposits took up to 37.6 s at p99 to enter a block, against 12.8 s on the light network, and 1.9% of the gas for releases was wasted. The cause was not traced.
+
 ## Is the lab as strict as before?
 | Part | Compared with 87674bd |
 | --- | --- |
