@@ -19351,3 +19351,4 @@ func (vault *Vault) UnpackWrongPhaseError(raw []byte) (*VaultWrongPhase, error) 
 	}
 	return out, nil
 }
+
