@@ -55,12 +55,13 @@ func TestToolsAreFetchedOnAMachineWithoutPackageLists(t *testing.T) {
 }
 
 // `go test ./...` must pass on a fresh clone with Go alone, so a test that needs npm's packages belongs in the lab.
+// It may use thirdparty.ForTest, which skips it without them.
 func TestNoTestOfTheProductNeedsNpm(t *testing.T) {
-	needsNpm := regexp.MustCompile(`"(npm|npx|node_modules[^"]*|[^"]*scripts/(forge|cast|anvil))"|Command\w*\(.*"(node|make)"`)
+	needsNpm := regexp.MustCompile(`"(npm|npx|node_modules[^"]*|[^"]*scripts/(forge|cast|anvil))"|Command\w*\(.*"(node|make)"|thirdparty\.Load\(`)
 	repository := os.DirFS(root)
 	for _, folder := range []string{"client", "cmd", "internal", "protocol", "transfer", "web"} {
 		must.NoError(t, fs.WalkDir(repository, folder, func(path string, _ fs.DirEntry, err error) error {
-			if err != nil || !strings.HasSuffix(path, ".go") || strings.HasPrefix(path, "internal/testrig/tooltest/") {
+			if err != nil || !strings.HasSuffix(path, ".go") || strings.HasPrefix(path, "internal/testrig/tooltest/") || path == "internal/testrig/thirdparty/thirdparty.go" {
 				return err
 			}
 			text, err := fs.ReadFile(repository, path)
