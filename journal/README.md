@@ -103,6 +103,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [web-and-sdk](web-and-sdk.md) | The demo's wallet is a proxy of the lab's, so `trestle` holds no key. The SDK follows transfers through the API, which can never make it send. |
 | [sending-without-gas](sending-without-gas.md) | The gateway takes browsers' signed orders on one path with no API key, under a daily count of orders. |
 | [clients-review](clients-review.md) | Eight faults were fixed. In one, a lone lying node could cause a second payment. |
+| [paying-a-file-review](paying-a-file-review.md) | A second reading of `trestle pay` found seven faults. Each machine now archives its runs, and a changed reference is refused. |
 
 ## The API
 
@@ -117,6 +118,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [webhooks](webhooks.md) | One sender posts recorded rounds side by side, in bodies of 20 kB. A receiver that takes 500 ms lagged peak by at most 3.8 s. |
 | [index-review](index-review.md) | The old and the new storage gave about 10,700 equal answers. Four faults were fixed. |
 | [reviewing-the-api](reviewing-the-api.md) | Four bugs were fixed. In one, a debt was called final too early. |
+| [statements-review](statements-review.md) | One invented fee change could stall the indexer for good, and an export that was cut off could look whole over HTTP/1.0. Both are fixed. |
 
 ## The gateway
 
@@ -137,6 +139,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [treasury-review](treasury-review.md) | Six faults were fixed, one of which paid twice after a recovery. The unlimited allowance stays. |
 | [gateway-dispatch-review](gateway-dispatch-review.md) | Seven bugs were fixed, none of which moved money wrongly. A new leader reads a backlog of a million in at most 1.12 s. |
 | [gateway-store-review](gateway-store-review.md) | Eleven faults were fixed. In one, a payment was acknowledged before the standby database had it. |
+| [gateway-half-hour](gateway-half-hour.md) | At 1,200 + 1,200 a second, memory and disks levelled off, but mints missed their limit with a p99 of 32.8 s on a crowded machine. |
 
 ## Speed and capacity
 
@@ -185,6 +188,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [judging-answers](judging-answers.md) | The outside check works out the one right answer for the blocks that an answer names, and allows 3 s for it. |
 | [outside-gateway](outside-gateway.md) | The outside check reached five times peak through the gateway. No payment was wrong, and mints kept P5 by under a second |
 | [outside-runs](outside-runs.md) | Records the earlier runs of the outside check. One round kept 704 of 711 checks over 424,622 transfers, and missed only on time. |
+| [first-use](first-use.md) | A model that was new to the project paid, ran a signer and got a statement by the manuals. They did not say that coordinators must list a new signer's feed. |
 
 ## Fixes and changed tests
 
