@@ -26,7 +26,9 @@ func TestTheWebAppWithWalletsASponsorAndAnExplorer(t *testing.T) {
 		"balance, Max and swap", "adding the token",
 	}, env...)
 	w.playScenes("web/test/sponsored.ts", []string{"there and back with no coin", "lost answer", "earlier order", "fall-back to gas"}, env...)
-	w.playScenes("web/test/explorer.ts", []string{"batch and filters", "local days", "mistyped address", "late transfer", "backing and debts"}, env...)
+	w.playScenes("web/test/explorer.ts", []string{
+		"batch and filters", "batch in a wind-down", "local days", "mistyped address", "late transfer", "backing and debts",
+	}, env...)
 
 	w.must(w.net.Transact(t.Context(), network.IssuerKey, protocol.Ashgrove, deployed.Ashgrove.Token, bindings.NewDollarToken().PackPause()))
 	w.playScenes(walletScenes, []string{"issuer's pause"}, env...)

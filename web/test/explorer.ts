@@ -71,6 +71,19 @@ await play({
     assert.equal(await page.getByLabel('Status').inputValue(), 'delivered')
   },
 
+  async 'batch in a wind-down'() {
+    const { source } = await pay(trestle, { account, order: burn({ to: account.address, amount: '10', reference: 'shared' }) })
+    await context.route(`**/v1/transactions/${source.hash}*`, async (route) => {
+      const json = await (await route.fetch()).json()
+      const transfers = [1, 2].map((i) => ({ ...json.transfers[0], id: `payouts/0/${i}`, stage: 'released', paid_out: '8' }))
+      await route.fulfill({ json: { ...json, transfers } })
+    })
+    const page = await openTab(`#/batch/${source.hash}`)
+    await see(page, "Delivered: 2 $16.00, the wind-down's share of $20.00")
+    await checkAccessible(page)
+    await context.unrouteAll({ behavior: 'ignoreErrors' })
+  },
+
   // At any hour, the date in one of these zones differs from that in UTC.
   async 'local days'() {
     const { source } = await pay(trestle, { account, order: deposit({ to: account.address, amount: '77', reference: 'dated' }) })

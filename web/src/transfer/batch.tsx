@@ -57,6 +57,12 @@ export function Batch({ hash, first, page, cursors }: Props): VNode {
 const totalOf = (transfers: Transfer[]): string =>
   dollars(fromUnits(transfers.reduce((total, { amount = '0' }) => total + toUnits(amount), 0n)))
 
+/** In a wind-down, a recipient gets less than was sent. */
+function outcomeOf(transfers: Transfer[]): string {
+  const [sent, paid] = [totalOf(transfers), totalOf(transfers.map((each) => ({ ...each, amount: each.paid_out ?? each.amount })))]
+  return paid === sent ? sent : `${paid}, the wind-down's share of ${sent}`
+}
+
 function Totals({ transfers }: { transfers: Transfer[] }): VNode {
   const groups = new Map<string, { tone: Tone; members: Transfer[] }>()
   for (const transfer of transfers) {
@@ -77,7 +83,7 @@ function Totals({ transfers }: { transfers: Transfer[] }): VNode {
             <Badge tone={tone}>
               {label}: {count(members.length)}
             </Badge>{' '}
-            {totalOf(members)}
+            {outcomeOf(members)}
           </p>
         ))}
       </Fact>
