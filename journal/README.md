@@ -102,6 +102,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [paying-a-file](paying-a-file.md) | A row's reference on the ledger says that it is paid, so a killed or edited payroll can be run again. 20,050 recipients were paid once each. |
 | [web-and-sdk](web-and-sdk.md) | The demo's wallet is a proxy of the lab's, so `trestle` holds no key. The SDK follows transfers through the API, which can never make it send. |
 | [sending-without-gas](sending-without-gas.md) | The gateway takes browsers' signed orders on one path with no API key, under a daily count of orders. |
+| [web-and-keys-review](web-and-keys-review.md) | Strangers could fill the queue of sponsored orders and read why it waited. A batch's page overstated what a wind-down paid. All were fixed. |
 | [clients-review](clients-review.md) | Eight faults were fixed. In one, a lone lying node could cause a second payment. |
 | [paying-a-file-review](paying-a-file-review.md) | A second reading of `trestle pay` found seven faults. Each machine now archives its runs, and a changed reference is refused. |
 

@@ -33,15 +33,19 @@ func (s *Server) Stale() error {
 	return nil
 }
 
-// checkRoom refuses a payment whose queue is too long or has stopped. Each route has its own queue, so none refuses another's
-// payments. Instant payments are meant to wait for a refill of the float, which takes minutes, so only their count is bounded.
+// checkRoom refuses a payment whose queue is too long or has stopped. Each route has its own queue, so none refuses another's payments.
 func (s *Server) checkRoom(route store.Route, now time.Time) *refusal {
-	queue := s.Backlog().Routes[route]
-	isLong := float64(queue.Queued-queue.Deferred+queue.Sending) >= s.MaxQueue.Seconds()*float64(s.SendRate)
-	isOld := route != store.Instant && !queue.Oldest.IsZero() && now.Sub(queue.Oldest) > s.MaxQueue
-	if !isLong && !isOld {
+	if !s.queueExceeds(s.MaxQueue, route, now) {
 		return nil
 	}
 	return refuse(payments.QueueFull, "", "the queue of %s would take over %s to send: %s",
-		route, s.MaxQueue, cmp.Or(queue.Waiting.Message, "payments arrive faster than they leave"))
+		route, s.MaxQueue, cmp.Or(s.Backlog().Routes[route].Waiting.Message, "payments arrive faster than they leave"))
+}
+
+// queueExceeds reports whether a queue needs longer than limit. Instant payments are meant to wait for a refill of the float, which
+// takes minutes, so only their count is bounded.
+func (s *Server) queueExceeds(limit time.Duration, route store.Route, now time.Time) bool {
+	queue := s.Backlog().Routes[route]
+	isLong := float64(queue.Queued-queue.Deferred+queue.Sending) >= limit.Seconds()*float64(s.SendRate)
+	return isLong || route != store.Instant && !queue.Oldest.IsZero() && now.Sub(queue.Oldest) > limit
 }

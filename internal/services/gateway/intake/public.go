@@ -92,6 +92,10 @@ func (s *Server) guardPublic(next http.Handler) http.Handler {
 			refuse(payments.Forbidden, "", "this gateway takes no orders from the origin %q", r.Header.Get("Origin")).write(w)
 			return
 		}
+		if s.Stale() != nil { // Its cause is for the company alone.
+			refuse(payments.Unavailable, "", "the gateway takes no orders now; repeat the same request").write(w)
+			return
+		}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, publicCaller)))
 	}))
 }
@@ -133,10 +137,22 @@ func (s *Server) preparePublic(order client.Authorization) (store.Submission, *r
 	// The store counts gas. Every order counts the same here, so that the limit also bounds the bridge's fees.
 	submission.Gas = order.SponsoredGas(false)
 	submission.Daily.Gas = submission.Gas * uint64(s.Public.DailyOrders)
-	if !slices.Contains(s.Public.Directions, order.Direction) {
-		submission.Refusal = refuse(payments.Forbidden, "order.direction", "this gateway does not sponsor %s", order.Direction)
+	submission.Refusal = nil // That of prepare is worded for the company.
+	if refused := s.admitPublic(order, submission.Route, time.Now()); refused != nil {
+		submission.Refusal = refused
 	}
 	return submission, nil
+}
+
+// admitPublic is admit for strangers. They get half of a queue, which leaves room for the company's own orders.
+func (s *Server) admitPublic(order client.Authorization, route store.Route, now time.Time) *refusal {
+	switch {
+	case !slices.Contains(s.Public.Directions, order.Direction):
+		return refuse(payments.Forbidden, "order.direction", "this gateway does not sponsor %s", order.Direction)
+	case s.queueExceeds(s.MaxQueue/2, route, now):
+		return refuse(payments.QueueFull, "", "the gateway is too busy to sponsor this order now")
+	}
+	return s.admitOrder(order, now)
 }
 
 // publicProgressOf leaves out what is the company's own: its IDs, its limits, and what its screening has decided.

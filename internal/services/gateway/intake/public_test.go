@@ -4,6 +4,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
@@ -74,6 +75,38 @@ func TestAPageCanDoNothingButSubmitItsOwnOrder(t *testing.T) {
 	f.Public.Directions = []protocol.Direction{protocol.Deposits}
 	f.wantRefusal("the other direction", f.fromPage(site, postPublic, order.Order), payments.Forbidden, "order.direction")
 	f.wantStored(0)
+}
+
+func TestStrangersLeaveHalfOfAQueueToTheCompany(t *testing.T) {
+	f := newFixture(t, func(o *Options) {
+		withPublicOrders(o)
+		o.MaxQueue, o.SendRate = time.Hour, 1
+	})
+	const cause = "The sponsor has 0.01 coin left."
+	fill := func(queued int64) {
+		backlog := *f.Backlog()
+		queue := backlog.Routes[store.SponsoredBurns]
+		queue.Queued, queue.Waiting.Message = queued, cause
+		backlog.Routes[store.SponsoredBurns] = queue
+		f.backlog.Store(&backlog)
+	}
+	fill(1_800)
+	f.wantRefusal("at half", f.fromPage(site, postPublic, signedBurn(1).Order), payments.QueueFull, "")
+	must.Get(f.as("sponsor").Create(t.Context(), "the company's", signedBurn(2)))
+
+	fill(3_600)
+	answer := f.fromPage(site, postPublic, signedBurn(3).Order)
+	if strings.Contains(answer.Body.String(), cause) {
+		t.Errorf("a stranger is told why the queue waits: %s", answer.Body)
+	}
+	f.wantRefusal("when full", answer, payments.QueueFull, "")
+}
+
+func TestAStrangerIsNotToldOfARecovery(t *testing.T) {
+	f := newFixture(t, withPublicOrders)
+	f.backlog.Store(&store.Backlog{Stale: "the ledger has a batch that the database lacks"})
+	f.wantRefusal("the terms", f.fromPage(site, "GET "+publicPath, nil), payments.Unavailable, "")
+	f.wantRefusal("an order", f.fromPage(site, postPublic, signedBurn(1).Order), payments.Unavailable, "")
 }
 
 func TestAStrangerIsNotToldWhatScreeningDecided(t *testing.T) {
