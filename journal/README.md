@@ -150,6 +150,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [latency](latency.md) | A mint's time goes mostly to nodes executing Ashgrove's block. The first round of tuning did not show the p99 to improve. |
 | [measured-version-1](measured-version-1.md) | Under Ethereum's limits, version 1 held peak with a mint p99 of 8.1 s, and fell behind at twice peak. |
 | [five-peaks](five-peaks.md) | Under the same limits, five times peak has p99s of 10.10 s and 12.13 s, which are the floors. Four kinds of transfer missed the aim for gas. |
+| [last-timings](last-timings.md) | In batches, a mint's p99 is 2.1 s where version 1 has 8 to 9 s. In single transfers it is only 0.1 s below the baseline's, for more CPU. |
 | [twenty-peaks](twenty-peaks.md) | 6,000 + 6,000 a second pass on 32 cores, on ledgers with room. The stand-in's leader stops at 7,078 mints a second. |
 | [separate-machines](separate-machines.md) | An early version lost nothing to power cuts on 12 machines 80 ms apart. It kept P5 at 1,500 each way, and missed it at 2,000. |
 | [step-costs](step-costs.md) | Lists the round trips, bytes and memory of each step, with their bounds. A signer makes no request before it signs a new head. |
