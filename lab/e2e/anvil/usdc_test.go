@@ -22,6 +22,7 @@ import (
 	"trestle.example/trestle/internal/testrig/thirdparty"
 	"trestle.example/trestle/lab/network/networktest"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // playWithUSDC runs the bridge on geth, with Circle's contracts as the dollar and a Safe as the admin.
@@ -115,7 +116,8 @@ func (w *world) depositWithoutGas(safe common.Address) {
 	sponsor := client.NewKey(alice.stealKey())
 	signForSafe := func(digest common.Hash) ([]byte, error) { return l.signForSafe(safe, digest), nil }
 	for _, sender := range []client.Key{client.SmartAccount{Account: safe, SignDigest: signForSafe}, delegated} {
-		l.transact(&l.Token, erc20.PackMint(sender.Address(), dollars(50)))
+		minted := l.transact(&l.Token, erc20.PackMint(sender.Address(), dollars(50)))
+		w.must(bridge.Await(w.t.Context(), transfer.MinBlock{protocol.Ashgrove: minted.BlockNumber.Uint64()}))
 		signed, err := bridge.Authorize(w.t.Context(), sender, client.Deposit(issuer, 50*protocol.Unit, "gasless"), time.Hour)
 		w.must(err)
 		_, err = bridge.Submit(w.t.Context(), sponsor, signed)
