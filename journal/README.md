@@ -191,6 +191,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [outside-gateway](outside-gateway.md) | The outside check reached five times peak through the gateway. No payment was wrong, and mints kept P5 by under a second |
 | [outside-runs](outside-runs.md) | Records the earlier runs of the outside check. One round kept 704 of 711 checks over 424,622 transfers, and missed only on time. |
 | [first-use](first-use.md) | A model that was new to the project paid, ran a signer and got a statement by the manuals. They did not say that coordinators must list a new signer's feed. |
+| [last-searches](last-searches.md) | All 50 chaos runs passed. Eight of 25,000 seeds failed: seven by a reverted batch, and one by a false alarm. |
 
 ## Fixes and changed tests
 

@@ -96,7 +96,39 @@ Every story of this table runs while replicas, the database and nodes fail, and 
 
 `make check-promises` ends with a table, which goes here with its commit. The one that it replaces goes to [outside-runs.md](outside-runs.md).
 
-The stories `gateway`, `amnesia`, `payroll`, `exodus` and `surge` are newer than this run. [outside-gateway.md](outside-gateway.md) has what they first found.
+**At a12d2b85**, every story but `peak` and `surge` was played on 18 cores that CI was using too. **Eleven passed and thirteen failed, and the failures have not been traced.**
+Most broke the limit of 3 s on answers, or had no answer: 319 questions went unanswered in `deceit` and 214 in `blackout`, some of them allowed. `fees` broke several checks, among them "no accepted transaction is lost".
+Some planted lies went unnoticed. [outside-gateway.md](outside-gateway.md) has an earlier run of `surge`.
+
+| Story | Transfers | Checks kept | Planted lies noticed | Highest load average |
+| --- | --- | --- | --- | --- |
+| `tags` | 15,679 | 35 of 35 | 8 of 8 | 627 |
+| `exodus` | 3,603 | 39 of 39 | 5 of 5 | 627 |
+| `outages` | 10,156 | 50 of 52 | 129 of 130 | 627 |
+| `regrowth` | 11,736 | 35 of 36 | 6 of 7 | 627 |
+| `slips` | 6,765 | 28 of 29 | 5 of 5 | 627 |
+| `partitions` | 15,592 | 43 of 44 | 11 of 12 | 627 |
+| `move` | 7,985 | 44 of 45 | 10 of 10 | 627 |
+| `theft` | 17,155 | 30 of 31 | 27 of 27 | 627 |
+| `fees` | 35,728 | 35 of 39 | 0 of 6 | 627 |
+| `relapse` | 9,452 | 29 of 29 | 6 of 6 | 590 |
+| `rivals` | 17,651 | 35 of 36 | 5 of 5 | 494 |
+| `gateway` | 7,517 | 56 of 56 | 49 of 49 | 379 |
+| `debts` | 6,110 | 28 of 29 | 8 of 8 | 344 |
+| `flood` | 8,709 | 36 of 37 | 4 of 4 | 344 |
+| `upheaval` | 7,828 | 31 of 31 | 17 of 17 | 333 |
+| `amnesia` | 6,997 | 51 of 51 | 4 of 4 | 256 |
+| `payroll` | 12,293 | 39 of 39 | 7 of 7 | 226 |
+| `changes` | 26,788 | 41 of 42 | 24 of 24 | 226 |
+| `deceit` | 8,993 | 38 of 39 | 15 of 15 | 226 |
+| `blackout` | 13,437 | 42 of 43 | 13 of 13 | 216 |
+| `obstacles` | 11,362 | 40 of 40 | 8 of 8 | 193 |
+| `hog` | 6,885 | 37 of 37 | 3 of 3 | 180 |
+| `denials` | 6,181 | 36 of 36 | 9 of 9 | 180 |
+| `liars` | 6,489 | 37 of 37 | 2 of 2 | 180 |
+| All | 281,091 | 915 of 932 | 375 of 384 | |
+
+### The run before
 
 **From 23df244 to 360c0e1**, every other story was played, three at a time, on 32 cores that other work had overloaded. There has been no run at one commit on an idle machine.
 The table has each story's last run. Those had 315,538 transfers and kept 763 of 773 checks, and the judge noticed 320 of 321 planted lies.
