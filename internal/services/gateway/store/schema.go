@@ -66,11 +66,16 @@ CREATE TABLE gateway_holdings (block BIGINT PRIMARY KEY, created BIGINT NOT NULL
 CREATE INDEX gateway_holdings_by_created ON gateway_holdings (created);
 `
 
-// migrations take a database from each schema to the next. An empty one has schema 0.
-var migrations = [...]struct {
+// migration takes a database from one schema to the next. All that are due share one transaction, so none may take time that
+// grows with the database. From its commit on, every transaction of an older replica fails with ErrForeign.
+type migration struct {
 	statements, postgresOnly string
-	fill                     func(*session) error
-}{
+	// fill runs after the statements, and may change the state.
+	fill func(*session) error
+}
+
+// migrations are in order, and a new one goes last. An empty database has schema 0.
+var migrations = [...]migration{
 	{statements: schema, postgresOnly: postgresTuning},
 	{statements: booksSchema, fill: (*session).enterOpenBatches},
 }
