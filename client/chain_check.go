@@ -202,7 +202,7 @@ func (j *judgement) checkAlone(order Order) (Obstacle, error) {
 	switch {
 	case j.hasEnded():
 		return WindingDown, errors.New("the bridge is winding down, and takes only burns")
-	case isDeadEnd(j.deployment, order.To):
+	case j.isDeadEnd(order.To):
 		return RecipientRefused, refuseDeadEnd(order.To)
 	case j.isInstant && j.isBlocked[order.To]:
 		return RecipientRefused, fmt.Errorf("%s refuses to credit %s", j.source.name, order.To)

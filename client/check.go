@@ -19,6 +19,8 @@ type conditions struct {
 	*snapshot
 	views views
 	funds map[common.Address]funds // of the senders that are known
+	// lastOfAshgrove names that ledger's contracts to an instant payment, which has no view of it. It may be nil.
+	lastOfAshgrove *bridge.Status
 	// isBlocked has the recipients whom the destination would refuse to pay.
 	isBlocked map[common.Address]bool
 	queue     transfer.Queue
@@ -76,7 +78,7 @@ func (c *Client) readConditions(ctx context.Context, both views, senders []commo
 	if err != nil {
 		return nil, err
 	}
-	found.queue = found.queueOf(hourly)
+	found.queue, found.lastOfAshgrove = found.queueOf(hourly), c.ashgrove.lastStatus.Load()
 	return found, nil
 }
 
@@ -170,9 +172,14 @@ func (c *conditions) checkSender(from common.Address) error {
 	return nil
 }
 
+func (c *conditions) isDeadEnd(to common.Address) bool {
+	return bridge.IsDeadEnd(c.deployment, to, &c.outbox, &c.inbox, c.lastOfAshgrove)
+}
+
 func (c *conditions) checkRecipient(to common.Address) error {
-	switch contracts := c.inbox.Contracts; {
-	case to == contracts.Governance || to == contracts.References || c.inbox.HasSlot() && to == contracts.Slot:
+	switch {
+	case to == common.Address{}: // A quote may leave it out.
+	case c.isDeadEnd(to):
 		return refuseDeadEnd(to)
 	case c.isBlocked[to] && c.route.Direction == protocol.Deposits:
 		return refuse("%s refuses to credit %s, so the deposit would only be refunded", c.destination.name, to)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -62,6 +63,7 @@ type endpoint struct {
 	oldBatches, hearsayBatches memo[common.Address, version1.Batches]
 	expired                    expiredPayments
 	signedBurns                recentMemos[common.Hash, logged] // by block
+	lastStatus                 atomic.Pointer[bridge.Status]    // only for its permanent contracts
 	sendState
 }
 

@@ -3,12 +3,12 @@ package client
 import (
 	"math"
 	"math/big"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -69,7 +69,7 @@ func (o Order) validate(d protocol.Deployment) error {
 	switch err := ReferenceOf(o).validate(); {
 	case err != nil:
 		return err
-	case isDeadEnd(d, o.To):
+	case bridge.IsDeadEnd(d, o.To):
 		return refuseDeadEnd(o.To)
 	case o.Lifetime != 0 && o.Direction != protocol.Deposits:
 		return refuse("only a deposit has a lifetime; a burn never expires")
@@ -77,13 +77,6 @@ func (o Order) validate(d protocol.Deployment) error {
 		return refuse("a lifetime of %s is out of range; the least is %s", o.Lifetime, minLifetime)
 	}
 	return checkDirection(o.Direction)
-}
-
-// isDeadEnd reports whether an address is zero, or a contract that the deployment file names.
-func isDeadEnd(d protocol.Deployment, to common.Address) bool {
-	return slices.ContainsFunc([]protocol.End{d.Ashgrove, d.Brindle}, func(e protocol.End) bool {
-		return slices.Contains(append(e.Ends(), common.Address{}, e.Token, e.Custodian, e.Inbox, e.Reader, e.Sponsor, e.Version1), to)
-	})
 }
 
 func refuseDeadEnd(to common.Address) error {

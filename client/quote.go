@@ -82,8 +82,29 @@ func (c *Client) QuoteOrder(ctx context.Context, from common.Address, order Orde
 		if err := found.checkAmount(order.Amount); err != nil {
 			return Quote{}, fmt.Errorf("%w (as of %s)", err, both.asOf().Blocks(c.deployment))
 		}
-		return found.quote(from, order), nil
+		quote := found.quote(from, order)
+		if order.Direction == protocol.Deposits && quote.Refusal == "" {
+			quote.Refusal, err = found.source.dollarStop(ctx, senders)
+			quote.Fits = quote.Fits && quote.Refusal == ""
+		}
+		return quote, err
 	})
+}
+
+// dollarStop says how the dollar's issuer stops deposits, if it does. Send learns that from its simulation.
+func (v *view) dollarStop(ctx context.Context, senders []common.Address) (string, error) {
+	parties := append([]common.Address{v.Custodian}, senders...)
+	questions, stops := []bridge.Question{bridge.Word(v.Token, token.PackPaused())}, []string{"has paused it"}
+	for _, party := range parties {
+		questions, stops = append(questions, bridge.Word(v.Token, token.PackIsBlacklisted(party))), append(stops, "has blacklisted "+party.Hex())
+	}
+	answers, err := bridge.Bundle(ctx, v.RPC, v.head.Hash, questions...)
+	for i, answer := range answers {
+		if amountOf(answer) != 0 {
+			return "the deposit would revert, because the dollar's issuer " + stops[i], nil
+		}
+	}
+	return "", v.named(err)
 }
 
 func (c *conditions) quote(from common.Address, order Order) Quote {

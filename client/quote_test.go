@@ -45,6 +45,38 @@ func TestADepositThatWouldExpireUnderALateTagIsRefused(t *testing.T) {
 	}
 }
 
+func TestAQuoteDoesNotFitADepositThatTheDollarWouldRevert(t *testing.T) {
+	for why, stop := range map[string][]byte{
+		"has paused it":               token.PackPause(),
+		"blacklisted " + sender.Hex(): token.PackBlacklist(sender),
+		"blacklisted " + audittest.Deployment.Ashgrove.Custodian.Hex(): token.PackBlacklist(audittest.Deployment.Ashgrove.Custodian),
+	} {
+		w := audittest.New(t, sender)
+		w.Issue(stop)
+		if quote := must.Get(inMemory(w).QuoteOrder(t.Context(), sender, Deposit(creditor, protocol.Unit, "r"))); quote.Fits || !strings.Contains(quote.Refusal, why) {
+			t.Errorf("want %q, and the quote is %+v", why, quote)
+		}
+	}
+}
+
+func TestTheContractsOfBothLedgersAreRefusedAtEverySpeed(t *testing.T) {
+	goChained(t, protocol.Brindle, func(c *chained) {
+		var orders []Order
+		for _, side := range protocol.Sides {
+			contracts := c.World.Status(side).Contracts
+			orders = append(orders, Burn(contracts.Governance, dollar, ""), Burn(contracts.References, dollar, ""), Burn(contracts.Slot, dollar, ""))
+		}
+		chain, _ := c.start()
+		for _, instant := range []bool{false, true} {
+			for i, verdict := range must.Get(chain.Check(c.ctx, orders, CheckOptions{Instant: instant})).Verdicts {
+				if verdict.Obstacle != RecipientRefused {
+					c.t.Errorf("instant is %t, and the verdict on %s is %v", instant, orders[i].To, verdict)
+				}
+			}
+		}
+	})
+}
+
 func TestAQuoteAndItsPaymentAgree(t *testing.T) {
 	key, blocked := evmtest.Key(9), common.Address{8}
 	for why, c := range map[string]struct {

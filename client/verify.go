@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/protocol"
 )
 
@@ -14,9 +15,9 @@ import (
 // gasPerSignedBurn is a little over what a burn takes in a batch of burnSigned.
 const gasPerSignedBurn = 20_000
 
-// CheckRecipient refuses the zero address and the bridge's own contracts.
+// CheckRecipient refuses the zero address and the contracts that the deployment file names. Sending refuses the bridge's others.
 func CheckRecipient(d protocol.Deployment, to common.Address) error {
-	if isDeadEnd(d, to) {
+	if bridge.IsDeadEnd(d, to) {
 		return reasonOf(refuseDeadEnd(to))
 	}
 	return nil

@@ -97,6 +97,9 @@ func (v *view) state(ctx context.Context) (ledgerState, error) {
 		if s.Status, s.books, err = v.StatusAndBooks(ctx, v.head.Hash); err == nil {
 			s.mintStop, err = v.MintStop(ctx, v.side, s.books, v.head.Hash)
 		}
+		if err == nil && !v.isAlone {
+			v.lastStatus.Store(new(s.Status))
+		}
 		return s, v.named(err)
 	})
 }

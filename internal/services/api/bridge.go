@@ -56,11 +56,11 @@ func (s *server) quote(ctx context.Context, request *quoteRequest) (Quote, error
 		q.WaitSeconds = new(float64(at.Unix() - forecast.now.Unix()))
 	}
 	if request.Recipient != "" {
-		q.RecipientRefused, err = s.refuses(ctx, side.Other(), tips[side.Other()], common.HexToAddress(request.Recipient))
+		q.RecipientRefused, err = s.refuses(ctx, side.Other(), tips, common.HexToAddress(request.Recipient))
 	}
 	isRefused := q.Paused || q.Closed || q.WouldExpire || (q.RecipientRefused != nil && *q.RecipientRefused)
 	mint := tips[protocol.Brindle].State
-	suitsToken := mint.MintStop == "" && (side == protocol.Brindle || forecast.queue.Total()+amount <= mint.MintRoom)
+	suitsToken := mint.MintStop == "" && (side == protocol.Brindle || !source.TokenStopped && forecast.queue.Total()+amount <= mint.MintRoom)
 	q.Fits = capWait == 0 && !isRefused && suitsToken
 	if !suitsToken {
 		q.WaitSeconds = nil
@@ -73,15 +73,18 @@ func isClosed(side protocol.Side, end *index.State) bool {
 	return end.InPhase() != bridge.Open || (side == protocol.Ashgrove && end.WindingDown)
 }
 
-// refuses asks a ledger whether it would fail to credit an account.
+// refuses reports whether an account is a dead end, or else asks a ledger whether it would fail to credit it.
 //
 // SECURITY: a quote without that answer would pass for a yes, so it is not given.
-func (s *server) refuses(ctx context.Context, side protocol.Side, tip *index.Summary, recipient common.Address) (_ *bool, err error) {
+func (s *server) refuses(ctx context.Context, side protocol.Side, tips index.Tips, recipient common.Address) (_ *bool, err error) {
+	if bridge.IsDeadEnd(s.contracts, recipient, &tips[protocol.Ashgrove].State.Status, &tips[protocol.Brindle].State.Status) {
+		return new(true), nil
+	}
 	if !s.limiter.charge(ctx, 1, 0) {
 		return nil, tryAgain(huma.Error429TooManyRequests("Checking the recipient needs a ledger's node, and node_rate is spent. Try again in a second."))
 	}
 	var refused bool
-	contract := bridge.Bridge{RPC: s.ledgers[side].nodes, End: s.contracts.End(side)}
+	tip, contract := tips[side], bridge.Bridge{RPC: s.ledgers[side].nodes, End: s.contracts.End(side)}
 	if side == protocol.Brindle {
 		refused, err = bridge.View(ctx, contract.RPC, contract.Custodian, tip.Hash, bridge.Mint.PackRefused(recipient), bridge.Mint.UnpackRefused)
 	} else {

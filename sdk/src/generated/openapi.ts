@@ -788,7 +788,7 @@ export interface components {
              * @enum {string}
              */
             reason?: "pause" | "stale" | "closed" | "handover" | "repair" | "token" | "backing" | "quorum" | "delivery" | "finality" | "cap" | "signers";
-            /** @description If a recipient was given: a deposit to it would be refunded, or a payout owed. */
+            /** @description If a recipient was given: it is zero or a contract of the bridge, or a deposit to it would be refunded, or a payout owed. */
             recipient_refused?: boolean;
             /** @description What the destination's caps would let this lane deliver now. */
             room: string;

@@ -1,0 +1,32 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/tools/audit/audittest"
+	"trestle.example/trestle/protocol"
+)
+
+func TestAQuoteDoesNotFitWhatTheClientsRefuse(t *testing.T) {
+	r := startReplica(t)
+	r.index()
+	for _, side := range protocol.Sides {
+		end, others := audittest.Deployment.End(side), r.Status(side).Contracts
+		for _, to := range []common.Address{{}, end.Bridge, end.Token, end.Inbox, end.Custodian, end.Reader, end.Sponsor, others.Governance, others.References, others.Slot} {
+			for _, direction := range protocol.Directions {
+				if q := fetch[Quote](r, "/v1/quote?amount=5&direction="+string(direction)+"&recipient="+to.Hex()); q.Fits || !*q.RecipientRefused {
+					t.Errorf("%s to %s fit", direction, to)
+				}
+			}
+		}
+	}
+	const deposit = "/v1/quote?amount=5&direction=deposits"
+	before := fetch[Quote](r, deposit)
+	r.Issue(audittest.Dollar.PackPause())
+	r.index()
+	if after := fetch[Quote](r, deposit); !before.Fits || after.Fits {
+		t.Errorf("fits is %t before the dollar's pause, and %t during it", before.Fits, after.Fits)
+	}
+}
