@@ -16,6 +16,11 @@ const (
 	byteOrderMark      = '\ufeff'
 	zeroWidthNonJoiner = '\u200c'
 	zeroWidthJoiner    = '\u200d'
+	keycap             = '\u20e3'
+	blankBraille       = '\u2800'
+	textStyle          = '\ufe0e'
+	emojiStyle         = '\ufe0f'
+	objectReplacement  = '\ufffc'
 )
 
 // CheckReference returns an error that names the cause and the clean form, unless the reference is clean.
@@ -35,14 +40,14 @@ func CheckReference(reference string) error {
 }
 
 // CleanReference drops invisible characters, turns other white space into spaces, trims the spaces at both ends, and
-// composes accents (Unicode's NFC). It keeps a joiner between visible characters, which emoji and some scripts need.
+// composes accents (Unicode's NFC). It keeps the joiners and variation selectors that emoji and some scripts are spelled with.
 func CleanReference(reference string) string {
 	var clean strings.Builder
-	runes := []rune(reference)
+	runes := []rune(norm.NFC.String(reference))
 	for i, r := range runes {
 		if unicode.IsSpace(r) {
 			clean.WriteByte(' ')
-		} else if isVisible(r) || isJoining(runes, i) {
+		} else if isVisible(r) || isSelecting(runes, i) || isJoining(runes, i) {
 			clean.WriteRune(r)
 		}
 	}
@@ -74,7 +79,7 @@ func flawOf(reference string) string {
 			return "begins with a space"
 		case r == ' ' && i == len(runes)-1:
 			return "ends with a space"
-		case r == ' ' || isVisible(r) || isJoining(runes, i):
+		case r == ' ' || isVisible(r) || isSelecting(runes, i) || isJoining(runes, i):
 		case r == '\r':
 			return "has a carriage return (U+000D)"
 		case r == byteOrderMark:
@@ -91,10 +96,33 @@ func flawOf(reference string) string {
 }
 
 func isVisible(r rune) bool {
-	return !unicode.In(r, unicode.White_Space, unicode.Cc, unicode.Cf) && r != unicode.ReplacementChar
+	if r <= unicode.MaxASCII {
+		return ' ' < r && r < unicode.MaxASCII
+	}
+	return !unicode.In(r, unicode.White_Space, unicode.Cc, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point) &&
+		r != blankBraille && r != objectReplacement && r != unicode.ReplacementChar
 }
 
+// isEmoji goes by Unicode's blocks, so that it does not change with the version of Unicode.
+func isEmoji(r rune) bool {
+	return 0x2190 <= r && r <= 0x2bff && r != blankBraille || 0x1f000 <= r && r <= 0x1faff || strings.ContainsRune("©®‼⁉™ℹ〰〽㊗㊙", r)
+}
+
+// isSelecting reports whether a character is a variation selector, and follows one that it can vary.
+func isSelecting(runes []rune, i int) bool {
+	if i == 0 || !unicode.Is(unicode.Variation_Selector, runes[i]) {
+		return false
+	}
+	base := runes[i-1]
+	if runes[i] != textStyle && runes[i] != emojiStyle {
+		return unicode.IsLetter(base) && unicode.In(base, unicode.Han, unicode.Mongolian)
+	}
+	return isEmoji(base) || strings.ContainsRune("0123456789#*", base) && i < len(runes)-1 && runes[i+1] == keycap
+}
+
+// isJoining reports whether a character is a joiner between visible ones. Between two of ASCII it would change nothing.
 func isJoining(runes []rune, i int) bool {
 	isJoiner := runes[i] == zeroWidthJoiner || runes[i] == zeroWidthNonJoiner
-	return isJoiner && i > 0 && i < len(runes)-1 && isVisible(runes[i-1]) && isVisible(runes[i+1])
+	return isJoiner && i > 0 && i < len(runes)-1 && (isVisible(runes[i-1]) || isSelecting(runes, i-1)) && isVisible(runes[i+1]) &&
+		max(runes[i-1], runes[i+1]) > unicode.MaxASCII
 }

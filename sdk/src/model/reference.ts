@@ -25,14 +25,21 @@ export function validateReference(reference: Reference): void {
   if (problem) throw new RefusedError(problem)
 }
 
-const unseen = String.raw`\p{White_Space}\p{Cc}\p{Cf}\uFFFD`
-/** Persian and Indic words and some emoji are spelled with a joiner or a non-joiner between two visible characters. */
-const joiner = String.raw`(?<=[^${unseen}])[\u200C\u200D](?=[^${unseen}])`
-const stray = new RegExp(`(?! |${joiner})[${unseen}]`, 'gu')
+const unseen = String.raw`\p{White_Space}\p{Cc}\p{Cf}\p{Default_Ignorable_Code_Point}\u2800\uFFFC\uFFFD`
+const emoji = String.raw`\u2190-\u27FF\u2801-\u2BFF\u{1F000}-\u{1FAFF}\xA9\xAE\u203C\u2049\u2122\u2139\u3030\u303D\u3297\u3299`
+/** A variation selector may follow a character that it can vary. */
+const selector = [
+  String.raw`(?<=[${emoji}])[\uFE0E\uFE0F]`,
+  String.raw`(?<=[0-9#*])[\uFE0E\uFE0F](?=\u20E3)`,
+  String.raw`(?<=\p{L})(?<=[\p{sc=Han}\p{sc=Mongolian}])(?![\uFE0E\uFE0F])\p{Variation_Selector}`,
+].join('|')
+/** Persian and Indic words and some emoji have a joiner or a non-joiner between two visible characters, not both of ASCII. */
+const joiner = String.raw`(?<=[^${unseen}]|${selector})(?!(?<=\p{ASCII}).\p{ASCII})[\u200C\u200D](?=[^${unseen}])`
+const stray = new RegExp(`(?! |${selector}|${joiner})[${unseen}]`, 'gu')
 
 /** The text as its writer meant it. A reference is clean if this leaves it as it is. */
 export function cleanReference(reference: string): string {
-  const spaced = reference.replace(stray, (character) => (/\p{White_Space}/u.test(character) ? ' ' : ''))
+  const spaced = reference.normalize('NFC').replace(stray, (found) => (/\p{White_Space}/u.test(found) ? ' ' : ''))
   return spaced.replace(/^ +| +$/g, '').normalize('NFC')
 }
 
