@@ -105,9 +105,9 @@ func taggedGroupsOf(limits protocol.LaneLimits, orders []LinkedOrder) (groups []
 		} else if len(group.Payments) == 0 {
 			group.FirstRef = order.Ref
 		}
-		group.Payments, tags = protocol.AppendPayment(group.Payments, order.To, order.Amount), append(tags, order.Tag[:]...)
+		group.Payments = protocol.AppendPayment(group.Payments, order.To, order.Amount)
 	}
-	return groups, tags
+	return groups, packTags(orders)
 }
 
 // refInGroup returns the reference of a group's payment, or zero if it has none.

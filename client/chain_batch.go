@@ -26,6 +26,8 @@ type LinkedOrder struct {
 	Tag    Tag
 	Amount protocol.Amount
 	Ref    common.Hash // as Reference.Ref gives it
+	// Tail, unless it is zero, is logged too. Among millions of payments, four bytes do not tell one from all others.
+	Tail Tag
 }
 
 // LinkedBatch is orders that one transaction of a Chain pays: deposits with the default lifetime on Ashgrove, and burns on Brindle.

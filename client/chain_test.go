@@ -102,7 +102,7 @@ func (c *chained) add(chain *Chain, batches int, size uint64, instant bool) {
 	for range batches {
 		batch := LinkedBatch{Link: NewLink(chain.End()), Instant: instant}
 		for i, o := range numbered(c.side.Outbound(), "chain", c.numbers, size) {
-			batch.Orders = append(batch.Orders, LinkedOrder{o.To, Tag{1, 2, byte(len(c.batches) + 1), byte(i + 1)}, o.Amount, o.Ref()})
+			batch.Orders = append(batch.Orders, LinkedOrder{o.To, Tag{1, 2, byte(len(c.batches) + 1), byte(i + 1)}, o.Amount, o.Ref(), Tag{byte(len(c.batches) % 2 * i)}})
 		}
 		c.numbers, c.batches = c.numbers+size, append(c.batches, batch)
 		c.addTo(chain, len(c.batches)-1)
@@ -297,7 +297,7 @@ func TestABatchThatRevertsGoesAgainWithoutItsBadOrders(t *testing.T) {
 		for i, skipped := range []int{1, 1, 0} {
 			batch := c.batches[i]
 			isSame := slices.EqualFunc(links[i].Payments, batch.Orders[skipped:], func(p TaggedPayment, o LinkedOrder) bool {
-				return o == LinkedOrder{p.To, p.Tag, p.Amount, p.Ref} && p.Instant == batch.Instant
+				return o == LinkedOrder{p.To, p.Tag, p.Amount, p.Ref, p.Tail} && p.Instant == batch.Instant
 			})
 			if !isSame || links[i].Previous.Hash != batch.Link.Previous {
 				c.t.Errorf("batch %d reads back as %+v", i, links[i])

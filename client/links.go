@@ -51,6 +51,35 @@ func (l Link) bare(state ledgerState, sender common.Address) Call {
 // Tag is logged with a payment of a linked batch, so that a sender who has lost its records can recognise the payment.
 type Tag [4]byte
 
+// tailsMark ends the tags of a link that has tails. Its odd byte tells them from twice as many tags.
+const tailsMark = 1
+
+// packTags returns what a link logs for some orders: their tags, and then their tails if any has one.
+func packTags(orders []LinkedOrder) (tags []byte) {
+	var tails []byte
+	for _, order := range orders {
+		tags, tails = append(tags, order.Tag[:]...), append(tails, order.Tail[:]...)
+	}
+	if slices.ContainsFunc(tails, func(b byte) bool { return b != 0 }) {
+		return slices.Concat(tags, tails, []byte{tailsMark})
+	}
+	return tags
+}
+
+// unpackTags reads what packTags wrote, as payments that have only their Tag and Tail.
+func unpackTags(logged []byte) []TaggedPayment {
+	const size = len(Tag{})
+	tails := make([]byte, len(logged))
+	if half := len(logged) / 2; len(logged)%(2*size) == 1 {
+		logged, tails = logged[:half], logged[half:]
+	}
+	tagged := make([]TaggedPayment, len(logged)/size)
+	for i := range tagged {
+		tagged[i].Tag, tagged[i].Tail = Tag(logged[i*size:]), Tag(tails[i*size:])
+	}
+	return tagged
+}
+
 // ChainEnd is a link that has run, and its block. It is zero before the first.
 type ChainEnd struct {
 	Hash  LinkHash
@@ -69,8 +98,8 @@ type LoggedLink struct {
 // TaggedPayment is a payment of a linked batch.
 type TaggedPayment struct {
 	Payment
-	Ref common.Hash
-	Tag Tag
+	Ref       common.Hash
+	Tag, Tail Tag
 }
 
 // LastLink returns the end of a sender's chain, at the newest block that most nodes of one ledger have.
@@ -203,7 +232,7 @@ func (v *view) readLinks(ctx context.Context, sender common.Address, logs []type
 }
 
 // tagged pairs the payments of one transaction with their tags.
-func (v *view) tagged(logs []types.Log, tags []Tag) (payments []TaggedPayment, _ error) {
+func (v *view) tagged(logs []types.Log, tags []TaggedPayment) (payments []TaggedPayment, _ error) {
 	for i := range logs {
 		if err := eachUse(v.Bridge, &logs[i], func(used ownRef, _ uint64, payment *Payment, _ entryID) {
 			payments = append(payments, TaggedPayment{Payment: *payment, Ref: used.ref})
@@ -215,23 +244,20 @@ func (v *view) tagged(logs []types.Log, tags []Tag) (payments []TaggedPayment, _
 	if len(payments) != len(tags) {
 		return nil, fmt.Errorf("it has %d tags and %d payments: %w", len(tags), len(payments), errNoLog)
 	}
-	for i, tag := range tags {
-		payments[i].Tag = tag
+	for i := range tags {
+		payments[i].Tag, payments[i].Tail = tags[i].Tag, tags[i].Tail
 	}
 	return payments, nil
 }
 
-func parseLinked(log *types.Log) (link LoggedLink, tags []Tag, _ error) {
+func parseLinked(log *types.Log) (link LoggedLink, tags []TaggedPayment, _ error) {
 	event, err := references.UnpackLinkedEvent(log)
 	if err != nil {
 		return link, nil, err
 	}
 	link.ChainEnd = ChainEnd{Link{event.Previous.Hash, event.Id}.Hash(), log.BlockNumber}
 	link.Previous = ChainEnd{event.Previous.Hash, event.Previous.BlockNumber}
-	for rest := event.Tags; len(rest) >= len(Tag{}); rest = rest[len(Tag{}):] {
-		tags = append(tags, Tag(rest))
-	}
-	return link, tags, nil
+	return link, unpackTags(event.Tags), nil
 }
 
 // CutChain ends the key's chain with a link that no batch names, so that no batch which was made before can run any more,

@@ -1,11 +1,8 @@
 package main
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,13 +16,9 @@ import (
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
-// unfinishedFor is allowed between a payment's being sent and its end, from which the retention counts.
-const unfinishedFor = 24 * time.Hour
-
 func recoverCommand() *cobra.Command {
 	var path, cancelPath string
 	var options recovery.Config
-	var lookBack time.Duration
 	command := &cobra.Command{
 		Use:   "recover",
 		Short: "Bring an old or empty database back in line with the ledgers",
@@ -34,9 +27,6 @@ func recoverCommand() *cobra.Command {
 			"It sends one small transaction on each ledger, and can be interrupted and run again. See docs/runbooks/gateway-recovery.md.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if lookBack < 0 {
-				return usageError(errors.New("--look-back must be positive"))
-			}
 			config, err := gateway.LoadConfig(path)
 			if err != nil {
 				return err
@@ -46,13 +36,10 @@ func recoverCommand() *cobra.Command {
 					return err
 				}
 			}
-			options.Since = time.Now().Add(-cmp.Or(lookBack, config.Retention.Duration+unfinishedFor))
 			return recoverGateway(command, config, options)
 		},
 	}
 	command.Flags().StringVar(&path, "config", "gateway.toml", "the TOML configuration `file`")
-	command.Flags().DurationVar(&lookBack, "look-back", 0,
-		"for an empty database, how far back to read, such as 72h; an older request is paid again if it is repeated (default: the retention and a day)")
 	command.Flags().StringVar(&cancelPath, "cancel", "", "cancel the queued payments whose idempotency keys are in this `file`, one on each line")
 	command.Flags().BoolVar(&options.PayQueued, "pay-queued", false, "pay the other queued payments, instead of listing them and stopping")
 	return command

@@ -49,7 +49,7 @@ func (s *screen) sift(ctx context.Context, queued []store.Payment) (allowed []st
 			allowed = append(allowed, p)
 			continue
 		}
-		switch d := decisions[p.ID.String()]; d.Action {
+		switch d := decisions[p.ShownID().String()]; d.Action {
 		case payments.Allow:
 			allowed, allowedAt[p.Seq] = append(allowed, p), now
 		case payments.Deny:
@@ -89,7 +89,7 @@ func screened(code, message, fallback string) payments.Reason {
 func candidateOf(p store.Payment) payments.Candidate {
 	r := p.Request
 	c := payments.Candidate{
-		ID: p.ID.String(), IdempotencyKey: p.Key, Created: p.Created, Direction: p.Route.Source().Outbound(), Speed: cmp.Or(r.Speed, payments.Standard),
+		ID: p.ShownID().String(), IdempotencyKey: p.Key, Created: p.Created, Direction: p.Route.Source().Outbound(), Speed: cmp.Or(r.Speed, payments.Standard),
 		Recipient: r.Recipient, Amount: r.Amount, Reference: r.Reference, Metadata: r.Metadata,
 	}
 	if r.Order != nil {

@@ -16,8 +16,6 @@ import (
 const (
 	batchesPerPage = 32
 	reportEvery    = 10 * time.Second
-	// clockSlack is how far a ledger's clock may be behind the database's.
-	clockSlack = time.Hour
 )
 
 var errOtherSender = errors.New("a gateway on another database is sending with this key; stop it, and run this command again")
@@ -89,28 +87,9 @@ func (l *ledger) listUnsettled(ctx context.Context) error {
 	}
 }
 
-// horizon returns the time before which no payment matters, or zero. Any payment that is queued may have been made since it came.
-func (l *ledger) horizon(ctx context.Context) (time.Time, error) {
-	end, err := l.Store.ChainEnd(ctx, l.side)
-	if err != nil || end != (client.LinkHash{}) {
-		return time.Time{}, err
-	}
-	first, err := l.Store.FirstAccepted(ctx)
-	if earliest := first.Add(-clockSlack); !first.IsZero() && earliest.Before(l.Since) {
-		return earliest, err
-	}
-	return l.Since, err
-}
-
-// readBack commits a page of links at a time, so that it needs little memory and keeps its progress.
+// readBack reads to the last link that the database has, or else to the first of all.
+// It commits a page of links at a time, so that it needs little memory and keeps its progress.
 func (l *ledger) readBack(ctx context.Context) error {
-	horizon, err := l.horizon(ctx)
-	if err != nil {
-		return err
-	}
-	if horizon.IsZero() && !l.Since.IsZero() && l.at.Next != (client.ChainEnd{}) {
-		l.say("%s: reading back to the database's last batch or recovery, whatever the look-back.", l.name)
-	}
 	reported := time.Now()
 	for links, err := range l.Client.LinksBack(ctx, l.side, l.Key.Address(), l.at.Next) {
 		if err == nil {
@@ -120,12 +99,6 @@ func (l *ledger) readBack(ctx context.Context) error {
 			return err
 		}
 		oldest := links[len(links)-1]
-		if oldest.Since.Before(horizon) {
-			l.say("%s: payments before block %d (%s) are left unread.", l.name, oldest.Block, oldest.Since.UTC().Format(time.RFC3339))
-			ended := l.at
-			ended.Next = client.ChainEnd{}
-			return l.save(ctx, ended, nil, nil)
-		}
 		if time.Since(reported) >= reportEvery {
 			l.say("%s: read back to block %d (%s), and found %d payments so far.", l.name, oldest.Block, oldest.Since.UTC().Format(time.RFC3339), l.at.Found)
 			reported = time.Now()
@@ -168,7 +141,7 @@ func (l *ledger) foundOf(p client.TaggedPayment) store.Found {
 	} else if l.side == protocol.Brindle {
 		route = store.Burns
 	}
-	likeness := store.Likeness{Route: route, Tag: p.Tag, Recipient: p.To, Amount: p.Amount}
+	likeness := store.Likeness{Route: route, Tag: p.Tag, Tail: p.Tail, Recipient: p.To, Amount: p.Amount}
 	if _, _, isNumbered := protocol.SplitRef(p.Ref); !isNumbered {
 		likeness.Text = p.Ref
 	}

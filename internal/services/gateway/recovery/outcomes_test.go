@@ -65,7 +65,7 @@ func TestALostCancellationWaitsForTheOperator(t *testing.T) {
 		}
 		w.expectStale(p)
 		p.ExpectHolds(shop, 0, 0)
-		if said := must.Get(w.recover(p.Store, time.Time{})); strings.Contains(said, "waiting") {
+		if said := must.Get(w.recover(p.Store)); strings.Contains(said, "waiting") {
 			w.Error("it waited for another cut")
 		}
 		p.Await(payments.Succeeded, "", wanted...)
@@ -89,7 +89,7 @@ func TestWhatWasPaidIsNotFailedByAnOldCopy(t *testing.T) {
 		if failed := must.Get(p.Store.List(w.Context(), store.Filter{Status: payments.Failed})).Payments; len(failed) > 0 {
 			w.Errorf("it has failed %d payments without a look at the ledgers", len(failed))
 		}
-		must.Get(w.recover(p.Store, time.Time{}))
+		must.Get(w.recover(p.Store))
 		denied := append(alike("new"), w.orders(3, time.Hour)...)
 		p.Accept(denied...)
 		pay(p, queued, lost)
@@ -128,7 +128,7 @@ func TestNeitherPruningNorALaggingNodeUndoesARecovery(t *testing.T) {
 		p.Kill()
 
 		db := w.OpenStore(w.T, backup)
-		must.Get(w.recover(db, time.Time{}))
+		must.Get(w.recover(db))
 		time.Sleep(2 * time.Second)
 		must.NoError(w, db.Prune(w.Context(), time.Second))
 		db.Close()
@@ -139,8 +139,8 @@ func TestNeitherPruningNorALaggingNodeUndoesARecovery(t *testing.T) {
 		must.NoError(w, p.Store.Prune(w.Context(), 0))
 		late := alike("forgotten")[:1]
 		late[0].Refusal = errors.New("the queue is full")
-		if must.Get(p.Store.Accept(w.Context(), late))[0].Err == nil {
-			w.Error("what was found is never pruned")
+		if must.Get(p.Store.Accept(w.Context(), late))[0].Err != nil {
+			w.Error("what was found has been pruned")
 		}
 		must.NoError(w, p.Store.ExpectLink(w.Context(), protocol.Brindle, lagging, "a node lags"))
 	})
@@ -160,7 +160,7 @@ func TestCopiesFromBeforeAndDuringAnEarlierRecoveryPayNothingTwice(t *testing.T)
 		db.Close()
 		for _, folder := range []string{live, w.copyOf(live), before} {
 			db = w.OpenStore(w.T, folder)
-			must.Get(w.recover(db, time.Time{}))
+			must.Get(w.recover(db))
 			db.Close()
 			p = w.start(folder)
 			pay(p, slices.Concat(lost, queued, later))

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,9 +21,6 @@ type Config struct {
 	Client *client.Client
 	Key    client.Key
 	Store  *store.Store
-	// Since is how far back to read a ledger on which the database has never sent anything. Otherwise it reads back to the last
-	// batch that the database has.
-	Since time.Time
 	// Cancel has the idempotency keys of payments that were cancelled, or failed, in the data that was lost.
 	Cancel []string
 	// PayQueued says that all other queued payments are to be paid. Without it, Run lists any and returns ErrUnreviewed.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -14,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
@@ -64,8 +66,8 @@ func (w world) intoMempool(p *gatewaytest.Payer, some []store.Submission) {
 	time.Sleep(time.Second)
 }
 
-func (w world) recover(db *store.Store, since time.Time) (string, error) {
-	return w.recoverWith(db, recovery.Config{Since: since, PayQueued: true})
+func (w world) recover(db *store.Store) (string, error) {
+	return w.recoverWith(db, recovery.Config{PayQueued: true})
 }
 
 func (w world) recoverWith(db *store.Store, config recovery.Config) (string, error) {
@@ -130,7 +132,7 @@ func TestAnOldCopyPaysNothingTwice(t *testing.T) {
 		w.expectStale(p)
 		p.Cut(time.Minute)
 		time.AfterFunc(3*time.Second, func() { w.halt(false) })
-		must.Get(w.recover(p.Store, time.Now()))
+		must.Get(w.recover(p.Store))
 		if _, err := p.Store.Cancel(w.Context(), store.IDOf(queued[0].Key)); !errors.Is(err, store.ErrNotCancellable) {
 			w.Errorf("cancelling a payment that was made gives %v", err)
 		}
@@ -156,7 +158,7 @@ func TestACopyThatLacksOnlyWhatIsInAMempoolPaysNothingTwice(t *testing.T) {
 		w.intoMempool(p, append(alike("pending"), alike("new")...))
 		w.halt(false)
 		w.expectStale(p)
-		must.Get(w.recover(p.Store, time.Time{}))
+		must.Get(w.recover(p.Store))
 		pay(p, alike("pending"), alike("new"))
 		p.ExpectHolds(shop, 6*dollar, 12*dollar)
 	})
@@ -171,7 +173,7 @@ func TestAFrozenGatewayThatStillHasItsDatabaseIsShutOut(t *testing.T) {
 
 		p := w.start(w.TempDir())
 		w.expectStale(p)
-		must.Get(w.recover(p.Store, time.Time{}))
+		must.Get(w.recover(p.Store))
 		pay(p, alike("ended"), alike("unsent"))
 		time.Sleep(time.Minute)
 		w.expectStale(frozen)
@@ -183,7 +185,6 @@ func TestAFrozenGatewayThatStillHasItsDatabaseIsShutOut(t *testing.T) {
 func TestARecoveryStopsAtAMissingLogAndKeepsItsProgress(t *testing.T) {
 	inWorld(t, func(w world) {
 		p := w.start(w.TempDir())
-		since := time.Now()
 		pay(p, alike("first"))
 		hidden := p.Await(payments.Succeeded, "", alike("first")[0]).Source.Block
 		time.Sleep(time.Minute) // The two are then in different pages.
@@ -197,17 +198,17 @@ func TestARecoveryStopsAtAMissingLogAndKeepsItsProgress(t *testing.T) {
 
 		p = w.start(w.TempDir())
 		hide(func(block uint64) bool { return block == hidden })
-		if _, err := w.recover(p.Store, since); err == nil {
+		if _, err := w.recover(p.Store); err == nil {
 			w.Fatal("it finished without a batch's payments")
 		}
 		w.expectStale(p)
 		hide(func(block uint64) bool { return block > hidden }) // It must not need these again.
-		if said := must.Get(w.recover(p.Store, since)); !strings.Contains(said, "Ashgrove: carrying on") {
+		if said := must.Get(w.recover(p.Store)); !strings.Contains(said, "Ashgrove: carrying on") {
 			w.Errorf("it began again:\n%s", said)
 		}
 		hide(func(uint64) bool { return false })
 		pay(p, alike("first"))
-		if said := must.Get(w.recover(p.Store, since)); strings.Count(said, "found 0 payments") != 2 {
+		if said := must.Get(w.recover(p.Store)); strings.Count(said, "found 0 payments") != 2 {
 			w.Errorf("a whole database lacks something:\n%s", said)
 		}
 		pay(p, alike("second"))
@@ -215,22 +216,48 @@ func TestARecoveryStopsAtAMissingLogAndKeepsItsProgress(t *testing.T) {
 	})
 }
 
-func TestTheHorizonHoldsOnlyForADatabaseWithNothingOlder(t *testing.T) {
+func TestAnEmptyDatabaseKnowsEveryKeyThatEverPaid(t *testing.T) {
 	inWorld(t, func(w world) {
-		live, backup := w.backUpQueued(alike("queued"))
-		p := w.start(live)
-		pay(p, alike("queued"))
+		p := w.start(w.TempDir())
+		pay(p, alike("old"), alike("changed"))
+		first := p.Await(payments.Succeeded, "", alike("old")...)
 		p.Kill()
 
-		since := time.Now().Add(time.Hour)
 		p = w.start(w.TempDir())
-		if said := must.Get(w.recover(p.Store, since)); strings.Count(said, "left unread") != 2 {
-			w.Errorf("it went past its horizon:\n%s", said)
+		must.Get(w.recover(p.Store))
+		time.Sleep(2 * time.Second)
+		must.NoError(w, p.Store.Prune(w.Context(), time.Second))
+		changed := alike("changed")[:3]
+		changed[0].Request.Amount, changed[1].Request.Recipient, changed[2].Route = 2*dollar, common.Address{8}, store.Deposits
+		for _, answer := range must.Get(p.Store.Accept(w.Context(), changed)) {
+			if !errors.Is(answer.Err, store.ErrConflict) {
+				w.Errorf("a paid key with another body gets %v", answer.Err)
+			}
 		}
+		pay(p, alike("old"))
+		if again := p.Await(payments.Succeeded, "", alike("old")...); again.ID != first.ID || again.Source != first.Source {
+			w.Errorf("%+v has become %+v", first, again)
+		}
+		p.ExpectHolds(shop, 4*dollar, 8*dollar)
+	})
+}
+
+// The hashes of these two keys begin with the same four bytes.
+func TestANewPaymentIsNotTakenForALostOneWithItsTag(t *testing.T) {
+	lost, fresh, seen := alike("lost")[:1], alike("fresh")[:1], map[client.Tag]string{}
+	for i := 0; seen[store.IDOf(fresh[0].Key).Tag()] == ""; i++ {
+		seen[store.IDOf(fresh[0].Key).Tag()], fresh[0].Key = fresh[0].Key, strconv.Itoa(i)
+	}
+	lost[0].Key = seen[store.IDOf(fresh[0].Key).Tag()]
+	inWorld(t, func(w world) {
+		p := w.start(w.TempDir())
+		pay(p, lost)
 		p.Kill()
-		p = w.start(backup)
-		must.Get(w.recover(p.Store, since))
-		pay(p, alike("queued"))
-		p.ExpectHolds(shop, 2*dollar, 4*dollar)
+		p = w.start(w.TempDir())
+		must.Get(w.recover(p.Store))
+		pay(p, fresh)
+		p.ExpectHolds(shop, 0, 2*dollar)
+		pay(p, lost)
+		p.ExpectHolds(shop, 0, 2*dollar)
 	})
 }

@@ -16,8 +16,8 @@ var ErrUnreviewed = errors.New("the gateway still answers 503, because the queue
 // review brings the payments that the database takes to be unpaid in line with what the ledgers and the operator know.
 func (c Config) review(ctx context.Context, say func(format string, args ...any)) error {
 	for _, status := range []payments.Status{payments.Failed, payments.Cancelled} {
-		if err := c.each(ctx, status, func(p payments.Payment, isMade bool) error {
-			if isMade {
+		if err := c.each(ctx, status, func(p payments.Payment, found store.Finding) error {
+			if found == store.Made {
 				say("WARNING: %q was reported as %s, but a lost batch has paid it: %s to %s. It will show as paid.", p.IdempotencyKey, status, p.Amount, p.Recipient)
 				return c.Store.Reopen(ctx, store.IDOf(p.IdempotencyKey))
 			}
@@ -29,9 +29,13 @@ func (c Config) review(ctx context.Context, say func(format string, args ...any)
 
 	unwanted := slices.Compact(slices.Sorted(slices.Values(c.Cancel)))
 	var cancelled, left int
-	err := c.each(ctx, payments.Queued, func(p payments.Payment, isMade bool) error {
-		if isMade || p.Refill {
+	err := c.each(ctx, payments.Queued, func(p payments.Payment, found store.Finding) error {
+		if found == store.Made || p.Refill {
 			return nil
+		}
+		if found == store.KeyUsed {
+			say("WARNING: a lost batch has made another payment under the key %q. The one of %s to %s is cancelled.", p.IdempotencyKey, p.Amount, p.Recipient)
+			return c.Store.CancelRecovered(ctx, store.IDOf(p.IdempotencyKey))
 		}
 		if _, isUnwanted := slices.BinarySearch(unwanted, p.IdempotencyKey); isUnwanted {
 			cancelled++
@@ -55,16 +59,16 @@ func (c Config) review(ctx context.Context, say func(format string, args ...any)
 }
 
 // each visits the payments that have a status, and says of each whether the recovery has found it on a ledger.
-func (c Config) each(ctx context.Context, status payments.Status, visit func(_ payments.Payment, isMade bool) error) error {
+func (c Config) each(ctx context.Context, status payments.Status, visit func(_ payments.Payment, found store.Finding) error) error {
 	const perPage = 1_000
 	for filter := (store.Filter{Status: status, IsOldestFirst: true, Limit: perPage}); ; {
 		page, err := c.Store.List(ctx, filter)
 		if err != nil {
 			return err
 		}
-		isMade, err := c.Store.AreFound(ctx, page.Payments)
+		findings, err := c.Store.Findings(ctx, page.Payments)
 		for i := 0; i < len(page.Payments) && err == nil; i++ {
-			err = visit(page.Payments[i], isMade[page.Payments[i].IdempotencyKey])
+			err = visit(page.Payments[i], findings[page.Payments[i].IdempotencyKey])
 		}
 		if filter.Cursor = page.Next; err != nil || page.Next == "" {
 			return err

@@ -49,7 +49,7 @@ type candidate struct {
 // Accept returns once the payments are on disk. Concurrent calls share a commit. After an error, any of them may have been stored.
 func (s *Store) Accept(ctx context.Context, submissions []Submission) ([]Acceptance, error) {
 	call := &arrival{done: make(chan error, 1), candidates: mapped(submissions, func(one Submission) *candidate {
-		one.ID = IDOf(one.Key)
+		one.ID, one.HasOwnID = IDOf(one.Key), true
 		return &candidate{Submission: one, claim: s.claimOf(one.Payment), body: encode(paymentFormat, &one.Payment)}
 	})}
 	select {
@@ -84,9 +84,7 @@ func (t *session) accept(candidates []*candidate, earlier []Payment) error {
 	}
 	var rows []row
 	for _, c := range candidates {
-		if len(made[c.likeness()]) > 0 { // It is a retry, of a request that the database has lost.
-			c.Refusal, c.Daily = nil, Spending{}
-		}
+		t.recognise(c, made)
 		earlier, isKnown := known[c.ID]
 		holder, isHeld := holders[c.claim]
 		switch {
@@ -101,7 +99,7 @@ func (t *session) accept(candidates []*candidate, earlier []Payment) error {
 		default:
 			if c.answer.Err = t.spend(c.Submission); c.answer.Err == nil {
 				rows = append(rows, t.enqueue(c))
-				known[c.ID], holders[c.claim] = c.Payment, c.ID
+				known[c.ID], holders[c.claim] = c.Payment, c.ShownID()
 			}
 		}
 	}
@@ -138,7 +136,7 @@ func (t *session) sortEarlier(earlier []Payment, candidates []*candidate) (map[I
 	err := t.loadSlots(seqsOf(rivals)...)
 	for _, p := range rivals {
 		if !t.slot(p.Seq).stage.isUnpaid() {
-			holders[t.store.claimOf(p)] = p.ID
+			holders[t.store.claimOf(p)] = p.ShownID()
 		}
 	}
 	return known, holders, err
@@ -153,14 +151,15 @@ func (t *session) enqueue(c *candidate) row {
 	return row{[]int64{c.Seq, short(c.ID[:]), c.claim.short(), shortOfText(c.Request.Reference), created}, c.body}
 }
 
-// isSame compares two requests as parsed values, in which a default may be left out.
 func isSame(a, b Payment) bool {
-	canonical := func(p Payment) []byte {
-		p.Request.Direction = cmp.Or(p.Request.Direction, p.Route.direction())
-		p.Request.Speed = cmp.Or(p.Request.Speed, payments.Standard)
-		return encode(requestFormat, &p.Request)
-	}
-	return a.Route == b.Route && a.IsRefill == b.IsRefill && bytes.Equal(canonical(a), canonical(b))
+	return a.Route == b.Route && a.IsRefill == b.IsRefill && bytes.Equal(a.canonical(), b.canonical())
+}
+
+// canonical is a request as parsed values, with the defaults that it may leave out.
+func (p Payment) canonical() []byte {
+	p.Request.Direction = cmp.Or(p.Request.Direction, p.Route.direction())
+	p.Request.Speed = cmp.Or(p.Request.Speed, payments.Standard)
+	return encode(requestFormat, &p.Request)
 }
 
 // spend counts a submission against its caller's limits, unless it would pass one.

@@ -29,7 +29,7 @@ func TestAKeyNamesOneRequest(t *testing.T) {
 			f.is(answers[1].Err, ErrConflict)
 		}
 		f.equal(f.queue(Deposits), []int64{1})
-		f.equal(ok(ParseID(f.get("a").ID)), IDOf("a"))
+		f.equal(ok(f.Get(f.Context(), ok(ParseID(f.get("a").ID)))), f.get("a"))
 		f.is(errOf(ParseID("pay_00")), ErrNotFound)
 	})
 }

@@ -15,10 +15,22 @@ import (
 // paymentFormat leaves out Seq and Created, which are columns, and the ID, which follows from the Key.
 func paymentFormat(c *coder, p *Payment) {
 	text(c, &p.Key)
-	number(c, &p.Route)
+	flaggedRoute(c, &p.Route, &p.HasOwnID)
 	text(c, &p.Caller)
 	c.flag(&p.IsRefill)
 	requestFormat(c, &p.Request)
+}
+
+// flaggedRoute codes a route and a flag in one byte. Rows of schemas 1 and 2 have the route alone.
+func flaggedRoute(c *coder, route *Route, isSet *bool) {
+	const flag = 0x40
+	both := *route
+	if *isSet {
+		both |= flag
+	}
+	if number(c, &both); c.isReading {
+		*route, *isSet = both&^flag, both&flag != 0
+	}
 }
 
 func requestFormat(c *coder, r *payments.Request) {
@@ -59,7 +71,8 @@ func orderFormat(c *coder, a *client.Authorization) {
 
 // batchFormat is the part of a batch that never changes.
 func batchFormat(c *coder, b *Batch) {
-	number(c, &b.Route)
+	hasTails := slices.ContainsFunc(b.Members, func(m Member) bool { return m.Tail != client.Tag{} })
+	flaggedRoute(c, &b.Route, &hasTails)
 	c.array(b.Link.Previous[:])
 	c.array(b.Link.ID[:])
 	number(c, &b.After)
@@ -67,7 +80,9 @@ func batchFormat(c *coder, b *Batch) {
 	last := new(Member)
 	list(c, &b.Members, func(m *Member) {
 		near(c, &m.Seq, &seq)
-		c.array(m.Tag[:])
+		if c.array(m.Tag[:]); hasTails {
+			c.array(m.Tail[:])
+		}
 		c.like(m.Sender[:], last.Sender[:])
 		c.like(m.Recipient[:], m.Sender[:])
 		number(c, &m.Amount)

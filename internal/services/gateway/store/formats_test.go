@@ -40,6 +40,10 @@ func fill(v reflect.Value, next *int) {
 		v.SetString(fmt.Sprint(*next))
 	case reflect.Bool:
 		v.SetBool(true)
+	case reflect.Uint8:
+		if v.SetUint(uint64(*next%255 + 1)); v.Type() == reflect.TypeFor[Route]() {
+			v.SetUint(uint64(SponsoredBurns))
+		}
 	default:
 		v.Set(reflect.ValueOf(*next%255 + 1).Convert(v.Type()))
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -12,13 +13,11 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// foundAtOnce is how many found payments one commit of Prune deletes.
-const foundAtOnce = 2_000
-
 // Likeness is all that a ledger shows of which request a payment of the treasury was for.
 type Likeness struct {
 	Route     Route
 	Tag       client.Tag
+	Tail      client.Tag // or zero, if the batch was sealed under schema 1 or 2
 	Recipient common.Address
 	Amount    protocol.Amount
 	Text      common.Hash // the Ref of its ledger reference, if it has one
@@ -32,8 +31,11 @@ type Found struct {
 }
 
 func likenessFormat(c *coder, l *Likeness) {
-	number(c, &l.Route)
-	c.array(l.Tag[:])
+	hasTail := l.Tail != client.Tag{}
+	flaggedRoute(c, &l.Route, &hasTail)
+	if c.array(l.Tag[:]); hasTail {
+		c.array(l.Tail[:])
+	}
 	c.array(l.Recipient[:])
 	number(c, &l.Amount)
 	c.array(l.Text[:])
@@ -46,14 +48,70 @@ func foundFormat(c *coder, f *Found) {
 }
 
 func (p Payment) likeness() Likeness {
-	l := Likeness{Route: p.Route, Tag: p.ID.Tag(), Recipient: p.Request.Recipient, Amount: p.Request.Amount}
+	l := Likeness{Route: p.Route, Tag: p.ID.Tag(), Tail: p.ID.Tail(), Recipient: p.Request.Recipient, Amount: p.Request.Amount}
 	if p.Request.LedgerReference != "" {
 		l.Text = client.Text(p.Request.LedgerReference).Ref()
 	}
 	return l
 }
 
-func (l Likeness) short() int64 { return shortOfText(string(encode(likenessFormat, &l))) }
+// tagOnly is a likeness as a batch without tails shows it.
+func (l Likeness) tagOnly() Likeness {
+	l.Tail = client.Tag{}
+	return l
+}
+
+// short is what a found payment is indexed by.
+func (l Likeness) short() int64 { return short(slices.Concat(l.Tag[:], l.Tail[:])) }
+
+// places returns each value under which the index can have a payment with the same key. The last is that of schemas 1 and 2.
+func (l Likeness) places() []int64 {
+	old := l.tagOnly()
+	return []int64{l.short(), old.short(), shortOfText(string(encode(likenessFormat, &old)))}
+}
+
+func (f Found) isLike(l Likeness) bool { return f.Likeness == l || f.Likeness == l.tagOnly() }
+
+// foundByTag is some of the found payments.
+type foundByTag map[client.Tag][]Found
+
+// find returns the found payment that has a request's key, as far as the ledger shows it. It prefers one that is like the request.
+func (found foundByTag) find(l Likeness) (best Found, isFound bool) {
+	for _, f := range found[l.Tag] {
+		if f.isLike(l) {
+			return f, true
+		} else if f.Tail == l.Tail || f.Tail == (client.Tag{}) {
+			best, isFound = f, true
+		}
+	}
+	return best, isFound
+}
+
+func (found foundByTag) has(l Likeness) bool {
+	f, isFound := found.find(l)
+	return isFound && f.isLike(l)
+}
+
+// recognise deals with a request whose key the database may have lost. A retry passes every limit, and any other use of the key is refused.
+//
+// SECURITY: a tag without a tail may be another key's. Once the lost requests have had the retention to come back, it pays for none.
+func (t *session) recognise(c *candidate, found foundByTag) {
+	if len(found) == 0 {
+		return
+	}
+	f, isFound := found.find(c.likeness())
+	switch isCertain := f.Tail != (client.Tag{}); {
+	case !isFound:
+	case f.isLike(c.likeness()) && (isCertain || f.Text != common.Hash{} || !t.state.IsFoundOld):
+		c.Refusal, c.Daily, c.HasOwnID = nil, Spending{}, isCertain
+		c.body = encode(paymentFormat, &c.Payment)
+	case isCertain:
+		c.Refusal = fmt.Errorf("%w, which paid %v to %v in %s block %d", ErrConflict, f.Amount, f.Recipient, f.Route.Source().Title(), f.Block)
+	default:
+		c.Refusal = fmt.Errorf("%w, or the gateway cannot tell it from the key that paid %v to %v in %s block %d; if that was not this payment, use another key",
+			ErrConflict, f.Amount, f.Recipient, f.Route.Source().Title(), f.Block)
+	}
+}
 
 // addFound passes over what it has already.
 func (t *session) addFound(found []Found) {
@@ -62,10 +120,10 @@ func (t *session) addFound(found []Found) {
 	}), "ON CONFLICT DO NOTHING")
 }
 
-// lookalikes returns the found payments that are like any of some payments. It makes no query if there are none at all.
-func lookalikes[P interface{ likeness() Likeness }](t *session, of ...P) (found map[Likeness][]Found, err error) {
+// lookalikes returns the found payments that may have the keys of some payments. It makes no query if there are none at all.
+func lookalikes[P interface{ likeness() Likeness }](t *session, of ...P) (found foundByTag, err error) {
 	if t.state.FoundAt != 0 {
-		found = map[Likeness][]Found{}
+		found = foundByTag{}
 		err = t.each(func(rows scanner) error {
 			var f Found
 			var body []byte
@@ -73,27 +131,41 @@ func lookalikes[P interface{ likeness() Likeness }](t *session, of ...P) (found 
 				return err
 			}
 			err := decode(foundFormat, body, &f)
-			found[f.Likeness] = append(found[f.Likeness], f)
+			found[f.Tag] = append(found[f.Tag], f)
 			return err
-		}, "SELECT body FROM gateway_found WHERE likeness = ANY($1)", mapped(of, func(p P) int64 { return p.likeness().short() }))
+		}, "SELECT body FROM gateway_found WHERE likeness = ANY($1)", slices.Concat(mapped(of, func(p P) []int64 { return p.likeness().places() })...))
 	}
 	return found, err
 }
 
-// AreFound returns the keys of those of some payments that a recovery has found to be made.
-func (s *Store) AreFound(ctx context.Context, shown []payments.Payment) (map[string]bool, error) {
+// Finding is what a recovery has found of a payment's key.
+type Finding int
+
+// The findings.
+const (
+	NotFound Finding = iota
+	Made             // The payment itself was made.
+	KeyUsed          // Another payment was made under its key.
+)
+
+// Findings returns what a recovery has found of each of some payments, by its key.
+func (s *Store) Findings(ctx context.Context, shown []payments.Payment) (map[string]Finding, error) {
 	ids := mapped(shown, func(p payments.Payment) int64 { id := IDOf(p.IdempotencyKey); return short(id[:]) })
-	return reading(ctx, s, func(t *session) (map[string]bool, error) {
+	return reading(ctx, s, func(t *session) (map[string]Finding, error) {
 		stored, err := t.selectPayments("id = ANY($1)", ids)
 		if err != nil {
 			return nil, err
 		}
 		made, err := lookalikes(t, stored...)
-		isFound := map[string]bool{}
+		findings := map[string]Finding{}
 		for _, p := range stored {
-			isFound[p.Key] = len(made[p.likeness()]) > 0
+			if f, isFound := made.find(p.likeness()); isFound && f.isLike(p.likeness()) {
+				findings[p.Key] = Made
+			} else if isFound {
+				findings[p.Key] = KeyUsed
+			}
 		}
-		return isFound, err
+		return findings, err
 	})
 }
 
@@ -105,7 +177,7 @@ func (term *Term) Adopt(ctx context.Context, queued []Payment) (sealed []Batch, 
 	if !term.hasFound.Load() {
 		return nil, queued, nil
 	}
-	found, err := reading(ctx, term.store, func(t *session) (map[Likeness][]Found, error) { return lookalikes(t, queued...) })
+	found, err := reading(ctx, term.store, func(t *session) (foundByTag, error) { return lookalikes(t, queued...) })
 	if err != nil || len(found) == 0 {
 		return nil, queued, err
 	}
@@ -114,75 +186,40 @@ func (term *Term) Adopt(ctx context.Context, queued []Payment) (sealed []Batch, 
 		if err = cmp.Or(err, t.state.checkFresh(), term.checkHistory(t), t.loadSlots(seqsOf(queued)...)); err != nil {
 			return err
 		}
-		sealed, rest = t.store.match(queued, found)
+		sealed, rest = t.match(queued, found)
 		for i := range sealed {
 			if err := t.seal(&sealed[i]); err != nil {
 				return err
 			}
 			t.enter(&sealed[i], undated)
 		}
-		t.replaceFound(found)
 		return nil
 	})
 	return sealed, rest, err
 }
 
-// match takes out of found what it gives to a payment.
-func (s *Store) match(queued []Payment, found map[Likeness][]Found) (batches []Batch, rest []Payment) {
+// match deletes each found payment that it gives to a queued one, which keeps the key from then on.
+func (t *session) match(queued []Payment, found foundByTag) (batches []Batch, rest []Payment) {
 	for _, p := range queued {
-		alike := found[p.likeness()]
-		if len(alike) == 0 {
+		f, isFound := found.find(p.likeness())
+		if !isFound || !f.isLike(p.likeness()) {
 			rest = append(rest, p)
 			continue
 		}
-		f := alike[0]
-		found[f.Likeness] = alike[1:]
+		found[f.Tag] = slices.DeleteFunc(found[f.Tag], func(other Found) bool { return other == f })
+		t.exec("DELETE FROM gateway_found WHERE likeness = ANY($1) AND ref = $2", f.places(), shortOfText(string(f.Ref[:])))
 		i := slices.IndexFunc(batches, func(b Batch) bool { return b.Route == f.Route && b.After == f.Block-1 })
 		if i < 0 {
 			i, batches = len(batches), append(batches, Batch{Route: f.Route, After: f.Block - 1, IsCarried: true})
 		}
-		member := Member{Seq: p.Seq, Tag: f.Tag, Sender: s.treasury, Recipient: f.Recipient, Amount: f.Amount, Ref: f.Ref}
+		member := Member{Seq: p.Seq, Tag: f.Tag, Sender: t.store.treasury, Recipient: f.Recipient, Amount: f.Amount, Ref: f.Ref}
 		batches[i].Members = append(batches[i].Members, member)
 	}
 	return batches, rest
 }
 
-func (t *session) replaceFound(left map[Likeness][]Found) {
-	var keys []int64
-	var kept []Found
-	for likeness, alike := range left {
-		keys, kept = append(keys, likeness.short()), append(kept, alike...)
-	}
-	t.exec("DELETE FROM gateway_found WHERE likeness = ANY($1)", keys)
-	t.addFound(kept)
-}
-
-// pruneFound keeps what a recovery found for as long as a payment that ended at that time.
-//
-// SECURITY: a request that came within that time may still be queued, behind a pause or an outage, and has yet to pass Adopt.
-func (t *session) pruneFound(before int64) (bool, error) {
-	if t.state.FoundAt == 0 || t.state.FoundAt >= before || t.state.Stale != "" {
-		return false, nil
-	}
-	if isWaiting, err := t.hasQueuedFrom(t.state.FoundAt + t.now - before); err != nil || isWaiting {
-		return false, err
-	}
-	keys, err := column[int64](t, "SELECT likeness FROM gateway_found ORDER BY likeness LIMIT $1", foundAtOnce)
-	if err != nil {
-		return false, err
-	}
-	if len(keys) == 0 {
-		t.state.FoundAt = 0
-		return false, nil
-	}
-	t.exec("DELETE FROM gateway_found WHERE likeness = ANY($1)", keys)
-	return true, nil
-}
-
-// hasQueuedFrom reports whether a page that was begun by some time has a queued or deferred payment.
-func (t *session) hasQueuedFrom(latest int64) (bool, error) {
-	// "+ 0" keeps the planner to the small indexes.
-	pages, err := column[int64](t, `SELECT number FROM gateway_pages WHERE queues <> 0 AND created + 0 <= $1 UNION ALL
-		SELECT number FROM gateway_verdicts JOIN gateway_pages ON number = seq / $2 WHERE due <> 0 AND created + 0 <= $1 LIMIT 1`, latest, pageSize)
-	return len(pages) > 0, err
+// ageFound is a step of pruning. It deletes nothing, since a found payment is the only record of its key.
+func (t *session) ageFound(before int64) (bool, error) {
+	t.state.IsFoundOld = t.state.FoundAt != 0 && t.state.FoundAt < before
+	return false, nil
 }

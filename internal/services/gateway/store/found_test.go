@@ -16,7 +16,9 @@ func TestAFoundPaymentOutlastsTheRetentionWhileItsRequestWaits(t *testing.T) {
 		f.deposits(1, 1)
 		made := ok(f.term.Queued(f.Context(), Deposits, 1))[0]
 		f.judge(Verdict{Seq: made.Seq, Reason: payments.Reason{Code: "screening_denied"}})
-		isFound := func() bool { return ok(f.AreFound(f.Context(), []payments.Payment{{IdempotencyKey: "1"}}))["1"] }
+		isFound := func() bool {
+			return ok(f.Findings(f.Context(), []payments.Payment{{IdempotencyKey: "1"}}))["1"] == Made
+		}
 
 		read := Recovery{Cut: client.ChainEnd{Hash: client.LinkHash{1}, Block: 9}}
 		f.is(f.MarkStale(f.Context(), "it was restored"), nil)

@@ -18,7 +18,7 @@ func (s *Store) OpenHeads(ctx context.Context, after int64, limit int) ([]Head, 
 			if err := row.Scan(&head.Number, &route, &isCarried); err != nil {
 				return err
 			}
-			err := decode(func(c *coder, h *Head) { number(c, &h.Route); c.flag(&h.IsCarried) }, append(route, isCarried...), &head)
+			err := decode(func(c *coder, h *Head) { flaggedRoute(c, &h.Route, new(bool)); c.flag(&h.IsCarried) }, append(route, isCarried...), &head)
 			heads = append(heads, head)
 			return err
 		}, `SELECT number, (SELECT substr(b.body, 1, 1) FROM gateway_batches b WHERE b.number = p.number), substr(p.body, 1, 1)

@@ -2,9 +2,6 @@
 package store
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
-	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -13,31 +10,6 @@ import (
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/protocol"
 )
-
-// ID names a payment. It depends on the idempotency key alone, so it outlives the database.
-type ID [16]byte
-
-// IDOf returns the ID of the payment that has an idempotency key.
-func IDOf(key string) ID {
-	sum := sha256.Sum256([]byte("trestle payment " + key))
-	return ID(sum[:])
-}
-
-const idPrefix = "pay_"
-
-func (id ID) String() string { return idPrefix + hex.EncodeToString(id[:]) }
-
-// ParseID reads the form that String writes. It returns ErrNotFound for any other text.
-func ParseID(text string) (id ID, err error) {
-	raw, _ := hex.DecodeString(strings.TrimPrefix(text, idPrefix)) // The comparison finds any error.
-	if copy(id[:], raw); id.String() != text {
-		return ID{}, ErrNotFound
-	}
-	return id, nil
-}
-
-// Tag is the part of the ID that goes on the ledger.
-func (id ID) Tag() client.Tag { return client.Tag(id[:]) }
 
 // Route is a way to pay. Each has its own queue, and a batch has payments of one.
 type Route uint8
@@ -76,12 +48,14 @@ type Payment struct {
 	Caller   string // the name of the API key
 	Created  time.Time
 	IsRefill bool
+	// HasOwnID is false for a payment that was first accepted under schema 1 or 2, and so is shown with its key's ID.
+	HasOwnID bool
 }
 
 // Member is a payment's place in a batch. A ledger pays its Sender's Ref once.
 type Member struct {
 	Seq       int64
-	Tag       client.Tag
+	Tag, Tail client.Tag
 	Sender    common.Address
 	Recipient common.Address
 	Amount    protocol.Amount

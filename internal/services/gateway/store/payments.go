@@ -38,7 +38,7 @@ func (s *Store) cancel(ctx context.Context, id ID, check func(*state) error) (de
 		if p, described, err = t.get(id); err != nil || described.Status != payments.Queued {
 			return err // A refusal commits too, so that the status which it names is durable.
 		}
-		if made, err := lookalikes(t, p); err != nil || len(made[p.likeness()]) > 0 {
+		if made, err := lookalikes(t, p); err != nil || made.has(p.likeness()) {
 			return cmp.Or(err, fmt.Errorf("%w, and this one was sent before the database lost data", ErrNotCancellable))
 		}
 		described.Progress = payments.Progress{Status: payments.Cancelled}
@@ -59,7 +59,7 @@ func (s *Store) Payments(ctx context.Context, seqs []int64) ([]Payment, error) {
 
 func (t *session) get(id ID) (Payment, payments.Payment, error) {
 	found, err := t.selectPayments("id = $1", short(id[:]))
-	if found = slices.DeleteFunc(found, func(p Payment) bool { return p.ID != id }); err != nil || len(found) == 0 {
+	if found = slices.DeleteFunc(found, func(p Payment) bool { return !p.isNamed(id) }); err != nil || len(found) == 0 {
 		return Payment{}, payments.Payment{}, cmp.Or(err, t.state.checkFresh(), ErrNotFound)
 	}
 	described, err := t.describe(found)
@@ -158,7 +158,7 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 // present returns a payment as the API shows it.
 func (s *Store) present(p Payment, ref common.Hash, progress payments.Progress) payments.Payment {
 	shown := payments.Payment{
-		ID: p.ID.String(), IdempotencyKey: p.Key, Created: p.Created, Direction: p.Route.direction(), Speed: payments.Standard,
+		ID: p.ShownID().String(), IdempotencyKey: p.Key, Created: p.Created, Direction: p.Route.direction(), Speed: payments.Standard,
 		Sender: s.treasury, Recipient: p.Request.Recipient, Amount: p.amount(), Ref: ref, LedgerReference: p.Request.LedgerReference,
 		Reference: p.Request.Reference, Metadata: p.Request.Metadata, Refill: p.IsRefill, Progress: progress,
 	}

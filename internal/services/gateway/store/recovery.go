@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"time"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/protocol"
@@ -74,7 +73,7 @@ func (s *Store) SaveRecovery(ctx context.Context, side protocol.Side, from, to R
 			}
 		}
 		if len(found) > 0 {
-			t.state.FoundAt = t.now
+			t.state.FoundAt, t.state.IsFoundOld = t.now, false
 		}
 		t.addFound(found)
 		return nil
@@ -117,23 +116,12 @@ func (s *Store) EndRecovery(ctx context.Context, finished [len(protocol.Sides)]R
 			t.state.CutBlocks[side] = finished[side].Cut.Block
 		}
 		if t.state.FoundAt != 0 {
-			t.state.FoundAt = t.now
+			t.state.FoundAt, t.state.IsFoundOld = t.now, false
 		}
 		clear(t.state.Recoveries[:])
 		delete(t.state.Leases, dispatching)
 		// The time is above any version of the lost database, so a replica that remembers one does not ask for another recovery.
 		t.state.Stale, t.leastVersion = "", t.now
 		return nil
-	})
-}
-
-// FirstAccepted returns a time before which none of the stored payments was accepted, or zero if there are none.
-func (s *Store) FirstAccepted(ctx context.Context) (time.Time, error) {
-	return reading(ctx, s, func(t *session) (time.Time, error) {
-		first, err := column[int64](t, "SELECT created FROM gateway_pages ORDER BY number LIMIT 1")
-		if len(first) == 0 {
-			return time.Time{}, err
-		}
-		return timeOf(first[0]), err
 	})
 }

@@ -22,6 +22,7 @@ type state struct {
 	Recoveries [len(protocol.Sides)]Recovery `json:",omitzero"`
 	CutBlocks  [len(protocol.Sides)]uint64   `json:",omitzero"` // those of the last recovery that ended
 	FoundAt    int64                         `json:",omitzero"` // when a recovery last stored or ended with rows in gateway_found, or 0 if that is empty
+	IsFoundOld bool                          `json:",omitzero"` // That was over the retention ago.
 
 	Newest               mark
 	LastBatch, LastEvent int64

@@ -128,12 +128,13 @@ func (c *carrier) nextNumber(route store.Route, lane int) transfer.Numbered {
 
 func (c *carrier) memberOf(p *store.Payment, reference client.Reference) store.Member {
 	return store.Member{
-		Seq: p.Seq, Tag: p.ID.Tag(), Sender: c.config.Key.Address(), Recipient: p.Request.Recipient, Amount: p.Request.Amount, Ref: reference.Ref(),
+		Seq: p.Seq, Tag: p.ID.Tag(), Tail: p.ID.Tail(),
+		Sender: c.config.Key.Address(), Recipient: p.Request.Recipient, Amount: p.Request.Amount, Ref: reference.Ref(),
 	}
 }
 
 func orderOf(m *store.Member) client.LinkedOrder {
-	return client.LinkedOrder{To: m.Recipient, Amount: m.Amount, Ref: m.Ref, Tag: m.Tag}
+	return client.LinkedOrder{To: m.Recipient, Amount: m.Amount, Ref: m.Ref, Tag: m.Tag, Tail: m.Tail}
 }
 
 // Carry implements dispatch.Carrier.

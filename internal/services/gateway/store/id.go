@@ -1,0 +1,52 @@
+package store
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+	"strings"
+
+	"trestle.example/trestle/client"
+)
+
+// ID names an idempotency key, or the payment that has one. A key's ID and its payment's ShownID share their first half.
+type ID [16]byte
+
+// IDOf returns the ID of an idempotency key.
+func IDOf(key string) ID {
+	sum := sha256.Sum256([]byte("trestle payment " + key))
+	return ID(sum[:])
+}
+
+// ShownID is the ID that callers see. It depends on the key and the request alone, so it outlives the database.
+//
+// SECURITY: a database can lose a key without a trace. Another request under that key must not get the lost payment's ID.
+func (p Payment) ShownID() ID {
+	id := p.ID
+	if p.HasOwnID {
+		sum := sha256.Sum256(slices.Concat(id[:], p.canonical()))
+		copy(id[len(id)/2:], sum[:])
+	}
+	return id
+}
+
+func (p Payment) isNamed(id ID) bool { return p.ID == id || p.ShownID() == id }
+
+const idPrefix = "pay_"
+
+func (id ID) String() string { return idPrefix + hex.EncodeToString(id[:]) }
+
+// ParseID reads the form that String writes. It returns ErrNotFound for any other text.
+func ParseID(text string) (id ID, err error) {
+	raw, _ := hex.DecodeString(strings.TrimPrefix(text, idPrefix)) // The comparison finds any error.
+	if copy(id[:], raw); id.String() != text {
+		return ID{}, ErrNotFound
+	}
+	return id, nil
+}
+
+// Tag is the first part of the ID that goes on the ledger.
+func (id ID) Tag() client.Tag { return client.Tag(id[:]) }
+
+// Tail is the second part. It is never zero.
+func (id ID) Tail() client.Tag { return client.Tag{id[4], id[5], id[6], id[7] | 1} }
