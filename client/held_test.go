@@ -82,6 +82,38 @@ func TestASourceThatLagsCutsNoDeliveryShort(t *testing.T) {
 	}
 }
 
+// Ashgrove has stalled, and stamps the release as of the stall's start.
+func TestABackdatedDeliveryIsNotCutShort(t *testing.T) {
+	t.Parallel()
+	w := audittest.NewDeep(t, [3]uint32{1, 1, 1}, sender)
+	stalledAt := w.Ashgrove.Tip().Time
+	w.Brindle.Wait(200)
+	w.Send(protocol.Payouts, sender, creditor, protocol.Unit)
+	lagging := cloneOf(w.Brindle)
+	w.Send(protocol.Payouts, sender, creditor, protocol.Unit)
+	w.Relay()
+	w.Ashgrove.Backdate(stalledAt + 1)
+	w.Brindle = lagging
+	if got, err := dialed(t, w, served(t, w.Ashgrove)).Status(t.Context(), lastTx(w.Ashgrove)); !errors.Is(err, ErrCannotTell) || !strings.Contains(err.Error(), "what else") {
+		t.Errorf("it is %+v: %v", got, err)
+	}
+}
+
+func TestAShorterBranchHoldsNoMintedDeposit(t *testing.T) {
+	t.Parallel()
+	w := audittest.NewDeep(t, [3]uint32{4, 4, 4}, sender)
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	w.Ashgrove.Pass(3)
+	w.Relay()
+	w.Ashgrove.Shorten(3)
+	if got, err := inMemory(w).StatusOf(t.Context(), firstDeposit); !errors.Is(err, ErrCannotTell) {
+		t.Errorf("it is %+v: %v", got, err)
+	}
+	if w.Ashgrove.Pass(2); statusOf(t, w, protocol.Deposits, 1).Stage != transfer.Minted {
+		t.Error("it is not minted once the branch has grown")
+	}
+}
+
 func TestARepairedForgeryHoldsNoTransfer(t *testing.T) {
 	t.Parallel()
 	w := audittest.NewDeep(t, [3]uint32{1, 1, 1}, sender)

@@ -67,29 +67,35 @@ func (both views) vouchFor(transfers []transfer.Transfer, err error) error {
 //
 // A lane also seems to have diverged if its source is read at an earlier moment than its destination, which has delivered
 // more since. So if a transfer is held, describe reads again with a destination that is no newer than the source.
+// Failing that, it may be unable to tell.
 func (c *Client) describe(ctx context.Context, both views, trace func(*tracer) ([]transfer.Transfer, error)) ([]transfer.Transfer, error) {
-	at := func(both views) ([]transfer.Transfer, error) {
-		transfers, err := trace(&tracer{client: c, views: both})
+	at := func(tr *tracer) ([]transfer.Transfer, error) {
+		transfers, err := trace(tr)
 		for i := range transfers {
-			transfers[i].AsOf = both.asOf()
+			transfers[i].AsOf = tr.views.asOf()
 		}
 		return transfers, err
 	}
-	transfers, err := at(both)
+	newest := &tracer{client: c, views: both}
+	transfers, err := at(newest)
 	held := slices.IndexFunc(transfers, isHeld)
 	if err != nil || held < 0 {
 		return transfers, err
 	}
 	direction := transfers[held].Leg().Direction
 	side := direction.Destination()
-	if both[side] = both[side].backTo(ctx, both[direction.Source()].head.Time, c.minBlock()[side]); both[side] == nil {
-		return transfers, nil
+	if both[side] = both[side].backTo(ctx, both[direction.Source()].head.Time, c.minBlock()[side]); both[side] != nil {
+		earlier, err := at(&tracer{client: c, views: both})
+		if err == nil && !slices.ContainsFunc(earlier, func(t transfer.Transfer) bool { return isHeld(t) || t.Stage == transfer.Pending }) {
+			return earlier, nil
+		}
 	}
-	earlier, err := at(both)
-	if err != nil || slices.ContainsFunc(earlier, func(t transfer.Transfer) bool { return isHeld(t) || t.Stage == transfer.Pending }) {
-		return transfers, nil
+	if newest.views.behind() == nil { // Otherwise nobody vouches for them anyway.
+		if err := newest.checkHolds(ctx, transfers); err != nil {
+			return nil, err
+		}
 	}
-	return earlier, nil
+	return transfers, nil
 }
 
 // backTo returns the ledger at its last block that is stamped no later than some time. It returns nil if that is the view's

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/protocol"
@@ -135,18 +134,3 @@ func (tr *tracer) traceDelivered(ctx context.Context, direction protocol.Directi
 	tr.lacksEntries = tr.lacksEntries || run.End.Count > sent
 	return transfers, nil
 }
-
-// checkWhole returns an error if a delivery's transfers may be cut short because their source is read at an earlier moment.
-// A list that has one which is held already says that the ledgers disagree.
-func (tr *tracer) checkWhole(ctx context.Context, s *snapshot, block uint64, transfers []transfer.Transfer) error {
-	if !tr.lacksEntries || slices.ContainsFunc(transfers, isHeld) {
-		return nil
-	}
-	delivery, err := s.destination.RPC.HeaderByNumber(ctx, block)
-	if err == nil && s.source.head.Time < delivery.Time {
-		return fmt.Errorf("%w what else it delivered: %s block %d is older than the delivery", ErrCannotTell, s.source.name, s.source.head.Number)
-	}
-	return err
-}
-
-func isHeld(t transfer.Transfer) bool { return t.Leg().Stage == transfer.Held }

@@ -120,7 +120,7 @@ func (tr *tracer) byReceipt(ctx context.Context, direction protocol.Direction, t
 		}
 	}
 	if len(delivered) > 0 {
-		if err := tr.checkWhole(ctx, tr.snapshots[direction.Reverse()], placed.Block, delivered); err != nil {
+		if err := tr.checkWhole(tr.snapshots[direction.Reverse()], placed.Block, delivered); err != nil {
 			return nil, err
 		}
 	}

@@ -20,7 +20,7 @@ import (
 const (
 	// blockWait is how long a request waits for the blocks that it asks for.
 	blockWait = 5 * time.Second
-	// maxSkew is how many seconds the two ledgers' clocks may differ by. It is more than the default limits on a head's age allow.
+	// maxSkew is how many seconds a ledger's clock may be ahead of the other's, and of the replica's.
 	maxSkew = 90
 )
 
@@ -72,6 +72,8 @@ func (s *server) read(ctx context.Context, look func(*index.Snapshot) error) err
 		return nil
 	case errors.Is(err, index.ErrUnchecked):
 		return behindError(index.ErrUnchecked)
+	case errors.Is(err, index.ErrMayLag):
+		return behindError(errors.Join(s.behind(), index.ErrMayLag))
 	case errors.Is(err, index.ErrPruned):
 		return s.beyondRetention()
 	case errors.Is(err, index.ErrTooMuch):

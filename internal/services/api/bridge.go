@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -134,26 +135,25 @@ func (s *server) reserves(tips index.Tips) Reserves {
 }
 
 // mayBeLag reports whether a destination has consumed more than its source shows, and the reason may be only that the source's
-// block is the earlier of the two. That is ruled out if the excess outlasts any difference between the ledgers' clocks.
+// block is the earlier of the two. That is ruled out by a block of the source that was made after the excess was seen, and lacks it too.
 func mayBeLag(histories [2]index.History, at index.Tips) bool {
 	var excess bool
 	for _, side := range protocol.Sides {
-		source, destination := at[side], at[side.Other()]
-		// Pair the destination with a much later source, or failing that the newest source with a much earlier destination.
-		later := histories[side].Before(destination.Time + maxSkew)
-		if later == nil || later.Number < source.Number {
-			later = source
-		}
-		earlier := destination
-		if later == histories[side].Tip() && later.Time < destination.Time+maxSkew {
-			earlier = histories[side.Other()].Before(later.Time - min(later.Time, maxSkew))
-		}
-		for lane := range protocol.Lanes {
-			if destination.Totals.Inbox[lane].Value > source.Totals.Outbox[lane].Value {
-				if earlier != nil && earlier.Totals.Inbox[lane].Value > later.Totals.Outbox[lane].Value {
-					return false
-				}
-				excess = true
+		source, destination := histories[side], histories[side.Other()]
+		for lane, inbox := range at[side.Other()].Totals.Inbox {
+			if inbox.Value <= at[side].Totals.Outbox[lane].Value {
+				continue
+			}
+			excess = true
+			outlasted := destination[:sort.Search(len(destination), func(i int) bool {
+				return len(source) == 0 || destination[i].Number > at[side.Other()].Number || destination.SeenBy(destination[i].Number)+maxSkew >= source.Tip().Time
+			})].Tip()
+			if outlasted == nil {
+				continue
+			}
+			later := source.Before(max(destination.SeenBy(outlasted.Number)+maxSkew, at[side].Time))
+			if later != nil && outlasted.Totals.Inbox[lane].Value > later.Totals.Outbox[lane].Value {
+				return false
 			}
 		}
 	}

@@ -159,6 +159,10 @@ func (a *audience) ends(burns int) (live, shared, replayed []transfer.Stage) {
 	a.settle()
 	r, hook := newReplica(a.t, a.World), newReceiver(a.t.(*testing.T))
 	r.index()
+	a.Brindle.Wait(maxSkew) // It has only now seen any forgery.
+	a.Brindle.Pass(1)
+	r.setClock()
+	r.index()
 	r.call(hook).tell()
 	r.call(a.shared).tell()
 	var streamed []Event

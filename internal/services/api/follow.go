@@ -69,6 +69,7 @@ func (l *indexedLedger) follow(ctx context.Context) error {
 		if l.head.Store(head.Number); last != nil {
 			l.indexer.CurrentAt = uint64(last.at.Unix())
 		}
+		l.indexer.Now = uint64(l.now().Unix())
 		more, err := l.indexer.Step(ctx, head)
 		if l.hasMoved.Store(errors.Is(err, bridge.ErrMoved)); err != nil {
 			return err
@@ -101,7 +102,7 @@ func (l *indexedLedger) lacksBlockFromBeforeStart() bool {
 
 // holdsBack reports whether a block may wait, which delivers entries that the other ledger's index has yet to confirm. That index
 // usually just lags, and answers meanwhile stay at the last pair of blocks that fit. The wait ends before that pair is too old, or once
-// the other index would be too old without those entries. The lane's transfers are then held.
+// the other index would be too old without those entries. The replica then cannot tell where they are.
 func (l *indexedLedger) holdsBack(block ethrpc.Header) bool {
 	now := l.now()
 	return l.sighting() != nil && now.Sub(index.Clock(block.Time)).Abs() < l.holdFor && l.behindAt(l.tip(), now.Add(2*retryEvery)) == nil

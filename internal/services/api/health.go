@@ -59,6 +59,8 @@ type queue struct {
 	// and nodes that lag look alike.
 	proven           time.Duration
 	capped, diverged bool
+	// mayLag means that the destination has delivered entries which the source's nodes may just not have yet.
+	mayLag bool
 	// lacks is what keeps the destination's custodian from crediting the oldest transfer of a lane.
 	lacks transfer.Reason
 	// mayBeLonger means that a transfer may have become final long before the replica saw that, and so may be late already.
@@ -92,7 +94,7 @@ func (s *server) measure(ctx context.Context) {
 }
 
 func (q *queue) add(backlog index.Backlog, tips index.Tips, source protocol.Side, lane int, now time.Time, destination index.History) {
-	q.diverged = q.diverged || backlog.Diverged
+	q.diverged, q.mayLag = q.diverged || backlog.Diverged, q.mayLag || backlog.MayLag
 	if backlog.Since.IsZero() {
 		return
 	}
@@ -165,6 +167,9 @@ func (s *server) conditions(direction protocol.Direction) conditions {
 	}
 	if c.stale == nil && !c.isMeasured {
 		c.stale = errNotMeasured
+	}
+	if c.stale == nil && c.mayLag {
+		c.stale = fmt.Errorf("%s has delivered transfers that its nodes of %s do not show yet", s.contracts.Name(source.Other()), s.contracts.Name(source))
 	}
 	if c.stale == nil && c.mayBeLonger {
 		c.stale = errTagUnseen

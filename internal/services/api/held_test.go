@@ -82,8 +82,11 @@ func TestADepositOnALostBranchIsHeldAndNeverCalledWaiting(t *testing.T) {
 				r.Relay()
 				r.rotate(0, 1, 2, 3, 4)
 			}
-			r.relayUnseen()
-			r.expectStage(tx, transfer.Held)
+			if r.relayUnseen(); c.lostBlocks == 0 && len(c.dollars) > 1 { // The ledgers' last common number is not confirmed.
+				r.expectDoubt("/v1/transactions/" + tx)
+			} else {
+				r.expectStage(tx, transfer.Held)
+			}
 			r.index()
 			if got := fetch[OneTransfer](r, "/v1/transfers/"+c.id).Transfer; got.Amount != 7*protocol.Unit || got.Stage != transfer.Minted {
 				t.Fatalf("%+v", got)
@@ -154,13 +157,22 @@ func TestAShorterBranchDoesNotPutMintedMoneyBackInTheVault(t *testing.T) {
 	tx := r.deposit(alice, bob, 50_000)
 	r.Ashgrove.Pass(3)
 	r.Relay()
+	r.Brindle.Pass(3)
 	r.index()
 	r.Ashgrove.Shorten(3)
-	r.index()
-	r.expectStage(tx, transfer.Held)
+	r.Brindle.Shorten(3)
+	for range 2 {
+		if r.index(); !r.expectStage(tx, transfer.Minted).Final {
+			t.Error("it is no longer final")
+		}
+		r = r.restart()
+	}
+	unaware := newReplica(t, r.World)
+	unaware.index()
+	unaware.expectDoubt("/v1/transactions/" + tx)
 	r.Ashgrove.Pass(2)
-	r.index()
-	r.expectStage(tx, transfer.Minted)
+	unaware.index()
+	unaware.expectStage(tx, transfer.Minted)
 }
 
 // startHolding returns a replica with the default limits on a head's age, which holds blocks back as a real one does.
@@ -350,12 +362,15 @@ func TestAHeldDepositClaimsNoRefund(t *testing.T) {
 	r.Must(r.Deliver(protocol.Deposits, r.Waiting(protocol.Deposits)...))
 	r.index()
 	r.expectStage(tx, transfer.Refunding)
+	delivery := r.Brindle.Tip().Hash
 	r.Ashgrove.Shorten(3)
+	r.OnBoth(bridge.Endpoint.PackPause())
+	r = newReplica(t, r.World)
 	r.index()
 	if got := r.expectStage(tx, transfer.Held); got.Refund != nil {
 		t.Errorf("its refund is %+v", got.Refund)
 	}
-	got := fetch[TransferPage](r, "/v1/transactions/"+r.Brindle.Tip().Hash.Hex()).Transfers
+	got := fetch[TransferPage](r, "/v1/transactions/"+delivery.Hex()).Transfers
 	if len(got) != 2 || !slices.ContainsFunc(got, func(t Transfer) bool { return t.Stage == transfer.Held }) {
 		t.Errorf("the delivery should list the deposit and the refund apart: %+v", got)
 	}

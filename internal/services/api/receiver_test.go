@@ -21,7 +21,6 @@ import (
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
-	"trestle.example/trestle/transfer"
 )
 
 // receiver does as docs/api.md and docs/webhooks.md say.
@@ -319,15 +318,16 @@ func TestADroppedBurnIsNotAnnouncedAsItsTwin(t *testing.T) {
 	r.Send(protocol.Payouts, alice, bob, 100*protocol.Unit)
 	dropped := r.Brindle.Tip().Hash
 	r.index()
+	c := r.call(to).tell()
 	r.Brindle.Rewind(fork)
 	burn(r.World, 100)
 	r.Relay()
 	r.Ashgrove.Pass(4)
 	r.nodes[protocol.Ashgrove].announce()
 	r.Must(r.ledgers[protocol.Ashgrove].follow(t.Context()))
-	c := r.call(to).tell()
+	c.tell()
 	to.expect("sent 100")
-	r.expectStage(dropped.Hex(), transfer.Held)
+	r.expectDoubt("/v1/transactions/" + dropped.Hex())
 
 	r.index()
 	c.tell()

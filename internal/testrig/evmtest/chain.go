@@ -193,6 +193,11 @@ func (c *Chain) Rebuild(contents ...[]Tx) {
 	c.publish(blocks)
 }
 
+// Backdate makes the last block again with an earlier timestamp, as a ledger does that catches up after a stall.
+func (c *Chain) Backdate(timestamp uint64) {
+	c.publish(c.extend(slices.Clip(c.Blocks[:len(c.Blocks)-1]), timestamp, c.Tip().Txs))
+}
+
 // Withhold returns the transactions that send submits, and keeps them out of the next block.
 func (c *Chain) Withhold(send func()) []Tx {
 	before := len(c.pending)

@@ -85,19 +85,25 @@ export function explainer(h) {
       }
       return had(ledger) < height || (isReplica(question) && h.all.some(isHeldBack))
     })
-  // To the audit, a source's nodes that lag behind a delivery look like a theft, so it waits for them (docs/audit.md).
+  const cannotTellOfTransfers = ({ silent, about }) => silent && ['status', 'list', 'delivery', 'statement'].includes(about)
+  // A source's nodes that lag behind a delivery look like a theft. The audit waits for them, and other readers cannot tell (docs/audit.md, docs/stages.md).
   const awaitsItsSource = (question) =>
-    question.about === 'audit' &&
+    (question.about === 'audit' || cannotTellOfTransfers(question)) &&
     LEDGERS.some((source) => {
       const [own, inbox] = [source, other(source)].map((ledger) => h.chain[ledger][shown.height(question, ledger, question.asked)])
       return own.number < shown.height({ at: question.at }, source, question.asked) && [0, 1, 2].some((lane) => !isConfirmedPrefix(h, inbox, own, lane))
     })
+  // So does a shorter branch, until it is as long as the one that it replaced.
+  const cut = h.all.filter(({ cutOff }) => cutOff)
+  const awaitsRegrowth = (question) =>
+    cannotTellOfTransfers(question) &&
+    cut.some(({ cutOff, ledger, number }) => cutOff <= question.at && h.chain[ledger][number]?.seen > question.asked - STALE_MS)
   return (question) => {
     const { by, through, nodes, ledgers, asked, at, silent } = question
     const key = `${by} ${through} ${nodes} ${ledgers}`
     if (!known.has(key)) known.set(key, spansOf(question))
     if (known.get(key).some(({ from, to, only }) => from <= at && asked <= to && (!only || only(question)))) return true
-    if (awaitsItsSource(question)) return true
+    if (awaitsItsSource(question) || awaitsRegrowth(question)) return true
     const moments = [at, ...Array.from({ length: 1 + STALE_MS / 1000 }, (_, i) => asked - 1000 * i)]
     return (
       Boolean(silent) &&

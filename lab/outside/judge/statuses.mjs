@@ -1,7 +1,7 @@
 // What the commands, the API and the SDK said of transfers, held against exactly the blocks that each answer names.
 
 import { DIRECTION, LEDGERS, other, UNIT } from '../play/wire.mjs'
-import { isPrefix, withBranches } from './branches.mjs'
+import { isOn, isPrefix, withBranches } from './branches.mjs'
 import { KINDS, sum } from './history.mjs'
 import { idOf } from './journeys.mjs'
 import { fateOf } from './lines.mjs'
@@ -101,6 +101,9 @@ function untruthOfUnsent(h, at, transfer) {
 function untruthOfDepth(h, at, { block, amount }, { confirmations: { have, need } }) {
   if (h.tags) return undefined // No block records a finality tag, so tags.mjs judges that by the clock.
   if (need !== h.depth(block, amount)) return `it did not need ${need} confirmations`
+  // A replica remembers that a block had its confirmations on a branch that a shorter one has replaced.
+  if (at.isOfReplica && have === need && h.atHeight(`${block.ledger} ${block.number + need - 1}`).some((each) => !each.survived && isOn(h, block, each)))
+    return undefined
   return Math.min(have, need) !== Math.min(at[block.ledger].number - block.number + 1, need) && `it did not have ${have} confirmations`
 }
 

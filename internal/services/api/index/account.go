@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"database/sql"
 	"errors"
 	"math/big"
@@ -32,7 +33,7 @@ func (s *Snapshot) Statement(account common.Address, asked transfer.Period) (*tr
 		return nil, ErrPruned
 	}
 	a.result = &transfer.Statement{Account: account, From: asked.From, To: asked.To, Final: true}
-	for _, step := range []func() error{a.prepare, a.addTransfers, a.addRewound, a.addRewoundRefunds, a.addDebts, a.judge} {
+	for _, step := range []func() error{a.prepare, a.findEnd, a.addTransfers, a.addRewound, a.addRewoundRefunds, a.addDebts, a.judge} {
 		if err := step(); err != nil {
 			return nil, err
 		}
@@ -48,6 +49,8 @@ type accountant struct {
 	spent   int
 	shares  ratios
 	fees    [2]tariffs
+	// end follows every transfer that touches the period.
+	end mark
 
 	sums   sums
 	gwei   [2]big.Int
@@ -60,6 +63,41 @@ func (a *accountant) prepare() (err error) {
 		a.fees[side], err = a.tariffsOf(protocol.Side(side))
 	}
 	return err
+}
+
+// findEnd goes by the lanes' numbers, because a delivery can be stamped any time before its entry.
+func (a *accountant) findEnd() error {
+	a.end.time = a.to
+	for _, source := range protocol.Sides {
+		for lane, outbox := range a.Tips[source].Totals.Outbox {
+			taken, err := a.takenBefore(source.Other(), lane, a.to)
+			if err != nil {
+				return err
+			}
+			last, err := a.sent(source, lane, min(taken, outbox.Count))
+			diverged, fitErr := a.hasDiverged(source, lane)
+			if diverged && (taken > outbox.Count || last != nil && !a.isConfirmed(last)) {
+				fitErr = a.checkLag(source, lane)
+			}
+			if err := cmp.Or(err, fitErr); err != nil {
+				return err
+			}
+			if last != nil {
+				a.end.time = max(a.end.time, last.Time+1)
+			}
+		}
+	}
+	return nil
+}
+
+// takenBefore counts the entries of a lane whose deliveries are stamped before a time, which must be after the Horizon.
+func (s *Snapshot) takenBefore(inbox protocol.Side, lane int, unix uint64) (_ uint64, err error) {
+	count := sort.Search(int(s.Tips[inbox].Totals.Inbox[lane].Count), func(before int) bool {
+		next, failure := s.consumed(inbox, lane, uint64(before)+1)
+		err = cmp.Or(err, failure)
+		return next != nil && next.Time >= unix
+	})
+	return uint64(count), err
 }
 
 func (a *accountant) spend(effort int) error {
@@ -103,9 +141,8 @@ var selectSheets = prepare("SELECT " + sheetColumns + `, (SELECT t.body FROM @ta
 // addTallies goes over the sheets whose transfers can touch the period. It returns what no tally stands for.
 func (a *accountant) addTallies() (unread []stretch, _ error) {
 	const sheetsPerQuery = 256
-	end := mark{time: a.to + a.Skew} // A delivery can bear an earlier time than its entry.
 	leave := func(s stretch) {
-		if s.last = slices.MinFunc([]mark{s.last, end}, mark.compare); s.after.compare(s.last) >= 0 {
+		if s.last = slices.MinFunc([]mark{s.last, a.end}, mark.compare); s.after.compare(s.last) >= 0 {
 			return
 		}
 		if len(unread) > 0 && unread[len(unread)-1].last == s.after {
@@ -118,7 +155,7 @@ func (a *accountant) addTallies() (unread []stretch, _ error) {
 	if err == nil {
 		_, err = a.scan(selectLastOldSheet, []any{int64(a.from)}, &s.id)
 	}
-	for err == nil && s.id < newest.id && s.last.compare(end) < 0 {
+	for err == nil && s.id < newest.id && s.last.compare(a.end) < 0 {
 		var tally sql.RawBytes
 		err = a.each(selectSheets, []any{a.account[:], s.id, sheetsPerQuery}, func(rows *sql.Rows) error {
 			if err := errors.Join(rows.Scan(append(s.fields(), &tally)...), a.spend(1)); err != nil {
@@ -131,7 +168,7 @@ func (a *accountant) addTallies() (unread []stretch, _ error) {
 			return err
 		})
 	}
-	leave(stretch{newest.last, end})
+	leave(stretch{newest.last, a.end})
 	return unread, err
 }
 
@@ -267,11 +304,14 @@ func (a *accountant) judge() error {
 		if err != nil {
 			return err
 		}
-		tip := a.Tips[side]
-		a.result.Final = a.result.Final && next.Time >= a.to && next.Number <= tip.State.Finality().FinalBlock(protocol.Lanes-1, tip.Number)
-		holds, err := a.mayHold(side)
-		if isHeld = isHeld || holds; err != nil {
-			return err
+		a.result.Final = a.result.Final && next.Time >= a.to && next.Number <= a.Tips[side].finalBlock(protocol.Lanes-1)
+		for lane, cursor := range a.Tips[side.Other()].Totals.Inbox {
+			fits, err := a.isConfirmedPrefix(side, lane, cursor.Position)
+			lags, lagErr := a.mayLag(side, lane) // findEnd has shown that such lag changes no figure.
+			if err := cmp.Or(err, lagErr); err != nil {
+				return err
+			}
+			isHeld = isHeld || (!fits && !lags)
 		}
 	}
 	if isHeld {

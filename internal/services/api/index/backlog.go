@@ -16,7 +16,8 @@ type Backlog struct {
 	// First is the amount of the oldest, and Value is the amount of them all.
 	First, Value protocol.Amount
 	// Diverged means that the inbox has taken entries that the source does not have, so the lane needs a repair.
-	Diverged bool
+	// MayLag takes its place while the source's next blocks may still bring them.
+	Diverged, MayLag bool
 }
 
 // Backlog reads only the entries next to the inbox's cursor, so its cost does not depend on how many are waiting.
@@ -26,6 +27,11 @@ func (s *Snapshot) Backlog(source protocol.Side, lane int) (backlog Backlog, err
 	var oldest *Sent
 	if backlog.Diverged, oldest, err = s.divergence(source, lane); err != nil {
 		return backlog, err
+	}
+	if backlog.Diverged {
+		if lags, err := s.mayLag(source, lane); lags || err != nil {
+			return Backlog{MayLag: true}, err
+		}
 	}
 	if oldest == nil {
 		number, err := s.nextDue(source.Other(), lane, inbox.Count)

@@ -292,6 +292,8 @@ func (r *changeReader) readPhase(p phase) (err error) {
 		err = r.readConsumed(p, block, after, end)
 	}
 	switch {
+	case errors.Is(err, ErrMayLag):
+		r.left, err = 0, nil
 	case r.left == 0:
 	case p.debts && p.kind == BecameFinal: // The lane's two phases run again, because lowering its confirmations makes many blocks final at once.
 		r.point.Phase, r.point.Done, r.point.Final[p.lane], r.left = r.point.Phase-1, 0, block+1, r.left-1
@@ -389,12 +391,12 @@ func (r *changeReader) readConsumed(p phase, block uint64, after, end Pos) error
 // subject returns the transfer to announce for something that an inbox consumed, or nil if there is none. A change that is
 // passed over never comes again, so it reports that the matter is undecided while more blocks could change the answer.
 func (r *changeReader) subject(p phase, block uint64, consumed taken, sent *Sent) (t *Transfer, decided bool, err error) {
-	s, source := consumed.by, r.side.Other()
+	s := consumed.by
 	if sent == nil {
-		return nil, s.IsPast(source, consumed.Time), nil
+		return nil, s.hasOutlasted(consumed.Pos), nil
 	}
 	// SECURITY: until the source's entry is confirmed, it may be another transfer's, on a branch that a reorg has replaced.
-	if !s.txAt(sent.Place, sent.Lane).Confirmations.Reached() {
+	if !s.isConfirmed(sent) {
 		return nil, false, nil
 	}
 	if !r.involves(sent) || (p.debts && consumed.Pos.Block() == block) { // Its delivery has a change with the same ID.
@@ -429,8 +431,12 @@ func (r *changeReader) subject(p phase, block uint64, consumed taken, sent *Sent
 
 // owner returns the transfer that an inbox consumed, or for a refund its deposit. It is nil if the source has no such entry.
 func (s *Snapshot) owner(consumed Consumed) (*Transfer, error) {
-	sent, err := s.sent(consumed.Pos.Side().Other(), consumed.Lane, consumed.Number)
-	if sent == nil {
+	source := consumed.Pos.Side().Other()
+	sent, err := s.sent(source, consumed.Lane, consumed.Number)
+	if err == nil && (consumed.Number > s.Tips[source].Totals.Outbox[consumed.Lane].Count || sent != nil && !s.isConfirmed(sent)) {
+		err = s.checkLag(source, consumed.Lane)
+	}
+	if sent == nil || err != nil {
 		return nil, err
 	}
 	return s.ownerOf(sent, consumed)

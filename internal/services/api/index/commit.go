@@ -120,7 +120,7 @@ func (s *Store) Commit(ctx context.Context, batch Batch) error {
 	history := s.History(batch.Side)
 	kept := slices.IndexFunc(history, func(summary *Summary) bool { return summary.Hash == batch.Base.hash() }) + 1
 	for _, summary := range batch.Summaries {
-		summary.Serial = history.serial() + 1
+		summary.Serial, summary.WasFinal = history.serial()+1, batch.wasFinal(history.Tip())
 	}
 	next := slices.Concat(history[:kept], batch.Summaries)
 	next = next[max(0, len(next)-historyLength):]
@@ -167,6 +167,20 @@ func (b Batch) start() Pos {
 		return PosOf(b.Side, 0)
 	}
 	return PosOf(b.Side, b.Base.Number+1)
+}
+
+// wasFinal returns the WasFinal of the batch's blocks, given the tip before it.
+func (b Batch) wasFinal(tip *Summary) (blocks [protocol.Lanes]uint64) {
+	if b.Base == nil || tip == nil {
+		return blocks
+	}
+	if b.Base.Hash == tip.Hash {
+		return tip.WasFinal
+	}
+	for lane := range blocks {
+		blocks[lane] = min(tip.finalBlock(lane), b.Base.Number)
+	}
+	return blocks
 }
 
 func (t *session) replace(batch Batch, replaced History) error {

@@ -51,7 +51,7 @@ func Describe(facts transfer.Facts) *Transfer {
 func (t *Transfer) FailedIn(block uint64, tip *Summary) *Transfer {
 	facts := t.facts
 	facts.Inclusion = transfer.Reverted
-	facts.Source = transfer.NewTx(facts.Source.Hash, block, tip.Number, tip.State.Finality().Required(protocol.Lanes-1, block))
+	facts.Source = tip.txIn(block, facts.Source.Hash, protocol.Lanes-1)
 	return Describe(facts)
 }
 
@@ -65,7 +65,7 @@ var (
 		WHERE recipient = $1 AND sender = $2 AND amount = $3 AND kind = $4 AND repair > $5 AND repair < $6`)
 )
 
-// describe joins an outbox's entry with what the other ledger has done about it.
+// describe joins an outbox's entry with what the other ledger has done about it. The error is ErrMayLag if that is in doubt.
 func (s *Snapshot) describe(row found) (*Transfer, error) {
 	t, err := s.gather(row)
 	if err == nil && s.isVersion1 {
@@ -112,6 +112,11 @@ func (s *Snapshot) gather(row found) (t *Transfer, err error) {
 	} else {
 		t.IsLate = t.Back.IsLate
 	}
+	if t.Stage == transfer.Held && !f.Confirmed() {
+		if err := s.checkLag(source, row.Lane); err != nil {
+			return nil, err
+		}
+	}
 	t.FeeGwei, err = s.feeOf(row.Sent)
 	return t, err
 }
@@ -143,8 +148,16 @@ func (s *Snapshot) payerOf(orphan Sent) (common.Hash, error) {
 func Clock(unix uint64) time.Time { return time.Unix(int64(unix), 0).UTC() }
 
 func (s *Snapshot) txAt(place Place, lane int) transfer.Tx {
-	tip := s.head(place.Pos.Side())
-	return transfer.NewTx(place.Tx, place.Pos.Block(), tip.Number, tip.State.Finality().Required(lane, place.Pos.Block()))
+	return s.head(place.Pos.Side()).txIn(place.Pos.Block(), place.Tx, lane)
+}
+
+// txIn counts the confirmations of a transaction in an ancestor. One that has had all of them keeps them.
+func (m *Summary) txIn(block uint64, hash common.Hash, lane int) transfer.Tx {
+	tx := transfer.NewTx(hash, block, m.Number, m.State.Finality().Required(lane, block))
+	if 0 < block && block <= m.WasFinal[lane] {
+		tx.Confirmations.Have = tx.Confirmations.Need
+	}
+	return tx
 }
 
 // addDelivery gathers the facts about an entry whose number the inbox has consumed. It also sets t.DeliveredAt and t.Back.

@@ -125,6 +125,10 @@ type Summary struct {
 	Totals bridge.Totals
 	// HandedOverAt is the block in which the end of version 1 retired, or zero.
 	HandedOverAt uint64 `json:",omitempty"`
+	// SeenAt is when the block was indexed, or its Time if that is later. Older indexes did not record it.
+	SeenAt uint64 `json:",omitempty"`
+	// WasFinal has each lane's newest ancestor that was final on a branch that a reorg has replaced.
+	WasFinal [protocol.Lanes]uint64 `json:",omitzero"`
 	// Serial counts the side's commits, and shows when the database has gone back.
 	Serial uint64
 	// State is nil if the block was committed together with later ones, or if the nodes had pruned it. The logs so far are
@@ -133,6 +137,14 @@ type Summary struct {
 
 	// tagStops are where the finality tag was before each move that it made while this was the newest block.
 	tagStops []tagStop
+}
+
+// finalBlock returns a lane's newest block that has been final. A reorg to a shorter branch does not lower it, unless it replaces that block.
+func (m *Summary) finalBlock(lane int) uint64 {
+	if m.State == nil {
+		return m.WasFinal[lane]
+	}
+	return max(m.WasFinal[lane], m.State.Finality().FinalBlock(lane, m.Number))
 }
 
 // ShareOf returns what the Escrow sends for a claim, given a summary of Ashgrove.

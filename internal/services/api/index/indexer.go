@@ -33,6 +33,8 @@ type Indexer struct {
 	// CurrentAt is the last time at which the caller knows the index to have been current, if it does. A finality tag that
 	// moves without a block is taken to have moved then.
 	CurrentAt uint64
+	// Now is a time, by the caller's clock, at which it already had the head that it passes to Step.
+	Now uint64
 	// HoldsBack, if set, is asked about the next block. If it agrees, no blocks are added that deliver entries which the other
 	// side's index does not show confirmed.
 	HoldsBack func(next ethrpc.Header) bool
@@ -391,7 +393,7 @@ func (ix *Indexer) commit(ctx context.Context, history History, s *span, logs []
 	for number := s.To; ; number-- {
 		header, known := s.Headers[number]
 		if known {
-			batch.Summaries = append(batch.Summaries, &Summary{Number: number, Hash: header.Hash, Time: header.Time})
+			batch.Summaries = append(batch.Summaries, &Summary{Number: number, Hash: header.Hash, Time: header.Time, SeenAt: max(header.Time, ix.Now)})
 		}
 		if !known || number == s.From {
 			break

@@ -10,7 +10,7 @@ import (
 )
 
 // isPrefix reports whether an inbox's cursor is a prefix of a lane of the source's outbox. It is not after a forgery, after a
-// deep reorg, or while the source's index lags, and nothing tells those apart.
+// deep reorg, or while the source's index lags.
 func (s *Snapshot) isPrefix(source protocol.Side, lane int, cursor protocol.Position) (bool, error) {
 	if outbox := s.Tips[source].Totals.Outbox[lane]; cursor.Count >= outbox.Count {
 		return cursor == outbox.Position, nil
@@ -45,7 +45,7 @@ func (s *Snapshot) isConfirmedPrefix(source protocol.Side, lane int, cursor prot
 		return false, err
 	}
 	last, err := s.sent(source, lane, cursor.Count)
-	return last == nil || s.txAt(last.Place, lane).Confirmations.Reached(), err
+	return last == nil || s.isConfirmed(last), err
 }
 
 // wouldHold reports whether a later state of a destination has deliveries that would leave a lane's transfers held. Those of a

@@ -203,7 +203,7 @@ func (s *Snapshot) endedRuns(from table, after, end Pos, orphaned map[usedRef]bo
 		entries = entries[len(run):]
 		canGo := !slices.ContainsFunc(run, func(e *entry) bool { return orphaned[usedRef{e.Owner, e.Ref}] })
 		for i := 0; canGo && i < len(run); i++ {
-			if canGo, err = s.canPrune(run[i]); err != nil {
+			if canGo, err = s.canPrune(run[i]); err != nil && !errors.Is(err, ErrMayLag) {
 				return nil, 0, err
 			}
 		}

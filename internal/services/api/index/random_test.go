@@ -57,6 +57,7 @@ func (f *fixture) wander(seed uint64, steps int, check func()) {
 			f.Ashgrove.Pass(2)
 			f.Brindle.Pass(2)
 			f.Relay()
+			f.Brindle.Pass(1) // Relay has not waited for the refunds' confirmations.
 		}
 		f.now()
 		check()

@@ -40,7 +40,7 @@ func (h Horizon) MayHide(q Query) bool {
 // isLate reports whether an entry that waits for its delivery has been final for too long, by the newer of the two ledgers' blocks.
 func (s *Snapshot) isLate(sent *Sent) bool {
 	source, now := sent.Pos.Side(), max(s.Tips[protocol.Ashgrove].Time, s.Tips[protocol.Brindle].Time)
-	return s.txAt(sent.Place, sent.Lane).Confirmations.Reached() &&
+	return s.isConfirmed(sent) &&
 		Clock(now).Sub(s.histories[source].FinalAt(s.Tips[source].State.Finality(), sent.Lane, sent.Pos.Block(), Clock(sent.Time))) > LateAfter
 }
 
@@ -112,7 +112,7 @@ func (s *Snapshot) scopeOf(q Query) (scope, error) {
 	}
 	for _, side := range protocol.Sides {
 		tip := s.Tips[side]
-		confirmed := PosOf(side, tip.State.Finality().FinalBlock(0, tip.Number)+1)
+		confirmed := PosOf(side, tip.finalBlock(0)+1)
 		if q.allows([...]transfer.Stage{transfer.Minted, transfer.Released}[side]) {
 			within.widen(0, confirmed)
 		}

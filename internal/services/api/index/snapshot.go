@@ -49,8 +49,8 @@ type Snapshot struct {
 	Tips       Tips
 	Horizon    Horizon
 	Signatures Signatures
-	// Behind marks the sides whose newest block is too old, and Skew is how many seconds the ledgers' clocks may differ by.
-	// The caller sets them, for the sake of Changes.
+	// Behind marks the sides whose newest block is too old, and Skew is how many seconds a ledger's clock may be ahead.
+	// The caller sets them, so that a forgery can be told from lag.
 	Behind [2]bool
 	Skew   uint64
 	// Version1 is the index that version 1 kept of the bridge that was taken over, if the database has it.
@@ -117,12 +117,6 @@ func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snap
 		return errors.Join(err, s.recover(ctx))
 	}
 	return err
-}
-
-// IsPast reports whether a side is indexed beyond a time of the other ledger, whatever their clocks say. A delivery of that
-// time which still has no entry in its source was forged.
-func (s *Snapshot) IsPast(source protocol.Side, unix uint64) bool {
-	return s.isVersion1 || (!s.Behind[source] && s.Tips[source].Time > unix+s.Skew)
 }
 
 var selectPaidBy = prepareBoth(

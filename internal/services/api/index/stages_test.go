@@ -1,6 +1,7 @@
 package index
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -156,6 +157,14 @@ func TestANumberTakenFromAnEntryThatIsNotFinalIsHeld(t *testing.T) {
 		// This is how an honest bridge looks to a replica that has yet to hear of a reorg of the source.
 		tx := f.send(protocol.Payouts, alice, bob, 5)
 		f.Must(f.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: carol, Amount: protocol.Unit}))
+		f.now()
+		f.peek(func(s *Snapshot) error {
+			if _, err := s.ByTx(tx, Bookmark{}, 1); !errors.Is(err, ErrMayLag) {
+				f.t.Errorf("before the source's next block, it gives %v", err)
+			}
+			return nil
+		})
+		f.Brindle.Pass(1)
 		f.expect(tx, transfer.Held, transfer.ForRepair)
 	})
 }
@@ -290,6 +299,7 @@ func TestADeliveryOrADebtsPaymentIsFoundByItsHash(t *testing.T) {
 		f.Ashgrove.Pass(1)
 		forged := protocol.Entry{Kind: protocol.Deposit, Recipient: bob, Amount: 9 * protocol.Unit, Detail: 1 << 39}
 		f.Must(f.Deliver(protocol.Deposits, append(f.Waiting(protocol.Deposits), forged)...))
+		f.Ashgrove.Pass(1)
 		expect(f.Brindle.Tip().Hash, "refunding 1, refunding 2, minted 3")
 
 		f.send(protocol.Payouts, alice, carol, 4)
