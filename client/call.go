@@ -25,6 +25,8 @@ type idempotentCall struct {
 	next func(*view) (step, error)
 	// final, if set, keeps the call going until it returns true, at a block where done has just returned true.
 	final func(*view) (bool, error)
+	// trouble, if set, takes the place of Config.Trouble.
+	trouble func(error)
 }
 
 // step is the call that has the effect, or an approval that must come before it.
@@ -34,8 +36,10 @@ type step struct {
 	spareGas   uint64 // how much more than its estimate this particular call may need
 	// isSponsored means that somebody else's code may decide whether it succeeds.
 	isSponsored bool
-	gas         uint64             // its gas limit, if that is not to be estimated
-	signed      func(nonce uint64) // if set, it is called before each transaction of the step leaves
+	// isFirst means that no earlier transaction had any of its orders, so none of those counts as its failure.
+	isFirst bool
+	gas     uint64             // its gas limit, if that is not to be estimated
+	signed  func(nonce uint64) // if set, it is called before each transaction of the step leaves
 }
 
 // attempts is what has been signed for one idempotentCall.
@@ -76,6 +80,9 @@ func (c *Client) ensure(ctx context.Context, l *endpoint, key Key, call idempote
 			return next, forEnsure(err)
 		},
 		Signed: sent.note, Replace: c.replacePolicy(), Trouble: c.reportTrouble,
+	}
+	if call.trouble != nil {
+		job.Trouble = call.trouble
 	}
 	if call.final != nil {
 		job.Final = func(context.Context, ethrpc.Header, uint64) (bool, error) { return call.final(sent.checked) }
@@ -120,6 +127,9 @@ func (a *attempts) prepare(ctx context.Context, account SmartAccount, call idemp
 	}
 	if a.step, err = call.next(a.checked); err != nil {
 		return txmgr.Call{}, err
+	}
+	if a.step.isFirst {
+		a.sponsored = sponsorship{}
 	}
 	if err := a.sponsored.checkFailures(ctx, a.checked, account.Key.Address()); err != nil {
 		return txmgr.Call{}, err

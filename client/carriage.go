@@ -74,7 +74,8 @@ func (c *carriage) run(ctx context.Context) {
 				defer c.reportRefusals()
 				return c.submissionOf(c.offers).next(ctx, at)
 			},
-			final: func(*view) (bool, error) { return !slices.ContainsFunc(c.offers, (*Offer).isUsed), nil },
+			final:   func(*view) (bool, error) { return !slices.ContainsFunc(c.offers, (*Offer).isUsed), nil },
+			trouble: c.Trouble,
 		})
 		if ctx.Err() != nil {
 			return

@@ -33,7 +33,7 @@ const (
 type Verdict struct {
 	Obstacle Obstacle
 	Err      error
-	Use      *Use // with ReferenceUsed
+	Use      *Use // with ReferenceUsed. It has no State if the nodes cannot tell.
 }
 
 // CheckOptions say how some orders would be paid.
@@ -54,7 +54,7 @@ type Checked struct {
 
 // Check judges each of many orders by itself, as if they followed the batches that have been added. It needs a request for
 // every 180 recipients, and a few more. It looks up texts, and not numbers. An error is about all of them, and matches
-// ErrRefused if the bridge is paused or not open, or the issuer of Brindle's token has stopped the bridge or the sender.
+// ErrRefused if the bridge is paused or not open, or the issuer of the ledger's token has stopped the bridge or the sender.
 func (ch *Chain) Check(ctx context.Context, orders []Order, options CheckOptions) (checked Checked, _ error) {
 	at, pending, err := ch.look(ctx)
 	if err != nil {
@@ -114,21 +114,13 @@ func (ch *Chain) judge(ctx context.Context, at *view, orders []Order, texts map[
 	if err := cmp.Or(found.checkOpen(), found.checkSender(from)); err != nil && !j.hasEnded() {
 		return nil, err
 	}
-	uses, err := at.lookUpTexts(ctx, texts)
-	if err == nil {
-		err = at.markFinal(ctx, uses)
-	}
-	if err != nil {
+	if err := at.checkDollar(ctx, from); err != nil && !j.hasEnded() {
 		return nil, err
 	}
-	verdicts := make([]Verdict, len(orders))
+	verdicts, used := make([]Verdict, len(orders)), ch.usedTexts(ctx, at, texts, options.Instant)
 	for i, order := range orders {
-		if _, hasText := texts[i]; hasText {
-			text := uses[0]
-			if uses = uses[1:]; text.isUsed() {
-				verdicts[i] = usedVerdict(text.Use)
-				continue
-			}
+		if verdicts[i] = used[i]; verdicts[i].Err != nil {
+			continue
 		}
 		if obstacle, err := j.admit(order); err != nil {
 			verdicts[i] = Verdict{Obstacle: obstacle, Err: reasonOf(err)}

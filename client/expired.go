@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -20,15 +21,19 @@ import (
 const (
 	// A search behind some windows reads pages of a few blocks, and skips the blocks in which none of the windows was used.
 	blocksPerWindowPage = 8
-	maxWindowPages      = 1_000
 	keptExpiredPayments = 50_000
 )
 
 // expiredPayments keeps the final payments that searches behind windows have passed, since their numbers tend to be asked for next.
+// It also keeps how far the searches have come that were cut short.
 type expiredPayments struct {
-	once sync.Once
-	kept *lru.Cache[ownRef, loggedPayment]
+	once     sync.Once
+	kept     *lru.Cache[ownRef, loggedPayment]
+	searched sync.Map // a searchedBlocks, by ownRef
 }
+
+// searchedBlocks are final blocks that do not use some number: those above after, which is one that used its window, and up to through.
+type searchedBlocks struct{ after, through uint64 }
 
 func (e *expiredPayments) cache() *lru.Cache[ownRef, loggedPayment] {
 	e.once.Do(func() { e.kept = lru.NewCache[ownRef, loggedPayment](keptExpiredPayments) })
@@ -56,47 +61,86 @@ func (v *view) lookUpBehind(ctx context.Context, asked []claim) ([]claim, error)
 }
 
 // searchBehind goes back through the uses of some windows, and marks the expired claims that it finds as paid.
+//
+// SECURITY: a claim that it leaves as it is counts as never paid. Each use names the block of the one before, and it must have seen them all.
 func (v *view) searchBehind(ctx context.Context, sought []*claim) error {
-	next := map[common.Address]uint64{}
+	next := map[*claim]uint64{}
+	usersFrom := func(first uint64) []common.Address {
+		users := map[common.Address]bool{}
+		for _, one := range sought {
+			if next[one] >= first {
+				users[one.owner] = true
+			}
+		}
+		return slices.Collect(maps.Keys(users))
+	}
+	windows, err := v.windowsOf(ctx, usersFrom(0))
+	if err != nil {
+		return err
+	}
+	final, err := v.deepestFinal(ctx)
+	if err != nil {
+		return err
+	}
 	for _, one := range sought {
-		next[one.owner] = 0
+		next[one] = windows[one.owner].UsedAt.Uint64()
 	}
-	owners := slices.Collect(maps.Keys(next))
-	windows, err := v.windowsOf(ctx, owners)
-	if err != nil {
-		return err
-	}
-	rule, err := v.rule(ctx)
-	if err != nil {
-		return err
-	}
-	for owner, window := range windows {
-		next[owner] = window.UsedAt.Uint64()
-	}
-	for pages := 0; len(sought) > 0 && pages < maxWindowPages; pages++ {
+	for len(sought) > 0 {
 		var last uint64
 		for _, one := range sought {
-			last = max(last, next[one.owner])
+			next[one] = v.expired.resume(one.ownRef, searchedBlocks{next[one], final})
+			last = max(last, next[one])
 		}
-		first := last - min(last, blocksPerWindowPage-1)
-		users := slices.DeleteFunc(slices.Clone(owners), func(owner common.Address) bool { return next[owner] < first })
-		page, err := v.readUses(ctx, users, first, last)
+		first := max(last, blocksPerWindowPage) - blocksPerWindowPage + 1
+		page, steps, err := v.readUses(ctx, usersFrom(first), first, last)
 		if err != nil {
 			return err
 		}
 		for used, paid := range page.payments {
-			if next[used.owner] > 0 && paid.payment != nil && paid.payment.Block <= rule.FinalBlock(protocol.Lanes-1, v.head.Number) {
+			if _, isSought := windows[used.owner]; isSought && paid.payment != nil && paid.payment.Block <= final {
 				v.expired.cache().Add(used, paid)
 			}
 		}
-		for _, owner := range users {
-			next[owner] = page.before[ownRef{owner, protocol.Window.Ref(0)}]
-		}
 		sought = slices.DeleteFunc(sought, func(one *claim) bool {
-			return page.pays(one) || next[one.owner] == 0 || page.predates(one.ownRef)
+			isPaid := page.pays(one)
+			for !isPaid && next[one] >= first {
+				before, isLogged := steps[windowUse{one.owner, next[one]}]
+				if !isLogged {
+					err = fmt.Errorf("%s used its window in block %d: %w", one.owner, next[one], errNoLog)
+					return false
+				}
+				next[one] = before
+			}
+			isDone := isPaid || next[one] == 0 || page.predates(one.ownRef)
+			if isDone {
+				v.expired.searched.Delete(one.ownRef)
+			}
+			return isDone
 		})
+		if err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// resume notes how far a search has come, and returns the next block to read, which is beyond what an earlier search has covered.
+func (e *expiredPayments) resume(sought ownRef, now searchedBlocks) uint64 {
+	if stored, isKnown := e.searched.Load(sought); isKnown {
+		earlier := stored.(searchedBlocks)
+		if now.after > earlier.through {
+			return now.after
+		}
+		now.after = min(now.after, earlier.after)
+	}
+	e.searched.Store(sought, now)
+	return now.after
+}
+
+// windowUse is a block in which an account used its window.
+type windowUse struct {
+	owner common.Address
+	block uint64
 }
 
 // predates reports whether the page has the use of a number that a reference's own use would have made expire.
@@ -110,13 +154,13 @@ func (l logged) predates(used ownRef) bool {
 	return false
 }
 
-// readUses reads every kind of log in which some owners' references are used.
-func (v *view) readUses(ctx context.Context, owners []common.Address, first, last uint64) (logged, error) {
+// readUses reads every kind of log in which some owners' references are used. steps has the block before each use of a window.
+func (v *view) readUses(ctx context.Context, owners []common.Address, first, last uint64) (found logged, steps map[windowUse]uint64, _ error) {
 	const mostTopics = 900 // geth takes 1,000
-	found := logged{map[ownRef]loggedPayment{}, map[ownRef]uint64{}}
+	found, steps = logged{payments: map[ownRef]loggedPayment{}}, map[windowUse]uint64{}
 	state, err := v.state(ctx)
 	if err != nil {
-		return found, err
+		return found, nil, err
 	}
 	senders := []common.Hash{{}} // Signed burns have no sender.
 	for _, owner := range owners {
@@ -132,9 +176,14 @@ func (v *view) readUses(ctx context.Context, owners []common.Address, first, las
 		return v.RPC.Logs(ctx, between(queries[i], first, last))
 	})
 	for logs, i := slices.Concat(pages...), 0; err == nil && i < len(logs); i++ {
-		err = found.add(v.Bridge, &logs[i], first)
+		err = eachUse(v.Bridge, &logs[i], func(used ownRef, usedBefore uint64, payment *Payment, entry entryID) {
+			found.payments[used] = loggedPayment{payment, entry}
+			if block := logs[i].BlockNumber; usedBefore < block && used.series().ref == protocol.Window.Ref(0) {
+				steps[windowUse{used.owner, block}] = usedBefore
+			}
+		})
 	}
-	return found, err
+	return found, steps, err
 }
 
 func (v *view) windowsOf(ctx context.Context, owners []common.Address) (map[common.Address]bindings.IMintWindow, error) {

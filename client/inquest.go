@@ -26,15 +26,12 @@ type inquests struct {
 
 type finding struct {
 	claim
-	err error
+	err      error
+	isForged bool // The order names the payment, which its sender did not sign for.
 }
 
-// keepUnused returns the valid offers whose references are unused, and judges the others.
+// keepUnused returns the offers whose references the ledger would still pay, and judges the others.
 func (s *Sponsor) keepUnused(ctx context.Context, at *view, offers []*Offer) ([]*Offer, error) {
-	offers = slices.DeleteFunc(slices.Clone(offers), func(o *Offer) bool {
-		o.Err = CheckOrder(s.client.deployment, o.order.Order)
-		return o.Err != nil
-	})
 	if err := at.readStandings(ctx, s.submissionOf(offers).orders); err != nil {
 		return nil, err
 	}
@@ -45,9 +42,12 @@ func (s *Sponsor) keepUnused(ctx context.Context, at *view, offers []*Offer) ([]
 	if err := at.readStates(ctx, at.head.Hash, claims); err != nil {
 		return nil, err
 	}
-	var texts, used, unused []*Offer
+	var texts, used []*Offer
+	isSpent := map[*Offer]bool{}
 	for i, o := range doubtful {
-		if o.order.found = claims[i]; !o.isUsed() && claims[i].isText() {
+		if o.order.found = claims[i]; o.isUsed() {
+			used, isSpent[o] = append(used, o), true
+		} else if claims[i].isText() {
 			texts = append(texts, o)
 		}
 	}
@@ -56,15 +56,8 @@ func (s *Sponsor) keepUnused(ctx context.Context, at *view, offers []*Offer) ([]
 			texts[i].conclude(f)
 		}
 	}
-	for _, o := range offers {
-		if o.isUsed() {
-			used = append(used, o)
-		} else if o.Err == nil {
-			unused = append(unused, o)
-		}
-	}
-	s.inquests.judge(ctx, at, used)
-	return unused, nil
+	s.inquests.judge(ctx, s.client, at, used)
+	return slices.DeleteFunc(slices.Clone(offers), func(o *Offer) bool { return isSpent[o] || o.Err != nil }), nil
 }
 
 func claimsOfOffers(offers []*Offer) []claim {
@@ -90,13 +83,25 @@ func (v *view) lookUpApart(ctx context.Context, asked []claim) []finding {
 		if err != nil {
 			alone = asked[i:]
 		}
-		return finding{alone[0], err}, nil
+		return finding{claim: alone[0], err: err}, nil
 	})
 	return findings
 }
 
+// lookUpFinal is lookUpApart that also sets Final.
+func (v *view) lookUpFinal(ctx context.Context, asked []claim) []finding {
+	findings := v.lookUpApart(ctx, asked)
+	for i, f := range findings {
+		if one := []claim{f.claim}; f.err == nil && f.isUsed() {
+			err := v.markFinal(ctx, one)
+			findings[i] = finding{claim: one[0], err: err}
+		}
+	}
+	return findings
+}
+
 // judge concludes the offers whose findings come in time, and has the others wait.
-func (q *inquests) judge(ctx context.Context, at *view, offers []*Offer) {
+func (q *inquests) judge(ctx context.Context, c *Client, at *view, offers []*Offer) {
 	isConcluded := func(o *Offer) bool {
 		f, isFound := q.findings.LoadAndDelete(o.ID)
 		if isFound {
@@ -106,13 +111,13 @@ func (q *inquests) judge(ctx context.Context, at *view, offers []*Offer) {
 	}
 	if offers = slices.DeleteFunc(offers, isConcluded); len(offers) > 0 && q.isRunning.CompareAndSwap(false, true) {
 		holding, end := context.WithTimeout(context.WithoutCancel(ctx), inquestTimeout)
-		go func(offers []*Offer, asked []claim) {
+		go func(offers []*Offer) {
 			defer end()
 			defer q.isRunning.Store(false)
-			for i, f := range at.holdInquest(holding, asked) {
+			for i, f := range c.holdInquest(holding, at, offers) {
 				q.findings.Store(offers[i].ID, f)
 			}
-		}(slices.Clone(offers), claimsOfOffers(offers))
+		}(slices.Clone(offers))
 		sleep(holding, inquestPatience)
 	}
 	for _, o := range slices.DeleteFunc(offers, isConcluded) {
@@ -120,12 +125,20 @@ func (q *inquests) judge(ctx context.Context, at *view, offers []*Offer) {
 	}
 }
 
-func (v *view) holdInquest(ctx context.Context, asked []claim) []finding {
-	findings := v.lookUpApart(ctx, asked)
-	for i, f := range findings {
-		if one := []claim{f.claim}; f.err == nil {
-			err := v.markFinal(ctx, one)
-			findings[i] = finding{one[0], err}
+// holdInquest reads only those parts of the offers that never change.
+func (c *Client) holdInquest(ctx context.Context, at *view, offers []*Offer) []finding {
+	findings := at.lookUpFinal(ctx, claimsOfOffers(offers))
+	for i, o := range offers {
+		f, order := &findings[i], o.order.Authorization
+		if f.err != nil {
+			continue
+		}
+		if isPaid := f.Payment.is(order.To, order.Amount, false); isPaid && !o.isProved {
+			isGenuine, err := c.isGenuine(ctx, at, order, f.Payment.Tx)
+			f.isForged, f.err = !isGenuine, err
+		} else if !isPaid && !f.Final { // A busy window never shows since when a number has been behind it.
+			final, err := at.finalTime(ctx)
+			f.Final, f.err = order.ValidBefore <= final, err
 		}
 	}
 	return findings
@@ -142,5 +155,7 @@ func (o *Offer) conclude(f finding) {
 		o.Err, o.Wait = fmt.Errorf("%w, %w", cause, errNotFinal), 3*recheckEvery
 	case !o.isPaid():
 		o.Err = cause
+	case f.isForged:
+		o.Err = fmt.Errorf("%w, and this order does not have its sender's signature", cause)
 	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,23 +36,29 @@ func (c *Client) NewSponsor(payer Key, direction protocol.Direction) *Sponsor {
 // Offer is a signed order in the hands of a Sponsor.
 type Offer struct {
 	ID int64 // the caller's own
-	// Err is why Judge has put the order in no batch, or nil if the order is paid as signed in a final block.
+	// IsWithheld keeps the order out of every batch. Judge then only finds out whether it has ended.
+	IsWithheld bool
+	// Err is why Judge has put the order in no batch, unless it IsPaid.
 	Err error
-	// Wait is set if Err may pass, and says when to judge the order again.
+	// Wait says when to judge the order again. It is zero with an Err only once final blocks show that the ledger will never pay the order.
 	Wait time.Duration
 
 	order     submitted
+	isProved  bool
 	isPending atomic.Bool // It is expected to take its amount in a coming block.
 	retries
 }
 
 // Offer wraps an order. isProved means that the caller has checked IsSignedByKey, which is too costly to repeat.
 func (s *Sponsor) Offer(id int64, a Authorization, isProved bool) *Offer {
-	return &Offer{ID: id, order: submitted{Authorization: a, compact: s.client.compactForm(a, isProved), found: claim{Use: Use{State: Unused}}}}
+	return &Offer{ID: id, isProved: isProved, order: submitted{Authorization: a, compact: s.client.compactForm(a, isProved), found: claim{Use: Use{State: Unused}}}}
 }
 
 // Obstacle returns the kind of Err, or "".
 func (o *Offer) Obstacle() Obstacle { return o.order.obstacle }
+
+// IsPaid reports whether Judge has found the order paid as signed, in a final block.
+func (o *Offer) IsPaid() bool { return o.Err == nil && o.isPaid() }
 
 // Order returns what was signed.
 func (o *Offer) Order() Authorization { return o.order.Authorization }
@@ -60,6 +67,7 @@ func (o *Offer) Order() Authorization { return o.order.Authorization }
 var (
 	ErrTimeUp      = errors.New("its time is up, so the sender must authorize the order again")
 	ErrOutOfTurn   = errors.New("it cannot be sent yet")
+	ErrWithheld    = errors.New("it is withheld")
 	ErrNotAccepted = errors.New("no order can be sent now") // Judge returns it.
 )
 
@@ -73,7 +81,7 @@ type WindowNumber struct {
 type Promised func(context.Context, []WindowNumber) ([]WindowNumber, error)
 
 // Judge returns the offers that can be sent now, in batches for Carry, and the source's height. It sets Err in the other offers,
-// and signs nothing.
+// and signs nothing. With ErrNotAccepted, it has still judged those that are used, out of time or withheld.
 func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised) (batches [][]*Offer, height uint64, _ error) {
 	both, err := s.client.look(ctx)
 	if err != nil {
@@ -87,10 +95,15 @@ func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised)
 	if err != nil {
 		return nil, 0, err
 	}
-	if err := ends.checkOpen(); err != nil && (s.direction != protocol.Deposits || !ends.isWindingDown()) {
-		return nil, 0, fmt.Errorf("%w: %s", ErrNotAccepted, reasonOf(err).Error())
-	}
 	if offers, err = s.keepUnused(ctx, at, offers); err == nil {
+		offers, err = s.keepSendable(ctx, at, offers)
+	}
+	if err == nil && (s.direction != protocol.Deposits || !ends.isWindingDown()) {
+		err = cmp.Or(ends.checkOpen(), at.checkDollar(ctx))
+	}
+	if errors.Is(err, ErrRefused) {
+		return nil, 0, fmt.Errorf("%w: %s", ErrNotAccepted, reasonOf(err).Error())
+	} else if err == nil {
 		offers, err = s.keepInTurn(ctx, at, offers, promised)
 	}
 	if err != nil {
@@ -111,6 +124,7 @@ func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised)
 			o.order.refusal = fmt.Errorf("%w: its sender's earlier orders may leave too little for it", ErrOutOfTurn)
 		}
 	}
+	isBatched := make(map[ownRef]bool, len(offers))
 	for _, orders := range s.client.pack(all.open()) {
 		part := &submission{client: s.client, payer: s.payer, orders: orders}
 		if orders[0].compact == nil { // admit has made all of the contract's checks of a compact order.
@@ -120,7 +134,11 @@ func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised)
 		}
 		var batch []*Offer
 		for _, o := range part.open() {
-			o.isTried, batch = true, append(batch, offerOf[o])
+			if own := (ownRef{o.From, o.Ref()}); isBatched[own] || s.isCarried(o.Authorization) {
+				o.refusal = fmt.Errorf("%w: another order with its reference is being sent", ErrOutOfTurn)
+			} else {
+				o.isTried, isBatched[own], batch = true, true, append(batch, offerOf[o])
+			}
 		}
 		if len(batch) > 0 {
 			batches = append(batches, batch)
@@ -128,7 +146,7 @@ func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised)
 	}
 	for _, o := range offers {
 		if err := o.order.refusal; errors.Is(err, ErrRefused) {
-			if o.Err = reasonOf(err); o.Obstacle() == CapsFull && !errors.Is(err, ErrTimeUp) {
+			if o.Err, o.Wait = reasonOf(err), refusedFor; o.Obstacle() == CapsFull {
 				o.Wait = reviewAfter
 			}
 		} else if err != nil {
@@ -189,9 +207,6 @@ func (s *Sponsor) keepInTurn(ctx context.Context, at *view, offers []*Offer, pro
 			const longestWait = 30
 			o.Err = outOfTurn(number, first, uint64(windows[o.order.From].Highest))
 			o.Wait = time.Duration(min((number-first)/windowSize, longestWait)) * recheckEvery
-			if o.order.ValidBefore <= at.head.Time {
-				o.Err, o.Wait = ErrTimeUp, 0
-			}
 		}
 		return o.Err != nil
 	}), nil
@@ -216,6 +231,13 @@ func (s *Sponsor) lowestCarried(owner common.Address, limit uint64) uint64 {
 		}
 	}
 	return limit
+}
+
+// isCarried reports whether a batch has an order with the same sender and reference.
+func (s *Sponsor) isCarried(a Authorization) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.carried[a.From], func(o *Offer) bool { return ReferenceOf(o.order.Order) == ReferenceOf(a.Order) })
 }
 
 func (s *Sponsor) pendingOf(owner common.Address) (total protocol.Amount) {

@@ -33,6 +33,28 @@ func (l *endpoint) maxSignedBurns() int {
 	return 120
 }
 
+// gasPerIssuersBurn is the most that a compact order takes where the mint is not its own token.
+const gasPerIssuersBurn = 120_000
+
+// fitting returns the first of some orders, as many as fit half of a block, and at least one.
+func (v *view) fitting(orders []*submitted) []*submitted {
+	gas := uint64(gasAroundSignedBurns)
+	for i, o := range orders {
+		switch {
+		case o.compact == nil:
+			gas += gasPerSponsored + gasAroundSponsored + 16*uint64(len(o.Signature)+len(o.TokenSignature))
+		case v.Token == v.Custodian:
+			gas += gasPerSignedBurn
+		default:
+			gas += gasPerIssuersBurn
+		}
+		if i > 0 && v.head.MaxGas != 0 && gas > v.head.MaxGas/2 {
+			return orders[:i]
+		}
+	}
+	return orders
+}
+
 func (a Authorization) checkForBatch(at *view) error {
 	if a.ValidBefore <= at.head.Time {
 		return at.refuse("%w", ErrTimeUp)

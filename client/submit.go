@@ -161,11 +161,13 @@ func (s *submission) next(ctx context.Context, at *view) (step, error) {
 	if err != nil || len(open) == 0 {
 		return step{}, cmp.Or(err, refuse("%w", errNoOrderLeft))
 	}
+	open = at.fitting(open)
 	carrying := s.client.carrying(at, state, open)
+	carrying.isFirst = !slices.ContainsFunc(open, func(o *submitted) bool { return o.sends > 0 })
 	if open[0].isTried && open[0].compact != nil && at.Token == at.Custodian { // An estimate would have the nodes recover every signature many times.
 		carrying.gas = uint64(len(open))*gasPerSignedBurn + gasAroundSignedBurns
 	}
-	for _, o := range open {
+	for _, o := range s.orders {
 		o.isTried = false
 	}
 	carrying.signed = func(nonce uint64) {
@@ -204,8 +206,9 @@ func (s *submission) admit(ctx context.Context, at *view, state ledgerState) err
 		if err != nil {
 			o.obstacle, _ = (&judgement{conditions: new(*found), from: o.From, left: held.balance}).admit(o.Order)
 		}
-		if first, isKnown := lowest[o.From]; err == nil && isKnown {
-			err = checkWindowSpan(first, o.Numbered.Number)
+		number, isInWindow := o.windowNumber()
+		if first, isKnown := lowest[o.From]; err == nil && isKnown && isInWindow {
+			err = checkWindowSpan(first, number)
 		}
 		if err == nil && o.compact != nil {
 			err = o.checkCompact(at, state, held)

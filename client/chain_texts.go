@@ -1,0 +1,61 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"trestle.example/trestle/protocol"
+)
+
+// otherLedgerPatience is how long instant payments wait for Ashgrove's newest block, before those with texts are set aside.
+const otherLedgerPatience = 2 * time.Second
+
+// usedTexts returns a verdict for each of some texts that is used, or of which the nodes cannot tell. Its Use is then not final.
+//
+// SECURITY: a text pays once in a direction, and a deposit is paid on Brindle if it is instant. Neither ledger knows the other's texts.
+func (ch *Chain) usedTexts(ctx context.Context, at *view, texts map[int]claim, isInstant bool) map[int]Verdict {
+	verdicts := at.verdictsOn(ctx, texts)
+	unused := maps.Clone(texts)
+	maps.DeleteFunc(unused, func(i int, _ claim) bool { return verdicts[i].Err != nil })
+	if len(unused) == 0 || !isInstant && at.side != protocol.Ashgrove {
+		return verdicts
+	}
+	looking, stop := context.WithTimeout(ctx, otherLedgerPatience)
+	defer stop()
+	other, err := ch.client.source(at.side.Other().Outbound()).lookCurrent(looking)
+	if err != nil {
+		for i, text := range unused {
+			verdicts[i] = doubtfulVerdict(text, err)
+		}
+		return verdicts
+	}
+	for i, verdict := range other.verdictsOn(ctx, unused) {
+		if use := verdict.Use; isInstant || use.State == "" || use.Payment != nil && use.Payment.Instant { // Any other is a payout's.
+			verdicts[i] = verdict
+		}
+	}
+	return verdicts
+}
+
+func (v *view) verdictsOn(ctx context.Context, texts map[int]claim) map[int]Verdict {
+	verdicts, places := map[int]Verdict{}, slices.Sorted(maps.Keys(texts))
+	asked := make([]claim, len(places))
+	for n, i := range places {
+		asked[n] = texts[i]
+	}
+	for n, f := range v.lookUpFinal(ctx, asked) {
+		if f.err != nil {
+			verdicts[places[n]] = doubtfulVerdict(asked[n], f.err)
+		} else if f.isUsed() {
+			verdicts[places[n]] = usedVerdict(f.Use)
+		}
+	}
+	return verdicts
+}
+
+func doubtfulVerdict(text claim, cause error) Verdict {
+	return Verdict{Obstacle: ReferenceUsed, Err: fmt.Errorf("%s may have been used, and the nodes do not show how: %w", text.Reference, cause), Use: &text.Use}
+}
