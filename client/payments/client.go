@@ -124,6 +124,7 @@ func (c *Client) Get(ctx context.Context, id string) (Payment, error) {
 }
 
 // Cancel stops a payment that is still queued. For any other that is not already cancelled, the error is NotCancellable.
+// A customer's order stays Queued until no ledger can pay it, so check the Status.
 func (c *Client) Cancel(ctx context.Context, id string) (Payment, error) {
 	return call[Payment](ctx, c, outgoing{method: http.MethodPost, path: "/v1/payments/" + url.PathEscape(id) + "/cancel"})
 }

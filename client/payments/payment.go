@@ -57,7 +57,7 @@ const (
 	Succeeded Status = "succeeded"
 	Refunded  Status = "refunded"  // Brindle did not mint it, and the sender has the money back
 	Voided    Status = "voided"    // a repair of the bridge cancelled it
-	Failed    Status = "failed"    // the gateway has not paid it, and will not
+	Failed    Status = "failed"    // no ledger has paid it, or ever will
 	Cancelled Status = "cancelled" // the same, because the company asked
 )
 

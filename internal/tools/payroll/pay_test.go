@@ -75,7 +75,7 @@ func TestAFullQueueDelaysRowsAndTheRetentionRepeatsNone(t *testing.T) {
 		}
 		time.Sleep(30 * time.Second)
 		must.NoError(o.t, o.gateway.Store.Prune(o.ctx, time.Second))
-		if _, err := o.gateway.Store.Get(o.ctx, store.IDOf("payroll-"+o.Route.(*gateway).run+"-2")); !errors.Is(err, store.ErrNotFound) {
+		if _, err := o.gateway.Store.Get(o.ctx, store.IDOf("payroll-"+o.Route.(*gateway).run+"-2")); !errors.Is(err, store.ErrForgotten) {
 			o.t.Fatalf("the gateway has not forgotten the first row: %v", err)
 		}
 		o.pay(wages(0, 251))

@@ -308,7 +308,7 @@ export interface components {
         };
         Error: {
             /** @enum {string} */
-            code: "invalid_request" | "invalid_signature" | "order_expired" | "unauthorized" | "forbidden" | "limit_exceeded" | "not_found" | "idempotency_conflict" | "reference_in_use" | "not_cancellable" | "not_booked" | "period_pruned" | "events_pruned" | "too_large" | "queue_full" | "unavailable" | "needs_recovery";
+            code: "invalid_request" | "invalid_signature" | "order_expired" | "unauthorized" | "forbidden" | "limit_exceeded" | "not_found" | "idempotency_conflict" | "reference_in_use" | "not_cancellable" | "not_booked" | "period_pruned" | "payment_pruned" | "events_pruned" | "too_large" | "queue_full" | "unavailable" | "needs_recovery";
             field?: string;
             message: string;
             /** Format: int64 */
@@ -451,7 +451,7 @@ export interface components {
             transfer?: string;
         };
         PublicProgress: {
-            /** @description The code of the payment's reason, unless that comes from screening. */
+            /** @description The code of the payment's reason, unless that comes from screening. With withheld, the gateway will never send the order. */
             reason?: string;
             /** @enum {string} */
             status: "queued" | "sending" | "sent" | "delivered" | "owed" | "succeeded" | "refunded" | "voided" | "failed" | "cancelled";

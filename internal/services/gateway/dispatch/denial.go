@@ -9,13 +9,10 @@ import (
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
-// NumberExpired is the reason of an order whose number is behind its window.
-const NumberExpired = "number_expired"
-
 // doubtFor is how long a denied payment is deferred when its carrier cannot judge it.
 const doubtFor = 10 * time.Second
 
-// spareMade returns batches for the denied payments that the ledger has made already, and the verdicts on all others. A denial stands
+// spareMade returns batches for the treasury's denied payments that the ledger has made already, and the verdicts on all others. A denial stands
 // only after a trial plan, which fails on a chain that the database does not know, and must find any own reference of the payment unused.
 //
 // SECURITY: a database that has lost data would otherwise report as failed what it has paid.
@@ -41,12 +38,12 @@ func (q *queue) spareMade(ctx context.Context, queued []store.Payment, verdicts 
 	}
 	instead := map[int64]store.Verdict{} // zero if the payment is made
 	for i := range doubted {
-		if p := &doubted[i]; p.Request.Order != nil || p.Request.LedgerReference != "" {
+		if p := &doubted[i]; p.Request.LedgerReference != "" {
 			instead[p.Seq] = store.Verdict{Seq: p.Seq, Reason: trial.Waiting, Until: time.Now().Add(doubtFor)}
 		}
 	}
 	for _, v := range trial.Verdicts {
-		if instead[v.Seq] = denials[v.Seq]; v.Reason.Code == string(client.ReferenceUsed) || v.Reason.Code == NumberExpired {
+		if instead[v.Seq] = denials[v.Seq]; v.Reason.Code == string(client.ReferenceUsed) {
 			instead[v.Seq] = v
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/tools/audit/audittest"
@@ -48,6 +49,7 @@ type storm struct {
 	number          uint64 // the last in Alice's window
 	payees          int
 	kept, cancelled []store.ID
+	withheld        []*client.Authorization
 }
 
 func (s *storm) payee() (common.Address, protocol.Amount) {
@@ -70,11 +72,13 @@ func (s *storm) request() {
 		to, amount := s.payee()
 		requests = append(requests, s.signed(alice, client.NumberedBurn(to, amount, transfer.WindowSeries, s.number), time.Hour))
 	}
-	for _, id := range s.accept(requests...) {
+	for i, id := range s.accept(requests...) {
 		if s.random.IntN(20) == 0 {
 			time.Sleep(time.Duration(s.random.IntN(600)) * time.Millisecond)
 			if _, err := s.db.Cancel(s.Context(), id); err == nil {
-				s.cancelled = append(s.cancelled, id)
+				if s.cancelled = append(s.cancelled, id); requests[i].Order != nil {
+					s.withheld = append(s.withheld, requests[i].Order)
+				}
 				continue
 			}
 		}
@@ -109,8 +113,15 @@ func (s *storm) judge() {
 			crossed = append(crossed, id)
 		}
 	}
+	for _, order := range s.withheld {
+		s.revoke(map[common.Address]keys.Key{alice.Address(): alice, bob.Address(): bob}[order.From], order.Direction, client.ReferenceOf(order.Order))
+	}
 	for _, id := range s.cancelled {
-		s.expectBalance(s.await(0, payments.Cancelled, "", id), 0)
+		var within time.Duration
+		if s.get(id).Sponsored {
+			within = 2 * time.Minute
+		}
+		s.expectBalance(s.await(within, payments.Cancelled, "", id), 0)
 	}
 	if sent := len(s.Outbox(protocol.Deposits)) + len(s.Outbox(protocol.Payouts)); sent != len(crossed) {
 		s.Errorf("the ledgers have %d transfers for %d payments", sent, len(crossed))

@@ -240,10 +240,10 @@ func TestPaymentsEndThroughAMoveOfTheBridge(t *testing.T) {
 		w.With(func(world *audittest.World) { world.HandOver(protocol.Brindle, protocol.Ashgrove) })
 		w.Halt(protocol.Brindle, false)
 
-		w.await(10*time.Second, payments.Failed, "order_refused", w.accept(outdated...)...)
+		w.await(10*time.Second, payments.Queued, "order_refused", w.accept(outdated...)...)
 		ids = append(ids, w.accept(w.burn(alice, 2), payments.Request{Direction: protocol.Deposits, Recipient: shop, Amount: dollar})...)
 		w.succeed(ids...)
-		w.await(2*time.Minute, payments.Failed, "order_refused", overtaken...)
+		w.await(2*time.Minute, payments.Failed, "order_expired", overtaken...)
 		w.expectTrue(ids)
 	})
 }

@@ -1,17 +1,21 @@
 package dispatch_test
 
 import (
+	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/plumbing/webhook"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
 )
 
@@ -24,9 +28,9 @@ func hookOf(t *testing.T, handler http.HandlerFunc) dispatch.Screener {
 	return must.Get(dispatch.NewHook(server.URL, file))
 }
 
-func TestTheHookGetsEveryCandidateInSmallSignedRequests(t *testing.T) {
+func TestTheHookGetsSignedRequests(t *testing.T) {
 	hook := hookOf(t, func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(io.LimitReader(r.Body, 64<<10))
+		body, _ := io.ReadAll(r.Body)
 		candidates, err := payments.VerifyScreening(secret, r.Header, body)
 		if err != nil {
 			t.Error(err)
@@ -34,13 +38,38 @@ func TestTheHookGetsEveryCandidateInSmallSignedRequests(t *testing.T) {
 		decisions, _ := screenBy(func(payments.Candidate) payments.Action { return payments.Allow })(r.Context(), candidates)
 		_ = json.NewEncoder(w).Encode(payments.Decisions{Decisions: decisions})
 	})
-	candidates := make([]payments.Candidate, 2_000)
-	for i := range candidates {
-		candidates[i].ID = fmt.Sprint(i)
+	if decisions, err := hook(t.Context(), []payments.Candidate{{ID: "1"}, {ID: "2"}}); err != nil || len(decisions) != 2 || decisions[1].ID != "2" {
+		t.Errorf("it gave %v, and %v", decisions, err)
 	}
-	decisions, err := hook(t.Context(), candidates)
-	if err != nil || len(decisions) != len(candidates) || decisions[1_999].ID != "1999" {
-		t.Errorf("it gave %d decisions, and %v", len(decisions), err)
+}
+
+func TestTheHookGetsEveryCandidateInSmallRequests(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var asked atomic.Int64
+		w.screen = func(ctx context.Context, candidates []payments.Candidate) ([]payments.Decision, error) {
+			if size := len(must.Get(json.Marshal(payments.Screening{Payments: candidates}))); size > webhook.DefaultMaxBodyBytes {
+				w.Errorf("a request has %d bytes", size)
+			}
+			asked.Add(int64(len(candidates)))
+			return slowHook(time.Millisecond)(ctx, candidates)
+		}
+		ids := w.accept(slices.Repeat([]payments.Request{instant("")}, 2_000)...)
+		w.start("a")
+		if w.succeed(ids[len(ids)-1]); asked.Load() != int64(len(ids)) {
+			w.Errorf("it was asked about %d", asked.Load())
+		}
+	})
+}
+
+func TestAnAnswerCountsThoughItLeavesOutOrGarblesSomeDecisions(t *testing.T) {
+	for body, want := range map[string][]payments.Decision{
+		`{"decisions":[]}`: nil, `{"decisions":null}`: nil,
+		`{"decisions":[{"id":"1","action":"allow","retry_after":0.5},{"id":"2","action":"allow"}]}`: {{ID: "1"}, {ID: "2", Action: payments.Allow}},
+	} {
+		hook := hookOf(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, body) })
+		if decisions, err := hook(t.Context(), []payments.Candidate{{ID: "1"}, {ID: "2"}}); err != nil || !slices.Equal(decisions, want) {
+			t.Errorf("%s gave %v, and %v", body, decisions, err)
+		}
 	}
 }
 

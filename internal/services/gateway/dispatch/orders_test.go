@@ -50,18 +50,19 @@ func TestOrdersThatCannotBePaidFailWithTheirReasonsAndHoldUpNoOther(t *testing.T
 		w.govern(protocol.Ashgrove, w.Deployment.Ashgrove.Token, audittest.Dollar.PackBlacklist(suspect))
 		w.submitElsewhere(w.signed(bob, client.Burn(shop, 2*dollar, "used"), time.Hour))
 		time.Sleep(5 * time.Second)
-		forged := w.signed(bob, client.Deposit(shop, dollar, "forged"), time.Hour)
+		const validFor = 20 * time.Second
+		forged := w.signed(bob, client.Deposit(shop, dollar, "forged"), validFor)
 		forged.Order.From, forged.ContractAccount = alice.Address(), true
 		bad := map[string]payments.Request{
-			"insufficient_funds":  w.burn(evmtest.Key("pauper"), 1),
-			"recipient_refused":   w.signed(bob, client.NumberedBurn(suspect, dollar, transfer.WindowSeries, 1), time.Hour),
-			"amount_out_of_range": w.signed(bob, client.NumberedBurn(shop, 500_000*dollar, transfer.WindowSeries, 2), time.Hour),
+			"insufficient_funds":  w.signed(evmtest.Key("pauper"), client.NumberedBurn(shop, dollar, transfer.WindowSeries, 1), validFor),
+			"recipient_refused":   w.signed(bob, client.NumberedBurn(suspect, dollar, transfer.WindowSeries, 1), validFor),
+			"amount_out_of_range": w.signed(bob, client.NumberedBurn(shop, 500_000*dollar, transfer.WindowSeries, 2), validFor),
 			"order_expired":       w.signed(bob, client.NumberedBurn(shop, dollar, transfer.WindowSeries, 1_000), 10*time.Second),
 			"reference_used":      w.signed(bob, client.Burn(shop, dollar, "used"), time.Hour),
 			"order_refused":       forged,
 		}
 		for reason, request := range bad {
-			defer w.await(time.Minute, payments.Failed, reason, w.accept(request)...)
+			defer w.await(3*time.Minute, payments.Failed, reason, w.accept(request)...)
 		}
 		good := w.accept(w.burn(alice, 1), w.signed(bob, client.Burn(shop, dollar, "text"), time.Hour), w.signed(alice, client.Deposit(shop, dollar, "text"), time.Hour))
 		w.start("a")

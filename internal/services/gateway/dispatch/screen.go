@@ -3,10 +3,17 @@ package dispatch
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
+	"maps"
+	"math/rand/v2"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/webhook"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
@@ -15,71 +22,179 @@ const (
 	approvalLife       = time.Minute
 	defaultHoldSeconds = 60
 	maxMessageRunes    = 500
+	hookConnections    = 16
+	// askFor is how long a round starts new requests. What it has learned is then used before the next one.
+	askFor = time.Second
 )
 
-// Screener decides which payments may be sent. After an error they all wait.
+// Screener makes one request to the company's hook.
 type Screener func(context.Context, []payments.Candidate) ([]payments.Decision, error)
 
-// screen is the screening of one queue.
+// approvals has the time at which each of a route's payments was allowed, by Seq.
+type approvals map[int64]time.Time
+
+// screen is the screening of one queue. It asks the hook in rounds, beside the goroutine that seals.
 type screen struct {
 	Screener
-	allowedAt map[int64]time.Time // by Seq, for the payments of the last call
+	approvals approvals
+	verdicts  map[int64]store.Verdict // that are yet to be stored, by Seq
+	running   chan round              // or nil
 }
 
-// sift returns the payments that may go, in order, and verdicts on the others.
-func (s *screen) sift(ctx context.Context, queued []store.Payment) (allowed []store.Payment, verdicts []store.Verdict, _ error) {
+// round is what some requests to the hook have brought.
+type round struct {
+	allowed  []int64
+	verdicts []store.Verdict
+	err      error // of a request that failed
+	isDown   bool  // The hook answers nothing, so that request's payments have no verdict.
+}
+
+// sift returns the payments that may go, in order, the verdicts on those that may not, and those that the hook must be asked about.
+func (s *screen) sift(queued []store.Payment) (allowed []store.Payment, verdicts []store.Verdict, unasked []store.Payment) {
 	if s.Screener == nil {
 		return queued, nil, nil
 	}
-	var asked []payments.Candidate
-	now, allowedAt := time.Now(), make(map[int64]time.Time, len(queued))
+	now := time.Now()
 	for _, p := range queued {
-		if at := s.allowedAt[p.Seq]; p.IsRefill || now.Sub(at) < approvalLife {
-			allowedAt[p.Seq] = at
-		} else {
-			asked = append(asked, candidateOf(p))
-		}
-	}
-	decisions, err := s.ask(ctx, asked)
-	if err != nil {
-		return nil, nil, fmt.Errorf("screen payments: %w", err)
-	}
-	for _, p := range queued {
-		if _, isAllowed := allowedAt[p.Seq]; isAllowed {
+		switch verdict, isDecided := s.verdicts[p.Seq]; {
+		case store.IsWithheld(p.Deferral): // Its carrier only looks for its end.
 			allowed = append(allowed, p)
-			continue
-		}
-		switch d := decisions[p.ShownID().String()]; d.Action {
-		case payments.Allow:
-			allowed, allowedAt[p.Seq] = append(allowed, p), now
-		case payments.Deny:
-			verdicts = append(verdicts, store.Verdict{Seq: p.Seq, Reason: screened("screening_denied", d.Message, "The screening hook denied it.")})
-		case payments.Hold:
-			until := now.Add(time.Duration(cmp.Or(d.RetryAfter, defaultHoldSeconds)) * time.Second)
-			verdicts = append(verdicts, store.Verdict{Seq: p.Seq, Reason: screened("screening_hold", d.Message, "The screening hook holds it."), Until: until})
-		default: // SECURITY: only "allow" lets a payment go.
-			reason := payments.Reason{Code: forScreening.Code, Message: "The screening hook's answer did not have exactly one of allow, deny or hold for it."}
-			verdicts = append(verdicts, store.Verdict{Seq: p.Seq, Reason: reason, Until: now.Add(defaultHoldSeconds * time.Second)})
+		case isDecided:
+			verdicts = append(verdicts, verdict)
+		case !p.IsRefill && now.Sub(s.approvals[p.Seq]) >= approvalLife:
+			unasked = append(unasked, p)
+		case len(unasked) == 0:
+			allowed = append(allowed, p)
 		}
 	}
-	s.allowedAt = allowedAt
-	return allowed, verdicts, nil
+	return allowed, verdicts, unasked
 }
 
-// ask returns the decisions by ID. Those that contradict each other count as none.
-func (s *screen) ask(ctx context.Context, asked []payments.Candidate) (map[string]payments.Decision, error) {
-	byID := make(map[string]payments.Decision, len(asked))
-	if len(asked) == 0 {
-		return byID, nil
+// collect takes in the round that has ended, if there is one. It reports whether one is still running.
+func (s *screen) collect() (ended round, isRunning bool) {
+	select {
+	case ended = <-s.running:
+	default:
+		return round{}, s.running != nil
 	}
-	decisions, err := s.Screener(ctx, asked)
+	now := time.Now()
+	maps.DeleteFunc(s.approvals, func(_ int64, at time.Time) bool { return now.Sub(at) >= approvalLife })
+	for _, seq := range ended.allowed {
+		s.approvals[seq] = now
+	}
+	for _, v := range ended.verdicts {
+		s.verdicts[v.Seq] = v
+	}
+	s.running = nil
+	return ended, false
+}
+
+// forget drops what it knows of the payments that a stored plan has dealt with. One that is deferred keeps its approval.
+func (s *screen) forget(plan Plan) {
+	for _, v := range plan.Verdicts {
+		delete(s.verdicts, v.Seq)
+	}
+	for _, b := range plan.Batches {
+		for i := range b.Members {
+			delete(s.approvals, b.Members[i].Seq)
+		}
+	}
+}
+
+// round asks about the first of some payments, as many as it has time for. It may be called from any goroutine.
+func (ask Screener) round(ctx context.Context, unasked []store.Payment) (all round) {
+	var mu sync.Mutex
+	var requests errgroup.Group
+	requests.SetLimit(hookConnections)
+	isDown := sync.OnceValue(func() bool { _, err := ask(ctx, []payments.Candidate{}); return err != nil })
+	parts := splitBySize(unasked)
+	end := time.Now().Add(askFor)
+	for i, part := range parts {
+		requests.Go(func() error {
+			if i >= hookConnections && time.Now().After(end) {
+				return nil
+			}
+			decisions, err := ask(ctx, candidatesOf(part))
+			isOutage := err != nil && isDown()
+			mu.Lock()
+			defer mu.Unlock()
+			switch {
+			case isOutage:
+				all.isDown = true
+			case err != nil:
+				all.scatter(part)
+			default:
+				all.note(part, decisions)
+			}
+			return err
+		})
+	}
+	if err := requests.Wait(); err != nil {
+		all.err = fmt.Errorf("screen payments: %w", err)
+	}
+	return all
+}
+
+// scatter defers the payments of a request that a working hook has failed. Each gets its own time, which parts the others from
+// one that the hook cannot take.
+func (r *round) scatter(asked []store.Payment) {
+	const least, most = 2 * time.Second, 30 * time.Second
+	for _, p := range asked {
+		wait := rand.N(min(max(time.Since(p.Created), least), most)) //nolint:gosec // It need not be secret.
+		r.verdicts = append(r.verdicts, store.Verdict{Seq: p.Seq, Reason: forScreening, Until: time.Now().Add(wait)})
+	}
+}
+
+// note takes in one answer. Decisions that contradict each other count as none.
+func (r *round) note(asked []store.Payment, decisions []payments.Decision) {
+	byID := make(map[string]payments.Decision, len(asked))
 	for _, d := range decisions {
 		if earlier, isRepeat := byID[d.ID]; isRepeat && earlier.Action != d.Action {
 			d.Action = ""
 		}
 		byID[d.ID] = d
 	}
-	return byID, err
+	now := time.Now()
+	for _, p := range asked {
+		verdict := store.Verdict{Seq: p.Seq}
+		switch d := byID[p.ShownID().String()]; d.Action {
+		case payments.Allow:
+			r.allowed = append(r.allowed, p.Seq)
+			continue
+		case payments.Deny:
+			if verdict.Reason = screened(store.Denied, d.Message, "The screening hook denied it."); p.Request.Order != nil {
+				verdict.Until = now
+			}
+		case payments.Hold:
+			verdict.Reason = screened("screening_hold", d.Message, "The screening hook holds it.")
+			verdict.Until = now.Add(time.Duration(cmp.Or(d.RetryAfter, defaultHoldSeconds)) * time.Second)
+		default: // SECURITY: only "allow" lets a payment go.
+			verdict.Reason = payments.Reason{Code: forScreening.Code, Message: "The screening hook's answer did not have exactly one of allow, deny or hold for it."}
+			verdict.Until = now.Add(defaultHoldSeconds * time.Second)
+		}
+		r.verdicts = append(r.verdicts, verdict)
+	}
+}
+
+// splitBySize keeps each request small enough for a web framework's default limit.
+func splitBySize(queued []store.Payment) (parts [][]store.Payment) {
+	room := 0
+	for _, p := range queued {
+		text, _ := json.Marshal(candidateOf(p)) // A candidate always encodes.
+		if len(text) >= room {
+			parts, room = append(parts, nil), webhook.DefaultMaxBodyBytes-len(`{"payments":[]}`)
+		}
+		parts[len(parts)-1], room = append(parts[len(parts)-1], p), room-len(text)-1
+	}
+	return parts
+}
+
+func candidatesOf(queued []store.Payment) []payments.Candidate {
+	candidates := make([]payments.Candidate, len(queued))
+	for i, p := range queued {
+		candidates[i] = candidateOf(p)
+	}
+	return candidates
 }
 
 func screened(code, message, fallback string) payments.Reason {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"trestle.example/trestle/client/payments"
@@ -23,19 +24,22 @@ var (
 	forBlocks    = payments.Reason{Code: "ledger_busy", Message: "Earlier batches are still waiting for a block."}
 	forNodes     = payments.Reason{Code: "ledger_unreachable", Message: "The gateway cannot read the ledgers."}
 	forScreening = payments.Reason{Code: "screening_unavailable", Message: "The screening hook gives no valid answer."}
+	forHook      = payments.Reason{Code: "screening_busy", Message: "The screening hook is still being asked about earlier payments."}
 )
 
 // sealFor seals the queues of one carrier, until ctx ends.
 func (l *leader) sealFor(ctx context.Context, carrier Carrier) {
 	var queues []*queue
 	for _, route := range carrier.Routes() {
-		queues = append(queues, &queue{leader: l, route: route, packing: packings[route], screen: screen{Screener: l.options.Screen}})
+		allowed := approvals{}
+		fresh, deferred := l.newQueue(route, allowed), l.newQueue(route, allowed)
+		deferred.fresh, queues = fresh, append(queues, fresh, deferred)
 	}
 	again := service.NewWake()
 	service.Loop(ctx, l.options.Log.With("task", "seal"), again, pollEvery, func(ctx context.Context) (failures error) {
 		for _, q := range queues {
 			if time.Now().After(q.restUntil) {
-				if q.failure = q.step(ctx, again); q.failure != nil {
+				if q.failure = q.step(ctx, again); q.failure != nil && q.screen.running == nil {
 					q.restUntil = time.Now().Add(restFor)
 				}
 			}
@@ -47,42 +51,51 @@ func (l *leader) sealFor(ctx context.Context, carrier Carrier) {
 	})
 }
 
-// queue is the sealing of one route.
+// queue is the sealing of one route's queue, or of its deferred payments. The two take turns, so neither can hold up the other.
 type queue struct {
 	*leader
 	packing
 	route  store.Route
 	screen screen
+	fresh  *queue // the route's other one, if this one has its deferred payments
 
-	heldSince time.Time // when the first queued payment was seen, by this replica's clock
+	heldSince time.Time      // when the first queued payment was seen, by this replica's clock
+	screening map[int64]bool // the Seqs of the payments whose time has come, while the hook is asked about them
+	// most is how many one plan may have. Each plan that a cancellation spoils halves it, so that a stream of them cannot spoil all.
+	most      int
 	restUntil time.Time
 	failure   error            // of the last step
 	waiting   *payments.Reason // as it is stored, if that is known
+}
+
+func (l *leader) newQueue(route store.Route, allowed approvals) *queue {
+	return &queue{
+		leader: l, route: route, packing: packings[route], most: packings[route].page,
+		screen: screen{Screener: l.options.Screen, approvals: allowed, verdicts: map[int64]store.Verdict{}},
+	}
 }
 
 // step seals what is due. It pokes again if there may be more.
 func (q *queue) step(term context.Context, again service.Wake) error {
 	ctx, cancel := context.WithTimeout(term, stepTimeout)
 	defer cancel()
-	newest, blockTime := q.tracker.Pace(q.route.Source())
-	if q.followers[q.route].inFlight() >= q.mostInFlight(blockTime) {
+	asked, isAsking := q.screen.collect()
+	if isAsking {
+		return q.failure
+	} else if asked.err != nil {
+		q.metrics.screeningFailures.Inc()
+	}
+	if asked.isDown {
+		return errors.Join(asked.err, q.setWaiting(ctx, forScreening))
+	}
+	if _, blockTime := q.tracker.Pace(q.route.Source()); q.followers[q.route].inFlight() >= q.mostInFlight(blockTime) {
 		return q.setWaiting(ctx, forBlocks)
 	}
 	began := time.Now()
 	q.restUntil = began.Add(q.linger/4 - pollEvery/2) // A route that lingers is read less often.
-	queued, err := q.term.Queued(ctx, q.route, q.page)
-	if err != nil {
+	queued, isMore, err := q.read(ctx, began)
+	if err != nil || len(queued) == 0 {
 		return err
-	} else if len(queued) == 0 {
-		q.heldSince = time.Time{}
-		return q.setWaiting(ctx, payments.Reason{})
-	}
-	isMore := len(queued) == q.page
-	if q.heldSince = cmp.Or(q.heldSince, began); !q.heldSince.Before(q.cutOff(began, newest, blockTime)) {
-		queued = queued[:len(queued)-len(queued)%q.full]
-	}
-	if len(queued) == 0 {
-		return nil
 	}
 	// SECURITY: a payment that was made before the database was lost must not be planned again.
 	found, queued, err := q.term.Adopt(ctx, queued)
@@ -90,24 +103,80 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 		return q.afterFailedSeal(err)
 	}
 	q.take(term, false, found...)
-	plan, err := q.plan(ctx, queued)
+	allowed, verdicts, unasked := q.screen.sift(queued)
+	if len(unasked) > 0 {
+		if q.ask(term, queued, unasked, again); len(allowed)+len(verdicts) == 0 {
+			return q.failure
+		}
+	}
+	plan, err := q.plan(ctx, queued, allowed, verdicts)
+	if len(unasked) > 0 {
+		plan.Waiting = cmp.Or(plan.Waiting, forHook)
+	} else {
+		q.screening = nil
+	}
 	if err != nil || len(found)+len(plan.Batches)+len(plan.Verdicts) == 0 {
 		q.restUntil = time.Now().Add(restFor)
 		return errors.Join(err, q.setWaiting(ctx, plan.Waiting))
 	}
 	sealed, err := q.term.Seal(ctx, plan.Batches, plan.Verdicts)
 	if err != nil {
+		q.most = max(len(queued)/2, 1)
 		return q.afterFailedSeal(err)
 	}
 	q.take(term, false, sealed...)
+	q.screen.forget(plan)
 	q.metrics.noteSealed(q.route, plan, time.Since(began))
-	if isMore {
+	if q.most = min(2*q.most, q.page); isMore || len(unasked) > 0 {
 		q.restUntil = time.Time{}
 		again.Poke()
 	} else {
 		q.heldSince = began
 	}
-	return q.setWaiting(ctx, plan.Waiting)
+	return errors.Join(asked.err, q.setWaiting(ctx, plan.Waiting))
+}
+
+// read returns the payments whose time has come, and whether there may be more behind them.
+func (q *queue) read(ctx context.Context, now time.Time) (queued []store.Payment, isMore bool, err error) {
+	newest, blockTime := q.tracker.Pace(q.route.Source())
+	q.heldSince = cmp.Or(q.heldSince, now)
+	isEarly := q.screening == nil && !q.heldSince.Before(q.cutOff(now, newest, blockTime))
+	switch {
+	case q.fresh == nil:
+		queued, err = q.term.Queued(ctx, q.route, q.most)
+	case isEarly:
+		return nil, false, nil
+	default:
+		queued, err = q.term.Due(ctx, q.route, q.most)
+	}
+	switch isMore = len(queued) == q.most; {
+	case err != nil:
+	case len(queued) == 0:
+		q.heldSince, q.screening = time.Time{}, nil
+		clear(q.screen.verdicts)
+		err = q.setWaiting(ctx, payments.Reason{})
+	case isEarly:
+		queued = queued[:len(queued)-len(queued)%q.full]
+	case q.screening != nil:
+		if queued = slices.DeleteFunc(queued, func(p store.Payment) bool { return !q.screening[p.Seq] }); len(queued) == 0 {
+			q.screening = nil
+		}
+	}
+	return queued, isMore, err
+}
+
+// ask starts a round of screening for some of the payments that have been read. No others join those until all are decided.
+func (q *queue) ask(term context.Context, read, unasked []store.Payment, ended service.Wake) {
+	q.screening, q.restUntil = make(map[int64]bool, len(read)), time.Time{}
+	for i := range read {
+		q.screening[read[i].Seq] = true
+	}
+	running := make(chan round, 1)
+	q.screen.running = running
+	q.tasks.Go(func() {
+		running <- q.screen.round(term, unasked)
+		ended.Poke()
+	})
 }
 
 func (q *queue) afterFailedSeal(err error) error {
@@ -119,28 +188,29 @@ func (q *queue) afterFailedSeal(err error) error {
 	return err
 }
 
-// plan screens some payments, and has the carrier judge those that pass. Its Waiting is set after an error too.
-func (q *queue) plan(ctx context.Context, queued []store.Payment) (plan Plan, _ error) {
-	allowed, verdicts, err := q.screen.sift(ctx, queued)
-	if err != nil {
-		q.metrics.screeningFailures.Inc()
-		return Plan{Waiting: forScreening}, err
-	}
+// plan has the carrier judge those of some payments that screening has allowed, and adds its verdicts on the others.
+// Its Waiting is set after an error too.
+func (q *queue) plan(ctx context.Context, queued, allowed []store.Payment, verdicts []store.Verdict) (plan Plan, _ error) {
 	made, verdicts, err := q.spareMade(ctx, queued, verdicts)
+	// Instant payments keep their order while they wait.
+	mustQueue := q.route == store.Instant && q.fresh != nil && (q.fresh.waiting == nil || q.fresh.waiting.Code != "")
+	if err == nil && len(allowed) > 0 && !mustQueue {
+		plan, err = q.carriers[q.route].Plan(ctx, q.route, allowed)
+	}
 	if err != nil {
 		return Plan{Waiting: forNodes}, err
 	}
-	if len(allowed) > 0 {
-		if plan, err = q.carriers[q.route].Plan(ctx, q.route, allowed); err != nil {
-			return Plan{Waiting: forNodes}, err
+	if q.fresh != nil {
+		if rest := plan.leftOut(allowed); len(rest) > 0 { // They no longer wait for a reason of their own.
+			err = q.term.Requeue(ctx, rest)
 		}
 	}
 	plan.Batches, plan.Verdicts = append(plan.Batches, made...), append(plan.Verdicts, verdicts...)
-	return plan, nil
+	return plan, err
 }
 
 func (q *queue) setWaiting(ctx context.Context, reason payments.Reason) error {
-	if q.waiting != nil && *q.waiting == reason {
+	if q.fresh != nil || q.waiting != nil && *q.waiting == reason {
 		return nil
 	}
 	q.waiting = nil
@@ -149,4 +219,23 @@ func (q *queue) setWaiting(ctx context.Context, reason payments.Reason) error {
 		q.waiting = &reason
 	}
 	return err
+}
+
+// leftOut returns the Seqs of those of some payments that the plan does not name.
+func (p Plan) leftOut(queued []store.Payment) (seqs []int64) {
+	isNamed := make(map[int64]bool, len(queued))
+	for _, v := range p.Verdicts {
+		isNamed[v.Seq] = true
+	}
+	for _, b := range p.Batches {
+		for i := range b.Members {
+			isNamed[b.Members[i].Seq] = true
+		}
+	}
+	for i := range queued {
+		if !isNamed[queued[i].Seq] {
+			seqs = append(seqs, queued[i].Seq)
+		}
+	}
+	return seqs
 }

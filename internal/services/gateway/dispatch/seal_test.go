@@ -40,7 +40,7 @@ func TestOnlyWhatTheHookAllowsIsSent(t *testing.T) {
 		isUp.Store(true)
 		w.succeed(ids[3])
 		w.await(time.Second, payments.Queued, "screening_hold", ids[0])
-		w.await(0, payments.Failed, "screening_denied", ids[1])
+		w.await(0, payments.Queued, "screening_denied", ids[1])
 		w.await(0, payments.Queued, "screening_unavailable", ids[2])
 		w.expectSent(protocol.Payouts, 1)
 
@@ -104,9 +104,9 @@ func TestADenialFailsNoOrderThatIsPaidAlready(t *testing.T) {
 					w.govern(protocol.Ashgrove, w.Deployment.Ashgrove.Bridge, bridge.Endpoint.PackPause())
 					w.Step(protocol.Ashgrove)
 				}
-				ids := w.accept(paid, w.burn(bob, 1))
+				ids := w.accept(paid, w.signed(bob, client.Burn(shop, dollar, "text"), 20*time.Second))
 				w.start("a")
-				if w.await(3*time.Second, payments.Queued, reason, ids[0]); reason == "paused" {
+				if w.await(3*time.Second, payments.Queued, "screening_denied", ids[0]); reason == "paused" {
 					w.resume()
 				}
 				w.succeed(ids[0])

@@ -61,7 +61,7 @@ func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (f
 }
 
 func isPassedOver(p payments.Progress) bool {
-	return p.Status == payments.Sending && p.Reason.Code != ""
+	return p.Status == payments.Sending && p.Reason.Code == "passed_over"
 }
 
 // isExpected reports whether a member is expected in a block.

@@ -45,6 +45,7 @@ type ledger struct {
 	direct   []evmtest.Tx
 	isHalted bool
 	requests int
+	maxGas   uint64 // or 0
 }
 
 // Run starts the ledgers of a new bridge, on which some users have audittest.Opening and coin for gas. It must be called in a bubble.
@@ -90,6 +91,11 @@ func (l *Ledgers) mine(side protocol.Side) {
 	txs := append(at.takePool(), l.delivery(side)...)
 	at.MinePending(max(uint64(time.Now().Unix()), at.Tip().Time))
 	at.Rebuild(txs)
+}
+
+// LimitGas gives a ledger's blocks a gas limit, above which it refuses transactions. Zero lifts it.
+func (l *Ledgers) LimitGas(side protocol.Side, most uint64) {
+	l.With(func(*audittest.World) { l.ledgers[side].maxGas = most })
 }
 
 // Step makes one block, even on a ledger that is halted.

@@ -89,6 +89,8 @@ func (n node) Send(ctx context.Context, tx *types.Transaction) error {
 func (l *ledger) admit(tx *types.Transaction) error {
 	from := must.Get(types.Sender(types.LatestSigner(l.Rules), tx))
 	switch rival := l.pool[from][tx.Nonce()]; {
+	case l.maxGas != 0 && tx.Gas() > l.maxGas:
+		return refusal("exceeds block gas limit")
 	case tx.Nonce() < l.Tip().State.GetNonce(from):
 		return refusal("nonce too low")
 	case rival != nil && rival.Hash() != tx.Hash() && (tx.GasTipCapCmp(rival) <= 0 || tx.GasFeeCapCmp(rival) <= 0):
@@ -116,20 +118,36 @@ func (n node) PendingNonce(ctx context.Context, account common.Address) (uint64,
 	})
 }
 
+func (n node) Transaction(ctx context.Context, hash common.Hash) (*types.Transaction, error) {
+	return serve(ctx, n, func() (*types.Transaction, error) {
+		if tx := n.ledger.mined[hash]; tx != nil {
+			return tx, nil
+		}
+		return nil, ethrpc.ErrNotFound
+	})
+}
+
 func (n node) SuggestTip(ctx context.Context) (*big.Int, error) {
 	return serve(ctx, n, func() (*big.Int, error) { return big.NewInt(1), nil })
 }
 
+func (l *ledger) limited(header ethrpc.Header, err error) (ethrpc.Header, error) {
+	if l.maxGas != 0 {
+		header.MaxGas = l.maxGas
+	}
+	return header, err
+}
+
 func (n node) Head(ctx context.Context) (ethrpc.Header, error) {
-	return serve(ctx, n, func() (ethrpc.Header, error) { n.ledger.requests--; return n.ledger.Head(ctx) })
+	return serve(ctx, n, func() (ethrpc.Header, error) { n.ledger.requests--; return n.ledger.limited(n.ledger.Head(ctx)) })
 }
 
 func (n node) HeaderByHash(ctx context.Context, hash common.Hash) (ethrpc.Header, error) {
-	return serve(ctx, n, func() (ethrpc.Header, error) { return n.ledger.HeaderByHash(ctx, hash) })
+	return serve(ctx, n, func() (ethrpc.Header, error) { return n.ledger.limited(n.ledger.HeaderByHash(ctx, hash)) })
 }
 
 func (n node) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Header, error) {
-	return serve(ctx, n, func() (ethrpc.Header, error) { return n.ledger.HeaderByNumber(ctx, number) })
+	return serve(ctx, n, func() (ethrpc.Header, error) { return n.ledger.limited(n.ledger.HeaderByNumber(ctx, number)) })
 }
 
 func (n node) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {

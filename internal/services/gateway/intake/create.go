@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -103,8 +105,16 @@ func (s *Server) prepare(caller *APIKey, keyed payments.Keyed, now time.Time) (s
 	if request.Order != nil {
 		submission.Gas = request.Order.SponsoredGas(!request.ContractAccount)
 	}
-	if refused := cmp.Or(s.admit(caller, request, now), s.checkRoom(route, now)); refused != nil {
+	if refused := cmp.Or(checkUnjoined(key), s.admit(caller, request, now), s.checkRoom(route, now)); refused != nil {
 		submission.Refusal = refused
 	}
 	return submission, nil
+}
+
+// checkUnjoined refuses what a proxy makes of a header that was sent twice, since the retry may have it once.
+func checkUnjoined(key string) *refusal {
+	if parts := strings.Split(key, ", "); len(parts) > 1 && len(slices.Compact(parts)) == 1 {
+		return invalid("idempotency_key", "it repeats %q, as when a proxy joins several %s headers; send one", parts[0], keyHeader)
+	}
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 
@@ -28,6 +29,7 @@ var statuses = map[payments.Code]int{
 	payments.NotCancellable:      http.StatusConflict,
 	payments.NotBooked:           http.StatusConflict,
 	payments.EventsPruned:        http.StatusGone,
+	payments.PaymentPruned:       http.StatusGone,
 	payments.PeriodPruned:        http.StatusGone,
 	payments.TooLarge:            http.StatusRequestEntityTooLarge,
 	payments.QueueFull:           http.StatusTooManyRequests,
@@ -47,6 +49,7 @@ func invalid(field, format string, args ...any) *refusal {
 }
 
 func (r *refusal) Error() string  { return r.wire().Error() }
+func (r *refusal) Unwrap() error  { return r.Code }
 func (r *refusal) GetStatus() int { return r.Status }
 
 func (r *refusal) wire() *payments.Error { return (*payments.Error)(r) }
@@ -54,6 +57,10 @@ func (r *refusal) wire() *payments.Error { return (*payments.Error)(r) }
 func (r *refusal) write(w http.ResponseWriter) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(r.Status)
+	r.encode(w)
+}
+
+func (r *refusal) encode(w io.Writer) {
 	_ = json.NewEncoder(w).Encode(payments.Failure{Error: r.wire()}) // This fails only if the client has disconnected.
 }
 
@@ -66,6 +73,7 @@ func (s *Server) explain(err error) *refusal {
 		store.ErrConflict: payments.IdempotencyConflict, store.ErrReferenceInUse: payments.ReferenceInUse, store.ErrLimit: payments.LimitExceeded,
 		store.ErrNotFound: payments.NotFound, store.ErrNotCancellable: payments.NotCancellable, store.ErrStale: payments.NeedsRecovery,
 		store.ErrPruned: payments.EventsPruned, statement.ErrPruned: payments.PeriodPruned, statement.ErrNotBooked: payments.NotBooked,
+		store.ErrForgotten: payments.PaymentPruned,
 	} {
 		if errors.Is(err, known) {
 			return refuse(code, "", "%v", err)

@@ -60,7 +60,7 @@ type PublicTerms struct {
 // PublicProgress is all that the holder of an order is told of its payment.
 type PublicProgress struct {
 	Status payments.Status `json:"status" enum:"queued,sending,sent,delivered,owed,succeeded,refunded,voided,failed,cancelled"`
-	Reason string          `json:"reason,omitempty" doc:"The code of the payment's reason, unless that comes from screening."`
+	Reason string          `json:"reason,omitempty" doc:"The code of the payment's reason, unless that comes from screening. With withheld, the gateway will never send the order."`
 }
 
 // publicCaller is the name under which all public orders are stored and counted.
@@ -164,8 +164,10 @@ func publicProgressOf(accepted store.Acceptance) (PublicProgress, error) {
 		return PublicProgress{}, refuse(payments.LimitExceeded, "", "the gateway sponsors no more orders today (UTC)")
 	}
 	progress := PublicProgress{Status: accepted.Payment.Status}
-	if code := accepted.Payment.Reason.Code; !strings.HasPrefix(code, "screening_") {
-		progress.Reason = code
+	if reason := accepted.Payment.Reason; progress.Status == payments.Queued && store.IsWithheld(reason) {
+		progress.Reason = "withheld"
+	} else if !strings.HasPrefix(reason.Code, "screening_") {
+		progress.Reason = reason.Code
 	}
 	return progress, accepted.Err
 }

@@ -62,7 +62,7 @@ func (s *Server) list(ctx context.Context, input *listInput) (payments.Page, err
 	if filter != (store.Filter{}) {
 		return payments.Page{}, invalid("idempotency_key", "it excludes the other filters")
 	}
-	payment, err := s.Store.Get(ctx, store.IDOf(input.IdempotencyKey))
+	payment, err := s.Store.GetByKey(ctx, input.IdempotencyKey)
 	if errors.Is(err, store.ErrNotFound) {
 		return payments.Page{Payments: []payments.Payment{}}, nil
 	}

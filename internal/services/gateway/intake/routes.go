@@ -17,9 +17,7 @@ const (
 	keyHeader    = "Idempotency-Key"
 	maxOneBytes  = 32 << 10
 	maxManyBytes = 4 << 20
-	// maxManyAtOnce bounds the memory that large bodies take. Further ones wait unread.
-	maxManyAtOnce = 8
-	bodyTimeout   = 10 * time.Second
+	bodyTimeout  = 10 * time.Second
 )
 
 // register adds every operation to mux.
@@ -36,15 +34,16 @@ func (s *Server) register(mux *http.ServeMux) huma.API {
 	api.OpenAPI().Paths[one.Path].Post.RequestBody.Content = httpapi.JSONOf[payments.Request](api)
 
 	many := operation(api, "createPayments", http.MethodPost, "/v1/payments/batch", "Make many payments, each with its own key and result")
-	many.MaxBodyBytes, many.Middlewares = maxManyBytes, huma.Middlewares{inTurns(maxManyAtOnce)}
+	many.MaxBodyBytes, many.Middlewares = maxManyBytes, s.inCallersTurn(manyAtOnce)
 	handle(s, api, many, s.createMany, Pay, Sponsor)
 	api.OpenAPI().Paths[many.Path].Post.RequestBody.Content = httpapi.JSONOf[payments.Many](api)
 
-	handle(s, api, operation(api, "listPayments", http.MethodGet, "/v1/payments", "Payments, newest first"), s.list, Read)
-	handle(s, api, operation(api, "getPayment", http.MethodGet, "/v1/payments/{id}", "The payment that has an ID"), s.get, Read)
+	gets := make(turns, getsAtOnce)
+	handle(s, api, operation(api, "listPayments", http.MethodGet, "/v1/payments", "Payments, newest first"), inTurn(s.lists, s.list), Read)
+	handle(s, api, operation(api, "getPayment", http.MethodGet, "/v1/payments/{id}", "The payment that has an ID"), inTurn(gets, s.get), Read)
 	handle(s, api, operation(api, "cancelPayment", http.MethodPost, "/v1/payments/{id}/cancel", "Cancel a payment that is still queued"), s.cancel, Cancel)
-	handle(s, api, operation(api, "listEvents", http.MethodGet, "/v1/events", "Changes to payments, oldest first"), s.events, Read)
-	handle(s, api, operation(api, "getAccount", http.MethodGet, "/v1/account", "The treasury, the queues and the caller's limits"), s.account, Read)
+	handle(s, api, operation(api, "listEvents", http.MethodGet, "/v1/events", "Changes to payments, oldest first"), inTurn(s.lists, s.events), Read)
+	handle(s, api, operation(api, "getAccount", http.MethodGet, "/v1/account", "The treasury, the queues and the caller's limits"), inTurn(gets, s.account), Read)
 	s.registerPublic(api)
 	s.registerStatements(api)
 	httpapi.DescribeWebhook[payments.Events](api)
@@ -73,10 +72,8 @@ func handleWithin[Input, Body any](
 	for _, scope := range scopes {
 		op.Security = append(op.Security, map[string][]string{"apiKey": {string(scope)}})
 	}
+	op.Middlewares = append(huma.Middlewares{before(func(ctx context.Context) *refusal { return callerOf(ctx).require(scopes...) })}, op.Middlewares...)
 	huma.Register(api, op, func(ctx context.Context, input *Input) (*httpapi.Reply[Body], error) {
-		if refused := callerOf(ctx).require(scopes...); refused != nil {
-			return nil, refused
-		}
 		// SECURITY: this covers reads too, because an old database would call a paid payment queued, or unknown.
 		if err := s.Stale(); err != nil {
 			return nil, s.explain(err)
@@ -91,13 +88,32 @@ func handleWithin[Input, Body any](
 	})
 }
 
-// inTurns returns a middleware that lets a number of requests through at a time.
-func inTurns(atOnce int) func(huma.Context, func(huma.Context)) {
-	turns := make(chan struct{}, atOnce)
+// before returns a middleware that can refuse a request whose body has yet to be read.
+func before(check func(context.Context) *refusal) func(huma.Context, func(huma.Context)) {
 	return func(ctx huma.Context, next func(huma.Context)) {
-		turns <- struct{}{} // A turn lasts at most bodyTimeout and answerTimeout, and then the time to write.
-		defer func() { <-turns }()
-		next(ctx)
+		refused := check(ctx.Context())
+		if refused == nil {
+			next(ctx)
+			return
+		}
+		ctx.SetHeader("Connection", "close") // The server would otherwise wait for the body.
+		ctx.SetStatus(refused.Status)
+		refused.encode(ctx.BodyWriter())
+	}
+}
+
+// inCallersTurn returns the middlewares that let a number of each API key's requests through at a time.
+func (s *Server) inCallersTurn(atOnce int) huma.Middlewares {
+	byName := map[string]turns{}
+	for _, key := range s.keys {
+		byName[key.Name] = make(turns, atOnce)
+	}
+	return huma.Middlewares{
+		before(func(ctx context.Context) *refusal { return byName[callerOf(ctx).Name].take(ctx) }),
+		func(ctx huma.Context, next func(huma.Context)) {
+			defer byName[callerOf(ctx.Context()).Name].end()
+			next(ctx)
+		},
 	}
 }
 

@@ -54,11 +54,12 @@ type Server struct {
 	keys    map[string]*APIKey // by SHA256
 	backlog atomic.Pointer[store.Backlog]
 	warning rate.Sometimes
+	lists   turns
 }
 
 // New returns a server. Its caller must call Refresh a few times a second.
 func New(options Options) *Server {
-	s := &Server{Options: options, keys: map[string]*APIKey{}, warning: rate.Sometimes{Interval: 10 * time.Second}}
+	s := &Server{Options: options, keys: map[string]*APIKey{}, warning: rate.Sometimes{Interval: 10 * time.Second}, lists: make(turns, listsAtOnce)}
 	for _, key := range options.APIKeys {
 		s.keys[strings.ToLower(key.SHA256)] = &key
 	}

@@ -31,18 +31,19 @@ func (input *periodInput) parse() (transfer.Period, error) {
 }
 
 func (s *Server) registerStatements(api huma.API) {
+	reads := make(turns, statementsAtOnce)
 	sums := operation(api, "getStatement", http.MethodGet, "/v1/statement", "A period's payments, gas and balances, summed")
-	handleWithin(s, api, sums, statementTimeout, s.statement, Read)
+	handleWithin(s, api, sums, statementTimeout, inTurn(reads, s.statement), Read)
 
 	asCSV := operation(api, "exportStatementCSV", http.MethodGet, "/v1/statement/lines.csv", "The payments and transactions that a statement counts, as CSV")
 	asCSV.Responses["200"] = &huma.Response{Description: "A header, and a row for each line.", Content: map[string]*huma.MediaType{
 		contentTypes[payments.CSV]: {Schema: httpapi.SchemaOf[string](api)},
 	}}
-	handleWithin(s, api, asCSV, statementTimeout, s.export(payments.CSV), Read)
+	handleWithin(s, api, asCSV, statementTimeout, inTurn(reads, s.export(payments.CSV)), Read)
 
 	asJSON := operation(api, "exportStatementJSON", http.MethodGet, "/v1/statement/lines.json", "The payments and transactions that a statement counts")
 	asJSON.Responses["200"] = &huma.Response{Description: "All lines.", Content: httpapi.JSONOf[[]payments.Line](api)}
-	handleWithin(s, api, asJSON, statementTimeout, s.export(payments.JSON), Read)
+	handleWithin(s, api, asJSON, statementTimeout, inTurn(reads, s.export(payments.JSON)), Read)
 }
 
 func (s *Server) statement(ctx context.Context, input *periodInput) (payments.Statement, error) {

@@ -90,7 +90,7 @@ func TestWhatWasPaidIsNotFailedByAnOldCopy(t *testing.T) {
 			w.Errorf("it has failed %d payments without a look at the ledgers", len(failed))
 		}
 		must.Get(w.recover(p.Store))
-		denied := append(alike("new"), w.orders(3, time.Hour)...)
+		denied := append(alike("new"), w.orders(3, 30*time.Second)...)
 		p.Accept(denied...)
 		pay(p, queued, lost)
 		p.Await(payments.Failed, "screening_denied", denied...)

@@ -261,7 +261,8 @@ func TestTheSumsOutliveThePaymentsAndWhatIsGoneIsRefused(t *testing.T) {
 		if _, err := c.Books.Export(ctx, period, payments.CSV); !errors.Is(err, statement.ErrPruned) {
 			c.t.Errorf("the export of pruned payments gives %v", err)
 		}
-		c.Accept(wages...) // Its key has expired, so it is taken up again from the ledger, and must not count twice.
+		wages[0].Key += " again"
+		c.Accept(wages...) // It is taken up again from the ledger, and must not count twice.
 		c.Await(payments.Succeeded, "", wages...)
 		if again := c.awaitFinal(period); !reflect.DeepEqual(again, first) || first.Deposits.Delivered.Count != 1 {
 			c.t.Errorf("%+v became %+v", first, again)

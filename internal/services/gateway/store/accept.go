@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"trestle.example/trestle/client/payments"
@@ -42,15 +41,19 @@ type Acceptance struct {
 type candidate struct {
 	Submission
 	claim  claim
+	twin   ID // that of its key's other spelling
 	body   []byte
 	answer Acceptance
 }
+
+// isUndescribed reports whether it repeats a stored payment, which has yet to be read.
+func (c *candidate) isUndescribed() bool { return c.answer.IsRepeat && c.answer.Payment.ID == "" }
 
 // Accept returns once the payments are on disk. Concurrent calls share a commit. After an error, any of them may have been stored.
 func (s *Store) Accept(ctx context.Context, submissions []Submission) ([]Acceptance, error) {
 	call := &arrival{done: make(chan error, 1), candidates: mapped(submissions, func(one Submission) *candidate {
 		one.ID, one.HasOwnID = IDOf(one.Key), true
-		return &candidate{Submission: one, claim: s.claimOf(one.Payment), body: encode(paymentFormat, &one.Payment)}
+		return &candidate{Submission: one, twin: IDOf(spellings(one.Key)[1]), claim: s.claimOf(one.Payment), body: encode(paymentFormat, &one.Payment)}
 	})}
 	select {
 	case s.arrivals <- call:
@@ -70,12 +73,11 @@ func (s *Store) Accept(ctx context.Context, submissions []Submission) ([]Accepta
 	}
 }
 
-func (t *session) accept(candidates []*candidate, earlier []Payment) error {
+func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 	if err := t.state.checkFresh(); err != nil {
 		return err
 	}
-	known, holders, err := t.sortEarlier(earlier, candidates)
-	if err != nil {
+	if err := t.sortEarlier(earlier, candidates); err != nil {
 		return err
 	}
 	made, err := lookalikes(t, candidates...)
@@ -84,22 +86,20 @@ func (t *session) accept(candidates []*candidate, earlier []Payment) error {
 	}
 	var rows []row
 	for _, c := range candidates {
+		if t.answerRepeat(c, earlier) {
+			continue
+		}
 		t.recognise(c, made)
-		earlier, isKnown := known[c.ID]
-		holder, isHeld := holders[c.claim]
-		switch {
-		case isKnown && isSame(earlier, c.Payment):
-			c.Payment, c.answer.IsRepeat = earlier, true
-		case isKnown:
-			c.answer.Err = ErrConflict
-		case c.Refusal != nil:
-			c.answer.Err = c.Refusal
-		case isHeld && c.claim != claim{}:
-			c.answer.Err = fmt.Errorf("%w: %v", ErrReferenceInUse, holder)
-		default:
-			if c.answer.Err = t.spend(c.Submission); c.answer.Err == nil {
-				rows = append(rows, t.enqueue(c))
-				known[c.ID], holders[c.claim] = c.Payment, c.ShownID()
+		if errors.Is(c.Refusal, payments.OrderExpired) && t.state.CutBlocks != [len(protocol.Sides)]uint64{} {
+			c.Refusal = nil // It may have been paid under a key that the database has lost, which only the ledger can tell.
+		}
+		if c.answer.Err = cmp.Or(c.Refusal, t.checkClaim(c, earlier.claimants)); c.answer.Err == nil {
+			c.answer.Err = t.spend(c.Submission)
+		}
+		if c.answer.Err == nil {
+			rows = append(rows, t.enqueue(c))
+			if earlier.byID[c.ID] = c.Payment; c.claim != (claim{}) {
+				earlier.claimants[c.claim] = append(earlier.claimants[c.claim], c.Payment)
 			}
 		}
 	}
@@ -107,39 +107,79 @@ func (t *session) accept(candidates []*candidate, earlier []Payment) error {
 	return nil
 }
 
-// queueEarlier asks for the payments that may have the candidates' keys or claims, and for the page that new ones will join.
-func (t *session) queueEarlier(earlier *[]Payment, candidates []*candidate) {
-	var ids, claims []int64
-	for _, c := range candidates {
-		if ids = append(ids, short(c.ID[:])); c.claim != (claim{}) {
-			claims = append(claims, c.claim.short())
+// answerRepeat answers a candidate whose key has been used, and reports whether it has.
+func (t *session) answerRepeat(c *candidate, earlier *precedents) bool {
+	for spelling, id := range [...]ID{c.ID, c.twin} {
+		stored, isStored := earlier.byID[id]
+		switch kept, isKept := earlier.stubs.of(id); {
+		case isStored && isSame(stored, c.Payment):
+			c.Payment, c.answer.IsRepeat = stored, true
+		case isStored:
+			c.answer.Err = ErrConflict
+		case isKept:
+			c.answer = t.store.answerFrom(kept, spellings(c.Key)[spelling], c.Payment)
+		default:
+			continue
+		}
+		return true
+	}
+	return false
+}
+
+func (t *session) checkClaim(c *candidate, all claimants) error {
+	for _, holder := range all.rivalsOf(c.Payment, c.claim) {
+		if t.keepsOut(holder, c.Payment) {
+			return fmt.Errorf("%w: %v", ErrReferenceInUse, holder.ShownID())
 		}
 	}
-	*earlier = nil
-	t.queuePayments(earlier, "id = ANY($1)", ids)
-	t.queuePayments(earlier, "claim = ANY($1) AND claim <> 0", claims)
+	return nil
+}
+
+// precedents are the payments that may have some candidates' keys or claims.
+type precedents struct {
+	withKeys, withClaims []Payment
+	stubs                stubs
+	// sortEarlier sets these.
+	byID      map[ID]Payment
+	claimants claimants
+}
+
+// queueEarlier asks for the candidates' precedents, and for the page that new payments will join.
+func (t *session) queueEarlier(earlier *precedents, candidates []*candidate) {
+	var ids []int64
+	var claims []claim
+	for _, c := range candidates {
+		ids, claims = append(ids, short(c.ID[:]), short(c.twin[:])), append(claims, c.claim.contested(c.Route)...)
+	}
+	*earlier = precedents{stubs: stubs{}, byID: make(map[ID]Payment, len(candidates))}
+	t.queuePayments(&earlier.withKeys, "id = ANY($1)", ids)
+	t.queueStubs(earlier.stubs, ids)
+	t.queuePayments(&earlier.withClaims, "claim = ANY($1) AND claim <> 0", mapped(claims, claim.short))
 	t.queuePages(new([]*page), "number >= 0 ORDER BY number DESC LIMIT 1")
 }
 
-// sortEarlier returns the payments that have the candidates' keys, and those that hold the claims of the other candidates.
-func (t *session) sortEarlier(earlier []Payment, candidates []*candidate) (map[ID]Payment, map[claim]ID, error) {
-	known, isWanted, holders := make(map[ID]Payment, len(candidates)), map[claim]bool{}, map[claim]ID{}
-	for _, p := range earlier {
-		known[p.ID] = p
+// sortEarlier makes no query unless a candidate with a new key has a rival.
+func (t *session) sortEarlier(earlier *precedents, candidates []*candidate) error {
+	for _, p := range earlier.withKeys {
+		earlier.byID[p.ID] = p
 	}
+	isWanted := map[claim]bool{}
 	for _, c := range candidates {
-		if _, isKnown := known[c.ID]; !isKnown && c.claim != (claim{}) {
-			isWanted[c.claim] = true
+		if _, isKnown := earlier.byID[c.ID]; !isKnown && len(earlier.withClaims) > 0 {
+			for _, contested := range c.claim.contested(c.Route) {
+				isWanted[contested] = true
+			}
 		}
 	}
-	rivals := slices.DeleteFunc(earlier, func(p Payment) bool { return !isWanted[t.store.claimOf(p)] })
-	err := t.loadSlots(seqsOf(rivals)...)
-	for _, p := range rivals {
-		if !t.slot(p.Seq).stage.isUnpaid() {
-			holders[t.store.claimOf(p)] = p.ShownID()
+	var rivals []Payment
+	for _, p := range earlier.withClaims {
+		if isWanted[t.store.claimOf(p)] {
+			rivals = append(rivals, p)
 		}
 	}
-	return known, holders, err
+	err := t.addDeferrals(rivals)
+	earlier.claimants = t.store.byClaim(rivals)
+	return err
 }
 
 func (t *session) enqueue(c *candidate) row {

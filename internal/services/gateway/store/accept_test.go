@@ -52,7 +52,13 @@ func TestAnOrderOrLedgerReferenceBelongsToOnePaymentAtATime(t *testing.T) {
 		referenced := deposit("")
 		referenced.Request.LedgerReference = "invoice 1"
 		for _, s := range []Submission{order(""), referenced} {
-			as := func(key string) Submission { s.Key = key + s.Route.String(); return s }
+			as := func(key string) Submission {
+				if s.Key = key + s.Route.String(); s.Request.Order != nil { // Its sender signs it anew.
+					s.Request.Order = new(*s.Request.Order)
+					s.Request.Order.ValidBefore++
+				}
+				return s
+			}
 			f.is(f.accept(as("a"), as("b"))[1].Err, ErrReferenceInUse)
 			f.is(f.accept(as("b"))[0].Err, ErrReferenceInUse)
 

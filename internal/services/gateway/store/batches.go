@@ -22,7 +22,7 @@ func (term *Term) Seal(ctx context.Context, batches []Batch, verdicts []Verdict)
 		seqs = append(seqs, sealed[i].seqs()...)
 	}
 	err := term.writeAfter(ctx, func(t *session) { t.queueSlots(seqs) }, func(t *session) error {
-		if err := cmp.Or(t.state.checkFresh(), term.checkHistory(t)); err != nil {
+		if err := cmp.Or(t.state.checkFresh(), term.checkHistory(t), t.undefer(sealed)); err != nil {
 			return err
 		}
 		for i := range sealed {
@@ -57,7 +57,7 @@ func (t *session) seal(b *Batch) error {
 	var changes []change
 	for i := range b.Members {
 		m := &b.Members[i]
-		if at := t.slot(m.Seq); at.stage != queued || at.route != b.Route {
+		if at := t.slot(m.Seq); !at.stage.isQueued() || at.route != b.Route {
 			return ErrChanged
 		}
 		if m.Progress.Status = cmp.Or(m.Progress.Status, payments.Sending); m.Progress.Status != payments.Sending {

@@ -73,6 +73,9 @@ func TestADeferredPaymentReturnsToItsPlace(t *testing.T) {
 		ok(f.Cancel(f.Context(), IDOf("3")))
 		f.is(f.term.SetWaiting(f.Context(), Deposits, short), nil)
 
+		due := ok(f.term.Due(f.Context(), Deposits, 10))
+		f.equal([]any{f.queue(Deposits), seqsOf(due), due[0].Deferral, len(ok(f.term.Due(f.Context(), Burns, 10)))}, []any{[]int64{5}, []int64{1}, held, 0})
+		f.is(f.term.Requeue(f.Context(), []int64{1, 3, 4}), nil)
 		f.equal(f.queue(Deposits), []int64{1, 5})
 		f.equal(mapped([]string{"1", "2", "3", "4"}, func(key string) payments.Progress { return f.get(key).Progress }), []payments.Progress{
 			{Status: payments.Queued, Reason: short}, {Status: payments.Queued, Reason: held}, {Status: payments.Cancelled}, {Status: payments.Failed, Reason: held},
@@ -133,6 +136,7 @@ func TestAPaymentThatComesBackDoesNotMakeItsQueueLookStuck(t *testing.T) {
 		oldest := func() time.Time { return ok(f.Backlog(f.Context())).Routes[Deposits].Oldest }
 		f.deposits(1, 2)
 		f.judge(Verdict{Seq: 1, Until: time.Unix(1, 0)})
+		f.is(f.term.Requeue(f.Context(), []int64{1}), nil)
 		f.equal(f.queue(Deposits), []int64{1, 2})
 		f.equal(oldest(), f.get("2").Created)
 

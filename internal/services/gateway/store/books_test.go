@@ -21,9 +21,12 @@ func TestADatabaseOfTheFirstSchemaKeepsItsPaymentsAndWebhooks(t *testing.T) {
 		f.record(open, payments.Sent, open.Members)
 		events, listed := ok(f.Events(ctx, 0, 10)), ok(f.List(ctx, Filter{}))
 		f.is(f.write(ctx, func(t *session) error {
-			for _, table := range []string{"gateway_entries", "gateway_costs", "gateway_holdings"} {
+			for _, table := range []string{"gateway_entries", "gateway_costs", "gateway_holdings", "gateway_keys"} {
 				t.exec("DROP TABLE " + table)
 			}
+			t.exec("DROP INDEX gateway_verdicts_by_route")
+			t.exec("ALTER TABLE gateway_verdicts DROP COLUMN route")
+			t.exec("CREATE INDEX gateway_verdicts_by_due ON gateway_verdicts (due)")
 			t.state.Schema, t.state.Webhooks = 1, map[string]int64{"books": events[0].Number}
 			return nil
 		}), nil)

@@ -40,7 +40,7 @@ func (s *Store) acceptGroups(ctx context.Context) {
 // acceptGroup commits a call, and all those that arrive before it asks for the lock.
 func (s *Store) acceptGroup(ctx context.Context, first *arrival, onGathered func()) {
 	group := []*arrival{first}
-	var earlier []Payment
+	var earlier precedents
 	var hadLock bool
 	err := s.writeAfter(ctx, func(t *session) {
 		group = s.gather(group)
@@ -48,7 +48,7 @@ func (s *Store) acceptGroup(ctx context.Context, first *arrival, onGathered func
 	}, func(t *session) error {
 		hadLock = true
 		onGathered()
-		return t.accept(candidatesOf(group), earlier)
+		return t.accept(candidatesOf(group), &earlier)
 	})
 	if !hadLock { // Those who waited through the failure share it, instead of waiting for one each.
 		group = s.gather(group)
@@ -57,14 +57,14 @@ func (s *Store) acceptGroup(ctx context.Context, first *arrival, onGathered func
 
 	var repeating []*arrival
 	for _, call := range group {
-		if err == nil && slices.ContainsFunc(call.candidates, func(c *candidate) bool { return c.answer.IsRepeat }) {
+		if err == nil && slices.ContainsFunc(call.candidates, (*candidate).isUndescribed) {
 			repeating = append(repeating, call)
 		} else {
 			call.done <- err
 		}
 	}
 	if len(repeating) > 0 {
-		err = s.describeRepeats(ctx, slices.DeleteFunc(candidatesOf(repeating), func(c *candidate) bool { return !c.answer.IsRepeat }))
+		err = s.describeRepeats(ctx, slices.DeleteFunc(candidatesOf(repeating), func(c *candidate) bool { return !c.isUndescribed() }))
 	}
 	for _, call := range repeating {
 		call.done <- err

@@ -50,6 +50,8 @@ type Payment struct {
 	IsRefill bool
 	// HasOwnID is false for a payment that was first accepted under schema 1 or 2, and so is shown with its key's ID.
 	HasOwnID bool
+	// Deferral is no part of what was acknowledged. Due sets it to why the payment was deferred.
+	Deferral payments.Reason
 }
 
 // Member is a payment's place in a batch. A ledger pays its Sender's Ref once.
@@ -76,10 +78,10 @@ type Batch struct {
 	IsCarried bool
 }
 
-// Verdict takes a queued payment out of its queue.
+// Verdict defers or ends a queued payment.
 type Verdict struct {
 	Seq    int64
 	Reason payments.Reason
-	// Until is when the payment is back in its place in the queue. If it is zero, the payment has failed.
+	// Until is when the payment is due to be judged again. If it is zero, no ledger will ever pay it.
 	Until time.Time
 }

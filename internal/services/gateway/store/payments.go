@@ -11,7 +11,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/protocol"
 )
@@ -24,7 +23,8 @@ func (s *Store) Get(ctx context.Context, id ID) (payments.Payment, error) {
 	})
 }
 
-// Cancel ends a queued payment, and may be repeated. Any other payment is returned with ErrNotCancellable.
+// Cancel ends a queued payment of the treasury, or withholds a queued order, and may be repeated. Any other payment is returned
+// with ErrNotCancellable.
 func (s *Store) Cancel(ctx context.Context, id ID) (payments.Payment, error) {
 	return s.cancel(ctx, id, (*state).checkFresh)
 }
@@ -41,12 +41,15 @@ func (s *Store) cancel(ctx context.Context, id ID, check func(*state) error) (de
 		if made, err := lookalikes(t, p); err != nil || made.has(p.likeness()) {
 			return cmp.Or(err, fmt.Errorf("%w, and this one was sent before the database lost data", ErrNotCancellable))
 		}
-		described.Progress = payments.Progress{Status: payments.Cancelled}
-		t.move(p.Seq, cancelled, 0)
-		t.announce(0, []change{{p.Seq, described.Progress}})
-		return nil
+		verdict := Verdict{Seq: p.Seq, Reason: payments.Reason{Code: Cancelling}}
+		if described.Progress = (payments.Progress{Status: payments.Cancelled}); p.Request.Order != nil {
+			verdict.Until, verdict.Reason.Message = timeOf(t.now), "The gateway will not send the order. Anyone who has it still can, "+
+				"until its valid_before or until its sender cancels its reference."
+			described.Progress = payments.Progress{Status: payments.Queued, Reason: verdict.Reason}
+		}
+		return t.judge([]Verdict{verdict})
 	})
-	if err == nil && described.Status != payments.Cancelled {
+	if err == nil && described.Status != payments.Cancelled && described.Reason.Code != Cancelling {
 		err = fmt.Errorf("%w, and this one's status is %s", ErrNotCancellable, described.Status)
 	}
 	return described, err
@@ -60,7 +63,7 @@ func (s *Store) Payments(ctx context.Context, seqs []int64) ([]Payment, error) {
 func (t *session) get(id ID) (Payment, payments.Payment, error) {
 	found, err := t.selectPayments("id = $1", short(id[:]))
 	if found = slices.DeleteFunc(found, func(p Payment) bool { return !p.isNamed(id) }); err != nil || len(found) == 0 {
-		return Payment{}, payments.Payment{}, cmp.Or(err, t.state.checkFresh(), ErrNotFound)
+		return Payment{}, payments.Payment{}, cmp.Or(err, t.state.checkFresh(), t.whyMissing(id))
 	}
 	described, err := t.describe(found)
 	if err != nil {
@@ -183,30 +186,6 @@ func (r Route) direction() protocol.Direction {
 		return protocol.Payouts
 	}
 	return protocol.Deposits
-}
-
-// claim is a reference that a request brings with it, and that a ledger pays once. It is zero if the gateway chooses one.
-type claim struct {
-	side   protocol.Side
-	sender common.Address
-	ref    common.Hash
-}
-
-func (s *Store) claimOf(p Payment) claim {
-	if order := p.Request.Order; order != nil {
-		return claim{p.Route.Source(), order.From, order.Ref()}
-	}
-	if p.Request.LedgerReference != "" {
-		return claim{p.Route.Source(), s.treasury, client.Order{Reference: p.Request.LedgerReference}.Ref()}
-	}
-	return claim{}
-}
-
-func (c claim) short() int64 {
-	if c == (claim{}) {
-		return 0
-	}
-	return shortOfText(string(slices.Concat([]byte{byte(c.side)}, c.sender[:], c.ref[:])))
 }
 
 // short returns the part of a hash that is indexed. It is never 0.

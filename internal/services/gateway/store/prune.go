@@ -7,12 +7,12 @@ import (
 
 // One commit of Prune deletes at most this much, so that it holds up payments for a few milliseconds.
 const (
-	pagesAtOnce = 16
+	pagesAtOnce = 8
 	rowsAtOnce  = 64
 )
 
 // Prune deletes the payments that ended longer ago than a retention, with their batches and events. It goes by the database's clock,
-// which dated them, and keeps what a webhook has yet to receive.
+// which dated them, and keeps their keys, and what a webhook has yet to receive.
 // A payment stays as long as any of the 128 in its page that has ended. Any replica may call it.
 func (s *Store) Prune(ctx context.Context, retention time.Duration) error {
 	err := s.writeWhile(ctx, func(t *session) (bool, error) { return t.prune(t.now - retention.Microseconds()) })
@@ -77,21 +77,26 @@ func (t *session) prunePayments(before int64) (bool, error) {
 		return false, err
 	}
 	var seqs, judged []int64
-	members := map[int64]int{}
 	for _, p := range pages {
 		for seq, s := range p.all() {
-			if !s.stage.hasEnded() {
-				continue
+			if s.stage.hasEnded() {
+				seqs = append(seqs, seq)
 			}
-			if seqs = append(seqs, seq); s.batch == 0 {
-				judged = append(judged, seq)
-			} else {
-				members[s.batch]++
-			}
-			t.setSlot(seq, slot{})
 		}
 		t.state.Books.PaymentsFrom = laterOf(t.state.Books.PaymentsFrom, p.ended)
 		p.ended, p.isChanged = 0, true // A recovery may have reopened all of its payments that had ended.
+	}
+	if err := t.keepKeys(seqs); err != nil {
+		return false, err
+	}
+	members := map[int64]int{}
+	for _, seq := range seqs {
+		if batch := t.slot(seq).batch; batch == 0 {
+			judged = append(judged, seq)
+		} else {
+			members[batch]++
+		}
+		t.setSlot(seq, slot{})
 	}
 	for number, count := range members {
 		t.exec("UPDATE gateway_progress SET kept = kept - $2 WHERE number = $1", number, count)

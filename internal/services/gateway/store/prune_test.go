@@ -44,7 +44,7 @@ func TestPruningLeavesOnlyWhatIsRecentOrUnfinished(t *testing.T) {
 		f.pruneAll()
 		f.equal(f.rows(), make([]int, 6))
 		f.equal(ok(f.Backlog(f.Context())), Backlog{Leader: "leader"})
-		f.deposits(1, 1)
+		f.deposits(0, 1)
 		f.equal(f.queue(Deposits), []int64{3_001})
 	})
 }

@@ -10,9 +10,6 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// restoreAtOnce is how many deferred payments one commit puts back in their queues.
-const restoreAtOnce = 4_000
-
 // Backlog is what the gateway has yet to get into a block.
 type Backlog struct {
 	Routes [len(Routes)]RouteBacklog
@@ -71,34 +68,33 @@ func (t *session) oldest(route Route) (none time.Time, _ error) {
 }
 
 // Queued returns the first payments of a route's queue, in order, without those that are deferred.
-func (term *Term) Queued(ctx context.Context, route Route, limit int) ([]Payment, error) {
-	head, isAnyDue, err := term.readQueue(ctx, route, limit)
-	if err == nil && isAnyDue {
-		if err = term.write(ctx, (*session).restoreDue); err == nil {
-			head, _, err = term.readQueue(ctx, route, limit)
-		}
-	}
-	return slices.Clone(head), err
+func (term *Term) Queued(ctx context.Context, route Route, limit int) (first []Payment, err error) {
+	err = term.readQueue(ctx, route, func(t *session, known *queueHead) (err error) {
+		known.payments, err = t.head(route, limit, known.payments)
+		first = slices.Clone(known.payments)
+		return err
+	})
+	return first, err
 }
 
-func (term *Term) readQueue(ctx context.Context, route Route, limit int) (head []Payment, isAnyDue bool, err error) {
+// readQueue runs a read of a route's payments, which may replace what is known of its queue.
+func (term *Term) readQueue(ctx context.Context, route Route, read func(t *session, known *queueHead) error) error {
 	known := cmp.Or(term.heads[route].Load(), new(queueHead))
-	err = term.store.read(ctx, func(t *session) (err error) {
+	return term.store.read(ctx, func(t *session) error {
 		if t.state.Leases[dispatching].Token != term.token {
 			return ErrNotLeader
 		}
 		if err := t.checkHistory(known); err != nil {
 			return err
 		}
-		if head, err = t.head(route, limit, known.payments); err != nil {
+		next := &queueHead{known.payments, t.state.Newest}
+		if err := read(t, next); err != nil {
 			return err
 		}
 		term.hasFound.Store(t.state.FoundAt != 0)
-		term.heads[route].Store(&queueHead{head, t.state.Newest})
-		isAnyDue = t.state.NextDue != 0 && t.state.NextDue <= time.Now().UnixMicro()
+		term.heads[route].Store(next)
 		return nil
 	})
-	return head, isAnyDue, err
 }
 
 // head returns the first payments of a queue. It reads only those that are not among the known, which are in order.
@@ -151,67 +147,4 @@ func (term *Term) SetWaiting(ctx context.Context, route Route, reason payments.R
 		t.state.Routes[route].Waiting = reason
 		return nil
 	})
-}
-
-// judge fails or defers queued payments, whose slots are loaded.
-func (t *session) judge(verdicts []Verdict) error {
-	var rows []row
-	var failures []change
-	for _, v := range verdicts {
-		if t.slot(v.Seq).stage != queued {
-			return ErrChanged
-		}
-		var due int64
-		if v.Until.IsZero() {
-			t.move(v.Seq, failed, 0)
-			failures = append(failures, change{v.Seq, payments.Progress{Status: payments.Failed, Reason: v.Reason}})
-		} else {
-			t.move(v.Seq, deferred, 0)
-			due = max(v.Until.UnixMicro(), 1)
-			t.state.NextDue = min(cmp.Or(t.state.NextDue, due), due)
-		}
-		rows = append(rows, row{[]int64{v.Seq, due}, encode(reasonFormat, &v.Reason)})
-	}
-	t.insert("gateway_verdicts", rows, "")
-	t.announce(0, failures)
-	return nil
-}
-
-// restoreDue goes by the leader's clock, as verdicts do.
-func (t *session) restoreDue() error {
-	seqs, err := column[int64](t, "SELECT seq FROM gateway_verdicts WHERE due <> 0 AND due >= $1 AND due <= $2 ORDER BY due LIMIT $3",
-		t.state.NextDue, time.Now().UnixMicro(), restoreAtOnce)
-	if err == nil {
-		err = t.loadSlots(seqs...)
-	}
-	if err != nil {
-		return err
-	}
-	t.exec("DELETE FROM gateway_verdicts WHERE seq = ANY($1)", seqs)
-	for _, seq := range seqs {
-		if t.slot(seq).stage == deferred { // It may have been cancelled.
-			t.move(seq, queued, 0)
-		}
-	}
-	next, err := column[int64](t, "SELECT due FROM gateway_verdicts WHERE due <> 0 AND due >= $1 ORDER BY due LIMIT 1", t.state.NextDue)
-	t.state.NextDue = cmp.Or(next...)
-	return err
-}
-
-func (t *session) reasons(seqs []int64) (map[int64]payments.Reason, error) {
-	reasons := map[int64]payments.Reason{}
-	if len(seqs) == 0 {
-		return reasons, nil
-	}
-	return reasons, t.each(func(rows scanner) error {
-		var seq int64
-		var body []byte
-		var reason payments.Reason
-		if err := rows.Scan(&seq, &body); err != nil {
-			return err
-		}
-		err := decode(reasonFormat, body, &reason)
-		reasons[seq] = reason
-		return err
-	}, "SELECT seq, reason FROM gateway_verdicts WHERE seq = ANY($1)", seqs)
 }

@@ -78,6 +78,8 @@ type migration struct {
 var migrations = [...]migration{
 	{statements: schema, postgresOnly: postgresTuning},
 	{statements: booksSchema, fill: (*session).enterOpenBatches},
+	verdictsMigration,
+	keysMigration,
 }
 
 // create checks that a database is empty or this gateway's, and brings it to this release's schema.

@@ -30,7 +30,6 @@ type state struct {
 	ChainEnds            [2][]byte
 	Routes               [len(Routes)]tally
 	Refills              protocol.Amount `json:",omitzero"`
-	NextDue              int64           `json:",omitzero"` // No deferred payment is due before this.
 
 	Books Books `json:",omitzero"`
 

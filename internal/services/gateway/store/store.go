@@ -21,6 +21,7 @@ var (
 	ErrForeign        = errors.New("this gateway cannot use the database")
 	ErrStale          = errors.New("the database has lost data; run `trestle gateway recover`")
 	ErrNotFound       = errors.New("the gateway has no such payment")
+	ErrForgotten      = errors.New("the payment ended longer ago than the gateway's retention")
 	ErrConflict       = errors.New("the idempotency key was used for a different request")
 	ErrReferenceInUse = errors.New("another payment has this order or ledger reference")
 	ErrLimit          = errors.New("over the API key's limit")

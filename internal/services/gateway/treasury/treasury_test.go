@@ -191,7 +191,7 @@ func TestAnOrderThatTheTreasuryDidNotSignCannotSpendItsMoney(t *testing.T) {
 			}
 		}
 		p.Accept(unsigned...)
-		p.Await(payments.Failed, "order_refused", unsigned...)
+		p.Await(payments.Queued, "order_refused", unsigned...)
 		p.ExpectHolds(suspect, 0, 0)
 	})
 }

@@ -1,0 +1,42 @@
+package intake
+
+import (
+	"context"
+	"time"
+
+	"trestle.example/trestle/client/payments"
+)
+
+const (
+	// manyAtOnce bounds the memory that one API key's large bodies take. Further ones wait unread.
+	manyAtOnce = 8
+	// Requests share the database's readers with the sending of payments, which must never wait behind a crowd of them.
+	getsAtOnce, listsAtOnce, statementsAtOnce = 8, 3, 2
+)
+
+// turns lets as many requests through at a time as it has room for.
+type turns chan struct{}
+
+// take waits for a turn, for at most answerTimeout.
+func (t turns) take(ctx context.Context) *refusal {
+	select {
+	case t <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+	case <-time.After(answerTimeout):
+	}
+	return refuse(payments.Unavailable, "", "too many requests of this kind are under way; repeat the same request")
+}
+
+func (t turns) end() { <-t }
+
+// inTurn returns an operation that waits for a turn.
+func inTurn[Input, Body any](t turns, answer func(context.Context, *Input) (Body, error)) func(context.Context, *Input) (Body, error) {
+	return func(ctx context.Context, input *Input) (none Body, _ error) {
+		if refused := t.take(ctx); refused != nil {
+			return none, refused
+		}
+		defer t.end()
+		return answer(ctx, input)
+	}
+}

@@ -1,0 +1,58 @@
+package intake
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+
+	"trestle.example/trestle/client/payments"
+)
+
+func TestBatchesWithoutBodiesKeepOutNoOtherAPIKey(t *testing.T) {
+	f := newFixture(t)
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	for apiKey, isRead := range map[string]bool{"reader": false, "payer": true} {
+		for range 8 {
+			body, sender := io.Pipe()
+			defer sender.Close()
+			request := httptest.NewRequest(http.MethodPost, "/v1/payments/batch", body)
+			request.Header.Set("Authorization", "Bearer "+apiKey)
+			senders.Go(func() {
+				f.handler.ServeHTTP(httptest.NewRecorder(), request)
+				_ = body.Close()
+			})
+			if _, err := sender.Write([]byte("{")); isRead != (err == nil) {
+				t.Fatalf("sending the body of %q gave %v", apiKey, err)
+			}
+		}
+	}
+	many := payments.Many{Payments: []payments.Keyed{{IdempotencyKey: "key", Request: toBob(1)}}}
+	if answer := f.send("all", "POST /v1/payments/batch", "", textOf(many)); answer.Code != http.StatusOK {
+		t.Errorf("another key's batch got %d %s", answer.Code, answer.Body)
+	}
+}
+
+func TestReadsBeyondTheirShareOfTheDatabaseAreRefused(t *testing.T) {
+	f := newFixture(t)
+	for range cap(f.lists) {
+		f.lists <- struct{}{}
+	}
+	var readers sync.WaitGroup
+	for _, line := range []string{"GET /v1/payments", "GET /v1/events"} {
+		readers.Go(func() { f.wantRefusal(line, f.send("reader", line, "", ""), payments.Unavailable, "") })
+	}
+	if answer := f.send("reader", "GET /v1/account", "", ""); answer.Code != http.StatusOK {
+		t.Errorf("a small read got %d", answer.Code)
+	}
+	readers.Wait()
+}
+
+func TestAKeyThatAProxyHasJoinedIsRefused(t *testing.T) {
+	f := newFixture(t)
+	f.wantRefusal("joined", f.send("all", "POST /v1/payments", "k2, k2", textOf(toBob(1))), payments.InvalidRequest, "idempotency_key")
+	f.send("all", "POST /v1/payments", "Smith, John", textOf(toBob(1)))
+	f.wantStored(1)
+}

@@ -1,0 +1,122 @@
+package sponsor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/services/gateway/dispatch"
+	"trestle.example/trestle/internal/services/gateway/store"
+)
+
+// longestDeferral bounds the time between two looks at an order that is refused or withheld, which grows with the order's age.
+const longestDeferral = time.Minute
+
+// Plan implements dispatch.Carrier.
+func (c *Carrier) Plan(ctx context.Context, _ store.Route, queued []store.Payment) (plan dispatch.Plan, _ error) {
+	offers, bySeq := make([]*client.Offer, len(queued)), make(map[int64]*store.Payment, len(queued))
+	for i, p := range queued {
+		offers[i], bySeq[p.Seq] = c.offer(p), &queued[i]
+	}
+	batches, height, err := c.sponsor.Judge(ctx, offers, c.store.Promised)
+	if errors.Is(err, client.ErrNotAccepted) {
+		plan.Waiting = payments.Reason{Code: "paused", Message: err.Error()}
+	} else if err != nil {
+		return plan, err
+	}
+	c.planned = make(map[int64]*client.Offer, len(offers))
+	for _, batch := range batches {
+		members := make([]store.Member, len(batch))
+		for i, o := range batch {
+			members[i], c.planned[o.ID] = memberOf(bySeq[o.ID]), o
+		}
+		plan.Batches = append(plan.Batches, store.Batch{Route: c.route, After: height, Members: members})
+	}
+	var paid []store.Payment
+	for i, o := range offers {
+		if o.Err != nil {
+			plan.Verdicts = append(plan.Verdicts, verdictOn(&queued[i], o))
+		} else if o.IsPaid() {
+			paid = append(paid, queued[i])
+		}
+	}
+	err = c.adopt(ctx, &plan, paid)
+	return plan, err
+}
+
+func memberOf(p *store.Payment) store.Member {
+	order := p.Request.Order
+	return store.Member{
+		Seq: p.Seq, Tag: p.ID.Tag(), Sender: order.From, Recipient: order.To, Amount: order.Amount, Ref: order.Ref(),
+		Progress: payments.Progress{Status: payments.Sending},
+	}
+}
+
+// adopt adds a batch for the orders that the ledger has paid already. Where a sender has signed one transfer twice, only one payment gets it.
+func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.Payment) error {
+	if len(paid) == 0 {
+		return nil
+	}
+	supplanted, err := c.store.Supplanted(ctx, paid)
+	if err != nil {
+		return err
+	}
+	var adopted []store.Payment
+	var members []store.Member
+	for _, p := range paid {
+		m := memberOf(&p)
+		if i := slices.IndexFunc(members, func(other store.Member) bool { return other.Sender == m.Sender && other.Ref == m.Ref }); i >= 0 {
+			supplanted[p.Seq] = adopted[i]
+		}
+		by, isSupplanted := supplanted[p.Seq]
+		switch {
+		case !isSupplanted:
+			adopted, members = append(adopted, p), append(members, m)
+		case store.IsWithheld(p.Deferral):
+			plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: p.Deferral})
+		default:
+			reason := payments.Reason{Code: string(client.ReferenceUsed), Message: fmt.Sprintf("Its reference has paid another order, %v.", by.ShownID())}
+			plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: reason})
+		}
+	}
+	if len(members) > 0 {
+		plan.Batches = append(plan.Batches, store.Batch{Route: c.route, IsCarried: true, Members: members})
+	}
+	return nil
+}
+
+// verdictOn defers or ends an order that Judge has put in no batch. One that runs out of time keeps the reason for which it was not sent.
+func verdictOn(p *store.Payment, o *client.Offer) store.Verdict {
+	v, wait := store.Verdict{Seq: p.Seq, Reason: reasonOf(o)}, o.Wait
+	if o.IsWithheld || errors.Is(o.Err, client.ErrTimeUp) && store.IsRefused(p.Deferral) {
+		v.Reason = p.Deferral
+	}
+	if wait == 0 {
+		return v
+	}
+	if o.IsWithheld || store.IsRefused(v.Reason) {
+		wait = max(wait, min(time.Since(p.Created)/4, time.Until(time.Unix(int64(o.Order().ValidBefore), 0)).Abs()/2, longestDeferral))
+	}
+	v.Until = time.Now().Add(wait)
+	return v
+}
+
+func reasonOf(o *client.Offer) payments.Reason {
+	reason := payments.Reason{Code: cmp.Or(string(o.Obstacle()), store.OrderRefused), Message: o.Err.Error()}
+	switch err := o.Err; {
+	case errors.Is(err, client.ErrOutOfTurn):
+		reason.Code = "earlier_orders"
+	case errors.Is(err, client.ErrTimeUp):
+		reason.Code = store.OrderExpired
+	case errors.Is(err, client.ErrExpired):
+		reason.Code = "number_expired"
+	case errors.Is(err, client.ErrUsed):
+		reason.Code = string(client.ReferenceUsed)
+	}
+	return reason
+}

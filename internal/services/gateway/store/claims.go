@@ -1,0 +1,150 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/protocol"
+)
+
+// claim is a reference that a request brings with it, and that a ledger pays once. It is zero if the gateway chooses one.
+type claim struct {
+	side   protocol.Side
+	sender common.Address
+	ref    common.Hash
+}
+
+func (s *Store) claimOf(p Payment) claim {
+	if order := p.Request.Order; order != nil {
+		return claim{p.Route.Source(), order.From, order.Ref()}
+	}
+	if p.Request.LedgerReference != "" {
+		return claim{p.Route.Source(), s.treasury, client.Order{Reference: p.Request.LedgerReference}.Ref()}
+	}
+	return claim{}
+}
+
+func (c claim) short() int64 {
+	if c == (claim{}) {
+		return 0
+	}
+	return shortOfText(string(slices.Concat([]byte{byte(c.side)}, c.sender[:], c.ref[:])))
+}
+
+// contested returns the claims under which a route's payment can have rivals. A deposit of the treasury can be paid on either ledger.
+func (c claim) contested(route Route) []claim {
+	switch {
+	case c == claim{}:
+		return nil
+	case route == Deposits || route == Instant:
+		return []claim{c, {c.side.Other(), c.sender, c.ref}}
+	}
+	return []claim{c}
+}
+
+// claimants are payments by their claims.
+type claimants map[claim][]Payment
+
+// rivalsOf returns the other payments that have a payment's reference on its ledger, or in its direction.
+func (all claimants) rivalsOf(p Payment, own claim) (rivals []Payment) {
+	for _, contested := range own.contested(p.Route) {
+		for _, other := range all[contested] {
+			if other.ID != p.ID && (contested == own || other.Route.direction() == p.Route.direction()) {
+				rivals = append(rivals, other)
+			}
+		}
+	}
+	return rivals
+}
+
+// rivals returns those of each of some payments, by its Seq, and loads their slots.
+func (t *session) rivals(of []Payment) (map[int64][]Payment, error) {
+	var claims []claim
+	for _, p := range of {
+		claims = append(claims, t.store.claimOf(p).contested(p.Route)...)
+	}
+	stored, err := t.selectPayments("claim = ANY($1) AND claim <> 0", mapped(claims, claim.short))
+	if err != nil {
+		return nil, err
+	}
+	all, rivals := t.store.byClaim(stored), map[int64][]Payment{}
+	for _, p := range of {
+		rivals[p.Seq] = all.rivalsOf(p, t.store.claimOf(p))
+	}
+	return rivals, t.loadSlots(seqsOf(stored)...)
+}
+
+func (s *Store) byClaim(stored []Payment) claimants {
+	all := claimants{}
+	for _, p := range stored {
+		all[s.claimOf(p)] = append(all[s.claimOf(p)], p)
+	}
+	return all
+}
+
+// keepsOut reports whether a stored payment, with its Deferral, refuses a rival.
+//
+// SECURITY: an order that was withheld or has ended unpaid never comes back under another key. But its sender may sign another
+// with its reference, which is the safe way to try again, and a forged order must not keep out the true one.
+func (t *session) keepsOut(holder, rival Payment) bool {
+	old, next, isUnpaid := holder.Request.Order, rival.Request.Order, t.slot(holder.Seq).stage.isUnpaid()
+	if old == nil || next == nil {
+		return !isUnpaid
+	}
+	var anyChains protocol.Deployment
+	isSame := old.Digest(anyChains) == next.Digest(anyChains)
+	hasSameSignatures := bytes.Equal(old.Signature, next.Signature) && bytes.Equal(old.TokenSignature, next.TokenSignature)
+	switch {
+	case isUnpaid || IsWithheld(holder.Deferral):
+		return isSame
+	case IsRefused(holder.Deferral):
+		return isSame && hasSameSignatures
+	}
+	return true
+}
+
+// Supplanted returns, by Seq, for those of some orders whose reference another payment has in a batch, that payment.
+func (s *Store) Supplanted(ctx context.Context, orders []Payment) (map[int64]Payment, error) {
+	return reading(ctx, s, func(t *session) (map[int64]Payment, error) {
+		rivals, err := t.rivals(orders)
+		by := map[int64]Payment{}
+		for seq, others := range rivals {
+			if i := slices.IndexFunc(others, func(p Payment) bool { return t.slot(p.Seq).batch != 0 }); i >= 0 {
+				by[seq] = others[i]
+			}
+		}
+		return by, err
+	})
+}
+
+// Promised returns those of some numbers that belong to a queued payment, unless it is withheld or refused.
+func (s *Store) Promised(ctx context.Context, numbers []client.WindowNumber) ([]client.WindowNumber, error) {
+	claimOf := func(n client.WindowNumber) claim {
+		return claim{protocol.Brindle, n.Owner, protocol.Window.Ref(n.Number)}
+	}
+	return reading(ctx, s, func(t *session) (promised []client.WindowNumber, _ error) {
+		holders, err := t.selectPayments("claim = ANY($1) AND claim <> 0", mapped(mapped(numbers, claimOf), claim.short))
+		if err == nil {
+			err = t.addDeferrals(holders)
+		}
+		if err != nil {
+			return nil, err
+		}
+		isQueued := map[claim]bool{}
+		for _, p := range holders {
+			if t.slot(p.Seq).stage.isQueued() && !IsWithheld(p.Deferral) && !IsRefused(p.Deferral) {
+				isQueued[s.claimOf(p)] = true
+			}
+		}
+		for _, n := range numbers {
+			if isQueued[claimOf(n)] {
+				promised = append(promised, n)
+			}
+		}
+		return promised, nil
+	})
+}

@@ -1,0 +1,108 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"trestle.example/trestle/client/payments"
+)
+
+func TestAKeyNeverPaysAgainAfterTheRetention(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		f.deposits(1, 2)
+		ok(f.Cancel(f.Context(), IDOf("2")))
+		b := f.seal(Deposits, 1)
+		f.record(b, payments.Succeeded, b.Members)
+		ended := []payments.Payment{f.get("1"), f.get("2")}
+		f.pruneAll()
+		for _, was := range ended {
+			same, other := deposit(was.IdempotencyKey), deposit(was.IdempotencyKey)
+			other.Request.Amount++
+			answers := f.accept(same, other)
+			again := answers[0].Payment
+			f.equal([]any{again.ID, again.Created, again.Status, again.Reason.Code}, []any{was.ID, was.Created, was.Status, "pruned"})
+			f.is(answers[1].Err, ErrConflict)
+			f.is(errOf(f.Get(f.Context(), ok(ParseID(was.ID)))), ErrForgotten)
+		}
+		f.equal(len(f.queue(Deposits)), 0)
+		f.is(errOf(f.Get(f.Context(), IDOf("3"))), ErrNotFound)
+	})
+}
+
+func TestPrunedKeysThatShareARowAreAllKept(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		id, lookalike := IDOf("1"), IDOf("1")
+		lookalike[len(id)-1]++
+		f.is(f.write(f.Context(), func(t *session) error {
+			t.insert("gateway_keys", []row{{[]int64{short(id[:])}, encode(stubFormat, &stub{key: lookalike.secondHalf(), end: failed})}}, "")
+			return nil
+		}), nil)
+		f.deposits(1, 1)
+		ok(f.Cancel(f.Context(), id))
+		f.pruneAll()
+		f.is(errOf(f.Get(f.Context(), id)), ErrForgotten)
+		f.is(errOf(f.Get(f.Context(), lookalike)), ErrForgotten)
+	})
+}
+
+func TestAKeyIsTheSameWithAndWithoutQuotes(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		for first, second := range map[string]string{`"a"`: `a`, `b`: `"b"`, `c"\`: `"c\"\\"`} {
+			repeat := deposit(first)
+			repeat.Key = second
+			answers := f.accept(deposit(first), repeat)
+			made := answers[0].Payment
+			f.equal([]payments.Payment{answers[1].Payment, f.accept(repeat)[0].Payment, ok(f.GetByKey(f.Context(), second))}, []payments.Payment{made, made, made})
+			ok(f.Cancel(f.Context(), IDOf(first)))
+			f.pruneAll()
+			f.equal(f.accept(repeat)[0].Payment.ID, made.ID)
+		}
+		f.equal(len(f.queue(Deposits)), 0)
+	})
+}
+
+func invoice(key string, route Route, text string) Submission {
+	s := deposit(key)
+	s.Route, s.Request.LedgerReference = route, text
+	return s
+}
+
+func TestALedgerReferenceHasOneDepositAtEitherSpeed(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		f.is(f.accept(invoice("1", Instant, "a"), invoice("2", Deposits, "a"), invoice("3", Deposits, "b"), invoice("4", Burns, "c"))[1].Err, ErrReferenceInUse)
+		for _, s := range []Submission{invoice("5", Deposits, "a"), invoice("6", Instant, "b"), invoice("7", Instant, "c"), invoice("8", Burns, "a")} {
+			f.is(f.accept(s)[0].Err, ErrReferenceInUse)
+		}
+		for _, s := range []Submission{invoice("9", Burns, "b"), invoice("10", Deposits, "c")} {
+			f.is(f.accept(s)[0].Err, nil)
+		}
+	})
+}
+
+func TestAWithheldOrderIsNeverSentAndNeverComesBack(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		first := order("first")
+		changed := func(key string, change func(*Submission)) error {
+			s := first
+			s.Key, s.Request.Order = key, new(*first.Request.Order)
+			change(&s)
+			return f.accept(s)[0].Err
+		}
+		unsignedParts := func(s *Submission) { s.Request.Order.IgnoreQueue, s.Request.Order.TokenSignature = true, []byte{1} }
+		f.accept(first)
+		planned := f.plan(SponsoredBurns, 1)
+		withheld := ok(f.Cancel(f.Context(), IDOf("first")))
+		f.equal([]any{withheld.Status, withheld.Reason.Code}, []any{payments.Queued, Cancelling})
+
+		f.is(f.trySeal(planned), ErrChanged)
+		f.judge(Verdict{Seq: 1, Reason: payments.Reason{Code: "screening_hold"}, Until: time.Now()})
+		f.is(f.term.Requeue(f.Context(), []int64{1}), nil)
+		f.equal(f.get("first"), withheld)
+		f.is(changed("again", unsignedParts), ErrReferenceInUse)
+
+		f.judge(Verdict{Seq: 1, Reason: withheld.Reason})
+		f.equal(f.story(), []string{"first cancelled"})
+		f.is(changed("again", unsignedParts), ErrReferenceInUse)
+		f.is(changed("signed anew", func(s *Submission) { s.Request.Order.ValidBefore++ }), nil)
+	})
+}
