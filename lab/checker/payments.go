@@ -106,8 +106,10 @@ func (c *cashier) fateOf(chain protocol.Side, sent *record.Sent) fate {
 }
 
 // isRightlyFailed tells whether the gateway declined to send money to a recipient that would not be credited.
+// A customer's order outlasts the run, and may not be called failed while it lasts.
 func (f fate) isRightlyFailed() bool {
-	return f.ToRefused && f.payment == nil && f.Exchange.Statement.Status == "failed"
+	said := f.Exchange.Statement
+	return f.ToRefused && f.payment == nil && (f.chain == protocol.Brindle && said.IsDeclined || f.chain != protocol.Brindle && said.Status == "failed")
 }
 
 func (c *cashier) fail(kind Kind, f fate, format string, args ...any) {

@@ -46,6 +46,7 @@ type reported struct {
 	Created time.Time `json:"created"`
 	Status  string    `json:"status"`
 	Reason  struct {
+		Code    string `json:"code"`
 		Message string `json:"message"`
 	} `json:"reason"`
 	Sender      common.Address   `json:"sender"`
@@ -160,7 +161,7 @@ func (b *bookkeeper) lookUpOpen(ctx context.Context, while time.Duration) error 
 		readers.Go(func() error {
 			askedAt := time.Since(b.start)
 			status, err := b.get(ctx, "/v1/payments/"+url.PathEscape(payment.ID), &payment)
-			if status == http.StatusNotFound {
+			if status == http.StatusNotFound || status == http.StatusGone {
 				payment.Status, err = record.NotFound, nil
 			}
 			if err == nil && b.note(r, payment, askedAt) {
@@ -193,15 +194,16 @@ func (p reported) statement(askedAt time.Duration) record.Statement {
 	return record.Statement{
 		AskedAt: askedAt, Status: p.Status, Reason: p.Reason.Message, Sender: p.Sender, Recipient: p.Recipient, Amount: uint64(p.Amount),
 		Ref: p.Ref, Transfer: p.Transfer, Source: p.Source, Destination: p.Destination,
+		IsDeclined: p.Status == "queued" && p.Reason.Code == "recipient_refused",
 	}
 }
 
-// note records what the gateway said, and tells whether the payment is settled.
+// note records what the gateway said, and tells whether the payment is settled or declined.
 func (b *bookkeeper) note(r *request, p reported, askedAt time.Duration) bool {
 	said := p.statement(askedAt)
 	b.change(func() {
 		r.exchange.Statement = said
 		r.exchange.Recognise(p.ID, p.Created)
 	})
-	return said.IsSettled()
+	return said.IsSettled() || said.IsDeclined
 }

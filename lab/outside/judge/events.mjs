@@ -1,4 +1,5 @@
 // The gateway's events, as its list and its webhook gave them. `gateway.reportsAreTrue` holds each against the ledgers.
+import { isSetAside } from '../play/gateway.mjs'
 import { isEvent, reportsIn, tally } from './reports.mjs'
 
 const SILENT = ['queued', 'sending']
@@ -36,7 +37,7 @@ export function webhookTellsEveryChange(h, broke) {
     const untold = reports.find((report) => !isEvent(report) && !SILENT.includes(report.status) && !events.some(({ status }) => status === report.status))
     const listed = reports.find(({ what }) => what === 'list')
     if (untold) broke(`no event said that it was ${untold.status}`, order)
-    else if (listed && events.at(-1)?.status !== listed.status) broke('its last event is not its end', order)
+    else if (listed && !isSetAside(listed) && events.at(-1)?.status !== listed.status) broke('its last event is not its end', order)
   }
   if (h.signedPosts.every(({ taken }) => taken)) broke('no post was refused')
   return tally(h.signedPosts.map(({ hook, taken }) => `posts of ${hook} ${taken ? 'taken' : 'refused'}`))

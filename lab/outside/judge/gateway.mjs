@@ -1,5 +1,5 @@
 // What the gateway answered (docs/gateway.md and its runbooks), held against the tokens' events.
-import { isDefinite, PATIENCE_MS } from '../play/gateway.mjs'
+import { isDefinite, isSetAside, PATIENCE_MS } from '../play/gateway.mjs'
 import { DIRECTION, LEDGERS } from '../play/wire.mjs'
 import { STALE_MS } from './answers.mjs'
 import { branchesOf, isOn } from './branches.mjs'
@@ -22,8 +22,12 @@ function dueEnds(h, order) {
   return [...refusals, ...others, ...(form === 'instant' ? [] : [ofTheBridge])]
 }
 
-const endOf = ({ status, reason } = {}) => (status === 'failed' ? `failed ${reason}` : status)
-const isUnpaid = ({ status }) => status === 'failed' || status === 'cancelled'
+/** An order that is set aside counts as it will end when it expires. */
+function endOf({ status, reason } = {}) {
+  if (isSetAside({ status, reason })) return reason === 'cancelling' ? 'cancelled' : `failed ${reason}`
+  return status === 'failed' ? `failed ${reason}` : status
+}
+const isUnpaid = (report) => report.status === 'failed' || report.status === 'cancelled' || isSetAside(report)
 
 export function acknowledgedEndOnce(h, broke) {
   const [told, ends] = [reportsIn(h), []]
@@ -38,6 +42,8 @@ export function acknowledgedEndOnce(h, broke) {
       continue
     }
     ends.push(endOf(last))
+    const early = told.of(order).find((each) => isEnd(each) && isUnpaid(each) && each.at < 1000 * order.validBefore)
+    if (early && !moves.length) broke('it was given up while a ledger could still pay it', order, early)
     const paid = (last && isUnpaid(last) ? byGateway : moves).filter(({ block }) => block.survived).length
     if (!dueEnds(h, order).includes(endOf(last))) broke(`it ended as ${endOf(last)}`, order)
     else if (paid !== (isUnpaid(last) ? 0 : 1)) broke(`it is called ${last.status}, and was paid ${paid} times`, order)
@@ -143,9 +149,9 @@ export function reportsAreTrue(h, broke) {
 export function cancelledIsNeverPaid(h, broke) {
   const told = reportsIn(h)
   for (const order of told.orders) {
-    const report = told.of(order).find(({ status, what }) => status === 'cancelled' || what === 'cancel')
+    const report = told.of(order).find((each) => endOf(each) === 'cancelled' || each.what === 'cancel')
     if (!report) continue
-    if (report.status !== 'cancelled' || !(order.cancelling <= report.at)) broke('a cancellation and its answer disagree', order, report)
+    if (endOf(report) !== 'cancelled' || !(order.cancelling <= report.at)) broke('a cancellation and its answer disagree', order, report)
     if (told.moves(order).length) broke('it was cancelled, and paid on some branch', order)
   }
   const asked = told.orders.filter(({ cancelling }) => cancelling)

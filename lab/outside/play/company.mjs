@@ -4,7 +4,7 @@ import { formatUnits, keccak256, toHex, zeroHash } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { askGatewayStatements } from './accountant.mjs'
 import { eventually, pick, repeat, view } from './ask.mjs'
-import { Gateway } from './gateway.mjs'
+import { Gateway, isSetAside } from './gateway.mjs'
 import { Listeners } from './listeners.mjs'
 import { authorize, signBurns } from './orders.mjs'
 import { DIRECTION, numbered, other, UNIT } from './wire.mjs'
@@ -105,7 +105,7 @@ export class Company {
   #webhookHasAll() {
     const [last, listed] = [new Map(), new Map()]
     for (const report of this.record.reports) {
-      if (report.what === 'list' && report.amount) listed.set(report.amount, report.status)
+      if (report.what === 'list' && report.amount && !isSetAside(report)) listed.set(report.amount, report.status)
       if (report.what === 'webhook' && !(last.get(report.amount)?.number > report.number)) last.set(report.amount, report)
     }
     return [...listed].every(([amount, status]) => last.get(amount)?.status === status)
@@ -165,6 +165,7 @@ export class Company {
     const terms = { from, to, amount: dollars(amount), direction: DIRECTION[ledger], valid_before: validBefore, batches: zeroHash }
     const reference = text ? { reference: text } : { numbered: { series: 'window', number } }
     const { bridge } = this.network.ledgers[ledger]
+    order.validBefore = validBefore
     return this.gateway.draft(order, { order: { ...terms, ...reference, bridge, signature, token_signature: tokenSignature } })
   }
 }

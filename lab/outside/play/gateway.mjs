@@ -4,6 +4,8 @@ import { eventually, exchange, pick, timed } from './ask.mjs'
 import { UNIT } from './wire.mjs'
 
 export const ENDS = ['succeeded', 'refunded', 'voided', 'failed', 'cancelled']
+/** A customer's order stays `queued` for one of these reasons until it expires, which most do only after their story. */
+export const isSetAside = ({ status, reason }) => status === 'queued' && ['cancelling', 'screening_denied', 'recipient_refused'].includes(reason)
 export const PATIENCE_MS = 5000
 const ATTEMPTS = 100
 const PAGE = 1000
@@ -15,6 +17,7 @@ export class Gateway {
   ids = new Map()
   statuses = new Map()
   #bodies = new Map()
+  #setAside = new Set()
   #texts = new Map()
 
   constructor(network, record) {
@@ -95,13 +98,15 @@ export class Gateway {
     this.record.listings.push(listing)
   }
 
-  /** Waits until every acknowledged payment has been reported at its end, or as a debt to a recipient who is still blocked. */
+  /** Waits until every acknowledged payment has been reported at its end, as set aside, or as a debt to a recipient who is still blocked. */
   settle(seconds) {
     let open = this.record.orders.filter(({ amount }) => this.ids.has(amount))
     const hasEnded = ({ amount, recipient }, status = this.statuses.get(amount)) =>
-      ENDS.includes(status) || (status === 'owed' && recipient !== this.record.unblocked)
+      ENDS.includes(status) || (status === 'queued' && this.#setAside.has(amount)) || (status === 'owed' && recipient !== this.record.unblocked)
     const look = async () => {
       await sleep(1000)
+      const queued = open.filter((order) => order.form === 'sponsored' && this.statuses.get(order.amount) === 'queued' && !hasEnded(order))
+      for (const order of queued.slice(0, 100)) await this.lookUp(order) // No event says that an order is set aside.
       open = open.filter((order) => !hasEnded(order))
       if (open.length) throw new Error(`${open.length} have not, and the first is ${this.statuses.get(open[0].amount)}: ${JSON.stringify(open[0])}`)
       return true
@@ -117,6 +122,8 @@ export class Gateway {
     const { status, reason, transfer, paid_out: paidOut } = payment
     this.record.reports.push({ amount, what, asked, at, number, status, reason: reason?.code, transfer, paidOut, terms, place })
     if (!ENDS.includes(this.statuses.get(amount))) this.statuses.set(amount, status)
+    if (isSetAside({ status, reason: reason?.code })) this.#setAside.add(amount)
+    else this.#setAside.delete(amount)
   }
 
   #note({ amount }, reply) {
