@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -70,9 +71,10 @@ func (s *snapshot) signatures(ctx context.Context, id transfer.ID) uint64 {
 // fetchVotes returns a feed's votes for one page of the height checkpoints that cover a transfer. Signers are seldom at
 // the same height, so their newest checkpoints alone would not agree.
 func (s *snapshot) fetchVotes(ctx context.Context, url string, id transfer.ID) (votes []vote, _ error) {
-	// A feed also keeps the checkpoints that were delivered lately, and those can fill many pages.
-	for after := max(id.Number-1, s.inbox.Consumed().Total()); ; {
-		page, err := s.feeds.Fetch(ctx, url, id.Direction, protocol.FeedQuery{After: after}, 0)
+	beyond := [protocol.Lanes]uint64{math.MaxInt64, math.MaxInt64, math.MaxInt64}
+	beyond[id.Lane] = id.Number - 1
+	for after := id.Number - 1; ; {
+		page, err := s.feeds.Fetch(ctx, url, id.Direction, protocol.FeedQuery{After: after, Beyond: &beyond}, 0)
 		if err != nil {
 			return nil, err
 		}

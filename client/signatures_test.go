@@ -23,3 +23,15 @@ func TestFrozenSignersFailNoStatus(t *testing.T) {
 		t.Errorf("it is %+v: %v", got, err)
 	}
 }
+
+// Lane 0 has been delivered far past the height that the signers share, which is the first with the large deposit.
+func TestSignaturesOfAHeightThatAnotherLaneHasPassedCount(t *testing.T) {
+	t.Parallel()
+	w := audittest.New(t, sender)
+	c := inMemory(w)
+	c.config.Signers = w.OvertakenFeeds(sender)
+	got, err := c.StatusOf(t.Context(), transfer.ID{Direction: protocol.Deposits, Lane: 2, Number: 1})
+	if err != nil || got.Stage != transfer.Ready {
+		t.Errorf("it is %+v: %v", got, err)
+	}
+}

@@ -35,12 +35,21 @@ func (c Checkpoint) OnlyLane() (lane int, ok bool) {
 	return 0, false
 }
 
-// Total counts the entries of all lanes. It increases with each checkpoint of a source, so it also orders them.
+// Total counts the entries of all lanes. It increases with each height checkpoint of a source, so it also orders those.
+// It does not order one against an inbox's cursors, which may be ahead in one lane and behind in another: use Within.
 func (c Checkpoint) Total() (total uint64) {
 	for _, position := range c {
 		total += position.Count
 	}
 	return total
+}
+
+// Counts returns each lane's count.
+func (c Checkpoint) Counts() (counts [Lanes]uint64) {
+	for lane, position := range c {
+		counts[lane] = position.Count
+	}
+	return counts
 }
 
 // Within reports whether no lane of c is longer than that of other. It does not compare hashes.

@@ -9,15 +9,25 @@ import (
 
 // FeedPath is where a signer publishes a direction's checkpoints, as a Page in JSON. Its parameters are:
 //
-//	after  only height checkpoints whose Total is greater (default 0)
-//	lanes  three counts, as in "980,0,0": only lane checkpoints beyond those (without it, no lane checkpoints)
-//	wait   if there is no such checkpoint yet, wait up to this Go duration for one (default 0s)
+//	after   only height checkpoints whose Total is greater (default 0)
+//	beyond  three counts, as in "980,0,0": only height checkpoints that exceed one of those
+//	lanes   three counts: only lane checkpoints beyond those (without it, no lane checkpoints)
+//	wait    if there is no such checkpoint yet, wait up to this Go duration for one (default 0s)
 func FeedPath(direction Direction) string { return "/v1/" + string(direction) + "/checkpoints" }
 
-// FeedQuery has the parameters of a request to FeedPath that select checkpoints. Lanes may be nil.
+// FeedQuery has the parameters of a request to FeedPath that select checkpoints. Beyond and Lanes may be nil.
 type FeedQuery struct {
-	After uint64
-	Lanes *[Lanes]uint64
+	After         uint64
+	Beyond, Lanes *[Lanes]uint64
+}
+
+// SelectsHeight reports whether the query asks for a height checkpoint. If so, it asks for every later one.
+func (q FeedQuery) SelectsHeight(checkpoint Checkpoint) bool {
+	isBeyond := q.Beyond == nil
+	for lane, position := range checkpoint {
+		isBeyond = isBeyond || position.Count > q.Beyond[lane]
+	}
+	return isBeyond && checkpoint.Total() > q.After
 }
 
 // A Page holds at most MaxPageSize height checkpoints, and MaxLanePageSize lane checkpoints of each lane.
@@ -25,6 +35,10 @@ const (
 	MaxPageSize     = 256
 	MaxLanePageSize = 64
 )
+
+// MaxLag is how many of a signer's height checkpoints a reader keeps while they wait for slower signers. With four blocks
+// a second, that is four times the lag at which a signer abstains by default.
+const MaxLag = 2_048
 
 // SignerState says whether a signer is attesting a direction.
 type SignerState string

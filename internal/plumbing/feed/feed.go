@@ -96,17 +96,25 @@ func ParseQuery(values url.Values) (query protocol.FeedQuery, wait time.Duration
 	if wait, err = time.ParseDuration(cmp.Or(values.Get("wait"), "0s")); err != nil {
 		return query, 0, errors.New("wait must be a duration, such as 2s")
 	}
-	if !values.Has("lanes") {
-		return query, wait, nil
+	if query.Beyond, err = parseCounts(values, "beyond"); err != nil {
+		return query, 0, err
 	}
-	query.Lanes = new([protocol.Lanes]uint64)
-	counts := strings.SplitN(values.Get("lanes"), ",", protocol.Lanes)
-	for lane, count := range counts {
-		if query.Lanes[lane], err = strconv.ParseUint(count, 10, 64); err != nil || len(counts) != protocol.Lanes {
-			return query, 0, errors.New("lanes must be three whole numbers, such as 980,0,0")
+	query.Lanes, err = parseCounts(values, "lanes")
+	return query, wait, err
+}
+
+// parseCounts reads a count for each lane, or returns nil if the parameter is absent.
+func parseCounts(values url.Values, name string) (counts *[protocol.Lanes]uint64, err error) {
+	if values.Has(name) {
+		counts = new([protocol.Lanes]uint64)
+		texts := strings.SplitN(values.Get(name), ",", protocol.Lanes)
+		for lane, text := range texts {
+			if counts[lane], err = strconv.ParseUint(text, 10, 64); err != nil || len(texts) != protocol.Lanes {
+				return nil, fmt.Errorf("%s must be three whole numbers, such as 980,0,0", name)
+			}
 		}
 	}
-	return query, wait, nil
+	return counts, nil
 }
 
 // Fetch asks the signer at baseURL for the checkpoints that a query selects. If there is none, the signer may hold the
@@ -117,8 +125,10 @@ func (r Reader) Fetch(
 	ctx, cancel := context.WithTimeout(ctx, wait+replyGrace)
 	defer cancel()
 	values := url.Values{"after": {strconv.FormatUint(query.After, 10)}, "wait": {wait.String()}}
-	if query.Lanes != nil {
-		values.Set("lanes", fmt.Sprintf("%d,%d,%d", query.Lanes[0], query.Lanes[1], query.Lanes[2]))
+	for name, counts := range map[string]*[protocol.Lanes]uint64{"beyond": query.Beyond, "lanes": query.Lanes} {
+		if counts != nil {
+			values.Set(name, fmt.Sprintf("%d,%d,%d", counts[0], counts[1], counts[2]))
+		}
 	}
 	address := strings.TrimSuffix(baseURL, "/") + protocol.FeedPath(direction) + "?" + values.Encode()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// maxVotes bounds the memory that one feed can use. Signers agree on recent checkpoints, and reach remembers the older ones.
-	maxVotes       = 2 * protocol.MaxPageSize
 	maxReasonRunes = 200
 
 	unreachable = "unreachable"
@@ -30,10 +28,11 @@ const (
 type signatureTally struct {
 	route protocol.Route
 
-	mu     sync.Mutex
-	quorum string // the epoch and the signers that the votes count for
-	feeds  []feedState
-	votes  protocol.Votes
+	mu       sync.Mutex
+	quorum   string              // the epoch and the signers that the votes count for
+	consumed protocol.Checkpoint // the cursors at the last request
+	feeds    []feedState
+	votes    protocol.Votes
 	// reach[lane][n] is the highest entry number covered by a checkpoint that n+1 signers have signed.
 	reach [protocol.Lanes][]uint64
 }
@@ -44,6 +43,7 @@ type feedState struct {
 	address common.Address
 	height  uint64
 	signed  []protocol.Checkpoint // oldest first
+	after   uint64                // the Total of the last checkpoint that was read
 	// isPending means that the first request to it has not ended.
 	isPending bool
 }
@@ -63,8 +63,9 @@ func (s *server) pollFeed(ctx context.Context, direction protocol.Direction, i i
 	}
 	t, status := s.tallies[direction.Source()], tips.Status(direction)
 	after, quorum := t.prepare(i, status.Destination)
+	query := protocol.FeedQuery{After: after, Beyond: new(status.Destination.Consumed().Counts())}
 	asked := s.now() // The reply is as old as this, however long the process is frozen before it reads it.
-	page, err := s.feeds.Fetch(ctx, s.config.Signers[i], direction, protocol.FeedQuery{After: after}, 0)
+	page, err := s.feeds.Fetch(ctx, s.config.Signers[i], direction, query, 0)
 	if t.add(i, quorum, status, page, err == nil, asked) {
 		s.changed.notify()
 	}
@@ -74,19 +75,20 @@ func (s *server) pollFeed(ctx context.Context, direction protocol.Direction, i i
 func (t *signatureTally) prepare(i int, inbox bridge.Status) (after uint64, quorum string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	consumed, feed := inbox.Consumed(), &t.feeds[i]
 	if quorum = fmt.Sprint(inbox.Epoch, inbox.Signers); quorum != t.quorum {
-		t.quorum, t.votes, t.reach = quorum, protocol.Votes{}, [protocol.Lanes][]uint64{}
+		t.reach = [protocol.Lanes][]uint64{}
+	}
+	if quorum != t.quorum || !t.consumed.Within(consumed) { // A reorg can undo a delivery, whose votes were discarded.
+		t.votes = protocol.Votes{}
 		for i := range t.feeds {
-			t.feeds[i].signed = nil
+			t.feeds[i].signed, t.feeds[i].after = nil, 0
 		}
 	}
-	consumed, feed := inbox.Consumed(), &t.feeds[i]
+	t.quorum, t.consumed = quorum, consumed
 	maps.DeleteFunc(t.votes, func(c protocol.Checkpoint, _ []common.Address) bool { return c.Within(consumed) })
 	feed.signed = slices.DeleteFunc(feed.signed, func(c protocol.Checkpoint) bool { return c.Within(consumed) })
-	if len(feed.signed) > 0 {
-		return feed.signed[len(feed.signed)-1].Total(), quorum
-	}
-	return consumed.Total(), quorum
+	return feed.after, quorum
 }
 
 // add records a feed's reply, and reports whether it had a new signature.
@@ -109,7 +111,8 @@ func (t *signatureTally) add(i int, quorum string, status bridge.DirectionStatus
 	}
 	for n, signer := range signers {
 		checkpoint := page.Checkpoints[n].Lanes
-		if feed.signed = append(feed.signed, checkpoint); len(feed.signed) > maxVotes {
+		feed.after = checkpoint.Total()
+		if feed.signed = append(feed.signed, checkpoint); len(feed.signed) > protocol.MaxLag { // reach remembers the older ones.
 			t.forget(feed.signed[0], signer)
 			feed.signed = feed.signed[1:]
 		}

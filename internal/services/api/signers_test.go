@@ -68,3 +68,16 @@ func TestOnlyDistinctSignersOnOneCheckpointCount(t *testing.T) {
 		t.Errorf("the signers are %+v", all)
 	}
 }
+
+// Lane 0 has been delivered far past the height that the signers share, which is the first with the large deposit.
+func TestSignaturesOfAHeightThatAnotherLaneHasPassedCount(t *testing.T) {
+	r := startReplica(t, func(c *Config) { c.Signers = make([]string, 3) })
+	copy(r.config.Signers, r.OvertakenFeeds(alice))
+	r.index()
+	for i := range r.config.Signers {
+		r.pollFeed(t.Context(), protocol.Deposits, i)
+	}
+	if got := fetch[struct{ Transfer transfer.Transfer }](r, "/v1/transfers/deposits/2/1").Transfer; got.Stage != transfer.Ready {
+		t.Errorf("it is %+v", got)
+	}
+}

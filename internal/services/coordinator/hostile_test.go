@@ -99,18 +99,18 @@ func TestALiarsCheckpointsAreBoundedAndNeverVerified(t *testing.T) {
 	w.mine(1, small)
 	w.sign(0, 1)
 	page := w.reply(4, 4)
-	for i := range uint64(3 * maxVotes) {
+	for i := range uint64(3 * protocol.MaxLag) {
 		page.Checkpoints[0].Lanes[1].Count = 1<<40 + i
 		if quorums, err := w.relayer.AddSignatures(4, page); quorums != 0 || err != nil {
 			t.Fatalf("the reply made %d quorums, and was verified with the result %v", quorums, err)
 		}
 	}
-	if held := len(w.relayer.signatures.feeds[4]); held > maxVotes {
+	if held := len(w.relayer.signatures.feeds[4].votes); held > protocol.MaxLag {
 		t.Errorf("the pool holds %d of the liar's signatures", held)
 	}
 
 	// Once it stops lying, it is asked for what it should have said.
-	w.destination.Idle(int(voteLifetime / time.Second))
+	w.destination.Idle(int(passEvery / time.Second))
 	w.sign(0, 1, 4)
 	w.expect("0: [1 0 0]")
 }
@@ -123,17 +123,4 @@ func TestABadSignatureIsBlamedOnItsOwnFeed(t *testing.T) {
 	if _, err := w.relayer.AddSignatures(4, protocol.Page{}); err == nil {
 		t.Error("the feed that served an outsider's signature was never reported")
 	}
-}
-
-func TestAQuorumFormsWithASignerThatLagsByLongerThanASignatureIsKept(t *testing.T) {
-	w := newWorld(t, protocol.Deposits, false)
-	w.mine(1, small)
-	late := w.reply(2, 2)
-	for range 2 * voteLifetime / time.Second {
-		w.mine(1, small)
-		w.destination.Mine()
-		w.sign(0, 1)
-	}
-	must.Get(w.relayer.AddSignatures(2, late))
-	w.expect("0: [1 0 0]")
 }

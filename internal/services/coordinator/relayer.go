@@ -163,7 +163,7 @@ func (r *Relayer) AddSignatures(feed int, page protocol.Page) (quorums int, err 
 // piece of work, so a long backlog takes many steps. After an error, call it again.
 func (r *Relayer) Step(ctx context.Context, now time.Time) error {
 	r.forgetLies()
-	r.signatures.expire(now)
+	r.signatures.now = now
 	head, err := r.destination.RPC.Head(ctx)
 	if err != nil {
 		return err

@@ -17,13 +17,8 @@ import (
 const (
 	// maxHeld bounds the height checkpoints that the pool holds with a quorum, and maxHeldOfLane each lane's checkpoints.
 	maxHeld, maxHeldOfLane = 256, 512
-	// maxVotes bounds the signatures of one feed that are waiting for a quorum.
-	maxVotes = maxHeld + protocol.Lanes*maxHeldOfLane
 	// maxDelivered bounds the checkpoints that are kept after their delivery. It covers a few minutes at peak.
 	maxDelivered = 512
-	// voteLifetime is how long a feed's signature may wait for a quorum before all of that feed's are fetched again.
-	// This is how the pool recovers from anything that a feed has said, without having to know what was wrong with it.
-	voteLifetime = 10 * time.Second
 )
 
 // signaturePool collects signatures until enough signers have signed the same checkpoint. Honest signers sign identical
@@ -40,16 +35,9 @@ type signaturePool struct {
 	consumed   protocol.Checkpoint
 	size, span uint64
 
-	feeds     []map[protocol.Checkpoint]vote // without a quorum so far
-	faults    map[int]error                  // why each feed's signatures were rejected, until its reply reports that
-	attested  []*attestation                 // in order of arrival
-	delivered []*attestation                 // the latest that were consumed
-}
-
-type vote struct {
-	signature protocol.Signature
-	signer    common.Address // zero until it has been verified
-	heard     time.Time
+	feeds     []*feedVotes
+	attested  []*attestation // in order of arrival
+	delivered []*attestation // the latest that were consumed
 }
 
 // attestation is a checkpoint with a quorum's signatures, as the contract takes them.
@@ -66,7 +54,10 @@ func (a *attestation) count(lane int) uint64 { return a.checkpoint[lane].Count }
 func (p *signaturePool) follow(status bridge.Status, window uint64) {
 	if status.Epoch != p.epoch || int(status.Threshold) != p.threshold || !slices.Equal(status.Signers, p.signers) {
 		p.epoch, p.signers, p.threshold = status.Epoch, status.Signers, int(status.Threshold)
-		p.feeds, p.faults, p.attested, p.delivered = nil, map[int]error{}, nil, nil
+		p.feeds, p.attested, p.delivered = nil, nil, nil
+	}
+	if !p.consumed.Within(status.Consumed()) {
+		p.askAgain()
 	}
 	p.consumed, p.size = status.Consumed(), uint64(status.CheckpointSize)
 	p.span = min(window, maxHeldOfLane*p.size)
@@ -83,28 +74,30 @@ func (p *signaturePool) follow(status bridge.Status, window uint64) {
 	p.dropUnwantedVotes()
 }
 
-// expire empties every feed that has a signature older than voteLifetime.
-func (p *signaturePool) expire(now time.Time) {
-	p.now = now
-	for _, votes := range p.feeds {
-		for _, v := range votes {
-			if now.Sub(v.heard) >= voteLifetime {
-				clear(votes)
-			}
-		}
+func (p *signaturePool) feed(index int) *feedVotes {
+	for len(p.feeds) <= index {
+		p.feeds = append(p.feeds, &feedVotes{votes: map[place]vote{}})
+	}
+	return p.feeds[index]
+}
+
+// askAgain has every feed read from its start, because checkpoints that were passed over may now be wanted.
+func (p *signaturePool) askAgain() {
+	for _, f := range p.feeds {
+		f.endPass()
 	}
 }
 
 // Add takes a feed's reply, and returns the number of checkpoints that it gave a quorum. A signature is verified only
 // when others agree with it, so the error can be about the feed's previous reply.
 func (p *signaturePool) Add(feed int, page protocol.Page) (quorums int, err error) {
-	quorums, err = p.add(feed, page)
-	err = cmp.Or(err, p.faults[feed])
-	delete(p.faults, feed)
+	f := p.feed(feed)
+	quorums, err = p.add(f, page)
+	err, f.fault = cmp.Or(err, f.fault), nil
 	return quorums, err
 }
 
-func (p *signaturePool) add(feed int, page protocol.Page) (quorums int, err error) {
+func (p *signaturePool) add(f *feedVotes, page protocol.Page) (quorums int, err error) {
 	offered := slices.Concat(page.LaneCheckpoints, page.Checkpoints)
 	if p.threshold == 0 || len(offered) == 0 {
 		return 0, nil
@@ -112,32 +105,36 @@ func (p *signaturePool) add(feed int, page protocol.Page) (quorums int, err erro
 	if page.Epoch != p.epoch {
 		return 0, fmt.Errorf("the signer is in epoch %d, and the destination in epoch %d", page.Epoch, p.epoch)
 	}
-	for len(p.feeds) <= feed {
-		p.feeds = append(p.feeds, map[protocol.Checkpoint]vote{})
-	}
-	defer p.dropUnwantedVotes()
 
-	votes, isWanted := p.feeds[feed], p.wanted()
+	isWanted := p.wanted()
 	for _, signed := range offered {
-		if _, isKnown := votes[signed.Lanes]; isKnown || len(votes) >= maxVotes || !isWanted(signed.Lanes) {
+		at := placeOf(signed.Lanes)
+		if at.lane == everyLane {
+			f.after = max(f.after, at.total)
+		}
+		if f.hasRead(at) || !isWanted(signed.Lanes) {
 			continue
 		}
-		votes[signed.Lanes] = vote{signature: signed.Signature, heard: p.now}
+		f.take(signed)
 		if p.count(signed.Lanes) {
 			quorums++
 		}
-		if len(votes) == 0 {
+		if len(f.votes) == 0 {
 			break // That signature was bad.
 		}
+	}
+	if f.trim(); quorums > 0 {
+		p.dropUnwantedVotes()
 	}
 	return quorums, nil
 }
 
 // count forms a checkpoint's quorum if it can. A feed with a bad signature loses all of its others.
 func (p *signaturePool) count(checkpoint protocol.Checkpoint) (formed bool) {
+	at := placeOf(checkpoint)
 	var voters []int
-	for feed, votes := range p.feeds {
-		if _, voted := votes[checkpoint]; voted {
+	for feed, f := range p.feeds {
+		if f.votes[at].Lanes == checkpoint {
 			voters = append(voters, feed)
 		}
 	}
@@ -147,19 +144,18 @@ func (p *signaturePool) count(checkpoint protocol.Checkpoint) (formed bool) {
 
 	bySigner := map[common.Address]protocol.Signature{} // Two feeds may serve one key's signature, and it counts once.
 	for _, feed := range voters {
-		v := p.feeds[feed][checkpoint]
-		if v.signer == (common.Address{}) {
-			signed := protocol.SignedCheckpoint{Lanes: checkpoint, Signature: v.signature}
+		f := p.feeds[feed]
+		v := f.votes[at]
+		if signed := v.SignedCheckpoint; v.signer == (common.Address{}) {
 			signer, err := p.route.Verify(p.epoch, p.signers, signed)
 			if err != nil {
-				p.faults[feed] = err
-				clear(p.feeds[feed])
+				f.reject(err)
 				continue
 			}
 			v.signer = signer
-			p.feeds[feed][checkpoint] = v
+			f.votes[at] = v
 		}
-		bySigner[v.signer] = v.signature
+		bySigner[v.signer] = v.Signature
 	}
 	if len(bySigner) < p.threshold {
 		return false
@@ -179,25 +175,14 @@ func (p *signaturePool) count(checkpoint protocol.Checkpoint) (formed bool) {
 	return true
 }
 
-// query returns what to ask a feed for. It is worked out afresh each time from what the pool lacks, so a feed that has
-// lied, or has been wiped or rotated, is simply asked again.
+// query returns what to ask a feed for next.
 func (p *signaturePool) query(feed int) protocol.FeedQuery {
-	query := protocol.FeedQuery{After: p.newest(), Lanes: new(counts)}
-	held := map[[2]uint64]bool{}
-	hold := func(checkpoint protocol.Checkpoint) {
-		if lane, isOfLane := checkpoint.OnlyLane(); isOfLane {
-			held[[2]uint64{uint64(lane), checkpoint[lane].Count}] = true
-		} else {
-			query.After = max(query.After, checkpoint.Total())
-		}
-	}
+	f := p.feed(feed)
+	f.beginPassIfDue(p.now)
+	query := protocol.FeedQuery{After: max(p.newest(), f.after), Beyond: new(p.consumed.Counts()), Lanes: new(counts)}
+	isAttested := map[place]bool{}
 	for _, a := range p.attested {
-		hold(a.checkpoint)
-	}
-	if feed < len(p.feeds) {
-		for checkpoint := range p.feeds[feed] {
-			hold(checkpoint)
-		}
+		isAttested[placeOf(a.checkpoint)] = true
 	}
 
 	for lane, cursor := range p.consumed {
@@ -207,7 +192,7 @@ func (p *signaturePool) query(feed int) protocol.FeedQuery {
 			if next > cursor.Count+p.span {
 				break
 			}
-			if !held[[2]uint64{uint64(lane), next}] {
+			if at := (place{lane, next}); !isAttested[at] && !f.hasRead(at) {
 				query.Lanes[lane] = count
 				break
 			}
@@ -242,9 +227,9 @@ func (p *signaturePool) discard(attestations []*attestation) {
 	p.attested = slices.DeleteFunc(p.attested, func(a *attestation) bool { return slices.Contains(attestations, a) })
 }
 
-// newest returns the Total that a height checkpoint must exceed to be of use.
-func (p *signaturePool) newest() uint64 {
-	total := p.consumed.Total()
+// newest returns the Total of the newest height checkpoint with a quorum, which covers all that older ones do. The cursors'
+// Total says nothing of the kind: lane checkpoints can take one lane past a height that another lane still needs.
+func (p *signaturePool) newest() (total uint64) {
 	for _, a := range p.attested {
 		if !a.isOfLane {
 			total = max(total, a.checkpoint.Total())
@@ -269,13 +254,13 @@ func (p *signaturePool) wanted() func(protocol.Checkpoint) bool {
 		if lane, isOfLane := checkpoint.OnlyLane(); isOfLane {
 			return p.isAhead(checkpoint) && checkpoint[lane].Count%p.size == 0 && !isAttested[checkpoint]
 		}
-		return checkpoint.Total() > newest
+		return p.isAhead(checkpoint) && checkpoint.Total() > newest
 	}
 }
 
 func (p *signaturePool) dropUnwantedVotes() {
 	isWanted := p.wanted()
-	for _, votes := range p.feeds {
-		maps.DeleteFunc(votes, func(checkpoint protocol.Checkpoint, _ vote) bool { return !isWanted(checkpoint) })
+	for _, f := range p.feeds {
+		maps.DeleteFunc(f.votes, func(_ place, v vote) bool { return !isWanted(v.Lanes) })
 	}
 }

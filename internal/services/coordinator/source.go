@@ -179,6 +179,7 @@ func (r *Relayer) reread(disputed []*attestation) {
 		}
 	}
 	r.signatures.discard(disputed)
+	r.signatures.askAgain()
 }
 
 // countFinal counts the entries that signers should have signed. It ignores errors, which the other reads report.

@@ -359,8 +359,8 @@ func (p *peer) held() (entries, signatures int) {
 		entries += cap(w.entries)
 	}
 	signatures = len(p.relayer.signatures.attested) + len(p.relayer.failover.watched) + len(p.relayer.pending) + len(p.relayer.mined)
-	for _, votes := range p.relayer.signatures.feeds {
-		signatures += len(votes)
+	for _, feed := range p.relayer.signatures.feeds {
+		signatures += len(feed.votes)
 	}
 	return entries, signatures
 }
@@ -411,7 +411,7 @@ func TestScaleABacklogDrainsInBoundedMemory(t *testing.T) {
 		})
 		rate := float64(backlog) / took.Seconds()
 		w.Logf("%d entries: first delivery after %s, then %.0f a second, holding at most %d entries and %d signatures", backlog, first, rate, mostEntries, mostSignatures)
-		if first >= time.Minute || rate < 4*300 || mostEntries > min(backlog*3/4, 150_000) || mostSignatures > maxVotes {
+		if first >= time.Minute || rate < 4*300 || mostEntries > min(backlog*3/4, 150_000) || mostSignatures > maxHeld+protocol.Lanes*maxHeldOfLane {
 			w.Fail()
 		}
 	})

@@ -116,8 +116,9 @@ func (f *Feed) page(query protocol.FeedQuery) (protocol.Page, <-chan struct{}) {
 	if err := f.overdue(); err != nil && page.State == protocol.Signing {
 		page.State, page.Reason = protocol.Abstaining, err.Error()
 	}
+	heights := page.Checkpoints
+	heights = heights[sort.Search(len(heights), func(i int) bool { return query.SelectsHeight(heights[i].Lanes) }):]
 	// The list must be [] in JSON, and not null.
-	heights := page.Checkpoints[firstAfter(page.Checkpoints, query.After):]
 	page.Checkpoints = append([]protocol.SignedCheckpoint{}, heights[:min(len(heights), protocol.MaxPageSize)]...)
 	if query.Lanes != nil {
 		for lane, signed := range f.lanes {

@@ -134,3 +134,20 @@ func TestADeliveredCheckpointIsServedUntilItsDeliveryIsFinal(t *testing.T) {
 	w.destination.Idle(8)
 	w.expect(protocol.Signing, heights-1, heights)
 }
+
+func TestTheFeedLeavesOutHeightsThatNoLaneNeeds(t *testing.T) {
+	w := newWorld(t)
+	for _, amount := range []protocol.Amount{10, 10, 100_000, 10} {
+		w.source.Mine(amount)
+		w.source.Idle(8)
+		w.run()
+	}
+	server := httptest.NewServer(Handler(w.feeds()))
+	defer server.Close()
+	for beyond, want := range map[[3]uint64][]uint64{{}: {1, 2, 3, 4}, {1, 0, 1}: {2, 3, 4}, {900, 0, 0}: {3, 4}, {3, 0, 1}: nil} {
+		page, err := new(feed.Reader).Fetch(t.Context(), server.URL, protocol.Deposits, protocol.FeedQuery{Beyond: &beyond}, 0)
+		if got := totalsOf(page.Checkpoints); err != nil || !slices.Equal(got, want) {
+			t.Errorf("beyond %v it serves %v, want %v: %v", beyond, got, want, err)
+		}
+	}
+}

@@ -1,0 +1,17 @@
+Status: fixed
+Test: go test ./internal/services/coordinator ./client ./internal/services/api -run 'HeightThat.*HasPassed'
+
+# One liar beside one lagging node freezes large transfers that three honest signers have signed
+
+**Found by** an independent test of the quorum. One signer was down, one published only its lane checkpoints, and one was 40 s behind. Lane 0 ran at full speed.
+A deposit and a burn of 100,000 were not delivered after 130 s, and their status said "2 of 3 signatures".
+
+**Cause.** A height checkpoint was asked for, and kept, only if its sum of counts exceeded that of the cursors. Lane checkpoints took lane 0 ahead, so each height of the slow signer had
+a smaller sum, although it was ahead in lane 2. The coordinator, `trestle relay`, the Go client's status and the API all made that comparison.
+
+**Why the checks missed it.** No liar of the lab withheld only its height checkpoints, and all lanes caught up when a fault ended.
+
+**Fix.** A checkpoint is compared with the cursors lane by lane. Sums order only height checkpoints among themselves. The feed has a new parameter, `beyond`, so that a reader still gets what it needs in one request.
+A signer of 530cbd75 ignores that parameter, and its readers then page through the checkpoints that were delivered lately.
+
+The API also lost the votes of a delivery that a reorg undid, while it held later ones. It now reads the feeds again when a cursor goes back.
