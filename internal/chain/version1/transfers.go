@@ -103,7 +103,7 @@ func (t Transfer) EndingIn(logs []types.Log) (_ Ending, found bool) {
 		switch isOurs := wordAt(log.Data, 0).Big().Uint64() == t.Count; {
 		case len(log.Topics) == 0:
 		case log.Topics[0] == skipTopic && isOurs:
-			uncredited = Ending{[]protocol.Outcome{protocol.Refused, protocol.Expired}[wordAt(log.Data, 1).Big().Bit(0)], wordAt(log.Data, 2).Big().Uint64(), log}
+			uncredited = skipIn(log)
 		case log.Topics[0] == parkingTopic && isOurs:
 			uncredited = Ending{Outcome: protocol.Parked, Log: log}
 		case log.Topics[0] != deliveryTopic || !t.isDeliveredBy(log):
@@ -114,6 +114,10 @@ func (t Transfer) EndingIn(logs []types.Log) (_ Ending, found bool) {
 		}
 	}
 	return Ending{}, false
+}
+
+func skipIn(log *types.Log) Ending {
+	return Ending{[]protocol.Outcome{protocol.Refused, protocol.Expired}[wordAt(log.Data, 1).Big().Bit(0)], wordAt(log.Data, 2).Big().Uint64(), log}
 }
 
 func (t Transfer) isDeliveredBy(log *types.Log) bool {

@@ -72,6 +72,8 @@ func (s *server) read(ctx context.Context, look func(*index.Snapshot) error) err
 		return nil
 	case errors.Is(err, index.ErrUnchecked):
 		return behindError(index.ErrUnchecked)
+	case errors.Is(err, index.ErrLacksVersion1):
+		return behindError(index.ErrLacksVersion1)
 	case errors.Is(err, index.ErrMayLag):
 		return behindError(errors.Join(s.behind(), index.ErrMayLag))
 	case errors.Is(err, index.ErrPruned):
@@ -157,8 +159,11 @@ func (s *server) checkReach(tips index.Tips, least transfer.MinBlock) error {
 	return nil
 }
 
-// notFound says that there is no such transfer up to the blocks of an empty page.
+// notFound says that there is no such transfer up to the blocks of an empty page, unless the replica cannot tell.
 func (s *server) notFound(page TransferPage, what string) error {
+	if page.lacksVersion1 {
+		return behindError(index.ErrLacksVersion1)
+	}
 	detail := fmt.Sprintf("There is no %s up to %s", what, page.AsOf.Blocks(s.contracts))
 	if !page.PrunedBefore.IsZero() {
 		detail += ", unless it ended before " + page.PrunedBefore.Format(time.RFC3339) + ", which is beyond this replica's retention"

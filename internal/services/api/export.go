@@ -96,7 +96,7 @@ func (s *server) export(
 		return nil, err
 	}
 	if sought != "" && len(page.Transfers) == 0 {
-		return nil, s.notFound(TransferPage{AsOf: AsOf{AsOf: blocksOf(tips)}}, sought)
+		return nil, s.notFound(TransferPage{AsOf: AsOf{AsOf: blocksOf(tips)}, lacksVersion1: page.LacksVersion1}, sought)
 	}
 	return &huma.StreamResponse{Body: httpapi.Download("transfers.csv", csvType, s.log, func(ctx context.Context, file io.Writer) error {
 		for {

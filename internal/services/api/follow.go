@@ -37,6 +37,8 @@ type indexedLedger struct {
 	changed    *broadcast
 	now        func() time.Time
 
+	restoreVersion1 func(context.Context) error
+
 	head     atomic.Uint64 // the newest block that most nodes have
 	hasMoved atomic.Bool   // The end in service is newer than that.
 	current  atomic.Pointer[sighting]
@@ -53,6 +55,9 @@ type sighting struct {
 
 // follow indexes up to the newest block that most of the nodes have.
 func (l *indexedLedger) follow(ctx context.Context) error {
+	if l.tip() == nil { // The new bridge may have paid the old one's debts, so that comes first if it can. Its own loop reports a failure.
+		_ = l.restoreVersion1(ctx)
+	}
 	for {
 		before, last, now := l.tip(), l.sighting(), sighting{at: l.now(), losses: l.store.Losses()}
 		if l.began.at.IsZero() || l.began.losses != now.losses {

@@ -80,7 +80,7 @@ func (s *server) isCurrent(page *keptPage) bool {
 		}
 	}
 	tips, err := s.tips()
-	return err == nil && tips == page.tips && s.store.Horizon() == page.horizon
+	return err == nil && tips == page.tips && s.store.Horizon() == page.horizon && (!page.LacksVersion1 || s.store.LacksVersion1())
 }
 
 // show returns the answer for a page. Requests with the same outlook share it, and its JSON.
@@ -96,7 +96,7 @@ func (s *server) show(ctx context.Context, page *keptPage) TransferPage {
 	hasAskedNodes := s.addReceipts(ctx, transfers, page.tips)
 	next, _ := page.Next.MarshalText()
 	answer := TransferPage{Transfers: make([]Transfer, len(transfers)), Next: string(next), AsOf: AsOf{AsOf: blocksOf(page.tips)}, tips: page.tips}
-	if page.MayLack {
+	if answer.lacksVersion1 = page.LacksVersion1; page.MayLack {
 		answer.PrunedBefore = index.Clock(page.horizon.Time)
 	}
 	for i, t := range transfers {

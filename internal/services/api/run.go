@@ -21,6 +21,7 @@ const (
 	retryEvery         = 500 * time.Millisecond
 	pollFeedsEvery     = 500 * time.Millisecond
 	refreshBloomsEvery = time.Second
+	restoreEvery       = 15 * time.Second
 	tallyEvery         = 2 * time.Second
 	// With the default setting the collector would run many times a second, and delay requests.
 	gcPercent = 200
@@ -41,9 +42,6 @@ func Run(ctx context.Context, config Config) error {
 
 	svc := daemon.New("api", config.Ops)
 	svc.Deployment = deployment
-	if err := store.CheckVersion1(); err != nil {
-		svc.Log.Warn("the old bridge's later transfers and events are missing from this replica; see docs/api.md", "cause", err)
-	}
 	var nodes [2]*ethrpc.Quorum
 	wakes := [2]service.Wake{service.NewWake(), service.NewWake()}
 	for _, side := range protocol.Sides {
@@ -57,6 +55,10 @@ func Run(ctx context.Context, config Config) error {
 	for side, ledger := range s.ledgers {
 		svc.Loop(svc.Log.With("ledger", ledger.side.String()), wakes[side], retryEvery, ledger.follow)
 	}
+	if store.LacksVersion1() {
+		svc.Log.Info("the database lacks transfers of the bridge that was taken over, so they are read from its logs")
+	}
+	svc.Loop(svc.Log, service.NewWake(), restoreEvery, s.restoreVersion1)
 	every := func(interval time.Duration, task func(context.Context)) {
 		svc.Go(func(ctx context.Context) {
 			for service.Sleep(ctx, interval) {

@@ -61,12 +61,20 @@ func newServer(config Config, deployment protocol.Deployment, store *index.Store
 		ledger := &indexedLedger{
 			side: side, name: deployment.Name(side), nodes: nodes[side], store: store, indexer: index.NewIndexer(store, deployment, side, nodes[side]),
 			maxHeadAge: config.ledger(side).MaxHeadAge.Duration, holdFor: min(config.ledger(side.Other()).MaxHeadAge.Duration, maxHold),
-			newestEnd: deployment.End(side).Bridge, changed: &s.changed, now: func() time.Time { return s.now() },
+			newestEnd: deployment.End(side).Bridge, restoreVersion1: s.restoreVersion1, changed: &s.changed, now: func() time.Time { return s.now() },
 		}
 		ledger.indexer.HoldsBack = ledger.holdsBack
 		s.ledgers[side], s.tallies[side] = ledger, newSignatureTally(deployment.Route(side.Outbound()), len(config.Signers))
 	}
 	return s
+}
+
+func (s *server) restoreVersion1(ctx context.Context) error {
+	if !s.store.LacksVersion1() {
+		return nil
+	}
+	defer s.changed.notify()
+	return s.store.RestoreVersion1(ctx, [2]*ethrpc.Quorum{s.ledgers[protocol.Ashgrove].nodes, s.ledgers[protocol.Brindle].nodes})
 }
 
 // handler serves the public port.

@@ -59,7 +59,6 @@ func TestAReceiverMissesNothingAcrossATakeover(t *testing.T) {
 		o, to := newOldBridge(t).begin().drain(), heardOf(t, "begun")
 		to.hook.MaxBodyBytes, to.hook.Connections, to.keepsAll = 4000, 1, true
 		r := o.replicaOn(o.restore("drained", fresh()))
-		r.Must(r.store.CheckVersion1())
 		for range 4 {
 			c := r.call(to)
 			_, err := c.step()
@@ -206,11 +205,12 @@ func TestWhatVersion1DidNotIndexIsNotGuessed(t *testing.T) {
 		return o.replicaOn(o.restore(story, o.t.TempDir()+"/index.db"))
 	}
 	t.Run("it stopped early", func(t *testing.T) {
-		r := open(newOldBridge(t).begin().drain(), "begun")
-		r.expectPages("/v1/transfers?", "signing 9", "old unknown 7", "old minted 100 final")
-		if r.store.CheckVersion1() == nil {
-			t.Error("the operator is not warned")
-		}
+		o := newOldBridge(t).begin().drain()
+		o.dropOldLogs()
+		r := open(o, "begun")
+		r.expectPages("/v1/transactions/"+o.txs[100].Hex()+"?", "old minted 100 final")
+		r.expectPages("/v1/transactions/"+o.txs[7].Hex()+"?", "old unknown 7")
+		r.expectLack("/v1/transactions/"+o.txs[8].Hex(), "/v1/transfers")
 	})
 	t.Run("a debt was paid later", func(t *testing.T) {
 		o := newOldBridge(t).begin().drain()
@@ -232,7 +232,10 @@ func TestWhatVersion1DidNotIndexIsNotGuessed(t *testing.T) {
 	t.Run("it indexed a repair", func(t *testing.T) {
 		o := newOldBridge(t).voidSecond()
 		o.Close()
-		open(o, "repaired").expectPages("/v1/transfers?", "old unknown 3", "old voided 2 final", "old unknown 1")
+		r := open(o, "repaired")
+		for dollars, want := range map[protocol.Amount]string{1: "old unknown 1", 2: "old voided 2 final", 3: "old unknown 3"} {
+			r.expectPages("/v1/transactions/"+o.txs[dollars].Hex()+"?", want)
+		}
 	})
 }
 

@@ -80,7 +80,8 @@ type TransferPage struct {
 	AsOf         AsOf       `json:"as_of"`
 	PrunedBefore time.Time  `json:"pruned_before,omitzero" doc:"If present, the page reaches beyond the replica's retention, and may lack transfers that ended before this time."`
 
-	tips index.Tips
+	tips          index.Tips
+	lacksVersion1 bool
 	// encoded, if set, returns the JSON of the other fields.
 	encoded func() []byte
 }

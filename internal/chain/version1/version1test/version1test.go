@@ -192,7 +192,8 @@ func (w *World) RelayOld() {
 		}
 		route := w.Old.Route(source.Outbound())
 		route.Destination.Inbox = route.Destination.Bridge // Version 1 signed in the domain of the end.
-		signed := bindings.IDeliveryAttestation{Signatures: evmtest.Sign(route.Digest(0, w.sent[source]), audittest.Signers...)}
+		epoch := w.view(source.Other(), route.Destination.Bridge, bridge.Inbox.PackEpoch()).Big().Uint64()
+		signed := bindings.IDeliveryAttestation{Signatures: evmtest.Sign(route.Digest(epoch, w.sent[source]), audittest.Signers...)}
 		var runs [protocol.Lanes]struct {
 			Attestation uint8
 			Entries     []byte

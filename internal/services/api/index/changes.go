@@ -69,7 +69,7 @@ var phases = func() []phase {
 var selectSettled = prepareBoth(
 	`SELECT DISTINCT payout, inherited FROM @settlements
 	WHERE block = $1 AND pos + 0 < $2 AND payout > $3 AND lane BETWEEN $5 AND $6 ORDER BY payout, inherited LIMIT $4`,
-	"SELECT pos, FALSE FROM consumed WHERE settled > 0 AND settled > $1 AND settled < $2 AND pos > $3 AND lane BETWEEN $5 AND $6 ORDER BY pos LIMIT $4")
+	"SELECT pos, FALSE FROM @consumed WHERE settled > 0 AND settled > $1 AND settled < $2 AND pos > $3 AND lane BETWEEN $5 AND $6 ORDER BY pos LIMIT $4")
 
 var firstFinalPhase = slices.IndexFunc(phases, func(p phase) bool { return p.kind == BecameFinal })
 

@@ -60,7 +60,7 @@ var (
 	selectVoids     = prepare("SELECT pos, bits FROM @voids WHERE side = $1 AND lane = $2 AND word = $3 AND pos < $4 ORDER BY pos DESC LIMIT 1")
 
 	selectLastDelivery = prepareBoth(
-		"SELECT delivered FROM @voids WHERE pos = $2 AND delivered > $1", "SELECT pos FROM consumed WHERE pos > $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
+		"SELECT delivered FROM @voids WHERE pos = $2 AND delivered > $1", "SELECT pos FROM @consumed WHERE pos > $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
 	selectRewound = prepare(`SELECT DISTINCT tx, outcome FROM @rewound
 		WHERE recipient = $1 AND sender = $2 AND amount = $3 AND kind = $4 AND repair > $5 AND repair < $6`)
 )

@@ -7,5 +7,5 @@
 // Entries are stored in runs (runs.go), and found through postings (search.go) that lie in sorted segments (merge.go).
 //
 // The ledgers can therefore be indexed independently, and the whole index can be deleted and rebuilt. After a takeover, it
-// also reads the tables that version 1 left in the database, which cannot.
+// also reads the tables that version 1 left in the database, or restores them from the old bridge's logs.
 package index

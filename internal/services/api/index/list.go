@@ -85,6 +85,9 @@ func (s *Snapshot) list(query Query, after Bookmark, limit int) (page Page, _ er
 			page.Transfers[i], err = rows[i].in.describe(rows[i].found)
 		}
 	}
+	if err == nil && query.allows(version1Stages...) {
+		err = s.checkVersion1(max(page.Next.Time, times.from))
+	}
 	page.MayLack = page.Next.Time < s.Horizon.Time && s.Horizon.MayHide(query)
 	return page, err
 }

@@ -272,8 +272,9 @@ var errStartsAgain = errors.New("blocks that the index has pruned must be read a
 
 // startAgain empties the index. One side alone would come back with entries whose other halves are gone. The caller holds s.committing.
 func (s *Store) startAgain(ctx context.Context) error {
-	err := s.write(ctx, func(t *session) error {
-		return errors.Join(t.undo(PosOf(protocol.Ashgrove, 0)), t.undo(PosOf(protocol.Brindle, 0)), t.exec(deleteSetting, horizonSetting))
-	})
-	return errors.Join(errStartsAgain, err, s.reload(ctx))
+	return errors.Join(errStartsAgain, s.write(ctx, (*session).empty), s.reload(ctx))
+}
+
+func (t *session) empty() error {
+	return errors.Join(t.undo(PosOf(protocol.Ashgrove, 0)), t.undo(PosOf(protocol.Brindle, 0)), t.exec(deleteSetting, horizonSetting))
 }

@@ -109,7 +109,7 @@ func prepareBoth(text, forVersion1 string) statement {
 
 func prepareVersion1(text string) statement {
 	s := statement(len(version1Statements))
-	version1Statements[s] = strings.ReplaceAll(text, "@", "")
+	version1Statements[s] = text
 	return s
 }
 
@@ -121,6 +121,10 @@ type insertion struct{ one, bulk statement }
 const bulkRows = 16
 
 func prepareInsertion(table, columns, onConflict string) insertion {
+	return insertionBy(prepare, table, columns, onConflict)
+}
+
+func insertionBy(prepare func(string) statement, table, columns, onConflict string) insertion {
 	width := strings.Count(columns, ",") + 1
 	insert := func(count int) statement {
 		rows := make([]string, count)

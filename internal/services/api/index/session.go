@@ -5,6 +5,7 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"strings"
 )
 
 // session is one database transaction. Once a statement has failed it runs no other, and does not commit: SQLite ends a
@@ -24,6 +25,7 @@ type session struct {
 
 	archive    *archive // nil unless the database has version 1's tables
 	isVersion1 bool     // The statements run on those tables.
+	prefix     string   // of their names
 }
 
 func (s *Store) read(ctx context.Context, work func(*session) error) error {
@@ -86,7 +88,7 @@ func (t *session) run(s statement, use func(runner) error) error {
 	case t.failed != nil:
 		return t.failed
 	case t.isVersion1:
-		t.bound[s] = byText{t.tx, t.pool.adapt(version1Statements[s])}
+		t.bound[s] = byText{t.tx, t.pool.adapt(strings.ReplaceAll(version1Statements[s], "@", t.prefix))}
 	case t.pool.prepared == nil:
 		t.bound[s] = byText{t.tx, t.pool.adapt(statements[s])}
 	case t.bound[s] == nil:

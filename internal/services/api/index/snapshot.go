@@ -122,8 +122,8 @@ func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snap
 var selectPaidBy = prepareBoth(
 	fmt.Sprintf("SELECT DISTINCT payout, inherited FROM @settlements WHERE tx = $1 AND payout > $2 AND kind = %d ORDER BY payout, inherited LIMIT $3", bridge.DebtPaid),
 	// The "+ 0" keeps the planner from walking all deliveries in the order of their keys.
-	`SELECT pos, FALSE FROM consumed
-		WHERE settled > 0 AND settled IN (SELECT d.pos FROM debts d WHERE d.tx = $1 AND d.paid) AND pos + 0 > $2 ORDER BY pos + 0 LIMIT $3`)
+	`SELECT pos, FALSE FROM @consumed
+		WHERE settled > 0 AND settled IN (SELECT d.pos FROM @debts d WHERE d.tx = $1 AND d.paid) AND pos + 0 > $2 ORDER BY pos + 0 LIMIT $3`)
 
 // found is a row of sent or of orphaned.
 type found struct {
@@ -241,6 +241,8 @@ type Page struct {
 	Next      Bookmark
 	// MayLack means that the page reaches back before the Horizon, so transfers that have ended may be missing from it.
 	MayLack bool
+	// LacksVersion1 means that a transaction for which nothing was found may be one of the old bridge's.
+	LacksVersion1 bool
 }
 
 func bookmarkBetween(last, next found) Bookmark {
@@ -263,9 +265,9 @@ func (s *Snapshot) page(rows []found, limit int) (page Page, err error) {
 // ByTx returns the transfers that a transaction sent, delivered or paid the debt of, in its order.
 func (s *Snapshot) ByTx(tx common.Hash, after Bookmark, limit int) (Page, error) {
 	page, err := s.byTx(tx, after, limit)
-	if err == nil && len(page.Transfers) == 0 && s.Version1 != nil {
+	if page.LacksVersion1 = s.lacksVersion1(); err == nil && len(page.Transfers) == 0 && s.Version1 != nil {
 		old, err := s.Version1.ByTx(tx, after, limit)
-		old.MayLack = page.MayLack && len(old.Transfers) == 0
+		old.MayLack, old.LacksVersion1 = page.MayLack && len(old.Transfers) == 0, page.LacksVersion1
 		return old, err
 	}
 	if err != nil || (after == Bookmark{} && page.Next == Bookmark{}) {

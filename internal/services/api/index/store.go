@@ -34,6 +34,7 @@ type Store struct {
 
 	deployment protocol.Deployment
 	archive    atomic.Pointer[archive]
+	restoring  sync.Mutex
 
 	committing sync.Mutex
 	histories  [2]atomic.Pointer[History]

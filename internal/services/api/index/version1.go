@@ -3,7 +3,6 @@ package index
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -15,8 +14,8 @@ import (
 	"trestle.example/trestle/transfer"
 )
 
-// After a takeover, the database may also have the tables that version 1 kept of the old bridge. They cannot be rebuilt, so
-// they are only ever read, by the same statements wherever their columns allow.
+// After a takeover, the database may also have the tables that version 1 kept of the old bridge. They are only ever read, by
+// the same statements wherever their columns allow. If they are missing or end early, version1_restore.go makes others like them.
 
 // Unknown is the stage of a transfer of version 1 whose end those tables do not show. It is never final.
 const Unknown transfer.Stage = "unknown"
@@ -25,25 +24,41 @@ const version1Schema = 13
 
 // archive describes version 1's tables.
 type archive struct {
-	histories [2]History
-	first     [2]uint64
+	prefix string
+	// hasOriginal means that the database has version 1's own tables, whichever are read.
+	hasOriginal bool
+	histories   [2]History
+	first       [2]uint64
 	// last is each side's newest block with facts. It is zero if there is none.
 	last [2]transfer.Block
 }
 
-var selectLastFacts = prepareVersion1("SELECT pos, hash FROM blocks WHERE pos >= $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
+var selectLastFacts = prepareVersion1("SELECT pos, hash FROM @blocks WHERE pos >= $1 AND pos < $2 ORDER BY pos DESC LIMIT 1")
 
-// findArchive returns nil unless version 1 has indexed both ledgers in this database.
+// findArchive returns nil unless the database has tables of both of the old bridge's ledgers.
 func (s *Store) findArchive(t *session) (*archive, error) {
-	hasTables := "SELECT COUNT(*) > 0 FROM sqlite_schema WHERE name = 'orphaned'"
+	original, err := s.findTables(t.version1(""))
+	if err != nil || original.isWhole() {
+		return original, err
+	}
+	restored, err := s.findTables(t.restored())
+	if restored == nil {
+		return original, err
+	}
+	restored.hasOriginal = original != nil
+	return restored, nil
+}
+
+func (s *Store) findTables(old *session) (*archive, error) {
+	hasTables := "SELECT COUNT(*) > 0 FROM sqlite_schema WHERE name = '%sorphaned'"
 	if s.db.IsPostgres {
-		hasTables = "SELECT to_regclass('orphaned') IS NOT NULL"
+		hasTables = "SELECT to_regclass('%sorphaned') IS NOT NULL"
 	}
 	var exists bool
-	if err := t.tx.QueryRowContext(t.ctx, hasTables).Scan(&exists); !exists {
+	if err := old.tx.QueryRowContext(old.ctx, fmt.Sprintf(hasTables, old.prefix)).Scan(&exists); !exists {
 		return nil, err
 	}
-	old, found := t.version1(), new(archive)
+	found := &archive{prefix: old.prefix, hasOriginal: old.prefix == ""}
 	var identity string
 	if _, err := old.scan(selectSetting, []any{"identity"}, &identity); err != nil {
 		return nil, err
@@ -51,8 +66,8 @@ func (s *Store) findArchive(t *session) (*archive, error) {
 	takenOver, _ := s.deployment.TakenOver()
 	for _, side := range protocol.Sides {
 		end := takenOver.End(side)
-		if !strings.HasPrefix(identity, fmt.Sprintf("version %d of ", version1Schema)) ||
-			!strings.Contains(identity, fmt.Sprintf("{%d %s %s ", end.ChainID, end.Bridge, end.Token)) {
+		if found.hasOriginal && (!strings.HasPrefix(identity, fmt.Sprintf("version %d of ", version1Schema)) ||
+			!strings.Contains(identity, fmt.Sprintf("{%d %s %s ", end.ChainID, end.Bridge, end.Token))) {
 			return nil, ErrForeign
 		}
 		var last Pos
@@ -68,23 +83,35 @@ func (s *Store) findArchive(t *session) (*archive, error) {
 	return found, nil
 }
 
-// version1 returns the same transaction, for reading version 1's tables.
-func (t *session) version1() *session {
-	return &session{ctx: t.ctx, tx: t.tx, pool: t.pool, bound: map[statement]runner{}, effort: t.effort, isVersion1: true}
+// version1 returns the same transaction, for the tables of version 1 that have a prefix.
+func (t *session) version1(prefix string) *session {
+	return &session{ctx: t.ctx, tx: t.tx, pool: t.pool, bound: map[statement]runner{}, effort: t.effort, isVersion1: true, prefix: prefix}
 }
 
-// CheckVersion1 says why version 1's tables, if there are any, lack the end of the old bridge.
-func (s *Store) CheckVersion1() error {
-	old := s.archive.Load()
-	for side := 0; old != nil && side < len(old.histories); side++ {
-		source, destination := old.histories[side].Tip(), old.histories[protocol.Side(side).Other()].Tip()
-		if !hasClosed(source) {
-			return errors.New("version 1 stopped indexing before the old bridge was closed")
-		}
+// isWhole reports whether there are tables, and they go on until the old bridge was closed and drained.
+func (a *archive) isWhole() bool {
+	if a == nil || len(a.histories[protocol.Ashgrove]) == 0 || len(a.histories[protocol.Brindle]) == 0 {
+		return false
+	}
+	for _, side := range protocol.Sides {
+		source, destination := a.histories[side].Tip(), a.histories[side.Other()].Tip()
 		for lane, sent := range source.Totals.Outbox {
-			if sent.Position != destination.Totals.Inbox[lane].Position {
-				return errors.New("version 1 stopped indexing before the old bridge was drained")
+			if !hasClosed(source) || sent.Position != destination.Totals.Inbox[lane].Position {
+				return false
 			}
+		}
+	}
+	return true
+}
+
+func (s *Snapshot) lacksVersion1() bool { return s.isTakeover && !s.archive.isWhole() }
+
+// checkVersion1 returns ErrLacksVersion1 if transfers of the old bridge may be missing from a time on.
+func (s *Snapshot) checkVersion1(since uint64) error {
+	for side := 0; s.lacksVersion1() && side < len(s.Tips); side++ {
+		handover, at := PosOf(protocol.Side(side), s.Tips[side].HandedOverAt), s.Horizon.Time // Its block may have been pruned.
+		if _, err := s.scan(selectNextBlockTime, []any{handover, handover + 1}, &at); err != nil || handover.Block() == 0 || at >= since {
+			return cmp.Or(err, ErrLacksVersion1)
 		}
 	}
 	return nil
@@ -96,11 +123,11 @@ func hasClosed(old *Summary) bool {
 
 // Version1Setting returns what version 1 saved under a name, or "".
 func (s *Store) Version1Setting(ctx context.Context, name string) (value string, err error) {
-	if s.archive.Load() == nil {
+	if old := s.archive.Load(); old == nil || !old.hasOriginal {
 		return "", nil
 	}
 	err = s.read(ctx, func(t *session) error {
-		_, err := t.version1().scan(selectSetting, []any{name}, &value)
+		_, err := t.version1("").scan(selectSetting, []any{name}, &value)
 		return err
 	})
 	return value, err
@@ -123,17 +150,22 @@ func (ix *Indexer) hasArchive(ctx context.Context, old *archive, number uint64, 
 
 // addVersion1 gives a snapshot its view of version 1's tables.
 func (s *Snapshot) addVersion1() {
-	old := newSnapshot(s.version1(), s.archive.first, func(transfer.ID) uint64 { return 0 })
+	old := newSnapshot(s.version1(s.archive.prefix), s.archive.first, func(transfer.ID) uint64 { return 0 })
 	old.heir, old.histories, s.Version1 = s, s.archive.histories, old
 	for side, history := range old.histories {
 		old.Tips[side] = new(*history.Tip())
 		old.Tips[side].State = cmp.Or(history.Tip().State, s.Tips[side].State)
 		// Version 1's facts go on gaining confirmations by its own rule, unless a reorg has replaced some since it stopped.
-		if now, state := s.Tips[side], *old.Tips[side].State; now.State.HasArchive {
+		if now, state := s.Tips[side], *old.Tips[side].State; s.isArchiveOn(protocol.Side(side)) {
 			state.TagLag = cmp.Or(now.State.TagLag, state.TagLag)
 			old.heads[side] = &Summary{Number: now.Number, State: &state}
 		}
 	}
+}
+
+// isArchiveOn reports whether a ledger has the blocks of the archive's facts. Only final blocks are restored.
+func (s *Snapshot) isArchiveOn(side protocol.Side) bool {
+	return s.archive.prefix == restoredPrefix || s.Tips[side].State.HasArchive
 }
 
 // head returns the block from which confirmations are counted.
@@ -166,7 +198,7 @@ func (s *Snapshot) Heights(side protocol.Side) (first, end uint64) {
 
 // doubt withdraws what version 1's tables say of a transfer, if that may have changed since.
 func (s *Snapshot) doubt(t *Transfer) {
-	onLedger := s.heir.Tips[protocol.Ashgrove].State.HasArchive && s.heir.Tips[protocol.Brindle].State.HasArchive
+	onLedger := s.heir.isArchiveOn(protocol.Ashgrove) && s.heir.isArchiveOn(protocol.Brindle)
 	lasts := t.Ended() || (t.Stage == transfer.Reorged && hasClosed(s.Tips[t.Direction.Source()]))
 	if t.IsVersion1 = true; t.isUnknown || !lasts || !(onLedger || t.Final()) {
 		t.Stage, t.Reason, t.Destination, t.Debt = Unknown, "", nil, transfer.Fate{}
@@ -176,11 +208,11 @@ func (s *Snapshot) doubt(t *Transfer) {
 // Version 1 kept one sum for each creditor. A payment that left nothing owed ended all of the creditor's payouts, and is named in
 // their column settled. The Escrow takes what is left as the first range of the creditor's line.
 var (
-	selectVersion1Debt = prepareVersion1("SELECT CAST(COALESCE(SUM(change), 0) AS BIGINT) FROM debts WHERE creditor = $1")
-	selectVersion1End  = prepareVersion1("SELECT d.pos, d.tx, d.time FROM consumed c JOIN debts d ON d.pos = c.settled WHERE c.pos = $1 AND d.pos < $2")
-	selectVersion1Cut  = prepareVersion1("SELECT pos FROM debts WHERE creditor = $1 AND pos > $2 AND pos <= $3 AND change < 0 AND NOT paid LIMIT 1")
+	selectVersion1Debt = prepareVersion1("SELECT CAST(COALESCE(SUM(change), 0) AS BIGINT) FROM @debts WHERE creditor = $1")
+	selectVersion1End  = prepareVersion1("SELECT d.pos, d.tx, d.time FROM @consumed c JOIN @debts d ON d.pos = c.settled WHERE c.pos = $1 AND d.pos < $2")
+	selectVersion1Cut  = prepareVersion1("SELECT pos FROM @debts WHERE creditor = $1 AND pos > $2 AND pos <= $3 AND change < 0 AND NOT paid LIMIT 1")
 	insertInherited    = prepareVersion1("INSERT INTO " + tablePrefix + "settlements SELECT " + settlementOf + `, pos, TRUE, lane, amount
-		FROM consumed WHERE recipient = $1 AND outcome = 1 AND settled = 0 AND pos > $2 AND pos < $3`)
+		FROM @consumed WHERE recipient = $1 AND outcome = 1 AND settled = 0 AND pos > $2 AND pos < $3`)
 )
 
 // settleInherited ends a creditor's payouts of version 1 when the last of their sum is paid, or any of it is struck.
@@ -189,7 +221,7 @@ func (t *session) settleInherited(debt Debt) error {
 		return nil
 	}
 	var sum int64
-	old := t.version1()
+	old := t.version1(t.archive.prefix)
 	_, err := old.scan(selectVersion1Debt, []any{debt.Creditor[:]}, &sum)
 	if err != nil || int64(debt.Position) >= sum || (debt.Kind == bridge.DebtPaid && int64(debt.Position+debt.Amount) < sum) {
 		return err
