@@ -249,7 +249,12 @@ func TestTheWebAppFindsTheRightTransfer(t *testing.T) {
 }
 
 func TestTheWebAppSignsOnlyWhatIsMeant(t *testing.T) {
-	playInBrowser(t, formScenes, "no quote", "ambiguous amount", "amount out of range")
+	playInBrowser(t, formScenes, "no quote", "ambiguous amount", "amount out of range", "unanswered question", "second link", "true causes")
+}
+
+func TestEveryInterfaceRefusesTheBridgesOwnContracts(t *testing.T) {
+	w := playInBrowser(t, formScenes, "contract of the bridge")
+	w.playScenes(readingScenes, []string{"dead ends"})
 }
 
 func TestTheWebAppSettlesItsOpenPayments(t *testing.T) {
@@ -261,7 +266,7 @@ func TestTheWebAppSaysWhatItsBlocksShow(t *testing.T) {
 }
 
 // playInBrowser serves the app twice: with the first wallet's key, and with the third's.
-func playInBrowser(t *testing.T, file string, scenes ...string) {
+func playInBrowser(t *testing.T, file string, scenes ...string) *world {
 	chromium := findChromium(t)
 	s := networktest.Quick()
 	s.Ashgrove.Confirmations = []uint64{2, 20, 20}
@@ -274,6 +279,7 @@ func playInBrowser(t *testing.T, file string, scenes ...string) {
 	w.adminCalls(protocol.Brindle, bridge.Mint.PackSetRefused(refused, true))
 	w.playScenes(file, scenes, "REFUSED="+refused.Hex(), "APP="+app,
 		"OTHER_ACCOUNT="+other, "CHROMIUM="+chromium, "CONTRACT_WALLET="+w.deployContractWallet().Hex())
+	return w
 }
 
 // deployContractWallet creates the first wallet's smart account, on Brindle alone.

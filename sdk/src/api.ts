@@ -2,7 +2,7 @@ import createClient, { type Client } from 'openapi-fetch'
 import type { components, operations, paths } from './generated/openapi.ts'
 import { type AsOf, maxBlock, type Seen } from './model/blocks.ts'
 import type { ErrorCode } from './model/codes.ts'
-import { describe, TrestleError, withCode } from './model/errors.ts'
+import { describe, RefusedError, TrestleError, withCode } from './model/errors.ts'
 import { Semaphore } from './plumbing/semaphore.ts'
 
 /** Every reply of the API, by its name in the OpenAPI file. */
@@ -13,7 +13,7 @@ export type Statement = Schemas['Statement']
 export type TransferFilter = NonNullable<operations['exportTransfers']['parameters']['query']>
 
 /** A typed client for every route: `await answer(api.GET('/v1/status'))`. */
-export type Api = Client<paths>
+export type Api = Client<paths> & { hasReplicas: boolean }
 
 /** An API request failed. A 404 says that there is no such transfer up to `asOf`, and no other status says anything about it. */
 export class ApiError extends TrestleError {
@@ -55,16 +55,20 @@ const showsPayments = /^\/v1\/(transfers|transactions|quote|statement)/
  * that have reached the blocks in `seen`.
  */
 export function createApi(urls: string | readonly string[], seen: Seen = { minBlock: '' }): Api {
-  const replicas = [urls].flat().map((url) => url.replace(/\/$/, ''))
+  const replicas = [urls]
+    .flat()
+    .filter(Boolean)
+    .map((url) => url.replace(/\/$/, ''))
   const turns = new Semaphore(maxOpenRequests)
   const fetchFromAny = async ({ url, signal }: Request): Promise<Response> => {
+    checkReplicas(api)
     const { pathname, searchParams } = new URL(url)
     const minBlock = showsPayments.test(pathname) && maxBlock(seen.minBlock, searchParams.get('min_block') ?? '')
     if (minBlock) searchParams.set('min_block', minBlock)
     const path = [pathname, String(searchParams)].filter(Boolean).join('?')
     let failure: Response | undefined
     let stale: Response | undefined
-    let cause: unknown = 'no replica is configured'
+    let cause: unknown
     for (const replica of [...replicas]) {
       try {
         const { response, body } = await turns.run(() => fetchWhole(replica + path, signal), { signal })
@@ -80,7 +84,23 @@ export function createApi(urls: string | readonly string[], seen: Seen = { minBl
     if (lastResort) return lastResort
     throw new ApiError(0, `The API cannot be reached: ${describe(cause)}`, { cause })
   }
-  return createClient<paths>({ baseUrl: anyReplica, fetch: fetchFromAny })
+  const api = { ...createClient<paths>({ baseUrl: anyReplica, fetch: fetchFromAny }), hasReplicas: replicas.length > 0 }
+  return api
+}
+
+export function checkReplicas({ hasReplicas }: Api): void {
+  if (!hasReplicas) throw new RefusedError('That needs the API, and the client has no `api`.', { code: 'invalid_config' })
+}
+
+const listed = new WeakMap<Api, Schemas['End'][]>()
+
+/** Returns both ledgers' contracts as the API lists them. Use them only to refuse recipients, since a replica may lie. */
+export async function listContracts(api: Api, signal?: AbortSignal): Promise<Schemas['End'][]> {
+  const known = listed.get(api)
+  if (known) return known
+  const { ashgrove, brindle } = await answer(api.GET('/v1/deployment', { signal }))
+  listed.set(api, [ashgrove, brindle])
+  return [ashgrove, brindle]
 }
 
 async function fetchWhole(url: string, signal: AbortSignal): Promise<{ response: Response; body: string }> {

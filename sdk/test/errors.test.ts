@@ -62,14 +62,17 @@ test("a node's failure has a code in every action, and keeps its words", async (
   for (const call of calls) await assert.rejects(call, { code: 'interrupted', message: /the node is down/ })
 })
 
-test('errors of one class have different codes for different causes', async () => {
+test('errors of one class have different codes for different causes', async (t) => {
   const trestle = through(async () => '0x63')
   assert.throws(() => sdk.toUnits('1,5'), { code: 'invalid_request' })
   assert.throws(() => sdk.maxBlock('12'), { code: 'invalid_request' })
   assert.throws(() => sdk.createTrestle({ deployment: {} as sdk.Deployment }), { code: 'invalid_config' })
   await assert.rejects(sdk.send(trestle, { account, order }), { name: 'RefusedError', code: 'wrong_chain' })
-  await assert.rejects(sdk.quote(trestle, order), { name: 'ApiError', code: 'api_unavailable' })
-  await assert.rejects(sdk.wait(trestle, { tx: zeroHash, signal: AbortSignal.abort() }), { code: 'aborted' })
+  await assert.rejects(sdk.quote(trestle, order), { code: 'invalid_config' })
+  t.mock.method(globalThis, 'fetch', () => Promise.reject(new Error('it is down')))
+  const withApi = sdk.createTrestle({ deployment, api: 'http://127.0.0.1' })
+  await assert.rejects(sdk.quote(withApi, order), { name: 'ApiError', code: 'api_unavailable' })
+  await assert.rejects(sdk.wait(withApi, { tx: zeroHash, signal: AbortSignal.abort() }), { code: 'aborted' })
   assert.equal(new sdk.ApiError(404, 'There is none.').code, 'not_found')
   assert.equal(new sdk.GatewayError(413).code, 'proxy_refused')
   assert.equal(new sdk.GatewayError(413, { code: 'too_large' }).code, 'too_large')

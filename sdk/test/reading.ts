@@ -25,6 +25,7 @@ import {
   erc20Abi,
   formatUnits,
   type Hex,
+  isAddress,
   keccak256,
   toHex,
   zeroHash,
@@ -162,6 +163,30 @@ await play({
     await assert.rejects(submit(lagging, submitted), { name: 'RefusedError', message: RegExp(`Ashgrove block ${before}\\.`) })
     await assert.rejects(submit(lagging, { ...submitted, minBlock }), { name: 'CannotTellError' })
     assert.equal((await submit(trestle, submitted)).repeat, false)
+  },
+
+  // Every address that the API lists, in both directions, with and without a node of the destination.
+  async 'dead ends'() {
+    const { ashgrove, brindle } = await answer(trestle.api.GET('/v1/deployment'))
+    const contracts = new Set(
+      [ashgrove, brindle].flatMap((end) => Object.values(end)).filter((value) => isAddress(String(value))),
+    )
+    assert.ok(contracts.has(brindle.slot ?? '') && contracts.has(ashgrove.references))
+    await pay(trestle, { account, order: deposit({ to: from, amount: '5', reference: 'to burn' }) })
+    const refusal = { name: 'RefusedError', message: /contract of the bridge/ }
+    for (const [direction, destination] of [
+      ['deposits', 'brindle'],
+      ['payouts', 'ashgrove'],
+    ] as const) {
+      const clients = [createTrestle({ ...config, api: [] }), createTrestle({ ...config, [destination]: undefined })]
+      for (const contract of contracts) {
+        const order = { direction, to: contract as Address, amount: '1', reference: 'dead end' }
+        for (const client of clients) await assert.rejects(send(client, { account, order }), refusal)
+        await assert.rejects(quote(trestle, order), refusal)
+        const query = { direction, amount: '1', recipient: order.to }
+        assert.equal((await answer(trestle.api.GET('/v1/quote', { params: { query } }))).fits, false)
+      }
+    }
   },
 
   async 'late tag'() {

@@ -20,17 +20,19 @@ function Root(): VNode {
 
 /**
  * Follows the URL. As a page load would for keyboards and screen readers, a change goes back to the top, unless it was made with a
- * control that has an ID and is still there, such as a filter.
+ * control that has an ID and is still there, such as a filter. `visit` counts the changes.
  */
-function usePlace(): Place {
-  const [place, setPlace] = useState(readLocation)
+function usePlace(): Place & { visit: number } {
+  const [place, setPlace] = useState(() => ({ ...readLocation(), visit: 0 }))
   const control = useRef<string | undefined>(undefined)
+  const first = useRef(location.hash)
   useEffect(() => {
+    const follow = (): void => setPlace(({ visit }) => ({ ...readLocation(), visit: visit + 1 }))
     addEventListener('hashchange', () => {
       control.current = document.activeElement?.id ?? ''
-      setPlace(readLocation())
+      follow()
     })
-    setPlace(readLocation())
+    if (location.hash !== first.current) follow()
   }, [])
   useLayoutEffect(() => {
     if (control.current === undefined) return
@@ -43,7 +45,7 @@ function usePlace(): Place {
 }
 
 function App({ site }: { site: Site }): VNode {
-  const { page, subject, query } = usePlace()
+  const { page, subject, query, visit } = usePlace()
   const [status, governance, wallet] = [useStatus(), useGovernance(), useWallet()]
   learnNames(site)
 
@@ -51,7 +53,7 @@ function App({ site }: { site: Site }): VNode {
     if (page === 'send' || page === 'redeem') {
       return (
         <SendPage
-          key={`${page}/${subject}`}
+          key={visit}
           direction={page === 'send' ? 'deposits' : 'payouts'}
           site={site}
           resumed={subject}
@@ -65,7 +67,7 @@ function App({ site }: { site: Site }): VNode {
     if (page === 'transfers') return <TransfersPage search={subject} query={query} />
     if (page === 'transfer' && isTransferId(subject)) return <TransferPage id={subject} />
     if ((page === 'tx' || page === 'paid' || page === 'batch') && isHash(subject)) {
-      return <TransactionPage key={`${page}/${subject}`} hash={subject} view={page} cursors={query.getAll('cursor')} />
+      return <TransactionPage key={`${page}/${subject}`} hash={subject} view={page} query={query} />
     }
     return (
       <>

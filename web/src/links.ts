@@ -1,6 +1,6 @@
 // Routes are in the URL fragment, so the server does not need to know them.
 import type { Direction, Transfer } from '@trestle/sdk'
-import { type Hash, isAddress } from 'viem'
+import { type Hash, isAddress, keccak256, stringToBytes } from 'viem'
 import type { Attempt } from './send/drafts.ts'
 
 export const formLink = (direction: Direction) => (direction === 'deposits' ? '#/send' : '#/redeem')
@@ -10,8 +10,14 @@ export const batchLink = (hash: string) => `#/batch/${hash}`
 export const searchLink = (text: string) => `#/transfers/${encodeURIComponent(text)}`
 
 /** Links to a transfer by its transaction while a reorg can reassign its ID, or if a takeover has. */
-export function transferLink({ id, stage, source, version1 }: Transfer): string {
-  return id && !version1 && stage !== 'confirming' ? `#/transfer/${id}` : txLink(source.hash)
+export function transferLink(transfer: Transfer): string {
+  const { id, stage, source, version1 } = transfer
+  return id && !version1 && stage !== 'confirming' ? `#/transfer/${id}` : `${txLink(source.hash)}?transfer=${markOf(transfer)}`
+}
+
+/** Tells a transfer from the others of its transaction, by what no reorg changes. */
+export function markOf({ direction, kind, sender, ref, recipient, amount }: Transfer): string {
+  return keccak256(stringToBytes([direction, kind, sender, ref, recipient, amount].join().toLowerCase())).slice(2, 22)
 }
 
 export const isTransferId = (text: string) => /^(deposits|payouts)\/[0-2]\/[1-9]\d{0,14}$/.test(text)

@@ -1,4 +1,4 @@
-import { describe } from '@trestle/sdk'
+import { describe, ReferenceUsedError, UnconfirmedError } from '@trestle/sdk'
 import { useState } from 'preact/hooks'
 
 /** Something that the visitor has started, of which one runs at a time. `busy` says what it is doing. */
@@ -6,10 +6,12 @@ export type Task = {
   busy?: string
   error?: unknown
   run(busy: string, work: (report: (busy: string) => void) => Promise<void>): void
+  /** Forgets the error. */
+  dismiss(): void
 }
 
 export function useTask(): Task {
-  const [state, setState] = useState<Omit<Task, 'run'>>({})
+  const [state, setState] = useState<Pick<Task, 'busy' | 'error'>>({})
   const run: Task['run'] = (busy, work) => {
     if (state.busy) return
     setState({ busy })
@@ -18,7 +20,7 @@ export function useTask(): Task {
       (error) => setState({ error }),
     )
   }
-  return { ...state, run }
+  return { ...state, run, dismiss: () => setState(({ busy }) => ({ busy })) }
 }
 
 /** Wallets share the codes of these errors, and each words them differently. */
@@ -28,6 +30,7 @@ const walletErrors: Record<string, string> = {
 }
 
 export function explain(error: unknown): string {
+  if (error instanceof UnconfirmedError && error.cause instanceof ReferenceUsedError) return describe(error.cause) // It is final.
   const { code, shortMessage } = Object(error) // An error of viem's may be a node's, whose codes mean something else.
   return (!shortMessage && walletErrors[code]) || describe(error)
 }

@@ -113,6 +113,56 @@ await play({
     }
   },
 
+  async 'mistyped hash'() {
+    const { source } = await pay(trestle, { account, order: deposit({ to: account.address, amount: '14', reference: 'hashed' }) })
+    await see(await openTab(`#/transfers/${source.hash.slice(0, -1)}`), 'and that has 63')
+    const page = await openTab(`#/transfers/${source.hash.slice(2)}`)
+    await see(page, 'No match as a reference')
+    await follow(page, 'Search again with 0x')
+    await see(page, '$14.00 has arrived')
+  },
+
+  // The payment is beyond its batch's first page, and the search shows it while it confirms.
+  async 'one of a batch'() {
+    const orders = Array.from({ length: 40 }, (_, i) =>
+      deposit({ to: account.address, amount: `${i + 1}`, reference: `wage ${i + 1}` }),
+    )
+    await wait(trestle, await sendBatch(trestle, { account, orders }))
+    await context.route('**/v1/transfers?ref=*', async (route) => {
+      const json = await (await route.fetch()).json()
+      await route.fulfill({ json: { ...json, transfers: [{ ...json.transfers[0], stage: 'confirming' }] } })
+    })
+    const page = await openTab('#/transfers/wage%2038')
+    await follow(page, '$38.00')
+    await page.getByRole('heading', { name: '$38.00 Delivered' }).waitFor()
+    await context.unrouteAll({ behavior: 'ignoreErrors' })
+  },
+
+  async 'long sums'() {
+    const sum = '1221200000.793456'
+    await context.route('**/v1/reserves', async (route) => {
+      const json = await (await route.fetch()).json()
+      await route.fulfill({ json: { ...json, now: { ...json.now, backing: sum, supply: sum, in_flight: sum } } })
+    })
+    const page = await openTab('#/status')
+    await see(page, '$1,221,200,000.793456')
+    for (const width of [1280, 920, 430, 320]) {
+      await page.setViewportSize({ width, height: 800 })
+      const areWhole = await page.locator('.books dd').evaluateAll((cells) =>
+        cells.map((cell) => {
+          const text = document.createRange()
+          text.selectNode(cell.firstChild ?? cell)
+          return (
+            text.getClientRects().length === 1 &&
+            text.getBoundingClientRect().right < (cell.closest('dl')?.getBoundingClientRect().right ?? 0)
+          )
+        }),
+      )
+      assert.deepEqual(areWhole, [true, true, true, true], `at ${width} px`)
+    }
+    await context.unrouteAll({ behavior: 'ignoreErrors' })
+  },
+
   // Once deliveries are late, the API no longer says when to expect one.
   async 'late transfer'() {
     const { id } = await pay(trestle, { account, order: deposit({ to: account.address, amount: '6', reference: 'late' }) })

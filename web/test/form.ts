@@ -1,10 +1,14 @@
 // Scenes of the form that sends, for which sdk_faults_test.go prepares a network.
 import assert from 'node:assert/strict'
-import { deposit } from '@trestle/sdk'
+import { deposit, getTransfers, send as sendOrder } from '@trestle/sdk'
 import type { Page, Route } from 'playwright-core'
+import { account, trestle } from '../../sdk/test/client.ts'
 import { deployment, play, spending, until } from '../../sdk/test/network.ts'
 import {
+  APP,
+  api,
   browser,
+  click,
   connect,
   friend,
   openPayments,
@@ -29,6 +33,9 @@ const onSending = (page: Page, act: (route: Route) => Promise<void>) =>
   page.route('**/test-wallet/*', (route) =>
     route.request().postDataJSON().method === 'eth_sendTransaction' ? act(route) : route.fallback(),
   )
+
+/** The requests by which the app learns that a payment is final. */
+const lookUps = /\/v1\/(transactions\/|transfers\?sender=)/
 
 await play({
   // The quote for the form is slow, and then is not to be had. An earlier one, without the recipient, was favourable.
@@ -90,6 +97,82 @@ await play({
     await type(' 1.2500 ')
     await sent(page)
     assert.equal(await spent(), 1.25)
+  },
+
+  // The earlier payment becomes final while the form asks about it.
+  async 'unanswered question'() {
+    const [{ page, prompts }, spent] = [await openForm(), await spending(visitor)]
+    await page.route(lookUps, (route) => route.abort())
+    await send(page, '11')
+    await sent(page)
+    await page.goBack()
+    await send(page, '11')
+    await see(page, 'An equal payment')
+    await page.unroute(lookUps)
+    await openPayments(page).waitFor({ state: 'detached' })
+
+    const asked = prompts.length
+    await send(page, '11')
+    await page.locator('button.working').waitFor({ state: 'detached' })
+    assert.deepEqual([prompts.length, await spent()], [asked, 11])
+    await click(page, 'This is a separate payment')
+    await send(page, '11')
+    await sent(page)
+    assert.equal(await spent(), 22)
+  },
+
+  async 'second link'() {
+    const { page } = await openForm()
+    const open = async (amount: string): Promise<void> => {
+      await page.goto(`${APP}/#/send?amount=${amount}`)
+      await page.getByRole('button', { name: `Send $${amount}.00` }).waitFor()
+    }
+    await open('25')
+    await open('40')
+    await page.getByLabel('Amount').fill('41')
+    await open('40')
+
+    // An attempt whose outcome is not known fills in the form after a reload, and not in place of a link's amount.
+    await onSending(page, (route) => route.abort())
+    await send(page, '8')
+    await see(page, 'The payment is not confirmed')
+    await page.reload()
+    await see(page, 'may have gone through')
+    await open('25')
+  },
+
+  async 'contract of the bridge'() {
+    const { page, prompts } = await openForm()
+    const { ashgrove, brindle } = await (await fetch(`${api}/v1/deployment`)).json()
+    for (const to of [brindle.governance, brindle.references, brindle.slot, ashgrove.governance, ashgrove.references]) {
+      await send(page, '5', to)
+      await sentOr(page, `${to} is the zero address or a contract of the bridge`)
+      await page.locator('button.working').waitFor({ state: 'detached' })
+      assert.deepEqual(prompts, [])
+    }
+  },
+
+  async 'true causes'() {
+    const { page } = await openForm()
+    await onSending(page, (route) => route.fulfill({ json: { error: { code: 4001, message: 'No' } } }))
+    await send(page, '12')
+    await see(page, 'declined in the wallet')
+    await page.unroute('**/test-wallet/*')
+    for (const [text, problem] of [
+      ['1.1234567', 'at most six decimals'],
+      ['$250', 'without “$”'],
+      ['-5', 'cannot be negative'],
+    ] as const) {
+      await send(page, text)
+      assert.equal(await page.getByText('declined in the wallet').count(), 0)
+      await see(page, problem)
+    }
+
+    const reference = await page.getByLabel('Reference').inputValue()
+    const order = deposit({ to: friend, amount: '1300', reference }) // Its lane waits 20 blocks.
+    await getTransfers(trestle, await sendOrder(trestle, { account, order }))
+    await send(page, '13')
+    await see(page, 'has been used for a different payment, of $1,300.00')
   },
 
   async 'amount out of range'() {

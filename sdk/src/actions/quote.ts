@@ -1,7 +1,8 @@
-import { ApiError, answer, type Schemas } from '../api.ts'
+import { ApiError, answer, listContracts, type Schemas } from '../api.ts'
 import type { Trestle } from '../client.ts'
 import { fromUnits, toUnits } from '../model/amount.ts'
 import type { ReadOptions } from '../model/blocks.ts'
+import { checkRecipient } from '../model/deployment.ts'
 import { action, RefusedError } from '../model/errors.ts'
 import { type Terms, validateTerms } from '../model/order.ts'
 import type { Abortable } from '../plumbing/poll.ts'
@@ -21,8 +22,10 @@ export const quote = action(
     validateTerms(deployment, terms)
     const { direction, amount, to, lifetime } = terms
     const query = { direction, amount: fromUnits(toUnits(amount)), recipient: to, lifetime, min_block: minBlock }
-    return answer(api.GET('/v1/quote', { params: { query }, signal })).catch((cause) => {
+    const found = await answer(api.GET('/v1/quote', { params: { query }, signal })).catch((cause) => {
       throw cause instanceof ApiError && cause.status === 422 ? new RefusedError(cause.message, { cause }) : cause
     })
+    if (to && found.recipient_refused) checkRecipient(to, ...(await listContracts(api, signal)))
+    return found
   },
 )

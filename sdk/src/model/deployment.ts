@@ -1,4 +1,4 @@
-import { type Address, isAddress } from 'viem'
+import { type Address, isAddress, zeroAddress } from 'viem'
 import { RefusedError } from './errors.ts'
 
 /** `deposits` go from Ashgrove to Brindle, and `payouts` come back. */
@@ -21,6 +21,10 @@ export type End = {
   /** The end of version 1 that this bridge took over. */
   version1_bridge?: Address
   name?: string
+  /** The API lists these three and the file does not. They are used only to refuse them as recipients. */
+  governance?: Address
+  references?: Address
+  slot?: Address
 }
 export type Deployment = { ashgrove: End; brindle: End }
 
@@ -39,4 +43,18 @@ export function checkDeployment(deployment: Deployment): void {
 /** Every Vault or Minter that the deployment lists for a ledger, oldest first. */
 export function endsOf({ earlier_bridges = [], bridge }: End): Address[] {
   return [...earlier_bridges, bridge]
+}
+
+/**
+ * SECURITY: refuses a recipient that is zero, or one of some ledgers' contracts, since nobody could spend what it got. The list is
+ * that of IsDeadEnd in the Go package `bridge`.
+ */
+export function checkRecipient(to: Address, ...ledgers: Partial<End>[]): void {
+  const contracts = ledgers.flatMap((end) => [
+    ...[end.bridge, ...(end.earlier_bridges ?? []), end.version1_bridge, end.token, end.inbox, end.custodian],
+    ...[end.reader, end.sponsor, end.governance, end.references, end.slot],
+  ])
+  if ([zeroAddress, ...contracts].some((each) => each?.toLowerCase() === to.toLowerCase())) {
+    throw new RefusedError(`${to} is the zero address or a contract of the bridge, so nobody could spend what it got.`)
+  }
 }

@@ -1,6 +1,6 @@
-import { type Address, type Hash, isAddress, isAddressEqual, zeroAddress } from 'viem'
+import { type Address, type Hash, isAddress } from 'viem'
 import { type Amount, toUnits } from './amount.ts'
-import { type Deployment, type Direction, type End, endsOf } from './deployment.ts'
+import { checkRecipient, type Deployment, type Direction } from './deployment.ts'
 import { RefusedError } from './errors.ts'
 import { isInWindow, type Numbered } from './numbered.ts'
 import { type Reference, refOf, validateReference } from './reference.ts'
@@ -63,9 +63,7 @@ export function validateTerms({ ashgrove, brindle }: Deployment, { direction, to
   if (to !== undefined && !isAddress(to)) {
     throw new RefusedError(`"${to}" is not an address, or its checksum is wrong.`)
   }
-  if (to && [zeroAddress, ...contractsOf(ashgrove), ...contractsOf(brindle)].some((each) => isAddressEqual(each, to))) {
-    throw new RefusedError(`${to} is the zero address or a contract of the bridge, so nobody could spend what it got.`)
-  }
+  if (to) checkRecipient(to, ashgrove, brindle)
   toUnits(amount) // It throws unless the amount is well formed.
   if (lifetime !== undefined && direction !== 'deposits') {
     throw new RefusedError('Only a deposit has a lifetime. A burn never expires.')
@@ -73,10 +71,6 @@ export function validateTerms({ ashgrove, brindle }: Deployment, { direction, to
   if (lifetime !== undefined && !(Number.isInteger(lifetime) && lifetime >= minLifetime && lifetime < 2 ** 32)) {
     throw new RefusedError(`A lifetime of ${lifetime} seconds is out of range. The least is ${minLifetime}.`)
   }
-}
-
-function contractsOf(end: End): Address[] {
-  return [...endsOf(end), end.token, end.inbox, end.custodian, end.reader, end.sponsor, end.version1_bridge ?? zeroAddress]
 }
 
 /** The order as the Vault takes it. */

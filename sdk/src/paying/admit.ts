@@ -1,8 +1,10 @@
 // Refuses orders that would revert, or that would end in a refund or a debt, before anything is signed.
 import type { Address, ContractFunctionParameters } from 'viem'
+import { listContracts } from '../api.ts'
 import { destinationOf, type Ledger, type Trestle } from '../client.ts'
 import { dollarAbi, inboxAbi, mintAbi, vaultAbi } from '../generated/abi.ts'
 import { fromUnits, toUnits } from '../model/amount.ts'
+import { checkRecipient } from '../model/deployment.ts'
 import { type Order, totalOf } from '../model/order.ts'
 import { capWait, outlasts } from '../model/queue.ts'
 import { type Head, readHead, refuse } from '../reading/head.ts'
@@ -14,6 +16,8 @@ import type { Subject } from './paid.ts'
 
 /** The seconds that a Vault with a finality tag adds to each deadline. */
 const tagAllowance = 2 * 3600
+/** Without a node of the destination, the API is given this many milliseconds to name its contracts. Sending never depends on it. */
+const apiPatience = 3000
 
 /** What the destination shows. `blocked` lists the recipients that it would not pay. */
 type Destination = { head: Head; status: Status; hourly: readonly bigint[]; blocked: ReadonlySet<Address>; issuance: Issuance }
@@ -59,13 +63,15 @@ export async function arrivalCheck(
 ): Promise<(order: Order) => void> {
   const isDeposit = source.side === 'ashgrove'
   const [outbox, ledger] = [await statusOf(source, head), destinationOf(trestle, isDeposit ? 'deposits' : 'payouts')]
-  const [overrun, there] = await Promise.all([
+  const [overrun, there, listed] = await Promise.all([
     isDeposit ? tagOverrun(source, outbox, head) : 0,
     ledger && readDestination(trestle, ledger, source, orders),
+    ledger ? [] : listContracts(trestle.api, AbortSignal.timeout(apiPatience)).catch(() => []),
   ])
   const inFlight = there ? inFlightWith(orders, outbox, there.status) : []
   const [waits, total] = [there ? capWaits(there, inFlight.map(Number)) : [], inFlight.reduce((sum, value) => sum + value, 0n)]
   return (order) => {
+    checkRecipient(order.to, outbox.contracts, there?.status.contracts ?? {}, ...listed)
     admitWait(head, order, overrun, `Finality on ${source.name} is late, and`)
     if (!ledger || !there) return
     refuseIfStopped(ledger, there.status, order, there.head)

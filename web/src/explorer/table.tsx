@@ -8,7 +8,7 @@ import { Badge } from '../parts/states.tsx'
 import { labelOf, secondsTaken } from '../story.ts'
 
 /** `account` is shown as "you". */
-type Options = { account?: Address; link?: (transfer: Transfer) => string }
+type Options = { account?: Address }
 
 const columns = { sum: 'Amount', way: 'Route', sender: 'From', recipient: 'To', sent: 'Sent', took: 'Took', state: 'Status' }
 
@@ -36,7 +36,7 @@ export function TransferTable({ transfers, ...options }: Options & { transfers: 
   )
 }
 
-function Row({ transfer, account, link = transferLink }: Options & { transfer: Transfer }): VNode {
+function Row({ transfer, account }: Options & { transfer: Transfer }): VNode {
   const { kind, direction, amount, sender, recipient, source } = transfer
   const [[label, tone], seconds] = [labelOf(transfer), secondsTaken(transfer)]
   const party = (address?: Address): VNode | undefined =>
@@ -48,7 +48,7 @@ function Row({ transfer, account, link = transferLink }: Options & { transfer: T
   return (
     <tr>
       <th scope="row" class="sum">
-        <a href={link(transfer)}>
+        <a href={transferLink(transfer)}>
           {amount ? dollars(amount) : shorten(source.hash)}
           <span class="spoken"> {label}</span>
         </a>

@@ -3,7 +3,7 @@ import type { VNode } from 'preact'
 import type { Hash } from 'viem'
 import { api, useLive } from '../data.ts'
 import { useRestart } from '../explorer/pager.tsx'
-import { searchLink } from '../links.ts'
+import { markOf, searchLink } from '../links.ts'
 import { Notice } from '../parts/states.tsx'
 import { loadAttempts } from '../send/drafts.ts'
 import { Batch } from '../transfer/batch.tsx'
@@ -17,20 +17,23 @@ type Props = {
    * reference again. `batch` always shows all.
    */
   view: 'tx' | 'paid' | 'batch'
-  cursors: string[]
+  /** Its `transfer` names the one to show, and its `cursor`s the page of a batch. */
+  query: URLSearchParams
 }
 
-export function TransactionPage({ hash, view, cursors }: Props): VNode {
+export function TransactionPage({ hash, view, query }: Props): VNode {
+  const [cursors, mark] = [query.getAll('cursor'), view === 'tx' ? query.get('transfer') : null]
   const params = { path: { hash }, query: { cursor: cursors.at(-1) } }
-  const attempt = view === 'batch' ? undefined : loadAttempts().find(({ tx }) => tx === hash)
-  const isOurs = (transfer: Transfer): boolean => !!attempt && isTransferOf(transfer, attempt.sender, attempt.order)
+  const attempt = view === 'batch' || mark ? undefined : loadAttempts().find(({ tx }) => tx === hash)
+  const isOurs = (transfer: Transfer): boolean =>
+    mark ? markOf(transfer) === mark : !!attempt && isTransferOf(transfer, attempt.sender, attempt.order)
   async function load(): Promise<Schemas['TransferPage']> {
     const page = await answer(api.GET('/v1/transactions/{hash}', { params }))
-    if (!attempt || !page.next || page.transfers.some(isOurs)) return page
+    if (!(attempt || mark) || !page.next || page.transfers.some(isOurs)) return page
     const ours = (await getTransfers({ api }, { tx: hash })).transfers.find(isOurs)
     return ours ? { transfers: [ours], as_of: ours.asOf } : page
   }
-  const live = useLive(() => load().catch(noneUpTo), { key: JSON.stringify(params), everyMs: 1000 })
+  const live = useLive(() => load().catch(noneUpTo), { key: JSON.stringify([params, mark]), everyMs: 1000 })
   useRestart(live)
   return (
     <Lookup live={live}>
@@ -51,7 +54,7 @@ export function TransactionPage({ hash, view, cursors }: Props): VNode {
         }
         // Anybody can put a signed order in one transaction with transfers of their own, and a reorg can take it out again.
         const ours = page.transfers.find(isOurs)
-        const isAlone = !second && cursors.length === 0 && !((attempt || view === 'batch') && first.id)
+        const isAlone = !second && cursors.length === 0 && !((attempt || mark || view === 'batch') && first.id)
         if (ours || isAlone) return <Details transfer={ours ?? first} asOf={page.as_of} repeat={view === 'paid'} />
         return (
           <>
@@ -60,6 +63,7 @@ export function TransactionPage({ hash, view, cursors }: Props): VNode {
                 None of these is your payment with the reference {attempt.order.reference}. <SendAgain attempt={attempt} />
               </Notice>
             )}
+            {mark && <Notice tone="warn">This transaction no longer shows the transfer that the link is for.</Notice>}
             <Batch hash={hash} first={first} page={page} cursors={cursors} />
           </>
         )

@@ -7,7 +7,7 @@ import { Filters } from '../explorer/filters.tsx'
 import { Pager, useRestart } from '../explorer/pager.tsx'
 import { choicesOf, filterOf, useTransfers } from '../explorer/query.ts'
 import { TransferTable } from '../explorer/table.tsx'
-import { searchLink } from '../links.ts'
+import { isHash, linkFor, searchLink } from '../links.ts'
 import { Await, Empty, Heading, Notice, Pruned, UpTo } from '../parts/states.tsx'
 import { Visit } from '../visit.ts'
 
@@ -15,7 +15,7 @@ import { Visit } from '../visit.ts'
 export function TransfersPage({ search, query }: { search: string; query: URLSearchParams }): VNode {
   const choices = choicesOf(query)
   const filter = filterOf(search, choices)
-  const mistake = /^\s*0x\S{20,55}\s*$/i.test(search) && addressProblem(search.trim())
+  const mistake = mistakeIn(search.trim())
   const isReversed = choices.to !== '' && choices.from > choices.to
   const subject = filter.ref ? `With the reference “${search}”` : `Sent or received by ${search}`
   return (
@@ -37,14 +37,33 @@ export function TransfersPage({ search, query }: { search: string; query: URLSea
         {isReversed ? (
           <Notice tone="warn">The first day is after the last.</Notice>
         ) : (
-          <Results filter={filter} cursors={query.getAll('cursor')} />
+          <Results filter={filter} isMistaken={!!mistake} cursors={query.getAll('cursor')} />
         )}
       </section>
     </>
   )
 }
 
-function Results({ filter, cursors }: { filter: TransferFilter; cursors: string[] }): VNode {
+/** Says what is wrong with a text that is nearly an address or a hash. It is searched for anyway, since it may be a reference. */
+function mistakeIn(text: string): VNode | string | undefined {
+  const digits = text.replace(/^0x/i, '')
+  if (/^([0-9a-f]{40}|[0-9a-f]{64})$/i.test(text)) {
+    return (
+      <>
+        An address or a transaction's hash begins with 0x. <a href={linkFor(`0x${text}`)}>Search again with 0x</a>
+      </>
+    )
+  }
+  if (!/^0x\S{20,80}$|^[0-9a-f]{36,80}$/i.test(text) || isHash(text)) return undefined
+  if (digits.length <= 55) return addressProblem(text)
+  const [stray] = /[^0-9a-f]/iu.exec(digits) ?? []
+  if (stray) return `That has “${stray}” in it, and a transaction's hash has only 0 to 9 and a to f.`
+  return `A transaction's hash is 0x and 64 characters, and that has ${digits.length}.`
+}
+
+type Search = { filter: TransferFilter; isMistaken: boolean }
+
+function Results({ filter, isMistaken, cursors }: Search & { cursors: string[] }): VNode {
   const [live, { connection }] = [useTransfers({ ...filter, limit: 20, cursor: cursors.at(-1) }), useContext(Visit)]
   useRestart(live)
   return (
@@ -59,7 +78,7 @@ function Results({ filter, cursors }: { filter: TransferFilter; cursors: string[
           ) : next || cursors.length > 0 ? (
             <Empty title="No matches on this page">{next ? 'The next page looks further back.' : 'This is the last page.'}</Empty>
           ) : (
-            <Nothing filter={filter} asOf={as_of} />
+            <Nothing filter={filter} isMistaken={isMistaken} asOf={as_of} />
           )}
           <Pruned before={pruned_before} />
           <Pager cursors={cursors} next={next} />
@@ -69,7 +88,7 @@ function Results({ filter, cursors }: { filter: TransferFilter; cursors: string[
   )
 }
 
-function Nothing({ filter, asOf }: { filter: TransferFilter; asOf: AsOf }): VNode {
+function Nothing({ filter, isMistaken, asOf }: Search & { asOf: AsOf }): VNode {
   if (!Object.values(filter).some(Boolean)) {
     return (
       <Empty title="No transfers yet" icon="forward">
@@ -78,7 +97,7 @@ function Nothing({ filter, asOf }: { filter: TransferFilter; asOf: AsOf }): VNod
     )
   }
   return (
-    <Empty title="No transfers match">
+    <Empty title={isMistaken && filter.ref ? 'No match as a reference' : 'No transfers match'}>
       There are none <UpTo asOf={asOf} />, and this page keeps looking.{' '}
       {filter.ref && 'A reference has to match exactly, capitals and spaces included.'}
     </Empty>

@@ -7,6 +7,7 @@ import { destinationName, dollars, routes, sourceName, tokenNames } from '../for
 import { type Connection, nodeOf } from '../wallet.ts'
 import { type Attempt, isSameAddress, isSameBridge, loadAttempts, shareReferences } from './drafts.ts'
 import { quoteProblems } from './problems.ts'
+import { type Found, lookUpAttempt } from './settle.ts'
 
 /**
  * SECURITY: the wallet sees only its own ledger, so only a quote shows a pause, a queue or a blocked recipient on the other. The
@@ -36,6 +37,17 @@ export function checkOwner(attempt: Attempt): void {
     isSameBridge(other, attempt)
       ? `This reference was sent from ${other.sender}. Select that account in your wallet, or it could be paid twice.`
       : `This reference was sent through another bridge, at ${other.bridge}. Look for it there, or it could be paid twice.`,
+  )
+}
+
+/** Refuses a reference that has made another payment. The ledger would too, but only once that is final, so the API need not answer. */
+export const checkReference = (attempt: Pick<Attempt, 'order' | 'sender'>): Promise<void> =>
+  lookUpAttempt(attempt).then(refuseIfOvertaken, () => {})
+
+export function refuseIfOvertaken({ other, asOf }: Found): void {
+  if (!other || asOf.behind) return
+  throw new RefusedError(
+    `This reference has been used for a different payment, of ${dollars(other.amount ?? '0')} to ${other.recipient}. Give a new payment a new reference.`,
   )
 }
 

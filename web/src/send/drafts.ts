@@ -4,6 +4,7 @@
 import { type Deployment, type Direction, endsOf, type Order, toUnits } from '@trestle/sdk'
 import type { Address, Hash } from 'viem'
 import { recall } from '../storage.ts'
+import { readAmount } from './amount.ts'
 
 export type Attempt = {
   id: string
@@ -76,9 +77,11 @@ export function isUndecided(attempt: Attempt): boolean {
   return !attempt.hasLapsed && !loadAttempts().some(isUsed)
 }
 
-/** Returns the attempt with an ID or, for an empty ID, the newest whose outcome is not known. */
-export function draftOf(direction: Direction, id: string): Attempt | undefined {
-  const drafts = id ? loadAttempts().filter((each) => each.id === id) : loadOpen().filter(isUndecided)
+/** Returns the attempt with an ID or, for an empty ID, the newest whose outcome is not known, of a link's amount if it has one. */
+export function draftOf(direction: Direction, id: string, linked: string): Attempt | undefined {
+  const suitsLink = ({ order }: Attempt): boolean =>
+    !linked || toUnits(order.amount) === toUnits(readAmount(linked).amount ?? '0')
+  const drafts = id ? loadAttempts().filter((each) => each.id === id) : loadOpen().filter(isUndecided).filter(suitsLink)
   return drafts.find(({ order }) => order.direction === direction)
 }
 

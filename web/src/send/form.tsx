@@ -1,15 +1,16 @@
-import type { Direction } from '@trestle/sdk'
+import { type Direction, UnconfirmedError } from '@trestle/sdk'
 import type { VNode } from 'preact'
 import { useState } from 'preact/hooks'
 import type { Site } from '../data.ts'
 import { destinationName, dollars, routes, shorten, sourceName } from '../format.ts'
+import { withQuery } from '../links.ts'
 import { Notice } from '../parts/states.tsx'
 import { useTask } from '../task.ts'
 import { switchLedger, type Wallet } from '../wallet.ts'
 import { writeAmount } from './amount.ts'
-import { checkIssuer, checkOwnAddress, checkOwner, checkQuote } from './checks.ts'
+import { checkIssuer, checkOwnAddress, checkOwner, checkQuote, checkReference } from './checks.ts'
 import { type Entry, Field, GasSwitch, Submit } from './controls.tsx'
-import { type Attempt, draftOf, newReference, twinOf } from './drafts.ts'
+import { type Attempt, draftOf, newReference } from './drafts.ts'
 import { type Sender, useFunds, useSender } from './funds.ts'
 import { Legs } from './legs.tsx'
 import { Failure, Resumed, Twin } from './notices.tsx'
@@ -17,8 +18,9 @@ import { OpenPayments, UnseenPayments } from './open-payments.tsx'
 import { useOrder } from './order.ts'
 import { type Payment, payWithGas, payWithoutGas } from './pay.ts'
 import type { Fields } from './problems.ts'
-import { useSponsorship } from './sponsor.ts'
+import { NotSponsoredError, useSponsorship } from './sponsor.ts'
 import { Terms } from './terms.tsx'
+import { useTwins } from './twins.ts'
 
 type Props = {
   direction: Direction
@@ -35,11 +37,8 @@ type Props = {
 const fieldsOf = ({ order }: Attempt): Fields => ({ ...order, amount: writeAmount(order.amount) })
 
 export function SendForm({ direction, site, resumed, amount = '', wallet, closure }: Props): VNode {
-  const [draft] = useState(() => draftOf(direction, resumed))
+  const [draft] = useState(() => draftOf(direction, resumed, amount))
   const [fields, setFields] = useState<Fields>(draft ? fieldsOf(draft) : { amount, to: '', reference: newReference() })
-  /** An open payment that this one may be a repeat of, and the reference that the visitor has said is a separate payment. */
-  const [twin, setTwin] = useState<Attempt>()
-  const [separate, setSeparate] = useState<string>()
   const [, setChanges] = useState(0) // Counts what the list of open payments has stored.
   const [isChecked, setChecked] = useState(false)
   const [wantsSponsor, setWantsSponsor] = useState(true)
@@ -57,11 +56,17 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
     connection?.address,
     funds.data?.amount,
   )
+  const twins = useTwins(order)
   const problemOf = (name: keyof Fields): string | undefined => mistakes[name] ?? objections[name]
   const stop = closure ?? (funds.data?.issuerStop && 'Stopped by the issuer')
 
   async function pay(sender: Sender, how: typeof payWithGas, report: Payment['report']): Promise<void> {
-    await Promise.all([checkQuote(site, order, ratio), checkIssuer(site, sender, direction), checkOwnAddress(sender, order)])
+    await Promise.all([
+      checkQuote(site, order, ratio),
+      checkIssuer(site, sender, direction),
+      checkOwnAddress(sender, order),
+      checkReference({ order, sender: sender.address }),
+    ])
     const [id, startedAt] = [newReference(), Date.now()]
     const attempt: Attempt = {
       id,
@@ -72,9 +77,7 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
       validBefore: startedAt / 1000,
     }
     checkOwner(attempt)
-    const alike = separate === order.reference ? undefined : twinOf(attempt)
-    setTwin(alike)
-    if (alike) return
+    if (twins.stop(attempt)) return
     const { tx, repeat } = await how({ site, sender, attempt, report })
     location.hash = `#/${repeat ? 'paid' : 'tx'}/${tx}`
   }
@@ -102,12 +105,20 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
     advance(payWithGas)
   }
 
+  function edit(name: keyof Fields, value: string): void {
+    setFields({ ...fields, [name]: value })
+    // The form is no longer the link's, so a reload must not bring that back, and opening the link again must.
+    if (name === 'amount' && location.hash.includes('?')) history.replaceState(null, '', withQuery(location.hash, { amount: '' }))
+    const mayBePaid = task.error instanceof UnconfirmedError || task.error instanceof NotSponsoredError
+    if (!mayBePaid) task.dismiss()
+  }
+
   const entry = (name: keyof Fields): Entry => ({
     name,
     value: fields[name],
     problem: isChecked || !mistakes[name] ? problemOf(name) : undefined,
     isLocked: task.busy !== undefined,
-    set: (value) => setFields({ ...fields, [name]: value }),
+    set: (value) => edit(name, value),
   })
   const verb = direction === 'deposits' ? 'Send' : 'Redeem'
   const exchange = (): string => dollars(order.amount) + (ratio && arrives ? ` for ${dollars(arrives)}` : '')
@@ -133,9 +144,7 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
         isSponsored={isSponsored}
       />
       {funds.data?.issuerStop && <Notice tone="warn">{funds.data.issuerStop}</Notice>}
-      {twin && ![separate, twin.order.reference].includes(order.reference) && (
-        <Twin twin={twin} onResume={() => setFields(fieldsOf(twin))} onSeparate={() => setSeparate(order.reference)} />
-      )}
+      {twins.shown && <Twin twin={twins.shown} onResume={(twin) => setFields(fieldsOf(twin))} onSeparate={twins.separate} />}
       {task.error !== undefined && <Failure error={task.error} onPayGas={payGasInstead} />}
       {connection ? (
         <Submit busy={task.busy} isOff={!!stop && !!sender}>

@@ -18,11 +18,19 @@ export function Resumed({ draft, reference, verb }: { draft?: Attempt; reference
   )
 }
 
-export function Twin({ twin, onResume, onSeparate }: { twin: Attempt; onResume(): void; onSeparate(): void }): VNode {
+export function Twin({
+  twin,
+  onResume,
+  onSeparate,
+}: {
+  twin: Attempt
+  onResume(twin: Attempt): void
+  onSeparate(): void
+}): VNode {
   return (
     <Notice tone="warn">
       An equal payment, with the reference {twin.order.reference}, was started earlier, so nothing was sent now.{' '}
-      <a href={resumeLink(twin)} onClick={onResume}>
+      <a href={resumeLink(twin)} onClick={() => onResume(twin)}>
         Resume that one
       </a>
       , or press the button again after choosing:{' '}

@@ -22,10 +22,10 @@ export function closeIfFinal(attempt: Attempt, transfer: Transfer, behind: boole
   if (isTransferOf(transfer, attempt.sender, attempt.order) && isOver(transfer, behind, { final: true })) closePayment(attempt)
 }
 
-type Found = { ours?: Transfer; other?: Transfer; asOf: Schemas['AsOf']; prunedBefore?: string }
+export type Found = { ours?: Transfer; other?: Transfer; asOf: Schemas['AsOf']; prunedBefore?: string }
 
 /** Returns the transfer that an attempt's reference has paid: as `ours` if that is the attempt's order, and else as `other`. */
-export async function lookUpAttempt({ order, sender }: Attempt): Promise<Found> {
+export async function lookUpAttempt({ order, sender }: Pick<Attempt, 'order' | 'sender'>): Promise<Found> {
   const query = { sender, ref: refOf(order.reference), limit: 100 }
   const { transfers, as_of: asOf, pruned_before: prunedBefore } = await answer(api.GET('/v1/transfers', { params: { query } }))
   const sent = transfers.filter(({ id, kind, direction }) => id && kind !== 'refund' && direction === order.direction)

@@ -2,6 +2,7 @@
 import { type Authorization, type Direction, type GatewaySchemas, gatewayOrder } from '@trestle/sdk'
 import type { Hash } from 'viem'
 import { type Site, useLive } from '../data.ts'
+import { refuseIfOvertaken } from './checks.ts'
 import type { Attempt } from './drafts.ts'
 import { lookUpAttempt } from './settle.ts'
 
@@ -11,6 +12,18 @@ export class NotSponsoredError extends Error {}
 const [pollMs, timeoutMs] = [1000, 6000]
 /** How long an order that the gateway has taken is awaited, and how many requests in a row may get no answer. */
 const [patienceMs, mostSilences] = [120_000, 3]
+
+/** An order with one of these reasons stays queued, and is not worth waiting for. */
+const stops = [
+  'withheld',
+  'insufficient_funds',
+  'recipient_refused',
+  'amount_out_of_range',
+  'invalid_reference',
+  'winding_down',
+  'order_refused',
+  'order_expired',
+]
 
 type Answer<Body> = { data?: Body; refusal?: GatewaySchemas['Error'] }
 
@@ -55,6 +68,7 @@ export async function haveSponsored(site: Site, attempt: Attempt, authorization:
     const { data, refusal } = await ask<GatewaySchemas['PublicProgress']>(site, request)
     const found = await lookUpAttempt(attempt).catch(() => undefined)
     if (found?.ours) return found.ours.source.hash
+    if (found) refuseIfOvertaken(found)
 
     silences = data || refusal ? 0 : silences + 1
     const why = data?.reason ? ` (${data.reason.replaceAll('_', ' ')})` : ''
@@ -62,6 +76,7 @@ export async function haveSponsored(site: Site, attempt: Attempt, authorization:
     // With reference_in_use, the gateway is working on an earlier attempt.
     if (refusal && refusal.code !== 'reference_in_use') throw new NotSponsoredError(`The sponsor declined: ${refusal.message}.`)
     if (data?.status === 'failed' || data?.status === 'cancelled') throw new NotSponsoredError(`The sponsor declined${why}.`)
+    if (stops.includes(data?.reason ?? '')) throw new NotSponsoredError(`The sponsor is not sending it now${why}.`)
     if (Date.now() > deadline) throw new NotSponsoredError(`The sponsor is taking long${why}, and may still send this payment.`)
   }
 }

@@ -7,7 +7,7 @@ import { Export } from '../explorer/export.tsx'
 import { Pager } from '../explorer/pager.tsx'
 import { TransferTable } from '../explorer/table.tsx'
 import { count, dollars, explorerLink, ledgerNames, moment, routes } from '../format.ts'
-import { batchLink, searchLink, txLink } from '../links.ts'
+import { batchLink, searchLink } from '../links.ts'
 import { Hex } from '../parts/hex.tsx'
 import { Await, Badge, Fact, Heading, Pruned, type Tone } from '../parts/states.tsx'
 import { labelOf } from '../story.ts'
@@ -43,10 +43,7 @@ export function Batch({ hash, first, page, cursors }: Props): VNode {
           </dl>
           <Export urlAt={(replica) => `${replica}/v1/transactions/${hash}/transfers.csv`} />
         </div>
-        <TransferTable
-          transfers={page.transfers}
-          link={({ id, version1 }) => (id && !version1 ? `#/transfer/${id}` : txLink(hash))}
-        />
+        <TransferTable transfers={page.transfers} />
         <Pruned before={page.pruned_before ?? whole.data?.prunedBefore} />
         <Pager cursors={cursors} next={page.next} />
       </section>
