@@ -125,7 +125,7 @@ func TestTheSDKAnswersAsOfABlock(t *testing.T) {
 
 func TestTheSDKCopesWithALostRequestAndALaggingSponsor(t *testing.T) {
 	w := start(t, network.Options{Shape: withPatientAPI()})
-	w.playScenes(readingScenes, []string{"lost request", "lagging sponsor"})
+	w.playScenes(readingScenes, []string{"lost request", "lagging sponsor", "lasting trouble"})
 }
 
 func TestTheSDKSeesItsOwnPayment(t *testing.T) {

@@ -5,6 +5,7 @@ import { checkDeployment, type Deployment, type Direction, type End } from './mo
 import { RefusedError } from './model/errors.ts'
 import type { SeriesInBlock } from './model/payment.ts'
 import type { Allowance } from './plumbing/allowance.ts'
+import { withDeadlines } from './plumbing/deadline.ts'
 import { Overlap } from './plumbing/overlap.ts'
 import type { Semaphore } from './plumbing/semaphore.ts'
 import { shared } from './plumbing/shared.ts'
@@ -86,7 +87,7 @@ function openLedger(side: Side, end: End, given: Transport, maxFee: bigint): Led
   const name = end.name ?? { ashgrove: 'Ashgrove', brindle: 'Brindle' }[side]
   const nativeCurrency = { name: 'Coin', symbol: 'COIN', decimals: 18 }
   const chain = defineChain({ id: end.chain_id, name, nativeCurrency, rpcUrls: { default: { http: [] } } })
-  const transport = shared(repeatingTornReads(given, end.chain_id))
+  const transport = shared(repeatingTornReads(withDeadlines(given), end.chain_id))
   return {
     ...end,
     side,

@@ -3,7 +3,7 @@ import assert from 'node:assert/strict'
 import { readdirSync, readFileSync } from 'node:fs'
 import { test } from 'node:test'
 import * as sdk from '@trestle/sdk'
-import { custom, toHex, zeroHash } from 'viem'
+import { custom, http, toHex, zeroHash } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 
 const read = (path: string): string => readFileSync(new URL(path, import.meta.url), 'utf8')
@@ -22,9 +22,9 @@ const account = privateKeyToAccount(generatePrivateKey())
 const { address } = account
 const order = sdk.deposit({ to: address, amount: '1', reference: 'invoice-1' })
 
-function through(request: () => Promise<unknown>): sdk.Trestle {
+function through(request: () => Promise<unknown>, api?: string): sdk.Trestle {
   const node = custom({ request }, { retryCount: 0 })
-  return sdk.createTrestle({ deployment, ashgrove: node, brindle: node })
+  return sdk.createTrestle({ deployment, api, ashgrove: node, brindle: node })
 }
 
 test('the manual lists every code, and no other', () => {
@@ -43,7 +43,7 @@ test('some error has each code', () => {
 })
 
 test("a node's failure has a code in every action, and keeps its words", async () => {
-  const trestle = through(() => Promise.reject(new Error('the node is down')))
+  const trestle = through(() => Promise.reject(new Error('the node is down')), 'http://127.0.0.1')
   const [direction, references] = ['deposits', ['invoice-1']] as const
   const signature = toHex(1, { size: 65 })
   const authorization = { order, from: address, bridge: contract, batches: zeroHash, validBefore: 2 ** 31, signature }
@@ -76,6 +76,43 @@ test('errors of one class have different codes for different causes', async (t) 
   assert.equal(new sdk.ApiError(404, 'There is none.').code, 'not_found')
   assert.equal(new sdk.GatewayError(413).code, 'proxy_refused')
   assert.equal(new sdk.GatewayError(413, { code: 'too_large' }).code, 'too_large')
+})
+
+test('`pay` without an API is refused before it asks a node', async () => {
+  const trestle = through(() => assert.fail('the node was asked'))
+  await assert.rejects(sdk.pay(trestle, { account, order }), { name: 'RefusedError', code: 'invalid_config' })
+  await assert.rejects(sdk.wait(trestle, { tx: zeroHash, signal: AbortSignal.timeout(5000) }), { code: 'invalid_config' })
+})
+
+/** Lets all run that waits for no timer. */
+const settle = (): Promise<void> => new Promise((resolve) => setImmediate(resolve))
+
+test('a lost request ends with its signal or its deadline, and holds up no later call', async (t) => {
+  t.mock.timers.enable({ apis: ['setTimeout'] })
+  let requests = 0
+  const trestle = through(() => (++requests === 1 ? new Promise(() => {}) : Promise.resolve('0x63')))
+  const stop = new AbortController()
+  const [stopped, patient] = [sdk.send(trestle, { account, order, signal: stop.signal }), sdk.send(trestle, { account, order })]
+  await settle()
+  stop.abort()
+  await assert.rejects(stopped, { code: 'unconfirmed' })
+  t.mock.timers.tick(30_000)
+  await assert.rejects(patient, { code: 'interrupted', message: /has not served eth_chainId in 30 seconds/ })
+  await assert.rejects(sdk.send(trestle, { account, order }), { code: 'wrong_chain' })
+})
+
+test("a provider's Retry-After of an hour holds a call only until its signal or its deadline", async (t) => {
+  t.mock.timers.enable({ apis: ['setTimeout'] })
+  const fetchFn = t.mock.fn(async () => new Response('slow down', { status: 429, headers: { 'Retry-After': '3600' } }))
+  const trestle = sdk.createTrestle({ deployment, ashgrove: http('http://127.0.0.1', { fetchFn }) })
+  const [stop, asked] = [new AbortController(), { direction: 'deposits', address } as const]
+  const [stopped, patient] = [sdk.balance(trestle, { ...asked, signal: stop.signal }), sdk.balance(trestle, asked)]
+  while (fetchFn.mock.callCount() === 0) await settle()
+  await settle()
+  stop.abort()
+  await assert.rejects(stopped, { code: 'aborted' })
+  t.mock.timers.tick(30_000)
+  await assert.rejects(patient, { code: 'interrupted' })
 })
 
 test("a page that is not the API's gives its readers an error with a code", async (t) => {

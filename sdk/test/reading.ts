@@ -11,6 +11,7 @@ import {
   getTransfers,
   pay,
   quote,
+  RefusedError,
   send,
   sendBatch,
   submit,
@@ -142,6 +143,7 @@ await play({
       balance(lossy, { direction: 'deposits', address: from }).then(() => answers++)
       return answers > 0
     })
+    process.exit() // The calls that shared the lost request would fail at its deadline, in half a minute.
   },
 
   // No batch makes an authorization void. A sponsor's node that lacks the sender's money says so only of its own block.
@@ -186,6 +188,40 @@ await play({
         const query = { direction, amount: '1', recipient: order.to }
         assert.equal((await answer(trestle.api.GET('/v1/quote', { params: { query } }))).fits, false)
       }
+    }
+  },
+
+  // The order is paid, and the API or a callback will never let `pay` show its end.
+  async 'lasting trouble'() {
+    const paying = { account, order: deposit({ to, amount: '3', reference: 'long ago' }) }
+    const { source } = await pay(trestle, paying)
+    const again = (options: object = {}): Promise<unknown> =>
+      pay(trestle, { ...paying, signal: AbortSignal.timeout(60_000), ...options })
+    for (const mistake of [new TypeError('no label'), new RefusedError('no label')]) {
+      const onProgress = (): never => {
+        throw mistake
+      }
+      await assert.rejects(again({ onProgress }), { code: 'interrupted', cause: mistake })
+    }
+
+    const page = await answer(trestle.api.GET('/v1/transactions/{hash}', { params: { path: { hash: source.hash } } }))
+    const [realFetch, horizon] = [fetch, { pruned_before: '2027-01-01T00:00:00Z' }]
+    let now = Date.now()
+    const onTrouble = (): void => void mock.method(Date, 'now', () => now + 31_000)
+    for (const [status, body, code] of [
+      [410, horizon, 'not_indexed'],
+      [200, { ...page, ...horizon, transfers: [{ ...page.transfers[0], ref: zeroHash }] }, 'not_indexed'],
+      [403, {}, 'api_refused'],
+      [404, horizon, 'not_indexed'],
+    ] as const) {
+      const replica: typeof fetch = async (url, init) => {
+        now = Date.now()
+        return String(url).includes('/v1/transactions/') ? Response.json(body, { status }) : realFetch(url, init)
+      }
+      mock.method(globalThis, 'fetch', replica)
+      await assert.rejects(again({ onTrouble }), { code })
+      if (status === 410) await assert.rejects(wait(trestle, { tx: source.hash }), { code })
+      mock.restoreAll()
     }
   },
 

@@ -2,24 +2,27 @@ import { type Address, type Hex, hashTypedData } from 'viem'
 import { sourceOf, type Trestle } from '../client.ts'
 import { toUnits } from '../model/amount.ts'
 import type { ReadOptions } from '../model/blocks.ts'
-import { action, UnconfirmedError } from '../model/errors.ts'
+import { UnconfirmedError } from '../model/errors.ts'
 import { type Order, validate } from '../model/order.ts'
 import { admit } from '../paying/admit.ts'
 import { type Authorization, typedOrder } from '../paying/authorization.ts'
 import { fundsOf, needsAllowance } from '../paying/funds.ts'
 import { admitContract, admitOwnAddress } from '../paying/own.ts'
 import { PaymentLookup } from '../paying/paid.ts'
+import type { Abortable } from '../plumbing/poll.ts'
 import { type Head, refuse } from '../reading/head.ts'
 import { checkChain, statusOf } from '../reading/ledger.ts'
 import { addressOf, isByKey, type Signer, sign } from '../transactions/account.ts'
 import { checkAtHead, contested } from '../transactions/transact.ts'
+import { reading } from './abortable.ts'
 
-export type AuthorizeParameters = ReadOptions & {
-  account: Signer
-  order: Order
-  /** How many seconds the authorization stays valid. The default is an hour. */
-  validFor?: number
-}
+export type AuthorizeParameters = Abortable &
+  ReadOptions & {
+    account: Signer
+    order: Order
+    /** How many seconds the authorization stays valid. The default is an hour. */
+    validFor?: number
+  }
 
 const types = {
   ReceiveWithAuthorization: [
@@ -36,7 +39,7 @@ const types = {
  * Validates and signs an order, without any gas. An order is paid once however often it is signed. If it has been paid already,
  * nothing is signed, and `submit` of the result returns the transaction that paid.
  */
-export const authorize = action(
+export const authorize = reading(
   async (trestle: Trestle, { account, order, validFor, minBlock }: AuthorizeParameters): Promise<Authorization> => {
     validate(trestle.deployment, order)
     const [source, from] = [sourceOf(trestle, order.direction), addressOf(account)]

@@ -5,16 +5,16 @@ import { dollarAbi } from '../generated/abi.ts'
 import { type Amount, fromUnits } from '../model/amount.ts'
 import type { AsOf, ReadOptions } from '../model/blocks.ts'
 import type { Direction } from '../model/deployment.ts'
-import { action } from '../model/errors.ts'
 import type { Abortable } from '../plumbing/poll.ts'
 import { checkCurrent, readHead } from '../reading/head.ts'
 import { checkChain } from '../reading/ledger.ts'
+import { reading } from './abortable.ts'
 
 export type BalanceParameters = Abortable & ReadOptions & { direction: Direction; address: Address }
 export type Balance = { amount: Amount; asOf: AsOf }
 
 /** What an address could send in a direction: its dollars on Ashgrove, or its backed tokens on Brindle. */
-export const balance = action(
+export const balance = reading(
   async (trestle: Trestle, { direction, address, ...options }: BalanceParameters): Promise<Balance> => {
     const source = sourceOf(trestle, direction)
     const head = await readHead(trestle, source, options)

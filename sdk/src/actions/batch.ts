@@ -2,7 +2,7 @@ import { encodeFunctionData, type Hash, size, toHex, zeroHash } from 'viem'
 import { sourceOf, type Trestle } from '../client.ts'
 import { minterAbi, vaultAbi } from '../generated/abi.ts'
 import type { Deployment } from '../model/deployment.ts'
-import { action, RefusedError } from '../model/errors.ts'
+import { RefusedError } from '../model/errors.ts'
 import { windowSize } from '../model/numbered.ts'
 import { type Order, referenceOf, refOfOrder, validate, windowNumberOf } from '../model/order.ts'
 import { paymentSize } from '../model/payment.ts'
@@ -13,6 +13,7 @@ import { type SenderOptions, sendOnce } from '../paying/once.ts'
 import { PaymentLookup, type Sent, type Subject } from '../paying/paid.ts'
 import { checkChain, statusOf } from '../reading/ledger.ts'
 import { addressOf } from '../transactions/account.ts'
+import { sending } from './abortable.ts'
 
 /** The maximum number of orders in a batch. It keeps the transaction within every ledger's gas and size limits. */
 export const maxBatch = 500
@@ -28,7 +29,7 @@ export type BatchParameters = SenderOptions & { orders: readonly Order[] }
  * It is idempotent. If one transaction has paid all of the orders, it returns that transaction. If only some have been paid, it
  * refuses the batch and names them.
  */
-export const sendBatch = action(async (trestle: Trestle, { orders: given, ...sender }: BatchParameters): Promise<Sent> => {
+export const sendBatch = sending(async (trestle: Trestle, { orders: given, ...sender }: BatchParameters): Promise<Sent> => {
   validateAll(trestle.deployment, given)
   const orders = withShortestLifetime(given)
   const { direction, lifetime = 0 } = orders[0]

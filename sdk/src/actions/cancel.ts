@@ -3,7 +3,7 @@ import { sourceOf, type Trestle } from '../client.ts'
 import { referencesAbi } from '../generated/abi.ts'
 import { remember } from '../model/blocks.ts'
 import type { Direction } from '../model/deployment.ts'
-import { action, RefusedError } from '../model/errors.ts'
+import { RefusedError } from '../model/errors.ts'
 import { type Reference, validateReference } from '../model/reference.ts'
 import { spareGasOf } from '../paying/groups.ts'
 import type { SenderOptions } from '../paying/once.ts'
@@ -14,6 +14,7 @@ import { addressOf } from '../transactions/account.ts'
 import type { Job } from '../transactions/job.ts'
 import { transact } from '../transactions/transact.ts'
 import { inTurn, withPayer } from '../transactions/turns.ts'
+import { sending } from './abortable.ts'
 import type { States } from './look-up.ts'
 
 /** The most references that one call cancels. It keeps the transaction within every ledger's gas limit. */
@@ -25,7 +26,7 @@ export type CancelParameters = SenderOptions & { direction: Direction; reference
  * Uses up those of the account's references that are unused, and waits until each one's cancellation or payment is final. One
  * that it reports as `cancelled` will never be paid. It is idempotent, and works while the bridge is paused.
  */
-export const cancel = action(
+export const cancel = sending(
   async (trestle: Trestle, { account, direction, references, ...options }: CancelParameters): Promise<States> => {
     if (references.length > maxCancel)
       throw new RefusedError(`One call cancels up to ${maxCancel} references, not ${references.length}.`)

@@ -4,7 +4,6 @@ import { sourceOf, type Trestle } from '../client.ts'
 import { mintAbi } from '../generated/abi.ts'
 import type { AsOf, ReadOptions } from '../model/blocks.ts'
 import type { Direction } from '../model/deployment.ts'
-import { action } from '../model/errors.ts'
 import { type Numbered, windowSeries } from '../model/numbered.ts'
 import { type Reference, validateReference } from '../model/reference.ts'
 import { refuseUnclean } from '../paying/paid.ts'
@@ -12,6 +11,7 @@ import type { Abortable } from '../plumbing/poll.ts'
 import { checkCurrent, readHead } from '../reading/head.ts'
 import { checkChain } from '../reading/ledger.ts'
 import { type ReferenceState, usesOf } from '../reading/uses.ts'
+import { reading } from './abortable.ts'
 
 export type LookUpParameters = Abortable & ReadOptions & { direction: Direction; from: Address; references: readonly Reference[] }
 
@@ -19,7 +19,7 @@ export type LookUpParameters = Abortable & ReadOptions & { direction: Direction;
 export type States = { states: ReferenceState[]; asOf: AsOf }
 
 /** Says which of a sender's references are used, as of the newest block. A reorg may yet change that. */
-export const lookUp = action(
+export const lookUp = reading(
   async (trestle: Trestle, { direction, from, references, ...options }: LookUpParameters): Promise<States> => {
     references.forEach(validateReference)
     const source = sourceOf(trestle, direction)
@@ -40,7 +40,7 @@ export const lookUp = action(
  * Returns the number after the highest that an account has used in its window on Brindle. The ledger does not know of orders that
  * are signed and not yet sent, so call this once for an account, and count on from there.
  */
-export const nextInWindow = action(
+export const nextInWindow = reading(
   async (trestle: Trestle, { address, ...options }: Abortable & ReadOptions & { address: Address }): Promise<Numbered> => {
     const source = sourceOf(trestle, 'payouts')
     const head = await readHead(trestle, source, options)

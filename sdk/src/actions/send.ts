@@ -1,11 +1,11 @@
 import { sourceOf, type Trestle } from '../client.ts'
-import { action } from '../model/errors.ts'
 import { type Order, validate } from '../model/order.ts'
 import { type Authorization, callOf } from '../paying/authorization.ts'
 import { type SenderOptions, sendOnce } from '../paying/once.ts'
 import { PaymentLookup, type Sent } from '../paying/paid.ts'
 import { checkChain } from '../reading/ledger.ts'
 import { addressOf } from '../transactions/account.ts'
+import { sending } from './abortable.ts'
 import { signForToken, unsigned } from './authorize.ts'
 
 export type SendParameters = SenderOptions & {
@@ -23,7 +23,7 @@ export type SendParameters = SenderOptions & {
  * EIP-3009. Otherwise `send` first approves a deposit's amount, if the Vault's allowance is less. It does the same for the
  * mint before a burn of an issuer's token.
  */
-export const send = action(async (trestle: Trestle, { order, onAuthorized, ...sender }: SendParameters): Promise<Sent> => {
+export const send = sending(async (trestle: Trestle, { order, onAuthorized, ...sender }: SendParameters): Promise<Sent> => {
   validate(trestle.deployment, order)
   const [source, from] = [sourceOf(trestle, order.direction), addressOf(sender.account)]
   const lookup = new PaymentLookup(source, from, [order])

@@ -1,7 +1,7 @@
 import { size } from 'viem'
 import { type Ledger, sourceOf, type Trestle } from '../client.ts'
 import { remember } from '../model/blocks.ts'
-import { action, RefusedError, type TrestleError, UnconfirmedError, withCode } from '../model/errors.ts'
+import { RefusedError, TrestleError, UnconfirmedError, withCode } from '../model/errors.ts'
 import { refOfOrder } from '../model/order.ts'
 import { type Authorization, validateAuthorization } from '../paying/authorization.ts'
 import { type Carrier, carrierOf, maxSignatureBytes } from '../paying/carriers.ts'
@@ -14,6 +14,7 @@ import { addressOf } from '../transactions/account.ts'
 import type { Attempts } from '../transactions/job.ts'
 import { noAttempts, transact } from '../transactions/transact.ts'
 import { inTurn, withPayer } from '../transactions/turns.ts'
+import { sending } from './abortable.ts'
 
 export type SubmitBatchParameters = SenderOptions & { authorizations: readonly Authorization[] }
 
@@ -24,21 +25,21 @@ export type Outcome = { sent: Sent; error?: undefined } | { sent?: undefined; er
  * Sends many senders' signed orders in as few transactions as they fit, and pays their gas and fees from this account. A bad order
  * holds up no other. It is idempotent, and returns an outcome for each authorization, in order.
  */
-export const submitBatch = action(
+export const submitBatch = sending(
   async (trestle: Trestle, { authorizations, ...payer }: SubmitBatchParameters): Promise<Outcome[]> => {
     const outcomes = new Map<Item, Outcome>()
     const entries = authorizations.map((authorization) => itemOf(trestle, authorization))
     for (const items of inRounds(entries.filter((entry) => 'lookup' in entry))) {
       const carriers = await Promise.all(items.map(({ authorization }) => carrierOf(trestle.deployment, authorization)))
-      const sending: Promise<[Item, Outcome][]>[] = []
+      const groups: Promise<[Item, Outcome][]>[] = []
       for (const source of new Set(items.map(({ lookup }) => lookup.source))) {
         for (const carrier of new Set(carriers)) {
           const alike = items.filter(({ lookup }, i) => lookup.source === source && carriers[i] === carrier)
           for (const group of inGroups(alike, carrier.capacity(source)))
-            sending.push(submitGroup(trestle, payer, source, carrier, group))
+            groups.push(submitGroup(trestle, payer, source, carrier, group))
         }
       }
-      for (const [item, outcome] of (await Promise.all(sending)).flat()) outcomes.set(item, outcome)
+      for (const [item, outcome] of (await Promise.all(groups)).flat()) outcomes.set(item, outcome)
     }
     return entries.flatMap((entry) => ('lookup' in entry ? (outcomes.get(entry) ?? []) : entry))
   },
@@ -87,7 +88,7 @@ async function submitGroup(
       inTurn(payer, options, () => transact(trestle, source, account, payer, job, attempts)),
     )
   } catch (error) {
-    failure = error
+    failure = options.signal?.aborted && !(error instanceof TrestleError) ? new UnconfirmedError(options.signal.reason) : error
   }
   return items.map((item) => [item, outcomeOf(trestle, item, item.wasOffered ? attempts : noAttempts(account), failure)])
 }

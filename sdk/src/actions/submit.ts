@@ -1,14 +1,14 @@
 import { sourceOf, type Trestle } from '../client.ts'
-import { action } from '../model/errors.ts'
 import { type Authorization, callOf, refuseIfStale, validateAuthorization } from '../paying/authorization.ts'
 import { type SenderOptions, sendOnce } from '../paying/once.ts'
 import { PaymentLookup, type Sent } from '../paying/paid.ts'
 import { checkChain } from '../reading/ledger.ts'
+import { sending } from './abortable.ts'
 
 export type SubmitParameters = SenderOptions & { authorization: Authorization }
 
 /** Sends an order that somebody else has signed, and pays its gas and its fee from this account. It is idempotent. */
-export const submit = action(async (trestle: Trestle, { authorization, ...payer }: SubmitParameters): Promise<Sent> => {
+export const submit = sending(async (trestle: Trestle, { authorization, ...payer }: SubmitParameters): Promise<Sent> => {
   validateAuthorization(trestle.deployment, authorization)
   const { order, from } = authorization
   const lookup = new PaymentLookup(sourceOf(trestle, order.direction), from, [order])

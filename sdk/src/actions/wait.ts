@@ -3,12 +3,13 @@ import { ApiError, answer, type Schemas, type Transfer } from '../api.ts'
 import type { Trestle } from '../client.ts'
 import { toUnits } from '../model/amount.ts'
 import { type ReadOptions, remember } from '../model/blocks.ts'
-import { action, TrestleError, UnconfirmedError } from '../model/errors.ts'
+import { action, describe, TrestleError, UnconfirmedError } from '../model/errors.ts'
 import { type Order, refOfOrder } from '../model/order.ts'
 import { type Abortable, nextTick } from '../plumbing/poll.ts'
+import { aborted } from './abortable.ts'
 
 /** How long a transaction may take to reach the API's node, before a wait for it ends. */
-const notFoundGrace = 30_000
+export const notFoundGrace = 30_000
 /** How long a transaction may stay out of the blocks. The time is for a ledger that makes no empty ones. */
 const lostAfter = { blocks: 10, milliseconds: 180_000 }
 
@@ -71,10 +72,7 @@ export const wait = action(
         show(transfers)
         const [first] = transfers
         if (prunedBefore && transfers === all && (ours || all.every((each) => isOver(each, behind, options)))) {
-          throw new TrestleError(
-            `The API may have pruned those transfers of transaction ${tx} that ended before ${prunedBefore}.`,
-            { code: 'not_indexed' },
-          )
+          throw pruned(tx, prunedBefore)
         }
         if (!first || behind) continue
         if (transfers.some(({ stage }) => stage === 'unknown')) {
@@ -94,16 +92,36 @@ export const wait = action(
         if (ours?.includes(undefined)) throw new UnconfirmedError(`transaction ${tx} does not carry these orders.`)
         if (transfers.every((each) => isOver(each, behind, options))) return transfers.map((each) => end(trestle, each))
       } catch (error) {
-        const isEarly = Date.now() - foundAt < notFoundGrace
-        if (!(error instanceof ApiError)) throw error
-        if (error.status === 404 && !isEarly) throw new UnconfirmedError(error)
-        const isCursorVoid = error.status === 410 && !error.prunedBefore // A reorg came between two pages.
-        if (!(error.isTransient || isCursorVoid || error.status === 404)) throw error
-        options.onTrouble?.(error)
+        const isLost = error instanceof ApiError && error.status === 404 && Date.now() - foundAt >= notFoundGrace
+        if (isLost) throw new UnconfirmedError(error)
+        rideOut(error, options)
       }
     }
   },
 )
+
+export const pruned = (tx: Hash, before: string): TrestleError =>
+  new TrestleError(`The API may have pruned those transfers of transaction ${tx} that ended before ${before}.`, {
+    code: 'not_indexed',
+  })
+
+/** Reports a failure of `getTransfers` that may pass, and throws any other. */
+export function rideOut(error: unknown, { onTrouble }: Pick<WaitOptions<never>, 'onTrouble'>): void {
+  if (!(error instanceof ApiError)) throw error
+  if (error.status === 410 && error.prunedBefore) throw new TrestleError(error.message, { code: 'not_indexed', cause: error })
+  // Any other 410 says that a reorg came between two pages.
+  if (!(error.isTransient || error.status === 410 || error.status === 404)) throw error
+  tell(onTrouble, error)
+}
+
+/** Calls a caller's function. What that throws must not pass for an error of the payment, whatever its class. */
+export function tell<Value>(listener: ((value: Value) => void) | undefined, value: Value): void {
+  try {
+    listener?.(value)
+  } catch (cause) {
+    throw new TrestleError(describe(cause), { code: 'interrupted', cause })
+  }
+}
 
 /**
  * Whether a transfer is a sender's order. Its sender and reference do not show that alone: the same transaction may deliver a
@@ -139,8 +157,7 @@ export function end({ seen }: Trestle, transfer: Found): Found {
 
 export const pause = action(async ({ pollingInterval }: Trestle, { signal }: Abortable): Promise<void> => {
   await nextTick(pollingInterval, signal)
-  if (signal?.aborted)
-    throw new TrestleError('Stopped waiting, which does not stop the transfer.', { code: 'aborted', cause: signal.reason })
+  if (signal?.aborted) throw aborted(signal.reason)
 })
 
 /** Passes on only the values that differ from the one before in more than their blocks. */
@@ -148,7 +165,7 @@ export function onChange<Value>(listener?: (value: Value) => void): (value: Valu
   let last: string | undefined
   return (value) => {
     const text = JSON.stringify(value, (key, field) => (key === 'asOf' ? undefined : field))
-    if (text !== last) listener?.(value)
+    if (text !== last) tell(listener, value)
     last = text
   }
 }

@@ -11,7 +11,8 @@ export type Payment = {
   tx: Hash
   block: bigint
   blockHash: Hash
-  logIndex: number
+  /** It orders a block's logs, also on a node that starts `logIndex` again in each transaction. */
+  position: number
   /** The end that logged it. */
   endpoint: Address
 }
@@ -22,14 +23,17 @@ export type SeriesInBlock = { payments: Map<Hash, Payment | undefined>; before: 
 /** The bytes of a packed payment: a recipient (20) and an amount (5). */
 export const paymentSize = 25
 
-export type MinedLog = Pick<Log<bigint, number, false>, 'address' | 'transactionHash' | 'blockNumber' | 'blockHash' | 'logIndex'>
+export type MinedLog = Pick<
+  Log<bigint, number, false>,
+  'address' | 'transactionHash' | 'blockNumber' | 'blockHash' | 'transactionIndex' | 'logIndex'
+>
 
-export function placeOf(log: MinedLog): Pick<Payment, 'tx' | 'block' | 'blockHash' | 'logIndex' | 'endpoint'> {
+export function placeOf(log: MinedLog): Pick<Payment, 'tx' | 'block' | 'blockHash' | 'position' | 'endpoint'> {
   return {
     tx: log.transactionHash,
     block: log.blockNumber,
     blockHash: log.blockHash,
-    logIndex: log.logIndex,
+    position: log.transactionIndex * 2 ** 24 + log.logIndex,
     endpoint: log.address,
   }
 }

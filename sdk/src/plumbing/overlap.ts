@@ -12,4 +12,10 @@ export class Overlap<Result> {
     this.#open.set(key, { result, beganAt: performance.now() })
     return result
   }
+
+  /** For a read that its caller can abort: if another's fails, this one is made after all. */
+  joinOrRead(key: string, read: () => Promise<Result>): Promise<Result> {
+    const isFirst = !this.#open.has(key)
+    return this.join(key, read).catch((error) => (isFirst ? Promise.reject(error) : read()))
+  }
 }

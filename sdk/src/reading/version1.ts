@@ -30,14 +30,15 @@ export type OldBatches = { hash: Hash; payments: Map<Hash, Payment[]> }
 type Reading = OldBatches & { turn: Semaphore; unread?: Unread }
 type Unread = { record: Address; batches: Hash; lastBatchAt: bigint }
 
-const kept = new WeakMap<Ledger, Map<string, Reading>>()
+/** A call with a signal has its own copy of a client's ledger, with the same chain. */
+const kept = new WeakMap<Ledger['node']['chain'], Map<string, Reading>>()
 
 /** Reads a sender's old batches, once for each client. They are frozen from the handover on. */
 export async function oldBatchesOf(ledger: Ledger, sender: Address, head: Head): Promise<OldBatches> {
   const { phase, contracts } = await statusOf(ledger, head)
-  const [readings, key] = [kept.get(ledger) ?? new Map<string, Reading>(), sender.toLowerCase()]
+  const [readings, key] = [kept.get(ledger.node.chain) ?? new Map<string, Reading>(), sender.toLowerCase()]
   const reading: Reading = readings.get(key) ?? { hash: zeroHash, payments: new Map(), turn: new Semaphore(1) }
-  if (phase !== waiting) kept.set(ledger, readings.set(key, reading))
+  if (phase !== waiting) kept.set(ledger.node.chain, readings.set(key, reading))
   await reading.turn.run(async () => {
     if (!reading.unread) {
       const [{ node }, at] = [ledger, { address: contracts.references, abi, blockHash: head.hash }]
@@ -65,9 +66,10 @@ async function readBlock(ledger: Ledger, sender: Address, unread: Unread, found:
   const ends = [...new Set(logs.map(({ args }) => args.endpoint))]
   const sent = (await Promise.all(ends.map((end) => queuedIn(ledger, end, sender, block)))).flat()
   let rest = unread
-  const batches = logs.reverse().map(({ args, logIndex }) => {
+  const batches = logs.reverse().map((log) => {
+    const [{ args }, { position }] = [log, placeOf(log)]
     // A batch's payments are the last that its sender queued before its BatchSent event.
-    sent.length = sent.findLastIndex((payment) => payment.logIndex < logIndex) + 1
+    sent.length = sent.findLastIndex((payment) => payment.position < position) + 1
     const payments = sent.slice(-Number(args.size))
     const hash = keccak256(concat([args.previous.batches, ...payments.map(({ ref }) => ref)]))
     if (hash !== rest.batches) throw missingLog(ledger.name, block)

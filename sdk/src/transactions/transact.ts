@@ -61,6 +61,7 @@ export async function transact(
         if (!step) seen = undefined
         else if (await owner.isDue(step, head)) await owner.send(step, await gasFor(ledger, account.address, step, head), head)
       } catch (error) {
+        if (job.signal?.aborted) break // Its requests were cut short, so the error says nothing of the ledger.
         if (!sent.hasStarted || error instanceof UnconfirmedError) throw error
         // An earlier attempt may still be in the mempool.
         if (error instanceof RefusedError) throw sent.hashes.length > 0 ? new UnconfirmedError(error) : error
