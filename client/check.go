@@ -136,7 +136,11 @@ func (s *snapshot) queueOf(hourly []byte) transfer.Queue {
 
 // judge is refusal, with the blocks that it rests on.
 func (c *conditions) judge(from common.Address, orders ...Order) error {
-	if err := c.refusal(from, orders); err != nil {
+	return c.dated(c.refusal(from, orders))
+}
+
+func (c *conditions) dated(err error) error {
+	if err != nil {
 		return doubted(refuse("%w (as of %s)", reasonOf(err), c.views.asOf().Blocks(c.deployment)), c.views.behind())
 	}
 	return nil
@@ -228,13 +232,17 @@ func (c *conditions) checkQueue(orders []Order) error {
 	}
 	queue, limits := c.queue, c.outbox.Limits()
 	for _, order := range orders {
-		queue.InFlight[limits.LaneOf(order.Amount)] += order.Amount
+		queue.InFlight[limits.LaneOf(min(order.Amount, limits.Max()))] += order.Amount
+	}
+	var waits [protocol.Lanes]time.Duration
+	for lane := range waits {
+		waits[lane] = queue.Wait(lane, 0) + c.overrun
 	}
 	for _, order := range orders {
 		if err := c.checkMintRoom(queue.Total()); err != nil && !order.IgnoreQueue {
 			return err
 		}
-		if wait := queue.Wait(limits.LaneOf(order.Amount), 0) + c.overrun; !order.IgnoreQueue && transfer.Outlasts(wait, order.Lifetime) {
+		if wait := waits[limits.LaneOf(min(order.Amount, limits.Max()))]; !order.IgnoreQueue && transfer.Outlasts(wait, order.Lifetime) {
 			return refuse("%s would hold the deposit for about %s, so it would be refunded and not minted; "+
 				"try again later, give it a longer lifetime, or ignore the queue", cause, wait.Round(time.Minute))
 		}

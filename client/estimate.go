@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math/big"
+	"slices"
 	"time"
 
 	"trestle.example/trestle/internal/chain/bridge"
@@ -64,4 +65,22 @@ func (c *conditions) estimate(amounts []protocol.Amount, gasPrice *big.Int) Esti
 	}
 	estimate.PaidOut = sharedOf(bridge.Ratio(c.books.Ratio), total)
 	return estimate
+}
+
+// CheckQueue refuses deposits that, sent together, would wait for the caps until some of them could only be refunded.
+// SendBatch judges only its own orders, so call this before sending several batches at once.
+func (c *Client) CheckQueue(ctx context.Context, orders []Order) error {
+	deposits := slices.DeleteFunc(slices.Clone(orders), func(o Order) bool { return o.Direction != protocol.Deposits })
+	if len(deposits) == 0 {
+		return nil
+	}
+	source, err := c.ashgrove.lookAnyway(ctx)
+	if err != nil {
+		return err
+	}
+	found, err := c.conditionsAt(ctx, source, nil, []Order{{Direction: protocol.Deposits}})
+	if err != nil {
+		return err
+	}
+	return found.dated(found.checkQueue(deposits))
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -15,17 +16,36 @@ const (
 	recentChunks = 256
 )
 
+// The bounds of AllSenders: the transfers of a direction, and the rounds of requests for a lane.
+const (
+	mostSearched = 1_000_000
+	mostRounds   = 1_000
+)
+
 // RecentSenders returns the accounts that have lately sent a transfer which matches. The ledger has no index of references
 // across senders, so it reads the logs of each lane's last 65,000 transfers, within the last 100,000 blocks.
 func (c *Client) RecentSenders(ctx context.Context, direction protocol.Direction, matches func(ref common.Hash, paid Payment) bool) (map[common.Address]bool, error) {
+	return c.senders(ctx, direction, matches, (*view).eachRecent)
+}
+
+// AllSenders is RecentSenders for every transfer of this bridge. The error is ErrCannotTell if the direction has had over
+// 1,000,000, or if the nodes do not show them all.
+func (c *Client) AllSenders(ctx context.Context, direction protocol.Direction, matches func(ref common.Hash, paid Payment) bool) (map[common.Address]bool, error) {
+	return c.senders(ctx, direction, matches, (*view).eachEver)
+}
+
+func (c *Client) senders(
+	ctx context.Context, direction protocol.Direction, matches func(common.Hash, Payment) bool,
+	each func(*view, context.Context, ledgerState, func(ownRef, Payment)) error,
+) (map[common.Address]bool, error) {
 	if err := checkDirection(direction); err != nil {
 		return nil, err
 	}
 	return read(ctx, c, func(both views) (map[common.Address]bool, error) {
 		v, senders := both[direction.Source()], map[common.Address]bool{}
 		state, err := v.state(ctx)
-		for lane := 0; err == nil && lane < protocol.Lanes; lane++ {
-			err = v.eachRecent(ctx, lane, state.Outbox[lane].Count, func(used ownRef, paid Payment) {
+		if err == nil {
+			err = each(v, ctx, state, func(used ownRef, paid Payment) {
 				if matches(used.ref, paid) {
 					senders[used.owner] = true
 				}
@@ -38,29 +58,69 @@ func (c *Client) RecentSenders(ctx context.Context, direction protocol.Direction
 	})
 }
 
-// eachRecent visits the last entries of a lane that has so many.
-func (v *view) eachRecent(ctx context.Context, lane int, count uint64, visit func(ownRef, Payment)) error {
-	oldest, end := max(v.DeployedAt, v.head.Number-min(v.head.Number, recentBlocks)), v.head.Number+1
-	for pages := recentChunks / bridge.MaxPageChunks; pages > 0 && count > 0 && end > oldest; pages-- {
+func (v *view) eachRecent(ctx context.Context, state ledgerState, visit func(ownRef, Payment)) (err error) {
+	oldest := max(v.DeployedAt, v.head.Number-min(v.head.Number, recentBlocks))
+	for lane := 0; err == nil && lane < protocol.Lanes; lane++ {
+		_, err = v.eachLast(ctx, lane, state.Outbox[lane].Count, recentChunks/bridge.MaxPageChunks, oldest, visit)
+	}
+	return err
+}
+
+func (v *view) eachEver(ctx context.Context, state ledgerState, visit func(ownRef, Payment)) error {
+	var total uint64
+	for lane := range protocol.Lanes {
+		total += state.Outbox[lane].Count
+	}
+	if total > mostSearched {
+		return fmt.Errorf("%w: %d transfers are too many to search", ErrCannotTell, total)
+	}
+	for lane := range protocol.Lanes {
+		count := state.Outbox[lane].Count
+		if seen, err := v.eachLast(ctx, lane, count, mostRounds, v.DeployedAt, visit); err != nil {
+			return err
+		} else if seen != count {
+			return fmt.Errorf("%w: a search of the nodes' logs found %d of lane %d's %d transfers", ErrCannotTell, seen, lane, count)
+		}
+	}
+	return nil
+}
+
+// eachLast visits the entries in the last pages of a lane that has so many, back to a block, and counts them.
+func (v *view) eachLast(ctx context.Context, lane int, count uint64, pages int, oldest uint64, visit func(ownRef, Payment)) (seen uint64, _ error) {
+	for end, rounds := v.head.Number+1, 0; pages > 0 && count > 0 && end > oldest; pages-- {
 		var chunks []uint64
 		for ; count > 0 && len(chunks) < bridge.MaxPageChunks; count = protocol.ChunkOf(count) * protocol.ChunkSize {
 			chunks = append(chunks, protocol.ChunkOf(count))
 		}
 		reader := newRangeReader(v.RPC, v.ChunkFilter([]common.Hash{bridge.QueuedTopic}, lane, chunks...))
-		for isWhole := false; !isWhole && end > oldest; {
+		for isWhole := false; !isWhole && end > oldest && rounds < mostRounds; rounds++ {
 			logs, blocks, err := reader.read(ctx, oldest, end-1)
 			end -= blocks
 			for i := 0; err == nil && i < len(logs); i++ {
 				err = eachUse(v.Bridge, &logs[i], func(used ownRef, _ uint64, paid *Payment, entry entryID) {
-					if visit(used, *paid); entry.number == count+1 {
+					visit(used, *paid)
+					if seen++; entry.number == count+1 {
 						isWhole, end = true, paid.Block+1 // The page before this one ends in that block at the latest.
 					}
 				})
 			}
 			if err != nil {
-				return err
+				return seen, err
 			}
 		}
 	}
-	return nil
+	return seen, nil
+}
+
+// HasPending reports whether the nodes of a ledger hold a transaction of an account that is in no block yet.
+func (c *Client) HasPending(ctx context.Context, side protocol.Side, account common.Address) (bool, error) {
+	return read(ctx, c, func(both views) (bool, error) {
+		v := both[side]
+		included, err := v.RPC.Nonce(ctx, account, v.head.Hash)
+		if err != nil {
+			return false, v.named(err)
+		}
+		next, err := c.source(side.Outbound()).nodes.PendingNonce(ctx, account)
+		return next > included, v.named(err)
+	})
 }

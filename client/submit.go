@@ -41,9 +41,13 @@ func (c *Client) SubmitBatch(ctx context.Context, payer Key, orders []Authorizat
 		parts.Go(func() { (&submission{client: c, payer: payer, orders: part}).run(ctx) })
 	}
 	parts.Wait()
-	isReported := map[ownRef]bool{} // Of an order's copies, only one has moved money.
+	type name struct {
+		ownRef
+		direction protocol.Direction
+	}
+	isReported := map[name]bool{} // Of an order's copies, only one has moved money.
 	for i, a := range orders {
-		if paid := (ownRef{a.From, a.Ref()}); results[i].Err == nil && !results[i].Repeat {
+		if paid := (name{ownRef{a.From, a.Ref()}, a.Direction}); results[i].Err == nil && !results[i].Repeat {
 			results[i].Repeat, isReported[paid] = isReported[paid], true
 		}
 	}

@@ -146,3 +146,19 @@ func TestSmartAccountsThatWasteGasStopNoOtherOrderAndCannotDrainTheSponsor(t *te
 		}
 	})
 }
+
+func TestADepositAndABurnWithOneReferenceAreNotCopies(t *testing.T) {
+	keys, addresses := customers(1)
+	goLive(t, audittest.New(t, addresses...), func(w *live) {
+		w.Brindle.SetBalance(w.Deployment.Brindle.Token, addresses[0], uint64(dollar))
+		var orders []Authorization
+		for _, order := range []Order{Deposit(creditor, dollar, "order 1"), Burn(creditor, dollar, "order 1")} {
+			orders = append(orders, must.Get(w.Authorize(w.ctx, keys[0], order, time.Hour)))
+		}
+		for i, result := range w.SubmitBatch(w.ctx, sponsor, orders) {
+			if result.Err != nil || result.Repeat {
+				w.t.Errorf("order %d gave %+v", i, result)
+			}
+		}
+	})
+}

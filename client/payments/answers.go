@@ -88,4 +88,6 @@ type APIKey struct {
 	MaxAmount         protocol.Amount `json:"max_amount,omitzero"`
 	DailyAmount       protocol.Amount `json:"daily_amount,omitzero"`
 	DailySponsoredGas uint64          `json:"daily_sponsored_gas,omitzero"`
+	// SpentToday is what counts against DailyAmount so far in this day, in UTC.
+	SpentToday protocol.Amount `json:"spent_today,omitzero"`
 }

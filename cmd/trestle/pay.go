@@ -23,6 +23,8 @@ type paying struct {
 	earlier                  []string
 	burn, yes, dryRun, check bool
 	hasStopped, areNew       bool
+	isOnlyPayer              bool
+	api                      replicas
 	answers                  io.Reader
 }
 
@@ -44,7 +46,9 @@ Running it again from the same account pays only what is unpaid, even after a cr
 	flags.BoolVar(&p.burn, "burn", false, "burn backed tokens and release dollars, in place of deposits")
 	p.gateway.register(command, "pay from the treasury of")
 	flags.StringArrayVar(&p.earlier, "earlier-payer", nil, "finish a file that this `address` began, and leave out the rows that it has paid")
-	flags.BoolVar(&p.hasStopped, "earlier-payer-stopped", false, "also pay rows that the earlier payer may have sent: any in its mempool or queue are paid twice")
+	flags.BoolVar(&p.hasStopped, "earlier-payer-stopped", false, "also pay the rows that the earlier payer had, unless it has a pending transaction or is a gateway that may have them")
+	flags.BoolVar(&p.isOnlyPayer, "no-other-payer", false, "say that no other account has run the file, where the ledgers are too long to search")
+	p.api.register(flags)
 	flags.BoolVar(&p.areNew, "new-payments", false, "pay rows whose recipient and amount the file had before under another reference")
 	flags.BoolVar(&p.yes, "yes", false, "send without asking")
 	flags.BoolVar(&p.dryRun, "dry-run", false, "show what is paid and what the rest would cost, and send and write nothing")
@@ -66,11 +70,13 @@ Running it again from the same account pays only what is unpaid, even after a cr
 func (p *paying) run(ctx context.Context, w *wallet, path string) (err error) {
 	options := payroll.Options{Bridge: w.Client, Path: path, Payer: payroll.Payer{Direction: protocol.Deposits}, Say: w.say}
 	options.EarlierPayerStopped, options.NewPayments = p.hasStopped, p.areNew
+	if options.NoOtherPayer = p.isOnlyPayer; len(p.api.orDefault()) > 0 {
+		options.Index = p.api.eachWithReference
+	}
 	if w.file.CacheDir == "" {
 		return usageError(errors.New("there is no home folder in which to archive the run; set cache_dir in the client's file"))
 	}
-	home := w.file.Deployment.Ashgrove
-	options.Archive = filepath.Join(w.file.CacheDir, "payrolls", fmt.Sprintf("%d-%s", home.ChainID, home.Token)) // A takeover keeps both.
+	options.Archive = w.archive()
 	if p.burn {
 		options.Payer.Direction = protocol.Payouts
 	}
@@ -98,7 +104,7 @@ func (p *paying) run(ctx context.Context, w *wallet, path string) (err error) {
 	if err != nil {
 		return err
 	}
-	plan, err := describePlan(w.file.Deployment, run), run.CheckMeans()
+	plan, err := describePlan(w.file.Deployment, run), run.CheckMeans(ctx)
 	if p.dryRun && err == nil {
 		return w.result(reportOf(run), plan)
 	}
@@ -109,6 +115,12 @@ func (p *paying) run(ctx context.Context, w *wallet, path string) (err error) {
 		return fmt.Errorf("%w: the answer was not yes; --yes skips the question", client.ErrRefused)
 	}
 	return w.concludePayroll(run, run.Pay(ctx))
+}
+
+// archive is the folder with this machine's runs of payrolls on this bridge.
+func (w *wallet) archive() string {
+	home := w.file.Deployment.Ashgrove
+	return filepath.Join(w.file.CacheDir, "payrolls", fmt.Sprintf("%d-%s", home.ChainID, home.Token)) // A takeover keeps both.
 }
 
 // chooseRoute sets the route, and the account that it pays from.

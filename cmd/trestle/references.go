@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -12,6 +14,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/plumbing/fsutil"
+	"trestle.example/trestle/internal/tools/payroll"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -54,7 +57,8 @@ func cancelCommand() *cobra.Command {
 		Use:   "cancel deposit|burn",
 		Short: "Use up references, so that their payments can never be made",
 		Long: `Uses up references, so that no transaction or signed order can ever pay them, and waits until that is final.
-A payment may get there first. The exit code is 0 only if every reference is cancelled, and 3 if any is paid or expired.`,
+A payment may get there first. The exit code is 0 only if every reference is cancelled, and 3 if any is paid or expired,
+or is a row of a payroll that another account pays.`,
 		Example: "  trestle cancel deposit --ref invoice-1",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, w *wallet, args []string) error {
@@ -67,19 +71,51 @@ A payment may get there first. The exit code is 0 only if every reference is can
 			return err
 		}
 		w.say("cancelling for %s, and waiting until that is final on %s", key.Address(), w.file.Deployment.Name(direction.Source()))
-		found, err := w.Cancel(ctx, key, direction, references...)
-		if err == nil {
-			err = w.result(found, describeUses(w.file.Deployment, found))
-		}
-		for _, use := range found.Uses {
-			if err == nil && use.State != client.Cancelled {
-				err = fmt.Errorf("%w: %s", errNotCancelled, use)
+		var found client.Uses
+		for part := range slices.Chunk(references, client.MaxCancel) {
+			more, err := w.Cancel(ctx, key, direction, part...)
+			if err != nil && len(found.Uses) > 0 { // It must not pass for a refusal, which sends nothing.
+				return fmt.Errorf("the first %d references are used up, and for the next: %s", len(found.Uses), err.Error())
+			} else if err != nil {
+				return err
 			}
+			found = client.Uses{Uses: append(found.Uses, more.Uses...), AsOf: more.AsOf}
 		}
-		return err
+		return w.concludeCancel(payroll.Payer{Address: key.Address(), Direction: direction}, found, listed.files)
 	})
 	listed.register(command)
 	return withReplacePending(command)
+}
+
+// concludeCancel reports a cancellation. It binds one account in one direction, so a payroll's row that has another payer is not stopped.
+func (w *wallet) concludeCancel(payer payroll.Payer, found client.Uses, lists []string) error {
+	folders := []string{w.archive(), "."}
+	for _, path := range lists {
+		folders = append(folders, filepath.Dir(path))
+	}
+	var texts []string
+	var verdict error
+	for _, use := range found.Uses {
+		if use.State != client.Cancelled {
+			verdict = cmp.Or(verdict, fmt.Errorf("%w: %s", errNotCancelled, use))
+		} else if use.Text != "" {
+			texts = append(texts, use.Text)
+		}
+	}
+	others, err := payroll.OtherPayers(texts, payer, folders...)
+	if err != nil {
+		w.say("not all results of payrolls can be read, and they may show another payer: %v", err)
+	}
+	var report strings.Builder
+	fmt.Fprintf(&report, "%sThat binds only %s, and no gateway or other account.\n", describeUses(w.file.Deployment, found), payer)
+	for _, text := range texts {
+		if other, is := others[text]; is {
+			fmt.Fprintf(&report, "NOT STOPPED: %q is a row of a payroll that %s pays.\n", text, other)
+			verdict = cmp.Or(verdict, fmt.Errorf("%w: %s may still pay the row %q, or have paid it; cancel it in that account's gateway, "+
+				"or with its key and in its direction", errNotCancelled, other, text))
+		}
+	}
+	return cmp.Or(w.result(found, report.String()), verdict)
 }
 
 // referenceFlags name a list of references.
@@ -115,6 +151,11 @@ func (f referenceFlags) parse(kind string) (_ protocol.Direction, references []c
 		}
 		for line := range strings.FieldsFuncSeq(string(content), func(r rune) bool { return r == '\n' || r == '\r' }) {
 			references = append(references, client.Text(line))
+		}
+	}
+	for _, listed := range slices.Clone(references) { // A text may be a cell of a payroll's results, or be meant as it is, so both count.
+		if text := payroll.ReferenceIn(listed.Text); text != listed.Text {
+			references = append(references, client.Text(text))
 		}
 	}
 	series, err := seriesOf(f.series, len(f.numbers) > 0)

@@ -1,13 +1,20 @@
 package main
 
 import (
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/tools/payroll"
+	"trestle.example/trestle/protocol"
 )
 
 func TestAListOfReferencesReadsTheSameHoweverItWasSaved(t *testing.T) {
@@ -32,6 +39,30 @@ func TestAMistypedListOfReferencesIsRefused(t *testing.T) {
 	for _, flags := range mistakes {
 		if _, got, err := flags.parse("deposit"); err == nil {
 			t.Errorf("%+v gave %d references", flags, len(got))
+		}
+	}
+}
+
+func TestACellOfAPayrollsResultsNamesItsRow(t *testing.T) {
+	for cell, reference := range map[string]string{"'2027-01 ana": "2027-01 ana", `"'1001, ""ben"""`: `1001, "ben"`, `"Smith, Cy"`: "Smith, Cy"} {
+		if _, got, err := (referenceFlags{texts: []string{cell}}).parse("deposit"); !slices.Equal(got, []client.Reference{client.Text(cell), client.Text(reference)}) {
+			t.Errorf("%s gave %v, %v", cell, got, err)
+		}
+	}
+}
+
+func TestCancelFailsForARowThatAnotherPayerHas(t *testing.T) {
+	treasury := payroll.Payer{Address: common.Address{1}, Direction: protocol.Deposits}
+	w := wallet{out: io.Discard}
+	w.file.CacheDir = t.TempDir()
+	must.NoError(t, os.MkdirAll(w.archive(), 0o700))
+	results := fmt.Sprintf("reference,recipient,amount,result,payer,direction\nwage,%s,5,pending,%s,deposits\n", common.Address{3}, treasury.Address)
+	must.NoError(t, os.WriteFile(filepath.Join(w.archive(), "run.results.csv"), []byte(results), 0o600))
+	found := client.Uses{Uses: []client.Use{{Reference: client.Text("wage"), State: client.Cancelled, Final: true}}}
+	must.NoError(t, w.concludeCancel(treasury, found, nil))
+	for _, other := range []payroll.Payer{{Address: common.Address{2}, Direction: protocol.Deposits}, {Address: treasury.Address, Direction: protocol.Payouts}} {
+		if err := w.concludeCancel(other, found, nil); exitCode(err) != 3 || !strings.Contains(err.Error(), treasury.String()) {
+			t.Errorf("a cancellation by %s gives %v", other, err)
 		}
 	}
 }

@@ -33,12 +33,19 @@ func (r *replicas) register(flags *pflag.FlagSet) {
 	flags.StringSliceVar((*[]string)(r), "api", nil, "the `URL` of the bridge's API; list each replica (default $"+apiVariable+")")
 }
 
+func (r replicas) orDefault() replicas {
+	if len(r) > 0 {
+		return r
+	}
+	return strings.FieldsFunc(os.Getenv(apiVariable), func(c rune) bool { return c == ',' || c == ' ' })
+}
+
+// busyError is a replica's answer that it has been asked too often.
+type busyError struct{ error }
+
 // get passes the first answer to read. It goes on to the next replica if one is down, behind or busy.
 func (r replicas) get(ctx context.Context, path string, query url.Values, patience time.Duration, read func(io.Reader) error) error {
-	if len(r) == 0 {
-		r = strings.FieldsFunc(os.Getenv(apiVariable), func(c rune) bool { return c == ',' || c == ' ' })
-	}
-	if len(r) == 0 {
+	if r = r.orDefault(); len(r) == 0 {
 		return usageError(errors.New("say where the bridge's API is, with --api or $" + apiVariable))
 	}
 	var failures []error
@@ -85,6 +92,8 @@ func askReplica(ctx context.Context, target string, patience time.Duration, read
 	}
 	if err = errors.New(cmp.Or(problem.Detail, "the API answered "+response.Status)); response.StatusCode == http.StatusUnprocessableEntity {
 		return false, usageError(err)
+	} else if response.StatusCode == http.StatusTooManyRequests {
+		return true, busyError{err}
 	}
 	return true, err
 }

@@ -30,9 +30,9 @@ type Row struct {
 	Cells  []string
 }
 
-// Cell returns the cell at a position, which is empty past the row's end.
+// Cell returns the cell at a position, which is empty outside the row.
 func (r Row) Cell(position int) string {
-	if position >= len(r.Cells) {
+	if position < 0 || position >= len(r.Cells) {
 		return ""
 	}
 	return r.Cells[position]
@@ -68,6 +68,12 @@ func Open(text []byte, names ...string) (*Table, error) {
 	}
 	return nil, fmt.Errorf("it has no column named %s; a header row must name the columns %s, with commas, semicolons or tabs between them",
 		strings.Join(fewest, " or "), strings.Join(names, ", "))
+}
+
+// Optional returns the position of a column that may be missing, in which case all of its cells are empty.
+func (t *Table) Optional(name string) int {
+	columns, _, _ := t.Header.find([]string{name}) // Of two with the name, the first counts.
+	return columns[0]
 }
 
 func (r Row) find(names []string) (columns []int, missing []string, err error) {

@@ -36,10 +36,11 @@ func (r *Run) begin(ctx context.Context) error {
 	}
 	defer func() { _ = lock.Unlock() }()
 
-	past, err := r.readHistory(recent)
+	past, err := r.readHistory()
 	if err != nil {
 		return err
 	}
+	past.addSenders(recent)
 	if err := r.checkPayers(past); err != nil {
 		return err
 	}
@@ -48,6 +49,7 @@ func (r *Run) begin(ctx context.Context) error {
 	} else if len(problems) > 0 {
 		return problems.orNil()
 	}
+	r.Route.announce(unpaid)
 	if err := r.saveFirst(); err != nil {
 		return err
 	}

@@ -91,17 +91,19 @@ func parseReference(cell string) (string, error) {
 	return reference, nil
 }
 
-// likeness is what is left of a reference whatever a spreadsheet or a retyping does to its case, its punctuation, its
-// leading zeros or its digits after the fifteenth.
-func likeness(reference string) string {
-	const keptDigits = 15
-	words := strings.FieldsFunc(strings.ToLower(reference), func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) || r == '+' })
-	for i, word := range words {
-		words[i] = strings.TrimLeft(word, "0")
+// parsePayer reads the optional columns. A file may use their names for something else, such as a company's name.
+func parsePayer(account, direction string) (_ *Payer, err error) {
+	var payer Payer
+	if named := protocol.Direction(strings.ToLower(strings.TrimSpace(direction))); named == protocol.Deposits || named == protocol.Payouts {
+		payer.Direction = named
 	}
-	text := strings.Join(words, " ")
-	if len(text) > keptDigits && strings.Trim(text, "0123456789") == "" {
-		return text[:keptDigits] + strings.Repeat("0", len(text)-keptDigits)
+	if account = strings.TrimSpace(account); strings.HasPrefix(account, "0x") {
+		if payer.Address, err = protocol.ParseAddress(account); err != nil {
+			return nil, fmt.Errorf("its payer: %w", err)
+		}
 	}
-	return text
+	if payer == (Payer{}) {
+		return nil, nil
+	}
+	return new(payer), nil
 }

@@ -2,12 +2,9 @@ package payroll
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 
@@ -23,7 +20,7 @@ const (
 	MaxBytes = 256 << 20
 )
 
-// The columns, as indexes of a table's Columns. The last two are only in a results file.
+// The columns, as indexes of a table's Columns. A payroll need not have the last two.
 const (
 	recipientColumn = iota
 	amountColumn
@@ -60,6 +57,9 @@ func parse(text []byte) ([]*Row, error) {
 	var problems Problems
 	for line, err := range table.Rows() {
 		switch {
+		case hidesRow(line, table.Separator):
+			problems = append(problems, Problem{line.Number, `a lone quotation mark ("), such as a ditto mark, makes one cell of the rows that follow it; ` +
+				"delete it, or if the cell is a note with an address, put that on one line"})
 		case line.Number <= table.Header.Number:
 			if common.IsHexAddress(strings.TrimSpace(line.Cell(table.Columns[recipientColumn]))) {
 				problems = append(problems, Problem{line.Number, "it has a recipient, but is above the header; move the header to the top"})
@@ -96,12 +96,12 @@ func parse(text []byte) ([]*Row, error) {
 // parseRows uses every core, since an address's checksum and an amount's patterns take microseconds.
 func parseRows(table *sheet.Table, lines []sheet.Row) ([]*Row, []error) {
 	rows, errs := make([]*Row, len(lines)), make([]error, len(lines))
-	isRagged := slices.ContainsFunc(lines, func(line sheet.Row) bool { return len(line.Cells) < len(table.Header.Cells) })
+	shape := shapeOf(table, lines)
 	var workers sync.WaitGroup
 	for start, share := 0, len(lines)/runtime.GOMAXPROCS(0)+1; start < len(lines); start += share {
 		workers.Go(func() {
 			for i := start; i < min(start+share, len(lines)); i++ {
-				rows[i], errs[i] = parseRow(table, lines[i], isRagged)
+				rows[i], errs[i] = parseRow(shape, lines[i])
 			}
 		})
 	}
@@ -109,28 +109,12 @@ func parseRows(table *sheet.Table, lines []sheet.Row) ([]*Row, []error) {
 	return rows, errs
 }
 
-func parseRow(table *sheet.Table, line sheet.Row, isRagged bool) (*Row, error) {
+func parseRow(table *shape, line sheet.Row) (*Row, error) {
 	row := &Row{Number: line.Number, spelling: line.Cell(table.Columns[referenceColumn])}
-	var ofRecipient, ofAmount, ofReference error
+	var ofRecipient, ofAmount, ofReference, ofPayer error
 	row.Recipient, ofRecipient = parseRecipient(line.Cell(table.Columns[recipientColumn]))
 	row.Amount, ofAmount = parseAmount(line.Cell(table.Columns[amountColumn]))
 	row.Reference, ofReference = parseReference(row.spelling)
-	return row, cmp.Or(checkCells(table, line, isRagged), ofRecipient, ofAmount, ofReference)
-}
-
-var splitAmount = regexp.MustCompile(`^[\s$]*[\d.]+,[\d.]+\s*$`)
-
-// checkCells refuses a row that a separator outside quotation marks may have cut in the wrong place, as in 1,250.00.
-// In a ragged file, whose rows may leave out their last cells, such a row can be just as wide as the header.
-func checkCells(table *sheet.Table, line sheet.Row, isRagged bool) error {
-	at, width := table.Columns[amountColumn], len(table.Header.Cells)
-	if table.Separator == ',' && line.Cell(at+1) != "" && (isRagged || len(line.Cells) > width || table.Header.Cell(at+1) == "") {
-		if joined := line.Cell(at) + "," + line.Cell(at+1); splitAmount.MatchString(joined) {
-			return fmt.Errorf("%s may be one amount; if so, write it without a comma, and if not, give every row one cell for each name in the header", joined)
-		}
-	}
-	if !line.IsEmptyFrom(width) {
-		return errors.New("it has more cells than the header; put a cell that holds the separator in quotation marks")
-	}
-	return nil
+	row.named, ofPayer = parsePayer(line.Cell(table.payer), line.Cell(table.direction))
+	return row, cmp.Or(table.checkCells(line), ofRecipient, ofAmount, ofReference, ofPayer)
 }

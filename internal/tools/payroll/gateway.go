@@ -2,11 +2,13 @@ package payroll
 
 import (
 	"context"
-	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
+	"net/http"
+	"regexp"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -22,9 +24,14 @@ const gatewayWait = 10 * time.Second
 type gateway struct {
 	client  *payments.Client
 	account payments.Account
-	// run begins each idempotency key. A failed payment keeps its key, so a later run needs new ones. The ledger_reference
-	// is what pays a row once, and the gateway takes no second payment for it while the first may still be made.
-	run string
+	// attempts counts the payments of each row that had failed before this run. Each keeps its idempotency key.
+	attempts map[*Row]int
+	// wasOpen has the rows whose present payment this run has seen on its way.
+	wasOpen map[*Row]bool
+}
+
+func newGateway(client *payments.Client, account payments.Account) *gateway {
+	return &gateway{client, account, map[*Row]int{}, map[*Row]bool{}}
 }
 
 // Gateway returns one run's route through a gateway, and the account that it pays from.
@@ -35,7 +42,7 @@ func Gateway(ctx context.Context, client *payments.Client) (_ Route, treasury co
 	if _, isRefusal := errors.AsType[*payments.Error](err); isRefusal {
 		err = refuse("the gateway says: %w", err)
 	}
-	return &gateway{client, account, rand.Text()}, account.Treasury, err
+	return newGateway(client, account), account.Treasury, err
 }
 
 func (g *gateway) reserve(direction protocol.Direction) protocol.Amount {
@@ -45,50 +52,114 @@ func (g *gateway) reserve(direction protocol.Direction) protocol.Amount {
 	return 0
 }
 
-func (g *gateway) admit(rows []*Row) error {
-	key := g.account.APIKey
-	if !slices.Contains(key.Scopes, "pay") {
-		return refuse(`the API key %q does not have the scope "pay"`, key.Name)
-	}
-	if due, _ := Tally(rows); key.DailyAmount != 0 && due.Amount > key.DailyAmount {
-		return refuse("the unpaid rows need %s, and the API key %q may pay %s a day", due.Amount, key.Name, key.DailyAmount)
-	}
-	var problems Problems
+var paymentID = regexp.MustCompile(`pay_[0-9a-f]{16,}`)
+
+// paymentIn returns the ID that a gateway's refusal or a row's detail names, if any.
+func paymentIn(text string) string { return paymentID.FindString(text) }
+
+func (*gateway) announce(rows []*Row) {
 	for _, row := range rows {
-		if key.MaxAmount != 0 && row.Amount > key.MaxAmount {
-			problems = append(problems, Problem{row.Number, fmt.Sprintf("%s is more than the API key %q may pay at once, %s", row.Amount, key.Name, key.MaxAmount)})
+		if row.Detail = "the gateway may have it"; row.request != "" {
+			row.Detail += " as " + row.request
 		}
 	}
-	return problems.orNil()
+}
+
+// keyOf begins a row's idempotency keys. Every run has the same, so it meets the payment that an earlier run made, and learns of its cancellation.
+// The ledger_reference is what pays a row once, and the gateway takes no second payment for it while the first may still be made.
+func keyOf(direction protocol.Direction, row *Row) string {
+	return fmt.Sprintf("payroll-%.16x-", sha256.Sum256(fmt.Appendf(nil, "%s %x %d %s", direction, row.Recipient[:], uint64(row.Amount), row.Reference)))
 }
 
 func (g *gateway) offer(ctx context.Context, direction protocol.Direction, rows []*Row) error {
-	requests := make([]payments.Keyed, len(rows))
-	for i, row := range rows {
-		requests[i] = payments.Keyed{IdempotencyKey: fmt.Sprintf("payroll-%s-%d", g.run, row.Number), Request: payments.Request{
-			Direction: direction, Recipient: row.Recipient, Amount: row.Amount, Reference: row.Reference, LedgerReference: row.Reference,
-		}}
+	if err := g.follow(ctx, direction, those(rows, func(row *Row) bool { return row.request != "" })); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, gatewayWait)
 	defer cancel()
-	results, err := g.client.CreateMany(ctx, requests)
-	for i, result := range results {
-		switch row, payment := rows[i], result.Payment; {
-		case payment != nil:
-			row.Detail = strings.TrimSpace(fmt.Sprintf("the gateway's %s is %s. %s", payment.ID, payment.Status, payment.Reason.Message))
-			if payment.Status == payments.Failed || payment.Status == payments.Cancelled {
-				row.Result = Failed
-			}
-		case result.Error == nil:
-			row.Detail = "the gateway's queue is full, or it is out of reach: " + err.Error()
-		case result.Error.Code == payments.ReferenceInUse:
-			row.Detail = "an earlier request is on its way: " + result.Error.Error()
-		default:
-			row.Result, row.Detail = Failed, "the gateway says: "+result.Error.Error()
-		}
+	var err error
+	for rows = those(rows, func(row *Row) bool { return row.request == "" }); len(rows) > 0 && err == nil; {
+		rows, err = g.create(ctx, direction, rows)
 	}
 	if errors.Is(err, payments.ErrUnknown) {
 		return nil
 	}
 	return err
+}
+
+// create asks for each row's payment, and returns the rows that need their next key.
+func (g *gateway) create(ctx context.Context, direction protocol.Direction, rows []*Row) (again []*Row, _ error) {
+	requests := make([]payments.Keyed, len(rows))
+	for i, row := range rows {
+		requests[i] = payments.Keyed{IdempotencyKey: fmt.Sprint(keyOf(direction, row), g.attempts[row]), Request: payments.Request{
+			Direction: direction, Recipient: row.Recipient, Amount: row.Amount, Reference: row.Reference, LedgerReference: row.Reference,
+		}}
+	}
+	results, err := g.client.CreateMany(ctx, requests)
+	for i, result := range results {
+		switch row, payment := rows[i], result.Payment; {
+		case payment != nil && g.failedBefore(row, payment):
+			g.attempts[row]++
+			again = append(again, row)
+		case payment != nil:
+			g.note(row, payment)
+		case result.Error == nil:
+			row.Detail = "the gateway's queue is full, or it is out of reach: " + err.Error()
+		case result.Error.Code == payments.ReferenceInUse:
+			row.request, g.wasOpen[row] = paymentIn(result.Error.Message), true
+			row.Detail = "an earlier request is on its way: " + result.Error.Error()
+		default:
+			row.Result, row.Detail = Failed, "the gateway says: "+result.Error.Error()
+		}
+	}
+	return again, err
+}
+
+// follow looks at the payments that hold some rows' references under other keys, and lets go of those that no longer stand for their rows.
+// SECURITY: until then the row is not offered, or a cancellation would free its reference only for the run to take it.
+func (g *gateway) follow(ctx context.Context, direction protocol.Direction, rows []*Row) error {
+	var mu sync.Mutex
+	err := forEach(ctx, rows, func(ctx context.Context, row *Row) error {
+		ctx, cancel := context.WithTimeout(ctx, gatewayWait)
+		defer cancel()
+		payment, err := g.client.Get(ctx, row.request)
+		mu.Lock()
+		defer mu.Unlock()
+		refusal, _ := errors.AsType[*payments.Error](err)
+		isForgotten := refusal != nil && (refusal.Status == http.StatusNotFound || refusal.Status == http.StatusGone)
+		switch {
+		case err != nil && !isForgotten:
+			row.Detail = fmt.Sprintf("the gateway does not say what has become of %s: %v", row.request, err)
+			return err
+		case isForgotten, strings.HasPrefix(payment.IdempotencyKey, keyOf(direction, row)), g.failedBefore(row, &payment),
+			isUnpaid(payment.Status) && !row.pays(payment.Recipient, payment.Amount):
+			row.request, g.wasOpen[row] = "", false
+		default:
+			g.note(row, &payment)
+		}
+		return nil
+	})
+	if errors.Is(err, payments.ErrUnknown) {
+		return nil
+	}
+	return err
+}
+
+func isUnpaid(status payments.Status) bool {
+	return status == payments.Failed || status == payments.Cancelled
+}
+
+func (g *gateway) failedBefore(row *Row, payment *payments.Payment) bool {
+	return payment.Status == payments.Failed && !g.wasOpen[row]
+}
+
+func (g *gateway) note(row *Row, payment *payments.Payment) {
+	g.wasOpen[row] = true
+	row.Detail = strings.TrimSpace(fmt.Sprintf("the gateway's %s is %s. %s", payment.ID, payment.Status, payment.Reason.Message))
+	if payment.Status == payments.Cancelled {
+		row.Detail = fmt.Sprintf("the gateway's %s is cancelled; to pay the row after all, give it a new reference", payment.ID)
+	}
+	if isUnpaid(payment.Status) {
+		row.Result = Failed
+	}
 }

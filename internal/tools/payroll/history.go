@@ -1,35 +1,47 @@
 package payroll
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"trestle.example/trestle/client"
 	"trestle.example/trestle/protocol"
 )
 
 // history is what is known of earlier runs.
 type history struct {
-	payers map[Payer]string // with what shows each
-	// taken has the rows that each payer's runs have had, whatever became of them.
-	taken map[Payer]map[*Row]bool
-	// spellings and payments have earlier rows whose references the file lacks. Payments are only those of this payroll, since
-	// any month's has the same.
-	spellings map[spelling]goneRow
-	payments  map[payment]goneRow
+	payers map[Payer]*record
+	// spellings has the earlier rows whose reference and recipient no row of the file has. payments has those whose reference,
+	// recipient and amount none has, but only of this payroll, since any month's has the same.
+	spellings spellings
+	payments  map[payment]*goneRow
+	// removed has those of them that the file's own results last showed on their way.
+	removed []*Row
 }
 
-type spelling struct {
-	recipient common.Address
-	likeness  string
+// record is what is known of one payer.
+type record struct {
+	source string // what shows it
+	// isActive means that it has sent rows or had a run, and has not merely been named as an earlier payer.
+	isActive bool
+	// rows has those whose references its runs have had, whatever became of them.
+	rows map[*Row]trace
+	// isGateway means that its runs went through a gateway.
+	isGateway bool
+	// relieved has the rows that the present payer has already been allowed to take over from it.
+	relieved map[*Row]bool
+}
+
+// trace is what a payer's runs show of a row's reference.
+type trace struct {
+	isSame    bool   // a run had it with the row's recipient and amount, and so was allowed to pay the row
+	hasFailed bool   // so say the file's own results, which are the latest
+	request   string // the ID of a gateway's payment
 }
 
 type payment struct {
@@ -39,78 +51,120 @@ type payment struct {
 
 type goneRow struct{ reference, path string }
 
-// recentPayers reads the ledgers' recent transfers, since a copy of the file may have been run on another machine.
-func (r *Run) recentPayers(ctx context.Context) (map[Payer]string, error) {
-	payers := map[Payer]string{}
-	byRef := make(map[common.Hash]*Row, len(r.Rows))
-	for _, row := range r.Rows {
-		byRef[client.Text(row.Reference).Ref()] = row
+// of returns a payer's record, which is empty if it is unknown.
+func (h *history) of(payer Payer) *record { return cmp.Or(h.payers[payer], &record{}) }
+
+func (h *history) note(payer Payer, source string) *record {
+	if h.payers[payer] == nil {
+		h.payers[payer] = &record{rows: map[*Row]trace{}, relieved: map[*Row]bool{}}
 	}
-	for _, direction := range protocol.Directions {
-		// Anyone can use any reference, so a stranger counts only by making a row's very payment.
-		senders, err := r.Bridge.RecentSenders(ctx, direction, func(ref common.Hash, paid client.Payment) bool {
-			row := byRef[ref]
-			return row != nil && row.Recipient == paid.To && row.Amount == paid.Amount
-		})
-		if err != nil {
-			return nil, fmt.Errorf("look for other payers of the file: %w", err)
-		}
-		for sender := range senders {
-			payers[Payer{sender, direction}] = "the ledger"
-		}
-	}
-	return payers, nil
+	h.payers[payer].source = source
+	return h.payers[payer]
 }
 
-// readHistory adds to the recent payers the results files in the archive and in the payroll's folder.
-func (r *Run) readHistory(recent map[Payer]string) (*history, error) {
-	h := &history{recent, map[Payer]map[*Row]bool{}, map[spelling]goneRow{}, map[payment]goneRow{}}
-	byReference := make(map[string]*Row, len(r.Rows))
-	isDue := map[common.Address]bool{}
+// addSenders notes payers that something other than a results file shows.
+func (h *history) addSenders(senders map[Payer]string) {
+	for payer, source := range senders {
+		h.note(payer, cmp.Or(h.of(payer).source, source)).isActive = true
+	}
+}
+
+// readHistory reads the results files in the archive and in the payroll's folder.
+func (r *Run) readHistory() (*history, error) {
+	reader := historyReader{
+		history: &history{payers: map[Payer]*record{}, spellings: spellings{}, payments: map[payment]*goneRow{}},
+		payer:   r.Payer, byReference: make(map[string]*Row, len(r.Rows)), isDue: map[common.Address]bool{},
+	}
 	for _, row := range r.Rows {
-		byReference[row.Reference], isDue[row.Recipient] = row, true
+		reader.byReference[row.Reference], reader.isDue[row.Recipient] = row, true
 	}
-	for _, folder := range []string{r.Archive, filepath.Dir(r.Path)} {
-		files, err := os.ReadDir(folder)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, refuse("%w", err)
-		}
-		for _, file := range files {
-			path := filepath.Join(folder, file.Name())
-			if !strings.HasSuffix(path, resultsSuffix) || file.IsDir() {
-				continue
-			}
-			isOwn := strings.EqualFold(path, ResultsPath(r.Path)) // Some file systems ignore case.
-			if err := h.add(path, isOwn, byReference, isDue); err != nil {
-				return nil, refuse("%s records who paid, and cannot be read: %w; restore it, or move it out of the folder", path, err)
-			}
+	paths, err := resultsIn(r.Archive, filepath.Dir(r.Path))
+	if err != nil {
+		return nil, refuse("%w", err)
+	}
+	for _, path := range paths {
+		isOwn := strings.EqualFold(path, ResultsPath(r.Path)) // Some file systems ignore case.
+		if err := reader.add(path, isOwn); err != nil {
+			return nil, refuse("%s records who paid, and cannot be read: %w; restore it, or move it out of the folder", path, err)
 		}
 	}
-	return h, nil
+	return reader.history, nil
+}
+
+type historyReader struct {
+	*history
+	payer       Payer
+	byReference map[string]*Row
+	isDue       map[common.Address]bool
 }
 
 // add reads one results file. It is of this payroll if it is its own, or has a row's reference and recipient.
-func (h *history) add(path string, isOwn bool, byReference map[string]*Row, isDue map[common.Address]bool) error {
-	isThisPayroll, gone := isOwn, map[payment]goneRow{}
+// SECURITY: an earlier row is a row of the file only if reference, recipient and amount all agree. A reference can pass to another row.
+func (h historyReader) add(path string, isOwn bool) error {
+	isThisPayroll, gone := isOwn, map[payment]*goneRow{}
+	var named []Payer
+	allowed := map[*Row]bool{}
 	err := readResults(path, isOwn, func(old Row) {
-		row := byReference[old.Reference]
-		if row == nil && isDue[old.Recipient] {
-			was := goneRow{old.Reference, path}
-			h.spellings[spelling{old.Recipient, likeness(old.Reference)}], gone[payment{old.Recipient, old.Amount}] = was, was
-		}
-		if !isOwn && (row == nil || row.Recipient != old.Recipient) {
-			return
-		}
-		isThisPayroll, h.payers[old.Payer] = true, path
-		if row != nil {
-			if h.taken[old.Payer] == nil {
-				h.taken[old.Payer] = map[*Row]bool{}
+		row := h.byReference[old.Reference]
+		isShared, isSame := row != nil && row.Recipient == old.Recipient, row.pays(old.Recipient, old.Amount)
+		switch {
+		case old.Reference == "":
+			named = append(named, old.Payer)
+		case isSame && old.Payer == h.payer:
+			allowed[row] = true
+		case !isSame && h.isDue[old.Recipient]:
+			was := &goneRow{old.Reference, path}
+			if gone[payment{old.Recipient, old.Amount}] = was; !isShared {
+				h.spellings.add(old.Recipient, was)
 			}
-			h.taken[old.Payer][row] = true
+		}
+		if isOwn && !isSame && (old.Result == Pending || old.Result == removed) {
+			old.spelling = old.Reference
+			h.removed = append(h.removed, new(old))
+		}
+		if isOwn || isShared {
+			isThisPayroll = true
+			h.note(old.Payer, path).add(row, &old, isOwn)
 		}
 	})
 	if isThisPayroll {
 		maps.Copy(h.payments, gone)
 	}
+	for _, payer := range named {
+		if earlier := h.payers[payer]; earlier != nil {
+			maps.Copy(earlier.relieved, allowed)
+		}
+	}
 	return err
+}
+
+// add notes a line of a results file, and the row that has its reference, if any.
+func (r *record) add(row, old *Row, isOwn bool) {
+	request := paymentIn(old.Detail)
+	r.isActive = r.isActive || old.Reference != ""
+	r.isGateway = r.isGateway || request != "" || strings.HasPrefix(old.Detail, "the gateway")
+	if row == nil {
+		return
+	}
+	known := r.rows[row]
+	if known.request == "" || isOwn && request != "" {
+		known.request = request
+	}
+	known.isSame = known.isSame || row.pays(old.Recipient, old.Amount)
+	known.hasFailed = known.hasFailed || isOwn && old.Result == Failed
+	r.rows[row] = known
+}
+
+// keepRemoved keeps on record the rows that the file has lost, for as long as they may still be paid.
+func (r *Run) keepRemoved(ctx context.Context, rows []*Row) error {
+	for len(rows) > 0 {
+		payer := rows[0].Payer
+		isTheirs := func(row *Row) bool { return row.Payer == payer }
+		open, err := r.openTo(ctx, payer, those(rows, isTheirs))
+		if err != nil {
+			return err
+		}
+		r.removed, rows = append(r.removed, open...), slices.DeleteFunc(rows, isTheirs)
+	}
+	return nil
 }

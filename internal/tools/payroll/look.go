@@ -13,6 +13,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
@@ -62,6 +63,9 @@ func (r *Run) review(ctx context.Context, rows []*Row) (transfer.AsOf, error) {
 	if err != nil {
 		return asOf, err
 	}
+	if err := r.addOpposite(ctx, rows, outcomes); err != nil {
+		return asOf, err
+	}
 	for _, earlier := range r.earlier {
 		theirs, _, err := r.outcomesFor(ctx, earlier, rows)
 		if err != nil {
@@ -81,7 +85,7 @@ func (r *Run) review(ctx context.Context, rows []*Row) (transfer.AsOf, error) {
 		switch {
 		case outcomes[i].Result != Pending || row.Result == "":
 			row.Outcome = outcomes[i]
-		case row.Payer != r.Payer || row.Result == Cancelled:
+		case row.Payer != r.Payer || row.Result == Cancelled || row.isInstant:
 			// SECURITY: nobody agreed that this run would pay it, and the transaction that was undone can be included again.
 			row.Outcome = Outcome{Result: Failed, Payer: row.Payer, Detail: "a reorg undid its cancellation or an earlier payer's payment, which may yet come back"}
 		case row.Result != Pending: // One that is still pending keeps what its route said.
@@ -89,6 +93,31 @@ func (r *Run) review(ctx context.Context, rows []*Row) (transfer.AsOf, error) {
 		}
 	}
 	return asOf, nil
+}
+
+// addOpposite looks for the unpaid rows among the payer's references of the other direction. Those of Brindle include
+// its instant payments, each of which stands for a deposit.
+func (r *Run) addOpposite(ctx context.Context, rows []*Row, outcomes []Outcome) error {
+	var unpaid []*Row
+	var places []int
+	for i, row := range rows {
+		if outcomes[i].Tx == (common.Hash{}) {
+			unpaid, places = append(unpaid, row), append(places, i)
+		}
+	}
+	if len(unpaid) == 0 || slices.Contains(r.earlier, r.Payer.opposite()) {
+		return nil
+	}
+	others, _, err := r.outcomesFor(ctx, r.Payer.opposite(), unpaid)
+	for i, other := range others {
+		if other.isInstant {
+			other.Payer = r.Payer
+			outcomes[places[i]] = other
+		} else {
+			unpaid[i].isPaidOpposite = other.Tx != common.Hash{} && other.Result != Conflict
+		}
+	}
+	return err
 }
 
 // outcomesFor also asks about each reference as the file spells it, since another program may have paid it uncleaned.
@@ -130,7 +159,7 @@ func outcomeOf(row *Row, payer Payer, review client.Review, order int) Outcome {
 		return Outcome{Result: Cancelled, Payer: payer, Detail: "its reference is cancelled; to pay it, give it a new one", isFinal: use.Final}
 	}
 	paid := use.Payment
-	outcome := Outcome{Result: Sent, Payer: payer, Tx: paid.Tx, isFinal: use.Final}
+	outcome := Outcome{Result: Sent, Payer: payer, Tx: paid.Tx, isFinal: use.Final, isInstant: paid.Instant}
 	switch {
 	case paid.To != row.Recipient || paid.Amount != row.Amount:
 		outcome.Result, outcome.Detail = Conflict, use.String()+"; restore or delete the row, and pay any difference under a new reference"
@@ -143,8 +172,23 @@ func outcomeOf(row *Row, payer Payer, review client.Review, order int) Outcome {
 		if outcome.Result, outcome.Detail = resultOf(sent); !sent.Version1 { // This bridge uses version 1's IDs again.
 			outcome.Transfer = sent.ID
 		}
+		outcome.noteLoss(row.Amount, sent.PaidOut)
 	}
 	return outcome
+}
+
+// noteLoss says what a wind-down has left of a row that has ended.
+func (o *Outcome) noteLoss(amount protocol.Amount, paidOut *protocol.Amount) {
+	if paidOut == nil || *paidOut >= amount {
+		return
+	}
+	loss := fmt.Sprintf("the bridge is winding down, so only %s of %s arrived", *paidOut, amount)
+	if o.Result == Paid {
+		o.Result, o.Detail, o.PaidOut = Reduced, loss, paidOut
+	}
+	if o.Result == Refunded {
+		o.Detail, o.PaidOut = o.Detail+"; "+loss, paidOut
+	}
 }
 
 func resultOf(t *transfer.Transfer) (_ Result, detail string) {

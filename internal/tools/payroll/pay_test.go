@@ -2,6 +2,7 @@ package payroll
 
 import (
 	"errors"
+	"fmt"
 	"math/big"
 	"os"
 	"strings"
@@ -14,7 +15,6 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
-	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 )
@@ -75,8 +75,8 @@ func TestAFullQueueDelaysRowsAndTheRetentionRepeatsNone(t *testing.T) {
 		}
 		time.Sleep(30 * time.Second)
 		must.NoError(o.t, o.gateway.Store.Prune(o.ctx, time.Second))
-		if _, err := o.gateway.Store.Get(o.ctx, store.IDOf("payroll-"+o.Route.(*gateway).run+"-2")); !errors.Is(err, store.ErrForgotten) {
-			o.t.Fatalf("the gateway has not forgotten the first row: %v", err)
+		if kept := o.requests("wage 0000000"); len(kept) > 0 {
+			o.t.Fatalf("the gateway has not forgotten the first row: %v", kept)
 		}
 		o.pay(wages(0, 251))
 		o.expectSent(251)
@@ -169,6 +169,49 @@ func TestALookUpThatTheNodesFailIsMadeAgain(t *testing.T) {
 		o.link.Cut(20 * time.Second)
 		if err := run.look(o.ctx, run.Rows); err != nil || !strings.Contains(o.said.String(), "still trying") {
 			o.t.Errorf("it gives %v, and says %q", err, &o.said)
+		}
+	})
+}
+
+func TestBatchesThatTogetherOutlastTheCapsAreNotSent(t *testing.T) {
+	inOffice(t, func(o *office) {
+		const daily = 500_000 * dollar
+		o.With(func(w *audittest.World) {
+			w.Must(w.Govern(protocol.Deposits, bridge.Inbox.PackLowerCaps(bridge.PackCaps(protocol.CapLimits{Daily: daily, Burst: 1 << 50, Refill: time.Hour}))))
+		})
+		o.approve()
+		rows := func(name string, count int) (text string) {
+			for i := range count {
+				text += fmt.Sprintf("ANA,%d,%s %d\n", uint64(daily/dollar/1_000), name, i)
+			}
+			return text
+		}
+		o.refuses(rows("a", 1_100), "caps would hold")
+		slow := must.Get(o.plan(rows("a", 700)))
+		o.moveToAnotherFolder()
+		o.pay(rows("b", 350))
+		if err := slow.Pay(o.ctx); err == nil || !strings.Contains(err.Error(), "caps would hold") {
+			o.t.Errorf("the run gives %v", err)
+		}
+		o.expectSent(350)
+	})
+}
+
+func TestARowOfWhichAWindDownPaysAPartIsNotCalledPaid(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.With(func(w *audittest.World) {
+			w.Ashgrove.SetBalance(o.Deployment.Ashgrove.Token, o.Deployment.Ashgrove.Custodian, uint64(audittest.Opening))
+			w.WindDown()
+			w.Ashgrove.Pass(6)
+			w.Brindle.Pass(6)
+			w.ShareLoss()
+			w.Resume()
+		})
+		o.Payer.Direction = protocol.Payouts
+		o.pay("ANA,5,a\n", Reduced)
+		arrived := must.Get(o.Bridge.Balance(o.ctx, common.HexToAddress(ana))).Ashgrove.Tokens
+		if results := string(must.Get(os.ReadFile(ResultsPath(o.Path)))); !strings.Contains(results, fmt.Sprintf("only %s of 5 arrived", arrived)) {
+			o.t.Errorf("%s arrived, and the results are:\n%s", arrived, results)
 		}
 	})
 }

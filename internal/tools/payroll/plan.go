@@ -1,6 +1,7 @@
 package payroll
 
 import (
+	"cmp"
 	"context"
 	"math/big"
 	"path/filepath"
@@ -28,6 +29,10 @@ type Options struct {
 	EarlierPayerStopped bool
 	// NewPayments is the user's word that a row is another payment, even if the payroll had its recipient and amount under another reference.
 	NewPayments bool
+	// NoOtherPayer is the user's word that no account but the payer and the earlier ones has run the file.
+	NoOtherPayer bool
+	// Index, if set, is asked for other payers when the ledgers cannot be searched to their start.
+	Index Index
 	// Archive is a folder with the results of this machine's runs on this bridge, as each began.
 	Archive string
 	// Say prints a line of progress. It may be called concurrently.
@@ -46,6 +51,9 @@ type Run struct {
 	AsOf transfer.AsOf
 
 	earlier []Payer
+	signs   map[Payer]signsOfLife
+	// removed has the rows that the file no longer has, and that may still be paid.
+	removed []*Row
 	// sorted has the rows by reference, which is the order of paying. Rows that are looked up together are then in the same
 	// few blocks, however the file is reordered.
 	sorted []*Row
@@ -78,11 +86,15 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	past, err := r.readHistory(recent)
+	past, err := r.readHistory()
 	if err != nil {
 		return nil, err
 	}
+	past.addSenders(recent)
 	if err := r.checkPayers(past); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(r.keepRemoved(ctx, past.removed), r.readSigns(ctx)); err != nil {
 		return nil, err
 	}
 	// The balance comes first. A row that a killed run left on its way could otherwise count as both spent and unpaid.
@@ -95,6 +107,12 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 		return nil, err
 	}
 	pending := those(r.Rows, isPending)
+	if err := r.checkOlderPayers(ctx, past, pending); err != nil {
+		return nil, err
+	}
+	for row, known := range past.of(r.Payer).rows {
+		row.request = known.request
+	}
 	problems, err := r.doubts(ctx, past, pending)
 	if err != nil {
 		return nil, err
@@ -119,18 +137,19 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 func isPending(row *Row) bool { return row.Result == Pending }
 
 // CheckMeans refuses a run that would stop half way, for lack of tokens or gas, or at a limit of its route.
-func (r *Run) CheckMeans() error {
+func (r *Run) CheckMeans(ctx context.Context) error {
 	if r.Cost == nil {
 		return nil
 	}
 	pending := those(r.Rows, isPending)
 	due, _ := Tally(pending)
 	source := r.Bridge.Config().Deployment.Name(r.Payer.Direction.Source())
-	if spare := r.Held.Tokens - min(r.Held.Tokens, r.Route.reserve(r.Payer.Direction)); spare < due.Amount {
+	spare := r.Held.Tokens - min(r.Held.Tokens, r.Route.reserve(r.Payer.Direction))
+	if spare < due.Amount {
 		return refuse("%s has %s to spend on %s, and the unpaid rows need %s", r.Payer.Address, spare, source, due.Amount)
 	}
 	if needed := new(big.Int).Add(r.Cost.FeeWei, r.Cost.GasWei); r.Held.CoinWei.Cmp(needed) < 0 {
 		return refuse("%s has too little coin on %s for the fees and the gas of the unpaid rows", r.Payer.Address, source)
 	}
-	return r.Route.admit(pending)
+	return r.Route.admit(ctx, r.Payer.Direction, pending, spare)
 }

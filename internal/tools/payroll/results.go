@@ -2,7 +2,10 @@ package payroll
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -15,6 +18,9 @@ import (
 )
 
 const resultsSuffix = ".results.csv"
+
+// removed marks the line of a row that was pending when the payroll lost it, and whose reference is still unused.
+const removed Result = "removed"
 
 // ResultsPath names a payroll's results file. It is the same for payroll.csv and payroll.txt.
 func ResultsPath(path string) string {
@@ -40,6 +46,9 @@ func (r *Run) results() []byte {
 		write(strconv.Itoa(row.Number), sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(row.Result),
 			row.Address.Hex(), string(row.Direction), tx, id, sheet.Text(row.Detail))
 	}
+	for _, row := range r.removed {
+		write("", sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(removed), row.Address.Hex(), string(row.Direction), "", "", sheet.Text(row.Detail))
+	}
 	for _, payer := range r.earlier {
 		write("", "", "", "", "earlier_payer", payer.Address.Hex(), string(payer.Direction), "", "", "")
 	}
@@ -60,6 +69,7 @@ func readResults(path string, isOwn bool, visit func(Row)) error {
 	} else if err != nil {
 		return nil
 	}
+	result, detail := table.Optional("result"), table.Optional("detail")
 	for line, err := range table.Rows() {
 		if line.Number <= table.Header.Number {
 			continue
@@ -69,6 +79,7 @@ func readResults(path string, isOwn bool, visit func(Row)) error {
 		if err == nil && row.Reference+cell(payerColumn) == "" { // Somebody has added a total.
 			continue
 		}
+		row.Result, row.Detail = Result(line.Cell(result)), line.Cell(detail)
 		row.Recipient, row.Direction = common.HexToAddress(cell(recipientColumn)), protocol.Direction(cell(directionColumn))
 		if row.Amount, _ = parseAmount(cell(amountColumn)); row.Amount == 0 { // It was written with three decimals, which a payroll may not have.
 			row.Amount, _ = protocol.ParseAmount(strings.Replace(cell(amountColumn), ",", ".", 1))
@@ -85,4 +96,20 @@ func readResults(path string, isOwn bool, visit func(Row)) error {
 		visit(row)
 	}
 	return nil
+}
+
+// resultsIn lists the results files of some folders.
+func resultsIn(folders ...string) (paths []string, _ error) {
+	for _, folder := range folders {
+		files, err := os.ReadDir(folder)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, file := range files {
+			if strings.HasSuffix(file.Name(), resultsSuffix) && !file.IsDir() {
+				paths = append(paths, filepath.Join(folder, file.Name()))
+			}
+		}
+	}
+	return paths, nil
 }

@@ -3,6 +3,8 @@ package payroll
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -15,8 +17,10 @@ import (
 type Route interface {
 	// reserve is how much of the payer's tokens the route will not spend.
 	reserve(protocol.Direction) protocol.Amount
-	// admit refuses rows that are over the route's own limits.
-	admit([]*Row) error
+	// admit refuses rows that are over the route's own limits. The payer has so much to spare, which is enough for them alone.
+	admit(_ context.Context, _ protocol.Direction, _ []*Row, spare protocol.Amount) error
+	// announce gives rows the Detail that must be on record before they are offered.
+	announce([]*Row)
 	// offer asks for rows to be paid, and may be called again with the same ones. It may set their Detail, or mark them Failed.
 	offer(context.Context, protocol.Direction, []*Row) error
 }
@@ -32,15 +36,24 @@ func Direct(bridge *client.Client, key client.Key) Route { return direct{bridge,
 
 func (direct) reserve(protocol.Direction) protocol.Amount { return 0 }
 
-func (direct) admit([]*Row) error { return nil }
+func (d direct) admit(ctx context.Context, direction protocol.Direction, rows []*Row, _ protocol.Amount) error {
+	err := d.bridge.CheckQueue(ctx, ordersOf(rows, direction))
+	if errors.Is(err, client.ErrRefused) {
+		return fmt.Errorf("%w\nA payroll has the usual lifetime, so pay it in parts, or through a gateway, which waits", err)
+	}
+	return err
+}
+
+func (direct) announce([]*Row) {}
 
 func (d direct) offer(ctx context.Context, direction protocol.Direction, rows []*Row) error {
-	var batches errgroup.Group
-	for part := range slices.Chunk(rows, client.MaxBatch) {
-		orders := make([]client.Order, len(part))
-		for i, row := range part {
-			orders[i] = row.order(direction)
+	if len(rows) > client.MaxBatch { // Each batch is judged without the others.
+		if err := d.admit(ctx, direction, rows, 0); err != nil {
+			return err
 		}
+	}
+	var batches errgroup.Group
+	for orders := range slices.Chunk(ordersOf(rows, direction), client.MaxBatch) {
 		slices.SortStableFunc(orders, func(a, b client.Order) int { return cmp.Compare(a.Amount, b.Amount) }) // Each change of lane costs gas.
 		batches.Go(func() error {
 			_, err := d.bridge.SendBatch(ctx, d.key, orders)

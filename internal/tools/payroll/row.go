@@ -25,6 +25,7 @@ const (
 	Pending   Result = "pending"   // the ledger does not show it, though it may be on its way there
 	Sent      Result = "sent"      // it has left the payer, and has not ended for good
 	Paid      Result = "paid"      // the recipient has it, in a final block
+	Reduced   Result = "reduced"   // the recipient has what a wind-down leaves of it
 	Refunded  Result = "refunded"  // the payer has it back
 	Owed      Result = "owed"      // the Escrow keeps it for a recipient whom the dollar blocks
 	Cancelled Result = "cancelled" // the payer has cancelled its reference
@@ -34,7 +35,7 @@ const (
 )
 
 // Results lists them all.
-var Results = []Result{Paid, Sent, Pending, Refunded, Owed, Cancelled, Conflict, Failed, Unknown}
+var Results = []Result{Paid, Sent, Pending, Reduced, Refunded, Owed, Cancelled, Conflict, Failed, Unknown}
 
 // Payer is what has references of its own: an account, in one direction.
 type Payer struct {
@@ -44,6 +45,9 @@ type Payer struct {
 
 func (p Payer) String() string { return fmt.Sprintf("%s (%s)", p.Address, p.Direction) }
 
+// opposite is the same account in the other direction.
+func (p Payer) opposite() Payer { return Payer{p.Address, p.Direction.Destination().Outbound()} }
+
 // Row is one payment of a file, and what the ledgers last showed of it.
 type Row struct {
 	Number    int             `json:"row"`
@@ -52,7 +56,10 @@ type Row struct {
 	Amount    protocol.Amount `json:"amount"`
 	Outcome
 
-	spelling string // the reference as the file has it
+	spelling       string // the reference as the file has it
+	named          *Payer // what the file's optional columns say; either half may be missing
+	request        string // the ID of a gateway's payment that had its reference before this run
+	isPaidOpposite bool   // the payer has made this very payment in the other direction
 }
 
 // Outcome is the part of a row that changes.
@@ -62,8 +69,11 @@ type Outcome struct {
 	Tx       common.Hash `json:"transaction,omitzero"`
 	Transfer transfer.ID `json:"transfer,omitzero"`
 	Detail   string      `json:"detail,omitempty"`
+	// PaidOut is what arrived of a row that is Reduced, or came back of one that a wind-down has Refunded.
+	PaidOut *protocol.Amount `json:"paid_out,omitempty"`
 
-	isFinal bool // no reorg is expected to free its reference
+	isFinal   bool // no reorg is expected to free its reference
+	isInstant bool // it was paid on Brindle, without crossing the bridge
 }
 
 // hasEnded reports whether a run has nothing more to wait for.
@@ -71,6 +81,18 @@ func (o Outcome) hasEnded() bool { return o.Result == Failed || o.isFinal && o.R
 
 func (r *Row) order(direction protocol.Direction) client.Order {
 	return client.Order{Direction: direction, To: r.Recipient, Amount: r.Amount, Reference: r.Reference}
+}
+
+func ordersOf(rows []*Row, direction protocol.Direction) []client.Order {
+	orders := make([]client.Order, len(rows))
+	for i, row := range rows {
+		orders[i] = row.order(direction)
+	}
+	return orders
+}
+
+func (r *Row) pays(to common.Address, amount protocol.Amount) bool {
+	return r != nil && r.Recipient == to && r.Amount == amount
 }
 
 // Sum counts some rows.

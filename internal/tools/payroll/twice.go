@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"trestle.example/trestle/protocol"
 )
 
 // The ledger would pay a row twice under another payer or under another reference. These checks stand in the way of both.
@@ -15,7 +17,7 @@ func (r *Run) checkPayers(h *history) error {
 	for _, payer := range slices.SortedFunc(maps.Keys(h.payers), func(a, b Payer) int { return strings.Compare(a.String(), b.String()) }) {
 		if payer != r.Payer && !slices.Contains(r.earlier, payer) {
 			return refuse("%s shows another payer for this file: %s, and not %s. References are per payer, so rows would be paid twice.\n"+
-				"Finish it as that payer, or add --earlier-payer %s", h.payers[payer], payer, r.Payer, payer.Address)
+				"Finish it as that payer, or add --earlier-payer %s", h.payers[payer].source, payer, r.Payer, payer.Address)
 		}
 	}
 	return nil
@@ -24,15 +26,12 @@ func (r *Run) checkPayers(h *history) error {
 // doubts finds the unpaid rows that have been paid in another way, or still may be.
 func (r *Run) doubts(ctx context.Context, h *history, unpaid []*Row) (Problems, error) {
 	problems := r.renamed(h, unpaid)
-	if r.EarlierPayerStopped {
-		return problems, nil
-	}
 	for _, payer := range r.earlier {
-		isKnown := func(p Payer) bool { return p.Address == payer.Address && h.payers[p] != "" }
-		if !isKnown(payer) && slices.ContainsFunc(r.earlier, isKnown) { // The account paid in the other direction.
+		theirs := h.of(payer)
+		if !theirs.isActive && payer.opposite() != r.Payer && h.of(payer.opposite()).isActive { // The account paid in the other direction.
 			continue
 		}
-		more, err := r.stillOpenTo(ctx, payer, h.taken[payer], unpaid)
+		more, err := r.stillOpenTo(ctx, payer, theirs, unpaid)
 		if err != nil {
 			return nil, err
 		}
@@ -43,17 +42,18 @@ func (r *Run) doubts(ctx context.Context, h *history, unpaid []*Row) (Problems, 
 
 // renamed finds the unpaid rows that may be earlier rows under new references.
 func (r *Run) renamed(h *history, unpaid []*Row) (problems Problems) {
-	if len(h.spellings) == 0 {
+	if len(h.spellings)+len(h.payments) == 0 {
 		return nil
 	}
+	own := h.of(r.Payer)
 	for _, row := range unpaid {
-		if h.taken[r.Payer][row] { // A run has already been allowed to pay it.
+		if own.rows[row].isSame {
 			continue
 		}
-		if old, is := h.spellings[spelling{row.Recipient, likeness(row.Reference)}]; is {
+		if old := h.spellings.find(row); old != nil {
 			problems = append(problems, Problem{row.Number, fmt.Sprintf(
 				"the reference %q was %q in %s, so it could be paid twice; restore it, or give a new payment a clearly new one", row.Reference, old.reference, old.path)})
-		} else if old, is := h.payments[payment{row.Recipient, row.Amount}]; is && !r.NewPayments {
+		} else if old := h.payments[payment{row.Recipient, row.Amount}]; old != nil && !r.NewPayments {
 			problems = append(problems, Problem{row.Number, fmt.Sprintf(
 				"%s has its recipient and amount under the reference %q; restore that, or add --new-payments if this is another payment", old.path, old.reference)})
 		}
@@ -63,18 +63,73 @@ func (r *Run) renamed(h *history, unpaid []*Row) (problems Problems) {
 
 // stillOpenTo finds the unpaid rows that an earlier payer may have in a mempool or a gateway's queue, where they never expire.
 // Those are the rows that it has taken, or all if there is no record of that, unless it has cancelled them for good.
-func (r *Run) stillOpenTo(ctx context.Context, payer Payer, taken map[*Row]bool, unpaid []*Row) (problems Problems, _ error) {
-	for part := range slices.Chunk(those(unpaid, func(row *Row) bool { return taken == nil || taken[row] }), rowsPerReview) {
+// SECURITY: the user's word that it has stopped does not count against a pending transaction, or for a queue that nobody has seen.
+func (r *Run) stillOpenTo(ctx context.Context, payer Payer, theirs *record, unpaid []*Row) (problems Problems, _ error) {
+	doubted := those(unpaid, func(row *Row) bool {
+		_, isTaken := theirs.rows[row]
+		return (isTaken || len(theirs.rows) == 0) && !theirs.relieved[row]
+	})
+	advice := "; have that account pay or cancel it, or add --earlier-payer-stopped if it has nothing in a mempool or a queue"
+	switch signs := r.signs[payer]; {
+	case !r.EarlierPayerStopped:
+	case signs.hasPending:
+		advice = ", since it has a transaction that waits for a block; run the file again once that is in one"
+	case signs.hasLinks || theirs.isGateway:
+		advice = " from its gateway's queue; cancel it in that gateway and run the file through it once more, which records that, " +
+			"or cancel it on the ledger with that account's key"
+		doubted = those(doubted, func(row *Row) bool { return !theirs.rows[row].hasFailed })
+	default:
+		return nil, nil
+	}
+	open, err := r.openTo(ctx, payer, doubted)
+	for _, row := range open {
+		problems = append(problems, Problem{row.Number, payer.String() + " may still pay it" + advice})
+	}
+	return problems, err
+}
+
+// openTo returns the rows whose references a payer has not used for good.
+func (r *Run) openTo(ctx context.Context, payer Payer, rows []*Row) (open []*Row, _ error) {
+	for part := range slices.Chunk(rows, rowsPerReview) {
 		outcomes, _, err := r.outcomesFor(ctx, payer, part)
 		if err != nil {
 			return nil, err
 		}
 		for i, row := range part {
 			if !outcomes[i].isFinal {
-				problems = append(problems, Problem{row.Number, fmt.Sprintf(
-					"%s may still pay it; have that account pay or cancel it, or add --earlier-payer-stopped if it has nothing in a mempool or a queue", payer)})
+				open = append(open, row)
 			}
 		}
 	}
-	return problems, nil
+	return open, nil
+}
+
+// signsOfLife are what the nodes show against the word that a payer has stopped.
+type signsOfLife struct {
+	hasPending bool
+	hasLinks   bool // it sends linked batches, as a gateway does
+}
+
+// readSigns must come before the look at the rows. A transaction could otherwise leave the mempool between the two, and be seen by neither.
+func (r *Run) readSigns(ctx context.Context) error {
+	r.signs = map[Payer]signsOfLife{}
+	if !r.EarlierPayerStopped {
+		return nil
+	}
+	for _, payer := range r.earlier {
+		hasPending, err := r.Bridge.HasPending(ctx, payer.Direction.Source(), payer.Address)
+		if err != nil {
+			return err
+		}
+		signs := signsOfLife{hasPending: hasPending}
+		for _, side := range protocol.Sides {
+			last, err := r.Bridge.LastLink(ctx, side, payer.Address)
+			if err != nil {
+				return err
+			}
+			signs.hasLinks = signs.hasLinks || last.Block != 0
+		}
+		r.signs[payer] = signs
+	}
+	return nil
 }

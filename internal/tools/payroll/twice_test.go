@@ -46,7 +46,11 @@ func TestARowThatAnEarlierPayerHasOnItsWayIsNotPaidByTheNext(t *testing.T) {
 		o.Earlier = []common.Address{clerk.Address()}
 		o.refuses(wages(0, 4), "row 2: "+clerk.Address().Hex()+" (deposits) may still pay it")
 		o.EarlierPayerStopped = true
-		must.Get(o.plan(wages(0, 4)))
+		o.refuses(wages(0, 4), "it has a transaction that waits for a block")
+		o.Halt(protocol.Ashgrove, false)
+		o.expectSent(3)
+		o.pay(wages(0, 4))
+		o.expectSent(4)
 	})
 }
 
@@ -57,6 +61,9 @@ func TestAnEarlierPayerOfWhomThereIsNoRecordMustCancelTheUnpaidRows(t *testing.T
 		o.Archive, o.Earlier = o.t.TempDir(), []common.Address{clerk.Address()}
 		o.useGateway(1_000)
 		o.refuses("ANA,5,a\nBEN,6,b\n", "may still pay it")
+		o.EarlierPayerStopped = true
+		must.Get(o.plan("ANA,5,a\nBEN,6,b\n"))
+		o.EarlierPayerStopped = false
 		must.Get(o.Bridge.Cancel(o.ctx, clerk, protocol.Deposits, client.Text("b")))
 		o.pay("ANA,5,a\nBEN,6,b\n")
 		o.expectSent(2)
@@ -99,6 +106,68 @@ func TestTheArchiveForgetsOnlyOldRuns(t *testing.T) {
 		if kept := must.Get(filepath.Glob(filepath.Join(o.Archive, "*"+resultsSuffix))); len(kept) != 2 || !strings.HasPrefix(filepath.Base(kept[0]), "2") ||
 			filepath.Base(kept[1]) != "young"+resultsSuffix {
 			o.t.Errorf("the archive has %v", kept)
+		}
+	})
+}
+
+func TestARowThatTakesOverAnotherRowsReferenceIsNoticed(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.abandon("BEN,8,no. 1\nANA,9,no. 2\n")
+		o.refuses("ANA,9,no. 1\n", `row 2: `+ResultsPath(o.Path)+` has its recipient and amount under the reference "no. 2"`)
+		o.refuses("BEN,8,no. 1\nBEN,7,no. 2\nANA,9,no. 3\n", `row 4: `+ResultsPath(o.Path))
+		o.refuses("BEN,8,no. 1\nANA,7,no. 2\nANA,9,no. 3\n", `row 4: `+ResultsPath(o.Path))
+		o.refuses("ANA,9,no. 1\nBEN,8,no. 2\n", "--new-payments")
+		must.Get(o.plan("BEN,7,no. 1\nANA,9,no. 2\n"))
+	})
+}
+
+func TestWhichReferencesAreAlike(t *testing.T) {
+	for pair, want := range map[[2]string]bool{
+		{"INV-1001", "INV1001"}: true, {"PO0042", "po42"}: true, {"PO 0042", "PO42"}: true, {"INV-2027-001", "INV2027001"}: true,
+		{"pay 2027-01", "pay 2027/1"}: true, {"pay 2027-01", "pay20271"}: true, {"O'Brien 7", "obrien #007"}: true, {"Straße 1", "STRASSE−1"}: true,
+		{"ＩＮＶ１", "inv 1"}: true, {"inv 7\ufe0f", "inv 7"}: true, {"12345678901234567", "12345678901234500"}: true, {"a 00", "a0"}: true,
+		{"week 2027-01-12", "week 2027-11-02"}: false, {"INV-100", "INV-10"}: false, {"INV-101", "INV-11"}: false, {"a 0", "a"}: false,
+		{"12345678901234567", "12345678901234568"}: false,
+	} {
+		for i, reference := range pair {
+			known := spellings{}
+			known.add(common.Address{}, &goneRow{reference: reference})
+			if got := known.find(&Row{Reference: pair[1-i]}) != nil; got != want {
+				t.Errorf("%q is like the earlier %q: %t", pair[1-i], reference, got)
+			}
+		}
+	}
+}
+
+func TestAStoppedRunThatTookOverFromAnotherPayerCarriesOn(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.pay("ANA,5,a\n")
+		o.useGateway(1_000)
+		o.Earlier = []common.Address{clerk.Address()}
+		o.abandon("ANA,5,a\nBEN,6,b\n")
+		finish := o.start("ANA,5,a\nBEN,6,b\nBEN,7,c\n")
+		o.Halt(protocol.Ashgrove, false)
+		finish()
+		o.expectSent(3)
+	})
+}
+
+func TestTheResultsKeepARemovedRowForAsLongAsItMayBePaid(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.approve()
+		o.abandon("ANA,5,a\nBEN,6,b\n")
+		o.abandon("BEN,6,b\n")
+		first := o.Options
+		o.useGateway(1_000)
+		o.Archive, o.Earlier = o.t.TempDir(), []common.Address{clerk.Address()}
+		o.refuses("ANA,5,a\nBEN,6,b\n", "row 2: "+first.Payer.String()+" may still pay it")
+
+		o.Options = first
+		o.Halt(protocol.Ashgrove, false)
+		o.pay("BEN,6,b\n")
+		o.pay("BEN,6,b\n")
+		if results := string(must.Get(os.ReadFile(ResultsPath(o.Path)))); strings.Contains(results, ana) {
+			o.t.Errorf("the results are:\n%s", results)
 		}
 	})
 }

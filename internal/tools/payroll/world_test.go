@@ -2,7 +2,6 @@ package payroll
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"log"
 	"log/slog"
@@ -10,6 +9,7 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,17 +34,21 @@ var clerk = evmtest.Key("clerk")
 type office struct {
 	*gatewaytest.Ledgers
 	Options
-	t       *testing.T
-	ctx     context.Context
-	link    *gatewaytest.Link
-	gateway *intake.Server
-	said    strings.Builder
+	t        *testing.T
+	ctx      context.Context
+	link     *gatewaytest.Link
+	gateway  *intake.Server
+	treasury *gatewaytest.Payer
+	daily    *protocol.Amount // the limit of the next gateway's API key
+	header   string
+	isHeld   atomic.Bool
+	said     strings.Builder
 }
 
 func inOffice(t *testing.T, test func(*office)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		o := &office{t: t, Ledgers: gatewaytest.Run(t, clerk.Address(), gatewaytest.Treasury.Address())}
+		o := &office{t: t, header: header, Ledgers: gatewaytest.Run(t, clerk.Address(), gatewaytest.Treasury.Address())}
 		time.Sleep(7 * time.Millisecond) // Blocks come at whole seconds, and must not race with the steps of a test.
 		var cancel context.CancelFunc
 		o.ctx, cancel = context.WithTimeout(t.Context(), 10*time.Minute)
@@ -65,9 +69,10 @@ func byBothRoutes(t *testing.T, test func(*office)) {
 
 // useGateway starts a real gateway whose queue holds so many payments, and makes it the route.
 func (o *office) useGateway(queue int) {
+	o.treasury = o.StartSponsor(o.t, o.t.TempDir(), o.screen)
 	o.gateway = intake.New(intake.Options{
-		Store: o.StartPayer(o.t, o.t.TempDir(), 0).Store, Deployment: o.Deployment, Treasury: gatewaytest.Treasury.Address(),
-		APIKeys:  []intake.APIKey{{Name: "office", SHA256: intake.HashSecret("secret"), Scopes: intake.Scopes}},
+		Store: o.treasury.Store, Deployment: o.Deployment, Treasury: gatewaytest.Treasury.Address(),
+		APIKeys:  []intake.APIKey{{Name: "office", SHA256: intake.HashSecret("secret"), Scopes: intake.Scopes, DailyAmount: o.daily}},
 		MaxQueue: 100 * time.Second, SendRate: queue / 100, Log: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(),
 		Verify: func(context.Context) error { return nil }, Balances: func() *payments.Balances { return nil },
 	})
@@ -94,13 +99,13 @@ func (w wire) RoundTrip(request *http.Request) (*http.Response, error) {
 
 func (o *office) plan(rows string) (*Run, error) {
 	if last, is := o.Route.(*gateway); is { // A route serves one run.
-		o.Route = &gateway{last.client, last.account, rand.Text()}
+		o.Route = newGateway(last.client, last.account)
 	}
 	options := o.Options
-	options.Rows = must.Get(Load(written(o.t, o.Path, header+rows)))
+	options.Rows = must.Get(Load(written(o.t, o.Path, o.header+rows)))
 	run, err := Plan(o.ctx, options)
 	if err == nil {
-		err = run.CheckMeans()
+		err = run.CheckMeans(o.ctx)
 	}
 	return run, err
 }
@@ -133,6 +138,11 @@ func (o *office) pay(rows string, want ...Result) { o.t.Helper(); o.start(rows)(
 // abandon leaves some rows on their way to a ledger that is halted.
 func (o *office) abandon(rows string) {
 	o.Halt(protocol.Ashgrove, true)
+	o.interrupt(rows)
+}
+
+// interrupt stops a run that cannot end.
+func (o *office) interrupt(rows string) {
 	ctx, cancel := context.WithTimeout(o.ctx, 8*time.Second)
 	defer cancel()
 	if err := must.Get(o.plan(rows)).Pay(ctx); err == nil || errors.Is(err, client.ErrRefused) {

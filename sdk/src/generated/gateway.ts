@@ -224,6 +224,7 @@ export interface components {
             max_amount?: string;
             name: string;
             scopes: string[];
+            spent_today?: string;
         };
         Account: {
             api_key: components["schemas"]["APIKey"];

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/big"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +23,7 @@ type Link struct {
 	ledgers              *Ledgers
 	cutUntil, stallUntil atomic.Int64 // Unix nanoseconds
 	roundTrip            atomic.Int64
-	slowBlock            atomic.Uint64
+	slowBlock, firstLogs atomic.Uint64
 }
 
 // Connect returns a new client, which the caller must close, and its link.
@@ -45,6 +46,9 @@ func (k *Link) Stall(duration time.Duration) { k.stallUntil.Store(time.Now().Add
 
 // HangOnLogs leaves every request for the logs of one of Brindle's blocks unanswered. Zero ends that for new requests.
 func (k *Link) HangOnLogs(block uint64) { k.slowBlock.Store(block) }
+
+// HideLogsBefore has the nodes leave out the logs of earlier blocks in silence, as pruned ones may.
+func (k *Link) HideLogsBefore(block uint64) { k.firstLogs.Store(block) }
 
 // Delay makes every request take a round trip.
 func (k *Link) Delay(roundTrip time.Duration) { k.roundTrip.Store(int64(roundTrip)) }
@@ -175,7 +179,10 @@ func (n node) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log
 		query.BlockHash == nil && query.FromBlock.Uint64() == slow && query.ToBlock.Uint64() == slow {
 		<-ctx.Done()
 	}
-	return serve(ctx, n, func() ([]types.Log, error) { return n.ledger.Logs(ctx, query) })
+	return serve(ctx, n, func() ([]types.Log, error) {
+		logs, err := n.ledger.Logs(ctx, query)
+		return slices.DeleteFunc(logs, func(log types.Log) bool { return log.BlockNumber < n.link.firstLogs.Load() }), err
+	})
 }
 
 func (n node) Receipt(ctx context.Context, tx common.Hash) (ethrpc.Receipt, error) {

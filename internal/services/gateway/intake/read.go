@@ -83,6 +83,11 @@ func (s *Server) account(ctx context.Context, _ *struct{}) (payments.Account, er
 	for _, scope := range caller.Scopes {
 		account.APIKey.Scopes = append(account.APIKey.Scopes, string(scope))
 	}
+	spent, err := s.Store.SpentToday(ctx, caller.Name)
+	if err != nil {
+		return account, err
+	}
+	account.APIKey.SpentToday = spent.Amount
 	backlog, err := s.Store.Backlog(ctx)
 	for _, route := range store.Routes {
 		queue := backlog.Routes[route]

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/protocol"
@@ -204,7 +203,7 @@ func (p Payment) canonical() []byte {
 
 // spend counts a submission against its caller's limits, unless it would pass one.
 func (t *session) spend(s Submission) error {
-	if today := t.now / (24 * time.Hour).Microseconds(); today > t.state.Day {
+	if today := t.today(); today > t.state.Day {
 		t.state.Day, t.state.Spent = today, nil
 	}
 	spent := t.state.Spent[s.Caller]

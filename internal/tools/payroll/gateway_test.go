@@ -1,0 +1,179 @@
+package payroll
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/tools/audit/audittest"
+	"trestle.example/trestle/protocol"
+)
+
+// hold has screening keep the gateway's payments queued.
+func (o *office) hold() (release func()) {
+	o.isHeld.Store(true)
+	return func() { o.isHeld.Store(false) }
+}
+
+func (o *office) screen(_ context.Context, candidates []payments.Candidate) (decisions []payments.Decision, _ error) {
+	for _, candidate := range candidates {
+		decision := payments.Decision{ID: candidate.ID, Action: payments.Allow}
+		if o.isHeld.Load() {
+			decision.Action, decision.RetryAfter = payments.Hold, 2
+		}
+		decisions = append(decisions, decision)
+	}
+	return decisions, nil
+}
+
+func (o *office) caller() *payments.Client { return o.Route.(*gateway).client }
+
+func (o *office) requests(reference string) []payments.Payment {
+	return must.Get(o.caller().List(o.ctx, payments.Filter{Reference: reference})).Payments
+}
+
+func (o *office) request(key, to string, amount protocol.Amount, reference string) payments.Payment {
+	return must.Get(o.caller().Create(o.ctx, key, payments.Request{
+		Direction: protocol.Deposits, Recipient: common.HexToAddress(to), Amount: amount * dollar, Reference: reference, LedgerReference: reference,
+	}))
+}
+
+func (o *office) cancelInGateway(reference string) {
+	must.Get(o.caller().Cancel(o.ctx, o.requests(reference)[0].ID))
+}
+
+func TestARowThatIsCancelledInTheGatewayIsPaidByNoLaterRun(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.useGateway(1_000)
+		release := o.hold()
+		o.request("another program's", ben, 7, "c")
+		o.interrupt("ANA,5,a\nBEN,6,b\nBEN,8,d\n")
+		o.cancelInGateway("a")
+		o.cancelInGateway("d")
+		o.moveToAnotherFolder()
+		o.Archive = o.t.TempDir()
+
+		rows := "ANA,5,a\nBEN,6,b\nBEN,7,c\nBEN,9,d\n" // The last was cancelled in order to be corrected.
+		finish := o.start(rows)
+		time.Sleep(10 * time.Second)
+		o.cancelInGateway("b")
+		o.cancelInGateway("c")
+		time.Sleep(10 * time.Second)
+		release()
+		finish(Failed, Failed, Failed)
+		o.pay(rows, Failed, Failed, Failed)
+		o.expectSent(1)
+	})
+}
+
+func TestARowThatFailedInTheGatewayIsPaidByTheNextRun(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.useGateway(1_000)
+		release := o.hold()
+		o.interrupt("ANA,5,a\n")
+		block := func(isBlocked bool) {
+			o.call(protocol.Brindle, audittest.Admin, o.Deployment.Brindle.Custodian, bridge.Mint.PackSetRefused(common.HexToAddress(ana), isBlocked))
+		}
+		block(true)
+		release()
+		if got := must.Get(o.caller().Wait(o.ctx, o.requests("a")[0].ID)); got.Status != payments.Failed {
+			o.t.Fatalf("the payment is %s", got.Status)
+		}
+		block(false)
+		o.pay("ANA,5,a\n")
+		o.expectSent(1)
+	})
+}
+
+func TestARunOf530cbd75ThatWasStoppedEndsRight(t *testing.T) {
+	inOffice(t, func(o *office) {
+		to := func(n int) string { return fmt.Sprintf("0x%040x", 0xabc0000000+n) }
+		must.Get(o.Bridge.Send(o.ctx, clerk, client.Deposit(common.HexToAddress(to(1)), 900*dollar, "2027-01 ana")))
+		o.useGateway(1_000)
+		release := o.hold()
+		here := strings.NewReplacer(
+			"0x9d3Cad94bF06C1e2aAC2524cC097d87AE126Bb8a", clerk.Address().Hex(), "0x7ab2AFc055cd38C7BF64Bf71A79a9d94be486C8e", o.Payer.Address.Hex(),
+			"pay_af7a9403c36c71e9ecc84ccec35f0393", o.request("payroll-7KXODDEQIQIOHBNKHUUETMPJ5P-3", to(2), 800, "2027-01 ben").ID,
+			"pay_01a81b0cac1b099b7c0b47101a755ca5", o.request("payroll-7KXODDEQIQIOHBNKHUUETMPJ5P-4", to(3), 700, "2027-01 cy").ID)
+		for name, path := range map[string]string{"results": ResultsPath(o.Path), "archived": filepath.Join(o.Archive, "run"+resultsSuffix)} {
+			written(o.t, path, here.Replace(string(must.Get(os.ReadFile("testdata/530cbd75-"+name+".csv")))))
+		}
+		rows := fmt.Sprintf("%s,900,2027-01 ana\n%s,800,2027-01 ben\n%s,700,2027-01 cy\n", to(1), to(2), to(3))
+		o.refuses(rows, "another payer")
+		o.Earlier = []common.Address{clerk.Address()}
+		o.refuses(strings.Replace(rows, "-01 cy", "-1 cy", 1), `was "2027-01 cy"`)
+		o.cancelInGateway("2027-01 ben")
+		finish := o.start(rows)
+		release()
+		finish(Paid, Failed)
+		o.pay(rows, Paid, Failed)
+		o.expectSent(2)
+	})
+}
+
+func TestARowThatWasPaidInstantlyIsPaid(t *testing.T) {
+	byBothRoutes(t, func(o *office) {
+		group := bindings.Group{Texts: client.Text("a").Ref().Bytes(), Payments: protocol.AppendPayment(nil, common.HexToAddress(ana), 5*dollar)}
+		o.call(protocol.Brindle, o.Payer.Address, o.Deployment.Brindle.Bridge, bridge.Minter.PackPayMany(bindings.Batch{Groups: []bindings.Group{group}}))
+		o.refuses("ANA,6,a\n", "without crossing the bridge")
+		o.pay("ANA,5,a\nBEN,6,b\n")
+		o.pay("ANA,5,a\nBEN,6,b\n")
+		o.expectSent(1)
+	})
+}
+
+func TestWhatAGatewayHasSpentOrQueuedCountsOnce(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.daily = new(20 * dollar)
+		o.useGateway(1_000)
+		release := o.hold()
+		o.request("earlier today", ben, 10, "other")
+		o.refuses("ANA,9,a\nBEN,8,b\n", "may pay 20 a day, of which 10 is left")
+		o.interrupt("ANA,9,a\n")
+		o.refuses("ANA,9,a\nBEN,2,b\n", "of which 1 is left")
+		fund := func(amount protocol.Amount) {
+			o.With(func(w *audittest.World) {
+				w.Ashgrove.SetBalance(o.Deployment.Ashgrove.Token, o.Payer.Address, uint64(amount))
+			})
+			o.Step(protocol.Ashgrove)
+		}
+		fund(19 * dollar)
+		o.refuses("ANA,9,a\nBEN,1,b\n", "already queued 19 of the 19")
+		fund(20 * dollar)
+		finish := o.start("ANA,9,a\nBEN,1,b\n")
+		release()
+		finish()
+	})
+}
+
+func TestNobodysWordEmptiesAnEarlierGatewaysQueue(t *testing.T) {
+	inOffice(t, func(o *office) {
+		byKey := o.Options
+		byKey.Earlier, byKey.EarlierPayerStopped = []common.Address{gatewaytest.Treasury.Address()}, true
+		o.useGateway(1_000)
+		byGateway, release := o.Options, o.hold()
+		o.interrupt("ANA,5,a\n")
+		o.Options = byKey
+		o.refuses("ANA,5,a\n", "may still pay it from its gateway's queue")
+
+		o.Options = byGateway
+		o.cancelInGateway("a")
+		o.pay("ANA,5,a\n", Failed)
+		o.Options = byKey
+		release()
+		o.pay("ANA,5,a\n")
+		o.expectSent(1)
+	})
+}
