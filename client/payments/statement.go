@@ -64,13 +64,14 @@ func (s *Statement) Flows() map[Kind]*Flow {
 // Flow sums one kind of payment at face value. What was in flight before, plus what was sent, equals what was delivered, refunded
 // and voided, plus what is in flight.
 type Flow struct {
-	InFlightBefore transfer.Total `json:"in_flight_before"`
-	Sent           transfer.Total `json:"sent" doc:"Taken from their senders."`
-	Delivered      transfer.Total `json:"delivered" doc:"Paid to their recipients."`
-	Refunded       transfer.Total `json:"refunded" doc:"Paid back to their senders."`
-	Voided         transfer.Total `json:"voided" doc:"Struck by a repair. They count when the gateway saw that."`
-	InFlight       transfer.Total `json:"in_flight" doc:"On their way, on their way back, or kept as debts when the period ended."`
-	Owed           transfer.Total `json:"owed" doc:"The part of in_flight that was debts, and still is. It falls when a debt is paid, even in a final statement."`
+	InFlightBefore transfer.Total  `json:"in_flight_before"`
+	Sent           transfer.Total  `json:"sent" doc:"Taken from their senders."`
+	Delivered      transfer.Total  `json:"delivered" doc:"Paid to their recipients."`
+	Refunded       transfer.Total  `json:"refunded" doc:"Paid back to their senders."`
+	Voided         transfer.Total  `json:"voided" doc:"Struck by a repair. They count when the gateway saw that."`
+	InFlight       transfer.Total  `json:"in_flight" doc:"On their way, on their way back, or kept as debts when the period ended."`
+	Owed           transfer.Total  `json:"owed" doc:"The part of in_flight that was debts, and still is. It falls when a debt is paid, even in a final statement."`
+	Loss           protocol.Amount `json:"loss,omitzero" doc:"The part of delivered and refunded that a wind-down kept back."`
 }
 
 // Book ties the payments to the treasury's tokens on one ledger.
@@ -127,6 +128,7 @@ type Line struct {
 	SentEarlier     bool              `json:"sent_earlier,omitempty" doc:"It counts in in_flight_before, and not in sent."`
 	Transfer        transfer.ID       `json:"transfer,omitzero"`
 	Destination     Tx                `json:"destination,omitzero" doc:"Only if it was delivered or refunded."`
+	PaidOut         *protocol.Amount  `json:"paid_out,omitempty" doc:"What was really delivered or refunded, in a wind-down."`
 
 	GasWei  string `json:"gas_wei,omitempty"`
 	FeesWei string `json:"fees_wei,omitempty"`

@@ -110,6 +110,9 @@ func (t statementTable) flow(flow *payments.Flow) {
 	t.total("+ Sent", flow.Sent)
 	t.total("- Delivered", flow.Delivered)
 	ifAny("- Refunded", flow.Refunded)
+	if flow.Loss > 0 {
+		t.line("  of which not paid", flow.Loss, "kept back by the wind-down")
+	}
 	ifAny("- Voided", flow.Voided)
 	t.total("= In flight", flow.InFlight)
 	ifAny("  of which still owed", flow.Owed)

@@ -334,6 +334,8 @@ export interface components {
             /** @description On their way, on their way back, or kept as debts when the period ended. */
             in_flight: components["schemas"]["Total"];
             in_flight_before: components["schemas"]["Total"];
+            /** @description The part of delivered and refunded that a wind-down kept back. */
+            loss?: string;
             /** @description The part of in_flight that was debts, and still is. It falls when a debt is paid, even in a final statement. */
             owed: components["schemas"]["Total"];
             /** @description Paid back to their senders. */
@@ -401,6 +403,8 @@ export interface components {
              * @enum {string}
              */
             outcome: "in_flight" | "owed" | "delivered" | "refunded" | "voided" | "ran" | "reverted";
+            /** @description What was really delivered or refunded, in a wind-down. */
+            paid_out?: string;
             recipient?: Hex;
             reference?: string;
             sender: Hex;

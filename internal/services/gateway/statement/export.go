@@ -78,7 +78,7 @@ func (s *span) paymentLines(items []store.Item) []payments.Line {
 			Recipient: p.Recipient, Amount: p.Amount, SentEarlier: s.wasSentEarlier(m), Transfer: p.Transfer,
 		}
 		if lines[i].Outcome == payments.WasDelivered || lines[i].Outcome == payments.WasRefunded {
-			lines[i].Destination = p.Destination
+			lines[i].Destination, lines[i].PaidOut = p.Destination, p.PaidOut
 		}
 	}
 	return lines

@@ -76,10 +76,11 @@ func encodeCSV(lines []payments.Line) []byte {
 var columns = [...]string{
 	"kind", "outcome", "ledger", "sender", "source_tx", "source_block", "gas_wei", "fees_wei",
 	"id", "idempotency_key", "reference", "ledger_reference", "recipient", "amount", "sent_earlier", "transfer", "destination_tx", "destination_block", "metadata",
+	"paid_out",
 }
 
 func rowOf(l *payments.Line) [len(columns)]string {
-	var recipient, amount, sentEarlier, transfer, destinationTx, destinationBlock, metadata string
+	var recipient, amount, sentEarlier, transfer, destinationTx, destinationBlock, metadata, paidOut string
 	if l.Kind != payments.Transaction {
 		recipient, amount, sentEarlier = hexutil.Encode(l.Recipient[:]), l.Amount.String(), strconv.FormatBool(l.SentEarlier)
 	}
@@ -89,6 +90,9 @@ func rowOf(l *payments.Line) [len(columns)]string {
 	if l.Destination != (payments.Tx{}) {
 		destinationTx, destinationBlock = l.Destination.Hash.Hex(), strconv.FormatUint(l.Destination.Block, 10)
 	}
+	if l.PaidOut != nil {
+		paidOut = l.PaidOut.String()
+	}
 	if len(l.Metadata) > 0 {
 		text, _ := json.Marshal(l.Metadata) // Texts always encode. It begins with a brace, so no spreadsheet takes it for anything but text.
 		metadata = string(text)
@@ -96,6 +100,6 @@ func rowOf(l *payments.Line) [len(columns)]string {
 	return [...]string{
 		string(l.Kind), string(l.Outcome), l.Ledger, hexutil.Encode(l.Sender[:]), l.Source.Hash.Hex(), strconv.FormatUint(l.Source.Block, 10), l.GasWei, l.FeesWei,
 		l.ID, sheet.Text(l.IdempotencyKey), sheet.Text(l.Reference), sheet.Text(l.LedgerReference), recipient, amount, sentEarlier, transfer,
-		destinationTx, destinationBlock, metadata,
+		destinationTx, destinationBlock, metadata, paidOut,
 	}
 }

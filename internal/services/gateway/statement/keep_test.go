@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -153,6 +154,10 @@ func TestAStatementOfAWindDownHasWhatWasReallyPaid(t *testing.T) {
 		made := c.awaitFinal(transfer.Period{From: from, To: now()})
 		if made.Payouts.Delivered.Amount != 8*dollar || made.Ashgrove.Received != 4*dollar || *made.Ashgrove.Outside != 0 || *made.Brindle.Outside != 0 {
 			c.t.Errorf("the statement is %+v", made)
+		}
+		lines := string(c.export(transfer.Period{From: made.From, To: made.To}, payments.CSV))
+		if made.Payouts.Loss != 4*dollar || !strings.Contains(lines, ",paid_out\n") || !strings.Contains(lines, ",4\n") {
+			c.t.Errorf("the loss is %s, and the lines are:\n%s", made.Payouts.Loss, lines)
 		}
 	})
 }

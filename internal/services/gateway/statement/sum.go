@@ -53,10 +53,10 @@ func (s *span) count(e store.Entry, flow *payments.Flow, own *[len(protocol.Side
 	switch s.outcomeOf(e.Movement) {
 	case payments.WasDelivered:
 		flow.Delivered.Add(e.Total)
-		paysTreasury = e.IsToTreasury
+		flow.Loss, paysTreasury = flow.Loss+e.Loss, e.IsToTreasury
 	case payments.WasRefunded:
 		flow.Refunded.Add(e.Total)
-		paysTreasury = isFromTreasury
+		flow.Loss, paysTreasury = flow.Loss+e.Loss, isFromTreasury
 	case payments.WasVoided:
 		flow.Voided.Add(e.Total)
 	case payments.StillOwed:
