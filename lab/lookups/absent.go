@@ -26,7 +26,7 @@ const pendingCount = 50
 // AbsentResult is what a load of look-ups found, none of which is of a transfer in the index.
 type AbsentResult struct {
 	Result
-	// Pending counts the look-ups of pending transactions that said so. The others got the 404.
+	// Pending counts the look-ups of pending transactions that said so. The others were told that node_rate is spent.
 	Pending int `json:"pending"`
 	// NodeRate is the replica's limit. ForLookups and InAll are the requests a second of the node that got the most, the
 	// second with those by which the replica follows the ledger.

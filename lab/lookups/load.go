@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -272,6 +273,8 @@ func (l *load) check(ctx context.Context, client *http.Client, question lookup) 
 	var absent api.NotFound
 	switch {
 	case question.mayBeAbsent && json.Unmarshal(body, &absent) == nil && absent.Status == http.StatusNotFound && !absent.AsOf.Time.IsZero():
+		return nil
+	case question.mayBeAbsent && absent.Status == http.StatusServiceUnavailable && strings.Contains(absent.Detail, "node_rate is spent"):
 		return nil
 	case err != nil:
 		return err

@@ -54,11 +54,12 @@ func TestEveryAnswerNamesItsBlocksAndWaitsForNoOther(t *testing.T) {
 	want := AsOf{AsOf: transfer.NewAsOf(
 		transfer.Block{Number: ashgrove.Number, Hash: ashgrove.Hash, Time: ashgrove.Time}, transfer.Block{Number: brindle.Number, Hash: brindle.Hash, Time: brindle.Time})}
 	tx := "/v1/transactions/" + r.deposit(alice, bob, 5)
-	for _, isDown := range []bool{false, true} {
+	r.refuses(tx, http.StatusNotFound, fmt.Sprintf("up to Ashgrove block %d and Brindle block %d.", ashgrove.Number, brindle.Number))
+	for isDown, absent := range map[bool][]string{false: {tx, unknownTx, firstDeposit[1]}, true: {firstDeposit[1]}} { // Only nodes can deny a hash.
 		r.nodes[protocol.Ashgrove].isDown.Store(isDown)
 		r.nodes[protocol.Brindle].isDown.Store(isDown)
 		for status, paths := range map[int][]string{
-			http.StatusOK: append([]string{firstDeposit[0], aQuote}, statusPages...), http.StatusNotFound: {tx, unknownTx, firstDeposit[1]},
+			http.StatusOK: append([]string{firstDeposit[0], aQuote}, statusPages...), http.StatusNotFound: absent,
 		} {
 			for _, path := range paths {
 				if code, asOf := r.asOfAny(path); code != status || asOf != want {
@@ -67,7 +68,6 @@ func TestEveryAnswerNamesItsBlocksAndWaitsForNoOther(t *testing.T) {
 			}
 		}
 	}
-	r.refuses(tx, http.StatusNotFound, fmt.Sprintf("up to Ashgrove block %d and Brindle block %d.", ashgrove.Number, brindle.Number))
 }
 
 func TestACallerThatPassesMinBlockSeesItsOwnPayment(t *testing.T) {

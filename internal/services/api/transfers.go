@@ -43,11 +43,15 @@ func (s *server) findTransaction(ctx context.Context, request *transactionReques
 	case unlogged != nil:
 	case kept.Succeeded && !s.store.Horizon().Covers(kept.side, kept.Block):
 		return page, false, s.beyondRetention()
-	case !hasAsked && !page.PrunedBefore.IsZero():
-		return page, true, tryAgain(huma.Error503ServiceUnavailable("This replica has no such transfer, and cannot tell whether it has pruned one: " +
-			"its nodes do not answer, or node_rate is spent. Ask another, or ask again."))
+	case !hasAsked:
+		doubt := "the transaction is pending or has failed"
+		if !page.PrunedBefore.IsZero() {
+			doubt = "it has pruned one, or " + doubt
+		}
+		return page, true, tryAgain(huma.Error503ServiceUnavailable("This replica has no such transfer, and cannot tell whether " + doubt +
+			": its nodes do not answer, or node_rate is spent. Ask another, or ask again."))
 	default:
-		return page, !hasAsked, s.notFound(page, "transfer under transaction "+tx.Hex())
+		return page, false, s.notFound(page, "transfer under transaction "+tx.Hex())
 	}
 	return TransferPage{Transfers: []Transfer{s.render(unlogged)}, AsOf: page.AsOf}, false, nil
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // A transaction that waits for a block, or has failed in one, leaves no log, so only the nodes know of it. They are asked while
-// node_rate has room, and briefly. Without their word an answer says less, and is still true.
+// node_rate has room, and briefly. Without their word, a hash that the index lacks is not denied.
 
 const (
 	// nodeWait is how long an answer waits for the nodes.

@@ -69,7 +69,7 @@ func TestALiarBesideALateNodeCannotHaveAFailedTransactionCalledPending(t *testin
 	sound.outcomes.Store(tx, receiptAt(r.Ashgrove.Tip(), false))
 	r.listNodes(protocol.Ashgrove, liar, late, sound)
 	r.index()
-	r.refuses(unknownTx, http.StatusNotFound, "There is no transfer")
+	r.refuses(unknownTx, http.StatusServiceUnavailable, "pending or has failed")
 
 	late.Node = sound.Node
 	late.outcomes.Store(tx, receiptAt(r.Ashgrove.Tip(), false))
@@ -85,7 +85,7 @@ func TestATransactionIsNotCalledPendingAsOfTheBlockThatItFailedIn(t *testing.T) 
 	r.index()
 	r.Ashgrove.Reorg(1, false)
 	r.nodes[protocol.Ashgrove].outcomes.Store(common.Hash{9}, nil)
-	r.refuses(unknownTx, http.StatusNotFound, "There is no transfer")
+	r.refuses(unknownTx, http.StatusServiceUnavailable, "pending or has failed")
 	r.index()
 	if got := fetch[TransferPage](r, unknownTx).Transfers[0]; got.Stage != transfer.Pending {
 		t.Errorf("as of the new branch: %+v", got)
@@ -166,12 +166,12 @@ func TestTwoNodesOfThreeSufficeWhileABlockArrives(t *testing.T) {
 	r.expectStage(tx, transfer.Failed)
 }
 
-func TestNodesThatHangLeaveTheTrue404(t *testing.T) {
+func TestAHashIsNotDeniedWhileTheNodesHang(t *testing.T) {
 	r := startReplica(t)
 	r.nodeWait = nodeWait
 	r.listNodes(protocol.Ashgrove, hungNode{r.nodes[protocol.Ashgrove]})
 	r.index()
-	r.refuses(unknownTx, http.StatusNotFound, "There is no transfer")
+	r.refuses(unknownTx, http.StatusServiceUnavailable, "pending or has failed")
 }
 
 // The transaction is in a block again, and has reverted there. Only a node could show that.
@@ -207,11 +207,13 @@ func TestAFloodOfLookUpsIsAnsweredWithinTheNodeRate(t *testing.T) {
 		codes[r.request("/v1/transactions/"+pending.Hex()).Code]++
 		r.nodes[protocol.Ashgrove].outcomes.Store(common.Hash{2, byte(i)}, receiptAt(r.Ashgrove.Tip(), true))
 		for _, tx := range []common.Hash{{1, byte(i)}, {2, byte(i)}} {
-			r.refuses("/v1/transactions/"+tx.Hex(), http.StatusNotFound, "There is no transfer")
+			if reply := r.request("/v1/transactions/" + tx.Hex()); reply.Code != http.StatusNotFound && !strings.Contains(reply.Body.String(), "node_rate is spent") {
+				t.Fatalf("a hash that has no transfer gives %d %s", reply.Code, reply.Body)
+			}
 		}
 		fetch[TransferPage](r, "/v1/transfers?address="+common.Address{1, byte(i)}.Hex())
 	}
-	if codes[http.StatusOK] == 0 || codes[http.StatusOK]+codes[http.StatusNotFound] != 300 {
+	if codes[http.StatusOK] == 0 || codes[http.StatusOK]+codes[http.StatusServiceUnavailable] != 300 {
 		t.Errorf("the pending hash got %v", codes)
 	}
 	for _, node := range r.nodes {
@@ -221,7 +223,6 @@ func TestAFloodOfLookUpsIsAnsweredWithinTheNodeRate(t *testing.T) {
 	}
 }
 
-// Look-ups can do without the nodes, and a quote's recipient cannot.
 func TestAFloodOfLookUpsLeavesRoomToCheckARecipient(t *testing.T) {
 	for name, c := range map[string]struct{ clients, quoter int }{"its own": {1, 0}, "a few other clients'": {5, 5}, "a crowd's": {250, 250}} {
 		t.Run(name, func(t *testing.T) {
