@@ -16,8 +16,9 @@ import (
 
 func withRetention(c *Config) { c.Retention.Duration = time.Minute }
 
-// outlive lets all blocks so far become older than the retention, and prunes.
+// outlive lets all blocks so far be final for longer than the retention, and prunes.
 func (r *replica) outlive() {
+	r.wait(8)
 	r.Ashgrove.Wait(100)
 	r.Ashgrove.Pass(listEvery + 4)
 	r.Brindle.Pass(listEvery + 4)

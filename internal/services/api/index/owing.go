@@ -44,6 +44,9 @@ func (a *accountant) addDebts() error {
 		if err := errors.Join(rows.Scan(&d.Pos, &d.Time, &d.Kind, &d.Amount, &own), a.spend(1)); err != nil {
 			return err
 		}
+		if !a.isTakeover {
+			own = d.Amount
+		}
 		switch adds := d.Kind == bridge.DebtParked || d.Kind == bridge.DebtRestored; {
 		case d.Time < a.from && adds:
 			debt.Opening += own

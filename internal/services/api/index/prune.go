@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -140,7 +141,7 @@ func (s *Store) whileHorizonIs(horizon *Horizon, do func() error) error {
 	return do()
 }
 
-// advanceHorizon moves the horizon over the blocks that are old, final, and behind all readers.
+// advanceHorizon moves the horizon over the blocks that have been final for the retention, and are behind all readers.
 func (s *Store) advanceHorizon(ctx context.Context, retention time.Duration, readers []Cursor) (*Horizon, error) {
 	const mostBlocks = 100_000
 	s.committing.Lock()
@@ -151,19 +152,19 @@ func (s *Store) advanceHorizon(ctx context.Context, retention time.Duration, rea
 	}
 	next, now := s.Horizon(), min(tips[protocol.Ashgrove].Time, tips[protocol.Brindle].Time)
 	err = s.write(ctx, func(t *session) error {
-		if hashes, err := t.tipHashes(); hashes[protocol.Ashgrove] != tips[protocol.Ashgrove].Hash || hashes[protocol.Brindle] != tips[protocol.Brindle].Hash {
+		if hashes, err := t.tipHashes(); err != nil || hashes != [2]common.Hash{tips[protocol.Ashgrove].Hash, tips[protocol.Brindle].Hash} {
 			return errors.Join(err, ErrUnchecked)
 		}
 		for _, side := range protocol.Sides {
-			end := tips.Now()[side].FirstOpen()
-			for _, cursor := range readers {
+			end, madeBefore := s.History(side).finalBefore(now - min(now, uint64(retention.Seconds())))
+			for _, cursor := range append(readers, tips.Now()) {
 				end = min(end, cursor[side].FirstOpen())
 			}
 			var last Pos
 			err := t.each(selectOldBlocks, []any{PosOf(side, next.Blocks[side]), PosOf(side, end), mostBlocks}, func(rows *sql.Rows) error {
 				var block Place
 				err := rows.Scan(&block.Pos, &block.Time)
-				if err == nil && block.Time+uint64(retention.Seconds()) < now {
+				if err == nil && block.Time < madeBefore {
 					last, next.Blocks[side], next.Time = block.Pos, block.Pos.Block()+1, max(next.Time, block.Time+1)
 				}
 				return err
@@ -178,6 +179,21 @@ func (s *Store) advanceHorizon(ctx context.Context, retention time.Duration, rea
 		return errors.Join(t.exec(upsertSetting, horizonSetting, string(text)), t.pruneSheets(next.Time))
 	})
 	return &next, err
+}
+
+// finalBefore bounds the blocks that were final in every lane before a time: they are below end, and were made before another time.
+// A stream that was up to date then needs none of them.
+func (t History) finalBefore(unix uint64) (end, madeBefore uint64) {
+	rule := t.Tip().State.Finality()
+	then := t[:sort.Search(len(t), func(i int) bool { return max(t[i].Time, t[i].SeenAt) >= unix })].Tip()
+	if then == nil { // The history does not go back that far, so finality is taken to have lagged as it does now.
+		lag := max(t.TagLag(), t.BlockTime()*time.Duration(rule.Deepest()))
+		then, unix = t[0], unix-min(unix, uint64(lag.Seconds()))
+	}
+	if then.State != nil {
+		rule = then.State.Finality()
+	}
+	return rule.FinalBlock(protocol.Lanes-1, then.Number) + 1, unix
 }
 
 // endedRuns judges the next runs after a key. It returns those that can go and the key to go on from, and notes the others in done.
@@ -227,7 +243,13 @@ func (s *Snapshot) canPrune(e *entry) (bool, error) {
 	}
 	if e.table == consumedTable {
 		sent, err := s.sent(source, e.Lane, e.Number)
-		return sent == nil, err
+		if sent != nil || err != nil || e.outcome != protocol.Parked {
+			return sent == nil, err
+		}
+		// A delivery that a repair has rewound outlives its transfer, and its debt stands.
+		f := transfer.Facts{Delivery: new(transfer.Delivery)}
+		err = s.addFate(&f, new(Transfer), e.consumed())
+		return f.Delivery.DebtPayment != nil && !s.Horizon.Covers(protocol.Ashgrove, f.Delivery.DebtPayment.Block), err
 	}
 	if deposit, err := s.refundedBy(e.Sent); deposit != nil || err != nil {
 		return false, err

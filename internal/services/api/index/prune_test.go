@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -14,9 +15,12 @@ import (
 
 const retention = time.Minute
 
-// age lets some seconds pass, and prunes.
+// age makes all blocks final, lets some seconds pass, and prunes.
 func (f *fixture) age(seconds uint64, readers ...Cursor) {
 	f.t.Helper()
+	f.Ashgrove.Pass(4)
+	f.Brindle.Pass(4)
+	f.now()
 	f.Ashgrove.Wait(seconds)
 	f.Ashgrove.Pass(4)
 	f.Brindle.Pass(4)
@@ -169,5 +173,56 @@ func TestAnOrphanKeepsThePaymentThatTookItsPlace(t *testing.T) {
 			t.Error("it says: ", got.Explain(f.Deployment))
 		}
 		f.expectLeft(1, 1)
+	})
+}
+
+// The deposit's block takes longer than the retention to become final in every lane.
+func TestACursorLastsForTheRetention(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		f.send(protocol.Deposits, alice, bob, 1)
+		f.Ashgrove.Wait(100)
+		f.Ashgrove.Pass(2)
+		cursor := f.now()
+		if f.age(20); !f.store.Horizon().Precedes(cursor) {
+			t.Errorf("%+v has passed a cursor that is younger than the retention", f.store.Horizon())
+		}
+		if f.age(60); f.store.Horizon().Precedes(cursor) {
+			t.Errorf("%+v has not moved on", f.store.Horizon())
+		}
+	})
+}
+
+// The second burn is delivered in the first one's place, and becomes a debt.
+func TestTheDebtOfARewoundDeliveryIsKeptUntilItIsPaid(t *testing.T) {
+	each(t, func(t *testing.T, f *fixture) {
+		f.Issue(audittest.Dollar.PackBlacklist(carol))
+		f.send(protocol.Payouts, alice, bob, 5)
+		f.send(protocol.Payouts, alice, carol, 6)
+		f.Brindle.Pass(1)
+		f.Must(f.Deliver(protocol.Payouts, f.Waiting(protocol.Payouts)[1]))
+		f.Repair()
+		f.Resume()
+		f.Relay()
+		f.age(100)
+		if f.expectLeft(); f.count("SELECT COUNT(*) FROM @lines") != 1 {
+			t.Error("the debt is gone")
+		}
+		f.payDebt(carol)
+		f.now()
+		expectPaid := func() {
+			t.Helper()
+			got, err := f.statement(carol, period{f.store.Horizon().Time, maxTime})
+			if f.Must(err); got.Ashgrove.Debt.Opening != 6*protocol.Unit || got.Ashgrove.Debt.Added != 0 || got.Ashgrove.Debt.Closing != 0 {
+				t.Errorf("the statement has %+v", got.Ashgrove.Debt)
+			}
+		}
+		expectPaid()
+		// An index that had lost the debt stored its payment like this.
+		_, err := f.store.writer.ExecContext(t.Context(), f.store.db.Adapt(withPrefix("UPDATE @owing SET own = 0 WHERE kind = $1")), int64(bridge.DebtPaid))
+		f.Must(err)
+		expectPaid()
+		if f.age(100); f.count("SELECT COUNT(*) FROM @lines") != 0 {
+			t.Error("the debt is kept after it was paid")
+		}
 	})
 }
