@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	_ "modernc.org/sqlite" // the driver "sqlite"
 )
@@ -19,6 +21,8 @@ type Options struct {
 	IsDurable bool
 	// Readers and Writers are the sizes of the two pools. Each has at least one connection, and SQLite has one writer.
 	Readers, Writers int
+	// Patience is how long Watch waits for one of PostgreSQL's answers. Zero means for ever.
+	Patience time.Duration
 }
 
 // DB is an open database. Writers have connections of their own, so that no number of readers can keep them waiting.
@@ -29,6 +33,10 @@ type DB struct {
 	Snapshot sql.TxOptions
 	// Path is SQLite's file, and LogPath its write-ahead log. They are empty for PostgreSQL.
 	Path, LogPath string
+
+	patience patience
+	// generation rises whenever all connections are to be replaced.
+	generation atomic.Uint64
 }
 
 // IsPostgres reports whether a location is a PostgreSQL URL and not the path of an SQLite file.
@@ -40,7 +48,8 @@ func IsPostgres(location string) bool {
 func Open(location string, options Options) (*DB, error) {
 	if IsPostgres(location) {
 		db := &DB{IsPostgres: true, Snapshot: sql.TxOptions{Isolation: sql.LevelRepeatableRead, ReadOnly: true}}
-		hosts := &connector{url: location}
+		db.patience.usual = options.Patience
+		hosts := &connector{url: withDefaults(location), db: db}
 		db.Reader, db.Writer = sql.OpenDB(hosts), sql.OpenDB(hosts)
 		return db.sized(options.Readers, options.Writers), nil
 	}

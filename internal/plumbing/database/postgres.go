@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"database/sql/driver"
 	"errors"
+	"strings"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
@@ -12,9 +13,24 @@ import (
 	"github.com/jackc/pgx/v5/stdlib"
 )
 
+// withDefaults makes a URL pass over hosts that are standbys or do not answer, unless it says otherwise.
+func withDefaults(location string) string {
+	for _, setting := range [][2]string{{"target_session_attrs=", "read-write"}, {"connect_timeout=", "2"}} {
+		if !strings.Contains(location, setting[0]) {
+			separator := "?"
+			if strings.Contains(location, "?") {
+				separator = "&"
+			}
+			location += separator + setting[0] + setting[1]
+		}
+	}
+	return location
+}
+
 // connector tries first the host that worked last. In the URL's order, every new connection would wait for a host that is dead.
 type connector struct {
 	url       string
+	db        *DB
 	preferred atomic.Int64
 }
 
@@ -26,11 +42,24 @@ func (c *connector) Connect(ctx context.Context) (_ driver.Conn, failures error)
 		return nil, err
 	}
 	config.OnNotice = keepWarning
+	staysOpen, generation := config.OnPgError, c.db.generation.Load()
+	config.OnPgError = func(conn *pgconn.PgConn, refusal *pgconn.PgError) bool {
+		if refusal.Code == readOnlyTransaction { // The host is no longer the primary, so its readers are out of date too.
+			c.db.generation.Add(1)
+		}
+		return staysOpen(conn, refusal)
+	}
+	retire := stdlib.OptionResetSession(func(context.Context, *pgx.Conn) error {
+		if c.db.generation.Load() != generation {
+			return driver.ErrBadConn
+		}
+		return nil
+	})
 	hosts := hostsOf(config)
 	for first, turn := c.preferred.Load(), int64(0); turn < int64(len(hosts)); turn++ {
 		ways := hosts[(first+turn)%int64(len(hosts))]
 		config.Host, config.Port, config.TLSConfig, config.Fallbacks = ways[0].Host, ways[0].Port, ways[0].TLSConfig, ways[1:]
-		conn, err := stdlib.GetConnector(*config).Connect(ctx)
+		conn, err := stdlib.GetConnector(*config, retire).Connect(ctx)
 		if err == nil {
 			c.preferred.Store(first + turn)
 			return conn, nil
@@ -52,7 +81,7 @@ func hostsOf(config *pgx.ConnConfig) [][]*pgconn.FallbackConfig {
 	return hosts
 }
 
-const warningKey = "warning"
+const warningKey, readOnlyTransaction = "warning", "25006"
 
 func keepWarning(conn *pgconn.PgConn, notice *pgconn.Notice) {
 	if notice.SeverityUnlocalized == "WARNING" {
@@ -67,7 +96,19 @@ func TakeWarning(conn *pgconn.PgConn) *pgconn.PgError {
 	return warning
 }
 
-// CloseIdle closes a pool's idle connections. Call it after a timeout: if their host has gone silent, each would cost another.
+// Reconnect closes PostgreSQL's idle connections, and the others before their next use. Call it after a timeout: if their host has
+// gone silent, each would cost another.
+func (db *DB) Reconnect() {
+	if !db.IsPostgres {
+		return
+	}
+	db.generation.Add(1)
+	for _, pool := range []*sql.DB{db.Reader, db.Writer} {
+		CloseIdle(pool)
+	}
+}
+
+// CloseIdle closes a pool's idle connections.
 func CloseIdle(pool *sql.DB) {
 	pool.SetMaxIdleConns(0)
 	pool.SetMaxIdleConns(pool.Stats().MaxOpenConnections)

@@ -3,6 +3,7 @@ package index
 import (
 	"cmp"
 	"context"
+	"database/sql"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -152,12 +153,17 @@ func (s *Store) Commit(ctx context.Context, batch Batch) error {
 }
 
 var selectTips = prepare(`SELECT
-	(SELECT hash FROM @marks WHERE pos < $1 ORDER BY pos DESC LIMIT 1), (SELECT hash FROM @marks WHERE pos >= $1 ORDER BY pos DESC LIMIT 1)`)
+	(SELECT hash FROM @marks WHERE pos < $1 ORDER BY pos DESC LIMIT 1), (SELECT hash FROM @marks WHERE pos >= $1 ORDER BY pos DESC LIMIT 1),
+	(SELECT value FROM @settings WHERE name = $2)`)
 
-// tipHashes returns the hash of each side's newest block, or zero.
+// tipHashes returns the hash of each side's newest block, or zero. The error is errMoved if the database is of another lineage.
 func (t *session) tipHashes() ([2]common.Hash, error) {
 	var ashgrove, brindle []byte
-	_, err := t.scan(selectTips, []any{int64(PosOf(protocol.Brindle, 0))}, &ashgrove, &brindle)
+	var lineage sql.NullString
+	_, err := t.scan(selectTips, []any{int64(PosOf(protocol.Brindle, 0)), lineageSetting}, &ashgrove, &brindle, &lineage)
+	if err == nil && lineage.String != *t.lineage {
+		err = errMoved
+	}
 	return [2]common.Hash{common.BytesToHash(ashgrove), common.BytesToHash(brindle)}, err
 }
 

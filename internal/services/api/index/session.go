@@ -11,17 +11,19 @@ import (
 // session is one database transaction. Once a statement has failed it runs no other, and does not commit: SQLite ends a
 // transaction by itself when the disk is full, and would commit each later statement alone.
 type session struct {
-	ctx     context.Context
-	tx      *sql.Tx
-	pool    *pool
-	bound   map[statement]runner
-	failed  error
-	queries int // so far
+	ctx      context.Context
+	tx       *sql.Tx
+	pool     *pool
+	bound    map[statement]runner
+	failed   error
+	queries  int    // so far
+	progress func() // is called after each of them
 
 	unposted []posting // of the runs that it has added
 	swept    *sweep    // nil until the index has been pruned
 	blooms   blooms
-	effort   int // how many runs a page may read of each listing
+	lineage  *string // of the database that those are of
+	effort   int     // how many runs a page may read of each listing
 
 	archive    *archive // nil unless the database has version 1's tables
 	isVersion1 bool     // The statements run on those tables.
@@ -41,6 +43,16 @@ func (s *Store) write(ctx context.Context, work func(*session) error) error {
 }
 
 func (s *Store) transact(ctx context.Context, p *pool, options *sql.TxOptions, work func(*session) error) error {
+	return s.db.Watch(ctx, func(ctx context.Context, progress func()) error {
+		return s.transactWatched(ctx, p, options, progress, work)
+	})
+}
+
+// endIfAbandoned frees a transaction's locks if its connection is given up, and the server never learns of that.
+const endIfAbandoned = "SET LOCAL idle_in_transaction_session_timeout = '60s'"
+
+func (s *Store) transactWatched(ctx context.Context, p *pool, options *sql.TxOptions, progress func(), work func(*session) error) error {
+	lineage := s.lineage.Load()
 	filters := s.currentBlooms() // Later ones may lack what this transaction still sees in a segment.
 	tx, err := p.BeginTx(ctx, options)
 	if err != nil {
@@ -48,8 +60,11 @@ func (s *Store) transact(ctx context.Context, p *pool, options *sql.TxOptions, w
 	}
 	defer func() { _ = tx.Rollback() }() // Rollback does nothing after a commit.
 	t := &session{ctx: ctx, tx: tx, pool: p, bound: map[statement]runner{}, archive: s.archive.Load(), swept: s.swept.Load(), blooms: filters, effort: s.effort}
-	if !s.db.IsPostgres { // SQLite's driver would start a goroutine for each statement to watch the context, which ends the transaction anyway.
+	t.lineage = lineage
+	if t.progress = progress; !s.db.IsPostgres { // SQLite's driver would start a goroutine for each statement to watch the context, which ends the transaction anyway.
 		t.ctx = context.WithoutCancel(ctx)
+	} else if p == &s.writer {
+		_, t.failed = tx.ExecContext(ctx, endIfAbandoned)
 	}
 	if err := work(t); err != nil || t.failed != nil {
 		return cmp.Or(t.failed, err)
@@ -96,6 +111,7 @@ func (t *session) run(s statement, use func(runner) error) error {
 	}
 	t.queries++
 	t.failed = use(t.bound[s])
+	t.progress()
 	return t.failed
 }
 

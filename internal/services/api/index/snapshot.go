@@ -113,8 +113,8 @@ func (s *Store) Read(ctx context.Context, signatures Signatures, look func(*Snap
 		}
 		return look(snapshot)
 	})
-	if wentBack {
-		return errors.Join(err, s.recover(ctx))
+	if wentBack || errors.Is(err, errMoved) {
+		return errors.Join(ErrUnchecked, s.recover(ctx))
 	}
 	return err
 }

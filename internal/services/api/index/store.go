@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"crypto/rand"
 	"database/sql"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -22,6 +24,8 @@ const (
 	ReadConnections = 14
 	// maxLogBytes is the size at which SQLite's write-ahead log is emptied. At peak it is a third of that, unless readers overlap.
 	maxLogBytes = 128 << 20
+	// patience is how long PostgreSQL may take over one statement before its connections are given up.
+	patience = 15 * time.Second
 )
 
 // ErrForeign means that a database was created for another deployment, or by another version.
@@ -42,6 +46,7 @@ type Store struct {
 	lastCommits [2]atomic.Pointer[[2]History]
 	fits        atomic.Pointer[laneFits] // at the last snapshot's blocks
 	losses      atomic.Uint64
+	lineage     atomic.Pointer[string]
 	horizon     atomic.Pointer[Horizon]
 	swept       atomic.Pointer[sweep]
 	blooms      atomic.Pointer[blooms]
@@ -64,7 +69,11 @@ type pool struct {
 
 // Open opens the index at a path or a PostgreSQL URL, and creates it if needed.
 func Open(ctx context.Context, location string, deployment protocol.Deployment) (*Store, error) {
-	db, err := database.Open(location, database.Options{Readers: ReadConnections, Writers: 1})
+	return open(ctx, location, deployment, patience)
+}
+
+func open(ctx context.Context, location string, deployment protocol.Deployment, patience time.Duration) (*Store, error) {
+	db, err := database.Open(location, database.Options{Readers: ReadConnections, Writers: 1, Patience: patience})
 	if err != nil {
 		return nil, fmt.Errorf("open the index: %w", err)
 	}
@@ -81,7 +90,11 @@ func Open(ctx context.Context, location string, deployment protocol.Deployment) 
 }
 
 func (s *Store) start(ctx context.Context) error {
-	if err := s.create(ctx); err != nil {
+	err := s.create(ctx)
+	for errors.Is(err, database.ErrSilent) { // A migration may need more patience, which each attempt gets.
+		err = s.create(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	// pgx prepares and caches statements by itself, unless its URL says that a pooler rules that out.
@@ -90,7 +103,7 @@ func (s *Store) start(ctx context.Context) error {
 			return err
 		}
 	}
-	return errors.Join(s.loadHistory(ctx, protocol.Ashgrove), s.loadHistory(ctx, protocol.Brindle), s.loadHorizon(ctx))
+	return s.load(ctx)
 }
 
 func (p *pool) prepareAll(ctx context.Context) error {
@@ -122,7 +135,7 @@ func (s *Store) create(ctx context.Context) error {
 		err = t.tx.QueryRowContext(ctx, adapt("SELECT value FROM @settings WHERE name = 'identity'")).Scan(&found)
 		if errors.Is(err, sql.ErrNoRows) {
 			if _, err = t.tx.ExecContext(ctx, adapt(schema)); err == nil {
-				_, err = t.tx.ExecContext(ctx, adapt("INSERT INTO @settings VALUES ('identity', $1)"), identity)
+				_, err = t.tx.ExecContext(ctx, adapt("INSERT INTO @settings VALUES ('identity', $1), ($2, $3)"), identity, lineageSetting, rand.Text())
 			}
 		} else if err == nil && found == identityAt(16) {
 			return errors.Join(t.migrateFrom16(), t.exec(upsertSetting, "identity", identity))
@@ -152,39 +165,6 @@ func (s *Store) historyAt(t *session, side protocol.Side, tip common.Hash) (Hist
 }
 
 var selectSummaries = prepare("SELECT body FROM @marks WHERE pos >= $1 AND pos < $2 ORDER BY pos DESC LIMIT $3")
-
-func (s *Store) loadHistory(ctx context.Context, side protocol.Side) error {
-	return s.read(ctx, func(t *session) error {
-		history, err := t.summaries(side, historyLength)
-		if err != nil {
-			return err
-		}
-		if known := s.histories[side].Load(); known != nil && history.serial() < known.serial() {
-			s.losses.Add(1)
-		}
-		s.lastCommits[side].Store(&[2]History{history, history})
-		s.histories[side].Store(&history)
-		return nil
-	})
-}
-
-// reload takes the database as it is now. PostgreSQL is a process of its own, which may come back with an older disk or an empty
-// one. The caller holds s.committing.
-func (s *Store) reload(ctx context.Context) error {
-	if err := s.create(ctx); err != nil {
-		return err
-	}
-	return errors.Join(s.loadHistory(ctx, protocol.Ashgrove), s.loadHistory(ctx, protocol.Brindle), s.loadHorizon(ctx))
-}
-
-func (s *Store) recover(ctx context.Context) error {
-	s.committing.Lock()
-	defer s.committing.Unlock()
-	return s.reload(ctx)
-}
-
-// Losses counts the times that the database was found to have lost commits. After each, it may be arbitrarily old.
-func (s *Store) Losses() uint64 { return s.losses.Load() }
 
 // trimLog empties SQLite's write-ahead log if it is too large. SQLite does that only at a moment when nobody is reading, and one
 // client can see to it that there is none.

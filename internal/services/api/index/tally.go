@@ -119,7 +119,7 @@ func (s *Store) Tally(ctx context.Context) (more bool, _ error) {
 		for side, tip := range next.tips {
 			now := s.History(protocol.Side(side))
 			stands := now.Tip().hash() == tip.Hash || (now.Has(tip.Number, tip.Hash) && now.Tip().Totals.Epoch == tip.Totals.Epoch)
-			if !stands || hashes[side] != now.Tip().hash() {
+			if err != nil || !stands || hashes[side] != now.Tip().hash() {
 				return err
 			}
 		}

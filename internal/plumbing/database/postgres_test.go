@@ -1,0 +1,44 @@
+package database
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"trestle.example/trestle/internal/plumbing/database/databasetest"
+	"trestle.example/trestle/internal/plumbing/must"
+)
+
+func TestMain(m *testing.M) { databasetest.Main(m) }
+
+func TestAHostThatHasBecomeReadOnlyIsLeft(t *testing.T) {
+	t.Parallel()
+	db := must.Get(Open(databasetest.Postgres(t), Options{}))
+	defer db.Close()
+	var name string
+	must.Do(db.Reader.QueryRowContext(t.Context(), "SELECT current_database()").Scan(&name))
+	must.Get(db.Writer.ExecContext(t.Context(), "ALTER DATABASE "+name+" SET default_transaction_read_only = on; SET default_transaction_read_only = on"))
+	if _, err := db.Writer.ExecContext(t.Context(), "CREATE TABLE t ()"); err == nil {
+		t.Fatal("it takes writes")
+	}
+	if _, err := db.Reader.ExecContext(t.Context(), "SELECT 1"); err == nil {
+		t.Error("a reader has stayed on it, or has connected to it again")
+	}
+}
+
+func TestAStatementThatIsOnlySlowEndsAtSomeAttempt(t *testing.T) {
+	t.Parallel()
+	db := must.Get(Open(databasetest.Postgres(t), Options{Patience: 50 * time.Millisecond}))
+	defer db.Close()
+	err := ErrSilent
+	for attempts := 0; errors.Is(err, ErrSilent) && attempts < 12; attempts++ {
+		err = db.Watch(t.Context(), func(ctx context.Context, _ func()) error {
+			_, err := db.Writer.ExecContext(ctx, "SELECT pg_sleep(0.3)")
+			return err
+		})
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
