@@ -21,6 +21,13 @@ const HasPKCS11 = true
 // secp256k1 is the curve's object identifier, 1.3.132.0.10, in DER.
 var secp256k1 = []byte{0x06, 0x05, 0x2b, 0x81, 0x04, 0x00, 0x0a}
 
+// modules guards every vendor's library. A process has one copy of a library, under whatever paths it is loaded, so restarting it
+// frees what all of its keys are using, and gives their handles new meanings.
+var modules struct {
+	sync.RWMutex // It is held for reading to sign, and for writing to do anything else.
+	restarts     uint64
+}
+
 // moduleKey is a key that never leaves its token.
 type moduleKey struct {
 	config  PKCS11
@@ -30,6 +37,8 @@ type moduleKey struct {
 	mu      sync.Mutex // A session does one thing at a time.
 	session pkcs11.SessionHandle
 	private pkcs11.ObjectHandle
+	// openedAfter is modules.restarts as of when those two were got. They are void after any later restart.
+	openedAfter uint64
 	// refusal is never cleared, because a token locks or erases itself after a few wrong PINs.
 	refusal error
 }
@@ -39,6 +48,9 @@ func openPKCS11(config PKCS11, create bool) (Key, error) {
 	if k.module == nil {
 		return nil, fmt.Errorf("cannot load %s: [key.pkcs11] module must be the path of the vendor's library", config.Module)
 	}
+	modules.Lock()
+	defer modules.Unlock()
+	k.openedAfter = modules.restarts
 	err := k.login()
 	if err == nil && create {
 		err = k.generate()
@@ -64,24 +76,48 @@ func (k *moduleKey) describe(err error) error {
 
 func (k *moduleKey) Address() common.Address { return k.address }
 
-// Sign opens a new session after a failure, since a token that was unplugged or restarted has lost its sessions.
+// Sign restarts the library after a failure, since a token that was unplugged or restarted has lost its sessions. A key that has
+// only been cut off by another's restart opens a new session, and leaves that one's alone.
 func (k *moduleKey) Sign(digest common.Hash) (signature [crypto.SignatureLength]byte, err error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if signature, err = k.sign(digest); err == nil {
+	if signature, err = k.signInSession(digest); err == nil {
 		return signature, nil
 	}
-	_ = k.module.Finalize()
-	if err = k.login(); err == nil {
-		k.private, err = k.find(pkcs11.CKO_PRIVATE_KEY)
+	modules.Lock()
+	defer modules.Unlock()
+	if k.openedAfter != modules.restarts || k.refusal != nil {
+		signature, err = k.signAfresh(digest)
 	}
-	if err == nil {
-		signature, err = k.sign(digest)
+	if err != nil && k.refusal == nil {
+		_ = k.module.Finalize()
+		modules.restarts++
+		signature, err = k.signAfresh(digest)
 	}
 	if err != nil {
 		return signature, k.describe(err)
 	}
 	return signature, nil
+}
+
+func (k *moduleKey) signInSession(digest common.Hash) (none [crypto.SignatureLength]byte, _ error) {
+	modules.RLock()
+	defer modules.RUnlock()
+	if k.openedAfter != modules.restarts {
+		return none, pkcs11.Error(pkcs11.CKR_SESSION_CLOSED)
+	}
+	return k.sign(digest)
+}
+
+func (k *moduleKey) signAfresh(digest common.Hash) (none [crypto.SignatureLength]byte, err error) {
+	if err = k.login(); err == nil {
+		k.private, err = k.find(pkcs11.CKO_PRIVATE_KEY)
+	}
+	if err != nil {
+		return none, err
+	}
+	k.openedAfter = modules.restarts
+	return k.sign(digest)
 }
 
 func (k *moduleKey) sign(digest common.Hash) (signature [crypto.SignatureLength]byte, err error) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -25,6 +26,27 @@ func TestAKeyOnATokenSignsAndOutlivesItsSessions(t *testing.T) {
 	key := createAndOpen(t, keys.Config{PKCS11: token})
 	unplug(t, token)
 	keystest.SignsForEthereum(t, key)
+}
+
+func TestTwoKeysOfOneModuleOutliveTheirSessionsTogether(t *testing.T) {
+	token := softhsm.NewToken(t, t.TempDir())
+	other := token
+	other.Label += " too"
+	both := []keys.Key{must.Get(keys.Create(keys.Config{PKCS11: token})), must.Get(keys.Create(keys.Config{PKCS11: other}))}
+	for range 5 {
+		unplug(t, token)
+		var signers sync.WaitGroup
+		for _, key := range both {
+			signers.Go(func() {
+				for i := range byte(10) {
+					if _, err := key.Sign(common.Hash{1, i}); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		signers.Wait()
+	}
 }
 
 func TestAWrongPINIsTriedOnce(t *testing.T) {
