@@ -36,7 +36,7 @@ linters:
             - "${config-path}/{protocol,contracts/bindings}/*.go"
             - "${config-path}/internal/services/{monitor,monitor/judge}/*.go"
             - "${config-path}/internal/chain/{bridge,ethrpc,txmgr,version1}/*.go"
-            - "${config-path}/internal/plumbing/{configfile,fsutil,keys,service,daemon}/*.go"
+            - "${config-path}/internal/plumbing/{configfile,fsutil,keys,service,daemon,outbound}/*.go"
             - "!$test"
           allow:
             - trestle.example/trestle/protocol$
@@ -48,6 +48,7 @@ linters:
             - trestle.example/trestle/internal/plumbing/keys$
             - trestle.example/trestle/internal/plumbing/service$
             - trestle.example/trestle/internal/plumbing/daemon$
+            - trestle.example/trestle/internal/plumbing/outbound$
             - trestle.example/trestle/internal/chain/txmgr$
             - trestle.example/trestle/internal/chain/version1$
             - trestle.example/trestle/internal/services/monitor/judge$
@@ -73,8 +74,10 @@ linters:
         foundations:
           list-mode: lax
           files:
-            - "${config-path}/{protocol,contracts/bindings,internal/chain/ethrpc,internal/plumbing/fsutil}/*.go"
+            - "${config-path}/{protocol,contracts/bindings,internal/chain/ethrpc,internal/plumbing/fsutil,internal/plumbing/outbound}/*.go"
             - "!$test"
+          allow:
+            - trestle.example/trestle/internal/plumbing/outbound$
           deny:
             - { pkg: trestle.example/trestle/, desc: this package imports no other package of the project }
         client:

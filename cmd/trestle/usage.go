@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"trestle.example/trestle/internal/chain/ethrpc"
 )
 
 // errUsage marks a mistake in the command line or the client's file, which running the command again cannot fix.
@@ -23,6 +26,9 @@ func execute(ctx context.Context, root *cobra.Command) error {
 		for _, hook := range []*func(*cobra.Command, []string) error{&command.PreRunE, &command.RunE} {
 			if run := *hook; run != nil {
 				*hook = func(command *cobra.Command, args []string) error {
+					if !slices.Contains(impatient, command.Name()) {
+						command.SetContext(ethrpc.Patient(command.Context()))
+					}
 					fromCommand = run(command, args)
 					return fromCommand
 				}
@@ -44,6 +50,10 @@ func execute(ctx context.Context, root *cobra.Command) error {
 	}
 	return err
 }
+
+// impatient lists the commands that do not wait out a provider's rate limit. A service tries again at its next step, the doctor
+// reports it, and a pause must get on to the other ledger.
+var impatient = []string{"signer", "coordinator", "monitor", "api", "gateway", "doctor", "pause"}
 
 func helpOrUnknown(command *cobra.Command, args []string) error {
 	if len(args) == 0 {

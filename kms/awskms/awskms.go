@@ -18,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/plumbing/outbound"
 )
 
 func init() { keys.AWS.Connect = connect }
@@ -46,9 +47,10 @@ func connect(key keys.KMS) (keys.Remote, error) {
 
 // loadSettings takes credentials from nowhere else if a file is named, so that a mistake in it cannot select another identity.
 func loadSettings(ctx context.Context, file, region string) (aws.Config, error) {
+	// The library renews credentials apart from any request's context, so only its HTTP client can bound that.
+	// It adds AWS_CA_BUNDLE only to a client of its own type.
+	bounded := awshttp.NewBuildableClient().WithTimeout(keys.KMSTimeout).WithTransportOptions(outbound.Ping)
 	if file == "" {
-		// The library renews credentials apart from any request's context, so only its HTTP client can bound that.
-		bounded := awshttp.NewBuildableClient().WithTimeout(keys.KMSTimeout)
 		return config.LoadDefaultConfig(ctx, config.WithRegion(region), config.WithHTTPClient(bounded))
 	}
 	if _, err := os.ReadFile(file); err != nil { // The library skips a file that it cannot read.
@@ -60,7 +62,7 @@ func loadSettings(ctx context.Context, file, region string) (aws.Config, error) 
 	if err != nil || !profile.Credentials.HasKeys() {
 		return aws.Config{}, fmt.Errorf("%s must have aws_access_key_id and aws_secret_access_key under [default], in UTF-8 without a byte order mark", file)
 	}
-	return aws.Config{Region: region, Credentials: credentials.StaticCredentialsProvider{Value: profile.Credentials}}, nil
+	return aws.Config{Region: region, HTTPClient: bounded, Credentials: credentials.StaticCredentialsProvider{Value: profile.Credentials}}, nil
 }
 
 func (r remote) PublicKey(ctx context.Context) ([]byte, error) {

@@ -10,8 +10,12 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 
+	"cloud.google.com/go/auth"
+	"cloud.google.com/go/auth/credentials"
+	"cloud.google.com/go/auth/httptransport"
 	kms "cloud.google.com/go/kms/apiv1"
 	"cloud.google.com/go/kms/apiv1/kmspb"
 	"github.com/ethereum/go-ethereum/common"
@@ -19,6 +23,7 @@ import (
 
 	"trestle.example/trestle/internal/plumbing/fsutil"
 	"trestle.example/trestle/internal/plumbing/keys"
+	"trestle.example/trestle/internal/plumbing/outbound"
 )
 
 func init() { keys.Google.Connect = connect }
@@ -29,25 +34,40 @@ type remote struct {
 	version string
 }
 
-func connect(key keys.KMS) (keys.Remote, error) {
-	options, source := []option.ClientOption{option.WithTelemetryDisabled()}, "find this machine's credentials"
-	if key.Endpoint != "" {
-		options = append(options, option.WithEndpoint(strings.TrimSuffix(key.Endpoint, "/")))
-	}
-	if key.CredentialsFile != "" {
-		text, err := fsutil.ReadText(key.CredentialsFile)
+// authorized returns a client that adds an access token to each request.
+func authorized(file string) (*http.Client, error) {
+	wanted := &credentials.DetectOptions{Scopes: kms.DefaultAuthScopes(), Client: outbound.NewClient()}
+	wanted.Client.Timeout = keys.KMSTimeout
+	find, source := credentials.DetectDefault, "find this machine's credentials"
+	if file != "" {
+		text, err := fsutil.ReadText(file)
 		if err != nil {
 			return nil, fmt.Errorf("read credentials_file: %w", err)
 		}
-		source = key.CredentialsFile + " must be a service account's key in JSON"
-		if len(text) == 0 { // The library would take that for no setting, and use the machine's identity.
-			return nil, errors.New(source)
+		source = file + " must be a service account's key in JSON"
+		find = func(wanted *credentials.DetectOptions) (*auth.Credentials, error) {
+			return credentials.NewCredentialsFromJSON(credentials.ServiceAccount, text, wanted)
 		}
-		options = append(options, option.WithAuthCredentialsJSON(option.ServiceAccount, text))
+	}
+	found, err := find(wanted)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", source, err)
+	}
+	return httptransport.NewClient(&httptransport.Options{Credentials: found, BaseRoundTripper: wanted.Client.Transport, DisableTelemetry: true})
+}
+
+func connect(key keys.KMS) (keys.Remote, error) {
+	httpClient, err := authorized(key.CredentialsFile)
+	if err != nil {
+		return nil, err
+	}
+	options := []option.ClientOption{option.WithTelemetryDisabled(), option.WithHTTPClient(httpClient)}
+	if key.Endpoint != "" {
+		options = append(options, option.WithEndpoint(strings.TrimSuffix(key.Endpoint, "/")))
 	}
 	client, err := kms.NewKeyManagementRESTClient(context.Background(), options...)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", source, err)
+		return nil, err
 	}
 	client.CallOptions.GetPublicKey, client.CallOptions.AsymmetricSign = nil, nil // These hold the library's retries.
 	return remote{client, key.Key}, nil

@@ -132,7 +132,7 @@ func IsRevert(err error) bool {
 // revertCode is the specification's code for a revert, whose data is then what the contract returned.
 const revertCode = 3
 
-// restatedError is a node's reply in other words.
+// restatedError is a node's refusal.
 type restatedError struct {
 	code int
 	text string
@@ -185,6 +185,12 @@ func isPermanent(err error) bool {
 	return IsRevert(err) || IsUnderpriced(err) || IsAlreadyKnown(err) || IsUnaffordable(err) || isNonceUsed(err)
 }
 
+// isAboutTheRequest reports that a refusal is known to be no rate limit, which saves the requests that would show it.
+func isAboutTheRequest(err error) bool {
+	return isPermanent(err) || isOverLimit(err) || IsTooLarge(err) || IsOutOfGas(err) || mentions(err, "vm execution error",
+		"not found", "unknown block", "missing trie node", "historical state", "pruned", "does not exist", "range", "results")
+}
+
 // isAnswer reports whether an error is a node's reply, and not a failure to get one.
 func isAnswer(err error) bool {
 	_, byRPC := errors.AsType[rpc.Error](err)
@@ -218,11 +224,16 @@ func isTransient(err error) bool {
 	if refusal, ok := errors.AsType[rpc.Error](err); ok {
 		return refusal.ErrorCode() == internalError || isRateLimit(err)
 	}
-	return errors.Is(err, errDropped)
+	return errors.Is(err, errDropped) || isRateLimit(err)
 }
 
-// isRateLimit ignores EIP-1474's code -32005, "limit exceeded", which nodes also give for a range of logs and for a gas limit.
 func isRateLimit(err error) bool {
+	_, isBusy := errors.AsType[busyError](err)
+	return isBusy || saysRateLimit(err)
+}
+
+// saysRateLimit ignores EIP-1474's code -32005, "limit exceeded", which nodes also give for a range of logs and for a gas limit.
+func saysRateLimit(err error) bool {
 	return hasStatus(err, http.StatusTooManyRequests) || hasCode(err, http.StatusTooManyRequests) ||
 		isAnswer(err) && mentions(err, "rate limit", "rate-limit", "rate exceeded", "request limit", "too many requests", "per second")
 }

@@ -17,13 +17,13 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/lru"
-	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/gorilla/websocket"
+
+	"trestle.example/trestle/internal/plumbing/outbound"
 )
 
 const (
-	maxReplyBytes = 64 << 20
-	callTimeout   = 15 * time.Second
+	callTimeout = 15 * time.Second
 	// asideFor is how long receipts have a connection of their own, after one has broken the usual one.
 	asideFor = time.Hour
 )
@@ -47,7 +47,8 @@ type Node struct {
 	name    string // the host alone, since the rest of a URL may be an API key
 	chainID uint64
 
-	transport *http.Transport
+	poster    poster
+	transport *http.Transport                 // the poster's
 	received  *atomic.Uint64                  // bytes, on all connections
 	numbers   *lru.Cache[common.Hash, uint64] // of its last heads
 
@@ -65,6 +66,8 @@ type Node struct {
 	// answered counts the requests that have succeeded.
 	answered atomic.Uint64
 	isClosed atomic.Bool
+	// busyWording is how the node last refused a trivial request, or nil.
+	busyWording atomic.Pointer[string]
 }
 
 // Dial returns the client of one node. It connects on first use, and reconnects after any failure.
@@ -75,12 +78,7 @@ func Dial(chainID uint64, address string) *Node {
 	if parsed, err := url.Parse(address); err == nil {
 		n.name += " " + parsed.Host
 	}
-	n.transport = &http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: n.dial, ForceAttemptHTTP2: true,
-		TLSHandshakeTimeout: callTimeout, IdleConnTimeout: 90 * time.Second,
-		// Without pings, every request would go down an HTTP/2 connection that a NAT or a load balancer has forgotten.
-		HTTP2: &http.HTTP2Config{SendPingTimeout: probeEvery, PingTimeout: probeTimeout},
-	}
+	n.poster = poster{address, outbound.NewClient(func(t *http.Transport) { t.DialContext, n.transport = n.dial, t }), make(chan struct{}, longAtOnce)}
 	n.requests, n.cancel = context.WithCancelCause(context.Background())
 	return n
 }
@@ -140,11 +138,11 @@ func (n *Node) call(ctx context.Context, result any, method string, args ...any)
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	link := n.linkFor(method)
-	client, err := link.connect(ctx)
+	via := n.linkFor(method)
+	client, err := via.connect(ctx)
 	if err == nil {
 		requestsMade.Add(1)
-		err = client.CallContext(timeToWrite{ctx}, result, method, args...)
+		err = n.markBusy(client.call(ctx, result, method, args...), method, args...)
 		if failure := client.verified(ctx); failure != nil {
 			err = failure
 		}
@@ -153,7 +151,7 @@ func (n *Node) call(ctx context.Context, result any, method string, args ...any)
 		return nil
 	}
 	if method == receiptMethod && !isAnswer(err) && !errors.Is(err, context.Canceled) {
-		n.afterLostReceipt(link, err)
+		n.afterLostReceipt(via, err)
 	}
 	if errors.Is(context.Cause(ctx), errSilent) {
 		err = errSilent
@@ -165,18 +163,6 @@ func (n *Node) call(ctx context.Context, result any, method string, args ...any)
 		err = fmt.Errorf("%w: %w", errDropped, err)
 	}
 	return fmt.Errorf("%s: %s: %w", n.name, method, redact(n.url, inStandardForm(err)))
-}
-
-// timeToWrite ends with its context, but leaves a request time to be written. go-ethereum applies the deadline to the
-// WebSocket, and a write that misses it breaks that for every other request, and for the subscription.
-type timeToWrite struct{ context.Context }
-
-func (c timeToWrite) Deadline() (time.Time, bool) {
-	deadline, ok := c.Context.Deadline()
-	if least := time.Now().Add(probeTimeout); deadline.Before(least) {
-		deadline = least
-	}
-	return deadline, ok
 }
 
 const receiptMethod = "eth_getTransactionReceipt"
@@ -195,9 +181,9 @@ func (n *Node) linkFor(method string) *Node {
 	return n
 }
 
-func (n *Node) afterLostReceipt(link *Node, err error) {
-	if link != n {
-		link.disconnect() // No probe watches it.
+func (n *Node) afterLostReceipt(via *Node, err error) {
+	if via != n {
+		via.disconnect() // No probe watches it.
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -213,9 +199,14 @@ func (n *Node) subscribes() bool { return strings.HasPrefix(n.url, "ws") }
 
 // connection is a client whose first requests go out beside the check of the node's chain ID, to save a round trip.
 type connection struct {
-	*rpc.Client
+	link
+	lastID  atomic.Uint64
 	checked chan struct{}
 	err     error // set before checked is closed
+}
+
+func (c *connection) call(ctx context.Context, result any, method string, args ...any) error {
+	return callOver(ctx, c.link, c.lastID.Add(1), result, method, args...)
 }
 
 // verified returns nil once the node is known to serve the right chain. No reply may be used before then.
@@ -237,7 +228,7 @@ func (n *Node) connect(ctx context.Context) (*connection, error) {
 	n.mu.Lock()
 	existing := n.client
 	n.mu.Unlock()
-	if existing != nil {
+	if existing != nil && !existing.isBroken() {
 		return existing, nil
 	}
 	client, err := n.open(ctx)
@@ -246,11 +237,11 @@ func (n *Node) connect(ctx context.Context) (*connection, error) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.client == nil {
-		n.client = &connection{Client: client, checked: make(chan struct{})}
+	if n.client == nil || n.client.isBroken() {
+		n.client = &connection{link: client, checked: make(chan struct{})}
 		go n.check(n.requests, n.client)
 	} else {
-		go client.Close()
+		client.Close()
 	}
 	return n.client, nil
 }
@@ -260,40 +251,23 @@ func (n *Node) check(ctx context.Context, c *connection) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var chainID hexutil.Uint64
-	if c.err = c.CallContext(ctx, &chainID, "eth_chainId"); c.err == nil && n.chainID != AnyChain && uint64(chainID) != n.chainID {
+	if c.err = n.markBusy(c.call(ctx, &chainID, "eth_chainId"), "eth_chainId"); c.err == nil && n.chainID != AnyChain && uint64(chainID) != n.chainID {
 		c.err = fmt.Errorf("it serves chain %d where the deployment has %d; check the URL", chainID, n.chainID)
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if c.err != nil && n.client == c {
 		n.client = nil
-		go c.Close()
+		c.Close()
 	}
 	close(c.checked)
 }
 
-// open returns as soon as ctx ends, which the handshake of a WebSocket does not.
-func (n *Node) open(ctx context.Context) (*rpc.Client, error) {
-	opened := make(chan reply[*rpc.Client])
-	go func() {
-		client, err := rpc.DialOptions(ctx, n.url,
-			rpc.WithWebsocketMessageSizeLimit(maxReplyBytes),
-			rpc.WithWebsocketDialer(websocket.Dialer{Proxy: http.ProxyFromEnvironment, NetDialContext: n.dial}),
-			rpc.WithHTTPClient(&http.Client{Transport: limitedTransport{n.transport}}))
-		select {
-		case opened <- reply[*rpc.Client]{answer: client, err: err}:
-		case <-ctx.Done():
-			if err == nil {
-				client.Close()
-			}
-		}
-	}()
-	select {
-	case got := <-opened:
-		return got.answer, got.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
+func (n *Node) open(ctx context.Context) (link, error) {
+	if n.subscribes() {
+		return n.openSocket(ctx)
 	}
+	return n.poster, nil
 }
 
 func (n *Node) disconnect() {
@@ -301,21 +275,10 @@ func (n *Node) disconnect() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.client != nil {
-		go n.client.Close() // Closing waits for a peer that may be silent.
+		n.client.Close()
 		n.client = nil
 	}
 	if n.aside != nil {
 		n.aside.disconnect()
 	}
-}
-
-// limitedTransport bounds the size of replies, because go-ethereum's HTTP client does not.
-type limitedTransport struct{ *http.Transport }
-
-func (t limitedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := t.Transport.RoundTrip(request)
-	if err == nil {
-		response.Body = http.MaxBytesReader(nil, response.Body, maxReplyBytes)
-	}
-	return response, err
 }

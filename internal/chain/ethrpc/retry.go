@@ -17,13 +17,16 @@ const (
 // retry repeats an attempt with exponential backoff while it fails with a transient error. Without retries, a job of
 // many requests would rarely finish against a provider that fails one in twenty. Every request is idempotent.
 func retry[T any](ctx context.Context, attempt func() (T, error)) (T, error) {
-	for retries := 0; ; retries++ {
+	for began, retries := time.Now(), 0; ; retries++ {
 		answer, err := attempt()
-		if retries == maxRetries || !isTransient(err) {
+		if !isTransient(err) {
+			return answer, err
+		}
+		if mayWait := isPatient(ctx) && isRateLimit(err) && time.Since(began) < commandPatience; retries >= maxRetries && !mayWait {
 			return answer, err
 		}
 		// The jitter keeps requests that were rate limited together from being retried together.
-		half := firstRetry << retries / 2
+		half := firstRetry << min(retries, maxRetries-1) / 2
 		select {
 		case <-ctx.Done():
 			return answer, err

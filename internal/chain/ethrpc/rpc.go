@@ -18,7 +18,7 @@ func Request[T any](ctx context.Context, n *Node, method string, args ...any) (T
 	ask := func() (T, error) {
 		return persist(ctx, n, func() (none T, _ error) {
 			var result *T
-			if err := n.call(ctx, &result, method, args...); err != nil {
+			if err := n.read(ctx, &result, method, args...); err != nil {
 				return none, err
 			}
 			if result == nil {

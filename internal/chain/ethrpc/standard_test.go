@@ -109,7 +109,7 @@ func TestALogsTimeMayBeANumber(t *testing.T) {
 	}
 	text, query := string(must.Get(log.MarshalJSON())), ethereum.FilterQuery{BlockHash: &log.BlockHash}
 	for written, want := range map[string]uint64{`"0xff"`: 255, "255": 255, "null": 0} {
-		log.BlockTimestamp = want
+		log.BlockTimestamp, log.Index = want, 6<<24|8
 		logs, err := answering(t, `{"result":[`+strings.Replace(text, `"0xff"`, written, 1)+`]}`).Logs(t.Context(), query)
 		if err != nil || !reflect.DeepEqual(logs, []types.Log{log}) {
 			t.Errorf("with the time %s, it gave %+v: %v", written, logs, err)

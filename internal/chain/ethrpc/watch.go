@@ -1,8 +1,8 @@
 package ethrpc
 
 import (
-	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -121,9 +121,9 @@ func (n *Node) subscribe(ctx context.Context, report func(Header)) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", n.name, redact(n.url, err))
 	}
-	heads := make(chan wireHeader, 64)
-	subscription, err := client.EthSubscribe(setup, heads, "newHeads")
-	if err != nil {
+	socket, heads := client.link.(*socket), make(chan wireHeader, maxUnreadHeads)
+	socket.heads.Store(&heads)
+	if err := client.call(setup, new(json.RawMessage), "eth_subscribe", "newHeads"); err != nil {
 		return fmt.Errorf("%s: subscribe to new heads: %w", n.name, redact(n.url, err))
 	}
 	head, err := n.head(ctx)
@@ -142,8 +142,8 @@ func (n *Node) subscribe(ctx context.Context, report func(Header)) error {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case err := <-subscription.Err():
-			return fmt.Errorf("%s: the subscription ended: %w", n.name, redact(n.url, cmp.Or(err, errClosed)))
+		case <-socket.life.Done():
+			return fmt.Errorf("%s: the subscription ended: %w", n.name, redact(n.url, context.Cause(socket.life)))
 		case announced := <-heads:
 			if head, err = n.decode(announced); err != nil {
 				return err
@@ -157,11 +157,13 @@ func (n *Node) subscribe(ctx context.Context, report func(Header)) error {
 // probe returns when the node stops answering, or has a block that it did not announce. A rate limit
 // counts as an answer, because dropping the connection would fail every request that is under way.
 func (n *Node) probe(ctx context.Context, announced *atomic.Uint64) error {
-	for {
+	for refusals := 0; ; {
 		var height hexutil.Uint64
 		before := announced.Load()
 		err := n.patiently(ctx, func() error { return n.callWithProbeTimeout(ctx, &height, "eth_blockNumber") })
-		if err != nil && !isRateLimit(err) {
+		if refusals++; err == nil || saysRateLimit(err) {
+			refusals = 0
+		} else if !isRateLimit(err) || refusals > maxDoubts { // Behind a load balancer, a new connection may reach a node that works.
 			return err
 		}
 		select {

@@ -20,6 +20,7 @@ import (
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"trestle.example/trestle/internal/plumbing/fsutil"
+	"trestle.example/trestle/internal/plumbing/outbound"
 )
 
 const (
@@ -36,13 +37,8 @@ type Receiver struct {
 
 // NewReceiver reads the secrets. Every request is signed with each of them, so that one can replace another without a gap.
 func NewReceiver(url string, secretFiles ...string) (*Receiver, error) {
-	transport := http.DefaultTransport.(*http.Transport).Clone() // Nothing else can then close its connections.
-	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = mostConnections, mostConnections
-	r := &Receiver{url: url, client: &http.Client{
-		Transport: transport, Timeout: timeout,
-		// SECURITY: redirects are not followed, so a receiver cannot forward a signed request to another server.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}
+	r := &Receiver{url: url, client: outbound.NewClient(func(t *http.Transport) { t.MaxIdleConnsPerHost = mostConnections })}
+	r.client.Timeout = timeout
 	for _, file := range secretFiles {
 		text, err := fsutil.ReadText(file)
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"trestle.example/trestle/internal/plumbing/outbound"
 	"trestle.example/trestle/internal/plumbing/service"
 )
 
@@ -24,7 +25,7 @@ const (
 var errRefused = errors.New("it refused an alert")
 
 // webhookClient follows no redirect, because the answer of a proxy's sign-in page would be taken for the receiver's.
-var webhookClient = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+var webhookClient = outbound.NewClient()
 
 // notifier reports to the log and the webhook when an alert fires or is resolved. It never blocks the monitor.
 type notifier struct {

@@ -213,14 +213,18 @@ var (
 	deleteSetting = prepare("DELETE FROM @settings WHERE name = $1")
 )
 
+// staging is the saved progress. One in any other form has logs under other keys, so it has no Span and is read again.
+type staging struct{ Span *span }
+
 func stagedSetting(side protocol.Side) string { return "staged " + side.String() }
 
-func (s *Store) stagedSpan(ctx context.Context, side protocol.Side) (staged *span, err error) {
+func (s *Store) stagedSpan(ctx context.Context, side protocol.Side) (*span, error) {
 	text, err := s.Setting(ctx, stagedSetting(side))
+	var progress staging
 	if text != "" {
-		err = json.Unmarshal([]byte(text), &staged)
+		err = json.Unmarshal([]byte(text), &progress)
 	}
-	return staged, err
+	return progress.Span, err
 }
 
 // stage saves a page of a span together with the span's progress. The first page replaces any span that was abandoned.
@@ -230,13 +234,13 @@ func (t *session) stage(side protocol.Side, s *span, logs []types.Log, first boo
 			return err
 		}
 	}
-	progress, err := json.Marshal(s)
+	progress, err := json.Marshal(staging{s})
 	if err != nil {
 		return err
 	}
 	return errors.Join(t.exec(upsertSetting, stagedSetting(side), string(progress)), insertAll(t, insertStaged, logs, func(log *types.Log) []any {
 		body, _ := rlp.EncodeToBytes(stagedLog{log, log.BlockNumber, log.BlockTimestamp, log.BlockHash, log.TxHash}) // These types always encode.
-		return []any{int64(PosOf(side, log.BlockNumber)) + int64(log.Index), body}
+		return []any{int64(PosOf(side, 0)) + int64(log.BlockNumber-s.From)<<ethrpc.IndexBits + int64(log.Index), body}
 	}))
 }
 

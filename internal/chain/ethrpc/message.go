@@ -1,0 +1,86 @@
+package ethrpc
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/rpc"
+)
+
+// SECURITY: a node must not be able to exhaust a program's memory. A limit on a message's bytes does not do that alone, since two
+// bytes of JSON can take over a hundred once decoded, and go-ethereum's client decodes whatever it is sent.
+const (
+	maxReplyBytes = 64 << 20
+	maxErrorBytes = 1 << 20
+	// A result may have freeValues values, and one more for every bytesPerValue of its length. Logs have one for about 45.
+	freeValues    = 1 << 14
+	bytesPerValue = 24
+)
+
+// link is one way to a node.
+type link interface {
+	// exchange sends a request, and returns the reply with its ID.
+	exchange(ctx context.Context, id uint64, request []byte) (*message, error)
+	isBroken() bool
+	Close()
+}
+
+// message is a reply or a notification.
+type message struct {
+	ID     json.RawMessage `json:"id"`
+	Result json.RawMessage `json:"result"`
+	Error  json.RawMessage `json:"error"`
+	Params struct {
+		Result json.RawMessage `json:"result"`
+	} `json:"params"`
+}
+
+func callOver(ctx context.Context, l link, id uint64, result any, method string, args ...any) error {
+	request, err := json.Marshal(struct {
+		Version string `json:"jsonrpc"`
+		ID      uint64 `json:"id"`
+		Method  string `json:"method"`
+		Params  []any  `json:"params,omitempty"`
+	}{"2.0", id, method, args})
+	if err != nil {
+		return err
+	}
+	reply, err := l.exchange(ctx, id, request)
+	switch {
+	case err != nil:
+		return err
+	case len(reply.Error) > 0 && string(reply.Error) != "null":
+		return refusalOf(reply.Error)
+	case len(reply.Result) == 0:
+		return rpc.ErrNoResult
+	}
+	return decodeBounded(reply.Result, result)
+}
+
+func decodeBounded(text []byte, into any) error {
+	if bytes.Count(text, []byte(","))+bytes.Count(text, []byte("["))+bytes.Count(text, []byte("{")) > freeValues+len(text)/bytesPerValue {
+		return errors.New("the reply has more values than any true one of its length")
+	}
+	if own, ok := into.(**LogList); ok && string(text) != "null" { // This spares the longest replies two passes.
+		*own = new(LogList)
+		return (*own).UnmarshalJSON(text)
+	}
+	return json.Unmarshal(text, into)
+}
+
+func refusalOf(text []byte) error {
+	var refusal struct {
+		Code    int
+		Message string
+		Data    any
+	}
+	if len(text) > maxErrorBytes {
+		return errors.New("the node's error is too large")
+	}
+	_ = decodeBounded(text, &refusal) // Whatever can be read of it counts.
+	return restatedError{refusal.Code, cmp.Or(refusal.Message, fmt.Sprintf("json-rpc error %.200s", text)), refusal.Data}
+}

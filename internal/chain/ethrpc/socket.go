@@ -1,0 +1,162 @@
+package ethrpc
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gorilla/websocket"
+)
+
+const (
+	// A WebSocket is pinged this often, and given up if nothing has arrived by the next time.
+	pingEvery = 30 * time.Second
+	// maxUnreadHeads is far more than a node announces at once, even when it catches up.
+	maxUnreadHeads = 4096
+)
+
+// socket is a link over a WebSocket. It holds one message at a time, and drops those that nobody waits for.
+type socket struct {
+	conn *websocket.Conn
+	// life ends with the connection, and has the cause.
+	life     context.Context
+	fail     context.CancelCauseFunc
+	outgoing chan []byte
+	waiting  sync.Map                        // from a request's ID to a chan *message
+	heads    atomic.Pointer[chan wireHeader] // of its one subscription
+}
+
+// openSocket returns as soon as ctx ends, which the handshake does not.
+func (n *Node) openSocket(ctx context.Context) (*socket, error) {
+	opened := make(chan reply[*socket])
+	go func() {
+		s, err := n.shakeHands(ctx)
+		select {
+		case opened <- reply[*socket]{answer: s, err: err}:
+		case <-ctx.Done():
+			if err == nil {
+				s.Close()
+			}
+		}
+	}()
+	select {
+	case got := <-opened:
+		return got.answer, got.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (n *Node) shakeHands(ctx context.Context) (*socket, error) {
+	address, err := url.Parse(n.url)
+	if err != nil {
+		return nil, err
+	}
+	request := http.Request{Header: http.Header{}}
+	if user := address.User; user != nil {
+		password, _ := user.Password()
+		request.SetBasicAuth(user.Username(), password)
+		address.User = nil
+	}
+	dialer := websocket.Dialer{Proxy: http.ProxyFromEnvironment, NetDialContext: n.dial}
+	conn, response, err := dialer.DialContext(ctx, address.String(), request.Header)
+	if response != nil {
+		if response.Body.Close(); err != nil {
+			err = fmt.Errorf("%w (HTTP status %s)", err, response.Status)
+		}
+		if err != nil && response.StatusCode == http.StatusTooManyRequests {
+			err = busyError{err}
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	conn.SetReadLimit(maxReplyBytes)
+	s := &socket{conn: conn, outgoing: make(chan []byte)}
+	s.life, s.fail = context.WithCancelCause(context.Background())
+	go func() { s.fail(s.read()) }()
+	go func() { s.fail(s.write(n.received)) }()
+	context.AfterFunc(s.life, func() {
+		_ = conn.WriteControl(websocket.CloseMessage, websocket.FormatCloseMessage(websocket.CloseNormalClosure, ""), time.Now().Add(time.Second))
+		conn.Close()
+	})
+	return s, nil
+}
+
+func (s *socket) isBroken() bool { return s.life.Err() != nil }
+func (s *socket) Close()         { s.fail(errClosed) }
+
+func (s *socket) read() error {
+	for {
+		_, text, err := s.conn.ReadMessage()
+		if err != nil {
+			return err
+		}
+		got := new(message)
+		if err := json.Unmarshal(text, got); err != nil {
+			return fmt.Errorf("the node sent something that is no JSON-RPC message: %w", err)
+		}
+		if caller, waits := s.waiting.LoadAndDelete(string(got.ID)); waits {
+			caller.(chan *message) <- got
+		} else if heads := s.heads.Load(); heads != nil && got.Params.Result != nil {
+			var head wireHeader
+			if err := json.Unmarshal(got.Params.Result, &head); err != nil {
+				return err
+			}
+			select {
+			case *heads <- head:
+			default:
+				return errors.New("the node announces blocks faster than they can be read")
+			}
+		}
+	}
+}
+
+// write has deadlines of its own, because a write that misses one breaks the connection for every request.
+func (s *socket) write(received *atomic.Uint64) (err error) {
+	pings := time.NewTicker(pingEvery)
+	defer pings.Stop()
+	for atPing := uint64(0); err == nil; {
+		select {
+		case <-s.life.Done():
+			return nil
+		case request := <-s.outgoing:
+			_ = s.conn.SetWriteDeadline(time.Now().Add(callTimeout)) // It only stores the time.
+			err = s.conn.WriteMessage(websocket.TextMessage, request)
+		case <-pings.C:
+			if received.Load() == atPing {
+				return errSilent
+			}
+			atPing = received.Load()
+			err = s.conn.WriteControl(websocket.PingMessage, nil, time.Now().Add(callTimeout))
+			pings.Reset(pingEvery)
+		}
+	}
+	return err
+}
+
+func (s *socket) exchange(ctx context.Context, id uint64, request []byte) (*message, error) {
+	key, replied := strconv.FormatUint(id, 10), make(chan *message, 1)
+	s.waiting.Store(key, replied)
+	defer s.waiting.Delete(key)
+	for outgoing := s.outgoing; ; outgoing = nil {
+		select {
+		case outgoing <- request:
+		case got := <-replied:
+			return got, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-s.life.Done():
+			if len(replied) == 0 {
+				return nil, context.Cause(s.life)
+			}
+		}
+	}
+}
