@@ -81,6 +81,29 @@ func (ch *Chain) Add(batch LinkedBatch, settled func(unpaid []int)) error {
 	return nil
 }
 
+// EmptyBatch returns a batch without orders that follows all that have been added, and how many such ones the ledger still lacks.
+// It runs even while the bridge is paused. To let it, a batch ahead of it that the ledger rejects goes without its orders.
+func (ch *Chain) EmptyBatch(ctx context.Context) (_ LinkedBatch, waiting int, _ error) {
+	at, pending, err := ch.look(ctx)
+	if err != nil {
+		return LinkedBatch{}, 0, err
+	}
+	for _, b := range pending {
+		if len(b.Orders) == 0 {
+			waiting++
+		}
+	}
+	final, err := at.deepestFinal(ctx)
+	return LinkedBatch{Link: NewLink(ch.End()), After: final}, waiting, err
+}
+
+// holdsUpEmpty reports whether a batch without orders follows an open one.
+func (ch *Chain) holdsUpEmpty(b *openBatch) bool {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	return slices.ContainsFunc(ch.open[slices.Index(ch.open, b)+1:], func(later *openBatch) bool { return len(later.Orders) == 0 })
+}
+
 // Trouble returns what kept Run's last attempt from sending a batch, or nil.
 func (ch *Chain) Trouble() error {
 	ch.mu.Lock()

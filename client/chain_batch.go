@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/ethereum/go-ethereum"
@@ -38,6 +39,9 @@ type LinkedBatch struct {
 	Orders  []LinkedOrder
 	// After is a final block from before the batch was first added, such as Checked.Final.
 	After uint64
+	// Delivered, unless it is nil, is asked before the batch is sent after a repair of the bridge. It returns the references of the orders
+	// whose transfers were carried out before a reorg dropped the batch. The batch goes without those, and reports them as unpaid.
+	Delivered func(context.Context) (map[common.Hash]bool, error)
 }
 
 // FitLinked returns how many of the first orders one linked batch can hold, if their numbers are consecutive in each lane.
@@ -116,6 +120,17 @@ func (ch *Chain) stepFor(ctx context.Context, at *view, b *openBatch, ahead prot
 	if err != nil {
 		return step{}, err
 	}
+	if len(b.Orders) > 0 {
+		next, err := ch.payingStep(ctx, at, state, b, ahead)
+		if !errors.Is(err, ErrRefused) || !ch.holdsUpEmpty(b) {
+			return next, err
+		}
+	}
+	return ch.estimated(ctx, at, LinkedBatch{Link: b.Link})
+}
+
+// payingStep is stepFor for a batch that keeps the orders which the ledger would take.
+func (ch *Chain) payingStep(ctx context.Context, at *view, state ledgerState, b *openBatch, ahead protocol.Amount) (step, error) {
 	spender := at.spender(state)
 	if b.Instant && at.Token != at.Custodian { // The mint of version 1's token can burn without an allowance, but not transfer.
 		spender = at.Custodian
@@ -129,11 +144,20 @@ func (ch *Chain) stepFor(ctx context.Context, at *view, b *openBatch, ahead prot
 			return at.approval(ctx, ch.key.Address(), spender, held, math.MaxBig256)
 		}
 	}
-	next, err := ch.estimated(ctx, at, b.LinkedBatch)
+	due := b.LinkedBatch
+	// SECURITY: a repair keeps what a dropped transfer delivered, and frees its number. The same order would be delivered again.
+	if b.Delivered != nil && !b.Instant && state.RepairedAt > b.After {
+		isDelivered, err := b.Delivered(ctx)
+		if err != nil {
+			return step{}, err
+		}
+		due.Orders = slices.DeleteFunc(slices.Clone(b.Orders), func(o LinkedOrder) bool { return isDelivered[o.Ref] })
+	}
+	next, err := ch.estimated(ctx, at, due)
 	if !ethrpc.IsRevert(err) {
 		return next, err
 	}
-	orders, texts := ch.unpack(b.Orders)
+	orders, texts := ch.unpack(due.Orders)
 	verdicts, err := ch.judge(ctx, at, orders, texts, CheckOptions{Instant: b.Instant, Reserve: ahead})
 	if err != nil {
 		return step{}, err
@@ -141,7 +165,7 @@ func (ch *Chain) stepFor(ctx context.Context, at *view, b *openBatch, ahead prot
 	payable := LinkedBatch{Link: b.Link, Instant: b.Instant}
 	for i, verdict := range verdicts {
 		if verdict.Err == nil {
-			payable.Orders = append(payable.Orders, b.Orders[i])
+			payable.Orders = append(payable.Orders, due.Orders[i])
 		}
 	}
 	if next, err = ch.estimated(ctx, at, payable); ethrpc.IsRevert(err) {

@@ -111,6 +111,15 @@ func (c *Client) LastLink(ctx context.Context, side protocol.Side, sender common
 	return at.lastLink(ctx, sender)
 }
 
+// NewestBlockTime returns the timestamp of the block at which LastLink would read.
+func (c *Client) NewestBlockTime(ctx context.Context, side protocol.Side) (time.Time, error) {
+	at, err := c.source(side.Outbound()).lookCurrent(ctx)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return time.Unix(int64(at.head.Time), 0), nil
+}
+
 // lookCurrent is look, but fails if the nodes are behind. Its callers share what they read at one block.
 func (l *endpoint) lookCurrent(ctx context.Context) (*view, error) {
 	at, err := l.look(ctx)

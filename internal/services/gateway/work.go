@@ -37,16 +37,21 @@ func (r *replica) work(ctx context.Context) error {
 		return err
 	}
 	defer db.Close()
+	db.RequireWitness()
 	tasks, err := r.tasks(db)
 	if err != nil {
 		return err
 	}
+	together(ctx, tasks...)
+	return nil
+}
+
+func together(ctx context.Context, tasks ...task) {
 	var running sync.WaitGroup
 	for _, run := range tasks {
 		running.Go(func() { run(ctx) })
 	}
 	running.Wait()
-	return nil
 }
 
 func (r *replica) tasks(db *store.Store) ([]task, error) {
@@ -81,8 +86,11 @@ func (r *replica) tasks(db *store.Store) ([]task, error) {
 	})
 	r.exportBacklog(server)
 	tasks := []task{
-		dispatcher.Run, payer.Watch, notifier.Run,
-		func(ctx context.Context) { r.serve(ctx, server) },
+		payer.Watch, notifier.Run,
+		func(ctx context.Context) {
+			payer.CatchUp(ctx, time.Now())
+			together(ctx, dispatcher.Run, func(ctx context.Context) { r.serve(ctx, server) })
+		},
 		r.every(balancesEvery, "balances", func(ctx context.Context) error { return r.ledgers.set(own.refresh(ctx)) }),
 		r.every(pruneEvery, "pruning", func(ctx context.Context) error { return db.Prune(ctx, r.config.Retention.Duration) }),
 		r.every(pruneEvery, "pruning", func(ctx context.Context) error {

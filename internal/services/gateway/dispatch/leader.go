@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -78,6 +79,9 @@ func (l *leader) start(ctx context.Context) error {
 				l.take(ctx, true, batch)
 			}
 			l.inheriting.Add(-1)
+			if witness, is := carrier.(Witness); is && carrier.Routes()[0].Source() == store.Witness {
+				l.tasks.Go(func() { l.keepWitnessed(ctx, witness) })
+			}
 			l.sealFor(ctx, carrier)
 		})
 	}
@@ -153,13 +157,13 @@ func (l *leader) storeCarried(ctx context.Context) error {
 	waiting := l.carried
 	l.mu.Unlock()
 	for _, c := range waiting {
+		// A batch of customers' orders ends with its members, so it may have been pruned.
+		if err := c.store(ctx, c.number, c.unpaid); err != nil && !errors.Is(err, store.ErrNoBatch) {
+			return fmt.Errorf("note that batch %d is sent: %w", c.number, err)
+		}
 		for _, f := range l.followers {
-			if b := f.find(c.number); b != nil { // If none has it, its members have all ended, and it may have been pruned.
-				if err := c.store(ctx, c.number, c.unpaid); err != nil {
-					return fmt.Errorf("note that batch %d is sent: %w", c.number, err)
-				} else if len(c.unpaid) > 0 {
-					f.markStale(b)
-				}
+			if b := f.find(c.number); b != nil && len(c.unpaid) > 0 {
+				f.markStale(b)
 			}
 		}
 		l.mu.Lock()

@@ -44,3 +44,10 @@ type Releaser interface {
 	// OnUnpaid is called before any Carry. The carrier passes such members to release, and not to done.
 	OnUnpaid(release func(batch int64, unpaid []int64))
 }
+
+// Witness is the Carrier whose links vouch for the database.
+type Witness interface {
+	// EmptyBatch plans a linked batch without members, and counts the earlier ones that are in no block. It is called from any
+	// goroutine, and so is Carry for that batch.
+	EmptyBatch(ctx context.Context) (_ store.Batch, waiting int, _ error)
+}

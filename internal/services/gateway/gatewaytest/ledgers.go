@@ -177,6 +177,17 @@ func (l *Ledgers) Halt(side protocol.Side, isHalted bool) {
 	l.With(func(*audittest.World) { l.ledgers[side].isHalted = isHalted })
 }
 
+// Sleep lets a long time pass without blocks.
+func (l *Ledgers) Sleep(duration time.Duration) {
+	for _, side := range protocol.Sides {
+		l.Halt(side, true)
+	}
+	time.Sleep(duration)
+	for _, side := range protocol.Sides {
+		l.Halt(side, false)
+	}
+}
+
 // Counts returns how many requests other than for its head a ledger has answered, and how many signed transactions it has run.
 func (l *Ledgers) Counts(side protocol.Side) (requests, transactions int) {
 	l.mu.Lock()

@@ -58,6 +58,7 @@ func (l *Ledgers) StartSponsor(t *testing.T, folder string, screen dispatch.Scre
 
 func (l *Ledgers) start(t *testing.T, folder string, float protocol.Amount, screen dispatch.Screener, sponsored ...protocol.Direction) *Payer {
 	p := &Payer{t: t, Store: l.OpenStore(t, folder)}
+	p.Store.RequireWitness()
 	p.Client, p.Link = l.Connect()
 	p.Books = p.OpenBooks(p.Store)
 	log := slog.New(slog.NewTextHandler(t.Output(), nil)).With("replica", filepath.Base(folder))
@@ -74,7 +75,10 @@ func (l *Ledgers) start(t *testing.T, folder string, float protocol.Amount, scre
 	})
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
-	running.Go(func() { d.Run(ctx) })
+	running.Go(func() {
+		account.CatchUp(ctx, time.Time{})
+		d.Run(ctx)
+	})
 	running.Go(func() { account.Watch(ctx) })
 	p.Kill = sync.OnceFunc(func() {
 		synctest.Wait()

@@ -1,11 +1,13 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
@@ -47,7 +49,27 @@ func (s *Server) cancel(ctx context.Context, input *idInput) (payments.Payment, 
 	if err != nil {
 		return payments.Payment{}, err
 	}
-	return s.Store.Cancel(ctx, id)
+	payment, err := s.Store.Cancel(ctx, id)
+	if payment.Status == payments.Cancelled || payment.Status == payments.Failed {
+		err = cmp.Or(s.awaitWitness(ctx, id), err)
+	}
+	return payment, err
+}
+
+// awaitWitness returns nil once a payment's end may be shown.
+func (s *Server) awaitWitness(ctx context.Context, id store.ID) error {
+	const lookEvery = 100 * time.Millisecond
+	for {
+		if shown, err := s.Store.Get(ctx, id); shown.Reason != store.Ending && ctx.Err() == nil {
+			return err
+		}
+		if !service.Sleep(ctx, lookEvery) {
+			return refuse(payments.Unavailable, "", "the payment will not be sent, but ends only once Brindle has run the treasury's next transaction; repeat the same request")
+		}
+		if err := s.Verify(ctx); errors.Is(err, store.ErrStale) {
+			return err
+		}
+	}
 }
 
 func (s *Server) list(ctx context.Context, input *listInput) (payments.Page, error) {

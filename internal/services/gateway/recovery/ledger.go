@@ -113,7 +113,7 @@ func (l *ledger) take(ctx context.Context, links []client.LoggedLink) (err error
 	to, unpaid := l.at, map[int64][]int64{}
 	for _, link := range links {
 		if to.Next = link.Previous; !to.IsKnown {
-			if to.IsKnown, err = l.Store.KnowsLink(ctx, l.side, link.Hash); err != nil {
+			if to.IsKnown, err = l.joins(ctx, link); err != nil {
 				return err
 			}
 		}
@@ -132,6 +132,23 @@ func (l *ledger) take(ctx context.Context, links []client.LoggedLink) (err error
 		to.Next = client.ChainEnd{}
 	}
 	return l.save(ctx, to, found, unpaid)
+}
+
+// joins reports whether the database knows a link. Where the ledger's chain joins the database's, it takes all of the database's
+// later batches for unsettled, whatever the database says of them.
+func (l *ledger) joins(ctx context.Context, link client.LoggedLink) (isKnown bool, _ error) {
+	isKnown, err := l.Store.KnowsLink(ctx, l.side, link.Hash)
+	shared := link.ChainEnd
+	if !isKnown {
+		shared = link.Previous
+	}
+	if err != nil || !isKnown && shared != (client.ChainEnd{}) {
+		return false, err
+	}
+	if err := l.Store.Rewind(ctx, l.side, shared.Hash); err != nil {
+		return false, err
+	}
+	return isKnown, l.listUnsettled(ctx)
 }
 
 func (l *ledger) foundOf(p client.TaggedPayment) store.Found {
@@ -170,7 +187,7 @@ func (l *ledger) unpaid(ctx context.Context, number int64, paid []client.TaggedP
 	}
 	batch, err := l.Store.Batch(ctx, number)
 	for i := range batch.Members {
-		if m := &batch.Members[i]; !isPaid[m.Ref] {
+		if m := &batch.Members[i]; !isPaid[m.Ref] && !m.WasDelivered() {
 			seqs = append(seqs, m.Seq)
 		}
 	}

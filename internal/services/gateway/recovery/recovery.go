@@ -42,6 +42,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	say("The gateway answers 503 until this command has finished. If it is interrupted, run it again.")
+	if err := config.Store.CheckWhole(ctx); err != nil {
+		return err
+	}
 
 	var ledgers [len(protocol.Sides)]*ledger
 	group, reading := errgroup.WithContext(ctx)

@@ -98,9 +98,12 @@ func (w world) backUpQueued(queued ...[]store.Submission) (live, backup string) 
 	return live, w.copyOf(live)
 }
 
+// copyOf is like a snapshot of a disk, which nothing in it gives away.
 func (w world) copyOf(folder string) string {
 	backup := w.TempDir()
 	must.NoError(w, os.CopyFS(backup, os.DirFS(folder)))
+	const stamp = "/gateway.db-stamp"
+	must.NoError(w, errors.Join(os.Remove(backup+stamp), os.Link(folder+stamp, backup+stamp)))
 	return backup
 }
 
@@ -227,7 +230,8 @@ func TestAnEmptyDatabaseKnowsEveryKeyThatEverPaid(t *testing.T) {
 		must.Get(w.recover(p.Store))
 		time.Sleep(2 * time.Second)
 		must.NoError(w, p.Store.Prune(w.Context(), time.Second))
-		changed := alike("changed")[:3]
+		changed := alike("changed")[:4]
+		changed[3].Key = strconv.Quote(changed[3].Key)
 		changed[0].Request.Amount, changed[1].Request.Recipient, changed[2].Route = 2*dollar, common.Address{8}, store.Deposits
 		for _, answer := range must.Get(p.Store.Accept(w.Context(), changed)) {
 			if !errors.Is(answer.Err, store.ErrConflict) {

@@ -3,11 +3,18 @@ package recovery
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"sync"
 
+	"golang.org/x/sync/errgroup"
+
+	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
+
+const lookUpsAtOnce = 16
 
 // ErrUnreviewed means that the recovery has only the operator's decision left to wait for.
 var ErrUnreviewed = errors.New("the gateway still answers 503, because the queued payments above may have been cancelled, or have failed, in the data " +
@@ -18,7 +25,7 @@ func (c Config) review(ctx context.Context, say func(format string, args ...any)
 	for _, status := range []payments.Status{payments.Failed, payments.Cancelled} {
 		if err := c.each(ctx, status, func(p payments.Payment, found store.Finding) error {
 			if found == store.Made {
-				say("WARNING: %q was reported as %s, but a lost batch has paid it: %s to %s. It will show as paid.", p.IdempotencyKey, status, p.Amount, p.Recipient)
+				say("WARNING: %q was reported as %s, but the ledger has paid it: %s to %s. It will show as paid.", p.IdempotencyKey, status, p.Amount, p.Recipient)
 				return c.Store.Reopen(ctx, store.IDOf(p.IdempotencyKey))
 			}
 			return nil
@@ -30,7 +37,7 @@ func (c Config) review(ctx context.Context, say func(format string, args ...any)
 	unwanted := slices.Compact(slices.Sorted(slices.Values(c.Cancel)))
 	var cancelled, left int
 	err := c.each(ctx, payments.Queued, func(p payments.Payment, found store.Finding) error {
-		if found == store.Made || p.Refill {
+		if found == store.Made || p.Refill || store.IsWithheld(p.Reason) {
 			return nil
 		}
 		if found == store.KeyUsed {
@@ -61,12 +68,15 @@ func (c Config) review(ctx context.Context, say func(format string, args ...any)
 // each visits the payments that have a status, and says of each whether the recovery has found it on a ledger.
 func (c Config) each(ctx context.Context, status payments.Status, visit func(_ payments.Payment, found store.Finding) error) error {
 	const perPage = 1_000
-	for filter := (store.Filter{Status: status, IsOldestFirst: true, Limit: perPage}); ; {
+	for filter := (store.Filter{Status: status, IsOldestFirst: true, Limit: perPage, HasUnwitnessed: true}); ; {
 		page, err := c.Store.List(ctx, filter)
 		if err != nil {
 			return err
 		}
 		findings, err := c.Store.Findings(ctx, page.Payments)
+		if err == nil && status == payments.Queued {
+			err = c.findOrders(ctx, page.Payments, findings)
+		}
 		for i := 0; i < len(page.Payments) && err == nil; i++ {
 			err = visit(page.Payments[i], findings[page.Payments[i].IdempotencyKey])
 		}
@@ -74,4 +84,34 @@ func (c Config) each(ctx context.Context, status payments.Status, visit func(_ p
 			return err
 		}
 	}
+}
+
+// findOrders adds the customers' orders whose references have made their payments. No batch of the treasury shows those.
+func (c Config) findOrders(ctx context.Context, shown []payments.Payment, findings map[string]store.Finding) error {
+	var noting sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(lookUpsAtOnce)
+	for i := range shown {
+		if p := &shown[i]; p.Sponsored {
+			group.Go(func() error {
+				order, err := c.Store.Order(ctx, store.IDOf(p.IdempotencyKey))
+				if err != nil {
+					return err
+				}
+				found, err := c.Client.LookUp(ctx, p.Direction, order.From, client.ReferenceOf(order.Order))
+				if errors.Is(err, client.ErrRefused) { // It is an unused reference that no client would pay.
+					return nil
+				} else if err != nil {
+					return fmt.Errorf("look up the order of %q: %w", p.IdempotencyKey, err)
+				}
+				if paid := found.Uses[0].Payment; paid != nil && paid.To == p.Recipient && paid.Amount == p.Amount && !paid.Instant {
+					noting.Lock()
+					defer noting.Unlock()
+					findings[p.IdempotencyKey] = store.Made
+				}
+				return nil
+			})
+		}
+	}
+	return group.Wait()
 }

@@ -185,6 +185,9 @@ func (t *session) enqueue(c *candidate) row {
 	created := max(t.now, t.state.Newest.Created+1) // Times thus rise with Seqs.
 	c.Seq, c.Created = t.state.Newest.Seq+1, timeOf(created)
 	t.state.Newest = mark{c.Seq, created}
+	if !c.IsRefill {
+		t.noteUnwitnessed()
+	}
 	t.setSlot(c.Seq, slot{stage: queued, route: c.Route, isRefill: c.IsRefill, amount: c.amount()})
 	c.answer.Payment = t.store.present(c.Payment, c.claim.ref, payments.Progress{Status: payments.Queued, Reason: t.state.Routes[c.Route].Waiting})
 	return row{[]int64{c.Seq, short(c.ID[:]), c.claim.short(), shortOfText(c.Request.Reference), created}, c.body}

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -50,7 +49,10 @@ func (t *session) seal(b *Batch) error {
 		}
 		// A link is known by the batch that follows it. A ledger's last link thus stays known after its own batch is pruned.
 		link = short(b.Link.Previous[:])
-		t.state.setChainEnd(b.Route.Source(), b.Link.Hash())
+		t.setChainEnd(b.Route.Source(), b.Link.Hash())
+		if b.Route.Source() == Witness {
+			t.noteLink(t.state.LastBatch + 1)
+		}
 	}
 	t.state.LastBatch++
 	b.Number = t.state.LastBatch
@@ -169,7 +171,8 @@ func isSameProgress(a, b payments.Progress) bool {
 
 // endOf returns the present time if nothing is left to do for a batch, and otherwise 0.
 func (t *session) endOf(b *Batch) int64 {
-	if len(b.Members) == 0 && !b.IsCarried || slices.ContainsFunc(b.Members, func(m Member) bool { return !m.hasLeft() && !m.Progress.Status.Ended() }) {
+	hasLinkToSend := b.Link != client.Link{} && !b.IsCarried // All later batches need it, whatever has become of its members.
+	if hasLinkToSend || slices.ContainsFunc(b.Members, func(m Member) bool { return !m.hasLeft() && !m.Progress.Status.Ended() }) {
 		return 0
 	}
 	return t.now
@@ -224,7 +227,7 @@ func (t *session) queueBatch(b *Batch, number int64) {
 
 func (b Batch) checkFound() error {
 	if b.Number == 0 {
-		return errors.New("the database has no such batch")
+		return ErrNoBatch
 	}
 	return nil
 }
@@ -236,20 +239,27 @@ func (s *Store) ChainEnd(ctx context.Context, side protocol.Side) (client.LinkHa
 
 // KnowsLink reports whether a ledger's chain has ended at a hash, as far as the database remembers. Every chain began at zero.
 func (s *Store) KnowsLink(ctx context.Context, side protocol.Side, hash client.LinkHash) (bool, error) {
-	return reading(ctx, s, func(t *session) (bool, error) { return t.knowsLink(side, hash) })
+	next, err := reading(ctx, s, func(t *session) (int64, error) { return t.batchAfter(side, hash) })
+	return next != 0 || hash == client.LinkHash{}, err
 }
 
-func (t *session) knowsLink(side protocol.Side, hash client.LinkHash) (isKnown bool, err error) {
-	isKnown = hash == client.LinkHash{} || hash == t.state.chainEnd(side)
+// batchAfter returns the number of the batch that follows a link, or 0 if the link is unknown. For the end of the chain, it returns
+// the next number to be used.
+func (t *session) batchAfter(side protocol.Side, hash client.LinkHash) (next int64, err error) {
+	if hash == t.state.chainEnd(side) {
+		return t.state.LastBatch + 1, nil
+	}
 	err = t.each(func(rows scanner) error {
 		var b Batch
 		var body []byte
-		if err := rows.Scan(&body); err != nil {
+		if err := rows.Scan(&b.Number, &body); err != nil {
 			return err
 		}
 		err := decode(batchFormat, body, &b)
-		isKnown = isKnown || b.Route.Source() == side && b.Link.Previous == hash
+		if b.Route.Source() == side && b.Link.Previous == hash {
+			next = max(next, b.Number)
+		}
 		return err
-	}, "SELECT body FROM gateway_batches WHERE link = $1 AND link <> 0", short(hash[:]))
-	return isKnown, err
+	}, "SELECT number, body FROM gateway_batches WHERE link = $1 AND link <> 0", short(hash[:]))
+	return next, err
 }

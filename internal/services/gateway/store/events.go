@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -16,6 +17,7 @@ func (t *session) announce(batch int64, changes []change) {
 	}
 	t.state.LastEvent = max(t.state.LastEvent, t.now) + int64(len(changes))
 	t.exec("INSERT INTO gateway_events VALUES ($1, $2, $3, $4)", t.state.LastEvent, t.now, batch, encode(changesFormat, &changes))
+	t.holdEnds(changes)
 }
 
 // event is one change of a row of events.
@@ -34,6 +36,9 @@ func (s *Store) Events(ctx context.Context, after int64, limit int) ([]payments.
 		events, err := t.events(after, limit)
 		if err != nil {
 			return nil, err
+		}
+		if held := t.heldEvent(); held != 0 {
+			events = slices.DeleteFunc(events, func(e event) bool { return e.number >= held })
 		}
 		stored, err := t.payments(mapped(events, func(e event) int64 { return e.seq }))
 		if err != nil {

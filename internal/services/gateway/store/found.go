@@ -102,6 +102,9 @@ func (t *session) recognise(c *candidate, found foundByTag) {
 	f, isFound := found.find(c.likeness())
 	switch isCertain := f.Tail != (client.Tag{}); {
 	case !isFound:
+		if _, isFound := found.find(c.respelled().likeness()); isFound {
+			c.Refusal = fmt.Errorf("%w, or for this one as %s; send it again with that spelling", ErrConflict, c.respelled().Key)
+		}
 	case f.isLike(c.likeness()) && (isCertain || f.Text != common.Hash{} || !t.state.IsFoundOld):
 		c.Refusal, c.Daily, c.HasOwnID = nil, Spending{}, isCertain
 		c.body = encode(paymentFormat, &c.Payment)
@@ -113,6 +116,17 @@ func (t *session) recognise(c *candidate, found foundByTag) {
 	}
 }
 
+func (p Payment) respelled() Payment {
+	p.Key = spellings(p.Key)[1]
+	p.ID = IDOf(p.Key)
+	return p
+}
+
+// places is Likeness.places for both spellings of a payment's key.
+func (p Payment) places() []int64 {
+	return append(p.likeness().places(), p.respelled().likeness().places()...)
+}
+
 // addFound passes over what it has already.
 func (t *session) addFound(found []Found) {
 	t.insert("gateway_found", mapped(found, func(f Found) row {
@@ -121,7 +135,7 @@ func (t *session) addFound(found []Found) {
 }
 
 // lookalikes returns the found payments that may have the keys of some payments. It makes no query if there are none at all.
-func lookalikes[P interface{ likeness() Likeness }](t *session, of ...P) (found foundByTag, err error) {
+func lookalikes[P interface{ places() []int64 }](t *session, of ...P) (found foundByTag, err error) {
 	if t.state.FoundAt != 0 {
 		found = foundByTag{}
 		err = t.each(func(rows scanner) error {
@@ -133,7 +147,7 @@ func lookalikes[P interface{ likeness() Likeness }](t *session, of ...P) (found 
 			err := decode(foundFormat, body, &f)
 			found[f.Tag] = append(found[f.Tag], f)
 			return err
-		}, "SELECT body FROM gateway_found WHERE likeness = ANY($1)", slices.Concat(mapped(of, func(p P) []int64 { return p.likeness().places() })...))
+		}, "SELECT body FROM gateway_found WHERE likeness = ANY($1)", slices.Concat(mapped(of, P.places)...))
 	}
 	return found, err
 }

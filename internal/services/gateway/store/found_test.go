@@ -36,3 +36,28 @@ func TestAFoundPaymentOutlastsTheRetentionWhileItsRequestWaits(t *testing.T) {
 		f.equal(isFound(), true)
 	})
 }
+
+func TestATagWithoutATailPaysForNothingAfterTheRetention(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		found := mapped([]string{"soon", "late"}, func(key string) Found {
+			p := deposit(key).Payment
+			p.ID = IDOf(key)
+			return Found{p.likeness().tagOnly(), common.Hash{key[0]}, 5}
+		})
+		read := Recovery{Cut: client.ChainEnd{Hash: client.LinkHash{1}, Block: 9}}
+		f.is(f.MarkStale(f.Context(), "it was restored"), nil)
+		f.is(f.SaveRecovery(f.Context(), protocol.Ashgrove, Recovery{}, read, found, nil), nil)
+		f.is(f.EndRecovery(f.Context(), [...]Recovery{read, {}}), nil)
+
+		other := deposit("soon")
+		other.Request.Amount++
+		f.is(f.accept(other)[0].Err, ErrConflict)
+		f.equal(f.accept(deposit("soon"))[0].Payment.ID, IDOf("soon").String())
+		f.is(f.Prune(f.Context(), 0), nil)
+		f.is(f.accept(deposit("late"))[0].Err, ErrConflict)
+		term := f.lead(time.Minute).term
+		adopted, _, err := term.Adopt(f.Context(), ok(term.Queued(f.Context(), Deposits, 5)))
+		f.is(err, nil)
+		f.equal(adopted[0].Members[0].Ref, found[0].Ref)
+	})
+}

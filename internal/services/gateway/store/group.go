@@ -86,7 +86,11 @@ func (s *Store) gather(group []*arrival) []*arrival {
 // describeRepeats may read a batch for each payment, so it runs after the lock has been freed.
 func (s *Store) describeRepeats(ctx context.Context, repeats []*candidate) error {
 	return s.read(ctx, func(t *session) error {
-		described, err := t.describe(mapped(repeats, func(c *candidate) Payment { return c.Payment }))
+		stored := mapped(repeats, func(c *candidate) Payment { return c.Payment })
+		described, err := t.describe(stored)
+		if err == nil {
+			err = t.maskEnds(stored, described)
+		}
 		t.needsConfirming = false // The group's commit has shown that they are stored.
 		for i, p := range described {
 			if p.Status == "" { // It has been pruned since.

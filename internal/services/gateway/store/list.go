@@ -28,6 +28,8 @@ type Filter struct {
 	IsOldestFirst bool
 	Limit         int
 	Cursor        string // the Next of the page before
+	// HasUnwitnessed shows ends that callers may not see yet.
+	HasUnwitnessed bool
 }
 
 // List returns payments, by default the newest first. Its work is bounded, so a page may be short or empty and still have a Next.
@@ -61,7 +63,10 @@ func (s *Store) List(ctx context.Context, f Filter) (payments.Page, error) {
 		if next != 0 {
 			listed.Next = strconv.FormatInt(next, 10)
 		}
-		listed.Payments, err = t.describe(found)
+		if listed.Payments, err = t.describe(found); err == nil && !f.HasUnwitnessed {
+			err = t.maskEnds(found, listed.Payments)
+		}
+		listed.Payments = slices.DeleteFunc(listed.Payments, func(p payments.Payment) bool { return f.Status != "" && p.Status != f.Status })
 		return listed, err
 	})
 }

@@ -18,8 +18,12 @@ import (
 // Get returns a payment as it is now, or ErrNotFound.
 func (s *Store) Get(ctx context.Context, id ID) (payments.Payment, error) {
 	return reading(ctx, s, func(t *session) (payments.Payment, error) {
-		_, described, err := t.get(id)
-		return described, err
+		p, described, err := t.get(id)
+		shown := []payments.Payment{described}
+		if err == nil {
+			err = t.maskEnds([]Payment{p}, shown)
+		}
+		return shown[0], err
 	})
 }
 
@@ -46,6 +50,7 @@ func (s *Store) cancel(ctx context.Context, id ID, check func(*state) error) (de
 			verdict.Until, verdict.Reason.Message = timeOf(t.now), "The gateway will not send the order. Anyone who has it still can, "+
 				"until its valid_before or until its sender cancels its reference."
 			described.Progress = payments.Progress{Status: payments.Queued, Reason: verdict.Reason}
+			t.noteUnwitnessed()
 		}
 		return t.judge([]Verdict{verdict})
 	})

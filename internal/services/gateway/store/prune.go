@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 )
 
@@ -19,10 +21,7 @@ func (s *Store) Prune(ctx context.Context, retention time.Duration) error {
 	if err != nil || s.db.IsPostgres {
 		return err
 	}
-	// By itself, SQLite starts its log afresh only at a moment when nobody is reading. Writes wait while this does, so it
-	// gives up on a long reader, such as a backup.
-	_, err = s.db.Writer.Exec("PRAGMA busy_timeout = 50; PRAGMA wal_checkpoint(RESTART); PRAGMA busy_timeout = 10000")
-	return err
+	return s.file.checkpoint(ctx, s.db.Writer)
 }
 
 // writeWhile commits a step again and again, for as long as it reports that there may be more to do.
@@ -37,7 +36,11 @@ func (s *Store) writeWhile(ctx context.Context, step func(*session) (bool, error
 }
 
 func (t *session) prune(before int64) (hasDeleted bool, _ error) {
-	for _, position := range t.state.Webhooks {
+	positions := slices.Collect(maps.Values(t.state.Webhooks))
+	if held := t.heldEvent(); held != 0 {
+		positions = append(positions, held-1)
+	}
+	for _, position := range positions {
 		if unsent, err := t.firstEventAfter(position); err != nil {
 			return false, err
 		} else if unsent != 0 {

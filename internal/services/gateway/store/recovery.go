@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 
 	"trestle.example/trestle/client"
@@ -20,33 +21,39 @@ type Recovery struct {
 	Amount protocol.Amount `json:",omitzero"`
 }
 
-// ExpectLink marks the database as stale, for some reason, unless it knows a link. It returns ErrStale if the database is stale.
+// ExpectLink takes in the last link that a ledger has run. It marks the database as stale, for some reason, unless it knows the link.
+// It returns ErrStale if the database is stale.
 func (s *Store) ExpectLink(ctx context.Context, side protocol.Side, last client.ChainEnd, why string) error {
-	var isKnown bool
 	var stale error
+	var isUnknown, isWitness bool
+	var next int64
 	check := func(t *session) (err error) {
-		stale = t.state.checkFresh()
+		if stale, isUnknown, isWitness = t.state.checkFresh(), false, false; stale != nil {
+			return nil
+		}
+		next, err = t.batchAfter(side, last.Hash)
 		// A node that lags can still show one of the lost links, which a recovery has dealt with.
-		if isKnown = last.Block <= t.state.CutBlocks[side]; !isKnown {
-			isKnown, err = t.knowsLink(side, last.Hash)
+		if isUnknown = next == 0 && last.Block > t.state.CutBlocks[side]; err == nil && side == Witness {
+			isWitness, err = t.hasWitnessed(next)
 		}
 		return err
 	}
 	err := s.read(ctx, check)
-	if err == nil && !isKnown && stale == nil {
+	if err == nil && (isUnknown || isWitness) {
 		err = s.write(ctx, func(t *session) error {
-			if err := check(t); err != nil || isKnown || stale != nil { // A recovery may have ended meanwhile.
+			switch err := check(t); { // A recovery may have ended meanwhile.
+			case err != nil:
 				return err
+			case isWitness:
+				return t.releaseEnds(next)
+			case isUnknown:
+				t.state.Stale = why
+				stale = t.state.checkFresh()
 			}
-			t.state.Stale = why
-			stale = t.state.checkFresh()
 			return nil
 		})
 	}
-	if err != nil {
-		return err
-	}
-	return stale
+	return cmp.Or(err, stale)
 }
 
 // Recovery returns what SaveRecovery stored, or zero if no recovery is under way.
@@ -112,7 +119,7 @@ func (s *Store) EndRecovery(ctx context.Context, finished [len(protocol.Sides)]R
 			return ErrChanged
 		}
 		for _, side := range protocol.Sides {
-			t.state.setChainEnd(side, finished[side].Cut.Hash)
+			t.setChainEnd(side, finished[side].Cut.Hash)
 			t.state.CutBlocks[side] = finished[side].Cut.Block
 		}
 		if t.state.FoundAt != 0 {
@@ -123,5 +130,13 @@ func (s *Store) EndRecovery(ctx context.Context, finished [len(protocol.Sides)]R
 		// The time is above any version of the lost database, so a replica that remembers one does not ask for another recovery.
 		t.state.Stale, t.leastVersion = "", t.now
 		return nil
+	})
+}
+
+// Order returns the order of a sponsored payment.
+func (s *Store) Order(ctx context.Context, id ID) (*client.Authorization, error) {
+	return reading(ctx, s, func(t *session) (*client.Authorization, error) {
+		p, _, err := t.get(id)
+		return p.Request.Order, err
 	})
 }

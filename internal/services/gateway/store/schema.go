@@ -80,6 +80,8 @@ var migrations = [...]migration{
 	{statements: booksSchema, fill: (*session).enterOpenBatches},
 	verdictsMigration,
 	keysMigration,
+	wholeMigration,
+	witnessMigration,
 }
 
 // create checks that a database is empty or this gateway's, and brings it to this release's schema.

@@ -31,6 +31,8 @@ type state struct {
 	Routes               [len(Routes)]tally
 	Refills              protocol.Amount `json:",omitzero"`
 
+	Unwitnessed unwitnessed `json:",omitzero"`
+
 	Books Books `json:",omitzero"`
 
 	Day      int64               // since 1970, in UTC
@@ -96,8 +98,6 @@ func (s *state) chainEnd(side protocol.Side) (end client.LinkHash) {
 	copy(end[:], s.ChainEnds[side])
 	return end
 }
-
-func (s *state) setChainEnd(side protocol.Side, end client.LinkHash) { s.ChainEnds[side] = end[:] }
 
 // put sets a key of a map that may be nil.
 func put[V any](m *map[string]V, key string, value V) {

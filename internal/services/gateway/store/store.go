@@ -29,14 +29,18 @@ var (
 	ErrCursor         = errors.New("the cursor is not one that a list returned")
 	ErrPruned         = errors.New("events after that number are past the gateway's retention; start again from 0")
 	ErrNotLeader      = errors.New("this replica does not hold the lease")
+	ErrNoBatch        = errors.New("the database has no such batch")
 	ErrChanged        = errors.New("the queue or the chain of batches has changed")
 )
 
 // Store is safe for concurrent use, and any number of processes may share its database.
 type Store struct {
 	db       *database.DB
+	file     *file // nil for PostgreSQL
 	identity string
 	treasury common.Address
+
+	needsWitness bool
 
 	// writing admits one write of this process at a time, in order of arrival.
 	writing chan struct{}
@@ -61,8 +65,8 @@ func Open(ctx context.Context, location string, deployment protocol.Deployment, 
 		identity: fmt.Sprintf("the treasury %v, with the tokens %v on chain %d and %v on chain %d", treasury,
 			deployment.Ashgrove.Token, deployment.Ashgrove.ChainID, deployment.Brindle.Token, deployment.Brindle.ChainID),
 	}
-	if err := s.create(ctx); err != nil {
-		db.Close()
+	if err := s.prepare(ctx); err != nil {
+		s.closeFiles()
 		return nil, fmt.Errorf("open the gateway's database: %w", err)
 	}
 	background, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -85,11 +89,40 @@ func withDefaults(location string) string {
 	return location
 }
 
+// prepare refuses a database that is not whole, and marks one that is a copy as stale.
+func (s *Store) prepare(ctx context.Context) (err error) {
+	var doubt string
+	if !s.db.IsPostgres {
+		if s.file, doubt, err = openFile(ctx, s.db.Path); err != nil {
+			return err
+		}
+	}
+	if err = s.create(ctx); err == nil {
+		err = s.read(ctx, (*session).checkEnds)
+	}
+	if err == nil && doubt != "" {
+		err = s.MarkStale(ctx, doubt)
+	}
+	switch {
+	case err != nil:
+		return err
+	case s.db.IsPostgres:
+		return s.checkOrigin(ctx)
+	}
+	return s.file.adopt(ctx, s.db.Writer)
+}
+
 // Close waits for running queries and closes the database.
 func (s *Store) Close() {
 	s.stop()
 	s.running.Wait()
-	s.db.Close()
+	s.closeFiles()
+}
+
+func (s *Store) closeFiles() {
+	if s.db.Close(); s.file != nil {
+		s.file.close()
+	}
 }
 
 // Risks names each setting of the database by which it can lose an acknowledged payment.

@@ -33,6 +33,14 @@ func (s *Store) transact(ctx context.Context, pool *sql.DB, do func(*session) er
 	if s.db.IsPostgres {
 		return onPostgres(ctx, pool, pool == s.db.Writer, run)
 	}
+	if err := s.file.checkSame(); err != nil {
+		return err
+	}
+	if pool == s.db.Writer {
+		if err := s.file.checkInPlace(); err != nil {
+			return err
+		}
+	}
 	return onSQLite(ctx, s.db, pool, run)
 }
 

@@ -46,7 +46,7 @@ func (f *Feed) Begin(ctx context.Context, limit int) ([]payments.Event, error) {
 		return nil, err
 	}
 	events, err := f.store.Events(ctx, position, cmp.Or(now.Rounds[f.name], limit))
-	if err != nil {
+	if len(events) == 0 {
 		return nil, err
 	}
 	return events, f.write(ctx, func(t *session) error {

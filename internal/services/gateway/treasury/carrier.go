@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/service"
@@ -27,6 +29,7 @@ const (
 
 var (
 	forFloat   = payments.Reason{Code: "float_short", Message: "The float is short, so instant payments wait in order for its refills."}
+	forChain   = payments.Reason{Code: "cannot_send", Message: "The ledger does not show the gateway's earlier batches: its nodes lag, or a reorg has dropped them."}
 	forSending = payments.Reason{Code: "cannot_send", Message: "Earlier batches cannot be sent, for example for lack of gas. The gateway's log says why."}
 )
 
@@ -62,6 +65,8 @@ func (c *carrier) Plan(ctx context.Context, route store.Route, queued []store.Pa
 	checked, err := c.chain.Check(ctx, orders, options)
 	if errors.Is(err, client.ErrRefused) {
 		return dispatch.Plan{Waiting: payments.Reason{Code: "paused", Message: err.Error()}}, nil
+	} else if errors.Is(err, client.ErrOtherChain) {
+		return dispatch.Plan{Waiting: forChain}, err
 	} else if err != nil {
 		return plan, err
 	}
@@ -137,6 +142,12 @@ func orderOf(m *store.Member) client.LinkedOrder {
 	return client.LinkedOrder{To: m.Recipient, Amount: m.Amount, Ref: m.Ref, Tag: m.Tag, Tail: m.Tail}
 }
 
+// EmptyBatch implements dispatch.Witness.
+func (c *carrier) EmptyBatch(ctx context.Context) (store.Batch, int, error) {
+	empty, waiting, err := c.chain.EmptyBatch(ctx)
+	return store.Batch{Route: c.Routes()[0], Link: empty.Link, After: empty.After}, waiting, err
+}
+
 // Carry implements dispatch.Carrier.
 func (c *carrier) Carry(_ context.Context, batch store.Batch, done func(unpaid []int64)) {
 	orders, seqs := make([]client.LinkedOrder, len(batch.Members)), make([]int64, len(batch.Members))
@@ -144,6 +155,15 @@ func (c *carrier) Carry(_ context.Context, batch store.Batch, done func(unpaid [
 		orders[i], seqs[i] = orderOf(&batch.Members[i]), batch.Members[i].Seq
 	}
 	linked := client.LinkedBatch{Link: batch.Link, Instant: batch.Route == store.Instant, Orders: orders, After: batch.After}
+	number := batch.Number
+	linked.Delivered = func(ctx context.Context) (map[common.Hash]bool, error) {
+		now, err := c.config.Store.Batch(ctx, number)
+		isDelivered := map[common.Hash]bool{}
+		for i := range now.Members {
+			isDelivered[now.Members[i].Ref] = now.Members[i].WasDelivered()
+		}
+		return isDelivered, err
+	}
 	err := c.chain.Add(linked, func(left []int) {
 		unpaid := make([]int64, len(left))
 		for i, place := range left {

@@ -38,6 +38,10 @@ func New(config Config) *Treasury {
 
 // Carriers returns a carrier for each ledger. They send, and the float is refilled, until the term's context ends.
 func (t *Treasury) Carriers(term context.Context) ([]dispatch.Carrier, error) {
+	// A term often begins because the database has failed over. If this finds that it is old, or cannot look, Watch reports it.
+	checking, cancel := context.WithTimeout(term, checkEvery)
+	_ = t.check(checking, store.Witness)
+	cancel()
 	var both [len(protocol.Sides)]*carrier
 	for _, side := range protocol.Sides {
 		end, err := t.config.Store.ChainEnd(term, side)
@@ -49,6 +53,7 @@ func (t *Treasury) Carriers(term context.Context) ([]dispatch.Carrier, error) {
 	for _, c := range both {
 		go c.chain.Run(term)
 		go c.reportTrouble(term)
+		go c.mend(term)
 	}
 	if t.config.Float > 0 {
 		go float{t, both[protocol.Ashgrove].chain, both[protocol.Brindle].chain}.keep(term)

@@ -8,13 +8,17 @@ import (
 	"sync"
 	"time"
 
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
 
 const (
-	checkEvery  = time.Second
-	stepTimeout = 30 * time.Second
+	checkEvery   = time.Second
+	catchUpEvery = 100 * time.Millisecond
+	stepTimeout  = 30 * time.Second
 )
 
 // Check compares the database with both ledgers. If it lacks a batch that has run, Check marks it as stale and returns store.ErrStale.
@@ -28,8 +32,30 @@ func (t *Treasury) check(ctx context.Context, side protocol.Side) error {
 	if err != nil {
 		return err
 	}
-	name := t.config.Client.Config().Deployment.Name(side)
-	return t.config.Store.ExpectLink(ctx, side, last, fmt.Sprintf("it lacks the treasury's batch in %s block %d", name, last.Block))
+	return t.config.Store.ExpectLink(ctx, side, last, t.lacks(side, last))
+}
+
+func (t *Treasury) lacks(side protocol.Side, link client.ChainEnd) string {
+	return fmt.Sprintf("it lacks the treasury's batch in %s block %d", t.config.Client.Config().Deployment.Name(side), link.Block)
+}
+
+// CatchUp returns once the database has been compared with a block of the Witness that is newer than some time, or ctx has ended.
+// If the ledger makes no block, it waits for as long as its nodes may lag.
+//
+// SECURITY: a node that lags would hide the links which show that a database is old.
+func (t *Treasury) CatchUp(ctx context.Context, began time.Time) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	repeat(ctx, t.config.Log.With("task", "check", "ledger", store.Witness.Title()), catchUpEvery, func(ctx context.Context) error {
+		newest, err := t.config.Client.NewestBlockTime(ctx, store.Witness)
+		if err != nil || newest.Before(began) && time.Since(began) < ethrpc.DefaultMaxAge {
+			return err
+		}
+		if err = t.check(ctx, store.Witness); err == nil || errors.Is(err, store.ErrStale) {
+			stop()
+		}
+		return err
+	})
 }
 
 // Watch repeats Check until ctx ends. Every replica runs it.
@@ -48,5 +74,31 @@ func repeat(ctx context.Context, log *slog.Logger, interval time.Duration, step 
 		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 		defer cancel()
 		return step(ctx)
+	})
+}
+
+// mend has the batches sent again that a reorg has dropped after they counted as final, until ctx ends. No later one could run.
+func (c *carrier) mend(ctx context.Context) {
+	const patience = 3 * time.Second
+	soundAt := time.Now()
+	repeat(ctx, c.config.Log.With("task", "mend", "ledger", c.side.Title()), checkEvery, func(ctx context.Context) error {
+		if !errors.Is(c.chain.Trouble(), client.ErrOtherChain) {
+			soundAt = time.Now()
+			return nil
+		}
+		// Nodes that only lag have the batches by then.
+		if newest, err := c.config.Client.NewestBlockTime(ctx, c.side); err != nil || min(newest.Sub(soundAt), time.Since(soundAt)) < patience {
+			return err
+		}
+		last, err := c.config.Client.LastLink(ctx, c.side, c.config.Key.Address())
+		if err != nil {
+			return err
+		}
+		if isKnown, err := c.config.Store.KnowsLink(ctx, c.side, last.Hash); err != nil {
+			return err
+		} else if !isKnown {
+			return c.config.Store.MarkStale(ctx, c.lacks(c.side, last))
+		}
+		return c.config.Store.Rewind(ctx, c.side, last.Hash)
 	})
 }

@@ -1,0 +1,141 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/protocol"
+)
+
+// Witness is the ledger whose links vouch for the database. A link is stored before it is signed, so a database that knows the
+// ledger's last link has all that was committed before it. Acceptances, failures and cancellations leave no other trace outside.
+const Witness = protocol.Brindle
+
+// Ending is the reason of a payment that is shown as queued, because a restore could still undo its end unnoticed.
+var Ending = payments.Reason{
+	Code:    "ending",
+	Message: "It will not be sent. It fails or is cancelled once Brindle has run the treasury's next transaction, which needs gas there.",
+}
+
+// witnessMigration adds a row for each failure or cancellation that no link in a block follows. Its batch has the first link
+// that was sealed after it, or is 0.
+var witnessMigration = migration{
+	statements:   "CREATE TABLE gateway_unwitnessed (seq BIGINT PRIMARY KEY, event BIGINT NOT NULL, batch BIGINT NOT NULL, body BYTEA NOT NULL);",
+	postgresOnly: "ALTER TABLE gateway_unwitnessed SET (vacuum_truncate = false);",
+}
+
+// unwitnessed is the part of the state that says what the Witness lacks.
+type unwitnessed struct {
+	// Since is the time of the first commit that no sealed link follows, or 0. HasEnds says whether such commits ended a payment.
+	Since   int64 `json:",omitzero"`
+	HasEnds bool  `json:",omitzero"`
+	// Event is the lowest in gateway_unwitnessed, or 0.
+	Event int64 `json:",omitzero"`
+}
+
+// RequireWitness makes the store show a failure or a cancellation only once ExpectLink has seen a later link of the Witness.
+// Call it before any other method.
+func (s *Store) RequireWitness() { s.needsWitness = true }
+
+// noteUnwitnessed asks for a link after this commit.
+func (t *session) noteUnwitnessed() {
+	t.state.Unwitnessed.Since = cmp.Or(t.state.Unwitnessed.Since, t.now)
+}
+
+// holdEnds notes the failures and cancellations among the newest events.
+func (t *session) holdEnds(changes []change) {
+	var rows []row
+	for i := range changes {
+		if stageOf(changes[i].Status).isUnpaid() {
+			rows = append(rows, row{[]int64{changes[i].seq, t.state.LastEvent - int64(len(changes)-1-i), 0}, []byte{}})
+		}
+	}
+	if lacking := &t.state.Unwitnessed; len(rows) > 0 {
+		t.noteUnwitnessed()
+		lacking.HasEnds, lacking.Event = true, cmp.Or(lacking.Event, rows[0].integers[1])
+		t.insert("gateway_unwitnessed", rows, "ON CONFLICT (seq) DO UPDATE SET batch = 0")
+	}
+}
+
+// noteLink records that a batch has a link of the Witness.
+func (t *session) noteLink(batch int64) {
+	lacking := &t.state.Unwitnessed
+	if lacking.HasEnds {
+		t.exec("UPDATE gateway_unwitnessed SET batch = $1 WHERE batch = 0", batch)
+	}
+	lacking.Since, lacking.HasEnds = 0, false
+}
+
+const isWitnessed = "batch > 0 AND batch < $1"
+
+// hasWitnessed reports whether releaseEnds would release any.
+func (t *session) hasWitnessed(next int64) (bool, error) {
+	if t.state.Unwitnessed.Event == 0 {
+		return false, nil
+	}
+	seqs, err := column[int64](t, "SELECT seq FROM gateway_unwitnessed WHERE "+isWitnessed+" LIMIT 1", next)
+	return len(seqs) > 0, err
+}
+
+// releaseEnds records that the Witness has run all of its batches below a number.
+func (t *session) releaseEnds(next int64) error {
+	t.exec("DELETE FROM gateway_unwitnessed WHERE "+isWitnessed, next)
+	first, err := column[int64](t, "SELECT coalesce(min(event), 0) FROM gateway_unwitnessed")
+	t.state.Unwitnessed.Event = cmp.Or(first...)
+	return err
+}
+
+// heldEvent returns the number of the first event that may not be shown yet, or 0.
+func (t *session) heldEvent() int64 {
+	if !t.store.needsWitness {
+		return 0
+	}
+	return t.state.Unwitnessed.Event
+}
+
+// maskEnds shows those of some payments as queued whose ends are not witnessed.
+//
+// SECURITY: a caller who reads such an end pays by another way, and an old database that nothing gives away would pay too.
+func (t *session) maskEnds(stored []Payment, shown []payments.Payment) error {
+	if t.heldEvent() == 0 || !slices.ContainsFunc(shown, func(p payments.Payment) bool { return stageOf(p.Status).isUnpaid() }) {
+		return nil
+	}
+	held, err := column[int64](t, "SELECT seq FROM gateway_unwitnessed WHERE seq = ANY($1) ORDER BY seq", seqsOf(stored))
+	for i := range shown {
+		if _, isHeld := slices.BinarySearch(held, stored[i].Seq); isHeld && stageOf(shown[i].Status).isUnpaid() {
+			shown[i].Progress = payments.Progress{Status: payments.Queued, Reason: Ending}
+		}
+	}
+	return err
+}
+
+// Lack says for how long the Witness has lacked something. A duration is zero if it lacks nothing of that kind.
+type Lack struct {
+	// Unlinked is the age of the first commit that no sealed link follows. HasEnds says whether such commits ended a payment.
+	Unlinked time.Duration
+	HasEnds  bool
+	// Held is the age of the first end that cannot be shown.
+	Held time.Duration
+}
+
+func (t *session) lack() Lack {
+	age := func(since int64) time.Duration {
+		if since == 0 || !t.store.needsWitness {
+			return 0
+		}
+		return time.Duration(max(t.now-since, since-t.now, 1)) * time.Microsecond // A clock can step back.
+	}
+	lacking := t.state.Unwitnessed
+	return Lack{Unlinked: age(lacking.Since), HasEnds: lacking.HasEnds && t.store.needsWitness, Held: age(lacking.Event)}
+}
+
+// Lack returns what the Witness lacks. That is nothing without RequireWitness.
+func (s *Store) Lack(ctx context.Context) (Lack, error) {
+	if !s.needsWitness {
+		return Lack{}, nil
+	}
+	return reading(ctx, s, func(t *session) (Lack, error) { return t.lack(), nil })
+}

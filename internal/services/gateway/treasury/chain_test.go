@@ -1,0 +1,117 @@
+package treasury_test
+
+import (
+	"io"
+	"log/slog"
+	"testing"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/services/gateway/recovery"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/services/gateway/treasury"
+	"trestle.example/trestle/internal/tools/audit/audittest"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+func payOne(p *gatewaytest.Payer, name string, route store.Route) payments.Payment {
+	one := some(name, 1, route, shop, dollar)
+	p.Accept(one...)
+	return p.Await(payments.Succeeded, "", one...)
+}
+
+// dropFrom replaces a ledger's blocks, from one on, with empty ones.
+func dropFrom(l *gatewaytest.Ledgers, side protocol.Side, block uint64) {
+	l.With(func(w *audittest.World) {
+		node := w.Source(side.Outbound())
+		node.Reorg(int(node.Tip().Number-block+1), false)
+	})
+}
+
+func TestABatchWhoseMemberWasPaidByHandStillRunsItsLink(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		folder, urgent := t.TempDir(), some("urgent", 1, store.Deposits, shop, dollar)
+		urgent[0].Request.LedgerReference = "urgent"
+		db := l.OpenStore(t, folder)
+		must.Get(db.Accept(t.Context(), urgent))
+		term := must.Get(db.Lease(t.Context(), "cut off", time.Second))
+		member := store.Member{Seq: 1, Sender: own, Recipient: shop, Amount: dollar, Ref: client.Text("urgent").Ref()}
+		must.Get(term.Seal(t.Context(), []store.Batch{{Link: client.NewLink(client.LinkHash{}), Members: []store.Member{member}}}, nil))
+		byHand, _ := l.Connect()
+		must.Get(byHand.Send(t.Context(), gatewaytest.Treasury, client.Deposit(shop, dollar, "urgent")))
+		byHand.Close()
+		must.NoError(t, term.Record(t.Context(), 1, map[int64]payments.Progress{1: {Status: payments.Succeeded}}))
+		db.Close()
+
+		p := l.StartPayer(t, folder, dollar)
+		payOne(p, "later", store.Deposits)
+		p.ExpectHolds(shop, 0, 2*dollar)
+	})
+}
+
+func TestWhatWasDeliveredBeforeARepairedReorgIsNotSentAgain(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		folder := t.TempDir()
+		p := l.StartPayer(t, folder, dollar)
+		payOne(p, "first", store.Deposits)
+		dropped := payOne(p, "dropped", store.Deposits)
+		p.Kill()
+		dropFrom(l, protocol.Ashgrove, dropped.Source.Block)
+		var resumedAt uint64
+		l.With(func(w *audittest.World) {
+			w.Repair()
+			w.Resume()
+			resumedAt = max(w.Ashgrove.Tip().Time, w.Brindle.Tip().Time)
+		})
+		l.Sleep(time.Until(time.Unix(int64(resumedAt), 0)))
+
+		p = l.StartPayer(t, folder, dollar)
+		payOne(p, "later", store.Deposits)
+		p.ExpectHolds(shop, 0, 3*dollar)
+	})
+}
+
+func TestABatchThatIsDroppedAfterItWasFinalIsSentAgain(t *testing.T) {
+	for name, isRecovered := range map[string]bool{"by itself": false, "by a recovery": true} {
+		t.Run(name, func(t *testing.T) {
+			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+				p, dropped := l.StartPayer(t, t.TempDir(), dollar), some("dropped", 1, store.Deposits, shop, dollar)
+				payOne(p, "first", store.Deposits)
+				p.Accept(dropped...)
+				block := p.Await(payments.Sent, string(transfer.ForDepth), dropped...).Source.Block
+				l.Halt(protocol.Brindle, true)
+				time.Sleep(7 * gatewaytest.AshgroveBlockTime)
+				dropFrom(l, protocol.Ashgrove, block)
+				l.Halt(protocol.Brindle, false)
+				if isRecovered {
+					p.Cut(time.Minute)
+					c, _ := l.Connect()
+					defer c.Close()
+					must.NoError(t, recovery.Run(t.Context(), recovery.Config{Client: c, Key: gatewaytest.Treasury, Store: p.Store, PayQueued: true, Out: io.Discard}))
+				}
+				payOne(p, "later", store.Deposits)
+				p.Await(payments.Succeeded, "", dropped...)
+				p.ExpectHolds(shop, 0, 3*dollar)
+			})
+		})
+	}
+}
+
+func TestAStartingReplicaWaitsForANewBlock(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		c, _ := l.Connect()
+		defer c.Close()
+		account := treasury.New(treasury.Config{Client: c, Key: gatewaytest.Treasury, Store: l.OpenStore(t, t.TempDir()), Log: slog.New(slog.DiscardHandler)})
+		l.Halt(protocol.Brindle, true)
+		time.Sleep(time.Second)
+		time.AfterFunc(20*time.Second, func() { l.Halt(protocol.Brindle, false) })
+		began := time.Now()
+		if account.CatchUp(t.Context(), began); time.Since(began) < 20*time.Second || time.Since(began) > 25*time.Second {
+			t.Errorf("it waited for %s", time.Since(began))
+		}
+	})
+}
