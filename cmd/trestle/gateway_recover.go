@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"strings"
 
@@ -14,6 +15,7 @@ import (
 	"trestle.example/trestle/internal/services/gateway"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/protocol"
 )
 
 func recoverCommand() *cobra.Command {
@@ -58,27 +60,37 @@ func readIdempotencyKeys(path string) (found []string, _ error) {
 	return found, err
 }
 
+// gatewayData is a gateway's open database, with what it is for.
+type gatewayData struct {
+	*store.Store
+	deployment protocol.Deployment
+	key        client.Key
+}
+
+func openGatewayData(ctx context.Context, config gateway.Config) (data gatewayData, err error) {
+	if data.deployment, err = configfile.LoadDeployment(config.Deployment); err != nil {
+		return data, err
+	}
+	if data.key, err = keys.Open(config.Key); err != nil {
+		return data, err
+	}
+	data.Store, err = store.Open(ctx, config.Location(), data.deployment, data.key.Address())
+	return data, err
+}
+
 func recoverGateway(command *cobra.Command, config gateway.Config, options recovery.Config) error {
-	deployment, err := configfile.LoadDeployment(config.Deployment)
+	data, err := openGatewayData(command.Context(), config)
 	if err != nil {
 		return err
 	}
-	key, err := keys.Open(config.Key)
-	if err != nil {
-		return err
-	}
-	settings := config.Client(deployment)
+	defer data.Close()
+	settings := config.Client(data.deployment)
 	settings.Trouble = func(err error) { fmt.Fprintln(command.ErrOrStderr(), "still trying:", err) }
 	ledgers, err := client.Open(settings)
 	if err != nil {
 		return err
 	}
 	defer ledgers.Close()
-	db, err := store.Open(command.Context(), config.Location(), deployment, key.Address())
-	if err != nil {
-		return err
-	}
-	defer db.Close()
-	options.Client, options.Key, options.Store, options.Out = ledgers, key, db, command.OutOrStdout()
+	options.Client, options.Key, options.Store, options.Out = ledgers, data.key, data.Store, command.OutOrStdout()
 	return recovery.Run(command.Context(), options)
 }

@@ -277,7 +277,7 @@ groups:
           summary: "The gateway's {{ $labels.account }} is out of coin on {{ $labels.ledger }}, or will be in a day."
           runbook: docs/runbooks/alerts.md#gatewaylowoncoin
       - alert: GatewayWebhookBehind
-        expr: max by (webhook) (trestle_gateway_webhook_lag_seconds) > 300
+        expr: max by (webhook) (trestle_gateway_webhook_lag_seconds or trestle_gateway_unlisted_webhook_lag_seconds) > 300
         for: 5m
         labels: { severity: ticket }
         annotations:

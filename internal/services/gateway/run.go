@@ -11,6 +11,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/daemon"
+	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/intake"
@@ -46,6 +47,13 @@ func Run(ctx context.Context, config Config) error {
 	svc, err := daemon.Open("gateway", config.Ops, config.Deployment, config.Key)
 	if err != nil {
 		return err
+	}
+	if location := config.Location(); !database.IsPostgres(location) {
+		lock, err := lockFile(location)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
 	}
 	r := &replica{Service: svc, config: config, sponsorKey: svc.Key}
 	if config.SponsorKey != (keys.Config{}) {

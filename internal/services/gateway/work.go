@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -109,12 +110,13 @@ func (r *replica) serve(ctx context.Context, server *intake.Server) {
 		r.Log.Error("sending nothing", "error", err)
 	}
 	handler := server.Handler()
+	var sending progress
 	r.every(backlogEvery, "backlog", func(ctx context.Context) error {
 		if err := server.Refresh(ctx); err != nil {
 			return r.database.set(err)
 		}
 		r.handler.Store(&handler)
-		return r.database.set(server.Stale())
+		return r.database.set(cmp.Or(server.Stale(), sending.check(server.Backlog(), time.Now())))
 	})(ctx)
 }
 

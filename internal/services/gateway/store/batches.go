@@ -216,13 +216,47 @@ func (t *session) batch(number int64) (b Batch, err error) {
 
 func (t *session) queueBatch(b *Batch, number int64) {
 	*b = Batch{}
-	t.queue(func(rows scanner) error {
-		var fixed, progress []byte
-		if err := rows.Scan(&b.Number, &fixed, &progress); err != nil {
-			return err
+	t.queue(b.scan, selectBatch, number)
+}
+
+const selectBatch = "SELECT number, b.body, p.body FROM gateway_batches b JOIN gateway_progress p USING (number) WHERE number = $1"
+
+func (b *Batch) scan(row scanner) error {
+	var fixed, progress []byte
+	if err := row.Scan(&b.Number, &fixed, &progress); err != nil {
+		return err
+	}
+	return cmp.Or(decode(batchFormat, fixed, b), decode(batchProgressFormat, progress, b))
+}
+
+// place names a member of a batch.
+type place struct{ batch, seq int64 }
+
+// eachMember visits some members in one round trip, and holds one batch in memory at a time.
+func (t *session) eachMember(places []place, visit func(place, *Member)) error {
+	isWanted, numbers := make(map[place]bool, len(places)), map[int64]bool{}
+	for _, at := range places {
+		if at.batch != 0 {
+			isWanted[at], numbers[at.batch] = true, true
 		}
-		return cmp.Or(decode(batchFormat, fixed, b), decode(batchProgressFormat, progress, b))
-	}, "SELECT number, b.body, p.body FROM gateway_batches b JOIN gateway_progress p USING (number) WHERE number = $1", number)
+	}
+	for number := range numbers {
+		t.queue(func(row scanner) error {
+			var b Batch
+			err := b.scan(row)
+			for i := range b.Members {
+				if at := (place{number, b.Members[i].Seq}); isWanted[at] {
+					delete(isWanted, at)
+					visit(at, &b.Members[i])
+				}
+			}
+			return err
+		}, selectBatch, number)
+	}
+	if err := t.flush(); err != nil || len(isWanted) == 0 {
+		return err
+	}
+	return ErrNoBatch
 }
 
 func (b Batch) checkFound() error {

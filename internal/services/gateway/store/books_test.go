@@ -18,6 +18,7 @@ func TestADatabaseOfTheFirstSchemaKeepsItsPaymentsAndWebhooks(t *testing.T) {
 		f.deposits(1, 3)
 		ended, open := f.seal(Deposits, 1), f.seal(Deposits, 2)
 		f.record(ended, payments.Succeeded, ended.Members)
+		f.is(f.term.Carried(ctx, ended.Number, nil), nil)
 		f.record(open, payments.Sent, open.Members)
 		events, listed := ok(f.Events(ctx, 0, 10)), ok(f.List(ctx, Filter{}))
 		f.is(f.write(ctx, func(t *session) error {

@@ -27,43 +27,46 @@ type event struct {
 }
 
 // Events returns the first events whose numbers are above a number. Accepting, deferring and sealing a payment make none.
-// It returns ErrPruned if some are gone, unless the number is 0.
+// It returns ErrPruned if some are gone, unless the number is 0. A limit above 1,000 may not be filled.
 func (s *Store) Events(ctx context.Context, after int64, limit int) ([]payments.Event, error) {
-	return reading(ctx, s, func(t *session) ([]payments.Event, error) {
-		if after != 0 && after < t.state.PrunedEvent {
-			return nil, ErrPruned
-		}
-		events, err := t.events(after, limit)
-		if err != nil {
-			return nil, err
-		}
-		if held := t.heldEvent(); held != 0 {
-			events = slices.DeleteFunc(events, func(e event) bool { return e.number >= held })
-		}
-		stored, err := t.payments(mapped(events, func(e event) int64 { return e.seq }))
-		if err != nil {
-			return nil, err
-		}
-		t.needsConfirming = len(events) > 0 // Its reader never asks for a lower number again.
-		shown := make([]payments.Event, len(events))
-		var refs map[int64]common.Hash
-		for i, e := range events {
-			if i == 0 || e.batch != events[i-1].batch {
-				if refs, err = t.refs(e.batch); err != nil {
-					return nil, err
-				}
-			}
-			ref, isMember := refs[e.seq]
-			if !isMember || e.Status == payments.Queued {
-				ref = s.claimOf(stored[i]).ref
-			}
-			shown[i] = payments.Event{Number: e.number, Created: timeOf(e.created), Payment: s.present(stored[i], ref, e.Progress)}
-		}
-		return shown, nil
-	})
+	return reading(ctx, s, func(t *session) ([]payments.Event, error) { return t.shownEvents(after, limit) })
 }
 
+func (t *session) shownEvents(after int64, limit int) ([]payments.Event, error) {
+	if after != 0 && after < t.state.PrunedEvent {
+		return nil, ErrPruned
+	}
+	events, err := t.events(after, limit)
+	if err != nil {
+		return nil, err
+	}
+	if held := t.heldEvent(); held != 0 {
+		events = slices.DeleteFunc(events, func(e event) bool { return e.number >= held })
+	}
+	stored, err := t.payments(mapped(events, func(e event) int64 { return e.seq }))
+	if err != nil {
+		return nil, err
+	}
+	t.needsConfirming = len(events) > 0 // Its reader never asks for a lower number again.
+	shown := make([]payments.Event, len(events))
+	refs, err := t.refs(events)
+	if err != nil {
+		return nil, err
+	}
+	for i, e := range events {
+		ref, isMember := refs[place{e.batch, e.seq}]
+		if !isMember || e.Status == payments.Queued {
+			ref = t.store.claimOf(stored[i]).ref
+		}
+		shown[i] = payments.Event{Number: e.number, Created: timeOf(e.created), Payment: t.store.present(stored[i], ref, e.Progress)}
+	}
+	return shown, nil
+}
+
+// events reads at most mostRows rows, since each may name another batch.
 func (t *session) events(after int64, limit int) (events []event, err error) {
+	const mostRows = 1_000
+	var read int
 	for atOnce, hasMore := 4, true; err == nil && hasMore && len(events) < limit && after < t.state.LastEvent; atOnce *= 2 {
 		hasMore = false
 		err = t.each(func(rows scanner) error {
@@ -80,21 +83,17 @@ func (t *session) events(after int64, limit int) (events []event, err error) {
 					events, after, hasMore = append(events, e), e.number, true
 				}
 			}
+			if read++; read == mostRows {
+				limit = len(events)
+			}
 			return err
 		}, "SELECT last, created, batch, body FROM gateway_events WHERE last > $1 ORDER BY last LIMIT $2", after, atOnce)
 	}
 	return events, err
 }
 
-// refs returns the Ref of each member of a batch, by Seq.
-func (t *session) refs(number int64) (map[int64]common.Hash, error) {
-	if number == 0 {
-		return nil, nil
-	}
-	b, err := t.batch(number)
-	refs := make(map[int64]common.Hash, len(b.Members))
-	for i := range b.Members {
-		refs[b.Members[i].Seq] = b.Members[i].Ref
-	}
-	return refs, err
+// refs returns the Ref that each event's payment had in the event's batch.
+func (t *session) refs(events []event) (map[place]common.Hash, error) {
+	refs := make(map[place]common.Hash, len(events))
+	return refs, t.eachMember(mapped(events, func(e event) place { return place{e.batch, e.seq} }), func(at place, m *Member) { refs[at] = m.Ref })
 }

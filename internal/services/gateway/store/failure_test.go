@@ -47,9 +47,14 @@ func (f *fixture) onEachTable(statements string) {
 	}), nil)
 }
 
+// backUp is like a snapshot of a disk, which nothing in it gives away.
 func (f *fixture) backUp() (restore func()) {
 	f.onEachTable("CREATE TABLE old_%[1]s AS SELECT * FROM %[1]s")
-	return func() { f.onEachTable("DELETE FROM %[1]s; INSERT INTO %[1]s SELECT * FROM old_%[1]s") }
+	return func() {
+		if f.onEachTable("DELETE FROM %[1]s; INSERT INTO %[1]s SELECT * FROM old_%[1]s"); f.db.IsPostgres {
+			ok(f.db.Writer.Exec(setOrigin))
+		}
+	}
 }
 
 func TestARunningReplicaNoticesAnOldOrEmptyDatabase(t *testing.T) {

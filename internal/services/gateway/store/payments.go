@@ -123,15 +123,13 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 		return nil, err
 	}
 	var judged []int64
-	batched := map[int64]map[int64]bool{}
+	var batched []place
 	for _, p := range stored {
 		t.needsConfirming = t.needsConfirming || !t.slot(p.Seq).stage.isOnLedger()
 		if at := t.slot(p.Seq); at.stage == deferred || at.stage == failed {
 			judged = append(judged, p.Seq)
-		} else if batched[at.batch] != nil {
-			batched[at.batch][p.Seq] = true
-		} else if at.batch != 0 {
-			batched[at.batch] = map[int64]bool{p.Seq: true}
+		} else {
+			batched = append(batched, place{at.batch, p.Seq})
 		}
 	}
 	reasons, err := t.reasons(judged)
@@ -139,16 +137,8 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 		return nil, err
 	}
 	members := map[int64]Member{}
-	for number, isWanted := range batched {
-		batch, err := t.batch(number)
-		if err != nil {
-			return nil, err
-		}
-		for i := range batch.Members {
-			if m := &batch.Members[i]; isWanted[m.Seq] {
-				members[m.Seq] = *m
-			}
-		}
+	if err := t.eachMember(batched, func(at place, m *Member) { members[at.seq] = *m }); err != nil {
+		return nil, err
 	}
 	return mapped(stored, func(p Payment) payments.Payment {
 		if member, isBatched := members[p.Seq]; isBatched {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -25,6 +26,7 @@ func TestPruningLeavesOnlyWhatIsRecentOrUnfinished(t *testing.T) {
 		f.judge(Verdict{Seq: 1}, Verdict{Seq: 2, Until: time.Now().Add(time.Hour)})
 		first, second := f.seal(Deposits, 1_000), f.seal(Deposits, 2_000)
 		f.record(first, payments.Succeeded, first.Members)
+		f.is(errors.Join(f.term.Carried(f.Context(), first.Number, nil), f.term.Carried(f.Context(), second.Number, nil)), nil)
 		f.record(second, payments.Succeeded, second.Members[1:])
 		f.record(second, payments.Owed, second.Members[:1])
 		before, owed := f.rows(), f.get("1003")
@@ -52,10 +54,11 @@ func TestPruningLeavesOnlyWhatIsRecentOrUnfinished(t *testing.T) {
 func TestPruningWaitsForEveryWebhook(t *testing.T) {
 	onBoth(t, func(f *fixture) {
 		ctx := f.Context()
-		f.is(f.SetWebhooks(ctx, []string{"books", "gone"}), nil)
+		f.is(f.AddWebhooks(ctx, []string{"books", "gone"}), nil)
 		f.deposits(1, 2)
 		b := f.seal(Deposits, 2)
 		f.record(b, payments.Succeeded, b.Members)
+		f.is(f.term.Carried(ctx, b.Number, nil), nil)
 		events := ok(f.Events(ctx, 0, 10))
 		feed, err := f.LeaseFeed(ctx, "books", "replica", time.Minute)
 		f.is(err, nil)
@@ -64,9 +67,18 @@ func TestPruningWaitsForEveryWebhook(t *testing.T) {
 		f.equal(ok(f.Events(ctx, 0, 10)), events)
 		f.equal(ok(f.WebhookLag(ctx, "books")), time.Duration(0))
 
-		f.is(f.SetWebhooks(ctx, []string{"books"}), nil)
+		f.is(replicaOf(f, f.location).AddWebhooks(ctx, []string{"books"}), nil)
+		f.pruneAll()
+		f.equal(ok(f.Events(ctx, 0, 10)), events)
+
+		f.equal(f.ForgetWebhook(ctx, "books") != nil && f.ForgetWebhook(ctx, "typo") != nil, true)
+		f.is(f.ForgetWebhook(ctx, "gone"), nil)
 		f.pruneAll()
 		f.equal(f.rows(), make([]int, 6))
+
+		f.is(feed.Save(ctx, events[0].Number), nil)
+		f.is(errOf(feed.Begin(ctx, 10)), ErrEventsLost)
+		f.is(errOf(feed.Begin(ctx, 10)), nil)
 	})
 }
 

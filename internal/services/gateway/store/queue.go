@@ -19,6 +19,7 @@ type Backlog struct {
 	Stale string
 	// Leader is the replica whose lease is running, or "".
 	Leader string
+	Lack   Lack
 }
 
 // RouteBacklog is one route's part of a Backlog.
@@ -35,7 +36,7 @@ type RouteBacklog struct {
 // Backlog reads tallies that every commit keeps, so it counts no rows.
 func (s *Store) Backlog(ctx context.Context) (Backlog, error) {
 	return reading(ctx, s, func(t *session) (Backlog, error) {
-		backlog := Backlog{Refills: t.state.Refills, Stale: t.state.Stale}
+		backlog := Backlog{Refills: t.state.Refills, Stale: t.state.Stale, Lack: t.lack()}
 		if held := t.state.Leases[dispatching]; held.Expires > t.now {
 			backlog.Leader = held.Replica
 		}

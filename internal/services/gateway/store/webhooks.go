@@ -3,6 +3,8 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -10,18 +12,41 @@ import (
 	"trestle.example/trestle/client/payments"
 )
 
-// SetWebhooks names all the webhooks. Events are kept until each has received them. A new one starts at the oldest that is kept.
-func (s *Store) SetWebhooks(ctx context.Context, names []string) error {
+// ErrEventsLost means that a webhook's position is behind the events that are kept.
+var ErrEventsLost = errors.New("events were pruned before the webhook received them")
+
+// AddWebhooks has events kept until each of some webhooks has received them. A new one starts at the oldest that is kept.
+func (s *Store) AddWebhooks(ctx context.Context, names []string) error {
 	return s.write(ctx, func(t *session) error {
-		positions := map[string]int64{}
 		for _, name := range names {
-			positions[name] = t.state.Webhooks[name]
+			put(&t.state.Webhooks, name, t.state.Webhooks[name])
 		}
-		t.state.Webhooks = positions
-		maps.DeleteFunc(t.state.Rounds, func(name string, _ int) bool { return !slices.Contains(names, name) })
 		return nil
 	})
 }
+
+// Webhooks names all those for which events are kept.
+func (s *Store) Webhooks(ctx context.Context) ([]string, error) {
+	return reading(ctx, s, func(t *session) ([]string, error) { return slices.Sorted(maps.Keys(t.state.Webhooks)), nil })
+}
+
+// ForgetWebhook stops keeping events for a webhook, unless a replica is serving it.
+func (s *Store) ForgetWebhook(ctx context.Context, name string) error {
+	return s.write(ctx, func(t *session) error {
+		if _, isKnown := t.state.Webhooks[name]; !isKnown {
+			return fmt.Errorf("the database has no webhook %q; it has %q", name, slices.Sorted(maps.Keys(t.state.Webhooks)))
+		}
+		if held := t.state.Leases[feeding(name)]; held.Expires > t.now {
+			return fmt.Errorf("%s still sends to the webhook %q; remove it from every replica's file, and restart them first", held.Replica, name)
+		}
+		delete(t.state.Webhooks, name)
+		delete(t.state.Rounds, name)
+		delete(t.state.Leases, feeding(name))
+		return nil
+	})
+}
+
+func feeding(webhook string) string { return "webhook " + webhook }
 
 // Feed is one replica's turn to send a webhook's events.
 type Feed struct {
@@ -32,16 +57,20 @@ type Feed struct {
 // LeaseFeed begins a turn. It returns ErrNotLeader during another turn.
 func (s *Store) LeaseFeed(ctx context.Context, name, replica string, life time.Duration) (*Feed, error) {
 	feed := &Feed{name: name}
-	if err := feed.take(ctx, s, "webhook "+name, replica, life); err != nil {
+	if err := feed.take(ctx, s, feeding(name), replica, life); err != nil {
 		return nil, err
 	}
 	return feed, nil
 }
 
 // Begin returns the next events that the webhook has not received. Until the next Save it returns the same ones, on any replica.
+// It returns ErrEventsLost once if some are gone.
 func (f *Feed) Begin(ctx context.Context, limit int) ([]payments.Event, error) {
 	now, err := reading(ctx, f.store, func(t *session) (state, error) { return t.state, nil })
 	position := max(now.Webhooks[f.name], now.PrunedEvent)
+	if last := now.Webhooks[f.name]; last != 0 && last < position {
+		return nil, cmp.Or(f.Save(ctx, position), fmt.Errorf("%w: those after %d, up to %d", ErrEventsLost, last, position))
+	}
 	if err != nil || position >= now.LastEvent {
 		return nil, err
 	}

@@ -27,10 +27,14 @@ const (
 	stalledAfter = 5 * time.Second
 )
 
+// CannotSend is the code of a reason that lasts until an operator or the ledger does something.
+const CannotSend = "cannot_send"
+
 var (
-	forFloat   = payments.Reason{Code: "float_short", Message: "The float is short, so instant payments wait in order for its refills."}
-	forChain   = payments.Reason{Code: "cannot_send", Message: "The ledger does not show the gateway's earlier batches: its nodes lag, or a reorg has dropped them."}
-	forSending = payments.Reason{Code: "cannot_send", Message: "Earlier batches cannot be sent, for example for lack of gas. The gateway's log says why."}
+	forFloat    = payments.Reason{Code: "float_short", Message: "The float is short, so instant payments wait in order for its refills."}
+	forChain    = payments.Reason{Code: CannotSend, Message: "The ledger does not show the gateway's earlier batches: its nodes lag, or a reorg has dropped them."}
+	forOwnBatch = payments.Reason{Code: CannotSend, Message: "Its batch cannot be sent, for example in a pause or for lack of gas. The gateway's log says why."}
+	forSending  = payments.Reason{Code: CannotSend, Message: "Earlier batches cannot be sent, for example for lack of gas. The gateway's log says why."}
 )
 
 // carrier is the dispatch.Carrier of one ledger.
@@ -140,6 +144,14 @@ func (c *carrier) memberOf(p *store.Payment, reference client.Reference) store.M
 
 func orderOf(m *store.Member) client.LinkedOrder {
 	return client.LinkedOrder{To: m.Recipient, Amount: m.Amount, Ref: m.Ref, Tag: m.Tag, Tail: m.Tail}
+}
+
+// Obstacle implements dispatch.Explainer.
+func (c *carrier) Obstacle(int64) payments.Reason {
+	if c.isStalled.Load() {
+		return forOwnBatch
+	}
+	return payments.Reason{}
 }
 
 // EmptyBatch implements dispatch.Witness.

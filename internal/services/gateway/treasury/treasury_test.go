@@ -167,6 +167,7 @@ func TestPaymentsStayQueuedWhileTheTreasuryHasNoGas(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		p.Accept(both[1])
 		p.Await(payments.Queued, "cannot_send", both[1])
+		p.Await(payments.Sending, "cannot_send", both[0])
 		setCoin(params.Ether)
 		p.Await(payments.Succeeded, "", both...)
 	})

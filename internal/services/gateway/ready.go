@@ -1,0 +1,34 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/services/gateway/treasury"
+)
+
+// stuckAfter is far longer than a change of leader or a block of Brindle takes.
+const stuckAfter = 20 * time.Second
+
+// progress tells from a series of backlogs whether the gateway as a whole can send.
+type progress struct{ ledAt time.Time }
+
+func (p *progress) check(backlog *store.Backlog, now time.Time) error {
+	if backlog.Leader != "" || p.ledAt.IsZero() {
+		p.ledAt = now
+	}
+	for _, route := range store.Routes {
+		if why := backlog.Routes[route].Waiting; why.Code == treasury.CannotSend {
+			return fmt.Errorf("the queue of %s stands still: %s", route, why.Message)
+		}
+	}
+	switch {
+	case now.Sub(p.ledAt) > stuckAfter:
+		return errors.New("no replica leads; the database may take no writes")
+	case backlog.Lack.Held > stuckAfter:
+		return errors.New("no payment can fail or be cancelled, because Brindle runs no transaction of the treasury; it may lack gas there")
+	}
+	return nil
+}
