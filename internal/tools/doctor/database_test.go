@@ -39,7 +39,12 @@ func answerPostgres(conn net.Conn, prepared *sync.Map) {
 			server.Send(&pgproto3.ParameterDescription{ParameterOIDs: []uint32{pgtype.Int4OID}})
 		case *pgproto3.Execute:
 			server.Send(&pgproto3.CommandComplete{})
-		case *pgproto3.Sync, *pgproto3.Query:
+		case *pgproto3.Query: // The only one with rows asks whether the server is read-only.
+			server.Send(&pgproto3.RowDescription{Fields: make([]pgproto3.FieldDescription, 1)})
+			server.Send(&pgproto3.DataRow{Values: [][]byte{[]byte("off")}})
+			server.Send(&pgproto3.CommandComplete{})
+			server.Send(ready)
+		case *pgproto3.Sync:
 			server.Send(ready)
 		}
 		_ = server.Flush() // The next read fails too.
