@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"trestle.example/trestle/internal/plumbing/outbound"
 	"trestle.example/trestle/protocol"
 )
 
@@ -51,9 +52,7 @@ func Open(config Config) (*Client, error) {
 	}
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
 	if config.HTTP == nil {
-		config.HTTP = &http.Client{Transport: &http.Transport{
-			Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections, IdleConnTimeout: time.Minute,
-		}}
+		config.HTTP = outbound.NewClient(func(t *http.Transport) { t.MaxConnsPerHost, t.MaxIdleConnsPerHost = maxConnections, maxConnections })
 	}
 	config.HTTP = new(*config.HTTP)
 	// A redirect would turn a POST into a GET, whose success would pass for a payment.
@@ -74,14 +73,22 @@ func (c *Client) Create(ctx context.Context, idempotencyKey string, request Requ
 
 // CreateMany is Create for any number of payments, and returns a Result for each. If it also returns an error, the payments
 // whose Result is empty may or may not have been made.
-func (c *Client) CreateMany(ctx context.Context, requests []Keyed) ([]Result, error) {
+func (c *Client) CreateMany(ctx context.Context, requests []Keyed) (results []Result, err error) {
 	results, open := make([]Result, len(requests)), make([]int, len(requests))
 	for i := range open {
 		open[i] = i
 	}
+	isInDoubt := make([]bool, len(requests))
+	defer func() {
+		for i, result := range results {
+			if result.Error != nil && isInDoubt[i] && result.Error.mayPass() {
+				results[i], err = Result{}, cmp.Or(err, fmt.Errorf("%w (an attempt got no answer; then %s)", ErrUnknown, result.Error.Message))
+			}
+		}
+	}()
 	for len(open) > 0 {
 		part := open[:min(len(open), partSize)]
-		again, err := c.createPart(ctx, requests, part, results)
+		again, err := c.createPart(ctx, requests, part, results, isInDoubt)
 		if err != nil {
 			return results, err
 		}
@@ -96,12 +103,16 @@ func (c *Client) CreateMany(ctx context.Context, requests []Keyed) ([]Result, er
 const partSize = 200
 
 // createPart fills in the results at some indexes, and returns the indexes to try again.
-func (c *Client) createPart(ctx context.Context, requests []Keyed, part []int, results []Result) (again []int, _ error) {
+func (c *Client) createPart(ctx context.Context, requests []Keyed, part []int, results []Result, isInDoubt []bool) (again []int, _ error) {
 	var many Many
 	for _, i := range part {
 		many.Payments = append(many.Payments, requests[i])
 	}
-	answer, err := call[Results](ctx, c, outgoing{method: http.MethodPost, path: "/v1/payments/batch", body: many})
+	out := outgoing{method: http.MethodPost, path: "/v1/payments/batch", body: many, isInDoubt: new(bool)}
+	answer, err := call[Results](ctx, c, out)
+	for _, i := range part {
+		isInDoubt[i] = isInDoubt[i] || *out.isInDoubt
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -2,12 +2,14 @@ package payments
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -25,19 +27,33 @@ type outgoing struct {
 	method, path, idempotencyKey string
 	body                         any
 	leastTimeout                 time.Duration
+	// isInDoubt, if given, is set once an attempt has failed that may still be carried out.
+	isInDoubt *bool
 }
 
 func isTemporary(status int) bool {
 	return status == http.StatusTooManyRequests || status == http.StatusRequestTimeout || status >= http.StatusInternalServerError
 }
 
-// hasLooked is false for a refusal by a proxy, or of the API key. That says nothing about an earlier attempt at another replica.
-func (e *Error) hasLooked() bool {
-	return e.Code != "" && e.Code != Unauthorized && e.Code != Forbidden
+// mayPass reports that the same request could be accepted a moment later, or by another replica.
+//
+// SECURITY: such a refusal says nothing about an earlier attempt that got no answer, and may still arrive.
+func (e *Error) mayPass() bool {
+	return e.Code == "" || e.Code == Unauthorized || e.Code == Forbidden || e.Code == LimitExceeded || e.Code == ReferenceInUse
+}
+
+// mayArrive reports whether an attempt that failed may have been carried out, or may be yet.
+func mayArrive(failure error) bool {
+	if refusal, ok := errors.AsType[*Error](failure); ok {
+		return refusal.Status != http.StatusTooManyRequests
+	}
+	step, ok := errors.AsType[*net.OpError](failure)
+	return !ok || step.Op != "dial"
 }
 
 // call asks each replica in turn, and pauses after each round.
 func call[Answer any](ctx context.Context, c *Client, out outgoing) (none Answer, err error) {
+	isInDoubt := cmp.Or(out.isInDoubt, new(bool))
 	var body []byte
 	if out.body != nil {
 		if body, err = json.Marshal(out.body); err != nil {
@@ -51,12 +67,13 @@ func call[Answer any](ctx context.Context, c *Client, out outgoing) (none Answer
 			replica := (first + turn) % len(c.config.URLs)
 			retryAfter, failure := c.attempt(ctx, c.config.URLs[replica], out, body, &answer)
 			if refusal, isAnswered := errors.AsType[*Error](failure); failure == nil || isAnswered && !isTemporary(refusal.Status) {
-				if isAnswered && err != nil && !refusal.hasLooked() {
+				c.preferred.CompareAndSwap(int64(first), int64(replica))
+				if isAnswered && *isInDoubt && refusal.mayPass() {
 					return none, fmt.Errorf("%w (%s; then %s)", ErrUnknown, err.Error(), refusal.Message)
 				}
-				c.preferred.CompareAndSwap(int64(first), int64(replica))
 				return answer, failure
 			}
+			*isInDoubt = *isInDoubt || mayArrive(failure)
 			if pause = max(pause, retryAfter); err == nil || ctx.Err() == nil {
 				err = failure
 			}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"trestle.example/trestle/internal/plumbing/outbound"
 	"trestle.example/trestle/transfer"
 )
 
@@ -65,6 +66,9 @@ func (r replicas) get(ctx context.Context, path string, query url.Values, patien
 	return errors.Join(failures...)
 }
 
+// replicaClient follows redirects, since it only reads what is public.
+var replicaClient = &http.Client{Transport: outbound.NewClient().Transport}
+
 func askReplica(ctx context.Context, target string, patience time.Duration, read func(io.Reader) error) (mayRetry bool, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -74,7 +78,7 @@ func askReplica(ctx context.Context, target string, patience time.Duration, read
 	if err != nil {
 		return false, err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := replicaClient.Do(request)
 	if err != nil {
 		return true, errors.Unwrap(err) // The wrapper repeats the whole URL.
 	}

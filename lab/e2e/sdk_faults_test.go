@@ -128,6 +128,13 @@ func TestTheSDKCopesWithALostRequestAndALaggingSponsor(t *testing.T) {
 	w.playScenes(readingScenes, []string{"lost request", "lagging sponsor", "lasting trouble"})
 }
 
+func TestTheSDKSendsAllThatItMayAndNoMore(t *testing.T) {
+	s := networktest.Quick()
+	s.Caps.DailyMint = 312_500
+	w := start(t, network.Options{Scenario: s, Shape: withPatientAPI()})
+	w.playScenes(readingScenes, []string{"payment at a stale node", "abort before the signature", "one order over the cap"})
+}
+
 func TestTheSDKSeesItsOwnPayment(t *testing.T) {
 	w := start(t, network.Options{Shape: withPatientAPI()})
 	w.playScenes(readingScenes, []string{"own payment at a lagging node", "own payment at the API", "replicas that cannot tell"})

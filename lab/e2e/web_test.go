@@ -28,7 +28,7 @@ func TestTheWebAppWithWalletsASponsorAndAnExplorer(t *testing.T) {
 	w.playScenes("web/test/sponsored.ts", []string{"there and back with no coin", "lost answer", "earlier order", "fall-back to gas"}, env...)
 	w.playScenes("web/test/explorer.ts", []string{
 		"batch and filters", "batch in a wind-down", "local days", "mistyped address", "late transfer", "backing and debts",
-		"mistyped hash", "one of a batch", "long sums",
+		"mistyped hash", "one of a batch", "long sums", "refund that is owed",
 	}, env...)
 
 	w.must(w.net.Transact(t.Context(), network.IssuerKey, protocol.Ashgrove, deployed.Ashgrove.Token, bindings.NewDollarToken().PackPause()))

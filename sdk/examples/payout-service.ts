@@ -15,7 +15,7 @@ const gateway = new Gateway({ urls, apiKey: process.env.TRESTLE_API_KEY ?? '' })
 
 function requestOf({ direction, recipient, amount, reference }: Payout): PaymentRequest {
   if (!reference) throw new Error(`The payout of ${amount} to ${recipient} has no reference.`)
-  // A restart finds the payment by this key. Once the gateway has forgotten the key, the ledger_reference stops a second payment.
+  // A restart finds the payment by this key. The ledger_reference stops a second payment under any other.
   const key = createHash('sha256').update(`payout ${direction} ${reference}`).digest('hex')
   return { idempotency_key: key, ledger_reference: reference, direction, recipient, amount, reference }
 }
@@ -29,7 +29,8 @@ const results = await gateway.createMany(payouts.map(requestOf))
 console.log(`The gateway has ${results.filter(({ payment }) => payment).length} of ${payouts.length} payouts.`)
 for (const [i, { payment, error }] of results.entries()) {
   if (payment) {
-    const { status, reason, source } = await gateway.wait(payment.id, { until: ['owed'] })
+    const isPruned = payment.reason?.code === 'pruned' // It ended before the gateway's retention.
+    const { status, reason, source } = isPruned ? payment : await gateway.wait(payment.id, { until: ['owed'] })
     report(payment.reference, status, reason?.message ?? source?.hash)
   } else {
     report(payouts[i]?.reference, 'refused', error?.message)

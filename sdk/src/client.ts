@@ -46,6 +46,8 @@ export type Ledger = End & {
   payers: Map<Address, Payer>
   /** Without this, each of a block's hundreds of calls would decode the logs of them all. */
   searches: Overlap<SeriesInBlock>
+  /** Asks a signer for something. In a call with a signal it fails once that aborts, as `node`'s requests do. */
+  unlessAborted<T>(ask: () => Promise<T>): Promise<T>
 }
 
 /** The first argument of every action. It holds no key, and no state that has to survive a restart. */
@@ -95,6 +97,7 @@ function openLedger(side: Side, end: End, given: Transport, maxFee: bigint): Led
     maxFee,
     payers: new Map(),
     searches: new Overlap(),
+    unlessAborted: (ask) => ask(),
     node: createClient({ chain, transport, ccipRead: false, cacheTime: 0 }),
   }
 }

@@ -63,6 +63,16 @@ const statementTimeout = 60_000
 const textOf = (time: Date | string) => (time instanceof Date ? time.toISOString() : time)
 const periodParams = ({ from, to }: Period) => ({ query: { from: textOf(from), to: textOf(to) } })
 const isTemporary = (status = 0) => status === 408 || status === 429 || status >= 500
+/** The status text of an attempt whose connection was refused. */
+const unsent = 'Not Sent'
+
+/**
+ * Whether the same request could be accepted a moment later, or by another replica.
+ *
+ * SECURITY: such a refusal says nothing about an earlier attempt that got no answer, and may still arrive.
+ */
+const mayPass = ({ code }: { code: string }): boolean =>
+  ['proxy_refused', 'unauthorized', 'forbidden', 'limit_exceeded', 'reference_in_use'].includes(code)
 
 /** When a call gets no answer, a 429 or a 5xx, it repeats its request at the next replica, until its signal aborts. */
 export class Gateway {
@@ -98,19 +108,24 @@ export class Gateway {
   /** `create` for any number of payments. Each result has a `payment` or an `error`. After a `NoAnswerError`, call it again with all. */
   async createMany(requests: readonly PaymentRequest[], options: Abortable = {}): Promise<Result[]> {
     const [results, open] = [[] as Result[], [...requests.entries()]]
+    const inDoubt: number[] = []
     while (open.length > 0) {
       const part = open.splice(0, partSize)
       const body = { payments: part.map(([, request]) => request) }
-      const answer = await this.#call((to) => this.#client.POST('/v1/payments/batch', { ...to, body }), options).catch(
-        (error) => {
-          throw error instanceof GatewayError && results.length > 0 ? new NoAnswerError(error) : error // Earlier parts are stored.
-        },
-      )
+      const onDoubt = (): void => void inDoubt.push(...part.map(([i]) => i))
+      const answer = await this.#call((to) => this.#client.POST('/v1/payments/batch', { ...to, body }), {
+        ...options,
+        onDoubt,
+      }).catch((error) => {
+        throw error instanceof GatewayError && results.length > 0 ? new NoAnswerError(error) : error // Earlier parts are stored.
+      })
       for (const [at, [i]] of part.entries()) results[i] = answer.results[at] as Result
       const again = part.filter(([i]) => isTemporary(results[i]?.error?.status))
       open.unshift(...again)
       if (again.length > 0) await nextTick(maxBackoff, options.signal)
     }
+    const unsure = inDoubt.flatMap((i) => results[i]?.error ?? []).find(mayPass)
+    if (unsure) throw new NoAnswerError(new GatewayError(unsure.status, unsure))
     return results
   }
 
@@ -163,14 +178,17 @@ export class Gateway {
   async #call<Body>(ask: (to: Attempt) => Promise<Answer<Body>>, options: CallOptions): Promise<Body> {
     const { signal } = options
     let cause: unknown
+    let isInDoubt = false
     for (let backoff = firstBackoff; !signal?.aborted; backoff = Math.min(2 * backoff, maxBackoff)) {
       for (const baseUrl of [...this.#replicas]) {
         const { data, error, response } = await ask({ baseUrl, fetch: (request) => this.#fetch(request, options) })
         if (data !== undefined) return data
         const failure = new GatewayError(response.status, Object(Object(error).error))
-        // A refusal by a proxy, or of the API key, says nothing about an earlier attempt at another replica.
-        const isDefinite = !cause || !['proxy_refused', 'unauthorized', 'forbidden'].includes(failure.code)
-        if (!isTemporary(response.status)) throw isDefinite ? failure : new NoAnswerError(failure)
+        if (!isTemporary(response.status)) throw isInDoubt && mayPass(failure) ? new NoAnswerError(failure) : failure
+        if (!isInDoubt && response.status !== 429 && response.statusText !== unsent) {
+          isInDoubt = true
+          options.onDoubt?.()
+        }
         if (!signal?.aborted) cause = failure
         if (response.status === 429) backoff = maxBackoff
         this.#replicas.push(...this.#replicas.splice(this.#replicas.indexOf(baseUrl), 1))
@@ -196,12 +214,17 @@ export class Gateway {
     }
     return this.#turns
       .run(fetchWhole, { signal })
-      .catch((error) => Response.json({ error: { message: describe(error) } }, { status: 503 }))
+      .catch((error) =>
+        Response.json(
+          { error: { message: describe(error) } },
+          { status: 503, statusText: error?.cause?.code === 'ECONNREFUSED' ? unsent : '' },
+        ),
+      )
   }
 }
 
-/** The body of a download may take any time to read. */
-type CallOptions = Abortable & { leastTimeout?: number; isDownload?: boolean }
+/** The body of a download may take any time to read. `onDoubt` hears of a failed attempt that may still be carried out. */
+type CallOptions = Abortable & { leastTimeout?: number; isDownload?: boolean; onDoubt?: () => void }
 type Attempt = { baseUrl: string; fetch(request: Request): Promise<Response> }
 type Answer<Body> = { data?: Body; error?: unknown; response: Response }
 

@@ -121,3 +121,25 @@ test("a page that is not the API's gives its readers an error with a code", asyn
   await assert.rejects(sdk.listTransfers(api).next(), { code: 'interrupted' })
   await assert.rejects(sdk.answer(api.GET('/v1/status')), { code: 'interrupted' })
 })
+
+test("a gateway's refusal that may pass does not speak for an unanswered attempt", async (t) => {
+  for (const [first, code, isInDoubt] of [
+    [504, 'reference_in_use', true],
+    [504, 'limit_exceeded', true],
+    [504, 'idempotency_conflict', false],
+    [429, 'reference_in_use', false],
+  ] as const) {
+    const refusal = { error: { status: 409, code } }
+    t.mock.method(globalThis, 'fetch', async ({ url }: Request) => {
+      if (new URL(url).port === '1') return new Response('', { status: first })
+      return url.endsWith('batch') ? Response.json({ results: [refusal] }) : Response.json(refusal, { status: 409 })
+    })
+    const open = (): sdk.Gateway => new sdk.Gateway({ urls: ['http://127.0.0.1:1', 'http://127.0.0.1:2'], apiKey: 'k' })
+    await assert.rejects(open().create({ idempotency_key: 'a' }), { code: isInDoubt ? 'no_answer' : code })
+    const many = await open()
+      .createMany([{ idempotency_key: 'a' }])
+      .catch((error) => error.code)
+    assert.deepEqual(many, isInDoubt ? 'no_answer' : [refusal])
+    t.mock.restoreAll()
+  }
+})

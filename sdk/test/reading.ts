@@ -15,6 +15,7 @@ import {
   send,
   sendBatch,
   submit,
+  submitBatch,
   UnconfirmedError,
   wait,
 } from '@trestle/sdk'
@@ -223,6 +224,53 @@ await play({
       if (status === 410) await assert.rejects(wait(trestle, { tx: source.hash }), { code })
       mock.restoreAll()
     }
+  },
+
+  // The node got the payment's block and no other, ten minutes ago.
+  async 'payment at a stale node'() {
+    const paying = { account, order: deposit({ to, amount: '3', reference: 'perhaps undone' }) }
+    const { tx } = await send(trestle, paying)
+    let { blockNumber } = await node('ashgrove').getTransactionReceipt({ hash: tx })
+    await passBlocks(3n)
+    const stale = stoppedAt(() => blockNumber)
+    mock.timers.enable({ apis: ['Date'], now: Date.now() + 600_000 })
+    for (const action of [send, authorize]) await assert.rejects(action(stale, paying), { code: 'cannot_tell' })
+    blockNumber += 3n
+    assert.equal((await send(stale, paying)).tx, tx, 'what is final stands')
+  },
+
+  async 'abort before the signature'() {
+    const order = deposit({ to, amount: '3', reference: 'stopped' })
+    let stop = new AbortController()
+    const slow = through(async (call, forward) => {
+      if (call.method === 'eth_estimateGas') stop.abort()
+      return forward(call)
+    })
+    const signTransaction = mock.fn(account.signTransaction)
+    await assert.rejects(send(slow, { account: { ...account, signTransaction }, order, signal: stop.signal }), UnconfirmedError)
+    assert.equal(signTransaction.mock.callCount(), 0)
+
+    // A wallet's owner never answers. The signal ends the call, and without one ten minutes do.
+    let onPrompt = (): void => stop.abort()
+    const ignore = (): Promise<never> => new Promise(() => onPrompt())
+    const absent = { type: 'contract', address: from, sendTransaction: ignore, signTypedData: ignore } as const
+    stop = new AbortController()
+    await assert.rejects(send(trestle, { account: absent, order, signal: stop.signal }), UnconfirmedError)
+    onPrompt = () => {}
+    const later = setTimeout
+    mock.method(globalThis, 'setTimeout', (run: () => void, delay: number) => later(run, delay === 600_000 ? 1 : delay))
+    await assert.rejects(send(trestle, { account: absent, order }), /not answered for ten minutes/)
+    await assert.rejects(sendBatch(trestle, { account: absent, orders: [order] }), /not answered for ten minutes/)
+  },
+
+  async 'one order over the cap'() {
+    const orders = ['250000', '10', '40000'].map((amount) => deposit({ to, amount, reference: `near the cap ${amount}` }))
+    const authorizations = await Promise.all(orders.map((order) => authorize(trestle, { account, order })))
+    const outcomes = await submitBatch(trestle, { account: wallet(3), authorizations })
+    assert.deepEqual(
+      outcomes.map(({ error }) => error?.code),
+      ['would_expire', undefined, undefined],
+    )
   },
 
   async 'late tag'() {

@@ -45,8 +45,12 @@ const voids: Record<Schemas['Void']['outcome'], [string, Tone]> = {
   unknown: stages.voided,
 }
 
-export function labelOf({ stage, reason, late, void: voided, paid_by: paidBy }: Transfer): [string, Tone] {
+const refundHeld = 'Refund held for the sender'
+
+export function labelOf({ stage, kind, refund, reason, late, void: voided, paid_by: paidBy }: Transfer): [string, Tone] {
   if (paidBy) return ['Replaced', 'busy']
+  const isReturn = kind === 'refund' || refund !== undefined
+  if (isReturn && (voided?.outcome ?? stage) === 'owed') return [refundHeld + (voided ? ' before a repair' : ''), 'warn']
   if (voided) return voids[voided.outcome]
   const hold = stage !== 'held' && reason && holds[reason]
   if (hold) return [hold, 'warn']
@@ -101,11 +105,13 @@ export function stepsOf(transfer: Transfer): Step[] {
   return steps
 }
 
+const debtOf = (kind: Transfer['kind']): string => (kind === 'refund' ? refundHeld : stages.owed[0])
+
 function crossing(leg: Transfer): Step[] {
   const { stage, source, signatures, destination, direction, kind } = leg
   // These stages say nothing of how far the transfer has come. If they are its refund's, it has a destination itself.
   if (stage === 'held' && !leg.refund) return [{ title: 'On hold', state: 'held', detail: 'The two ledgers disagree' }]
-  if (stage === 'unknown' && !leg.refund) return [{ title: 'Held for the payee, before a repair', state: 'held' }]
+  if (stage === 'unknown' && !leg.refund) return [{ title: `${debtOf(kind)}, before a repair`, state: 'held' }]
   const isSigned = destination !== undefined || stage === 'ready'
   const isConfirmed = isSigned || stage === 'signing'
   const confirming = isConfirmed ? 'Confirmed' : 'Confirming'
@@ -117,14 +123,15 @@ function crossing(leg: Transfer): Step[] {
   ]
 }
 
-function delivery({ stage, reason, destination, direction, kind, skipped }: Transfer): Step {
+function delivery({ stage, reason, destination, direction, kind, skipped, deadline }: Transfer): Step {
   const [ledger, time] = [destinationName(direction), destination?.time]
   if (skipped) {
-    const detail = skipped === 'expired' ? 'Its deadline had passed' : `${ledger} refused the recipient`
+    const isEarly = Date.parse(time ?? '') <= Date.parse(deadline ?? '') // A wind-down makes every deposit expire.
+    const expiry = isEarly ? 'The bridge had begun to wind down' : 'Its deadline had passed'
+    const detail = skipped === 'expired' ? expiry : `${ledger} refused the recipient`
     return { title: 'Turned back for a refund', state: 'turned', detail, time }
   }
-  if (stage === 'owed')
-    return { title: 'Held for the payee', state: 'turned', detail: "The dollar's issuer blocks the address", time }
+  if (stage === 'owed') return { title: debtOf(kind), state: 'turned', detail: "The dollar's issuer blocks the address", time }
   if (stage === 'voided') return { title: 'Voided by a repair', state: 'turned', time }
   const [done, due] = kind === 'refund' ? ['Returned to the sender', 'Return to the sender'] : ['Delivered', 'Delivery']
   if (destination) return { title: `${done} on ${ledger}`, state: 'done', time }

@@ -80,6 +80,7 @@ await play({
     })
     const page = await openTab(`#/batch/${source.hash}`)
     await see(page, "Delivered: 2 $16.00, the wind-down's share of $20.00")
+    assert.match(await rowsOf(page).first().innerText(), /^\$8\.00\s+Delivered\s+of \$10\.00/)
     await checkAccessible(page)
     await context.unrouteAll({ behavior: 'ignoreErrors' })
   },
@@ -135,6 +136,22 @@ await play({
     const page = await openTab('#/transfers/wage%2038')
     await follow(page, '$38.00')
     await page.getByRole('heading', { name: '$38.00 Delivered' }).waitFor()
+    await context.unrouteAll({ behavior: 'ignoreErrors' })
+  },
+
+  // A wind-down has turned the deposit back before its deadline, and the dollar's issuer has blocked its sender.
+  async 'refund that is owed'() {
+    const { id } = await pay(trestle, { account, order: deposit({ to: account.address, amount: '15', reference: 'turned' }) })
+    await context.route(`**/v1/transfers/${id}`, async (route) => {
+      const json = await (await route.fetch()).json()
+      const refund = { ...json.transfer, kind: 'refund', direction: 'payouts', stage: 'owed' }
+      await route.fulfill({ json: { ...json, transfer: { ...json.transfer, stage: 'owed', skipped: 'expired', refund } } })
+    })
+    const page = await openTab(`#/transfer/${id}`)
+    await see(page, 'Turned back for a refund')
+    const text = await page.locator('main').innerText()
+    assert.doesNotMatch(text, /for the payee|deadline had passed/)
+    assert.match(text, /Refund held for the sender.*had begun to wind down.*Refund held for the sender/s)
     await context.unrouteAll({ behavior: 'ignoreErrors' })
   },
 

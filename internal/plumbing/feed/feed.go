@@ -18,6 +18,7 @@ import (
 	"strings"
 	"time"
 
+	"trestle.example/trestle/internal/plumbing/outbound"
 	"trestle.example/trestle/protocol"
 )
 
@@ -70,16 +71,9 @@ func NewReader(caFile string) (Reader, error) {
 var defaultClient = newHTTPClient(nil)
 
 func newHTTPClient(roots *x509.CertPool) *http.Client {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxResponseHeaderBytes = maxHeaderBytes
-	transport.TLSClientConfig = &tls.Config{RootCAs: roots}
-	// Without pings, every request would go down an HTTP/2 connection that a NAT or a load balancer has forgotten.
-	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: replyGrace, PingTimeout: replyGrace}
-	return &http.Client{
-		Transport: transport,
-		// SECURITY: a dishonest signer must not be able to redirect its readers to another server.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
+	return outbound.NewClient(func(t *http.Transport) {
+		t.MaxResponseHeaderBytes, t.TLSClientConfig = maxHeaderBytes, &tls.Config{RootCAs: roots}
+	})
 }
 
 // truncatedError is an error whose text is cut short.

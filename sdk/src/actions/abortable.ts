@@ -29,18 +29,19 @@ function abortable<Given extends Abortable, Result>(
     const leave = (): void => {
       for (const reject of waiting) reject(signal.reason)
     }
+    const unlessAborted: Ledger['unlessAborted'] = (ask) =>
+      new Promise((resolve, reject) => {
+        signal.throwIfAborted()
+        waiting.add(reject)
+        Promise.resolve(ask())
+          .then(resolve, reject)
+          .finally(() => waiting.delete(reject))
+      })
     const bind = (ledger?: Ledger): Ledger | undefined => {
       if (!ledger) return undefined
-      const request = (...args: Parameters<EIP1193RequestFn>): Promise<unknown> =>
-        new Promise((resolve, reject) => {
-          signal.throwIfAborted()
-          waiting.add(reject)
-          const ask = ledger.node.request as EIP1193RequestFn
-          ask(...args)
-            .then(resolve, reject)
-            .finally(() => waiting.delete(reject))
-        })
-      return { ...ledger, node: { ...ledger.node, request: request as Ledger['node']['request'] } }
+      const ask = ledger.node.request as EIP1193RequestFn
+      const request = (...args: Parameters<EIP1193RequestFn>): Promise<unknown> => unlessAborted(() => ask(...args))
+      return { ...ledger, unlessAborted, node: { ...ledger.node, request: request as Ledger['node']['request'] } }
     }
     const ledgers = { deposits: bind(trestle.ledgers.deposits), payouts: bind(trestle.ledgers.payouts) }
     signal.addEventListener('abort', leave)

@@ -34,7 +34,9 @@ export async function admit(trestle: Trestle, { source, from, orders }: Subject,
   const needed = totalOf(orders)
   if (balance < needed)
     refuse(head, 'insufficient_balance', `${from} has ${fromUnits(balance)} on ${source.name}, and needs ${fromUnits(needed)}.`)
-  orders.forEach(await arrivalCheck(trestle, source, orders, head))
+  const arrival = await arrivalOf(trestle, source, orders, head)
+  for (const order of orders) arrival.count(order, 1n)
+  for (const order of orders) arrival.admit(order)
 }
 
 export function admitAtSource(source: Ledger, status: Status, order: Order, head: Head): void {
@@ -54,13 +56,14 @@ export function admitAtSource(source: Ledger, status: Status, order: Order, head
   }
 }
 
-/** Returns a function that refuses each of some orders that would not arrive, if they were sent together. */
-export async function arrivalCheck(
-  trestle: Trestle,
-  source: Ledger,
-  orders: readonly Order[],
-  head: Head,
-): Promise<(order: Order) => void> {
+type Arrival = {
+  /** Adds an order to what would be in flight, or takes it out again. */
+  count(order: Order, times: 1n | -1n): void
+  /** Refuses a counted order that would not arrive, if all that are counted were sent. */
+  admit(order: Order): void
+}
+
+export async function arrivalOf(trestle: Trestle, source: Ledger, orders: readonly Order[], head: Head): Promise<Arrival> {
   const isDeposit = source.side === 'ashgrove'
   const [outbox, ledger] = [await statusOf(source, head), destinationOf(trestle, isDeposit ? 'deposits' : 'payouts')]
   const [overrun, there, listed] = await Promise.all([
@@ -68,9 +71,12 @@ export async function arrivalCheck(
     ledger && readDestination(trestle, ledger, source, orders),
     ledger ? [] : listContracts(trestle.api, AbortSignal.timeout(apiPatience)).catch(() => []),
   ])
-  const inFlight = there ? inFlightWith(orders, outbox, there.status) : []
-  const [waits, total] = [there ? capWaits(there, inFlight.map(Number)) : [], inFlight.reduce((sum, value) => sum + value, 0n)]
-  return (order) => {
+  const inFlight = there ? inFlightOf(outbox, there.status) : []
+  const count: Arrival['count'] = (order, times) => {
+    const lane = laneOf(outbox, order)
+    inFlight[lane] = (inFlight[lane] ?? 0n) + times * toUnits(order.amount)
+  }
+  const admit: Arrival['admit'] = (order) => {
     checkRecipient(order.to, outbox.contracts, there?.status.contracts ?? {}, ...listed)
     admitWait(head, order, overrun, `Finality on ${source.name} is late, and`)
     if (!ledger || !there) return
@@ -84,9 +90,20 @@ export async function arrivalCheck(
           : `The dollar's issuer blocks ${order.to}, so the money would be owed to it and not paid.`,
       )
     }
-    if (!order.ignoreQueue) admitMint(there.issuance, total, there.head)
-    admitWait(there.head, order, overrun + (waits[laneOf(outbox, order)] ?? 0), `${ledger.name}'s caps`)
+    if (!order.ignoreQueue)
+      admitMint(
+        there.issuance,
+        inFlight.reduce((sum, value) => sum + value),
+        there.head,
+      )
+    admitWait(
+      there.head,
+      order,
+      overrun + (capWaits(there, inFlight.map(Number))[laneOf(outbox, order)] ?? 0),
+      `${ledger.name}'s caps`,
+    )
   }
+  return { count, admit }
 }
 
 /** The seconds of a deposit's lifetime that a late finality tag uses up. */
@@ -141,11 +158,11 @@ async function readDestination(trestle: Trestle, ledger: Ledger, source: Ledger,
   }
 }
 
-/** Returns the value that each lane would carry with some more orders. */
-function inFlightWith(orders: readonly Order[], outbox: Status, inbox: Status): bigint[] {
+/** Returns the value that each lane carries. */
+function inFlightOf(outbox: Status, inbox: Status): bigint[] {
   return outbox.outbox.map(({ value }, lane) => {
     const ahead = value - (inbox.cursors[lane]?.value ?? 0n)
-    return (ahead > 0n ? ahead : 0n) + totalOf(orders.filter((order) => laneOf(outbox, order) === lane))
+    return ahead > 0n ? ahead : 0n
   })
 }
 

@@ -4,7 +4,7 @@ import type { Ledger } from '../client.ts'
 import { fromUnits, toUnits } from '../model/amount.ts'
 import type { MinBlock } from '../model/blocks.ts'
 import { endsOf } from '../model/deployment.ts'
-import { UnconfirmedError } from '../model/errors.ts'
+import { CannotTellError, UnconfirmedError } from '../model/errors.ts'
 import { type Order, referenceOf } from '../model/order.ts'
 import type { Payment } from '../model/payment.ts'
 import { referenceProblem, spell } from '../model/reference.ts'
@@ -43,6 +43,8 @@ export class PaymentLookup implements Subject {
   batches: Hash = zeroHash
   /** A payment from a transaction that paid exactly as all the orders say, or else why they cannot be paid. */
   #outcome?: Payment | ReferenceUsedError
+  /** Why that payment may have been undone long ago. */
+  #doubt?: string
 
   constructor(source: Ledger, from: Address, orders: Subject['orders']) {
     this.source = source
@@ -71,7 +73,9 @@ export class PaymentLookup implements Subject {
     const whole = findings[0]?.asOrdered.find(({ tx }) =>
       findings.every(({ asOrdered }) => asOrdered.some((each) => each.tx === tx)),
     )
-    const isSettled = whole || !(await Promise.all(uses.map((use) => isFinal(source, use, head)))).includes(false)
+    const areFinal = async () => !(await Promise.all(uses.map((use) => isFinal(source, use, head)))).includes(false)
+    const isSettled = whole || (await areFinal())
+    this.#doubt = whole && head.behind && !(await areFinal()) ? head.behind : undefined
     await checkStanding(
       source,
       findings.flatMap(({ payments }) => payments),
@@ -87,6 +91,10 @@ export class PaymentLookup implements Subject {
     if (!outcome || outcome instanceof Error) throw hashes.length > 0 ? new UnconfirmedError(outcome) : outcome
     const { tx, block, endpoint } = outcome
     const isOurs = hashes.includes(tx) || (sent?.isOpaque && hashes.length > 0)
+    if (!isOurs && this.#doubt) {
+      const doubt = new CannotTellError(`Transaction ${tx} paid it, but a reorg may have undone that: ${this.#doubt}.`)
+      throw hashes.length > 0 ? new UnconfirmedError(doubt) : doubt
+    }
     const elsewhere = endsOf(this.source).some((end) => isAddressEqual(end, endpoint))
       ? {}
       : { otherBridge: getAddress(endpoint) }

@@ -10,7 +10,7 @@ import { usesOf } from '../reading/uses.ts'
 import { addressOf, type Signer } from '../transactions/account.ts'
 import type { Job, Progress, Step } from '../transactions/job.ts'
 import { contested, revertReason } from '../transactions/transact.ts'
-import { admitAtSource, arrivalCheck } from './admit.ts'
+import { admitAtSource, arrivalOf } from './admit.ts'
 import { type Authorization, callOf, refuseIfStale } from './authorization.ts'
 import { type Carrier, gasPerOrder, type Setting } from './carriers.ts'
 import { admitBurn, readIssuance } from './issuer.ts'
@@ -77,13 +77,25 @@ export class SponsoredOrders implements Pick<Job, 'check' | 'next'> {
     )
     await this.#sift(windowCheck(signedOf(this.#open), head))
     // Only orders that would be carried out count towards the queue, so that one without funds cannot crowd out the others.
-    const admitArrival = await arrivalCheck(
+    const arrival = await arrivalOf(
       trestle,
       source,
       signedOf(this.#open).map(({ order }) => order),
       head,
     )
-    await this.#sift(({ authorization, wasOffered }) => wasOffered || admitArrival(authorization.order))
+    for (const { authorization, wasOffered } of this.#open) if (wasOffered) arrival.count(authorization.order, 1n)
+    // The caps serve the smallest first, so in that order none delays one that has been admitted.
+    const amountOf = ({ authorization }: Item): number => Number(authorization.order.amount)
+    const fresh = this.#open.filter(({ wasOffered }) => !wasOffered).sort((a, b) => amountOf(a) - amountOf(b))
+    await this.#sift(({ authorization: { order } }) => {
+      arrival.count(order, 1n)
+      try {
+        arrival.admit(order)
+      } catch (refusal) {
+        arrival.count(order, -1n)
+        throw refusal
+      }
+    }, fresh)
 
     const offered = this.#open
     for (const item of offered) item.wasOffered = true
@@ -91,8 +103,7 @@ export class SponsoredOrders implements Pick<Job, 'check' | 'next'> {
   }
 
   /** Runs a check on each open order, and closes those that it refuses. A failure of the node is no order's fault. */
-  async #sift(check: (item: Item, index: number) => unknown): Promise<void> {
-    const open = this.#open
+  async #sift(check: (item: Item, index: number) => unknown, open: Item[] = this.#open): Promise<void> {
     const results = await Promise.allSettled(open.map(async (item, i) => check(item, i)))
     for (const [i, item] of open.entries()) {
       const result = results[i]

@@ -38,10 +38,12 @@ export function saysContract(signer: Signer): boolean {
   return account.type === 'contract' || (account.type === 'smart' && !Object(account).authorization)
 }
 
-export async function sign({ node }: Ledger, signer: Signer, typed: TypedDataDefinition): Promise<Hex> {
+export async function sign({ node, unlessAborted }: Ledger, signer: Signer, typed: TypedDataDefinition): Promise<Hex> {
   const account = accountOf(signer)
   try {
-    return await (account.type === 'contract' ? account.signTypedData(typed) : signTypedData(node, { account, ...typed }))
+    return await unlessAborted(() =>
+      account.type === 'contract' ? account.signTypedData(typed) : signTypedData(node, { account, ...typed }),
+    )
   } catch (error) {
     throw declined(error) ?? error
   }

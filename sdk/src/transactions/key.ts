@@ -90,7 +90,9 @@ export class KeyNonces implements NonceOwner {
     if (this.#isSponsored && !this.#hashesByNonce.has(nonce) && this.#hashesByNonce.size >= maxSponsoredNonces) {
       throw new UnconfirmedError(`${address} may have paid for ${maxSponsoredNonces} transactions, so check its node first.`)
     }
-    const signed = await this.#account.signTransaction({ chainId, nonce, to, data, value, gas, ...price.fees })
+    const signed = await this.#ledger.unlessAborted(() =>
+      this.#account.signTransaction({ chainId, nonce, to, data, value, gas, ...price.fees }),
+    )
     this.#sent.hasStarted = true
     if (!isApproval) {
       const hash = keccak256(signed)

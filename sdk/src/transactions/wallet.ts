@@ -1,4 +1,4 @@
-import { type Account, type Address, type Hash, type Hex, TransactionNotFoundError } from 'viem'
+import { type Account, type Address, type Hash, type Hex, TransactionNotFoundError, withTimeout } from 'viem'
 import { getBlockNumber, getTransaction, sendTransaction } from 'viem/actions'
 import type { Ledger } from '../client.ts'
 import { UnconfirmedError } from '../model/errors.ts'
@@ -9,6 +9,12 @@ import { type Attempts, type NonceOwner, patienceBlocks, type Step } from './job
 
 /** The milliseconds for which a wallet's transaction or proposal is awaited. It may be stuck, or have been dropped unseen. */
 const walletPatience = 600_000
+
+/** Ends a payment whose wallet leaves a prompt open for that long. */
+export function inTime<T>(answer: Promise<T>): Promise<T> {
+  const errorInstance = new UnconfirmedError('the wallet has not answered for ten minutes.')
+  return withTimeout(() => answer, { timeout: walletPatience, errorInstance })
+}
 
 /** A wallet chooses its own nonce and fee, and prompts its owner each time, so it is asked only when the call changes. */
 export class WalletNonces implements NonceOwner {
@@ -45,8 +51,10 @@ export class WalletNonces implements NonceOwner {
   async send({ to, data, value, isApproval }: Step, gas: bigint, head: Head): Promise<void> {
     const [{ node }, account, call] = [this.#ledger, this.#account, { to, data, value, gas }]
     const mayBeProposal = account.type === 'contract' || (await kindOf(this.#ledger, account.address, head)) === 'contract'
-    const sending = account.type === 'contract' ? account.sendTransaction(call) : sendTransaction(node, { account, ...call })
-    const hash = await sending.catch((error) => Promise.reject(declined(error) ?? new UnconfirmedError(error)))
+    const sending = this.#ledger.unlessAborted(() =>
+      account.type === 'contract' ? account.sendTransaction(call) : sendTransaction(node, { account, ...call }),
+    )
+    const hash = await inTime(sending.catch((error) => Promise.reject(declined(error) ?? new UnconfirmedError(error))))
     this.#sent.hasStarted = true
     if (!isApproval) this.#sent.hashes.push(hash)
     const pendingAt = await getBlockNumber(node).catch(() => head.number) // The owner may have taken many blocks to confirm.

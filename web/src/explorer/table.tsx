@@ -37,7 +37,7 @@ export function TransferTable({ transfers, ...options }: Options & { transfers: 
 }
 
 function Row({ transfer, account }: Options & { transfer: Transfer }): VNode {
-  const { kind, direction, amount, sender, recipient, source } = transfer
+  const { kind, direction, amount, sender, recipient, source, paid_out: paidOut } = transfer
   const [[label, tone], seconds] = [labelOf(transfer), secondsTaken(transfer)]
   const party = (address?: Address): VNode | undefined =>
     address && (
@@ -49,10 +49,11 @@ function Row({ transfer, account }: Options & { transfer: Transfer }): VNode {
     <tr>
       <th scope="row" class="sum">
         <a href={transferLink(transfer)}>
-          {amount ? dollars(amount) : shorten(source.hash)}
+          {amount ? dollars(paidOut ?? amount) : shorten(source.hash)}
           <span class="spoken"> {label}</span>
         </a>
         {kind === 'refund' && <small> refund</small>}
+        {paidOut && paidOut !== amount && <small> of {dollars(amount ?? '0')}</small>}
       </th>
       <td class="way">
         <Route direction={direction} />
