@@ -3,12 +3,15 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/txmgr"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -33,7 +36,7 @@ const (
 // Texts are sent in the order given, and numbers after them in ascending order. All deposits get the shortest of their lifetimes.
 //
 // It is safe to call again. If one transaction has paid all of the orders, SendBatch returns that transaction. If any of
-// the references has been used otherwise, the error is a *UsedError that names them.
+// the references has been used otherwise, the error is a *UsedError that names them. It is ErrTooLarge if the ledger needs smaller batches.
 func (c *Client) SendBatch(ctx context.Context, key Key, orders []Order) (Sent, error) {
 	if err := validateBatch(c.deployment, orders); err != nil {
 		return Sent{}, err
@@ -49,11 +52,19 @@ func (c *Client) SendBatch(ctx context.Context, key Key, orders []Order) (Sent, 
 			return step{}, refuse("the batch falls into %d runs of texts or of consecutive numbers in one lane, which may not fit a transaction; "+
 				"sort texts by amount, keep a series of numbers for each lane, or send it in parts", len(batch.Groups))
 		}
+		if limit := at.head.MaxGas; limit != 0 && most-spare > limit { // An estimate would only say that it reverts.
+			return step{}, refuse("%w for a block of %d gas", txmgr.ErrTooMuchGas, limit)
+		}
 		if approval, err := allowance.approval(ctx, at); approval.isApproval || err != nil {
 			return approval, err
 		}
 		return step{Call: Call{Data: c.packBatch(orders[0], batch)}, spareGas: spare}, nil
 	})
+}
+
+// isTooLarge reports whether the nodes refuse a batch that they might take in parts.
+func (p *payment) isTooLarge(err error) bool {
+	return len(p.orders) > 1 && (errors.Is(err, txmgr.ErrTooMuchGas) || ethrpc.IsGasTooHigh(err) || ethrpc.IsOutOfGas(err) && !ethrpc.IsRevert(err))
 }
 
 // packBatch returns the calldata of a batch, with the direction and the lifetime of its first order.

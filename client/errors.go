@@ -27,6 +27,9 @@ var (
 	// ErrReorged means that a reorg removed a transaction from the ledger, and the nodes no longer show it.
 	ErrReorged = errors.New("a reorg undid the transaction; its order may still be paid, so retry only with the same reference")
 
+	// ErrTooLarge means that the nodes take no transaction as large as a batch. Send its orders in smaller ones.
+	ErrTooLarge = errors.New("the batch is too large for one transaction of this ledger")
+
 	// ErrMoved means that the deployment file is out of date.
 	ErrMoved = bridge.ErrMoved
 

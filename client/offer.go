@@ -83,6 +83,7 @@ type Promised func(context.Context, []WindowNumber) ([]WindowNumber, error)
 // Judge returns the offers that can be sent now, in batches for Carry, and the source's height. It sets Err in the other offers,
 // and signs nothing. With ErrNotAccepted, it has still judged those that are used, out of time or withheld.
 func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised) (batches [][]*Offer, height uint64, _ error) {
+	room := s.room()
 	both, err := s.client.look(ctx)
 	if err != nil {
 		return nil, 0, err
@@ -126,12 +127,13 @@ func (s *Sponsor) Judge(ctx context.Context, offers []*Offer, promised Promised)
 	}
 	isBatched := make(map[ownRef]bool, len(offers))
 	for _, orders := range s.client.pack(all.open()) {
-		part := &submission{client: s.client, payer: s.payer, orders: orders}
+		part := &submission{client: s.client, payer: s.payer, orders: orders, found: all.found}
 		if orders[0].compact == nil { // admit has made all of the contract's checks of a compact order.
 			if err := part.refuseFailing(ctx, at, state); err != nil {
 				return nil, 0, err
 			}
 		}
+		room.take(part)
 		var batch []*Offer
 		for _, o := range part.open() {
 			if own := (ownRef{o.From, o.Ref()}); isBatched[own] || s.isCarried(o.Authorization) {

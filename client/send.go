@@ -113,9 +113,18 @@ func (p *payment) isUsed(ctx context.Context, at *view) (_ bool, err error) {
 // approval or the calldata of the payment.
 func (c *Client) sendOnce(ctx context.Context, payer Key, p *payment, next func(*view, ledgerState) (step, error)) (Sent, error) {
 	source, admitted, isSpendable := c.source(p.orders[0].Direction), false, false
+	var trouble error
 	call := idempotentCall{
 		done: func(at *view) (bool, error) { return p.isUsed(ctx, at) },
+		trouble: func(err error) {
+			if trouble = err; !p.isTooLarge(err) {
+				c.reportTrouble(err)
+			}
+		},
 		next: func(at *view) (step, error) {
+			if p.isTooLarge(trouble) {
+				return step{}, refuse("%w", trouble)
+			}
 			state, err := at.state(ctx)
 			if err == nil && !admitted {
 				err = c.preflight(ctx, at, p.from, p.orders...)
@@ -150,6 +159,9 @@ func (c *Client) sendOnce(ctx context.Context, payer Key, p *payment, next func(
 			err = refusedAfterApproval(err)
 		case err == nil && !at.isAlone:
 			c.saw(sent.MinBlock)
+		}
+		if p.isTooLarge(err) {
+			err = fmt.Errorf("%w: %w", ErrTooLarge, err)
 		}
 		return sent, err
 	}

@@ -37,8 +37,9 @@ func (c *Client) SubmitBatch(ctx context.Context, payer Key, orders []Authorizat
 	}
 	sortByTurn(valid)
 	var parts sync.WaitGroup
+	room := new(capRoom)
 	for _, part := range c.pack(valid) {
-		parts.Go(func() { (&submission{client: c, payer: payer, orders: part}).run(ctx) })
+		parts.Go(func() { (&submission{client: c, payer: payer, orders: part, room: room}).run(ctx) })
 	}
 	parts.Wait()
 	type name struct {
@@ -89,6 +90,7 @@ type submitted struct {
 	found      claim     // at the last look that succeeded
 	standing   *standing // if it has been read at the block of its admission
 	isAdmitted bool
+	hasRoom    bool            // A capRoom has counted it.
 	spare      protocol.Amount // what its sender had left after it, when it was admitted
 	isTried    bool            // It has just been found to succeed, so its next transaction needs no trial run.
 	isSuspect  bool            // It was refused before, so it goes with others only if it succeeds alone.
@@ -103,7 +105,9 @@ type submission struct {
 	client *Client
 	payer  Key
 	orders []*submitted
-	seenAt *view // the last look that succeeded
+	room   *capRoom    // nil if its orders have had theirs
+	found  *conditions // what admit last read
+	seenAt *view       // the last look that succeeded
 }
 
 // open returns the orders that are still to be paid.
@@ -161,6 +165,9 @@ func (s *submission) next(ctx context.Context, at *view) (step, error) {
 	if err == nil && slices.ContainsFunc(s.open(), func(o *submitted) bool { return !o.isTried }) {
 		err = s.refuseFailing(ctx, at, state)
 	}
+	if err == nil {
+		s.room.take(s)
+	}
 	open := s.open()
 	if err != nil || len(open) == 0 {
 		return step{}, cmp.Or(err, refuse("%w", errNoOrderLeft))
@@ -200,6 +207,7 @@ func (s *submission) admit(ctx context.Context, at *view, state ledgerState) err
 	if err != nil {
 		return err
 	}
+	s.found = found
 	lowest := map[common.Address]uint64{}
 	for _, o := range fresh {
 		if _, isKnown := found.funds[o.From]; !isKnown {

@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
@@ -160,5 +161,25 @@ func TestADepositAndABurnWithOneReferenceAreNotCopies(t *testing.T) {
 				w.t.Errorf("order %d gave %+v", i, result)
 			}
 		}
+	})
+}
+
+func TestSignedDepositsAreJudgedAgainstTheCapsTogether(t *testing.T) {
+	keys, addresses := customers(1)
+	world := audittest.New(t, addresses...)
+	caps := protocol.CapLimits{Daily: 500_000 * dollar, Burst: 1 << 50, Refill: time.Hour}
+	world.Must(world.Govern(protocol.Deposits, bridge.Inbox.PackLowerCaps(bridge.PackCaps(caps))))
+	goLive(t, world, func(w *live) {
+		orders := []Authorization{w.signBlindly(sponsor, Deposit(creditor, 200_000*dollar, "forged"))}
+		orders[0].From = addresses[0]
+		for i := range maxSponsored + 10 {
+			orders = append(orders, must.Get(w.Authorize(w.ctx, keys[0], Deposit(creditor, 14_000*dollar, fmt.Sprint("order ", i)), time.Hour)))
+		}
+		for i, result := range w.SubmitBatch(w.ctx, sponsor, orders)[1:] {
+			if result.Err != nil && (!errors.Is(result.Err, ErrRefused) || !strings.Contains(result.Err.Error(), "caps would hold")) {
+				w.t.Errorf("order %d gave %v", i, result.Err)
+			}
+		}
+		w.expectQueued(protocol.Deposits, 32*14_000*dollar) // A tenth of the cap is kept for smaller ones.
 	})
 }

@@ -28,6 +28,8 @@ const (
 type WaitOptions struct {
 	// Final also waits for finality on the destination ledger.
 	Final bool
+	// Only, if set, leaves out the transfers that it does not match, unless it matches none.
+	Only func(transfer.Transfer) bool
 	// Progress is called with the transfers whenever something about them has changed.
 	Progress func([]transfer.Transfer)
 	// Trouble is called with each new error that Wait will retry, such as an unreachable ledger.
@@ -126,6 +128,9 @@ func (w *waiter) poll(ctx context.Context) (over bool, _ error) {
 		if transfers = slices.DeleteFunc(transfers, func(t transfer.Transfer) bool { return !w.isOurs(t) }); len(transfers) == 0 {
 			return true, errResend // A reorg has made it fail.
 		}
+	}
+	if w.Only != nil && slices.ContainsFunc(transfers, w.Only) {
+		transfers = slices.DeleteFunc(transfers, func(t transfer.Transfer) bool { return !w.Only(t) })
 	}
 	if w.droppedAt = 0; !isPending && both.hearsay() == nil {
 		w.inBlock = &transfers[0]

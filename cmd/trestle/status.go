@@ -37,7 +37,7 @@ Name it by the transaction that sent or delivered it, on either ledger, or by it
 		named := transfers
 		mayTellLater := errors.Is(err, client.ErrCannotTell) && tx != common.Hash{} && ctx.Err() == nil
 		if (err == nil || mayTellLater) && waiting.waits() {
-			transfers, err = w.Wait(ctx, tx, w.watching(waiting.final))
+			transfers, err = w.Wait(ctx, tx, w.watchingNamed(args[0], named, waiting.final))
 		}
 		if err != nil {
 			return w.printUnknown(err)
@@ -59,7 +59,7 @@ func (w *wallet) printUnknown(err error) error {
 
 // lookUp finds the transfers that an argument names, and their transaction.
 func (w *wallet) lookUp(ctx context.Context, name string) (tx common.Hash, transfers []transfer.Transfer, err error) {
-	if !strings.Contains(name, "/") {
+	if !isID(name) {
 		if tx.UnmarshalText([]byte(name)) != nil {
 			return tx, nil, usageError(fmt.Errorf("%q is neither a transaction's hash (0x and 64 digits) nor an ID such as deposits/0/17", name))
 		}
@@ -76,15 +76,11 @@ func (w *wallet) lookUp(ctx context.Context, name string) (tx common.Hash, trans
 
 // conclude prints transfers. If the name is an ID, it prints only the one that lookUp found, which a reorg may have renumbered.
 func (w *wallet) conclude(name string, named, transfers []transfer.Transfer, waiting waitFlags) error {
-	if len(named) > 0 && named[0].ID.String() == name {
+	if len(named) > 0 && isID(name) {
 		was := named[0]
 		var same []transfer.Transfer
 		for _, t := range transfers {
-			if leg := t.Leg(); was.Kind == protocol.Refund.String() {
-				t = leg
-			}
-			if t.Direction == was.Direction && t.Kind == was.Kind && t.Ref == was.Ref &&
-				t.Sender == was.Sender && t.Recipient == was.Recipient && t.Amount == was.Amount {
+			if t = asNamed(t, was); isSameTransfer(t, was) {
 				same = append(same, t)
 			}
 		}
@@ -98,6 +94,29 @@ func (w *wallet) conclude(name string, named, transfers []transfer.Transfer, wai
 		return err
 	}
 	return waiting.verdict(transfers...)
+}
+
+func isID(name string) bool { return strings.Contains(name, "/") }
+
+// watchingNamed is watching, but for an ID it leaves out the other transfers of its transaction.
+func (w *wallet) watchingNamed(name string, named []transfer.Transfer, final bool) client.WaitOptions {
+	options := w.watching(final)
+	if len(named) > 0 && isID(name) {
+		options.Only = func(t transfer.Transfer) bool { return isSameTransfer(asNamed(t, named[0]), named[0]) }
+	}
+	return options
+}
+
+// asNamed returns a transfer's refund if a refund was named, and otherwise the transfer.
+func asNamed(t, named transfer.Transfer) transfer.Transfer {
+	if named.Kind == protocol.Refund.String() {
+		return t.Leg()
+	}
+	return t
+}
+
+func isSameTransfer(a, b transfer.Transfer) bool {
+	return a.Direction == b.Direction && a.Kind == b.Kind && a.Ref == b.Ref && a.Sender == b.Sender && a.Recipient == b.Recipient && a.Amount == b.Amount
 }
 
 var errUnpaid = errors.New("the recipient was not paid")

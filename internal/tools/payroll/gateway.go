@@ -65,6 +65,9 @@ func (*gateway) announce(rows []*Row) {
 	}
 }
 
+// refused leaves the row to the gateway, which alone can say that it will not pay it.
+func (*gateway) refused(*Row, string) {}
+
 // keyOf begins a row's idempotency keys. Every run has the same, so it meets the payment that an earlier run made, and learns of its cancellation.
 // The ledger_reference is what pays a row once, and the gateway takes no second payment for it while the first may still be made.
 func keyOf(direction protocol.Direction, row *Row) string {

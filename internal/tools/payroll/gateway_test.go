@@ -83,15 +83,12 @@ func TestARowThatFailedInTheGatewayIsPaidByTheNextRun(t *testing.T) {
 		o.useGateway(1_000)
 		release := o.hold()
 		o.interrupt("ANA,5,a\n")
-		block := func(isBlocked bool) {
-			o.call(protocol.Brindle, audittest.Admin, o.Deployment.Brindle.Custodian, bridge.Mint.PackSetRefused(common.HexToAddress(ana), isBlocked))
-		}
-		block(true)
+		o.block(ana, true)
 		release()
 		if got := must.Get(o.caller().Wait(o.ctx, o.requests("a")[0].ID)); got.Status != payments.Failed {
 			o.t.Fatalf("the payment is %s", got.Status)
 		}
-		block(false)
+		o.block(ana, false)
 		o.pay("ANA,5,a\n")
 		o.expectSent(1)
 	})

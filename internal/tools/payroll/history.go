@@ -73,7 +73,7 @@ func (h *history) addSenders(senders map[Payer]string) {
 func (r *Run) readHistory() (*history, error) {
 	reader := historyReader{
 		history: &history{payers: map[Payer]*record{}, spellings: spellings{}, payments: map[payment]*goneRow{}},
-		payer:   r.Payer, byReference: make(map[string]*Row, len(r.Rows)), isDue: map[common.Address]bool{},
+		payer:   r.Payer, earlier: r.earlier, byReference: make(map[string]*Row, len(r.Rows)), isDue: map[common.Address]bool{},
 	}
 	for _, row := range r.Rows {
 		reader.byReference[row.Reference], reader.isDue[row.Recipient] = row, true
@@ -94,15 +94,17 @@ func (r *Run) readHistory() (*history, error) {
 type historyReader struct {
 	*history
 	payer       Payer
+	earlier     []Payer
 	byReference map[string]*Row
 	isDue       map[common.Address]bool
 }
 
-// add reads one results file. It is of this payroll if it is its own, or has a row's reference and recipient.
+// add reads one results file. It is of this payroll if it is its own, or has a row's reference with its recipient or its amount.
 // SECURITY: an earlier row is a row of the file only if reference, recipient and amount all agree. A reference can pass to another row.
 func (h historyReader) add(path string, isOwn bool) error {
 	isThisPayroll, gone := isOwn, map[payment]*goneRow{}
 	var named []Payer
+	var changed []Row // They share only their references with the file.
 	allowed := map[*Row]bool{}
 	err := readResults(path, isOwn, func(old Row) {
 		row := h.byReference[old.Reference]
@@ -122,13 +124,20 @@ func (h historyReader) add(path string, isOwn bool) error {
 			old.spelling = old.Reference
 			h.removed = append(h.removed, new(old))
 		}
-		if isOwn || isShared {
+		if isOwn || isShared || row != nil && row.Amount == old.Amount {
 			isThisPayroll = true
 			h.note(old.Payer, path).add(row, &old, isOwn)
+		} else if row != nil {
+			changed = append(changed, old)
 		}
 	})
 	if isThisPayroll {
 		maps.Copy(h.payments, gone)
+	}
+	for _, old := range changed {
+		if isThisPayroll || slices.Contains(h.earlier, old.Payer) {
+			h.note(old.Payer, path).add(h.byReference[old.Reference], &old, isOwn)
+		}
 	}
 	for _, payer := range named {
 		if earlier := h.payers[payer]; earlier != nil {

@@ -57,7 +57,7 @@ func TestARowThatAReorgTakesFromAnEarlierPayerIsNotPaidByTheNext(t *testing.T) {
 		finish := o.start("ANA,5,a\n")
 		time.Sleep(time.Second)
 		o.With(func(w *audittest.World) { w.Ashgrove.Reorg(1, false) })
-		finish(Failed)
+		finish(Pending)
 		o.expectSent(0)
 	})
 }
@@ -89,7 +89,7 @@ func TestARowWhoseCancellationAReorgUndoesIsNotPaidUnasked(t *testing.T) {
 		o.call(protocol.Ashgrove, clerk.Address(), record, bridge.References.PackCancel([][32]byte{client.Text("a").Ref()}, common.Hash{}))
 		finish := o.start("ANA,5,a\n")
 		o.With(func(w *audittest.World) { w.Ashgrove.Reorg(1, false) })
-		finish(Failed)
+		finish(Pending)
 		o.expectSent(0)
 	})
 }

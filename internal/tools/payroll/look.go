@@ -83,13 +83,18 @@ func (r *Run) review(ctx context.Context, rows []*Row) (transfer.AsOf, error) {
 	}
 	for i, row := range rows {
 		switch {
-		case outcomes[i].Result != Pending || row.Result == "":
+		case row.Result == "" || outcomes[i].Result != Pending && outcomes[i].Result != Failed:
 			row.Outcome = outcomes[i]
 		case row.Payer != r.Payer || row.Result == Cancelled || row.isInstant:
 			// SECURITY: nobody agreed that this run would pay it, and the transaction that was undone can be included again.
-			row.Outcome = Outcome{Result: Failed, Payer: row.Payer, Detail: "a reorg undid its cancellation or an earlier payer's payment, which may yet come back"}
-		case row.Result != Pending: // One that is still pending keeps what its route said.
-			row.Outcome = outcomes[i]
+			row.setAside("a reorg undid its cancellation or an earlier payment, which may yet come back")
+		default:
+			if row.Result != Pending { // One that is still pending keeps what its route said.
+				row.Outcome, row.mayBeSent = Outcome{Result: Pending, Payer: r.Payer}, true
+			}
+			if outcomes[i].Result == Failed {
+				r.Route.refused(row, outcomes[i].Detail)
+			}
 		}
 	}
 	return asOf, nil

@@ -215,3 +215,43 @@ func TestARowOfWhichAWindDownPaysAPartIsNotCalledPaid(t *testing.T) {
 		}
 	})
 }
+
+// block has Brindle refuse a recipient, or credit it again.
+func (o *office) block(recipient string, isBlocked bool) {
+	o.call(protocol.Brindle, audittest.Admin, o.Deployment.Brindle.Custodian, bridge.Mint.PackSetRefused(common.HexToAddress(recipient), isBlocked))
+}
+
+func TestARowInAGatewaysQueueOutlastsAPassingRefusal(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.useGateway(1_000)
+		release, finish := o.hold(), o.start("ANA,5,a\n")
+		for _, isBlocked := range []bool{true, false} {
+			time.Sleep(15 * time.Second)
+			o.block(ana, isBlocked)
+		}
+		release()
+		finish()
+	})
+}
+
+func TestARefusedRowThatMayBeInAMempoolStaysPending(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.approve()
+		o.abandon("ANA,5,a\n")
+		run := must.Get(o.plan("ANA,5,a\n"))
+		o.block(ana, true)
+		if err := run.Pay(o.ctx); err != nil || run.Rows[0].Result != Pending {
+			o.t.Errorf("the run gives %v, and %+v", err, run.Rows[0].Outcome)
+		}
+		o.Halt(protocol.Ashgrove, false)
+		o.expectSent(1)
+	})
+}
+
+func TestBatchesAreAsSmallAsTheLedgerNeeds(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.LimitGas(protocol.Ashgrove, 5_000_000)
+		o.pay(wages(0, 700))
+		o.expectSent(700)
+	})
+}

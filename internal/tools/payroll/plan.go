@@ -111,7 +111,7 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 		return nil, err
 	}
 	for row, known := range past.of(r.Payer).rows {
-		row.request = known.request
+		row.request, row.mayBeSent = known.request, !known.hasFailed
 	}
 	problems, err := r.doubts(ctx, past, pending)
 	if err != nil {
@@ -134,7 +134,7 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 	return r, err
 }
 
-func isPending(row *Row) bool { return row.Result == Pending }
+func isPending(row *Row) bool { return row.Result == Pending && !row.isSetAside }
 
 // CheckMeans refuses a run that would stop half way, for lack of tokens or gas, or at a limit of its route.
 func (r *Run) CheckMeans(ctx context.Context) error {

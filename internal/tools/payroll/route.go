@@ -21,6 +21,8 @@ type Route interface {
 	admit(_ context.Context, _ protocol.Direction, _ []*Row, spare protocol.Amount) error
 	// announce gives rows the Detail that must be on record before they are offered.
 	announce([]*Row)
+	// refused decides about a pending row that the bridge would refuse now. That may pass, so one that is on its way has not failed.
+	refused(row *Row, why string)
 	// offer asks for rows to be paid, and may be called again with the same ones. It may set their Detail, or mark them Failed.
 	offer(context.Context, protocol.Direction, []*Row) error
 }
@@ -46,17 +48,37 @@ func (d direct) admit(ctx context.Context, direction protocol.Direction, rows []
 
 func (direct) announce([]*Row) {}
 
+func (direct) refused(row *Row, why string) {
+	if row.mayBeSent {
+		row.setAside(why + "; a transaction that was sent may still pay it")
+	} else {
+		row.Result, row.Detail = Failed, why
+	}
+}
+
 func (d direct) offer(ctx context.Context, direction protocol.Direction, rows []*Row) error {
 	if len(rows) > client.MaxBatch { // Each batch is judged without the others.
 		if err := d.admit(ctx, direction, rows, 0); err != nil {
 			return err
 		}
 	}
+	return d.send(ctx, direction, rows, client.MaxBatch)
+}
+
+// send sends batches of a size at once, and halves any that the nodes find too large.
+func (d direct) send(ctx context.Context, direction protocol.Direction, rows []*Row, size int) error {
 	var batches errgroup.Group
-	for orders := range slices.Chunk(ordersOf(rows, direction), client.MaxBatch) {
+	for part := range slices.Chunk(rows, size) {
+		orders := ordersOf(part, direction)
 		slices.SortStableFunc(orders, func(a, b client.Order) int { return cmp.Compare(a.Amount, b.Amount) }) // Each change of lane costs gas.
 		batches.Go(func() error {
 			_, err := d.bridge.SendBatch(ctx, d.key, orders)
+			for _, row := range part {
+				row.mayBeSent = row.mayBeSent || !errors.Is(err, client.ErrRefused)
+			}
+			if errors.Is(err, client.ErrTooLarge) && len(part) > 1 {
+				return d.send(ctx, direction, part, (len(part)+1)/2)
+			}
 			return err
 		})
 	}

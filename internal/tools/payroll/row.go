@@ -59,6 +59,7 @@ type Row struct {
 	spelling       string // the reference as the file has it
 	named          *Payer // what the file's optional columns say; either half may be missing
 	request        string // the ID of a gateway's payment that had its reference before this run
+	mayBeSent      bool   // a transaction of the payer's key may carry it
 	isPaidOpposite bool   // the payer has made this very payment in the other direction
 }
 
@@ -72,15 +73,22 @@ type Outcome struct {
 	// PaidOut is what arrived of a row that is Reduced, or came back of one that a wind-down has Refunded.
 	PaidOut *protocol.Amount `json:"paid_out,omitempty"`
 
-	isFinal   bool // no reorg is expected to free its reference
-	isInstant bool // it was paid on Brindle, without crossing the bridge
+	isFinal    bool // no reorg is expected to free its reference
+	isSetAside bool // it is pending, and this run neither offers it nor waits for it
+	isInstant  bool // it was paid on Brindle, without crossing the bridge
 }
 
 // hasEnded reports whether a run has nothing more to wait for.
-func (o Outcome) hasEnded() bool { return o.Result == Failed || o.isFinal && o.Result != Sent }
+func (o Outcome) hasEnded() bool {
+	return o.Result == Failed || o.isSetAside || o.isFinal && o.Result != Sent
+}
 
 func (r *Row) order(direction protocol.Direction) client.Order {
 	return client.Order{Direction: direction, To: r.Recipient, Amount: r.Amount, Reference: r.Reference}
+}
+
+func (o *Outcome) setAside(why string) {
+	*o = Outcome{Result: Pending, Payer: o.Payer, Detail: why, isSetAside: true}
 }
 
 func ordersOf(rows []*Row, direction protocol.Direction) []client.Order {

@@ -171,3 +171,16 @@ func TestTheResultsKeepARemovedRowForAsLongAsItMayBePaid(t *testing.T) {
 		}
 	})
 }
+
+func TestARowThatACopyCorrectsIsStillTheEarlierPayers(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.approve()
+		o.abandon("ANA,5,a\nBEN,6,b\n")
+		first := o.Payer
+		o.moveToAnotherFolder()
+		o.useGateway(1_000)
+		o.refuses("ANA,6,b\n", "shows another payer")
+		o.Earlier = []common.Address{first.Address}
+		o.refuses("ANA,5,a\nANA,7,b\n", "row 3: "+first.String()+" may still pay it")
+	})
+}

@@ -1,0 +1,63 @@
+package client
+
+import (
+	"sync"
+
+	"trestle.example/trestle/protocol"
+)
+
+// capRoom judges signed deposits that are sent at the same time against the caps, each behind those before it.
+type capRoom struct {
+	mu    sync.Mutex
+	ahead []protocol.Amount // on their way, and not yet counted in found
+	found *conditions       // as first read, when none had been sent
+}
+
+// take refuses those of a submission's orders that could only be refunded.
+// SECURITY: it comes after their trial run, so that a forged order takes no room.
+func (r *capRoom) take(s *submission) {
+	if r == nil || s.found == nil || s.found.route.Direction != protocol.Deposits {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	count := func(amount protocol.Amount) {
+		limits := r.found.outbox.Limits()
+		r.found.queue.InFlight[limits.LaneOf(min(amount, limits.Max()))] += amount
+	}
+	if r.found == nil {
+		r.found = new(*s.found)
+		for _, amount := range r.ahead {
+			count(amount)
+		}
+	}
+	for _, o := range s.open() {
+		if o.hasRoom {
+			continue
+		}
+		if err := r.found.checkQueue([]Order{o.Order}); err != nil {
+			o.refusal, o.obstacle = r.found.dated(err), CapsFull
+		} else {
+			o.hasRoom = true
+			count(o.Amount)
+		}
+	}
+}
+
+// room returns a capRoom behind the deposits that are being carried. Call it before reading the ledger, so that none is missed by both.
+func (s *Sponsor) room() *capRoom {
+	if s.direction != protocol.Deposits {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	room := new(capRoom)
+	for _, offers := range s.carried {
+		for _, o := range offers {
+			if o.isPending.Load() {
+				room.ahead = append(room.ahead, o.order.Amount)
+			}
+		}
+	}
+	return room
+}
