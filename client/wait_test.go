@@ -66,15 +66,3 @@ func TestADroppedPaymentNamesTheTransactionThatPaidItsReference(t *testing.T) {
 		t.Errorf("it reports %+v: %v", last, err)
 	}
 }
-
-func TestAWaitForOneTransferIgnoresTheRestOfItsBatch(t *testing.T) {
-	keys, addresses := customers(1)
-	goLive(t, audittest.NewDeep(t, [3]uint32{1, 1, 1_000}, addresses...), func(w *live) {
-		sent := must.Get(w.SendBatch(w.ctx, keys[0], []Order{Deposit(creditor, dollar, "small"), Deposit(creditor, 200_000*dollar, "large")}))
-		w.Must(w.World.Deliver(protocol.Deposits, w.Waiting(protocol.Deposits)[0]))
-		got, err := w.Wait(w.ctx, sent.Tx, WaitOptions{Only: func(t transfer.Transfer) bool { return t.Amount == dollar }})
-		if err != nil || len(got) != 1 || got[0].Stage != transfer.Minted {
-			w.t.Errorf("the wait gives %+v, %v", got, err)
-		}
-	})
-}

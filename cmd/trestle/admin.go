@@ -227,6 +227,9 @@ func (c *console) terms() *cobra.Command {
 		fees, recipient string
 	)
 	command := c.task("terms", "Set the least transfer, the fees or their recipient (timelocked)", cobra.NoArgs, func([]string) (admin.Task, error) {
+		if change.Minimum == 0 && fees+recipient == "" {
+			return nil, usageError(errors.New("give --fees-gwei, --fee-recipient or a --minimum above zero"))
+		}
 		if fees != "" {
 			byLane, err := parseByLane[uint64](fees)
 			if err != nil {

@@ -18,9 +18,6 @@ func deployCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			plan, err := deploy.LoadPlan(path)
-			for _, warning := range plan.Warnings {
-				command.PrintErrln("Warning:", warning)
-			}
 			if err != nil {
 				return err
 			}

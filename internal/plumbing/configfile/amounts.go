@@ -1,6 +1,7 @@
 package configfile
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,14 +13,17 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// Unquoted returns a sentence for each whole number that a file gives for one of some keys, in any table.
-// The keys are those of amounts, for which Load takes such a number as millionths of a dollar.
-func Unquoted(path string, keys ...string) []string {
+// CheckAmounts refuses each whole number that a file gives for one of some keys, in any table.
+// The keys are those of amounts, for which Load would take such a number as millionths of a dollar.
+func CheckAmounts(path string, keys ...string) (err error) {
 	var file map[string]any
 	if text, err := fsutil.ReadText(path); err != nil || toml.Unmarshal(text, &file) != nil {
 		return nil // Load reports this.
 	}
-	return unquotedIn("", file, keys)
+	for _, unquoted := range unquotedIn("", file, keys) {
+		err = errors.Join(err, fmt.Errorf("%s: %s", path, unquoted))
+	}
+	return err
 }
 
 func unquotedIn(key string, value any, keys []string) (found []string) {
@@ -34,7 +38,7 @@ func unquotedIn(key string, value any, keys []string) (found []string) {
 		}
 	case int64:
 		if value > 0 && slices.Contains(keys, strings.ToLower(key)) {
-			return []string{fmt.Sprintf(`%s has %d without quotes, which means %s dollars; write dollars in quotes, such as "%[2]d"`, key, value, protocol.Amount(value))}
+			return []string{fmt.Sprintf(`%s has %d without quotes, which could mean %s dollars; write dollars in quotes, such as "%[2]d"`, key, value, protocol.Amount(value))}
 		}
 	}
 	return found

@@ -46,7 +46,7 @@ type amounts struct {
 }
 
 func TestEveryAmountThatIsReadAsMillionthsIsNamed(t *testing.T) {
-	const named = "25000 without quotes, which means 0.025 dollars"
+	const named = "25000 without quotes, which could mean 0.025 dollars"
 	for text, want := range map[string]int{
 		"cap = 25000": 1, "\ufeffCap = 25_000\r\n": 1, `lanes = ["1", 25000, 25000]`: 2, "[[table]]\nlimit = 25000": 1, "table = [{limit = 25000}]": 1,
 		`cap = "25000"`: 0, "cap = 0": 0, "cap = 25000.5": 0,
@@ -55,8 +55,8 @@ func TestEveryAmountThatIsReadAsMillionthsIsNamed(t *testing.T) {
 		must.Do(os.WriteFile(path, []byte(text), 0o600))
 		var config amounts
 		must.NoError(t, configfile.Load(path, &config))
-		found := configfile.Unquoted(path, "cap", "lanes", "limit")
-		if len(found) != want || strings.Count(fmt.Sprint(found), named) != want || strings.Count(fmt.Sprint(config), "0.025") != want {
+		found := configfile.CheckAmounts(path, "cap", "lanes", "limit")
+		if (found == nil) != (want == 0) || strings.Count(fmt.Sprint(found), named) != want || strings.Count(fmt.Sprint(config), "0.025") != want {
 			t.Errorf("%q loads as %v, with %q", text, config, found)
 		}
 	}

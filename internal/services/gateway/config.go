@@ -87,10 +87,7 @@ func DefaultConfig() Config {
 // LoadConfig reads and validates a file.
 func LoadConfig(path string) (Config, error) {
 	config := DefaultConfig()
-	err := configfile.Load(path, &config)
-	for _, unquoted := range configfile.Unquoted(path, "float", "max_amount", "daily_amount") {
-		err = errors.Join(err, fmt.Errorf("%s: %s", path, unquoted))
-	}
+	err := errors.Join(configfile.CheckAmounts(path, "float", "max_amount", "daily_amount"), configfile.Load(path, &config))
 	configfile.Resolve(path, &config.Deployment, &config.DataDir, &config.SignersCA, &config.Screening.SecretFile)
 	configfile.Resolve(path, config.Key.Files()...)
 	configfile.Resolve(path, config.SponsorKey.Files()...)

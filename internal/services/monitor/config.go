@@ -30,9 +30,6 @@ type Config struct {
 	Brindle  LedgerConfig `toml:"brindle"`
 	Key      keys.Config  `toml:"key"` // can pause, and do nothing else
 	Ops      service.Ops  `toml:"ops"`
-
-	// Warnings is what LoadConfig found doubtful in the file.
-	Warnings []string `toml:"-"`
 }
 
 // LedgerConfig describes one ledger: the operator's own nodes, the ledger's timing, and the fee for a pause.
@@ -79,8 +76,7 @@ func (l LedgerConfig) timing(source *follower, confirmations protocol.Confirmati
 // LoadConfig reads and validates a file.
 func LoadConfig(path string) (Config, error) {
 	config := DefaultConfig()
-	err := configfile.Load(path, &config)
-	config.Warnings = configfile.Unquoted(path, "max_unverified")
+	err := errors.Join(configfile.CheckAmounts(path, "max_unverified"), configfile.Load(path, &config))
 	configfile.Resolve(path, &config.Deployment, &config.DataDir)
 	configfile.Resolve(path, config.Key.Files()...)
 	configfile.Resolve(path, config.Ops.TLS.Files()...)

@@ -30,9 +30,6 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	for _, warning := range config.Warnings {
-		svc.Log.Warn("check the configuration", "reason", warning)
-	}
 	disk := dataDir{config.DataDir, svc.Deployment}
 	memory, err := disk.load()
 	if err != nil {

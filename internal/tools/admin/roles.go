@@ -103,7 +103,7 @@ func (c Candidate) Accept(contracts []*Contract) Task {
 // SetCoordinators lists accounts in the Slot of each ledger that has one, or takes them off the list.
 func SetCoordinators(contracts []*Contract, accounts []common.Address, listed bool) Task {
 	verb := map[bool]string{true: "list the coordinator %s", false: "no longer list the coordinator %s"}[listed]
-	return func(ctx context.Context) (Proposal, error) {
+	task := func(ctx context.Context) (Proposal, error) {
 		noSlot := errors.New("there is no list of coordinators, since a block may have any number of deliveries")
 		proposal, err := onEach(contracts, func(r *viewBatch) (calls []Call, _ error) {
 			if !r.status.HasSlot() {
@@ -123,6 +123,10 @@ func SetCoordinators(contracts []*Contract, accounts []common.Address, listed bo
 		})(ctx)
 		return proposal, cmp.Or(err, noSlot)
 	}
+	if listed {
+		return task
+	}
+	return coordinatorRoster.removing(contracts, accounts, task)
 }
 
 func (r *viewBatch) coordinators() []common.Address {
@@ -132,7 +136,7 @@ func (r *viewBatch) coordinators() []common.Address {
 // SetMonitors gives accounts the right to pause, or takes it away.
 func SetMonitors(contracts []*Contract, accounts []common.Address, allowed bool) Task {
 	verb := map[bool]string{true: "let %s pause", false: "no longer let %s pause"}[allowed]
-	return onEach(contracts, func(r *viewBatch) (calls []Call, err error) {
+	task := onEach(contracts, func(r *viewBatch) (calls []Call, err error) {
 		monitors := r.roles().Monitors
 		for _, account := range accounts {
 			if slices.Contains(monitors, account) != allowed {
@@ -144,6 +148,10 @@ func SetMonitors(contracts []*Contract, accounts []common.Address, allowed bool)
 		}
 		return calls, err
 	})
+	if allowed {
+		return task
+	}
+	return monitorRoster.removing(contracts, accounts, task)
 }
 
 // Rotation is a change of the signer set.
@@ -154,7 +162,7 @@ type Rotation struct {
 
 // Rotate changes the signers. It needs no pause, because the remaining signers' signatures stay valid.
 func Rotate(contracts []*Contract, change Rotation) Task {
-	return onEach(contracts, func(r *viewBatch) ([]Call, error) {
+	return signerRoster.removing(contracts, change.Remove, onEach(contracts, func(r *viewBatch) ([]Call, error) {
 		status := r.status
 		signers, threshold, err := change.apply(status.Signers, status.Threshold)
 		if err != nil || slices.Equal(signers, status.Signers) && threshold == status.Threshold {
@@ -165,7 +173,7 @@ func Rotate(contracts []*Contract, change Rotation) Task {
 		}
 		return []Call{r.timelocked(r.governance(), governance.PackSetSigners(signers, threshold),
 			"remove signers %v and add %v, making %d of %d", change.Remove, change.Add, threshold, len(signers))}, nil
-	})
+	}))
 }
 
 func (c Rotation) apply(current []common.Address, threshold uint8) ([]common.Address, uint8, error) {

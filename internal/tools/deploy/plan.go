@@ -62,9 +62,6 @@ type Plan struct {
 	Brindle  LedgerPlan  `toml:"brindle"`
 	Key      keys.Config `toml:"key"`
 
-	// Warnings is what LoadPlan found doubtful in the file.
-	Warnings []string `toml:"-"`
-
 	predecessor protocol.Deployment // zero for a new bridge
 }
 
@@ -120,8 +117,7 @@ func DefaultPlan() Plan {
 // LoadPlan reads a file, and refuses it if it is unsafe.
 func LoadPlan(path string) (Plan, error) {
 	plan := DefaultPlan()
-	err := configfile.Load(path, &plan)
-	plan.Warnings = configfile.Unquoted(path, "lane_amounts", "minimum", "daily_cap", "burst_cap")
+	err := errors.Join(configfile.CheckAmounts(path, "lane_amounts", "minimum", "daily_cap", "burst_cap"), configfile.Load(path, &plan))
 	configfile.Resolve(path, plan.Key.Files()...)
 	if err != nil || plan.Predecessor == "" {
 		return plan, err

@@ -71,14 +71,10 @@ func Monitor(ctx context.Context, path string) Report {
 			},
 		}
 	}
-	report := target{
+	return target{
 		deployment: config.Deployment, dataDir: config.DataDir, key: &config.Key, role: pauses,
 		ledgers: [2]ledgerSettings{own(config.Ashgrove), own(config.Brindle)}, ops: config.Ops,
 	}.check(ctx, err)
-	for _, warning := range config.Warnings {
-		report.add(Warning, "config", "correct the file", "%s", warning)
-	}
-	return report
 }
 
 // API examines an API replica's configuration file.
