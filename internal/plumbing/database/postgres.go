@@ -104,12 +104,7 @@ func (db *DB) Reconnect() {
 	}
 	db.generation.Add(1)
 	for _, pool := range []*sql.DB{db.Reader, db.Writer} {
-		CloseIdle(pool)
+		pool.SetMaxIdleConns(0)
+		pool.SetMaxIdleConns(pool.Stats().MaxOpenConnections)
 	}
-}
-
-// CloseIdle closes a pool's idle connections.
-func CloseIdle(pool *sql.DB) {
-	pool.SetMaxIdleConns(0)
-	pool.SetMaxIdleConns(pool.Stats().MaxOpenConnections)
 }

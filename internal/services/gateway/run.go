@@ -37,8 +37,8 @@ type replica struct {
 
 	// handler is nil until the database is open and has been compared with the ledgers.
 	handler atomic.Pointer[http.Handler]
-	// database and ledgers say why each cannot be used.
-	database, ledgers lastError
+	// These say why the database cannot be used, why it takes no payments, and why the ledgers cannot be read.
+	database, writes, ledgers lastError
 }
 
 // Run serves until ctx ends. It waits for a database or nodes that are down, since hosts restart in any order.
@@ -75,7 +75,7 @@ func Run(ctx context.Context, config Config) error {
 	_ = r.database.set(errors.New("it has yet to open its database, and compare that with the ledgers"))
 	svc.Try(r.work)
 	svc.Serve(config.Listen, config.TLS, r)
-	return svc.Run(ctx, func() error { return errors.Join(r.database.get(), r.ledgers.get()) })
+	return svc.Run(ctx, func() error { return errors.Join(r.database.get(), r.writes.get(), r.ledgers.get()) })
 }
 
 func (r *replica) ServeHTTP(w http.ResponseWriter, request *http.Request) {

@@ -92,6 +92,7 @@ func (r *replica) tasks(db *store.Store) ([]task, error) {
 			payer.CatchUp(ctx, time.Now())
 			together(ctx, dispatcher.Run, func(ctx context.Context) { r.serve(ctx, server) })
 		},
+		r.every(backlogEvery, "health", func(ctx context.Context) error { return r.writes.set(db.Check(ctx)) }),
 		r.every(balancesEvery, "balances", func(ctx context.Context) error { return r.ledgers.set(own.refresh(ctx)) }),
 		r.every(pruneEvery, "pruning", func(ctx context.Context) error { return db.Prune(ctx, r.config.Retention.Duration) }),
 		r.every(pruneEvery, "pruning", func(ctx context.Context) error {

@@ -76,19 +76,16 @@ func (r *Report) checkPayments(ctx context.Context, config gateway.Config, deplo
 	if !r.checkPostgres(ctx, config.Database) {
 		return
 	}
-	db, err := store.Open(ctx, config.Location(), deployment, treasury)
-	if r.fault("database", err, manual) {
-		return
-	}
-	defer db.Close()
-	risks, risksErr := db.Risks(ctx)
-	for _, risk := range risks {
+	found, err := store.Inspect(ctx, config.Location(), deployment, treasury)
+	for _, risk := range found.Risks {
 		r.add(Warning, "database", manual, "%s", risk)
 	}
-	switch why, err := db.NeedsRecovery(ctx); {
-	case r.fault("database", cmp.Or(risksErr, err), manual):
-	case why != "":
-		r.add(Fault, "database", "run `trestle gateway recover`", "%s", why)
+	switch {
+	case r.fault("database", err, manual):
+	case found.Stale != "":
+		r.add(Fault, "database", "run `trestle gateway recover`", "%s", found.Stale)
+	case found.IsOlder:
+		r.add(Warning, "database", manual+"#upgrading", "the first start of this release will migrate it, and older replicas then stop for good")
 	default:
 		r.fine("database", "it opens, and is this treasury's")
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/plumbing/fsutil"
 	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/internal/plumbing/service"
 )
@@ -47,8 +48,12 @@ func (r *Report) checkDataDir(dir string) {
 		parent = filepath.Dir(parent)
 		probe, err = os.MkdirTemp(parent, ".doctor-")
 	}
-	if !r.fault("data_dir", err, "create "+dir+", give it to the service's user, and run this as that user") {
-		_ = os.Remove(probe)
+	if r.fault("data_dir", err, "create "+dir+", give it to the service's user, and run this as that user") {
+		return
+	}
+	defer os.RemoveAll(probe)
+	const probeBytes = 1 << 20 // An empty folder may fit on a full disk.
+	if !r.fault("data_dir", fsutil.WriteNew(filepath.Join(probe, "probe"), make([]byte, probeBytes), 0o600), "make room on its disk") {
 		r.fine("data_dir", "%s can be written", dir)
 	}
 }

@@ -169,3 +169,21 @@ func TestCopiesFromBeforeAndDuringAnEarlierRecoveryPayNothingTwice(t *testing.T)
 		}
 	})
 }
+
+func TestALostOrderThatIsRequestedAgainIsBackInTheStatement(t *testing.T) {
+	inWorld(t, func(w world) {
+		period, lost := transfer.Period{From: time.Now()}, w.orders(1, time.Hour)
+		p := w.StartSponsor(w.T, w.TempDir(), nil)
+		pay(p, lost)
+		p.Kill()
+		period.To = time.Now()
+
+		p = w.StartSponsor(w.T, w.TempDir(), nil)
+		must.Get(w.recover(p.Store))
+		pay(p, lost)
+		time.Sleep(time.Minute)
+		if made := must.Get(p.Books.Statement(w.Context(), period)); made.SponsoredDeposits.Sent.Count != 1 || made.SponsoredPayouts.Sent.Count != 2 {
+			w.Errorf("the statement is %+v", made)
+		}
+	})
+}

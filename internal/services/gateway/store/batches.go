@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
@@ -30,7 +31,9 @@ func (term *Term) Seal(ctx context.Context, batches []Batch, verdicts []Verdict)
 			}
 			// The payments of a batch that needs no sending were made by somebody else, or are counted already under a key that has expired.
 			if !sealed[i].IsCarried {
-				t.enter(&sealed[i], t.now)
+				t.enter(&sealed[i], time.Now().UnixMicro())
+			} else if sealed[i].hasFoundOrders() && t.state.RecoveredAt != 0 {
+				t.enter(&sealed[i], undated)
 			}
 		}
 		return t.judge(verdicts)
@@ -70,8 +73,8 @@ func (t *session) seal(b *Batch) error {
 		}
 		t.move(m.Seq, stageOf(m.Progress.Status), b.Number)
 	}
-	t.exec("INSERT INTO gateway_batches VALUES ($1, $2, $3)", b.Number, link, encode(batchFormat, b))
-	t.exec("INSERT INTO gateway_progress VALUES ($1, $2, $3, $4)", b.Number, t.endOf(b), len(b.Members), encode(batchProgressFormat, b))
+	t.exec("INSERT INTO gateway_batches VALUES ($1, $2, $3)", b.Number, link, encodeRow(batchFormat, b))
+	t.exec("INSERT INTO gateway_progress VALUES ($1, $2, $3, $4)", b.Number, t.endOf(b), len(b.Members), encodeRow(batchProgressFormat, b))
 	t.announce(b.Number, changes)
 	return nil
 }
@@ -156,8 +159,8 @@ func (t *session) apply(b Batch, changes map[int64]payments.Progress) error {
 		}
 	}
 	t.exec("UPDATE gateway_progress SET ended = $2, kept = kept - $3, body = $4 WHERE number = $1",
-		b.Number, t.endOf(&b), left, encode(batchProgressFormat, &b))
-	t.exec("UPDATE gateway_entries SET ended = $2, body = $3 WHERE number = $1", b.Number, t.endOf(&b), t.store.encodeEntries(&b))
+		b.Number, t.endOf(&b), left, encodeRow(batchProgressFormat, &b))
+	t.exec("UPDATE gateway_entries SET ended = $2, body = $3 WHERE number = $1", b.Number, t.entryEnd(&b), t.encodeEntries(&b))
 	t.announce(b.Number, made)
 	return nil
 }

@@ -82,7 +82,7 @@ func (s *Store) Book(ctx context.Context, side protocol.Side, from uint64, to Bo
 		var rows []row
 		for _, ofBlock := range costs {
 			if len(ofBlock) > 0 {
-				rows = append(rows, row{[]int64{blockKey(side, ofBlock[0].Block), t.now}, encode(costsFormat, &ofBlock)})
+				rows = append(rows, row{[]int64{blockKey(side, ofBlock[0].Block), t.now}, encodeRow(costsFormat, &ofBlock)})
 			}
 		}
 		t.insert("gateway_costs", rows, "")
@@ -100,7 +100,7 @@ func (s *Store) Costs(ctx context.Context, side protocol.Side, first, last uint6
 // SaveHoldings replaces what is stored for a block's height.
 func (s *Store) SaveHoldings(ctx context.Context, side protocol.Side, block uint64, held Holdings) error {
 	return s.write(ctx, func(t *session) error {
-		t.insert("gateway_holdings", []row{{[]int64{blockKey(side, block), t.now}, encode(holdingsFormat, &held)}},
+		t.insert("gateway_holdings", []row{{[]int64{blockKey(side, block), t.now}, encodeRow(holdingsFormat, &held)}},
 			"ON CONFLICT (block) DO UPDATE SET body = excluded.body")
 		return nil
 	})

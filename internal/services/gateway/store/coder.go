@@ -1,12 +1,14 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"slices"
 )
 
-var errCorrupt = errors.New("a row of the gateway's database is corrupt")
+var errCorrupt = errors.New("a row of the gateway's database is corrupt; restore a backup, and run `trestle gateway recover`")
 
 // coder writes values to bytes, or reads them back, so that one function gives a format in both directions.
 type coder struct {
@@ -20,9 +22,29 @@ func encode[T any](format func(*coder, *T), value *T) []byte {
 	return c.data
 }
 
+// encodeRow is encode with a checksum.
+//
+// SECURITY: neither database checks its pages by default, and one flipped bit would pay another address.
+func encodeRow[T any](format func(*coder, *T), value *T) []byte {
+	data := encode(format, value)
+	sum := checksumOf(data)
+	return append(data, sum[:]...)
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// checksumOf ends with a byte that ends no number, so that a damaged length does not make it pass for data.
+func checksumOf(data []byte) [5]byte {
+	sum := [...]byte{4: 0xff}
+	binary.BigEndian.PutUint32(sum[:], crc32.Checksum(data, castagnoli))
+	return sum
+}
+
+// decode reads a row. One that was written under schema 1 or 2 has no checksum.
 func decode[T any](format func(*coder, *T), data []byte, into *T) error {
 	c := coder{data: data, isReading: true}
-	if format(&c, into); c.isBroken || len(c.data) > 0 {
+	format(&c, into)
+	if sum := checksumOf(data[:len(data)-len(c.data)]); c.isBroken || len(c.data) > 0 && !bytes.Equal(c.data, sum[:]) {
 		return errCorrupt
 	}
 	return nil

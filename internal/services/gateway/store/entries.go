@@ -37,23 +37,29 @@ type Entry struct {
 	Loss protocol.Amount // what a wind-down kept back
 }
 
-func (s *Store) movementOf(route Route, m *Member) (_ Movement, isInBlock bool) {
+// hasFoundOrders reports whether a batch is of customers' orders that the ledger showed as paid already.
+func (b *Batch) hasFoundOrders() bool { return b.Route >= SponsoredDeposits && b.After == 0 }
+
+// movementOf also says whether statements count a member. An order that was found paid counts only if the gateway's own record of
+// paying it may have been lost.
+func (t *session) movementOf(b *Batch, m *Member) (_ Movement, counts bool) {
 	p := &m.Progress
-	moved := Movement{route, m.Recipient == s.treasury, p.Status, p.Source.Block, p.Destination.Block}
+	moved := Movement{b.Route, m.Recipient == t.store.treasury, p.Status, p.Source.Block, p.Destination.Block}
 	if p.Status == payments.Sent || p.Status == payments.Delivered { // A delivery that is not final is in no statement yet.
 		moved.Status, moved.EndedIn = payments.Sent, 0
 	} else if p.Status == payments.Voided {
 		moved.EndedIn = p.AsOf.Block(moved.EndsOn()).Number
 	}
-	return moved, stageOf(p.Status).isOnLedger()
+	isLost := func(gap Gap) bool { return gap.First <= moved.SentIn && moved.SentIn <= gap.Last }
+	return moved, stageOf(p.Status).isOnLedger() && (!b.hasFoundOrders() || slices.ContainsFunc(t.state.Books.Ledgers[b.Route.Source()].Gaps, isLost))
 }
 
-func (s *Store) encodeEntries(b *Batch) []byte {
+func (t *session) encodeEntries(b *Batch) []byte {
 	var entries []Entry
 	for i := range b.Members {
 		m := &b.Members[i]
-		moved, isInBlock := s.movementOf(b.Route, m)
-		if !isInBlock {
+		moved, counts := t.movementOf(b, m)
+		if !counts {
 			continue
 		}
 		at := slices.IndexFunc(entries, func(e Entry) bool { return e.Movement == moved })
@@ -64,12 +70,21 @@ func (s *Store) encodeEntries(b *Batch) []byte {
 			entries[at].Loss += m.Amount - *m.Progress.PaidOut
 		}
 	}
-	return encode(entriesFormat, &entries)
+	return encodeRow(entriesFormat, &entries)
 }
 
 // enter has statements count a batch. Each change of the batch then rewrites its entries, in the same commit.
 func (t *session) enter(b *Batch, sealed int64) {
-	t.exec("INSERT INTO gateway_entries VALUES ($1, $2, $3, $4)", b.Number, sealed, t.endOf(b), t.store.encodeEntries(b))
+	t.exec("INSERT INTO gateway_entries VALUES ($1, $2, $3, $4)", b.Number, sealed, t.entryEnd(b), t.encodeEntries(b))
+}
+
+// entryEnd is endOf by the clock that dates entries: this process's. It must agree with the ledgers' to read them at all, and the
+// database's need not.
+func (t *session) entryEnd(b *Batch) int64 {
+	if t.endOf(b) == 0 {
+		return 0
+	}
+	return time.Now().UnixMicro()
 }
 
 // undated is the time of sealing of a batch whose payments may be in any earlier block.
@@ -94,7 +109,7 @@ const (
 	// isLongLived selects the few batches that are open, undated, or took over six hours. The others are found by their time of sealing.
 	isLongLived = "(ended = 0 OR ended - sealed > 21600000000)"
 	longLife    = 6 * time.Hour
-	// clockSlack is far more than a ledger's clock can differ from the database's while the gateway works.
+	// clockSlack is far more than a ledger's clock can differ from the leader's while the gateway works.
 	clockSlack = time.Hour
 )
 
@@ -144,14 +159,14 @@ func (s *Store) Items(ctx context.Context, batch int64, isWanted func(Movement) 
 			return nil, err
 		}
 		b.Members = slices.DeleteFunc(b.Members, func(m Member) bool {
-			moved, isInBlock := s.movementOf(b.Route, &m)
-			return !isInBlock || !isWanted(moved)
+			moved, counts := t.movementOf(&b, &m)
+			return !counts || !isWanted(moved)
 		})
 		stored, err := t.payments(b.seqs())
 		items := make([]Item, len(stored))
 		for i := range stored {
 			m := &b.Members[i]
-			items[i].Movement, _ = s.movementOf(b.Route, m)
+			items[i].Movement, _ = t.movementOf(&b, m)
 			items[i].Payment = s.present(stored[i], m.Ref, m.Progress)
 		}
 		return items, err

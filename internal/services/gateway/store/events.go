@@ -16,7 +16,7 @@ func (t *session) announce(batch int64, changes []change) {
 		return
 	}
 	t.state.LastEvent = max(t.state.LastEvent, t.now) + int64(len(changes))
-	t.exec("INSERT INTO gateway_events VALUES ($1, $2, $3, $4)", t.state.LastEvent, t.now, batch, encode(changesFormat, &changes))
+	t.exec("INSERT INTO gateway_events VALUES ($1, $2, $3, $4)", t.state.LastEvent, t.now, batch, encodeRow(changesFormat, &changes))
 	t.holdEnds(changes)
 }
 

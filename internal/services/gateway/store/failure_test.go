@@ -124,7 +124,7 @@ func TestNoTransactionLeavesAnythingOnItsConnection(t *testing.T) {
 	f.is(f.db.Writer.QueryRow(`SELECT (SELECT COUNT(*) FROM pg_prepared_statements) + (SELECT COUNT(*) FROM pg_settings WHERE source = 'session' AND name NOT LIKE 'transaction%')
 		+ (SELECT COUNT(*) FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid())`).Scan(&left), nil)
 	f.equal(left, 0)
-	f.equal(ok(f.Risks(t.Context())), []string{"PostgreSQL has fsync = off, so a power cut can lose acknowledged payments"})
+	f.equal(ok(f.inspect()).Risks, []string{"PostgreSQL has fsync = off, so a power cut can lose acknowledged payments"})
 }
 
 // The log's own writer is held back, so a commit that nobody waited for is lost with the server's memory.

@@ -48,16 +48,24 @@ type stamp struct {
 	Doubt string `json:",omitempty"`
 }
 
-// openFile comes before SQLite's own. It returns why the database may have lost data, or "".
-func openFile(ctx context.Context, path string) (_ *file, doubt string, err error) {
+func fileAt(path string) (_ *file, err error) {
 	f := new(file)
 	if f.handle, err = os.OpenFile(path, os.O_RDONLY|os.O_CREATE, 0o640); err != nil {
-		return nil, "", err
+		return nil, err
 	}
 	if f.path, err = filepath.EvalSymlinks(path); err != nil { // SQLite keeps its log beside the real file.
-		return nil, "", errors.Join(err, f.handle.Close())
+		return nil, errors.Join(err, f.handle.Close())
 	}
 	f.inUse = flock.New(f.path+"-open", flock.SetPermissions(0o644))
+	return f, nil
+}
+
+// openFile comes before SQLite's own. It returns why the database may have lost data, or "".
+func openFile(ctx context.Context, path string) (_ *file, doubt string, _ error) {
+	f, err := fileAt(path)
+	if err != nil {
+		return nil, "", err
+	}
 	isAlone, err := f.inUse.TryLock()
 	if err == nil && isAlone {
 		if doubt, err = f.inspect(true); err == nil {
@@ -79,32 +87,38 @@ func openFile(ctx context.Context, path string) (_ *file, doubt string, err erro
 
 func (f *file) close() { _, _ = f.handle.Close(), f.inUse.Close() } // Neither has been written to.
 
-// inspect also sets aside a log that is another file's.
-func (f *file) inspect(isAlone bool) (doubt string, _ error) {
+// doubt returns why the database may have lost data, or "". It also says whether any log beside the file is another file's.
+func (f *file) doubt() (why string, isOtherLog bool, _ error) {
 	last, born, err := f.readStamp()
 	isStamped := err == nil
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", err
+		return "", false, err
 	}
-	generation, isBackup, err := f.header() // It is read second, so another process cannot make it seem behind.
-	if err != nil {
-		return "", err
+	switch generation, isBackup, err := f.header(); { // It is read second, so another process cannot make it seem behind.
+	case err != nil:
+		return "", false, err
+	case generation < last.Generation:
+		return isReplaced, true, nil
+	case isBackup, !isStamped && generation > 0, last.Born != born:
+		return isCopy, isBackup, nil
 	}
+	return last.Doubt, false, nil
+}
+
+// inspect is doubt, but also records it, and sets aside another file's log.
+func (f *file) inspect(isAlone bool) (string, error) {
+	why, isOtherLog, err := f.doubt()
 	switch {
-	case isBackup || generation < last.Generation:
-		if !isAlone {
-			return "", errReplacedWhileOpen
-		}
+	case why == "":
+		return "", err
+	case isOtherLog && !isAlone:
+		return "", errReplacedWhileOpen
+	case isOtherLog:
 		if err := os.Rename(f.path+"-wal", f.path+"-wal.orphan"); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", err
 		}
-		doubt = isReplaced
-	case !isStamped && generation > 0, last.Born != born:
-		doubt = isCopy
-	default:
-		return last.Doubt, nil
 	}
-	return doubt, f.writeStamp(stamp{Doubt: doubt})
+	return why, f.writeStamp(stamp{Doubt: why})
 }
 
 // header reads the file itself, without its log. A backup that VACUUM INTO or a dump made has never had one.

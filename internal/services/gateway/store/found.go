@@ -105,9 +105,9 @@ func (t *session) recognise(c *candidate, found foundByTag) {
 		if _, isFound := found.find(c.respelled().likeness()); isFound {
 			c.Refusal = fmt.Errorf("%w, or for this one as %s; send it again with that spelling", ErrConflict, c.respelled().Key)
 		}
-	case f.isLike(c.likeness()) && (isCertain || f.Text != common.Hash{} || !t.state.IsFoundOld):
+	case f.isLike(c.likeness()) && (isCertain || f.Text != common.Hash{} || t.state.RecoveredAt != 0):
 		c.Refusal, c.Daily, c.HasOwnID = nil, Spending{}, isCertain
-		c.body = encode(paymentFormat, &c.Payment)
+		c.body = encodeRow(paymentFormat, &c.Payment)
 	case isCertain:
 		c.Refusal = fmt.Errorf("%w, which paid %v to %v in %s block %d", ErrConflict, f.Amount, f.Recipient, f.Route.Source().Title(), f.Block)
 	default:
@@ -130,7 +130,7 @@ func (p Payment) places() []int64 {
 // addFound passes over what it has already.
 func (t *session) addFound(found []Found) {
 	t.insert("gateway_found", mapped(found, func(f Found) row {
-		return row{[]int64{f.short(), shortOfText(string(f.Ref[:]))}, encode(foundFormat, &f)}
+		return row{[]int64{f.short(), shortOfText(string(f.Ref[:]))}, encodeRow(foundFormat, &f)}
 	}), "ON CONFLICT DO NOTHING")
 }
 
@@ -234,6 +234,8 @@ func (t *session) match(queued []Payment, found foundByTag) (batches []Batch, re
 
 // ageFound is a step of pruning. It deletes nothing, since a found payment is the only record of its key.
 func (t *session) ageFound(before int64) (bool, error) {
-	t.state.IsFoundOld = t.state.FoundAt != 0 && t.state.FoundAt < before
+	if t.state.RecoveredAt < before {
+		t.state.RecoveredAt = 0
+	}
 	return false, nil
 }

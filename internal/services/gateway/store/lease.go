@@ -11,10 +11,15 @@ import (
 
 // lease gives one replica a job. Its holder may go on after it expires, until another replica takes it.
 type lease struct {
-	Replica string
-	Token   string
-	Expires int64
-	Writes  int64 // how many its holder has made
+	Replica          string
+	Token            string
+	Renewed, Expires int64
+	Writes           int64 // how many its holder has made
+}
+
+// lastsAt is false too if the clock has gone back, which would otherwise add to a dead holder's time.
+func (l lease) lastsAt(now int64) bool {
+	return l.Renewed-time.Second.Microseconds() <= now && now < l.Expires
 }
 
 // holder is a replica's side of a lease.
@@ -28,10 +33,10 @@ type holder struct {
 func (h *holder) take(ctx context.Context, s *Store, job, replica string, life time.Duration) error {
 	h.store, h.job, h.token, h.life = s, job, rand.Text(), life
 	return s.write(ctx, func(t *session) error {
-		if held := t.state.Leases[job]; held.Expires > t.now {
+		if held := t.state.Leases[job]; held.lastsAt(t.now) {
 			return fmt.Errorf("%w: %s does", ErrNotLeader, held.Replica)
 		}
-		put(&t.state.Leases, job, lease{Replica: replica, Token: h.token, Expires: t.now + life.Microseconds()})
+		put(&t.state.Leases, job, lease{Replica: replica, Token: h.token, Renewed: t.now, Expires: t.now + life.Microseconds()})
 		return nil
 	})
 }
@@ -48,7 +53,7 @@ func (h *holder) writeAfter(ctx context.Context, queueReads func(*session), do f
 		if held = t.state.Leases[h.job]; held.Token != h.token || held.Writes < h.writes.Load() {
 			return ErrNotLeader
 		}
-		held.Writes, held.Expires = held.Writes+1, t.now+h.life.Microseconds()
+		held.Writes, held.Renewed, held.Expires = held.Writes+1, t.now, t.now+h.life.Microseconds()
 		t.state.Leases[h.job] = held
 		return do(t)
 	})

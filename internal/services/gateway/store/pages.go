@@ -183,7 +183,7 @@ func (t *session) savePages() {
 		if kinds == 0 {
 			empty = append(empty, p.number)
 		} else {
-			rows = append(rows, row{[]int64{p.number, p.created, p.ended, queues, kinds}, encode(slotsFormat, &p.slots)})
+			rows = append(rows, row{[]int64{p.number, p.created, p.ended, queues, kinds}, encodeRow(slotsFormat, &p.slots)})
 		}
 	}
 	if len(empty) > 0 {

@@ -45,11 +45,6 @@ type postgresTransaction struct {
 
 // onPostgres runs do again if it has not got the lock. Its first flush has then failed.
 func onPostgres(ctx context.Context, pool *sql.DB, isWrite bool, do func(transaction) error) error {
-	defer func() {
-		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-			database.CloseIdle(pool)
-		}
-	}()
 	pooled, err := pool.Conn(ctx)
 	if err != nil {
 		return err
@@ -138,6 +133,9 @@ func (t *postgresTransaction) commit(onUnlocked func()) error {
 	// SECURITY: if somebody cancels the wait for the standby, PostgreSQL reports success and only adds a warning.
 	if warning := database.TakeWarning(t.conn.PgConn()); warning != nil && warning.Routine == "SyncRepWaitForLSN" {
 		return warning
+	}
+	if pgconn.Timeout(err) {
+		return fmt.Errorf("PostgreSQL is still waiting for its disk, or for a synchronous standby: %w", err)
 	}
 	return err
 }

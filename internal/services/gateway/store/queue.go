@@ -37,7 +37,7 @@ type RouteBacklog struct {
 func (s *Store) Backlog(ctx context.Context) (Backlog, error) {
 	return reading(ctx, s, func(t *session) (Backlog, error) {
 		backlog := Backlog{Refills: t.state.Refills, Stale: t.state.Stale, Lack: t.lack()}
-		if held := t.state.Leases[dispatching]; held.Expires > t.now {
+		if held := t.state.Leases[dispatching]; held.lastsAt(t.now) {
 			backlog.Leader = held.Replica
 		}
 		for _, route := range Routes {

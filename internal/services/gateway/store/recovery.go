@@ -80,7 +80,7 @@ func (s *Store) SaveRecovery(ctx context.Context, side protocol.Side, from, to R
 			}
 		}
 		if len(found) > 0 {
-			t.state.FoundAt, t.state.IsFoundOld = t.now, false
+			t.state.FoundAt = t.now
 		}
 		t.addFound(found)
 		return nil
@@ -122,9 +122,7 @@ func (s *Store) EndRecovery(ctx context.Context, finished [len(protocol.Sides)]R
 			t.setChainEnd(side, finished[side].Cut.Hash)
 			t.state.CutBlocks[side] = finished[side].Cut.Block
 		}
-		if t.state.FoundAt != 0 {
-			t.state.FoundAt, t.state.IsFoundOld = t.now, false
-		}
+		t.state.RecoveredAt = t.now
 		clear(t.state.Recoveries[:])
 		delete(t.state.Leases, dispatching)
 		// The time is above any version of the lost database, so a replica that remembers one does not ask for another recovery.

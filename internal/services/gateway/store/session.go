@@ -36,6 +36,7 @@ func (s *Store) read(ctx context.Context, do func(*session) error) error {
 			return err
 		}
 		if t.version < committed {
+			s.db.Reconnect() // It may be reading a primary that has been replaced.
 			return fmt.Errorf("%w: %s", ErrStale, wentBack)
 		}
 		if err := do(t); err != nil || !t.needsConfirming {
@@ -102,7 +103,7 @@ func (s *Store) locked(ctx context.Context, do func(*session) error) error {
 			return err
 		}
 		if err := t.commit(admitNext); err != nil {
-			return fmt.Errorf("commit: %w", err)
+			return s.noteFault(fmt.Errorf("commit: %w", err))
 		}
 		raise(&s.version, t.version)
 		return nil

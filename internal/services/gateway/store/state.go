@@ -19,10 +19,10 @@ type state struct {
 	Identity string
 	Stale    string `json:",omitempty"` // why the database needs a recovery
 
-	Recoveries [len(protocol.Sides)]Recovery `json:",omitzero"`
-	CutBlocks  [len(protocol.Sides)]uint64   `json:",omitzero"` // those of the last recovery that ended
-	FoundAt    int64                         `json:",omitzero"` // when a recovery last stored or ended with rows in gateway_found, or 0 if that is empty
-	IsFoundOld bool                          `json:",omitzero"` // That was over the retention ago.
+	Recoveries  [len(protocol.Sides)]Recovery `json:",omitzero"`
+	CutBlocks   [len(protocol.Sides)]uint64   `json:",omitzero"` // those of the last recovery that ended
+	FoundAt     int64                         `json:",omitzero"` // when a recovery last stored rows in gateway_found, or 0
+	RecoveredAt int64                         `json:",omitzero"` // when the last recovery ended, or 0 once that is over the retention ago
 
 	Newest               mark
 	LastBatch, LastEvent int64

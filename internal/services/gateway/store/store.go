@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -46,6 +45,8 @@ type Store struct {
 	writing chan struct{}
 	// version is that of this process's last durable commit. A database with a lower one has lost data.
 	version atomic.Int64
+	// fault is the last failure that was the database's, until Check finds that it has passed.
+	fault atomic.Pointer[fault]
 
 	arrivals chan *arrival
 	closed   <-chan struct{}
@@ -53,17 +54,25 @@ type Store struct {
 	running  sync.WaitGroup
 }
 
-// Open opens the database at a path or a PostgreSQL URL, and creates its tables if needed.
-func Open(ctx context.Context, location string, deployment protocol.Deployment, treasury common.Address) (*Store, error) {
-	db, err := database.Open(withDefaults(location), database.Options{IsDurable: true, Readers: readConnections, Writers: writeConnections})
+// connect makes no query.
+func connect(location string, deployment protocol.Deployment, treasury common.Address) (*Store, error) {
+	db, err := database.Open(location, database.Options{IsDurable: true, Readers: readConnections, Writers: writeConnections})
 	if err != nil {
 		return nil, fmt.Errorf("open the gateway's database: %w", err)
 	}
-	s := &Store{
+	return &Store{
 		db: db, treasury: treasury, writing: make(chan struct{}, 1), arrivals: make(chan *arrival),
 		// A move of the bridge keeps the tokens, so it keeps the database too.
 		identity: fmt.Sprintf("the treasury %v, with the tokens %v on chain %d and %v on chain %d", treasury,
 			deployment.Ashgrove.Token, deployment.Ashgrove.ChainID, deployment.Brindle.Token, deployment.Brindle.ChainID),
+	}, nil
+}
+
+// Open opens the database at a path or a PostgreSQL URL, and creates or migrates its tables if needed.
+func Open(ctx context.Context, location string, deployment protocol.Deployment, treasury common.Address) (*Store, error) {
+	s, err := connect(location, deployment, treasury)
+	if err != nil {
+		return nil, err
 	}
 	if err := s.prepare(ctx); err != nil {
 		s.closeFiles()
@@ -75,27 +84,16 @@ func Open(ctx context.Context, location string, deployment protocol.Deployment, 
 	return s, nil
 }
 
-// withDefaults makes a PostgreSQL URL pass over hosts that are standbys or do not answer, unless it says otherwise.
-func withDefaults(location string) string {
-	for _, setting := range [][2]string{{"target_session_attrs=", "read-write"}, {"connect_timeout=", "2"}} {
-		if database.IsPostgres(location) && !strings.Contains(location, setting[0]) {
-			separator := "?"
-			if strings.Contains(location, "?") {
-				separator = "&"
-			}
-			location += separator + setting[0] + setting[1]
-		}
-	}
-	return location
-}
-
 // prepare refuses a database that is not whole, and marks one that is a copy as stale.
 func (s *Store) prepare(ctx context.Context) (err error) {
 	var doubt string
-	if !s.db.IsPostgres {
-		if s.file, doubt, err = openFile(ctx, s.db.Path); err != nil {
-			return err
-		}
+	if s.db.IsPostgres {
+		err = s.peek(ctx, (*session).checkStandby)
+	} else {
+		s.file, doubt, err = openFile(ctx, s.db.Path)
+	}
+	if err != nil {
+		return err
 	}
 	if err = s.create(ctx); err == nil {
 		err = s.read(ctx, (*session).checkEnds)
@@ -123,19 +121,4 @@ func (s *Store) closeFiles() {
 	if s.db.Close(); s.file != nil {
 		s.file.close()
 	}
-}
-
-// Risks names each setting of the database by which it can lose an acknowledged payment.
-func (s *Store) Risks(ctx context.Context) (risks []string, err error) {
-	if !s.db.IsPostgres {
-		return nil, nil
-	}
-	return reading(ctx, s, func(t *session) ([]string, error) {
-		return column[string](t, `
-			SELECT 'PostgreSQL has ' || name || ' = off, so a power cut can lose acknowledged payments' FROM pg_settings
-			WHERE name IN ('fsync', 'full_page_writes') AND setting = 'off'
-			UNION ALL
-			SELECT 'PostgreSQL has a standby but no synchronous_standby_names, so a failover can lose acknowledged payments'
-			WHERE current_setting('synchronous_standby_names') = '' AND EXISTS (SELECT FROM pg_stat_replication)`)
-	})
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"database/sql"
+	"errors"
 )
 
 // transaction hides the differences between the two databases. Statements are queued, and flush runs them in order, which
@@ -28,10 +29,18 @@ type row struct {
 // transact rolls back what do has not committed. A write's statements run with no other write of any replica beside them.
 func (s *Store) transact(ctx context.Context, pool *sql.DB, do func(*session) error) error {
 	run := func(tx transaction) error {
-		return do(&session{transaction: tx, store: s, pages: map[int64]*page{}})
+		err := do(&session{transaction: tx, store: s, pages: map[int64]*page{}})
+		if errors.Is(err, errCorrupt) {
+			return s.noteFault(err)
+		}
+		return err
 	}
 	if s.db.IsPostgres {
-		return onPostgres(ctx, pool, pool == s.db.Writer, run)
+		err := onPostgres(ctx, pool, pool == s.db.Writer, run)
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			s.db.Reconnect()
+		}
+		return err
 	}
 	if err := s.file.checkSame(); err != nil {
 		return err

@@ -94,7 +94,7 @@ func (t *session) judge(verdicts []Verdict) error {
 			t.move(v.Seq, failed, 0)
 			ends = append(ends, change{v.Seq, payments.Progress{Status: payments.Failed, Reason: v.Reason}})
 		}
-		rows = append(rows, row{[]int64{v.Seq, due, int64(t.slot(v.Seq).route)}, encode(reasonFormat, &v.Reason)})
+		rows = append(rows, row{[]int64{v.Seq, due, int64(t.slot(v.Seq).route)}, encodeRow(reasonFormat, &v.Reason)})
 	}
 	t.insert("gateway_verdicts (seq, due, route, reason)", rows, "ON CONFLICT (seq) DO UPDATE SET due = excluded.due, reason = excluded.reason")
 	t.announce(0, ends)

@@ -36,7 +36,7 @@ func (s *Store) ForgetWebhook(ctx context.Context, name string) error {
 		if _, isKnown := t.state.Webhooks[name]; !isKnown {
 			return fmt.Errorf("the database has no webhook %q; it has %q", name, slices.Sorted(maps.Keys(t.state.Webhooks)))
 		}
-		if held := t.state.Leases[feeding(name)]; held.Expires > t.now {
+		if held := t.state.Leases[feeding(name)]; held.lastsAt(t.now) {
 			return fmt.Errorf("%s still sends to the webhook %q; remove it from every replica's file, and restart them first", held.Replica, name)
 		}
 		delete(t.state.Webhooks, name)

@@ -19,7 +19,7 @@ var wholeMigration = migration{
 	statements:   "CREATE TABLE gateway_chains (side BIGINT PRIMARY KEY, body BYTEA NOT NULL);",
 	postgresOnly: "CREATE TABLE gateway_origin (writer BIGINT NOT NULL);",
 	fill: func(t *session) error {
-		if t.store.db.IsPostgres {
+		if t.state.RecoveredAt = t.state.FoundAt; t.store.db.IsPostgres {
 			t.exec(setOrigin)
 		}
 		for _, side := range protocol.Sides {
@@ -36,12 +36,18 @@ func (t *session) setChainEnd(side protocol.Side, end client.LinkHash) {
 	t.insert("gateway_chains", []row{{[]int64{int64(side)}, end[:]}}, "ON CONFLICT (side) DO UPDATE SET body = excluded.body")
 }
 
-// checkOrigin marks a PostgreSQL database that was loaded from a dump as stale.
+// isDump reports whether a PostgreSQL database has been loaded from a dump since it was last opened.
+func (t *session) isDump() (bool, error) {
+	if !t.store.db.IsPostgres {
+		return false, nil
+	}
+	own, err := column[int64](t, "SELECT writer FROM gateway_origin WHERE xmin::text = writer::text")
+	return err == nil && len(own) == 0, err
+}
+
+// checkOrigin marks a dump as stale.
 func (s *Store) checkOrigin(ctx context.Context) error {
-	own, err := reading(ctx, s, func(t *session) ([]int64, error) {
-		return column[int64](t, "SELECT writer FROM gateway_origin WHERE xmin::text = writer::text")
-	})
-	if err != nil || len(own) > 0 {
+	if isDump, err := reading(ctx, s, (*session).isDump); !isDump {
 		return err
 	}
 	return s.write(ctx, func(t *session) error {

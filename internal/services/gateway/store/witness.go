@@ -32,8 +32,8 @@ type unwitnessed struct {
 	// Since is the time of the first commit that no sealed link follows, or 0. HasEnds says whether such commits ended a payment.
 	Since   int64 `json:",omitzero"`
 	HasEnds bool  `json:",omitzero"`
-	// Event is the lowest in gateway_unwitnessed, or 0.
-	Event int64 `json:",omitzero"`
+	// Event is the lowest in gateway_unwitnessed, or 0. HeldSince is when it became that.
+	Event, HeldSince int64 `json:",omitzero"`
 }
 
 // RequireWitness makes the store show a failure or a cancellation only once ExpectLink has seen a later link of the Witness.
@@ -55,7 +55,9 @@ func (t *session) holdEnds(changes []change) {
 	}
 	if lacking := &t.state.Unwitnessed; len(rows) > 0 {
 		t.noteUnwitnessed()
-		lacking.HasEnds, lacking.Event = true, cmp.Or(lacking.Event, rows[0].integers[1])
+		if lacking.HasEnds = true; lacking.Event == 0 {
+			lacking.Event, lacking.HeldSince = rows[0].integers[1], t.now
+		}
 		t.insert("gateway_unwitnessed", rows, "ON CONFLICT (seq) DO UPDATE SET batch = 0")
 	}
 }
@@ -84,7 +86,10 @@ func (t *session) hasWitnessed(next int64) (bool, error) {
 func (t *session) releaseEnds(next int64) error {
 	t.exec("DELETE FROM gateway_unwitnessed WHERE "+isWitnessed, next)
 	first, err := column[int64](t, "SELECT coalesce(min(event), 0) FROM gateway_unwitnessed")
-	t.state.Unwitnessed.Event = cmp.Or(first...)
+	t.state.Unwitnessed.Event, t.state.Unwitnessed.HeldSince = cmp.Or(first...), 0
+	if t.state.Unwitnessed.Event != 0 {
+		t.state.Unwitnessed.HeldSince = t.now
+	}
 	return err
 }
 
@@ -129,7 +134,7 @@ func (t *session) lack() Lack {
 		return time.Duration(max(t.now-since, since-t.now, 1)) * time.Microsecond // A clock can step back.
 	}
 	lacking := t.state.Unwitnessed
-	return Lack{Unlinked: age(lacking.Since), HasEnds: lacking.HasEnds && t.store.needsWitness, Held: age(lacking.Event)}
+	return Lack{Unlinked: age(lacking.Since), HasEnds: lacking.HasEnds && t.store.needsWitness, Held: age(lacking.HeldSince)}
 }
 
 // Lack returns what the Witness lacks. That is nothing without RequireWitness.

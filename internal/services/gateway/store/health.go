@@ -1,0 +1,125 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
+)
+
+// faultLasts is how long a failure counts. A full disk can take a lease's small writes between the failures of larger ones.
+const faultLasts = 3 * time.Second
+
+var errNoStandby = errors.New("every commit waits for a synchronous standby, and none is connected; start it, " +
+	"or run ALTER SYSTEM RESET synchronous_standby_names and SELECT pg_reload_conf()")
+
+type fault struct {
+	err error
+	at  time.Time
+}
+
+// noteFault returns its argument, which may be nil.
+func (s *Store) noteFault(err error) error {
+	if err != nil && !errors.Is(err, context.Canceled) {
+		s.fault.Store(&fault{err, time.Now()})
+	}
+	return err
+}
+
+// Check returns why the database has just failed to store payments or to give them back, or still takes no write.
+func (s *Store) Check(ctx context.Context) error {
+	last := s.fault.Load()
+	if last == nil {
+		return nil
+	}
+	err := last.err
+	if time.Since(last.at) > faultLasts {
+		if err = s.write(ctx, func(*session) error { return nil }); err == nil {
+			s.fault.CompareAndSwap(last, nil)
+			return nil
+		}
+	}
+	return fmt.Errorf("the database fails: %w", err)
+}
+
+// peek is read for a database that may have no state, or an older one.
+func (s *Store) peek(ctx context.Context, do func(*session) error) error {
+	ctx, cancel := context.WithTimeout(ctx, transactionTimeout)
+	defer cancel()
+	return s.transact(ctx, s.db.Reader, do)
+}
+
+func (t *session) checkStandby() error {
+	isAlone, err := column[bool](t, "SELECT current_setting('synchronous_standby_names') <> '' AND NOT EXISTS (SELECT FROM pg_stat_replication)")
+	if cmp.Or(isAlone...) {
+		return errNoStandby
+	}
+	return err
+}
+
+// Inspection is what Inspect finds.
+type Inspection struct {
+	// IsOlder means that Open would migrate the database, after which the release that wrote it cannot use it.
+	IsOlder bool
+	// Stale is why it needs a recovery, or "".
+	Stale string
+	// Risks names each setting by which it can lose an acknowledged payment.
+	Risks []string
+}
+
+// Inspect says what Open would find in a database that exists. It writes nothing, so an older release can go on using the database.
+func Inspect(ctx context.Context, location string, deployment protocol.Deployment, treasury common.Address) (found Inspection, _ error) {
+	s, err := connect(location, deployment, treasury)
+	if err != nil {
+		return found, err
+	}
+	defer s.closeFiles()
+	if !s.db.IsPostgres {
+		if s.file, err = fileAt(s.db.Path); err != nil {
+			return found, err
+		}
+		// SECURITY: even a reader would apply another file's log.
+		if found.Stale, _, err = s.file.doubt(); err != nil || found.Stale != "" {
+			return found, err
+		}
+	}
+	err = s.peek(ctx, func(t *session) error { return t.inspect(&found) })
+	return found, err
+}
+
+func (t *session) inspect(found *Inspection) (err error) {
+	hasState := "SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'gateway_state'"
+	if t.store.db.IsPostgres {
+		hasState = "SELECT to_regclass('gateway_state') IS NOT NULL"
+		if err := t.checkStandby(); err != nil {
+			return err
+		}
+		if found.Risks, err = column[string](t, `
+			SELECT 'PostgreSQL has ' || name || ' = off, so a power cut can lose acknowledged payments' FROM pg_settings
+			WHERE name IN ('fsync', 'full_page_writes') AND setting = 'off'
+			UNION ALL
+			SELECT 'PostgreSQL has a standby but no synchronous_standby_names, so a failover can lose acknowledged payments'
+			WHERE current_setting('synchronous_standby_names') = '' AND EXISTS (SELECT FROM pg_stat_replication)`); err != nil {
+			return err
+		}
+	}
+	if exists, err := column[bool](t, hasState); !cmp.Or(exists...) {
+		return err
+	}
+	if err := t.loadStateFrom(0); err != nil {
+		return err
+	}
+	if found.IsOlder, found.Stale = t.state.Schema < schemaVersion, t.state.Stale; found.IsOlder {
+		return nil
+	}
+	isDump, err := t.isDump()
+	if isDump {
+		found.Stale = cmp.Or(found.Stale, isCopy)
+	}
+	return cmp.Or(err, t.checkEnds())
+}
