@@ -15,3 +15,5 @@ a smaller sum, although it was ahead in lane 2. The coordinator, `trestle relay`
 A signer of 530cbd75 ignores that parameter, and its readers then page through the checkpoints that were delivered lately.
 
 The API also lost the votes of a delivery that a reorg undid, while it held later ones. It now reads the feeds again when a cursor goes back.
+
+The lab's liar `withhold` and the scenarios `late-signer-40s.toml` and `late-signer-90s.toml` now play this, and judge each lane while the fault lasts.

@@ -17,3 +17,5 @@ begins every 10 s, and only between two requests. A quorum now also forms with a
 **Cost.** At most about 0.7 MB a feed and direction, by arithmetic, while there is no quorum.
 
 **Tests.** `TestAQuorumFormsWithASignerThatLagsByLongerThanASignatureIsKept` was replaced by the first test above, which has waiting requests and lags of 15, 40 and 300 s.
+
+The simulation's `TestEveryLaneIsOnlyAsLateAsTheThirdSigner` and the scenarios `late-signer-*.toml` judge each lane while the fault lasts.

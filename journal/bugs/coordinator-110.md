@@ -13,4 +13,5 @@ The oracle excuses an early batch only from a distant coordinator.
 **Why it is open.** It is 1 of 6,000 seeds, and costs one batch's gas. The seed shows no wrong transfer before it stops. Until the block comes, a stall and late news look the same to the coordinator,
 and always waiting would lose blocks when the news is late. An excuse in the oracle must not cover every overdue block: it would have to find the earlier late batch on the chain, and that has not been written.
 
-**Test.** That seed, which is expected to fail.
+**Test.** A scripted history with one late batch and then a stall, which is expected to fail. It replaces the seed, which took another course once [attest-8](attest-8.md) had changed the requests to the feeds.
+The seeds in [last-searches.md](../last-searches.md) now play other histories too, so they show the bug only at 530cbd75.

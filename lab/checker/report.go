@@ -192,6 +192,10 @@ func (r *Report) checkExpectations(expect scenario.Expect, unended []*transfer) 
 	checkLimit("instant_p99", expect.InstantP99, r.Payments.InstantP99)
 	checkLimit("worst_minute_p99 of mints", expect.WorstMinuteP99, r.Mint.WorstMinuteP99)
 	checkLimit("worst_minute_p99 of releases", expect.WorstMinuteP99, r.Release.WorstMinuteP99)
+	for lane := range lanes {
+		checkLimit(fmt.Sprint("lane_p99 of mints in lane ", lane), expect.LaneP99, r.Mint.ByLane[lane].P99)
+		checkLimit(fmt.Sprint("lane_p99 of releases in lane ", lane), expect.LaneP99, r.Release.ByLane[lane].P99)
+	}
 	checkLimit("cleared_by of mints", expect.ClearedBy, r.Mint.ClearedAt)
 	checkLimit("cleared_by of releases", expect.ClearedBy, r.Release.ClearedAt)
 	if expect.Paused == nil {

@@ -100,6 +100,18 @@ func TestAnUndeliveredTransferIsInfinitelyLate(t *testing.T) {
 	w.expect(Unexpected)
 }
 
+func TestAStuckLaneShowsBesideOneThatIsOnTime(t *testing.T) {
+	w := newWorld(t)
+	for range 100 {
+		w.mine(ashgrove, w.deliver(w.finalize(brindle, bob, 10).entry))
+	}
+	w.finalize(brindle, bob, 2_000)
+	w.scenario.Expect.ReleaseP99 = &scenario.Duration{Duration: time.Hour}
+	w.expect()
+	w.scenario.Expect.LaneP99 = w.scenario.Expect.ReleaseP99
+	w.expect(Unexpected)
+}
+
 func TestExpectedPauses(t *testing.T) {
 	w := newWorld(t)
 	w.scenario.Expect.Paused = new(true)

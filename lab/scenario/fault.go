@@ -34,7 +34,7 @@ const (
 
 // The ways in which a signer and a coordinator can lie.
 var (
-	SignerModes      = []string{"forge", "equivocate", "eager", "garbage", "stall"}
+	SignerModes      = []string{"forge", "equivocate", "eager", "garbage", "stall", "withhold"}
 	CoordinatorModes = []string{"replay", "reorder", "tamper", "censor", "trickle", "dawdle", "collude"}
 )
 

@@ -129,6 +129,8 @@ type Expect struct {
 	InstantP99 *Duration `toml:"instant_p99,omitempty"`
 	// WorstMinuteP99 limits mints and releases in each minute of the run.
 	WorstMinuteP99 *Duration `toml:"worst_minute_p99,omitempty"`
+	// LaneP99 limits mints and releases in each lane. Lane 2 has too few transfers to show in the p99 of all.
+	LaneP99 *Duration `toml:"lane_p99,omitempty"`
 	// ClearedBy is a moment from which no mint or release may have waited longer than BacklogAge.
 	ClearedBy *Duration `toml:"cleared_by,omitempty"`
 	Paused    *bool     `toml:"paused,omitempty"`

@@ -241,6 +241,13 @@ type coordinatorHost struct {
 	// Its links to the signers.
 	loss  float64
 	delay int
+	// waiting, unless nil, has each feed's next request, which was made as soon as the last was answered, as a long poll is.
+	waiting map[feedOf]protocol.FeedQuery
+}
+
+type feedOf struct {
+	source protocol.Side
+	signer int
 }
 
 type backgroundRead struct {
@@ -305,7 +312,11 @@ func (c *coordinatorHost) step(source protocol.Side) {
 func (c *coordinatorHost) hear(source protocol.Side) (useful bool) {
 	relayer := c.relayers[source]
 	for feed, s := range c.w.signers {
-		if page := s.serve(source, relayer.Query(feed)); len(page.Checkpoints)+len(page.LaneCheckpoints) > 0 && !c.w.chance(c.loss) {
+		query, isWaiting := c.waiting[feedOf{source, feed}]
+		if !isWaiting {
+			query = relayer.Query(feed)
+		}
+		if page := s.serve(source, query); len(page.Checkpoints)+len(page.LaneCheckpoints) > 0 && !c.w.chance(c.loss) {
 			c.replies[source] = append(c.replies[source], reply{feed, c.w.ticks + c.w.between(0, c.delay), page})
 		}
 	}
@@ -320,6 +331,9 @@ func (c *coordinatorHost) hear(source protocol.Side) (useful bool) {
 		}
 		return true
 	})
+	for feed := 0; feed < len(c.w.signers) && c.waiting != nil; feed++ {
+		c.waiting[feedOf{source, feed}] = relayer.Query(feed)
+	}
 	return useful
 }
 

@@ -34,6 +34,13 @@ type stage struct {
 
 // onStage plays a test, which the oracle judges as well.
 func onStage(t *testing.T, to protocol.Side, adjust func(protocol.Side, *terms), play func(*stage)) {
+	if err := playOnStage(t, to, adjust, play); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// playOnStage returns what the oracle has found, if anything.
+func playOnStage(t *testing.T, to protocol.Side, adjust func(protocol.Side, *terms), play func(*stage)) error {
 	w := newWorld(1, map[bool]io.Writer{true: os.Stdout}[*traceHabits])
 	var drawn [2]caps
 	w.adjust = func(s protocol.Side, terms *terms) {
@@ -59,8 +66,9 @@ func onStage(t *testing.T, to protocol.Side, adjust func(protocol.Side, *terms),
 		play(s)
 	}})
 	if result.Violation != nil {
-		t.Fatal(result.Violation)
+		return result.Violation
 	}
+	return nil
 }
 
 // second has the ledgers, the signers and the coordinators act, in that order.
@@ -133,6 +141,11 @@ func (s *stage) run(seconds, remittances int) {
 // it has waited so far.
 func (s *stage) demandP5(lane, from int) {
 	s.t.Helper()
+	s.demandP99(lane, from, p5)
+}
+
+func (s *stage) demandP99(lane, from, limit int) {
+	s.t.Helper()
 	var waits []int
 	for i, it := range s.other().head().books.outbox[lane][1:] {
 		switch {
@@ -147,7 +160,7 @@ func (s *stage) demandP5(lane, from int) {
 	reverts, tip := s.waste()
 	p99 := waits[len(waits)*99/100]
 	s.t.Logf("lane %d: p99 is %d s, and the longest wait %d s; %d batches reverted, and the last tipped %d gwei", lane, p99, slices.Max(waits), reverts, tip/gwei)
-	if p99 >= p5 {
+	if p99 >= limit {
 		s.t.Errorf("that breaks P5; the coordinators say %q and %q", s.coordinators[0].complaints, s.coordinators[1].complaints)
 	}
 }

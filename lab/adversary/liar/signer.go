@@ -28,6 +28,7 @@ const (
 var signerModes = map[string]func(*falseFeed, http.ResponseWriter, *http.Request){
 	"forge":      (*falseFeed).forge,
 	"equivocate": (*falseFeed).equivocate,
+	"withhold":   (*falseFeed).withhold,
 	"eager":      (*falseFeed).eager,
 	"garbage":    (*falseFeed).garbage,
 	"stall":      (*falseFeed).stall,
@@ -130,7 +131,7 @@ func (f *falseFeed) await(r *http.Request, early bool) (*truth, []claim) {
 	for deadline := time.Now().Add(wait); ; {
 		known := f.truth.Load()
 		wanted := slices.DeleteFunc(slices.Clone(known.claims), func(c claim) bool {
-			isWanted := c.honest.Total() > query.After
+			isWanted := query.SelectsHeight(c.honest)
 			if lane, isLaneCheckpoint := c.honest.OnlyLane(); isLaneCheckpoint {
 				isWanted = query.Lanes != nil && c.honest.Total() > query.Lanes[lane]
 			}
@@ -177,6 +178,15 @@ func (f *falseFeed) forge(w http.ResponseWriter, r *http.Request) {
 	known, claims := f.await(r, false)
 	f.tally.add("forged_signatures_served", len(claims))
 	reply(w, f.page(known, claims, func(c claim) []protocol.Checkpoint { return []protocol.Checkpoint{c.forged} }))
+}
+
+// withhold signs the true lane checkpoints and no height, so that a busy lane gets ahead of the others.
+func (f *falseFeed) withhold(w http.ResponseWriter, r *http.Request) {
+	known, claims := f.await(r, false)
+	page := f.page(known, claims, honestly)
+	f.tally.add("signatures_withheld", len(page.Checkpoints))
+	page.Checkpoints = nil
+	reply(w, page)
 }
 
 // equivocate signs two statements with the same counts. One reader gets the true one, the next the other,
