@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"math/big"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -53,11 +52,6 @@ func (s *snapshot) voidWords(ctx context.Context, lane int, chunk, count uint64)
 	return s.destination.words(ctx, questions...)
 }
 
-// isMarked reports whether the marks of an entry's chunk have that entry.
-func isMarked(marks *big.Int, number uint64) bool {
-	return marks.Bit(int((number-1)%protocol.ChunkSize)) == 1
-}
-
 func (s *snapshot) isVoid(ctx context.Context, id transfer.ID) (bool, error) {
 	if s.inbox.Epoch == 0 {
 		return false, nil
@@ -70,7 +64,7 @@ func (s *snapshot) isVoid(ctx context.Context, id transfer.ID) (bool, error) {
 		}
 		s.marks[word] = words[0].Big()
 	}
-	return isMarked(s.marks[word], id.Number), nil
+	return protocol.IsMarked(s.marks[word], id.Number), nil
 }
 
 // voidValueAfter adds up the void entries that wait behind an entry in its lane.
@@ -137,7 +131,7 @@ func (s *snapshot) voidedBy(ctx context.Context, id transfer.ID, block uint64) (
 			if r.block > block || !isWord(word) {
 				continue
 			}
-			if !isMarked(word.Bits, id.Number) {
+			if !protocol.IsMarked(word.Bits, id.Number) {
 				return first, nil
 			}
 			first = s.destinationTx(r.tx, r.block, protocol.Lanes-1)

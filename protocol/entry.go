@@ -3,6 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 	"fmt"
+	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -33,6 +34,11 @@ const ChunkSize = 256
 
 // ChunkOf returns the chunk that holds the entry with that number.
 func ChunkOf(number uint64) uint64 { return (number - 1) / ChunkSize }
+
+// IsMarked reports whether the marks of an entry's chunk have that entry. Nil has none.
+func IsMarked(marks *big.Int, number uint64) bool {
+	return marks != nil && marks.Bit(int((number-1)%ChunkSize)) == 1
+}
 
 // Kind says what an entry asks of the other ledger.
 type Kind uint8

@@ -152,7 +152,7 @@ func runRelayer(ctx context.Context, c *client.Client, payer client.Key, directi
 		sendTo = &replacingOnlyItsOwn{Quorum: destination.Eager(), account: payer.Address(), mayBeAllowed: signers != nil}
 	}
 	driver := coordinator.NewDriver(feeds, signers, coordinator.Options{
-		Route: route, Source: source.Eager(), RotateSource: source.Rotate, Destination: sendTo,
+		Route: route, Source: source.Eager(), RotateSource: source.Rotate, Destination: sendTo, Overtaken: destination.Overtaken,
 		Misled: func() error { return errors.Join(source.Misled(), destination.Misled()) },
 		Key:    payer, Limits: limits, Patience: defaults.Patience.Duration, Log: slog.New(slog.DiscardHandler),
 	})

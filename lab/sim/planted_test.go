@@ -143,7 +143,7 @@ var stagedBugs = map[string][]plantedBug{
 	"TestALoneStandbySeesThroughARivalThatDeliversInEveryBlock": {
 		{
 			"a standby that any progress satisfies", "internal/services/coordinator/destination.go",
-			"before.Epoch || hasGoneBack {", "before.Epoch || before.Consumed() != status.Consumed() {", "late",
+			"wasRepaired || hasGoneBack {", "wasRepaired || before.Consumed() != status.Consumed() {", "late",
 		},
 	},
 	"TestAStandbyReleasesInTimeAfterASignerIsLateForAnEpoch": {

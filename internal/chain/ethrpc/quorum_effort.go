@@ -6,8 +6,10 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 )
 
@@ -62,6 +64,21 @@ func (q *Quorum) Misled() error {
 	return reason
 }
 
+// Mempool is a Client that also knows the first nonce of an account that neither a block nor a mempool has used.
+type Mempool interface {
+	Client
+	PendingNonce(ctx context.Context, account common.Address) (uint64, error)
+}
+
+// Overtaken returns the newest block of most nodes, and a client for their word, if that block is overdue and one node's later
+// head is taken in its place. Otherwise the client is nil.
+func (q *Quorum) Overtaken() (Header, Mempool) {
+	if shared := q.trust.overtaken.Load(); shared != nil && q.isOverdue(*shared) {
+		return *shared, &Quorum{panel: q.panel}
+	}
+	return Header{}, nil
+}
+
 // Rotate is for a caller that has found an answer to be false. Another node is then believed where there is no majority.
 func (q *Quorum) Rotate() {
 	q.trust.mu.Lock()
@@ -87,6 +104,8 @@ type trust struct {
 	lone        *reply[Header]
 	loneSince   time.Time
 	isLoneTaken bool
+	// overtaken is the newest block of most nodes, if the last head was a later one.
+	overtaken atomic.Pointer[Header]
 }
 
 func (t *trust) demote(member int) {
@@ -161,12 +180,14 @@ func (q *Quorum) bestHead(heads []reply[Header], shared *Header, isOnBranch func
 			best = preferred(&q.trust, current)
 		}
 	}
+	overtaken := shared
 	switch {
 	case shared == nil && q.isMost(len(heads)):
 		q.trust.dispute(best.member, errBranches)
 	case shared != nil && !q.overtakes(best, *shared, len(heads), isOnBranch):
-		best.answer = *shared
+		best.answer, overtaken = *shared, nil
 	}
+	q.trust.overtaken.Store(overtaken)
 	for _, node := range q.seats {
 		if node.height.Load() < best.answer.Number && (shared == nil || shared.Number < best.answer.Number) {
 			node.lacks.Store(best.answer.Number)
@@ -208,12 +229,17 @@ func (q *Quorum) overtakes(best reply[Header], shared Header, up int, isOnBranch
 }
 
 // isOverdue reports whether a block's successor should have arrived.
+// SECURITY: the longest interval counts. A liar that could shorten it would be believed for most of every block.
 func (q *Quorum) isOverdue(head Header) bool {
-	interval := uint64(maxBlockSeconds)
+	var intervals []uint64
 	for _, node := range q.seats {
 		if parent, found := node.heads.Peek(head.Parent); found && parent.Time <= head.Time {
-			interval = min(head.Time-parent.Time, maxBlockSeconds)
+			intervals = append(intervals, head.Time-parent.Time)
 		}
+	}
+	interval := uint64(maxBlockSeconds)
+	if len(intervals) > 0 {
+		interval = min(slices.Max(intervals), interval)
 	}
 	return head.Time+interval+slackSeconds < uint64(time.Now().Unix())
 }

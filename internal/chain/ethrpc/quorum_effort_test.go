@@ -313,3 +313,39 @@ func TestALiarCannotLeadAnEagerQuorumBetweenSlowBlocks(t *testing.T) {
 		})
 	}
 }
+
+// slowLedger is a node of a ledger with a block every 12 s. A liar names a head that is one ahead, under the hash of the true head's parent.
+type slowLedger struct {
+	ethrpc.Client
+	lies bool
+}
+
+func slowBlock(number uint64) ethrpc.Header {
+	header := trueBlock(number)
+	header.Time = genesis + 12*number
+	return header
+}
+
+func (l slowLedger) Head(context.Context) (ethrpc.Header, error) {
+	head := slowBlock(newest() / 12)
+	if l.lies {
+		head.Number, head.Hash, head.Parent = head.Number+1, head.Parent, common.Hash{0xcd}
+	}
+	return head, nil
+}
+
+func (slowLedger) HeaderByNumber(_ context.Context, number uint64) (ethrpc.Header, error) {
+	return slowBlock(number), nil
+}
+
+func TestALiarCannotMakeTheTrueHeadLookOverdue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := ethrpc.NewQuorum(slowLedger{}, slowLedger{}, slowLedger{lies: true}).Eager()
+		for second := range 120 {
+			if head, _ := q.Head(t.Context()); head != slowBlock(newest()/12) && second > 14 {
+				t.Fatalf("after %d s the liar is still believed", second)
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}

@@ -147,7 +147,8 @@ func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint6
 	if hasGoneBack { // A batch that had succeeded may have reverted on the new branch.
 		r.simulateNext, r.failedAt, r.hasOrphans = true, head.Hash, true
 	}
-	if !r.isRunning() || !r.sender.CanPayBaseFee() || status.Epoch != before.Epoch || hasGoneBack {
+	wasRepaired := before.CheckpointSize != 0 && status.Epoch != before.Epoch
+	if !r.isRunning() || !r.sender.CanPayBaseFee() || wasRepaired || hasGoneBack {
 		r.failover.forget()
 	}
 	consumed := sum(r.cursors())
@@ -181,10 +182,9 @@ func (r *Relayer) lastDeliveryAt() uint64 {
 func (r *Relayer) atHead() forecast {
 	f := forecastOf(r.status, r.head.Time)
 	for lane := range f.daily {
-		f.daily[lane] = min(f.daily[lane], r.mintRoom) // The same entries spend both.
 		// A lane whose turn a rival spoils must not get every turn.
 		f.served[lane] = max(f.served[lane], min(r.triedAt[lane], r.head.Number))
 	}
-	f.ration = r.ration()
+	f.ration, f.mint, f.height = r.ration(), r.mintRoom, r.head.Number
 	return f
 }

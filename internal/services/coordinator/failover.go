@@ -53,9 +53,10 @@ type failover struct {
 	base, due, pace counts
 }
 
-// dueWork records how far the rival should advance the cursors, and when that became possible.
+// dueWork records how far the rival should advance the cursors, when that was signed, and when the Slot allowed it.
 type dueWork struct {
 	reach counts
+	ready time.Time
 	since moment
 }
 
@@ -72,7 +73,7 @@ func newFailover(standby bool, patience time.Duration) failover {
 // If a lane's backlog needs several blocks, each block's share is added to the last one's, and not to the cursor. A rival
 // that is too slow therefore falls further behind with every block, whatever its pace. An eighth of each share is
 // forgiven, because a healthy rival's batches do not end exactly where ours would.
-func (f *failover) expect(cursors, planned, deliverable counts, now moment) {
+func (f *failover) expect(cursors, planned, deliverable counts, ready time.Time, since moment) {
 	for lane, cursor := range cursors {
 		share := planned[lane] - cursor
 		if planned[lane] < deliverable[lane] {
@@ -81,7 +82,16 @@ func (f *failover) expect(cursors, planned, deliverable counts, now moment) {
 		f.due[lane], f.pace[lane] = min(max(f.base[lane], cursor)+share, deliverable[lane]), share
 	}
 	if !within(f.due, cursors) && (len(f.watched) == 0 || !within(f.due, f.watched[len(f.watched)-1].reach)) {
-		f.watched = append(f.watched, dueWork{f.due, now})
+		f.watched = append(f.watched, dueWork{f.due, ready, since})
+	}
+}
+
+// postpone moves the deadlines of the work that became ready after a time.
+func (f *failover) postpone(after, until time.Time) {
+	for i := range f.watched {
+		if w := &f.watched[i]; w.ready.After(after) && w.since.time.Before(until) {
+			w.since.time = until
+		}
 	}
 }
 

@@ -21,9 +21,11 @@ func sum(c counts) uint64 { return c[0] + c[1] + c[2] }
 // forecast is the inbox as the next batch will find it, unless someone else delivers first.
 type forecast struct {
 	cursors      counts
-	daily, burst amounts // each lane's room
+	daily, burst amounts         // each lane's room
+	mint         protocol.Amount // what the token lets the bridge mint
 	caps         protocol.CapLimits
 	time         uint64 // the block's timestamp
+	height       uint64 // of the head
 	// served orders the lanes by when each last had a delivery.
 	served counts
 	// gasAhead bounds the gas of our batches that come first in the same block.
@@ -32,7 +34,7 @@ type forecast struct {
 }
 
 func forecastOf(status bridge.Status, timestamp uint64) forecast {
-	f := forecast{caps: status.Caps(), time: timestamp}
+	f := forecast{mint: math.MaxUint64, caps: status.Caps(), time: timestamp}
 	if status.WindingDown {
 		f.time = math.MaxInt64 // Every deposit counts as expired.
 	}
@@ -43,10 +45,15 @@ func forecastOf(status bridge.Status, timestamp uint64) forecast {
 	return f
 }
 
+// refill returns what the burst bucket gains in that time, if it is empty.
+func (f forecast) refill(in time.Duration) protocol.Amount {
+	seconds, period := protocol.Amount(min(in, f.caps.Refill)/time.Second), protocol.Amount(f.caps.Refill/time.Second)
+	return f.caps.Burst/period*seconds + f.caps.Burst%period*seconds/period // The plain product could overflow.
+}
+
 // later returns the forecast for a later block, by which time the burst bucket has refilled.
 func (f forecast) later(by time.Duration) forecast {
-	seconds, period := protocol.Amount(min(by, f.caps.Refill)/time.Second), protocol.Amount(f.caps.Refill/time.Second)
-	refill := f.caps.Burst/period*seconds + f.caps.Burst%period*seconds/period // The plain product could overflow.
+	refill := f.refill(by)
 	f.time, f.gasAhead = f.time+uint64(by/time.Second), 0
 	// Only lane 0's room shows how much of the reserve has been spent, which the refill must replace first.
 	if f.burst[0] += min(refill, f.caps.Burst-min(f.burst[0], f.caps.Burst)); refill > 0 {
@@ -57,24 +64,18 @@ func (f forecast) later(by time.Duration) forecast {
 	return f
 }
 
-// advance moves a lane toward a count while its window and the caps allow, and returns its cursor. It does not know which
-// entries a repair has voided. They spend nothing, so the inbox can only have more room than this says.
+// advance moves a lane toward a count while its window, the caps and the token allow, and returns its cursor.
 func (f *forecast) advance(w *window, lane int, through uint64) uint64 {
 	if through = min(through, w.end()); through <= f.cursors[lane] {
 		return f.cursors[lane]
 	}
 	var daily, burst protocol.Amount
-	entries := w.between(f.cursors[lane], through)
-	for i := range entries {
-		cost, amount := entries[i].Amount, entries[i].Amount
-		if entries[i].isExpiredAt(f.time) {
-			cost = 0
-		}
-		if daily+cost > f.daily[lane] || burst+amount > f.burst[lane] {
+	for ; f.cursors[lane] < through; f.cursors[lane]++ {
+		next := w.need(f.cursors[lane]+1, f.time)
+		if daily+next.daily > f.daily[lane] || burst+next.burst > f.burst[lane] || next.mint > f.mint {
 			break
 		}
-		daily, burst = daily+cost, burst+amount
-		f.cursors[lane]++
+		daily, burst, f.mint = daily+next.daily, burst+next.burst, f.mint-next.mint
 	}
 	for lane := range protocol.Lanes {
 		f.daily[lane] -= min(daily, f.daily[lane])

@@ -14,6 +14,8 @@ const (
 	idleAfter = 30 * time.Second
 	// slotIdleAfter takes its place while the Slot keeps signed work waiting. The other blocks that the Slot needs then follow at once.
 	slotIdleAfter = 3 * time.Second
+	// rivalIdleAfter takes its place for a standby whose rival leaves work undone. It outlasts one missed slot, and leaves room for P5.
+	rivalIdleAfter = 25 * time.Second
 	// emptyTxGas leaves room for a rollup's charge for data. Unused gas is not charged.
 	emptyTxGas = 300_000
 )
@@ -23,13 +25,7 @@ const (
 // relayer sends its batch again, or else a transaction that does nothing. A ledger that has merely stalled costs it one
 // such transaction, because they all have the same nonce.
 func (r *Relayer) wakeLedger(ctx context.Context, p planner, f forecast, now time.Time) error {
-	wait := idleAfter
-	if len(r.pending) == 0 && r.announced == r.head.Number && sum(r.signatures.signed()) > sum(f.cursors) && (!f.ration.allows(1) || r.awaitsTurn()) {
-		if wait = slotIdleAfter; r.head.Parent == r.wokenAt {
-			wait = 0
-		}
-	}
-	if now.Sub(r.quietSince) < wait {
+	if now.Sub(r.quietSince) < r.quietLimit(f, now) {
 		return nil
 	}
 	r.quietSince, r.wokenAt = now, r.head.Hash
@@ -55,6 +51,24 @@ func (r *Relayer) wakeLedger(ctx context.Context, p planner, f forecast, now tim
 		return fmt.Errorf("make the idle ledger produce a block: %w", err)
 	}
 	return nil
+}
+
+// quietLimit returns how long the destination may go without a block before this relayer makes it produce one.
+// A standby leaves that to its rival for a little longer. But only a block can show that the rival has stopped.
+func (r *Relayer) quietLimit(f forecast, now time.Time) time.Duration {
+	isRationed := len(r.pending) == 0 && r.announced == r.head.Number && sum(r.signatures.signed()) > sum(f.cursors) && (!f.ration.allows(1) || r.awaitsTurn())
+	switch watched := r.failover.watched; {
+	case !r.failover.active && len(watched) > 0 && now.Sub(watched[0].since.time) >= r.failover.patience:
+		return rivalIdleAfter
+	case !r.failover.active:
+		return idleAfter + r.failover.patience
+	case !isRationed:
+		return idleAfter
+	case r.head.Parent == r.wokenAt:
+		return 0
+	default:
+		return slotIdleAfter
+	}
 }
 
 func (r *Relayer) emptyGas() uint64 {

@@ -67,7 +67,7 @@ func (w *realInbox) deliver() bool {
 	for signer := range 6 {
 		must.Do(w.relayer.Step(w.Context(), time.Unix(int64(w.node.Tip().Time), 0)))
 		if signer >= 2 && signer < 5 {
-			must.Get(w.relayer.AddSignatures(signer-2, w.page(signer-2, 0, w.relayer.Query(signer-2))))
+			must.Get(w.relayer.AddSignatures(signer-2, w.page(signer-2, w.relayer.status.Epoch, w.relayer.Query(signer-2))))
 		}
 	}
 	sent := w.sent

@@ -89,7 +89,11 @@ func (p planner) divideRoom(f forecast) (goal counts, crowdedOut int) {
 	}
 	for _, lane := range lanes {
 		w := &p.windows[lane]
-		if p.last(lane) <= f.cursors[lane] || !f.affords(w, lane) {
+		if p.last(lane) <= f.cursors[lane] {
+			continue
+		}
+		if !f.affords(w, lane) {
+			rest.burst[lanes[1]] -= min(p.savings(f, lane), rest.burst[lanes[1]])
 			continue
 		}
 		if rest.advance(w, lane, p.last(lane)) == f.cursors[lane] && mayOpen && f.served[lane] < slices.Max(f.served[:]) {
@@ -98,6 +102,19 @@ func (p planner) divideRoom(f forecast) (goal counts, crowdedOut int) {
 		mayOpen = false
 	}
 	return rest.cursors, crowdedOut
+}
+
+// savings returns the room in the bucket that is kept for a lane's next entry, if that waits only for the bucket: half of the
+// refill since the lane was last served. Smaller transfers in the other lane would otherwise keep the bucket from ever growing.
+func (p planner) savings(f forecast, lane int) protocol.Amount {
+	w, refilled := &p.windows[lane], f.later(f.caps.Refill)
+	if refilled.time = f.time; !refilled.affords(w, lane) {
+		return 0
+	}
+	blocks := min(f.height-min(f.served[lane], f.height), uint64(2*f.caps.Refill/time.Second))
+	waited := time.Duration(blocks) * min(max(p.blockTime, time.Second), maxTimedBlock)
+	amount := w.entry(f.cursors[lane] + 1).Amount
+	return min(f.refill(waited/2), amount-min(f.refill(p.blockTime), amount)) // The next block brings the rest.
 }
 
 // fill returns the largest batch toward a goal that fits a transaction and consumes at most that many entries.

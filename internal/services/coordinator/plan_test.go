@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
@@ -206,5 +207,30 @@ func TestACheckpointBehindBatchesInFlightIsNotYetTooLarge(t *testing.T) {
 	w.destination.Mine()
 	if err := w.step(); !errors.Is(err, errTooLarge) {
 		t.Errorf("with nothing in flight, the error is %v", err)
+	}
+}
+
+// The bucket refills 7,500 a second, and each lane has more waiting than it refills in the ten minutes.
+func TestTwoLanesWithBacklogsShareTheBurstCap(t *testing.T) {
+	w := newWorld(t, protocol.Payouts, false)
+	w.restart(func(o *Options) { o.Limits = DefaultConfig().Ashgrove })
+	w.mine(1, slices.Repeat([]protocol.Amount{200_000}, 30)...)
+	w.mineSigned(1, slices.Repeat([]protocol.Amount{5_000}, 1_000)...)
+	r := w.relayer
+	p := planner{windows: &r.source.windows, stops: must.Get(r.stops(w.destination.Now())), limits: r.configuredLimits(), blockTime: time.Second}
+	f := r.atHead()
+	f.caps.Burst, f.caps.Refill, f.burst = 300_000*protocol.Unit, 40*time.Second, amounts{}
+	for range 600 {
+		f = f.later(time.Second)
+		next := must.Get(p.next(f))
+		f.height++
+		for lane := 0; next != nil && lane < protocol.Lanes; lane++ {
+			if f.advance(&p.windows[lane], lane, next.reach[lane]) > next.from[lane] {
+				f.served[lane] = f.height
+			}
+		}
+	}
+	if first, second := f.cursors[1]*5_000, f.cursors[2]*200_000; min(first, second) < 2_000_000 {
+		t.Errorf("lane 1 got %d, and lane 2 %d", first, second)
 	}
 }

@@ -26,6 +26,8 @@ type Options struct {
 	RotateSource func()
 	// Misled, if set, reports once that a node's answer has turned out to be false.
 	Misled func() error
+	// Overtaken, if set, is that method of Destination.
+	Overtaken func() (ethrpc.Header, ethrpc.Mempool)
 	// Background, if set, runs a read outside Step, and then calls Step again. The Driver uses a goroutine, and the
 	// simulation runs the task at a moment that its seed chooses. Without it, Step waits for each read.
 	Background func(task func())
@@ -80,13 +82,14 @@ type Relayer struct {
 	triedAt counts
 
 	owed       owed
+	overtaken  overtaken
 	wokenAt    common.Hash // the last head at which wakeLedger asked for a block
 	quietSince time.Time   // when there was last a new head, or a transaction was sent
 
-	destinationJob, receiptsJob, medianJob, datingJob job
+	destinationJob, receiptsJob, medianJob, datingJob, probeJob job
 	// isSampling means that the prices in the windows may rest on samples.
-	isSampling    bool
-	appraisalJobs [protocol.Lanes]job
+	isSampling                           bool
+	appraisalJobs, voidJobs, refusalJobs [protocol.Lanes]job
 
 	nonce   *uint64     // the account's, at head; nil until it has been read
 	pending []pendingTx // sent and not yet included, in nonce order
@@ -171,6 +174,7 @@ func (r *Relayer) Step(ctx context.Context, now time.Time) error {
 	r.announced = head.Number
 	r.destinationJob.step(now, r.options.Background, func() read { return r.readDestination(ctx, head) })
 	r.medianJob.step(now, r.options.Background, func() read { return r.rereadMedian(ctx, now) })
+	r.probeJob.step(now, r.options.Background, func() read { return r.probeMajority(ctx, now) })
 	// Entries that were read earlier can be delivered even while the source is unreachable.
 	sourceErr := r.observeSource(ctx, now)
 	r.receiptsJob.step(now, r.options.Background, func() read { return r.readReceipts(ctx) })
@@ -181,18 +185,21 @@ func (r *Relayer) Step(ctx context.Context, now time.Time) error {
 	return errors.Join(cmp.Or(err, r.sender.OutOfCoin()), sourceErr, r.receiptsJob.err, r.staleness(head, now))
 }
 
-// forgetLies starts afresh after a false answer, which may have taught it any price, limit or deadline.
+// forgetLies starts afresh after a false answer, which may have taught it any price or limit. A standby keeps its
+// deadlines, since a quorum has vouched for that work. Otherwise each disagreement would give a dead rival another block.
 func (r *Relayer) forgetLies() {
 	if r.options.Misled == nil {
 		return
 	}
 	if reason := r.options.Misled(); reason != nil {
 		r.options.Log.Warn("the nodes disagree; reading everything again, from another if there is one", "reason", reason)
-		wasActive, sender := r.failover.active, r.sender
+		before := *r
 		r.reset(r.options, r.metrics)
-		r.sender.Inherit(sender)
-		r.hasOrphans = true
-		r.failover.active = r.failover.active || wasActive
+		r.sender.Inherit(before.sender)
+		r.hasOrphans, r.overtaken = true, before.overtaken
+		if r.failover.active = r.failover.active || before.failover.active; !r.failover.active {
+			r.failover.watched = before.failover.watched
+		}
 	}
 }
 
@@ -213,8 +220,8 @@ func (r *Relayer) deliver(ctx context.Context, now time.Time) error {
 	r.stepAppraisals(ctx, now)
 	send := r.sendBatches
 	if !r.failover.active {
-		r.sendErr, send = nil, r.underbid
 		r.withdraw(ctx)
+		r.sendErr, send = r.wakeLedger(ctx, p, f, now), r.underbid
 	}
 	if (r.failover.active || r.failover.leftToLaggard == r.head.Hash) && !now.Before(r.sendAgainAt) {
 		if r.sendErr = send(ctx, r.withinFlightLimit(p), f, now); r.sendErr != nil {

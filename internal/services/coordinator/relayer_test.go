@@ -232,7 +232,7 @@ func TestFailoverToAStandbyAndBack(t *testing.T) {
 func TestASlowRivalCannotDriveAStandbyOffTwice(t *testing.T) {
 	f, now := newFailover(true, time.Second), bridgetest.Start
 	takeOver := func(block uint64) {
-		f.expect(counts{}, counts{8}, counts{80}, moment{now, block - 1})
+		f.expect(counts{}, counts{8}, counts{80}, now, moment{now, block - 1})
 		f.check(ethrpc.Header{Number: block, Time: uint64(now.Unix()) + 2}, 0, now, 0)
 	}
 	takeOver(10)

@@ -41,3 +41,26 @@ func TestReleasesOutbidTheCrowdThatAReorgBringsBack(t *testing.T) {
 		t.Errorf("once blocks have had room, the tip is %s wei", w.lastTip())
 	}
 }
+
+// Two honest nodes differ for a moment in every reorg, and a liar can make nodes differ in every block.
+func TestAStandbyKeepsItsDeadlinesWhenItsNodesDisagree(t *testing.T) {
+	for epoch := range uint64(2) {
+		w := newWorld(t, protocol.Payouts, true)
+		w.destination.Status.Epoch = epoch
+		w.destination.Mine()
+		var reason error
+		w.restart(func(o *Options) {
+			o.Misled = func() (err error) { err, reason = reason, nil; return err }
+		})
+		w.mineSigned(1, small)
+		for range 3 {
+			_ = w.step()
+			reason = errors.New("the nodes are on different branches")
+			w.destination.Mine()
+			w.sign(0, 1, 2)
+		}
+		if _ = w.step(); len(w.destination.Sent) == 0 {
+			t.Errorf("in epoch %d, it has not taken over after 3 s, with a patience of 2 s", epoch)
+		}
+	}
+}

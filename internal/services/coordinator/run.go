@@ -31,6 +31,7 @@ type Driver struct {
 	metrics *metrics
 	feeds   feed.Reader
 	signers []string
+	health  *feedHealth
 	wake    service.Wake
 	lag     service.Lag
 	reads   sync.WaitGroup
@@ -44,7 +45,7 @@ type Driver struct {
 
 // NewDriver returns a driver for the feeds at those base URLs.
 func NewDriver(feeds feed.Reader, signers []string, options Options) *Driver {
-	d := &Driver{feeds: feeds, signers: signers, wake: service.NewWake(), lastErr: errors.New("starting")}
+	d := &Driver{feeds: feeds, signers: signers, health: newFeedHealth(signers), wake: service.NewWake(), lastErr: errors.New("starting")}
 	options.Background = d.background
 	d.options, d.relayer = options, NewRelayer(options)
 	d.metrics = d.relayer.metrics
@@ -67,11 +68,11 @@ func (d *Driver) Wake() {
 	d.wake.Poke()
 }
 
-// Err returns the last step's error, joined with ErrBehind if the steps are falling behind.
+// Err returns the last step's error, joined with ErrBehind if the steps are falling behind, and with the feeds' if too few work.
 func (d *Driver) Err() error {
 	d.errMu.Lock()
 	defer d.errMu.Unlock()
-	err := errors.Join(d.lastErr, d.lag.Err())
+	err := errors.Join(d.lastErr, d.lag.Err(), d.health.err())
 	if err == nil {
 		return nil
 	}
@@ -95,6 +96,7 @@ func (d *Driver) Run(ctx context.Context) {
 func (d *Driver) step(ctx context.Context) error {
 	d.mu.Lock()
 	err := d.lag.Step(func() error { return d.relayer.Step(ctx, time.Now()) })
+	d.health.setThreshold(d.relayer.signatures.threshold)
 	d.mu.Unlock()
 
 	d.errMu.Lock()
@@ -120,6 +122,7 @@ func (d *Driver) follow(ctx context.Context, index int) {
 			}
 		}
 		d.metrics.replies(1, signer, result)
+		d.health.observe(index, page.State, err)
 		if quorums > 0 {
 			d.Wake()
 		}

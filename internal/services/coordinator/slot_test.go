@@ -49,3 +49,21 @@ func TestALeaderThatStartsLeavesTheMinterToARivalAtWork(t *testing.T) {
 	w.destination.Idle(3)
 	w.expect("0: [4 0 0]")
 }
+
+// The second deposit is signed while the rival's short batch is on its way, so the Slot makes the rival wait five blocks.
+func TestAStandbyLeavesItsRivalTheWorkThatJustMissedAShortDelivery(t *testing.T) {
+	w := newWorld(t, protocol.Deposits, true)
+	w.size, w.destination.Status.CheckpointSize = 8, 8
+	w.destination.Idle(listedRest)
+	w.mineSigned(1, small)
+	w.mineSigned(1, small)
+	w.expect()
+	w.destination.Consume(w.source.Outbox(1))
+	w.destination.Status.Cursors[0].BlockNumber = w.relayer.head.Number + 1
+	for range listedRest + 1 {
+		w.destination.Mine()
+		w.expect()
+	}
+	w.destination.Mine()
+	w.expect("0: [1 0 0]")
+}

@@ -63,7 +63,9 @@ func (r *Relayer) observeSource(ctx context.Context, now time.Time) error {
 	err = s.statusJob.err
 	for lane := range s.laneJobs {
 		s.laneJobs[lane].step(now, r.options.Background, func() read { return r.readLane(ctx, lane) })
-		err = errors.Join(err, s.laneJobs[lane].err)
+		r.voidJobs[lane].step(now, r.options.Background, func() read { return r.readVoids(ctx, lane) })
+		r.refusalJobs[lane].step(now, r.options.Background, func() read { return r.readRefusals(ctx, lane) })
+		err = errors.Join(err, s.laneJobs[lane].err, r.voidJobs[lane].err, r.refusalJobs[lane].err)
 	}
 	if r.options.Metrics != nil {
 		s.finalJob.step(now, r.options.Background, func() read { return r.countFinal(ctx, now) })

@@ -20,9 +20,13 @@ func (r *Relayer) watchRival(ctx context.Context, p planner, f forecast, now tim
 	planned, since := r.rehearse(p, f, now), moment{now, r.head.Number}
 	r.datingJob.step(now, r.options.Background, func() read { return r.dateOldest(ctx, planned) })
 	if rested := r.head.Number + 1 - r.lastDeliveryAt(); sum(planned)-sum(f.cursors) < f.ration.full && rested < listedRest {
-		since.time = now.Add(time.Duration(listedRest-rested) * r.blockTime()) // It may have spent that on the last delivery.
+		since.time = now.Add(time.Duration(listedRest-rested) * min(r.blockTime(), maxTimedBlock)) // It may have spent that on the last delivery.
+		if rested == 1 {                                                                           // That holds as well for work that came too late for that delivery.
+			made := time.Unix(int64(r.clock.local(r.head).Time), 0)
+			r.failover.postpone(made.Add(-r.failover.patience), made.Add(since.time.Sub(now)))
+		}
 	}
-	r.failover.expect(f.cursors, planned, deliverable, since)
+	r.failover.expect(f.cursors, planned, deliverable, now, since)
 	// The rival is probably as far from its node as we are, and needs a round trip to read and another to send.
 	slack := 2 * min(r.roundTrip(), time.Second)
 	if r.isKeepingUp && r.head.Number < r.failover.crowdedUntil {

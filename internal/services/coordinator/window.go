@@ -18,6 +18,7 @@ type window struct {
 	proven uint64
 	// appraised is the count up to which the entries have a price that is not in doubt.
 	appraised uint64
+	exemptions
 }
 
 type heldEntry struct {

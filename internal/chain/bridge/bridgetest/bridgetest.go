@@ -42,6 +42,8 @@ var Start = time.Unix(1_800_000_000, 0)
 
 // FakeChain implements ethrpc.Client. Its exported fields may be changed between calls.
 type FakeChain struct {
+	// Idled is how long it has made no blocks in all. Otherwise they are a second apart.
+	Idled time.Duration
 	// Status and AccountNonce are what the next block will show. Mining adds to the Status's outbox.
 	Status       bridge.Status
 	AccountNonce uint64
@@ -134,7 +136,7 @@ func (l *FakeChain) Mine(dollars ...protocol.Amount) ethrpc.Header {
 	number, serial := uint64(len(l.canonical)), uint64(len(l.byHash))
 	b := &block{status: l.Status, nonce: l.AccountNonce, Header: ethrpc.Header{
 		Number: number, Hash: crypto.Keccak256Hash(fmt.Append(nil, l.route.Direction, serial)),
-		Time: uint64(Start.Unix()) + number, BaseFee: big.NewInt(1e9),
+		Time: uint64(Start.Add(l.Idled).Unix()) + number, BaseFee: big.NewInt(1e9),
 	}}
 	if number > 0 {
 		b.Parent, b.status.Outbox = l.tip().Hash, l.tip().status.Outbox
@@ -263,8 +265,13 @@ func (l *FakeChain) Call(_ context.Context, call ethereum.CallMsg, at common.Has
 	if b.Number+l.StateKept <= l.tip().Number {
 		return nil, errors.New("historical state is not available")
 	}
+	if call.To == nil {
+		return l.answerBundle(call.Data)
+	}
 	definition := bridge.Endpoint.GetABI()
 	switch *call.To {
+	case l.route.Source.Inbox:
+		definition = bridge.Inbox.GetABI()
 	case l.route.Source.Reader:
 		definition = bridge.Reader.GetABI()
 	case SlotAddress:
@@ -288,6 +295,8 @@ func (l *FakeChain) Call(_ context.Context, call ethereum.CallMsg, at common.Has
 		return method.Outputs.Pack(b.status, bindings.IReaderBooks{
 			Held: zero, Booked: zero, Owed: zero, Ratio: bindings.IEscrowRatio{Assets: zero, Claims: zero}, MintRoom: new(big.Int).SetUint64(l.MintRoom),
 		})
+	case "voids", "refused":
+		return make([]byte, common.HashLength), nil
 	case "nextShortAt":
 		return method.Outputs.Pack(l.NextShortAt)
 	case "holderAt":
