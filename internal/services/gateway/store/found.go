@@ -17,7 +17,7 @@ import (
 type Likeness struct {
 	Route     Route
 	Tag       client.Tag
-	Tail      client.Tag // or zero, if the batch was sealed under schema 1 or 2
+	Tail      client.Tag // or zero, if the payment was accepted under schema 1 or 2
 	Recipient common.Address
 	Amount    protocol.Amount
 	Text      common.Hash // the Ref of its ledger reference, if it has one

@@ -50,3 +50,11 @@ func (id ID) Tag() client.Tag { return client.Tag(id[:]) }
 
 // Tail is the second part. It is never zero.
 func (id ID) Tail() client.Tag { return client.Tag{id[4], id[5], id[6], id[7] | 1} }
+
+// LoggedTail is zero for a payment that has its key's ID. That is how a recovery knows to give it the same one again.
+func (p Payment) LoggedTail() client.Tag {
+	if !p.HasOwnID {
+		return client.Tag{}
+	}
+	return p.ID.Tail()
+}

@@ -137,7 +137,7 @@ func (c *carrier) nextNumber(route store.Route, lane int) transfer.Numbered {
 
 func (c *carrier) memberOf(p *store.Payment, reference client.Reference) store.Member {
 	return store.Member{
-		Seq: p.Seq, Tag: p.ID.Tag(), Tail: p.ID.Tail(),
+		Seq: p.Seq, Tag: p.ID.Tag(), Tail: p.LoggedTail(),
 		Sender: c.config.Key.Address(), Recipient: p.Request.Recipient, Amount: p.Request.Amount, Ref: reference.Ref(),
 	}
 }

@@ -48,10 +48,10 @@ func (t *Treasury) CatchUp(ctx context.Context, began time.Time) {
 	defer stop()
 	repeat(ctx, t.config.Log.With("task", "check", "ledger", store.Witness.Title()), catchUpEvery, func(ctx context.Context) error {
 		newest, err := t.config.Client.NewestBlockTime(ctx, store.Witness)
-		if err != nil || newest.Before(began) && time.Since(began) < ethrpc.DefaultMaxAge {
-			return err
+		if err == nil {
+			err = t.check(ctx, store.Witness)
 		}
-		if err = t.check(ctx, store.Witness); err == nil || errors.Is(err, store.ErrStale) {
+		if errors.Is(err, store.ErrStale) || err == nil && (!newest.Before(began) || time.Since(began) >= ethrpc.DefaultMaxAge) {
 			stop()
 		}
 		return err
