@@ -27,6 +27,7 @@ type idempotentCall struct {
 	final func(*view) (bool, error)
 	// trouble, if set, takes the place of Config.Trouble.
 	trouble func(error)
+	taken   func() // as in txmgr.Job
 }
 
 // step is the call that has the effect, or an approval that must come before it.
@@ -79,7 +80,7 @@ func (c *Client) ensure(ctx context.Context, l *endpoint, key Key, call idempote
 			next, err := sent.prepare(ctx, account, call)
 			return next, forEnsure(err)
 		},
-		Signed: sent.note, Replace: c.replacePolicy(), Trouble: c.reportTrouble,
+		Signed: sent.note, Replace: c.replacePolicy(), Trouble: c.reportTrouble, Taken: call.taken,
 	}
 	if call.trouble != nil {
 		job.Trouble = call.trouble

@@ -13,6 +13,8 @@ import (
 // longestRetry is the longest pause between two trial runs of an order that the ledger passes over.
 const longestRetry = time.Minute
 
+const stalledAfter = 5 * time.Second
+
 // Reports are what Carry tells its caller, one at a time.
 type Reports struct {
 	// PassedOver says why the ledger would not take an order. The error is nil once that no longer holds.
@@ -64,18 +66,40 @@ type carriage struct {
 	offers []*Offer // whose ends are not final
 	since  uint64
 	seen   ethrpc.Header // where most nodes last confirmed the uses that have been found
+	// isSending means that the last look led to a transaction.
+	isSending bool
+}
+
+// IsStalled reports whether the nodes have refused a batch for some seconds, as they do if the payer has no gas.
+func (s *Sponsor) IsStalled() bool {
+	for _, since := range s.unsent.Range {
+		if time.Since(since.(time.Time)) >= stalledAfter {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *carriage) noteTrouble(err error) {
+	if c.Trouble(err); c.isSending {
+		c.unsent.LoadOrStore(c, time.Now())
+	}
 }
 
 func (c *carriage) run(ctx context.Context) {
+	defer c.unsent.Delete(c)
 	for {
 		_, _, err := c.client.ensure(ctx, c.client.source(c.direction), c.payer, idempotentCall{
 			done: func(at *view) (bool, error) { return c.look(ctx, at) },
 			next: func(at *view) (step, error) {
 				defer c.reportRefusals()
-				return c.submissionOf(c.offers).next(ctx, at)
+				next, err := c.submissionOf(c.offers).next(ctx, at)
+				c.isSending = err == nil
+				return next, err
 			},
 			final:   func(*view) (bool, error) { return !slices.ContainsFunc(c.offers, (*Offer).isUsed), nil },
-			trouble: c.Trouble,
+			trouble: c.noteTrouble,
+			taken:   func() { c.unsent.Delete(c) },
 		})
 		if ctx.Err() != nil {
 			return
@@ -95,7 +119,7 @@ func (o *Offer) isUsed() bool { return o.order.found.isUsed() }
 func (c *carriage) endRound(err error) time.Duration {
 	isFailing, pause := errors.Is(err, ErrFailingAuthorization), longestRetry
 	if err != nil && !isFailing && !errors.Is(err, errNoOrderLeft) {
-		c.Trouble(err)
+		c.noteTrouble(err)
 	}
 	for _, o := range c.offers {
 		isUnpaid := !o.isUsed() && (isFailing || o.order.refusal != nil)
@@ -121,6 +145,7 @@ func (c *carriage) reportRefusals() {
 
 // look reports whether nothing is to be sent at a block. It asks again about a used reference only after a reorg.
 func (c *carriage) look(ctx context.Context, at *view) (isDone bool, _ error) {
+	c.isSending = false
 	stands, err := at.follows(ctx, c.seen)
 	if err != nil {
 		return false, err
@@ -159,7 +184,10 @@ func (c *carriage) look(ctx context.Context, at *view) (isDone bool, _ error) {
 		}
 	}
 	c.reportRefusals()
-	return !slices.ContainsFunc(c.offers, func(o *Offer) bool { return o.isPending.Load() }), nil
+	if isDone = !slices.ContainsFunc(c.offers, func(o *Offer) bool { return o.isPending.Load() }); isDone {
+		c.unsent.Delete(c)
+	}
+	return isDone, nil
 }
 
 // settle lets go of the orders whose ends are final.

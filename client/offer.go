@@ -23,6 +23,7 @@ type Sponsor struct {
 	payer     Key
 	direction protocol.Direction
 	inquests  inquests
+	unsent    sync.Map // since when a *carriage has been unable to send
 
 	mu      sync.Mutex
 	carried map[common.Address][]*Offer // by sender, until their ends are final

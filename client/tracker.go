@@ -102,6 +102,12 @@ func (l *trackedLedger) extend(ctx context.Context, v *view) error {
 	return nil
 }
 
+// IsPaused reports whether the bridge was paused on a ledger, and not winding down, at the last look that succeeded.
+func (t *Tracker) IsPaused(side protocol.Side) bool {
+	state := t.ledgers()[side].state
+	return state.Paused && !state.WindingDown
+}
+
 // Pace returns the timestamp of a ledger's newest block, and the shortest time that one of its last blocks took. Both are zero at first.
 func (t *Tracker) Pace(side protocol.Side) (newest time.Time, blockTime time.Duration) {
 	t.mu.Lock()

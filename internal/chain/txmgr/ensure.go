@@ -263,7 +263,8 @@ func (r *run) begin(ctx context.Context, at position) error {
 		}
 		err = r.account.offer(ctx, r.slot, d, false, r.signed)
 		if err == nil {
-			r.front.since, r.trouble = r.slot.at, nil
+			r.front.since = r.slot.at
+			r.noteTaken()
 		}
 		if !ethrpc.IsRefusal(err) || ethrpc.IsUnderpriced(err) && !ethrpc.IsReplacementUnderpriced(err) {
 			return err
@@ -317,9 +318,15 @@ func (r *run) draft(ctx context.Context, at position) (draft, error) {
 func (r *run) offer(ctx context.Context, s *slot, at position, d draft) error {
 	err := r.account.offer(ctx, s, d, r.mayReplace(s, at), r.signed)
 	if err == nil {
-		r.trouble = nil
+		r.noteTaken()
 	}
 	return err
+}
+
+func (r *run) noteTaken() {
+	if r.trouble = nil; r.Taken != nil {
+		r.Taken()
+	}
 }
 
 // mayReplace reports whether the job may outbid an unknown transaction that has a slot's nonce.

@@ -39,6 +39,8 @@ type Job struct {
 	Signed func(*types.Transaction) error
 	// Trouble, if set, is told why the job still waits, whenever the reason changes.
 	Trouble func(error)
+	// Taken, if set, is called whenever a node has taken a transaction, which ends any trouble.
+	Taken func()
 }
 
 // Call is a transaction without its nonce and fees.

@@ -83,7 +83,7 @@ func (r *replica) tasks(db *store.Store) ([]task, error) {
 	server := intake.New(intake.Options{
 		Store: db, Books: books, Deployment: r.Deployment, Treasury: own.address, APIKeys: r.config.APIKeys, Public: r.config.PublicOrders, Float: r.config.Float,
 		Retention: r.config.Retention.Duration, MaxQueue: r.config.MaxQueue.Duration, SendRate: r.config.SendRate,
-		Verify: payer.Check, Balances: own.describe, Log: r.Log, Registry: r.Metrics,
+		Verify: payer.Check, CheckUnpaid: payer.CheckUnpaid, Balances: own.describe, Log: r.Log, Registry: r.Metrics,
 	})
 	r.exportBacklog(server)
 	tasks := []task{

@@ -75,6 +75,7 @@ func (o *office) useGateway(queue int) {
 		APIKeys:  []intake.APIKey{{Name: "office", SHA256: intake.HashSecret("secret"), Scopes: intake.Scopes, DailyAmount: o.daily}},
 		MaxQueue: 100 * time.Second, SendRate: queue / 100, Log: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(),
 		Verify: func(context.Context) error { return nil }, Balances: func() *payments.Balances { return nil },
+		CheckUnpaid: func(context.Context, payments.Payment) error { return nil },
 	})
 	caller := must.Get(payments.Open(payments.Config{URLs: []string{"http://gateway.test"}, APIKey: "secret", HTTP: &http.Client{Transport: wire{o.gateway, o.gateway.Handler()}}}))
 	var err error

@@ -198,3 +198,14 @@ func TestALedgerReferenceWhoseLogsAreGoneHoldsUpNoOther(t *testing.T) {
 		}
 	})
 }
+
+func TestARefundThatIsOwedIsOwedToItsSender(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start("a")
+		ids := w.accept(w.signed(alice, client.Deposit(suspect, dollar, "in"), time.Hour))
+		w.await(10*time.Second, payments.Sent, "depth", ids...)
+		w.govern(protocol.Brindle, w.Deployment.Brindle.Custodian, bridge.Mint.PackSetRefused(suspect, true))
+		w.govern(protocol.Ashgrove, w.Deployment.Ashgrove.Token, audittest.Dollar.PackBlacklist(alice.Address()))
+		w.await(time.Minute, payments.Owed, "sender_blocked", ids...)
+	})
+}

@@ -11,6 +11,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
 	"trestle.example/trestle/internal/testrig/evmtest"
@@ -134,7 +135,22 @@ func TestAnOrderSaysSoWhileNoNodeTakesItsTransaction(t *testing.T) {
 		w.start("a")
 		ids := w.accept(w.burn(alice, 1))
 		w.await(time.Minute, payments.Sending, "cannot_send", ids...)
+		later := w.accept(w.burn(bob, 1))
+		w.await(5*time.Second, payments.Queued, "cannot_send", later...)
 		w.LimitGas(protocol.Brindle, 0)
+		w.succeed(append(ids, later...)...)
+	})
+}
+
+func TestInstantPaymentsWaitWhileOnlyAshgroveIsPaused(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.govern(protocol.Ashgrove, w.Deployment.Ashgrove.Bridge, bridge.Endpoint.PackPause())
+		w.Step(protocol.Ashgrove)
+		ids := w.accept(instant(""))
+		w.start("a")
+		time.Sleep(10 * time.Second)
+		w.await(0, payments.Queued, "paused", ids...)
+		w.resume()
 		w.succeed(ids...)
 	})
 }

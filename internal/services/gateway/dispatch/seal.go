@@ -11,6 +11,7 @@ import (
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/protocol"
 )
 
 const (
@@ -24,6 +25,7 @@ var (
 	forBlocks    = payments.Reason{Code: "ledger_busy", Message: "Earlier batches are still waiting for a block."}
 	forNodes     = payments.Reason{Code: "ledger_unreachable", Message: "The gateway cannot read the ledgers."}
 	forScreening = payments.Reason{Code: "screening_unavailable", Message: "The screening hook gives no valid answer."}
+	forPause     = payments.Reason{Code: "paused", Message: "The bridge is paused."}
 	forHook      = payments.Reason{Code: "screening_busy", Message: "The screening hook is still being asked about earlier payments."}
 )
 
@@ -194,7 +196,11 @@ func (q *queue) plan(ctx context.Context, queued, allowed []store.Payment, verdi
 	made, verdicts, err := q.spareMade(ctx, queued, verdicts)
 	// Instant payments keep their order while they wait.
 	mustQueue := q.route == store.Instant && q.fresh != nil && (q.fresh.waiting == nil || q.fresh.waiting.Code != "")
-	if err == nil && len(allowed) > 0 && !mustQueue {
+	switch {
+	case err != nil || len(allowed) == 0 || mustQueue:
+	case q.route == store.Instant && q.tracker.IsPaused(protocol.Ashgrove): // Their carrier must not wait for that ledger's nodes.
+		plan.Waiting = forPause
+	default:
 		plan, err = q.carriers[q.route].Plan(ctx, q.route, allowed)
 	}
 	if err != nil {

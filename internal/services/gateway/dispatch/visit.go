@@ -97,6 +97,8 @@ func progressOf(t *transfer.Transfer) payments.Progress {
 		p.Status = payments.Succeeded
 	case isPaid:
 		p.Status = payments.Delivered
+	case t.Stage == transfer.Owed && t.Refund != nil:
+		p.Status, p.Reason.Code = payments.Owed, "sender_blocked"
 	case t.Stage == transfer.Owed:
 		p.Status, p.Reason.Code = payments.Owed, "recipient_blocked"
 	case t.Stage == transfer.Voided && t.Final():

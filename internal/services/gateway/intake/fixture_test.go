@@ -46,7 +46,8 @@ func newFixture(t testing.TB, adjust ...func(*Options)) *fixture {
 	options := Options{
 		Store: db, Deployment: deployment, Treasury: treasury, Float: 1_000 * protocol.Unit, MaxQueue: time.Hour, SendRate: 2_000,
 		Verify: func(context.Context) error { return nil }, Balances: func() *payments.Balances { return nil },
-		Log: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(),
+		CheckUnpaid: func(context.Context, payments.Payment) error { return nil },
+		Log:         slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(),
 		APIKeys: []APIKey{
 			{Name: "all", Scopes: Scopes}, {Name: "reader", Scopes: []Scope{Read}},
 			{Name: "payer", Scopes: []Scope{Pay}}, {Name: "sponsor", Scopes: []Scope{Sponsor}},

@@ -41,10 +41,22 @@ func (s *Server) get(ctx context.Context, input *idInput) (payments.Payment, err
 	return s.Store.Get(ctx, id)
 }
 
+// checkReference keeps a repeat that the dispatcher has yet to find made from being cancelled.
+func (s *Server) checkReference(ctx context.Context, id store.ID) error {
+	p, err := s.Store.Get(ctx, id)
+	if err != nil || p.Status != payments.Queued || p.LedgerReference == "" {
+		return err
+	}
+	return s.CheckUnpaid(ctx, p)
+}
+
 func (s *Server) cancel(ctx context.Context, input *idInput) (payments.Payment, error) {
 	id, err := store.ParseID(input.ID)
 	if err == nil {
 		err = s.Verify(ctx) // SECURITY: an old database would cancel a payment that a batch which it has lost has paid.
+	}
+	if err == nil {
+		err = s.checkReference(ctx, id)
 	}
 	if err != nil {
 		return payments.Payment{}, err

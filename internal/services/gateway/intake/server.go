@@ -41,6 +41,8 @@ type Options struct {
 
 	// Verify compares the database with the ledgers now, and returns store.ErrStale if it lacks a batch that they have run.
 	Verify func(context.Context) error
+	// CheckUnpaid returns store.ErrNotCancellable if the ledgers show that a payment's ledger reference has made it.
+	CheckUnpaid func(context.Context, payments.Payment) error
 	// Balances returns the treasury's at once, or nil.
 	Balances func() *payments.Balances
 

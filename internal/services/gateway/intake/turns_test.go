@@ -14,7 +14,7 @@ func TestBatchesWithoutBodiesKeepOutNoOtherAPIKey(t *testing.T) {
 	f := newFixture(t)
 	var senders sync.WaitGroup
 	defer senders.Wait()
-	for apiKey, isRead := range map[string]bool{"reader": false, "payer": true} {
+	for _, apiKey := range []string{"reader", "payer"} {
 		for range 8 {
 			body, sender := io.Pipe()
 			defer sender.Close()
@@ -24,7 +24,7 @@ func TestBatchesWithoutBodiesKeepOutNoOtherAPIKey(t *testing.T) {
 				f.handler.ServeHTTP(httptest.NewRecorder(), request)
 				_ = body.Close()
 			})
-			if _, err := sender.Write([]byte("{")); isRead != (err == nil) {
+			if _, err := sender.Write([]byte("{")); (apiKey == "payer") != (err == nil) {
 				t.Fatalf("sending the body of %q gave %v", apiKey, err)
 			}
 		}

@@ -17,6 +17,8 @@ import (
 // longestDeferral bounds the time between two looks at an order that is refused or withheld, which grows with the order's age.
 const longestDeferral = time.Minute
 
+var forSending = payments.Reason{Code: "cannot_send", Message: "Batches of orders cannot be sent, for example for lack of gas. The gateway's log says why."}
+
 // Plan implements dispatch.Carrier.
 func (c *Carrier) Plan(ctx context.Context, _ store.Route, queued []store.Payment) (plan dispatch.Plan, _ error) {
 	offers, bySeq := make([]*client.Offer, len(queued)), make(map[int64]*store.Payment, len(queued))
@@ -28,6 +30,8 @@ func (c *Carrier) Plan(ctx context.Context, _ store.Route, queued []store.Paymen
 		plan.Waiting = payments.Reason{Code: "paused", Message: err.Error()}
 	} else if err != nil {
 		return plan, err
+	} else if c.sponsor.IsStalled() {
+		plan.Waiting, batches = forSending, nil
 	}
 	c.planned = make(map[int64]*client.Offer, len(offers))
 	for _, batch := range batches {

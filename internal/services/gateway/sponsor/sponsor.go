@@ -16,9 +16,6 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// stalledAfter is how long a batch may stay out of the blocks after an error, before its members say so.
-const stalledAfter = 30 * time.Second
-
 // Carrier is the dispatch.Carrier of one direction's orders.
 type Carrier struct {
 	sponsor  *client.Sponsor
@@ -30,7 +27,6 @@ type Carrier struct {
 
 	planned    map[int64]*client.Offer // by Seq, in the batches of the last plan
 	passedOver sync.Map                // a payments.Reason, by Seq
-	troubledAt sync.Map                // when its batch first could not be sent, by Seq
 }
 
 // New returns a Carrier for one term of the lease. The key pays for gas and fees.
@@ -81,19 +77,9 @@ func (c *Carrier) Carry(ctx context.Context, batch store.Batch, done func(unpaid
 	}
 	c.sponsor.Carry(ctx, offers, batch.After, client.Reports{
 		PassedOver: c.notePassedOver,
-		Trouble: func(err error) {
-			c.warnings.Do(func() { log.Warn("cannot send a batch; will retry", "error", err) })
-			for _, o := range offers {
-				c.troubledAt.LoadOrStore(o.ID, time.Now())
-			}
-		},
-		Unpaid: func(seqs []int64) { c.release(number, seqs) },
-		Done: func() {
-			for _, o := range offers {
-				c.troubledAt.Delete(o.ID)
-			}
-			done(nil)
-		},
+		Trouble:    func(err error) { c.warnings.Do(func() { log.Warn("cannot send a batch; will retry", "error", err) }) },
+		Unpaid:     func(seqs []int64) { c.release(number, seqs) },
+		Done:       func() { done(nil) },
 	})
 }
 
@@ -115,8 +101,8 @@ func (c *Carrier) Obstacle(seq int64) payments.Reason {
 	if reason, is := c.passedOver.Load(seq); is {
 		return reason.(payments.Reason)
 	}
-	if at, is := c.troubledAt.Load(seq); is && time.Since(at.(time.Time)) >= stalledAfter {
-		return payments.Reason{Code: "cannot_send", Message: "Its batch cannot be sent, for example for lack of gas. The gateway's log says why."}
+	if c.sponsor.IsStalled() {
+		return forSending
 	}
 	return payments.Reason{}
 }

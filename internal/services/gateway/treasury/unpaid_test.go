@@ -1,0 +1,59 @@
+package treasury_test
+
+import (
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/services/gateway/intake"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/services/gateway/treasury"
+	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/tools/audit/audittest"
+	"trestle.example/trestle/protocol"
+)
+
+func TestAPaymentThatItsLedgerReferenceHasMadeCannotBeCancelled(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		p := l.StartSponsor(t, t.TempDir(), nil)
+		invoice := func(key string, route store.Route, text string) store.Submission {
+			one := some(key, 1, route, shop, dollar)[0]
+			one.Request.LedgerReference = text
+			p.Accept(one)
+			return one
+		}
+		p.Await(payments.Succeeded, "", invoice("1", store.Deposits, "standard"), invoice("2", store.Instant, "instant"), invoice("3", store.Burns, "payout"))
+		must.NoError(t, p.Store.Prune(t.Context(), -time.Hour))
+		l.Submit(protocol.Brindle, evmtest.Tx{From: audittest.Admin, To: l.Deployment.Brindle.Bridge, Data: bridge.Endpoint.PackPause()})
+		time.Sleep(3 * time.Second)
+		log := slog.New(slog.DiscardHandler)
+		payer := treasury.New(treasury.Config{Client: p.Client, Key: gatewaytest.Treasury, Store: p.Store, Log: log, Registry: prometheus.NewRegistry()})
+		handler := intake.New(intake.Options{
+			Store: p.Store, Verify: payer.Check, CheckUnpaid: payer.CheckUnpaid, Log: log, Registry: prometheus.NewRegistry(),
+			APIKeys: []intake.APIKey{{Name: "app", SHA256: intake.HashSecret("app"), Scopes: intake.Scopes}},
+		}).Handler()
+		for _, repeat := range []struct {
+			route store.Route
+			text  string
+			want  int
+		}{
+			{store.Deposits, "payout", http.StatusOK}, {store.Burns, "standard", http.StatusOK}, {store.Deposits, "new", http.StatusOK},
+			{store.Deposits, "standard", http.StatusConflict}, {store.Deposits, "instant", http.StatusConflict}, {store.Burns, "payout", http.StatusConflict},
+		} {
+			id := store.IDOf(invoice(repeat.route.String()+repeat.text, repeat.route, repeat.text).Key)
+			request, answer := httptest.NewRequest(http.MethodPost, "/v1/payments/"+id.String()+"/cancel", http.NoBody), httptest.NewRecorder()
+			request.Header.Set("Authorization", "Bearer app")
+			if handler.ServeHTTP(answer, request); answer.Code != repeat.want {
+				t.Errorf("%+v got %d %s", repeat, answer.Code, answer.Body)
+			}
+		}
+	})
+}
