@@ -45,6 +45,7 @@ type attestation struct {
 	checkpoint protocol.Checkpoint
 	signatures []byte
 	isOfLane   bool
+	formedAt   time.Time
 }
 
 func (a *attestation) count(lane int) uint64 { return a.checkpoint[lane].Count }
@@ -161,16 +162,17 @@ func (p *signaturePool) count(checkpoint protocol.Checkpoint) (formed bool) {
 		return false
 	}
 
-	a := &attestation{checkpoint: checkpoint}
+	a := &attestation{checkpoint: checkpoint, formedAt: p.now}
 	_, a.isOfLane = checkpoint.OnlyLane()
 	for _, signer := range slices.SortedFunc(maps.Keys(bySigner), common.Address.Cmp)[:p.threshold] {
 		signature := bySigner[signer]
 		a.signatures = append(a.signatures, signature[:]...)
 	}
 	p.attested = append(p.attested, a)
-	// Height checkpoints pile up while a cap holds one lane. The newest covers all that the older ones do.
+	// Height checkpoints pile up while a cap holds one lane. The newest covers all that the older ones do,
+	// but a source node that lags reaches the oldest first.
 	if heights := slices.DeleteFunc(slices.Clone(p.attested), func(a *attestation) bool { return a.isOfLane }); len(heights) > maxHeld {
-		p.discard(heights[:1])
+		p.discard(heights[maxHeld/2:][:1])
 	}
 	return true
 }

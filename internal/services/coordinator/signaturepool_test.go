@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
 
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/protocol"
 )
@@ -79,4 +81,33 @@ func TestACheckpointThatIsPublishedOutOfOrderIsFoundUnderSteadyTraffic(t *testin
 		}
 	}
 	w.expect("0: [0 0 1]")
+}
+
+// lagging is a source whose node is that many blocks behind.
+type lagging struct {
+	ethrpc.Client
+	blocks uint64
+}
+
+func (l lagging) Head(ctx context.Context) (ethrpc.Header, error) {
+	head := must.Get(l.Client.Head(ctx))
+	return l.HeaderByNumber(ctx, head.Number-min(l.blocks, head.Number))
+}
+
+func TestAQuorumIsKeptUntilALaggingSourceNodeReachesIt(t *testing.T) {
+	for _, lag := range []uint64{8, maxHeld + 20} {
+		w := newWorld(t, protocol.Payouts, false)
+		w.size, w.destination.Status.CheckpointSize = 1_000, 1_000
+		w.destination.Mine()
+		w.restart(func(o *Options) { o.Source = lagging{w.source, lag} })
+		w.expect()
+		for range lag + 1 {
+			w.heights = nil // A request that is already waiting gets only the newest.
+			w.mineSigned(1, small)
+			w.destination.Mine()
+		}
+		if _ = w.step(); len(w.destination.Sent) == 0 {
+			t.Errorf("%d blocks behind, it has sent nothing", lag)
+		}
+	}
 }

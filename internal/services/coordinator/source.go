@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -18,6 +19,8 @@ const (
 	minWindow = 32_768
 	// rereadEvery bounds how often a disagreement with the signers makes the relayer change nodes and read again.
 	rereadEvery = 2 * time.Second
+	// maxSourceLag is how long a quorum waits for the source's node to reach it, before it is taken for one that a reorg has orphaned.
+	maxSourceLag = 10 * time.Minute
 	// countFinalEvery is how often the final entries are counted. Only a metric needs them.
 	countFinalEvery = 5 * time.Second
 )
@@ -162,16 +165,23 @@ func (r *Relayer) stops(now time.Time) (stops [protocol.Lanes][]*attestation, er
 		s.rereadAt = now.Add(rereadEvery)
 	case !now.Before(s.rereadAt):
 		s.rereadAt = now.Add(rereadEvery)
-		r.reread(disputed)
+		r.reread(disputed, now)
 	}
 	return stops, err
 }
 
-func (r *Relayer) reread(disputed []*attestation) {
+func (r *Relayer) reread(disputed []*attestation, now time.Time) {
 	if r.options.RotateSource != nil {
 		r.options.RotateSource()
 	}
 	r.source.head.Hash = common.Hash{} // This makes the next step read the outbox again.
+	disputed = slices.DeleteFunc(disputed, func(a *attestation) bool {
+		isAwaited := now.Sub(a.formedAt) < maxSourceLag
+		for lane, signed := range a.checkpoint {
+			isAwaited = isAwaited && (signed.Count == 0 || !r.source.windows[lane].contradicts(signed))
+		}
+		return isAwaited
+	})
 	for _, a := range disputed {
 		for lane, signed := range a.checkpoint {
 			if w := &r.source.windows[lane]; signed.Count > w.proven && w.contradicts(signed) {
@@ -180,8 +190,9 @@ func (r *Relayer) reread(disputed []*attestation) {
 			}
 		}
 	}
-	r.signatures.discard(disputed)
-	r.signatures.askAgain()
+	if r.signatures.discard(disputed); len(disputed) > 0 {
+		r.signatures.askAgain()
+	}
 }
 
 // countFinal counts the entries that signers should have signed. It ignores errors, which the other reads report.

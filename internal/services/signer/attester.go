@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -21,10 +20,6 @@ import (
 
 // maxRounds bounds the rounds of requests in one step. A window that needs more is completed by the next steps.
 const maxRounds = 6
-
-// maxDelivered bounds the height checkpoints that are served while their delivery is not yet final. Ashgrove's deepest lane
-// takes 384 of Brindle's blocks, or 1,536 of a chain that makes four a second.
-const maxDelivered = 2_048
 
 // maxHeld bounds the height checkpoints that wait for the destination's time. That is over four hours of the fastest source.
 const maxHeld = 1 << 16
@@ -606,27 +601,6 @@ func (a *Attester) signHeights(newest protocol.Checkpoint, checkpoints ...protoc
 		epoch.heights = slices.Insert(epoch.heights, firstAfter(epoch.heights, signed.Lanes.Total()), signed)
 	}
 	return err
-}
-
-// dropHeights stops serving a height checkpoint when the destination has settled it, or when it is undelivered and a page
-// of newer ones exists, so that a reader who asks from the destination's cursors gets the newest at once.
-func (a *Attester) dropHeights(newest protocol.Checkpoint) {
-	heights := slices.DeleteFunc(a.epoch.heights, func(s protocol.SignedCheckpoint) bool { return a.isNeedless(s.Lanes, newest) })
-	isDelivered := func(s protocol.SignedCheckpoint) bool { return s.Lanes.Within(a.settlement.cursors) }
-	delivered := 0
-	for delivered < len(heights) && isDelivered(heights[delivered]) {
-		delivered++
-	}
-	// The shared blocks go last, because they are what a signer whose tag is far behind has in common with this one.
-	shared, excess := slices.Collect(maps.Values(a.epoch.sharedBlocks)), len(heights)-delivered-protocol.MaxPageSize
-	heights = slices.Delete(heights, 0, max(0, delivered-maxDelivered))
-	a.epoch.heights = slices.DeleteFunc(heights, func(s protocol.SignedCheckpoint) bool {
-		if excess <= 0 || isDelivered(s) || slices.Contains(shared, s.Lanes) {
-			return false
-		}
-		excess--
-		return true
-	})
 }
 
 func (a *Attester) isNeedless(checkpoint, newest protocol.Checkpoint) bool {
