@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -39,6 +40,7 @@ func (r *replica) work(ctx context.Context) error {
 	}
 	defer db.Close()
 	db.RequireWitness()
+	_ = r.database.set(errors.New("it has yet to compare its database with a new block of Brindle"))
 	tasks, err := r.tasks(db)
 	if err != nil {
 		return err
