@@ -97,7 +97,7 @@ func (l lagging) Head(ctx context.Context) (ethrpc.Header, error) {
 func TestAQuorumIsKeptUntilALaggingSourceNodeReachesIt(t *testing.T) {
 	for _, lag := range []uint64{8, maxHeld + 20} {
 		w := newWorld(t, protocol.Payouts, false)
-		w.size, w.destination.Status.CheckpointSize = 1_000, 1_000
+		w.size, w.destination.Status.CheckpointSize, w.source.StateKept = 1_000, 1_000, 1_000
 		w.destination.Mine()
 		w.restart(func(o *Options) { o.Source = lagging{w.source, lag} })
 		w.expect()
