@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -15,10 +16,12 @@ type account struct {
 	bridge  *client.Client
 	address common.Address
 	balance atomic.Pointer[client.Balance]
+	// sawBlock is told the time of the newer of the two blocks, before their balances are kept.
+	sawBlock func(time.Time)
 }
 
 func (r *replica) newAccount(role string, key client.Key) *account {
-	a := &account{bridge: r.bridge, address: key.Address()}
+	a := &account{bridge: r.bridge, address: key.Address(), sawBlock: func(time.Time) {}}
 	a.export(r.Metrics, role)
 	return a
 }
@@ -26,6 +29,7 @@ func (r *replica) newAccount(role string, key client.Key) *account {
 func (a *account) refresh(ctx context.Context) error {
 	balance, err := a.bridge.Balance(ctx, a.address)
 	if err == nil {
+		a.sawBlock(time.Unix(max(balance.AsOf.AshgroveTime.Unix(), balance.AsOf.BrindleTime.Unix()), 0))
 		a.balance.Store(&balance)
 	}
 	return err

@@ -82,6 +82,7 @@ func (r *replica) tasks(db *store.Store) ([]task, error) {
 	})
 
 	own := r.newAccount("treasury", r.Key)
+	own.sawBlock = db.SetLedgerTime
 	server := intake.New(intake.Options{
 		Store: db, Books: books, Deployment: r.Deployment, Treasury: own.address, APIKeys: r.config.APIKeys, Public: r.config.PublicOrders, Float: r.config.Float,
 		Retention: r.config.Retention.Duration, MaxQueue: r.config.MaxQueue.Duration, SendRate: r.config.SendRate,
@@ -96,9 +97,12 @@ func (r *replica) tasks(db *store.Store) ([]task, error) {
 		},
 		r.every(backlogEvery, "health", func(ctx context.Context) error { return r.writes.set(db.Check(ctx)) }),
 		r.every(balancesEvery, "balances", func(ctx context.Context) error { return r.ledgers.set(own.refresh(ctx)) }),
-		r.every(pruneEvery, "pruning", func(ctx context.Context) error { return db.Prune(ctx, r.config.Retention.Duration) }),
 		r.every(pruneEvery, "pruning", func(ctx context.Context) error {
-			return db.PruneBooks(ctx, max(r.config.StatementRetention.Duration, r.config.Retention.Duration))
+			if own.describe() == nil { // The store has no ledger's time yet.
+				return nil
+			}
+			retention := r.config.Retention.Duration
+			return errors.Join(db.Prune(ctx, retention), db.PruneBooks(ctx, max(r.config.StatementRetention.Duration, retention)))
 		}),
 	}
 	if r.sponsorKey.Address() != own.address {

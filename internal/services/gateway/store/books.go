@@ -120,7 +120,7 @@ func (s *Store) Holdings(ctx context.Context, side protocol.Side, block uint64) 
 // PruneBooks deletes the entries, costs and holdings that are older than a retention.
 func (s *Store) PruneBooks(ctx context.Context, retention time.Duration) error {
 	return s.writeWhile(ctx, func(t *session) (hasDeleted bool, _ error) {
-		before := t.now - retention.Microseconds()
+		before := t.longerAgoThan(retention)
 		for _, old := range []struct{ table, key, where string }{
 			{"gateway_entries", "number", "sealed < $1 AND ended <> 0 AND ended < $1"},
 			{"gateway_costs", "block", "created < $1"},

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/database/databasetest"
 )
 
 func TestAKeyNeverPaysAgainAfterTheRetention(t *testing.T) {
@@ -105,4 +107,40 @@ func TestAWithheldOrderIsNeverSentAndNeverComesBack(t *testing.T) {
 		f.is(changed("again", unsignedParts), ErrReferenceInUse)
 		f.is(changed("signed anew", func(s *Submission) { s.Request.Order.ValidBefore++ }), nil)
 	})
+}
+
+func TestAClockThatJumpsPrunesNothingEarly(t *testing.T) {
+	const jump = 72 * time.Hour
+	onBoth(t, func(f *fixture) {
+		f.deposits(1, 2)
+		ok(f.Cancel(f.Context(), IDOf("1")))
+		f.SetLedgerTime(time.Now().Add(-jump))
+		f.pruneAll()
+		f.equal(f.story(), []string{"1 cancelled"})
+
+		f.SetLedgerTime(time.Now().Add(jump))
+		ok(f.Cancel(f.Context(), IDOf("2")))
+		f.pruneAll()
+		f.equal(f.get("2").Status, payments.Cancelled)
+	})
+}
+
+// BenchmarkKeptKeys reports the disk that each pruned payment's key takes. Give a count such as -benchtime 200000x.
+func BenchmarkKeptKeys(b *testing.B) {
+	for name, location := range map[string]func(*testing.B) string{
+		"sqlite":   func(b *testing.B) string { return filepath.Join(b.TempDir(), "gateway.db") },
+		"postgres": func(b *testing.B) string { return databasetest.NewServer(b).URL("postgres") },
+	} {
+		b.Run(name, func(b *testing.B) {
+			f := replicaOf(b, location(b)).lead(time.Hour)
+			for first := 1; first <= b.N; first += 1_000 {
+				f.deposits(first, min(first+999, b.N))
+				f.judge(mapped(f.queue(Deposits), func(seq int64) Verdict { return Verdict{Seq: seq} })...)
+			}
+			b.ResetTimer()
+			f.pruneAll()
+			size := f.measure("SELECT sum(pgsize) FROM dbstat WHERE name = 'gateway_keys'", "SELECT pg_total_relation_size('gateway_keys')")
+			b.ReportMetric(float64(size)/float64(b.N), "disk-B/op")
+		})
+	}
 }

@@ -142,7 +142,7 @@ func (t *session) setSlot(seq int64, s slot) {
 	t.state.count(old, -1)
 	t.state.count(s, 1)
 	if p.slots[seq%pageSize], p.isChanged = s, true; s.stage.hasEnded() {
-		p.ended = max(p.ended, t.now)
+		p.ended = max(p.ended, t.now, t.store.ledgerTime.Load())
 	}
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -13,15 +14,23 @@ const (
 	rowsAtOnce  = 64
 )
 
-// Prune deletes the payments that ended longer ago than a retention, with their batches and events. It goes by the database's clock,
-// which dated them, and keeps their keys, and what a webhook has yet to receive.
+// Prune deletes the payments that ended longer ago than a retention, with their batches and events.
+// It keeps their keys, and what a webhook has yet to receive.
 // A payment stays as long as any of the 128 in its page that has ended. Any replica may call it.
 func (s *Store) Prune(ctx context.Context, retention time.Duration) error {
-	err := s.writeWhile(ctx, func(t *session) (bool, error) { return t.prune(t.now - retention.Microseconds()) })
+	err := s.writeWhile(ctx, func(t *session) (bool, error) { return t.prune(t.longerAgoThan(retention)) })
 	if err != nil || s.db.IsPostgres {
 		return err
 	}
 	return s.file.checkpoint(ctx, s.db.Writer)
+}
+
+// SetLedgerTime gives the time of a recent block. Pruning then goes by that too, so a clock that jumps deletes nothing early.
+func (s *Store) SetLedgerTime(at time.Time) { s.ledgerTime.Store(at.UnixMicro()) }
+
+// longerAgoThan returns the time that is a retention ago by both the database's clock and the ledger's.
+func (t *session) longerAgoThan(retention time.Duration) int64 {
+	return min(t.now, cmp.Or(t.store.ledgerTime.Load(), t.now)) - retention.Microseconds()
 }
 
 // writeWhile commits a step again and again, for as long as it reports that there may be more to do.

@@ -70,7 +70,7 @@ CREATE INDEX gateway_holdings_by_created ON gateway_holdings (created);
 // grows with the database. From its commit on, every transaction of an older replica fails with ErrForeign.
 type migration struct {
 	statements, postgresOnly string
-	// fill runs after the statements, and may change the state.
+	// fill runs after the statements of all migrations, since it uses this release's code. It may change the state.
 	fill func(*session) error
 }
 
@@ -111,6 +111,8 @@ func (s *Store) create(ctx context.Context) error {
 					t.exec(statement)
 				}
 			}
+		}
+		for _, step := range migrations[t.state.Schema:] {
 			if err = t.flush(); err == nil && step.fill != nil {
 				err = step.fill(t)
 			}

@@ -48,6 +48,9 @@ type Store struct {
 	// fault is the last failure that was the database's, until Check finds that it has passed.
 	fault atomic.Pointer[fault]
 
+	// ledgerTime is what SetLedgerTime was last given, or 0.
+	ledgerTime atomic.Int64
+
 	arrivals chan *arrival
 	closed   <-chan struct{}
 	stop     context.CancelFunc
