@@ -9,6 +9,6 @@ Test: make build sdk && go test -C lab ./e2e -count 1 -run 'AllThatItMayAndNoMor
 
 **Cause.** All orders were added to the queue before any was judged, including those that were then refused.
 
-**Fix.** They are judged from the smallest up, and only an admitted one stays in the queue.
+**Fix.** They are judged from the smallest up, and only an admitted one stays in the queue. The opposite mistake was there too: each transaction's 20 orders were judged without the call's others, so 30 deposits of 10,000 were all sent past a cap with room for 28. They now count.
 
-**Cost.** None.
+**Cost.** An order that a block has just taken counts twice until the call has seen that block. So near a cap, a call that is slow to begin some of its transactions may refuse an order that a retry sends.

@@ -1,5 +1,5 @@
 Status: fixed
-Test: make build sdk && go test -C lab ./e2e -count 1 -run 'AndAnExplorer/(wind-down|refund_that)'
+Test: make build sdk && go test -C lab ./e2e -count 1 -run 'AndAnExplorer/(^batch|refund_that)'
 
 # In a wind-down the web app lists the face value as delivered, and names a deadline that has not passed
 

@@ -273,6 +273,17 @@ await play({
     )
   },
 
+  // They take two transactions, each of which fits what is left of the cap.
+  async 'many orders over the cap'() {
+    const orders = Array.from({ length: 30 }, (_, i) => deposit({ to, amount: '10000', reference: `one of many ${i}` }))
+    const authorizations = await Promise.all(orders.map((order) => authorize(trestle, { account, order })))
+    const outcomes = await submitBatch(trestle, { account: wallet(3), authorizations })
+    assert.deepEqual(new Set(outcomes.map(({ error }) => error?.code)), new Set([undefined, 'would_expire']))
+    for (const tx of new Set(outcomes.flatMap(({ sent }) => sent?.tx ?? []))) {
+      for (const { stage } of await wait(trestle, { tx })) assert.equal(stage, 'minted')
+    }
+  },
+
   async 'late tag'() {
     const order = deposit({ to, amount: '3', reference: 'under a tag' })
     const late = through(tagged(86_400))

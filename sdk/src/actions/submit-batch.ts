@@ -33,10 +33,11 @@ export const submitBatch = sending(
       const carriers = await Promise.all(items.map(({ authorization }) => carrierOf(trestle.deployment, authorization)))
       const groups: Promise<[Item, Outcome][]>[] = []
       for (const source of new Set(items.map(({ lookup }) => lookup.source))) {
+        const all = items.filter(({ lookup }) => lookup.source === source)
         for (const carrier of new Set(carriers)) {
           const alike = items.filter(({ lookup }, i) => lookup.source === source && carriers[i] === carrier)
           for (const group of inGroups(alike, carrier.capacity(source)))
-            groups.push(submitGroup(trestle, payer, source, carrier, group))
+            groups.push(submitGroup(trestle, payer, source, carrier, group, all))
         }
       }
       for (const [item, outcome] of (await Promise.all(groups)).flat()) outcomes.set(item, outcome)
@@ -78,8 +79,9 @@ async function submitGroup(
   source: Ledger,
   carrier: Carrier,
   items: Item[],
+  all: Item[],
 ): Promise<[Item, Outcome][]> {
-  const [orders, attempts] = [new SponsoredOrders(trestle, source, account, carrier, items), noAttempts(account)]
+  const [orders, attempts] = [new SponsoredOrders(trestle, source, account, carrier, items, all), noAttempts(account)]
   const job = { ...options, isSponsored: true, check: orders.check.bind(orders), next: orders.next.bind(orders) }
   let failure: unknown
   try {

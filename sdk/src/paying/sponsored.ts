@@ -35,17 +35,20 @@ export class SponsoredOrders implements Pick<Job, 'check' | 'next'> {
   readonly #account: Signer
   readonly #carrier: Carrier
   readonly #items: readonly Item[]
+  /** All of the call's orders on this ledger, which share the caps whatever transaction carries them. */
+  readonly #all: readonly Item[]
 
-  constructor(trestle: Trestle, source: Ledger, account: Signer, carrier: Carrier, items: readonly Item[]) {
+  constructor(trestle: Trestle, source: Ledger, account: Signer, carrier: Carrier, items: readonly Item[], all: readonly Item[]) {
     this.#trestle = trestle
     this.#source = source
     this.#account = account
     this.#carrier = carrier
     this.#items = items
+    this.#all = all
   }
 
   get #open(): Item[] {
-    return this.#items.filter(({ isUsed, error }) => !isUsed && !error)
+    return this.#items.filter(isOpen)
   }
 
   async check(head: Head): Promise<Progress> {
@@ -83,14 +86,16 @@ export class SponsoredOrders implements Pick<Job, 'check' | 'next'> {
       signedOf(this.#open).map(({ order }) => order),
       head,
     )
-    for (const { authorization, wasOffered } of this.#open) if (wasOffered) arrival.count(authorization.order, 1n)
+    for (const item of this.#all) if (item.wasOffered && isOpen(item)) arrival.count(item.authorization.order, 1n)
     // The caps serve the smallest first, so in that order none delays one that has been admitted.
     const amountOf = ({ authorization }: Item): number => Number(authorization.order.amount)
     const fresh = this.#open.filter(({ wasOffered }) => !wasOffered).sort((a, b) => amountOf(a) - amountOf(b))
-    await this.#sift(({ authorization: { order } }) => {
+    await this.#sift((item) => {
+      const { order } = item.authorization
       arrival.count(order, 1n)
       try {
         arrival.admit(order)
+        item.wasOffered = true
       } catch (refusal) {
         arrival.count(order, -1n)
         throw refusal
@@ -98,7 +103,6 @@ export class SponsoredOrders implements Pick<Job, 'check' | 'next'> {
     }, fresh)
 
     const offered = this.#open
-    for (const item of offered) item.wasOffered = true
     return offered.length > 0 ? this.#carrier.step(setting, signedOf(offered)) : undefined
   }
 
@@ -113,6 +117,8 @@ export class SponsoredOrders implements Pick<Job, 'check' | 'next'> {
     }
   }
 }
+
+const isOpen = ({ isUsed, error }: Item): boolean => !isUsed && !error
 
 /** Returns a function that refuses a burn which would make another of the same call expire, before its payment could be seen. */
 function windowCheck(signed: readonly Authorization[], head: Head): (item: Item) => void {
