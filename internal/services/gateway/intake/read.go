@@ -62,17 +62,17 @@ func (s *Server) cancel(ctx context.Context, input *idInput) (payments.Payment, 
 		return payments.Payment{}, err
 	}
 	payment, err := s.Store.Cancel(ctx, id)
-	if payment.Status == payments.Cancelled || payment.Status == payments.Failed {
+	if payment.Status == payments.Cancelled || payment.Status == payments.Failed || payment.Reason.Code == store.Cancelling && err == nil {
 		err = cmp.Or(s.awaitWitness(ctx, id), err)
 	}
 	return payment, err
 }
 
-// awaitWitness returns nil once a payment's end may be shown.
+// awaitWitness returns nil once a payment's end, or the withholding of its order, may be confirmed.
 func (s *Server) awaitWitness(ctx context.Context, id store.ID) error {
 	const lookEvery = 100 * time.Millisecond
 	for {
-		if shown, err := s.Store.Get(ctx, id); shown.Reason != store.Ending && ctx.Err() == nil {
+		if isHeld, err := s.Store.AwaitsWitness(ctx, id); !isHeld && ctx.Err() == nil {
 			return err
 		}
 		if !service.Sleep(ctx, lookEvery) {

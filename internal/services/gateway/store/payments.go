@@ -45,12 +45,13 @@ func (s *Store) cancel(ctx context.Context, id ID, check func(*state) error) (de
 		if made, err := lookalikes(t, p); err != nil || made.has(p.likeness()) {
 			return cmp.Or(err, fmt.Errorf("%w, and this one was sent before the database lost data", ErrNotCancellable))
 		}
-		verdict := Verdict{Seq: p.Seq, Reason: payments.Reason{Code: Cancelling}}
+		verdict, isRepeat := Verdict{Seq: p.Seq, Reason: payments.Reason{Code: Cancelling}}, described.Reason.Code == Cancelling
 		if described.Progress = (payments.Progress{Status: payments.Cancelled}); p.Request.Order != nil {
 			verdict.Until, verdict.Reason.Message = timeOf(t.now), "The gateway will not send the order. Anyone who has it still can, "+
 				"until its valid_before or until its sender cancels its reference."
-			described.Progress = payments.Progress{Status: payments.Queued, Reason: verdict.Reason}
-			t.noteUnwitnessed()
+			if described.Progress = (payments.Progress{Status: payments.Queued, Reason: verdict.Reason}); !isRepeat {
+				t.hold(heldRow(p.Seq, t.state.LastEvent+1))
+			}
 		}
 		return t.judge([]Verdict{verdict})
 	})

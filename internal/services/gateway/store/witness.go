@@ -50,9 +50,16 @@ func (t *session) holdEnds(changes []change) {
 	var rows []row
 	for i := range changes {
 		if stageOf(changes[i].Status).isUnpaid() {
-			rows = append(rows, row{[]int64{changes[i].seq, t.state.LastEvent - int64(len(changes)-1-i), 0}, []byte{}})
+			rows = append(rows, heldRow(changes[i].seq, t.state.LastEvent-int64(len(changes)-1-i)))
 		}
 	}
+	t.hold(rows...)
+}
+
+// heldRow says that a payment awaits a link, and so do the events from a number on.
+func heldRow(seq, event int64) row { return row{[]int64{seq, event, 0}, []byte{}} }
+
+func (t *session) hold(rows ...row) {
 	if lacking := &t.state.Unwitnessed; len(rows) > 0 {
 		t.noteUnwitnessed()
 		if lacking.HasEnds = true; lacking.Event == 0 {
@@ -115,6 +122,17 @@ func (t *session) maskEnds(stored []Payment, shown []payments.Payment) error {
 		}
 	}
 	return err
+}
+
+// AwaitsWitness reports whether a restore could still undo a payment's failure or cancellation unnoticed.
+func (s *Store) AwaitsWitness(ctx context.Context, id ID) (bool, error) {
+	return reading(ctx, s, func(t *session) (bool, error) {
+		if t.heldEvent() == 0 {
+			return false, nil
+		}
+		held, err := column[int64](t, "SELECT seq FROM gateway_payments JOIN gateway_unwitnessed USING (seq) WHERE id = $1", short(id[:]))
+		return len(held) > 0, err
+	})
 }
 
 // Lack says for how long the Witness has lacked something. A duration is zero if it lacks nothing of that kind.

@@ -1,0 +1,44 @@
+package intake
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/protocol"
+)
+
+func TestACancellationIsConfirmedOnlyOnceALaterLinkHasRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		db := must.Get(store.Open(ctx, t.TempDir()+"/gateway.db", protocol.Deployment{}, treasury))
+		defer db.Close()
+		db.RequireWitness()
+		var ran client.ChainEnd
+		s := New(Options{Store: db, Verify: func(ctx context.Context) error { return db.ExpectLink(ctx, store.Witness, ran, "it is old") }})
+		term := must.Get(db.Lease(ctx, "leader", time.Hour))
+		for route, request := range map[store.Route]payments.Request{store.Deposits: {Amount: 1}, store.SponsoredBurns: {Order: new(client.Authorization)}} {
+			id := must.Get(db.Accept(ctx, []store.Submission{{Payment: store.Payment{Key: route.String(), Route: route, Request: request}}}))[0].Payment.ID
+			cancel := func() error {
+				ctx, stop := context.WithTimeout(ctx, time.Second)
+				defer stop()
+				_, err := s.cancel(ctx, &idInput{id})
+				return err
+			}
+			_ = cancel()
+			link := client.NewLink(ran.Hash)
+			must.Get(term.Seal(ctx, []store.Batch{{Route: store.Instant, Link: link}}, nil))
+			if err := cancel(); err == nil || s.explain(err).Status != http.StatusServiceUnavailable {
+				t.Errorf("before the link has run, cancelling one of the %s gives %v", route, err)
+			}
+			ran = client.ChainEnd{Hash: link.Hash(), Block: 1}
+			must.NoError(t, cancel())
+		}
+	})
+}
