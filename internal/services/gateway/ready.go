@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"trestle.example/trestle/internal/services/gateway/store"
@@ -13,18 +14,19 @@ import (
 const stuckAfter = 20 * time.Second
 
 // progress tells from a series of backlogs whether the gateway as a whole can send.
-type progress struct{ ledAt time.Time }
+type progress struct{ ledAt, sentAt time.Time }
 
 func (p *progress) check(backlog *store.Backlog, now time.Time) error {
+	stalled := slices.IndexFunc(backlog.Routes[:], func(queue store.RouteBacklog) bool { return queue.Waiting.Code == treasury.CannotSend })
 	if backlog.Leader != "" || p.ledAt.IsZero() {
 		p.ledAt = now
 	}
-	for _, route := range store.Routes {
-		if why := backlog.Routes[route].Waiting; why.Code == treasury.CannotSend {
-			return fmt.Errorf("the queue of %s stands still: %s", route, why.Message)
-		}
+	if stalled < 0 || p.sentAt.IsZero() {
+		p.sentAt = now
 	}
 	switch {
+	case now.Sub(p.sentAt) > stuckAfter:
+		return fmt.Errorf("the queue of %s stands still: %s", store.Routes[stalled], backlog.Routes[stalled].Waiting.Message)
 	case now.Sub(p.ledAt) > stuckAfter:
 		return errors.New("no replica leads; the database may take no writes")
 	case backlog.Lack.Held > stuckAfter:

@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
@@ -17,7 +19,7 @@ import (
 func TestACancellationIsConfirmedOnlyOnceALaterLinkHasRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx := t.Context()
-		db := must.Get(store.Open(ctx, t.TempDir()+"/gateway.db", protocol.Deployment{}, treasury))
+		db := must.Get(store.Open(ctx, t.TempDir()+"/gateway.db", protocol.Deployment{}, common.Address{1}))
 		defer db.Close()
 		db.RequireWitness()
 		var ran client.ChainEnd

@@ -32,7 +32,7 @@ const CannotSend = "cannot_send"
 
 var (
 	forFloat    = payments.Reason{Code: "float_short", Message: "The float is short, so instant payments wait in order for its refills."}
-	forChain    = payments.Reason{Code: CannotSend, Message: "The ledger does not show the gateway's earlier batches: its nodes lag, or a reorg has dropped them."}
+	forChain    = payments.Reason{Code: "ledger_busy", Message: "The ledger does not show the gateway's earlier batches: its nodes lag, or a reorg has dropped them."}
 	forOwnBatch = payments.Reason{Code: CannotSend, Message: "Its batch cannot be sent, for example in a pause or for lack of gas. The gateway's log says why."}
 	forSending  = payments.Reason{Code: CannotSend, Message: "Earlier batches cannot be sent, for example for lack of gas. The gateway's log says why."}
 )
@@ -70,7 +70,7 @@ func (c *carrier) Plan(ctx context.Context, route store.Route, queued []store.Pa
 	if errors.Is(err, client.ErrRefused) {
 		return dispatch.Plan{Waiting: payments.Reason{Code: "paused", Message: err.Error()}}, nil
 	} else if errors.Is(err, client.ErrOtherChain) {
-		return dispatch.Plan{Waiting: forChain}, err
+		return dispatch.Plan{Waiting: forChain}, nil
 	} else if err != nil {
 		return plan, err
 	}
