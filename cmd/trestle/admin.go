@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -60,10 +61,8 @@ func adminCommand() *cobra.Command {
 		c.status(), c.pause(), c.handOver(), c.takeover(), c.caps(), c.confirmations(), c.checkpointSize(), c.payoutRules(), c.terms(),
 		c.task("collect-fees", "Send the fees to the fee recipient; any key will do", cobra.NoArgs,
 			func([]string) (admin.Task, error) { return admin.CollectFees(c.ends), nil }),
-		c.addresses("refuse", "Have the Minter refund deposits to these recipients",
-			func(a []common.Address) admin.Task { return admin.SetRefused(c.bridge, a, true) }),
-		c.addresses("allow", "Have the Minter credit refused recipients again",
-			func(a []common.Address) admin.Task { return admin.SetRefused(c.bridge, a, false) }),
+		c.refusal("refuse", "Have the Minter refund deposits to these recipients", true),
+		c.refusal("allow", "Have the Minter credit refused recipients again", false),
 	)
 	return command
 }
@@ -122,6 +121,21 @@ func (c *console) requireOne() error {
 		return usageError(errors.New("this setting differs between the ledgers: name one with --only"))
 	}
 	return nil
+}
+
+// requireLedger guards the settings that only one ledger has.
+func (c *console) requireLedger(side protocol.Side) error {
+	if !slices.Contains(c.ends, c.bridge[side]) {
+		return usageError(fmt.Errorf("only %s has this setting: leave out --only", side))
+	}
+	return nil
+}
+
+func (c *console) refusal(name, summary string, isRefused bool) *cobra.Command {
+	return c.task(name+" ADDRESS...", summary, cobra.MinimumNArgs(1), func(args []string) (admin.Task, error) {
+		recipients, err := parseAddresses(args...)
+		return admin.SetRefused(c.bridge, recipients, isRefused), cmp.Or(err, c.requireLedger(protocol.Brindle))
+	})
 }
 
 func (c *console) addresses(name, summary string, build func([]common.Address) admin.Task) *cobra.Command {
@@ -211,9 +225,9 @@ func (c *console) payoutRules() *cobra.Command {
 	)
 	command = c.task("payout-rules", "Set how the Escrow calls the token (timelocked)", cobra.NoArgs, func([]string) (admin.Task, error) {
 		if command.Flags().Changed("probe") {
-			return admin.SetPayoutRules(c.bridge, gas, &probe), nil
+			return admin.SetPayoutRules(c.bridge, gas, &probe), c.requireLedger(protocol.Ashgrove)
 		}
-		return admin.SetPayoutRules(c.bridge, gas, nil), nil
+		return admin.SetPayoutRules(c.bridge, gas, nil), c.requireLedger(protocol.Ashgrove)
 	})
 	command.Flags().Uint32Var(&gas, "gas", 0, "the gas that the token gets for each payout (default: as now)")
 	command.Flags().BoolVar(&probe, "probe", false, "whether the Escrow pays itself to tell a refused recipient from a stopped token (default: as now)")

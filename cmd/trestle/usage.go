@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -44,11 +46,30 @@ func execute(ctx context.Context, root *cobra.Command) error {
 	}
 	watch(root)
 
+	out := &checkedWriter{Writer: root.OutOrStdout()}
+	root.SetOut(out)
 	command, err := root.ExecuteContextC(ctx)
+	if lost := out.failure.Load(); err == nil && lost != nil {
+		return fmt.Errorf("the command has run, but its output is incomplete: %w", *lost)
+	}
 	if err != nil && fromCommand == nil {
 		return usageError(fmt.Errorf("%w\nSee %s --help", err, command.CommandPath()))
 	}
 	return err
+}
+
+// checkedWriter remembers a failed write, so that calldata or a signature that a full disk has cut short does not pass for whole.
+type checkedWriter struct {
+	io.Writer
+	failure atomic.Pointer[error]
+}
+
+func (w *checkedWriter) Write(text []byte) (int, error) {
+	n, err := w.Writer.Write(text)
+	if err != nil {
+		w.failure.Store(&err)
+	}
+	return n, err
 }
 
 // impatient lists the commands that do not wait out a provider's rate limit. A service tries again at its next step, the doctor

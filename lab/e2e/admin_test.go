@@ -64,6 +64,9 @@ func TestRolesAndRefusals(t *testing.T) {
 	w.startAdmin([]string{"refuse", "0x00000000000000000000000000000000000000Aa"}).Expect(64, "checksum")
 	w.adminFails("pause` first", "repair")
 
+	w.adminFails("releases would stop", "payout-rules", "--gas", "20000000")
+	w.adminFails("is not a listed coordinator", "unlist-coordinator", somebody)
+	w.startAdmin([]string{"refuse", somebody, "--only", "ashgrove"}).Expect(64, "only brindle")
 	w.admin("done", "refuse", somebody, "--send")
 	w.admin("Nothing to do", "refuse", somebody)
 	w.admin("done", "allow", somebody, "--send")

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -40,6 +41,15 @@ func TestTheCommandsPayNumbersOnceAndCancelThem(t *testing.T) {
 		t.Errorf("it printed %s", run.Out.String())
 	}
 	w.holds(w.alice, opening-5*dollar, 0)
+}
+
+func TestAWaitForAnIDIgnoresTheRestOfItsBatch(t *testing.T) {
+	w := start(t, network.Options{})
+	must.Get(w.SendBatch(w.ctx, w.alice, []client.Order{client.Deposit(w.bob.Address(), dollar, "small"), client.Deposit(w.bob.Address(), 30_000*dollar, "large")}))
+	run := w.trestle("status", "deposits/0/1", "--wait")
+	if run.Expect(0, "minted"); strings.Contains(run.Err.String(), "deposits/2/1") {
+		t.Errorf("it followed the other transfer too:\n%s", run.Err.String())
+	}
 }
 
 // The count is of a new process. It includes the checks of both chains' IDs, and the request that sends.

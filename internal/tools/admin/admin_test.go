@@ -17,6 +17,7 @@ import (
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
+	"trestle.example/trestle/internal/tools/deploy"
 	"trestle.example/trestle/protocol"
 )
 
@@ -51,6 +52,7 @@ func newPlainWorld(t *testing.T, contracts *audittest.World) *world {
 	w := &world{World: contracts, t: t}
 	for _, side := range protocol.Sides {
 		w.bridge[side] = &Contract{Side: side, End: w.End(side).End, Nodes: ethrpc.NewQuorum(w.End(side).RPC), Fresh: w.Fresh()[side]}
+		w.bridge[side].costs = &deploy.Costs{Transaction: 1 << 24, PerEntry: 40_000, Payout: 60_000}
 	}
 	w.ends = w.bridge[:]
 	return w
@@ -191,6 +193,8 @@ func TestMistakesAreRefusedBeforeTheTimelock(t *testing.T) {
 	w.refuses(SetConfirmations(w.ends, [3]uint32{3, 2, 4}), "at least as many")
 	w.refuses(SetCheckpointSize(w.ends, 0), "at least 1")
 	w.refuses(SetPayoutRules(w.bridge, 49_999, nil), "at least 50000")
+	w.refuses(SetPayoutRules(w.bridge, 55_000, nil), "payouts would become debts")
+	w.refuses(SetPayoutRules(w.bridge, 20_000_000, nil), "releases would stop")
 	w.refuses(SetTerms(w.ends, Terms{Minimum: 250_001 * protocol.Unit}), "at most")
 	w.refuses(Rotate(w.ends, Rotation{Add: []common.Address{theGuardian}}), "is the guardian")
 	w.refuses(Candidate{Owner: theGuardian}.Give(w.ends), "is the guardian")

@@ -25,6 +25,9 @@ type Contract struct {
 	Nodes *ethrpc.Quorum
 	// Fresh says which blocks a command may conclude anything from. A call that it sends raises MinBlock.
 	Fresh audit.Bounds
+
+	// costs, if set, saves measuring them, which takes dialled nodes.
+	costs *deploy.Costs
 }
 
 // idleAbove is the limit on a head's age above which a ledger is taken to make blocks only for transactions.

@@ -98,8 +98,8 @@ func SetCheckpointSize(contracts []*Contract, size uint32) Task {
 
 // checkFits measures, as `trestle deploy` does, whether a checkpoint of that size fits a transaction at today's prices.
 func (r *viewBatch) checkFits(size uint32) error {
-	costs, err := r.contract.deployed().MeasureCosts(r.ctx, r.head, r.contract.Custodian)
-	if err != nil && !errors.Is(err, deploy.ErrNotMeasured) {
+	costs, err := r.costs()
+	if err != nil {
 		return err
 	}
 	var payoutGas uint32
@@ -120,8 +120,42 @@ func SetPayoutRules(bridge Bridge, gas uint32, probe *bool) Task {
 		if wanted == has {
 			return nil, nil
 		}
+		if err := r.checkPayoutGas(has.Gas, wanted.Gas); err != nil {
+			return nil, err
+		}
 		return []Call{r.timelocked(r.contract.Custodian, escrow.PackSetPayoutRules(wanted), "pay out with %s", describePayoutRules(wanted))}, nil
 	})
+}
+
+// checkPayoutGas refuses a lower gas that would turn payouts into debts, and a higher one that would leave a delivery no room.
+// If checkpoints are too large already, it asks room for one entry only, so that both can be corrected within one timelock.
+func (r *viewBatch) checkPayoutGas(has, wanted uint32) error {
+	if wanted == has {
+		return nil
+	}
+	costs, err := r.costs()
+	if err != nil {
+		return err
+	} else if wanted < has {
+		return costs.Check(0, wanted)
+	}
+	size := r.status.CheckpointSize
+	if room := costs.Fitting(wanted); room == 0 || room < size && costs.Fitting(has) >= size {
+		return fmt.Errorf("with %d gas for a payout, a transaction of %d gas has room for %d entries, and a checkpoint has up to %d, so releases would stop",
+			wanted, costs.Transaction, room, size)
+	}
+	return nil
+}
+
+func (r *viewBatch) costs() (deploy.Costs, error) {
+	if known := r.contract.costs; known != nil {
+		return *known, nil
+	}
+	costs, err := r.contract.deployed().MeasureCosts(r.ctx, r.head, r.contract.Custodian)
+	if errors.Is(err, deploy.ErrNotMeasured) {
+		return costs, nil
+	}
+	return costs, err
 }
 
 func (r *viewBatch) payoutRules() bindings.IEscrowPayoutRules {

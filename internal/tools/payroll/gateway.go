@@ -107,12 +107,12 @@ func (g *gateway) create(ctx context.Context, direction protocol.Direction, rows
 		case payment != nil:
 			g.note(row, payment)
 		case result.Error == nil:
-			row.Detail = "the gateway's queue is full, or it is out of reach: " + err.Error()
+			row.mayBeSent, row.Detail = true, "the gateway's queue is full, or it is out of reach: "+err.Error()
 		case result.Error.Code == payments.ReferenceInUse:
 			row.request, g.wasOpen[row] = paymentIn(result.Error.Message), true
 			row.Detail = "an earlier request is on its way: " + result.Error.Error()
 		default:
-			row.Result, row.Detail = Failed, "the gateway says: "+result.Error.Error()
+			row.giveUp("the gateway says: " + result.Error.Error())
 		}
 	}
 	return again, err

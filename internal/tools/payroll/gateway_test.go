@@ -174,3 +174,16 @@ func TestNobodysWordEmptiesAnEarlierGatewaysQueue(t *testing.T) {
 		o.expectSent(1)
 	})
 }
+
+func TestARefusalFailsOnlyARowThatNoEarlierRequestMayCarry(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.daily = new(10 * dollar)
+		o.useGateway(1_000)
+		must.NoError(o.t, must.Get(o.plan("ANA,5,a\n")).begin(o.ctx)) // The run is killed with its request on the wire.
+		run := must.Get(o.plan("ANA,5,a\nBEN,5,b\n"))
+		o.request("another program's", ben, 10, "other")
+		if err := run.Pay(o.ctx); err != nil || run.Rows[0].Result != Pending || run.Rows[1].Result != Failed {
+			o.t.Errorf("the run gives %v, %+v and %+v", err, run.Rows[0].Outcome, run.Rows[1].Outcome)
+		}
+	})
+}

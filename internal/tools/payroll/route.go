@@ -48,13 +48,7 @@ func (d direct) admit(ctx context.Context, direction protocol.Direction, rows []
 
 func (direct) announce([]*Row) {}
 
-func (direct) refused(row *Row, why string) {
-	if row.mayBeSent {
-		row.setAside(why + "; a transaction that was sent may still pay it")
-	} else {
-		row.Result, row.Detail = Failed, why
-	}
-}
+func (direct) refused(row *Row, why string) { row.giveUp(why) }
 
 func (d direct) offer(ctx context.Context, direction protocol.Direction, rows []*Row) error {
 	if len(rows) > client.MaxBatch { // Each batch is judged without the others.

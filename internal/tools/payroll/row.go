@@ -59,7 +59,7 @@ type Row struct {
 	spelling       string // the reference as the file has it
 	named          *Payer // what the file's optional columns say; either half may be missing
 	request        string // the ID of a gateway's payment that had its reference before this run
-	mayBeSent      bool   // a transaction of the payer's key may carry it
+	mayBeSent      bool   // a transaction, or a request that got no answer, may carry it
 	isPaidOpposite bool   // the payer has made this very payment in the other direction
 }
 
@@ -89,6 +89,15 @@ func (r *Row) order(direction protocol.Direction) client.Order {
 
 func (o *Outcome) setAside(why string) {
 	*o = Outcome{Result: Pending, Payer: o.Payer, Detail: why, isSetAside: true}
+}
+
+// giveUp ends the run's attempts at a row. It has failed only if nothing that was sent can still pay it.
+func (r *Row) giveUp(why string) {
+	if r.mayBeSent {
+		r.setAside(why + "; an earlier attempt may still pay it")
+	} else {
+		r.Result, r.Detail = Failed, why
+	}
 }
 
 func ordersOf(rows []*Row, direction protocol.Direction) []client.Order {
