@@ -3,19 +3,26 @@ package client
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/params"
+
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
 
-// A URL that mixes nodes is one faulty node. These tests list it first of three, and require the answer of a sound node.
+// A URL that mixes nodes is one faulty node. As one of three it must change no answer, and alone it must not get a false one.
 
 // mixing is a load balancer that sends what concerns one block, and all logs and receipts, to a node that has stopped there.
 func mixing(t *testing.T, stopped, current string, block uint64) string {
@@ -57,6 +64,41 @@ func TestAReleaseThatAReorgRemovedIsNotFinalBehindALoadBalancer(t *testing.T) {
 			t.Errorf("%d blocks later, the ID gives %+v: %v", age, got, err)
 		}
 	}
+}
+
+// askLoneBalancer looks once for a removed release through one mixing URL. With hasHistory, the ledger has EIP-2935's contract.
+func askLoneBalancer(t *testing.T, age int, hasHistory bool) (falsehood error) {
+	w := audittest.NewDeep(t, [3]uint32{3, 3, 3}, sender)
+	stopped, removed := undoRelease(t, w, age)
+	if hasHistory {
+		w.Must(w.Ashgrove.Mine(evmtest.Tx{Effect: func(world *state.StateDB) {
+			world.SetCode(params.HistoryStorageAddress, params.HistoryStorageCode, 0)
+			for _, block := range w.Ashgrove.Blocks {
+				world.SetState(params.HistoryStorageAddress, common.BigToHash(bigOf(block.Number)), block.Hash)
+			}
+		}}))
+	}
+	c, tx := dialed(t, w, mixing(t, stopped, served(t, w.Ashgrove), removed.Number)), removed.Logs[0].TxHash
+	both := must.Get(c.look(t.Context()))
+	if got, err := c.statusAt(t.Context(), both, tx); !errors.Is(err, ErrCannotTell) {
+		return errors.Join(fmt.Errorf("%d blocks later, it gives %d transfers", age, len(got)), err)
+	}
+	if _, err := both[protocol.Ashgrove].nodes.Receipt(t.Context(), tx); !errors.Is(err, ErrCannotTell) { // An admin's wait asks this.
+		return fmt.Errorf("%d blocks later, its receipt is believed", age)
+	}
+	return nil
+}
+
+func TestALoneLoadBalancerShowsNoRemovedRelease(t *testing.T) {
+	t.Parallel()
+	if err := errors.Join(askLoneBalancer(t, 5, false), askLoneBalancer(t, 200, false), askLoneBalancer(t, 300, true)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALoneLoadBalancerShowsNoReleaseThatWasRemovedLongAgo(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "known-4", "it gives 1 transfers", askLoneBalancer(t, 300, false))
 }
 
 // Some kinds of node keep the receipts of a block that they have replaced.

@@ -51,7 +51,7 @@ type ledgerState struct {
 func (l *endpoint) at(head ethrpc.Header) *view { return l.through(l.nodes, head) }
 
 func (l *endpoint) through(unpinned *ethrpc.Quorum, head ethrpc.Header) *view {
-	nodes := unpinned.At(head)
+	nodes := unpinned.Linked(head)
 	return &view{
 		endpoint: l, Bridge: bridge.Bridge{RPC: nodes, End: l.End}, nodes: nodes, head: head, unpinned: unpinned,
 		behind: l.named(ethrpc.Behind(head, 0, l.maxHeadAge, time.Now())),

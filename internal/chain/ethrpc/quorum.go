@@ -21,7 +21,13 @@ const keptHeads = 64
 type Quorum struct {
 	*panel
 	effort
-	pinned *Header // See At.
+	pinned *pin
+}
+
+// pin is the block of At, or of Linked.
+type pin struct {
+	Header
+	isLinked bool
 }
 
 // panel is what a Quorum shares with those that are derived from it.
@@ -88,7 +94,7 @@ func DialQuorum(chainID uint64, urls ...string) *Quorum {
 // At returns the ledger as of a block, which is then its head. Headers by number or tag, ranges of logs and receipts come only
 // from nodes that hold that block, and stop at it. Each costs a second round trip, which reads by hash do not. Once a reorg has
 // replaced the block, they fail with the reason Moved, as does a read by hash that the nodes then refuse.
-func (q *Quorum) At(block Header) *Quorum { return &Quorum{q.panel, q.effort, &block} }
+func (q *Quorum) At(block Header) *Quorum { return &Quorum{q.panel, q.effort, &pin{Header: block}} }
 
 // Size returns how many nodes are listed.
 func (q *Quorum) Size() int { return len(q.seats) }

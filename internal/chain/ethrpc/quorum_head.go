@@ -20,7 +20,7 @@ const (
 // Head returns the newest block that more than half of the nodes have. Pass it to Behind before answering from it.
 func (q *Quorum) Head(ctx context.Context) (Header, error) {
 	if q.pinned != nil {
-		return *q.pinned, nil
+		return q.pinned.Header, nil
 	}
 	for began := time.Now(); ; { // Sound nodes differ for a moment in every reorg.
 		head, isSplit, err := q.head(ctx)
@@ -126,9 +126,11 @@ func (q *Quorum) HeaderByTag(ctx context.Context, tag string) (Header, error) {
 	ask := onBranchOf(q, func(ctx context.Context, node *seat) (Header, error) {
 		tagged, err := node.HeaderByTag(ctx, tag)
 		if err == nil && q.pinned != nil && tagged.Number > q.pinned.Number {
-			return *q.pinned, nil
+			return q.pinned.Header, nil
+		} else if err != nil {
+			return tagged, err
 		}
-		return tagged, err
+		return tagged, q.link(ctx, node, tagged.Number, tagged.Hash)
 	})
 	return onceJoined(ctx, q, func() (_ Header, mayJoin bool, _ error) {
 		named := poll[Header]{ask: ask, wait: q.waitForBlocks}.run(ctx, q)

@@ -117,13 +117,13 @@ func onBranchOf[T any](q *Quorum, read func(context.Context, *seat) (T, error)) 
 	read = orMoved(q, read)
 	return func(ctx context.Context, node *seat) (none T, _ error) {
 		if _, isKnown := node.heads.Peek(q.pinned.Hash); !isKnown || node.height.Load() < q.pinned.Number {
-			if err := holds(ctx, node, *q.pinned); err != nil {
+			if err := holds(ctx, node, q.pinned.Header); err != nil {
 				return none, err
 			}
 		}
 		answer, err := read(ctx, node)
 		if isVote(err) {
-			if err := holds(ctx, node, *q.pinned); err != nil {
+			if err := holds(ctx, node, q.pinned.Header); err != nil {
 				return none, err
 			}
 		}
@@ -137,7 +137,7 @@ func orMoved[T any](q *Quorum, read func(context.Context, *seat) (T, error)) fun
 	return func(ctx context.Context, node *seat) (T, error) {
 		answer, err := read(ctx, node)
 		if q.pinned != nil && isAnswer(err) && !isVote(err) {
-			if moved := holds(ctx, node, *q.pinned); isMoved(moved) {
+			if moved := holds(ctx, node, q.pinned.Header); isMoved(moved) {
 				return answer, moved
 			}
 		}
@@ -173,9 +173,15 @@ func (q *Quorum) HeaderByNumber(ctx context.Context, number uint64) (Header, err
 	case q.pinned != nil && number > q.pinned.Number:
 		return Header{}, ErrNotFound
 	case q.pinned != nil && number == q.pinned.Number:
-		return *q.pinned, nil
+		return q.pinned.Header, nil
 	}
-	return byNumber(ctx, q, headerText, func(ctx context.Context, node *seat) (Header, error) { return node.HeaderByNumber(ctx, number) })
+	return byNumber(ctx, q, headerText, func(ctx context.Context, node *seat) (Header, error) {
+		header, err := node.HeaderByNumber(ctx, number)
+		if err != nil {
+			return header, err
+		}
+		return header, q.link(ctx, node, number, header.Hash)
+	})
 }
 
 // Call implements Client.
@@ -212,6 +218,9 @@ func (q *Quorum) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.
 		logs, err := node.Logs(ctx, query)
 		if q.pinned != nil && query.BlockHash == nil {
 			logs = slices.DeleteFunc(slices.Clone(logs), func(log types.Log) bool { return log.BlockNumber > q.pinned.Number })
+			if err == nil && len(logs) > 0 { // One reply is of one branch.
+				err = q.link(ctx, node, logs[len(logs)-1].BlockNumber, logs[len(logs)-1].BlockHash)
+			}
 		}
 		return q.comparable(logs), err
 	}
@@ -247,8 +256,10 @@ func (q *Quorum) Receipt(ctx context.Context, tx common.Hash) (Receipt, error) {
 		// A node may keep the receipt of a block that it has replaced.
 		if err = holds(ctx, node, Header{Number: receipt.Block, Hash: receipt.BlockHash}); isMoved(err) {
 			return Receipt{}, ErrNotFound
+		} else if err != nil {
+			return receipt, err
 		}
-		return receipt, err
+		return receipt, q.link(ctx, node, receipt.Block, receipt.BlockHash)
 	})
 }
 

@@ -27,6 +27,7 @@ import (
 type EVM struct {
 	Rules      *params.ChainConfig
 	isArbitrum bool
+	branch     []Block // for BLOCKHASH, which gives zero without it
 }
 
 // NewEVM returns an EVM under Osaka's rules.
@@ -77,10 +78,17 @@ func (e EVM) at(header ethrpc.Header, world *state.StateDB) (*vm.EVM, *logKeeper
 	}
 	evm := vm.NewEVM(vm.BlockContext{
 		CanTransfer: core.CanTransfer, Transfer: core.Transfer, Random: &random, GasLimit: params.MaxTxGas,
-		BlockNumber: number, Time: header.Time, BaseFee: header.BaseFee, CostPerStateByte: params.CostPerStateByte,
+		BlockNumber: number, Time: header.Time, BaseFee: header.BaseFee, CostPerStateByte: params.CostPerStateByte, GetHash: e.hashAt,
 	}, keeper, e.Rules, vm.Config{NoBaseFee: true})
 	evm.SetJumpDestCache(&analyses)
 	return evm, keeper
+}
+
+func (e EVM) hashAt(number uint64) common.Hash {
+	if len(e.branch) == 0 || number-e.branch[0].Number >= uint64(len(e.branch)) {
+		return common.Hash{}
+	}
+	return e.branch[number-e.branch[0].Number].Hash
 }
 
 // Apply runs a transaction as a block would, intrinsic gas included. It fails if no block could hold the transaction.

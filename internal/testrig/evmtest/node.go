@@ -115,7 +115,9 @@ func (n *Node) Call(_ context.Context, call ethereum.CallMsg, at common.Hash) ([
 	if err != nil {
 		return nil, err
 	}
-	return n.EVM.Call(b.Header, b.State, call)
+	evm := n.EVM
+	evm.branch = n.view()
+	return evm.Call(b.Header, b.State, call)
 }
 
 // EstimateGas implements ethrpc.Client.

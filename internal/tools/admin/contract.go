@@ -141,7 +141,7 @@ func (b Bridge) readAudited(ctx context.Context, snapshot *audit.Snapshot, side 
 }
 
 func (c *Contract) readAt(ctx context.Context, nodes *ethrpc.Quorum, block ethrpc.Header, err error) *viewBatch {
-	r := &viewBatch{ctx: ctx, contract: c, nodes: nodes.At(block), head: block, holders: map[common.Address]roleHolder{}}
+	r := &viewBatch{ctx: ctx, contract: c, nodes: nodes.Linked(block), head: block, holders: map[common.Address]roleHolder{}}
 	r.branch = bridge.Bridge{RPC: r.nodes, End: c.End}
 	if err == nil {
 		r.status, err = r.branch.Status(ctx, block.Hash)

@@ -94,7 +94,7 @@ func (tx *pendingTx) isHeardOf(ctx context.Context) bool {
 	if err != nil {
 		return false
 	}
-	block, _ := tx.ranAt(ctx, tx.nodes().At(head), head)
+	block, _ := tx.ranAt(ctx, tx.nodes().Linked(head), head)
 	return block != 0
 }
 

@@ -1,0 +1,66 @@
+package ethrpc
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+)
+
+// stateLasts is an age at which any node that has a block still has its state.
+const stateLasts = 25 * time.Second
+
+// Linked is At for a reader that acts on what it finds by number. One URL may balance over nodes of different branches, with
+// nobody to outvote it. So Linked also asks the state of the block whether a header, a receipt or a log is of an ancestor.
+// That state knows 256 ancestors, or 8,191 with EIP-2935. Of older blocks the URL is believed.
+func (q *Quorum) Linked(block Header) *Quorum {
+	linked := q.At(block)
+	linked.pinned.isLinked = len(q.dialled) == 1
+	return linked
+}
+
+// link fails with the reason Moved if a block is shown to be no ancestor of that of Linked.
+func (q *Quorum) link(ctx context.Context, node *seat, number uint64, hash common.Hash) error {
+	if q.pinned == nil || !q.pinned.isLinked || number > q.pinned.Number || number+params.HistoryServeWindow < q.pinned.Number {
+		return nil
+	}
+	head := q.pinned
+	var known common.Hash
+	switch number {
+	case head.Number:
+		known = head.Hash
+	case head.Number - 1:
+		known = head.Parent
+	default:
+		words, err := node.Call(ctx, ethereum.CallMsg{Data: hashesProgram(head.Number-1, number)}, head.Hash)
+		if isAnswer(err) && time.Since(time.Unix(int64(head.Time), 0)) < stateLasts {
+			return cannotTell(Moved, "the node does not show the state of block %d: %v", head.Number, err)
+		} else if err != nil && !isAnswer(err) {
+			return err
+		}
+		// On some ledgers these are not the hashes that nodes give. The parent's shows that.
+		for at := common.HashLength; at+2*common.HashLength <= len(words) && known == (common.Hash{}); at += 2 * common.HashLength {
+			if common.Hash(words[at:]) == head.Parent {
+				known = common.Hash(words[at+common.HashLength:])
+			}
+		}
+	}
+	if known != (common.Hash{}) && known != hash {
+		return cannotTell(Moved, "the node's block %d is of another branch than its block %d", number, head.Number)
+	}
+	return nil
+}
+
+// hashesProgram is creation code. It returns a zero, since code may not begin with every byte, then the hashes of two blocks by
+// BLOCKHASH, and then by EIP-2935.
+func hashesProgram(blocks ...uint64) []byte {
+	var text string
+	for i, number := range blocks {
+		text += fmt.Sprintf("67%016x804060%02x52", number, 0x20*(i+1)) + // Store BLOCKHASH's answer.
+			fmt.Sprintf("60a052602060%02x602060a073%x5afa50", 0x20*(i+3), params.HistoryStorageAddress[:]) // Call, with the number at 0xa0.
+	}
+	return common.FromHex(text + "60a05ff3")
+}
