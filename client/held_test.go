@@ -103,9 +103,13 @@ func TestAShorterBranchHoldsNoMintedDeposit(t *testing.T) {
 	t.Parallel()
 	w := audittest.NewDeep(t, [3]uint32{4, 4, 4}, sender)
 	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	tx := lastTx(w.Ashgrove)
 	w.Ashgrove.Pass(3)
 	w.Relay()
 	w.Ashgrove.Shorten(3)
+	if got, err := dialed(t, w, served(t, w.Ashgrove)).Status(t.Context(), tx); !errors.Is(err, ErrCannotTell) {
+		t.Errorf("its transaction has %+v: %v", got, err)
+	}
 	if got, err := inMemory(w).StatusOf(t.Context(), firstDeposit); !errors.Is(err, ErrCannotTell) {
 		t.Errorf("it is %+v: %v", got, err)
 	}

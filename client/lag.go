@@ -26,9 +26,12 @@ func (s *snapshot) mayLag(question string) error {
 func (tr *tracer) checkHolds(ctx context.Context, transfers []transfer.Transfer) error {
 	for _, t := range transfers {
 		leg := t.Leg()
-		s := tr.snapshots[leg.Direction]
-		if leg.Stage != transfer.Held || leg.Source.Confirmations.Reached() || s.isPaused() {
+		if leg.Stage != transfer.Held || leg.Source.Confirmations.Reached() {
 			continue
+		}
+		s, err := tr.snapshot(ctx, leg.Direction)
+		if err != nil || s.isPaused() {
+			return err
 		}
 		if taken := s.inbox.Cursors[leg.ID.Lane].Count; taken < leg.ID.Number {
 			last, err := s.run(ctx, leg.ID.Lane, max(taken, 1), 0)

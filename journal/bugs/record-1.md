@@ -15,4 +15,6 @@ The Go client keeps no such record. It can still say `confirming` as of an earli
 
 **Test.** Both fail without the fix. The first used to expect `held`. The original case, on the real programs, failed before the fix and passes with it.
 
+The first form of the fix crashed the client when it was asked by hash. A test with a network found that, and the client's test now asks both ways.
+
 **Cost.** The API's `confirmations.have` can exceed what its `as_of` alone shows. The outside judge allows that if a replaced branch had the depth.

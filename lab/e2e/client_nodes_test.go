@@ -154,6 +154,11 @@ func TestPayThroughANodeFortySecondsBehindPaysBothParts(t *testing.T) {
 		defer see()
 		_, err := behind.Pay(w.ctx, w.alice, part1, client.WaitOptions{
 			Progress: func([]transfer.Transfer) { see() },
+			Trouble: func(err error) {
+				if strings.Contains(err.Error(), "does not show as confirmed") {
+					see()
+				}
+			},
 		})
 		paid <- err
 	}()
