@@ -35,6 +35,10 @@ type Round struct {
 	Check func(context.Context) error
 	// Done records that the receiver has all the events.
 	Done func(context.Context) error
+	// DoneExcept, if it is set, takes the place of Done, and also keeps the requests that are set aside. The next round has them
+	// in Aside, even if it has no events. Every event must then have a subject.
+	DoneExcept func(ctx context.Context, aside []byte) error
+	Aside      []byte
 }
 
 // Source is a webhook's queue.
@@ -46,11 +50,13 @@ type Source interface {
 
 // request is one message, in the specification's terms.
 type request struct {
-	id   string
-	body []byte
+	ID       string
+	Body     []byte
+	Subjects []string
 	// waits means that it is sent only once all earlier requests have been taken.
-	waits   bool
-	isTaken bool
+	waits    bool
+	isTaken  bool
+	refusals int
 }
 
 // pack divides a round into requests.
@@ -58,11 +64,11 @@ func (c *Config) pack(round Round) (requests []*request) {
 	var last *request
 	var nextWaits bool
 	makeRoom := func(bytes int, waits bool) {
-		if last == nil || len(last.body)+bytes+len(bodyEnd) > c.MaxBodyBytes {
-			last = &request{body: []byte(bodyStart), waits: waits || nextWaits}
+		if last == nil || len(last.Body)+bytes+len(bodyEnd) > c.MaxBodyBytes {
+			last = &request{Body: []byte(bodyStart), waits: waits || nextWaits}
 			requests, nextWaits = append(requests, last), false
 		} else {
-			last.body = append(last.body, ',')
+			last.Body = append(last.Body, ',')
 		}
 	}
 	for _, group := range c.group(round.Events) {
@@ -72,14 +78,15 @@ func (c *Config) pack(round Round) (requests []*request) {
 			} else {
 				makeRoom(sizeOf(event), true)
 			}
-			if last.body = append(last.body, event.JSON...); event.Subject == "" {
+			last.Subjects = append(last.Subjects, event.Subject)
+			if last.Body = append(last.Body, event.JSON...); event.Subject == "" {
 				last.waits, nextWaits = true, true
 			}
 		}
 	}
 	for i, r := range requests {
-		r.body = append(r.body, bodyEnd...)
-		r.id = messageID(fmt.Sprintln(round.Salt, i), r.body)
+		r.Body = append(r.Body, bodyEnd...)
+		r.ID = messageID(fmt.Sprintln(round.Salt, i), r.Body)
 	}
 	return requests
 }

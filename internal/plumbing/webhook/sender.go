@@ -43,11 +43,15 @@ type Sender struct {
 	log           *slog.Logger
 	lag, failures prometheus.Gauge
 
-	round   Round
+	round   *Round
 	pending []*request // those of the round that the receiver has yet to take
 	// width is how many requests may be open at once. Each prompt answer adds one, and each attempt that fails halves it.
 	width   int
 	backoff time.Duration
+
+	aside        []*request
+	asideDue     time.Time
+	asideBackoff time.Duration
 }
 
 // NewSender reads a webhook's secrets, and registers its metrics for a service, such as "api".
@@ -72,7 +76,7 @@ func NewSender(config Config, serviceName string, now func() time.Time, log *slo
 
 // Run sends until ctx ends. It never gives an event up.
 func (s *Sender) Run(ctx context.Context, source Source) {
-	s.round = Round{} // Another replica may have gone on since the last call.
+	s.round = nil // Another replica may have gone on since the last call.
 	defer s.noteSuccess()
 	for ctx.Err() == nil {
 		hasSent, err := s.Step(ctx, source)
@@ -95,22 +99,28 @@ func (s *Sender) noteSuccess() {
 
 // Step makes one attempt to finish a round, and reports whether there was one.
 func (s *Sender) Step(ctx context.Context, source Source) (bool, error) {
-	if len(s.round.Events) == 0 {
+	if s.round == nil {
 		most := requestsPerConnection * s.config.Connections * max(s.config.MaxBodyBytes/usualEventBytes, 1)
 		round, err := source.Next(ctx, min(most, mostRoundEvents))
-		if err != nil || len(round.Events) == 0 {
+		if err != nil || len(round.Events) == 0 && (len(round.Aside) == 0 || !s.isAsideDue()) {
 			return false, err
 		}
-		s.round, s.pending = round, s.config.pack(round)
+		if err := s.begin(round); err != nil {
+			return false, err
+		}
 	}
-	err := s.sendPending(ctx)
+	err := s.sendAside(ctx)
 	if err == nil {
-		err = s.round.Done(ctx)
+		err = s.sendPending(ctx)
+		s.setAside()
+	}
+	if err == nil {
+		err = s.finish(ctx)
 	}
 	if err != nil && !errors.Is(err, ErrOutdated) {
 		return true, err
 	}
-	s.round, s.pending = Round{}, nil
+	s.round, s.pending = nil, nil
 	return true, nil
 }
 
@@ -130,6 +140,9 @@ func (s *Sender) sendPending(ctx context.Context) (failure error) {
 			}(unsent[0], time.Now())
 		}
 		got := <-answers
+		if mayBeItsFault(got.err) {
+			got.to.refusals++
+		}
 		if got.to.isTaken = got.err == nil; got.to.isTaken {
 			if s.noteSuccess(); got.took < slowAnswer && 2*open >= s.width {
 				s.width = min(s.width+1, s.config.Connections)
@@ -152,7 +165,7 @@ func (s *Sender) attempt(ctx context.Context, r *request) error {
 			return err
 		}
 	}
-	answer, err := s.receiver.post(ctx, r.id, r.body, now)
+	answer, err := s.receiver.post(ctx, r.ID, r.Body, now)
 	if err == nil {
 		drain(answer)
 	}

@@ -45,7 +45,7 @@ func (h *hook) run(ctx context.Context) {
 func (h *hook) takeTurn(ctx context.Context, feed *store.Feed) (err error) {
 	turn, end := context.WithCancel(ctx)
 	var sending sync.WaitGroup
-	sending.Go(func() { h.sender.Run(turn, source{feed}) })
+	sending.Go(func() { h.sender.Run(turn, &source{feed: feed}) })
 	for err == nil && service.Sleep(ctx, renewEvery) {
 		err = feed.Renew(ctx)
 	}
@@ -59,14 +59,29 @@ func (h *hook) takeTurn(ctx context.Context, feed *store.Feed) (err error) {
 }
 
 // source is a webhook.Source. Its rounds need no salt, since no two events have one number.
-type source struct{ feed *store.Feed }
+type source struct {
+	feed *store.Feed
+	// aside is nil until it has been read. Nobody else changes it during a turn.
+	aside *[]byte
+}
 
 // Next implements webhook.Source.
-func (s source) Next(ctx context.Context, most int) (webhook.Round, error) {
+func (s *source) Next(ctx context.Context, most int) (webhook.Round, error) {
+	if s.aside == nil {
+		aside, err := s.feed.Aside(ctx)
+		if err != nil {
+			return webhook.Round{}, err
+		}
+		s.aside = &aside
+	}
+	var last int64
+	round := webhook.Round{Aside: *s.aside, DoneExcept: func(ctx context.Context, aside []byte) error {
+		s.aside = &aside // The sender repeats this until it succeeds.
+		return s.feed.SaveExcept(ctx, last, aside)
+	}}
 	events, err := s.feed.Begin(ctx, most)
-	round := webhook.Round{Done: func(ctx context.Context) error { return s.feed.Save(ctx, events[len(events)-1].Number) }}
 	for i := range events {
-		round.Events = append(round.Events, webhook.NewEvent(events[i].Payment.ID, &events[i]))
+		round.Events, last = append(round.Events, webhook.NewEvent(events[i].Payment.ID, &events[i])), events[i].Number
 	}
 	return round, err
 }

@@ -82,6 +82,7 @@ var migrations = [...]migration{
 	keysMigration,
 	wholeMigration,
 	witnessMigration,
+	asideMigration,
 }
 
 // create checks that a database is empty or this gateway's, and brings it to this release's schema.

@@ -39,6 +39,7 @@ func (s *Store) ForgetWebhook(ctx context.Context, name string) error {
 		if held := t.state.Leases[feeding(name)]; held.lastsAt(t.now) {
 			return fmt.Errorf("%s still sends to the webhook %q; remove it from every replica's file, and restart them first", held.Replica, name)
 		}
+		t.exec(deleteAside, name)
 		delete(t.state.Webhooks, name)
 		delete(t.state.Rounds, name)
 		delete(t.state.Leases, feeding(name))
@@ -87,17 +88,22 @@ func (f *Feed) Begin(ctx context.Context, limit int) ([]payments.Event, error) {
 // Save records that the webhook has received the events up to a number, and renews the lease.
 func (f *Feed) Save(ctx context.Context, position int64) error {
 	return f.write(ctx, func(t *session) error {
-		put(&t.state.Webhooks, f.name, position)
-		delete(t.state.Rounds, f.name)
+		f.moveTo(t, position)
 		return nil
 	})
+}
+
+func (f *Feed) moveTo(t *session, position int64) {
+	put(&t.state.Webhooks, f.name, position)
+	delete(t.state.Rounds, f.name)
 }
 
 // WebhookLag returns the age of the oldest event that a webhook has yet to receive, or 0.
 func (s *Store) WebhookLag(ctx context.Context, name string) (time.Duration, error) {
 	return reading(ctx, s, func(t *session) (time.Duration, error) {
 		since, err := t.firstEventAfter(t.state.Webhooks[name])
-		if since == 0 {
+		aside, asideErr := column[int64](t, "SELECT since FROM gateway_aside WHERE webhook = $1", name)
+		if since, err = cmp.Or(append(aside, since)...), cmp.Or(err, asideErr); since == 0 {
 			return 0, err
 		}
 		return time.Duration(max(t.now-since, 1)) * time.Microsecond, err
