@@ -8,6 +8,7 @@ import (
 	"unicode"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/text/unicode/norm"
 
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -91,19 +92,24 @@ func parseReference(cell string) (string, error) {
 	return reference, nil
 }
 
-// parsePayer reads the optional columns. A file may use their names for something else, such as a company's name.
-func parsePayer(account, direction string) (_ *Payer, err error) {
-	var payer Payer
-	if named := protocol.Direction(strings.ToLower(strings.TrimSpace(direction))); named == protocol.Deposits || named == protocol.Payouts {
-		payer.Direction = named
+// otherSpellings returns the texts besides its reference under which a row may be on the ledger: its cell, and what 530cbd75 made of that.
+func (r *Row) otherSpellings() []string {
+	if r.spelling == r.Reference {
+		return nil
 	}
-	if account = strings.TrimSpace(account); strings.HasPrefix(account, "0x") {
-		if payer.Address, err = protocol.ParseAddress(account); err != nil {
-			return nil, fmt.Errorf("its payer: %w", err)
+	// That release kept variation selectors, fillers, and any joiner between two characters that it kept.
+	isKept := func(c rune) bool { return !unicode.In(c, unicode.White_Space, unicode.Cc, unicode.Cf) }
+	var kept []rune
+	runes := []rune(r.spelling)
+	for i, c := range runes {
+		if unicode.IsSpace(c) {
+			kept = append(kept, ' ')
+		} else if isKept(c) || unicode.Is(unicode.Join_Control, c) && i > 0 && i < len(runes)-1 && isKept(runes[i-1]) && isKept(runes[i+1]) {
+			kept = append(kept, c)
 		}
 	}
-	if payer == (Payer{}) {
-		return nil, nil
+	if former := norm.NFC.String(strings.TrimRight(strings.TrimLeft(string(kept), "' "), " ")); former != r.Reference && former != r.spelling {
+		return []string{r.spelling, former}
 	}
-	return new(payer), nil
+	return []string{r.spelling}
 }

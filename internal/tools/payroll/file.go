@@ -12,6 +12,7 @@ import (
 
 	"trestle.example/trestle/internal/plumbing/fsutil"
 	"trestle.example/trestle/internal/plumbing/sheet"
+	"trestle.example/trestle/protocol"
 )
 
 // The limits of a file.
@@ -110,11 +111,35 @@ func parseRows(table *sheet.Table, lines []sheet.Row) ([]*Row, []error) {
 }
 
 func parseRow(table *shape, line sheet.Row) (*Row, error) {
-	row := &Row{Number: line.Number, spelling: line.Cell(table.Columns[referenceColumn])}
-	var ofRecipient, ofAmount, ofReference, ofPayer error
+	row := &Row{Number: line.Number, named: table.named, spelling: line.Cell(table.Columns[referenceColumn])}
+	var ofRecipient, ofAmount, ofReference error
 	row.Recipient, ofRecipient = parseRecipient(line.Cell(table.Columns[recipientColumn]))
 	row.Amount, ofAmount = parseAmount(line.Cell(table.Columns[amountColumn]))
 	row.Reference, ofReference = parseReference(row.spelling)
-	row.named, ofPayer = parsePayer(line.Cell(table.payer), line.Cell(table.direction))
-	return row, cmp.Or(table.checkCells(line), ofRecipient, ofAmount, ofReference, ofPayer)
+	return row, cmp.Or(table.checkCells(line), ofRecipient, ofAmount, ofReference)
+}
+
+// namedPayer reads the optional columns. One counts only if all of its cells agree, since a file may use the name for something else, such as its customers.
+func namedPayer(table *sheet.Table, lines []sheet.Row) *Payer {
+	agreed := func(column int) (text string) {
+		at := table.Optional(columnNames[column])
+		for _, line := range lines {
+			cell := strings.TrimSpace(line.Cell(at))
+			if text = cmp.Or(text, cell); cell != "" && !strings.EqualFold(cell, text) {
+				return ""
+			}
+		}
+		return strings.ToLower(text)
+	}
+	var payer Payer
+	if named := protocol.Direction(agreed(directionColumn)); named == protocol.Deposits || named == protocol.Payouts {
+		payer.Direction = named
+	}
+	if named := agreed(payerColumn); common.IsHexAddress(named) {
+		payer.Address = common.HexToAddress(named)
+	}
+	if payer == (Payer{}) {
+		return nil
+	}
+	return &payer
 }

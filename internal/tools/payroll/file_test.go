@@ -116,18 +116,23 @@ func TestABadFileIsRefused(t *testing.T) {
 func TestACellThatMayBeTheRestOfAnAmountIsRefusedUnlessTheFileShowsOtherwise(t *testing.T) {
 	const first = "recipient,reference,amount,"
 	for text, isSplit := range map[string]bool{
-		first + "note\nANA,a,2,500.00\nBEN,b,950.00,part time":   true,
-		first + "office\nANA,a,$2,500.00\nBEN,b,1,830.50":        true,
-		first + "office\nANA,a,2,500\nBEN,b,950,":                true,
-		first + "bonus\nANA,a,2,500.00\nBEN,b,950.00,100.00":     true,
-		first + "note\nANA,a,12,50\nBEN,b,13,75":                 true,
-		"recipient,amount,reference,note\nANA,2,500,a":           true,
-		first + "hours\nANA,a,900,40\nBEN,b,800,38":              false,
-		first + "hours\nANA,a,900,160\nBEN,b,850.50,152":         false,
-		first + "tax\nANA,a,900,180.5\nBEN,b,1250,250.75":        false,
-		first + "note\nANA,a,2.00,500.00":                        false,
-		header + "ANA,900,101\nBEN,800,102":                      false,
-		"amount,office,recipient,reference,note\n900,101,ANA,a,": false,
+		first + "note\nANA,a,2,500.00\nBEN,b,950.00,part time":             true,
+		first + "office\nANA,a,$2,500.00\nBEN,b,1,830.50":                  true,
+		first + "office\nANA,a,2,500\nBEN,b,950,":                          true,
+		first + "bonus\nANA,a,2,500.00\nBEN,b,950.00,100.00":               true,
+		first + "note\nANA,a,12,50\nBEN,b,13,75":                           true,
+		"recipient,amount,reference,note\nANA,2,500,a":                     true,
+		first + "note\nANA,a,2,500.00\nBEN,b,1200,4711":                    true,
+		first + "office\nANA,a,2, 500\nBEN,b,950,2027-01-15":               true,
+		"recipient,amount,reference,note\nANA,2,500,101\nBEN,950,102,x":    true,
+		"recipient,amount,reference,name\nANA,900,101,Ana\nBEN,80,102,Ben": false,
+		"recipient,amount,tax,reference\nANA,200,180.00,a":                 false,
+		first + "hours\nANA,a,900,40\nBEN,b,800,38":                        false,
+		first + "hours\nANA,a,900,160\nBEN,b,850.50,152":                   false,
+		first + "tax\nANA,a,900,180.5\nBEN,b,1250,250.75":                  false,
+		first + "note\nANA,a,2.00,500.00":                                  false,
+		header + "ANA,900,101\nBEN,800,102":                                false,
+		"amount,office,recipient,reference,note\n900,101,ANA,a,":           false,
 	} {
 		if _, err := load(t, text); isSplit {
 			expectRefusal(t, err, "may be one amount")
@@ -142,7 +147,7 @@ func TestDittoMarksHideNoRow(t *testing.T) {
 		"recipient,amount,reference,note\nANA,9,a,\"\nBEN,8,b,\"\n",
 		"note;recipient;amount;reference\r\n\";ANA;9;a\r\n\";BEN;8;b\r\n",
 		"amount,note,recipient,reference\n9,\",ANA,a\n8,\",BEN,b\n",
-		header + "ANA,9,\"\nBEN,8,\"\n",
+		header + "ANA,9,\"\nBEN\u00a0,8,\"\n",
 	} {
 		_, err := load(t, text)
 		expectRefusal(t, err, "row 2: a lone quotation mark")

@@ -134,6 +134,8 @@ func (g *gateway) follow(ctx context.Context, direction protocol.Direction, rows
 		case err != nil && !isForgotten:
 			row.Detail = fmt.Sprintf("the gateway does not say what has become of %s: %v", row.request, err)
 			return err
+		case isForgotten && refusal.Status == http.StatusGone && strings.Contains(refusal.Message, string(payments.Cancelled)):
+			g.note(row, &payments.Payment{ID: row.request, Progress: payments.Progress{Status: payments.Cancelled}})
 		case isForgotten, strings.HasPrefix(payment.IdempotencyKey, keyOf(direction, row)), g.failedBefore(row, &payment),
 			isUnpaid(payment.Status) && !row.pays(payment.Recipient, payment.Amount):
 			row.request, g.wasOpen[row] = "", false

@@ -115,6 +115,11 @@ func TestARunOf530cbd75ThatWasStoppedEndsRight(t *testing.T) {
 		finish := o.start(rows)
 		release()
 		finish(Paid, Failed)
+		time.Sleep(30 * time.Second)
+		must.NoError(o.t, o.gateway.Store.Prune(o.ctx, time.Second))
+		if kept := o.requests("2027-01 ben"); len(kept) > 0 {
+			o.t.Fatalf("the gateway still has %v", kept)
+		}
 		o.pay(rows, Paid, Failed)
 		o.expectSent(2)
 	})
@@ -185,5 +190,40 @@ func TestARefusalFailsOnlyARowThatNoEarlierRequestMayCarry(t *testing.T) {
 		if err := run.Pay(o.ctx); err != nil || run.Rows[0].Result != Pending || run.Rows[1].Result != Failed {
 			o.t.Errorf("the run gives %v, %+v and %+v", err, run.Rows[0].Outcome, run.Rows[1].Outcome)
 		}
+	})
+}
+
+// failInGateway has a row fail there, for a cause that then passes.
+func (o *office) failInGateway(row string) {
+	release, finish := o.hold(), o.start(row)
+	time.Sleep(5 * time.Second)
+	o.block(ana, true)
+	release()
+	finish(Failed)
+	o.block(ana, false)
+}
+
+func TestAFailedRowThatWasPaidUnderANewReferenceIsNoticedWhenItComesBack(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.useGateway(1_000)
+		o.failInGateway("ANA,5,a\n")
+		o.NewPayments = true
+		o.pay("ANA,5,second try\n")
+		o.NewPayments = false
+		o.refuses("ANA,5,a\n", `under the reference "second try"`)
+	})
+}
+
+func TestAFailureSaysNothingOfALaterRunOfAnotherFile(t *testing.T) {
+	inOffice(t, func(o *office) {
+		byKey := o.Options
+		byKey.Earlier, byKey.EarlierPayerStopped = []common.Address{gatewaytest.Treasury.Address()}, true
+		o.useGateway(1_000)
+		o.failInGateway("ANA,5,a\n")
+		o.hold()
+		o.moveToAnotherFolder()
+		o.interrupt("ANA,5,a\n")
+		o.Options = byKey
+		o.refuses("ANA,5,a\n", "may still pay it from its gateway's queue")
 	})
 }

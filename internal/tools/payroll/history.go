@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -39,9 +41,24 @@ type record struct {
 
 // trace is what a payer's runs show of a row's reference.
 type trace struct {
-	isSame    bool   // a run had it with the row's recipient and amount, and so was allowed to pay the row
-	hasFailed bool   // so say the file's own results, which are the latest
-	request   string // the ID of a gateway's payment
+	isSame    bool   // a run had it with the row's recipient and amount
+	isResumed bool   // so have the file's own results, as pending
+	request   string // the ID of a gateway's payment of the row
+
+	failedAt, openAt time.Time // when the file's own results called it failed, and when any others last called it pending
+	failedAs, openAs string    // the gateway's payments that they name
+}
+
+// hasFailed reports whether the file's own results call the row failed, and no other run can have tried it since.
+func (t trace) hasFailed() bool {
+	return t.failedAt.After(t.openAt) && (t.openAs == "" || t.openAs == t.failedAs)
+}
+
+// origin is a results file.
+type origin struct {
+	path              string
+	written           time.Time
+	isOwn, isArchived bool
 }
 
 type payment struct {
@@ -83,8 +100,14 @@ func (r *Run) readHistory() (*history, error) {
 		return nil, refuse("%w", err)
 	}
 	for _, path := range paths {
-		isOwn := strings.EqualFold(path, ResultsPath(r.Path)) // Some file systems ignore case.
-		if err := reader.add(path, isOwn); err != nil {
+		from := origin{path: path, isArchived: filepath.Dir(path) == filepath.Clean(r.Archive)}
+		from.isOwn = strings.EqualFold(path, ResultsPath(r.Path)) // Some file systems ignore case.
+		info, err := os.Stat(path)
+		if err == nil {
+			from.written = info.ModTime()
+			err = reader.add(from)
+		}
+		if err != nil {
 			return nil, refuse("%s records who paid, and cannot be read: %w; restore it, or move it out of the folder", path, err)
 		}
 	}
@@ -99,9 +122,10 @@ type historyReader struct {
 	isDue       map[common.Address]bool
 }
 
-// add reads one results file. It is of this payroll if it is its own, or has a row's reference with its recipient or its amount.
+// add reads one results file. It is of this payroll if it is its own, or has a row's reference and recipient.
 // SECURITY: an earlier row is a row of the file only if reference, recipient and amount all agree. A reference can pass to another row.
-func (h historyReader) add(path string, isOwn bool) error {
+func (h historyReader) add(from origin) error {
+	path, isOwn := from.path, from.isOwn
 	isThisPayroll, gone := isOwn, map[payment]*goneRow{}
 	var named []Payer
 	var changed []Row // They share only their references with the file.
@@ -124,9 +148,9 @@ func (h historyReader) add(path string, isOwn bool) error {
 			old.spelling = old.Reference
 			h.removed = append(h.removed, new(old))
 		}
-		if isOwn || isShared || row != nil && row.Amount == old.Amount {
+		if isOwn || isShared {
 			isThisPayroll = true
-			h.note(old.Payer, path).add(row, &old, isOwn)
+			h.note(old.Payer, path).add(row, &old, from)
 		} else if row != nil {
 			changed = append(changed, old)
 		}
@@ -136,7 +160,7 @@ func (h historyReader) add(path string, isOwn bool) error {
 	}
 	for _, old := range changed {
 		if isThisPayroll || slices.Contains(h.earlier, old.Payer) {
-			h.note(old.Payer, path).add(h.byReference[old.Reference], &old, isOwn)
+			h.note(old.Payer, path).add(h.byReference[old.Reference], &old, from)
 		}
 	}
 	for _, payer := range named {
@@ -148,7 +172,7 @@ func (h historyReader) add(path string, isOwn bool) error {
 }
 
 // add notes a line of a results file, and the row that has its reference, if any.
-func (r *record) add(row, old *Row, isOwn bool) {
+func (r *record) add(row, old *Row, from origin) {
 	request := paymentIn(old.Detail)
 	r.isActive = r.isActive || old.Reference != ""
 	r.isGateway = r.isGateway || request != "" || strings.HasPrefix(old.Detail, "the gateway")
@@ -156,11 +180,22 @@ func (r *record) add(row, old *Row, isOwn bool) {
 		return
 	}
 	known := r.rows[row]
-	if known.request == "" || isOwn && request != "" {
-		known.request = request
+	if row.pays(old.Recipient, old.Amount) {
+		known.isSame, known.isResumed = true, known.isResumed || from.isOwn && old.Result == Pending
+		if known.request == "" || from.isOwn && request != "" {
+			known.request = request
+		}
 	}
-	known.isSame = known.isSame || row.pays(old.Recipient, old.Amount)
-	known.hasFailed = known.hasFailed || isOwn && old.Result == Failed
+	if from.isOwn && old.Result == Failed {
+		known.failedAt, known.failedAs = from.written, request
+	} else if old.Result == Pending || old.Result == removed {
+		if from.written.After(known.openAt) {
+			known.openAt = from.written
+		}
+		if !from.isArchived {
+			known.openAs = cmp.Or(request, known.openAs)
+		}
+	}
 	r.rows[row] = known
 }
 

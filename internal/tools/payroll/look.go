@@ -131,8 +131,8 @@ func (r *Run) outcomesFor(ctx context.Context, payer Payer, rows []*Row) ([]Outc
 	var unclean []int
 	for i, row := range rows {
 		order := row.order(payer.Direction)
-		if orders[i] = order; row.spelling != row.Reference {
-			order.Reference = row.spelling
+		orders[i] = order
+		for _, order.Reference = range row.otherSpellings() {
 			orders, unclean = append(orders, order), append(unclean, i)
 		}
 	}
@@ -145,7 +145,8 @@ func (r *Run) outcomesFor(ctx context.Context, payer Payer, rows []*Row) ([]Outc
 		outcomes[i] = outcomeOf(row, payer, review, i)
 	}
 	for n, i := range unclean {
-		if raw := outcomeOf(rows[i], payer, review, len(rows)+n); raw.Tx != (common.Hash{}) && outcomes[i].Tx == (common.Hash{}) {
+		raw := outcomeOf(rows[i], payer, review, len(rows)+n)
+		if outcomes[i].Tx == (common.Hash{}) && raw.Tx != (common.Hash{}) || outcomes[i].Result == Pending && raw.Result == Cancelled && payer == r.Payer {
 			outcomes[i] = raw
 		}
 	}

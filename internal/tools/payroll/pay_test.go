@@ -114,14 +114,17 @@ func TestAReferenceThatWasPaidUncleanedStaysPaid(t *testing.T) {
 	inOffice(t, func(o *office) {
 		o.approve()
 		var group bindings.Group
-		for _, raw := range []string{" a\u00a0", "b\r"} {
+		for _, raw := range []string{" a\u00a0", "b\r", "c\ufe0f"} {
 			group.Texts = append(group.Texts, client.Text(raw).Ref().Bytes()...)
 			group.Payments = protocol.AppendPayment(group.Payments, common.HexToAddress(ana), 5*dollar)
 		}
 		o.call(protocol.Ashgrove, clerk.Address(), o.Deployment.Ashgrove.Bridge, bridge.Endpoint.PackDepositMany(0, bindings.Batch{Groups: []bindings.Group{group}}))
-		o.expectSent(2)
-		o.pay("ANA,5, a\u00a0\nANA,5,b\n")
-		o.expectSent(2)
+		var record common.Address
+		o.With(func(w *audittest.World) { record = w.Status(protocol.Ashgrove).Contracts.References })
+		o.call(protocol.Ashgrove, clerk.Address(), record, bridge.References.PackCancel([][32]byte{client.Text("d\ufe0f").Ref()}, common.Hash{}))
+		o.expectSent(3)
+		o.pay("ANA,5,d\ufe0f\nANA,5, a\u00a0\nANA,5,b\nANA,5, c\ufe0f\n", Cancelled)
+		o.expectSent(3)
 	})
 }
 

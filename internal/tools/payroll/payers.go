@@ -57,10 +57,8 @@ func (r *Run) recentPayers(ctx context.Context) (map[Payer]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("look for other payers of the file: %w", err)
 	}
-	for _, row := range r.Rows {
-		if named := row.named; named != nil {
-			payers[Payer{cmp.Or(named.Address, r.Payer.Address), cmp.Or(named.Direction, r.Payer.Direction)}] = "the column payer or direction"
-		}
+	if named := r.Rows[0].named; named != nil {
+		payers[Payer{cmp.Or(named.Address, r.Payer.Address), cmp.Or(named.Direction, r.Payer.Direction)}] = "the column payer or direction (rename it if it means something else)"
 	}
 	return payers, nil
 }
@@ -71,8 +69,7 @@ func (r *Run) checkOlderPayers(ctx context.Context, h *history, unpaid []*Row) e
 	if slices.ContainsFunc(unpaid, func(row *Row) bool { return row.isPaidOpposite }) {
 		h.addSenders(map[Payer]string{r.Payer.opposite(): "the ledger"})
 	}
-	unpaid = those(unpaid, func(row *Row) bool { return row.named == nil || row.named.Address == common.Address{} })
-	if len(unpaid) == 0 || r.NoOtherPayer {
+	if len(unpaid) == 0 {
 		return r.checkPayers(h)
 	}
 	found, doubt := r.senders(ctx, r.Bridge.AllSenders)
@@ -84,7 +81,11 @@ func (r *Run) checkOlderPayers(ctx context.Context, h *history, unpaid []*Row) e
 	if err := cmp.Or(ctx.Err(), r.checkPayers(h)); err != nil {
 		return err
 	}
-	if own := h.of(r.Payer); doubt != nil && slices.ContainsFunc(unpaid, func(row *Row) bool { return !own.rows[row].isSame }) {
+	own := h.of(r.Payer)
+	isNew := func(row *Row) bool {
+		return !own.rows[row].isSame && (row.named == nil || row.named.Address != r.Payer.Address)
+	}
+	if doubt != nil && !r.NoOtherPayer && slices.ContainsFunc(unpaid, isNew) {
 		return refuse("it is not known whether another account has paid this file (%s).\nName the bridge's API with --api, give the file a column "+
 			"payer with the one account that pays it, or add --no-other-payer if no other account has run it", doubt.Error())
 	}

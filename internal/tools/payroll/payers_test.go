@@ -39,6 +39,8 @@ func TestAnotherPayerIsFoundBehindTheRecentTransfers(t *testing.T) {
 		o.moveToAnotherMachineAndAccount()
 		o.refuses("ANA,5,a\n", "the ledger shows another payer")
 		must.Get(o.plan("ANA,5,b\n"))
+		o.header, o.NoOtherPayer = "payer,"+header, true
+		o.refuses(o.Payer.Address.Hex()+",ANA,5,a\n", "the ledger shows another payer")
 	})
 }
 
@@ -63,7 +65,8 @@ func TestAFileThatAnotherAccountMayHavePaidIsRefusedUntilThatIsSettled(t *testin
 		o.Index = nil
 		o.header = "recipient,amount,reference,payer,direction\n"
 		o.refuses("ANA,6,b,Acme Ltd,out\n", "it is not known")
-		o.refuses("ANA,6,b,"+clerk.Address().Hex()+",\n", "the column payer or direction shows another payer")
+		o.refuses("ANA,6,b,"+clerk.Address().Hex()+",\n", "the column payer or direction")
+		o.refuses("ANA,6,b,BEN,\nANA,7,c,ANA,\n", "it is not known")
 		o.refuses("ANA,6,b,"+o.Payer.Address.Hex()+",payouts\n", "another payer")
 		must.Get(o.plan("ANA,6,b," + o.Payer.Address.Hex() + ",\n"))
 

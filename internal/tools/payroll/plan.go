@@ -111,7 +111,7 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 		return nil, err
 	}
 	for row, known := range past.of(r.Payer).rows {
-		row.request, row.mayBeSent = known.request, !known.hasFailed
+		row.request, row.mayBeSent = known.request, !known.hasFailed()
 	}
 	problems, err := r.doubts(ctx, past, pending)
 	if err != nil {

@@ -47,7 +47,7 @@ func (r *Run) renamed(h *history, unpaid []*Row) (problems Problems) {
 	}
 	own := h.of(r.Payer)
 	for _, row := range unpaid {
-		if own.rows[row].isSame {
+		if own.rows[row].isResumed { // The last run was allowed to pay it.
 			continue
 		}
 		if old := h.spellings.find(row); old != nil {
@@ -77,7 +77,7 @@ func (r *Run) stillOpenTo(ctx context.Context, payer Payer, theirs *record, unpa
 	case signs.hasLinks || theirs.isGateway:
 		advice = " from its gateway's queue; cancel it in that gateway and run the file through it once more, which records that, " +
 			"or cancel it on the ledger with that account's key"
-		doubted = those(doubted, func(row *Row) bool { return !theirs.rows[row].hasFailed })
+		doubted = those(doubted, func(row *Row) bool { return !theirs.rows[row].hasFailed() })
 	default:
 		return nil, nil
 	}

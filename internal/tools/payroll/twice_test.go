@@ -179,7 +179,7 @@ func TestARowThatACopyCorrectsIsStillTheEarlierPayers(t *testing.T) {
 		first := o.Payer
 		o.moveToAnotherFolder()
 		o.useGateway(1_000)
-		o.refuses("ANA,6,b\n", "shows another payer")
+		must.Get(o.plan("ANA,6,b\n")) // Two payers may number their rows alike.
 		o.Earlier = []common.Address{first.Address}
 		o.refuses("ANA,5,a\nANA,7,b\n", "row 3: "+first.String()+" may still pay it")
 	})
