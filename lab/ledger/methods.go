@@ -66,6 +66,30 @@ func (m ethMethods) GetTransactionCount(ctx context.Context, address common.Addr
 	return count, m.geth.CallContext(ctx, &count, "eth_getTransactionCount", address, block)
 }
 
+// FillTransaction takes a missing nonce from the node's own pool.
+func (m ethMethods) FillTransaction(ctx context.Context, args map[string]json.RawMessage) (filled json.RawMessage, err error) {
+	var from common.Address
+	if given := args["nonce"]; (given == nil || string(given) == "null") && json.Unmarshal(args["from"], &from) == nil {
+		nonce, err := m.node.replica.Pool.NextNonce(from)
+		if err != nil {
+			return nil, err
+		}
+		args["nonce"] = fmt.Appendf(nil, "%q", hexutil.Uint64(nonce))
+	}
+	err = m.geth.CallContext(ctx, &filled, "eth_fillTransaction", args)
+	return filled, err
+}
+
+func (m ethMethods) GetRawTransactionByHash(ctx context.Context, hash common.Hash) (raw hexutil.Bytes, err error) {
+	if pooled := m.node.replica.Pool.Get(hash); pooled != nil {
+		return pooled.MarshalBinary()
+	}
+	if m.node.replica.Included(hash) {
+		err = m.geth.CallContext(ctx, &raw, "eth_getRawTransactionByHash", hash)
+	}
+	return raw, err
+}
+
 func (m ethMethods) GetTransactionByHash(ctx context.Context, hash common.Hash) (fields map[string]any, err error) {
 	pooled := m.node.replica.Pool.Get(hash) // first, since it leaves the pool only after it is in the chain
 	if err := m.geth.CallContext(ctx, &fields, "eth_getTransactionByHash", hash); err != nil || fields["blockHash"] != nil {

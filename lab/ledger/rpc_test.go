@@ -72,6 +72,31 @@ func TestEveryNodeServesAWallet(t *testing.T) {
 	}
 }
 
+func TestNoMethodCountsATransactionThatAReorgDropped(t *testing.T) {
+	t.Parallel()
+	l := ledgertest.Start(t, ledgertest.Options{Alloc: funded()})
+	ctx, client, user := t.Context(), dial(t, l.Nodes[0].HTTP), newWallet(0)
+	want := func(nonce uint64, tx *types.Transaction, isKnown bool) {
+		t.Helper()
+		var filled struct {
+			Tx struct{ Nonce hexutil.Uint64 }
+		}
+		var raw hexutil.Bytes
+		must.NoError(t, client.Client().Call(&filled, "eth_fillTransaction", map[string]any{"from": user.address, "to": counter}))
+		must.NoError(t, client.Client().Call(&raw, "eth_getRawTransactionByHash", tx.Hash()))
+		if uint64(filled.Tx.Nonce) != nonce || (len(raw) > 0) != isKnown {
+			t.Errorf("the nonce is %d, want %d; the transaction has %d bytes", filled.Tx.Nonce, nonce, len(raw))
+		}
+	}
+	dropped := send(t, client, user.next())
+	number := awaitReceipt(t, client, dropped).BlockNumber.Uint64()
+	halted := must.Get(l.Control.Halt(ctx, true))
+	want(1, dropped, true)
+	must.Get(l.Control.Reorg(ctx, control.Reorg{Depth: int(halted.Head.Number-number) + 1, DropShare: 1}))
+	want(0, dropped, false)
+	want(1, send(t, client, user.next(func(tx *types.DynamicFeeTx) { tx.Nonce, tx.Data = 0, []byte{2} })), true)
+}
+
 func TestHaltedLedgerFillsItsPoolSaysSoAndThenOrdersByTip(t *testing.T) {
 	t.Parallel()
 	const poolSize = 20

@@ -126,6 +126,13 @@ func (p *Pool) judge(tx *types.Transaction, from *account, next uint64, balance 
 			return txpool.ErrReplaceUnderpriced
 		}
 		cost.Sub(cost, rival.Cost())
+	} else if balance.Cmp(cost) < 0 {
+		// Later nonces cannot run without this one, so they must not keep it out. Other validators may have accepted it.
+		for nonce, later := range from.byNonce {
+			if nonce > tx.Nonce() {
+				cost.Sub(cost, later.Cost())
+			}
+		}
 	}
 	if balance.Cmp(cost) < 0 {
 		return fmt.Errorf("%w: balance %s, cost with the sender's other pooled transactions %s", core.ErrInsufficientFunds, balance, cost)

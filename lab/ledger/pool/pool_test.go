@@ -62,6 +62,14 @@ func TestRefusesWhatItCouldNotInclude(t *testing.T) {
 	}
 }
 
+func TestALaterNonceDoesNotKeepOutAnEarlierOne(t *testing.T) {
+	p := New(&head{balance: 2_500}, signer, 100)
+	for _, nonce := range []uint64{3, 2, 0, 1} {
+		expect(t, p, plain(1, nonce), nil)
+	}
+	expect(t, p, plain(1, 4), core.ErrInsufficientFunds)
+}
+
 func TestReplacementPaysATenthMoreAndIsOnRecord(t *testing.T) {
 	p, old := New(&head{}, signer, 100), plain(1, 0)
 	expect(t, p, old, nil)
