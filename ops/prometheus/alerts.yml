@@ -124,10 +124,10 @@ groups:
           summary: "The monitor is not keeping up with {{ $labels.ledger }}."
           runbook: docs/runbooks/alerts.md#monitorfallingbehind
       - alert: MonitorCannotPause
-        expr: trestle_monitor_alert{alert="not_authorized"} == 1
+        expr: trestle_monitor_alert{alert=~"not_authorized|cannot_sign"} == 1
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.ledger }} does not know the key of the monitor."
+          summary: "The key of the monitor cannot pause {{ $labels.ledger }}."
           runbook: docs/runbooks/alerts.md#monitorcannotpause
       - alert: ChangeScheduled
         expr: trestle_monitor_alert{alert="change_scheduled"} == 1

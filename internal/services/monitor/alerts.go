@@ -1,7 +1,9 @@
 package monitor
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
@@ -33,6 +35,7 @@ const (
 	ClockBehind         = "clock_behind"
 	CapNearlySpent      = "cap_nearly_spent"
 	FeeBalanceLow       = "fee_balance_low"
+	CannotSign          = "cannot_sign"
 	NotAuthorized       = "not_authorized"
 	ChangeScheduled     = "change_scheduled"
 	AdminNominated      = "admin_nominated"
@@ -42,7 +45,7 @@ const (
 
 var alertNames = []string{
 	Incident, NotPaused, Unrepaired, Suspicious, Blind, FallingBehind, ClockBehind, CapNearlySpent, FeeBalanceLow, NotAuthorized,
-	ChangeScheduled, AdminNominated, ReplacementProposed, Moving,
+	CannotSign, ChangeScheduled, AdminNominated, ReplacementProposed, Moving,
 }
 
 // Alert is something that a person should look at. It is also the body of a webhook's request.
@@ -79,19 +82,22 @@ func (m *Monitor) Alerts(now time.Time) (alerts []Alert) {
 			fire(Unrepaired, "%s An end that is resumed now will be paused again.", short.Summary)
 		}
 		if w.suspicion.holds(now) {
-			fire(Suspicious, "%s A reorg, a sequencer's catch-up or a missing log could explain this, so the monitor has not paused.", w.suspicion.text)
+			fire(Suspicious, "%s A reorg, a sequencer's catch-up or a missing log could explain this, so the monitor has not paused.", w.suspicion.Text)
 		}
 		if m.slowStep.holds(now) {
-			fire(FallingBehind, "%s", m.slowStep.text)
+			fire(FallingBehind, "%s", m.slowStep.Text)
 		} else if backlog := now.Sub(w.review.startedAt); !w.review.startedAt.IsZero() && backlog > maxReviewBacklog {
 			fire(FallingBehind, "The review of the %s's past deliveries has been behind for %s. It is at block %d of %d.",
 				contract, backlog.Round(time.Minute), w.bookmark.Reviewed, w.head.Number)
 		}
 		if w.clockBehind.holds(now) {
-			fire(ClockBehind, "%s", w.clockBehind.text)
+			fire(ClockBehind, "%s", w.clockBehind.Text)
 		}
 		if left, limit := w.status.Allowance.DailyRoom[0], w.status.Allowance.Limits.Daily; left < limit/capWarningDivisor {
 			fire(CapNearlySpent, "The %s has %s left of its daily cap of %s.", contract, protocol.Amount(left), protocol.Amount(limit))
+		}
+		if m.keyTest.err != nil {
+			fire(CannotSign, "The monitor could not pause the %s: %v.", contract, m.keyTest.err)
 		}
 		alerts = append(alerts, w.governanceAlerts()...)
 		if w.pauser.inspectedAt.IsZero() {
@@ -105,26 +111,48 @@ func (m *Monitor) Alerts(now time.Time) (alerts []Alert) {
 	return alerts
 }
 
-// warning is an alert about a single event. It stays up for a while, so that it does not flap.
-type warning struct {
-	text  string
-	until time.Time
+// HasChecked reports whether the monitor has looked at all that can raise an alert. Until then, one from before a restart may still hold.
+func (m *Monitor) HasChecked(alert Alert) bool {
+	return !slices.ContainsFunc(m.watchers[:], func(w *watcher) bool {
+		switch {
+		case alert.Name == Unrepaired:
+			return w.state.Books == nil
+		case alert.Ledger != w.side.String():
+			return false
+		case alert.Name == CannotSign:
+			return m.keyTest.testedAt.IsZero()
+		case alert.Name == Blind && w.stepErr != nil:
+			return true
+		}
+		return w.roles == nil || w.pauser.inspectedAt.IsZero()
+	})
 }
 
-func (a warning) holds(now time.Time) bool { return now.Before(a.until) }
+// NotReady returns what keeps the monitor from checking or pausing the bridge.
+func (m *Monitor) NotReady(now time.Time) error {
+	return errors.Join(m.watchers[protocol.Ashgrove].blindness(now, 0), m.watchers[protocol.Brindle].blindness(now, 0), m.keyTest.err)
+}
+
+// Warning is an alert about a single event. It stays up for a while, so that it does not flap.
+type Warning struct {
+	Text  string    `json:"text"`
+	Until time.Time `json:"until"`
+}
+
+func (a Warning) holds(now time.Time) bool { return now.Before(a.Until) }
 
 // checkPace warns of a slow step, and of a clock that is behind the ledgers.
 func (m *Monitor) checkPace(now time.Time) {
 	if took := now.Sub(m.steppedAt); !m.steppedAt.IsZero() && took > maxStepTime {
 		text := fmt.Sprintf("The monitor went %s without looking at the heads, so a pause could be as late.", took.Round(time.Second))
-		m.slowStep = warning{text, now.Add(slowStepHold)}
+		m.slowStep = Warning{text, now.Add(slowStepHold)}
 	}
 	m.steppedAt = now
 	for _, w := range m.watchers {
 		// A slow clock shows only while a head is new, so the warning lasts until the next head is overdue.
 		if ahead := w.state.Block.Time.Sub(now); ahead > w.settings.Skew.Duration {
 			text := fmt.Sprintf("A head of %s was stamped ahead of this machine's clock by more than skew, which is %s.", w.side, w.settings.Skew.Duration)
-			w.clockBehind = warning{text, now.Add(w.settings.MaxHeadAge.Duration)}
+			w.clockBehind = Warning{text, now.Add(w.settings.MaxHeadAge.Duration)}
 		}
 	}
 }

@@ -22,16 +22,16 @@ const maxExamples = 5
 const explainChunks, explainRuns = 4, 16
 
 // explain compares the first entries of a rejected claim with the source's outbox, and names the delivery's transaction.
-func (w *watcher) explain(ctx context.Context, finding *judge.Finding) {
-	claim, source := finding.Claim, w.lookup.source
+func (f *follower) explain(ctx context.Context, source *follower, finding *judge.Finding) {
+	claim := finding.Claim
 	finding.Claim = nil
 	first, last := protocol.ChunkOf(claim.From+1), protocol.ChunkOf(claim.End.Count)
 	if claim.From == 0 {
 		first = last - min(last, explainChunks-1)
 	}
-	consumed, _ := w.deliveriesOf(ctx, claim, first, min(last, first+explainChunks-1))
+	consumed, _ := f.deliveriesOf(ctx, claim, first, min(last, first+explainChunks-1))
 	consumed = slices.DeleteFunc(consumed, func(c bridge.Consumption) bool { return c.End.Count <= claim.From || c.First() > claim.End.Count })
-	runs, _ := w.Resolve(ctx, consumed[:min(len(consumed), explainRuns)]...)
+	runs, _ := f.Resolve(ctx, consumed[:min(len(consumed), explainRuns)]...)
 	if len(runs) == 0 {
 		finding.Details = []string{fmt.Sprintf("The cursor moved there in block %d, whose logs could not be read.", claim.MovedAt)}
 		return

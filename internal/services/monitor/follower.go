@@ -18,7 +18,7 @@ import (
 // maxGap is the most blocks that are read between two heads. A longer gap is treated like a reorg.
 const maxGap = ethrpc.MaxParallel
 
-// Bookmark is what the monitor knows of one ledger's past. All of it can be read from the ledger again.
+// Bookmark is what the monitor knows of one ledger's past.
 type Bookmark struct {
 	// Seen is the newest block that was final at the last head.
 	Seen uint64 `json:"seen"`
@@ -35,6 +35,12 @@ type Bookmark struct {
 	// Reviewed is the block up to which all deliveries have been reviewed, and Review is the progress beyond it.
 	Reviewed uint64     `json:"reviewed"`
 	Review   ReviewPass `json:"review,omitzero"`
+	// ShortestGap is the lowest average time between blocks that has been seen on any branch, or nil before there are two blocks.
+	ShortestGap *time.Duration `json:"shortest_gap,omitempty"`
+
+	Standstill Standstill `json:"standstill,omitzero"`
+	Resume     Resume     `json:"last_resume,omitzero"`
+	Vouched    Vouched    `json:"vouched,omitzero"`
 }
 
 // follower tracks one ledger's head. Everything that it reads there is state, so no log can hold it up.
@@ -48,13 +54,19 @@ type follower struct {
 	outbox *judge.Source // nil until a head has been read
 	final  sample        // the newest block that is final for every lane
 	cache  tallyCache
-	replay replayState
-	// shortestGap is the lowest average time between blocks that has been seen, or nil before there are two blocks.
-	shortestGap *time.Duration
+	// branch changes whenever a head is not known to extend the last.
+	branch uint64
+
+	replayFailures int // attempts in a row that could not read an old state
+	trace          traceState
+	// skippedTo is the newest head whose parent was not checked as a head.
+	skippedTo uint64
 
 	// On a ledger that is final by a tag, final goes by the confirmations alone, and only outbox.Final by the tag.
-	tagged *bridge.TaggedOutbox
-	gifted *judge.State
+	tagged     *bridge.TaggedOutbox // Only its errand uses it.
+	unrecorded []headStatus         // the heads that tagged has yet to be given
+	atTag      bridge.OutboxAt      // what tagged last found, or zero
+	gifted     *judge.State
 
 	// recent is the surplus at the newest ancestor of the head whose books were read. It includes the gifts that are not final.
 	recent judge.Baseline
@@ -68,9 +80,10 @@ type follower struct {
 
 // headUpdate is what changed with a new head.
 type headUpdate struct {
-	blocks  []sample // the head, and the blocks between it and the last one
-	extends bool     // the last head is known to be an ancestor of this one
-	first   bool     // this is the first head read, so its contents may be old
+	blocks   []sample // the head, and the blocks between it and the last one
+	extends  bool     // the last head is known to be an ancestor of this one
+	first    bool     // this is the first head read, so its contents may be old
+	watching bool     // the last step read the head too, and not long ago
 }
 
 // advance moves the follower to a new head. It changes nothing if it fails. The usual cost is one round trip, or two if
@@ -91,11 +104,17 @@ func (f *follower) advance(ctx context.Context, head ethrpc.Header, now time.Tim
 	} else if f.state.HasBooks() && f.side == protocol.Ashgrove {
 		next.recent = judge.BaselineAt(f.state)
 	}
+	if !got.extends {
+		next.branch++
+	}
+	if !got.extends || len(got.blocks) > 1 || f.state.Books == nil {
+		next.skippedTo = head.Number
+	}
 	next.addFinalGifts(ctx)
 	next.noteUntraced(got.extends)
 	next.noteMissed()
 	next.noteBlockTime(slices.Concat(finals, got.blocks))
-	next.cache.add(slices.Concat(finals, got.blocks)...) // This comes last, because next shares the cache's memory with f.
+	next.cache.add(slices.Concat(finals, got.blocks)...)
 	*f = next
 	f.recordHead()
 	return got, nil
@@ -108,8 +127,8 @@ func (f *follower) noteBlockTime(ancestors []sample) {
 			continue
 		}
 		gap := time.Duration(f.head.Time-a.Time) * time.Second / time.Duration(f.head.Number-a.Number)
-		if f.shortestGap == nil || gap < *f.shortestGap {
-			f.shortestGap = &gap
+		if f.bookmark.ShortestGap == nil || gap < *f.bookmark.ShortestGap {
+			f.bookmark.ShortestGap = &gap
 		}
 	}
 }
@@ -118,7 +137,7 @@ func (f *follower) noteBlockTime(ancestors []sample) {
 // then zero. A value that is too high would make an honest delivery look premature after a reorg.
 func (f *follower) minBlockTime(settings LedgerConfig) time.Duration {
 	for _, least := range []time.Duration{settings.MinBlockTime.Duration, min(settings.MinBlockTime.Duration, time.Second)} {
-		if f.shortestGap == nil || *f.shortestGap >= least {
+		if f.bookmark.ShortestGap == nil || *f.bookmark.ShortestGap >= least {
 			return least
 		}
 	}
@@ -170,6 +189,9 @@ func (f *follower) readFinal(ctx context.Context, got headUpdate) ([]sample, err
 	var tasks []ethrpc.Task
 	if got.first {
 		tasks = append(tasks, f.readRoles())
+	}
+	if f.state.ResumedAt != f.bookmark.Resume.Block {
+		tasks = append(tasks, func(ctx context.Context) error { f.readResume(ctx); return nil })
 	}
 	keepsCache := true
 	if !got.extends {
@@ -234,7 +256,7 @@ func (f *follower) noteUntraced(extends bool) {
 func (f *follower) noteMissed() {
 	b, final := &f.bookmark, f.finalHeight()
 	b.Unreplayed = b.Unreplayed.below(final + 1)
-	if seen := max(b.Seen, f.DeployedAt); f.side == protocol.Ashgrove && final > seen+1 && !f.final.waiting {
+	if seen := max(b.Seen, f.DeployedAt); f.side == protocol.Ashgrove && final > seen && (final > seen+1 || seen < f.skippedTo) && !f.final.waiting {
 		b.Unreplayed = b.Unreplayed.with(seen+1, final)
 	}
 	b.Seen = final

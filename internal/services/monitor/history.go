@@ -46,14 +46,17 @@ func (r BlockRanges) below(number uint64) (older BlockRanges) {
 
 func (r BlockRanges) newest() BlockRange { return r[len(r)-1] }
 
-// replayState is what reading old blocks has revealed about the node's limits.
-type replayState struct {
-	failures int    // steps in a row that could not read an old state
-	blocks   uint64 // in the next query for the token's logs
-	retries  backoff
-	tracedAt time.Time // when that query last had its turn
-	// unconfirmed is how many attempts in a row have failed to compare a suspicious outflow with the state.
-	unconfirmed int
+// replacing returns the ranges with left in place of given. It keeps the newer blocks that have been added since r was given.
+func (r BlockRanges) replacing(given, left BlockRanges) BlockRanges {
+	if len(given) == 0 {
+		return r
+	}
+	for _, blocks := range r {
+		if top := given.newest().To; blocks.To > top {
+			left = left.with(max(blocks.From, top+1), blocks.To)
+		}
+	}
+	return left
 }
 
 // replayBacking compares the Escrow's surplus in each missed block with that in its parent, back to the last cure or to
@@ -76,7 +79,7 @@ func (f *follower) replayBacking(ctx context.Context, oldest time.Time) (result 
 			b.Unreplayed = nil
 			return result
 		}
-		b.Unreplayed, f.replay.failures = b.Unreplayed.below(after.Block.Number), 0
+		b.Unreplayed, f.replayFailures = b.Unreplayed.below(after.Block.Number), 0
 		if finding, found := judge.BaselineAt(before).Check(f.side, after); found {
 			result.Findings = append(result.Findings, finding)
 		}
@@ -84,9 +87,9 @@ func (f *follower) replayBacking(ctx context.Context, oldest time.Time) (result 
 	// The token's logs cover the blocks whose state is pruned. Only a few are given up at a time, twice as many after each
 	// failure, since the node may just have had a bad moment.
 	if err != nil && len(b.Unreplayed) > 0 {
-		if f.replay.failures++; f.replay.failures >= replayAttempts {
+		if f.replayFailures++; f.replayFailures >= replayAttempts {
 			next := b.Unreplayed.newest().To + 1
-			b.Unreplayed = b.Unreplayed.below(next - min(next, 1<<min(f.replay.failures-replayAttempts, 32)))
+			b.Unreplayed = b.Unreplayed.below(next - min(next, 1<<min(f.replayFailures-replayAttempts, 32)))
 		}
 	}
 	return result

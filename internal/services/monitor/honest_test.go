@@ -289,6 +289,7 @@ func TestMonitorThatFallsBehindSaysSo(t *testing.T) {
 			w.run(30 * time.Second)
 		},
 		"a review that cannot keep up": func(w *world) {
+			w.allowAStuckNode()
 			w.nodes[ashgrove].Lag = 15 * time.Minute
 			w.run(12 * time.Minute)
 			w.nodes[ashgrove].Lag = 0

@@ -429,11 +429,11 @@ func TestBlindMonitorPausesOnlyPastItsLimit(t *testing.T) {
 	w.wantRunning()
 	w.wantAlert(monitor.Blind, ashgrove)
 
-	w.config.MaxUnverified = 400_000 * unit
+	w.config.MaxUnverified = 1_400_000 * unit
 	w.restart()
 	w.run(30 * time.Second)
 	w.wantRunning()
-	w.forge(brindle, 2, w.loot(brindle, 250_000*unit))
+	w.forge(brindle, 4, w.loot(brindle, 250_000*unit))
 	w.run(2 * time.Second)
 	if !w.status(brindle).Paused {
 		t.Fatal("the Minter is not paused")

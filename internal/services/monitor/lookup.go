@@ -41,10 +41,16 @@ type backoff struct {
 
 // try calls attempt. If the last attempt failed too recently, it returns that error again instead.
 func (b *backoff) try(now time.Time, attempt func() error) error {
-	if b.err != nil && now.Before(b.retryAt) {
+	if b.waits(now) {
 		return b.err
 	}
-	err := attempt()
+	return b.note(now, attempt())
+}
+
+func (b *backoff) waits(now time.Time) bool { return b.err != nil && now.Before(b.retryAt) }
+
+// note takes the outcome of an attempt, and returns it.
+func (b *backoff) note(now time.Time, err error) error {
 	if err == nil || errors.Is(err, bridge.ErrSearching) {
 		*b = backoff{}
 		return err
@@ -55,7 +61,7 @@ func (b *backoff) try(now time.Time, attempt func() error) error {
 }
 
 // outboxLookup implements judge.EntryLookup from what has been read of an outbox, and notes the entries that it lacks. Its
-// tasks then read some of those, so a step costs the same however many claims are pending.
+// errands then read some of those, so a step costs the same however many claims are pending.
 type outboxLookup struct {
 	source   *follower
 	settings LedgerConfig
@@ -67,7 +73,6 @@ type outboxLookup struct {
 type laneLookup struct {
 	reader      bridge.CheckedReader
 	runs        []bridge.Run // the last that were found
-	samples     []sample     // the last that were read, until they have joined the tally cache
 	logs, state inquiry
 	misses      int // calls of the reader since it last found something
 }
@@ -88,13 +93,19 @@ func (q *inquiry) ask(number uint64) error {
 	return judge.ErrStillSearching
 }
 
-// task returns the task that reads the wanted entries, which it passes in ascending order.
-func (q *inquiry) task(now time.Time, read func(ctx context.Context, wanted []uint64) error) ethrpc.Task {
+// errand returns the errand that reads the wanted entries, which it passes in ascending order. keep takes the outcome of a read.
+func (q *inquiry) errand(now time.Time, read func(ctx context.Context, wanted []uint64) error, keep func(error)) errand {
 	wanted := slices.Compact(slices.Sorted(slices.Values(q.wanted)))
 	if wanted[0] != q.tried {
 		q.tried, q.backoff = wanted[0], backoff{}
 	}
-	return func(ctx context.Context) error { return q.try(now, func() error { return read(ctx, wanted) }) }
+	if q.waits(now) {
+		return nil
+	}
+	return func(ctx context.Context) func(time.Time) {
+		err := read(ctx, wanted)
+		return func(time.Time) { keep(q.note(now, err)) }
+	}
 }
 
 func newOutboxLookup(source *follower, settings LedgerConfig) outboxLookup {
@@ -117,8 +128,7 @@ func (l *outboxLookup) outbox() judge.Source {
 func (l *outboxLookup) begin() {
 	for i := range l.lanes {
 		lane := &l.lanes[i]
-		l.source.cache.add(lane.samples...)
-		lane.samples, lane.logs.wanted, lane.state.wanted = nil, nil, nil
+		lane.logs.wanted, lane.state.wanted = nil, nil
 	}
 }
 
@@ -154,9 +164,7 @@ func (l *outboxLookup) Locate(lane int, number uint64) (judge.Location, error) {
 	case !exact:
 		return location, l.lanes[lane].state.ask(number)
 	case !isFinal:
-		timing, queuedAt := l.settings.timing(l.source, l.source.status.Depth()), cache[i].Number
-		anchor := cache[cache.from(timing.Anchor(lane, queuedAt)+1)-1]
-		location.EarliestFinal = timing.EarliestFinal(lane, queuedAt, blockOf(anchor.Header))
+		location.EarliestFinal = l.settings.timing(l.source, l.source.status.Depth()).EarliestFinal(lane, blockOf(cache[i].Header))
 	}
 	return location, nil
 }
@@ -174,45 +182,77 @@ func (l *outboxLookup) Hash(lane int, number uint64) (common.Hash, error) {
 	return common.Hash{}, l.lanes[lane].logs.ask(number)
 }
 
-// tasks returns the reads that the verifier's last run calls for. Each costs at most three round trips.
-func (l *outboxLookup) tasks(now time.Time) (tasks []ethrpc.Task) {
-	for i := range l.lanes {
-		lane := &l.lanes[i]
-		if len(lane.logs.wanted) > 0 {
-			tasks = append(tasks, lane.logs.task(now, func(ctx context.Context, wanted []uint64) error { return l.readLogs(ctx, i, wanted) }))
-		}
-		if len(lane.state.wanted) > 0 {
-			tasks = append(tasks, lane.state.task(now, func(ctx context.Context, wanted []uint64) error { return l.readStates(ctx, i, wanted[0]) }))
-		}
+// logsErrand reads the logs that the verifier's last run asked for. Like the next two, it costs at most three round trips.
+// SECURITY: what was read before a reorg is dropped, because the entries of another branch would look like a conflict.
+func (w *watcher) logsErrand(lane int, now time.Time) errand {
+	l, state := &w.lookup, &w.lookup.lanes[lane]
+	if len(state.logs.wanted) == 0 {
+		return nil
 	}
-	return tasks
-}
-
-func (l *outboxLookup) readLogs(ctx context.Context, lane int, wanted []uint64) error {
-	state := &l.lanes[lane]
-	runs, err := l.source.findQueued(ctx, state.reader, lane, wanted)
-	if state.misses++; err == nil {
+	source, reader := l.source.snapshot(), state.reader
+	var runs []bridge.Run
+	return state.logs.errand(now, func(ctx context.Context, wanted []uint64) (err error) {
+		runs, err = source.findQueued(ctx, reader, lane, wanted)
+		return err
+	}, func(err error) {
+		w.stale = true
+		if state.misses++; err != nil || source.branch != l.source.branch {
+			return
+		}
 		// Under a tag, claims stay pending for as long as this node's tag is late, and each needs its run at every step.
-		if l.source.outbox.Tagged {
+		if source.outbox.Tagged {
 			runs = append(runs, state.runs[:min(len(state.runs), keptRuns)]...)
 		}
 		state.runs, state.misses = runs, 0
+	})
+}
+
+func (w *watcher) statesErrand(lane int, now time.Time) errand {
+	l, state := &w.lookup, &w.lookup.lanes[lane]
+	if len(state.state.wanted) == 0 {
+		return nil
 	}
-	return err
+	source := l.source.snapshot()
+	var samples []sample
+	return state.state.errand(now, func(ctx context.Context, wanted []uint64) (err error) {
+		samples, err = source.readStates(ctx, lane, wanted[0])
+		return err
+	}, func(error) {
+		if w.stale = true; source.branch == l.source.branch {
+			l.source.cache.add(samples...)
+		}
+	})
+}
+
+func (w *watcher) splitErrand(lane int, _ time.Time) errand {
+	source := *w.lookup.source.outbox
+	straddling := w.verifier.Straddling(lane, source)
+	if straddling == nil {
+		return nil
+	}
+	inbox, claim := w.snapshot(), *straddling
+	return func(ctx context.Context) func(time.Time) {
+		prefix := inbox.prefixOf(ctx, &claim, source.Final[lane].Count)
+		return func(time.Time) {
+			if prefix != nil {
+				w.stale = true
+				w.verifier.Add(prefix)
+			}
+		}
+	}
 }
 
 // readStates reads the blocks before the oldest that is known to hold an entry.
-func (l *outboxLookup) readStates(ctx context.Context, lane int, number uint64) (err error) {
-	cache, oldest := l.source.cache, l.source.DeployedAt
+func (f *follower) readStates(ctx context.Context, lane int, number uint64) ([]sample, error) {
+	cache, oldest := f.cache, f.DeployedAt
 	i, _ := cache.holding(lane, number)
 	if i > 0 {
 		oldest = cache[i-1].Number
 	}
 	if cache[i].Number <= oldest || (i == 0 && len(cache) == cachedBlocks) {
-		return fmt.Errorf("entry %d of lane %d is older than %s block %d, where the search ends", number, lane, l.source.side, cache[i].Number)
+		return nil, fmt.Errorf("entry %d of lane %d is older than %s block %d, where the search ends", number, lane, f.side, cache[i].Number)
 	}
-	l.lanes[lane].samples, err = l.source.ancestors(ctx, cache[i].Header, min(cache[i].Number-oldest, statesPerStep))
-	return err
+	return f.ancestors(ctx, cache[i].Header, min(cache[i].Number-oldest, statesPerStep))
 }
 
 // findQueued returns the runs that hold the first of some entries, and perhaps more of them.

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/big"
 	"slices"
 	"time"
 
@@ -22,6 +21,10 @@ import (
 type Memory struct {
 	Bookmarks [2]Bookmark     `json:"bookmarks"`
 	Incidents judge.Incidents `json:"docket"`
+	// Suspicions are kept because the bookmarks have passed what raised them.
+	Suspicions [2]Warning `json:"suspicions,omitzero"`
+	// Posts is the webhook's part, which Run fills in.
+	Posts Posts `json:"posts,omitzero"`
 	// Version1 is what the monitor of the bridge that was taken over had saved. It is only kept.
 	Version1 json.RawMessage `json:"version1,omitempty"`
 }
@@ -33,9 +36,11 @@ type Monitor struct {
 	heads     judge.Pair
 	incidents judge.Incidents
 	version1  json.RawMessage
+	errands   errands
+	keyTest   keyTest
 
 	steppedAt time.Time
-	slowStep  warning
+	slowStep  Warning
 	postponed bool // the last step left out catchUp's work
 	// pastReadAt is when the review last had its turn.
 	pastReadAt time.Time
@@ -57,16 +62,19 @@ type watcher struct {
 	stepErr      error
 	failingSince time.Time
 	lookupErr    error // why the verifier's last run left a claim undecided
-	pastErr      error // from the last catchUp
+	reviewErr    error
+	tagErr       error
+	readAt       time.Time // when the head was last read
+	tracedAt     time.Time // when the query for the token's logs last had its turn
 
 	schedule    scheduleAlert
-	suspicion   warning
-	clockBehind warning
+	suspicion   Warning
+	clockBehind Warning
 }
 
 // New returns a monitor that has read nothing yet. It reads ledgers[side], and ignores the files and URLs in config.
 func New(config Config, deployment protocol.Deployment, ledgers [2]ethrpc.Client, key keys.Key, memory Memory) *Monitor {
-	m := &Monitor{config: config, incidents: memory.Incidents, version1: memory.Version1}
+	m := &Monitor{config: config, incidents: memory.Incidents, version1: memory.Version1, keyTest: keyTest{key: key}}
 	m.heads.Skew = [2]time.Duration{config.Ashgrove.Skew.Duration, config.Brindle.Skew.Duration}
 	var followers [2]*follower
 	for _, side := range protocol.Sides {
@@ -77,10 +85,11 @@ func New(config Config, deployment protocol.Deployment, ledgers [2]ethrpc.Client
 	for _, side := range protocol.Sides {
 		own, source, skew := followers[side], followers[side.Other()], settings[side.Other()].Skew.Duration
 		m.watchers[side] = &watcher{
-			follower: own,
-			settings: settings[side],
-			verifier: judge.NewDeliveryVerifier(own.side, skew),
-			lookup:   newOutboxLookup(source, settings[side.Other()]),
+			follower:  own,
+			settings:  settings[side],
+			suspicion: memory.Suspicions[side],
+			verifier:  judge.NewDeliveryVerifier(own.side, skew),
+			lookup:    newOutboxLookup(source, settings[side.Other()]),
 			review: review{
 				inbox: own, source: source, lookback: config.Lookback.Duration,
 				sourceSettings: settings[side.Other()], maxBackdating: settings[side].MaxBackdating.Duration,
@@ -96,7 +105,7 @@ func (m *Monitor) Memory() Memory {
 	memory := Memory{Incidents: m.incidents, Version1: m.version1}
 	memory.Incidents.Open, memory.Incidents.Answered = slices.Clone(m.incidents.Open), slices.Clone(m.incidents.Answered)
 	for side, w := range m.watchers {
-		memory.Bookmarks[side] = w.bookmark
+		memory.Bookmarks[side], memory.Suspicions[side] = w.bookmark, w.suspicion
 	}
 	return memory
 }
@@ -104,15 +113,21 @@ func (m *Monitor) Memory() Memory {
 // Step reads both heads, and pauses the bridge if necessary. Call it on every new head, and several times a second besides.
 // An error on one ledger does not stop the work on the other.
 func (m *Monitor) Step(ctx context.Context, now time.Time) error {
+	elapsed := now.Sub(cmp.Or(m.steppedAt, now))
 	m.checkPace(now)
 	for _, w := range m.watchers {
 		w.stale = w.verifier.Stamp(m.latest(now)) || w.stale
+		w.review.stamp(m.latest(now))
 	}
 	m.heads.Stamp(m.latest(now))
+	m.errands.collect(now)
 
 	var updates [2]headUpdate
 	headErrs := m.eachLedger(ctx, func(ctx context.Context, w *watcher) (err error) {
-		updates[w.side], err = w.readHead(ctx, now)
+		if updates[w.side], err = w.readHead(ctx, now); err == nil {
+			w.noteStandstill(elapsed)
+			updates[w.side].watching, w.readAt = now.Sub(w.readAt) <= min(elapsed, maxStepTime), now
+		}
 		return err
 	})
 	m.followMoves(headErrs)
@@ -132,11 +147,15 @@ func (m *Monitor) Step(ctx context.Context, now time.Time) error {
 	}
 
 	// The step that first reads a ledger is the busiest, so it leaves the past alone.
-	if headErrs == [2]error{} && !updates[protocol.Ashgrove].first && !updates[protocol.Brindle].first {
-		m.catchUp(ctx, now)
+	var ready [2]bool
+	for side := range ready {
+		ready[side] = headErrs[side] == nil && !updates[side].first
 	}
+	m.catchUp(ctx, ready, now)
+	m.errands.send(ctx, m.watchers[protocol.Brindle].RPC, now)
 	for side, w := range m.watchers {
-		w.stepErr = cmp.Or(headErrs[side], errors.Join(m.watchers[w.side.Other()].lookupErr, w.bookReads.err, w.rolesErr, w.pastErr))
+		w.stepErr = cmp.Or(headErrs[side], errors.Join(m.watchers[w.side.Other()].lookupErr, w.bookReads.err, w.rolesErr,
+			cmp.Or(w.reviewErr, w.trace.retries.err, w.tagErr, w.pauser.inspectErr)))
 		if w.stepErr == nil {
 			w.failingSince = time.Time{}
 		} else if w.failingSince.IsZero() {
@@ -199,7 +218,7 @@ func (m *Monitor) observe(updates [2]headUpdate, now time.Time) {
 			other.lookup.forget()
 		}
 		if !got.first {
-			w.review.noteLive(got.blocks)
+			w.review.noteSightings(got.blocks, got.watching, now)
 		}
 		w.verifier.Observe(w.state)
 	}
@@ -241,36 +260,33 @@ func (m *Monitor) verify(w *watcher, now time.Time) {
 	w.stale, w.lookupErr = err != nil, err
 }
 
-// lookUp reads, all at once, the entries that verify has asked for, and verifies again.
+// lookUp sends for the entries that verify has asked for, and verifies again with any that have arrived.
 func (m *Monitor) lookUp(ctx context.Context, headErrs [2]error, now time.Time) {
-	var tasks []ethrpc.Task
-	var split [2][protocol.Lanes]*judge.Claim
+	var asked [2]bool
 	for side, w := range m.watchers {
 		source := w.lookup.source
-		if headErrs[source.side] == nil {
-			tasks = append(tasks, w.lookup.tasks(now)...)
-		}
-		for lane := 0; lane < protocol.Lanes && headErrs[side] == nil && source.outbox != nil; lane++ {
-			if claim := w.verifier.Straddling(lane, *source.outbox); claim != nil {
-				tasks = append(tasks, func(ctx context.Context) error {
-					split[side][lane] = w.prefixOf(ctx, claim, source.outbox.Final[lane].Count)
-					return nil
+		for lane := 0; lane < protocol.Lanes && source.outbox != nil; lane++ {
+			begin := func(chore chore, prepare func(int, time.Time) errand) {
+				m.errands.begin(errandID{chore, w.side, lane}, func() errand {
+					run := prepare(lane, now)
+					asked[side] = asked[side] || run != nil
+					return run
 				})
 			}
-		}
-	}
-	if len(tasks) == 0 {
-		return
-	}
-	_ = m.watchers[protocol.Brindle].RPC.Parallel(ctx, tasks...) // Each task keeps its own error.
-	for side, w := range m.watchers {
-		for _, claim := range split[side] {
-			if claim != nil {
-				w.verifier.Add(claim)
+			if headErrs[source.side] == nil {
+				begin(readingLogs, w.logsErrand)
+				begin(readingStates, w.statesErrand)
+			}
+			if headErrs[side] == nil {
+				begin(splitting, w.splitErrand)
 			}
 		}
-		w.stale = true
-		m.verify(w, now)
+	}
+	m.errands.send(ctx, m.watchers[protocol.Brindle].RPC, now)
+	for side, w := range m.watchers {
+		if asked[side] {
+			m.verify(w, now)
+		}
 	}
 }
 
@@ -280,22 +296,9 @@ func (m *Monitor) record(w *watcher, result judge.Result, now time.Time) {
 		m.raise(finding, now)
 	}
 	if len(result.Suspicions) > 0 {
-		w.suspicion = warning{result.Suspicions[0].Summary, now.Add(suspicionHold)}
+		w.suspicion = Warning{result.Suspicions[0].Summary, now.Add(suspicionHold)}
 	}
 }
-
-func (m *Monitor) limitUnverified(w *watcher, now time.Time) {
-	limit := new(big.Int).SetUint64(uint64(m.config.MaxUnverified))
-	if value := w.unverified(); limit.Sign() == 0 || value.Cmp(limit) <= 0 {
-		m.incidents.Clear(w.side, judge.Unverified)
-	} else if !w.state.Paused {
-		m.raise(w.state.Finding(w.side, judge.Unverified, fmt.Sprintf(
-			"The %s has consumed %s that the monitor's %s node cannot vouch for, and max_unverified is %s.",
-			w.side.Contract(), judge.Dollars(value), w.side.Other(), m.config.MaxUnverified)), now)
-	}
-}
-
-func (w *watcher) unverified() *big.Int { return w.verifier.Unverified(w.lookup.source.outbox) }
 
 func (m *Monitor) raise(finding judge.Finding, now time.Time) {
 	finding.FoundAt = now.UTC()
@@ -317,84 +320,4 @@ func (m *Monitor) enforce(ctx context.Context, w *watcher, now time.Time) error 
 		return nil // Waiting for an unreachable node would delay the other ledger's pause.
 	}
 	return w.pauser.submit(ctx, m.latest(now))
-}
-
-// needsBlock reports whether a ledger has gone idle while only its next block can show whether a delivery was forged.
-func (m *Monitor) needsBlock(side protocol.Side, now time.Time) bool {
-	source, inbox := m.watchers[side], m.watchers[side.Other()]
-	_, due := inbox.verifier.AwaitsBlock(inbox.lookup.outbox(), now)
-	// A pause of the source makes a block by itself.
-	needless := m.mustPause(inbox.side) || (m.mustPause(side) && !source.state.Paused)
-	return due && !needless && now.Sub(source.headSince) >= quietFor+source.minBlockTime(source.settings)
-}
-
-// isPressed reports whether a pause is under way, or the next block may call for one.
-func (m *Monitor) isPressed(now time.Time) bool {
-	return slices.ContainsFunc(m.watchers[:], func(w *watcher) bool {
-		awaits, _ := w.verifier.AwaitsBlock(w.lookup.outbox(), now)
-		return awaits || (m.mustPause(w.side) && !w.state.Paused)
-	})
-}
-
-// catchUp does the work that can wait until any pause has been sent.
-func (m *Monitor) catchUp(ctx context.Context, now time.Time) {
-	if i := slices.IndexFunc(m.incidents.Open, func(f judge.Finding) bool { return f.Claim != nil }); i >= 0 {
-		m.watchers[m.incidents.Open[i].Side].explain(ctx, &m.incidents.Open[i])
-	}
-	// A claim is dated by the step after the one that read it, so any work in between would delay a thief's conviction.
-	// A monitor that always has such claims, as it does when its source node lags, puts the work off for one step only.
-	awaitsDate := slices.ContainsFunc(m.watchers[:], func(w *watcher) bool { return w.verifier.AwaitsDate(w.lookup.outbox()) })
-	if m.postponed = awaitsDate && !m.postponed; m.postponed {
-		return
-	}
-	var reviewed, replayed, traced [2]judge.Result
-	idle := [2]bool{m.needsBlock(protocol.Ashgrove, now), m.needsBlock(protocol.Brindle, now)}
-	oldest, pressed := now.Add(-m.config.Lookback.Duration), m.isPressed(now)
-	// A search for a cursor's entry gets one query in each step, so it goes first. It may be all that stands before a pause.
-	searching := slices.ContainsFunc(m.watchers[:], func(w *watcher) bool { return w.lookup.isSearching() })
-	if m.pastReadAt = cmp.Or(m.pastReadAt, now); !searching || now.Sub(m.pastReadAt) >= maxTraceWait {
-		searching, m.pastReadAt = false, now
-	}
-	// SECURITY: anybody can fill a block of Ashgrove with the token's logs, which then take seconds to read. Only a minter
-	// can log a mint, and Brindle makes more blocks in maxTraceWait than one query reads.
-	traceGivesWay := [2]bool{protocol.Ashgrove: pressed || searching, protocol.Brindle: searching}
-	errs := m.eachLedger(ctx, func(ctx context.Context, w *watcher) error {
-		return w.RPC.Parallel(ctx,
-			func(ctx context.Context) (err error) {
-				if !searching {
-					reviewed[w.side], err = w.review.step(ctx, now)
-				}
-				return err
-			},
-			func(ctx context.Context) error {
-				if !searching {
-					replayed[w.side] = w.replayBacking(ctx, oldest)
-				}
-				return nil
-			},
-			func(ctx context.Context) error {
-				// The wait has a limit, because a monitor whose node lags is always pressed.
-				if w.replay.tracedAt = cmp.Or(w.replay.tracedAt, now); traceGivesWay[w.side] && now.Sub(w.replay.tracedAt) < maxTraceWait {
-					return nil
-				}
-				w.replay.tracedAt = now
-				return w.replay.retries.try(now, func() (err error) { traced[w.side], err = w.traceToken(ctx, oldest); return err })
-			},
-			w.readTag,
-			func(ctx context.Context) error {
-				if idle[w.side] {
-					return w.pauser.nudge(ctx, now)
-				}
-				return w.pauser.inspect(ctx, now)
-			})
-	})
-	for side, w := range m.watchers {
-		w.pastErr = errs[side]
-		if w.useTag() {
-			m.watchers[w.side.Other()].stale = true
-		}
-		m.record(w, reviewed[side], now)
-		m.record(w, replayed[side], now)
-		m.record(w, traced[side], now)
-	}
 }

@@ -24,8 +24,6 @@ func (m *Monitor) followMoves(headErrs [2]error) {
 		// The other watcher's readers of this outbox have copies of the old addresses.
 		other := m.watchers[w.side.Other()]
 		other.lookup = newOutboxLookup(w.follower, w.settings)
-		for lane := range other.review.lanes {
-			other.review.lanes[lane].reader = bridge.CheckedReader{}
-		}
+		other.review.dropReaders()
 	}
 }

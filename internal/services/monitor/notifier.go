@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -29,29 +30,75 @@ var webhookClient = outbound.NewClient()
 
 // notifier reports to the log and the webhook when an alert fires or is resolved. It never blocks the monitor.
 type notifier struct {
-	log    *slog.Logger
-	url    string
-	wake   service.Wake
-	firing []Alert
+	log  *slog.Logger
+	url  string
+	wake service.Wake
 
-	mu      sync.Mutex
-	unsent  []*Alert
-	told    map[string]bool // the IDs of the alerts that the receiver knows to be firing
-	posting string          // the ID of the latest post
+	mu        sync.Mutex
+	firing    []Alert
+	inherited []Alert // were firing before the restart, and are not known to fire or to have ended
+	unsent    []*Alert
+	told      map[string]bool // the IDs of the alerts that the receiver knows to be firing
+	posting   string          // the ID of the latest post
+}
+
+// Posts is what a notifier keeps across a restart.
+type Posts struct {
+	Firing []Alert  `json:"firing,omitempty"`
+	Unsent []Alert  `json:"unsent,omitempty"`
+	Told   []string `json:"told,omitempty"`
+}
+
+func (n *notifier) posts() Posts {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	posts := Posts{Firing: slices.Concat(n.firing, n.inherited), Told: slices.Sorted(maps.Keys(n.told))}
+	for _, alert := range n.unsent {
+		posts.Unsent = append(posts.Unsent, *alert)
+	}
+	return posts
+}
+
+// restore must be called before any other method.
+func (n *notifier) restore(posts Posts) {
+	n.inherited, n.told = posts.Firing, map[string]bool{}
+	for _, id := range posts.Told {
+		n.told[id] = true
+	}
+	for _, alert := range posts.Unsent {
+		n.enqueue(alert)
+	}
 }
 
 // announce takes the alerts that are firing now, and reports what changed since the last call.
-func (n *notifier) announce(alerts []Alert) {
-	for _, alert := range missingFrom(n.firing, alerts) {
+func (n *notifier) announce(alerts []Alert) (changed bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	begun, ended := missingFrom(n.firing, alerts), missingFrom(alerts, n.firing)
+	for _, alert := range begun {
 		n.log.Error("ALARM: "+alert.Text, "alert", alert.Name, "id", alert.ID)
 		n.enqueue(alert)
 	}
-	for _, alert := range missingFrom(alerts, n.firing) {
+	n.resolve(ended)
+	n.firing, n.inherited = alerts, missingFrom(alerts, n.inherited)
+	return len(begun)+len(ended) > 0
+}
+
+// endInherited resolves the alerts from before the restart that the monitor has checked, and has not raised again.
+func (n *notifier) endInherited(hasChecked func(Alert) bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	unknown := slices.DeleteFunc(slices.Clone(n.inherited), hasChecked)
+	n.resolve(missingFrom(unknown, n.inherited))
+	n.inherited = unknown
+}
+
+func (n *notifier) resolve(alerts []Alert) {
+	for _, alert := range alerts {
 		n.log.Info("resolved", "alert", alert.Name, "id", alert.ID)
 		alert.Resolved, alert.Text = true, "Resolved: "+alert.Text
 		n.enqueue(alert)
 	}
-	n.firing = alerts
 }
 
 // missingFrom returns the alerts that known lacks.
@@ -67,8 +114,6 @@ func (n *notifier) enqueue(alert Alert) {
 	if n.url == "" {
 		return
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
 	n.unsent = slices.DeleteFunc(n.unsent, func(old *Alert) bool { return old.ID == alert.ID && old.Resolved == alert.Resolved })
 	if n.unsent = append(n.unsent, &alert); len(n.unsent) > maxUnsent {
 		last := map[string]*Alert{}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/plumbing/service"
 )
 
@@ -118,4 +119,25 @@ func TestAlertThatTheWebhookRefusesHoldsUpNoOther(t *testing.T) {
 		}
 	}
 	r.want(t, "forgery", true)
+}
+
+func TestARestartLosesNoPost(t *testing.T) {
+	r := newReceiver(t)
+	endsBefore, endsAcross, unheard := Alert{ID: "not_authorized"}, Alert{ID: "blind"}, Alert{ID: "suspicious"}
+	r.announce([]Alert{endsBefore, endsAcross})
+	must.Do(r.flush(t.Context()))
+	r.announce([]Alert{endsAcross, unheard})
+
+	var saved Memory
+	must.Do(json.Unmarshal(must.Get(json.Marshal(Memory{Posts: r.posts()})), &saved))
+	r.notifier = &notifier{log: r.log, url: r.url, wake: r.wake}
+	r.restore(saved.Posts)
+	for _, hasChecked := range []bool{false, true} {
+		r.announce(nil)
+		r.endInherited(func(Alert) bool { return hasChecked })
+		must.Do(r.flush(t.Context()))
+		r.want(t, endsBefore.ID, false)
+		r.want(t, endsAcross.ID, !hasChecked)
+		r.want(t, unheard.ID, !hasChecked)
+	}
 }

@@ -27,6 +27,8 @@ const (
 	maxPauseGas = params.MaxTxGas / 2
 
 	resendEvery = time.Second
+	// optionalWait is how long a pause waits for what it can do without: an estimate, and the balance.
+	optionalWait = 2 * time.Second
 	// bumpFactor is large because each block that a thief keeps the pause out of costs more than any fee.
 	bumpFactor = 4
 	// maxRefusals is how many successively lower fees one attempt tries. Ten go from the default tip to below 0.1 gwei.
@@ -54,11 +56,13 @@ type pauser struct {
 	opening   *big.Int // the first bid's tip
 	bidding
 	nudgedAt time.Time
+	nudger   *txmgr.Submitter // Only the errand of a nudge uses it.
 
 	// These fields hold the results of the last inspect.
 	balance     *big.Int
 	gas         uint64
 	inspectedAt time.Time
+	inspectErr  error
 }
 
 // bidding is the state of one attempt to pause. It is zero while no pause is wanted.
@@ -75,6 +79,7 @@ type bidding struct {
 func newPauser(follower *follower, key keys.Key, tipGwei uint64) *pauser {
 	return &pauser{
 		follower: follower, key: key, submitter: txmgr.NewSubmitter(follower.RPC, follower.ChainID, key), opening: gwei(tipGwei), gas: FallbackPauseGas,
+		nudger: txmgr.NewSubmitter(follower.RPC, follower.ChainID, key),
 	}
 }
 
@@ -103,14 +108,16 @@ func (p *pauser) bid(ctx context.Context, head ethrpc.Header, now time.Time, bum
 	var nonce uint64
 	var balance *big.Int
 	var estimateErr, balanceErr error
+	optional, cancel := context.WithTimeout(ctx, optionalWait)
+	defer cancel()
 	err := p.follower.RPC.Parallel(ctx,
 		func(ctx context.Context) (err error) {
 			nonce, err = p.follower.RPC.Nonce(ctx, p.key.Address(), head.Hash)
 			return err
 		},
-		func(ctx context.Context) error { estimateErr = p.estimate(ctx, head.Hash); return nil },
-		func(ctx context.Context) error {
-			balance, balanceErr = p.follower.RPC.Balance(ctx, p.key.Address(), head.Hash)
+		func(context.Context) error { estimateErr = p.estimate(optional, head.Hash); return nil },
+		func(context.Context) error {
+			balance, balanceErr = p.follower.RPC.Balance(optional, p.key.Address(), head.Hash)
 			return nil
 		})
 	if err != nil {
@@ -177,22 +184,25 @@ func (p *pauser) bid(ctx context.Context, head ethrpc.Header, now time.Time, bum
 }
 
 // nudge sends the key's own account nothing, so that a ledger which makes no empty blocks makes one.
-func (p *pauser) nudge(ctx context.Context, now time.Time) error {
+// It reads the nonce at once, because a pause has to know of it.
+func (p *pauser) nudge(ctx context.Context, now time.Time) errand {
 	if now.Sub(p.nudgedAt) < quietFor {
 		return nil
 	}
 	p.nudgedAt = now
-	head, self := p.follower.head, p.key.Address()
+	head, self, gas := p.follower.head, p.key.Address(), p.gas
+	// A node that lags makes this needless and gets it refused, and the blind alert covers a ledger that stays still.
 	nonce, err := p.follower.RPC.Nonce(ctx, self, head.Hash)
 	if err != nil {
-		return err
+		return nil
 	}
 	p.follower.bookmark.Nudged = nonce + 1
-	// A node that lags makes this needless and gets it refused, and the blind alert covers a ledger that stays still.
-	_, _ = p.submitter.Submit(ctx, head, types.DynamicFeeTx{
-		Nonce: nonce, GasTipCap: gwei(1), GasFeeCap: new(big.Int).Add(gwei(1), new(big.Int).Lsh(head.BaseFee, 1)), Gas: p.gas, To: &self,
-	})
-	return nil
+	return func(ctx context.Context) func(time.Time) {
+		_, _ = p.nudger.Submit(ctx, head, types.DynamicFeeTx{
+			Nonce: nonce, GasTipCap: gwei(1), GasFeeCap: new(big.Int).Add(gwei(1), new(big.Int).Lsh(head.BaseFee, 1)), Gas: gas, To: &self,
+		})
+		return func(time.Time) {}
+	}
 }
 
 // estimate updates the gas limit. After an error the previous limit is kept.
@@ -203,23 +213,29 @@ func (p *pauser) estimate(ctx context.Context, at common.Hash) error {
 }
 
 // inspect checks the key's balance and the pause's gas, so that a problem is reported before a pause is needed.
-func (p *pauser) inspect(ctx context.Context, now time.Time) error {
+func (p *pauser) inspect(now time.Time) errand {
 	if now.Sub(p.inspectedAt) < inspectEvery {
 		return nil
 	}
-	at := p.follower.head.Hash
-	return p.follower.RPC.Parallel(ctx,
-		func(ctx context.Context) error {
-			balance, err := p.follower.RPC.Balance(ctx, p.key.Address(), at)
-			if err == nil {
+	node, end, at := p.follower.RPC, p.follower.status.Contracts.Endpoint, p.follower.head.Hash
+	return func(ctx context.Context) func(time.Time) {
+		var balance *big.Int
+		var gas uint64
+		err := node.Parallel(ctx,
+			func(ctx context.Context) (err error) {
+				balance, err = node.Balance(ctx, p.key.Address(), at)
+				return err
+			},
+			func(ctx context.Context) error {
+				gas, _ = pauseGas(ctx, node, end, p.key.Address(), at) // The pause can do without an estimate, and not_authorized explains a revert.
+				return nil
+			})
+		return func(now time.Time) {
+			if p.gas, p.inspectErr = cmp.Or(gas, p.gas), err; err == nil {
 				p.balance, p.inspectedAt = balance, now
 			}
-			return err
-		},
-		func(ctx context.Context) error {
-			_ = p.estimate(ctx, at) // The pause can do without an estimate, and not_authorized explains a revert.
-			return nil
-		})
+		}
+	}
 }
 
 // PauseGas simulates a pause of the end in service from that account, and returns a gas limit for it. The cost depends on

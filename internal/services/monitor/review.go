@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -64,13 +63,8 @@ type review struct {
 
 	lanes     [protocol.Lanes]laneReview
 	startedAt time.Time // when the present pass began, or zero
-	// seenLive holds the block of each recent cursor that the verifier has dated by the monitor's own clock.
-	seenLive map[laneCursor]uint64
-}
-
-type laneCursor struct {
-	lane  int
-	count uint64
+	seen      sightings
+	undated   bool // some of them have yet to be stamped
 }
 
 type laneReview struct {
@@ -86,19 +80,10 @@ type laneReview struct {
 	stuckFor time.Duration // the sum of the waits in this pass
 }
 
-// noteLive records cursors that were seen as they moved, and forgets those that have long been final.
-func (r *review) noteLive(blocks []sample) {
-	if r.seenLive == nil {
-		r.seenLive = map[laneCursor]uint64{}
-	}
-	deepest, final := r.inbox.status.Depth().Deepest(), r.inbox.finalHeight()
-	maps.DeleteFunc(r.seenLive, func(_ laneCursor, block uint64) bool { return block+deepest < final })
-	for _, block := range blocks {
-		for lane, cursor := range block.cursors {
-			if cursor.Block == block.Number {
-				r.seenLive[laneCursor{lane, cursor.Count}] = block.Number
-			}
-		}
+// dropReaders forgets the readers of the source, which have copies of its addresses.
+func (r *review) dropReaders() {
+	for lane := range r.lanes {
+		r.lanes[lane].reader = bridge.CheckedReader{}
 	}
 }
 
@@ -285,31 +270,40 @@ func (r *review) judge(ctx context.Context, claim *judge.Claim, queuedAt uint64,
 		return result, err
 	}
 	claim.Block.Time, claim.MadeBy, claim.Cures = own.Time, finalizing.Time, r.inbox.state.Cures
+	// SECURITY: the verifier cannot judge a delivery's timing if the source's node shows no block between it and its finality.
+	seen := r.seen[laneCursor{claim.Lane, claim.End.Count, claim.Cures}]
+	witnessed := !seen.onTime && !seen.by.IsZero() && notFinalAt.Time.After(seen.by.Add(timing.Skew))
+	if witnessed {
+		claim.MadeBy = seen.by
+	}
 	if !claim.Predates(notFinalAt.Time, timing.Skew) {
 		// A burn waits for less time than a release takes to become final, so MadeBy is too late to show any early
 		// release. The delivery's own block does show it, though a reorg may have moved an honest one there.
-		if _, seen := r.seenLive[laneCursor{claim.Lane, claim.End.Count}]; !seen && notFinalAt.Time.After(own.Time.Add(timing.Skew)) {
-			claim.MadeBy = own.Time
+		if claim.MadeBy = cmp.Or(seen.about, own.Time); !seen.onTime && claim.Predates(notFinalAt.Time, timing.Skew) {
 			result.Suspicions = append(result.Suspicions, claim.Premature(r.inbox.side, notFinalAt))
 		}
 		return result, nil
 	}
-	var anchor judge.Block
-	if err := r.source.dating(&anchor, timing.Anchor(claim.Lane, queuedAt), twice)(ctx); err != nil {
+	var queued judge.Block
+	if err := r.source.dating(&queued, queuedAt, twice)(ctx); err != nil {
 		return result, err
 	}
 	finding, allowance := claim.Premature(r.inbox.side, notFinalAt), timing.Skew+r.maxBackdating
+	if witnessed {
+		allowance = timing.Skew
+	}
 	// SECURITY: the state holds only the last change of confirmations. An entry from before it may have needed fewer still.
 	provable := queuedAt > rule.ChangedAt
-	proven := r.maxBackdating > 0 && claim.Predates(notFinalAt.Time, allowance) && claim.Predates(timing.EarliestFinal(claim.Lane, queuedAt, anchor), allowance)
+	earliest := timing.EarliestFinal(claim.Lane, queued)
+	proven := (witnessed || r.maxBackdating > 0) && claim.Predates(notFinalAt.Time, allowance) && claim.Predates(earliest, allowance)
 	if provable && !proven && twice {
-		finalBy := min(notFinalAt.Time.Unix(), timing.EarliestFinal(claim.Lane, queuedAt, anchor).Unix())
+		finalBy := min(notFinalAt.Time.Unix(), earliest.Unix())
 		if proven, err = r.predatesSigning(ctx, claim, uint64(finalBy)); err != nil {
 			return result, err
 		}
 	}
-	if provable && !proven && twice && anchor.Number > queuedAt && anchor.Number <= notFinalAt.Number {
-		proven, err = r.precedes(ctx, claim, anchor)
+	if provable && !proven && twice && queuedAt <= notFinalAt.Number {
+		proven, err = r.precedes(ctx, claim, queued)
 	}
 	if provable && proven {
 		result.Findings = append(result.Findings, finding)

@@ -3,6 +3,7 @@ package monitor
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,12 @@ type outcome struct {
 	notReady error
 }
 
+// hasNews reports whether the memory has gained something that the ledgers may never show again.
+func (m Memory) hasNews(old Memory) bool {
+	sameGap := func(a, b Bookmark) bool { return a.ShortestGap == b.ShortestGap }
+	return len(m.Incidents.All()) != len(old.Incidents.All()) || !slices.EqualFunc(m.Bookmarks[:], old.Bookmarks[:], sameGap)
+}
+
 // Run runs the monitor until ctx ends.
 func Run(ctx context.Context, config Config) error {
 	svc, err := daemon.Open("monitor", config.Ops, config.Deployment, config.Key)
@@ -36,13 +43,15 @@ func Run(ctx context.Context, config Config) error {
 		svc.Log.Warn("starting from the ledgers alone", "error", err)
 	}
 
-	newHead, newFinding := service.NewWake(), service.NewWake()
+	newHead, news := service.NewWake(), service.NewWake()
 	var ledgers [2]ethrpc.Client
 	for side, urls := range [2][]string{config.Ashgrove.URLs, config.Brindle.URLs} {
 		ledgers[side] = svc.DialQuorum(protocol.Side(side), newHead.Poke, urls...)
 	}
 	monitor := New(config, svc.Deployment, ledgers, svc.Key, memory)
+	monitor.Overlap(func(errand func()) { go errand() })
 	notifier := &notifier{log: svc.Log, url: config.Webhook, wake: service.NewWake()}
+	notifier.restore(memory.Posts)
 	report := newMetrics(svc.Metrics)
 	var last atomic.Pointer[outcome]
 	last.Store(&outcome{memory, errors.New("the ledgers have not been read yet")})
@@ -50,19 +59,29 @@ func Run(ctx context.Context, config Config) error {
 	step := func(ctx context.Context) error {
 		err := monitor.Step(ctx, time.Now())
 		now := time.Now()
-		latest := &outcome{monitor.Memory(), errors.Join(monitor.watchers[protocol.Ashgrove].blindness(now, 0), monitor.watchers[protocol.Brindle].blindness(now, 0))}
-		if len(last.Swap(latest).memory.Incidents.All()) != len(latest.memory.Incidents.All()) {
-			newFinding.Poke()
-		}
 		alerts := monitor.Alerts(now)
-		notifier.announce(alerts)
+		changed := notifier.announce(alerts) // This comes first, so that no saved bookmark has passed an alert that is not saved.
+		notifier.endInherited(monitor.HasChecked)
+		latest := &outcome{monitor.Memory(), monitor.NotReady(now)}
+		if latest.memory.hasNews(last.Swap(latest).memory) || changed {
+			news.Poke()
+		}
 		report(monitor, alerts, now)
 		return err
 	}
-	save := func(context.Context) error { return disk.save(last.Load().memory) }
+	save := func(context.Context) error {
+		memory := last.Load().memory
+		memory.Posts = notifier.posts()
+		return disk.save(memory)
+	}
 
 	svc.Loop(svc.Log, newHead, stepEvery, step)
-	svc.Loop(svc.Log, newFinding, saveEvery, save)
+	svc.Go(func(ctx context.Context) {
+		service.Loop(ctx, svc.Log, news, saveEvery, save)
+		if err := save(ctx); err != nil {
+			svc.Log.Warn("cannot save before stopping", "error", err)
+		}
+	})
 	svc.Loop(svc.Log, notifier.wake, webhookRetry, notifier.flush)
 	svc.Log.Info("watching", "address", svc.Key.Address())
 	return svc.Run(ctx, func() error { return last.Load().notReady })

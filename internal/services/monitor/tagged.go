@@ -5,35 +5,58 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"time"
 
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/services/monitor/judge"
 	"trestle.example/trestle/protocol"
 )
 
+type headStatus struct {
+	head   ethrpc.Header
+	status bridge.Status
+}
+
 // recordHead keeps the head's outbox for when the tag reaches it, if the ledger is final by a tag.
 func (f *follower) recordHead() {
 	if f.status.Tag() == protocol.NoTag {
-		f.tagged = nil
+		f.tagged, f.unrecorded, f.atTag = nil, nil, bridge.OutboxAt{}
 		return
 	}
 	if f.tagged == nil {
 		f.tagged = f.TaggedOutbox()
 	}
-	f.tagged.Record(f.head, f.status)
+	f.unrecorded = append(f.unrecorded, headStatus{f.head, f.status})
 	f.useTag()
 }
 
-// readTag follows the tag, which can move without a new head. It may run alongside anything but useTag.
+// tagErrand follows the tag, which can move without a new head.
 // SECURITY: the heads are checked whether or not this succeeds, so a tag that cannot be read hides no forgery.
-func (f *follower) readTag(ctx context.Context) error {
-	if f.tagged == nil {
+func (m *Monitor) tagErrand(w *watcher) errand {
+	tagged := w.tagged
+	if tagged == nil {
+		w.tagErr = nil
 		return nil
 	}
-	if err := f.tagged.Advance(ctx); err != nil && !errors.Is(err, bridge.ErrSearching) {
-		return fmt.Errorf("follow the finality tag of %s: %w", f.side, err)
+	for _, at := range w.unrecorded {
+		tagged.Record(at.head, at.status)
 	}
-	return nil
+	w.unrecorded = nil
+	return func(ctx context.Context) func(time.Time) {
+		err := tagged.Advance(ctx)
+		return func(time.Time) {
+			if w.tagged != tagged {
+				return
+			}
+			if w.tagErr = nil; err != nil && !errors.Is(err, bridge.ErrSearching) {
+				w.tagErr = fmt.Errorf("follow the finality tag of %s: %w", w.side, err)
+			}
+			if w.atTag, _ = tagged.Final(); w.useTag() {
+				m.watchers[w.side.Other()].stale = true
+			}
+		}
+	}
 }
 
 // useTag makes the tagged block's outbox the final one, and reports whether that changed anything. Until the tagged block
@@ -42,10 +65,9 @@ func (f *follower) useTag() (moved bool) {
 	if f.tagged == nil {
 		return false
 	}
-	final, found := f.tagged.Final()
 	f.outbox.Tagged = true
-	for lane, tally := range final.Lanes {
-		if !found || final.Number > f.head.Number {
+	for lane, tally := range f.atTag.Lanes {
+		if tally.Value == nil || f.atTag.Number > f.head.Number {
 			tally = bridge.Tally{Value: new(big.Int)}
 		}
 		moved = moved || f.outbox.Final[lane].Position != tally.Position
@@ -59,11 +81,7 @@ func (f *follower) settledHeight() uint64 {
 	if f.status.Tag() == protocol.NoTag {
 		return f.finalHeight()
 	}
-	if f.tagged == nil {
-		return 0
-	}
-	final, _ := f.tagged.Final()
-	return min(final.Number, f.finalHeight())
+	return min(f.atTag.Number, f.finalHeight())
 }
 
 // addTaggedGift holds on to a state that shows a gift, and adds the gift once the tag has reached that state's block. By

@@ -82,7 +82,7 @@ func TestLossWhileFinalityIsHalfAnHourAway(t *testing.T) {
 	}
 }
 
-// Without max_unverified, nothing but the caps bounds a theft until the idle source makes a block.
+// A theft below the limit for a halted source stands until that source makes a block.
 func TestAForgeryAgainstALongIdleSourceIsFoundByItsNextBlock(t *testing.T) {
 	w := startTagged(t, 2*time.Minute, func(*monitor.Config) {})
 	w.halted[brindle], w.idle = true, true

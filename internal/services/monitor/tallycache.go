@@ -27,7 +27,7 @@ func sampleOf(header ethrpc.Header, status bridge.Status) sample {
 // tallyCache holds samples of the head and of its recent ancestors, by rising height and perhaps with gaps. An honest
 // delivery usually ends where one of those blocks did, so checking it takes no request. The cache also bounds an entry's
 // block and the value before it without any log, even after the node has pruned that state.
-type tallyCache []sample
+type tallyCache []*sample
 
 // from returns the index of the first sample at or after a height.
 func (t tallyCache) from(height uint64) int {
@@ -36,18 +36,19 @@ func (t tallyCache) from(height uint64) int {
 
 func (t tallyCache) at(height uint64) (s sample, found bool) {
 	if i := t.from(height); i < len(t) && t[i].Number == height {
-		return t[i], true
+		return *t[i], true
 	}
 	return s, false
 }
 
-// add inserts samples, and drops the oldest if there are too many.
+// add inserts samples, and drops the oldest if there are too many. Copies of the cache do not change.
 func (t *tallyCache) add(samples ...sample) {
+	*t = append(make(tallyCache, 0, len(*t)+len(samples)), *t...)
 	for _, s := range samples {
 		if i := t.from(s.Number); i < len(*t) && (*t)[i].Number == s.Number {
-			(*t)[i] = s
+			(*t)[i] = &s
 		} else {
-			*t = slices.Insert(*t, i, s)
+			*t = slices.Insert(*t, i, &s)
 		}
 	}
 	*t = (*t)[max(len(*t)-cachedBlocks, 0):]

@@ -21,13 +21,21 @@ const (
 )
 
 const (
-	// traceTimeout bounds a query for the token's logs, so that a theft which begins meanwhile is still paused within 30 s.
+	// traceTimeout bounds a query for the token's logs, so that a block which is full of them does not hold up the others.
 	traceTimeout = 4 * time.Second
 	// maxTraceWait is the longest that those queries give way to deliveries that await their proof.
 	maxTraceWait = time.Minute
 	// confirmAttempts is how often the state is asked to confirm a loss before it is assumed to be pruned.
 	confirmAttempts = 5
 )
+
+// traceState is what reading the token's logs has revealed about the node's limits.
+type traceState struct {
+	blocks  uint64 // in the next query
+	retries backoff
+	// unconfirmed is how many attempts in a row have failed to compare a suspicious outflow with the state.
+	unconfirmed int
+}
 
 // tokenCheck finds in the token's logs what the books at the heads can miss.
 type tokenCheck struct {
@@ -48,7 +56,7 @@ func (f *follower) traceToken(ctx context.Context, oldest time.Time) (result jud
 	if f.state.Books == nil {
 		return result, nil
 	}
-	blocks, size := b.Untraced.newest(), max(f.replay.blocks, 1)
+	blocks, size := b.Untraced.newest(), max(f.trace.blocks, 1)
 	from := max(blocks.From, f.state.CuredAt+1, blocks.To+1-min(size, blocks.To))
 	var top judge.Block
 	check := f.outflowsCheck()
@@ -65,13 +73,13 @@ func (f *follower) traceToken(ctx context.Context, oldest time.Time) (result jud
 	}
 	err := f.RPC.Parallel(ctx, tasks...)
 	read := blocks.To + 1 - from // A new block is a range of its own, and must not shrink the queries for the older ones.
-	if f.replay.blocks = read / 2; err == nil && len(slices.Concat(logs...)) < traceLogs {
-		f.replay.blocks = min(max(2*read, size), maxTraceBlocks)
+	if f.trace.blocks = read / 2; err == nil && len(slices.Concat(logs...)) < traceLogs {
+		f.trace.blocks = min(max(2*read, size), maxTraceBlocks)
 	}
 	switch {
 	case err != nil && read > 1:
 		return result, nil
-	case err != nil && (f.replay.retries.delay < maxRetryDelay || top.Time.IsZero()):
+	case err != nil && (f.trace.retries.delay < maxRetryDelay || top.Time.IsZero()):
 		return result, fmt.Errorf("read the %s in block %d: %w", check.subject, from, err)
 	case !top.Time.IsZero() && top.Time.Before(oldest):
 		b.Untraced = nil
@@ -93,13 +101,13 @@ func (f *follower) traceToken(ctx context.Context, oldest time.Time) (result jud
 	switch finding, found, err := check.confirm(ctx, newest); {
 	case err != nil:
 		result.Suspicions = []judge.Finding{newest}
-		if f.replay.unconfirmed++; f.replay.unconfirmed < confirmAttempts {
+		if f.trace.unconfirmed++; f.trace.unconfirmed < confirmAttempts {
 			return result, fmt.Errorf("confirm the %s in block %d: %w", check.subject, newest.Block.Number, err)
 		}
 	case found:
 		result.Findings = []judge.Finding{finding}
 	}
-	b.Untraced, f.replay.unconfirmed = b.Untraced.below(min(max(newest.Block.Number, from), blocks.To)), 0
+	b.Untraced, f.trace.unconfirmed = b.Untraced.below(min(max(newest.Block.Number, from), blocks.To)), 0
 	return result, nil
 }
 

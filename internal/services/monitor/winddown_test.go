@@ -42,6 +42,9 @@ func TestAWindDownPausesNothing(t *testing.T) {
 		for _, first := range protocol.Sides {
 			t.Run(fmt.Sprint(first, lags), func(t *testing.T) {
 				w := startWindDown(t)
+				if lags[brindle] > 0 { // That node stands still while the thief redeems all its tokens.
+					w.allowAStuckNode()
+				}
 				w.nodes[ashgrove].Lag, w.nodes[brindle].Lag = lags[ashgrove], lags[brindle]
 				w.shareLoss(w.claims())
 				before := w.status(brindle)

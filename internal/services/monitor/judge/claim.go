@@ -53,32 +53,21 @@ type Timing struct {
 	Skew time.Duration
 	// MinBlockTime is the least difference between the timestamps of a block and its parent.
 	MinBlockTime time.Duration
-	// Confirmations are what each lane waits for. No reorg is assumed to be as deep as lane 0's.
+	// Confirmations are what each lane waits for. No reorg is assumed to replace an entry's own block once it has them.
 	Confirmations protocol.Confirmations
 }
 
-// Anchor returns the height of the newest block that a reorg cannot replace once an entry in block queuedAt is final.
-// Around a change of confirmations it allows for the deeper of the two reorgs.
-func (t Timing) Anchor(lane int, queuedAt uint64) uint64 {
-	if t.Confirmations.Tag != protocol.NoTag {
-		return queuedAt // Any block above the tag can be replaced.
-	}
-	finalAt, reorg := t.Confirmations.FinalAt(lane, queuedAt), max(t.Confirmations.Current[0], t.Confirmations.Previous[0])-1
-	return finalAt - min(reorg, finalAt-queuedAt)
-}
-
-// EarliestFinal returns the earliest timestamp at which any branch can have made final an entry in block queuedAt.
-// The block given is the Anchor, or an ancestor of it, so every such branch was built on it.
+// EarliestFinal returns the earliest timestamp at which any branch can have made final an entry in a block. Every later
+// block may have been replaced since, so none of their timestamps counts.
 //
-// For example, with confirmations of 8, 16 and 32, a lane 1 entry in block 100 is final at height 115. A reorg of seven blocks
-// from there keeps block 108. So the entry was not final until seven block times after block 108. One of the gaps is
-// allowed to be as short as a second, since a branch's first block may come out of step.
-func (t Timing) EarliestFinal(lane int, queuedAt uint64, anchor Block) time.Time {
-	missing := t.Confirmations.FinalAt(lane, queuedAt) - anchor.Number
+// For example, with 16 confirmations an entry in block 100 is final at height 115, and so not until 15 block times after
+// block 100. One of the gaps is allowed to be as short as a second, since a branch's first block may come out of step.
+func (t Timing) EarliestFinal(lane int, queued Block) time.Time {
+	missing := t.Confirmations.FinalAt(lane, queued.Number) - queued.Number
 	if missing == 0 {
-		return anchor.Time
+		return queued.Time
 	}
-	return anchor.Time.Add(time.Duration(missing-1)*t.MinBlockTime + min(t.MinBlockTime, time.Second))
+	return queued.Time.Add(time.Duration(missing-1)*t.MinBlockTime + min(t.MinBlockTime, time.Second))
 }
 
 // Location is what the source's state says about the block that queued an entry.

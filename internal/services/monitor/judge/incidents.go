@@ -22,7 +22,7 @@ const (
 	Unexplained Kind = "unexplained"  // dollars left the Escrow, or the supply changed, without a transfer
 	Shortfall   Kind = "shortfall"    // the booked dollars do not cover the claims
 	FalseResume Kind = "false_resume" // a resume names cures that the other ledger has not had
-	Unverified  Kind = "unverified"   // an inbox consumed more than max_unverified while the source could not be read
+	Unverified  Kind = "unverified"   // an inbox consumed too much that the source's node does not show
 )
 
 // Finding is one proof that the bridge is not sound.

@@ -68,7 +68,7 @@ func (p *Pair) lags(side protocol.Side) bool {
 // Shortfall is Insolvency for states of which neither lags. known is false if their books could not be read.
 func (p *Pair) Shortfall() (finding Finding, found, known bool) {
 	if p.lags(protocol.Ashgrove) || p.lags(protocol.Brindle) {
-		return Finding{}, false, true
+		return Finding{}, false, p.isRead == [2]bool{true, true}
 	}
 	if p.States[protocol.Ashgrove].Books == nil || p.States[protocol.Brindle].Books == nil {
 		return Finding{}, false, false

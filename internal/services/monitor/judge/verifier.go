@@ -3,7 +3,6 @@ package judge
 import (
 	"cmp"
 	"errors"
-	"math/big"
 	"slices"
 	"time"
 
@@ -24,9 +23,6 @@ type DeliveryVerifier struct {
 	pending []*Claim
 	// cursors are checked again after they have been cleared, because a deep reorg can still remove their entries.
 	cursors [protocol.Lanes]*Claim
-	latest  State
-	// trusted is each cursor's value when the admin resumed, or else when it was first seen.
-	trusted [protocol.Lanes]*big.Int
 	// exactFrom is the point from which each cursor's value is the sum of exactly the entries up to its count. That holds
 	// from the start, but a repair can add entries further on that were already paid, until the cursor has passed them.
 	exactFrom [protocol.Lanes]struct{ epoch, count uint64 }
@@ -48,10 +44,6 @@ func NewDeliveryVerifier(inbox protocol.Side, skew time.Duration) *DeliveryVerif
 // Observe records the inbox's state at a new head. A claim is kept even if its block is orphaned, because an orphaned forgery
 // still proves that the keys are stolen.
 func (v *DeliveryVerifier) Observe(state State) {
-	if state.ResumedAt != v.latest.ResumedAt {
-		v.trusted = [protocol.Lanes]*big.Int{}
-	}
-	v.latest = state
 	for lane, cursor := range state.Cursors {
 		// SECURITY: a cure answers the findings before it, so each cursor that it leaves in place is judged again.
 		if known := v.cursors[lane]; known == nil || known.End != cursor.Position || known.Cures != state.Cures {
@@ -66,9 +58,6 @@ func (v *DeliveryVerifier) Observe(state State) {
 			v.cursors[lane], v.pending = claim, append(v.pending, claim)
 		}
 		v.cursors[lane].value, v.cursors[lane].epoch = cursor.Value, state.Epoch
-		if v.trusted[lane] == nil {
-			v.trusted[lane] = cursor.Value
-		}
 	}
 	// SECURITY: the oldest claims are kept, because the source's node reaches them first. If they were dropped, a thief who
 	// kept forging would stay ahead of a lagging node for ever. The cursors' hashes cover the dropped claims.
@@ -165,25 +154,4 @@ func (v *DeliveryVerifier) checkExact(claim *Claim, final Tally) {
 		from.epoch, from.count = claim.epoch, claim.End.Count
 	}
 	claim.exact = claim.epoch == from.epoch && claim.End.Count >= from.count
-}
-
-// Unverified returns the value that the inbox has consumed beyond what the source shows as final. source may be nil.
-// A tag passes minutes of traffic at once, and not at the same moment on every node, so under a tag the head is the measure.
-func (v *DeliveryVerifier) Unverified(source *Source) *big.Int {
-	total := new(big.Int)
-	for lane, known := range v.trusted {
-		if known == nil {
-			continue
-		}
-		if source != nil && source.Final[lane].Value.Cmp(known) > 0 {
-			known = source.Final[lane].Value
-		}
-		if source != nil && source.Tagged && source.Tip[lane].Value.Cmp(known) > 0 {
-			known = source.Tip[lane].Value
-		}
-		if beyond := new(big.Int).Sub(v.latest.Cursors[lane].Value, known); beyond.Sign() > 0 {
-			total.Add(total, beyond)
-		}
-	}
-	return total
 }

@@ -1,0 +1,63 @@
+package monitor_test
+
+import (
+	"testing"
+	"time"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/protocol"
+)
+
+// withOneDeposit returns a world whose only transfer is in Ashgrove's newest block.
+func withOneDeposit(t *testing.T, amount protocol.Amount) *world {
+	t.Parallel()
+	w := deployed(t)
+	w.quiet = true
+	w.restart()
+	w.run(time.Minute)
+	w.call(ashgrove, user, w.ends[ashgrove].Bridge, vault.PackDeposit(bindings.IVaultDeposit{Recipient: user, Amount: wide(amount)}))
+	w.nextBlock(ashgrove)
+	return w
+}
+
+func (w *world) wantMinted(lane int) {
+	w.Helper()
+	if w.status(brindle).Cursors[lane].Count != 1 {
+		w.Fatal("the deposit was not minted")
+	}
+}
+
+func TestAReorgThatIsShallowerThanTheLaneWaitsPausesNothing(t *testing.T) {
+	for name, interrupt := range interruptions {
+		t.Run(name, func(t *testing.T) {
+			w := withOneDeposit(t, 100_000*unit)
+			w.run(31*12*time.Second + 3*time.Second)
+			w.wantMinted(2)
+			interrupt(w, func() {
+				l := w.ledgers[ashgrove]
+				l.Rewind(l.Tip().Number - 12)
+				w.run(24 * time.Second)
+			})
+			w.run(3 * time.Minute)
+			w.wantRunning()
+		})
+	}
+}
+
+// Only the lost branch had blocks that came faster than min_block_time.
+func TestARestartDoesNotForgetHowFastBlocksHaveCome(t *testing.T) {
+	w := withOneDeposit(t, 500*unit)
+	l := w.ledgers[ashgrove]
+	w.run(3 * 12 * time.Second)
+	for range 4 {
+		w.run(time.Second)
+		w.mine(ashgrove)
+	}
+	w.relay(brindle, confirmations[ashgrove])
+	w.run(2 * time.Second)
+	w.wantMinted(0)
+	l.Rewind(l.Tip().Number - 4)
+	w.restart()
+	w.run(2 * time.Minute)
+	w.wantRunning()
+}

@@ -1,0 +1,126 @@
+package monitor_test
+
+import (
+	"context"
+	"math/big"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/monitor"
+	"trestle.example/trestle/protocol"
+)
+
+// sluggish answers the reads of state at once. While isSlow is set, the requests that a pause can do without time out.
+type sluggish struct {
+	distantNode
+	isSlow *atomic.Bool
+}
+
+func unlessSlow[T any](ctx context.Context, n sluggish, ask func() (T, error)) (none T, _ error) {
+	if n.isSlow.Load() {
+		service.Sleep(ctx, 15*time.Second)
+		return none, context.DeadlineExceeded
+	}
+	return ask()
+}
+
+func (n sluggish) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	return unlessSlow(ctx, n, func() ([]types.Log, error) { return n.distantNode.Logs(ctx, query) })
+}
+
+func (n sluggish) Balance(ctx context.Context, account common.Address, at common.Hash) (*big.Int, error) {
+	return unlessSlow(ctx, n, func() (*big.Int, error) { return n.distantNode.Balance(ctx, account, at) })
+}
+
+func (n sluggish) HeaderByTag(ctx context.Context, tag string) (ethrpc.Header, error) {
+	return unlessSlow(ctx, n, func() (ethrpc.Header, error) {
+		return afar(ctx, n.distantNode, func() (ethrpc.Header, error) { return n.Client.HeaderByTag(ctx, tag) })
+	})
+}
+
+// overlapped steps a monitor as Run does, on a fake clock. It calls second before each of the world's, until that returns false.
+func (w *world) overlapped(isSlow *atomic.Bool, second func(elapsed time.Duration, alerts []monitor.Alert) bool) {
+	synctest.Test(w.T, func(t *testing.T) {
+		var turn sync.Mutex
+		var nodes [2]sluggish
+		for side, l := range w.ledgers {
+			nodes[side] = sluggish{distantNode{w.nodes[side], 50 * time.Millisecond, &turn, new(atomic.Pointer[ethrpc.Header])}, isSlow}
+			nodes[side].head.Store(new(l.Tip().Header))
+		}
+		m, ahead := monitor.New(w.config, w.deployment(), [2]ethrpc.Client{nodes[0], nodes[1]}, pauseKey, monitor.Memory{}), time.Until(w.now)
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		m.Overlap(running.Go)
+		var alerts []monitor.Alert
+		running.Go(func() {
+			for service.Sleep(t.Context(), 101*time.Millisecond) {
+				_ = m.Step(t.Context(), time.Now().Add(ahead))
+				turn.Lock()
+				alerts = m.Alerts(w.now)
+				turn.Unlock()
+			}
+		})
+		for elapsed, goesOn := time.Duration(0), true; goesOn; elapsed += time.Second {
+			time.Sleep(time.Second)
+			turn.Lock()
+			goesOn = second(elapsed, alerts)
+			w.run(time.Second)
+			for side, l := range w.ledgers {
+				nodes[side].head.Store(new(l.Tip().Header))
+			}
+			turn.Unlock()
+		}
+	})
+}
+
+func TestSlowQueriesDelayNoPause(t *testing.T) {
+	for name, tags := range map[string][2]protocol.FinalityTag{"by confirmations": {}, "by a tag": {brindle: protocol.TagFinalized}} {
+		for _, forgeAt := range []time.Duration{122 * time.Second, 130 * time.Second} {
+			t.Run(name+" "+forgeAt.String(), func(t *testing.T) {
+				t.Parallel()
+				w := deployedWith(t, tags)
+				w.tagLag = 20
+				w.run(36 * time.Second)
+				var isSlow atomic.Bool
+				var took time.Duration
+				w.overlapped(&isSlow, func(elapsed time.Duration, alerts []monitor.Alert) bool {
+					if isSlow.Store(elapsed > 90*time.Second); !isSlow.Load() && len(alerts) > 0 {
+						t.Errorf("alerts are firing: %+v", alerts)
+					}
+					if took = elapsed - forgeAt - time.Second; elapsed == forgeAt {
+						w.idle = true
+						w.hiddenForgery(brindle)
+					}
+					return !w.status(brindle).Paused && took < time.Minute
+				})
+				if took <= 0 || took > 16*time.Second { // The pause waits 2 s for the balance.
+					t.Errorf("the Minter was paused %s after the forgery", took)
+				}
+			})
+		}
+	}
+}
+
+func TestErrandsThatOverlapTheStepsFindAHiddenLoss(t *testing.T) {
+	t.Parallel()
+	w := deployed(t)
+	w.run(time.Minute)
+	w.gift(1_000 * unit)
+	w.drain(10 * unit)
+	w.run(9 * time.Minute)
+	w.overlapped(new(atomic.Bool), func(elapsed time.Duration, _ []monitor.Alert) bool {
+		return !w.status(brindle).Paused && elapsed < time.Minute
+	})
+	if !w.status(brindle).Paused {
+		t.Error("the Minter runs")
+	}
+}

@@ -1,0 +1,103 @@
+package monitor
+
+import (
+	"context"
+	"fmt"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/services/monitor/judge"
+)
+
+// haltedCapDivisor gives the part of its daily cap that an inbox may consume beyond a halted source's last block. A node
+// that is stuck looks the same, and an honest bridge that runs at its cap takes an hour to deliver so much.
+const haltedCapDivisor = 25
+
+// Standstill is for how long a node has been seen to answer with one head. Time in which it did not answer does not count.
+type Standstill struct {
+	Head common.Hash   `json:"head"`
+	For  time.Duration `json:"for"`
+}
+
+// Resume is an end's last resume, and what its inbox had consumed by then. The admin has vouched for that much.
+type Resume struct {
+	Block    uint64       `json:"block"`
+	Consumed judge.Values `json:"consumed"`
+}
+
+// Vouched is what an inbox's source was last seen to have sent, and to have made final.
+type Vouched struct {
+	Sent  judge.Values `json:"sent"`
+	Final judge.Values `json:"final"`
+}
+
+// noteStandstill takes the time since the last step.
+func (w *watcher) noteStandstill(elapsed time.Duration) {
+	if still := &w.bookmark.Standstill; still.Head != w.head.Hash {
+		*still = Standstill{Head: w.head.Hash}
+	} else {
+		still.For += min(max(elapsed, 0), maxStepTime)
+	}
+}
+
+// readResume notes a new resume. Where that block's state is gone, the admin has vouched for no lane that has moved since.
+func (f *follower) readResume(ctx context.Context) {
+	resume, cursors := Resume{Block: f.state.ResumedAt}, f.state.Cursors
+	hasMoved := func(cursor judge.Tally) bool { return cursor.Block >= resume.Block }
+	if resume.Block > 0 && slices.ContainsFunc(cursors[:], hasMoved) {
+		if before, err := f.sampleAt(ctx, resume.Block-1); err == nil {
+			cursors = before.cursors
+		}
+	}
+	for lane, cursor := range cursors {
+		if !hasMoved(cursor) {
+			resume.Consumed[lane] = slices.MinFunc([]*big.Int{cursor.Value, f.state.Cursors[lane].Value}, (*big.Int).Cmp) // A repair can share the block.
+		}
+	}
+	f.bookmark.Resume = resume
+}
+
+// noteVouched remembers the source's sums for a restart that finds its node down. A monitor that has never read the source
+// can only count from the first cursors that it sees.
+func (w *watcher) noteVouched() {
+	switch source := w.lookup.source.outbox; {
+	case source != nil && source.Tagged: // A tag passes minutes of traffic at once, and not at the same moment on every node.
+		w.bookmark.Vouched = Vouched{judge.ValuesOf(source.Tip), judge.ValuesOf(source.Tip)}
+	case source != nil:
+		w.bookmark.Vouched = Vouched{judge.ValuesOf(source.Tip), judge.ValuesOf(source.Final)}
+	case w.bookmark.Vouched == Vouched{}:
+		w.bookmark.Vouched = Vouched{judge.ValuesOf(w.state.Cursors), judge.ValuesOf(w.state.Cursors)}
+	}
+}
+
+// beyond returns what the inbox has consumed beyond some sums of its source, since its last resume.
+func (w *watcher) beyond(source judge.Values) *big.Int {
+	return judge.ValuesOf(w.state.Cursors).Beyond(source, w.bookmark.Resume.Consumed)
+}
+
+func (w *watcher) unverified() *big.Int { return w.beyond(w.bookmark.Vouched.Final) }
+
+// limitUnverified bounds a theft that no block of the source can prove yet.
+func (m *Monitor) limitUnverified(w *watcher, now time.Time) {
+	w.noteVouched()
+	source := m.watchers[w.side.Other()]
+	if w.outbox == nil || (source.outbox == nil && source.blindness(now, blindGrace) == nil) {
+		return // The monitor is starting, and a remembered finding stands.
+	}
+	value, limit, rule := w.unverified(), m.config.MaxUnverified, "max_unverified is"
+	if limit == 0 {
+		value, limit, rule = new(big.Int), w.status.Caps().Daily/haltedCapDivisor, "while that node shows no new block the limit is"
+		if source.bookmark.Standstill.For >= source.settings.MaxHeadAge.Duration {
+			value = w.beyond(w.bookmark.Vouched.Sent)
+		}
+	}
+	if value.Cmp(new(big.Int).SetUint64(uint64(limit))) <= 0 {
+		m.incidents.Clear(w.side, judge.Unverified)
+	} else if !w.state.Paused {
+		m.raise(w.state.Finding(w.side, judge.Unverified, fmt.Sprintf("The %s has consumed %s that the monitor's %s node cannot vouch for, and %s %s.",
+			w.side.Contract(), judge.Dollars(value), source.side, rule, limit)), now)
+	}
+}

@@ -1,0 +1,121 @@
+package monitor_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/services/monitor/judge"
+	"trestle.example/trestle/protocol"
+)
+
+// interruptions are what may happen to a monitor while something else does.
+var interruptions = map[string]func(w *world, meanwhile func()){
+	"none":      func(_ *world, meanwhile func()) { meanwhile() },
+	"a restart": func(w *world, meanwhile func()) { w.stop(); meanwhile(); w.restart() },
+	"a wipe":    func(w *world, meanwhile func()) { w.stop(); meanwhile(); w.wipe() },
+}
+
+// halt stops a source, and delivers all that is final there, so that no entry is left for a forgery to conflict with.
+func (w *world) halt(source protocol.Side) {
+	w.halted[source] = true
+	w.run(13 * time.Second)
+	w.idle = true
+}
+
+func (w *world) wantPausedAsUnverified(inbox protocol.Side, within time.Duration) {
+	w.Helper()
+	if w.run(within); !w.status(inbox).Paused || !w.found[judge.Unverified] {
+		w.Fatalf("the %s is not paused as unverified; the alerts are %+v", inbox.Contract(), w.monitor.Alerts(w.now))
+	}
+}
+
+// The daily cap is 10,000,000, so the limit is 400,000 beyond the source's last entries.
+func TestATheftFromAHaltedSourceIsPausedWithTheDefaultSettings(t *testing.T) {
+	for _, inbox := range protocol.Sides {
+		for name, interrupt := range interruptions {
+			t.Run(fmt.Sprint(inbox, " ", name), func(t *testing.T) {
+				w := start(t)
+				w.gift(2_000_000 * unit)
+				w.nextBlock(ashgrove)
+				w.halt(inbox.Other())
+				w.run(time.Minute)
+				w.wantRunning()
+				interrupt(w, func() { w.forge(inbox, 6, w.loot(inbox, 250_000*unit)) })
+				if name == "a wipe" { // It has to see the source stand still again.
+					w.run(time.Minute)
+				}
+				w.wantPausedAsUnverified(inbox, 13*time.Second)
+			})
+		}
+	}
+}
+
+func TestARestartForgivesNothingThatIsUnverified(t *testing.T) {
+	for name, interrupt := range interruptions {
+		for _, isDown := range []bool{false, true} {
+			if isDown && name == "a wipe" {
+				continue // That monitor has never seen the source.
+			}
+			t.Run(fmt.Sprint(name, " down=", isDown), func(t *testing.T) {
+				w := start(t)
+				w.config.MaxUnverified = 100 * unit
+				w.restart()
+				w.halt(ashgrove)
+				w.nodes[ashgrove].Down = isDown
+				interrupt(w, func() { w.forge(brindle, 1, w.loot(brindle, 1_000*unit)) })
+				w.wantPausedAsUnverified(brindle, 13*time.Second)
+			})
+		}
+	}
+}
+
+// allowAStuckNode restarts the monitor without the limit for a halted source, which a node that stands still looks like.
+func (w *world) allowAStuckNode() {
+	w.config.MaxUnverified = settings(brindle).Caps.Daily
+	w.restart()
+}
+
+// mintMuch has honest signers mint more than the limit for a halted source.
+func (w *world) mintMuch() {
+	for range 20 {
+		w.call(ashgrove, user, w.ends[ashgrove].Bridge, vault.PackDeposit(bindings.IVaultDeposit{Recipient: user, Amount: wide(25_000 * unit)}))
+	}
+	w.run(18 * 12 * time.Second)
+}
+
+func TestANodeThatIsDownOrLagsIsNoHaltedSource(t *testing.T) {
+	t.Run("down, and back with its old head", func(t *testing.T) {
+		w := start(t)
+		w.nodes[ashgrove].Down, w.nodes[ashgrove].Lag = true, time.Hour
+		w.mintMuch()
+		w.nodes[ashgrove].Down = false
+		w.run(30 * time.Second)
+		w.wantRunning()
+	})
+	t.Run("five minutes behind", func(t *testing.T) {
+		w := start(t)
+		w.nodes[ashgrove].SetLag(5 * time.Minute)
+		w.mintMuch()
+		w.wantRunning()
+	})
+}
+
+func TestAStuckNodeDoesNotUndoTheResumeAfterItsPause(t *testing.T) {
+	for name, interrupt := range interruptions {
+		t.Run(name, func(t *testing.T) {
+			w := start(t)
+			w.nodes[ashgrove].Lag = time.Hour
+			w.mintMuch()
+			w.wantPausedAsUnverified(brindle, 13*time.Second)
+			interrupt(w, func() {
+				w.asAdmin(brindle, w.resumption(brindle))
+				w.run(24 * time.Second)
+			})
+			if w.run(70 * time.Second); w.status(brindle).Paused || len(w.findings()) > 0 {
+				t.Fatalf("the resume was undone for %v", w.findings())
+			}
+		})
+	}
+}
