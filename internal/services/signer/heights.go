@@ -32,7 +32,9 @@ func (a *Attester) dropHeights(newest protocol.Checkpoint) {
 			return slices.Contains(shared, s.Lanes)
 		})
 		last := heights[len(heights)-1].Lanes.Total()
-		slices.SortFunc(older, func(x, y protocol.SignedCheckpoint) int { return cmp.Compare(worth(x.Lanes, last), worth(y.Lanes, last)) })
+		slices.SortFunc(older, func(x, y protocol.SignedCheckpoint) int {
+			return cmp.Compare(worth(x.Lanes, last), worth(y.Lanes, last))
+		})
 		heights = slices.DeleteFunc(heights, func(s protocol.SignedCheckpoint) bool { return slices.Contains(older[:excess], s) })
 	}
 	a.epoch.heights = slices.Delete(heights, 0, max(0, delivered-maxDelivered))
