@@ -17,7 +17,7 @@ type Payments struct {
 	Acknowledged int `json:"acknowledged"`
 	Ended        int `json:"ended"`   // of those acknowledged: credited, refunded, recorded as owed, or rightly failed
 	Failed       int `json:"failed"`  // of those ended: not sent, because the recipient is refused
-	Settled      int `json:"settled"` // of those acknowledged: the gateway had reported their end
+	Settled      int `json:"settled"` // of those acknowledged: the gateway had reported their end, or had declined them
 	Retried      int `json:"retried"` // sent again for want of an answer
 	Refills      int `json:"refills"`
 	PaymentTimes
@@ -106,7 +106,7 @@ func (c *cashier) fateOf(chain protocol.Side, sent *record.Sent) fate {
 }
 
 // isRightlyFailed tells whether the gateway declined to send money to a recipient that would not be credited.
-// A customer's order outlasts the run, and may not be called failed while it lasts.
+// A customer's order outlasts the run, so it may fail only once its number has expired.
 func (f fate) isRightlyFailed() bool {
 	said := f.Exchange.Statement
 	return f.ToRefused && f.payment == nil && (f.chain == protocol.Brindle && said.IsDeclined || f.chain != protocol.Brindle && said.Status == "failed")
@@ -143,7 +143,7 @@ func (c *cashier) follow(chain protocol.Side, sent *record.Sent) fate {
 func (c *cashier) checkAcknowledged(f fate) {
 	answers := f.Exchange
 	c.counts.Acknowledged++
-	if answers.Statement.IsSettled() {
+	if answers.Statement.IsSettled() || f.isRightlyFailed() {
 		c.counts.Settled++
 	}
 	switch {

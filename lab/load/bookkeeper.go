@@ -194,7 +194,7 @@ func (p reported) statement(askedAt time.Duration) record.Statement {
 	return record.Statement{
 		AskedAt: askedAt, Status: p.Status, Reason: p.Reason.Message, Sender: p.Sender, Recipient: p.Recipient, Amount: uint64(p.Amount),
 		Ref: p.Ref, Transfer: p.Transfer, Source: p.Source, Destination: p.Destination,
-		IsDeclined: p.Status == "queued" && p.Reason.Code == "recipient_refused",
+		IsDeclined: p.Status == "queued" && p.Reason.Code == "recipient_refused" || p.Status == "failed" && p.Reason.Code == "number_expired",
 	}
 }
 
