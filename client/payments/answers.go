@@ -60,7 +60,7 @@ type Account struct {
 	Float    protocol.Amount `json:"float"` // the backed tokens that it keeps for instant payments
 	// MaxQueueSeconds is how long it may need to send what is queued, before it answers 429.
 	MaxQueueSeconds float64 `json:"max_queue_seconds"`
-	// RetentionSeconds is how long it remembers an idempotency key after the payment has ended.
+	// RetentionSeconds is how long it keeps a payment that has ended. It keeps the key and the status for ever.
 	RetentionSeconds float64 `json:"retention_seconds"`
 	Queues           []Queue `json:"queues" nullable:"false"`
 	APIKey           APIKey  `json:"api_key"`

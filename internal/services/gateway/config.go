@@ -42,7 +42,7 @@ type Config struct {
 	MaxQueue service.Duration `toml:"max_queue"`
 	// SendRate is the payments a second that the ledgers are taken to carry from one queue.
 	SendRate int `toml:"send_rate"`
-	// Retention is how long a payment, and so its idempotency key, is kept after it has ended.
+	// Retention is how long a payment is kept after it has ended. Its idempotency key is kept for ever.
 	Retention service.Duration `toml:"retention"`
 	// PublicOrders, if set, has the gateway sponsor orders that come without an API key.
 	PublicOrders *intake.PublicOrders `toml:"public_orders,omitempty"`

@@ -83,7 +83,7 @@ func TestAnUnsentOrderEndsOnceItsSenderRevokesOrReplacesIt(t *testing.T) {
 		_, ids := w.unsent(time.Hour)
 		w.revoke(bob, protocol.Payouts, client.Text("rent"))
 		w.succeed(w.accept(w.signed(alice, client.Burn(shop, dollar, "rent"), time.Hour))...)
-		w.await(time.Minute, payments.Cancelled, "", ids[0])
+		w.await(time.Minute, payments.Failed, "reference_used", ids[0])
 		w.await(time.Minute, payments.Failed, "screening_denied", ids[1])
 		w.expectSent(protocol.Payouts, 1)
 	})

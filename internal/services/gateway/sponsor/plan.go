@@ -77,15 +77,11 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 		if i := slices.IndexFunc(members, func(other store.Member) bool { return other.Sender == m.Sender && other.Ref == m.Ref }); i >= 0 {
 			supplanted[p.Seq] = adopted[i]
 		}
-		by, isSupplanted := supplanted[p.Seq]
-		switch {
-		case !isSupplanted:
-			adopted, members = append(adopted, p), append(members, m)
-		case store.IsWithheld(p.Deferral):
-			plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: p.Deferral})
-		default:
-			reason := payments.Reason{Code: string(client.ReferenceUsed), Message: fmt.Sprintf("Its reference has paid another order, %v.", by.ShownID())}
+		if by, isSupplanted := supplanted[p.Seq]; isSupplanted { // "Cancelled" would hide that its recipient has the money.
+			reason := payments.Reason{Code: string(client.ReferenceUsed), Message: fmt.Sprintf("Its reference has made this transfer for another order, %v.", by.ShownID())}
 			plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: reason})
+		} else {
+			adopted, members = append(adopted, p), append(members, m)
 		}
 	}
 	if len(members) > 0 {

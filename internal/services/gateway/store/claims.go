@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
@@ -61,14 +60,10 @@ func (all claimants) rivalsOf(p Payment, own claim) (rivals []Payment) {
 	return rivals
 }
 
-// rivals returns those of each of some payments, by its Seq, and loads their slots.
-func (t *session) rivals(of []Payment) (map[int64][]Payment, error) {
-	var claims []claim
-	for _, p := range of {
-		claims = append(claims, t.store.claimOf(p).contested(p.Route)...)
-	}
+// rivals returns those that each of some payments has under some claims, by its Seq, and loads their slots.
+func (t *session) rivals(of []Payment, claims []claim) (map[int64][]Payment, error) {
 	stored, err := t.selectPayments("claim = ANY($1) AND claim <> 0", mapped(claims, claim.short))
-	if err != nil {
+	if err != nil || len(stored) == 0 {
 		return nil, err
 	}
 	all, rivals := t.store.byClaim(stored), map[int64][]Payment{}
@@ -88,29 +83,21 @@ func (s *Store) byClaim(stored []Payment) claimants {
 
 // keepsOut reports whether a stored payment, with its Deferral, refuses a rival.
 //
-// SECURITY: an order that was withheld or has ended unpaid never comes back under another key. But its sender may sign another
-// with its reference, which is the safe way to try again, and a forged order must not keep out the true one.
+// SECURITY: an order is one payment, whatever its signature's bytes, so withholding that payment stops it. But if it is not being sent,
+// its sender may sign another with its reference, which is the safe way to try again, and a forged order must not keep out the true one.
 func (t *session) keepsOut(holder, rival Payment) bool {
 	old, next, isUnpaid := holder.Request.Order, rival.Request.Order, t.slot(holder.Seq).stage.isUnpaid()
 	if old == nil || next == nil {
 		return !isUnpaid
 	}
 	var anyChains protocol.Deployment
-	isSame := old.Digest(anyChains) == next.Digest(anyChains)
-	hasSameSignatures := bytes.Equal(old.Signature, next.Signature) && bytes.Equal(old.TokenSignature, next.TokenSignature)
-	switch {
-	case isUnpaid || IsWithheld(holder.Deferral):
-		return isSame
-	case IsRefused(holder.Deferral):
-		return isSame && hasSameSignatures
-	}
-	return true
+	return old.Digest(anyChains) == next.Digest(anyChains) || !isUnpaid && !IsWithheld(holder.Deferral) && !IsRefused(holder.Deferral)
 }
 
 // Supplanted returns, by Seq, for those of some orders whose reference another payment has in a batch, that payment.
 func (s *Store) Supplanted(ctx context.Context, orders []Payment) (map[int64]Payment, error) {
 	return reading(ctx, s, func(t *session) (map[int64]Payment, error) {
-		rivals, err := t.rivals(orders)
+		rivals, err := t.rivals(orders, mapped(orders, s.claimOf))
 		by := map[int64]Payment{}
 		for seq, others := range rivals {
 			if i := slices.IndexFunc(others, func(p Payment) bool { return t.slot(p.Seq).batch != 0 }); i >= 0 {

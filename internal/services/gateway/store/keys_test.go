@@ -93,6 +93,8 @@ func TestAWithheldOrderIsNeverSentAndNeverComesBack(t *testing.T) {
 		unsignedParts := func(s *Submission) { s.Request.Order.IgnoreQueue, s.Request.Order.TokenSignature = true, []byte{1} }
 		f.accept(first)
 		planned := f.plan(SponsoredBurns, 1)
+		f.judge(Verdict{Seq: 1, Reason: payments.Reason{Code: OrderRefused}, Until: time.Now()})
+		f.is(changed("twin", func(s *Submission) { s.Request.Order.Signature = random(65) }), ErrReferenceInUse)
 		withheld := ok(f.Cancel(f.Context(), IDOf("first")))
 		f.equal([]any{withheld.Status, withheld.Reason.Code}, []any{payments.Queued, Cancelling})
 

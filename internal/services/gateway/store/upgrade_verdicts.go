@@ -68,7 +68,7 @@ func (t *session) failSecondSpeeds() error {
 	if err != nil {
 		return err
 	}
-	rivals, err := t.rivals(waiting)
+	rivals, err := t.rivals(waiting, mapped(waiting, func(p Payment) claim { return t.store.claimOf(p).contested(p.Route)[1] }))
 	if err == nil {
 		err = t.loadSlots(seqsOf(waiting)...)
 	}

@@ -82,7 +82,7 @@ func (t *session) judge(verdicts []Verdict) error {
 		switch was := deferrals[v.Seq]; {
 		case !t.slot(v.Seq).stage.isQueued():
 			return ErrChanged
-		case IsWithheld(was) && v.Reason.Code != was.Code && v.Reason.Code != Cancelling: // It was withheld after it was judged.
+		case IsWithheld(was) && !v.Until.IsZero() && v.Reason.Code != was.Code && v.Reason.Code != Cancelling: // It was withheld after it was judged.
 			continue
 		case !v.Until.IsZero():
 			t.move(v.Seq, deferred, 0)
