@@ -9,8 +9,8 @@ Test: make build sdk && go test -C lab ./e2e -count 1 -run 'EveryInterfaceRefuse
 
 **Cause.** The deployment file does not name Governance, References and Slot. The SDK knew only the file. The Go client added those of the destination, but not those of the source, whose addresses are nobody's on the other ledger.
 
-**Fix.** `bridge.IsDeadEnd` is the list for the Go client, the gateway, payrolls and the API, and `checkRecipient` for the SDK. Both take the file and both ledgers' status. An SDK client without a node of the destination takes those addresses from the API, once. One test tries every address that the API lists.
+**Fix.** `bridge.IsDeadEnd` is the list for the Go client, the gateway, payrolls and the API, and `checkRecipient` for the SDK. Both take the file and both ledgers' status. An SDK client without a node of the destination takes those addresses from its deployment, or once from the API, and otherwise sends nothing. A first fix let it send, and a second test lost 7 dollars that way. One test tries every address that the API lists.
 
-**Cost.** Such a client makes one request to its API. While the API is silent, each of its payments waits 3 s for it.
+**Cost.** Such a client now needs three more keys in its deployment, or one answer from an API.
 
-**What is left.** An SDK client that can reach neither the destination nor an API has no way to learn the destination's three addresses, unless its `deployment` has them, as the API's does. Nothing records the Reader and the Sponsor of a bridge before a move, so no client refuses those.
+**What is left.** Nothing records the Reader and the Sponsor of a bridge before a move, so no client refuses those.

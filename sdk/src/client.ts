@@ -14,7 +14,7 @@ import { repeatingTornReads } from './plumbing/torn.ts'
 export type Config = {
   /** The deployment decides where money goes, so keep your own copy and do not fetch it from an API. */
   deployment: Deployment
-  /** The API's replicas, for quotes and for following transfers. Sending and balances need none. */
+  /** The API's replicas, for quotes and for following transfers. Balances need none, nor does sending with both transports. */
   api?: string | readonly string[]
   /** Nodes that you trust, or a browser wallet. Sending needs the source's, and checks the destination if it has that too. */
   ashgrove?: Transport

@@ -181,7 +181,13 @@ await play({
       ['deposits', 'brindle'],
       ['payouts', 'ashgrove'],
     ] as const) {
-      const clients = [createTrestle({ ...config, api: [] }), createTrestle({ ...config, [destination]: undefined })]
+      const alone = { ...config, [destination]: undefined, api: [] }
+      const ordinary = { account, order: { direction, to, amount: '1', reference: 'ordinary' } }
+      await assert.rejects(send(createTrestle(alone), ordinary), { code: 'invalid_config' })
+      await assert.rejects(send(createTrestle({ ...alone, api: `${config.api}/nowhere` }), ordinary), { code: 'cannot_tell' })
+      const informed = createTrestle({ ...alone, deployment: { ...deployment, ashgrove, brindle } })
+      await send(informed, ordinary)
+      const clients = [informed, createTrestle({ ...config, api: [] }), createTrestle({ ...config, [destination]: undefined })]
       for (const contract of contracts) {
         const order = { direction, to: contract as Address, amount: '1', reference: 'dead end' }
         for (const client of clients) await assert.rejects(send(client, { account, order }), refusal)

@@ -1,10 +1,11 @@
 // Refuses orders that would revert, or that would end in a refund or a debt, before anything is signed.
-import type { Address, ContractFunctionParameters } from 'viem'
+import { type Address, type ContractFunctionParameters, isAddressEqual } from 'viem'
 import { listContracts } from '../api.ts'
 import { destinationOf, type Ledger, type Trestle } from '../client.ts'
 import { dollarAbi, inboxAbi, mintAbi, vaultAbi } from '../generated/abi.ts'
 import { fromUnits, toUnits } from '../model/amount.ts'
-import { checkRecipient } from '../model/deployment.ts'
+import { checkRecipient, type End } from '../model/deployment.ts'
+import { CannotTellError, describe, RefusedError } from '../model/errors.ts'
 import { type Order, totalOf } from '../model/order.ts'
 import { capWait, outlasts } from '../model/queue.ts'
 import { type Head, readHead, refuse } from '../reading/head.ts'
@@ -16,8 +17,6 @@ import type { Subject } from './paid.ts'
 
 /** The seconds that a Vault with a finality tag adds to each deadline. */
 const tagAllowance = 2 * 3600
-/** Without a node of the destination, the API is given this many milliseconds to name its contracts. Sending never depends on it. */
-const apiPatience = 3000
 
 /** What the destination shows. `blocked` lists the recipients that it would not pay. */
 type Destination = { head: Head; status: Status; hourly: readonly bigint[]; blocked: ReadonlySet<Address>; issuance: Issuance }
@@ -34,7 +33,12 @@ export async function admit(trestle: Trestle, { source, from, orders }: Subject,
   const needed = totalOf(orders)
   if (balance < needed)
     refuse(head, 'insufficient_balance', `${from} has ${fromUnits(balance)} on ${source.name}, and needs ${fromUnits(needed)}.`)
-  const arrival = await arrivalOf(trestle, source, orders, head)
+  const arrival = await arrivalOf(
+    trestle,
+    source,
+    orders.map((order) => ({ from, order })),
+    head,
+  )
   for (const order of orders) arrival.count(order, 1n)
   for (const order of orders) arrival.admit(order)
 }
@@ -63,13 +67,19 @@ type Arrival = {
   admit(order: Order): void
 }
 
-export async function arrivalOf(trestle: Trestle, source: Ledger, orders: readonly Order[], head: Head): Promise<Arrival> {
+export async function arrivalOf(
+  trestle: Trestle,
+  source: Ledger,
+  sent: readonly { from: Address; order: Order }[],
+  head: Head,
+): Promise<Arrival> {
+  const [orders, areToSelf] = [sent.map(({ order }) => order), sent.every(({ from, order }) => isAddressEqual(from, order.to))]
   const isDeposit = source.side === 'ashgrove'
   const [outbox, ledger] = [await statusOf(source, head), destinationOf(trestle, isDeposit ? 'deposits' : 'payouts')]
   const [overrun, there, listed] = await Promise.all([
     isDeposit ? tagOverrun(source, outbox, head) : 0,
     ledger && readDestination(trestle, ledger, source, orders),
-    ledger ? [] : listContracts(trestle.api, AbortSignal.timeout(apiPatience)).catch(() => []),
+    ledger || areToSelf ? [] : contractsBeyond(trestle, source),
   ])
   const inFlight = there ? inFlightOf(outbox, there.status) : []
   const count: Arrival['count'] = (order, times) => {
@@ -104,6 +114,18 @@ export async function arrivalOf(trestle: Trestle, source: Ledger, orders: readon
     )
   }
   return { count, admit }
+}
+
+/** SECURITY: without a node of the destination, only the deployment or the API can show that a recipient is none of its contracts. */
+async function contractsBeyond({ api, deployment }: Trestle, source: Ledger): Promise<Partial<End>[]> {
+  const side = source.side === 'ashgrove' ? 'brindle' : 'ashgrove'
+  if (deployment[side].governance && deployment[side].references) return []
+  const unknown = `It is not known whether the recipient is one of the bridge's contracts on ${side}.`
+  const advice = `Give the client a transport for ${side}, or add governance, references and slot from the API's /v1/deployment to its deployment.`
+  if (!api.hasReplicas) throw new RefusedError(`${unknown} ${advice} An \`api\` will also do.`, { code: 'invalid_config' })
+  return source.unlessAborted(() =>
+    listContracts(api).catch((error) => Promise.reject(new CannotTellError(`${unknown} ${describe(error)} ${advice}`))),
+  )
 }
 
 /** The seconds of a deposit's lifetime that a late finality tag uses up. */

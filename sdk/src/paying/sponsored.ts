@@ -80,12 +80,7 @@ export class SponsoredOrders implements Pick<Job, 'check' | 'next'> {
     )
     await this.#sift(windowCheck(signedOf(this.#open), head))
     // Only orders that would be carried out count towards the queue, so that one without funds cannot crowd out the others.
-    const arrival = await arrivalOf(
-      trestle,
-      source,
-      signedOf(this.#open).map(({ order }) => order),
-      head,
-    )
+    const arrival = await arrivalOf(trestle, source, signedOf(this.#open), head)
     for (const item of this.#all) if (item.wasOffered && isOpen(item)) arrival.count(item.authorization.order, 1n)
     // The caps serve the smallest first, so in that order none delays one that has been admitted.
     const amountOf = ({ authorization }: Item): number => Number(authorization.order.amount)
