@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -28,7 +29,7 @@ func execute(ctx context.Context, root *cobra.Command) error {
 		for _, hook := range []*func(*cobra.Command, []string) error{&command.PreRunE, &command.RunE} {
 			if run := *hook; run != nil {
 				*hook = func(command *cobra.Command, args []string) error {
-					if !slices.Contains(impatient, command.Name()) {
+					if !slices.ContainsFunc(strings.Fields(command.CommandPath()), isImpatient) {
 						command.SetContext(ethrpc.Patient(command.Context()))
 					}
 					fromCommand = run(command, args)
@@ -72,9 +73,11 @@ func (w *checkedWriter) Write(text []byte) (int, error) {
 	return n, err
 }
 
-// impatient lists the commands that do not wait out a provider's rate limit. A service tries again at its next step, the doctor
-// reports it, and a pause must get on to the other ledger.
-var impatient = []string{"signer", "coordinator", "monitor", "api", "gateway", "doctor", "pause"}
+// isImpatient reports that a command, or a group of them, does not wait out a provider's rate limit. A service tries again at its
+// next step, the doctor reports it, and the admin must get on to the other ledger.
+func isImpatient(name string) bool {
+	return slices.Contains([]string{"signer", "coordinator", "monitor", "api", "gateway", "doctor", "admin"}, name)
+}
 
 func helpOrUnknown(command *cobra.Command, args []string) error {
 	if len(args) == 0 {

@@ -71,7 +71,7 @@ func NewReader(caFile string) (Reader, error) {
 var defaultClient = newHTTPClient(nil)
 
 func newHTTPClient(roots *x509.CertPool) *http.Client {
-	return outbound.NewClient(func(t *http.Transport) {
+	return outbound.NewClient(outbound.PingOften, func(t *http.Transport) {
 		t.MaxResponseHeaderBytes, t.TLSClientConfig = maxHeaderBytes, &tls.Config{RootCAs: roots}
 	})
 }

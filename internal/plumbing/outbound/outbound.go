@@ -8,9 +8,10 @@ import (
 	"time"
 )
 
-// An HTTP/2 connection is pinged after pingAfter without a frame, and closed after pingTimeout more.
+// An HTTP/2 connection is pinged after pingAfter without a frame, and closed after pingTimeout more. Some servers hang up on
+// a client that pings several times during one request.
 const (
-	pingAfter   = 2 * time.Second
+	pingAfter   = 10 * time.Second
 	pingTimeout = 4 * time.Second
 )
 
@@ -19,6 +20,9 @@ const (
 func Ping(t *http.Transport) {
 	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout}
 }
+
+// PingOften is for the nodes and the feeds, where every second of silence delays transfers.
+func PingOften(t *http.Transport) { t.HTTP2.SendPingTimeout = 2 * time.Second }
 
 // NewClient returns a client with connections of its own. Give each of its requests a deadline.
 //
