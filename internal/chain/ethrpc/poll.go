@@ -40,8 +40,8 @@ type poll[T any] struct {
 	isAtHash bool
 }
 
-// run returns the replies in the order of their arrival.
-func (p poll[T]) run(ctx context.Context, q *Quorum) (replies []reply[T]) {
+// gather returns the replies in the order of their arrival.
+func (p poll[T]) gather(ctx context.Context, q *Quorum) (replies []reply[T]) {
 	if len(q.seats) == 1 || q.isSerial {
 		for i, node := range q.seats {
 			answer, err := p.ask(ctx, node)
