@@ -1,11 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/protocol"
 )
@@ -58,4 +61,28 @@ func (v *view) verdictsOn(ctx context.Context, texts map[int]claim) map[int]Verd
 
 func doubtfulVerdict(text claim, cause error) Verdict {
 	return Verdict{Obstacle: ReferenceUsed, Err: fmt.Errorf("%s may have been used, and the nodes do not show how: %w", text.Reference, cause), Use: &text.Use}
+}
+
+// checkNotPaidInstantly refuses deposits whose texts have made instant payments, as of a view of Brindle.
+func (v *view) checkNotPaidInstantly(ctx context.Context, from common.Address, orders []Order) error {
+	var texts []claim
+	for _, order := range orders {
+		if order.Direction == protocol.Deposits && order.Reference != "" {
+			texts = append(texts, claimOf(from, Text(order.Reference)))
+		}
+	}
+	if len(texts) == 0 {
+		return nil
+	}
+	found, err := v.lookUp(ctx, texts)
+	if found = slices.DeleteFunc(found, func(one claim) bool { return one.Payment == nil || !one.Payment.Instant }); len(found) == 0 {
+		return v.named(err)
+	}
+	for i := range found {
+		found[i].Conflict = true
+	}
+	if err := v.markFinal(ctx, found); err != nil || !areFinal(found) {
+		return cmp.Or(err, fmt.Errorf("%w, %w", &UsedError{usesOf(found)}, errNotFinal))
+	}
+	return doubted(refuse("%w", &UsedError{usesOf(found)}), v.behind)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -23,6 +24,8 @@ type conditions struct {
 	lastOfAshgrove *bridge.Status
 	// isBlocked has the recipients whom the destination would refuse to pay.
 	isBlocked map[common.Address]bool
+	// isGateway means that the one sender has sent linked batches on Brindle, as instant payments are. It is read only for deposits with texts.
+	isGateway bool
 	queue     transfer.Queue
 	// overrun is how much of a new deposit's lifetime the wait for the source's finality tag would use up.
 	overrun time.Duration
@@ -33,6 +36,9 @@ type conditions struct {
 // reads the source at the block where they were found unpaid, so that an earlier attempt's success cannot cause a refusal.
 func (c *Client) preflight(ctx context.Context, source *view, from common.Address, orders ...Order) error {
 	found, err := c.conditionsAt(ctx, source, []common.Address{from}, orders)
+	if err == nil && found.isGateway {
+		err = found.destination.checkNotPaidInstantly(ctx, from, orders)
+	}
 	if err == nil {
 		err = found.judge(from, orders...)
 	}
@@ -53,7 +59,7 @@ func (c *Client) conditionsAt(ctx context.Context, source *view, senders []commo
 	return c.readConditions(ctx, both, senders, orders)
 }
 
-// readConditions takes one round trip, unless the source has a finality tag.
+// readConditions takes one round trip, or two for a deposit with a text, or if the source has a finality tag.
 func (c *Client) readConditions(ctx context.Context, both views, senders []common.Address, orders []Order) (*conditions, error) {
 	direction := orders[0].Direction
 	source, destination := both[direction.Source()], both[direction.Destination()]
@@ -65,8 +71,8 @@ func (c *Client) readConditions(ctx context.Context, both views, senders []commo
 		}
 		return err
 	}, func(ctx context.Context) (err error) {
-		hourly, found.isBlocked, err = destination.readWelcome(ctx, orders)
-		return destination.named(err)
+		hourly, err = destination.readWelcome(ctx, found, senders, orders)
+		return err
 	}, func(ctx context.Context) (err error) {
 		if len(senders) == 1 {
 			found.funds[senders[0]], err = source.fundsOf(ctx, senders[0])
@@ -82,8 +88,8 @@ func (c *Client) readConditions(ctx context.Context, both views, senders []commo
 	return found, nil
 }
 
-// readWelcome reads what a destination has spent in each hour, and which recipients it would refuse to pay.
-func (v *view) readWelcome(ctx context.Context, orders []Order) (hourly []byte, isBlocked map[common.Address]bool, _ error) {
+// readWelcome reads what a destination has spent in each hour, and sets isBlocked and isGateway.
+func (v *view) readWelcome(ctx context.Context, found *conditions, senders []common.Address, orders []Order) (hourly []byte, _ error) {
 	questions := []bridge.Question{{To: v.Inbox, Input: bridge.Inbox.PackHourlySpending(), Size: len(transfer.Queue{}.Hourly) * common.HashLength}}
 	asked := map[common.Address]int{}
 	for _, order := range orders {
@@ -96,15 +102,23 @@ func (v *view) readWelcome(ctx context.Context, orders []Order) (hourly []byte, 
 			questions = append(questions, bridge.Word(v.Token, token.PackIsBlacklisted(order.To))) // Not every token has it.
 		}
 	}
+	needsLink := v.side == protocol.Brindle && len(senders) == 1 && slices.ContainsFunc(orders, func(o Order) bool { return o.Direction == protocol.Deposits && o.Reference != "" })
+	if needsLink {
+		state, err := v.state(ctx)
+		if err != nil {
+			return nil, err
+		}
+		questions = append(questions, bridge.Word(state.Contracts.References, references.PackLastLink(senders[0])))
+	}
 	answers, err := bridge.Bundle(ctx, v.RPC, v.head.Hash, questions...)
 	if err != nil {
-		return nil, nil, err
+		return nil, v.named(err)
 	}
-	isBlocked = make(map[common.Address]bool, len(asked))
+	found.isBlocked, found.isGateway = make(map[common.Address]bool, len(asked)), needsLink && amountOf(answers[len(answers)-1]) != 0
 	for to, i := range asked {
-		isBlocked[to] = amountOf(answers[i]) != 0
+		found.isBlocked[to] = amountOf(answers[i]) != 0
 	}
-	return answers[0], isBlocked, nil
+	return answers[0], nil
 }
 
 func (c *conditions) readTag(ctx context.Context) error {

@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -207,5 +208,20 @@ func TestARefundThatIsOwedIsOwedToItsSender(t *testing.T) {
 		w.govern(protocol.Brindle, w.Deployment.Brindle.Custodian, bridge.Mint.PackSetRefused(suspect, true))
 		w.govern(protocol.Ashgrove, w.Deployment.Ashgrove.Token, audittest.Dollar.PackBlacklist(alice.Address()))
 		w.await(time.Minute, payments.Owed, "sender_blocked", ids...)
+	})
+}
+
+func TestAClientDoesNotDepositATextThatWasPaidInstantly(t *testing.T) {
+	inWorld(t, func(w *world) {
+		leader := w.start("a")
+		w.succeed(w.accept(invoice(payments.Instant, "a"), payments.Request{Direction: protocol.Payouts, Recipient: shop, Amount: dollar, LedgerReference: "b"})...)
+		leader.kill()
+		c, _ := w.Connect()
+		defer c.Close()
+		if _, err := c.Send(w.Context(), company, client.Deposit(shop, dollar, "a")); !errors.Is(err, client.ErrConflict) || !errors.Is(err, client.ErrRefused) {
+			w.Errorf("it gave %v", err)
+		}
+		must.Get(c.Send(w.Context(), company, client.Deposit(shop, dollar, "b")))
+		w.expectSent(protocol.Deposits, 1)
 	})
 }
