@@ -11,7 +11,7 @@ import { amountOf } from './statuses.mjs'
 /** The statuses, with the reasons of failures, in which an acknowledged order may end. */
 function dueEnds(h, order) {
   const { ledger, form, fate, recipient } = order
-  const refusals = h.isRefused(order) ? ['failed recipient_refused'] : []
+  const refusals = h.isRefused(order) ? ['failed recipient_refused', ...(order.cancelling ? ['cancelled'] : [])] : []
   if (fate === 'withdrawn') return ['cancelled', ...refusals]
   if (fate === 'denied') return ['failed screening_denied', ...refusals]
   if (fate === 'unfunded') return ['failed insufficient_funds', 'failed order_expired', ...refusals]

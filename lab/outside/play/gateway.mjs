@@ -17,7 +17,7 @@ export class Gateway {
   ids = new Map()
   statuses = new Map()
   #bodies = new Map()
-  #setAside = new Set()
+  #setAside = new Map()
   #texts = new Map()
 
   constructor(network, record) {
@@ -99,7 +99,7 @@ export class Gateway {
   }
 
   /** Waits until every acknowledged payment has been reported at its end, as set aside, or as a debt to a recipient who is still blocked. */
-  settle(seconds) {
+  async settle(seconds) {
     let open = this.record.orders.filter(({ amount }) => this.ids.has(amount))
     const hasEnded = ({ amount, recipient }, status = this.statuses.get(amount)) =>
       ENDS.includes(status) || (status === 'queued' && this.#setAside.has(amount)) || (status === 'owed' && recipient !== this.record.unblocked)
@@ -111,7 +111,9 @@ export class Gateway {
       if (open.length) throw new Error(`${open.length} have not, and the first is ${this.statuses.get(open[0].amount)}: ${JSON.stringify(open[0])}`)
       return true
     }
-    return eventually("the gateway's payments to end", look, seconds)
+    await eventually("the gateway's payments to end", look, seconds)
+    // The gateway would send these once their recipient is unblocked, while the record is being closed.
+    for (const order of this.record.orders) if (this.#setAside.get(order.amount) === 'recipient_refused') await this.cancel(order)
   }
 
   /** Notes what was said of a payment. The long parts repeat from report to report, so each is kept once, in `texts`. */
@@ -122,7 +124,7 @@ export class Gateway {
     const { status, reason, transfer, paid_out: paidOut } = payment
     this.record.reports.push({ amount, what, asked, at, number, status, reason: reason?.code, transfer, paidOut, terms, place })
     if (!ENDS.includes(this.statuses.get(amount))) this.statuses.set(amount, status)
-    if (isSetAside({ status, reason: reason?.code })) this.#setAside.add(amount)
+    if (isSetAside({ status, reason: reason?.code })) this.#setAside.set(amount, reason.code)
     else this.#setAside.delete(amount)
   }
 
