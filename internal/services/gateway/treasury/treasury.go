@@ -4,6 +4,7 @@ package treasury
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,10 +39,13 @@ func New(config Config) *Treasury {
 
 // Carriers returns a carrier for each ledger. They send, and the float is refilled, until the term's context ends.
 func (t *Treasury) Carriers(term context.Context) ([]dispatch.Carrier, error) {
-	// A term often begins because the database has failed over. If this finds that it is old, or cannot look, Watch reports it.
+	// A term often begins because the database has failed over. If this cannot look, Watch reports it.
 	checking, cancel := context.WithTimeout(term, checkEvery)
-	_ = t.check(checking, store.Witness)
-	cancel()
+	defer cancel()
+	if err := t.check(checking, store.Witness); errors.Is(err, store.ErrStale) {
+		<-term.Done() // Nothing is sent or followed until a recovery ends the term.
+		return nil, err
+	}
 	var both [len(protocol.Sides)]*carrier
 	for _, side := range protocol.Sides {
 		end, err := t.config.Store.ChainEnd(term, side)

@@ -86,6 +86,10 @@ func (c *carrier) mend(ctx context.Context) {
 			soundAt = time.Now()
 			return nil
 		}
+		if why, err := c.config.Store.NeedsRecovery(ctx); err != nil || why != "" { // A recovery's own link is unknown until it ends.
+			soundAt = time.Now()
+			return err
+		}
 		// Nodes that only lag have the batches by then.
 		if newest, err := c.config.Client.NewestBlockTime(ctx, c.side); err != nil || min(newest.Sub(soundAt), time.Since(soundAt)) < patience {
 			return err
