@@ -58,7 +58,7 @@ func (n *Notifier) Run(ctx context.Context) {
 		running.Go(func() { one.run(ctx) })
 		running.Go(func() { one.sender.WatchLag(ctx, one.lag) })
 	}
-	for service.Sleep(ctx, reportEvery) {
+	for isRunning := true; isRunning; isRunning = service.Sleep(ctx, reportEvery) {
 		n.reportUnlisted(ctx, names)
 	}
 	running.Wait()
@@ -68,6 +68,7 @@ func (n *Notifier) Run(ctx context.Context) {
 func (n *Notifier) reportUnlisted(ctx context.Context, listed []string) {
 	stored, _ := n.store.Webhooks(ctx) // The replica reports a database that is down elsewhere.
 	n.unlistedLag.Reset()
+	n.unlistedLag.WithLabelValues("").Set(0) // The metric exists even if there are none.
 	for _, name := range slices.DeleteFunc(stored, func(name string) bool { return slices.Contains(listed, name) }) {
 		if lag, _ := n.store.WebhookLag(ctx, name); lag > reportEvery {
 			n.unlistedLag.WithLabelValues(name).Set(lag.Seconds())

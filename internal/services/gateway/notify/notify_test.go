@@ -176,8 +176,11 @@ func TestARefusedRequestIsRepeatedWhenTheReceiverSays(t *testing.T) {
 	f.pay("a", 1)
 	registry, _ := f.start("only")
 	f.await("a lag and a failure in the metrics", func() bool {
-		families := ok(registry.Gather())
-		return families[0].Metric[0].Gauge.GetValue() >= 1 && families[1].Metric[0].Gauge.GetValue() >= 1
+		gauges := map[string]float64{}
+		for _, family := range ok(registry.Gather()) {
+			gauges[family.GetName()] = family.Metric[0].Gauge.GetValue()
+		}
+		return gauges["trestle_gateway_webhook_failures"] >= 1 && gauges["trestle_gateway_webhook_lag_seconds"] >= 1
 	})
 	close(recovered)
 	got := f.delivered()
