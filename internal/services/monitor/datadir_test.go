@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/monitor"
@@ -40,4 +41,13 @@ func TestCountingOnTheNextSlotCannotBeTurnedOn(t *testing.T) {
 	if _, err := monitor.LoadConfig(path); err == nil || !strings.Contains(err.Error(), "count_on_next_slot") {
 		t.Errorf("the error is %v", err)
 	}
+}
+
+// The file was saved by the code of 530cbd75, after a forgery that these ledgers do not have.
+func TestAMemoryOfTheLastReleaseStillPauses(t *testing.T) {
+	w := start(t)
+	w.stop()
+	w.memory = must.Get(monitor.Load("testdata/version2", deployment))
+	w.restart()
+	w.wantPaused(13*time.Second, forged...)
 }

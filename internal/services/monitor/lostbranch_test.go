@@ -1,10 +1,12 @@
 package monitor_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"trestle.example/trestle/contracts/bindings"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -44,8 +46,8 @@ func TestAReorgThatIsShallowerThanTheLaneWaitsPausesNothing(t *testing.T) {
 	}
 }
 
-// Only the lost branch had blocks that came faster than min_block_time.
-func TestARestartDoesNotForgetHowFastBlocksHaveCome(t *testing.T) {
+// afterALostFastBranch returns a world whose deposit was minted on a branch, now gone, with blocks faster than min_block_time.
+func afterALostFastBranch(t *testing.T) *world {
 	w := withOneDeposit(t, 500*unit)
 	l := w.ledgers[ashgrove]
 	w.run(3 * 12 * time.Second)
@@ -57,7 +59,22 @@ func TestARestartDoesNotForgetHowFastBlocksHaveCome(t *testing.T) {
 	w.run(2 * time.Second)
 	w.wantMinted(0)
 	l.Rewind(l.Tip().Number - 4)
+	return w
+}
+
+func TestARestartDoesNotForgetHowFastBlocksHaveCome(t *testing.T) {
+	w := afterALostFastBranch(t)
 	w.restart()
 	w.run(2 * time.Minute)
 	w.wantRunning()
+}
+
+func TestExpectedFailureAnEmptyDiskAfterALostFastBranchPausesNothing(t *testing.T) {
+	w := afterALostFastBranch(t)
+	w.wipe()
+	var found error
+	if w.run(2 * time.Minute); w.status(brindle).Paused {
+		found = fmt.Errorf("an honest bridge is paused for %v", w.findings())
+	}
+	knownbug.Expect(t, "deliver-3b", "paused for [premature]", found)
 }

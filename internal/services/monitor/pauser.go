@@ -27,7 +27,7 @@ const (
 	maxPauseGas = params.MaxTxGas / 2
 
 	resendEvery = time.Second
-	// optionalWait is how long a pause waits for what it can do without: an estimate, and the balance.
+	// optionalWait is how long a pause waits for what it can do without: an estimate, the balance, and a nudge's nonce.
 	optionalWait = 2 * time.Second
 	// bumpFactor is large because each block that a thief keeps the pause out of costs more than any fee.
 	bumpFactor = 4
@@ -191,6 +191,8 @@ func (p *pauser) nudge(ctx context.Context, now time.Time) errand {
 	}
 	p.nudgedAt = now
 	head, self, gas := p.follower.head, p.key.Address(), p.gas
+	ctx, cancel := context.WithTimeout(ctx, optionalWait)
+	defer cancel()
 	// A node that lags makes this needless and gets it refused, and the blind alert covers a ledger that stays still.
 	nonce, err := p.follower.RPC.Nonce(ctx, self, head.Hash)
 	if err != nil {
