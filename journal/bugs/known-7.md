@@ -17,4 +17,4 @@ In a true halt no honest delivery counts. One burst bucket was considered as the
 **Cost.** A lone node that answers but is cut off from its peers shows the monitor exactly what a halt and a theft do, so no rule can pause for one and not the other.
 Behind such a node an honest bridge is now paused after 4% of a daily cap, about 7 minutes of peak with the default caps. A resume ends that without a cure.
 Two older tests keep a node still for 3 and 12 minutes under a cap of 10,000,000: `TestAWindDownPausesNothing` and `TestMonitorThatFallsBehindSaysSo`. Those cases now set `max_unverified`.
-A source whose node is unreachable from the start of its halt still leaves only the caps, unless `max_unverified` is set. Otherwise any monitor's dead node would stop the bridge.
+A source whose node is unreachable still leaves only the caps, unless `max_unverified` is set. Otherwise any monitor's dead node would stop the bridge.

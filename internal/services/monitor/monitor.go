@@ -64,7 +64,6 @@ type watcher struct {
 	lookupErr    error // why the verifier's last run left a claim undecided
 	reviewErr    error
 	tagErr       error
-	readAt       time.Time // when the head was last read
 	tracedAt     time.Time // when the query for the token's logs last had its turn
 
 	schedule    scheduleAlert
@@ -113,7 +112,7 @@ func (m *Monitor) Memory() Memory {
 // Step reads both heads, and pauses the bridge if necessary. Call it on every new head, and several times a second besides.
 // An error on one ledger does not stop the work on the other.
 func (m *Monitor) Step(ctx context.Context, now time.Time) error {
-	elapsed := now.Sub(cmp.Or(m.steppedAt, now))
+	lastStep := m.steppedAt
 	m.checkPace(now)
 	for _, w := range m.watchers {
 		w.stale = w.verifier.Stamp(m.latest(now)) || w.stale
@@ -125,8 +124,8 @@ func (m *Monitor) Step(ctx context.Context, now time.Time) error {
 	var updates [2]headUpdate
 	headErrs := m.eachLedger(ctx, func(ctx context.Context, w *watcher) (err error) {
 		if updates[w.side], err = w.readHead(ctx, now); err == nil {
-			w.noteStandstill(elapsed)
-			updates[w.side].watching, w.readAt = now.Sub(w.readAt) <= min(elapsed, maxStepTime), now
+			updates[w.side].watching = w.bookmark.Standstill.At.Equal(lastStep) && now.Sub(lastStep) <= maxStepTime
+			w.noteStandstill(lastStep, now)
 		}
 		return err
 	})

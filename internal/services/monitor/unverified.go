@@ -16,10 +16,11 @@ import (
 // that is stuck looks the same, and an honest bridge that runs at its cap takes an hour to deliver so much.
 const haltedCapDivisor = 25
 
-// Standstill is for how long a node has been seen to answer with one head. Time in which it did not answer does not count.
+// Standstill is for how long a node has been seen to answer with one head, and when it last did.
 type Standstill struct {
 	Head common.Hash   `json:"head"`
 	For  time.Duration `json:"for"`
+	At   time.Time     `json:"at"`
 }
 
 // Resume is an end's last resume, and what its inbox had consumed by then. The admin has vouched for that much.
@@ -34,13 +35,19 @@ type Vouched struct {
 	Final judge.Values `json:"final"`
 }
 
-// noteStandstill takes the time since the last step.
-func (w *watcher) noteStandstill(elapsed time.Duration) {
-	if still := &w.bookmark.Standstill; still.Head != w.head.Hash {
-		*still = Standstill{Head: w.head.Hash}
-	} else {
-		still.For += min(max(elapsed, 0), maxStepTime)
+// noteStandstill takes an answer of the node. The ledger may have moved on while the node or the monitor was away, and a node
+// that is back needs time to learn of that. So such time counts against the standstill.
+func (w *watcher) noteStandstill(lastStep, now time.Time) {
+	still := &w.bookmark.Standstill
+	switch since := max(now.Sub(still.At), 0); {
+	case still.Head != w.head.Hash:
+		still.For = 0
+	case still.At.Equal(lastStep):
+		still.For += min(since, maxStepTime)
+	default:
+		still.For = max(min(still.For, w.settings.MaxHeadAge.Duration)-since, 0)
 	}
+	still.Head, still.At = w.head.Hash, now
 }
 
 // readResume notes a new resume. Where that block's state is gone, the admin has vouched for no lane that has moved since.
@@ -88,15 +95,14 @@ func (m *Monitor) limitUnverified(w *watcher, now time.Time) {
 		return // The monitor is starting, and a remembered finding stands.
 	}
 	value, limit, rule := w.unverified(), m.config.MaxUnverified, "max_unverified is"
-	if limit == 0 {
-		value, limit, rule = new(big.Int), w.status.Caps().Daily/haltedCapDivisor, "while that node shows no new block the limit is"
-		if source.bookmark.Standstill.For >= source.settings.MaxHeadAge.Duration {
-			value = w.beyond(w.bookmark.Vouched.Sent)
-		}
+	applies := limit != 0
+	if still := source.bookmark.Standstill; limit == 0 {
+		value, limit, rule = w.beyond(w.bookmark.Vouched.Sent), w.status.Caps().Daily/haltedCapDivisor, "while that node shows no new block the limit is"
+		applies = still.At.Equal(now) && still.For >= source.settings.MaxHeadAge.Duration
 	}
 	if value.Cmp(new(big.Int).SetUint64(uint64(limit))) <= 0 {
 		m.incidents.Clear(w.side, judge.Unverified)
-	} else if !w.state.Paused {
+	} else if applies && !w.state.Paused {
 		m.raise(w.state.Finding(w.side, judge.Unverified, fmt.Sprintf("The %s has consumed %s that the monitor's %s node cannot vouch for, and %s %s.",
 			w.side.Contract(), judge.Dollars(value), source.side, rule, limit)), now)
 	}

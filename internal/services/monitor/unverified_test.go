@@ -42,10 +42,10 @@ func TestATheftFromAHaltedSourceIsPausedWithTheDefaultSettings(t *testing.T) {
 				w.halt(inbox.Other())
 				w.run(time.Minute)
 				w.wantRunning()
+				before := w.now
 				interrupt(w, func() { w.forge(inbox, 6, w.loot(inbox, 250_000*unit)) })
-				if name == "a wipe" { // It has to see the source stand still again.
-					w.run(time.Minute)
-				}
+				// It has to see the source stand still again.
+				w.run(map[string]time.Duration{"a restart": w.now.Sub(before) + time.Second, "a wipe": time.Minute}[name])
 				w.wantPausedAsUnverified(inbox, 13*time.Second)
 			})
 		}
@@ -91,6 +91,18 @@ func TestANodeThatIsDownOrLagsIsNoHaltedSource(t *testing.T) {
 		w.nodes[ashgrove].Down, w.nodes[ashgrove].Lag = true, time.Hour
 		w.mintMuch()
 		w.nodes[ashgrove].Down = false
+		w.run(30 * time.Second)
+		w.wantRunning()
+	})
+	t.Run("down since a halt that has ended", func(t *testing.T) {
+		w := start(t)
+		w.halted[ashgrove] = true
+		w.run(2 * time.Minute)
+		w.nodes[ashgrove].Down, w.nodes[ashgrove].Lag, w.halted[ashgrove] = true, time.Hour, false
+		w.mintMuch()
+		w.wantRunning()
+		w.nodes[ashgrove].Down = false
+		w.restart()
 		w.run(30 * time.Second)
 		w.wantRunning()
 	})
