@@ -13,4 +13,5 @@ Test: go test ./internal/services/api -count 1 -run '^(TestABackdatedReleaseIsIn
 
 **Test.** It fails without the fix. The original case, on the real programs, failed before the fix and passes with it.
 
-**Cost.** A binary search of each of the six lanes, so about 25 more queries for each lane that has millions of entries.
+**Cost.** A binary search of each lane, in place of reading 90 s of later transfers. With 300,000 transfers on a busy machine, a sender's statement took 10 to 14 ms against 16 on SQLite,
+and 17 to 18 ms against 28 to 33 on PostgreSQL.

@@ -11,6 +11,7 @@ Test: go test ./client ./internal/services/api -count 1 -run '^(TestABackdatedRe
 
 **Fix.** Each block's summary records when the replica indexed it. A delivery counts as forged only once its source has a block from 90 s after that (`index/lag.go`).
 The field is optional JSON, so schema 17 stands. A block that lacks it takes the time of the next that has one.
+Indexes that 530cbd75 wrote, on SQLite and PostgreSQL, gave the same lists afterwards, and a webhook went on with no gap or repeat.
 
 **The same mistake elsewhere.** Statements ([read-1](read-1.md)) and reserves ([read-9](read-9.md)) had it. So had the Go client, which gave a backdated delivery's short list as whole. It now cannot tell,
 unless both ends are paused or a repair has followed. By reading, the audit and the monitor already count from their own sighting, and the gateway compares no stamps of two ledgers to judge a transfer.

@@ -38,6 +38,9 @@ const (
 // healthStates lists the states from best to worst.
 var healthStates = []string{healthOK, healthDegraded, healthStalled, healthPaused}
 
+// healthReasons lists those of worstProblem, the most serious first.
+var healthReasons = []string{"pause", "stale", "handover", "repair", "token", "backing", "quorum", "delivery", "finality", "cap", "closed", "signers"}
+
 var (
 	errNotMeasured = errors.New("it has not read the backlog from its index lately")
 	errTagUnseen   = errors.New("it did not see when a waiting transfer became final")
@@ -263,8 +266,7 @@ func (c conditions) predictable() bool {
 // worse returns the health of the direction that is worse off, with the longest wait of either.
 func worse(a, b Health) Health {
 	rankA, rankB := slices.Index(healthStates, a.Health), slices.Index(healthStates, b.Health)
-	// Having no signer to spare delays nothing yet, so any other reason matters more.
-	if rankB > rankA || (rankB == rankA && a.Reason == "signers" && b.Reason != a.Reason) {
+	if rankB > rankA || (rankB == rankA && slices.Index(healthReasons, b.Reason) < slices.Index(healthReasons, a.Reason)) {
 		a, b = b, a
 	}
 	a.OldestWaitingSeconds = max(a.OldestWaitingSeconds, b.OldestWaitingSeconds)

@@ -249,3 +249,12 @@ func TestASignerWithAFastClockKeepsUpIfItsHeightDoes(t *testing.T) {
 		t.Fatalf("%d signers keep up", count)
 	}
 }
+
+func TestAMildReasonOfOneDirectionHidesNoWorseOneOfTheOther(t *testing.T) {
+	for _, pair := range [][2]string{{"cap", "token"}, {"closed", "backing"}, {"cap", "quorum"}, {"signers", "closed"}} {
+		mild, grave := Health{Health: healthDegraded, Reason: pair[0]}, Health{Health: healthDegraded, Reason: pair[1]}
+		if worse(mild, grave) != grave || worse(grave, mild) != grave {
+			t.Errorf("%s hides %s", pair[0], pair[1])
+		}
+	}
+}
