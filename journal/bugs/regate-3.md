@@ -12,3 +12,6 @@ Test: go test ./internal/services/gateway/dispatch -run TestAClientDoesNotDeposi
 **Cost.** One more round trip before a deposit with a text.
 
 The test fails without the fix, and the case that first showed it now passes.
+
+**The SDK** paid it again too. It now looks a deposit's text up on Brindle, at the cost of a round trip, and throws a `ConflictError`. A client with no transport for Brindle, such as the web app, cannot look, and would still pay.
+Its test, which fails without that: `go test -C lab ./e2e -run 'TestTheSDKPaysOnceByAnyPairOfWays/instant'`.

@@ -245,5 +245,12 @@ await play({
         message: RegExp(`instant payment.*${hash}`),
       })
     assert.deepEqual(await send(trestle, { account, order: earlier }), { ...sent, repeat: true })
+
+    // A gateway makes it in place of a deposit, so a deposit with its text would pay twice. A burn's text is free.
+    const again = deposit({ to, amount: '2', reference: 'at once' })
+    const clash = { name: 'ConflictError', message: RegExp(`instant payment.*${hash}`) }
+    for (const action of [send, authorize]) await assert.rejects(action(trestle, { account, order: again }), clash)
+    await assert.rejects(sendBatch(trestle, { account, orders: [again] }), clash)
+    for (const make of [burn, deposit]) await send(trestle, { account, order: make({ to, amount: '2', reference: 'both ways' }) })
   },
 })

@@ -8,12 +8,12 @@ import { checkRecipient, type End } from '../model/deployment.ts'
 import { CannotTellError, describe, RefusedError } from '../model/errors.ts'
 import { type Order, totalOf } from '../model/order.ts'
 import { capWait, outlasts } from '../model/queue.ts'
-import { type Head, readHead, refuse } from '../reading/head.ts'
-import { checkChain, laneOf, type Status, statusOf, taggedBlock, waiting } from '../reading/ledger.ts'
+import { type Head, readHead, refuse, refuseWith } from '../reading/head.ts'
+import { checkChain, laneOf, type Status, statusCall, statusOf, taggedBlock, waiting } from '../reading/ledger.ts'
 import { readMany } from '../reading/multicall.ts'
 import { fundsOf } from './funds.ts'
 import { admitBurn, admitMint, type Issuance, readIssuance } from './issuer.ts'
-import type { Subject } from './paid.ts'
+import { paidInstantly, type Subject } from './paid.ts'
 
 /** The seconds that a Vault with a finality tag adds to each deadline. */
 const tagAllowance = 2 * 3600
@@ -81,6 +81,7 @@ export async function arrivalOf(
     ledger && readDestination(trestle, ledger, source, orders),
     ledger || areToSelf ? [] : contractsBeyond(trestle, source),
   ])
+  const instant = isDeposit && ledger && there ? await paidInstantly(ledger, sent, there.head) : undefined
   const inFlight = there ? inFlightOf(outbox, there.status) : []
   const count: Arrival['count'] = (order, times) => {
     const lane = laneOf(outbox, order)
@@ -90,6 +91,8 @@ export async function arrivalOf(
     checkRecipient(order.to, outbox.contracts, there?.status.contracts ?? {}, ...listed)
     admitWait(head, order, overrun, `Finality on ${source.name} is late, and`)
     if (!ledger || !there) return
+    const clash = instant?.get(order)
+    if (clash) refuseWith(there.head, clash)
     refuseIfStopped(ledger, there.status, order, there.head)
     if (there.blocked.has(order.to)) {
       refuse(
@@ -160,10 +163,10 @@ async function readDestination(trestle: Trestle, ledger: Ledger, source: Ledger,
       ? { address: ledger.custodian, abi: mintAbi, functionName: 'refused' }
       : { address: ledger.token, abi: dollarAbi, functionName: 'isBlacklisted' } // A token without it blocks nobody.
   try {
-    const [status, issuance, [remote, hourly, ...verdicts]] = await Promise.all([
-      statusOf(ledger, head),
+    const [issuance, [state, remote, hourly, ...verdicts]] = await Promise.all([
       readIssuance(ledger, head),
       readMany<ContractFunctionParameters[]>(ledger, head.hash, [
+        statusCall(ledger),
         { address: ledger.earlier_bridges?.[0] ?? ledger.bridge, abi: vaultAbi, functionName: 'remoteChainId' },
         { address: ledger.inbox, abi: inboxAbi, functionName: 'hourlySpending' },
         ...recipients.map((to) => ({ ...blocks, args: [to] })),
@@ -172,6 +175,7 @@ async function readDestination(trestle: Trestle, ledger: Ledger, source: Ledger,
     if (!hourly?.result || Number(remote?.result) !== source.chain_id) {
       throw new Error(`The node of ${ledger.name} does not show the bridge that the deployment lists.`)
     }
+    const status = await statusOf(ledger, head, state?.result as Status | undefined)
     const blocked = new Set(recipients.filter((_, i) => verdicts[i]?.result))
     return { head, status, hourly: hourly.result as readonly bigint[], blocked, issuance }
   } catch (error) {

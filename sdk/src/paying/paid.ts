@@ -12,7 +12,7 @@ import { CancelledError, ConflictError, ExpiredError, ReferenceUsedError, type U
 import { type Head, refuse } from '../reading/head.ts'
 import { finalBlock } from '../reading/ledger.ts'
 import { findPayments } from '../reading/search.ts'
-import { batchesOf, checkStanding, isFreshlyCancelled, isFreshlyExpired, type Use, usesOf } from '../reading/uses.ts'
+import { batchesOf, checkStanding, isFreshlyCancelled, isFreshlyExpired, paidUsesOf, type Use, usesOf } from '../reading/uses.ts'
 import type { Attempts, Progress } from '../transactions/job.ts'
 
 /** The transaction that carried a payment. It is in a block, but a reorg may yet undo it. */
@@ -115,6 +115,29 @@ export function refuseUnclean(uses: readonly Use[], head: Head): void {
     const problem = state === 'unused' && typeof reference === 'string' && referenceProblem(reference)
     if (problem) refuse(head, 'unclean_reference', problem)
   }
+}
+
+/**
+ * SECURITY: a gateway's instant payment stands for a deposit, though only Brindle records its text. This returns the refusal of each
+ * deposit that would pay one again.
+ */
+export async function paidInstantly(
+  brindle: Ledger,
+  deposits: readonly { from: Address; order: Order }[],
+  head: Head,
+): Promise<Map<Order, ConflictError>> {
+  const texts = deposits.flatMap(({ from, order: { reference } }) => (reference ? { from, reference } : []))
+  const refusals = new Map<Order, ConflictError>()
+  const judge = async (use: Use): Promise<void> => {
+    const payments = (await paymentsOf(brindle, use, head)).filter(({ lane }) => lane === undefined)
+    if (payments.length === 0) return
+    const { used, sentence } = tell({ use, payments, asOrdered: [] })
+    for (const { from, order } of deposits) {
+      if (from === use.from && order.reference === use.reference) refusals.set(order, new ConflictError(sentence, [used]))
+    }
+  }
+  await Promise.all((await paidUsesOf(brindle, texts, head)).map(judge))
+  return refusals
 }
 
 async function paymentsOf(ledger: Ledger, { from, ref, state, searchFrom, payments }: Use, head: Head): Promise<Payment[]> {

@@ -25,17 +25,18 @@ export async function checkChain(ledger: Ledger): Promise<void> {
   }
 }
 
-/** SECURITY: the end in service gets calls, signatures and allowances, so no node may name one that the deployment lacks. */
-export function statusOf(ledger: Ledger, head: Head): Promise<Status> {
+export const statusCall = ({ reader, inbox }: Ledger) =>
+  ({ address: reader, abi: readerAbi, functionName: 'status', args: [inbox] }) as const
+
+/**
+ * A caller that has made `statusCall` beside others passes its result.
+ *
+ * SECURITY: the end in service gets calls, signatures and allowances, so no node may name one that the deployment lacks.
+ */
+export function statusOf(ledger: Ledger, head: Head, result?: Status): Promise<Status> {
   return readOnce(head, 'status', async () => {
-    const { node, name, reader: address, inbox } = ledger
-    const status = await readContract(node, {
-      address,
-      abi: readerAbi,
-      functionName: 'status',
-      args: [inbox],
-      blockHash: head.hash,
-    })
+    const { node, name } = ledger
+    const status = result ?? (await readContract(node, { ...statusCall(ledger), blockHash: head.hash }))
     const { endpoint } = status.contracts
     if (!endsOf(ledger).some((end) => isAddressEqual(end, endpoint))) refuseWith(head, new MovedError(name, endpoint))
     return status

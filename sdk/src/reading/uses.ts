@@ -67,6 +67,17 @@ export async function usesOf(ledger: Ledger, questions: readonly Question[], hea
   return resolved.flatMap((uses) => uses.find(({ state }) => state === 'paid') ?? uses.slice(0, 1))
 }
 
+/** Returns the uses of those references that this bridge has paid, as they are spelled. It reads no batch of version 1. */
+export async function paidUsesOf(ledger: Ledger, questions: readonly Question[], head: Head): Promise<Use[]> {
+  const asked = questions.map((question) => ({ ...question, ref: refOf(question.reference) }))
+  const records = await readRecords(ledger, asked, head)
+  return asked.flatMap((each) => {
+    const record = records.get(each.from + each.ref)
+    if (!record) throw new Error(`The node of ${ledger.name} gave no state for a reference.`)
+    return states[record.state] === 'paid' ? [{ ...each, state: 'paid', searchFrom: record.searchFrom, batches: zeroHash }] : []
+  })
+}
+
 async function readRecords(
   ledger: Ledger,
   asked: readonly Pick<Use, 'from' | 'ref'>[],
