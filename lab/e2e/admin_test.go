@@ -119,6 +119,7 @@ func TestCalldataForAMultisig(t *testing.T) {
 	})
 	w.cast(network.AdminKey, protocol.Ashgrove, printed[1][1], printed[1][2])
 	w.admin("Nothing to do", change...)
+	w.adminFails("is not a signer", "rotate", "--remove", w.net.Accounts[network.AttackerKey].Hex(), "--add", somebody, "--only", "ashgrove")
 
 	w.admin("done", "pause", "--send")
 	for _, side := range protocol.Sides {

@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
 )
 
@@ -27,7 +29,7 @@ type roster struct {
 }
 
 var (
-	signerRoster = roster{"signer", "SignersSet(address[],uint8)", func(r *viewBatch) (common.Address, []common.Address) {
+	signerRoster = roster{"signer", signersSet, func(r *viewBatch) (common.Address, []common.Address) {
 		return r.governance(), r.status.Signers
 	}}
 	monitorRoster = roster{"monitor", "MonitorSet(address,bool)", func(r *viewBatch) (common.Address, []common.Address) {
@@ -63,7 +65,10 @@ func (list roster) removing(contracts []*Contract, accounts []common.Address, ta
 		unknown = slices.DeleteFunc(unknown, func(account common.Address) bool { return slices.Contains(all, account) })
 		finding := "do not show that it ever was"
 		for _, r := range views {
-			if unknown, err = list.neverIn(r, unknown); err != nil {
+			if unknown, err = list.neverIn(r, unknown); errors.Is(err, errFirstSignersUnknown) {
+				proposal.Notes = append(proposal.Notes, fmt.Sprintf("%s is not a signer, and %v. Check the signers: they are %v.", unknown[0], err, r.status.Signers))
+				return proposal, nil
+			} else if err != nil {
 				finding = fmt.Sprintf("could not be searched for whether it ever was (%v)", err)
 			}
 		}
@@ -84,6 +89,10 @@ func (list roster) neverIn(r *viewBatch, accounts []common.Address) ([]common.Ad
 	ctx, cancel := context.WithTimeout(r.ctx, longestSearch)
 	defer cancel()
 	query := ethereum.FilterQuery{Addresses: []common.Address{keeper}, Topics: [][]common.Hash{{crypto.Keccak256Hash([]byte(list.event))}}}
+	if list.event == signersSet {
+		query.Topics[0] = append(query.Topics[0], executedTopic)
+	}
+	var logs []types.Log
 	for page, err := range ethrpc.PagesBackward(ctx, r.branch.RPC, query, r.contract.DeployedAt, r.head.Number) {
 		accounts = slices.DeleteFunc(accounts, func(account common.Address) bool {
 			word := common.BytesToHash(account[:])
@@ -94,6 +103,33 @@ func (list roster) neverIn(r *viewBatch, accounts []common.Address) ([]common.Ad
 		if err != nil || len(accounts) == 0 {
 			return accounts, err
 		}
+		logs = slices.Concat(page.Logs, logs)
 	}
-	return accounts, nil
+	first, err := r.unloggedSigners(logs)
+	return slices.DeleteFunc(accounts, func(account common.Address) bool { return slices.Contains(first, account) }), err
+}
+
+const signersSet = "SignersSet(address[],uint8)"
+
+var (
+	executedTopic          = crypto.Keccak256Hash([]byte("Executed(bytes32)"))
+	errFirstSignersUnknown = errors.New("the nodes no longer show whom the first rotation removed")
+)
+
+// unloggedSigners returns the signers before the oldest logged set, if a change brought that and not the constructor.
+// That is so for contracts in a ledger's genesis, and for nodes that prune their logs.
+func (r *viewBatch) unloggedSigners(logs []types.Log) ([]common.Address, error) {
+	oldest := slices.IndexFunc(logs, func(log types.Log) bool { return !slices.Contains(log.Topics, executedTopic) })
+	if oldest <= 0 {
+		return nil, nil
+	}
+	before, err := r.branch.RPC.HeaderByNumber(r.ctx, logs[oldest].BlockNumber-1)
+	var signers []common.Address
+	if err == nil {
+		signers, err = bridge.View(r.ctx, r.branch.RPC, r.governance(), before.Hash, governance.PackSigners(), governance.UnpackSigners)
+	}
+	if err != nil {
+		return nil, errFirstSignersUnknown
+	}
+	return signers, nil
 }
