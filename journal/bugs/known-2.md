@@ -1,0 +1,14 @@
+Status: fixed
+Test: go test ./internal/tools/payroll -run 'TestAnotherPayerIsFoundBehind|TestAFileThatAnotherAccountMay|TestNobodysWord'
+
+# A payroll was paid again from another account and machine
+
+**How it showed.** The list of limits described it. With the fix undone, the first test accepts a copy whose row is 66,000 transfers back.
+
+**Cause.** A partial search counted as a whole one. `--earlier-payer-stopped` was believed against any evidence.
+
+**Fix.** The search covers every transfer, and is checked against each lane's count. Where it cannot, the API is asked, or else a new row is refused until a column `payer` or `--no-other-payer` settles it. The flag no longer counts against a pending transaction, or for a gateway's row that is not on record as failed.
+
+**Test.** Each fails with the fix undone. On the real programs, a copy behind 66,500 transfers was refused.
+
+**Cost.** A run reads up to 1,000,000 transfers in each direction, and beyond that needs one of the three. Nothing can find a row that waits in another machine's mempool or gateway, since no ledger shows it. The logs of version 1 are not searched.

@@ -1,0 +1,14 @@
+Status: fixed
+Test: go test -C lab ./e2e -count 1 -run TestAWaitForAnIDIgnores
+
+# `status ID --wait` waited for the whole batch
+
+**How it showed.** An independent test of the readers. It exited 1 at its timeout for a transfer that was minted.
+
+**Cause.** It followed the transaction, and picked out the transfer afterwards.
+
+**Fix.** `WaitOptions.Only` narrows the wait.
+
+**Test.** The original case failed before the fix, and passes on the real programs.
+
+**Cost.** None.

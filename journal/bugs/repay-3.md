@@ -1,0 +1,14 @@
+Status: fixed
+Test: go test ./internal/tools/payroll -run TestAFailureSaysNothing
+
+# `--earlier-payer-stopped` believed an old `failed`
+
+**How it showed.** An independent test of the fixes to payrolls. Another file had since queued the row again, and both payers paid it.
+
+**Cause.** The file's own results were taken for the latest.
+
+**Fix.** A failure counts only if no other results have the row as pending later, or under another payment.
+
+**Test.** It fails with the fix undone. The original case passes on the real programs.
+
+**Cost.** None.

@@ -1,0 +1,14 @@
+Status: fixed
+Test: go test ./internal/tools/payroll -run TestAnotherPayerIsFoundBehind
+
+# The column `payer` hid a payer who had stood in
+
+**How it showed.** An independent test of the fixes to payrolls. The named account paid the file again, 66,500 transfers later.
+
+**Cause.** The column skipped the search.
+
+**Fix.** The search always runs. The column and `--no-other-payer` only settle one that was not whole.
+
+**Test.** The test has the case. The original passes on the real programs.
+
+**Cost.** The search.
