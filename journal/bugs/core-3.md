@@ -8,4 +8,4 @@ Test: go test ./internal/services/coordinator -run TestTwoLanesWithBacklogsShare
 **Cause.** The planner passed over a lane whose next entry did not fit yet, and gave the room to the other. So the bucket never grew to the size of the large transfer.
 
 **Fix.** While the lane that has waited longer lacks only burst room, half of the refill since it was last served is kept for it. Two lanes with backlogs then share the cap about equally.
-What the next block refills anyway is not kept: a first try that kept the whole amount made lane 1 late under the least burst cap, which four tests of the simulation showed.
+If the entry has only missed the start of a block, what the next one refills is not kept ([recore-2](recore-2.md)). A first try that always kept the whole amount made lane 1 late under the least burst cap, which four tests of the simulation showed.

@@ -22,6 +22,7 @@ func sum(c counts) uint64 { return c[0] + c[1] + c[2] }
 type forecast struct {
 	cursors      counts
 	daily, burst amounts         // each lane's room
+	opening      amounts         // the burst room at the start of the block
 	mint         protocol.Amount // what the token lets the bridge mint
 	caps         protocol.CapLimits
 	time         uint64 // the block's timestamp
@@ -61,6 +62,7 @@ func (f forecast) later(by time.Duration) forecast {
 			f.burst[lane] = f.burst[0] - min(protocol.Reserve(f.caps.Burst), f.burst[0])
 		}
 	}
+	f.opening = f.burst
 	return f
 }
 

@@ -92,11 +92,14 @@ func (p planner) divideRoom(f forecast) (goal counts, crowdedOut int) {
 		if p.last(lane) <= f.cursors[lane] {
 			continue
 		}
-		if !f.affords(w, lane) {
+		isBlocked := rest.advance(w, lane, p.last(lane)) == f.cursors[lane]
+		if isBlocked {
 			rest.burst[lanes[1]] -= min(p.savings(f, lane), rest.burst[lanes[1]])
+		}
+		if !f.affords(w, lane) {
 			continue
 		}
-		if rest.advance(w, lane, p.last(lane)) == f.cursors[lane] && mayOpen && f.served[lane] < slices.Max(f.served[:]) {
+		if isBlocked && mayOpen && f.served[lane] < slices.Max(f.served[:]) {
 			crowdedOut = lane
 		}
 		mayOpen = false
@@ -114,7 +117,10 @@ func (p planner) savings(f forecast, lane int) protocol.Amount {
 	blocks := min(f.height-min(f.served[lane], f.height), uint64(2*f.caps.Refill/time.Second))
 	waited := time.Duration(blocks) * min(max(p.blockTime, time.Second), maxTimedBlock)
 	amount := w.entry(f.cursors[lane] + 1).Amount
-	return min(f.refill(waited/2), amount-min(f.refill(p.blockTime), amount)) // The next block brings the rest.
+	if amount <= f.opening[lane] { // It has only missed the start of this block, and the next one brings the rest.
+		amount -= min(f.refill(p.blockTime), amount)
+	}
+	return min(f.refill(waited/2), amount)
 }
 
 // fill returns the largest batch toward a goal that fits a transaction and consumes at most that many entries.

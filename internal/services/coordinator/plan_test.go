@@ -212,10 +212,16 @@ func TestACheckpointBehindBatchesInFlightIsNotYetTooLarge(t *testing.T) {
 
 // The bucket refills 7,500 a second, and each lane has more waiting than it refills in the ten minutes.
 func TestTwoLanesWithBacklogsShareTheBurstCap(t *testing.T) {
+	expectShares(t, 0, 2_000_000)
+	expectShares(t, 2_000, 1_000_000)
+}
+
+// expectShares lets remittances take that many dollars at the end of each block.
+func expectShares(t *testing.T, remittances protocol.Amount, least uint64) {
 	w := newWorld(t, protocol.Payouts, false)
 	w.restart(func(o *Options) { o.Limits = DefaultConfig().Ashgrove })
 	w.mine(1, slices.Repeat([]protocol.Amount{200_000}, 30)...)
-	w.mineSigned(1, slices.Repeat([]protocol.Amount{5_000}, 1_000)...)
+	w.mineSigned(1, slices.Repeat([]protocol.Amount{2_000}, 2_500)...)
 	r := w.relayer
 	p := planner{windows: &r.source.windows, stops: must.Get(r.stops(w.destination.Now())), limits: r.configuredLimits(), blockTime: time.Second}
 	f := r.atHead()
@@ -229,8 +235,9 @@ func TestTwoLanesWithBacklogsShareTheBurstCap(t *testing.T) {
 				f.served[lane] = f.height
 			}
 		}
+		f.burst[0] -= remittances * protocol.Unit
 	}
-	if first, second := f.cursors[1]*5_000, f.cursors[2]*200_000; min(first, second) < 2_000_000 {
+	if first, second := f.cursors[1]*2_000, f.cursors[2]*200_000; min(first, second) < least {
 		t.Errorf("lane 1 got %d, and lane 2 %d", first, second)
 	}
 }
