@@ -57,6 +57,16 @@ function counted(): { client: Trestle; untilSent(): number; methods: string[] } 
   }
 }
 
+async function payInstantly(orders: Order[]): Promise<string> {
+  const abi = parseAbi([
+    'function payMany((bytes32 batches, (bytes24 previous, bytes32 id, bytes tags) link, (bytes32 firstRef, bytes texts, bytes payments)[] groups))',
+  ])
+  const minter = { address: deployment.brindle.bridge as Address, abi, account, chain: null }
+  const hash = await node('brindle').writeContract({ ...minter, functionName: 'payMany', args: [batchOf(orders)] })
+  await node('brindle').waitForTransactionReceipt({ hash })
+  return hash
+}
+
 await play({
   async 'every pair of ways'() {
     await fund()
@@ -225,6 +235,15 @@ await play({
       await assert.rejects(sendAt(offset), { name: 'ExpiredError', used: [{ reference: at(offset), state: 'expired' }] })
   },
 
+  // It fails while bug sdk-instant is open.
+  async 'instant payment that the client cannot see'() {
+    await fund()
+    await payInstantly([burn({ to, amount: '2', reference: 'unseen' })])
+    const order = deposit({ to, amount: '2', reference: 'unseen' })
+    const sending = send(createTrestle({ ...config, brindle: undefined }), { account, order })
+    await assert.rejects(sending, { name: 'ConflictError' }, 'it was paid again')
+  },
+
   // An instant payment shares its sender's references with burns, and is not the same payment.
   async 'instant payment'() {
     await fund()
@@ -233,12 +252,7 @@ await play({
     )
     const earlier = burn({ to, amount: '2', numbered: { series: 'instant', number: 1 } })
     const sent = await send(trestle, { account, order: earlier })
-    const abi = parseAbi([
-      'function payMany((bytes32 batches, (bytes24 previous, bytes32 id, bytes tags) link, (bytes32 firstRef, bytes texts, bytes payments)[] groups))',
-    ])
-    const minter = { address: deployment.brindle.bridge as Address, abi, account, chain: null }
-    const hash = await node('brindle').writeContract({ ...minter, functionName: 'payMany', args: [batchOf(orders)] })
-    await node('brindle').waitForTransactionReceipt({ hash })
+    const hash = await payInstantly(orders)
     for (const order of orders)
       await assert.rejects(send(trestle, { account, order }), {
         name: 'ConflictError',
