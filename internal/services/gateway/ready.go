@@ -29,8 +29,6 @@ func (p *progress) check(backlog *store.Backlog, now time.Time) error {
 		return fmt.Errorf("the queue of %s stands still: %s", store.Routes[stalled], backlog.Routes[stalled].Waiting.Message)
 	case now.Sub(p.ledAt) > stuckAfter:
 		return errors.New("no replica leads; the database may take no writes")
-	case backlog.Lack.Held > stuckAfter:
-		return errors.New("no payment can fail or be cancelled, because Brindle runs no transaction of the treasury; it may lack gas there")
 	}
 	return nil
 }

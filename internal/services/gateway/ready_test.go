@@ -13,7 +13,7 @@ func TestAGatewayThatCannotSendIsNotReady(t *testing.T) {
 	stalled, now := store.Backlog{Leader: "one"}, time.Now()
 	stalled.Routes[store.Deposits].Waiting.Code = treasury.CannotSend
 	for name, backlog := range map[string]*store.Backlog{
-		"stalled": &stalled, "leaderless": {}, "unwitnessed": {Leader: "one", Lack: store.Lack{Held: time.Minute}},
+		"stalled": &stalled, "leaderless": {},
 	} {
 		var p progress
 		must.NoError(t, p.check(new(store.Backlog), now))

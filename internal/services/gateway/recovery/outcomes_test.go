@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -59,6 +60,7 @@ func TestALostCancellationWaitsForTheOperator(t *testing.T) {
 		for _, one := range unwanted {
 			keys = append(keys, one.Key)
 		}
+		keys[1] = strconv.Quote(keys[1])
 		said, err = w.recoverWith(p.Store, recovery.Config{Cancel: keys})
 		if !errors.Is(err, recovery.ErrUnreviewed) || strings.Contains(said, "unwanted") || !strings.Contains(said, "Cancelled 6 payments. 1 of") {
 			w.Fatalf("it ends with %v", err)

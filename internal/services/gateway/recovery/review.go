@@ -35,6 +35,10 @@ func (c Config) review(ctx context.Context, say func(format string, args ...any)
 	}
 
 	unwanted := slices.Compact(slices.Sorted(slices.Values(c.Cancel)))
+	isUnwanted := func(key string) bool {
+		_, is := slices.BinarySearch(unwanted, key)
+		return is
+	}
 	var cancelled, left int
 	err := c.each(ctx, payments.Queued, func(p payments.Payment, found store.Finding) error {
 		if found == store.Made || p.Refill || store.IsWithheld(p.Reason) {
@@ -44,7 +48,7 @@ func (c Config) review(ctx context.Context, say func(format string, args ...any)
 			say("WARNING: a lost batch has made another payment under the key %q. The one of %s to %s is cancelled.", p.IdempotencyKey, p.Amount, p.Recipient)
 			return c.Store.CancelRecovered(ctx, store.IDOf(p.IdempotencyKey))
 		}
-		if _, isUnwanted := slices.BinarySearch(unwanted, p.IdempotencyKey); isUnwanted {
+		if both := store.Spellings(p.IdempotencyKey); isUnwanted(both[0]) || isUnwanted(both[1]) {
 			cancelled++
 			return c.Store.CancelRecovered(ctx, store.IDOf(p.IdempotencyKey))
 		}

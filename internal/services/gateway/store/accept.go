@@ -52,7 +52,7 @@ func (c *candidate) isUndescribed() bool { return c.answer.IsRepeat && c.answer.
 func (s *Store) Accept(ctx context.Context, submissions []Submission) ([]Acceptance, error) {
 	call := &arrival{done: make(chan error, 1), candidates: mapped(submissions, func(one Submission) *candidate {
 		one.ID, one.HasOwnID = IDOf(one.Key), true
-		return &candidate{Submission: one, twin: IDOf(spellings(one.Key)[1]), claim: s.claimOf(one.Payment), body: encodeRow(paymentFormat, &one.Payment)}
+		return &candidate{Submission: one, twin: IDOf(Spellings(one.Key)[1]), claim: s.claimOf(one.Payment), body: encodeRow(paymentFormat, &one.Payment)}
 	})}
 	select {
 	case s.arrivals <- call:
@@ -116,7 +116,7 @@ func (t *session) answerRepeat(c *candidate, earlier *precedents) bool {
 		case isStored:
 			c.answer.Err = ErrConflict
 		case isKept:
-			c.answer = t.store.answerFrom(kept, spellings(c.Key)[spelling], c.Payment)
+			c.answer = t.store.answerFrom(kept, Spellings(c.Key)[spelling], c.Payment)
 		default:
 			continue
 		}

@@ -2,22 +2,23 @@ package store
 
 import (
 	"context"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client/payments"
 )
 
-// announce appends an event for each change, all in one row. Writes take turns, so no event appears behind one that has been read.
+// announce makes an event of each change, at once or when it is witnessed.
+func (t *session) announce(batch int64, changes []change) { t.appendEvents(batch, t.holdEnds(changes)) }
+
+// appendEvents appends an event for each change, all in one row. Writes take turns, so no event appears behind one that has been read.
 // Numbers keep up with the clock's microseconds, so those of a restored database are still higher than any that a reader has seen.
-func (t *session) announce(batch int64, changes []change) {
+func (t *session) appendEvents(batch int64, changes []change) {
 	if len(changes) == 0 {
 		return
 	}
 	t.state.LastEvent = max(t.state.LastEvent, t.now) + int64(len(changes))
 	t.exec("INSERT INTO gateway_events VALUES ($1, $2, $3, $4)", t.state.LastEvent, t.now, batch, encodeRow(changesFormat, &changes))
-	t.holdEnds(changes)
 }
 
 // event is one change of a row of events.
@@ -39,9 +40,6 @@ func (t *session) shownEvents(after int64, limit int) ([]payments.Event, error) 
 	events, err := t.events(after, limit)
 	if err != nil {
 		return nil, err
-	}
-	if held := t.heldEvent(); held != 0 {
-		events = slices.DeleteFunc(events, func(e event) bool { return e.number >= held })
 	}
 	stored, err := t.payments(mapped(events, func(e event) int64 { return e.seq }))
 	if err != nil {

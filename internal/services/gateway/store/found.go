@@ -117,7 +117,7 @@ func (t *session) recognise(c *candidate, found foundByTag) {
 }
 
 func (p Payment) respelled() Payment {
-	p.Key = spellings(p.Key)[1]
+	p.Key = Spellings(p.Key)[1]
 	p.ID = IDOf(p.Key)
 	return p
 }

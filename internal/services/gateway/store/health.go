@@ -93,9 +93,7 @@ func Inspect(ctx context.Context, location string, deployment protocol.Deploymen
 }
 
 func (t *session) inspect(found *Inspection) (err error) {
-	hasState := "SELECT count(*) > 0 FROM sqlite_schema WHERE name = 'gateway_state'"
 	if t.store.db.IsPostgres {
-		hasState = "SELECT to_regclass('gateway_state') IS NOT NULL"
 		if err := t.checkStandby(); err != nil {
 			return err
 		}
@@ -108,7 +106,7 @@ func (t *session) inspect(found *Inspection) (err error) {
 			return err
 		}
 	}
-	if exists, err := column[bool](t, hasState); !cmp.Or(exists...) {
+	if exists, err := t.hasTable("gateway_state"); !exists {
 		return err
 	}
 	if err := t.loadStateFrom(0); err != nil {

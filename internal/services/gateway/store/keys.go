@@ -12,8 +12,8 @@ import (
 // keysMigration adds what is kept for ever of each pruned payment. A row has the stubs of all keys that share its 8 bytes of a hash.
 var keysMigration = migration{statements: "CREATE TABLE gateway_keys (id BIGINT PRIMARY KEY, body BYTEA NOT NULL)"}
 
-// spellings returns a key, and the same one with or without the quotes of an HTTP header's string. Both name one payment.
-func spellings(key string) [2]string {
+// Spellings returns a key, and the same one with or without the quotes of an HTTP header's string. Both name one payment.
+func Spellings(key string) [2]string {
 	if bare, err := strconv.Unquote(key); err == nil && strconv.Quote(bare) == key {
 		return [...]string{key, bare}
 	}
@@ -22,7 +22,7 @@ func spellings(key string) [2]string {
 
 // GetByKey is Get for an idempotency key.
 func (s *Store) GetByKey(ctx context.Context, key string) (found payments.Payment, err error) {
-	for _, spelling := range spellings(key) {
+	for _, spelling := range Spellings(key) {
 		if found, err = s.Get(ctx, IDOf(spelling)); !errors.Is(err, ErrNotFound) {
 			break
 		}

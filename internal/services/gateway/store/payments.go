@@ -50,7 +50,7 @@ func (s *Store) cancel(ctx context.Context, id ID, check func(*state) error) (de
 			verdict.Until, verdict.Reason.Message = timeOf(t.now), "The gateway will not send the order. Anyone who has it still can, "+
 				"until its valid_before or until its sender cancels its reference."
 			if described.Progress = (payments.Progress{Status: payments.Queued, Reason: verdict.Reason}); !isRepeat {
-				t.hold(heldRow(p.Seq, t.state.LastEvent+1))
+				t.hold(t.heldRow(p.Seq, nil))
 			}
 		}
 		return t.judge([]Verdict{verdict})

@@ -46,9 +46,7 @@ func (s *Store) writeWhile(ctx context.Context, step func(*session) (bool, error
 
 func (t *session) prune(before int64) (hasDeleted bool, _ error) {
 	positions := slices.Collect(maps.Values(t.state.Webhooks))
-	if held := t.heldEvent(); held != 0 {
-		positions = append(positions, held-1)
-	}
+	before = min(before, cmp.Or(t.state.Unwitnessed.HeldSince, before))
 	for _, position := range positions {
 		if unsent, err := t.firstEventAfter(position); err != nil {
 			return false, err

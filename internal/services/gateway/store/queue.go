@@ -19,7 +19,6 @@ type Backlog struct {
 	Stale string
 	// Leader is the replica whose lease is running, or "".
 	Leader string
-	Lack   Lack
 }
 
 // RouteBacklog is one route's part of a Backlog.
@@ -36,7 +35,7 @@ type RouteBacklog struct {
 // Backlog reads tallies that every commit keeps, so it counts no rows.
 func (s *Store) Backlog(ctx context.Context) (Backlog, error) {
 	return reading(ctx, s, func(t *session) (Backlog, error) {
-		backlog := Backlog{Refills: t.state.Refills, Stale: t.state.Stale, Lack: t.lack()}
+		backlog := Backlog{Refills: t.state.Refills, Stale: t.state.Stale}
 		if held := t.state.Leases[dispatching]; held.lastsAt(t.now) {
 			backlog.Leader = held.Replica
 		}

@@ -115,3 +115,13 @@ func TestAKeyThatIsLostWithoutATraceDoesNotPassItsIDOn(t *testing.T) {
 	f.equal(f.accept(other)[0].Payment.ID == lost, false)
 	f.is(errOf(f.Get(t.Context(), ok(ParseID(lost)))), ErrNotFound)
 }
+
+func TestADumpOfAnOlderSchemaCanBeLoadedOverANewerDatabase(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		f.deposits(1, 1)
+		f.is(f.write(f.Context(), func(t *session) error { t.state.Schema = 3; return nil }), nil) // The later ones only add tables.
+		restored := replicaOf(f, f.location)
+		f.equal(ok(restored.NeedsRecovery(f.Context())), isCopy)
+		f.equal(restored.get("1").Status, payments.Queued)
+	})
+}

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"encoding/json"
+	"regexp"
 	"strings"
 )
 
@@ -103,6 +104,9 @@ func (s *Store) create(ctx context.Context) error {
 		if err := t.loadStateFrom(0); err != nil || t.state.Schema == schemaVersion {
 			return err
 		}
+		if err := t.dropLeftovers(); err != nil {
+			return err
+		}
 		for _, step := range migrations[t.state.Schema:] {
 			if s.db.IsPostgres {
 				step.statements += step.postgresOnly
@@ -126,4 +130,33 @@ func (s *Store) create(ctx context.Context) error {
 		t.exec("UPDATE gateway_state SET body = $1", body) // Its version stays, so an old or empty database still shows as one.
 		return nil
 	})
+}
+
+var createdTable = regexp.MustCompile(`CREATE TABLE (\w+)`)
+
+// dropLeftovers deals with a dump of an older schema that was loaded over a newer database. The tables that it lacks are not its own.
+func (t *session) dropLeftovers() error {
+	if t.state.Schema == 0 {
+		return nil
+	}
+	for _, step := range migrations[t.state.Schema:] {
+		for _, match := range createdTable.FindAllStringSubmatch(step.statements+step.postgresOnly, -1) {
+			if exists, err := t.hasTable(match[1]); err != nil {
+				return err
+			} else if exists {
+				t.exec("DROP TABLE " + match[1])
+				t.state.Stale = isCopy
+			}
+		}
+	}
+	return t.flush()
+}
+
+func (t *session) hasTable(name string) (bool, error) {
+	query := "SELECT name FROM sqlite_schema WHERE name = $1"
+	if t.store.db.IsPostgres {
+		query = "SELECT tablename::text FROM pg_tables WHERE schemaname = current_schema() AND tablename = $1"
+	}
+	names, err := column[string](t, query, name)
+	return len(names) > 0, err
 }

@@ -21,9 +21,9 @@ var Ending = payments.Reason{
 }
 
 // witnessMigration adds a row for each failure or cancellation that no link in a block follows. Its batch has the first link
-// that was sealed after it, or is 0.
+// that was sealed after it, or is 0. Its body is the event that waits, if any.
 var witnessMigration = migration{
-	statements:   "CREATE TABLE gateway_unwitnessed (seq BIGINT PRIMARY KEY, event BIGINT NOT NULL, batch BIGINT NOT NULL, body BYTEA NOT NULL);",
+	statements:   "CREATE TABLE gateway_unwitnessed (seq BIGINT PRIMARY KEY, since BIGINT NOT NULL, batch BIGINT NOT NULL, body BYTEA NOT NULL);",
 	postgresOnly: "ALTER TABLE gateway_unwitnessed SET (vacuum_truncate = false);",
 }
 
@@ -32,8 +32,8 @@ type unwitnessed struct {
 	// Since is the time of the first commit that no sealed link follows, or 0. HasEnds says whether such commits ended a payment.
 	Since   int64 `json:",omitzero"`
 	HasEnds bool  `json:",omitzero"`
-	// Event is the lowest in gateway_unwitnessed, or 0. HeldSince is when it became that.
-	Event, HeldSince int64 `json:",omitzero"`
+	// HeldSince is the earliest time in gateway_unwitnessed, or 0.
+	HeldSince int64 `json:",omitzero"`
 }
 
 // RequireWitness makes the store show a failure or a cancellation only once ExpectLink has seen a later link of the Witness.
@@ -45,28 +45,33 @@ func (t *session) noteUnwitnessed() {
 	t.state.Unwitnessed.Since = cmp.Or(t.state.Unwitnessed.Since, t.now)
 }
 
-// holdEnds notes the failures and cancellations among the newest events.
-func (t *session) holdEnds(changes []change) {
+// holdEnds keeps back the failures and cancellations among some changes, and returns the others.
+func (t *session) holdEnds(changes []change) []change {
+	isEnd := func(c change) bool { return stageOf(c.Status).isUnpaid() }
 	var rows []row
 	for i := range changes {
-		if stageOf(changes[i].Status).isUnpaid() {
-			rows = append(rows, heldRow(changes[i].seq, t.state.LastEvent-int64(len(changes)-1-i)))
+		if one := changes[i : i+1]; isEnd(one[0]) {
+			rows = append(rows, t.heldRow(one[0].seq, one))
 		}
 	}
-	t.hold(rows...)
+	if len(rows) == 0 || !t.hold(rows...) {
+		return changes
+	}
+	return slices.DeleteFunc(slices.Clone(changes), isEnd)
 }
 
-// heldRow says that a payment awaits a link, and so do the events from a number on.
-func heldRow(seq, event int64) row { return row{[]int64{seq, event, 0}, []byte{}} }
+func (t *session) heldRow(seq int64, events []change) row {
+	return row{[]int64{seq, t.now, 0}, encodeRow(changesFormat, &events)}
+}
 
-func (t *session) hold(rows ...row) {
-	if lacking := &t.state.Unwitnessed; len(rows) > 0 {
-		t.noteUnwitnessed()
-		if lacking.HasEnds = true; lacking.Event == 0 {
-			lacking.Event, lacking.HeldSince = rows[0].integers[1], t.now
-		}
-		t.insert("gateway_unwitnessed", rows, "ON CONFLICT (seq) DO UPDATE SET batch = 0")
+// hold reports whether the rows now await a link. A recovery's or a migration's need not: an older copy must go through that again.
+func (t *session) hold(rows ...row) bool {
+	if t.noteUnwitnessed(); t.store.needsWitness {
+		lacking := &t.state.Unwitnessed
+		lacking.HasEnds, lacking.HeldSince = true, min(cmp.Or(lacking.HeldSince, t.now), t.now)
+		t.insert("gateway_unwitnessed", rows, "ON CONFLICT (seq) DO UPDATE SET batch = 0, body = excluded.body")
 	}
+	return t.store.needsWitness
 }
 
 // noteLink records that a batch has a link of the Witness.
@@ -82,37 +87,40 @@ const isWitnessed = "batch > 0 AND batch < $1"
 
 // hasWitnessed reports whether releaseEnds would release any.
 func (t *session) hasWitnessed(next int64) (bool, error) {
-	if t.state.Unwitnessed.Event == 0 {
+	if t.state.Unwitnessed.HeldSince == 0 {
 		return false, nil
 	}
 	seqs, err := column[int64](t, "SELECT seq FROM gateway_unwitnessed WHERE "+isWitnessed+" LIMIT 1", next)
 	return len(seqs) > 0, err
 }
 
-// releaseEnds records that the Witness has run all of its batches below a number.
+// releaseEnds records that the Witness has run all of its batches below a number, and announces some of the ends that they follow.
 func (t *session) releaseEnds(next int64) error {
-	t.exec("DELETE FROM gateway_unwitnessed WHERE "+isWitnessed, next)
-	first, err := column[int64](t, "SELECT coalesce(min(event), 0) FROM gateway_unwitnessed")
-	t.state.Unwitnessed.Event, t.state.Unwitnessed.HeldSince = cmp.Or(first...), 0
-	if t.state.Unwitnessed.Event != 0 {
-		t.state.Unwitnessed.HeldSince = t.now
+	const atOnce = 8_000
+	seqs, err := column[int64](t, "SELECT seq FROM gateway_unwitnessed WHERE "+isWitnessed+" ORDER BY seq LIMIT $2", next, atOnce)
+	if err != nil {
+		return err
 	}
+	ends, err := decodeLists(t, changesFormat, "SELECT body FROM gateway_unwitnessed WHERE seq = ANY($1) ORDER BY since, seq", seqs)
+	if err = cmp.Or(err, t.loadSlots(seqs...)); err != nil {
+		return err
+	}
+	ends = slices.DeleteFunc(ends, func(c change) bool { return !t.slot(c.seq).stage.isUnpaid() }) // A recovery has found it paid.
+	for i := range ends {
+		t.setSlot(ends[i].seq, t.slot(ends[i].seq)) // Its retention counts from its event.
+	}
+	t.appendEvents(0, ends)
+	t.exec("DELETE FROM gateway_unwitnessed WHERE seq = ANY($1)", seqs)
+	first, err := column[int64](t, "SELECT coalesce(min(since), 0) FROM gateway_unwitnessed")
+	t.state.Unwitnessed.HeldSince = cmp.Or(first...)
 	return err
-}
-
-// heldEvent returns the number of the first event that may not be shown yet, or 0.
-func (t *session) heldEvent() int64 {
-	if !t.store.needsWitness {
-		return 0
-	}
-	return t.state.Unwitnessed.Event
 }
 
 // maskEnds shows those of some payments as queued whose ends are not witnessed.
 //
 // SECURITY: a caller who reads such an end pays by another way, and an old database that nothing gives away would pay too.
 func (t *session) maskEnds(stored []Payment, shown []payments.Payment) error {
-	if t.heldEvent() == 0 || !slices.ContainsFunc(shown, func(p payments.Payment) bool { return stageOf(p.Status).isUnpaid() }) {
+	if t.state.Unwitnessed.HeldSince == 0 || !slices.ContainsFunc(shown, func(p payments.Payment) bool { return stageOf(p.Status).isUnpaid() }) {
 		return nil
 	}
 	held, err := column[int64](t, "SELECT seq FROM gateway_unwitnessed WHERE seq = ANY($1) ORDER BY seq", seqsOf(stored))
@@ -127,7 +135,7 @@ func (t *session) maskEnds(stored []Payment, shown []payments.Payment) error {
 // AwaitsWitness reports whether a restore could still undo a payment's failure or cancellation unnoticed.
 func (s *Store) AwaitsWitness(ctx context.Context, id ID) (bool, error) {
 	return reading(ctx, s, func(t *session) (bool, error) {
-		if t.heldEvent() == 0 {
+		if t.state.Unwitnessed.HeldSince == 0 {
 			return false, nil
 		}
 		held, err := column[int64](t, "SELECT seq FROM gateway_payments JOIN gateway_unwitnessed USING (seq) WHERE id = $1", short(id[:]))

@@ -1,0 +1,28 @@
+package store
+
+import (
+	"testing"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+)
+
+func TestAnEndThatAwaitsItsLinkHoldsUpNoOtherEvent(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		f.RequireWitness()
+		f.deposits(1, 2)
+		ok(f.Cancel(f.Context(), IDOf("1")))
+		b := f.seal(Deposits, 1)
+		f.record(b, payments.Succeeded, b.Members)
+		f.pruneAll()
+		f.equal(f.story(), []string{"2 succeeded"})
+
+		link := client.NewLink(client.LinkHash{})
+		f.is(f.trySeal(Batch{Route: Instant, Link: link}), nil)
+		linkedAt := ok(reading(f.Context(), f.Store, func(t *session) (int64, error) { return t.now, nil }))
+		f.is(f.ExpectLink(f.Context(), Witness, client.ChainEnd{Hash: link.Hash(), Block: 1}, "it is old"), nil)
+		f.equal(f.story(), []string{"2 succeeded", "1 cancelled"})
+		f.is(f.writeWhile(f.Context(), func(t *session) (bool, error) { return t.prune(linkedAt) }), nil)
+		f.equal(f.story(), []string{"1 cancelled"})
+	})
+}
