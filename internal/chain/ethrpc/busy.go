@@ -24,6 +24,15 @@ func Patient(ctx context.Context) context.Context { return context.WithValue(ctx
 
 func isPatient(ctx context.Context) bool { return ctx.Value(patienceKey{}) != nil }
 
+// busyFor notes a rate limit, and returns for how long the node has given nothing else. All of a command's requests share that wait.
+func (n *Node) busyFor() time.Duration {
+	if since := n.busySince.Load(); since != nil {
+		return time.Since(*since)
+	}
+	n.busySince.Store(new(time.Now()))
+	return 0
+}
+
 // busyError is a refusal that has nothing to do with its request.
 type busyError struct{ error }
 

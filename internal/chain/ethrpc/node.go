@@ -68,6 +68,7 @@ type Node struct {
 	isClosed atomic.Bool
 	// busyWording is how the node last refused a trivial request, or nil.
 	busyWording atomic.Pointer[string]
+	busySince   atomic.Pointer[time.Time]
 }
 
 // Dial returns the client of one node. It connects on first use, and reconnects after any failure.

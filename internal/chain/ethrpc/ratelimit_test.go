@@ -43,12 +43,16 @@ func TestACommandWaitsOutALimitOfAMinute(t *testing.T) {
 	for lasts, passes := range map[time.Duration]bool{time.Minute: true, time.Hour: false} {
 		synctest.Test(t, func(t *testing.T) {
 			start := time.Now()
-			_, err := persist(Patient(t.Context()), Dial(AnyChain, "http://provider"), func() (int, error) {
-				if time.Since(start) < lasts {
-					return 0, rpc.HTTPError{StatusCode: http.StatusTooManyRequests}
-				}
-				return 1, nil
-			})
+			node := Dial(AnyChain, "http://provider")
+			var err error
+			for range 3 { // A command may ask again.
+				_, err = persist(Patient(t.Context()), node, func() (int, error) {
+					if time.Since(start) < lasts {
+						return 0, rpc.HTTPError{StatusCode: http.StatusTooManyRequests}
+					}
+					return 1, nil
+				})
+			}
 			if took := time.Since(start); (err == nil) != passes || took > 80*time.Second {
 				t.Errorf("a limit of %s took %s, and gave %v", lasts, took, err)
 			}

@@ -16,13 +16,16 @@ const (
 
 // retry repeats an attempt with exponential backoff while it fails with a transient error. Without retries, a job of
 // many requests would rarely finish against a provider that fails one in twenty. Every request is idempotent.
-func retry[T any](ctx context.Context, attempt func() (T, error)) (T, error) {
-	for began, retries := time.Now(), 0; ; retries++ {
+func retry[T any](ctx context.Context, n *Node, attempt func() (T, error)) (T, error) {
+	for retries := 0; ; retries++ {
 		answer, err := attempt()
-		if !isTransient(err) {
-			return answer, err
+		mayRetry := isTransient(err) && retries < maxRetries
+		if err == nil {
+			n.busySince.Store(nil)
+		} else if isPatient(ctx) && isTransient(err) && isRateLimit(err) {
+			mayRetry = n.busyFor() < commandPatience
 		}
-		if mayWait := isPatient(ctx) && isRateLimit(err) && time.Since(began) < commandPatience; retries >= maxRetries && !mayWait {
+		if !mayRetry {
 			return answer, err
 		}
 		// The jitter keeps requests that were rate limited together from being retried together.
@@ -40,7 +43,7 @@ func retry[T any](ctx context.Context, attempt func() (T, error)) (T, error) {
 func persist[T any](ctx context.Context, n *Node, attempt func() (T, error)) (T, error) {
 	for series := 1; ; series++ {
 		before := n.answered.Load()
-		answer, err := retry(ctx, attempt)
+		answer, err := retry(ctx, n, attempt)
 		if err == nil {
 			n.answered.Add(1)
 		}

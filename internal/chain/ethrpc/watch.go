@@ -27,7 +27,7 @@ func (n *Node) Head(ctx context.Context) (Header, error) {
 		return latest.answer, latest.err
 	}
 	began, before := time.Now(), n.received.Load()
-	head, err := retry(ctx, func() (Header, error) { return n.head(ctx) })
+	head, err := retry(ctx, n, func() (Header, error) { return n.head(ctx) })
 	if n.subscribes() && time.Since(began) >= probeTimeout && n.received.Load() == before {
 		n.abandon(errSilent)
 		n.disconnect()
@@ -99,7 +99,7 @@ func (n *Node) follow(ctx context.Context, report func(Header)) error {
 	for {
 		var head Header
 		err := n.patiently(ctx, func() (err error) {
-			head, err = retry(ctx, func() (Header, error) { return n.head(ctx) })
+			head, err = retry(ctx, n, func() (Header, error) { return n.head(ctx) })
 			return err
 		})
 		if err != nil {
