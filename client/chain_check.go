@@ -24,6 +24,7 @@ const (
 	AmountOutOfRange Obstacle = "amount_out_of_range"
 	InvalidReference Obstacle = "invalid_reference"
 	ReferenceUsed    Obstacle = "reference_used"
+	Unreadable       Obstacle = "ledger_unreachable" // The nodes do not say whether its text is used.
 	WindingDown      Obstacle = "winding_down"
 	FundsShort       Obstacle = "insufficient_funds"
 	CapsFull         Obstacle = "caps_full" // The deposit would wait so long that it would be refunded, or an issuer's token has no room for it.
@@ -33,7 +34,7 @@ const (
 type Verdict struct {
 	Obstacle Obstacle
 	Err      error
-	Use      *Use // with ReferenceUsed. It has no State if the nodes cannot tell.
+	Use      *Use // with ReferenceUsed or Unreadable. It has no State if the nodes cannot tell.
 }
 
 // CheckOptions say how some orders would be paid.

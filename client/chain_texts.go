@@ -49,7 +49,11 @@ func (v *view) verdictsOn(ctx context.Context, texts map[int]claim) map[int]Verd
 	for n, i := range places {
 		asked[n] = texts[i]
 	}
-	for n, f := range v.lookUpFinal(ctx, asked) {
+	findings := v.lookUpFinal(ctx, asked)
+	if slices.ContainsFunc(findings, func(f finding) bool { return f.err != nil }) {
+		_ = v.readStates(ctx, v.head.Hash, asked) // It only chooses the reason.
+	}
+	for n, f := range findings {
 		if f.err != nil {
 			verdicts[places[n]] = doubtfulVerdict(asked[n], f.err)
 		} else if f.isUsed() {
@@ -60,7 +64,10 @@ func (v *view) verdictsOn(ctx context.Context, texts map[int]claim) map[int]Verd
 }
 
 func doubtfulVerdict(text claim, cause error) Verdict {
-	return Verdict{Obstacle: ReferenceUsed, Err: fmt.Errorf("%s may have been used, and the nodes do not show how: %w", text.Reference, cause), Use: &text.Use}
+	if text.State == "" || text.State == Unused {
+		return Verdict{Obstacle: Unreadable, Err: fmt.Errorf("the nodes do not show whether %s is used: %w", text.Reference, cause), Use: &Use{Reference: text.Reference}}
+	}
+	return Verdict{Obstacle: ReferenceUsed, Err: fmt.Errorf("%s is used, and the nodes do not show how: %w", text.Reference, cause), Use: &Use{Reference: text.Reference}}
 }
 
 // checkNotPaidInstantly refuses deposits whose texts have made instant payments, as of a view of Brindle.

@@ -43,7 +43,7 @@ func (q *queue) spareMade(ctx context.Context, queued []store.Payment, verdicts 
 		}
 	}
 	for _, v := range trial.Verdicts {
-		if instead[v.Seq] = denials[v.Seq]; v.Reason.Code == string(client.ReferenceUsed) {
+		if instead[v.Seq] = denials[v.Seq]; v.Reason.Code == string(client.ReferenceUsed) || v.Reason.Code == string(client.Unreadable) {
 			instead[v.Seq] = v
 		}
 	}

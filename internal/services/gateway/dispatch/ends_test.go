@@ -225,3 +225,18 @@ func TestAClientDoesNotDepositATextThatWasPaidInstantly(t *testing.T) {
 		w.expectSent(protocol.Deposits, 1)
 	})
 }
+
+func TestOnlyInstantPaymentsWithLedgerReferencesWaitForAshgrove(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.Halt(protocol.Ashgrove, true)
+		time.Sleep(2 * time.Minute)
+		ids := w.accept(invoice(payments.Instant, "a"), instant(""))
+		w.start("a")
+		w.await(15*time.Second, payments.Queued, "ledger_unreachable", ids[0])
+		if time.Sleep(5 * time.Second); w.get(ids[1]).Status == payments.Queued {
+			w.Errorf("the other is %+v", w.get(ids[1]).Progress)
+		}
+		w.Halt(protocol.Ashgrove, false)
+		w.succeed(ids...)
+	})
+}
