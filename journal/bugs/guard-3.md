@@ -13,4 +13,4 @@ A cancellation or a denial withholds it: the store lets it into no batch that is
 **Cost.** Such an order stays `queued` for up to 24 hours, and is judged at least every minute. A cancellation of an order answers `queued`.
 
 The tests fail without the fix, and the case that first showed it now passes. Tests that expected an end at once now expect `queued`, or sign with short deadlines.
-The lab's checker and the outside judge count an order that is set aside as they counted its end, and now refuse an end that comes too early.
+The lab's load signs orders to refused recipients with short deadlines, and its checker is unchanged. The outside judge accepts an order that is set aside only if it outlasts its story, and refuses an end that comes too early.

@@ -17,7 +17,7 @@ type Payments struct {
 	Acknowledged int `json:"acknowledged"`
 	Ended        int `json:"ended"`   // of those acknowledged: credited, refunded, recorded as owed, or rightly failed
 	Failed       int `json:"failed"`  // of those ended: not sent, because the recipient is refused
-	Settled      int `json:"settled"` // of those acknowledged: the gateway had reported their end, or had declined them
+	Settled      int `json:"settled"` // of those acknowledged: the gateway had reported their end
 	Retried      int `json:"retried"` // sent again for want of an answer
 	Refills      int `json:"refills"`
 	PaymentTimes
@@ -106,10 +106,8 @@ func (c *cashier) fateOf(chain protocol.Side, sent *record.Sent) fate {
 }
 
 // isRightlyFailed tells whether the gateway declined to send money to a recipient that would not be credited.
-// A customer's order outlasts the run, so it may fail only once its number has expired.
 func (f fate) isRightlyFailed() bool {
-	said := f.Exchange.Statement
-	return f.ToRefused && f.payment == nil && (f.chain == protocol.Brindle && said.IsDeclined || f.chain != protocol.Brindle && said.Status == "failed")
+	return f.ToRefused && f.payment == nil && f.Exchange.Statement.Status == "failed"
 }
 
 func (c *cashier) fail(kind Kind, f fate, format string, args ...any) {
@@ -143,7 +141,7 @@ func (c *cashier) follow(chain protocol.Side, sent *record.Sent) fate {
 func (c *cashier) checkAcknowledged(f fate) {
 	answers := f.Exchange
 	c.counts.Acknowledged++
-	if answers.Statement.IsSettled() || f.isRightlyFailed() {
+	if answers.Statement.IsSettled() {
 		c.counts.Settled++
 	}
 	switch {

@@ -46,7 +46,6 @@ type reported struct {
 	Created time.Time `json:"created"`
 	Status  string    `json:"status"`
 	Reason  struct {
-		Code    string `json:"code"`
 		Message string `json:"message"`
 	} `json:"reason"`
 	Sender      common.Address   `json:"sender"`
@@ -194,16 +193,15 @@ func (p reported) statement(askedAt time.Duration) record.Statement {
 	return record.Statement{
 		AskedAt: askedAt, Status: p.Status, Reason: p.Reason.Message, Sender: p.Sender, Recipient: p.Recipient, Amount: uint64(p.Amount),
 		Ref: p.Ref, Transfer: p.Transfer, Source: p.Source, Destination: p.Destination,
-		IsDeclined: p.Status == "queued" && p.Reason.Code == "recipient_refused" || p.Status == "failed" && p.Reason.Code == "number_expired",
 	}
 }
 
-// note records what the gateway said, and tells whether the payment is settled or declined.
+// note records what the gateway said, and tells whether the payment is settled.
 func (b *bookkeeper) note(r *request, p reported, askedAt time.Duration) bool {
 	said := p.statement(askedAt)
 	b.change(func() {
 		r.exchange.Statement = said
 		r.exchange.Recognise(p.ID, p.Created)
 	})
-	return said.IsSettled() || said.IsDeclined
+	return said.IsSettled()
 }

@@ -27,16 +27,17 @@ const (
 	acceptPatience = 2 * time.Second
 	// orderLife is how long an order outlasts the run.
 	orderLife = time.Hour
+	// refusedLife is how long one to a refused recipient outlasts the traffic. It can fail only once it has expired.
+	refusedLife = 20 * time.Second
 )
 
 // company is the load that goes through the gateway: one HTTP request for each transfer.
 type company struct {
-	schedule    *scenario.Schedule
-	replicas    *replicas
-	windows     *windows
-	validBefore time.Time     // of every order
-	requests    []request     // in order of time
-	answered    chan struct{} // is closed once every request and every copy has been
+	schedule *scenario.Schedule
+	replicas *replicas
+	windows  *windows
+	requests []request     // in order of time
+	answered chan struct{} // is closed once every request and every copy has been
 	// events is by idempotency key, and nil unless the scenario follows them.
 	events map[string]*record.Events
 
@@ -48,9 +49,10 @@ type company struct {
 // request is one transfer, and what has become of it.
 type request struct {
 	*scenario.Transfer
-	chain     protocol.Side
-	index     int                // in that ledger's schedule
-	signature protocol.Signature // of a burn
+	chain       protocol.Side
+	index       int                // in that ledger's schedule
+	signature   protocol.Signature // of a burn
+	validBefore time.Time
 
 	sentAt, acceptedAt time.Duration
 	attempts           int
@@ -78,8 +80,7 @@ func newCompany(schedule *scenario.Schedule, urls []string, apiKey string) *comp
 	for i, p := range order {
 		c.requests[i] = request{Transfer: p.Transfer, chain: p.chain, index: p.index}
 	}
-	c.validBefore = time.Now().Add(schedule.Scenario.Duration.Duration + schedule.Scenario.Drain.Duration + orderLife)
-	c.signAll()
+	c.signAll(time.Now().Add(schedule.Scenario.Duration.Duration + schedule.Scenario.Drain.Duration + orderLife))
 	if schedule.Scenario.Gateway.FollowEvents {
 		c.expectEvents()
 	}
@@ -88,17 +89,13 @@ func newCompany(schedule *scenario.Schedule, urls []string, apiKey string) *comp
 
 // signAll signs the burns before the clock starts, so that the run does not pay for it. It leaves half of the cores to
 // the network, whose links run in this process.
-func (c *company) signAll() {
+func (c *company) signAll(validBefore time.Time) {
 	var signers sync.WaitGroup
 	for part := range slices.Chunk(c.requests, 2*len(c.requests)/runtime.GOMAXPROCS(0)+1) {
 		signers.Go(func() {
 			for i := range part {
 				if r := &part[i]; r.chain == protocol.Brindle {
-					raw, err := crypto.Sign(c.order(r).Digest(genesis.Deployment).Bytes(), r.Sender.Key())
-					if err != nil {
-						panic(err) // the digest and the key are ours
-					}
-					r.signature = protocol.NewSignature([crypto.SignatureLength]byte(raw))
+					r.sign(validBefore)
 				}
 			}
 		})
@@ -117,6 +114,9 @@ func (c *company) run(ctx context.Context, start time.Time) {
 		clients.Go(func() {
 			if r.chain == protocol.Brindle && !c.windows.await(ctx, numbered{r.Sender, r.Number}) {
 				return
+			}
+			if r.chain == protocol.Brindle && r.ToRefused {
+				r.sign(start.Add(max(c.schedule.Scenario.Duration.Duration, time.Since(start)) + refusedLife))
 			}
 			body := c.body(r)
 			if r.Repeated {
@@ -147,7 +147,7 @@ func (c *company) body(r *request) []byte {
 		asked.Speed = payments.Instant
 	}
 	if r.chain == protocol.Brindle {
-		asked = payments.Request{Order: c.order(r)}
+		asked = payments.Request{Order: r.order()}
 	}
 	body, err := json.Marshal(asked)
 	if err != nil {
@@ -156,10 +156,19 @@ func (c *company) body(r *request) []byte {
 	return body
 }
 
-func (c *company) order(r *request) *client.Authorization {
+func (r *request) sign(validBefore time.Time) {
+	r.validBefore = validBefore
+	raw, err := crypto.Sign(r.order().Digest(genesis.Deployment).Bytes(), r.Sender.Key())
+	if err != nil {
+		panic(err) // the digest and the key are ours
+	}
+	r.signature = protocol.NewSignature([crypto.SignatureLength]byte(raw))
+}
+
+func (r *request) order() *client.Authorization {
 	return &client.Authorization{
 		Order: client.NumberedBurn(r.To, protocol.Amount(r.Amount), transfer.WindowSeries, r.Number),
-		From:  r.From, ValidBefore: uint64(c.validBefore.Unix()), Bridge: genesis.Deployment.Brindle.Bridge, Signature: r.signature[:],
+		From:  r.From, ValidBefore: uint64(r.validBefore.Unix()), Bridge: genesis.Deployment.Brindle.Bridge, Signature: r.signature[:],
 	}
 }
 

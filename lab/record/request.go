@@ -58,7 +58,6 @@ type Statement struct {
 	AskedAt             time.Duration
 	Status              string // empty if it never answered, and NotFound if it did not know the payment
 	Reason              string
-	IsDeclined          bool // It is queued because its recipient is refused, or has failed because its window has moved on.
 	Sender, Recipient   common.Address
 	Amount              uint64
 	Ref                 common.Hash

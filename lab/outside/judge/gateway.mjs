@@ -1,5 +1,5 @@
 // What the gateway answered (docs/gateway.md and its runbooks), held against the tokens' events.
-import { isDefinite, isSetAside, PATIENCE_MS } from '../play/gateway.mjs'
+import { isDefinite, isSetAside, outlasts, PATIENCE_MS } from '../play/gateway.mjs'
 import { DIRECTION, LEDGERS } from '../play/wire.mjs'
 import { STALE_MS } from './answers.mjs'
 import { branchesOf, isOn } from './branches.mjs'
@@ -42,6 +42,7 @@ export function acknowledgedEndOnce(h, broke) {
       continue
     }
     ends.push(endOf(last))
+    if (last?.what === 'list' && isSetAside(last) && !outlasts(order, last.at)) broke('it was set aside, and never ended', order, last)
     const early = told.of(order).find((each) => isEnd(each) && isUnpaid(each) && each.at < 1000 * order.validBefore)
     if (early && !moves.length) broke('it was given up while a ledger could still pay it', order, early)
     const paid = (last && isUnpaid(last) ? byGateway : moves).filter(({ block }) => block.survived).length

@@ -6,6 +6,8 @@ import { UNIT } from './wire.mjs'
 export const ENDS = ['succeeded', 'refunded', 'voided', 'failed', 'cancelled']
 /** A customer's order stays `queued` for one of these reasons until it expires, which most do only after their story. */
 export const isSetAside = ({ status, reason }) => status === 'queued' && ['cancelling', 'screening_denied', 'recipient_refused'].includes(reason)
+/** Whether an order has so long to live, at some time, that its story cannot wait for its end. */
+export const outlasts = ({ validBefore }, at) => 1000 * validBefore > at + 600_000
 export const PATIENCE_MS = 5000
 const ATTEMPTS = 100
 const PAGE = 1000
@@ -18,6 +20,8 @@ export class Gateway {
   statuses = new Map()
   #bodies = new Map()
   #setAside = new Map()
+  /** The orders that a lost database no longer has. One that was cancelled is not sent again. */
+  #forgotten = new Set()
   #texts = new Map()
 
   constructor(network, record) {
@@ -101,8 +105,10 @@ export class Gateway {
   /** Waits until every acknowledged payment has been reported at its end, as set aside, or as a debt to a recipient who is still blocked. */
   async settle(seconds) {
     let open = this.record.orders.filter(({ amount }) => this.ids.has(amount))
-    const hasEnded = ({ amount, recipient }, status = this.statuses.get(amount)) =>
-      ENDS.includes(status) || (status === 'queued' && this.#setAside.has(amount)) || (status === 'owed' && recipient !== this.record.unblocked)
+    const hasEnded = ({ amount, recipient, validBefore }, status = this.statuses.get(amount)) =>
+      ENDS.includes(status) ||
+      (status === 'queued' && this.#setAside.has(amount) && (outlasts({ validBefore }, Date.now()) || this.#forgotten.has(amount))) ||
+      (status === 'owed' && recipient !== this.record.unblocked)
     const look = async () => {
       await sleep(1000)
       const queued = open.filter((order) => order.form === 'sponsored' && this.statuses.get(order.amount) === 'queued' && !hasEnded(order))
@@ -130,6 +136,8 @@ export class Gateway {
 
   #note({ amount }, reply) {
     const { what, asked, at, status, code, json } = reply
+    if (status === 404 && this.record.losses.length) this.#forgotten.add(amount)
+    else if (status === 200) this.#forgotten.delete(amount)
     if (status !== 200) this.record.refusals.push({ amount, what, asked, at, status, code })
     else {
       this.ids.set(amount, json.id)

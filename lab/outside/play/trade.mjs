@@ -14,7 +14,8 @@ async function anyPayment(company, units, fate) {
     ['ashgrove', 'sponsored'],
     ['brindle', 'sponsored'],
   ])
-  return form === 'sponsored' ? (await company.signed(ledger, units, { fate })).order : company.payment(ledger, form, units, undefined, { fate })
+  const lasts = ledger === 'brindle' && ['denied', 'withdrawn'].includes(fate) ? 45 : undefined // These must end within the story.
+  return form === 'sponsored' ? (await company.signed(ledger, units, { fate, lasts })).order : company.payment(ledger, form, units, undefined, { fate })
 }
 
 const deposit = (company, units, fields) => company.payment('ashgrove', 'treasury', units, undefined, fields)
