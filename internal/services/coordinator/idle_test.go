@@ -69,13 +69,15 @@ func (n oneOfSeveral) Send(ctx context.Context, tx *types.Transaction) error {
 func (oneOfSeveral) PendingNonce(context.Context, common.Address) (uint64, error) { return 0, nil }
 
 func TestALyingNodeDoesNotStopDeliveriesToALedgerThatMakesNoEmptyBlocks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w, turn := newWorld(t, protocol.Deposits, false), make(chan struct{}, 1)
-		w.mine(1, small)
-		time.Sleep(time.Until(w.destination.Now().Add(time.Hour)))
-		honest := oneOfSeveral{w.destination, turn, 0}
-		nodes := ethrpc.NewQuorum(oneOfSeveral{w.destination, turn, 100}, honest, honest).Eager()
-		w.restart(func(o *Options) { o.Destination, o.Misled, o.Overtaken = nodes, nodes.Misled, nodes.Overtaken })
-		w.awaitBatch()
-	})
+	for _, isStandby := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w, turn := newWorld(t, protocol.Deposits, isStandby), make(chan struct{}, 1)
+			w.mine(1, small)
+			time.Sleep(time.Until(w.destination.Now().Add(time.Hour)))
+			honest := oneOfSeveral{w.destination, turn, 0}
+			nodes := ethrpc.NewQuorum(oneOfSeveral{w.destination, turn, 100}, honest, honest).Eager()
+			w.restart(func(o *Options) { o.Destination, o.Misled, o.Overtaken = nodes, nodes.Misled, nodes.Overtaken })
+			w.awaitBatch()
+		})
+	}
 }

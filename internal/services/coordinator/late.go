@@ -9,10 +9,27 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// owed is how many entries had been signed at some time. It outlasts the signatures, which a dispute with the source discards.
+// owed is how many entries had been signed, or final, at some time. It outlasts the signatures, which a dispute with the source discards.
 type owed struct {
 	entries uint64
 	since   time.Time
+}
+
+// unsignedFor is how long final entries may lack a quorum before that is reported. It is all that P5 allows.
+const unsignedFor = 30 * time.Second
+
+var errUnsigned = errors.New("final transfers have had no quorum for over " + unsignedFor.String() + "; too many signers abstain, lag or lie, so read their feeds")
+
+// lackOfQuorum covers the signers whose feeds answer, and give nothing of use.
+func (r *Relayer) lackOfQuorum(now time.Time) error {
+	final := r.metrics.countedFinal
+	if sum(r.signatures.signed()) >= min(r.unsigned.entries, final) || !r.isRunning() {
+		r.unsigned = owed{final, now}
+	}
+	if now.Sub(r.unsigned.since) < unsignedFor {
+		return nil
+	}
+	return errUnsigned
 }
 
 // staleness names the ledgers whose nodes are behind, once signed work has waited. Before then an old block may only mean that

@@ -2,11 +2,15 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/daemon"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/protocol"
 )
@@ -42,6 +46,20 @@ func TestAStaleNodeIsNamedWhileSignedWorkWaits(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFinalTransfersThatNobodySignsAreReported(t *testing.T) {
+	w := newWorld(t, protocol.Payouts, false)
+	w.restart(func(o *Options) { o.Metrics = daemon.Labelled(prometheus.NewRegistry(), "direction", "payouts") })
+	w.mine(1, small)
+	w.sign(0, 1)
+	w.destination.Idle(29)
+	w.expect()
+	if w.destination.Idle(2); !errors.Is(w.step(), errUnsigned) {
+		t.Fatalf("the step's error is %v", w.step())
+	}
+	w.sign(2)
+	w.expect("0: [1 0 0]")
 }
 
 // frozen is a node that stays at one block.

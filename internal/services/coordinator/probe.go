@@ -5,16 +5,15 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/chain/txmgr"
 )
 
 // overtaken is the newest block of most nodes, while a single node's later head is being followed.
 type overtaken struct {
-	hash    common.Hash
-	probeAt time.Time
+	head     ethrpc.Header
+	probeAt  time.Time
+	isProbed bool
 }
 
 // probeMajority settles whether a node that is alone ahead of the others is lying. If the others stand still, nothing that
@@ -29,15 +28,21 @@ func (r *Relayer) probeMajority(ctx context.Context, now time.Time) read {
 	}
 	head, most := r.options.Overtaken()
 	if most == nil {
+		// The liar will be followed again before a standby's deadlines can pass, and a needless takeover costs only gas.
+		if r.overtaken.isProbed && !r.failover.active {
+			r.failover.takeOver(r.overtaken.head.Number)
+			r.simulateNext = true
+		}
+		r.overtaken.isProbed = false
 		return nil
 	}
-	if head.Hash != r.overtaken.hash {
-		r.overtaken = overtaken{head.Hash, now.Add(maxTimedBlock)} // Nodes that only lag have moved on by then.
+	if head.Hash != r.overtaken.head.Hash {
+		r.overtaken = overtaken{head: head, probeAt: now.Add(maxTimedBlock)} // Nodes that only lag have moved on by then.
 	}
 	if now.Before(r.overtaken.probeAt) {
 		return nil
 	}
-	r.overtaken.probeAt = now.Add(idleAfter)
+	r.overtaken.probeAt, r.overtaken.isProbed = now.Add(idleAfter), true
 	options, gas := r.options, r.emptyGas()
 	return func() func() error {
 		if err := sendProbe(ctx, options, most, head, gas); err != nil {

@@ -81,10 +81,10 @@ type Relayer struct {
 	// triedAt is the head by which a batch last gave lane 1 or 2 the room while the other waited, whether or not it succeeded.
 	triedAt counts
 
-	owed       owed
-	overtaken  overtaken
-	wokenAt    common.Hash // the last head at which wakeLedger asked for a block
-	quietSince time.Time   // when there was last a new head, or a transaction was sent
+	owed, unsigned owed
+	overtaken      overtaken
+	wokenAt        common.Hash // the last head at which wakeLedger asked for a block
+	quietSince     time.Time   // when there was last a new head, or a transaction was sent
 
 	destinationJob, receiptsJob, medianJob, datingJob, probeJob job
 	// isSampling means that the prices in the windows may rest on samples.
@@ -182,7 +182,7 @@ func (r *Relayer) Step(ctx context.Context, now time.Time) error {
 	if err = r.destinationJob.err; err == nil && r.status.CheckpointSize != 0 && !isLooking {
 		err = r.deliver(ctx, now)
 	}
-	return errors.Join(cmp.Or(err, r.sender.OutOfCoin()), sourceErr, r.receiptsJob.err, r.staleness(head, now))
+	return errors.Join(cmp.Or(err, r.sender.OutOfCoin()), sourceErr, r.receiptsJob.err, r.staleness(head, now), r.lackOfQuorum(now))
 }
 
 // forgetLies starts afresh after a false answer, which may have taught it any price or limit. A standby keeps its

@@ -21,7 +21,7 @@ const (
 	rereadEvery = 2 * time.Second
 	// maxSourceLag is how long a quorum waits for the source's node to reach it, before it is taken for one that a reorg has orphaned.
 	maxSourceLag = 10 * time.Minute
-	// countFinalEvery is how often the final entries are counted. Only a metric needs them.
+	// countFinalEvery is how often the final entries are counted. Only a metric and the readiness need them.
 	countFinalEvery = 5 * time.Second
 )
 
