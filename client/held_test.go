@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/tools/audit/audittest"
@@ -113,7 +114,11 @@ func TestAShorterBranchHoldsNoMintedDeposit(t *testing.T) {
 	if got, err := inMemory(w).StatusOf(t.Context(), firstDeposit); !errors.Is(err, ErrCannotTell) {
 		t.Errorf("it is %+v: %v", got, err)
 	}
-	if w.Ashgrove.Pass(2); statusOf(t, w, protocol.Deposits, 1).Stage != transfer.Minted {
+	w.OnBoth(bridge.Endpoint.PackPause())
+	if got, err := inMemory(w).StatusOf(t.Context(), firstDeposit); !errors.Is(err, ErrCannotTell) {
+		t.Errorf("in a pause it is %+v: %v", got, err)
+	}
+	if w.Ashgrove.Pass(1); statusOf(t, w, protocol.Deposits, 1).Stage != transfer.Minted {
 		t.Error("it is not minted once the branch has grown")
 	}
 }

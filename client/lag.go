@@ -13,7 +13,7 @@ import (
 
 func isHeld(t transfer.Transfer) bool { return t.Leg().Stage == transfer.Held }
 
-// isPaused reports that both ends are, so the source's next blocks bring no entries.
+// isPaused reports that both ends are, so the source's next blocks bring confirmations, but no entries.
 func (s *snapshot) isPaused() bool { return s.outbox.Paused && s.inbox.Paused }
 
 func (s *snapshot) mayLag(question string) error {
@@ -30,8 +30,19 @@ func (tr *tracer) checkHolds(ctx context.Context, transfers []transfer.Transfer)
 			continue
 		}
 		s, err := tr.snapshot(ctx, leg.Direction)
-		if err != nil || s.isPaused() {
+		if err != nil {
 			return err
+		}
+		if s.isPaused() {
+			entry, err := s.entry(ctx, leg.ID.Lane, leg.ID.Number, leg.Source.Block)
+			if err != nil {
+				return err
+			}
+			if diverged, err := s.hasDiverged(ctx, entry); err != nil {
+				return err
+			} else if diverged {
+				continue
+			}
 		}
 		if taken := s.inbox.Cursors[leg.ID.Lane].Count; taken < leg.ID.Number {
 			last, err := s.run(ctx, leg.ID.Lane, max(taken, 1), 0)

@@ -9,7 +9,7 @@ Test: go test ./internal/services/api -count 1 -run '^(TestASourceThatLagsRaises
 
 **Cause.** Brindle's blocks are held back for about 8 s, and Ashgrove counts as current for 40 s. In between, every reader took a pair of blocks that did not fit for a forgery.
 
-**Fix.** One function, `mayLag`, says whether the source's next blocks can still mend a lane. They cannot if the ledgers disagree about a confirmed entry, if both ends are paused,
+**Fix.** One function, `mayLag`, says whether the source's next blocks can still mend a lane. They cannot if the ledgers disagree about a confirmed entry, or about any while both ends are paused,
 or if the source has a block from 90 s after the delivery was seen. Until then, an answer that depends on those entries is a 503, their events wait, and the health is `stale`.
 Other transfers and earlier periods are still answered. The Go client has the first two rules.
 

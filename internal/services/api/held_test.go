@@ -170,7 +170,10 @@ func TestAShorterBranchDoesNotPutMintedMoneyBackInTheVault(t *testing.T) {
 	unaware := newReplica(t, r.World)
 	unaware.index()
 	unaware.expectDoubt("/v1/transactions/" + tx)
-	r.Ashgrove.Pass(2)
+	r.OnBoth(bridge.Endpoint.PackPause())
+	unaware.index()
+	unaware.expectDoubt("/v1/transactions/" + tx)
+	r.Ashgrove.Pass(1)
 	unaware.index()
 	unaware.expectStage(tx, transfer.Minted)
 }
@@ -359,7 +362,9 @@ func TestAHeldDepositClaimsNoRefund(t *testing.T) {
 	r.Must(r.Govern(protocol.Deposits, bridge.Mint.PackSetRefused(carol, true)))
 	tx := r.deposit(alice, carol, 50_000)
 	r.Ashgrove.Pass(3)
-	r.Must(r.Deliver(protocol.Deposits, r.Waiting(protocol.Deposits)...))
+	forged := forgedDeposit
+	forged.Recipient, forged.Amount = bob, 50_000*protocol.Unit
+	r.Must(r.Deliver(protocol.Deposits, append(r.Waiting(protocol.Deposits), forged)...))
 	r.index()
 	r.expectStage(tx, transfer.Refunding)
 	delivery := r.Brindle.Tip().Hash

@@ -30,9 +30,9 @@ func (s *Snapshot) hasOutlasted(delivery Pos) bool {
 }
 
 // mayLag reports whether a lane's inbox is ahead of what the source has confirmed, and the source's next blocks may mend that.
-// While both ends are paused, they bring no entries.
+// While both ends are paused, they bring confirmations, but no entries.
 func (s *Snapshot) mayLag(source protocol.Side, lane int) (bool, error) {
-	if s.isVersion1 || (s.Tips[source].State.Paused && s.Tips[source.Other()].State.Paused) {
+	if s.isVersion1 {
 		return false, nil
 	}
 	taken, queued := s.Tips[source.Other()].Totals.Inbox[lane].Count, s.Tips[source].Totals.Outbox[lane].Count
@@ -47,6 +47,9 @@ func (s *Snapshot) mayLag(source protocol.Side, lane int) (bool, error) {
 	}
 	if !diverged {
 		return true, nil
+	}
+	if s.Tips[source].State.Paused && s.Tips[source.Other()].State.Paused {
+		return false, nil
 	}
 	delivery, err := s.consumed(source.Other(), lane, min(taken, queued+1))
 	return delivery != nil && !s.hasOutlasted(delivery.Pos), err
