@@ -47,6 +47,10 @@ func (s *Sender) begin(round Round) error {
 			return err
 		}
 	}
+	aside, err := s.config.refit(aside)
+	if err != nil {
+		return err
+	}
 	held, free, behind := subjects{}.add(aside...), Round{Salt: round.Salt}, Round{Salt: round.Salt}
 	for _, event := range round.Events {
 		if held[event.Subject] {
@@ -59,17 +63,39 @@ func (s *Sender) begin(round Round) error {
 	return nil
 }
 
+// refit divides the requests that are over max_body_bytes, which may have been lowered for their sake.
+func (c *Config) refit(requests []*request) (fitting []*request, _ error) {
+	for _, r := range requests {
+		if len(r.Body) <= c.MaxBodyBytes || len(r.Subjects) == 1 {
+			fitting = append(fitting, r)
+			continue
+		}
+		var body struct{ Events []json.RawMessage }
+		if err := json.Unmarshal(r.Body, &body); err != nil {
+			return nil, err
+		}
+		again := Round{Salt: r.ID}
+		for i, event := range body.Events {
+			again.Events = append(again.Events, Event{r.Subjects[i], event})
+		}
+		fitting = append(fitting, c.pack(again)...)
+	}
+	return fitting, nil
+}
+
+// setAside waits for only one refusal while other requests are aside, or many would hold up the rest for hours.
 func (s *Sender) setAside() {
 	if s.round.DoneExcept == nil || s.config.Connections == 1 {
 		return
 	}
 	held := subjects{}
 	s.pending = slices.DeleteFunc(s.pending, func(r *request) bool {
-		if !held.holdUp(r) && (r.refusals < refusalsBeforeAside || len(s.aside) >= mostAside) {
+		isDue := r.refusals >= refusalsBeforeAside || (r.refusals > 0 && len(s.aside) > 0)
+		if !held.holdUp(r) && (!isDue || len(s.aside) >= mostAside) {
 			return false
 		}
 		s.log.Warn("a request is set aside and will be tried again; other events go on", "id", r.ID)
-		s.aside, held = append(s.aside, r), held.add(r)
+		s.aside, held, s.backoff = append(s.aside, r), held.add(r), 0
 		return true
 	})
 }

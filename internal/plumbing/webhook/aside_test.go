@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,4 +67,28 @@ func TestARefusedRequestHoldsUpOnlyItsOwnSubjects(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestManyRefusedRequestsGoAsideQuicklyAndFitALowerLimitLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := new(keepingQueue)
+		for i := range 400 {
+			q.add(fmt.Sprint(i), 1_000)
+		}
+		var taken atomic.Int64
+		receive := func(w http.ResponseWriter, _ *http.Request, body []byte) {
+			if len(body) > 8_000 {
+				w.WriteHeader(http.StatusRequestEntityTooLarge)
+			} else {
+				taken.Add(int64(len(numbersIn(t, body))))
+			}
+		}
+		if runFor(t, 20*time.Second, Config{}, q, receive); q.taken != len(q.events) {
+			t.Error("the refused requests still hold up later events")
+		}
+		runFor(t, 5*time.Hour, Config{}, q, receive)
+		if runFor(t, time.Minute, Config{MaxBodyBytes: 8_000}, q, receive); taken.Load() != int64(len(q.events)) {
+			t.Errorf("%d events came under the lower limit", taken.Load())
+		}
+	})
 }
