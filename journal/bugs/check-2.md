@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: make check-promises STORIES=partitions
 
 # The outside check calls a true `stale` false
@@ -7,4 +7,6 @@ Test: make check-promises STORIES=partitions
 
 **Cause.** `reasonsAreTrue` allows that for only 1 s after a fault.
 
-**Why it is open.** The fault is the check's, and no change has been made yet. The story fails only in some runs, so it has no test that is expected to fail.
+**Fix.** For 5 s after a cut of 30 s or more, `stale` is allowed while the answer names a block from before the cut's end. A new planted lie says `stale` of later blocks.
+
+**Test.** [outside-runs.md](../outside-runs.md) says whether the story has been played since.

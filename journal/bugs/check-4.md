@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: make check-promises STORIES=upheaval
 
 # The outside check wants `DEEP_REORG` where the manual says `forgery`
@@ -7,4 +7,6 @@ Test: make check-promises STORIES=upheaval
 
 **Cause.** `monitorPauses` accepts only `DEEP_REORG` in that story.
 
-**Why it is open.** The fault is the check's, and no change has been made yet. The story fails only in some runs, so it has no test that is expected to fail.
+**Fix.** If no lost entry stood consumed at the reorg, a `FORGERY` that names a later delivery of one counts too. A new planted lie blames an honest delivery.
+
+**Test.** [outside-runs.md](../outside-runs.md) says whether the story has been played since.

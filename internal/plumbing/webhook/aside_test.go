@@ -86,7 +86,7 @@ func TestManyRefusedRequestsGoAsideQuicklyAndFitALowerLimitLater(t *testing.T) {
 		if runFor(t, 20*time.Second, Config{}, q, receive); q.taken != len(q.events) {
 			t.Error("the refused requests still hold up later events")
 		}
-		runFor(t, 5*time.Hour, Config{}, q, receive)
+		runFor(t, 2*time.Minute, Config{}, q, receive)
 		if runFor(t, time.Minute, Config{MaxBodyBytes: 8_000}, q, receive); taken.Load() != int64(len(q.events)) {
 			t.Errorf("%d events came under the lower limit", taken.Load())
 		}

@@ -484,6 +484,17 @@ const OUTAGES = [
   ['"failed" beside a transfer that never did', merchant.listsAreWhole, (r) => listOnceMore(r, 'failed')],
 ]
 
+function blameFirstMint(record) {
+  const { tx } = new History(record).consumed.find(({ block, lane, number }) => block.ledger === 'brindle' && block.survived && lane === 0 && number === 1)
+  record.incident.evidence = [`FORGERY ${tx}`]
+}
+
+function stayStaleAfterCut({ faults, healths }) {
+  const { targets, ready } = faults.find(({ verb, targets }) => verb === 'cut' && targets.some((name) => name.startsWith('api-')))
+  healths.find(({ by, behind, asked, asOf }) => targets.includes(by) && !behind && asked > ready + 2000 && Date.parse(asOf.time) > ready).deposits.reason =
+    'stale'
+}
+
 const LIES = {
   outages: OUTAGES,
   liars: [
@@ -593,6 +604,7 @@ const LIES = {
   ],
   upheaval: [
     ...falseAnswers.INCIDENT,
+    ['a deep reorg that is blamed on an honest delivery', theft.monitorPauses, blameFirstMint],
     ['a dropped deposit minted again after the repair', money.endedOnce, mintDroppedAgain],
     ['a vanished deposit that the audit missed', theft.auditNamesIt, (r) => (unbacked(r)[0].kind = 'lost')],
     ['a paid refund of a vanished deposit that the audit missed', theft.auditNamesIt, payRefundOfVanishedDeposit],
@@ -603,6 +615,7 @@ const LIES = {
   ],
   partitions: [
     ...falseAnswers.PARTITIONS,
+    ['"stale" from a replica that has caught up after a cut', quorums.reasonsAreTrue, stayStaleAfterCut],
     ['advice that pays twice', errands.paidAsMeant, (r) => alterEvent(r, { name: 'Queued', recipient: errand(r, 'advice').recipient }, repeatEvent)],
     ['one of two equal burns that is never paid', errands.paidAsMeant, (r) => alterEvent(r, { name: 'Transfer', to: errand(r, 'equal').recipient }, dropEvent)],
     [

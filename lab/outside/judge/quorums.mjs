@@ -1,6 +1,7 @@
 // What is said of the signers, who are on no ledger: a transfer's signatures, the reason of the health, and their own feeds.
 import { DIRECTION, LEDGERS } from '../play/wire.mjs'
 import { STALE_MS } from './answers.mjs'
+import { branchesOf } from './branches.mjs'
 import { index } from './history.mjs'
 import { restartsBy } from './ledgers.mjs'
 import { legsOf, placeOf } from './statuses.mjs'
@@ -63,6 +64,16 @@ export function reasonsAreTrue(h, broke) {
     const isCutOff = faultsOf(h, [answer.by]).some(
       ({ verb, began, ready = Infinity }) => ['cut', 'freeze'].includes(verb) && began <= answer.at && answer.asked - MISSING_MS <= ready,
     )
+    const at = branchesOf(h, answer)
+    // After a long cut, its blocks can be young enough before it has reached the head again.
+    const isReturning = faultsOf(h, [answer.by]).some(
+      ({ verb, began, ready }) =>
+        verb === 'cut' &&
+        ready - began >= 30_000 &&
+        ready <= answer.at &&
+        answer.asked < ready + STALE_MS &&
+        LEDGERS.some((ledger) => at?.[ledger].stamp < ready - 1000),
+    )
     for (const source of LEDGERS) {
       const { health, reason } = answer[DIRECTION[source]]
       said[reason ?? 'none'] = (said[reason ?? 'none'] ?? 0) + 1
@@ -73,7 +84,8 @@ export function reasonsAreTrue(h, broke) {
       if (reason === 'quorum' && isBack && !isCutOff && allWereSigning(h, source, answer)) broke('it had just started, and all five were signing', answer)
       // Its first try of a signer that hangs ends only with a timeout.
       const isTrying = restartsBy(h, answer.by, answer.asked).some(({ undone }) => answer.asked - undone < MISSING_MS && hangsAt(undone))
-      if (reason === 'stale' && !answer.behind && !isBack && !isTrying) broke('it was not behind', answer)
+      const lacksEntries = at && [0, 1, 2].some((lane) => !at.fits(source, lane))
+      if (reason === 'stale' && !answer.behind && !isBack && !isTrying && !isReturning && !lacksEntries) broke('it was not behind', answer)
     }
   }
   return Object.entries(said)

@@ -1,5 +1,6 @@
 // What is promised when keys are stolen, or a reorg is too deep: SECURITY.md, docs/monitor.md, docs/audit.md and the recovery runbook.
 import { LEDGERS, other, UNIT } from '../play/wire.mjs'
+import { isPrefix } from './branches.mjs'
 import { index, sum } from './history.mjs'
 import { amountOf } from './statuses.mjs'
 
@@ -19,6 +20,16 @@ const pausedBlocks = (h, ledger) => h.chain[ledger].filter(({ paused }) => pause
 const forged = (h) => h.consumed.filter(({ tx, block }) => block.survived && h.incident.txs.includes(tx))
 const lost = (h) => sum(h.loot.filter(({ block }) => block.survived).map(({ amount }) => amount))
 
+/**
+ * docs/monitor.md calls it a deep reorg only if lost entries had been consumed. If none stood so at the reorg, their later deliveries
+ * are forgeries, whose transactions this returns.
+ */
+function deliveredOnlyAfterReorg(h) {
+  const { began } = h.incident
+  const astray = h.consumed.filter(({ block, lane }) => block.ledger === 'brindle' && !block.epoch && !isPrefix(h, block, h.chain.ashgrove.at(-1), lane))
+  return astray.some(({ block }) => block.seen < began && !(block.orphanedBy < began)) ? [] : astray.map(({ tx }) => tx)
+}
+
 export function monitorPauses(h, broke) {
   const { began, txs } = h.incident
   const delays = LEDGERS.map((ledger) => {
@@ -30,7 +41,9 @@ export function monitorPauses(h, broke) {
     return `${ledger} ${((blocks[0]?.seen - began) / 1000).toFixed(1)} s`
   })
   const incidents = h.alerts.filter(({ alert }) => alert === 'incident')
-  const namesIt = (text = '') => (txs.length ? txs.some((tx) => text.includes(tx)) : /^DEEP.REORG/.test(text))
+  const late = txs.length ? [] : deliveredOnlyAfterReorg(h)
+  const namesReorg = (text) => /^DEEP.REORG/.test(text) || (text.startsWith('FORGERY') && late.some((tx) => text.includes(tx)))
+  const namesIt = (text = '') => (txs.length ? txs.some((tx) => text.includes(tx)) : namesReorg(text))
   if (!incidents.some(({ evidence }) => namesIt(evidence))) broke('no alert named it')
   if (!h.incident.evidence.some(namesIt)) broke('no evidence named it')
   if (!incidents.at(-1)?.resolved) broke('the alert never ended')

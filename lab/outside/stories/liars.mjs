@@ -49,10 +49,19 @@ export default {
   },
 }
 
+/** A turn also needs some replies, because `endless` keeps the readers from asking for longer than its 1.5 s. */
+const turn = { number: 0, began: 0, replies: 0 }
+
+function nextLie() {
+  if (turn.replies >= 8 && Date.now() - turn.began >= 1500) Object.assign(turn, { number: turn.number + 1, began: Date.now(), replies: 0 })
+  turn.replies++
+  return LIES[turn.number % LIES.length]
+}
+
 /** Both liars tell the same lie at a time, so that it has two signatures. */
 async function lie(network, record, key, { url }, response) {
   const source = LEDGERS.find((ledger) => url.includes(DIRECTION[ledger]))
-  const kind = LIES[Math.floor(Date.now() / 1500) % LIES.length]
+  const kind = nextLie()
   record.lies[kind] = (record.lies[kind] ?? 0) + 1
   if (kind === 'endless') return response.write('{"checkpoints": [')
   await seconds(0.1)
