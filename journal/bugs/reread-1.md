@@ -9,6 +9,6 @@ Test: go test ./internal/plumbing/webhook -count 1 -run '^TestManyRefusedRequest
 
 **Fix.** A stored request that is over the present limit is divided, in order.
 
-**Test.** It fails without the fix.
+**Test.** It fails without the fix. The original case, on the real programs, passes with it.
 
 **Cost.** Its events get new request IDs, as after any change of that setting.

@@ -9,6 +9,6 @@ Test: go test ./internal/plumbing/webhook -count 1 -run '^TestManyRefusedRequest
 
 **Fix.** Setting one aside resets the wait. While any is aside, one refusal is enough.
 
-**Test.** It fails without the fix.
+**Test.** It fails without the fix. The original case, on the real programs, passes with it.
 
 **Cost.** A receiver that refuses everything gets 128 requests in about 40 s, and those again each minute.

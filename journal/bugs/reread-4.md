@@ -9,6 +9,6 @@ Test: go test ./client ./internal/services/api -count 1 -run '^(TestAShorterBran
 
 **Fix.** In the API and the client, the pause decides only where the lane's entries differ.
 
-**Test.** Both fail without the fix.
+**Test.** Both fail without the fix. The original case, on the real programs, passes with it.
 
 **Cost.** A true entry that stolen keys delivered early cannot be told of until it is confirmed, also in a pause.
