@@ -10,7 +10,9 @@ Those up to 9d57691 were judged against the old list of promises. IDs such as N8
 The judge now also allows `stale` where the two named blocks do not fit ([read-7](bugs/read-7.md)). Nobody else has read these changes. `liars` kept 37 of 37 checks, and both planted lies were noticed.
 `upheaval` failed, with 30 of 31 checks kept and all 18 planted lies noticed, at a load average of up to 273. Its check of silence had 50 breaches. Of the three that were read, one was a wait of 3.1 s,
 and two were the 503 that an unknown hash now gets when the nodes are slow or `node_rate` is spent ([known-3](bugs/known-3.md)). The record has 50 of those, 47 of them answered within half a second in one span of 42 s, which points to `node_rate`.
-The judge has no excuse for that 503, and was not given one. No other story was finished.
+The judge has no excuse for that 503, and was not given one.
+`partitions` failed, with 42 of 44 checks kept and all 13 planted lies noticed, at a load average of up to 238. One command took 9.5 s, and the payment whose advice is pasted into a shell was never sent. Neither was traced.
+No other story was played.
 
 **At 3aa7326**, six stories were played together on an otherwise idle machine. `liars`, `denials`, `move` and `blackout` kept every check. No money went astray, no answer was false, and all 58 planted lies were noticed.
 
