@@ -154,3 +154,20 @@ func TestInstantPaymentsWaitWhileOnlyAshgroveIsPaused(t *testing.T) {
 		w.succeed(ids...)
 	})
 }
+
+func TestPaymentsOnWhichTheHookTimesOutHoldUpNoOthers(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.screen = func(ctx context.Context, candidates []payments.Candidate) ([]payments.Decision, error) {
+			if slices.ContainsFunc(candidates, func(c payments.Candidate) bool { return c.Reference == "odd" }) {
+				service.Sleep(ctx, 5*time.Second)
+				return nil, context.DeadlineExceeded
+			}
+			// It must not sleep: others wait for this answer on a mutex, which stops a bubble's clock.
+			return screenBy(func(payments.Candidate) payments.Action { return payments.Allow })(ctx, candidates)
+		}
+		w.accept(slices.Repeat([]payments.Request{instant("odd")}, 30)...)
+		good := w.accept(slices.Repeat([]payments.Request{instant("")}, 10)...)
+		w.start("a")
+		w.await(time.Minute, payments.Succeeded, "", good...)
+	})
+}

@@ -176,15 +176,19 @@ func (r *round) note(asked []store.Payment, decisions []payments.Decision) {
 	}
 }
 
-// splitBySize keeps each request small enough for a web framework's default limit.
+// splitBySize keeps each request small enough for a web framework's default limit. A payment whose last request failed gets its own.
 func splitBySize(queued []store.Payment) (parts [][]store.Payment) {
 	room := 0
 	for _, p := range queued {
 		text, _ := json.Marshal(candidateOf(p)) // A candidate always encodes.
-		if len(text) >= room {
+		isAlone := p.Deferral == forScreening
+		if isAlone || len(text) >= room {
 			parts, room = append(parts, nil), webhook.DefaultMaxBodyBytes-len(`{"payments":[]}`)
 		}
 		parts[len(parts)-1], room = append(parts[len(parts)-1], p), room-len(text)-1
+		if isAlone {
+			room = 0
+		}
 	}
 	return parts
 }
