@@ -17,3 +17,6 @@ A signer of 530cbd75 ignores that parameter, and its readers then page through t
 The API also lost the votes of a delivery that a reorg undid, while it held later ones. It now reads the feeds again when a cursor goes back.
 
 The lab's liar `withhold` and the scenarios `late-signer-40s.toml` and `late-signer-90s.toml` now play this, and judge each lane while the fault lasts.
+
+**Runs,** at 161f0fd9, each on about ten shared cores. `late-signer-40s` passed: the lanes' p99s were 18, 41, 45 s for mints and 15, 41, 54 s for releases, against a limit of 70 s.
+`late-signer-15s` and `late-signer-90s` were started side by side, beside other tests, and stopped with no verdict. The load average passed 180, and Brindle made only 544 and 435 blocks in about 800 s.
