@@ -2,11 +2,13 @@ package transfer
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"testing"
 	"time"
 
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -43,4 +45,16 @@ func TestQueueWait(t *testing.T) {
 	if endless := (Queue{InFlight: [protocol.Lanes]protocol.Amount{1 << 62}, DailyCap: 1, BurstCap: 1}).Wait(0, 1); !Outlasts(endless, 1<<32*time.Second) {
 		t.Errorf("an endless queue waits %s", endless)
 	}
+}
+
+// Lanes 1 and 2 may spend 281,250 together, and the large transfer is about to be delivered.
+func TestALargerTransferInFlightCountsAgainstTheDailyCap(t *testing.T) {
+	const limit = 312_500 * protocol.Unit
+	q := Queue{DailyCap: limit, BurstCap: limit, Refill: time.Second, BurstRoom: [protocol.Lanes]protocol.Amount{limit, limit, limit}, Now: time.Unix(0, 0)}
+	q.InFlight[2] = 280_000 * protocol.Unit
+	var found error
+	if q.Wait(1, 10_000*protocol.Unit) == 0 {
+		found = errors.New("it is said to fit")
+	}
+	knownbug.Expect(t, "clients-104", "said to fit", found)
 }

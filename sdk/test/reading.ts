@@ -277,6 +277,8 @@ await play({
       outcomes.map(({ error }) => error?.code),
       ['would_expire', undefined, undefined],
     )
+    // The next scene counts on these being spent. See journal/bugs/clients-104.md for what happens while they are in flight.
+    for (const { sent } of outcomes) if (sent) await wait(trestle, { tx: sent.tx })
   },
 
   // They take two transactions, each of which fits what is left of the cap.
@@ -285,6 +287,7 @@ await play({
     const authorizations = await Promise.all(orders.map((order) => authorize(trestle, { account, order })))
     const outcomes = await submitBatch(trestle, { account: wallet(3), authorizations })
     assert.deepEqual(new Set(outcomes.map(({ error }) => error?.code)), new Set([undefined, 'would_expire']))
+    assert.ok(outcomes.filter(({ sent }) => sent).length <= 24, 'more were sent than the cap has room for')
     for (const tx of new Set(outcomes.flatMap(({ sent }) => sent?.tx ?? []))) {
       for (const { stage } of await wait(trestle, { tx })) assert.equal(stage, 'minted')
     }
