@@ -35,11 +35,12 @@ export function isConfirmedPrefix(h, inbox, source, lane) {
 }
 
 /** Gives undefined unless the answer names, by its hash, a true block of each of `ledgers`. */
-export function branchesOf(h, { asOf, by }, ledgers = LEDGERS) {
+export function branchesOf(h, { asOf, by, at }, ledgers = LEDGERS) {
   const heads = Object.fromEntries(ledgers.map((ledger) => [ledger, h.blocks.get(asOf?.[`${ledger}_hash`])]))
   if (ledgers.some((ledger) => heads[ledger]?.ledger !== ledger)) return undefined
   return {
     ...heads,
+    answeredAt: at,
     isOfReplica: by?.includes('api-'),
     /** Whether a block is on these branches. */
     has: (block) => block.ledger in heads && isOn(h, block, heads[block.ledger]),

@@ -97,7 +97,13 @@ export function explainer(h) {
   const cut = h.all.filter(({ cutOff }) => cutOff)
   const awaitsRegrowth = (question) =>
     cannotTellOfTransfers(question) &&
-    cut.some(({ cutOff, ledger, number }) => cutOff <= question.at && h.chain[ledger][number]?.seen > question.asked - STALE_MS)
+    cut.some(({ cutOff, ledger, number }) => {
+      const since = question.asked - STALE_MS
+      if (!(cutOff <= question.at && h.chain[ledger][number]?.seen > since)) return false
+      const source = h.chain[ledger].findLast(({ seen }) => seen <= since) ?? h.chain[ledger][0]
+      const inbox = h.chain[other(ledger)].findLast(({ notBefore }) => notBefore <= question.at)
+      return [0, 1, 2].some((lane) => !isConfirmedPrefix(h, inbox, source, lane))
+    })
   return (question) => {
     const { by, through, nodes, ledgers, asked, at, silent } = question
     const key = `${by} ${through} ${nodes} ${ledgers}`

@@ -102,7 +102,11 @@ function untruthOfDepth(h, at, { block, amount }, { confirmations: { have, need 
   if (h.tags) return undefined // No block records a finality tag, so tags.mjs judges that by the clock.
   if (need !== h.depth(block, amount)) return `it did not need ${need} confirmations`
   // A replica remembers that a block had its confirmations on a branch that a shorter one has replaced.
-  if (at.isOfReplica && have === need && h.atHeight(`${block.ledger} ${block.number + need - 1}`).some((each) => !each.survived && isOn(h, block, each)))
+  if (
+    at.isOfReplica &&
+    have === need &&
+    h.atHeight(`${block.ledger} ${block.number + need - 1}`).some((each) => !each.survived && each.notBefore <= at.answeredAt && isOn(h, block, each))
+  )
     return undefined
   return Math.min(have, need) !== Math.min(at[block.ledger].number - block.number + 1, need) && `it did not have ${have} confirmations`
 }
