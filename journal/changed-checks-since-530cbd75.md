@@ -1,0 +1,17 @@
+# Checks that have changed since 530cbd75
+
+Each verdict is from an independent reading. "Not read" means that nobody but its author has checked the change.
+
+| Check | Verdict |
+| --- | --- |
+| The tests of the first fixes to payrolls and the SDK | None is needlessly weaker. Later changes were not read |
+| The coordinator's tests of a liar and of a lagging signer, and the planted bugs' patterns | As strict, or stricter |
+| The expected failure of [coordinator-110](bugs/coordinator-110.md) | It still shows the bug, but no longer plays seed 203007 |
+| `TestAWindDownPausesNothing` and `TestMonitorThatFallsBehindSaysSo` | **Less strict.** They set `max_unverified` for a stuck node, because the default of [known-7](bugs/known-7.md) pauses there |
+| The gateway's tests that expected an order to end at once | Most follow from the rule of [guard-3](bugs/guard-3.md) |
+| The outside judge, on orders that are set aside | **Called too wide,** since it takes them for ended. It does require an end after an order's deadline, and that has to be read again |
+| The judge of `TestEveryPaymentIsPaidOnceThroughFaults` | **Too wide.** It revokes withheld orders without first requiring that they are not yet `cancelled`, so it cannot see guard-3 |
+| The outside judge, on confirmations and silence after a shorter branch | Too wide, and since narrowed as the reading asked |
+| The outside judge, for check-1, check-2 and check-4, and the story of check-5 | No verdict yet |
+| The API's tests that expected `held` or a 404, and now expect a 503 | Not read |
+| The SDK's scenes near the daily cap ([clients-104](bugs/clients-104.md)) | Not read |
