@@ -12,6 +12,17 @@ Each verdict is from an independent reading. "Not read" means that nobody but it
 | The outside judge, on orders that are set aside | **Called too wide,** since it takes them for ended. It does require an end after an order's deadline, and that has to be read again |
 | The judge of `TestEveryPaymentIsPaidOnceThroughFaults` | **Too wide.** It revokes withheld orders without first requiring that they are not yet `cancelled`, so it cannot see guard-3 |
 | The outside judge, on confirmations and silence after a shorter branch | Too wide, and since narrowed as the reading asked |
-| The outside judge, for check-1, check-2 and check-4, and the story of check-5 | No verdict yet |
+| The lab's checker and load, and the outside judge for check-1 | Strict enough. The first two do not follow a declined order to its end |
+| The outside judge, for check-2 and check-4, and the story of check-5 | No verdict yet |
 | The API's tests that expected `held` or a 404, and now expect a 503 | Not read |
 | The SDK's scenes near the daily cap ([clients-104](bugs/clients-104.md)) | Not read |
+
+## Claims that a part of a bug cannot be fixed
+
+| Entry | Verdict of an independent reading |
+| --- | --- |
+| [known-1](bugs/known-1.md), [deliver-3b](bugs/deliver-3b.md), and the equal burns of [known-6](bugs/known-6.md) | The argument holds |
+| [ops-4](bugs/ops-4b.md), [pay-6](bugs/pay-6b.md), [guard-1](bugs/guard-1b.md) | Fixes are left to try, so those parts are open |
+| [known-2](bugs/known-2.md) | It holds for rows that are pending elsewhere. Version 1's logs could still be searched |
+| [known-10](bugs/known-10.md) | It holds for the order. Copying undelivered events aside could still free pruning |
+| [use-3](bugs/use-3.md) | It holds for the clients. The gateway could record a refused key, so that the refusal lasts |

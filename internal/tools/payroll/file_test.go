@@ -16,6 +16,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/plumbing/sheet"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/transfer"
 )
 
@@ -65,6 +66,14 @@ func TestAFileMeansTheSameHoweverItIsSaved(t *testing.T) {
 	if rows, err := load(t, wide); paymentsOf(rows) != want {
 		t.Errorf("UTF-16 gives %q, %v", paymentsOf(rows), err)
 	}
+}
+
+func TestASplitAmountBeforeAColumnOfThreeDigitsIsRefused(t *testing.T) {
+	var found error
+	if rows, err := load(t, "reference,recipient,amount,room\na,ANA,2,500\nb,BEN,7.00,101\n"); err == nil {
+		found = fmt.Errorf("it pays %s", rows[0].Amount)
+	}
+	knownbug.Expect(t, "pay-6b", "it pays 2", found)
 }
 
 func expectRefusal(t testing.TB, err error, phrase string) {
