@@ -22,12 +22,12 @@ func (q *Quorum) Head(ctx context.Context) (Header, error) {
 	if q.pinned != nil {
 		return q.pinned.Header, nil
 	}
-	for began := time.Now(); ; { // Sound nodes differ for a moment in every reorg.
-		head, isSplit, err := q.head(ctx)
-		if !isSplit || len(q.dialled) == 0 || time.Since(began) >= patience || !pause(ctx, askEvery) {
-			return head, err
-		}
+	head, isSplit, err := q.head(ctx)
+	// Sound nodes differ for a moment in every reorg.
+	for seen := time.Now(); isSplit && len(q.dialled) > 0 && time.Since(seen) < patience && pause(ctx, askEvery); {
+		head, isSplit, err = q.head(ctx)
 	}
+	return head, err
 }
 
 // head also reports whether the nodes that are furthest on disagree, so that there is no head or only a much older one.

@@ -376,24 +376,17 @@ func TestBehind(t *testing.T) {
 
 // One node is cut off at block 20. A reorg has reached the second, and is about to reach the third.
 func TestAReorgDoesNotHandTheHeadToANodeThatIsCutOff(t *testing.T) {
-	t.Parallel()
-	node := func(head func() ethrpc.Header) string {
-		return provider(t, func(w http.ResponseWriter, request string) {
-			block := trueBlock(20)
-			if strings.Contains(request, "latest") {
-				block = head()
+	for _, delay := range []time.Duration{0, 600 * time.Millisecond, 1500 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			q := ethrpc.AsIfDialled(quorumOf(
+				&fake{delay: delay, lag: time.Duration(newest()-20) * time.Second},
+				&fake{delay: delay, branch: 1},
+				&fake{delay: delay, branch: 1, joinsAt: time.Now().Add(delay + time.Millisecond)}))
+			if head, err := q.Head(t.Context()); err != nil || head.Hash != blockOf(1, newest()).Hash {
+				t.Errorf("of nodes that answer in %v, the head is block %d and not %d: %v", delay, head.Number, newest(), err)
 			}
-			fmt.Fprintf(w, `{"result":{"number":"%#x","hash":"%s","timestamp":"%#x"}}`, block.Number, block.Hash, block.Time)
+			time.Sleep(time.Minute)
 		})
-	}
-	var asked atomic.Int32
-	want := blockOf(1, 950)
-	q := ethrpc.DialQuorum(chainID,
-		node(func() ethrpc.Header { return trueBlock(20) }),
-		node(func() ethrpc.Header { return want }),
-		node(func() ethrpc.Header { return blockOf(byte(min(asked.Add(1)-1, 1)), 950) }))
-	if head, err := q.Head(t.Context()); err != nil || head.Hash != want.Hash {
-		t.Errorf("the head is block %d: %v", head.Number, err)
 	}
 }
 

@@ -34,6 +34,7 @@ type fake struct {
 	isWatched        bool           // Head takes no time
 	invents          uint64         // so many blocks beyond the newest
 	branch           byte           // of the blocks after 900
+	joinsAt          time.Time      // until then it is on branch 0
 	mixed            *atomic.Uint32 // if set, it counts the headers, of which every second is of another branch
 	tag              uint64
 	says             int64 // in place of the truth
@@ -63,6 +64,9 @@ func (f *fake) height() uint64 { return uint64(time.Now().Add(-f.lag).Unix()-gen
 func (f *fake) block(number uint64) ethrpc.Header {
 	if f.mixed != nil {
 		return blockOf(byte(f.mixed.Add(1)%2), number)
+	}
+	if time.Now().Before(f.joinsAt) {
+		return trueBlock(number)
 	}
 	if number+f.invents <= f.height() {
 		return blockOf(f.branch, number)
