@@ -2,7 +2,7 @@
 # `make tools` fetches the rest. CONTRIBUTING.md describes each tier of the tests.
 .PHONY: build release demo tools test test-extra test-go test-lab test-e2e test-real test-timed test-contracts test-model
 .PHONY: test-race test-chaos planted planted-contracts mutate sim fuzz check-promises vuln lint lint-go lint-contracts lint-ts fmt
-.PHONY: test-real-release test-real-others test-race-go test-race-lab lab-extra test-sdk-errors
+.PHONY: test-real-release test-real-others test-race-go test-race-lab test-sim test-sdk-errors
 .PHONY: contracts typescript real-release version1 gas gas-table bench bindings check-bindings sdk sdk-types check-sdk-types web check-web
 
 GOLANGCI_VERSION := v2.15.0
@@ -18,8 +18,13 @@ BINDINGS := contracts/bindings/bindings.go
 BUNDLE := npx esbuild web/src/app.tsx web/src/app.css web/src/index.html web/src/icon.svg --bundle --minify --format=esm \
 	--target=es2022 --loader:.html=copy --loader:.svg=copy --log-level=warning
 PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
+export TEST_CORES ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+one_in = $(shell echo $$(( ($(TEST_CORES) + $(1) - 1) / $(1) )))
 # A chaos run needs about eight cores to itself, and so does each half of test-real.
-HEAVY_AT_ONCE := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
+HEAVY_AT_ONCE := $(call one_in,8)
+# By default Go starts a package for each core, and in each a test for each core, which starves the tests that keep real time.
+PACKAGES_AT_ONCE := -p $(call one_in,6) -parallel $(call one_in,4)
+NETWORKS_AT_ONCE := -p $(call one_in,16) -parallel $(call one_in,2)
 
 # These tests assert a limit on elapsed time. test-timed runs them one at a time, and every other tier skips them.
 TIMED := TestLosingTheLeaderCostsSecondsAndNothingElse TestAWrongClockDoesNotStopTheLedger \
@@ -28,7 +33,7 @@ TIMED := TestLosingTheLeaderCostsSecondsAndNothingElse TestAWrongClockDoesNotSto
 	TestSlowestTransactionKeepsNoBlockWaitingForLong TestUnwatchedThiefTakesWhatTheCapsLeave
 TIMED_PATTERN := '^($(subst $() ,|,$(TIMED)))$$'
 LAB_TEST := go test -C lab -timeout 30m
-LAB_PACKAGES = $(shell go list -C lab ./... | grep -v /lab/e2e)
+LAB_PACKAGES = $(shell go list -C lab ./... | grep -v -e /lab/e2e -e /lab/sim)
 
 # Without this, a test that needs PostgreSQL, SoftHSM or promtool would skip itself if it could not find the tool.
 export TRESTLE_REQUIRE_TOOLS := 1
@@ -51,31 +56,31 @@ tools:
 # All that the tiers share is installed and built before they start, so that no two of them write the same file.
 # The longest tiers are listed first.
 test:
-	@echo "The tests take about 10 minutes on 32 cores, and longer on fewer. For a quick check, run: go test ./..."
+	@echo "The tests take about 17 minutes on 32 cores, and longer on fewer. For a quick check, run: go test ./..."
 	@$(MAKE) --no-print-directory tools
 	@$(MAKE) --no-print-directory build sdk
-	@scripts/run-tiers "test-e2e test-real contracts test-lab test-go lint-go test-model typescript" test-timed
+	@scripts/run-tiers "test-e2e test-real test-go test-lab" "contracts test-sim lint-go test-model typescript" test-timed
 
 # CI runs this after `make test`. Chaos runs alone, because its scenarios have limits on latency.
 test-extra: tools
 	@$(MAKE) --no-print-directory build
-	@scripts/run-tiers "lab-extra test-race-go planted-contracts" test-chaos
-
-# The lab's ledgers keep real time, so their race tests wait until the planted bugs no longer take every core.
-lab-extra: planted test-race-lab
+	@scripts/run-tiers "test-race-go test-race-lab" "planted planted-contracts" test-chaos
 
 # The targets of each group share their build folders, so they must not run side by side.
 contracts: check-bindings check-sdk-types lint-contracts test-contracts
 typescript: check-web lint-ts test-sdk-errors
 
 test-go: tools
-	go test -timeout 30m ./...
+	go test -timeout 30m $(PACKAGES_AT_ONCE) ./...
 
 test-lab: tools build
-	$(LAB_TEST) -skip $(TIMED_PATTERN) $(LAB_PACKAGES)
+	$(LAB_TEST) $(PACKAGES_AT_ONCE) -skip $(TIMED_PATTERN) $(LAB_PACKAGES)
+
+test-sim:
+	$(LAB_TEST) ./sim
 
 test-e2e: tools build sdk
-	$(LAB_TEST) -count 1 -skip $(TIMED_PATTERN) ./e2e/...
+	$(LAB_TEST) -count 1 $(NETWORKS_AT_ONCE) -skip $(TIMED_PATTERN) ./e2e/...
 
 # Runs the release binary with parts that we did not write: anvil, geth, Circle's USDC and a Safe.
 # TestTheRelease changes its environment, so it needs a process of its own to run beside the other tests.
@@ -116,12 +121,14 @@ test-race: test-race-go test-race-lab
 # The same goes for SQLite's translated C, with its C library and allocator.
 UNINSTRUMENTED := github.com/ethereum/go-ethereum/core/vm github.com/holiman/uint256 \
 	modernc.org/sqlite/lib modernc.org/libc modernc.org/memory
+# This test repeats its thefts in each second of a block. The first second runs all of the code, and test-go plays the rest.
+REPETITIVE := TestScaleWipedMonitorOnAYearOldBridgePausesAThiefInTime
 test-race-go: tools
-	go test -race -timeout 30m $(UNINSTRUMENTED:%=-gcflags=%=-race=false) ./...
+	go test -race -timeout 30m $(PACKAGES_AT_ONCE) -skip '^$(REPETITIVE)$$/phase:[1-9]' $(UNINSTRUMENTED:%=-gcflags=%=-race=false) ./...
 
 # The simulation is left out, because each seed runs on one goroutine.
 test-race-lab: tools build
-	$(LAB_TEST) -race -skip $(TIMED_PATTERN) $(filter-out %/sim,$(LAB_PACKAGES))
+	$(LAB_TEST) -race $(PACKAGES_AT_ONCE) -skip $(TIMED_PATTERN) $(LAB_PACKAGES)
 
 # Plays a sample of seeds, and every scenario that chaos has ever failed on.
 test-chaos: build
@@ -133,7 +140,7 @@ planted:
 
 # Shows that the invariant tests find bugs that are planted in the contracts.
 planted-contracts: $(NPM)
-	scripts/mutate --bugs
+	scripts/mutate --bugs --jobs $(call one_in,4)
 
 # Also shows that the contracts' tests notice the removal of any one guard. It takes 15 minutes on 32 cores, so CI leaves it out.
 mutate: planted-contracts
