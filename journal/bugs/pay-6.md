@@ -11,4 +11,4 @@ Test: go test ./internal/tools/payroll -run TestACellThatMayBeTheRest
 
 **Test.** It fails with the fix undone. The original case passes on the real programs. 123 saved forms of two ordinary files gave the same results as before.
 
-**Cost.** An amount of `90` before a true `180.50` may have to be written `90.00`. No reader can tell `2,500` from 2 and 500 where that column elsewhere holds numbers of three digits, and it is then read as CSV says.
+**Cost.** An amount of `90` before a true `180.50` may have to be written `90.00`. [pay-6b](pay-6b.md) has the rest.

@@ -28,7 +28,12 @@ type Table struct {
 type Row struct {
 	Number int
 	Cells  []string
+
+	text []byte // as the file has it
 }
+
+// Spells reports whether the file has some text in this row, with no quotation mark inside it.
+func (r Row) Spells(text string) bool { return bytes.Contains(r.text, []byte(text)) }
 
 // Cell returns the cell at a position, which is empty outside the row.
 func (r Row) Cell(position int) string {
@@ -95,6 +100,7 @@ func (t *Table) Rows() iter.Seq2[Row, error] {
 		reader := csv.NewReader(bytes.NewReader(t.text))
 		reader.Comma, reader.FieldsPerRecord = t.Separator, -1
 		for breaks := 0; ; { // Those inside cells do not count as rows.
+			start := reader.InputOffset()
 			cells, err := reader.Read()
 			if errors.Is(err, io.EOF) {
 				return
@@ -105,7 +111,7 @@ func (t *Table) Rows() iter.Seq2[Row, error] {
 			} else {
 				line, _ = reader.FieldPos(0)
 			}
-			if row := (Row{line - breaks, cells}); (err != nil || !row.IsEmptyFrom(0)) && !yield(row, err) {
+			if row := (Row{line - breaks, cells, t.text[start:reader.InputOffset()]}); (err != nil || !row.IsEmptyFrom(0)) && !yield(row, err) {
 				return
 			}
 			for _, cell := range cells {

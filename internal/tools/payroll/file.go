@@ -112,11 +112,12 @@ func parseRows(table *sheet.Table, lines []sheet.Row) ([]*Row, []error) {
 
 func parseRow(table *shape, line sheet.Row) (*Row, error) {
 	row := &Row{Number: line.Number, named: table.named, spelling: line.Cell(table.Columns[referenceColumn])}
-	var ofRecipient, ofAmount, ofReference error
+	var ofCells, ofRecipient, ofAmount, ofReference error
+	row.large, ofCells = table.checkCells(line)
 	row.Recipient, ofRecipient = parseRecipient(line.Cell(table.Columns[recipientColumn]))
 	row.Amount, ofAmount = parseAmount(line.Cell(table.Columns[amountColumn]))
 	row.Reference, ofReference = parseReference(row.spelling)
-	return row, cmp.Or(table.checkCells(line), ofRecipient, ofAmount, ofReference)
+	return row, cmp.Or(ofCells, ofRecipient, ofAmount, ofReference)
 }
 
 // namedPayer reads the optional columns. One counts only if all of its cells agree, since a file may use the name for something else, such as its customers.

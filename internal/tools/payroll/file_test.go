@@ -16,7 +16,6 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/plumbing/sheet"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/transfer"
 )
 
@@ -68,12 +67,29 @@ func TestAFileMeansTheSameHoweverItIsSaved(t *testing.T) {
 	}
 }
 
-func TestASplitAmountBeforeAColumnOfThreeDigitsIsRefused(t *testing.T) {
-	var found error
-	if rows, err := load(t, "reference,recipient,amount,room\na,ANA,2,500\nb,BEN,7.00,101\n"); err == nil {
-		found = fmt.Errorf("it pays %s", rows[0].Amount)
+func TestNoOtherRowMakesASplitAmountPayable(t *testing.T) {
+	for _, layout := range []string{
+		"reference,recipient,amount,room\na,ANA,%s\nb,BEN,%s\n",
+		"reference,recipient,amount,tax,room\na,ANA,%s,\nb,BEN,%s,\n",
+		"recipient,amount,reference,office\nANA,%s,7\nBEN,%s,8\n",
+	} {
+		for _, split := range []string{"2,500", "2,500.00", "$12,500", "2 ,500", "2,\u00a0500", "250,000", "999,000"} {
+			for _, other := range []string{"7.00,101", "1250,250.75", "900,101", "7.00,x"} {
+				_, err := load(t, fmt.Sprintf(layout, split, other))
+				expectRefusal(t, err, "row 2: "+split+" may be one amount")
+			}
+		}
 	}
-	knownbug.Expect(t, "pay-6b", "it pays 2", found)
+}
+
+func TestASplitAmountIsDoubtedUpToTheBridgesLargestTransfer(t *testing.T) {
+	rows := must.Get(load(t, "reference,recipient,amount,room\na,ANA,300,500\nb,BEN,900,101\nc,BEN,300.00,500\n"))
+	must.NoError(t, splitWithin(rows, 250_000*dollar).orNil())
+	if problems := splitWithin(rows, 500_000*dollar); len(problems) != 1 {
+		t.Errorf("it gives %v", problems)
+	} else {
+		expectRefusal(t, problems, "row 2: 300,500 may be one amount")
+	}
 }
 
 func expectRefusal(t testing.TB, err error, phrase string) {
@@ -125,23 +141,27 @@ func TestABadFileIsRefused(t *testing.T) {
 func TestACellThatMayBeTheRestOfAnAmountIsRefusedUnlessTheFileShowsOtherwise(t *testing.T) {
 	const first = "recipient,reference,amount,"
 	for text, isSplit := range map[string]bool{
-		first + "note\nANA,a,2,500.00\nBEN,b,950.00,part time":             true,
-		first + "office\nANA,a,$2,500.00\nBEN,b,1,830.50":                  true,
-		first + "office\nANA,a,2,500\nBEN,b,950,":                          true,
-		first + "bonus\nANA,a,2,500.00\nBEN,b,950.00,100.00":               true,
-		first + "note\nANA,a,12,50\nBEN,b,13,75":                           true,
-		"recipient,amount,reference,note\nANA,2,500,a":                     true,
-		first + "note\nANA,a,2,500.00\nBEN,b,1200,4711":                    true,
-		first + "office\nANA,a,2, 500\nBEN,b,950,2027-01-15":               true,
-		"recipient,amount,reference,note\nANA,2,500,101\nBEN,950,102,x":    true,
-		"recipient,amount,reference,name\nANA,900,101,Ana\nBEN,80,102,Ben": false,
-		"recipient,amount,tax,reference\nANA,200,180.00,a":                 false,
-		first + "hours\nANA,a,900,40\nBEN,b,800,38":                        false,
-		first + "hours\nANA,a,900,160\nBEN,b,850.50,152":                   false,
-		first + "tax\nANA,a,900,180.5\nBEN,b,1250,250.75":                  false,
-		first + "note\nANA,a,2.00,500.00":                                  false,
-		header + "ANA,900,101\nBEN,800,102":                                false,
-		"amount,office,recipient,reference,note\n900,101,ANA,a,":           false,
+		first + "note\nANA,a,2,500.00\nBEN,b,950.00,part time":              true,
+		first + "office\nANA,a,$2,500.00\nBEN,b,1,830.50":                   true,
+		first + "office\nANA,a,2,500\nBEN,b,950,":                           true,
+		first + "bonus\nANA,a,2,500.00\nBEN,b,950.00,100.00":                true,
+		first + "note\nANA,a,12,50\nBEN,b,13,75":                            true,
+		"recipient,amount,reference,note\nANA,2,500,a":                      true,
+		first + "note\nANA,a,2,500.00\nBEN,b,1200,4711":                     true,
+		first + "office\nANA,a,2, 500\nBEN,b,950,2027-01-15":                true,
+		"recipient,amount,reference,note\nANA,2,500,101\nBEN,950,102,x":     true,
+		"recipient,amount,reference,name\nANA,900,101,Ana\nBEN,800,102,Ben": false,
+		"recipient,amount,reference,name\nANA,900,101,Ana\nBEN,80,102,Ben":  true,
+		"recipient,amount,tax,reference\nANA,200,180.00,a":                  false,
+		first + "room\nANA,a,\"200\",101\nBEN,b,100,\"102\"":                false,
+		"recipient,amount,reference,note\nANA,200,101,":                     false,
+		"recipient,amount,reference,payer\nANA,200,101,BEN":                 false,
+		first + "hours\nANA,a,900,40\nBEN,b,800,38":                         false,
+		first + "hours\nANA,a,900,160\nBEN,b,850.50,152":                    false,
+		first + "tax\nANA,a,900,180.5\nBEN,b,1250,250.75":                   false,
+		first + "note\nANA,a,2.00,500.00":                                   false,
+		header + "ANA,900,101\nBEN,800,102":                                 false,
+		"amount,office,recipient,reference,note\n900,101,ANA,a,":            false,
 	} {
 		if _, err := load(t, text); isSplit {
 			expectRefusal(t, err, "may be one amount")

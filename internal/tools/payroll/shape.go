@@ -1,12 +1,15 @@
 package payroll
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 	"unicode"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/plumbing/sheet"
 	"trestle.example/trestle/protocol"
@@ -25,20 +28,16 @@ func hidesRow(line sheet.Row, separator rune) bool {
 }
 
 // shape is a table, with what its rows together show about the cell after the amount.
-// SECURITY: that decides only whether a row is refused, and never what it pays.
+// SECURITY: that decides only whether a row is refused, and never what it pays. Nor does it ever excuse a cut at the thousands.
 type shape struct {
 	*sheet.Table
 	named *Payer
 
-	isRagged       bool    // some row leaves out its last cells
-	isPadded       bool    // some row ends with an empty cell
-	isLastOptional bool    // a row is whole without its last cell
-	isNamedText    bool    // the name of the column after the amount says that it has texts
-	hasWords       [2]bool // that column, and the next, have some
-	// The rest is what the column after the amount has in rows that are unlikely to be cut.
-	hasNumbers   bool
-	hasTriples   bool // numbers of just three digits
-	hasThousands bool // a number beside an amount of 1000 or more
+	isRagged    bool // some row leaves out its last cells
+	isPadded    bool // some row ends with an empty cell
+	isNamedText bool // the name of the column after the amount says that it has texts
+	hasWords    bool // that column has some
+	hasNumbers  bool // it has one that cannot be the rest of an amount
 }
 
 var (
@@ -51,77 +50,104 @@ var (
 
 func shapeOf(table *sheet.Table, lines []sheet.Row) *shape {
 	at, width := table.Columns[amountColumn], len(table.Header.Cells)
-	s := &shape{
-		Table: table, named: namedPayer(table, lines),
-		isLastOptional: !slices.Contains(table.Columns, width-1), isNamedText: nameOfTexts.MatchString(table.Header.Cell(at + 1)),
-	}
+	s := &shape{Table: table, named: namedPayer(table, lines), isNamedText: nameOfTexts.MatchString(table.Header.Cell(at + 1))}
 	for _, line := range lines {
 		s.isRagged = s.isRagged || len(line.Cells) < width
 		s.isPadded = s.isPadded || len(line.Cells) >= width && line.IsEmptyFrom(width-1)
-		for i := range s.hasWords {
-			s.hasWords[i] = s.hasWords[i] || strings.ContainsFunc(line.Cell(at+1+i), unicode.IsLetter)
-		}
-		next := strings.TrimSpace(line.Cell(at + 1))
-		if s.hasTriples && s.hasThousands || !isNumber(next) {
-			continue
-		}
-		if joined := line.Cell(at) + "," + next; !isLikelyCut(line.Cell(at), next) && !splitAtCents.MatchString(joined) {
-			amount, _ := parseAmount(line.Cell(at))
-			s.hasNumbers, s.hasTriples, s.hasThousands = true, s.hasTriples || len(next) == 3, s.hasThousands || amount >= 1000*protocol.Unit
+		s.hasWords = s.hasWords || strings.ContainsFunc(line.Cell(at+1), unicode.IsLetter)
+		if !s.hasNumbers && plainNumber.MatchString(strings.TrimSpace(line.Cell(at+1))) {
+			joined := s.pairOf(line).joined()
+			s.hasNumbers = !splitAtThousands.MatchString(joined) && !splitAtCents.MatchString(joined)
 		}
 	}
 	return s
 }
 
-func beginsWithDigit(cell string) bool { return cell != "" && '0' <= cell[0] && cell[0] <= '9' }
+// pair is a row's amount and the cell after it.
+type pair struct{ amount, next string }
 
-func isNumber(cell string) bool { return beginsWithDigit(cell) && plainNumber.MatchString(cell) }
+func (s *shape) pairOf(line sheet.Row) pair {
+	return pair{line.Cell(s.Columns[amountColumn]), line.Cell(s.Columns[amountColumn] + 1)}
+}
 
-// isLikelyCut reports whether two cells look like the halves of one amount. 900 and 101 do not, since no usual bridge carries so much.
-func isLikelyCut(amount, next string) bool {
-	if !splitAtThousands.MatchString(amount + "," + next) {
-		return false
-	}
-	thousands, _ := parseAmount(amount)
-	return 1000*thousands <= protocol.DefaultLaneLimits.Max() || next[0] == '0'
+func (p pair) joined() string { return strings.TrimSpace(p.amount) + "," + strings.TrimSpace(p.next) }
+
+// fits reports whether a bridge could carry as many thousands as the first cell says.
+func (p pair) fits(largest protocol.Amount) bool {
+	thousands, _ := parseAmount(p.amount)
+	return 1000*thousands <= largest
+}
+
+func (p pair) doubt() string {
+	return fmt.Sprintf("%s,%s may be one amount; if so, write it without a comma, and if not, write the amount with a point and its cents, "+
+		"and give every row one cell for each name in the header", p.amount, p.next)
 }
 
 // checkCells refuses a row that a separator outside quotation marks may have cut in the wrong place, as in 1,250.00.
-func (s *shape) checkCells(line sheet.Row) error {
-	if at := s.Columns[amountColumn]; s.maySplitAmount(line) {
-		return fmt.Errorf("%s,%s may be one amount; if so, write it without a comma, and if not, write the amount with a point and its cents, "+
-			"and give every row one cell for each name in the header", line.Cell(at), line.Cell(at+1))
+// It returns a pair such as 900,101, which can be one amount only on a bridge that carries more than the usual.
+func (s *shape) checkCells(line sheet.Row) (large *pair, _ error) {
+	p := s.pairOf(line)
+	if next := strings.TrimSpace(p.next); s.Separator == ',' && next != "" && '0' <= next[0] && next[0] <= '9' && line.Spells(p.amount+","+p.next) {
+		readsBothWays := splitAtThousands.MatchString(p.joined()) && s.isWholeIfJoined(line)
+		if s.looksCut(line) || readsBothWays && (next[0] == '0' || p.fits(protocol.DefaultLaneLimits.Max())) {
+			return nil, errors.New(p.doubt())
+		} else if readsBothWays {
+			large = new(p)
+		}
 	}
 	if !line.IsEmptyFrom(len(s.Header.Cells)) {
-		return errors.New("it has more cells than the header; put a cell that holds the separator in quotation marks")
+		return nil, errors.New("it has more cells than the header; put a cell that holds the separator in quotation marks")
 	}
-	return nil
+	return large, nil
 }
 
-// maySplitAmount doubts even a row that is as wide as the header, since the cut itself fills up a row that leaves out its last cell.
-func (s *shape) maySplitAmount(line sheet.Row) bool {
-	at := s.Columns[amountColumn]
-	next := strings.TrimSpace(line.Cell(at + 1))
-	if s.Separator != ',' || !beginsWithDigit(next) {
-		return false
-	}
-	switch joined := line.Cell(at) + "," + line.Cell(at+1); {
-	case (s.isRagged || len(line.Cells) > len(s.Header.Cells) || s.Header.Cell(at+1) == "") && twoNumbers.MatchString(joined):
+// isWholeIfJoined reports whether a row would still be a payment if its amount took in the next cell, and the later ones moved up.
+// Its width shows nothing, since the cut itself fills up a row that leaves out its last cell.
+func (s *shape) isWholeIfJoined(line sheet.Row) bool {
+	reference := s.Columns[referenceColumn]
+	return !s.isHeldByAddress(line) && (reference < s.Columns[amountColumn] || strings.TrimSpace(line.Cell(reference+1)) != "")
+}
+
+// isHeldByAddress reports whether a cut would have moved an address out of its column.
+func (s *shape) isHeldByAddress(line sheet.Row) bool {
+	return slices.ContainsFunc([]int{s.Columns[recipientColumn], s.Optional(columnNames[payerColumn])}, func(at int) bool {
+		return at > s.Columns[amountColumn] && common.IsHexAddress(strings.TrimSpace(line.Cell(at)))
+	})
+}
+
+// looksCut reports whether the cell after a row's amount could be the rest of it, and does not suit its own column.
+func (s *shape) looksCut(line sheet.Row) bool {
+	at, isText := s.Columns[amountColumn], s.isNamedText || s.hasWords
+	switch joined := s.pairOf(line).joined(); {
+	case (s.isRagged || len(line.Cells) > len(s.Header.Cells) || s.Header.Cell(at+1) == "") && twoNumbers.MatchString(line.Cell(at)+","+line.Cell(at+1)):
 		return true
-	case s.Columns[recipientColumn] > at: // A cut would have moved the address out of its column.
-		return false
-	case !s.isLastOptional: // A cut row would have left out its reference.
-		return s.Columns[referenceColumn] == at+1 && strings.Contains(next, ".") && splitAtThousands.MatchString(joined)
+	case !s.isWholeIfJoined(line): // It may also have left out its reference.
+		return s.Columns[referenceColumn] == at+1 && strings.Contains(joined, ".") && splitAtThousands.MatchString(joined)
 	case splitAtCents.MatchString(joined):
-		return !s.isPadded && (s.isNamedText || s.hasWords[0] && !s.hasNumbers)
-	case s.isNamedText || s.hasWords[0]:
-		return splitAtThousands.MatchString(joined)
-	case !isLikelyCut(line.Cell(at), next):
-		return false
-	case s.hasWords[1] && isNumber(line.Cell(at+2)): // A number has been pushed among texts.
-		return true
-	case strings.Contains(next, "."):
-		return !s.hasThousands
+		return !s.isPadded && isText && (s.isNamedText || !s.hasNumbers)
+	default:
+		return isText && splitAtThousands.MatchString(joined)
 	}
-	return !s.hasTriples
+}
+
+// checkLargeSplits settles, for unpaid rows, what checkCells could not without the bridge.
+func (r *Run) checkLargeSplits(ctx context.Context, pending []*Row) error {
+	doubtful := those(pending, func(row *Row) bool { return row.large != nil })
+	if len(doubtful) == 0 {
+		return nil
+	}
+	quote, err := r.Bridge.Quote(ctx, r.Payer.Direction, doubtful[0].Amount)
+	if err != nil {
+		return err
+	}
+	return splitWithin(doubtful, quote.Maximum).orNil()
+}
+
+func splitWithin(rows []*Row, largest protocol.Amount) (problems Problems) {
+	for _, row := range rows {
+		if row.large != nil && row.large.fits(largest) {
+			problems = append(problems, Problem{row.Number, row.large.doubt()})
+		}
+	}
+	return problems
 }
