@@ -25,6 +25,8 @@ func (p *progress) check(backlog *store.Backlog, now time.Time) error {
 		p.sentAt = now
 	}
 	switch {
+	case backlog.LacksOldKeys:
+		return store.ErrOldKeysUnread
 	case now.Sub(p.sentAt) > stuckAfter:
 		return fmt.Errorf("the queue of %s stands still: %s", store.Routes[stalled], backlog.Routes[stalled].Waiting.Message)
 	case now.Sub(p.ledAt) > stuckAfter:

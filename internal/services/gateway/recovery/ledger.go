@@ -124,7 +124,7 @@ func (l *ledger) take(ctx context.Context, links []client.LoggedLink) (err error
 			delete(l.unsettled, link.Hash)
 		} else if !to.IsKnown {
 			for _, payment := range link.Payments {
-				found, to.Found, to.Amount = append(found, l.foundOf(payment)), to.Found+1, to.Amount+payment.Amount
+				found, to.Found, to.Amount = append(found, store.FoundOf(l.side, payment)), to.Found+1, to.Amount+payment.Amount
 			}
 		}
 	}
@@ -149,20 +149,6 @@ func (l *ledger) joins(ctx context.Context, link client.LoggedLink) (isKnown boo
 		return false, err
 	}
 	return isKnown, l.listUnsettled(ctx)
-}
-
-func (l *ledger) foundOf(p client.TaggedPayment) store.Found {
-	route := store.Deposits
-	if p.Instant {
-		route = store.Instant
-	} else if l.side == protocol.Brindle {
-		route = store.Burns
-	}
-	likeness := store.Likeness{Route: route, Tag: p.Tag, Tail: p.Tail, Recipient: p.To, Amount: p.Amount}
-	if _, _, isNumbered := protocol.SplitRef(p.Ref); !isNumbered {
-		likeness.Text = p.Ref
-	}
-	return store.Found{Likeness: likeness, Ref: p.Ref, Block: p.Block}
 }
 
 // requeueUnsettled deals with the batches that readBack has not met. They have not run, and now never can.

@@ -15,14 +15,20 @@ import (
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
+// load returns the folder of a database that it makes from a dump.
+func (w world) load(dump string) string {
+	folder := w.TempDir()
+	old := must.Get(sql.Open("sqlite", filepath.Join(folder, "gateway.db")))
+	_, err := old.ExecContext(w.Context(), "PRAGMA journal_mode = wal;"+string(must.Get(os.ReadFile(filepath.Join("testdata", dump)))))
+	must.NoError(w, errors.Join(err, old.Close()))
+	return folder
+}
+
 // The gateway of commit 530cbd75 wrote the database on these same ledgers. It has a webhook, a cancelled payment, and payments
 // of every route that are queued or sealed.
 func TestADatabaseOfSchema2EndsItsPaymentsAndTheyCanBeRecovered(t *testing.T) {
 	inWorld(t, func(w world) {
-		folder, own := w.TempDir(), append(alike("sealed"), alike("queued")...)
-		old := must.Get(sql.Open("sqlite", filepath.Join(folder, "gateway.db")))
-		_, err := old.ExecContext(w.Context(), "PRAGMA journal_mode = wal;"+string(must.Get(os.ReadFile("testdata/schema2.sql"))))
-		must.NoError(w, errors.Join(err, old.Close()))
+		folder, own := w.load("schema2.sql"), append(alike("sealed"), alike("queued")...)
 		expectPaidOnce := func(p *gatewaytest.Payer) {
 			pay(p, own)
 			for _, one := range own {

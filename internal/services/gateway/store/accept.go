@@ -32,7 +32,7 @@ type Submission struct {
 type Acceptance struct {
 	Payment  payments.Payment
 	IsRepeat bool
-	// Err is ErrConflict, ErrReferenceInUse, ErrLimit or the submission's Refusal. Nothing has been stored for it.
+	// Err is ErrConflict, ErrReferenceInUse, ErrLimit, ErrOldKeysUnread or the submission's Refusal. Nothing has been stored for it.
 	Err error
 }
 
@@ -83,12 +83,18 @@ func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 	if err != nil {
 		return err
 	}
+	old, err := t.oldKeysLike(candidates)
+	if err != nil {
+		return err
+	}
 	var rows []row
 	for _, c := range candidates {
 		if t.answerRepeat(c, earlier) {
 			continue
 		}
-		t.recognise(c, made)
+		if !t.recognise(c, made) {
+			c.Refusal = cmp.Or(t.checkOldKeys(c.Payment, old), c.Refusal)
+		}
 		if errors.Is(c.Refusal, payments.OrderExpired) && t.state.CutBlocks != [len(protocol.Sides)]uint64{} {
 			c.Refusal = nil // It may have been paid under a key that the database has lost, which only the ledger can tell.
 		}

@@ -30,6 +30,21 @@ type Found struct {
 	Block uint64
 }
 
+// FoundOf returns a payment of the treasury's chain on a ledger as a Found.
+func FoundOf(side protocol.Side, p client.TaggedPayment) Found {
+	route := Deposits
+	if p.Instant {
+		route = Instant
+	} else if side == protocol.Brindle {
+		route = Burns
+	}
+	likeness := Likeness{Route: route, Tag: p.Tag, Tail: p.Tail, Recipient: p.To, Amount: p.Amount}
+	if _, _, isNumbered := protocol.SplitRef(p.Ref); !isNumbered {
+		likeness.Text = p.Ref
+	}
+	return Found{Likeness: likeness, Ref: p.Ref, Block: p.Block}
+}
+
 func likenessFormat(c *coder, l *Likeness) {
 	hasTail := l.Tail != client.Tag{}
 	flaggedRoute(c, &l.Route, &hasTail)
@@ -92,17 +107,18 @@ func (found foundByTag) has(l Likeness) bool {
 	return isFound && f.isLike(l)
 }
 
-// recognise deals with a request whose key the database may have lost. A retry passes every limit, and any other use of the key is refused.
+// recognise deals with a request whose key the database may have lost, and reports whether it is one. A retry passes every limit,
+// and any other use of the key is refused.
 //
 // SECURITY: a tag without a tail may be another key's. Once the lost requests have had the retention to come back, it pays for none.
-func (t *session) recognise(c *candidate, found foundByTag) {
+func (t *session) recognise(c *candidate, found foundByTag) bool {
 	if len(found) == 0 {
-		return
+		return false
 	}
 	f, isFound := found.find(c.likeness())
 	switch isCertain := f.Tail != (client.Tag{}); {
 	case !isFound:
-		if _, isFound := found.find(c.respelled().likeness()); isFound {
+		if _, isFound = found.find(c.respelled().likeness()); isFound {
 			c.Refusal = fmt.Errorf("%w, or for this one as %s; send it again with that spelling", ErrConflict, c.respelled().Key)
 		}
 	case f.isLike(c.likeness()) && (isCertain || f.Text != common.Hash{} || t.state.RecoveredAt != 0):
@@ -111,9 +127,15 @@ func (t *session) recognise(c *candidate, found foundByTag) {
 	case isCertain:
 		c.Refusal = fmt.Errorf("%w, which paid %v to %v in %s block %d", ErrConflict, f.Amount, f.Recipient, f.Route.Source().Title(), f.Block)
 	default:
-		c.Refusal = fmt.Errorf("%w, or the gateway cannot tell it from the key that paid %v to %v in %s block %d; if that was not this payment, use another key",
-			ErrConflict, f.Amount, f.Recipient, f.Route.Source().Title(), f.Block)
+		c.Refusal = f.doubt()
 	}
+	return isFound
+}
+
+// doubt refuses a key that has the tag of a payment without a tail.
+func (f Found) doubt() error {
+	return fmt.Errorf("%w, or the gateway cannot tell it from the key that paid %v to %v in %s block %d; if that was not this payment, use another key",
+		ErrConflict, f.Amount, f.Recipient, f.Route.Source().Title(), f.Block)
 }
 
 func (p Payment) respelled() Payment {
@@ -128,28 +150,32 @@ func (p Payment) places() []int64 {
 }
 
 // addFound passes over what it has already.
-func (t *session) addFound(found []Found) {
-	t.insert("gateway_found", mapped(found, func(f Found) row {
+func (t *session) addFound(table string, found []Found) {
+	t.insert(table, mapped(found, func(f Found) row {
 		return row{[]int64{f.short(), shortOfText(string(f.Ref[:]))}, encodeRow(foundFormat, &f)}
 	}), "ON CONFLICT DO NOTHING")
 }
 
 // lookalikes returns the found payments that may have the keys of some payments. It makes no query if there are none at all.
-func lookalikes[P interface{ places() []int64 }](t *session, of ...P) (found foundByTag, err error) {
-	if t.state.FoundAt != 0 {
-		found = foundByTag{}
-		err = t.each(func(rows scanner) error {
-			var f Found
-			var body []byte
-			if err := rows.Scan(&body); err != nil {
-				return err
-			}
-			err := decode(foundFormat, body, &f)
-			found[f.Tag] = append(found[f.Tag], f)
-			return err
-		}, "SELECT body FROM gateway_found WHERE likeness = ANY($1)", slices.Concat(mapped(of, P.places)...))
+func lookalikes[P interface{ places() []int64 }](t *session, of ...P) (foundByTag, error) {
+	if t.state.FoundAt == 0 {
+		return nil, nil
 	}
-	return found, err
+	return t.selectFound("gateway_found", mapped(of, P.places))
+}
+
+func (t *session) selectFound(table string, places [][]int64) (foundByTag, error) {
+	found := foundByTag{}
+	return found, t.each(func(rows scanner) error {
+		var f Found
+		var body []byte
+		if err := rows.Scan(&body); err != nil {
+			return err
+		}
+		err := decode(foundFormat, body, &f)
+		found[f.Tag] = append(found[f.Tag], f)
+		return err
+	}, "SELECT body FROM "+table+" WHERE likeness = ANY($1)", slices.Concat(places...))
 }
 
 // Finding is what a recovery has found of a payment's key.

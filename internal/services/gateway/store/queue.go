@@ -17,6 +17,8 @@ type Backlog struct {
 	Refills protocol.Amount
 	// Stale is what NeedsRecovery returns.
 	Stale string
+	// LacksOldKeys means that new payments of the treasury get ErrOldKeysUnread.
+	LacksOldKeys bool
 	// Leader is the replica whose lease is running, or "".
 	Leader string
 }
@@ -35,7 +37,7 @@ type RouteBacklog struct {
 // Backlog reads tallies that every commit keeps, so it counts no rows.
 func (s *Store) Backlog(ctx context.Context) (Backlog, error) {
 	return reading(ctx, s, func(t *session) (Backlog, error) {
-		backlog := Backlog{Refills: t.state.Refills, Stale: t.state.Stale}
+		backlog := Backlog{Refills: t.state.Refills, Stale: t.state.Stale, LacksOldKeys: t.state.lacksOldKeys()}
 		if held := t.state.Leases[dispatching]; held.lastsAt(t.now) {
 			backlog.Leader = held.Replica
 		}

@@ -82,7 +82,7 @@ func (s *Store) SaveRecovery(ctx context.Context, side protocol.Side, from, to R
 		if len(found) > 0 {
 			t.state.FoundAt = t.now
 		}
-		t.addFound(found)
+		t.addFound("gateway_found", found)
 		return nil
 	})
 }

@@ -84,6 +84,7 @@ var migrations = [...]migration{
 	wholeMigration,
 	witnessMigration,
 	asideMigration,
+	oldKeysMigration,
 }
 
 // create checks that a database is empty or this gateway's, and brings it to this release's schema.

@@ -24,6 +24,9 @@ type state struct {
 	FoundAt     int64                         `json:",omitzero"` // when a recovery last stored rows in gateway_found, or 0
 	RecoveredAt int64                         `json:",omitzero"` // when the last recovery ended, or 0 once that is over the retention ago
 
+	OldKeys    [len(protocol.Sides)]OldKeys `json:",omitzero"`
+	HasOldKeys bool                         `json:",omitzero"` // whether gateway_old_keys has rows
+
 	Newest               mark
 	LastBatch, LastEvent int64
 	PrunedEvent          int64 `json:",omitzero"` // the last that has been deleted
