@@ -31,11 +31,14 @@ func (m *Monitor) catchUp(ctx context.Context, ready [2]bool, now time.Time) {
 	// SECURITY: anybody can fill a block of Ashgrove with the token's logs, which then keep the node's connection busy for seconds.
 	// Only a minter can log a mint, and Brindle makes more blocks in maxTraceWait than one query reads.
 	traceGivesWay := [2]bool{protocol.Ashgrove: (bothReady && m.isPressed(now)) || searching, protocol.Brindle: searching}
-	oldest := now.Add(-m.config.Lookback.Duration)
 	for side, w := range m.watchers {
 		if !ready[side] {
 			continue
 		}
+		if w.bookmark.Began.IsZero() || now.Before(w.bookmark.Began) {
+			w.bookmark.Began = now.UTC()
+		}
+		oldest := w.bookmark.Began.Add(-m.config.Lookback.Duration)
 		begin := func(chore chore, prepare func() errand) {
 			m.errands.begin(errandID{chore: chore, side: w.side}, prepare)
 		}

@@ -21,7 +21,7 @@ type Config struct {
 	DataDir    string `toml:"data_dir"`   // holds evidence, and progress that the monitor can rebuild
 	Webhook    string `toml:"webhook,omitempty"`
 
-	// Lookback is how far a monitor with no bookmark goes back in search of premature deliveries.
+	// Lookback is how far a monitor with no bookmark goes back.
 	Lookback service.Duration `toml:"lookback"`
 	// MaxUnverified is how much an inbox may consume unchecked before the monitor pauses. Zero means no limit.
 	MaxUnverified protocol.Amount `toml:"max_unverified"`

@@ -20,6 +20,8 @@ const maxGap = ethrpc.MaxParallel
 
 // Bookmark is what the monitor knows of one ledger's past.
 type Bookmark struct {
+	// Began is when the monitor first read this ledger's past. The lookback counts from then, so that no absence is cut short.
+	Began time.Time `json:"began,omitzero"`
 	// Seen is the newest block that was final at the last head.
 	Seen uint64 `json:"seen"`
 	// Baseline has the final gifts to the Escrow.

@@ -468,3 +468,15 @@ func (n *spliced) Call(ctx context.Context, call ethereum.CallMsg, at common.Has
 	}
 	return n.Node.Call(ctx, call, at)
 }
+
+func TestAMonitorThatKeptItsDiskReadsAnAbsenceLongerThanItsLookback(t *testing.T) {
+	w := start(t)
+	w.stop()
+	w.config.Lookback.Duration = time.Minute
+	w.gift(1_000 * unit)
+	w.run(24 * time.Second)
+	w.drain(10 * unit)
+	w.run(8 * time.Minute)
+	w.restart()
+	w.wantPaused(15*time.Second, judge.Unexplained)
+}
