@@ -31,6 +31,8 @@ func (p *progress) check(backlog *store.Backlog, now time.Time) error {
 		return fmt.Errorf("the queue of %s stands still: %s", store.Routes[stalled], backlog.Routes[stalled].Waiting.Message)
 	case now.Sub(p.ledAt) > stuckAfter:
 		return errors.New("no replica leads; the database may take no writes")
+	case backlog.IsUnwitnessed:
+		return store.ErrUnwitnessed
 	}
 	return nil
 }

@@ -32,6 +32,8 @@ const AshgroveBlockTime = 4 * time.Second
 // Ledgers makes blocks on time from its mempools, and delivers every transfer once it is final.
 type Ledgers struct {
 	Deployment protocol.Deployment
+	// MaxHeadAge is the setting for Brindle of the clients that are yet to Connect.
+	MaxHeadAge time.Duration
 
 	mu      sync.Mutex
 	world   *audittest.World

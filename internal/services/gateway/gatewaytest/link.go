@@ -28,8 +28,9 @@ type Link struct {
 
 // Connect returns a new client, which the caller must close, and its link.
 func (l *Ledgers) Connect() (*client.Client, *Link) {
-	link := &Link{ledgers: l}
-	return must.Get(client.OpenThrough(client.Config{Deployment: l.Deployment}, func(side protocol.Side) *ethrpc.Quorum {
+	link, config := &Link{ledgers: l}, client.Config{Deployment: l.Deployment}
+	config.Brindle.MaxHeadAge.Duration = l.MaxHeadAge
+	return must.Get(client.OpenThrough(config, func(side protocol.Side) *ethrpc.Quorum {
 		return ethrpc.NewQuorum(link.node(side))
 	})), link
 }

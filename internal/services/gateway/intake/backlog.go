@@ -35,11 +35,14 @@ func (s *Server) Stale() error {
 
 // checkRoom refuses a payment whose queue is too long or has stopped. Each route has its own queue, so none refuses another's payments.
 func (s *Server) checkRoom(route store.Route, now time.Time) *refusal {
-	if !s.queueExceeds(s.MaxQueue, route, now) {
-		return nil
+	switch {
+	case s.queueExceeds(s.MaxQueue, route, now):
+		return refuse(payments.QueueFull, "", "the queue of %s would take over %s to send: %s",
+			route, s.MaxQueue, cmp.Or(s.Backlog().Routes[route].Waiting.Message, "payments arrive faster than they leave"))
+	case s.Backlog().IsUnwitnessed:
+		return refuse(payments.Unavailable, "", "%v; repeat the same request", store.ErrUnwitnessed)
 	}
-	return refuse(payments.QueueFull, "", "the queue of %s would take over %s to send: %s",
-		route, s.MaxQueue, cmp.Or(s.Backlog().Routes[route].Waiting.Message, "payments arrive faster than they leave"))
+	return nil
 }
 
 // queueExceeds reports whether a queue needs longer than limit. Instant payments are meant to wait for a refill of the float, which

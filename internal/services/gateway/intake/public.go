@@ -149,7 +149,7 @@ func (s *Server) admitPublic(order client.Authorization, route store.Route, now 
 	switch {
 	case !slices.Contains(s.Public.Directions, order.Direction):
 		return refuse(payments.Forbidden, "order.direction", "this gateway does not sponsor %s", order.Direction)
-	case s.queueExceeds(s.MaxQueue/2, route, now):
+	case s.queueExceeds(s.MaxQueue/2, route, now), s.Backlog().IsUnwitnessed:
 		return refuse(payments.QueueFull, "", "the gateway is too busy to sponsor this order now")
 	}
 	return s.admitOrder(order, now)

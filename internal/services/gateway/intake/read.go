@@ -76,9 +76,9 @@ func (s *Server) awaitWitness(ctx context.Context, id store.ID) error {
 			return err
 		}
 		if !service.Sleep(ctx, lookEvery) {
-			return refuse(payments.Unavailable, "", "the payment will not be sent, but ends only once Brindle has run the treasury's next transaction; repeat the same request")
+			return refuse(payments.Unavailable, "", "the payment will not be sent, but ends only once the treasury's next transaction on Brindle is final; repeat the same request")
 		}
-		if err := s.Verify(ctx); errors.Is(err, store.ErrStale) {
+		if err := s.Stale(); err != nil {
 			return err
 		}
 	}

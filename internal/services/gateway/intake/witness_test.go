@@ -40,7 +40,32 @@ func TestACancellationIsConfirmedOnlyOnceALaterLinkHasRun(t *testing.T) {
 				t.Errorf("before the link has run, cancelling one of the %s gives %v", route, err)
 			}
 			ran = client.ChainEnd{Hash: link.Hash(), Block: 1}
+			must.NoError(t, db.ReleaseEnds(ctx, client.ChainEnds{Final: [...]client.ChainEnd{ran, ran, ran}}))
 			must.NoError(t, cancel())
+		}
+	})
+}
+
+func TestNoPaymentIsTakenLongAfterTheLastLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		db := must.Get(store.Open(ctx, t.TempDir()+"/gateway.db", protocol.Deployment{}, common.Address{1}))
+		defer db.Close()
+		db.RequireWitness()
+		s := New(Options{Store: db, MaxQueue: time.Hour, SendRate: 1})
+		isRefusedAfter := func(wait time.Duration) bool {
+			time.Sleep(wait)
+			must.NoError(t, s.Refresh(ctx))
+			return s.checkRoom(store.Instant, time.Now()) != nil
+		}
+		must.Get(db.Accept(ctx, []store.Submission{{Payment: store.Payment{Key: "first", Route: store.Instant}}}))
+		if isRefusedAfter(time.Minute) || !isRefusedAfter(2*time.Minute) {
+			t.Error("it does not stop after two minutes")
+		}
+		term := must.Get(db.Lease(ctx, "leader", time.Hour))
+		must.Get(term.Seal(ctx, []store.Batch{{Route: store.Instant, Link: client.NewLink(client.LinkHash{})}}, nil))
+		if isRefusedAfter(0) {
+			t.Error("it does not go on after a link")
 		}
 	})
 }

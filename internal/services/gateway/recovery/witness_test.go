@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/testrig/evmtest"
@@ -88,5 +90,27 @@ func TestAPaidOrderIsNeitherListedNorCancelled(t *testing.T) {
 		must.Get(w.recover(db))
 		db.Close()
 		w.StartSponsor(w.T, backup, nil).Await(payments.Succeeded, "", paid...)
+	})
+}
+
+func TestACancellationShowsOnlyOnceItsLinkIsAsDeepAsItsAmountWaits(t *testing.T) {
+	inWorld(t, func(w world) {
+		w.pause()
+		p := w.StartPayer(w.T, w.TempDir(), 0)
+		ends := func() client.ChainEnds {
+			return must.Get(p.Client.ChainEnds(w.Context(), store.Witness, gatewaytest.Treasury.Address()))
+		}
+		for lane, amount := range ends().Limits {
+			unwanted := gatewaytest.Payments(amount.String(), 1, store.Deposits, shop, amount)[0]
+			p.Accept(unwanted)
+			must.Get(p.Store.Cancel(w.Context(), store.IDOf(unwanted.Key)))
+			p.Await(payments.Cancelled, "", unwanted)
+			link := ends().Last
+			w.With(func(a *audittest.World) {
+				if depth := a.Brindle.Tip().Number + 1 - link.Block; depth != uint64(gatewaytest.Depths[lane]) {
+					w.Errorf("%s dollars are cancelled at a depth of %d", amount, depth)
+				}
+			})
+		}
 	})
 }

@@ -19,6 +19,8 @@ type Backlog struct {
 	Stale string
 	// LacksOldKeys means that new payments of the treasury get ErrOldKeysUnread.
 	LacksOldKeys bool
+	// IsUnwitnessed means that new payments are to get ErrUnwitnessed.
+	IsUnwitnessed bool
 	// Leader is the replica whose lease is running, or "".
 	Leader string
 }
@@ -37,7 +39,7 @@ type RouteBacklog struct {
 // Backlog reads tallies that every commit keeps, so it counts no rows.
 func (s *Store) Backlog(ctx context.Context) (Backlog, error) {
 	return reading(ctx, s, func(t *session) (Backlog, error) {
-		backlog := Backlog{Refills: t.state.Refills, Stale: t.state.Stale, LacksOldKeys: t.state.lacksOldKeys()}
+		backlog := Backlog{Refills: t.state.Refills, Stale: t.state.Stale, LacksOldKeys: t.state.lacksOldKeys(), IsUnwitnessed: t.lack().Unlinked > mostUnlinked}
 		if held := t.state.Leases[dispatching]; held.lastsAt(t.now) {
 			backlog.Leader = held.Replica
 		}

@@ -25,32 +25,25 @@ type Recovery struct {
 // It returns ErrStale if the database is stale.
 func (s *Store) ExpectLink(ctx context.Context, side protocol.Side, last client.ChainEnd, why string) error {
 	var stale error
-	var isUnknown, isWitness bool
-	var next int64
-	check := func(t *session) (err error) {
-		if stale, isUnknown, isWitness = t.state.checkFresh(), false, false; stale != nil {
+	var isUnknown bool
+	check := func(t *session) error {
+		if stale, isUnknown = t.state.checkFresh(), false; stale != nil {
 			return nil
 		}
-		next, err = t.batchAfter(side, last.Hash)
+		next, err := t.batchAfter(side, last.Hash)
 		// A node that lags can still show one of the lost links, which a recovery has dealt with.
-		if isUnknown = next == 0 && last.Block > t.state.CutBlocks[side]; err == nil && side == Witness {
-			isWitness, err = t.hasWitnessed(next)
-		}
+		isUnknown = next == 0 && last.Block > t.state.CutBlocks[side]
 		return err
 	}
 	err := s.read(ctx, check)
-	if err == nil && (isUnknown || isWitness) {
+	if err == nil && isUnknown {
 		err = s.write(ctx, func(t *session) error {
-			switch err := check(t); { // A recovery may have ended meanwhile.
-			case err != nil:
-				return err
-			case isWitness:
-				return t.releaseEnds(next)
-			case isUnknown:
+			err := check(t) // A recovery may have ended meanwhile.
+			if err == nil && isUnknown {
 				t.state.Stale = why
 				stale = t.state.checkFresh()
 			}
-			return nil
+			return err
 		})
 	}
 	return cmp.Or(err, stale)

@@ -19,6 +19,9 @@ type state struct {
 	Identity string
 	Stale    string `json:",omitempty"` // why the database needs a recovery
 
+	// LoneTimeline is the timeline of the PostgreSQL server that made the last commit, unless that waited for a standby.
+	LoneTimeline string `json:",omitempty"`
+
 	Recoveries  [len(protocol.Sides)]Recovery `json:",omitzero"`
 	CutBlocks   [len(protocol.Sides)]uint64   `json:",omitzero"` // those of the last recovery that ended
 	FoundAt     int64                         `json:",omitzero"` // when a recovery last stored rows in gateway_found, or 0
@@ -65,8 +68,11 @@ func (t *session) loadStateFrom(oldestSchema int) error {
 		clock = "CAST(extract(epoch FROM clock_timestamp()) * 1000000 AS BIGINT)"
 	}
 	var body []byte
-	scan := func(row scanner) error { return row.Scan(&t.version, &body, &t.now) }
-	if err := t.each(scan, "SELECT version, body, "+clock+" FROM gateway_state ORDER BY version DESC LIMIT 1"); err != nil {
+	var server origin
+	scan := func(row scanner) error {
+		return row.Scan(&t.version, &body, &t.now, &server.timeline, &server.standbys)
+	}
+	if err := t.each(scan, "SELECT version, body, "+clock+", "+t.store.originColumns+" FROM gateway_state ORDER BY version DESC LIMIT 1"); err != nil {
 		return err
 	}
 	t.now = cmp.Or(t.now, time.Now().UnixMicro())
@@ -79,6 +85,7 @@ func (t *session) loadStateFrom(oldestSchema int) error {
 	case t.state.Identity != t.store.identity:
 		return fmt.Errorf("%w: it is for %s, but the key and the deployment file are for %s", ErrForeign, t.state.Identity, t.store.identity)
 	}
+	t.state.noteServer(server)
 	return nil
 }
 

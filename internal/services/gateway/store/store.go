@@ -40,6 +40,8 @@ type Store struct {
 	treasury common.Address
 
 	needsWitness bool
+	// originColumns selects an origin.
+	originColumns string
 
 	// writing admits one write of this process at a time, in order of arrival.
 	writing chan struct{}
@@ -64,7 +66,7 @@ func connect(location string, deployment protocol.Deployment, treasury common.Ad
 		return nil, fmt.Errorf("open the gateway's database: %w", err)
 	}
 	return &Store{
-		db: db, treasury: treasury, writing: make(chan struct{}, 1), arrivals: make(chan *arrival),
+		db: db, treasury: treasury, originColumns: noOrigin, writing: make(chan struct{}, 1), arrivals: make(chan *arrival),
 		// A move of the bridge keeps the tokens, so it keeps the database too.
 		identity: fmt.Sprintf("the treasury %v, with the tokens %v on chain %d and %v on chain %d", treasury,
 			deployment.Ashgrove.Token, deployment.Ashgrove.ChainID, deployment.Brindle.Token, deployment.Brindle.ChainID),
@@ -91,7 +93,9 @@ func Open(ctx context.Context, location string, deployment protocol.Deployment, 
 func (s *Store) prepare(ctx context.Context) (err error) {
 	var doubt string
 	if s.db.IsPostgres {
-		err = s.peek(ctx, (*session).checkStandby)
+		if err = s.peek(ctx, (*session).checkStandby); err == nil {
+			err = s.askForTimelines(ctx)
+		}
 	} else {
 		s.file, doubt, err = openFile(ctx, s.db.Path)
 	}

@@ -3,9 +3,11 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/protocol"
 )
@@ -17,13 +19,18 @@ const Witness = protocol.Brindle
 // Ending is the reason of a payment that is shown as queued, because a restore could still undo its end unnoticed.
 var Ending = payments.Reason{
 	Code:    "ending",
-	Message: "It will not be sent. It fails or is cancelled once Brindle has run the treasury's next transaction, which needs gas there.",
+	Message: "It will not be sent. It fails or is cancelled once the treasury's next transaction on Brindle is final, which needs gas there.",
 }
 
-// witnessMigration adds a row for each failure or cancellation that no link in a block follows. Its batch has the first link
+// ErrUnwitnessed refuses new payments once acceptances have gone without a link for mostUnlinked. A restore could lose all of those unnoticed.
+var ErrUnwitnessed = errors.New("the treasury has sent nothing on Brindle for two minutes; it needs gas there, a current node and a replica that leads")
+
+const mostUnlinked = 2 * time.Minute
+
+// witnessMigration adds a row for each failure or cancellation that no final link follows. Its batch has the first link
 // that was sealed after it, or is 0. Its body is the event that waits, if any.
 var witnessMigration = migration{
-	statements:   "CREATE TABLE gateway_unwitnessed (seq BIGINT PRIMARY KEY, since BIGINT NOT NULL, batch BIGINT NOT NULL, body BYTEA NOT NULL);",
+	statements:   "CREATE TABLE gateway_unwitnessed (seq BIGINT PRIMARY KEY, since BIGINT NOT NULL, batch BIGINT NOT NULL, amount BIGINT NOT NULL, body BYTEA NOT NULL);",
 	postgresOnly: "ALTER TABLE gateway_unwitnessed SET (vacuum_truncate = false);",
 }
 
@@ -36,7 +43,7 @@ type unwitnessed struct {
 	HeldSince int64 `json:",omitzero"`
 }
 
-// RequireWitness makes the store show a failure or a cancellation only once ExpectLink has seen a later link of the Witness.
+// RequireWitness makes the store show a failure or a cancellation only once ReleaseEnds has seen a later link that is final.
 // Call it before any other method.
 func (s *Store) RequireWitness() { s.needsWitness = true }
 
@@ -61,7 +68,7 @@ func (t *session) holdEnds(changes []change) []change {
 }
 
 func (t *session) heldRow(seq int64, events []change) row {
-	return row{[]int64{seq, t.now, 0}, encodeRow(changesFormat, &events)}
+	return row{[]int64{seq, t.now, 0, int64(t.slot(seq).amount)}, encodeRow(changesFormat, &events)}
 }
 
 // hold reports whether the rows now await a link. A recovery's or a migration's need not: an older copy must go through that again.
@@ -83,21 +90,35 @@ func (t *session) noteLink(batch int64) {
 	lacking.Since, lacking.HasEnds = 0, false
 }
 
-const isWitnessed = "batch > 0 AND batch < $1"
-
-// hasWitnessed reports whether releaseEnds would release any.
-func (t *session) hasWitnessed(next int64) (bool, error) {
-	if t.state.Unwitnessed.HeldSince == 0 {
-		return false, nil
+// ReleaseEnds announces some of the ends that a link of the Witness follows.
+//
+// SECURITY: the link must be as deep as a transfer of the payment's amount waits. If a reorg dropped it, nothing would give an old database away.
+func (s *Store) ReleaseEnds(ctx context.Context, ends client.ChainEnds) error {
+	seqs, err := reading(ctx, s, func(t *session) ([]int64, error) { return t.witnessed(ends, 1) })
+	if err != nil || len(seqs) == 0 {
+		return err
 	}
-	seqs, err := column[int64](t, "SELECT seq FROM gateway_unwitnessed WHERE "+isWitnessed+" LIMIT 1", next)
-	return len(seqs) > 0, err
+	return s.write(ctx, func(t *session) error { return t.releaseEnds(ends) })
 }
 
-// releaseEnds records that the Witness has run all of its batches below a number, and announces some of the ends that they follow.
-func (t *session) releaseEnds(next int64) error {
+func (t *session) witnessed(ends client.ChainEnds, limit int) (_ []int64, err error) {
+	if err := t.state.checkFresh(); err != nil {
+		return nil, err
+	}
+	var next [protocol.Lanes]int64
+	for lane, final := range ends.Final {
+		if next[lane], err = t.batchAfter(Witness, final.Hash); err != nil {
+			return nil, err
+		}
+	}
+	return column[int64](t, `SELECT seq FROM gateway_unwitnessed
+		WHERE batch > 0 AND (batch < $1 AND amount <= $2 OR batch < $3 AND amount <= $4 OR batch < $5) ORDER BY seq LIMIT $6`,
+		next[0], int64(ends.Limits[0]), next[1], int64(ends.Limits[1]), next[2], limit)
+}
+
+func (t *session) releaseEnds(chain client.ChainEnds) error {
 	const atOnce = 8_000
-	seqs, err := column[int64](t, "SELECT seq FROM gateway_unwitnessed WHERE "+isWitnessed+" ORDER BY seq LIMIT $2", next, atOnce)
+	seqs, err := t.witnessed(chain, atOnce)
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ func TestAnEndThatAwaitsItsLinkHoldsUpNoOtherEvent(t *testing.T) {
 		link := client.NewLink(client.LinkHash{})
 		f.is(f.trySeal(Batch{Route: Instant, Link: link}), nil)
 		linkedAt := ok(reading(f.Context(), f.Store, func(t *session) (int64, error) { return t.now, nil }))
-		f.is(f.ExpectLink(f.Context(), Witness, client.ChainEnd{Hash: link.Hash(), Block: 1}, "it is old"), nil)
+		f.is(f.ReleaseEnds(f.Context(), client.ChainEnds{Final: [...]client.ChainEnd{2: {Hash: link.Hash(), Block: 1}}}), nil)
 		f.equal(f.story(), []string{"2 succeeded", "1 cancelled"})
 		f.is(f.writeWhile(f.Context(), func(t *session) (bool, error) { return t.prune(linkedAt) }), nil)
 		f.equal(f.story(), []string{"1 cancelled"})

@@ -115,3 +115,20 @@ func TestAStartingReplicaWaitsForANewBlock(t *testing.T) {
 		}
 	})
 }
+
+func TestAStartingReplicaMakesABlockRatherThanTrustAnOldOne(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		l.MaxHeadAge = time.Hour
+		c, _ := l.Connect()
+		defer c.Close()
+		account := treasury.New(treasury.Config{Client: c, Key: gatewaytest.Treasury, Store: l.OpenStore(t, t.TempDir()), Log: slog.New(slog.DiscardHandler)})
+		l.Halt(protocol.Brindle, true)
+		time.Sleep(time.Second)
+		defer time.AfterFunc(time.Minute, func() { l.Step(protocol.Brindle) }).Stop()
+		began := time.Now()
+		account.CatchUp(t.Context(), began)
+		if _, sent := l.Counts(protocol.Brindle); time.Since(began) < time.Minute || sent != 1 {
+			t.Errorf("it waited for %s, and sent %d transactions", time.Since(began), sent)
+		}
+	})
+}

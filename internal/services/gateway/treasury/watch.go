@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
@@ -18,6 +17,8 @@ import (
 const (
 	checkEvery   = time.Second
 	catchUpEvery = 100 * time.Millisecond
+	releaseEvery = 200 * time.Millisecond
+	idleAfter    = 15 * time.Second
 	stepTimeout  = 30 * time.Second
 )
 
@@ -35,33 +36,49 @@ func (t *Treasury) check(ctx context.Context, side protocol.Side) error {
 	return t.config.Store.ExpectLink(ctx, side, last, t.lacks(side, last))
 }
 
+func (t *Treasury) releaseEnds(ctx context.Context) error {
+	if lack, err := t.config.Store.Lack(ctx); err != nil || lack.Held == 0 {
+		return err
+	}
+	ends, err := t.config.Client.ChainEnds(ctx, store.Witness, t.config.Key.Address())
+	if err != nil {
+		return err
+	}
+	return t.config.Store.ReleaseEnds(ctx, ends)
+}
+
 func (t *Treasury) lacks(side protocol.Side, link client.ChainEnd) string {
 	return fmt.Sprintf("it lacks the treasury's batch in %s block %d", t.config.Client.Config().Deployment.Name(side), link.Block)
 }
 
 // CatchUp returns once the database has been compared with a block of the Witness that is newer than some time, or ctx has ended.
-// If the ledger makes no block, it waits for as long as its nodes may lag.
+// If the ledger makes none by itself, it sends a transaction.
 //
 // SECURITY: a node that lags would hide the links which show that a database is old.
 func (t *Treasury) CatchUp(ctx context.Context, began time.Time) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	idleSince := time.Now()
 	repeat(ctx, t.config.Log.With("task", "check", "ledger", store.Witness.Title()), catchUpEvery, func(ctx context.Context) error {
 		newest, err := t.config.Client.NewestBlockTime(ctx, store.Witness)
 		if err == nil {
 			err = t.check(ctx, store.Witness)
 		}
-		if errors.Is(err, store.ErrStale) || err == nil && (!newest.Before(began) || time.Since(began) >= ethrpc.DefaultMaxAge) {
+		if errors.Is(err, store.ErrStale) || err == nil && !newest.Before(began) {
 			stop()
+		} else if err == nil && time.Since(idleSince) >= idleAfter {
+			err = t.config.Client.MakeBlock(ctx, t.config.Key, store.Witness)
+			idleSince = time.Now()
 		}
 		return err
 	})
 }
 
-// Watch repeats Check until ctx ends. Every replica runs it.
+// Watch repeats Check, and shows the ends that final links follow, until ctx ends. Every replica runs it.
 func (t *Treasury) Watch(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
+	tasks.Go(func() { repeat(ctx, t.config.Log.With("task", "ends"), releaseEvery, t.releaseEnds) })
 	for _, side := range protocol.Sides {
 		log := t.config.Log.With("task", "check", "ledger", side.Title())
 		tasks.Go(func() { repeat(ctx, log, checkEvery, func(ctx context.Context) error { return t.check(ctx, side) }) })
