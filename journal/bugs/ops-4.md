@@ -12,10 +12,7 @@ An end is shown, in any answer or event, only once that link is in a block. A ba
 
 Copies also give themselves away: an SQLite file by its header, a folder by the creation time of its stamp, and a PostgreSQL dump by a row's `xmin`. An ID now depends on the request too.
 
-**What is still not noticed** is the open [ops-4b](ops-4b.md). Take a snapshot of the disk, and let the gateway acknowledge a payment and die before any transaction leaves. After a restore, the disk and both ledgers are exactly as if the request had never come.
-No program can tell the two apart, unless each acknowledgement waits for a synchronous standby, or for its link. The latter would add a block to every request, and has not been tried. Such a payment is unpaid, and its ID names no other.
-A link counts once it is in a block, so a reorg that drops it for good, just as the database is restored, would hide a cancellation too.
-So would nodes that show no new block in the 40 s, if `max_head_age` allows that. Waiting for finality, and without that limit, would close both, and has not been tried either.
+**What it left** is in [ops-4c](ops-4c.md), which is fixed, and in the open [ops-4b](ops-4b.md).
 
 **Test.** The tests of the link, the copies and the ID fail with those taken out. The original script waits for a success from a gateway that now answers 503, so an adapted one ran.
 It restored a backup over the file and into an empty folder, a copied folder, a folder with its own stamp, a `pg_restore`, a base backup and a promoted standby that was behind.

@@ -5,9 +5,18 @@ Test: go test ./internal/services/gateway/recovery -run TestASnapshotIsNoticedTh
 
 **Found by** an independent reading of the fix of [ops-4](ops-4.md).
 
-**How it shows.** A disk's snapshot, a base backup or a standby lacks payments that were acknowledged, and that no link on Brindle has followed. That is normally the last 2 to 3 s.
-The gateway then runs on without them. They are unpaid, and their IDs name no other payment. A reorg that drops the link for good, or nodes that show no new block for 40 s, would hide a cancellation too.
+**How it shows.** A disk's snapshot or a base backup lacks payments that were acknowledged, and that no link on Brindle has followed. That is normally the last 2 to 3 s, or about two minutes if the treasury cannot send there.
+The gateway runs on without them. They are unpaid, a repeat pays each once, and their IDs name no other payment. [ops-4c](ops-4c.md) fixed the other parts, so no end that was shown can be undone.
 
-**Why it is open.** Two fixes are left to try: each acknowledgement waits for its link, and a link counts only once it is final. Both cost latency.
+**Why no fix keeps the other promises.** Take two histories. In one, the machine loses power at time T. In the other, its disk is copied at T, a request is acknowledged, the machine dies before anything leaves it but that answer, and the copy is restored.
+The disk, the nodes and the ledgers are the same in both, so the gateway does the same in both. That leaves three designs.
+
+1. Stop for a recovery in both. Then no crash is survived without an operator.
+2. Acknowledge only once another machine has a trace. A synchronous standby is that, and loses nothing. Without one, the only other memory is a ledger.
+3. Go on in both, as now.
+
+**The attempt.** A build held each 200 until a later link was in a block. At 20 requests a second with 1 s blocks, on a crowded machine, its p99 was 1,552 ms against 43 ms.
+With Brindle's node frozen it acknowledged 0 of 40 requests against 40. Five scenarios limit that p99 to 100 ms, which no wait for a block can meet, and the outside check requires acknowledgements while a ledger is halted.
+It would also save no payment, and only report the loss. It was not kept.
 
 **Until then.** Use a synchronous standby, and run `gateway recover` after every restore.
