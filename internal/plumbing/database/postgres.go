@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"database/sql/driver"
 	"errors"
+	"os"
 	"strings"
 	"sync/atomic"
 
@@ -13,15 +14,17 @@ import (
 	"github.com/jackc/pgx/v5/stdlib"
 )
 
-// withDefaults makes a URL pass over hosts that are standbys or do not answer, unless it says otherwise.
+// withDefaults makes a URL pass over hosts that are standbys or do not answer, unless it or the environment says otherwise.
 func withDefaults(location string) string {
-	for _, setting := range [][2]string{{"target_session_attrs=", "read-write"}, {"connect_timeout=", "2"}} {
-		if !strings.Contains(location, setting[0]) {
+	for _, setting := range []struct{ name, variable, value string }{
+		{"target_session_attrs=", "PGTARGETSESSIONATTRS", "read-write"}, {"connect_timeout=", "PGCONNECT_TIMEOUT", "2"},
+	} {
+		if !strings.Contains(location, setting.name) && os.Getenv(setting.variable) == "" {
 			separator := "?"
 			if strings.Contains(location, "?") {
 				separator = "&"
 			}
-			location += separator + setting[0] + setting[1]
+			location += separator + setting.name + setting.value
 		}
 	}
 	return location

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/stdlib"
+
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
 	"trestle.example/trestle/internal/plumbing/must"
 )
@@ -40,5 +42,28 @@ func TestAStatementThatIsOnlySlowEndsAtSomeAttempt(t *testing.T) {
 	}
 	if err != nil {
 		t.Error(err)
+	}
+}
+
+func TestTheEnvironmentsSettingsGoBeforeTheDefaults(t *testing.T) {
+	location := databasetest.Postgres(t)
+	timeout := func() (timeout time.Duration, _ error) {
+		db := must.Get(Open(location, Options{}))
+		defer db.Close()
+		conn, err := db.Reader.Conn(t.Context())
+		if err != nil {
+			return 0, err
+		}
+		defer conn.Close()
+		err = conn.Raw(func(raw any) error { timeout = raw.(*stdlib.Conn).Conn().Config().ConnectTimeout; return nil })
+		return timeout, err
+	}
+	t.Setenv("PGCONNECT_TIMEOUT", "77")
+	if got, err := timeout(); got != 77*time.Second {
+		t.Errorf("the timeout is %s, with the error %v", got, err)
+	}
+	t.Setenv("PGTARGETSESSIONATTRS", "standby")
+	if _, err := timeout(); err == nil {
+		t.Error("it has connected to a primary")
 	}
 }
