@@ -14,6 +14,6 @@ and are tried again in order. So other payments' events go on, and so does pruni
 and sends one every eight blocks. A late event that followed the list which voids it would count as valid again. So nothing can pass there either.
 A receiver that takes nothing needs all its events kept, or some lost. The alert `WebhookBehind` reports each case.
 
-**Test.** Both fail with the setting aside turned off. An independent test on the real programs found [reread-1](reread-1.md) and [reread-2](reread-2.md).
+**Test.** Both fail with the setting aside turned off. An independent test on the real programs found [reread-1](reread-1.md) and [reread-2](reread-2.md), and a reading found [known-10b](known-10b.md).
 
 **Cost.** One more table, by a migration. The first refused request still holds up the others for about 5 s ([reread-2](reread-2.md)). A request that was set aside during a receiver's outage can come up to a minute after its recovery.

@@ -4,129 +4,87 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
+
+	"trestle.example/trestle/internal/plumbing/service"
 )
 
-// A request that the receiver keeps refusing is set aside, if the round allows that. So are all later events of its subjects.
-// The others go on, and what is aside is tried again in its order.
+// A request that keeps failing is set aside, if its Source is a Keeper. So are all later events of its subjects.
+// The others go on, and what is aside is tried again beside them.
 
 const (
-	refusalsBeforeAside = 5
-	// mostAside is the number of requests at which no further refusal is set aside. The receiver then refuses more than a few events.
-	mostAside = 128
+	// A request is set aside after so many failures, or after fewer that took so long.
+	failuresBeforeAside, failingBeforeAside = 5, 10 * time.Second
+	// mostAsideInARow is the number of requests after which, with none taken, the receiver counts as down. The usual backoff then applies.
+	mostAsideInARow = 128
+
+	asideEvery      = time.Second
+	leastAsideWidth = 16
 )
 
-// mayBeItsFault reports whether an error can be due to a request's own events.
+// Kept is a request that is set aside.
+type Kept struct {
+	Place    int64 // set by the Keeper
+	Subjects []string
+	Request  []byte
+}
+
+// Keeper is a Source whose rounds have DoneExcept.
+type Keeper interface {
+	// Due returns some of the requests that are due to be tried again, and that share no subject with an earlier one.
+	Due(ctx context.Context, most int) ([]Kept, error)
+	// Tried forgets the requests at some places, and puts off those at others.
+	Tried(ctx context.Context, taken, failed []int64) error
+}
+
+// mayBeItsFault reports whether an error can be due to a request's own events. Those can crash or hang the receiver too.
 func mayBeItsFault(err error) bool {
-	refused, isRefusal := errors.AsType[refusal](err)
-	return isRefusal && refused.retryAfter == 0 && refused.status != http.StatusTooManyRequests && refused.status <= http.StatusInternalServerError
+	refused, _ := errors.AsType[refusal](err)
+	step, isNetwork := errors.AsType[*net.OpError](err)
+	return err != nil && refused.retryAfter == 0 && refused.status != http.StatusTooManyRequests && (!isNetwork || step.Op != "dial")
 }
 
-type subjects map[string]bool
-
-func (s subjects) add(requests ...*request) subjects {
-	for _, r := range requests {
-		for _, subject := range r.Subjects {
-			s[subject] = true
-		}
-	}
-	return s
-}
-
-func (s subjects) holdUp(r *request) bool {
-	return slices.ContainsFunc(r.Subjects, func(subject string) bool { return s[subject] })
-}
-
-// begin makes a round's requests.
-func (s *Sender) begin(round Round) error {
-	var aside []*request
-	if len(round.Aside) > 0 {
-		if err := json.Unmarshal(round.Aside, &aside); err != nil {
-			return err
-		}
-	}
-	aside, err := s.config.refit(aside)
-	if err != nil {
-		return err
-	}
-	held, free, behind := subjects{}.add(aside...), Round{Salt: round.Salt}, Round{Salt: round.Salt}
+// begin makes a round's requests. Events that are behind share none with another subject, which would then wait for theirs.
+func (s *Sender) begin(round Round) {
+	free, behind := Round{Salt: round.Salt}, map[string][]Event{}
 	for _, event := range round.Events {
-		if held[event.Subject] {
-			behind.Events = append(behind.Events, event)
+		if event.IsBehind {
+			behind[event.Subject] = append(behind[event.Subject], event)
 		} else {
 			free.Events = append(free.Events, event)
 		}
 	}
-	s.round, s.pending, s.aside = &round, s.config.pack(free), append(aside, s.config.pack(behind)...)
-	return nil
-}
-
-// refit divides the requests that are over max_body_bytes, which may have been lowered for their sake.
-func (c *Config) refit(requests []*request) (fitting []*request, _ error) {
-	for _, r := range requests {
-		if len(r.Body) <= c.MaxBodyBytes || len(r.Subjects) == 1 {
-			fitting = append(fitting, r)
-			continue
-		}
-		var body struct{ Events []json.RawMessage }
-		if err := json.Unmarshal(r.Body, &body); err != nil {
-			return nil, err
-		}
-		again := Round{Salt: r.ID}
-		for i, event := range body.Events {
-			again.Events = append(again.Events, Event{r.Subjects[i], event})
-		}
-		fitting = append(fitting, c.pack(again)...)
+	s.round, s.pending, s.aside = &round, s.config.pack(free), nil
+	for _, events := range behind {
+		s.aside = append(s.aside, s.config.pack(Round{Salt: round.Salt, Events: events})...)
 	}
-	return fitting, nil
 }
 
-// setAside waits for only one refusal while other requests are aside, or many would hold up the rest for hours.
-func (s *Sender) setAside() {
+// setAside reports whether it has set any aside, so that the rest need not wait long.
+// Soon after another, one failure is enough, or many such requests would hold up the rest for hours.
+func (s *Sender) setAside() (mayGoOn bool) {
 	if s.round.DoneExcept == nil || s.config.Connections == 1 {
-		return
+		return false
 	}
-	held := subjects{}
+	isHeld := map[string]bool{}
 	s.pending = slices.DeleteFunc(s.pending, func(r *request) bool {
-		isDue := r.refusals >= refusalsBeforeAside || (r.refusals > 0 && len(s.aside) > 0)
-		if !held.holdUp(r) && (!isDue || len(s.aside) >= mostAside) {
+		isDue := r.failures >= failuresBeforeAside || r.failing >= failingBeforeAside || r.failures > 0 && time.Since(s.asideAt) < maxBackoff
+		if !isDue && !slices.ContainsFunc(r.Subjects, func(subject string) bool { return isHeld[subject] }) {
 			return false
 		}
+		for _, subject := range r.Subjects {
+			isHeld[subject] = true
+		}
 		s.log.Warn("a request is set aside and will be tried again; other events go on", "id", r.ID)
-		s.aside, held, s.backoff = append(s.aside, r), held.add(r), 0
+		s.aside, s.asideAt = append(s.aside, r), time.Now()
+		mayGoOn = s.asideInARow.Add(1) <= mostAsideInARow
 		return true
 	})
-}
-
-func (s *Sender) isAsideDue() bool { return !time.Now().Before(s.asideDue) }
-
-// sendAside tries each request that no earlier one holds up, if that is due. It fails only if the receiver does as a whole.
-func (s *Sender) sendAside(ctx context.Context) (failure error) {
-	if len(s.aside) == 0 || !s.isAsideDue() {
-		return nil
-	}
-	held := subjects{}
-	s.aside = slices.DeleteFunc(s.aside, func(r *request) bool {
-		if failure == nil && !held.holdUp(r) {
-			switch err := s.attempt(ctx, r); {
-			case err == nil:
-				return true
-			case mayBeItsFault(err):
-				s.log.Warn("a webhook still refuses a request that is set aside", "id", r.ID, "error", err)
-			default:
-				failure = err
-			}
-		}
-		held.add(r)
-		return false
-	})
-	if s.asideBackoff = min(max(2*s.asideBackoff, firstBackoff<<refusalsBeforeAside), maxBackoff); len(s.aside) == 0 {
-		s.asideBackoff = 0
-	}
-	s.asideDue = time.Now().Add(s.asideBackoff)
-	return failure
+	return mayGoOn
 }
 
 // finish records that the receiver has all of the round that is not aside.
@@ -134,9 +92,73 @@ func (s *Sender) finish(ctx context.Context) error {
 	if s.round.DoneExcept == nil {
 		return s.round.Done(ctx)
 	}
-	var aside []byte
-	if len(s.aside) > 0 {
-		aside, _ = json.Marshal(s.aside) // Requests always encode.
+	kept := make([]Kept, len(s.aside))
+	for i, r := range s.aside {
+		text, _ := json.Marshal(r) // Requests always encode.
+		kept[i] = Kept{Subjects: r.Subjects, Request: text}
 	}
-	return s.round.DoneExcept(ctx, aside)
+	return s.round.DoneExcept(ctx, kept)
+}
+
+// retryAside runs until ctx ends. It takes at most half of the connections, so requests that time out delay no others.
+func (s *Sender) retryAside(ctx context.Context, keeper Keeper) {
+	for width, wait := leastAsideWidth, time.Duration(0); service.Sleep(ctx, max(wait, time.Millisecond)); {
+		width = min(width, max(s.config.Connections/2, 1))
+		taken, err := s.retrySome(ctx, keeper, width)
+		if err != nil && ctx.Err() == nil {
+			s.log.Warn("requests that are set aside still fail", "error", err)
+		}
+		if wait = min(retryAfter(err), maxRetryAfter); taken == 0 {
+			wait = max(wait, asideEvery)
+		}
+		width = max(2*taken, leastAsideWidth)
+	}
+}
+
+// retrySome returns the failure that asks for the longest wait.
+func (s *Sender) retrySome(ctx context.Context, keeper Keeper, most int) (_ int, failure error) {
+	due, err := keeper.Due(ctx, most)
+	if err != nil || len(due) == 0 {
+		return 0, err
+	}
+	var sending sync.WaitGroup
+	failures := make([]error, len(due))
+	for i := range due {
+		sending.Go(func() { failures[i] = s.retry(ctx, due[i]) })
+	}
+	sending.Wait()
+	var taken, failed []int64
+	for i, err := range failures {
+		if err == nil {
+			taken = append(taken, due[i].Place)
+		} else if failed = append(failed, due[i].Place); failure == nil || retryAfter(err) > retryAfter(failure) {
+			failure = err
+		}
+	}
+	return len(taken), errors.Join(failure, keeper.Tried(ctx, taken, failed))
+}
+
+// retry divides a request that is over max_body_bytes, which may have been lowered for its sake.
+func (s *Sender) retry(ctx context.Context, kept Kept) error {
+	var whole request
+	if err := json.Unmarshal(kept.Request, &whole); err != nil {
+		return err
+	}
+	if len(whole.Body) <= s.config.MaxBodyBytes || len(whole.Subjects) == 1 {
+		return s.attempt(ctx, &whole, nil)
+	}
+	var body struct{ Events []json.RawMessage }
+	if err := json.Unmarshal(whole.Body, &body); err != nil {
+		return err
+	}
+	again := Round{Salt: whole.ID}
+	for i, event := range body.Events {
+		again.Events = append(again.Events, Event{Subject: whole.Subjects[i], JSON: event})
+	}
+	for _, part := range s.config.pack(again) {
+		if err := s.attempt(ctx, part, nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }

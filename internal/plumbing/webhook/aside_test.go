@@ -15,16 +15,57 @@ import (
 // keepingQueue is a queue that can keep requests aside.
 type keepingQueue struct {
 	queue
-	aside []byte
+	mutex sync.Mutex
+	aside []Kept
+	dueAt []time.Time // by place
+}
+
+func holds(aside []Kept, subject string) bool {
+	return slices.ContainsFunc(aside, func(k Kept) bool { return slices.Contains(k.Subjects, subject) })
 }
 
 func (q *keepingQueue) Next(ctx context.Context, most int) (Round, error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	round, err := q.queue.Next(ctx, most)
-	round.Aside, round.DoneExcept = q.aside, func(ctx context.Context, aside []byte) error {
-		q.aside = aside
+	for i, event := range round.Events {
+		round.Events[i].IsBehind = holds(q.aside, event.Subject)
+	}
+	round.DoneExcept = func(ctx context.Context, aside []Kept) error {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		for _, kept := range aside {
+			kept.Place = int64(len(q.dueAt))
+			q.aside, q.dueAt = append(q.aside, kept), append(q.dueAt, time.Time{})
+		}
 		return round.Done(ctx)
 	}
 	return round, err
+}
+
+func (q *keepingQueue) Due(_ context.Context, most int) (due []Kept, _ error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	isHeld := map[string]bool{}
+	for _, kept := range q.aside {
+		if len(due) < most && q.dueAt[kept.Place].Before(time.Now()) && !slices.ContainsFunc(kept.Subjects, func(s string) bool { return isHeld[s] }) {
+			due = append(due, kept)
+		}
+		for _, subject := range kept.Subjects {
+			isHeld[subject] = true
+		}
+	}
+	return due, nil
+}
+
+func (q *keepingQueue) Tried(_ context.Context, taken, failed []int64) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, place := range failed {
+		q.dueAt[place] = time.Now().Add(30 * time.Second)
+	}
+	q.aside = slices.DeleteFunc(q.aside, func(k Kept) bool { return slices.Contains(taken, k.Place) })
+	return nil
 }
 
 // The receiver refuses the first event for an hour. The sender is restarted twice.
@@ -62,8 +103,8 @@ func TestARefusedRequestHoldsUpOnlyItsOwnSubjects(t *testing.T) {
 				t.Errorf("with %d connections, %d events have come meanwhile, and the position is %d", connections, len(taken), q.taken)
 			}
 			runFor(t, 12*time.Minute, Config{Connections: connections}, q, receive)
-			if len(taken) != len(q.events) || len(ids) != 1 || q.aside != nil {
-				t.Errorf("with %d connections, %d events came, the first under %d IDs, and %d bytes are aside", connections, len(taken), len(ids), len(q.aside))
+			if len(taken) != len(q.events) || len(ids) != 1 || len(q.aside) > 0 {
+				t.Errorf("with %d connections, %d events came, the first under %d IDs, and %d requests are aside", connections, len(taken), len(ids), len(q.aside))
 			}
 		})
 	}
@@ -89,6 +130,56 @@ func TestManyRefusedRequestsGoAsideQuicklyAndFitALowerLimitLater(t *testing.T) {
 		runFor(t, 2*time.Minute, Config{}, q, receive)
 		if runFor(t, time.Minute, Config{MaxBodyBytes: 8_000}, q, receive); taken.Load() != int64(len(q.events)) {
 			t.Errorf("%d events came under the lower limit", taken.Load())
+		}
+	})
+}
+
+// Of 600 requests every other one always fails. Later, a good event comes each second.
+func TestRequestsThatCrashOrHangTheReceiverHoldUpNoOthersHoweverMany(t *testing.T) {
+	const burst, trickle = 600, 120
+	for name, fail := range map[string]handler{
+		"502":       func(w http.ResponseWriter, _ *http.Request, _ []byte) { w.WriteHeader(http.StatusBadGateway) },
+		"500":       func(w http.ResponseWriter, _ *http.Request, _ []byte) { w.WriteHeader(http.StatusInternalServerError) },
+		"a timeout": func(_ http.ResponseWriter, r *http.Request, _ []byte) { <-r.Context().Done() },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			q, later := new(keepingQueue), time.Now().Add(90*time.Minute)
+			for i := range burst + trickle {
+				q.add(fmt.Sprint(i), 0)
+			}
+			q.due = func() int { return burst + max(int(time.Since(later)/time.Second), 0) }
+			var taken atomic.Int64
+			runFor(t, 93*time.Minute, Config{MaxBodyBytes: 1}, q, func(w http.ResponseWriter, r *http.Request, body []byte) {
+				if number := numbersIn(t, body)[0]; number < burst && number%2 == 0 {
+					fail(w, r, body)
+				} else if number < burst || number+2 >= q.due() {
+					taken.Add(1)
+				}
+			})
+			if taken.Load() != burst/2+trickle || q.taken != len(q.events) || len(q.aside) != burst/2 {
+				t.Errorf("with %s, %d events came in time, the position is %d, and %d requests are aside", name, taken.Load(), q.taken, len(q.aside))
+			}
+		})
+	}
+}
+
+func TestAnOutageSetsLittleAside(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, mendedAt := new(keepingQueue), time.Now().Add(time.Hour)
+		for i := range 1_000 {
+			q.add(fmt.Sprint(i), 0)
+		}
+		var refused, taken atomic.Int64
+		runFor(t, 63*time.Minute, Config{MaxBodyBytes: 1}, q, func(w http.ResponseWriter, _ *http.Request, body []byte) {
+			if time.Now().After(mendedAt) {
+				taken.Add(1)
+				return
+			}
+			refused.Store(max(refused.Load(), int64(numbersIn(t, body)[0])))
+			w.WriteHeader(http.StatusBadGateway)
+		})
+		if refused.Load() > 2*mostAsideInARow || taken.Load() != int64(len(q.events)) {
+			t.Errorf("%d requests were tried in the outage, and %d taken after it", refused.Load(), taken.Load())
 		}
 	})
 }

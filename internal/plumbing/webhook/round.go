@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 )
 
 const bodyStart, bodyEnd = `{"events":[`, `]}`
@@ -17,12 +18,14 @@ type Event struct {
 	// Subject is what the event is about. One subject's events arrive in order. An event with no subject keeps its place among all.
 	Subject string
 	JSON    json.RawMessage
+	// IsBehind means that an earlier event of its subject is set aside.
+	IsBehind bool
 }
 
 // NewEvent encodes a value.
 func NewEvent(subject string, value any) Event {
 	text, _ := json.Marshal(value) // Events always encode.
-	return Event{subject, text}
+	return Event{Subject: subject, JSON: text}
 }
 
 // Round is the events that are sent between two saves of a webhook's position. The same Salt and Events always make the
@@ -35,10 +38,8 @@ type Round struct {
 	Check func(context.Context) error
 	// Done records that the receiver has all the events.
 	Done func(context.Context) error
-	// DoneExcept, if it is set, takes the place of Done, and also keeps the requests that are set aside. The next round has them
-	// in Aside, even if it has no events. Every event must then have a subject.
-	DoneExcept func(ctx context.Context, aside []byte) error
-	Aside      []byte
+	// DoneExcept, if it is set, takes the place of Done, and also keeps the requests that are set aside. Every event must then have a subject.
+	DoneExcept func(ctx context.Context, aside []Kept) error
 }
 
 // Source is a webhook's queue.
@@ -54,9 +55,11 @@ type request struct {
 	Body     []byte
 	Subjects []string
 	// waits means that it is sent only once all earlier requests have been taken.
-	waits    bool
-	isTaken  bool
-	refusals int
+	waits   bool
+	isTaken bool
+	// These count and time the attempts whose failure may be its own fault.
+	failures int
+	failing  time.Duration
 }
 
 // pack divides a round into requests.

@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -49,9 +51,12 @@ type Sender struct {
 	width   int
 	backoff time.Duration
 
-	aside        []*request
-	asideDue     time.Time
-	asideBackoff time.Duration
+	// connections has an element for each open request.
+	connections chan struct{}
+
+	aside       []*request   // those of the round
+	asideAt     time.Time    // when the last was set aside
+	asideInARow atomic.Int64 // how many have been since the receiver took a request
 }
 
 // NewSender reads a webhook's secrets, and registers its metrics for a service, such as "api".
@@ -69,8 +74,9 @@ func NewSender(config Config, serviceName string, now func() time.Time, log *slo
 	}
 	return &Sender{
 		config: config, receiver: receiver, now: now, log: log.With("webhook", config.Name), width: 1,
-		lag:      gauge("webhook_lag_seconds", "The age of the oldest event that the webhook has not received."),
-		failures: gauge("webhook_failures", "The attempts in a row that have failed."),
+		connections: make(chan struct{}, config.Connections),
+		lag:         gauge("webhook_lag_seconds", "The age of the oldest event that the webhook has not received."),
+		failures:    gauge("webhook_failures", "The attempts in a row that have failed."),
 	}, nil
 }
 
@@ -78,6 +84,11 @@ func NewSender(config Config, serviceName string, now func() time.Time, log *slo
 func (s *Sender) Run(ctx context.Context, source Source) {
 	s.round = nil // Another replica may have gone on since the last call.
 	defer s.noteSuccess()
+	if keeper, keeps := source.(Keeper); keeps {
+		var retrying sync.WaitGroup
+		defer retrying.Wait()
+		retrying.Go(func() { s.retryAside(ctx, keeper) })
+	}
 	for ctx.Err() == nil {
 		hasSent, err := s.Step(ctx, source)
 		if err != nil && ctx.Err() == nil {
@@ -102,20 +113,16 @@ func (s *Sender) Step(ctx context.Context, source Source) (bool, error) {
 	if s.round == nil {
 		most := requestsPerConnection * s.config.Connections * max(s.config.MaxBodyBytes/usualEventBytes, 1)
 		round, err := source.Next(ctx, min(most, mostRoundEvents))
-		if err != nil || len(round.Events) == 0 && (len(round.Aside) == 0 || !s.isAsideDue()) {
+		if err != nil || len(round.Events) == 0 {
 			return false, err
 		}
-		if err := s.begin(round); err != nil {
-			return false, err
-		}
+		s.begin(round)
 	}
-	err := s.sendAside(ctx)
-	if err == nil {
-		err = s.sendPending(ctx)
-		s.setAside()
-	}
+	err := s.sendPending(ctx)
 	if err == nil {
 		err = s.finish(ctx)
+	} else if ctx.Err() == nil && s.setAside() {
+		s.backoff = 0
 	}
 	if err != nil && !errors.Is(err, ErrOutdated) {
 		return true, err
@@ -135,13 +142,15 @@ func (s *Sender) sendPending(ctx context.Context) (failure error) {
 	for open := 0; open > 0 || failure == nil && len(unsent) > 0; open-- {
 		for ; failure == nil && len(unsent) > 0 && open < s.width && (open == 0 || !unsent[0].waits); open, unsent = open+1, unsent[1:] {
 			go func(r *request, began time.Time) {
-				err := s.attempt(ctx, r)
+				err := s.attempt(ctx, r, s.round.Check)
 				answers <- answer{r, err, time.Since(began)}
 			}(unsent[0], time.Now())
 		}
 		got := <-answers
 		if mayBeItsFault(got.err) {
-			got.to.refusals++
+			got.to.failures, got.to.failing = got.to.failures+1, got.to.failing+got.took
+		} else {
+			got.to.failures, got.to.failing = 0, 0
 		}
 		if got.to.isTaken = got.err == nil; got.to.isTaken {
 			if s.noteSuccess(); got.took < slowAnswer && 2*open >= s.width {
@@ -158,10 +167,12 @@ func (s *Sender) sendPending(ctx context.Context) (failure error) {
 	return failure
 }
 
-func (s *Sender) attempt(ctx context.Context, r *request) error {
+func (s *Sender) attempt(ctx context.Context, r *request, check func(context.Context) error) error {
+	s.connections <- struct{}{}
+	defer func() { <-s.connections }()
 	now := s.now() // The request is as old as its check, however long this process is frozen before it is sent.
-	if s.round.Check != nil {
-		if err := s.round.Check(ctx); err != nil {
+	if check != nil {
+		if err := check(ctx); err != nil {
 			return err
 		}
 	}

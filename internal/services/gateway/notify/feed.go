@@ -45,7 +45,7 @@ func (h *hook) run(ctx context.Context) {
 func (h *hook) takeTurn(ctx context.Context, feed *store.Feed) (err error) {
 	turn, end := context.WithCancel(ctx)
 	var sending sync.WaitGroup
-	sending.Go(func() { h.sender.Run(turn, &source{feed: feed}) })
+	sending.Go(func() { h.sender.Run(turn, source{feed}) })
 	for err == nil && service.Sleep(ctx, renewEvery) {
 		err = feed.Renew(ctx)
 	}
@@ -58,30 +58,25 @@ func (h *hook) takeTurn(ctx context.Context, feed *store.Feed) (err error) {
 	return err
 }
 
-// source is a webhook.Source. Its rounds need no salt, since no two events have one number.
-type source struct {
-	feed *store.Feed
-	// aside is nil until it has been read. Nobody else changes it during a turn.
-	aside *[]byte
-}
+// source is a webhook.Source and a webhook.Keeper. Its rounds need no salt, since no two events have one number.
+type source struct{ *store.Feed }
 
 // Next implements webhook.Source.
-func (s *source) Next(ctx context.Context, most int) (webhook.Round, error) {
-	if s.aside == nil {
-		aside, err := s.feed.Aside(ctx)
-		if err != nil {
-			return webhook.Round{}, err
-		}
-		s.aside = &aside
+func (s source) Next(ctx context.Context, most int) (round webhook.Round, _ error) {
+	events, err := s.Begin(ctx, most)
+	if err != nil || len(events) == 0 {
+		return round, err
 	}
-	var last int64
-	round := webhook.Round{Aside: *s.aside, DoneExcept: func(ctx context.Context, aside []byte) error {
-		s.aside = &aside // The sender repeats this until it succeeds.
-		return s.feed.SaveExcept(ctx, last, aside)
-	}}
-	events, err := s.feed.Begin(ctx, most)
+	subjects := make([]string, len(events))
 	for i := range events {
-		round.Events, last = append(round.Events, webhook.NewEvent(events[i].Payment.ID, &events[i])), events[i].Number
+		subjects[i] = events[i].Payment.ID
 	}
+	isHeld, err := s.Held(ctx, subjects)
+	for i, subject := range subjects {
+		round.Events = append(round.Events, webhook.NewEvent(subject, &events[i]))
+		round.Events[i].IsBehind = isHeld[subject]
+	}
+	last := events[len(events)-1].Number
+	round.DoneExcept = func(ctx context.Context, aside []webhook.Kept) error { return s.SaveExcept(ctx, last, aside) }
 	return round, err
 }

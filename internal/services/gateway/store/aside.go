@@ -1,34 +1,99 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
+
+	"trestle.example/trestle/internal/plumbing/webhook"
 )
 
-// A webhook's row has the requests that its sender has set aside, and since when it has had any. They hold up no pruning.
-var asideMigration = migration{statements: "CREATE TABLE gateway_aside (webhook TEXT PRIMARY KEY, since BIGINT NOT NULL, body BYTEA NOT NULL)"}
+// gateway_aside has the requests that a webhook's sender has set aside. They hold up no pruning. A request is not due while
+// an earlier one has any of its subjects. The columns webhook and subject hold 8 bytes of a hash.
+var asideMigration = migration{statements: `
+CREATE TABLE gateway_aside (webhook BIGINT, place BIGINT, since BIGINT NOT NULL, due BIGINT NOT NULL, body BYTEA NOT NULL, PRIMARY KEY (webhook, place));
+CREATE INDEX gateway_aside_by_due ON gateway_aside (webhook, due) WHERE due <> 0;
+CREATE TABLE gateway_aside_subjects (webhook BIGINT, subject BIGINT, place BIGINT, name BYTEA NOT NULL, PRIMARY KEY (webhook, subject, place));
+CREATE INDEX gateway_aside_subjects_by_place ON gateway_aside_subjects (webhook, place);
+`}
 
-const deleteAside = "DELETE FROM gateway_aside WHERE webhook = $1"
+// A request that fails again waits for as long as it has been aside, within these bounds.
+const leastAsideWait, mostAsideWait = 4 * time.Second, time.Minute
 
-// Aside returns what SaveExcept last kept.
-func (f *Feed) Aside(ctx context.Context) ([]byte, error) {
-	return reading(ctx, f.store, func(t *session) ([]byte, error) {
-		bodies, err := column[[]byte](t, "SELECT body FROM gateway_aside WHERE webhook = $1", f.name)
-		return slices.Concat(bodies...), err
+func (f *Feed) key() int64 { return shortOfText(f.name) }
+
+// Held returns those of some subjects that a request which is aside has.
+func (f *Feed) Held(ctx context.Context, subjects []string) (map[string]bool, error) {
+	return reading(ctx, f.store, func(t *session) (map[string]bool, error) {
+		names, err := column[[]byte](t, "SELECT name FROM gateway_aside_subjects WHERE subject = ANY($1) AND webhook = $2", mapped(subjects, shortOfText), f.key())
+		isHeld := map[string]bool{}
+		for _, name := range names {
+			isHeld[string(name)] = true
+		}
+		return isHeld, err
 	})
 }
 
-// SaveExcept is Save, and also replaces the requests that the webhook has yet to take. A position of zero leaves that as it is.
-func (f *Feed) SaveExcept(ctx context.Context, position int64, aside []byte) error {
+// SaveExcept is Save, and also keeps some requests that the webhook has yet to take. It may be repeated.
+func (f *Feed) SaveExcept(ctx context.Context, position int64, aside []webhook.Kept) error {
 	return f.write(ctx, func(t *session) error {
-		if len(aside) == 0 {
-			t.exec(deleteAside, f.name)
-		} else {
-			t.exec("INSERT INTO gateway_aside VALUES ($1, $2, $3) ON CONFLICT (webhook) DO UPDATE SET body = excluded.body", f.name, t.now, aside)
+		isRepeat := t.state.Webhooks[f.name] == position
+		if f.moveTo(t, position); isRepeat || len(aside) == 0 {
+			return nil
 		}
-		if position != 0 {
-			f.moveTo(t, position)
+		last, err := column[int64](t, "SELECT place FROM gateway_aside WHERE webhook = $1 ORDER BY place DESC LIMIT 1", f.key())
+		var requests, subjects []row
+		places := make([]int64, len(aside))
+		for i, kept := range aside {
+			places[i] = cmp.Or(last...) + int64(i) + 1
+			requests = append(requests, row{[]int64{f.key(), places[i], t.now, 0}, kept.Request})
+			for _, subject := range slices.Compact(slices.Clone(kept.Subjects)) {
+				subjects = append(subjects, row{[]int64{f.key(), shortOfText(subject), places[i]}, []byte(subject)})
+			}
 		}
-		return nil
+		t.insert("gateway_aside", requests, "")
+		t.insert("gateway_aside_subjects", subjects, "ON CONFLICT DO NOTHING")
+		f.makeDue(t, places)
+		return err
+	})
+}
+
+// makeDue passes over those of some requests that an earlier one holds up.
+func (f *Feed) makeDue(t *session, places []int64) {
+	t.exec(`UPDATE gateway_aside SET due = 1 WHERE place = ANY($1) AND webhook = $2 AND due = 0 AND NOT EXISTS (
+		SELECT 1 FROM gateway_aside_subjects own WHERE own.webhook = $2 AND own.place = gateway_aside.place
+		AND own.place > (SELECT min(place) FROM gateway_aside_subjects WHERE webhook = $2 AND subject = own.subject))`, places, f.key())
+}
+
+// Due implements webhook.Keeper.
+func (f *Feed) Due(ctx context.Context, most int) ([]webhook.Kept, error) {
+	return reading(ctx, f.store, func(t *session) (due []webhook.Kept, _ error) {
+		scan := func(rows scanner) error {
+			due = append(due, webhook.Kept{})
+			return rows.Scan(&due[len(due)-1].Place, &due[len(due)-1].Request)
+		}
+		const query = "SELECT place, body FROM gateway_aside WHERE webhook = $1 AND due <> 0 AND "
+		t.queue(scan, query+"due <= $2 ORDER BY due LIMIT $3", f.key(), t.now, most)
+		t.queue(scan, query+"due > $2 ORDER BY due LIMIT $3", f.key(), t.now+2*mostAsideWait.Microseconds(), most) // The clock has gone back.
+		err := t.flush()
+		return due[:min(len(due), most)], err
+	})
+}
+
+// Tried implements webhook.Keeper.
+func (f *Feed) Tried(ctx context.Context, taken, failed []int64) error {
+	return f.write(ctx, func(t *session) error {
+		t.exec(`UPDATE gateway_aside SET due = $3 + CASE WHEN $3 - since < $4 THEN $4 WHEN $3 - since > $5 THEN $5 ELSE $3 - since END
+			WHERE place = ANY($1) AND webhook = $2`, failed, f.key(), t.now, leastAsideWait.Microseconds(), mostAsideWait.Microseconds())
+		freed, err := column[int64](t, "SELECT subject FROM gateway_aside_subjects WHERE place = ANY($1) AND webhook = $2", taken, f.key())
+		if err != nil {
+			return err
+		}
+		t.exec("DELETE FROM gateway_aside WHERE place = ANY($1) AND webhook = $2", taken, f.key())
+		t.exec("DELETE FROM gateway_aside_subjects WHERE place = ANY($1) AND webhook = $2", taken, f.key())
+		next, err := column[int64](t, "SELECT min(place) FROM gateway_aside_subjects WHERE subject = ANY($1) AND webhook = $2 GROUP BY subject", freed, f.key())
+		f.makeDue(t, next)
+		return err
 	})
 }

@@ -39,7 +39,8 @@ func (s *Store) ForgetWebhook(ctx context.Context, name string) error {
 		if held := t.state.Leases[feeding(name)]; held.lastsAt(t.now) {
 			return fmt.Errorf("%s still sends to the webhook %q; remove it from every replica's file, and restart them first", held.Replica, name)
 		}
-		t.exec(deleteAside, name)
+		t.exec("DELETE FROM gateway_aside WHERE webhook = $1", shortOfText(name))
+		t.exec("DELETE FROM gateway_aside_subjects WHERE webhook = $1", shortOfText(name))
 		delete(t.state.Webhooks, name)
 		delete(t.state.Rounds, name)
 		delete(t.state.Leases, feeding(name))
@@ -102,7 +103,7 @@ func (f *Feed) moveTo(t *session, position int64) {
 func (s *Store) WebhookLag(ctx context.Context, name string) (time.Duration, error) {
 	return reading(ctx, s, func(t *session) (time.Duration, error) {
 		since, err := t.firstEventAfter(t.state.Webhooks[name])
-		aside, asideErr := column[int64](t, "SELECT since FROM gateway_aside WHERE webhook = $1", name)
+		aside, asideErr := column[int64](t, "SELECT since FROM gateway_aside WHERE webhook = $1 ORDER BY place LIMIT 1", shortOfText(name))
 		if since, err = cmp.Or(append(aside, since)...), cmp.Or(err, asideErr); since == 0 {
 			return 0, err
 		}

@@ -1,0 +1,39 @@
+package store
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"trestle.example/trestle/internal/plumbing/webhook"
+)
+
+func TestARequestThatIsAsideIsDueOnceNoEarlierOneHasItsSubjects(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		feed := ok(f.LeaseFeed(f.Context(), "books", "replica", time.Hour))
+		save := func(position int64, requests ...string) {
+			f.is(feed.SaveExcept(f.Context(), position, mapped(requests, func(subjects string) webhook.Kept {
+				return webhook.Kept{Subjects: strings.Split(subjects, ""), Request: []byte(subjects)}
+			})), nil)
+		}
+		take := func(want ...string) {
+			due := ok(feed.Due(f.Context(), 10))
+			f.equal(slices.Sorted(slices.Values(mapped(due, func(k webhook.Kept) string { return string(k.Request) }))), want)
+			f.is(feed.Tried(f.Context(), mapped(due, func(k webhook.Kept) int64 { return k.Place }), nil), nil)
+		}
+		save(1, "ab", "c")
+		save(1, "ab", "c")
+		save(2, "bd", "d", "a")
+		f.equal(ok(feed.Held(f.Context(), []string{"a", "e"})), map[string]bool{"a": true})
+		take("ab", "c")
+		take("a", "bd")
+		take("d")
+		f.equal(ok(f.WebhookLag(f.Context(), "books")), time.Duration(0))
+
+		save(3, "e")
+		f.is(feed.Tried(f.Context(), nil, []int64{1}), nil)
+		waits := ok(reading(f.Context(), f.Store, func(t *session) ([]int64, error) { return column[int64](t, "SELECT due - since FROM gateway_aside") }))
+		f.equal(waits[0] >= leastAsideWait.Microseconds(), true)
+	})
+}
