@@ -225,5 +225,7 @@ func TestAFailureSaysNothingOfALaterRunOfAnotherFile(t *testing.T) {
 		o.interrupt("ANA,5,a\n")
 		o.Options = byKey
 		o.refuses("ANA,5,a\n", "may still pay it from its gateway's queue")
+		o.copyToAnotherFolder()
+		o.refuses("ANA,5,a\n", "may still pay it from its gateway's queue")
 	})
 }

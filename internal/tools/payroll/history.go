@@ -24,6 +24,8 @@ type history struct {
 	payments  map[payment]*goneRow
 	// removed has those of them that the file's own results last showed on their way.
 	removed []*Row
+	// latest is the time of the newest line that has one.
+	latest time.Time
 }
 
 // record is what is known of one payer.
@@ -35,8 +37,18 @@ type record struct {
 	rows map[*Row]trace
 	// isGateway means that its runs went through a gateway.
 	isGateway bool
-	// relieved has the rows that the present payer has already been allowed to take over from it.
-	relieved map[*Row]bool
+	// relievedAt has when the present payer last had each row that it was allowed to take over from this one.
+	relievedAt map[*Row]time.Time
+}
+
+// isRelieved reports whether the present payer has taken a row over, and this one has not run it since.
+func (r *record) isRelieved(row *Row) bool { return r.relievedAt[row].After(r.rows[row].openAt) }
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
 }
 
 // trace is what a payer's runs show of a row's reference.
@@ -57,8 +69,16 @@ func (t trace) hasFailed() bool {
 // origin is a results file.
 type origin struct {
 	path              string
-	written           time.Time
+	modified          time.Time
 	isOwn, isArchived bool
+}
+
+// openAt returns when a line had its row on its way, or zero if it did not. For a line that does not say, the file's time is late enough.
+func (o origin) openAt(old *Row) time.Time {
+	if old.Result != Pending && old.Result != removed {
+		return time.Time{}
+	}
+	return cmp.Or(old.written, o.modified)
 }
 
 type payment struct {
@@ -73,7 +93,7 @@ func (h *history) of(payer Payer) *record { return cmp.Or(h.payers[payer], &reco
 
 func (h *history) note(payer Payer, source string) *record {
 	if h.payers[payer] == nil {
-		h.payers[payer] = &record{rows: map[*Row]trace{}, relieved: map[*Row]bool{}}
+		h.payers[payer] = &record{rows: map[*Row]trace{}, relievedAt: map[*Row]time.Time{}}
 	}
 	h.payers[payer].source = source
 	return h.payers[payer]
@@ -104,13 +124,14 @@ func (r *Run) readHistory() (*history, error) {
 		from.isOwn = strings.EqualFold(path, ResultsPath(r.Path)) // Some file systems ignore case.
 		info, err := os.Stat(path)
 		if err == nil {
-			from.written = info.ModTime()
+			from.modified = info.ModTime()
 			err = reader.add(from)
 		}
 		if err != nil {
 			return nil, refuse("%s records who paid, and cannot be read: %w; restore it, or move it out of the folder", path, err)
 		}
 	}
+	r.written = later(r.written, reader.latest)
 	return reader.history, nil
 }
 
@@ -129,15 +150,18 @@ func (h historyReader) add(from origin) error {
 	isThisPayroll, gone := isOwn, map[payment]*goneRow{}
 	var named []Payer
 	var changed []Row // They share only their references with the file.
-	allowed := map[*Row]bool{}
+	allowed := map[*Row]time.Time{}
 	err := readResults(path, isOwn, func(old Row) {
 		row := h.byReference[old.Reference]
+		if row != nil {
+			h.latest = later(h.latest, later(old.written, from.openAt(&old)))
+		}
 		isShared, isSame := row != nil && row.Recipient == old.Recipient, row.pays(old.Recipient, old.Amount)
 		switch {
 		case old.Reference == "":
 			named = append(named, old.Payer)
 		case isSame && old.Payer == h.payer:
-			allowed[row] = true
+			allowed[row] = old.written
 		case !isSame && h.isDue[old.Recipient]:
 			was := &goneRow{old.Reference, path}
 			if gone[payment{old.Recipient, old.Amount}] = was; !isShared {
@@ -165,7 +189,9 @@ func (h historyReader) add(from origin) error {
 	}
 	for _, payer := range named {
 		if earlier := h.payers[payer]; earlier != nil {
-			maps.Copy(earlier.relieved, allowed)
+			for row, at := range allowed {
+				earlier.relievedAt[row] = later(earlier.relievedAt[row], at)
+			}
 		}
 	}
 	return err
@@ -187,11 +213,9 @@ func (r *record) add(row, old *Row, from origin) {
 		}
 	}
 	if from.isOwn && old.Result == Failed {
-		known.failedAt, known.failedAs = from.written, request
-	} else if old.Result == Pending || old.Result == removed {
-		if from.written.After(known.openAt) {
-			known.openAt = from.written
-		}
+		known.failedAt, known.failedAs = old.written, request
+	} else if at := from.openAt(old); !at.IsZero() {
+		known.openAt = later(known.openAt, at)
 		if !from.isArchived {
 			known.openAs = cmp.Or(request, known.openAs)
 		}

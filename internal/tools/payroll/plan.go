@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/gofrs/flock"
@@ -52,6 +53,8 @@ type Run struct {
 
 	earlier []Payer
 	signs   map[Payer]signsOfLife
+	// written is the latest time in any results that the run has read or written. Its next are later, even if the clock has gone back.
+	written time.Time
 	// removed has the rows that the file no longer has, and that may still be paid.
 	removed []*Row
 	// sorted has the rows by reference, which is the order of paying. Rows that are looked up together are then in the same

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -18,6 +19,9 @@ import (
 )
 
 const resultsSuffix = ".results.csv"
+
+// stampLayout begins with a word, so that no spreadsheet rewrites it.
+const stampLayout = "at 2006-01-02T15:04:05.000000Z"
 
 // removed marks the line of a row that was pending when the payroll lost it, and whose reference is still unused.
 const removed Result = "removed"
@@ -30,13 +34,19 @@ func ResultsPath(path string) string {
 func (r *Run) save() error { return fsutil.Replace(ResultsPath(r.Path), r.results(), 0o600) }
 
 // results is the text of the results file. Each earlier payer gets a line of its own, so that it stays on record without any rows.
+// SECURITY: a line that a later run can outdate says when it was written, since a file's own time changes when it is copied.
 func (r *Run) results() []byte {
+	r.written = later(time.Now(), r.written.Add(time.Microsecond))
+	stamp := r.written.UTC().Format(stampLayout)
 	var text bytes.Buffer
 	w := sheet.NewWriter(&text)
 	write := func(cells ...string) { _ = w.Write(cells) } // A buffer takes every write.
-	write("row", "reference", "recipient", "amount", "result", "payer", "direction", "transaction", "transfer", "detail")
+	write("row", "reference", "recipient", "amount", "result", "payer", "direction", "transaction", "transfer", "detail", "written")
 	for _, row := range r.Rows {
-		var tx, id string
+		var tx, id, written string
+		if row.Result == Pending || row.Result == Failed {
+			written = stamp
+		}
 		if row.Tx != (common.Hash{}) {
 			tx = row.Tx.Hex()
 		}
@@ -44,13 +54,13 @@ func (r *Run) results() []byte {
 			id = row.Transfer.String()
 		}
 		write(strconv.Itoa(row.Number), sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(row.Result),
-			row.Address.Hex(), string(row.Direction), tx, id, sheet.Text(row.Detail))
+			row.Address.Hex(), string(row.Direction), tx, id, sheet.Text(row.Detail), written)
 	}
 	for _, row := range r.removed {
-		write("", sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(removed), row.Address.Hex(), string(row.Direction), "", "", sheet.Text(row.Detail))
+		write("", sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(removed), row.Address.Hex(), string(row.Direction), "", "", sheet.Text(row.Detail), stamp)
 	}
 	for _, payer := range r.earlier {
-		write("", "", "", "", "earlier_payer", payer.Address.Hex(), string(payer.Direction), "", "", "")
+		write("", "", "", "", "earlier_payer", payer.Address.Hex(), string(payer.Direction), "", "", "", "")
 	}
 	w.Flush()
 	return text.Bytes()
@@ -69,7 +79,7 @@ func readResults(path string, isOwn bool, visit func(Row)) error {
 	} else if err != nil {
 		return nil
 	}
-	result, detail := table.Optional("result"), table.Optional("detail")
+	result, detail, written := table.Optional("result"), table.Optional("detail"), table.Optional("written")
 	for line, err := range table.Rows() {
 		if line.Number <= table.Header.Number {
 			continue
@@ -80,6 +90,7 @@ func readResults(path string, isOwn bool, visit func(Row)) error {
 			continue
 		}
 		row.Result, row.Detail = Result(line.Cell(result)), line.Cell(detail)
+		row.written, _ = time.Parse(stampLayout, line.Cell(written))
 		row.Recipient, row.Direction = common.HexToAddress(cell(recipientColumn)), protocol.Direction(cell(directionColumn))
 		if row.Amount, _ = parseAmount(cell(amountColumn)); row.Amount == 0 { // It was written with three decimals, which a payroll may not have.
 			row.Amount, _ = protocol.ParseAmount(strings.Replace(cell(amountColumn), ",", ".", 1))

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -56,12 +57,13 @@ type Row struct {
 	Amount    protocol.Amount `json:"amount"`
 	Outcome
 
-	spelling       string // the reference as the file has it
-	named          *Payer // what the file's optional columns say; either half may be missing
-	large          *pair  // its amount and the next cell, if on some bridge they could be one amount
-	request        string // the ID of a gateway's payment that had its reference before this run
-	mayBeSent      bool   // a transaction, or a request that got no answer, may carry it
-	isPaidOpposite bool   // the payer has made this very payment in the other direction
+	spelling       string    // the reference as the file has it
+	named          *Payer    // what the file's optional columns say; either half may be missing
+	large          *pair     // its amount and the next cell, if on some bridge they could be one amount
+	written        time.Time // of a line of results, if it says
+	request        string    // the ID of a gateway's payment that had its reference before this run
+	mayBeSent      bool      // a transaction, or a request that got no answer, may carry it
+	isPaidOpposite bool      // the payer has made this very payment in the other direction
 }
 
 // Outcome is the part of a row that changes.

@@ -15,7 +15,9 @@ import (
 // checkPayers refuses a run unless it looks up the references of every known payer.
 func (r *Run) checkPayers(h *history) error {
 	for _, payer := range slices.SortedFunc(maps.Keys(h.payers), func(a, b Payer) int { return strings.Compare(a.String(), b.String()) }) {
-		if payer != r.Payer && !slices.Contains(r.earlier, payer) {
+		// Results name an earlier payer in both directions, whichever it used.
+		isSelf := payer == r.Payer || payer == r.Payer.opposite() && !h.payers[payer].isActive
+		if !isSelf && !slices.Contains(r.earlier, payer) {
 			return refuse("%s shows another payer for this file: %s, and not %s. References are per payer, so rows would be paid twice.\n"+
 				"Finish it as that payer, or add --earlier-payer %s", h.payers[payer].source, payer, r.Payer, payer.Address)
 		}
@@ -67,7 +69,7 @@ func (r *Run) renamed(h *history, unpaid []*Row) (problems Problems) {
 func (r *Run) stillOpenTo(ctx context.Context, payer Payer, theirs *record, unpaid []*Row) (problems Problems, _ error) {
 	doubted := those(unpaid, func(row *Row) bool {
 		_, isTaken := theirs.rows[row]
-		return (isTaken || len(theirs.rows) == 0) && !theirs.relieved[row]
+		return (isTaken || len(theirs.rows) == 0) && !theirs.isRelieved(row)
 	})
 	advice := "; have that account pay or cancel it, or add --earlier-payer-stopped if it has nothing in a mempool or a queue"
 	switch signs := r.signs[payer]; {

@@ -11,10 +11,18 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/protocol"
 )
 
 func (o *office) moveToAnotherFolder() { o.Path = filepath.Join(o.t.TempDir(), "copy.csv") }
+
+// copyToAnotherFolder takes the results along, which gives them a new file time.
+func (o *office) copyToAnotherFolder() {
+	results, info := must.Get(os.ReadFile(ResultsPath(o.Path))), must.Get(os.Stat(ResultsPath(o.Path)))
+	o.moveToAnotherFolder()
+	must.NoError(o.t, os.Chtimes(written(o.t, ResultsPath(o.Path), string(results)), time.Time{}, info.ModTime().Add(time.Hour)))
+}
 
 func TestACopyWithoutItsResultsIsRefusedThoughTheLedgerShowsNothing(t *testing.T) {
 	inOffice(t, func(o *office) {
@@ -182,5 +190,38 @@ func TestARowThatACopyCorrectsIsStillTheEarlierPayers(t *testing.T) {
 		must.Get(o.plan("ANA,6,b\n")) // Two payers may number their rows alike.
 		o.Earlier = []common.Address{first.Address}
 		o.refuses("ANA,5,a\nANA,7,b\n", "row 3: "+first.String()+" may still pay it")
+	})
+}
+
+// takeOver makes a key the payer, in place of the present one.
+func (o *office) takeOver(key client.Key) {
+	o.Earlier, o.EarlierPayerStopped = []common.Address{o.Payer.Address}, true
+	o.Payer.Address, o.Route = key.Address(), Direct(o.Bridge, key)
+}
+
+func TestARowThatItsFirstPayerTookBackIsDoubtedAgain(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.approve()
+		both := []common.Address{clerk.Address(), gatewaytest.Treasury.Address()}
+		for _, next := range []client.Key{gatewaytest.Treasury, clerk} {
+			must.NoError(o.t, must.Get(o.plan("ANA,5,a\n")).begin(o.ctx)) // The run is killed before it sends.
+			o.takeOver(next)
+			o.Earlier = both
+		}
+		o.abandon("ANA,5,a\n")
+		o.takeOver(gatewaytest.Treasury)
+		o.Earlier = both
+		o.refuses("ANA,5,a\n", "it has a transaction that waits for a block")
+	})
+}
+
+func TestAPayerThatGetsItsPayrollBackIsNotItsOwnEarlierPayer(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.pay(wages(0, 1))
+		o.takeOver(gatewaytest.Treasury)
+		o.pay(wages(0, 2))
+		o.takeOver(clerk)
+		o.pay(wages(0, 3))
+		o.expectSent(3)
 	})
 }
