@@ -42,7 +42,10 @@ func (c *Client) Cancel(ctx context.Context, key Key, direction protocol.Directi
 			}
 			both[direction.Source()] = at
 			both[direction.Destination()], err = c.destination(direction).lookAnyway(ctx)
-			return true, err
+			if err == nil && direction == protocol.Deposits {
+				err = both[protocol.Brindle].addInstant(ctx, found)
+			}
+			return err == nil && areFinal(found), err
 		},
 	})
 	if err != nil {

@@ -83,7 +83,7 @@ func (v *view) checkNotPaidInstantly(ctx context.Context, from common.Address, o
 	}
 	found, err := v.lookUp(ctx, texts)
 	if found = slices.DeleteFunc(found, func(one claim) bool { return one.Payment == nil || !one.Payment.Instant }); len(found) == 0 {
-		return v.named(err)
+		return cmp.Or(v.named(err), v.behind)
 	}
 	for i := range found {
 		found[i].Conflict = true
@@ -92,4 +92,31 @@ func (v *view) checkNotPaidInstantly(ctx context.Context, from common.Address, o
 		return cmp.Or(err, fmt.Errorf("%w, %w", &UsedError{usesOf(found)}, errNotFinal))
 	}
 	return doubted(refuse("%w", &UsedError{usesOf(found)}), v.behind)
+}
+
+// addInstant puts, in the place of each unpaid text of one sender's deposits, the instant payment that stands for it on Brindle, if any.
+func (v *view) addInstant(ctx context.Context, deposits []claim) error {
+	var texts []claim
+	var places []int
+	for i, one := range deposits {
+		if one.Text != "" && one.State != Paid {
+			texts, places = append(texts, claimOf(one.owner, one.Reference)), append(places, i)
+		}
+	}
+	if len(texts) == 0 {
+		return nil
+	}
+	if last, err := v.lastLink(ctx, texts[0].owner); err != nil || last.Block == 0 { // A gateway links its batches.
+		return err
+	}
+	found, err := v.lookUp(ctx, texts)
+	if err == nil {
+		err = v.markFinal(ctx, found)
+	}
+	for i, one := range found {
+		if one.Payment != nil && one.Payment.Instant {
+			deposits[places[i]] = one
+		}
+	}
+	return cmp.Or(v.named(err), v.behind)
 }

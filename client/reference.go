@@ -124,7 +124,7 @@ type Uses struct {
 }
 
 // LookUp says which of a sender's references are used in a direction. It refuses a text that is neither clean nor used,
-// because the clean one may be paid.
+// because the clean one may be paid. A deposit's text is also Paid if a gateway has paid it instantly.
 func (c *Client) LookUp(ctx context.Context, direction protocol.Direction, from common.Address, references ...Reference) (Uses, error) {
 	if err := validateReferences(direction, references); err != nil {
 		return Uses{}, err
@@ -134,6 +134,9 @@ func (c *Client) LookUp(ctx context.Context, direction protocol.Direction, from 
 		found, err := source.lookUp(ctx, claimsOf(from, references))
 		if err == nil {
 			err = errors.Join(checkClean(found), source.markFinal(ctx, found))
+		}
+		if err == nil && direction == protocol.Deposits {
+			err = both[protocol.Brindle].addInstant(ctx, found)
 		}
 		if err == nil && !areFinal(found) {
 			err = source.behind

@@ -13,5 +13,5 @@ Test: go test ./internal/services/gateway/dispatch -run TestAClientDoesNotDeposi
 
 The test fails without the fix, and the case that first showed it now passes.
 
-**The SDK** paid it again too. It now looks a deposit's text up on Brindle, at the cost of a round trip, and throws a `ConflictError`. A client with no transport for Brindle, such as the web app, cannot look, and would still pay.
+**The SDK** paid it again too. It now looks a deposit's text up on Brindle, at the cost of a round trip, and throws a `ConflictError`. For a client with no transport for Brindle, see [sdk-instant](sdk-instant.md).
 Its test, which fails without that: `go test -C lab ./e2e -run 'TestTheSDKPaysOnceByAnyPairOfWays/instant'`.

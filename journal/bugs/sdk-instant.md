@@ -1,12 +1,18 @@
-Status: open
-Test: make build sdk && go test -C lab ./e2e -count 1 -run WithOneLedgerDeposits
+Status: fixed
+Test: make build sdk && go test -C lab ./e2e -count 1 -run 'TestTheSDKPaysOnceByAnyPairOfWays/instant_payment_that'
 
-# An SDK client without Brindle's transport deposits a text that was paid instantly
+# An SDK client without Brindle's transport deposited a text that was paid instantly
 
 **Found by** the author of the SDK's fix of [regate-3](regate-3.md).
 
-**How it showed.** An account paid a text instantly on Brindle. A client with only Ashgrove's transport and an API then deposited the same text. It takes the key of a gateway's treasury. The web app is such a client, and was not run.
+**How it showed.** An account paid a text instantly on Brindle. A client with only Ashgrove's transport and an API, as the web app is, then deposited the same text.
 
-**Cause.** Only Brindle records an instant payment, and the API does not show them.
+**Cause.** Only Brindle records an instant payment, and the API did not show them.
 
-**Why it is open.** It needs a new answer from the API. Refusing instead would stop every deposit of the web app.
+**Fix.** `/v1/instant-payments` reads them from the nodes, at the indexed block. Such a client asks it before a deposit with a text, and sends nothing without the answer.
+Both the SDK and the Go client also took a stale node's "unused" for an answer. For an account that has sent linked batches, they now cannot tell.
+
+**Test.** The scene was an expected failure before the fix.
+
+**Cost.** A request to the API, and 1 of its `node_rate`, for 50 texts of a sender. A client with neither an API nor Brindle's transport can deposit only under numbers.
+No client can see an instant payment that is in no block yet.

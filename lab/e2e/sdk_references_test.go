@@ -13,7 +13,7 @@ const (
 
 func TestTheSDKPaysOnceByAnyPairOfWays(t *testing.T) {
 	w := start(t, network.Options{Shape: withPatientAPI()})
-	w.playScenes(referenceScenes, []string{"every pair of ways", "cancellation", "window", "instant payment"})
+	w.playScenes(referenceScenes, []string{"every pair of ways", "cancellation", "window", "instant payment", "instant payment that only the API shows"})
 }
 
 func TestTheSDKHasManyBatchesInFlight(t *testing.T) {

@@ -235,13 +235,21 @@ await play({
       await assert.rejects(sendAt(offset), { name: 'ExpiredError', used: [{ reference: at(offset), state: 'expired' }] })
   },
 
-  // It fails while bug sdk-instant is open.
-  async 'instant payment that the client cannot see'() {
+  async 'instant payment that only the API shows'() {
     await fund()
-    await payInstantly([burn({ to, amount: '2', reference: 'unseen' })])
-    const order = deposit({ to, amount: '2', reference: 'unseen' })
-    const sending = send(createTrestle({ ...config, brindle: undefined }), { account, order })
-    await assert.rejects(sending, { name: 'ConflictError' }, 'it was paid again')
+    const hash = await payInstantly([burn({ to, amount: '2', reference: 'unseen' })])
+    const [alone, order] = [{ ...config, brindle: undefined }, deposit({ to, amount: '2', reference: 'unseen' })]
+    const client = createTrestle(alone)
+    client.seen.minBlock = (await send(trestle, { account, order: burn({ to, amount: '2', reference: 'burned' }) })).minBlock
+    const clash = { name: 'ConflictError', used: [{ reference: 'unseen', state: 'paid', tx: hash, to, amount: '2' }] }
+    for (const action of [send, authorize]) await assert.rejects(action(client, { account, order }), clash)
+    const others = Array.from({ length: 60 }, (_, i) => deposit({ to, amount: '1', reference: `beside ${i}` }))
+    await assert.rejects(sendBatch(client, { account, orders: [...others, order] }), clash)
+    await assert.rejects(send(createTrestle({ ...alone, api: [] }), { account, order }), { code: 'invalid_config' })
+    const texts = { direction: 'deposits', references: ['unseen', 'burned'] } as const
+    for (const each of [client, trestle]) assert.deepEqual((await lookUp(each, { from, ...texts })).states, ['paid', 'unused'])
+    await send(client, { account, order: deposit({ to, amount: '2', reference: 'burned' }) })
+    for (const each of [client, trestle]) assert.deepEqual((await cancel(each, { account, ...texts })).states, ['paid', 'paid'])
   },
 
   // An instant payment shares its sender's references with burns, and is not the same payment.

@@ -62,7 +62,7 @@ func (s *server) reference(ctx context.Context, request *referenceRequest) (Refe
 		return Reference{}, err
 	}
 	if !s.limiter.admitToNodes(ctx, 2, 0) {
-		return Reference{}, tryAgain(huma.Error429TooManyRequests("Checking a reference needs a ledger's node, and node_rate is spent. Try again in a second."))
+		return Reference{}, noRoomForReference()
 	}
 	side := request.Direction.Source()
 	tip, history := tips[side], s.store.History(side)
@@ -87,10 +87,22 @@ func (s *server) reference(ctx context.Context, request *referenceRequest) (Refe
 	if answer.State, err = stateAt(tip.Hash); err != nil {
 		return Reference{}, s.nodesFailed(side)
 	}
+	if texts := slices.DeleteFunc(words, isNumbered); side == protocol.Ashgrove && answer.State != "paid" && len(texts) > 0 {
+		instant, err := s.findInstant(ctx, tips[protocol.Brindle], common.HexToAddress(request.Sender), texts)
+		if err != nil {
+			return Reference{}, err
+		} else if len(instant) > 0 {
+			return Reference{"paid", instant[0].Final, answer.AsOf}, nil
+		}
+	}
 	final := history.At(tip.State.Finality().FinalBlock(protocol.Lanes-1, tip.Number))
 	if answer.State != "unused" && answer.State != "unrecorded" && final != nil && history.Has(tip.Number, tip.Hash) {
 		then, err := stateAt(final.Hash) // The nodes may have pruned it.
 		answer.Final = err == nil && then == answer.State
 	}
 	return answer, nil
+}
+
+func noRoomForReference() error {
+	return tryAgain(huma.Error429TooManyRequests("Checking a reference needs a ledger's node, and node_rate is spent. Try again in a second."))
 }

@@ -2,11 +2,13 @@ package api
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/protocol"
@@ -71,4 +73,32 @@ func TestACancelledReferenceIsToldFromAnUnusedOne(t *testing.T) {
 	r.refuses(path, http.StatusUnprocessableEntity, "Give either")
 	r.Ashgrove.Rewind(1)
 	r.refuses(path+"&number=2", http.StatusServiceUnavailable, "do not answer")
+}
+
+func TestAnInstantPaymentIsToldFromABurn(t *testing.T) {
+	r := startReplica(t)
+	r.Send(protocol.Deposits, alice, alice, 10*protocol.Unit)
+	r.Ashgrove.Pass(4)
+	r.Relay()
+	instant, burned, unused := crypto.Keccak256Hash([]byte("a")), crypto.Keccak256Hash([]byte("b")), crypto.Keccak256Hash([]byte("c"))
+	batchOf := func(text common.Hash) bindings.Batch {
+		return bindings.Batch{Groups: []bindings.Group{{Texts: text[:], Payments: protocol.AppendPayment(nil, bob, 2*protocol.Unit)}}}
+	}
+	for _, call := range [][]byte{bridge.Minter.PackBurnMany(common.Big1, batchOf(burned)), bridge.Minter.PackPayMany(batchOf(instant))} {
+		r.Must(r.Brindle.Mine(evmtest.Tx{From: alice, To: r.Status(protocol.Brindle).Contracts.Endpoint, Data: call}))
+	}
+	want := []InstantPayment{{instant, bob, 2 * protocol.Unit, r.Brindle.Tip().Logs[0].TxHash, false}}
+	r.index()
+	path := "/v1/instant-payments?sender=" + alice.Hex() + "&refs="
+	if got := fetch[InstantPayments](r, path+unused.Hex()+","+burned.Hex()+","+instant.Hex()); !slices.Equal(got.Payments, want) {
+		t.Errorf("it gives %+v", got)
+	}
+	for text, state := range map[string]string{"a": "paid", "b": "unused"} {
+		if got := fetch[Reference](r, "/v1/references?direction=deposits&sender="+alice.Hex()+"&ref="+text); got.State != state {
+			t.Errorf("as a deposit's, the text %s is %s", text, got.State)
+		}
+	}
+	r.refuses(path+r.numbered("payroll", 1).Hex(), http.StatusUnprocessableEntity, "not the hash of a text")
+	r.Brindle.Rewind(1)
+	r.refuses(path+instant.Hex(), http.StatusServiceUnavailable, "do not answer")
 }

@@ -3,11 +3,13 @@ import { sourceOf, type Trestle } from '../client.ts'
 import { referencesAbi } from '../generated/abi.ts'
 import { remember } from '../model/blocks.ts'
 import type { Direction } from '../model/deployment.ts'
-import { RefusedError } from '../model/errors.ts'
+import { RefusedError, UnconfirmedError } from '../model/errors.ts'
 import { type Reference, validateReference } from '../model/reference.ts'
 import { spareGasOf } from '../paying/groups.ts'
+import { withInstant } from '../paying/instant.ts'
 import type { SenderOptions } from '../paying/once.ts'
 import { isFinal, refuseUnclean } from '../paying/paid.ts'
+import { nextTick } from '../plumbing/poll.ts'
 import { checkChain, statusOf } from '../reading/ledger.ts'
 import { batchesOf, type Use, usesOf } from '../reading/uses.ts'
 import { addressOf } from '../transactions/account.ts'
@@ -59,6 +61,12 @@ export const cancel = sending(
     }
     await withPayer(source, from, (payer) => inTurn(payer, options, () => transact(trestle, source, account, payer, job)))
     remember(trestle.seen, `${source.side}:${asOf[source.side]}`)
-    return { states: uses.map(({ state }) => state), asOf }
+    // This comes last, so that a cancellation is sent even while Brindle is out of reach.
+    for (; ; await nextTick(trestle.pollingInterval, options.signal)) {
+      const { states, areInstantFinal } = await withInstant(trestle, source, uses, options).catch((cause) => {
+        throw new UnconfirmedError(cause)
+      })
+      if (areInstantFinal) return { states, asOf }
+    }
   },
 )

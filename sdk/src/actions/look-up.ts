@@ -6,6 +6,7 @@ import type { AsOf, ReadOptions } from '../model/blocks.ts'
 import type { Direction } from '../model/deployment.ts'
 import { type Numbered, windowSeries } from '../model/numbered.ts'
 import { type Reference, validateReference } from '../model/reference.ts'
+import { withInstant } from '../paying/instant.ts'
 import { refuseUnclean } from '../paying/paid.ts'
 import type { Abortable } from '../plumbing/poll.ts'
 import { checkCurrent, readHead } from '../reading/head.ts'
@@ -32,7 +33,7 @@ export const lookUp = reading(
       head,
     )
     refuseUnclean(uses, head)
-    return { states: uses.map(({ state }) => state), asOf: head.asOf }
+    return { states: (await withInstant(trestle, source, uses, options)).states, asOf: head.asOf }
   },
 )
 

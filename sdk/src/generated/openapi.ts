@@ -70,6 +70,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/instant-payments": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Which of a sender's texts have paid on Brindle, in place of a deposit */
+        get: operations["getInstantPayments"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/latency": {
         parameters: {
             query?: never;
@@ -589,6 +606,18 @@ export interface components {
              * @enum {string}
              */
             reason?: "pause" | "stale" | "closed" | "handover" | "repair" | "token" | "backing" | "quorum" | "delivery" | "finality" | "cap" | "signers";
+        };
+        InstantPayment: {
+            amount: string;
+            /** @description No reorg is expected to undo it. */
+            final: boolean;
+            recipient: Hex;
+            ref: Hex;
+            tx: Hex;
+        };
+        InstantPayments: {
+            as_of: components["schemas"]["AsOf"];
+            payments: components["schemas"]["InstantPayment"][];
         };
         LaneUse: {
             burst_room: string;
@@ -1302,6 +1331,68 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Governance"];
+                };
+            };
+            /** @description Unprocessable Entity */
+            422: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Too Many Requests */
+            429: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Internal Server Error */
+            500: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+            /** @description Service Unavailable */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/problem+json": components["schemas"]["ErrorModel"];
+                };
+            };
+        };
+    };
+    getInstantPayments: {
+        parameters: {
+            query: {
+                sender: Hex;
+                /** @description The hashes of up to 50 texts, joined by commas. */
+                refs: Hex;
+                /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
+                min_block?: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["InstantPayments"];
                 };
             };
             /** @description Unprocessable Entity */

@@ -12,8 +12,9 @@ import { type Head, readHead, refuse, refuseWith } from '../reading/head.ts'
 import { checkChain, laneOf, type Status, statusCall, statusOf, taggedBlock, waiting } from '../reading/ledger.ts'
 import { readMany } from '../reading/multicall.ts'
 import { fundsOf } from './funds.ts'
+import { paidInstantly } from './instant.ts'
 import { admitBurn, admitMint, type Issuance, readIssuance } from './issuer.ts'
-import { paidInstantly, type Subject } from './paid.ts'
+import type { Subject } from './paid.ts'
 
 /** The seconds that a Vault with a finality tag adds to each deadline. */
 const tagAllowance = 2 * 3600
@@ -81,7 +82,9 @@ export async function arrivalOf(
     ledger && readDestination(trestle, ledger, source, orders),
     ledger || areToSelf ? [] : contractsBeyond(trestle, source),
   ])
-  const instant = isDeposit && ledger && there ? await paidInstantly(ledger, sent, there.head) : undefined
+  const instant = isDeposit
+    ? await paidInstantly(trestle, source, sent, ledger && there && { ledger, head: there.head })
+    : undefined
   const inFlight = there ? inFlightOf(outbox, there.status) : []
   const count: Arrival['count'] = (order, times) => {
     const lane = laneOf(outbox, order)
@@ -90,9 +93,9 @@ export async function arrivalOf(
   const admit: Arrival['admit'] = (order) => {
     checkRecipient(order.to, outbox.contracts, there?.status.contracts ?? {}, ...listed)
     admitWait(head, order, overrun, `Finality on ${source.name} is late, and`)
-    if (!ledger || !there) return
     const clash = instant?.get(order)
-    if (clash) refuseWith(there.head, clash)
+    if (clash) refuseWith(there?.head ?? head, clash)
+    if (!ledger || !there) return
     refuseIfStopped(ledger, there.status, order, there.head)
     if (there.blocked.has(order.to)) {
       refuse(

@@ -12,7 +12,7 @@ import { CancelledError, ConflictError, ExpiredError, ReferenceUsedError, type U
 import { type Head, refuse } from '../reading/head.ts'
 import { finalBlock } from '../reading/ledger.ts'
 import { findPayments } from '../reading/search.ts'
-import { batchesOf, checkStanding, isFreshlyCancelled, isFreshlyExpired, paidUsesOf, type Use, usesOf } from '../reading/uses.ts'
+import { batchesOf, checkStanding, isFreshlyCancelled, isFreshlyExpired, type Use, usesOf } from '../reading/uses.ts'
 import type { Attempts, Progress } from '../transactions/job.ts'
 
 /** The transaction that carried a payment. It is in a block, but a reorg may yet undo it. */
@@ -117,30 +117,11 @@ export function refuseUnclean(uses: readonly Use[], head: Head): void {
   }
 }
 
-/**
- * SECURITY: a gateway's instant payment stands for a deposit, though only Brindle records its text. This returns the refusal of each
- * deposit that would pay one again.
- */
-export async function paidInstantly(
-  brindle: Ledger,
-  deposits: readonly { from: Address; order: Order }[],
+export async function paymentsOf(
+  ledger: Ledger,
+  { from, ref, state, searchFrom, payments }: Use,
   head: Head,
-): Promise<Map<Order, ConflictError>> {
-  const texts = deposits.flatMap(({ from, order: { reference } }) => (reference ? { from, reference } : []))
-  const refusals = new Map<Order, ConflictError>()
-  const judge = async (use: Use): Promise<void> => {
-    const payments = (await paymentsOf(brindle, use, head)).filter(({ lane }) => lane === undefined)
-    if (payments.length === 0) return
-    const { used, sentence } = tell({ use, payments, asOrdered: [] })
-    for (const { from, order } of deposits) {
-      if (from === use.from && order.reference === use.reference) refusals.set(order, new ConflictError(sentence, [used]))
-    }
-  }
-  await Promise.all((await paidUsesOf(brindle, texts, head)).map(judge))
-  return refusals
-}
-
-async function paymentsOf(ledger: Ledger, { from, ref, state, searchFrom, payments }: Use, head: Head): Promise<Payment[]> {
+): Promise<Payment[]> {
   return state === 'paid' ? (payments ?? findPayments(ledger, from, ref, searchFrom, head)) : []
 }
 
@@ -164,17 +145,24 @@ function refusalOf(findings: readonly Finding[]): ReferenceUsedError {
   return new ReferenceUsedError(message, used)
 }
 
-function tell({ use: { reference, state, twin }, payments, asOrdered }: Finding): { used: Used; sentence: string } {
-  const subject = `The reference ${twin ? `${spell(twin)}, an unclean form of ${spell(reference)},` : spell(reference)}`
-  const payment = asOrdered[0] ?? payments[0]
-  if (payment) {
-    const [{ tx, lane }, to, amount] = [payment, getAddress(payment.recipient), fromUnits(payment.amount)]
-    const how = lane === undefined ? ' as an instant payment' : ''
-    return {
-      used: { reference, state: 'paid', tx, to, amount },
-      sentence: `${subject} has already paid ${amount} to ${to}${how}, in transaction ${tx}.`,
-    }
+export type Told = { used: Used; sentence: string }
+type Named = Pick<Use, 'reference' | 'twin'>
+
+const subjectOf = ({ reference, twin }: Named): string =>
+  `The reference ${twin ? `${spell(twin)}, an unclean form of ${spell(reference)},` : spell(reference)}`
+
+export function tellPayment(use: Named, payment: Pick<Payment, 'tx' | 'lane' | 'recipient' | 'amount'>): Told {
+  const [{ tx, lane }, to, amount] = [payment, getAddress(payment.recipient), fromUnits(payment.amount)]
+  const how = lane === undefined ? ' as an instant payment' : ''
+  return {
+    used: { reference: use.reference, state: 'paid', tx, to, amount },
+    sentence: `${subjectOf(use)} has already paid ${amount} to ${to}${how}, in transaction ${tx}.`,
   }
+}
+
+function tell({ use, payments, asOrdered }: Finding): Told {
+  const [{ reference, state }, subject, payment] = [use, subjectOf(use), asOrdered[0] ?? payments[0]]
+  if (payment) return tellPayment(use, payment)
   if (state === 'cancelled') return { used: { reference, state }, sentence: `${subject} was cancelled.` }
   return { used: { reference, state: 'expired' }, sentence: `${subject} has expired. It may have been paid before that.` }
 }

@@ -1,0 +1,128 @@
+package api
+
+import (
+	"context"
+	"math/big"
+	"slices"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/services/api/index"
+	"trestle.example/trestle/protocol"
+)
+
+type instantRequest struct {
+	Sender string `query:"sender" pattern:"^0x[0-9a-fA-F]{40}$" required:"true"`
+	Refs   string `query:"refs" pattern:"^0x[0-9a-fA-F]{64}(,0x[0-9a-fA-F]{64})*$" maxLength:"3349" required:"true" doc:"The hashes of up to 50 texts, joined by commas."`
+	Since
+}
+
+// InstantPayments has those of a sender's texts that have paid on Brindle, without crossing the bridge.
+type InstantPayments struct {
+	Payments []InstantPayment `json:"payments" nullable:"false"`
+	AsOf     AsOf             `json:"as_of"`
+}
+
+// InstantPayment is one of them.
+type InstantPayment struct {
+	Ref       common.Hash     `json:"ref"`
+	Recipient common.Address  `json:"recipient"`
+	Amount    protocol.Amount `json:"amount"`
+	Tx        common.Hash     `json:"tx"`
+	Final     bool            `json:"final" doc:"No reorg is expected to undo it."`
+}
+
+func (s *server) instantPayments(ctx context.Context, request *instantRequest) (none InstantPayments, _ error) {
+	var refs [][32]byte
+	for hash := range strings.SplitSeq(request.Refs, ",") {
+		ref := common.HexToHash(hash)
+		if isNumbered(ref) || ref == (common.Hash{}) {
+			return none, huma.Error422UnprocessableEntity(hash + " is not the hash of a text.")
+		}
+		refs = append(refs, ref)
+	}
+	tips, err := s.freshTips()
+	if err != nil {
+		return none, err
+	}
+	payments, err := s.findInstant(ctx, tips[protocol.Brindle], common.HexToAddress(request.Sender), refs)
+	return InstantPayments{payments, s.asOf(tips)}, err
+}
+
+// findInstant asks the nodes, because the index has only transfers. The state names the block that paid a text, and only that
+// block's logs tell an instant payment from a burn.
+func (s *server) findInstant(ctx context.Context, tip *index.Summary, sender common.Address, refs [][32]byte) ([]InstantPayment, error) {
+	if !s.limiter.charge(ctx, 1, 0) { // Like a quote, it goes before look-ups, since a payment waits for it.
+		return nil, noRoomForReference()
+	}
+	end := s.contracts.Brindle
+	nodes := s.ledgers[protocol.Brindle].nodes.Linked(ethrpc.Header{Number: tip.Number, Hash: tip.Hash})
+	uses, err := bridge.View(ctx, nodes, tip.State.Contracts.References, tip.Hash, bridge.References.PackLookUp(sender, refs), bridge.References.UnpackLookUp)
+	if err != nil || len(uses) != len(refs) {
+		return nil, s.nodesFailed(protocol.Brindle)
+	}
+	payments, logged := []InstantPayment{}, loggedTexts{}
+	for i, use := range uses {
+		if int(use.State) != slices.Index(referenceStates, "paid") || use.SearchFrom < max(end.DeployedAt, tip.HandedOverAt) { // Version 1 had none.
+			continue
+		}
+		if _, isRead := logged[refs[i]]; !isRead {
+			if !s.limiter.charge(ctx, 1+receiptCost, 0) {
+				return nil, noRoomForReference()
+			}
+			if logged.read(ctx, bridge.Bridge{RPC: nodes, End: end}, sender, use.SearchFrom) != nil {
+				return nil, s.nodesFailed(protocol.Brindle)
+			}
+		}
+		if payment, isRead := logged[refs[i]]; !isRead {
+			return nil, huma.Error503ServiceUnavailable("A text has paid, and this replica's nodes lack the log that shows how. Ask another.")
+		} else if payment != nil {
+			payment.Final = tip.State.Finality().FinalAt(protocol.Lanes-1, use.SearchFrom) <= tip.Number
+			payments = append(payments, *payment)
+		}
+	}
+	return payments, nil
+}
+
+// loggedTexts has the texts of a sender that some logs show as paid. That of a burn has nil.
+type loggedTexts map[common.Hash]*InstantPayment
+
+func (l loggedTexts) read(ctx context.Context, minter bridge.Bridge, sender common.Address, block uint64) error {
+	at, owner := new(big.Int).SetUint64(block), []common.Hash{common.BytesToHash(sender[:])}
+	for _, topics := range [][][]common.Hash{{{bridge.Minter.GetABI().Events["Paid"].ID}, owner}, {{bridge.QueuedTopic}, nil, nil, owner}} {
+		logs, err := minter.RPC.Logs(ctx, ethereum.FilterQuery{Addresses: minter.Ends(), Topics: topics, FromBlock: at, ToBlock: at})
+		for i := 0; err == nil && i < len(logs); i++ {
+			err = l.add(minter, &logs[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l loggedTexts) add(minter bridge.Bridge, log *types.Log) error {
+	if paid, err := bridge.Minter.UnpackPaidEvent(log); err == nil {
+		for i := range min(len(paid.Texts)/common.HashLength, len(paid.Payments)/protocol.PaymentSize) {
+			ref, packed := common.Hash(paid.Texts[i*common.HashLength:]), paid.Payments[i*protocol.PaymentSize:]
+			l[ref] = &InstantPayment{ref, common.Address(packed), protocol.Amount(protocol.Uint40(packed[common.AddressLength:])), log.TxHash, false}
+		}
+		return nil
+	}
+	run, err := minter.ParseQueued(log)
+	for _, note := range run.Notes {
+		l[note.Ref] = nil
+	}
+	return err
+}
+
+func isNumbered(ref [32]byte) bool {
+	_, _, is := protocol.SplitRef(ref)
+	return is
+}

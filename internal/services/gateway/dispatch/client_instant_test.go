@@ -1,0 +1,44 @@
+package dispatch_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/protocol"
+)
+
+func TestAnOldBlockOfBrindleDoesNotShowThatATreasurysTextIsUnpaid(t *testing.T) {
+	inWorld(t, func(w *world) {
+		leader := w.start("a")
+		w.succeed(w.accept(invoice(payments.Instant, "a"))...)
+		leader.kill()
+		w.Halt(protocol.Brindle, true)
+		time.Sleep(time.Minute)
+		c, _ := w.Connect()
+		defer c.Close()
+		if _, err := c.Send(w.Context(), company, client.Deposit(shop, dollar, "b")); !errors.Is(err, client.ErrCannotTell) {
+			w.Errorf("it gave %v", err)
+		}
+	})
+}
+
+func TestATextThatWasPaidInstantlyIsNeitherUnusedNorCancelled(t *testing.T) {
+	inWorld(t, func(w *world) {
+		leader := w.start("a")
+		w.succeed(w.accept(invoice(payments.Instant, "a"), payments.Request{Direction: protocol.Payouts, Recipient: shop, Amount: dollar, LedgerReference: "b"})...)
+		leader.kill()
+		c, _ := w.Connect()
+		defer c.Close()
+		texts := []client.Reference{client.Text("a"), client.Text("b")}
+		if got := must.Get(c.LookUp(w.Context(), protocol.Deposits, company.Address(), texts...)).Uses; got[0].State != client.Paid || got[1].State != client.Unused {
+			w.Errorf("a look-up gives %v", got)
+		}
+		if got := must.Get(c.Cancel(w.Context(), company, protocol.Deposits, texts...)).Uses; got[0].State != client.Paid || !got[0].Final || got[1].State != client.Cancelled {
+			w.Errorf("a cancellation gives %v", got)
+		}
+	})
+}
