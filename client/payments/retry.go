@@ -100,6 +100,7 @@ func (c *Client) attempt(ctx context.Context, base string, out outgoing, body []
 	}
 	request.Header.Set("Authorization", "Bearer "+c.config.APIKey)
 	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Trestle-Sent", strconv.FormatInt(time.Now().UnixMilli(), 10))
 	if out.idempotencyKey != "" {
 		request.Header.Set("Idempotency-Key", out.idempotencyKey)
 	}

@@ -13,4 +13,4 @@ Test: go test ./client/payments && make test-sdk-errors
 
 **Cost.** Such a call must be made again.
 
-**What is left.** A later call's refusal speaks only for that call. No client can know when a request that a proxy holds is gone for good.
+**What it left** is fixed in [use-3b](use-3b.md).

@@ -201,6 +201,7 @@ export class Gateway {
   /** Turns a lost or a torn answer into a 503. */
   async #fetch(request: Request, { signal, leastTimeout = 0, isDownload }: CallOptions): Promise<Response> {
     const fetchWhole = async () => {
+      request.headers.set('Trestle-Sent', String(Date.now()))
       const attempt = new AbortController()
       const giveUp = () => attempt.abort(new DOMException('The operation was aborted due to timeout', 'TimeoutError'))
       const timer = setTimeout(giveUp, Math.max(this.#attemptTimeout, leastTimeout))

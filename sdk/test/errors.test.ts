@@ -130,7 +130,8 @@ test("a gateway's refusal that may pass does not speak for an unanswered attempt
     [429, 'reference_in_use', false],
   ] as const) {
     const refusal = { error: { status: 409, code } }
-    t.mock.method(globalThis, 'fetch', async ({ url }: Request) => {
+    t.mock.method(globalThis, 'fetch', async ({ url, headers }: Request) => {
+      assert.ok(Number(headers.get('Trestle-Sent')) > 0)
       if (new URL(url).port === '1') return new Response('', { status: first })
       return url.endsWith('batch') ? Response.json({ results: [refusal] }) : Response.json(refusal, { status: 409 })
     })

@@ -688,6 +688,8 @@ export interface operations {
         parameters: {
             query?: never;
             header?: {
+                /** @description When you sent this attempt, in Unix milliseconds. Once a key has been refused, no attempt that was sent before is accepted. */
+                "Trestle-Sent"?: number;
                 /** @description Required. Your own name for this payment, of up to 255 printable ASCII characters. One payment is made for each. */
                 "Idempotency-Key"?: string;
             };
@@ -732,7 +734,10 @@ export interface operations {
     createPayments: {
         parameters: {
             query?: never;
-            header?: never;
+            header?: {
+                /** @description When you sent this attempt, in Unix milliseconds. Once a key has been refused, no attempt that was sent before is accepted. */
+                "Trestle-Sent"?: number;
+            };
             path?: never;
             cookie?: never;
         };

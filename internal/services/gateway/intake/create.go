@@ -14,12 +14,21 @@ import (
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
+// Attempt is the header by which the attempts at one payment are ordered.
+type Attempt struct {
+	Sent int64 `header:"Trestle-Sent" minimum:"0" doc:"When you sent this attempt, in Unix milliseconds. Once a key has been refused, no attempt that was sent before is accepted."`
+}
+
 type createInput struct {
+	Attempt
 	Key     string `header:"Idempotency-Key" doc:"Required. Your own name for this payment, of up to 255 printable ASCII characters. One payment is made for each."`
 	RawBody []byte
 }
 
-type manyInput struct{ RawBody []byte }
+type manyInput struct {
+	Attempt
+	RawBody []byte
+}
 
 func (s *Server) create(ctx context.Context, input *createInput) (payments.Payment, error) {
 	keyed := payments.Keyed{IdempotencyKey: input.Key}
@@ -30,6 +39,7 @@ func (s *Server) create(ctx context.Context, input *createInput) (payments.Payme
 	if refused != nil {
 		return payments.Payment{}, refused
 	}
+	submission.Sent = input.Sent
 	accepted, err := s.Store.Accept(ctx, []store.Submission{submission})
 	if err != nil {
 		return payments.Payment{}, err
@@ -55,6 +65,7 @@ func (s *Server) createMany(ctx context.Context, input *manyInput) (payments.Res
 		if submission, refused := s.prepareRaw(callerOf(ctx), raw, now); refused != nil {
 			results[i].Error = refused.wire()
 		} else {
+			submission.Sent = input.Sent
 			submissions, places = append(submissions, submission), append(places, &results[i])
 		}
 	}

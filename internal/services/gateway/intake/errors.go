@@ -73,7 +73,7 @@ func (s *Server) explain(err error) *refusal {
 		store.ErrConflict: payments.IdempotencyConflict, store.ErrReferenceInUse: payments.ReferenceInUse, store.ErrLimit: payments.LimitExceeded,
 		store.ErrNotFound: payments.NotFound, store.ErrNotCancellable: payments.NotCancellable, store.ErrStale: payments.NeedsRecovery,
 		store.ErrPruned: payments.EventsPruned, statement.ErrPruned: payments.PeriodPruned, statement.ErrNotBooked: payments.NotBooked,
-		store.ErrForgotten: payments.PaymentPruned, store.ErrOldKeysUnread: payments.Unavailable,
+		store.ErrForgotten: payments.PaymentPruned, store.ErrOldKeysUnread: payments.Unavailable, store.ErrOvertaken: payments.Unavailable,
 	} {
 		if errors.Is(err, known) {
 			return refuse(code, "", "%v", err)

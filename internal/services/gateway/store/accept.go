@@ -24,6 +24,8 @@ type Submission struct {
 	Gas uint64
 	// Daily limits its Caller. A field that is zero sets no limit.
 	Daily Spending
+	// Sent is when its request was sent, by the caller's clock, or 0.
+	Sent int64
 	// Refusal, if set, is the answer unless the key is known. It is for what must not refuse a retry, such as a full queue.
 	Refusal error
 }
@@ -32,7 +34,7 @@ type Submission struct {
 type Acceptance struct {
 	Payment  payments.Payment
 	IsRepeat bool
-	// Err is ErrConflict, ErrReferenceInUse, ErrLimit, ErrOldKeysUnread or the submission's Refusal. Nothing has been stored for it.
+	// Err is ErrConflict, ErrReferenceInUse, ErrLimit, ErrOvertaken, ErrOldKeysUnread or the submission's Refusal. Nothing has been stored for it.
 	Err error
 }
 
@@ -98,7 +100,7 @@ func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 		if errors.Is(c.Refusal, payments.OrderExpired) && t.state.CutBlocks != [len(protocol.Sides)]uint64{} {
 			c.Refusal = nil // It may have been paid under a key that the database has lost, which only the ledger can tell.
 		}
-		if c.answer.Err = cmp.Or(c.Refusal, t.checkClaim(c, earlier.claimants)); c.answer.Err == nil {
+		if c.answer.Err = cmp.Or(c.Refusal, t.checkClaim(c, earlier.claimants), earlier.refusals.check(c)); c.answer.Err == nil {
 			c.answer.Err = t.spend(c.Submission)
 		}
 		if c.answer.Err == nil {
@@ -106,6 +108,8 @@ func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 			if earlier.byID[c.ID] = c.Payment; c.claim != (claim{}) {
 				earlier.claimants[c.claim] = append(earlier.claimants[c.claim], c.Payment)
 			}
+		} else {
+			t.noteRefusal(c, earlier.refusals)
 		}
 	}
 	t.insert("gateway_payments", rows, "")
@@ -144,6 +148,7 @@ func (t *session) checkClaim(c *candidate, all claimants) error {
 type precedents struct {
 	withKeys, withClaims []Payment
 	stubs                stubs
+	refusals             refusals
 	// sortEarlier sets these.
 	byID      map[ID]Payment
 	claimants claimants
@@ -156,9 +161,10 @@ func (t *session) queueEarlier(earlier *precedents, candidates []*candidate) {
 	for _, c := range candidates {
 		ids, claims = append(ids, short(c.ID[:]), short(c.twin[:])), append(claims, c.claim.contested(c.Route)...)
 	}
-	*earlier = precedents{stubs: stubs{}, byID: make(map[ID]Payment, len(candidates))}
+	*earlier = precedents{stubs: stubs{}, refusals: refusals{}, byID: make(map[ID]Payment, len(candidates))}
 	t.queuePayments(&earlier.withKeys, "id = ANY($1)", ids)
 	t.queueStubs(earlier.stubs, ids)
+	t.queueRefusals(earlier.refusals, candidates)
 	t.queuePayments(&earlier.withClaims, "claim = ANY($1) AND claim <> 0", mapped(claims, claim.short))
 	t.queuePages(new([]*page), "number >= 0 ORDER BY number DESC LIMIT 1")
 }

@@ -85,6 +85,7 @@ var migrations = [...]migration{
 	witnessMigration,
 	asideMigration,
 	oldKeysMigration,
+	refusalsMigration,
 }
 
 // create checks that a database is empty or this gateway's, and brings it to this release's schema.
