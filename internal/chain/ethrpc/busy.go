@@ -2,8 +2,10 @@ package ethrpc
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"regexp"
 	"slices"
 	"time"
@@ -46,11 +48,17 @@ var figures = regexp.MustCompile(`\S*\d\S*`)
 
 // wordingOf returns a node's refusal without its counts, times and IDs, or nothing if it is none or has a known cause.
 func wordingOf(err error) string {
-	refusal, ok := errors.AsType[rpc.Error](err)
-	if !ok || isAboutTheRequest(err) {
+	if !isAnswer(err) || isAboutTheRequest(err) {
 		return ""
 	}
-	return fmt.Sprint(refusal.ErrorCode(), figures.ReplaceAllString(refusal.Error(), ""))
+	if refusal, ok := errors.AsType[rpc.Error](err); ok {
+		return fmt.Sprint(refusal.ErrorCode(), figures.ReplaceAllString(refusal.Error(), ""))
+	}
+	// A page from a proxy means that the node is down, and a 401 that the URL is wrong.
+	if refusal, ok := errors.AsType[rpc.HTTPError](err); ok && json.Valid(refusal.Body) && refusal.StatusCode != http.StatusUnauthorized {
+		return fmt.Sprint(refusal.StatusCode, figures.ReplaceAllString(string(refusal.Body), ""))
+	}
+	return ""
 }
 
 // markBusy learns the words in which the node refuses a trivial request, and marks every refusal in those words.

@@ -63,6 +63,8 @@ type Node struct {
 
 	// watched is the last head or failure that Watch has seen, or nil.
 	watched atomic.Pointer[reply[Header]]
+	// unconfirmed is the rate limit that has kept the node from confirming that head, or nil.
+	unconfirmed atomic.Pointer[error]
 	// answered counts the requests that have succeeded.
 	answered atomic.Uint64
 	isClosed atomic.Bool

@@ -21,6 +21,7 @@ type mute struct {
 	height   atomic.Uint64
 	refusals atomic.Int32 // how many of the next probes meet a rate limit
 	probes   atomic.Int32
+	client   *ethrpc.Node // that watches it
 }
 
 func (*mute) ChainId() hexutil.Uint64 { return chainID } //nolint:revive,staticcheck // It names the RPC method.
@@ -53,8 +54,30 @@ func watch(t *testing.T, node *mute) <-chan struct{} {
 	t.Cleanup(server.Close)
 
 	heard := make(chan struct{}, 16)
-	go ethrpc.Dial(chainID, strings.Replace(server.URL, "http", "ws", 1)).Watch(t.Context(), func() { heard <- struct{}{} })
+	node.client = ethrpc.Dial(chainID, strings.Replace(server.URL, "http", "ws", 1))
+	go node.client.Watch(t.Context(), func() { heard <- struct{}{} })
 	return heard
+}
+
+func TestANodeThatRefusesEveryProbeHasNoHead(t *testing.T) {
+	t.Parallel()
+	node := new(mute)
+	node.refusals.Store(1_000)
+	heard := watch(t, node)
+	headAfter := func(probes int32) error {
+		for node.probes.Load() < probes {
+			time.Sleep(10 * time.Millisecond)
+		}
+		_, err := node.client.Head(t.Context())
+		return err
+	}
+	if headAfter(5) == nil {
+		t.Error("the old head passes for an answer")
+	}
+	node.refusals.Store(0)
+	if err := headAfter(node.probes.Load() + 3); err != nil || len(heard) != 1 {
+		t.Errorf("once the limit had passed, the client had connected %d times, and gave %v", len(heard), err)
+	}
 }
 
 // Dropping the connection would fail every request that is under way, and their repetition would meet the limit again.

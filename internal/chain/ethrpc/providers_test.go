@@ -82,17 +82,21 @@ func TestANodeCannotRedirectARequest(t *testing.T) {
 
 func TestARateLimitIsKnownWhateverItsWords(t *testing.T) {
 	t.Parallel()
-	for _, isLimit := range []bool{true, false} {
+	for _, c := range []struct {
+		isLimit bool
+		status  int
+	}{{true, http.StatusOK}, {false, http.StatusOK}, {true, http.StatusForbidden}, {false, http.StatusForbidden}} {
 		var asked atomic.Int32
 		node := ethrpc.Dial(chainID, provider(t, func(w http.ResponseWriter, request string) {
-			if n := asked.Add(1); isLimit && n <= 4 || !isLimit && !strings.Contains(request, "eth_blockNumber") {
+			if n := asked.Add(1); c.isLimit && n <= 4 || !c.isLimit && !strings.Contains(request, "eth_blockNumber") {
+				w.WriteHeader(c.status)
 				fmt.Fprintf(w, `{"error":{"code":-32090,"message":"Credits are spent, come back in %dms"}}`, 900-n)
 			} else {
 				fmt.Fprint(w, `{"result":"0x1"}`)
 			}
 		}))
-		if _, err := node.SuggestTip(t.Context()); (err == nil) != isLimit || asked.Load() > 5 {
-			t.Errorf("the node refuses all requests: %t; after %d of them, it gave %v", isLimit, asked.Load(), err)
+		if _, err := node.SuggestTip(t.Context()); (err == nil) != c.isLimit || asked.Load() > 5 {
+			t.Errorf("%+v: after %d requests, the node gave %v", c, asked.Load(), err)
 		}
 	}
 }

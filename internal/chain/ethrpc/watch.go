@@ -24,6 +24,9 @@ const (
 // go-ethereum does not ping while requests are being written to it.
 func (n *Node) Head(ctx context.Context) (Header, error) {
 	if latest := n.watched.Load(); latest != nil {
+		if limit := n.unconfirmed.Load(); limit != nil && latest.err == nil {
+			return Header{}, *limit
+		}
 		return latest.answer, latest.err
 	}
 	began, before := time.Now(), n.received.Load()
@@ -40,6 +43,7 @@ func (n *Node) Watch(ctx context.Context, changed func()) {
 	defer n.watched.Store(nil)
 	for {
 		err := n.follow(ctx, func(head Header) {
+			n.unconfirmed.Store(nil)
 			if last := n.watched.Swap(&reply[Header]{answer: head}); last == nil || last.answer.Hash != head.Hash {
 				changed()
 			}
@@ -154,10 +158,10 @@ func (n *Node) subscribe(ctx context.Context, report func(Header)) error {
 	}
 }
 
-// probe returns when the node stops answering, or has a block that it did not announce. A rate limit
-// counts as an answer, because dropping the connection would fail every request that is under way.
+// probe returns when the node stops answering, or has a block that it did not announce. A lasting rate limit
+// only withdraws the head, because dropping the connection would fail every request that is under way.
 func (n *Node) probe(ctx context.Context, announced *atomic.Uint64) error {
-	for refusals := 0; ; {
+	for refusals, unheard := 0, 0; ; {
 		var height hexutil.Uint64
 		before := announced.Load()
 		err := n.patiently(ctx, func() error { return n.callWithProbeTimeout(ctx, &height, "eth_blockNumber") })
@@ -166,12 +170,20 @@ func (n *Node) probe(ctx context.Context, announced *atomic.Uint64) error {
 		} else if !isRateLimit(err) || refusals > maxDoubts { // Behind a load balancer, a new connection may reach a node that works.
 			return err
 		}
+		if unheard++; err == nil {
+			unheard = 0
+			n.unconfirmed.Store(nil)
+		} else if unheard > maxDoubts {
+			n.unconfirmed.Store(&err)
+		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(probeEvery):
 		}
-		if uint64(height) > before && announced.Load() == before {
+		if announced.Load() != before {
+			unheard = 0
+		} else if uint64(height) > before {
 			return fmt.Errorf("%s: it has block %d, and did not announce it", n.name, height)
 		}
 	}

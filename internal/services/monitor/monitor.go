@@ -125,7 +125,7 @@ func (m *Monitor) Step(ctx context.Context, now time.Time) error {
 	headErrs := m.eachLedger(ctx, func(ctx context.Context, w *watcher) (err error) {
 		if updates[w.side], err = w.readHead(ctx, now); err == nil {
 			updates[w.side].watching = w.bookmark.Standstill.At.Equal(lastStep) && now.Sub(lastStep) <= maxStepTime
-			w.noteStandstill(lastStep, now)
+			w.bookmark.Standstill.answered(w.head.Hash, now)
 		}
 		return err
 	})
@@ -135,7 +135,11 @@ func (m *Monitor) Step(ctx context.Context, now time.Time) error {
 	// an unresponsive node nor a slow log query can prevent or delay the pause.
 	for _, w := range m.watchers {
 		m.verify(w, now)
-		m.limitUnverified(w, now)
+		var watched time.Duration
+		if updates[w.side.Other()].watching {
+			watched = max(now.Sub(lastStep), 0)
+		}
+		m.limitUnverified(w, watched, now)
 	}
 	pauseErr := m.enforceBoth(ctx, now)
 

@@ -16,7 +16,7 @@ import (
 // that is stuck looks the same, and an honest bridge that runs at its cap takes an hour to deliver so much.
 const haltedCapDivisor = 25
 
-// Standstill is for how long a node has been seen to answer with one head, and when it last did.
+// Standstill is a node's head, for how long it has answered with that while the other inbox was over the limit, and when it last answered.
 type Standstill struct {
 	Head common.Hash   `json:"head"`
 	For  time.Duration `json:"for"`
@@ -35,19 +35,12 @@ type Vouched struct {
 	Final judge.Values `json:"final"`
 }
 
-// noteStandstill takes an answer of the node. The ledger may have moved on while the node or the monitor was away, and a node
-// that is back needs time to learn of that. So such time counts against the standstill.
-func (w *watcher) noteStandstill(lastStep, now time.Time) {
-	still := &w.bookmark.Standstill
-	switch since := max(now.Sub(still.At), 0); {
-	case still.Head != w.head.Hash:
-		still.For = 0
-	case still.At.Equal(lastStep):
-		still.For += min(since, maxStepTime)
-	default:
-		still.For = max(min(still.For, w.settings.MaxHeadAge.Duration)-since, 0)
+// answered takes an answer of the node.
+func (s *Standstill) answered(head common.Hash, now time.Time) {
+	if s.Head != head {
+		s.For = 0
 	}
-	still.Head, still.At = w.head.Hash, now
+	s.Head, s.At = head, now
 }
 
 // readResume notes a new resume. Where that block's state is gone, the admin has vouched for no lane that has moved since.
@@ -87,22 +80,24 @@ func (w *watcher) beyond(source judge.Values) *big.Int {
 
 func (w *watcher) unverified() *big.Int { return w.beyond(w.bookmark.Vouched.Final) }
 
-// limitUnverified bounds a theft that no block of the source can prove yet.
-func (m *Monitor) limitUnverified(w *watcher, now time.Time) {
+// limitUnverified bounds a theft that no block of the source can prove yet. The source's node has answered throughout the last watched.
+func (m *Monitor) limitUnverified(w *watcher, watched time.Duration, now time.Time) {
 	w.noteVouched()
 	source := m.watchers[w.side.Other()]
 	if w.outbox == nil || (source.outbox == nil && source.blindness(now, blindGrace) == nil) {
 		return // The monitor is starting, and a remembered finding stands.
 	}
 	value, limit, rule := w.unverified(), m.config.MaxUnverified, "max_unverified is"
-	applies := limit != 0
-	if still := source.bookmark.Standstill; limit == 0 {
+	still, wait := &source.bookmark.Standstill, time.Duration(0)
+	if limit == 0 {
 		value, limit, rule = w.beyond(w.bookmark.Vouched.Sent), w.status.Caps().Daily/haltedCapDivisor, "while that node shows no new block the limit is"
-		applies = still.At.Equal(now) && still.For >= source.settings.MaxHeadAge.Duration
+		// Honest deliveries mean that the source has moved on, however long it stood before. The node gets this long to show that.
+		wait = source.settings.MaxHeadAge.Duration
 	}
-	if value.Cmp(new(big.Int).SetUint64(uint64(limit))) <= 0 {
+	if still.For += watched; value.Cmp(new(big.Int).SetUint64(uint64(limit))) <= 0 {
+		still.For = 0
 		m.incidents.Clear(w.side, judge.Unverified)
-	} else if applies && !w.state.Paused {
+	} else if still.For >= wait && !w.state.Paused {
 		m.raise(w.state.Finding(w.side, judge.Unverified, fmt.Sprintf("The %s has consumed %s that the monitor's %s node cannot vouch for, and %s %s.",
 			w.side.Contract(), judge.Dollars(value), source.side, rule, limit)), now)
 	}

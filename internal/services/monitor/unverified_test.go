@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/services/monitor/judge"
 	"trestle.example/trestle/protocol"
@@ -37,15 +39,18 @@ func TestATheftFromAHaltedSourceIsPausedWithTheDefaultSettings(t *testing.T) {
 		for name, interrupt := range interruptions {
 			t.Run(fmt.Sprint(inbox, " ", name), func(t *testing.T) {
 				w := start(t)
-				w.gift(2_000_000 * unit)
-				w.nextBlock(ashgrove)
+				for range 3 { // A theft of more than is booked would show in the books.
+					w.mintMuch()
+				}
 				w.halt(inbox.Other())
 				w.run(time.Minute)
 				w.wantRunning()
-				before := w.now
 				interrupt(w, func() { w.forge(inbox, 6, w.loot(inbox, 250_000*unit)) })
-				// It has to see the source stand still again.
-				w.run(map[string]time.Duration{"a restart": w.now.Sub(before) + time.Second, "a wipe": time.Minute}[name])
+				w.run(30 * time.Second)
+				if name == "a restart" { // It does not begin the wait again.
+					interrupt(w, func() {})
+				}
+				w.run(30 * time.Second)
 				w.wantPausedAsUnverified(inbox, 13*time.Second)
 			})
 		}
@@ -106,6 +111,20 @@ func TestANodeThatIsDownOrLagsIsNoHaltedSource(t *testing.T) {
 		w.run(30 * time.Second)
 		w.wantRunning()
 	})
+	t.Run("40 s behind as a halt ends", func(t *testing.T) {
+		w := start(t)
+		w.gift(1_000_000 * unit)
+		w.mintMuch()
+		w.nodes[brindle].SetLag(40 * time.Second)
+		w.halted[brindle] = true
+		w.run(2 * time.Minute)
+		w.halted[brindle] = false
+		for range 20 {
+			w.call(brindle, user, w.ends[brindle].Bridge, minter.PackBurn(bindings.IMinterBurn{Recipient: user, Amount: wide(25_000 * unit), ChainId: common.Big1}))
+		}
+		w.run(time.Minute)
+		w.wantRunning()
+	})
 	t.Run("five minutes behind", func(t *testing.T) {
 		w := start(t)
 		w.nodes[ashgrove].SetLag(5 * time.Minute)
@@ -120,7 +139,7 @@ func TestAStuckNodeDoesNotUndoTheResumeAfterItsPause(t *testing.T) {
 			w := start(t)
 			w.nodes[ashgrove].Lag = time.Hour
 			w.mintMuch()
-			w.wantPausedAsUnverified(brindle, 13*time.Second)
+			w.wantPausedAsUnverified(brindle, time.Minute+13*time.Second)
 			interrupt(w, func() {
 				w.asAdmin(brindle, w.resumption(brindle))
 				w.run(24 * time.Second)
