@@ -47,7 +47,7 @@ func (s Seconds) String() string {
 	return fmt.Sprintf("%.2fs", float64(s))
 }
 
-// Spread describes the delays from finality to first delivery.
+// Spread describes delays, which run from finality to first delivery unless a field says otherwise.
 type Spread struct {
 	Count       int     `json:"count"`
 	Undelivered int     `json:"undelivered"` // of Count; they are infinitely late
@@ -64,6 +64,8 @@ type Latency struct {
 	FromSubmitP99  Seconds       `json:"from_submit_p99_s"`
 	ByLane         [lanes]Spread `json:"by_lane"`
 	Series         []Point       `json:"series"`
+	// Redelivery covers the transfers whose delivery a reorg undid. Each counts once, with its longest time from such a reorg to the next delivery.
+	Redelivery Spread `json:"redelivery"`
 	// ClearedAt is when the last transfer that had waited over 30 s was delivered, from the start of the run.
 	ClearedAt Seconds `json:"cleared_at_s"`
 	// SustainedRate is the transfers delivered in a second, from the block that has the first tenth of them delivered to
@@ -82,7 +84,8 @@ type sample struct {
 	lane                         int
 	finalAt                      time.Duration // from the start of the run
 	first, surviving, fromSubmit Seconds
-	deliveredIn                  *block // first; nil if never
+	redelivery                   Seconds // not applicable unless a reorg undid a delivery
+	deliveredIn                  *block  // first; nil if never
 }
 
 // samples times every transfer that is final on the surviving branch. A deposit
@@ -108,6 +111,7 @@ func (r *replay) samples(s *side, start time.Time) (direct, refunded []sample) {
 				first:      delay(t.final.published, first),
 				surviving:  delay(t.final.published, t.ending()),
 				fromSubmit: delay(t.submitted, first),
+				redelivery: t.redelivery(),
 			}
 			if first != nil {
 				timed.deliveredIn = first.in
@@ -122,6 +126,16 @@ func (r *replay) samples(s *side, start time.Time) (direct, refunded []sample) {
 	return direct, refunded
 }
 
+func (t *transfer) redelivery() Seconds {
+	switch {
+	case t.undoneAt.IsZero():
+		return notApplicable
+	case len(t.credits) == 0:
+		return never
+	}
+	return t.redoneIn
+}
+
 func delay(from time.Time, to *credit) Seconds {
 	switch {
 	case from.IsZero():
@@ -133,7 +147,7 @@ func delay(from time.Time, to *credit) Seconds {
 }
 
 func latencyOf(samples []sample) Latency {
-	var first, surviving, fromSubmit []Seconds
+	var first, surviving, fromSubmit, redelivery []Seconds
 	var byLane [lanes][]Seconds
 	byMinute, bySecond := map[int][]Seconds{}, map[int][]Seconds{}
 	var clearedAt Seconds
@@ -145,13 +159,16 @@ func latencyOf(samples []sample) Latency {
 		if !math.IsNaN(float64(s.fromSubmit)) {
 			fromSubmit = append(fromSubmit, s.fromSubmit)
 		}
+		if !math.IsNaN(float64(s.redelivery)) {
+			redelivery = append(redelivery, s.redelivery)
+		}
 		minute, second := int(s.finalAt/time.Minute), int(s.finalAt/time.Second)
 		byLane[s.lane] = append(byLane[s.lane], s.first)
 		byMinute[minute] = append(byMinute[minute], s.first)
 		bySecond[second] = append(bySecond[second], s.first)
 	}
 	latency := Latency{Spread: spreadOf(first), SurvivingP99: p99Of(surviving), FromSubmitP99: p99Of(fromSubmit), Series: []Point{}}
-	latency.ClearedAt, latency.SustainedRate = clearedAt, sustainedRate(samples)
+	latency.Redelivery, latency.ClearedAt, latency.SustainedRate = spreadOf(redelivery), clearedAt, sustainedRate(samples)
 	for lane, delays := range byLane {
 		latency.ByLane[lane] = spreadOf(delays)
 	}

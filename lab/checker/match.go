@@ -81,6 +81,9 @@ func (r *replay) attach(t *transfer, c *credit) {
 	if t.first == nil {
 		t.first = c
 	}
+	if !t.undoneAt.IsZero() {
+		t.redoneIn = max(t.redoneIn, delay(t.undoneAt, c))
+	}
 }
 
 func (r *replay) noteForgery(at time.Time) {

@@ -21,6 +21,9 @@ type transfer struct {
 	credits  []*credit // its deliveries on the other ledger's present branch; more than one is a violation
 
 	submitted time.Time // zero if the load did not send it
+	// undoneAt is when a reorg last took its delivery away, and redoneIn the longest that the next delivery has taken from such a reorg.
+	undoneAt time.Time
+	redoneIn Seconds
 
 	refund   *transfer // of a skipped deposit
 	refundOf *transfer // of a refund; nil if the deposit was forged
@@ -240,6 +243,7 @@ func (r *replay) undo(s *side, replacement *block) {
 		c := s.credits[len(s.credits)-1]
 		s.credits, c.orphaned = s.credits[:len(s.credits)-1], true
 		if t := c.transfer; t != nil {
+			t.undoneAt = replacement.published
 			r.update(t, func() { t.credits = slices.DeleteFunc(t.credits, func(other *credit) bool { return other == c }) })
 		}
 	}

@@ -196,6 +196,8 @@ func (r *Report) checkExpectations(expect scenario.Expect, unended []*transfer) 
 		checkLimit(fmt.Sprint("lane_p99 of mints in lane ", lane), expect.LaneP99, r.Mint.ByLane[lane].P99)
 		checkLimit(fmt.Sprint("lane_p99 of releases in lane ", lane), expect.LaneP99, r.Release.ByLane[lane].P99)
 	}
+	checkLimit("redelivery_p99 of mints", expect.RedeliveryP99, r.Mint.Redelivery.P99)
+	checkLimit("redelivery_p99 of releases", expect.RedeliveryP99, r.Release.Redelivery.P99)
 	checkLimit("cleared_by of mints", expect.ClearedBy, r.Mint.ClearedAt)
 	checkLimit("cleared_by of releases", expect.ClearedBy, r.Release.ClearedAt)
 	if expect.Paused == nil {

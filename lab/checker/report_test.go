@@ -48,6 +48,31 @@ func TestCatchesLoadThatWasNotOffered(t *testing.T) {
 	}
 }
 
+func TestClockRunsAgainFromAReorgThatUndoesADelivery(t *testing.T) {
+	w := newWorld(t)
+	kept, undone := w.send(ashgrove, bob, 10), w.send(ashgrove, bob, 20)
+	w.mine(ashgrove, kept, undone)
+	w.idle(ashgrove, 2)
+	w.mine(brindle, w.deliver(kept.entry))
+	mint := w.deliver(undone.entry)
+	w.mine(brindle, mint)
+	w.reorg(brindle, 1, nil)
+	if got := w.expect().Mint.Redelivery; got.Count != 1 || got.P99 != never {
+		t.Errorf("before the second delivery: %+v", got)
+	}
+	w.idle(brindle, 2)
+	w.mine(brindle, mint)
+	w.reorg(brindle, 1, nil)
+	w.mine(brindle, mint) // This quicker one must not hide the other.
+
+	w.scenario.Expect.RedeliveryP99 = &scenario.Duration{Duration: 3 * time.Second}
+	if got := w.expect().Mint.Redelivery; got.Count != 1 || got.P99 != 3 {
+		t.Errorf("after it: %+v", got)
+	}
+	w.scenario.Expect.RedeliveryP99.Duration--
+	w.expect(Unexpected)
+}
+
 func TestClockRunsFromFinalityToFirstDelivery(t *testing.T) {
 	w := newWorld(t)
 	small, large, refused := w.send(ashgrove, bob, 10), w.send(ashgrove, bob, 2_000), w.send(ashgrove, stuck, 10)

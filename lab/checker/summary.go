@@ -54,13 +54,13 @@ func (r *Report) writeTables(out *strings.Builder) {
 		row(name, c.Scheduled, c.Included, c.Finalized, c.Ended, c.Owed, c.Dropped, c.Refused, c.InclusionP99)
 	}
 	latency := func(name string, l Latency) {
-		row(name, l.Count, l.P50, l.P99, l.Max, l.WorstMinuteP99, l.SurvivingP99, l.FromSubmitP99, l.SustainedRate)
+		row(name, l.Count, l.P50, l.P99, l.Max, l.WorstMinuteP99, l.SurvivingP99, l.Redelivery.P99, l.FromSubmitP99, l.SustainedRate)
 	}
 	row("", "scheduled", "included", "finalized", "ended", "owed", "dropped", "refused", "to a block p99")
 	counts("deposits", r.Deposits)
 	counts("burns", r.Burns)
 	row()
-	row("from finality", "count", "p50", "p99", "max", "worst minute p99", "surviving p99", "from submit p99", "delivered a second")
+	row("from finality", "count", "p50", "p99", "max", "worst minute p99", "surviving p99", "from a reorg p99", "from submit p99", "delivered a second")
 	latency("mint", r.Mint)
 	latency("release", r.Release)
 	latency("refund", r.Refund)

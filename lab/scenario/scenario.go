@@ -131,6 +131,8 @@ type Expect struct {
 	WorstMinuteP99 *Duration `toml:"worst_minute_p99,omitempty"`
 	// LaneP99 limits mints and releases in each lane. Lane 2 has too few transfers to show in the p99 of all.
 	LaneP99 *Duration `toml:"lane_p99,omitempty"`
+	// RedeliveryP99 limits the time from a reorg to the next delivery, of the mints and of the releases that it undid.
+	RedeliveryP99 *Duration `toml:"redelivery_p99,omitempty"`
 	// ClearedBy is a moment from which no mint or release may have waited longer than BacklogAge.
 	ClearedBy *Duration `toml:"cleared_by,omitempty"`
 	Paused    *bool     `toml:"paused,omitempty"`
