@@ -159,8 +159,10 @@ func (g garbler) Balance(ctx context.Context, account common.Address, at common.
 	return g.big(g.node.Balance(ctx, account, at))
 }
 
-func (g garbler) MedianTip(ctx context.Context, block uint64) (*big.Int, error) {
-	return g.big(g.node.MedianTip(ctx, block))
+func (g garbler) Tips(ctx context.Context, block uint64) (ethrpc.Tips, error) {
+	tips, err := g.node.Tips(ctx, block)
+	median, err := g.big(tips.Median(), err)
+	return ethrpc.EvenTips(median), err
 }
 
 func (g garbler) SuggestTip(ctx context.Context) (*big.Int, error) {

@@ -294,8 +294,11 @@ func (n *node) Balance(_ context.Context, account common.Address, at common.Hash
 	return b.state.GetBalance(account).ToBig(), nil
 }
 
-// MedianTip is no better than SuggestTip.
-func (n *node) MedianTip(ctx context.Context, _ uint64) (*big.Int, error) { return n.SuggestTip(ctx) }
+// Tips is no better than SuggestTip.
+func (n *node) Tips(ctx context.Context, _ uint64) (ethrpc.Tips, error) {
+	tip, err := n.SuggestTip(ctx)
+	return ethrpc.EvenTips(tip), err
+}
 
 // SuggestTip usually knows nothing of congestion, so a sender has to find the price by itself.
 func (n *node) SuggestTip(context.Context) (*big.Int, error) {

@@ -34,8 +34,8 @@ type Client interface {
 	Nonce(ctx context.Context, account common.Address, at common.Hash) (uint64, error)
 	Balance(ctx context.Context, account common.Address, at common.Hash) (*big.Int, error)
 	SuggestTip(ctx context.Context) (*big.Int, error)
-	// MedianTip returns the gas-weighted median priority fee of a block.
-	MedianTip(ctx context.Context, block uint64) (*big.Int, error)
+	// Tips returns the priority fees that a block's transactions paid.
+	Tips(ctx context.Context, block uint64) (Tips, error)
 	// Send submits a transaction to a node's mempool. The transaction may be included even if Send fails.
 	Send(ctx context.Context, tx *types.Transaction) error
 	Receipt(ctx context.Context, tx common.Hash) (Receipt, error)

@@ -16,7 +16,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
-	"trestle.example/trestle/internal/testrig/knownbug"
 )
 
 func TestOneGoodNodeIsEnoughForBestEffort(t *testing.T) {
@@ -216,28 +215,48 @@ func TestOneNodeDoesNotSetTheTipOfABlockThatOnlyItHas(t *testing.T) {
 		_, _ = q.Head(t.Context())
 		time.Sleep(time.Second / 2)
 		head, _ := q.Head(t.Context())
-		if tip, err := q.MedianTip(t.Context(), head.Number); head.Number != newest()+1 || err != nil || tip.Int64() != truth {
-			t.Errorf("the tip of block %d is %v, %v", head.Number, tip, err)
+		if tips, err := q.Tips(t.Context(), head.Number); head.Number != newest()+1 || err != nil || !tips.IsUnconfirmed || tips.Vouched.Int64() != truth {
+			t.Errorf("the tip of block %d is %v, %v", head.Number, tips, err)
+		}
+		if tip, err := q.SuggestTip(t.Context()); err != nil || tip.Int64() != truth {
+			t.Errorf("the going tip is %v, %v", tip, err)
 		}
 	})
 }
 
-// It is enough that the others take a second longer, as they do from 500 ms away if they lack the block.
 func TestOneNodeDoesNotSetTheTipWhileTheOthersAreSlow(t *testing.T) {
-	var found error
+	for _, delay := range []time.Duration{1100 * time.Millisecond, 3 * time.Second, never} {
+		inBubble(t, delay.String(), func(t *testing.T) {
+			nodes := func() *ethrpc.Quorum {
+				return quorumOf(&fake{says: lie}, &fake{delay: delay}, &fake{delay: delay}).Eager()
+			}
+			if tips, err := nodes().Tips(t.Context(), 50); err != nil || !tips.IsUnconfirmed || tips.Vouched.Int64() > truth {
+				t.Errorf("the block's tips are %v, %v", tips, err)
+			}
+			if tip, err := nodes().SuggestTip(t.Context()); delay != never && (err != nil || tip.Int64() != truth) {
+				t.Errorf("the going tip is %v, %v", tip, err)
+			}
+		})
+	}
+}
+
+// One current node must be enough to outbid any crowd.
+func TestTheLastNodeThatIsUpVouchesForItsTips(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if tip, err := quorumOf(&fake{says: lie}, &fake{delay: never}, &fake{delay: never}).Eager().MedianTip(t.Context(), 50); err == nil {
-			found = fmt.Errorf("the liar set the tip to %d wei", tip)
+		q := quorumOf(&fake{}, &fake{isDown: true}, &fake{delay: never}).Eager()
+		_, _ = q.Tips(t.Context(), 50)
+		time.Sleep(3 * time.Second)
+		if tips, err := q.Tips(t.Context(), 50); err != nil || tips.Vouched.Int64() != truth {
+			t.Errorf("the block's tips are %v, %v", tips, err)
 		}
 	})
-	knownbug.Expect(t, "coordinator-91", "the liar set the tip", found)
 }
 
 // A coordinator asks for it with each full block of Ashgrove, and the next comes in 12 s.
 func TestAMedianTipIsNotAwaitedForAWholeBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		if _, err := quorumOf(&fake{delay: never}).Eager().MedianTip(t.Context(), 50); err == nil || time.Since(began) > 3*time.Second {
+		if _, err := quorumOf(&fake{delay: never}).Eager().Tips(t.Context(), 50); err == nil || time.Since(began) > 3*time.Second {
 			t.Errorf("after %s: %v", time.Since(began), err)
 		}
 	})

@@ -36,6 +36,9 @@ func middle(ctx context.Context, q *Quorum, tie tieBreak, read func(context.Cont
 			case q.isMost(len(commonest(numbers, ballot))):
 				return 0
 			case q.isEager && len(numbers) > 0:
+				if tie == lower && !q.isMost(len(numbers)) { // A price cannot be unlearned once it is paid.
+					return longPatience
+				}
 				return patience
 			case q.isMost(len(numbers)) && areClose(numbers):
 				return briefly
@@ -96,27 +99,6 @@ func middleCount(ctx context.Context, q *Quorum, tie tieBreak, read func(context
 // SECURITY: a pause's highest price is a balance or a fee cap divided by its gas, so one node must not choose that.
 func (q *Quorum) EstimateGas(ctx context.Context, call ethereum.CallMsg, at common.Hash) (uint64, error) {
 	return middleCount(ctx, q, higherIfClose, func(ctx context.Context, node *seat) (uint64, error) { return node.EstimateGas(ctx, call, at) })
-}
-
-// SuggestTip returns the median of the nodes' suggestions. Of two it is the lower, which can be bumped, where the higher is paid.
-func (q *Quorum) SuggestTip(ctx context.Context) (*big.Int, error) {
-	return middle(ctx, q, lower, func(ctx context.Context, node *seat) (*big.Int, error) { return node.SuggestTip(ctx) })
-}
-
-// MedianTip implements Client. It gives up soon, since a caller can do without it. A node that claims a block first must not
-// have the only say, so of three or more, one that lacks the block answers for the block before.
-func (q *Quorum) MedianTip(ctx context.Context, block uint64) (*big.Int, error) {
-	ctx, cancel := context.WithTimeout(ctx, slackSeconds*time.Second)
-	defer cancel()
-	everyone := &Quorum{q.panel, q.effort, q.pinned}
-	everyone.countsLaggards = true
-	return middle(ctx, everyone, lower, func(ctx context.Context, node *seat) (*big.Int, error) {
-		tip, err := node.MedianTip(ctx, block)
-		if len(q.seats) > 2 && lacksState(err) {
-			return node.MedianTip(ctx, block-1)
-		}
-		return tip, err
-	})
 }
 
 // PendingNonce returns the median of the first nonces that neither a block nor a node's mempool has used. The nodes must

@@ -179,14 +179,6 @@ func (n *Node) SuggestTip(ctx context.Context) (*big.Int, error) {
 	return tip.ToInt(), err
 }
 
-// MedianTip implements Client.
-func (n *Node) MedianTip(ctx context.Context, block uint64) (*big.Int, error) {
-	history, err := Request[struct {
-		Reward [1][1]hexutil.Big `json:"reward"`
-	}](ctx, n, "eth_feeHistory", hexutil.Uint64(1), hexutil.Uint64(block), []int{50})
-	return history.Reward[0][0].ToInt(), err
-}
-
 // Send implements Client.
 func (n *Node) Send(ctx context.Context, tx *types.Transaction) error {
 	raw, err := tx.MarshalBinary()

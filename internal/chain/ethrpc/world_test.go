@@ -145,11 +145,14 @@ func (f *fake) PendingNonce(ctx context.Context, account common.Address) (uint64
 	return f.Nonce(ctx, account, trueBlock(1).Hash)
 }
 
-func (f *fake) SuggestTip(ctx context.Context) (*big.Int, error) { return f.MedianTip(ctx, 1) }
+func (f *fake) SuggestTip(ctx context.Context) (*big.Int, error) {
+	tips, err := f.Tips(ctx, 1)
+	return tips.Median(), err
+}
 
-func (f *fake) MedianTip(ctx context.Context, block uint64) (*big.Int, error) {
+func (f *fake) Tips(ctx context.Context, block uint64) (ethrpc.Tips, error) {
 	number, err := f.number(ctx, trueBlock(block).Hash)
-	return big.NewInt(number), err
+	return ethrpc.EvenTips(big.NewInt(number)), err
 }
 
 // Logs gives one for each block. Like some nodes, it cuts a range short without a word.

@@ -325,16 +325,15 @@ func (s *Sender) BumpFee() {
 // BreakTie raises the fees by the least step.
 func (s *Sender) BreakTie() { s.premium++ }
 
-// RaiseToMedian raises the tip to the head block's median, and reports whether that had outbid us. Call it after that block
+// RaiseToMedian raises the tip to the head block's median, unless that is nil, and reports whether it had outbid us. Call it after that block
 // left out a transaction, because nodes suggest a tip from each block's cheapest transactions, which may be our own.
-func (s *Sender) RaiseToMedian(ctx context.Context) bool {
+func (s *Sender) RaiseToMedian(paid *big.Int) bool {
+	if paid == nil {
+		return false
+	}
 	offered, _ := s.fees()
 	if s.leastTip != nil && s.included < s.next {
 		offered = bigMin(offered, s.Tip(s.included)) // It may have been sent before the blocks were full.
-	}
-	paid, err := s.ledger.MedianTip(ctx, s.head.Number)
-	if err != nil {
-		return false
 	}
 	// We may have filled that block ourselves. If others did, their equal tips are older and come first.
 	if order := paid.Cmp(bigMax(offered, s.paidTip)); order < 0 || (order == 0 && !s.isDisowned) {
@@ -373,9 +372,9 @@ func (s *Sender) CameFirst(median *big.Int) bool {
 	return order > 0 || (order == 0 && s.paidGas >= s.head.Gas/2)
 }
 
-// MayHaveSet reports whether the head's median tip may be ours, or that of a twin who pays all that we would.
-func (s *Sender) MayHaveSet(median *big.Int) bool {
-	return new(big.Int).Add(median, s.head.BaseFee).Cmp(s.maxFee) >= 0 || slices.ContainsFunc(s.realTips, func(tip *big.Int) bool { return tip.Cmp(median) == 0 })
+// MayHaveSet reports whether a tip in the head may be ours, or that of a twin who pays all that we would.
+func (s *Sender) MayHaveSet(paid *big.Int) bool {
+	return new(big.Int).Add(paid, s.head.BaseFee).Cmp(s.maxFee) >= 0 || slices.ContainsFunc(s.realTips, func(tip *big.Int) bool { return tip.Cmp(paid) == 0 })
 }
 
 // IsCappedAt reports whether the node's fee cap, and not max_fee_gwei, keeps a transaction with that much gas from tipping more than that.

@@ -66,10 +66,9 @@ func (r *Relayer) notePassedOver(wereAnyMined, hadRivals bool, byOthers uint64) 
 func (r *Relayer) bumpFees(ctx context.Context, p planner, f forecast, now time.Time) error {
 	if r.passedOver {
 		r.passedOver = false
-		r.crowd.doubt(now)
 		if first := r.pending[0]; r.sender.IsPricedOut(first.Nonce) {
 			r.options.Log.Info("the base fee has outgrown a batch; pricing it again", "tx", first.Hash)
-		} else if isOutbid := r.sender.RaiseToMedian(ctx); !isOutbid && (r.hadOurs || r.hadRivals) {
+		} else if isOutbid := r.sender.RaiseToMedian(r.medianTip(ctx)); !isOutbid && (r.hadOurs || r.hadRivals) {
 			// The block was full, and offering more helps only if others outbid us.
 			if !r.hadOurs && (r.simulateNext || !r.arePendingSound(p, f)) {
 				r.abandon()
@@ -140,16 +139,15 @@ func (r *Relayer) bumpGroup(ctx context.Context, txs []pendingTx, now time.Time)
 // overtake prices a takeover's batches to come before those of a rival that is still delivering to the Vault. Behind
 // them, they would fill the block with copies. The rival then gives way, so the premium is paid once.
 // If the rival has stopped, its work has already lost a block, and must not lose the next to other traffic.
-func (r *Relayer) overtake(ctx context.Context, now time.Time) {
+func (r *Relayer) overtake(ctx context.Context) {
 	if r.delivered == 0 {
 		r.stayAboveCrowd()
-		r.crowd.doubt(now)
 		r.hadOurs, r.hadRivals = false, false // They are from when it was last active.
 	}
 	if r.status.HasSlot() || r.delivered == 0 || (r.crowd.isConfirmed && r.isOutbiddingFutile()) {
 		return
 	}
-	if r.sender.RaiseToMedian(ctx); !r.failover.wasShutOut || r.head.Number >= r.failover.crowdedUntil {
+	if r.sender.RaiseToMedian(r.medianTip(ctx)); !r.failover.wasShutOut || r.head.Number >= r.failover.crowdedUntil {
 		r.sender.BumpFee()
 	}
 }
@@ -182,7 +180,7 @@ func (r *Relayer) underbid(ctx context.Context, p planner, f forecast, now time.
 func (r *Relayer) unblock(ctx context.Context) {
 	if len(r.pending) == 0 && r.unblockedAt != r.head.Hash {
 		r.unblockedAt = r.head.Hash
-		r.sender.RaiseToMedian(ctx)
+		r.sender.RaiseToMedian(r.medianTip(ctx))
 		r.sender.BumpFee()
 		_, _ = r.sender.Send(ctx, r.sender.Address(), nil, r.emptyGas()) // The batch's own error is reported.
 		r.abandon()

@@ -1,16 +1,11 @@
 package coordinator
 
 import (
-	"context"
 	"math/big"
 	"slices"
-	"time"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
 )
-
-// These cover most of a block of Ashgrove. See rereadMedian.
-const medianRereads, medianEvery = 4, 2 * time.Second
 
 // isFull reports whether a block may have had too little gas left for a large batch.
 func isFull(block ethrpc.Header) bool { return block.MaxGas > 0 && block.Gas >= block.MaxGas/4*3 }
@@ -21,11 +16,6 @@ type crowd struct {
 	median *big.Int
 	// Before the block expectedUntil, every head counts as full. See expectCrowd.
 	expectedUntil uint64
-	// rereads is how many more times that is to be read, and rereadAt when next.
-	rereads  int
-	rereadAt time.Time
-	// setsTip means that tip was put above that median, and must follow if it turns out higher.
-	setsTip bool
 	// tip, unless nil, comes before the traffic that last kept releases out. A bump wears off with one block's batches, so
 	// without it every other block would be lost. It lasts while blocks stay full, but not beyond the block tipUntil.
 	tip      *big.Int
@@ -39,21 +29,27 @@ type crowd struct {
 	delivered [2]uint64
 }
 
-// observe takes a new head. The tip can only fall here, because a median as high as it may be our own or a twin's. Such
-// blocks hide what the crowd offers, so after some of them the node's suggestion must do. So do those whose median mayBeOurs
-// although it is lower, as when the limits on fees keep us below the tip.
-func (c *crowd) observe(head ethrpc.Header, median *big.Int, mayBeOurs bool, delivered uint64) {
+// observe takes a new head, and its tips if it counts as full. The tip can only fall here, to just above the dearest tenth of
+// the block that paid less. A tenth that mayBeOurs or a twin's says nothing of the crowd, even if the limits on fees have kept it
+// below the tip. A block with no other hides what the crowd offers, so after some of those the node's suggestion must do.
+func (c *crowd) observe(head ethrpc.Header, tips ethrpc.Tips, mayBeOurs func(*big.Int) bool, delivered uint64) {
 	if head.Gas/4*3 > c.capacityGas {
 		c.capacityUntil = 0
 	}
-	c.rereads, c.setsTip = 0, false
-	c.median, c.capacity, c.delivered = median, max(c.capacity, delivered), [2]uint64{c.delivered[1], delivered}
-	switch {
-	case median != nil && c.tip != nil && median.Cmp(c.tip) < 0 && !mayBeOurs:
-		if c.tipUntil = head.Number + crowding; above(median).Cmp(c.tip) < 0 {
-			c.tip = above(median)
+	c.median, c.capacity, c.delivered = tips.Median(), max(c.capacity, delivered), [2]uint64{c.delivered[1], delivered}
+	if c.median == nil || c.tip == nil {
+		c.tip = nil
+		return
+	}
+	for _, paid := range slices.Backward(tips.Deciles[:]) {
+		if paid.Cmp(c.tip) < 0 && !mayBeOurs(paid) {
+			if c.tipUntil = head.Number + crowding; above(paid).Cmp(c.tip) < 0 {
+				c.tip = above(paid)
+			}
+			return
 		}
-	case median == nil || head.Number >= c.tipUntil:
+	}
+	if head.Number >= c.tipUntil {
 		c.tip = nil
 	}
 }
@@ -62,9 +58,6 @@ func (c *crowd) observe(head ethrpc.Header, median *big.Int, mayBeOurs bool, del
 func (c *crowd) measure(head ethrpc.Header, delivered uint64, wasTooSmall bool) {
 	c.capacity, c.capacityGas, c.capacityUntil, c.isConfirmed = delivered, head.Gas, head.Number+probation, wasTooSmall
 }
-
-// doubt has the head's median tip read again, because batches have just been priced by it.
-func (c *crowd) doubt(now time.Time) { c.rereads, c.rereadAt = medianRereads, now.Add(medianEvery) }
 
 // leastTip returns what a batch must offer, or nil if it can do without winning ties. A batch of mints never can: nothing
 // announces a full block, and the Minter cannot make up for a lost one with two deliveries in the next.
@@ -80,39 +73,8 @@ func above(tip *big.Int) *big.Int { return new(big.Int).Add(tip, new(big.Int).Rs
 // stayAboveCrowd follows a head that left releases waiting. If it was full, later batches offer more than its median tip.
 func (r *Relayer) stayAboveCrowd() {
 	if r.crowd.median != nil {
-		r.crowd.tip, r.crowd.tipUntil, r.crowd.setsTip = above(r.crowd.median), r.head.Number+crowding, true
+		r.crowd.tip, r.crowd.tipUntil = above(r.crowd.median), r.head.Number+crowding
 		r.sender.StayAbove(r.crowd.tip)
-	}
-}
-
-// rereadMedian follows a full head that left batches out. Until most nodes have that block, its median tip is the one of the
-// block before. If it turns out higher, and would keep the batches out again, they are bumped once more.
-func (r *Relayer) rereadMedian(ctx context.Context, now time.Time) read {
-	if r.crowd.median == nil || r.crowd.rereads == 0 || now.Before(r.crowd.rereadAt) {
-		return nil
-	}
-	r.crowd.rereads, r.crowd.rereadAt = r.crowd.rereads-1, now.Add(medianEvery)
-	head, known, ledger := r.head, r.crowd.median, r.destination.RPC
-	return func() func() error {
-		median, err := ledger.MedianTip(ctx, head.Number)
-		if err == nil && median.Cmp(known) > 0 { // One node has the only say in a reading that the others miss.
-			// If no node answers again, a liar could as well have lied twice.
-			if again, err := ledger.MedianTip(ctx, head.Number); err == nil && again.Cmp(median) < 0 {
-				median = again
-			}
-		}
-		return func() error {
-			if err != nil || r.head.Hash != head.Hash || r.crowd.median == nil || median.Cmp(r.crowd.median) <= 0 {
-				return nil
-			}
-			if r.crowd.median = median; r.crowd.setsTip {
-				r.stayAboveCrowd()
-			}
-			if len(r.pending) > 0 && !r.pending[0].isUnderbid && r.sender.Tip(r.pending[0].Nonce).Cmp(median) <= 0 {
-				r.passedOver, r.misses = true, max(0, r.misses-1) // It is still the same block.
-			}
-			return nil
-		}
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/internal/plumbing/must"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -121,9 +120,9 @@ func TestATipAtTheLimitDoesNotSustainItself(t *testing.T) {
 // A bump alone has worn off by the fifth block.
 func TestOneDearBlockDoesNotSetTheTipForLong(t *testing.T) {
 	t.Parallel()
-	var err error
-	if tip := tipAfterADearBlock(t, 1, 50*params.GWei, 6); tip > 2*params.GWei {
-		err = fmt.Errorf("the tip is still %d wei", tip)
+	for coordinators := 1; coordinators <= 2; coordinators++ {
+		if tip := tipAfterADearBlock(t, coordinators, 50*params.GWei, 6); tip > 2*params.GWei {
+			t.Errorf("with %d coordinators, the tip is still %d wei", coordinators, tip)
+		}
 	}
-	knownbug.Expect(t, "coordinator-72", "the tip is still", err)
 }

@@ -14,8 +14,8 @@ import (
 )
 
 // readDestination reads all that a batch depends on in one round trip.
-func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header) read {
-	if head.Hash == r.head.Hash {
+func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header, now time.Time) read {
+	if head.Hash == r.head.Hash || (head.Hash == r.sighting.hash && now.Before(r.sighting.rereadAt)) {
 		return nil
 	}
 	var (
@@ -29,7 +29,8 @@ func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header) read 
 		payouts          bindings.IEscrowPayoutRules
 		slot             slotState
 		before           hindsight
-		median, balance  *big.Int
+		tips             ethrpc.Tips
+		balance          *big.Int
 	)
 	tasks, observe := r.sender.Prepare(head)
 	tasks = append(tasks, slot.tasks(contract.RPC, knownSlot, account, head, isContested)...)
@@ -48,8 +49,8 @@ func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header) read 
 		}, viewInto(&payouts, contract.RPC, contract.Custodian, head.Hash, bridge.Escrow.PackPayoutRules(), bridge.Escrow.UnpackPayoutRules))
 		if isFull(head) || isReorg || head.Number < r.crowd.expectedUntil {
 			tasks = append(tasks, func(ctx context.Context) error {
-				if tip, err := contract.RPC.MedianTip(ctx, head.Number); err == nil { // Without it, the block counts as one with room.
-					median = tip
+				if paid, err := contract.RPC.Tips(ctx, head.Number); err == nil { // Without it, the block counts as one with room.
+					tips = paid
 				}
 				return nil
 			})
@@ -74,18 +75,22 @@ func (r *Relayer) readDestination(ctx context.Context, head ethrpc.Header) read 
 			if err != nil {
 				return err
 			}
+			if r.awaitsTips(head, tips) {
+				return nil
+			}
 			if parent.Hash == head.Parent && head.Number > 0 {
 				pushSample(r.blockTimes[:], time.Duration(head.Time-min(parent.Time, head.Time))*time.Second, !r.hasBlockTime)
 				r.hasBlockTime = true
 			}
 			pushSample(r.roundTrips[:], r.destinationJob.took, false)
-			r.clock.observe(head, r.destinationJob.started)
+			r.clock.observe(head, r.sighting.at)
 			r.payoutGas, r.slot, r.mintRoom = uint64(payouts.Gas), slot, math.MaxUint64
 			if books.MintRoom != nil && books.MintRoom.IsUint64() {
 				r.mintRoom = protocol.Amount(books.MintRoom.Uint64())
 			}
 			isNext, unread := r.head.Hash == head.Parent, len(r.mined)
-			r.adopt(head, status, observe(), median, r.destinationJob.ended)
+			r.adopt(head, status, observe(), r.sighting, r.destinationJob.ended)
+			r.sighting = sighting{}
 			r.failover.standAside(before.deliveredByOthers(sum(r.cursors()), *r.nonce))
 			if isReorg {
 				r.expectCrowd()
@@ -114,8 +119,8 @@ func (r *Relayer) roundTrip() time.Duration { return slices.Min(r.roundTrips[len
 
 func (r *Relayer) isFarFromNode() bool { return r.roundTrip() >= r.blockTime()/5 }
 
-// adopt moves the relayer to a new head of the destination. The median tip is nil unless that is a block of the Vault's that counts as full.
-func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint64, median *big.Int, now time.Time) {
+// adopt moves the relayer to a new head of the destination.
+func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint64, seen sighting, now time.Time) {
 	if status.HasSlot() && head.Number > r.head.Number {
 		r.failover.skip(head.Number - r.head.Number - 1)
 	}
@@ -131,8 +136,7 @@ func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint6
 	for i := range r.failover.watched {
 		r.failover.watched[i].since.height = min(r.failover.watched[i].since.height, r.announced)
 	}
-	queued := r.source.status.Sent().Total()
-	r.arrivals, r.queued = [2]uint64{r.arrivals[1], queued - min(r.queued, queued)}, queued
+	r.arrivals, r.queued = [2]uint64{r.arrivals[1], seen.queued - min(r.queued, seen.queued)}, seen.queued
 	r.signatures.follow(status, r.windowSize())
 	for lane, cursor := range status.Consumed() {
 		if status.Epoch != before.Epoch {
@@ -158,7 +162,7 @@ func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint6
 	}
 	r.delivered = consumed - min(before.Consumed().Total(), consumed)
 	r.backlog, r.isKeepingUp = backlog, r.delivered > 0 && backlog <= r.backlog
-	r.crowd.observe(head, median, median != nil && r.sender.MayHaveSet(median), r.delivered)
+	r.crowd.observe(head, seen.tips, r.sender.MayHaveSet, r.delivered)
 	r.sender.StayAbove(r.leastTip())
 	r.failover.observe(r.cursors(), r.cappedLanes())
 	r.judgeHolder()

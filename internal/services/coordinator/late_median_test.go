@@ -1,35 +1,62 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/big"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/params"
 
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/must"
-	"trestle.example/trestle/internal/testrig/knownbug"
 )
 
-// lateMedian is three nodes of which two get each block late. Until then, ethrpc.Quorum gives the tip of the block before.
+// tipsNode is a node of which only tips are asked.
+type tipsNode struct {
+	ethrpc.Client
+	answer func(block uint64) (ethrpc.Tips, error)
+}
+
+func (n tipsNode) Tips(_ context.Context, block uint64) (ethrpc.Tips, error) { return n.answer(block) }
+
+func saying(tips ethrpc.Tips, err error) tipsNode {
+	return tipsNode{answer: func(uint64) (ethrpc.Tips, error) { return tips, err }}
+}
+
+// saidAlone returns what ethrpc.Quorum makes of one node's answer, if the other two fail.
+func saidAlone(ctx context.Context, tip *big.Int, err error) (ethrpc.Tips, error) {
+	down := saying(ethrpc.Tips{}, errors.New("connection refused"))
+	return ethrpc.NewSerialQuorum(saying(ethrpc.EvenTips(tip), err), down, down).Eager().Tips(ctx, 1)
+}
+
+// lateMedian is an ethrpc.Quorum of three nodes, of which two get each block late.
 type lateMedian struct {
 	*peer
 	lag  time.Duration
 	tips map[uint64]*big.Int
 }
 
-func (n *lateMedian) MedianTip(ctx context.Context, block uint64) (*big.Int, error) {
-	tip, err := n.peer.MedianTip(ctx, block)
-	if n.tips[block] = tip; n.t.clock%n.t.blockTime >= n.lag {
-		return tip, err
-	}
-	if before := n.tips[block-1]; before != nil {
-		return before, err
-	}
-	return big.NewInt(params.GWei), err
+func (n *lateMedian) Tips(ctx context.Context, block uint64) (ethrpc.Tips, error) {
+	return n.beside(ctx, block, saying(n.peer.Tips(ctx, block)))
+}
+
+// beside asks those nodes, and as many that lag as make three.
+func (n *lateMedian) beside(ctx context.Context, block uint64, nodes ...ethrpc.Client) (ethrpc.Tips, error) {
+	tips, err := n.peer.Tips(ctx, block)
+	n.tips[block] = tips.Median()
+	late := tipsNode{answer: func(asked uint64) (ethrpc.Tips, error) {
+		switch {
+		case asked < block:
+			return ethrpc.EvenTips(cmp.Or(n.tips[asked], big.NewInt(params.GWei))), err
+		case n.t.clock%n.t.blockTime < n.lag:
+			return ethrpc.Tips{}, ethrpc.ErrNotFound
+		}
+		return tips, err
+	}}
+	return ethrpc.NewSerialQuorum(append(nodes, late, late)[:3]...).Eager().Tips(ctx, block)
 }
 
 // crowdBesideLateNodes has others fill four blocks at 20 gwei.
@@ -92,49 +119,51 @@ type loneLiar struct {
 	liesIn int // readings
 }
 
-func (n *loneLiar) MedianTip(ctx context.Context, block uint64) (*big.Int, error) {
+func (n *loneLiar) Tips(ctx context.Context, block uint64) (ethrpc.Tips, error) {
 	if n.liesIn--; n.liesIn == 0 {
-		return big.NewInt(1_000 * params.GWei), nil
+		return saidAlone(ctx, big.NewInt(1_000*params.GWei), nil)
 	}
-	return n.peer.MedianTip(ctx, block)
+	return n.peer.Tips(ctx, block)
 }
 
-// The leader is lost as a crowd comes. The standby's first reading is that of the head.
-func TestOneFalseRereadingDoesNotSetTheTip(t *testing.T) {
+// The leader is lost as a crowd comes.
+func TestOneFalseReadingDoesNotSetTheTip(t *testing.T) {
 	t.Parallel()
-	for reread := 1; reread <= medianRereads; reread++ {
+	for reading := 1; reading <= 3; reading++ {
 		w := roomyFrom(t, 2, 0)
 		node := &loneLiar{peer: w.peers[1]}
 		options := node.relayer.options
 		options.Destination = node
 		node.relayer.reset(options, node.relayer.metrics)
 		w.run(3*w.blockTime, nil)
-		w.space, w.crowdTip, w.peers[0].busy, node.liesIn = 1_500, 20*params.GWei, w.clock+time.Hour, 1+reread
+		w.space, w.crowdTip, w.peers[0].busy, node.liesIn = 1_500, 20*params.GWei, w.clock+time.Hour, reading
 		w.run(4*w.blockTime, nil)
 		must.NoError(t, w.lateness())
 		if node.liesIn > 0 || w.highestTip > 2*w.crowdTip {
-			t.Errorf("with a lie in rereading %d, of which %d are to come, the tip rose to %d wei", reread, max(0, node.liesIn), w.highestTip)
+			t.Errorf("with a lie in reading %d, of which %d are to come, the tip rose to %d wei", reading, max(0, node.liesIn), w.highestTip)
 		}
 	}
 }
 
-// badRepeat is a lateMedian with another answer to a reading that follows one at once.
+// badRepeat is a lateMedian in which one node alone gives another answer to every second reading of a block.
 type badRepeat struct {
 	lateMedian
-	readAt time.Duration
-	tip    *big.Int
-	err    error
+	readings int
+	tip      *big.Int
+	err      error
 }
 
-func (n *badRepeat) MedianTip(ctx context.Context, block uint64) (*big.Int, error) {
-	if n.readAt == n.t.clock {
-		return n.tip, n.err
+func (n *badRepeat) Tips(ctx context.Context, block uint64) (ethrpc.Tips, error) {
+	if n.tips[block] == nil {
+		n.readings = 0
 	}
-	n.readAt = n.t.clock
-	return n.lateMedian.MedianTip(ctx, block)
+	if n.readings++; n.readings%2 == 0 {
+		return saidAlone(ctx, n.tip, n.err)
+	}
+	return n.lateMedian.Tips(ctx, block)
 }
 
-// crowdBesideBadRepeats has a lag that leaves only the last rereading to show the crowd.
+// crowdBesideBadRepeats has a lag that leaves only the last few readings to show the crowd.
 func crowdBesideBadRepeats(t *testing.T, tip *big.Int, err error) *traffic {
 	w := roomyFrom(t, 1, 0)
 	p := w.peers[0]
@@ -155,7 +184,7 @@ func TestALateTipCountsIfItsRepeatFails(t *testing.T) {
 
 func TestALateTipCountsIfALiarAloneAnswersItsRepeat(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "coordinator-93", "a signed transfer waited", crowdBesideBadRepeats(t, new(big.Int), nil).lateness())
+	must.NoError(t, crowdBesideBadRepeats(t, new(big.Int), nil).lateness())
 }
 
 // With no lag, the tip is an eighth above the crowd's from the fourth block on.
@@ -165,11 +194,9 @@ func TestACoordinatorDoesNotOutbidItsOwnTipOfTheBlockBefore(t *testing.T) {
 	w.crowdTip = 20 * params.GWei
 	w.run(3*w.blockTime, nil)
 	w.highestTip = 0
-	var err error
 	if w.run(4*w.blockTime, nil); w.highestTip > 2*w.crowdTip {
-		err = fmt.Errorf("the tip rose to %d wei", w.highestTip)
+		t.Errorf("the tip rose to %d wei", w.highestTip)
 	}
-	knownbug.Expect(t, "coordinator-79", "the tip rose", err)
 }
 
 // With no lag, the longest wait is 28 s.
@@ -179,10 +206,56 @@ func TestADistantCoordinatorKeepsUpWithCrowdsThatMostNodesShowLate(t *testing.T)
 	for _, w.crowdTip = range []int64{5e8, 5e8, 2e9, 0, 5e8, 5e8, 20e9, 5e8, 5e9, 5e9} {
 		w.run(w.blockTime, nil)
 	}
-	knownbug.Expect(t, "coordinator-79", "a signed transfer waited", w.lateness())
+	must.NoError(t, w.lateness())
 }
 
 func TestACrowdIsOutbidAlthoughMostNodesAreABlockBehind(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "coordinator-77", "a signed transfer waited", crowdBesideLateNodes(t, 1, 0, 12*time.Second).lateness())
+	must.NoError(t, crowdBesideLateNodes(t, 1, 0, 12*time.Second).lateness())
+}
+
+// steadyLiar is a lateMedian with a node that always gives one tip at once. One of the others may be current.
+type steadyLiar struct {
+	lateMedian
+	tip        int64
+	hasCurrent bool
+}
+
+func (n *steadyLiar) Tips(ctx context.Context, block uint64) (ethrpc.Tips, error) {
+	nodes := []ethrpc.Client{saying(ethrpc.EvenTips(big.NewInt(n.tip)), nil)}
+	if n.hasCurrent {
+		nodes = append(nodes, saying(n.peer.Tips(ctx, block)))
+	}
+	return n.beside(ctx, block, nodes...)
+}
+
+// The crowd tips 5 gwei, which without a liar takes the tip to 11.25.
+func TestALiarBesideNodesThatLagNeitherSetsTheTipNorHidesACrowd(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		lag        time.Duration
+		lie, most  int64 // in gwei
+		hasCurrent bool
+	}{
+		"too high":                          {7 * time.Second, 1_000, 12, false},
+		"too high, and never put right":     {12 * time.Second, 1_000, 71, false},
+		"too low":                           {7 * time.Second, 0, 12, false},
+		"too low, against one node's word":  {12 * time.Second, 0, 12, true},
+		"too high, against one node's word": {12 * time.Second, 1_000, 71, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := roomyFrom(t, 1, 0)
+			p := w.peers[0]
+			options := p.relayer.options
+			options.Destination = &steadyLiar{lateMedian{p, c.lag, map[uint64]*big.Int{}}, c.lie * params.GWei, c.hasCurrent}
+			p.relayer.reset(options, p.relayer.metrics)
+			w.run(3*w.blockTime, nil)
+			w.crowdTip = 5 * params.GWei
+			w.run(6*w.blockTime, nil)
+			if must.NoError(t, w.lateness()); w.highestTip > c.most*params.GWei {
+				t.Errorf("the tip rose to %d wei", w.highestTip)
+			}
+		})
+	}
 }

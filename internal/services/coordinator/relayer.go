@@ -51,6 +51,7 @@ type Relayer struct {
 	failover    failover
 	rehearsal   rehearsal
 	crowd       crowd
+	sighting    sighting
 	contest     contest
 	timing      timing
 
@@ -86,7 +87,7 @@ type Relayer struct {
 	wokenAt        common.Hash // the last head at which wakeLedger asked for a block
 	quietSince     time.Time   // when there was last a new head, or a transaction was sent
 
-	destinationJob, receiptsJob, medianJob, datingJob, probeJob job
+	destinationJob, receiptsJob, datingJob, probeJob job
 	// isSampling means that the prices in the windows may rest on samples.
 	isSampling                           bool
 	appraisalJobs, voidJobs, refusalJobs [protocol.Lanes]job
@@ -172,8 +173,7 @@ func (r *Relayer) Step(ctx context.Context, now time.Time) error {
 		return err
 	}
 	r.announced = head.Number
-	r.destinationJob.step(now, r.options.Background, func() read { return r.readDestination(ctx, head) })
-	r.medianJob.step(now, r.options.Background, func() read { return r.rereadMedian(ctx, now) })
+	r.destinationJob.step(now, r.options.Background, func() read { return r.readDestination(ctx, head, now) })
 	r.probeJob.step(now, r.options.Background, func() read { return r.probeMajority(ctx, now) })
 	// Entries that were read earlier can be delivered even while the source is unreachable.
 	sourceErr := r.observeSource(ctx, now)

@@ -44,7 +44,7 @@ func (r *Relayer) watchRival(ctx context.Context, p planner, f forecast, now tim
 		traffic := slices.Min(r.arrivals[:])
 		if keepsPace := r.flightLimit() >= traffic && sum(planned) >= min(sum(f.cursors)+traffic, sum(deliverable)); keepsPace {
 			r.failover.judge(r.head, r.delivered, traffic)
-			r.overtake(ctx, now)
+			r.overtake(ctx)
 		}
 	}
 }

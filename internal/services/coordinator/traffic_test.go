@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"math/big"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -55,6 +56,9 @@ type traffic struct {
 	padding uint64
 	// crowdTip, unless zero, is offered by enough other traffic to fill every block. It comes before any equal offer.
 	crowdTip int64
+	// crowdTenths is how many whole tenths of the newest block that traffic took behind the batches, at crowdPaid.
+	crowdTenths uint64
+	crowdPaid   int64
 	// gasPerEntry is what a payout really costs.
 	gasPerEntry uint64
 	// stranger, if set, comes first in each block, and returns how much of the space it has taken.
@@ -160,6 +164,15 @@ func (p *peer) Receipt(_ context.Context, tx common.Hash) (ethrpc.Receipt, error
 	return p.t.receipts[tx], nil
 }
 
+// Tips are those of the newest block.
+func (p *peer) Tips(ctx context.Context, block uint64) (ethrpc.Tips, error) {
+	tips, err := p.Client.Tips(ctx, block)
+	for i := range min(int(p.t.crowdTenths), len(tips.Deciles)-1) {
+		tips.Deciles[i] = big.NewInt(min(p.t.crowdPaid, tips.Median().Int64()))
+	}
+	return tips, err
+}
+
 func (p *peer) Send(_ context.Context, tx *types.Transaction) error {
 	p.busy = max(p.busy, p.t.clock) + p.roundTrip
 	p.t.mempool = slices.DeleteFunc(p.t.mempool, func(old queuedTx) bool { return old.from == p && old.Nonce() == tx.Nonce() })
@@ -255,7 +268,8 @@ func (w *traffic) mineDestination() {
 		w.tipsPaid += float64(gas) * float64(tx.GasTipCap().Int64()) / 1e18
 		w.receipts[tx.Hash()], w.highestTip = ethrpc.Receipt{Block: number, Succeeded: succeeded, GasUsed: gas}, max(w.highestTip, tx.GasTipCap().Int64())
 	}
-	if w.crowdTip > 0 {
+	if w.crowdTenths = 0; w.crowdTip > 0 {
+		w.crowdTenths, w.crowdPaid = min(space, w.space)*10/max(w.space, 1), w.crowdTip
 		if space > w.space/2 {
 			w.destination.MarketTip = w.crowdTip
 		}

@@ -79,7 +79,7 @@ func (c Contract) checkMethods(ctx context.Context, head ethrpc.Header) error {
 	_, byHash := c.nodes.Logs(ctx, ethereum.FilterQuery{Addresses: only, BlockHash: &head.Hash})
 	_, byRange := c.nodes.Logs(ctx, ethereum.FilterQuery{Addresses: only, FromBlock: number, ToBlock: number})
 	_, tip := c.nodes.SuggestTip(ctx)
-	_, history := c.nodes.MedianTip(ctx, head.Number)
+	_, history := c.nodes.Tips(ctx, head.Number)
 	if err := errors.Join(call, byHash, byRange, tip, history); err != nil {
 		return fmt.Errorf("the node must serve eth_call at a block's hash (EIP-1898), eth_getLogs by range and by blockHash, "+
 			"eth_maxPriorityFeePerGas and eth_feeHistory: %w", err)

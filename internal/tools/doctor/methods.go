@@ -18,7 +18,7 @@ func (r *Report) checkSendersMethods(ctx context.Context, e *ledgerView, subject
 	check("eth_getTransactionCount", err)
 	_, err = e.RPC.SuggestTip(ctx)
 	check("eth_maxPriorityFeePerGas", err)
-	_, err = e.RPC.MedianTip(ctx, e.head.Number)
+	_, err = e.RPC.Tips(ctx, e.head.Number)
 	check("eth_feeHistory", err)
 	_, err = e.RPC.Receipt(ctx, e.head.Hash) // No transaction has a block's hash.
 	check("eth_getTransactionReceipt", err)

@@ -2,7 +2,6 @@ package doctor
 
 import (
 	"context"
-	"math/big"
 	"testing"
 
 	"trestle.example/trestle/internal/chain/bridge/bridgetest"
@@ -12,8 +11,8 @@ import (
 
 type withoutFeeHistory struct{ ethrpc.Client }
 
-func (withoutFeeHistory) MedianTip(context.Context, uint64) (*big.Int, error) {
-	return nil, bridgetest.Refusal("method not found")
+func (withoutFeeHistory) Tips(context.Context, uint64) (ethrpc.Tips, error) {
+	return ethrpc.Tips{}, bridgetest.Refusal("method not found")
 }
 
 func TestAMethodThatASendersNodeLacksIsNamed(t *testing.T) {

@@ -357,9 +357,9 @@ func (l *FakeChain) Balance(context.Context, common.Address, common.Hash) (*big.
 // SuggestTip implements ethrpc.Client.
 func (l *FakeChain) SuggestTip(context.Context) (*big.Int, error) { return big.NewInt(1e9), l.Down }
 
-// MedianTip implements ethrpc.Client.
-func (l *FakeChain) MedianTip(context.Context, uint64) (*big.Int, error) {
-	return big.NewInt(l.MarketTip), l.Down
+// Tips implements ethrpc.Client.
+func (l *FakeChain) Tips(context.Context, uint64) (ethrpc.Tips, error) {
+	return ethrpc.EvenTips(big.NewInt(l.MarketTip)), l.Down
 }
 
 // Send implements ethrpc.Client.

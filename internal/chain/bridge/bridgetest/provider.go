@@ -141,10 +141,10 @@ func (p *Provider) SuggestTip(ctx context.Context) (*big.Int, error) {
 	return p.Client.SuggestTip(ctx)
 }
 
-// MedianTip implements ethrpc.Client.
-func (p *Provider) MedianTip(ctx context.Context, block uint64) (*big.Int, error) {
+// Tips implements ethrpc.Client.
+func (p *Provider) Tips(ctx context.Context, block uint64) (ethrpc.Tips, error) {
 	p.count()
-	return p.Client.MedianTip(ctx, block)
+	return p.Client.Tips(ctx, block)
 }
 
 // Send implements ethrpc.Client.

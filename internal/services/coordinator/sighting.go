@@ -1,0 +1,86 @@
+package coordinator
+
+import (
+	"context"
+	"math/big"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+
+	"trestle.example/trestle/internal/chain/ethrpc"
+)
+
+// unconfirmedShare divides max_fee_gwei, to give the highest tip that a minority of the nodes can report by itself.
+const unconfirmedShare = 16
+
+// sighting is a head that has been read, and not yet adopted.
+type sighting struct {
+	hash common.Hash
+	// at is when it was first asked for, and queued how many entries the source had then.
+	at     time.Time
+	queued uint64
+	// tips is what is believed of them. It is empty unless the head is a block of the Vault's that counts as full.
+	tips     ethrpc.Tips
+	rereadAt time.Time
+}
+
+// awaitsTips takes a reading of a new head, and reports whether to read it again before adopting it. A full block is judged
+// once, by its own tips, so it waits until most nodes confirm them, for as long as batches can still reach the next block.
+//
+// SECURITY: by then a node that is alone in being current looks like a liar. Ignoring it would lose the block to a crowd, and
+// believing it could cost max_fee_gwei, so it is believed up to a share of that.
+func (r *Relayer) awaitsTips(head ethrpc.Header, tips ethrpc.Tips) bool {
+	s := &r.sighting
+	isRereading := s.hash == head.Hash
+	hasSkipped := !isRereading && s.hash != common.Hash{} // Heads that come quickly must not all be skipped.
+	if !isRereading {
+		*s = sighting{hash: head.Hash, at: r.destinationJob.started, queued: r.source.status.Sent().Total()}
+	}
+	switch {
+	case tips.IsUnconfirmed:
+		limit := new(big.Int).SetUint64(r.options.Limits.MaxFeeGwei)
+		if limit.Mul(limit, big.NewInt(params.GWei/unconfirmedShare)); !isRereading || limit.Cmp(tips.Vouched) < 0 {
+			limit = tips.Vouched
+		}
+		if tips = atMost(tips, limit); s.tips.Median() == nil || tips.Median().Cmp(s.tips.Median()) > 0 {
+			s.tips = tips
+		}
+	case tips.Median() != nil || !isRereading:
+		s.tips = tips
+		return false
+	}
+	s.rereadAt = r.destinationJob.ended.Add(retryAfter)
+	return !hasSkipped && !r.wasAway(head) && s.rereadAt.Before(r.tipsDue(head))
+}
+
+// tipsDue returns when a new head must be adopted: a quarter of a block before the next, and up to half from afar.
+// A node that invents a block cannot bring that forward with an early timestamp.
+func (r *Relayer) tipsDue(head ethrpc.Header) time.Time {
+	blockTime := r.blockTime()
+	if head.Number > r.head.Number {
+		head.Time = max(head.Time, r.head.Time+uint64(blockTime/time.Second))
+	}
+	blockTime = min(blockTime, maxTimedBlock)
+	return time.Unix(int64(r.clock.local(head).Time), 0).Add(blockTime/4*3 - min(6*r.roundTrip(), blockTime/4))
+}
+
+func atMost(tips ethrpc.Tips, limit *big.Int) ethrpc.Tips {
+	for i, paid := range tips.Deciles {
+		if paid.Cmp(limit) > 0 {
+			tips.Deciles[i] = limit
+		}
+	}
+	return tips
+}
+
+// medianTip returns the head's, or nil if no node gives it. Only that of a block which counts as full has been read already.
+func (r *Relayer) medianTip(ctx context.Context) *big.Int {
+	if r.crowd.median != nil {
+		return r.crowd.median
+	}
+	if tips, err := r.destination.RPC.Tips(ctx, r.head.Number); err == nil {
+		return tips.Vouched
+	}
+	return nil
+}
