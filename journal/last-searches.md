@@ -6,8 +6,8 @@ All ran at a12d2b85, beside CI, with a load average of up to 617.
 
 **Fuzzing.** Sixteen fuzz tests of b079cf1f ran for 30 s each without a failure. Two old ones, of nodes' replies, got only 20 and 13 executions.
 
-**Simulation.** Of 20,000 seeds from 77,000,000 and 5,000 from 1,077,000,000, **eight failed, and none has been traced or has a test of its own.**
-Five look like [coordinator-110](bugs/coordinator-110.md). Replay one with `bin/trestle-lab sim --seed N --trace`.
+**Simulation.** Of 20,000 seeds from 77,000,000 and 5,000 from 1,077,000,000, **eight failed.** They have since been traced, and their histories are tests: five are [coordinator-110](bugs/coordinator-110.md), two [coordinator-113](bugs/coordinator-113.md) and one [sim-2](bugs/sim-2.md).
+Replay one at 530cbd75 with `bin/trestle-lab sim --seed N --trace`.
 
 ```
 seed 77000972 (storm): bad batch at tick 158: brindle block 158: execution reverted: AlreadyDeliveredInThisBlock(), and nothing since block 157, for which it was planned, explains that

@@ -9,4 +9,5 @@ Test: go test ./internal/services/coordinator -run TestAStandbyLeavesItsRivalThe
 
 **Fix.** After a delivery, a short remainder that became ready within `patience` of that block is due only when the ration allows it.
 
-**Left.** Five of those 20 seeds (3, 5, 31, 33, 37, with `-habit-seeds 40`) still have a needless takeover, which costs gas and no time. In seed 3, the leader's batch lands a block late while the base fee rises. The others are not traced.
+**The rest.** Seeds 3, 5, 31, 33 and 37 still had a needless takeover on Brindle. The rule applied only if the standby saw the delivery's block as its head, and now applies at any head within the ration.
+Seed 31 had one on Ashgrove too. A clock that is behind was corrected in whole seconds, which took up to one from the patience. That is now added back. `TestRealChains` plays these seeds, and all six cases failed before.

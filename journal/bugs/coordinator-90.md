@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/coordinator -count 1 -run '^TestOneFalseRereadingDoesNotSetTheTip$'
+Test: go test ./internal/services/coordinator -count 1 -run '^TestOneFalseReadingDoesNotSetTheTip$'
 
 # One false rereading of a median tip made a coordinator pay `max_fee_gwei`
 
@@ -19,3 +19,5 @@ The only waits that grew were those that the false tip had shortened. Nothing wa
 
 A second reading saw the test fail without the fix. It then played 288 cases of the model before and after: one or two coordinators, near or 200 ms away, a crowd, and nodes that lag by 1.5 to 7 s.
 Where the nodes answered truly, none was late. Failed readings found [coordinator-92](coordinator-92.md), and false low ones [coordinator-93](coordinator-93.md). A repeat took no time in these cases.
+
+**Since.** The fix of [coordinator-93](coordinator-93.md) has replaced the double reading.

@@ -1,11 +1,23 @@
-Status: open
-Test: none, since it has not been reproduced
+Status: fixed
+Test: go test -C lab ./sim -count 1 -run '^(TestReleasesAreOnTimeAfterAReorgThatSpendsTheBurstCap|TestOnlyTheBurstCapHoldsReleasesUpAfterRepeatedReorgs)$'
 
 # Near peak, lane 2's first releases had a p99 of 137 s beside repeated reorgs
 
 **Found by** an independent recorded run, once: four reorgs of 5 or 6 blocks in 11 minutes, beside lagging nodes, with the default burst cap.
 
-**Suspected cause.** Six blocks of releases at peak are worth about 14,000,000, and the Vault's bucket holds 12,000,000. Releases that are made again spend it, and lane 2 is served last.
+**How it showed.** In the simulation at peak's value, with four reorgs of six blocks 88 s apart, first releases waited up to 96 s. The recorded run was not available, so it is not known that these causes were its own.
 
-**Tried.** In the simulation at peak with the default caps, two reorgs of six blocks, 96 s apart, each lost all of their deliveries. The longest first release rose to 20 s in lane 1 and 23 s in lane 2, against 12 s in lane 0.
-That fits the suspicion, but stays within P5. It has not been played again on real processes, or with lagging nodes.
+**Cause.** Six blocks of peak are worth more than the Vault's bucket, so the block that makes them good empties it. Then:
+
+1. If an orphaned batch reverted in that block, the next had to be simulated there, where it had no room. Both coordinators sent nothing for a whole block.
+2. One short interval, as at the end of a longer branch, was taken for the block time. Eight blocks were planned with a twelfth of their refill.
+3. A reorg that also undoes the blocks which made the last one good leaves a chain with too few blocks to pay for the traffic.
+
+**Fix.** For the first, the payouts alone are simulated at the Escrow, which has no cap. For the second, one interval alone does not count at the Vault.
+With the orphans returned and current nodes, the longest first release fell from 48 s to 25 s.
+
+**Limit.** The third is the cap itself, and P5 assumes that it has room. With every orphan lost in each reorg, lane 1 waited up to 72 s, and lane 0 up to 25 s. Only a larger burst cap shortens that, and a thief would gain as much.
+
+**Test.** Both fail without the fixes. The second demands that each block which leaves a release waiting has emptied the bucket.
+
+**Cost.** A batch whose payouts alone were simulated can still revert for another reason, such as a repricing.

@@ -36,6 +36,8 @@ func TestRealChains(t *testing.T) {
 		tip     int64
 		// holdsUpLeader means that the leader misses blocks, so that a standby must step in, and may collide with it.
 		holdsUpLeader bool
+		// failedSeeds once had a needless takeover.
+		failedSeeds []uint64
 	}{
 		"a repricing in mid-run": {play: func(l *ledger) {
 			l.receive(6, 60)
@@ -51,7 +53,7 @@ func TestRealChains(t *testing.T) {
 			l.moveBaseFee(100 * gwei)
 			l.receiveStream()
 			l.moveBaseFee(gwei)
-		}},
+		}, failedSeeds: []uint64{3, 5, 31, 33, 37}},
 		"a base fee that leaps above max_fee_gwei": {play: func(l *ledger) {
 			l.w.traffic = traffic{0.5, []int{0}, 4}
 			l.w.pass(20)
@@ -97,7 +99,10 @@ func TestRealChains(t *testing.T) {
 		}, holdsUpLeader: true},
 	} {
 		for _, side := range []protocol.Side{protocol.Ashgrove, protocol.Brindle} {
-			for seed := range *habitSeeds {
+			for seed := range max(*habitSeeds, 40) {
+				if seed >= *habitSeeds && !slices.Contains(c.failedSeeds, seed) {
+					continue
+				}
 				t.Run(fmt.Sprint(name, "/", side, "/", seed), func(t *testing.T) {
 					t.Parallel()
 					isAlone := seed%2 == 0

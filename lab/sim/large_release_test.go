@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"trestle.example/trestle/internal/plumbing/must"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -136,37 +134,20 @@ func (s *stage) restartFarCoordinator(seconds int) {
 	}}
 }
 
-// despiteRestarts plays histories, each an interval of restarts and the time of the first large burn. The last shows an
-// open bug, and the others must be on time.
-func despiteRestarts(t *testing.T, bug string, histories [][2]int, wait func(s *stage, large int) int) {
+// Each history is an interval of restarts, and the time of the first large burn.
+func TestNoReleaseIsLateAtTheMaxFeeDespiteRestarts(t *testing.T) {
 	t.Parallel()
-	for i, history := range histories {
+	for _, history := range [][2]int{{17, 30}, {19, 49}, {23, 30}, {23, 34}, {23, 39}, {29, 30}, {29, 39}, {29, 47}, {31, 30}, {31, 49}} {
 		t.Run(fmt.Sprint(history), func(t *testing.T) {
 			onTightVault(t, 85, func(s *stage) {
 				s.restartFarCoordinator(history[0])
-				var err error
-				if waited := wait(s, s.longestLargeWait(history[1])); waited >= p5 {
-					err = fmt.Errorf("a release waited %d s", waited)
-				}
-				if i < len(histories)-1 {
-					must.NoError(t, err)
-				} else {
-					knownbug.Expect(t, bug, "a release waited", err)
+				large := s.longestLargeWait(history[1])
+				if small := slices.Max(slices.Concat(s.waits[0], s.waits[1])); max(large, small) >= p5 {
+					t.Errorf("a large release waited %d s, and a smaller one %d s", large, small)
 				}
 			})
 		})
 	}
-}
-
-func TestALargeReleaseGoesThroughAtTheMaxFeeDespiteRestarts(t *testing.T) {
-	despiteRestarts(t, "coordinator-103", [][2]int{{17, 30}, {23, 30}, {23, 34}, {29, 39}}, func(_ *stage, large int) int { return large })
-}
-
-func TestHoldingBackMakesNoSmallReleaseLateDespiteRestarts(t *testing.T) {
-	despiteRestarts(t, "coordinator-104", [][2]int{{31, 49}, {29, 47}, {23, 39}, {19, 49}, {29, 30}}, func(s *stage, _ int) int {
-		waits := slices.Sorted(slices.Values(slices.Concat(s.waits[0], s.waits[1])))
-		return waits[len(waits)*99/100]
-	})
 }
 
 // The large burn becomes final at each second of a block in turn.

@@ -42,8 +42,9 @@ type node struct {
 	isMany       bool   // several nodes behind one name, so that a request may reach one that is behind
 
 	// plannedOn and offered, which has the last transaction sent under each nonce, tell what a batch was planned on.
-	plannedOn *block
-	offered   map[uint64]*transaction
+	plannedOn   *block
+	offered     map[uint64]*transaction
+	lastOffered uint64
 	// unsimulatedAt is the block at which the service last tried to simulate a batch, and got no answer.
 	unsimulatedAt *block
 	// reassuredAt is how many blocks had been made when a simulated batch last succeeded.
@@ -319,7 +320,7 @@ func (n *node) Send(ctx context.Context, signed *types.Transaction) error {
 	}
 	tx := n.decode(signed)
 	n.w.oracle.sent(n, tx, signed.Size(), groupOf(ctx))
-	n.offered[tx.nonce] = tx
+	n.offered[tx.nonce], n.lastOffered = tx, tx.nonce
 	if !n.badSender || n.w.chance(0.3) {
 		return n.accept(tx)
 	}
@@ -330,6 +331,24 @@ func (n *node) Send(ctx context.Context, signed *types.Transaction) error {
 	n.w.reached("reply to a send lost")
 	_ = n.accept(tx)
 	return errUnreachable
+}
+
+// unknownToSender stands in node.offered for a transaction of which the service knows only that it has that nonce.
+var unknownToSender = new(transaction)
+
+// PendingNonce is asked by a service whose last offer met another transaction of its account.
+func (n *node) PendingNonce(_ context.Context, account common.Address) (uint64, error) {
+	if _, err := n.look(); err != nil {
+		return 0, err
+	}
+	nonce := n.head().state.GetNonce(account)
+	for n.rivalOf(&transaction{from: account, signed: true, nonce: nonce}) >= 0 {
+		nonce++
+	}
+	for taken := n.lastOffered; taken < nonce; taken++ {
+		n.offered[taken] = unknownToSender
+	}
+	return nonce, nil
 }
 
 func (n *node) Receipt(_ context.Context, hash common.Hash) (ethrpc.Receipt, error) {

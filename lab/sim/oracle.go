@@ -249,9 +249,17 @@ func (o *oracle) halted(s *signerHost, why error) {
 
 // accused judges a finding of the monitor's. Nothing excuses one against an honest bridge.
 func (o *oracle) accused(finding judge.Finding) {
-	if !o.wronged {
+	if o.wronged = o.wronged || o.isLostToADeepReorg(finding); !o.wronged {
 		o.w.fail(falseAlarm, "%s", finding.Summary)
 	}
+}
+
+// isLostToADeepReorg reports whether a finding is about an entry that was final, and that too deep a reorg has taken from its
+// source. That is cause for a pause even if the delivery has been orphaned too, so that the two heads agree.
+func (o *oracle) isLostToADeepReorg(finding judge.Finding) bool {
+	inbox := o.w.ledgers[finding.Side]
+	b := inbox.blocks[finding.Block.Hash]
+	return o.undermined && finding.Kind == judge.DeepReorg && b != nil && !inbox.other().head().books.holds(finding.Lane, b.books.consumed[finding.Lane])
 }
 
 // sent judges a service's transaction on its way into the pool.
@@ -278,12 +286,15 @@ func (o *oracle) sent(n *node, tx *transaction, size uint64, beside group) {
 	for nonce := p.view.state.GetNonce(tx.from); nonce < tx.nonce; nonce++ {
 		// A sender cannot know yet that a request of the same group is lost. Once it does, it must close the gap before
 		// it sends anything behind it, except to cancel what is already there.
-		if ahead := cmp.Or(n.offered[nonce], beside[nonce]); ahead != nil {
+		if ahead := cmp.Or(n.offered[nonce], beside[nonce]); ahead == unknownToSender {
+			continue // It is judged like a rival's.
+		} else if ahead != nil {
 			p.ahead = append(p.ahead, ahead)
 		} else if isCancellation := n.offered[tx.nonce] != nil && tx.to == tx.from && len(tx.data) == 0; !isCancellation {
 			o.w.fail(badBatch, "nonce %d was sent to %s, and nonce %d never was", tx.nonce, l.Side, nonce)
 		}
 	}
+	p.isByClock = p.view.Number < o.coordinatorOf(tx).byClockUntil && l.isOverdue(p)
 	o.plans[tx.hash] = p
 }
 
@@ -295,6 +306,7 @@ func (o *oracle) coordinatorOf(tx *transaction) *coordinatorHost {
 func (o *oracle) included(l *ledger, b *block, r receipt) {
 	if o.w.record(r.tx.hash[:], r.tx.data, r.Err == nil); r.delivered(l) {
 		l.mistimed = nil
+		o.noteLateBatch(l, b, r.tx)
 	}
 	if o.w.trace != nil {
 		o.w.logf("%s block %d: %x from %x, nonce %d: %v; outbox %s, inbox %s",

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -26,8 +27,10 @@ type plan struct {
 	ahead []*transaction
 	// isDistant means that its requests have been taking time, and unsimulated that its node failed a simulation at view.
 	isDistant, unsimulated bool
-	process                int // counts its restarts
-	reassuredAt            int // as in node
+	// isByClock means that it had reason to distrust its news, and that a block was overdue for each batch ahead.
+	isByClock   bool
+	process     int // counts its restarts
+	reassuredAt int // as in node
 }
 
 // changes are the differences between a batch's plan and the chain in which the batch ran.
@@ -55,6 +58,8 @@ type changes struct {
 	hadTurn bool
 	// sentEarly means that a distant coordinator did not wait to see the batch ahead included.
 	sentEarly bool
+	// sentByClock means that any coordinator did so, as plan.isByClock allows.
+	sentByClock bool
 	// delay is how much later than planned the batch's block was stamped, in seconds.
 	delay int64
 	// revived means that a reorg moved the batch to before the deadline of a deposit that had expired when it was planned.
@@ -79,7 +84,7 @@ func (o *oracle) checkRevert(l *ledger, in *block, r receipt) {
 			break
 		}
 	}
-	c.undermined, c.sentEarly = o.undermined, p.isDistant && len(p.ahead) > 0
+	c.undermined, c.sentEarly, c.sentByClock = o.undermined, p.isDistant && len(p.ahead) > 0, p.isByClock
 	c.revived = c.reorged && l.anyExpired(c.found, in.Time, uint64(int64(in.Time)-c.delay))
 	c.warned = c.tokenPaused && !p.unsimulated && o.hasSeenTokenPause(l, p, r.tx.from)
 	// A batch in flight may be doomed by something that happened after it was sent, and take those behind it along.
@@ -101,6 +106,25 @@ func (o *oracle) checkRevert(l *ledger, in *block, r receipt) {
 		}
 	}
 	o.w.reached("batch reverted: " + name + ", after " + cause)
+}
+
+// noteLateBatch takes a transaction that has delivered. A batch of mints that lands in the second block after its view suggests
+// that the news is late. The manual then lets that process send by the clock for 600 blocks, since no program can tell a block
+// that is late from one of which it has yet to hear.
+func (o *oracle) noteLateBatch(l *ledger, in *block, tx *transaction) {
+	const blocks = 600
+	if p := o.plans[tx.hash]; l.Side == protocol.Brindle && p.view != nil && in.Number == p.view.Number+2 {
+		if c := o.coordinatorOf(tx); c.starts == p.process {
+			c.byClockUntil = in.Number + blocks
+		}
+	}
+}
+
+// isOverdue reports whether a plan has batches ahead, and the block for the last of them is overdue by a quarter of a block time.
+func (l *ledger) isOverdue(p plan) bool {
+	blockTime := time.Duration(l.blockTicks) * time.Second
+	age := l.w.now.Add(l.clockError).Sub(time.Unix(int64(p.view.Time), 0))
+	return len(p.ahead) > 0 && age >= time.Duration(len(p.ahead))*blockTime+blockTime/4
 }
 
 // isUnderfunded reports whether a batch lacked gas on a ledger whose prices have changed.
@@ -175,7 +199,7 @@ func (c changes) causeOf(errorName string) string {
 	case "SignersNotAscending": // A signature for another epoch recovers to an arbitrary address.
 		return when(newEpoch, "a change of epoch")
 	case "AlreadyDeliveredInThisBlock":
-		return when(c.slotTaken, cmp.Or(c.race(), when(c.sentEarly, "sending a block early")))
+		return when(c.slotTaken, cmp.Or(c.race(), when(c.sentEarly, "sending a block early"), when(c.sentByClock, "an overdue block")))
 	case "BlockReserved":
 		return cmp.Or(c.race(), when(c.isLate, "a late block"), when(c.sentEarly, "sending a block early"))
 	case "ReservedTooSoon":

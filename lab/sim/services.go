@@ -238,6 +238,8 @@ type coordinatorHost struct {
 	reads    [2][]*backgroundRead // that a relayer has left to run in the background
 	// steppedAt is the destination's head at each relayer's last step.
 	steppedAt [2]*block
+	// Below the Minter's block byClockUntil, the process may send a batch when a block is overdue. See oracle.noteLateBatch.
+	byClockUntil uint64
 	// Its links to the signers.
 	loss  float64
 	delay int
@@ -274,7 +276,7 @@ func (w *world) newCoordinator(index int) *coordinatorHost {
 func (c *coordinatorHost) crash() {
 	c.killThreads()
 	c.relayers, c.replies, c.reads = [2]*coordinator.Relayer{}, [2][]reply{}, [2][]*backgroundRead{}
-	c.starts++
+	c.starts, c.byClockUntil = c.starts+1, 0
 	for _, n := range c.nodes {
 		n.garbled = n.garbles > 0 // A new process has been told nothing.
 	}
@@ -391,6 +393,11 @@ func (p *planWatcher) Send(ctx context.Context, signed *types.Transaction) error
 func (p *planWatcher) Nonce(ctx context.Context, account common.Address, at common.Hash) (uint64, error) {
 	*ctx.Value(nonceBlockKey{}).(**block) = p.node.blocks[at]
 	return p.link.Nonce(ctx, account, at)
+}
+
+func (p *planWatcher) PendingNonce(ctx context.Context, account common.Address) (uint64, error) {
+	p.host.meter.Elapsed += p.host.roundTrip()
+	return p.node.PendingNonce(ctx, account)
 }
 
 func (c *coordinatorHost) log(source protocol.Side) *slog.Logger {

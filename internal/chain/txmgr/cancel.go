@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/core/types"
+
+	"trestle.example/trestle/internal/chain/ethrpc"
 )
 
 // maxRecalled bounds the included calls whose fees are kept in case of a reorg.
@@ -34,7 +36,25 @@ func (s *Sender) recallOrphans() {
 func (s *Sender) Inherit(earlier *Sender) { s.calls = earlier.calls }
 
 // Abandon gives up on every pending transaction. Later ones reuse their nonces and replace them in the mempool.
-func (s *Sender) Abandon() { s.next = s.included }
+func (s *Sender) Abandon() { s.next, s.unknownEnd = s.included, 0 }
+
+// SkipUnknown follows ErrAtMaxFee. If the transactions in the way are none that a node has taken from this Sender, as after a
+// restart, it has the next go behind them, and returns true. So repeated calls pile up no copies while blocks take nothing.
+func (s *Sender) SkipUnknown(ctx context.Context) bool {
+	pool, hasPool := s.ledger.(ethrpc.Mempool)
+	if !hasPool || slices.ContainsFunc(slices.Collect(maps.Keys(s.offers)), func(nonce uint64) bool { return nonce >= s.next }) {
+		return false
+	}
+	free, err := pool.PendingNonce(ctx, s.Address())
+	if err != nil || free <= s.next {
+		return false
+	}
+	s.next, s.unknownEnd = free, free
+	return true
+}
+
+// HasSkipped reports whether SkipUnknown has gone past a nonce since the last Abandon.
+func (s *Sender) HasSkipped(nonce uint64) bool { return nonce < s.unknownEnd }
 
 // CancelAbandoned tries once to put a transaction that does nothing in place of each call that was abandoned or orphaned,
 // and that no later one has replaced. Their nonces are still reused.

@@ -29,6 +29,9 @@ const (
 // ErrBlocked means that a pending transaction may tip too little, and that only one with less gas can replace it.
 var ErrBlocked = errors.New("an earlier transaction is in the way")
 
+// ErrAtMaxFee marks an offer that was refused as underpriced, and cannot be raised.
+var ErrAtMaxFee = errors.New("at the most that max_fee_gwei allows")
+
 // Sender sends one account's transactions, when its caller says. Nobody else may use the account. If a transaction from
 // before a restart is still in the mempool, the Sender outbids it. It is not safe for concurrent use.
 type Sender struct {
@@ -40,11 +43,13 @@ type Sender struct {
 	head     ethrpc.Header
 	included uint64 // the account's nonce at head
 	next     uint64
-	tip      *big.Int
-	tipTime  uint64
-	premium  int64
-	paidTip  *big.Int // the highest of our transactions that were included since the head before
-	paidGas  uint64   // and the sum of their gas limits
+	// unknownEnd follows the last nonce that SkipUnknown has left to another transaction.
+	unknownEnd uint64
+	tip        *big.Int
+	tipTime    uint64
+	premium    int64
+	paidTip    *big.Int // the highest of our transactions that were included since the head before
+	paidGas    uint64   // and the sum of their gas limits
 	// realTips are what each of them paid, which is less than it offered if its max fee left no room for that.
 	realTips []*big.Int
 
@@ -284,7 +289,7 @@ func (s *Sender) send(ctx context.Context, nonce uint64, to common.Address, data
 		case !ethrpc.IsUnderpriced(err):
 			return Sent{}, fmt.Errorf("send from %s: %w", s.key.Address(), err)
 		case tx.GasTipCapIntCmp(s.maxFee) == 0:
-			return Sent{}, fmt.Errorf("%w, at the most that max_fee_gwei allows", err)
+			return Sent{}, fmt.Errorf("%w, %w", err, ErrAtMaxFee)
 		case tx.GasTipCapIntCmp(s.ceiling(gas)) == 0:
 			if old := s.offers[nonce]; old == nil || old.GasTipCapIntCmp(old.GasFeeCap()) < 0 {
 				err = fmt.Errorf("%w: %w", ErrBlocked, err)

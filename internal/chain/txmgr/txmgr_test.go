@@ -187,3 +187,24 @@ func TestASmallerTransactionIsTriedAgainWithoutANewBlock(t *testing.T) {
 		t.Error("after a refusal of every size, only the largest is offered")
 	}
 }
+
+type pendingUpTo struct {
+	*bridgetest.FakeChain
+	free uint64
+}
+
+func (p pendingUpTo) PendingNonce(context.Context, common.Address) (uint64, error) {
+	return p.free, nil
+}
+
+func TestOnlyUnknownTransactionsAreSkipped(t *testing.T) {
+	ledger, _, _ := start(t, 100)
+	sender := txmgr.New(pendingUpTo{ledger, 10}, 1, keys.InMemory(must.Get(crypto.GenerateKey())), 100)
+	must.Get(sender.Observe(t.Context(), ledger.Mine()))
+	if !sender.SkipUnknown(t.Context()) || must.Get(sender.Send(t.Context(), common.Address{}, nil, 21_000)).Nonce != 10 {
+		t.Fatal("it did not send behind the transactions of an earlier process")
+	}
+	if sender.Abandon(); sender.SkipUnknown(t.Context()) {
+		t.Error("it would send a copy behind its own transaction")
+	}
+}

@@ -70,7 +70,7 @@ func (r *Relayer) appraise(ctx context.Context, lane int) read {
 	if len(pieces) == 0 {
 		return nil
 	}
-	a := appraiser{r.destination, r.status.Contracts.Endpoint, r.head.Hash, r.options.Limits.GasPerEntry}
+	a := r.appraiser()
 	ask := [...]func(context.Context, []protocol.Entry) ([]price, error){protocol.Ashgrove: a.payouts, protocol.Brindle: a.mints}[side]
 	stride := 1
 	if r.isSampling {
@@ -114,6 +114,10 @@ type appraiser struct {
 	// gasPerEntry bounds each price. A higher one would shrink batches until the Slot rationed them, whereas gasModel
 	// lets them grow, and learns only from whole batches.
 	gasPerEntry uint64
+}
+
+func (r *Relayer) appraiser() appraiser {
+	return appraiser{r.destination, r.status.Contracts.Endpoint, r.head.Hash, r.options.Limits.GasPerEntry}
 }
 
 func (a appraiser) message(data []byte) ethereum.CallMsg {

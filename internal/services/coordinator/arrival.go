@@ -25,6 +25,17 @@ func (r *Relayer) wasAway(head ethrpc.Header) bool {
 	return head.Number > r.head.Number+1 && head.Time > r.head.Time+uint64(maxTimedBlock/time.Second)
 }
 
+// awaitsLanes reports whether a relayer has just started, and is still reading a lane's signed entries. A batch that is planned
+// without them could take the start of the Vault's block from a transfer that needs it.
+func (r *Relayer) awaitsLanes(now time.Time) bool {
+	for lane, signed := range r.signatures.signed() {
+		if w := &r.source.windows[lane]; len(w.entries) == 0 && signed > w.cursor.Count && r.source.laneJobs[lane].done != nil {
+			return !r.status.HasSlot() && now.Sub(r.startedAt) < 2*lookFirstFor
+		}
+	}
+	return false
+}
+
 // hindsight is the state before the first block that a relayer sees after it was away.
 type hindsight struct {
 	consumed, nonce uint64

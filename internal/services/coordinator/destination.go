@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/big"
@@ -113,7 +114,15 @@ func pushSample(samples []time.Duration, sample time.Duration, isFirst bool) {
 	}
 }
 
-func (r *Relayer) blockTime() time.Duration { return slices.Min(r.blockTimes[:]) }
+// blockTime is the shortest of the last intervals. At the Vault one alone does not count, such as ends a longer branch: the
+// batches of the next eight blocks would leave most of the burst cap unused.
+func (r *Relayer) blockTime() time.Duration {
+	times := r.blockTimes
+	if slices.Sort(times[:]); r.status.HasSlot() || times[1] > maxTimedBlock {
+		return times[0]
+	}
+	return times[1]
+}
 
 func (r *Relayer) roundTrip() time.Duration { return slices.Min(r.roundTrips[len(r.roundTrips)-2:]) }
 
@@ -126,7 +135,7 @@ func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint6
 	}
 	before := r.status
 	r.head, r.status, r.sendAgainAt = head, status, time.Time{}
-	r.quietSince = now
+	r.quietSince, r.startedAt = now, cmp.Or(r.startedAt, now)
 	// A reorg can shorten the chain by hundreds of blocks, and no deadline may wait for it to grow back.
 	r.crowd.expectedUntil = min(r.crowd.expectedUntil, head.Number+aftermath)
 	r.contest.until = min(r.contest.until, head.Number+contestFor)

@@ -205,12 +205,12 @@ func (f *failover) judge(head ethrpc.Header, delivered, traffic uint64) {
 type ledgerClock struct {
 	// lateness is how long after its timestamp each of the last heads was seen.
 	lateness [64]time.Duration
-	isSet    bool
+	heads    int // that have been seen
 }
 
 func (c *ledgerClock) observe(head ethrpc.Header, seen time.Time) {
-	pushSample(c.lateness[:], seen.Sub(time.Unix(int64(head.Time), 0)), !c.isSet)
-	c.isSet = true
+	pushSample(c.lateness[:], seen.Sub(time.Unix(int64(head.Time), 0)), c.heads == 0)
+	c.heads++
 }
 
 // local returns the header with the timestamp that our clock would have given it.
@@ -218,6 +218,11 @@ func (c *ledgerClock) local(head ethrpc.Header) ethrpc.Header {
 	least := slices.Min(c.lateness[:])
 	head.Time += uint64((least - min(max(least, 0), maxLateness)) / time.Second)
 	return head
+}
+
+// rounding returns how much too late the timestamps of local can be, since they are in whole seconds.
+func (c *ledgerClock) rounding() time.Duration {
+	return -min(slices.Min(c.lateness[:]), 0) % time.Second
 }
 
 // moment is a local time together with the destination's height at that time.

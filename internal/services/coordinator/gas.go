@@ -13,6 +13,7 @@ import (
 
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/protocol"
 )
 
 const (
@@ -124,8 +125,7 @@ func (r *Relayer) nextBatch(p planner, f forecast, now time.Time) (*batch, uint6
 // simulate estimates a batch's gas at the head, and returns the gas limit to send it with. It returns zero if the batch
 // must not go, in which case either the error says why, or the next step will plan with what has been learned.
 func (r *Relayer) simulate(ctx context.Context, b batch, data []byte, gas uint64, now time.Time) (uint64, error) {
-	call := ethereum.CallMsg{From: r.sender.Address(), To: &r.status.Contracts.Endpoint, Data: data}
-	needed, err := r.destination.RPC.EstimateGas(ctx, call, r.head.Hash)
+	needed, err := r.estimate(ctx, data)
 	switch err = bridge.Explain(err); {
 	case isOutOfGas(err) && (gas <= r.estimableGas || b.size() < smallBatch):
 		r.estimableGas = min(r.estimableGas, gas) / 2
@@ -154,6 +154,27 @@ func (r *Relayer) simulate(ctx context.Context, b batch, data []byte, gas uint64
 		return needed + needed/8, nil // The prices cannot describe this batch, as when a cap stops it part of the way.
 	}
 	return gas, nil
+}
+
+// simulatePayouts takes the place of simulate for a batch to the Vault, if the head has spent the burst cap. The Escrow has no
+// cap, and shows whether the token is paused or the backing short.
+func (r *Relayer) simulatePayouts(ctx context.Context, b batch) error {
+	var entries []protocol.Entry
+	for lane := range b.reach {
+		if w := &r.source.windows[lane]; w.cursor.Count < b.reach[lane] && b.reach[lane] <= w.end() {
+			entries = append(entries, w.copyOf(max(b.from[lane], w.cursor.Count), b.reach[lane])...)
+		}
+	}
+	_, err := r.appraiser().payouts(ctx, entries)
+	if r.simulateNext = err != nil || len(entries) == 0; ethrpc.IsRevert(err) {
+		return fmt.Errorf("%w: %w", errWouldRevert, bridge.Explain(err))
+	}
+	return err
+}
+
+func (r *Relayer) estimate(ctx context.Context, data []byte) (uint64, error) {
+	call := ethereum.CallMsg{From: r.sender.Address(), To: &r.status.Contracts.Endpoint, Data: data}
+	return r.destination.RPC.EstimateGas(ctx, call, r.head.Hash)
 }
 
 // isOutOfGas also recognizes the Escrow's own check, which comes before the gas runs out.

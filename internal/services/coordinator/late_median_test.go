@@ -12,6 +12,7 @@ import (
 
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/testrig/knownbug"
 )
 
 // tipsNode is a node of which only tips are asked.
@@ -61,6 +62,10 @@ func (n *lateMedian) beside(ctx context.Context, block uint64, nodes ...ethrpc.C
 
 // crowdBesideLateNodes has others fill four blocks at 20 gwei.
 func crowdBesideLateNodes(t *testing.T, coordinators int, roundTrip, lag time.Duration) *traffic {
+	return tipBesideLateNodes(t, 20*params.GWei, coordinators, roundTrip, lag)
+}
+
+func tipBesideLateNodes(t *testing.T, tip int64, coordinators int, roundTrip, lag time.Duration) *traffic {
 	w := roomyFrom(t, coordinators, roundTrip)
 	for _, p := range w.peers {
 		options := p.relayer.options
@@ -69,7 +74,7 @@ func crowdBesideLateNodes(t *testing.T, coordinators int, roundTrip, lag time.Du
 	}
 	w.space = 5_000
 	w.run(3*w.blockTime, nil)
-	w.crowdTip = 20 * params.GWei
+	w.crowdTip = tip
 	w.run(4*w.blockTime, nil)
 	return w
 }
@@ -212,6 +217,12 @@ func TestADistantCoordinatorKeepsUpWithCrowdsThatMostNodesShowLate(t *testing.T)
 func TestACrowdIsOutbidAlthoughMostNodesAreABlockBehind(t *testing.T) {
 	t.Parallel()
 	must.NoError(t, crowdBesideLateNodes(t, 1, 0, 12*time.Second).lateness())
+}
+
+func TestADearCrowdIsOutbidAlthoughMostNodesAreABlockBehind(t *testing.T) {
+	t.Parallel()
+	must.NoError(t, tipBesideLateNodes(t, 160*params.GWei, 1, 0, 7*time.Second).lateness())
+	knownbug.Expect(t, "coordinator-112", "a signed transfer waited", tipBesideLateNodes(t, 160*params.GWei, 1, 0, 12*time.Second).lateness())
 }
 
 // steadyLiar is a lateMedian with a node that always gives one tip at once. One of the others may be current.

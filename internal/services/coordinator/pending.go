@@ -46,12 +46,12 @@ func (r *Relayer) reconcile(included uint64, areSignaturesVoid bool, now time.Ti
 	isPending := func(nonce uint64) bool {
 		return r.contest.hasNonce(nonce) || slices.ContainsFunc(r.pending, func(tx pendingTx) bool { return tx.Nonce == nonce })
 	}
-	if r.nonce != nil && included > *r.nonce && (!isPending(*r.nonce) || !isPending(included-1)) {
+	endsInAbandoned := r.nonce != nil && included > *r.nonce && !isPending(included-1)
+	if endsInAbandoned || (r.nonce != nil && included > *r.nonce && !isPending(*r.nonce) && !r.sender.HasSkipped(*r.nonce)) {
 		r.simulateNext, r.failedAt = true, r.head.Hash
 	}
 	// A reorg that frees a nonce may also have undone whatever made the last simulation succeed.
 	r.simulateNext = r.simulateNext || (r.nonce != nil && included < *r.nonce)
-	endsInAbandoned := r.nonce != nil && included > *r.nonce && !isPending(included-1)
 	r.nonce = &included
 	wasAnyRefused, carried := false, uint64(0)
 	for len(r.pending) > 0 && r.pending[0].Nonce < included {

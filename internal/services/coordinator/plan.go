@@ -27,6 +27,21 @@ type batch struct {
 
 func (b batch) size() uint64 { return sum(b.reach) - sum(b.from) }
 
+// isCutShort reports whether a batch that moves the cursors that far has stopped for lack of room.
+func (b batch) isCutShort(before, after counts) bool {
+	for lane, end := range b.ends {
+		if end != nil && b.from[lane] <= before[lane] && after[lane] < b.limit(lane, before[lane]) {
+			return true
+		}
+	}
+	return false
+}
+
+// limit returns how far a lane's run may go from a cursor.
+func (b batch) limit(lane int, cursor uint64) uint64 {
+	return min(cursor+b.reach[lane]-b.from[lane], b.ends[lane].count(lane))
+}
+
 // planner chooses batches. It does no I/O.
 //
 // It first divides the caps' room: lane 0 takes what it needs, then the lane that has waited longer, then the other.
@@ -155,7 +170,7 @@ func (p planner) execute(f forecast, b batch) forecast {
 	turn := slices.Max(f.served[:]) + 1
 	for lane, end := range b.ends {
 		cursor := f.cursors[lane]
-		if end != nil && b.from[lane] <= cursor && f.advance(&p.windows[lane], lane, min(cursor+b.reach[lane]-b.from[lane], end.count(lane))) > cursor {
+		if end != nil && b.from[lane] <= cursor && f.advance(&p.windows[lane], lane, b.limit(lane, cursor)) > cursor {
 			f.served[lane] = turn
 		}
 	}
@@ -169,8 +184,8 @@ func (p planner) behind(f forecast, b batch) forecast {
 		return next
 	}
 	consumed := sum(next.cursors) - sum(f.cursors)
-	if consumed > 0 && !f.ration.allows(consumed) {
-		// It reverts if it is included now, and succeeds if it comes late. No batch is right behind both outcomes.
+	if b.isCutShort(f.cursors, next.cursors) || (consumed > 0 && !f.ration.allows(consumed)) {
+		// It does more if it comes late, when the caps or the ration allow that. No batch is right behind both outcomes.
 		f.ration = noRation
 		return f
 	}

@@ -85,6 +85,7 @@ type Relayer struct {
 	owed, unsigned owed
 	overtaken      overtaken
 	wokenAt        common.Hash // the last head at which wakeLedger asked for a block
+	startedAt      time.Time   // when the first head had been read
 	quietSince     time.Time   // when there was last a new head, or a transaction was sent
 
 	destinationJob, receiptsJob, datingJob, probeJob job
@@ -106,6 +107,7 @@ type Relayer struct {
 	feeSettledAt                   uint64      // the last block whose receipts changed the fee
 	unblockedAt                    common.Hash // the last head at which unblock sent a transaction
 	underbidAt                     common.Hash // the last head at which underbid has run
+	vettedAt                       common.Hash // the last head at which vetPending has run
 	failedAt                       common.Hash // the last head by which a batch was included that may have left work undone
 	// lateBatches is how many in a row have missed the block after the one at which they were sent, or were sent early.
 	// One that waited for the base fee does not count.

@@ -727,5 +727,7 @@ func TestARivalsDeliveryProvesNothingAfterAReorg(t *testing.T) {
 	w.destination.Status.Cursors[0].BlockNumber, w.destination.Status.Allowance.BurstRoom = w.relayer.head.Number, counts{}
 	w.destination.Mine()
 	w.sign(0, 1, 2)
-	w.expect()
+	if err := w.step(); !errors.Is(err, w.destination.Revert) || len(w.destination.Sent) != 1 {
+		t.Fatalf("sent %d transactions, with error %v", len(w.destination.Sent), err)
+	}
 }

@@ -21,11 +21,15 @@ const (
 
 // sendBatches sends all that should go now, behind the batches in flight.
 func (r *Relayer) sendBatches(ctx context.Context, p planner, f forecast, now time.Time) error {
+	r.vetPending(ctx, p)
 	if err := r.bumpFees(ctx, p, f, now); err != nil {
 		return err
 	}
 	if err := r.reserve(ctx, now); err != nil {
 		return err
+	}
+	if r.sender.HasSkipped(*r.nonce) {
+		f.gasAhead++ // No batch can open this block any more.
 	}
 	for _, sent := range r.pending {
 		f = p.behind(f, sent.batch)
@@ -44,7 +48,7 @@ func (r *Relayer) sendBatches(ctx context.Context, p planner, f forecast, now ti
 			}
 			return nil
 		}
-		if r.awaitsPrices(*next, now) || (r.failover.active && r.isTooEarly(*next, now)) {
+		if r.awaitsPrices(*next, now) || r.awaitsLanes(now) || (r.failover.active && r.isTooEarly(*next, now)) {
 			r.timing.heldSince = ready.time
 			return nil
 		}
@@ -66,6 +70,9 @@ func (r *Relayer) sendBatches(ctx context.Context, p planner, f forecast, now ti
 			}
 		case errors.Is(err, txmgr.ErrTooMuchGas) && tx.gas < refused:
 			refused = tx.gas // A smaller batch goes at once, before a standby misses it.
+		case errors.Is(err, txmgr.ErrAtMaxFee) && !r.status.HasSlot() && !tx.isFilled && r.sender.SkipUnknown(ctx):
+			// The Vault passes over whatever those ahead have delivered. All the work fits this batch, so no other is a copy.
+			return nil
 		case errors.Is(err, txmgr.ErrBlocked):
 			r.unblock(ctx)
 			return err
@@ -82,7 +89,8 @@ func (r *Relayer) prepare(ctx context.Context, p planner, tx pendingTx, now time
 	if r.status.HasSlot() && hasDelivery {
 		r.simulateNext = false // A simulation runs at the head, where the Slot would refuse any batch.
 	}
-	// It would also fail there for want of the room that the next block brings. Another batch then stands in for this one.
+	// It would also fail there for want of the room that the next block brings. Another batch then stands in for this one, or
+	// if none fits, its payouts alone do.
 	tx.data = p.calldata(tx.batch)
 	trial := &tx
 	if atHead := r.atHead(); r.simulateNext && p.execute(atHead, tx.batch).cursors == atHead.cursors {
@@ -90,7 +98,9 @@ func (r *Relayer) prepare(ctx context.Context, p planner, tx pendingTx, now time
 			r.simulateNext = false // The inbox has just taken a delivery, and refused none of ours.
 		} else if other, gas, err := r.nextBatch(p, atHead, now); other != nil {
 			trial = &pendingTx{batch: *other, data: p.calldata(*other), gas: gas}
-		} else {
+		} else if err != nil || r.status.HasSlot() {
+			return nil, err
+		} else if err := r.simulatePayouts(ctx, tx.batch); err != nil {
 			return nil, err
 		}
 	}
@@ -101,6 +111,21 @@ func (r *Relayer) prepare(ctx context.Context, p planner, tx pendingTx, now time
 		}
 	}
 	return &tx, nil
+}
+
+// vetPending simulates the Vault's first pending batch, once for each head, if a simulation is called for. Nothing could
+// otherwise follow that batch for a whole block.
+func (r *Relayer) vetPending(ctx context.Context, p planner) {
+	if !r.simulateNext || r.status.HasSlot() || len(r.pending) == 0 || r.pending[0].wasRisked || r.vettedAt == r.head.Hash {
+		return
+	}
+	first, atHead := r.pending[0], r.atHead()
+	if r.vettedAt = r.head.Hash; p.execute(atHead, first.batch).cursors == atHead.cursors {
+		_ = r.simulatePayouts(ctx, first.batch) // The next batch that is planned meets any error again.
+		return
+	}
+	needed, err := r.estimate(ctx, first.data)
+	r.simulateNext = err != nil || needed > first.gas
 }
 
 // maySend reports whether another batch may be sent before those in flight are included.

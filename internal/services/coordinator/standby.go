@@ -20,11 +20,11 @@ func (r *Relayer) watchRival(ctx context.Context, p planner, f forecast, now tim
 	planned, since := r.rehearse(p, f, now), moment{now, r.head.Number}
 	r.datingJob.step(now, r.options.Background, func() read { return r.dateOldest(ctx, planned) })
 	if rested := r.head.Number + 1 - r.lastDeliveryAt(); sum(planned)-sum(f.cursors) < f.ration.full && rested < listedRest {
-		since.time = now.Add(time.Duration(listedRest-rested) * min(r.blockTime(), maxTimedBlock)) // It may have spent that on the last delivery.
-		if rested == 1 {                                                                           // That holds as well for work that came too late for that delivery.
-			made := time.Unix(int64(r.clock.local(r.head).Time), 0)
-			r.failover.postpone(made.Add(-r.failover.patience), made.Add(since.time.Sub(now)))
-		}
+		// It may have spent that on the last delivery. That holds as well for work that came too late for that delivery.
+		blockTime := min(r.blockTime(), maxTimedBlock)
+		since.time = now.Add(time.Duration(listedRest-rested) * blockTime)
+		made := time.Unix(int64(r.clock.local(r.head).Time), 0).Add(-time.Duration(rested-1) * blockTime)
+		r.failover.postpone(made.Add(-r.failover.patience), made.Add((listedRest-1)*blockTime))
 	}
 	r.failover.expect(f.cursors, planned, deliverable, now, since)
 	// The rival is probably as far from its node as we are, and needs a round trip to read and another to send.
@@ -35,7 +35,7 @@ func (r *Relayer) watchRival(ctx context.Context, p planner, f forecast, now tim
 	if r.failover.hasJustLost(r.head.Number) && r.blockTime() <= secondThoughts {
 		slack += secondThoughts
 	}
-	r.failover.check(r.clock.local(r.head), sum(planned)-sum(f.cursors), now, slack)
+	r.failover.check(r.clock.local(r.head), sum(planned)-sum(f.cursors), now, slack+r.clock.rounding())
 	// The rival may have stopped because the inbox refuses every batch.
 	if r.failover.active {
 		r.simulateNext = true

@@ -10,6 +10,8 @@ const (
 	sendAhead = 2 * time.Second
 	// maxTimedBlock is the longest block time for which deliveries are timed. Longer gaps are those of a ledger without a schedule.
 	maxTimedBlock = 15 * time.Second
+	// newFor is for how many heads a new process takes itself to be far from its node, whatever it has measured.
+	newFor = 3
 	// flowGap is the longest pause between signed checkpoints while traffic is steady.
 	flowGap = 1500 * time.Millisecond
 	// leastHeld is how many releases must arrive for each block before they are gathered. A coordinator that stops while
@@ -40,11 +42,18 @@ func (r *Relayer) isTooEarly(b batch, now time.Time) bool {
 		return false
 	}
 	due, lateness, trip := time.Unix(int64(r.head.Time), 0).Add(blockTime), slices.Min(r.clock.lateness[:]), slices.Max(r.roundTrips[:])
-	closes := due.Add(max(lateness-time.Second, 0))
-	if !within(r.signatures.signed(), b.reach) {
-		closes = closes.Add(-min(trip, time.Second)) // If it just missed its block, it would take the next one's room from what it leaves out.
+	closes := due
+	if r.clock.heads > 1 { // The first head may have been there for a while, so it says nothing of the clock.
+		closes = due.Add(max(lateness-time.Second, 0))
 	}
-	if !now.Before(closes) {
+	lastCall := closes
+	if !within(r.signatures.signed(), b.reach) { // If it just missed its block, it would take the next one's room from what it leaves out.
+		if r.clock.heads <= newFor {
+			trip = max(trip, time.Second/4)
+		}
+		lastCall = closes.Add(-min(4*trip, max(blockTime/6, time.Second)))
+	}
+	if !now.Before(lastCall) {
 		return now.Sub(closes) < blockTime/3 // It is too late for this block, unless that is long overdue.
 	}
 	// After a failure there must be time to try again. In full blocks, small batches fit the gaps, and early ones win ties.

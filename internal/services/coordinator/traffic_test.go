@@ -503,9 +503,8 @@ func TestMintsKeepUpWhateverTheWayToTheBlockProducer(t *testing.T) {
 	}
 }
 
-// A stranger fills every tenth block, which makes two batches meet in the next. From that far, P5 is not promised meanwhile.
-func TestAFarCoordinatorCatchesUpAfterSomeOfTheMintersBlocksWereFull(t *testing.T) {
-	t.Parallel()
+// withEveryTenthBlockFull has a stranger fill those blocks of the Minter.
+func withEveryTenthBlockFull(t *testing.T) *traffic {
 	w := newTraffic(t, protocol.Deposits)
 	w.space, w.stranger = 10_000, func(block uint64) uint64 {
 		if block%10 == 0 {
@@ -513,6 +512,21 @@ func TestAFarCoordinatorCatchesUpAfterSomeOfTheMintersBlocksWereFull(t *testing.
 		}
 		return 0
 	}
+	return w
+}
+
+func TestANearCoordinatorKeepsUpWhileSomeOfTheMintersBlocksAreFull(t *testing.T) {
+	t.Parallel()
+	w := withEveryTenthBlockFull(t)
+	w.join(2*tick, func(l *LedgerConfig) { *l = DefaultConfig().Brindle })
+	w.run(2*time.Minute, nil)
+	must.NoError(t, w.lateness())
+}
+
+// Two batches meet in the block after each full one. From that far, P5 is not promised meanwhile.
+func TestAFarCoordinatorCatchesUpAfterSomeOfTheMintersBlocksWereFull(t *testing.T) {
+	t.Parallel()
+	w := withEveryTenthBlockFull(t)
 	p := w.join(10*tick, func(l *LedgerConfig) { *l = DefaultConfig().Brindle })
 	p.lag, p.jitter = 7*tick, 3*tick
 	w.run(2*time.Minute, nil)

@@ -5,6 +5,7 @@
 package bridgetest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -307,7 +308,7 @@ func (l *FakeChain) Call(_ context.Context, call ethereum.CallMsg, at common.Has
 		return method.Outputs.Pack([]common.Address{})
 	case "mintMany", "payRows":
 		if l.MintGas == 0 {
-			return nil, errors.ErrUnsupported
+			return nil, cmp.Or(l.Revert, errors.ErrUnsupported)
 		}
 		return method.Outputs.Pack(map[string]any{"mintMany": common.Big0, "payRows": []*big.Int{}}[method.Name])
 	case "payoutRules":
