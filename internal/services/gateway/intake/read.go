@@ -1,13 +1,11 @@
 package intake
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"trestle.example/trestle/client/payments"
-	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/protocol"
 )
@@ -39,49 +37,6 @@ func (s *Server) get(ctx context.Context, input *idInput) (payments.Payment, err
 		return payments.Payment{}, err
 	}
 	return s.Store.Get(ctx, id)
-}
-
-// checkReference keeps a repeat that the dispatcher has yet to find made from being cancelled.
-func (s *Server) checkReference(ctx context.Context, id store.ID) error {
-	p, err := s.Store.Get(ctx, id)
-	if err != nil || p.Status != payments.Queued || p.LedgerReference == "" {
-		return err
-	}
-	return s.CheckUnpaid(ctx, p)
-}
-
-func (s *Server) cancel(ctx context.Context, input *idInput) (payments.Payment, error) {
-	id, err := store.ParseID(input.ID)
-	if err == nil {
-		err = s.Verify(ctx) // SECURITY: an old database would cancel a payment that a batch which it has lost has paid.
-	}
-	if err == nil {
-		err = s.checkReference(ctx, id)
-	}
-	if err != nil {
-		return payments.Payment{}, err
-	}
-	payment, err := s.Store.Cancel(ctx, id)
-	if payment.Status == payments.Cancelled || payment.Status == payments.Failed || payment.Reason.Code == store.Cancelling && err == nil {
-		err = cmp.Or(s.awaitWitness(ctx, id), err)
-	}
-	return payment, err
-}
-
-// awaitWitness returns nil once a payment's end, or the withholding of its order, may be confirmed.
-func (s *Server) awaitWitness(ctx context.Context, id store.ID) error {
-	const lookEvery = 100 * time.Millisecond
-	for {
-		if isHeld, err := s.Store.AwaitsWitness(ctx, id); !isHeld && ctx.Err() == nil {
-			return err
-		}
-		if !service.Sleep(ctx, lookEvery) {
-			return refuse(payments.Unavailable, "", "the payment will not be sent, but ends only once the treasury's next transaction on Brindle is final; repeat the same request")
-		}
-		if err := s.Stale(); err != nil {
-			return err
-		}
-	}
 }
 
 func (s *Server) list(ctx context.Context, input *listInput) (payments.Page, error) {

@@ -57,12 +57,16 @@ type Server struct {
 	backlog atomic.Pointer[store.Backlog]
 	warning rate.Sometimes
 	lists   turns
+	// cancels has the turns of each API key, by its name.
+	cancels map[string]turns
 }
 
 // New returns a server. Its caller must call Refresh a few times a second.
 func New(options Options) *Server {
 	s := &Server{Options: options, keys: map[string]*APIKey{}, warning: rate.Sometimes{Interval: 10 * time.Second}, lists: make(turns, listsAtOnce)}
+	s.cancels = map[string]turns{}
 	for _, key := range options.APIKeys {
+		s.cancels[key.Name] = make(turns, cancelsAtOnce)
 		s.keys[strings.ToLower(key.SHA256)] = &key
 	}
 	s.backlog.Store(new(store.Backlog))

@@ -10,6 +10,8 @@ import (
 const (
 	// manyAtOnce bounds the memory that one API key's large bodies take. Further ones wait unread.
 	manyAtOnce = 8
+	// cancelsAtOnce bounds one API key's places in the queue for writes, where sealing and accepting wait too.
+	cancelsAtOnce = 4
 	// Requests share the database's readers with the sending of payments, which must never wait behind a crowd of them.
 	getsAtOnce, listsAtOnce, statementsAtOnce = 8, 3, 2
 )

@@ -1,13 +1,16 @@
 package intake
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/must"
 )
 
 func TestBatchesWithoutBodiesKeepOutNoOtherAPIKey(t *testing.T) {
@@ -55,4 +58,27 @@ func TestAKeyThatAProxyHasJoinedIsRefused(t *testing.T) {
 	f.wantRefusal("joined", f.send("all", "POST /v1/payments", "k2, k2", textOf(toBob(1))), payments.InvalidRequest, "idempotency_key")
 	f.send("all", "POST /v1/payments", "Smith, John", textOf(toBob(1)))
 	f.wantStored(1)
+}
+
+func TestOneAPIKeysCancellationsTakeTurns(t *testing.T) {
+	var begun atomic.Int64
+	f := newFixture(t, func(o *Options) {
+		o.Verify = func(ctx context.Context) error {
+			if callerOf(ctx).Name == "limited" {
+				defer begun.Add(-1)
+				if begun.Add(1) > cancelsAtOnce {
+					t.Error("too many are under way")
+				}
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}
+	})
+	id := must.Get(f.as("all").Create(t.Context(), "key", toBob(1))).ID
+	var flood sync.WaitGroup
+	defer flood.Wait()
+	for range 2 * cancelsAtOnce {
+		flood.Go(func() { f.send("limited", "POST /v1/payments/"+id+"/cancel", "", "") })
+	}
+	must.Get(f.as("all").Cancel(t.Context(), id))
 }

@@ -18,12 +18,13 @@ import (
 
 func TestACancellationIsConfirmedOnlyOnceALaterLinkHasRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx := t.Context()
+		caller := APIKey{Name: "caller"}
+		ctx := context.WithValue(t.Context(), callerKey{}, &caller)
 		db := must.Get(store.Open(ctx, t.TempDir()+"/gateway.db", protocol.Deployment{}, common.Address{1}))
 		defer db.Close()
 		db.RequireWitness()
 		var ran client.ChainEnd
-		s := New(Options{Store: db, Verify: func(ctx context.Context) error { return db.ExpectLink(ctx, store.Witness, ran, "it is old") }})
+		s := New(Options{Store: db, APIKeys: []APIKey{caller}, Verify: func(ctx context.Context) error { return db.ExpectLink(ctx, store.Witness, ran, "it is old") }})
 		term := must.Get(db.Lease(ctx, "leader", time.Hour))
 		for route, request := range map[store.Route]payments.Request{store.Deposits: {Amount: 1}, store.SponsoredBurns: {Order: new(client.Authorization)}} {
 			id := must.Get(db.Accept(ctx, []store.Submission{{Payment: store.Payment{Key: route.String(), Route: route, Request: request}}}))[0].Payment.ID

@@ -1,0 +1,56 @@
+package intake
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/services/gateway/store"
+)
+
+// cancel uses the database only in its caller's turns, and holds none while it waits for the ledger.
+func (s *Server) cancel(ctx context.Context, input *idInput) (payments.Payment, error) {
+	id, err := store.ParseID(input.ID)
+	if err != nil {
+		return payments.Payment{}, err
+	}
+	own := s.cancels[callerOf(ctx).Name]
+	payment, err := inTurn(own, s.storeCancellation)(ctx, &id)
+	if payment.Status == payments.Cancelled || payment.Status == payments.Failed || payment.Reason.Code == store.Cancelling && err == nil {
+		err = cmp.Or(s.awaitWitness(ctx, own, id), err)
+	}
+	return payment, err
+}
+
+func (s *Server) storeCancellation(ctx context.Context, id *store.ID) (none payments.Payment, _ error) {
+	if err := s.Verify(ctx); err != nil { // SECURITY: an old database would cancel a payment that a batch which it has lost has paid.
+		return none, err
+	}
+	p, err := s.Store.Get(ctx, *id)
+	if err == nil && p.Status == payments.Queued && p.LedgerReference != "" { // It may be a repeat that the dispatcher has yet to find made.
+		err = s.CheckUnpaid(ctx, p)
+	}
+	if err != nil {
+		return none, err
+	}
+	return s.Store.Cancel(ctx, *id)
+}
+
+// awaitWitness returns nil once a payment's end, or the withholding of its order, may be confirmed.
+func (s *Server) awaitWitness(ctx context.Context, own turns, id store.ID) error {
+	const lookEvery = 100 * time.Millisecond
+	look := inTurn(own, func(ctx context.Context, id *store.ID) (bool, error) { return s.Store.AwaitsWitness(ctx, *id) })
+	for {
+		if isHeld, err := look(ctx, &id); !isHeld && ctx.Err() == nil {
+			return err
+		}
+		if !service.Sleep(ctx, lookEvery) {
+			return refuse(payments.Unavailable, "", "the payment will not be sent, but ends only once the treasury's next transaction on Brindle is final; repeat the same request")
+		}
+		if err := s.Stale(); err != nil {
+			return err
+		}
+	}
+}
