@@ -39,9 +39,10 @@ type LinkedBatch struct {
 	Orders  []LinkedOrder
 	// After is a final block from before the batch was first added, such as Checked.Final.
 	After uint64
-	// Delivered, unless it is nil, is asked before the batch is sent after a repair of the bridge. It returns the references of the orders
+	// Delivered, unless it is nil, is asked before the batch is sent after a repair of the bridge, in some block. It returns the references of the orders
 	// whose transfers were carried out before a reorg dropped the batch. The batch goes without those, and reports them as unpaid.
-	Delivered func(context.Context) (map[common.Hash]bool, error)
+	// It is also asked before the batch gives way to an empty one, which an error prevents.
+	Delivered func(ctx context.Context, repairedAt uint64) (map[common.Hash]bool, error)
 }
 
 // FitLinked returns how many of the first orders one linked batch can hold, if their numbers are consecutive in each lane.
@@ -125,6 +126,12 @@ func (ch *Chain) stepFor(ctx context.Context, at *view, b *openBatch, ahead prot
 		if !errors.Is(err, ErrRefused) || !ch.holdsUpEmpty(b) {
 			return next, err
 		}
+		// SECURITY: its orders will count as unpaid. If a reorg has dropped it, only the repair says which of them are.
+		if b.Delivered != nil && !b.Instant {
+			if _, err := b.Delivered(ctx, state.RepairedAt); err != nil {
+				return step{}, err
+			}
+		}
 	}
 	return ch.estimated(ctx, at, LinkedBatch{Link: b.Link})
 }
@@ -147,7 +154,7 @@ func (ch *Chain) payingStep(ctx context.Context, at *view, state ledgerState, b 
 	due := b.LinkedBatch
 	// SECURITY: a repair keeps what a dropped transfer delivered, and frees its number. The same order would be delivered again.
 	if b.Delivered != nil && !b.Instant && state.RepairedAt > b.After {
-		isDelivered, err := b.Delivered(ctx)
+		isDelivered, err := b.Delivered(ctx, state.RepairedAt)
 		if err != nil {
 			return step{}, err
 		}

@@ -27,6 +27,8 @@ type Tracked struct {
 	// ID and Block say where it was last seen, if anywhere, which saves a search.
 	ID    transfer.ID
 	Block uint64
+	// Parked is set by Track while it is a debt, or has been one. Pass it again, and no old logs are needed.
+	Parked *Parked
 }
 
 // Track calls report with the index and the transfer of each of some payments from one ledger, in any order. A payment that is in no
@@ -116,22 +118,37 @@ func (tr *tracking) describe(ctx context.Context, seen []spot) (moved []int, _ e
 		s.through[at.lane] = at.number
 	}
 	for _, at := range seen {
-		p := tr.payments[at.index]
-		entry, err := s.entry(ctx, at.lane, at.number, at.block)
-		if err != nil && !errors.Is(err, errNoLog) {
-			return nil, err
+		p := &tr.payments[at.index]
+		found, isThere, err := tr.traceAt(ctx, s, at)
+		if err != nil && p.Parked != nil {
+			isThere = true
+			found, err = tr.traceParked(ctx, p, p.Parked.Legs)
 		}
-		if entry.Owner != p.From || entry.Ref != p.Ref || entry.Recipient != p.To || entry.Amount != p.Amount {
+		switch {
+		case !isThere:
 			moved = append(moved, at.index)
-			continue
-		}
-		found, err := tr.trace(ctx, tr.side.Outbound(), entry)
-		if err != nil {
+		case err != nil:
 			return nil, err
+		default:
+			tr.report(at.index, found)
 		}
-		tr.report(at.index, found)
 	}
 	return moved, nil
+}
+
+// traceAt describes a payment from the logs, unless they show that it is not at some spot, or show nothing there.
+func (tr *tracking) traceAt(ctx context.Context, s *snapshot, at spot) (found transfer.Transfer, mayBeThere bool, _ error) {
+	p := &tr.payments[at.index]
+	entry, err := s.entry(ctx, at.lane, at.number, at.block)
+	if err != nil {
+		return found, !errors.Is(err, errNoLog), err
+	} else if entry.Owner != p.From || entry.Ref != p.Ref || entry.Recipient != p.To || entry.Amount != p.Amount {
+		return found, false, nil
+	}
+	if found, err = tr.trace(ctx, tr.side.Outbound(), entry); err == nil {
+		err = tr.noteDebt(ctx, p, &found)
+	}
+	return found, true, err
 }
 
 // locate finds payments by their references. It reports those that are in no outbox, and returns the others.

@@ -3,7 +3,7 @@ Test: go test ./internal/plumbing/webhook ./internal/services/gateway/store -cou
 
 # A webhook request that always got a 502 or timed out still held up all others
 
-**Found by** an independent reading of the fix of [known-10](known-10.md).
+**Found by** an independent reading of the fix of [known-10](known-10.md). An independent test of the gateway then showed it on the real programs.
 
 **Cause.** Only statuses up to 500 counted as a request's own fault. All that was aside was one value, which every round read, retried in turn and wrote again. So it was capped at 128 requests, and the next one stopped the webhook, and pruning with it.
 
@@ -14,6 +14,6 @@ After 128 with none taken the usual backoff applies, so an outage sets aside abo
 While a receiver takes nothing, pruning waits, but what it keeps are the payments whose last events are unsent, which are smaller than those events' bodies.
 A retry must have the same body, so the other payments in a failing request wait with it until `max_body_bytes` is lowered.
 
-**Test.** The first fails if a 502 or a timeout does not count.
+**Test.** The first fails if a 502 or a timeout does not count. The case on the real programs now passes.
 
 **Cost.** One more query a round. A request that hangs holds up its round once, for 15 s.

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"trestle.example/trestle/client"
@@ -15,7 +16,7 @@ import (
 // visit reads a batch, asks the ledgers about its unfinished members, and stores what has changed. With the last visit's Watch,
 // it asks only about the lanes that have moved.
 func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (findings, error) {
-	batch, err := l.options.Store.Batch(ctx, number)
+	batch, debts, err := l.options.Store.BatchWithDebts(ctx, number)
 	if err != nil {
 		return findings{}, fmt.Errorf("read batch %d: %w", number, err)
 	}
@@ -27,7 +28,7 @@ func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (f
 		m := &members[i]
 		tracked[i] = client.Tracked{
 			From: m.Sender, To: m.Recipient, Amount: m.Amount, Ref: m.Ref, IsInstant: batch.Route == store.Instant,
-			IsUnlikely: isPassedOver(m.Progress), Since: batch.After, ID: m.Progress.Transfer, Block: m.Progress.Source.Block,
+			IsUnlikely: isPassedOver(m.Progress), Since: batch.After, ID: m.Progress.Transfer, Block: m.Progress.Source.Block, Parked: debts[m.Seq],
 		}
 		least = least.Max(transfer.MinBlock{m.Progress.AsOf.Ashgrove, m.Progress.AsOf.Brindle})
 	}
@@ -45,6 +46,9 @@ func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (f
 			m.Progress, changes[m.Seq] = now, now
 		}
 	})
+	if err == nil {
+		err = l.keepDebts(ctx, number, debts, members, tracked)
+	}
 	if err == nil && len(changes) > 0 {
 		err = l.term.Record(ctx, number, changes)
 	}
@@ -58,6 +62,20 @@ func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (f
 	batch.Members = members
 	hasUnwatched := slices.ContainsFunc(tracked, func(t client.Tracked) bool { return t.IsUnlikely })
 	return findings{watch: watch, isInFlight: isInFlight(batch) && len(members) == size, hasUnwatched: hasUnwatched}, nil
+}
+
+// keepDebts stores what has been learned of the debts of some members.
+func (l *leader) keepDebts(ctx context.Context, number int64, stored store.Debts, members []store.Member, tracked []client.Tracked) error {
+	debts := store.Debts{}
+	for i := range tracked {
+		if tracked[i].Parked != nil {
+			debts[members[i].Seq] = tracked[i].Parked
+		}
+	}
+	if maps.EqualFunc(stored, debts, func(a, b *client.Parked) bool { return a.Position == b.Position && slices.Equal(a.Legs, b.Legs) }) {
+		return nil
+	}
+	return l.term.SaveDebts(ctx, number, debts)
 }
 
 func isPassedOver(p payments.Progress) bool {

@@ -24,6 +24,7 @@ type Link struct {
 	cutUntil, stallUntil atomic.Int64 // Unix nanoseconds
 	roundTrip            atomic.Int64
 	slowBlock, firstLogs atomic.Uint64
+	keptFrom             map[*ledger]uint64 // under the lock of the ledgers
 }
 
 // Connect returns a new client, which the caller must close, and its link.
@@ -47,6 +48,17 @@ func (k *Link) Stall(duration time.Duration) { k.stallUntil.Store(time.Now().Add
 
 // HangOnLogs leaves every request for the logs of one of Brindle's blocks unanswered. Zero ends that for new requests.
 func (k *Link) HangOnLogs(block uint64) { k.slowBlock.Store(block) }
+
+// PruneLogs has the nodes refuse every request for the logs of a block that exists now.
+func (k *Link) PruneLogs() {
+	k.ledgers.mu.Lock()
+	defer k.ledgers.mu.Unlock()
+	k.keptFrom = map[*ledger]uint64{}
+	for side := range k.ledgers.ledgers {
+		l := &k.ledgers.ledgers[side]
+		k.keptFrom[l] = l.Tip().Number + 1
+	}
+}
 
 // HideLogsBefore has the nodes leave out the logs of earlier blocks in silence, as pruned ones may.
 func (k *Link) HideLogsBefore(block uint64) { k.firstLogs.Store(block) }
@@ -181,6 +193,9 @@ func (n node) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log
 		<-ctx.Done()
 	}
 	return serve(ctx, n, func() ([]types.Log, error) {
+		if query.FromBlock != nil && query.FromBlock.Uint64() < n.link.keptFrom[n.ledger] {
+			return nil, refusal("pruned history unavailable")
+		}
 		logs, err := n.ledger.Logs(ctx, query)
 		return slices.DeleteFunc(logs, func(log types.Log) bool { return log.BlockNumber < n.link.firstLogs.Load() }), err
 	})

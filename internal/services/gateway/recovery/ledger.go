@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -35,7 +37,7 @@ type ledger struct {
 }
 
 func (l *ledger) recover(ctx context.Context) error {
-	for _, step := range []func(context.Context) error{l.cut, l.listUnsettled, l.readBack, l.requeueUnsettled} {
+	for _, step := range []func(context.Context) error{l.cut, l.listUnsettled, l.readBack, l.endOrphans, l.requeueUnsettled} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -149,6 +151,18 @@ func (l *ledger) joins(ctx context.Context, link client.LoggedLink) (isKnown boo
 		return false, err
 	}
 	return isKnown, l.listUnsettled(ctx)
+}
+
+// endOrphans deals with the batches that readBack has not met because a reorg has dropped them.
+func (l *ledger) endOrphans(ctx context.Context) error {
+	if len(l.unsettled) == 0 {
+		return nil
+	}
+	orphans, err := l.Client.Orphans(ctx, l.side, l.Key.Address(), l.after)
+	if err != nil {
+		return err
+	}
+	return l.Store.EndOrphans(ctx, l.side, slices.Min(slices.Collect(maps.Values(l.unsettled))), orphans)
 }
 
 // requeueUnsettled deals with the batches that readBack has not met. They have not run, and now never can.

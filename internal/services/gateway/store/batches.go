@@ -276,7 +276,7 @@ func (s *Store) ChainEnd(ctx context.Context, side protocol.Side) (client.LinkHa
 
 // KnowsLink reports whether a ledger's chain has ended at a hash, as far as the database remembers. Every chain began at zero.
 func (s *Store) KnowsLink(ctx context.Context, side protocol.Side, hash client.LinkHash) (bool, error) {
-	next, err := reading(ctx, s, func(t *session) (int64, error) { return t.batchAfter(side, hash) })
+	next, err := s.BatchAfter(ctx, side, hash)
 	return next != 0 || hash == client.LinkHash{}, err
 }
 

@@ -122,6 +122,7 @@ func (t *session) pruneBatches(before int64) (bool, error) {
 		return false, err
 	}
 	t.exec("DELETE FROM gateway_progress WHERE number = ANY($1)", numbers)
+	t.exec("DELETE FROM gateway_debts WHERE number = ANY($1)", numbers)
 	t.exec("DELETE FROM gateway_batches WHERE number = ANY($1)", numbers)
 	return true, nil
 }

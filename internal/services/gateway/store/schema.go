@@ -86,6 +86,7 @@ var migrations = [...]migration{
 	asideMigration,
 	oldKeysMigration,
 	refusalsMigration,
+	debtsMigration,
 }
 
 // create checks that a database is empty or this gateway's, and brings it to this release's schema.

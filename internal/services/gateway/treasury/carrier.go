@@ -43,6 +43,8 @@ type carrier struct {
 	side      protocol.Side
 	chain     *client.Chain
 	isStalled atomic.Bool
+	// repairedAt is the block of the last repair whose orphans have been ended.
+	repairedAt atomic.Uint64
 	// next has a series for each lane, and a last one for instant payments.
 	// SECURITY: they are random, and last for one term. So no number is used twice, whatever the database has lost.
 	next [protocol.Lanes + 1]transfer.Numbered
@@ -168,7 +170,10 @@ func (c *carrier) Carry(_ context.Context, batch store.Batch, done func(unpaid [
 	}
 	linked := client.LinkedBatch{Link: batch.Link, Instant: batch.Route == store.Instant, Orders: orders, After: batch.After}
 	number := batch.Number
-	linked.Delivered = func(ctx context.Context) (map[common.Hash]bool, error) {
+	linked.Delivered = func(ctx context.Context, repairedAt uint64) (map[common.Hash]bool, error) {
+		if err := c.endOrphans(ctx, linked.After, repairedAt); err != nil {
+			return nil, err
+		}
 		now, err := c.config.Store.Batch(ctx, number)
 		isDelivered := map[common.Hash]bool{}
 		for i := range now.Members {
@@ -186,6 +191,25 @@ func (c *carrier) Carry(_ context.Context, batch store.Batch, done func(unpaid [
 	if err != nil {
 		panic(fmt.Sprintf("batch %d is not as Plan made it: %v", batch.Number, err))
 	}
+}
+
+// endOrphans takes in the repairs since a block, once.
+func (c *carrier) endOrphans(ctx context.Context, after, repairedAt uint64) error {
+	if repairedAt > after && c.repairedAt.Load() == repairedAt {
+		return nil
+	}
+	orphans, err := c.config.Client.Orphans(ctx, c.side, c.config.Key.Address(), after)
+	if err != nil {
+		return err
+	}
+	first, err := c.config.Store.BatchAfter(ctx, c.side, orphans.End.Hash)
+	if err == nil {
+		err = c.config.Store.EndOrphans(ctx, c.side, first, orphans)
+	}
+	if err == nil && orphans.RepairedAt == repairedAt {
+		c.repairedAt.Store(repairedAt)
+	}
+	return err
 }
 
 // reportTrouble logs why the chain cannot send, until ctx ends.

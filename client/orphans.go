@@ -1,0 +1,149 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// ErrUnrepaired means that a ledger has carried out entries which the other does not have, so a payment that is in no block may have been made.
+var ErrUnrepaired = errors.New("the ledgers disagree about what has been sent, so the bridge needs a repair first, unless the nodes lag")
+
+// Orphan is a transfer that was carried out, and that its source does not have. A repair lets it stand.
+type Orphan struct {
+	To      common.Address
+	Amount  protocol.Amount
+	Outcome protocol.Outcome
+	Tx      common.Hash // on the destination
+}
+
+// Orphans is what the repairs since some block have left of a sender's transfers.
+type Orphans struct {
+	// List has those of each lane in the order in which they were sent. A burn's entry names no sender, so it has anybody's burns.
+	List []Orphan
+	// RepairedAt is the source's block of the last repair, or its newest if it has yet to run its part. End is the sender's last link by then.
+	RepairedAt uint64
+	End        ChainEnd
+}
+
+// checkRepaired returns ErrUnrepaired unless the inbox has consumed a prefix of the outbox.
+func (s *snapshot) checkRepaired(ctx context.Context) error {
+	for lane := range protocol.Lanes {
+		sent, consumed := s.outbox.Sent()[lane], s.inbox.Consumed()[lane]
+		if consumed.Count < sent.Count {
+			run, err := s.outboxLogs[lane].find(ctx, consumed.Count+1, 0)
+			if err != nil {
+				return err
+			}
+			sent = run.At(consumed.Count).Position
+		}
+		if sent != consumed {
+			return ErrUnrepaired
+		}
+	}
+	return nil
+}
+
+// Orphans reads the repairs since a block of a sender's ledger, or returns ErrUnrepaired. Its cost grows with their incidents.
+func (c *Client) Orphans(ctx context.Context, source protocol.Side, sender common.Address, after uint64) (Orphans, error) {
+	return read(ctx, c, func(both views) (found Orphans, _ error) {
+		s, err := c.takeSnapshot(ctx, source.Outbound(), both)
+		if err = cmp.Or(both.behind(), err); err == nil {
+			err = s.checkRepaired(ctx)
+		}
+		if err != nil || s.inbox.Epoch == 0 {
+			return found, err
+		}
+		repairs, err := s.repairsSince(ctx, after)
+		if err != nil {
+			return found, err
+		}
+		if found.RepairedAt = s.outbox.RepairedAt; found.RepairedAt <= after {
+			found.RepairedAt = s.source.head.Number
+		}
+		for lane := range protocol.Lanes {
+			left, err := s.orphansOf(ctx, repairs, lane)
+			if err != nil {
+				return found, err
+			}
+			for _, e := range left {
+				if e.Kind == protocol.Burn || e.Kind == protocol.Deposit && e.Sender == sender {
+					found.List = append(found.List, Orphan{e.Recipient, e.Amount, e.Outcome, e.Tx})
+				}
+			}
+		}
+		state, _ := s.source.state(ctx) // The snapshot has read it.
+		if found.End, err = s.source.lastLink(ctx, sender); err == nil {
+			found.End, err = s.source.lastLinkBy(ctx, state, sender, found.RepairedAt, found.End)
+		}
+		return found, err
+	})
+}
+
+// repairsSince returns the destination's repairs since the time of a block of the source, oldest first.
+func (s *snapshot) repairsSince(ctx context.Context, block uint64) (repairs []repair, _ error) {
+	since, err := s.source.header(ctx, block)
+	if err != nil {
+		return nil, err
+	}
+	for next := s.inbox.Epoch; next > 0; next-- {
+		r, err := s.repairOf(ctx, next-1)
+		if err != nil {
+			return nil, err
+		}
+		if at, err := s.destination.header(ctx, r.block); err != nil || at.Time < since.Time {
+			return repairs, err
+		}
+		repairs = slices.Insert(repairs, 0, r)
+	}
+	return repairs, nil
+}
+
+// orphansOf returns what some repairs have rewound in a lane, less one equal entry for each that they have voided.
+func (s *snapshot) orphansOf(ctx context.Context, repairs []repair, lane int) (all []rewound, _ error) {
+	voided, isCounted := map[protocol.Entry]int{}, map[transfer.ID]bool{}
+	for i := range repairs {
+		r := &repairs[i]
+		entries, err := s.rewoundIn(ctx, *r, lane)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, entries...)
+		for _, id := range r.voidsAhead(lane) {
+			entry, err := s.entry(ctx, lane, id.Number, 0)
+			if err != nil {
+				return nil, err
+			}
+			if entry.Detail = 0; !isCounted[id] { // A copy may have a different deadline.
+				isCounted[id] = true
+				voided[entry.Entry]++
+			}
+		}
+	}
+	return slices.DeleteFunc(all, func(e rewound) bool {
+		if e.Outcome == protocol.Voided {
+			return true
+		}
+		e.Detail = 0
+		voided[e.Entry]--
+		return voided[e.Entry] >= 0
+	}), nil
+}
+
+// voidsAhead returns the entries of a lane that a repair marks as void, beyond the cursor that it sets.
+func (r *repair) voidsAhead(lane int) (ids []transfer.ID) {
+	for _, word := range r.Voids {
+		for bit := range word.Bits.BitLen() {
+			if number := word.Chunk*protocol.ChunkSize + uint64(bit) + 1; int(word.Lane) == lane && word.Bits.Bit(bit) == 1 && number > r.Cursors[lane].Count {
+				ids = append(ids, transfer.ID{Lane: lane, Number: number})
+			}
+		}
+	}
+	return ids
+}

@@ -1,0 +1,19 @@
+Status: fixed
+Test: go test ./internal/services/gateway/treasury -run TestADeliveryThatTheGatewayMissedIsNotRepeatedAfterARepair
+
+# A payment that was delivered while the gateway was down was paid again after a repaired reorg
+
+**Found by** an independent test of the gateway. One request for 700 dollars paid 1,400.
+
+**Cause.** The fix of [ops-2](ops-2.md) asked the database whether a dropped payment had been delivered, and took "I did not see it" for "no". So did `gateway recover`.
+A dropped batch of burns could also give way to an empty one in the pause, which queued its payments again.
+
+**Fix.** Before any of those three, the gateway reads what the repair rewound and did not void. It gives those deliveries to the dropped payments in the order of its chain, and ends each as `voided`, with `void_paid` or `void_owed`.
+Until the repair, it does none of the three.
+
+**What cannot be fixed.** A burn's entry names no sender, so another's dropped burn of the same amount to the same recipient cannot be told from the treasury's.
+A dropped transaction that a node itself includes after the repair is a new transfer.
+
+**Test.** All three cases fail without the fix.
+
+**Cost.** With such a batch open, a recovery waits for the repair. With a batch of burns that a pause has caught, failures and cancellations do too, and need Ashgrove's nodes.
