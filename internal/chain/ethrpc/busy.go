@@ -80,6 +80,9 @@ const maxDoubts = 3
 func (n *Node) read(ctx context.Context, result any, method string, args ...any) error {
 	for doubts := 1; ; doubts++ {
 		err := n.call(ctx, result, method, args...)
+		if busy, ok := errors.AsType[busyError](err); ok && method == "eth_getLogs" { // A limit on its range can have the same words.
+			err = fmt.Errorf("%s: %s: %w", n.name, method, redact(n.url, busy.error))
+		}
 		if wordingOf(err) == "" || isTransient(err) || method == "eth_sendRawTransaction" || doubts == maxDoubts {
 			return err
 		}

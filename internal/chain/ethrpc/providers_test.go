@@ -136,3 +136,24 @@ func BenchmarkLogs(b *testing.B) {
 		}
 	}
 }
+
+func TestALimitOnLogsInTheWordsOfARateLimitIsNotWaitedOut(t *testing.T) {
+	t.Parallel()
+	var asked, queries atomic.Int32
+	node := ethrpc.Dial(chainID, provider(t, func(w http.ResponseWriter, request string) {
+		if asked.Add(1) == 1 || strings.Contains(request, "eth_getLogs") && queries.Add(1) > 0 {
+			fmt.Fprint(w, `{"error":{"code":-32005,"message":"limit exceeded"}}`)
+		} else if strings.Contains(request, "eth_blockNumber") {
+			fmt.Fprint(w, `{"result":"0x5"}`)
+		} else {
+			fmt.Fprintf(w, `{"result":%s}`, block(5))
+		}
+	}))
+	if _, err := node.Head(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	_, err := node.Logs(ethrpc.Patient(t.Context()), ethereum.FilterQuery{FromBlock: common.Big1, ToBlock: common.Big3})
+	if err == nil || queries.Load() > 3 {
+		t.Errorf("the same range was asked for %d times: %v", queries.Load(), err)
+	}
+}

@@ -150,3 +150,25 @@ func TestAStuckNodeDoesNotUndoTheResumeAfterItsPause(t *testing.T) {
 		})
 	}
 }
+
+func TestAMonitorThatStartsBeforeANodeUndoesNoResume(t *testing.T) {
+	for _, late := range protocol.Sides {
+		t.Run(late.String(), func(t *testing.T) {
+			w := start(t)
+			w.nodes[ashgrove].Lag = time.Hour
+			w.mintMuch()
+			w.wantPausedAsUnverified(brindle, time.Minute+13*time.Second)
+			w.stop()
+			for _, side := range protocol.Sides {
+				w.asAdmin(side, w.resumption(side))
+			}
+			w.run(24 * time.Second)
+			w.nodes[ashgrove].Lag, w.nodes[late].Down = 0, true
+			w.restart()
+			w.run(8 * time.Second)
+			w.nodes[late].Down = false
+			w.run(24 * time.Second)
+			w.wantRunning()
+		})
+	}
+}

@@ -55,7 +55,7 @@ func (f Finding) repeats(other Finding) bool {
 	return f.Side == other.Side && f.Kind == other.Kind && f.Lane == other.Lane && f.Cures == other.Cures
 }
 
-// Incidents holds the findings. A resume answers none of them. A cure of a finding's ledger does, and any damage that the
+// Incidents holds the findings. A resume ends only an Unverified one. A cure of a finding's ledger answers it, and any damage that the
 // cure has left is then found anew.
 type Incidents struct {
 	Open []Finding `json:"open"`
@@ -103,6 +103,9 @@ func (d *Incidents) Settle(heads *Pair, now time.Time) {
 	d.Open, d.Answered = nil, nil
 	for i, f := range all {
 		head, cured := heads.States[f.Side], d.Cured[f.Side]
+		if f.Kind == Unverified && head.ResumedAt > f.Block.Number {
+			continue
+		}
 		isOpen := i < wereOpen
 		if heads.isRead[f.Side] {
 			isOpen = f.Cures >= head.Cures && (f.Cures >= cured.Number || !cured.follows(head.Block))
@@ -131,6 +134,9 @@ func (d *Incidents) All() []Finding { return slices.Concat(d.Open, d.Answered) }
 // later cure there: the monitor's node of that ledger is then lagging.
 func (d *Incidents) MustPause(side protocol.Side, heads *Pair) bool {
 	return slices.ContainsFunc(d.Open, func(f Finding) bool {
+		if f.Kind == Unverified && !heads.isRead[f.Side] {
+			return false // It may have been resumed.
+		}
 		return f.Side == side || (f.Kind != FalseResume && f.Cures >= heads.Expected(f.Side))
 	})
 }
