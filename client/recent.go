@@ -7,6 +7,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/version1"
 	"trestle.example/trestle/protocol"
 )
 
@@ -28,7 +30,7 @@ func (c *Client) RecentSenders(ctx context.Context, direction protocol.Direction
 	return c.senders(ctx, direction, matches, (*view).eachRecent)
 }
 
-// AllSenders is RecentSenders for every transfer of this bridge. The error is ErrCannotTell if the direction has had over
+// AllSenders is RecentSenders for every transfer of this bridge, and of one that it took over. The error is ErrCannotTell if the direction has had over
 // 1,000,000, or if the nodes do not show them all.
 func (c *Client) AllSenders(ctx context.Context, direction protocol.Direction, matches func(ref common.Hash, paid Payment) bool) (map[common.Address]bool, error) {
 	return c.senders(ctx, direction, matches, (*view).eachEver)
@@ -67,12 +69,22 @@ func (v *view) eachRecent(ctx context.Context, state ledgerState, visit func(own
 }
 
 func (v *view) eachEver(ctx context.Context, state ledgerState, visit func(ownRef, Payment)) error {
-	var total uint64
-	for lane := range protocol.Lanes {
-		total += state.Outbox[lane].Count
+	total, _ := extentOf(state.Status)
+	old, err := v.oldEnds(ctx)
+	if err != nil {
+		return err
+	}
+	for _, end := range old {
+		count, _ := extentOf(end)
+		total += count
 	}
 	if total > mostSearched {
 		return fmt.Errorf("%w: %d transfers are too many to search", ErrCannotTell, total)
+	}
+	for _, end := range old {
+		if err := v.eachOld(ctx, end, visit); err != nil {
+			return err
+		}
 	}
 	for lane := range protocol.Lanes {
 		count := state.Outbox[lane].Count
@@ -81,6 +93,53 @@ func (v *view) eachEver(ctx context.Context, state ledgerState, visit func(ownRe
 		} else if seen != count {
 			return fmt.Errorf("%w: a search of the nodes' logs found %d of lane %d's %d transfers", ErrCannotTell, seen, lane, count)
 		}
+	}
+	return nil
+}
+
+// extentOf returns how many entries an outbox has, and the block of the last.
+func extentOf(status bridge.Status) (count, last uint64) {
+	for _, lane := range status.Outbox {
+		count, last = count+lane.Count, max(last, lane.BlockNumber)
+	}
+	return count, last
+}
+
+// oldEnds returns the state of each end of version 1 that came before this bridge.
+func (v *view) oldEnds(ctx context.Context) ([]bridge.Status, error) {
+	ends, err := version1.Ends(ctx, v.Bridge, v.head.Hash)
+	if err != nil {
+		return nil, err
+	}
+	return ethrpc.Each(ctx, v.RPC, len(ends), func(ctx context.Context, i int) (bridge.Status, error) {
+		heir := v.Bridge
+		heir.Version1 = ends[i]
+		status, err := version1.ReadStatus(ctx, heir, v.head.Hash)
+		return status.Status, err
+	})
+}
+
+// eachOld visits every deposit or burn of an end of version 1.
+func (v *view) eachOld(ctx context.Context, old bridge.Status, visit func(ownRef, Payment)) error {
+	count, last := extentOf(old)
+	reader := newRangeReader(v.RPC, filter([]common.Address{old.Contracts.Endpoint}, version1.QueuedTopic))
+	var seen uint64
+	for end, rounds := last+1, 0; seen < count && end > 0 && rounds < mostRounds; rounds++ {
+		logs, blocks, err := reader.read(ctx, 0, end-1)
+		if err != nil {
+			return err
+		}
+		end -= blocks
+		for i := range logs {
+			for _, sent := range version1.TransfersOf(&logs[i]) {
+				if seen++; sent.Kind != protocol.Refund {
+					visit(ownRef{sent.Sender, sent.Ref}, Payment{To: sent.Recipient, Amount: sent.Amount, Tx: logs[i].TxHash, Block: logs[i].BlockNumber, OtherBridge: logs[i].Address})
+				}
+			}
+		}
+	}
+	if seen != count {
+		return fmt.Errorf("%w: a search of the nodes' logs found %d of version 1's %d transfers", ErrCannotTell, seen, count)
 	}
 	return nil
 }
