@@ -109,7 +109,7 @@ func (g *gateway) create(ctx context.Context, direction protocol.Direction, rows
 		case result.Error == nil:
 			row.mayBeSent, row.Detail = true, "the gateway's queue is full, or it is out of reach: "+err.Error()
 		case result.Error.Code == payments.ReferenceInUse:
-			row.request, g.wasOpen[row] = paymentIn(result.Error.Message), true
+			row.request, g.wasOpen[row], row.mayBeSent = paymentIn(result.Error.Message), true, true
 			row.Detail = "an earlier request is on its way: " + result.Error.Error()
 		default:
 			row.giveUp("the gateway says: " + result.Error.Error())
@@ -159,7 +159,7 @@ func (g *gateway) failedBefore(row *Row, payment *payments.Payment) bool {
 }
 
 func (g *gateway) note(row *Row, payment *payments.Payment) {
-	g.wasOpen[row] = true
+	g.wasOpen[row], row.mayBeSent = true, true
 	row.Detail = strings.TrimSpace(fmt.Sprintf("the gateway's %s is %s. %s", payment.ID, payment.Status, payment.Reason.Message))
 	if payment.Status == payments.Cancelled {
 		row.Detail = fmt.Sprintf("the gateway's %s is cancelled; to pay the row after all, give it a new reference", payment.ID)

@@ -229,3 +229,11 @@ func TestAFailureSaysNothingOfALaterRunOfAnotherFile(t *testing.T) {
 		o.refuses("ANA,5,a\n", "may still pay it from its gateway's queue")
 	})
 }
+
+func TestARefusalDoesNotFailARowThatThisRunHasQueued(t *testing.T) {
+	row := &Row{Outcome: Outcome{Result: Pending}}
+	newGateway(nil, payments.Account{}).note(row, &payments.Payment{Progress: payments.Progress{Status: payments.Queued}})
+	if row.giveUp("the key lacks the scope pay"); row.Result != Pending {
+		t.Errorf("it is %s", row.Result)
+	}
+}

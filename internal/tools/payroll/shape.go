@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -38,6 +39,7 @@ type shape struct {
 	isNamedText bool // the name of the column after the amount says that it has texts
 	hasWords    bool // that column has some
 	hasNumbers  bool // it has one that cannot be the rest of an amount
+	countsRows  bool // it numbers the rows, as no cents would
 }
 
 var (
@@ -60,7 +62,23 @@ func shapeOf(table *sheet.Table, lines []sheet.Row) *shape {
 			s.hasNumbers = !splitAtThousands.MatchString(joined) && !splitAtCents.MatchString(joined)
 		}
 	}
+	s.countsRows = countsUp(lines, at+1)
 	return s
+}
+
+// countsUp reports whether a column goes 1, 2, or has at least three numbers of which each follows the last.
+func countsUp(lines []sheet.Row, column int) bool {
+	first := 0
+	for i, line := range lines {
+		number, err := strconv.Atoi(strings.TrimSpace(line.Cell(column)))
+		if i == 0 {
+			first = number
+		}
+		if err != nil || number != first+i {
+			return false
+		}
+	}
+	return len(lines) > 2 || len(lines) == 2 && first == 1
 }
 
 // pair is a row's amount and the cell after it.
@@ -123,6 +141,8 @@ func (s *shape) looksCut(line sheet.Row) bool {
 		return true
 	case !s.isWholeIfJoined(line): // It may also have left out its reference.
 		return s.Columns[referenceColumn] == at+1 && strings.Contains(joined, ".") && splitAtThousands.MatchString(joined)
+	case splitAtCents.MatchString(joined) && s.Columns[referenceColumn] > at: // Under another reference, the mended row would be paid again.
+		return !s.countsRows && !s.hasNumbers
 	case splitAtCents.MatchString(joined):
 		return !s.isPadded && isText && (s.isNamedText || !s.hasNumbers)
 	default:
