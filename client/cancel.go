@@ -2,9 +2,15 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -23,8 +29,68 @@ func (c *Client) Cancel(ctx context.Context, key Key, direction protocol.Directi
 	if err := validateReferences(direction, unwanted); err != nil {
 		return Uses{}, err
 	}
+	uses, both, err := c.cancelOn(ctx, key, direction, unwanted)
+	if err == nil && direction == protocol.Deposits {
+		if err = c.cancelInstant(ctx, key, uses, &both); err != nil {
+			err = fmt.Errorf("%w: no deposit can pay the references, but an instant payment may: %s", ErrUnconfirmed, reasonOf(err).Error())
+		}
+	}
+	if err != nil {
+		return Uses{}, err
+	}
+	return Uses{uses, both.asOf()}, nil
+}
+
+// cancelInstant also cancels a treasury's cancelled texts on Brindle, and notes those that an instant payment has used first.
+//
+// SECURITY: a gateway can pay a deposit's text there, and only that ledger can stop a batch that is on its way to it.
+func (c *Client) cancelInstant(ctx context.Context, key Key, uses []Use, both *views) error {
+	var texts []Reference
+	var places []int
+	for i, use := range uses {
+		if use.Text != "" && use.State == Cancelled {
+			texts, places = append(texts, use.Reference), append(places, i)
+		}
+	}
+	if len(texts) == 0 {
+		return nil
+	}
+	if isTreasury, err := c.linksOnBrindle(ctx, key.Address()); !isTreasury {
+		return err
+	}
+	there, later, err := c.cancelOn(ctx, key, protocol.Payouts, texts)
+	for i, use := range there {
+		if *both = later; use.Payment != nil && use.Payment.Instant {
+			uses[places[i]] = use
+		}
+	}
+	return err
+}
+
+// linksOnBrindle reports whether an account sends linked batches there, as a gateway does. Its first may be in the mempool, so
+// for an account that has sent none it waits until the transactions that are pending now are in blocks.
+func (c *Client) linksOnBrindle(ctx context.Context, account common.Address) (bool, error) {
+	pending, err := c.brindle.nodes.PendingNonce(ctx, account)
+	for err == nil {
+		var v *view
+		if v, err = c.brindle.lookAnyway(ctx); err != nil {
+			break
+		}
+		last, unread := v.lastLink(ctx, account)
+		included, uncounted := v.RPC.Nonce(ctx, account, v.head.Hash)
+		if err = cmp.Or(unread, uncounted); err == nil && (last.Block != 0 || included >= pending) {
+			return last.Block != 0, nil
+		} else if err == nil || hasReason(err, ethrpc.Moved) {
+			c.reportTrouble(fmt.Errorf("%s has a transaction that waits for a block of %s", account, v.name))
+			sleep(ctx, time.Second)
+			err = ctx.Err()
+		}
+	}
+	return false, err
+}
+
+func (c *Client) cancelOn(ctx context.Context, key Key, direction protocol.Direction, unwanted []Reference) (_ []Use, both views, _ error) {
 	var found []claim
-	var both views
 	source, _, err := c.ensure(ctx, c.source(direction), key, idempotentCall{
 		done: func(at *view) (_ bool, err error) {
 			if found, err = at.lookUp(ctx, claimsOf(key.Address(), unwanted)); err != nil {
@@ -42,17 +108,14 @@ func (c *Client) Cancel(ctx context.Context, key Key, direction protocol.Directi
 			}
 			both[direction.Source()] = at
 			both[direction.Destination()], err = c.destination(direction).lookAnyway(ctx)
-			if err == nil && direction == protocol.Deposits {
-				err = both[protocol.Brindle].addInstant(ctx, found)
-			}
-			return err == nil && areFinal(found), err
+			return true, err
 		},
 	})
 	if err != nil {
-		return Uses{}, err
+		return nil, both, err
 	}
 	c.saw(transfer.MinBlockOn(source.side, source.head.Number))
-	return Uses{usesOf(found), both.asOf()}, nil
+	return usesOf(found), both, nil
 }
 
 // cancellation returns the call that cancels the unused claims.

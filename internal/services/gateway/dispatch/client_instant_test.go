@@ -42,3 +42,17 @@ func TestATextThatWasPaidInstantlyIsNeitherUnusedNorCancelled(t *testing.T) {
 		}
 	})
 }
+
+func TestATreasurysCancellationStopsAnInstantPaymentThatIsOnItsWay(t *testing.T) {
+	inWorld(t, func(w *world) {
+		leader := w.start("a")
+		w.succeed(w.accept(instant(""))...)
+		leader.kill()
+		c, _ := w.Connect()
+		defer c.Close()
+		must.Get(c.Cancel(w.Context(), company, protocol.Deposits, client.Text("a")))
+		if got := must.Get(c.LookUp(w.Context(), protocol.Payouts, company.Address(), client.Text("a"))).Uses[0]; got.State != client.Cancelled || !got.Final {
+			w.Errorf("on Brindle, %s", got)
+		}
+	})
+}
