@@ -230,3 +230,22 @@ func TestAnOldTransferUnderATagHasABoundedCostOverHTTP(t *testing.T) {
 		}
 	}
 }
+
+// The head comes from a node that stopped on a replaced branch, and the tag, which has since passed that height, from a current one.
+func TestATagBeyondTheHeadOfALoneLoadBalancerMakesNoOtherBranchFinal(t *testing.T) {
+	t.Parallel()
+	w := audittest.NewTagged(t, sender)
+	w.Send(protocol.Deposits, sender, creditor, protocol.Unit)
+	stopped, removed := served(t, w.Ashgrove), w.Ashgrove.Tip().Header
+	w.Ashgrove.Reorg(1, false)
+	kept := w.Ashgrove.Tip().Header
+	w.Ashgrove.Pass(5)
+	w.Ashgrove.Finalized = w.Ashgrove.Tip().Number
+	current := served(t, w.Ashgrove)
+	if got, err := dialed(t, w, mixing(t, stopped, current, removed.Number)).ashgrove.at(removed).nodes.HeaderByTag(t.Context(), "finalized"); !errors.Is(err, ErrCannotTell) {
+		t.Errorf("the removed block has the tag %d: %v", got.Number, err)
+	}
+	if got, err := dialed(t, w, current).ashgrove.at(kept).nodes.HeaderByTag(t.Context(), "finalized"); got.Hash != kept.Hash {
+		t.Errorf("its replacement has the tag %d: %v", got.Number, err)
+	}
+}

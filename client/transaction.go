@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
@@ -17,6 +18,7 @@ import (
 // sighting is what one ledger's nodes show of a transaction. Both of its errors are ErrNotFound if they show nothing.
 type sighting struct {
 	transfers          []transfer.Transfer
+	shown              *types.Transaction
 	inBlock, inMempool error
 }
 
@@ -39,7 +41,7 @@ func (tr *tracer) byTransaction(ctx context.Context, tx common.Hash) ([]transfer
 			}
 			return nil
 		}, func(ctx context.Context) error {
-			_, on.inMempool = v.nodes.Transaction(ctx, tx)
+			on.shown, on.inMempool = v.nodes.Transaction(ctx, tx)
 			return nil
 		}, func(ctx context.Context) error {
 			_, _ = v.state(ctx) // Whoever needs the state gets the error.
@@ -52,6 +54,9 @@ func (tr *tracer) byTransaction(ctx context.Context, tx common.Hash) ([]transfer
 	}
 	var failure error
 	for side, on := range seen {
+		if errors.Is(on.inBlock, ethrpc.ErrNotFound) && on.inMempool == nil {
+			on.inMempool = tr.views[side].nodes.CheckWaiting(ctx, on.shown)
+		}
 		switch {
 		case !errors.Is(on.inBlock, ethrpc.ErrNotFound):
 			failure = errors.Join(failure, tr.views[side].named(on.inBlock))

@@ -131,7 +131,7 @@ func (f *statementFlags) check(ctx context.Context, statement *transfer.Statemen
 			if err != nil {
 				return fmt.Errorf("your nodes of %s do not show the API's block %d; run it again: %w", side, tip.Number, err)
 			}
-			if evidence[side], err = books.Check(ctx, bridge.Bridge{RPC: nodes.At(header), End: end}, side, statement); err != nil {
+			if evidence[side], err = books.Check(ctx, bridge.Bridge{RPC: nodes.Linked(header), End: end}, side, statement); err != nil {
 				return fmt.Errorf("%s could not be checked, so run it again: %w", side, err)
 			}
 			return nil

@@ -1,5 +1,5 @@
 Status: open
-Test: go test ./client -count 1 -run '^(TestALoneLoadBalancerShowsNoRemovedRelease|TestALoneLoadBalancerShowsNoReleaseThatWasRemovedLongAgo)$'
+Test: go test ./client ./internal/services/api ./internal/tools/audit -count 1 -run LoadBalancer
 
 # One URL that balances over forked nodes can show a removed release as final
 
@@ -7,15 +7,26 @@ Test: go test ./client -count 1 -run '^(TestALoneLoadBalancerShowsNoRemovedRelea
 
 **Cause.** A reader asks by number, and then checks that the node holds its head. Behind a balancer the two replies can come from different branches.
 
-**The part that is fixed.** With one URL, the Go client and the admin's commands ask the state of their own head for the hash of the block that a header, a receipt, a tag or the last of some logs names (`Quorum.Linked`).
-That is one `eth_call` at the head's hash, which a node of another branch cannot answer. It reaches 256 blocks back, or 8,191 with EIP-2935. On a mismatch the reader cannot tell.
+**The part that is fixed.** Only a read of the state at a block's hash cannot come from another branch. So with one URL, a reader asks that state whether a reply is of its branch
+(`Quorum.Linked`, and `reading/branch.ts` in the SDK). On a mismatch it cannot tell.
 
-**What stays open.**
+| Reader | What it checks |
+| --- | --- |
+| The Go client, the admin's commands, the audit, `statement --check` | Headers, receipts, logs and the finality tag, also where the tag is ahead of the head |
+| The API | A failed transaction's receipt, a statement's blocks, the tag, and the logs of an index that catches up |
+| The SDK | The block of an earlier payment, and the tag. A cancellation is final by the state, and not because no recent log shows it |
+| The Go client and the API | A transaction without a receipt is `pending` only if its nonce is unused |
 
-- A node that has stayed on a replaced branch for longer than that, and is still in the balancer. [rpc-53](rpc-53.md) shows that no bounded number of requests rules it out.
-- A balancer that sends the request for a receipt to a node that lags still gives "the nodes show no transaction". A reply of null names no block.
-- The SDK's reads, the audit, and the API's look-ups of failed transactions are not linked.
+**What stays open, and why no reader can close it.**
 
-**Test.** The first fails without the fix. It checks the request that an admin's wait makes, and not the command. The second is expected to fail: the release is 300 blocks old, on a ledger without EIP-2935.
+- *A node that stays in the balancer on a branch that was replaced over 256 blocks ago (8,191 with EIP-2935).* The state knows no older hash, and nodes keep no old state.
+  Let the balancer serve the blocks up to some height from that node, and the rest from a current one. Every reply is then one that a sound node could give, and only the two headers at the seam do not fit.
+  The seam can be at any height, so a reader that skips one header can miss it. The cost would grow with the transfer's age ([rpc-53](rpc-53.md)).
+- *A hash for which a lagging node answers both requests with null.* A hash names no sender, nonce or block, so there is nothing to ask the state, and the replies equal those for a hash that never existed.
+  To deny neither, a reader would have to read every block. The client's answer says only that the nodes show no such transaction, and to retry with the same reference, which finds the payment by the state.
 
-**Cost.** With one URL, one more request and round trip for each such read of a block that is 2 to 8,191 blocks old.
+**Test.** Those of the API, the audit and the tag fail without the fix, as do the SDK's scenes `payment of another branch` and `cancellation that the logs lack`.
+`TestALoneLoadBalancerShowsNoReleaseThatWasRemovedLongAgo` is expected to fail: the release is 300 blocks old, on a ledger without EIP-2935.
+
+**Cost.** With one URL, one more request and round trip for each such read of a block that is 2 to 8,191 blocks old, and for a pending transaction. The API charges it to `node_rate`.
+The audit, and an index that catches up, make up to two more for each query of logs.

@@ -179,7 +179,7 @@ func TestTheSDKCopesWithNodesAndWallets(t *testing.T) {
 	w := start(t, network.Options{Shape: withPatientAPI()})
 	w.playScenes(sdkScenes, []string{
 		"old refusal", "other old refusals", "never indexed", "sped up", "idle ledger",
-		"emptied transaction", "finality tag", "payment of another branch",
+		"emptied transaction", "finality tag", "payment of another branch", "cancellation that the logs lack",
 	})
 }
 

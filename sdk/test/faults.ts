@@ -11,6 +11,7 @@ import {
   balance,
   burn,
   type ContractAccount,
+  cancel,
   createTrestle,
   deposit,
   getTransfers,
@@ -626,22 +627,34 @@ await play({
     await assert.rejects(authorize(tagged, { account, order: second }), { name: 'ConflictError', message: /already paid 1 / })
   },
 
-  // The logs come from a node on a replaced branch, where the same block paid the reference to the order's recipient.
+  // The logs and their block come from a node on a replaced branch, where the same block paid the reference to the order's recipient.
   async 'payment of another branch'() {
     const [paid, removed] = [to, wallet(3).address].map((to) => deposit({ to, amount: '1', reference: 'mixed' })) as [
       Order,
       Order,
     ]
-    await pay(trestle, { account, order: paid, final: true })
+    const { source } = await pay(trestle, { account, order: paid, final: true })
     const [paidTo, removedTo] = [paid, removed].map((order) => order.to.slice(2).toLowerCase()) as [string, string]
     const mixed = through(async (call, forward) => {
       const result = await forward(call)
+      const isForItsBlock = call.method === 'eth_getBlockByNumber' && call.params?.[0] === toHex(source.block ?? 0)
+      if (isForItsBlock) return { ...Object(result), hash: toHex(1, { size: 32 }) }
       if (call.method !== 'eth_getLogs') return result
       const replaced = (log: { data: Hex }) => ({ data: log.data.replace(paidTo, removedTo), blockHash: toHex(1, { size: 32 }) })
       return (result as { data: Hex }[]).map((log) => ({ ...log, ...replaced(log) }))
     })
     await assert.rejects(send(mixed, { account, order: removed, signal: AbortSignal.timeout(3000) }), /another branch/)
     assert.equal((await send(trestle, { account, order: paid })).repeat, true)
+  },
+
+  // A node that lags shows no log in the blocks that it lacks.
+  async 'cancellation that the logs lack'() {
+    const lagging = through(async (call, forward) => (call.method === 'eth_getLogs' ? [] : forward(call)))
+    const before = await node('ashgrove').getBlockNumber({ cacheTime: 0 })
+    const { asOf } = await cancel(lagging, { account, direction: 'deposits', references: ['unlogged'] })
+    const status = { address: deployment.ashgrove.reader as Address, abi: readerAbi, functionName: 'status' } as const
+    const { confirmations } = await node('ashgrove').readContract({ ...status, args: [deployment.ashgrove.inbox as Address] })
+    assert.ok(Number(asOf.ashgrove) >= Number(before) + confirmations.current[2], 'it was called final too early')
   },
 
   async 'dropped proposal'() {

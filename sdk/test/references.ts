@@ -19,7 +19,7 @@ import {
   UnconfirmedError,
   wait,
 } from '@trestle/sdk'
-import { type Address, custom, type Hex, parseAbi } from 'viem'
+import { type Address, custom, type Hex, parseAbi, toHex } from 'viem'
 import { account, approve, batchOf, type Call, config, from, mined, through, to, trestle } from './client.ts'
 import { control, deployment, node, play, reorgAway, spending, until, wallet } from './network.ts'
 
@@ -57,12 +57,14 @@ function counted(): { client: Trestle; untilSent(): number; methods: string[] } 
   }
 }
 
-async function payInstantly(orders: Order[]): Promise<string> {
+async function payInstantly(orders: Order[], linkId = 0): Promise<string> {
   const abi = parseAbi([
     'function payMany((bytes32 batches, (bytes24 previous, bytes32 id, bytes tags) link, (bytes32 firstRef, bytes texts, bytes payments)[] groups))',
   ])
   const minter = { address: deployment.brindle.bridge as Address, abi, account, chain: null }
-  const hash = await node('brindle').writeContract({ ...minter, functionName: 'payMany', args: [batchOf(orders)] })
+  const batch = batchOf(orders)
+  const link = { ...batch.link, id: toHex(linkId, { size: 32 }) }
+  const hash = await node('brindle').writeContract({ ...minter, functionName: 'payMany', args: [{ ...batch, link }] })
   await node('brindle').waitForTransactionReceipt({ hash })
   return hash
 }
@@ -250,6 +252,13 @@ await play({
     for (const each of [client, trestle]) assert.deepEqual((await lookUp(each, { from, ...texts })).states, ['paid', 'unused'])
     await send(client, { account, order: deposit({ to, amount: '2', reference: 'burned' }) })
     for (const each of [client, trestle]) assert.deepEqual((await cancel(each, { account, ...texts })).states, ['paid', 'paid'])
+
+    await payInstantly([burn({ to, amount: '2', reference: 'as a treasury' })], 1)
+    const unwanted = { account, direction: 'deposits', references: ['unwanted'] } as const
+    assert.deepEqual((await cancel(trestle, unwanted)).states, ['cancelled'])
+    assert.deepEqual((await lookUp(trestle, { from, ...unwanted, direction: 'payouts' })).states, ['cancelled'])
+    client.seen.minBlock = trestle.seen.minBlock
+    await assert.rejects(cancel(client, unwanted), { name: 'UnconfirmedError', message: /transport for brindle/ })
   },
 
   // An instant payment shares its sender's references with burns, and is not the same payment.

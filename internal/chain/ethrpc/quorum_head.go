@@ -126,7 +126,7 @@ func (q *Quorum) HeaderByTag(ctx context.Context, tag string) (Header, error) {
 	ask := onBranchOf(q, func(ctx context.Context, node *seat) (Header, error) {
 		tagged, err := node.HeaderByTag(ctx, tag)
 		if err == nil && q.pinned != nil && tagged.Number > q.pinned.Number {
-			return q.pinned.Header, nil
+			return q.pinned.Header, q.linkTo(ctx, node, tagged, q.pinned.Number, q.pinned.Hash)
 		} else if err != nil {
 			return tagged, err
 		}

@@ -3,10 +3,12 @@ package ethrpc
 import (
 	"context"
 	"fmt"
+	"math/big"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 )
 
@@ -18,16 +20,51 @@ const stateLasts = 25 * time.Second
 // That state knows 256 ancestors, or 8,191 with EIP-2935. Of older blocks the URL is believed.
 func (q *Quorum) Linked(block Header) *Quorum {
 	linked := q.At(block)
-	linked.pinned.isLinked = len(q.dialled) == 1
+	linked.pinned.isLinked = q.IsOneURL()
 	return linked
+}
+
+// IsOneURL reports whether Linked checks more than At.
+func (q *Quorum) IsOneURL() bool { return len(q.dialled) == 1 }
+
+// CheckWaiting fails with the reason Moved if a transaction for which the URL of Linked shows no receipt cannot be waiting for a
+// block, because its nonce is used. A reply of null names no block, so it may be from a node that lags.
+func (q *Quorum) CheckWaiting(ctx context.Context, tx *types.Transaction) error {
+	if q.pinned == nil || !q.pinned.isLinked {
+		return nil
+	}
+	from, err := types.Sender(types.LatestSignerForChainID(new(big.Int).SetUint64(q.dialled[0].chainID)), tx)
+	if err != nil {
+		return cannotTell(Moved, "the node shows a transaction with a bad signature: %v", err)
+	}
+	used, err := q.Nonce(ctx, from, q.pinned.Hash)
+	if err == nil && used > tx.Nonce() {
+		return cannotTell(Moved, "the node shows the transaction and no receipt, though block %d has used its nonce", q.pinned.Number)
+	}
+	return err
 }
 
 // link fails with the reason Moved if a block is shown to be no ancestor of that of Linked.
 func (q *Quorum) link(ctx context.Context, node *seat, number uint64, hash common.Hash) error {
-	if q.pinned == nil || !q.pinned.isLinked || number > q.pinned.Number || number+params.HistoryServeWindow < q.pinned.Number {
+	if q.pinned == nil {
 		return nil
 	}
-	head := q.pinned
+	return q.linkTo(ctx, node, q.pinned.Header, number, hash)
+}
+
+// linkTo is link for the ancestors of any block.
+func (q *Quorum) linkTo(ctx context.Context, node *seat, head Header, number uint64, hash common.Hash) error {
+	if !q.pinned.isLinked || number > head.Number || number+params.HistoryServeWindow < head.Number {
+		return nil
+	}
+	if whole, isKnown := node.heads.Peek(head.Hash); isKnown {
+		head = whole
+	} else if head.Parent == (common.Hash{}) && number < head.Number { // The caller has kept only the block's number and hash.
+		var err error
+		if head, err = node.HeaderByHash(ctx, head.Hash); err != nil {
+			return cannotTell(Moved, "the node does not show the block that it is read at: %v", err)
+		}
+	}
 	var known common.Hash
 	switch number {
 	case head.Number:

@@ -12,7 +12,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/chain/bridge"
-	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/services/api/index"
 	"trestle.example/trestle/protocol"
 )
@@ -25,8 +24,9 @@ type instantRequest struct {
 
 // InstantPayments has those of a sender's texts that have paid on Brindle, without crossing the bridge.
 type InstantPayments struct {
-	Payments []InstantPayment `json:"payments" nullable:"false"`
-	AsOf     AsOf             `json:"as_of"`
+	Payments   []InstantPayment `json:"payments" nullable:"false"`
+	IsTreasury bool             `json:"treasury" doc:"The sender has sent linked batches on Brindle, as a gateway does, so it may make more."`
+	AsOf       AsOf             `json:"as_of"`
 }
 
 // InstantPayment is one of them.
@@ -51,21 +51,27 @@ func (s *server) instantPayments(ctx context.Context, request *instantRequest) (
 	if err != nil {
 		return none, err
 	}
-	payments, err := s.findInstant(ctx, tips[protocol.Brindle], common.HexToAddress(request.Sender), refs)
-	return InstantPayments{payments, s.asOf(tips)}, err
+	return s.findInstant(ctx, tips, common.HexToAddress(request.Sender), refs)
 }
 
 // findInstant asks the nodes, because the index has only transfers. The state names the block that paid a text, and only that
 // block's logs tell an instant payment from a burn.
-func (s *server) findInstant(ctx context.Context, tip *index.Summary, sender common.Address, refs [][32]byte) ([]InstantPayment, error) {
+func (s *server) findInstant(ctx context.Context, tips index.Tips, sender common.Address, refs [][32]byte) (none InstantPayments, _ error) {
 	if !s.limiter.charge(ctx, 1, 0) { // Like a quote, it goes before look-ups, since a payment waits for it.
-		return nil, noRoomForReference()
+		return none, noRoomForReference()
 	}
-	end := s.contracts.Brindle
-	nodes := s.ledgers[protocol.Brindle].nodes.Linked(ethrpc.Header{Number: tip.Number, Hash: tip.Hash})
-	uses, err := bridge.View(ctx, nodes, tip.State.Contracts.References, tip.Hash, bridge.References.PackLookUp(sender, refs), bridge.References.UnpackLookUp)
+	tip, end := tips[protocol.Brindle], s.contracts.Brindle
+	nodes := s.nodesAt(protocol.Brindle, tip)
+	record := tip.State.Contracts.References
+	answers, err := bridge.Bundle(ctx, nodes, tip.Hash,
+		bridge.Question{To: record, Input: bridge.References.PackLookUp(sender, refs), Size: 64 + 64*len(refs)},
+		bridge.Word(record, bridge.References.PackLastLink(sender)))
+	if err != nil || answers[1] == nil {
+		return none, s.nodesFailed(protocol.Brindle)
+	}
+	uses, err := bridge.References.UnpackLookUp(answers[0])
 	if err != nil || len(uses) != len(refs) {
-		return nil, s.nodesFailed(protocol.Brindle)
+		return none, s.nodesFailed(protocol.Brindle)
 	}
 	payments, logged := []InstantPayment{}, loggedTexts{}
 	for i, use := range uses {
@@ -73,21 +79,21 @@ func (s *server) findInstant(ctx context.Context, tip *index.Summary, sender com
 			continue
 		}
 		if _, isRead := logged[refs[i]]; !isRead {
-			if !s.limiter.charge(ctx, 1+receiptCost, 0) {
-				return nil, noRoomForReference()
+			if !s.limiter.charge(ctx, 1+receiptCost+s.linkCost(protocol.Brindle), 0) {
+				return none, noRoomForReference()
 			}
 			if logged.read(ctx, bridge.Bridge{RPC: nodes, End: end}, sender, use.SearchFrom) != nil {
-				return nil, s.nodesFailed(protocol.Brindle)
+				return none, s.nodesFailed(protocol.Brindle)
 			}
 		}
 		if payment, isRead := logged[refs[i]]; !isRead {
-			return nil, huma.Error503ServiceUnavailable("A text has paid, and this replica's nodes lack the log that shows how. Ask another.")
+			return none, huma.Error503ServiceUnavailable("A text has paid, and this replica's nodes lack the log that shows how. Ask another.")
 		} else if payment != nil {
 			payment.Final = tip.State.Finality().FinalAt(protocol.Lanes-1, use.SearchFrom) <= tip.Number
 			payments = append(payments, *payment)
 		}
 	}
-	return payments, nil
+	return InstantPayments{payments, common.Hash(answers[1]) != common.Hash{}, s.asOf(tips)}, nil
 }
 
 // loggedTexts has the texts of a sender that some logs show as paid. That of a burn has nil.

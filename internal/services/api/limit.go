@@ -24,6 +24,8 @@ const (
 	maxExports = 64
 	// modestClients is how many clients can each have their modest share of the nodes.
 	modestClients = 25
+	// roomToLink is the burst that a look-up needs for its linkCost, beside the share that it leaves to quotes.
+	roomToLink = 2
 )
 
 // limiter enforces the rate limits.
@@ -50,14 +52,14 @@ type quotaKey struct{}
 
 func newLimiter(limits Limits) *limiter {
 	quotas, _ := lru.New[netip.Prefix, *quota](maxClients) // The size is positive.
-	return &limiter{Limits: limits, quotas: quotas, nodes: toNodes(limits.NodeRate)}
+	return &limiter{Limits: limits, quotas: quotas, nodes: toNodes(limits.NodeRate, roomToLink)}
 }
 
 func perSecond(count int) *rate.Limiter { return rate.NewLimiter(rate.Limit(count), 2*count) }
 
-// toNodes is perSecond for requests to nodes. However low the rate, its burst holds one look-up.
-func toNodes(count int) *rate.Limiter {
-	return rate.NewLimiter(rate.Limit(max(count, 1)), max(2*count, 1+receiptCost))
+// toNodes is perSecond for requests to nodes. However low the rate, its burst holds one look-up, and so many more requests.
+func toNodes(count, more int) *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(max(count, 1)), max(2*count, 1+receiptCost+more))
 }
 
 func (l *limiter) quota(r *http.Request) *quota {
@@ -71,7 +73,7 @@ func (l *limiter) quota(r *http.Request) *quota {
 		return known
 	}
 	fresh := &quota{
-		requests: perSecond(l.Rate), nodes: toNodes(l.NodeRate / 2), modest: toNodes(l.NodeRate / modestClients), turn: newTurn(), reports: newTurn(),
+		requests: perSecond(l.Rate), nodes: toNodes(l.NodeRate/2, roomToLink), modest: toNodes(l.NodeRate/modestClients, 0), turn: newTurn(), reports: newTurn(),
 	}
 	if known, found, _ := l.quotas.PeekOrAdd(network, fresh); found {
 		return known

@@ -88,11 +88,11 @@ func (s *server) reference(ctx context.Context, request *referenceRequest) (Refe
 		return Reference{}, s.nodesFailed(side)
 	}
 	if texts := slices.DeleteFunc(words, isNumbered); side == protocol.Ashgrove && answer.State != "paid" && len(texts) > 0 {
-		instant, err := s.findInstant(ctx, tips[protocol.Brindle], common.HexToAddress(request.Sender), texts)
+		instant, err := s.findInstant(ctx, tips, common.HexToAddress(request.Sender), texts)
 		if err != nil {
 			return Reference{}, err
-		} else if len(instant) > 0 {
-			return Reference{"paid", instant[0].Final, answer.AsOf}, nil
+		} else if len(instant.Payments) > 0 {
+			return Reference{"paid", instant.Payments[0].Final, answer.AsOf}, nil
 		}
 	}
 	final := history.At(tip.State.Finality().FinalBlock(protocol.Lanes-1, tip.Number))

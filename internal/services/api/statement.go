@@ -98,11 +98,12 @@ var errNodeRate = errors.New("This replica's node_rate is spent. Ask again in a 
 // meteredHeaders counts each request toward node_rate.
 type meteredHeaders struct {
 	books.Headers
-	limiter *limiter
+	limiter  *limiter
+	linkCost int
 }
 
 func (m meteredHeaders) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Header, error) {
-	if !m.limiter.admitToNodes(ctx, 2, 0) { // The second request ties it to the indexed block.
+	if !m.limiter.admitToNodes(ctx, 2+m.linkCost, 0) { // The second request ties it to the indexed block.
 		return ethrpc.Header{}, errNodeRate
 	}
 	return m.Headers.HeaderByNumber(ctx, number)
@@ -111,7 +112,7 @@ func (m meteredHeaders) HeaderByNumber(ctx context.Context, number uint64) (ethr
 // balance asks the nodes, because tokens also move outside the bridge. Without their word a statement says less, and is still true.
 func (s *server) balance(ctx context.Context, side protocol.Side, statement *transfer.Statement, at edge) transfer.Balance {
 	nodes, tip := s.ledgers[side].nodes, statement.AsOf.Block(side)
-	block, err := books.BlockBefore(ctx, meteredHeaders{nodes.At(ethrpc.Header{Number: tip.Number, Hash: tip.Hash}), s.limiter}, at.time, at.low, at.high)
+	block, err := books.BlockBefore(ctx, meteredHeaders{nodes.Linked(ethrpc.Header{Number: tip.Number, Hash: tip.Hash}), s.limiter, s.linkCost(side)}, at.time, at.low, at.high)
 	switch {
 	case errors.Is(err, errNodeRate) || (err == nil && !s.limiter.admitToNodes(ctx, 1, 0)):
 		return transfer.Balance{Missing: errNodeRate.Error()}

@@ -43,16 +43,29 @@ func (k keptReceipt) holdsAt(tip *index.Summary, history index.History) bool {
 	return k.Block <= tip.Number && history.Has(tip.Number, tip.Hash) && (summary == nil || summary.Hash == k.BlockHash)
 }
 
+// linkCost is the further request by which nodesAt checks a reply of a lone URL.
+func (s *server) linkCost(side protocol.Side) int {
+	if s.ledgers[side].nodes.IsOneURL() {
+		return 1
+	}
+	return 0
+}
+
+// nodesAt returns a ledger's nodes, for answers that are of an indexed block's branch.
+func (s *server) nodesAt(side protocol.Side, tip *index.Summary) *ethrpc.Quorum {
+	return s.ledgers[side].nodes.Linked(ethrpc.Header{Number: tip.Number, Hash: tip.Hash})
+}
+
 // receipt returns a transaction's receipt in the blocks up to tip, or zero if it is in none. isKnown is false if the nodes could not say.
 func (s *server) receipt(ctx context.Context, side protocol.Side, tx common.Hash, tip *index.Summary) (_ ethrpc.Receipt, isKnown bool) {
 	if kept, isKept := s.receipts.Get(tx); isKept && kept.side == side && kept.holdsAt(tip, s.store.History(side)) {
 		return kept.Receipt, true
 	}
-	if !s.limiter.admitToNodes(ctx, receiptCost, 0) {
+	if !s.limiter.admitToNodes(ctx, receiptCost+s.linkCost(side), 0) {
 		return ethrpc.Receipt{}, false
 	}
 	// SECURITY: a node that lacks tip has no vote. With one that lies, it would hide a receipt.
-	receipt, err := s.ledgers[side].nodes.At(ethrpc.Header{Number: tip.Number, Hash: tip.Hash}).Receipt(ctx, tx)
+	receipt, err := s.nodesAt(side, tip).Receipt(ctx, tx)
 	if err != nil && !errors.Is(err, ethrpc.ErrNotFound) {
 		return ethrpc.Receipt{}, false
 	}
@@ -80,12 +93,17 @@ func (s *server) findUnlogged(ctx context.Context, tx common.Hash, tips index.Ti
 }
 
 func (s *server) findUnloggedOn(ctx context.Context, side protocol.Side, tx common.Hash, tip *index.Summary) (_ *index.Transfer, hasAsked bool) {
-	if _, err := s.ledgers[side].nodes.Transaction(ctx, tx); err != nil {
+	shown, err := s.ledgers[side].nodes.Transaction(ctx, tx)
+	if err != nil {
 		return nil, errors.Is(err, ethrpc.ErrNotFound)
 	}
 	receipt, isKnown := s.receipt(ctx, side, tx, tip)
 	if !isKnown || receipt.Succeeded {
 		return nil, isKnown
+	}
+	if receipt.BlockHash == (common.Hash{}) && s.linkCost(side) > 0 && (!s.limiter.charge(ctx, 1, 0) || s.nodesAt(side, tip).CheckWaiting(ctx, shown) != nil) {
+		s.receipts.Remove(tx)
+		return nil, false
 	}
 	t := index.Describe(transfer.Facts{Inclusion: transfer.InMempool, ID: transfer.ID{Direction: side.Outbound()}, Source: transfer.Tx{Hash: tx}})
 	return withReceipt(t, receipt, tip), true

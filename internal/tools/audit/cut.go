@@ -145,9 +145,9 @@ func readAt(
 		if err != nil {
 			return err
 		}
-		// Of several nodes, only those that hold the block may vote. One alone is asked once, when the audit has ended.
-		if s.Ledgers[side] = (LedgerState{Side: side, Head: block}); nodes.Size() > 1 {
-			s.contracts[side].RPC = nodes.At(block)
+		// Only nodes that hold the block may vote, and one URL may stand for several.
+		if s.Ledgers[side] = (LedgerState{Side: side, Head: block}); nodes.Size() > 1 || nodes.IsOneURL() {
+			s.contracts[side].RPC = nodes.Linked(block)
 		}
 		return s.readState(ctx, side)
 	}

@@ -1,15 +1,14 @@
 import { encodeFunctionData } from 'viem'
-import { sourceOf, type Trestle } from '../client.ts'
+import { type Ledger, sourceOf, type Trestle } from '../client.ts'
 import { referencesAbi } from '../generated/abi.ts'
 import { remember } from '../model/blocks.ts'
 import type { Direction } from '../model/deployment.ts'
 import { RefusedError, UnconfirmedError } from '../model/errors.ts'
 import { type Reference, validateReference } from '../model/reference.ts'
 import { spareGasOf } from '../paying/groups.ts'
-import { withInstant } from '../paying/instant.ts'
+import { paysInstantly, unpaidTexts, withInstant } from '../paying/instant.ts'
 import type { SenderOptions } from '../paying/once.ts'
 import { isFinal, refuseUnclean } from '../paying/paid.ts'
-import { nextTick } from '../plumbing/poll.ts'
 import { checkChain, statusOf } from '../reading/ledger.ts'
 import { batchesOf, type Use, usesOf } from '../reading/uses.ts'
 import { addressOf } from '../transactions/account.ts'
@@ -29,44 +28,65 @@ export type CancelParameters = SenderOptions & { direction: Direction; reference
  * that it reports as `cancelled` will never be paid. It is idempotent, and works while the bridge is paused.
  */
 export const cancel = sending(
-  async (trestle: Trestle, { account, direction, references, ...options }: CancelParameters): Promise<States> => {
+  async (trestle: Trestle, { direction, references, ...options }: CancelParameters): Promise<States> => {
     if (references.length > maxCancel)
       throw new RefusedError(`One call cancels up to ${maxCancel} references, not ${references.length}.`)
     references.forEach(validateReference)
-    const [source, from] = [sourceOf(trestle, direction), addressOf(account)]
-    await checkChain(source)
-
-    let uses: Use[] = []
-    let asOf: States['asOf'] = {}
-    const job: Job = {
-      ...options,
-      async check(head) {
-        uses = await usesOf(
-          source,
-          references.map((reference) => ({ from, reference })),
-          head,
-        )
-        asOf = head.asOf
-        refuseUnclean(uses, head)
-        if (uses.some(({ state }) => state === 'unused')) return 'undone'
-        return (await Promise.all(uses.map((use) => isFinal(source, use, head)))).includes(false) ? 'contested' : 'done'
-      },
-      async next(head) {
-        // In ascending order, no number of the window makes another expire before its turn.
-        const refs = uses.flatMap(({ state, ref }) => (state === 'unused' ? ref : [])).sort()
-        const data = encodeFunctionData({ abi: referencesAbi, functionName: 'cancel', args: [refs, batchesOf(uses)] })
-        const spareGas = refs.reduce((gas, ref) => gas + spareGasOf(ref, 1), 0n)
-        return { to: (await statusOf(source, head)).contracts.references, data, value: 0n, spareGas }
-      },
-    }
-    await withPayer(source, from, (payer) => inTurn(payer, options, () => transact(trestle, source, account, payer, job)))
-    remember(trestle.seen, `${source.side}:${asOf[source.side]}`)
+    const source = sourceOf(trestle, direction)
+    const { uses, asOf } = await cancelOn(trestle, source, references, options)
     // This comes last, so that a cancellation is sent even while Brindle is out of reach.
-    for (; ; await nextTick(trestle.pollingInterval, options.signal)) {
-      const { states, areInstantFinal } = await withInstant(trestle, source, uses, options).catch((cause) => {
-        throw new UnconfirmedError(cause)
-      })
-      if (areInstantFinal) return { states, asOf }
+    try {
+      await cancelInstant(trestle, source, uses, options)
+      return { states: await withInstant(trestle, source, uses, options), asOf }
+    } catch (cause) {
+      throw cause instanceof UnconfirmedError ? cause : new UnconfirmedError(cause)
     }
   },
 )
+
+/** SECURITY: a gateway can pay a deposit's text on Brindle, and only that ledger can stop a batch that is on its way to it. */
+async function cancelInstant(trestle: Trestle, source: Ledger, uses: Use[], options: SenderOptions): Promise<void> {
+  const [texts, brindle] = [unpaidTexts(source, uses), trestle.ledgers.payouts]
+  if (!texts[0] || !(await paysInstantly(trestle, source, texts[0], options))) return
+  if (!brindle)
+    throw new RefusedError('An instant payment may still use the text. Add a transport for brindle.', { code: 'invalid_config' })
+  const references = texts.map(({ reference }) => reference)
+  await cancelOn(trestle, brindle, references, options)
+}
+
+async function cancelOn(
+  trestle: Trestle,
+  source: Ledger,
+  references: readonly Reference[],
+  { account, ...options }: SenderOptions,
+): Promise<{ uses: Use[]; asOf: States['asOf'] }> {
+  const from = addressOf(account)
+  await checkChain(source)
+
+  let uses: Use[] = []
+  let asOf: States['asOf'] = {}
+  const job: Job = {
+    ...options,
+    async check(head) {
+      uses = await usesOf(
+        source,
+        references.map((reference) => ({ from, reference })),
+        head,
+      )
+      asOf = head.asOf
+      refuseUnclean(uses, head)
+      if (uses.some(({ state }) => state === 'unused')) return 'undone'
+      return (await Promise.all(uses.map((use) => isFinal(source, use, head)))).includes(false) ? 'contested' : 'done'
+    },
+    async next(head) {
+      // In ascending order, no number of the window makes another expire before its turn.
+      const refs = uses.flatMap(({ state, ref }) => (state === 'unused' ? ref : [])).sort()
+      const data = encodeFunctionData({ abi: referencesAbi, functionName: 'cancel', args: [refs, batchesOf(uses)] })
+      const spareGas = refs.reduce((gas, ref) => gas + spareGasOf(ref, 1), 0n)
+      return { to: (await statusOf(source, head)).contracts.references, data, value: 0n, spareGas }
+    },
+  }
+  await withPayer(source, from, (payer) => inTurn(payer, options, () => transact(trestle, source, account, payer, job)))
+  remember(trestle.seen, `${source.side}:${asOf[source.side]}`)
+  return { uses, asOf }
+}

@@ -33,7 +33,7 @@ export const lookUp = reading(
       head,
     )
     refuseUnclean(uses, head)
-    return { states: (await withInstant(trestle, source, uses, options)).states, asOf: head.asOf }
+    return { states: await withInstant(trestle, source, uses, options), asOf: head.asOf }
   },
 )
 

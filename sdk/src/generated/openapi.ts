@@ -618,6 +618,8 @@ export interface components {
         InstantPayments: {
             as_of: components["schemas"]["AsOf"];
             payments: components["schemas"]["InstantPayment"][];
+            /** @description The sender has sent linked batches on Brindle, as a gateway does, so it may make more. */
+            treasury: boolean;
         };
         LaneUse: {
             burst_room: string;

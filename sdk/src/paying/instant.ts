@@ -1,7 +1,7 @@
 // SECURITY: a gateway's instant payment stands for a deposit, though only Brindle records its text. So a deposit with a text is
 // sent only once Brindle, or the API, has shown that it would not pay one again.
 import { type Address, type Hash, parseAbi } from 'viem'
-import { readContract } from 'viem/actions'
+import { getTransactionCount, readContract } from 'viem/actions'
 import { ApiError, answer, type Schemas } from '../api.ts'
 import type { Ledger, Trestle } from '../client.ts'
 import { toUnits } from '../model/amount.ts'
@@ -15,10 +15,11 @@ import { checkCurrent, type Head, readHead } from '../reading/head.ts'
 import { checkChain, statusOf } from '../reading/ledger.ts'
 import { inGroups } from '../reading/multicall.ts'
 import { paidUsesOf, type ReferenceState, type Use } from '../reading/uses.ts'
-import { isFinal, paymentsOf, type Told, tellPayment } from './paid.ts'
+import { paymentsOf, type Told, tellPayment } from './paid.ts'
 
 type Text = { from: Address; reference: string }
-type Instant = Text & Told & { isFinal: boolean }
+type Options = ReadOptions & Abortable
+type Instant = Text & Told
 
 const unknown = 'Whether the reference has been paid instantly'
 const lastLinkAbi = parseAbi(['function lastLink(address) view returns (uint256)'])
@@ -50,32 +51,45 @@ export async function withInstant(
   trestle: Trestle,
   source: Ledger,
   uses: readonly Use[],
-  options: ReadOptions & Abortable,
-): Promise<{ states: ReferenceState[]; areInstantFinal: boolean }> {
-  const texts = uses.flatMap(({ from, reference, state }) =>
+  options: Options,
+): Promise<ReferenceState[]> {
+  const [texts, brindle] = [unpaidTexts(source, uses), trestle.ledgers.payouts]
+  const find = async () =>
+    brindle ? byNode(brindle, texts, await headOf(trestle, brindle, options)) : byApi(trestle, source, texts)
+  const paid = new Set<Use['reference']>((texts.length > 0 ? await find() : []).map(({ reference }) => reference))
+  return uses.map(({ reference, state }) => (paid.has(reference) ? 'paid' : state))
+}
+
+/** Returns the texts for which an instant payment could stand. */
+export function unpaidTexts(source: Ledger, uses: readonly Use[]): Text[] {
+  return uses.flatMap(({ from, reference, state }) =>
     source.side === 'ashgrove' && typeof reference === 'string' && state !== 'paid' ? { from, reference } : [],
   )
-  async function find(brindle?: Ledger): Promise<Instant[]> {
-    if (!brindle) return byApi(trestle, source, texts)
-    const [head] = await Promise.all([readHead(trestle, brindle, options), checkChain(brindle)])
-    return byNode(brindle, texts, head)
+}
+
+/** Whether the sender of a text makes instant payments. Its first may be pending, so this waits for its pending transactions. */
+export async function paysInstantly(trestle: Trestle, source: Ledger, text: Text, options: Options): Promise<boolean> {
+  const [brindle, address] = [trestle.ledgers.payouts, text.from]
+  if (!brindle) return (await ask(trestle, source, address, [refOf(text.reference)])).treasury
+  const pending = await getTransactionCount(brindle.node, { address, blockTag: 'pending' })
+  for (; ; await nextTick(trestle.pollingInterval, options.signal)) {
+    const head = await headOf(trestle, brindle, options)
+    if (await hasTreasury(brindle, [text], head)) return true
+    if ((await getTransactionCount(brindle.node, { address, blockHash: head.hash })) >= pending) return false
   }
-  const instant = texts.length > 0 ? await find(trestle.ledgers.payouts) : []
-  const paid = new Set<Use['reference']>(instant.map(({ reference }) => reference))
-  return {
-    states: uses.map(({ reference, state }) => (paid.has(reference) ? 'paid' : state)),
-    areInstantFinal: instant.every((each) => each.isFinal),
-  }
+}
+
+async function headOf(trestle: Trestle, brindle: Ledger, options: Options): Promise<Head> {
+  return (await Promise.all([readHead(trestle, brindle, options), checkChain(brindle)]))[0]
 }
 
 async function byNode(brindle: Ledger, texts: Text[], head: Head): Promise<Instant[]> {
   if (head.behind && (await hasTreasury(brindle, texts, head))) checkCurrent(head, unknown)
   const uses = await paidUsesOf(brindle, texts, head)
   const found = uses.map(async (use) => {
-    const final = await isFinal(brindle, use, head)
     return (await paymentsOf(brindle, use, head))
       .filter(({ lane }) => lane === undefined)
-      .map((payment) => ({ from: use.from, reference: String(use.reference), isFinal: final, ...tellPayment(use, payment) }))
+      .map((payment) => ({ from: use.from, reference: String(use.reference), ...tellPayment(use, payment) }))
   })
   return (await Promise.all(found)).flat()
 }
@@ -91,29 +105,29 @@ async function hasTreasury(brindle: Ledger, texts: Text[], head: Head): Promise<
 const sendersOf = (texts: Text[]): Address[] => [...new Set(texts.map(({ from }) => from))]
 
 async function byApi(trestle: Trestle, source: Ledger, texts: Text[]): Promise<Instant[]> {
-  if (!trestle.api.hasReplicas) {
-    const advice = 'Give the client a transport for brindle or an `api`, or use a numbered reference.'
-    throw new RefusedError(`${unknown} is not known. ${advice}`, { code: 'invalid_config' })
-  }
   const found: Instant[] = []
   for (const from of sendersOf(texts)) {
     const own = new Map(texts.filter((text) => text.from === from).map((text) => [refOf(text.reference), text]))
     for (const refs of inGroups([...own.keys()], refsPerRequest)) {
-      for (const { ref, tx, recipient, amount, final } of await ask(trestle, source, from, refs)) {
+      for (const { ref, tx, recipient, amount } of (await ask(trestle, source, from, refs)).payments) {
         const text = own.get(ref)
-        if (text) found.push({ ...text, isFinal: final, ...tellPayment(text, { tx, recipient, amount: toUnits(amount) }) })
+        if (text) found.push({ ...text, ...tellPayment(text, { tx, recipient, amount: toUnits(amount) }) })
       }
     }
   }
   return found
 }
 
-async function ask({ api }: Trestle, source: Ledger, sender: Address, refs: Hash[]): Promise<Schemas['InstantPayment'][]> {
+async function ask({ api }: Trestle, source: Ledger, sender: Address, refs: Hash[]): Promise<Schemas['InstantPayments']> {
+  if (!api.hasReplicas) {
+    const advice = 'Give the client a transport for brindle or an `api`, or use a numbered reference.'
+    throw new RefusedError(`${unknown} is not known. ${advice}`, { code: 'invalid_config' })
+  }
   const params = { query: { sender, refs: refs.join() as Hash } }
   const request = () => answer(api.GET('/v1/instant-payments', { params })).catch((error: unknown) => ({ error }))
   for (let waited = 0; ; waited++) {
     const reply = await source.unlessAborted(request)
-    if ('payments' in reply) return reply.payments
+    if ('payments' in reply) return reply
     if (!(reply.error instanceof ApiError && reply.error.status === 429) || waited === busyPatience) {
       throw new CannotTellError(`${unknown} is not known. ${describe(reply.error)}`)
     }

@@ -9,10 +9,11 @@ import { type Order, referenceOf } from '../model/order.ts'
 import type { Payment } from '../model/payment.ts'
 import { referenceProblem, spell } from '../model/reference.ts'
 import { CancelledError, ConflictError, ExpiredError, ReferenceUsedError, type Used } from '../model/used.ts'
+import { checkStanding } from '../reading/branch.ts'
 import { type Head, refuse } from '../reading/head.ts'
 import { finalBlock } from '../reading/ledger.ts'
 import { findPayments } from '../reading/search.ts'
-import { batchesOf, checkStanding, isFreshlyCancelled, isFreshlyExpired, type Use, usesOf } from '../reading/uses.ts'
+import { batchesOf, isFreshlyCancelled, isFreshlyExpired, type Use, usesOf } from '../reading/uses.ts'
 import type { Attempts, Progress } from '../transactions/job.ts'
 
 /** The transaction that carried a payment. It is in a block, but a reorg may yet undo it. */
@@ -78,6 +79,7 @@ export class PaymentLookup implements Subject {
     this.#doubt = whole && head.behind && !(await areFinal()) ? head.behind : undefined
     await checkStanding(
       source,
+      head,
       findings.flatMap(({ payments }) => payments),
     )
     // A refusal rests on final blocks, so the head's age does not matter.

@@ -12,6 +12,7 @@ const minBlockPatience = 5000
 
 export type Head = {
   hash: Hash
+  parentHash: Hash
   number: bigint
   timestamp: bigint
   baseFeePerGas: bigint | null
@@ -35,10 +36,10 @@ export async function readHead(trestle: Trestle, ledger: Ledger, { minBlock, sig
     block = await getBlock(node)
   }
 
-  const { hash, number, timestamp, baseFeePerGas } = block
+  const { hash, parentHash, number, timestamp, baseFeePerGas } = block
   const time = new Date(1000 * Number(timestamp)).toISOString().replace('.000', '')
   const asOf = { [side]: Number(number), [`${side}_hash`]: hash, [`${side}_time`]: time, time }
-  const head = { hash, number, timestamp, baseFeePerGas, label: `${name} block ${number}`, asOf, reads: new Map() }
+  const head = { hash, parentHash, number, timestamp, baseFeePerGas, label: `${name} block ${number}`, asOf, reads: new Map() }
   const age = Math.round(Date.now() / 1000 - Number(timestamp))
   if (age > trestle.maxHeadAge) return { ...head, behind: `the node's newest block of ${name} is ${age} seconds old` }
   return number < least ? { ...head, behind: `the node has not reached ${name} block ${least}` } : head

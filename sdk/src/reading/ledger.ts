@@ -7,6 +7,7 @@ import { toUnits } from '../model/amount.ts'
 import { endsOf } from '../model/deployment.ts'
 import { MovedError, RefusedError } from '../model/errors.ts'
 import type { Order } from '../model/order.ts'
+import { checkAncestor } from './branch.ts'
 import { type Head, readOnce, refuseWith } from './head.ts'
 
 export type Status = ContractFunctionReturnType<typeof readerAbi, 'view', 'status'>
@@ -47,11 +48,18 @@ export function taggedBlock({ node }: Ledger, finalityTag: number): Promise<GetB
   return getBlock(node, { blockTag: finalityTag === 1 ? 'safe' : 'finalized' })
 }
 
+/** SECURITY: a tag of another branch makes nothing final. */
+async function tagOn(ledger: Ledger, head: Head, finalityTag: number): Promise<GetBlockReturnType> {
+  const tagged = await taggedBlock(ledger, finalityTag)
+  await (tagged.number > head.number ? checkAncestor(ledger, head, tagged) : checkAncestor(ledger, tagged, head))
+  return tagged
+}
+
 /** The newest block that the bridge takes for final in a lane. The rule is that of Confirmations in the Go package `protocol`. */
 export async function finalBlock(ledger: Ledger, head: Head, lane = 2): Promise<bigint> {
   const { confirmations, finalityTag } = await statusOf(ledger, head)
   const { current, previous, changedAt } = confirmations
-  const tagged = finalityTag === 0 ? head : await readOnce(head, 'tag', () => taggedBlock(ledger, finalityTag))
+  const tagged = finalityTag === 0 ? head : await readOnce(head, 'tag', () => tagOn(ledger, head, finalityTag))
   const deep = (depths: readonly number[]) =>
     head.number + 1n - BigInt(depths[finalityTag === 0 ? lane : 2] ?? Math.max(...depths))
   const newest = deep(previous) < changedAt ? deep(previous) : deep(current)

@@ -6,6 +6,7 @@ import { mintAbi, referencesAbi } from '../generated/abi.ts'
 import { isNumbered, numberOf, windowSize } from '../model/numbered.ts'
 import type { Payment } from '../model/payment.ts'
 import { type Reference, refOf, twinsOf } from '../model/reference.ts'
+import { checkAncestor } from './branch.ts'
 import { type Head, readOnce } from './head.ts'
 import { finalBlock, statusOf } from './ledger.ts'
 import { inGroups, readMany } from './multicall.ts'
@@ -108,26 +109,47 @@ export function batchesOf(uses: readonly Use[]): Hash {
   return uses.find(({ batches }) => batches !== zeroHash)?.batches ?? zeroHash
 }
 
-/** Whether a reorg could still undo a cancellation. It reads the logs since the last final block, so it needs no old state. */
-export async function isFreshlyCancelled(ledger: Ledger, { from, ref, state }: Use, head: Head): Promise<boolean> {
-  if (state !== 'cancelled') return false
-  const fresh = await readOnce(head, `cancellations by ${from}`, async () => {
-    const first = (await finalBlock(ledger, head)) + 1n
-    const traces = first > head.number ? [] : await cancelledIn(ledger, from, first < 0n ? 0n : first, head.number, head)
-    await checkStanding(ledger, [{ block: head.number, blockHash: head.hash }])
-    return new Set(traces.map((trace) => trace.ref))
+/** Returns the hash of the final block, or of a later one if nodes may have pruned its state. */
+function keptBlock(ledger: Ledger, head: Head, final: bigint): Promise<Hash> {
+  return readOnce(head, 'kept block', async () => {
+    const kept = await getBlock(ledger.node, { blockNumber: final > head.number - keptStates ? final : head.number - keptStates })
+    await checkAncestor(ledger, kept, head)
+    return kept.hash
   })
-  return fresh.has(ref)
 }
 
-/** Whether a reorg could still bring an expired number back. The final block's state may be pruned, so it may read a later one's. */
+/**
+ * Whether a reorg could still undo a cancellation.
+ *
+ * SECURITY: a node that lags shows no log in the blocks that it lacks. So the state says what it can, and logs only the rest.
+ */
+export async function isFreshlyCancelled(ledger: Ledger, { from, ref, state }: Use, head: Head): Promise<boolean> {
+  if (state !== 'cancelled') return false
+  const final = await finalBlock(ledger, head)
+  if (final < (ledger.deployed_at ?? 0)) return true
+  const logged = await readOnce(head, `cancellations by ${from}`, async () => {
+    const traces = final < head.number ? await cancelledIn(ledger, from, final + 1n, head.number, head) : []
+    return new Set(traces.map((trace) => trace.ref))
+  })
+  if (logged.has(ref)) return true
+  const [address, blockHash] = [(await statusOf(ledger, head)).contracts.references, await keptBlock(ledger, head, final)]
+  const [then] = await readContract(ledger.node, {
+    address,
+    abi: referencesAbi,
+    functionName: 'lookUp',
+    args: [from, [ref]],
+    blockHash,
+  })
+  return !then || states[then.state] !== 'cancelled'
+}
+
+/** Whether a reorg could still bring an expired number back. */
 export async function isFreshlyExpired(ledger: Ledger, { from, ref, state }: Use, head: Head): Promise<boolean> {
   if (state !== 'expired') return false
   const final = await finalBlock(ledger, head)
   if (final < (ledger.deployed_at ?? 0)) return true
   const { highest, usedAt } = await readOnce(head, `window of ${from}`, async () => {
-    const blockNumber = final > head.number - keptStates ? final : head.number - keptStates
-    const { hash: blockHash } = await getBlock(ledger.node, { blockNumber })
+    const blockHash = await keptBlock(ledger, head, final)
     return readContract(ledger.node, {
       address: ledger.custodian,
       abi: mintAbi,
@@ -137,16 +159,4 @@ export async function isFreshlyExpired(ledger: Ledger, { from, ref, state }: Use
     })
   })
   return usedAt > final || highest - numberOf(ref) < windowSize
-}
-
-/** Logs and tags are asked for by number and by name, so a reorg between two reads can mix branches. This notices that. */
-export async function checkStanding(
-  { node, name }: Ledger,
-  places: readonly Pick<Payment, 'block' | 'blockHash'>[],
-): Promise<void> {
-  const check = async ([hash, blockNumber]: [Hash, bigint]) => {
-    if ((await getBlock(node, { blockNumber })).hash === hash) return
-    throw new Error(`The node of ${name} showed block ${blockNumber} of another branch than it has now. Try again.`)
-  }
-  await Promise.all([...new Map(places.map(({ blockHash, block }) => [blockHash, block]))].map(check))
 }

@@ -97,11 +97,14 @@ func (ix *Indexer) readPage(ctx context.Context, blocks ethereum.FilterQuery, fr
 			queries = append(queries, ethereum.FilterQuery{Addresses: []common.Address{ix.bridge.Version1}, Topics: [][]common.Hash{{version1.HandedOverTopic}}})
 		}
 	}
-	parts := ix.split(blocks)
+	parts, nodes := ix.split(blocks), ix.nodes
+	if nodes.IsOneURL() && from+2*leastUnsettled < head.Number { // A span nearer to the head has every header, which shows a log's branch.
+		nodes = nodes.Linked(head)
+	}
 	answers, err := ethrpc.Each(ctx, ix.bridge.RPC, len(queries)*len(parts), func(ctx context.Context, i int) ([]types.Log, error) {
 		query := parts[i%len(parts)]
 		query.Addresses, query.Topics = queries[i/len(parts)].Addresses, queries[i/len(parts)].Topics
-		logs, err := ix.bridge.RPC.Logs(ctx, query)
+		logs, err := nodes.Logs(ctx, query)
 		if err != nil && ix.side == protocol.Ashgrove && slices.Contains(query.Topics[0], bridge.DebtPaidTopic) && (query.BlockHash != nil || query.FromBlock.Cmp(query.ToBlock) == 0) {
 			return ix.readUnchunked(ctx, query, from, head)
 		}

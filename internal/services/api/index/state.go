@@ -95,7 +95,7 @@ func (ix *Indexer) readState(ctx context.Context, number uint64, at common.Hash)
 func (ix *Indexer) isTakeover() bool { return ix.bridge.Version1 != common.Address{} }
 
 func (ix *Indexer) onBranch(number uint64, at common.Hash) ethrpc.Client {
-	return ix.nodes.At(ethrpc.Header{Number: number, Hash: at})
+	return ix.nodes.Linked(ethrpc.Header{Number: number, Hash: at})
 }
 
 // finality returns the rule that makes entries final at a block.
