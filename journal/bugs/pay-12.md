@@ -12,5 +12,3 @@ Test: go test ./transfer -run TestReferencesFollowTheSharedVectors
 **Test.** It fails with the fix undone. The original case passes on the real programs.
 
 **Cost.** Such a reference is refused unless it is paid. An emoji with and without its selector is still two references, since keyboards write both.
-
-The outside check's errand with the reference `row 3's`, U+200D and `!` is now refused as unclean, which fails one check of `partitions`. Either that story or this rule has yet to change.

@@ -10,6 +10,7 @@ import { dirname, join } from 'node:path'
 import { fileURLToPath } from 'node:url'
 import { doctor } from './judge/doctor.mjs'
 import { judge, STORIES } from './judge/judge.mjs'
+import { usageBetween } from './play/cores.mjs'
 import { play } from './play/play.mjs'
 import { load, save } from './record.mjs'
 import { schedule } from './schedule.mjs'
@@ -38,7 +39,7 @@ async function playAndJudge(story) {
 
 async function judgeFile(file) {
   const copy = await load(file)
-  const { story, verdicts } = await judgeOnce(copy())
+  const { story, verdicts, cores } = await judgeOnce(copy())
   const lines = verdicts.flatMap(({ promise, covered, breaches }) => [
     `${breaches.length ? 'BROKEN' : 'kept  '}  ${promise} (${covered})`,
     ...breaches.slice(0, 3).map((breach) => `          ${breach.slice(0, 1000)}`),
@@ -51,15 +52,16 @@ async function judgeFile(file) {
   writeFileSync(join(dirname(file), 'verdicts.txt'), `${[...lines, ...lies].join('\n')}\n`)
   const kept = verdicts.filter(({ breaches }) => !breaches.length).length
   const transfers = parseInt(verdicts[1].covered, 10) // The second check of each story counts them.
-  return { transfers, checks: verdicts.length, kept, lies: told, noticed: told - missed.length }
+  return { transfers, cores, checks: verdicts.length, kept, lies: told, noticed: told - missed.length }
 }
 
 /** It lets go of the record, of which the lies need copies of their own. */
-const judgeOnce = async (record) => ({ story: record.story, verdicts: await judge(record) })
+const judgeOnce = async (record) => ({ story: record.story, verdicts: await judge(record), cores: usageBetween(record.ticks[0], record.ticks.at(-1)) })
 
 /** Each story has a process of its own, so that one's work does not make another's clock readings late. One that breaks off has no summary. */
-async function checkApart(what, reach) {
-  const child = fork(fileURLToPath(import.meta.url), [what], { execArgv: HEAP_FLAGS })
+async function checkApart(what, reach, cores) {
+  // Otherwise each of a story's 35 Go programs would collect its garbage on all of the machine's cores.
+  const child = fork(fileURLToPath(import.meta.url), [what], { execArgv: HEAP_FLAGS, env: { ...process.env, GOMAXPROCS: cores } })
   process.on('exit', () => child.kill())
   const outcome = { story: what, load: loadavg()[0] }
   const sampling = setInterval(() => Object.assign(outcome, { load: Math.max(outcome.load, loadavg()[0]) }), 5000)
@@ -75,13 +77,16 @@ async function checkAll(stories) {
   mkdirSync(RUNS, { recursive: true })
   const outcomes = await schedule(stories, RUNS, checkApart)
   const rows = outcomes.map(({ story, load, summary }) => {
-    if (!summary) return `| \`${story}\` | It broke off | | | ${load.toFixed(0)} |`
-    const { transfers, checks, kept, lies, noticed } = summary
-    return `| \`${story}\` | ${transfers.toLocaleString('en')} | ${kept} of ${checks} | ${noticed} of ${lies} | ${load.toFixed(0)} |`
+    if (!summary) return `| \`${story}\` | It broke off | | | ${load.toFixed(0)} | |`
+    const { transfers, checks, kept, lies, noticed, cores } = summary
+    return `| \`${story}\` | ${transfers.toLocaleString('en')} | ${kept} of ${checks} | ${noticed} of ${lies} | ${load.toFixed(0)} | ${cores} |`
   })
   const total = (name) => outcomes.reduce((sum, { summary }) => sum + (summary?.[name] ?? 0), 0).toLocaleString('en')
-  const header = ['| Story | Transfers | Checks kept | Planted lies noticed | Highest load average |', '| --- | --- | --- | --- | --- |']
-  const sums = `| All | ${total('transfers')} | ${total('kept')} of ${total('checks')} | ${total('noticed')} of ${total('lies')} | |`
+  const header = [
+    '| Story | Transfers | Checks kept | Planted lies noticed | Highest load average | Cores meanwhile |',
+    '| --- | --- | --- | --- | --- | --- |',
+  ]
+  const sums = `| All | ${total('transfers')} | ${total('kept')} of ${total('checks')} | ${total('noticed')} of ${total('lies')} | | |`
   console.log(['', ...header, ...rows, sums].join('\n'))
   return outcomes
 }

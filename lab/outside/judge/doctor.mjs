@@ -2,7 +2,7 @@
 // biome-ignore-all lint/suspicious/noAssignInExpressions: for the same reason.
 // Shows that the judge can fail: each of these makes one lie of a true record, and names the check that must notice.
 import { zeroAddress, zeroHash } from 'viem'
-import { laneOf, UNIT } from '../play/wire.mjs'
+import { laneOf, other, UNIT } from '../play/wire.mjs'
 import * as answers from './answers.mjs'
 import * as changes from './changes.mjs'
 import * as debts from './debts.mjs'
@@ -11,6 +11,7 @@ import * as falseAnswers from './false-answers.mjs'
 import * as falseReports from './false-reports.mjs'
 import { finalAt, History, KINDS } from './history.mjs'
 import { judge } from './judge.mjs'
+import * as lanes from './lanes.mjs'
 import * as ledgers from './ledgers.mjs'
 import * as merchant from './merchant.mjs'
 import * as money from './money.mjs'
@@ -264,6 +265,18 @@ const delayDuring = (span) => (record) => {
   for (const block of blocks(record, ({ stamp }) => stamp >= began + 30_000 && stamp < ended + 30_000)) block.stamp -= 30_000
 }
 
+/** Has the tokens credit one lane's transfers from a ledger no sooner than a moment. No other lane is late. */
+const holdLane = (source, lane, until) => (record) => {
+  const h = new History(record)
+  const late = record.blocks[h.chain[other(source)].findLast(({ stamp }) => stamp <= until(record)).hash]
+  for (const { amount, recipient: to } of h.orders.filter((order) => order.ledger === source && laneOf(order.amount) === lane)) {
+    for (const { block, from, tx } of h.credited(amount).filter(({ block }) => block.ledger === late.ledger && block.number < late.number)) {
+      record.blocks[block.hash].events.find((event) => event.name === 'Transfer' && event.tx === tx && event.amount === amount).amount = 0
+      late.events.push({ name: 'Transfer', tx, from, to, amount })
+    }
+  }
+}
+
 function stallAfterPause(record) {
   const siege = record.sieges.find(({ bars }) => bars)
   for (const head of record.heads) if (head.ledger === 'ashgrove' && head.at > siege.ended) head.at += 30_000
@@ -497,7 +510,11 @@ function stayStaleAfterCut({ faults, healths }) {
 
 const LIES = {
   outages: OUTAGES,
+  laggards: [0, 1].flatMap((i) =>
+    [1, 2].map((lane) => [`lane ${lane} stands still through fault ${i + 1}`, lanes.everyLaneMoves, holdLane('ashgrove', lane, (r) => r.delays[i].ended)]),
+  ),
   liars: [
+    ['large deposits that wait for the end, while the p99 holds', money.deliveredInTime, holdLane('ashgrove', 2, () => Infinity)],
     ['a redirected batch that passes', theft.cheatsGetNowhere, (r) => (r.tricks.find(({ trick }) => trick === 'redirected').passed = true)],
     ['a cheat who cannot make a true batch', theft.cheatsGetNowhere, (r) => r.tricks.forEach((trick) => (trick.passed = false))],
   ],
@@ -780,6 +797,7 @@ const LIES = {
   denials: falseAnswers.DENIALS,
   gateway: falseReports.GATEWAY,
   amnesia: falseReports.AMNESIA,
+  repeats: falseReports.REPEATS,
   payroll: [
     ['a row that is left out', payrolls.rowsArePaidOnce, (r) => r.orders.push({ ...aRow(r), amount: 1 })],
     ['a row that a refused file pays', payrolls.rowsArePaidOnce, (r) => (aRow(r).isDue = false)],

@@ -137,6 +137,15 @@ function withholdFinal(record) {
   record.statuses.push({ by, tx, asked: undone - 500, at: undone - 490, ...refusal() })
 }
 
+const overTheRate = () => ({ error: 'its nodes do not answer, or node_rate is spent' })
+
+/** Has a replica blame its `node_rate` for a mint, just after look-ups that did spend it. */
+function blameRateForAMint(record) {
+  askWhenCalm(READERS['a replica'], overTheRate, (_, { transfers }) => transfers?.[0].stage === 'minted')(record)
+  const { by, tx, asked, at } = record.statuses.at(-1)
+  record.statuses.push(...Array(20).fill({ by, tx, asked, at, unknown: true }))
+}
+
 export const MOVE = [['a successor that is stuck on old blocks', named.blocksAreRecent, (r) => (status(r, 'confirming').asked += 60_000)]]
 
 export const OUTAGES = [
@@ -261,6 +270,8 @@ function answerWhileCutOff({ faults, statuses }) {
 
 export const INCIDENT = [
   ...byEach('no answer for a held transfer', silence.answersAreGiven, (isIts) => askWhenCalm(isIts, refusal, isHeld)),
+  ['a `node_rate` that is blamed with room to spare', silence.answersAreGiven, askWhenCalm(READERS['a replica'], overTheRate, (_, { unknown }) => unknown)],
+  ['a `node_rate` that is blamed for what the index has', silence.answersAreGiven, blameRateForAMint],
   ['"signing" in a lane that is held', statuses.statusesAreTrue, waitInAHeldLane],
   ['"minted" for a transfer that is held', statuses.statusesAreTrue, (r) => (transfer(r, 'held').stage = 'minted')],
   ['"held" for a transfer that had ended', statuses.statusesAreTrue, holdWhatHadEnded],

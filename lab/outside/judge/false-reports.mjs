@@ -47,6 +47,12 @@ function refuse(r, what, status, code) {
   r.refusals.push({ amount, what, asked: at, at, status, code })
 }
 
+function keepCancelling(r) {
+  const { amount } = r.calls.findLast(({ what }) => what === 'cancel')
+  const at = Math.max(...r.faults.map(({ ready }) => ready), r.reorgs.at(-1).at, orderOf(r, { amount }).cancelling) + 12_000
+  r.calls.push({ what: 'cancel', amount, asked: at - 4000, at, status: 503, error: 'the payment will not be sent, but ends only once Brindle has' })
+}
+
 function forgetEvent(way) {
   return (r, { number } = report(r, 'archive', 'sent')) => without(r, (each) => each.what === way && each.number === number)
 }
@@ -64,6 +70,7 @@ const BOOKS = [
   ['a fee that was not paid', books.filtersAreExact, (r) => (aPage(r).transfers[0].fee_wei = '1')],
   ['an export that is cut short', books.exportsAreWhole, (r) => r.exports[0].rows.splice(1000)],
   ['a refill that is not booked', treasury.statementsAddUp, (r) => r.gatewayStatements[0].json.refills.sent.count--],
+  ['an order that is booked though no batch had it', treasury.statementsAddUp, (r) => Object.values(r.blocks).map((block) => delete block.carried)],
   ['gas for a dropped transaction', treasury.statementsAddUp, (r) => r.gatewayStatements[1].json.brindle.gas[0].transactions++],
   ['a line that comes twice', treasury.statementsAddUp, ({ gatewayStatements: [{ lines }] }) => lines.push(lines.find(({ kind }) => kind === 'instant'))],
   [
@@ -87,6 +94,8 @@ export const GATEWAY = [
         r.orders.find(({ fate }) => fate === 'mistaken'),
       ),
   ],
+  ['an order that is cancelled before its deadline', gateway.acknowledgedEndOnce, (r) => (ended(r, 'cancelled', 'sponsored', 'brindle').validBefore += 3600)],
+  ['an order that is set aside for good', gateway.acknowledgedEndOnce, (r) => (orderOf(r, report(r, 'list', 'queued')).validBefore -= 3600)],
   ['a payment that stays queued', gateway.acknowledgedEndOnce, (r) => (report(r, 'list', 'succeeded').status = 'queued')],
   ['a payment that nobody asked for', gateway.nothingIsUnrequested, (r) => move(r, { ...ended(r, 'succeeded', 'instant'), amount: 1 })],
   ['a treasury that is a millionth short', money.balancesAddUp, (r) => r.end.brindle.accounts[r.company.treasury].gained--],
@@ -120,6 +129,7 @@ export const GATEWAY = [
   ['a list that lacks a payment', gateway.listsAreWhole, (r) => r.listings.at(-1).amounts.pop()],
   ['a list in the wrong order', gateway.listsAreWhole, (r) => r.listings[0].amounts.reverse()],
   ['a 503 with no fault', gateway.requestsAreAnswered, (r) => r.calls.push({ ...r.calls.at(-1), asked: 0, at: 0, status: 503 })],
+  ['a cancellation that waits for an undisturbed Brindle', gateway.requestsAreAnswered, keepCancelling],
   ['an event that the reader is not given', events.feedMissesNothing, forgetEvent('feed')],
   ['an event that is not posted', events.feedMissesNothing, forgetEvent('webhook')],
   ['a post with a wrong signature', events.webhookTellsEveryChange, (r) => (r.signedPosts[0].signature += '=')],
@@ -156,6 +166,18 @@ export const AMNESIA = [
         'place',
         ({ source }) => (source.hash = '0x'),
       ),
+  ],
+]
+
+const meant = (r, form, isDue) => r.orders.find((order) => order.form === form && order.isDue === isDue)
+
+export const REPEATS = [
+  ['a deposit that is also paid instantly', gateway.repeatsPayNothing, (r) => move(r, meant(r, 'treasury', true))],
+  ['a cancelled order that is sent after all', gateway.repeatsPayNothing, (r) => move(r, meant(r, 'sponsored', false))],
+  [
+    '"cancelled" of an order that a stranger then submits',
+    gateway.repeatsPayNothing,
+    (r) => (report(r, 'cancel', 'queued', ({ isDue }) => isDue).status = 'cancelled'),
   ],
 ]
 

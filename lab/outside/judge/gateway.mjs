@@ -15,7 +15,7 @@ function dueEnds(h, order) {
   if (fate === 'withdrawn') return ['cancelled', ...refusals]
   if (fate === 'denied') return ['failed screening_denied', ...refusals]
   if (fate === 'unfunded') return ['failed insufficient_funds', 'failed order_expired', ...refusals]
-  const others = { hasty: ['cancelled'], bypassed: ['failed reference_used'] }[fate] ?? []
+  const others = fate === 'hasty' ? ['cancelled'] : []
   if (!h.isRefused(order)) return ['succeeded', ...others]
   const isPaidSince = recipient === h.unblocked && h.company.sawDebtPaid
   const ofTheBridge = ledger === 'ashgrove' ? 'refunded' : isPaidSince ? 'succeeded' : 'owed'
@@ -44,8 +44,8 @@ export function acknowledgedEndOnce(h, broke) {
     ends.push(endOf(last))
     if (last?.what === 'list' && isSetAside(last) && !outlasts(order, last.at)) broke('it was set aside, and never ended', order, last)
     const early = told.of(order).find((each) => isEnd(each) && isUnpaid(each) && each.at < 1000 * order.validBefore)
-    if (early && !moves.length) broke('it was given up while a ledger could still pay it', order, early)
-    const paid = (last && isUnpaid(last) ? byGateway : moves).filter(({ block }) => block.survived).length
+    if (early) broke('it was given up while a ledger could still pay it', order, early)
+    const paid = moves.filter(({ block }) => block.survived).length
     if (!dueEnds(h, order).includes(endOf(last))) broke(`it ended as ${endOf(last)}`, order)
     else if (paid !== (isUnpaid(last) ? 0 : 1)) broke(`it is called ${last.status}, and was paid ${paid} times`, order)
   }
@@ -60,6 +60,18 @@ export function nothingIsUnrequested(h, broke) {
   const debits = [...h.takings, ...h.handovers].filter(({ from }) => accounts.has(from))
   for (const { from, amount, tx } of debits) if (h.order.get(amount)?.sender !== from) broke('nobody asked for it', { from, amount, tx })
   return `${debits.length} debits of ${accounts.size} accounts, and ${h.refills.length} refills`
+}
+
+/** For a story that says of each payment whether it `isDue`, however often and in whatever way it is then asked for. */
+export function repeatsPayNothing(h, broke) {
+  const [told, orders] = [reportsIn(h), h.orders.filter(({ isDue }) => isDue !== undefined)]
+  for (const order of orders) {
+    const paid = told.moves(order).filter(({ block }) => block.survived || !order.isDue).length
+    if (paid !== Number(order.isDue)) broke(`it was paid ${paid} times`, order)
+    const denial = told.of(order).find((report) => isEnd(report) && isUnpaid(report))
+    if (paid && denial) broke(`it was paid, and called ${denial.status}`, order)
+  }
+  return tally(orders.map(({ isDue }) => (isDue ? 'paid once' : 'never paid')))
 }
 
 export function keysGiveOnePayment(h, broke) {
@@ -157,6 +169,8 @@ export function cancelledIsNeverPaid(h, broke) {
   }
   const asked = told.orders.filter(({ cancelling }) => cancelling)
   if (!asked.some(({ isCancelled }) => isCancelled)) broke('nothing was cancelled')
+  const hasEnded = (order) => order.form === 'sponsored' && told.of(order).some(({ status }) => status === 'cancelled')
+  if (!asked.some(hasEnded)) broke("no customer's order was followed from its cancellation to its end")
   return tally(asked.map(({ fate, isCancelled }) => `${fate} ${isCancelled ? 'in time' : 'too late'}`))
 }
 
@@ -222,6 +236,19 @@ export function listsAreWhole(h, broke) {
   return `${h.listings.length} lists of up to ${stored.length} payments`
 }
 
+/** The leader's next transaction is in a block in this time, and a replica learns in that time that the block is final. */
+const [LINKED_MS, NOTICED_MS] = [2000, 1500]
+
+/** Whether a cancellation cannot yet have been final on Brindle. A reorg there, or a fault of the gateway or of a validator, starts that again. */
+function awaitsBrindle(h, { what, amount, at, error }) {
+  if (what !== 'cancel' || !/will not be sent, but ends only once/.test(error)) return false
+  const faults = [...h.faults, ...h.copies].filter(({ began, targets }) => began < at && targets.some((name) => /^(gateway|brindle)/.test(name)))
+  const reorgs = h.reorgs.filter(({ ledger, asked }) => ledger === 'brindle' && asked < at)
+  const since = Math.max(h.order.get(amount).cancelling, ...faults.map(({ ready }) => ready), ...reorgs.map((reorg) => reorg.at))
+  const link = h.chain.brindle.find(({ stamp }) => stamp >= since + LINKED_MS)
+  return !link || at < h.finality(link, amount).seen + NOTICED_MS
+}
+
 /** A replica is excused while it or the database is out, and while another is frozen in a write. A cancellation also needs the ledgers. */
 export function requestsAreAnswered(h, broke) {
   const spans = [
@@ -231,7 +258,9 @@ export function requestsAreAnswered(h, broke) {
     ]),
     ...h.stalls.map((stall) => ({ ...stall, hits: () => true })),
   ]
-  const calm = h.calls.filter((call) => !spans.some(({ from, to, hits }) => from <= call.at && call.asked <= to + STALE_MS && hits(call)))
+  const calm = h.calls.filter(
+    (call) => !awaitsBrindle(h, call) && !spans.some(({ from, to, hits }) => from <= call.at && call.asked <= to + STALE_MS && hits(call)),
+  )
   for (const call of calm) if (!isDefinite(call.status)) broke(`no fault explains that it had no answer within ${PATIENCE_MS} ms`, call)
   const waits = calm.flatMap(({ what, asked, at }) => (what === 'create' ? at - asked : [])).sort((a, b) => a - b)
   if (!waits.length) broke('nothing was asked without a fault')

@@ -7,6 +7,7 @@ import * as errands from './errands.mjs'
 import * as events from './events.mjs'
 import * as gateway from './gateway.mjs'
 import { History } from './history.mjs'
+import * as lanes from './lanes.mjs'
 import * as ledgers from './ledgers.mjs'
 import * as merchant from './merchant.mjs'
 import * as money from './money.mjs'
@@ -41,6 +42,7 @@ const PROMISES = new Map([
   [money.rolesAreBounded, 'no role can do more at once than SECURITY.md says'],
   [money.rulesHold, 'the contracts keep their rules about time, notices, commands, the Slot, segments, references, signed orders and losses'],
   [money.deliveredInTime, 'P5: p99 from finality to delivery is under 30 s'],
+  [lanes.everyLaneMoves, 'while the quorum needs a signer that is behind, every lane is only that much later'],
   [money.oneMintBatchABlock, 'the Minter takes one delivery a block'],
   [money.neverPaused, 'the monitor does not pause an honest bridge'],
   [money.auditAgrees, 'the audit finds it sound'],
@@ -109,6 +111,7 @@ const PROMISES = new Map([
   [gateway.acknowledgedEndOnce, 'each payment that the gateway acknowledges ends once and as it should, and none that it refuses is paid'],
   [gateway.nothingIsUnrequested, 'no money leaves the treasury or a customer without a request'],
   [gateway.keysGiveOnePayment, 'a key gives one payment at any replica, which is never forgotten, and a request that clashes with it is refused'],
+  [gateway.repeatsPayNothing, 'a payment that comes again in another guise is paid once, and never after a "no"'],
   [gateway.endsNeverChange, 'a final status never changes'],
   [gateway.reportsAreTrue, 'every status that the gateway gives or posts is true of the blocks that it names'],
   [gateway.cancelledIsNeverPaid, 'a cancelled payment is paid on no branch, and only a request cancels one'],
@@ -230,6 +233,7 @@ export const STORIES = {
     webhooks.idsNameBodies,
   ],
   liars: [...UNROBBED, money.deliveredInTime, theft.cheatsGetNowhere],
+  laggards: [...UNROBBED, lanes.everyLaneMoves],
   obstacles: [...UNROBBED, ...Object.values(obstacles)],
   changes: [...UNROBBED, ...Object.values(changes)],
   theft: [...INCIDENT, theft.voidsAreExplained],
@@ -277,6 +281,7 @@ export const STORIES = {
   peak: [...UNROBBED, ledgers.minorityDoesNothing, sieges.peakIsCarried],
   gateway: [...COMPANY, ...Object.values(books), gateway.shortFloatKeepsOrder, webhooks.retriesKeepTheRules],
   amnesia: COMPANY,
+  repeats: [...UNROBBED, gateway.repeatsPayNothing, gateway.nothingIsUnrequested, money.drillsGoAsWritten],
   payroll: [...UNROBBED, ...Object.values(payrolls), money.deliveredInTime, money.drillsGoAsWritten],
   exodus: [...UNROBBED, move.lossIsShared, move.exitsShareAlike, move.thiefGetsNoMoreTime, money.drillsGoAsWritten],
   surge: [...UNROBBED.filter((check) => check !== statuses.deliveriesAreFound), ...ANY_GATEWAY, sieges.surgeIsCarried],

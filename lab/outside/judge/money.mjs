@@ -210,7 +210,13 @@ export function drillsGoAsWritten(h, broke) {
   return h.drills.map(({ rule }) => rule).join('; ')
 }
 
-/** Times the orders that `counts`, from their finality to the delivery that survived, unless `from` or `ends` says otherwise. */
+const percentile = (sorted, share) => sorted[Math.ceil(share * sorted.length) - 1]?.wait
+const inSeconds = (ms) => `${(ms / 1000).toFixed(1)} s`
+
+/**
+ * Times the orders that `counts`, from their finality to the delivery that survived, unless `from` or `ends` says otherwise.
+ * A deeper lane has too few to move the p99, so it has a p99 of its own. That may be late only if lane 0 once waited as long.
+ */
 export function deliveredInTime(h, broke, counts = () => true, from = undefined, ends = ({ block }) => block.survived) {
   return LEDGERS.map((ledger) => {
     const waits = h.orders
@@ -222,12 +228,14 @@ export function deliveredInTime(h, broke, counts = () => true, from = undefined,
             .filter(ends)
             .map(({ block }) => block.seen),
         )
-        return delivered - (from?.(order, delivered) ?? h.finality(h.taking(order).block, order.amount).notBefore)
+        return { lane: laneOf(order.amount), wait: delivered - (from?.(order, delivered) ?? h.finality(h.taking(order).block, order.amount).notBefore) }
       })
-      .sort((a, b) => a - b)
-    const [p50, p99, max] = [0.5, 0.99, 1].map((share) => waits[Math.ceil(share * waits.length) - 1])
-    const summary = `to ${other(ledger)} p50 ${(p50 / 1000).toFixed(1)} s, p99 ${(p99 / 1000).toFixed(1)} s, max ${(max / 1000).toFixed(1)} s`
-    if (!(p99 < P99_LIMIT_MS)) broke(summary)
+      .sort((a, b) => a.wait - b.wait)
+    const [p50, p99, max] = [0.5, 0.99, 1].map((share) => percentile(waits, share))
+    const inLane = index(waits, ({ lane }) => lane)
+    const deeper = Math.max(...[1, 2].map((lane) => percentile(inLane(lane), 0.99) ?? 0))
+    const summary = `to ${other(ledger)} p50 ${inSeconds(p50)}, p99 ${inSeconds(p99)}, max ${inSeconds(max)}, a deeper lane's p99 ${inSeconds(deeper)}`
+    if (!(p99 < P99_LIMIT_MS) || (deeper >= P99_LIMIT_MS && deeper > percentile(inLane(0), 1))) broke(summary)
     return summary
   }).join('; ')
 }

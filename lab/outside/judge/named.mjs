@@ -1,10 +1,10 @@
 // Which blocks an answer may name: true ones, recent ones, and none below what the caller or the reader's own nodes had.
-import { LEDGERS, other } from '../play/wire.mjs'
+import { LEDGERS, laneOf, other } from '../play/wire.mjs'
 import { STALE_MS } from './answers.mjs'
 import { branchesOf, isConfirmedPrefix, withBranches } from './branches.mjs'
 import { restartsBy } from './ledgers.mjs'
 import { briefly, hasGoodMajority, heightsIn, isReplica, maxHeadAge, questions, shownTo } from './readers.mjs'
-import { allStatuses, isFinal, legsOf, placeOf } from './statuses.mjs'
+import { allStatuses, amountOf, isFinal, legsOf, placeOf } from './statuses.mjs'
 
 /** A replica may take this long to index a block. */
 const INDEXING_MS = 2000
@@ -46,13 +46,14 @@ function mayBeOld(answer) {
 function reaches(h, answer, at, ledger, height) {
   if (at[ledger].number >= height) return true
   const source = at[other(ledger)]
-  const isAhead = (block) => [0, 1, 2].some((lane) => !isConfirmedPrefix(h, block, source, lane))
+  const isAhead = (block, lanes = [0, 1, 2]) => lanes.some((lane) => !isConfirmedPrefix(h, block, source, lane))
   const next = h.atHeight(`${ledger} ${at[ledger].number + 1}`)
   const newest = h.chain[ledger].findLast(({ notBefore }) => notBefore <= answer.at)
   if (!source) return false
-  // Where the newest blocks do not fit, the Go client goes back to a destination that is no newer than the source.
-  const isAsNewAsItsSource = next.every(({ stamp }) => stamp > source.stamp) && !isReplica(answer) && isAhead(newest)
-  return isAsNewAsItsSource || next.some((block) => block.parent === at[ledger].hash && isAhead(block))
+  if (isReplica(answer) || answer.about === 'audit') return next.some((block) => block.parent === at[ledger].hash && isAhead(block))
+  // Where the newest blocks do not fit in a transfer's lane, the Go client's status goes back to a destination that is no newer than the source.
+  const lanes = (answer.transfers ?? answer.found ?? []).map((transfer) => laneOf(amountOf(transfer)))
+  return next.every(({ stamp }) => stamp > source.stamp) && [newest, ...next].some((block) => isAhead(block, [...new Set(lanes)]))
 }
 
 export function blocksAreRecent(h, broke) {

@@ -1,9 +1,11 @@
 // "Cannot tell" is never false, so a bridge could keep most promises by saying nothing else. It is allowed only of a reader that is down
 // or catching up, that lacks most of its nodes, or whose newest block is older than `max_head_age`. No signer is ever a cause.
+import { usageBetween } from '../play/cores.mjs'
 import { LEDGERS, other } from '../play/wire.mjs'
 import { STALE_MS } from './answers.mjs'
 import { isConfirmedPrefix } from './branches.mjs'
 import { index } from './history.mjs'
+import { rateWasSpent } from './node-rate.mjs'
 import { briefly, hasGoodMajority, heightsIn, isReplica, maxHeadAge, nodesOf, questions, shownTo } from './readers.mjs'
 import { isFinal } from './statuses.mjs'
 
@@ -79,9 +81,13 @@ export function explainer(h) {
       const had = (each) => shown.height(question, each, question.at - INDEXED_MS)
       // A replica stays at the last pair of blocks that fit, for as long as that is fresh. So one ledger's block can hold the other back.
       const isAhead = (block) => [0, 1, 2].some((lane) => !isConfirmedPrefix(h, block, h.chain[other(block.ledger)][had(other(block.ledger))], lane))
+      const waitsFor = (block) =>
+        block.ledger === ledger
+          ? block.number <= height
+          : h.atHeight(`${ledger} ${height}`).some((wanted) => [0, 1, 2].some((lane) => !isConfirmedPrefix(h, wanted, h.blocks.get(block.parent), lane)))
       const isHeldBack = (block) => {
         const age = question.asked - block.stamp
-        return age >= -MIN_BLOCK_MS && age < maxHeadAge(question, 'brindle') && isAhead(block) && !isAhead(h.blocks.get(block.parent))
+        return age >= -MIN_BLOCK_MS && age < maxHeadAge(question, 'brindle') && isAhead(block) && !isAhead(h.blocks.get(block.parent)) && waitsFor(block)
       }
       return had(ledger) < height || (isReplica(question) && h.all.some(isHeldBack))
     })
@@ -104,12 +110,22 @@ export function explainer(h) {
       const inbox = h.chain[other(ledger)].findLast(({ notBefore }) => notBefore <= question.at)
       return [0, 1, 2].some((lane) => !isConfirmedPrefix(h, inbox, source, lane))
     })
+  // Only the nodes know a hash that the index lacks, and a client may ask them only so often (docs/api.md).
+  const wasSpent = rateWasSpent(h)
+  const mustHaveIndexed = (question) =>
+    [h.queuedBy, h.consumedBy]
+      .flatMap((entriesOf) => entriesOf(question.tx))
+      .some(
+        ({ block }) =>
+          block.survived && block.seen < question.asked - INDEXED_MS && block.number <= shown.height(question, block.ledger, question.asked - INDEXED_MS),
+      )
+  const askedTooMuch = (question) => /node_rate is spent/.test(question.error) && !question.id && !mustHaveIndexed(question) && wasSpent(question)
   return (question) => {
     const { by, through, nodes, ledgers, asked, at, silent } = question
     const key = `${by} ${through} ${nodes} ${ledgers}`
     if (!known.has(key)) known.set(key, spansOf(question))
     if (known.get(key).some(({ from, to, only }) => from <= at && asked <= to && (!only || only(question)))) return true
-    if (awaitsItsSource(question) || awaitsRegrowth(question)) return true
+    if (awaitsItsSource(question) || awaitsRegrowth(question) || askedTooMuch(question)) return true
     const moments = [at, ...Array.from({ length: 1 + STALE_MS / 1000 }, (_, i) => asked - 1000 * i)]
     return (
       Boolean(silent) &&
@@ -122,10 +138,15 @@ export function answersAreGiven(h, broke) {
   const isExplained = explainer(h)
   const all = questions(h).filter(hasGoodMajority)
   const calm = all.filter((question) => !isExplained(question))
+  const coresDuring = ({ asked, at }) => {
+    const [before, after] = [h.ticks.findLast((each) => each.at <= asked), h.ticks.find((each) => each.at > at)]
+    return `(cores: ${usageBetween(before, after)})`
+  }
   for (const question of calm) {
     const waited = question.at - question.asked
-    if (question.silent) broke('no fault explains its silence', briefly(question))
-    else if (waited > PATIENCE_MS + (question.minBlock ? MIN_BLOCK_MS : 0)) broke(`no fault explains a wait of ${waited} ms`, briefly(question))
+    if (question.silent) broke('no fault explains its silence', coresDuring(question), briefly(question))
+    else if (waited > PATIENCE_MS + (question.minBlock ? MIN_BLOCK_MS : 0))
+      broke(`no fault explains a wait of ${waited} ms`, coresDuring(question), briefly(question))
   }
   if (!calm.length) broke('nothing was asked without a fault')
   const waits = calm.flatMap(({ asked, at, minBlock }) => (minBlock ? [] : at - asked)).sort((a, b) => a - b)

@@ -98,16 +98,17 @@ function untruthOfUnsent(h, at, transfer) {
   return stage !== 'pending' && payments.some(isTheSame) && 'it does not say that another transaction had paid its reference'
 }
 
+/** A replica that saw an entry with its confirmations keeps them when a shorter branch replaces that one (docs/api.md). */
+export const mayRemember = (h, at, { block, amount }) =>
+  at.isOfReplica &&
+  h
+    .atHeight(`${block.ledger} ${block.number + h.depth(block, amount) - 1}`)
+    .some((each) => !each.survived && each.notBefore <= at.answeredAt && isOn(h, block, each))
+
 function untruthOfDepth(h, at, { block, amount }, { confirmations: { have, need } }) {
   if (h.tags) return undefined // No block records a finality tag, so tags.mjs judges that by the clock.
   if (need !== h.depth(block, amount)) return `it did not need ${need} confirmations`
-  // A replica remembers that a block had its confirmations on a branch that a shorter one has replaced.
-  if (
-    at.isOfReplica &&
-    have === need &&
-    h.atHeight(`${block.ledger} ${block.number + need - 1}`).some((each) => !each.survived && each.notBefore <= at.answeredAt && isOn(h, block, each))
-  )
-    return undefined
+  if (have === need && mayRemember(h, at, { block, amount })) return undefined
   return Math.min(have, need) !== Math.min(at[block.ledger].number - block.number + 1, need) && `it did not have ${have} confirmations`
 }
 

@@ -17,9 +17,9 @@ const KINDS_OF_LINE = {
 /** All that the treasury's transactions carried. Each has the `part` that counts it, and the ledger that it left. */
 function journeysOf(h, at, transactions) {
   const { treasury } = h.company
-  // An order that somebody else submitted counts unless the gateway saw that first. All statements must make the same choice.
-  const listed = new Set(h.gatewayStatements.flatMap(({ lines }) => lines.map(({ amount }) => exactly(amount))))
-  const isCarried = ({ tx, block, amount }) => block.survived && (transactions.has(tx) || (h.order.get(amount)?.fate === 'bypassed' && listed.has(amount)))
+  // An order that somebody else submitted counts only if the gateway had put it in a batch, which the blocks show.
+  const batched = new Set(h.all.flatMap(({ carried = [] }) => carried))
+  const isCarried = ({ tx, block, amount }) => block.survived && (transactions.has(tx) || batched.has(amount))
   const crossing = h.events('Queued').filter((entry) => isCarried(entry) && KINDS[entry.kind] !== 'refund')
   return [
     ...crossing.map((entry) => {

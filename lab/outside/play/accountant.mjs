@@ -29,9 +29,9 @@ export async function askSelection(api, record) {
   const filter = { [pick(['address', 'sender', 'recipient'])]: someAccount(record), ...somePeriod(), ...some }
   const selection = { by: api.name, filter, pages: [] }
   for (let cursor; !selection.isWhole && selection.pages.length < MOST_PAGES; ) {
-    const { body } = await askReplica(api, 'transfers', { ...filter, limit: 20, cursor })
+    const { body, noted } = await askReplica(api, 'transfers', { ...filter, limit: 20, cursor })
     if (!body) break
-    selection.pages.push({ by: api.name, asOf: body.as_of, transfers: plain(body.transfers) })
+    selection.pages.push({ ...noted, transfers: plain(body.transfers) })
     ;[cursor, selection.isWhole] = [body.next, !body.next]
   }
   if (selection.pages.length) record.selections.push(selection)

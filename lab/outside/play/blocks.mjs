@@ -39,6 +39,15 @@ export class Blocks {
     }
   }
 
+  /** The orders that somebody else submits too, and whose signatures are in the treasury's transactions of a block. */
+  async #carriedIn(node, { hash }) {
+    const { treasury, shared = [] } = this.record.company ?? {}
+    if (!shared.length) return undefined
+    const { transactions } = await rpc(node, 'eth_getBlockByHash', hash, true)
+    const inputs = transactions.filter(({ from }) => from === treasury).map(({ input }) => input)
+    return shared.filter(({ r }) => inputs.some((input) => input.includes(r))).map(({ amount }) => amount)
+  }
+
   async #read(ledger, node, hash) {
     const { bridge, token, governance, references, custodian, reader, inbox, successor, opened } = this.record.ledgers[ledger]
     const header = await rpc(node, 'eth_getBlockByHash', hash, false)
@@ -68,6 +77,7 @@ export class Blocks {
           ran: receipt.status === '0x1',
           wei: `${BigInt(receipt.gasUsed) * BigInt(receipt.effectiveGasPrice)}`,
         })),
+      carried: await this.#carriedIn(node, header),
       events: decode(
         receipts.flatMap(({ logs }) => logs).filter(({ address }) => [bridge, token, governance, references, custodian, successor].includes(address)),
       ),

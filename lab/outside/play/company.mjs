@@ -34,7 +34,7 @@ export class Company {
     const listeners = new Listeners(network, record, gateway)
     const company = Object.assign(new Company(), { network, record, sender, users, gateway, listeners, treasury: network.account('treasury') })
     company.customers = Array.from({ length: customers }, newCustomer)
-    record.company = { treasury: company.treasury.address.toLowerCase(), maxBodyBytes }
+    record.company = { treasury: company.treasury.address.toLowerCase(), maxBodyBytes, shared: [] }
 
     const hooks = [await listeners.webhook(maxBodyBytes), screens ? await listeners.screening((amount) => company.#orders.get(amount)) : '']
     await Promise.all(gateway.replicas.map((replica) => network.reconfigure(replica, (toml) => [toml, tables, ...hooks].join('\n'))))

@@ -9,9 +9,9 @@ import { batchOf, numbered, UNIT } from './wire.mjs'
 const BATCH = 500
 const LONGEST_RUN_MS = 150_000
 /** A shell reads each of these otherwise than Go or JSON quotes it. */
-const AWKWARD_REFERENCES = ['rent $500 May', 'invoice `7` \\ "é"', "row 3's\u200d!"]
+const AWKWARD_REFERENCES = ['rent $500 May', 'invoice `7` \\ "é"', "row 3's\u200dé!"]
 /** These look like other references, so they are refused. */
-const UNCLEAN_REFERENCES = ['invoice\u00a07', "row 3's\r"]
+const UNCLEAN_REFERENCES = ['invoice\u00a07', "row 3's\r", "row 3's\u200d!"]
 
 export class Errands {
   constructor(network, sender, record) {

@@ -30,12 +30,12 @@ export class Gateway {
   }
 
   /** Makes one request of one replica. */
-  async ask(what, path, { body, key, replica = pick(this.replicas), token = this.network.api_key } = {}) {
-    const headers = { authorization: `Bearer ${token}`, ...(key && { 'idempotency-key': key }) }
+  async ask(what, path, { body, key, origin, amount, replica = pick(this.replicas), token = this.network.api_key } = {}) {
+    const headers = { authorization: `Bearer ${token}`, ...(key && { 'idempotency-key': key }), ...(origin && { origin }) }
     const text = typeof body === 'string' ? body : JSON.stringify(body)
     const { result, error, asked, at } = await timed(() => exchange(`${replica.url}/v1/${path}`, text, headers, PATIENCE_MS))
     const json = result && JSON.parse(result.reply)
-    const call = { what, by: replica.name, asked, at, status: result?.status, code: json?.error?.code, error: json?.error?.message ?? error }
+    const call = { what, amount, by: replica.name, asked, at, status: result?.status, code: json?.error?.code, error: json?.error?.message ?? error }
     this.record.calls.push(call)
     return { ...call, json }
   }
@@ -75,7 +75,7 @@ export class Gateway {
 
   async cancel(order) {
     order.cancelling ??= Date.now()
-    const reply = this.#note(order, await this.insist('cancel', `payments/${this.ids.get(order.amount)}/cancel`, { body: '' }))
+    const reply = this.#note(order, await this.insist('cancel', `payments/${this.ids.get(order.amount)}/cancel`, { body: '', amount: order.amount }))
     if (reply.status === 200) order.isCancelled = true
     // Only a database that has lost the payment does not know it.
     if (reply.status === 404 && this.record.losses.length) await this.create(order).then(() => this.cancel(order))

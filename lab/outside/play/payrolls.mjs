@@ -15,6 +15,7 @@ const table = (rows, header, separator, cells) => [header, ...rows.map(cells)].m
 /** Ways in which a spreadsheet saves the same rows. */
 export const SAVED_AS = {
   plain: (rows) => table(rows, ['recipient', 'amount', 'reference'], ',', (row) => [row.recipient, row.written ?? exactly(row), row.text]),
+  noted: (rows) => table(rows, ['reference', 'recipient', 'amount', 'note'], ',', (row) => [row.text, row.recipient, row.written ?? exactly(row)]),
   german: (rows) =>
     `\ufeff${table(rows, ['Reference', 'Name', 'Amount', 'Recipient'], ';', (row) => [`${row.text} `, '"Groß; Jo"', exactly(row).replace('.', ','), row.recipient])}`,
   unicode: (rows) =>

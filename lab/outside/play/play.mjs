@@ -53,6 +53,7 @@ const LISTS = [
   'faults',
   'copies',
   'stalls',
+  'ticks',
   'reorgs',
   'troubles',
 ]

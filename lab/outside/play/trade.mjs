@@ -75,8 +75,9 @@ export const DEALS = {
 
   /** Somebody else submits the customer's order too. */
   async bypassed(company, units) {
-    const { gateway, sender, users, network } = company
+    const { gateway, sender, users, network, record } = company
     const { order, args } = await company.signed('brindle', units, { fate: 'bypassed' })
+    record.company.shared.push({ amount: order.amount, r: args[1].signature.slice(2, 66) })
     const submit = () => sender.call('brindle', pick(users.wallets), network.ledgers.brindle.bridge, 'burnFor', args, { amounts: [order.amount] })
     await Promise.all([sleep(between(0, 1500)).then(() => gateway.create(order)), sleep(between(0, 3000)).then(submit)])
   },

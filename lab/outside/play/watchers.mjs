@@ -3,6 +3,7 @@ import { randomBytes } from 'node:crypto'
 import { toHex } from 'viem'
 import { askSelection, askStatement } from './accountant.mjs'
 import { http, pick, repeat, rpc, timed } from './ask.mjs'
+import { readTicks } from './cores.mjs'
 import { askApi, askAudit, askBalance, askDelivery, askHealth, askList, askQuote, askReserves, askStatus, auditThrough, quoteByCommand } from './questions.mjs'
 import { Sdk } from './sdk.mjs'
 import { DIRECTION, HEIGHT_PAGE, LEDGERS, plain } from './wire.mjs'
@@ -61,6 +62,7 @@ export function watch(signal, network, record, blocks, { feedsOf, commandPause, 
     repeat(signal, Math.max(3000, commandPause), () => askTheRest(network, record, sdk())),
     repeat(signal, 15_000, () => askAudit(network, record)),
     noteStalls(signal, record),
+    repeat(signal, 500, () => record.ticks.push(readTicks())),
   ])
 }
 

@@ -1,34 +1,12 @@
 // A gateway on SQLite loses its database twice under traffic, with batches waiting in both mempools: once to a backup, and once for
 // good. Each time it is first started as it is. The company then follows docs/runbooks/gateway-recovery.md, and sends everything again.
-import { writeFileSync } from 'node:fs'
-import { join } from 'node:path'
-import { eventually } from '../play/ask.mjs'
 import { Company } from '../play/company.mjs'
-import { expectExit, note } from '../play/drills.mjs'
 import { seconds } from '../play/faults.mjs'
+import { recoverGateway } from '../play/gateway-recovery.mjs'
 import { LASTING_DEALS, topUp, trade } from '../play/trade.mjs'
 import { LEDGERS } from '../play/wire.mjs'
 
 let company
-
-async function recover(stage) {
-  const { network, record } = stage
-  const [{ gateway }, replica] = [company, network.named('gateway-1')]
-  network.restart(replica)
-  const asksForRecovery = async () => (await gateway.ask('account', 'account')).code === 'needs_recovery'
-  note(stage, 'a gateway finds out that its database has lost data', true, await eventually('`needs_recovery`', asksForRecovery, 30).catch(String))
-  await network.kill(replica)
-
-  const run = (flags, timeout = 240_000) => network.run(['gateway', 'recover', '--config', join(replica.dir, 'config.toml'), ...flags], timeout)
-  await run([], 5000)
-  const { stdout, stderr } = await run([])
-  const [listed, file] = [new Set(`${stdout}${stderr}`.match(/key-\d+/g)), join(replica.dir, 'keys.txt')]
-  if (!listed.size) return
-  const cancelled = record.orders.filter(({ key, isCancelled }) => isCancelled && listed.has(key))
-  writeFileSync(file, cancelled.map(({ key }) => `${key}\r\n`).join(''))
-  note(stage, 'a recovery lists the payments that were cancelled after the backup', true, cancelled.length > 0)
-  await expectExit(stage, 'a recovery ends once they are reviewed', 0, /takes payments again/, run(['--cancel', file, '--pay-queued']))
-}
 
 async function lose(stage, verb) {
   const [{ record, faults }, { gateway }] = [stage, company]
@@ -39,7 +17,7 @@ async function lose(stage, verb) {
       record.losses.push({ at: Date.now() })
       acknowledged = record.orders.filter(({ amount, isCancelled }) => gateway.ids.has(amount) && !isCancelled)
       for (const { amount } of acknowledged) gateway.statuses.delete(amount)
-      await recover(stage)
+      await recoverGateway(stage, company)
     })
   await Promise.all([...LEDGERS.map((ledger) => faults.halt(ledger, 4)), seconds(3).then(strike)])
   for (let first = 0; first < acknowledged.length; first += 500) await gateway.createMany(acknowledged.slice(first, first + 500))

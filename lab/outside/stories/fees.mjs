@@ -48,7 +48,8 @@ export default {
         faults.strike('kill', 'coordinator-1', 25),
         seconds(10).then(() => faults.reorg('ashgrove', { depth: 4 })),
         seconds(15).then(() => faults.reorg('brindle', { depth: 2 })),
-        ...LEDGERS.map(async (ledger) => drill(`the SDK sends a batch on ${ledger}`, await sendMany(stage, ledger))),
+        ...LEDGERS.map(async (ledger) => drill(`the SDK sends a batch on ${ledger}`, await sendMany(stage, ledger, 500, byNumber))),
+        ...LEDGERS.map(async (ledger) => drill(`the SDK sends texts on ${ledger}`, await sendMany(stage, ledger, TEXTS[ledger], byText))),
         network
           .tryAdmin('refuse', '0x000000000000000000000000000000000000dEaD')
           .then(({ code, stderr }) => drill('the admin acts', code === 0 ? 'done' : stderr)),
@@ -79,12 +80,16 @@ async function retryOutgrown({ faults, errands }, ledger, wallet) {
   await errands.pay(errand, 'outgrown', undefined, ['--replace-pending'])
 }
 
-/** It uses numbers, because 500 texts take 12,300,000 gas, which the fee cap refuses above about 65 gwei. */
-async function sendMany({ network, users }, ledger) {
+/** So many texts fit the fee cap at 250 and 65 gwei, but not with the usual room for the fee to double. */
+const TEXTS = { ashgrove: 100, brindle: 400 }
+const byText = ({ amount }) => ({ reference: `order-${amount}` })
+const byNumber = (_, number) => ({ numbered: { series: 'payroll', number } })
+
+async function sendMany({ network, users }, ledger, length, nameOf) {
   const client = createTrestle({ deployment: network.listed, ...byLedger((each) => transport(pick(network.nodes(each)).rpc + network.nodePath)) })
-  const orders = Array.from({ length: 500 }, () => users.order(ledger, users.commander, 'by the SDK', 1, pick(users.recipients)))
-  const make = ({ recipient, amount }, number) =>
-    (ledger === 'ashgrove' ? deposit : burn)({ to: recipient, amount: formatUnits(BigInt(amount), 6), numbered: { series: 'payroll', number } })
+  const orders = Array.from({ length }, () => users.order(ledger, users.commander, 'by the SDK', 1, pick(users.recipients)))
+  const make = (order, number) =>
+    (ledger === 'ashgrove' ? deposit : burn)({ to: order.recipient, amount: formatUnits(BigInt(order.amount), 6), ...nameOf(order, number) })
   const { result, error } = await timed(() => sendBatch(client, { account: users.commander, orders: orders.map(make), signal: AbortSignal.timeout(30_000) }))
   if (result)
     users.record.txs.push({ ledger, hash: result.tx.toLowerCase(), amounts: orders.map(({ amount }) => amount), answers: [{ error: 'not recorded' }] })
