@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -11,14 +12,17 @@ import (
 // The reorg undoes six blocks of deliveries, and shuffles what it keeps. What it does not include again is in the mempool, or lost.
 func TestTheBlockAfterAReorgOfAshgroveMakesItGood(t *testing.T) {
 	t.Parallel()
-	for name, lose := range map[string]float64{"none is lost": 0, "half are lost": 0.5, "all are lost": 1} {
-		t.Run(name, func(t *testing.T) {
+	for _, c := range []struct {
+		second int
+		lose   float64
+	}{{5, 0}, {5, 0.5}, {5, 1}, {6, 0}, {6, 0.5}, {6, 1}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			onVault(t, func(s *stage) {
 				s.servePartners(0)
-				s.runMix(8*12+6, peak)
+				s.runMix(8*12+c.second, peak)
 				fork := s.head().Number - 6
-				s.reorg(fork, timesOf(s.chain()[fork+1:]), lose)
-				for range 6 {
+				s.reorg(fork, timesOf(s.chain()[fork+1:]), c.lose)
+				for range 12 - c.second {
 					if s.runMix(1, peak); s.coordinators[0].complaints[s.other().Side] != "<nil>" {
 						t.Errorf("the coordinator says %q", s.coordinators[0].complaints)
 					}

@@ -132,6 +132,16 @@ func TestOneBadNodeOfThreeChangesNoLookUp(t *testing.T) {
 				}
 			}
 			r.refuses(unknownTx, http.StatusNotFound, "There is no transfer")
+
+			// A busy machine may miss the usual patience now and then. A replica that waits for the bad node always would.
+			r.nodeWait = nodeWait
+			for _, tx := range []common.Hash{{7}, {8}, {9}} {
+				for tries := 1; r.request("/v1/transactions/"+tx.Hex()).Code == http.StatusServiceUnavailable; tries++ {
+					if tries == 30 {
+						t.Fatalf("%s is never answered within %s", tx, nodeWait)
+					}
+				}
+			}
 		})
 	}
 }

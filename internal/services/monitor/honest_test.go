@@ -288,6 +288,13 @@ func TestMonitorThatFallsBehindSaysSo(t *testing.T) {
 			w.monitor = busy
 			w.run(30 * time.Second)
 		},
+		"a stuck node, with too few mints to pause for": func(w *world) {
+			w.nodes[ashgrove].Lag = 15 * time.Minute
+			w.run(time.Minute)
+			w.idle = true
+			w.run(11 * time.Minute)
+			w.nodes[ashgrove].Lag = 0
+		},
 		"a review that cannot keep up": func(w *world) {
 			w.allowAStuckNode()
 			w.nodes[ashgrove].Lag = 15 * time.Minute

@@ -37,15 +37,25 @@ func (w *world) shareLoss(total *big.Int) {
 	}
 }
 
+// runBesideASlowNode has a node fall behind by two thirds of a duration. It never stands still for max_head_age.
+func (w *world) runBesideASlowNode(side protocol.Side, duration time.Duration) {
+	for range duration / (3 * time.Second) {
+		w.nodes[side].Lag += 2 * time.Second
+		w.run(3 * time.Second)
+	}
+}
+
 func TestAWindDownPausesNothing(t *testing.T) {
-	for _, lags := range [][2]time.Duration{{0, 0}, {3 * time.Minute, 0}, {0, 3 * time.Minute}} {
+	for name, lag := range map[string]func(*world){
+		"current nodes":             func(*world) {},
+		"Ashgrove's node stops":     func(w *world) { w.nodes[ashgrove].Lag = 3 * time.Minute },
+		"Brindle's node stops":      func(w *world) { w.allowAStuckNode(); w.nodes[brindle].Lag = 3 * time.Minute },
+		"Brindle's node is delayed": func(w *world) { w.runBesideASlowNode(brindle, 270*time.Second) },
+	} {
 		for _, first := range protocol.Sides {
-			t.Run(fmt.Sprint(first, lags), func(t *testing.T) {
+			t.Run(fmt.Sprint(first, " first, ", name), func(t *testing.T) {
 				w := startWindDown(t)
-				if lags[brindle] > 0 { // That node stands still while the thief redeems all its tokens.
-					w.allowAStuckNode()
-				}
-				w.nodes[ashgrove].Lag, w.nodes[brindle].Lag = lags[ashgrove], lags[brindle]
+				lag(w)
 				w.shareLoss(w.claims())
 				before := w.status(brindle)
 				w.resumeAsItIs(first, w.wipe)

@@ -49,7 +49,12 @@ type storm struct {
 	number          uint64 // the last in Alice's window
 	payees          int
 	kept, cancelled []store.ID
-	withheld        []*client.Authorization
+	withheld        []withheldOrder
+}
+
+type withheldOrder struct {
+	client.Authorization
+	id store.ID
 }
 
 func (s *storm) payee() (common.Address, protocol.Amount) {
@@ -77,7 +82,7 @@ func (s *storm) request() {
 			time.Sleep(time.Duration(s.random.IntN(600)) * time.Millisecond)
 			if _, err := s.db.Cancel(s.Context(), id); err == nil {
 				if s.cancelled = append(s.cancelled, id); requests[i].Order != nil {
-					s.withheld = append(s.withheld, requests[i].Order)
+					s.withheld = append(s.withheld, withheldOrder{*requests[i].Order, id})
 				}
 				continue
 			}
@@ -113,9 +118,7 @@ func (s *storm) judge() {
 			crossed = append(crossed, id)
 		}
 	}
-	for _, order := range s.withheld {
-		s.revoke(map[common.Address]keys.Key{alice.Address(): alice, bob.Address(): bob}[order.From], order.Direction, client.ReferenceOf(order.Order))
-	}
+	s.endWithheld()
 	for _, id := range s.cancelled {
 		var within time.Duration
 		if s.get(id).Sponsored {
@@ -129,6 +132,23 @@ func (s *storm) judge() {
 	s.expectTrue(crossed)
 	if open := must.Get(s.db.OpenBatches(s.Context(), 0, 1)); len(open) > 0 {
 		s.Errorf("batch %d is still open", open[0].Number)
+	}
+}
+
+// endWithheld has a stranger submit each order that is already called cancelled, which must pay nothing. Customers revoke the others.
+func (s *storm) endWithheld() {
+	c, _ := s.Connect()
+	defer c.Close()
+	var open []withheldOrder
+	for _, order := range s.withheld {
+		if s.get(order.id).Status != payments.Cancelled {
+			open = append(open, order)
+		} else if result := c.SubmitBatch(s.Context(), carol, []client.Authorization{order.Authorization})[0]; result.Err == nil {
+			s.Errorf("%s was called cancelled, and a stranger has had it paid", order.id)
+		}
+	}
+	for _, order := range open {
+		s.revoke(map[common.Address]keys.Key{alice.Address(): alice, bob.Address(): bob}[order.From], order.Direction, client.ReferenceOf(order.Order))
 	}
 }
 
