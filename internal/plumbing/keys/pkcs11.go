@@ -34,7 +34,7 @@ type moduleKey struct {
 	module  *pkcs11.Ctx
 	address common.Address
 
-	mu      sync.Mutex // A session does one thing at a time.
+	turn    chan struct{} // A session does one thing at a time.
 	session pkcs11.SessionHandle
 	private pkcs11.ObjectHandle
 	// openedAfter is modules.restarts as of when those two were got. They are void after any later restart.
@@ -44,7 +44,7 @@ type moduleKey struct {
 }
 
 func openPKCS11(config PKCS11, create bool) (Key, error) {
-	k := &moduleKey{config: config, module: pkcs11.New(config.Module)}
+	k := &moduleKey{config: config, module: pkcs11.New(config.Module), turn: make(chan struct{}, 1)}
 	if k.module == nil {
 		return nil, fmt.Errorf("cannot load %s: [key.pkcs11] module must be the path of the vendor's library", config.Module)
 	}
@@ -76,11 +76,17 @@ func (k *moduleKey) describe(err error) error {
 
 func (k *moduleKey) Address() common.Address { return k.address }
 
-// Sign restarts the library after a failure, since a token that was unplugged or restarted has lost its sessions. A key that has
+func (k *moduleKey) Sign(digest common.Hash) ([crypto.SignatureLength]byte, error) {
+	signature, err := signInTurn(k.turn, func() ([crypto.SignatureLength]byte, error) { return k.signOrRestart(digest) })
+	if err != nil {
+		return signature, k.describe(err)
+	}
+	return signature, nil
+}
+
+// signOrRestart restarts the library after a failure, since a token that was unplugged or restarted has lost its sessions. A key that has
 // only been cut off by another's restart opens a new session, and leaves that one's alone.
-func (k *moduleKey) Sign(digest common.Hash) (signature [crypto.SignatureLength]byte, err error) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
+func (k *moduleKey) signOrRestart(digest common.Hash) (signature [crypto.SignatureLength]byte, err error) {
 	if signature, err = k.signInSession(digest); err == nil {
 		return signature, nil
 	}
@@ -94,10 +100,7 @@ func (k *moduleKey) Sign(digest common.Hash) (signature [crypto.SignatureLength]
 		modules.restarts++
 		signature, err = k.signAfresh(digest)
 	}
-	if err != nil {
-		return signature, k.describe(err)
-	}
-	return signature, nil
+	return signature, err
 }
 
 func (k *moduleKey) signInSession(digest common.Hash) (none [crypto.SignatureLength]byte, _ error) {

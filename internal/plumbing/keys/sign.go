@@ -1,9 +1,11 @@
 package keys
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -68,4 +70,32 @@ func SignTxs(key Key, unsigned ...*types.DynamicFeeTx) ([]*types.Transaction, er
 		}
 	}
 	return txs, nil
+}
+
+// moduleTimeout is how long a hardware module has for a signature. A KMS has as long for all its tries.
+const moduleTimeout = 9 * time.Second
+
+var errSilent = errors.New("it has not answered within " + moduleTimeout.String())
+
+// signInTurn gives up on a call that cannot be interrupted. The call keeps the turn until it returns, so no others pile up behind it.
+func signInTurn(turn chan struct{}, sign func() ([crypto.SignatureLength]byte, error)) (none [crypto.SignatureLength]byte, _ error) {
+	timeout, done := time.After(moduleTimeout), make(chan error, 1)
+	select {
+	case turn <- struct{}{}:
+	case <-timeout:
+		return none, errSilent
+	}
+	var signature [crypto.SignatureLength]byte
+	go func() {
+		var err error
+		signature, err = sign()
+		<-turn
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return signature, err
+	case <-timeout:
+		return none, errSilent
+	}
 }
