@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,10 +30,13 @@ type Chain struct {
 	key    Key
 	grown  chan struct{}
 
-	mu      sync.Mutex
-	end     LinkHash
-	open    []*openBatch // Those that are not settled. Its elements never change, so a copy of the slice stays good.
-	trouble error
+	mu        sync.Mutex
+	end       LinkHash
+	open      []*openBatch // Those that are not settled. Its elements never change, so a copy of the slice stays good.
+	trouble   error
+	isRefused bool
+	// gasCap falls each time that a node refuses a transaction for its gas.
+	gasCap uint64
 
 	// Only Run uses these.
 	settled  int
@@ -41,7 +45,7 @@ type Chain struct {
 
 // NewChain returns a chain that ends with the last batch that was stored. The key must be an ordinary account's.
 func (c *Client) NewChain(key Key, side protocol.Side, end LinkHash) *Chain {
-	return &Chain{client: c, ledger: c.source(side.Outbound()), key: key, end: end, grown: make(chan struct{}, 1)}
+	return &Chain{client: c, ledger: c.source(side.Outbound()), key: key, end: end, gasCap: maxBatchGas, grown: make(chan struct{}, 1)}
 }
 
 // End returns what the next new batch must follow.
@@ -111,6 +115,20 @@ func (ch *Chain) Trouble() error {
 	return ch.trouble
 }
 
+// IsRefused reports whether the Trouble is that the contracts take no payments, as in a pause.
+func (ch *Chain) IsRefused() bool {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	return ch.isRefused
+}
+
+// mostGas returns what one transaction may have at a block.
+func (ch *Chain) mostGas(at *view) uint64 {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	return min(ch.gasCap, cmp.Or(at.head.MaxGas, ch.gasCap))
+}
+
 // Run sends the batches, and sends them again whenever the ledger lacks them, until ctx ends. Call it once.
 func (ch *Chain) Run(ctx context.Context) {
 	payer, leave := ch.ledger.payerOf(ch.key)
@@ -137,7 +155,10 @@ func (ch *Chain) Run(ctx context.Context) {
 		Trouble: func(err error) {
 			ch.mu.Lock()
 			defer ch.mu.Unlock()
-			ch.trouble = reasonOf(err)
+			ch.trouble, ch.isRefused = reasonOf(err), errors.Is(err, ErrRefused)
+			if ethrpc.IsGasTooHigh(err) {
+				ch.gasCap = max(ch.gasCap/2, leastGasCap)
+			}
 		},
 	})
 }

@@ -19,6 +19,8 @@ const (
 	maxLinked = 1_000
 	// gasPerInstant is the most that an instant payment takes: that of an issuer's token, to an account that holds none.
 	gasPerInstant = 45_000
+	// leastGasCap bounds how small a node that lies can make the batches.
+	leastGasCap = 2_000_000
 )
 
 // LinkedOrder is a payment of a LinkedBatch. Consecutive numbers, in a series for each lane, cost the least gas.
@@ -47,6 +49,10 @@ type LinkedBatch struct {
 
 // FitLinked returns how many of the first orders one linked batch can hold, if their numbers are consecutive in each lane.
 func FitLinked(orders []LinkedOrder, instant bool) int {
+	return fitLinked(orders, instant, maxBatchGas)
+}
+
+func fitLinked(orders []LinkedOrder, instant bool, mostGas uint64) int {
 	gas := uint64(protocol.Lanes * gasPerRun)
 	for i, order := range orders {
 		if gas += gasPerPayment; instant {
@@ -55,7 +61,7 @@ func FitLinked(orders []LinkedOrder, instant bool) int {
 		if order.isText() {
 			gas += gasPerText + gasPerRunOfTexts
 		}
-		if i == maxLinked || gas > maxBatchGas/2 { // The rest is slack for a ledger whose prices are higher.
+		if i == maxLinked || i > 0 && gas > mostGas/2 { // The rest is slack for a ledger whose prices are higher.
 			return i
 		}
 	}
@@ -64,10 +70,10 @@ func FitLinked(orders []LinkedOrder, instant bool) int {
 
 // fitting returns the first orders of a batch, as many as surely fit a transaction. That is all of those that FitLinked allowed,
 // unless orders that are left out, or new limits of the lanes, have split them into many groups.
-func fitting(limits protocol.LaneLimits, orders []LinkedOrder) []LinkedOrder {
+func fitting(limits protocol.LaneLimits, orders []LinkedOrder, mostGas uint64) []LinkedOrder {
 	for ; ; orders = orders[:len(orders)/2] {
 		groups, _ := taggedGroupsOf(limits, orders)
-		if gas, _ := gasOf(groups); gas <= maxBatchGas*3/4 {
+		if gas, _ := gasOf(groups); gas <= mostGas*3/4 || len(orders) <= 1 {
 			return orders
 		}
 	}
@@ -194,7 +200,8 @@ func (ch *Chain) estimated(ctx context.Context, at *view, b LinkedBatch) (step, 
 	if b.Instant { // A group may mix lanes.
 		limits = protocol.LaneLimits{protocol.MaxAmount, protocol.MaxAmount, protocol.MaxAmount}
 	}
-	b.Orders = fitting(limits, b.Orders)
+	mostGas := ch.mostGas(at)
+	b.Orders = fitting(limits, b.Orders[:fitLinked(b.Orders, b.Instant, mostGas*3/2)], mostGas)
 	orders, texts := ch.unpack(b.Orders)
 	found, err := at.lookUpTexts(ctx, texts)
 	if err != nil {

@@ -51,6 +51,13 @@ type Checked struct {
 	Limits   protocol.LaneLimits
 	Minimum  protocol.Amount
 	Final    uint64 // the newest block that is final in every lane
+
+	mostGas uint64
+}
+
+// Fit is FitLinked for this ledger, whose transactions may be smaller.
+func (c *Checked) Fit(orders []LinkedOrder, instant bool) int {
+	return fitLinked(orders, instant, c.mostGas)
 }
 
 // Check judges each of many orders by itself, as if they followed the batches that have been added. It needs a request for
@@ -66,6 +73,7 @@ func (ch *Chain) Check(ctx context.Context, orders []Order, options CheckOptions
 	}
 	state, _ := at.state(ctx) // deepestFinal has read it.
 	checked.Limits, checked.Minimum = state.Limits(), protocol.Amount(state.Terms.Minimum.Uint64())
+	checked.mostGas = ch.mostGas(at)
 	texts := map[int]claim{}
 	for i, order := range orders {
 		if order.Reference != "" {

@@ -14,20 +14,23 @@ import (
 const stuckAfter = 20 * time.Second
 
 // progress tells from a series of backlogs whether the gateway as a whole can send.
-type progress struct{ ledAt, sentAt time.Time }
+type progress struct{ ledAt, sentAt, stalledAt time.Time }
 
 func (p *progress) check(backlog *store.Backlog, now time.Time) error {
 	stalled := slices.IndexFunc(backlog.Routes[:], func(queue store.RouteBacklog) bool { return queue.Waiting.Code == treasury.CannotSend })
 	if backlog.Leader != "" || p.ledAt.IsZero() {
 		p.ledAt = now
 	}
-	if stalled < 0 || p.sentAt.IsZero() {
+	if stalled >= 0 {
+		p.stalledAt = now
+	}
+	if now.Sub(p.stalledAt) > stuckAfter || p.sentAt.IsZero() { // A new leader takes some seconds to find that it is stalled too.
 		p.sentAt = now
 	}
 	switch {
 	case backlog.LacksOldKeys:
 		return store.ErrOldKeysUnread
-	case now.Sub(p.sentAt) > stuckAfter:
+	case stalled >= 0 && now.Sub(p.sentAt) > stuckAfter:
 		return fmt.Errorf("the queue of %s stands still: %s", store.Routes[stalled], backlog.Routes[stalled].Waiting.Message)
 	case now.Sub(p.ledAt) > stuckAfter:
 		return errors.New("no replica leads; the database may take no writes")

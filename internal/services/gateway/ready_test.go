@@ -20,6 +20,7 @@ func TestAGatewayThatCannotSendIsNotReady(t *testing.T) {
 		if p.check(backlog, now.Add(time.Minute)) == nil {
 			t.Errorf("a gateway that is %s is ready", name)
 		}
+		must.NoError(t, p.check(&store.Backlog{Leader: "one"}, now.Add(time.Minute+time.Second)))
 		must.NoError(t, p.check(&store.Backlog{Leader: "one"}, now.Add(2*time.Minute)))
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/plumbing/database"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
 	"trestle.example/trestle/internal/services/gateway/intake"
@@ -71,7 +72,8 @@ func (r *replica) tasks(db *store.Store) ([]task, error) {
 	payer := treasury.New(treasury.Config{Client: r.bridge, Key: r.Key, Store: db, Float: r.config.Float, Log: r.Log, Registry: r.Metrics})
 	books := &statement.Books{Store: db, Accounts: slices.Compact([]common.Address{r.Key.Address(), r.sponsorKey.Address()}), Ledgers: r.bookLedgers}
 	dispatcher := dispatch.New(dispatch.Options{
-		Store: db, Client: r.bridge, Replica: name, Screen: screen, Followed: books.Keep, Log: r.Log, Registry: r.Metrics,
+		Store: db, Client: r.bridge, Replica: name, IsAlone: !database.IsPostgres(r.config.Location()),
+		Screen: screen, Followed: books.Keep, Log: r.Log, Registry: r.Metrics,
 		Carriers: func(term context.Context, _ *store.Term) ([]dispatch.Carrier, error) {
 			carriers, err := payer.Carriers(term)
 			for _, direction := range protocol.Directions {

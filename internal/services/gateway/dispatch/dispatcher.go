@@ -26,6 +26,8 @@ type Options struct {
 	Store   *store.Store
 	Client  *client.Client
 	Replica string
+	// IsAlone means that no other replica can use the database.
+	IsAlone bool
 	// Carriers is called at the start of each term, with a context that ends with the term. After an error the lease is given up.
 	Carriers func(ctx context.Context, term *store.Term) ([]Carrier, error)
 	Screen   Screener // nil allows every payment
@@ -42,12 +44,14 @@ type Dispatcher struct {
 	tracker   *client.Tracker
 	metrics   metrics
 	isLeader  atomic.Bool
+	gaveWayAt atomic.Pointer[time.Time]
+	startedAt time.Time
 	reachedAt [len(protocol.Sides)]atomic.Pointer[time.Time] // when each ledger last showed a current block
 }
 
 // New returns a Dispatcher that does nothing until it is Run.
 func New(options Options) *Dispatcher {
-	return &Dispatcher{options: options, tracker: options.Client.NewTracker(), metrics: newMetrics(options.Registry)}
+	return &Dispatcher{options: options, startedAt: time.Now(), tracker: options.Client.NewTracker(), metrics: newMetrics(options.Registry)}
 }
 
 // IsLeader reports whether this replica believes that it has the lease.

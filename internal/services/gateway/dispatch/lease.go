@@ -1,12 +1,14 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/protocol"
 )
 
 const (
@@ -22,11 +24,14 @@ const (
 	// replica leads for the sake of the other ledger, and offers the lease again after a while.
 	headStart     = 2 * time.Second
 	caretakerTerm = time.Minute
+	// unfitAfter is how long a leader may be unable to screen or to send before it lets another replica try.
+	unfitAfter = 10 * time.Second
 )
 
 var (
 	errLeaseLapsed = errors.New("the lease could not be renewed in time")
 	errCutOff      = errors.New("a ledger is out of reach")
+	errUnfit       = errors.New("it cannot screen or cannot send, and another replica may be able to")
 )
 
 func (d *Dispatcher) reachesLedgers() bool {
@@ -38,6 +43,24 @@ func (d *Dispatcher) reachesLedgers() bool {
 	return true
 }
 
+// isCutOff is false while a new replica has yet to try a ledger.
+func (d *Dispatcher) isCutOff(side protocol.Side) bool {
+	return time.Since(*cmp.Or(d.reachedAt[side].Load(), &d.startedAt)) > outOfReachAfter
+}
+
+// giveWay ends a term, unless that has just been tried.
+func (d *Dispatcher) giveWay(end context.CancelCauseFunc) {
+	if !d.options.IsAlone && !d.hasGivenWay() {
+		d.gaveWayAt.Store(new(time.Now()))
+		end(errUnfit)
+	}
+}
+
+func (d *Dispatcher) hasGivenWay() bool {
+	at := d.gaveWayAt.Load()
+	return at != nil && time.Since(*at) < caretakerTerm
+}
+
 func (d *Dispatcher) campaign(ctx context.Context) {
 	takenAt := time.Now() // when the lease was last known to have a holder
 	service.Loop(ctx, d.options.Log.With("task", "lease"), nil, standEvery, func(ctx context.Context) error {
@@ -46,7 +69,7 @@ func (d *Dispatcher) campaign(ctx context.Context) {
 		if backlog, err := d.options.Store.Backlog(asking); err != nil || backlog.Leader != "" {
 			takenAt = time.Now()
 			return err
-		} else if !d.reachesLedgers() && time.Since(takenAt) < headStart {
+		} else if (!d.reachesLedgers() || d.hasGivenWay()) && time.Since(takenAt) < headStart {
 			return nil
 		}
 		term, err := d.options.Store.Lease(asking, d.options.Replica, leaseLife)

@@ -1,6 +1,8 @@
 package dispatch_test
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -44,5 +46,35 @@ func TestAReplicaThatIsCutOffLeavesAVacantLeaseToOneThatIsNot(t *testing.T) {
 		time.Sleep(3500 * time.Millisecond)
 		w.start("a, again")
 		w.await(3*time.Second, payments.Sent, "depth", w.accept(w.burn(alice, 1))...)
+	})
+}
+
+func TestALeaderThatAloneCannotScreenOrSendGivesWay(t *testing.T) {
+	for _, broken := range []string{"hook", "node"} {
+		t.Run(broken, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				if broken == "hook" {
+					w.screen = func(context.Context, []payments.Candidate) ([]payments.Decision, error) {
+						return nil, errors.New("no route")
+					}
+				}
+				w.start("a").RefuseTransactions(broken == "node")
+				time.Sleep(5 * time.Second)
+				w.screen = nil
+				w.start("b")
+				w.await(40*time.Second, payments.Succeeded, "", w.accept(instant(""))...)
+			})
+		})
+	}
+}
+
+func TestAPayoutDelaysNoInstantPaymentWhileAshgroveIsSilent(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start("a").Silence(protocol.Ashgrove)
+		time.Sleep(15 * time.Second)
+		w.accept(payments.Request{Direction: protocol.Payouts, Recipient: shop, Amount: dollar})
+		for range 5 {
+			w.await(2*time.Second, payments.Delivered, "", w.accept(instant(""))...)
+		}
 	})
 }

@@ -37,6 +37,8 @@ type Plan struct {
 type Explainer interface {
 	// Obstacle returns the zero Reason if the member is expected in a block. It is called from any goroutine.
 	Obstacle(seq int64) payments.Reason
+	// Stall returns the zero Reason unless sending keeps failing, for a cause other than the contracts' refusal.
+	Stall() payments.Reason
 }
 
 // Releaser is a Carrier that can tell that some members of a batch are unpaid long before it can tell of the others.

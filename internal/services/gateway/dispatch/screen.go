@@ -38,7 +38,8 @@ type screen struct {
 	Screener
 	approvals approvals
 	verdicts  map[int64]store.Verdict // that are yet to be stored, by Seq
-	running   chan round              // or nil
+	suspects  suspects
+	running   chan round // or nil
 }
 
 // round is what some requests to the hook have brought.
@@ -86,6 +87,7 @@ func (s *screen) collect() (ended round, isRunning bool) {
 		s.verdicts[v.Seq] = v
 	}
 	s.running = nil
+	s.suspects.note(ended)
 	return ended, false
 }
 
@@ -181,7 +183,7 @@ func splitBySize(queued []store.Payment) (parts [][]store.Payment) {
 	room := 0
 	for _, p := range queued {
 		text, _ := json.Marshal(candidateOf(p)) // A candidate always encodes.
-		isAlone := p.Deferral == forScreening
+		isAlone := isSuspect(&p)
 		if isAlone || len(text) >= room {
 			parts, room = append(parts, nil), webhook.DefaultMaxBodyBytes-len(`{"payments":[]}`)
 		}

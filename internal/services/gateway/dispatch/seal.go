@@ -66,14 +66,16 @@ type queue struct {
 	// most is how many one plan may have. Each plan that a cancellation spoils halves it, so that a stream of them cannot spoil all.
 	most      int
 	restUntil time.Time
-	failure   error            // of the last step
-	waiting   *payments.Reason // as it is stored, if that is known
+	// These say since when the hook has been down and the carrier stalled, or are zero.
+	downSince, stalledSince time.Time
+	failure                 error            // of the last step
+	waiting                 *payments.Reason // as it is stored, if that is known
 }
 
 func (l *leader) newQueue(route store.Route, allowed approvals) *queue {
 	return &queue{
 		leader: l, route: route, packing: packings[route], most: packings[route].page,
-		screen: screen{Screener: l.options.Screen, approvals: allowed, verdicts: map[int64]store.Verdict{}},
+		screen: screen{Screener: l.options.Screen, approvals: allowed, verdicts: map[int64]store.Verdict{}, suspects: suspects{askedAt: map[int64]time.Time{}}},
 	}
 }
 
@@ -87,6 +89,7 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 	} else if asked.err != nil {
 		q.metrics.screeningFailures.Inc()
 	}
+	q.noteFitness(asked)
 	if asked.isDown {
 		return errors.Join(asked.err, q.setWaiting(ctx, forScreening))
 	}
@@ -106,6 +109,9 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 	}
 	q.take(term, false, found...)
 	allowed, verdicts, unasked := q.screen.sift(queued)
+	if hasAdopted, err := q.adoptPaid(ctx, term, unasked); hasAdopted || err != nil {
+		return err
+	}
 	if len(unasked) > 0 {
 		if q.ask(term, queued, unasked, again); len(allowed)+len(verdicts) == 0 {
 			return q.failure
@@ -138,6 +144,20 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 	return errors.Join(asked.err, q.setWaiting(ctx, plan.Waiting))
 }
 
+// noteFitness offers the lease to others once this replica has been unable to screen or to send for a while.
+func (q *queue) noteFitness(asked round) {
+	lasts := func(since *time.Time, isSo bool) bool {
+		if *since = cmp.Or(*since, time.Now()); !isSo {
+			*since = time.Time{}
+		}
+		return isSo && time.Since(*since) > unfitAfter
+	}
+	hasAsked := asked.isDown || len(asked.allowed)+len(asked.verdicts) > 0
+	if hasAsked && lasts(&q.downSince, asked.isDown) || lasts(&q.stalledSince, q.stall().Code != "") {
+		q.giveWay(q.end)
+	}
+}
+
 // read returns the payments whose time has come, and whether there may be more behind them.
 func (q *queue) read(ctx context.Context, now time.Time) (queued []store.Payment, isMore bool, err error) {
 	newest, blockTime := q.tracker.Pace(q.route.Source())
@@ -156,15 +176,32 @@ func (q *queue) read(ctx context.Context, now time.Time) (queued []store.Payment
 	case len(queued) == 0:
 		q.heldSince, q.screening = time.Time{}, nil
 		clear(q.screen.verdicts)
-		err = q.setWaiting(ctx, payments.Reason{})
+		err = q.setWaiting(ctx, q.stall())
 	case isEarly:
 		queued = queued[:len(queued)-len(queued)%q.full]
 	case q.screening != nil:
 		if queued = slices.DeleteFunc(queued, func(p store.Payment) bool { return !q.screening[p.Seq] }); len(queued) == 0 {
 			q.screening = nil
 		}
+	case q.fresh != nil && q.screen.Screener != nil:
+		var rest []store.Payment
+		queued, rest = q.screen.suspects.ration(queued, now)
+		if isMore && len(rest) > 0 { // They would fill the next page too.
+			var later round
+			later.scatter(rest)
+			_, err = q.term.Seal(ctx, nil, later.verdicts)
+		}
+		isMore = isMore || len(rest) > 0
 	}
 	return queued, isMore, err
+}
+
+// stall returns why the route's carrier cannot send what the ledger would take, if it cannot.
+func (q *queue) stall() (none payments.Reason) {
+	if explainer, is := q.carriers[q.route].(Explainer); is && !q.tracker.IsPaused(q.route.Source()) {
+		return explainer.Stall()
+	}
+	return none
 }
 
 // ask starts a round of screening for some of the payments that have been read. No others join those until all are decided.
@@ -200,6 +237,8 @@ func (q *queue) plan(ctx context.Context, queued, allowed []store.Payment, verdi
 	case err != nil || len(allowed) == 0 || mustQueue:
 	case q.route == store.Instant && q.tracker.IsPaused(protocol.Ashgrove): // Their carrier must not wait for that ledger's nodes.
 		plan.Waiting = forPause
+	case q.route == store.Burns && q.isCutOff(protocol.Ashgrove): // Instant payments would wait for its timeout.
+		plan.Waiting = forNodes
 	default:
 		plan, err = q.carriers[q.route].Plan(ctx, q.route, allowed)
 	}

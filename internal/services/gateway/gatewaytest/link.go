@@ -15,6 +15,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
 )
 
@@ -24,6 +25,8 @@ type Link struct {
 	cutUntil, stallUntil atomic.Int64 // Unix nanoseconds
 	roundTrip            atomic.Int64
 	slowBlock, firstLogs atomic.Uint64
+	refuses              atomic.Bool
+	silent               atomic.Pointer[ledger]
 	keptFrom             map[*ledger]uint64 // under the lock of the ledgers
 }
 
@@ -63,6 +66,12 @@ func (k *Link) PruneLogs() {
 // HideLogsBefore has the nodes leave out the logs of earlier blocks in silence, as pruned ones may.
 func (k *Link) HideLogsBefore(block uint64) { k.firstLogs.Store(block) }
 
+// RefuseTransactions has the nodes answer all other requests.
+func (k *Link) RefuseTransactions(refuses bool) { k.refuses.Store(refuses) }
+
+// Silence makes every request to one ledger time out.
+func (k *Link) Silence(side protocol.Side) { k.silent.Store(&k.ledgers.ledgers[side]) }
+
 // Delay makes every request take a round trip.
 func (k *Link) Delay(roundTrip time.Duration) { k.roundTrip.Store(int64(roundTrip)) }
 
@@ -75,6 +84,10 @@ type node struct {
 }
 
 func serve[T any](ctx context.Context, n node, answer func() (T, error)) (none T, _ error) {
+	if n.link.silent.Load() == n.ledger {
+		service.Sleep(ctx, 8*time.Second)
+		return none, context.DeadlineExceeded
+	}
 	if wait := max(n.link.stall(), time.Duration(n.link.roundTrip.Load())); wait > 0 {
 		select {
 		case <-ctx.Done():
@@ -93,6 +106,9 @@ func serve[T any](ctx context.Context, n node, answer func() (T, error)) (none T
 }
 
 func (n node) Send(ctx context.Context, tx *types.Transaction) error {
+	if n.link.refuses.Load() {
+		return refusal("transactions are not allowed")
+	}
 	arrive := func(ctx context.Context) error {
 		_, err := serve(ctx, n, func() (bool, error) { return true, n.ledger.admit(tx) })
 		return err

@@ -114,11 +114,6 @@ func (l *ledger) take(ctx context.Context, links []client.LoggedLink) (err error
 	var found []store.Found
 	to, unpaid := l.at, map[int64][]int64{}
 	for _, link := range links {
-		if to.Next = link.Previous; !to.IsKnown {
-			if to.IsKnown, err = l.joins(ctx, link); err != nil {
-				return err
-			}
-		}
 		if number, isUnsettled := l.unsettled[link.Hash]; isUnsettled {
 			if unpaid[number], err = l.unpaid(ctx, number, link.Payments); err != nil {
 				return err
@@ -127,6 +122,11 @@ func (l *ledger) take(ctx context.Context, links []client.LoggedLink) (err error
 		} else if !to.IsKnown {
 			for _, payment := range link.Payments {
 				found, to.Found, to.Amount = append(found, store.FoundOf(l.side, payment)), to.Found+1, to.Amount+payment.Amount
+			}
+		}
+		if to.Next = link.Previous; !to.IsKnown { // The first link is the cut, which no database knows.
+			if to.IsKnown, err = l.joins(ctx, link.Previous.Hash); err != nil {
+				return err
 			}
 		}
 	}
@@ -138,19 +138,14 @@ func (l *ledger) take(ctx context.Context, links []client.LoggedLink) (err error
 
 // joins reports whether the database knows a link. Where the ledger's chain joins the database's, it takes all of the database's
 // later batches for unsettled, whatever the database says of them.
-func (l *ledger) joins(ctx context.Context, link client.LoggedLink) (isKnown bool, _ error) {
-	isKnown, err := l.Store.KnowsLink(ctx, l.side, link.Hash)
-	shared := link.ChainEnd
-	if !isKnown {
-		shared = link.Previous
-	}
-	if err != nil || !isKnown && shared != (client.ChainEnd{}) {
+func (l *ledger) joins(ctx context.Context, link client.LinkHash) (bool, error) {
+	if isKnown, err := l.Store.KnowsLink(ctx, l.side, link); err != nil || !isKnown {
 		return false, err
 	}
-	if err := l.Store.Rewind(ctx, l.side, shared.Hash); err != nil {
+	if err := l.Store.Rewind(ctx, l.side, link); err != nil {
 		return false, err
 	}
-	return isKnown, l.listUnsettled(ctx)
+	return true, l.listUnsettled(ctx)
 }
 
 // endOrphans deals with the batches that readBack has not met because a reorg has dropped them.

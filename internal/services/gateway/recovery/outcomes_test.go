@@ -189,3 +189,26 @@ func TestALostOrderThatIsRequestedAgainIsBackInTheStatement(t *testing.T) {
 		}
 	})
 }
+
+func TestARecoveryNeedsNoLogsFromBeforeItsBackup(t *testing.T) {
+	inWorld(t, func(w world) {
+		live := w.TempDir()
+		p := w.start(live)
+		pay(p, alike("old"))
+		time.Sleep(2 * time.Minute)
+		p.Kill()
+		backup := w.copyOf(live)
+		c, link := w.Connect()
+		defer c.Close()
+		link.PruneLogs()
+		p = w.start(live)
+		pay(p, alike("lost"))
+		p.Kill()
+
+		config := recovery.Config{Client: c, Key: gatewaytest.Treasury, Store: w.OpenStore(w.T, backup), Out: w.Output()}
+		must.NoError(w, recovery.Run(w.Context(), config))
+		p = w.start(backup)
+		pay(p, alike("lost"))
+		p.ExpectHolds(shop, 4*dollar, 8*dollar)
+	})
+}

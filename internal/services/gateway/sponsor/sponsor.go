@@ -101,6 +101,11 @@ func (c *Carrier) Obstacle(seq int64) payments.Reason {
 	if reason, is := c.passedOver.Load(seq); is {
 		return reason.(payments.Reason)
 	}
+	return c.Stall()
+}
+
+// Stall implements dispatch.Explainer.
+func (c *Carrier) Stall() payments.Reason {
 	if c.sponsor.IsStalled() {
 		return forSending
 	}

@@ -84,8 +84,12 @@ type Term struct {
 	// heads has what Queued last returned for each route, so that a payment that waits is read once.
 	heads [len(Routes)]atomic.Pointer[queueHead]
 	// hasFound says whether gateway_found had rows at that time.
-	hasFound atomic.Bool
+	hasFound        atomic.Bool
+	followsRecovery atomic.Bool
 }
+
+// FollowsRecovery reports whether a recovery had ended within the retention, when a queue was last read.
+func (term *Term) FollowsRecovery() bool { return term.followsRecovery.Load() }
 
 // Lease begins a term. It returns ErrNotLeader while another term's lease lasts, by the database's clock.
 func (s *Store) Lease(ctx context.Context, replica string, life time.Duration) (*Term, error) {

@@ -96,6 +96,7 @@ func (term *Term) readQueue(ctx context.Context, route Route, read func(t *sessi
 			return err
 		}
 		term.hasFound.Store(t.state.FoundAt != 0)
+		term.followsRecovery.Store(t.state.RecoveredAt != 0)
 		term.heads[route].Store(next)
 		return nil
 	})

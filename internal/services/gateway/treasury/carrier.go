@@ -93,7 +93,7 @@ func (c *carrier) Plan(ctx context.Context, route store.Route, queued []store.Pa
 		payable, members = append(payable, orderOf(&member)), append(members, member)
 	}
 	for previous := c.chain.End(); len(members) > 0; {
-		size, link := client.FitLinked(payable, options.Instant), client.NewLink(previous)
+		size, link := checked.Fit(payable, options.Instant), client.NewLink(previous)
 		plan.Batches = append(plan.Batches, store.Batch{Route: route, Link: link, After: checked.Final, Members: members[:size:size]})
 		previous, payable, members = link.Hash(), payable[size:], members[size:]
 	}
@@ -152,6 +152,14 @@ func orderOf(m *store.Member) client.LinkedOrder {
 func (c *carrier) Obstacle(int64) payments.Reason {
 	if c.isStalled.Load() {
 		return forOwnBatch
+	}
+	return payments.Reason{}
+}
+
+// Stall implements dispatch.Explainer.
+func (c *carrier) Stall() payments.Reason {
+	if c.isStalled.Load() && !c.chain.IsRefused() {
+		return forSending
 	}
 	return payments.Reason{}
 }

@@ -132,3 +132,25 @@ func TestAStartingReplicaMakesABlockRatherThanTrustAnOldOne(t *testing.T) {
 		}
 	})
 }
+
+func TestBatchesFitSmallBlocks(t *testing.T) {
+	for name, isSealed := range map[string]bool{"new": false, "sealed before": true} {
+		t.Run(name, func(t *testing.T) {
+			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+				p, many := l.StartPayer(t, t.TempDir(), dollar), some("text", 50, store.Deposits, shop, dollar)
+				for i := range many {
+					many[i].Request.LedgerReference = many[i].Key
+				}
+				if p.RefuseTransactions(isSealed); isSealed {
+					p.Accept(many...)
+					time.Sleep(8 * time.Second)
+				}
+				l.LimitGas(protocol.Ashgrove, 1_200_000)
+				p.RefuseTransactions(false)
+				p.Accept(many...)
+				p.Await(payments.Succeeded, "", many...)
+				p.ExpectHolds(shop, 0, 50*dollar)
+			})
+		})
+	}
+}
