@@ -87,7 +87,9 @@ func (f *follower) replayBacking(ctx context.Context, oldest time.Time) (result 
 	// The token's logs cover the blocks whose state is pruned. Only a few are given up at a time, twice as many after each
 	// failure, since the node may just have had a bad moment.
 	if err != nil && len(b.Unreplayed) > 0 {
-		if f.replayFailures++; f.replayFailures >= replayAttempts {
+		if _, err := f.asking(false).statesUpTo(ctx, f.head.Number, 1); err != nil {
+			f.replayFailures = 0 // A node that serves no state has not shown that it lacks the old one.
+		} else if f.replayFailures++; f.replayFailures >= replayAttempts {
 			next := b.Unreplayed.newest().To + 1
 			b.Unreplayed = b.Unreplayed.below(next - min(next, 1<<min(f.replayFailures-replayAttempts, 32)))
 		}

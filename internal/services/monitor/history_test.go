@@ -480,3 +480,38 @@ func TestAMonitorThatKeptItsDiskReadsAnAbsenceLongerThanItsLookback(t *testing.T
 	w.restart()
 	w.wantPaused(15*time.Second, judge.Unexplained)
 }
+
+// refusing is a node that refuses all calls for a while.
+type refusing struct {
+	*evmtest.Node
+	refuses *bool
+}
+
+func (n refusing) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	if *n.refuses {
+		return nil, bridgetest.Refusal("compute units used up")
+	}
+	return n.Node.Call(ctx, call, at)
+}
+
+func TestAMomentOfRefusalsGivesUpNoMissedBlock(t *testing.T) {
+	w := start(t)
+	w.stop()
+	w.run(8 * time.Minute)
+	node := refusing{w.nodes[ashgrove], new(bool)}
+	m := monitor.New(w.config, deployment, [2]ethrpc.Client{node, w.nodes[brindle]}, pauseKey, w.memory)
+	leftAfter := func(steps int) monitor.BlockRanges {
+		for range steps {
+			_ = m.Step(t.Context(), w.now)
+		}
+		return m.Memory().Bookmarks[ashgrove].Unreplayed
+	}
+	before := leftAfter(2)
+	*node.refuses = true
+	if after := leftAfter(20); len(before) == 0 || !slices.Equal(before, after) {
+		t.Fatalf("blocks %v were unread, and after the refusals %v are", before, after)
+	}
+	if *node.refuses = false; len(leftAfter(40)) > 0 {
+		t.Error("the replay did not go on")
+	}
+}
