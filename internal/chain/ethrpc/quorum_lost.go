@@ -50,3 +50,26 @@ func (q *Quorum) watchPinned(ctx context.Context, block Header, lost func()) {
 		}()
 	}
 }
+
+// orUntilJoined has a poll ended once a node that lacked the block of At has it, so that it is asked again, and one that hangs is
+// not waited for. That happens once for a question, or a liar could keep cutting off a slow node.
+func orUntilJoined[T any](ctx context.Context, q *Quorum, wait func([]reply[T]) time.Duration, once *sync.Once, end func()) func([]reply[T]) time.Duration {
+	if q.pinned == nil || q.isBestEffort || len(q.dialled) == 0 {
+		return wait
+	}
+	return func(replies []reply[T]) time.Duration {
+		limit, lacking := wait(replies), those(replies, isMoved)
+		if limit == longPatience && len(lacking) > 0 && len(those(replies, isVote)) > 0 {
+			once.Do(func() {
+				go func() {
+					for pause(ctx, askEvery) {
+						if holds(ctx, q.seats[lacking[0].member], q.pinned.Header) == nil {
+							end()
+						}
+					}
+				}()
+			})
+		}
+		return limit
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
@@ -43,7 +44,10 @@ func decide[T any](ctx context.Context, q *Quorum, asked question[T]) (T, error)
 		limit = longPatience
 	}
 	isServed := func(err error) bool { return isVote(err) && !asked.lacks(err) }
+	var awaited sync.Once
 	return onceJoined(ctx, q, func() (none T, mayJoin bool, _ error) {
+		ctx, end := context.WithCancel(ctx)
+		defer end()
 		var believed *reply[T]
 		settled := make(chan struct{})
 		defer close(settled)
@@ -57,7 +61,7 @@ func decide[T any](ctx context.Context, q *Quorum, asked question[T]) (T, error)
 			}
 		}
 		late := func(got reply[T]) { <-settled; check(got) }
-		replies := poll[T]{ask: asked.ask, wait: waitForVotes(q, ballot, limit), late: late, isAtHash: asked.isAtHash}.run(ctx, q)
+		replies := poll[T]{ask: asked.ask, wait: orUntilJoined(ctx, q, waitForVotes(q, ballot, limit), &awaited, end), late: late, isAtHash: asked.isAtHash}.run(ctx, q)
 		same, reverts, served := commonest(replies, ballot), those(replies, IsRevert), those(replies, isServed)
 		mayJoin = len(served) > 0 && len(those(replies, asked.lacks)) > 0
 		if len(served) > 0 {

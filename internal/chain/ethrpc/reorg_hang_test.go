@@ -76,3 +76,28 @@ func (n *reorged) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Hea
 	}
 	return blockOf(1, number), nil
 }
+
+// late lacks its newest block until some time.
+type late struct {
+	*fake
+	until time.Time
+}
+
+func (n *late) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Header, error) {
+	if time.Now().Before(n.until) {
+		return ethrpc.Header{}, ethrpc.ErrNotFound
+	}
+	return n.fake.HeaderByNumber(ctx, number)
+}
+
+func TestANodeThatHangsAfterAnnouncingABlockIsNotWaitedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, sound := time.Now(), &fake{}
+		q := ethrpc.AsIfDialled(ethrpc.NewQuorum(sound, &late{&fake{}, began.Add(time.Second / 5)}, &fake{delay: never}))
+		_, err := q.At(must.Get(sound.Head(t.Context()))).HeaderByNumber(t.Context(), 950)
+		if took := time.Since(began); err != nil || took > time.Second/2 {
+			t.Errorf("it gives %v after %s", err, took)
+		}
+		time.Sleep(time.Minute)
+	})
+}
