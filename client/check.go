@@ -142,6 +142,9 @@ func (s *snapshot) queueOf(hourly []byte) transfer.Queue {
 	for lane := range protocol.Lanes {
 		q.InFlight[lane], q.BurstRoom[lane] = s.status().InFlight(lane), protocol.Amount(s.inbox.Allowance.BurstRoom[lane])
 	}
+	for lane, sent := range s.outbox.Outbox {
+		q.First[lane] = transfer.LeastFirst(s.outbox.Limits(), lane, sent.Count-min(sent.Count, s.inbox.Cursors[lane].Count), q.InFlight[lane])
+	}
 	for age := range len(hourly) / common.HashLength {
 		q.Hourly[age] = amountOf(hourly[age*common.HashLength:][:common.HashLength])
 	}

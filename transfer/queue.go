@@ -19,7 +19,10 @@ const (
 
 // Queue is the value that is in flight in one direction, together with the caps of its destination.
 type Queue struct {
-	InFlight           [protocol.Lanes]protocol.Amount
+	InFlight [protocol.Lanes]protocol.Amount
+	// First is the least that the next transfer of each lane can be. See LeastFirst.
+	First [protocol.Lanes]protocol.Amount
+
 	DailyCap, BurstCap protocol.Amount
 	Refill             time.Duration // how long the empty burst bucket takes to fill
 	BurstRoom          [protocol.Lanes]protocol.Amount
@@ -42,6 +45,7 @@ func (q Queue) Wait(lane int, amount protocol.Amount) time.Duration {
 	}
 	short := needed - min(needed, q.BurstRoom[lane])
 	burst := float64(short) / float64(max(q.BurstCap, 1)) * float64(q.Refill)
+	needed += q.takenByLarger(lane)
 	return time.Duration(min(max(burst, q.dailyWait(lane, needed)), math.MaxInt64/2))
 }
 
@@ -74,3 +78,26 @@ func Outlasts(wait, lifetime time.Duration) bool {
 
 // TagOverrun returns how much of a deposit's lifetime is used up by a finality tag that is so far behind the head.
 func TagOverrun(lag time.Duration) time.Duration { return max(0, lag-protocol.TagAllowance) }
+
+// takenByLarger is how much of the daily cap the transfers in higher lanes may spend first, since they may be final earlier.
+// However long their backlog, that is no more than their room, and nothing for a lane whose next transfer cannot fit.
+func (q Queue) takenByLarger(lane int) (taken protocol.Amount) {
+	room := q.DailyCap - protocol.Reserve(q.DailyCap)
+	for _, spent := range q.Hourly {
+		room -= min(room, spent)
+	}
+	for larger := lane + 1; larger < protocol.Lanes; larger++ {
+		if q.First[larger] <= room {
+			taken = min(taken+q.InFlight[larger], room)
+		}
+	}
+	return taken
+}
+
+// LeastFirst returns the least that the first of a lane's transfers can be, given their count and their value.
+func LeastFirst(limits protocol.LaneLimits, lane int, count uint64, value protocol.Amount) protocol.Amount {
+	if count == 0 || lane == 0 {
+		return 0
+	}
+	return max(limits[lane-1]+1, value-min(value, protocol.Amount(count-1)*limits[lane]))
+}

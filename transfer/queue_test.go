@@ -2,13 +2,11 @@ package transfer
 
 import (
 	"encoding/json"
-	"errors"
 	"os"
 	"testing"
 	"time"
 
 	"trestle.example/trestle/internal/plumbing/must"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -20,6 +18,7 @@ func TestQueueWait(t *testing.T) {
 		Cases                           []struct {
 			Name       string
 			InFlight   [protocol.Lanes]uint64
+			First      [protocol.Lanes]uint64
 			SpentByAge map[int]uint64
 			Lane, Wait int
 			Outlasts   bool
@@ -32,6 +31,7 @@ func TestQueueWait(t *testing.T) {
 			Refill: time.Duration(file.Refill) * time.Second, Now: time.Unix(file.Now, 0),
 		}
 		for lane := range protocol.Lanes {
+			q.First[lane] = protocol.Amount(c.First[lane])
 			q.InFlight[lane], q.BurstRoom[lane] = protocol.Amount(c.InFlight[lane]), protocol.Amount(file.BurstRoom[lane])
 		}
 		for age, spent := range c.SpentByAge {
@@ -52,9 +52,15 @@ func TestALargerTransferInFlightCountsAgainstTheDailyCap(t *testing.T) {
 	const limit = 312_500 * protocol.Unit
 	q := Queue{DailyCap: limit, BurstCap: limit, Refill: time.Second, BurstRoom: [protocol.Lanes]protocol.Amount{limit, limit, limit}, Now: time.Unix(0, 0)}
 	q.InFlight[2] = 280_000 * protocol.Unit
-	var found error
 	if q.Wait(1, 10_000*protocol.Unit) == 0 {
-		found = errors.New("it is said to fit")
+		t.Error("it is said to fit")
 	}
-	knownbug.Expect(t, "clients-104", "said to fit", found)
+}
+
+func TestTheLeastThatALanesFirstTransferCanBe(t *testing.T) {
+	for count, want := range []protocol.Amount{0, 250_000 * protocol.Unit, protocol.DefaultLaneLimits[1] + 1} {
+		if got := LeastFirst(protocol.DefaultLaneLimits, 2, uint64(count), 250_000*protocol.Unit); got != want {
+			t.Errorf("of %d it is %s", count, got)
+		}
+	}
 }

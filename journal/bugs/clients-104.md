@@ -1,13 +1,18 @@
-Status: open
-Test: go test ./transfer -run TestALargerTransferInFlightCountsAgainstTheDailyCap
+Status: fixed
+Test: go test ./transfer -run 'TestALargerTransferInFlightCountsAgainstTheDailyCap|TestQueueWait'
 
-# Near the daily cap, a deposit is admitted though a larger one in flight takes its room
+# Near the daily cap, a deposit was admitted though a larger one in flight took its room
 
 **Found by** the SDK's scene `many orders over the cap`, which once hung while it waited for its deposits to be minted.
 
-**Cause,** by reading and arithmetic. The estimate of a wait, in Go and in the SDK, counts only the lanes up to the deposit's own. A larger transfer that is final earlier is delivered first, and spends the same cap.
-The scene before had left 40,000 in flight in lane 2, beside which 28 deposits of 10,000 are admitted where 24 fit. Those that do not fit are refunded at their deadline.
+**Cause.** The estimate of a wait, in Go and in the SDK, counted only the lanes up to the deposit's own. A larger transfer that is final earlier is delivered first, and spends the same cap.
 
-**Why it is open.** Counting every higher lane would let a backlog of large transfers, which cannot all fit, refuse smaller ones that would go. No fix has been tried.
+**Fix.** Higher lanes count against the daily cap, up to the room that they have. So a backlog of them leaves lane 0 its tenth, and a lane whose next transfer cannot fit counts for nothing.
 
-**Changed test.** The scene before now waits for its own mints, and this one also asserts that at most 24 are sent. Nobody else has read that change.
+**A second cause,** in the SDK's `submitBatch`: a transaction that was judged at an older block than its sibling's left that sibling out, so 40 deposits were sent where 32 fit.
+Each sibling now counts unless that block has it. The scene `slow sibling over the cap` fails without that.
+
+**Test.** The first was an expected failure before the fix.
+
+**Cost.** The state has only a lane's count and value. If several larger transfers wait and do not all fit, a deposit can be refused that would have fitted in what they leave.
+`submitBatch` reads the references of siblings that are under way.

@@ -132,7 +132,7 @@ func TestTheSDKSendsAllThatItMayAndNoMore(t *testing.T) {
 	s := networktest.Quick()
 	s.Caps.DailyMint = 312_500
 	w := start(t, network.Options{Scenario: s, Shape: withPatientAPI()})
-	w.playScenes(readingScenes, []string{"payment at a stale node", "abort before the signature", "one order over the cap", "many orders over the cap"})
+	w.playScenes(readingScenes, []string{"payment at a stale node", "abort before the signature", "one order over the cap", "many orders over the cap", "slow sibling over the cap"})
 }
 
 func TestTheSDKSeesItsOwnPayment(t *testing.T) {

@@ -12,6 +12,7 @@ import {
   pay,
   quote,
   RefusedError,
+  refOf,
   send,
   sendBatch,
   submit,
@@ -277,7 +278,7 @@ await play({
       outcomes.map(({ error }) => error?.code),
       ['would_expire', undefined, undefined],
     )
-    // The next scene counts on these being spent. See journal/bugs/clients-104.md for what happens while they are in flight.
+    // The next scene counts on these being spent.
     for (const { sent } of outcomes) if (sent) await wait(trestle, { tx: sent.tx })
   },
 
@@ -291,6 +292,29 @@ await play({
     for (const tx of new Set(outcomes.flatMap(({ sent }) => sent?.tx ?? []))) {
       for (const { stage } of await wait(trestle, { tx })) assert.equal(stage, 'minted')
     }
+  },
+
+  // The second transaction is judged at a block from before the first, which is in a block by then, and not yet minted.
+  async 'slow sibling over the cap'() {
+    const orders = Array.from({ length: 40 }, (_, i) => deposit({ to, amount: '1000', reference: `sibling ${i}` }))
+    const authorizations = await Promise.all(orders.map((order) => authorize(trestle, { account, order })))
+    const slow = through(async (call, forward) => {
+      const { to = '', data = '' } = Object(call.params?.[0])
+      const isTrial = call.method === 'eth_call' && to.toLowerCase() === deployment.ashgrove.sponsor.toLowerCase()
+      const reply = await forward(call)
+      if (isTrial && data.includes(refOf('sibling 39').slice(2))) await passBlocks(6n)
+      return reply
+    })
+    let unminted: Promise<unknown> | undefined
+    const late = through((call, forward) => {
+      if (!asksForHead(call)) return forward(call)
+      unminted ??= forward(call)
+      return unminted
+    }, 'brindle')
+    slow.ledgers.payouts = late.ledgers.payouts
+    const outcomes = await submitBatch(slow, { account: wallet(3), authorizations })
+    assert.deepEqual(new Set(outcomes.map(({ error }) => error?.code)), new Set([undefined, 'would_expire']))
+    assert.equal(outcomes.filter(({ sent }) => sent).length, 32)
   },
 
   async 'late tag'() {

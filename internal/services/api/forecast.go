@@ -35,6 +35,9 @@ func (s *server) forecast(direction protocol.Direction, tips index.Tips) forecas
 	for lane := range protocol.Lanes {
 		queue.InFlight[lane], queue.BurstRoom[lane] = status.InFlight(lane), protocol.Amount(inbox.State.Allowance.BurstRoom[lane])
 	}
+	for lane, sent := range tips[source].State.Outbox {
+		queue.First[lane] = transfer.LeastFirst(inbox.State.Limits(), lane, sent.Count-min(sent.Count, inbox.State.Cursors[lane].Count), queue.InFlight[lane])
+	}
 	return forecast{
 		DirectionStatus: status, queue: queue, conditions: s.conditions(direction), source: s.store.History(source), now: s.now(),
 		destination: pace{queue.Now, s.store.History(source.Other()).BlockTime()},

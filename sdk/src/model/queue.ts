@@ -4,6 +4,8 @@
 /** Amounts are in the token's base units, and times in seconds. */
 export type Queue = {
   inFlight: readonly number[]
+  /** The least that the next transfer of each lane can be. */
+  first?: readonly number[]
   dailyCap: number
   burstCap: number
   refill: number
@@ -23,9 +25,11 @@ const deliveryMargin = 120
 const sum = (values: readonly number[]) => values.reduce((total, value) => total + value, 0)
 
 /** The seconds until the caps have room for all that is in flight in a lane, and in the lanes that are served before it. */
-export function capWait({ inFlight, dailyCap, burstCap, refill, burstRoom, hourly, now }: Queue, lane: number): number {
-  const needed = sum(inFlight.slice(0, lane + 1))
+export function capWait(queue: Queue, lane: number): number {
+  const { inFlight, dailyCap, burstCap, refill, burstRoom, hourly, now } = queue
+  let needed = sum(inFlight.slice(0, lane + 1))
   const burstWait = ((needed - (burstRoom[lane] ?? 0)) / burstCap) * refill
+  needed += takenByLarger(queue, lane)
 
   const limit = lane === 0 ? dailyCap : dailyCap - Math.floor(dailyCap / 10)
   const windows = Math.floor(Math.max(0, needed - 1) / limit)
@@ -37,4 +41,10 @@ export function capWait({ inFlight, dailyCap, burstCap, refill, burstRoom, hourl
 /** Whether a deposit would be refunded, and not minted, after such a wait. */
 export function outlasts(wait: number, lifetime = defaultLifetime): boolean {
   return wait > 0 && wait + deliveryMargin > lifetime
+}
+
+/** How much of the daily cap the transfers in higher lanes may spend first, since they may be final earlier. */
+function takenByLarger({ inFlight, first = [], dailyCap, hourly }: Queue, lane: number): number {
+  const room = Math.max(0, dailyCap - Math.floor(dailyCap / 10) - sum(hourly))
+  return Math.min(room, sum(inFlight.filter((_, larger) => larger > lane && (first[larger] ?? 0) <= room)))
 }

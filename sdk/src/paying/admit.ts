@@ -115,7 +115,7 @@ export async function arrivalOf(
     admitWait(
       there.head,
       order,
-      overrun + (capWaits(there, inFlight.map(Number))[laneOf(outbox, order)] ?? 0),
+      overrun + (capWaits(there, inFlight.map(Number), leastFirstOf(outbox, there.status))[laneOf(outbox, order)] ?? 0),
       `${ledger.name}'s caps`,
     )
   }
@@ -195,10 +195,26 @@ function inFlightOf(outbox: Status, inbox: Status): bigint[] {
   })
 }
 
+/** Returns the least that the first transfer in flight in each lane can be, as LeastFirst does in the Go package `transfer`. */
+function leastFirstOf(outbox: Status, inbox: Status): number[] {
+  return inFlightOf(outbox, inbox).map((value, lane) => {
+    const count = Number(outbox.outbox[lane]?.count) - Number(inbox.cursors[lane]?.count)
+    const [below, limit] = [Number(outbox.laneLimits[lane - 1]), Number(outbox.laneLimits[lane])]
+    return count <= 0 || lane === 0 ? 0 : Math.max(below + 1, Number(value) - (count - 1) * limit)
+  })
+}
+
 /** Returns the seconds for which the caps would hold the orders of each lane. */
-function capWaits({ status, hourly, head }: Destination, inFlight: number[]): number[] {
+function capWaits({ status, hourly, head }: Destination, inFlight: number[], first: number[]): number[] {
   const { limits, burstRoom } = status.allowance
   const caps = { dailyCap: Number(limits.daily), burstCap: Number(limits.burst), refill: limits.refillSeconds }
-  const queue = { ...caps, inFlight, burstRoom: burstRoom.map(Number), hourly: hourly.map(Number), now: Number(head.timestamp) }
+  const queue = {
+    ...caps,
+    inFlight,
+    first,
+    burstRoom: burstRoom.map(Number),
+    hourly: hourly.map(Number),
+    now: Number(head.timestamp),
+  }
   return inFlight.map((_, lane) => capWait(queue, lane))
 }

@@ -6,7 +6,7 @@ import { windowSize } from '../model/numbered.ts'
 import { referenceOf, windowNumberOf } from '../model/order.ts'
 import { type Head, refuse } from '../reading/head.ts'
 import { feeOf, statusOf } from '../reading/ledger.ts'
-import { usesOf } from '../reading/uses.ts'
+import { type Use, usesOf } from '../reading/uses.ts'
 import { addressOf, type Signer } from '../transactions/account.ts'
 import type { Job, Progress, Step } from '../transactions/job.ts'
 import { contested, revertReason } from '../transactions/transact.ts'
@@ -22,6 +22,8 @@ export type Item = {
   authorization: Authorization
   lookup: PaymentLookup
   isUsed?: boolean
+  /** A block by which it was. */
+  usedBy?: bigint
   error?: TrestleError
   /** It was put in a transaction, which may still be in a mempool. */
   wasOffered?: boolean
@@ -52,12 +54,12 @@ export class SponsoredOrders implements Pick<Job, 'check' | 'next'> {
   }
 
   async check(head: Head): Promise<Progress> {
-    const questions = signedOf(this.#open).map(({ from, order }) => ({ from, reference: referenceOf(order) }))
-    const uses = await usesOf(this.#source, questions, head)
+    const uses = await this.#usesOf(this.#open, head)
     await this.#sift(async (item, i) => {
       const progress = await item.lookup.judge(uses.slice(i, i + 1), head)
       if (progress === 'contested') throw new UnconfirmedError(contested)
       item.isUsed = progress === 'done'
+      if (item.isUsed) item.usedBy = head.number
     })
     return this.#open.length === 0 ? 'done' : 'undone'
   }
@@ -81,7 +83,8 @@ export class SponsoredOrders implements Pick<Job, 'check' | 'next'> {
     await this.#sift(windowCheck(signedOf(this.#open), head))
     // Only orders that would be carried out count towards the queue, so that one without funds cannot crowd out the others.
     const arrival = await arrivalOf(trestle, source, signedOf(this.#open), head)
-    for (const item of this.#all) if (item.wasOffered && isOpen(item)) arrival.count(item.authorization.order, 1n)
+    const landed = await this.#landedBy(head)
+    for (const item of this.#all) if (item.wasOffered && !landed.has(item)) arrival.count(item.authorization.order, 1n)
     // The caps serve the smallest first, so in that order none delays one that has been admitted.
     const amountOf = ({ authorization }: Item): number => Number(authorization.order.amount)
     const fresh = this.#open.filter(({ wasOffered }) => !wasOffered).sort((a, b) => amountOf(a) - amountOf(b))
@@ -99,6 +102,23 @@ export class SponsoredOrders implements Pick<Job, 'check' | 'next'> {
 
     const offered = this.#open
     return offered.length > 0 ? this.#carrier.step(setting, signedOf(offered)) : undefined
+  }
+
+  #usesOf(items: readonly Item[], head: Head): Promise<Use[]> {
+    const questions = signedOf(items).map(({ from, order }) => ({ from, reference: referenceOf(order) }))
+    return usesOf(this.#source, questions, head)
+  }
+
+  /**
+   * Returns the call's deposits that a block's own totals include. Other transactions were last checked at other blocks, which may
+   * be earlier or later.
+   */
+  async #landedBy(head: Head): Promise<Set<Item>> {
+    const known = new Set(this.#all.filter(({ usedBy }) => usedBy !== undefined && usedBy <= head.number))
+    const unsure = this.#all.filter((item) => item.wasOffered && !known.has(item) && !this.#items.includes(item))
+    if (unsure.length === 0 || this.#source.side !== 'ashgrove') return known
+    const uses = await this.#usesOf(unsure, head)
+    return new Set([...known, ...unsure.filter((_, i) => uses[i]?.state !== 'unused')])
   }
 
   /** Runs a check on each open order, and closes those that it refuses. A failure of the node is no order's fault. */
