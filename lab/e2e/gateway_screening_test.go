@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -53,6 +54,9 @@ func TestAllowedPaymentsEndBesideHeldOmittedAndCancelledOnesOnADistantDatabase(t
 	p.must(os.WriteFile(secret, []byte("MDEyMzQ1Njc4OWFiY2RlZjAxMjM0NTY3ODlhYmNkZWY="), 0o600))
 	for _, replica := range p.net.WithRole(network.Gateway) {
 		config := strings.ReplaceAll(string(must.Get(os.ReadFile(p.net.ConfigFile(replica)))), database, far.Addr())
+		if !strings.Contains(config, far.Addr()) {
+			t.Fatalf("the file of %s does not name the database at %s", replica.Name, database)
+		}
 		p.must(os.WriteFile(p.net.ConfigFile(replica), fmt.Appendf(nil, "%s\n[screening]\nurl = %q\nsecret_file = %q\n", config, hook.URL, secret), 0o600))
 		p.must(p.net.Process(replica.Name).Restart())
 	}
@@ -64,11 +68,12 @@ func TestAllowedPaymentsEndBesideHeldOmittedAndCancelledOnesOnADistantDatabase(t
 		}
 		return made
 	}
-	p.send(append(requests(600, ""), requests(600, payments.Hold)...))
+	kept := append(requests(600, ""), requests(600, payments.Hold)...)
+	p.send(kept)
 	var allowed []payments.Keyed
 	var callers sync.WaitGroup
 	for range 10 {
-		good, unwanted := requests(payrollGroup, payments.Allow), requests(3, payments.Hold)
+		good, unwanted := requests(5*payrollGroup, payments.Allow), requests(3, payments.Hold)
 		allowed = append(allowed, good...)
 		callers.Go(func() { p.send(good) })
 		for _, result := range p.send(unwanted) {
@@ -81,9 +86,18 @@ func TestAllowedPaymentsEndBesideHeldOmittedAndCancelledOnesOnADistantDatabase(t
 	}
 	callers.Wait()
 
-	for _, result := range p.send(allowed) {
-		if got := must.Get(p.gateway.Wait(p.ctx, result.Payment.ID)); got.Status != payments.Succeeded {
+	results := p.send(allowed)
+	for slices.ContainsFunc(results, func(r payments.Result) bool { return !r.Payment.Status.Ended() }) && service.Sleep(p.ctx, time.Second) {
+		results = p.send(allowed)
+	}
+	for _, result := range results {
+		if got := result.Payment; got.Status != payments.Succeeded {
 			t.Errorf("%s is %+v", got.IdempotencyKey, got.Progress)
+		}
+	}
+	for _, result := range p.send(kept) {
+		if got := result.Payment; got.Status != payments.Queued || !strings.HasPrefix(got.Reason.Code, "screening_") {
+			t.Errorf("%s was not allowed, and is %+v", got.IdempotencyKey, got.Progress)
 		}
 	}
 	for _, request := range allowed[:payees] {

@@ -271,3 +271,14 @@ func TestALaneIsNotReadAgainWhenOthersOfItsBatchMove(t *testing.T) {
 		})
 	})
 }
+
+func TestAPaymentThatIsSentToAHaltedLedgerSaysWhyItWaits(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start("a")
+		w.Halt(protocol.Ashgrove, true)
+		ids := w.accept(payments.Request{Recipient: shop, Amount: dollar})
+		w.await(time.Minute, payments.Sending, "ledger_unreachable", ids...)
+		w.Halt(protocol.Ashgrove, false)
+		w.succeed(ids...)
+	})
+}

@@ -22,8 +22,8 @@ const (
 )
 
 var (
-	forBlocks    = payments.Reason{Code: "ledger_busy", Message: "Earlier batches are still waiting for a block."}
-	forNodes     = payments.Reason{Code: "ledger_unreachable", Message: "The gateway cannot read the ledgers."}
+	forBlocks    = payments.Reason{Code: store.LedgerBusy, Message: "Earlier batches are still waiting for a block."}
+	forNodes     = payments.Reason{Code: store.LedgerUnreachable, Message: "The gateway cannot read the ledgers, or one has stopped making blocks."}
 	forScreening = payments.Reason{Code: "screening_unavailable", Message: "The screening hook gives no valid answer."}
 	forPause     = payments.Reason{Code: "paused", Message: "The bridge is paused."}
 	forHook      = payments.Reason{Code: "screening_busy", Message: "The screening hook is still being asked about earlier payments."}
@@ -176,7 +176,11 @@ func (q *queue) read(ctx context.Context, now time.Time) (queued []store.Payment
 	case len(queued) == 0:
 		q.heldSince, q.screening = time.Time{}, nil
 		clear(q.screen.verdicts)
-		err = q.setWaiting(ctx, q.stall())
+		reason := q.stall()
+		if q.isCutOff(q.route.Source()) {
+			reason = forNodes
+		}
+		err = q.setWaiting(ctx, reason)
 	case isEarly:
 		queued = queued[:len(queued)-len(queued)%q.full]
 	case q.screening != nil:

@@ -68,7 +68,9 @@ func TestAKeyThatSchema2PrunedNeverPaysAgain(t *testing.T) {
 		w.hideDeposits(false)
 		p = w.start(folder)
 		w.expectRefusals(p, store.ErrConflict, repeats)
-		pay(p, alike("new"))
+		reused := alike("sealed")[:1]
+		reused[0].Request.Recipient = customer.Address()
+		pay(p, alike("new"), reused)
 		p.ExpectHolds(shop, 4*dollar, 8*dollar)
 	})
 }

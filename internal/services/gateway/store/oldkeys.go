@@ -58,9 +58,10 @@ func (t *session) oldKeysLike(candidates []*candidate) (foundByTag, error) {
 	return t.selectFound("gateway_old_keys", mapped(candidates, (*candidate).places))
 }
 
-// checkOldKeys refuses a payment whose key may have paid before, unless the ledger itself would not pay it again.
+// checkOldKeys refuses a payment whose key may have paid its recipient before, unless the ledger itself would not pay it again.
 //
 // SECURITY: a tag cannot tell a repeat from a new key that shares it, so this neither pays nor says that it has paid.
+// By its tag alone, a long history would refuse most new keys.
 func (t *session) checkOldKeys(p Payment, old foundByTag) error {
 	switch {
 	case p.IsRefill || p.Request.Order != nil:
@@ -75,8 +76,8 @@ func (t *session) checkOldKeys(p Payment, old foundByTag) error {
 		return nil
 	}
 	for _, l := range spellings {
-		if f, isFound := old.find(l); isFound {
-			return f.doubt()
+		if i := slices.IndexFunc(old[l.Tag], func(f Found) bool { return f.Recipient == l.Recipient }); i >= 0 {
+			return old[l.Tag][i].doubt()
 		}
 	}
 	return nil

@@ -143,6 +143,9 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 	}
 	return mapped(stored, func(p Payment) payments.Payment {
 		if member, isBatched := members[p.Seq]; isBatched {
+			if why := t.state.Routes[p.Route].Waiting; member.Progress.Status == payments.Sending && (why.Code == LedgerBusy || why.Code == LedgerUnreachable) {
+				member.Progress.Reason = cmp.Or(member.Progress.Reason, why)
+			}
 			return t.store.present(p, member.Ref, member.Progress)
 		}
 		at := t.slot(p.Seq).stage

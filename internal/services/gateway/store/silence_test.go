@@ -68,3 +68,11 @@ func TestASilentHostCostsOneTimeoutAndNotOneForEachConnection(t *testing.T) {
 	fillPools()
 	f.equal(first.connections.Load(), tried)
 }
+
+func TestACallerWhoseTimeIsUpCostsOthersNoConnection(t *testing.T) {
+	f := replicaOf(t, databasetest.Postgres(t))
+	late, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	f.is(errOf(f.Get(late, IDOf("1"))), context.DeadlineExceeded)
+	f.equal(f.db.Writer.Stats().Idle > 0, true)
+}

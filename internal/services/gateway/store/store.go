@@ -47,6 +47,8 @@ type Store struct {
 	writing chan struct{}
 	// version is that of this process's last durable commit. A database with a lower one has lost data.
 	version atomic.Int64
+	// answered counts PostgreSQL's transactions that have succeeded.
+	answered atomic.Int64
 	// fault is the last failure that was the database's, until Check finds that it has passed.
 	fault atomic.Pointer[fault]
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"time"
 )
 
 // transaction hides the differences between the two databases. Statements are queued, and flush runs them in order, which
@@ -36,8 +37,11 @@ func (s *Store) transact(ctx context.Context, pool *sql.DB, do func(*session) er
 		return err
 	}
 	if s.db.IsPostgres {
+		began, answered := time.Now(), s.answered.Load()
 		err := onPostgres(ctx, pool, pool == s.db.Writer, run)
-		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		if err == nil {
+			s.answered.Add(1)
+		} else if errors.Is(ctx.Err(), context.DeadlineExceeded) && isSilence(time.Since(began), s.answered.Load() > answered) {
 			s.db.Reconnect()
 		}
 		return err
@@ -51,6 +55,11 @@ func (s *Store) transact(ctx context.Context, pool *sql.DB, do func(*session) er
 		}
 	}
 	return onSQLite(ctx, s.db, pool, run)
+}
+
+// isSilence tells a host that may be gone from a caller that came with little of its time left.
+func isSilence(waited time.Duration, hasAnsweredOthers bool) bool {
+	return waited >= 2*time.Second || waited >= 200*time.Millisecond && !hasAnsweredOthers
 }
 
 func (t *session) exec(text string, args ...any) { t.queue(nil, text, args...) }

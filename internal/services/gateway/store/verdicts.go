@@ -22,6 +22,12 @@ const (
 	OrderExpired = "order_expired"
 )
 
+// The reasons of a queue that hold for the payments which have left it for a block, too.
+const (
+	LedgerBusy        = "ledger_busy"
+	LedgerUnreachable = "ledger_unreachable"
+)
+
 // IsWithheld reports whether a deferred order is never to be sent.
 func IsWithheld(why payments.Reason) bool { return why.Code == Cancelling || why.Code == Denied }
 
