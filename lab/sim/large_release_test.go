@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -148,6 +149,46 @@ func TestNoReleaseIsLateAtTheMaxFeeDespiteRestarts(t *testing.T) {
 			})
 		})
 	}
+}
+
+// dropEverySeventh leaves one coordinator, whose node takes every seventh transaction and then loses it.
+func (s *stage) dropEverySeventh(roundTrip time.Duration) {
+	s.coordinators[0].congest(roundTrip)
+	s.coordinators[1].gone = true
+	seen := map[*transaction]bool{}
+	s.actors = []func(){func() {
+		s.second()
+		s.pool = slices.DeleteFunc(s.pool, func(tx *transaction) bool {
+			isNew := !seen[tx]
+			seen[tx] = true
+			return isNew && len(seen)%7 == 0
+		})
+	}}
+}
+
+func TestADroppedBatchIsSentAgainBeforeItsBlock(t *testing.T) {
+	onTightVault(t, 85, func(s *stage) {
+		s.dropEverySeventh(500 * time.Millisecond)
+		if waited := s.longestLargeWait(30); waited >= p5 {
+			t.Errorf("a large release waited %d s", waited)
+		}
+		s.demandP5(0, 0)
+		s.demandP5(1, 0)
+	})
+}
+
+// From near, batches go until the block is due, and the loss of the last shows only afterwards.
+func TestABatchThatIsDroppedAtTheLastMomentKeepsNoLargeReleaseOut(t *testing.T) {
+	onTightVault(t, 85, func(s *stage) {
+		s.dropEverySeventh(0)
+		var err error
+		if waited := s.longestLargeWait(30); waited >= p5 {
+			err = fmt.Errorf("a large release waited %d s", waited)
+		}
+		s.demandP5(0, 0)
+		s.demandP5(1, 0)
+		knownbug.Expect(t, "coordinator-114", "a large release waited", err)
+	})
 }
 
 // The large burn becomes final at each second of a block in turn.

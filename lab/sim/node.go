@@ -42,9 +42,10 @@ type node struct {
 	isMany       bool   // several nodes behind one name, so that a request may reach one that is behind
 
 	// plannedOn and offered, which has the last transaction sent under each nonce, tell what a batch was planned on.
-	plannedOn   *block
-	offered     map[uint64]*transaction
-	lastOffered uint64
+	plannedOn *block
+	offered   map[uint64]*transaction
+	// refused is the last transaction sent, if it was underpriced.
+	refused *transaction
 	// unsimulatedAt is the block at which the service last tried to simulate a batch, and got no answer.
 	unsimulatedAt *block
 	// reassuredAt is how many blocks had been made when a simulated batch last succeeded.
@@ -320,9 +321,13 @@ func (n *node) Send(ctx context.Context, signed *types.Transaction) error {
 	}
 	tx := n.decode(signed)
 	n.w.oracle.sent(n, tx, signed.Size(), groupOf(ctx))
-	n.offered[tx.nonce], n.lastOffered = tx, tx.nonce
+	n.offered[tx.nonce], n.refused = tx, nil
 	if !n.badSender || n.w.chance(0.3) {
-		return n.accept(tx)
+		err := n.accept(tx)
+		if ethrpc.IsUnderpriced(err) {
+			n.refused = tx
+		}
+		return err
 	}
 	if n.w.chance(0.5) {
 		n.w.reached("transaction swallowed")
@@ -336,7 +341,7 @@ func (n *node) Send(ctx context.Context, signed *types.Transaction) error {
 // unknownToSender stands in node.offered for a transaction of which the service knows only that it has that nonce.
 var unknownToSender = new(transaction)
 
-// PendingNonce is asked by a service whose last offer met another transaction of its account.
+// PendingNonce lets a service go past the transactions that its last offer could not replace.
 func (n *node) PendingNonce(_ context.Context, account common.Address) (uint64, error) {
 	if _, err := n.look(); err != nil {
 		return 0, err
@@ -345,8 +350,10 @@ func (n *node) PendingNonce(_ context.Context, account common.Address) (uint64, 
 	for n.rivalOf(&transaction{from: account, signed: true, nonce: nonce}) >= 0 {
 		nonce++
 	}
-	for taken := n.lastOffered; taken < nonce; taken++ {
-		n.offered[taken] = unknownToSender
+	if n.refused != nil {
+		for taken := n.refused.nonce; taken < nonce; taken++ {
+			n.offered[taken] = unknownToSender
+		}
 	}
 	return nonce, nil
 }

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -31,6 +32,8 @@ type pendingTx struct {
 	isUnderbid bool
 	// wasRisked means that it went in place of a simulation that the node had failed.
 	wasRisked bool
+	// isDropped means that the nodes lack it, and wasRepeated that it has been sent again for that.
+	isDropped, wasRepeated bool
 	// done records whether anyone had delivered the batch's entries by the time that its nonce was used.
 	done bool
 	// receipt is set if it need not be read.
@@ -154,4 +157,32 @@ func (r *Relayer) arePendingSound(p planner, f forecast) bool {
 		f = next
 	}
 	return true
+}
+
+// findDropped asks the nodes, once a second, whether they still have the Vault's pending batches, and marks the first that they
+// lack. Otherwise only the next block would show the loss, and those behind it would take the start of the one after.
+func (r *Relayer) findDropped(ctx context.Context, now time.Time) read {
+	pool, hasPool := r.destination.RPC.(ethrpc.Mempool)
+	if !hasPool || r.status.HasSlot() || len(r.pending) == 0 || r.blockTime() <= secondThoughts || now.Sub(r.droppedJob.started) < time.Second {
+		return nil
+	}
+	account, asked := r.sender.Address(), r.pending[len(r.pending)-1].Nonce
+	return func() func() error {
+		free, err := pool.PendingNonce(ctx, account)
+		return func() error {
+			for i := range r.pending {
+				r.pending[i].isDropped = err == nil && r.pending[i].Nonce == free && free <= asked
+			}
+			return nil
+		}
+	}
+}
+
+// repeatDropped sends each such batch again, if it would still do its work. It does so once, since some nodes never show their mempool.
+func (r *Relayer) repeatDropped(ctx context.Context, p planner, f forecast) {
+	i := slices.IndexFunc(r.pending, func(tx pendingTx) bool { return tx.isDropped && !tx.wasRepeated })
+	if i >= 0 && !r.simulateNext && r.announced == r.head.Number && r.arePendingSound(p, f) {
+		r.pending[i].wasRepeated = true
+		r.sender.Rebroadcast(ctx, r.pending[i].Nonce, r.status.Contracts.Endpoint)
+	}
 }

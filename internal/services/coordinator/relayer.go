@@ -88,7 +88,7 @@ type Relayer struct {
 	startedAt      time.Time   // when the first head had been read
 	quietSince     time.Time   // when there was last a new head, or a transaction was sent
 
-	destinationJob, receiptsJob, datingJob, probeJob job
+	destinationJob, receiptsJob, droppedJob, datingJob, probeJob job
 	// isSampling means that the prices in the windows may rest on samples.
 	isSampling                           bool
 	appraisalJobs, voidJobs, refusalJobs [protocol.Lanes]job
@@ -180,6 +180,7 @@ func (r *Relayer) Step(ctx context.Context, now time.Time) error {
 	// Entries that were read earlier can be delivered even while the source is unreachable.
 	sourceErr := r.observeSource(ctx, now)
 	r.receiptsJob.step(now, r.options.Background, func() read { return r.readReceipts(ctx) })
+	r.droppedJob.step(now, r.options.Background, func() read { return r.findDropped(ctx, now) })
 	isLooking := r.wasAway(head) && now.Sub(r.destinationJob.started) < lookFirstFor
 	if err = r.destinationJob.err; err == nil && r.status.CheckpointSize != 0 && !isLooking {
 		err = r.deliver(ctx, now)

@@ -28,6 +28,7 @@ func (r *Relayer) sendBatches(ctx context.Context, p planner, f forecast, now ti
 	if err := r.reserve(ctx, now); err != nil {
 		return err
 	}
+	r.repeatDropped(ctx, p, f)
 	if r.sender.HasSkipped(*r.nonce) {
 		f.gasAhead++ // No batch can open this block any more.
 	}
