@@ -1,13 +1,13 @@
 Status: open
 Test: go test ./internal/services/coordinator -count 1 -run '^(TestADearCrowdIsOutbidAlthoughMostNodesAreABlockBehind)$'
 
-# If most of a coordinator's Ashgrove nodes lag by over 9 s, a sudden crowd above 70 gwei costs two blocks
+# If most of a coordinator's Ashgrove nodes lag by about one block, a sudden crowd above 70 gwei costs two blocks
 
 **Found by** the fix of [coordinator-77](coordinator-77.md), of which it is the rest.
 
 **How it shows.** In the model, with a lag of 12 s and a crowd that tips 160 gwei, releases lose two blocks. No transfer is wrong.
 
-**Cause.** One node's word counts only up to a sixteenth of `max_fee_gwei` while the others are up.
+**Cause.** One node's word counts only up to a sixteenth of `max_fee_gwei` while the others are up and lack only the head. That takes a lag of over 9 s. Nodes that are two blocks behind have no say.
 
 **Why it is open.** Take a true crowd at 400 gwei, and a crowd at 2 gwei of which the one current node says 400. Every answer is the same in both until the next block is made.
 To be on time in the first, a coordinator must pay over 400 in the second, which is [coordinator-73](coordinator-73.md). Any rule only chooses the bound.

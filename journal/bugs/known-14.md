@@ -1,11 +1,17 @@
-Status: open
-Test: none, since it has not been reproduced
+Status: fixed
+Test: go test -C lab ./checker ./sim -count 1 -run '^(TestClockRunsAgainFromAReorgThatUndoesADelivery|TestReleasesAreOnTimeAfterAReorgThatSpendsTheBurstCap)$'
 
 # P5 is timed to the first delivery, even if a reorg undoes it
 
-**Found by** a reading of the outside check's results. To the release that lasted, the p99 was 74.5 s in `peak` and 32.9 s in `surge`. No bridge can prevent the reorg, so what counts is the time from it to the new release.
+**Found by** a reading of the outside check's results.
 
-**Tried.** In the simulation at peak with the default caps, two reorgs of six blocks, 96 s apart, each lost all of their deliveries. Every lane was back at its old cursor within 30 s, on a branch as long and on a shorter one.
-`TestTheBlockAfterAReorgOfAshgroveMakesItGood` holds lane 0 to one block.
+**How it showed.** To the release that lasted, the p99 was 74.5 s in `peak` and 32.9 s in `surge`. No bridge can prevent the reorg, so what counts is the time from it to the new release.
 
-**Why it is open.** Neither the scenarios' checker nor the outside check measures that time on real processes.
+**Cause.** Nothing measured that time. In the simulation it could reach 30 s after a single reorg, for the causes of [known-15](known-15.md).
+
+**Fix.** Those are fixed. The scenarios' checker reports the time, and `redelivery_p99` limits it. The outside check does not.
+
+**Test.** `lab/scenarios/repeated-reorgs.toml` plays four deep reorgs at 300 burns a second on real processes. The p99 to the release that lasted was 79 s, and the longest time from a reorg 5.1 s.
+It passed before the fixes too, since the lab's new branches take most orphans back. After a longer branch and then a reorg of seven blocks, that time was 17.8 s before, and is 5.8 s.
+
+**Cost.** None.

@@ -14,7 +14,7 @@ Test: go test -C lab ./sim -count 1 -run '^(TestReleasesAreOnTimeAfterAReorgThat
 3. A reorg that also undoes the blocks which made the last one good leaves a chain with too few blocks to pay for the traffic.
 
 **Fix.** For the first, the payouts alone are simulated at the Escrow, which has no cap. For the second, one interval alone does not count at the Vault.
-With the orphans returned and current nodes, the longest first release fell from 48 s to 25 s.
+With the orphans returned and current nodes, the longest first release fell from 48 s to 25 s. On real processes only the second cause was shown: lane 2's longest wait fell from 24 s to 13 s.
 
 **Limit.** The third is the cap itself, and P5 assumes that it has room. With every orphan lost in each reorg, lane 1 waited up to 72 s, and lane 0 up to 25 s. Only a larger burst cap shortens that, and a thief would gain as much.
 

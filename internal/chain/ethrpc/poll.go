@@ -54,7 +54,8 @@ func (p poll[T]) gather(ctx context.Context, q *Quorum) (replies []reply[T]) {
 	var requests sync.WaitGroup
 	for i, node := range q.seats {
 		lacked := node.lacks.Load()
-		if owing[i] = true; q.isBestEffort && !q.countsLaggards && !p.isOfHeads && lacked > 0 {
+		hasSay := lacked == 0 || p.isOfHeads || q.countsLaggards && node.height.Load()+1 >= lacked
+		if owing[i] = true; q.isBestEffort && !hasSay {
 			delete(owing, i)
 			replies = append(replies, reply[T]{member: i, err: errLags})
 			if p.isAtHash && len(q.dialled) > 0 {

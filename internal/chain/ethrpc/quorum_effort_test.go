@@ -225,15 +225,33 @@ func TestOneNodeDoesNotSetTheTipOfABlockThatOnlyItHas(t *testing.T) {
 }
 
 func TestOneNodeDoesNotSetTheTipWhileTheOthersAreSlow(t *testing.T) {
-	for _, delay := range []time.Duration{1100 * time.Millisecond, 3 * time.Second, never} {
+	for _, delay := range []time.Duration{1100 * time.Millisecond, 2500 * time.Millisecond, never} {
 		inBubble(t, delay.String(), func(t *testing.T) {
 			nodes := func() *ethrpc.Quorum {
 				return quorumOf(&fake{says: lie}, &fake{delay: delay}, &fake{delay: delay}).Eager()
 			}
-			if tips, err := nodes().Tips(t.Context(), 50); err != nil || !tips.IsUnconfirmed || tips.Vouched.Int64() > truth {
+			want := map[bool]int64{false: truth}[delay == never]
+			if tips, err := nodes().Tips(t.Context(), 50); err != nil || tips.IsUnconfirmed != (delay == never) || tips.Vouched.Int64() != want {
 				t.Errorf("the block's tips are %v, %v", tips, err)
 			}
 			if tip, err := nodes().SuggestTip(t.Context()); delay != never && (err != nil || tip.Int64() != truth) {
+				t.Errorf("the going tip is %v, %v", tip, err)
+			}
+		})
+	}
+}
+
+func TestNodesThatAreFarBehindHaveNoSayOnPrices(t *testing.T) {
+	const dear = 160
+	for _, c := range []struct{ current, stale int64 }{{dear, truth}, {truth, dear}} {
+		inBubble(t, fmt.Sprint(c), func(t *testing.T) {
+			stuck := func() *fake { return &fake{says: c.stale, lag: time.Minute} }
+			q := quorumOf(&fake{says: c.current}, stuck(), stuck()).Eager()
+			head, _ := q.Head(t.Context())
+			if tips, err := q.Tips(t.Context(), head.Number); err != nil || tips.Vouched.Int64() != c.current {
+				t.Errorf("the block's tips are %v, %v", tips, err)
+			}
+			if tip, err := q.SuggestTip(t.Context()); err != nil || tip.Int64() != c.current {
 				t.Errorf("the going tip is %v, %v", tip, err)
 			}
 		})

@@ -1,7 +1,6 @@
 package ethrpc
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/big"
@@ -20,7 +19,7 @@ type Tips struct {
 	Deciles [len(tipPercentiles)]*big.Int
 	// IsUnconfirmed means that these are the word of a minority of the nodes, which the others may yet confirm or correct.
 	IsUnconfirmed bool
-	// Vouched is a median that one node cannot raise while the others are up. If IsUnconfirmed, it may be that of an older block, or zero.
+	// Vouched is a median that one node cannot raise while the others are up. If IsUnconfirmed, it may be that of the block before, or zero.
 	Vouched *big.Int
 }
 
@@ -48,7 +47,7 @@ func (n *Node) Tips(ctx context.Context, block uint64) (tips Tips, _ error) {
 	return tips, err
 }
 
-// everyone returns the quorum with a say for the nodes that lag.
+// everyone returns the quorum with a say for the nodes that lack only the head. The prices of any further behind may be stale.
 //
 // SECURITY: otherwise a node that claims a block first would set the price of gas by itself.
 func (q *Quorum) everyone() *Quorum {
@@ -76,8 +75,8 @@ func (q *Quorum) Tips(ctx context.Context, block uint64) (Tips, error) {
 		if err == nil {
 			return tips, nil
 		}
-		if len(q.seats) > 2 && lacksState(err) { // It can still vouch for the newest block that it has.
-			if older, failure := node.Tips(ctx, min(block-1, cmp.Or(node.height.Load(), block))); failure == nil {
+		if len(q.seats) > 2 && lacksState(err) { // It can still vouch for the block before.
+			if older, failure := node.Tips(ctx, block-1); failure == nil {
 				return Tips{Vouched: older.Median()}, err
 			}
 		}
@@ -87,7 +86,7 @@ func (q *Quorum) Tips(ctx context.Context, block uint64) (Tips, error) {
 		case q.isMost(len(commonest(answers, ballot))):
 			return 0
 		case len(answers) > 0:
-			return patience
+			return longPatience
 		}
 		return untilAllReply
 	}}.run(ctx, q.everyone())

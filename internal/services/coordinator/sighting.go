@@ -51,7 +51,11 @@ func (r *Relayer) awaitsTips(head ethrpc.Header, tips ethrpc.Tips) bool {
 		return false
 	}
 	s.rereadAt = r.destinationJob.ended.Add(retryAfter)
-	return !hasSkipped && !r.wasAway(head) && s.rereadAt.Before(r.tipsDue(head))
+	due := r.tipsDue(head)
+	if isRereading {
+		due = due.Add(-r.destinationJob.took)
+	}
+	return !hasSkipped && !r.wasAway(head) && s.rereadAt.Before(due)
 }
 
 // tipsDue returns when a new head must be adopted: a quarter of a block before the next, and up to half from afar.
