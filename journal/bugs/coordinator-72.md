@@ -11,7 +11,7 @@ Test: go test ./internal/services/coordinator -count 1 -run '^(TestOneDearBlockD
 
 **Fix.** The same request now reads the tips at each tenth of the block's cheaper half. The floor follows the dearest that is below it and not the coordinator's own.
 
-**Limit.** A block of which releases take over nine tenths still shows nothing of the crowd. Such blocks have no room to make up for a lost one, so the floor stays for 16.
+**Limit.** A block of which releases take over nine tenths still shows nothing of the crowd in those tenths. That is a choice: its last gaps go to small transactions at any price. Such blocks have no room to make up for a lost one, so the floor stays for 16.
 
 **Test.** It was an expected failure, and now also runs with two coordinators. The model's blocks report the crowd's share. It was not played on real processes.
 

@@ -146,6 +146,9 @@ func TestNoReleaseIsLateAtTheMaxFeeDespiteRestarts(t *testing.T) {
 				if small := slices.Max(slices.Concat(s.waits[0], s.waits[1])); max(large, small) >= p5 {
 					t.Errorf("a large release waited %d s, and a smaller one %d s", large, small)
 				}
+				if reverts, _ := s.waste(); reverts > s.ticks/history[0]/2 {
+					t.Errorf("%d batches reverted, which is more than one for every two restarts", reverts)
+				}
 			})
 		})
 	}

@@ -120,11 +120,11 @@ func (o *oracle) noteLateBatch(l *ledger, in *block, tx *transaction) {
 	}
 }
 
-// isOverdue reports whether a plan has batches ahead, and the block for the last of them is overdue by a quarter of a block time.
+// isOverdue reports whether a plan has one to three batches ahead, and the block for the last of them is overdue by a quarter of a block time.
 func (l *ledger) isOverdue(p plan) bool {
 	blockTime := time.Duration(l.blockTicks) * time.Second
 	age := l.w.now.Add(l.clockError).Sub(time.Unix(int64(p.view.Time), 0))
-	return len(p.ahead) > 0 && age >= time.Duration(len(p.ahead))*blockTime+blockTime/4
+	return len(p.ahead) > 0 && len(p.ahead) < 4 && age >= time.Duration(len(p.ahead))*blockTime+blockTime/4
 }
 
 // isUnderfunded reports whether a batch lacked gas on a ledger whose prices have changed.

@@ -124,18 +124,22 @@ func (p planner) divideRoom(f forecast) (goal counts, crowdedOut int) {
 
 // savings returns the room in the bucket that is kept for a lane's next entry, if that waits only for the bucket: half of the
 // refill since the lane was last served. Smaller transfers in the other lane would otherwise keep the bucket from ever growing.
+// That lane keeps its own half, even if a rival has spent what was saved.
 func (p planner) savings(f forecast, lane int) protocol.Amount {
 	w, refilled := &p.windows[lane], f.later(f.caps.Refill)
 	if refilled.time = f.time; !refilled.affords(w, lane) {
 		return 0
 	}
-	blocks := min(f.height-min(f.served[lane], f.height), uint64(2*f.caps.Refill/time.Second))
-	waited := time.Duration(blocks) * min(max(p.blockTime, time.Second), maxTimedBlock)
+	half := func(lane int) protocol.Amount {
+		blocks := min(f.height-min(f.served[lane], f.height), uint64(2*f.caps.Refill/time.Second))
+		return f.refill(time.Duration(blocks) * min(max(p.blockTime, time.Second), maxTimedBlock) / 2)
+	}
 	amount := w.entry(f.cursors[lane] + 1).Amount
 	if amount <= f.opening[lane] { // It has only missed the start of this block, and the next one brings the rest.
 		amount -= min(f.refill(p.blockTime), amount)
 	}
-	return min(f.refill(waited/2), amount)
+	other := protocol.Lanes - lane
+	return min(half(lane), amount, f.burst[other]-min(half(other), f.burst[other]))
 }
 
 // fill returns the largest batch toward a goal that fits a transaction and consumes at most that many entries.

@@ -241,3 +241,18 @@ func expectShares(t *testing.T, remittances protocol.Amount, least uint64) {
 		t.Errorf("lane 1 got %d, and lane 2 %d", first, second)
 	}
 }
+
+// The large transfer has waited long enough for all of its room to be saved, and then a rival empties the bucket.
+func TestALaneKeepsHalfOfTheRefillAfterARivalHasSpentTheSavings(t *testing.T) {
+	w := newWorld(t, protocol.Payouts, false)
+	w.mine(1, 200_000)
+	w.mineSigned(1, 2_000)
+	r := w.relayer
+	p := planner{windows: &r.source.windows, stops: must.Get(r.stops(w.destination.Now())), limits: r.configuredLimits(), blockTime: time.Second}
+	f := r.atHead()
+	f.caps.Burst, f.caps.Refill, f.burst = 300_000*protocol.Unit, 40*time.Second, amounts{30_000 * protocol.Unit}
+	f.height, f.served[1] = 102, 100
+	if next := must.Get(p.next(f.later(3 * time.Second))); next == nil || next.reach[1] != 1 {
+		t.Errorf("with 22,500 refilled, the next batch is %v", next)
+	}
+}

@@ -1,9 +1,12 @@
 package coordinator
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"time"
 
+	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/protocol"
 )
 
@@ -62,5 +65,27 @@ func TestAStandbyKeepsItsDeadlinesWhenItsNodesDisagree(t *testing.T) {
 		if _ = w.step(); len(w.destination.Sent) == 0 {
 			t.Errorf("in epoch %d, it has not taken over after 3 s, with a patience of 2 s", epoch)
 		}
+	}
+}
+
+// oneOfTwo is a list of two nodes, of which one is down.
+type oneOfTwo struct{ ethrpc.Client }
+
+func (n oneOfTwo) Tips(ctx context.Context, block uint64) (ethrpc.Tips, error) {
+	return ethrpc.NewSerialQuorum(n.Client, saying(ethrpc.Tips{}, errors.New("connection refused"))).Eager().Tips(ctx, block)
+}
+
+// Nothing says when the block after it will come.
+func TestALongerBranchDoesNotWaitForItsTipsToBeConfirmed(t *testing.T) {
+	w := newWorld(t, protocol.Payouts, false)
+	w.restart(func(o *Options) { o.Destination = oneOfTwo{o.Destination} })
+	w.mineSigned(1, small)
+	w.expect("0: [1 0 0]")
+	pushSample(w.relayer.blockTimes[:], 12*time.Second, true)
+	w.destination.Rewind(1)
+	w.destination.Mine()
+	head := w.destination.Mine()
+	if err := w.step(); err != nil || w.relayer.head.Hash != head.Hash {
+		t.Errorf("it is still at block %d, with error %v", w.relayer.head.Number, err)
 	}
 }

@@ -33,7 +33,6 @@ type sighting struct {
 func (r *Relayer) awaitsTips(head ethrpc.Header, tips ethrpc.Tips) bool {
 	s := &r.sighting
 	isRereading := s.hash == head.Hash
-	hasSkipped := !isRereading && s.hash != common.Hash{} // Heads that come quickly must not all be skipped.
 	if !isRereading {
 		*s = sighting{hash: head.Hash, at: r.destinationJob.started, queued: r.source.status.Sent().Total()}
 	}
@@ -55,17 +54,14 @@ func (r *Relayer) awaitsTips(head ethrpc.Header, tips ethrpc.Tips) bool {
 	if isRereading {
 		due = due.Add(-r.destinationJob.took)
 	}
-	return !hasSkipped && !r.wasAway(head) && s.rereadAt.Before(due)
+	// After any other head, the next block may come at any time. Nor can a liar shorten the wait by inventing one.
+	isOnSchedule := head.Parent == r.head.Hash && head.Time >= r.head.Time+uint64(r.blockTime()/time.Second)
+	return isOnSchedule && s.rereadAt.Before(due)
 }
 
 // tipsDue returns when a new head must be adopted: a quarter of a block before the next, and up to half from afar.
-// A node that invents a block cannot bring that forward with an early timestamp.
 func (r *Relayer) tipsDue(head ethrpc.Header) time.Time {
-	blockTime := r.blockTime()
-	if head.Number > r.head.Number {
-		head.Time = max(head.Time, r.head.Time+uint64(blockTime/time.Second))
-	}
-	blockTime = min(blockTime, maxTimedBlock)
+	blockTime := min(r.blockTime(), maxTimedBlock)
 	return time.Unix(int64(r.clock.local(head).Time), 0).Add(blockTime/4*3 - min(6*r.roundTrip(), blockTime/4))
 }
 
