@@ -139,6 +139,7 @@ func (c *conditions) readTag(ctx context.Context) error {
 func (s *snapshot) queueOf(hourly []byte) transfer.Queue {
 	caps := s.inbox.Caps()
 	q := transfer.Queue{DailyCap: caps.Daily, BurstCap: caps.Burst, Refill: caps.Refill, Now: time.Unix(int64(s.destination.head.Time), 0)}
+	q.DailyRoom = s.inbox.Allowance.DailyRoom[:]
 	for lane := range protocol.Lanes {
 		q.InFlight[lane], q.BurstRoom[lane] = s.status().InFlight(lane), protocol.Amount(s.inbox.Allowance.BurstRoom[lane])
 	}
@@ -261,7 +262,7 @@ func (c *conditions) checkQueue(orders []Order) error {
 		}
 		if wait := waits[limits.LaneOf(min(order.Amount, limits.Max()))]; !order.IgnoreQueue && transfer.Outlasts(wait, order.Lifetime) {
 			return refuse("%s would hold the deposit for about %s, so it would be refunded and not minted; "+
-				"try again later, give it a longer lifetime, or ignore the queue", cause, wait.Round(time.Minute))
+				"try again later, give it a longer lifetime of up to 26 hours, or ignore the queue", cause, wait.Round(time.Minute))
 		}
 	}
 	return nil

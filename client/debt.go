@@ -66,7 +66,11 @@ func (v *view) checkRoomForDebt(status bridge.Status, owed protocol.Amount) erro
 	limits := status.Limits()
 	part := min(owed, limits.Max())
 	lane := limits.LaneOf(part)
-	switch daily := protocol.Amount(status.Allowance.DailyRoom[lane]); {
+	daily, whole := protocol.Amount(status.Allowance.DailyRoom[lane]), protocol.Amount(status.Allowance.DailyRoom[0])
+	if lane > 0 { // A debt has no part in its lane's share of the last tenth.
+		daily = min(daily, whole-min(protocol.Reserve(status.Caps().Daily), whole))
+	}
+	switch {
 	case daily < part:
 		return v.refuse("%s is still owed, and the daily cap has room for %s; try again once it has refilled", owed, daily)
 	case status.Room(lane) < part:

@@ -25,7 +25,7 @@ type Order struct {
 	Reference string `json:"reference,omitempty"`
 	// Numbered takes the place of Reference. It costs far less gas, especially in a batch.
 	Numbered transfer.Numbered `json:"numbered,omitzero"`
-	// Lifetime is how long a deposit may go undelivered before it is refunded instead. Zero means an hour.
+	// Lifetime is how long a deposit may go undelivered before it is refunded instead. Zero means an hour, and over 26 hours counts as 26.
 	Lifetime time.Duration `json:"lifetime,omitempty"`
 	// IgnoreQueue sends a deposit even if the queue ahead of it is expected to outlast its lifetime.
 	IgnoreQueue bool `json:"ignore_queue,omitempty"`

@@ -1,11 +1,9 @@
 package client
 
 import (
-	"fmt"
 	"testing"
 
 	"trestle.example/trestle/internal/plumbing/must"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 )
@@ -22,10 +20,8 @@ func TestAWindDownsPayoutsAddUpToWhatArrived(t *testing.T) {
 	w.Send(protocol.Payouts, sender, creditor, dollar)
 	w.Relay()
 
-	var wrong error
 	said := *statusOf(t, w, protocol.Payouts, 1).PaidOut + *statusOf(t, w, protocol.Payouts, 2).PaidOut
 	if arrived := must.Get(inMemory(w).Balance(t.Context(), creditor)).Ashgrove.Tokens; arrived != said {
-		wrong = fmt.Errorf("%s arrived, and the two paid out %s", arrived, said)
+		t.Errorf("%s arrived, and the two paid out %s", arrived, said)
 	}
-	knownbug.Expect(t, "known-6", "1.333333 arrived, and the two paid out 1.333332", wrong)
 }

@@ -16,6 +16,9 @@ const (
 	TagFinalized
 )
 
+// MaxLifetime is the greatest lifetime of a deposit. The Vault shortens a longer one to it.
+const MaxLifetime = 26 * time.Hour
+
 // TagAllowance is what a Vault with a tag adds to the lifetime of every deposit.
 const TagAllowance = 2 * time.Hour
 

@@ -34,6 +34,8 @@ type End struct {
 	Sponsor   common.Address `toml:"sponsor,omitzero"   json:"sponsor,omitzero"`
 	// Earlier lists the ends that served Inbox before Bridge, oldest first.
 	Earlier []common.Address `toml:"earlier_bridges,omitempty" json:"earlier_bridges,omitempty"`
+	// EarlierHelpers lists the Readers and Sponsors of those ends, so that nothing is sent to them.
+	EarlierHelpers []common.Address `toml:"earlier_helpers,omitempty" json:"earlier_helpers,omitempty"`
 	// DeployedAt is the block that created the first of those ends. Nobody needs to read logs before it.
 	DeployedAt uint64 `toml:"deployed_at" json:"deployed_at"`
 	// CreatedIn lists the blocks that created Bridge and the contracts deployed with it, so that their creation can be checked.
@@ -48,6 +50,11 @@ type End struct {
 
 // Ends lists every Vault or Minter of this ledger, oldest first.
 func (e End) Ends() []common.Address { return append(slices.Clip(e.Earlier), e.Bridge) }
+
+// Helpers lists the Inbox, and every Reader and Sponsor. Both ends are created with them as dead ends.
+func (e End) Helpers() []common.Address {
+	return append([]common.Address{e.Inbox, e.Reader, e.Sponsor}, e.EarlierHelpers...)
+}
 
 // Predecessor returns the end that Bridge replaces, or zero.
 func (e End) Predecessor() common.Address {

@@ -26,6 +26,8 @@ type Queue struct {
 	DailyCap, BurstCap protocol.Amount
 	Refill             time.Duration // how long the empty burst bucket takes to fill
 	BurstRoom          [protocol.Lanes]protocol.Amount
+	// DailyRoom, if known, is what the contracts give each lane now. It shows what Hourly cannot: a lane's share, and room that is kept for another.
+	DailyRoom []uint64
 	// Hourly is what was spent of the daily cap in this clock hour, and in each of the 24 before it.
 	Hourly [windowHours]protocol.Amount
 	Now    time.Time // the destination's block time
@@ -46,23 +48,30 @@ func (q Queue) Wait(lane int, amount protocol.Amount) time.Duration {
 	short := needed - min(needed, q.BurstRoom[lane])
 	burst := float64(short) / float64(max(q.BurstCap, 1)) * float64(q.Refill)
 	needed += q.takenByLarger(lane)
-	return time.Duration(min(max(burst, q.dailyWait(lane, needed)), math.MaxInt64/2))
+	return time.Duration(min(max(burst, q.dailyWait(lane, q.InFlight[lane]+amount, needed)), math.MaxInt64/2))
 }
 
-// dailyWait returns nanoseconds as a float, because a queue can be longer than a Duration can express.
-func (q Queue) dailyWait(lane int, needed protocol.Amount) float64 {
+// dailyWait returns nanoseconds as a float, because a queue can be longer than a Duration can express. Of what is needed, own is the lane's.
+func (q Queue) dailyWait(lane int, own, needed protocol.Amount) float64 {
 	limit := q.DailyCap
 	if lane > 0 {
 		limit -= protocol.Reserve(limit)
+	}
+	var spent protocol.Amount
+	for _, amount := range q.Hourly {
+		spent += amount
+	}
+	if q.DailyRoom != nil {
+		room, usual := protocol.Amount(q.DailyRoom[lane]), limit-min(spent, limit)
+		if room > usual && own <= room && spent+needed <= q.DailyCap {
+			return 0
+		}
+		needed += usual - min(room, usual)
 	}
 	// Each full window lets the whole limit through, and leaves the same pattern of spending for the next.
 	windows := (max(needed, 1) - 1) / max(limit, 1)
 	needed -= windows * limit
 
-	var spent protocol.Amount
-	for _, amount := range q.Hourly {
-		spent += amount
-	}
 	hours := 0
 	for ; hours < windowHours && spent+needed > limit; hours++ {
 		spent -= q.Hourly[windowHours-1-hours]
@@ -73,7 +82,7 @@ func (q Queue) dailyWait(lane int, needed protocol.Amount) float64 {
 
 // Outlasts reports whether a deposit would be refunded and not minted after such a wait. A zero lifetime is the default.
 func Outlasts(wait, lifetime time.Duration) bool {
-	return wait > 0 && wait+deliveryMargin > cmp.Or(lifetime, DefaultLifetime)
+	return wait > 0 && wait+deliveryMargin > min(cmp.Or(lifetime, DefaultLifetime), protocol.MaxLifetime)
 }
 
 // TagOverrun returns how much of a deposit's lifetime is used up by a finality tag that is so far behind the head.

@@ -20,6 +20,7 @@ func TestQueueWait(t *testing.T) {
 			InFlight   [protocol.Lanes]uint64
 			First      [protocol.Lanes]uint64
 			SpentByAge map[int]uint64
+			DailyRoom  []uint64
 			Lane, Wait int
 			Outlasts   bool
 		}
@@ -28,7 +29,7 @@ func TestQueueWait(t *testing.T) {
 	for _, c := range file.Cases {
 		q := Queue{
 			DailyCap: protocol.Amount(file.DailyCap), BurstCap: protocol.Amount(file.BurstCap),
-			Refill: time.Duration(file.Refill) * time.Second, Now: time.Unix(file.Now, 0),
+			Refill: time.Duration(file.Refill) * time.Second, Now: time.Unix(file.Now, 0), DailyRoom: c.DailyRoom,
 		}
 		for lane := range protocol.Lanes {
 			q.First[lane] = protocol.Amount(c.First[lane])
@@ -44,6 +45,12 @@ func TestQueueWait(t *testing.T) {
 	}
 	if endless := (Queue{InFlight: [protocol.Lanes]protocol.Amount{1 << 62}, DailyCap: 1, BurstCap: 1}).Wait(0, 1); !Outlasts(endless, 1<<32*time.Second) {
 		t.Errorf("an endless queue waits %s", endless)
+	}
+}
+
+func TestNoLifetimeOutlastsTheGreatest(t *testing.T) {
+	if Outlasts(25*time.Hour, 720*time.Hour) || !Outlasts(27*time.Hour, 720*time.Hour) {
+		t.Error("a lifetime of 30 days does not count as 26 hours")
 	}
 }
 

@@ -20,7 +20,7 @@ import (
 func depositCommand() *cobra.Command {
 	s := &sending{order: client.Order{Direction: protocol.Deposits}}
 	command := s.command("deposit", "Lock dollars, and mint backed tokens on the other chain")
-	command.Flags().DurationVar(&s.order.Lifetime, "lifetime", 0, "refund it if it is not delivered in this time (default 1h)")
+	command.Flags().DurationVar(&s.order.Lifetime, "lifetime", 0, "refund it if it is not delivered in this time, or in 26h if that is less (default 1h)")
 	command.Flags().BoolVar(&s.order.IgnoreQueue, "ignore-queue", false, "send it even if the queue ahead of it is expected to outlast its lifetime")
 	return command
 }

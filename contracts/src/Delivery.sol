@@ -2,13 +2,14 @@
 pragma solidity ^0.8.30;
 
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
-import {Controls} from "./Controls.sol";
 import {IDelivery} from "./interfaces/IDelivery.sol";
+import {IInbox} from "./interfaces/IInbox.sol";
 import {ISlot} from "./interfaces/ISlot.sol";
 import {CHUNK_SIZE, Config, LANES, Position, Tally} from "./interfaces/Types.sol";
 import {Fold, HotLoops} from "./libraries/HotLoops.sol";
 import {SEGMENT_SIZE, Wire} from "./libraries/Wire.sol";
 import {Words} from "./libraries/Words.sol";
+import {Shares} from "./Shares.sol";
 
 // Counts stay below a checkpoint's, and values within the caps' room.
 // forge-lint: disable-start(unsafe-typecast)
@@ -16,7 +17,7 @@ import {Words} from "./libraries/Words.sol";
 /// @notice A delivery first *admits* entries: it checks them against the signed hash and the caps, and moves the
 /// cursors. Only then does it *settle* them, a chunk at a time.
 /// @dev Admitting goes by spans: entries with one header, in one chunk, of which none is void unless it is alone.
-abstract contract Delivery is Controls, IDelivery {
+abstract contract Delivery is IDelivery, Shares {
     using Wire for uint256;
     using Wire for bytes26;
     using Words for bytes;
@@ -137,7 +138,8 @@ abstract contract Delivery is Controls, IDelivery {
         (walk.lane, walk.number) = (lane, run.start);
         // SECURITY: starting from the stored hash keeps an honest batch from papering over a forgery.
         walk.fold = Fold(cursor.hash, 0, _laneLeast(lane), laneLimit(lane));
-        (walk.dailyRoom, walk.burstRoom) = inbox.room(lane);
+        IInbox.Allowance memory caps = _allowance();
+        (walk.dailyRoom, walk.burstRoom) = (_dailyRoom(lane, caps), caps.burstRoom[lane]);
         bytes calldata segments = run.segments;
         unchecked {
             walk.last = Math.min(end.count, uint256(cursor.count) + run.limit);
@@ -149,7 +151,7 @@ abstract contract Delivery is Controls, IDelivery {
         if (walk.fold.hash != end.hash) revert HashMismatch(lane);
 
         inbox.advance(lane, cursor);
-        inbox.spend(walk.daily, walk.value);
+        _spend(lane, caps, walk.daily, walk.value);
     }
 
     /// @dev Admits entries up to the end of the chunk, and returns the cursor after them.

@@ -13,7 +13,14 @@ import {Outbox} from "./Outbox.sol";
 abstract contract Endpoint is IEndpoint, Outbox, Delivery, ReentrancyGuardTransient {
     bytes32 private constant HANDOVER_TYPE = keccak256("Handover(address successor,uint256 validBefore)");
 
-    constructor(Config memory config) Controls(config) Outbox(config) Delivery(config) {
+    /// @dev When this end took over its predecessor's lanes, or zero if they began empty.
+    uint256 internal _movedAt;
+
+    constructor(Config memory config, address[] memory helpers)
+        Controls(config)
+        Outbox(config, helpers)
+        Delivery(config)
+    {
         // The permanent contracts must obey one end: this one, or the one that will hand them over to it.
         address obeyed = inbox.endpoint();
         if (obeyed != address(this) && obeyed != predecessor) revert BadRoute();
@@ -62,6 +69,7 @@ abstract contract Endpoint is IEndpoint, Outbox, Delivery, ReentrancyGuardTransi
         if (msg.sender == predecessor) {
             _continueControls(old);
             _continueOutbox(old);
+            _movedAt = block.timestamp;
         } else if (old.paused()) {
             _setPaused();
         }

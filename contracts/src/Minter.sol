@@ -6,7 +6,18 @@ import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 import {Endpoint} from "./Endpoint.sol";
 import {IMint, NOT_REDEEMED} from "./interfaces/IMint.sol";
 import {IMinter} from "./interfaces/IMinter.sol";
-import {Authorization, Batch, BURN, CHUNK_SIZE, Config, DEPOSIT, Group, LANES, REFUND} from "./interfaces/Types.sol";
+import {
+    Authorization,
+    Batch,
+    BURN,
+    CHUNK_SIZE,
+    Config,
+    DEPOSIT,
+    Group,
+    LANES,
+    MAX_LIFETIME,
+    REFUND
+} from "./interfaces/Types.sol";
 import {BURN_TYPE, BurnOrders, NOTE_SIZE, ORDER_SIZE} from "./libraries/BurnOrders.sol";
 import {Fold, HotLoops} from "./libraries/HotLoops.sol";
 import {TypedData} from "./libraries/TypedData.sol";
@@ -19,8 +30,10 @@ contract Minter is IMinter, Endpoint {
     using Words for bytes;
 
     bytes26 private constant BURN_HEADER = bytes1(BURN);
+    /// @dev No deadline that the Vault gives is further off, with two hours for a tag and two for the ledgers' clocks.
+    uint256 private constant HORIZON = MAX_LIFETIME + 4 hours;
 
-    constructor(Config memory config) Endpoint(config) {
+    constructor(Config memory config, address[] memory helpers) Endpoint(config, helpers) {
         if (!inbox.takesDeposits()) revert BadRoute();
         // SECURITY: with two records of one window, a signed burn could be paid once by each.
         if (address(references.mint()) != config.custodian) revert BadRoute();
@@ -72,6 +85,10 @@ contract Minter is IMinter, Endpoint {
     function deliver(Attestation[] calldata attestations, Run[3] calldata runs) external nonReentrant {
         uint256[] memory noRows;
         _settleAll(_admit(attestations, runs, noRows), 0);
+    }
+
+    function latestDeadline() external view returns (uint256) {
+        return _hasHorizon() ? block.timestamp + HORIZON : type(uint40).max;
     }
 
     function burnDigest(Burn calldata order, Authorization calldata authorization) public view returns (bytes32) {
@@ -220,7 +237,15 @@ contract Minter is IMinter, Endpoint {
     }
 
     function _isExpired(bytes26 header) private view returns (bool) {
-        return block.timestamp > header.detail() || windingDown;
+        uint256 deadline = header.detail();
+        unchecked {
+            return block.timestamp > deadline || windingDown || (deadline > block.timestamp + HORIZON && _hasHorizon());
+        }
+    }
+
+    /// @dev An earlier Vault may have allowed any lifetime. Its deposits get the greatest one, counted from the move.
+    function _hasHorizon() private view returns (bool) {
+        return _movedAt != 0 && block.timestamp > _movedAt + MAX_LIFETIME;
     }
 
     function _mint() private view returns (IMint) {

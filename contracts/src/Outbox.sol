@@ -53,7 +53,8 @@ abstract contract Outbox is Controls, IOutbox {
     Tally[3] private _lanes;
     mapping(address account => bool) private _deadEnds;
 
-    constructor(Config memory config) {
+    /// @param helpers More dead ends: both ledgers' inboxes, and their readers and sponsors, past and present.
+    constructor(Config memory config, address[] memory helpers) {
         if (config.remoteChainId == block.chainid || config.remote == address(0)) revert BadRoute();
 
         (references, localToken, finalityTag) = (IReferences(config.references), custodian.token(), config.finalityTag);
@@ -71,6 +72,9 @@ abstract contract Outbox is Controls, IOutbox {
         _addDeadEnds(filters, [config.remoteCustodian, address(0), address(0)]);
         for (address old = predecessor; old != address(0); old = IEndpoint(old).predecessor()) {
             _addDeadEnds(filters, [old, IEndpoint(old).remote(), address(0)]);
+        }
+        for (uint256 i; i < helpers.length; i++) {
+            _addDeadEnds(filters, [helpers[i], address(0), address(0)]);
         }
         (LAST_BYTES, PRIOR_BYTES) = (filters[0], filters[1]);
     }

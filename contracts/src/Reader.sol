@@ -54,6 +54,10 @@ contract Reader is IReader {
         for (uint8 lane; lane < LANES; lane++) {
             state.laneLimits[lane] = SafeCast.toUint48(end.laneLimit(lane));
             (state.outbox[lane], state.cursors[lane]) = (end.outbox(lane), inbox.cursor(lane));
+            // Until a move's handover, the end in service may be one without shares. It has the inbox's room.
+            try end.dailyRoom(lane) returns (uint256 daily) {
+                state.allowance.dailyRoom[lane] = SafeCast.toUint64(daily);
+            } catch {}
         }
     }
 }

@@ -6,8 +6,21 @@ import {SafeERC20} from "@openzeppelin/contracts/token/ERC20/utils/SafeERC20.sol
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {Endpoint} from "./Endpoint.sol";
 import {IEscrow} from "./interfaces/IEscrow.sol";
+import {IInbox} from "./interfaces/IInbox.sol";
 import {IVault} from "./interfaces/IVault.sol";
-import {Authorization, Batch, BURN, Config, DEPOSIT, FinalityTag, MAX_ROWS, REFUND} from "./interfaces/Types.sol";
+import {
+    Authorization,
+    Batch,
+    BURN,
+    Config,
+    DEPOSIT,
+    FinalityTag,
+    LANES,
+    MAX_LIFETIME,
+    MAX_ROWS,
+    REFUND
+} from "./interfaces/Types.sol";
+import {Caps} from "./libraries/Caps.sol";
 import {Fold, HotLoops} from "./libraries/HotLoops.sol";
 import {TypedData} from "./libraries/TypedData.sol";
 import {RELEASE_SIZE, SEGMENT_SIZE, Wire} from "./libraries/Wire.sol";
@@ -18,6 +31,13 @@ contract Vault is IVault, Endpoint {
     using Wire for uint256;
     using Words for bytes;
 
+    /// @dev Room is kept for a lane's entries up to `count`.
+    struct Claim {
+        uint64 count;
+        uint64 madeAt;
+        uint128 spentSince;
+    }
+
     bytes32 private constant DEPOSIT_TYPE = keccak256(
         "Deposit(address owner,address recipient,uint256 amount,uint32 lifetime,bytes32 ref,uint256 validBefore,bytes32 batches)"
     );
@@ -25,8 +45,11 @@ contract Vault is IVault, Endpoint {
     uint32 private constant MIN_LIFETIME = 15 minutes;
     /// @dev Added to every lifetime if deposits wait for a tag, which is usually 10 to 40 minutes behind the head.
     uint32 private constant TAG_ALLOWANCE = 2 hours;
+    uint256 private constant CLAIM_LIFETIME = WINDOW + 1 hours;
 
-    constructor(Config memory config) Endpoint(config) {
+    Claim[3] private _claims;
+
+    constructor(Config memory config, address[] memory helpers) Endpoint(config, helpers) {
         if (inbox.takesDeposits() || address(references.mint()) != address(0)) revert BadRoute();
     }
 
@@ -68,16 +91,38 @@ contract Vault is IVault, Endpoint {
 
         bytes32 hash = keccak256(table);
         emit Recipients(hash, table);
+        if (windingDown) _roundEachEntry(admitted);
         admitted.rows = _escrow().payRows(rows);
         _settleAll(admitted, hash);
+    }
+
+    function claimRoom(uint8 lane, Attestation calldata attestation) external nonReentrant {
+        _checkRunning();
+        inbox.verify(attestation.checkpoint, attestation.signatures);
+        IInbox.Allowance memory caps = _allowance();
+        (Claim storage claim, uint64 count) = (_claims[lane], attestation.checkpoint[lane].count);
+        // A claim can grow, or anyone could get in first with a small one. If it could for long, a busy lane would
+        // reach its last hour although nothing had waited.
+        // forge-lint: disable-next-line(unsafe-typecast)
+        if (_claimed(lane, caps) == 0) (claim.madeAt, claim.spentSince) = (uint64(block.timestamp), 0);
+        else if (count <= claim.count || block.timestamp > claim.madeAt + 1 hours) revert NothingToClaim();
+        claim.count = count;
+        if (_claimed(lane, caps) == 0) revert NothingToClaim();
+        emit RoomClaimed(lane, count);
     }
 
     function payDebt(address creditor) external nonReentrant {
         _checkRunning();
         // SECURITY: debts can build up for days, so paying one must spend the caps, or forged ones would leave at once.
-        (uint256 daily, uint256 burst) = inbox.room(_laneOf(_escrow().owed(creditor)));
-        uint256 amount = _escrow().payDebt(creditor, Math.min(daily, burst));
+        (uint8 lane, IInbox.Allowance memory caps) = (_laneOf(_escrow().owed(creditor)), _allowance());
+        // A debt has no part in its lane's share or claim, or old debts could keep the lane's entries waiting.
+        uint256 daily = caps.dailyRoom[lane];
+        for (uint8 other; other < LANES; other++) {
+            daily = Math.min(daily, _leftBy(other, caps));
+        }
+        uint256 amount = _escrow().payDebt(creditor, Math.min(daily, caps.burstRoom[lane]));
         inbox.spend(amount, amount);
+        _noteSpent(amount);
     }
 
     function depositDigest(Deposit calldata order, Authorization calldata authorization) public view returns (bytes32) {
@@ -100,6 +145,29 @@ contract Vault is IVault, Endpoint {
 
     function _spendsDailyCap(bytes26) internal pure override returns (bool) {
         return true;
+    }
+
+    /// @dev A lane yields to the others' claims. For what it has claimed itself, it yields only to earlier ones.
+    function _dailyRoom(uint8 lane, IInbox.Allowance memory caps) internal view override returns (uint256) {
+        uint256 usual = super._dailyRoom(lane, caps);
+        uint256 claimed = Math.min(_claimed(lane, caps), usual);
+        for (uint8 other; other < LANES; other++) {
+            if (other == lane) continue;
+            uint256 left = _leftBy(other, caps);
+            usual = Math.min(usual, left);
+            if (_placeOf(other) < _placeOf(lane)) claimed = Math.min(claimed, left);
+        }
+        return Math.max(claimed, usual);
+    }
+
+    function _spend(uint8 lane, IInbox.Allowance memory caps, uint256 daily, uint256 burst)
+        internal
+        override
+        returns (bool completed)
+    {
+        completed = super._spend(lane, caps, daily, burst);
+        if (completed) delete _claims[lane];
+        _noteSpent(daily);
     }
 
     function _charge(Fold memory fold, bytes calldata items, uint256 room, uint256[] memory rows)
@@ -142,6 +210,72 @@ contract Vault is IVault, Endpoint {
         return paid ? 0 : uint256(1) << index;
     }
 
+    /// @dev Zero unless the lane has a claim that stands.
+    function _claimed(uint8 lane, IInbox.Allowance memory caps) private view returns (uint256) {
+        return _isRecent(lane) && _claims[lane].count > inbox.cursor(lane).count ? _due(lane, caps) : 0;
+    }
+
+    /// @dev What a lane's claim lets others spend. Older spending does not count, since it comes back in time by itself.
+    function _leftBy(uint8 lane, IInbox.Allowance memory caps) private view returns (uint256) {
+        if (_claimed(lane, caps) == 0) return type(uint256).max;
+        // No sum or product of these 64-bit values overflows, and the inbox keeps the bucket large enough.
+        unchecked {
+            // To keep the lane out of the bucket, others must spend at least this in each refill time.
+            uint256 margin = Caps.shared(caps.limits.burst) - laneLimit(lane);
+            bool isSlow = margin * 1 hours < uint256(caps.limits.daily) * caps.limits.refillSeconds;
+            if (isSlow && block.timestamp >= _claims[lane].madeAt + WINDOW) return 0;
+
+            uint256 taken = _claims[lane].spentSince;
+            for (uint8 other; other < LANES; other++) {
+                if (_placeOf(other) <= _placeOf(lane)) taken += _claimed(other, caps);
+            }
+            return Math.saturatingSub(caps.limits.daily, taken);
+        }
+    }
+
+    function _noteSpent(uint256 amount) private {
+        for (uint8 lane; lane < LANES; lane++) {
+            // forge-lint: disable-next-line(unsafe-typecast)
+            if (_isRecent(lane)) _claims[lane].spentSince += uint128(amount);
+        }
+    }
+
+    function _isRecent(uint8 lane) private view returns (bool) {
+        return block.timestamp < _claims[lane].madeAt + CLAIM_LIFETIME;
+    }
+
+    /// @dev Orders the claims. Of two in one block, the larger transfers' is first.
+    function _placeOf(uint8 lane) private view returns (uint256) {
+        return uint256(_claims[lane].madeAt) << 8 | (LANES - lane);
+    }
+
+    /// @dev The Escrow rounds a shared loss once for each row, so a payout would depend on what it was delivered with.
+    /// This lowers what is due to each row, to a value whose share is exactly the sum of its entries' shares.
+    function _roundEachEntry(Admitted memory admitted) private view {
+        IEscrow.Ratio memory ratio = _escrow().ratio();
+        if (ratio.assets == 0) return;
+        uint256[] memory rows = admitted.rows;
+        uint256[] memory shares = new uint256[](rows.length);
+        // The ratio has 96 bits, and what is due has 56.
+        unchecked {
+            for (uint256 i; i < admitted.chunkCount; i++) {
+                (bytes memory segments, uint256 voided) = (admitted.chunks[i].segments, admitted.chunks[i].voided);
+                for ((uint256 offset, uint256 left) = (0, 0); offset < segments.length;) {
+                    if (left == 0) {
+                        (, left) = segments.load(offset).split();
+                        offset += SEGMENT_SIZE;
+                    }
+                    (uint256 row, uint256 amount) = segments.load(offset).splitRelease();
+                    if (voided & 1 == 0) shares[row] += amount * ratio.assets / ratio.claims;
+                    (offset, left, voided) = (offset + RELEASE_SIZE, left - 1, voided >> 1);
+                }
+            }
+            for (uint256 i; i < rows.length; i++) {
+                rows[i] = rows[i] - rows[i].due() + Math.ceilDiv(shares[i] * ratio.claims, ratio.assets);
+            }
+        }
+    }
+
     function _depositOne(address owner, Deposit calldata order, bytes memory note) private {
         _sendOne(_depositHeader(owner, order.lifetime), owner, order.recipient, order.amount, note);
     }
@@ -154,7 +288,7 @@ contract Vault is IVault, Endpoint {
         }
         uint256 extra = finalityTag == FinalityTag.None ? 0 : TAG_ALLOWANCE;
         unchecked {
-            return Wire.header(DEPOSIT, owner, block.timestamp + lifetime + extra);
+            return Wire.header(DEPOSIT, owner, block.timestamp + Math.min(lifetime, MAX_LIFETIME) + extra);
         }
     }
 

@@ -15,7 +15,7 @@ contract DepositTest is AtVault {
     function testLocksAndAnnouncesTheEntry(uint256 lifetime) public {
         bytes32 ref = "invoice 7";
         lifetime = bound(lifetime, 15 minutes, type(uint32).max);
-        uint40 deadline = uint40(block.timestamp + lifetime);
+        uint40 deadline = uint40(block.timestamp + (lifetime < 26 hours ? lifetime : 26 hours));
 
         vm.expectEmit(address(vault));
         emit IOutbox.Queued(

@@ -96,7 +96,7 @@ contract BatchGasTest is GasTest {
             }
         }
         vm.assertEq(backed.balanceOf(app), backed.totalSupply(), "all have cashed out");
-        pin("mint to a returning holder", deliveryGas(minter, entries) / 1_950, 8_500);
+        pin("mint to a returning holder", deliveryGas(minter, entries) / 1_950, 8_520);
         vm.assertEq(backed.totalSupply(), 2 * backed.balanceOf(app));
     }
 

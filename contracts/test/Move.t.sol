@@ -83,7 +83,8 @@ contract MoveTest is Fixture {
         resume(minter);
         submit(vault, signedBefore);
         relay(minter);
-        vm.assertEq(abi.encode(dollar.balanceOf(alice), backed.balanceOf(bob)), abi.encode(100e6, 7e6));
+        relay(vault); // The timelocks have outlasted the deposit.
+        vm.assertEq(abi.encode(dollar.balanceOf(alice), dollar.balanceOf(bob)), abi.encode(100e6, 7e6));
     }
 
     function testCapsDebtsRefusalsAndReferencesCarryOverTwoMoves() public {

@@ -29,10 +29,19 @@ contract OverloadTest is Fixture {
 
     /// @dev Expired deposits once spent the whole cap from the second day on, and nothing was minted.
     function testFiveDaysOverTheCapMintWhatTheCapAllowsInEveryWindow() public {
+        overloadForFiveDays(0);
+    }
+
+    function testFiveDaysAt170PercentOfTheCapStillMintWhatItAllows() public {
+        overloadForFiveDays(175_000e6);
+    }
+
+    function overloadForFiveDays(uint256 extra) private {
         // A deposit every 2,250 s is 10,000,000 in 25 hours, which is 111% of what its lane may use.
         uint256[201] memory supply;
         for (uint256 i = 1; i < supply.length; i++) {
             deposit(alice, bob, MAX_AMOUNT);
+            if (extra != 0) deposit(alice, bob, extra);
             for (uint256 j; j < 5; j++) {
                 pass(450);
                 this.relayWhatFits(minter);
@@ -44,7 +53,7 @@ contract OverloadTest is Fixture {
         vm.assertGt(dollar.balanceOf(alice), 0); // The excess came back.
     }
 
-    /// @dev Smaller transfers use 70% of the cap. A deposit that never fitted once stopped its lane for good.
+    /// @dev Smaller transfers use over 75% of the cap. A deposit that never fitted once stopped its lane for good.
     function testADepositThatNeverFitsIsRefunded() public {
         callAs(admin, address(minter.inbox()), abi.encodeCall(IInbox.lowerCaps, caps(1_000_000e6, 500_000e6)));
         for (uint256 hour; hour < 25 + 3; hour++) {
@@ -53,7 +62,7 @@ contract OverloadTest is Fixture {
                 deposit(mallory, mallory, 25_001e6);
             }
             deposit(bob, bob, 25_000e6);
-            deposit(bob, bob, 3_000e6);
+            deposit(bob, bob, 8_000e6);
             pass(30 minutes);
             relay(minter);
             pass(30 minutes);

@@ -286,7 +286,7 @@ contract TakeoverTest is Version1 {
         c.inbox = deploy("LegacyInbox", abi.encode(inboxConfig(address(vault), address(oldVault.governance()), c)));
         c.references = deploy("LegacyReferences", abi.encode(vault, 0, oldVault));
         escrow = IEscrow(c.custodian = deploy("LegacyEscrow", abi.encode(vault, oldVault)));
-        deploy("Vault", abi.encode(c));
+        deployEnd("Vault", c);
 
         vm.chainId(BRINDLE);
         c = config(ASHGROVE, address(vault), address(dollar), address(escrow));
@@ -295,7 +295,7 @@ contract TakeoverTest is Version1 {
         c.references = deploy("LegacyReferences", abi.encode(minter, mint, oldMinter));
         c.slot = deploySlot(c.inbox);
         c.custodian = deploy("LegacyMint", abi.encode(minter, oldMinter, c.references));
-        deploy("Minter", abi.encode(c));
+        deployEnd("Minter", c);
         startLanes();
     }
 

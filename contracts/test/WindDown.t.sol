@@ -35,7 +35,7 @@ contract WindDownTest is Fixture {
         fund(dave, 100e6);
         vm.recordLogs();
         callAs(dave, address(vault), abi.encodeCall(IVault.deposit, IVault.Deposit(dave, 100e6, 365 days, 0)));
-        noteQueued(); // Dave's deposit is under way, and will not expire.
+        noteQueued(); // Dave's deposit is under way.
         pause(vault);
         pause(minter);
 
@@ -141,6 +141,20 @@ contract WindDownTest is Fixture {
         bytes memory call = shareLossCall(2_000e6);
         govern(escrow, call);
         refuses(vault, call, "");
+    }
+
+    /// @dev The Escrow rounds each row, so two burns once paid a millionth more together than apart.
+    function testAPayoutDoesNotDependOnWhatItIsDeliveredWith(uint24[4] memory odd, uint24 gift) public {
+        dollar.mint(address(escrow), gift);
+        shareAndResume();
+        uint256[2] memory shares;
+        for (uint256 i; i < odd.length; i++) {
+            burn(alice, i == 1 ? bob : alice, UNIT + odd[i]);
+            shares[i == 1 ? 1 : 0] += escrow.shareOf(UNIT + odd[i]);
+            if (i == 2) relay(minter); // Dave's refund is a segment of its own.
+        }
+        relay(vault);
+        vm.assertEq(abi.encode(dollar.balanceOf(alice), dollar.balanceOf(bob)), abi.encode(shares));
     }
 
     function testNobodyGetsMoreThanFaceValue() public {

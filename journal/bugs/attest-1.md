@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/services/coordinator -run TestADepositThatWaitsForTheCapHoldsUpNoExpiredOne
 
 # A long-lived deposit that waits for the daily cap leaves expired ones behind it neither minted nor refunded
@@ -7,8 +7,6 @@ Test: go test ./internal/services/coordinator -run TestADepositThatWaitsForTheCa
 
 **Cause.** As in [attest-4](attest-4.md), one depositor's deadline becomes that of all behind it. Here [contracts-10](contracts-10.md) keeps the first deposit out.
 
-**Why it is open.** It needs a change of the contracts. That costs every user a move, so it goes into one version with those two. No fix has been tried yet.
+**Fix.** Those of both entries: the first deposit has its lane's share, and otherwise expires after 26 hours. They have the costs.
 
-**Until then.** Keep nine tenths of the daily cap 250,000 above a day's traffic.
-
-**Test.** It offers each entry to the contracts' bytecode, as a perfect coordinator would, and is expected to fail. Without the trigger, the lane drains.
+**Test.** The coordinator delivers that story to the contracts' bytecode. The script that found it passes, once it no longer requires every remittance at once: with the large transfer, its traffic exceeds the cap.

@@ -1,5 +1,5 @@
-Status: open
-Test: go test ./internal/services/coordinator -run TestALargeRefundFreezesNoBurn
+Status: fixed
+Test: go test ./internal/services/coordinator -run 'TestALargeRefundFreezesNoBurn|TestSteadyBurnsJustUnderTheCap'
 
 # The refund of one large deposit freezes every later burn of its lane
 
@@ -7,8 +7,7 @@ Test: go test ./internal/services/coordinator -run TestALargeRefundFreezesNoBurn
 
 **Cause.** A deposit of 250,000 never fits ([contracts-10](contracts-10.md)), and expires. Its refund does not fit the Vault's daily cap either, and a refund never expires.
 
-**Why it is open.** It needs a change of the contracts. That costs every user a move, so it goes into one version with contracts-10 and [attest-4](attest-4.md). No fix has been tried yet.
+**Fix.** The shares and claims of [contracts-10](contracts-10.md), which has the cost.
 
-**Until then.** Keep nine tenths of the daily cap 250,000 above a day's traffic.
-
-**Test.** It offers each entry to the contracts' bytecode, as a perfect coordinator would, and is expected to fail. Without the trigger, the lane drains.
+**Test.** The coordinator delivers that story to the contracts' bytecode. In the second test smaller burns take 95% of the cap, and a rival delivers each as soon as it fits.
+The script that found it passes, adapted as that of [attest-1](attest-1.md) was.

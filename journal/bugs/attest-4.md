@@ -1,5 +1,5 @@
-Status: open
-Test: go test ./internal/services/coordinator -run TestALongLifetimeHoldsUpNoRefundOnceAnIssuerStopsMints
+Status: fixed
+Test: go test ./internal/services/coordinator -run TestALongLifetimeHoldsUpNoRefundOnceAnIssuerStopsMints && scripts/forge test --match-contract PreviousTest
 
 # One dollar with a long lifetime blocks every refund of its lane once an issuer stops mints
 
@@ -7,8 +7,9 @@ Test: go test ./internal/services/coordinator -run TestALongLifetimeHoldsUpNoRef
 
 **Cause.** The Vault has a least lifetime and no greatest. A lane is consumed in order, and the only way past a deposit that cannot be minted is its own deadline.
 
-**Why it is open.** It needs a change of the contracts. That costs every user a move, so it goes into one version with [attest-1](attest-1.md), [attest-2](attest-2.md), [attest-6](attest-6.md) and [contracts-10](contracts-10.md). No fix has been tried yet. The plan is a greatest lifetime.
+**Fix.** The Vault cuts a lifetime to 26 hours, which still outlasts a spent daily cap. Refusing a longer one would have broken signed orders and older programs.
+An earlier Vault's deposits get those 26 hours from the Minter's move. After that, one whose deadline is over 30 hours away counts as expired.
 
-**Until then.** The issuer lets the bridge mint that deposit, or the admin winds the bridge down.
+**Cost.** A move. A deposit can no longer outlast a pause of days, and is refunded.
 
-**Test.** It offers each entry to the contracts' bytecode, as a perfect coordinator would, and is expected to fail. Without the trigger, the lane drains.
+**What is left.** An entry does not say when it was sent. So several deposits to the earlier Vault, with deadlines under 30 hours apart, can still hold a lane in turn, if it mints nothing from before the Vault's move on.

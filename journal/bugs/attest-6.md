@@ -9,11 +9,19 @@ Test: go test ./internal/services/monitor -count 1 -run '^(TestExpectedFailureTh
 
 **Cause.** Each inbox has a cap of its own, and an expired deposit spends only the Minter's burst cap.
 
-**Fix.** None without new contracts.
+**Two caps cannot be made one.** A ledger learns of the other only from the signers, who are the thieves. Suppose that honest traffic can move A on Ashgrove in a day, and on another day B on Brindle.
+The keys show each ledger the checkpoints of its own such day. Neither can tell that from the honest day, so they move A + B. One limit can therefore only be two fixed parts, which the two caps are: set their sum to what may be lost.
 
-- *Two caps.* One ledger learns of the other's spending only from the signers, who are the thieves. So one limit can only be kept as two fixed shares, which the two caps are: set their sum to what may be lost.
-- *The refunds.* They are paid within the Vault's daily cap, so they add nothing to a day's loss, and a repair voids the rest. It would not help if honest signers refused them, since the three keys can sign them.
-  The Minter could charge expired deposits to a daily cap of their own. That was not built.
+**A limit on the refunds was built, and undone.** Expired deposits were free of the Minter's daily cap only up to an allowance. The Minter cannot tell a forged one from a true one, and a lane is consumed in order, so the limit held up true ones too. Two reviews measured that:
+
+| Allowance in 24 hours | What it did to honest users |
+| --- | --- |
+| A quarter of the cap for each lane. The keys queued 225,000 | At 120% of the cap, nothing was minted from the third day on. After one batch of five caps, a deposit waited 76 hours, where it had been minted at once |
+| One cap for all lanes | That deposit waited 30 hours, and another lane, at half of the cap, 14 |
+
+That needs no stolen key, so it is worse than this bug. Forged refunds are paid within the Vault's daily cap, so they add nothing to a day's loss, and a repair voids the rest.
+
+**Left to try.** Honest signers could sign no payout once the Minter has parted from their own Ashgrove node. That would not stop the three keys from signing them.
 
 **Test.** It is expected to fail: the keys take 16,000,000 under caps of 10,000,000. It does not queue the refunds.
 

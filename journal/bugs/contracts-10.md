@@ -1,5 +1,5 @@
-Status: open
-Test: scripts/forge test --match-test testExpectedFailureTheLargestTransferPasses
+Status: fixed
+Test: scripts/forge test --match-contract 'CapsAt|SharesAt|ClaimsTest' && go test ./internal/services/coordinator -run ForecastAgreesWithTheContracts
 
 # Under a low daily cap, smaller transfers can keep the largest transfer waiting
 
@@ -12,25 +12,20 @@ waiting for all five days of the test. It was what was left of [contracts-3](con
 **Cause.** Lanes 1 and 2 may spend only while all of the day's spending stays within nine tenths of the cap. The contracts accepted a cap whose nine tenths
 held the largest transfer and nothing else. Under it, lane 0 could not use its tenth (M13) on a day on which the largest transfer went (M12).
 
-**What narrowed it.** The contracts, and so `deploy`, and `trestle admin caps` refuse a daily cap under 312,500. Under any cap that they accept, the largest transfer goes after remittances have used a whole tenth, and leaves them another.
+**The promises contradicted each other.** Let the cap be C, the day's spending S, and the transfer x. For S above 0.9 C - x and at most C - x, the cap has room and the transfer would leave lane 0 less than a tenth.
+Steady remittances keep S there for ever. Raising the least cap to 312,500 only narrowed that. The tenth has yielded, since a burn must be paid.
 
-**Test.** The original cap is refused, and the original traffic passes under the least that is accepted, at both ends. A fuzz test asks the same of every accepted cap after a tenth of remittances.
-Both fail with the old bound. `TestTheLargestTransferGoesThroughUnderTheLeastDailyCap` in `lab/sim` has the real coordinators.
+**Fix.** [docs/caps.md](../../docs/caps.md) has the rules, the bound and what it assumes. A lane that has had under C / 20 in 25 hours may use the last tenth.
+That alone left two ways to starve it: small transfers that keep the whole cap full, and ones that keep the bucket empty. So at the Vault such a lane can claim room, which the others must leave. Under a slow bucket, the claim's last hour is its alone.
+The claim is in the contract because any relayer could undo a coordinator's restraint.
 
-**Cost.** The least daily cap is an eighth higher. A new deployment is needed.
+**Why the bound holds.** From a claim on, the others spend at most the cap less its room. After 25 hours all older spending has come back, and the cap holds all three claims.
+So the lane completes a share within 26 hours of claiming, and is due again 25 hours later. The first share may already be nearly complete, which adds one round.
 
-**Why it is open: the promises contradict each other.** Let the cap be C, the day's spending S, and the transfer x. Take any S above 0.9 C - x and at most C - x. Every cap has such an S, so no floor helps.
-The cap has room, so M12 wants the transfer delivered. It would leave lane 0 less than a tenth, so M13 forbids that. Steady remittances keep S there for ever, unless the inbox refuses some.
-It would have to refuse them with the last tenth unspent, against M13 and P5, for up to 25 hours, and for anybody who sends 250,000. Paying in parts does not help once S is 0.9 C, which still leaves room under a cap of 2,500,000.
+**Tried and not kept.** Without the tenth, or with lane 0's spending counted against it first, a backlog of larger transfers takes the room as it comes back. Under the second, 608 of 1,200 remittances were delivered in 75 hours.
+`testABacklogOfLargerTransfersHoldsUpNoSteadyRemittances` still has all of them delivered.
 
-So one promise must yield. M13 is kept, because the other choices let a few large transfers stop all the remittances. The largest transfer goes whenever nine tenths of the cap have room for it.
+**Test.** The case above passes at both ends. A fuzz test has a rival claim and spend first in every hour. The coordinator's plans are compared with the bytecode on random histories, before and after a move from 530cbd75.
 
-**Until then.** Keep nine tenths of the daily cap 250,000 above a day's traffic. `allowance`, quotes and statuses show the lane's room.
-
-**Tried against it.** The first fix let a lane that had been idle for 25 hours take one transfer from the last tenth. A second reading undid it: it broke M13 under every cap, under the least cap it left remittances almost nothing for a day,
-and it had turned `testADepositThatNeverFitsIsRefunded` into another case, which is restored.
-A further reading ran the case above, and reopened the bug. `deploy` needs a daily cap of twice the burst cap, so only the admin can set one under 555,556.
-
-A third rule was built: lane 0's spending counted against its own tenth first, so that lanes 1 and 2 had nine tenths to themselves, within the whole cap. The largest transfer then went through in this entry's test.
-But a backlog of larger transfers took all the room as it aged out, and left lane 0 a tenth a day. With remittances at two fifths of the cap, 608 of 1,200 were delivered in 75 hours, against all of them now.
-It was not kept. No test of the caps had noticed that, and `testABacklogOfLargerTransfersHoldsUpNoSteadyRemittances` now does, at both ends.
+**Cost.** A move. Each larger lane can take C / 20 and one transfer from the last tenth in 25 hours, which under a cap of 5,000,000 or less can be all of it. While a claim stands, the other lanes have that much less of the cap.
+A delivery costs 15,000 to 25,000 gas more for each of its lanes: a lone release takes 186,014 where it took 161,740, and a mint in a full delivery 8,473 where it took 8,456.

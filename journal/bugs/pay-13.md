@@ -13,4 +13,6 @@ Test: make build sdk && go test -C lab ./e2e -count 1 -run 'EveryInterfaceRefuse
 
 **Cost.** Such a client now needs three more keys in its deployment, or one answer from an API.
 
-**What is left.** Nothing records the Reader and the Sponsor of a bridge before a move, so no client refuses those.
+**In the contracts.** A successor's file lists earlier Readers and Sponsors in `earlier_helpers`. The clients refuse those too, and both ends are created with every contract of the file as a dead end. `TestDrillOfAMove` tries a burn to each of Ashgrove's.
+
+**What is left.** A call that bypasses the clients can still pay a Governance, References, Slot or Executor, which the file does not name. Nothing records the helpers that a move by an earlier release left behind.

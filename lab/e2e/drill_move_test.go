@@ -41,8 +41,9 @@ import (
 
 // These drills follow "Moving to new contracts" in docs/runbooks/upgrade.md.
 
+// The bridge begins with the contracts of commit 530cbd75.
 func TestDrillOfAMove(t *testing.T) {
-	d := startDrill(t)
+	d := startDrillWith(t, network.Options{HasPreviousEnds: true})
 	once := client.Order{Direction: protocol.Deposits, To: d.bob.Address(), Amount: 5_000 * dollar, Reference: "paid before the move"}
 	d.pay(d.alice, once, transfer.Minted)
 	paid, err := d.Send(d.ctx, d.alice, once)
@@ -64,11 +65,11 @@ func TestDrillOfAMove(t *testing.T) {
 	for _, side := range []protocol.Side{protocol.Brindle, protocol.Ashgrove} {
 		d.handOver(file, side)
 		d.awaitTraffic(d.audit(), 8)
-		for _, end := range d.current.Ashgrove.Ends() {
+		for _, end := range slices.Concat(d.current.Ashgrove.Ends(), d.current.Ashgrove.Helpers(), deployed.Ashgrove.Helpers()) {
 			burn := minter.PackBurn(bindings.IMinterBurn{Amount: big.NewInt(int64(dollar)), ChainId: new(big.Int).SetUint64(deployed.Ashgrove.ChainID), Recipient: end})
 			_, err := d.node(protocol.Brindle).CallContract(d.ctx, ethereum.CallMsg{From: d.bob.Address(), To: &d.current.Brindle.Bridge, Data: burn}, nil)
 			if revert, _ := errors.AsType[bridge.Revert](bridge.Explain(err)); revert.Name != "BadRecipient" {
-				t.Errorf("a burn to the Vault %s gives %v", end, err)
+				t.Errorf("a burn to the contract %s gives %v", end, err)
 			}
 		}
 	}
@@ -153,7 +154,7 @@ func otherBuild(code []byte) []byte {
 
 // A stolen admin can schedule a handover to any contract that answers one question, so the signers are the last check.
 func TestAFalseSuccessorIsNeitherNamedNorEndorsed(t *testing.T) {
-	w := start(t, network.Options{Shape: withoutCoordinator})
+	w := start(t, network.Options{Shape: withoutCoordinator, Wallets: 4})
 	for n, c := range []struct {
 		refusal string
 		part    bridge.Part
@@ -163,6 +164,11 @@ func TestAFalseSuccessorIsNeitherNamedNorEndorsed(t *testing.T) {
 			return bytes.ReplaceAll(code, successor.Ashgrove.Bridge[:], deployed.Ashgrove.Bridge[:])
 		}},
 		{"the Reader at", bridge.ReaderPart, func(code []byte, _ protocol.Deployment) []byte { return otherBuild(code) }},
+		// One dead end is another address with the same last bytes, which leaves the same code.
+		{"what created", bridge.EndPart, func(code []byte, successor protocol.Deployment) []byte {
+			code[bytes.LastIndex(code, successor.Ashgrove.Sponsor[:])]++
+			return code
+		}},
 		// This constructor starts its free memory a word higher, and leaves the same code as ours.
 		{"what created", bridge.EndPart, func(code []byte, _ protocol.Deployment) []byte {
 			binary.BigEndian.PutUint16(code[1:], binary.BigEndian.Uint16(code[1:])+32)

@@ -32,7 +32,7 @@ const maxScheduled = 64
 func TestDrillOfAStolenAdmin(t *testing.T) {
 	// The guardian races the timelock, which is therefore long enough for a busy machine.
 	const timelock = 20
-	d := startDrillWithTimelock(t, timelock)
+	d := startDrillWith(t, network.Options{TimelockSeconds: timelock})
 	accounts, heir := d.net.Accounts, network.WalletKey(1)
 	monitor, before := accounts["monitor"].Hex(), d.status(deployed.Brindle)
 	as := func(key string, args ...string) []string {

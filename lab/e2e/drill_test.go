@@ -74,13 +74,14 @@ type drill struct {
 	fromWallets [2][]record.Sent // what was sent besides the users' load
 }
 
-func startDrill(t *testing.T) *drill { return startDrillWithTimelock(t, 0) }
+func startDrill(t *testing.T) *drill { return startDrillWith(t, network.Options{}) }
 
-// startDrillWithTimelock takes zero for the lab's usual timelock.
-func startDrillWithTimelock(t *testing.T, seconds uint32) *drill {
+// startDrillWith sets the scenario and the wallets itself.
+func startDrillWith(t *testing.T, options network.Options) *drill {
 	s, err := scenario.Parse("drill", []byte(drillScenario))
 	must.NoError(t, err)
-	d := &drill{world: start(t, network.Options{Scenario: s, Wallets: 5, TimelockSeconds: seconds}), current: deployed}
+	options.Scenario, options.Wallets = s, 5
+	d := &drill{world: start(t, options), current: deployed}
 
 	d.users, err = load.New(s.Schedule(), d.net.Plan)
 	d.must(err)

@@ -150,7 +150,7 @@ func (e *end) entries(n int) []protocol.Entry {
 			Kind: protocol.Burn, Recipient: holder(e.holders + i), Amount: amounts[i%protocol.Lanes],
 		}
 		if e.route.Direction == protocol.Deposits {
-			entries[i].Kind, entries[i].Sender, entries[i].Detail = protocol.Deposit, holder(-1-i), 1<<40-1
+			entries[i].Kind, entries[i].Sender, entries[i].Detail = protocol.Deposit, holder(-1-i), e.Tip().Time+3600
 		}
 	}
 	e.holders += n

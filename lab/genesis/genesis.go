@@ -78,6 +78,8 @@ type Spec struct {
 	Schedule *scenario.Schedule
 	Parties  Parties
 	Timelock uint32 // seconds; zero for the lab's default
+	// HasPreviousEnds is as in evmtest.Chain.
+	HasPreviousEnds bool
 	// Root is the repository's folder, from which a scenario with USDC gets that token's code.
 	Root string
 }
@@ -123,6 +125,7 @@ func (s Spec) contracts(chain protocol.Side, opening scenario.Opening) (types.Ge
 		return nil, err
 	}
 	ledger := evmtest.NewChain(end.ChainID, new(time.Unix(0, 0)))
+	ledger.HasPreviousEnds = s.HasPreviousEnds
 	if err := ledger.Deploy(Deployment.Route(chain.Outbound()), deployer, s.Parties.Issuer, s.settings(chain), setup...); err != nil {
 		return nil, err
 	}

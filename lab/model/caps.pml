@@ -4,7 +4,7 @@
  * within any day. Each -D flag below drops one rule, to show that the rule is needed.
  *
  * A day has HOURS hours here, and an hour has TICKS ticks, so that a day can begin within an hour. The burst cap and
- * the tenth that is kept for lane 0 are left out, since they only refuse what this model allows.
+ * the lanes' shares and claims are left out, since they only refuse what this model allows.
  */
 #ifndef HOURS
 #define HOURS 3

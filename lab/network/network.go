@@ -172,6 +172,7 @@ func (n *Network) writeGenesis(ctx context.Context, options StartOptions) error 
 		return err
 	}
 	spec := genesis.Spec{Schedule: options.Schedule, Parties: n.parties(), Timelock: n.TimelockSeconds, Root: filepath.Dir(filepath.Dir(options.Programs.Lab))}
+	spec.HasPreviousEnds = n.HasPreviousEnds
 	var building errgroup.Group
 	for _, chain := range protocol.Sides {
 		dir := n.path(genesisDir, chain.String())

@@ -44,6 +44,8 @@ type Options struct {
 	Wallets int `json:"wallets,omitempty"`
 	// TimelockSeconds replaces the lab's timelock of five seconds.
 	TimelockSeconds uint32 `json:"timelock_s,omitempty"`
+	// HasPreviousEnds starts with the contracts of commit 530cbd75, for a test of the move from them.
+	HasPreviousEnds bool `json:"previous_ends,omitempty"`
 	// Labels are the names and explorers that customers see, by side.
 	Labels [2]protocol.Labels `json:"labels,omitzero"`
 	// Hosts are the machines to spread over. Without any, all runs on loopback.

@@ -323,6 +323,8 @@ func (o *oracle) included(l *ledger, b *block, r receipt) {
 	case r.tx.from == attacker:
 		o.w.reached("attacker's delivery refused")
 		o.w.reached("attacker's delivery refused: " + errorName(r.Err))
+	case r.tx.isClaim() && r.Err == nil:
+		o.w.reached("room claimed")
 	case r.tx.isReservation() && r.Err == nil:
 		o.w.reached("turn reserved")
 	case r.tx.from == coordinatorKeys[1].Address() && r.Err == nil:

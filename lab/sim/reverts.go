@@ -202,7 +202,7 @@ func (c changes) causeOf(errorName string) string {
 		return when(c.slotTaken, cmp.Or(c.race(), when(c.sentEarly, "sending a block early"), when(c.sentByClock, "an overdue block")))
 	case "BlockReserved":
 		return cmp.Or(c.race(), when(c.isLate, "a late block"), when(c.sentEarly, "sending a block early"))
-	case "ReservedTooSoon":
+	case "ReservedTooSoon", "NothingToClaim":
 		return c.race()
 	case "ShortDeliveryTooSoon": // The batch did less than planned, or missed its turn, or another has spent the ration.
 		return cmp.Or(
@@ -307,6 +307,10 @@ func (l *ledger) turnOf(coordinator common.Address, b *block) uint64 {
 }
 
 func (tx *transaction) isReservation() bool { return bytes.Equal(tx.data, slot.PackReserve()) }
+
+func (tx *transaction) isClaim() bool {
+	return bytes.HasPrefix(tx.data, bridge.PackClaimRoom(0, bridge.Attestation{})[:4])
+}
 
 // scratch is a block with a copy of another's state, which the oracle may change.
 func (l *ledger) scratch(on *block, header ethrpc.Header) *block {

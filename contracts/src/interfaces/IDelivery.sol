@@ -1,6 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.30;
 
+import {IShares} from "./IShares.sol";
 import {ISlot} from "./ISlot.sol";
 import {Position, Tally} from "./Types.sol";
 
@@ -17,7 +18,7 @@ import {Position, Tally} from "./Types.sol";
 ///     are a void entry, which spends neither, and an expired deposit, which spends only the burst cap.
 ///  3. A delivery that consumes nothing reverts, with `MissingEntries` if one of its runs starts after the cursor.
 ///  4. If the end has a `slot`, that must let the caller deliver.
-interface IDelivery {
+interface IDelivery is IShares {
     /// @notice A checkpoint, and signatures over its EIP-712 digest.
     /// @param signatures 65 bytes each, in ascending order of the signers' addresses.
     struct Attestation {

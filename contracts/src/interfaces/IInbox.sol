@@ -8,8 +8,9 @@ import {CapLimits, Position, Tally} from "./Types.sol";
 /// @notice The permanent record of what one ledger has consumed of the other's outbox: the cursors, the caps and the
 /// repairs. The end in service moves it, by the rules of `IDelivery`.
 interface IInbox is IPermanent, IGoverned {
-    /// @param dailyRoom The value that each lane could consume right now under the daily cap, if it were alone.
-    /// @param burstRoom The same under the burst cap.
+    /// @param dailyRoom What is left of the daily cap for lane 0, and of its nine tenths for the others. `IShares`
+    /// has what a lane may consume.
+    /// @param burstRoom The same of the burst cap.
     struct Allowance {
         CapLimits limits;
         uint64[3] dailyRoom;

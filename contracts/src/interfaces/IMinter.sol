@@ -58,6 +58,10 @@ interface IMinter is IEndpoint {
     /// end, is refunded by an entry in this end's outbox.
     function deliver(Attestation[] calldata attestations, Run[3] calldata runs) external;
 
+    /// @notice A deposit with a later deadline counts as expired. Only a Vault without a greatest lifetime can have made
+    /// one. It is 30 hours away, from 26 hours after a move on.
+    function latestDeadline() external view returns (uint256);
+
     /// @notice The EIP-712 digest of `Burn(address owner,uint256 chainId,address recipient,uint256 amount,bytes32 ref,
     /// uint256 validBefore,bytes32 batches)`. It does not depend on the authorization's signature.
     function burnDigest(Burn calldata order, Authorization calldata authorization) external view returns (bytes32);

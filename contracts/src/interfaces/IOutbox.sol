@@ -59,7 +59,7 @@ interface IOutbox {
     function feeFor(uint256 amount) external view returns (uint256);
 
     /// @notice Nobody could spend from a dead end, so nothing is sent to one. They are the zero address and, on both
-    /// ledgers, the token, the custodian, the end, and every end before it.
+    /// ledgers, the token, the custodian, the inbox, and every end, reader and sponsor so far.
     function isDeadEnd(address account) external view returns (bool);
 
     function outbox(uint8 lane) external view returns (Tally memory);

@@ -30,6 +30,7 @@ interface IReader {
 
     /// @param phase It is `Waiting` until version 1 has handed over, and the books mean nothing until then.
     /// @param cures The inbox's epoch plus the custodian's corrections. Only the admin can raise it.
+    /// @param allowance The inbox's, with the `dailyRoom` that the end gives each lane.
     struct Status {
         Contracts contracts;
         IControls.Phase phase;

@@ -10,7 +10,7 @@ interface IVault is IEndpoint {
     /// @param recipient Who is credited on Brindle.
     /// @param lifetime The seconds after which an undelivered deposit is no longer minted. It is refunded instead,
     /// as soon as the Vault's caps have room.
-    /// Zero means an hour; otherwise at least 15 minutes. A Vault with a finality tag adds two hours to either.
+    /// Zero means an hour; otherwise at least 15 minutes. Over 26 hours counts as 26. A finality tag adds two hours.
     /// @param ref The sender's idempotency key. See `IReferences`.
     struct Deposit {
         address recipient;
@@ -23,6 +23,10 @@ interface IVault is IEndpoint {
     /// @param hash The Keccak-256 of `table`.
     event Recipients(bytes32 indexed hash, bytes table);
 
+    /// @notice Room is kept for a lane's entries up to `count`.
+    event RoomClaimed(uint8 indexed lane, uint64 count);
+
+    error NothingToClaim();
     error LifetimeTooShort(uint32 lifetime, uint32 minimum);
     error WrongAmountReceived(uint256 received, uint256 asked);
     error MalformedTable(uint256 length);
@@ -46,6 +50,14 @@ interface IVault is IEndpoint {
     /// entries. If the token refuses the sum, each entry is offered by itself before it is parked as a debt.
     /// @param table From 1 to 4,096 recipients, of 20 bytes each.
     function deliver(Attestation[] calldata attestations, Run[3] calldata runs, bytes calldata table) external;
+
+    /// @notice From now on, the other lanes spend no more than the daily cap less what a lane is due (see `IShares`). So
+    /// it has that room within 25 hours. If the bucket is so slow that they could keep it empty for an hour, they get no
+    /// room in the 26th. The claim ends after that hour, or as soon as the lane completes its share or reaches the
+    /// checkpoint. In its first hour it can be extended to a later checkpoint.
+    /// Anyone may call it, unless the bridge is paused.
+    /// @param attestation Shows that entries of the lane are waiting.
+    function claimRoom(uint8 lane, Attestation calldata attestation) external;
 
     /// @notice Pays `creditor` its oldest debts, up to the next that was struck, and as far as the caps have room. The
     /// payment spends both caps, as a payout of the whole debt's size would, although parking spent them already.

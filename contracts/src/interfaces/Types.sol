@@ -11,6 +11,10 @@ uint64 constant CHUNK_SIZE = 256;
 /// @dev The most recipients in the table of one delivery to the Vault. It bounds what a reader must fetch.
 uint32 constant MAX_ROWS = 4096;
 
+/// @dev A deposit that cannot be minted holds up its lane until it expires, so its lifetime is at most this. That
+/// is enough to outlast a daily cap that is spent.
+uint32 constant MAX_LIFETIME = 26 hours;
+
 /// @dev Zero is no kind, so that blank bytes never make an entry.
 uint8 constant DEPOSIT = 1;
 uint8 constant BURN = 2;

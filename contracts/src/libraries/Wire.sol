@@ -73,6 +73,10 @@ library Wire {
         return rows[release >> 240] | uint256(uint40(release >> 200)) << 56;
     }
 
+    function splitRelease(uint256 release) internal pure returns (uint256 row, uint256 value) {
+        return (release >> 240, uint40(release >> 200));
+    }
+
     function segment(bytes26 head, uint256 count) internal pure returns (uint256) {
         return uint256(bytes32(head)) | count << 32;
     }

@@ -13,6 +13,7 @@ import {IMinter} from "../../src/interfaces/IMinter.sol";
 import {IVault} from "../../src/interfaces/IVault.sol";
 import {Position} from "../../src/interfaces/Types.sol";
 import {Delivery} from "../support/Wire.sol";
+import {vm} from "../support/Vm.sol";
 import {Thief} from "./Thief.sol";
 
 /// @notice The admin's actions: caps, cures, the wind-down and the move.
@@ -59,6 +60,8 @@ abstract contract Admin is Thief {
         for (uint256 i = first; i < first + 2; i++) {
             if (oneIn(3)) halt(i % 2);
             retire(i % 2, next[i % 2], calls[i % 2]);
+            delete sides[i % 2].shares;
+            if (i % 2 == MINTER) movedAt = vm.getBlockTimestamp();
             traffic();
             assertAllKept();
         }

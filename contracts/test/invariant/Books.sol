@@ -50,12 +50,18 @@ abstract contract Books is Run {
         bool daily;
     }
 
+    struct Share {
+        uint256 completedAt;
+        uint256 spent;
+    }
+
     struct Side {
         bool paused;
         uint64 cures;
         uint256 carriedOut;
         uint256 dailyCap;
         Spend[] spends;
+        Share[3] shares;
         Lane[3] inbound;
         /// @dev The cursors after the last delivery.
         Position[3] consumed;
@@ -92,6 +98,8 @@ abstract contract Books is Run {
     /// @dev Whether a quorum of stolen keys has delivered since the last repair.
     bool internal robbed;
     bool internal windingDown;
+    /// @dev When the Minter last moved.
+    uint256 internal movedAt;
     uint256 internal sharedAssets = 1;
     uint256 internal sharedClaims = 1;
 
@@ -175,7 +183,9 @@ abstract contract Books is Run {
     }
 
     function isExpired(Entry memory entry) internal view returns (bool) {
-        return windingDown || vm.getBlockTimestamp() > entry.detail;
+        uint256 time = vm.getBlockTimestamp();
+        bool isTooFarOff = movedAt != 0 && time > movedAt + 26 hours && entry.detail > time + 30 hours;
+        return windingDown || time > entry.detail || isTooFarOff;
     }
 
     /// @return minted False if the deposit is refunded.
@@ -225,7 +235,8 @@ abstract contract Books is Run {
     }
 
     /// @dev Checks the caps exactly, with no buckets: a best window always ends at some spend.
-    function checkCaps(uint256 side, uint256 lane, bool daily) internal {
+    /// @param isShare Whether the lane's share covers what it has just spent.
+    function checkCaps(uint256 side, uint256 lane, bool daily, bool isShare) internal {
         uint256 time = vm.getBlockTimestamp();
         Spend[] storage list = sides[side].spends;
         uint256 sum;
@@ -237,9 +248,24 @@ abstract contract Books is Run {
         if (!daily) return;
 
         (uint256 cap, uint256 spent) = (sides[side].dailyCap, spentSince(side, time - 1 days));
-        check(spent <= openTo(lane, cap), "P4", "more than the daily cap moved in 24 hours");
+        check(spent <= (isShare ? cap : openTo(lane, cap)), "P4", "more than the daily cap moved in 24 hours");
         if (spent * 100 > cap * 85) reached["day nearly spent"]++;
         if (spentSince(side, time - 26 hours) > cap) reached["day rolled over"]++;
+    }
+
+    /// @dev What a lane may spend even of the last tenth.
+    function dueTo(uint256 side, uint8 lane) internal view returns (uint256) {
+        Share storage own = sides[side].shares[lane];
+        if (vm.getBlockTimestamp() < own.completedAt + 25 hours) return 0;
+        return Math.saturatingSub(sides[side].dailyCap / 20, own.spent) + endOf(side).laneLimit(lane);
+    }
+
+    function bookShare(uint256 side, uint8 lane, uint256 amount) internal {
+        Share storage own = sides[side].shares[lane];
+        own.spent += amount;
+        if (amount != 0 && own.spent >= sides[side].dailyCap / 20) {
+            (own.completedAt, own.spent) = (vm.getBlockTimestamp(), 0);
+        }
     }
 
     function bookSpend(uint256 side, uint256 amount, bool daily) internal {

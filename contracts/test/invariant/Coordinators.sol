@@ -41,8 +41,8 @@ abstract contract Coordinators is Users {
 
     /// @dev Whether the dollar has stopped, or blocked the Escrow.
     bool private outage;
-    /// @dev What this delivery pays each recipient in one transfer.
-    mapping(address recipient => uint256) private rows;
+    /// @dev Whom this delivery has paid so far.
+    mapping(address recipient => bool) private rows;
 
     function deliverHonestly(uint256 seed) public action(seed) {
         uint256 to = draw(0, 1);
@@ -193,6 +193,8 @@ abstract contract Coordinators is Users {
     /// @dev It takes the inbox's word for the room, which the books bound from both sides.
     function fit(uint256 to, uint8 lane, Offer memory run, Spent memory spent) private {
         (uint256 daily, uint256 burst) = endOf(to).inbox().room(lane);
+        (uint256 whole,) = endOf(to).inbox().room(0);
+        daily = Math.max(daily, Math.min(whole, spent.daily + dueTo(to, lane)));
         for (; run.taken < Math.min(run.limit, run.end.count - run.cursor); run.taken++) {
             if (sides[to].inbound[lane].voids[run.cursor + run.taken + 1]) continue;
             Item memory item = run.items[run.cursor + run.taken - run.start];
@@ -220,11 +222,12 @@ abstract contract Coordinators is Users {
             for (uint256 i; i < taken; i++) {
                 run.fates[i] = consume(to, sides[to].inbound[lane], run.items[run.cursor + i - run.start]);
             }
-            if (sides[to].carriedOut > before) checkCaps(to, lane, spentSince(to, vm.getBlockTimestamp()) > daily);
+            daily = spentSince(to, vm.getBlockTimestamp()) - daily;
+            if (sides[to].carriedOut > before) checkCaps(to, lane, daily > 0, daily <= dueTo(to, lane));
+            bookShare(to, lane, daily);
             sides[to].consumed[lane] = sides[to].inbound[lane].cursor;
         }
         for (uint256 i; to == VAULT && i < USERS; i++) {
-            bookPayment(user(i), rows[user(i)]);
             delete rows[user(i)];
         }
     }
@@ -242,8 +245,9 @@ abstract contract Coordinators is Users {
         }
         if (to == MINTER) return settleDeposit(item, number) ? Fate.Credited : Fate.Uncredited;
         if (!settlePayout(item)) return Fate.Uncredited;
-        if (rows[item.entry.recipient] > 0) reached["combined payout"]++;
-        rows[item.entry.recipient] += item.entry.amount;
+        if (rows[item.entry.recipient]) reached["combined payout"]++;
+        rows[item.entry.recipient] = true;
+        bookPayment(item.entry.recipient, item.entry.amount);
         return Fate.Credited;
     }
 

@@ -165,7 +165,7 @@ abstract contract Promises is Admin {
 abstract contract MadeGood is Promises {
     /// @dev Guards against runs that hold only because nothing happens in them.
     function testRunsReachTheHardCases() public {
-        play(300);
+        play(400);
         afterInvariant();
 
         assertReached(["mint", "release", "expired", "refused"]);
@@ -240,7 +240,9 @@ contract WindDownTest is Promises {
     }
 
     function testRunsReachTheHardCases() public {
-        play(300);
+        play(150);
+        recover(true);
+        play(150);
         afterInvariant();
         assertReached(["shared again", "paid a share", "moved in a wind-down", "forged debt"]);
     }

@@ -120,7 +120,7 @@ contract SlotTurnsTest is Run {
         uint256 value;
         for (uint256 i; i < count; i++) {
             uint40 amount = oneIn(3) ? 1_001e6 : 1e6;
-            bytes memory entry = Wire.pack(Entry(DEPOSIT, bob, type(uint40).max, bob, amount));
+            bytes memory entry = Wire.pack(Entry(DEPOSIT, bob, uint40(vm.getBlockTimestamp()), bob, amount));
             entries[Wire.laneOf(amount)] = bytes.concat(entries[Wire.laneOf(amount)], entry);
             value += amount;
         }

@@ -129,7 +129,8 @@ abstract contract Users is Books {
     function payDebt(address creditor) internal {
         Account storage account = accounts[creditor];
         uint256 lane = Wire.laneOf(account.owed);
-        uint256 amount = Math.min(nextDue(account), room(vault, uint8(lane)));
+        (uint256 daily, uint256 burst) = vault.inbox().room(uint8(lane));
+        uint256 amount = Math.min(nextDue(account), Math.min(daily, burst));
         while (share(amount) > held && share(amount / 2) != 0) amount /= 2;
         bool expected = amount > 0 && share(amount) <= held && !account.isBlocked && !sides[VAULT].paused;
 
@@ -138,7 +139,7 @@ abstract contract Users is Books {
         check(paid == expected, "P2", "a debt was wrongly paid or refused");
         if (!paid) return;
         bookSpend(VAULT, before - escrow.owed(creditor), true);
-        checkCaps(VAULT, lane, true);
+        checkCaps(VAULT, lane, true, false);
 
         bookPayment(creditor, amount);
         (account.owed, owed) = (account.owed - amount, owed - amount);
@@ -193,7 +194,13 @@ abstract contract Users is Books {
         returns (Entry memory)
     {
         if (side == MINTER) return Entry(BURN, address(0), 0, to, amount);
-        return Entry(DEPOSIT, sender, uint40(vm.getBlockTimestamp() + (lifetime == 0 ? 1 hours : lifetime)), to, amount);
+        return Entry(
+            DEPOSIT,
+            sender,
+            uint40(vm.getBlockTimestamp() + (lifetime == 0 ? 1 hours : Math.min(lifetime, 26 hours))),
+            to,
+            amount
+        );
     }
 
     function sendBatch(uint256 side, address sender, Entry[] memory entries, uint32 lifetime) private {

@@ -47,6 +47,12 @@ abstract contract Deployer {
         vm.label(deployed = create(bytes.concat(code, args)), name);
     }
 
+    function deployEnd(string memory name, Config memory c) internal virtual returns (address) {
+        address[] memory helpers = new address[](2);
+        (helpers[0], helpers[1]) = (c.inbox, address(reader));
+        return deploy(name, abi.encode(c, helpers));
+    }
+
     function create(bytes memory code) internal returns (address deployed) {
         assembly {
             deployed := create(0, add(code, 32), mload(code))
@@ -78,7 +84,7 @@ abstract contract Deployer {
         c.inbox = deploy("Inbox", abi.encode(inboxConfig(address(vault), governance, c)));
         c.references = deploy("References", abi.encode(vault, 0));
         escrow = IEscrow(c.custodian = deploy("Escrow", abi.encode(vault, governance, lockedToken, PAYOUT_GAS)));
-        deploy("Vault", abi.encode(c));
+        deployEnd("Vault", c);
 
         vm.chainId(BRINDLE);
         c = config(ASHGROVE, address(vault), lockedToken, address(escrow));
@@ -89,7 +95,7 @@ abstract contract Deployer {
         c.custodian = fiatToken == address(0)
             ? deploy("BackedToken", abi.encode(minter, governance, c.references, "Test Dollar", "tUSD"))
             : deploy("FiatMint", abi.encode(minter, governance, c.references, fiatToken));
-        deploy("Minter", abi.encode(c));
+        deployEnd("Minter", c);
     }
 
     function deploySlot(address inbox) internal returns (address) {
@@ -104,13 +110,13 @@ abstract contract Deployer {
         (c.predecessor, c.custodian) = (address(vault), address(escrow));
         (c.inbox, c.references) = (address(vault.inbox()), address(vault.references()));
         vm.chainId(ASHGROVE);
-        nextVault = IVault(deploy("Vault", abi.encode(c)));
+        nextVault = IVault(deployEnd("Vault", c));
 
         c = config(ASHGROVE, address(nextVault), vault.localToken(), address(escrow));
         (c.predecessor, c.custodian, c.slot) = (address(minter), address(mint), address(minter.slot()));
         (c.inbox, c.references) = (address(minter.inbox()), address(minter.references()));
         vm.chainId(BRINDLE);
-        nextMinter = IMinter(deploy("Minter", abi.encode(c)));
+        nextMinter = IMinter(deployEnd("Minter", c));
     }
 
     function config(uint256 remoteChainId, address remote, address remoteToken, address remoteCustodian)

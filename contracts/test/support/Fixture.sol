@@ -79,7 +79,8 @@ abstract contract Fixture is Deployer {
     }
 
     function room(IEndpoint end, uint8 lane) internal view returns (uint256) {
-        (uint256 daily, uint256 burst) = end.inbox().room(lane);
+        (, uint256 burst) = end.inbox().room(lane);
+        uint256 daily = end.dailyRoom(lane);
         return daily < burst ? daily : burst;
     }
 

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"bytes"
 	"cmp"
 	"math/big"
 	"slices"
@@ -81,6 +82,11 @@ func (l Layout) End(before protocol.End) protocol.End {
 	end.Reader, end.Sponsor = cmp.Or(l.Address(ReaderPart), end.Reader), cmp.Or(l.Address(SponsorPart), end.Sponsor)
 	if before.Inbox != (common.Address{}) {
 		end.Earlier = before.Ends()
+		for _, helper := range []common.Address{before.Reader, before.Sponsor} {
+			if helper != (common.Address{}) && !slices.Contains(end.Helpers(), helper) {
+				end.EarlierHelpers = append(slices.Clip(end.EarlierHelpers), helper)
+			}
+		}
 		return end
 	}
 	end.Inbox, end.Custodian = l.Address(InboxPart), l.Address(CustodianPart)
@@ -92,14 +98,17 @@ func (l Layout) End(before protocol.End) protocol.End {
 type Creation struct {
 	Name            string
 	Code, Arguments []byte
-	// routeWords counts the first words of Arguments that Prefix has.
-	routeWords int
+	// These count the first and the last words of Arguments that Matches compares.
+	routeWords, helperWords int
 }
 
-// Prefix is how the transaction's data must begin, whatever the settings are. It has the code, and the addresses
-// that the constructor only stores, which no comparison of the deployed code would show to be false.
-func (c Creation) Prefix() []byte {
-	return slices.Concat(c.Code, c.Arguments[:c.routeWords*common.HashLength])
+// Matches reports whether a transaction's data is this creation, whatever the settings are. It compares the code, and the
+// addresses that the constructor only stores, which no comparison of the deployed code would show to be false.
+func (c Creation) Matches(input []byte) bool {
+	ours := c.Input()
+	helpersAt := len(ours) - c.helperWords*common.HashLength
+	return bytes.HasPrefix(input, ours[:len(c.Code)+c.routeWords*common.HashLength]) &&
+		bytes.HasPrefix(input[min(helpersAt, len(input)):], ours[helpersAt:])
 }
 
 // The addresses and chain IDs come first in InboxConfig and in Config.
@@ -139,11 +148,16 @@ func (s Settings) Creation(part Part, l Addresses, route protocol.Route) Creatio
 	case CustodianPart:
 		return s.custodian(l, route)
 	default:
-		if route.Direction == protocol.Deposits {
-			return creation("Vault", &bindings.VaultMetaData, Endpoint.PackConstructor(s.config(l, route))).storingRoute(endRouteWords)
-		}
-		return creation("Minter", &bindings.MinterMetaData, Minter.PackConstructor(s.config(l, route))).storingRoute(endRouteWords)
+		return s.end(l, route)
 	}
+}
+
+func (s Settings) end(l Addresses, route protocol.Route) Creation {
+	side, helpers := route.Direction.Source(), slices.Concat(route.Source.Helpers(), route.Destination.Helpers())
+	contract := [...]*bind.MetaData{protocol.Ashgrove: &bindings.VaultMetaData, protocol.Brindle: &bindings.MinterMetaData}[side]
+	c := creation(side.Contract(), contract, Endpoint.PackConstructor(s.config(l, route), helpers)).storingRoute(endRouteWords)
+	c.helperWords = 2 + len(helpers) // The list has an offset and a length.
+	return c
 }
 
 func (s Settings) roles(l Addresses) bindings.Roles {

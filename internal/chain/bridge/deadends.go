@@ -15,7 +15,8 @@ import (
 // holds both to it.
 func IsDeadEnd(d protocol.Deployment, to common.Address, statuses ...*Status) bool {
 	isInFile := func(e protocol.End) bool {
-		return slices.Contains(e.Earlier, to) || slices.Contains([]common.Address{{}, e.Bridge, e.Token, e.Custodian, e.Inbox, e.Reader, e.Sponsor, e.Version1}, to)
+		return slices.Contains(e.Earlier, to) || slices.Contains(e.EarlierHelpers, to) ||
+			slices.Contains([]common.Address{{}, e.Bridge, e.Token, e.Custodian, e.Inbox, e.Reader, e.Sponsor, e.Version1}, to)
 	}
 	return isInFile(d.Ashgrove) || isInFile(d.Brindle) || slices.ContainsFunc(statuses, func(s *Status) bool {
 		return s != nil && (to == s.Contracts.Governance || to == s.Contracts.References || to == s.Contracts.Slot)

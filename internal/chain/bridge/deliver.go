@@ -24,10 +24,7 @@ type LaneDelivery struct {
 func PackDeliver(to protocol.Side, attestations []Attestation, lanes [protocol.Lanes]LaneDelivery) []byte {
 	packed := make([]bindings.IDeliveryAttestation, len(attestations))
 	for i, attestation := range attestations {
-		packed[i].Signatures = attestation.Signatures
-		for lane, position := range attestation.Checkpoint {
-			packed[i].Checkpoint[lane] = bindings.Position{Count: position.Count, Hash: position.Hash}
-		}
+		packed[i] = attestation.packed()
 	}
 	var table *protocol.Table
 	if to == protocol.Ashgrove {
@@ -43,4 +40,17 @@ func PackDeliver(to protocol.Side, attestations []Attestation, lanes [protocol.L
 		return Minter.PackDeliver(packed, runs)
 	}
 	return Endpoint.PackDeliver(packed, runs, table.Bytes())
+}
+
+// PackClaimRoom encodes the call by which the Vault keeps room for a lane's entries up to a checkpoint.
+func PackClaimRoom(lane int, attestation Attestation) []byte {
+	return Endpoint.PackClaimRoom(uint8(lane), attestation.packed())
+}
+
+func (a Attestation) packed() bindings.IDeliveryAttestation {
+	packed := bindings.IDeliveryAttestation{Signatures: a.Signatures}
+	for lane, position := range a.Checkpoint {
+		packed.Checkpoint[lane] = bindings.Position{Count: position.Count, Hash: position.Hash}
+	}
+	return packed
 }

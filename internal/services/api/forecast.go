@@ -32,6 +32,7 @@ func (s *server) forecast(direction protocol.Direction, tips index.Tips) forecas
 	status, inbox := tips.Status(direction), tips[source.Other()]
 	caps := inbox.State.Caps()
 	queue := transfer.Queue{DailyCap: caps.Daily, BurstCap: caps.Burst, Refill: caps.Refill, Hourly: inbox.State.Hourly, Now: index.Clock(inbox.Time)}
+	queue.DailyRoom = inbox.State.Allowance.DailyRoom[:]
 	for lane := range protocol.Lanes {
 		queue.InFlight[lane], queue.BurstRoom[lane] = status.InFlight(lane), protocol.Amount(inbox.State.Allowance.BurstRoom[lane])
 	}

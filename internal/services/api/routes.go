@@ -95,7 +95,7 @@ type quoteRequest struct {
 	Direction protocol.Direction `query:"direction" enum:"deposits,payouts" required:"true"`
 	Amount    string             `query:"amount" pattern:"^[0-9]{1,12}(\\.[0-9]{1,6})?$" required:"true" example:"12.50" doc:"In dollars."`
 	Recipient string             `query:"recipient" pattern:"^0x[0-9a-fA-F]{40}$"`
-	Lifetime  uint32             `query:"lifetime" minimum:"900" doc:"The seconds after which the deposit would be refunded. The default is an hour."`
+	Lifetime  uint32             `query:"lifetime" minimum:"900" doc:"The seconds after which the deposit would be refunded. The default is an hour, and over 26 hours counts as 26."`
 	Since
 }
 

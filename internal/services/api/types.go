@@ -303,25 +303,26 @@ type Deployment struct {
 
 // End describes the bridge's deployment on one ledger.
 type End struct {
-	Name          string           `json:"name" example:"Ethereum" doc:"The chain's name, for showing to people."`
-	TokenSymbol   string           `json:"token_symbol,omitempty" example:"USDC"`
-	Explorer      string           `json:"explorer,omitempty" example:"https://etherscan.io" doc:"A block explorer that serves /tx/HASH and /address/ADDRESS."`
-	ChainID       uint64           `json:"chain_id"`
-	Bridge        common.Address   `json:"bridge" doc:"The newest Vault or Minter, which may still wait for its handover."`
-	Endpoint      common.Address   `json:"endpoint" doc:"The Vault or the Minter in service, to which transfers are sent."`
-	Earlier       []common.Address `json:"earlier_bridges,omitempty" nullable:"false" doc:"The ends before bridge, oldest first."`
-	Inbox         common.Address   `json:"inbox"`
-	Custodian     common.Address   `json:"custodian" doc:"The Escrow or the mint."`
-	Reader        common.Address   `json:"reader,omitzero"`
-	Sponsor       common.Address   `json:"sponsor,omitzero"`
-	Slot          common.Address   `json:"slot,omitzero"`
-	Version1      common.Address   `json:"version1_bridge,omitzero" doc:"The end of version 1 that this bridge took over."`
-	Version1At    uint64           `json:"version1_deployed_at,omitempty"`
-	Token         common.Address   `json:"token"`
-	DeployedAt    uint64           `json:"deployed_at"`
-	Confirmations []uint64         `json:"confirmations" nullable:"false" doc:"What each lane requires of a new transfer on this ledger. The timelock can change it."`
-	FeesWei       []string         `json:"fees_wei" nullable:"false" doc:"The fee for one transfer in each lane."`
-	Governance    common.Address   `json:"governance"`
-	References    common.Address   `json:"references"`
-	RPC           []string         `json:"rpc" nullable:"false" doc:"Public nodes that a wallet may use."`
+	Name           string           `json:"name" example:"Ethereum" doc:"The chain's name, for showing to people."`
+	TokenSymbol    string           `json:"token_symbol,omitempty" example:"USDC"`
+	Explorer       string           `json:"explorer,omitempty" example:"https://etherscan.io" doc:"A block explorer that serves /tx/HASH and /address/ADDRESS."`
+	ChainID        uint64           `json:"chain_id"`
+	Bridge         common.Address   `json:"bridge" doc:"The newest Vault or Minter, which may still wait for its handover."`
+	Endpoint       common.Address   `json:"endpoint" doc:"The Vault or the Minter in service, to which transfers are sent."`
+	Earlier        []common.Address `json:"earlier_bridges,omitempty" nullable:"false" doc:"The ends before bridge, oldest first."`
+	EarlierHelpers []common.Address `json:"earlier_helpers,omitempty" nullable:"false" doc:"The readers and sponsors of those ends."`
+	Inbox          common.Address   `json:"inbox"`
+	Custodian      common.Address   `json:"custodian" doc:"The Escrow or the mint."`
+	Reader         common.Address   `json:"reader,omitzero"`
+	Sponsor        common.Address   `json:"sponsor,omitzero"`
+	Slot           common.Address   `json:"slot,omitzero"`
+	Version1       common.Address   `json:"version1_bridge,omitzero" doc:"The end of version 1 that this bridge took over."`
+	Version1At     uint64           `json:"version1_deployed_at,omitempty"`
+	Token          common.Address   `json:"token"`
+	DeployedAt     uint64           `json:"deployed_at"`
+	Confirmations  []uint64         `json:"confirmations" nullable:"false" doc:"What each lane requires of a new transfer on this ledger. The timelock can change it."`
+	FeesWei        []string         `json:"fees_wei" nullable:"false" doc:"The fee for one transfer in each lane."`
+	Governance     common.Address   `json:"governance"`
+	References     common.Address   `json:"references"`
+	RPC            []string         `json:"rpc" nullable:"false" doc:"Public nodes that a wallet may use."`
 }

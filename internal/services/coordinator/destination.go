@@ -199,5 +199,8 @@ func (r *Relayer) atHead() forecast {
 		f.served[lane] = max(f.served[lane], min(r.triedAt[lane], r.head.Number))
 	}
 	f.ration, f.mint, f.height = r.ration(), r.mintRoom, r.head.Number
+	if r.horizon.latestDeadline > r.head.Time+longestLife { // An older answer is of no use.
+		f.latestDeadline = r.horizon.latestDeadline
+	}
 	return f
 }

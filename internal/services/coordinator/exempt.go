@@ -31,11 +31,11 @@ type exemptions struct {
 type need struct{ daily, burst, mint protocol.Amount }
 
 // need is the inbox's rule, in a block with that timestamp.
-func (w *window) need(number, time uint64) need {
+func (w *window) need(number, time, latestDeadline uint64) need {
 	switch entry := w.entry(number); {
 	case len(w.voids) > 0 && protocol.IsMarked(w.voids[protocol.ChunkOf(number)], number):
 		return need{}
-	case entry.isExpiredAt(time):
+	case entry.isExpiredAt(time, latestDeadline):
 		return need{burst: entry.Amount}
 	case len(w.refused) > 0 && w.refused[entry.Recipient]:
 		return need{daily: entry.Amount, burst: entry.Amount}

@@ -32,10 +32,12 @@ type forecast struct {
 	// gasAhead bounds the gas of our batches that come first in the same block.
 	gasAhead uint64
 	ration   ration
+	// A deposit with a later deadline counts as expired.
+	latestDeadline uint64
 }
 
 func forecastOf(status bridge.Status, timestamp uint64) forecast {
-	f := forecast{mint: math.MaxUint64, caps: status.Caps(), time: timestamp}
+	f := forecast{mint: math.MaxUint64, caps: status.Caps(), time: timestamp, latestDeadline: math.MaxUint64}
 	if status.WindingDown {
 		f.time = math.MaxInt64 // Every deposit counts as expired.
 	}
@@ -73,7 +75,7 @@ func (f *forecast) advance(w *window, lane int, through uint64) uint64 {
 	}
 	var daily, burst protocol.Amount
 	for ; f.cursors[lane] < through; f.cursors[lane]++ {
-		next := w.need(f.cursors[lane]+1, f.time)
+		next := w.need(f.cursors[lane]+1, f.time, f.latestDeadline)
 		if daily+next.daily > f.daily[lane] || burst+next.burst > f.burst[lane] || next.mint > f.mint {
 			break
 		}
@@ -84,6 +86,14 @@ func (f *forecast) advance(w *window, lane int, through uint64) uint64 {
 		f.burst[lane] -= min(burst, f.burst[lane])
 	}
 	return f.cursors[lane]
+}
+
+// endRun follows a lane's part of a delivery. That may have completed its share, so it keeps out of the last tenth until the
+// next head says otherwise.
+func (f *forecast) endRun(lane int) {
+	if lane > 0 {
+		f.daily[lane] = min(f.daily[lane], f.daily[0]-min(protocol.Reserve(f.caps.Daily), f.daily[0]))
+	}
 }
 
 // affords reports whether a lane's next entry is in its window and fits the caps.

@@ -73,7 +73,7 @@ func (w *realInbox) deliver() bool {
 	sent := w.sent
 	for _, tx := range sent {
 		if err := w.node.Mine(evmtest.Tx{From: evmtest.Key(99).Address(), To: *tx.To(), Data: tx.Data(), Gas: tx.Gas()}); err != nil {
-			w.Fatalf("the inbox refused the batch %+v: %v", w.relayer.pending[0].batch, err)
+			w.Fatalf("the inbox refused the call %.4x after %v: %v", tx.Data(), w.relayer.cursors(), err)
 		}
 	}
 	w.sent = nil

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"math"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 
@@ -50,7 +52,7 @@ func (l limits) surcharge(entries uint64) uint64 { return l.extraFixed + entries
 // load is the bytes and the gas of a batch that is being filled.
 type load struct {
 	limits
-	time                       uint64
+	time, latestDeadline       uint64
 	bytes, execution, consumed uint64
 	// rows is the Vault's table, and tells whether each recipient is paid or only carried.
 	rows map[common.Address]bool
@@ -60,7 +62,7 @@ type load struct {
 }
 
 func newLoad(limits limits, time uint64) *load {
-	return &load{limits: limits, time: time, execution: limits.fixedGas, rows: map[common.Address]bool{}}
+	return &load{limits: limits, time: time, latestDeadline: math.MaxUint64, execution: limits.fixedGas, rows: map[common.Address]bool{}}
 }
 
 // gas is at least EIP-7623's floor.
@@ -128,7 +130,7 @@ func (l *load) settle(lane int, entry *heldEntry) (gas uint64) {
 	// Nothing says which of a piece's mints are the costly ones, so those that a batch takes first count as such.
 	gas = min(l.unspent[lane], max(l.gasPerEntry, uint64(entry.meanGas)))
 	l.unspent[lane] -= gas
-	if entry.isRefused || entry.isExpiredAt(l.time+expiryMargin) {
+	if entry.isRefused || entry.isExpiredAt(l.time+expiryMargin, l.latestDeadline) {
 		gas += skipGas
 	}
 	return gas + admitDepositGas

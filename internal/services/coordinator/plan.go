@@ -145,6 +145,7 @@ func (p planner) savings(f forecast, lane int) protocol.Amount {
 // fill returns the largest batch toward a goal that fits a transaction and consumes at most that many entries.
 func (p planner) fill(f forecast, goal counts, most uint64) batch {
 	b, l := batch{from: f.cursors, reach: f.cursors}, newLoad(p.limits, f.time)
+	l.latestDeadline = f.latestDeadline
 	extend := func(lane int) bool {
 		w, end, stops := &p.windows[lane], b.ends[lane], &p.stops[lane]
 		var proof []heldEntry
@@ -176,6 +177,7 @@ func (p planner) execute(f forecast, b batch) forecast {
 		cursor := f.cursors[lane]
 		if end != nil && b.from[lane] <= cursor && f.advance(&p.windows[lane], lane, b.limit(lane, cursor)) > cursor {
 			f.served[lane] = turn
+			f.endRun(lane)
 		}
 	}
 	return f

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/big"
 	"time"
 
@@ -81,6 +82,10 @@ type Relayer struct {
 
 	// triedAt is the head by which a batch last gave lane 1 or 2 the room while the other waited, whether or not it succeeded.
 	triedAt counts
+
+	blocked    [protocol.Lanes]blockage
+	horizon    horizon
+	horizonJob job
 
 	owed, unsigned owed
 	overtaken      overtaken
@@ -234,13 +239,16 @@ func (r *Relayer) deliver(ctx context.Context, now time.Time) error {
 			r.sendErr = r.wakeLedger(ctx, p, f, now)
 		}
 	}
-	return errors.Join(err, r.sendErr, r.checkMintRoom(p))
+	return errors.Join(err, r.sendErr, r.checkMintRoom(p), r.claimRoom(ctx, p, f, now))
 }
 
 // checkMintRoom returns an error if the token, and not a cap, keeps a signed deposit waiting.
 func (r *Relayer) checkMintRoom(p planner) error {
+	f := r.atHead()
+	ifAllowed := f
+	ifAllowed.mint = math.MaxUint64
 	for lane, stops := range p.stops {
-		if w := &p.windows[lane]; len(stops) > 0 && forecastOf(r.status, r.head.Time).affords(w, lane) && !r.atHead().affords(w, lane) {
+		if w := &p.windows[lane]; len(stops) > 0 && ifAllowed.affords(w, lane) && !f.affords(w, lane) {
 			return fmt.Errorf("the token lets the bridge mint only %s; its issuer must unpause it or raise the bridge's allowance", r.mintRoom)
 		}
 	}

@@ -131,6 +131,9 @@ func (r *Relayer) vetPending(ctx context.Context, p planner) {
 
 // maySend reports whether another batch may be sent before those in flight are included.
 func (r *Relayer) maySend(now time.Time) bool {
+	if r.isClaiming() {
+		return false
+	}
 	if r.simulateNext && len(r.pending) > 0 {
 		return false // The batch in flight may be about to revert, and one behind it cannot be simulated.
 	}

@@ -70,10 +70,11 @@ func (r *Relayer) observeSource(ctx context.Context, now time.Time) error {
 		r.refusalJobs[lane].step(now, r.options.Background, func() read { return r.readRefusals(ctx, lane) })
 		err = errors.Join(err, s.laneJobs[lane].err, r.voidJobs[lane].err, r.refusalJobs[lane].err)
 	}
+	r.horizonJob.step(now, r.options.Background, func() read { return r.readHorizon(ctx) })
 	if r.options.Metrics != nil {
 		s.finalJob.step(now, r.options.Background, func() read { return r.countFinal(ctx, now) })
 	}
-	return err
+	return errors.Join(err, r.horizonJob.err)
 }
 
 func (r *Relayer) readOutbox(ctx context.Context, head ethrpc.Header) read {

@@ -18,6 +18,8 @@ type window struct {
 	proven uint64
 	// appraised is the count up to which the entries have a price that is not in doubt.
 	appraised uint64
+	// latestDeadline bounds those of the deposits that it holds.
+	latestDeadline uint64
 	exemptions
 }
 
@@ -28,8 +30,8 @@ type heldEntry struct {
 	price
 }
 
-func (e *heldEntry) isExpiredAt(time uint64) bool {
-	return e.Kind == protocol.Deposit && time > e.Detail
+func (e *heldEntry) isExpiredAt(time, latestDeadline uint64) bool {
+	return e.Kind == protocol.Deposit && (time > e.Detail || e.Detail > latestDeadline)
 }
 
 func (w *window) end() uint64 { return w.cursor.Count + uint64(len(w.entries)) }
@@ -92,6 +94,9 @@ func (w *window) follow(cursor protocol.Position) {
 		return
 	}
 	w.entries = slices.Delete(w.entries, 0, int(cursor.Count-w.cursor.Count))
+	if len(w.entries) == 0 {
+		w.latestDeadline = 0
+	}
 	w.cursor, w.proven, w.appraised = cursor, max(w.proven, cursor.Count), max(w.appraised, cursor.Count)
 }
 
@@ -115,7 +120,7 @@ func (w *window) extend(runs []bridge.Run, through uint64) bool {
 		}
 		for end.Count < min(run.End.Count, through) {
 			entry := run.Entry(end.Count + 1)
-			end = end.Extend(entry)
+			end, w.latestDeadline = end.Extend(entry), max(w.latestDeadline, entry.Detail)
 			w.entries = append(w.entries, heldEntry{Entry: entry, hash: end.Hash, block: run.Block})
 		}
 	}

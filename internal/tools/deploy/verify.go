@@ -160,7 +160,7 @@ func (c Contract) VerifyCreation(ctx context.Context) error {
 		creation := claimed.settings.Creation(part, claimed, c.route())
 		if tx, exists := found[claimed.Address(part)]; !exists {
 			return fmt.Errorf("the %s: in blocks %v, %w", creation.Name, c.local.CreatedIn, ErrNoCreation)
-		} else if !bytes.HasPrefix(tx.input, creation.Prefix()) {
+		} else if !creation.Matches(tx.input) {
 			return fmt.Errorf("what created the %s at %s %w", creation.Name, claimed.Address(part), ErrNotOurs)
 		}
 	}

@@ -478,6 +478,8 @@ export interface components {
             deployed_at: number;
             /** @description The ends before bridge, oldest first. */
             earlier_bridges?: Hex[];
+            /** @description The readers and sponsors of those ends. */
+            earlier_helpers?: Hex[];
             /** @description The Vault or the Minter in service, to which transfers are sent. */
             endpoint: Hex;
             /**
@@ -1501,7 +1503,7 @@ export interface operations {
                 /** @description In dollars. */
                 amount: string;
                 recipient?: Hex;
-                /** @description The seconds after which the deposit would be refunded. The default is an hour. */
+                /** @description The seconds after which the deposit would be refunded. The default is an hour, and over 26 hours counts as 26. */
                 lifetime?: number;
                 /** @description The least heights that as_of may have. Pass what sending returned, to see that payment. The replica waits up to 5 s for them, and then answers 503. */
                 min_block?: string;

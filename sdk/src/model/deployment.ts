@@ -11,6 +11,8 @@ export type End = {
   bridge: Address
   /** The ends before it, oldest first. */
   earlier_bridges?: readonly Address[]
+  /** The readers and sponsors of those ends. They are used only to refuse them as recipients. */
+  earlier_helpers?: readonly Address[]
   token: Address
   inbox: Address
   /** The Escrow or the mint. */
@@ -52,7 +54,7 @@ export function endsOf({ earlier_bridges = [], bridge }: End): Address[] {
 export function checkRecipient(to: Address, ...ledgers: Partial<End>[]): void {
   const contracts = ledgers.flatMap((end) => [
     ...[end.bridge, ...(end.earlier_bridges ?? []), end.version1_bridge, end.token, end.inbox, end.custodian],
-    ...[end.reader, end.sponsor, end.governance, end.references, end.slot],
+    ...[end.reader, end.sponsor, ...(end.earlier_helpers ?? []), end.governance, end.references, end.slot],
   ])
   if ([zeroAddress, ...contracts].some((each) => each?.toLowerCase() === to.toLowerCase())) {
     throw new RefusedError(`${to} is the zero address or a contract of the bridge, so nobody could spend what it got.`)

@@ -14,7 +14,7 @@ export type Order = {
   reference?: string
   /** A numbered reference, in place of that text. */
   numbered?: Numbered
-  /** The seconds after which an undelivered deposit is refunded: an hour by default, and at least 15 minutes. */
+  /** The seconds after which an undelivered deposit is refunded: an hour by default, at least 15 minutes, and cut to 26 hours. */
   lifetime?: number
   /** Sends a deposit even if the queue ahead of it is expected to outlast its lifetime. */
   ignoreQueue?: boolean

@@ -10,6 +10,8 @@ export type Queue = {
   burstCap: number
   refill: number
   burstRoom: readonly number[]
+  /** What the contracts give each lane now. It shows what `hourly` cannot: a lane's share, and room that is kept for another. */
+  dailyRoom?: readonly number[]
   /** What was spent of the daily cap in this clock hour, and in each of the 24 before it. */
   hourly: readonly number[]
   /** The destination's block time. */
@@ -21,17 +23,23 @@ const windowHours = 25
 export const defaultLifetime = hour
 /** The time allowed for relaying a transfer once the caps have room for it. */
 const deliveryMargin = 120
+/** The Vault shortens a longer lifetime to this. */
+const maxLifetime = 26 * hour
 
 const sum = (values: readonly number[]) => values.reduce((total, value) => total + value, 0)
 
 /** The seconds until the caps have room for all that is in flight in a lane, and in the lanes that are served before it. */
 export function capWait(queue: Queue, lane: number): number {
-  const { inFlight, dailyCap, burstCap, refill, burstRoom, hourly, now } = queue
+  const { inFlight, dailyCap, burstCap, refill, burstRoom, dailyRoom, hourly, now } = queue
   let needed = sum(inFlight.slice(0, lane + 1))
   const burstWait = ((needed - (burstRoom[lane] ?? 0)) / burstCap) * refill
   needed += takenByLarger(queue, lane)
 
   const limit = lane === 0 ? dailyCap : dailyCap - Math.floor(dailyCap / 10)
+  const usual = Math.max(0, limit - sum(hourly))
+  const room = dailyRoom?.[lane] ?? usual
+  if (room > usual && (inFlight[lane] ?? 0) <= room && sum(hourly) + needed <= dailyCap) return Math.max(0, burstWait)
+  needed += Math.max(0, usual - room)
   const windows = Math.floor(Math.max(0, needed - 1) / limit)
   let hours = 0
   while (hours < windowHours && sum(hourly.slice(0, windowHours - hours)) + needed - windows * limit > limit) hours++
@@ -40,7 +48,7 @@ export function capWait(queue: Queue, lane: number): number {
 
 /** Whether a deposit would be refunded, and not minted, after such a wait. */
 export function outlasts(wait: number, lifetime = defaultLifetime): boolean {
-  return wait > 0 && wait + deliveryMargin > lifetime
+  return wait > 0 && wait + deliveryMargin > Math.min(lifetime, maxLifetime)
 }
 
 /** How much of the daily cap the transfers in higher lanes may spend first, since they may be final earlier. */

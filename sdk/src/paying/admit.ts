@@ -147,7 +147,7 @@ function admitWait(head: Head, { direction, ignoreQueue, lifetime }: Order, wait
     head,
     'would_expire',
     `${culprit} would hold the deposit for about ${Math.round(wait / 60)} minutes, so it would be refunded and not minted. ` +
-      'Try again later, give it a longer lifetime, or set ignoreQueue.',
+      'Try again later, give it a longer lifetime of up to 26 hours, or set ignoreQueue.',
   )
 }
 
@@ -206,13 +206,14 @@ function leastFirstOf(outbox: Status, inbox: Status): number[] {
 
 /** Returns the seconds for which the caps would hold the orders of each lane. */
 function capWaits({ status, hourly, head }: Destination, inFlight: number[], first: number[]): number[] {
-  const { limits, burstRoom } = status.allowance
+  const { limits, burstRoom, dailyRoom } = status.allowance
   const caps = { dailyCap: Number(limits.daily), burstCap: Number(limits.burst), refill: limits.refillSeconds }
   const queue = {
     ...caps,
     inFlight,
     first,
     burstRoom: burstRoom.map(Number),
+    dailyRoom: dailyRoom.map(Number),
     hourly: hourly.map(Number),
     now: Number(head.timestamp),
   }

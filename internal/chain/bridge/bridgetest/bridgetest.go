@@ -269,6 +269,9 @@ func (l *FakeChain) Call(_ context.Context, call ethereum.CallMsg, at common.Has
 	if call.To == nil {
 		return l.answerBundle(call.Data)
 	}
+	if selector := [4]byte(call.Data); selector == [4]byte(bridge.Minter.PackLatestDeadline()) || selector == [4]byte(bridge.PackClaimRoom(0, bridge.Attestation{})) {
+		return nil, errors.New("execution reverted") // Its ends know only the room that the status gives.
+	}
 	definition := bridge.Endpoint.GetABI()
 	switch *call.To {
 	case l.route.Source.Inbox:

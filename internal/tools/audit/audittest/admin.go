@@ -133,15 +133,17 @@ func (w *World) Move(sides ...protocol.Side) {
 	w.t.Helper()
 	var layouts [2]bridge.Layout
 	for _, side := range protocol.Sides {
-		layouts[side] = bridge.Layout{Deployer: common.Address{0x5a, byte(side), byte(len(w.End(side).Earlier))}, Parts: []bridge.Part{bridge.EndPart}}
+		layouts[side] = bridge.Layout{Deployer: common.Address{0x5a, byte(side), byte(len(w.End(side).Earlier))}, Parts: []bridge.Part{bridge.ReaderPart, bridge.EndPart}}
 	}
 	w.Deployment = protocol.Deployment{Ashgrove: layouts[protocol.Ashgrove].End(w.Deployment.Ashgrove), Brindle: layouts[protocol.Brindle].End(w.Deployment.Brindle)}
 	for _, side := range protocol.Sides {
 		status := w.Status(side)
 		settings := Settings(side, status.Confirmations.Current)
 		settings.Inherited, settings.FinalityTag = status.Contracts, status.Tag()
-		creation := settings.Creation(bridge.EndPart, layouts[side], w.Deployment.Route(side.Outbound()))
-		w.Must(w.Source(side.Outbound()).Mine(evmtest.Creation(layouts[side].Deployer, creation.Input())))
+		for _, part := range layouts[side].Parts {
+			creation := settings.Creation(part, layouts[side], w.Deployment.Route(side.Outbound()))
+			w.Must(w.Source(side.Outbound()).Mine(evmtest.Creation(layouts[side].Deployer, creation.Input())))
+		}
 	}
 	w.HandOver(sides...)
 }

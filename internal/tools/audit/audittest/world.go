@@ -49,17 +49,24 @@ func New(t testing.TB, users ...common.Address) *World {
 
 // NewDeep is New with these confirmation depths on both ledgers. The test quorum ignores them.
 func NewDeep(t testing.TB, depths [3]uint32, users ...common.Address) *World {
-	return deploy(t, depths, protocol.NoTag, false, users)
+	return blank(t).deploy(depths, protocol.NoTag, false, users)
 }
 
 // NewTagged is New for ledgers that are final by a tag, which the test moves with evmtest.Chain.Finalized.
 func NewTagged(t testing.TB, users ...common.Address) *World {
-	return deploy(t, [3]uint32{1, 1, 1}, protocol.TagFinalized, false, users)
+	return blank(t).deploy([3]uint32{1, 1, 1}, protocol.TagFinalized, false, users)
 }
 
 // NewOld is New for a bridge that is a year old, with a billion transfers each way. evmtest.Chain.Age describes it.
 func NewOld(t testing.TB, users ...common.Address) *World {
-	return deploy(t, [3]uint32{1, 1, 1}, protocol.NoTag, true, users)
+	return blank(t).deploy([3]uint32{1, 1, 1}, protocol.NoTag, true, users)
+}
+
+// NewPrevious is New with the ends of commit 530cbd75.
+func NewPrevious(t testing.TB, users ...common.Address) *World {
+	w := blank(t)
+	w.Ashgrove.HasPreviousEnds, w.Brindle.HasPreviousEnds = true, true
+	return w.deploy([3]uint32{1, 1, 1}, protocol.NoTag, false, users)
 }
 
 // Settings are those of a World's end: its caps never bind, and it takes any amount and any delivery.
@@ -78,8 +85,7 @@ func blank(t testing.TB) *World {
 	}
 }
 
-func deploy(t testing.TB, confirmations [3]uint32, tag protocol.FinalityTag, old bool, users []common.Address) *World {
-	w := blank(t)
+func (w *World) deploy(confirmations [3]uint32, tag protocol.FinalityTag, old bool, users []common.Address) *World {
 	for _, direction := range protocol.Directions {
 		settings := Settings(direction.Source(), confirmations)
 		settings.FinalityTag = tag

@@ -1,0 +1,85 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.30;
+
+import {IInbox} from "../../src/interfaces/IInbox.sol";
+import {IMinter} from "../../src/interfaces/IMinter.sol";
+import {IOutbox} from "../../src/interfaces/IOutbox.sol";
+import {IVault} from "../../src/interfaces/IVault.sol";
+import {Config} from "../../src/interfaces/Types.sol";
+import {Fixture} from "../support/Fixture.sol";
+import {err, vm} from "../support/Vm.sol";
+
+/// @notice The move from the ends of commit 530cbd75, whose creation code is beside this file.
+contract PreviousTest is Fixture {
+    function deployEnd(string memory name, Config memory c) internal override returns (address) {
+        if (c.predecessor != address(0)) return super.deployEnd(name, c);
+        string memory code = vm.readFile(string.concat("contracts/test/previous/", name, ".hex"));
+        return create(bytes.concat(vm.parseBytes(code), abi.encode(c)));
+    }
+
+    function testALongLivedDepositHasTheGreatestLifetimeFromTheMove(bool isLate) public {
+        depositUntil(vm.getBlockTimestamp() + type(uint32).max);
+        (, IMinter next) = deploySuccessors();
+        handOver(minter, next);
+        pass(isLate ? 26 hours + 1 : 26 hours);
+        uint256 latest = minter.latestDeadline();
+        vm.assertEq(latest, isLate ? vm.getBlockTimestamp() + 30 hours : FOREVER);
+
+        relay(minter);
+        vm.assertEq(backed.balanceOf(bob), isLate ? 0 : UNIT);
+        vm.assertEq(minter.outbox(0).count, isLate ? 1 : 0);
+    }
+
+    function testTheMinterBoundsLifetimesWhileTheVaultHasNotMoved() public {
+        (, IMinter next) = deploySuccessors();
+        handOver(minter, next);
+        pass(27 hours);
+        depositUntil(vm.getBlockTimestamp() + 30 hours + 1);
+        depositUntil(vm.getBlockTimestamp() + 30 hours);
+        relay(minter);
+        relay(vault);
+        vm.assertEq(abi.encode(backed.balanceOf(bob), dollar.balanceOf(alice)), abi.encode(UNIT, UNIT));
+    }
+
+    function testABurnThatTheLastTenthKeptOutIsPaidAfterTheMove() public {
+        back(alice, 300_000e6);
+        (IVault next,) = deploySuccessors();
+        bytes memory handover = handOverCall(vault, next);
+        giveNotice(vault, handover);
+        callAs(admin, address(vault.inbox()), abi.encodeCall(IInbox.lowerCaps, caps(312_500e6, BURST_CAP)));
+        burn(alice, alice, 25_000e6);
+        burn(alice, alice, 25_000e6);
+        burn(alice, bob, MAX_AMOUNT);
+        relay(vault);
+        vm.assertEq(statusOf(vault).allowance.dailyRoom[2], 231_250e6);
+
+        callAs(admin, address(vault), handover);
+        vm.assertEq(statusOf(next).allowance.dailyRoom[2], 262_500e6);
+        relay(next);
+        vm.assertEq(dollar.balanceOf(bob), MAX_AMOUNT);
+    }
+
+    function testADepositToTheReaderIsRefundedAndLaterOnesAreRefused() public {
+        back(alice, UNIT);
+        (IVault nextVault, IMinter nextMinter) = deploySuccessors();
+        handOver(minter, nextMinter);
+        deposit(bob, address(reader), UNIT);
+        relay(minter);
+        handOver(vault, nextVault);
+        relay(vault);
+        vm.assertEq(dollar.balanceOf(bob), UNIT);
+
+        vm.expectRevert(abi.encodeWithSelector(IOutbox.BadRecipient.selector, reader));
+        vault.deposit(IVault.Deposit(address(reader), UNIT, 0, 0));
+        vm.expectRevert(abi.encodeWithSelector(IOutbox.BadRecipient.selector, reader));
+        minter.burn(IMinter.Burn(UNIT, ASHGROVE, address(reader), 0));
+    }
+
+    function depositUntil(uint256 deadline) private {
+        fund(alice, UNIT);
+        IVault.Deposit memory order = IVault.Deposit(bob, UNIT, uint32(deadline - vm.getBlockTimestamp()), 0);
+        vm.recordLogs();
+        callAs(alice, address(vault), abi.encodeCall(IVault.deposit, order));
+        noteQueued();
+    }
+}
