@@ -12,4 +12,4 @@ An earlier Vault's deposits get those 26 hours from the Minter's move. After tha
 
 **Cost.** A move. A deposit can no longer outlast a pause of days, and is refunded.
 
-**What is left.** An entry does not say when it was sent. So several deposits to the earlier Vault, with deadlines under 30 hours apart, can still hold a lane in turn, if it mints nothing from before the Vault's move on.
+**What is left** is [attest-4b](attest-4b.md).
