@@ -132,7 +132,7 @@ const PROMISES = new Map([
   [books.exportsAreWhole, 'an export has every transfer once'],
   [treasury.statementsAddUp, "the gateway's statements and their lines are what the ledgers show, gas included"],
   [theft.cheatsGetNowhere, 'a coordinator with two keys can alter, reorder, repeat or omit nothing'],
-  [obstacles.capsHold, 'P4: a daily cap holds, skips and debts spend it, and its last tenth is for lane 0'],
+  [obstacles.capsHold, 'P4: a daily cap holds, skips and debts spend it, and its last tenth is for lane 0 and a lane that is due'],
   [obstacles.remittancesPass, 'a capped lane does not hold up lane 0'],
   [obstacles.pausedDollarStopsReleases, 'a paused dollar stops releases, and makes no debts'],
   [obstacles.reasonsWereGiven, 'a user is told that the cap or the token is why'],

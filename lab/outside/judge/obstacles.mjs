@@ -4,6 +4,7 @@ import { index, KINDS, sum } from './history.mjs'
 import { deliveredInTime } from './money.mjs'
 
 const STOPPED_BLOCKS = 10
+const LANE_LIMITS = [1000, 25_000, 250_000].map((units) => units * UNIT)
 /** The dollar is paused for this long, plus the time that the story's questions take. */
 const PAUSE_MS = 12_000
 
@@ -20,6 +21,7 @@ export function capsHold(h, broke) {
   const consumedIn = index(h.consumed, ({ block }) => block.hash)
   return LEDGERS.map((ledger) => {
     let spent = 0
+    const shares = LANE_LIMITS.map(() => ({ spent: 0, isComplete: false }))
     for (const {
       hash,
       number,
@@ -29,9 +31,15 @@ export function capsHold(h, broke) {
         dailyRoom: [dailyLeft],
       },
     } of h.chain[ledger]) {
+      // Until a lane has spent a twentieth, it may use the last tenth for the rest of that and its largest transfer (docs/caps.md).
+      const dueUpTo = shares.map((share, lane) => (share.isComplete ? 0 : Math.max(dailyCap / 20, share.spent) + LANE_LIMITS[lane]))
       for (const { amount, lane } of consumedIn(hash)) {
+        const share = shares[lane]
         spent += amount
-        if (spent > (lane === 0 ? dailyCap : dailyCap - dailyCap / 10)) broke(`${ledger} ${number} overspent in lane ${lane}`, { spent, dailyCap })
+        share.spent += amount
+        share.isComplete ||= share.spent >= dailyCap / 20
+        const hasLastTenth = lane === 0 || share.spent <= dueUpTo[lane]
+        if (spent > (hasLastTenth ? dailyCap : dailyCap - dailyCap / 10)) broke(`${ledger} ${number} overspent in lane ${lane}`, { spent, dailyCap })
       }
       // A debt counts again when it is paid.
       spent += sum(events.filter(({ name }) => name === 'DebtPaid').map(({ amount }) => amount))

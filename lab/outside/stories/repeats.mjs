@@ -49,7 +49,7 @@ async function inQuotes(stage) {
 async function byThePublicRoute(stage) {
   const [{ gateway }, order] = [company, await signed(false, 'brindle', { fate: 'withdrawn', lasts: 45 })]
   await gateway.create(order).then(() => gateway.cancel(order))
-  const { status, error } = await gateway.insist('public', 'public-orders', { body: gateway.bodyOf(order), origin: 'http://localhost:8080' })
+  const { status, error } = await gateway.insist('public', 'public-orders', { body: gateway.bodyOf(order).order, origin: 'http://localhost:8080' })
   note(stage, 'the public route refuses a cancelled order', 409, status, error)
   await reach('cancelled', order)
 }
@@ -72,6 +72,7 @@ async function throughAPausedDollar({ network, sender, users }) {
   await seconds(2).then(() => company.gateway.createMany(orders))
   await seconds(6).then(() => issue('unpause'))
   await reach('succeeded', ...orders)
+  await users.submitAgain()
 }
 
 async function retyped(stage, wallet) {
@@ -83,7 +84,7 @@ async function retyped(stage, wallet) {
   await expect('knows it beside a variation selector', 0, /paid/, [{ ...paid, text: 'INV\ufe0f-1001' }])
   await expect('refuses an amount that spills into a note', 2, /row 2/, [{ ...unpaid[0], written: '2,500.00' }])
   const withDittos = unpaid.map((row, i) => ({ ...row, written: i ? '7.00,"' : '7.00,May' }))
-  await expect('refuses ditto marks', 2, /row 3/, withDittos)
+  await expect('refuses ditto marks', 2, /ditto/, withDittos)
 }
 
 /** The screening hook holds the first row until it is cancelled. */
@@ -101,7 +102,7 @@ async function renumbered(stage, viaGateway) {
     stage,
     "`cancel` does not claim to stop a gateway's row",
     3,
-    /not stop/,
+    /may still pay/,
     stage.network.run(['cancel', 'deposit', '--ref', 'wage 1'], 120_000),
   )
   const cancelling = reach('sent', paid).then(() => gateway.cancel(held))
