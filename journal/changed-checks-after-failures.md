@@ -10,7 +10,7 @@ The other verdicts come from reading. The reader's own changes are at the end, a
 | A signer may drop a lane checkpoint after 1,024 later ones (b079cf1f) | Right. The manual had that bound four days before the failure, and the judge allows it only once a cursor has passed it by that much | Unchanged |
 | The gateway's own lines said which orders count in its statement (347af691) | **Weaker:** any choice passed, if it was always the same | The judge finds the order's signature in the treasury's transactions. It passes, and a planted lie is noticed |
 | The clash of a `ledger_reference` uses only good payments (347af691) | Right, since a failed payment may be tried again. But it never tried the other speed, which was [gate-1](bugs/gate-1.md) | `repeats` does |
-| The batches of `fees` use numbers (360c0e17) | **Weaker.** 500 texts cost 3 ETH at 250 gwei, so no client can send them under the cap. But 500 numbers are too cheap to meet the cap at all | It also sends 100 and 400 texts, which fit only if the SDK lowers its bid |
+| The batches of `fees` use numbers (360c0e17) | **Weaker.** 500 texts cost 3 ETH at 250 gwei, so no client can send them under the cap. But 500 numbers are too cheap to meet the cap at all | It also sends 100 and 400 texts, which come close to it. That passes |
 | The rival of `hog` is listed, and reserves turns | Stricter. It must bid for nine blocks in ten, and win over a quarter | Unchanged |
 | The cheat of `liars` may leave out a lane | As strict. The contracts allow it, and `hog` holds P5 against it. A late run must change nothing | Unchanged |
 | The nodes of `flood` give 2 MiB | As strict: the block must exceed a reply, and has the same 48,000 deposits | Unchanged |
@@ -22,7 +22,7 @@ The other verdicts come from reading. The reader's own changes are at the end, a
 | The API's tests wait a minute for nodes (691c0b27) | **Weaker** in one test, where a replica could wait for one hanging node of three and pass | `TestOneBadNodeOfThreeChangesNoLookUp` also needs answers within the real second. It passes |
 | The payroll's tests (4d62a434) | As strict. The rows that are removed are now known to be paid, and 7 ms only orders a step and a block | Unchanged |
 | The reorg comes a second later (f5308a8f) | It chose one of two timings | Both are played, and pass |
-| Two allowances that were [wider than the manual](changed-checks-sdk.md) | **Weaker,** as that reading said | Only a status may go back, and only for its own lane. A replica may refuse only a `min_block` that waits for the block that it holds back |
+| Two allowances that were [wider than the manual](changed-checks-sdk.md) | **Weaker,** as that reading said | Only a status may go back, and only for its own lane. A replica may refuse only a `min_block` that waits for the block that it holds back. `outages` and the record of `partitions` pass that, and `denials` was not played |
 
 ## Since 530cbd75
 
@@ -47,4 +47,5 @@ The other verdicts come from reading. The reader's own changes are at the end, a
 | A 503 for `node_rate` is excused | [known-3](bugs/known-3.md). In a pause most transactions revert, and the recorder asks about 20 a second | The judge adds up the recorded questions by the manual's costs. The index must lack the hash. Two planted lies |
 | A cancellation's 503 is excused | It waits for a final block of Brindle ([ops-4](bugs/ops-4.md)) | Only that message, and for 3.5 s beyond the confirmations, from the request or the last fault. One planted lie |
 | A list by stage may leave out a transfer that a shorter branch has made `confirming` again | api.md says that a replica keeps its confirmations, and statuses were already judged so | The lost branch must have had them. Each listed stage must now match the filter |
+| Lanes 1 and 2 may use the last tenth of the daily cap | The contracts' [new rule](../docs/caps.md) | The judge keeps each lane's share itself |
 | `partitions` pastes a joiner before `é` | [pay-12](bugs/pay-12.md) refuses one between ASCII characters | The old reference must now be refused |

@@ -1,6 +1,7 @@
 # Checks that have changed since 530cbd75
 
-Each verdict is from an independent reading. "Not read" means that nobody but its author has checked the change.
+Each verdict is from an independent reading. "Not read" means that nobody but its author had checked the change.
+The rows that are weaker or unread have [since been read, and mended](changed-checks-after-failures.md#since-530cbd75).
 
 | Check | Verdict |
 | --- | --- |

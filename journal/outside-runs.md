@@ -6,12 +6,31 @@ Those up to 9d57691 were judged against the old list of promises. IDs such as N8
 
 ## The runs
 
+**From b5bce9ae on,** stories were played singly on four cores, of which the machine's host took 0.6 to 1.7. Some tests ran there too, at idle priority. No money went astray, and no answer was false.
+The last three had a draft of the contracts' change of 2fb05961. No story has been played with that change as it is.
+"A late look-up" is the `status` of a delivery of 3,000 mints, which [check-6](bugs/check-6.md) traces. The judge's changes are in [a table of their own](changed-checks-after-failures.md#the-readers-own-changes-to-the-outside-judge).
+
+| Story | Product | Checks kept | Planted lies noticed | What broke, and why |
+| --- | --- | --- | --- | --- |
+| `upheaval` | b5bce9ae | 30 of 31 | 18 of 18 | 1,127 503s, after the recorder had spent its `node_rate`. The corrected judge explains each. And a late look-up, of 5.4 s |
+| `partitions` | b5bce9ae | 43 of 44 | 13 of 13 | A late look-up, of 5.4 s. A balance by the SDK took 3.4 s in the recorder, with no core idle, while that node's head took up to 0.8 s |
+| `gateway` | b5bce9ae | 53 of 56 | 52 of 52 | A late look-up, of 3.0 s. The judge blamed a cancellation's 503 as the leader was killed, and a true list after a shorter branch |
+| `payroll` | b5bce9ae | 38 of 39 | 7 of 7 | A late look-up, of 3.6 s |
+| `laggards` | b5bce9ae | 36 of 36 | 4 of 4 | Nothing. No lane was over 5.2 s later than the signer |
+| `repeats` | b5bce9ae | It broke off | | The new story wrote a table twice in the gateway's file |
+| `fees` | 351836e9 | 38 of 39 | 6 of 6 | A late look-up, of 4.2 s |
+| `repeats` | 351836e9 | 36 of 38 | 3 of 3 | The new story expected other words in two refusals, sent the public route a wrong body, and left orders unsent after the dollar's pause. It is mended, and was not played again |
+| `amnesia` | 351836e9 | 50 of 51 | 4 of 4 | A late look-up, of 4.0 s |
+| `obstacles` | the draft | 40 of 40 | 8 of 8 | Nothing |
+| `outages` | the draft | 51 of 52 | 129 of 131 | The draft charged expired deposits to the daily cap, by another rule than the judge's. That also hid two lies. The contracts and the judge both have the old rule again |
+| `move` | the draft | No verdict | | It was stopped during its wind-down, to free the machine |
+
 **At c0dd32ce**, with the changes of [check-2](bugs/check-2.md), [check-4](bugs/check-4.md) and [check-5](bugs/check-5.md), stories were played singly on three cores of a machine whose load average reached 243.
-The judge now also allows `stale` where the two named blocks do not fit ([read-7](bugs/read-7.md)). Nobody else has read these changes. `liars` kept 37 of 37 checks, and both planted lies were noticed.
+The judge now also allows `stale` where the two named blocks do not fit ([read-7](bugs/read-7.md)). `liars` kept 37 of 37 checks, and both planted lies were noticed.
 `upheaval` failed, with 30 of 31 checks kept and all 18 planted lies noticed, at a load average of up to 273. Its check of silence had 50 breaches. Of the three that were read, one was a wait of 3.1 s,
 and two were the 503 that an unknown hash now gets when the nodes are slow or `node_rate` is spent ([known-3](bugs/known-3.md)). The record has 50 of those, 47 of them answered within half a second in one span of 42 s, which points to `node_rate`.
 The judge has no excuse for that 503, and was not given one.
-`partitions` failed, with 42 of 44 checks kept and all 13 planted lies noticed, at a load average of up to 238. One command took 9.5 s, and the payment whose advice is pasted into a shell was never sent. Neither was traced.
+`partitions` failed, with 42 of 44 checks kept and all 13 planted lies noticed, at a load average of up to 238. One command took 9.5 s, and the payment whose advice is pasted into a shell was never sent. The first was a late look-up, and the second is [pay-12](bugs/pay-12.md)'s rule.
 No other story was played.
 
 **At 3aa7326**, six stories were played together on an otherwise idle machine. `liars`, `denials`, `move` and `blackout` kept every check. No money went astray, no answer was false, and all 58 planted lies were noticed.

@@ -5,4 +5,17 @@ Test: make check-promises STORIES="blackout peak slips theft upheaval"
 
 **Found by** the outside check at 530cbd75, at a load average of over 230. Seven were the `status` of a delivery of thousands of transfers.
 
-**Why it is open.** It is not traced. Overload is suspected and not shown, and such a `status` also costs about a second of CPU for 3,000 transfers. It has no test that is expected to fail.
+**Cause.** That `status` is bound by the processor, and the check gave each story fewer cores than it uses. For 3,000 mints, each of three nodes sends a receipt of 2 MB, and the command prints 4 MB.
+It takes 0.75 s of CPU, mostly for JSON, and a reorg makes it start again. On four cores, with the services stopped, it took:
+
+| Beside | No reorg | A reorg of each ledger meanwhile |
+| --- | --- | --- |
+| the nodes alone, three times | 0.9 to 1.1 s | 1.3 to 1.5 s |
+| 8 busy loops, once | 1.8 s | 2.4 s |
+| 24 busy loops, once | 3.1 s | 2.5 s |
+
+A story keeps 12 to 18 threads ready to run on four cores. Each time that this `status` was late [in one](../outside-runs.md), at most 0.3 of those cores was idle.
+
+**Change.** Stories get [twice the cores that they use](../outside-cores.md), and a late answer's verdict says how busy the cores were. No limit changed, and no verdict depends on that.
+
+**Why it is open.** The check has not been run whole since. The two late audits did not recur, and `peak`, with its deliveries of 9,000, was not played.

@@ -2,13 +2,13 @@
 import { statfsSync } from 'node:fs'
 import { availableParallelism } from 'node:os'
 
-/** What a story uses in each of its phases: the cores of its busiest minute, and gigabytes of disk. journal/outside-cores.md has the measurements. */
+/** What a story uses in each of its phases: cores, and gigabytes of disk. journal/outside-cores.md has the measurements. */
 const LIGHT = { playing: [2.5, 2], draining: [2.5, 2], judging: [0.5, 0] }
 const HEAVY = { playing: [4, 3], draining: [2.5, 3], judging: [0.5, 0] }
 const USES = {
   surge: { playing: [10, 6], draining: [2.5, 6], judging: [0.5, 2] },
   peak: { playing: [6, 6], draining: [2.5, 6], judging: [0.5, 0] },
-  ...Object.fromEntries('outages partitions gateway payroll fees flood changes'.split(' ').map((story) => [story, HEAVY])),
+  ...Object.fromEntries('outages partitions gateway payroll fees flood changes laggards'.split(' ').map((story) => [story, HEAVY])),
 }
 
 /** All ledgers make their blocks at the same moments, and an answer must not wait behind those. A virtual machine on a crowded host needs more. */
