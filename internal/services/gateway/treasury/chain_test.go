@@ -124,10 +124,10 @@ func TestAStartingReplicaMakesABlockRatherThanTrustAnOldOne(t *testing.T) {
 		account := treasury.New(treasury.Config{Client: c, Key: gatewaytest.Treasury, Store: l.OpenStore(t, t.TempDir()), Log: slog.New(slog.DiscardHandler)})
 		l.Halt(protocol.Brindle, true)
 		time.Sleep(time.Second)
-		defer time.AfterFunc(time.Minute, func() { l.Step(protocol.Brindle) }).Stop()
+		defer time.AfterFunc(40*time.Second, func() { l.Step(protocol.Brindle) }).Stop()
 		began := time.Now()
 		account.CatchUp(t.Context(), began)
-		if _, sent := l.Counts(protocol.Brindle); time.Since(began) < time.Minute || sent != 1 {
+		if _, sent := l.Counts(protocol.Brindle); time.Since(began) < 40*time.Second || sent != 1 {
 			t.Errorf("it waited for %s, and sent %d transactions", time.Since(began), sent)
 		}
 	})
