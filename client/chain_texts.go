@@ -95,6 +95,8 @@ func (v *view) checkNotPaidInstantly(ctx context.Context, from common.Address, o
 }
 
 // addInstant puts, in the place of each unpaid text of one sender's deposits, the instant payment that stands for it on Brindle, if any.
+//
+// SECURITY: a treasury's text that Brindle can still pay is Unused, though Ashgrove has cancelled it.
 func (v *view) addInstant(ctx context.Context, deposits []claim) error {
 	var texts []claim
 	var places []int
@@ -114,8 +116,10 @@ func (v *view) addInstant(ctx context.Context, deposits []claim) error {
 		err = v.markFinal(ctx, found)
 	}
 	for i, one := range found {
-		if one.Payment != nil && one.Payment.Instant {
-			deposits[places[i]] = one
+		if deposit := &deposits[places[i]]; one.Payment != nil && one.Payment.Instant || one.State == Unused {
+			*deposit = one
+		} else {
+			deposit.Final = deposit.Final && one.Final
 		}
 	}
 	return cmp.Or(v.named(err), v.behind)

@@ -149,6 +149,7 @@ func (c *Client) sendOnce(ctx context.Context, payer Key, p *payment, next func(
 		var sent Sent
 		if err == nil {
 			sent, err = p.result(ctx, at, ours.hashes)
+			err = c.confirmCancelled(ctx, p, err)
 		}
 		switch {
 		case errors.Is(err, errNotFinal) && sleep(ctx, recheckEvery):

@@ -255,10 +255,12 @@ await play({
 
     await payInstantly([burn({ to, amount: '2', reference: 'as a treasury' })], 1)
     const unwanted = { account, direction: 'deposits', references: ['unwanted'] } as const
+    client.seen.minBlock = `brindle:${await node('brindle').getBlockNumber({ cacheTime: 0 })}`
+    await assert.rejects(cancel(client, unwanted), { name: 'UnconfirmedError', message: /transport for brindle/ })
+    for (const each of [client, trestle]) assert.deepEqual((await lookUp(each, { from, ...unwanted })).states, ['unused'])
+    await assert.rejects(send(trestle, { account, order: { ...order, reference: 'unwanted' } }), /Cancel it again/)
     assert.deepEqual((await cancel(trestle, unwanted)).states, ['cancelled'])
     assert.deepEqual((await lookUp(trestle, { from, ...unwanted, direction: 'payouts' })).states, ['cancelled'])
-    client.seen.minBlock = trestle.seen.minBlock
-    await assert.rejects(cancel(client, unwanted), { name: 'UnconfirmedError', message: /transport for brindle/ })
   },
 
   // An instant payment shares its sender's references with burns, and is not the same payment.

@@ -87,6 +87,7 @@ func (s *server) reference(ctx context.Context, request *referenceRequest) (Refe
 	if answer.State, err = stateAt(tip.Hash); err != nil {
 		return Reference{}, s.nodesFailed(side)
 	}
+	mayBeFinal := true
 	if texts := slices.DeleteFunc(words, isNumbered); side == protocol.Ashgrove && answer.State != "paid" && len(texts) > 0 {
 		instant, err := s.findInstant(ctx, tips, common.HexToAddress(request.Sender), texts)
 		if err != nil {
@@ -94,9 +95,16 @@ func (s *server) reference(ctx context.Context, request *referenceRequest) (Refe
 		} else if len(instant.Payments) > 0 {
 			return Reference{"paid", instant.Payments[0].Final, answer.AsOf}, nil
 		}
+		if answer.State == "cancelled" && instant.IsTreasury { // SECURITY: it can be paid instantly until Brindle has used it up too.
+			there, err := s.reference(ctx, &referenceRequest{Direction: protocol.Payouts, Sender: request.Sender, Label: request.Label})
+			if err != nil || there.State == "unused" || there.State == "unrecorded" {
+				return there, err
+			}
+			mayBeFinal = there.Final && (there.State == "cancelled" || there.AsOf.Brindle == answer.AsOf.Brindle)
+		}
 	}
 	final := history.At(tip.State.Finality().FinalBlock(protocol.Lanes-1, tip.Number))
-	if answer.State != "unused" && answer.State != "unrecorded" && final != nil && history.Has(tip.Number, tip.Hash) {
+	if mayBeFinal && answer.State != "unused" && answer.State != "unrecorded" && final != nil && history.Has(tip.Number, tip.Hash) {
 		then, err := stateAt(final.Hash) // The nodes may have pruned it.
 		answer.Final = err == nil && then == answer.State
 	}

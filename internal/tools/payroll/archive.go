@@ -56,6 +56,7 @@ func (r *Run) begin(ctx context.Context) error {
 	if err := r.archive(); err != nil {
 		return refuseArchive(err)
 	}
+	r.begun = r.nextStamp()
 	return nil
 }
 

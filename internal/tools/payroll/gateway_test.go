@@ -237,3 +237,21 @@ func TestARefusalDoesNotFailARowThatThisRunHasQueued(t *testing.T) {
 		t.Errorf("it is %s", row.Result)
 	}
 }
+
+func TestARunThatGoesOnDoesNotRenewAFailure(t *testing.T) {
+	inOffice(t, func(o *office) {
+		byKey := o.Options
+		byKey.Earlier, byKey.EarlierPayerStopped = []common.Address{gatewaytest.Treasury.Address()}, true
+		o.useGateway(1_000)
+		first := must.Get(o.plan("ANA,5,a\n"))
+		must.NoError(o.t, first.begin(o.ctx))
+		first.Rows[0].Result = Failed
+		must.NoError(o.t, first.save())
+		o.hold()
+		o.moveToAnotherFolder()
+		o.interrupt("ANA,5,a\n")
+		must.NoError(o.t, first.save())
+		o.Options = byKey
+		o.refuses("ANA,5,a\n", "may still pay it from its gateway's queue")
+	})
+}

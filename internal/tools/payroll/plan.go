@@ -55,6 +55,7 @@ type Run struct {
 	signs   map[Payer]signsOfLife
 	// written is the latest time in any results that the run has read or written. Its next are later, even if the clock has gone back.
 	written time.Time
+	begun   string // the stamp from when it was put on record
 	// removed has the rows that the file no longer has, and that may still be paid.
 	removed []*Row
 	// sorted has the rows by reference, which is the order of paying. Rows that are looked up together are then in the same

@@ -33,19 +33,27 @@ func ResultsPath(path string) string {
 
 func (r *Run) save() error { return fsutil.Replace(ResultsPath(r.Path), r.results(), 0o600) }
 
+func (r *Run) nextStamp() string {
+	r.written = later(time.Now(), r.written.Add(time.Microsecond))
+	return r.written.UTC().Format(stampLayout)
+}
+
 // results is the text of the results file. Each earlier payer gets a line of its own, so that it stays on record without any rows.
 // SECURITY: a line that a later run can outdate says when it was written, since a file's own time changes when it is copied.
 func (r *Run) results() []byte {
-	r.written = later(time.Now(), r.written.Add(time.Microsecond))
-	stamp := r.written.UTC().Format(stampLayout)
+	stamp := r.nextStamp()
 	var text bytes.Buffer
 	w := sheet.NewWriter(&text)
 	write := func(cells ...string) { _ = w.Write(cells) } // A buffer takes every write.
 	write("row", "reference", "recipient", "amount", "result", "payer", "direction", "transaction", "transfer", "detail", "written")
 	for _, row := range r.Rows {
 		var tx, id, written string
-		if row.Result == Pending || row.Result == Failed {
+		switch row.Result {
+		case Pending:
 			written = stamp
+		case Failed: // This run does not look at it again, so it cannot speak for any that has begun since.
+			written = r.begun
+		default:
 		}
 		if row.Tx != (common.Hash{}) {
 			tx = row.Tx.Hex()

@@ -9,16 +9,17 @@ import type { ReadOptions } from '../model/blocks.ts'
 import { CannotTellError, describe, RefusedError } from '../model/errors.ts'
 import type { Order } from '../model/order.ts'
 import { refOf } from '../model/reference.ts'
-import { ConflictError } from '../model/used.ts'
+import { ConflictError, ReferenceUsedError } from '../model/used.ts'
 import { type Abortable, nextTick } from '../plumbing/poll.ts'
 import { checkCurrent, type Head, readHead } from '../reading/head.ts'
 import { checkChain, statusOf } from '../reading/ledger.ts'
 import { inGroups } from '../reading/multicall.ts'
-import { paidUsesOf, type ReferenceState, type Use } from '../reading/uses.ts'
-import { paymentsOf, type Told, tellPayment } from './paid.ts'
+import { paidUsesOf, type ReferenceState, type Use, usesOf } from '../reading/uses.ts'
+import { paymentsOf, type Subject, type Told, tellPayment } from './paid.ts'
 
 type Text = { from: Address; reference: string }
 type Options = ReadOptions & Abortable
+type Known = Pick<Use, 'from' | 'reference' | 'state'>
 type Instant = Text & Told
 
 const unknown = 'Whether the reference has been paid instantly'
@@ -50,18 +51,61 @@ export async function paidInstantly(
 export async function withInstant(
   trestle: Trestle,
   source: Ledger,
-  uses: readonly Use[],
+  uses: readonly Known[],
   options: Options,
 ): Promise<ReferenceState[]> {
   const [texts, brindle] = [unpaidTexts(source, uses), trestle.ledgers.payouts]
   const find = async () =>
     brindle ? byNode(brindle, texts, await headOf(trestle, brindle, options)) : byApi(trestle, source, texts)
+  const open = await halfCancelled(trestle, source, uses, options) // It comes first, so that no payment falls between the two.
   const paid = new Set<Use['reference']>((texts.length > 0 ? await find() : []).map(({ reference }) => reference))
-  return uses.map(({ reference, state }) => (paid.has(reference) ? 'paid' : state))
+  return uses.map(({ reference, state }) => (paid.has(reference) ? 'paid' : open.has(reference) ? 'unused' : state))
+}
+
+/** Throws a payment's error, unless that calls a deposit's text cancelled which Brindle has paid, or still may. */
+export async function confirmCancelled(
+  trestle: Trestle,
+  { source, from }: Subject,
+  error: unknown,
+  options: Options,
+): Promise<never> {
+  const used = error instanceof ReferenceUsedError ? error.used : []
+  const cancelled = used.flatMap(({ reference, state }) => (state === 'cancelled' ? { from, reference, state } : []))
+  if ((await withInstant(trestle, source, cancelled, options)).every((state) => state === 'cancelled')) throw error
+  throw new RefusedError(
+    'No deposit can use the reference, but an instant payment has, or still may. Cancel it again to learn which.',
+  )
+}
+
+/** Returns those of a treasury's texts that Ashgrove has cancelled, and Brindle can still pay. */
+async function halfCancelled(
+  trestle: Trestle,
+  source: Ledger,
+  uses: readonly Known[],
+  options: Options,
+): Promise<Set<Use['reference']>> {
+  const [texts, brindle] = [
+    unpaidTexts(
+      source,
+      uses.filter(({ state }) => state === 'cancelled'),
+    ),
+    trestle.ledgers.payouts,
+  ]
+  let states: string[] = []
+  if (texts[0] && brindle) {
+    const head = await headOf(trestle, brindle, options)
+    if (await hasTreasury(brindle, texts, head)) states = (await usesOf(brindle, texts, head)).map(({ state }) => state)
+  } else if (texts[0] && (await paysInstantly(trestle, source, texts[0], options))) {
+    for (const { from, reference } of texts) {
+      const query = { direction: 'payouts', sender: from, ref: refOf(reference) } as const
+      states.push((await answer(trestle.api.GET('/v1/references', { params: { query }, signal: options.signal }))).state)
+    }
+  }
+  return new Set(texts.filter((_, i) => states[i] === 'unused' || states[i] === 'unrecorded').map(({ reference }) => reference))
 }
 
 /** Returns the texts for which an instant payment could stand. */
-export function unpaidTexts(source: Ledger, uses: readonly Use[]): Text[] {
+export function unpaidTexts(source: Ledger, uses: readonly Known[]): Text[] {
   return uses.flatMap(({ from, reference, state }) =>
     source.side === 'ashgrove' && typeof reference === 'string' && state !== 'paid' ? { from, reference } : [],
   )

@@ -14,6 +14,7 @@ import { inTurn, unconfirmedIfAborted, withPayer } from '../transactions/turns.t
 import { inTime } from '../transactions/wallet.ts'
 import { admit } from './admit.ts'
 import { approval, fundsOf, needsAllowance } from './funds.ts'
+import { confirmCancelled } from './instant.ts'
 import { admitContract, admitOwnAddress, provesKey } from './own.ts'
 import type { PaymentLookup, Sent } from './paid.ts'
 
@@ -64,7 +65,11 @@ export async function sendOnce(
     const read = async () => (await fundsOf(source, from, start() ?? (await readHead(trestle, source, options)))).allowance
     return unconfirmedIfAborted(payer.allowance.spend({ ...options, amount: totalOf(orders), read }, run), options)
   })
-  const sent = lookup.result(attempts)
-  remember(trestle.seen, sent.minBlock)
-  return sent
+  try {
+    const sent = lookup.result(attempts)
+    remember(trestle.seen, sent.minBlock)
+    return sent
+  } catch (error) {
+    return confirmCancelled(trestle, lookup, error, options)
+  }
 }

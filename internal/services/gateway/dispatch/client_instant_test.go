@@ -5,9 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 )
 
@@ -53,6 +58,26 @@ func TestATreasurysCancellationStopsAnInstantPaymentThatIsOnItsWay(t *testing.T)
 		must.Get(c.Cancel(w.Context(), company, protocol.Deposits, client.Text("a")))
 		if got := must.Get(c.LookUp(w.Context(), protocol.Payouts, company.Address(), client.Text("a"))).Uses[0]; got.State != client.Cancelled || !got.Final {
 			w.Errorf("on Brindle, %s", got)
+		}
+	})
+}
+
+func TestATreasurysTextThatOnlyAshgroveHasCancelledIsNotCalledCancelled(t *testing.T) {
+	inWorld(t, func(w *world) {
+		leader := w.start("a")
+		w.succeed(w.accept(instant(""))...)
+		leader.kill()
+		var record common.Address
+		w.With(func(ledgers *audittest.World) { record = ledgers.Status(protocol.Ashgrove).Contracts.References })
+		w.Submit(protocol.Ashgrove, evmtest.Tx{From: company.Address(), To: record, Data: bridge.References.PackCancel([][32]byte{client.Text("a").Ref()}, common.Hash{})})
+		time.Sleep(time.Minute)
+		c, _ := w.Connect()
+		defer c.Close()
+		if got := must.Get(c.LookUp(w.Context(), protocol.Deposits, company.Address(), client.Text("a"))).Uses[0]; got.State != client.Unused || got.Final {
+			w.Errorf("a look-up says that %s", got)
+		}
+		if _, err := c.Send(w.Context(), company, client.Deposit(shop, dollar, "a")); !errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrUsed) {
+			w.Errorf("a deposit gives %v", err)
 		}
 	})
 }

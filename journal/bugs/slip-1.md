@@ -1,0 +1,14 @@
+Status: fixed
+Test: go test ./internal/tools/payroll -run TestARunThatGoesOnDoesNotRenew
+
+# A run that went on made its old `failed` look new, and the row was paid twice
+
+**Found by** an independent test of the fixes to the clients. Another file had queued the row again meanwhile.
+
+**Cause.** The fix of [desk-1](desk-1.md) stamped a failed row anew at each save.
+
+**Fix.** A failure has the time at which its run began.
+
+**Test.** It fails without the fix.
+
+**Cost.** None.

@@ -1,0 +1,14 @@
+Status: fixed
+Test: go test ./internal/services/gateway/dispatch -run TestATreasurysTextThatOnlyAshgrove
+
+# Look-ups called a treasury's text `cancelled` while Brindle could still pay it
+
+**Found by** an independent test of the fixes to the clients. A `cancel` had timed out between the two ledgers, and the instant payment was then made.
+
+**Cause.** The fix of [desk-7](desk-7.md) covered only the answer of `cancel` itself.
+
+**Fix.** In the Go client, the SDK and the API, such a text is `unused` until Brindle has used it up too. A deposit's refusal says to cancel it again, and not to rename it.
+
+**Test.** It fails without the fix.
+
+**Cost.** A look at Brindle for a deposit's text that is cancelled.
