@@ -1,6 +1,7 @@
 package monitor_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/services/monitor/judge"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -90,6 +92,19 @@ func (w *world) mintMuch() {
 	w.run(18 * 12 * time.Second)
 }
 
+// releaseMuchAfterAHalt has honest signers release more than that limit, as a halt of two minutes ends.
+func (w *world) releaseMuchAfterAHalt(lag time.Duration) {
+	w.mintMuch()
+	w.nodes[brindle].SetLag(lag)
+	w.halted[brindle] = true
+	w.run(2 * time.Minute)
+	w.halted[brindle] = false
+	for range 20 {
+		w.call(brindle, user, w.ends[brindle].Bridge, minter.PackBurn(bindings.IMinterBurn{Recipient: user, Amount: wide(25_000 * unit), ChainId: common.Big1}))
+	}
+	w.run(time.Minute)
+}
+
 func TestANodeThatIsDownOrLagsIsNoHaltedSource(t *testing.T) {
 	t.Run("down, and back with its old head", func(t *testing.T) {
 		w := start(t)
@@ -113,16 +128,7 @@ func TestANodeThatIsDownOrLagsIsNoHaltedSource(t *testing.T) {
 	})
 	t.Run("40 s behind as a halt ends", func(t *testing.T) {
 		w := start(t)
-		w.gift(1_000_000 * unit)
-		w.mintMuch()
-		w.nodes[brindle].SetLag(40 * time.Second)
-		w.halted[brindle] = true
-		w.run(2 * time.Minute)
-		w.halted[brindle] = false
-		for range 20 {
-			w.call(brindle, user, w.ends[brindle].Bridge, minter.PackBurn(bindings.IMinterBurn{Recipient: user, Amount: wide(25_000 * unit), ChainId: common.Big1}))
-		}
-		w.run(time.Minute)
+		w.releaseMuchAfterAHalt(40 * time.Second)
 		w.wantRunning()
 	})
 	t.Run("five minutes behind", func(t *testing.T) {
@@ -170,5 +176,27 @@ func TestAMonitorThatStartsBeforeANodeUndoesNoResume(t *testing.T) {
 			w.run(24 * time.Second)
 			w.wantRunning()
 		})
+	}
+}
+
+func TestExpectedFailureANodeThatShowsALongHaltLatePausesNothing(t *testing.T) {
+	w := start(t)
+	w.releaseMuchAfterAHalt(2 * time.Minute)
+	var found error
+	if w.run(time.Minute); w.found[judge.Unverified] {
+		found = errors.New("an honest bridge is paused as unverified")
+	}
+	knownbug.Expect(t, "tips-5", "paused as unverified", found)
+}
+
+func TestATheftOfMoreThanIsBookedIsPausedWhileBrindleIsHalted(t *testing.T) {
+	w := start(t)
+	w.gift(2_000_000 * unit)
+	w.nextBlock(ashgrove)
+	w.halt(brindle)
+	w.run(time.Minute)
+	w.forge(ashgrove, 6, w.loot(ashgrove, 250_000*unit))
+	if w.run(13 * time.Second); !w.status(ashgrove).Paused {
+		t.Fatalf("the Vault is not paused; the alerts are %+v", w.monitor.Alerts(w.now))
 	}
 }
