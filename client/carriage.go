@@ -23,6 +23,9 @@ type Reports struct {
 	Trouble func(error)
 	// Unpaid names orders of which final blocks show that they can never be paid.
 	Unpaid func(ids []int64)
+	// Delivered, unless it is nil, returns those of some unpaid orders that were carried out before a reorg dropped them. They are let go.
+	// It is asked after a repair of the bridge, and before any order is reported as Unpaid.
+	Delivered func(ctx context.Context, ids []int64) ([]int64, error)
 	// Done is called once final blocks show that all the others are paid as signed.
 	Done func()
 }
@@ -68,6 +71,8 @@ type carriage struct {
 	seen   ethrpc.Header // where most nodes last confirmed the uses that have been found
 	// isSending means that the last look led to a transaction.
 	isSending bool
+	// repairedAt is the block of the last repair after which Delivered has been asked.
+	repairedAt uint64
 }
 
 // IsStalled reports whether the nodes have refused a batch for some seconds, as they do if the payer has no gas.
@@ -166,6 +171,9 @@ func (c *carriage) look(ctx context.Context, at *view) (isDone bool, _ error) {
 	for i, o := range asked {
 		o.order.found, o.foundAt = found[i], at.head.Number
 	}
+	if err := c.takeInRepair(ctx, at); err != nil {
+		return false, err
+	}
 	if c.seen = at.head; at.isAlone {
 		c.seen = ethrpc.Header{}
 	} else if err := c.settle(ctx, at); err != nil {
@@ -190,6 +198,41 @@ func (c *carriage) look(ctx context.Context, at *view) (isDone bool, _ error) {
 	return isDone, nil
 }
 
+// takeInRepair returns nil once the orders may be sent after the last repair.
+//
+// SECURITY: a repair keeps what a dropped transfer delivered, and the ledger would take its order again.
+func (c *carriage) takeInRepair(ctx context.Context, at *view) error {
+	state, err := at.state(ctx)
+	if err != nil || state.RepairedAt <= max(c.since, c.repairedAt) {
+		return err
+	}
+	if err = c.dropDelivered(ctx); err == nil {
+		c.repairedAt = state.RepairedAt
+	}
+	return err
+}
+
+func (c *carriage) dropDelivered(ctx context.Context) error {
+	var unpaid []int64
+	for _, o := range c.offers {
+		if !o.isPaid() {
+			unpaid = append(unpaid, o.ID)
+		}
+	}
+	if c.Delivered == nil || len(unpaid) == 0 {
+		return nil
+	}
+	delivered, err := c.Delivered(ctx, unpaid)
+	c.offers = slices.DeleteFunc(c.offers, func(o *Offer) (isDelivered bool) {
+		if isDelivered = slices.Contains(delivered, o.ID); isDelivered {
+			c.forget(o)
+			c.PassedOver(o.ID, nil)
+		}
+		return isDelivered
+	})
+	return err
+}
+
 // settle lets go of the orders whose ends are final.
 func (c *carriage) settle(ctx context.Context, at *view) error {
 	rule, err := at.rule(ctx)
@@ -202,17 +245,24 @@ func (c *carriage) settle(ctx context.Context, at *view) error {
 	}
 	state, _ := at.state(ctx) // rule has read it.
 	limits := state.Limits()
-	var unpaid []int64
-	c.offers = slices.DeleteFunc(c.offers, func(o *Offer) (isFinal bool) {
+	isFinal := func(o *Offer) bool {
 		switch {
 		case o.isPaid():
-			isFinal = rule.FinalAt(limits.LaneOf(o.order.Amount), o.order.found.Payment.Block) <= at.head.Number
+			return rule.FinalAt(limits.LaneOf(o.order.Amount), o.order.found.Payment.Block) <= at.head.Number
 		case o.isUsed():
-			isFinal = o.foundAt <= final.Number
-		default:
-			isFinal = o.order.ValidBefore <= final.Time
+			return o.foundAt <= final.Number
 		}
-		if !isFinal {
+		return o.order.ValidBefore <= final.Time
+	}
+	var doubt error
+	if slices.ContainsFunc(c.offers, func(o *Offer) bool { return isFinal(o) && !o.isPaid() }) {
+		if doubt = c.dropDelivered(ctx); doubt != nil {
+			c.Trouble(doubt)
+		}
+	}
+	var unpaid []int64
+	c.offers = slices.DeleteFunc(c.offers, func(o *Offer) bool {
+		if !isFinal(o) || doubt != nil && !o.isPaid() {
 			return false
 		}
 		if c.forget(o); !o.isPaid() {

@@ -17,15 +17,16 @@ var ErrUnrepaired = errors.New("the ledgers disagree about what has been sent, s
 
 // Orphan is a transfer that was carried out, and that its source does not have. A repair lets it stand.
 type Orphan struct {
+	From    common.Address // or zero for a burn, whose entry names no sender
 	To      common.Address
 	Amount  protocol.Amount
 	Outcome protocol.Outcome
 	Tx      common.Hash // on the destination
 }
 
-// Orphans is what the repairs since some block have left of a sender's transfers.
+// Orphans is what the repairs since some block have left.
 type Orphans struct {
-	// List has those of each lane in the order in which they were sent. A burn's entry names no sender, so it has anybody's burns.
+	// List has those of each lane in the order in which they were sent.
 	List []Orphan
 	// RepairedAt is the source's block of the last repair, or its newest if it has yet to run its part. End is the sender's last link by then.
 	RepairedAt uint64
@@ -61,7 +62,7 @@ func (c *Client) Orphans(ctx context.Context, source protocol.Side, sender commo
 			return found, err
 		}
 		repairs, err := s.repairsSince(ctx, after)
-		if err != nil {
+		if err != nil || len(repairs) == 0 {
 			return found, err
 		}
 		if found.RepairedAt = s.outbox.RepairedAt; found.RepairedAt <= after {
@@ -73,8 +74,8 @@ func (c *Client) Orphans(ctx context.Context, source protocol.Side, sender commo
 				return found, err
 			}
 			for _, e := range left {
-				if e.Kind == protocol.Burn || e.Kind == protocol.Deposit && e.Sender == sender {
-					found.List = append(found.List, Orphan{e.Recipient, e.Amount, e.Outcome, e.Tx})
+				if e.Kind != protocol.Refund {
+					found.List = append(found.List, Orphan{e.Sender, e.Recipient, e.Amount, e.Outcome, e.Tx})
 				}
 			}
 		}
@@ -92,15 +93,15 @@ func (s *snapshot) repairsSince(ctx context.Context, block uint64) (repairs []re
 	if err != nil {
 		return nil, err
 	}
-	for next := s.inbox.Epoch; next > 0; next-- {
+	for next, block := s.inbox.Epoch, s.inbox.RepairedAt; next > 0; next-- {
+		if at, err := s.destination.header(ctx, block); err != nil || at.Time < since.Time { // The nodes may lack its logs.
+			return repairs, err
+		}
 		r, err := s.repairOf(ctx, next-1)
 		if err != nil {
 			return nil, err
 		}
-		if at, err := s.destination.header(ctx, r.block); err != nil || at.Time < since.Time {
-			return repairs, err
-		}
-		repairs = slices.Insert(repairs, 0, r)
+		repairs, block = slices.Insert(repairs, 0, r), r.PreviousRepairAt
 	}
 	return repairs, nil
 }

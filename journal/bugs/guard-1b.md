@@ -15,7 +15,7 @@ A request with such a tag and recipient then gets a 409 that names the old payme
 **What cannot be fixed.** A tag has 32 bits, so the answer is "cannot tell", and not the old status. A pruned key that never paid from the treasury left no trace, and counts as new.
 If no node has the logs, nothing has the keys. The gateway then waits until the operator runs `gateway forget-old-keys`.
 
-**Test.** 530cbd75's code pruned its database. Without the fix it pays the keys again.
+**Test.** 530cbd75's code pruned its database. Without the fix it pays the keys again. On the real programs with SQLite, the same requests now pay 521.
 
 **Cost.** Such an upgrade needs all of the treasury's logs, takes no new payments while it reads them, and keeps a row for each old payment. Each later commit of payments makes one more query.
 With N old payments to its recipient, a new key is refused with a chance of N in two billion ([till-3](till-3.md)).

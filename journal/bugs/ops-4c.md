@@ -15,4 +15,4 @@ Test: go test ./internal/services/gateway/... -count 1 -run 'AsDeepAsItsAmountWa
 **Test.** Each of the four fails with its fix taken out. None was first shown on the real programs.
 
 **Cost.** With 1 s blocks, a cancellation of 5 dollars took 2.9 to 3.4 s, where it had taken under one. One of 5,000 took 6 s and one of 100,000 took 11 s, with a 503 every 4 s.
-Where Brindle is final by a tag, failures and cancellations wait for that, as successes do. A planned switch to an asynchronous standby needs a recovery too.
+Where Brindle is final by a tag, failures and cancellations wait for that, as successes do. A planned switch to an asynchronous standby needs a recovery too. So the original case of [world-5](world-5.md) now gets `needs_recovery`, and passes with a synchronous standby.

@@ -10,3 +10,5 @@ Test: go test ./internal/services/gateway/recovery -run TestAKeyThatSchema2Prune
 **Fix.** The recipient must match too.
 
 **Cost.** A key that 530cbd75 had pruned can pay another recipient, as it could under 530cbd75. Nothing tells it from a new key.
+
+The case that first showed it has not been run again.

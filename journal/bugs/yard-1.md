@@ -17,3 +17,5 @@ A dropped transaction that a node itself includes after the repair is a new tran
 **Test.** All three cases fail without the fix.
 
 **Cost.** With such a batch open, a recovery waits for the repair. With a batch of burns that a pause has caught, failures and cancellations do too, and need Ashgrove's nodes.
+
+The case that first showed it now passes on the real programs.

@@ -12,3 +12,5 @@ Test: go test ./internal/services/gateway/intake -run TestOneAPIKeysCancellation
 **Test.** It fails without the turns.
 
 **Cost.** A cancellation that gets no turn in 4 s gets 503.
+
+The case that first showed it now passes on the real programs.

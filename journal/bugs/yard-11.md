@@ -12,3 +12,5 @@ Test: go test ./internal/services/gateway/recovery -run TestARecoveryNeedsNoLogs
 **Test.** It fails without the fix.
 
 **Cost.** None.
+
+The case that first showed it has not been run again.

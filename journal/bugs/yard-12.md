@@ -12,3 +12,5 @@ Test: go test ./internal/services/gateway/recovery -run TestAPaidOrderIsNotScree
 **Test.** It fails without the fix.
 
 **Cost.** In that time, a gateway with a hook looks each order up at least twice.
+
+The case that first showed it has not been run again.

@@ -13,3 +13,5 @@ A debt that 530cbd75 recorded still needs its logs once, since nothing else has 
 **Test.** It fails without the fix.
 
 **Cost.** One more table, and one more query for each look at a batch, in the same round trip.
+
+The case that first showed it has not been run again.

@@ -12,3 +12,5 @@ Test: go test ./internal/services/gateway/dispatch -run TestALeaderThatAloneCann
 **Test.** It fails without the fix.
 
 **Cost.** If all replicas have the fault, each ends a term once a minute, and all routes wait for up to about 2 s. After each, `/readyz` passes until the new leader finds that it is stalled too.
+
+The case that first showed it has not been run again.

@@ -12,3 +12,5 @@ Test: go test ./internal/plumbing/keys -run TestASilentModule
 **Test.** It covers the deadline, which is new code.
 
 **Cost.** A goroutine for each signature.
+
+The case that first showed it has not been run again.

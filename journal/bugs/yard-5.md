@@ -12,3 +12,5 @@ Test: go test ./internal/services/gateway/treasury -run TestBatchesFitSmallBlock
 **Test.** It fails without the fix. No test covers the lower cap of a node, or readiness with an empty queue.
 
 **Cost.** More transactions where blocks are small.
+
+The case that first showed it now passes on the real programs.

@@ -12,3 +12,5 @@ Test: go test ./internal/plumbing/webhook -run CrashOrHangTheReceiver
 **Test.** With 300 requests aside that time out, each later event must come within 2 s.
 
 **Cost.** None.
+
+The case that first showed it has not been run again.

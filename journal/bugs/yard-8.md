@@ -12,3 +12,5 @@ Test: go test ./internal/services/gateway/dispatch -run TestHundredsOfPaymentsOn
 **Test.** It fails without the fix.
 
 **Cost.** A good payment that came amid the bad ones still waits for its turn, since only its own request can tell it from them.
+
+The case that first showed it has not been run again.

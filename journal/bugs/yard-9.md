@@ -12,3 +12,5 @@ Test: go test ./internal/services/gateway/dispatch -run TestAPayoutDelaysNoInsta
 **Test.** It fails without the fix.
 
 **Cost.** A plan that begins within those 4 s can still delay instant payments once.
+
+The case that first showed it has not been run again.

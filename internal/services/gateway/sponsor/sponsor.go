@@ -3,10 +3,13 @@ package sponsor
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/time/rate"
 
 	"trestle.example/trestle/client"
@@ -18,6 +21,7 @@ import (
 
 // Carrier is the dispatch.Carrier of one direction's orders.
 type Carrier struct {
+	client   *client.Client
 	sponsor  *client.Sponsor
 	store    *store.Store
 	route    store.Route
@@ -36,7 +40,7 @@ func New(c *client.Client, db *store.Store, key client.Key, direction protocol.D
 		route = store.SponsoredDeposits
 	}
 	return &Carrier{
-		sponsor: c.NewSponsor(key, direction), store: db, route: route,
+		client: c, sponsor: c.NewSponsor(key, direction), store: db, route: route,
 		log: log.With("route", route.String()), warnings: &rate.Sometimes{Interval: 10 * time.Second},
 	}
 }
@@ -62,7 +66,7 @@ func (c *Carrier) Carry(ctx context.Context, batch store.Batch, done func(unpaid
 			inherited = append(inherited, m.Seq)
 		}
 	}
-	number, log := batch.Number, c.log.With("batch", batch.Number)
+	number, after, log := batch.Number, batch.After, c.log.With("batch", batch.Number)
 	for len(inherited) > 0 && ctx.Err() == nil {
 		stored, err := c.store.Payments(ctx, inherited)
 		if err != nil {
@@ -79,8 +83,32 @@ func (c *Carrier) Carry(ctx context.Context, batch store.Batch, done func(unpaid
 		PassedOver: c.notePassedOver,
 		Trouble:    func(err error) { c.warnings.Do(func() { log.Warn("cannot send a batch; will retry", "error", err) }) },
 		Unpaid:     func(seqs []int64) { c.release(number, seqs) },
-		Done:       func() { done(nil) },
+		Delivered: func(ctx context.Context, seqs []int64) ([]int64, error) {
+			return c.endOrphans(ctx, number, after, seqs)
+		},
+		Done: func() { done(nil) },
 	})
+}
+
+// endOrphans returns those of a batch's unpaid orders that have been carried out all the same.
+func (c *Carrier) endOrphans(ctx context.Context, number int64, after uint64, unpaid []int64) (ended []int64, _ error) {
+	orphans, err := c.client.Orphans(ctx, c.route.Source(), common.Address{}, after)
+	if err == nil {
+		err = c.store.EndOrphanedOrders(ctx, c.route.Source(), number, unpaid, orphans)
+	}
+	if err != nil || len(orphans.List) == 0 {
+		return nil, err
+	}
+	batch, err := c.store.Batch(ctx, number)
+	if errors.Is(err, store.ErrNoBatch) { // It has ended with its members, and been pruned.
+		return unpaid, nil
+	}
+	for i := range batch.Members {
+		if m := &batch.Members[i]; m.Progress.Status.Ended() && slices.Contains(unpaid, m.Seq) {
+			ended = append(ended, m.Seq)
+		}
+	}
+	return ended, err
 }
 
 func (c *Carrier) notePassedOver(seq int64, why error) {

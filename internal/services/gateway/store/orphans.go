@@ -2,7 +2,7 @@ package store
 
 import (
 	"context"
-	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -11,10 +11,17 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// likePayments is all that an entry shows of the treasury's payment.
+// likePayments is all that an entry shows of a payment. That of a burn names no sender.
 type likePayments struct {
-	to     common.Address
-	amount protocol.Amount
+	from, to common.Address
+	amount   protocol.Amount
+}
+
+func likeOf(side protocol.Side, m *Member) likePayments {
+	if side == protocol.Brindle {
+		return likePayments{to: m.Recipient, amount: m.Amount}
+	}
+	return likePayments{m.Sender, m.Recipient, m.Amount}
 }
 
 // BatchAfter returns the number of the batch that follows a link or will, or 0 if the link is unknown.
@@ -22,49 +29,112 @@ func (s *Store) BatchAfter(ctx context.Context, side protocol.Side, link client.
 	return reading(ctx, s, func(t *session) (int64, error) { return t.batchAfter(side, link) })
 }
 
-// EndOrphans voids the payments that were carried out before a reorg dropped their batches, the first of which has some number.
-// Like payments share a lane, so they were carried out in the order of the chain. It may be repeated.
+// orphansLeft are those that no payment has been given, in order.
+type orphansLeft map[likePayments][]client.Orphan
+
+// EndOrphans voids the treasury's payments that were carried out before a reorg dropped their batches, the first of which has some number.
+// It may be repeated.
 //
 // SECURITY: the gateway need not have seen a delivery, and takes back any status but an end once the source lacks the payment.
 func (s *Store) EndOrphans(ctx context.Context, side protocol.Side, first int64, orphans client.Orphans) error {
-	left := map[likePayments][]client.Orphan{}
-	for _, o := range orphans.List {
-		left[likePayments{o.To, o.Amount}] = append(left[likePayments{o.To, o.Amount}], o)
-	}
-	return s.writeWhile(ctx, func(t *session) (hasMore bool, _ error) {
-		next, err := column[int64](t, "SELECT number FROM gateway_batches WHERE number >= $1 ORDER BY number LIMIT 1", first)
-		if err != nil || len(next) == 0 || len(left) == 0 {
-			return false, err
-		}
-		b, err := t.batch(next[0])
-		if first = next[0] + 1; err != nil || b.Link == (client.Link{}) || b.Route.Source() != side || b.Route == Instant {
-			return true, err
-		} else if b.After >= orphans.RepairedAt {
-			return false, nil
-		}
-		if changes := takeOrphans(left, b.Members); len(changes) > 0 {
-			err = t.apply(b, changes)
-		}
-		return true, err
-	})
+	return s.endOrphans(ctx, side, first, orphans, func(b *Batch, _ *Member) bool { return b.Link != client.Link{} })
 }
 
-func takeOrphans(left map[likePayments][]client.Orphan, members []Member) map[int64]payments.Progress {
-	changes := map[int64]payments.Progress{}
+// EndOrphanedOrders is EndOrphans for those of a batch's orders that are in no block.
+func (s *Store) EndOrphanedOrders(ctx context.Context, side protocol.Side, batch int64, seqs []int64, orphans client.Orphans) error {
+	return s.endOrphans(ctx, side, batch, orphans, func(b *Batch, m *Member) bool { return b.Number == batch && slices.Contains(seqs, m.Seq) })
+}
+
+func (s *Store) endOrphans(ctx context.Context, side protocol.Side, first int64, orphans client.Orphans, isDropped func(*Batch, *Member) bool) error {
+	if len(orphans.List) == 0 {
+		return nil
+	}
+	select {
+	case s.endingOrphans <- struct{}{}:
+		defer func() { <-s.endingOrphans }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	left := orphansLeft{}
+	for _, o := range orphans.List {
+		if o.Outcome == protocol.Credited || o.Outcome == protocol.Parked { // One that was refunded has yet to reach its recipient.
+			left[likePayments{o.From, o.To, o.Amount}] = append(left[likePayments{o.From, o.To, o.Amount}], o)
+		}
+	}
+	var dropped []Batch
+	err := s.walkCrossing(ctx, side, first, true, func(b Batch) bool {
+		if b.After >= orphans.RepairedAt {
+			return false
+		}
+		left.passOverEnded(side, b.Members)
+		if b.Members = slices.DeleteFunc(b.Members, func(m Member) bool { return !isDropped(&b, &m) || !left.mayHave(side, &m) }); len(b.Members) > 0 {
+			dropped = append(dropped, b)
+		}
+		return true
+	})
+	if err != nil || len(dropped) == 0 {
+		return err
+	}
+	const lookBack = 400 // blocks, which is over four times the most confirmations that a lane can have
+	err = s.walkCrossing(ctx, side, first-1, false, func(b Batch) bool {
+		left.passOverEnded(side, b.Members)
+		isFound := b.hasFoundOrders() || b.Route < SponsoredDeposits && b.Link == client.Link{} // Its After does not date it.
+		return isFound || b.After+lookBack >= dropped[0].After
+	})
+	for i := 0; i < len(dropped) && err == nil; i++ {
+		changes := left.giveTo(side, dropped[i].Members)
+		err = s.write(ctx, func(t *session) error { return t.update(dropped[i].Number, false, changes) })
+	}
+	return err
+}
+
+// walkCrossing visits the batches whose payments cross the bridge from a ledger, from a number on, until visit returns false.
+func (s *Store) walkCrossing(ctx context.Context, side protocol.Side, number int64, isUp bool, visit func(Batch) bool) error {
+	query, step := "SELECT number FROM gateway_batches WHERE number >= $1 ORDER BY number LIMIT 1", int64(1)
+	if !isUp {
+		query, step = "SELECT number FROM gateway_batches WHERE number <= $1 ORDER BY number DESC LIMIT 1", -1
+	}
+	for {
+		b, err := reading(ctx, s, func(t *session) (none Batch, _ error) {
+			next, err := column[int64](t, query, number)
+			if err != nil || len(next) == 0 {
+				return none, err
+			}
+			return t.batch(next[0])
+		})
+		if err != nil || b.Number == 0 || b.Route.Source() == side && b.Route != Instant && !visit(b) {
+			return err
+		}
+		number = b.Number + step
+	}
+}
+
+func (left orphansLeft) mayHave(side protocol.Side, m *Member) bool {
+	return !m.hasLeft() && !m.Progress.Status.Ended() && len(left[likeOf(side, m)]) > 0
+}
+
+// passOverEnded removes the orphans with which some of the members have ended already.
+func (left orphansLeft) passOverEnded(side protocol.Side, members []Member) {
 	for i := range members {
 		m := &members[i]
-		like := likePayments{m.Recipient, m.Amount}
-		if m.hasLeft() || len(left[like]) == 0 {
-			continue
+		like := likeOf(side, m)
+		if at := slices.IndexFunc(left[like], func(o client.Orphan) bool { return o.Tx == m.Progress.Destination.Hash }); at >= 0 && m.Progress.Status.Ended() {
+			left[like] = slices.Delete(left[like], at, at+1)
 		}
-		o := left[like][0]
-		if left[like] = left[like][1:]; len(left[like]) == 0 {
-			delete(left, like)
-		}
-		// One that was refunded has yet to reach its recipient.
-		if code := map[protocol.Outcome]string{protocol.Credited: "void_paid", protocol.Parked: "void_owed"}[o.Outcome]; code != "" {
-			message := fmt.Sprintf("The transaction %v carried it out, and then a reorg dropped it from its source. A repair has let that stand.", o.Tx)
-			changes[m.Seq] = payments.Progress{Status: payments.Voided, Reason: payments.Reason{Code: code, Message: message}}
+	}
+}
+
+// giveTo ends the first of like members, since those share a lane and were carried out in order.
+func (left orphansLeft) giveTo(side protocol.Side, members []Member) map[int64]payments.Progress {
+	changes := map[int64]payments.Progress{}
+	for i := range members {
+		if m := &members[i]; left.mayHave(side, m) {
+			like := likeOf(side, m)
+			o, why := left[like][0], payments.Reason{Code: "void_paid", Message: "It was carried out, and then a reorg dropped it from its source. A repair has let that stand."}
+			if left[like] = left[like][1:]; o.Outcome == protocol.Parked {
+				why.Code = "void_owed"
+			}
+			changes[m.Seq] = payments.Progress{Status: payments.Voided, Reason: why, Destination: payments.Tx{Hash: o.Tx}}
 		}
 	}
 	return changes

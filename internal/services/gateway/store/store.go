@@ -45,6 +45,8 @@ type Store struct {
 
 	// writing admits one write of this process at a time, in order of arrival.
 	writing chan struct{}
+	// endingOrphans admits one call of endOrphans at a time.
+	endingOrphans chan struct{}
 	// version is that of this process's last durable commit. A database with a lower one has lost data.
 	version atomic.Int64
 	// answered counts PostgreSQL's transactions that have succeeded.
@@ -69,6 +71,7 @@ func connect(location string, deployment protocol.Deployment, treasury common.Ad
 	}
 	return &Store{
 		db: db, treasury: treasury, originColumns: noOrigin, writing: make(chan struct{}, 1), arrivals: make(chan *arrival),
+		endingOrphans: make(chan struct{}, 1),
 		// A move of the bridge keeps the tokens, so it keeps the database too.
 		identity: fmt.Sprintf("the treasury %v, with the tokens %v on chain %d and %v on chain %d", treasury,
 			deployment.Ashgrove.Token, deployment.Ashgrove.ChainID, deployment.Brindle.Token, deployment.Brindle.ChainID),

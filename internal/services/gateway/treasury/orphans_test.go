@@ -2,15 +2,18 @@ package treasury_test
 
 import (
 	"io"
+	"math/big"
 	"testing"
 	"time"
 
+	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -52,10 +55,7 @@ func TestADeliveryThatTheGatewayMissedIsNotRepeatedAfterARepair(t *testing.T) {
 				p.Accept(later...)
 				time.Sleep(30 * time.Second)
 				p.Kill()
-				govern(l, func(w *audittest.World) {
-					w.Repair()
-					w.Resume()
-				})
+				govern(l, repairAndResume)
 				if c.isRecovered {
 					nodes, _ := l.Connect()
 					defer nodes.Close()
@@ -70,4 +70,71 @@ func TestADeliveryThatTheGatewayMissedIsNotRepeatedAfterARepair(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The reorg also leaves the treasury without the money, so the batch could run without its payment before anyone has paused.
+func TestADroppedBatchLeavesOutNoDeliveredPaymentBeforeTheRepair(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		folder, dropped := t.TempDir(), some("dropped", 1, store.Deposits, shop, dollar)
+		p := l.StartPayer(t, folder, 0)
+		p.Accept(dropped...)
+		block := p.Await(payments.Sent, string(transfer.ForDepth), dropped...).Source.Block
+		p.Kill()
+		time.Sleep(20 * time.Second)
+		dropFrom(l, protocol.Ashgrove, block)
+		spendAll := audittest.Dollar.PackTransfer(shop, big.NewInt(int64(audittest.Opening)))
+		l.Submit(protocol.Ashgrove, evmtest.Tx{From: own, To: l.Deployment.Ashgrove.Token, Data: spendAll})
+		l.Step(protocol.Ashgrove)
+		p = l.StartPayer(t, folder, 0)
+		time.Sleep(time.Minute)
+		p.Kill()
+		govern(l, repairAndResume)
+		l.StartPayer(t, folder, 0).Await(payments.Voided, "void_paid", dropped...)
+	})
+}
+
+func repairAndResume(w *audittest.World) {
+	w.Repair()
+	w.Resume()
+}
+
+func TestAnOrderWhoseDeliveryTheGatewayMissedIsNeitherRepeatedNorFailed(t *testing.T) {
+	for name, life := range map[string]time.Duration{"valid": 24 * time.Hour, "expired": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+				folder := t.TempDir()
+				p := l.StartSponsor(t, folder, nil)
+				signed := must.Get(p.Client.Authorize(t.Context(), gatewaytest.Treasury, client.Burn(shop, dollar, "rent"), life))
+				order := store.Submission{Payment: store.Payment{Key: "rent", Route: store.SponsoredBurns, Request: payments.Request{Order: &signed}}}
+				p.Accept(order)
+				block := p.Await(payments.Sent, string(transfer.ForDepth), order).Source.Block
+				p.Kill()
+				time.Sleep(20 * time.Second)
+				dropFrom(l, protocol.Brindle, block)
+				govern(l, func(w *audittest.World) { w.OnBoth(bridge.Endpoint.PackPause()) })
+				p = l.StartSponsor(t, folder, nil)
+				time.Sleep(2 * time.Minute)
+				p.Kill()
+				govern(l, repairAndResume)
+				p = l.StartSponsor(t, folder, nil)
+				p.Await(payments.Voided, "void_paid", order)
+				time.Sleep(20 * time.Second)
+				p.ExpectHolds(shop, dollar, 0)
+			})
+		})
+	}
+}
+
+func TestARepairFromBeforeABatchIsNotRead(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		govern(l, repairAndResume)
+		time.Sleep(10 * time.Second)
+		c, link := l.Connect()
+		defer c.Close()
+		link.PruneLogs()
+		var sealedAfter uint64
+		l.With(func(w *audittest.World) { sealedAfter = w.Brindle.Tip().Number })
+		_, err := c.Orphans(t.Context(), protocol.Brindle, own, sealedAfter)
+		must.NoError(t, err)
+	})
 }
