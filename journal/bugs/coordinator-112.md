@@ -10,7 +10,7 @@ Test: go test ./internal/services/coordinator -count 1 -run '^(TestADearCrowdIsO
 **Cause.** One node's word counts only up to a sixteenth of `max_fee_gwei` while the others are up and lack only the head. That takes a lag of over 9 s. Nodes that are two blocks behind have no say.
 
 **Why it is open.** Take a true crowd at 400 gwei, and a crowd at 2 gwei of which the one current node says 400. Every answer is the same in both until the next block is made.
-To be on time in the first, a coordinator must pay over 400 in the second, which is [coordinator-73](coordinator-73.md). Any rule only chooses the bound.
+To be on time in the first, a coordinator must pay over 400 in the second, which is [coordinator-73](coordinator-73.md). For that block, any rule only chooses the bound.
 A later reading and eight blind bumps were tried for coordinator-77. The first changed nothing at this lag, and the second tipped 500 gwei against a crowd of 20.
 
 **Until then.** Replace nodes that lag. The bound rises with `max_fee_gwei`.

@@ -13,7 +13,7 @@ Test: go test ./internal/chain/ethrpc -count 1 -run '^TestOneNodeDoesNotSetTheTi
 and the coordinator asks again ([coordinator-79](coordinator-79.md)).
 
 **Limit.** If all other nodes fail, are two blocks behind, or have been silent for 4 s, the last is believed like the only one of a list. P5 promises that one current node is enough, and such a node could also get the same price by
-withholding each batch until it was bumped, unless the others still relay. Refusing its answer was tried, and made 38 of 40 histories late.
+withholding each batch until it was bumped, unless the others still relay. Where they do, believing it is a choice of time over gas. Refusing its answer was tried, and made 38 of 40 histories late.
 
 **Test.** It was an expected failure that wanted an error. It now wants the truth from slow nodes, and from silent ones an unconfirmed answer that vouches for nothing.
 

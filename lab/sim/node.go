@@ -44,6 +44,10 @@ type node struct {
 	// plannedOn and offered, which has the last transaction sent under each nonce, tell what a batch was planned on.
 	plannedOn *block
 	offered   map[uint64]*transaction
+	// remembered are the nonces whose transactions the process has been told are in the pool, and has no cause to forget.
+	remembered map[uint64]bool
+	// intervals are the block times of the last heads that the process has planned on.
+	intervals []uint64
 	// refused is the last transaction sent, if it was underpriced.
 	refused *transaction
 	// unsimulatedAt is the block at which the service last tried to simulate a batch, and got no answer.
@@ -86,7 +90,7 @@ var _ ethrpc.Client = (*node)(nil)
 func (h *host) newNode(l *ledger) *node {
 	w := h.w
 	n := &node{
-		ledger: l, host: h, offered: map[uint64]*transaction{},
+		ledger: l, host: h, offered: map[uint64]*transaction{}, remembered: map[uint64]bool{},
 		spareStates:  pick[uint64](w, 0, 4, 96, 96, 1<<32),
 		dropsOrphans: w.chance(0.3),
 		maxCostGwei:  pick[uint64](w, 0, params.Ether/gwei, params.Ether/gwei/10),
@@ -322,10 +326,15 @@ func (n *node) Send(ctx context.Context, signed *types.Transaction) error {
 	tx := n.decode(signed)
 	n.w.oracle.sent(n, tx, signed.Size(), groupOf(ctx))
 	n.offered[tx.nonce], n.refused = tx, nil
+	if len(tx.data) == 0 { // A sender forgets a call that it has tried to cancel.
+		delete(n.remembered, tx.nonce)
+	}
 	if !n.badSender || n.w.chance(0.3) {
 		err := n.accept(tx)
 		if ethrpc.IsUnderpriced(err) {
 			n.refused = tx
+		} else if err == nil && len(tx.data) > 0 {
+			n.remembered[tx.nonce] = true
 		}
 		return err
 	}
@@ -352,7 +361,9 @@ func (n *node) PendingNonce(_ context.Context, account common.Address) (uint64, 
 	}
 	if n.refused != nil {
 		for taken := n.refused.nonce; taken < nonce; taken++ {
-			n.offered[taken] = unknownToSender
+			if !n.remembered[taken] {
+				n.offered[taken] = unknownToSender
+			}
 		}
 	}
 	return nonce, nil

@@ -294,7 +294,10 @@ func (o *oracle) sent(n *node, tx *transaction, size uint64, beside group) {
 			o.w.fail(badBatch, "nonce %d was sent to %s, and nonce %d never was", tx.nonce, l.Side, nonce)
 		}
 	}
-	p.isByClock = p.view.Number < o.coordinatorOf(tx).byClockUntil && l.isOverdue(p)
+	p.isByClock = p.view.Number < o.coordinatorOf(tx).byClockUntil && l.isOverdue(p) && len(slices.Compact(slices.Clone(n.intervals))) == 1
+	for _, checkpoint := range o.checkpoints[l.other().Side] {
+		p.final = max(p.final, checkpoint.Total())
+	}
 	o.plans[tx.hash] = p
 }
 
@@ -307,6 +310,9 @@ func (o *oracle) included(l *ledger, b *block, r receipt) {
 	if o.w.record(r.tx.hash[:], r.tx.data, r.Err == nil); r.delivered(l) {
 		l.mistimed = nil
 		o.noteLateBatch(l, b, r.tx)
+	}
+	if _, isPlanned := o.plans[r.tx.hash]; isPlanned {
+		delete(o.coordinatorOf(r.tx).nodes[l.Side].remembered, r.tx.nonce)
 	}
 	if o.w.trace != nil {
 		o.w.logf("%s block %d: %x from %x, nonce %d: %v; outbox %s, inbox %s",

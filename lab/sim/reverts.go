@@ -27,7 +27,10 @@ type plan struct {
 	ahead []*transaction
 	// isDistant means that its requests have been taking time, and unsimulated that its node failed a simulation at view.
 	isDistant, unsimulated bool
-	// isByClock means that it had reason to distrust its news, and that a block was overdue for each batch ahead.
+	// final is how many entries had become final.
+	final uint64
+	// isByClock means that it had reason to distrust its news, that its last eight heads were evenly spaced, and that a block was
+	// overdue for each batch ahead.
 	isByClock   bool
 	process     int // counts its restarts
 	reassuredAt int // as in node
@@ -58,7 +61,7 @@ type changes struct {
 	hadTurn bool
 	// sentEarly means that a distant coordinator did not wait to see the batch ahead included.
 	sentEarly bool
-	// sentByClock means that any coordinator did so, as plan.isByClock allows.
+	// sentByClock means that any coordinator did so, as plan.isByClock allows, behind a batch that had left a backlog.
 	sentByClock bool
 	// delay is how much later than planned the batch's block was stamped, in seconds.
 	delay int64
@@ -84,7 +87,8 @@ func (o *oracle) checkRevert(l *ledger, in *block, r receipt) {
 			break
 		}
 	}
-	c.undermined, c.sentEarly, c.sentByClock = o.undermined, p.isDistant && len(p.ahead) > 0, p.isByClock
+	c.undermined, c.sentEarly = o.undermined, p.isDistant && len(p.ahead) > 0
+	c.sentByClock = p.isByClock && c.planned.Consumed().Total() < o.plans[p.ahead[len(p.ahead)-1].hash].final
 	c.revived = c.reorged && l.anyExpired(c.found, in.Time, uint64(int64(in.Time)-c.delay))
 	c.warned = c.tokenPaused && !p.unsimulated && o.hasSeenTokenPause(l, p, r.tx.from)
 	// A batch in flight may be doomed by something that happened after it was sent, and take those behind it along.

@@ -278,6 +278,7 @@ func (c *coordinatorHost) crash() {
 	c.relayers, c.replies, c.reads = [2]*coordinator.Relayer{}, [2][]reply{}, [2][]*backgroundRead{}
 	c.starts, c.byClockUntil = c.starts+1, 0
 	for _, n := range c.nodes {
+		n.remembered, n.intervals, n.plannedOn = map[uint64]bool{}, nil, nil
 		n.garbled = n.garbles > 0 // A new process has been told nothing.
 	}
 	c.clockError = pick(c.w, 0, 0, 0, 3*time.Second, -3*time.Second, time.Hour, -time.Hour)
@@ -368,6 +369,9 @@ func groupOf(ctx context.Context) group {
 }
 
 func (p *planWatcher) Head(ctx context.Context) (ethrpc.Header, error) {
+	if n, b := p.node, p.read; b != nil && b != n.plannedOn && b.Number > 0 {
+		n.intervals = append(n.intervals[max(len(n.intervals)-7, 0):], b.Time-n.blocks[b.Parent].Time)
+	}
 	p.node.plannedOn = p.read
 	return p.link.Head(ctx)
 }
