@@ -90,17 +90,21 @@ func TagOverrun(lag time.Duration) time.Duration { return max(0, lag-protocol.Ta
 
 // takenByLarger is how much of the daily cap the transfers in higher lanes may spend first, since they may be final earlier.
 // However long their backlog, that is no more than their room, and nothing for a lane whose next transfer cannot fit.
-func (q Queue) takenByLarger(lane int) (taken protocol.Amount) {
+func (q Queue) takenByLarger(lane int) protocol.Amount {
+	var taken, most protocol.Amount
 	room := q.DailyCap - protocol.Reserve(q.DailyCap)
 	for _, spent := range q.Hourly {
 		room -= min(room, spent)
 	}
 	for larger := lane + 1; larger < protocol.Lanes; larger++ {
-		if q.First[larger] <= room {
-			taken = min(taken+q.InFlight[larger], room)
+		if q.DailyRoom != nil {
+			room = protocol.Amount(q.DailyRoom[larger])
+		}
+		if q.First[larger] <= room && q.InFlight[larger] > 0 {
+			taken, most = taken+min(q.InFlight[larger], room), max(most, room)
 		}
 	}
-	return taken
+	return min(taken, most)
 }
 
 // LeastFirst returns the least that the first of a lane's transfers can be, given their count and their value.

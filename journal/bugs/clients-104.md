@@ -7,7 +7,7 @@ Test: go test ./transfer -run 'TestALargerTransferInFlightCountsAgainstTheDailyC
 
 **Cause.** The estimate of a wait, in Go and in the SDK, counted only the lanes up to the deposit's own. A larger transfer that is final earlier is delivered first, and spends the same cap.
 
-**Fix.** Higher lanes count against the daily cap, up to the room that they have. So a backlog of them leaves lane 0 its tenth, and a lane whose next transfer cannot fit counts for nothing.
+**Fix.** Higher lanes count against the daily cap, up to the room that the contracts give them. So a backlog of them leaves lane 0 what it cannot take, and a lane whose next transfer cannot fit counts for nothing.
 
 **A second cause,** in the SDK's `submitBatch`: a transaction that was judged at an older block than its sibling's left that sibling out, so 40 deposits were sent where 32 fit.
 Each sibling now counts unless that block has it. The scene `slow sibling over the cap` fails without that.

@@ -52,7 +52,14 @@ export function outlasts(wait: number, lifetime = defaultLifetime): boolean {
 }
 
 /** How much of the daily cap the transfers in higher lanes may spend first, since they may be final earlier. */
-function takenByLarger({ inFlight, first = [], dailyCap, hourly }: Queue, lane: number): number {
-  const room = Math.max(0, dailyCap - Math.floor(dailyCap / 10) - sum(hourly))
-  return Math.min(room, sum(inFlight.filter((_, larger) => larger > lane && (first[larger] ?? 0) <= room)))
+function takenByLarger({ inFlight, first = [], dailyCap, dailyRoom, hourly }: Queue, lane: number): number {
+  const usual = Math.max(0, dailyCap - Math.floor(dailyCap / 10) - sum(hourly))
+  let [taken, most] = [0, 0]
+  for (const [larger, value] of inFlight.entries()) {
+    const room = dailyRoom?.[larger] ?? usual
+    if (larger <= lane || value === 0 || (first[larger] ?? 0) > room) continue
+    taken += Math.min(value, room)
+    most = Math.max(most, room)
+  }
+  return Math.min(taken, most)
 }
