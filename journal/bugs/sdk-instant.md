@@ -14,5 +14,5 @@ Both the SDK and the Go client also took a stale node's "unused" for an answer. 
 
 **Test.** The scene was an expected failure before the fix.
 
-**Cost.** A request to the API, and 1 of its `node_rate`, for 50 texts of a sender. A client with neither an API nor Brindle's transport can deposit only under numbers.
+**Cost.** A request to the API, and 1 of its `node_rate`, for 50 unused texts of a sender. A client with neither an API nor Brindle's transport can deposit only under numbers.
 No client can see an instant payment that is in no block yet.

@@ -78,7 +78,10 @@ func (s *server) findInstant(ctx context.Context, tips index.Tips, sender common
 		if int(use.State) != slices.Index(referenceStates, "paid") || use.SearchFrom < max(end.DeployedAt, tip.HandedOverAt) { // Version 1 had none.
 			continue
 		}
-		if _, isRead := logged[refs[i]]; !isRead {
+		key, isFinal := paidText{sender, refs[i], use.SearchFrom}, tip.State.Finality().FinalAt(protocol.Lanes-1, use.SearchFrom) <= tip.Number
+		if kept, isKept := s.paidTexts.Get(key); isKept {
+			logged[key.ref] = kept
+		} else if _, isRead := logged[key.ref]; !isRead {
 			if !s.limiter.charge(ctx, 1+receiptCost+s.linkCost(protocol.Brindle), 0) {
 				return none, noRoomForReference()
 			}
@@ -86,14 +89,26 @@ func (s *server) findInstant(ctx context.Context, tips index.Tips, sender common
 				return none, s.nodesFailed(protocol.Brindle)
 			}
 		}
-		if payment, isRead := logged[refs[i]]; !isRead {
+		payment, isRead := logged[key.ref]
+		if !isRead {
 			return none, huma.Error503ServiceUnavailable("A text has paid, and this replica's nodes lack the log that shows how. Ask another.")
-		} else if payment != nil {
-			payment.Final = tip.State.Finality().FinalAt(protocol.Lanes-1, use.SearchFrom) <= tip.Number
+		}
+		if isFinal {
+			s.paidTexts.Add(key, payment)
+		}
+		if payment != nil {
 			payments = append(payments, *payment)
+			payments[len(payments)-1].Final = isFinal
 		}
 	}
 	return InstantPayments{payments, common.Hash(answers[1]) != common.Hash{}, s.asOf(tips)}, nil
+}
+
+// paidText names a text's payment. Final ones are kept, so that a search which node_rate ends goes on where it was.
+type paidText struct {
+	sender common.Address
+	ref    common.Hash
+	block  uint64
 }
 
 // loggedTexts has the texts of a sender that some logs show as paid. That of a burn has nil.

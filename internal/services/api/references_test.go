@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -101,4 +103,27 @@ func TestAnInstantPaymentIsToldFromABurn(t *testing.T) {
 	r.refuses(path+r.numbered("payroll", 1).Hex(), http.StatusUnprocessableEntity, "not the hash of a text")
 	r.Brindle.Rewind(1)
 	r.refuses(path+instant.Hex(), http.StatusServiceUnavailable, "do not answer")
+}
+
+func TestASearchForInstantPaymentsThatNodeRateEndsKeepsItsProgress(t *testing.T) {
+	r := startReplica(t)
+	r.Send(protocol.Deposits, alice, alice, 20*protocol.Unit)
+	r.Ashgrove.Pass(4)
+	r.Relay()
+	var refs [][32]byte
+	for i := range byte(20) {
+		refs = append(refs, crypto.Keccak256Hash([]byte{i}))
+		batch := bindings.Batch{Groups: []bindings.Group{{Texts: refs[i][:], Payments: protocol.AppendPayment(nil, bob, protocol.Unit)}}}
+		r.Must(r.Brindle.Mine(evmtest.Tx{From: alice, To: r.Status(protocol.Brindle).Contracts.Endpoint, Data: bridge.Minter.PackPayMany(batch)}))
+	}
+	r.Brindle.Pass(4)
+	r.index()
+	for range 5 {
+		r.limiter = newLimiter(DefaultConfig().Limits) // Its rate has refilled.
+		ctx := context.WithValue(t.Context(), quotaKey{}, r.limiter.quota(new(http.Request)))
+		if got, err := r.findInstant(ctx, must.Get(r.tips()), alice, refs); err == nil && len(got.Payments) == len(refs) {
+			return
+		}
+	}
+	t.Error("it never answers")
 }

@@ -37,16 +37,17 @@ type server struct {
 	// These are the constants of the same names, except in tests.
 	blockWait, nodeWait time.Duration
 
-	ledgers  [2]*indexedLedger
-	tallies  [2]*signatureTally // by source
-	measured atomic.Pointer[measurement]
-	governed [2]atomic.Pointer[governanceReading]
-	changed  broadcast
-	receipts *lru.Cache[common.Hash, keptReceipt]
-	pages    *lru.TwoQueueCache[request, *keptPage]
-	limiter  *limiter
-	webhooks []*webhookSource
-	fanOut   fanOut
+	ledgers   [2]*indexedLedger
+	tallies   [2]*signatureTally // by source
+	measured  atomic.Pointer[measurement]
+	governed  [2]atomic.Pointer[governanceReading]
+	changed   broadcast
+	receipts  *lru.Cache[common.Hash, keptReceipt]
+	paidTexts *lru.Cache[paidText, *InstantPayment]
+	pages     *lru.TwoQueueCache[request, *keptPage]
+	limiter   *limiter
+	webhooks  []*webhookSource
+	fanOut    fanOut
 
 	lookUpReads, streamReads, webhookReads, exportReads, reportReads turn
 }
@@ -54,6 +55,7 @@ type server struct {
 func newServer(config Config, deployment protocol.Deployment, store *index.Store, nodes [2]*ethrpc.Quorum, log *slog.Logger) *server {
 	s := &server{config: config, contracts: deployment, store: store, log: log, now: time.Now, blockWait: blockWait, nodeWait: nodeWait, limiter: newLimiter(config.Limits)}
 	s.receipts, _ = lru.New[common.Hash, keptReceipt](keptReceipts) // The size is positive.
+	s.paidTexts, _ = lru.New[paidText, *InstantPayment](keptReceipts)
 	s.pages, _ = lru.New2Q[request, *keptPage](keptPages)
 	s.lookUpReads, s.streamReads, s.webhookReads = make(turn, lookUpReaders), newTurn(), newTurn()
 	s.exportReads, s.reportReads = newTurn(), make(turn, reportReaders)
