@@ -142,7 +142,8 @@ func (s *shape) looksCut(line sheet.Row) bool {
 	case !s.isWholeIfJoined(line): // It may also have left out its reference.
 		return s.Columns[referenceColumn] == at+1 && strings.Contains(joined, ".") && splitAtThousands.MatchString(joined)
 	case splitAtCents.MatchString(joined) && s.Columns[referenceColumn] > at: // Under another reference, the mended row would be paid again.
-		return !s.countsRows && !s.hasNumbers
+		wouldMisfit := s.Columns[referenceColumn] > at+1 && s.hasNumbers && !isText && strings.ContainsFunc(line.Cell(at+2), unicode.IsLetter)
+		return !s.countsRows && !wouldMisfit
 	case splitAtCents.MatchString(joined):
 		return !s.isPadded && isText && (s.isNamedText || !s.hasNumbers)
 	default:
