@@ -14,3 +14,4 @@ An SDK client without Brindle's transport asks the API, and does not confirm a t
 **Test.** It fails without the fix.
 
 **Cost.** A second transaction and wait for a treasury, which then cannot burn under that text either.
+Another account's `cancel` is late while it has a transaction stuck on Brindle, and says so.

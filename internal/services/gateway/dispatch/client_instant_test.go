@@ -12,6 +12,7 @@ import (
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 )
@@ -79,5 +80,19 @@ func TestATreasurysTextThatOnlyAshgroveHasCancelledIsNotCalledCancelled(t *testi
 		if _, err := c.Send(w.Context(), company, client.Deposit(shop, dollar, "a")); !errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrUsed) {
 			w.Errorf("a deposit gives %v", err)
 		}
+	})
+}
+
+func TestACancellationStopsAnAccountsFirstInstantPayment(t *testing.T) {
+	inWorld(t, func(w *world) {
+		c, _ := w.Connect()
+		defer c.Close()
+		text := client.Text("a")
+		must.Get(c.Cancel(w.Context(), company, protocol.Deposits, text))
+		var found error
+		if must.Get(c.LookUp(w.Context(), protocol.Payouts, company.Address(), text)).Uses[0].State == client.Unused {
+			found = errors.New("Brindle can still pay it")
+		}
+		knownbug.Expect(w.T, "slip-3", "can still pay it", found)
 	})
 }
