@@ -46,6 +46,7 @@ contract Vault is IVault, Endpoint {
     /// @dev Added to every lifetime if deposits wait for a tag, which is usually 10 to 40 minutes behind the head.
     uint32 private constant TAG_ALLOWANCE = 2 hours;
     uint256 private constant CLAIM_LIFETIME = WINDOW + 1 hours;
+    uint256 private constant BLOCK_TIME = 12 seconds;
 
     Claim[3] private _claims;
 
@@ -220,9 +221,10 @@ contract Vault is IVault, Endpoint {
         if (_claimed(lane, caps) == 0) return type(uint256).max;
         // No sum or product of these 64-bit values overflows, and the inbox keeps the bucket large enough.
         unchecked {
-            // To keep the lane out of the bucket, others must spend at least this in each refill time.
+            // To keep the lane out of the bucket, others must spend at least this in each refill time, or block.
             uint256 margin = Caps.shared(caps.limits.burst) - laneLimit(lane);
-            bool isSlow = margin * 1 hours < uint256(caps.limits.daily) * caps.limits.refillSeconds;
+            bool isSlow =
+                margin * 1 hours < uint256(caps.limits.daily) * Math.max(caps.limits.refillSeconds, BLOCK_TIME);
             if (isSlow && block.timestamp >= _claims[lane].madeAt + WINDOW) return 0;
 
             uint256 taken = _claims[lane].spentSince;

@@ -150,6 +150,13 @@ contract ClaimsTest is AtVault {
         vm.assertGe(waited, 25 hours, "the bucket was in the way");
     }
 
+    function testASmallBucketIsSlowHoweverOftenItRefillsBetweenBlocks() public {
+        govern(inbox, abi.encodeCall(IInbox.setCaps, CapLimits(3 * CAP, 280_000e6, 1)));
+        claim(2, 1);
+        pass(25 hours);
+        vm.assertEq(room(end, 1), 0);
+    }
+
     function testADebtLeavesWhatIsKeptAndItsLanesShare(bool isClaimed) public {
         dollar.blacklist(bob);
         submit(end, signed([bytes(""), toBob(32, 25_000e6), ""]));
