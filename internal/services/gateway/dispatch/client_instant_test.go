@@ -12,7 +12,6 @@ import (
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 )
@@ -87,12 +86,12 @@ func TestACancellationStopsAnAccountsFirstInstantPayment(t *testing.T) {
 	inWorld(t, func(w *world) {
 		c, _ := w.Connect()
 		defer c.Close()
-		text := client.Text("a")
-		must.Get(c.Cancel(w.Context(), company, protocol.Deposits, text))
-		var found error
-		if must.Get(c.LookUp(w.Context(), protocol.Payouts, company.Address(), text)).Uses[0].State == client.Unused {
-			found = errors.New("Brindle can still pay it")
-		}
-		knownbug.Expect(w.T, "slip-3", "can still pay it", found)
+		leader := w.start("a")
+		leader.RefuseTransactions(true)
+		ids := w.accept(invoice(payments.Instant, "a"))
+		time.Sleep(2 * time.Second)
+		must.Get(c.Cancel(w.Context(), company, protocol.Deposits, client.Text("a")))
+		leader.RefuseTransactions(false)
+		w.await(2*time.Minute, payments.Failed, "reference_used", ids...)
 	})
 }
