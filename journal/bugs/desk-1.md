@@ -9,6 +9,6 @@ Test: go test ./internal/tools/payroll -run TestAFailureSaysNothing
 
 **Fix.** A line that is `pending`, `failed` or `removed` says when it was written, which is after every line that its run has read. A `failed` without that is not believed.
 
-**Test.** It fails without the fix.
+**Test.** It fails without the fix. The original case passes on the real programs.
 
 **Cost.** Results have a new last column.

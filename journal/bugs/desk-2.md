@@ -9,4 +9,6 @@ Test: go test ./internal/services/gateway/dispatch ./internal/services/api -run 
 
 **Fix.** The look-ups of the Go client, the SDK and the API do so too, and so do both clients' cancellations, once they have sent theirs.
 
+**Test.** Both fail with the look at Brindle left out. The original case passes on the real programs.
+
 **Cost.** A few requests to Brindle, or one to the API. A treasury's look-up cannot tell while Brindle's nodes are stale.

@@ -9,6 +9,6 @@ Test: go test ./internal/tools/payroll -run TestARowThatItsFirstPayerTookBack
 
 **Fix.** It ends once the earlier payer runs the row again, by the times of [desk-1](desk-1.md).
 
-**Test.** It fails without the fix.
+**Test.** It fails without the fix. The original case passes on the real programs.
 
 **Cost.** None.

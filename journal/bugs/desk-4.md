@@ -9,6 +9,6 @@ Test: go test ./internal/tools/payroll -run TestAPayerThatGetsItsPayrollBack
 
 **Fix.** The present payer's other direction counts only if it has had rows.
 
-**Test.** It fails without the fix.
+**Test.** It fails without the fix. The original case passes on the real programs.
 
 **Cost.** None.

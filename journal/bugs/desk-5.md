@@ -9,6 +9,6 @@ Test: go test ./internal/tools/payroll -run TestARefusalDoesNotFailARow
 
 **Fix.** That counts too, so the row stays `pending`.
 
-**Test.** It fails without the fix.
+**Test.** It fails without the fix. The original case passes on the real programs.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ Test: go test ./internal/tools/payroll -run TestACellThatMayBeTheRest
 
 **Fix.** One that would move the reference is refused, unless the next column numbers the rows, or has a number that cannot be cents.
 
-**Test.** It fails without the fix.
+**Test.** It fails without the fix. The original case passes on the real programs.
 
 **Cost.** A file in which every amount is whole and before one or two digits, with the reference and another cell further right, needs cents in one amount.

@@ -11,7 +11,7 @@ Test: go test ./internal/services/gateway/dispatch -run TestATreasurysCancellati
 For any other, they wait until its pending transactions there are in blocks, since one may be its first batch.
 An SDK client without Brindle's transport asks the API, and does not confirm a treasury's cancellation. It cannot see a first batch that is in no block.
 
-**Test.** It fails without the fix.
+**Test.** It fails without the fix. The original case passes on the real programs.
 
 **Cost.** A second transaction and wait for a treasury, which then cannot burn under that text either.
 Another account's `cancel` is late while it has a transaction stuck on Brindle, and says so.

@@ -9,6 +9,6 @@ Test: go test ./internal/tools/payroll -run TestARowThatWasPaidInstantly
 
 **Fix.** It looks up each unpaid row on both ledgers. [gate-1](gate-1.md) has the gateway's half.
 
-**Test.** It covers both routes. The original case passes on the real programs.
+**Test.** It fails with the fix undone. It covers both routes. The original case passes on the real programs.
 
 **Cost.** The second look-up, which [known-2](known-2.md) times.

@@ -9,6 +9,6 @@ Test: go test -C lab ./e2e -count 1 -run TestAWaitForAnIDIgnores
 
 **Fix.** `WaitOptions.Only` narrows the wait.
 
-**Test.** The original case failed before the fix, and passes on the real programs.
+**Test.** It fails with the fix undone. The original case failed before the fix, and passes on the real programs.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ Test: go test ./internal/tools/payroll -run TestACellThatMayBeTheRest
 
 **Fix.** A column that is named or filled as text is never so. Otherwise it takes a number of the same form.
 
-**Test.** The test has the cases. The original passes on the real programs.
+**Test.** It fails with the fix undone. The test has the cases. The original passes on the real programs.
 
 **Cost.** As in [pay-6](pay-6.md).

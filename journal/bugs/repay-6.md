@@ -9,6 +9,6 @@ Test: go test ./internal/tools/payroll -run TestACellThatMayBeTheRest
 
 **Fix.** A row is whole if its last column is required, or if the joined amount would be over 250,000 and the next column is not one of texts.
 
-**Test.** The test has the cases. The original passes on the real programs.
+**Test.** It fails with the fix undone. The test has the cases. The original passes on the real programs.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ Test: go test ./internal/tools/payroll -run TestARowThatACopyCorrects
 
 **Fix.** That part is undone.
 
-**Test.** The test has the case. The original passes on the real programs.
+**Test.** It fails with the fix undone. The test has the case. The original passes on the real programs.
 
 **Cost.** None.

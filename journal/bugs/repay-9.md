@@ -9,6 +9,6 @@ Test: go test ./internal/tools/payroll -run TestAnotherPayerIsFoundBehind
 
 **Fix.** The search always runs. The column and `--no-other-payer` only settle one that was not whole.
 
-**Test.** The test has the case. The original passes on the real programs.
+**Test.** It fails with the fix undone. The test has the case. The original passes on the real programs.
 
 **Cost.** The search.

@@ -11,4 +11,4 @@ Test: go test ./internal/services/gateway/dispatch -run TestPaymentsOnWhichTheHo
 
 **Cost.** A failed request is followed by one for each of its payments.
 
-The case that first showed it has not been run again.
+The case that first showed it now passes.

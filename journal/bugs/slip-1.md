@@ -9,6 +9,6 @@ Test: go test ./internal/tools/payroll -run TestARunThatGoesOnDoesNotRenew
 
 **Fix.** A failure has the time at which its run began.
 
-**Test.** It fails without the fix.
+**Test.** It fails without the fix. The original case passes on the real programs.
 
 **Cost.** None.

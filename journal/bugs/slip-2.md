@@ -9,6 +9,6 @@ Test: go test ./internal/services/gateway/dispatch -run TestATreasurysTextThatOn
 
 **Fix.** In the Go client, the SDK and the API, such a text is `unused` until Brindle has used it up too. A deposit's refusal says to cancel it again, and not to rename it.
 
-**Test.** It fails without the fix.
+**Test.** It fails without the fix. The original case passes on the real programs.
 
 **Cost.** A look at Brindle for a deposit's text that is cancelled.

@@ -9,6 +9,6 @@ Test: go test ./internal/tools/payroll -run TestACellThatMayBeTheRest
 
 **Fix.** In the column of references, only a count of the rows does.
 
-**Test.** It fails without the fix.
+**Test.** It fails without the fix. The original case passes on the real programs.
 
 **Cost.** A whole amount before a reference of one or two digits, with another cell after that, must otherwise be written with cents.

@@ -9,6 +9,6 @@ Test: go test ./internal/services/api -run TestASearchForInstantPaymentsThatNode
 
 **Fix.** A replica keeps the final payments that it has read.
 
-**Test.** It fails without the fix.
+**Test.** It fails without the fix. The original case passes on the real programs.
 
 **Cost.** Memory for 16,384 of them.
