@@ -11,8 +11,7 @@ A dropped batch of burns could also give way to an empty one in the pause, which
 **Fix.** Before any of those three, the gateway reads what the repair rewound and did not void. It gives those deliveries to the dropped payments in the order of its chain, and ends each as `voided`, with `void_paid` or `void_owed`.
 Until the repair, it does none of the three.
 
-**What cannot be fixed.** A burn's entry names no sender, so another's dropped burn of the same amount to the same recipient cannot be told from the treasury's.
-A dropped transaction that a node itself includes after the repair is a new transfer.
+**What it left** is in [till-1](till-1.md), [till-2](till-2.md) and the open [yard-1b](yard-1b.md).
 
 **Test.** All three cases fail without the fix.
 

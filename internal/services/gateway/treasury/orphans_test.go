@@ -1,6 +1,7 @@
 package treasury_test
 
 import (
+	"errors"
 	"io"
 	"math/big"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -136,5 +138,51 @@ func TestARepairFromBeforeABatchIsNotRead(t *testing.T) {
 		l.With(func(w *audittest.World) { sealedAfter = w.Brindle.Tip().Number })
 		_, err := c.Orphans(t.Context(), protocol.Brindle, own, sealedAfter)
 		must.NoError(t, err)
+	})
+}
+
+func TestADroppedTransactionThatANodeKeptCannotRunAfterTheRepair(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		folder := t.TempDir()
+		p := l.StartPayer(t, folder, dollar)
+		block := payOne(p, "dropped", store.Deposits).Source.Block
+		p.Kill()
+		var kept evmtest.Tx
+		l.With(func(w *audittest.World) { kept = w.Ashgrove.At(block).Txs[0] })
+		dropFrom(l, protocol.Ashgrove, block)
+		govern(l, func(w *audittest.World) { w.OnBoth(bridge.Endpoint.PackPause()) })
+		p = l.StartPayer(t, folder, dollar)
+		time.Sleep(30 * time.Second)
+		p.Kill()
+		govern(l, repairAndResume)
+		l.Submit(protocol.Ashgrove, kept)
+		l.Step(protocol.Ashgrove)
+		var found error
+		if len(l.Outbox(protocol.Deposits)) > 0 {
+			found = errors.New("it is deposited again")
+		}
+		knownbug.Expect(t, "yard-1b", "deposited again", found)
+	})
+}
+
+func TestAnothersLikeBurnIsNotTakenForTheTreasurys(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		folder, unsent := t.TempDir(), some("unsent", 1, store.Burns, shop, dollar)
+		govern(l, func(w *audittest.World) {
+			w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: shop, Amount: dollar}))
+		})
+		p := l.StartPayer(t, folder, dollar)
+		p.RefuseTransactions(true)
+		p.Accept(unsent...)
+		time.Sleep(3 * time.Second)
+		p.Kill()
+		govern(l, repairAndResume)
+		p = l.StartPayer(t, folder, dollar)
+		time.Sleep(30 * time.Second)
+		var found error
+		if got := must.Get(p.Store.Get(t.Context(), store.IDOf(unsent[0].Key))); got.Reason.Code == "void_paid" {
+			found = errors.New("it is called paid")
+		}
+		knownbug.Expect(t, "yard-1b", "called paid", found)
 	})
 }
