@@ -35,3 +35,48 @@ The rows that are weaker or unread have [since been read, and mended](changed-ch
 | [coordinator-112](bugs/coordinator-112.md) | It holds only for a lag of about one block, and for the first block that is lost. The entry now claims no more, and longer lags are fixed |
 | The limits of [coordinator-91](bugs/coordinator-91.md) and [coordinator-72](bugs/coordinator-72.md) | The first holds where the other nodes are down. The rest are choices, which cost only gas |
 | The limit of [known-15](bugs/known-15.md) | The argument holds |
+| [attest-6](bugs/attest-6.md) | It holds for the two caps. Undoing the limit on refunds was right, since that harmed honest users, but it proves no limit impossible. The expected failure shows only the two caps |
+| [attest-4b](bugs/attest-4b.md) | Rightly open. It names a fix that is untried |
+| [tips-5](bugs/tips-5.md) | It holds for a monitor that reads only its node. One that also read the signers' feeds could see a fourth signature, which three keys cannot make. That is untried |
+| [pay-6b](bugs/pay-6b.md), [desk-1](bugs/desk-1.md), [desk-7](bugs/desk-7.md) | Rejected in part, and since fixed as [slip-4](bugs/slip-4.md), [slip-1](bugs/slip-1.md) and [slip-3](bugs/slip-3.md). A row whose other reading is no payment may stand |
+| [sdk-instant](bugs/sdk-instant.md) | It holds for a look-up. A replica also misses what it has yet to index |
+| [known-4](bugs/known-4.md) | It shows a trade, and no impossibility: a reader could walk the headers, or say that it cannot tell |
+| [guard-1b](bugs/guard-1b.md), after [till-3](bugs/till-3.md) | It holds, except that an old payment whose key is still stored could be told apart |
+| [ops-4b](bugs/ops-4b.md), [yard-12b](bugs/yard-12b.md) | They hold for the restore of a whole disk, and for orders already sent. Both are rightly open |
+| [use-3b](bugs/use-3b.md), [known-10b](bugs/known-10b.md) | They hold. But it is a choice not to record a `forbidden` or invalid request, and to keep a bad request's other payments waiting |
+| [yard-1](bugs/yard-1.md) | Too wide when it was read, before [till-1](bugs/till-1.md). A dropped transaction that a node includes after the repair was not shown to be unfixable: an empty batch with its link, sent in the pause, might shut it out |
+| [yard-2](bugs/yard-2.md), [yard-8](bugs/yard-8.md) | They hold |
+
+## The tests that changed with the contracts (2fb05961)
+
+| Test | Verdict |
+| --- | --- |
+| Every contract has 300 bytes to spare, and not 2,000 | **Too wide.** Only the Vault and the Minter need less. The other fourteen have their limit back |
+| A mint to a returning holder may take 8,520 gas, and not 8,500 | It records the fix's cost, with 10 to spare |
+| The coordinator's tests of stuck lanes | Stricter in using the real coordinator, and right to ask only for lane 2, since demand exceeds the cap. **But the refund's test had gained a day.** The refund must again be paid by the old time, and is |
+| A paused move refunds its deposit | It follows from the greatest lifetime, and is a cost of it. `Previous.t.sol` still mints a deposit across a move |
+| The deposit that never fits meets more traffic | As strict. At the old rate it now fits |
+| The invariants | As strict. The books work out shares and expiry themselves, and no share may exceed the cap. The longer run and the forced recovery only reach the cases that are required |
+| The simulation accepts `NothingToClaim` | Only after a race, as for a reservation |
+| The largest transfer, the wind-down's rounding, and the drill of a move | Stricter |
+
+## The tests of the clients and the gateway, from b5bce9ae to e3056a09
+
+Two other readings, of the diffs alone, found none of these weaker. Three show a cost of their fix:
+
+- `80,102` in a payroll is refused, since it reads both ways.
+- An SDK client with neither an API nor a node of Brindle cannot deposit a text.
+- The scene of an instant payment passes `minBlock`, so it does not cover a replica that is a block behind.
+
+## Where the manuals disagreed
+
+In these rows of [contradictions.md](contradictions.md) the weaker sentence stood, and the product did not change.
+
+| Rows | Verdict |
+| --- | --- |
+| 7, 18 | **Weaker,** and unavoidable. No contract stops another minter, and one event cannot be divided |
+| 5 | **Weaker.** Payrolls' results need a backup, for the part of [known-2](bugs/known-2.md) that cannot be fixed |
+| 8 | **Weaker, by choice.** After an issuer's own mint, a burn that was already made may get only a share |
+| 9 | **Weaker, by choice.** A late pause or cancellation can delay, and moves no money |
+| 17 | Half is settled. The defaults still do not suit a ledger whose blocks are smaller than a delivery |
+| 10, 13, 14, 19, 20, 21 | No user loses anything |

@@ -177,7 +177,7 @@ contract DeployAtVaultTest is DeployTest, AtVault {}
 contract DeployAtMinterTest is DeployTest, AtMinter {}
 
 contract SizeTest {
-    function testEveryContractHas300BytesToSpare() public view {
+    function testEveryContractHasBytesToSpare() public view {
         string[16] memory names = [
             "BackedToken",
             "Escrow",
@@ -198,7 +198,9 @@ contract SizeTest {
         ];
         for (uint256 i; i < names.length; i++) {
             string memory artifact = string.concat("contracts/out/", names[i], ".sol/", names[i], ".json");
-            vm.assertLe(vm.getDeployedCode(artifact).length, 24_576 - 300, names[i]);
+            bytes32 name = keccak256(bytes(names[i]));
+            uint256 spare = name == keccak256("Vault") ? 300 : name == keccak256("Minter") ? 1_400 : 2_000;
+            vm.assertLe(vm.getDeployedCode(artifact).length, 24_576 - spare, names[i]);
         }
     }
 }

@@ -135,8 +135,8 @@ func TestOneBadNodeOfThreeChangesNoLookUp(t *testing.T) {
 
 			// A busy machine may miss the usual patience now and then. A replica that waits for the bad node always would.
 			r.nodeWait = nodeWait
-			for _, tx := range []common.Hash{{7}, {8}, {9}} {
-				for tries := 1; r.request("/v1/transactions/"+tx.Hex()).Code == http.StatusServiceUnavailable; tries++ {
+			for tx, want := range map[common.Hash]int{{7}: http.StatusOK, {8}: http.StatusOK, {9}: http.StatusNotFound} {
+				for tries := 1; r.request("/v1/transactions/"+tx.Hex()).Code != want; tries++ {
 					if tries == 30 {
 						t.Fatalf("%s is never answered within %s", tx, nodeWait)
 					}

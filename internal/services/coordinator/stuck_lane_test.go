@@ -71,7 +71,9 @@ func TestALargeRefundFreezesNoBurn(t *testing.T) {
 	w.Send(protocol.Deposits, fiatPayer, fiatPayer, 250_000*protocol.Unit) // It expires before the next delivery.
 	day()
 	w.Send(protocol.Payouts, fiatPayer, payee(0), 30_000*protocol.Unit)
-	day()
+	if day(); w.Status(protocol.Ashgrove).Cursors[2].Count == 0 {
+		t.Error("the refund is first in a lane that is due, and has waited for over 26 hours")
+	}
 	day()
 	requireLargeOnesConsumed(t, w, protocol.Payouts)
 }
