@@ -44,6 +44,8 @@ type changes struct {
 	reorged bool
 	// overtaken means that a delivery outside the plan succeeded first.
 	overtaken bool
+	// outclaimed means that another account's claim succeeded first: for the same lane, if this is a claim too.
+	outclaimed bool
 	// pipelineBroken means that a batch ahead in the plan reverted or was replaced. Its revert is judged on its own.
 	pipelineBroken bool
 	// doomed means that the batch depended on one ahead that could no longer succeed at the plan's view.
@@ -206,8 +208,10 @@ func (c changes) causeOf(errorName string) string {
 		return when(c.slotTaken, cmp.Or(c.race(), when(c.sentEarly, "sending a block early"), when(c.sentByClock, "an overdue block")))
 	case "BlockReserved":
 		return cmp.Or(c.race(), when(c.isLate, "a late block"), when(c.sentEarly, "sending a block early"))
-	case "ReservedTooSoon", "NothingToClaim":
+	case "ReservedTooSoon":
 		return c.race()
+	case "NothingToClaim":
+		return cmp.Or(c.race(), when(c.outclaimed, "another claim"))
 	case "ShortDeliveryTooSoon": // The batch did less than planned, or missed its turn, or another has spent the ration.
 		return cmp.Or(
 			c.race(), when(lessRoom && c.delay < 0, earlyBlock), when(c.isLate && c.hadTurn, "a late block"),
@@ -216,7 +220,8 @@ func (c changes) causeOf(errorName string) string {
 	case "MissingEntries":
 		return when(behind, cmp.Or(c.race(), when(c.delay < 0, earlyBlock)))
 	case "NothingDelivered":
-		return cmp.Or(when(beyond || lessRoom || isOutrun, c.race()), when(lessRoom && c.delay < 0, earlyBlock), when(c.revived, "a reorg to before an expiry"))
+		return cmp.Or(when(beyond || lessRoom || isOutrun, c.race()), when(lessRoom && c.outclaimed, "another claim"),
+			when(lessRoom && c.delay < 0, earlyBlock), when(c.revived, "a reorg to before an expiry"))
 	case "HashMismatch":
 		return when(forked && c.undermined, c.race())
 	}
@@ -256,6 +261,10 @@ func (l *ledger) changesSince(p plan, in *block, batch *transaction) (c changes)
 			}
 			if b == in {
 				l.apply(before.Header, before.state, r.tx)
+			}
+			if r.Err == nil && r.tx.isClaim() && r.tx.from != batch.from {
+				const laneAt = 4 + 31
+				c.outclaimed = c.outclaimed || !batch.isClaim() || r.tx.data[laneAt] == batch.data[laneAt]
 			}
 			if !r.delivered(l) {
 				continue
