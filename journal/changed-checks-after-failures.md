@@ -49,3 +49,13 @@ The other verdicts come from reading. The reader's own changes are at the end, a
 | A list by stage may leave out a transfer that a shorter branch has made `confirming` again | api.md says that a replica keeps its confirmations, and statuses were already judged so | The lost branch must have had them. Each listed stage must now match the filter |
 | Lanes 1 and 2 may use the last tenth of the daily cap | The contracts' [new rule](../docs/caps.md) | The judge keeps each lane's share itself |
 | `partitions` pastes a joiner before `é` | [pay-12](bugs/pay-12.md) refuses one between ASCII characters | The old reference must now be refused |
+
+A second model read those five against the manuals. It played no story.
+
+| Change | Verdict |
+| --- | --- |
+| `node_rate` | Right. Refusals cost nothing in its sum, so none excuses the next, and a hash that the index must have is never excused |
+| A cancellation's 503 | Right. It ends with the finality of a block of Brindle, and needs the exact message |
+| A list by stage | Right. It needs a lost block of that height on the transfer's branch. The check of each listed stage is new, and stricter |
+| The last tenth | It is the contracts' rule for a run of under 25 hours. It would pass a second delivery in the block that completes a share, by at most one transfer. No planted lie aims at the share itself |
+| The joiner | As strict: a joiner is still pasted, and the old text must be refused |

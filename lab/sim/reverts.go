@@ -188,6 +188,12 @@ func (c changes) causeOf(errorName string) string {
 		forked = forked || found.Hash != planned.Hash
 		lessRoom = lessRoom || c.found.Room(lane) < c.planned.Room(lane) || c.found.Allowance.BurstRoom[lane] < c.planned.Allowance.BurstRoom[lane]
 	}
+	// In a claim's last hour, only its own lane has room.
+	isExclusive := func(s *bridge.Status) bool {
+		room := slices.Sorted(slices.Values(s.Allowance.DailyRoom[:]))
+		return room[1] == 0 && room[2] != 0
+	}
+	lastHourBegan := c.delay > 0 && isExclusive(c.found) && !isExclusive(c.planned)
 	newEpoch := c.found.Epoch != c.planned.Epoch
 
 	// The rehearsal of a doomed batch also fell short, so its cursors are no measure of what the batch assumed.
@@ -220,7 +226,7 @@ func (c changes) causeOf(errorName string) string {
 	case "MissingEntries":
 		return when(behind, cmp.Or(c.race(), when(c.delay < 0, earlyBlock)))
 	case "NothingDelivered":
-		return cmp.Or(when(beyond || lessRoom || isOutrun, c.race()), when(lessRoom && c.outclaimed, "another claim"),
+		return cmp.Or(when(beyond || lessRoom || isOutrun, c.race()), when(lessRoom && c.outclaimed, "another claim"), when(lastHourBegan, "a claim's last hour"),
 			when(lessRoom && c.delay < 0, earlyBlock), when(c.revived, "a reorg to before an expiry"))
 	case "HashMismatch":
 		return when(forked && c.undermined, c.race())

@@ -15,6 +15,7 @@ const (
 	attestationBytes = 320   // without its signatures
 
 	baseGas      = 280_000 // cursors, caps and the Slot
+	laneGas      = 50_000  // for each lane after the first, since the base leaves room for one lane's share
 	signatureGas = 8_000
 	segmentGas   = 3_000
 	rowGas       = 1_500
@@ -76,6 +77,9 @@ func (l *load) add(lane int, entry *heldEntry, proof []heldEntry) bool {
 	before := *l
 	if entry.opensPiece || l.last[lane] == nil {
 		l.unspent[lane] = uint64(entry.pieceGas)
+	}
+	if l.last[lane] == nil && l.consumed > 0 {
+		l.execution += laneGas
 	}
 	newRows := l.carry(lane, proof)
 	l.consumed++

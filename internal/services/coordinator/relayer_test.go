@@ -26,7 +26,7 @@ func TestTheMinterGetsOneFullBatchABlock(t *testing.T) {
 	w.sign(0, 3)
 	w.expect()
 	w.sign(4)
-	w.expect("0: [5 0 3]")
+	w.expect("0: [4 0 3]")
 	w.expect()
 	w.land(true, 2)
 	w.expect("1: [3 0 1]")
@@ -47,7 +47,7 @@ func TestABatchWaitsForNoReadAfterAQuorumAndForOneAfterABlock(t *testing.T) {
 	w.relayer.simulateNext = false // Only the first batch after a start is estimated.
 	w.mineSigned(3, small, small, small, large)
 	meter.Elapsed = 0
-	if w.expect("0: [5 0 3]"); sentAt != time.Second {
+	if w.expect("0: [4 0 3]"); sentAt != time.Second {
 		t.Errorf("the first batch took %s after its quorum, want only its own round trip", sentAt)
 	}
 
@@ -56,14 +56,14 @@ func TestABatchWaitsForNoReadAfterAQuorumAndForOneAfterABlock(t *testing.T) {
 	w.relayer.options.Background = func(read func()) { reads = append(reads, read) }
 	w.mine(1, small)
 	consumed := w.source.Outbox(3)
-	consumed[0] = w.relayer.source.windows[0].at(5)
+	consumed[0] = w.relayer.source.windows[0].at(4)
 	w.destination.Consume(consumed)
 	w.destination.AccountNonce = 1
 	w.destination.Mine()
 	w.expect()
 	meter.Elapsed = 0
 	reads[0]()
-	if w.expect("1: [4 0 0]"); sentAt != 2*time.Second {
+	if w.expect("1: [5 0 0]"); sentAt != 2*time.Second {
 		t.Errorf("the second batch took %s after the block, want two round trips", sentAt)
 	}
 }
@@ -71,7 +71,7 @@ func TestABatchWaitsForNoReadAfterAQuorumAndForOneAfterABlock(t *testing.T) {
 func TestTheVaultGetsBatchesWithoutWaitingForABlock(t *testing.T) {
 	w := newWorld(t, protocol.Payouts, false)
 	w.mineSigned(3, small, small, small, large)
-	w.expect("0: [5 0 3]", "1: [4 0 0]")
+	w.expect("0: [4 0 3]", "1: [5 0 0]")
 	w.mineSigned(1, small)
 	w.expect("2: [1 0 0]")
 }
@@ -369,7 +369,7 @@ func TestNoBatchCountsOnRoomThatARefillCouldGiveToAnother(t *testing.T) {
 
 // This is the example in the planner's comment, less the gas of the entries that are only carried.
 func TestLanesShareABatch(t *testing.T) {
-	for room, want := range map[protocol.Amount]string{2_000_000: "0: [950 30 17]", 280_000: "0: [973 30 0]"} {
+	for room, want := range map[protocol.Amount]string{2_000_000: "0: [947 30 17]", 280_000: "0: [972 30 0]"} {
 		w := newWorld(t, protocol.Deposits, false)
 		w.size, w.destination.Status.CheckpointSize = 400, 400
 		w.restart(func(o *Options) { o.Limits.MaxTxGas = gasOf(protocol.Deposits, o.Limits, 1_000) })
