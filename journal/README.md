@@ -207,4 +207,4 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [changed-checks-api](changed-checks-api.md) | Of 63 changed tests of the API, five groups had lost cases, which are back. |
 | [changed-checks-sdk](changed-checks-sdk.md) | Reading about 45 changed scenes found seven bugs, and six gaps in the outside check were closed. |
 | [changed-checks-since-530cbd75](changed-checks-since-530cbd75.md) | Lists the tests that the later fixes changed, with those that are too wide or have had no second reading. |
-| [contradictions](contradictions.md) | Says how 21 disagreements between the manuals were settled. Four promises do not hold in full yet. |
+| [contradictions](contradictions.md) | Says how 21 disagreements between the manuals were settled. Ten are settled only in part, or for the weaker sentence. |

@@ -113,7 +113,7 @@ func (t *thief) step() {
 		entry.Kind, entry.Detail = protocol.Deposit, head.Time+3_600
 	}
 	input := evmtest.Deliver(t.route, status.Epoch, status.Consumed(), t.stolen, entry)
-	t.send(map[string]any{"to": t.Bridge, "input": hexutil.Bytes(input), "gas": hexutil.Uint64(1_000_000)})
+	t.send(map[string]any{"to": t.Bridge, "input": hexutil.Bytes(input), "gas": hexutil.Uint64(2_000_000)})
 }
 
 // lossyNode stands in front of a node. It acknowledges the monitor's first pause and drops it.
