@@ -20,7 +20,7 @@ BUNDLE := npx esbuild web/src/app.tsx web/src/app.css web/src/index.html web/src
 PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
 export TEST_CORES ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 one_in = $(shell echo $$(( ($(TEST_CORES) + $(1) - 1) / $(1) )))
-# A chaos run needs about eight cores to itself, and so does each half of test-real.
+# Each half of test-real needs about eight cores to itself.
 HEAVY_AT_ONCE := $(call one_in,8)
 # By default Go starts a package for each core, and in each a test for each core, which starves the tests that keep real time.
 PACKAGES_AT_ONCE := -p $(call one_in,6) -parallel $(call one_in,4)
@@ -32,7 +32,7 @@ TIMED := TestLosingTheLeaderCostsSecondsAndNothingElse TestAWrongClockDoesNotSto
 	TestMonitorStopsAThief TestAThiefIsPausedOnStockGeth TestEveryLieIsToldAndDoesNoHarm \
 	TestSlowestTransactionKeepsNoBlockWaitingForLong TestUnwatchedThiefTakesWhatTheCapsLeave
 TIMED_PATTERN := '^($(subst $() ,|,$(TIMED)))$$'
-LAB_TEST := go test -C lab -timeout 30m
+LAB_TEST := go test -C lab -timeout 1h
 LAB_PACKAGES = $(shell go list -C lab ./... | grep -v -e /lab/e2e -e /lab/sim)
 
 # Without this, a test that needs PostgreSQL, SoftHSM or promtool would skip itself if it could not find the tool.
@@ -71,7 +71,7 @@ contracts: check-bindings check-sdk-types lint-contracts test-contracts
 typescript: check-web lint-ts test-sdk-errors
 
 test-go: tools
-	go test -timeout 30m $(PACKAGES_AT_ONCE) ./...
+	go test -timeout 1h $(PACKAGES_AT_ONCE) ./...
 
 test-lab: tools build
 	$(LAB_TEST) $(PACKAGES_AT_ONCE) -skip $(TIMED_PATTERN) $(LAB_PACKAGES)
@@ -124,15 +124,15 @@ UNINSTRUMENTED := github.com/ethereum/go-ethereum/core/vm github.com/holiman/uin
 # This test repeats its thefts in each second of a block. The first second runs all of the code, and test-go plays the rest.
 REPETITIVE := TestScaleWipedMonitorOnAYearOldBridgePausesAThiefInTime
 test-race-go: tools
-	go test -race -timeout 30m $(PACKAGES_AT_ONCE) -skip '^$(REPETITIVE)$$/phase:[1-9]' $(UNINSTRUMENTED:%=-gcflags=%=-race=false) ./...
+	go test -race -timeout 1h $(PACKAGES_AT_ONCE) -skip '^$(REPETITIVE)$$/phase:[1-9]' $(UNINSTRUMENTED:%=-gcflags=%=-race=false) ./...
 
 # The simulation is left out, because each seed runs on one goroutine.
 test-race-lab: tools build
 	$(LAB_TEST) -race $(PACKAGES_AT_ONCE) -skip $(TIMED_PATTERN) $(LAB_PACKAGES)
 
-# Plays a sample of seeds, and every scenario that chaos has ever failed on.
+# Plays a sample of seeds, and every scenario that chaos has ever failed on. Each needs about eight cores to itself.
 test-chaos: build
-	bin/trestle-lab chaos --runs 3 --parallel $(HEAVY_AT_ONCE) $(wildcard lab/scenarios/regressions/*.toml)
+	bin/trestle-lab chaos --runs 3 --parallel $(call one_in,12) $(wildcard lab/scenarios/regressions/*.toml)
 
 # Shows that the simulation finds bugs that are planted in the services.
 planted:

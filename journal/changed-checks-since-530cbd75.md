@@ -80,3 +80,5 @@ In these rows of [contradictions.md](contradictions.md) the weaker sentence stoo
 | 9 | **Weaker, by choice.** A late pause or cancellation can delay, and moves no money |
 | 17 | Half is settled. The defaults still do not suit a ledger whose blocks are smaller than a delivery |
 | 10, 13, 14, 19, 20, 21 | No user loses anything |
+
+`TestSignaturesOfAHeightThatAnotherLaneHasPassedCount` failed once under the race detector, with "2 of 3", while the host took 60% of every core. By reading, a feed missed the 25 ms that a status gives it. The test now asks up to 20 times. That has had no second reading.
