@@ -12,6 +12,7 @@ import (
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 )
@@ -62,15 +63,32 @@ func TestATreasurysCancellationStopsAnInstantPaymentThatIsOnItsWay(t *testing.T)
 	})
 }
 
+func (w *world) cancelOnAshgroveAlone() {
+	leader := w.start("a")
+	w.succeed(w.accept(instant(""))...)
+	leader.kill()
+	var record common.Address
+	w.With(func(ledgers *audittest.World) { record = ledgers.Status(protocol.Ashgrove).Contracts.References })
+	w.Submit(protocol.Ashgrove, evmtest.Tx{From: company.Address(), To: record, Data: bridge.References.PackCancel([][32]byte{client.Text("a").Ref()}, common.Hash{})})
+	time.Sleep(time.Minute)
+}
+
+func TestExpectedFailureAuthorizeCallsNoHalfCancelledTextCancelled(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cancelOnAshgroveAlone()
+		c, _ := w.Connect()
+		defer c.Close()
+		_, err := c.Authorize(w.Context(), company, client.Deposit(shop, dollar, "a"), time.Hour)
+		if !errors.Is(err, client.ErrCancelled) {
+			err = nil
+		}
+		knownbug.Expect(w, "slip-2b", "cancelled", err)
+	})
+}
+
 func TestATreasurysTextThatOnlyAshgroveHasCancelledIsNotCalledCancelled(t *testing.T) {
 	inWorld(t, func(w *world) {
-		leader := w.start("a")
-		w.succeed(w.accept(instant(""))...)
-		leader.kill()
-		var record common.Address
-		w.With(func(ledgers *audittest.World) { record = ledgers.Status(protocol.Ashgrove).Contracts.References })
-		w.Submit(protocol.Ashgrove, evmtest.Tx{From: company.Address(), To: record, Data: bridge.References.PackCancel([][32]byte{client.Text("a").Ref()}, common.Hash{})})
-		time.Sleep(time.Minute)
+		w.cancelOnAshgroveAlone()
 		c, _ := w.Connect()
 		defer c.Close()
 		if got := must.Get(c.LookUp(w.Context(), protocol.Deposits, company.Address(), client.Text("a"))).Uses[0]; got.State != client.Unused || got.Final {
