@@ -58,6 +58,7 @@ The rows that are weaker or unread have [since been read, and mended](changed-ch
 | The deposit that never fits meets more traffic | As strict. At the old rate it now fits |
 | The invariants | As strict. The books work out shares and expiry themselves, and no share may exceed the cap. The longer run and the forced recovery only reach the cases that are required |
 | The simulation accepts `NothingToClaim` | Only after a race, as for a reservation |
+| The thief on stock geth offers 2,000,000 gas, and not 1,000,000 | As strict, by reading. A first mint there now needs more. Each ledger must still be robbed, and paused within 30 s |
 | The largest transfer, the wind-down's rounding, and the drill of a move | Stricter |
 
 ## The tests of the clients and the gateway, from b5bce9ae to e3056a09
