@@ -22,7 +22,7 @@ The other verdicts come from reading. The reader's own changes are at the end, a
 | The API's tests wait a minute for nodes (691c0b27) | **Weaker** in one test, where a replica could wait for one hanging node of three and pass | `TestOneBadNodeOfThreeChangesNoLookUp` also needs answers within the real second. It passes |
 | The payroll's tests (4d62a434) | As strict. The rows that are removed are now known to be paid, and 7 ms only orders a step and a block | Unchanged |
 | The reorg comes a second later (f5308a8f) | It chose one of two timings | Both are played, and pass |
-| Two allowances that were [wider than the manual](changed-checks-sdk.md) | **Weaker,** as that reading said | Only a status may go back, and only for its own lane. A replica may refuse only a `min_block` that waits for the block that it holds back. `outages` and the record of `partitions` pass that, and `denials` was not played |
+| Two allowances that were [wider than the manual](changed-checks-sdk.md) | **Weaker,** as that reading said | Only a status may go back, and only for its own lane. A replica may refuse only a `min_block` that waits for the block that it holds back. `denials` passes that |
 
 ## Since 530cbd75
 

@@ -6,8 +6,20 @@ Those up to 9d57691 were judged against the old list of promises. IDs such as N8
 
 ## The runs
 
+**At ec000c76,** with the changed contracts, five stories were played three at a time on 14 cores, beside all of the tests. The host took 8.6 of those cores, and under one was idle. No money went astray, and no answer was false.
+
+| Story | Checks kept | Planted lies noticed | What broke |
+| --- | --- | --- | --- |
+| `denials` | 36 of 36 | 9 of 9 | Nothing |
+| `move` | 44 of 45 | 10 of 10 | Four answers took up to 4.5 s. The recorder stalled 63 times |
+| `repeats` | 37 of 38 | 3 of 3 | Six answers took up to 3.6 s. The recorder stalled 55 times |
+| `hog` | 35 of 37 | 2 of 3 | Two answers took 3.0 s. The recorder stalled 69 times, and its rival bid for only 29 of 104 blocks, which also hid a lie. So this run says little about a rival |
+| `liars` | 35 of 37 | 3 of 3 | Four answers took up to 4.2 s. There was no debt to pay, since none of the 713 burns was drawn for that creditor. About ten should have been, and that is not explained |
+
+The late answers were not traced one by one.
+
 **From b5bce9ae on,** stories were played singly on four cores, of which the machine's host took 0.6 to 1.7. Some tests ran there too, at idle priority. No money went astray, and no answer was false.
-The last three had a draft of the contracts' change of 2fb05961. No story has been played with that change as it is.
+The last three had a draft of the contracts' change of 2fb05961.
 "A late look-up" is the `status` of a delivery of 3,000 mints, which [check-6](bugs/check-6.md) traces. The judge's changes are in [a table of their own](changed-checks-after-failures.md#the-readers-own-changes-to-the-outside-judge).
 
 | Story | Product | Checks kept | Planted lies noticed | What broke, and why |
@@ -19,7 +31,7 @@ The last three had a draft of the contracts' change of 2fb05961. No story has be
 | `laggards` | b5bce9ae | 36 of 36 | 4 of 4 | Nothing. No lane was over 5.2 s later than the signer |
 | `repeats` | b5bce9ae | It broke off | | The new story wrote a table twice in the gateway's file |
 | `fees` | 351836e9 | 38 of 39 | 6 of 6 | A late look-up, of 4.2 s |
-| `repeats` | 351836e9 | 36 of 38 | 3 of 3 | The new story expected other words in two refusals, sent the public route a wrong body, and left orders unsent after the dollar's pause. It is mended, and was not played again |
+| `repeats` | 351836e9 | 36 of 38 | 3 of 3 | The new story expected other words in two refusals, sent the public route a wrong body, and left orders unsent after the dollar's pause. It is mended |
 | `amnesia` | 351836e9 | 50 of 51 | 4 of 4 | A late look-up, of 4.0 s |
 | `obstacles` | the draft | 40 of 40 | 8 of 8 | Nothing |
 | `outages` | the draft | 51 of 52 | 129 of 131 | The draft charged expired deposits to the daily cap, by another rule than the judge's. That also hid two lies. The contracts and the judge both have the old rule again |
