@@ -32,6 +32,8 @@ TIMED := TestLosingTheLeaderCostsSecondsAndNothingElse TestAWrongClockDoesNotSto
 	TestMonitorStopsAThief TestAThiefIsPausedOnStockGeth TestEveryLieIsToldAndDoesNoHarm \
 	TestSlowestTransactionKeepsNoBlockWaitingForLong TestUnwatchedThiefTakesWhatTheCapsLeave
 TIMED_PATTERN := '^($(subst $() ,|,$(TIMED)))$$'
+# Go starts packages in this order, so the slowest come first.
+PACKAGES := ./internal/services/monitor ./internal/tools/repair ./internal/services/coordinator ./...
 LAB_TEST := go test -C lab -timeout 1h
 LAB_PACKAGES = $(shell go list -C lab ./... | grep -v -e /lab/e2e -e /lab/sim)
 
@@ -71,7 +73,7 @@ contracts: check-bindings check-sdk-types lint-contracts test-contracts
 typescript: check-web lint-ts test-sdk-errors
 
 test-go: tools
-	go test -timeout 1h $(PACKAGES_AT_ONCE) ./...
+	go test -timeout 1h $(PACKAGES_AT_ONCE) $(PACKAGES)
 
 test-lab: tools build
 	$(LAB_TEST) $(PACKAGES_AT_ONCE) -skip $(TIMED_PATTERN) $(LAB_PACKAGES)
@@ -124,7 +126,7 @@ UNINSTRUMENTED := github.com/ethereum/go-ethereum/core/vm github.com/holiman/uin
 # This test repeats its thefts in each second of a block. The first second runs all of the code, and test-go plays the rest.
 REPETITIVE := TestScaleWipedMonitorOnAYearOldBridgePausesAThiefInTime
 test-race-go: tools
-	go test -race -timeout 1h $(PACKAGES_AT_ONCE) -skip '^$(REPETITIVE)$$/phase:[1-9]' $(UNINSTRUMENTED:%=-gcflags=%=-race=false) ./...
+	go test -race -timeout 1h $(PACKAGES_AT_ONCE) -skip '^$(REPETITIVE)$$/phase:[1-9]' $(UNINSTRUMENTED:%=-gcflags=%=-race=false) $(PACKAGES)
 
 # The simulation is left out, because each seed runs on one goroutine.
 test-race-lab: tools build
