@@ -14,6 +14,7 @@ import (
 
 // Each incident has a forgery on one ledger, and a loss in the paused Vault. All is repaired, and paid back.
 func TestAnEmptyDiskBringsBackNoneOfSeveralIncidents(t *testing.T) {
+	t.Parallel()
 	for _, first := range protocol.Sides {
 		t.Run(fmt.Sprint(first, " is resumed first"), func(t *testing.T) {
 			w := start(t)
@@ -65,6 +66,7 @@ func (w *world) replaceThePause(before, after func()) {
 }
 
 func TestATheftInThePlaceOfThePauseBeforeAStallPausesTheVault(t *testing.T) {
+	t.Parallel()
 	for name, after := range map[string]func(*world){"running": func(*world) {}, "restarted": (*world).restart} {
 		t.Run(name, func(t *testing.T) {
 			w := start(t)
@@ -80,6 +82,7 @@ func TestATheftInThePlaceOfThePauseBeforeAStallPausesTheVault(t *testing.T) {
 }
 
 func TestATheftThatReplacesThePauseUnseenOrBelowItPausesTheVault(t *testing.T) {
+	t.Parallel()
 	for name, happen := range map[string]func(*world){
 		"unseen":                 func(w *world) { w.replaceThePause(w.stop, w.restart) },
 		"below":                  func(w *world) { w.replaceThePause(func() { w.nextBlock(brindle) }, func() {}) },

@@ -13,6 +13,7 @@ import (
 
 // The admin has seen all that the reorg removes. The new branch has one backdated block.
 func TestABadMintBelowThePauseBeforeAStallPausesTheVault(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ early, resumed, paused bool }{{early: true}, {resumed: true}, {resumed: true, paused: true}, {true, true, true}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			w := start(t)
@@ -123,6 +124,7 @@ func TestARefillDoesNotAnswerAChangeOfTheSupplyThatAReorgAdds(t *testing.T) {
 }
 
 func TestAResumeDoesNotAnswerALaterChangeOfThePausedMintersSupply(t *testing.T) {
+	t.Parallel()
 	for _, seen := range []bool{false, true} {
 		t.Run(fmt.Sprint("seen=", seen), func(t *testing.T) {
 			w := startStill(t, 1_000*unit)
@@ -145,6 +147,7 @@ func TestAResumeDoesNotAnswerALaterChangeOfThePausedMintersSupply(t *testing.T) 
 
 // A stranger's millionth is in the block before the resume, and a reorg drops it.
 func TestDustThatAReorgDropsDoesNotUndoAResume(t *testing.T) {
+	t.Parallel()
 	for name, wait := range map[string]time.Duration{"a recent loss": 0, "a final loss": 7 * time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			w := start(t)
@@ -182,6 +185,7 @@ func (w *world) moveClaims() {
 }
 
 func TestAResumeInABackdatedBlockAnswersOnlyWhatWasCured(t *testing.T) {
+	t.Parallel()
 	for name, lostAgain := range map[string]bool{"nothing else": false, "a later loss": true} {
 		t.Run(name, func(t *testing.T) {
 			w := startStill(t, 1_000*unit)
@@ -208,6 +212,7 @@ func TestAResumeInABackdatedBlockAnswersOnlyWhatWasCured(t *testing.T) {
 
 // Bug monitor-63. The second loss is after the resume was prepared.
 func TestAGiftThatBecomesFinalAfterTheLossThatItCoversDoesNotUndoAResume(t *testing.T) {
+	t.Parallel()
 	for _, later := range []struct{ gift, loss protocol.Amount }{{}, {gift: 1}, {loss: unit}, {10 * unit, unit}} {
 		t.Run(fmt.Sprintf("%+v", later), func(t *testing.T) {
 			w := start(t)
@@ -235,6 +240,7 @@ func TestAGiftThatBecomesFinalAfterTheLossThatItCoversDoesNotUndoAResume(t *test
 
 // The first loss was reported and cured. No two heads in a row show the second, which the gift covers too.
 func TestAGiftThatBecomesFinalShowsASecondLossThatTheHeadsHid(t *testing.T) {
+	t.Parallel()
 	for name, hide := range map[string]func(*world){
 		"a reorg": func(w *world) {
 			w.nextBlock(ashgrove)
@@ -261,6 +267,7 @@ func TestAGiftThatBecomesFinalShowsASecondLossThatTheHeadsHid(t *testing.T) {
 
 // Bug monitor-81. In each case the Minter's resume was prepared before the monitor had reported the last loss.
 func TestAGiftThatBecomesFinalPausesTheMinterForALossThatTheAdminHasNotSeen(t *testing.T) {
+	t.Parallel()
 	for name, happen := range map[string]func(*world){
 		"before a pause for maintenance": func(w *world) {
 			w.stop()
@@ -308,6 +315,7 @@ func TestAGiftThatBecomesFinalPausesTheMinterForALossThatTheAdminHasNotSeen(t *t
 
 // Bug monitor-83. The monitor sees a loss in the running Vault, but the admin has not heard of the 500 when it resumes the Minter.
 func TestAGiftThatBecomesFinalPausesTheMinterThoughALossHasBeenReported(t *testing.T) {
+	t.Parallel()
 	for name, happen := range map[string]func(*world){
 		"an earlier loss while the monitor was down": func(w *world) {
 			w.stop()
@@ -380,6 +388,7 @@ func TestACoveredChangeOfThePausedMintersSupplyBeforeAStallPausesTheVault(t *tes
 
 // Bug monitor-80.
 func TestRepairsThatMoveClaimsDoNotUndoAResume(t *testing.T) {
+	t.Parallel()
 	for _, first := range protocol.Sides {
 		for name, before := range map[string]func(*world){
 			"running": func(*world) {}, "wiped": (*world).wipe, "lagging": func(w *world) { w.nodes[ashgrove].SetLag(20 * time.Second) },
@@ -399,6 +408,7 @@ func TestRepairsThatMoveClaimsDoNotUndoAResume(t *testing.T) {
 
 // Bug monitor-82. The ends have had different numbers of repairs.
 func TestALossAfterRepairsPausesTheResumedMinter(t *testing.T) {
+	t.Parallel()
 	for name, inReorg := range map[string]bool{"after the resume was signed": false, "in a reorg after the resume": true} {
 		t.Run(name, func(t *testing.T) {
 			w := start(t)

@@ -134,6 +134,7 @@ func TestAResumeForgivesNothing(t *testing.T) {
 }
 
 func TestACureAnswersNoDamageThatItLeaves(t *testing.T) {
+	t.Parallel()
 	rebook := func(w *world) {
 		w.timelocked(brindle, w.ends[brindle].Custodian, bridge.Mint.PackRebook(w.books(brindle).Held))
 	}
@@ -178,6 +179,7 @@ func TestACureAnswersAnEarlyDeliveryOfTrueEntries(t *testing.T) {
 }
 
 func TestAResumeThatNamesTooManyCuresIsPaused(t *testing.T) {
+	t.Parallel()
 	for _, side := range protocol.Sides {
 		for name, robbed := range map[string]bool{"once the other ledger's later blocks are final": false, "at once after a theft": true} {
 			t.Run(fmt.Sprint(side, " ", name), func(t *testing.T) {
@@ -236,6 +238,7 @@ func TestAReorgThatRemovesACureReopensItsFinding(t *testing.T) {
 
 // Bug monitor-63. The reorg puts the pause and the cure a block later.
 func TestAReorgThatMovesThePauseAndTheCureDoesNotUndoAResume(t *testing.T) {
+	t.Parallel()
 	thefts := map[string]func(*world){
 		"a loss":         func(w *world) { w.lose(ashgrove, 1_001*unit) },
 		"a covered loss": func(w *world) { w.lose(ashgrove, unit) },
@@ -280,6 +283,7 @@ func (w *world) postponeAllAfter(number uint64) {
 
 // The bridge is resumed on a cure that is not final, and no two heads in a row show the loss.
 func TestACoveredLossSoonAfterACureIsPausedAtOnce(t *testing.T) {
+	t.Parallel()
 	for name, hide := range map[string]func(*world){
 		"a restart":     func(w *world) { w.stop(); w.lose(ashgrove, unit); w.restart() },
 		"an empty disk": func(w *world) { w.stop(); w.lose(ashgrove, unit); w.wipe() },
@@ -343,6 +347,7 @@ func TestAGiftThatAReorgDropsFromTheBlockOfACureIsNoLoss(t *testing.T) {
 
 // The admin cures the Vault for another reason. The forgery is proved only afterwards, once the Brindle node has caught up.
 func TestAFindingThatACureAnswersIsReportedUntilTheResume(t *testing.T) {
+	t.Parallel()
 	for name, wait := range map[string]time.Duration{"a recent cure": 0, "a final cure": 7 * time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			w, dir := startStill(t, 0), t.TempDir()

@@ -35,6 +35,7 @@ func startStill(t *testing.T, surplus protocol.Amount) *world {
 }
 
 func TestResumesThatWereSignedBeforeAFinalLossDoNotAcceptIt(t *testing.T) {
+	t.Parallel()
 	for _, robbed := range protocol.Sides {
 		for name, between := range map[string]func(*world){"running": func(*world) {}, "wiped": (*world).wipe} {
 			t.Run(robbed.String()+" "+name, func(t *testing.T) {
@@ -56,6 +57,7 @@ func TestResumesThatWereSignedBeforeAFinalLossDoNotAcceptIt(t *testing.T) {
 }
 
 func TestARefillAnswersNoLaterLoss(t *testing.T) {
+	t.Parallel()
 	for _, more := range []protocol.Amount{0, 1} {
 		t.Run(more.String(), func(t *testing.T) {
 			w := start(t)
@@ -102,6 +104,7 @@ func TestAResumeDoesNotAnswerAForgeryThatAReorgHasRemoved(t *testing.T) {
 }
 
 func TestAHungNodeUndoesAResumeOnlyForALossThatTheAdminHasNotSeen(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		surplus protocol.Amount
 		order   string // of the loss, the pause, and a cure with the resume that is then prepared
@@ -149,6 +152,7 @@ func TestAPauseOnABranchWithoutACoveredLossDoesNotAnswerItOnceItIsFinal(t *testi
 
 // The reorg drops the resume, and puts a forgery ahead of its pause.
 func TestAForgeryAheadOfAPauseWhoseResumeIsOrphanedPausesTheOtherLedger(t *testing.T) {
+	t.Parallel()
 	for _, robbed := range protocol.Sides {
 		t.Run(robbed.String(), func(t *testing.T) {
 			w := start(t)
@@ -191,6 +195,7 @@ func TestAShorterBranchWithoutAResumeBringsBackNoCuredForgery(t *testing.T) {
 }
 
 func TestACoveredLossInTheLastBlockBeforeAStallPausesTheVault(t *testing.T) {
+	t.Parallel()
 	for name, over := range map[string]bool{"in the place of the pause": false, "after the pause is over": true} {
 		t.Run(name, func(t *testing.T) {
 			w := startStill(t, 1_000*unit)

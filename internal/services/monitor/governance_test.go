@@ -27,6 +27,7 @@ func (w *world) endorse(side protocol.Side, contract common.Address, view []byte
 }
 
 func TestEveryChangeOfPowerRaisesAnAlert(t *testing.T) {
+	t.Parallel()
 	propose := func(role uint8, proposer common.Address) func(*world) {
 		return func(w *world) {
 			until := big.NewInt(w.now.Unix() + 60)

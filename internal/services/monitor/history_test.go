@@ -101,6 +101,7 @@ func TestAnOldChangeOfTheSupplyThatGiftsCoverIsFound(t *testing.T) {
 }
 
 func TestLossSmallerThanAGiftFromTheSameAbsenceIsFound(t *testing.T) {
+	t.Parallel()
 	for name, comeBack := range map[string]func(*world){"restart": (*world).restart, "wipe": (*world).wipe} {
 		t.Run(name, func(t *testing.T) {
 			w := start(t)
@@ -122,6 +123,7 @@ func TestLossSmallerThanAGiftFromTheSameAbsenceIsFound(t *testing.T) {
 }
 
 func TestLossInPrunedBlocksIsSuspectedFromTheTokensLogs(t *testing.T) {
+	t.Parallel()
 	for _, loss := range []protocol.Amount{0, 10 * unit} {
 		t.Run(loss.String(), func(t *testing.T) {
 			w := start(t)
@@ -143,6 +145,7 @@ func TestLossInPrunedBlocksIsSuspectedFromTheTokensLogs(t *testing.T) {
 }
 
 func TestLossThatAGiftInItsBlockMakesUpForIsPaused(t *testing.T) {
+	t.Parallel()
 	for _, gift := range []protocol.Amount{10 * unit, 1_000 * unit} {
 		t.Run(gift.String(), func(t *testing.T) {
 			w := start(t)
@@ -179,6 +182,7 @@ func TestMissingLogsOfPayoutsAreNoLoss(t *testing.T) {
 
 // A reorg can move an honest release into a block as old, so the ledgers hold no proof against this one.
 func TestEarlyReleaseInTheMonitorsAbsenceIsReported(t *testing.T) {
+	t.Parallel()
 	for name, comeBack := range map[string]func(*world){"restart": (*world).restart, "wipe": (*world).wipe} {
 		t.Run(name, func(t *testing.T) {
 			w := start(t)
@@ -200,6 +204,7 @@ func TestEarlyReleaseInTheMonitorsAbsenceIsReported(t *testing.T) {
 }
 
 func TestShortfallIsFoundAfterARepairInUnequalParts(t *testing.T) {
+	t.Parallel()
 	for _, calls := range [][2]uint64{{1, 1}, {2, 1}, {0, 1}} {
 		t.Run(fmt.Sprint(calls), func(t *testing.T) {
 			w := start(t)
@@ -355,6 +360,7 @@ func (w *world) garble(side protocol.Side) *garbling {
 
 // The node has been replaced with an honest one by the time of the theft.
 func TestAResumeThatANodeDatedInTheFutureHidesNoLaterTheft(t *testing.T) {
+	t.Parallel()
 	for _, inbox := range protocol.Sides {
 		t.Run(inbox.String(), func(t *testing.T) {
 			w := start(t)

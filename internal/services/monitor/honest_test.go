@@ -19,6 +19,7 @@ import (
 )
 
 func TestLaggingNodesAndReorgsPauseNothing(t *testing.T) {
+	t.Parallel()
 	const short, long = 40 * time.Second, 3 * time.Minute
 	for _, lags := range [][2]time.Duration{{0, 0}, {short, 0}, {0, short}, {short, short}, {long, 0}, {0, long}, {long, long}, {short, long}} {
 		t.Run(fmt.Sprint(lags), func(t *testing.T) {
@@ -48,6 +49,7 @@ func TestLaggingNodesAndReorgsPauseNothing(t *testing.T) {
 // The deposits are minted on their last confirmation. The reorg then takes confirmations away, and a lagging node
 // never shows the blocks that had given them.
 func TestShorterBranchPausesNothing(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		depth int
 		lag   time.Duration
@@ -91,6 +93,7 @@ func TestABlockTimeThatTheLedgerHasDisprovedPausesNothing(t *testing.T) {
 
 // Entries before the change keep their confirmations. The reorg either removes the change, or moves it into an earlier block.
 func TestReorgAcrossAChangeOfConfirmations(t *testing.T) {
+	t.Parallel()
 	for _, changed := range [][3]uint32{{4, 8, 16}, {12, 20, 36}} {
 		for _, keep := range []bool{false, true} {
 			for _, lag := range []time.Duration{0, 40 * time.Second} {
@@ -141,6 +144,7 @@ func TestBranchOneBlockShorterRaisesNoAlert(t *testing.T) {
 
 // A sequencer stalls, and then makes the missed blocks at once. Its first one delivers what became final meanwhile.
 func TestSequencerCatchUpPausesNothing(t *testing.T) {
+	t.Parallel()
 	for _, side := range protocol.Sides {
 		for _, stall := range []time.Duration{time.Minute, 8 * time.Minute} {
 			t.Run(fmt.Sprint(side, stall), func(t *testing.T) {
@@ -167,6 +171,7 @@ func TestSequencerCatchUpPausesNothing(t *testing.T) {
 
 // The reorg moves the releases of burns that followed the catch-up into blocks from before the minted deposits were final.
 func TestCatchUpAndReorgTogetherPauseNothing(t *testing.T) {
+	t.Parallel()
 	for depth := 5; depth <= 7; depth++ {
 		t.Run(fmt.Sprint(depth), func(t *testing.T) {
 			w := start(t)
@@ -209,6 +214,7 @@ func TestNodeThatGoesBackInTimePausesNothing(t *testing.T) {
 }
 
 func TestHaltedLedgerPausesNothing(t *testing.T) {
+	t.Parallel()
 	for _, side := range protocol.Sides {
 		t.Run(side.String(), func(t *testing.T) {
 			w := start(t)
@@ -280,6 +286,7 @@ func TestSlowClockAlertDoesNotFlap(t *testing.T) {
 }
 
 func TestMonitorThatFallsBehindSaysSo(t *testing.T) {
+	t.Parallel()
 	for name, fallBehind := range map[string]func(*world){
 		"a slow step": func(w *world) {
 			busy := w.monitor
@@ -337,6 +344,7 @@ func TestNodeThatLosesLogsAlarmsAndPausesNothing(t *testing.T) {
 
 // Whatever happens to an honest bridge and its monitor, the monitor neither pauses it nor stops watching.
 func TestRandomMishapsPauseNothingAndHideNothing(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w, random := start(t), rand.New(rand.NewPCG(seed, 0))

@@ -93,6 +93,7 @@ func TestIncidentPausesInTimeAndOnce(t *testing.T) {
 }
 
 func TestIncidentInTheMonitorsAbsenceIsFound(t *testing.T) {
+	t.Parallel()
 	for name, comeBack := range map[string]func(*world){"restart": (*world).restart, "wipe": (*world).wipe} {
 		for _, described := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, " described=", described), func(t *testing.T) {
@@ -117,6 +118,7 @@ func TestIncidentInTheMonitorsAbsenceIsFound(t *testing.T) {
 
 // At any moment of Ashgrove's block, a forgery is found by the first block stamped later than skew allows.
 func TestTimeToPauseAtEveryPhase(t *testing.T) {
+	t.Parallel()
 	for phase := range 12 {
 		t.Run(fmt.Sprint(phase), func(t *testing.T) {
 			w := start(t)
@@ -136,6 +138,7 @@ func TestTimeToPauseAtEveryPhase(t *testing.T) {
 // The thief takes all that the default caps allow in every block, from each second of Ashgrove's block on. It hides behind
 // the entries that are queued, so that only a later block can convict it.
 func TestLossUnderTheDefaultCaps(t *testing.T) {
+	t.Parallel()
 	for phase := range 12 {
 		t.Run(fmt.Sprint(phase), func(t *testing.T) {
 			w := start(t)
@@ -197,6 +200,7 @@ func TestDivertedEntryIsPausedBeforeItIsFinal(t *testing.T) {
 
 // The thief mints true deposits two or more blocks before they are final. One block early cannot be told from on time.
 func TestTrueDepositsMintedEarlyArePausedWithTheDefaultSettings(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ lane, has int }{{0, 1}, {0, 2}, {0, 4}, {0, 6}, {1, 8}, {1, 12}, {1, 14}, {2, 24}, {2, 30}} {
 		for _, after := range []time.Duration{time.Second, 8 * time.Second} {
 			t.Run(fmt.Sprint(c, after), func(t *testing.T) {
@@ -222,6 +226,7 @@ func TestTrueDepositsMintedEarlyArePausedWithTheDefaultSettings(t *testing.T) {
 
 // The Vault released later burns before any branch can have made these deposits final, which no catch-up explains.
 func TestLargeDepositsMintedEarlyInTheMonitorsAbsenceArePaused(t *testing.T) {
+	t.Parallel()
 	for name, early := range map[string][3]uint32{"lane 1": {8, 1, 32}, "lane 2": {8, 16, 12}} {
 		t.Run(name, func(t *testing.T) {
 			w := start(t)
@@ -249,6 +254,7 @@ func TestTrueDepositsMintedEarlyInTheMonitorsAbsenceArePausedWithTheDefaultSetti
 
 // The source makes a block only when somebody sends it a transaction, and the thief picks a time when nobody does.
 func TestForgeryAgainstAnIdleSourceIsPausedInTime(t *testing.T) {
+	t.Parallel()
 	for phase := range 12 {
 		t.Run(fmt.Sprint(phase), func(t *testing.T) {
 			w := start(t)
@@ -267,6 +273,7 @@ func TestForgeryAgainstAnIdleSourceIsPausedInTime(t *testing.T) {
 
 // The node stands still, so the monitor asks for a block, and cannot see that this has used up its nonce.
 func TestAskingForABlockDelaysNoPause(t *testing.T) {
+	t.Parallel()
 	for _, restart := range []bool{false, true} {
 		t.Run(fmt.Sprint(restart), func(t *testing.T) {
 			w := start(t)
@@ -384,6 +391,7 @@ func TestLaggingNodeDoesNotUndoAResume(t *testing.T) {
 }
 
 func TestRepairIsNoIncidentAndTheNextTheftIs(t *testing.T) {
+	t.Parallel()
 	for _, lags := range [][2]time.Duration{{0, 0}, {time.Minute, 0}, {0, time.Minute}} {
 		t.Run(fmt.Sprint(lags), func(t *testing.T) {
 			w := start(t)

@@ -14,6 +14,7 @@ import (
 
 // After the theft, the node goes back to an earlier pause for a moment.
 func TestAnEarlierPauseThatANodeGoesBackToAnswersNoTheft(t *testing.T) {
+	t.Parallel()
 	for _, robbed := range protocol.Sides {
 		t.Run(robbed.String(), func(t *testing.T) {
 			w := start(t)
@@ -53,6 +54,7 @@ func TestATheftInTheLastBlockBeforeAStallPausesTheVault(t *testing.T) {
 }
 
 func TestALossInAPausedVaultDuringAnAbsencePausesTheResumedMinter(t *testing.T) {
+	t.Parallel()
 	for name, comeBack := range map[string]func(*world){"restarted": (*world).restart, "wiped": (*world).wipe} {
 		t.Run(name, func(t *testing.T) {
 			w := start(t)
@@ -72,6 +74,7 @@ func TestALossInAPausedVaultDuringAnAbsencePausesTheResumedMinter(t *testing.T) 
 }
 
 func TestAResumeDoesNotAnswerALaterLossOnAPausedLedger(t *testing.T) {
+	t.Parallel()
 	for name, happen := range map[string]func(w *world, lose, resume func()){
 		"that a multisig sends after the loss": func(w *world, lose, resume func()) {
 			lose()

@@ -42,6 +42,7 @@ func (w *world) signable() [3]uint32 {
 
 // The thief's block is at least 13 s older than the last one at which the deposit was not final.
 func TestDepositsMintedALittleEarlyInTheMonitorsAbsenceArePaused(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ lane, has, after int }{{0, 2, 1}, {0, 4, 1}, {0, 5, 1}, {0, 5, 10}, {1, 13, 10}, {2, 29, 10}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			w := start(t)
@@ -64,6 +65,7 @@ func TestDepositsMintedALittleEarlyInTheMonitorsAbsenceArePaused(t *testing.T) {
 }
 
 func TestCatchUpAfterWhatSignersSignedPausesNothing(t *testing.T) {
+	t.Parallel()
 	for _, stall := range []time.Duration{time.Minute, 8 * time.Minute} {
 		t.Run(stall.String(), func(t *testing.T) {
 			w := start(t)
@@ -82,6 +84,7 @@ func TestCatchUpAfterWhatSignersSignedPausesNothing(t *testing.T) {
 // Brindle skips slots, loses the blocks that the signers saw, and fills those slots after all. Whatever has been signed is
 // delivered in the oldest block that can take it.
 func TestHonestMintsInBackdatedBlocksPauseNothing(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w, random := start(t), rand.New(rand.NewPCG(seed, 5))
@@ -145,6 +148,7 @@ func TestEarlyMintsInTheMonitorsAbsenceArePausedWithOneConfirmation(t *testing.T
 }
 
 func TestEarlyMintsInTheMonitorsAbsenceArePausedUnderAshgrovesTag(t *testing.T) {
+	t.Parallel()
 	for _, isHonest := range []bool{false, true} {
 		t.Run(fmt.Sprint("honest=", isHonest), func(t *testing.T) {
 			t.Parallel()
@@ -202,6 +206,7 @@ func TestEarlyDeliveriesInTheMonitorsAbsenceOnlyRaiseAnAlertWhereSignersDoNotWai
 // Brindle's timestamps repeat, jump and fall ever further behind, and both ledgers go to shorter branches. Signers keep what any
 // earlier block allowed.
 func TestHonestMintsAmidShorterBranchesPauseNothing(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w, random := start(t), rand.New(rand.NewPCG(seed, 77))
@@ -256,6 +261,7 @@ func TestHonestMintsAmidShorterBranchesPauseNothing(t *testing.T) {
 
 // A release that is one block early cannot be told from an honest one. It costs money only if a reorg drops its burns.
 func TestEarlySmallReleasesInTheMonitorsAbsenceArePausedIfAReorgDropsTheirBurns(t *testing.T) {
+	t.Parallel()
 	for _, dropped := range []bool{false, true} {
 		t.Run(fmt.Sprint("dropped=", dropped), func(t *testing.T) {
 			w := start(t)

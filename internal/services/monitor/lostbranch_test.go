@@ -30,6 +30,7 @@ func (w *world) wantMinted(lane int) {
 }
 
 func TestAReorgThatIsShallowerThanTheLaneWaitsPausesNothing(t *testing.T) {
+	t.Parallel()
 	for name, interrupt := range interruptions {
 		t.Run(name, func(t *testing.T) {
 			w := withOneDeposit(t, 100_000*unit)

@@ -46,6 +46,7 @@ func startWithIssuer(t *testing.T, tag protocol.FinalityTag) (_ *world, issue fu
 }
 
 func TestAnotherMintersMintPausesTheBridgeUntilARebook(t *testing.T) {
+	t.Parallel()
 	for name, mint := range map[string]func(*world, func(string, ...any)){
 		"in the open": func(w *world, issue func(string, ...any)) {
 			issue("mint", circle, wide(7*unit))
@@ -121,6 +122,7 @@ func TestAHiddenMintIsFoundWhileTheOtherLedgersNodeLags(t *testing.T) {
 }
 
 func TestAHiddenMintIsFoundInBlocksThatAReorgPutAboveTheTag(t *testing.T) {
+	t.Parallel()
 	for name, meanwhile := range map[string]func(*world){"while it watches": func(*world) {}, "in its absence": (*world).restart} {
 		t.Run(name, func(t *testing.T) {
 			w, issue := startWithIssuer(t, protocol.TagFinalized)

@@ -69,6 +69,7 @@ func (w *world) move(side protocol.Side, txs ...[]evmtest.Tx) {
 }
 
 func TestAMovePausesNothing(t *testing.T) {
+	t.Parallel()
 	for _, first := range protocol.Sides {
 		for _, lags := range [][2]time.Duration{{0, 0}, {10 * time.Minute, 0}, {0, 10 * time.Minute}} {
 			t.Run(fmt.Sprint(first, lags), func(t *testing.T) {
@@ -105,6 +106,7 @@ func TestAMovePausesNothing(t *testing.T) {
 }
 
 func TestATheftThatHidesInAMoveIsPaused(t *testing.T) {
+	t.Parallel()
 	for _, side := range protocol.Sides {
 		for name, steal := range map[string]func(*world){
 			"a loss":    func(w *world) { []func(protocol.Amount){w.drain, w.inflate}[side](unit) },
@@ -174,6 +176,7 @@ func TestAnOutdatedFilePausesNothing(t *testing.T) {
 }
 
 func TestAnOutdatedFileHidesNoTheft(t *testing.T) {
+	t.Parallel()
 	for _, i := range incidents {
 		t.Run(i.name, func(t *testing.T) {
 			w := startOutdated(t)

@@ -33,6 +33,7 @@ func (w *world) releaseEarly() {
 }
 
 func TestAnEarlyReleaseWhileANodeIsLostIsReported(t *testing.T) {
+	t.Parallel()
 	for _, lost := range protocol.Sides {
 		for _, isStuck := range []bool{false, true} {
 			t.Run(fmt.Sprint(lost, " stuck=", isStuck), func(t *testing.T) {
@@ -77,6 +78,7 @@ func TestAHiddenLossIsFoundWhileTheOtherLedgersNodeIsDown(t *testing.T) {
 }
 
 func TestACoveredLossWithoutALogInAShortAbsenceIsFound(t *testing.T) {
+	t.Parallel()
 	for name, interrupt := range map[string]func(*world, func()){
 		"a restart": interruptions["a restart"],
 		"a lost node": func(w *world, meanwhile func()) {

@@ -48,6 +48,7 @@ func pauseGas(n *evmtest.Node) int64 {
 }
 
 func TestPauseGetsThroughADifficultNode(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(*evmtest.Node){
 		"geth's fee cap, and bids lost": func(n *evmtest.Node) { n.Refuse = losing(3, bridgetest.FeeCap(1)) },
 		"a cap below the opening bid":   func(n *evmtest.Node) { n.Refuse = losing(1, bridgetest.FeeCap(0.004)) },

@@ -58,6 +58,7 @@ func (w *world) pauseForMaintenance() (forgery []evmtest.Tx) {
 }
 
 func TestTheftInTheBlockOfAResumeIsPausedInTime(t *testing.T) {
+	t.Parallel()
 	together := func(w *world, resume, theft []evmtest.Tx) { w.include(ashgrove, resume, theft) }
 	for name, happen := range map[string]func(w *world, resume, theft []evmtest.Tx){
 		"when nothing else goes wrong": together,
@@ -94,6 +95,7 @@ func TestTheftInTheBlockOfAResumeIsPausedInTime(t *testing.T) {
 
 // The admin sent the resume before the forgery was made, so it is no answer to it, wherever a reorg puts the two.
 func TestResumeThatAReorgMovesAcceptsNoLaterForgery(t *testing.T) {
+	t.Parallel()
 	for name, rebuild := range map[string]func(w *world, pause, resume, forgery []evmtest.Tx){
 		"the forgery comes first": func(w *world, pause, resume, forgery []evmtest.Tx) {
 			w.ledgers[ashgrove].Rebuild(forgery, pause, nil, resume)
@@ -134,6 +136,7 @@ func TestResumeThatAReorgRemovedHidesNoForgery(t *testing.T) {
 
 // The payment is another account's, so a reorg can drop it and keep the admin's calls. The refill then reverts.
 func TestShortfallThatAReorgBringsBackIsPaused(t *testing.T) {
+	t.Parallel()
 	for robbed, why := range [2]judge.Kind{ashgrove: judge.Unexplained, brindle: judge.Shortfall} {
 		for _, restart := range []bool{false, true} {
 			t.Run(fmt.Sprint(why, " restart=", restart), func(t *testing.T) {
@@ -165,6 +168,7 @@ func TestShortfallThatAReorgBringsBackIsPaused(t *testing.T) {
 
 // A resume can be signed long before it is included, and a loss while the ledger is paused does not change the pause's ID.
 func TestResumeAcceptsNoLossFromThePause(t *testing.T) {
+	t.Parallel()
 	for _, side := range protocol.Sides {
 		for name, between := range map[string]func(*world){"running": func(*world) {}, "wiped": (*world).wipe} {
 			t.Run(side.String()+" "+name, func(t *testing.T) {
@@ -187,6 +191,7 @@ func TestResumeAcceptsNoLossFromThePause(t *testing.T) {
 
 // A stranger's millionth and the admin's resume go back to the pool, and are in the next block.
 func TestDustBeforeAResumePausesNothing(t *testing.T) {
+	t.Parallel()
 	for name, layOut := range map[string]func(dust, resume []evmtest.Tx) [][]evmtest.Tx{
 		"in its block":        func(dust, resume []evmtest.Tx) [][]evmtest.Tx { return [][]evmtest.Tx{slices.Concat(dust, resume)} },
 		"in the block before": func(dust, resume []evmtest.Tx) [][]evmtest.Tx { return [][]evmtest.Tx{dust, resume} },
@@ -223,6 +228,7 @@ func TestLaggingNodeDoesNotUndoAResumeAfterAnothersPause(t *testing.T) {
 
 // The theft first appears on the new branch, ahead of a pause and a resume that the monitor has already seen.
 func TestResumeThatAReorgMovesAcceptsNothingThatTheReorgAdded(t *testing.T) {
+	t.Parallel()
 	for name, steal := range map[string]func(*world){
 		"a forgery":                  func(w *world) { w.deliver(ashgrove, [3][]protocol.Entry{2: {w.loot(ashgrove, 250_000*unit)}}) },
 		"a drain that a gift covers": func(w *world) { w.drain(10 * unit) },
@@ -255,6 +261,7 @@ func TestResumeThatAReorgMovesAcceptsNothingThatTheReorgAdded(t *testing.T) {
 
 // The admin has cured these, and a reorg that changes nothing else moves the resume.
 func TestResumeThatAReorgMovesStillHolds(t *testing.T) {
+	t.Parallel()
 	for name, steal := range map[string]func(*world){
 		"a forgery": func(w *world) { w.forge(ashgrove, 1, w.loot(ashgrove, 250_000*unit)) },
 		"a drain":   func(w *world) { w.drain(10 * unit); w.nextBlock(ashgrove) },
@@ -281,6 +288,7 @@ func TestResumeThatAReorgMovesStillHolds(t *testing.T) {
 
 // The reorg returns the admin's pause and resume to the mempool, and the next block has both.
 func TestResumeThatReturnsAfterAReorgAcceptsNothingThatTheReorgAdded(t *testing.T) {
+	t.Parallel()
 	for name, steal := range map[string]func(*world){
 		"nothing":   func(*world) {},
 		"a forgery": func(w *world) { w.deliver(ashgrove, [3][]protocol.Entry{2: {w.loot(ashgrove, 250_000*unit)}}) },
@@ -313,6 +321,7 @@ func TestResumeThatReturnsAfterAReorgAcceptsNothingThatTheReorgAdded(t *testing.
 
 // The Vault is paused while Brindle stands still, and resumed. The theft comes later, in a block that is stamped earlier.
 func TestAnEarlierResumeDoesNotAnswerATheftInABackdatedBlock(t *testing.T) {
+	t.Parallel()
 	for _, pause := range []string{"backdated too", "refused"} {
 		t.Run("the Minter's pause is "+pause, func(t *testing.T) {
 			w := start(t)
@@ -428,6 +437,7 @@ func TestALatePauseInABackdatedBlockDoesNotLeaveTheVaultRunning(t *testing.T) {
 // The monitor pauses for a first finding, and the admin resumes the Vault. Only then does the Brindle node show a second one, from
 // before that pause.
 func TestAFindingFromBeforeItsOwnPauseDoesNotUndoAResume(t *testing.T) {
+	t.Parallel()
 	for _, first := range protocol.Sides {
 		t.Run("the first is on "+first.String(), func(t *testing.T) {
 			w := start(t)
@@ -508,6 +518,7 @@ func TestAPauseThatLandsMinutesLateDoesNotUndoAResume(t *testing.T) {
 
 // The counterpart of TestATheftThatAnotherPausesInBackdatedBlocksPausesTheVault: the theft and the pause really come before the resume.
 func TestATheftAndAPauseThatAHungNodeShowsLateDoNotUndoAResume(t *testing.T) {
+	t.Parallel()
 	for _, side := range protocol.Sides {
 		t.Run(side.String(), func(t *testing.T) {
 			w := start(t)
@@ -549,6 +560,7 @@ func TestAnEarlierIncidentThatANodeShowsLateDoesNotUndoAResume(t *testing.T) {
 
 // A multisig collects signatures while the monitor restarts and loses its disk.
 func TestResumesThatWerePreparedLongBeforeHold(t *testing.T) {
+	t.Parallel()
 	for _, first := range protocol.Sides {
 		t.Run(first.String(), func(t *testing.T) {
 			forEachIncident(t, func(w *world, i incident) {
@@ -572,6 +584,7 @@ func TestResumesThatWerePreparedLongBeforeHold(t *testing.T) {
 
 // The resume is for a pause of that ledger alone. The other is robbed and paused before the multisig sends it.
 func TestAResumeThatWasPreparedBeforeATheftDoesNotAnswerIt(t *testing.T) {
+	t.Parallel()
 	for _, robbed := range protocol.Sides {
 		for name, between := range map[string]func(*world){"running": nil, "restarted": (*world).restart, "wiped": (*world).wipe} {
 			t.Run(robbed.String()+" "+name, func(t *testing.T) {
@@ -596,6 +609,7 @@ func TestAResumeThatWasPreparedBeforeATheftDoesNotAnswerIt(t *testing.T) {
 
 // The new branch has its own pause, stamped before the Vault's resume.
 func TestAReorgThatPutsATheftAheadOfThePausePausesTheVault(t *testing.T) {
+	t.Parallel()
 	pause := []evmtest.Tx{{From: admin, To: deployment.Brindle.Bridge, Data: vault.PackPause()}}
 	for name, layOut := range map[string]func(theft []evmtest.Tx) [][]evmtest.Tx{
 		"at the same height":  func(theft []evmtest.Tx) [][]evmtest.Tx { return [][]evmtest.Tx{theft, nil, pause} },

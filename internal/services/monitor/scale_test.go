@@ -263,6 +263,7 @@ func TestScaleBurnInAnIdleLaneHoldsUpNoStep(t *testing.T) {
 }
 
 func TestScaleMonitorKeepsUpFarFromItsNodes(t *testing.T) {
+	t.Parallel()
 	for phase := range 12 {
 		t.Run(fmt.Sprint(phase), func(t *testing.T) {
 			w := start(t)

@@ -83,6 +83,7 @@ func (w *world) overlapped(isSlow *atomic.Bool, second func(elapsed time.Duratio
 }
 
 func TestSlowQueriesDelayNoPause(t *testing.T) {
+	t.Parallel()
 	for name, tags := range map[string][2]protocol.FinalityTag{"by confirmations": {}, "by a tag": {brindle: protocol.TagFinalized}} {
 		for _, forgeAt := range []time.Duration{122 * time.Second, 130 * time.Second} {
 			t.Run(name+" "+forgeAt.String(), func(t *testing.T) {

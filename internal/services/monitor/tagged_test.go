@@ -123,6 +123,7 @@ func TestUnderATagAForgeryAmongTheWaitingEntriesIsFoundAtOnce(t *testing.T) {
 }
 
 func TestTrueEntriesThatAreDeliveredBeforeTheTag(t *testing.T) {
+	t.Parallel()
 	for name, minFinality := range map[string]time.Duration{"are proof with min_finality_time": 5 * time.Minute, "are suspicious without": 0} {
 		t.Run(name, func(t *testing.T) {
 			w := startTagged(t, 10*time.Minute, func(c *monitor.Config) { c.Brindle.MinFinalityTime.Duration = minFinality })

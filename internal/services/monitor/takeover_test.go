@@ -134,6 +134,7 @@ func TestTheFilesOfVersion1AreKeptWhole(t *testing.T) {
 }
 
 func TestATakeoverPausesNothing(t *testing.T) {
+	t.Parallel()
 	for _, first := range protocol.Sides {
 		for _, lags := range [][2]time.Duration{{0, 0}, {10 * time.Minute, 0}, {0, 10 * time.Minute}} {
 			t.Run(fmt.Sprint(first, lags), func(t *testing.T) {
@@ -166,6 +167,7 @@ func TestATakeoverPausesNothing(t *testing.T) {
 }
 
 func TestATheftIsPausedWhileOnlyOneEndIsTakenOver(t *testing.T) {
+	t.Parallel()
 	for _, side := range protocol.Sides {
 		steal := func(w *world, from common.Address) {
 			w.call(side, from, w.ends[side].Token, [2][]byte{dollar.PackTransfer(robber, wide(1)), dollar.PackMint(robber, wide(1))}[side])
@@ -198,6 +200,7 @@ func TestATheftIsPausedWhileOnlyOneEndIsTakenOver(t *testing.T) {
 
 // The token limits each transfer, so the dollars reach the Escrow in pieces.
 func TestATakeoverInSeveralTransactionsIsWatched(t *testing.T) {
+	t.Parallel()
 	for _, theft := range []string{"none", "a drain", "a drain that a gift hides"} {
 		t.Run(theft, func(t *testing.T) {
 			w := startTakeover(t)

@@ -65,6 +65,7 @@ func (n *noisy) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.L
 }
 
 func TestGarbledRepliesPauseNothingAndHideNothing(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w, side := start(t), protocol.Side(seed%2)

@@ -40,6 +40,7 @@ func (w *world) fatBlock(count int) {
 }
 
 func TestThiefIsPausedAfterABlockWhoseLogsCannotBeRead(t *testing.T) {
+	t.Parallel()
 	everything := func(uint64, common.Hash) bool { return true }
 	thefts := map[string]func(*world){
 		"beyond the source's end": func(w *world) {
@@ -176,6 +177,7 @@ func (n *stalling) Logs(ctx context.Context, query ethereum.FilterQuery) ([]type
 }
 
 func TestTheftThatBeginsWhileTheTokensLogsAreReadIsPausedInTime(t *testing.T) {
+	t.Parallel()
 	for _, inbox := range protocol.Sides {
 		t.Run(inbox.String(), func(t *testing.T) {
 			w := start(t)
@@ -210,6 +212,7 @@ func TestLaggingNodeDoesNotKeepTheTokensLogsFromBeingRead(t *testing.T) {
 
 // The logs that order the two ledgers cannot be read until the monitor has found the mint suspicious.
 func TestLogsThatFailForAMomentLoseNoProofOfAnEarlyMint(t *testing.T) {
+	t.Parallel()
 	for side, topic := range [2]common.Hash{ashgrove: bridge.DeliveredTopic, brindle: bridge.QueuedTopic} {
 		t.Run(protocol.Side(side).String(), func(t *testing.T) {
 			w := start(t)
@@ -241,6 +244,7 @@ func TestOneGarbledReplyLosesNoProofOfALossThatAGiftMakesUpFor(t *testing.T) {
 }
 
 func TestATokenThatHidesTheBooksHidesNoForgery(t *testing.T) {
+	t.Parallel()
 	for name, code := range map[string][]byte{"reverts": {byte(vm.PUSH0), byte(vm.PUSH0), byte(vm.REVERT)}, "uses all gas": {byte(vm.INVALID)}} {
 		for _, inbox := range protocol.Sides {
 			t.Run(fmt.Sprint(name, " ", inbox), func(t *testing.T) {

@@ -37,6 +37,7 @@ func (w *world) wantPausedAsUnverified(inbox protocol.Side, within time.Duration
 
 // The daily cap is 10,000,000, so the limit is 400,000 beyond the source's last entries.
 func TestATheftFromAHaltedSourceIsPausedWithTheDefaultSettings(t *testing.T) {
+	t.Parallel()
 	for _, inbox := range protocol.Sides {
 		for name, interrupt := range interruptions {
 			t.Run(fmt.Sprint(inbox, " ", name), func(t *testing.T) {
@@ -60,6 +61,7 @@ func TestATheftFromAHaltedSourceIsPausedWithTheDefaultSettings(t *testing.T) {
 }
 
 func TestARestartForgivesNothingThatIsUnverified(t *testing.T) {
+	t.Parallel()
 	for name, interrupt := range interruptions {
 		for _, isDown := range []bool{false, true} {
 			if isDown && name == "a wipe" {
@@ -106,6 +108,7 @@ func (w *world) releaseMuchAfterAHalt(lag time.Duration) {
 }
 
 func TestANodeThatIsDownOrLagsIsNoHaltedSource(t *testing.T) {
+	t.Parallel()
 	t.Run("down, and back with its old head", func(t *testing.T) {
 		w := start(t)
 		w.nodes[ashgrove].Down, w.nodes[ashgrove].Lag = true, time.Hour
@@ -140,6 +143,7 @@ func TestANodeThatIsDownOrLagsIsNoHaltedSource(t *testing.T) {
 }
 
 func TestAStuckNodeDoesNotUndoTheResumeAfterItsPause(t *testing.T) {
+	t.Parallel()
 	for name, interrupt := range interruptions {
 		t.Run(name, func(t *testing.T) {
 			w := start(t)
@@ -158,6 +162,7 @@ func TestAStuckNodeDoesNotUndoTheResumeAfterItsPause(t *testing.T) {
 }
 
 func TestAMonitorThatStartsBeforeANodeUndoesNoResume(t *testing.T) {
+	t.Parallel()
 	for _, late := range protocol.Sides {
 		t.Run(late.String(), func(t *testing.T) {
 			w := start(t)

@@ -46,6 +46,7 @@ func (w *world) runBesideASlowNode(side protocol.Side, duration time.Duration) {
 }
 
 func TestAWindDownPausesNothing(t *testing.T) {
+	t.Parallel()
 	for name, lag := range map[string]func(*world){
 		"current nodes":             func(*world) {},
 		"Ashgrove's node stops":     func(w *world) { w.nodes[ashgrove].Lag = 3 * time.Minute },
@@ -79,6 +80,7 @@ func TestAWindDownPausesNothing(t *testing.T) {
 }
 
 func TestATheftDuringAWindDownIsPaused(t *testing.T) {
+	t.Parallel()
 	for name, steal := range map[string]func(*world){
 		"a forged payout":  func(w *world) { w.forge(ashgrove, 1, w.loot(ashgrove, 900*unit)) },
 		"a forged deposit": func(w *world) { w.forge(brindle, 1, w.loot(brindle, 900*unit)) },
