@@ -24,7 +24,7 @@ one_in = $(shell echo $$(( ($(TEST_CORES) + $(1) - 1) / $(1) )))
 HEAVY_AT_ONCE := $(call one_in,8)
 # By default Go starts a package for each core, and in each a test for each core, which starves the tests that keep real time.
 PACKAGES_AT_ONCE := -p $(call one_in,6) -parallel $(call one_in,4)
-NETWORKS_AT_ONCE := -p $(call one_in,16) -parallel $(call one_in,2)
+NETWORKS_AT_ONCE := -p $(call one_in,16) -parallel $(call one_in,3)
 
 # These tests assert a limit on elapsed time. test-timed runs them one at a time, and every other tier skips them.
 TIMED := TestLosingTheLeaderCostsSecondsAndNothingElse TestAWrongClockDoesNotStopTheLedger \

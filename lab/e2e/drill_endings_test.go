@@ -125,10 +125,21 @@ func (d *drill) checkDebts(owed map[common.Address]uint64) {
 	}
 
 	d.cast(network.IssuerKey, protocol.Ashgrove, end.Token.Hex(), "unBlacklist(address)", collector.Hex())
-	d.cast(network.IssuerKey, protocol.Ashgrove, end.Bridge.Hex(), "payDebt(address)", collector.Hex())
-	if len(d.readTokenHistory().credits[credit{protocol.Ashgrove, collector, owed[collector]}]) != 1 {
-		d.t.Errorf("%s was not paid the %d of its burns", collector, owed[collector])
+	// A call pays as far as the next debt that a repair has struck, and true debts can lie between a thief's.
+	calls := 0
+	for ; calls < 10 && d.view(end, bridge.Escrow.PackOwed(collector), bridge.Escrow.UnpackOwed).Sign() > 0; calls++ {
+		d.cast(network.IssuerKey, protocol.Ashgrove, end.Bridge.Hex(), "payDebt(address)", collector.Hex())
 	}
+	var paid uint64
+	for given, blocks := range d.readTokenHistory().credits {
+		if given == (credit{protocol.Ashgrove, collector, given.amount}) {
+			paid += given.amount * uint64(len(blocks))
+		}
+	}
+	if paid == 0 || paid != owed[collector] {
+		d.t.Errorf("%d calls paid %s %d, for burns of %d", calls, collector, paid, owed[collector])
+	}
+	d.t.Logf("%d calls paid %s", calls, collector)
 	if report := d.audit(); !report.Sound || report.Backing != report.Supply {
 		d.t.Errorf("at the end:\n%s", &report)
 	}
