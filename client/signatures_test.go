@@ -29,14 +29,12 @@ func TestSignaturesOfAHeightThatAnotherLaneHasPassedCount(t *testing.T) {
 	t.Parallel()
 	w := audittest.New(t, sender)
 	c := inMemory(w)
-	c.config.Signers = w.OvertakenFeeds(sender)
-	// A status leaves out a feed that is much slower than the others, as one can be on a busy machine.
-	for tries := 1; ; tries++ {
-		got, err := c.StatusOf(t.Context(), transfer.ID{Direction: protocol.Deposits, Lane: 2, Number: 1})
-		if err == nil && got.Stage == transfer.Ready {
-			break
-		} else if err != nil || tries == 20 {
-			t.Fatalf("it is %+v: %v", got, err)
-		}
+	// With two of five down, a status waits for all of the other three, up to feedTimeout.
+	down := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(down.Close)
+	c.config.Signers = append(w.OvertakenFeeds(sender), down.URL, down.URL)
+	got, err := c.StatusOf(t.Context(), transfer.ID{Direction: protocol.Deposits, Lane: 2, Number: 1})
+	if err != nil || got.Stage != transfer.Ready {
+		t.Errorf("it is %+v: %v", got, err)
 	}
 }

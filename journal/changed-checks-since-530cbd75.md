@@ -82,4 +82,6 @@ In these rows of [contradictions.md](contradictions.md) the weaker sentence stoo
 | 17 | Half is settled. The defaults still do not suit a ledger whose blocks are smaller than a delivery |
 | 10, 13, 14, 19, 20, 21 | No user loses anything |
 
-`TestSignaturesOfAHeightThatAnotherLaneHasPassedCount` failed once under the race detector, with "2 of 3", while the host took 60% of every core. By reading, a feed missed the 25 ms that a status gives it. The test now asks up to 20 times. That has had no second reading.
+`TestSignaturesOfAHeightThatAnotherLaneHasPassedCount` failed once under the race detector, with "2 of 3", while the host took 60% of every core. By reading, a feed missed the 25 ms that a status gives it. A second reading found retries weaker, so the test lists two more signers that are down, and the status waits for all three.
+
+The same reading accepted [checks-16](bugs/checks-16.md), and only the thief's creditor may now need several calls. It notes that `TestTheftThatBeginsWhileTheTokensLogsAreReadIsPausedInTime`, which now runs beside others, reads a real deadline, so load makes it more lenient.

@@ -136,7 +136,7 @@ func (d *drill) checkDebts(owed map[common.Address]uint64) {
 			paid += given.amount * uint64(len(blocks))
 		}
 	}
-	if paid == 0 || paid != owed[collector] {
+	if isThiefs := collector == scenario.Refused(protocol.Ashgrove)[0]; paid == 0 || paid != owed[collector] || calls > 1 && !isThiefs {
 		d.t.Errorf("%d calls paid %s %d, for burns of %d", calls, collector, paid, owed[collector])
 	}
 	d.t.Logf("%d calls paid %s", calls, collector)
