@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
@@ -62,6 +63,7 @@ func read[T any](ctx context.Context, c *Client, do func(views) (T, error)) (T, 
 }
 
 func readFrom[T any](ctx context.Context, c *Client, least transfer.MinBlock, do func(views) (T, error)) (none T, _ error) {
+	var receipts [len(protocol.Sides)]sync.Map
 	for deadline := time.Now().Add(catchUpFor); ; {
 		var answer T
 		both, err := c.lookFrom(ctx, least)
@@ -69,6 +71,9 @@ func readFrom[T any](ctx context.Context, c *Client, least transfer.MinBlock, do
 			err = both.hearsay()
 		}
 		if err == nil {
+			for side, v := range both {
+				v.receipts = &receipts[side]
+			}
 			answer, err = do(both)
 		}
 		isPassing := hasReason(err, ethrpc.Moved) || hasReason(err, ethrpc.Split)

@@ -13,6 +13,8 @@ import (
 	"trestle.example/trestle/internal/chain/ethrpc"
 )
 
+var tokenTransferTopic = token.GetABI().Events["Transfer"].ID
+
 type receipt struct {
 	Block     hexutil.Uint64 `json:"blockNumber"`
 	BlockHash common.Hash    `json:"blockHash"`
@@ -24,7 +26,20 @@ type receipt struct {
 
 // receipt returns a transaction's receipt. The error is ErrNotFound if the nodes have none up to the view's block.
 func (v *view) receipt(ctx context.Context, tx common.Hash) (*receipt, error) {
-	found, err := ethrpc.Ask(ctx, v.nodes, func(r *receipt) { r.Logs = ethrpc.Comparable(r.Logs) }, "eth_getTransactionReceipt", tx)
+	if kept, isKept := v.receipts.Load(tx); isKept {
+		if err := v.holds(ctx, kept.(*receipt)); !errors.Is(err, ethrpc.ErrNotFound) {
+			return kept.(*receipt), err
+		}
+	}
+	found, err := v.fetchReceipt(ctx, tx)
+	if err == nil {
+		v.receipts.Store(tx, found)
+	}
+	return found, err
+}
+
+func (v *view) fetchReceipt(ctx context.Context, tx common.Hash) (*receipt, error) {
+	found, err := ethrpc.Ask(ctx, v.nodes, (*receipt).tidy, "eth_getTransactionReceipt", tx)
 	switch {
 	case errors.Is(err, ethrpc.ErrNotFound) || hasReason(err, ethrpc.Moved) || err != nil && ctx.Err() != nil:
 		return nil, err
@@ -35,6 +50,11 @@ func (v *view) receipt(ctx context.Context, tx common.Hash) (*receipt, error) {
 		return nil, ethrpc.ErrNotFound
 	}
 	return &found, found.decode(v)
+}
+
+// tidy leaves what the nodes must agree on. Nearly all of a delivery's logs are the token's, one for each recipient, and no answer uses those.
+func (r *receipt) tidy() {
+	r.Logs = ethrpc.Comparable(slices.DeleteFunc(r.Logs, func(log types.Log) bool { return len(log.Topics) > 0 && log.Topics[0] == tokenTransferTopic }))
 }
 
 func (r *receipt) decode(v *view) (err error) {

@@ -43,7 +43,7 @@ type oldChunk struct {
 // byOldLogs describes the transfers of version 1 in a transaction's logs, if there are any.
 func (tr *tracer) byOldLogs(ctx context.Context, source *view, logs []types.Log) (transfers []transfer.Transfer, _ error) {
 	ends, err := version1.Ends(ctx, source.Bridge, source.head.Hash)
-	logs = slices.DeleteFunc(logs, func(log types.Log) bool { return !slices.Contains(ends, log.Address) })
+	logs = slices.DeleteFunc(slices.Clone(logs), func(log types.Log) bool { return !slices.Contains(ends, log.Address) })
 	if err != nil || len(logs) == 0 {
 		return nil, err
 	}

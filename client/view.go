@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -38,6 +39,8 @@ type view struct {
 	links     memo[common.Address, ChainEnd]
 	positions memo[entryID, protocol.Position] // of the outbox
 	headers   memo[uint64, ethrpc.Header]
+	// receipts has a *receipt by its transaction. One can take megabytes, so a read that a reorg interrupts keeps them for its next view.
+	receipts *sync.Map
 }
 
 // ledgerState is the state of one ledger's contracts.
@@ -53,7 +56,7 @@ func (l *endpoint) at(head ethrpc.Header) *view { return l.through(l.nodes, head
 func (l *endpoint) through(unpinned *ethrpc.Quorum, head ethrpc.Header) *view {
 	nodes := unpinned.Linked(head)
 	return &view{
-		endpoint: l, Bridge: bridge.Bridge{RPC: nodes, End: l.End}, nodes: nodes, head: head, unpinned: unpinned,
+		endpoint: l, Bridge: bridge.Bridge{RPC: nodes, End: l.End}, nodes: nodes, head: head, unpinned: unpinned, receipts: new(sync.Map),
 		behind: l.named(ethrpc.Behind(head, 0, l.maxHeadAge, time.Now())),
 	}
 }

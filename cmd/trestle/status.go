@@ -90,7 +90,11 @@ func (w *wallet) conclude(name string, named, transfers []transfer.Transfer, wai
 		i := max(0, slices.IndexFunc(same, func(t transfer.Transfer) bool { return t.ID == was.ID }))
 		transfers = same[i : i+1]
 	}
-	if err := w.result(transfers, describe(w.file.Deployment, transfers...)); err != nil {
+	var text string
+	if !w.json { // There may be thousands.
+		text = describe(w.file.Deployment, transfers...)
+	}
+	if err := w.result(transfers, text); err != nil {
 		return err
 	}
 	return waiting.verdict(transfers...)

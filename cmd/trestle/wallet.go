@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +12,9 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/client"
@@ -117,9 +119,7 @@ func (w *wallet) warn(quote client.Quote) {
 // result prints a value as JSON, or else the text.
 func (w *wallet) result(value any, text string) error {
 	if w.json {
-		encoder := json.NewEncoder(w.out)
-		encoder.SetIndent("", "  ")
-		return encoder.Encode(value)
+		return json.MarshalEncode(jsontext.NewEncoder(w.out, jsonv1.DefaultOptionsV1(), jsontext.WithIndent("  ")), value)
 	}
 	_, err := io.WriteString(w.out, text)
 	return err

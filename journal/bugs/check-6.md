@@ -18,4 +18,8 @@ A story keeps 12 to 18 threads ready to run on four cores. Each time that this `
 
 **Change.** Stories get [twice the cores that they use](../outside-cores.md), and a late answer's verdict says how busy the cores were. No limit changed, and no verdict depends on that.
 
+**Needless work that is gone.** The command re-encoded each node's receipt to compare them, with a token's log for each recipient. It now drops those logs first. It no longer builds
+the text that `--json` discards, and keeps the receipt through a reorg of later blocks. Replies and output use a JSON library that scans faster, with the same output.
+For 4,096 mints, five alternating runs took a median of 0.74 s of CPU before and 0.32 s after. Two tests in `client/large_delivery_test.go` count the logs and the receipts, and fail without this.
+
 **Why it is open.** The check has not been run whole since. The two late audits did not recur, and `peak`, with its deliveries of 9,000, was not played.

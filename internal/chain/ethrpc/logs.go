@@ -1,14 +1,14 @@
 package ethrpc
 
 import (
-	"bytes"
-	"encoding/json"
 	"errors"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/math"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // A log's Index has its transaction's place in the block above the node's logIndex.
@@ -37,18 +37,17 @@ type wireLog struct {
 	Removed   bool                 `json:"removed"`
 }
 
-// UnmarshalJSON decodes one log at a time, so that a long list of things that are no logs takes no memory.
-func (l *LogList) UnmarshalJSON(text []byte) error {
-	list := json.NewDecoder(bytes.NewReader(text))
+// UnmarshalJSONFrom decodes one log at a time, so that a long list of things that are no logs takes no memory.
+func (l *LogList) UnmarshalJSONFrom(list *jsontext.Decoder) error {
 	*l = LogList{}
-	if opening, err := list.Token(); err != nil || opening == nil {
+	if opening, err := list.ReadToken(); err != nil || opening.Kind() == jsontext.KindNull {
 		return err
-	} else if opening != json.Delim('[') {
+	} else if opening.Kind() != jsontext.KindBeginArray {
 		return errors.New("the node sent logs that are no list")
 	}
-	for list.More() {
+	for list.PeekKind() != jsontext.KindEndArray {
 		var w wireLog
-		if err := list.Decode(&w); err != nil {
+		if err := json.UnmarshalDecode(list, &w); err != nil {
 			return err
 		}
 		if w.Address == nil || w.Topics == nil || w.Data == nil || w.Tx == nil {
@@ -66,5 +65,6 @@ func (l *LogList) UnmarshalJSON(text []byte) error {
 		}
 		*l = append(*l, log)
 	}
-	return nil
+	_, err := list.ReadToken()
+	return err
 }

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/rpc"
+	json "github.com/go-json-experiment/json/v1" // It reads long replies several times as fast as encoding/json.
 )
 
 // SECURITY: a node must not be able to exhaust a program's memory. A limit on a message's bytes does not do that alone, since two
@@ -64,10 +64,6 @@ func callOver(ctx context.Context, l link, id uint64, result any, method string,
 func decodeBounded(text []byte, into any) error {
 	if bytes.Count(text, []byte(","))+bytes.Count(text, []byte("["))+bytes.Count(text, []byte("{")) > freeValues+len(text)/bytesPerValue {
 		return errors.New("the reply has more values than any true one of its length")
-	}
-	if own, ok := into.(**LogList); ok && string(text) != "null" { // This spares the longest replies two passes.
-		*own = new(LogList)
-		return (*own).UnmarshalJSON(text)
 	}
 	return json.Unmarshal(text, into)
 }

@@ -3,12 +3,12 @@ package ethrpc
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 
 	"github.com/ethereum/go-ethereum/rpc"
+	json "github.com/go-json-experiment/json/v1"
 )
 
 // SECURITY: only longAtOnce of a node's replies are read beyond longReplyBytes at a time, however many requests are open.
