@@ -15,7 +15,7 @@ Three independent reviews, by models, read and tested it. None found a way to lo
 | A small bucket that refills within a block counted as fast, and a rival kept a burn out of it for 40 hours | A refill counts as at least 12 s |
 | Under a very slow bucket, or across a later move, the bound does not hold | Both are among its stated assumptions |
 | Under a claim, what is shown as left of the cap is lane 0's room | Stated in the manual |
-| Three more contracts are no dead ends | Open: [vault-2](bugs/vault-2.md) |
+| Three more contracts are no dead ends | Fixed: [vault-2](bugs/vault-2.md) |
 
 The simulation then found that a first delivery in three lanes could run out of gas under a tight `max_tx_gas` (seed 4600473). The coordinator now allows 50,000 for each lane after the first.
 Its oracle also learned two causes of a revert: a rival's claim (1000000578), and a claim's last hour that begins while a batch is in flight (4600153).

@@ -32,9 +32,13 @@ type End struct {
 	Custodian common.Address `toml:"custodian,omitzero" json:"custodian,omitzero"`
 	Reader    common.Address `toml:"reader,omitzero"    json:"reader,omitzero"`
 	Sponsor   common.Address `toml:"sponsor,omitzero"   json:"sponsor,omitzero"`
+	// Governance, References and Slot are named only so that nothing is sent to them. A file of commit 530cbd75 lacks them.
+	Governance common.Address `toml:"governance,omitzero" json:"governance,omitzero"`
+	References common.Address `toml:"references,omitzero" json:"references,omitzero"`
+	Slot       common.Address `toml:"slot,omitzero"       json:"slot,omitzero"` // the newest, even if a move has put it out of use
 	// Earlier lists the ends that served Inbox before Bridge, oldest first.
 	Earlier []common.Address `toml:"earlier_bridges,omitempty" json:"earlier_bridges,omitempty"`
-	// EarlierHelpers lists the Readers and Sponsors of those ends, so that nothing is sent to them.
+	// EarlierHelpers lists the Readers, Sponsors and Slots of those ends, so that nothing is sent to them.
 	EarlierHelpers []common.Address `toml:"earlier_helpers,omitempty" json:"earlier_helpers,omitempty"`
 	// DeployedAt is the block that created the first of those ends. Nobody needs to read logs before it.
 	DeployedAt uint64 `toml:"deployed_at" json:"deployed_at"`
@@ -51,9 +55,10 @@ type End struct {
 // Ends lists every Vault or Minter of this ledger, oldest first.
 func (e End) Ends() []common.Address { return append(slices.Clip(e.Earlier), e.Bridge) }
 
-// Helpers lists the Inbox, and every Reader and Sponsor. Both ends are created with them as dead ends.
+// Helpers lists the contracts around the ends, but for the custodian. Both ends are created with them as dead ends.
 func (e End) Helpers() []common.Address {
-	return append([]common.Address{e.Inbox, e.Reader, e.Sponsor}, e.EarlierHelpers...)
+	all := append([]common.Address{e.Inbox, e.Reader, e.Sponsor, e.Governance, e.References, e.Slot}, e.EarlierHelpers...)
+	return slices.DeleteFunc(all, func(helper common.Address) bool { return helper == common.Address{} })
 }
 
 // Predecessor returns the end that Bridge replaces, or zero.

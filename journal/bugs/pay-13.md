@@ -15,4 +15,4 @@ Test: make build sdk && go test -C lab ./e2e -count 1 -run 'EveryInterfaceRefuse
 
 **In the contracts.** A successor's file lists earlier Readers and Sponsors in `earlier_helpers`. The clients refuse those too, and both ends are created with every contract of the file as a dead end. `TestDrillOfAMove` tries a burn to each of Ashgrove's.
 
-**What is left.** A call that bypasses the clients can still pay a Governance, References, Slot or Executor, which the file does not name. Nothing records the helpers that a move by an earlier release left behind.
+**What is left.** A direct call to a Governance, References or Slot is [vault-2](vault-2.md). Nothing records the helpers that a move by an earlier release left behind.

@@ -182,13 +182,14 @@ await play({
       ['deposits', 'brindle'],
       ['payouts', 'ashgrove'],
     ] as const) {
-      const alone = { ...config, [destination]: undefined, api: [] }
+      const older = { ...deployment[destination], governance: undefined, references: undefined, slot: undefined }
+      const alone = { ...config, deployment: { ...deployment, [destination]: older }, [destination]: undefined, api: [] }
       const ordinary = { account, order: { direction, to, amount: '1', numbered: { series: 'ordinary', number: 1 } } }
       await assert.rejects(send(createTrestle(alone), ordinary), { code: 'invalid_config' })
       await assert.rejects(send(createTrestle({ ...alone, api: `${config.api}/nowhere` }), ordinary), { code: 'cannot_tell' })
-      const informed = createTrestle({ ...alone, deployment: { ...deployment, ashgrove, brindle } })
+      const informed = createTrestle({ ...alone, deployment })
       await send(informed, ordinary)
-      const clients = [informed, createTrestle({ ...config, api: [] }), createTrestle({ ...config, [destination]: undefined })]
+      const clients = [informed, createTrestle({ ...config, api: [] }), createTrestle({ ...alone, api: config.api })]
       for (const contract of contracts) {
         const order = { direction, to: contract as Address, amount: '1', numbered: { series: 'ordinary', number: 2 } }
         for (const client of clients) await assert.rejects(send(client, { account, order }), refusal)

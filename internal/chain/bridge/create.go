@@ -80,10 +80,12 @@ func (l Layout) End(before protocol.End) protocol.End {
 	end := before
 	end.Bridge, end.CreatedIn = l.Address(EndPart), nil
 	end.Reader, end.Sponsor = cmp.Or(l.Address(ReaderPart), end.Reader), cmp.Or(l.Address(SponsorPart), end.Sponsor)
+	end.Governance, end.References = cmp.Or(l.Address(GovernancePart), end.Governance), cmp.Or(l.Address(ReferencesPart), end.References)
+	end.Slot = cmp.Or(l.Address(SlotPart), end.Slot)
 	if before.Inbox != (common.Address{}) {
 		end.Earlier = before.Ends()
-		for _, helper := range []common.Address{before.Reader, before.Sponsor} {
-			if helper != (common.Address{}) && !slices.Contains(end.Helpers(), helper) {
+		for _, helper := range before.Helpers() {
+			if !slices.Contains(end.Helpers(), helper) {
 				end.EarlierHelpers = append(slices.Clip(end.EarlierHelpers), helper)
 			}
 		}

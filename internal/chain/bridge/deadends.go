@@ -9,14 +9,14 @@ import (
 )
 
 // IsDeadEnd reports whether nobody could spend what an address gets: it is zero, or a contract of the bridge on either ledger.
-// A deployment file does not name Governance, References and Slot, so pass each ledger's status, or nil if it is not known.
+// An older deployment file does not name Governance, References and Slot, so pass each ledger's status, or nil if it is not known.
 //
 // SECURITY: this is the one list of such recipients. The SDK's copy is checkRecipient, and TestEveryInterfaceRefusesTheBridgesOwnContracts
 // holds both to it.
 func IsDeadEnd(d protocol.Deployment, to common.Address, statuses ...*Status) bool {
 	isInFile := func(e protocol.End) bool {
-		return slices.Contains(e.Earlier, to) || slices.Contains(e.EarlierHelpers, to) ||
-			slices.Contains([]common.Address{{}, e.Bridge, e.Token, e.Custodian, e.Inbox, e.Reader, e.Sponsor, e.Version1}, to)
+		return slices.Contains(e.Earlier, to) || slices.Contains(e.Helpers(), to) ||
+			slices.Contains([]common.Address{{}, e.Bridge, e.Token, e.Custodian, e.Version1}, to)
 	}
 	return isInFile(d.Ashgrove) || isInFile(d.Brindle) || slices.ContainsFunc(statuses, func(s *Status) bool {
 		return s != nil && (to == s.Contracts.Governance || to == s.Contracts.References || to == s.Contracts.Slot)

@@ -62,6 +62,8 @@ func (d *ledgerDeployer) layOut(ctx context.Context, plan Plan) error {
 		return err
 	}
 	d.layout = bridge.Layout{Deployer: d.key.Address(), Parts: d.settings.Parts()}
+	kept := d.settings.Inherited // The predecessor's file may not name these.
+	d.local.Governance, d.local.References, d.local.Slot = kept.Governance, kept.References, cmp.Or(kept.Slot, d.local.Slot)
 	d.local = d.layout.End(d.local)
 	if slices.Contains(d.layout.Parts, bridge.SlotPart) && len(plan.Coordinators) == 0 {
 		d.logf("the plan has no coordinators, so deliveries here will be slow until `trestle admin list-coordinator` has listed them")

@@ -164,6 +164,11 @@ func (c Contract) VerifyCreation(ctx context.Context) error {
 			return fmt.Errorf("what created the %s at %s %w", creation.Name, claimed.Address(part), ErrNotOurs)
 		}
 	}
+	for _, part := range []bridge.Part{bridge.GovernancePart, bridge.ReferencesPart, bridge.SlotPart} {
+		if helper := claimed.Address(part); helper != (common.Address{}) && !slices.Contains(c.local.Helpers(), helper) {
+			return fmt.Errorf("the %s %w: it would send money to the bridge's contract %s", c.side.Contract(), ErrNotOurs, helper)
+		}
+	}
 	if len(c.local.Earlier) == 0 && found[c.local.Bridge].block != c.local.DeployedAt {
 		return fmt.Errorf("the %s: in block %d, %w", c.side.Contract(), c.local.DeployedAt, ErrNoCreation)
 	}

@@ -218,6 +218,7 @@ func (w *World) Deploy() {
 		settings[side].Inherited.Governance = w.partOf(side, bridge.Endpoint.PackGovernance())
 		layouts[side] = bridge.Layout{Deployer: common.Address{0x02, 0xd0, byte(side), w.deployments}, Parts: settings[side].Parts()}
 		*end = layouts[side].End(w.Old.End(side))
+		end.Governance = settings[side].Inherited.Governance
 		end.DeployedAt = w.Source(side.Outbound()).Tip().Number + 1 + uint64(slices.Index(layouts[side].Parts, bridge.EndPart))
 	}
 	for i, end := range ends {
