@@ -33,6 +33,7 @@ type Chain struct {
 	mu        sync.Mutex
 	end       LinkHash
 	open      []*openBatch // Those that are not settled. Its elements never change, so a copy of the slice stays good.
+	yielding  *openBatch   // the last that GiveWay covers
 	trouble   error
 	isRefused bool
 	// gasCap falls each time that a node refuses a transaction for its gas.
@@ -58,6 +59,7 @@ func (ch *Chain) End() LinkHash {
 // Add queues a batch for Run, and keeps its slice. If the ledger would reject some of its orders by the time it is sent, it goes without them,
 // and without any that no longer fit.
 // Once its link is in a final block, Run calls settled with the indexes of the orders that it did not pay, and never will.
+// Orphans says whether a copy that a reorg has dropped had them delivered.
 func (ch *Chain) Add(batch LinkedBatch, settled func(unpaid []int)) error {
 	switch {
 	case batch.Link.ID == common.Hash{}:
@@ -101,11 +103,21 @@ func (ch *Chain) EmptyBatch(ctx context.Context) (_ LinkedBatch, waiting int, _ 
 	return LinkedBatch{Link: NewLink(ch.End()), After: final}, waiting, err
 }
 
-// holdsUpEmpty reports whether a batch without orders follows an open one.
-func (ch *Chain) holdsUpEmpty(b *openBatch) bool {
+// GiveWay has each batch that has been added go without its orders if the ledger rejects it, as in a pause.
+// That uses up its link, so no copy of it can run afterwards.
+func (ch *Chain) GiveWay() {
 	ch.mu.Lock()
 	defer ch.mu.Unlock()
-	return slices.ContainsFunc(ch.open[slices.Index(ch.open, b)+1:], func(later *openBatch) bool { return len(later.Orders) == 0 })
+	if len(ch.open) > 0 {
+		ch.yielding = ch.open[len(ch.open)-1]
+	}
+}
+
+// givesWay reports whether GiveWay covers an open batch, or one without orders follows it.
+func (ch *Chain) givesWay(b *openBatch) bool {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	return slices.ContainsFunc(ch.open[slices.Index(ch.open, b):], func(later *openBatch) bool { return later == ch.yielding || len(later.Orders) == 0 })
 }
 
 // Trouble returns what kept Run's last attempt from sending a batch, or nil.

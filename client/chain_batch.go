@@ -43,7 +43,6 @@ type LinkedBatch struct {
 	After uint64
 	// Delivered, unless it is nil, is asked before the batch is sent after a repair of the bridge, in some block. It returns the references of the orders
 	// whose transfers were carried out before a reorg dropped the batch. The batch goes without those, and reports them as unpaid.
-	// It is also asked before the batch goes without any order, which an error prevents.
 	Delivered func(ctx context.Context, repairedAt uint64) (map[common.Hash]bool, error)
 }
 
@@ -129,11 +128,11 @@ func (ch *Chain) stepFor(ctx context.Context, at *view, b *openBatch, ahead prot
 	}
 	if len(b.Orders) > 0 {
 		next, err := ch.payingStep(ctx, at, state, b, ahead)
-		if !errors.Is(err, ErrRefused) || !ch.holdsUpEmpty(b) {
+		if !errors.Is(err, ErrRefused) || !ch.givesWay(b) {
 			return next, err
 		}
 	}
-	return ch.estimated(ctx, at, b, LinkedBatch{Link: b.Link})
+	return ch.estimated(ctx, at, LinkedBatch{Link: b.Link})
 }
 
 // payingStep is stepFor for a batch that keeps the orders which the ledger would take.
@@ -160,7 +159,7 @@ func (ch *Chain) payingStep(ctx context.Context, at *view, state ledgerState, b 
 		}
 		due.Orders = slices.DeleteFunc(slices.Clone(b.Orders), func(o LinkedOrder) bool { return isDelivered[o.Ref] })
 	}
-	next, err := ch.estimated(ctx, at, b, due)
+	next, err := ch.estimated(ctx, at, due)
 	if !ethrpc.IsRevert(err) {
 		return next, err
 	}
@@ -175,7 +174,7 @@ func (ch *Chain) payingStep(ctx context.Context, at *view, state ledgerState, b 
 			payable.Orders = append(payable.Orders, due.Orders[i])
 		}
 	}
-	if next, err = ch.estimated(ctx, at, b, payable); ethrpc.IsRevert(err) {
+	if next, err = ch.estimated(ctx, at, payable); ethrpc.IsRevert(err) {
 		err = at.rejection(err)
 	}
 	return next, err
@@ -183,7 +182,7 @@ func (ch *Chain) payingStep(ctx context.Context, at *view, state ledgerState, b 
 
 // estimated returns the call of all or part of a batch. That reverts until the batch before it has run, so the estimate is of a call that follows
 // the ledger's last link instead.
-func (ch *Chain) estimated(ctx context.Context, at *view, whole *openBatch, b LinkedBatch) (step, error) {
+func (ch *Chain) estimated(ctx context.Context, at *view, b LinkedBatch) (step, error) {
 	from := ch.key.Address()
 	last, err := at.lastLink(ctx, from)
 	if err != nil {
@@ -196,12 +195,6 @@ func (ch *Chain) estimated(ctx context.Context, at *view, whole *openBatch, b Li
 	}
 	mostGas := ch.mostGas(at)
 	b.Orders = fitting(limits, b.Orders[:fitLinked(b.Orders, b.Instant, mostGas*3/2)], mostGas)
-	// SECURITY: the orders that are left out will count as unpaid. If a reorg has dropped the batch, only the repair says which of them are.
-	if len(b.Orders) < len(whole.Orders) && whole.Delivered != nil && !whole.Instant {
-		if _, err := whole.Delivered(ctx, state.RepairedAt); err != nil {
-			return step{}, err
-		}
-	}
 	orders, texts := ch.unpack(b.Orders)
 	found, err := at.lookUpTexts(ctx, texts)
 	if err != nil {

@@ -22,6 +22,9 @@ type Orphan struct {
 	Amount  protocol.Amount
 	Outcome protocol.Outcome
 	Tx      common.Hash // on the destination
+	Number  uint64      // in its lane
+	// IsEarlier means that it was carried out well before the block that Orphans was given, by the two ledgers' clocks.
+	IsEarlier bool
 }
 
 // Orphans is what the repairs since some block have left.
@@ -74,8 +77,12 @@ func (c *Client) Orphans(ctx context.Context, source protocol.Side, sender commo
 				return found, err
 			}
 			for _, e := range left {
+				isEarlier, err := s.isWellBefore(ctx, e.block, after)
+				if err != nil {
+					return found, err
+				}
 				if e.Kind != protocol.Refund {
-					found.List = append(found.List, Orphan{e.Sender, e.Recipient, e.Amount, e.Outcome, e.Tx})
+					found.List = append(found.List, Orphan{e.Sender, e.Recipient, e.Amount, e.Outcome, e.Tx, e.number, isEarlier})
 				}
 			}
 		}
@@ -85,6 +92,17 @@ func (c *Client) Orphans(ctx context.Context, source protocol.Side, sender commo
 		}
 		return found, err
 	})
+}
+
+// isWellBefore reports whether a block of the destination is older than one of the source, by more than their clocks can differ.
+func (s *snapshot) isWellBefore(ctx context.Context, delivery, sent uint64) (bool, error) {
+	const slack = 120 // seconds
+	first, err := s.destination.header(ctx, delivery)
+	if err != nil {
+		return false, err
+	}
+	second, err := s.source.header(ctx, sent)
+	return first.Time+slack < second.Time, err
 }
 
 // repairsSince returns the destination's repairs since the time of a block of the source, oldest first.
@@ -147,4 +165,26 @@ func (r *repair) voidsAhead(lane int) (ids []transfer.ID) {
 		}
 	}
 	return ids
+}
+
+// PaidByLinks returns the references that a sender's chain has paid up to a link. It may lack those of some block and the ones before it.
+func (c *Client) PaidByLinks(ctx context.Context, side protocol.Side, sender common.Address, after uint64, end ChainEnd) (map[common.Hash]bool, error) {
+	isPaid := map[common.Hash]bool{}
+	if end.Block <= after {
+		return isPaid, nil
+	}
+	for links, err := range c.LinksBack(ctx, side, sender, end) {
+		if err != nil {
+			return nil, err
+		}
+		for _, link := range links {
+			for _, payment := range link.Payments {
+				isPaid[payment.Ref] = true
+			}
+		}
+		if links[len(links)-1].Previous.Block <= after {
+			break
+		}
+	}
+	return isPaid, nil
 }

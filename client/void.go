@@ -115,6 +115,8 @@ type rewound struct {
 	protocol.Entry
 	transfer.Copy
 	refund uint64 // its number, if the entry was skipped
+	// These are the entry's number, and the block that delivered it.
+	number, block uint64
 }
 
 // voidedBy returns the repair since which an entry has been void, as of a block. A later one may have marked it again.
@@ -193,7 +195,7 @@ func (s *snapshot) rewoundIn(ctx context.Context, r repair, lane int) (entries [
 		}
 		for ; number <= last; number++ {
 			result := run.Results[number-run.First()]
-			entries = append(entries, rewound{run.Entry(number), transfer.Copy{Tx: run.Tx, Outcome: result.Outcome}, result.Refund})
+			entries = append(entries, rewound{run.Entry(number), transfer.Copy{Tx: run.Tx, Outcome: result.Outcome}, result.Refund, number, run.Block})
 		}
 	}
 	return entries, nil

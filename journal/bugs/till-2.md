@@ -7,8 +7,8 @@ Test: go test ./internal/services/gateway/treasury -run TestADroppedBatchLeavesO
 
 **Cause.** Only one of the ways in which a batch loses payments asked whether they had been delivered.
 
-**Fix.** The one function that builds a batch's call asks, whenever any payment is left out.
+**Fix.** A payment that any batch has left out goes back to its queue only after that question, since [yard-1b](yard-1b.md).
 
 **Test.** It fails without the fix. The case on the real programs has not been run again.
 
-**Cost.** During an incident, such a batch and those behind it wait for the repair. By reading, a delivery that lands only after the batch has been sent again is still not seen.
+**Cost.** During an incident, such a payment waits for the repair.

@@ -9,12 +9,12 @@ Test: go test ./internal/services/gateway/treasury -run TestADeliveryThatTheGate
 A dropped batch of burns could also give way to an empty one in the pause, which queued its payments again.
 
 **Fix.** Before any of those three, the gateway reads what the repair rewound and did not void. It gives those deliveries to the dropped payments in the order of its chain, and ends each as `voided`, with `void_paid` or `void_owed`.
-Until the repair, it does none of the three.
+Until the repair, it queues none of those payments again.
 
-**What it left** is in [till-1](till-1.md), [till-2](till-2.md) and the open [yard-1b](yard-1b.md).
+**What it left** is in [till-1](till-1.md), [till-2](till-2.md) and [yard-1b](yard-1b.md).
 
 **Test.** All three cases fail without the fix.
 
-**Cost.** With such a batch open, a recovery waits for the repair. With a batch of burns that a pause has caught, failures and cancellations do too, and need Ashgrove's nodes.
+**Cost.** With such a batch open, a recovery waits for the repair.
 
 The case that first showed it now passes on the real programs.

@@ -1,13 +1,17 @@
-Status: open
+Status: fixed
 Test: go test ./internal/services/gateway/treasury -run 'TestADroppedTransactionThatANodeKept|TestAnothersLikeBurn'
 
-# Around a repair, a gateway's payment can still be made twice, or be called paid wrongly
+# Around a repair, a gateway's payment could be made twice, or be called paid wrongly
 
-**Found by** an independent reading of the fix of [yard-1](yard-1.md). Both cases need a theft, or a reorg deeper than a lane. Neither has been shown on the real programs.
+**Found by** an independent reading of the fix of [yard-1](yard-1.md). Both cases need a theft, or a reorg deeper than a lane. Neither was shown on the real programs.
 
-| Case | Cause | Fix left to try |
+| Case | Cause | Fix |
 | --- | --- | --- |
-| A node keeps a dropped transaction whose payment was delivered, and includes it after the repair | Its link has not run, so the ledger takes it | Run that link without payments during the pause, and keep them from the queue until the repair |
-| A payout that was sealed and never sent ends as `void_paid` | Another's burn of that amount to that recipient was delivered and rewound, and a burn's entry names no sender | Pass over deliveries from before the batch was sealed, and say `void_unknown` where the gateway never saw its own in a block |
+| A node kept a dropped transaction whose payment was delivered, and included it after the repair | Its link had not run, so the ledger took it | In the pause of an incident, the open batches run without their payments. What any batch leaves out is queued again only once the ledgers agree, and a repair has not let it stand |
+| A payout that was sealed and never sent ended as `void_paid` | Another's burn of that amount to that recipient was delivered and rewound, and a burn's entry names no sender | A batch keeps the number under which each payment was last seen. Only that number gives `void_paid`. Another gives `void_unknown`, unless it was delivered over two minutes before the sealing: then the payout is sent |
 
-**Until then.** After a repair, compare the gateway's `voided` payments with the audit.
+**What it left** is in the open [yard-1c](yard-1c.md).
+
+**Test.** Both were expected failures before the fix. They now also cover a kept burn and an early delivery.
+
+**Cost.** One empty transaction for each batch that an incident catches. A `void_unknown` payment needs a person. Failures and cancellations no longer wait for the repair.

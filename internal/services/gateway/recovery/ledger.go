@@ -4,14 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/services/gateway/treasury"
 	"trestle.example/trestle/protocol"
 )
 
@@ -37,7 +36,7 @@ type ledger struct {
 }
 
 func (l *ledger) recover(ctx context.Context) error {
-	for _, step := range []func(context.Context) error{l.cut, l.listUnsettled, l.readBack, l.endOrphans, l.requeueUnsettled} {
+	for _, step := range []func(context.Context) error{l.cut, l.listUnsettled, l.readBack, l.requeueUnsettled} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -148,18 +147,6 @@ func (l *ledger) joins(ctx context.Context, link client.LinkHash) (bool, error) 
 	return true, l.listUnsettled(ctx)
 }
 
-// endOrphans deals with the batches that readBack has not met because a reorg has dropped them.
-func (l *ledger) endOrphans(ctx context.Context) error {
-	if len(l.unsettled) == 0 {
-		return nil
-	}
-	orphans, err := l.Client.Orphans(ctx, l.side, l.Key.Address(), l.after)
-	if err != nil {
-		return err
-	}
-	return l.Store.EndOrphans(ctx, l.side, slices.Min(slices.Collect(maps.Values(l.unsettled))), orphans)
-}
-
 // requeueUnsettled deals with the batches that readBack has not met. They have not run, and now never can.
 func (l *ledger) requeueUnsettled(ctx context.Context) error {
 	for _, number := range l.unsettled {
@@ -174,20 +161,30 @@ func (l *ledger) requeueUnsettled(ctx context.Context) error {
 	return nil
 }
 
-// unpaid returns the members of a batch that are not among some payments.
-func (l *ledger) unpaid(ctx context.Context, number int64, paid []client.TaggedPayment) (seqs []int64, _ error) {
+// unpaid returns the members of a batch that are not among some payments, and that were not delivered before a reorg dropped it.
+func (l *ledger) unpaid(ctx context.Context, number int64, paid []client.TaggedPayment) ([]int64, error) {
+	batch, err := l.Store.Batch(ctx, number)
+	if err == nil && batch.Route != store.Instant && len(missingFrom(paid, batch)) > 0 {
+		if _, err = treasury.EndOrphans(ctx, l.Client, l.Store, l.side, l.Key.Address(), batch.After); err == nil {
+			batch, err = l.Store.Batch(ctx, number)
+		}
+	}
+	seqs := missingFrom(paid, batch)
+	l.requeued += len(seqs)
+	return seqs, err
+}
+
+func missingFrom(paid []client.TaggedPayment, batch store.Batch) (seqs []int64) {
 	isPaid := make(map[common.Hash]bool, len(paid))
 	for _, payment := range paid {
 		isPaid[payment.Ref] = true
 	}
-	batch, err := l.Store.Batch(ctx, number)
 	for i := range batch.Members {
 		if m := &batch.Members[i]; !isPaid[m.Ref] && !m.WasDelivered() {
 			seqs = append(seqs, m.Seq)
 		}
 	}
-	l.requeued += len(seqs)
-	return seqs, err
+	return seqs
 }
 
 func (l *ledger) save(ctx context.Context, to store.Recovery, found []store.Found, unpaid map[int64][]int64) error {

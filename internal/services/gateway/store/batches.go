@@ -143,6 +143,9 @@ func (t *session) apply(b Batch, changes map[int64]payments.Progress) error {
 	for i := range b.Members {
 		m := &b.Members[i]
 		if next, isNamed := changes[m.Seq]; isNamed && !m.hasLeft() && !m.Progress.Status.Ended() && !isSameProgress(m.Progress, next) {
+			if next.Status == payments.Sending {
+				m.Dropped = m.lastNumber()
+			}
 			m.Progress, made = next, append(made, change{m.Seq, next})
 		}
 	}
@@ -183,6 +186,9 @@ func (t *session) endOf(b *Batch) int64 {
 
 // A member that has gone back to its queue stays in the stored batch, but callers are not shown it.
 func (m Member) hasLeft() bool { return m.Progress.Status == payments.Queued }
+
+// lastNumber is that of the member's transfer when it was last seen in a block, or 0 if it never was.
+func (m Member) lastNumber() uint64 { return cmp.Or(m.Progress.Transfer.Number, m.Dropped) }
 
 func (b Batch) withoutLeavers() Batch {
 	b.Members = slices.DeleteFunc(b.Members, Member.hasLeft)

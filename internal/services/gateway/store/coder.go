@@ -98,13 +98,18 @@ func list[T any](c *coder, items *[]T, each func(*T)) {
 	}
 }
 
-func (c *coder) flag(isSet *bool) {
-	var bit uint8
-	if *isSet {
-		bit = 1
+// flag codes up to seven flags in one byte.
+func (c *coder) flag(flags ...*bool) {
+	var bits uint8
+	for i, isSet := range flags {
+		if *isSet {
+			bits |= 1 << i
+		}
 	}
-	if number(c, &bit); c.isReading {
-		*isSet = bit == 1
+	if number(c, &bits); c.isReading {
+		for i, isSet := range flags {
+			*isSet = bits&(1<<i) != 0
+		}
 	}
 }
 

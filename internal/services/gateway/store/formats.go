@@ -99,10 +99,13 @@ type change struct {
 
 // batchProgressFormat is the rest of a batch. It is read after batchFormat.
 func batchProgressFormat(c *coder, b *Batch) {
-	c.flag(&b.IsCarried)
+	hasDropped := slices.ContainsFunc(b.Members, func(m Member) bool { return m.Dropped != 0 })
+	c.flag(&b.IsCarried, &hasDropped)
 	var series progressSeries
 	for i := range b.Members {
-		series.next(c, &b.Members[i].Progress)
+		if series.next(c, &b.Members[i].Progress); hasDropped {
+			number(c, &b.Members[i].Dropped)
+		}
 	}
 }
 

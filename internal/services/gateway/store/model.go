@@ -63,6 +63,8 @@ type Member struct {
 	Amount    protocol.Amount
 	Ref       common.Hash
 	Progress  payments.Progress
+	// Dropped is the number that its transfer had before a reorg took that back, or 0.
+	Dropped uint64
 }
 
 // Batch is payments that are sent together. It is on disk before anything is signed for it, so any replica may send it at any time.

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -32,12 +34,49 @@ func (s *Store) BatchAfter(ctx context.Context, side protocol.Side, link client.
 // orphansLeft are those that no payment has been given, in order.
 type orphansLeft map[likePayments][]client.Orphan
 
-// EndOrphans voids the treasury's payments that were carried out before a reorg dropped their batches, the first of which has some number.
-// It may be repeated.
+// FirstUnsettled returns the first of a ledger's linked batches that has yet to be carried, or that follows a link. Its Number is 0 if there is none.
+func (s *Store) FirstUnsettled(ctx context.Context, side protocol.Side, link client.LinkHash) (first Batch, _ error) {
+	from, err := s.BatchAfter(ctx, side, link)
+	if err != nil {
+		return first, err
+	}
+	uncarried, err := s.firstUncarried(ctx, side)
+	if err != nil {
+		return first, err
+	}
+	err = s.walkCrossing(ctx, side, min(cmp.Or(from, uncarried), uncarried), true, func(b Batch) bool {
+		if b.Link != (client.Link{}) {
+			first = b
+		}
+		return first.Number == 0
+	})
+	return first, err
+}
+
+// firstUncarried returns the highest number if all the treasury's batches on a ledger are carried.
+func (s *Store) firstUncarried(ctx context.Context, side protocol.Side) (int64, error) {
+	const perPage = 4_000
+	for after := int64(0); ; {
+		page, err := s.OpenHeads(ctx, after, perPage)
+		if err != nil || len(page) == 0 {
+			return math.MaxInt64, err
+		}
+		for _, head := range page {
+			if after = head.Number; !head.IsCarried && head.Route < SponsoredDeposits && head.Route.Source() == side {
+				return head.Number, nil
+			}
+		}
+	}
+}
+
+// EndOrphans voids the treasury's payments that were carried out before a reorg dropped them. Those are in the batches from some number on,
+// and are not among the references that the chain had paid by the repair. It may be repeated.
 //
 // SECURITY: the gateway need not have seen a delivery, and takes back any status but an end once the source lacks the payment.
-func (s *Store) EndOrphans(ctx context.Context, side protocol.Side, first int64, orphans client.Orphans) error {
-	return s.endOrphans(ctx, side, first, orphans, func(b *Batch, _ *Member) bool { return b.Link != client.Link{} })
+func (s *Store) EndOrphans(ctx context.Context, side protocol.Side, first int64, isPaid map[common.Hash]bool, orphans client.Orphans) error {
+	return s.endOrphans(ctx, side, first, orphans, func(b *Batch, m *Member) bool {
+		return b.Link != client.Link{} && !isPaid[m.Ref] && m.Progress.Source.Block <= orphans.RepairedAt
+	})
 }
 
 // EndOrphanedOrders is EndOrphans for those of a batch's orders that are in no block.
@@ -125,17 +164,29 @@ func (left orphansLeft) passOverEnded(side protocol.Side, members []Member) {
 }
 
 // giveTo ends the first of like members, since those share a lane and were carried out in order.
+//
+// SECURITY: a burn that the gateway has not seen under an orphan's number may or may not be that orphan. It is neither called paid nor sent again.
 func (left orphansLeft) giveTo(side protocol.Side, members []Member) map[int64]payments.Progress {
 	changes := map[int64]payments.Progress{}
 	for i := range members {
-		if m := &members[i]; left.mayHave(side, m) {
-			like := likeOf(side, m)
-			o, why := left[like][0], payments.Reason{Code: "void_paid", Message: "It was carried out, and then a reorg dropped it from its source. A repair has let that stand."}
-			if left[like] = left[like][1:]; o.Outcome == protocol.Parked {
-				why.Code = "void_owed"
-			}
-			changes[m.Seq] = payments.Progress{Status: payments.Voided, Reason: why, Destination: payments.Tx{Hash: o.Tx}}
+		m := &members[i]
+		like := likeOf(side, m)
+		at := slices.IndexFunc(left[like], func(o client.Orphan) bool { return o.Number == m.lastNumber() })
+		isOwn := at >= 0 || side == protocol.Ashgrove
+		if at < 0 {
+			at = slices.IndexFunc(left[like], func(o client.Orphan) bool { return isOwn || !o.IsEarlier })
 		}
+		if at < 0 {
+			continue
+		}
+		o, why := left[like][at], payments.Reason{Code: "void_paid", Message: "It was carried out, and then a reorg dropped it from its source. A repair has let that stand."}
+		if left[like] = slices.Delete(left[like], at, at+1); !isOwn {
+			why = payments.Reason{Code: "void_unknown", Message: "A repair has let stand a payout of this amount to this recipient, and no ledger says whose it was. " +
+				"The treasury has kept the tokens. Ask the recipient before you pay again."}
+		} else if o.Outcome == protocol.Parked {
+			why.Code = "void_owed"
+		}
+		changes[m.Seq] = payments.Progress{Status: payments.Voided, Reason: why, Destination: payments.Tx{Hash: o.Tx}}
 	}
 	return changes
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +49,8 @@ type carrier struct {
 	hasLinked bool // whether the ledger has shown any link of the treasury
 	// repairedAt is the block of the last repair whose orphans have been ended.
 	repairedAt atomic.Uint64
+	// held has the Seqs of the payments that release keeps from their queue.
+	held sync.Map
 	// next has a series for each lane, and a last one for instant payments.
 	// SECURITY: they are random, and last for one term. So no number is used twice, whatever the database has lost.
 	next [protocol.Lanes + 1]transfer.Numbered
@@ -172,7 +175,10 @@ func orderOf(m *store.Member) client.LinkedOrder {
 }
 
 // Obstacle implements dispatch.Explainer.
-func (c *carrier) Obstacle(int64) payments.Reason {
+func (c *carrier) Obstacle(seq int64) payments.Reason {
+	if _, isHeld := c.held.Load(seq); isHeld {
+		return forRepair
+	}
 	if c.isStalled.Load() {
 		return forOwnBatch
 	}
@@ -194,53 +200,30 @@ func (c *carrier) EmptyBatch(ctx context.Context) (store.Batch, int, error) {
 }
 
 // Carry implements dispatch.Carrier.
-func (c *carrier) Carry(_ context.Context, batch store.Batch, done func(unpaid []int64)) {
+func (c *carrier) Carry(term context.Context, batch store.Batch, done func(unpaid []int64)) {
 	orders, seqs := make([]client.LinkedOrder, len(batch.Members)), make([]int64, len(batch.Members))
 	for i := range batch.Members {
 		orders[i], seqs[i] = orderOf(&batch.Members[i]), batch.Members[i].Seq
 	}
 	linked := client.LinkedBatch{Link: batch.Link, Instant: batch.Route == store.Instant, Orders: orders, After: batch.After}
-	number := batch.Number
+	number, after, isInstant := batch.Number, batch.After, linked.Instant
 	linked.Delivered = func(ctx context.Context, repairedAt uint64) (map[common.Hash]bool, error) {
-		if err := c.endOrphans(ctx, linked.After, repairedAt); err != nil {
-			return nil, err
-		}
-		now, err := c.config.Store.Batch(ctx, number)
-		isDelivered := map[common.Hash]bool{}
-		for i := range now.Members {
-			isDelivered[now.Members[i].Ref] = now.Members[i].WasDelivered()
-		}
-		return isDelivered, err
+		return c.delivered(ctx, number, after, repairedAt)
 	}
 	err := c.chain.Add(linked, func(left []int) {
 		unpaid := make([]int64, len(left))
 		for i, place := range left {
 			unpaid[i] = seqs[place]
 		}
-		done(unpaid)
+		if len(unpaid) == 0 || isInstant {
+			done(unpaid)
+		} else {
+			go c.release(term, after, unpaid, done)
+		}
 	})
 	if err != nil {
 		panic(fmt.Sprintf("batch %d is not as Plan made it: %v", batch.Number, err))
 	}
-}
-
-// endOrphans takes in the repairs since a block, once.
-func (c *carrier) endOrphans(ctx context.Context, after, repairedAt uint64) error {
-	if repairedAt > after && c.repairedAt.Load() == repairedAt {
-		return nil
-	}
-	orphans, err := c.config.Client.Orphans(ctx, c.side, c.config.Key.Address(), after)
-	if err != nil {
-		return err
-	}
-	first, err := c.config.Store.BatchAfter(ctx, c.side, orphans.End.Hash)
-	if err == nil {
-		err = c.config.Store.EndOrphans(ctx, c.side, first, orphans)
-	}
-	if err == nil && orphans.RepairedAt == repairedAt {
-		c.repairedAt.Store(repairedAt)
-	}
-	return err
 }
 
 // reportTrouble logs why the chain cannot send, until ctx ends.

@@ -141,48 +141,77 @@ func TestARepairFromBeforeABatchIsNotRead(t *testing.T) {
 	})
 }
 
+// includeKept drops a payment that has succeeded, and submits its transaction again after a pause and a repair. It reports whether that pays.
+func includeKept(l *gatewaytest.Ledgers, p *gatewaytest.Payer, route store.Route, inPause func()) bool {
+	side, block := route.Source(), payOne(p, "dropped", route).Source.Block
+	p.Kill()
+	var kept []evmtest.Tx
+	l.With(func(w *audittest.World) { kept = w.Source(side.Outbound()).At(block).Txs })
+	dropFrom(l, side, block)
+	govern(l, func(w *audittest.World) { w.OnBoth(bridge.Endpoint.PackPause()) })
+	inPause()
+	govern(l, repairAndResume)
+	for _, tx := range kept {
+		l.Submit(side, tx)
+	}
+	l.Step(side)
+	return len(l.Outbox(side.Outbound())) > 0
+}
+
 func TestADroppedTransactionThatANodeKeptCannotRunAfterTheRepair(t *testing.T) {
+	for _, route := range []store.Route{store.Deposits, store.Burns} {
+		t.Run(route.String(), func(t *testing.T) {
+			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+				folder := t.TempDir()
+				if includeKept(l, l.StartPayer(t, folder, dollar), route, func() {
+					defer l.StartPayer(t, folder, dollar).Kill()
+					time.Sleep(30 * time.Second)
+				}) {
+					t.Fatal("it is sent again")
+				}
+				payOne(l.StartPayer(t, folder, dollar), "later", route)
+				if sent := len(l.Outbox(route.Source().Outbound())); sent != 1 {
+					t.Errorf("%d transfers follow the repair", sent)
+				}
+			})
+		})
+	}
+}
+
+func TestAKeptTransactionCannotRunThoughNoGatewayRanInThePause(t *testing.T) {
 	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
-		folder := t.TempDir()
-		p := l.StartPayer(t, folder, dollar)
-		block := payOne(p, "dropped", store.Deposits).Source.Block
-		p.Kill()
-		var kept evmtest.Tx
-		l.With(func(w *audittest.World) { kept = w.Ashgrove.At(block).Txs[0] })
-		dropFrom(l, protocol.Ashgrove, block)
-		govern(l, func(w *audittest.World) { w.OnBoth(bridge.Endpoint.PackPause()) })
-		p = l.StartPayer(t, folder, dollar)
-		time.Sleep(30 * time.Second)
-		p.Kill()
-		govern(l, repairAndResume)
-		l.Submit(protocol.Ashgrove, kept)
-		l.Step(protocol.Ashgrove)
 		var found error
-		if len(l.Outbox(protocol.Deposits)) > 0 {
+		if includeKept(l, l.StartPayer(t, t.TempDir(), dollar), store.Deposits, func() {}) {
 			found = errors.New("it is deposited again")
 		}
-		knownbug.Expect(t, "yard-1b", "deposited again", found)
+		knownbug.Expect(t, "yard-1c", "deposited again", found)
 	})
 }
 
 func TestAnothersLikeBurnIsNotTakenForTheTreasurys(t *testing.T) {
-	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
-		folder, unsent := t.TempDir(), some("unsent", 1, store.Burns, shop, dollar)
-		govern(l, func(w *audittest.World) {
-			w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: shop, Amount: dollar}))
+	for name, c := range map[string]struct {
+		before time.Duration
+		status payments.Status
+		reason string
+	}{
+		"as the batch is sealed": {0, payments.Voided, "void_unknown"},
+		"long before":            {5 * time.Minute, payments.Succeeded, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+				folder, unsent := t.TempDir(), some("unsent", 1, store.Burns, shop, dollar)
+				govern(l, func(w *audittest.World) {
+					w.Must(w.Deliver(protocol.Payouts, protocol.Entry{Kind: protocol.Burn, Recipient: shop, Amount: dollar}))
+				})
+				time.Sleep(c.before)
+				p := l.StartPayer(t, folder, dollar)
+				p.RefuseTransactions(true)
+				p.Accept(unsent...)
+				time.Sleep(3 * time.Second)
+				p.Kill()
+				govern(l, repairAndResume)
+				l.StartPayer(t, folder, dollar).Await(c.status, c.reason, unsent...)
+			})
 		})
-		p := l.StartPayer(t, folder, dollar)
-		p.RefuseTransactions(true)
-		p.Accept(unsent...)
-		time.Sleep(3 * time.Second)
-		p.Kill()
-		govern(l, repairAndResume)
-		p = l.StartPayer(t, folder, dollar)
-		time.Sleep(30 * time.Second)
-		var found error
-		if got := must.Get(p.Store.Get(t.Context(), store.IDOf(unsent[0].Key))); got.Reason.Code == "void_paid" {
-			found = errors.New("it is called paid")
-		}
-		knownbug.Expect(t, "yard-1b", "called paid", found)
-	})
+	}
 }

@@ -58,6 +58,7 @@ func (t *Treasury) Carriers(term context.Context) ([]dispatch.Carrier, error) {
 		go c.chain.Run(term)
 		go c.reportTrouble(term)
 		go c.mend(term)
+		go c.shutOutDropped(term)
 		go t.readOldKeys(term, c.side)
 	}
 	if t.config.Float > 0 {
