@@ -23,7 +23,7 @@ func (r *replica) exportBacklog(server *intake.Server) {
 		promauto.With(r.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
 	}
 	gauge("trestle_gateway_needs_recovery", "1 while the database lacks batches that a ledger has run.",
-		func() float64 { return service.Indicator(server.Stale() != nil) })
+		func() float64 { return service.Indicator(server.Backlog().Stale != "") })
 	gauge("trestle_gateway_float_dollars", "The float that is configured.", func() float64 { return dollars(r.config.Float) })
 	for _, route := range store.Routes {
 		metrics := daemon.Labelled(r.Metrics, "route", route.String())

@@ -38,7 +38,7 @@ func (l *leader) keepWitnessed(term context.Context, witness Witness) {
 			l.take(term, false, sealed...)
 		case errors.Is(err, store.ErrChanged): // Another batch has taken its place.
 			return nil
-		case !errors.Is(err, store.ErrStale):
+		case !store.IsInDoubt(err):
 			l.end(fmt.Errorf("seal an empty batch: %w", err)) // The commit may have happened.
 		}
 		return err

@@ -3,6 +3,7 @@ package intake
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -25,10 +26,13 @@ func (s *Server) Refresh(ctx context.Context) error {
 // Backlog returns what Refresh last read.
 func (s *Server) Backlog() *store.Backlog { return s.backlog.Load() }
 
-// Stale returns store.ErrStale, with its cause, while the database needs recovery.
+// Stale returns store.ErrStale, with its cause, while the database needs recovery, and store.ErrPromoted while it may.
 func (s *Server) Stale() error {
-	if why := s.Backlog().Stale; why != "" {
-		return fmt.Errorf("%w (%s)", store.ErrStale, why)
+	switch backlog := s.Backlog(); {
+	case backlog.Stale != "":
+		return fmt.Errorf("%w (%s)", store.ErrStale, backlog.Stale)
+	case errors.Is(backlog.Doubt, store.ErrPromoted):
+		return backlog.Doubt
 	}
 	return nil
 }

@@ -74,6 +74,7 @@ func (s *Server) explain(err error) *refusal {
 		store.ErrNotFound: payments.NotFound, store.ErrNotCancellable: payments.NotCancellable, store.ErrStale: payments.NeedsRecovery,
 		store.ErrPruned: payments.EventsPruned, statement.ErrPruned: payments.PeriodPruned, statement.ErrNotBooked: payments.NotBooked,
 		store.ErrForgotten: payments.PaymentPruned, store.ErrOldKeysUnread: payments.Unavailable, store.ErrOvertaken: payments.Unavailable,
+		store.ErrPromoted: payments.Unavailable, store.ErrNewcomer: payments.Unavailable,
 	} {
 		if errors.Is(err, known) {
 			return refuse(code, "", "%v", err)

@@ -75,7 +75,7 @@ func (s *Store) Accept(ctx context.Context, submissions []Submission) ([]Accepta
 }
 
 func (t *session) accept(candidates []*candidate, earlier *precedents) error {
-	if err := t.state.checkFresh(); err != nil {
+	if err := t.checkMayConfirm(); err != nil {
 		return err
 	}
 	if err := t.sortEarlier(earlier, candidates); err != nil {

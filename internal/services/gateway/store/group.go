@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -51,7 +50,7 @@ func (s *Store) acceptGroup(ctx context.Context, first *arrival, onGathered func
 		onGathered()
 		return t.accept(candidatesOf(group), &earlier)
 	})
-	if !errors.Is(err, ErrStale) {
+	if !IsInDoubt(err) {
 		_ = s.noteFault(err)
 	}
 	if !hadLock { // Those who waited through the failure share it, instead of waiting for one each.

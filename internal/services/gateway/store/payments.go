@@ -30,12 +30,12 @@ func (s *Store) Get(ctx context.Context, id ID) (payments.Payment, error) {
 // Cancel ends a queued payment of the treasury, or withholds a queued order, and may be repeated. Any other payment is returned
 // with ErrNotCancellable.
 func (s *Store) Cancel(ctx context.Context, id ID) (payments.Payment, error) {
-	return s.cancel(ctx, id, (*state).checkFresh)
+	return s.cancel(ctx, id, (*session).checkMayConfirm)
 }
 
-func (s *Store) cancel(ctx context.Context, id ID, check func(*state) error) (described payments.Payment, err error) {
+func (s *Store) cancel(ctx context.Context, id ID, check func(*session) error) (described payments.Payment, err error) {
 	err = s.write(ctx, func(t *session) (err error) {
-		if err := check(&t.state); err != nil {
+		if err := check(t); err != nil {
 			return err
 		}
 		var p Payment

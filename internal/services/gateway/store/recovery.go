@@ -27,7 +27,7 @@ func (s *Store) ExpectLink(ctx context.Context, side protocol.Side, last client.
 	var stale error
 	var isUnknown bool
 	check := func(t *session) error {
-		if stale, isUnknown = t.state.checkFresh(), false; stale != nil {
+		if stale, isUnknown = t.state.checkStale(), false; stale != nil {
 			return nil
 		}
 		next, err := t.batchAfter(side, last.Hash)
@@ -41,7 +41,7 @@ func (s *Store) ExpectLink(ctx context.Context, side protocol.Side, last client.
 			err := check(t) // A recovery may have ended meanwhile.
 			if err == nil && isUnknown {
 				t.state.Stale = why
-				stale = t.state.checkFresh()
+				stale = t.state.checkStale()
 			}
 			return err
 		})
@@ -82,8 +82,8 @@ func (s *Store) SaveRecovery(ctx context.Context, side protocol.Side, from, to R
 
 // CancelRecovered is Cancel for a recovery that has read both ledgers.
 func (s *Store) CancelRecovered(ctx context.Context, id ID) error {
-	_, err := s.cancel(ctx, id, func(now *state) error {
-		for _, r := range now.Recoveries {
+	_, err := s.cancel(ctx, id, func(t *session) error {
+		for _, r := range t.state.Recoveries {
 			if r == (Recovery{}) || r.Next != (client.ChainEnd{}) {
 				return ErrChanged
 			}
@@ -115,7 +115,7 @@ func (s *Store) EndRecovery(ctx context.Context, finished [len(protocol.Sides)]R
 			t.setChainEnd(side, finished[side].Cut.Hash)
 			t.state.CutBlocks[side] = finished[side].Cut.Block
 		}
-		t.state.RecoveredAt = t.now
+		t.state.RecoveredAt, t.state.Roll, t.state.Promotion = t.now, roll{}, promotion{} // The cuts give every older copy away.
 		clear(t.state.Recoveries[:])
 		delete(t.state.Leases, dispatching)
 		// The time is above any version of the lost database, so a replica that remembers one does not ask for another recovery.

@@ -24,6 +24,7 @@ type session struct {
 	pages        map[int64]*page // those that it has read
 	// needsConfirming means that a read shows something that no ledger does, and that a crash must not take back.
 	needsConfirming bool
+	isLeaving       bool // Its commit is the last of this process.
 }
 
 // read runs queries on one snapshot.
@@ -75,6 +76,7 @@ func (s *Store) writeAfter(ctx context.Context, queueReads func(*session), do fu
 		} else if err := do(t); err != nil {
 			return err
 		}
+		t.sign()
 		t.savePages()
 		t.saveState()
 		return nil
@@ -102,7 +104,7 @@ func (s *Store) locked(ctx context.Context, do func(*session) error) error {
 		if err := do(t); err != nil {
 			return err
 		}
-		if err := t.commit(admitNext); err != nil {
+		if err := t.commit(func() { raise(&s.seen, t.version); admitNext() }); err != nil {
 			return s.noteFault(fmt.Errorf("commit: %w", err))
 		}
 		raise(&s.version, t.version)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -20,7 +21,9 @@ type state struct {
 	Stale    string `json:",omitempty"` // why the database needs a recovery
 
 	// LoneTimeline is the timeline of the PostgreSQL server that made the last commit, unless that waited for a standby.
-	LoneTimeline string `json:",omitempty"`
+	LoneTimeline string    `json:",omitempty"`
+	Roll         roll      `json:",omitzero"`
+	Promotion    promotion `json:",omitzero"`
 
 	Recoveries  [len(protocol.Sides)]Recovery `json:",omitzero"`
 	CutBlocks   [len(protocol.Sides)]uint64   `json:",omitzero"` // those of the last recovery that ended
@@ -85,7 +88,7 @@ func (t *session) loadStateFrom(oldestSchema int) error {
 	case t.state.Identity != t.store.identity:
 		return fmt.Errorf("%w: it is for %s, but the key and the deployment file are for %s", ErrForeign, t.state.Identity, t.store.identity)
 	}
-	t.state.noteServer(server)
+	t.noteServer(server)
 	return nil
 }
 
@@ -98,6 +101,18 @@ func (t *session) saveState() {
 }
 
 func (s *state) checkFresh() error {
+	if s.Stale == "" && s.Promotion.isInDoubt() {
+		return ErrPromoted
+	}
+	return s.checkStale()
+}
+
+// IsInDoubt reports whether an error refused a write, and stored nothing, because the database may lack data or could lose some unnoticed.
+func IsInDoubt(err error) bool {
+	return errors.Is(err, ErrStale) || errors.Is(err, ErrPromoted) || errors.Is(err, ErrNewcomer)
+}
+
+func (s *state) checkStale() error {
 	if s.Stale != "" {
 		return fmt.Errorf("%w: %s", ErrStale, s.Stale)
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
@@ -49,6 +50,11 @@ type Store struct {
 	endingOrphans chan struct{}
 	// version is that of this process's last durable commit. A database with a lower one has lost data.
 	version atomic.Int64
+	// seen is the highest version that it has read or made.
+	seen atomic.Int64
+	// name is its own on the roll, and attends says whether Attend has put it there.
+	name    string
+	attends atomic.Bool
 	// answered counts PostgreSQL's transactions that have succeeded.
 	answered atomic.Int64
 	// fault is the last failure that was the database's, until Check finds that it has passed.
@@ -71,7 +77,7 @@ func connect(location string, deployment protocol.Deployment, treasury common.Ad
 	}
 	return &Store{
 		db: db, treasury: treasury, originColumns: noOrigin, writing: make(chan struct{}, 1), arrivals: make(chan *arrival),
-		endingOrphans: make(chan struct{}, 1),
+		endingOrphans: make(chan struct{}, 1), name: rand.Text(),
 		// A move of the bridge keeps the tokens, so it keeps the database too.
 		identity: fmt.Sprintf("the treasury %v, with the tokens %v on chain %d and %v on chain %d", treasury,
 			deployment.Ashgrove.Token, deployment.Ashgrove.ChainID, deployment.Brindle.Token, deployment.Brindle.ChainID),
@@ -126,6 +132,7 @@ func (s *Store) prepare(ctx context.Context) (err error) {
 func (s *Store) Close() {
 	s.stop()
 	s.running.Wait()
+	s.leave()
 	s.closeFiles()
 }
 

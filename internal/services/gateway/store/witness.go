@@ -88,6 +88,9 @@ func (t *session) noteLink(batch int64) {
 		t.exec("UPDATE gateway_unwitnessed SET batch = $1 WHERE batch = 0", batch)
 	}
 	lacking.Since, lacking.HasEnds = 0, false
+	if r := &t.state.Roll; len(r.Newcomers) > 0 {
+		r.Link = cmp.Or(r.Link, batch)
+	}
 }
 
 // ReleaseEnds announces some of the ends that a link of the Witness follows.
@@ -171,6 +174,8 @@ type Lack struct {
 	HasEnds  bool
 	// Held is the age of the first end that cannot be shown.
 	Held time.Duration
+	// HasNewcomers means that a replica waits for Admit.
+	HasNewcomers bool
 }
 
 func (t *session) lack() Lack {
@@ -181,7 +186,10 @@ func (t *session) lack() Lack {
 		return time.Duration(max(t.now-since, since-t.now, 1)) * time.Microsecond // A clock can step back.
 	}
 	lacking := t.state.Unwitnessed
-	return Lack{Unlinked: age(lacking.Since), HasEnds: lacking.HasEnds && t.store.needsWitness, Held: age(lacking.HeldSince)}
+	return Lack{
+		Unlinked: age(lacking.Since), HasEnds: lacking.HasEnds && t.store.needsWitness, Held: age(lacking.HeldSince),
+		HasNewcomers: t.state.Roll.Link != 0,
+	}
 }
 
 // Lack returns what the Witness lacks. That is nothing without RequireWitness.

@@ -1,0 +1,106 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/internal/plumbing/database/databasetest"
+)
+
+// pair is a primary with a standby that is not synchronous, and a replica that attends.
+type pair struct {
+	*fixture
+	primary, standby *databasetest.Server
+}
+
+func newPair(t *testing.T) pair {
+	t.Parallel()
+	primary, standby, location := databasetest.NewPair(t, "fsync=off", "wal_retrieve_retry_interval=50ms")
+	primary.Crash()
+	primary.Start("fsync=off", "synchronous_standby_names=")
+	p := pair{replicaOf(t, location), primary, standby}
+	p.deposits(1, 1)
+	p.replicate()
+	ok(p.Attend(t.Context()))
+	return p
+}
+
+// replicate waits until the standby has every commit.
+func (p pair) replicate() {
+	version := ok(reading(p.Context(), p.Store, func(t *session) (int64, error) { return t.version, nil }))
+	query := fmt.Sprint("SELECT 1 / count(*) FROM gateway_state WHERE version = ", version)
+	for p.standby.Run("psql", p.standby.URL("postgres"), "-c", query) != nil {
+		p.is(p.Context().Err(), nil)
+	}
+}
+
+func (p pair) join() *fixture {
+	f := replicaOf(p.TB, p.location)
+	ok(f.Attend(f.Context()))
+	return f
+}
+
+// promote replaces the primary with a standby that lacks only what lost does.
+func (p pair) promote(lost func(), running ...*fixture) {
+	p.replicate()
+	p.standby.Crash()
+	lost()
+	p.primary.Crash()
+	p.standby.Start("fsync=off")
+	p.is(p.standby.Promote(), nil)
+	for _, f := range append(running, p.fixture) {
+		f.db.Reconnect()
+	}
+	p.equal(ok(p.Attend(p.Context())), true)
+}
+
+func (f *fixture) tryAccept(key string) error {
+	return errOf(f.Accept(f.Context(), []Submission{deposit(key)}))
+}
+
+func TestAPromotedStandbyThatLostNothingNeedsNoRecovery(t *testing.T) {
+	p := newPair(t)
+	other, stopped := p.join(), p.join()
+	p.deposits(2, 2)
+	stopped.deposits(3, 3)
+	p.is(stopped.write(p.Context(), func(t *session) error { t.isLeaving = true; return nil }), nil)
+	p.promote(func() {}, other)
+	ok(other.Attend(p.Context()))
+	p.is(p.tryAccept("early"), ErrPromoted)
+	p.is(p.ConfirmPromotion(p.Context()), nil)
+	p.is(p.tryAccept("a"), nil)
+	p.is(other.tryAccept("b"), nil)
+}
+
+func TestAPromotedStandbyThatLostAnotherReplicasCommitIsNoticed(t *testing.T) {
+	for name, isAlive := range map[string]bool{"which answers": true, "which is gone": false} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t)
+			other := p.join()
+			ok(p.Attend(p.Context()))
+			p.promote(func() { other.deposits(2, 2) }, other)
+			p.is(p.ConfirmPromotion(p.Context()), nil)
+			p.is(p.tryAccept("early"), ErrPromoted)
+			p.is(errOf(p.Get(p.Context(), IDOf("2"))), ErrPromoted)
+			if isAlive {
+				ok(other.Attend(p.Context()))
+			} else {
+				p.is(p.write(p.Context(), func(t *session) error { t.state.Promotion.At -= rollCallLasts.Microseconds(); return nil }), nil)
+			}
+			p.is(p.tryAccept("late"), ErrStale)
+		})
+	}
+}
+
+func TestAReplicaThatTheStandbyMayNotKnowConfirmsNothingUntilALinkFollows(t *testing.T) {
+	f := newPair(t).join().lead(rollCallLasts)
+	f.is(f.trySeal(f.plan(Deposits, 1)), ErrNewcomer)
+	f.is(errOf(f.Cancel(f.Context(), IDOf("1"))), ErrNewcomer)
+	link := client.NewLink(client.LinkHash{})
+	f.is(f.trySeal(Batch{Route: Instant, Link: link}), nil)
+	f.is(f.Admit(f.Context(), link.Previous), nil)
+	f.is(f.tryAccept("a"), ErrNewcomer)
+	f.is(f.Admit(f.Context(), link.Hash()), nil)
+	f.is(f.tryAccept("a"), nil)
+}
