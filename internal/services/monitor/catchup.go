@@ -35,9 +35,6 @@ func (m *Monitor) catchUp(ctx context.Context, ready [2]bool, now time.Time) {
 		if !ready[side] {
 			continue
 		}
-		if w.bookmark.Began.IsZero() || now.Before(w.bookmark.Began) {
-			w.bookmark.Began = now.UTC()
-		}
 		oldest := w.bookmark.Began.Add(-m.config.Lookback.Duration)
 		begin := func(chore chore, prepare func() errand) {
 			m.errands.begin(errandID{chore: chore, side: w.side}, prepare)

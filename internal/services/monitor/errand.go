@@ -49,7 +49,7 @@ type errands struct {
 	overlap func(func())
 }
 
-// Overlap lets errands outlast their step. start must run its argument in the background. Without it a step waits for them.
+// Overlap lets errands, and slow reads of a head, outlast their step. start must run its argument in the background. Without it a step waits for them.
 func (m *Monitor) Overlap(start func(func())) { m.errands.overlap = start }
 
 // begin calls prepare, unless such an errand is out. prepare returns nil if there is nothing to do.

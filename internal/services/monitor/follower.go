@@ -21,6 +21,7 @@ const maxGap = ethrpc.MaxParallel
 // Bookmark is what the monitor knows of one ledger's past.
 type Bookmark struct {
 	// Began is when the monitor first read this ledger's past. The lookback counts from then, so that no absence is cut short.
+	// It stays zero in a bookmark that was saved without it, and then nothing is too old.
 	Began time.Time `json:"began,omitzero"`
 	// Seen is the newest block that was final at the last head.
 	Seen uint64 `json:"seen"`
@@ -83,43 +84,57 @@ type follower struct {
 // headUpdate is what changed with a new head.
 type headUpdate struct {
 	blocks   []sample // the head, and the blocks between it and the last one
+	finals   []sample // each lane's newest final block
 	extends  bool     // the last head is known to be an ancestor of this one
 	first    bool     // this is the first head read, so its contents may be old
 	watching bool     // the last step read the head too, and not long ago
 }
 
-// advance moves the follower to a new head. It changes nothing if it fails. The usual cost is one round trip, or two if
+// advance reads a new head into a copy of the follower, which is of no use if it fails. The usual cost is one round trip, or two if
 // heads were skipped. A start or a reorg adds two, or four soon after a cure, and a gift that is not final adds one.
 func (f *follower) advance(ctx context.Context, head ethrpc.Header, now time.Time) (headUpdate, error) {
-	next := *f
-	next.head, next.bookReads = head, backoff{}
-	got, err := next.readHead(ctx, f.head, now)
+	last, before := f.head, f.state
+	f.head, f.bookReads = head, backoff{}
+	got, err := f.readHead(ctx, last, now)
 	if err != nil {
-		return headUpdate{}, err
+		return got, err
 	}
-	finals, err := next.readFinal(ctx, got)
-	if err != nil {
-		return headUpdate{}, err
+	if got.finals, err = f.readFinal(ctx, got); err != nil {
+		return got, err
 	}
-	if !got.extends || next.state.Cures != f.state.Cures {
-		next.recent = next.lostSinceCure(ctx)
-	} else if f.state.HasBooks() && f.side == protocol.Ashgrove {
-		next.recent = judge.BaselineAt(f.state)
+	if !got.extends || f.state.Cures != before.Cures {
+		f.recent = f.lostSinceCure(ctx)
+	} else if before.HasBooks() && f.side == protocol.Ashgrove {
+		f.recent = judge.BaselineAt(before)
+	}
+	f.addFinalGifts(ctx)
+	return got, nil
+}
+
+// adopt takes what a copy of the follower has read, and keeps what errands have found since the copy was made.
+func (f *follower) adopt(next *follower, got headUpdate, now time.Time) {
+	lackedBooks := f.state.Books == nil
+	f.state, f.bookReads, f.roles, f.rolesErr, f.owners = next.state, next.bookReads, next.roles, next.rolesErr, next.owners
+	if len(got.blocks) == 0 {
+		return
+	}
+	f.head, f.status, f.outbox, f.final, f.recent, f.gifted = next.head, next.status, next.outbox, next.final, next.recent, next.gifted
+	b := &f.bookmark
+	b.Baseline, b.Resume = next.bookmark.Baseline, next.bookmark.Resume
+	if (b.Seen == 0 && b.Began.IsZero()) || now.Before(b.Began) {
+		b.Began = now.UTC()
 	}
 	if !got.extends {
-		next.branch++
+		f.branch, f.cache = f.branch+1, next.cache
 	}
-	if !got.extends || len(got.blocks) > 1 || f.state.Books == nil {
-		next.skippedTo = head.Number
+	if !got.extends || len(got.blocks) > 1 || lackedBooks {
+		f.skippedTo = f.head.Number
 	}
-	next.addFinalGifts(ctx)
-	next.noteUntraced(got.extends)
-	next.noteMissed()
-	next.noteBlockTime(slices.Concat(finals, got.blocks))
-	next.cache.add(slices.Concat(finals, got.blocks)...)
-	*f = next
+	f.noteUntraced(got.extends)
+	f.noteMissed()
+	f.noteBlockTime(slices.Concat(got.finals, got.blocks))
+	f.cache.add(slices.Concat(got.finals, got.blocks)...)
 	f.recordHead()
-	return got, nil
 }
 
 // noteBlockTime compares the head's timestamp with those of its ancestors.

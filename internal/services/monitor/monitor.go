@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -54,6 +53,7 @@ type watcher struct {
 	lookup   outboxLookup // of the other ledger's outbox
 	review   review
 	pauser   *pauser
+	reading  *headRead // nil unless one has outlasted its step
 
 	unlistedEnds int // successors that the node has named, and the deployment file lacks
 	reachable    bool
@@ -121,14 +121,13 @@ func (m *Monitor) Step(ctx context.Context, now time.Time) error {
 	m.heads.Stamp(m.latest(now))
 	m.errands.collect(now)
 
-	var updates [2]headUpdate
-	headErrs := m.eachLedger(ctx, func(ctx context.Context, w *watcher) (err error) {
-		if updates[w.side], err = w.readHead(ctx, now); err == nil {
-			updates[w.side].watching = w.bookmark.Standstill.At.Equal(lastStep) && now.Sub(lastStep) <= maxStepTime
+	updates, headErrs := m.readHeads(ctx, now)
+	for side, w := range m.watchers {
+		if headErrs[side] == nil {
+			updates[side].watching = w.bookmark.Standstill.At.Equal(lastStep) && now.Sub(lastStep) <= maxStepTime
 			w.bookmark.Standstill.answered(w.head.Hash, now)
 		}
-		return err
-	})
+	}
 	m.followMoves(headErrs)
 	m.observe(updates, now)
 	// SECURITY: the monitor first acts on what the states that it already has can prove. That needs no request, so neither
@@ -185,24 +184,6 @@ func (m *Monitor) latest(now time.Time) time.Time {
 		}
 	}
 	return now
-}
-
-func (w *watcher) readHead(ctx context.Context, now time.Time) (headUpdate, error) {
-	head, err := w.RPC.Head(ctx)
-	if w.reachable = err == nil; err != nil || head.Hash == w.head.Hash {
-		if err == nil && w.rolesErr != nil { // A node that had yet to get the head may have it now.
-			err = w.readRoles()(ctx)
-		}
-		if err == nil && w.state.Books == nil {
-			w.readBooks(ctx, now)
-		}
-		return headUpdate{}, err
-	}
-	got, err := w.advance(ctx, head, now)
-	if err != nil {
-		return got, fmt.Errorf("read %s: %w", w.side, err)
-	}
-	return got, nil
 }
 
 // observe hands the new heads to the judges, and checks the books and the resumes.

@@ -23,6 +23,12 @@ import (
 type sluggish struct {
 	distantNode
 	isSlow *atomic.Bool
+	// isLimited makes every call of a contract wait out a rate limit in vain.
+	isLimited *atomic.Bool
+}
+
+func (n sluggish) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
+	return unlessSlow(ctx, sluggish{isSlow: n.isLimited}, func() ([]byte, error) { return n.distantNode.Call(ctx, call, at) })
 }
 
 func unlessSlow[T any](ctx context.Context, n sluggish, ask func() (T, error)) (none T, _ error) {
@@ -53,7 +59,7 @@ func (w *world) overlapped(isSlow *atomic.Bool, second func(elapsed time.Duratio
 		var turn sync.Mutex
 		var nodes [2]sluggish
 		for side, l := range w.ledgers {
-			nodes[side] = sluggish{distantNode{w.nodes[side], 50 * time.Millisecond, &turn, new(atomic.Pointer[ethrpc.Header])}, isSlow}
+			nodes[side] = sluggish{distantNode{w.nodes[side], 50 * time.Millisecond, &turn, new(atomic.Pointer[ethrpc.Header])}, isSlow, &w.isLimited[side]}
 			nodes[side].head.Store(new(l.Tip().Header))
 		}
 		m, ahead := monitor.New(w.config, w.deployment(), [2]ethrpc.Client{nodes[0], nodes[1]}, pauseKey, monitor.Memory{}), time.Until(w.now)
@@ -108,6 +114,31 @@ func TestSlowQueriesDelayNoPause(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestARateLimitOnOneLedgerDelaysNoPauseOfTheOther(t *testing.T) {
+	t.Parallel()
+	for _, stealAt := range []time.Duration{25 * time.Second, 38 * time.Second} {
+		t.Run(stealAt.String(), func(t *testing.T) {
+			t.Parallel()
+			w := deployed(t)
+			w.run(36 * time.Second)
+			var took time.Duration
+			w.overlapped(new(atomic.Bool), func(elapsed time.Duration, _ []monitor.Alert) bool {
+				isPaused := w.status(brindle).Paused
+				if w.isLimited[ashgrove].Store(elapsed > 20*time.Second && !isPaused); elapsed == stealAt {
+					w.inflate(unit)
+				}
+				if !isPaused {
+					took = elapsed - stealAt
+				}
+				return !w.status(ashgrove).Paused && elapsed < 2*time.Minute
+			})
+			if took > 5*time.Second || !w.status(ashgrove).Paused {
+				t.Errorf("the Minter was paused %s after the theft, and the Vault has paused=%t", took, w.status(ashgrove).Paused)
+			}
+		})
 	}
 }
 

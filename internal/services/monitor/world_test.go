@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,6 +58,8 @@ type world struct {
 	idle    bool    // nobody delivers
 	quiet   bool    // nobody sends a transfer
 	tagLag  uint64  // if not zero, each ledger's finalized block follows so many seconds behind its head
+
+	isLimited [2]atomic.Bool // the nodes of an overlapped monitor
 
 	config     monitor.Config
 	monitor    *monitor.Monitor // nil while it is down

@@ -86,7 +86,9 @@ func Insolvency(states [2]State) (finding Finding, found bool) {
 	if short.Sign() <= 0 {
 		return Finding{}, false
 	}
-	return vault.Finding(protocol.Ashgrove, Shortfall, fmt.Sprintf(
+	finding = vault.Finding(protocol.Ashgrove, Shortfall, fmt.Sprintf(
 		"The %s that is booked at ashgrove %s is %s short of what is due for the supply of %s at brindle %s, the entries in flight and the debts.",
-		Dollars(vault.Books.Booked), vault.Block, Dollars(short), Dollars(minter.Books.Booked), minter.Block)), true
+		Dollars(vault.Books.Booked), vault.Block, Dollars(short), Dollars(minter.Books.Booked), minter.Block))
+	finding.OtherCures = minter.Cures
+	return finding, true
 }

@@ -33,12 +33,14 @@ type Finding struct {
 	Lane  int           `json:"lane"`
 	Block Block         `json:"block"`
 	// Cures is how many that ledger had had by then. The next one answers the finding.
-	Cures   uint64      `json:"cures"`
-	Tx      common.Hash `json:"transaction,omitzero"`
-	Summary string      `json:"summary"`
-	Details []string    `json:"details,omitempty"`
-	FoundAt time.Time   `json:"found_at"`
-	Claim   *Claim      `json:"-"`
+	Cures uint64 `json:"cures"`
+	// OtherCures is how many the other ledger had had. Only a Shortfall has it, since that rests on both ledgers' books.
+	OtherCures uint64      `json:"other_cures,omitempty"`
+	Tx         common.Hash `json:"transaction,omitzero"`
+	Summary    string      `json:"summary"`
+	Details    []string    `json:"details,omitempty"`
+	FoundAt    time.Time   `json:"found_at"`
+	Claim      *Claim      `json:"-"`
 }
 
 // Finding returns a finding that shows in this state.
@@ -52,7 +54,7 @@ func (f Finding) ID() string {
 }
 
 func (f Finding) repeats(other Finding) bool {
-	return f.Side == other.Side && f.Kind == other.Kind && f.Lane == other.Lane && f.Cures == other.Cures
+	return f.Side == other.Side && f.Kind == other.Kind && f.Lane == other.Lane && f.Cures == other.Cures && f.OtherCures == other.OtherCures
 }
 
 // Incidents holds the findings. A resume ends only an Unverified one. A cure of a finding's ledger answers it, and any damage that the
@@ -136,6 +138,9 @@ func (d *Incidents) MustPause(side protocol.Side, heads *Pair) bool {
 	return slices.ContainsFunc(d.Open, func(f Finding) bool {
 		if f.Kind == Unverified && !heads.isRead[f.Side] {
 			return false // It may have been resumed.
+		}
+		if other := f.Side.Other(); f.Kind == Shortfall && f.OtherCures < max(heads.States[other].Cures, heads.Expected(other)) {
+			return false // If that cure has not ended it, it is found anew.
 		}
 		return f.Side == side || (f.Kind != FalseResume && f.Cures >= heads.Expected(f.Side))
 	})

@@ -1,0 +1,77 @@
+package monitor
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+// maxHeadWait is how long a step waits for what it has asked of a ledger's head.
+const maxHeadWait = 3 * time.Second
+
+// headRead is one look at a ledger's head. Like an errand it works on a copy, so that it can outlast its step.
+type headRead struct {
+	next follower
+	done chan struct{} // The fields are the reader's until it is closed.
+
+	update    headUpdate
+	reachable bool
+	err       error
+}
+
+func (r *headRead) run(ctx context.Context, now time.Time) {
+	defer close(r.done)
+	f := &r.next
+	head, err := f.RPC.Head(ctx)
+	if r.reachable, r.err = err == nil, err; err != nil {
+		return
+	}
+	if head.Hash != f.head.Hash {
+		if r.update, err = f.advance(ctx, head, now); err != nil {
+			r.err = fmt.Errorf("read %s: %w", f.side, err)
+		}
+		return
+	}
+	if f.rolesErr != nil { // A node that had yet to get the head may have it now.
+		_ = f.readRoles()(ctx) // rolesErr keeps the error.
+	}
+	if f.state.Books == nil {
+		f.readBooks(ctx, now)
+	}
+}
+
+// readHeads brings both followers to their nodes' heads, as far as the nodes answer in time.
+// SECURITY: a provider that hangs, or limits the rate of requests, must not keep the other ledger from being checked and paused.
+func (m *Monitor) readHeads(ctx context.Context, now time.Time) (updates [2]headUpdate, errs [2]error) {
+	errs = m.eachLedger(ctx, func(ctx context.Context, w *watcher) error {
+		if w.reading == nil {
+			w.reading = m.beginRead(ctx, w, now)
+		}
+		read := w.reading
+		select {
+		case <-read.done:
+		default:
+			return fmt.Errorf("the %s node has not answered within %s", w.side, maxHeadWait)
+		}
+		if w.reading, w.reachable = nil, read.reachable; read.err == nil {
+			updates[w.side] = read.update
+			w.adopt(&read.next, read.update, now)
+		}
+		return read.err
+	})
+	return updates, errs
+}
+
+func (m *Monitor) beginRead(ctx context.Context, w *watcher, now time.Time) *headRead {
+	read := &headRead{next: *w.follower, done: make(chan struct{})}
+	if m.errands.overlap == nil {
+		read.run(ctx, now)
+		return read
+	}
+	m.errands.overlap(func() { read.run(ctx, now) })
+	select {
+	case <-read.done:
+	case <-time.After(maxHeadWait):
+	}
+	return read
+}
