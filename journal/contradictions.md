@@ -21,7 +21,7 @@ A second reading adds that in 5, 7, 8, 9 and 18 the weaker sentence stood, and t
 | 14 | When a signer waits for Brindle | limits.md had left out two cases |
 | 15 | The bridge catches up when the caps lacked room | Fixed: [contracts-10](bugs/contracts-10.md) |
 | 16 | One current node is enough to be on time | **In part:** [coordinator-112](bugs/coordinator-112.md) |
-| 17 | The defaults carry a bridge through Amsterdam | They do in `make test-real`, so the changelog's step is gone. They do not suit "any EVM chain": two coordinators still need a lower `max_tx_gas` where Ashgrove's blocks are small |
+| 17 | The defaults carry a bridge through Amsterdam | They do in `make test-real`, so the changelog's step is gone. They suit small blocks too, since a batch keeps within the block's gas limit ([coordinator-54](bugs/coordinator-54.md)) |
 | 18 | A webhook's body is at most 20,000 bytes | The changelog had left out a single larger event, which cannot be divided |
 | 19 | The admin can do anything | Through signers that it appoints, as the runbook now says |
 | 20 | An incident needs a cure | The runbook had left out `unverified` |

@@ -21,7 +21,18 @@ The keys show each ledger the checkpoints of its own such day. Neither can tell 
 
 That needs no stolen key, so it is worse than this bug. Forged refunds are paid within the Vault's daily cap, so they add nothing to a day's loss, and a repair voids the rest.
 
-**Left to try.** Honest signers could sign no payout once the Minter has parted from their own Ashgrove node. That would not stop the three keys from signing them.
+**No rule for honest signers helps.** They could sign no payout once the Minter has parted from their own Ashgrove node. But three keys are a quorum: the test takes both caps without one honest signature, and the keys can sign their forged refunds as well.
+Once the keys are replaced, the repair voids those refunds. The rule would also cost something: an Ashgrove node on a wrong branch would take its signer out of payouts, and not only out of deposits. So it was not built.
+
+**What is promised.** The brief says that three signers "can move no more than the daily cap", and P4 in the README that "the daily caps limit what can be taken".
+
+| Reading | Result |
+| --- | --- |
+| Each ledger's cap bounds what is taken there | It holds |
+| One cap bounds the dollars that leave in a day | It holds. Forged tokens and refunds become dollars only through the Vault's cap |
+| One ledger's cap bounds the dollars and the tokens together | This bug. By the proof above it cannot hold while honest traffic may use that whole cap, and the other direction moves anything |
+
+The proof covers the refunds too, since a day of overload shows the Minter as many expired deposits. No fix is left to try.
 
 **Test.** It is expected to fail: the keys take 16,000,000 under caps of 10,000,000. It does not queue the refunds.
 

@@ -13,6 +13,9 @@ Test: go test ./internal/services/coordinator -count 1 -run '^(TestADearCrowdIsO
 To be on time in the first, a coordinator must pay over 400 in the second, which is [coordinator-73](coordinator-73.md). For that block, any rule only chooses the bound.
 A later reading and eight blind bumps were tried for coordinator-77. The first changed nothing at this lag, and the second tipped 500 gwei against a crowd of 20.
 
+Raising the share was tried too. At a quarter of `max_fee_gwei` this case is on time, but a liar beside a node that lags takes the tip from 70 gwei to 281 against a crowd of 5. With no bound it takes it to 500.
+`TestALiarBesideNodesThatLagNeitherSetsTheTipNorHidesACrowd` forbids both, and lost money is worse than a lost block.
+
 **Until then.** Replace nodes that lag. The bound rises with `max_fee_gwei`.
 
 **Test.** That case, which is expected to fail.

@@ -1,17 +1,18 @@
-Status: open
+Status: fixed
 Test: go test -C lab ./sim -count 1 -run '^TestABatchThatIsDroppedAtTheLastMomentKeepsNoLargeReleaseOut$'
 
 # Under the least burst cap, a batch that a node drops just before a block makes a large release late
 
-**Found by** the simulation. It is what is left of [coordinator-103](coordinator-103.md).
+**Found by** the simulation. It was what was left of [coordinator-103](coordinator-103.md).
 
-**How it shows.** A near coordinator's only node takes every seventh transaction and loses it. A burn of 250,000 waits up to 52 s. Smaller releases are on time, and no transfer is wrong.
+**How it showed.** A near coordinator's only node took every seventh transaction and lost it. A burn of 250,000 had waited 52 s when the history ended.
 
-**Cause.** That release must open a block. By reading, a batch that is lost in a block's last second is still pending at the next head, and takes the start of the block after.
+**Cause.** That release must open a block. A batch that was lost in a block's last second was sent again after it, and took the start of the next. That happened in every block.
 
-**Why it is open.** Sending lost batches again within a second cut the wait from 158 s, and was kept. Having every coordinator stop a second before the block was tried for restarts.
-It made a small release miss its block with no fault at all, which two tests forbid, so only new and distant coordinators do that.
+**Fix.** For 64 blocks after a lost batch, a coordinator stops 2 s before a block while it has to leave signed work out, as a distant one does. That is time to miss the last batch and send it again.
+Having every coordinator stop early had made a small release miss its block with no fault at all.
 
-**Until then.** List three nodes, each of which gets every batch, or keep the Vault's burst cap above the largest transfer plus a block's traffic.
+**Test.** That history, with the burn at each second of a block.
 
-**Test.** That history, which is expected to fail.
+**Cost.** Smaller releases that are signed in those 2 s wait for the next block. A node that never shows its mempool counts as one that loses batches.
+The first loss in 64 blocks can still cost the large release one block.

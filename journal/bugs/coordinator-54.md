@@ -1,4 +1,4 @@
-Status: limit
+Status: fixed
 Test: go test ./internal/services/coordinator -count 1 -run '^TestTheTipOfDistantTwinsStaysLevelInBlocksThatAreFarTooSmall$'
 
 # In blocks that are far too small, two distant coordinators still outbid each other
@@ -14,4 +14,9 @@ the geometric mean of the highest tip fell from 6.4 gwei to 3.9, the worst from 
 In 20 runs of 100 blocks, near twins tipped 11 gwei at most, where four had passed 200. Those without a crowd delivered up to 11% less, and most tipped more: 11 gwei against 1.9 at worst.
 Not matching the median either was tried, and gained little.
 
-**What is left is a limit.** In blocks smaller than one batch, only `max_fee_gwei` bounds the tip, so run one coordinator or lower `max_tx_gas`. The tip reaches 58 gwei in 40 blocks, and [no other policy](../simple-fees.md) did better. The test requires at most 3 gwei in blocks that hold 35%, and that releases catch up and the tip falls once blocks have room.
+**Fix.** What was left needed blocks smaller than one batch. A batch is now planned within the head's gas limit, so none is bumped that no block could hold.
+In ten runs of twins, in blocks that hold 150 to 350 releases, the highest tip fell from between 14 and 500 gwei to at most 3.7, and they used 81% to 88% of the space, where they had used 45% to 73%. It was not played on real processes.
+
+**Test.** It requires at most 3 gwei in blocks that hold 35% and 25%, and that releases catch up and the tip falls once blocks have room.
+
+**Cost.** In blocks just under `max_tx_gas` the model delivers 4% less.

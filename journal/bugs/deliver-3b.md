@@ -12,6 +12,9 @@ Test: go test ./internal/services/monitor -count 1 -run '^(TestExpectedFailureAn
 **Fix.** None that keeps the pause for early mints. What remains of both ledgers is what three keys leave by minting that deposit on four confirmations, and `TestDepositsMintedALittleEarlyInTheMonitorsAbsenceArePaused`
 requires a pause for that. A monitor that was down during both reorgs is in the same position. A true `min_block_time` chooses the other side.
 
+A fourth signer's signature would tell the two apart only where four signers are up and at most three keys are stolen, as in [tips-5](tips-5.md). Nor can the monitor ask for the orphaned blocks:
+JSON-RPC finds those only by hash, and no delivery or checkpoint holds one.
+
 **Test.** It is expected to fail.
 
 **Cost.** None.

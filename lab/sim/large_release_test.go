@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -180,18 +179,21 @@ func TestADroppedBatchIsSentAgainBeforeItsBlock(t *testing.T) {
 	})
 }
 
-// From near, batches go until the block is due, and the loss of the last shows only afterwards.
+// From near, batches would go until the block is due, and the loss of the last would show only afterwards.
 func TestABatchThatIsDroppedAtTheLastMomentKeepsNoLargeReleaseOut(t *testing.T) {
-	onTightVault(t, 85, func(s *stage) {
-		s.dropEverySeventh(0)
-		var err error
-		if waited := s.longestLargeWait(30); waited >= p5 {
-			err = fmt.Errorf("a large release waited %d s", waited)
-		}
-		s.demandP5(0, 0)
-		s.demandP5(1, 0)
-		knownbug.Expect(t, "coordinator-114", "a large release waited", err)
-	})
+	t.Parallel()
+	for firstAt := 30; firstAt < 42; firstAt++ {
+		t.Run(fmt.Sprint(firstAt), func(t *testing.T) {
+			onTightVault(t, 85, func(s *stage) {
+				s.dropEverySeventh(0)
+				if waited := s.longestLargeWait(firstAt); waited >= p5 {
+					t.Errorf("a large release waited %d s", waited)
+				}
+				s.demandP5(0, 0)
+				s.demandP5(1, 0)
+			})
+		})
+	}
 }
 
 // The large burn becomes final at each second of a block in turn.

@@ -100,6 +100,8 @@ func (r *Relayer) nextBatch(p planner, f forecast, now time.Time) (*batch, uint6
 	preferred := min(most, r.sender.MaxGas(), r.estimableGas)
 	if blockGas := r.head.MaxGas; blockGas > 2*most && f.gasAhead >= 2*blockGas {
 		preferred = min(preferred, blockGas/tailParts)
+	} else if blockGas > 0 { // No fee gets a larger batch included. The limit can sink a little with each block.
+		preferred = min(preferred, blockGas-blockGas/128)
 	}
 	gas := preferred
 	if r.status.HasSlot() { // A block has no second batch, so size comes before the margin on the fee.

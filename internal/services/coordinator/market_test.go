@@ -113,7 +113,7 @@ func TestAStandbyStepsInPromptlyAboveACrowd(t *testing.T) {
 	w.demandOneBlockLateAtMost()
 }
 
-// Blocks hold 35% of the traffic, and then 25%.
+// Blocks hold 35% of the traffic, and then 25%, which is less than max_tx_gas.
 func TestTheTipOfDistantTwinsStaysLevelInBlocksThatAreFarTooSmall(t *testing.T) {
 	t.Parallel()
 	rise := func(space uint64) error {
@@ -137,7 +137,7 @@ func TestTheTipOfDistantTwinsStaysLevelInBlocksThatAreFarTooSmall(t *testing.T) 
 		return nil
 	}
 	must.NoError(t, rise(420))
-	t.Logf("in blocks that are smaller than a batch, only max_fee_gwei bounds the tip: %v", rise(300))
+	must.NoError(t, rise(300))
 }
 
 // crowdOut runs that many coordinators for three roomy blocks. Then blocks shrink to that space, and others fill them at the going tip.

@@ -184,7 +184,7 @@ func (r *Relayer) findDropped(ctx context.Context, now time.Time) read {
 func (r *Relayer) repeatDropped(ctx context.Context, p planner, f forecast) {
 	i := slices.IndexFunc(r.pending, func(tx pendingTx) bool { return tx.isDropped && !tx.wasRepeated })
 	if i >= 0 && !r.simulateNext && r.announced == r.head.Number && r.arePendingSound(p, f) {
-		r.pending[i].wasRepeated = true
+		r.pending[i].wasRepeated, r.timing.lossyUntil = true, r.head.Number+probation
 		r.sender.Rebroadcast(ctx, r.pending[i].Nonce, r.status.Contracts.Endpoint)
 	}
 }

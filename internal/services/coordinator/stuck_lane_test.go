@@ -51,6 +51,22 @@ func TestALongLifetimeHoldsUpNoRefundOnceAnIssuerStopsMints(t *testing.T) {
 	w.Must(w.Deliver(protocol.Deposits, w.Waiting(protocol.Deposits)...))
 }
 
+func TestRefusingItsRecipientRefundsADepositThatHoldsALane(t *testing.T) {
+	t.Parallel()
+	w := audittest.NewFiat(t, fiatPayer)
+	w.AsIssuer("removeMinter", w.Deployment.Brindle.Custodian)
+	depositForEver(w.World, fiatPayer, 1)
+	waiting := w.Waiting(protocol.Deposits)
+	if w.Deliver(protocol.Deposits, waiting...) == nil {
+		t.Fatal("the deposit does not hold its lane")
+	}
+	w.Must(w.Govern(protocol.Deposits, bridge.Mint.PackSetRefused(waiting[0].Recipient, true)))
+	w.Must(w.Deliver(protocol.Deposits, waiting...))
+	if refunds := w.Waiting(protocol.Payouts); len(refunds) != 1 {
+		t.Errorf("the refunds are %v", refunds)
+	}
+}
+
 func TestADepositThatWaitsForTheCapHoldsUpNoExpiredOne(t *testing.T) {
 	t.Parallel()
 	w := audittest.New(t, fiatPayer)

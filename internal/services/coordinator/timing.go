@@ -26,6 +26,8 @@ type timing struct {
 	signedAt time.Time // when that count last changed
 	// heldSince is when the work that is being held back could first have been sent, or zero.
 	heldSince time.Time
+	// Before the block lossyUntil the nodes may drop a batch, so the last one needs time to be missed and sent again.
+	lossyUntil uint64
 }
 
 func (t *timing) observe(signed uint64, now time.Time) {
@@ -48,7 +50,9 @@ func (r *Relayer) isTooEarly(b batch, now time.Time) bool {
 	}
 	lastCall := closes
 	if !within(r.signatures.signed(), b.reach) { // If it just missed its block, it would take the next one's room from what it leaves out.
-		if r.clock.heads <= newFor {
+		if r.head.Number < r.timing.lossyUntil {
+			trip = max(trip, time.Second/2)
+		} else if r.clock.heads <= newFor {
 			trip = max(trip, time.Second/4)
 		}
 		lastCall = closes.Add(-min(4*trip, max(blockTime/6, time.Second)))
