@@ -19,6 +19,8 @@ const (
 	maxLinked = 1_000
 	// gasPerInstant is the most that an instant payment takes: that of an issuer's token, to an account that holds none.
 	gasPerInstant = 45_000
+	// gasPerGroup is the most that another group of numbers takes, and gasPerSkip what it takes besides if it skips some.
+	gasPerGroup, gasPerSkip = 17_000, 23_000
 	// leastGasCap bounds how small a node that lies can make the batches.
 	leastGasCap = 2_000_000
 )
@@ -47,8 +49,26 @@ type LinkedBatch struct {
 }
 
 // FitLinked returns how many of the first orders one linked batch can hold, if their numbers are consecutive in each lane.
+// Whichever of them are left out later, the others still fit one transaction.
 func FitLinked(orders []LinkedOrder, instant bool) int {
-	return fitLinked(orders, instant, maxBatchGas)
+	return fitWithGaps(orders, instant, maxBatchGas)
+}
+
+// fitWithGaps allows for the worst case, in which every other number is left out.
+func fitWithGaps(orders []LinkedOrder, instant bool, mostGas uint64) int {
+	orders = orders[:fitLinked(orders, instant, mostGas)]
+	gas := uint64(protocol.Lanes * gasPerRun)
+	for i, order := range orders {
+		if gas += gasPerPayment; order.isText() {
+			gas += gasPerText + gasPerRunOfTexts
+		} else {
+			gas += (gasPerGroup + gasPerSkip) / 2
+		}
+		if i > 0 && gas > mostGas*3/4 {
+			return i
+		}
+	}
+	return len(orders)
 }
 
 func fitLinked(orders []LinkedOrder, instant bool, mostGas uint64) int {
@@ -67,15 +87,37 @@ func fitLinked(orders []LinkedOrder, instant bool, mostGas uint64) int {
 	return len(orders)
 }
 
-// fitting returns the first orders of a batch, as many as surely fit a transaction. That is all of those that FitLinked allowed,
-// unless orders that are left out, or new limits of the lanes, have split them into many groups.
+// fitting returns the first orders of a batch, as many as surely fit a transaction. That is all, if FitLinked allowed them
+// for a transaction as large.
 func fitting(limits protocol.LaneLimits, orders []LinkedOrder, mostGas uint64) []LinkedOrder {
 	for ; ; orders = orders[:len(orders)/2] {
 		groups, _ := taggedGroupsOf(limits, orders)
-		if gas, _ := gasOf(groups); gas <= mostGas*3/4 || len(orders) <= 1 {
+		if gasOfLinked(groups) <= mostGas*3/4 || len(orders) <= 1 {
 			return orders
 		}
 	}
+}
+
+// gasOfLinked returns the most gas that a linked batch's groups take. No other transaction uses their series.
+func gasOfLinked(groups []bindings.Group) (gas uint64) {
+	var next common.Hash
+	for _, group := range groups {
+		count := uint64(len(group.Payments) / protocol.PaymentSize)
+		series, _, isNumbered := protocol.SplitRef(group.FirstRef)
+		previous, _, wasNumbered := protocol.SplitRef(next)
+		switch gas += count * gasPerPayment; {
+		case !isNumbered:
+			gas += gasPerRunOfTexts + count*gasPerText
+		case group.FirstRef == next:
+			gas += gasPerGroup
+		case wasNumbered && series == previous:
+			gas += gasPerGroup + gasPerSkip
+		default:
+			gas += gasPerRun
+		}
+		next = protocol.RefPlus(group.FirstRef, count)
+	}
+	return gas
 }
 
 func (o LinkedOrder) isText() bool { return ownRef{ref: o.Ref}.isText() }

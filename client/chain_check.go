@@ -57,7 +57,7 @@ type Checked struct {
 
 // Fit is FitLinked for this ledger, whose transactions may be smaller.
 func (c *Checked) Fit(orders []LinkedOrder, instant bool) int {
-	return fitLinked(orders, instant, c.mostGas)
+	return fitWithGaps(orders, instant, c.mostGas)
 }
 
 // Check judges each of many orders by itself, as if they followed the batches that have been added. It needs a request for

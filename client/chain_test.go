@@ -393,3 +393,23 @@ func TestABatchWithManyBadOrdersStillFitsATransaction(t *testing.T) {
 		c.expectQueued(protocol.Deposits, protocol.Amount(1+maxLinked-len(c.unpaid[0]))*dollar)
 	})
 }
+
+func TestABatchLeavesOutOnlyItsBadOrdersHoweverMany(t *testing.T) {
+	for _, side := range protocol.Sides {
+		t.Run(side.String(), func(t *testing.T) {
+			goChained(t, side, func(c *chained) {
+				batch := LinkedBatch{Link: NewLink(LinkHash{})}
+				for i, o := range numbered(side.Outbound(), "gaps", 0, 1_000) {
+					batch.Orders = append(batch.Orders, LinkedOrder{To: []common.Address{o.To, {}}[i%2], Amount: dollar, Ref: o.Ref()})
+				}
+				batch.Orders = batch.Orders[:FitLinked(batch.Orders, false)]
+				c.batches = append(c.batches, batch)
+				chain, _ := c.start()
+				c.blocks(16)
+				c.expectAllRan(chain, 1)
+				c.t.Logf("%d orders asked for %d gas", len(batch.Orders), c.node.mined[0].Gas())
+				c.expectQueued(side.Outbound(), protocol.Amount((len(batch.Orders)+1)/2)*dollar)
+			})
+		})
+	}
+}

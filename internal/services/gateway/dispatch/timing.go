@@ -10,16 +10,17 @@ import (
 // packing is how a route's payments are gathered.
 type packing struct {
 	full   int           // so many are sealed at once
+	rate   int           // the most full batches a second
 	page   int           // the most in one plan
 	linger time.Duration // how long fewer wait for company, unless blocks are slow and regular
 }
 
 var packings = [len(store.Routes)]packing{
-	store.Deposits:          {1_000, 4_000, 400 * time.Millisecond},
-	store.Burns:             {1_000, 4_000, 400 * time.Millisecond},
-	store.Instant:           {1_000, 4_000, 100 * time.Millisecond},
-	store.SponsoredDeposits: {30, 240, 400 * time.Millisecond},
-	store.SponsoredBurns:    {client.MaxBatch, 4 * client.MaxBatch, 400 * time.Millisecond},
+	store.Deposits:          {1_000, 4, 4_000, 400 * time.Millisecond},
+	store.Burns:             {1_000, 4, 4_000, 400 * time.Millisecond},
+	store.Instant:           {1_000, 2, 4_000, 100 * time.Millisecond},
+	store.SponsoredDeposits: {30, 2, 240, 400 * time.Millisecond},
+	store.SponsoredBurns:    {client.MaxBatch, 2, 4 * client.MaxBatch, 400 * time.Millisecond},
 }
 
 // Blocks are worth timing between these. Longer gaps are those of a ledger without a schedule.
@@ -45,8 +46,8 @@ func (p packing) cutOff(now, newestBlock time.Time, blockTime time.Duration) tim
 }
 
 // mostInFlight is how many batches may be in no block before sealing waits. The rest of a backlog can still be cancelled.
-// It allows for two full batches a second until the block is due, and for all the short ones of some seconds more.
+// It allows for its rate until the block is due, and for all the short ones of some seconds more.
 func (p packing) mostInFlight(blockTime time.Duration) int {
 	const slack = 6400 * time.Millisecond
-	return 2*int(min(blockTime, maxTimedBlock)/time.Second) + int(slack/p.linger)
+	return p.rate*int(min(blockTime, maxTimedBlock)/time.Second) + int(slack/p.linger)
 }
