@@ -38,37 +38,41 @@ type screen struct {
 	Screener
 	approvals approvals
 	verdicts  map[int64]store.Verdict // that are yet to be stored, by Seq
-	suspects  suspects
-	running   chan round // or nil
+	running   chan round              // or nil
 }
 
 // round is what some requests to the hook have brought.
 type round struct {
 	allowed  []int64
 	verdicts []store.Verdict
-	err      error // of a request that failed
-	isDown   bool  // The hook answers nothing, so that request's payments have no verdict.
+	suspects []store.Payment // of the requests that a working hook has failed
+	err      error           // of a request that failed
+	isDown   bool            // The hook answers nothing, so that request's payments have no verdict.
 }
 
-// sift returns the payments that may go, in order, the verdicts on those that may not, and those that the hook must be asked about.
-func (s *screen) sift(queued []store.Payment) (allowed []store.Payment, verdicts []store.Verdict, unasked []store.Payment) {
+// sift returns the payments that may go, in order, the verdicts on those that may not, and those that the hook must be asked about,
+// together or alone.
+func (s *screen) sift(queued []store.Payment) (allowed []store.Payment, verdicts []store.Verdict, unasked, alone []store.Payment) {
 	if s.Screener == nil {
-		return queued, nil, nil
+		return queued, nil, nil, nil
 	}
 	now := time.Now()
 	for _, p := range queued {
+		isApproved := p.IsRefill || now.Sub(s.approvals[p.Seq]) < approvalLife
 		switch verdict, isDecided := s.verdicts[p.Seq]; {
 		case store.IsWithheld(p.Deferral): // Its carrier only looks for its end.
 			allowed = append(allowed, p)
 		case isDecided:
 			verdicts = append(verdicts, verdict)
-		case !p.IsRefill && now.Sub(s.approvals[p.Seq]) >= approvalLife:
+		case !isApproved && isSuspect(&p):
+			alone, verdicts = append(alone, p), append(verdicts, putOff(&p))
+		case !isApproved:
 			unasked = append(unasked, p)
 		case len(unasked) == 0:
 			allowed = append(allowed, p)
 		}
 	}
-	return allowed, verdicts, unasked
+	return allowed, verdicts, unasked, alone
 }
 
 // collect takes in the round that has ended, if there is one. It reports whether one is still running.
@@ -80,15 +84,22 @@ func (s *screen) collect() (ended round, isRunning bool) {
 	}
 	now := time.Now()
 	maps.DeleteFunc(s.approvals, func(_ int64, at time.Time) bool { return now.Sub(at) >= approvalLife })
+	s.keep(ended)
+	s.running = nil
+	return ended, false
+}
+
+// keep holds a round's decisions until they are used.
+func (s *screen) keep(ended round) {
+	now := time.Now()
 	for _, seq := range ended.allowed {
 		s.approvals[seq] = now
+		delete(s.verdicts, seq)
 	}
 	for _, v := range ended.verdicts {
 		s.verdicts[v.Seq] = v
+		delete(s.approvals, v.Seq)
 	}
-	s.running = nil
-	s.suspects.note(ended)
-	return ended, false
 }
 
 // forget drops what it knows of the payments that a stored plan has dealt with. One that is deferred keeps its approval.
@@ -124,7 +135,7 @@ func (ask Screener) round(ctx context.Context, unasked []store.Payment) (all rou
 			case isOutage:
 				all.isDown = true
 			case err != nil:
-				all.scatter(part)
+				all.suspect(part)
 			default:
 				all.note(part, decisions)
 			}
@@ -137,14 +148,18 @@ func (ask Screener) round(ctx context.Context, unasked []store.Payment) (all rou
 	return all
 }
 
-// scatter defers the payments of a request that a working hook has failed. Each gets its own time, which parts the others from
-// one that the hook cannot take.
-func (r *round) scatter(asked []store.Payment) {
-	const least, most = 2 * time.Second, 30 * time.Second
+// suspect defers the payments of a request that a working hook has failed.
+func (r *round) suspect(asked []store.Payment) {
 	for _, p := range asked {
-		wait := rand.N(min(max(time.Since(p.Created), least), most)) //nolint:gosec // It need not be secret.
-		r.verdicts = append(r.verdicts, store.Verdict{Seq: p.Seq, Reason: forScreening, Until: time.Now().Add(wait)})
+		r.suspects, r.verdicts = append(r.suspects, p), append(r.verdicts, putOff(&p))
 	}
+}
+
+// putOff defers a suspect until it is to be offered again. An answer recalls it sooner.
+func putOff(p *store.Payment) store.Verdict {
+	const least, most = 2 * time.Second, 30 * time.Second
+	wait := rand.N(min(max(time.Since(p.Created), least), most)) //nolint:gosec // It need not be secret.
+	return store.Verdict{Seq: p.Seq, Reason: forScreening, Until: time.Now().Add(wait)}
 }
 
 // note takes in one answer. Decisions that contradict each other count as none.
@@ -178,19 +193,15 @@ func (r *round) note(asked []store.Payment, decisions []payments.Decision) {
 	}
 }
 
-// splitBySize keeps each request small enough for a web framework's default limit. A payment whose last request failed gets its own.
+// splitBySize keeps each request small enough for a web framework's default limit.
 func splitBySize(queued []store.Payment) (parts [][]store.Payment) {
 	room := 0
 	for _, p := range queued {
 		text, _ := json.Marshal(candidateOf(p)) // A candidate always encodes.
-		isAlone := isSuspect(&p)
-		if isAlone || len(text) >= room {
+		if len(text) >= room {
 			parts, room = append(parts, nil), webhook.DefaultMaxBodyBytes-len(`{"payments":[]}`)
 		}
 		parts[len(parts)-1], room = append(parts[len(parts)-1], p), room-len(text)-1
-		if isAlone {
-			room = 0
-		}
 	}
 	return parts
 }

@@ -33,8 +33,8 @@ var (
 func (l *leader) sealFor(ctx context.Context, carrier Carrier) {
 	var queues []*queue
 	for _, route := range carrier.Routes() {
-		allowed := approvals{}
-		fresh, deferred := l.newQueue(route, allowed), l.newQueue(route, allowed)
+		allowed, alone := approvals{}, newSuspects(l.options.Screen, &l.tasks)
+		fresh, deferred := l.newQueue(route, allowed, alone), l.newQueue(route, allowed, alone)
 		deferred.fresh, queues = fresh, append(queues, fresh, deferred)
 	}
 	again := service.NewWake()
@@ -57,9 +57,10 @@ func (l *leader) sealFor(ctx context.Context, carrier Carrier) {
 type queue struct {
 	*leader
 	packing
-	route  store.Route
-	screen screen
-	fresh  *queue // the route's other one, if this one has its deferred payments
+	route    store.Route
+	screen   screen
+	suspects *suspects
+	fresh    *queue // the route's other one, if this one has its deferred payments
 
 	heldSince time.Time      // when the first queued payment was seen, by this replica's clock
 	screening map[int64]bool // the Seqs of the payments whose time has come, while the hook is asked about them
@@ -72,10 +73,10 @@ type queue struct {
 	waiting                 *payments.Reason // as it is stored, if that is known
 }
 
-func (l *leader) newQueue(route store.Route, allowed approvals) *queue {
+func (l *leader) newQueue(route store.Route, allowed approvals, alone *suspects) *queue {
 	return &queue{
 		leader: l, route: route, packing: packings[route], most: packings[route].page,
-		screen: screen{Screener: l.options.Screen, approvals: allowed, verdicts: map[int64]store.Verdict{}, suspects: suspects{askedAt: map[int64]time.Time{}}},
+		screen: screen{Screener: l.options.Screen, approvals: allowed, verdicts: map[int64]store.Verdict{}}, suspects: alone,
 	}
 }
 
@@ -90,6 +91,11 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 		q.metrics.screeningFailures.Inc()
 	}
 	q.noteFitness(asked)
+	if q.suspects.offer(term, asked.suspects); q.fresh == nil {
+		if err := q.recallSuspects(ctx); err != nil {
+			return err
+		}
+	}
 	if asked.isDown {
 		return errors.Join(asked.err, q.setWaiting(ctx, forScreening))
 	}
@@ -108,7 +114,8 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 		return q.afterFailedSeal(err)
 	}
 	q.take(term, false, found...)
-	allowed, verdicts, unasked := q.screen.sift(queued)
+	allowed, verdicts, unasked, alone := q.screen.sift(queued)
+	q.suspects.offer(term, alone)
 	if hasAdopted, err := q.adoptPaid(ctx, term, unasked); hasAdopted || err != nil {
 		return err
 	}
@@ -187,15 +194,6 @@ func (q *queue) read(ctx context.Context, now time.Time) (queued []store.Payment
 		if queued = slices.DeleteFunc(queued, func(p store.Payment) bool { return !q.screening[p.Seq] }); len(queued) == 0 {
 			q.screening = nil
 		}
-	case q.fresh != nil && q.screen.Screener != nil:
-		var rest []store.Payment
-		queued, rest = q.screen.suspects.ration(queued, now)
-		if isMore && len(rest) > 0 { // They would fill the next page too.
-			var later round
-			later.scatter(rest)
-			_, err = q.term.Seal(ctx, nil, later.verdicts)
-		}
-		isMore = isMore || len(rest) > 0
 	}
 	return queued, isMore, err
 }

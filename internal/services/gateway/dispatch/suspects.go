@@ -1,47 +1,119 @@
 package dispatch
 
 import (
-	"cmp"
+	"context"
 	"maps"
-	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
-// suspects rations the payments whose last request to the hook failed. Each gets a request of its own, which may time out.
+const (
+	// firstTriesPerSecond paces the requests for one suspect. With the hook's timeout, it also bounds how many are open.
+	firstTriesPerSecond = 200
+	// mostInHand bounds the suspects of each kind that wait in memory. The others are offered again when they are due.
+	mostInHand = 4_000
+)
+
+// suspects asks the hook about each payment of a route whose last request failed, alone and beside the rounds.
+// Such a request waits for another's answer only if its payment has failed alone before.
 type suspects struct {
-	// extra is how many a page may have beyond one round's. It grows while no request fails.
-	extra   int
-	askedAt map[int64]time.Time // by Seq
+	ask           Screener
+	tasks         *sync.WaitGroup
+	firstTries    *rate.Limiter
+	retries       *semaphore.Weighted
+	untried, bad  *semaphore.Weighted // room in hand
+	mu            sync.Mutex
+	isInHand      map[int64]bool      // by Seq, until its answer is collected
+	answers       map[int64]round     // by Seq
+	failedAloneAt map[int64]time.Time // by Seq
+}
+
+func newSuspects(ask Screener, tasks *sync.WaitGroup) *suspects {
+	return &suspects{
+		ask: ask, tasks: tasks, firstTries: rate.NewLimiter(firstTriesPerSecond, hookConnections), retries: semaphore.NewWeighted(hookConnections),
+		untried: semaphore.NewWeighted(mostInHand), bad: semaphore.NewWeighted(mostInHand),
+		isInHand: map[int64]bool{}, answers: map[int64]round{}, failedAloneAt: map[int64]time.Time{},
+	}
 }
 
 func isSuspect(p *store.Payment) bool { return p.Deferral == forScreening }
 
-// ration parts a page from the suspects for which it has no room. Those that have not failed alone go first, and the newest of them.
-func (s *suspects) ration(due []store.Payment, now time.Time) (page, rest []store.Payment) {
-	for i := range due {
-		if isSuspect(&due[i]) {
-			rest = append(rest, due[i])
-		} else {
-			page = append(page, due[i])
+// offer has the hook asked about some suspects, and returns at once.
+func (s *suspects) offer(ctx context.Context, some []store.Payment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range some {
+		room, try := s.untried, s.tryFirst
+		if _, hasFailed := s.failedAloneAt[p.Seq]; hasFailed {
+			room, try = s.bad, s.tryAgain
 		}
+		if s.isInHand[p.Seq] || !room.TryAcquire(1) {
+			continue
+		}
+		s.isInHand[p.Seq] = true
+		s.tasks.Go(func() {
+			defer room.Release(1)
+			answer := try(ctx, p)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.answers[p.Seq] = answer
+		})
 	}
-	maps.DeleteFunc(s.askedAt, func(_ int64, at time.Time) bool { return now.Sub(at) > time.Hour })
-	slices.SortFunc(rest, func(a, b store.Payment) int {
-		return cmp.Or(s.askedAt[a.Seq].Compare(s.askedAt[b.Seq]), cmp.Compare(b.Seq, a.Seq))
-	})
-	for range min(len(rest), hookConnections+s.extra) {
-		s.askedAt[rest[0].Seq] = now
-		page, rest = append(page, rest[0]), rest[1:]
-	}
-	slices.SortFunc(page, func(a, b store.Payment) int { return cmp.Compare(a.Seq, b.Seq) })
-	return page, rest
 }
 
-func (s *suspects) note(ended round) {
-	if s.extra = 2 * (len(ended.allowed) + len(ended.verdicts)); ended.err != nil {
-		s.extra = 0
+func (s *suspects) tryFirst(ctx context.Context, p store.Payment) round {
+	if err := s.firstTries.Wait(ctx); err != nil {
+		return round{err: err}
 	}
-	s.extra = min(s.extra, 3*hookConnections)
+	return s.ask.round(ctx, []store.Payment{p})
+}
+
+func (s *suspects) tryAgain(ctx context.Context, p store.Payment) round {
+	if err := s.retries.Acquire(ctx, 1); err != nil {
+		return round{err: err}
+	}
+	defer s.retries.Release(1)
+	return s.ask.round(ctx, []store.Payment{p})
+}
+
+// collect returns the answers that have come since its last call, by Seq.
+func (s *suspects) collect() map[int64]round {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.answers) == 0 {
+		return nil
+	}
+	answers, now := s.answers, time.Now()
+	s.answers = map[int64]round{}
+	maps.DeleteFunc(s.failedAloneAt, func(_ int64, at time.Time) bool { return now.Sub(at) > time.Hour })
+	for seq, answer := range answers {
+		if delete(s.isInHand, seq); answer.err == nil {
+			delete(s.failedAloneAt, seq)
+		} else if !answer.isDown {
+			s.failedAloneAt[seq] = now
+		}
+	}
+	return answers
+}
+
+// recallSuspects puts those on which the hook has decided back in their places in the queue, where the decision takes effect.
+func (q *queue) recallSuspects(ctx context.Context) error {
+	var decided []int64
+	for seq, answer := range q.suspects.collect() {
+		if q.noteFitness(answer); answer.err != nil {
+			q.metrics.screeningFailures.Inc()
+			continue
+		}
+		q.screen.keep(answer)
+		decided = append(decided, seq)
+	}
+	if len(decided) == 0 {
+		return nil
+	}
+	return q.term.Requeue(ctx, decided)
 }

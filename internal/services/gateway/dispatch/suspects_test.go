@@ -34,3 +34,23 @@ func TestHundredsOfPaymentsOnWhichTheHookTimesOutHoldUpNoDeferredOne(t *testing.
 		w.await(30*time.Second, payments.Succeeded, "", w.accept(instant(""), instant("odd"))[0])
 	})
 }
+
+func TestAPaymentAmidHundredsOnWhichTheHookTimesOutGetsItsOwnAnswer(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.screen = func(ctx context.Context, candidates []payments.Candidate) ([]payments.Decision, error) {
+			if slices.ContainsFunc(candidates, func(c payments.Candidate) bool { return c.Reference == "odd" }) {
+				service.Sleep(ctx, 5*time.Second)
+				return nil, context.DeadlineExceeded
+			}
+			return screenBy(func(c payments.Candidate) payments.Action { return payments.Action(c.Reference) })(ctx, candidates)
+		}
+		requests := slices.Repeat([]payments.Request{instant("odd")}, 600)
+		requests[1], requests[300], requests[301], requests[302] = instant("allow"), instant("allow"), instant("deny"), instant("hold")
+		ids := w.accept(requests...)
+		w.start("a")
+		w.await(20*time.Second, payments.Succeeded, "", ids[1], ids[300])
+		w.await(time.Second, payments.Queued, "screening_hold", ids[302])
+		w.await(30*time.Second, payments.Failed, "screening_denied", ids[301])
+		w.await(0, payments.Queued, "screening_unavailable", ids[0], ids[599])
+	})
+}

@@ -1,0 +1,17 @@
+Status: fixed
+Test: go test ./internal/services/gateway/dispatch -run TestAPaymentAmidHundredsOnWhichTheHookTimesOutGetsItsOwnAnswer
+
+# A payment waited its turn among those on which the screening hook timed out
+
+**Found by** an independent review of the manuals. On the real programs, with two good payments among 598 such ones, the two had not both left the queue after 45 s.
+
+**Cause.** The payments of a failed request were asked about in rounds of 16, and each round waited for its slowest answer. Other deferred payments shared those rounds.
+
+**Fix.** They are asked about beside the rounds, at once, and by the clock: 200 a second, whatever becomes of the earlier ones. An answer puts its payment back in the queue.
+Only a payment that has failed alone waits for one of 16 places. The rationing of pages is gone.
+
+**What cannot be fixed.** Until a shared request has had its 5 s, it cannot be told from a slow one, and a queue goes in order. So its first timeout still delays the queue.
+
+**Test.** It fails without the fix. On the real programs both now leave the queue within 8 s.
+
+**Cost.** A hook that hangs can have up to 1,000 more requests open for each queue, once for each payment and leader.
