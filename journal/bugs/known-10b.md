@@ -12,7 +12,7 @@ After 128 with none taken the usual backoff applies, so an outage sets aside abo
 
 **What cannot be fixed.** No event may be given up, so the disk must hold each one that the receiver has not taken. Now it holds only those requests and their payments' later events.
 While a receiver takes nothing, pruning waits, but what it keeps are the payments whose last events are unsent, which are smaller than those events' bodies.
-A retry must have the same body, so the other payments in a failing request wait with it until `max_body_bytes` is lowered.
+For the other payments in a failing request, see [queue-3](queue-3.md).
 
 **Test.** The first fails if a 502 or a timeout does not count. The case on the real programs now passes.
 

@@ -7,10 +7,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
-
-	"trestle.example/trestle/internal/plumbing/service"
 )
 
 // A request that keeps failing is set aside, if its Source is a Keeper. So are all later events of its subjects.
@@ -21,9 +18,6 @@ const (
 	failuresBeforeAside, failingBeforeAside = 5, 10 * time.Second
 	// mostAsideInARow is the number of requests after which, with none taken, the receiver counts as down. The usual backoff then applies.
 	mostAsideInARow = 128
-
-	asideEvery      = time.Second
-	leastAsideWidth = 16
 )
 
 // Kept is a request that is set aside.
@@ -39,6 +33,8 @@ type Keeper interface {
 	Due(ctx context.Context, most int) ([]Kept, error)
 	// Tried forgets the requests at some places, and puts off those at others.
 	Tried(ctx context.Context, taken, failed []int64) error
+	// Shrink puts what is left of a request in its place. Its other subjects no longer wait for it.
+	Shrink(ctx context.Context, rest Kept) error
 }
 
 // mayBeItsFault reports whether an error can be due to a request's own events. Those can crash or hang the receiver too.
@@ -94,71 +90,12 @@ func (s *Sender) finish(ctx context.Context) error {
 	}
 	kept := make([]Kept, len(s.aside))
 	for i, r := range s.aside {
-		text, _ := json.Marshal(r) // Requests always encode.
-		kept[i] = Kept{Subjects: r.Subjects, Request: text}
+		kept[i] = r.kept(0)
 	}
 	return s.round.DoneExcept(ctx, kept)
 }
 
-// retryAside runs until ctx ends. It takes at most half of the connections, so requests that time out delay no others.
-func (s *Sender) retryAside(ctx context.Context, keeper Keeper) {
-	for width, wait := leastAsideWidth, time.Duration(0); service.Sleep(ctx, max(wait, time.Millisecond)); {
-		width = min(width, max(s.config.Connections/2, 1))
-		taken, err := s.retrySome(ctx, keeper, width)
-		if err != nil && ctx.Err() == nil {
-			s.log.Warn("requests that are set aside still fail", "error", err)
-		}
-		if wait = min(retryAfter(err), maxRetryAfter); taken == 0 {
-			wait = max(wait, asideEvery)
-		}
-		width = max(2*taken, leastAsideWidth)
-	}
-}
-
-// retrySome returns the failure that asks for the longest wait.
-func (s *Sender) retrySome(ctx context.Context, keeper Keeper, most int) (_ int, failure error) {
-	due, err := keeper.Due(ctx, most)
-	if err != nil || len(due) == 0 {
-		return 0, err
-	}
-	var sending sync.WaitGroup
-	failures := make([]error, len(due))
-	for i := range due {
-		sending.Go(func() { failures[i] = s.retry(ctx, due[i]) })
-	}
-	sending.Wait()
-	var taken, failed []int64
-	for i, err := range failures {
-		if err == nil {
-			taken = append(taken, due[i].Place)
-		} else if failed = append(failed, due[i].Place); failure == nil || retryAfter(err) > retryAfter(failure) {
-			failure = err
-		}
-	}
-	return len(taken), errors.Join(failure, keeper.Tried(ctx, taken, failed))
-}
-
-// retry divides a request that is over max_body_bytes, which may have been lowered for its sake.
-func (s *Sender) retry(ctx context.Context, kept Kept) error {
-	var whole request
-	if err := json.Unmarshal(kept.Request, &whole); err != nil {
-		return err
-	}
-	if len(whole.Body) <= s.config.MaxBodyBytes || len(whole.Subjects) == 1 {
-		return s.attempt(ctx, &whole, nil)
-	}
-	var body struct{ Events []json.RawMessage }
-	if err := json.Unmarshal(whole.Body, &body); err != nil {
-		return err
-	}
-	again := Round{Salt: whole.ID}
-	for i, event := range body.Events {
-		again.Events = append(again.Events, Event{Subject: whole.Subjects[i], JSON: event})
-	}
-	for _, part := range s.config.pack(again) {
-		if err := s.attempt(ctx, part, nil); err != nil {
-			return err
-		}
-	}
-	return nil
+func (r *request) kept(place int64) Kept {
+	text, _ := json.Marshal(r) // Requests always encode.
+	return Kept{Place: place, Subjects: r.Subjects, Request: text}
 }

@@ -68,10 +68,17 @@ func (q *keepingQueue) Tried(_ context.Context, taken, failed []int64) error {
 	return nil
 }
 
+func (q *keepingQueue) Shrink(_ context.Context, rest Kept) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.aside[slices.IndexFunc(q.aside, func(k Kept) bool { return k.Place == rest.Place })] = rest
+	return nil
+}
+
 // The receiver refuses the first event for an hour. The sender is restarted twice.
 func TestARefusedRequestHoldsUpOnlyItsOwnSubjects(t *testing.T) {
 	const subjects, each = 500, 4
-	for connections, leastMeanwhile := range map[int]int{1: 0, 8: (subjects - 20) * each} {
+	for connections, leastMeanwhile := range map[int]int{1: 0, 8: (subjects - 1) * each} {
 		synctest.Test(t, func(t *testing.T) {
 			q := new(keepingQueue)
 			for i := range subjects * each {
@@ -103,7 +110,8 @@ func TestARefusedRequestHoldsUpOnlyItsOwnSubjects(t *testing.T) {
 				t.Errorf("with %d connections, %d events have come meanwhile, and the position is %d", connections, len(taken), q.taken)
 			}
 			runFor(t, 12*time.Minute, Config{Connections: connections}, q, receive)
-			if len(taken) != len(q.events) || len(ids) != 1 || len(q.aside) > 0 {
+			bodies := min(connections, 2) // It comes with others, and then alone.
+			if len(taken) != len(q.events) || len(ids) != bodies || len(q.aside) > 0 {
 				t.Errorf("with %d connections, %d events came, the first under %d IDs, and %d requests are aside", connections, len(taken), len(ids), len(q.aside))
 			}
 		})

@@ -54,6 +54,8 @@ type request struct {
 	ID       string
 	Body     []byte
 	Subjects []string
+	// IsDivided means that the receiver has taken some of its subjects alone. Body has the others, and is never sent whole.
+	IsDivided bool `json:",omitempty"`
 	// waits means that it is sent only once all earlier requests have been taken.
 	waits   bool
 	isTaken bool

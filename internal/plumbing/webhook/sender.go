@@ -179,6 +179,7 @@ func (s *Sender) attempt(ctx context.Context, r *request, check func(context.Con
 	answer, err := s.receiver.post(ctx, r.ID, r.Body, now)
 	if err == nil {
 		drain(answer)
+		s.asideInARow.Store(0)
 	}
 	return err
 }

@@ -92,8 +92,31 @@ func (f *Feed) Tried(ctx context.Context, taken, failed []int64) error {
 		}
 		t.exec("DELETE FROM gateway_aside WHERE place = ANY($1) AND webhook = $2", taken, f.key())
 		t.exec("DELETE FROM gateway_aside_subjects WHERE place = ANY($1) AND webhook = $2", taken, f.key())
-		next, err := column[int64](t, "SELECT min(place) FROM gateway_aside_subjects WHERE subject = ANY($1) AND webhook = $2 GROUP BY subject", freed, f.key())
-		f.makeDue(t, next)
-		return err
+		return f.makeNextDue(t, freed)
 	})
+}
+
+// Shrink implements webhook.Keeper.
+func (f *Feed) Shrink(ctx context.Context, rest webhook.Kept) error {
+	isLeft := map[int64]bool{}
+	for _, subject := range rest.Subjects {
+		isLeft[shortOfText(subject)] = true
+	}
+	return f.write(ctx, func(t *session) error {
+		freed, err := column[int64](t, "SELECT subject FROM gateway_aside_subjects WHERE place = $1 AND webhook = $2", rest.Place, f.key())
+		if err != nil {
+			return err
+		}
+		freed = slices.DeleteFunc(freed, func(subject int64) bool { return isLeft[subject] })
+		t.exec("UPDATE gateway_aside SET body = $3 WHERE place = $1 AND webhook = $2", rest.Place, f.key(), rest.Request)
+		t.exec("DELETE FROM gateway_aside_subjects WHERE subject = ANY($1) AND webhook = $2 AND place = $3", freed, f.key(), rest.Place)
+		return f.makeNextDue(t, freed)
+	})
+}
+
+// makeNextDue is makeDue for the first request of each of some subjects.
+func (f *Feed) makeNextDue(t *session, subjects []int64) error {
+	next, err := column[int64](t, "SELECT min(place) FROM gateway_aside_subjects WHERE subject = ANY($1) AND webhook = $2 GROUP BY subject", subjects, f.key())
+	f.makeDue(t, next)
+	return err
 }

@@ -37,3 +37,17 @@ func TestARequestThatIsAsideIsDueOnceNoEarlierOneHasItsSubjects(t *testing.T) {
 		f.equal(waits[0] >= leastAsideWait.Microseconds(), true)
 	})
 }
+
+func TestARequestThatShrinksHoldsUpOnlyTheSubjectsThatAreLeft(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		feed := ok(f.LeaseFeed(f.Context(), "books", "replica", time.Hour))
+		kept := func(subjects string) webhook.Kept {
+			return webhook.Kept{Place: 1, Subjects: strings.Split(subjects, ""), Request: []byte(subjects)}
+		}
+		f.is(feed.SaveExcept(f.Context(), 1, mapped([]string{"abc", "a", "b"}, kept)), nil)
+		f.is(feed.Shrink(f.Context(), kept("aa")), nil)
+		due := ok(feed.Due(f.Context(), 10))
+		f.equal(slices.Sorted(slices.Values(mapped(due, func(k webhook.Kept) string { return string(k.Request) }))), []string{"aa", "b"})
+		f.equal(ok(feed.Held(f.Context(), []string{"a", "b", "c"})), map[string]bool{"a": true, "b": true})
+	})
+}
