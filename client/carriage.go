@@ -145,6 +145,7 @@ func (c *carriage) reportRefusals() {
 			c.PassedOver(o.ID, reasonOf(o.order.refusal))
 		}
 		o.isPending.Store(o.order.refusal == nil && !o.isUsed())
+		o.isPassedOver.Store(o.order.refusal != nil || o.isUsed() && !o.isPaid())
 	}
 }
 

@@ -44,9 +44,10 @@ type Offer struct {
 	// Wait says when to judge the order again. It is zero with an Err only once final blocks show that the ledger will never pay the order.
 	Wait time.Duration
 
-	order     submitted
-	isProved  bool
-	isPending atomic.Bool // It is expected to take its amount in a coming block.
+	order        submitted
+	isProved     bool
+	isPending    atomic.Bool // It is expected to take its amount in a coming block.
+	isPassedOver atomic.Bool // The ledger refuses it.
 	retries
 }
 
@@ -225,11 +226,12 @@ func outOfTurn(number, lowest, highest uint64) error {
 }
 
 // lowestCarried returns the lowest number of a window that a reorg could leave unpaid, or limit if that is lower.
+// An order that the ledger passes over keeps no place in the window.
 func (s *Sponsor) lowestCarried(owner common.Address, limit uint64) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, o := range s.carried[owner] {
-		if number, isInWindow := o.order.windowNumber(); isInWindow {
+		if number, isInWindow := o.order.windowNumber(); isInWindow && !o.isPassedOver.Load() {
 			limit = min(limit, number)
 		}
 	}

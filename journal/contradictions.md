@@ -7,7 +7,7 @@ A second reading adds that in 5, 7, 8, 9 and 18 the weaker sentence stood, and t
 | --- | --- | --- |
 | 1 | A node that hangs delays no answer | Fixed: [check-3](bugs/check-3.md), [check-3b](bugs/check-3b.md) |
 | 2 | `failed` and `cancelled` never change | Fixed: an end is shown only once a later transaction is final, so a database that lacks it is noticed |
-| 3 | A payment that waits holds up no other | **In part.** Three rows of [limits.md](../docs/limits.md#the-gateway) still contradict it: a payment that becomes unpayable in a batch, a sender's window, and screening that times out |
+| 3 | A payment that waits holds up no other | Fixed: [queue-1](bugs/queue-1.md), [queue-2](bugs/queue-2.md), [queue-3](bugs/queue-3.md). **In part** within one sender's window of 64, which the contracts enforce: [queue-4](bugs/queue-4.md) |
 | 4 | A gateway notices an old database | **In part:** [ops-4b](bugs/ops-4b.md) |
 | 5 | All but keys and the gateway's database is rebuilt | The runbook now also lists payrolls' results |
 | 6 | A rebuilt index loses nothing | Fixed: [ops-6](bugs/ops-6.md) |

@@ -141,11 +141,10 @@ func TestAnOrderThatIsPassedOverCostsNoMoreGasAndEnds(t *testing.T) {
 			w.Fatalf("it failed at %d, after %d transactions", time.Now().Unix(), w.transactions(protocol.Brindle))
 		}
 
-		later := w.accept(w.burns(bob, 2, 70)...) // Number 65 would make the large order expire.
-		w.succeed(later[:63]...)
+		w.succeed(w.accept(w.burns(bob, 2, 64)...)...)
 		w.expectSent(protocol.Payouts, 64)
 		w.give(carol.Address(), bob.Address(), 1_000*dollar)
-		w.succeed(append(later, ids[1])...)
+		w.succeed(ids[1])
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -83,5 +84,21 @@ func TestAnOrderThatIsPaidLongAfterItsBatchIsFoundInFewRequests(t *testing.T) {
 		if w.Logf("it took %d requests", after-before); after-before > 4*blocks { // One search of them all would take that many.
 			w.Fail()
 		}
+	})
+}
+
+func TestAnOrderThatIsPassedOverHoldsUpNoLaterNumber(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start("a")
+		w.Halt(protocol.Brindle, true)
+		large := w.accept(w.signed(bob, client.NumberedBurn(shop, 900*dollar, transfer.WindowSeries, 1), time.Hour))
+		w.await(2*time.Second, payments.Sending, "", large...)
+		w.give(bob.Address(), carol.Address(), audittest.Opening-200*dollar)
+		w.Halt(protocol.Brindle, false)
+		w.await(5*time.Second, payments.Sending, "passed_over", large...)
+
+		w.succeed(w.accept(w.burns(bob, 2, 140)...)...)
+		w.await(2*time.Minute, payments.Failed, "number_expired", large...)
+		w.expectSent(protocol.Payouts, 139)
 	})
 }
