@@ -37,7 +37,12 @@ type message struct {
 	Params struct {
 		Result json.RawMessage `json:"result"`
 	} `json:"params"`
+
+	// isInferred marks a refusal that did not say which request it is for.
+	isInferred bool
 }
+
+func isNull(value json.RawMessage) bool { return len(value) == 0 || string(value) == "null" }
 
 func callOver(ctx context.Context, l link, id uint64, result any, method string, args ...any) error {
 	request, err := json.Marshal(struct {
@@ -53,7 +58,10 @@ func callOver(ctx context.Context, l link, id uint64, result any, method string,
 	switch {
 	case err != nil:
 		return err
-	case len(reply.Error) > 0 && string(reply.Error) != "null":
+	case reply.isInferred && method == "eth_sendRawTransaction" && !saysRateLimit(refusalOf(reply.Error)):
+		// SECURITY: a node that sends errors unasked may have taken the transaction, so this must not count as its refusal.
+		return errors.New("the node refused a request without saying which: " + refusalOf(reply.Error).Error())
+	case !isNull(reply.Error):
 		return refusalOf(reply.Error)
 	case len(reply.Result) == 0:
 		return rpc.ErrNoResult

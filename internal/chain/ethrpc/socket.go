@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,7 +28,7 @@ type socket struct {
 	life     context.Context
 	fail     context.CancelCauseFunc
 	outgoing chan []byte
-	waiting  sync.Map                        // from a request's ID to a chan *message
+	open     openRequests
 	heads    atomic.Pointer[chan wireHeader] // of its one subscription
 }
 
@@ -103,9 +102,7 @@ func (s *socket) read() error {
 		if err := json.Unmarshal(text, got); err != nil {
 			return fmt.Errorf("the node sent something that is no JSON-RPC message: %w", err)
 		}
-		if caller, waits := s.waiting.LoadAndDelete(string(got.ID)); waits {
-			caller.(chan *message) <- got
-		} else if heads := s.heads.Load(); heads != nil && got.Params.Result != nil {
+		if heads := s.heads.Load(); !s.open.answer(got) && heads != nil && got.Params.Result != nil {
 			var head wireHeader
 			if err := json.Unmarshal(got.Params.Result, &head); err != nil {
 				return err
@@ -143,15 +140,19 @@ func (s *socket) write(received *atomic.Uint64) (err error) {
 }
 
 func (s *socket) exchange(ctx context.Context, id uint64, request []byte) (*message, error) {
-	key, replied := strconv.FormatUint(id, 10), make(chan *message, 1)
-	s.waiting.Store(key, replied)
-	defer s.waiting.Delete(key)
+	key := strconv.FormatUint(id, 10)
+	replied := s.open.add(key)
 	for outgoing := s.outgoing; ; outgoing = nil {
 		select {
 		case outgoing <- request:
 		case got := <-replied:
 			return got, nil
 		case <-ctx.Done():
+			if outgoing != nil {
+				s.open.remove(key, false)
+			} else { // Its refusal may still come, and must not pass for another's.
+				time.AfterFunc(callTimeout, func() { s.open.remove(key, true) })
+			}
 			return nil, ctx.Err()
 		case <-s.life.Done():
 			if len(replied) == 0 {
