@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -12,9 +15,9 @@ import (
 )
 
 const (
-	// feedTimeout limits how long the feeds can delay an answer, if most of them are silent or never stop paging.
+	// feedTimeout limits how long the feeds can delay an answer, if they are silent or never stop paging.
 	feedTimeout = time.Second
-	// feedGrace is the least that the other feeds are given once most have answered.
+	// feedGrace is the least that the other feeds are given once most have answered, and they cannot complete a quorum.
 	feedGrace = 25 * time.Millisecond
 )
 
@@ -38,18 +41,20 @@ func (s *snapshot) signatures(ctx context.Context, id transfer.ID) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, feedTimeout)
 	defer cancel()
 	type reply struct {
+		url   string
 		votes []vote
 		err   error
 	}
-	replies, began := make(chan reply, len(s.signers)), time.Now()
-	for _, url := range s.signers {
+	feeds, replies, began := s.signers, make(chan reply, len(s.signers)), time.Now()
+	for _, url := range feeds {
 		go func() {
 			votes, err := s.fetchVotes(ctx, url, id)
-			replies <- reply{votes, err}
+			replies <- reply{url, votes, err}
 		}()
 	}
 	agreed, answered := protocol.Votes{}, 0
-	for range s.signers {
+	hurry := sync.OnceFunc(func() { time.AfterFunc(max(feedGrace, time.Since(began)), cancel) }) // The rest get as long again.
+	for awaited := len(feeds) - 1; awaited >= 0; awaited-- {
 		got := <-replies
 		for _, vote := range got.votes {
 			if count := uint64(agreed.Add(vote.checkpoint, vote.signer)); count > best.signatures {
@@ -60,9 +65,12 @@ func (s *snapshot) signatures(ctx context.Context, id transfer.ID) uint64 {
 			break
 		}
 		if got.err == nil {
-			if answered++; answered == len(s.signers)/2+1 { // The rest get as long again as these took.
-				time.AfterFunc(max(feedGrace, time.Since(began)), cancel)
-			}
+			answered++
+		} else if errors.Is(ctx.Err(), context.DeadlineExceeded) { // It does not also delay the answer's other lanes.
+			s.signers = slices.DeleteFunc(slices.Clone(s.signers), func(url string) bool { return url == got.url })
+		}
+		if answered > len(feeds)/2 && best.signatures+uint64(awaited) < uint64(s.inbox.Threshold) {
+			hurry()
 		}
 	}
 	return best.signatures

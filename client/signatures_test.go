@@ -3,8 +3,12 @@ package client
 import (
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"testing"
+	"time"
 
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -36,5 +40,28 @@ func TestSignaturesOfAHeightThatAnotherLaneHasPassedCount(t *testing.T) {
 	got, err := c.StatusOf(t.Context(), transfer.ID{Direction: protocol.Deposits, Lane: 2, Number: 1})
 	if err != nil || got.Stage != transfer.Ready {
 		t.Errorf("it is %+v: %v", got, err)
+	}
+}
+
+// The feed that completes the quorum is the slowest of three, or of five of which two have nothing.
+func TestASlowerFeedThatCompletesTheQuorumCounts(t *testing.T) {
+	t.Parallel()
+	w := audittest.New(t, sender)
+	feeds := w.OvertakenFeeds(sender)
+	proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(feeds[2])))
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(4 * feedGrace)
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(slow.Close)
+	empty := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("{}")) }))
+	t.Cleanup(empty.Close)
+	for _, count := range []int{3, 5} {
+		c := inMemory(w)
+		c.config.Signers = []string{feeds[0], feeds[1], slow.URL, empty.URL, empty.URL}[:count]
+		got, err := c.StatusOf(t.Context(), transfer.ID{Direction: protocol.Deposits, Lane: 2, Number: 1})
+		if err != nil || got.Stage != transfer.Ready {
+			t.Errorf("with %d feeds it has %s signatures: %v", count, got.Signatures, err)
+		}
 	}
 }
