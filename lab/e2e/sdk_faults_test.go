@@ -256,7 +256,8 @@ func TestTheWebAppFindsTheRightTransfer(t *testing.T) {
 }
 
 func TestTheWebAppSignsOnlyWhatIsMeant(t *testing.T) {
-	playInBrowser(t, formScenes, "no quote", "ambiguous amount", "amount out of range", "unanswered question", "second link", "true causes")
+	playInBrowser(t, formScenes, "no quote", "ambiguous amount", "amount out of range", "unanswered question", "second link",
+		"equal link in another tab", "true causes")
 }
 
 func TestEveryInterfaceRefusesTheBridgesOwnContracts(t *testing.T) {

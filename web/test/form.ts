@@ -141,6 +141,25 @@ await play({
     await open('25')
   },
 
+  // The wallet still holds the first link's payment when the second link is opened.
+  async 'equal link in another tab'() {
+    const [first, spent] = [await openTab('#/send?amount=13'), await spending(visitor)]
+    await connect(first)
+    const held = new Promise<Route>((resolve) => onSending(first, async (route) => resolve(route)))
+    await send(first, '13')
+    const prompt = await held
+    const second = await openTab('#/send?amount=13')
+    assert.notEqual(await second.getByLabel('Reference').inputValue(), await first.getByLabel('Reference').inputValue())
+    await send(second, '13')
+    await see(second, 'An equal payment')
+    await prompt.fallback()
+    await sent(first)
+    await click(second, 'This is a separate payment')
+    await send(second, '13')
+    await sent(second)
+    assert.equal(await spent(), 26)
+  },
+
   async 'contract of the bridge'() {
     const { page, prompts } = await openForm()
     const { ashgrove, brindle } = await (await fetch(`${api}/v1/deployment`)).json()

@@ -4,7 +4,6 @@
 import { type Deployment, type Direction, endsOf, type Order, toUnits } from '@trestle/sdk'
 import type { Address, Hash } from 'viem'
 import { recall } from '../storage.ts'
-import { readAmount } from './amount.ts'
 
 export type Attempt = {
   id: string
@@ -77,11 +76,13 @@ export function isUndecided(attempt: Attempt): boolean {
   return !attempt.hasLapsed && !loadAttempts().some(isUsed)
 }
 
-/** Returns the attempt with an ID or, for an empty ID, the newest whose outcome is not known, of a link's amount if it has one. */
+/**
+ * Returns the attempt with an ID or, for an empty ID, the newest whose outcome is not known. A link with an amount has none, since
+ * only the visitor knows whether it asks for an earlier payment or for another.
+ */
 export function draftOf(direction: Direction, id: string, linked: string): Attempt | undefined {
-  const suitsLink = ({ order }: Attempt): boolean =>
-    !linked || toUnits(order.amount) === toUnits(readAmount(linked).amount ?? '0')
-  const drafts = id ? loadAttempts().filter((each) => each.id === id) : loadOpen().filter(isUndecided).filter(suitsLink)
+  if (linked && !id) return undefined
+  const drafts = id ? loadAttempts().filter((each) => each.id === id) : loadOpen().filter(isUndecided)
   return drafts.find(({ order }) => order.direction === direction)
 }
 
