@@ -25,6 +25,10 @@ Test: go test ./client ./internal/services/api ./internal/tools/audit -count 1 -
 - *A hash for which a lagging node answers both requests with null.* A hash names no sender, nonce or block, so there is nothing to ask the state, and the replies equal those for a hash that never existed.
   To deny neither, a reader would have to read every block. The client's answer says only that the nodes show no such transaction, and to retry with the same reference, which finds the payment by the state.
 
+A second reading confirmed both arguments, and ruled out three more ways. A balancer may split a JSON-RPC batch, so that ties no two replies together. One query of logs
+from the old block to the newest is of one branch, but providers limit its range, and it grows with the age. The inbox's cursor proves that an entry was delivered, but not by which transaction.
+To say "cannot tell" instead, a reader would have to say it of every old block and every unknown hash, also to those whose one URL is one sound node.
+
 **Test.** Those of the API, the audit and the tag fail without the fix, as do the SDK's scenes `payment of another branch` and `cancellation that the logs lack`.
 `TestALoneLoadBalancerShowsNoReleaseThatWasRemovedLongAgo` is expected to fail: the release is 300 blocks old, on a ledger without EIP-2935.
 
