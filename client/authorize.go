@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,7 +87,7 @@ func (c *Client) findUnpaid(ctx context.Context, p *payment) (*view, error) {
 		case err != nil:
 			return nil, err
 		case isUsed:
-			if _, err := p.result(ctx, at, nil); !errors.Is(err, errNotFinal) {
+			if _, err := c.resultOf(ctx, p, at, nil); !errors.Is(err, errNotFinal) {
 				return nil, err
 			} else if !sleep(ctx, recheckEvery) {
 				return nil, fmt.Errorf("%w: %w", err, ctx.Err())
@@ -120,8 +121,18 @@ func (c *Client) Submit(ctx context.Context, payer Key, a Authorization) (Sent, 
 	return c.sendOnce(ctx, payer, &payment{from: a.From, orders: []Order{a.Order}}, func(at *view, state ledgerState) (step, error) {
 		next := c.authorizedStep(a)
 		next.isSponsored = true
-		return next, a.checkBridge(at, state)
+		return next, cmp.Or(a.checkBridge(at, state), c.checkOwnOrder(payer, a))
 	})
+}
+
+// checkOwnOrder refuses an order in the payer's name that the payer has not signed.
+//
+// SECURITY: the contracts check no signature if the caller is the sender, so a stranger's order would spend the payer's own money.
+func (c *Client) checkOwnOrder(payer Key, a Authorization) error {
+	if a.From == payer.Address() && !a.IsSignedByKey(c.deployment) {
+		return refuse("the order would spend the money of %s, which is submitting it, and that account's key has not signed it", a.From)
+	}
+	return nil
 }
 
 // checkBridge refuses an authorization for an end that has handed over, which the contract would only call a bad signature.

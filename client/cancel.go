@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -132,24 +131,4 @@ func (v *view) cancellation(ctx context.Context, found []claim) (step, error) {
 	slices.SortFunc(refs, func(a, b [32]byte) int { return bytes.Compare(a[:], b[:]) }) // Numbers cost least in order.
 	state, err := v.state(ctx)
 	return step{Call: Call{To: state.Contracts.References, Data: references.PackCancel(refs, oldBatchesOf(found))}, spareGas: gasPerRun}, err
-}
-
-// confirmCancelled returns a payment's error, unless that calls a deposit's text cancelled which Brindle has paid, or still may.
-func (c *Client) confirmCancelled(ctx context.Context, p *payment, refusal error) error {
-	var texts []Reference
-	for _, one := range p.found {
-		if one.Text != "" && one.State == Cancelled {
-			texts = append(texts, one.Reference)
-		}
-	}
-	if len(texts) == 0 || p.orders[0].Direction != protocol.Deposits || !errors.Is(refusal, ErrRefused) {
-		return refusal
-	}
-	found, err := c.LookUp(ctx, protocol.Deposits, p.from, texts...)
-	for _, use := range found.Uses {
-		if use.State != Cancelled || !use.Final {
-			return refuse("no deposit can use %s, but an instant payment has, or still may; cancel it again to learn which", use.Reference)
-		}
-	}
-	return cmp.Or(err, refusal)
 }

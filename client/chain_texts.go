@@ -22,7 +22,9 @@ const otherLedgerPatience = 2 * time.Second
 func (ch *Chain) usedTexts(ctx context.Context, at *view, texts map[int]claim, isInstant bool) map[int]Verdict {
 	verdicts := at.verdictsOn(ctx, texts)
 	unused := maps.Clone(texts)
-	maps.DeleteFunc(unused, func(i int, _ claim) bool { return verdicts[i].Err != nil })
+	maps.DeleteFunc(unused, func(i int, _ claim) bool { // Brindle may have paid a text that Ashgrove has cancelled.
+		return verdicts[i].Err != nil && (isInstant || verdicts[i].Use.State != Cancelled)
+	})
 	if len(unused) == 0 || !isInstant && at.side != protocol.Ashgrove {
 		return verdicts
 	}
@@ -123,4 +125,45 @@ func (v *view) addInstant(ctx context.Context, deposits []claim) error {
 		}
 	}
 	return cmp.Or(v.named(err), v.behind)
+}
+
+// settle is markFinal for a caller that will say how some references have ended. Only Brindle can end a deposit's text that
+// Ashgrove has cancelled, so such a claim may turn out to be paid, or half cancelled.
+func (c *Client) settle(ctx context.Context, at *view, found []claim) error {
+	if err := at.markFinal(ctx, found); err != nil || at.side != protocol.Ashgrove || !slices.ContainsFunc(found, claim.isCancelledText) {
+		return err
+	}
+	settled, err := read(ctx, c, func(both views) ([]claim, error) { return both[protocol.Brindle].withOwnEnds(ctx, found) })
+	if err == nil {
+		copy(found, settled)
+	}
+	return err
+}
+
+// withOwnEnds returns one sender's claims of Ashgrove, with Brindle's word on each cancelled text.
+func (v *view) withOwnEnds(ctx context.Context, deposits []claim) ([]claim, error) {
+	texts := slices.DeleteFunc(slices.Clone(deposits), func(one claim) bool { return !one.isCancelledText() })
+	if err := v.addInstant(ctx, texts); err != nil {
+		return nil, err
+	}
+	settled := slices.Clone(deposits)
+	for i, one := range deposits {
+		if one.isCancelledText() {
+			settled[i], texts = texts[0], texts[1:]
+			settled[i].isHalfCancelled = settled[i].State == Unused
+		}
+	}
+	return settled, nil
+}
+
+func (c claim) isCancelledText() bool { return c.Text != "" && c.State == Cancelled }
+
+// checkWhollyCancelled returns an error for the first claim that is half cancelled.
+func checkWhollyCancelled(found ...claim) error {
+	for _, one := range found {
+		if one.isHalfCancelled {
+			return fmt.Errorf("no deposit can use %s, but an instant payment still may; cancel it again to stop that", one.Reference)
+		}
+	}
+	return nil
 }

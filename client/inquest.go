@@ -130,6 +130,10 @@ func (c *Client) holdInquest(ctx context.Context, at *view, offers []*Offer) []f
 	findings := at.lookUpFinal(ctx, claimsOfOffers(offers))
 	for i, o := range offers {
 		f, order := &findings[i], o.order.Authorization
+		if one := []claim{f.claim}; f.err == nil && f.Final && f.isCancelledText() {
+			f.err = c.settle(ctx, at, one)
+			f.claim, f.Final = one[0], true // The order itself can never be paid.
+		}
 		if f.err != nil {
 			continue
 		}
@@ -153,6 +157,8 @@ func (o *Offer) conclude(f finding) {
 		o.Err, o.Wait = fmt.Errorf("%w or may have been, and the nodes do not show how: %w", ErrUsed, f.err), reviewAfter
 	case !f.Final:
 		o.Err, o.Wait = fmt.Errorf("%w, %w", cause, errNotFinal), 3*recheckEvery
+	case f.isHalfCancelled:
+		o.Err = fmt.Errorf("%w on Ashgrove: %w", ErrUsed, checkWhollyCancelled(f.claim))
 	case !o.isPaid():
 		o.Err = cause
 	case f.isForged:

@@ -50,12 +50,17 @@ func (c *Client) Review(ctx context.Context, from common.Address, orders []Order
 		if err == nil {
 			err = source.markFinal(ctx, uses)
 		}
+		if err == nil && source.side == protocol.Ashgrove {
+			uses, err = both[protocol.Brindle].withOwnEnds(ctx, uses)
+		}
 		if err != nil {
 			return Review{}, err
 		}
 		j, verdicts := judgement{conditions: found}, make([]Verdict, len(orders))
 		for i, order := range orders {
-			if uses[i].isUsed() {
+			if err := checkWhollyCancelled(uses[i]); err != nil {
+				verdicts[i] = Verdict{Obstacle: InvalidReference, Err: err}
+			} else if uses[i].isUsed() {
 				verdicts[i] = usedVerdict(uses[i].Use)
 			} else if obstacle, err := j.checkAlone(order); err != nil {
 				verdicts[i] = Verdict{Obstacle: obstacle, Err: reasonOf(err)}

@@ -148,8 +148,7 @@ func (c *Client) sendOnce(ctx context.Context, payer Key, p *payment, next func(
 		approved = approved || ours.isApproved
 		var sent Sent
 		if err == nil {
-			sent, err = p.result(ctx, at, ours.hashes)
-			err = c.confirmCancelled(ctx, p, err)
+			sent, err = c.resultOf(ctx, p, at, ours.hashes)
 		}
 		switch {
 		case errors.Is(err, errNotFinal) && sleep(ctx, recheckEvery):
@@ -176,10 +175,10 @@ func (s ledgerState) feesOf(orders []Order) *big.Int {
 	return fees
 }
 
-// result explains a look at which isUsed returned true. ours are the transactions that this call sent.
+// resultOf explains a look at which isUsed returned true. ours are the transactions that this call sent.
 //
 // A refusal makes its caller give up an order or rename it, so it needs uses that are final. Until then the error is errNotFinal.
-func (p *payment) result(ctx context.Context, at *view, ours []common.Hash) (sent Sent, _ error) {
+func (c *Client) resultOf(ctx context.Context, p *payment, at *view, ours []common.Hash) (sent Sent, _ error) {
 	var used []claim
 	isWhole := true // One transaction has paid exactly as all the orders say.
 	for i, one := range p.found {
@@ -201,10 +200,15 @@ func (p *payment) result(ctx context.Context, at *view, ours []common.Hash) (sen
 	case at.isAlone:
 		return Sent{}, fmt.Errorf("only one node says that the reference has been paid or cancelled: %w", at.behind)
 	}
-	err := at.markFinal(ctx, used)
-	switch cause := (&UsedError{usesOf(used)}); {
+	err := c.settle(ctx, at, used)
+	for i, one := range used {
+		used[i].Conflict = one.Conflict || one.Payment != nil && one.Payment.Instant
+	}
+	switch cause, half := (&UsedError{usesOf(used)}), checkWhollyCancelled(used...); {
 	case err != nil:
 		return Sent{}, err
+	case half != nil:
+		return Sent{}, doubted(at.refuse("%w", half), at.behind)
 	case !areFinal(used) && at.behind != nil:
 		return Sent{}, fmt.Errorf("%s, but a reorg may have undone that: %w", cause.Error(), at.behind)
 	case !areFinal(used):

@@ -128,7 +128,7 @@ func (s *submission) run(ctx context.Context) {
 		switch at := s.seenAt; {
 		case at != nil && o.found.isUsed() && (!at.isAlone || o.sends == 0):
 			p := payment{from: o.From, orders: []Order{o.Order}, found: []claim{o.found}}
-			o.result.Sent, o.result.Err = p.result(ctx, at, hashes)
+			o.result.Sent, o.result.Err = s.client.resultOf(ctx, &p, at, hashes)
 			s.client.saw(o.result.MinBlock)
 		case o.refusal == nil:
 			o.result.Err = err
@@ -267,7 +267,8 @@ func (s *submission) refuseFailing(ctx context.Context, at *view, state ledgerSt
 		case err == nil && !areCertain:
 			return none, nil
 		case err == nil:
-			o.refusal = at.refuse("it fails in this batch, because of an earlier order or for lack of gas; submit it alone")
+			o.refusal = cmp.Or(s.client.checkOwnOrder(s.payer, o.Authorization),
+				at.refuse("it fails in this batch, because of an earlier order or for lack of gas; submit it alone"))
 		case ethrpc.IsRevert(err):
 			o.refusal = cmp.Or(o.checkBridge(at, state), at.rejection(err))
 		default:

@@ -1,14 +1,15 @@
-Status: open
-Test: go test ./internal/services/gateway/dispatch -run TestExpectedFailureAuthorizeCallsNoHalfCancelledTextCancelled
+Status: fixed
+Test: go test ./internal/services/gateway/dispatch ./internal/tools/payroll -run OnlyAshgroveHasCancelled
 
-# Some calls still say `cancelled` of a treasury's text that Brindle can pay
+# Some calls still said `cancelled` of a treasury's text that Brindle could pay
 
-**Found by** a reading of the fix of [slip-2](slip-2.md).
+**Found by** a reading of the fix of [slip-2](slip-2.md). After a `cancel` that failed between the two ledgers, signed orders gave `ErrCancelled` and payrolls `cancelled`. Both advise a new reference.
 
-**How it shows.** After a `cancel` that failed between the two ledgers, `Authorize` gives `ErrCancelled`. By reading, so do signed batches and payrolls. It has not been shown on the real programs.
+**Cause.** That fix asked Brindle only in look-ups and in `Send`.
 
-**Cause.** That fix asks Brindle in look-ups and in `Send`, and not where a reference's state is first read.
+**Fix.** Every payment's result, a payroll's review and the gateway's judgement of an order ask Brindle before they call a deposit's text cancelled. So do the SDK's `authorize` and `submitBatch`.
+A text that was paid instantly is reported as paid, and one that still may be is refused with the advice to cancel it again. `confirmCancelled` is gone.
 
-**Fix left to try.** Ask there, and delete `confirmCancelled`.
+**Test.** It fails without the fix.
 
-**Until then.** Repeat a `cancel` until it succeeds.
+**Cost.** A look at Brindle for a deposit's text that is cancelled. A text that an account cancelled before it became a treasury must be cancelled again.

@@ -118,6 +118,24 @@ func TestASenderNeedsNoCoin(t *testing.T) {
 	w.holds(sender, 2*dollar, 3*dollar)
 }
 
+func TestASponsorSubmitsNoOrderThatIsForgedInItsOwnName(t *testing.T) {
+	w := start(t, network.Options{})
+	_, err := w.Pay(w.ctx, w.bob, client.Deposit(w.bob.Address(), 5*dollar, "float"), client.WaitOptions{})
+	w.must(err)
+	own, err := w.Authorize(w.ctx, w.bob, client.Burn(w.bob.Address(), 2*dollar, "r"), time.Hour)
+	w.must(err)
+	forged := own
+	forged.To = w.alice.Address()
+	_, alone := w.Submit(w.ctx, w.bob, forged)
+	for _, err := range []error{alone, w.SubmitBatch(w.ctx, w.bob, []client.Authorization{forged})[0].Err} {
+		if !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), "has not signed it") {
+			t.Errorf("the forgery gives %v", err)
+		}
+	}
+	_, err = w.Submit(w.ctx, w.bob, own)
+	w.must(err)
+}
+
 func TestAnAuthorizationOutlivesABatch(t *testing.T) {
 	w := start(t, network.Options{Shape: withoutCoordinator})
 	order := client.Deposit(w.bob.Address(), dollar, "signed first")

@@ -33,5 +33,5 @@ func TestTheSDKWaitsUntilACancellationIsFinal(t *testing.T) {
 
 func TestOneBadOrderHoldsUpNoOtherOfTheSDKsSponsor(t *testing.T) {
 	w := start(t, network.Options{Shape: withPatientAPI()})
-	w.playScenes(sponsorScenes, []string{"signed burns", "both directions", "order that goes bad", "failing node"})
+	w.playScenes(sponsorScenes, []string{"signed burns", "both directions", "order that goes bad", "failing node", "forgery in the sponsor's name"})
 }

@@ -2,7 +2,7 @@ import createClient, { type Client } from 'openapi-fetch'
 import type { components, operations, paths } from './generated/openapi.ts'
 import { type AsOf, maxBlock, type Seen } from './model/blocks.ts'
 import type { ErrorCode } from './model/codes.ts'
-import { describe, RefusedError, TrestleError, withCode } from './model/errors.ts'
+import { aborted, describe, RefusedError, TrestleError, withCode } from './model/errors.ts'
 import { Semaphore } from './plumbing/semaphore.ts'
 
 /** Every reply of the API, by its name in the OpenAPI file. */
@@ -76,6 +76,7 @@ export function createApi(urls: string | readonly string[], seen: Seen = { minBl
         else if (isBehind(body)) stale ??= response
         else return response
       } catch (error) {
+        if (signal.aborted) throw aborted(signal.reason)
         cause = error
       }
       replicas.push(...replicas.splice(replicas.indexOf(replica), 1))

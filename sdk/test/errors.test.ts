@@ -78,6 +78,25 @@ test('errors of one class have different codes for different causes', async (t) 
   assert.equal(new sdk.GatewayError(413, { code: 'too_large' }).code, 'too_large')
 })
 
+test('a read of the API that its signal ends is `aborted`, and blames no replica', async (t) => {
+  const trestle = sdk.createTrestle({ deployment, api: ['http://127.0.0.1:1', 'http://127.0.0.1:2'] })
+  const reads = [
+    (signal: AbortSignal) => sdk.quote(trestle, { ...order, signal }),
+    (signal: AbortSignal) => sdk.getTransfers(trestle, { tx: zeroHash, signal }),
+    (signal: AbortSignal) => sdk.listTransfers(trestle.api, {}, signal).next(),
+    (signal: AbortSignal) => sdk.wait(trestle, { tx: zeroHash, signal, onTrouble: () => assert.fail('it blames the API') }),
+  ]
+  for (const read of reads) {
+    const stop = new AbortController()
+    t.mock.method(globalThis, 'fetch', async () => {
+      stop.abort()
+      throw stop.signal.reason
+    })
+    await assert.rejects(read(stop.signal), { code: 'aborted' })
+    t.mock.restoreAll()
+  }
+})
+
 test('`pay` without an API is refused before it asks a node', async () => {
   const trestle = through(() => assert.fail('the node was asked'))
   await assert.rejects(sdk.pay(trestle, { account, order }), { name: 'RefusedError', code: 'invalid_config' })

@@ -255,10 +255,13 @@ await play({
 
     await payInstantly([burn({ to, amount: '2', reference: 'as a treasury' })], 1)
     const unwanted = { account, direction: 'deposits', references: ['unwanted'] } as const
+    const signed = await authorize(trestle, { account, order: { ...order, reference: 'unwanted' } })
     client.seen.minBlock = `brindle:${await node('brindle').getBlockNumber({ cacheTime: 0 })}`
     await assert.rejects(cancel(client, unwanted), { name: 'UnconfirmedError', message: /transport for brindle/ })
     for (const each of [client, trestle]) assert.deepEqual((await lookUp(each, { from, ...unwanted })).states, ['unused'])
-    await assert.rejects(send(trestle, { account, order: { ...order, reference: 'unwanted' } }), /Cancel it again/)
+    for (const action of [send, authorize])
+      await assert.rejects(action(trestle, { account, order: signed.order }), /Cancel it again/)
+    assert.match(String((await submitBatch(trestle, { account, authorizations: [signed] }))[0]?.error), /Cancel it again/)
     assert.deepEqual((await cancel(trestle, unwanted)).states, ['cancelled'])
     assert.deepEqual((await lookUp(trestle, { from, ...unwanted, direction: 'payouts' })).states, ['cancelled'])
   },

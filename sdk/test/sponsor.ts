@@ -9,6 +9,7 @@ import {
   deposit,
   type Order,
   sendBatch,
+  submit,
   submitBatch,
   wait,
 } from '@trestle/sdk'
@@ -31,6 +32,16 @@ async function customers(length: number): Promise<[LocalAccount, ...LocalAccount
 }
 
 await play({
+  async "forgery in the sponsor's name"() {
+    await wait(trestle, await sendBatch(trestle, { account, orders: [deposit({ to: from, amount: '5', reference: 'float' })] }))
+    const own = await signed(account, burn({ to: from, amount: '2', reference: 'own' }))
+    const forged = { ...own, order: { ...own.order, to } }
+    const refusal = /^RefusedError: .*has not signed it/
+    await assert.rejects(submit(trestle, { account, authorization: forged }), refusal)
+    assert.match(String((await submitBatch(trestle, { account, authorizations: [forged] }))[0]?.error), refusal)
+    assert.equal((await submit(trestle, { account, authorization: own })).repeat, false)
+  },
+
   async 'signed burns'() {
     const [careless, ...others] = await customers(41)
     const good = await Promise.all(others.map((each) => signed(each, inWindow(1))))

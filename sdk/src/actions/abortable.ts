@@ -1,13 +1,10 @@
 // Lets a call's signal end it while a node or a wallet keeps it waiting.
 import type { EIP1193RequestFn } from 'viem'
 import type { Ledger, Trestle } from '../client.ts'
-import { action, TrestleError, UnconfirmedError } from '../model/errors.ts'
+import { aborted, action, TrestleError, UnconfirmedError } from '../model/errors.ts'
 import type { Abortable } from '../plumbing/poll.ts'
 
 type Action<Given, Result> = (trestle: Trestle, parameters: Given) => Promise<Result>
-
-export const aborted = (cause: unknown): TrestleError =>
-  new TrestleError('Stopped waiting, which stops no transfer.', { code: 'aborted', cause })
 
 /** An action that only reads from nodes. */
 export const reading = <Given extends Abortable, Result>(run: Action<Given, Result>): Action<Given, Result> =>

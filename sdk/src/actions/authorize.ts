@@ -7,6 +7,7 @@ import { type Order, validate } from '../model/order.ts'
 import { admit } from '../paying/admit.ts'
 import { type Authorization, typedOrder } from '../paying/authorization.ts'
 import { fundsOf, needsAllowance } from '../paying/funds.ts'
+import { resultOf } from '../paying/instant.ts'
 import { admitContract, admitOwnAddress } from '../paying/own.ts'
 import { PaymentLookup } from '../paying/paid.ts'
 import type { Abortable } from '../plumbing/poll.ts'
@@ -49,7 +50,7 @@ export const authorize = reading(
     if (progress === 'contested') throw new UnconfirmedError(contested)
     const authorization = unsigned(lookup, (await statusOf(source, head)).contracts.endpoint, head, validFor)
     if (progress === 'done') {
-      lookup.result() // It throws if the reference has paid something else.
+      await resultOf(trestle, lookup, { minBlock }) // It throws if the reference has paid something else.
       return { ...authorization, validBefore: 0 }
     }
     await admit(trestle, lookup, head)

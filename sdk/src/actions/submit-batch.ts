@@ -5,6 +5,7 @@ import { RefusedError, TrestleError, UnconfirmedError, withCode } from '../model
 import { refOfOrder } from '../model/order.ts'
 import { type Authorization, validateAuthorization } from '../paying/authorization.ts'
 import { type Carrier, carrierOf, maxSignatureBytes } from '../paying/carriers.ts'
+import { resultOf } from '../paying/instant.ts'
 import type { SenderOptions } from '../paying/once.ts'
 import { PaymentLookup, type Sent } from '../paying/paid.ts'
 import { type Item, SponsoredOrders } from '../paying/sponsored.ts'
@@ -92,13 +93,23 @@ async function submitGroup(
   } catch (error) {
     failure = options.signal?.aborted && !(error instanceof TrestleError) ? new UnconfirmedError(options.signal.reason) : error
   }
-  return items.map((item) => [item, outcomeOf(trestle, item, item.wasOffered ? attempts : noAttempts(account), failure)])
+  const conclude = async (item: Item): Promise<[Item, Outcome]> => [
+    item,
+    await outcomeOf(trestle, options, item, item.wasOffered ? attempts : noAttempts(account), failure),
+  ]
+  return Promise.all(items.map(conclude))
 }
 
-function outcomeOf(trestle: Trestle, { lookup, isUsed, error }: Item, attempts: Attempts, failure: unknown): Outcome {
+async function outcomeOf(
+  trestle: Trestle,
+  options: Omit<SenderOptions, 'account'>,
+  { lookup, isUsed, error }: Item,
+  attempts: Attempts,
+  failure: unknown,
+): Promise<Outcome> {
   try {
     if (!isUsed) throw error ?? failure
-    const sent = lookup.result(attempts)
+    const sent = await resultOf(trestle, lookup, options, attempts)
     remember(trestle.seen, sent.minBlock)
     return { sent }
   } catch (cause) {

@@ -1,8 +1,9 @@
 import { sourceOf, type Trestle } from '../client.ts'
-import { type Authorization, callOf, refuseIfStale, validateAuthorization } from '../paying/authorization.ts'
+import { type Authorization, callOf, refuseIfForgedAs, refuseIfStale, validateAuthorization } from '../paying/authorization.ts'
 import { type SenderOptions, sendOnce } from '../paying/once.ts'
 import { PaymentLookup, type Sent } from '../paying/paid.ts'
 import { checkChain } from '../reading/ledger.ts'
+import { addressOf } from '../transactions/account.ts'
 import { sending } from './abortable.ts'
 
 export type SubmitParameters = SenderOptions & { authorization: Authorization }
@@ -15,6 +16,7 @@ export const submit = sending(async (trestle: Trestle, { authorization, ...payer
   await checkChain(lookup.source)
   return sendOnce(trestle, { ...payer, isSponsored: true }, lookup, async ({ head, endpoint }) => {
     refuseIfStale(authorization, endpoint, head)
+    await refuseIfForgedAs(addressOf(payer.account), trestle.deployment, authorization)
     return callOf(trestle.deployment, authorization)
   })
 })

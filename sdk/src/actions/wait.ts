@@ -3,10 +3,9 @@ import { ApiError, answer, type Schemas, type Transfer } from '../api.ts'
 import type { Trestle } from '../client.ts'
 import { toUnits } from '../model/amount.ts'
 import { type ReadOptions, remember } from '../model/blocks.ts'
-import { action, describe, TrestleError, UnconfirmedError } from '../model/errors.ts'
+import { aborted, action, describe, TrestleError, UnconfirmedError } from '../model/errors.ts'
 import { type Order, refOfOrder } from '../model/order.ts'
 import { type Abortable, nextTick } from '../plumbing/poll.ts'
-import { aborted } from './abortable.ts'
 
 /** How long a transaction may take to reach the API's node, before a wait for it ends. */
 export const notFoundGrace = 30_000

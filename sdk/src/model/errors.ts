@@ -81,6 +81,9 @@ export class FailingAuthorizationError extends UnconfirmedError {
   }
 }
 
+export const aborted = (cause: unknown): TrestleError =>
+  new TrestleError('Stopped waiting, which stops no transfer.', { code: 'aborted', cause })
+
 /** Gives a code to a failure of a node, a wallet or a callback, which becomes the `cause`. */
 export function withCode(error: unknown): TrestleError {
   return error instanceof TrestleError ? error : new TrestleError(describe(error), { code: 'interrupted', cause: error })

@@ -15,6 +15,7 @@ import type { Deployment } from '../model/deployment.ts'
 import { RefusedError, StaleAuthorizationError } from '../model/errors.ts'
 import { asBurn, asDeposit, type Order, refOfOrder, validate } from '../model/order.ts'
 import { type Head, refuseWith } from '../reading/head.ts'
+import { isByKey } from '../transactions/account.ts'
 import { spareGasOf } from './groups.ts'
 
 /** An order signed by its sender, as plain JSON. Anyone may submit it and pay its gas, and nobody can alter it. */
@@ -71,6 +72,15 @@ export function validateAuthorization(deployment: Deployment, authorization: Aut
 
 export function refuseIfStale({ bridge }: Authorization, endpoint: Address, head: Head): void {
   if (!isAddress(String(bridge)) || !isAddressEqual(bridge, endpoint)) refuseWith(head, new StaleAuthorizationError())
+}
+
+/** SECURITY: the contracts check no signature if the caller is the sender, so a stranger's order would spend the payer's own money. */
+export async function refuseIfForgedAs(payer: Address, deployment: Deployment, authorization: Authorization): Promise<void> {
+  const { from, signature } = authorization
+  if (!isAddressEqual(from, payer) || (await isByKey(from, typedOrder(deployment, authorization), signature))) return
+  throw new RefusedError(
+    `The order would spend the money of ${from}, which is submitting it, and that account's key has not signed it.`,
+  )
 }
 
 /** The EIP-712 message of an authorization, in which a wallet can show the recipient and the amount. */

@@ -15,7 +15,8 @@ import { checkCurrent, type Head, readHead } from '../reading/head.ts'
 import { checkChain, statusOf } from '../reading/ledger.ts'
 import { inGroups } from '../reading/multicall.ts'
 import { paidUsesOf, type ReferenceState, type Use, usesOf } from '../reading/uses.ts'
-import { paymentsOf, type Subject, type Told, tellPayment } from './paid.ts'
+import type { Attempts } from '../transactions/job.ts'
+import { type PaymentLookup, paymentsOf, type Sent, type Told, tellPayment } from './paid.ts'
 
 type Text = { from: Address; reference: string }
 type Options = ReadOptions & Abortable
@@ -62,19 +63,18 @@ export async function withInstant(
   return uses.map(({ reference, state }) => (paid.has(reference) ? 'paid' : open.has(reference) ? 'unused' : state))
 }
 
-/** Throws a payment's error, unless that calls a deposit's text cancelled which Brindle has paid, or still may. */
-export async function confirmCancelled(
-  trestle: Trestle,
-  { source, from }: Subject,
-  error: unknown,
-  options: Options,
-): Promise<never> {
-  const used = error instanceof ReferenceUsedError ? error.used : []
-  const cancelled = used.flatMap(({ reference, state }) => (state === 'cancelled' ? { from, reference, state } : []))
-  if ((await withInstant(trestle, source, cancelled, options)).every((state) => state === 'cancelled')) throw error
-  throw new RefusedError(
-    'No deposit can use the reference, but an instant payment has, or still may. Cancel it again to learn which.',
-  )
+/** Is the lookup's `result`, but calls no deposit's text cancelled which Brindle has paid, or still may. */
+export async function resultOf(trestle: Trestle, lookup: PaymentLookup, options: Options, attempts?: Attempts): Promise<Sent> {
+  try {
+    return lookup.result(attempts)
+  } catch (error) {
+    const [{ source, from }, used] = [lookup, error instanceof ReferenceUsedError ? error.used : []]
+    const cancelled = used.flatMap(({ reference, state }) => (state === 'cancelled' ? { from, reference, state } : []))
+    if ((await withInstant(trestle, source, cancelled, options)).every((state) => state === 'cancelled')) throw error
+    throw new RefusedError(
+      'No deposit can use the reference, but an instant payment has, or still may. Cancel it again to learn which.',
+    )
+  }
 }
 
 /** Returns those of a treasury's texts that Ashgrove has cancelled, and Brindle can still pay. */

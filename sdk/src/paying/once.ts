@@ -14,7 +14,7 @@ import { inTurn, unconfirmedIfAborted, withPayer } from '../transactions/turns.t
 import { inTime } from '../transactions/wallet.ts'
 import { admit } from './admit.ts'
 import { approval, fundsOf, needsAllowance } from './funds.ts'
-import { confirmCancelled } from './instant.ts'
+import { resultOf } from './instant.ts'
 import { admitContract, admitOwnAddress, provesKey } from './own.ts'
 import type { PaymentLookup, Sent } from './paid.ts'
 
@@ -65,11 +65,7 @@ export async function sendOnce(
     const read = async () => (await fundsOf(source, from, start() ?? (await readHead(trestle, source, options)))).allowance
     return unconfirmedIfAborted(payer.allowance.spend({ ...options, amount: totalOf(orders), read }, run), options)
   })
-  try {
-    const sent = lookup.result(attempts)
-    remember(trestle.seen, sent.minBlock)
-    return sent
-  } catch (error) {
-    return confirmCancelled(trestle, lookup, error, options)
-  }
+  const sent = await resultOf(trestle, lookup, options, attempts)
+  remember(trestle.seen, sent.minBlock)
+  return sent
 }

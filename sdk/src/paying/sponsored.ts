@@ -11,7 +11,7 @@ import { addressOf, type Signer } from '../transactions/account.ts'
 import type { Job, Progress, Step } from '../transactions/job.ts'
 import { contested, revertReason } from '../transactions/transact.ts'
 import { admitAtSource, arrivalOf } from './admit.ts'
-import { type Authorization, callOf, refuseIfStale } from './authorization.ts'
+import { type Authorization, callOf, refuseIfForgedAs, refuseIfStale } from './authorization.ts'
 import { type Carrier, gasPerOrder, type Setting } from './carriers.ts'
 import { admitBurn, readIssuance } from './issuer.ts'
 import { admitOwnAddress } from './own.ts'
@@ -154,6 +154,7 @@ function windowCheck(signed: readonly Authorization[], head: Head): (item: Item)
 }
 
 async function refuseFailing({ deployment, source, status, head, payer }: Setting, authorization: Authorization): Promise<never> {
+  await refuseIfForgedAs(payer, deployment, authorization)
   const [{ data }, value] = [callOf(deployment, authorization), feeOf(status, [authorization.order])]
   const alone = { account: payer, to: status.contracts.endpoint, data, value, gas: BigInt(gasPerOrder), blockHash: head.hash }
   const reason = await call(source.node, alone).then(() => undefined, revertReason)

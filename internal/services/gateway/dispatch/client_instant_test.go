@@ -12,7 +12,6 @@ import (
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 )
@@ -63,9 +62,9 @@ func TestATreasurysCancellationStopsAnInstantPaymentThatIsOnItsWay(t *testing.T)
 	})
 }
 
-func (w *world) cancelOnAshgroveAlone() {
+func (w *world) cancelOnAshgroveAlone(after payments.Request) {
 	leader := w.start("a")
-	w.succeed(w.accept(instant(""))...)
+	w.succeed(w.accept(after)...)
 	leader.kill()
 	var record common.Address
 	w.With(func(ledgers *audittest.World) { record = ledgers.Status(protocol.Ashgrove).Contracts.References })
@@ -73,29 +72,37 @@ func (w *world) cancelOnAshgroveAlone() {
 	time.Sleep(time.Minute)
 }
 
-func TestExpectedFailureAuthorizeCallsNoHalfCancelledTextCancelled(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.cancelOnAshgroveAlone()
-		c, _ := w.Connect()
-		defer c.Close()
-		_, err := c.Authorize(w.Context(), company, client.Deposit(shop, dollar, "a"), time.Hour)
-		if !errors.Is(err, client.ErrCancelled) {
-			err = nil
-		}
-		knownbug.Expect(w, "slip-2b", "cancelled", err)
-	})
-}
-
 func TestATreasurysTextThatOnlyAshgroveHasCancelledIsNotCalledCancelled(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.cancelOnAshgroveAlone()
 		c, _ := w.Connect()
 		defer c.Close()
+		order := client.Deposit(shop, dollar, "a")
+		signed := must.Get(c.Authorize(w.Context(), company, order, time.Hour))
+		w.cancelOnAshgroveAlone(instant(""))
 		if got := must.Get(c.LookUp(w.Context(), protocol.Deposits, company.Address(), client.Text("a"))).Uses[0]; got.State != client.Unused || got.Final {
 			w.Errorf("a look-up says that %s", got)
 		}
-		if _, err := c.Send(w.Context(), company, client.Deposit(shop, dollar, "a")); !errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrUsed) {
-			w.Errorf("a deposit gives %v", err)
+		_, sending := c.Send(w.Context(), company, order)
+		_, signing := c.Authorize(w.Context(), company, order, time.Hour)
+		batching := c.SubmitBatch(w.Context(), company, []client.Authorization{signed})[0].Err
+		for i, err := range []error{sending, signing, batching} {
+			if !errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrUsed) {
+				w.Errorf("call %d gives %v", i, err)
+			}
+		}
+		if err := must.Get(c.Review(w.Context(), company.Address(), []client.Order{order})).Verdicts[0].Err; err == nil || errors.Is(err, client.ErrUsed) {
+			w.Errorf("a review gives %v", err)
+		}
+	})
+}
+
+func TestATextThatWasPaidInstantlyAndCancelledOnAshgroveIsCalledPaid(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cancelOnAshgroveAlone(invoice(payments.Instant, "a"))
+		c, _ := w.Connect()
+		defer c.Close()
+		if _, err := c.Authorize(w.Context(), company, client.Deposit(shop, dollar, "a"), time.Hour); !errors.Is(err, client.ErrConflict) {
+			w.Errorf("it gives %v", err)
 		}
 	})
 }
