@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 
@@ -117,30 +118,42 @@ func parseRow(table *shape, line sheet.Row) (*Row, error) {
 	row.Recipient, ofRecipient = parseRecipient(line.Cell(table.Columns[recipientColumn]))
 	row.Amount, ofAmount = parseAmount(line.Cell(table.Columns[amountColumn]))
 	row.Reference, ofReference = parseReference(row.spelling)
-	return row, cmp.Or(ofCells, ofRecipient, ofAmount, ofReference)
+	err := cmp.Or(ofCells, ofRecipient, ofAmount, ofReference)
+	for _, shared := range table.settings {
+		err = cmp.Or(err, shared.check(line))
+	}
+	return row, err
 }
 
-// namedPayer reads the optional columns. One counts only if all of its cells agree, since a file may use the name for something else, such as its customers.
-func namedPayer(table *sheet.Table, lines []sheet.Row) *Payer {
-	agreed := func(column int) (text string) {
+// namedPayer reads the optional columns. One counts if any of its cells is an address or a direction, since a file may use the name for something else.
+func namedPayer(table *sheet.Table, lines []sheet.Row) (_ *Payer, settings []setting) {
+	find := func(column int, counts func(string) bool) string {
 		at := table.Optional(columnNames[column])
 		for _, line := range lines {
-			cell := strings.TrimSpace(line.Cell(at))
-			if text = cmp.Or(text, cell); cell != "" && !strings.EqualFold(cell, text) {
-				return ""
+			if text := strings.ToLower(strings.TrimSpace(line.Cell(at))); counts(text) {
+				settings = append(settings, setting{columnNames[column], text, at, line.Number})
+				return text
 			}
 		}
-		return strings.ToLower(text)
+		return ""
 	}
-	var payer Payer
-	if named := protocol.Direction(agreed(directionColumn)); named == protocol.Deposits || named == protocol.Payouts {
-		payer.Direction = named
-	}
-	if named := agreed(payerColumn); common.IsHexAddress(named) {
-		payer.Address = common.HexToAddress(named)
-	}
+	isDirection := func(text string) bool { return slices.Contains(protocol.Directions[:], protocol.Direction(text)) }
+	payer := Payer{common.HexToAddress(find(payerColumn, common.IsHexAddress)), protocol.Direction(find(directionColumn, isDirection))}
 	if payer == (Payer{}) {
-		return nil
+		return nil, settings
 	}
-	return &payer
+	return &payer, settings
+}
+
+// setting is a cell of an optional column that speaks for the whole file.
+type setting struct {
+	name, text  string
+	column, row int
+}
+
+func (s setting) check(line sheet.Row) error {
+	if cell := strings.TrimSpace(line.Cell(s.column)); cell != "" && !strings.EqualFold(cell, s.text) {
+		return fmt.Errorf("its %s is not that of row %d, and a run has only one; split the file, or rename the column if it means something else", s.name, s.row)
+	}
+	return nil
 }

@@ -230,3 +230,16 @@ func BenchmarkLoad(b *testing.B) {
 		})
 	}
 }
+
+func TestAFileHasOnePayerAndOneDirection(t *testing.T) {
+	for cells, problem := range map[[2]string]string{
+		{",payouts", ",deposits"}: "row 3: its direction", {",payout", ",Deposits"}: "row 2: its direction",
+		{ana + ",", ben + ","}: "row 3: its payer", {"Acme,", ben + ","}: "row 2: its payer",
+		{"Acme,in", "Zenith,out"}: "", {ana + ",deposits", ","}: "", {ana + ",deposits", strings.ToLower(ana) + ", DEPOSITS"}: "",
+	} {
+		_, err := parse([]byte("recipient,amount,reference,payer,direction\n" + ana + ",5,a," + cells[0] + "\n" + ben + ",6,b," + cells[1]))
+		if (err == nil) != (problem == "") || err != nil && !strings.Contains(err.Error(), problem) {
+			t.Errorf("%q gives %v", cells, err)
+		}
+	}
+}

@@ -179,7 +179,7 @@ func (h historyReader) add(from origin) error {
 			changed = append(changed, old)
 		}
 	})
-	if isThisPayroll {
+	if isThisPayroll || len(changed) > 0 { // Every reference may have passed to another row.
 		maps.Copy(h.payments, gone)
 	}
 	for _, old := range changed {

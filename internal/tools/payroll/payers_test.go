@@ -66,7 +66,6 @@ func TestAFileThatAnotherAccountMayHavePaidIsRefusedUntilThatIsSettled(t *testin
 		o.header = "recipient,amount,reference,payer,direction\n"
 		o.refuses("ANA,6,b,Acme Ltd,out\n", "it is not known")
 		o.refuses("ANA,6,b,"+clerk.Address().Hex()+",\n", "the column payer or direction")
-		o.refuses("ANA,6,b,BEN,\nANA,7,c,ANA,\n", "it is not known")
 		o.refuses("ANA,6,b,"+o.Payer.Address.Hex()+",payouts\n", "another payer")
 		must.Get(o.plan("ANA,6,b," + o.Payer.Address.Hex() + ",\n"))
 

@@ -33,6 +33,8 @@ func hidesRow(line sheet.Row, separator rune) bool {
 type shape struct {
 	*sheet.Table
 	named *Payer
+	// settings are the cells that named comes from.
+	settings []setting
 
 	isRagged    bool // some row leaves out its last cells
 	isPadded    bool // some row ends with an empty cell
@@ -52,7 +54,8 @@ var (
 
 func shapeOf(table *sheet.Table, lines []sheet.Row) *shape {
 	at, width := table.Columns[amountColumn], len(table.Header.Cells)
-	s := &shape{Table: table, named: namedPayer(table, lines), isNamedText: nameOfTexts.MatchString(table.Header.Cell(at + 1))}
+	s := &shape{Table: table, isNamedText: nameOfTexts.MatchString(table.Header.Cell(at + 1))}
+	s.named, s.settings = namedPayer(table, lines)
 	for _, line := range lines {
 		s.isRagged = s.isRagged || len(line.Cells) < width
 		s.isPadded = s.isPadded || len(line.Cells) >= width && line.IsEmptyFrom(width-1)

@@ -67,15 +67,17 @@ func (r *Run) renamed(h *history, unpaid []*Row) (problems Problems) {
 // Those are the rows that it has taken, or all if there is no record of that, unless it has cancelled them for good.
 // SECURITY: the user's word that it has stopped does not count against a pending transaction, or for a queue that nobody has seen.
 func (r *Run) stillOpenTo(ctx context.Context, payer Payer, theirs *record, unpaid []*Row) (problems Problems, _ error) {
+	signs := r.signs[payer]
 	doubted := those(unpaid, func(row *Row) bool {
 		_, isTaken := theirs.rows[row]
-		return (isTaken || len(theirs.rows) == 0) && !theirs.isRelieved(row)
+		// It may have taken a row back on another machine, whose results this one lacks.
+		return (isTaken || len(theirs.rows) == 0) && (signs.hasPending || !theirs.isRelieved(row))
 	})
 	advice := "; have that account pay or cancel it, or add --earlier-payer-stopped if it has nothing in a mempool or a queue"
-	switch signs := r.signs[payer]; {
-	case !r.EarlierPayerStopped:
+	switch {
 	case signs.hasPending:
 		advice = ", since it has a transaction that waits for a block; run the file again once that is in one"
+	case !r.EarlierPayerStopped:
 	case signs.hasLinks || theirs.isGateway:
 		advice = " from its gateway's queue; cancel it in that gateway and run the file through it once more, which records that, " +
 			"or cancel it on the ledger with that account's key"
@@ -115,9 +117,6 @@ type signsOfLife struct {
 // readSigns must come before the look at the rows. A transaction could otherwise leave the mempool between the two, and be seen by neither.
 func (r *Run) readSigns(ctx context.Context) error {
 	r.signs = map[Payer]signsOfLife{}
-	if !r.EarlierPayerStopped {
-		return nil
-	}
 	for _, payer := range r.earlier {
 		hasPending, err := r.Bridge.HasPending(ctx, payer.Direction.Source(), payer.Address)
 		if err != nil {

@@ -129,6 +129,14 @@ func TestARowThatTakesOverAnotherRowsReferenceIsNoticed(t *testing.T) {
 	})
 }
 
+func TestACopyWhoseRowsHaveAllMovedDownIsNoticed(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.abandon("ANA,9,no. 1\nBEN,8,no. 2\n")
+		o.moveToAnotherFolder()
+		o.refuses("BEN,6,no. 1\nANA,9,no. 2\nBEN,8,no. 3\n", `has its recipient and amount under the reference "no. 2"`)
+	})
+}
+
 func TestWhichReferencesAreAlike(t *testing.T) {
 	for pair, want := range map[[2]string]bool{
 		{"INV-1001", "INV1001"}: true, {"PO0042", "po42"}: true, {"PO 0042", "PO42"}: true, {"INV-2027-001", "INV2027001"}: true,
@@ -212,6 +220,40 @@ func TestARowThatItsFirstPayerTookBackIsDoubtedAgain(t *testing.T) {
 		o.takeOver(gatewaytest.Treasury)
 		o.Earlier = both
 		o.refuses("ANA,5,a\n", "it has a transaction that waits for a block")
+	})
+}
+
+func TestARowThatItsFirstPayerTookBackOnAnotherMachineIsDoubtedAgain(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.approve()
+		first := o.Options
+		o.takeOver(gatewaytest.Treasury)
+		must.NoError(o.t, must.Get(o.plan("ANA,5,a\n")).begin(o.ctx)) // The run is killed before it sends.
+		second := o.Options
+
+		o.Options = first
+		o.moveToAnotherFolder()
+		o.Archive = o.t.TempDir()
+		o.abandon("ANA,5,a\n")
+
+		o.Options = second
+		for _, o.EarlierPayerStopped = range []bool{true, false} {
+			o.refuses("ANA,5,a\n", "it has a transaction that waits for a block")
+		}
+	})
+}
+
+func TestATreasurysRowThatOnlyAshgroveHasCancelledIsStillItsOwn(t *testing.T) {
+	inOffice(t, func(o *office) {
+		must.Get(o.Bridge.Cancel(o.ctx, gatewaytest.Treasury, protocol.Deposits, client.Text("b")))
+		o.useGateway(1_000)
+		o.Payer.Direction = protocol.Payouts
+		o.pay("ANA,5,a\n") // From here on it has a linked batch on Brindle.
+		o.moveToAnotherFolder()
+		o.Payer.Direction = protocol.Deposits
+		o.refuses("BEN,6,b\n", "cancel it again")
+		o.takeOver(clerk)
+		o.refuses("BEN,6,b\n", "may still pay it")
 	})
 }
 
