@@ -32,7 +32,7 @@ func (r *Relayer) claimRoom(ctx context.Context, p planner, f forecast, now time
 	for lane := protocol.Lanes - 1; lane >= 0; lane-- {
 		w, next, blocked := &p.windows[lane], f.cursors[lane]+1, &r.blocked[lane]
 		isUnderWay := slices.ContainsFunc(r.pending, func(tx pendingTx) bool { return tx.ends[lane] != nil })
-		if p.last(lane) < next || isUnderWay || f.affords(w, lane) {
+		if p.last(lane) <= f.cursors[lane] || isUnderWay || f.affords(w, lane) {
 			continue
 		}
 		if blocked.number != next {

@@ -113,7 +113,7 @@ func (r *Relayer) nextBatch(p planner, f forecast, now time.Time) (*batch, uint6
 		if next != nil {
 			// Unused gas is not charged. The headroom lets a small batch survive a repricing, and its receipt reveal it.
 			bound, headroom := next.cost+p.limits.surcharge(next.size()), 3*next.size()*(p.limits.gasPerEntry+p.limits.extraEach)
-			return next, max(bound, min(bound+min(headroom, maxHeadroom), preferred)), nil
+			return next, max(bound, min(bound+min(headroom, maxHeadroom), preferred, configured.maxGas)), nil
 		}
 		if gas == most && f.gasAhead > 0 {
 			return nil, 0, nil // A nearer checkpoint may yet be signed while the batches ahead are in flight.
