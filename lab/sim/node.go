@@ -259,7 +259,7 @@ func (n *node) Call(_ context.Context, call ethereum.CallMsg, at common.Hash) ([
 		}
 		return nil, err
 	}
-	if call.From == (common.Address{}) {
+	if call.From == (common.Address{}) && call.To != nil {
 		return n.view(b, *call.To, call.Data)
 	}
 	output, err := n.evm.Call(b.Header, b.state, call)

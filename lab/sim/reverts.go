@@ -95,7 +95,7 @@ func (o *oracle) checkRevert(l *ledger, in *block, r receipt) {
 	c.warned = c.tokenPaused && !p.unsimulated && o.hasSeenTokenPause(l, p, r.tx.from)
 	// A batch in flight may be doomed by something that happened after it was sent, and take those behind it along.
 	// Nor can the Slot say who will hold the blocks after the next.
-	if err != nil && !c.doomed && !l.isUnderfunded(err) && (!c.sentEarly || errorName(err) != "BlockReserved") {
+	if err != nil && !c.doomed && !l.isUnderfunded(err) && (c.haste() == "" || errorName(err) != "BlockReserved") {
 		o.w.fail(badBatch, "%s block %d: %v, and it was already wrong at block %d, for which it was planned: %v",
 			l.Side, in.Number, bridge.Explain(r.Err), p.view.Number, bridge.Explain(err))
 	}
@@ -211,9 +211,9 @@ func (c changes) causeOf(errorName string) string {
 	case "SignersNotAscending": // A signature for another epoch recovers to an arbitrary address.
 		return when(newEpoch, "a change of epoch")
 	case "AlreadyDeliveredInThisBlock":
-		return when(c.slotTaken, cmp.Or(c.race(), when(c.sentEarly, "sending a block early"), when(c.sentByClock, "an overdue block")))
+		return when(c.slotTaken, cmp.Or(c.race(), c.haste()))
 	case "BlockReserved":
-		return cmp.Or(c.race(), when(c.isLate, "a late block"), when(c.sentEarly, "sending a block early"))
+		return cmp.Or(c.race(), when(c.isLate, "a late block"), c.haste())
 	case "ReservedTooSoon":
 		return c.race()
 	case "NothingToClaim":
@@ -224,7 +224,7 @@ func (c changes) causeOf(errorName string) string {
 			when(c.found.CheckpointSize > c.planned.CheckpointSize, "a larger checkpoint size"),
 		)
 	case "MissingEntries":
-		return when(behind, cmp.Or(c.race(), when(c.delay < 0, earlyBlock)))
+		return when(behind, cmp.Or(c.race(), when(c.outclaimed, "another claim"), when(c.delay < 0, earlyBlock)))
 	case "NothingDelivered":
 		return cmp.Or(when(beyond || lessRoom || isOutrun, c.race()), when(lessRoom && c.outclaimed, "another claim"), when(lastHourBegan, "a claim's last hour"),
 			when(lessRoom && c.delay < 0, earlyBlock), when(c.revived, "a reorg to before an expiry"))
@@ -244,6 +244,11 @@ func (c changes) race() string {
 	default:
 		return when(c.pipelineBroken, "the loss of an earlier batch")
 	}
+}
+
+// haste names why the batch was sent for a block after the next, if it was.
+func (c changes) haste() string {
+	return cmp.Or(when(c.sentEarly, "sending a block early"), when(c.sentByClock, "an overdue block"))
 }
 
 func when(condition bool, cause string) string {
