@@ -15,6 +15,7 @@ import (
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // gatewayWait is how long a gateway that is full or away is asked, before the run says so.
@@ -166,5 +167,7 @@ func (g *gateway) note(row *Row, payment *payments.Payment) {
 	}
 	if isUnpaid(payment.Status) {
 		row.Result = Failed
+	} else if payment.Status.Ended() || payment.Status == payments.Owed {
+		row.carriedBy = &transfer.MinBlock{payment.AsOf.Ashgrove, payment.AsOf.Brindle}
 	}
 }

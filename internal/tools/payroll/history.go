@@ -56,6 +56,7 @@ type trace struct {
 	isSame    bool   // a run had it with the row's recipient and amount
 	isResumed bool   // so have the file's own results, as pending
 	request   string // the ID of a gateway's payment of the row
+	left      departure
 
 	failedAt, openAt time.Time // when the file's own results called it failed, and when any others last called it pending
 	failedAs, openAs string    // the gateway's payments that they name
@@ -208,6 +209,7 @@ func (r *record) add(row, old *Row, from origin) {
 	known := r.rows[row]
 	if row.pays(old.Recipient, old.Amount) {
 		known.isSame, known.isResumed = true, known.isResumed || from.isOwn && old.Result == Pending
+		known.left.note(old, from)
 		if known.request == "" || from.isOwn && request != "" {
 			known.request = request
 		}

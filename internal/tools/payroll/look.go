@@ -85,6 +85,8 @@ func (r *Run) review(ctx context.Context, rows []*Row) (transfer.AsOf, error) {
 		switch {
 		case row.Result == "" || outcomes[i].Result != Pending && outcomes[i].Result != Failed:
 			row.Outcome = outcomes[i]
+		case row.hasVanished(asOf):
+			row.Outcome = vanished(r.Payer, "the gateway has sent it")
 		case row.Payer != r.Payer || row.Result == Cancelled || row.isInstant:
 			// SECURITY: nobody agreed that this run would pay it, and the transaction that was undone can be included again.
 			row.setAside("a reorg undid its cancellation or an earlier payment, which may yet come back")

@@ -110,6 +110,9 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 	if err := r.look(ctx, r.sorted); err != nil {
 		return nil, err
 	}
+	if err := r.endVanished(ctx, past); err != nil {
+		return nil, err
+	}
 	pending := those(r.Rows, isPending)
 	if err := r.checkOlderPayers(ctx, past, pending); err != nil {
 		return nil, err

@@ -64,6 +64,8 @@ type Row struct {
 	request        string    // the ID of a gateway's payment that had its reference before this run
 	mayBeSent      bool      // a transaction, or a request that got no answer, may carry it
 	isPaidOpposite bool      // the payer has made this very payment in the other direction
+
+	carriedBy *transfer.MinBlock // the blocks at which a gateway saw its payment end
 }
 
 // Outcome is the part of a row that changes.

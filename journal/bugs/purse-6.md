@@ -1,0 +1,14 @@
+Status: fixed
+Test: go test ./internal/tools/payroll -run RepairedReorg
+
+# After a repaired deep reorg, a payroll paid a `paid` row again, or never ended
+
+**Found by** an independent test of the clients. The reorg removed a deposit that had been minted. With a key the row was paid twice, and through a gateway it stayed `pending`.
+
+**Cause.** An unused reference was always taken for a new row, whatever the results or the gateway said of it.
+
+**Fix.** Such a row is `unknown`, and is not sent. That applies if the gateway's payment has ended, or if the bridge has been repaired and results show the row as final, or as sent before the repair.
+
+**Test.** It fails without the fix.
+
+**Cost.** On a bridge that has ever been repaired, results of the same rows and payer from another deployment make those rows `unknown`.
