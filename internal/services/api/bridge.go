@@ -97,14 +97,18 @@ func (s *server) refuses(ctx context.Context, side protocol.Side, tips index.Tip
 	return &refused, nil
 }
 
-func (s *server) status(context.Context, *Since) (Status, error) {
+func (s *server) status(ctx context.Context, _ *Since) (Status, error) {
+	tips, tipsErr := s.tips()
+	if tipsErr == nil {
+		s.measureIfOvertaken(ctx, tips)
+	}
 	ashgrove, brindle := s.ledgers[protocol.Ashgrove].status(), s.ledgers[protocol.Brindle].status()
 	deposits, payouts := s.conditions(protocol.Deposits).health(), s.conditions(protocol.Payouts).health()
 	status := Status{
 		Health: worse(deposits, payouts), Deposits: deposits, Payouts: payouts,
 		Paused: ashgrove.Paused || brindle.Paused, Behind: ashgrove.Behind != "" || brindle.Behind != "", Ashgrove: ashgrove, Brindle: brindle,
 	}
-	if tips, err := s.tips(); err == nil {
+	if tipsErr == nil {
 		status.WindingDown = tips[protocol.Ashgrove].State.WindingDown || tips[protocol.Brindle].State.WindingDown
 		status.Ratio, status.AsOf = ratioAt(tips), new(s.asOf(tips))
 	}

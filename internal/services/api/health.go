@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -46,93 +45,6 @@ var (
 	errTagUnseen   = errors.New("it did not see when a waiting transfer became final")
 	errUnheard     = errors.New("it has just started, and has yet to hear from the signers")
 )
-
-// measurement is one reading of all backlogs. Requests share it, so that reporting health needs no database query.
-type measurement struct {
-	takenAt time.Time
-	queues  [2]queue // by source
-}
-
-// queue summarises the backlogs of one direction, as of the indexed blocks.
-type queue struct {
-	// oldest is how long ago the oldest undelivered transfer became final, and unexplained is the same without the lanes that
-	// a cap holds.
-	oldest, unexplained time.Duration
-	// proven is the part of unexplained that the destination's blocks show. After its newest block, a ledger that has stopped
-	// and nodes that lag look alike.
-	proven           time.Duration
-	capped, diverged bool
-	// mayLag means that the destination has delivered entries which the source's nodes may just not have yet.
-	mayLag bool
-	// lacks is what keeps the destination's custodian from crediting the oldest transfer of a lane.
-	lacks transfer.Reason
-	// mayBeLonger means that a transfer may have become final long before the replica saw that, and so may be late already.
-	mayBeLonger bool
-}
-
-// measure reads the backlogs. If that fails, the previous measurement is kept and soon counts as stale.
-func (s *server) measure(ctx context.Context) {
-	now := s.now()
-	m := &measurement{takenAt: now}
-	err := s.read(ctx, func(snapshot *index.Snapshot) error {
-		for _, source := range protocol.Sides {
-			q := &m.queues[source]
-			for lane := range protocol.Lanes {
-				backlog, err := snapshot.Backlog(source, lane)
-				if err != nil {
-					return err
-				}
-				if leap := s.ledgers[source].leapOver(backlog.Block); leap != nil {
-					backlog.Since = later(backlog.Since, leap.seenAt)
-					q.mayBeLonger = q.mayBeLonger || (now.Sub(leap.seenAt) <= stalledAfter && now.Sub(leap.after) > lateAfter)
-				}
-				q.add(backlog, snapshot.Tips, source, lane, now, s.store.History(source.Other()))
-			}
-		}
-		return nil
-	})
-	if err == nil {
-		s.measured.Store(m)
-	}
-}
-
-func (q *queue) add(backlog index.Backlog, tips index.Tips, source protocol.Side, lane int, now time.Time, destination index.History) {
-	q.diverged, q.mayLag = q.diverged || backlog.Diverged, q.mayLag || backlog.MayLag
-	if backlog.Since.IsZero() {
-		return
-	}
-	inbox, shownAt := tips[source.Other()].State, index.Clock(tips[source.Other()].Time)
-	age, proven := later(now, shownAt).Sub(backlog.Since).Truncate(time.Second), shownAt.Sub(backlog.Since)
-	q.oldest, q.lacks = max(q.oldest, age), cmp.Or(q.lacks, tips[source.Other()].Lacks(source.Other(), backlog.First))
-
-	// The burst cap refills between deliveries, so the first transfer often fits while the cap sets the pace. A bucket
-	// that is over half spent shows that. A large backlog does not: if nobody relays, the bucket fills up and stays full.
-	caps, room := inbox.Allowance, inbox.Room(lane)
-	throttled := caps.BurstRoom[0] < caps.Limits.Burst/2 && (backlog.Value > room || age > lateAfter) &&
-		movedOrHeld(destination, lane, backlog.First, later(now, shownAt).Add(-stalledAfter))
-	if !backlog.Diverged && (backlog.First > room || throttled) {
-		q.capped = true
-	} else {
-		q.unexplained, q.proven = max(q.unexplained, age), max(q.proven, proven)
-	}
-}
-
-// movedOrHeld reports whether a lane has made a delivery since a time, or has lacked the room for its first transfer. If not,
-// other lanes have spent the bucket, and it is not what this one waits for.
-func movedOrHeld(destination index.History, lane int, first protocol.Amount, since time.Time) bool {
-	for _, summary := range slices.Backward(destination) {
-		if summary.Totals.Inbox[lane].Count != destination.Tip().Totals.Inbox[lane].Count {
-			return true
-		}
-		if index.Clock(summary.Time).Before(since) {
-			return false
-		}
-		if summary.State != nil && summary.State.Room(lane) < first {
-			return true
-		}
-	}
-	return true // The history is too short to tell.
-}
 
 // conditions are the facts that decide one direction's health and its expected times.
 type conditions struct {

@@ -23,6 +23,16 @@ function isCapped(h, { ledger, cursors, allowance: { limits, dailyRoom, burstRoo
   return first?.amount > Math.min(dailyRoom[lane], burstRoom[lane]) || burstRoom[0] < limits.burst / 2
 }
 
+/** The stamp of the block that ended a cap's hold on a lane, if that was in the minute before a block. */
+function freedAt(h, head, lane) {
+  for (let block = head, parent; block.stamp >= head.stamp - STALLED_MS; block = parent) {
+    parent = h.blocks.get(block.parent)
+    if (!parent?.allowance) break
+    if (isCapped(h, parent, lane)) return block.stamp
+  }
+  return -Infinity
+}
+
 /**
  * The least time for which the oldest undelivered transfer from `source` can have been final, when an answer was made.
  * `unexplained` has the least and the most, without the lanes whose wait a cap explains.
@@ -41,7 +51,8 @@ function oldestWait(h, source, answer) {
   const shown = Math.min(span.from, branchesOf(h, answer)?.[other(source)].stamp ?? Infinity)
   const most = (lanes) => span.to - Math.min(...finalities(Math.min, lanes).map(({ notBefore }) => notBefore))
   const uncapped = (quantifier) => [0, 1, 2].filter((lane) => heads[quantifier]((head) => !isCapped(h, head, lane)))
-  return { least: least([0, 1, 2]), unexplained: { least: least(uncapped('every'), shown), most: most(uncapped('some')) } }
+  const withRoom = (lane) => Math.min(least([lane], shown), ...heads.map((head) => shown - freedAt(h, head, lane)))
+  return { least: least([0, 1, 2]), unexplained: { least: Math.max(...uncapped('every').map(withRoom)), most: most(uncapped('some')) } }
 }
 
 export function healthIsTrue(h, broke) {

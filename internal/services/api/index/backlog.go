@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // Backlog describes the final transfers that one lane has not delivered.
@@ -15,6 +16,8 @@ type Backlog struct {
 	Block uint64
 	// First is the amount of the oldest, and Value is the amount of them all.
 	First, Value protocol.Amount
+	// HasExpired means that the oldest is a deposit whose deadline has passed.
+	HasExpired bool
 	// Diverged means that the inbox has taken entries that the source does not have, so the lane needs a repair.
 	// MayLag takes its place while the source's next blocks may still bring them.
 	Diverged, MayLag bool
@@ -46,10 +49,19 @@ func (s *Snapshot) Backlog(source protocol.Side, lane int) (backlog Backlog, err
 		return backlog, nil
 	}
 	backlog.Since, backlog.First = history.FinalAt(rule, lane, oldest.Pos.Block(), Clock(oldest.Time)), oldest.Amount
-	backlog.Block = oldest.Pos.Block()
+	backlog.Block, backlog.HasExpired = oldest.Pos.Block(), oldest.Kind == protocol.Deposit && oldest.Detail < s.Tips[source.Other()].Time
 	sent := cmp.Or(history.At(rule.FinalBlock(lane, tip.Number)), tip).Totals.Outbox[lane].Value
 	backlog.Value = sent - min(sent, inbox.Value)
 	return backlog, nil
+}
+
+// RoomFor returns a lane's room under the caps, and what else keeps the inbox from taking an amount.
+// An expired deposit mints nothing, and spends only the burst cap.
+func (s *Summary) RoomFor(inbox protocol.Side, lane int, amount protocol.Amount, hasExpired bool) (protocol.Amount, transfer.Reason) {
+	if hasExpired {
+		return protocol.Amount(s.State.Allowance.BurstRoom[lane]), ""
+	}
+	return s.State.Room(lane), s.Lacks(inbox, amount)
 }
 
 // divergence reports whether an inbox has left its source's history. If the inbox used the number of the last entry

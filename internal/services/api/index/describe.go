@@ -254,14 +254,10 @@ func (s *Snapshot) obstacle(sent Sent) (_ transfer.Reason, err error) {
 	}
 
 	needed := sent.Ahead + sent.Amount - (*front).Ahead
-	// An expired deposit mints nothing, and spends only the burst cap. Deadlines are nearly in order, so the first and the last
-	// stand for all.
+	// Deadlines are nearly in order, so the first and the last stand for all.
 	hasExpired := sent.Kind == protocol.Deposit && max(sent.Detail, (*front).Detail) < tip.Time
 	blocker := func() transfer.Reason {
-		room, lack := inbox.Room(sent.Lane), tip.Lacks(source.Other(), needed)
-		if hasExpired {
-			room, lack = protocol.Amount(inbox.Allowance.BurstRoom[sent.Lane]), ""
-		}
+		room, lack := tip.RoomFor(source.Other(), sent.Lane, needed, hasExpired)
 		if lack == "" && needed > room {
 			return transfer.ForCap
 		}

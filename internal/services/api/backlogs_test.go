@@ -1,0 +1,57 @@
+package api
+
+import (
+	"testing"
+	"time"
+
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/protocol"
+)
+
+func (r *replica) wantHealth(when, want string) {
+	r.t.Helper()
+	if got := fetch[Status](r, "/v1/status").Deposits; got.Health+" "+got.Reason != want {
+		r.t.Errorf("%s the health is %+v, and should be %q", when, got, want)
+	}
+}
+
+// newCappedReplica has a deposit that has waited 100 s for the daily cap.
+func newCappedReplica(t *testing.T) *replica {
+	r := newSignedReplica(t)
+	r.lowerCaps(312_500, 300_000)
+	r.deposit(alice, bob, 200_000)
+	r.deposit(alice, bob, 200_000)
+	r.Relay()
+	r.wait(100)
+	r.wantHealth("without room", "degraded cap")
+	return r
+}
+
+func TestAWaitForACapIsNoStallOnceRoomReturns(t *testing.T) {
+	r := newCappedReplica(t)
+	raise := bridge.Inbox.PackSetCaps(bridge.PackCaps(protocol.CapLimits{Daily: 9_000_000 * protocol.Unit, Burst: 300_000 * protocol.Unit, Refill: 40 * time.Second}))
+	r.govern(protocol.Brindle, bridge.Governance.PackSchedule(r.contracts.Brindle.Inbox, raise))
+	r.Must(r.Govern(protocol.Deposits, raise))
+	r.wait(2)
+	r.wantHealth("just after room returned", "degraded cap")
+	r.wait(70)
+	r.wantHealth("70 s later", "stalled delivery")
+}
+
+func TestTheDailyCapDoesNotExplainAnExpiredDepositsWait(t *testing.T) {
+	r := newCappedReplica(t)
+	r.wait(uint64(2 * time.Hour / time.Second))
+	r.wantHealth("after the deadline", "stalled delivery")
+}
+
+func TestAStallIsNotReportedAsOfTheBlockThatEndedIt(t *testing.T) {
+	r := newSignedReplica(t)
+	r.deposit(alice, bob, 5)
+	r.wait(70)
+	before := r.measured.Load()
+	r.Relay()
+	r.wait(1)
+	before.takenAt = r.now()
+	r.measured.Store(before)
+	r.wantHealth("between two measurements", "ok ")
+}
