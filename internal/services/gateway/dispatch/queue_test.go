@@ -12,6 +12,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
 	"trestle.example/trestle/internal/testrig/evmtest"
@@ -169,5 +170,28 @@ func TestPaymentsOnWhichTheHookTimesOutHoldUpNoOthers(t *testing.T) {
 		good := w.accept(slices.Repeat([]payments.Request{instant("")}, 10)...)
 		w.start("a")
 		w.await(time.Minute, payments.Succeeded, "", good...)
+	})
+}
+
+func TestACancelledOrderEndsWhileTheHookIsDownAndAnotherIsHeld(t *testing.T) {
+	inWorld(t, func(w *world) {
+		downAt := time.Now().Add(3 * time.Second)
+		w.screen = func(ctx context.Context, candidates []payments.Candidate) ([]payments.Decision, error) {
+			if time.Now().After(downAt) {
+				return nil, errors.New("502")
+			}
+			return slowHook(0)(ctx, candidates)
+		}
+		orders := make([]payments.Request, 300) // They fill a page.
+		for i := range orders {
+			orders[i] = w.signed(alice, client.Deposit(shop, dollar, fmt.Sprint(i)), 20*time.Second+time.Duration(i)*time.Minute)
+			orders[i].Reference = "held"
+		}
+		ids := w.accept(orders...)
+		w.start("a")
+		time.Sleep(8 * time.Second)
+		must.Get(w.db.Cancel(w.Context(), ids[0]))
+		w.await(10*time.Minute, payments.Cancelled, "", ids[0])
+		w.expectSent(protocol.Deposits, 0)
 	})
 }

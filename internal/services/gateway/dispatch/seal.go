@@ -96,7 +96,7 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 			return err
 		}
 	}
-	if asked.isDown {
+	if asked.isDown && q.fresh == nil {
 		return errors.Join(asked.err, q.setWaiting(ctx, forScreening))
 	}
 	if _, blockTime := q.tracker.Pace(q.route.Source()); q.followers[q.route].inFlight() >= q.mostInFlight(blockTime) {
@@ -116,6 +116,12 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 	q.take(term, false, found...)
 	allowed, verdicts, unasked, alone := q.screen.sift(queued)
 	q.suspects.offer(term, alone)
+	if asked.isDown { // Deferred payments keep no order, so those that need the hook make way for those that do not.
+		for i := range unasked {
+			verdicts = append(verdicts, store.Verdict{Seq: unasked[i].Seq, Reason: unasked[i].Deferral, Until: began.Add(hookTimeout)})
+		}
+		unasked = nil
+	}
 	if hasAdopted, err := q.adoptPaid(ctx, term, unasked); hasAdopted || err != nil {
 		return err
 	}
