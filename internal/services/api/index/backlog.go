@@ -57,11 +57,11 @@ func (s *Snapshot) Backlog(source protocol.Side, lane int) (backlog Backlog, err
 
 // RoomFor returns a lane's room under the caps, and what else keeps the inbox from taking an amount.
 // An expired deposit mints nothing, and spends only the burst cap.
-func (s *Summary) RoomFor(inbox protocol.Side, lane int, amount protocol.Amount, hasExpired bool) (protocol.Amount, transfer.Reason) {
+func (m *Summary) RoomFor(inbox protocol.Side, lane int, amount protocol.Amount, hasExpired bool) (protocol.Amount, transfer.Reason) {
 	if hasExpired {
-		return protocol.Amount(s.State.Allowance.BurstRoom[lane]), ""
+		return protocol.Amount(m.State.Allowance.BurstRoom[lane]), ""
 	}
-	return s.State.Room(lane), s.Lacks(inbox, amount)
+	return m.State.Room(lane), m.Lacks(inbox, amount)
 }
 
 // divergence reports whether an inbox has left its source's history. If the inbox used the number of the last entry
