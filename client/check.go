@@ -84,7 +84,7 @@ func (c *Client) readConditions(ctx context.Context, both views, senders []commo
 	if err != nil {
 		return nil, err
 	}
-	found.queue, found.lastOfAshgrove = found.queueOf(hourly), c.ashgrove.lastStatus.Load()
+	found.queue, found.lastOfAshgrove = found.queueOf(ctx, hourly), c.ashgrove.lastStatus.Load()
 	return found, nil
 }
 
@@ -136,15 +136,21 @@ func (c *conditions) readTag(ctx context.Context) error {
 }
 
 // queueOf gathers what transfer.Queue needs to predict a wait for the caps.
-func (s *snapshot) queueOf(hourly []byte) transfer.Queue {
+func (s *snapshot) queueOf(ctx context.Context, hourly []byte) transfer.Queue {
 	caps := s.inbox.Caps()
 	q := transfer.Queue{DailyCap: caps.Daily, BurstCap: caps.Burst, Refill: caps.Refill, Now: time.Unix(int64(s.destination.head.Time), 0)}
-	q.DailyRoom = s.inbox.Allowance.DailyRoom[:]
+	q.DailyRoom, q.Limits = s.inbox.Allowance.DailyRoom[:], s.inbox.Limits()
 	for lane := range protocol.Lanes {
 		q.InFlight[lane], q.BurstRoom[lane] = s.status().InFlight(lane), protocol.Amount(s.inbox.Allowance.BurstRoom[lane])
 	}
+	q.Sent = q.InFlight
 	for lane, sent := range s.outbox.Outbox {
 		q.First[lane] = transfer.LeastFirst(s.outbox.Limits(), lane, sent.Count-min(sent.Count, s.inbox.Cursors[lane].Count), q.InFlight[lane])
+		if q.NeedsFirst(lane) && s.source != s.destination { // An instant payment meets no caps.
+			if first, err := s.entry(ctx, lane, s.inbox.Cursors[lane].Count+1, 0); err == nil { // Without its log, the bound stands.
+				q.First[lane] = first.Amount
+			}
+		}
 	}
 	for age := range len(hourly) / common.HashLength {
 		q.Hourly[age] = amountOf(hourly[age*common.HashLength:][:common.HashLength])

@@ -118,3 +118,11 @@ func TestAQuoteAndItsPaymentAgree(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeDepositsThatCannotMoveKeepOutNoSmallOne(t *testing.T) {
+	w := audittest.New(t, sender)
+	w.StallLargeDeposits(sender)
+	if quote := must.Get(inMemory(w).Quote(t.Context(), protocol.Deposits, 5*protocol.Unit)); !quote.Fits {
+		t.Errorf("the quote is %+v", quote)
+	}
+}

@@ -20,8 +20,11 @@ const (
 // Queue is the value that is in flight in one direction, together with the caps of its destination.
 type Queue struct {
 	InFlight [protocol.Lanes]protocol.Amount
-	// First is the least that the next transfer of each lane can be. See LeastFirst.
-	First [protocol.Lanes]protocol.Amount
+	// Sent is the part of InFlight that is in blocks already, and so may be delivered apart from the rest.
+	Sent [protocol.Lanes]protocol.Amount
+	// First is the least that the next transfer of each lane can be. See LeastFirst and NeedsFirst.
+	First  [protocol.Lanes]protocol.Amount
+	Limits protocol.LaneLimits
 
 	DailyCap, BurstCap protocol.Amount
 	Refill             time.Duration // how long the empty burst bucket takes to fill
@@ -41,14 +44,47 @@ func (q Queue) Total() protocol.Amount { return q.InFlight[0] + q.InFlight[1] + 
 // The lanes share the caps, and a delivery serves the lower lanes first, so their transfers count as ahead too.
 // Wait cannot know about transfers that will be sent later, or that some deposits ahead will expire and spend no daily cap.
 func (q Queue) Wait(lane int, amount protocol.Amount) time.Duration {
+	moving := q // A lane whose next transfer cannot fit is ahead only once room has come back.
+	for other := range lane {
+		if q.First[other] > q.roomOf(other) {
+			moving.InFlight[other] = 0
+		}
+	}
+	burst, daily := moving.waits(lane, amount)
+	if daily > 0 {
+		burst, daily = q.waits(lane, amount)
+	}
+	return time.Duration(min(max(burst, daily), math.MaxInt64/2))
+}
+
+// NeedsFirst reports whether only the exact amount of a lane's next transfer can tell whether the lane moves.
+func (q Queue) NeedsFirst(lane int) bool {
+	room := q.roomOf(lane)
+	return lane > 0 && q.First[lane] <= room && room < min(q.Sent[lane], q.Limits[lane])
+}
+
+// roomOf returns the daily room of a lane other than the first.
+func (q Queue) roomOf(lane int) protocol.Amount {
+	if q.DailyRoom != nil {
+		return protocol.Amount(q.DailyRoom[lane])
+	}
+	room := q.DailyCap - protocol.Reserve(q.DailyCap)
+	for _, spent := range q.Hourly {
+		room -= min(room, spent)
+	}
+	return room
+}
+
+// waits returns the nanoseconds for each cap.
+func (q Queue) waits(lane int, amount protocol.Amount) (burst, daily float64) {
 	needed := amount
 	for _, ahead := range q.InFlight[:lane+1] {
 		needed += ahead
 	}
 	short := needed - min(needed, q.BurstRoom[lane])
-	burst := float64(short) / float64(max(q.BurstCap, 1)) * float64(q.Refill)
+	burst = float64(short) / float64(max(q.BurstCap, 1)) * float64(q.Refill)
 	needed += q.takenByLarger(lane)
-	return time.Duration(min(max(burst, q.dailyWait(lane, q.InFlight[lane]+amount, needed)), math.MaxInt64/2))
+	return burst, q.dailyWait(lane, q.InFlight[lane]+amount, needed)
 }
 
 // dailyWait returns nanoseconds as a float, because a queue can be longer than a Duration can express. Of what is needed, own is the lane's.
@@ -63,7 +99,9 @@ func (q Queue) dailyWait(lane int, own, needed protocol.Amount) float64 {
 	}
 	if q.DailyRoom != nil {
 		room, usual := protocol.Amount(q.DailyRoom[lane]), limit-min(spent, limit)
-		if room > usual && own <= room && spent+needed <= q.DailyCap {
+		// A due lane's room is the rest of its share and one transfer. It goes with the delivery that completes the share.
+		staysDue := q.Sent[lane] == 0 || q.Sent[lane]+q.Limits[lane] < room
+		if room > usual && staysDue && own <= room && spent+needed <= q.DailyCap {
 			return 0
 		}
 		needed += usual - min(room, usual)
@@ -92,14 +130,8 @@ func TagOverrun(lag time.Duration) time.Duration { return max(0, lag-protocol.Ta
 // However long their backlog, that is no more than their room, and nothing for a lane whose next transfer cannot fit.
 func (q Queue) takenByLarger(lane int) protocol.Amount {
 	var taken, most protocol.Amount
-	room := q.DailyCap - protocol.Reserve(q.DailyCap)
-	for _, spent := range q.Hourly {
-		room -= min(room, spent)
-	}
 	for larger := lane + 1; larger < protocol.Lanes; larger++ {
-		if q.DailyRoom != nil {
-			room = protocol.Amount(q.DailyRoom[larger])
-		}
+		room := q.roomOf(larger)
 		if q.First[larger] <= room && q.InFlight[larger] > 0 {
 			taken, most = taken+min(q.InFlight[larger], room), max(most, room)
 		}

@@ -14,15 +14,15 @@ import (
 func TestQueueWait(t *testing.T) {
 	var file struct {
 		DailyCap, BurstCap, Refill, Now int64
-		BurstRoom                       [protocol.Lanes]uint64
+		BurstRoom, Limits               [protocol.Lanes]uint64
 		Cases                           []struct {
-			Name       string
-			InFlight   [protocol.Lanes]uint64
-			First      [protocol.Lanes]uint64
-			SpentByAge map[int]uint64
-			DailyRoom  []uint64
-			Lane, Wait int
-			Outlasts   bool
+			Name        string
+			InFlight    [protocol.Lanes]uint64
+			First, Sent [protocol.Lanes]uint64
+			SpentByAge  map[int]uint64
+			DailyRoom   []uint64
+			Lane, Wait  int
+			Outlasts    bool
 		}
 	}
 	must.NoError(t, json.Unmarshal(must.Get(os.ReadFile("testdata/queues.json")), &file))
@@ -32,7 +32,7 @@ func TestQueueWait(t *testing.T) {
 			Refill: time.Duration(file.Refill) * time.Second, Now: time.Unix(file.Now, 0), DailyRoom: c.DailyRoom,
 		}
 		for lane := range protocol.Lanes {
-			q.First[lane] = protocol.Amount(c.First[lane])
+			q.First[lane], q.Sent[lane], q.Limits[lane] = protocol.Amount(c.First[lane]), protocol.Amount(c.Sent[lane]), protocol.Amount(file.Limits[lane])
 			q.InFlight[lane], q.BurstRoom[lane] = protocol.Amount(c.InFlight[lane]), protocol.Amount(file.BurstRoom[lane])
 		}
 		for age, spent := range c.SpentByAge {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"time"
 
 	"trestle.example/trestle/internal/chain/bridge"
@@ -36,6 +37,7 @@ func (s *server) forecast(direction protocol.Direction, tips index.Tips) forecas
 	for lane := range protocol.Lanes {
 		queue.InFlight[lane], queue.BurstRoom[lane] = status.InFlight(lane), protocol.Amount(inbox.State.Allowance.BurstRoom[lane])
 	}
+	queue.Sent, queue.Limits = queue.InFlight, inbox.State.Limits()
 	for lane, sent := range tips[source].State.Outbox {
 		queue.First[lane] = transfer.LeastFirst(inbox.State.Limits(), lane, sent.Count-min(sent.Count, inbox.State.Cursors[lane].Count), queue.InFlight[lane])
 	}
@@ -43,6 +45,25 @@ func (s *server) forecast(direction protocol.Direction, tips index.Tips) forecas
 		DirectionStatus: status, queue: queue, conditions: s.conditions(direction), source: s.store.History(source), now: s.now(),
 		destination: pace{queue.Now, s.store.History(source.Other()).BlockTime()},
 	}
+}
+
+// readFirsts gives a forecast the exact amount of each lane's next transfer, where that matters.
+func (s *server) readFirsts(ctx context.Context, direction protocol.Direction, f *forecast) error {
+	for lane, cursor := range f.Destination.Cursors {
+		if !f.queue.NeedsFirst(lane) {
+			continue
+		}
+		err := s.read(ctx, func(snapshot *index.Snapshot) error {
+			if first, _ := snapshot.ByID(transfer.ID{Direction: direction, Lane: lane, Number: cursor.Count + 1}); first != nil { // Or else the bound stands.
+				f.queue.First[lane] = first.Amount
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // delivery returns when a queued transfer should be delivered, or zero if that cannot be predicted. It counts from the

@@ -30,3 +30,12 @@ func TestAQuoteDoesNotFitWhatTheClientsRefuse(t *testing.T) {
 		t.Errorf("fits is %t before the dollar's pause, and %t during it", before.Fits, after.Fits)
 	}
 }
+
+func TestASmallDepositFitsBesideLargeOnesThatCannotMove(t *testing.T) {
+	r := startReplica(t)
+	r.StallLargeDeposits(alice)
+	r.index()
+	if q := fetch[Quote](r, "/v1/quote?direction=deposits&amount=5"); !q.Fits {
+		t.Errorf("the quote is %+v", q)
+	}
+}

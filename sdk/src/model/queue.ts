@@ -4,6 +4,9 @@
 /** Amounts are in the token's base units, and times in seconds. */
 export type Queue = {
   inFlight: readonly number[]
+  /** The part of `inFlight` that is in blocks already, and so may be delivered apart from the rest. */
+  sent?: readonly number[]
+  limits: readonly number[]
   /** The least that the next transfer of each lane can be. */
   first?: readonly number[]
   dailyCap: number
@@ -30,7 +33,21 @@ const sum = (values: readonly number[]) => values.reduce((total, value) => total
 
 /** The seconds until the caps have room for all that is in flight in a lane, and in the lanes that are served before it. */
 export function capWait(queue: Queue, lane: number): number {
-  const { inFlight, dailyCap, burstCap, refill, burstRoom, dailyRoom, hourly, now } = queue
+  // A lane whose next transfer cannot fit is ahead only once room has come back.
+  const inFlight = queue.inFlight.map((value, other) => (other < lane && isStuck(queue, other) ? 0 : value))
+  const [burst, daily] = waits({ ...queue, inFlight }, lane)
+  return Math.max(0, ...(daily > 0 ? waits(queue, lane) : [burst]))
+}
+
+/** The daily room of a lane other than the first. */
+function roomOf({ dailyCap, dailyRoom, hourly }: Queue, lane: number): number {
+  return dailyRoom?.[lane] ?? Math.max(0, dailyCap - Math.floor(dailyCap / 10) - sum(hourly))
+}
+
+const isStuck = (queue: Queue, lane: number): boolean => (queue.first?.[lane] ?? 0) > roomOf(queue, lane)
+
+function waits(queue: Queue, lane: number): [burst: number, daily: number] {
+  const { inFlight, limits, dailyCap, burstCap, refill, burstRoom, dailyRoom, hourly, now } = queue
   let needed = sum(inFlight.slice(0, lane + 1))
   const burstWait = ((needed - (burstRoom[lane] ?? 0)) / burstCap) * refill
   needed += takenByLarger(queue, lane)
@@ -38,12 +55,15 @@ export function capWait(queue: Queue, lane: number): number {
   const limit = lane === 0 ? dailyCap : dailyCap - Math.floor(dailyCap / 10)
   const usual = Math.max(0, limit - sum(hourly))
   const room = dailyRoom?.[lane] ?? usual
-  if (room > usual && (inFlight[lane] ?? 0) <= room && sum(hourly) + needed <= dailyCap) return Math.max(0, burstWait)
+  // A due lane's room is the rest of its share and one transfer. It goes with the delivery that completes the share.
+  const sent = queue.sent?.[lane] ?? 0
+  const staysDue = room > usual && (sent === 0 || sent + (limits[lane] ?? 0) < room)
+  if (staysDue && (inFlight[lane] ?? 0) <= room && sum(hourly) + needed <= dailyCap) return [burstWait, 0]
   needed += Math.max(0, usual - room)
   const windows = Math.floor(Math.max(0, needed - 1) / limit)
   let hours = 0
   while (hours < windowHours && sum(hourly.slice(0, windowHours - hours)) + needed - windows * limit > limit) hours++
-  return Math.max(0, burstWait, (windows * windowHours + hours) * hour - (now % hour))
+  return [burstWait, (windows * windowHours + hours) * hour - (now % hour)]
 }
 
 /** Whether a deposit would be refunded, and not minted, after such a wait. */
@@ -52,12 +72,11 @@ export function outlasts(wait: number, lifetime = defaultLifetime): boolean {
 }
 
 /** How much of the daily cap the transfers in higher lanes may spend first, since they may be final earlier. */
-function takenByLarger({ inFlight, first = [], dailyCap, dailyRoom, hourly }: Queue, lane: number): number {
-  const usual = Math.max(0, dailyCap - Math.floor(dailyCap / 10) - sum(hourly))
+function takenByLarger(queue: Queue, lane: number): number {
   let [taken, most] = [0, 0]
-  for (const [larger, value] of inFlight.entries()) {
-    const room = dailyRoom?.[larger] ?? usual
-    if (larger <= lane || value === 0 || (first[larger] ?? 0) > room) continue
+  for (const [larger, value] of queue.inFlight.entries()) {
+    const room = roomOf(queue, larger)
+    if (larger <= lane || value === 0 || isStuck(queue, larger)) continue
     taken += Math.min(value, room)
     most = Math.max(most, room)
   }

@@ -7,8 +7,9 @@ import { fromUnits, toUnits } from '../model/amount.ts'
 import { checkRecipient, type End } from '../model/deployment.ts'
 import { CannotTellError, describe, RefusedError } from '../model/errors.ts'
 import { type Order, totalOf } from '../model/order.ts'
-import { capWait, outlasts } from '../model/queue.ts'
+import { capWait, outlasts, type Queue } from '../model/queue.ts'
 import { type Head, readHead, refuse, refuseWith } from '../reading/head.ts'
+import { firstsOf, inFlightOf } from '../reading/lanes.ts'
 import { checkChain, laneOf, type Status, statusCall, statusOf, taggedBlock, waiting } from '../reading/ledger.ts'
 import { readMany } from '../reading/multicall.ts'
 import { fundsOf } from './funds.ts'
@@ -86,6 +87,7 @@ export async function arrivalOf(
     ? await paidInstantly(trestle, source, sent, ledger && there && { ledger, head: there.head })
     : undefined
   const inFlight = there ? inFlightOf(outbox, there.status) : []
+  const ahead = { sent: inFlight.map(Number), first: there && isDeposit ? await firstsOf(source, outbox, there.status) : [] }
   const count: Arrival['count'] = (order, times) => {
     const lane = laneOf(outbox, order)
     inFlight[lane] = (inFlight[lane] ?? 0n) + times * toUnits(order.amount)
@@ -115,7 +117,7 @@ export async function arrivalOf(
     admitWait(
       there.head,
       order,
-      overrun + (capWaits(there, inFlight.map(Number), leastFirstOf(outbox, there.status))[laneOf(outbox, order)] ?? 0),
+      overrun + (capWaits(there, inFlight.map(Number), ahead)[laneOf(outbox, order)] ?? 0),
       `${ledger.name}'s caps`,
     )
   }
@@ -187,31 +189,15 @@ async function readDestination(trestle: Trestle, ledger: Ledger, source: Ledger,
   }
 }
 
-/** Returns the value that each lane carries. */
-function inFlightOf(outbox: Status, inbox: Status): bigint[] {
-  return outbox.outbox.map(({ value }, lane) => {
-    const ahead = value - (inbox.cursors[lane]?.value ?? 0n)
-    return ahead > 0n ? ahead : 0n
-  })
-}
-
-/** Returns the least that the first transfer in flight in each lane can be, as LeastFirst does in the Go package `transfer`. */
-function leastFirstOf(outbox: Status, inbox: Status): number[] {
-  return inFlightOf(outbox, inbox).map((value, lane) => {
-    const count = Number(outbox.outbox[lane]?.count) - Number(inbox.cursors[lane]?.count)
-    const [below, limit] = [Number(outbox.laneLimits[lane - 1]), Number(outbox.laneLimits[lane])]
-    return count <= 0 || lane === 0 ? 0 : Math.max(below + 1, Number(value) - (count - 1) * limit)
-  })
-}
-
 /** Returns the seconds for which the caps would hold the orders of each lane. */
-function capWaits({ status, hourly, head }: Destination, inFlight: number[], first: number[]): number[] {
+function capWaits({ status, hourly, head }: Destination, inFlight: number[], ahead: Pick<Queue, 'sent' | 'first'>): number[] {
   const { limits, burstRoom, dailyRoom } = status.allowance
   const caps = { dailyCap: Number(limits.daily), burstCap: Number(limits.burst), refill: limits.refillSeconds }
   const queue = {
     ...caps,
     inFlight,
-    first,
+    ...ahead,
+    limits: status.laneLimits.map(Number),
     burstRoom: burstRoom.map(Number),
     dailyRoom: dailyRoom.map(Number),
     hourly: hourly.map(Number),
