@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"trestle.example/trestle/client"
-	"trestle.example/trestle/internal/plumbing/fsutil"
 	"trestle.example/trestle/internal/tools/payroll"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -145,13 +144,11 @@ func (f referenceFlags) parse(kind string) (_ protocol.Direction, references []c
 		references = append(references, client.Text(text))
 	}
 	for _, path := range f.files {
-		content, err := fsutil.ReadText(path)
+		texts, err := readReferences(path)
 		if err != nil {
 			return "", nil, err
 		}
-		for line := range strings.FieldsFuncSeq(string(content), func(r rune) bool { return r == '\n' || r == '\r' }) {
-			references = append(references, client.Text(line))
-		}
+		references = append(references, texts...)
 	}
 	for _, listed := range slices.Clone(references) { // A text may be a cell of a payroll's results, or be meant as it is, so both count.
 		if text := payroll.ReferenceIn(listed.Text); text != listed.Text {

@@ -66,3 +66,24 @@ func TestCancelFailsForARowThatAnotherPayerHas(t *testing.T) {
 		}
 	}
 }
+
+func TestATableIsNotTakenForAListOfReferences(t *testing.T) {
+	ana := common.Address{3}.Hex()
+	for content, isTable := range map[string]bool{
+		"row,reference,recipient,amount,result\n2,wage," + ana + ",5,pending\n": true,
+		"2,wage," + ana + ",5,pending\n":                                        true,
+		"January\r\n\"" + ana + "\";\"5,50\";\"wage\"\r\n":                      true,
+		ana + "\t5\twage":                                  true,
+		"\ufeffReference|result\nwage|pending\n":           true,
+		"reference\nSmith, Cy, January\nyour, reference\n": false,
+		"payout|" + ana + "|17\n" + ana + ",17\n":          false,
+		"\"wage," + ana + ",17\"\n":                        false,
+	} {
+		path := filepath.Join(t.TempDir(), "january.results.csv")
+		must.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		_, got, err := referenceFlags{files: []string{path}}.parse("deposit")
+		if (err != nil) != isTable || isTable && !strings.Contains(err.Error(), "row of a table") {
+			t.Errorf("%q gave %v, %v", content, got, err)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import { Overlap } from './plumbing/overlap.ts'
 import type { Semaphore } from './plumbing/semaphore.ts'
 import { shared } from './plumbing/shared.ts'
 import { repeatingTornReads } from './plumbing/torn.ts'
+import { InstantApi } from './reading/instant-api.ts'
 
 export type Config = {
   /** The deployment decides where money goes, so keep your own copy and do not fetch it from an API. */
@@ -54,6 +55,7 @@ export type Ledger = End & {
 export type Trestle = {
   deployment: Deployment
   api: Api
+  instantApi: InstantApi
   ledgers: Record<Direction, Ledger | undefined>
   seen: Seen
   pollingInterval: number
@@ -72,10 +74,12 @@ export function createTrestle({
   checkDeployment(deployment)
   const maxFee = BigInt(Math.round(maxFeeGwei * 1e9))
   const seen = { minBlock: '' }
+  const replicas = createApi(api, seen)
   return {
     deployment,
     seen,
-    api: createApi(api, seen),
+    api: replicas,
+    instantApi: new InstantApi(replicas),
     ledgers: {
       deposits: ashgrove && openLedger('ashgrove', deployment.ashgrove, ashgrove, maxFee),
       payouts: brindle && openLedger('brindle', deployment.brindle, brindle, maxFee),

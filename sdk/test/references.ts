@@ -257,7 +257,7 @@ await play({
     const unwanted = { account, direction: 'deposits', references: ['unwanted'] } as const
     const signed = await authorize(trestle, { account, order: { ...order, reference: 'unwanted' } })
     client.seen.minBlock = `brindle:${await node('brindle').getBlockNumber({ cacheTime: 0 })}`
-    await assert.rejects(cancel(client, unwanted), { name: 'UnconfirmedError', message: /transport for brindle/ })
+    await assert.rejects(cancel(client, unwanted), { code: 'invalid_config', message: /transport for brindle/ })
     for (const each of [client, trestle]) assert.deepEqual((await lookUp(each, { from, ...unwanted })).states, ['unused'])
     for (const action of [send, authorize])
       await assert.rejects(action(trestle, { account, order: signed.order }), /Cancel it again/)

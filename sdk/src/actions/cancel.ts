@@ -39,6 +39,10 @@ export const cancel = sending(
       await cancelInstant(trestle, source, uses, options)
       return { states: await withInstant(trestle, source, uses, options), asOf }
     } catch (cause) {
+      if (cause instanceof RefusedError && cause.code === 'invalid_config') {
+        // No repeat by this client gets any further.
+        throw new RefusedError(`No further deposit can use the references. ${cause.message}`, { code: cause.code, cause })
+      }
       throw cause instanceof UnconfirmedError ? cause : new UnconfirmedError(cause)
     }
   },

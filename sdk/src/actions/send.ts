@@ -5,7 +5,6 @@ import { type SenderOptions, sendOnce } from '../paying/once.ts'
 import { PaymentLookup, type Sent } from '../paying/paid.ts'
 import { checkChain } from '../reading/ledger.ts'
 import { addressOf } from '../transactions/account.ts'
-import { inTime } from '../transactions/wallet.ts'
 import { sending } from './abortable.ts'
 import { signForToken, unsigned } from './authorize.ts'
 
@@ -34,7 +33,7 @@ export const send = sending(async (trestle: Trestle, { order, onAuthorized, ...s
     if (authorization?.bridge !== endpoint) {
       const fresh = unsigned(lookup, endpoint, head) // The owner is the caller, so it needs no signature.
       if (order.direction === 'deposits' && !byAllowance) {
-        fresh.tokenSignature = await inTime(signForToken(trestle, sender.account, fresh, head))
+        fresh.tokenSignature = await signForToken(trestle, sender.account, fresh, head)
       }
       onAuthorized?.({ validBefore: fresh.validBefore })
       authorization = fresh

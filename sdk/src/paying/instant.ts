@@ -2,16 +2,17 @@
 // sent only once Brindle, or the API, has shown that it would not pay one again.
 import { type Address, type Hash, parseAbi } from 'viem'
 import { getTransactionCount, readContract } from 'viem/actions'
-import { ApiError, answer, type Schemas } from '../api.ts'
+import type { Schemas } from '../api.ts'
 import type { Ledger, Trestle } from '../client.ts'
 import { toUnits } from '../model/amount.ts'
 import type { ReadOptions } from '../model/blocks.ts'
-import { CannotTellError, describe, RefusedError } from '../model/errors.ts'
+import { CannotTellError, describe, RefusedError, TrestleError } from '../model/errors.ts'
 import type { Order } from '../model/order.ts'
 import { refOf } from '../model/reference.ts'
 import { ConflictError, ReferenceUsedError } from '../model/used.ts'
 import { type Abortable, nextTick } from '../plumbing/poll.ts'
 import { checkCurrent, type Head, readHead } from '../reading/head.ts'
+import { refsPerRequest } from '../reading/instant-api.ts'
 import { checkChain, statusOf } from '../reading/ledger.ts'
 import { inGroups } from '../reading/multicall.ts'
 import { paidUsesOf, type ReferenceState, type Use, usesOf } from '../reading/uses.ts'
@@ -25,9 +26,6 @@ type Instant = Text & Told
 
 const unknown = 'Whether the reference has been paid instantly'
 const lastLinkAbi = parseAbi(['function lastLink(address) view returns (uint256)'])
-const refsPerRequest = 50
-/** The seconds for which replicas that are over their rate are asked again. */
-const busyPatience = 30
 
 /** Returns the refusal of each deposit whose text has been paid instantly. */
 export async function paidInstantly(
@@ -97,8 +95,7 @@ async function halfCancelled(
     if (await hasTreasury(brindle, texts, head)) states = (await usesOf(brindle, texts, head)).map(({ state }) => state)
   } else if (texts[0] && (await paysInstantly(trestle, source, texts[0], options))) {
     for (const { from, reference } of texts) {
-      const query = { direction: 'payouts', sender: from, ref: refOf(reference) } as const
-      states.push((await answer(trestle.api.GET('/v1/references', { params: { query }, signal: options.signal }))).state)
+      states.push(await source.unlessAborted(() => trestle.instantApi.stateOnBrindle(from, refOf(reference), options.signal)))
     }
   }
   return new Set(texts.filter((_, i) => states[i] === 'unused' || states[i] === 'unrecorded').map(({ reference }) => reference))
@@ -162,19 +159,17 @@ async function byApi(trestle: Trestle, source: Ledger, texts: Text[]): Promise<I
   return found
 }
 
-async function ask({ api }: Trestle, source: Ledger, sender: Address, refs: Hash[]): Promise<Schemas['InstantPayments']> {
+async function ask(
+  { api, instantApi }: Trestle,
+  source: Ledger,
+  sender: Address,
+  refs: Hash[],
+): Promise<Schemas['InstantPayments']> {
   if (!api.hasReplicas) {
     const advice = 'Give the client a transport for brindle or an `api`, or use a numbered reference.'
     throw new RefusedError(`${unknown} is not known. ${advice}`, { code: 'invalid_config' })
   }
-  const params = { query: { sender, refs: refs.join() as Hash } }
-  const request = () => answer(api.GET('/v1/instant-payments', { params })).catch((error: unknown) => ({ error }))
-  for (let waited = 0; ; waited++) {
-    const reply = await source.unlessAborted(request)
-    if ('payments' in reply) return reply
-    if (!(reply.error instanceof ApiError && reply.error.status === 429) || waited === busyPatience) {
-      throw new CannotTellError(`${unknown} is not known. ${describe(reply.error)}`)
-    }
-    await source.unlessAborted(() => nextTick(1000))
-  }
+  return instantApi.payments(sender, refs, source.unlessAborted).catch((error) => {
+    throw error instanceof TrestleError ? new CannotTellError(`${unknown} is not known. ${describe(error)}`) : error
+  })
 }

@@ -11,7 +11,6 @@ import { addressOf, type Signer } from '../transactions/account.ts'
 import type { Job } from '../transactions/job.ts'
 import { transact } from '../transactions/transact.ts'
 import { inTurn, unconfirmedIfAborted, withPayer } from '../transactions/turns.ts'
-import { inTime } from '../transactions/wallet.ts'
 import { admit } from './admit.ts'
 import { approval, fundsOf, needsAllowance } from './funds.ts'
 import { resultOf } from './instant.ts'
@@ -42,7 +41,7 @@ export async function sendOnce(
         await admit(trestle, lookup, head)
         isAdmitted = true
         if (!(await admitOwnAddress(trestle, lookup, account, head))) {
-          if (!(await inTime(provesKey(source, account, from)))) await admitContract(trestle, lookup, false)
+          if (!(await provesKey(source, account, from))) await admitContract(trestle, lookup, false)
           return undefined // The node may have dropped the block's state while the wallet's owner signed.
         }
       }

@@ -3,7 +3,7 @@
 import { type Address, isAddressEqual, type TypedDataDefinition } from 'viem'
 import { getTransactionCount } from 'viem/actions'
 import { destinationOf, type Ledger, type Trestle } from '../client.ts'
-import { describe, RefusedError } from '../model/errors.ts'
+import { describe, RefusedError, UnconfirmedError } from '../model/errors.ts'
 import { type Head, readHead, refuse } from '../reading/head.ts'
 import { checkChain, kindOf } from '../reading/ledger.ts'
 import { accountOf, isByKey, type Signer, saysContract, sign } from '../transactions/account.ts'
@@ -34,7 +34,7 @@ export async function provesKey(source: Ledger, signer: Signer, from: Address): 
     message: { statement: 'My key controls this address on both ledgers. This signature moves no money.' },
   }
   const signature = await sign(source, signer, typed).catch((cause) => {
-    if (cause instanceof RefusedError) throw cause
+    if (cause instanceof RefusedError || cause instanceof UnconfirmedError) throw cause
     const advice = `Try again, send any transaction on ${source.name} first, or name another recipient.`
     throw new RefusedError(`The wallet did not sign to show that ${from} is a key's. ${describe(cause)} ${advice}`, {
       code: 'own_address_unproven',

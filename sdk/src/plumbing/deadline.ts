@@ -5,7 +5,7 @@ import { buildRequest } from 'viem/utils'
 const retryAllowance = 20_000
 const defaultTimeout = 10_000
 /** These wait for a person. */
-const isPrompt = /^(wallet_|personal_|eth_sign|eth_sendTransaction$)/
+export const isPrompt = /^(wallet_|personal_|eth_sign|eth_sendTransaction$)/
 
 /**
  * Ends every request to a node in time. A wallet has no timeout, and viem sleeps for as long as a `Retry-After` says, and joins

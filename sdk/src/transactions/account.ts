@@ -9,10 +9,11 @@ import {
   recoverTypedDataAddress,
   type TypedDataDefinition,
   UserRejectedRequestError,
+  withTimeout,
 } from 'viem'
 import { signTypedData } from 'viem/actions'
 import type { Ledger } from '../client.ts'
-import { RefusedError } from '../model/errors.ts'
+import { RefusedError, UnconfirmedError } from '../model/errors.ts'
 
 /** A smart account that is a contract, such as a Safe or an ERC-4337 account, driven by its own library. */
 export type ContractAccount = {
@@ -38,11 +39,20 @@ export function saysContract(signer: Signer): boolean {
   return account.type === 'contract' || (account.type === 'smart' && !Object(account).authorization)
 }
 
-export async function sign({ node, unlessAborted }: Ledger, signer: Signer, typed: TypedDataDefinition): Promise<Hex> {
+/** The milliseconds for which a wallet's answer, transaction or proposal is awaited. It may be stuck, or have been dropped unseen. */
+export const walletPatience = 600_000
+
+/** Every request to an account goes through this, which ends the call if the account's owner leaves it open. */
+export function askAccount<T>({ unlessAborted }: Ledger, ask: () => Promise<T>): Promise<T> {
+  const errorInstance = new UnconfirmedError('the wallet has not answered for ten minutes.')
+  return withTimeout(() => unlessAborted(ask), { timeout: walletPatience, errorInstance })
+}
+
+export async function sign(ledger: Ledger, signer: Signer, typed: TypedDataDefinition): Promise<Hex> {
   const account = accountOf(signer)
   try {
-    return await unlessAborted(() =>
-      account.type === 'contract' ? account.signTypedData(typed) : signTypedData(node, { account, ...typed }),
+    return await askAccount(ledger, () =>
+      account.type === 'contract' ? account.signTypedData(typed) : signTypedData(ledger.node, { account, ...typed }),
     )
   } catch (error) {
     throw declined(error) ?? error

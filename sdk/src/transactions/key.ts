@@ -3,6 +3,7 @@ import { getBalance, getTransactionCount, getTransactionReceipt, sendRawTransact
 import type { Ledger } from '../client.ts'
 import { FailingAuthorizationError, UnconfirmedError } from '../model/errors.ts'
 import { type Head, refuse } from '../reading/head.ts'
+import { askAccount } from './account.ts'
 import { Bid, isKnown, isNonceTaken, isOverFeeCap, isUnderpriced, type Price } from './fees.ts'
 import { type Attempts, type Job, type NonceOwner, patienceBlocks, type Step } from './job.ts'
 
@@ -90,7 +91,7 @@ export class KeyNonces implements NonceOwner {
     if (this.#isSponsored && !this.#hashesByNonce.has(nonce) && this.#hashesByNonce.size >= maxSponsoredNonces) {
       throw new UnconfirmedError(`${address} may have paid for ${maxSponsoredNonces} transactions, so check its node first.`)
     }
-    const signed = await this.#ledger.unlessAborted(() =>
+    const signed = await askAccount(this.#ledger, () =>
       this.#account.signTransaction({ chainId, nonce, to, data, value, gas, ...price.fees }),
     )
     this.#sent.hasStarted = true

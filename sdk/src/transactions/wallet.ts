@@ -1,20 +1,11 @@
-import { type Account, type Address, type Hash, type Hex, TransactionNotFoundError, withTimeout } from 'viem'
+import { type Account, type Address, type Hash, type Hex, TransactionNotFoundError } from 'viem'
 import { getBlockNumber, getTransaction, sendTransaction } from 'viem/actions'
 import type { Ledger } from '../client.ts'
 import { UnconfirmedError } from '../model/errors.ts'
 import type { Head } from '../reading/head.ts'
 import { kindOf } from '../reading/ledger.ts'
-import { type ContractAccount, declined } from './account.ts'
+import { askAccount, type ContractAccount, declined, walletPatience } from './account.ts'
 import { type Attempts, type NonceOwner, patienceBlocks, type Step } from './job.ts'
-
-/** The milliseconds for which a wallet's transaction or proposal is awaited. It may be stuck, or have been dropped unseen. */
-const walletPatience = 600_000
-
-/** Ends a payment whose wallet leaves a prompt open for that long. */
-export function inTime<T>(answer: Promise<T>): Promise<T> {
-  const errorInstance = new UnconfirmedError('the wallet has not answered for ten minutes.')
-  return withTimeout(() => answer, { timeout: walletPatience, errorInstance })
-}
 
 /** A wallet chooses its own nonce and fee, and prompts its owner each time, so it is asked only when the call changes. */
 export class WalletNonces implements NonceOwner {
@@ -51,10 +42,11 @@ export class WalletNonces implements NonceOwner {
   async send({ to, data, value, isApproval }: Step, gas: bigint, head: Head): Promise<void> {
     const [{ node }, account, call] = [this.#ledger, this.#account, { to, data, value, gas }]
     const mayBeProposal = account.type === 'contract' || (await kindOf(this.#ledger, account.address, head)) === 'contract'
-    const sending = this.#ledger.unlessAborted(() =>
+    const hash = await askAccount(this.#ledger, () =>
       account.type === 'contract' ? account.sendTransaction(call) : sendTransaction(node, { account, ...call }),
-    )
-    const hash = await inTime(sending.catch((error) => Promise.reject(declined(error) ?? new UnconfirmedError(error))))
+    ).catch((error) => {
+      throw error instanceof UnconfirmedError ? error : (declined(error) ?? new UnconfirmedError(error))
+    })
     this.#sent.hasStarted = true
     if (!isApproval) this.#sent.hashes.push(hash)
     const pendingAt = await getBlockNumber(node).catch(() => head.number) // The owner may have taken many blocks to confirm.
