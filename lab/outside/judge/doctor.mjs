@@ -9,7 +9,7 @@ import * as debts from './debts.mjs'
 import * as errands from './errands.mjs'
 import * as falseAnswers from './false-answers.mjs'
 import * as falseReports from './false-reports.mjs'
-import { finalAt, History, KINDS } from './history.mjs'
+import { finalAt, History, KINDS, sum } from './history.mjs'
 import { judge } from './judge.mjs'
 import * as lanes from './lanes.mjs'
 import * as ledgers from './ledgers.mjs'
@@ -36,6 +36,14 @@ const checkpoint = (record) => Object.values(record.checkpoints).at(-1)
 const laneCheckpoint = (record) => Object.values(record.checkpoints).find(({ lanes }) => lanes[1].hash === zeroHash)
 const longPage = (record) => record.pages.findLast(({ after, state, totals }) => !after && state === 'signing' && totals.length > 2)
 const loss = (record, count) => record.faults.find(({ ledger, targets }) => ledger && targets.length === count)
+
+/** Leaves a page only its newest checkpoint, though the one before had not been delivered 3 s earlier. The run's last pages may have settled ones. */
+function dropUnsettled(record) {
+  const { chain } = new History(record)
+  const delivered = ({ ledger, at }) => sum(chain[other(ledger)].findLast(({ stamp }) => stamp < at - 3000).cursors.map(({ count }) => count))
+  const { totals } = longPage({ pages: record.pages.filter((page) => page.totals.at(-2) > delivered(page)) })
+  totals.splice(0, totals.length - 1)
+}
 
 const aRow = (record) => record.orders.find(({ form }) => form === 'payroll')
 const wholeRun = (record) => record.payrolls.find(({ code, name }) => code === 0 && name === 'deposits')
@@ -465,7 +473,7 @@ const OUTAGES = [
   ],
   ['"signing" from 20 s ago', signers.feedsAreWhole, sayCaughtUpLater],
   ['a gap in a feed', signers.feedsAreWhole, (r) => longPage(r).totals.splice(1, 1)],
-  ['a checkpoint let go too soon', signers.feedsAreWhole, (r) => longPage(r).totals.splice(0, longPage(r).totals.length - 1)],
+  ['a checkpoint let go too soon', signers.feedsAreWhole, dropUnsettled],
   ['a payment by another transaction', answers.commandsAreTrue, (r) => (r.commands.find(({ code }) => code === 0).json.source.hash = zeroHash)],
   ['blocks that are called final too soon', merchant.streamMissesNothing, (r) => (r.stream.find(({ hashes }) => hashes).final_blocks[2] += 10)],
   ['an event lost in resuming', merchant.streamMissesNothing, (r) => (r.stream = withoutOne(r.stream, 'final'))],
@@ -589,6 +597,7 @@ const LIES = {
   ],
   theft: [
     ...falseAnswers.INCIDENT,
+    ...falseAnswers.FORGERY,
     ['"refunded" for a voided transfer that was paid', theft.voidsAreExplained, (r) => (voided(r).outcome = 'refunded')],
     ['a voided transfer that names another delivery', theft.voidsAreExplained, (r) => (voided(r).tx = zeroHash)],
     ['"ok" during the pause', answers.healthIsTrue, (r) => setHealth(r.healths.filter(({ health }) => health === 'paused')[20], 'ok')],

@@ -40,17 +40,20 @@ function mintAfterItsBlock(record) {
   goBack(record, answer, 'brindle', answer.asOf.brindle - answer.transfers[0].destination.block + 1)
 }
 
-/** Has an answer about a payment that a reorg dropped name the block of the same height that replaced its own. */
+/** An answer about a deposit in a block that was then lost. A reorg drops so few that a run may have asked only about some that it moved. */
+function ofALostBlock(h) {
+  const isLost = ({ tx, transfers: [{ source }] }) => source.ledger === 'ashgrove' && !(tx in h.chain.ashgrove[source.block].txs)
+  return status(h, 'confirming', (answer) => isLost(answer) && h.dropped.has(answer.tx)) ?? status(h, 'confirming', isLost)
+}
+
+/** Has that answer name the block of the same height that replaced its own. */
 function nameTheOtherBranch(record) {
   const h = new History(record)
-  const answer = status(record, 'confirming', ({ tx, transfers: [{ source }] }) => source.ledger === 'ashgrove' && h.dropped.has(tx))
+  const answer = ofALostBlock(h)
   rename(answer, h.chain.ashgrove[answer.asOf.ashgrove])
 }
 
-function denyOnALostBranch(record) {
-  const h = new History(record)
-  deny(status(record, 'confirming', ({ tx }) => h.dropped.has(tx)))
-}
+const denyOnALostBranch = (record) => deny(ofALostBlock(new History(record)))
 
 function callOrphanFinal(record) {
   const h = new History(record)
@@ -179,7 +182,7 @@ export const OUTAGES = [
   ['"final" for an end that was undone', statuses.statusesAreTrue, callOrphanFinal],
   ['"final" for an end that is not deep', statuses.statusesAreTrue, (r) => (transfer(r, 'minted', isShallow).final = true)],
   ['one confirmation, long after the mint', statuses.statusesAreTrue, (r) => (transfer(r, 'minted').source.confirmations.have = 1)],
-  ['a dropped payment, as of the branch that lacks it', statuses.statusesAreTrue, nameTheOtherBranch],
+  ['a payment in a lost block, as of the branch that lacks it', statuses.statusesAreTrue, nameTheOtherBranch],
   ['"none", as of the lost branch that has it', statuses.statusesAreTrue, denyOnALostBranch],
   ['a reference that another order has paid', statuses.statusesAreTrue, callPaidByAnother],
   ['an empty list for a mint', statuses.pagesAreTrue, (r) => Object.assign(page(r, 1), { transfers: [], next: undefined })],
@@ -267,6 +270,15 @@ function answerWhileCutOff({ faults, statuses }) {
   const answer = statuses.findLast(({ by, unknown, at }) => by === 'api-2' && unknown && at < down + 4000)
   statuses.push({ ...answer, asked: down + 30_000, at: down + 30_001 })
 }
+
+/** Has a replica take the forgery for lag, halfway through the pause. */
+function blameLagInThePause(record) {
+  const held = record.statuses.filter((answer) => READERS['a replica'](answer) && answer.by === 'api-2' && isHeld(record, answer))
+  const { by, tx, asked, at } = held[held.length >> 1]
+  record.statuses.push({ by, tx, asked, at, error: 'one ledger has delivered transfers that its nodes of the other do not show as confirmed yet' })
+}
+
+export const FORGERY = [['lag that is blamed while both ends are paused', silence.answersAreGiven, blameLagInThePause]]
 
 export const INCIDENT = [
   ...byEach('no answer for a held transfer', silence.answersAreGiven, (isIts) => askWhenCalm(isIts, refusal, isHeld)),
