@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common/lru"
 )
@@ -14,6 +15,8 @@ type memoEntry[V any] struct {
 	turn    chan struct{}
 	value   V
 	isKnown bool
+	// got is what get has returned. It needs no turn.
+	got atomic.Pointer[V]
 }
 
 // with calls do with a key's entry, which no other call has meanwhile.
@@ -29,13 +32,20 @@ func (m *memo[K, V]) with(ctx context.Context, key K, do func(*memoEntry[V]) err
 	}
 }
 
-// get returns the result of the first read that succeeded.
+// get returns the result of the first read that succeeded. After one, it cannot fail, even if ctx has ended.
 func (m *memo[K, V]) get(ctx context.Context, key K, read func() (V, error)) (value V, err error) {
+	if stored, isStored := m.entries.Load(key); isStored {
+		if got := stored.(*memoEntry[V]).got.Load(); got != nil {
+			return *got, nil
+		}
+	}
 	err = m.with(ctx, key, func(entry *memoEntry[V]) (err error) {
 		if !entry.isKnown {
 			entry.value, err = read()
 		}
-		value, entry.isKnown = entry.value, err == nil
+		if value, entry.isKnown = entry.value, err == nil; entry.isKnown {
+			entry.got.Store(new(value))
+		}
 		return err
 	})
 	return value, err
