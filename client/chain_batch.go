@@ -41,6 +41,8 @@ type LinkedBatch struct {
 	// Instant pays the recipients on Brindle instead, from the sender's own tokens. Such payments share the references of burns.
 	Instant bool
 	Orders  []LinkedOrder
+	// Notes are logged if the batch runs without orders.
+	Notes []byte
 	// After is a final block from before the batch was first added, such as Checked.Final.
 	After uint64
 	// Delivered, unless it is nil, is asked before the batch is sent after a repair of the bridge, in some block. It returns the references of the orders
@@ -174,7 +176,7 @@ func (ch *Chain) stepFor(ctx context.Context, at *view, b *openBatch, ahead prot
 			return next, err
 		}
 	}
-	return ch.estimated(ctx, at, LinkedBatch{Link: b.Link})
+	return ch.estimated(ctx, at, LinkedBatch{Link: b.Link, Notes: b.Notes})
 }
 
 // payingStep is stepFor for a batch that keeps the orders which the ledger would take.
@@ -251,7 +253,7 @@ func (ch *Chain) estimated(ctx context.Context, at *view, b LinkedBatch) (step, 
 	after := func(previous LinkHash) Call {
 		switch batch.Link.Previous = previous; {
 		case len(orders) == 0:
-			return Link{previous, b.Link.ID}.bare(state, from)
+			return Link{previous, b.Link.ID}.bare(state, from, b.Notes)
 		case b.Instant:
 			return Call{To: state.Contracts.Endpoint, Data: minter.PackPayMany(batch)}
 		}

@@ -44,8 +44,8 @@ func (l Link) Hash() LinkHash {
 }
 
 // bare returns the call that runs a link without any payment. It works while the bridge is paused.
-func (l Link) bare(state ledgerState, sender common.Address) Call {
-	return Call{To: state.Contracts.References, Data: references.PackLink(sender, bindings.Link{Previous: l.Previous, Id: l.ID})}
+func (l Link) bare(state ledgerState, sender common.Address, notes []byte) Call {
+	return Call{To: state.Contracts.References, Data: references.PackLink(sender, bindings.Link{Previous: l.Previous, Id: l.ID, Tags: packNotes(notes)})}
 }
 
 // Tag is logged with a payment of a linked batch, so that a sender who has lost its records can recognise the payment.
@@ -80,6 +80,26 @@ func unpackTags(logged []byte) []TaggedPayment {
 	return tagged
 }
 
+// notesRemainder is the length of logged notes modulo that of a tag. Tags leave 0, and with tails 1.
+const notesRemainder = 2
+
+// packNotes pads some notes with bytes that each give the padding's length.
+func packNotes(notes []byte) []byte {
+	if len(notes) == 0 {
+		return nil
+	}
+	padding := len(Tag{}) - (len(notes)+notesRemainder)%len(Tag{})
+	return slices.Concat(notes, slices.Repeat([]byte{byte(padding)}, padding))
+}
+
+// unpackNotes returns nil unless packNotes wrote what a link has logged.
+func unpackNotes(logged []byte) []byte {
+	if len(logged)%len(Tag{}) != notesRemainder {
+		return nil
+	}
+	return logged[:max(len(logged)-int(logged[len(logged)-1]), 0)]
+}
+
 // ChainEnd is a link that has run, and its block. It is zero before the first.
 type ChainEnd struct {
 	Hash  LinkHash
@@ -93,6 +113,7 @@ type LoggedLink struct {
 	// Since is the timestamp of its block or of an earlier one.
 	Since    time.Time
 	Payments []TaggedPayment
+	Notes    []byte
 }
 
 // TaggedPayment is a payment of a linked batch.
@@ -266,6 +287,9 @@ func parseLinked(log *types.Log) (link LoggedLink, tags []TaggedPayment, _ error
 	}
 	link.ChainEnd = ChainEnd{Link{event.Previous.Hash, event.Id}.Hash(), log.BlockNumber}
 	link.Previous = ChainEnd{event.Previous.Hash, event.Previous.BlockNumber}
+	if link.Notes = unpackNotes(event.Tags); link.Notes != nil {
+		return link, nil, nil
+	}
 	return link, unpackTags(event.Tags), nil
 }
 
@@ -282,7 +306,7 @@ func (c *Client) CutChain(ctx context.Context, key Key, side protocol.Side) (end
 			link := Link{end.Hash, id}
 			isOurs[link.Hash()] = true
 			state, err := at.state(ctx)
-			return step{Call: link.bare(state, key.Address())}, err
+			return step{Call: link.bare(state, key.Address(), nil)}, err
 		},
 		final: func(at *view) (bool, error) {
 			final, err := at.deepestFinal(ctx)

@@ -31,11 +31,16 @@ func NewServer(t testing.TB, settings ...string) *Server {
 // NewPair starts a primary and its synchronous standby, as docs/runbooks/gateway-database.md says, and returns a URL that names both.
 func NewPair(t testing.TB, settings ...string) (primary, standby *Server, location string) {
 	primary = NewServer(t, settings...)
-	standby = newServer(t, func(s *pgserver.Server) error { return s.Follow(primary.Server) }, settings)
+	standby = primary.AddStandby("standby", settings...)
 	primary.check(primary.Run("psql", primary.URL("postgres"), "-c", "ALTER SYSTEM SET synchronous_standby_names = 'standby'", "-c", "SELECT pg_reload_conf()"))
 	primary.check(primary.Run("psql", primary.URL("postgres"), "-c", "SET statement_timeout = '3min'", "-c", `DO $$ BEGIN
 		WHILE NOT EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync') LOOP PERFORM pg_sleep(0.02), pg_stat_clear_snapshot(); END LOOP; END $$`))
 	return primary, standby, fmt.Sprintf("%s,%s", primary.URL("postgres"), standby.Folder)
+}
+
+// AddStandby starts a server that follows this one, under a name and a slot of that name.
+func (s *Server) AddStandby(name string, settings ...string) *Server {
+	return newServer(s.t, func(standby *pgserver.Server) error { return standby.Follow(s.Server, name) }, settings)
 }
 
 func newServer(t testing.TB, fill func(*pgserver.Server) error, settings []string) *Server {

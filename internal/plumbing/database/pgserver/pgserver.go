@@ -121,9 +121,9 @@ func (s *Server) Await(ctx context.Context) error {
 }
 
 // Follow takes the place of Init. It makes the server a standby of another, under the name "standby".
-func (s *Server) Follow(primary *Server) error {
-	return s.Run("pg_basebackup", "--dbname", primary.URL("postgres")+"&application_name=standby", "--pgdata", s.Data(),
-		"--write-recovery-conf", "--create-slot", "--slot=standby", "--checkpoint=fast", "--no-sync")
+func (s *Server) Follow(primary *Server, name string) error {
+	return s.Run("pg_basebackup", "--dbname", primary.URL("postgres")+"&application_name="+name, "--pgdata", s.Data(),
+		"--write-recovery-conf", "--create-slot", "--slot="+name, "--checkpoint=fast", "--no-sync")
 }
 
 // Promote makes a running standby a primary.

@@ -22,19 +22,22 @@ const (
 // keepWitnessed seals an empty batch whenever the database has said something that no link follows, until the term ends.
 func (l *leader) keepWitnessed(term context.Context, witness Witness) {
 	var sealedAt time.Time
+	var wasFull bool
 	repeat(term, l.options.Log.With("task", "witness"), witnessEvery, func(ctx context.Context) error {
 		lack, err := l.options.Store.Lack(ctx)
-		if isDue := lack.HasEnds || lack.Unlinked >= linkAfter || lack.Held >= stuckAfter; err != nil || !isDue || time.Since(sealedAt) < linksApart {
+		hasNotes := lack.HasEnds || lack.HasOrders && (wasFull || time.Since(sealedAt) >= linkAfter)
+		if isDue := hasNotes || lack.Unlinked >= linkAfter || lack.Held >= stuckAfter; err != nil || !isDue || !wasFull && time.Since(sealedAt) < linksApart {
 			return err
 		}
 		empty, waiting, err := witness.EmptyBatch(ctx)
-		if err != nil || waiting >= mostLinksWaiting || !lack.HasEnds && (waiting > 0 || lack.Unlinked == 0 && time.Since(sealedAt) < lack.Held) {
+		isUrgent := lack.HasEnds || hasNotes && wasFull
+		if err != nil || waiting >= mostLinksWaiting || !isUrgent && waiting > 0 || !hasNotes && lack.Unlinked == 0 && time.Since(sealedAt) < lack.Held {
 			return err
 		}
 		sealed, err := l.term.Seal(ctx, []store.Batch{empty}, nil)
 		switch {
 		case err == nil:
-			sealedAt = time.Now()
+			sealedAt, wasFull = time.Now(), sealed[0].IsFull()
 			l.take(term, false, sealed...)
 		case errors.Is(err, store.ErrChanged): // Another batch has taken its place.
 			return nil

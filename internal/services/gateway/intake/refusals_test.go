@@ -175,3 +175,18 @@ func TestALimitOfZeroIsNotTakenForNone(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoredKeyIsAnsweredThoughItsReferenceIsNoLongerClean(t *testing.T) {
+	const unclean = "INV-1001\ufe0f"
+	f, own := newFixture(t), toBob(5)
+	own.LedgerReference = unclean
+	order := signedBurn(1, func(a *client.Authorization) { a.Order = client.Burn(bob, a.Amount, unclean) })
+	for field, request := range map[string]payments.Request{"ledger_reference": own, "order.reference": order} {
+		f.wantRefusal(field, f.send("all", create, "new", textOf(request)), payments.InvalidRequest, field)
+		normalize(&request)
+		must.Get(f.Store.Accept(t.Context(), []store.Submission{{Payment: store.Payment{Key: field, Route: routeOf(request), Request: request}}}))
+		if answer := f.send("all", create, field, textOf(request)); answer.Code != http.StatusOK {
+			t.Errorf("a repeat gets %s", answer.Body)
+		}
+	}
+}

@@ -86,9 +86,6 @@ func validateOwn(r payments.Request) *refusal {
 	case r.ContractAccount:
 		return invalid("contract_account", "it applies only to an order")
 	}
-	if err := transfer.CheckReference(r.LedgerReference); err != nil {
-		return invalid("ledger_reference", "%v", err)
-	}
 	return checkText("ledger_reference", r.LedgerReference, maxReferenceBytes)
 }
 
@@ -111,9 +108,6 @@ func (s *Server) validateOrder(r payments.Request) *refusal {
 	case !r.ContractAccount && !order.IsSignedByKey(s.Deployment):
 		return refuse(payments.InvalidSignature, "order.signature",
 			"the key of %s did not sign this order; if that account is a contract, set contract_account", order.From)
-	}
-	if err := transfer.CheckReference(r.Order.Reference); err != nil {
-		return invalid("order.reference", "%v", err)
 	}
 	return checkText("order.reference", r.Order.Reference, maxReferenceBytes)
 }
@@ -142,11 +136,14 @@ func checkText(field, text string, maxBytes int) *refusal {
 	return nil
 }
 
-// admit refuses a valid request for a reason that depends on the time or on the configuration. The same request may
+// admit refuses a valid request for a reason that depends on the time, the configuration or the release. The same request may
 // have been accepted before, so the store applies this only to a new key.
 func (s *Server) admit(caller *APIKey, r payments.Request, now time.Time) *refusal {
 	if r.Order != nil {
 		return s.admitOrder(*r.Order, now)
+	}
+	if err := transfer.CheckReference(r.LedgerReference); err != nil {
+		return invalid("ledger_reference", "%v", err)
 	}
 	switch err := client.CheckRecipient(s.Deployment, r.Recipient); {
 	case err != nil:
@@ -162,6 +159,9 @@ func (s *Server) admit(caller *APIKey, r payments.Request, now time.Time) *refus
 }
 
 func (s *Server) admitOrder(order client.Authorization, now time.Time) *refusal {
+	if err := transfer.CheckReference(order.Reference); err != nil {
+		return invalid("order.reference", "%v", err)
+	}
 	if err := client.CheckRecipient(s.Deployment, order.To); err != nil {
 		return invalid("order.to", "%v", err)
 	}

@@ -111,6 +111,7 @@ func (l *ledger) readBack(ctx context.Context) error {
 // take stores what the database lacks of some links, which are newest first.
 func (l *ledger) take(ctx context.Context, links []client.LoggedLink) (err error) {
 	var found []store.Found
+	var lost []client.LoggedLink
 	to, unpaid := l.at, map[int64][]int64{}
 	for _, link := range links {
 		if number, isUnsettled := l.unsettled[link.Hash]; isUnsettled {
@@ -119,6 +120,7 @@ func (l *ledger) take(ctx context.Context, links []client.LoggedLink) (err error
 			}
 			delete(l.unsettled, link.Hash)
 		} else if !to.IsKnown {
+			lost = append(lost, link)
 			for _, payment := range link.Payments {
 				found, to.Found, to.Amount = append(found, store.FoundOf(l.side, payment)), to.Found+1, to.Amount+payment.Amount
 			}
@@ -131,6 +133,9 @@ func (l *ledger) take(ctx context.Context, links []client.LoggedLink) (err error
 	}
 	if to.IsKnown && (len(l.unsettled) == 0 || to.Next.Block <= l.after) {
 		to.Next = client.ChainEnd{}
+	}
+	if err := l.Store.SaveNotes(ctx, lost); err != nil {
+		return err
 	}
 	return l.save(ctx, to, found, unpaid)
 }

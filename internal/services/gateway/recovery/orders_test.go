@@ -3,13 +3,14 @@ package recovery_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
-	"trestle.example/trestle/internal/testrig/knownbug"
 )
 
 // loseAndRecover has some orders paid, and returns the folder of an empty database that has been recovered since.
@@ -35,12 +36,72 @@ func TestAPaidOrderIsNotScreenedAgainAfterARecovery(t *testing.T) {
 
 func TestThePaidKeyOfALostOrderTakesNoOtherOrder(t *testing.T) {
 	inWorld(t, func(w world) {
-		paid, other := w.orders(1, time.Hour)[:1], w.orders(2, time.Hour)[:1]
-		other[0].Key = paid[0].Key
-		var found error
-		if must.Get(w.OpenStore(w.T, w.loseAndRecover(paid)).Accept(w.Context(), other))[0].Err == nil {
-			found = errors.New("it is accepted")
+		paid, others := w.orders(1, time.Hour), append(w.orders(2, time.Hour)[:1], alike("own")[0])
+		others[0].Key, others[1].Key = paid[0].Key, paid[1].Key
+		for _, answer := range must.Get(w.OpenStore(w.T, w.loseAndRecover(paid)).Accept(w.Context(), others)) {
+			if !errors.Is(answer.Err, store.ErrConflict) {
+				w.Errorf("a paid key with another body gets %v", answer.Err)
+			}
 		}
-		knownbug.Expect(w, "yard-12b", "is accepted", found)
+	})
+}
+
+func TestNoLimitRefusesALostOrder(t *testing.T) {
+	inWorld(t, func(w world) {
+		paid := w.orders(1, time.Hour)
+		folder := w.loseAndRecover(paid)
+		paid[0].Gas, paid[0].Daily.Gas, paid[1].Refusal = 2, 1, errors.New("the queue is full")
+		pay(w.StartSponsor(w.T, folder, nil), paid)
+	})
+}
+
+func TestAnOldCopyGivesNoOrderTheTransferOfItsReplacement(t *testing.T) {
+	for name, hasEnded := range map[string]bool{"that has failed": true, "that still waits": false} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w world) {
+				first, second := w.orders(1, time.Hour)[1:2], w.orders(1, 2*time.Hour)[1:2]
+				second[0].Key = "second"
+				live, backup := w.backUpQueued(first)
+				db := w.OpenStore(w.T, live)
+				must.Get(db.Cancel(w.Context(), store.IDOf(first[0].Key)))
+				db.Close()
+				w.Sleep(5 * time.Minute) // An order of that age is looked at once a minute.
+				p := w.StartSponsor(w.T, live, nil)
+				time.Sleep(10 * time.Second)
+				if pay(p, second); hasEnded {
+					p.Await(payments.Failed, "reference_used", first...)
+				} else {
+					p.Await(payments.Queued, store.Cancelling, first...)
+				}
+				p.Kill()
+
+				p = w.StartSponsor(w.T, backup, nil)
+				must.Get(w.recoverWith(p.Store, recovery.Config{}))
+				p.Await(payments.Failed, "reference_used", first...)
+				pay(p, second)
+				p.ExpectHolds(shop, dollar, 0)
+			})
+		})
+	}
+}
+
+func TestFailuresAndCancellationsOutliveTheDatabase(t *testing.T) {
+	inWorld(t, func(w world) {
+		kept, lost := alike("kept")[:2], alike("lost")[:2]
+		live, backup := w.backUpQueued(kept)
+		p := w.StartSponsor(w.T, live, denyAll)
+		p.Cut(5 * time.Second)
+		p.Accept(lost...)
+		must.Get(p.Store.Cancel(w.Context(), store.IDOf(kept[0].Key)))
+		must.Get(p.Store.Cancel(w.Context(), store.IDOf(lost[0].Key)))
+		p.Await(payments.Failed, store.Denied, kept[1], lost[1])
+		p.Kill()
+
+		p = w.start(backup)
+		must.Get(w.recoverWith(p.Store, recovery.Config{Cancel: []string{kept[1].Key}}))
+		p.Accept(slices.Concat(kept, lost)...)
+		p.Await(payments.Cancelled, "", kept[0], lost[0])
+		p.Await(payments.Failed, "reason_lost", kept[1], lost[1])
+		p.ExpectHolds(shop, 0, 0)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -40,7 +41,17 @@ func (c Config) review(ctx context.Context, say func(format string, args ...any)
 		return is
 	}
 	var cancelled, left int
+	var ended []store.ID
 	err := c.each(ctx, payments.Queued, func(p payments.Payment, found store.Finding) error {
+		both := store.Spellings(p.IdempotencyKey)
+		isListed := isUnwanted(both[0]) || isUnwanted(both[1])
+		if found == store.Ended {
+			if ended = append(ended, store.IDOf(p.IdempotencyKey)); isListed {
+				cancelled++
+			}
+			say("ended unpaid before the loss: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
+			return nil
+		}
 		if found == store.Made || p.Refill || store.IsWithheld(p.Reason) {
 			return nil
 		}
@@ -48,8 +59,10 @@ func (c Config) review(ctx context.Context, say func(format string, args ...any)
 			say("WARNING: a lost batch has made another payment under the key %q. The one of %s to %s is cancelled.", p.IdempotencyKey, p.Amount, p.Recipient)
 			return c.Store.CancelRecovered(ctx, store.IDOf(p.IdempotencyKey))
 		}
-		if both := store.Spellings(p.IdempotencyKey); isUnwanted(both[0]) || isUnwanted(both[1]) {
+		if isListed {
 			cancelled++
+		}
+		if isListed || found == store.Withheld || found == store.Replaced {
 			return c.Store.CancelRecovered(ctx, store.IDOf(p.IdempotencyKey))
 		}
 		if left++; !c.PayQueued {
@@ -66,7 +79,10 @@ func (c Config) review(ctx context.Context, say func(format string, args ...any)
 	if left > 0 && !c.PayQueued {
 		return ErrUnreviewed
 	}
-	return nil
+	for i := 0; i < len(ended) && err == nil; i++ {
+		err = c.Store.EndRecovered(ctx, ended[i])
+	}
+	return err
 }
 
 // each visits the payments that have a status, and says of each whether the recovery has found it on a ledger.
@@ -95,8 +111,9 @@ func (c Config) findOrders(ctx context.Context, shown []payments.Payment, findin
 	var noting sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(lookUpsAtOnce)
+	noted := maps.Clone(findings)
 	for i := range shown {
-		if p := &shown[i]; p.Sponsored {
+		if p := &shown[i]; p.Sponsored && noted[p.IdempotencyKey] != store.Ended {
 			group.Go(func() error {
 				order, err := c.Store.Order(ctx, store.IDOf(p.IdempotencyKey))
 				if err != nil {
@@ -111,7 +128,9 @@ func (c Config) findOrders(ctx context.Context, shown []payments.Payment, findin
 				if paid := found.Uses[0].Payment; paid != nil && paid.To == p.Recipient && paid.Amount == p.Amount && !paid.Instant {
 					noting.Lock()
 					defer noting.Unlock()
-					findings[p.IdempotencyKey] = store.Made
+					if findings[p.IdempotencyKey] = store.Made; noted[p.IdempotencyKey] == store.Replaced {
+						findings[p.IdempotencyKey] = store.Ended
+					}
 				}
 				return nil
 			})

@@ -89,22 +89,34 @@ func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 	if err != nil {
 		return err
 	}
+	notes, err := notesOf(t, candidates...)
+	if err != nil {
+		return err
+	}
 	var rows []row
+	var recalled []Verdict
 	for _, c := range candidates {
 		if t.answerRepeat(c, earlier) {
 			continue
 		}
-		if !t.recognise(c, made) {
-			c.Refusal = cmp.Or(t.checkOldKeys(c.Payment, old), c.Refusal)
+		was, isLost := wasAccepted, t.recognise(c, made)
+		if !isLost {
+			was, isLost = notes.recall(c)
 		}
-		if errors.Is(c.Refusal, payments.OrderExpired) && t.state.CutBlocks != [len(protocol.Sides)]uint64{} {
-			c.Refusal = nil // It may have been paid under a key that the database has lost, which only the ledger can tell.
+		if !isLost {
+			c.Refusal = t.checkOldKeys(c.Payment, old, c.Refusal)
+		}
+		if errors.Is(c.Refusal, payments.OrderExpired) && t.state.RecoveredAt != 0 {
+			c.Refusal = nil // It may have been paid under a lost key that has no note, which only the ledger can tell.
 		}
 		if c.answer.Err = cmp.Or(c.Refusal, t.checkClaim(c, earlier.claimants), earlier.refusals.check(c)); c.answer.Err == nil {
 			c.answer.Err = t.spend(c.Submission)
 		}
 		if c.answer.Err == nil {
-			rows = append(rows, t.enqueue(c))
+			if rows = append(rows, t.enqueue(c)); was != wasAccepted {
+				recalled = append(recalled, was.verdict(c.Seq, timeOf(t.now)))
+			}
+			t.noteReplaced(earlier.claimants.rivalsOf(c.Payment, c.claim))
 			if earlier.byID[c.ID] = c.Payment; c.claim != (claim{}) {
 				earlier.claimants[c.claim] = append(earlier.claimants[c.claim], c.Payment)
 			}
@@ -112,8 +124,19 @@ func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 			t.noteRefusal(c, earlier.refusals)
 		}
 	}
-	t.insert("gateway_payments", rows, "")
+	if t.insert("gateway_payments", rows, ""); len(recalled) > 0 {
+		return t.judge(recalled)
+	}
 	return nil
+}
+
+// noteReplaced asks for notes of the rivals of a new payment. An old database would give its transfer to one of them.
+func (t *session) noteReplaced(rivals []Payment) {
+	for _, seq := range seqsOf(rivals) {
+		if t.slot(seq).stage == deferred {
+			t.hold(t.heldRow(seq, nil))
+		}
+	}
 }
 
 // answerRepeat answers a candidate whose key has been used, and reports whether it has.
@@ -199,6 +222,9 @@ func (t *session) enqueue(c *candidate) row {
 	t.state.Newest = mark{c.Seq, created}
 	if !c.IsRefill {
 		t.noteUnwitnessed()
+	}
+	if left := &t.state.Unnoted; c.Request.Order != nil {
+		left.First, left.Last = cmp.Or(left.First, c.Seq), c.Seq
 	}
 	t.setSlot(c.Seq, slot{stage: queued, route: c.Route, isRefill: c.IsRefill, amount: c.amount()})
 	c.answer.Payment = t.store.present(c.Payment, c.claim.ref, payments.Progress{Status: payments.Queued, Reason: t.state.Routes[c.Route].Waiting})

@@ -58,7 +58,9 @@ func (t *session) seal(b *Batch) error {
 		link = short(b.Link.Previous[:])
 		t.setChainEnd(b.Route.Source(), b.Link.Hash())
 		if b.Route.Source() == Witness {
-			t.noteLink(t.state.LastBatch + 1)
+			if err := t.noteLink(t.state.LastBatch+1, b); err != nil {
+				return err
+			}
 		}
 	}
 	t.state.LastBatch++

@@ -21,15 +21,20 @@ func paymentFormat(c *coder, p *Payment) {
 	requestFormat(c, &p.Request)
 }
 
-// flaggedRoute codes a route and a flag in one byte. Rows of schemas 1 and 2 have the route alone.
-func flaggedRoute(c *coder, route *Route, isSet *bool) {
-	const flag = 0x40
-	both := *route
-	if *isSet {
-		both |= flag
+// flaggedRoute codes a route and up to four flags in one byte. Rows of schemas 1 and 2 have the route alone.
+func flaggedRoute(c *coder, route *Route, flags ...*bool) {
+	const firstFlag, routeBits Route = 0x40, 0x07
+	all := *route
+	for i, isSet := range flags {
+		if *isSet {
+			all |= firstFlag >> i
+		}
 	}
-	if number(c, &both); c.isReading {
-		*route, *isSet = both&^flag, both&flag != 0
+	if number(c, &all); c.isReading {
+		*route = all & routeBits
+		for i, isSet := range flags {
+			*isSet = all&(firstFlag>>i) != 0
+		}
 	}
 }
 
@@ -72,7 +77,10 @@ func orderFormat(c *coder, a *client.Authorization) {
 // batchFormat is the part of a batch that never changes.
 func batchFormat(c *coder, b *Batch) {
 	hasTails := slices.ContainsFunc(b.Members, func(m Member) bool { return m.Tail != client.Tag{} })
-	flaggedRoute(c, &b.Route, &hasTails)
+	hasNotes := len(b.Notes) > 0
+	if flaggedRoute(c, &b.Route, &hasTails, &hasNotes); hasNotes {
+		text(c, &b.Notes)
+	}
 	c.array(b.Link.Previous[:])
 	c.array(b.Link.ID[:])
 	number(c, &b.After)

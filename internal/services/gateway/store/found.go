@@ -119,17 +119,25 @@ func (t *session) recognise(c *candidate, found foundByTag) bool {
 	switch isCertain := f.Tail != (client.Tag{}); {
 	case !isFound:
 		if _, isFound = found.find(c.respelled().likeness()); isFound {
-			c.Refusal = fmt.Errorf("%w, or for this one as %s; send it again with that spelling", ErrConflict, c.respelled().Key)
+			c.Refusal = c.errRespelled()
 		}
 	case f.isLike(c.likeness()) && (isCertain || f.Text != common.Hash{} || t.state.RecoveredAt != 0):
-		c.Refusal, c.Daily, c.HasOwnID = nil, Spending{}, isCertain
-		c.body = encodeRow(paymentFormat, &c.Payment)
+		c.takeAsRetry(isCertain)
 	case isCertain:
 		c.Refusal = fmt.Errorf("%w, which paid %v to %v in %s block %d", ErrConflict, f.Amount, f.Recipient, f.Route.Source().Title(), f.Block)
 	default:
 		c.Refusal = f.doubt()
 	}
 	return isFound
+}
+
+func (c *candidate) takeAsRetry(hasOwnID bool) {
+	c.Refusal, c.Daily, c.HasOwnID = nil, Spending{}, hasOwnID
+	c.body = encodeRow(paymentFormat, &c.Payment)
+}
+
+func (p Payment) errRespelled() error {
+	return fmt.Errorf("%w, or for this one as %s; send it again with that spelling", ErrConflict, p.respelled().Key)
 }
 
 // doubt refuses a key that has the tag of a payment without a tail.
@@ -186,6 +194,9 @@ const (
 	NotFound Finding = iota
 	Made             // The payment itself was made.
 	KeyUsed          // Another payment was made under its key.
+	Ended            // It failed, or was cancelled.
+	Withheld         // It is an order that was being cancelled.
+	Replaced         // It is an order whose reference a later one was given.
 )
 
 // Findings returns what a recovery has found of each of some payments, by its key.
@@ -197,8 +208,15 @@ func (s *Store) Findings(ctx context.Context, shown []payments.Payment) (map[str
 			return nil, err
 		}
 		made, err := lookalikes(t, stored...)
+		if err != nil {
+			return nil, err
+		}
+		notes, err := notesOf(t, stored...)
 		findings := map[string]Finding{}
 		for _, p := range stored {
+			if n, isNoted := notes.of(p); isNoted && n.isOf(p) {
+				findings[p.Key] = [...]Finding{wasCancelling: Withheld, wasReplaced: Replaced, wasCancelled: Ended}[min(n.fate(), wasCancelled)]
+			}
 			if f, isFound := made.find(p.likeness()); isFound && f.isLike(p.likeness()) {
 				findings[p.Key] = Made
 			} else if isFound {
@@ -227,6 +245,9 @@ func (term *Term) Adopt(ctx context.Context, queued []Payment) (sealed []Batch, 
 			return err
 		}
 		sealed, rest = t.match(queued, found)
+		if err := t.undefer(sealed); err != nil {
+			return err
+		}
 		for i := range sealed {
 			if err := t.seal(&sealed[i]); err != nil {
 				return err

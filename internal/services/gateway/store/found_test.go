@@ -61,3 +61,20 @@ func TestATagWithoutATailPaysForNothingAfterTheRetention(t *testing.T) {
 		f.equal(adopted[0].Members[0].Ref, found[0].Ref)
 	})
 }
+
+func TestADeferredPaymentThatWasFoundMadeIsNoLongerDue(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		f.deposits(1, 2)
+		f.judge(Verdict{Seq: 1, Until: time.Unix(1, 0)}, Verdict{Seq: 2, Until: time.Unix(2, 0)})
+		due := func() []Payment { return ok(f.term.Due(f.Context(), Deposits, 1)) }
+		made := Found{Likeness: due()[0].likeness(), Block: 5}
+		f.is(f.write(f.Context(), func(t *session) error {
+			t.state.FoundAt = t.now
+			t.addFound("gateway_found", []Found{made})
+			return nil
+		}), nil)
+		_, _, err := f.term.Adopt(f.Context(), due())
+		f.is(err, nil)
+		f.equal(seqsOf(due()), []int64{2})
+	})
+}

@@ -45,6 +45,9 @@ func (s *Store) List(ctx context.Context, f Filter) (payments.Page, error) {
 			search = t.searchReference
 		}
 		seqs, next, err := search(f, within)
+		if err == nil && f.Status == payments.Queued && !f.HasUnwitnessed && t.state.Unwitnessed.HeldSince != 0 {
+			seqs, next, err = t.addEnding(f, within, seqs, next)
+		}
 		if err != nil {
 			return listed, err
 		}
@@ -69,6 +72,31 @@ func (s *Store) List(ctx context.Context, f Filter) (payments.Page, error) {
 		listed.Payments = slices.DeleteFunc(listed.Payments, func(p payments.Payment) bool { return f.Status != "" && p.Status != f.Status })
 		return listed, err
 	})
+}
+
+// addEnding adds to the result of a search the payments that maskEnds shows as queued.
+func (t *session) addEnding(f Filter, within span, seqs []int64, next int64) ([]int64, int64, error) {
+	held, err := column[int64](t, "SELECT seq FROM gateway_unwitnessed WHERE seq >= $1 AND seq <= $2"+f.orderBy("seq")+" LIMIT $3",
+		within.first, within.last, referencesSearched)
+	if err = cmp.Or(err, t.loadSlots(held...)); err != nil {
+		return nil, 0, err
+	}
+	if len(held) == referencesSearched && (next == 0 || f.compare(held[len(held)-1], next) < 0) {
+		next = held[len(held)-1]
+	}
+	seqs = append(seqs, slices.DeleteFunc(held, func(seq int64) bool {
+		return !t.slot(seq).stage.isUnpaid() || f.Direction != "" && f.Direction != t.slot(seq).route.direction()
+	})...)
+	slices.SortFunc(seqs, f.compare)
+	return slices.DeleteFunc(seqs, func(seq int64) bool { return next != 0 && f.compare(seq, next) > 0 }), next, nil
+}
+
+// compare puts two Seqs in the list's order.
+func (f Filter) compare(a, b int64) int {
+	if f.IsOldestFirst {
+		return cmp.Compare(a, b)
+	}
+	return cmp.Compare(b, a)
 }
 
 // kinds returns the kinds of slot that the filter selects.

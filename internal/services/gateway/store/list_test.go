@@ -87,3 +87,17 @@ func TestEventsCanBeReadInPartsOfAnySize(t *testing.T) {
 		}
 	})
 }
+
+func TestAPaymentThatIsEndingIsListedAsQueued(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		f.RequireWitness()
+		f.deposits(1, 3)
+		ok(f.Cancel(f.Context(), IDOf("2")))
+		var keys []string
+		for filter := (Filter{Status: payments.Queued, Limit: 1}); len(keys) == 0 || filter.Cursor != ""; {
+			page := ok(f.List(f.Context(), filter))
+			keys, filter.Cursor = append(keys, page.Payments[0].IdempotencyKey), page.Next
+		}
+		f.equal(keys, []string{"3", "2", "1"})
+	})
+}

@@ -76,6 +76,8 @@ type Batch struct {
 	// After is a block of the source, up to which none of the members was paid. In a linked batch it is a final one.
 	After   uint64
 	Members []Member
+	// Notes is what a link of the Witness without members logs. Seal sets it.
+	Notes []byte
 	// IsCarried means that every member is in a final block of the source, so nothing is left to send.
 	IsCarried bool
 }

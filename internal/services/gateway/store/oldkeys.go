@@ -59,17 +59,18 @@ func (t *session) oldKeysLike(candidates []*candidate) (foundByTag, error) {
 }
 
 // checkOldKeys refuses a payment whose key may have paid its recipient before, unless the ledger itself would not pay it again.
+// For a new key it returns another refusal, or nil.
 //
 // SECURITY: a tag cannot tell a repeat from a new key that shares it, so this neither pays nor says that it has paid.
 // By its tag alone, a long history would refuse most new keys.
-func (t *session) checkOldKeys(p Payment, old foundByTag) error {
+func (t *session) checkOldKeys(p Payment, old foundByTag, otherwise error) error {
 	switch {
 	case p.IsRefill || p.Request.Order != nil:
-		return nil
+		return otherwise
 	case t.state.lacksOldKeys():
 		return ErrOldKeysUnread
 	case len(old) == 0:
-		return nil
+		return otherwise
 	}
 	spellings := []Likeness{p.likeness(), p.respelled().likeness()}
 	if spellings[0].Text != (common.Hash{}) && slices.ContainsFunc(spellings, old.has) {
@@ -80,5 +81,5 @@ func (t *session) checkOldKeys(p Payment, old foundByTag) error {
 			return old[l.Tag][i].doubt()
 		}
 	}
-	return nil
+	return otherwise
 }

@@ -27,6 +27,8 @@ func (s *Store) Get(ctx context.Context, id ID) (payments.Payment, error) {
 	})
 }
 
+const notSent = "The gateway will not send the order. Anyone who has it still can, until its valid_before or until its sender cancels its reference."
+
 // Cancel ends a queued payment of the treasury, or withholds a queued order, and may be repeated. Any other payment is returned
 // with ErrNotCancellable.
 func (s *Store) Cancel(ctx context.Context, id ID) (payments.Payment, error) {
@@ -47,8 +49,7 @@ func (s *Store) cancel(ctx context.Context, id ID, check func(*session) error) (
 		}
 		verdict, isRepeat := Verdict{Seq: p.Seq, Reason: payments.Reason{Code: Cancelling}}, described.Reason.Code == Cancelling
 		if described.Progress = (payments.Progress{Status: payments.Cancelled}); p.Request.Order != nil {
-			verdict.Until, verdict.Reason.Message = timeOf(t.now), "The gateway will not send the order. Anyone who has it still can, "+
-				"until its valid_before or until its sender cancels its reference."
+			verdict.Until, verdict.Reason.Message = timeOf(t.now), notSent
 			if described.Progress = (payments.Progress{Status: payments.Queued, Reason: verdict.Reason}); !isRepeat {
 				t.hold(t.heldRow(p.Seq, nil))
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"reflect"
 	"time"
 
 	"trestle.example/trestle/client"
@@ -35,7 +36,7 @@ func (t *session) sign() {
 	if t.state.LoneTimeline == "" {
 		return
 	}
-	isAbsent := func(_ string, last int64) bool { return time.Duration(t.now-last).Abs()*time.Microsecond > absentAfter }
+	isAbsent := func(_ string, last int64) bool { return timeOf(t.now).Sub(timeOf(last)).Abs() > absentAfter }
 	maps.DeleteFunc(r.Newcomers, isAbsent)
 	if t.isNewcomer() {
 		if r.Newcomers[name] == 0 {
@@ -91,22 +92,23 @@ func (s *Store) Attend(ctx context.Context) (isUnconfirmed bool, _ error) {
 	if !s.db.IsPostgres {
 		return false, nil
 	}
-	var hasStandby, isDue bool
-	err := s.read(ctx, func(t *session) error {
-		isDue = t.state.Roll.HasStandby || t.state.Promotion.isInDoubt()
-		if t.state.LoneTimeline == "" {
-			return nil
+	var connected []standby
+	isDue, err := reading(ctx, s, func(t *session) (_ bool, err error) {
+		if t.server.timeline != "" {
+			connected, err = t.connectedStandbys()
 		}
-		return t.each(func(row scanner) error { return row.Scan(&hasStandby) }, "SELECT EXISTS (SELECT FROM pg_stat_replication)")
+		keepsRoll := t.state.Roll.HasStandby || t.state.LoneTimeline != "" && len(connected) > 0
+		return keepsRoll || t.state.Promotion.isInDoubt() || !reflect.DeepEqual(t.state.Loose, t.state.Loose.with(t.server, connected)), err
 	})
-	if err != nil && !errors.Is(err, ErrStale) || err == nil && !isDue && !hasStandby {
+	if err != nil || !isDue {
 		return false, err
 	}
-	s.attends.Store(true)
 	err = s.write(ctx, func(t *session) error {
 		if t.sign(); t.state.Roll.Members[s.name] != 0 {
-			t.state.Roll.HasStandby = hasStandby
+			t.state.Roll.HasStandby = len(connected) > 0
 		}
+		s.attends.Store(t.state.Roll.HasStandby)
+		t.state.Loose = t.state.Loose.with(t.server, connected)
 		isUnconfirmed = t.state.Promotion.IsUnconfirmed && t.state.Stale == ""
 		return nil
 	})

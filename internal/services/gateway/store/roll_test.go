@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/plumbing/database/databasetest"
@@ -103,4 +104,24 @@ func TestAReplicaThatTheStandbyMayNotKnowConfirmsNothingUntilALinkFollows(t *tes
 	f.is(f.tryAccept("a"), ErrNewcomer)
 	f.is(f.Admit(f.Context(), link.Hash()), nil)
 	f.is(f.tryAccept("a"), nil)
+}
+
+func TestOnlyTheSynchronousOneOfTwoStandbysIsTrusted(t *testing.T) {
+	for promoted, want := range []error{nil, ErrStale} {
+		t.Run(fmt.Sprint(promoted), func(t *testing.T) {
+			t.Parallel()
+			primary, near, _ := databasetest.NewPair(t, "fsync=off")
+			standbys, f := []*databasetest.Server{near, primary.AddStandby("far", "fsync=off")}, replicaOf(t, primary.URL("postgres"))
+			for len(ok(reading(t.Context(), f.Store, (*session).connectedStandbys))) < len(standbys) {
+				time.Sleep(20 * time.Millisecond)
+			}
+			ok(f.Attend(t.Context()))
+			pair{f, primary, standbys[promoted]}.replicate()
+			primary.Crash()
+			standbys[promoted].Crash()
+			standbys[promoted].Start("fsync=off", "synchronous_standby_names=")
+			f.is(standbys[promoted].Promote(), nil)
+			f.is(replicaOf(t, standbys[promoted].URL("postgres")).tryAccept("a"), want)
+		})
+	}
 }

@@ -87,6 +87,7 @@ var migrations = [...]migration{
 	oldKeysMigration,
 	refusalsMigration,
 	debtsMigration,
+	notesMigration,
 }
 
 // create checks that a database is empty or this gateway's, and brings it to this release's schema.

@@ -20,6 +20,7 @@ type session struct {
 	version      int64
 	leastVersion int64 // for the state that it commits
 	now          int64
+	server       origin
 	state        state
 	pages        map[int64]*page // those that it has read
 	// needsConfirming means that a read shows something that no ledger does, and that a crash must not take back.

@@ -21,9 +21,10 @@ type state struct {
 	Stale    string `json:",omitempty"` // why the database needs a recovery
 
 	// LoneTimeline is the timeline of the PostgreSQL server that made the last commit, unless that waited for a standby.
-	LoneTimeline string    `json:",omitempty"`
-	Roll         roll      `json:",omitzero"`
-	Promotion    promotion `json:",omitzero"`
+	LoneTimeline string        `json:",omitempty"`
+	Roll         roll          `json:",omitzero"`
+	Loose        looseStandbys `json:",omitzero"`
+	Promotion    promotion     `json:",omitzero"`
 
 	Recoveries  [len(protocol.Sides)]Recovery `json:",omitzero"`
 	CutBlocks   [len(protocol.Sides)]uint64   `json:",omitzero"` // those of the last recovery that ended
@@ -41,6 +42,8 @@ type state struct {
 	Refills              protocol.Amount `json:",omitzero"`
 
 	Unwitnessed unwitnessed `json:",omitzero"`
+	Unnoted     unnoted     `json:",omitzero"`
+	HasNotes    bool        `json:",omitzero"` // whether gateway_notes has rows
 
 	Books Books `json:",omitzero"`
 
@@ -73,7 +76,7 @@ func (t *session) loadStateFrom(oldestSchema int) error {
 	var body []byte
 	var server origin
 	scan := func(row scanner) error {
-		return row.Scan(&t.version, &body, &t.now, &server.timeline, &server.standbys)
+		return row.Scan(&t.version, &body, &t.now, &server.timeline, &server.standbys, &server.self.Name, &server.self.Slot)
 	}
 	if err := t.each(scan, "SELECT version, body, "+clock+", "+t.store.originColumns+" FROM gateway_state ORDER BY version DESC LIMIT 1"); err != nil {
 		return err

@@ -21,11 +21,15 @@ const (
 var ErrPromoted = errors.New("a standby that was not synchronous has been promoted, and the replicas are checking that it has lost nothing")
 
 // origin is a PostgreSQL server's timeline, in eight hexadecimal digits, and its synchronous_standby_names. A promotion raises the timeline.
-type origin struct{ timeline, standbys string }
+type origin struct {
+	timeline, standbys string
+	self               standby
+}
 
 const (
-	noOrigin       = "'', ''"
-	postgresOrigin = "CASE WHEN pg_is_in_recovery() THEN '' ELSE left(pg_walfile_name(pg_current_wal_lsn()), 8) END, current_setting('synchronous_standby_names')"
+	noOrigin       = "'', '', '', ''"
+	postgresOrigin = "CASE WHEN pg_is_in_recovery() THEN '' ELSE left(pg_walfile_name(pg_current_wal_lsn()), 8) END, " +
+		"current_setting('synchronous_standby_names'), current_setting('cluster_name'), current_setting('primary_slot_name')"
 )
 
 // askForTimelines has every transaction read its origin, unless the server keeps that from its users, as a hosted one may.
@@ -56,6 +60,12 @@ func (p *promotion) isInDoubt() bool { return len(p.Awaited) > 0 || p.IsUnconfir
 // noteServer makes the state stale after a promotion, unless all who wrote to the old primary can say that nothing is lost.
 func (t *session) noteServer(server origin) {
 	s := &t.state
+	if t.server = server; s.Loose.Timeline != "" && server.timeline > s.Loose.Timeline {
+		if s.Loose.mayInclude(server.self) {
+			s.Stale = cmp.Or(s.Stale, wasPromoted)
+		}
+		s.Loose = looseStandbys{}
+	}
 	if s.LoneTimeline != "" && server.timeline > s.LoneTimeline {
 		if !s.Roll.HasStandby || len(s.Roll.Members) == 0 || s.Promotion.isInDoubt() {
 			s.Stale = cmp.Or(s.Stale, wasPromoted)

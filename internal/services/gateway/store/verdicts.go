@@ -118,7 +118,9 @@ func (t *session) undefer(batches []Batch) error {
 			if why, isDeferred := deferrals[b.Members[i].Seq]; IsWithheld(why) && !b.IsCarried {
 				return ErrChanged
 			} else if isDeferred {
-				seqs = append(seqs, b.Members[i].Seq)
+				if seqs = append(seqs, b.Members[i].Seq); b.IsCarried && b.Route >= SponsoredDeposits { // Its note may say that it was replaced.
+					t.hold(t.heldRow(b.Members[i].Seq, nil))
+				}
 			}
 		}
 	}

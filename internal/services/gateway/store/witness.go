@@ -27,8 +27,8 @@ var ErrUnwitnessed = errors.New("the treasury has sent nothing on Brindle for tw
 
 const mostUnlinked = 2 * time.Minute
 
-// witnessMigration adds a row for each failure or cancellation that no final link follows. Its batch has the first link
-// that was sealed after it, or is 0. Its body is the event that waits, if any.
+// witnessMigration adds a row for each failure or cancellation that no final link follows. Its batch is the one
+// that notes it, or 0. Its body is the event that waits, if any.
 var witnessMigration = migration{
 	statements:   "CREATE TABLE gateway_unwitnessed (seq BIGINT PRIMARY KEY, since BIGINT NOT NULL, batch BIGINT NOT NULL, amount BIGINT NOT NULL, body BYTEA NOT NULL);",
 	postgresOnly: "ALTER TABLE gateway_unwitnessed SET (vacuum_truncate = false);",
@@ -36,7 +36,7 @@ var witnessMigration = migration{
 
 // unwitnessed is the part of the state that says what the Witness lacks.
 type unwitnessed struct {
-	// Since is the time of the first commit that no sealed link follows, or 0. HasEnds says whether such commits ended a payment.
+	// Since is the time of the first commit that no sealed link follows, or 0. HasEnds says whether an end has yet to be noted.
 	Since   int64 `json:",omitzero"`
 	HasEnds bool  `json:",omitzero"`
 	// HeldSince is the earliest time in gateway_unwitnessed, or 0.
@@ -81,16 +81,16 @@ func (t *session) hold(rows ...row) bool {
 	return t.store.needsWitness
 }
 
-// noteLink records that a batch has a link of the Witness.
-func (t *session) noteLink(batch int64) {
-	lacking := &t.state.Unwitnessed
-	if lacking.HasEnds {
-		t.exec("UPDATE gateway_unwitnessed SET batch = $1 WHERE batch = 0", batch)
-	}
-	lacking.Since, lacking.HasEnds = 0, false
+// noteLink records that a batch has a link of the Witness, and gives it its notes.
+func (t *session) noteLink(number int64, b *Batch) (err error) {
+	t.state.Unwitnessed.Since = 0
 	if r := &t.state.Roll; len(r.Newcomers) > 0 {
-		r.Link = cmp.Or(r.Link, batch)
+		r.Link = cmp.Or(r.Link, number)
 	}
+	if len(b.Members) == 0 {
+		b.Notes, err = t.takeNotes(number)
+	}
+	return err
 }
 
 // ReleaseEnds announces some of the ends that a link of the Witness follows.
@@ -169,9 +169,10 @@ func (s *Store) AwaitsWitness(ctx context.Context, id ID) (bool, error) {
 
 // Lack says for how long the Witness has lacked something. A duration is zero if it lacks nothing of that kind.
 type Lack struct {
-	// Unlinked is the age of the first commit that no sealed link follows. HasEnds says whether such commits ended a payment.
+	// Unlinked is the age of the first commit that no sealed link follows.
 	Unlinked time.Duration
-	HasEnds  bool
+	// HasEnds and HasOrders say whether such payments have yet to be noted.
+	HasEnds, HasOrders bool
 	// Held is the age of the first end that cannot be shown.
 	Held time.Duration
 	// HasNewcomers means that a replica waits for Admit.
@@ -188,7 +189,7 @@ func (t *session) lack() Lack {
 	lacking := t.state.Unwitnessed
 	return Lack{
 		Unlinked: age(lacking.Since), HasEnds: lacking.HasEnds && t.store.needsWitness, Held: age(lacking.HeldSince),
-		HasNewcomers: t.state.Roll.Link != 0,
+		HasOrders: t.state.Unnoted != unnoted{}, HasNewcomers: t.state.Roll.Link != 0,
 	}
 }
 

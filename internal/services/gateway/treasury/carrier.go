@@ -205,7 +205,7 @@ func (c *carrier) Carry(term context.Context, batch store.Batch, done func(unpai
 	for i := range batch.Members {
 		orders[i], seqs[i] = orderOf(&batch.Members[i]), batch.Members[i].Seq
 	}
-	linked := client.LinkedBatch{Link: batch.Link, Instant: batch.Route == store.Instant, Orders: orders, After: batch.After}
+	linked := client.LinkedBatch{Link: batch.Link, Instant: batch.Route == store.Instant, Orders: orders, After: batch.After, Notes: batch.Notes}
 	number, after, isInstant := batch.Number, batch.After, linked.Instant
 	linked.Delivered = func(ctx context.Context, repairedAt uint64) (map[common.Hash]bool, error) {
 		return c.delivered(ctx, number, after, repairedAt)

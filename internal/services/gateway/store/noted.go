@@ -1,0 +1,120 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+)
+
+func noteFormat(c *coder, n *note) { c.array(n[:]) }
+
+// SaveNotes stores what some lost links have noted, which are newest first. It may be repeated.
+func (s *Store) SaveNotes(ctx context.Context, links []client.LoggedLink) error {
+	var rows []row
+	isTaken := map[int64]bool{}
+	for _, link := range links {
+		for logged := range slices.Chunk(link.Notes, len(note{})) {
+			if len(logged) == len(note{}) && !isTaken[short(logged)] {
+				isTaken[short(logged)] = true
+				rows = append(rows, row{[]int64{short(logged), int64(link.Block)}, encodeRow(noteFormat, (*note)(logged))})
+			}
+		}
+	}
+	if len(rows) == 0 {
+		return nil
+	}
+	return s.write(ctx, func(t *session) error {
+		t.state.HasNotes = true
+		t.insert("gateway_notes", rows, "ON CONFLICT (id) DO UPDATE SET block = excluded.block, body = excluded.body WHERE excluded.block > gateway_notes.block")
+		return nil
+	})
+}
+
+// notesByID is some of the notes that recoveries have read.
+type notesByID map[int64]note
+
+func (all notesByID) of(p Payment) (_ note, isNoted bool) {
+	n, isNoted := all[short(p.ID[:])]
+	return n, isNoted
+}
+
+// notesOf makes no query if there are no notes at all.
+func notesOf[P interface{ spelledIDs() []int64 }](t *session, of ...P) (notesByID, error) {
+	if !t.state.HasNotes {
+		return nil, nil
+	}
+	found := notesByID{}
+	return found, t.each(func(rows scanner) error {
+		var body []byte
+		var n note
+		if err := rows.Scan(&body); err != nil {
+			return err
+		}
+		err := decode(noteFormat, body, &n)
+		found[short(n[:])] = n
+		return err
+	}, "SELECT body FROM gateway_notes WHERE id = ANY($1)", slices.Concat(mapped(of, P.spelledIDs)...))
+}
+
+func (p Payment) spelledIDs() []int64 {
+	twin := p.respelled().ID
+	return []int64{short(p.ID[:]), short(twin[:])}
+}
+
+// recall is recognise for a key that has a note. It also returns what had become of a retry.
+func (all notesByID) recall(c *candidate) (was fate, isNoted bool) {
+	if len(all) == 0 {
+		return was, false
+	}
+	n, isNoted := all.of(c.Payment)
+	switch {
+	case !isNoted:
+		if _, isNoted = all.of(c.respelled()); isNoted {
+			c.Refusal = c.errRespelled()
+		}
+	case n.isOf(c.Payment):
+		c.takeAsRetry(n.hasOwnID())
+		was = n.fate()
+	default:
+		c.Refusal = fmt.Errorf("%w, which the database has lost", ErrConflict)
+	}
+	return was, isNoted
+}
+
+// verdict brings a queued payment back to a fate other than wasAccepted.
+func (was fate) verdict(seq int64, now time.Time) Verdict {
+	v := Verdict{Seq: seq, Reason: payments.Reason{Code: Cancelling}}
+	switch was {
+	case wasFailed:
+		v.Reason = payments.Reason{Code: "reason_lost", Message: "It failed before the database lost data, which had the reason."}
+	case wasSupplanted:
+		v.Reason = payments.Reason{Code: string(client.ReferenceUsed), Message: "Its reference was used or cancelled before the database lost data."}
+	case wasCancelling, wasReplaced:
+		v.Reason.Message, v.Until = notSent, now.Add(time.Minute) // An order that replaced it may be sent again meanwhile.
+	case wasAccepted, wasCancelled:
+	}
+	return v
+}
+
+// EndRecovered ends a queued payment for which Findings gives Ended, or Replaced although its reference has paid.
+func (s *Store) EndRecovered(ctx context.Context, id ID) error {
+	return s.write(ctx, func(t *session) error {
+		p, _, err := t.get(id)
+		if err != nil {
+			return err
+		}
+		notes, err := notesOf(t, p)
+		if err != nil {
+			return err
+		}
+		was := wasSupplanted
+		if n, _ := notes.of(p); n.fate() >= wasCancelled {
+			was = n.fate()
+		}
+		return t.judge([]Verdict{was.verdict(p.Seq, timeOf(t.now))})
+	})
+}

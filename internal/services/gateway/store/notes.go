@@ -1,0 +1,156 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"trestle.example/trestle/client"
+)
+
+// A note is what an empty batch logs of a payment that no batch of the treasury will show: a customer's order, or one that ends unpaid.
+// It has 8 bytes of the key's ID, 4 of the request's hash, and its fate.
+//
+// SECURITY: notes are public, so they do not say why a payment failed.
+type note [13]byte
+
+// mostNotes is how many one batch logs. They take about 550,000 gas.
+const mostNotes = 1_000
+
+// fate is what had become of a payment. Its numbers are logged.
+type fate byte
+
+const (
+	wasAccepted   fate = iota
+	wasCancelling      // It is an order that will not be sent.
+	wasReplaced        // It is an order that was not being sent, and another has its reference.
+	wasCancelled
+	wasFailed
+	wasSupplanted // It failed because its reference is used.
+
+	// withKeysID is added for a payment without HasOwnID.
+	withKeysID = 0x80
+)
+
+func noteOf(p Payment, was fate) note {
+	if !p.HasOwnID {
+		was |= withKeysID
+	}
+	request := p.requestHash()
+	return note(slices.Concat(p.ID[:8], request[:4], []byte{byte(was)}))
+}
+
+func (n note) fate() fate     { return fate(n[12] &^ withKeysID) }
+func (n note) hasOwnID() bool { return n[12]&withKeysID == 0 }
+
+func (n note) isOf(p Payment) bool {
+	other := noteOf(p, wasAccepted)
+	return [12]byte(n[:]) == [12]byte(other[:])
+}
+
+// IsFull reports whether a batch had no room for more notes.
+func (b Batch) IsFull() bool { return len(b.Notes) >= mostNotes*len(note{}) }
+
+// unnoted has the Seqs of the orders that no batch has noted.
+type unnoted struct {
+	// First and Last are 0 if there are none.
+	First, Last int64 `json:",omitzero"`
+	// Old is the last that an earlier release accepted. Those are noted newest first.
+	Old int64 `json:",omitzero"`
+}
+
+// notesMigration adds the newest note of each key that a recovery has read.
+var notesMigration = migration{
+	statements: "CREATE TABLE gateway_notes (id BIGINT PRIMARY KEY, block BIGINT NOT NULL, body BYTEA NOT NULL)",
+	fill: func(t *session) error {
+		t.state.Unnoted.Old = t.state.Newest.Seq
+		return nil
+	},
+}
+
+// takeNotes returns the notes of a new batch without members. Ends go first, since their callers wait.
+func (t *session) takeNotes(batch int64) (notes []byte, err error) {
+	var seqs []int64
+	if lacking := &t.state.Unwitnessed; lacking.HasEnds {
+		if seqs, err = column[int64](t, "SELECT seq FROM gateway_unwitnessed WHERE batch = 0 ORDER BY seq LIMIT $1", mostNotes); err != nil {
+			return nil, err
+		}
+		lacking.HasEnds = len(seqs) == mostNotes
+		t.exec("UPDATE gateway_unwitnessed SET batch = $2 WHERE seq = ANY($1)", seqs, batch)
+	}
+	orders, err := t.takeUnnoted(mostNotes - len(seqs))
+	if seqs = slices.Concat(seqs, orders); err != nil || len(seqs) == 0 {
+		return nil, err
+	}
+	stored, err := t.payments(seqs)
+	if err != nil {
+		return nil, err
+	}
+	fates, err := t.fates(stored)
+	for i := range stored {
+		one := noteOf(stored[i], fates[stored[i].Seq])
+		notes = append(notes, one[:]...)
+	}
+	return notes, err
+}
+
+// takeUnnoted returns up to some number of orders, of a bounded number of payments.
+func (t *session) takeUnnoted(most int) (orders []int64, err error) {
+	left := &t.state.Unnoted
+	take := func(next *int64, step, count int64) {
+		seqs := make([]int64, min(count, 8*mostNotes))
+		for i := range seqs {
+			seqs[i] = *next + step*int64(i)
+		}
+		if err = cmp.Or(err, t.loadSlots(seqs...)); err != nil {
+			return
+		}
+		for i := 0; i < len(seqs) && len(orders) < most; i++ {
+			if *next += step; t.slot(seqs[i]).route >= SponsoredDeposits {
+				orders = append(orders, seqs[i])
+			}
+		}
+	}
+	if left.Last != 0 {
+		if take(&left.First, 1, left.Last+1-left.First); left.First > left.Last {
+			left.First, left.Last = 0, 0
+		}
+	}
+	if left.Old != 0 && len(orders) < most && err == nil {
+		var last []int64 // Pruning leaves gaps.
+		last, err = column[int64](t, "SELECT seq FROM gateway_payments WHERE seq <= $1 ORDER BY seq DESC LIMIT 1", left.Old)
+		left.Old = cmp.Or(last...)
+		take(&left.Old, -1, left.Old)
+	}
+	return orders, err
+}
+
+func (t *session) fates(stored []Payment) (map[int64]fate, error) {
+	if err := t.loadSlots(seqsOf(stored)...); err != nil {
+		return nil, err
+	}
+	judged := slices.DeleteFunc(slices.Clone(stored), func(p Payment) bool { at := t.slot(p.Seq).stage; return at != deferred && !at.isUnpaid() })
+	if len(judged) == 0 {
+		return nil, nil
+	}
+	reasons, err := t.reasons(seqsOf(judged))
+	if err != nil {
+		return nil, err
+	}
+	rivals, err := t.rivals(judged, mapped(judged, t.store.claimOf))
+	fates := map[int64]fate{}
+	for _, seq := range seqsOf(judged) {
+		switch at, code := t.slot(seq).stage, reasons[seq].Code; {
+		case at == cancelled:
+			fates[seq] = wasCancelled
+		case at == failed && code == string(client.ReferenceUsed):
+			fates[seq] = wasSupplanted
+		case at == failed:
+			fates[seq] = wasFailed
+		case slices.ContainsFunc(rivals[seq], func(rival Payment) bool { return rival.Seq > seq }):
+			fates[seq] = wasReplaced
+		case code == Cancelling:
+			fates[seq] = wasCancelling
+		}
+	}
+	return fates, err
+}

@@ -1,0 +1,51 @@
+package store
+
+import (
+	"slices"
+	"strings"
+)
+
+// standby is what a primary knows of a server that follows it, and that server of itself once it is promoted.
+type standby struct{ Name, Slot string }
+
+// looseStandbys are those that a primary with a synchronous standby has had, and does not wait for.
+type looseStandbys struct {
+	Timeline string
+	// Awaited is the primary's synchronous_standby_names.
+	Awaited string
+	Seen    []standby
+}
+
+// connectedStandbys needs no privilege, unlike the column sync_state.
+func (t *session) connectedStandbys() (all []standby, _ error) {
+	err := t.each(func(row scanner) error {
+		all = append(all, standby{})
+		return row.Scan(&all[len(all)-1].Name, &all[len(all)-1].Slot)
+	}, `SELECT coalesce(application_name, ''), coalesce(slot_name, '') FROM pg_stat_replication LEFT JOIN pg_replication_slots ON active_pid = pid
+		WHERE slot_type IS DISTINCT FROM 'logical' AND coalesce(application_name, '') NOT IN ('pg_basebackup', 'pg_receivewal')`)
+	return all, err
+}
+
+func (l looseStandbys) awaits(name string) bool {
+	listed := strings.FieldsFunc(l.Awaited, func(r rune) bool { return strings.ContainsRune(` ,()"`, r) })
+	return slices.ContainsFunc(listed, func(one string) bool { return one == "*" || strings.EqualFold(one, name) })
+}
+
+// with takes in the standbys that are connected. One that is not may be the furthest behind, so it stays.
+func (l looseStandbys) with(server origin, connected []standby) looseStandbys {
+	next := looseStandbys{Timeline: server.timeline, Awaited: server.standbys}
+	for _, one := range slices.Concat(l.Seen, connected) {
+		if !next.awaits(one.Name) && !slices.Contains(next.Seen, one) {
+			next.Seen = append(next.Seen, one)
+		}
+	}
+	if server.standbys == "" || len(next.Seen) == 0 {
+		return looseStandbys{}
+	}
+	return next
+}
+
+// mayInclude reports whether a promoted server can be one of them. Its own name is its cluster_name, which is often unset.
+func (l looseStandbys) mayInclude(promoted standby) bool {
+	return !l.awaits(promoted.Name) && slices.ContainsFunc(l.Seen, func(one standby) bool { return one.Slot == promoted.Slot || one.Name == promoted.Name })
+}
