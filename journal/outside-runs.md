@@ -6,6 +6,33 @@ Those up to 9d57691 were judged against the old list of promises. IDs such as N8
 
 ## The runs
 
+**From 04dd7b2a to 77b1f269,** 19 stories were played two or three at a time on six cores, which is under half of what the check gives them. No money went astray, and no answer was false.
+"Late" is a true answer after more than 3 s. At most 0.2 cores were idle during each, and [check-6](bugs/check-6.md) has the comparison. The check's failures were judged again from their records.
+
+| Story | Product | Checks kept | Planted lies noticed | What broke, and why |
+| --- | --- | --- | --- | --- |
+| `gateway` | 04dd7b2a | 56 of 56 | 53 of 53 | Nothing |
+| `theft` | 04dd7b2a | 30 of 31 | 29 of 29 | The judge ([check-17](bugs/check-17.md)). The record now passes |
+| `amnesia` | bbb5bf27 | 51 of 51 | 4 of 4 | Nothing |
+| `exodus` | bbb5bf27 | 38 of 39 | 5 of 5 | Two late look-ups, of up to 3.8 s |
+| `outages` | bbb5bf27 | 51 of 52 | 128 of 130 | A late look-up of 4.3 s, and a balance of 3.1 s. All lies are now noticed ([check-19](bugs/check-19.md)) |
+| `debts` | bbb5bf27 | 28 of 29 | 8 of 8 | The judge (check-17). The record now passes |
+| `changes` | bbb5bf27 | 42 of 42 | 24 of 24 | Nothing |
+| `slips` | bbb5bf27 | 28 of 29 | 5 of 5 | The judge (check-17 and [check-18](bugs/check-18.md)). The record now passes |
+| `payroll` | bbb5bf27 | 38 of 39 | 7 of 7 | Two late look-ups. One took 7.5 s, through three reorgs |
+| `tags` | bbb5bf27 | 35 of 35 | 8 of 8 | Nothing |
+| `relapse` | bbb5bf27 | 29 of 29 | 6 of 6 | Nothing |
+| `rivals` | 77b1f269 | 34 of 36 | 4 of 5 | The last siege was never laid, which also hid a lie. Each of its three strangers needs 3.2 s of CPU within 7 s, and 0.1 cores were idle |
+| `flood` | 77b1f269 | 37 of 37 | 4 of 4 | Nothing |
+| `deceit` | 77b1f269 | 39 of 39 | 15 of 15 | Nothing |
+| `hog` | 77b1f269 | 35 of 37 | 2 of 3 | The rival bid in every block for 30 s. From the moment that the host took three cores, it bid in about half, which also hid a lie. One status took 3.3 s |
+| `blackout` | 77b1f269 | 42 of 43 | 13 of 13 | Two late look-ups of up to 5.5 s, and a balance of 3.3 s. The host took up to 2.7 cores |
+| `regrowth` | 77b1f269 | 35 of 36 | 7 of 7 | Two late look-ups of 3.6 s, while the host took 2.7 cores |
+| `liars` | 77b1f269 | 37 of 37 | 3 of 3 | Nothing. The missing debt of ec000c76 did not recur. That record was not found, so it stays unexplained |
+| `repeats` | 77b1f269 | 37 of 38 | 3 of 3 | A late look-up, of 5.1 s |
+| `hog` again | 77b1f269 | 37 of 37 | 3 of 3 | Nothing, with no core stolen |
+| `payroll` again | 77b1f269 | 39 of 39 | 7 of 7 | Nothing, with 1.1 cores idle on average |
+
 **At ec000c76,** with the changed contracts, five stories were played three at a time on 14 cores, beside all of the tests. The host took 8.6 of those cores, and under one was idle. No money went astray, and no answer was false.
 
 | Story | Checks kept | Planted lies noticed | What broke |

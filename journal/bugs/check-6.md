@@ -22,4 +22,7 @@ A story keeps 12 to 18 threads ready to run on four cores. Each time that this `
 the text that `--json` discards, and keeps the receipt through a reorg of later blocks. Replies and output use a JSON library that scans faster, with the same output.
 For 4,096 mints, five alternating runs took a median of 0.74 s of CPU before and 0.32 s after. Two tests in `client/large_delivery_test.go` count the logs and the receipts, and fail without this.
 
+Ten [later records](../outside-runs.md) have 41 such look-ups, of 1,100 to 3,060 mints, on six cores. With 0.4 cores or more idle, they took 0.3 to 1.6 s.
+Ten took 3.2 to 7.5 s, each with at most 0.2 idle. A single transfer's `status` then took 0.6 to 1.3 s, where it takes 0.1 s.
+
 **Why it is open.** The check has not been run whole since. The two late audits did not recur, and `peak`, with its deliveries of 9,000, was not played.
