@@ -7,7 +7,7 @@ Test: go test ./internal/services/gateway/recovery -run TestNoLimitRefusesALostO
 
 **Cause.** That of [yard-12b](yard-12b.md).
 
-**Fix.** An order that has a note passes every limit, as the treasury's payments do. An expired order without one is taken only within the retention after a recovery, and no longer for ever.
+**Fix.** An order that has a note passes every limit, as the treasury's payments do.
 
 **Test.** It fails without the notes. The original case now passes.
 

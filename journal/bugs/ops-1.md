@@ -12,4 +12,6 @@ A file that is overwritten while open answers nothing. If another program has mi
 
 **Test.** The first two tests fail with the stamp's check and the comparison taken out. The original case now pays nothing twice.
 
+**Rerun** with the fixes of [world-5](world-5.md) and [depot-2](depot-2.md): the original script exits 0, with 0 of 20 paid twice.
+
 **Cost.** Two small files in `data_dir`, and three more syncs every 10 s. A recovery reads the whole file once.

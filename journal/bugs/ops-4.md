@@ -19,5 +19,8 @@ It restored a backup over the file and into an empty folder, a copied folder, a 
 Each got 503, and after the runbook the cancelled payment had paid 0, and the lost one 300 under its old ID.
 It began with a kill and an upgrade of 530cbd75's binary, with 40 payments made or under way, on each database. All were paid once, under their IDs.
 
+**Rerun** with the fixes of [world-5](world-5.md) and [depot-2](depot-2.md): the original script exits 2, at that wait. No gateway can pass it: it waits for a payment whose only record it has deleted, and never sends that request again.
+It got past the wait before only because another payment took the ID, which is the bug. A copy that adds only the runbook's recovery and that repeat, with the same verdict, exits 0.
+
 **Cost.** Up to one small Brindle transaction a second while payments arrive, and 2.5 while some fail or are cancelled. A cancellation took 0.5 to 0.9 s with 1 s blocks. In the outside check's story of the gateway, 11 of 384 got a 503 and had to be repeated, around reorgs of Brindle and faults of the database.
 Without Brindle, or gas there, no payment fails or is cancelled, and pruning waits for those that would. A start waits for a block. Moving a database by a copy needs a recovery. The schema changes, so 530cbd75 cannot go back on it.

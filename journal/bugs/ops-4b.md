@@ -19,4 +19,7 @@ The disk, the nodes and the ledgers are the same in both, so the gateway does th
 With Brindle's node frozen it acknowledged 0 of 40 requests against 40. Five scenarios limit that p99 to 100 ms, which no wait for a block can meet, and the outside check requires acknowledgements while a ledger is halted.
 It would also save no payment, and only report the loss. It was not kept.
 
+**A second reading confirmed the proof.** It looked for other memories. A node's mempool is design 2, and fails in the same way with a frozen node. A version in the ID would let a caller's look-up show the loss,
+but an ID must outlive the database. An unlogged table is emptied by a crash as well as by a base backup. A replica that survives does notice.
+
 **Until then.** Use a synchronous standby, and run `gateway recover` after every restore.

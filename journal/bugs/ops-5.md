@@ -11,4 +11,6 @@ Test: go test ./internal/services/gateway/recovery -count 1 -run 'APaidOrderIsNe
 
 **Test.** It fails without the look-up. In the original case the order now ends `succeeded`.
 
+**Rerun** with the fixes of [world-5](world-5.md) and [depot-2](depot-2.md): the original script exits 0.
+
 **Cost.** One look-up for each queued order, 16 at a time.

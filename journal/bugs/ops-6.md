@@ -15,4 +15,6 @@ It uses the result once the old bridge is closed and drained, and the logs add u
 **Test.** The first compares answers and event IDs with those from the database that version 1 wrote. The second withholds each of the old Vault's logs in turn.
 The original case, with the real version 1, failed before the fix and passes with it. No test has a repair of version 1 that moves a cursor back.
 
+**Rerun** with the fixes of [world-5](world-5.md) and [depot-2](depot-2.md): the original script exits 0, with 2 of 2 transfers listed.
+
 **Cost.** A rebuild also reads the old bridge's logs, before the new bridge's. If the nodes lack those, or refuse one block's as too many, the 503s last, and the log says why.

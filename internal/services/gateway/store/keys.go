@@ -94,6 +94,9 @@ func (t *session) keepKeys(seqs []int64) error {
 	isTaken := make(map[int64]bool, len(ended))
 	for i := range ended {
 		p := &ended[i]
+		if order := p.Request.Order; order != nil {
+			t.state.PrunedDeadline = max(t.state.PrunedDeadline, order.ValidBefore)
+		}
 		kept := stub{p.ID.secondHalf(), p.requestHash(), p.HasOwnID, t.slot(p.Seq).stage, p.Created.UnixMicro()}
 		switch id := short(p.ID[:]); {
 		case p.IsRefill:

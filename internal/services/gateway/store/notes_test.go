@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
 )
 
 func (f *fixture) sealEmpty() Batch {
@@ -37,5 +38,20 @@ func TestAnOrderOfAnEarlierReleaseKeepsItsIDThroughALoss(t *testing.T) {
 		empty := replicaOf(f.TB, f.TempDir()+"/empty.db")
 		f.is(empty.SaveNotes(f.Context(), []client.LoggedLink{{Notes: f.sealEmpty().Notes}}), nil)
 		f.equal(empty.accept(old)[0].Payment.ID, IDOf("old").String())
+	})
+}
+
+func TestAPrunedOrderIsNotTakenAgainAfterARecovery(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		pruned, lost := order("pruned"), order("lost")
+		pruned.Request.Order.ValidBefore, lost.Request.Order.ValidBefore = 5, 6
+		f.accept(pruned)
+		b := f.seal(SponsoredBurns, 1)
+		f.record(b, payments.Succeeded, b.Members)
+		f.is(f.Prune(f.Context(), 0), nil)
+		f.is(f.write(f.Context(), func(t *session) error { t.state.RecoveredAt = t.now; return nil }), nil)
+		pruned.Key, pruned.Refusal, lost.Refusal = "again", payments.OrderExpired, payments.OrderExpired
+		f.is(f.accept(pruned)[0].Err, payments.OrderExpired)
+		f.is(f.accept(lost)[0].Err, nil)
 	})
 }

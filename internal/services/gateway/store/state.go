@@ -34,6 +34,9 @@ type state struct {
 	OldKeys    [len(protocol.Sides)]OldKeys `json:",omitzero"`
 	HasOldKeys bool                         `json:",omitzero"` // whether gateway_old_keys has rows
 
+	// PrunedDeadline is the latest valid_before of an order that has been pruned.
+	PrunedDeadline uint64 `json:",omitzero"`
+
 	Newest               mark
 	LastBatch, LastEvent int64
 	PrunedEvent          int64 `json:",omitzero"` // the last that has been deleted
