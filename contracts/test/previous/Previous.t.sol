@@ -9,11 +9,11 @@ import {Config} from "../../src/interfaces/Types.sol";
 import {Fixture} from "../support/Fixture.sol";
 import {err, vm} from "../support/Vm.sol";
 
-/// @notice The move from the ends of commit 530cbd75, whose creation code is beside this file.
+/// @notice The move from the ends of commit 530cbd75, whose creation code is in contracts/bindings.
 contract PreviousTest is Fixture {
     function deployEnd(string memory name, Config memory c) internal override returns (address) {
         if (c.predecessor != address(0)) return super.deployEnd(name, c);
-        string memory code = vm.readFile(string.concat("contracts/test/previous/", name, ".hex"));
+        string memory code = vm.readFile(string.concat("contracts/bindings/530cbd75/", name, ".hex"));
         return create(bytes.concat(vm.parseBytes(code), abi.encode(c)));
     }
 

@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"os"
-	"path/filepath"
-	"runtime"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -17,7 +14,6 @@ import (
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/keys"
-	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/protocol"
 )
 
@@ -53,8 +49,8 @@ func (c *Chain) Deploy(route protocol.Route, deployer, issuer common.Address, se
 	genesis.State.SetNonce(deployer, layout.Nonce, 0)
 	for _, part := range layout.Parts {
 		creation := settings.Creation(part, layout, route)
-		if c.HasPreviousEnds && (part == bridge.EndPart || part == bridge.ReaderPart) {
-			creation.Code = previousCode(creation.Name) // Its constructor ignores the arguments that were added since.
+		if c.HasPreviousEnds {
+			creation = creation.By(bridge.PreviousRelease)
 		}
 		if err := apply(Creation(deployer, creation.Input())); err != nil {
 			return fmt.Errorf("the %s's constructor refused its settings: %w", creation.Name, err)
@@ -66,11 +62,6 @@ func (c *Chain) Deploy(route protocol.Route, deployer, issuer common.Address, se
 		}
 	}
 	return nil
-}
-
-func previousCode(name string) []byte {
-	_, here, _, _ := runtime.Caller(0)
-	return common.FromHex(string(must.Get(os.ReadFile(filepath.Join(here, "../../../../contracts/test/previous", name+".hex")))))
 }
 
 var dollar = bindings.NewDollarToken()

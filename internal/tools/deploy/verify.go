@@ -33,11 +33,29 @@ type Contract struct {
 	nodes         *ethrpc.Quorum
 	side          protocol.Side
 	local, remote protocol.End
+	release       bridge.Release // whose code it must have
 }
 
 // At returns the deployment's contract on one side, read through the given nodes.
 func At(nodes *ethrpc.Quorum, deployment protocol.Deployment, side protocol.Side) Contract {
-	return Contract{nodes, side, deployment.End(side), deployment.End(side.Other())}
+	return Contract{nodes, side, deployment.End(side), deployment.End(side.Other()), bridge.ThisRelease}
+}
+
+// Release says whose code the contract is compared with.
+func (c Contract) Release() bridge.Release { return c.release }
+
+// AsDeployed returns the contract for comparison with the release that deployed it, which its Reader shows. It verifies nothing.
+//
+// SECURITY: it is not for a successor, since a move to an earlier release would bring its faults back.
+func (c Contract) AsDeployed(ctx context.Context, at common.Hash) (Contract, error) {
+	previous := c
+	previous.release = bridge.PreviousRelease
+	claimed := claims{addresses: map[bridge.Part]common.Address{bridge.ReaderPart: c.local.Reader}}
+	err := previous.compare(ctx, at, claimed, c.route(), []bridge.Part{bridge.ReaderPart})
+	if errors.Is(err, ErrNotOurs) {
+		return c, nil
+	}
+	return previous, err
 }
 
 func (c Contract) bridge() bridge.Bridge { return bridge.Bridge{RPC: c.nodes, End: c.local} }
@@ -85,7 +103,7 @@ func (c Contract) compare(ctx context.Context, at common.Hash, claimed claims, r
 		return err
 	}
 	for _, part := range parts {
-		address, creation := claimed.Address(part), claimed.settings.Creation(part, claimed, route)
+		address, creation := claimed.Address(part), claimed.settings.Creation(part, claimed, route).By(c.release)
 		want, _, err := memory.create(address, creation)
 		if errors.Is(err, errRefused) {
 			return fmt.Errorf("the %s at %s %w: %w", creation.Name, address, ErrNotOurs, err)
@@ -157,7 +175,7 @@ func (c Contract) VerifyCreation(ctx context.Context) error {
 		return err
 	}
 	for _, part := range slices.Backward(claimed.own) {
-		creation := claimed.settings.Creation(part, claimed, c.route())
+		creation := claimed.settings.Creation(part, claimed, c.route()).By(c.release)
 		if tx, exists := found[claimed.Address(part)]; !exists {
 			return fmt.Errorf("the %s: in blocks %v, %w", creation.Name, c.local.CreatedIn, ErrNoCreation)
 		} else if !creation.Matches(tx.input) {
@@ -165,7 +183,7 @@ func (c Contract) VerifyCreation(ctx context.Context) error {
 		}
 	}
 	for _, part := range []bridge.Part{bridge.GovernancePart, bridge.ReferencesPart, bridge.SlotPart} {
-		if helper := claimed.Address(part); helper != (common.Address{}) && !slices.Contains(c.local.Helpers(), helper) {
+		if helper := claimed.Address(part); c.release != bridge.PreviousRelease && helper != (common.Address{}) && !slices.Contains(c.local.Helpers(), helper) {
 			return fmt.Errorf("the %s %w: it would send money to the bridge's contract %s", c.side.Contract(), ErrNotOurs, helper)
 		}
 	}

@@ -91,9 +91,14 @@ func fixFor(err error) string {
 }
 
 func (r *Report) checkCode(ctx context.Context, e *ledgerView, subject string) bool {
-	if err := e.contract.VerifyCode(ctx, e.head.Hash); r.fault(subject, err, fixFor(err)) {
+	var err error
+	if e.contract, err = e.contract.AsDeployed(ctx, e.head.Hash); err == nil {
+		err = e.contract.VerifyCode(ctx, e.head.Hash)
+	}
+	if r.fault(subject, err, fixFor(err)) {
 		return false
 	}
+	release := e.contract.Release()
 	err, isInGenesis := e.contract.VerifyCreation(ctx), false
 	if errors.Is(err, deploy.ErrNoCreation) {
 		var readErr error
@@ -107,9 +112,13 @@ func (r *Report) checkCode(ctx context.Context, e *ledgerView, subject string) b
 		return !r.fault(subject, err, fixFor(err))
 	case err != nil:
 		r.add(Warning, subject, "before you trust it, check once with a node that has the creation's block; only a bridge in a genesis block has none",
-			"the %s's code is this build's, but its creation cannot be checked: %v", e.side.Contract(), err)
+			"the %s's code is %s's, but its creation cannot be checked: %v", e.side.Contract(), release, err)
 	default:
-		r.fine(subject, "the %s at %s has this build's code and constructor", e.side.Contract(), e.Bridge.Bridge)
+		r.fine(subject, "the %s at %s has %s's code and constructor", e.side.Contract(), e.Bridge.Bridge, release)
+	}
+	if release != bridge.ThisRelease {
+		r.add(Warning, subject, "once all programs are replaced, have the admin move the bridge, as docs/runbooks/upgrade.md describes",
+			"the %s is an earlier release's, and lacks this one's fixes", e.side.Contract())
 	}
 	return true
 }
