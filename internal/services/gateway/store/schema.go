@@ -3,8 +3,10 @@ package store
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"regexp"
 	"strings"
+	"time"
 )
 
 // schemaVersion covers the tables, formats.go and the fields of state, of which a replica drops any that it does not know.
@@ -90,9 +92,30 @@ var migrations = [...]migration{
 	notesMigration,
 }
 
+var errTablesInUse = errors.New("it needs a migration, and another session, such as pg_dump, is using its tables: start again once that has ended")
+
 // create checks that a database is empty or this gateway's, and brings it to this release's schema.
 func (s *Store) create(ctx context.Context) error {
-	return s.locked(ctx, func(t *session) error {
+	for tries := 10; ; tries-- {
+		err := s.migrate(ctx)
+		if !errors.Is(err, errTablesInUse) || tries == 1 {
+			return err
+		}
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return err
+		}
+	}
+}
+
+func (s *Store) migrate(ctx context.Context) error {
+	return s.locked(ctx, func(t *session) (err error) {
+		defer func() {
+			if hasCode(err, lockNotAvailable) && t.state.Schema > 0 { // Before the state is read, it is the writers' lock.
+				err = errTablesInUse
+			}
+		}()
 		t.exec("CREATE TABLE IF NOT EXISTS gateway_state (version BIGINT PRIMARY KEY, body BYTEA NOT NULL)")
 		if err := t.flush(); err != nil {
 			return err
@@ -107,6 +130,9 @@ func (s *Store) create(ctx context.Context) error {
 		}
 		if err := t.loadStateFrom(0); err != nil || t.state.Schema == schemaVersion {
 			return err
+		}
+		if s.db.IsPostgres { // While it waits for a table, it holds up every older replica.
+			t.exec("SET LOCAL lock_timeout = '100ms'")
 		}
 		if err := t.dropLeftovers(); err != nil {
 			return err

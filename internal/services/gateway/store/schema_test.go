@@ -1,0 +1,35 @@
+package store
+
+import (
+	"encoding/json"
+	"errors"
+	"testing"
+
+	"trestle.example/trestle/internal/plumbing/database/databasetest"
+	"trestle.example/trestle/protocol"
+)
+
+func TestAMigrationThatWaitsForABackupLetsOlderReplicasWrite(t *testing.T) {
+	t.Parallel()
+	_, _, location := databasetest.NewPair(t, "fsync=off")
+	old := &fixture{TB: t, Store: ok(connect(location, protocol.Deployment{}, testTreasury))}
+	defer old.closeFiles()
+	ok(old.db.Writer.Exec("CREATE TABLE gateway_state (version BIGINT PRIMARY KEY, body BYTEA NOT NULL);" + schema + booksSchema))
+	ok(old.db.Writer.Exec("INSERT INTO gateway_state VALUES (1, $1)", ok(json.Marshal(state{Identity: old.identity, Schema: 2}))))
+	backup := ok(old.db.Reader.Begin())
+	ok(backup.Exec("LOCK TABLE gateway_verdicts IN ACCESS SHARE MODE")) // as pg_dump does
+
+	opened := make(chan error, 1)
+	go func() {
+		s, err := Open(t.Context(), location, protocol.Deployment{}, testTreasury)
+		if err == nil {
+			s.Close()
+		}
+		opened <- err
+	}()
+	old.eventually(func() error {
+		return old.db.Writer.QueryRow("SELECT pid FROM pg_locks WHERE relation = 'gateway_verdicts'::regclass AND NOT granted").Scan(new(int))
+	})
+	wrote := old.transact(t.Context(), old.db.Writer, func(t *session) error { return errOf(column[int64](t, "SELECT seq FROM gateway_verdicts")) })
+	old.is(errors.Join(wrote, backup.Rollback(), <-opened), nil)
+}
