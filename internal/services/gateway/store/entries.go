@@ -171,6 +171,7 @@ func (s *Store) Items(ctx context.Context, batch int64, isWanted func(Movement) 
 			m := &b.Members[i]
 			items[i].Movement, _ = t.movementOf(&b, m)
 			items[i].Payment = s.present(stored[i], m.Ref, m.Progress)
+			t.needsConfirming = t.needsConfirming || m.Progress.Status.Ended()
 		}
 		return items, err
 	})

@@ -100,7 +100,7 @@ func (s *Store) describeRepeats(ctx context.Context, repeats []*candidate) error
 				return ErrChanged
 			}
 			repeats[i].answer.Payment = p
-			t.needsConfirming = t.needsConfirming || stageOf(p.Status).isUnpaid()
+			t.needsConfirming = t.needsConfirming || p.Status.Ended()
 		}
 		return err
 	})

@@ -42,6 +42,9 @@ func (s stage) isUnpaid() bool   { return s == failed || s == cancelled }
 func (s stage) isOnLedger() bool { return sent <= s && s <= voided }
 func (s stage) hasEnded() bool   { return statuses[s].Ended() }
 
+// isProvisional reports whether a ledger shows the stage, and it is not final. Only then may a crash of the database take it back.
+func (s stage) isProvisional() bool { return s.isOnLedger() && !s.hasEnded() }
+
 // slot says where one payment is.
 type slot struct {
 	stage    stage

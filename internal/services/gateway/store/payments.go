@@ -127,7 +127,7 @@ func (t *session) describe(stored []Payment) ([]payments.Payment, error) {
 	var judged []int64
 	var batched []place
 	for _, p := range stored {
-		t.needsConfirming = t.needsConfirming || !t.slot(p.Seq).stage.isOnLedger()
+		t.needsConfirming = t.needsConfirming || !t.slot(p.Seq).stage.isProvisional()
 		if at := t.slot(p.Seq); at.stage == deferred || at.stage == failed {
 			judged = append(judged, p.Seq)
 		} else {

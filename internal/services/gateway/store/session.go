@@ -23,7 +23,7 @@ type session struct {
 	server       origin
 	state        state
 	pages        map[int64]*page // those that it has read
-	// needsConfirming means that a read shows something that no ledger does, and that a crash must not take back.
+	// needsConfirming means that a read shows something that a crash must not take back: an end, or what no ledger shows.
 	needsConfirming bool
 	isLeaving       bool // Its commit is the last of this process.
 }
