@@ -124,6 +124,12 @@ func IsTooLarge(err error) bool {
 	return mentions(err, "too large", "too big", "read limit exceeded", "response size")
 }
 
+// IsPruned reports that a node says it no longer has the history that was asked for.
+func IsPruned(err error) bool {
+	const historyExpired = 4444 // EIP-4444
+	return hasCode(err, historyExpired) || mentions(err, "pruned")
+}
+
 // IsRevert reports that a call ran and failed.
 func IsRevert(err error) bool {
 	return hasCode(err, revertCode) || mentions(err, "revert", "out of gas")

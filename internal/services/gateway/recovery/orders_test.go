@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
@@ -103,5 +105,29 @@ func TestFailuresAndCancellationsOutliveTheDatabase(t *testing.T) {
 		p.Await(payments.Cancelled, "", kept[0], lost[0])
 		p.Await(payments.Failed, "reason_lost", kept[1], lost[1])
 		p.ExpectHolds(shop, 0, 0)
+	})
+}
+
+func TestAnOrderWhoseLogsArePrunedDoesNotStopARecovery(t *testing.T) {
+	inWorld(t, func(w world) {
+		old := w.orders(1, time.Hour)
+		backup := w.loseAndRecover(old)
+		p := w.start(backup)
+		pay(p, alike("later"))
+		time.Sleep(2 * time.Minute)
+		p.Kill()
+		db := w.OpenStore(w.T, backup)
+		must.Get(db.Accept(w.Context(), old))
+		c, link := w.Connect()
+		defer c.Close()
+		link.PruneLogs()
+		var said strings.Builder
+		config := recovery.Config{Client: c, Key: gatewaytest.Treasury, Store: db, Out: &said}
+		if err := recovery.Run(w.Context(), config); !errors.Is(err, recovery.ErrUnreviewed) || strings.Count(said.String(), "may have been paid") != len(old) {
+			w.Fatalf("it ends with %v, after:\n%s", err, &said)
+		}
+		config.PayQueued, config.Cancel = true, []string{old[1].Key}
+		must.NoError(w, recovery.Run(w.Context(), config))
+		pay(w.StartSponsor(w.T, backup, nil), old) // With the logs, each shows as paid.
 	})
 }

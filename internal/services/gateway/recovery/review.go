@@ -12,6 +12,8 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/chain/version1"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
@@ -120,14 +122,18 @@ func (c Config) findOrders(ctx context.Context, shown []payments.Payment, findin
 					return err
 				}
 				found, err := c.Client.LookUp(ctx, p.Direction, order.From, client.ReferenceOf(order.Order))
-				if errors.Is(err, client.ErrRefused) { // It is an unused reference that no client would pay.
+				noting.Lock()
+				defer noting.Unlock()
+				switch {
+				case errors.Is(err, client.ErrRefused): // It is an unused reference that no client would pay.
 					return nil
-				} else if err != nil {
+				case errors.Is(err, version1.ErrNoLog) || ethrpc.IsPruned(err): // It stays queued, and the ledger will not pay it twice.
+					_, err = fmt.Fprintf(c.Out, "WARNING: the order of %q may have been paid, but the nodes lack the logs that would show it: %v\n", p.IdempotencyKey, err)
+					return err
+				case err != nil:
 					return fmt.Errorf("look up the order of %q: %w", p.IdempotencyKey, err)
 				}
 				if paid := found.Uses[0].Payment; paid != nil && paid.To == p.Recipient && paid.Amount == p.Amount && !paid.Instant {
-					noting.Lock()
-					defer noting.Unlock()
 					if findings[p.IdempotencyKey] = store.Made; noted[p.IdempotencyKey] == store.Replaced {
 						findings[p.IdempotencyKey] = store.Ended
 					}
