@@ -191,6 +191,8 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [outside-gateway](outside-gateway.md) | The outside check reached five times peak through the gateway. No payment was wrong, and mints kept P5 by under a second |
 | [outside-runs](outside-runs.md) | Records the earlier runs of the outside check. One round kept 704 of 711 checks over 424,622 transfers, and missed only on time. |
 | [first-use](first-use.md) | A model that was new to the project paid, ran a signer and got a statement by the manuals. They did not say that coordinators must list a new signer's feed. |
+| [fault-scenarios](fault-scenarios.md) | The runs of the fault scenarios on today's contracts, and those that are still to be played. |
+| [recorded-runs](recorded-runs.md) | Under kills, lag, reorgs and stalls no answer was wrong and no event was lost. Under tight caps, one answer about health was wrong. |
 | [last-searches](last-searches.md) | All 50 chaos runs passed. Eight of 25,000 seeds failed: seven by a reverted batch, and one by a false alarm. |
 
 ## Fixes and changed tests

@@ -20,3 +20,4 @@ The lab's liar `withhold` and the scenarios `late-signer-40s.toml` and `late-sig
 
 **Runs,** at 161f0fd9, each on about ten shared cores. `late-signer-40s` passed: the lanes' p99s were 18, 41, 45 s for mints and 15, 41, 54 s for releases, against a limit of 70 s.
 `late-signer-15s` and `late-signer-90s` were started side by side, beside other tests, and stopped with no verdict. The load average passed 180, and Brindle made only 544 and 435 blocks in about 800 s.
+At 04dd7b2a both passed, on eight cores. At 15 s the p99s were 21, 19, 19 s and 28, 28, 28 s, against 45 s. At 90 s they were 16, 29, 93 s and 14, 100, 103 s, against 120 s.

@@ -1,0 +1,23 @@
+# Two recorded runs
+
+An independent test ran 31 unchanged processes of 04dd7b2a on four cores, with a proxy on every link. It recorded the command line, the SDK, bare transactions, two API replicas, a stream, five webhook receivers and two gateways on PostgreSQL.
+Its checker decoded the ledgers' logs itself. The load was under ten orders a second.
+
+## Kills, lag, reorgs and stalls
+
+There were 5,034 orders in 570 s, with 35 kills and restarts, 18 lags of 5 to 40 s, 63 allowed reorgs, of which 7 went to shorter branches, and stalls of 190 s and 150 s with a catch-up.
+
+| Checked | Count | Wrong |
+| --- | --- | --- |
+| Answers and webhook requests, for `held` or "needs a repair" | 50,770 | 0 |
+| Reserves, for `unmatched` | 2,088 | 0 |
+| `statement --check`, for `MISMATCH` | 557, of which 231 could not tell, nearly all in the stalls | 0 |
+| Figures of final statements, against the tokens' events | 3,161 of the API, 5,882 of the gateway | 0 |
+| Events at the receivers and the stream: every true one, and no false one | 108,833 | 0 |
+
+The checker was written for 530cbd75, and first failed 86 cases. It was corrected for two documented changes: a transaction keeps its confirmations after a shorter branch, and a cancelled order stays `queued` until it expires.
+
+## Tight caps
+
+There were 7,173 orders in 1,080 s under daily caps of 2,000,000, with 58 faults of signers, of which 24 were lies, 28 of coordinators, and 39 reorgs. Only four claims and four expiries occurred.
+The caps, shares, claims and deadlines agreed with the test's own model of [caps.md](../docs/caps.md). One answer was wrong: [health-1](bugs/health-1.md). The bounds of 26 and 52 hours were not tested.
