@@ -32,6 +32,8 @@ Those up to 9d57691 were judged against the old list of promises. IDs such as N8
 | `repeats` | 77b1f269 | 37 of 38 | 3 of 3 | A late look-up, of 5.1 s |
 | `hog` again | 77b1f269 | 37 of 37 | 3 of 3 | Nothing, with no core stolen |
 | `payroll` again | 77b1f269 | 39 of 39 | 7 of 7 | Nothing, with 1.1 cores idle on average |
+| `exodus` again | 77b1f269 | 39 of 39 | 5 of 5 | Nothing, with 1.4 cores idle on average |
+| `rivals` again | 77b1f269 | 35 of 36 | 5 of 5 | Every siege was laid. Five 503s with one node of three down, and cores to spare ([check-20](bugs/check-20.md)) |
 
 **At ec000c76,** with the changed contracts, five stories were played three at a time on 14 cores, beside all of the tests. The host took 8.6 of those cores, and under one was idle. No money went astray, and no answer was false.
 
