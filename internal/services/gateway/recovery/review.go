@@ -64,7 +64,7 @@ func (c Config) review(ctx context.Context, say func(format string, args ...any)
 		if isListed {
 			cancelled++
 		}
-		if isListed || found == store.Withheld || found == store.Replaced {
+		if isListed || found == store.Withheld || found == store.WithheldAndReplaced {
 			return c.Store.CancelRecovered(ctx, store.IDOf(p.IdempotencyKey))
 		}
 		if left++; !c.PayQueued {
@@ -134,7 +134,8 @@ func (c Config) findOrders(ctx context.Context, shown []payments.Payment, findin
 					return fmt.Errorf("look up the order of %q: %w", p.IdempotencyKey, err)
 				}
 				if paid := found.Uses[0].Payment; paid != nil && paid.To == p.Recipient && paid.Amount == p.Amount && !paid.Instant {
-					if findings[p.IdempotencyKey] = store.Made; noted[p.IdempotencyKey] == store.Replaced {
+					findings[p.IdempotencyKey] = store.Made
+					if was := noted[p.IdempotencyKey]; was == store.Replaced || was == store.WithheldAndReplaced {
 						findings[p.IdempotencyKey] = store.Ended
 					}
 				}

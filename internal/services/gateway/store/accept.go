@@ -45,6 +45,9 @@ type candidate struct {
 	twin   ID // that of its key's other spelling
 	body   []byte
 	answer Acceptance
+	// isRecalled means that it repeats a lost request, whose note has the fate was.
+	isRecalled bool
+	was        fate
 }
 
 // isUndescribed reports whether it repeats a stored payment, which has yet to be read.
@@ -94,16 +97,11 @@ func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 		return err
 	}
 	var rows []row
-	var recalled []Verdict
 	for _, c := range candidates {
 		if t.answerRepeat(c, earlier) {
 			continue
 		}
-		was, isLost := wasAccepted, t.recognise(c, made)
-		if !isLost {
-			was, isLost = notes.recall(c)
-		}
-		if !isLost {
+		if isLost := t.recognise(c, made) || notes.recall(c); !isLost {
 			c.Refusal = t.checkOldKeys(c.Payment, old, c.Refusal)
 		}
 		if errors.Is(c.Refusal, payments.OrderExpired) && t.state.RecoveredAt != 0 && c.Request.Order.ValidBefore > t.state.PrunedDeadline {
@@ -113,10 +111,11 @@ func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 			c.answer.Err = t.spend(c.Submission)
 		}
 		if c.answer.Err == nil {
-			if rows = append(rows, t.enqueue(c)); was != wasAccepted {
-				recalled = append(recalled, was.verdict(c.Seq, timeOf(t.now)))
+			rows = append(rows, t.enqueue(c))
+			if err := t.restoreFate(c); err != nil {
+				return err
 			}
-			t.noteReplaced(earlier.claimants.rivalsOf(c.Payment, c.claim))
+			t.noteDeferred(earlier.claimants.rivalsOf(c.Payment, c.claim))
 			if earlier.byID[c.ID] = c.Payment; c.claim != (claim{}) {
 				earlier.claimants[c.claim] = append(earlier.claimants[c.claim], c.Payment)
 			}
@@ -124,17 +123,25 @@ func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 			t.noteRefusal(c, earlier.refusals)
 		}
 	}
-	if t.insert("gateway_payments", rows, ""); len(recalled) > 0 {
-		return t.judge(recalled)
-	}
+	t.insert("gateway_payments", rows, "")
 	return nil
 }
 
-// noteReplaced asks for notes of the rivals of a new payment. An old database would give its transfer to one of them.
-func (t *session) noteReplaced(rivals []Payment) {
+// restoreFate ends or defers a new payment as its note says, before the next candidate meets its claim.
+func (t *session) restoreFate(c *candidate) error {
+	if c.was == wasAccepted {
+		return nil
+	}
+	verdict := c.was.verdict(c.Seq, timeOf(t.now))
+	c.Deferral = verdict.Reason
+	return t.judge([]Verdict{verdict})
+}
+
+// noteDeferred asks for notes of the rivals of a payment that begins or ends. They tell an old database whose a transfer is.
+func (t *session) noteDeferred(rivals []Payment) {
 	for _, seq := range seqsOf(rivals) {
 		if t.slot(seq).stage == deferred {
-			t.hold(t.heldRow(seq, nil))
+			t.noteAgain(seq)
 		}
 	}
 }
@@ -158,9 +165,10 @@ func (t *session) answerRepeat(c *candidate, earlier *precedents) bool {
 	return false
 }
 
+// checkClaim lets a recalled request pass, as it did once, unless that would send an order which another key has taken since.
 func (t *session) checkClaim(c *candidate, all claimants) error {
 	for _, holder := range all.rivalsOf(c.Payment, c.claim) {
-		if t.keepsOut(holder, c.Payment) {
+		if t.keepsOut(holder, c.Payment) && (!c.isRecalled || c.was.maySend() && isSameOrder(holder, c.Payment)) {
 			return fmt.Errorf("%w: %v", ErrReferenceInUse, holder.ShownID())
 		}
 	}

@@ -90,8 +90,12 @@ func (t *session) keepsOut(holder, rival Payment) bool {
 	if old == nil || next == nil {
 		return !isUnpaid
 	}
+	return isSameOrder(holder, rival) || !isUnpaid && !IsWithheld(holder.Deferral) && !IsRefused(holder.Deferral)
+}
+
+func isSameOrder(a, b Payment) bool {
 	var anyChains protocol.Deployment
-	return old.Digest(anyChains) == next.Digest(anyChains) || !isUnpaid && !IsWithheld(holder.Deferral) && !IsRefused(holder.Deferral)
+	return a.Request.Order != nil && b.Request.Order != nil && a.Request.Order.Digest(anyChains) == b.Request.Order.Digest(anyChains)
 }
 
 // Supplanted returns, by Seq, for those of some orders whose reference another payment has in a batch, that payment.

@@ -65,10 +65,10 @@ func (p Payment) spelledIDs() []int64 {
 	return []int64{short(p.ID[:]), short(twin[:])}
 }
 
-// recall is recognise for a key that has a note. It also returns what had become of a retry.
-func (all notesByID) recall(c *candidate) (was fate, isNoted bool) {
+// recall is recognise for a key that has a note.
+func (all notesByID) recall(c *candidate) bool {
 	if len(all) == 0 {
-		return was, false
+		return false
 	}
 	n, isNoted := all.of(c.Payment)
 	switch {
@@ -78,29 +78,32 @@ func (all notesByID) recall(c *candidate) (was fate, isNoted bool) {
 		}
 	case n.isOf(c.Payment):
 		c.takeAsRetry(n.hasOwnID())
-		was = n.fate()
+		c.isRecalled, c.was = true, n.fate()
 	default:
 		c.Refusal = fmt.Errorf("%w, which the database has lost", ErrConflict)
 	}
-	return was, isNoted
+	return isNoted
 }
 
 // verdict brings a queued payment back to a fate other than wasAccepted.
 func (was fate) verdict(seq int64, now time.Time) Verdict {
 	v := Verdict{Seq: seq, Reason: payments.Reason{Code: Cancelling}}
+	later := now.Add(time.Minute) // An order that replaced it may be sent again meanwhile.
 	switch was {
 	case wasFailed:
 		v.Reason = payments.Reason{Code: "reason_lost", Message: "It failed before the database lost data, which had the reason."}
 	case wasSupplanted:
 		v.Reason = payments.Reason{Code: string(client.ReferenceUsed), Message: "Its reference was used or cancelled before the database lost data."}
-	case wasCancelling, wasReplaced:
-		v.Reason.Message, v.Until = notSent, now.Add(time.Minute) // An order that replaced it may be sent again meanwhile.
+	case wasCancelling, wasCancellingAndReplaced:
+		v.Reason.Message, v.Until = notSent, later
+	case wasReplaced:
+		v.Reason, v.Until = payments.Reason{Code: OrderRefused, Message: "It could not be sent, and was signed again, before the database lost data."}, later
 	case wasAccepted, wasCancelled:
 	}
 	return v
 }
 
-// EndRecovered ends a queued payment for which Findings gives Ended, or Replaced although its reference has paid.
+// EndRecovered ends a queued payment for which Findings gives Ended, or a replaced order whose reference has paid.
 func (s *Store) EndRecovered(ctx context.Context, id ID) error {
 	return s.write(ctx, func(t *session) error {
 		p, _, err := t.get(id)

@@ -23,6 +23,7 @@ const (
 	wasAccepted   fate = iota
 	wasCancelling      // It is an order that will not be sent.
 	wasReplaced        // It is an order that was not being sent, and another has its reference.
+	wasCancellingAndReplaced
 	wasCancelled
 	wasFailed
 	wasSupplanted // It failed because its reference is used.
@@ -30,6 +31,8 @@ const (
 	// withKeysID is added for a payment without HasOwnID.
 	withKeysID = 0x80
 )
+
+func (was fate) maySend() bool { return was == wasAccepted || was == wasReplaced }
 
 func noteOf(p Payment, was fate) note {
 	if !p.HasOwnID {
@@ -54,7 +57,7 @@ func (b Batch) IsFull() bool { return len(b.Notes) >= mostNotes*len(note{}) }
 type unnoted struct {
 	// First and Last are 0 if there are none.
 	First, Last int64 `json:",omitzero"`
-	// Old is the last that an earlier release accepted. Those are noted newest first.
+	// Old is the last that an earlier release accepted. Those are noted newest first, with its failures and cancellations.
 	Old int64 `json:",omitzero"`
 }
 
@@ -93,7 +96,7 @@ func (t *session) takeNotes(batch int64) (notes []byte, err error) {
 	return notes, err
 }
 
-// takeUnnoted returns up to some number of orders, of a bounded number of payments.
+// takeUnnoted returns up to some number of orders and old ends, of a bounded number of payments.
 func (t *session) takeUnnoted(most int) (orders []int64, err error) {
 	left := &t.state.Unnoted
 	take := func(next *int64, step, count int64) {
@@ -105,7 +108,8 @@ func (t *session) takeUnnoted(most int) (orders []int64, err error) {
 			return
 		}
 		for i := 0; i < len(seqs) && len(orders) < most; i++ {
-			if *next += step; t.slot(seqs[i]).route >= SponsoredDeposits {
+			at := t.slot(seqs[i])
+			if *next += step; at.route >= SponsoredDeposits || next == &left.Old && at.stage.isUnpaid() {
 				orders = append(orders, seqs[i])
 			}
 		}
@@ -139,14 +143,24 @@ func (t *session) fates(stored []Payment) (map[int64]fate, error) {
 	rivals, err := t.rivals(judged, mapped(judged, t.store.claimOf))
 	fates := map[int64]fate{}
 	for _, seq := range seqsOf(judged) {
-		switch at, code := t.slot(seq).stage, reasons[seq].Code; {
+		at, code := t.slot(seq).stage, reasons[seq].Code
+		if at.isUnpaid() {
+			t.noteDeferred(rivals[seq]) // It no longer replaces them.
+		}
+		isReplaced := slices.ContainsFunc(rivals[seq], func(rival Payment) bool {
+			other := t.slot(rival.Seq)
+			return other.batch != 0 || rival.Seq > seq && !other.stage.isUnpaid()
+		})
+		switch {
 		case at == cancelled:
 			fates[seq] = wasCancelled
 		case at == failed && code == string(client.ReferenceUsed):
 			fates[seq] = wasSupplanted
 		case at == failed:
 			fates[seq] = wasFailed
-		case slices.ContainsFunc(rivals[seq], func(rival Payment) bool { return rival.Seq > seq }):
+		case isReplaced && code == Cancelling:
+			fates[seq] = wasCancellingAndReplaced
+		case isReplaced:
 			fates[seq] = wasReplaced
 		case code == Cancelling:
 			fates[seq] = wasCancelling

@@ -88,6 +88,7 @@ func (s *Store) CancelRecovered(ctx context.Context, id ID) error {
 				return ErrChanged
 			}
 		}
+		t.isReview = true
 		return nil
 	})
 	return err

@@ -70,7 +70,7 @@ func (term *Term) Requeue(ctx context.Context, seqs []int64) error {
 				moved = append(moved, seq)
 			}
 		}
-		t.deleteVerdicts(moved)
+		t.endDeferrals(moved)
 		return err
 	})
 }
@@ -118,14 +118,17 @@ func (t *session) undefer(batches []Batch) error {
 			if why, isDeferred := deferrals[b.Members[i].Seq]; IsWithheld(why) && !b.IsCarried {
 				return ErrChanged
 			} else if isDeferred {
-				if seqs = append(seqs, b.Members[i].Seq); b.IsCarried && b.Route >= SponsoredDeposits { // Its note may say that it was replaced.
-					t.hold(t.heldRow(b.Members[i].Seq, nil))
-				}
+				seqs = append(seqs, b.Members[i].Seq)
 			}
 		}
 	}
-	t.deleteVerdicts(seqs)
+	t.endDeferrals(seqs)
 	return err
+}
+
+func (t *session) endDeferrals(seqs []int64) {
+	t.deleteVerdicts(seqs)
+	t.noteAgain(seqs...) // An order's note may say that it was replaced.
 }
 
 func (t *session) deleteVerdicts(seqs []int64) {

@@ -71,14 +71,28 @@ func (t *session) heldRow(seq int64, events []change) row {
 	return row{[]int64{seq, t.now, 0, int64(t.slot(seq).amount)}, encodeRow(changesFormat, &events)}
 }
 
-// hold reports whether the rows now await a link. A recovery's or a migration's need not: an older copy must go through that again.
+// hold reports whether the rows now await a link. An end that a recovery has read has its note, and unnoted.Old gives a migration's one.
 func (t *session) hold(rows ...row) bool {
-	if t.noteUnwitnessed(); t.store.needsWitness {
+	isHeld := t.store.needsWitness || t.isReview
+	if t.noteUnwitnessed(); isHeld {
 		lacking := &t.state.Unwitnessed
 		lacking.HasEnds, lacking.HeldSince = true, min(cmp.Or(lacking.HeldSince, t.now), t.now)
 		t.insert("gateway_unwitnessed", rows, "ON CONFLICT (seq) DO UPDATE SET batch = 0, body = excluded.body")
 	}
-	return t.store.needsWitness
+	return isHeld
+}
+
+// noteAgain asks for new notes of those of some payments that are orders. Their slots must be loaded.
+func (t *session) noteAgain(seqs ...int64) {
+	var rows []row
+	for _, seq := range seqs {
+		if t.slot(seq).route >= SponsoredDeposits {
+			rows = append(rows, t.heldRow(seq, nil))
+		}
+	}
+	if len(rows) > 0 {
+		t.hold(rows...)
+	}
 }
 
 // noteLink records that a batch has a link of the Witness, and gives it its notes.

@@ -1,0 +1,97 @@
+package store
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+)
+
+// afterLoss returns an empty database that has read some notes, and then all that are still to be logged.
+func (f *fixture) afterLoss(logged []byte) *fixture {
+	empty := replicaOf(f.TB, f.TempDir()+"/empty.db")
+	for block, notes := range [][]byte{logged, f.sealEmpty().Notes, f.sealEmpty().Notes} {
+		link := client.LoggedLink{Notes: notes}
+		link.Block = uint64(block)
+		f.is(empty.SaveNotes(f.Context(), []client.LoggedLink{link}), nil)
+	}
+	return empty
+}
+
+func signedAgain(first Submission, key string) Submission {
+	again := *first.Request.Order
+	again.ValidBefore++
+	first.Key, first.Request.Order = key, &again
+	return first
+}
+
+func TestAnEndOfAnEarlierReleaseOutlivesALoss(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		f.accept(deposit("old"))
+		ok(f.Cancel(f.Context(), IDOf("old")))
+		f.is(f.write(f.Context(), notesMigration.fill), nil)
+		empty := f.afterLoss(nil)
+		empty.accept(deposit("old"))
+		f.equal(empty.get("old").Status, payments.Cancelled)
+	})
+}
+
+func TestTheNoteOfAReplacedOrderFollowsIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		then        func(f *fixture, first Batch)
+		want        Finding
+		isCancelled bool
+	}{
+		"waiting":   {func(*fixture, Batch) {}, Replaced, false},
+		"cancelled": {func(f *fixture, _ Batch) { ok(f.Cancel(f.Context(), IDOf("first"))) }, WithheldAndReplaced, true},
+		"sent":      {func(f *fixture, first Batch) { f.is(f.trySeal(first), nil) }, NotFound, false},
+		"requeued":  {func(f *fixture, _ Batch) { f.is(f.term.Requeue(f.Context(), []int64{1}), nil) }, NotFound, false},
+		"left over": {func(f *fixture, _ Batch) { f.judge(Verdict{Seq: 2, Reason: payments.Reason{Code: OrderExpired}}) }, NotFound, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onBoth(t, func(f *fixture) {
+				f.RequireWitness()
+				first := order("first")
+				f.accept(first)
+				planned := f.plan(SponsoredBurns, 1)
+				f.judge(Verdict{Seq: 1, Reason: payments.Reason{Code: string(client.FundsShort)}, Until: time.Now()})
+				f.is(f.accept(signedAgain(first, "second"))[0].Err, nil)
+				logged := f.sealEmpty().Notes
+				c.then(f, planned)
+
+				empty := f.afterLoss(logged)
+				empty.accept(first)
+				shown := empty.get("first")
+				f.equal(shown.Reason.Code == Cancelling, c.isCancelled)
+				f.equal(ok(empty.Findings(f.Context(), []payments.Payment{shown}))["first"], c.want)
+			})
+		})
+	}
+}
+
+func TestLostRequestsWithOneReferenceComeBackInAnyOrder(t *testing.T) {
+	onBoth(t, func(f *fixture) {
+		f.RequireWitness()
+		signed := order("withheld")
+		lost := []Submission{deposit("cancelled"), signed, deposit("second"), signedAgain(signed, "signed again")}
+		lost[0].Request.LedgerReference, lost[2].Request.LedgerReference = "INV-1", "INV-1"
+		for _, one := range f.accept(lost[:2]...) {
+			ok(f.Cancel(f.Context(), IDOf(one.Payment.IdempotencyKey)))
+		}
+		f.accept(lost[2:]...)
+		logged := f.sealEmpty().Notes
+		signed.Key = "a copy"
+		for range 2 {
+			empty := f.afterLoss(logged)
+			answers := empty.accept(append(slices.Clone(lost), signed)...)
+			for i, want := range []error{nil, nil, nil, nil, ErrReferenceInUse} {
+				f.is(answers[i].Err, want)
+			}
+			f.equal(empty.get("cancelled").Status, payments.Cancelled)
+			f.equal(empty.get("withheld").Reason.Code, Cancelling)
+			slices.Reverse(lost)
+		}
+	})
+}
