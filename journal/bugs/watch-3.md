@@ -11,4 +11,4 @@ Test: go test ./internal/services/monitor -count 1 -run '^TestARateLimitOnOneLed
 
 **Fix.** A step waits 3 s. A slower read goes on in the background, on a copy, and a later step adopts it. Nothing is cancelled, so a slow node still makes progress.
 
-**Cost.** `/readyz` fails while a read is that late. Sending a pause to the slow ledger still holds a step for one request, beside the other ledger's pause.
+**Cost.** `/readyz` fails while a read is that late. [sentry-2](sentry-2.md) does the same for sending a pause.

@@ -96,3 +96,18 @@ func (f *follower) snapshot() *follower {
 	still.outbox = new(*f.outbox)
 	return &still
 }
+
+// awaitAtMost runs a task that the step needs, and leaves it running if it takes too long. The result tells whether it has ended.
+func (e *errands) awaitAtMost(limit time.Duration, task func()) (ended func() bool) {
+	if e.overlap == nil {
+		task()
+		return func() bool { return true }
+	}
+	running, end := context.WithCancel(context.Background())
+	e.overlap(func() { task(); end() })
+	select {
+	case <-running.Done():
+	case <-time.After(limit):
+	}
+	return func() bool { return running.Err() != nil }
+}

@@ -11,8 +11,8 @@ const maxHeadWait = 3 * time.Second
 
 // headRead is one look at a ledger's head. Like an errand it works on a copy, so that it can outlast its step.
 type headRead struct {
-	next follower
-	done chan struct{} // The fields are the reader's until it is closed.
+	next  follower
+	ended func() bool // Until then the fields are the reader's.
 
 	update    headUpdate
 	reachable bool
@@ -20,7 +20,6 @@ type headRead struct {
 }
 
 func (r *headRead) run(ctx context.Context, now time.Time) {
-	defer close(r.done)
 	f := &r.next
 	head, err := f.RPC.Head(ctx)
 	if r.reachable, r.err = err == nil, err; err != nil {
@@ -48,9 +47,7 @@ func (m *Monitor) readHeads(ctx context.Context, now time.Time) (updates [2]head
 			w.reading = m.beginRead(ctx, w, now)
 		}
 		read := w.reading
-		select {
-		case <-read.done:
-		default:
+		if !read.ended() {
 			return fmt.Errorf("the %s node has not answered within %s", w.side, maxHeadWait)
 		}
 		if w.reading, w.reachable = nil, read.reachable; read.err == nil {
@@ -63,15 +60,7 @@ func (m *Monitor) readHeads(ctx context.Context, now time.Time) (updates [2]head
 }
 
 func (m *Monitor) beginRead(ctx context.Context, w *watcher, now time.Time) *headRead {
-	read := &headRead{next: *w.follower, done: make(chan struct{})}
-	if m.errands.overlap == nil {
-		read.run(ctx, now)
-		return read
-	}
-	m.errands.overlap(func() { read.run(ctx, now) })
-	select {
-	case <-read.done:
-	case <-time.After(maxHeadWait):
-	}
+	read := &headRead{next: *w.follower}
+	read.ended = m.errands.awaitAtMost(maxHeadWait, func() { read.run(ctx, now) })
 	return read
 }

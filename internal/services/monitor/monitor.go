@@ -303,5 +303,5 @@ func (m *Monitor) enforce(ctx context.Context, w *watcher, now time.Time) error 
 	if !w.reachable {
 		return nil // Waiting for an unreachable node would delay the other ledger's pause.
 	}
-	return w.pauser.submit(ctx, m.latest(now))
+	return w.pauser.submit(ctx, &m.errands, m.latest(now))
 }

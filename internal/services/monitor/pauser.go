@@ -55,6 +55,7 @@ type pauser struct {
 	submitter *txmgr.Submitter
 	opening   *big.Int // the first bid's tip
 	bidding
+	underWay *lateBid
 	nudgedAt time.Time
 	nudger   *txmgr.Submitter // Only the errand of a nudge uses it.
 
@@ -76,6 +77,15 @@ type bidding struct {
 	failures uint
 }
 
+// lateBid is a bid on a copy of the pauser, so that it can outlast its step.
+type lateBid struct {
+	next   pauser
+	err    error
+	ended  func() bool // Until then the fields above are the bidder's.
+	cancel context.CancelFunc
+	isVoid bool
+}
+
 func newPauser(follower *follower, key keys.Key, tipGwei uint64) *pauser {
 	return &pauser{
 		follower: follower, key: key, submitter: txmgr.NewSubmitter(follower.RPC, follower.ChainID, key), opening: gwei(tipGwei), gas: FallbackPauseGas,
@@ -84,23 +94,49 @@ func newPauser(follower *follower, key keys.Key, tipGwei uint64) *pauser {
 }
 
 // reset forgets the current attempt to pause.
-func (p *pauser) reset() { p.bidding = bidding{} }
+func (p *pauser) reset() {
+	if p.bidding = (bidding{}); p.underWay != nil {
+		p.underWay.isVoid = true
+		p.underWay.cancel()
+	}
+}
 
 // submit sends the pause, and sends it again every second, because a node may lose its mempool.
-func (p *pauser) submit(ctx context.Context, now time.Time) error {
+// SECURITY: a node that hangs on it must not keep the other ledger's pause from being sent again.
+func (p *pauser) submit(ctx context.Context, errands *errands, now time.Time) error {
+	err := p.collect()
 	head := p.follower.head
 	passedOver := p.tip != nil && blockOf(head).Time.After(p.bidAt)
-	if !passedOver && now.Before(p.nextAt) {
-		return nil
+	if p.underWay == nil && (passedOver || !now.Before(p.nextAt)) {
+		p.nextAt = now.Add(resendEvery)
+		if passedOver || p.tip == nil {
+			p.bidAt = now
+		}
+		b := &lateBid{next: *p}
+		b.next.follower = new(*p.follower)
+		ctx, b.cancel = context.WithCancel(ctx)
+		b.ended = errands.awaitAtMost(resendEvery, func() { b.err = b.next.bid(ctx, head, now, passedOver) })
+		p.underWay = b
+		err = cmp.Or(err, p.collect())
 	}
-	p.nextAt = now.Add(resendEvery)
-	if passedOver || p.tip == nil {
-		p.bidAt = now
-	}
-	if err := p.bid(ctx, head, now, passedOver); err != nil {
+	if err != nil {
 		return fmt.Errorf("pause the %s: %w", p.follower.side.Contract(), err)
 	}
 	return nil
+}
+
+// collect takes the outcome of the last bid, if that has ended.
+func (p *pauser) collect() error {
+	b := p.underWay
+	if b == nil || !b.ended() {
+		return nil
+	}
+	b.cancel()
+	if p.underWay = nil; b.isVoid {
+		return nil
+	}
+	p.bidding, p.gas, p.balance = b.next.bidding, b.next.gas, cmp.Or(b.next.balance, p.balance)
+	return b.err
 }
 
 // bid sends the pause once. A fee bump starts from the last bid that the node took, so an outage does not compound fees.

@@ -25,6 +25,21 @@ type sluggish struct {
 	isSlow *atomic.Bool
 	// isLimited makes every call of a contract wait out a rate limit in vain.
 	isLimited *atomic.Bool
+	sends     *sendFaults
+}
+
+// sendFaults make a node hang on every transaction, or take some and lose them.
+type sendFaults struct {
+	hang   atomic.Bool
+	toLose atomic.Int32
+}
+
+func (n sluggish) Send(ctx context.Context, tx *types.Transaction) error {
+	if n.sends.toLose.Add(-1) >= 0 {
+		return nil
+	}
+	_, err := unlessSlow(ctx, sluggish{isSlow: &n.sends.hang}, func() (any, error) { return nil, n.distantNode.Send(ctx, tx) })
+	return err
 }
 
 func (n sluggish) Call(ctx context.Context, call ethereum.CallMsg, at common.Hash) ([]byte, error) {
@@ -59,7 +74,7 @@ func (w *world) overlapped(isSlow *atomic.Bool, second func(elapsed time.Duratio
 		var turn sync.Mutex
 		var nodes [2]sluggish
 		for side, l := range w.ledgers {
-			nodes[side] = sluggish{distantNode{w.nodes[side], 50 * time.Millisecond, &turn, new(atomic.Pointer[ethrpc.Header])}, isSlow, &w.isLimited[side]}
+			nodes[side] = sluggish{distantNode{w.nodes[side], 50 * time.Millisecond, &turn, new(atomic.Pointer[ethrpc.Header])}, isSlow, &w.isLimited[side], &w.sends[side]}
 			nodes[side].head.Store(new(l.Tip().Header))
 		}
 		m, ahead := monitor.New(w.config, w.deployment(), [2]ethrpc.Client{nodes[0], nodes[1]}, pauseKey, monitor.Memory{}), time.Until(w.now)
@@ -139,6 +154,28 @@ func TestARateLimitOnOneLedgerDelaysNoPauseOfTheOther(t *testing.T) {
 				t.Errorf("the Minter was paused %s after the theft, and the Vault has paused=%t", took, w.status(ashgrove).Paused)
 			}
 		})
+	}
+}
+
+func TestASendThatHangsOnOneLedgerDelaysNoRetryOnTheOther(t *testing.T) {
+	t.Parallel()
+	const stealAt = 25 * time.Second
+	w := deployed(t)
+	w.run(36 * time.Second)
+	var took time.Duration
+	w.overlapped(new(atomic.Bool), func(elapsed time.Duration, _ []monitor.Alert) bool {
+		isPaused := w.status(brindle).Paused
+		if w.sends[ashgrove].hang.Store(!isPaused); elapsed == stealAt {
+			w.sends[brindle].toLose.Store(2)
+			w.inflate(unit)
+		}
+		if !isPaused {
+			took = elapsed - stealAt
+		}
+		return !w.status(ashgrove).Paused && elapsed < 2*time.Minute
+	})
+	if took > 5*time.Second || !w.status(ashgrove).Paused {
+		t.Errorf("the Minter was paused %s after the theft, and the Vault has paused=%t", took, w.status(ashgrove).Paused)
 	}
 }
 

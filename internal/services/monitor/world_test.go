@@ -60,6 +60,7 @@ type world struct {
 	tagLag  uint64  // if not zero, each ledger's finalized block follows so many seconds behind its head
 
 	isLimited [2]atomic.Bool // the nodes of an overlapped monitor
+	sends     [2]sendFaults
 
 	config     monitor.Config
 	monitor    *monitor.Monitor // nil while it is down
