@@ -16,8 +16,10 @@ There were 5,034 orders in 570 s, with 35 kills and restarts, 18 lags of 5 to 40
 | Events at the receivers and the stream: every true one, and no false one | 108,833 | 0 |
 
 The checker was written for 530cbd75, and first failed 86 cases. It was corrected for two documented changes: a transaction keeps its confirmations after a shorter branch, and a cancelled order stays `queued` until it expires.
+A second reader found that both match the manuals and weaken no check of money. The ends of 31 such orders were not seen.
 
 ## Tight caps
 
 There were 7,173 orders in 1,080 s under daily caps of 2,000,000, with 58 faults of signers, of which 24 were lies, 28 of coordinators, and 39 reorgs. Only four claims and four expiries occurred.
-The caps, shares, claims and deadlines agreed with the test's own model of [caps.md](../docs/caps.md). One answer was wrong: [health-1](bugs/health-1.md). The bounds of 26 and 52 hours were not tested.
+The caps, shares, claims and deadlines agreed with the test's own model of [caps.md](../docs/caps.md). One answer was wrong: [health-1](bugs/health-1.md). The bounds of 26 and 52 hours were not tested,
+and the checks of P5 and of `degraded` were off.

@@ -37,3 +37,5 @@ The proof covers the refunds too, since a day of overload shows the Minter as ma
 **Test.** It is expected to fail: the keys take 16,000,000 under caps of 10,000,000. It does not queue the refunds.
 
 **Cost.** None.
+
+A second reader checked why it stays open, and found no hole in that.

@@ -19,3 +19,5 @@ Raising the share was tried too. At a quarter of `max_fee_gwei` this case is on 
 **Until then.** Replace nodes that lag. The bound rises with `max_fee_gwei`.
 
 **Test.** That case, which is expected to fail.
+
+A second reader checked why it stays open, and found no hole in that.

@@ -18,3 +18,5 @@ JSON-RPC finds those only by hash, and no delivery or checkpoint holds one.
 **Test.** It is expected to fail.
 
 **Cost.** None.
+
+A second reader checked why it stays open, and found no hole in that.

@@ -16,3 +16,5 @@ With the defaults it takes a halt and a lag of over a minute each, and 80,000,00
 
 - SECURITY.md bounds the loss to four or five stolen keys by the same pause. They would then take the daily cap from a halted source, in place of 4% of it. That trades money for a false pause.
 - The bridge must work with three honest signers up. There is no fourth signature then, and the two histories are again the same.
+
+A second reader checked why it stays open, and found no hole in that.

@@ -224,7 +224,7 @@ func (c changes) causeOf(errorName string) string {
 			when(c.found.CheckpointSize > c.planned.CheckpointSize, "a larger checkpoint size"),
 		)
 	case "MissingEntries":
-		return when(behind, cmp.Or(c.race(), when(c.outclaimed, "another claim"), when(c.delay < 0, earlyBlock)))
+		return when(behind, cmp.Or(c.race(), when(lessRoom && c.outclaimed, "another claim"), when(c.delay < 0, earlyBlock)))
 	case "NothingDelivered":
 		return cmp.Or(when(beyond || lessRoom || isOutrun, c.race()), when(lessRoom && c.outclaimed, "another claim"), when(lastHourBegan, "a claim's last hour"),
 			when(lessRoom && c.delay < 0, earlyBlock), when(c.revived, "a reorg to before an expiry"))
