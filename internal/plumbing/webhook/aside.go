@@ -35,6 +35,8 @@ type Keeper interface {
 	Tried(ctx context.Context, taken, failed []int64) error
 	// Shrink puts what is left of a request in its place. Its other subjects no longer wait for it.
 	Shrink(ctx context.Context, rest Kept) error
+	// Hasten makes those due that Tried has put off.
+	Hasten(ctx context.Context) error
 }
 
 // mayBeItsFault reports whether an error can be due to a request's own events. Those can crash or hang the receiver too.

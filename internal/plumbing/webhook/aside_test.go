@@ -75,6 +75,34 @@ func (q *keepingQueue) Shrink(_ context.Context, rest Kept) error {
 	return nil
 }
 
+func (q *keepingQueue) Hasten(context.Context) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	clear(q.dueAt)
+	return nil
+}
+
+func TestWhatAnOutageSetAsideFollowsTheFirstRequestThatIsTaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const outage = 20 * time.Second
+		q, began := new(keepingQueue), time.Now()
+		q.add("during", 0)
+		q.add("after", 0)
+		q.due = func() int { return 1 + int(time.Since(began)/outage) }
+		var taken atomic.Int64
+		runFor(t, outage+4*asideEvery, Config{}, q, func(w http.ResponseWriter, _ *http.Request, _ []byte) {
+			if time.Since(began) < outage {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			} else {
+				taken.Add(1)
+			}
+		})
+		if taken.Load() != 2 {
+			t.Errorf("%d of 2 requests have come", taken.Load())
+		}
+	})
+}
+
 // The receiver refuses the first event for an hour. The sender is restarted twice.
 func TestARefusedRequestHoldsUpOnlyItsOwnSubjects(t *testing.T) {
 	const subjects, each = 500, 4

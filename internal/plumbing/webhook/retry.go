@@ -48,9 +48,12 @@ func (s *Sender) retryAside(ctx context.Context, keeper Keeper) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	isOpen, again := map[int64]bool{}, service.NewWake()
-	var beganAt time.Time
+	var beganAt, hastenedAt time.Time
 	service.Loop(ctx, s.log.With("task", "aside"), again, asideEvery, func(ctx context.Context) error {
 		taken, err := r.record(ctx, isOpen)
+		if err == nil && time.Since(hastenedAt) >= maxBackoff && s.mayBeBack.Swap(false) {
+			hastenedAt, err = time.Now(), keeper.Hasten(ctx)
+		}
 		room := 2 * taken
 		if time.Since(beganAt) >= asideEvery {
 			room, beganAt = room+asideAtOnce, time.Now()

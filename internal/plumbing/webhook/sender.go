@@ -57,6 +57,7 @@ type Sender struct {
 	aside       []*request   // those of the round
 	asideAt     time.Time    // when the last was set aside
 	asideInARow atomic.Int64 // how many have been since the receiver took a request
+	mayBeBack   atomic.Bool  // it has taken one since, so an outage may have ended
 }
 
 // NewSender reads a webhook's secrets, and registers its metrics for a service, such as "api".
@@ -179,7 +180,9 @@ func (s *Sender) attempt(ctx context.Context, r *request, check func(context.Con
 	answer, err := s.receiver.post(ctx, r.ID, r.Body, now)
 	if err == nil {
 		drain(answer)
-		s.asideInARow.Store(0)
+		if s.asideInARow.Swap(0) > 0 {
+			s.mayBeBack.Store(true)
+		}
 	}
 	return err
 }

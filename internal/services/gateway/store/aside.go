@@ -96,6 +96,14 @@ func (f *Feed) Tried(ctx context.Context, taken, failed []int64) error {
 	})
 }
 
+// Hasten implements webhook.Keeper.
+func (f *Feed) Hasten(ctx context.Context) error {
+	return f.write(ctx, func(t *session) error {
+		t.exec("UPDATE gateway_aside SET due = $2 WHERE webhook = $1 AND due <> 0 AND due > $2", f.key(), t.now)
+		return nil
+	})
+}
+
 // Shrink implements webhook.Keeper.
 func (f *Feed) Shrink(ctx context.Context, rest webhook.Kept) error {
 	isLeft := map[int64]bool{}

@@ -35,6 +35,10 @@ func TestARequestThatIsAsideIsDueOnceNoEarlierOneHasItsSubjects(t *testing.T) {
 		f.is(feed.Tried(f.Context(), nil, []int64{1}), nil)
 		waits := ok(reading(f.Context(), f.Store, func(t *session) ([]int64, error) { return column[int64](t, "SELECT due - since FROM gateway_aside") }))
 		f.equal(waits[0] >= leastAsideWait.Microseconds(), true)
+
+		save(4, "ef")
+		f.is(feed.Hasten(f.Context()), nil)
+		take("e")
 	})
 }
 
