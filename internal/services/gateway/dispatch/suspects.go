@@ -4,11 +4,13 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
@@ -20,11 +22,14 @@ const (
 )
 
 // suspects asks the hook about each payment of a route whose last request failed, alone and beside the rounds.
-// Such a request waits for another's answer only if its payment has failed alone before.
 type suspects struct {
 	ask           Screener
 	tasks         *sync.WaitGroup
 	firstTries    *rate.Limiter
+	turn          *semaphore.Weighted // guards admitted
+	admitted      int                 // first tries that may start before the hook is probed again
+	open          sync.WaitGroup      // first tries
+	hungAt        atomic.Int64        // when one last failed slowly, in Unix milliseconds
 	retries       *semaphore.Weighted
 	untried, bad  *semaphore.Weighted // room in hand
 	mu            sync.Mutex
@@ -36,7 +41,7 @@ type suspects struct {
 func newSuspects(ask Screener, tasks *sync.WaitGroup) *suspects {
 	return &suspects{
 		ask: ask, tasks: tasks, firstTries: rate.NewLimiter(firstTriesPerSecond, hookConnections), retries: semaphore.NewWeighted(hookConnections),
-		untried: semaphore.NewWeighted(mostInHand), bad: semaphore.NewWeighted(mostInHand),
+		turn: semaphore.NewWeighted(1), untried: semaphore.NewWeighted(mostInHand), bad: semaphore.NewWeighted(mostInHand),
 		isInHand: map[int64]bool{}, answers: map[int64]round{}, failedAloneAt: map[int64]time.Time{},
 	}
 }
@@ -67,10 +72,40 @@ func (s *suspects) offer(ctx context.Context, some []store.Payment) {
 }
 
 func (s *suspects) tryFirst(ctx context.Context, p store.Payment) round {
-	if err := s.firstTries.Wait(ctx); err != nil {
-		return round{err: err}
+	if err := s.awaitRoom(ctx); err != nil {
+		return round{err: err, isDown: true}
 	}
-	return s.ask.round(ctx, []store.Payment{p})
+	defer s.open.Done()
+	began := time.Now()
+	answer := s.ask.round(ctx, []store.Payment{p})
+	if answer.err != nil && !answer.isDown && time.Since(began) > askFor {
+		s.hungAt.Store(time.Now().UnixMilli())
+	}
+	return answer
+}
+
+// awaitRoom admits first tries in groups, and counts them as open. A group waits for the one before it, unless requests hang.
+// It always waits for the answer to an empty list, which comes late from a hook that has no worker free.
+func (s *suspects) awaitRoom(ctx context.Context) error {
+	if err := s.turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.turn.Release(1)
+	if err := s.firstTries.Wait(ctx); err != nil {
+		return err
+	}
+	if s.admitted == 0 {
+		if time.Since(time.UnixMilli(s.hungAt.Load())) > 2*hookTimeout {
+			s.open.Wait()
+		}
+		if _, err := s.ask(ctx, []payments.Candidate{}); err != nil {
+			return err
+		}
+		s.admitted = hookConnections
+	}
+	s.admitted--
+	s.open.Add(1)
+	return nil
 }
 
 func (s *suspects) tryAgain(ctx context.Context, p store.Payment) round {
