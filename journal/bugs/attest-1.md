@@ -10,3 +10,4 @@ Test: go test ./internal/services/coordinator -run TestADepositThatWaitsForTheCa
 **Fix.** Those of both entries: the first deposit has its lane's share, and otherwise expires after 26 hours. They have the costs.
 
 **Test.** The coordinator delivers that story to the contracts' bytecode. The script that found it passes, once it no longer requires every remittance at once: with the large transfer, its traffic exceeds the cap.
+That is the chosen cost of the shares. The large deposit is then minted, so only the Go test reaches its expiry.

@@ -10,4 +10,4 @@ Test: go test ./internal/services/coordinator -run 'TestALargeRefundFreezesNoBur
 **Fix.** The shares and claims of [contracts-10](contracts-10.md), which has the cost.
 
 **Test.** The coordinator delivers that story to the contracts' bytecode. In the second test smaller burns take 95% of the cap, and a rival delivers each as soon as it fits.
-The script that found it passes, adapted as that of [attest-1](attest-1.md) was.
+The script that found it passes, adapted as that of [attest-1](attest-1.md) was. Its large deposit is now minted, so only the Go test has the refund.

@@ -9,3 +9,5 @@ Test: make check-promises STORIES=outages
 The other takes checkpoints from a signer's last long page. Their delivery was 11 s old, so the signer was free to let go, and the lie was true.
 
 **Fix.** The first, and its twin that denies the payment, take a moved deposit if none was dropped. The second takes a page whose checkpoint was undelivered 3 s before. No check changed.
+
+A second reader confirmed that the check is as strict.

@@ -7,6 +7,7 @@ Test: go test ./internal/services/gateway/recovery -run TestASnapshotIsNoticedTh
 
 **How it shows.** A disk's snapshot or a base backup lacks payments that were acknowledged, and that no link on Brindle has followed. That is normally the last 2 to 3 s, or about two minutes if the treasury cannot send there.
 The gateway runs on without them. They are unpaid, a repeat pays each once, and their IDs name no other payment. [ops-4c](ops-4c.md) fixed the other parts, so no end that was shown can be undone.
+An order of that time has no note either ([yard-12b](yard-12b.md)), nor has one that 530cbd75 lost. It may have been paid, and a recovery does not bring back its key or its ID.
 
 **Why no fix keeps the other promises.** Take two histories. In one, the machine loses power at time T. In the other, its disk is copied at T, a request is acknowledged, the machine dies before anything leaves it but that answer, and the copy is restored.
 The disk, the nodes and the ledgers are the same in both, so the gateway does the same in both. That leaves three designs.

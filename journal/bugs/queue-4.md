@@ -19,3 +19,5 @@ Test: go test ./internal/services/gateway/dispatch -run 'TestAnOrderThatIsPassed
 **Test.** The first fails without the fix, and the other two show those cases. `TestAnOrderThatIsPassedOverCostsNoMoreGasAndEnds` expected the wait, and now stops at number 64.
 
 **Cost.** A customer who finds the money only after 64 later orders must sign that one again.
+
+A second reader confirmed both proofs.

@@ -10,6 +10,6 @@ A node holds the transaction back for all that time, since it would revert in th
 
 **Why no gateway can fix it.** The transaction is valid by its nonce, its link and its references. The reorg has freed all three, only the treasury's key can use one up, and no program with that key runs.
 
-**Fix left to try.** A batch and an order could name the epoch in which they were signed, and the contracts refuse an older one. That needs a new version of the contracts, and so a move for every user, for a reorg that the promises rule out.
+**Fix left to try.** A batch and an order could name the epoch in which they were signed, and the contracts refuse an older one. That changes the contracts and every client's signatures, and has not been tried.
 
 **Until then.** Keep gateways running during an incident.

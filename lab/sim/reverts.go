@@ -181,10 +181,11 @@ const earlyBlock = "an early block"
 
 // causeOf names the change that explains a contract error, or returns "" if none does.
 func (c changes) causeOf(errorName string) string {
-	var behind, beyond, lessRoom, forked bool
+	var behind, beyond, lessRoom, moreDailyRoom, forked bool
 	for lane := range protocol.Lanes {
 		planned, found := c.planned.Cursors[lane], c.found.Cursors[lane]
 		behind, beyond = behind || found.Count < planned.Count, beyond || found.Count > planned.Count
+		moreDailyRoom = moreDailyRoom || c.found.Allowance.DailyRoom[lane] > c.planned.Allowance.DailyRoom[lane]
 		forked = forked || found.Hash != planned.Hash
 		lessRoom = lessRoom || c.found.Room(lane) < c.planned.Room(lane) || c.found.Allowance.BurstRoom[lane] < c.planned.Allowance.BurstRoom[lane]
 	}
@@ -217,7 +218,7 @@ func (c changes) causeOf(errorName string) string {
 	case "ReservedTooSoon":
 		return c.race()
 	case "NothingToClaim":
-		return cmp.Or(c.race(), when(c.outclaimed, "another claim"))
+		return cmp.Or(c.race(), when(c.outclaimed, "another claim"), when(moreDailyRoom && c.delay > 0, "daily room that came back"))
 	case "ShortDeliveryTooSoon": // The batch did less than planned, or missed its turn, or another has spent the ration.
 		return cmp.Or(
 			c.race(), when(lessRoom && c.delay < 0, earlyBlock), when(c.isLate && c.hadTurn, "a late block"),
@@ -227,7 +228,8 @@ func (c changes) causeOf(errorName string) string {
 		return when(behind, cmp.Or(c.race(), when(lessRoom && c.outclaimed, "another claim"), when(c.delay < 0, earlyBlock)))
 	case "NothingDelivered":
 		return cmp.Or(when(beyond || lessRoom || isOutrun, c.race()), when(lessRoom && c.outclaimed, "another claim"), when(lastHourBegan, "a claim's last hour"),
-			when(lessRoom && c.delay < 0, earlyBlock), when(c.revived, "a reorg to before an expiry"))
+			when(lessRoom && c.delay < 0, earlyBlock), when(c.revived, "a reorg to before an expiry"),
+			when(beyond && lessRoom && c.delay > 0 && !c.found.HasSlot(), "a late block that had room for a batch ahead"))
 	case "HashMismatch":
 		return when(forked && c.undermined, c.race())
 	}

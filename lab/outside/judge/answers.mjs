@@ -17,20 +17,29 @@ export function spanOf(h, { asked, at, asOf }) {
 export const stood = (block, { from, to }) => block.notBefore <= to && !(block.orphanedBy < from)
 export const stoodThroughout = (block, { from }) => block.survived && block.seen < from
 
-/** Whether a cap explains a lane's wait at a block of the destination, as docs/api.md defines that. */
-function isCapped(h, { ledger, cursors, allowance: { limits, dailyRoom, burstRoom } }, lane) {
-  const first = h.outboxes[other(ledger)][lane][cursors[lane].count]
-  return first?.amount > Math.min(dailyRoom[lane], burstRoom[lane]) || burstRoom[0] < limits.burst / 2
+function lacksRoom(h, { ledger, cursors, allowance: { dailyRoom, burstRoom } }, lane) {
+  return h.outboxes[other(ledger)][lane][cursors[lane].count]?.amount > Math.min(dailyRoom[lane], burstRoom[lane])
 }
 
-/** The stamp of the block that ended a cap's hold on a lane, if that was in the minute before a block. */
-function freedAt(h, head, lane) {
+/** Whether a cap explains a lane's wait at a block of the destination, as docs/api.md defines that. */
+const isCapped = (h, block, lane) => lacksRoom(h, block, lane) || block.allowance.burstRoom[0] < block.allowance.limits.burst / 2
+
+/** The blocks of the minute up to a head, newest first, each with its parent. */
+function lastMinute(h, head) {
+  const steps = []
   for (let block = head, parent; block.stamp >= head.stamp - STALLED_MS; block = parent) {
     parent = h.blocks.get(block.parent)
     if (!parent?.allowance) break
-    if (isCapped(h, parent, lane)) return block.stamp
+    steps.push({ block, parent })
   }
-  return -Infinity
+  return steps
+}
+
+/** The stamp of the block that ended a cap's hold on a lane, if that was in the minute before a head. */
+function freedAt(h, head, lane) {
+  const movedOrLacked = ({ block, parent }) => lacksRoom(h, block, lane) || block.cursors[lane].count !== parent.cursors[lane].count
+  const wasHeld = (block) => isCapped(h, block, lane) && lastMinute(h, block).some(movedOrLacked)
+  return lastMinute(h, head).find(({ parent }) => wasHeld(parent))?.block.stamp ?? -Infinity
 }
 
 /**

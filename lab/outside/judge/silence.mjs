@@ -154,7 +154,7 @@ export function explainer(h) {
     if (!known.has(key)) known.set(key, spansOf(question))
     if (known.get(key).some(({ from, to, only }) => from <= at && asked <= to && (!only || only(question)))) return true
     if (awaitsItsSource(question) || awaitsRegrowth(question) || askedTooMuch(question)) return true
-    if (cannotTellOfTransfers(question) && takesForgeryForLag(h, question)) return true
+    if (cannotTellOfTransfers(question) && !knewItFinal(question) && takesForgeryForLag(h, question)) return true
     const moments = [at, ...Array.from({ length: 1 + STALE_MS / 1000 }, (_, i) => asked - 1000 * i)]
     return (
       Boolean(silent) &&
