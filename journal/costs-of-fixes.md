@@ -1,4 +1,33 @@
-# What the fixes up to 9d57691 cost
+# What fixes cost
+
+## The gateway's fixes up to e0e8e67
+
+04dd7b2 and e0e8e67 played a shortened `gateway` in turn, three times each with no warm-up, on 32 virtual AMD EPYC cores that ran nothing else.
+The 35 commits between them include [yard-12b](bugs/yard-12b.md), [depot-9](bugs/depot-9.md) and [queue-1](bugs/queue-1.md) to [queue-6](bugs/queue-6.md). The scenario has no standby database, screening hook or webhook, so it does not time those.
+
+```sh
+make build
+sed -e 's/^duration = .*/duration = "84s"\ndrain = "150s"/' -e '/^\[ashgrove\]/a confirmations = [2, 3, 4]' lab/scenarios/gateway.toml > short.toml
+bin/trestle-lab run short.toml --out result
+```
+
+| Median (range) | 04dd7b2 | e0e8e67 |
+| --- | --- | --- |
+| Acknowledgement p99, ms | 49 (43 to 156) | 58 (47 to 81) |
+| Mint p99, s | 10.11 (10.10 to 10.13) | 10.12 (10.11 to 10.13) |
+| Release p99, s | 11.94 (11.94 to 11.96) | 12.00 (11.96 to 12.00) |
+| Brindle's mean gas a block, millions | 33.29 (33.11 to 33.37) | **34.04** (33.85 to 34.15) |
+| Ashgrove's | 30.76 (30.58 to 30.83) | **31.74** (31.35 to 31.95) |
+| CPU of the busier gateway, s | 140 (138 to 151) | 130 (122 to 130) |
+| Of the other | 63 (62 to 68) | 68 (65 to 72) |
+| Runs that passed | 2 of 3 | 3 of 3 |
+
+Every run ended all 252,005 payments once. The first of 04dd7b2 failed the 100 ms limit. The cores waited 198 s for their host in that run, 117 s in the one with 81 ms, and at most 31 s in the others.
+
+Brindle's rise is about 500 gas an order. Its means include the blocks before the first mint, so the docs add the rise to the long runs' figures: 37,700,000 at 1,500 a second, and 30,300,000 at 1,200.
+So `gateway-sustained` should now be just over EIP-1559's target. It has not been played again. Ashgrove's rise was not traced. The smaller batches of queue-1 are a possible cause.
+
+## The fixes up to 9d57691
 
 This is the record as it stood at 9d57691. Most of the costs in availability went with [the redesign of answers](answers.md),
 and [docs/limits.md](../docs/limits.md) has what users still meet.

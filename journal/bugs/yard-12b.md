@@ -13,4 +13,4 @@ Test: go test ./internal/services/gateway/... -run 'TestThePaidKeyOfALostOrderTa
 
 **Test.** The first was an expected failure before the fix. The case has not been run again on the real programs, but [depot-6](depot-6.md) uses the same notes there.
 
-**Cost.** About 520 gas on Brindle for each order, by the price of calldata, and one more transaction for each 1,000. The leader reads each order once more.
+**Cost.** About 520 gas on Brindle for each order, by the price of calldata, and one more transaction for each 1,000. The leader reads each order once more. [Measured](../costs-of-fixes.md#the-gateways-fixes-up-to-e0e8e67): about 500 gas an order in all.
