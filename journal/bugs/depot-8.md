@@ -9,7 +9,7 @@ Test: go test ./internal/services/gateway/store -run TestAPrunedOrderIsNotTakenA
 
 **Fix.** A lost order is known by its [note](yard-12b.md). An expired one without a note is taken only within the retention after a recovery, and only if it expired later than every order that this release has pruned.
 
-**What is left.** In that time, an order that the database has lost, or that 530cbd75 pruned, is still taken under another key. A note names the key, and not the order.
+**What is left.** In that time, an order without a note, such as one that 530cbd75 pruned, is still taken under another key. [depot-8b](depot-8b.md) deals with those that have one.
 
 **Test.** It fails without the fix. The original case now passes.
 

@@ -19,6 +19,11 @@ const longestDeferral = time.Minute
 
 var forSending = payments.Reason{Code: "cannot_send", Message: "Batches of orders cannot be sent, for example for lack of gas. The gateway's log says why."}
 
+var forReplacement = payments.Reason{
+	Code:    store.OrderRefused,
+	Message: "Its reference has made this transfer, perhaps for a later order that the database has lost. Send that request again.",
+}
+
 // Plan implements dispatch.Carrier.
 func (c *Carrier) Plan(ctx context.Context, _ store.Route, queued []store.Payment) (plan dispatch.Plan, _ error) {
 	offers, bySeq := make([]*client.Offer, len(queued)), make(map[int64]*store.Payment, len(queued))
@@ -70,6 +75,10 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 	if err != nil {
 		return err
 	}
+	awaiting, err := c.store.AwaitingReplacement(ctx, paid)
+	if err != nil {
+		return err
+	}
 	var adopted []store.Payment
 	var members []store.Member
 	for _, p := range paid {
@@ -80,6 +89,12 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 		if by, isSupplanted := supplanted[p.Seq]; isSupplanted { // "Cancelled" would hide that its recipient has the money.
 			reason := payments.Reason{Code: string(client.ReferenceUsed), Message: fmt.Sprintf("Its reference has made this transfer for another order, %v.", by.ShownID())}
 			plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: reason})
+		} else if awaiting[p.Seq] {
+			reason := forReplacement
+			if store.IsWithheld(p.Deferral) {
+				reason.Code = p.Deferral.Code
+			}
+			plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: reason, Until: time.Now().Add(longestDeferral)})
 		} else {
 			adopted, members = append(adopted, p), append(members, m)
 		}

@@ -107,7 +107,7 @@ func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 		if errors.Is(c.Refusal, payments.OrderExpired) && t.state.RecoveredAt != 0 && c.Request.Order.ValidBefore > t.state.PrunedDeadline {
 			c.Refusal = nil // It may have been paid under a lost key that has no note, which only the ledger can tell.
 		}
-		if c.answer.Err = cmp.Or(c.Refusal, t.checkClaim(c, earlier.claimants), earlier.refusals.check(c)); c.answer.Err == nil {
+		if c.answer.Err = cmp.Or(c.Refusal, t.checkClaim(c, earlier.claimants), notes.checkOrder(c), earlier.refusals.check(c)); c.answer.Err == nil {
 			c.answer.Err = t.spend(c.Submission)
 		}
 		if c.answer.Err == nil {

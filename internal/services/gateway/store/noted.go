@@ -18,9 +18,14 @@ func (s *Store) SaveNotes(ctx context.Context, links []client.LoggedLink) error 
 	isTaken := map[int64]bool{}
 	for _, link := range links {
 		for logged := range slices.Chunk(link.Notes, len(note{})) {
-			if len(logged) == len(note{}) && !isTaken[short(logged)] {
-				isTaken[short(logged)] = true
-				rows = append(rows, row{[]int64{short(logged), int64(link.Block)}, encodeRow(noteFormat, (*note)(logged))})
+			if len(logged) < len(note{}) {
+				continue
+			}
+			for _, id := range [...]int64{short(logged), short(note(logged).orderMark())} {
+				if !isTaken[id] {
+					isTaken[id] = true
+					rows = append(rows, row{[]int64{id, int64(link.Block)}, encodeRow(noteFormat, (*note)(logged))})
+				}
 			}
 		}
 	}
@@ -34,7 +39,7 @@ func (s *Store) SaveNotes(ctx context.Context, links []client.LoggedLink) error 
 	})
 }
 
-// notesByID is some of the notes that recoveries have read.
+// notesByID is some of the notes that recoveries have read, by the IDs of their keys and by their orderMarks.
 type notesByID map[int64]note
 
 func (all notesByID) of(p Payment) (_ note, isNoted bool) {
@@ -43,26 +48,27 @@ func (all notesByID) of(p Payment) (_ note, isNoted bool) {
 }
 
 // notesOf makes no query if there are no notes at all.
-func notesOf[P interface{ spelledIDs() []int64 }](t *session, of ...P) (notesByID, error) {
+func notesOf[P interface{ noteIDs() []int64 }](t *session, of ...P) (notesByID, error) {
 	if !t.state.HasNotes {
 		return nil, nil
 	}
 	found := notesByID{}
 	return found, t.each(func(rows scanner) error {
+		var id int64
 		var body []byte
 		var n note
-		if err := rows.Scan(&body); err != nil {
+		if err := rows.Scan(&id, &body); err != nil {
 			return err
 		}
 		err := decode(noteFormat, body, &n)
-		found[short(n[:])] = n
+		found[id] = n
 		return err
-	}, "SELECT body FROM gateway_notes WHERE id = ANY($1)", slices.Concat(mapped(of, P.spelledIDs)...))
+	}, "SELECT id, body FROM gateway_notes WHERE id = ANY($1)", slices.Concat(mapped(of, P.noteIDs)...))
 }
 
-func (p Payment) spelledIDs() []int64 {
+func (p Payment) noteIDs() []int64 {
 	twin := p.respelled().ID
-	return []int64{short(p.ID[:]), short(twin[:])}
+	return []int64{short(p.ID[:]), short(twin[:]), short(p.orderMark())}
 }
 
 // recall is recognise for a key that has a note.

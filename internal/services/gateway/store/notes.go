@@ -5,15 +5,16 @@ import (
 	"slices"
 
 	"trestle.example/trestle/client"
+	"trestle.example/trestle/protocol"
 )
 
 // A note is what an empty batch logs of a payment that no batch of the treasury will show: a customer's order, or one that ends unpaid.
-// It has 8 bytes of the key's ID, 4 of the request's hash, and its fate.
+// It has 8 bytes of the key's ID, 4 of the request's hash, its fate, and its orderMark.
 //
 // SECURITY: notes are public, so they do not say why a payment failed.
-type note [13]byte
+type note [21]byte
 
-// mostNotes is how many one batch logs. They take about 550,000 gas.
+// mostNotes is how many one batch logs. They take about 870,000 gas.
 const mostNotes = 1_000
 
 // fate is what had become of a payment. Its numbers are logged.
@@ -34,13 +35,26 @@ const (
 
 func (was fate) maySend() bool { return was == wasAccepted || was == wasReplaced }
 
+func (was fate) isReplaced() bool { return was == wasReplaced || was == wasCancellingAndReplaced }
+
 func noteOf(p Payment, was fate) note {
 	if !p.HasOwnID {
 		was |= withKeysID
 	}
 	request := p.requestHash()
-	return note(slices.Concat(p.ID[:8], request[:4], []byte{byte(was)}))
+	return note(slices.Concat(p.ID[:8], request[:4], []byte{byte(was)}, p.orderMark()))
 }
+
+// orderMark is 8 bytes of an order's digest, or zeros for a payment of the treasury.
+func (p Payment) orderMark() []byte {
+	if p.Request.Order == nil {
+		return make([]byte, 8)
+	}
+	digest := p.Request.Order.Digest(protocol.Deployment{})
+	return digest[:8]
+}
+
+func (n note) orderMark() []byte { return n[13:] }
 
 func (n note) fate() fate     { return fate(n[12] &^ withKeysID) }
 func (n note) hasOwnID() bool { return n[12]&withKeysID == 0 }
@@ -61,7 +75,7 @@ type unnoted struct {
 	Old int64 `json:",omitzero"`
 }
 
-// notesMigration adds the newest note of each key that a recovery has read.
+// notesMigration adds the newest note of each key and each order that a recovery has read.
 var notesMigration = migration{
 	statements: "CREATE TABLE gateway_notes (id BIGINT PRIMARY KEY, block BIGINT NOT NULL, body BYTEA NOT NULL)",
 	fill: func(t *session) error {

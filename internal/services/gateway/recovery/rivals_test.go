@@ -1,0 +1,109 @@
+package recovery_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/services/gateway/recovery"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/testrig/knownbug"
+)
+
+// signedTwice returns two orders for one transfer, under two keys.
+func (w world) signedTwice() (first, second []store.Submission) {
+	first, second = w.orders(1, time.Hour)[1:2], w.orders(1, 2*time.Hour)[1:2]
+	second[0].Key = "second"
+	return first, second
+}
+
+// recoverWithoutLogs reads the notes in one run, and reviews the orders in another, whose nodes have pruned their logs.
+func (w world) recoverWithoutLogs(folder string) {
+	db, unwanted := w.OpenStore(w.T, folder), alike("unwanted")[:1]
+	defer db.Close()
+	must.Get(db.Accept(w.Context(), unwanted))
+	if _, err := w.recoverWith(db, recovery.Config{}); !errors.Is(err, recovery.ErrUnreviewed) {
+		w.Fatalf("the first run ends with %v", err)
+	}
+	c, link := w.Connect()
+	defer c.Close()
+	link.PruneLogs()
+	must.NoError(w, recovery.Run(w.Context(), recovery.Config{Client: c, Key: gatewaytest.Treasury, Store: db, Out: w.Output(), Cancel: []string{unwanted[0].Key}}))
+}
+
+func TestAReplacedOrderLeavesTheTransferToItsLostReplacement(t *testing.T) {
+	for name, c := range map[string]struct{ isPruned, isResent bool }{
+		"though the recovery lacked its logs": {true, true}, "though it is sent again first": {false, true}, "until the retention has passed": {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w world) {
+				first, second := w.signedTwice()
+				live, backup := w.backUpQueued(first)
+				db := w.OpenStore(w.T, live)
+				must.Get(db.Cancel(w.Context(), store.IDOf(first[0].Key)))
+				db.Close()
+				w.Sleep(5 * time.Minute) // An order of that age is looked at once a minute.
+				p := w.StartSponsor(w.T, live, nil)
+				time.Sleep(10 * time.Second)
+				pay(p, second)
+				p.Await(payments.Queued, store.Cancelling, first...)
+				p.Kill()
+				time.Sleep(2 * time.Minute)
+
+				if c.isPruned {
+					w.recoverWithoutLogs(backup)
+					p = w.StartSponsor(w.T, backup, nil)
+				} else {
+					p = w.StartSponsor(w.T, w.TempDir(), nil)
+					must.Get(w.recover(p.Store))
+					p.Accept(first...)
+				}
+				time.Sleep(2 * time.Minute)
+				p.Await(payments.Queued, store.Cancelling, first...)
+				if c.isResent {
+					pay(p, second)
+					p.Await(payments.Failed, "reference_used", first...)
+				} else {
+					must.NoError(w, p.Store.Prune(w.Context(), gatewaytest.AshgroveBlockTime))
+					p.Await(payments.Succeeded, "", first...)
+				}
+				p.ExpectHolds(shop, dollar, 0)
+			})
+		})
+	}
+}
+
+func TestALostOrderIsTakenUnderNoOtherKey(t *testing.T) {
+	inWorld(t, func(w world) {
+		paid := w.orders(1, time.Hour)
+		p := w.StartSponsor(w.T, w.loseAndRecover(paid), nil)
+		for i, refusal := range []error{nil, payments.OrderExpired} {
+			copied := paid[i]
+			copied.Key, copied.Refusal = "copy of "+copied.Key, refusal
+			if err := must.Get(p.Store.Accept(w.Context(), []store.Submission{copied}))[0].Err; !errors.Is(err, store.ErrReferenceInUse) {
+				w.Errorf("%s gets %v", copied.Key, err)
+			}
+		}
+		pay(p, paid)
+	})
+}
+
+func TestALostOrderKeepsItsTransferThoughItIsSignedAgain(t *testing.T) {
+	inWorld(t, func(w world) {
+		lost, again := w.signedTwice()
+		p := w.StartSponsor(w.T, w.loseAndRecover(lost), nil)
+		must.Get(p.Store.Accept(w.Context(), again))
+		time.Sleep(10 * time.Second)
+		p.Accept(lost...)
+		time.Sleep(time.Minute)
+		var found error
+		if got := must.Get(p.Store.Get(w.Context(), store.IDOf(lost[0].Key))); got.Status != payments.Succeeded {
+			found = fmt.Errorf("the order that had succeeded is %s, %s", got.Status, got.Reason.Code)
+		}
+		knownbug.Expect(w, "depot-8c", "failed, reference_used", found)
+	})
+}
