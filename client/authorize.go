@@ -121,16 +121,17 @@ func (c *Client) Submit(ctx context.Context, payer Key, a Authorization) (Sent, 
 	return c.sendOnce(ctx, payer, &payment{from: a.From, orders: []Order{a.Order}}, func(at *view, state ledgerState) (step, error) {
 		next := c.authorizedStep(a)
 		next.isSponsored = true
-		return next, cmp.Or(a.checkBridge(at, state), c.checkOwnOrder(payer, a))
+		return next, cmp.Or(a.checkBridge(at, state), c.checkOwnOrder(payer, a, state))
 	})
 }
 
-// checkOwnOrder refuses an order in the payer's name that the payer has not signed.
+// checkOwnOrder refuses an order in the payer's name that the payer has not signed for this bridge.
 //
 // SECURITY: the contracts check no signature if the caller is the sender, so a stranger's order would spend the payer's own money.
-func (c *Client) checkOwnOrder(payer Key, a Authorization) error {
+func (c *Client) checkOwnOrder(payer Key, a Authorization, state ledgerState) error {
+	a.Bridge = state.Contracts.Endpoint // The contract would verify it so, whatever the order names.
 	if a.From == payer.Address() && !a.IsSignedByKey(c.deployment) {
-		return refuse("the order would spend the money of %s, which is submitting it, and that account's key has not signed it", a.From)
+		return refuse("the order would spend the money of %s, which is submitting it, and that account's key has not signed it for this bridge", a.From)
 	}
 	return nil
 }

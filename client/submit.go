@@ -267,7 +267,7 @@ func (s *submission) refuseFailing(ctx context.Context, at *view, state ledgerSt
 		case err == nil && !areCertain:
 			return none, nil
 		case err == nil:
-			o.refusal = cmp.Or(s.client.checkOwnOrder(s.payer, o.Authorization),
+			o.refusal = cmp.Or(s.client.checkOwnOrder(s.payer, o.Authorization, state),
 				at.refuse("it fails in this batch, because of an earlier order or for lack of gas; submit it alone"))
 		case ethrpc.IsRevert(err):
 			o.refusal = cmp.Or(o.checkBridge(at, state), at.rejection(err))

@@ -132,6 +132,15 @@ func TestASponsorSubmitsNoOrderThatIsForgedInItsOwnName(t *testing.T) {
 			t.Errorf("the forgery gives %v", err)
 		}
 	}
+	foreign := own
+	foreign.Bridge = common.Address{7}
+	signature, err := w.bob.Sign(foreign.Digest(deployed))
+	w.must(err)
+	signature[64] = 27 + signature[64]%27
+	foreign.Signature = signature[:]
+	if _, err = w.Submit(w.ctx, w.bob, foreign); !foreign.IsSignedByKey(deployed) || !errors.Is(err, client.ErrRefused) {
+		t.Errorf("its order for another bridge gives %v", err)
+	}
 	_, err = w.Submit(w.ctx, w.bob, own)
 	w.must(err)
 }
