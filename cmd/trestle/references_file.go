@@ -19,9 +19,11 @@ func readReferences(path string) (references []client.Reference, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	isTitle := func(cell string) bool { return strings.EqualFold(cell, "reference") }
 	for line := range strings.FieldsFuncSeq(string(content), func(r rune) bool { return r == '\n' || r == '\r' }) {
-		isHeader := len(references) == 0 && hasCell(line, ",;\t|", 2, isTitle)
+		names := func(column string) bool {
+			return hasCell(line, ",;\t|", 2, func(cell string) bool { return strings.EqualFold(cell, column) })
+		}
+		isHeader := names("reference") && (len(references) == 0 || names("recipient")) // A payroll may have titles above it.
 		if isHeader || hasCell(line, ",;\t", 3, common.IsHexAddress) {
 			return nil, fmt.Errorf("%s has %+q, which looks like a row of a table, such as a payroll or its results; "+
 				"save only the references, one on each line, or use --ref if that whole line is one", path, line)

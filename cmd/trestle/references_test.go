@@ -73,6 +73,7 @@ func TestATableIsNotTakenForAListOfReferences(t *testing.T) {
 		"row,reference,recipient,amount,result\n2,wage," + ana + ",5,pending\n": true,
 		"2,wage," + ana + ",5,pending\n":                                        true,
 		"January\r\n\"" + ana + "\";\"5,50\";\"wage\"\r\n":                      true,
+		"January\nrecipient|amount|reference\n" + ana + "|900|wage\n":           true,
 		ana + "\t5\twage":                                  true,
 		"\ufeffReference|result\nwage|pending\n":           true,
 		"reference\nSmith, Cy, January\nyour, reference\n": false,
