@@ -7,8 +7,8 @@ Test: go test ./internal/tools/payroll -run RepairedReorg
 
 **Cause.** An unused reference was always taken for a new row, whatever the results or the gateway said of it.
 
-**Fix.** Such a row is `unknown`, and is not sent. That applies if the gateway's payment has ended, or if the bridge has been repaired and results show the row as final, or as sent before the repair.
+**Fix.** Such a row is `unknown`, and is not sent. That applies if the gateway's payment has ended, or by the record that [clerk-1](clerk-1.md) describes.
 
 **Test.** It fails without the fix.
 
-**Cost.** On a bridge that has ever been repaired, results of the same rows and payer from another deployment make those rows `unknown`.
+**Cost.** Results of the same rows and payer from another deployment make those rows `unknown` if they are older than a repair of this one.

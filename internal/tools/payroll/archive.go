@@ -53,7 +53,7 @@ func (r *Run) begin(ctx context.Context) error {
 	if err := r.saveFirst(); err != nil {
 		return err
 	}
-	if err := r.archive(); err != nil {
+	if err := r.archive(r.Archive, r.results()); err != nil {
 		return refuseArchive(err)
 	}
 	r.begun = r.nextStamp()
@@ -71,20 +71,40 @@ func refuseArchive(err error) error {
 	return refuse("the run cannot be archived: %w; set cache_dir in the client's file to a folder that can be written", err)
 }
 
-// archive keeps a copy of the results that no later run replaces, and deletes the copies that are too old.
-func (r *Run) archive() error {
-	files, err := os.ReadDir(r.Archive)
+func newRunName() string { return time.Now().UTC().Format("2006-01-02-150405-") + rand.Text()[:8] }
+
+func (r *Run) departuresFolder() string { return filepath.Join(r.Archive, "sent") }
+
+// archiveDepartures lets a copy of the file in another folder know which rows have left. The results have that too, so a failure stops nothing.
+func (r *Run) archiveDepartures() {
+	if !r.hasNews.Load() {
+		return
+	}
+	lines := newResultLines()
+	lines.addDepartures(r.Rows)
+	lines.addDepartures(those(r.departed, func(row *Row) bool { return row.isSeenFinal }))
+	err := os.MkdirAll(r.departuresFolder(), 0o700)
+	if err == nil {
+		err = r.archive(r.departuresFolder(), lines.bytes())
+	}
+	if r.hasNews.Store(err != nil); err != nil {
+		r.Say("the rows that were sent cannot be archived now: %v", err)
+	}
+}
+
+// archive writes the run's file in a folder, which no later run replaces, and deletes those that are too old.
+func (r *Run) archive(folder string, text []byte) error {
+	files, err := os.ReadDir(folder)
 	if err != nil {
 		return err
 	}
 	for _, file := range files {
 		if info, err := file.Info(); err == nil && strings.HasSuffix(file.Name(), resultsSuffix) && time.Since(info.ModTime()) > archiveAge {
-			_ = os.Remove(filepath.Join(r.Archive, file.Name())) // One that stays only takes time to read.
+			_ = os.Remove(filepath.Join(folder, file.Name())) // One that stays only takes time to read.
 		}
 	}
-	name := time.Now().UTC().Format("2006-01-02-150405-") + rand.Text()[:8] + resultsSuffix
-	if err := fsutil.Replace(filepath.Join(r.Archive, name), r.results(), 0o600); err != nil {
+	if err := fsutil.Replace(filepath.Join(folder, r.name+resultsSuffix), text, 0o600); err != nil {
 		return err
 	}
-	return fsutil.SyncDir(r.Archive)
+	return fsutil.SyncDir(folder)
 }

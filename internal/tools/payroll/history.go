@@ -24,6 +24,8 @@ type history struct {
 	payments  map[payment]*goneRow
 	// removed has those of them that the file's own results last showed on their way.
 	removed []*Row
+	// departed has the lines of the file's own results that record a departure, and that no row of the file carries on.
+	departed []*Row
 	// latest is the time of the newest line that has one.
 	latest time.Time
 }
@@ -56,7 +58,6 @@ type trace struct {
 	isSame    bool   // a run had it with the row's recipient and amount
 	isResumed bool   // so have the file's own results, as pending
 	request   string // the ID of a gateway's payment of the row
-	left      departure
 
 	failedAt, openAt time.Time // when the file's own results called it failed, and when any others last called it pending
 	failedAs, openAs string    // the gateway's payments that they name
@@ -107,7 +108,7 @@ func (h *history) addSenders(senders map[Payer]string) {
 	}
 }
 
-// readHistory reads the results files in the archive and in the payroll's folder.
+// readHistory reads the results files in the archive and in the payroll's folder, and reminds the rows of their departures.
 func (r *Run) readHistory() (*history, error) {
 	reader := historyReader{
 		history: &history{payers: map[Payer]*record{}, spellings: spellings{}, payments: map[payment]*goneRow{}},
@@ -116,7 +117,7 @@ func (r *Run) readHistory() (*history, error) {
 	for _, row := range r.Rows {
 		reader.byReference[row.Reference], reader.isDue[row.Recipient] = row, true
 	}
-	paths, err := resultsIn(r.Archive, filepath.Dir(r.Path))
+	paths, err := resultsIn(r.Archive, r.departuresFolder(), filepath.Dir(r.Path))
 	if err != nil {
 		return nil, refuse("%w", err)
 	}
@@ -154,10 +155,19 @@ func (h historyReader) add(from origin) error {
 	allowed := map[*Row]time.Time{}
 	err := readResults(path, isOwn, func(old Row) {
 		row := h.byReference[old.Reference]
+		isShared, isSame := row != nil && row.Recipient == old.Recipient, row.pays(old.Recipient, old.Amount)
+		isRemoved := isOwn && !isSame && (old.Result == Pending || old.Result == removed)
+		if isShared && (old.Payer == h.payer || slices.Contains(h.earlier, old.Payer)) {
+			row.recall(old.left)
+		} else if isOwn && !isRemoved && old.left.isKnown() {
+			h.departed = append(h.departed, &old)
+		}
+		if old.Result == earlierPayment {
+			return
+		}
 		if row != nil {
 			h.latest = later(h.latest, later(old.written, from.openAt(&old)))
 		}
-		isShared, isSame := row != nil && row.Recipient == old.Recipient, row.pays(old.Recipient, old.Amount)
 		switch {
 		case old.Reference == "":
 			named = append(named, old.Payer)
@@ -169,9 +179,9 @@ func (h historyReader) add(from origin) error {
 				h.spellings.add(old.Recipient, was)
 			}
 		}
-		if isOwn && !isSame && (old.Result == Pending || old.Result == removed) {
+		if isRemoved {
 			old.spelling = old.Reference
-			h.removed = append(h.removed, new(old))
+			h.removed = append(h.removed, &old)
 		}
 		if isOwn || isShared {
 			isThisPayroll = true
@@ -209,7 +219,6 @@ func (r *record) add(row, old *Row, from origin) {
 	known := r.rows[row]
 	if row.pays(old.Recipient, old.Amount) {
 		known.isSame, known.isResumed = true, known.isResumed || from.isOwn && old.Result == Pending
-		known.left.note(old, from)
 		if known.request == "" || from.isOwn && request != "" {
 			known.request = request
 		}
@@ -225,16 +234,26 @@ func (r *record) add(row, old *Row, from origin) {
 	r.rows[row] = known
 }
 
-// keepRemoved keeps on record the rows that the file has lost, for as long as they may still be paid.
+// keepRemoved keeps on record the rows that the file has lost, for as long as they may still be paid, and then their departures.
 func (r *Run) keepRemoved(ctx context.Context, rows []*Row) error {
 	for len(rows) > 0 {
 		payer := rows[0].Payer
 		isTheirs := func(row *Row) bool { return row.Payer == payer }
-		open, err := r.openTo(ctx, payer, those(rows, isTheirs))
-		if err != nil {
-			return err
+		for part := range slices.Chunk(those(rows, isTheirs), rowsPerReview) {
+			outcomes, asOf, err := r.outcomesFor(ctx, payer, part)
+			if err != nil {
+				return err
+			}
+			for i, row := range part {
+				if !outcomes[i].isFinal {
+					r.removed = append(r.removed, row)
+				} else {
+					row.Outcome, r.departed = outcomes[i], append(r.departed, row)
+				}
+			}
+			r.noteDepartures(part, asOf)
 		}
-		r.removed, rows = append(r.removed, open...), slices.DeleteFunc(rows, isTheirs)
+		rows = slices.DeleteFunc(rows, isTheirs)
 	}
 	return nil
 }

@@ -81,6 +81,9 @@ func (r *Run) review(ctx context.Context, rows []*Row) (transfer.AsOf, error) {
 			}
 		}
 	}
+	if err := r.endVanished(ctx, rows, outcomes); err != nil {
+		return asOf, err
+	}
 	for i, row := range rows {
 		switch {
 		case row.Result == "" || outcomes[i].Result != Pending && outcomes[i].Result != Failed:
@@ -99,6 +102,7 @@ func (r *Run) review(ctx context.Context, rows []*Row) (transfer.AsOf, error) {
 			}
 		}
 	}
+	r.noteDepartures(rows, asOf)
 	return asOf, nil
 }
 

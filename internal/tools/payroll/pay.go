@@ -29,7 +29,9 @@ func (r *Run) Pay(ctx context.Context) error {
 		return err
 	}
 	r.HasBegun = true
-	if err := errors.Join(r.settle(ctx), r.save()); err != nil {
+	failure := r.settle(ctx)
+	r.retract()
+	if err := errors.Join(failure, r.save()); err != nil {
 		return errors.New(strings.ReplaceAll(err.Error(), client.ErrRefused.Error()+": ", "")) // That was true of one batch only.
 	}
 	return nil
@@ -47,6 +49,7 @@ func (r *Run) settle(ctx context.Context) error {
 		}
 		active, waiting = append(active, waiting[:more]...), waiting[more:]
 		offered := those(active, isPending)
+		r.foretell(offered, waiting)
 		failure := r.Route.offer(ctx, r.Payer.Direction, offered)
 		r.awaitBlock(ctx)
 		if err := r.look(ctx, active); err != nil {
@@ -95,9 +98,7 @@ func (p *reporter) report(active []*Row) {
 		p.Say("%s", line)
 	}
 	if started := time.Now(); started.After(p.nextSave) {
-		if err := p.save(); err != nil { // On Windows, a spreadsheet that has the file open causes that.
-			p.Say("the results cannot be written now: %v", err)
-		}
+		p.trySave()
 		p.nextSave = started.Add(max(leastPause, 20*time.Since(started))) // A million rows take seconds to write.
 	}
 }

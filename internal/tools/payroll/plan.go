@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -34,7 +35,7 @@ type Options struct {
 	NoOtherPayer bool
 	// Index, if set, is asked for other payers when the ledgers cannot be searched to their start.
 	Index Index
-	// Archive is a folder with the results of this machine's runs on this bridge, as each began.
+	// Archive is a folder with the results of this machine's runs on this bridge, as each began, and the rows that they saw leave.
 	Archive string
 	// Say prints a line of progress. It may be called concurrently.
 	Say func(format string, args ...any)
@@ -58,6 +59,11 @@ type Run struct {
 	begun   string // the stamp from when it was put on record
 	// removed has the rows that the file no longer has, and that may still be paid.
 	removed []*Row
+	// departed has those that it no longer has, and that once left a payer.
+	departed []*Row
+	// name begins the names of the run's files in the archive, and hasNews means that they lack a departure.
+	name    string
+	hasNews atomic.Bool
 	// sorted has the rows by reference, which is the order of paying. Rows that are looked up together are then in the same
 	// few blocks, however the file is reordered.
 	sorted []*Row
@@ -77,7 +83,7 @@ func Lock(path string) (unlock func(), _ error) {
 
 // Plan finds out what is unpaid, and refuses a file that has a row which cannot be paid. It sends and writes nothing.
 func Plan(ctx context.Context, options Options) (*Run, error) {
-	r := &Run{Options: options, sorted: slices.Clone(options.Rows)}
+	r := &Run{Options: options, name: newRunName(), sorted: slices.Clone(options.Rows)}
 	slices.SortFunc(r.sorted, func(a, b *Row) int { return strings.Compare(a.Reference, b.Reference) })
 	for _, address := range r.Earlier {
 		for _, direction := range protocol.Directions {
@@ -98,6 +104,7 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 	if err := r.checkPayers(past); err != nil {
 		return nil, err
 	}
+	r.departed = past.departed
 	if err := cmp.Or(r.keepRemoved(ctx, past.removed), r.readSigns(ctx)); err != nil {
 		return nil, err
 	}
@@ -108,9 +115,6 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 	}
 	r.Held = [...]client.Holding{balance.Ashgrove, balance.Brindle}[r.Payer.Direction.Source()]
 	if err := r.look(ctx, r.sorted); err != nil {
-		return nil, err
-	}
-	if err := r.endVanished(ctx, past); err != nil {
 		return nil, err
 	}
 	pending := those(r.Rows, isPending)

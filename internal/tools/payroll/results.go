@@ -2,6 +2,7 @@ package payroll
 
 import (
 	"bytes"
+	"encoding/csv"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -26,12 +27,24 @@ const stampLayout = "at 2006-01-02T15:04:05.000000Z"
 // removed marks the line of a row that was pending when the payroll lost it, and whose reference is still unused.
 const removed Result = "removed"
 
+// earlierPayment marks a line that only keeps a row's departure on record. It has no amount, so that it adds to no sum.
+const earlierPayment Result = "earlier_payment"
+
 // ResultsPath names a payroll's results file. It is the same for payroll.csv and payroll.txt.
 func ResultsPath(path string) string {
 	return strings.TrimSuffix(filepath.Clean(path), filepath.Ext(path)) + resultsSuffix
 }
 
-func (r *Run) save() error { return fsutil.Replace(ResultsPath(r.Path), r.results(), 0o600) }
+func (r *Run) save() error {
+	r.archiveDepartures()
+	return fsutil.Replace(ResultsPath(r.Path), r.results(), 0o600)
+}
+
+func (r *Run) trySave() {
+	if err := r.save(); err != nil { // On Windows, a spreadsheet that has the file open causes that.
+		r.Say("the results cannot be written now: %v", err)
+	}
+}
 
 func (r *Run) nextStamp() string {
 	r.written = later(time.Now(), r.written.Add(time.Microsecond))
@@ -42,10 +55,7 @@ func (r *Run) nextStamp() string {
 // SECURITY: a line that a later run can outdate says when it was written, since a file's own time changes when it is copied.
 func (r *Run) results() []byte {
 	stamp := r.nextStamp()
-	var text bytes.Buffer
-	w := sheet.NewWriter(&text)
-	write := func(cells ...string) { _ = w.Write(cells) } // A buffer takes every write.
-	write("row", "reference", "recipient", "amount", "result", "payer", "direction", "transaction", "transfer", "detail", "written")
+	lines := newResultLines()
 	for _, row := range r.Rows {
 		var tx, id, written string
 		switch row.Result {
@@ -61,17 +71,48 @@ func (r *Run) results() []byte {
 		if row.Transfer.Valid() {
 			id = row.Transfer.String()
 		}
-		write(strconv.Itoa(row.Number), sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(row.Result),
+		lines.add(row.left, strconv.Itoa(row.Number), sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(row.Result),
 			row.Address.Hex(), string(row.Direction), tx, id, sheet.Text(row.Detail), written)
 	}
 	for _, row := range r.removed {
-		write("", sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(removed), row.Address.Hex(), string(row.Direction), "", "", sheet.Text(row.Detail), stamp)
+		lines.add(row.left, "", sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(removed), row.Address.Hex(), string(row.Direction), "", "", sheet.Text(row.Detail), stamp)
 	}
 	for _, payer := range r.earlier {
-		write("", "", "", "", "earlier_payer", payer.Address.Hex(), string(payer.Direction), "", "", "", "")
+		lines.add(departure{}, "", "", "", "", "earlier_payer", payer.Address.Hex(), string(payer.Direction), "", "", "", "")
 	}
-	w.Flush()
-	return text.Bytes()
+	lines.addDepartures(r.departed)
+	return lines.bytes()
+}
+
+// resultLines builds a results file in a buffer, which takes every write.
+type resultLines struct {
+	text   bytes.Buffer
+	writer *csv.Writer
+}
+
+func newResultLines() *resultLines {
+	l := &resultLines{}
+	l.writer = sheet.NewWriter(&l.text)
+	_ = l.writer.Write([]string{"row", "reference", "recipient", "amount", "result", "payer", "direction", "transaction", "transfer", "detail", "written", "left", "final"})
+	return l
+}
+
+func (l *resultLines) add(d departure, cells ...string) {
+	left, final := d.cells()
+	_ = l.writer.Write(append(cells, left, final))
+}
+
+func (l *resultLines) addDepartures(rows []*Row) {
+	for _, row := range rows {
+		if d := row.left; d.isKnown() {
+			l.add(d, "", sheet.Text(row.Reference), row.Recipient.Hex(), "", string(earlierPayment), d.payer.Address.Hex(), string(d.payer.Direction), "", "", "", "")
+		}
+	}
+}
+
+func (l *resultLines) bytes() []byte {
+	l.writer.Flush()
+	return l.text.Bytes()
 }
 
 // readResults visits the rows of a results file, which a spreadsheet may have saved again. Only their payers must be whole.
@@ -88,6 +129,7 @@ func readResults(path string, isOwn bool, visit func(Row)) error {
 		return nil
 	}
 	result, detail, written := table.Optional("result"), table.Optional("detail"), table.Optional("written")
+	left, final := table.Optional("left"), table.Optional("final")
 	for line, err := range table.Rows() {
 		if line.Number <= table.Header.Number {
 			continue
@@ -112,6 +154,7 @@ func readResults(path string, isOwn bool, visit func(Row)) error {
 		if err != nil {
 			return fmt.Errorf("row %d: %w", line.Number, err)
 		}
+		row.left = parseDeparture(row.Outcome, line.Cell(left), line.Cell(final))
 		visit(row)
 	}
 	return nil

@@ -68,7 +68,9 @@ func (d direct) send(ctx context.Context, direction protocol.Direction, rows []*
 		batches.Go(func() error {
 			_, err := d.bridge.SendBatch(ctx, d.key, orders)
 			for _, row := range part {
-				row.mayBeSent = row.mayBeSent || !errors.Is(err, client.ErrRefused)
+				if !errors.Is(err, client.ErrRefused) {
+					row.mayBeSent, row.isOnlyForetold = true, false
+				}
 			}
 			if errors.Is(err, client.ErrTooLarge) && len(part) > 1 {
 				return d.send(ctx, direction, part, (len(part)+1)/2)

@@ -1,7 +1,7 @@
 // Package payroll pays the rows of a CSV file, each once. docs/payrolls.md is its manual.
 //
 // Only the ledger says what is paid: each row's reference is its payer's text reference there. So a run keeps no state that
-// a later run needs, except the record of its payer and its rows.
+// a later run needs, except the record of its payer, its rows, and which of them it saw leave.
 package payroll
 
 import (
@@ -65,7 +65,11 @@ type Row struct {
 	mayBeSent      bool      // a transaction, or a request that got no answer, may carry it
 	isPaidOpposite bool      // the payer has made this very payment in the other direction
 
-	carriedBy *transfer.MinBlock // the blocks at which a gateway saw its payment end
+	left           departure
+	landmarks      []landmark         // all that earlier runs gave it, on whichever deployment
+	isSeenFinal    bool               // this run has seen its payment final
+	isOnlyForetold bool               // this run has recorded its departure, and not yet sent it
+	carriedBy      *transfer.MinBlock // the blocks at which a gateway saw its payment end
 }
 
 // Outcome is the part of a row that changes.

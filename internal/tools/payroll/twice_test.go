@@ -182,7 +182,7 @@ func TestTheResultsKeepARemovedRowForAsLongAsItMayBePaid(t *testing.T) {
 		o.Halt(protocol.Ashgrove, false)
 		o.pay("BEN,6,b\n")
 		o.pay("BEN,6,b\n")
-		if results := string(must.Get(os.ReadFile(ResultsPath(o.Path)))); strings.Contains(results, ana) {
+		if results := string(must.Get(os.ReadFile(ResultsPath(o.Path)))); strings.Count(results, ana) != 1 || !strings.Contains(results, ana+",,earlier_payment") {
 			o.t.Errorf("the results are:\n%s", results)
 		}
 	})

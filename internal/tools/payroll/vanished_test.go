@@ -1,24 +1,177 @@
 package payroll
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
+	"regexp"
 	"testing"
+	"time"
 
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
+	"trestle.example/trestle/protocol"
 )
 
-// payAndLose pays a row. A reorg then removes its deposit, and the bridge is repaired.
-func (o *office) payAndLose(row string) {
+// fork returns a function that removes all later blocks of Ashgrove, with their transactions.
+func (o *office) fork() (reorg func()) {
 	var before uint64
 	o.With(func(w *audittest.World) { before = w.Ashgrove.Tip().Number })
-	o.pay(row)
-	o.expectSent(1)
+	return func() {
+		o.With(func(w *audittest.World) { w.Ashgrove.Reorg(int(w.Ashgrove.Tip().Number-before), false) })
+	}
+}
+
+func (o *office) repair() {
 	o.With(func(w *audittest.World) {
-		w.Ashgrove.Reorg(int(w.Ashgrove.Tip().Number-before), false)
 		w.Repair()
 		w.Resume()
 	})
+}
+
+// payAndLose pays a row. A reorg then removes its deposit, and the bridge is repaired.
+func (o *office) payAndLose(row string) {
+	reorg := o.fork()
+	o.pay(row)
+	o.expectSent(1)
+	reorg()
+	o.repair()
+}
+
+func TestEveryRunRemembersThatARowWasFinal(t *testing.T) {
+	for name, meanwhile := range map[string]func(*office){
+		"the same file":            func(*office) {},
+		"a copy in another folder": func(o *office) { o.Path = filepath.Join(o.t.TempDir(), "copy.csv") },
+		"a row that was taken out": func(o *office) {
+			o.pay("BEN,1,b\n")
+			o.pay("BEN,1,b\n")
+			o.Archive = o.t.TempDir()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inOffice(t, func(o *office) {
+				reorg := o.fork()
+				o.pay("ANA,5,a\n")
+				meanwhile(o)
+				reorg()
+				o.pay("ANA,5,a\n", Unknown)
+				o.repair()
+				o.pay("ANA,5,a\n", Unknown)
+				o.expectSent(0)
+			})
+		})
+	}
+}
+
+func TestARowThatBecameFinalOutsideTheFileIsRemembered(t *testing.T) {
+	inOffice(t, func(o *office) {
+		reorg := o.fork()
+		o.abandon("ANA,5,a\n")
+		o.Halt(protocol.Ashgrove, false)
+		time.Sleep(2 * time.Minute)
+		o.pay("BEN,1,b\n")
+		o.expectSent(2)
+		reorg()
+		o.repair()
+		o.pay("ANA,5,a\n", Unknown)
+	})
+}
+
+func TestARowThatNoRunSawOnTheLedgerIsNotResentAfterARepair(t *testing.T) {
+	inOffice(t, func(o *office) {
+		reorg := o.fork()
+		o.abandon("ANA,5,a\n")
+		o.Halt(protocol.Ashgrove, false)
+		time.Sleep(2 * time.Minute)
+		o.expectSent(1)
+		reorg()
+		o.repair()
+		o.pay("ANA,5,a\nBEN,1,b\n", Unknown, Paid)
+	})
+}
+
+func TestExpectedFailureARowWithoutAnyRecordIsNotResentAfterARepair(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.payAndLose("ANA,5,a\n")
+		o.Archive = o.t.TempDir()
+		must.NoError(o.t, os.Remove(ResultsPath(o.Path)))
+		var found error
+		if isPending(must.Get(o.plan("ANA,5,a\n")).Rows[0]) {
+			found = errors.New("the row would be paid again")
+		}
+		knownbug.Expect(o.t, "purse-6b", "paid again", found)
+	})
+}
+
+// sendUntil takes a run as far as the look at which its one row is as wanted.
+func (o *office) sendUntil(row string, isWanted func(*Row) bool) *Run {
+	run := must.Get(o.plan(row))
+	must.NoError(o.t, run.begin(o.ctx))
+	must.NoError(o.t, run.Route.offer(o.ctx, run.Payer.Direction, run.Rows))
+	for !isWanted(run.Rows[0]) {
+		time.Sleep(100 * time.Millisecond)
+		must.NoError(o.t, run.look(o.ctx, run.Rows))
+	}
+	must.NoError(o.t, run.save())
+	return run
+}
+
+func TestARunThatIsGoingDoesNotResendAFinalRow(t *testing.T) {
+	inOffice(t, func(o *office) {
+		reorg := o.fork()
+		run := o.sendUntil("ANA,5,a\n", func(row *Row) bool { return row.Result == Sent && row.isFinal })
+		reorg()
+		must.NoError(t, run.settle(o.ctx))
+		if got := run.Rows[0].Result; got != Unknown {
+			t.Errorf("the row is %s", got)
+		}
+		o.expectSent(0)
+	})
+}
+
+func TestARowLastSeenBeforeItWasFinalIsResentUnlessARepairFollowed(t *testing.T) {
+	for _, want := range []Result{Paid, Unknown} {
+		t.Run(string(want), func(t *testing.T) {
+			inOffice(t, func(o *office) {
+				o.payAndLose("BEN,1,b\n")
+				reorg := o.fork()
+				o.sendUntil("ANA,5,a\n", func(row *Row) bool { return row.Result == Sent && !row.isFinal })
+				if want == Unknown {
+					time.Sleep(2 * time.Minute)
+				}
+				if reorg(); want == Unknown {
+					o.repair()
+				}
+				o.Archive = o.t.TempDir()
+				must.NoError(o.t, os.Chtimes(ResultsPath(o.Path), time.Time{}, time.Now().AddDate(100, 0, 0)))
+				o.pay("ANA,5,a\n", want)
+			})
+		})
+	}
+}
+
+func TestResultsOfAnotherNetworkOrAnOlderReleaseCountOnlyAfterARepair(t *testing.T) {
+	for name, edit := range map[string][2]string{
+		"another network":  {`(block \d+) \w+`, "$1 0123456789abcdef"},
+		"an older release": {`(?m)(,[^,\n]*){3}$`, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inOffice(t, func(o *office) {
+				reorg := o.fork()
+				o.pay("ANA,5,a\n")
+				reorg()
+				o.Archive = o.t.TempDir()
+				results := string(must.Get(os.ReadFile(ResultsPath(o.Path))))
+				written(o.t, ResultsPath(o.Path), regexp.MustCompile(edit[0]).ReplaceAllString(results, edit[1]))
+				if got := must.Get(o.plan("ANA,5,a\n")).Rows[0].Result; got != Pending {
+					o.t.Errorf("the row is %s", got)
+				}
+				o.repair()
+				o.pay("ANA,5,a\n", Unknown)
+			})
+		})
+	}
 }
 
 func TestAPaidRowThatARepairedReorgRemovedIsNotPaidAgain(t *testing.T) {
