@@ -61,7 +61,11 @@ func decide[T any](ctx context.Context, q *Quorum, asked question[T]) (T, error)
 			}
 		}
 		late := func(got reply[T]) { <-settled; check(got) }
-		replies := poll[T]{ask: asked.ask, wait: orUntilJoined(ctx, q, waitForVotes(q, ballot, limit), &awaited, end), late: late, isAtHash: asked.isAtHash}.run(ctx, q)
+		wait := orUntilJoined(ctx, q, waitForVotes(q, ballot, limit), &awaited, end)
+		replies, areFresh := asked.count(ctx, q, poll[T]{ask: asked.ask, wait: wait, late: late, isAtHash: asked.isAtHash})
+		if areFresh {
+			ballot = ballotOf(asked.key) // It remembers each node's first answer.
+		}
 		same, reverts, served := commonest(replies, ballot), those(replies, IsRevert), those(replies, isServed)
 		mayJoin = len(served) > 0 && len(those(replies, asked.lacks)) > 0
 		if len(served) > 0 {

@@ -101,3 +101,42 @@ func TestANodeThatHangsAfterAnnouncingABlockIsNotWaitedFor(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+// Bug check-20. A replica reads its next blocks without At. The first node has a new branch, or lies.
+func TestASilentNodeCostsLittleWhenAReorgSplitsTheOthersForAMoment(t *testing.T) {
+	for name, c := range map[string]struct {
+		third, secondFollows time.Duration
+		branch               byte
+		most                 time.Duration
+	}{
+		"the second follows":                   {never, 140 * time.Millisecond, 1, time.Second / 2},
+		"the first lies and the third is slow": {3 * time.Second, never, 0, 3 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			second := &fake{branch: 1, joinsAt: began.Add(c.secondFollows)}
+			q := ethrpc.AsIfDialled(quorumOf(&fake{branch: 1}, second, &fake{delay: c.third}))
+			logs, err := q.Logs(t.Context(), ethereum.FilterQuery{FromBlock: big.NewInt(950), ToBlock: big.NewInt(950)})
+			if took := time.Since(began); err != nil || len(logs) != 1 || logs[0].BlockHash != blockOf(c.branch, 950).Hash || took > c.most {
+				t.Errorf("if %s, it gives %v and %v after %s", name, logs, err, took)
+			}
+			time.Sleep(time.Minute)
+			if asked := second.logQueries.Load(); asked > 5 {
+				t.Errorf("if %s, a node is asked %d times", name, asked)
+			}
+		})
+	}
+}
+
+// Some kinds of node forget a block that they have replaced.
+func TestASilentNodeCostsLittleWhenTheOthersForgetABlockInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		q := ethrpc.AsIfDialled(quorumOf(&fake{branch: 1}, &fake{branch: 1, joinsAt: began.Add(140 * time.Millisecond)}, &fake{delay: never}))
+		_, err := q.Call(t.Context(), ethereum.CallMsg{}, trueBlock(950).Hash)
+		if took := time.Since(began); !hasReason(err, ethrpc.TooFew) || took > time.Second/2 {
+			t.Errorf("it gives %v after %s", err, took)
+		}
+		time.Sleep(time.Minute)
+	})
+}
