@@ -13,6 +13,6 @@ Test: go test -C lab ./sim -count 1 -run '^TestSeedsThatOnceFailed$/^(910008645|
 | 920007770 | A claim waited out a halt of 25 hours, after which its lane had room | Daily room that came back explains `NothingToClaim` |
 | 920018551 | After a shorter branch, a large release in flight no longer fitted the next block, so a smaller one was sent behind it. The block came late, and the large one took the room. Waiting would have delayed the small one | That explains `NothingDelivered` at the Vault |
 
-A second reader confirmed the first three, and had the first narrowed to a claim that left less room than planned.
+A second reader confirmed the first three, and had the first narrowed to a claim that left less room than planned. Another confirmed the last two, but that of `NothingToClaim` should still be narrowed to the claimed lane.
 
 **Cost.** None.

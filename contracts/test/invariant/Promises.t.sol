@@ -224,7 +224,14 @@ contract WindDownTest is Promises {
     }
 
     function afterInvariant() public override {
-        if (!windingDown || robbed || !isSound()) recover(true);
+        if (!windingDown) recover(true);
+        // Few runs would reach these by chance. True deposits expire during the timelock, so only a forged one is live.
+        while (reached["moved in a wind-down"] == 0) moveOn(0);
+        for (uint256 i; i < 4; i++) {
+            steal(0);
+        }
+        assertAllKept();
+        if (robbed || !isSound()) recover(true);
         (uint256 due, uint256 before, uint256 transfersBefore) = (share(allClaims()), held, transfers.length);
         for (uint256 index = draw(0, USERS - 1); supply >= USERS * UNIT; index = draw(0, USERS - 1)) {
             uint256 amount = Math.min(accounts[user(index)].tokens, MAX_AMOUNT);
