@@ -294,8 +294,8 @@ func parseLinked(log *types.Log) (link LoggedLink, tags []TaggedPayment, _ error
 }
 
 // CutChain ends the key's chain with a link that no batch names, so that no batch which was made before can run any more,
-// whoever holds it. It returns that link once it is final. It works while the bridge is paused.
-func (c *Client) CutChain(ctx context.Context, key Key, side protocol.Side) (end ChainEnd, _ error) {
+// whoever holds it. It returns that link once it is final. It works while the bridge is paused, and logs any notes.
+func (c *Client) CutChain(ctx context.Context, key Key, side protocol.Side, notes ...byte) (end ChainEnd, _ error) {
 	id, isOurs := NewLink(LinkHash{}).ID, map[LinkHash]bool{}
 	_, _, err := c.ensure(ctx, c.source(side.Outbound()), key, idempotentCall{
 		done: func(at *view) (_ bool, err error) {
@@ -306,7 +306,7 @@ func (c *Client) CutChain(ctx context.Context, key Key, side protocol.Side) (end
 			link := Link{end.Hash, id}
 			isOurs[link.Hash()] = true
 			state, err := at.state(ctx)
-			return step{Call: link.bare(state, key.Address(), nil)}, err
+			return step{Call: link.bare(state, key.Address(), notes)}, err
 		},
 		final: func(at *view) (bool, error) {
 			final, err := at.deepestFinal(ctx)

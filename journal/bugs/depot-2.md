@@ -7,7 +7,7 @@ Test: go test ./internal/services/gateway/recovery -run 'TheTransferOfItsReplace
 
 **Cause.** No ledger recorded a failure or a cancellation, so the recovery guessed from the reference.
 
-**Fix.** The link that an end waits for logs a note of it, as in [yard-12b](yard-12b.md). An order that is being cancelled, or has been replaced, gets one too. A recovery ends such payments as they had ended, and so does a repeat of a lost one.
+**Fix.** The link that an end waits for logs a note of it, as in [yard-12b](yard-12b.md). An order that is being cancelled gets one too. A recovery ends such payments as they had ended, and so does a repeat of a lost one.
 
 **Test.** Both fail without the notes. The original case now passes.
 

@@ -9,7 +9,7 @@ Test: go test ./internal/services/gateway/recovery -run TestALostOrderIsTakenUnd
 
 **Fix.** It also has 8 bytes of the order's digest, and a recovery stores it under both. Another key gets `reference_in_use`, as it did before the loss.
 
-**What it left** is in the open [depot-8c](depot-8c.md).
+**What it left** is in [depot-8c](depot-8c.md).
 
 **Test.** It fails without the fix.
 

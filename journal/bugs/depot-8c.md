@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 Test: go test ./internal/services/gateway/recovery -run TestALostOrderKeepsItsTransferThoughItIsSignedAgain
 
 # An order that is signed again after a recovery takes the transfer of the lost one
@@ -7,8 +7,14 @@ Test: go test ./internal/services/gateway/recovery -run TestALostOrderKeepsItsTr
 
 **How it shows.** The database loses a paid order. Before it is sent again, its customer signs the same transfer and reference anew, under a new key. That one `succeeded`, and the lost one comes back as `failed`, with `reference_used`. Money moves once.
 
-**Cause.** The new order has another digest, and no note names a reference.
+**Cause.** The gateway gave a transfer to the first order that named its reference, and no note names a reference.
 
-**Fix left to try.** Note a hash of the sender and the reference, and let the new order wait as in [upgrade-2b](upgrade-2b.md). Notes are public and references can be guessed, so the hash needs a secret that outlives the database. Without one it shows whose orders failed.
+**Fix.** No note or secret is needed, since the paying transaction has the signature and the deadline of the order that it carried out. For the retention after a recovery, an order takes a transfer only if
+that transaction has it, or a rival that has ended without the transfer. Any other stays `queued` until the lost one is back. The notes that said "replaced", and the recovery's guess from them, are gone.
 
-**Until then.** Send the old requests first.
+**What is left.** The gateway may show an order as `succeeded` whose twin somebody else submitted. If the database is lost in the minute before that twin fails, the recovery gives the transfer to the twin, as the ledger does.
+
+**Test.** It fails without the fix, for each form of order, after one loss and after two. `TestAnOldCopyGivesNoOrderTheTransferOfItsReplacement` now expects an order that had not ended to wait for its replacement.
+
+**Cost.** One `eth_getTransactionByHash` for each paying transaction in that time. An order waits out the retention if its sender paid the reference in a call of her own, or if the nodes do not find the transaction.
+An order that stops being deferred needs no second note, which saves about 840 gas.

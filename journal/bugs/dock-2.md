@@ -1,5 +1,5 @@
 Status: fixed
-Test: go test ./internal/services/gateway/store -run TestTheNoteOfAReplacedOrderFollowsIt
+Test: go test ./internal/services/gateway/recovery -run TestAReplacedOrderThatWasPaidKeepsItsTransfer
 
 # A recovery failed an order that had succeeded
 
@@ -7,8 +7,8 @@ Test: go test ./internal/services/gateway/store -run TestTheNoteOfAReplacedOrder
 
 **Cause.** The first order's note still said that it was replaced. That note also stood for a cancellation, which nobody had asked for.
 
-**Fix.** An order is noted again whenever it stops being deferred, or its replacement ends unpaid. A note says separately whether the order is replaced and whether it is being cancelled.
+**Fix.** No note says that an order is replaced. The paying transaction shows which order it had, as in [depot-8c](depot-8c.md). An earlier fix noted the order again, which left [ledge-1](ledge-1.md).
 
-**Test.** Four of its five cases fail without the fix. The original case now passes.
+**Test.** It fails without the fix. The original case passes.
 
-**Cost.** One more note, of about 520 gas, each time that an order stops being deferred. The numbers of the fates have changed; no release logs them.
+**Cost.** That of depot-8c.

@@ -7,9 +7,9 @@ Test: go test ./internal/services/gateway/recovery -run TestAReplacedOrderLeaves
 
 **Cause.** Only a stored rival kept an order from adopting a transfer. Its note was not read.
 
-**Fix.** An order that is noted as replaced stays `queued` while its reference has paid. It fails once the replacement is back and has the transfer. It is not failed sooner, since [it may be the one that was paid](dock-2.md):
-it gets the transfer if the replacement ends unpaid, or is not sent again within the retention.
+**Fix.** An order stays `queued` while its reference has paid in a transaction that did not have it ([depot-8c](depot-8c.md)). It fails once the replacement is back and has the transfer.
+It gets the transfer if the replacement is not sent again within the retention.
 
 **Test.** All three cases fail without the fix.
 
-**Cost.** That wait, and up to three more queries for a plan with paid orders in the retention after a recovery.
+**Cost.** That wait.

@@ -73,6 +73,28 @@ func (l *ledger) checkCut(ctx context.Context) error {
 	return err
 }
 
+// noteEnds moves the cut to links that log what the recovery has cancelled, which would otherwise not outlive the database.
+func (l *ledger) noteEnds(ctx context.Context) error {
+	for after := int64(0); ; {
+		notes, last, err := l.Store.UnnotedEnds(ctx, after)
+		if err != nil || len(notes) == 0 {
+			return err
+		}
+		if err := l.checkCut(ctx); err != nil {
+			return err
+		}
+		l.say("%s: logging the cancellations, and waiting until that is final.", l.name)
+		to := l.at
+		if to.Cut, err = l.Client.CutChain(ctx, l.Key, l.side, notes...); err != nil {
+			return fmt.Errorf("%s: %w", l.name, err)
+		}
+		if err := l.save(ctx, to, nil, nil); err != nil {
+			return err
+		}
+		after = last
+	}
+}
+
 func (l *ledger) listUnsettled(ctx context.Context) error {
 	l.unsettled, l.after = map[client.LinkHash]int64{}, l.at.Cut.Block
 	for number := int64(0); ; {

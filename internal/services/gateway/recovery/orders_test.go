@@ -79,8 +79,13 @@ func TestAnOldCopyGivesNoOrderTheTransferOfItsReplacement(t *testing.T) {
 
 				p = w.StartSponsor(w.T, backup, nil)
 				must.Get(w.recoverWith(p.Store, recovery.Config{}))
-				p.Await(payments.Failed, "reference_used", first...)
+				if time.Sleep(2 * time.Minute); hasEnded {
+					p.Await(payments.Failed, "reference_used", first...)
+				} else {
+					p.Await(payments.Queued, store.Cancelling, first...)
+				}
 				pay(p, second)
+				p.Await(payments.Failed, "reference_used", first...)
 				p.ExpectHolds(shop, dollar, 0)
 			})
 		})

@@ -58,7 +58,7 @@ func Run(ctx context.Context, config Config) error {
 		err = errors.Join(ledgers[0].checkCut(ctx), ledgers[1].checkCut(ctx))
 	}
 	if err == nil {
-		err = config.review(ctx, say)
+		err = config.review(ctx, ledgers[store.Witness])
 	}
 	if err == nil {
 		err = config.Store.EndRecovery(ctx, [...]store.Recovery{ledgers[0].at, ledgers[1].at})

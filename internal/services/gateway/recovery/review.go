@@ -24,7 +24,8 @@ var ErrUnreviewed = errors.New("the gateway still answers 503, because the queue
 	"that was lost; run this command again with --cancel FILE for those that must not be paid, and with --pay-queued for the rest")
 
 // review brings the payments that the database takes to be unpaid in line with what the ledgers and the operator know.
-func (c Config) review(ctx context.Context, say func(format string, args ...any)) error {
+func (c Config) review(ctx context.Context, witness *ledger) error {
+	say := witness.say
 	for _, status := range []payments.Status{payments.Failed, payments.Cancelled} {
 		if err := c.each(ctx, status, func(p payments.Payment, found store.Finding) error {
 			if found == store.Made {
@@ -64,7 +65,7 @@ func (c Config) review(ctx context.Context, say func(format string, args ...any)
 		if isListed {
 			cancelled++
 		}
-		if isListed || found == store.Withheld || found == store.WithheldAndReplaced {
+		if isListed || found == store.Withheld {
 			return c.Store.CancelRecovered(ctx, store.IDOf(p.IdempotencyKey))
 		}
 		if left++; !c.PayQueued {
@@ -76,6 +77,9 @@ func (c Config) review(ctx context.Context, say func(format string, args ...any)
 		return err
 	}
 	if len(unwanted) > 0 {
+		if err := witness.noteEnds(ctx); err != nil {
+			return err
+		}
 		say("Cancelled %d payments. %d of the keys name no payment that is queued and unpaid.", cancelled, len(unwanted)-cancelled)
 	}
 	if left > 0 && !c.PayQueued {
@@ -115,7 +119,7 @@ func (c Config) findOrders(ctx context.Context, shown []payments.Payment, findin
 	group.SetLimit(lookUpsAtOnce)
 	noted := maps.Clone(findings)
 	for i := range shown {
-		if p := &shown[i]; p.Sponsored && noted[p.IdempotencyKey] != store.Ended {
+		if p := &shown[i]; p.Sponsored && noted[p.IdempotencyKey] != store.Ended && noted[p.IdempotencyKey] != store.Withheld {
 			group.Go(func() error {
 				order, err := c.Store.Order(ctx, store.IDOf(p.IdempotencyKey))
 				if err != nil {
@@ -135,9 +139,6 @@ func (c Config) findOrders(ctx context.Context, shown []payments.Payment, findin
 				}
 				if paid := found.Uses[0].Payment; paid != nil && paid.To == p.Recipient && paid.Amount == p.Amount && !paid.Instant {
 					findings[p.IdempotencyKey] = store.Made
-					if was := noted[p.IdempotencyKey]; was == store.Replaced || was == store.WithheldAndReplaced {
-						findings[p.IdempotencyKey] = store.Ended
-					}
 				}
 				return nil
 			})

@@ -1,8 +1,8 @@
 package recovery_test
 
 import (
+	"context"
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -11,7 +11,6 @@ import (
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
-	"trestle.example/trestle/internal/testrig/knownbug"
 )
 
 // signedTwice returns two orders for one transfer, under two keys.
@@ -93,17 +92,60 @@ func TestALostOrderIsTakenUnderNoOtherKey(t *testing.T) {
 }
 
 func TestALostOrderKeepsItsTransferThoughItIsSignedAgain(t *testing.T) {
+	for name, losses := range map[string]int{"after one loss": 1, "after two": 2} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w world) {
+				lost, again := w.orders(1, time.Hour), w.orders(1, 2*time.Hour)
+				for i := range again {
+					again[i].Key += " again"
+				}
+				p := w.StartSponsor(w.T, w.TempDir(), nil)
+				pay(p, lost)
+				for range losses {
+					p.Kill()
+					p = w.StartSponsor(w.T, w.TempDir(), nil)
+					must.Get(w.recover(p.Store))
+					p.Accept(again...)
+					p.Await(payments.Queued, store.OrderRefused, again...)
+					time.Sleep(10 * time.Second)
+				}
+				pay(p, lost)
+				p.Await(payments.Failed, "reference_used", again...)
+				p.ExpectHolds(shop, 2*dollar, dollar)
+			})
+		})
+	}
+}
+
+func holdAll(_ context.Context, asked []payments.Candidate) (decisions []payments.Decision, _ error) {
+	for _, c := range asked {
+		decisions = append(decisions, payments.Decision{ID: c.ID, Action: payments.Hold})
+	}
+	return decisions, nil
+}
+
+// No gateway runs when it is paid, so no note can say so.
+func TestAReplacedOrderThatWasPaidKeepsItsTransfer(t *testing.T) {
 	inWorld(t, func(w world) {
-		lost, again := w.signedTwice()
-		p := w.StartSponsor(w.T, w.loseAndRecover(lost), nil)
-		must.Get(p.Store.Accept(w.Context(), again))
+		first, second := w.signedTwice()
+		live, backup := w.backUpQueued(first)
+		db := w.OpenStore(w.T, live)
+		must.Get(db.Cancel(w.Context(), store.IDOf(first[0].Key)))
+		db.Close()
+		p := w.StartSponsor(w.T, live, holdAll)
+		p.Accept(second...)
+		p.Await(payments.Queued, "screening_hold", second...)
 		time.Sleep(10 * time.Second)
-		p.Accept(lost...)
+		p.Kill()
+		c, _ := w.Connect()
+		defer c.Close()
+		must.Get(c.Submit(w.Context(), gatewaytest.Treasury, *first[0].Request.Order))
 		time.Sleep(time.Minute)
-		var found error
-		if got := must.Get(p.Store.Get(w.Context(), store.IDOf(lost[0].Key))); got.Status != payments.Succeeded {
-			found = fmt.Errorf("the order that had succeeded is %s, %s", got.Status, got.Reason.Code)
-		}
-		knownbug.Expect(w, "depot-8c", "failed, reference_used", found)
+
+		p = w.StartSponsor(w.T, backup, nil)
+		must.Get(w.recover(p.Store))
+		p.Accept(second...)
+		p.Await(payments.Succeeded, "", first...)
+		p.Await(payments.Failed, "reference_used", second...)
 	})
 }

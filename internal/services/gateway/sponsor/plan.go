@@ -19,9 +19,9 @@ const longestDeferral = time.Minute
 
 var forSending = payments.Reason{Code: "cannot_send", Message: "Batches of orders cannot be sent, for example for lack of gas. The gateway's log says why."}
 
-var forReplacement = payments.Reason{
+var forLostOrder = payments.Reason{
 	Code:    store.OrderRefused,
-	Message: "Its reference has made this transfer, perhaps for a later order that the database has lost. Send that request again.",
+	Message: "Its reference has made this transfer, perhaps for another order, which the database has lost. Send that request again.",
 }
 
 // Plan implements dispatch.Carrier.
@@ -47,14 +47,15 @@ func (c *Carrier) Plan(ctx context.Context, _ store.Route, queued []store.Paymen
 		plan.Batches = append(plan.Batches, store.Batch{Route: c.route, After: height, Members: members})
 	}
 	var paid []store.Payment
+	var paidOffers []*client.Offer
 	for i, o := range offers {
 		if o.Err != nil {
 			plan.Verdicts = append(plan.Verdicts, verdictOn(&queued[i], o))
 		} else if o.IsPaid() {
-			paid = append(paid, queued[i])
+			paid, paidOffers = append(paid, queued[i]), append(paidOffers, o)
 		}
 	}
-	err = c.adopt(ctx, &plan, paid)
+	err = c.adopt(ctx, &plan, paid, paidOffers)
 	return plan, err
 }
 
@@ -67,7 +68,7 @@ func memberOf(p *store.Payment) store.Member {
 }
 
 // adopt adds a batch for the orders that the ledger has paid already. Where a sender has signed one transfer twice, only one payment gets it.
-func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.Payment) error {
+func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.Payment, offers []*client.Offer) error {
 	if len(paid) == 0 {
 		return nil
 	}
@@ -75,7 +76,7 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 	if err != nil {
 		return err
 	}
-	awaiting, err := c.store.AwaitingReplacement(ctx, paid)
+	awaiting, err := c.awaitingLost(ctx, paid, offers)
 	if err != nil {
 		return err
 	}
@@ -90,7 +91,7 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 			reason := payments.Reason{Code: string(client.ReferenceUsed), Message: fmt.Sprintf("Its reference has made this transfer for another order, %v.", by.ShownID())}
 			plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: reason})
 		} else if awaiting[p.Seq] {
-			reason := forReplacement
+			reason := forLostOrder
 			if store.IsWithheld(p.Deferral) {
 				reason.Code = p.Deferral.Code
 			}
@@ -103,6 +104,20 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 		plan.Batches = append(plan.Batches, store.Batch{Route: c.route, IsCarried: true, Members: members})
 	}
 	return nil
+}
+
+// awaitingLost reports, by Seq, which of some paid orders must leave their transfers to lost payments, which may have been shown as succeeded.
+func (c *Carrier) awaitingLost(ctx context.Context, paid []store.Payment, offers []*client.Offer) (map[int64]bool, error) {
+	proofs, err := c.store.Proofs(ctx, paid)
+	if err != nil || proofs == nil {
+		return nil, err
+	}
+	isProved, err := c.sponsor.MadeBy(ctx, offers, func(o *client.Offer) []client.Authorization { return proofs[o.ID] })
+	awaiting := map[int64]bool{}
+	for i, o := range offers {
+		awaiting[o.ID] = !isProved[i]
+	}
+	return awaiting, err
 }
 
 // verdictOn defers or ends an order that Judge has put in no batch. One that runs out of time keeps the reason for which it was not sent.

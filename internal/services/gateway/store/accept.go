@@ -115,7 +115,6 @@ func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 			if err := t.restoreFate(c); err != nil {
 				return err
 			}
-			t.noteDeferred(earlier.claimants.rivalsOf(c.Payment, c.claim))
 			if earlier.byID[c.ID] = c.Payment; c.claim != (claim{}) {
 				earlier.claimants[c.claim] = append(earlier.claimants[c.claim], c.Payment)
 			}
@@ -135,15 +134,6 @@ func (t *session) restoreFate(c *candidate) error {
 	verdict := c.was.verdict(c.Seq, timeOf(t.now))
 	c.Deferral = verdict.Reason
 	return t.judge([]Verdict{verdict})
-}
-
-// noteDeferred asks for notes of the rivals of a payment that begins or ends. They tell an old database whose a transfer is.
-func (t *session) noteDeferred(rivals []Payment) {
-	for _, seq := range seqsOf(rivals) {
-		if t.slot(seq).stage == deferred {
-			t.noteAgain(seq)
-		}
-	}
 }
 
 // answerRepeat answers a candidate whose key has been used, and reports whether it has.
@@ -168,7 +158,7 @@ func (t *session) answerRepeat(c *candidate, earlier *precedents) bool {
 // checkClaim lets a recalled request pass, as it did once, unless that would send an order which another key has taken since.
 func (t *session) checkClaim(c *candidate, all claimants) error {
 	for _, holder := range all.rivalsOf(c.Payment, c.claim) {
-		if t.keepsOut(holder, c.Payment) && (!c.isRecalled || c.was.maySend() && isSameOrder(holder, c.Payment)) {
+		if t.keepsOut(holder, c.Payment) && (!c.isRecalled || c.was == wasAccepted && isSameOrder(holder, c.Payment)) {
 			return fmt.Errorf("%w: %v", ErrReferenceInUse, holder.ShownID())
 		}
 	}

@@ -196,8 +196,6 @@ const (
 	KeyUsed          // Another payment was made under its key.
 	Ended            // It failed, or was cancelled.
 	Withheld         // It is an order that was being cancelled.
-	Replaced         // It is an order whose reference a later one was given.
-	WithheldAndReplaced
 )
 
 // Findings returns what a recovery has found of each of some payments, by its key.
@@ -216,9 +214,7 @@ func (s *Store) Findings(ctx context.Context, shown []payments.Payment) (map[str
 		findings := map[string]Finding{}
 		for _, p := range stored {
 			if n, isNoted := notes.of(p); isNoted && n.isOf(p) {
-				findings[p.Key] = [...]Finding{
-					wasCancelling: Withheld, wasReplaced: Replaced, wasCancellingAndReplaced: WithheldAndReplaced, wasCancelled: Ended,
-				}[min(n.fate(), wasCancelled)]
+				findings[p.Key] = [...]Finding{wasCancelling: Withheld, wasCancelled: Ended}[min(n.fate(), wasCancelled)]
 			}
 			if f, isFound := made.find(p.likeness()); isFound && f.isLike(p.likeness()) {
 				findings[p.Key] = Made

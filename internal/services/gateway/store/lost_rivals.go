@@ -3,10 +3,11 @@ package store
 import (
 	"context"
 	"fmt"
-	"slices"
+
+	"trestle.example/trestle/client"
 )
 
-// Notes stand in for the rivals that a database has lost, until their requests are sent again.
+// Notes and the ledgers stand in for the rivals that a database has lost, until their requests are sent again.
 
 // checkOrder refuses an order that a lost request had under another key.
 func (all notesByID) checkOrder(c *candidate) error {
@@ -19,10 +20,10 @@ func (all notesByID) checkOrder(c *candidate) error {
 	return nil
 }
 
-// AwaitingReplacement reports, by Seq, which of some orders a lost one has replaced, and may have been paid in place of.
-// That holds until the replacement is back and has ended unpaid, or has had the retention to come back.
-func (s *Store) AwaitingReplacement(ctx context.Context, orders []Payment) (map[int64]bool, error) {
-	return reading(ctx, s, func(t *session) (map[int64]bool, error) {
+// Proofs returns nil unless a lost payment may still come back for the transfer of one of some orders. It then gives, by Seq, the signed
+// orders whose transfer each may take: its own, and those of its rivals that have ended without it.
+func (s *Store) Proofs(ctx context.Context, orders []Payment) (map[int64][]client.Authorization, error) {
+	return reading(ctx, s, func(t *session) (map[int64][]client.Authorization, error) {
 		if t.state.RecoveredAt == 0 {
 			return nil, nil
 		}
@@ -30,19 +31,15 @@ func (s *Store) AwaitingReplacement(ctx context.Context, orders []Payment) (map[
 		if err != nil {
 			return nil, err
 		}
-		all := slices.Clone(orders)
-		for _, others := range rivals {
-			all = append(all, others...)
-		}
-		notes, err := notesOf(t, all...)
-		awaiting := map[int64]bool{}
+		proofs := map[int64][]client.Authorization{}
 		for _, p := range orders {
-			n, _ := notes.of(p)
-			awaiting[p.Seq] = n.fate().isReplaced() && !slices.ContainsFunc(rivals[p.Seq], func(rival Payment) bool {
-				theirs, isNoted := notes.of(rival)
-				return t.slot(rival.Seq).stage.isUnpaid() && isNoted && theirs.fate() < wasReplaced
-			})
+			proofs[p.Seq] = []client.Authorization{*p.Request.Order}
+			for _, rival := range rivals[p.Seq] {
+				if rival.Request.Order != nil && t.slot(rival.Seq).stage.isUnpaid() {
+					proofs[p.Seq] = append(proofs[p.Seq], *rival.Request.Order)
+				}
+			}
 		}
-		return awaiting, err
+		return proofs, nil
 	})
 }

@@ -94,22 +94,19 @@ func (all notesByID) recall(c *candidate) bool {
 // verdict brings a queued payment back to a fate other than wasAccepted.
 func (was fate) verdict(seq int64, now time.Time) Verdict {
 	v := Verdict{Seq: seq, Reason: payments.Reason{Code: Cancelling}}
-	later := now.Add(time.Minute) // An order that replaced it may be sent again meanwhile.
 	switch was {
 	case wasFailed:
 		v.Reason = payments.Reason{Code: "reason_lost", Message: "It failed before the database lost data, which had the reason."}
 	case wasSupplanted:
 		v.Reason = payments.Reason{Code: string(client.ReferenceUsed), Message: "Its reference was used or cancelled before the database lost data."}
-	case wasCancelling, wasCancellingAndReplaced:
-		v.Reason.Message, v.Until = notSent, later
-	case wasReplaced:
-		v.Reason, v.Until = payments.Reason{Code: OrderRefused, Message: "It could not be sent, and was signed again, before the database lost data."}, later
+	case wasCancelling:
+		v.Reason.Message, v.Until = notSent, now
 	case wasAccepted, wasCancelled:
 	}
 	return v
 }
 
-// EndRecovered ends a queued payment for which Findings gives Ended, or a replaced order whose reference has paid.
+// EndRecovered ends a queued payment for which Findings gives Ended.
 func (s *Store) EndRecovered(ctx context.Context, id ID) error {
 	return s.write(ctx, func(t *session) error {
 		p, _, err := t.get(id)
@@ -120,10 +117,7 @@ func (s *Store) EndRecovered(ctx context.Context, id ID) error {
 		if err != nil {
 			return err
 		}
-		was := wasSupplanted
-		if n, _ := notes.of(p); n.fate() >= wasCancelled {
-			was = n.fate()
-		}
-		return t.judge([]Verdict{was.verdict(p.Seq, timeOf(t.now))})
+		n, _ := notes.of(p)
+		return t.judge([]Verdict{n.fate().verdict(p.Seq, timeOf(t.now))})
 	})
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
@@ -36,39 +35,6 @@ func TestAnEndOfAnEarlierReleaseOutlivesALoss(t *testing.T) {
 		empty.accept(deposit("old"))
 		f.equal(empty.get("old").Status, payments.Cancelled)
 	})
-}
-
-func TestTheNoteOfAReplacedOrderFollowsIt(t *testing.T) {
-	for name, c := range map[string]struct {
-		then        func(f *fixture, first Batch)
-		want        Finding
-		isCancelled bool
-	}{
-		"waiting":   {func(*fixture, Batch) {}, Replaced, false},
-		"cancelled": {func(f *fixture, _ Batch) { ok(f.Cancel(f.Context(), IDOf("first"))) }, WithheldAndReplaced, true},
-		"sent":      {func(f *fixture, first Batch) { f.is(f.trySeal(first), nil) }, NotFound, false},
-		"requeued":  {func(f *fixture, _ Batch) { f.is(f.term.Requeue(f.Context(), []int64{1}), nil) }, NotFound, false},
-		"left over": {func(f *fixture, _ Batch) { f.judge(Verdict{Seq: 2, Reason: payments.Reason{Code: OrderExpired}}) }, NotFound, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			onBoth(t, func(f *fixture) {
-				f.RequireWitness()
-				first := order("first")
-				f.accept(first)
-				planned := f.plan(SponsoredBurns, 1)
-				f.judge(Verdict{Seq: 1, Reason: payments.Reason{Code: string(client.FundsShort)}, Until: time.Now()})
-				f.is(f.accept(signedAgain(first, "second"))[0].Err, nil)
-				logged := f.sealEmpty().Notes
-				c.then(f, planned)
-
-				empty := f.afterLoss(logged)
-				empty.accept(first)
-				shown := empty.get("first")
-				f.equal(shown.Reason.Code == Cancelling, c.isCancelled)
-				f.equal(ok(empty.Findings(f.Context(), []payments.Payment{shown}))["first"], c.want)
-			})
-		})
-	}
 }
 
 func TestLostRequestsWithOneReferenceComeBackInAnyOrder(t *testing.T) {

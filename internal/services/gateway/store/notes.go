@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"trestle.example/trestle/client"
@@ -23,8 +24,6 @@ type fate byte
 const (
 	wasAccepted   fate = iota
 	wasCancelling      // It is an order that will not be sent.
-	wasReplaced        // It is an order that was not being sent, and another has its reference.
-	wasCancellingAndReplaced
 	wasCancelled
 	wasFailed
 	wasSupplanted // It failed because its reference is used.
@@ -32,10 +31,6 @@ const (
 	// withKeysID is added for a payment without HasOwnID.
 	withKeysID = 0x80
 )
-
-func (was fate) maySend() bool { return was == wasAccepted || was == wasReplaced }
-
-func (was fate) isReplaced() bool { return was == wasReplaced || was == wasCancellingAndReplaced }
 
 func noteOf(p Payment, was fate) note {
 	if !p.HasOwnID {
@@ -98,6 +93,23 @@ func (t *session) takeNotes(batch int64) (notes []byte, err error) {
 	if seqs = slices.Concat(seqs, orders); err != nil || len(seqs) == 0 {
 		return nil, err
 	}
+	return t.notesFor(seqs)
+}
+
+// UnnotedEnds returns, for one batch, the notes of the first ends after a Seq that wait for one, and the last of their Seqs.
+func (s *Store) UnnotedEnds(ctx context.Context, after int64) (notes []byte, last int64, err error) {
+	err = s.read(ctx, func(t *session) error {
+		seqs, err := column[int64](t, "SELECT seq FROM gateway_unwitnessed WHERE batch = 0 AND seq > $1 ORDER BY seq LIMIT $2", after, mostNotes)
+		if err == nil && len(seqs) > 0 {
+			last = seqs[len(seqs)-1]
+			notes, err = t.notesFor(seqs)
+		}
+		return err
+	})
+	return notes, last, err
+}
+
+func (t *session) notesFor(seqs []int64) (notes []byte, _ error) {
 	stored, err := t.payments(seqs)
 	if err != nil {
 		return nil, err
@@ -151,31 +163,15 @@ func (t *session) fates(stored []Payment) (map[int64]fate, error) {
 		return nil, nil
 	}
 	reasons, err := t.reasons(seqsOf(judged))
-	if err != nil {
-		return nil, err
-	}
-	rivals, err := t.rivals(judged, mapped(judged, t.store.claimOf))
 	fates := map[int64]fate{}
 	for _, seq := range seqsOf(judged) {
-		at, code := t.slot(seq).stage, reasons[seq].Code
-		if at.isUnpaid() {
-			t.noteDeferred(rivals[seq]) // It no longer replaces them.
-		}
-		isReplaced := slices.ContainsFunc(rivals[seq], func(rival Payment) bool {
-			other := t.slot(rival.Seq)
-			return other.batch != 0 || rival.Seq > seq && !other.stage.isUnpaid()
-		})
-		switch {
+		switch at, code := t.slot(seq).stage, reasons[seq].Code; {
 		case at == cancelled:
 			fates[seq] = wasCancelled
 		case at == failed && code == string(client.ReferenceUsed):
 			fates[seq] = wasSupplanted
 		case at == failed:
 			fates[seq] = wasFailed
-		case isReplaced && code == Cancelling:
-			fates[seq] = wasCancellingAndReplaced
-		case isReplaced:
-			fates[seq] = wasReplaced
 		case code == Cancelling:
 			fates[seq] = wasCancelling
 		}

@@ -70,7 +70,7 @@ func (term *Term) Requeue(ctx context.Context, seqs []int64) error {
 				moved = append(moved, seq)
 			}
 		}
-		t.endDeferrals(moved)
+		t.deleteVerdicts(moved)
 		return err
 	})
 }
@@ -122,13 +122,8 @@ func (t *session) undefer(batches []Batch) error {
 			}
 		}
 	}
-	t.endDeferrals(seqs)
-	return err
-}
-
-func (t *session) endDeferrals(seqs []int64) {
 	t.deleteVerdicts(seqs)
-	t.noteAgain(seqs...) // An order's note may say that it was replaced.
+	return err
 }
 
 func (t *session) deleteVerdicts(seqs []int64) {

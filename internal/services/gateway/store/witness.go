@@ -82,19 +82,6 @@ func (t *session) hold(rows ...row) bool {
 	return isHeld
 }
 
-// noteAgain asks for new notes of those of some payments that are orders. Their slots must be loaded.
-func (t *session) noteAgain(seqs ...int64) {
-	var rows []row
-	for _, seq := range seqs {
-		if t.slot(seq).route >= SponsoredDeposits {
-			rows = append(rows, t.heldRow(seq, nil))
-		}
-	}
-	if len(rows) > 0 {
-		t.hold(rows...)
-	}
-}
-
 // noteLink records that a batch has a link of the Witness, and gives it its notes.
 func (t *session) noteLink(number int64, b *Batch) (err error) {
 	t.state.Unwitnessed.Since = 0
