@@ -80,6 +80,10 @@ func (a *Ancestry) link(ctx context.Context, node Client, tagged, block Header) 
 			var err error
 			count := min(width, number-to.Number)
 			if isOffBranch { // The last ones were of no use.
+				// If a reorg is why, the rest would take two round trips a block, for a block that no longer matters.
+				if err = holds(ctx, node, block); err != nil {
+					return err
+				}
 				count = 1
 			}
 			if next, isOffBranch, err = a.read(ctx, node, number, hash, count); err != nil {

@@ -110,6 +110,29 @@ func TestALinkGoesOnAfterAFaultAndIsNotReadAgain(t *testing.T) {
 	}
 }
 
+// An orphaned branch can be read only by hash, a block at a time.
+func TestALinkEndsOnceAReorgHasTakenItsBlock(t *testing.T) {
+	t.Parallel()
+	for name, reorg := range map[string]func(*mixer){
+		"a branch as long": func(m *mixer) { m.tamper = func(h *ethrpc.Header) error { *h = blockOn(1, h.Number); return nil } },
+		"a shorter branch": func(m *mixer) { m.head, m.tamper = 40, nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := &mixer{head: 1000, tagged: blockOn(0, 30)}
+			node.tamper = func(h *ethrpc.Header) error {
+				if h.Number == 998 {
+					reorg(node)
+				}
+				return nil
+			}
+			_, err := new(ethrpc.Ancestry).TagsOn(node, blockOn(0, 1000), 0).HeaderByTag(t.Context(), "safe")
+			if !errors.Is(err, ethrpc.ErrCannotTell) || node.requests.Load() > 12 {
+				t.Errorf("after %d requests: %v", node.requests.Load(), err)
+			}
+		})
+	}
+}
+
 func TestOneNodesTagOfAnotherBranchChangesNothing(t *testing.T) {
 	t.Parallel()
 	node := func(branch byte, tagged uint64) *mixer { return &mixer{head: 90, tagged: blockOn(branch, tagged)} }
