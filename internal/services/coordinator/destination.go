@@ -133,6 +133,10 @@ func (r *Relayer) adopt(head ethrpc.Header, status bridge.Status, included uint6
 	if status.HasSlot() && head.Number > r.head.Number {
 		r.failover.skip(head.Number - r.head.Number - 1)
 	}
+	if !status.HasSlot() && head.Parent != r.head.Hash && head.Number <= r.head.Number+1 {
+		// Another branch can have the same nonce and cursors, and a token that is paused.
+		r.simulateNext, r.failedAt = true, head.Hash
+	}
 	before := r.status
 	r.head, r.status, r.sendAgainAt = head, status, time.Time{}
 	r.quietSince, r.startedAt = now, cmp.Or(r.startedAt, now)

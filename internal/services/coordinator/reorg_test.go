@@ -89,3 +89,18 @@ func TestALongerBranchDoesNotWaitForItsTipsToBeConfirmed(t *testing.T) {
 		t.Errorf("it is still at block %d, with error %v", w.relayer.head.Number, err)
 	}
 }
+
+// The new branch has the same nonce and cursors, so only a simulation shows that the token is paused on it.
+func TestNoFeeIsRaisedAfterAReorgThatPausesTheToken(t *testing.T) {
+	w := newWorld(t, protocol.Payouts, false)
+	w.mineSigned(1, small)
+	w.expect("0: [1 0 0]")
+
+	w.destination.MarketTip = 5 * w.lastTip().Int64()
+	w.destination.Revert = errors.New("execution reverted: the token is paused")
+	w.destination.Rewind(1)
+	w.destination.Mine()
+	if err := w.step(); !errors.Is(err, errWouldRevert) || len(w.destination.Sent) != 1 {
+		t.Errorf("it has sent %d transactions, and says %v", len(w.destination.Sent), err)
+	}
+}
