@@ -69,13 +69,16 @@ type changes struct {
 	delay int64
 	// revived means that a reorg moved the batch to before the deadline of a deposit that had expired when it was planned.
 	revived bool
+	// claimed is the lane of a claim. cameTooLate means that the claim would have succeeded where it ran, at the planned time.
+	claimed     int
+	cameTooLate bool
 }
 
 // checkRevert accepts an honest coordinator's reverted batch only if the batch was right for what the coordinator
 // had been shown, and the chain shows an event since then that causes exactly this error.
 func (o *oracle) checkRevert(l *ledger, in *block, r receipt) {
 	p, name := o.plans[r.tx.hash], errorName(r.Err)
-	c := l.changesSince(p, in, r.tx)
+	c, before := l.changesSince(p, in, r.tx)
 
 	// A coordinator plans for the caps' room in the next block, whose time it estimates from the last blocks.
 	var err error
@@ -92,6 +95,10 @@ func (o *oracle) checkRevert(l *ledger, in *block, r receipt) {
 	c.undermined, c.sentEarly = o.undermined, p.isDistant && len(p.ahead) > 0
 	c.sentByClock = p.isByClock && c.planned.Consumed().Total() < o.plans[p.ahead[len(p.ahead)-1].hash].final
 	c.revived = c.reorged && l.anyExpired(c.found, in.Time, uint64(int64(in.Time)-c.delay))
+	if r.tx.isClaim() {
+		before.Time = uint64(int64(in.Time) - c.delay)
+		c.claimed, c.cameTooLate = r.tx.claimedLane(), c.delay > 0 && l.apply(before.Header, before.state, r.tx).Err == nil
+	}
 	c.warned = c.tokenPaused && !p.unsimulated && o.hasSeenTokenPause(l, p, r.tx.from)
 	// A batch in flight may be doomed by something that happened after it was sent, and take those behind it along.
 	// Nor can the Slot say who will hold the blocks after the next.
@@ -181,11 +188,10 @@ const earlyBlock = "an early block"
 
 // causeOf names the change that explains a contract error, or returns "" if none does.
 func (c changes) causeOf(errorName string) string {
-	var behind, beyond, lessRoom, moreDailyRoom, forked bool
+	var behind, beyond, lessRoom, forked bool
 	for lane := range protocol.Lanes {
 		planned, found := c.planned.Cursors[lane], c.found.Cursors[lane]
 		behind, beyond = behind || found.Count < planned.Count, beyond || found.Count > planned.Count
-		moreDailyRoom = moreDailyRoom || c.found.Allowance.DailyRoom[lane] > c.planned.Allowance.DailyRoom[lane]
 		forked = forked || found.Hash != planned.Hash
 		lessRoom = lessRoom || c.found.Room(lane) < c.planned.Room(lane) || c.found.Allowance.BurstRoom[lane] < c.planned.Allowance.BurstRoom[lane]
 	}
@@ -217,8 +223,9 @@ func (c changes) causeOf(errorName string) string {
 		return cmp.Or(c.race(), when(c.isLate, "a late block"), c.haste())
 	case "ReservedTooSoon":
 		return c.race()
-	case "NothingToClaim":
-		return cmp.Or(c.race(), when(c.outclaimed, "another claim"), when(moreDailyRoom && c.delay > 0, "daily room that came back"))
+	case "NothingToClaim": // Room plays no part in it, and nor do the other lanes. A claim can grow only in its first hour.
+		isServed := c.found.Cursors[c.claimed].Count > c.planned.Cursors[c.claimed].Count
+		return cmp.Or(when(isServed || c.reorged, c.race()), when(c.outclaimed, "another claim"), when(c.cameTooLate, "a late block"))
 	case "ShortDeliveryTooSoon": // The batch did less than planned, or missed its turn, or another has spent the ration.
 		return cmp.Or(
 			c.race(), when(lessRoom && c.delay < 0, earlyBlock), when(c.isLate && c.hadTurn, "a late block"),
@@ -260,8 +267,9 @@ func when(condition bool, cause string) string {
 	return ""
 }
 
-// changesSince reads the chain from a plan's view up to the batch, which is in block in.
-func (l *ledger) changesSince(p plan, in *block, batch *transaction) (c changes) {
+// changesSince reads the chain from a plan's view up to the batch, which is in block in. It also returns the ledger just before the batch.
+func (l *ledger) changesSince(p plan, in *block, batch *transaction) (changes, *block) {
+	var c changes
 	fork := p.view
 	for !isOn(l.chain()[:in.Number], fork) {
 		fork, c.reorged = l.blocks[fork.Parent], true
@@ -276,8 +284,7 @@ func (l *ledger) changesSince(p plan, in *block, batch *transaction) (c changes)
 				l.apply(before.Header, before.state, r.tx)
 			}
 			if r.Err == nil && r.tx.isClaim() && r.tx.from != batch.from {
-				const laneAt = 4 + 31
-				c.outclaimed = c.outclaimed || !batch.isClaim() || r.tx.data[laneAt] == batch.data[laneAt]
+				c.outclaimed = c.outclaimed || !batch.isClaim() || r.tx.claimedLane() == batch.claimedLane()
 			}
 			if !r.delivered(l) {
 				continue
@@ -292,7 +299,7 @@ func (l *ledger) changesSince(p plan, in *block, batch *transaction) (c changes)
 	}
 	c.found, c.pipelineBroken = l.statusAt(before), landed < len(p.ahead)
 	c.tokenPaused, c.hadTurn = l.isTokenPaused(before), l.turnOf(batch.from, p.view) > 0
-	return c
+	return c, before
 }
 
 // rehearse runs a plan in the block after its view, or in a block for each batch if the inbox takes only one.
@@ -337,6 +344,8 @@ func (tx *transaction) isReservation() bool { return bytes.Equal(tx.data, slot.P
 func (tx *transaction) isClaim() bool {
 	return bytes.HasPrefix(tx.data, bridge.PackClaimRoom(0, bridge.Attestation{})[:4])
 }
+
+func (tx *transaction) claimedLane() int { return int(tx.data[4+31]) }
 
 // scratch is a block with a copy of another's state, which the oracle may change.
 func (l *ledger) scratch(on *block, header ethrpc.Header) *block {
