@@ -17,8 +17,8 @@ const (
 	capWarningDivisor = 5
 	// suspicionHold keeps a suspicion's alert up for long enough that somebody sees it.
 	suspicionHold = 15 * time.Minute
-	// A monitor is falling behind if one step takes longer than maxStepTime, or if the review has had a backlog for
-	// longer than maxReviewBacklog.
+	// A monitor is falling behind if one step or one read of a head takes longer than maxStepTime, or if the review has had a
+	// backlog for longer than maxReviewBacklog.
 	maxStepTime      = 5 * time.Second
 	slowStepHold     = time.Minute
 	maxReviewBacklog = 10 * time.Minute
@@ -86,6 +86,8 @@ func (m *Monitor) Alerts(now time.Time) (alerts []Alert) {
 		}
 		if m.slowStep.holds(now) {
 			fire(FallingBehind, "%s", m.slowStep.Text)
+		} else if w.slowRead.holds(now) {
+			fire(FallingBehind, "%s", w.slowRead.Text)
 		} else if backlog := now.Sub(w.review.startedAt); !w.review.startedAt.IsZero() && backlog > maxReviewBacklog {
 			fire(FallingBehind, "The review of the %s's past deliveries has been behind for %s. It is at block %d of %d.",
 				contract, backlog.Round(time.Minute), w.bookmark.Reviewed, w.head.Number)

@@ -12,6 +12,7 @@ const maxHeadWait = 3 * time.Second
 // headRead is one look at a ledger's head. Like an errand it works on a copy, so that it can outlast its step.
 type headRead struct {
 	next  follower
+	began time.Time
 	ended func() bool // Until then the fields are the reader's.
 
 	update    headUpdate
@@ -50,6 +51,10 @@ func (m *Monitor) readHeads(ctx context.Context, now time.Time) (updates [2]head
 		if !read.ended() {
 			return fmt.Errorf("the %s node has not answered within %s", w.side, maxHeadWait)
 		}
+		if took := now.Sub(read.began); took > maxStepTime {
+			text := fmt.Sprintf("A read of %s's head took %s, so a pause could be as late.", w.side, took.Round(time.Second))
+			w.slowRead = Warning{text, now.Add(slowStepHold)}
+		}
 		if w.reading, w.reachable = nil, read.reachable; read.err == nil {
 			updates[w.side] = read.update
 			w.adopt(&read.next, read.update, now)
@@ -60,7 +65,7 @@ func (m *Monitor) readHeads(ctx context.Context, now time.Time) (updates [2]head
 }
 
 func (m *Monitor) beginRead(ctx context.Context, w *watcher, now time.Time) *headRead {
-	read := &headRead{next: *w.follower}
+	read := &headRead{next: *w.follower, began: now}
 	read.ended = m.errands.awaitAtMost(maxHeadWait, func() { read.run(ctx, now) })
 	return read
 }

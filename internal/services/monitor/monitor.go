@@ -69,6 +69,7 @@ type watcher struct {
 	schedule    scheduleAlert
 	suspicion   Warning
 	clockBehind Warning
+	slowRead    Warning
 }
 
 // New returns a monitor that has read nothing yet. It reads ledgers[side], and ignores the files and URLs in config.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
@@ -55,7 +56,7 @@ type pauser struct {
 	submitter *txmgr.Submitter
 	opening   *big.Int // the first bid's tip
 	bidding
-	underWay *lateBid
+	underWay []*lateBid // oldest first, and all made from the present bidding
 	nudgedAt time.Time
 	nudger   *txmgr.Submitter // Only the errand of a nudge uses it.
 
@@ -83,7 +84,6 @@ type lateBid struct {
 	err    error
 	ended  func() bool // Until then the fields above are the bidder's.
 	cancel context.CancelFunc
-	isVoid bool
 }
 
 func newPauser(follower *follower, key keys.Key, tipGwei uint64) *pauser {
@@ -95,28 +95,38 @@ func newPauser(follower *follower, key keys.Key, tipGwei uint64) *pauser {
 
 // reset forgets the current attempt to pause.
 func (p *pauser) reset() {
-	if p.bidding = (bidding{}); p.underWay != nil {
-		p.underWay.isVoid = true
-		p.underWay.cancel()
+	p.bidding = bidding{}
+	p.cancelBids()
+}
+
+func (p *pauser) cancelBids() {
+	for _, b := range p.underWay {
+		b.cancel()
 	}
+	p.underWay = nil
 }
 
 // submit sends the pause, and sends it again every second, because a node may lose its mempool.
-// SECURITY: a node that hangs on it must not keep the other ledger's pause from being sent again.
+// SECURITY: a request that hangs must hold up neither the next bid nor the other ledger's. It is not cut short either, since the
+// node may be that slow to answer any.
 func (p *pauser) submit(ctx context.Context, errands *errands, now time.Time) error {
 	err := p.collect()
 	head := p.follower.head
 	passedOver := p.tip != nil && blockOf(head).Time.After(p.bidAt)
-	if p.underWay == nil && (passedOver || !now.Before(p.nextAt)) {
+	if isFirst := len(p.underWay) == 0; (isFirst && passedOver) || !now.Before(p.nextAt) {
 		p.nextAt = now.Add(resendEvery)
-		if passedOver || p.tip == nil {
-			p.bidAt = now
-		}
 		b := &lateBid{next: *p}
-		b.next.follower = new(*p.follower)
+		b.next.follower, b.next.submitter = new(*p.follower), new(*p.submitter)
+		if passedOver || p.tip == nil {
+			b.next.bidAt = now
+		}
+		var wait time.Duration
+		if isFirst {
+			wait = resendEvery
+		}
 		ctx, b.cancel = context.WithCancel(ctx)
-		b.ended = errands.awaitAtMost(resendEvery, func() { b.err = b.next.bid(ctx, head, now, passedOver) })
-		p.underWay = b
+		b.ended = errands.awaitAtMost(wait, func() { b.err = b.next.bid(ctx, head, now, passedOver) })
+		p.underWay = append(p.underWay, b)
 		err = cmp.Or(err, p.collect())
 	}
 	if err != nil {
@@ -125,17 +135,15 @@ func (p *pauser) submit(ctx context.Context, errands *errands, now time.Time) er
 	return nil
 }
 
-// collect takes the outcome of the last bid, if that has ended.
+// collect goes on from the first bid that the node has taken, or else from the oldest once that has failed.
 func (p *pauser) collect() error {
-	b := p.underWay
-	if b == nil || !b.ended() {
+	i := slices.IndexFunc(p.underWay, func(b *lateBid) bool { return b.ended() && b.err == nil })
+	if i < 0 && (len(p.underWay) == 0 || !p.underWay[0].ended()) {
 		return nil
 	}
-	b.cancel()
-	if p.underWay = nil; b.isVoid {
-		return nil
-	}
-	p.bidding, p.gas, p.balance = b.next.bidding, b.next.gas, cmp.Or(b.next.balance, p.balance)
+	b := p.underWay[max(i, 0)]
+	p.cancelBids()
+	p.bidding, p.submitter, p.gas, p.balance = b.next.bidding, b.next.submitter, b.next.gas, cmp.Or(b.next.balance, p.balance)
 	return b.err
 }
 

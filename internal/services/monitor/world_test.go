@@ -61,6 +61,7 @@ type world struct {
 
 	isLimited [2]atomic.Bool // the nodes of an overlapped monitor
 	sends     [2]sendFaults
+	callDelay [2]atomic.Int64
 
 	config     monitor.Config
 	monitor    *monitor.Monitor // nil while it is down
