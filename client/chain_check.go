@@ -81,7 +81,7 @@ func (ch *Chain) Check(ctx context.Context, orders []Order, options CheckOptions
 		}
 	}
 	if options.Reserve += valueOf(pending); len(orders) > 0 {
-		checked.Verdicts, err = ch.judge(ctx, at, orders, texts, options)
+		checked.Verdicts, err = ch.judge(ctx, at, orders, texts, options, pending...)
 	}
 	return checked, err
 }
@@ -106,7 +106,8 @@ func (ch *Chain) look(ctx context.Context) (_ *view, pending []*openBatch, _ err
 	return at, open[done:], err
 }
 
-func (ch *Chain) judge(ctx context.Context, at *view, orders []Order, texts map[int]claim, options CheckOptions) ([]Verdict, error) {
+// judge counts the orders of some batches ahead against the caps.
+func (ch *Chain) judge(ctx context.Context, at *view, orders []Order, texts map[int]claim, options CheckOptions, ahead ...*openBatch) ([]Verdict, error) {
 	from := ch.key.Address()
 	found, err := ch.conditionsFor(ctx, at, orders, options.Instant)
 	if err != nil {
@@ -117,6 +118,11 @@ func (ch *Chain) judge(ctx context.Context, at *view, orders []Order, texts map[
 	}
 	j := judgement{conditions: found, from: from, isInstant: options.Instant, left: found.funds[from].balance}
 	j.left -= min(j.left, options.Reserve)
+	for _, b := range ahead {
+		for i := 0; i < len(b.Orders) && at.side == protocol.Ashgrove; i++ {
+			j.takeRoom(b.Orders[i].Amount)
+		}
+	}
 	if options.Instant && found.mintStop == bridge.NotAMinter {
 		found.mintStop = "" // An instant payment neither mints nor burns.
 	}
@@ -189,10 +195,16 @@ func (j *judgement) admit(order Order) (Obstacle, error) {
 		if err := j.checkQueue([]Order{order}); err != nil {
 			return CapsFull, err
 		}
-		j.queue.InFlight[j.outbox.Limits().LaneOf(order.Amount)] += order.Amount
+		j.takeRoom(order.Amount)
 	}
 	j.left -= order.Amount
 	return "", nil
+}
+
+// takeRoom counts a transfer that is in no block yet as in flight.
+func (c *conditions) takeRoom(amount protocol.Amount) {
+	limits := c.outbox.Limits()
+	c.queue.InFlight[limits.LaneOf(min(amount, limits.Max()))] += amount
 }
 
 // checkAlone makes the checks that no other order affects. Its Obstacle counts only with an error.

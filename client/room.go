@@ -21,14 +21,10 @@ func (r *capRoom) take(s *submission) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	count := func(amount protocol.Amount) {
-		limits := r.found.outbox.Limits()
-		r.found.queue.InFlight[limits.LaneOf(min(amount, limits.Max()))] += amount
-	}
 	if r.found == nil {
 		r.found = new(*s.found)
 		for _, amount := range r.ahead {
-			count(amount)
+			r.found.takeRoom(amount)
 		}
 	}
 	for _, o := range s.open() {
@@ -39,7 +35,7 @@ func (r *capRoom) take(s *submission) {
 			o.refusal, o.obstacle = r.found.dated(err), CapsFull
 		} else {
 			o.hasRoom = true
-			count(o.Amount)
+			r.found.takeRoom(o.Amount)
 		}
 	}
 }

@@ -22,7 +22,7 @@ type span struct {
 	batches          []int64
 }
 
-// open ends the span at one time on both ledgers, so that no payment is delivered in it and sent after it.
+// open ends the span at one time on both ledgers.
 func (b *Books) open(ctx context.Context, period transfer.Period) (s span, err error) {
 	if s.kept, err = b.Store.Books(ctx); err != nil {
 		return s, err
@@ -73,9 +73,9 @@ func (b *Books) checkStillKept(ctx context.Context, s *span) error {
 	return checkKept(s.Period, kept.EntriesFrom, "sums", "statement_retention")
 }
 
-// has reports whether a payment was on its way at any time in the span.
+// has reports whether a payment was on its way at any time in the span. If its end is stamped before its sending, both count with the sending.
 func (s *span) has(m store.Movement) bool {
-	hasEndedBefore := m.Status.Ended() && m.EndedIn <= s.opening[m.EndsOn()].Number
+	hasEndedBefore := s.wasSentEarlier(m) && m.Status.Ended() && m.EndedIn <= s.opening[m.EndsOn()].Number
 	return m.SentIn <= s.closing[m.Route.Source()].Number && !hasEndedBefore
 }
 

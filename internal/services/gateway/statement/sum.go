@@ -28,9 +28,7 @@ func (b *Books) Statement(ctx context.Context, period transfer.Period) (payments
 			return payments.Statement{}, err
 		}
 		for _, e := range entries {
-			if s.has(e.Movement) {
-				s.count(e, flows[kindOf(e.Movement)], &own)
-			}
+			s.count(e, flows[kindOf(e.Movement)], &own)
 		}
 	}
 	for _, side := range protocol.Sides {
@@ -41,22 +39,29 @@ func (b *Books) Statement(ctx context.Context, period transfer.Period) (payments
 	return made, b.checkStillKept(ctx, &s)
 }
 
-// count adds an entry to its flow, and to the treasury's books if it moved the treasury's money.
+// count adds an entry to its flow if the span has it, and to the treasury's books if it moved the treasury's money in the span.
 func (s *span) count(e store.Entry, flow *payments.Flow, own *[len(protocol.Sides)]transfer.Book) {
 	isFromTreasury := e.Route != store.SponsoredDeposits && e.Route != store.SponsoredBurns
+	paysTreasury := e.Status == payments.Succeeded && e.IsToTreasury || e.Status == payments.Refunded && isFromTreasury
+	if side := e.EndsOn(); paysTreasury && s.opening[side].Number < e.EndedIn && e.EndedIn <= s.closing[side].Number {
+		own[side].Received.Add(e.Total)
+		own[side].Loss += e.Loss
+	}
+	if !s.has(e.Movement) {
+		return
+	}
 	if s.wasSentEarlier(e.Movement) {
 		flow.InFlightBefore.Add(e.Total)
 	} else if flow.Sent.Add(e.Total); isFromTreasury {
 		own[e.Route.Source()].Sent.Add(e.Total)
 	}
-	var paysTreasury bool
 	switch s.outcomeOf(e.Movement) {
 	case payments.WasDelivered:
 		flow.Delivered.Add(e.Total)
-		flow.Loss, paysTreasury = flow.Loss+e.Loss, e.IsToTreasury
+		flow.Loss += e.Loss
 	case payments.WasRefunded:
 		flow.Refunded.Add(e.Total)
-		flow.Loss, paysTreasury = flow.Loss+e.Loss, isFromTreasury
+		flow.Loss += e.Loss
 	case payments.WasVoided:
 		flow.Voided.Add(e.Total)
 	case payments.StillOwed:
@@ -64,10 +69,6 @@ func (s *span) count(e store.Entry, flow *payments.Flow, own *[len(protocol.Side
 		flow.InFlight.Add(e.Total)
 	default:
 		flow.InFlight.Add(e.Total)
-	}
-	if book := &own[e.EndsOn()]; paysTreasury {
-		book.Received.Add(e.Total)
-		book.Loss += e.Loss
 	}
 }
 

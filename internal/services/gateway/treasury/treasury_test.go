@@ -196,3 +196,19 @@ func TestAnOrderThatTheTreasuryDidNotSignCannotSpendItsMoney(t *testing.T) {
 		p.ExpectHolds(suspect, 0, 0)
 	})
 }
+
+func TestDepositsThatAreInNoBlockYetCountAgainstTheCaps(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		caps := bridge.PackCaps(protocol.CapLimits{Daily: 500_000 * dollar, Burst: 1 << 50, Refill: time.Hour})
+		l.Submit(protocol.Brindle, evmtest.Tx{From: audittest.Admin, To: l.Deployment.Brindle.Inbox, Data: bridge.Inbox.PackLowerCaps(caps)})
+		setBalance(l, protocol.Ashgrove, 1_000_000*dollar)
+		p := l.StartPayer(t, t.TempDir(), 0)
+		payOne(p, "approval", store.Deposits)
+		l.Halt(protocol.Ashgrove, true)
+		both := some("large", 2, store.Deposits, shop, 240_000*dollar)
+		p.Accept(both[0])
+		p.Await(payments.Sending, "", both[0])
+		p.Accept(both[1])
+		p.Await(payments.Queued, "caps_full", both[1])
+	})
+}

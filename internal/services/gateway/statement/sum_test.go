@@ -1,0 +1,31 @@
+package statement
+
+import (
+	"testing"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/transfer"
+)
+
+// A reorg or a catch-up can stamp a release before its burn.
+func TestAPayoutThatIsReleasedInAnEarlierPeriodCountsOnce(t *testing.T) {
+	one := transfer.Total{Count: 1, Amount: 40}
+	payout := store.Entry{Movement: store.Movement{Route: store.Burns, IsToTreasury: true, Status: payments.Succeeded, SentIn: 15, EndedIn: 5}, Total: one}
+	for i, want := range []struct {
+		flow           payments.Flow
+		paid, received transfer.Total
+	}{{received: one}, {flow: payments.Flow{Sent: one, Delivered: one}, paid: one}, {}} {
+		opening, closing := transfer.Block{Number: uint64(10 * i)}, transfer.Block{Number: uint64(10*i + 10)}
+		s := span{opening: [...]transfer.Block{opening, opening}, closing: [...]transfer.Block{closing, closing}}
+		var flow payments.Flow
+		var own [2]transfer.Book
+		s.count(payout, &flow, &own)
+		if paid, received := own[payout.Route.Source()].Sent, own[payout.EndsOn()].Received; flow != want.flow || paid != want.paid || received != want.received {
+			t.Errorf("period %d has %+v, has paid %v and has received %v", i, flow, paid, received)
+		}
+		if hasLine := s.has(payout.Movement); hasLine != (want.paid == one) {
+			t.Errorf("whether period %d has its line: %t", i, hasLine)
+		}
+	}
+}
