@@ -91,7 +91,7 @@ func (q *queue) step(term context.Context, again service.Wake) error {
 		q.metrics.screeningFailures.Inc()
 	}
 	q.noteFitness(asked)
-	if q.suspects.offer(term, asked.suspects); q.fresh == nil {
+	if q.suspects.takeIn(term, asked); q.fresh == nil {
 		if err := q.recallSuspects(ctx); err != nil {
 			return err
 		}

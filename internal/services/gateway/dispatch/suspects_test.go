@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/dispatch"
 	"trestle.example/trestle/internal/testrig/knownbug"
@@ -59,11 +60,11 @@ func TestAPaymentAmidHundredsOnWhichTheHookTimesOutGetsItsOwnAnswer(t *testing.T
 	})
 }
 
-// hookWithWorkers has 20. It takes a second for any list but the empty one, in order of arrival, and finishes requests whose callers have left.
+// hookWithWorkers takes a second for any list but the empty one, in order of arrival, and finishes requests whose callers have left.
 // It fails those lists while its vendor is down.
-func hookWithWorkers(vendorIsBack time.Time) dispatch.Screener {
+func hookWithWorkers(workers int, vendorIsBack time.Time) dispatch.Screener {
 	var mu sync.Mutex
-	freeAt := slices.Repeat([]time.Time{time.Now()}, 20)
+	freeAt := slices.Repeat([]time.Time{time.Now()}, workers)
 	return func(ctx context.Context, candidates []payments.Candidate) ([]payments.Decision, error) {
 		if len(candidates) > 0 && time.Now().Before(vendorIsBack) {
 			return nil, errors.New("the vendor is down")
@@ -101,44 +102,46 @@ func hangingUntil(end time.Time, hook dispatch.Screener) dispatch.Screener {
 	}
 }
 
-// payAfterFault has 600 payments meet a hook's fault, and returns an error if they hold up a later one.
-func (w *world) payAfterFault(hook dispatch.Screener) (err error) {
+// fault is that of a hook with some workers, which at first fails or hangs.
+type fault struct {
+	workers          int
+	errors, timeouts time.Duration
+	hidesQueue       bool
+}
+
+// payAfter has 600 payments meet a fault, and returns an error if they hold up a later one. If not, all must succeed within a minute.
+func (w *world) payAfter(f fault) error {
 	ids := w.accept(slices.Repeat([]payments.Request{instant("")}, 600)...)
-	w.screen = hook
+	if w.screen = hangingUntil(time.Now().Add(f.timeouts), hookWithWorkers(f.workers, time.Now().Add(f.errors))); f.hidesQueue {
+		w.screen = withEmptyListsFirst(w.screen)
+	}
 	w.start("a")
-	time.Sleep(15 * time.Second)
+	time.Sleep(max(f.errors, f.timeouts, 8*time.Second) + 7*time.Second)
 	later := w.accept(instant(""))
 	if time.Sleep(10 * time.Second); w.get(later[0]).Status == payments.Queued {
-		err = errors.New("a later payment is still queued")
+		return errors.New("a later payment is still queued")
 	}
-	time.Sleep(30 * time.Second)
-	w.await(90*time.Second, payments.Succeeded, "", append(ids, later...)...)
-	return err
+	w.await(time.Minute, payments.Succeeded, "", append(ids, later...)...)
+	return nil
 }
 
 func TestAHookWithFewWorkersIsNotSwampedAfterAShortFault(t *testing.T) {
-	failing := func() dispatch.Screener { return hookWithWorkers(time.Now().Add(time.Second)) }
-	for name, hook := range map[string]func() dispatch.Screener{
-		"errors":                                 failing,
-		"errors, and empty lists need no worker": func() dispatch.Screener { return withEmptyListsFirst(failing()) },
-		"timeouts":                               hookThatHangsAtFirst,
+	for name, f := range map[string]fault{
+		"errors":                                   {workers: 20, errors: time.Second},
+		"errors, and empty lists need no worker":   {workers: 20, errors: time.Second, hidesQueue: true},
+		"errors, and two workers":                  {workers: 2, errors: 3 * time.Second},
+		"timeouts":                                 {workers: 20, timeouts: 8 * time.Second},
+		"timeouts, and empty lists need no worker": {workers: 20, timeouts: 8 * time.Second, hidesQueue: true},
+		"longer timeouts, and two workers":         {workers: 2, timeouts: 20 * time.Second, hidesQueue: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			inWorld(t, func(w *world) {
-				if err := w.payAfterFault(hook()); err != nil {
-					w.Fatal(err)
-				}
-			})
+			inWorld(t, func(w *world) { must.NoError(w, w.payAfter(f)) })
 		})
 	}
 }
 
-func hookThatHangsAtFirst() dispatch.Screener {
-	return hangingUntil(time.Now().Add(8*time.Second), hookWithWorkers(time.Now()))
-}
-
-func TestAHookThatHidesItsQueueIsNotSwampedAfterTimeouts(t *testing.T) {
+func TestAHookThatComesBackAmidLoneRequestsIsNotSwamped(t *testing.T) {
 	inWorld(t, func(w *world) {
-		knownbug.Expect(w, "dock-1b", "still queued", w.payAfterFault(withEmptyListsFirst(hookThatHangsAtFirst())))
+		knownbug.Expect(w, "dock-1c", "still queued", w.payAfter(fault{workers: 2, timeouts: 12 * time.Second, hidesQueue: true}))
 	})
 }
