@@ -55,12 +55,12 @@ func (c *Client) Authorize(ctx context.Context, key Key, order Order, validFor t
 	if err != nil {
 		return Authorization{}, err
 	} else if at == nil {
-		return Authorization{Order: order, From: account.Account}, nil
+		return Authorization{Order: order.asSigned(), From: account.Account}, nil
 	}
 
 	state, _ := at.state(ctx) // findUnpaid has read it.
 	a := newAuthorization(p, at.head, state, validFor)
-	if err = c.preflight(ctx, at, a.From, order); err == nil {
+	if err = c.preflight(ctx, at, p); err == nil {
 		_, err = c.checkOwnAddress(ctx, at, account, a.From, order)
 	}
 	if spender := at.spender(state); err == nil && spender != (common.Address{}) {
@@ -118,7 +118,7 @@ func (c *Client) Submit(ctx context.Context, payer Key, a Authorization) (Sent, 
 	if err := a.validate(c.deployment); err != nil {
 		return Sent{}, err
 	}
-	return c.sendOnce(ctx, payer, &payment{from: a.From, orders: []Order{a.Order}}, func(at *view, state ledgerState) (step, error) {
+	return c.sendOnce(ctx, payer, &payment{from: a.From, orders: []Order{a.Order}, isSigned: true}, func(at *view, state ledgerState) (step, error) {
 		next := c.authorizedStep(a)
 		next.isSponsored = true
 		return next, cmp.Or(a.checkBridge(at, state), c.checkOwnOrder(payer, a, state))
@@ -150,7 +150,7 @@ func newAuthorization(p *payment, head ethrpc.Header, state ledgerState, validFo
 	// The contract checks the block time, but that jumps to the present when a halted ledger resumes.
 	validBefore := max(int64(head.Time), time.Now().Unix()) + int64(validFor/time.Second)
 	return Authorization{
-		Order: p.orders[0], From: p.from, ValidBefore: uint64(validBefore), Bridge: state.Contracts.Endpoint, Batches: oldBatchesOf(p.found),
+		Order: p.orders[0].asSigned(), From: p.from, ValidBefore: uint64(validBefore), Bridge: state.Contracts.Endpoint, Batches: oldBatchesOf(p.found),
 	}
 }
 

@@ -34,13 +34,17 @@ type conditions struct {
 
 // preflight refuses valid orders of one direction that would revert now, or that would end in a refund or a debt. It
 // reads the source at the block where they were found unpaid, so that an earlier attempt's success cannot cause a refusal.
-func (c *Client) preflight(ctx context.Context, source *view, from common.Address, orders ...Order) error {
+func (c *Client) preflight(ctx context.Context, source *view, p *payment) error {
+	from, orders := p.from, p.orders
 	found, err := c.conditionsAt(ctx, source, []common.Address{from}, orders)
 	if err == nil && found.isGateway {
 		err = found.destination.checkNotPaidInstantly(ctx, from, orders)
 	}
 	if err == nil {
 		err = found.judge(from, orders...)
+	}
+	if err == nil && !p.isSigned {
+		err = found.checkNotLost(ctx, from, orders)
 	}
 	if err == nil && len(orders) == 1 && c.config.Quoted != nil {
 		c.config.Quoted(found.quote(from, orders[0]))

@@ -62,6 +62,7 @@ type endpoint struct {
 	cacheDir                   string
 	oldBatches, hearsayBatches memo[common.Address, version1.Batches]
 	expired                    expiredPayments
+	lost                       memo[lostKey, Lost]
 	signedBurns                recentMemos[common.Hash, logged] // by block
 	lastStatus                 atomic.Pointer[bridge.Status]    // only for its permanent contracts
 	sendState

@@ -296,7 +296,7 @@ func TestAWindDownShowsWhatEachPayoutReallySent(t *testing.T) {
 	if got := must.Get(c.Quote(t.Context(), protocol.Payouts, 8*dollar)); !got.Fits || *got.PaidOut != 2*dollar {
 		t.Errorf("a burn's quote is %+v", got)
 	}
-	err := c.preflight(t.Context(), must.Get(c.ashgrove.look(t.Context())), sender, Deposit(other, dollar, "r"))
+	err := c.preflight(t.Context(), must.Get(c.ashgrove.look(t.Context())), &payment{from: sender, orders: []Order{Deposit(other, dollar, "r")}})
 	if !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), "winding down") {
 		t.Errorf("a deposit gave %v", err)
 	}

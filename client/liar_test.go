@@ -108,8 +108,8 @@ func TestOneBadNodeOfThreeNeitherChangesNorPreventsAnAnswer(t *testing.T) {
 			note(c.QuoteOrder(ctx, creditor, order))
 			source := must.Get(c.ashgrove.look(ctx))
 			note(c.LookUp(ctx, protocol.Deposits, sender, ReferenceOf(order), Text("unused")))
-			note(c.preflight(ctx, source, sender, order) == nil, nil)
-			note(errors.Is(c.preflight(ctx, source, creditor, order), ErrRefused), nil)
+			note(c.preflight(ctx, source, &payment{from: sender, orders: []Order{order}}) == nil, nil)
+			note(errors.Is(c.preflight(ctx, source, &payment{from: creditor, orders: []Order{order}}), ErrRefused), nil)
 			if took := time.Since(now); took > time.Second {
 				t.Errorf("the answers took %s", took)
 			}

@@ -29,6 +29,9 @@ type Order struct {
 	Lifetime time.Duration `json:"lifetime,omitempty"`
 	// IgnoreQueue sends a deposit even if the queue ahead of it is expected to outlast its lifetime.
 	IgnoreQueue bool `json:"ignore_queue,omitempty"`
+	// NewSince is the caller's word that the order was not sent before that time, such as when it was first stored. Without it, an order is
+	// refused if it is like a transfer that a deep reorg removed after its delivery. A retry must give the same time.
+	NewSince time.Time `json:"new_since,omitzero"`
 }
 
 // Deposit is an order to lock dollars on Ashgrove, and mint the same amount to an account on Brindle.
@@ -81,6 +84,12 @@ func (o Order) validate(d protocol.Deployment) error {
 
 func refuseDeadEnd(to common.Address) error {
 	return refuse("%s is the zero address or a contract of the bridge, so nobody could spend what it got", to)
+}
+
+// asSigned leaves out what concerns only the sender.
+func (o Order) asSigned() Order {
+	o.NewSince = time.Time{}
+	return o
 }
 
 func totalOf(orders []Order) (total protocol.Amount) {

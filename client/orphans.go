@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -106,13 +107,18 @@ func (s *snapshot) isWellBefore(ctx context.Context, delivery, sent uint64) (boo
 }
 
 // repairsSince returns the destination's repairs since the time of a block of the source, oldest first.
-func (s *snapshot) repairsSince(ctx context.Context, block uint64) (repairs []repair, _ error) {
+func (s *snapshot) repairsSince(ctx context.Context, block uint64) ([]repair, error) {
 	since, err := s.source.header(ctx, block)
 	if err != nil {
 		return nil, err
 	}
+	return s.repairsFrom(ctx, time.Unix(int64(since.Time), 0))
+}
+
+// repairsFrom returns the destination's repairs from a time on, oldest first.
+func (s *snapshot) repairsFrom(ctx context.Context, since time.Time) (repairs []repair, _ error) {
 	for next, block := s.inbox.Epoch, s.inbox.RepairedAt; next > 0; next-- {
-		if at, err := s.destination.header(ctx, block); err != nil || at.Time < since.Time { // The nodes may lack its logs.
+		if at, err := s.destination.header(ctx, block); err != nil || int64(at.Time) < since.Unix() { // The nodes may lack its logs.
 			return repairs, err
 		}
 		r, err := s.repairOf(ctx, next-1)

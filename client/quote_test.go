@@ -34,7 +34,7 @@ func TestADepositThatWouldExpireUnderALateTagIsRefused(t *testing.T) {
 			w.Ashgrove.MinePending(w.Ashgrove.Tip().Time + uint64(c.lag/time.Second))
 			order, bridge := Deposit(creditor, protocol.Unit, "rent"), inMemory(w)
 			order.Lifetime, order.IgnoreQueue = c.order.Lifetime, c.order.IgnoreQueue
-			err := bridge.preflight(t.Context(), must.Get(bridge.ashgrove.look(t.Context())), sender, order)
+			err := bridge.preflight(t.Context(), must.Get(bridge.ashgrove.look(t.Context())), &payment{from: sender, orders: []Order{order}})
 			if quote := must.Get(bridge.QuoteOrder(t.Context(), sender, order)); quote.Fits == c.refused {
 				t.Errorf("the quote is %+v", quote)
 			}

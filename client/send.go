@@ -92,6 +92,8 @@ type payment struct {
 	orders []Order
 	// willWait means that the caller goes on to follow the payment, and so needs no proof yet that it stands.
 	willWait bool
+	// isSigned means that its sender has signed it already, and so has decided that it is no lost transfer.
+	isSigned bool
 	found    []claim // for each order, at the last look
 }
 
@@ -114,6 +116,7 @@ func (p *payment) isUsed(ctx context.Context, at *view) (_ bool, err error) {
 func (c *Client) sendOnce(ctx context.Context, payer Key, p *payment, next func(*view, ledgerState) (step, error)) (Sent, error) {
 	source, admitted, isSpendable := c.source(p.orders[0].Direction), false, false
 	var trouble error
+	var epoch uint64 // of the admission, which does not outlast a repair
 	call := idempotentCall{
 		done: func(at *view) (bool, error) { return p.isUsed(ctx, at) },
 		trouble: func(err error) {
@@ -126,9 +129,9 @@ func (c *Client) sendOnce(ctx context.Context, payer Key, p *payment, next func(
 				return step{}, refuse("%w", trouble)
 			}
 			state, err := at.state(ctx)
-			if err == nil && !admitted {
-				err = c.preflight(ctx, at, p.from, p.orders...)
-				admitted = err == nil
+			if err == nil && (!admitted || state.Epoch != epoch) {
+				err = c.preflight(ctx, at, p)
+				admitted, epoch = err == nil, state.Epoch
 			}
 			if err == nil && !isSpendable {
 				isSpendable, err = c.checkOwnAddress(ctx, at, accountOf(payer), p.from, p.orders...)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,6 +25,7 @@ type paying struct {
 	burn, yes, dryRun, check bool
 	hasStopped, areNew       bool
 	isOnlyPayer              bool
+	newSince                 time.Time
 	api                      replicas
 	answers                  io.Reader
 }
@@ -50,6 +52,7 @@ Running it again from the same account pays only what is unpaid, even after a cr
 	flags.BoolVar(&p.isOnlyPayer, "no-other-payer", false, "say that no other account has run the file, where the ledgers are too long to search")
 	p.api.register(flags)
 	flags.BoolVar(&p.areNew, "new-payments", false, "pay rows whose recipient and amount the file had before under another reference")
+	registerNewSince(flags, &p.newSince, "what is unpaid")
 	flags.BoolVar(&p.yes, "yes", false, "send without asking")
 	flags.BoolVar(&p.dryRun, "dry-run", false, "show what is paid and what the rest would cost, and send and write nothing")
 	flags.BoolVar(&p.check, "check", false, "only read the file, which needs no nodes and no client's file")
@@ -69,7 +72,7 @@ Running it again from the same account pays only what is unpaid, even after a cr
 
 func (p *paying) run(ctx context.Context, w *wallet, path string) (err error) {
 	options := payroll.Options{Bridge: w.Client, Path: path, Payer: payroll.Payer{Direction: protocol.Deposits}, Say: w.say}
-	options.EarlierPayerStopped, options.NewPayments = p.hasStopped, p.areNew
+	options.EarlierPayerStopped, options.NewPayments, options.NewSince = p.hasStopped, p.areNew, p.newSince
 	if options.NoOtherPayer = p.isOnlyPayer; len(p.api.orDefault()) > 0 {
 		options.Index = p.api.eachWithReference
 	}

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/protocol"
@@ -64,9 +66,15 @@ for a reference that another program has sent or is still sending, alone or in a
 	flags.StringVar(&s.number, "number", "", "your own number `N` for this payment, which costs less gas than a --ref")
 	flags.StringArrayVar(&s.series, "series", nil, seriesUsage)
 	command.MarkFlagsMutuallyExclusive("ref", "number")
+	registerNewSince(flags, &s.order.NewSince, "the payment")
 	flags.BoolVar(&s.quote, "quote", false, "say what it would wait for, and send nothing")
 	s.register(command)
 	return withReplacePending(command)
+}
+
+func registerNewSince(flags *pflag.FlagSet, since *time.Time, what string) {
+	flags.TimeVar(since, "new-since", time.Time{}, []string{time.RFC3339, time.DateOnly},
+		"say that "+what+" was not sent before this `time`, so that it is none that an earlier deep reorg removed")
 }
 
 const replacePendingFlag = "replace-pending"
@@ -104,7 +112,7 @@ func (s *sending) run(ctx context.Context, w *wallet, args []string) (err error)
 		order.To = key.Address()
 	}
 	if order.Reference == "" && s.number == "" {
-		order.Reference = strings.ToLower(rand.Text())
+		order.Reference, order.NewSince = strings.ToLower(rand.Text()), time.Now()
 	}
 
 	// The reference (the idempotency key) is printed before anything is sent, so that a retry can reuse it.

@@ -31,6 +31,8 @@ type Options struct {
 	EarlierPayerStopped bool
 	// NewPayments is the user's word that a row is another payment, even if the payroll had its recipient and amount under another reference.
 	NewPayments bool
+	// NewSince is the user's word that no unpaid row was sent before that time, as in client.Order.
+	NewSince time.Time
 	// NoOtherPayer is the user's word that no account but the payer and the earlier ones has run the file.
 	NoOtherPayer bool
 	// Index, if set, is asked for other payers when the ledgers cannot be searched to their start.
@@ -85,6 +87,9 @@ func Lock(path string) (unlock func(), _ error) {
 func Plan(ctx context.Context, options Options) (*Run, error) {
 	r := &Run{Options: options, name: newRunName(), sorted: slices.Clone(options.Rows)}
 	slices.SortFunc(r.sorted, func(a, b *Row) int { return strings.Compare(a.Reference, b.Reference) })
+	for _, row := range r.Rows {
+		row.newSince = r.NewSince
+	}
 	for _, address := range r.Earlier {
 		for _, direction := range protocol.Directions {
 			if payer := (Payer{address, direction}); payer != r.Payer && !slices.Contains(r.earlier, payer) {

@@ -57,6 +57,7 @@ type Row struct {
 	Amount    protocol.Amount `json:"amount"`
 	Outcome
 
+	newSince       time.Time // of its run
 	spelling       string    // the reference as the file has it
 	named          *Payer    // what the file's optional columns say; either half may be missing
 	large          *pair     // its amount and the next cell, if on some bridge they could be one amount
@@ -93,7 +94,7 @@ func (o Outcome) hasEnded() bool {
 }
 
 func (r *Row) order(direction protocol.Direction) client.Order {
-	return client.Order{Direction: direction, To: r.Recipient, Amount: r.Amount, Reference: r.Reference}
+	return client.Order{Direction: direction, To: r.Recipient, Amount: r.Amount, Reference: r.Reference, NewSince: r.newSince}
 }
 
 func (o *Outcome) setAside(why string) {

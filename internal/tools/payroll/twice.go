@@ -27,7 +27,11 @@ func (r *Run) checkPayers(h *history) error {
 
 // doubts finds the unpaid rows that have been paid in another way, or still may be.
 func (r *Run) doubts(ctx context.Context, h *history, unpaid []*Row) (Problems, error) {
-	problems := r.renamed(h, unpaid)
+	problems, err := r.likeLost(ctx, unpaid)
+	if err != nil {
+		return nil, err
+	}
+	problems = append(problems, r.renamed(h, unpaid)...)
 	for _, payer := range r.earlier {
 		theirs := h.of(payer)
 		if !theirs.isActive && payer.opposite() != r.Payer && h.of(payer.opposite()).isActive { // The account paid in the other direction.

@@ -15,7 +15,7 @@ import (
 )
 
 // SECURITY: a reorg that is deeper than a lane waits frees the reference of a row that has arrived. Only a record of the payment
-// can then keep the row from being paid again.
+// can then say that it is that row's. Without one, the destination still shows that a payment like it has arrived.
 
 // departure records that a row has left a payer, or may have. Runs add to it, and none erases what another wrote.
 type departure struct {
@@ -163,6 +163,25 @@ func (r *Run) endVanished(ctx context.Context, rows []*Row, outcomes []Outcome) 
 		}
 	}
 	return nil
+}
+
+// likeLost finds the unpaid rows that may have arrived though no record says so. Any account may have paid them, in either direction.
+func (r *Run) likeLost(ctx context.Context, unpaid []*Row) (problems Problems, _ error) {
+	if len(unpaid) == 0 {
+		return nil, nil
+	}
+	for _, direction := range protocol.Directions {
+		lost, err := r.Bridge.LostSince(ctx, direction, r.NewSince)
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range unpaid {
+			if err := lost.Check(common.Address{}, row.Recipient, row.Amount); err != nil {
+				problems = append(problems, Problem{row.Number, err.Error()})
+			}
+		}
+	}
+	return problems, nil
 }
 
 // remembered asks for each key until it has an answer.

@@ -1,15 +1,14 @@
 package payroll
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
 	"testing"
 	"time"
 
+	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/plumbing/must"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 )
@@ -91,16 +90,44 @@ func TestARowThatNoRunSawOnTheLedgerIsNotResentAfterARepair(t *testing.T) {
 	})
 }
 
-func TestExpectedFailureARowWithoutAnyRecordIsNotResentAfterARepair(t *testing.T) {
+// forget leaves no record of any run.
+func (o *office) forget() {
+	o.Archive = o.t.TempDir()
+	must.NoError(o.t, os.Remove(ResultsPath(o.Path)))
+}
+
+// sayNew gives the user's word that the rows are from after the last repair.
+func (o *office) sayNew() {
+	o.NewSince = must.Get(o.Bridge.LastRepair(o.ctx, protocol.Deposits)).Add(time.Second)
+}
+
+func TestARowWithoutAnyRecordIsNotResentAfterARepair(t *testing.T) {
 	inOffice(t, func(o *office) {
+		const rows = "BEN,5,b\nANA,5,a\nANA,6,c\n"
 		o.payAndLose("ANA,5,a\n")
-		o.Archive = o.t.TempDir()
-		must.NoError(o.t, os.Remove(ResultsPath(o.Path)))
-		var found error
-		if isPending(must.Get(o.plan("ANA,5,a\n")).Rows[0]) {
-			found = errors.New("the row would be paid again")
-		}
-		knownbug.Expect(o.t, "purse-6b", "paid again", found)
+		o.forget()
+		o.refuses(rows, "nothing was sent:\n  row 3: it may have been paid already")
+		byKey := o.Options
+		o.useGateway(1_000)
+		o.refuses(rows, "row 3: it may have been paid already")
+		o.Payer.Direction = protocol.Payouts
+		o.refuses(rows, "row 3: it may have been paid already")
+
+		o.Options = byKey
+		must.Get(o.Bridge.Cancel(o.ctx, clerk, protocol.Deposits, client.Text("a")))
+		o.pay(rows, Paid, Cancelled)
+		o.expectSent(2)
+	})
+}
+
+func TestARowLikeALostOneIsPaidIfItIsNewerThanTheRepair(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.payAndLose("ANA,5,May\n")
+		o.forget()
+		o.sayNew()
+		o.payAndLose("ANA,5,June\n")
+		o.forget()
+		o.refuses("ANA,5,June\n", "--new-since") // The word says nothing of a later incident.
 	})
 }
 
@@ -189,8 +216,8 @@ func TestARunEndsIfARepairedReorgRemovedWhatItsGatewayPaid(t *testing.T) {
 	inOffice(t, func(o *office) {
 		o.useGateway(1_000)
 		o.payAndLose("ANA,5,a\n")
-		o.Archive = o.t.TempDir()
-		must.NoError(o.t, os.Remove(ResultsPath(o.Path)))
+		o.forget()
+		o.sayNew() // It is wrong, and the gateway knows better.
 		o.pay("ANA,5,a\n", Unknown)
 	})
 }

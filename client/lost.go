@@ -1,0 +1,120 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/protocol"
+)
+
+// SECURITY: a reorg that is deeper than a lane waits frees the reference of a payment that has arrived. The destination never had
+// the reference, but it has the payment, and its repair says that the source has not. An order that is like it may be that payment.
+
+// ErrMayHaveArrived comes with ErrRefused. A transfer like the order was delivered, and a deep reorg erased its reference. See Order.NewSince.
+var ErrMayHaveArrived = errors.New("it may have been paid already")
+
+// Lost has the transfers of one direction that were carried out, and that their source has lost.
+type Lost struct {
+	byPayment map[lostPayment][]Orphan
+	repaired  time.Time // the last repair
+}
+
+type lostPayment struct {
+	to     common.Address
+	amount protocol.Amount
+}
+
+// Check returns ErrMayHaveArrived, with what would settle it, if a payment is like a lost one. A zero sender is like any.
+func (l Lost) Check(from, to common.Address, amount protocol.Amount) error {
+	for _, o := range l.byPayment[lostPayment{to, amount}] {
+		if from == (common.Address{}) || o.From == (common.Address{}) || o.From == from {
+			return fmt.Errorf("%w: transaction %s carried out a transfer of %s to %s, whose reference a deep reorg erased. "+
+				"If that was this payment, cancel its reference. Otherwise %s", ErrMayHaveArrived, o.Tx, amount, to, adviceAfter(l.repaired))
+		}
+	}
+	return nil
+}
+
+func adviceAfter(repair time.Time) string {
+	return fmt.Sprintf("say that it is new, with --new-since %s (NewSince in Go)", repair.Add(time.Second).UTC().Format(time.RFC3339))
+}
+
+// LostSince reads the repairs of a direction from a time on. It reads each incident once, and nothing if there has been no repair.
+func (c *Client) LostSince(ctx context.Context, direction protocol.Direction, since time.Time) (Lost, error) {
+	if err := checkDirection(direction); err != nil {
+		return Lost{}, err
+	}
+	return read(ctx, c, func(both views) (Lost, error) {
+		s, err := c.takeSnapshot(ctx, direction, both)
+		if err != nil {
+			return Lost{}, err
+		}
+		return s.lostSince(ctx, since)
+	})
+}
+
+// checkNotLost refuses orders that are like a lost transfer of their sender.
+func (s *snapshot) checkNotLost(ctx context.Context, from common.Address, orders []Order) error {
+	for i, order := range orders {
+		lost, err := s.lostSince(ctx, order.NewSince)
+		if err != nil {
+			return err
+		}
+		if err := lost.Check(from, order.To, order.Amount); err != nil {
+			return blame(orders, i, refuse("%w", err))
+		}
+	}
+	return nil
+}
+
+// lostKey names the last few repairs of an inbox, and the source's epoch, since the entries that they voided stand from its repair on.
+type lostKey struct {
+	last        common.Hash // the block of the last
+	count       int
+	sourceEpoch uint64
+}
+
+func (s *snapshot) lostSince(ctx context.Context, since time.Time) (Lost, error) {
+	if s.outbox.Epoch > s.inbox.Epoch && s.destination.behind != nil { // Its nodes may be from before the repair.
+		return Lost{}, s.destination.behind
+	} else if s.inbox.Epoch == 0 {
+		return Lost{}, nil
+	}
+	last, err := s.destination.header(ctx, s.inbox.RepairedAt)
+	if err != nil {
+		return Lost{}, err
+	}
+	repaired := time.Unix(int64(last.Time), 0)
+	repairs, err := s.repairsFrom(ctx, since)
+	var lost Lost
+	if err == nil && len(repairs) > 0 {
+		lost, err = s.destination.lost.get(ctx, lostKey{last.Hash, len(repairs), s.outbox.Epoch}, func() (Lost, error) { return s.lostIn(ctx, repairs) })
+	}
+	if lost.repaired = repaired; err != nil && !hasReason(err, ethrpc.Moved) {
+		err = fmt.Errorf("%w whether a payment arrived before the bridge's repair: %w. Try again, list nodes with older logs, or %s",
+			ErrCannotTell, cmp.Or(ctx.Err(), err), adviceAfter(repaired))
+	}
+	return lost, err
+}
+
+func (s *snapshot) lostIn(ctx context.Context, repairs []repair) (Lost, error) {
+	lost := Lost{byPayment: map[lostPayment][]Orphan{}}
+	for lane := range protocol.Lanes {
+		left, err := s.orphansOf(ctx, repairs, lane)
+		if err != nil {
+			return Lost{}, err
+		}
+		for _, e := range slices.DeleteFunc(left, func(e rewound) bool { return e.Kind == protocol.Refund }) {
+			key := lostPayment{e.Recipient, e.Amount}
+			lost.byPayment[key] = append(lost.byPayment[key], Orphan{From: e.Sender, Tx: e.Tx})
+		}
+	}
+	return lost, nil
+}
