@@ -3,7 +3,7 @@ import { type Api, createApi } from './api.ts'
 import type { Seen, Side } from './model/blocks.ts'
 import { checkDeployment, type Deployment, type Direction, type End } from './model/deployment.ts'
 import { RefusedError } from './model/errors.ts'
-import type { SeriesInBlock } from './model/payment.ts'
+import type { Rewound, SeriesInBlock } from './model/payment.ts'
 import type { Allowance } from './plumbing/allowance.ts'
 import { withDeadlines } from './plumbing/deadline.ts'
 import { Overlap } from './plumbing/overlap.ts'
@@ -47,6 +47,9 @@ export type Ledger = End & {
   payers: Map<Address, Payer>
   /** Without this, each of a block's hundreds of calls would decode the logs of them all. */
   searches: Overlap<SeriesInBlock>
+  /** What each repair of this ledger has rewound, and the reads of that which are open. */
+  rewound: Map<string, Rewound>
+  rewinding: Overlap<Rewound>
   /** Asks a signer for something. In a call with a signal it fails once that aborts, as `node`'s requests do. */
   unlessAborted<T>(ask: () => Promise<T>): Promise<T>
 }
@@ -101,6 +104,8 @@ function openLedger(side: Side, end: End, given: Transport, maxFee: bigint): Led
     maxFee,
     payers: new Map(),
     searches: new Overlap(),
+    rewound: new Map(),
+    rewinding: new Overlap(),
     unlessAborted: (ask) => ask(),
     node: createClient({ chain, transport, ccipRead: false, cacheTime: 0 }),
   }

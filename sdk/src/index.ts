@@ -43,6 +43,7 @@ export {
   CannotTellError,
   describe,
   FailingAuthorizationError,
+  MayHaveArrivedError,
   MovedError,
   RefusedError,
   StaleAuthorizationError,

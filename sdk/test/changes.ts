@@ -125,6 +125,43 @@ const scenes: Record<string, () => Promise<void>> = {
     assert.deepEqual(await spent(), [2, 0])
   },
 
+  // A reorg of each ledger removes a payment of 2 that has arrived, but not the one of 3 before it.
+  async 'repaired reorg'() {
+    const trestle = connect()
+    const mayHaveArrived = { name: 'MayHaveArrivedError', code: 'may_have_arrived' }
+    for (const order of bothWays('lost')) {
+      const source = order.direction === 'deposits' ? 'ashgrove' : 'brindle'
+      await send(trestle, { account, order: { ...order, amount: '3', reference: 'kept' } })
+      await change(`fork ${source}`)
+      await sendBatch(trestle, { account, orders: [{ ...order, to: from, amount: '7', reference: 'beside it' }, order] })
+      await change(`lose and repair ${source}`)
+
+      const [spent, later] = [await spending(), connect()]
+      const other = { ...order, amount: '3', reference: 'like the kept one' }
+      await assert.rejects(send(later, { account, order }), { ...mayHaveArrived, message: /carried out a transfer of 2 to/ })
+      await assert.rejects(sendBatch(later, { account, orders: [other, order] }), mayHaveArrived)
+      const { newSince } = await authorize(later, { account, order }).then(() => assert.fail('it is signed'), Object)
+      const { ledgers } = later
+      const oneSided = {
+        ...later,
+        ledgers: { deposits: undefined, payouts: undefined, [order.direction]: ledgers[order.direction] },
+      }
+      await assert.rejects(
+        send(oneSided, { account, order: { ...other, to: from, reference: undefined, numbered: { series: 's', number: 1 } } }),
+        mayHaveArrived,
+      )
+      await assert.rejects(send(later, { account, order: { ...order, newSince: 'May' } }), { code: 'invalid_request' })
+      assert.deepEqual(await spent(), [0, 0])
+
+      await send(later, { account, order: other })
+      const authorization = await authorize(later, { account, order: { ...order, reference: 'new', newSince } })
+      await submit(later, { account: sponsor, authorization })
+      assert.deepEqual(await spent(), source === 'ashgrove' ? [5, 0] : [0, 5])
+    }
+    // The first incident is still known after the second.
+    await assert.rejects(send(connect(), { account, order: bothWays('lost')[0] }), mayHaveArrived)
+  },
+
   async 'wind-down'() {
     const [trestle, spent, [deposited, burned]] = [connect(), await spending(), bothWays('at the end')]
     await change('wind down')

@@ -71,6 +71,26 @@ func TestTheSDKFollowsTheBridge(t *testing.T) {
 	}
 }
 
+func TestTheSDKDoesNotResendWhatARepairedReorgErased(t *testing.T) {
+	w := audittest.New(t, sender)
+	changes := map[string]func(){}
+	for _, side := range protocol.Sides {
+		source := w.Source(side.Outbound())
+		var fork uint64
+		changes["fork "+side.String()] = func() {
+			w.Relay()
+			fork = source.Tip().Number
+		}
+		changes["lose and repair "+side.String()] = func() {
+			w.Relay()
+			source.Reorg(int(source.Tip().Number-fork), false)
+			w.Repair()
+			w.Resume()
+		}
+	}
+	play(t, "repaired reorg", [2]*evmtest.Node{w.Ashgrove, w.Brindle}, &w.Deployment, changes)
+}
+
 func TestTheSDKMakesFewRequestsUnderAFinalityTag(t *testing.T) {
 	w := audittest.NewTagged(t, sender)
 	play(t, "few requests under a finality tag", [2]*evmtest.Node{w.Ashgrove, w.Brindle}, &w.Deployment, nil)

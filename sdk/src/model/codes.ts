@@ -23,6 +23,7 @@ export const errorCodes = [
   'would_revert',
   'moved',
   'stale_authorization',
+  'may_have_arrived',
   'reference_used',
   'reference_conflict',
   'reference_cancelled',

@@ -69,6 +69,19 @@ export class StaleAuthorizationError extends RefusedError {
   }
 }
 
+/** The order's reference is unused, but a deep reorg may have erased it after the payment arrived. */
+export class MayHaveArrivedError extends RefusedError {
+  override name = 'MayHaveArrivedError'
+  override readonly code: ErrorCode = 'may_have_arrived'
+  /** The `newSince` with which the order is sent. */
+  readonly newSince: string
+
+  constructor(reason: string, newSince: string) {
+    super(`${reason} If the payment is new, give it the newSince ${newSince}.`)
+    this.newSince = newSince
+  }
+}
+
 /** Each further `submit` would cost the sponsor more gas. */
 export class FailingAuthorizationError extends UnconfirmedError {
   override name = 'FailingAuthorizationError'

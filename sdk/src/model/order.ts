@@ -18,6 +18,11 @@ export type Order = {
   lifetime?: number
   /** Sends a deposit even if the queue ahead of it is expected to outlast its lifetime. */
   ignoreQueue?: boolean
+  /**
+   * Your word that the order was not sent before that time, such as when you first stored it, in ISO 8601. Without it, a bridge that has
+   * been repaired may refuse the order as one that has arrived already. A retry must give the same time.
+   */
+  newSince?: string
 }
 
 type Named = { reference: string } | { numbered: Numbered }
@@ -36,11 +41,14 @@ export function burn(order: Omit<Order, 'direction' | 'lifetime' | 'ignoreQueue'
 
 /** Refuses an order that is invalid whatever the state of the ledgers. */
 export function validate(deployment: Deployment, order: Order): void {
-  const { to, reference, numbered } = order
+  const { to, reference, numbered, newSince } = order
   validateTerms(deployment, { ...order, to: to ?? '' })
   if (reference && numbered) throw new RefusedError('The order has both `reference` and `numbered`. Give it one.')
   if (typeof (reference ?? '') !== 'string' || typeof numbered === 'string') {
     throw new RefusedError("An order's `reference` is a text, and its `numbered` is { series, number }.")
+  }
+  if (newSince !== undefined && !(/^\d{4}-\d\d-\d\d(T.+(Z|[+-]\d\d:\d\d))?$/.test(newSince) && Date.parse(newSince) >= 0)) {
+    throw new RefusedError(`The newSince "${newSince}" is not a date, or a time with its zone such as 2027-01-09T20:00:00Z.`)
   }
   validateReference(referenceOf(order))
 }

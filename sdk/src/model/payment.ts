@@ -20,6 +20,12 @@ export type Payment = {
 /** An owner's payments in one block, and the block before it in which a reference's series was used. */
 export type SeriesInBlock = { payments: Map<Hash, Payment | undefined>; before: bigint }
 
+/** A delivery. Its addresses are in lower case, and a burn's sender is zero. */
+export type Delivery = { sender: Address; recipient: Address; amount: bigint; tx: Hash }
+
+/** What one repair has rewound, by recipient and amount. */
+export type Rewound = Map<string, Delivery[]>
+
 /** The bytes of a packed payment: a recipient (20) and an amount (5). */
 export const paymentSize = 25
 

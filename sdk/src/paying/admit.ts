@@ -12,9 +12,11 @@ import { type Head, readHead, refuse, refuseWith } from '../reading/head.ts'
 import { firstsOf, inFlightOf } from '../reading/lanes.ts'
 import { checkChain, laneOf, type Status, statusCall, statusOf, taggedBlock, waiting } from '../reading/ledger.ts'
 import { readMany } from '../reading/multicall.ts'
+import type { View } from '../reading/rewound.ts'
 import { fundsOf } from './funds.ts'
 import { paidInstantly } from './instant.ts'
 import { admitBurn, admitMint, type Issuance, readIssuance } from './issuer.ts'
+import { admitAfterRepairs } from './lost.ts'
 import type { Subject } from './paid.ts'
 
 /** The seconds that a Vault with a finality tag adds to each deadline. */
@@ -23,8 +25,12 @@ const tagAllowance = 2 * 3600
 /** What the destination shows. `blocked` lists the recipients that it would not pay. */
 type Destination = { head: Head; status: Status; hourly: readonly bigint[]; blocked: ReadonlySet<Address>; issuance: Issuance }
 
-/** It reads the source at the block where the orders were found unpaid, so that an earlier attempt's success causes no refusal. */
-export async function admit(trestle: Trestle, { source, from, orders }: Subject, head: Head): Promise<void> {
+/**
+ * It reads the source at the block where the orders were found unpaid, so that an earlier attempt's success causes no refusal.
+ * An order that `isSigned` already has been compared with the repairs by its sender.
+ */
+export async function admit(trestle: Trestle, subject: Subject, head: Head, isSigned = false): Promise<void> {
+  const { source, from, orders } = subject
   const [status, { balance }, issuance] = await Promise.all([
     statusOf(source, head),
     fundsOf(source, from, head),
@@ -43,6 +49,7 @@ export async function admit(trestle: Trestle, { source, from, orders }: Subject,
   )
   for (const order of orders) arrival.count(order, 1n)
   for (const order of orders) arrival.admit(order)
+  if (!isSigned) await admitAfterRepairs(subject, { ledger: source, head, status }, arrival.destination)
 }
 
 export function admitAtSource(source: Ledger, status: Status, order: Order, head: Head): void {
@@ -63,6 +70,7 @@ export function admitAtSource(source: Ledger, status: Status, order: Order, head
 }
 
 type Arrival = {
+  destination?: View
   /** Adds an order to what would be in flight, or takes it out again. */
   count(order: Order, times: 1n | -1n): void
   /** Refuses a counted order that would not arrive, if all that are counted were sent. */
@@ -121,7 +129,7 @@ export async function arrivalOf(
       `${ledger.name}'s caps`,
     )
   }
-  return { count, admit }
+  return { destination: ledger && there && { ledger, ...there }, count, admit }
 }
 
 /** SECURITY: without a node of the destination, only the deployment or the API can show that a recipient is none of its contracts. */

@@ -31,21 +31,21 @@ export async function sendOnce(
   build: Build,
 ): Promise<Sent> {
   const { source, from, orders } = lookup
-  let isAdmitted = false
+  let admittedIn: bigint | undefined // An admission does not outlast a repair.
   let share: Share | undefined
   const job: Job = {
     ...options,
     check: (head) => lookup.check(head),
     async next(head) {
-      if (!isAdmitted) {
-        await admit(trestle, lookup, head)
-        isAdmitted = true
+      const status = await statusOf(source, head)
+      if (admittedIn !== status.epoch) {
+        await admit(trestle, lookup, head, options.isSponsored)
+        admittedIn = status.epoch
         if (!(await admitOwnAddress(trestle, lookup, account, head))) {
           if (!(await provesKey(source, account, from))) await admitContract(trestle, lookup, false)
           return undefined // The node may have dropped the block's state while the wallet's owner signed.
         }
       }
-      const status = await statusOf(source, head)
       const { endpoint } = status.contracts
       const call = await build({ head, endpoint, byAllowance: share !== undefined })
       const first = share && (await approval(source, from, totalOf(orders), share, head))

@@ -1,0 +1,36 @@
+// SECURITY: a reorg that is deeper than a lane waits frees the reference of a payment that has arrived. The destination never had
+// the reference, but it has the delivery, which its repair has rewound. An order that is like it may be that payment.
+import { isAddressEqual, zeroAddress } from 'viem'
+import { toUnits } from '../model/amount.ts'
+import { CannotTellError, describe, MayHaveArrivedError } from '../model/errors.ts'
+import { checkCurrent, refuseWith } from '../reading/head.ts'
+import { keyOf, rewoundSince, timeOf, type View } from '../reading/rewound.ts'
+import type { Subject } from './paid.ts'
+
+/** Refuses orders that may have been paid before a repair. It reads nothing on a bridge that has had none. */
+export async function admitAfterRepairs({ from, orders }: Subject, source: View, destination?: View): Promise<void> {
+  if (destination && source.status.epoch > destination.status.epoch) checkCurrent(destination.head, 'What a repair has found')
+  const view = destination ?? source // Both ends are repaired together.
+  if (view.status.epoch === 0n) return
+  const repairedAt = await timeOf(view, view.status.repairedAt)
+  const after = new Date(repairedAt + 1000).toISOString().replace('.000', '')
+  for (const { to, amount, newSince } of orders) {
+    const since = newSince === undefined ? 0 : Date.parse(newSince)
+    if (since > repairedAt) continue
+    if (!destination) {
+      const reason =
+        'The bridge has been repaired, and only a transport for the destination can show whether this payment arrived before.'
+      refuseWith(view.head, new MayHaveArrivedError(reason, after))
+    }
+    const repairs = await rewoundSince(destination, since).catch((error) => {
+      const advice = `If the payment is new, give it the newSince ${after}.`
+      throw new CannotTellError(`It is not known what arrived before the bridge's repair. ${describe(error)} ${advice}`)
+    })
+    const alike = repairs.flatMap((rewound) => rewound.get(keyOf(to, toUnits(amount))) ?? [])
+    const earlier = alike.find(({ sender }) => sender === zeroAddress || isAddressEqual(sender, from))
+    if (earlier) {
+      const reason = `Transaction ${earlier.tx} carried out a transfer of ${amount} to ${to}, whose reference a deep reorg may have erased.`
+      refuseWith(view.head, new MayHaveArrivedError(reason, after))
+    }
+  }
+}
