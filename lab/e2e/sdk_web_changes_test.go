@@ -32,6 +32,7 @@ func TestTheWebAppShowsWhatABurnPaysInAWindDown(t *testing.T) {
 	d.playChange("share not fixed")
 	d.shareLoss(20_000*dollar, "75.0000%")
 	d.playChange("wind-down")
+	d.playChange("typed reference after a repair")
 }
 
 func TestTheWebAppFollowsAMove(t *testing.T) {

@@ -23,7 +23,7 @@ func TestTheWebAppWithWalletsASponsorAndAnExplorer(t *testing.T) {
 	const walletScenes = "web/test/wallets.ts"
 	w.playScenes(walletScenes, []string{
 		"refused prompts", "change of account", "change of chain", "smart account", "keypad with only a comma",
-		"balance, Max and swap", "adding the token",
+		"balance, Max and swap", "adding the token", "prompts that are never answered",
 	}, env...)
 	w.playScenes("web/test/sponsored.ts", []string{"there and back with no coin", "lost answer", "earlier order", "fall-back to gas"}, env...)
 	w.playScenes("web/test/explorer.ts", []string{

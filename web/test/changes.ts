@@ -2,7 +2,7 @@
 import assert from 'node:assert/strict'
 import { deployment, play, spending } from '../../sdk/test/network.ts'
 import { checkAccessible } from './accessible.ts'
-import { APP, browser, click, connect, friend, openTab, see, send, visitor } from './browser.ts'
+import { APP, browser, click, connect, friend, openTab, see, send, sent, visitor } from './browser.ts'
 
 const { SUCCESSOR = '' } = process.env
 
@@ -51,6 +51,22 @@ await play({
     await checkAccessible(page)
     assert.equal((await spent()).toFixed(4), '-75.0075')
     await page.unrouteAll({ behavior: 'ignoreErrors' })
+  },
+
+  // The wallet shows only the source, and the form's own reference has been paid above without a question.
+  async 'typed reference after a repair'() {
+    const page = await openTab('#/redeem')
+    await click(page, 'Connect')
+    await click(page, 'Switch wallet to Brindle')
+    await page.getByLabel('Reference').fill('an invoice of last year')
+    await see(page, 'You have $')
+    await page.getByLabel('Amount').fill('4')
+    await click(page, 'Redeem $4.00 for $3.00')
+    await see(page, 'may have arrived without using up its reference')
+    await checkAccessible(page)
+    await click(page, 'This is a new payment')
+    await click(page, 'Redeem $4.00 for $3.00')
+    await sent(page)
   },
 
   async 'move that is due'() {

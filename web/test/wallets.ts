@@ -51,6 +51,35 @@ await play({
     assert.equal(await spent(), 3)
   },
 
+  async 'prompts that are never answered'() {
+    const [wallet, spent] = [await Wallet.open(keyOf(1), '#/redeem'), await spending(visitor)]
+    const { page } = wallet
+    const never = (): Promise<never> => new Promise(() => {})
+    async function giveUpOn(press: () => Promise<void>, outcome: string, after = 0): Promise<void> {
+      const asked = new Promise((resolve) => wallet.atPrompt(() => Promise.resolve(resolve(true)).then(never), after))
+      await press()
+      await asked
+      await click(page, 'Stop waiting')
+      await see(page, outcome)
+    }
+    await giveUpOn(() => click(page, 'Connect'), 'Stopped waiting')
+    await click(page, 'Connect')
+    await giveUpOn(() => click(page, 'Switch wallet to Brindle'), 'Stopped waiting')
+
+    await page.getByRole('link', { name: 'Swap' }).click()
+    await giveUpOn(() => click(page, 'to wallet'), 'Stopped waiting')
+    await giveUpOn(() => send(page, '3'), 'which stops no transfer')
+    assert.equal(await openPayments(page).count(), 0)
+
+    // The wallet may yet send a transaction that it was asked for, so that payment stays open, and keeps its reference.
+    await page.getByLabel('Send without gas').uncheck()
+    await giveUpOn(() => send(page, '3'), 'The payment is not confirmed', 1)
+    await openPayments(page).waitFor()
+    await send(page, '3')
+    await sent(page)
+    assert.equal(await spent(), 3)
+  },
+
   async 'change of account'() {
     const [customer, spent] = [await newCustomer('12.5'), await spending(visitor)]
     const wallet = await Wallet.open(keyOf(1))

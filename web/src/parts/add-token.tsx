@@ -1,10 +1,11 @@
 import type { VNode } from 'preact'
 import { useContext, useState } from 'preact/hooks'
 import { type Ledger, ledgerNames } from '../format.ts'
-import { explain, useTask } from '../task.ts'
+import { explain, unlessStopped, useTask } from '../task.ts'
 import { Visit } from '../visit.ts'
 import { watchToken } from '../wallet.ts'
 import { Icon } from './icon.tsx'
+import { StopWaiting } from './stop.tsx'
 
 /** A wallet shows no balance of a token that it has not been told about. */
 export function AddToken({ ledger }: { ledger: Ledger }): VNode | null {
@@ -12,13 +13,16 @@ export function AddToken({ ledger }: { ledger: Ledger }): VNode | null {
   const [task, [isAdded, setAdded]] = [useTask(), useState(false)]
   if (!site || !connection) return null
   const add = () =>
-    task.run('Look at your wallet…', () => watchToken(connection, ledgerNames[ledger], site[ledger]).then(setAdded))
+    task.run('Look at your wallet…', (signal) =>
+      unlessStopped(signal, watchToken(connection, ledgerNames[ledger], site[ledger])).then(setAdded),
+    )
   return (
     <div class="add-token" aria-live="polite">
       <button type="button" class="chip" onClick={add}>
         <Icon name={isAdded ? 'check' : 'wallet'} />
         {task.busy ?? (isAdded ? 'Added to your wallet' : `Add ${site[ledger].token_symbol ?? 'token'} to wallet`)}
       </button>
+      <StopWaiting task={task} />
       {task.error !== undefined && <small class="problem">{explain(task.error)}</small>}
     </div>
   )

@@ -94,6 +94,10 @@ export function twinOf(attempt: Attempt): Attempt | undefined {
   )
 }
 
+/** Returns since when an earlier attempt took an order's reference for new, if one did. */
+export const newSinceOf = ({ direction, reference }: Order): string | undefined =>
+  loadAttempts().find(({ order }) => order.direction === direction && order.reference === reference)?.order.newSince
+
 /** Changes every attempt at a payment. */
 export function updatePayment(payment: Attempt, change: Partial<Attempt>): void {
   for (const attempt of loadAttempts()) {

@@ -5,12 +5,13 @@ import type { Site } from '../data.ts'
 import { destinationName, dollars, routes, shorten, sourceName } from '../format.ts'
 import { withQuery } from '../links.ts'
 import { Notice } from '../parts/states.tsx'
-import { useTask } from '../task.ts'
+import { StopWaiting } from '../parts/stop.tsx'
+import { unlessStopped, useTask } from '../task.ts'
 import { switchLedger, type Wallet } from '../wallet.ts'
 import { writeAmount } from './amount.ts'
 import { checkIssuer, checkOwnAddress, checkOwner, checkQuote, checkReference } from './checks.ts'
 import { type Entry, Field, GasSwitch, Submit } from './controls.tsx'
-import { type Attempt, draftOf, newReference } from './drafts.ts'
+import { type Attempt, draftOf, newReference, newSinceOf } from './drafts.ts'
 import { type Sender, useFunds, useSender } from './funds.ts'
 import { Legs } from './legs.tsx'
 import { Failure, Resumed, Twin } from './notices.tsx'
@@ -38,7 +39,9 @@ const fieldsOf = ({ order }: Attempt): Fields => ({ ...order, amount: writeAmoun
 
 export function SendForm({ direction, site, resumed, amount = '', wallet, closure }: Props): VNode {
   const [draft] = useState(() => draftOf(direction, resumed, amount))
-  const [fields, setFields] = useState<Fields>(draft ? fieldsOf(draft) : { amount, to: '', reference: newReference() })
+  // The reference that is known to be new since some time: the form's own, or one of which the visitor has said so.
+  const [fresh, setFresh] = useState(() => ({ reference: newReference(), newSince: new Date().toISOString() }))
+  const [fields, setFields] = useState<Fields>(draft ? fieldsOf(draft) : { amount, to: '', reference: fresh.reference })
   const [, setChanges] = useState(0) // Counts what the list of open payments has stored.
   const [isChecked, setChecked] = useState(false)
   const [wantsSponsor, setWantsSponsor] = useState(true)
@@ -60,17 +63,18 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
   const problemOf = (name: keyof Fields): string | undefined => mistakes[name] ?? objections[name]
   const stop = closure ?? (funds.data?.issuerStop && 'Stopped by the issuer')
 
-  async function pay(sender: Sender, how: typeof payWithGas, report: Payment['report']): Promise<void> {
-    await Promise.all([
+  async function pay(sender: Sender, how: typeof payWithGas, signal: AbortSignal, report: Payment['report']): Promise<void> {
+    const checks = Promise.all([
       checkQuote(site, order, ratio),
       checkIssuer(site, sender, direction),
       checkOwnAddress(sender, order),
       checkReference({ order, sender: sender.address }),
     ])
+    await unlessStopped(signal, checks)
     const [id, startedAt] = [newReference(), Date.now()]
     const attempt: Attempt = {
       id,
-      order,
+      order: { ...order, newSince: order.reference === fresh.reference ? fresh.newSince : newSinceOf(order) },
       sender: sender.address,
       bridge: source.bridge,
       startedAt,
@@ -78,21 +82,22 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
     }
     checkOwner(attempt)
     if (twins.stop(attempt)) return
-    const { tx, repeat } = await how({ site, sender, attempt, report })
+    const { tx, repeat } = await how({ site, sender, attempt, signal, report })
     location.hash = `#/${repeat ? 'paid' : 'tx'}/${tx}`
   }
 
   /** Takes the next step: to connect the wallet with that name, to switch its chain, or to pay. */
   function advance(how: typeof payWithGas, walletName?: string): void {
     const offer = wallet.offers.find(({ name }) => name === walletName)
-    if (offer) task.run('Look at your wallet…', () => wallet.connect(offer))
-    else if (connection && !sender)
-      task.run('Look at your wallet…', () => switchLedger(connection, sourceName(direction), source))
+    const ask = (prompt: () => Promise<void>): void =>
+      task.run('Look at your wallet…', (signal) => unlessStopped(signal, prompt()))
+    if (offer) ask(() => wallet.connect(offer))
+    else if (connection && !sender) ask(() => switchLedger(connection, sourceName(direction), source))
     if (!sender) return
     setChecked(true)
     const wrong = (['amount', 'to', 'reference'] as const).find(problemOf)
     if (wrong) document.getElementById(wrong)?.focus()
-    else if (!stop) task.run('Checking…', (report) => pay(sender, how, report))
+    else if (!stop) task.run('Checking…', (signal, report) => pay(sender, how, signal, report))
   }
 
   function submit(event: SubmitEvent): void {
@@ -103,6 +108,11 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
   function payGasInstead(): void {
     setWantsSponsor(false)
     advance(payWithGas)
+  }
+
+  function takeForNew(newSince: string): void {
+    setFresh({ reference: order.reference, newSince })
+    task.dismiss()
   }
 
   function edit(name: keyof Fields, value: string): void {
@@ -145,7 +155,7 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
       />
       {funds.data?.issuerStop && <Notice tone="warn">{funds.data.issuerStop}</Notice>}
       {twins.shown && <Twin twin={twins.shown} onResume={(twin) => setFields(fieldsOf(twin))} onSeparate={twins.separate} />}
-      {task.error !== undefined && <Failure error={task.error} onPayGas={payGasInstead} />}
+      {task.error !== undefined && <Failure error={task.error} onPayGas={payGasInstead} onNew={takeForNew} />}
       {connection ? (
         <Submit busy={task.busy} isOff={!!stop && !!sender}>
           {sender ? action : `Switch wallet to ${sourceName(direction)}`}
@@ -157,6 +167,7 @@ export function SendForm({ direction, site, resumed, amount = '', wallet, closur
           </Submit>
         ))
       )}
+      <StopWaiting task={task} />
       {wallet.offers.length === 0 && (
         <Notice tone="busy">This browser has no wallet. Add one, or open this page in your wallet's own browser, to send.</Notice>
       )}

@@ -1,4 +1,5 @@
 // What the form says about earlier attempts, and about the last one.
+import { MayHaveArrivedError } from '@trestle/sdk'
 import type { VNode } from 'preact'
 import { resumeLink } from '../links.ts'
 import { Notice } from '../parts/states.tsx'
@@ -41,7 +42,21 @@ export function Twin({
   )
 }
 
-export function Failure({ error, onPayGas }: { error: unknown; onPayGas(): void }): VNode {
+type FailureProps = { error: unknown; onPayGas(): void; onNew(since: string): void }
+
+export function Failure({ error, onPayGas, onNew }: FailureProps): VNode {
+  if (error instanceof MayHaveArrivedError) {
+    return (
+      <Notice tone="warn">
+        Nothing was sent. The bridge was repaired on {new Date(error.newSince).toLocaleString()}, and a payment from before then
+        may have arrived without using up its reference. If you sent this one earlier, ask its recipient. Or press the button
+        again after choosing:{' '}
+        <button type="button" onClick={() => onNew(error.newSince)}>
+          This is a new payment
+        </button>
+      </Notice>
+    )
+  }
   if (!(error instanceof NotSponsoredError)) return <Notice tone="bad">{explain(error)}</Notice>
   return (
     <Notice tone="warn">

@@ -5,10 +5,10 @@ import { type Attempt, dropAttempt, saveAttempt } from './drafts.ts'
 import type { Sender } from './funds.ts'
 import { haveSponsored } from './sponsor.ts'
 
-export type Payment = { site: Site; sender: Sender; attempt: Attempt; report(step: string): void }
+export type Payment = { site: Site; sender: Sender; attempt: Attempt; signal: AbortSignal; report(step: string): void }
 export type Carried = Pick<Sent, 'tx' | 'repeat'>
 
-export async function payWithGas({ sender: { trestle, address }, attempt, report }: Payment): Promise<Carried> {
+export async function payWithGas({ sender: { trestle, address }, attempt, signal, report }: Payment): Promise<Carried> {
   saveAttempt(attempt)
   report('Sign in your wallet…')
   let isAuthorized = false
@@ -18,28 +18,29 @@ export async function payWithGas({ sender: { trestle, address }, attempt, report
     report('Confirm in your wallet, then wait for a block…')
   }
   try {
-    return record(attempt, await send(trestle, { account: address, order: attempt.order, onAuthorized, ...seen }))
+    return record(attempt, await send(trestle, { account: address, order: attempt.order, onAuthorized, signal, ...seen }))
   } catch (error) {
     if (error instanceof RefusedError || !isAuthorized) dropAttempt(attempt) // It sent nothing. Earlier attempts stay.
     throw error
   }
 }
 
-export async function payWithoutGas({ site, sender: { trestle, address }, attempt, report }: Payment): Promise<Carried> {
+export async function payWithoutGas({ site, sender: { trestle, address }, attempt, signal, report }: Payment): Promise<Carried> {
   saveAttempt(attempt)
   report(attempt.order.direction === 'deposits' ? 'Sign twice in your wallet…' : 'Sign in your wallet…')
-  const authorization = await authorize(trestle, { account: address, order: attempt.order, ...seen }).catch((error) => {
+  const authorization = await authorize(trestle, { account: address, order: attempt.order, signal, ...seen }).catch((error) => {
     dropAttempt(attempt)
     throw error
   })
   // Nothing is signed for an order that is paid, and then `submit` only finds its transaction.
-  if (authorization.validBefore === 0) return record(attempt, await submit(trestle, { account: address, authorization, ...seen }))
+  if (authorization.validBefore === 0)
+    return record(attempt, await submit(trestle, { account: address, authorization, signal, ...seen }))
 
   // SECURITY: whoever has the signature can use it until it expires, whatever the gateway answers. So from here on no refusal
   // removes the attempt. Any retry, with or without gas, then has the same reference.
   saveAttempt(Object.assign(attempt, { validBefore: authorization.validBefore }))
   report('Waiting for the sponsor to send it…')
-  const tx = await haveSponsored(site, attempt, authorization)
+  const tx = await haveSponsored(site, attempt, authorization, signal)
   saveAttempt({ ...attempt, tx })
   return { tx, repeat: false }
 }

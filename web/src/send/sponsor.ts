@@ -57,7 +57,12 @@ export function useSponsorship(site: Site, direction: Direction): boolean {
 }
 
 /** Gives an order to the gateway, and returns the transaction in which the API then finds it. */
-export async function haveSponsored(site: Site, attempt: Attempt, authorization: Authorization): Promise<Hash> {
+export async function haveSponsored(
+  site: Site,
+  attempt: Attempt,
+  authorization: Authorization,
+  signal: AbortSignal,
+): Promise<Hash> {
   const request = {
     method: 'POST',
     headers: { 'Content-Type': 'application/json' },
@@ -77,6 +82,7 @@ export async function haveSponsored(site: Site, attempt: Attempt, authorization:
     if (refusal && refusal.code !== 'reference_in_use') throw new NotSponsoredError(`The sponsor declined: ${refusal.message}.`)
     if (data?.status === 'failed' || data?.status === 'cancelled') throw new NotSponsoredError(`The sponsor declined${why}.`)
     if (stops.includes(data?.reason ?? '')) throw new NotSponsoredError(`The sponsor is not sending it now${why}.`)
-    if (Date.now() > deadline) throw new NotSponsoredError(`The sponsor is taking long${why}, and may still send this payment.`)
+    if (Date.now() > deadline || signal.aborted)
+      throw new NotSponsoredError(`The sponsor is taking long${why}, and may still send this payment.`)
   }
 }
