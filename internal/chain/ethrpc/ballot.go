@@ -43,7 +43,7 @@ func waitForVotes[T any](q *Quorum, ballot func(reply[T]) string, limit time.Dur
 			return untilAllReply
 		case !q.isMost(len(q.seats) - len(replies) + len(those(replies, isVote))):
 			if len(those(replies, isVote)) == 0 && len(those(replies, lacksLogs)) > 0 {
-				return limit // One node that can answer shows that the others may only lack the block yet. See onceJoined.
+				return min(limit, patience) // One node that can answer shows that the others may only lack the block yet. See onceJoined.
 			}
 			return 0
 		case q.isMost(len(those(replies, isVote))):

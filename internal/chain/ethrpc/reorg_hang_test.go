@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/must"
@@ -135,6 +136,26 @@ func TestASilentNodeCostsLittleWhenTheOthersForgetABlockInTurn(t *testing.T) {
 		q := ethrpc.AsIfDialled(quorumOf(&fake{branch: 1}, &fake{branch: 1, joinsAt: began.Add(140 * time.Millisecond)}, &fake{delay: never}))
 		_, err := q.Call(t.Context(), ethereum.CallMsg{}, trueBlock(950).Hash)
 		if took := time.Since(began); !hasReason(err, ethrpc.TooFew) || took > time.Second/2 {
+			t.Errorf("it gives %v after %s", err, took)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+// byHash gives a block's logs only if it has that block.
+type byHash struct{ *fake }
+
+func (n byHash) Logs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	_, err := n.Call(ctx, ethereum.CallMsg{}, *query.BlockHash)
+	return nil, err
+}
+
+func TestASilentNodeCostsLittleWhenTheOthersLackABlockOfLogs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		q := ethrpc.AsIfDialled(ethrpc.NewQuorum(byHash{&fake{branch: 1}}, byHash{&fake{branch: 1}}, byHash{&fake{delay: never}}))
+		_, err := q.Logs(t.Context(), ethereum.FilterQuery{BlockHash: new(trueBlock(950).Hash)})
+		if took := time.Since(began); !hasReason(err, ethrpc.TooFew) || took > time.Second {
 			t.Errorf("it gives %v after %s", err, took)
 		}
 		time.Sleep(time.Minute)
