@@ -21,10 +21,10 @@ func readReferences(path string) (references []client.Reference, _ error) {
 	}
 	for line := range strings.FieldsFuncSeq(string(content), func(r rune) bool { return r == '\n' || r == '\r' }) {
 		names := func(column string) bool {
-			return hasCell(line, ",;\t|", 2, func(cell string) bool { return strings.EqualFold(cell, column) })
+			return hasCell(line, 2, func(cell string) bool { return strings.EqualFold(cell, column) })
 		}
 		isHeader := names("reference") && (len(references) == 0 || names("recipient")) // A payroll may have titles above it.
-		if isHeader || hasCell(line, ",;\t", 3, common.IsHexAddress) {
+		if isHeader || hasCell(line, 3, common.IsHexAddress) {
 			return nil, fmt.Errorf("%s has %+q, which looks like a row of a table, such as a payroll or its results; "+
 				"save only the references, one on each line, or use --ref if that whole line is one", path, line)
 		}
@@ -33,9 +33,9 @@ func readReferences(path string) (references []client.Reference, _ error) {
 	return references, nil
 }
 
-// hasCell reports whether one of some separators splits a line into enough cells, of which one matches.
-func hasCell(line, separators string, fewest int, matches func(string) bool) bool {
-	for _, separator := range separators {
+// hasCell reports whether one of a payroll's separators splits a line into enough cells, of which one matches.
+func hasCell(line string, fewest int, matches func(string) bool) bool {
+	for _, separator := range ",;\t|" {
 		if !strings.ContainsRune(line, separator) {
 			continue
 		}

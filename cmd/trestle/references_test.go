@@ -77,7 +77,8 @@ func TestATableIsNotTakenForAListOfReferences(t *testing.T) {
 		ana + "\t5\twage":                                  true,
 		"\ufeffReference|result\nwage|pending\n":           true,
 		"reference\nSmith, Cy, January\nyour, reference\n": false,
-		"payout|" + ana + "|17\n" + ana + ",17\n":          false,
+		ana + "|900|wage\n":                                true,
+		ana + "|17\n" + ana + ",17\n":                      false,
 		"\"wage," + ana + ",17\"\n":                        false,
 	} {
 		path := filepath.Join(t.TempDir(), "january.results.csv")
