@@ -87,3 +87,31 @@ func readFrom[T any](ctx context.Context, c *Client, least transfer.MinBlock, do
 		}
 	}
 }
+
+// CatchUp waits for the nodes to show what has happened until now, which takes a block of each ledger and whatever they lag.
+// No later answer of this client is as of earlier blocks. A ledger that makes no block for 40 s, and is not too old for that, counts as idle.
+func (c *Client) CatchUp(ctx context.Context) error {
+	now := time.Now()
+	for _, side := range protocol.Sides {
+		var newest uint64
+		for movedAt := now; ; {
+			v, err := c.source(side.Outbound()).lookAnyway(ctx)
+			if err != nil {
+				return err
+			} else if v.behind != nil {
+				return v.behind
+			}
+			if v.head.Number > newest {
+				newest, movedAt = v.head.Number, time.Now()
+			}
+			if int64(v.head.Time) >= now.Unix() || time.Since(movedAt) > DefaultMaxHeadAge {
+				c.saw(transfer.MinBlockOn(side, v.head.Number))
+				break
+			}
+			if !sleep(ctx, pollEvery) {
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
+}

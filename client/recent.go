@@ -27,7 +27,14 @@ const (
 // RecentSenders returns the accounts that have lately sent a transfer which matches. The ledger has no index of references
 // across senders, so it reads the logs of each lane's last 65,000 transfers, within the last 100,000 blocks.
 func (c *Client) RecentSenders(ctx context.Context, direction protocol.Direction, matches func(ref common.Hash, paid Payment) bool) (map[common.Address]bool, error) {
-	return c.senders(ctx, direction, matches, (*view).eachRecent)
+	return c.SendersSince(ctx, direction, 0, matches)
+}
+
+// SendersSince is RecentSenders from a block of the source on. It reads no logs of a lane that has been idle since.
+func (c *Client) SendersSince(ctx context.Context, direction protocol.Direction, block uint64, matches func(ref common.Hash, paid Payment) bool) (map[common.Address]bool, error) {
+	return c.senders(ctx, direction, matches, func(v *view, ctx context.Context, state ledgerState, visit func(ownRef, Payment)) error {
+		return v.eachRecent(ctx, state, block, visit)
+	})
 }
 
 // AllSenders is RecentSenders for every transfer of this bridge, and of one that it took over. The error is ErrCannotTell if the direction has had over
@@ -60,10 +67,12 @@ func (c *Client) senders(
 	})
 }
 
-func (v *view) eachRecent(ctx context.Context, state ledgerState, visit func(ownRef, Payment)) (err error) {
-	oldest := max(v.DeployedAt, v.head.Number-min(v.head.Number, recentBlocks))
+func (v *view) eachRecent(ctx context.Context, state ledgerState, first uint64, visit func(ownRef, Payment)) (err error) {
+	oldest := max(first, v.DeployedAt, v.head.Number-min(v.head.Number, recentBlocks))
 	for lane := 0; err == nil && lane < protocol.Lanes; lane++ {
-		_, err = v.eachLast(ctx, lane, state.Outbox[lane].Count, recentChunks/bridge.MaxPageChunks, oldest, visit)
+		if tip := state.Outbox[lane]; tip.BlockNumber >= oldest {
+			_, err = v.eachLast(ctx, lane, tip.Count, recentChunks/bridge.MaxPageChunks, oldest, visit)
+		}
 	}
 	return err
 }

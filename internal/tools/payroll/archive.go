@@ -23,6 +23,9 @@ func (r *Run) begin(ctx context.Context) error {
 	if len(unpaid) == 0 {
 		return r.saveFirst()
 	}
+	if err := r.readSigns(ctx); err != nil { // The question may have waited for hours.
+		return err
+	}
 	recent, err := r.recentPayers(ctx)
 	if err != nil {
 		return err

@@ -3,48 +3,55 @@ package payroll
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/testrig/knownbug"
+	"trestle.example/trestle/protocol"
 )
 
 func TestARowThatWaitsInAnotherMachinesGatewayIsPaidOnce(t *testing.T) {
-	for name, wasTakenOver := range map[string]bool{"of an unknown payer": false, "that has taken it back": true} {
-		t.Run(name, func(t *testing.T) {
-			inOffice(t, func(o *office) {
-				const row = "ANA,5,a\n"
-				theirs := o.Options
-				if wasTakenOver {
-					o.takeOver(gatewaytest.Treasury)
-					o.takeOver(clerk)
-					must.NoError(o.t, must.Get(o.plan(row)).begin(o.ctx)) // The run is killed before it sends.
-				}
-				own, release := o.Options, o.hold()
-				o.Options = theirs
-				o.moveToAnotherFolder()
-				o.Archive = o.t.TempDir()
-				o.useGateway(1_000)
-				o.interrupt(row)
-
-				o.Options = own
-				if run, err := o.plan(row); !errors.Is(err, client.ErrRefused) {
-					must.NoError(o.t, err)
-					must.NoError(o.t, run.Pay(o.ctx))
-				}
-				release()
-				time.Sleep(3 * gatewaytest.AshgroveBlockTime)
-				var found error
-				if count := len(o.Outbox(o.Payer.Direction)); count != 1 {
-					found = fmt.Errorf("the row was paid %d times", count)
-				}
-				knownbug.Expect(o.t, "wallet-1b", "paid 2 times", found)
-			})
+	inOffice(t, func(o *office) {
+		const row = "ANA,5,a\n"
+		release := o.hold()
+		o.elsewhere(o.Options, func() {
+			o.useGateway(1_000)
+			o.interrupt(row)
 		})
-	}
+		if run, err := o.plan(row); !errors.Is(err, client.ErrRefused) {
+			must.NoError(o.t, err)
+			must.NoError(o.t, run.Pay(o.ctx))
+		}
+		release()
+		time.Sleep(3 * gatewaytest.AshgroveBlockTime)
+		var found error
+		if count := len(o.Outbox(o.Payer.Direction)); count != 1 {
+			found = fmt.Errorf("the row was paid %d times", count)
+		}
+		knownbug.Expect(o.t, "wallet-1b", "paid 2 times", found)
+	})
+}
+
+func TestAStoppedRunDoubtsAnEarlierPayerThatHasSinceShownToBeAGateway(t *testing.T) {
+	inOffice(t, func(o *office) {
+		const row = "ANA,5,a\n"
+		o.takeOver(gatewaytest.Treasury)
+		o.takeOver(clerk)
+		must.NoError(o.t, must.Get(o.plan(row)).begin(o.ctx)) // The run is killed before it sends.
+		o.hold()
+		o.elsewhere(o.Options, func() {
+			o.Earlier = nil
+			o.useGateway(1_000)
+			o.interrupt(row)
+		})
+		o.refuses(row, "may still pay it from its gateway's queue")
+	})
 }
 
 func TestAStoppedRunThatTookOverFromAGatewayCarriesOn(t *testing.T) {
@@ -60,5 +67,81 @@ func TestAStoppedRunThatTookOverFromAGatewayCarriesOn(t *testing.T) {
 		must.NoError(o.t, must.Get(o.plan("ANA,5,a\n")).begin(o.ctx)) // This replaces the results that show the cancellation.
 		o.pay("ANA,5,a\n")
 		o.expectSent(1)
+	})
+}
+
+// elsewhere runs something on another machine, which has no record of any run.
+func (o *office) elsewhere(options Options, do func()) {
+	own := o.Options
+	o.Options = options
+	o.moveToAnotherFolder()
+	o.Archive = o.t.TempDir()
+	do()
+	o.Options = own
+}
+
+func TestAStoppedRunDoubtsAFailedRowThatItsGatewayMayHaveTakenBack(t *testing.T) {
+	inOffice(t, func(o *office) {
+		const row = "ANA,5,a\n"
+		o.useGateway(1_000)
+		o.failInGateway(row)
+		theirs := o.Options
+		o.copyToAnotherFolder()
+		o.Archive = o.t.TempDir()
+		o.takeOver(clerk)
+		must.NoError(o.t, must.Get(o.plan(row)).begin(o.ctx)) // The run is killed before it sends.
+		release := o.hold()
+		o.elsewhere(theirs, func() { o.interrupt(row) })
+		o.refuses(row, "may still pay it from its gateway's queue")
+
+		own := o.Options
+		o.Payer, o.Route, o.Earlier = theirs.Payer, theirs.Route, []common.Address{clerk.Address()}
+		o.cancelInGateway("a")
+		o.pay(row, Failed)
+		o.Options = own
+		release()
+		must.NoError(o.t, must.Get(o.plan(row)).begin(o.ctx))
+		o.pay(row)
+		o.expectSent(1)
+	})
+}
+
+func TestARunWithdrawsWhatWaitsInItsGatewayOnceAnotherPayerShows(t *testing.T) {
+	inOffice(t, func(o *office) {
+		const rows = "ANA,5,a\nBEN,6,b\n"
+		byKey := o.Options
+		o.useGateway(1_000)
+		release, run, ended := o.hold(), must.Get(o.plan(rows)), make(chan error, 1)
+		go func() { ended <- run.Pay(o.ctx) }()
+		time.Sleep(5 * time.Second)
+		o.elsewhere(byKey, func() { o.pay(rows) })
+		release()
+		if err := <-ended; err == nil || errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), "shows another payer") {
+			o.t.Errorf("the run gives %v", err)
+		}
+		o.expectSent(2)
+	})
+}
+
+func TestARunSendsNoMoreOnceAnotherPayerShows(t *testing.T) {
+	inOffice(t, func(o *office) {
+		run := must.Get(o.plan("ANA,5,a\nBEN,6,b\n"))
+		must.NoError(o.t, run.begin(o.ctx))
+		must.Get(o.Bridge.Send(o.ctx, gatewaytest.Treasury, run.Rows[0].order(protocol.Deposits)))
+		if err := run.settle(o.ctx); err == nil || !strings.Contains(err.Error(), "shows another payer") {
+			o.t.Errorf("the run gives %v", err)
+		}
+		o.expectSent(1)
+	})
+}
+
+func TestAnEarlierPayerThatSendsDuringTheQuestionIsNoticed(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.approve()
+		first := o.Options
+		o.takeOver(gatewaytest.Treasury)
+		asked := must.Get(o.plan("ANA,5,a\n"))
+		o.elsewhere(first, func() { o.abandon("ANA,5,a\n") })
+		expectRefusal(o.t, asked.begin(o.ctx), "it has a transaction that waits for a block")
 	})
 }

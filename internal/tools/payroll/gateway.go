@@ -21,6 +21,9 @@ import (
 // gatewayWait is how long a gateway that is full or away is asked, before the run says so.
 const gatewayWait = 10 * time.Second
 
+// cancelledDetail ends the Detail of a row that no run through that gateway will pay, whichever machine it is on.
+const cancelledDetail = " is cancelled; to pay the row after all, give it a new reference"
+
 // gateway has a company's treasury pay.
 type gateway struct {
 	client  *payments.Client
@@ -123,7 +126,7 @@ func (g *gateway) create(ctx context.Context, direction protocol.Direction, rows
 // SECURITY: until then the row is not offered, or a cancellation would free its reference only for the run to take it.
 func (g *gateway) follow(ctx context.Context, direction protocol.Direction, rows []*Row) error {
 	var mu sync.Mutex
-	err := forEach(ctx, rows, func(ctx context.Context, row *Row) error {
+	err := forEach(ctx, rows, requestsAtOnce, func(ctx context.Context, row *Row) error {
 		ctx, cancel := context.WithTimeout(ctx, gatewayWait)
 		defer cancel()
 		payment, err := g.client.Get(ctx, row.request)
@@ -151,6 +154,31 @@ func (g *gateway) follow(ctx context.Context, direction protocol.Direction, rows
 	return err
 }
 
+// cancelsAtOnce is high, because the gateway answers a cancellation only once that is final.
+const cancelsAtOnce = 128
+
+func (g *gateway) withdraw(ctx context.Context, rows []*Row) error {
+	var mu sync.Mutex
+	isOwn := func(row *Row) bool { return row.request == "" && paymentIn(row.Detail) != "" }
+	err := forEach(ctx, those(rows, isOwn), cancelsAtOnce, func(ctx context.Context, row *Row) error {
+		ctx, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		payment, err := g.client.Cancel(ctx, paymentIn(row.Detail))
+		mu.Lock()
+		defer mu.Unlock()
+		if refusal, is := errors.AsType[*payments.Error](err); is && refusal.Code == payments.NotCancellable {
+			return nil
+		} else if err == nil {
+			g.note(row, &payment)
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("cancel the pending rows in the gateway at once, since this run could not: %w", err)
+	}
+	return nil
+}
+
 func isUnpaid(status payments.Status) bool {
 	return status == payments.Failed || status == payments.Cancelled
 }
@@ -163,7 +191,7 @@ func (g *gateway) note(row *Row, payment *payments.Payment) {
 	g.wasOpen[row], row.mayBeSent = true, true
 	row.Detail = strings.TrimSpace(fmt.Sprintf("the gateway's %s is %s. %s", payment.ID, payment.Status, payment.Reason.Message))
 	if payment.Status == payments.Cancelled {
-		row.Detail = fmt.Sprintf("the gateway's %s is cancelled; to pay the row after all, give it a new reference", payment.ID)
+		row.Detail = "the gateway's " + payment.ID + cancelledDetail
 	}
 	if isUnpaid(payment.Status) {
 		row.Result = Failed

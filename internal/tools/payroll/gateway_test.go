@@ -136,6 +136,24 @@ func TestARowThatWasPaidInstantlyIsPaid(t *testing.T) {
 	})
 }
 
+func TestAnEarlierPayersInstantPaymentCountsOnceThoughItsReferenceIsCancelled(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.useGateway(1_000)
+		o.Payer.Direction = protocol.Payouts
+		o.pay("BEN,1,z\n") // From here on it has a linked batch on Brindle.
+		o.moveToAnotherFolder()
+		o.Payer.Direction = protocol.Deposits
+		group := bindings.Group{Texts: client.Text("a").Ref().Bytes(), Payments: protocol.AppendPayment(nil, common.HexToAddress(ana), 5*dollar)}
+		o.call(protocol.Brindle, o.Payer.Address, o.Deployment.Brindle.Bridge, bridge.Minter.PackPayMany(bindings.Batch{Groups: []bindings.Group{group}}))
+		var record common.Address
+		o.With(func(w *audittest.World) { record = w.Status(protocol.Ashgrove).Contracts.References })
+		o.call(protocol.Ashgrove, o.Payer.Address, record, bridge.References.PackCancel([][32]byte{client.Text("a").Ref()}, common.Hash{}))
+		o.takeOver(clerk)
+		o.pay("ANA,5,a\n")
+		o.expectSent(0)
+	})
+}
+
 func TestWhatAGatewayHasSpentOrQueuedCountsOnce(t *testing.T) {
 	inOffice(t, func(o *office) {
 		o.daily = new(20 * dollar)

@@ -39,12 +39,18 @@ type record struct {
 	rows map[*Row]trace
 	// isGateway means that its runs went through a gateway.
 	isGateway bool
-	// relievedAt has when the present payer last had each row that it was allowed to take over from this one.
-	relievedAt map[*Row]time.Time
+	// reliefs has the last run of the present payer with each row that it was allowed to take over from this one.
+	reliefs map[*Row]relief
+}
+
+type relief struct {
+	at time.Time
+	// isOnWord means that this payer had the row, or may have had it, and no gateway had cancelled it.
+	isOnWord bool
 }
 
 // isRelieved reports whether the present payer has taken a row over, and this one has not run it since.
-func (r *record) isRelieved(row *Row) bool { return r.relievedAt[row].After(r.rows[row].openAt) }
+func (r *record) isRelieved(row *Row) bool { return r.reliefs[row].at.After(r.rows[row].openAt) }
 
 func later(a, b time.Time) time.Time {
 	if b.After(a) {
@@ -61,6 +67,7 @@ type trace struct {
 
 	failedAt, openAt time.Time // when the file's own results called it failed, and when any others last called it pending
 	failedAs, openAs string    // the gateway's payments that they name
+	isCancelled      bool      // the failure is a cancellation in the gateway
 }
 
 // hasFailed reports whether the file's own results call the row failed, and no other run can have tried it since.
@@ -83,6 +90,12 @@ func (o origin) openAt(old *Row) time.Time {
 	return cmp.Or(old.written, o.modified)
 }
 
+// takeover is what a line of the present payer says of its leave to pay a row.
+type takeover struct {
+	at   time.Time
+	from string // as Row.takenFrom
+}
+
 type payment struct {
 	recipient common.Address
 	amount    protocol.Amount
@@ -95,7 +108,7 @@ func (h *history) of(payer Payer) *record { return cmp.Or(h.payers[payer], &reco
 
 func (h *history) note(payer Payer, source string) *record {
 	if h.payers[payer] == nil {
-		h.payers[payer] = &record{rows: map[*Row]trace{}, relievedAt: map[*Row]time.Time{}}
+		h.payers[payer] = &record{rows: map[*Row]trace{}, reliefs: map[*Row]relief{}}
 	}
 	h.payers[payer].source = source
 	return h.payers[payer]
@@ -152,7 +165,7 @@ func (h historyReader) add(from origin) error {
 	isThisPayroll, gone := isOwn, map[payment]*goneRow{}
 	var named []Payer
 	var changed []Row // They share only their references with the file.
-	allowed := map[*Row]time.Time{}
+	allowed := map[*Row]takeover{}
 	err := readResults(path, isOwn, func(old Row) {
 		row := h.byReference[old.Reference]
 		isShared, isSame := row != nil && row.Recipient == old.Recipient, row.pays(old.Recipient, old.Amount)
@@ -161,6 +174,12 @@ func (h historyReader) add(from origin) error {
 			row.recall(old.left)
 		} else if isOwn && !isRemoved && old.left.isKnown() {
 			h.departed = append(h.departed, &old)
+		}
+		if !isSame && h.isDue[old.Recipient] && old.Reference != "" {
+			was := &goneRow{old.Reference, path}
+			if gone[payment{old.Recipient, old.Amount}] = was; !isShared {
+				h.spellings.add(old.Recipient, was)
+			}
 		}
 		if old.Result == earlierPayment {
 			return
@@ -172,12 +191,7 @@ func (h historyReader) add(from origin) error {
 		case old.Reference == "":
 			named = append(named, old.Payer)
 		case isSame && old.Payer == h.payer:
-			allowed[row] = old.written
-		case !isSame && h.isDue[old.Recipient]:
-			was := &goneRow{old.Reference, path}
-			if gone[payment{old.Recipient, old.Amount}] = was; !isShared {
-				h.spellings.add(old.Recipient, was)
-			}
+			allowed[row] = takeover{old.written, old.takenFrom}
 		}
 		if isRemoved {
 			old.spelling = old.Reference
@@ -200,8 +214,11 @@ func (h historyReader) add(from origin) error {
 	}
 	for _, payer := range named {
 		if earlier := h.payers[payer]; earlier != nil {
-			for row, at := range allowed {
-				earlier.relievedAt[row] = later(earlier.relievedAt[row], at)
+			name := payer.String()
+			for row, line := range allowed {
+				if !line.at.Before(earlier.reliefs[row].at) {
+					earlier.reliefs[row] = relief{line.at, strings.Contains(line.from, name)}
+				}
 			}
 		}
 	}
@@ -224,7 +241,7 @@ func (r *record) add(row, old *Row, from origin) {
 		}
 	}
 	if from.isOwn && old.Result == Failed {
-		known.failedAt, known.failedAs = old.written, request
+		known.failedAt, known.failedAs, known.isCancelled = old.written, request, strings.HasSuffix(old.Detail, cancelledDetail)
 	} else if at := from.openAt(old); !at.IsZero() {
 		known.openAt = later(known.openAt, at)
 		if !from.isArchived {

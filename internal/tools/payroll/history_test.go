@@ -73,6 +73,20 @@ func TestAReferenceThatHasChangedSinceTheLastRunIsNoticed(t *testing.T) {
 	})
 }
 
+func TestARetypedRowIsNoticedLongAfterItLeftTheFile(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.pay("ANA,1.25,INV-1001\n")
+		o.pay("BEN,6,b\n")
+		o.pay("BEN,6,b\n")
+		o.Archive = o.t.TempDir()
+		o.refuses("ANA,2,inv 1001\n", `was "INV-1001"`)
+		o.refuses("ANA,1.25,the first invoice\n", "--new-payments")
+		must.Get(o.plan("ANA,2,INV-1002\n"))
+		o.pay("ANA,1.25,INV-1001\n")
+		o.expectSent(2)
+	})
+}
+
 func TestOneRunAtATimeHasAFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "wages.csv")
 	unlock := must.Get(Lock(path))

@@ -30,7 +30,8 @@ func (r *Run) look(ctx context.Context, rows []*Row) error {
 	open, done := those(rows, func(row *Row) bool { return !row.hasEnded() }), 0
 	for part := range slices.Chunk(open, rowsPerReview) {
 		reviews.Go(func() error {
-			asOf, err := r.reviewPatiently(reviewing, part)
+			var asOf transfer.AsOf
+			err := r.patiently(reviewing, func() (err error) { asOf, err = r.review(reviewing, part, false); return err })
 			mu.Lock()
 			defer mu.Unlock()
 			if done += len(part); err == nil {
@@ -44,11 +45,12 @@ func (r *Run) look(ctx context.Context, rows []*Row) error {
 	return cmp.Or(reviews.Wait(), ctx.Err())
 }
 
-func (r *Run) reviewPatiently(ctx context.Context, rows []*Row) (transfer.AsOf, error) {
+// patiently repeats a read for as long as the nodes fail it.
+func (r *Run) patiently(ctx context.Context, read func() error) error {
 	for said := ""; ; service.Sleep(ctx, leastPause) {
-		asOf, err := r.review(ctx, rows)
+		err := read()
 		if err == nil || ctx.Err() != nil || errors.Is(err, client.ErrMoved) {
-			return asOf, cmp.Or(ctx.Err(), err)
+			return cmp.Or(ctx.Err(), err)
 		}
 		if err.Error() != said {
 			said = err.Error()
@@ -58,7 +60,7 @@ func (r *Run) reviewPatiently(ctx context.Context, rows []*Row) (transfer.AsOf, 
 }
 
 // review asks the ledgers what each payer has done with some rows' references.
-func (r *Run) review(ctx context.Context, rows []*Row) (transfer.AsOf, error) {
+func (r *Run) review(ctx context.Context, rows []*Row, hasCaughtUp bool) (transfer.AsOf, error) {
 	outcomes, asOf, err := r.outcomesFor(ctx, r.Payer, rows)
 	if err != nil {
 		return asOf, err
@@ -73,6 +75,7 @@ func (r *Run) review(ctx context.Context, rows []*Row) (transfer.AsOf, error) {
 		}
 		for i, other := range theirs {
 			switch own := &outcomes[i]; {
+			case own.isInstant && other.isInstant && own.Address == other.Address: // It shows in both of that account's directions.
 			case other.Tx != common.Hash{} && own.Tx != common.Hash{}:
 				own.Result, own.isFinal = Conflict, own.isFinal && other.isFinal
 				own.Detail = fmt.Sprintf("its reference was paid by %s in transaction %s, and also by %s in %s", own.Payer, own.Tx, earlier, other.Tx)
@@ -81,8 +84,13 @@ func (r *Run) review(ctx context.Context, rows []*Row) (transfer.AsOf, error) {
 			}
 		}
 	}
-	if err := r.endVanished(ctx, rows, outcomes); err != nil {
+	if hasAny, err := r.endVanished(ctx, rows, outcomes); err != nil {
 		return asOf, err
+	} else if hasAny && !hasCaughtUp { // Nodes that lag lack a payment too.
+		if err := r.Bridge.CatchUp(ctx); err != nil {
+			return asOf, err
+		}
+		return r.review(ctx, rows, true)
 	}
 	for i, row := range rows {
 		switch {

@@ -41,6 +41,12 @@ func (r *Run) Pay(ctx context.Context) error {
 func (r *Run) settle(ctx context.Context) error {
 	waiting := those(r.sorted, isPending)
 	active := those(r.sorted, func(row *Row) bool { return !isPending(row) && !row.hasEnded() })
+	// SECURITY: the word that an earlier payer has stopped is about the present, and nodes that lag lack its last transaction.
+	if slices.ContainsFunc(waiting, func(row *Row) bool { return row.takenFrom != "" }) {
+		if err := r.patiently(ctx, func() error { return r.Bridge.CatchUp(ctx) }); err != nil {
+			return err
+		}
+	}
 	progress := reporter{Run: r}
 	for failures := 0; len(active)+len(waiting) > 0; {
 		more := min(len(waiting), max(0, window-len(those(active, isPending))))
@@ -49,6 +55,9 @@ func (r *Run) settle(ctx context.Context) error {
 		}
 		active, waiting = append(active, waiting[:more]...), waiting[more:]
 		offered := those(active, isPending)
+		if err := r.watchPayers(ctx, offered); err != nil {
+			return err
+		}
 		r.foretell(offered, waiting)
 		failure := r.Route.offer(ctx, r.Payer.Direction, offered)
 		r.awaitBlock(ctx)

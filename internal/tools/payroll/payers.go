@@ -3,6 +3,7 @@ package payroll
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
 )
 
 // A copy of the file may have been run on another machine, from another account. These are the ways to find that out.
@@ -22,9 +24,12 @@ type Index func(ctx context.Context, ref common.Hash, visit func(from Payer, to 
 // requestsAtOnce bounds what is asked of a gateway or an index row by row.
 const requestsAtOnce = 4
 
-func forEach(ctx context.Context, rows []*Row, ask func(context.Context, *Row) error) error {
+// rewatchedBlocks is how far a look for other payers goes back before the last, in case a reorg has replaced those blocks.
+const rewatchedBlocks = 2
+
+func forEach(ctx context.Context, rows []*Row, atOnce int, ask func(context.Context, *Row) error) error {
 	requests, asking := errgroup.WithContext(ctx)
-	requests.SetLimit(requestsAtOnce)
+	requests.SetLimit(atOnce)
 	for i := 0; i < len(rows) && asking.Err() == nil; i++ {
 		requests.Go(func() error { return ask(asking, rows[i]) })
 	}
@@ -36,14 +41,10 @@ type search func(context.Context, protocol.Direction, func(common.Hash, client.P
 // senders searches the ledgers' logs. With an error, it returns those that it has found.
 func (r *Run) senders(ctx context.Context, find search) (map[Payer]string, error) {
 	payers := map[Payer]string{}
-	byRef := make(map[common.Hash]*Row, len(r.Rows))
-	for _, row := range r.Rows {
-		byRef[client.Text(row.Reference).Ref()] = row
-	}
 	var failure error
 	for _, direction := range protocol.Directions {
 		// Anyone can use any reference, so a stranger counts only by making a row's very payment.
-		senders, err := find(ctx, direction, func(ref common.Hash, paid client.Payment) bool { return byRef[ref].pays(paid.To, paid.Amount) })
+		senders, err := find(ctx, direction, func(ref common.Hash, paid client.Payment) bool { return r.byRef[ref].pays(paid.To, paid.Amount) })
 		failure = cmp.Or(failure, err)
 		for sender := range senders {
 			payers[Payer{sender, direction}] = "the ledger"
@@ -61,6 +62,30 @@ func (r *Run) recentPayers(ctx context.Context) (map[Payer]string, error) {
 		payers[Payer{cmp.Or(named.Address, r.Payer.Address), cmp.Or(named.Direction, r.Payer.Direction)}] = "the column payer or direction (rename it if it means something else)"
 	}
 	return payers, nil
+}
+
+// watchPayers stops a run once the ledgers show that another account is paying its rows. Neither could see the other while their rows waited.
+func (r *Run) watchPayers(ctx context.Context, unpaid []*Row) error {
+	if len(unpaid) == 0 {
+		return nil
+	}
+	since := func(ctx context.Context, direction protocol.Direction, matches func(common.Hash, client.Payment) bool) (map[common.Address]bool, error) {
+		block := transfer.MinBlock{r.watched.Ashgrove, r.watched.Brindle}[direction.Source()]
+		return r.Bridge.SendersSince(ctx, direction, block-min(block, rewatchedBlocks), matches)
+	}
+	seen := &history{payers: map[Payer]*record{}}
+	if err := r.patiently(ctx, func() error {
+		found, err := r.senders(ctx, since)
+		seen.addSenders(found)
+		return err
+	}); err != nil {
+		return err
+	}
+	r.watched = r.AsOf
+	if err := r.checkPayers(seen); err != nil {
+		return errors.Join(err, r.Route.withdraw(ctx, unpaid))
+	}
+	return nil
 }
 
 // checkOlderPayers looks beyond the recent transfers.
@@ -94,7 +119,7 @@ func (r *Run) checkOlderPayers(ctx context.Context, h *history, unpaid []*Row) e
 
 func (r *Run) askIndex(ctx context.Context, rows []*Row, found map[Payer]string) error {
 	var mu sync.Mutex
-	return forEach(ctx, rows, func(ctx context.Context, row *Row) error {
+	return forEach(ctx, rows, requestsAtOnce, func(ctx context.Context, row *Row) error {
 		return r.Index(ctx, client.Text(row.Reference).Ref(), func(from Payer, to common.Address, amount protocol.Amount) {
 			mu.Lock()
 			defer mu.Unlock()

@@ -69,6 +69,9 @@ type Run struct {
 	// sorted has the rows by reference, which is the order of paying. Rows that are looked up together are then in the same
 	// few blocks, however the file is reordered.
 	sorted []*Row
+	byRef  map[common.Hash]*Row
+	// watched names the blocks up to which it has looked for other payers.
+	watched transfer.AsOf
 }
 
 // Lock keeps other runs off a file and its results.
@@ -85,10 +88,10 @@ func Lock(path string) (unlock func(), _ error) {
 
 // Plan finds out what is unpaid, and refuses a file that has a row which cannot be paid. It sends and writes nothing.
 func Plan(ctx context.Context, options Options) (*Run, error) {
-	r := &Run{Options: options, name: newRunName(), sorted: slices.Clone(options.Rows)}
+	r := &Run{Options: options, name: newRunName(), sorted: slices.Clone(options.Rows), byRef: make(map[common.Hash]*Row, len(options.Rows))}
 	slices.SortFunc(r.sorted, func(a, b *Row) int { return strings.Compare(a.Reference, b.Reference) })
 	for _, row := range r.Rows {
-		row.newSince = r.NewSince
+		row.newSince, r.byRef[client.Text(row.Reference).Ref()] = r.NewSince, row
 	}
 	for _, address := range r.Earlier {
 		for _, direction := range protocol.Directions {
@@ -122,6 +125,7 @@ func Plan(ctx context.Context, options Options) (*Run, error) {
 	if err := r.look(ctx, r.sorted); err != nil {
 		return nil, err
 	}
+	r.watched = r.AsOf
 	pending := those(r.Rows, isPending)
 	if err := r.checkOlderPayers(ctx, past, pending); err != nil {
 		return nil, err

@@ -27,8 +27,10 @@ const stampLayout = "at 2006-01-02T15:04:05.000000Z"
 // removed marks the line of a row that was pending when the payroll lost it, and whose reference is still unused.
 const removed Result = "removed"
 
-// earlierPayment marks a line that only keeps a row's departure on record. It has no amount, so that it adds to no sum.
+// earlierPayment marks a line that only keeps a row's departure on record. Its amount is in its detail, so that it adds to no sum.
 const earlierPayment Result = "earlier_payment"
+
+const amountDetail = "it was for "
 
 // ResultsPath names a payroll's results file. It is the same for payroll.csv and payroll.txt.
 func ResultsPath(path string) string {
@@ -71,14 +73,18 @@ func (r *Run) results() []byte {
 		if row.Transfer.Valid() {
 			id = row.Transfer.String()
 		}
-		lines.add(row.left, strconv.Itoa(row.Number), sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(row.Result),
+		lines.add(row.left, row.takenFrom, strconv.Itoa(row.Number), sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(row.Result),
 			row.Address.Hex(), string(row.Direction), tx, id, sheet.Text(row.Detail), written)
 	}
 	for _, row := range r.removed {
-		lines.add(row.left, "", sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(removed), row.Address.Hex(), string(row.Direction), "", "", sheet.Text(row.Detail), stamp)
+		lines.add(row.left, "", "", sheet.Text(row.Reference), row.Recipient.Hex(), row.Amount.String(), string(removed), row.Address.Hex(), string(row.Direction), "", "", sheet.Text(row.Detail), stamp)
 	}
 	for _, payer := range r.earlier {
-		lines.add(departure{}, "", "", "", "", "earlier_payer", payer.Address.Hex(), string(payer.Direction), "", "", "", "")
+		var detail string
+		if r.signs[payer].isGateway {
+			detail = "the gateway pays from it"
+		}
+		lines.add(departure{}, "", "", "", "", "", "earlier_payer", payer.Address.Hex(), string(payer.Direction), "", "", detail, "")
 	}
 	lines.addDepartures(r.departed)
 	return lines.bytes()
@@ -93,19 +99,20 @@ type resultLines struct {
 func newResultLines() *resultLines {
 	l := &resultLines{}
 	l.writer = sheet.NewWriter(&l.text)
-	_ = l.writer.Write([]string{"row", "reference", "recipient", "amount", "result", "payer", "direction", "transaction", "transfer", "detail", "written", "left", "final"})
+	_ = l.writer.Write([]string{"row", "reference", "recipient", "amount", "result", "payer", "direction", "transaction", "transfer", "detail", "written", "left", "final", "taken_from"})
 	return l
 }
 
-func (l *resultLines) add(d departure, cells ...string) {
+func (l *resultLines) add(d departure, takenFrom string, cells ...string) {
 	left, final := d.cells()
-	_ = l.writer.Write(append(cells, left, final))
+	_ = l.writer.Write(append(cells, left, final, takenFrom))
 }
 
 func (l *resultLines) addDepartures(rows []*Row) {
 	for _, row := range rows {
 		if d := row.left; d.isKnown() {
-			l.add(d, "", sheet.Text(row.Reference), row.Recipient.Hex(), "", string(earlierPayment), d.payer.Address.Hex(), string(d.payer.Direction), "", "", "", "")
+			l.add(d, "", "", sheet.Text(row.Reference), row.Recipient.Hex(), "", string(earlierPayment), d.payer.Address.Hex(), string(d.payer.Direction),
+				"", "", amountDetail+row.Amount.String(), "")
 		}
 	}
 }
@@ -129,7 +136,7 @@ func readResults(path string, isOwn bool, visit func(Row)) error {
 		return nil
 	}
 	result, detail, written := table.Optional("result"), table.Optional("detail"), table.Optional("written")
-	left, final := table.Optional("left"), table.Optional("final")
+	left, final, takenFrom := table.Optional("left"), table.Optional("final"), table.Optional("taken_from")
 	for line, err := range table.Rows() {
 		if line.Number <= table.Header.Number {
 			continue
@@ -139,11 +146,14 @@ func readResults(path string, isOwn bool, visit func(Row)) error {
 		if err == nil && row.Reference+cell(payerColumn) == "" { // Somebody has added a total.
 			continue
 		}
-		row.Result, row.Detail = Result(line.Cell(result)), line.Cell(detail)
+		row.Result, row.Detail, row.takenFrom = Result(line.Cell(result)), line.Cell(detail), line.Cell(takenFrom)
 		row.written, _ = time.Parse(stampLayout, line.Cell(written))
 		row.Recipient, row.Direction = common.HexToAddress(cell(recipientColumn)), protocol.Direction(cell(directionColumn))
 		if row.Amount, _ = parseAmount(cell(amountColumn)); row.Amount == 0 { // It was written with three decimals, which a payroll may not have.
 			row.Amount, _ = protocol.ParseAmount(strings.Replace(cell(amountColumn), ",", ".", 1))
+		}
+		if row.Result == earlierPayment {
+			row.Amount, _ = protocol.ParseAmount(strings.TrimPrefix(row.Detail, amountDetail))
 		}
 		if err == nil {
 			row.Address, err = protocol.ParseAddress(cell(payerColumn))

@@ -62,6 +62,7 @@ type Row struct {
 	named          *Payer    // what the file's optional columns say; either half may be missing
 	large          *pair     // its amount and the next cell, if on some bridge they could be one amount
 	written        time.Time // of a line of results, if it says
+	takenFrom      string    // the earlier payers that could take it back, one after another
 	request        string    // the ID of a gateway's payment that had its reference before this run
 	mayBeSent      bool      // a transaction, or a request that got no answer, may carry it
 	isPaidOpposite bool      // the payer has made this very payment in the other direction

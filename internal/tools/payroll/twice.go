@@ -32,6 +32,9 @@ func (r *Run) doubts(ctx context.Context, h *history, unpaid []*Row) (Problems, 
 		return nil, err
 	}
 	problems = append(problems, r.renamed(h, unpaid)...)
+	for _, row := range unpaid {
+		row.takenFrom = ""
+	}
 	for _, payer := range r.earlier {
 		theirs := h.of(payer)
 		if !theirs.isActive && payer.opposite() != r.Payer && h.of(payer.opposite()).isActive { // The account paid in the other direction.
@@ -72,17 +75,29 @@ func (r *Run) renamed(h *history, unpaid []*Row) (problems Problems) {
 // SECURITY: the user's word that it has stopped does not count against a pending transaction, or for a queue that nobody has seen.
 func (r *Run) stillOpenTo(ctx context.Context, payer Payer, theirs *record, unpaid []*Row) (problems Problems, _ error) {
 	signs := r.signs[payer]
-	doubted := those(unpaid, func(row *Row) bool {
-		_, isTaken := theirs.rows[row]
-		// It may have taken a row back on another machine, whose results this one lacks.
-		return (isTaken || len(theirs.rows) == 0) && (signs.hasPending || !theirs.isRelieved(row))
-	})
+	signs.isGateway = signs.isGateway || theirs.isGateway
+	r.signs[payer] = signs
+	var doubted []*Row
+	for _, row := range unpaid {
+		known, isTaken := theirs.rows[row]
+		isRelieved, isOnWord := theirs.isRelieved(row), theirs.reliefs[row].isOnWord
+		if !isTaken && !isOnWord && len(theirs.rows) > 0 {
+			continue
+		}
+		// It may have taken a row back on another machine, whose results this one lacks. No node shows that of a gateway.
+		if signs.hasPending || !isRelieved || isOnWord && signs.isGateway {
+			doubted = append(doubted, row)
+		}
+		if (isOnWord || !isRelieved) && (!known.isCancelled || !known.hasFailed()) {
+			row.takenFrom = strings.TrimSpace(row.takenFrom + " " + payer.String())
+		}
+	}
 	advice := "; have that account pay or cancel it, or add --earlier-payer-stopped if it has nothing in a mempool or a queue"
 	switch {
 	case signs.hasPending:
 		advice = ", since it has a transaction that waits for a block; run the file again once that is in one"
 	case !r.EarlierPayerStopped:
-	case signs.hasLinks || theirs.isGateway:
+	case signs.isGateway:
 		advice = " from its gateway's queue; cancel it in that gateway and run the file through it once more, which records that, " +
 			"or cancel it on the ledger with that account's key"
 		doubted = those(doubted, func(row *Row) bool { return !theirs.rows[row].hasFailed() })
@@ -115,7 +130,7 @@ func (r *Run) openTo(ctx context.Context, payer Payer, rows []*Row) (open []*Row
 // signsOfLife are what the nodes show against the word that a payer has stopped.
 type signsOfLife struct {
 	hasPending bool
-	hasLinks   bool // it sends linked batches, as a gateway does
+	isGateway  bool // it sends linked batches, or its runs went through a gateway
 }
 
 // readSigns must come before the look at the rows. A transaction could otherwise leave the mempool between the two, and be seen by neither.
@@ -132,7 +147,7 @@ func (r *Run) readSigns(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			signs.hasLinks = signs.hasLinks || last.Block != 0
+			signs.isGateway = signs.isGateway || last.Block != 0
 		}
 		r.signs[payer] = signs
 	}

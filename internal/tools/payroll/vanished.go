@@ -131,7 +131,7 @@ func vanished(payer Payer, record string) Outcome {
 
 // endVanished changes the outcomes of the rows that the ledger does not show, and that may have arrived all the same.
 // Those were once final, or left before a repair, in which case they may have become final while no run looked.
-func (r *Run) endVanished(ctx context.Context, rows []*Row, outcomes []Outcome) error {
+func (r *Run) endVanished(ctx context.Context, rows []*Row, outcomes []Outcome) (hasAny bool, _ error) {
 	lastRepair := remembered(func(direction protocol.Direction) (time.Time, error) { return r.Bridge.LastRepair(ctx, direction) })
 	type block struct {
 		side   protocol.Side
@@ -144,7 +144,7 @@ func (r *Run) endVanished(ctx context.Context, rows []*Row, outcomes []Outcome) 
 		}
 		repaired, err := lastRepair(row.left.payer.Direction)
 		if err != nil {
-			return err
+			return false, err
 		}
 		mayHaveArrived := row.isSeenFinal || row.left.at.Before(repaired)
 		for _, final := range row.landmarks {
@@ -153,16 +153,16 @@ func (r *Run) endVanished(ctx context.Context, rows []*Row, outcomes []Outcome) 
 			}
 			hash, err := hashOf(block{row.left.payer.Direction.Destination(), final.block})
 			if err != nil {
-				return err
+				return false, err
 			} else if final == r.landmarkOf(final.block, hash) {
 				row.left.final, mayHaveArrived = final, true
 			}
 		}
 		if mayHaveArrived {
-			outcomes[i] = vanished(row.left.payer, "it was sent, or about to be")
+			outcomes[i], hasAny = vanished(row.left.payer, "it was sent, or about to be"), true
 		}
 	}
-	return nil
+	return hasAny, nil
 }
 
 // likeLost finds the unpaid rows that may have arrived though no record says so. Any account may have paid them, in either direction.

@@ -1,11 +1,14 @@
 package payroll
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
 	"testing"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/internal/plumbing/must"
@@ -131,6 +134,21 @@ func TestARowLikeALostOneIsPaidIfItIsNewerThanTheRepair(t *testing.T) {
 	})
 }
 
+func TestNodesWithoutARepairsLogsDoNotPassForHavingLostNothing(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.payAndLose("ANA,5,a\n")
+		o.link.PruneLogs()
+		order := client.Deposit(common.HexToAddress(ana), 5*dollar, "a")
+		if _, err := o.Bridge.Send(o.ctx, clerk, order); !errors.Is(err, client.ErrCannotTell) {
+			o.t.Errorf("it gives %v", err)
+		}
+		o.expectSent(0)
+		o.sayNew()
+		order.NewSince = o.NewSince
+		must.Get(o.Bridge.Send(o.ctx, clerk, order))
+	})
+}
+
 // sendUntil takes a run as far as the look at which its one row is as wanted.
 func (o *office) sendUntil(row string, isWanted func(*Row) bool) *Run {
 	run := must.Get(o.plan(row))
@@ -181,7 +199,7 @@ func TestARowLastSeenBeforeItWasFinalIsResentUnlessARepairFollowed(t *testing.T)
 func TestResultsOfAnotherNetworkOrAnOlderReleaseCountOnlyAfterARepair(t *testing.T) {
 	for name, edit := range map[string][2]string{
 		"another network":  {`(block \d+) \w+`, "$1 0123456789abcdef"},
-		"an older release": {`(?m)(,[^,\n]*){3}$`, ""},
+		"an older release": {`(?m)(,[^,\n]*){4}$`, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inOffice(t, func(o *office) {

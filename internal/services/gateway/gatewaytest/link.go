@@ -16,6 +16,7 @@ import (
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/plumbing/service"
+	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/protocol"
 )
 
@@ -26,7 +27,7 @@ type Link struct {
 	roundTrip            atomic.Int64
 	slowBlock, firstLogs atomic.Uint64
 	refuses              atomic.Bool
-	silent               atomic.Pointer[ledger]
+	silent, lagging      atomic.Pointer[ledger]
 	keptFrom             map[*ledger]uint64 // under the lock of the ledgers
 }
 
@@ -74,6 +75,17 @@ func (k *Link) Silence(side protocol.Side) { k.silent.Store(&k.ledgers.ledgers[s
 
 // Delay makes every request take a round trip.
 func (k *Link) Delay(roundTrip time.Duration) { k.roundTrip.Store(int64(roundTrip)) }
+
+// Lag has the nodes of one ledger give the head of 30 s ago, and know of no transaction in a later block.
+func (k *Link) Lag(side protocol.Side) { k.lagging.Store(&k.ledgers.ledgers[side]) }
+
+func (n node) newest() *evmtest.Block {
+	block := n.ledger.Tip()
+	for n.link.lagging.Load() == n.ledger && int64(block.Time) > time.Now().Unix()-30 {
+		block = n.ledger.At(block.Number - 1)
+	}
+	return block
+}
 
 func (k *Link) stall() time.Duration { return time.Until(time.Unix(0, k.stallUntil.Load())) }
 
@@ -143,7 +155,7 @@ func (refusal) ErrorCode() int  { return -32000 }
 
 func (n node) PendingNonce(ctx context.Context, account common.Address) (uint64, error) {
 	return serve(ctx, n, func() (uint64, error) {
-		nonce := n.ledger.Tip().State.GetNonce(account)
+		nonce := n.newest().State.GetNonce(account)
 		for n.ledger.pool[account][nonce] != nil {
 			nonce++
 		}
@@ -172,7 +184,12 @@ func (l *ledger) limited(header ethrpc.Header, err error) (ethrpc.Header, error)
 }
 
 func (n node) Head(ctx context.Context) (ethrpc.Header, error) {
-	return serve(ctx, n, func() (ethrpc.Header, error) { n.ledger.requests--; return n.ledger.limited(n.ledger.Head(ctx)) })
+	return serve(ctx, n, func() (ethrpc.Header, error) {
+		if n.ledger.requests--; n.link.lagging.Load() == n.ledger {
+			return n.ledger.limited(n.newest().Header, nil)
+		}
+		return n.ledger.limited(n.ledger.Head(ctx))
+	})
 }
 
 func (n node) HeaderByHash(ctx context.Context, hash common.Hash) (ethrpc.Header, error) {

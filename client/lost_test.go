@@ -1,0 +1,54 @@
+package client
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/tools/audit/audittest"
+	"trestle.example/trestle/protocol"
+)
+
+// A reorg removes two delivered transfers, of 5 and of 6. The second is included again before the pause, so the repair voids it.
+func TestAnOrderLikeALostTransferIsRefusedUnlessItIsNew(t *testing.T) {
+	for _, direction := range protocol.Directions {
+		to, stranger := common.Address{7}, common.Address{8}
+		w := audittest.New(t, sender, stranger)
+		source := w.Source(direction)
+		fork := source.Tip().Number
+		w.Send(direction, sender, to, 5*protocol.Unit)
+		w.Send(direction, sender, to, 6*protocol.Unit)
+		w.Relay()
+		source.Reorg(int(source.Tip().Number-fork), false)
+		w.Send(direction, sender, to, 6*protocol.Unit)
+		w.Repair()
+		w.Resume()
+
+		c := inMemory(w)
+		repaired := must.Get(c.LastRepair(t.Context(), direction))
+		for name, tried := range map[string]struct {
+			from      common.Address
+			amount    protocol.Amount
+			newSince  time.Time
+			isSigned  bool
+			isRefused bool
+		}{
+			"the lost one":                {from: sender, amount: 5, isRefused: true},
+			"one from before the repair":  {from: sender, amount: 5, newSince: repaired, isRefused: true},
+			"one from after it":           {from: sender, amount: 5, newSince: repaired.Add(time.Second)},
+			"one that its sender signed":  {from: sender, amount: 5, isSigned: true},
+			"one like what has come back": {from: sender, amount: 6},
+			"another sender's":            {from: stranger, amount: 5, isRefused: direction == protocol.Payouts}, // A burn names no sender.
+		} {
+			order := Order{Direction: direction, To: to, Amount: tried.amount * protocol.Unit, Reference: "r", NewSince: tried.newSince}
+			at := must.Get(c.source(direction).look(t.Context()))
+			err := c.preflight(t.Context(), at, &payment{from: tried.from, orders: []Order{order}, isSigned: tried.isSigned})
+			if (err != nil) != tried.isRefused || err != nil && (!errors.Is(err, ErrRefused) || !errors.Is(err, ErrMayHaveArrived)) {
+				t.Errorf("in %s, %s gives %v", direction, name, err)
+			}
+		}
+	}
+}
