@@ -1,12 +1,16 @@
-Status: open
-Test: go test ./internal/tools/payroll -run TestExpectedFailureARowWithoutAnyRecordIsNotResentAfterARepair
+Status: fixed
+Test: go test ./internal/tools/payroll -run 'WithoutAnyRecord|LikeALostOne|RepairsLogs'; go test ./client -run LikeALost; go test -C lab ./e2e/sdk -run RepairedReorg
 
-# After a deep reorg, a payroll without results or archive pays a lost row again
+# After a deep reorg, a payment without any record was paid again
 
-**Found by** a review of the fix of [purse-6](purse-6.md).
+**Found by** a review of the fix of [purse-6](purse-6.md). A reorg removed a deposit after its mint, the bridge was repaired, and the file was run without its results. `deposit --ref`, `burn --ref`, the Go client, the SDK and the web app keep no record at all.
 
-**How it shows.** A row is paid with a key, and a reorg deeper than its lane removes the deposit after the mint. The file is then run without its results, on another machine or after the archive's 90 days.
+**Cause.** An unused reference was taken for a new payment. The source has forgotten the reference, and the destination never had it.
 
-**Why it is open.** The source ledger has forgotten the reference, and the destination never had it. Nothing that the run can read tells the row from a new one. The destination would have to record references, which changes the contracts and was not tried. [clerk-1](clerk-1.md) covers the runs that have a record, even of a row that stayed `pending`. A `pending` line of 530cbd75 is no such record.
+**Fix.** The destination has each delivery, and a repair's log says which it rewound. An order that is like one of those is refused, unless its sender says that it is newer than that repair. The rule is in `client/lost.go` and `sdk/src/paying/lost.ts`, on the path that every way of signing an order takes. A payroll asks it for any sender and both directions.
 
-**Until then.** Keep a payroll's results with it.
+**What stays a question.** The lost payment and a new one with the same recipient and amount look alike on both ledgers, so only the sender can tell them apart.
+
+**Test.** They fail without the fix. `TestARunEndsIfARepairedReorgRemovedWhatItsGatewayPaid` now gives that word, wrongly, since the file would be refused before the gateway is asked.
+
+**Cost.** A payment on a bridge that has never been repaired makes no more requests. After a repair it makes one more, and up to two for each repair since its time. Each client also reads those incidents' deliveries once, which the caps bound. Orders without a time are refused for good if they are like a lost transfer, or if the nodes lack the repair's logs. An SDK client without the destination's transport refuses all of them, so the web app asks about a typed reference. The SDK also counts rewound transfers that came back.

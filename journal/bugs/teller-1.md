@@ -1,0 +1,14 @@
+Status: fixed
+Test: go test ./internal/tools/payroll -run NewPayerWaits
+
+# Through a node that lagged, a new payer paid a row that the last one had sent
+
+**Found by** an independent test of the clients. The node was 30 s behind, and a row of 900 paid 1,800.
+
+**Cause.** `--earlier-payer-stopped` is about the present, and was combined with blocks from before the earlier payer's last transaction.
+
+**Fix.** Before it sends a row on that word, a run waits until its nodes have a block of each ledger from after it began. That needs no record of the transaction.
+
+**Test.** It fails without the fix.
+
+**Cost.** Such a run starts up to a block later, or 40 s on a ledger that makes no empty blocks. Like `max_head_age`, it relies on the machine's clock.
