@@ -55,7 +55,7 @@ func (c *Client) Authorize(ctx context.Context, key Key, order Order, validFor t
 	if err != nil {
 		return Authorization{}, err
 	} else if at == nil {
-		return Authorization{Order: order.asSigned(), From: account.Account}, nil
+		return Authorization{Order: order, From: account.Account}, nil
 	}
 
 	state, _ := at.state(ctx) // findUnpaid has read it.
@@ -150,7 +150,7 @@ func newAuthorization(p *payment, head ethrpc.Header, state ledgerState, validFo
 	// The contract checks the block time, but that jumps to the present when a halted ledger resumes.
 	validBefore := max(int64(head.Time), time.Now().Unix()) + int64(validFor/time.Second)
 	return Authorization{
-		Order: p.orders[0].asSigned(), From: p.from, ValidBefore: uint64(validBefore), Bridge: state.Contracts.Endpoint, Batches: oldBatchesOf(p.found),
+		Order: p.orders[0], From: p.from, ValidBefore: uint64(validBefore), Bridge: state.Contracts.Endpoint, Batches: oldBatchesOf(p.found),
 	}
 }
 

@@ -31,7 +31,8 @@ type Order struct {
 	IgnoreQueue bool `json:"ignore_queue,omitempty"`
 	// NewSince is the caller's word that the order was not sent before that time, such as when it was first stored. Without it, an order is
 	// refused if it is like a transfer that a deep reorg removed after its delivery. A retry must give the same time.
-	NewSince time.Time `json:"new_since,omitzero"`
+	// It is not in the JSON, which a sponsor gets, so store it beside that.
+	NewSince time.Time `json:"-"`
 }
 
 // Deposit is an order to lock dollars on Ashgrove, and mint the same amount to an account on Brindle.
@@ -84,12 +85,6 @@ func (o Order) validate(d protocol.Deployment) error {
 
 func refuseDeadEnd(to common.Address) error {
 	return refuse("%s is the zero address or a contract of the bridge, so nobody could spend what it got", to)
-}
-
-// asSigned leaves out what concerns only the sender.
-func (o Order) asSigned() Order {
-	o.NewSince = time.Time{}
-	return o
 }
 
 func totalOf(orders []Order) (total protocol.Amount) {
