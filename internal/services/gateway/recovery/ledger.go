@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -177,6 +178,9 @@ func (l *ledger) joins(ctx context.Context, link client.LinkHash) (bool, error) 
 // requeueUnsettled deals with the batches that readBack has not met. They have not run, and now never can.
 func (l *ledger) requeueUnsettled(ctx context.Context) error {
 	for _, number := range l.unsettled {
+		if err := l.Store.ShutOut(ctx, number); err != nil {
+			return err
+		}
 		seqs, err := l.unpaid(ctx, number, nil)
 		if err == nil {
 			err = l.save(ctx, l.at, nil, map[int64][]int64{number: seqs})
@@ -188,7 +192,8 @@ func (l *ledger) requeueUnsettled(ctx context.Context) error {
 	return nil
 }
 
-// unpaid returns the members of a batch that are not among some payments, and that were not delivered before a reorg dropped it.
+// unpaid returns the members of a batch that are not among some payments, except those that a dropped copy delivered and that have yet to end.
+// The store queues them again, or notes them as orphans if they have ended.
 func (l *ledger) unpaid(ctx context.Context, number int64, paid []client.TaggedPayment) ([]int64, error) {
 	batch, err := l.Store.Batch(ctx, number)
 	if err == nil && batch.Route != store.Instant && len(missingFrom(paid, batch)) > 0 {
@@ -198,6 +203,11 @@ func (l *ledger) unpaid(ctx context.Context, number int64, paid []client.TaggedP
 	}
 	seqs := missingFrom(paid, batch)
 	l.requeued += len(seqs)
+	for i := range batch.Members {
+		if m := &batch.Members[i]; m.Progress.Status.Ended() && !slices.ContainsFunc(paid, func(p client.TaggedPayment) bool { return p.Ref == m.Ref }) {
+			seqs = append(seqs, m.Seq)
+		}
+	}
 	return seqs, err
 }
 

@@ -2,12 +2,14 @@ package recovery_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
@@ -48,5 +50,48 @@ func TestEndsOutliveLossesBetweenWhichNoReplicaRuns(t *testing.T) {
 		p.Await(payments.Cancelled, "", listed[0])
 		p.Await(payments.Queued, store.Cancelling, listed[1])
 		p.ExpectHolds(shop, 0, 0)
+	})
+}
+
+func TestTheNotesOfABatchThatARecoveryShutsOutAreLoggedLater(t *testing.T) {
+	inWorld(t, func(w world) {
+		held, folder := append(alike("held")[:1], w.orders(1, time.Hour)[1]), w.TempDir()
+		p := w.StartSponsor(w.T, folder, holdAll)
+		p.Accept(held[0])
+		time.Sleep(10 * time.Second)
+		p.RefuseTransactions(true)
+		p.Accept(held[1])
+		must.Get(p.Store.Cancel(w.Context(), store.IDOf(held[0].Key)))
+		time.Sleep(5 * time.Second)
+		p.Kill()
+		p = w.StartSponsor(w.T, w.recovered(folder), holdAll)
+		p.Await(payments.Cancelled, "", held[0])
+		p.Kill()
+
+		p = w.start(w.recovered(w.TempDir()))
+		p.Accept(held[0])
+		p.Await(payments.Cancelled, "", held[0])
+		held[1].Key = "a copy"
+		if err := must.Get(p.Store.Accept(w.Context(), held[1:]))[0].Err; !errors.Is(err, store.ErrReferenceInUse) {
+			w.Errorf("a copy of the order gets %v", err)
+		}
+	})
+}
+
+func TestADeniedOrderStaysWithheldThroughALoss(t *testing.T) {
+	inWorld(t, func(w world) {
+		denied := w.orders(1, time.Hour)
+		p := w.StartSponsor(w.T, w.TempDir(), func(ctx context.Context, asked []payments.Candidate) ([]payments.Decision, error) {
+			service.Sleep(ctx, 3*time.Second) // Their first notes go meanwhile.
+			return denyAll(ctx, asked)
+		})
+		p.Accept(denied...)
+		p.Await(payments.Queued, store.Denied, denied...)
+		time.Sleep(5 * time.Second)
+		p.Kill()
+		p = w.StartSponsor(w.T, w.recovered(w.TempDir()), nil)
+		p.Accept(denied...)
+		time.Sleep(time.Minute)
+		p.Await(payments.Queued, store.Cancelling, denied...)
 	})
 }

@@ -17,9 +17,13 @@ import (
 
 // loseAndRecover has some orders paid, and returns the folder of an empty database that has been recovered since.
 func (w world) loseAndRecover(orders []store.Submission) string {
-	p, folder := w.StartSponsor(w.T, w.TempDir(), nil), w.TempDir()
+	p := w.StartSponsor(w.T, w.TempDir(), nil)
 	pay(p, orders)
 	p.Kill()
+	return w.recovered(w.TempDir())
+}
+
+func (w world) recovered(folder string) string {
 	db := w.OpenStore(w.T, folder)
 	defer db.Close()
 	must.Get(w.recover(db))
@@ -134,5 +138,17 @@ func TestAnOrderWhoseLogsArePrunedDoesNotStopARecovery(t *testing.T) {
 		config.PayQueued, config.Cancel = true, []string{old[1].Key}
 		must.NoError(w, recovery.Run(w.Context(), config))
 		pay(w.StartSponsor(w.T, backup, nil), old) // With the logs, each shows as paid.
+	})
+}
+
+func TestRepeatsOfLostPaymentsCountAgainstNoDailyLimit(t *testing.T) {
+	inWorld(t, func(w world) {
+		paid := append(alike("paid"), w.orders(1, time.Hour)...)
+		paid[len(paid)-1].Gas = 1
+		p := w.start(w.loseAndRecover(paid))
+		p.Accept(paid...)
+		if spent := must.Get(p.Store.SpentToday(w.Context(), "")); spent != (store.Spending{}) {
+			w.Errorf("they have spent %+v", spent)
+		}
 	})
 }

@@ -55,6 +55,11 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 			say("ended unpaid before the loss: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
 			return nil
 		}
+		if found == store.Orphaned {
+			ended = append(ended, store.IDOf(p.IdempotencyKey))
+			say("ended before a reorg dropped it: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
+			return nil
+		}
 		if found == store.Made || p.Refill || store.IsWithheld(p.Reason) {
 			return nil
 		}
@@ -119,7 +124,7 @@ func (c Config) findOrders(ctx context.Context, shown []payments.Payment, findin
 	group.SetLimit(lookUpsAtOnce)
 	noted := maps.Clone(findings)
 	for i := range shown {
-		if p := &shown[i]; p.Sponsored && noted[p.IdempotencyKey] != store.Ended && noted[p.IdempotencyKey] != store.Withheld {
+		if p := &shown[i]; p.Sponsored && !slices.Contains([]store.Finding{store.Ended, store.Withheld, store.Orphaned}, noted[p.IdempotencyKey]) {
 			group.Go(func() error {
 				order, err := c.Store.Order(ctx, store.IDOf(p.IdempotencyKey))
 				if err != nil {

@@ -149,3 +149,21 @@ func TestAReplacedOrderThatWasPaidKeepsItsTransfer(t *testing.T) {
 		p.Await(payments.Failed, "reference_used", second...)
 	})
 }
+
+func TestALostPaymentKeepsItsLedgerReference(t *testing.T) {
+	inWorld(t, func(w world) {
+		paid, others := alike("paid")[:1], alike("other")
+		paid[0].Request.LedgerReference = "INV-1"
+		p := w.StartSponsor(w.T, w.loseAndRecover(paid), nil)
+		for _, other := range []store.Submission{others[0], others[4]} { // a deposit, and an instant payment
+			other.Request.LedgerReference = "INV-1"
+			if err := must.Get(p.Store.Accept(w.Context(), []store.Submission{other}))[0].Err; !errors.Is(err, store.ErrReferenceInUse) {
+				w.Errorf("%s gets %v", other.Key, err)
+			}
+		}
+		time.Sleep(time.Minute)
+		must.NoError(w, p.Store.Prune(w.Context(), time.Second))
+		others[0].Request.LedgerReference = "INV-1"
+		pay(p, others[:1], paid) // After the retention, as without a loss, any key shows the transfer.
+	})
+}

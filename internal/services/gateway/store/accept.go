@@ -45,7 +45,7 @@ type candidate struct {
 	twin   ID // that of its key's other spelling
 	body   []byte
 	answer Acceptance
-	// isRecalled means that it repeats a lost request, whose note has the fate was.
+	// isRecalled means that it repeats a lost request. Its note, if it has one, has the fate was.
 	isRecalled bool
 	was        fate
 }
@@ -96,6 +96,10 @@ func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 	if err != nil {
 		return err
 	}
+	texts, err := t.lostTexts(candidates)
+	if err != nil {
+		return err
+	}
 	var rows []row
 	for _, c := range candidates {
 		if t.answerRepeat(c, earlier) {
@@ -107,7 +111,7 @@ func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 		if errors.Is(c.Refusal, payments.OrderExpired) && t.state.RecoveredAt != 0 && c.Request.Order.ValidBefore > t.state.PrunedDeadline {
 			c.Refusal = nil // It may have been paid under a lost key that has no note, which only the ledger can tell.
 		}
-		if c.answer.Err = cmp.Or(c.Refusal, t.checkClaim(c, earlier.claimants), notes.checkOrder(c), earlier.refusals.check(c)); c.answer.Err == nil {
+		if c.answer.Err = cmp.Or(c.Refusal, t.checkClaim(c, earlier.claimants), notes.checkOrder(c), texts.check(c), earlier.refusals.check(c)); c.answer.Err == nil && !c.isRecalled {
 			c.answer.Err = t.spend(c.Submission)
 		}
 		if c.answer.Err == nil {
@@ -127,13 +131,11 @@ func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 }
 
 // restoreFate ends or defers a new payment as its note says, before the next candidate meets its claim.
-func (t *session) restoreFate(c *candidate) error {
-	if c.was == wasAccepted {
-		return nil
+func (t *session) restoreFate(c *candidate) (err error) {
+	if c.was != wasAccepted {
+		c.Deferral, err = t.restore(c.Payment, c.was)
 	}
-	verdict := c.was.verdict(c.Seq, timeOf(t.now))
-	c.Deferral = verdict.Reason
-	return t.judge([]Verdict{verdict})
+	return err
 }
 
 // answerRepeat answers a candidate whose key has been used, and reports whether it has.

@@ -146,9 +146,14 @@ func (t *session) update(number int64, isCarried bool, changes map[int64]payment
 
 func (t *session) apply(b Batch, changes map[int64]payments.Progress) error {
 	made := make([]change, 0, len(changes))
+	var orphans []int64
 	for i := range b.Members {
 		m := &b.Members[i]
-		if next, isNamed := changes[m.Seq]; isNamed && !m.hasLeft() && !m.Progress.Status.Ended() && !isSameProgress(m.Progress, next) {
+		next, isNamed := changes[m.Seq]
+		if isNamed && m.becomesOrphan(next) {
+			orphans = append(orphans, m.Seq)
+		}
+		if isNamed && !m.hasLeft() && !m.Progress.Status.Ended() && !isSameProgress(m.Progress, next) {
 			if next.Status == payments.Sending {
 				m.Dropped = m.lastNumber()
 			}
@@ -171,7 +176,7 @@ func (t *session) apply(b Batch, changes map[int64]payments.Progress) error {
 		b.Number, t.endOf(&b), left, encodeRow(batchProgressFormat, &b))
 	t.exec("UPDATE gateway_entries SET ended = $2, body = $3 WHERE number = $1", b.Number, t.entryEnd(&b), t.encodeEntries(&b))
 	t.announce(b.Number, made)
-	return nil
+	return t.noteOrphans(orphans)
 }
 
 func isSameProgress(a, b payments.Progress) bool {

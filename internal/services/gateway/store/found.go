@@ -132,7 +132,7 @@ func (t *session) recognise(c *candidate, found foundByTag) bool {
 }
 
 func (c *candidate) takeAsRetry(hasOwnID bool) {
-	c.Refusal, c.Daily, c.HasOwnID = nil, Spending{}, hasOwnID
+	c.Refusal, c.isRecalled, c.HasOwnID = nil, true, hasOwnID
 	c.body = encodeRow(paymentFormat, &c.Payment)
 }
 
@@ -169,10 +169,10 @@ func lookalikes[P interface{ places() []int64 }](t *session, of ...P) (foundByTa
 	if t.state.FoundAt == 0 {
 		return nil, nil
 	}
-	return t.selectFound("gateway_found", mapped(of, P.places))
+	return t.selectFound("gateway_found", "likeness", mapped(of, P.places)...)
 }
 
-func (t *session) selectFound(table string, places [][]int64) (foundByTag, error) {
+func (t *session) selectFound(table, column string, places ...[]int64) (foundByTag, error) {
 	found := foundByTag{}
 	return found, t.each(func(rows scanner) error {
 		var f Found
@@ -183,7 +183,7 @@ func (t *session) selectFound(table string, places [][]int64) (foundByTag, error
 		err := decode(foundFormat, body, &f)
 		found[f.Tag] = append(found[f.Tag], f)
 		return err
-	}, "SELECT body FROM "+table+" WHERE likeness = ANY($1)", slices.Concat(places...))
+	}, "SELECT body FROM "+table+" WHERE "+column+" = ANY($1)", slices.Concat(places...))
 }
 
 // Finding is what a recovery has found of a payment's key.
@@ -195,7 +195,8 @@ const (
 	Made             // The payment itself was made.
 	KeyUsed          // Another payment was made under its key.
 	Ended            // It failed, or was cancelled.
-	Withheld         // It is an order that was being cancelled.
+	Withheld         // It is an order that was not to be sent.
+	Orphaned         // It ended on its destination, and a reorg dropped it from its source.
 )
 
 // Findings returns what a recovery has found of each of some payments, by its key.
@@ -214,7 +215,7 @@ func (s *Store) Findings(ctx context.Context, shown []payments.Payment) (map[str
 		findings := map[string]Finding{}
 		for _, p := range stored {
 			if n, isNoted := notes.of(p); isNoted && n.isOf(p) {
-				findings[p.Key] = [...]Finding{wasCancelling: Withheld, wasCancelled: Ended}[min(n.fate(), wasCancelled)]
+				findings[p.Key] = [...]Finding{wasCancelling: Withheld, wasCancelled: Ended, wasFailed: Ended, wasSupplanted: Ended, wasSucceededOrphan: Orphaned}[min(n.fate(), wasSucceededOrphan)]
 			}
 			if f, isFound := made.find(p.likeness()); isFound && f.isLike(p.likeness()) {
 				findings[p.Key] = Made

@@ -3,11 +3,17 @@ package store
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/client"
 )
 
 // Notes and the ledgers stand in for the rivals that a database has lost, until their requests are sent again.
+
+var errLostRival = fmt.Errorf("%w: the database has lost that payment, so send it again under its own key", ErrReferenceInUse)
 
 // checkOrder refuses an order that a lost request had under another key.
 func (all notesByID) checkOrder(c *candidate) error {
@@ -15,7 +21,40 @@ func (all notesByID) checkOrder(c *candidate) error {
 		return nil
 	}
 	if _, isNoted := all[short(c.orderMark())]; isNoted {
-		return fmt.Errorf("%w: the database has lost that payment, so send it again under its own key", ErrReferenceInUse)
+		return errLostRival
+	}
+	return nil
+}
+
+// lostTexts are found payments that have ledger references, by those.
+type lostTexts map[common.Hash][]Found
+
+// lostTexts makes no query unless a lost payment may still come back.
+func (t *session) lostTexts(candidates []*candidate) (lostTexts, error) {
+	var refs []int64
+	for _, c := range candidates {
+		if t.state.RecoveredAt != 0 && c.Request.LedgerReference != "" {
+			refs = append(refs, shortOfText(string(c.claim.ref[:])))
+		}
+	}
+	if len(refs) == 0 {
+		return nil, nil
+	}
+	found, err := t.selectFound("gateway_found", "ref", refs)
+	texts := lostTexts{}
+	for _, f := range slices.Concat(slices.Collect(maps.Values(found))...) {
+		texts[f.Text] = append(texts[f.Text], f)
+	}
+	return texts, err
+}
+
+// check refuses a ledger reference that a lost payment has used on the same ledger, or in the same direction.
+func (all lostTexts) check(c *candidate) error {
+	isRival := func(f Found) bool {
+		return f.Route.Source() == c.Route.Source() || f.Route.direction() == c.Route.direction()
+	}
+	if !c.isRecalled && c.Request.LedgerReference != "" && slices.ContainsFunc(all[c.claim.ref], isRival) {
+		return errLostRival
 	}
 	return nil
 }

@@ -84,29 +84,39 @@ func (all notesByID) recall(c *candidate) bool {
 		}
 	case n.isOf(c.Payment):
 		c.takeAsRetry(n.hasOwnID())
-		c.isRecalled, c.was = true, n.fate()
+		c.was = n.fate()
 	default:
 		c.Refusal = fmt.Errorf("%w, which the database has lost", ErrConflict)
 	}
 	return isNoted
 }
 
-// verdict brings a queued payment back to a fate other than wasAccepted.
+const reasonLost = "reason_lost"
+
+// restore brings a queued payment back to a fate other than wasAccepted, and returns why it is deferred, if it is.
+func (t *session) restore(p Payment, was fate) (payments.Reason, error) {
+	if end, isOrphan := orphanEnds[was]; isOrphan {
+		return payments.Reason{}, t.restoreOrphan(p, end)
+	}
+	verdict := was.verdict(p.Seq, timeOf(t.now))
+	return verdict.Reason, t.judge([]Verdict{verdict})
+}
+
 func (was fate) verdict(seq int64, now time.Time) Verdict {
 	v := Verdict{Seq: seq, Reason: payments.Reason{Code: Cancelling}}
 	switch was {
 	case wasFailed:
-		v.Reason = payments.Reason{Code: "reason_lost", Message: "It failed before the database lost data, which had the reason."}
+		v.Reason = payments.Reason{Code: reasonLost, Message: "It failed before the database lost data, which had the reason."}
 	case wasSupplanted:
 		v.Reason = payments.Reason{Code: string(client.ReferenceUsed), Message: "Its reference was used or cancelled before the database lost data."}
 	case wasCancelling:
-		v.Reason.Message, v.Until = notSent, now
-	case wasAccepted, wasCancelled:
+		v.Reason.Message, v.Until = "It was cancelled or denied before the database lost data. "+notSent, now
+	default:
 	}
 	return v
 }
 
-// EndRecovered ends a queued payment for which Findings gives Ended.
+// EndRecovered ends a queued payment for which Findings gives Ended or Orphaned.
 func (s *Store) EndRecovered(ctx context.Context, id ID) error {
 	return s.write(ctx, func(t *session) error {
 		p, _, err := t.get(id)
@@ -118,6 +128,7 @@ func (s *Store) EndRecovered(ctx context.Context, id ID) error {
 			return err
 		}
 		n, _ := notes.of(p)
-		return t.judge([]Verdict{n.fate().verdict(p.Seq, timeOf(t.now))})
+		_, err = t.restore(p, n.fate())
+		return err
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// A note is what an empty batch logs of a payment that no batch of the treasury will show: a customer's order, or one that ends unpaid.
+// A note is what an empty batch logs of a payment that no batch of the treasury will show: a customer's order, one that ends unpaid, or an orphan.
 // It has 8 bytes of the key's ID, 4 of the request's hash, its fate, and its orderMark.
 //
 // SECURITY: notes are public, so they do not say why a payment failed.
@@ -23,10 +23,16 @@ type fate byte
 
 const (
 	wasAccepted   fate = iota
-	wasCancelling      // It is an order that will not be sent.
+	wasCancelling      // It is an order that will not be sent. The note does not say whether screening denied it.
 	wasCancelled
 	wasFailed
 	wasSupplanted // It failed because its reference is used.
+	wasSucceededOrphan
+	wasRefundedOrphan
+	wasPaidOrphan
+	wasOwedOrphan
+	wasUnpaidOrphan
+	wasUnknownOrphan
 
 	// withKeysID is added for a payment without HasOwnID.
 	withKeysID = 0x80
@@ -70,9 +76,10 @@ type unnoted struct {
 	Old int64 `json:",omitzero"`
 }
 
-// notesMigration adds the newest note of each key and each order that a recovery has read.
+// notesMigration adds the newest note of each key and each order that a recovery has read, and an index of the found references.
 var notesMigration = migration{
-	statements: "CREATE TABLE gateway_notes (id BIGINT PRIMARY KEY, block BIGINT NOT NULL, body BYTEA NOT NULL)",
+	statements: `CREATE TABLE gateway_notes (id BIGINT PRIMARY KEY, block BIGINT NOT NULL, body BYTEA NOT NULL);
+CREATE INDEX IF NOT EXISTS gateway_found_by_ref ON gateway_found (ref)`,
 	fill: func(t *session) error {
 		t.state.Unnoted.Old = t.state.Newest.Seq
 		return nil
@@ -94,6 +101,35 @@ func (t *session) takeNotes(batch int64) (notes []byte, err error) {
 		return nil, err
 	}
 	return t.notesFor(seqs)
+}
+
+// ShutOut takes in that a batch will never run, and asks for new notes in place of any that it has. It may be repeated.
+func (s *Store) ShutOut(ctx context.Context, number int64) error {
+	return s.write(ctx, func(t *session) error {
+		b, err := t.batch(number)
+		if err != nil || len(b.Notes) == 0 {
+			return err
+		}
+		noted, err := t.selectPayments("id = ANY($1)", mapped(slices.Collect(slices.Chunk(b.Notes, len(note{}))), short))
+		if err != nil {
+			return err
+		}
+		held, err := column[int64](t, "SELECT seq FROM gateway_unwitnessed WHERE seq = ANY($1)", seqsOf(noted))
+		if len(held) > 0 {
+			t.exec("UPDATE gateway_unwitnessed SET batch = 0 WHERE seq = ANY($1)", held)
+			t.state.Unwitnessed.HasEnds = true
+		}
+		for _, p := range noted {
+			switch left := &t.state.Unnoted; {
+			case slices.Contains(held, p.Seq):
+			case p.Request.Order != nil:
+				left.First, left.Last = min(cmp.Or(left.First, p.Seq), p.Seq), max(left.Last, p.Seq)
+			default:
+				left.Old = max(left.Old, p.Seq)
+			}
+		}
+		return err
+	})
 }
 
 // UnnotedEnds returns, for one batch, the notes of the first ends after a Seq that wait for one, and the last of their Seqs.
@@ -158,12 +194,12 @@ func (t *session) fates(stored []Payment) (map[int64]fate, error) {
 	if err := t.loadSlots(seqsOf(stored)...); err != nil {
 		return nil, err
 	}
+	fates, err := t.orphanFates(stored)
 	judged := slices.DeleteFunc(slices.Clone(stored), func(p Payment) bool { at := t.slot(p.Seq).stage; return at != deferred && !at.isUnpaid() })
-	if len(judged) == 0 {
-		return nil, nil
+	if err != nil || len(judged) == 0 {
+		return fates, err
 	}
 	reasons, err := t.reasons(seqsOf(judged))
-	fates := map[int64]fate{}
 	for _, seq := range seqsOf(judged) {
 		switch at, code := t.slot(seq).stage, reasons[seq].Code; {
 		case at == cancelled:
@@ -172,7 +208,7 @@ func (t *session) fates(stored []Payment) (map[int64]fate, error) {
 			fates[seq] = wasSupplanted
 		case at == failed:
 			fates[seq] = wasFailed
-		case code == Cancelling:
+		case IsWithheld(reasons[seq]):
 			fates[seq] = wasCancelling
 		}
 	}

@@ -55,7 +55,7 @@ func (t *session) oldKeysLike(candidates []*candidate) (foundByTag, error) {
 	if !t.state.HasOldKeys {
 		return nil, nil
 	}
-	return t.selectFound("gateway_old_keys", mapped(candidates, (*candidate).places))
+	return t.selectFound("gateway_old_keys", "likeness", mapped(candidates, (*candidate).places)...)
 }
 
 // checkOldKeys refuses a payment whose key may have paid its recipient before, unless the ledger itself would not pay it again.

@@ -25,7 +25,7 @@ type session struct {
 	pages        map[int64]*page // those that it has read
 	// needsConfirming means that a read shows something that a crash must not take back: an end, or what no ledger shows.
 	needsConfirming bool
-	isReview        bool // It cancels for a recovery.
+	isReview        bool // It may be a recovery's, and its ends need notes all the same.
 	isLeaving       bool // Its commit is the last of this process.
 }
 

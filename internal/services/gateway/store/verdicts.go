@@ -81,7 +81,7 @@ func (t *session) judge(verdicts []Verdict) error {
 	if err != nil {
 		return err
 	}
-	var rows []row
+	var rows, denied []row
 	var ends []change
 	for _, v := range verdicts {
 		var due int64
@@ -92,7 +92,9 @@ func (t *session) judge(verdicts []Verdict) error {
 			continue
 		case !v.Until.IsZero():
 			t.move(v.Seq, deferred, 0)
-			due = max(v.Until.UnixMicro(), 1)
+			if due = max(v.Until.UnixMicro(), 1); v.Reason.Code == Denied && !IsWithheld(was) {
+				denied = append(denied, t.heldRow(v.Seq, nil))
+			}
 		case v.Reason.Code == Cancelling:
 			t.move(v.Seq, cancelled, 0)
 			ends = append(ends, change{v.Seq, payments.Progress{Status: payments.Cancelled}})
@@ -103,6 +105,9 @@ func (t *session) judge(verdicts []Verdict) error {
 		rows = append(rows, row{[]int64{v.Seq, due, int64(t.slot(v.Seq).route)}, encodeRow(reasonFormat, &v.Reason)})
 	}
 	t.insert("gateway_verdicts (seq, due, route, reason)", rows, "ON CONFLICT (seq) DO UPDATE SET due = excluded.due, reason = excluded.reason")
+	if len(denied) > 0 {
+		t.hold(denied...) // Their next notes say that they are withheld.
+	}
 	t.announce(0, ends)
 	return nil
 }

@@ -1,0 +1,88 @@
+package treasury_test
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/services/gateway/recovery"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/testrig/knownbug"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// orphan has a deposit delivered, dropped by a reorg and let stand by a repair. The gateway in the folder has seen it reach some status.
+func orphan(t *testing.T, l *gatewaytest.Ledgers, folder string, status payments.Status, reason string) []store.Submission {
+	p, dropped := l.StartPayer(t, folder, dollar), some("dropped", 1, store.Deposits, shop, dollar)
+	payOne(p, "first", store.Deposits)
+	p.Accept(dropped...)
+	block := p.Await(status, reason, dropped...).Source.Block
+	p.Kill()
+	time.Sleep(20 * time.Second)
+	dropFrom(l, protocol.Ashgrove, block)
+	govern(l, repairAndResume)
+	return dropped
+}
+
+// recovered starts a gateway on a database that has nothing but some queued payments.
+func recovered(t *testing.T, l *gatewaytest.Ledgers, queued ...store.Submission) *gatewaytest.Payer {
+	folder := t.TempDir()
+	db := l.OpenStore(t, folder)
+	must.Get(db.Accept(t.Context(), queued))
+	nodes, _ := l.Connect()
+	defer nodes.Close()
+	must.NoError(t, recovery.Run(t.Context(), recovery.Config{Client: nodes, Key: gatewaytest.Treasury, Store: db, PayQueued: true, Out: io.Discard}))
+	db.Close()
+	return l.StartPayer(t, folder, dollar)
+}
+
+func TestWhatARepairLetStandIsNotPaidAgainAfterALoss(t *testing.T) {
+	for name, c := range map[string]struct {
+		seen, end            payments.Progress
+		isQueuedInTheOldCopy bool
+	}{
+		"it had succeeded": {seen: payments.Progress{Status: payments.Succeeded}, end: payments.Progress{Status: payments.Succeeded}},
+		"it was voided": {
+			payments.Progress{Status: payments.Sent, Reason: payments.Reason{Code: string(transfer.ForDepth)}},
+			payments.Progress{Status: payments.Voided, Reason: payments.Reason{Code: "void_paid"}}, true,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+				folder := t.TempDir()
+				dropped := orphan(t, l, folder, c.seen.Status, c.seen.Reason.Code)
+				p := l.StartPayer(t, folder, dollar)
+				payOne(p, "later", store.Deposits)
+				time.Sleep(time.Minute)
+				p.Kill()
+				if c.isQueuedInTheOldCopy {
+					p = recovered(t, l, dropped...)
+				} else {
+					p = recovered(t, l)
+				}
+				p.Accept(dropped...)
+				p.Await(c.end.Status, c.end.Reason.Code, dropped...)
+				p.ExpectHolds(shop, 0, 3*dollar)
+			})
+		})
+	}
+}
+
+func TestWhatARepairLetStandIsNotPaidAgainThoughNoGatewaySawThat(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		dropped := orphan(t, l, t.TempDir(), payments.Succeeded, "")
+		p := recovered(t, l)
+		p.Accept(dropped...)
+		time.Sleep(time.Minute)
+		var found error
+		if holds := must.Get(p.Client.Balance(t.Context(), shop)).Brindle.Tokens; holds != 2*dollar {
+			found = fmt.Errorf("two payments have paid %s", holds)
+		}
+		knownbug.Expect(t, "porter-4b", "have paid 3", found)
+	})
+}
