@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/subtle"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,7 +37,8 @@ type Authorization struct {
 	ValidBefore uint64         `json:"valid_before"` // Unix seconds
 	// Bridge is the Vault or the Minter that it is signed for. A move of the bridge makes it void.
 	Bridge common.Address `json:"bridge,omitzero"`
-	// Batches is the hash of the sender's batches of version 1, none of which had the reference. It is usually zero.
+	// Batches is the hash of the sender's batches of version 1, none of which had the reference, XORed with the block of the
+	// ledger's last repair. It is usually zero. A repair makes the authorization void.
 	Batches   common.Hash   `json:"batches"`
 	Signature hexutil.Bytes `json:"signature"`
 	// TokenSignature lets the Vault take a deposit (EIP-3009). Without it, the Vault uses the sender's allowance.
@@ -60,6 +62,7 @@ func (c *Client) Authorize(ctx context.Context, key Key, order Order, validFor t
 
 	state, _ := at.state(ctx) // findUnpaid has read it.
 	a := newAuthorization(p, at.head, state, validFor)
+	a.Batches = state.marked(a.Batches)
 	if err = c.preflight(ctx, at, p); err == nil {
 		_, err = c.checkOwnAddress(ctx, at, account, a.From, order)
 	}
@@ -136,13 +139,26 @@ func (c *Client) checkOwnOrder(payer Key, a Authorization, state ledgerState) er
 	return nil
 }
 
-// checkBridge refuses an authorization for an end that has handed over, which the contract would only call a bad signature.
+// checkBridge refuses an authorization for an end that has handed over, which the contract would only call a bad signature,
+// and one from before a repair. Only the contract checks the repair of a sender who names batches of version 1.
 func (a Authorization) checkBridge(at *view, state ledgerState) error {
 	isOfVersion1 := a.Bridge == common.Address{} && at.Version1 != common.Address{} // Its authorizations named no end.
 	if isOfVersion1 || a.Bridge != state.Contracts.Endpoint && slices.Contains(at.Earlier, a.Bridge) {
 		return at.refuse("%w", ErrStaleAuthorization)
 	}
+	if !a.namesOldBatches() && a.Batches != state.repairMark {
+		return at.refuse("%w", ErrStaleAuthorization)
+	}
 	return nil
+}
+
+// namesOldBatches reports whether Batches has more than a block's number.
+func (a Authorization) namesOldBatches() bool { return !a.Batches.Big().IsUint64() }
+
+// marked returns the batches that a signed order or a linked batch names, given the sender's batches of version 1.
+func (s ledgerState) marked(oldBatches common.Hash) (named common.Hash) {
+	subtle.XORBytes(named[:], oldBatches[:], s.repairMark[:])
+	return named
 }
 
 // newAuthorization returns an unsigned authorization of an order whose reference has just been found unused.

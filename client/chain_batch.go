@@ -250,6 +250,7 @@ func (ch *Chain) estimated(ctx context.Context, at *view, b LinkedBatch) (step, 
 	if !slices.ContainsFunc(found, claim.isUsed) {
 		batch.Batches = oldBatchesOf(found)
 	}
+	batch.Batches = state.marked(batch.Batches)
 	after := func(previous LinkHash) Call {
 		switch batch.Link.Previous = previous; {
 		case len(orders) == 0:

@@ -36,8 +36,9 @@ var (
 	// ErrVersion1 means that a transaction belongs to the bridge that this one took over, whose logs do not show how it ended.
 	ErrVersion1 = errors.New("went through the bridge of version 1, and this client cannot follow it")
 
-	// ErrStaleAuthorization comes with ErrRefused or ErrUnconfirmed. The order is unpaid, and must be signed again.
-	ErrStaleAuthorization = errors.New("the bridge has moved since the sender signed, so it must authorize the order again")
+	// ErrStaleAuthorization comes with ErrRefused or ErrUnconfirmed. The ledger shows the order unpaid, and takes it only if it is signed again.
+	// After a repair, first ask Orphans whether it was delivered.
+	ErrStaleAuthorization = errors.New("the bridge has moved or been repaired since the sender signed, so it must authorize the order again")
 
 	// ErrFailingAuthorization comes with ErrUnconfirmed. Each further Submit would cost the sponsor more gas.
 	ErrFailingAuthorization = errors.New("the authorization passes a simulation and keeps failing in blocks, at the sponsor's cost, so do not submit it again")

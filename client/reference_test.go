@@ -260,6 +260,44 @@ func TestATwinThatWasPaidHoldsBackItsCleanForm(t *testing.T) {
 	})
 }
 
+// A reorg drops an order that was delivered. The ends of commit 530cbd75 cannot refuse it, but must still take new ones.
+func TestARepairVoidsSignedOrders(t *testing.T) {
+	orders := []Order{
+		orderOf(protocol.Deposits, Text("rent")), orderOf(protocol.Payouts, Text("rent")), NumberedBurn(alice.Address(), dollar, transfer.WindowSeries, 1),
+	}
+	for i, order := range orders {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			goLive(t, audittest.New(t, alice.Address()), func(w *live) {
+				source, signed := w.Source(order.Direction), w.sign(alice, order)
+				fork := source.Tip().Number
+				must.Get(w.Submit(w.ctx, sponsor, signed))
+				w.Relay()
+				source.Rewind(fork)
+				w.Repair()
+				w.Resume()
+
+				w.Client = w.newClient()
+				_, alone := w.Submit(w.ctx, sponsor, signed)
+				for _, err := range []error{alone, w.SubmitBatch(w.ctx, sponsor, []Authorization{signed})[0].Err} {
+					if !errors.Is(err, ErrStaleAuthorization) || !errors.Is(err, ErrRefused) {
+						w.t.Errorf("an order from before the repair gave %v", err)
+					}
+				}
+				w.expectQueued(order.Direction, 0)
+				must.Do(w.SubmitBatch(w.ctx, sponsor, []Authorization{w.sign(alice, order)})[0].Err)
+				w.expectQueued(order.Direction, dollar)
+			})
+		})
+		t.Run(fmt.Sprint(i, " at 530cbd75"), func(t *testing.T) {
+			goLive(t, audittest.NewPrevious(t, alice.Address()), func(w *live) {
+				w.Repair()
+				w.Resume()
+				must.Do(w.SubmitBatch(w.ctx, sponsor, []Authorization{w.sign(alice, order)})[0].Err)
+			})
+		})
+	}
+}
+
 func TestAMoveKeepsReferencesAndVoidsSignedOrders(t *testing.T) {
 	goLive(t, audittest.New(t, alice.Address()), func(w *live) {
 		orders := numbered(protocol.Deposits, "s", 1, 4)

@@ -51,5 +51,5 @@ func (a Authorization) SponsoredGas(isSignedByKey bool) uint64 {
 // suitsBurnSigned reports whether the order is a burn with a number of its window, whose values fit the compact form.
 func (a Authorization) suitsBurnSigned() bool {
 	number, isInWindow := a.windowNumber()
-	return isInWindow && number <= math.MaxUint32 && a.ValidBefore < 1<<40 && a.Batches == common.Hash{}
+	return isInWindow && number <= math.MaxUint32 && a.ValidBefore < 1<<40 && !a.namesOldBatches()
 }

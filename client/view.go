@@ -48,6 +48,8 @@ type ledgerState struct {
 	bridge.Status
 	books    bridge.Books
 	mintStop bridge.MintStop
+	// repairMark is what a signed order or a linked batch must name.
+	repairMark common.Hash
 }
 
 // at returns the ledger as of a block, as most of the listed nodes show it.
@@ -99,6 +101,9 @@ func (v *view) state(ctx context.Context) (ledgerState, error) {
 	return v.states.get(ctx, struct{}{}, func() (s ledgerState, err error) {
 		if s.Status, s.books, err = v.StatusAndBooks(ctx, v.head.Hash); err == nil {
 			s.mintStop, err = v.MintStop(ctx, v.side, s.books, v.head.Hash)
+		}
+		if err == nil {
+			s.repairMark, err = v.RepairMark(ctx, s.Status, v.head.Hash)
 		}
 		if err == nil && !v.isAlone {
 			v.lastStatus.Store(new(s.Status))

@@ -36,7 +36,7 @@ The rows that are weaker or unread have [since been read, and mended](changed-ch
 | The limits of [coordinator-91](bugs/coordinator-91.md) and [coordinator-72](bugs/coordinator-72.md) | The first holds where the other nodes are down. The rest are choices, which cost only gas |
 | The limit of [known-15](bugs/known-15.md) | The argument holds |
 | [attest-6](bugs/attest-6.md) | It holds for the two caps. Undoing the limit on refunds was right, since that harmed honest users, but it proves no limit impossible. The expected failure shows only the two caps |
-| [attest-4b](bugs/attest-4b.md) | Rightly open. It names a fix that is untried |
+| [attest-4b](bugs/attest-4b.md) | It named a fix that was untried, and has since been fixed |
 | [tips-5](bugs/tips-5.md) | It holds for a monitor that reads only its node. One that also read the signers' feeds could see a fourth signature, which three keys cannot make. That is untried |
 | [pay-6b](bugs/pay-6b.md), [desk-1](bugs/desk-1.md), [desk-7](bugs/desk-7.md) | Rejected in part, and since fixed as [slip-4](bugs/slip-4.md), [slip-1](bugs/slip-1.md) and [slip-3](bugs/slip-3.md). A row whose other reading is no payment may stand |
 | [sdk-instant](bugs/sdk-instant.md) | It holds for a look-up. A replica also misses what it has yet to index |

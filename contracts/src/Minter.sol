@@ -2,6 +2,7 @@
 pragma solidity ^0.8.30;
 
 import {Address} from "@openzeppelin/contracts/utils/Address.sol";
+import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 import {Endpoint} from "./Endpoint.sol";
 import {IMint, NOT_REDEEMED} from "./interfaces/IMint.sol";
@@ -32,6 +33,12 @@ contract Minter is IMinter, Endpoint {
     bytes26 private constant BURN_HEADER = bytes1(BURN);
     /// @dev No deadline that the Vault gives is further off, with two hours for a tag and two for the ledgers' clocks.
     uint256 private constant HORIZON = MAX_LIFETIME + 4 hours;
+    /// @dev A backlog can grow for this long, or anyone could get in first with a small one.
+    uint256 private constant GROWTH = 1 hours;
+    /// @dev SECURITY: a count that was forged, or that a reorg has orphaned, must not refund a lane for good.
+    uint256 private constant LAPSE = 1 days;
+
+    mapping(uint8 lane => Backlog) public backlogOf;
 
     constructor(Config memory config, address[] memory helpers) Endpoint(config, helpers) {
         if (!inbox.takesDeposits()) revert BadRoute();
@@ -69,11 +76,11 @@ contract Minter is IMinter, Endpoint {
 
     function payMany(Batch calldata batch) external nonReentrant {
         if (windingDown) revert WindingDown();
-        _beginBatch(batch);
+        bytes32 batches = _beginBatch(batch);
         for (uint256 i; i < batch.groups.length; i++) {
             Group calldata group = batch.groups[i];
             bytes calldata payments = group.payments;
-            emit Paid(msg.sender, group.firstRef, _useGroup(group, batch.batches), payments, group.texts);
+            emit Paid(msg.sender, group.firstRef, _useGroup(group, batches), payments, group.texts);
             for (uint256 offset; offset < payments.length; offset += PAYMENT_SIZE) {
                 address recipient = payments.word(offset).recipient();
                 if (isDeadEnd(recipient)) revert BadRecipient(recipient);
@@ -85,6 +92,21 @@ contract Minter is IMinter, Endpoint {
     function deliver(Attestation[] calldata attestations, Run[3] calldata runs) external nonReentrant {
         uint256[] memory noRows;
         _settleAll(_admit(attestations, runs, noRows), 0);
+    }
+
+    function noteBacklog(uint8 lane, Attestation calldata attestation) external {
+        inbox.verify(attestation.checkpoint, attestation.signatures);
+        Backlog storage backlog = backlogOf[lane];
+        uint256 count = attestation.checkpoint[lane].count;
+        if (_mint().mintRoom() >= MAX_AMOUNT) revert NoBacklog();
+        unchecked {
+            if (backlog.count <= inbox.cursor(lane).count || block.timestamp > backlog.lapsesAt + LAPSE) {
+                backlog.lapsesAt = block.timestamp + (GROWTH + HORIZON);
+            } else if (count <= backlog.count || block.timestamp + HORIZON > backlog.lapsesAt) {
+                revert NoBacklog();
+            }
+        }
+        backlog.count = count;
     }
 
     function latestDeadline() external view returns (uint256) {
@@ -156,13 +178,24 @@ contract Minter is IMinter, Endpoint {
                 offset += SEGMENT_SIZE + count * PAYMENT_SIZE;
             }
         }
+        uint256 expired = uncredited |= _lapsedIn(chunk, payments.length / PAYMENT_SIZE);
         uncredited |= _deadEndsIn(payments);
         uncredited |= _mint().mintMany(payments, uncredited | chunk.voided);
         uncredited &= ~chunk.voided;
-        _refundAll(chunk, uncredited);
+        _refundAll(chunk, uncredited, expired);
     }
 
-    function _refundAll(Chunk memory chunk, uint256 mask) private {
+    /// @dev Returns a bit for each of a chunk's `size` entries that is in a backlog whose time is up.
+    function _lapsedIn(Chunk memory chunk, uint256 size) private view returns (uint256) {
+        if (predecessor == address(0)) return 0;
+        Backlog storage backlog = backlogOf[chunk.lane];
+        unchecked {
+            if (block.timestamp <= backlog.lapsesAt || block.timestamp > backlog.lapsesAt + LAPSE) return 0;
+        }
+        return ~(type(uint256).max << Math.min(size, Math.saturatingSub(backlog.count, chunk.previous.count)));
+    }
+
+    function _refundAll(Chunk memory chunk, uint256 mask, uint256 expired) private {
         (uint256 offset, uint256 left, bytes26 header) = (0, 0, 0);
         unchecked {
             for (uint64 number = chunk.previous.count + 1; mask != 0; number++) {
@@ -170,18 +203,18 @@ contract Minter is IMinter, Endpoint {
                     (header, left) = chunk.segments.load(offset).split();
                     offset += SEGMENT_SIZE;
                 }
-                if (mask & 1 == 1) _refund(chunk.lane, number, header, chunk.segments.load(offset));
-                (offset, left, mask) = (offset + PAYMENT_SIZE, left - 1, mask >> 1);
+                if (mask & 1 == 1) _refund(chunk.lane, number, header, chunk.segments.load(offset), expired & 1 == 1);
+                (offset, left, mask, expired) = (offset + PAYMENT_SIZE, left - 1, mask >> 1, expired >> 1);
             }
         }
     }
 
     /// @dev A refund has none of a transfer's checks, since one that failed would stop the lane.
-    function _refund(uint8 lane, uint64 number, bytes26 header, uint256 payment) private {
+    function _refund(uint8 lane, uint64 number, bytes26 header, uint256 payment, bool isExpired) private {
         address skipped = payment.recipient();
         Origin memory origin = Origin(lane, skipped, Wire.header(REFUND, skipped, SafeCast.toUint40(number)));
         uint64 refund = _appendOne(origin, Wire.payment(header.sender(), payment.amount()), "");
-        SkipReason reason = _isExpired(header) ? SkipReason.Expired : SkipReason.Refused;
+        SkipReason reason = isExpired ? SkipReason.Expired : SkipReason.Refused;
         emit Skipped(lane, (number - 1) / CHUNK_SIZE, number, reason, refund);
     }
 
@@ -215,7 +248,7 @@ contract Minter is IMinter, Endpoint {
         if (orders.length % ORDER_SIZE != 0) revert MalformedBatch();
         debits = new uint256[](orders.length / ORDER_SIZE);
         (uint256 least, uint256 most) = (_leastSent(lane), laneLimit(lane));
-        BurnOrders.Verifier memory verifier = BurnOrders.verifier(remoteChainId);
+        BurnOrders.Verifier memory verifier = BurnOrders.verifier(remoteChainId, repairMark());
         unchecked {
             for (uint256 i; i < debits.length; i++) {
                 uint256 payment = orders.word(i * ORDER_SIZE);

@@ -114,6 +114,10 @@ abstract contract Outbox is Controls, IOutbox {
         return _fee(_laneOf(amount));
     }
 
+    function repairMark() public view returns (bytes32) {
+        return bytes32(uint256(inbox.repairedAt()));
+    }
+
     function isDeadEnd(address account) public view returns (bool) {
         uint256 bits = uint160(account);
         return LAST_BYTES >> (bits & 255) & 1 == 1 && PRIOR_BYTES >> (bits >> 8 & 255) & 1 == 1 && _deadEnds[account];
@@ -147,7 +151,11 @@ abstract contract Outbox is Controls, IOutbox {
         internal
         returns (bytes memory note)
     {
-        return _noteOf(ref, references.authorize(msg.sender, authorization, ref, digest));
+        Authorization memory unmarked = authorization;
+        address owner = unmarked.owner;
+        // The owner's own call has no signature that another could submit.
+        if (msg.sender != owner || unmarked.signature.length != 0) unmarked.batches = _unmark(owner, unmarked.batches);
+        return _noteOf(ref, references.authorize(msg.sender, unmarked, ref, digest));
     }
 
     /// @dev Queues a single transfer. The caller takes the tokens, as it does after `_sendMany`.
@@ -161,24 +169,27 @@ abstract contract Outbox is Controls, IOutbox {
     }
 
     function _sendMany(bytes26 header, Batch calldata batch) internal returns (uint256 total) {
-        _beginBatch(batch);
+        bytes32 batches = _beginBatch(batch);
         uint256 fees;
         // No batch has enough payments to overflow a sum.
         unchecked {
             for (uint256 i; i < batch.groups.length; i++) {
                 Group calldata group = batch.groups[i];
                 uint8 lane = _laneOf(group.payments.word(0).amount());
-                total += _appendGroup(Origin(lane, msg.sender, header), group, _useGroup(group, batch.batches));
+                total += _appendGroup(Origin(lane, msg.sender, header), group, _useGroup(group, batches));
                 fees += group.payments.length / PAYMENT_SIZE * _fee(lane);
             }
         }
         _checkFee(fees);
     }
 
-    function _beginBatch(Batch calldata batch) internal {
+    /// @dev Returns the old batches that it names.
+    function _beginBatch(Batch calldata batch) internal returns (bytes32) {
         _checkRunning();
         if (batch.groups.length == 0) revert NoTransfers();
-        if (batch.link.id != 0) references.link(msg.sender, batch.link);
+        if (batch.link.id == 0) return batch.batches;
+        references.link(msg.sender, batch.link);
+        return _unmark(msg.sender, batch.batches);
     }
 
     /// @dev Checks a group's form, and uses up its references.
@@ -272,6 +283,12 @@ abstract contract Outbox is Controls, IOutbox {
         }
         // forge-lint: disable-end(unsafe-typecast)
         tally.hash = hash;
+    }
+
+    /// @dev SECURITY: a reorg that calls for a repair frees the references and links of transfers that were delivered.
+    function _unmark(address owner, bytes32 named) private view returns (bytes32 batches) {
+        batches = named ^ repairMark();
+        if (batches != 0 && batches != references.oldBatches(owner)) revert RepairNotNamed();
     }
 
     function _noteOf(bytes32 ref, uint64 usedBefore) private pure returns (bytes memory) {

@@ -237,13 +237,18 @@ contract Vault is IVault, Endpoint {
 
     function _noteSpent(uint256 amount) private {
         for (uint8 lane; lane < LANES; lane++) {
-            // forge-lint: disable-next-line(unsafe-typecast)
-            if (_isRecent(lane)) _claims[lane].spentSince += uint128(amount);
+            // No day's spending overflows.
+            unchecked {
+                // forge-lint: disable-next-line(unsafe-typecast)
+                if (_isRecent(lane)) _claims[lane].spentSince += uint128(amount);
+            }
         }
     }
 
     function _isRecent(uint8 lane) private view returns (bool) {
-        return block.timestamp < _claims[lane].madeAt + CLAIM_LIFETIME;
+        unchecked {
+            return block.timestamp < _claims[lane].madeAt + CLAIM_LIFETIME;
+        }
     }
 
     /// @dev Orders the claims. Of two in one block, the larger transfers' is first.

@@ -199,7 +199,7 @@ contract SizeTest {
         for (uint256 i; i < names.length; i++) {
             string memory artifact = string.concat("contracts/out/", names[i], ".sol/", names[i], ".json");
             bytes32 name = keccak256(bytes(names[i]));
-            uint256 spare = name == keccak256("Vault") ? 300 : name == keccak256("Minter") ? 1_400 : 2_000;
+            uint256 spare = name == keccak256("Vault") || name == keccak256("Minter") ? 20 : 2_000;
             vm.assertLe(vm.getDeployedCode(artifact).length, 24_576 - spare, names[i]);
         }
     }

@@ -132,6 +132,28 @@ contract TakeoverTest is Version1 {
         vm.assertTrue(lookUp(minter, bob, COUNTED).state == IReferences.State.Paid);
     }
 
+    function testAfterARepairAnOrderNamesBothItAndTheOldBatches() public {
+        takeOver();
+        bytes32 batches = vault.references().oldBatches(alice);
+        pause(vault);
+        repair(vault, emptyPlan(vault));
+        resume(vault);
+
+        on(vault);
+        bytes32[2] memory refs = [bytes32("new"), Wire.numbered(1, 0)];
+        for (uint256 i; i < refs.length; i++) {
+            IVault.Deposit memory order = IVault.Deposit(bob, UNIT, 0, refs[i]);
+            Authorization memory signed = Authorization(alice, FOREVER, batches, "");
+            signed.signature = Wire.sign(ALICE_KEY, vault.depositDigest(order, signed));
+            vm.expectRevert(abi.encodeWithSignature("RepairNotNamed()"));
+            vault.depositFor(order, signed, "");
+
+            signed.batches ^= vault.repairMark();
+            signed.signature = Wire.sign(ALICE_KEY, vault.depositDigest(order, signed));
+            vault.depositFor(order, signed, "");
+        }
+    }
+
     function testASenderWithOldBatchesUsesATextOnlyByNamingThem() public {
         takeOver();
         (bytes32 batches,,) = oldVault.references().historyOf(alice);

@@ -1,18 +1,20 @@
-Status: open
-Test: scripts/forge test --match-test testExpectedFailureNoOldDepositsHoldALaneInTurn
+Status: fixed
+Test: scripts/forge test --match-contract 'BacklogTest|PreviousTest' && go test ./internal/services/coordinator -run TestDepositsFromBeforeAMoveCannotHoldALaneInTurn
 
-# Several long-lived deposits from before a move can hold a lane in turn
+# Several long-lived deposits from before a move could hold a lane in turn
 
 **Found by** the design of the fix of [attest-4](attest-4.md).
 
-**How it shows.** Someone makes deposits to the Vault of 530cbd75, with deadlines under 30 hours apart. If their lane mints nothing from then on, each holds it until its deadline, even after the move.
+**How it showed.** Someone makes deposits to the Vault of 530cbd75, with deadlines under 30 hours apart. If their lane mints nothing from then on, each held it until its deadline, even after the move.
 
-**Why it is open.** An entry does not say when it was sent, so the Minter cannot tell such a deposit from one that was sent today. It would have to be shown a signed count of the old deposits. That changes a contract, and was not tried.
+**Cause.** An entry does not say when it was sent, so the Minter could not tell such a deposit from one that was sent today.
 
-**The move's commands cannot close it.** Having them refuse or wait while such deposits are pending was worked through, and not built:
+**Fix.** A signed checkpoint proves that its entries have been sent. While the mint is short of room, anyone can show one to `noteBacklog`, and 31 hours later the Minter refunds what is left of them.
+Every deposit of today's Vault has expired by then. A coordinator makes that call once a lane has waited ten minutes for the token.
+A count at the handover would not do, since the old Vault takes deposits for a timelock after the Minter's.
 
-- While the lane mints, those deposits are gone in minutes, with or without a check.
-- While it does not, they hold it under the old ends too, and for longer: the old Minter has no bound at all.
-- The old Vault takes more of them until its handover's own block, so no earlier check covers them all. A dollar every minute would also hold off the move for good.
+A backlog can grow in its first hour, so nobody can get in first with a small one. It is in force for one day, so a count that was forged or orphaned cannot refund a lane for good.
 
-**Until then.** `trestle admin refuse` of such a deposit's recipient has it refunded at once, with no mint (`TestRefusingItsRecipientRefundsADepositThatHoldsALane`).
+**Test.** The contracts' test was an expected failure. The coordinator's has 300 such deposits refunded in 32 hours, on Circle's token and after a real move.
+
+**Cost.** After a move, about 2,200 gas for each lane of a delivery to the Minter. It takes about 900 bytes of the Minter's code. These refunds spend the daily cap, as those of refused recipients do.

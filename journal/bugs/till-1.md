@@ -11,4 +11,4 @@ Test: go test ./internal/services/gateway/treasury -run TestAnOrderWhoseDelivery
 
 **Test.** It fails without the fix. The case on the real programs has not been run again.
 
-**Cost.** An order in a batch fails only while both ledgers can be read, and agree. Anyone else who has the order can still submit it after the repair.
+**Cost.** An order in a batch fails only while both ledgers can be read, and agree. Others who have the order are stopped by [yard-1c](yard-1c.md).

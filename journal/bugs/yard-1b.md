@@ -10,7 +10,7 @@ Test: go test ./internal/services/gateway/treasury -run 'TestADroppedTransaction
 | A node kept a dropped transaction whose payment was delivered, and included it after the repair | Its link had not run, so the ledger took it | In the pause of an incident, the open batches run without their payments. What any batch leaves out is queued again only once the ledgers agree, and a repair has not let it stand |
 | A payout that was sealed and never sent ended as `void_paid` | Another's burn of that amount to that recipient was delivered and rewound, and a burn's entry names no sender | A batch keeps the number under which each payment was last seen. Only that number gives `void_paid`. Another gives `void_unknown`, unless it was delivered over two minutes before the sealing: then the payout is sent |
 
-**What it left** is in the open [yard-1c](yard-1c.md).
+**What it left** is in [yard-1c](yard-1c.md).
 
 **Test.** Both were expected failures before the fix. They now also cover a kept burn and an early delivery.
 

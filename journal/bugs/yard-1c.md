@@ -1,15 +1,23 @@
-Status: open
-Test: go test ./internal/services/gateway/treasury -run TestAKeptTransactionCannotRunThoughNoGatewayRanInThePause
+Status: fixed
+Test: scripts/forge test --match-path '*/Replays.t.sol' && go test ./client ./internal/services/gateway/treasury -run 'TestARepairVoidsSignedOrders|TestAKeptTransactionCannotRunThoughNoGatewayRanInThePause'
 
-# A dropped transaction pays again if no gateway ran in the whole pause
+# A dropped order or treasury batch paid again after a repair
 
-**Found by** reading the fix of [yard-1b](yard-1b.md). It has not been shown on the real programs.
+**Found by** reading the fix of [yard-1b](yard-1b.md).
 
-**How it shows.** A reorg deeper than a lane drops a batch that was delivered. The treasury sends nothing on that ledger from then until the resume, which is at least a timelock later.
-A node holds the transaction back for all that time, since it would revert in the pause, and includes it afterwards. A customer's order that is still valid can be replayed in the same way, as [till-1](till-1.md) says.
+**How it showed.** A reorg deeper than a lane drops a batch or an order that was delivered. A node, or anyone who has the order, keeps it until the bridge has been repaired and resumed. It then pays again.
 
-**Why no gateway can fix it.** The transaction is valid by its nonce, its link and its references. The reorg has freed all three, only the treasury's key can use one up, and no program with that key runs.
+**Cause.** The reorg frees its nonce, its link and its references, and nothing in it said when it was made.
 
-**Fix left to try.** A batch and an order could name the epoch in which they were signed, and the contracts refuse an older one. That changes the contracts and every client's signatures, and has not been tried.
+**Fix.** An order and a linked batch already have a field `batches`, which is nearly always zero. They now XOR it with the block of the ledger's last repair, and the ends refuse any other value.
+No type, layout or stored form changes, and nor does any signature until a first repair. A bound on deadlines was rejected: it refuses long-lived orders on every bridge, and a batch has no deadline.
 
-**Until then.** Keep gateways running during an incident.
+**What no contract can refuse.** An owner's own `deposit`, `burn` or unlinked batch has the same hole. Its bytes are those of a new payment by a program that follows the docs, so an end must take both or neither.
+What it does commit to is the exact fee, so [the runbook](../../docs/runbooks/recovery.md#4-plan-the-repair-and-schedule-it) has the admin raise the fees by a gwei (`testAnotherFeeShutsThoseOut`).
+`repair` does not do that itself, since the ledgers cannot tell a reorg from a theft, and a bridge without fees would begin to refuse callers that send none.
+The clients' single payments also have a deadline of an hour, which is far less than a timelock.
+
+**Test.** The treasury's test was an expected failure. Three planted bugs show that an invariant notices the check's removal.
+
+**Cost.** A signed order takes 6,300 gas more, or 33 in a batch of 500. After a repair, clients make one more request for each block that they read, unpaid orders must be signed again,
+and the gateway and the signing clients of 530cbd75 no longer work. With [attest-4b](attest-4b.md), the Vault has 21 bytes to spare and the Minter 34, so the test of their sizes asks for 20, in place of 300 and 1,400.

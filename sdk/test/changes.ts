@@ -112,6 +112,26 @@ const scenes: Record<string, () => Promise<void>> = {
     assert.deepEqual(await spent(), [6, 6])
   },
 
+  async repair() {
+    const [trestle, spent] = [connect(), await spending()]
+    const orders = [...bothWays('signed before'), inWindow(1)]
+    const sign = () => Promise.all(orders.map((order) => authorize(trestle, { account, order })))
+    const submitAll = async (authorizations: Awaited<ReturnType<typeof sign>>) =>
+      (await submitBatch(trestle, { account: sponsor, authorizations })).map(({ error }) => error?.code)
+    const signed = await sign()
+    await change('repair')
+
+    for (const authorization of signed) {
+      await assert.rejects(submit(trestle, { account: sponsor, authorization }), { name: 'StaleAuthorizationError' })
+    }
+    assert.deepEqual(await submitAll(signed), Array(3).fill('stale_authorization'))
+    const fresh = await sign()
+    for (const authorization of fresh.slice(0, 2)) await submit(trestle, { account: sponsor, authorization })
+    assert.deepEqual(await submitAll(fresh), Array(3).fill(undefined))
+    await sendBoth(trestle, 'sent after')
+    assert.deepEqual(await spent(), [4, 6])
+  },
+
   async 'move under a payment'() {
     const spent = await spending()
     await change('deploy a successor')

@@ -17,6 +17,13 @@ interface IMinter is IEndpoint {
         bytes32 ref;
     }
 
+    /// @notice For a day after `lapsesAt`, a lane's deposits up to `count` are refunded as expired, whatever their
+    /// deadlines. Unlike other expired deposits, they spend the daily cap. A Minter without a predecessor ignores it.
+    struct Backlog {
+        uint256 count;
+        uint256 lapsesAt;
+    }
+
     /// @notice In a wind-down every deposit counts as expired.
     enum SkipReason {
         Refused,
@@ -31,6 +38,7 @@ interface IMinter is IEndpoint {
     event Paid(address indexed sender, bytes32 firstRef, uint64 usedBefore, bytes payments, bytes texts);
 
     error WrongChain(uint256 given, uint256 expected);
+    error NoBacklog();
 
     /// @notice Burns the caller's tokens. A reference of zero means none.
     function burn(Burn calldata order) external payable;
@@ -45,7 +53,7 @@ interface IMinter is IEndpoint {
     /// wrong lane, is passed over and stays unused. The caller gets back what it sent beyond the others' fees.
     /// @param orders For each lane, 118 bytes an order: recipient (20), amount (5), `validBefore` (5), owner (20),
     /// number (4), and the owner's ECDSA signature of `burnDigest` in the form of EIP-2098 (64). The signed `ref` is
-    /// that number in the owner's window, and `batches` is zero.
+    /// that number in the owner's window, and `batches` is the `repairMark`.
     /// @return burned How many orders were carried out. `Queued` names them.
     function burnSigned(bytes[3] calldata orders) external payable returns (uint256 burned);
 
@@ -57,6 +65,13 @@ interface IMinter is IEndpoint {
     /// @notice Follows the rules of `IDelivery`. A deposit that has expired, or whose recipient is refused or a dead
     /// end, is refunded by an entry in this end's outbox.
     function deliver(Attestation[] calldata attestations, Run[3] calldata runs) external;
+
+    /// @notice Records that a lane's deposits up to a checkpoint have been sent, so they lapse in 31 hours. By then only
+    /// those from a Vault without a greatest lifetime are unexpired. In its first hour, the backlog can be extended to
+    /// a later checkpoint. Anyone may call it while the mint has no room for the largest transfer.
+    function noteBacklog(uint8 lane, Attestation calldata attestation) external;
+
+    function backlogOf(uint8 lane) external view returns (uint256 count, uint256 lapsesAt);
 
     /// @notice A deposit with a later deadline counts as expired. Only a Vault without a greatest lifetime can have made
     /// one. It is 30 hours away, from 26 hours after a move on.

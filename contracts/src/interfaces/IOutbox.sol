@@ -40,6 +40,7 @@ interface IOutbox {
     error WrongFee(uint256 paid, uint256 due);
     error NoTransfers();
     error MalformedBatch();
+    error RepairNotNamed();
     error BadRoute();
     error BadFeeRecipient();
     error BadConfirmations();
@@ -61,6 +62,10 @@ interface IOutbox {
     /// @notice Nobody could spend from a dead end, so nothing is sent to one. They are the zero address and, on both
     /// ledgers, the token, the custodian, the inbox, and every end, reader and sponsor so far.
     function isDeadEnd(address account) external view returns (bool);
+
+    /// @notice The block of this ledger's last repair, or zero. The `batches` of a signed order or a linked batch is
+    /// XORed with it, so none that was made before a repair runs after it.
+    function repairMark() external view returns (bytes32);
 
     function outbox(uint8 lane) external view returns (Tally memory);
     function terms() external view returns (Terms memory);

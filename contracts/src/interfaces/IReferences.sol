@@ -57,7 +57,7 @@ interface IReferences is IPermanent {
     /// @notice Uses up those of the caller's references that are unused, so that they are never paid. It works while
     /// the bridge is paused. Like a payment, it reverts over a number that is too far ahead of the window. It does not
     /// stop transfers without a reference, whose reference reads as zero.
-    /// @param batches As in `Batch`.
+    /// @param batches As in a `Batch` that is not linked.
     function cancel(bytes32[] calldata refs, bytes32 batches) external;
 
     /// @notice Extends the sender's chain of batches, if `next` names its end. So two batches that name the same

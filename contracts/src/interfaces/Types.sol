@@ -64,7 +64,7 @@ struct Terms {
 }
 
 /// @notice An owner's permission for one transfer.
-/// @param batches As in `Batch`.
+/// @param batches As in a linked `Batch`. In the owner's own call with an empty signature, as in an unlinked one.
 /// @param signature The owner's signature (ECDSA or ERC-1271) of the transfer's EIP-712 digest.
 /// It may be empty if the owner is the caller.
 struct Authorization {
@@ -96,6 +96,7 @@ struct Link {
 
 /// @notice Payments from the caller, of which all are made or none.
 /// @param batches Zero, unless there are text references and the sender has `IReferences.oldBatches`.
+/// A linked batch XORs that with `IOutbox.repairMark`.
 struct Batch {
     bytes32 batches;
     Link link;

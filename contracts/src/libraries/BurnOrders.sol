@@ -30,11 +30,12 @@ library BurnOrders {
     struct Verifier {
         bytes32 domain;
         uint256 chainId;
+        bytes32 repairMark;
         bytes fields;
     }
 
-    function verifier(uint256 chainId) internal view returns (Verifier memory) {
-        return Verifier(TypedData.domain(address(this)), chainId, Words.buffer(8 * 32));
+    function verifier(uint256 chainId, bytes32 repairMark) internal view returns (Verifier memory) {
+        return Verifier(TypedData.domain(address(this)), chainId, repairMark, Words.buffer(8 * 32));
     }
 
     /// @dev Returns the debit for the first of `orders`, or zero if that is late or not signed by its owner.
@@ -62,7 +63,7 @@ library BurnOrders {
         fields.put(payment.amount(), 32);
         fields.put(uint256(Refs.inWindow(uint32(holder >> 64))), 32);
         fields.put(uint40(payment >> 16), 32);
-        fields.put(0, 32);
+        fields.put(uint256(with.repairMark), 32);
         return keccak256(fields);
     }
 }

@@ -113,7 +113,7 @@ abstract contract Users is Books {
         on(minter);
         bytes memory call;
         if (path == 2) {
-            Authorization memory signed = Authorization(user(index), FOREVER, 0, "");
+            Authorization memory signed = Authorization(user(index), FOREVER, minter.repairMark(), "");
             signed.signature = Wire.sign(keyOf(index), minter.burnDigest(order, signed));
             call = abi.encodeCall(IMinter.burnFor, (order, signed));
         } else {
@@ -173,7 +173,7 @@ abstract contract Users is Books {
 
         on(vault);
         order.ref = Wire.numbered(1, ++lastRef);
-        Authorization memory signed = Authorization(user(index), FOREVER, 0, "");
+        Authorization memory signed = Authorization(user(index), FOREVER, vault.repairMark(), "");
         bytes32 digest = vault.depositDigest(order, signed);
         signed.signature = Wire.sign(keyOf(index), digest);
         bytes memory forToken = path == 2 ? bytes("") : signReceipt(index, order.amount, digest);

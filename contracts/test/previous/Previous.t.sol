@@ -41,20 +41,21 @@ contract PreviousTest is Fixture {
         vm.assertEq(abi.encode(backed.balanceOf(bob), dollar.balanceOf(alice)), abi.encode(UNIT, UNIT));
     }
 
-    /// @dev Expected to fail in the way that it asserts: each deposit comes within 30 hours before the one ahead expires.
-    function testExpectedFailureNoOldDepositsHoldALaneInTurn() public {
+    /// @dev Each deposit comes within 30 hours before the one ahead expires, so none is beyond `latestDeadline`.
+    function testOldDepositsCannotHoldALaneInTurn() public {
         (, IMinter next) = deploySuccessors();
         handOver(minter, next);
         uint256 movedAt = vm.getBlockTimestamp();
         for (uint256 day = 1; day <= 5; day++) {
             depositUntil(movedAt + day * 1 days);
         }
-        for (uint256 day = 2; day <= 5; day++) {
-            vm.warp(movedAt + (day - 1) * 1 days + 1);
-            vm.assertGe(minter.latestDeadline(), movedAt + day * 1 days, "the next one counts as expired");
-        }
+        vm.mockCall(address(mint), abi.encodeCall(mint.mintRoom, ()), abi.encode(0));
+        on(minter);
+        minter.noteBacklog(0, honestDelivery(minter).attestations[0]);
+        pass(31 hours + 1);
         relay(minter);
-        vm.assertEq(backed.balanceOf(bob), UNIT, "after four days, one still needs a mint");
+        relay(vault);
+        vm.assertEq(abi.encode(backed.balanceOf(bob), dollar.balanceOf(alice)), abi.encode(0, 5 * UNIT));
     }
 
     function testABurnThatTheLastTenthKeptOutIsPaidAfterTheMove() public {

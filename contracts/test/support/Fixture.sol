@@ -167,7 +167,7 @@ abstract contract Fixture is Deployer {
         returns (bytes memory)
     {
         on(minter);
-        Authorization memory authorization = Authorization(vm.addr(key), validBefore, 0, "");
+        Authorization memory authorization = Authorization(vm.addr(key), validBefore, minter.repairMark(), "");
         IMinter.Burn memory order = IMinter.Burn(amount, ASHGROVE, recipient, Wire.numbered(0, number));
         return bytes.concat(
             abi.encodePacked(recipient, uint40(amount), uint40(validBefore), authorization.owner, number),

@@ -47,6 +47,11 @@ func PackClaimRoom(lane int, attestation Attestation) []byte {
 	return Endpoint.PackClaimRoom(uint8(lane), attestation.packed())
 }
 
+// PackNoteBacklog returns the call that shows the Minter how many deposits of a lane have been sent.
+func PackNoteBacklog(lane int, attestation Attestation) []byte {
+	return Minter.PackNoteBacklog(uint8(lane), attestation.packed())
+}
+
 func (a Attestation) packed() bindings.IDeliveryAttestation {
 	packed := bindings.IDeliveryAttestation{Signatures: a.Signatures}
 	for lane, position := range a.Checkpoint {

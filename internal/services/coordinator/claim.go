@@ -17,7 +17,7 @@ import (
 // the bucket has no claim before then, since the planner saves that up itself.
 const claimEvery = 600
 
-// blockage is a lane's last payout for which the caps had no room.
+// blockage is a lane's last payout for which the caps had no room, or its first deposit for which the token had none.
 type blockage struct {
 	number           uint64
 	since, offeredAt uint64
@@ -42,25 +42,36 @@ func (r *Relayer) claimRoom(ctx context.Context, p planner, f forecast, now time
 		if r.head.Time < blocked.offeredAt+claimEvery || !isUrgent && r.head.Time < blocked.since+claimEvery {
 			continue
 		}
-		last, vault := p.stops[lane][len(p.stops[lane])-1], r.status.Contracts.Endpoint
+		last := p.stops[lane][len(p.stops[lane])-1]
 		data := bridge.PackClaimRoom(lane, bridge.Attestation{Checkpoint: last.checkpoint, Signatures: last.signatures})
-		_, err := r.destination.RPC.Call(ctx, ethereum.CallMsg{To: &vault, Data: data}, r.head.Hash)
-		if ethrpc.IsRevert(err) {
-			blocked.offeredAt = r.head.Time
-			continue
-		}
-		claim := pendingTx{at: moment{now, r.announced}, isClaim: true}
-		if err == nil {
-			claim.Sent, err = r.sender.Send(ctx, vault, data, r.emptyGas())
-		}
+		claim, err := r.offer(ctx, data, now)
 		if err != nil {
 			return fmt.Errorf("claim room for lane %d: %w", lane, err)
 		}
-		r.contest.reservation, blocked.offeredAt = &claim, r.head.Time
-		r.options.Log.Info("claimed room under the caps for a lane's payouts", "tx", claim.Hash, "lane", lane, "through", last.count(lane))
-		break
+		if blocked.offeredAt = r.head.Time; claim != nil {
+			r.options.Log.Info("claimed room under the caps for a lane's payouts", "tx", claim.Hash, "lane", lane, "through", last.count(lane))
+			break
+		}
 	}
 	return nil
+}
+
+// offer sends a call that has no batch to the end in service. It returns nil if the end would refuse it.
+func (r *Relayer) offer(ctx context.Context, data []byte, now time.Time) (*pendingTx, error) {
+	end := r.status.Contracts.Endpoint
+	_, err := r.destination.RPC.Call(ctx, ethereum.CallMsg{To: &end, Data: data}, r.head.Hash)
+	if ethrpc.IsRevert(err) {
+		return nil, nil
+	}
+	claim := &pendingTx{at: moment{now, r.announced}, isClaim: true}
+	if err == nil {
+		claim.Sent, err = r.sender.Send(ctx, end, data, r.emptyGas())
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.contest.reservation = claim
+	return claim, nil
 }
 
 // isClaiming reports whether a claim is in flight. A batch behind it could find that its room has gone.

@@ -202,7 +202,7 @@ func (r *Relayer) atHead() forecast {
 		// A lane whose turn a rival spoils must not get every turn.
 		f.served[lane] = max(f.served[lane], min(r.triedAt[lane], r.head.Number))
 	}
-	f.ration, f.mint, f.height = r.ration(), r.mintRoom, r.head.Number
+	f.ration, f.mint, f.height, f.backlogs = r.ration(), r.mintRoom, r.head.Number, r.backlogs.lanes
 	if r.horizon.latestDeadline > r.head.Time+longestLife { // An older answer is of no use.
 		f.latestDeadline = r.horizon.latestDeadline
 	}

@@ -34,6 +34,7 @@ type forecast struct {
 	ration   ration
 	// A deposit with a later deadline counts as expired.
 	latestDeadline uint64
+	backlogs       [protocol.Lanes]backlog
 }
 
 func forecastOf(status bridge.Status, timestamp uint64) forecast {
@@ -68,6 +69,15 @@ func (f forecast) later(by time.Duration) forecast {
 	return f
 }
 
+// need returns the room that an entry takes in the forecast's block.
+func (f *forecast) need(w *window, lane int, number uint64) need {
+	n := w.need(number, f.time, f.latestDeadline)
+	if f.backlogs[lane].hasLapsed(number, f.time) {
+		n.mint = 0
+	}
+	return n
+}
+
 // advance moves a lane toward a count while its window, the caps and the token allow, and returns its cursor.
 func (f *forecast) advance(w *window, lane int, through uint64) uint64 {
 	if through = min(through, w.end()); through <= f.cursors[lane] {
@@ -75,7 +85,7 @@ func (f *forecast) advance(w *window, lane int, through uint64) uint64 {
 	}
 	var daily, burst protocol.Amount
 	for ; f.cursors[lane] < through; f.cursors[lane]++ {
-		next := w.need(f.cursors[lane]+1, f.time, f.latestDeadline)
+		next := f.need(w, lane, f.cursors[lane]+1)
 		if daily+next.daily > f.daily[lane] || burst+next.burst > f.burst[lane] || next.mint > f.mint {
 			break
 		}

@@ -63,9 +63,13 @@ func newRealInbox(t *testing.T, f *feeds, node *evmtest.Node, source, destinatio
 }
 
 // deliver lets the relayer send what it will, and mines each batch. It returns false if there was none.
-func (w *realInbox) deliver() bool {
+func (w *realInbox) deliver() bool { return w.deliverDespite(func(error) bool { return false }) }
+
+func (w *realInbox) deliverDespite(isExpected func(error) bool) bool {
 	for signer := range 6 {
-		must.Do(w.relayer.Step(w.Context(), time.Unix(int64(w.node.Tip().Time), 0)))
+		if err := w.relayer.Step(w.Context(), time.Unix(int64(w.node.Tip().Time), 0)); err != nil && !isExpected(err) {
+			must.Do(err)
+		}
 		if signer >= 2 && signer < 5 {
 			must.Get(w.relayer.AddSignatures(signer-2, w.page(signer-2, w.relayer.status.Epoch, w.relayer.Query(signer-2))))
 		}

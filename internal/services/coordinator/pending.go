@@ -34,7 +34,7 @@ type pendingTx struct {
 	wasRisked bool
 	// isDropped means that the nodes lack it, and wasRepeated that it has been sent again for that.
 	isDropped, wasRepeated bool
-	// isClaim means that it calls claimRoom, and has no batch.
+	// isClaim means that it calls claimRoom or noteBacklog, and has no batch.
 	isClaim bool
 	// done records whether anyone had delivered the batch's entries by the time that its nonce was used.
 	done bool

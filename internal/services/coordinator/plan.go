@@ -154,7 +154,12 @@ func (p planner) fill(f forecast, goal counts, most uint64) batch {
 			end = (*stops)[0]
 			proof = w.between(b.reach[lane], end.count(lane))
 		}
-		if !l.add(lane, w.entry(b.reach[lane]+1), proof) {
+		entry := w.entry(b.reach[lane] + 1)
+		if f.backlogs[lane].hasLapsed(b.reach[lane]+1, f.time) {
+			entry = new(*entry)
+			entry.isRefused = true // Its refund takes as much gas.
+		}
+		if !l.add(lane, entry, proof) {
 			return false
 		}
 		b.ends[lane], b.reach[lane] = end, b.reach[lane]+1

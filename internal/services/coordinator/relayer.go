@@ -86,6 +86,8 @@ type Relayer struct {
 	blocked    [protocol.Lanes]blockage
 	horizon    horizon
 	horizonJob job
+	backlogs   backlogs
+	backlogJob job
 
 	owed, unsigned owed
 	overtaken      overtaken
@@ -239,7 +241,7 @@ func (r *Relayer) deliver(ctx context.Context, now time.Time) error {
 			r.sendErr = r.wakeLedger(ctx, p, f, now)
 		}
 	}
-	return errors.Join(err, r.sendErr, r.checkMintRoom(p), r.claimRoom(ctx, p, f, now))
+	return errors.Join(err, r.sendErr, r.checkMintRoom(p), r.claimRoom(ctx, p, f, now), r.noteBacklog(ctx, p, f, now))
 }
 
 // checkMintRoom returns an error if the token, and not a cap, keeps a signed deposit waiting.

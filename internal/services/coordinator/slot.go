@@ -65,7 +65,7 @@ type contest struct {
 	losses int
 	// yielded is the batch that would have gone, had another coordinator not held the next block.
 	yielded *batch
-	// reservation is the call of reserve or claimRoom that is in flight, if any. It has no batch.
+	// reservation is the call of reserve, claimRoom or noteBacklog that is in flight, if any. It has no batch.
 	reservation *pendingTx
 }
 

@@ -71,10 +71,11 @@ func (r *Relayer) observeSource(ctx context.Context, now time.Time) error {
 		err = errors.Join(err, s.laneJobs[lane].err, r.voidJobs[lane].err, r.refusalJobs[lane].err)
 	}
 	r.horizonJob.step(now, r.options.Background, func() read { return r.readHorizon(ctx) })
+	r.backlogJob.step(now, r.options.Background, func() read { return r.readBacklogs(ctx) })
 	if r.options.Metrics != nil {
 		s.finalJob.step(now, r.options.Background, func() read { return r.countFinal(ctx, now) })
 	}
-	return errors.Join(err, r.horizonJob.err)
+	return errors.Join(err, r.horizonJob.err, r.backlogJob.err)
 }
 
 func (r *Relayer) readOutbox(ctx context.Context, head ethrpc.Header) read {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"math"
 	"math/big"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -49,6 +50,36 @@ func TestALongLifetimeHoldsUpNoRefundOnceAnIssuerStopsMints(t *testing.T) {
 	w.Send(protocol.Deposits, fiatPayer, payee(0), 500*protocol.Unit)
 	w.Brindle.Wait(26 * 3600)
 	w.Must(w.Deliver(protocol.Deposits, w.Waiting(protocol.Deposits)...))
+}
+
+// Their deadlines are a day apart, so each comes within the Minter's horizon before the one ahead expires.
+func TestDepositsFromBeforeAMoveCannotHoldALaneInTurn(t *testing.T) {
+	t.Parallel()
+	const count = 300
+	fiat := audittest.NewPreviousFiat(t, fiatPayer)
+	for day := range uint32(count) {
+		order := bindings.IVaultDeposit{Recipient: payee(0), Amount: big.NewInt(int64(protocol.Unit)), Lifetime: (day + 1) * 24 * 3600}
+		fiat.Must(fiat.Ashgrove.Mine(evmtest.Tx{From: fiatPayer, To: fiat.InService(protocol.Ashgrove), Data: bridge.Endpoint.PackDeposit(order)}))
+	}
+	fiat.AsIssuer("removeMinter", fiat.Deployment.Brindle.Custodian)
+	fiat.Move(protocol.Brindle, protocol.Ashgrove)
+
+	f := newFeeds(fiat.Deployment.Route(protocol.Deposits), uint64(fiat.Status(protocol.Brindle).CheckpointSize))
+	w := fiatInbox{newRealInbox(t, f, fiat.Brindle, fiat.Ashgrove, fiat.Brindle, DefaultConfig().Brindle), fiat}
+	w.observe(t, fiat.Ashgrove)
+	for _, seconds := range []uint64{0, claimEvery, claimEvery, 31 * 3600} {
+		w.node.Wait(seconds)
+		for w.node.Pass(12); w.deliverWhileStopped(); w.node.Pass(12) {
+		}
+	}
+	if refunds := len(fiat.Waiting(protocol.Payouts)); refunds != count {
+		t.Errorf("%d deposits were refunded", refunds)
+	}
+}
+
+// deliverWhileStopped is deliver for a relayer that may blame the token.
+func (w fiatInbox) deliverWhileStopped() bool {
+	return w.deliverDespite(func(err error) bool { return strings.Contains(err.Error(), "the token lets the bridge mint only") })
 }
 
 func TestRefusingItsRecipientRefundsADepositThatHoldsALane(t *testing.T) {

@@ -58,12 +58,13 @@ func play(t *testing.T, scene string, nodes [2]*evmtest.Node, deployment *protoc
 }
 
 func TestTheSDKFollowsTheBridge(t *testing.T) {
-	for _, scene := range []string{"move", "move under a payment", "wind-down"} {
+	for _, scene := range []string{"move", "move under a payment", "repair", "wind-down"} {
 		t.Run(scene, func(t *testing.T) {
 			w := audittest.New(t, sender)
 			play(t, scene, [2]*evmtest.Node{w.Ashgrove, w.Brindle}, &w.Deployment, map[string]func(){
 				"deploy a successor": func() { w.Move() },
 				"hand over":          func() { w.HandOver(protocol.Brindle, protocol.Ashgrove) },
+				"repair":             func() { w.Repair(); w.Resume() },
 				"wind down":          w.WindDown,
 				"resume":             func() { w.ShareLoss(); w.Resume() },
 			})

@@ -162,9 +162,9 @@ export class Company {
 
   #draftSigned(order, validBefore, signature, tokenSignature) {
     const { ledger, sender: from, recipient: to, amount, number, text } = order
-    const terms = { from, to, amount: dollars(amount), direction: DIRECTION[ledger], valid_before: validBefore, batches: zeroHash }
+    const { bridge, repairMark: batches = zeroHash } = this.network.ledgers[ledger]
+    const terms = { from, to, amount: dollars(amount), direction: DIRECTION[ledger], valid_before: validBefore, batches }
     const reference = text ? { reference: text } : { numbered: { series: 'window', number } }
-    const { bridge } = this.network.ledgers[ledger]
     order.validBefore = validBefore
     return this.gateway.draft(order, { order: { ...terms, ...reference, bridge, signature, token_signature: tokenSignature } })
   }

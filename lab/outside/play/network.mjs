@@ -203,6 +203,14 @@ export class Network {
     if (code !== 0) throw new Error(`trestle admin ${args.join(' ')} exited ${code}: ${stderr}`)
   }
 
+  /** An order ends with a repair, so those that are signed from now on name the last one. */
+  async noteRepairs() {
+    for (const ledger of LEDGERS) {
+      const end = this.ledgers[ledger]
+      end.repairMark = await eventually('the repair mark', async () => view(await this.leader(ledger), end.bridge, 'repairMark'))
+    }
+  }
+
   tryAdmin = (...args) => this.tryAs('admin', args)
 
   tryAs(role, args, { nodes: others = {}, timeout = 240_000 } = {}) {

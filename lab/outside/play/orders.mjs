@@ -10,7 +10,7 @@ const RECEIVE_WITH_AUTHORIZATION = fieldsOf('address from,address to,uint256 val
 
 /** The arguments of `depositFor` or `burnFor`. */
 export async function authorize(end, owner, order, validBefore) {
-  const terms = { owner: owner.address, validBefore, batches: zeroHash }
+  const terms = { owner: owner.address, validBefore, batches: end.repairMark ?? zeroHash }
   const statement = orderStatement(end, end.ledger === 'ashgrove' ? 'Deposit' : 'Burn', { ...order, ...terms })
   const authorization = { ...terms, signature: await owner.signTypedData(statement) }
   if (end.ledger === 'brindle') return [order, authorization]

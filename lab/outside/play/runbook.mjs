@@ -56,6 +56,7 @@ async function followRunbook({ network, record, sender, users, faults, say }, st
   await sender.call('ashgrove', users.issuer, token, 'mint', [custodian, incident.paidIn])
   await seconds(3)
   await twice(network, 'repair', '--wait')
+  await network.noteRepairs()
   incident.repairedAudit = await askAudit(network, record)
   await twice(network, 'resume', '--wait')
   say('the bridge is repaired and resumed')

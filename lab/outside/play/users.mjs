@@ -87,7 +87,7 @@ export class Users {
   specimen = (ledger, owner, ref, validBefore) =>
     authorize(this.network.ledgers[ledger], owner, this.#argument({ recipient: this.recipients[0], amount: UNIT, ref }), validBefore)
 
-  /** Submits every signed order so far once more, as a relayer would after a pause: those that were refused must now pass, and no other. */
+  /** Submits every signed order so far once more, as a relayer would after a pause: those that were refused must now pass, and no other. After a repair, each is signed again first. */
   async submitAgain() {
     for (const submit of [...this.#signedOrders]) await submit()
   }
@@ -169,9 +169,14 @@ export class Users {
 
   /** Signs an order once, and has other wallets submit it `times` times, and again whenever a reorg drops it. */
   async #relay(ledger, owner, order, times) {
-    const args = await authorize(this.network.ledgers[ledger], owner, this.#argument(order), Math.floor(Date.now() / 1000) + 3600)
+    const validBefore = Math.floor(Date.now() / 1000) + 3600
+    const sign = () => authorize(this.network.ledgers[ledger], owner, this.#argument(order), validBefore)
+    let args = await sign()
     const submit = () => this.#bridge(ledger, pick(this.wallets.filter((wallet) => wallet !== owner)), 'For', args, [order], submit)
-    this.#signedOrders.push(submit)
+    this.#signedOrders.push(async () => {
+      if (this.network.ledgers[ledger].repairMark) args = await sign()
+      await submit()
+    })
     await Promise.all([0, 0, 3000].slice(0, times).map((delay) => sleep(delay).then(submit)))
   }
 

@@ -76,6 +76,7 @@ export const abi = parseAbi([
   'function setGuardian(address guardian)',
   'function schedule(address target, bytes call)',
   'function cancelAll()',
+  'function repairMark() view returns (bytes32)',
   'function admin() view returns (address)',
   'function guardian() view returns (address)',
   'function status(address inbox) view returns (Status)',

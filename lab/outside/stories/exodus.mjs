@@ -34,8 +34,7 @@ async function leave(stage) {
 
   await rob(stage)
   const second = await books()
-  await rush(1, () => seconds(4))
-  await shareLoss(stage, second.claims, [])
+  await shareLoss(stage, second.claims, [], () => rush(1, () => seconds(4)))
   await rush(1, () => seconds(4))
   await gateway.settle(90)
   await gateway.list()

@@ -1,4 +1,4 @@
-import { type Address, type Hex, hashTypedData } from 'viem'
+import { type Address, type Hex, hashTypedData, toHex } from 'viem'
 import { sourceOf, type Trestle } from '../client.ts'
 import { toUnits } from '../model/amount.ts'
 import type { ReadOptions } from '../model/blocks.ts'
@@ -12,7 +12,7 @@ import { admitContract, admitOwnAddress } from '../paying/own.ts'
 import { PaymentLookup } from '../paying/paid.ts'
 import type { Abortable } from '../plumbing/poll.ts'
 import { type Head, refuse } from '../reading/head.ts'
-import { checkChain, statusOf } from '../reading/ledger.ts'
+import { checkChain, repairMarkOf, statusOf } from '../reading/ledger.ts'
 import { addressOf, isByKey, type Signer, sign } from '../transactions/account.ts'
 import { checkAtHead, contested } from '../transactions/transact.ts'
 import { reading } from './abortable.ts'
@@ -69,6 +69,7 @@ export const authorize = reading(
         `${cause}, so ${from} must first approve the ${role}, ${spender}, for ${order.amount}. Or send the order from that account, which approves it.`,
       )
     }
+    authorization.batches = toHex(BigInt(authorization.batches) ^ (await repairMarkOf(source, head)), { size: 32 })
     const typed = typedOrder(trestle.deployment, authorization)
     authorization.signature = await sign(source, account, typed)
     // A wallet does not say that its account is a contract, but its signature does.

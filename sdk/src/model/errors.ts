@@ -57,15 +57,13 @@ export class MovedError extends RefusedError {
   }
 }
 
-/** The order is unpaid, and its sender must sign it again, unless the node lags behind the sender's. */
+/** The ledger shows the order unpaid, and its sender must sign it again, unless the node lags behind the sender's. */
 export class StaleAuthorizationError extends RefusedError {
   override name = 'StaleAuthorizationError'
   override readonly code: ErrorCode = 'stale_authorization'
 
   constructor() {
-    super(
-      'The bridge has moved since the sender signed, or the node lacks a move from before. Have it authorize the order again.',
-    )
+    super('The bridge has moved or been repaired since the sender signed, or the node lags. Have it authorize the order again.')
   }
 }
 

@@ -25,7 +25,10 @@ export type Authorization = {
   /** The end that it is signed for. A move of the bridge makes it void. */
   bridge: Address
   validBefore: number
-  /** The hash of the sender's batches of version 1, none of which had the reference. Usually it is zero. */
+  /**
+   * The hash of the sender's batches of version 1, none of which had the reference, XORed with the block of the ledger's last
+   * repair. Usually it is zero.
+   */
   batches: Hash
   signature: Hex
   /** Lets the Escrow take a deposit (EIP-3009). Without it, the Vault uses the sender's allowance. */
@@ -70,8 +73,15 @@ export function validateAuthorization(deployment: Deployment, authorization: Aut
   validate(deployment, order)
 }
 
-export function refuseIfStale({ bridge }: Authorization, endpoint: Address, head: Head): void {
-  if (!isAddress(String(bridge)) || !isAddressEqual(bridge, endpoint)) refuseWith(head, new StaleAuthorizationError())
+/** Whether `batches` has more than the number of a repair's block. */
+export const namesOldBatches = ({ batches }: Authorization): boolean => BigInt(batches) >= 2n ** 64n
+
+/** Only the contract checks the repair of a sender who names batches of version 1. */
+export function refuseIfStale(authorization: Authorization, endpoint: Address, repairMark: bigint, head: Head): void {
+  const { bridge, batches } = authorization
+  const isRepaired = !namesOldBatches(authorization) && BigInt(batches) !== repairMark
+  if (isRepaired || !isAddress(String(bridge)) || !isAddressEqual(bridge, endpoint))
+    refuseWith(head, new StaleAuthorizationError())
 }
 
 /** SECURITY: the contracts check no signature if the caller is the sender, so a stranger's order would spend the payer's own money. */

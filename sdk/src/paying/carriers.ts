@@ -1,5 +1,5 @@
 // The two calls that carry many senders' signed orders, and pass over a bad one: `burnSigned`, and the Sponsor's `submit`.
-import { type Address, concat, encodeFunctionData, type Hex, isAddressEqual, toHex, zeroHash } from 'viem'
+import { type Address, concat, encodeFunctionData, type Hex, isAddressEqual, toHex } from 'viem'
 import { simulateContract } from 'viem/actions'
 import type { Ledger } from '../client.ts'
 import { minterAbi, sponsorAbi } from '../generated/abi.ts'
@@ -12,7 +12,7 @@ import { feeOf, laneOf, type Status } from '../reading/ledger.ts'
 import { inGroups } from '../reading/multicall.ts'
 import { isByKey } from '../transactions/account.ts'
 import type { Step } from '../transactions/job.ts'
-import { type Authorization, callOf, typedOrder } from './authorization.ts'
+import { type Authorization, callOf, namesOldBatches, typedOrder } from './authorization.ts'
 import { packPayment } from './groups.ts'
 
 /** Where, when and from whom a call is made. */
@@ -73,9 +73,9 @@ export async function carrierOf(deployment: Deployment, authorization: Authoriza
 
 /** Whether an order fits `burnSigned`, which takes only a key's signature of a burn in its window. */
 async function isCompact(deployment: Deployment, authorization: Authorization): Promise<boolean> {
-  const { order, from, validBefore, batches, signature } = authorization
+  const { order, from, validBefore, signature } = authorization
   const ref = refOfOrder(order)
-  const fits = isInWindow(ref) && numberOf(ref) < 2 ** 32 && validBefore < 2 ** 40 && batches === zeroHash
+  const fits = isInWindow(ref) && numberOf(ref) < 2 ** 32 && validBefore < 2 ** 40 && !namesOldBatches(authorization)
   const isPlain = order.direction === 'payouts' && fits && /^0x.{128}1[bc]$/i.test(signature)
   return isPlain && isByKey(from, typedOrder(deployment, authorization), signature)
 }

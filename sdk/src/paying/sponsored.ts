@@ -5,7 +5,7 @@ import { TrestleError, UnconfirmedError } from '../model/errors.ts'
 import { windowSize } from '../model/numbered.ts'
 import { referenceOf, windowNumberOf } from '../model/order.ts'
 import { type Head, refuse } from '../reading/head.ts'
-import { feeOf, statusOf } from '../reading/ledger.ts'
+import { feeOf, repairMarkOf, statusOf } from '../reading/ledger.ts'
 import { type Use, usesOf } from '../reading/uses.ts'
 import { addressOf, type Signer } from '../transactions/account.ts'
 import type { Job, Progress, Step } from '../transactions/job.ts'
@@ -68,9 +68,9 @@ export class SponsoredOrders implements Pick<Job, 'check' | 'next'> {
     const [trestle, source, status] = [this.#trestle, this.#source, await statusOf(this.#source, head)]
     const setting = { deployment: trestle.deployment, source, status, head, payer: addressOf(this.#account) }
     const senders = signedOf(this.#open).map(({ from }) => from)
-    const issuance = await readIssuance(source, head, senders)
+    const [issuance, repairMark] = await Promise.all([readIssuance(source, head, senders), repairMarkOf(source, head)])
     await this.#sift(({ authorization }) => {
-      refuseIfStale(authorization, status.contracts.endpoint, head)
+      refuseIfStale(authorization, status.contracts.endpoint, repairMark, head)
       admitAtSource(source, status, authorization.order, head)
       admitBurn(issuance, authorization.from, head)
     })

@@ -1,8 +1,8 @@
 // Contract reads that the actions share.
-import { type Address, BaseError, type ContractFunctionReturnType, type GetBlockReturnType, isAddressEqual } from 'viem'
+import { type Address, BaseError, type ContractFunctionReturnType, type GetBlockReturnType, isAddressEqual, zeroHash } from 'viem'
 import { getBlock, getChainId, getCode, readContract } from 'viem/actions'
 import type { Ledger } from '../client.ts'
-import { readerAbi } from '../generated/abi.ts'
+import { readerAbi, vaultAbi } from '../generated/abi.ts'
 import { toUnits } from '../model/amount.ts'
 import { endsOf } from '../model/deployment.ts'
 import { MovedError, RefusedError } from '../model/errors.ts'
@@ -42,6 +42,14 @@ export function statusOf(ledger: Ledger, head: Head, result?: Status): Promise<S
     if (!endsOf(ledger).some((end) => isAddressEqual(end, endpoint))) refuseWith(head, new MovedError(name, endpoint))
     return status
   })
+}
+
+/** What a signed order XORs its `batches` with, so that it ends with the next repair. The ends of commit 530cbd75 have none. */
+export async function repairMarkOf(ledger: Ledger, head: Head): Promise<bigint> {
+  const { repairedAt, contracts } = await statusOf(ledger, head)
+  if (repairedAt === 0n) return 0n
+  const call = { address: contracts.endpoint, abi: vaultAbi, functionName: 'repairMark', blockHash: head.hash } as const
+  return BigInt(await readOnce(head, 'repair mark', () => readContract(ledger.node, call).catch(ifReverted(zeroHash))))
 }
 
 export function taggedBlock({ node }: Ledger, finalityTag: number): Promise<GetBlockReturnType> {

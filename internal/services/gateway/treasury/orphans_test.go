@@ -1,7 +1,6 @@
 package treasury_test
 
 import (
-	"errors"
 	"io"
 	"math/big"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/testrig/evmtest"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -179,13 +177,20 @@ func TestADroppedTransactionThatANodeKeptCannotRunAfterTheRepair(t *testing.T) {
 }
 
 func TestAKeptTransactionCannotRunThoughNoGatewayRanInThePause(t *testing.T) {
-	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
-		var found error
-		if includeKept(l, l.StartPayer(t, t.TempDir(), dollar), store.Deposits, func() {}) {
-			found = errors.New("it is deposited again")
-		}
-		knownbug.Expect(t, "yard-1c", "deposited again", found)
-	})
+	for _, route := range []store.Route{store.Deposits, store.Burns} {
+		t.Run(route.String(), func(t *testing.T) {
+			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+				folder := t.TempDir()
+				if includeKept(l, l.StartPayer(t, folder, dollar), route, func() {}) {
+					t.Fatal("it is sent again")
+				}
+				payOne(l.StartPayer(t, folder, dollar), "later", route)
+				if sent := len(l.Outbox(route.Source().Outbound())); sent != 1 {
+					t.Errorf("%d transfers follow the repair", sent)
+				}
+			})
+		})
+	}
 }
 
 func TestAnothersLikeBurnIsNotTakenForTheTreasurys(t *testing.T) {

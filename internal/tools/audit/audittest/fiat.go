@@ -22,9 +22,18 @@ type Fiat struct {
 }
 
 // NewFiat deploys one whose mint has an unlimited allowance. The users have dollars, and nothing on Brindle.
-func NewFiat(t testing.TB, users ...common.Address) Fiat {
-	contracts := thirdparty.ForTest(t)
-	w := Fiat{blank(t), contracts.FiatToken}
+func NewFiat(t testing.TB, users ...common.Address) Fiat { return blank(t).deployFiat(users) }
+
+// NewPreviousFiat is NewFiat with the ends of commit 530cbd75.
+func NewPreviousFiat(t testing.TB, users ...common.Address) Fiat {
+	w := blank(t)
+	w.Ashgrove.HasPreviousEnds, w.Brindle.HasPreviousEnds = true, true
+	return w.deployFiat(users)
+}
+
+func (w *World) deployFiat(users []common.Address) Fiat {
+	contracts := thirdparty.ForTest(w.t)
+	fiat := Fiat{w, contracts.FiatToken}
 	token, setup := contracts.USDC(FiatIssuer, 0)
 	w.Deployment.Brindle.Token = token
 	for _, side := range protocol.Sides {
@@ -33,12 +42,12 @@ func NewFiat(t testing.TB, users ...common.Address) Fiat {
 	for _, tx := range setup {
 		w.Must(w.Brindle.Mine(tx.From(FiatIssuer)))
 	}
-	w.AsIssuer("configureMinter", w.Deployment.Brindle.Custodian, math.MaxBig256)
+	fiat.AsIssuer("configureMinter", w.Deployment.Brindle.Custodian, math.MaxBig256)
 	for _, user := range users {
 		w.Issue(Dollar.PackMint(user, big.NewInt(int64(Opening))))
 		w.Must(w.Ashgrove.Mine(evmtest.Tx{From: user, To: Deployment.Ashgrove.Token, Data: Dollar.PackApprove(Deployment.Ashgrove.Bridge, math.MaxBig256)}))
 	}
-	return w
+	return fiat
 }
 
 // AsIssuer calls a function of the FiatToken.
