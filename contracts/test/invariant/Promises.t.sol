@@ -224,6 +224,11 @@ contract WindDownTest is Promises {
     }
 
     function afterInvariant() public override {
+        // Everyone leaves twice: from where the run ended, at a ratio that may be old, and after a move and a forgery.
+        uint256 ended = vm.snapshotState();
+        everyoneLeaves();
+        vm.revertToState(ended);
+
         if (!windingDown) recover(true);
         // Few runs would reach these by chance. True deposits expire during the timelock, so only a forged one is live.
         while (reached["moved in a wind-down"] == 0) moveOn(0);
@@ -231,7 +236,11 @@ contract WindDownTest is Promises {
             steal(0);
         }
         assertAllKept();
-        if (robbed || !isSound()) recover(true);
+        everyoneLeaves();
+    }
+
+    function everyoneLeaves() private {
+        if (!windingDown || robbed || !isSound()) recover(true);
         (uint256 due, uint256 before, uint256 transfersBefore) = (share(allClaims()), held, transfers.length);
         for (uint256 index = draw(0, USERS - 1); supply >= USERS * UNIT; index = draw(0, USERS - 1)) {
             uint256 amount = Math.min(accounts[user(index)].tokens, MAX_AMOUNT);
