@@ -3,10 +3,12 @@ pragma solidity ^0.8.30;
 
 import {IDelivery} from "../src/interfaces/IDelivery.sol";
 import {IMinter} from "../src/interfaces/IMinter.sol";
+import {DEPOSIT} from "../src/interfaces/Types.sol";
 import {AtMinter} from "./support/OneEnd.sol";
 import {bound, err, vm} from "./support/Vm.sol";
+import {Entry, Wire} from "./support/Wire.sol";
 
-/// @notice `noteBacklog`, on deposits that never expire. The mint reports no room, but would still mint.
+/// @notice `noteBacklog`, on deposits that have not expired. The mint reports no room, but would still mint.
 contract BacklogTest is AtMinter {
     function setUp() public override {
         super.setUp();
@@ -21,8 +23,8 @@ contract BacklogTest is AtMinter {
         (noted, first) = (bound(noted, 1, 300), bound(first, 1, 299));
         note(noted);
         pass(31 hours + 1);
-        submit(minter, signed(inLane(0, toBob(first, UNIT))));
-        submit(minter, signed(inLane(0, toBob(300 - first, UNIT))));
+        submit(minter, signed(inLane(0, unexpired(first, UNIT))));
+        submit(minter, signed(inLane(0, unexpired(300 - first, UNIT))));
         vm.assertEq(abi.encode(minter.outbox(0).count, backed.balanceOf(bob)), abi.encode(noted, (300 - noted) * UNIT));
     }
 
@@ -32,7 +34,7 @@ contract BacklogTest is AtMinter {
         uint256[4] memory refunds = [uint256(0), 1, 2, 2];
         for (uint256 i; i < waits.length; i++) {
             pass(waits[i]);
-            submit(minter, signed(inLane(0, toBob(1, UNIT))));
+            submit(minter, signed(inLane(0, unexpired(1, UNIT))));
             vm.assertEq(minter.outbox(0).count, refunds[i]);
         }
     }
@@ -40,11 +42,11 @@ contract BacklogTest is AtMinter {
     function testALapsedDepositIsLoggedAsExpiredAndOtherLanesAreMinted() public {
         note(1);
         pass(32 hours);
-        submit(minter, signed(inLane(1, toBob(1, 2_000e6))));
+        submit(minter, signed(inLane(1, unexpired(1, 2_000e6))));
         vm.assertEq(backed.balanceOf(bob), 2_000e6);
 
         mine(12);
-        bytes memory call = callOf(minter, signed(inLane(0, toBob(1, UNIT))));
+        bytes memory call = callOf(minter, signed(inLane(0, unexpired(1, UNIT))));
         vm.expectEmit(address(minter));
         emit IMinter.Skipped(0, 0, 1, IMinter.SkipReason.Expired, 1);
         callAs(mallory, address(minter), call);
@@ -65,14 +67,14 @@ contract BacklogTest is AtMinter {
         note(1);
         pass(55 hours);
         refuses(2);
-        if (isConsumed) submit(minter, signed(inLane(0, toBob(1, UNIT))));
+        if (isConsumed) submit(minter, signed(inLane(0, unexpired(1, UNIT))));
         else pass(1);
         note(2);
         assertBacklog(isConsumed ? 3 : 2, vm.getBlockTimestamp() + 31 hours);
     }
 
     function testItNeedsAQuorumAndAMintThatIsShort() public {
-        IDelivery.Attestation memory few = deliveryOf(minter, inLane(0, toBob(1, UNIT)), 0x03).attestations[0];
+        IDelivery.Attestation memory few = deliveryOf(minter, inLane(0, unexpired(1, UNIT)), 0x03).attestations[0];
         vm.expectRevert();
         minter.noteBacklog(0, few);
         setMintRoom(MAX_AMOUNT);
@@ -80,13 +82,20 @@ contract BacklogTest is AtMinter {
     }
 
     function note(uint256 entries) private {
-        minter.noteBacklog(0, signed(inLane(0, toBob(entries, UNIT))).attestations[0]);
+        minter.noteBacklog(0, signed(inLane(0, unexpired(entries, UNIT))).attestations[0]);
     }
 
     function refuses(uint256 entries) private {
-        IDelivery.Attestation memory attestation = signed(inLane(0, toBob(entries, UNIT))).attestations[0];
+        IDelivery.Attestation memory attestation = signed(inLane(0, unexpired(entries, UNIT))).attestations[0];
         vm.expectRevert(err(IMinter.NoBacklog.selector));
         minter.noteBacklog(0, attestation);
+    }
+
+    function unexpired(uint256 entries, uint256 amount) private view returns (bytes memory packed) {
+        bytes memory one = Wire.pack(Entry(DEPOSIT, alice, uint40(vm.getBlockTimestamp()), bob, uint40(amount)));
+        for (uint256 i; i < entries; i++) {
+            packed = bytes.concat(packed, one);
+        }
     }
 
     function setMintRoom(uint256 amount) private {
