@@ -37,7 +37,6 @@ var (
 	ErrVersion1 = errors.New("went through the bridge of version 1, and this client cannot follow it")
 
 	// ErrStaleAuthorization comes with ErrRefused or ErrUnconfirmed. The ledger shows the order unpaid, and takes it only if it is signed again.
-	// After a repair, first ask Orphans whether it was delivered.
 	ErrStaleAuthorization = errors.New("the bridge has moved or been repaired since the sender signed, so it must authorize the order again")
 
 	// ErrFailingAuthorization comes with ErrUnconfirmed. Each further Submit would cost the sponsor more gas.

@@ -284,6 +284,7 @@ func TestARepairVoidsSignedOrders(t *testing.T) {
 					}
 				}
 				w.expectQueued(order.Direction, 0)
+				order.NewSince = time.Unix(int64(max(w.Ashgrove.Tip().Time, w.Brindle.Tip().Time))+1, 0)
 				must.Do(w.SubmitBatch(w.ctx, sponsor, []Authorization{w.sign(alice, order)})[0].Err)
 				w.expectQueued(order.Direction, dollar)
 			})
