@@ -48,7 +48,7 @@ Running it again from the same account pays only what is unpaid, even after a cr
 	flags.BoolVar(&p.burn, "burn", false, "burn backed tokens and release dollars, in place of deposits")
 	p.gateway.register(command, "pay from the treasury of")
 	flags.StringArrayVar(&p.earlier, "earlier-payer", nil, "finish a file that this `address` began, and leave out the rows that it has paid")
-	flags.BoolVar(&p.hasStopped, "earlier-payer-stopped", false, "also pay the rows that the earlier payer had, unless it has a pending transaction or is a gateway that may have them")
+	flags.BoolVar(&p.hasStopped, "earlier-payer-stopped", false, "also pay the rows that the earlier payer had, unless it has sent them, has a pending transaction, or is a gateway that may have them")
 	flags.BoolVar(&p.isOnlyPayer, "no-other-payer", false, "say that no other account has run the file, where the ledgers are too long to search")
 	p.api.register(flags)
 	flags.BoolVar(&p.areNew, "new-payments", false, "pay rows whose recipient and amount the file had before under another reference")

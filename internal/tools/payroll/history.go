@@ -63,6 +63,7 @@ func later(a, b time.Time) time.Time {
 type trace struct {
 	isSame    bool   // a run had it with the row's recipient and amount
 	isResumed bool   // so have the file's own results, as pending
+	hasLeft   bool   // a run sent it, or was about to
 	request   string // the ID of a gateway's payment of the row
 
 	failedAt, openAt time.Time // when the file's own results called it failed, and when any others last called it pending
@@ -234,6 +235,7 @@ func (r *record) add(row, old *Row, from origin) {
 		return
 	}
 	known := r.rows[row]
+	known.hasLeft = known.hasLeft || old.left.isKnown()
 	if row.pays(old.Recipient, old.Amount) {
 		known.isSame, known.isResumed = true, known.isResumed || from.isOwn && old.Result == Pending
 		if known.request == "" || from.isOwn && request != "" {

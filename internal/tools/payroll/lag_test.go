@@ -20,7 +20,7 @@ func TestANewPayerWaitsForItsNodesToShowWhatTheLastOneSent(t *testing.T) {
 	inOffice(t, func(o *office) {
 		o.approve()
 		time.Sleep(time.Minute)
-		o.abandon("ANA,5,a\n") // No run sees it on the ledger.
+		o.elsewhere(o.Options, func() { o.abandon("ANA,5,a\n") })
 		o.Halt(protocol.Ashgrove, false)
 		o.awaitSent(1)
 		defer o.lag()()

@@ -72,7 +72,7 @@ func (r *Run) renamed(h *history, unpaid []*Row) (problems Problems) {
 
 // stillOpenTo finds the unpaid rows that an earlier payer may have in a mempool or a gateway's queue, where they never expire.
 // Those are the rows that it has taken, or all if there is no record of that, unless it has cancelled them for good.
-// SECURITY: the user's word that it has stopped does not count against a pending transaction, or for a queue that nobody has seen.
+// SECURITY: the user's word that it has stopped does not count against a transaction that is pending or on record, or for a queue that nobody has seen.
 func (r *Run) stillOpenTo(ctx context.Context, payer Payer, theirs *record, unpaid []*Row) (problems Problems, _ error) {
 	signs := r.signs[payer]
 	signs.isGateway = signs.isGateway || theirs.isGateway
@@ -102,7 +102,8 @@ func (r *Run) stillOpenTo(ctx context.Context, payer Payer, theirs *record, unpa
 			"or cancel it on the ledger with that account's key"
 		doubted = those(doubted, func(row *Row) bool { return !theirs.rows[row].hasFailed() })
 	default:
-		return nil, nil
+		advice = ", since it has sent it, or was about to, and a node may keep that transaction; have that account pay it or cancel its reference"
+		doubted = those(doubted, func(row *Row) bool { return theirs.rows[row].hasLeft || row.left.payer == payer && row.left.isKnown() })
 	}
 	open, err := r.openTo(ctx, payer, doubted)
 	for _, row := range open {

@@ -62,6 +62,32 @@ func TestARowThatAnEarlierPayerHasOnItsWayIsNotPaidByTheNext(t *testing.T) {
 	})
 }
 
+// A node may hold the transaction behind a gap in its nonces, where it does not count as pending.
+func TestARowThatAnEarlierPayerSentMustBeCancelledThoughNoNodeShowsIt(t *testing.T) {
+	for name, send := range map[string]func(*office){
+		"a run saw it in a block": func(o *office) { o.sendUntil("ANA,5,a\n", func(row *Row) bool { return row.Result == Sent }) },
+		"no run saw it": func(o *office) {
+			o.abandon("ANA,5,a\n")
+			o.Halt(protocol.Ashgrove, false)
+			o.awaitSent(1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inOffice(t, func(o *office) {
+				o.approve()
+				reorg := o.fork()
+				send(o)
+				reorg()
+				o.takeOver(gatewaytest.Treasury)
+				o.refuses("ANA,5,a\n", "may still pay it, since it has sent it")
+				must.Get(o.Bridge.Cancel(o.ctx, clerk, protocol.Deposits, client.Text("a")))
+				o.pay("ANA,5,a\n")
+				o.expectSent(1)
+			})
+		})
+	}
+}
+
 func TestAnEarlierPayerOfWhomThereIsNoRecordMustCancelTheUnpaidRows(t *testing.T) {
 	inOffice(t, func(o *office) {
 		o.pay("ANA,5,a\n")
