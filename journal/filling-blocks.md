@@ -17,7 +17,8 @@ A small batch carries up to 255 entries as proof, which is why fewer of them do 
 Pricing was the first guess, and by arithmetic it gains nothing alone: three exact batches use 47,000,000, and the fourth does not fit. It would also let recipients who empty their accounts
 revert a block's releases, since the dollar forgets a holder who has nothing.
 
-The rule at first applied to any block. Where one holds a single transaction, two coordinators then bid the tip up from under 3 gwei to 3.4, so it needs a block that holds more than two.
+The rule at first applied to any block. Where one holds a single transaction, two coordinators then bid the tip up from under 3 gwei to 3.4, so it was limited to blocks that hold more than two.
+That left smaller ones half empty, and [tail-1](bugs/tail-1.md) has the rule that replaced it.
 
 **On real processes.** One short run of `individuals` at 320 a second delivered 302, with a p99 of 20.2 s and a backlog that grew slowly. Its full blocks used 52,000,000 to 54,000,000.
 While one coordinator sent alone, a block had about 3,750 releases, or 312 a second. Once the backlog grew, the standby took over and the two changed places three times, which wasted 0.7% of the gas.

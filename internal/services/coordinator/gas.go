@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
 
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/chain/ethrpc"
@@ -21,10 +23,10 @@ const (
 	smallBatch = 16
 	// maxHeadroom bounds the gas that a batch is given beyond its expected need.
 	maxHeadroom = 2_000_000
-	// A block takes a transaction only if its whole gas limit fits, and payouts to holders use under a third of theirs. So
-	// the batches that a block may end in each ask for only one of this many parts of it. Where a block holds only
-	// two transactions, such batches would be mostly proof. See journal/filling-blocks.md.
+	// The batches that a block may end in each ask for one of this many parts of it. See journal/filling-blocks.md.
 	tailParts = 8
+	// maxProofPerEntry is how many entries a batch may carry for each that it consumes, if it could wait for a nearer checkpoint.
+	maxProofPerEntry = 16
 	// These bound what a node's absurd answer can teach.
 	maxExtraFixed, maxExtraPerEntry = 8_000_000, 500_000
 	// gasMemory is long because anyone can alternate cheap and costly recipients, and each surprise costs a revert.
@@ -98,10 +100,9 @@ func (r *Relayer) nextBatch(p planner, f forecast, now time.Time) (*batch, uint6
 		most += extra
 	}
 	preferred := min(most, r.sender.MaxGas(), r.estimableGas)
-	if blockGas := r.head.MaxGas; blockGas > 2*most && f.gasAhead >= 2*blockGas {
-		preferred = min(preferred, blockGas/tailParts)
-	} else if blockGas > 0 { // No fee gets a larger batch included. The limit can sink a little with each block.
-		preferred = min(preferred, blockGas-blockGas/128)
+	checkpointSize := uint64(r.status.CheckpointSize)
+	if blockGas := r.head.MaxGas; blockGas > 0 { // No fee gets a larger batch included. The limit can sink a little with each block.
+		preferred = min(preferred, blockGas-blockGas/128, p.limits.leftOf(blockGas, f.gasAhead, checkpointSize))
 	}
 	gas := preferred
 	if r.status.HasSlot() { // A block has no second batch, so size comes before the margin on the fee.
@@ -110,6 +111,9 @@ func (r *Relayer) nextBatch(p planner, f forecast, now time.Time) (*batch, uint6
 	for ; ; gas = min(gas+gas/4+baseGas, most) {
 		p.limits.maxGas = gas
 		next, err := p.next(f)
+		if next != nil && f.gasAhead > 0 && next.isFilled && next.longestProof() > max(2*checkpointSize, maxProofPerEntry*next.size()) {
+			return nil, 0, nil // Its lane checkpoints have yet to arrive, and such batches would fill the next blocks with proof.
+		}
 		if next != nil {
 			// Unused gas is not charged. The headroom lets a small batch survive a repricing, and its receipt reveal it.
 			bound, headroom := next.cost+p.limits.surcharge(next.size()), 3*next.size()*(p.limits.gasPerEntry+p.limits.extraEach)
@@ -122,6 +126,18 @@ func (r *Relayer) nextBatch(p planner, f forecast, now time.Time) (*batch, uint6
 			return nil, 0, err
 		}
 	}
+}
+
+// leftOf returns the gas that a batch should ask of a block, behind others that ask for ahead. A block takes a transaction only if its
+// whole gas limit fits, and payouts to holders use up to two fifths of theirs. So each asks for what the others would then leave,
+// but never for so little that it would be mostly proof.
+func (l limits) leftOf(blockGas, ahead, checkpointSize uint64) uint64 {
+	const proofGas = foldReleaseGas + rowGas + (protocol.ReleaseSize+common.AddressLength)*params.TxDataNonZeroGasEIP2028
+	part := max(blockGas/tailParts, 3*(l.fixedGas+l.extraFixed+checkpointSize*proofGas))
+	if 2*part > blockGas {
+		return blockGas
+	}
+	return max(blockGas-min(ahead/5*2, blockGas), part)
 }
 
 // simulate estimates a batch's gas at the head, and returns the gas limit to send it with. It returns zero if the batch

@@ -27,6 +27,16 @@ type batch struct {
 
 func (b batch) size() uint64 { return sum(b.reach) - sum(b.from) }
 
+// longestProof returns the most entries that one of its runs carries without consuming them.
+func (b batch) longestProof() (entries uint64) {
+	for lane, end := range b.ends {
+		if end != nil {
+			entries = max(entries, end.count(lane)-b.reach[lane])
+		}
+	}
+	return entries
+}
+
 // isCutShort reports whether a batch that moves the cursors that far has stopped for lack of room.
 func (b batch) isCutShort(before, after counts) bool {
 	for lane, end := range b.ends {
