@@ -7,8 +7,8 @@ Test: go test ./internal/services/gateway/store -run TestOnlyTheSynchronousOneOf
 
 **Cause.** Any `synchronous_standby_names` was taken to cover every standby.
 
-**Fix.** The replicas record the name and the slot of each standby that it does not list. A promoted server that has such a slot or name needs a recovery, unless its `cluster_name` is listed.
+**Fix.** The replicas record the name and the slot of each standby that it does not list. A promoted server that has such a slot or name needs a recovery ([ledge-3](ledge-3.md)).
 
 **Test.** It fails without the fix, and shows that the synchronous one still needs none. The original case now passes.
 
-**Cost.** If two standbys have neither a slot nor a `cluster_name`, promoting either needs a recovery. Of several that are listed, the operator must still promote the one that is furthest ahead.
+**Cost.** If two standbys have no slots, promoting either needs a recovery. Of several that are listed, the operator must still promote the one that is furthest ahead.

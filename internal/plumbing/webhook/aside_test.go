@@ -219,3 +219,25 @@ func TestAnOutageSetsLittleAside(t *testing.T) {
 		}
 	})
 }
+
+func TestWhatASecondOutageSetAsideFollowsAtOnceToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const phase = 10 * time.Second // Outages and working times take turns, and each has an event.
+		q, began := new(keepingQueue), time.Now()
+		for i := range 4 {
+			q.add(fmt.Sprint(i), 0)
+		}
+		q.due = func() int { return 1 + int(time.Since(began)/phase) }
+		var taken atomic.Int64
+		runFor(t, 3*phase+4*asideEvery, Config{}, q, func(w http.ResponseWriter, _ *http.Request, _ []byte) {
+			if time.Since(began)/phase%2 == 0 {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			} else {
+				taken.Add(1)
+			}
+		})
+		if taken.Load() != 4 {
+			t.Errorf("%d of 4 requests have come", taken.Load())
+		}
+	})
+}

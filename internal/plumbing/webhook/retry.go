@@ -23,6 +23,8 @@ const (
 	subjectsAtOnce = 32
 	// While the receiver takes nothing, few requests have their subjects tried alone.
 	probeEvery, probesAtOnce = 5 * time.Second, 4
+	// Each request that is set aside while others are taken looks like an outage that has ended, and would have all tried again.
+	hastenEvery, hasteningsAtOnce = 10 * time.Second, 4
 )
 
 // retrier tries again what is aside. No retry waits for another's answer.
@@ -48,11 +50,13 @@ func (s *Sender) retryAside(ctx context.Context, keeper Keeper) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	isOpen, again := map[int64]bool{}, service.NewWake()
-	var beganAt, hastenedAt time.Time
+	var beganAt time.Time
+	hastenings := rate.NewLimiter(rate.Every(hastenEvery), hasteningsAtOnce)
 	service.Loop(ctx, s.log.With("task", "aside"), again, asideEvery, func(ctx context.Context) error {
 		taken, err := r.record(ctx, isOpen)
-		if err == nil && time.Since(hastenedAt) >= maxBackoff && s.mayBeBack.Swap(false) {
-			hastenedAt, err = time.Now(), keeper.Hasten(ctx)
+		if err == nil && s.mayBeBack.Load() && hastenings.Allow() {
+			s.mayBeBack.Store(false)
+			err = keeper.Hasten(ctx)
 		}
 		room := 2 * taken
 		if time.Since(beganAt) >= asideEvery {

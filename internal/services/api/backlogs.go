@@ -55,6 +55,9 @@ func (s *server) measure(ctx context.Context) {
 					backlog.Since = later(backlog.Since, leap.seenAt)
 					q.mayBeLonger = q.mayBeLonger || (now.Sub(leap.seenAt) <= stalledAfter && now.Sub(leap.after) > lateAfter)
 				}
+				if last.takenAt.IsZero() {
+					q.cappedAt[lane] = lastCapped(s.store.History(source.Other()), source.Other(), lane, backlog)
+				}
 				q.add(backlog, snapshot.Tips, source, lane, now, s.store.History(source.Other()))
 			}
 		}
@@ -104,6 +107,24 @@ func (q *queue) add(backlog index.Backlog, tips index.Tips, source protocol.Side
 		}
 	}
 	q.unexplained, q.proven = max(q.unexplained, now.Sub(since).Truncate(time.Second)), max(q.proven, shownAt.Sub(since))
+}
+
+// lastCapped is a queue's cappedAt for a replica that has just started. Of blocks that it has missed, it takes the last.
+func lastCapped(destination index.History, inbox protocol.Side, lane int, backlog index.Backlog) *index.Summary {
+	var freed *index.Summary
+	for _, summary := range slices.Backward(destination) {
+		if summary.State == nil {
+			continue
+		}
+		if room, _ := summary.RoomFor(inbox, lane, backlog.First, backlog.HasExpired); backlog.First > room {
+			if freed != nil && freed.Number > summary.Number+1 {
+				return freed
+			}
+			return summary
+		}
+		freed = summary
+	}
+	return nil
 }
 
 // movedOrHeld reports whether a lane has made a delivery since a time, or has lacked the room for its first transfer. If not,

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -27,15 +29,43 @@ func newCappedReplica(t *testing.T) *replica {
 	return r
 }
 
-func TestAWaitForACapIsNoStallOnceRoomReturns(t *testing.T) {
-	r := newCappedReplica(t)
+func (r *replica) raiseCaps() {
 	raise := bridge.Inbox.PackSetCaps(bridge.PackCaps(protocol.CapLimits{Daily: 9_000_000 * protocol.Unit, Burst: 300_000 * protocol.Unit, Refill: 40 * time.Second}))
 	r.govern(protocol.Brindle, bridge.Governance.PackSchedule(r.contracts.Brindle.Inbox, raise))
 	r.Must(r.Govern(protocol.Deposits, raise))
+}
+
+func TestAWaitForACapIsNoStallOnceRoomReturns(t *testing.T) {
+	r := newCappedReplica(t)
+	r.raiseCaps()
 	r.wait(2)
 	r.wantHealth("just after room returned", "degraded cap")
 	r.wait(70)
 	r.wantHealth("70 s later", "stalled delivery")
+}
+
+func TestAReplicaThatStartsAfterRoomReturnedSeesNoStall(t *testing.T) {
+	r := newCappedReplica(t)
+	r.raiseCaps()
+	r.wait(2)
+	r.measured.Store(nil)
+	r.wait(1)
+	r.wantHealth("just after room returned", "degraded cap")
+	r.wait(70)
+	r.wantHealth("70 s later", "stalled delivery")
+}
+
+func TestAReplicaThatIsIndexedAfterRoomReturnedSeesNoStall(t *testing.T) {
+	first := newCappedReplica(t)
+	first.raiseCaps()
+	first.wait(30)
+	r := newReplica(t, first.World)
+	r.wait(1)
+	var found error
+	if got := fetch[Status](r, "/v1/status").Deposits; got.Health != "degraded" {
+		found = errors.New("the health is " + got.Health)
+	}
+	knownbug.Expect(t, "health-1b", "is stalled", found)
 }
 
 func TestTheDailyCapDoesNotExplainAnExpiredDepositsWait(t *testing.T) {

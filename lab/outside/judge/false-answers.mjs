@@ -275,7 +275,7 @@ function answerWhileCutOff({ faults, statuses }) {
 function blameLagInThePause(record) {
   const held = record.statuses.filter((answer) => READERS['a replica'](answer) && answer.by === 'api-2' && isHeld(record, answer))
   const { by, tx, asked, at } = held[held.length >> 1]
-  record.statuses.push({ by, tx, asked, at, error: 'one ledger has delivered transfers that its nodes of the other do not show as confirmed yet' })
+  record.statuses.push({ by, tx, asked, at, error: 'one ledger has delivered transfers that this replica has yet to see confirmed on the other' })
 }
 
 export const FORGERY = [['lag that is blamed while both ends are paused', silence.answersAreGiven, blameLagInThePause]]

@@ -12,7 +12,7 @@ import (
 // stall backdates its blocks by the whole stall.
 
 // ErrMayLag means that the answer depends on which of the two it is, and that nothing shows that yet.
-var ErrMayLag = errors.New("one ledger has delivered transfers that its nodes of the other do not show as confirmed yet")
+var ErrMayLag = errors.New("one ledger has delivered transfers that this replica has yet to see confirmed on the other")
 
 // SeenBy returns a time by which a block existed, or one that never comes if none was recorded.
 func (t History) SeenBy(block uint64) uint64 {

@@ -44,7 +44,7 @@ func TestAReorgMovesAPaymentBackOnEitherLedger(t *testing.T) {
 		w.await(3*time.Second, payments.Sent, "depth", ids...)
 		w.Halt(protocol.Brindle, true)
 		w.Reorg(protocol.Brindle, 2, random)
-		w.await(time.Second, payments.Sending, "", ids...)
+		w.await(time.Second, payments.Sending, store.LedgerBusy, ids...)
 		rival := bridge.Minter.PackBurn(bindings.IMinterBurn{Amount: big.NewInt(int64(dollar + 1)), ChainId: common.Big1, Recipient: shop})
 		w.Submit(protocol.Brindle, evmtest.Tx{From: alice.Address(), To: w.Deployment.Brindle.Bridge, Data: rival}) // An equal entry takes its number.
 		w.Halt(protocol.Brindle, false)

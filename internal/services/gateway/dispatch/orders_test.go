@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/big"
 	"math/rand/v2"
@@ -20,6 +21,7 @@ import (
 	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway/dispatch"
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
@@ -241,6 +243,33 @@ func TestOrdersAreBackInABlockRightAfterAReorgThatDropsSome(t *testing.T) {
 				time.Sleep(time.Second)
 				w.Step(protocol.Brindle)
 				w.expectSent(protocol.Payouts, batches)
+			})
+		})
+	}
+}
+
+func TestAnOrderThatScreeningKeepsWaitingEndsAtItsDeadline(t *testing.T) {
+	for name, screen := range map[string]dispatch.Screener{
+		"held": func(_ context.Context, asked []payments.Candidate) (decisions []payments.Decision, _ error) {
+			for i := range asked {
+				decisions = append(decisions, payments.Decision{ID: asked[i].ID, Action: payments.Hold, RetryAfter: 86_400})
+			}
+			return decisions, nil
+		},
+		"the hook is down": func(context.Context, []payments.Candidate) ([]payments.Decision, error) {
+			return nil, errors.New("502")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				unpaid, paid := w.signed(alice, client.Burn(shop, dollar, "unpaid"), 30*time.Second), w.signed(alice, client.Burn(shop, dollar, "paid"), 30*time.Second)
+				ids := w.accept(unpaid, paid)
+				w.screen = screen
+				w.start("a")
+				w.submitElsewhere(paid)
+				w.await(2*time.Minute, payments.Failed, "order_expired", ids[0])
+				w.succeed(ids[1])
+				w.expectSent(protocol.Payouts, 1)
 			})
 		})
 	}

@@ -27,6 +27,8 @@ const (
 	askFor = time.Second
 )
 
+var forDeadline = payments.Reason{Code: store.OrderExpired, Message: "Its valid_before passed before the screening hook allowed it."}
+
 // Screener makes one request to the company's hook.
 type Screener func(context.Context, []payments.Candidate) ([]payments.Decision, error)
 
@@ -64,6 +66,9 @@ func (s *screen) sift(queued []store.Payment) (allowed []store.Payment, verdicts
 			allowed = append(allowed, p)
 		case isDecided:
 			verdicts = append(verdicts, verdict)
+		case !isApproved && p.Request.Order != nil && !now.Before(deadlineOf(&p)): // SECURITY: a ledger's clock may be behind, so it is withheld too.
+			p.Deferral, p.IsUnscreened = forDeadline, true
+			allowed = append(allowed, p)
 		case !isApproved && isSuspect(&p):
 			alone, verdicts = append(alone, p), append(verdicts, putOff(&p))
 		case !isApproved:
@@ -189,8 +194,15 @@ func (r *round) note(asked []store.Payment, decisions []payments.Decision) {
 			verdict.Reason = payments.Reason{Code: forScreening.Code, Message: "The screening hook's answer did not have exactly one of allow, deny or hold for it."}
 			verdict.Until = now.Add(defaultHoldSeconds * time.Second)
 		}
+		if p.Request.Order != nil && verdict.Until.After(deadlineOf(&p)) {
+			verdict.Until = deadlineOf(&p)
+		}
 		r.verdicts = append(r.verdicts, verdict)
 	}
+}
+
+func deadlineOf(order *store.Payment) time.Time {
+	return time.Unix(int64(order.Request.Order.ValidBefore), 0)
 }
 
 // splitBySize keeps each request small enough for a web framework's default limit.

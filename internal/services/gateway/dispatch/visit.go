@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -12,6 +13,8 @@ import (
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
+
+var forReorg = payments.Reason{Code: store.LedgerBusy, Message: "A reorg has dropped its batch, which is waiting for a block again."}
 
 // visit reads a batch, asks the ledgers about its unfinished members, and stores what has changed. With the last visit's Watch,
 // it asks only about the lanes that have moved.
@@ -38,6 +41,9 @@ func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (f
 		m, now := &members[i], progressOf(t)
 		if now.Status == payments.Sending && explainer != nil {
 			now.Reason = explainer.Obstacle(m.Seq)
+		}
+		if now.Status == payments.Sending && (m.Progress.Status != payments.Sending || m.Progress.Reason == forReorg) {
+			now.Reason = cmp.Or(now.Reason, forReorg)
 		}
 		if differs(m.Progress, now) {
 			if now.Reason.Code != "" && now.Reason.Message == "" {

@@ -50,7 +50,7 @@ func (c *Carrier) Routes() []store.Route { return []store.Route{c.route} }
 
 func (c *Carrier) offer(p store.Payment) *client.Offer {
 	o := c.sponsor.Offer(p.Seq, *p.Request.Order, !p.Request.ContractAccount) // Any other signature was checked when it was accepted.
-	o.IsWithheld = store.IsWithheld(p.Deferral)
+	o.IsWithheld = p.IsUnscreened || store.IsWithheld(p.Deferral)
 	return o
 }
 

@@ -52,6 +52,8 @@ type Payment struct {
 	HasOwnID bool
 	// Deferral is no part of what was acknowledged. Due sets it to why the payment was deferred.
 	Deferral payments.Reason
+	// IsUnscreened keeps an order from being sent, as a Deferral that withholds it does. It is not stored.
+	IsUnscreened bool
 }
 
 // Member is a payment's place in a batch. A ledger pays its Sender's Ref once.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -107,8 +108,16 @@ func TestAReplicaThatTheStandbyMayNotKnowConfirmsNothingUntilALinkFollows(t *tes
 }
 
 func TestOnlyTheSynchronousOneOfTwoStandbysIsTrusted(t *testing.T) {
-	for promoted, want := range []error{nil, ErrStale} {
-		t.Run(fmt.Sprint(promoted), func(t *testing.T) {
+	for name, c := range map[string]struct {
+		promoted int
+		far      []string
+		want     error
+	}{
+		"the synchronous one": {}, "the other": {1, nil, ErrStale},
+		"the other, with the first one's cluster_name": {1, []string{"cluster_name=standby"}, ErrStale},
+	} {
+		promoted, want := c.promoted, c.want
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			primary, near, _ := databasetest.NewPair(t, "fsync=off")
 			standbys, f := []*databasetest.Server{near, primary.AddStandby("far", "fsync=off")}, replicaOf(t, primary.URL("postgres"))
@@ -119,9 +128,25 @@ func TestOnlyTheSynchronousOneOfTwoStandbysIsTrusted(t *testing.T) {
 			pair{f, primary, standbys[promoted]}.replicate()
 			primary.Crash()
 			standbys[promoted].Crash()
-			standbys[promoted].Start("fsync=off", "synchronous_standby_names=")
+			standbys[promoted].Start(append(c.far, "fsync=off", "synchronous_standby_names=")...)
 			f.is(standbys[promoted].Promote(), nil)
 			f.is(replicaOf(t, standbys[promoted].URL("postgres")).tryAccept("a"), want)
 		})
+	}
+}
+
+// A standby connects under its cluster_name by default, and the primary waits for only one of each name.
+func TestOfTwoStandbysWithOneNameNeitherIsTrusted(t *testing.T) {
+	first, second, reconnecting := standby{"standby", "first"}, standby{"standby", "second"}, standby{Name: "standby"}
+	for _, c := range []struct{ connected, distrusted []standby }{
+		{[]standby{first}, nil}, {[]standby{first, second}, []standby{first, second}}, {[]standby{first, reconnecting}, []standby{reconnecting}},
+	} {
+		server := origin{timeline: "1", standbys: "standby"}
+		loose := looseStandbys{}.with(server, c.connected).with(server, nil)
+		for _, promoted := range []standby{first, second, reconnecting} {
+			if got := loose.mayInclude(promoted); got != slices.Contains(c.distrusted, promoted) {
+				t.Errorf("of %v, whether %v may be behind: %t", c.connected, promoted, got)
+			}
+		}
 	}
 }

@@ -34,7 +34,7 @@ func (l looseStandbys) awaits(name string) bool {
 // with takes in the standbys that are connected. One that is not may be the furthest behind, so it stays.
 func (l looseStandbys) with(server origin, connected []standby) looseStandbys {
 	next := looseStandbys{Timeline: server.timeline, Awaited: server.standbys}
-	for _, one := range slices.Concat(l.Seen, connected) {
+	for _, one := range slices.Concat(l.Seen, connected, namesakes(connected)) {
 		if !next.awaits(one.Name) && !slices.Contains(next.Seen, one) {
 			next.Seen = append(next.Seen, one)
 		}
@@ -45,7 +45,22 @@ func (l looseStandbys) with(server origin, connected []standby) looseStandbys {
 	return next
 }
 
-// mayInclude reports whether a promoted server can be one of them. Its own name is its cluster_name, which is often unset.
+// namesakes returns the slots of the standbys that share a name, since the primary waits for only one of them.
+// A standby that reconnects can show twice for a moment, the second time without its slot.
+func namesakes(connected []standby) (slots []standby) {
+	for i, one := range connected {
+		for j, other := range connected {
+			if i != j && strings.EqualFold(one.Name, other.Name) && (one.Slot == "" || other.Slot != "") {
+				slots = append(slots, standby{Slot: one.Slot})
+			}
+		}
+	}
+	return slots
+}
+
+// mayInclude reports whether a promoted server can be one of them. Its own name is its cluster_name, which may be unset or copied, and so clears none.
 func (l looseStandbys) mayInclude(promoted standby) bool {
-	return !l.awaits(promoted.Name) && slices.ContainsFunc(l.Seen, func(one standby) bool { return one.Slot == promoted.Slot || one.Name == promoted.Name })
+	return slices.ContainsFunc(l.Seen, func(one standby) bool {
+		return one.Slot == promoted.Slot || one.Name != "" && one.Name == promoted.Name
+	})
 }

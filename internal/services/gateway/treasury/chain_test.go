@@ -154,3 +154,13 @@ func TestBatchesFitSmallBlocks(t *testing.T) {
 		})
 	}
 }
+
+func TestAPaymentSaysWhyItIsSentAgainAfterAReorg(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		p, one := l.StartPayer(t, t.TempDir(), 0), some("dropped", 1, store.Deposits, shop, dollar)
+		p.Accept(one...)
+		dropFrom(l, protocol.Ashgrove, p.Await(payments.Sent, string(transfer.ForDepth), one...).Source.Block)
+		p.Await(payments.Sending, store.LedgerBusy, one...)
+		p.Await(payments.Succeeded, "", one...)
+	})
+}

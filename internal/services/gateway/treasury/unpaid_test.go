@@ -1,6 +1,7 @@
 package treasury_test
 
 import (
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
@@ -17,6 +19,7 @@ import (
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/services/gateway/treasury"
 	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 )
@@ -55,5 +58,25 @@ func TestAPaymentThatItsLedgerReferenceHasMadeCannotBeCancelled(t *testing.T) {
 				t.Errorf("%+v got %d %s", repeat, answer.Code, answer.Body)
 			}
 		}
+	})
+}
+
+func TestATextStaysCancelledWhenItsAccountBecomesATreasury(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		nodes, _ := l.Connect()
+		defer nodes.Close()
+		text := client.Text("INV-1")
+		if use := must.Get(nodes.Cancel(t.Context(), gatewaytest.Treasury, protocol.Deposits, text)).Uses[0]; use.State != client.Cancelled || !use.Final {
+			t.Fatal(use)
+		}
+		p, instant := l.StartPayer(t, t.TempDir(), dollar), some("instant", 1, store.Instant, shop, dollar)
+		instant[0].Request.LedgerReference = text.Text
+		p.Accept(instant...)
+		p.Await(payments.Failed, "reference_used", instant...)
+		var found error
+		if use := must.Get(nodes.LookUp(t.Context(), protocol.Deposits, own, text)).Uses[0]; use.State != client.Cancelled {
+			found = errors.New(use.String())
+		}
+		knownbug.Expect(t, "ledge-7", "is unused", found)
 	})
 }
