@@ -28,19 +28,39 @@ func openKeystore(config Config) (Key, error) {
 	}
 	// Standard scrypt takes 256 MB, more than a service needs for the rest of its life.
 	defer debug.FreeOSMemory()
-	key, err := keystore.DecryptKey(encrypted, password)
+	key, err := decrypt(encrypted, password)
 	if err != nil {
 		return nil, fmt.Errorf("unlock %s with the password in %s: %w%s", config.Keystore, config.PasswordFile, err, markIn(password))
 	}
+	if stated, has := addressIn(encrypted); has && stated != key.Address {
+		return nil, fmt.Errorf("%s names the address %s, which is not its key's, %s; restore the file, or correct its address", config.Keystore, stated, key.Address)
+	}
 	return InMemory(key.PrivateKey), nil
+}
+
+// decrypt guards go-ethereum's function, which panics if a parameter is missing or of the wrong type or length.
+func decrypt(encrypted []byte, password string) (_ *keystore.Key, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("the keystore is damaged: %v", cause)
+		}
+	}()
+	return keystore.DecryptKey(encrypted, password)
+}
+
+func addressIn(text []byte) (_ common.Address, has bool) {
+	var stated struct{ Address string }
+	has = json.Unmarshal(text, &stated) == nil && common.IsHexAddress(stated.Address)
+	return common.HexToAddress(stated.Address), has
 }
 
 // AddressOf returns the address of the configured key. It takes a keystore's word for that, which saves the second that
 // unlocking takes. Nothing authenticates that word, so use it only to read, and never as the recipient of money.
 func AddressOf(config Config) (common.Address, error) {
-	var stated struct{ Address string }
-	if text, err := fsutil.ReadText(config.Keystore); err == nil && json.Unmarshal(text, &stated) == nil && common.IsHexAddress(stated.Address) {
-		return common.HexToAddress(stated.Address), nil
+	if text, err := fsutil.ReadText(config.Keystore); err == nil {
+		if stated, has := addressIn(text); has {
+			return stated, nil
+		}
 	}
 	key, err := Open(config)
 	if err != nil {
