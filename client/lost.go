@@ -35,7 +35,7 @@ type lostPayment struct {
 func (l Lost) Check(from, to common.Address, amount protocol.Amount) error {
 	for _, o := range l.byPayment[lostPayment{to, amount}] {
 		if from == (common.Address{}) || o.From == (common.Address{}) || o.From == from {
-			return fmt.Errorf("%w: transaction %s carried out a transfer of %s to %s, whose reference a deep reorg erased. "+
+			return fmt.Errorf("%w: transaction %s carried out a transfer of %s to %s, which the source does not have, as after a deep reorg. "+
 				"If that was this payment, cancel its reference. Otherwise %s", ErrMayHaveArrived, o.Tx, amount, to, adviceAfter(l.repaired))
 		}
 	}

@@ -9,7 +9,7 @@ Test: go test ./internal/tools/payroll -run 'WithoutAnyRecord|LikeALostOne|Repai
 
 **Fix.** The destination has each delivery, and a repair's log says which it rewound. An order that is like one of those is refused, unless its sender says that it is newer than that repair. The rule is in `client/lost.go` and `sdk/src/paying/lost.ts`, on the path that every way of signing an order takes. A payroll asks it for any sender and both directions.
 
-**What stays a question.** The lost payment and a new one with the same recipient and amount look alike on both ledgers, so only the sender can tell them apart.
+**What stays a question.** The lost payment and a new one with the same recipient and amount look alike on both ledgers, so only the sender can tell them apart. So does a forgery, and the outside check's story `relapse` now says that its equal burn is new.
 
 **Test.** They fail without the fix. `TestARunEndsIfARepairedReorgRemovedWhatItsGatewayPaid` now gives that word, wrongly, since the file would be refused before the gateway is asked.
 

@@ -48,7 +48,7 @@ export default {
 
     let paying
     await faults.strike('kill', 'coordinator-1 coordinator-2', async () => {
-      paying = errands.pay(errand, 'the same again')
+      paying = errands.pay(errand, 'the same again', undefined, ['--new-since', new Date().toISOString()])
       paying.catch(() => {}) // It is awaited below.
       await seconds(15)
       await audit('with the equal burn under way')
