@@ -64,6 +64,7 @@ func checkFormat[T any](t *testing.T, format func(*coder, *T), clearUnstored fun
 func TestFormatsKeepEveryField(t *testing.T) {
 	checkFormat(t, paymentFormat, func(p *Payment) {
 		p.Seq, p.ID, p.Created, p.Deferral, p.IsUnscreened = 0, ID{}, time.Time{}, Payment{}.Deferral, false
+		p.Request.Order.NewSince = time.Time{} // No request has it.
 	})
 	checkFormat(t, func(c *coder, b *Batch) { batchFormat(c, b); batchProgressFormat(c, b) }, func(b *Batch) { b.Number = 0 })
 	checkFormat(t, entriesFormat, func(*[]Entry) {})
