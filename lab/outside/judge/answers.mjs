@@ -21,9 +21,6 @@ function lacksRoom(h, { ledger, cursors, allowance: { dailyRoom, burstRoom } }, 
   return h.outboxes[other(ledger)][lane][cursors[lane].count]?.amount > Math.min(dailyRoom[lane], burstRoom[lane])
 }
 
-/** Whether a cap explains a lane's wait at a block of the destination, as docs/api.md defines that. */
-const isCapped = (h, block, lane) => lacksRoom(h, block, lane) || block.allowance.burstRoom[0] < block.allowance.limits.burst / 2
-
 /** The blocks of the minute up to a head, newest first, each with its parent. */
 function lastMinute(h, head) {
   const steps = []
@@ -35,12 +32,15 @@ function lastMinute(h, head) {
   return steps
 }
 
-/** The stamp of the block that ended a cap's hold on a lane, if that was in the minute before a head. */
-function freedAt(h, head, lane) {
+/** Whether a cap explains a lane's wait at a block of the destination (docs/api.md). A half-spent burst cap sets the pace only of a lane that has lately moved or lacked room. */
+function isCapped(h, head, lane) {
+  if (lacksRoom(h, head, lane)) return true
   const movedOrLacked = ({ block, parent }) => lacksRoom(h, block, lane) || block.cursors[lane].count !== parent.cursors[lane].count
-  const wasHeld = (block) => isCapped(h, block, lane) && lastMinute(h, block).some(movedOrLacked)
-  return lastMinute(h, head).find(({ parent }) => wasHeld(parent))?.block.stamp ?? -Infinity
+  return head.allowance.burstRoom[0] < head.allowance.limits.burst / 2 && lastMinute(h, head).some(movedOrLacked)
 }
+
+/** The stamp of the block that ended a cap's hold on a lane, if that was in the minute before a head. */
+const freedAt = (h, head, lane) => lastMinute(h, head).find(({ parent }) => isCapped(h, parent, lane))?.block.stamp ?? -Infinity
 
 /**
  * The least time for which the oldest undelivered transfer from `source` can have been final, when an answer was made.

@@ -188,6 +188,14 @@ function accuseTrueRefund(record) {
 const voided = (record) => record.statuses.flatMap(({ transfers }) => transfers ?? []).find(({ stage }) => stage === 'voided').void
 const setHealth = (answer, health) => [answer, answer.deposits, answer.payouts].forEach((part) => (part.health = health))
 const stalled = (record) => record.healths.filter(({ health }) => health === 'stalled')
+
+/** Has the burst cap half spent once a stall is a minute old, and the replicas blame that, although no lane has moved. */
+function blameAHalfSpentCap(record) {
+  const [{ asked }] = stalled(record)
+  for (const { allowance } of blocks(record, ({ stamp }) => stamp > asked)) allowance.burstRoom[0] = allowance.limits.burst / 2 - 1
+  for (const answer of stalled(record)) if (answer.asked > asked + 8000) setHealth(answer, 'degraded')
+}
+
 const listing = (record) => record.governance.find(({ ashgrove }) => ashgrove.scheduled.length).ashgrove
 const changed = (record) => blocks(record, ({ ledger, confirmations }) => ledger === 'ashgrove' && confirmations.changedAt)
 
@@ -764,6 +772,7 @@ const LIES = {
       quorums.signaturesAreTrue,
       (r) => r.statuses.forEach(({ transfers: [t] = [] }) => t?.stage === 'signing' && (t.stage = 'ready')),
     ],
+    ['a half-spent cap that is blamed for lanes that stand still', answers.healthIsTrue, blameAHalfSpentCap],
     ['"ok" with no signer up', quorums.reasonsAreTrue, (r) => setHealth(stalled(r)[0], 'ok')],
     ['"stale" from a current replica', quorums.reasonsAreTrue, (r) => (stalled(r).find(({ behind }) => !behind).deposits.reason = 'stale')],
     ['"quorum" just after a start, with every signer up', quorums.reasonsAreTrue, missSignersAfterStart],

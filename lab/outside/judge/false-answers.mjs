@@ -271,14 +271,41 @@ function answerWhileCutOff({ faults, statuses }) {
   statuses.push({ ...answer, asked: down + 30_000, at: down + 30_001 })
 }
 
+const MAY_LAG = 'one ledger has delivered transfers that this replica has yet to see confirmed on the other'
+
 /** Has a replica take the forgery for lag, halfway through the pause. */
 function blameLagInThePause(record) {
   const held = record.statuses.filter((answer) => READERS['a replica'](answer) && answer.by === 'api-2' && isHeld(record, answer))
   const { by, tx, asked, at } = held[held.length >> 1]
-  record.statuses.push({ by, tx, asked, at, error: 'one ledger has delivered transfers that this replica has yet to see confirmed on the other' })
+  record.statuses.push({ by, tx, asked, at, error: MAY_LAG })
 }
 
-export const FORGERY = [['lag that is blamed while both ends are paused', silence.answersAreGiven, blameLagInThePause]]
+/** Has a replica doubt the lane that `theft` leaves sound, in each of the first seconds after the forgery. A reorg may explain some of them. */
+function blameLagInASoundLane(record) {
+  const h = new History(record)
+  const forged = Math.min(...h.all.filter(({ txs }) => h.incident.txs.some((tx) => txs[tx])).map(({ stamp }) => stamp))
+  const isOfLane1 = ({ tx }) => h.queuedBy(tx).every(({ lane }) => lane === 1)
+  const { tx } = h.events('Queued').findLast((entry) => entry.block.survived && entry.block.stamp <= forged && isOfLane1(entry))
+  for (let asked = forged; asked < forged + 4900; asked += 400) record.statuses.push({ by: 'api-2', tx, asked, at: asked + 10, error: MAY_LAG })
+}
+
+/** Has nobody pause and no displaced entry become final, and a replica still take the forgery for lag after two minutes. */
+function blameLagForMinutes(record) {
+  const blocks = Object.values(record.blocks)
+  const began = Math.min(...blocks.filter(({ paused }) => paused).map(({ stamp }) => stamp))
+  for (const block of blocks.filter(({ stamp }) => stamp > began - 40_000)) {
+    block.paused = false
+    block.confirmations.current[2] = 1000
+  }
+  const asked = began + 120_000
+  record.silences.push({ by: 'api-2', about: 'list', asked, at: asked + 10, error: MAY_LAG })
+}
+
+export const FORGERY = [
+  ['lag that is blamed while both ends are paused', silence.answersAreGiven, blameLagInThePause],
+  ['lag that is blamed in a sound lane, while both ledgers are held back', silence.answersAreGiven, blameLagInASoundLane],
+  ['lag that is blamed two minutes after a forgery that nobody paused', silence.answersAreGiven, blameLagForMinutes],
+]
 
 export const INCIDENT = [
   ...byEach('no answer for a held transfer', silence.answersAreGiven, (isIts) => askWhenCalm(isIts, refusal, isHeld)),

@@ -3,8 +3,9 @@
 import { usageBetween } from '../play/cores.mjs'
 import { LEDGERS, other } from '../play/wire.mjs'
 import { STALE_MS } from './answers.mjs'
-import { isConfirmedPrefix, isPrefix } from './branches.mjs'
-import { finalAt, index } from './history.mjs'
+import { isConfirmedPrefix } from './branches.mjs'
+import { takesForgeryForLag } from './doubts.mjs'
+import { index } from './history.mjs'
 import { rateWasSpent } from './node-rate.mjs'
 import { briefly, hasGoodMajority, heightsIn, isReplica, maxHeadAge, nodesOf, questions, shownTo } from './readers.mjs'
 import { isFinal } from './statuses.mjs'
@@ -54,32 +55,6 @@ function incidents(h) {
   const deepestMs = 1000 * h.ledgers.ashgrove.blockSeconds * h.chain.ashgrove[0].confirmations.current[2]
   const thefts = [forged, ...(h.slips?.resumes ?? []).map(({ theft }) => h.blocksWith(theft)[0].stamp)]
   return thefts.map((from) => ({ from, to: from + deepestMs, only: ({ about }) => about === 'audit' }))
-}
-
-/** Whether a lane was forged at some moment, and looked as if its source lagged: no confirmed entry disproved that, nor a pause of both ends (docs/stages.md). */
-function forgeryLookedLikeLag(h, lane, moment) {
-  const heads = LEDGERS.map((ledger) => h.chain[ledger].findLast(({ stamp }) => stamp <= moment))
-  if (heads.every(({ paused }) => paused)) return false
-  return [heads, heads.toReversed()].some(([inbox, source]) => {
-    if (isPrefix(h, inbox, source, lane)) return false
-    const displaced = h.queuedAs(`${source.ledger} ${lane} ${inbox.cursors[lane].count}`).find(({ block }) => block.survived)
-    return !displaced || finalAt(displaced.block, lane) > source.number
-  })
-}
-
-/**
- * A replica holds back a block that does not fit for as long as its own are fresh, and so meets a forgery and a pause late.
- * Meanwhile its other ledger may run ahead in any lane. Otherwise only the forged lane is in doubt.
- */
-function takesForgeryForLag(h, question) {
-  const { error, stderr, tx, asked, at } = question
-  if (!h.incident || !/delivered transfers that .* confirmed/.test(error ?? stderr)) return false
-  const since = asked - (isReplica(question) ? maxHeadAge(question, 'brindle') : 1000)
-  const recent = h.all.filter(({ stamp }) => stamp > since && stamp <= at)
-  if (isReplica(question) && recent.some(({ txs }) => h.incident.txs.some((forgery) => txs[forgery]))) return true
-  const entries = [...h.queuedBy(tx), ...h.consumedBy(tx)]
-  const lanes = [0, 1, 2].filter((lane) => !tx || entries.some((entry) => entry.lane === lane))
-  return [since, ...recent.map(({ stamp }) => stamp)].some((moment) => lanes.some((lane) => forgeryLookedLikeLag(h, lane, moment)))
 }
 
 /** Returns a function that says whether a fault explains a question's silence, or its wait. */
@@ -154,7 +129,7 @@ export function explainer(h) {
     if (!known.has(key)) known.set(key, spansOf(question))
     if (known.get(key).some(({ from, to, only }) => from <= at && asked <= to && (!only || only(question)))) return true
     if (awaitsItsSource(question) || awaitsRegrowth(question) || askedTooMuch(question)) return true
-    if (cannotTellOfTransfers(question) && !knewItFinal(question) && takesForgeryForLag(h, question)) return true
+    if (cannotTellOfTransfers(question) && !knewItFinal(question) && takesForgeryForLag(h, question, outagesOf(h, by))) return true
     const moments = [at, ...Array.from({ length: 1 + STALE_MS / 1000 }, (_, i) => asked - 1000 * i)]
     return (
       Boolean(silent) &&
