@@ -29,6 +29,17 @@ func BlockBefore(ctx context.Context, ledger Headers, unix uint64, low, high tra
 	if high.Time < unix {
 		return high, nil
 	}
+	if low.Number == 0 && high.Number > 1 { // A genesis block's time is often 0, and says nothing of the pace.
+		first, err := blockAt(ctx, ledger, 1)
+		if err != nil {
+			return low, err
+		}
+		if first.Time < unix {
+			low = first
+		} else {
+			high = first
+		}
+	}
 	if low.Hash == (common.Hash{}) {
 		low, err = blockAt(ctx, ledger, low.Number)
 	}

@@ -43,6 +43,7 @@ type server struct {
 	governed  [2]atomic.Pointer[governanceReading]
 	changed   broadcast
 	receipts  *lru.Cache[common.Hash, keptReceipt]
+	ancestors *lru.Cache[ancestor, ethrpc.Header]
 	paidTexts *lru.Cache[paidText, *InstantPayment]
 	pages     *lru.TwoQueueCache[request, *keptPage]
 	limiter   *limiter
@@ -54,7 +55,8 @@ type server struct {
 
 func newServer(config Config, deployment protocol.Deployment, store *index.Store, nodes [2]*ethrpc.Quorum, log *slog.Logger) *server {
 	s := &server{config: config, contracts: deployment, store: store, log: log, now: time.Now, blockWait: blockWait, nodeWait: nodeWait, limiter: newLimiter(config.Limits)}
-	s.receipts, _ = lru.New[common.Hash, keptReceipt](keptReceipts) // The size is positive.
+	s.receipts, _ = lru.New[common.Hash, keptReceipt](keptReceipts) // The sizes are positive.
+	s.ancestors, _ = lru.New[ancestor, ethrpc.Header](keptAncestors)
 	s.paidTexts, _ = lru.New[paidText, *InstantPayment](keptReceipts)
 	s.pages, _ = lru.New2Q[request, *keptPage](keptPages)
 	s.lookUpReads, s.streamReads, s.webhookReads = make(turn, lookUpReaders), newTurn(), newTurn()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/ethereum/go-ethereum/common"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"trestle.example/trestle/internal/chain/books"
 	"trestle.example/trestle/internal/chain/ethrpc"
@@ -95,24 +96,43 @@ func (s *server) sumUp(ctx context.Context, account common.Address, period trans
 
 var errNodeRate = errors.New("This replica's node_rate is spent. Ask again in a second.")
 
-// meteredHeaders counts each request toward node_rate.
+const keptAncestors = 1 << 10
+
+// ancestor names a block below an indexed one, so no reorg changes which block it is.
+type ancestor struct {
+	of     common.Hash
+	number uint64
+}
+
+// meteredHeaders reads the blocks below an indexed one, and counts each request toward node_rate. It keeps what it has read,
+// so that a search which needs more than one burst goes on when the statement is asked for again.
 type meteredHeaders struct {
 	books.Headers
+	below    common.Hash
+	kept     *lru.Cache[ancestor, ethrpc.Header]
 	limiter  *limiter
 	linkCost int
 }
 
 func (m meteredHeaders) HeaderByNumber(ctx context.Context, number uint64) (ethrpc.Header, error) {
+	if header, isKept := m.kept.Get(ancestor{m.below, number}); isKept {
+		return header, nil
+	}
 	if !m.limiter.admitToNodes(ctx, 2+m.linkCost, 0) { // The second request ties it to the indexed block.
 		return ethrpc.Header{}, errNodeRate
 	}
-	return m.Headers.HeaderByNumber(ctx, number)
+	header, err := m.Headers.HeaderByNumber(ctx, number)
+	if err == nil && header.Number == number {
+		m.kept.Add(ancestor{m.below, number}, header)
+	}
+	return header, err
 }
 
 // balance asks the nodes, because tokens also move outside the bridge. Without their word a statement says less, and is still true.
 func (s *server) balance(ctx context.Context, side protocol.Side, statement *transfer.Statement, at edge) transfer.Balance {
 	nodes, tip := s.ledgers[side].nodes, statement.AsOf.Block(side)
-	block, err := books.BlockBefore(ctx, meteredHeaders{nodes.Linked(ethrpc.Header{Number: tip.Number, Hash: tip.Hash}), s.limiter, s.linkCost(side)}, at.time, at.low, at.high)
+	headers := meteredHeaders{nodes.Linked(ethrpc.Header{Number: tip.Number, Hash: tip.Hash}), at.high.Hash, s.ancestors, s.limiter, s.linkCost(side)}
+	block, err := books.BlockBefore(ctx, headers, at.time, at.low, at.high)
 	switch {
 	case errors.Is(err, errNodeRate) || (err == nil && !s.limiter.admitToNodes(ctx, 1, 0)):
 		return transfer.Balance{Missing: errNodeRate.Error()}

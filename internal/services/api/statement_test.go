@@ -106,3 +106,26 @@ func TestNoStatementOrExportReachesBeyondTheRetention(t *testing.T) {
 		t.Errorf("the exports have %v and %v", owed, recent)
 	}
 }
+
+// The replica is new, so it knows none of the idle blocks around the period's start. They came at an uneven pace.
+func TestAStatementsSearchForABlockGoesOnWhereTheNodeRateStoppedIt(t *testing.T) {
+	world := newWorld(t)
+	world.Ashgrove.Pass(100)
+	want := world.Ashgrove.Tip()
+	world.Ashgrove.Pass(100)
+	world.Ashgrove.Wait(1_000_000)
+	world.Ashgrove.Pass(100)
+	r := newReplica(t, world, func(c *Config) { c.Limits.NodeRate = 8 })
+	r.wait(2)
+	path := fmt.Sprintf("/v1/statement?address=%s&from=%s&to=9999-01-01", alice, index.Clock(want.Time+1).Format(time.RFC3339))
+	var got transfer.Balance
+	for range 40 {
+		r.limiter = newLimiter(r.limiter.Limits) // As after a rest.
+		if got = fetch[Statement](r, path).Ashgrove.Opening; got.Missing == "" {
+			break
+		}
+	}
+	if got.Amount == nil || *got.Block != want.Number {
+		t.Errorf("the opening balance should be of block %d, and is %+v", want.Number, got)
+	}
+}
