@@ -193,7 +193,8 @@ const stalled = (record) => record.healths.filter(({ health }) => health === 'st
 function blameAHalfSpentCap(record) {
   const [{ asked }] = stalled(record)
   for (const { allowance } of blocks(record, ({ stamp }) => stamp > asked)) allowance.burstRoom[0] = allowance.limits.burst / 2 - 1
-  for (const answer of stalled(record)) if (answer.asked > asked + 8000) setHealth(answer, 'degraded')
+  record.healths = record.healths.filter(({ at }) => at < asked || at > asked + 8000) // These could be of blocks on either side.
+  for (const answer of stalled(record)) setHealth(answer, 'degraded')
 }
 
 const listing = (record) => record.governance.find(({ ashgrove }) => ashgrove.scheduled.length).ashgrove
