@@ -6,6 +6,30 @@ Those up to 9d57691 were judged against the old list of promises. IDs such as N8
 
 ## The runs
 
+**At 40646c91,** stories were played on 12 cores: `peak` alone, and the others two to four at a time, which is more than the schedule allows. The load average of the whole machine, which ran other work on its other cores, reached 518.
+No money went astray, and no answer was false. The [narrowed judge](bugs/checks-19.md) gives each record the same verdict.
+
+| Story | Transfers | Checks kept | Planted lies noticed | Cores used, stolen | Highest load average | Slowest answer | What broke, and why |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `peak` | 153,850 | 37 of 37 | 2 of 2 | 3.0, 0.1 | 39 | 1.8 s | Nothing |
+| `partitions` | 17,345 | 44 of 44 | 13 of 13 | 7.2, 0.1 | 111 | 1.8 s | Nothing |
+| `theft` | 10,378 | 31 of 31 | 30 of 30 | 6.6, 0.1 | 111 | 0.7 s | Nothing |
+| `upheaval` | 8,271 | 31 of 31 | 20 of 20 | 8.1, 0.1 | 157 | 1.2 s | Nothing |
+| `move` | 6,677 | 45 of 45 | 10 of 10 | 7.6, 0.1 | 202 | 0.5 s | Nothing |
+| `blackout` | 13,250 | 42 of 43 | 13 of 13 | 8.2, 0.1 | 157 | 1.4 s | 22 look-ups got a 503, since statements had spent `node_rate` ([checks-18](bugs/checks-18.md)) |
+| `obstacles` | 16,761 | 40 of 40 | 8 of 8 | 7.6, 3.4 | 202 | 2.7 s | Nothing. The recorder stalled 12 times |
+| `denials` | 6,712 | 36 of 36 | 9 of 9 | 7.6, 3.7 | 202 | 2.5 s | Nothing. The recorder stalled 14 times |
+| `laggards` | 19,984 | 35 of 36 | 4 of 4 | 7.7, 3.7 | 202 | 4.0 s | A late look-up, beside three other networks, with 0.6 cores idle ([check-6](bugs/check-6.md)) |
+| `debts` | 6,229 | 29 of 29 | 8 of 8 | 7.2, 2.0 | 205 | 1.1 s | Nothing |
+| `fees` | 46,543 | 39 of 39 | 6 of 6 | 7.5, 1.6 | 343 | 1.2 s | Nothing |
+| `laggards` again | 28,079 | 36 of 36 | 4 of 4 | 7.6, 0.7 | 518 | 1.3 s | Nothing. It was already queued when the other run failed, and does not replace it |
+| `blackout` at 8aef61b5, with the fix of checks-18 and the narrowed judge | 12,811 | 43 of 43 | 14 of 14 | 8.8, 0.7 | 518 | 1.5 s | Nothing |
+
+`peak` carried 300 + 305 transfers a second. The p99 to the first delivery was 4.1 s for mints and 23.6 s for releases. To the release that survived the reorg it was 74.0 s.
+`outages`, `regrowth` and `slips` were not played. **All of these runs are from before bf525d5d,** which changed the contracts, and how `theft`, `exodus` and `move` sign orders after a repair.
+
+**At 1fd7a8d8,** just after the fix of [check-20](bugs/check-20.md), `rivals` kept 36 of 36 checks. Its other figures were not noted.
+
 **From 04dd7b2a to 77b1f269,** 19 stories were played two or three at a time on six cores, which is under half of what the check gives them. No money went astray, and no answer was false.
 "Late" is a true answer after more than 3 s. At most 0.2 cores were idle during each, and [check-6](bugs/check-6.md) has the comparison. The check's failures were judged again from their records.
 

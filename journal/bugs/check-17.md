@@ -12,4 +12,4 @@ In `debts` its Brindle ran ahead of the block of Ashgrove that it held back, and
 **Fix.** The judge excuses that one message, for the forged lane, while the blocks leave the doubt and for a replica's 8 s. Another lane is excused only of a replica, within 8 s of a forgery.
 `theft` has a new planted lie: the same 503 in the middle of the pause. The three records then pass, without being played again.
 
-A second reader had the excuse narrowed to transfers that the reader had not called final. No story has been played since.
+A second reader had the excuse narrowed to transfers that the reader had not called final. [checks-19](checks-19.md) narrows it further.
