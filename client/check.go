@@ -150,10 +150,13 @@ func (s *snapshot) queueOf(ctx context.Context, hourly []byte) transfer.Queue {
 	q.Sent = q.InFlight
 	for lane, sent := range s.outbox.Outbox {
 		q.First[lane] = transfer.LeastFirst(s.outbox.Limits(), lane, sent.Count-min(sent.Count, s.inbox.Cursors[lane].Count), q.InFlight[lane])
-		if q.NeedsFirst(lane) && s.source != s.destination { // An instant payment meets no caps.
-			if first, err := s.entry(ctx, lane, s.inbox.Cursors[lane].Count+1, 0); err == nil { // Without its log, the bound stands.
-				q.First[lane] = first.Amount
-			}
+		if s.source != s.destination { // An instant payment meets no caps.
+			q.ReadAhead(lane, func(place uint64) protocol.Amount {
+				if entry, err := s.entry(ctx, lane, s.inbox.Cursors[lane].Count+1+place, 0); err == nil {
+					return entry.Amount
+				}
+				return 0
+			})
 		}
 	}
 	for age := range len(hourly) / common.HashLength {

@@ -120,9 +120,11 @@ func TestAQuoteAndItsPaymentAgree(t *testing.T) {
 }
 
 func TestLargeDepositsThatCannotMoveKeepOutNoSmallOne(t *testing.T) {
-	w := audittest.New(t, sender)
-	w.StallLargeDeposits(sender)
-	if quote := must.Get(inMemory(w).Quote(t.Context(), protocol.Deposits, 5*protocol.Unit)); !quote.Fits {
-		t.Errorf("the quote is %+v", quote)
+	for _, ahead := range [][]protocol.Amount{nil, {26_000 * protocol.Unit, 30_000 * protocol.Unit}} {
+		w := audittest.New(t, sender)
+		w.StallLargeDeposits(sender, ahead...)
+		if quote := must.Get(inMemory(w).Quote(t.Context(), protocol.Deposits, 5*protocol.Unit)); !quote.Fits {
+			t.Errorf("behind %v the quote is %+v", ahead, quote)
+		}
 	}
 }

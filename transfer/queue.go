@@ -15,6 +15,8 @@ const (
 	deliveryMargin = 2 * time.Minute
 	// windowHours is the number of clock hours over which the contracts add up the daily cap.
 	windowHours = 25
+	// mostReadAhead is how many of a lane's transfers ReadAhead reads.
+	mostReadAhead = 8
 )
 
 // Queue is the value that is in flight in one direction, together with the caps of its destination.
@@ -22,9 +24,11 @@ type Queue struct {
 	InFlight [protocol.Lanes]protocol.Amount
 	// Sent is the part of InFlight that is in blocks already, and so may be delivered apart from the rest.
 	Sent [protocol.Lanes]protocol.Amount
-	// First is the least that the next transfer of each lane can be. See LeastFirst and NeedsFirst.
-	First  [protocol.Lanes]protocol.Amount
-	Limits protocol.LaneLimits
+	// First is the least that the next transfer of each lane can be. See LeastFirst and ReadAhead.
+	First [protocol.Lanes]protocol.Amount
+	// Fitting, unless it is zero, is the value of a lane's transfers before the first for which it has no daily room.
+	Fitting [protocol.Lanes]protocol.Amount
+	Limits  protocol.LaneLimits
 
 	DailyCap, BurstCap protocol.Amount
 	Refill             time.Duration // how long the empty burst bucket takes to fill
@@ -44,11 +48,9 @@ func (q Queue) Total() protocol.Amount { return q.InFlight[0] + q.InFlight[1] + 
 // The lanes share the caps, and a delivery serves the lower lanes first, so their transfers count as ahead too.
 // Wait cannot know about transfers that will be sent later, or that some deposits ahead will expire and spend no daily cap.
 func (q Queue) Wait(lane int, amount protocol.Amount) time.Duration {
-	moving := q // A lane whose next transfer cannot fit is ahead only once room has come back.
+	moving := q // A transfer that cannot fit, and all behind it, are ahead only once room has come back.
 	for other := range lane {
-		if q.First[other] > q.roomOf(other) {
-			moving.InFlight[other] = 0
-		}
+		moving.InFlight[other] = q.moving(other)
 	}
 	burst, daily := moving.waits(lane, amount)
 	if daily > 0 {
@@ -57,10 +59,35 @@ func (q Queue) Wait(lane int, amount protocol.Amount) time.Duration {
 	return time.Duration(min(max(burst, daily), math.MaxInt64/2))
 }
 
-// NeedsFirst reports whether only the exact amount of a lane's next transfer can tell whether the lane moves.
-func (q Queue) NeedsFirst(lane int) bool {
+// ReadAhead sets First and Fitting where only the exact amounts of a lane's next transfers can tell how far it moves.
+// amountOf counts them from 0, and returns 0 for one that it cannot read. The bounds then stand.
+func (q *Queue) ReadAhead(lane int, amountOf func(place uint64) protocol.Amount) {
 	room := q.roomOf(lane)
-	return lane > 0 && q.First[lane] <= room && room < min(q.Sent[lane], q.Limits[lane])
+	if lane == 0 || q.First[lane] > room || room >= min(q.Sent[lane], mostReadAhead*q.Limits[lane]) {
+		return
+	}
+	var sum protocol.Amount
+	for place := range uint64(mostReadAhead) {
+		amount := amountOf(place)
+		if amount == 0 {
+			return
+		} else if place == 0 {
+			q.First[lane] = amount
+		}
+		if sum+amount > room {
+			q.Fitting[lane] = sum
+			return
+		}
+		sum += amount
+	}
+}
+
+// moving returns the part of a lane's InFlight that is not known to wait for daily room.
+func (q Queue) moving(lane int) protocol.Amount {
+	if q.First[lane] > q.roomOf(lane) {
+		return 0
+	}
+	return cmp.Or(q.Fitting[lane], q.InFlight[lane])
 }
 
 // roomOf returns the daily room of a lane other than the first.
@@ -127,13 +154,12 @@ func Outlasts(wait, lifetime time.Duration) bool {
 func TagOverrun(lag time.Duration) time.Duration { return max(0, lag-protocol.TagAllowance) }
 
 // takenByLarger is how much of the daily cap the transfers in higher lanes may spend first, since they may be final earlier.
-// However long their backlog, that is no more than their room, and nothing for a lane whose next transfer cannot fit.
+// However long their backlog, that is no more than their room, and nothing from the first transfer that cannot fit.
 func (q Queue) takenByLarger(lane int) protocol.Amount {
 	var taken, most protocol.Amount
 	for larger := lane + 1; larger < protocol.Lanes; larger++ {
-		room := q.roomOf(larger)
-		if q.First[larger] <= room && q.InFlight[larger] > 0 {
-			taken, most = taken+min(q.InFlight[larger], room), max(most, room)
+		if room, moving := q.roomOf(larger), q.moving(larger); moving > 0 {
+			taken, most = taken+min(moving, room), max(most, room)
 		}
 	}
 	return min(taken, most)

@@ -19,6 +19,7 @@ func TestQueueWait(t *testing.T) {
 			Name        string
 			InFlight    [protocol.Lanes]uint64
 			First, Sent [protocol.Lanes]uint64
+			Fitting     [protocol.Lanes]uint64
 			SpentByAge  map[int]uint64
 			DailyRoom   []uint64
 			Lane, Wait  int
@@ -33,6 +34,7 @@ func TestQueueWait(t *testing.T) {
 		}
 		for lane := range protocol.Lanes {
 			q.First[lane], q.Sent[lane], q.Limits[lane] = protocol.Amount(c.First[lane]), protocol.Amount(c.Sent[lane]), protocol.Amount(file.Limits[lane])
+			q.Fitting[lane] = protocol.Amount(c.Fitting[lane])
 			q.InFlight[lane], q.BurstRoom[lane] = protocol.Amount(c.InFlight[lane]), protocol.Amount(file.BurstRoom[lane])
 		}
 		for age, spent := range c.SpentByAge {

@@ -3,7 +3,7 @@ import { test } from 'node:test'
 import { createClient, custom, encodeAbiParameters, encodeEventTopics, getAbiItem, toHex, zeroAddress, zeroHash } from 'viem'
 import type { Ledger } from '../src/client.ts'
 import { vaultAbi } from '../src/generated/abi.ts'
-import { firstsOf } from '../src/reading/lanes.ts'
+import { readAhead } from '../src/reading/lanes.ts'
 import type { Status } from '../src/reading/ledger.ts'
 
 test('it reads the first transfer of a lane that may be stuck', async () => {
@@ -31,5 +31,7 @@ test('it reads the first transfer of a lane that may be stuck', async () => {
     allowance: { dailyRoom: [100n, 0n, 100n] },
   } as unknown as Status
   const source = { bridge: zeroAddress, node: createClient({ transport }) } as unknown as Ledger
-  assert.deepEqual(await firstsOf(source, status, status), [0, 0, 160])
+  assert.deepEqual(await readAhead(source, status, status), { first: [0, 0, 160], fitting: [0, 0, 0] })
+  const undelivered = { ...status, cursors: [idle, idle, idle] } as unknown as Status
+  assert.deepEqual(await readAhead(source, status, undelivered), { first: [0, 0, 90], fitting: [0, 0, 90] })
 })

@@ -40,7 +40,7 @@ func (s *server) quote(ctx context.Context, request *quoteRequest) (Quote, error
 		return Quote{}, huma.Error422UnprocessableEntity(fmt.Sprintf("A transfer is from %s to %s dollars.", minimum, limits.Max()))
 	}
 	lane, forecast := limits.LaneOf(amount), s.forecast(request.Direction, tips)
-	if err := s.readFirsts(ctx, request.Direction, &forecast); err != nil {
+	if err := s.readAhead(ctx, request.Direction, &forecast); err != nil {
 		return Quote{}, err
 	}
 	capWait := forecast.queue.Wait(lane, amount)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -47,23 +48,20 @@ func (s *server) forecast(direction protocol.Direction, tips index.Tips) forecas
 	}
 }
 
-// readFirsts gives a forecast the exact amount of each lane's next transfer, where that matters.
-func (s *server) readFirsts(ctx context.Context, direction protocol.Direction, f *forecast) error {
+// readAhead gives a forecast the exact amounts of each lane's next transfers, where those matter.
+func (s *server) readAhead(ctx context.Context, direction protocol.Direction, f *forecast) (err error) {
 	for lane, cursor := range f.Destination.Cursors {
-		if !f.queue.NeedsFirst(lane) {
-			continue
-		}
-		err := s.read(ctx, func(snapshot *index.Snapshot) error {
-			if first, _ := snapshot.ByID(transfer.ID{Direction: direction, Lane: lane, Number: cursor.Count + 1}); first != nil { // Or else the bound stands.
-				f.queue.First[lane] = first.Amount
-			}
-			return nil
+		f.queue.ReadAhead(lane, func(place uint64) (amount protocol.Amount) {
+			err = cmp.Or(err, s.read(ctx, func(snapshot *index.Snapshot) error {
+				if next, _ := snapshot.ByID(transfer.ID{Direction: direction, Lane: lane, Number: cursor.Count + 1 + place}); next != nil {
+					amount = next.Amount
+				}
+				return nil
+			}))
+			return amount
 		})
-		if err != nil {
-			return err
-		}
 	}
-	return nil
+	return err
 }
 
 // delivery returns when a queued transfer should be delivered, or zero if that cannot be predicted. It counts from the

@@ -32,10 +32,14 @@ func TestAQuoteDoesNotFitWhatTheClientsRefuse(t *testing.T) {
 }
 
 func TestASmallDepositFitsBesideLargeOnesThatCannotMove(t *testing.T) {
-	r := startReplica(t)
-	r.StallLargeDeposits(alice)
-	r.index()
-	if q := fetch[Quote](r, "/v1/quote?direction=deposits&amount=5"); !q.Fits {
-		t.Errorf("the quote is %+v", q)
+	for name, ahead := range map[string][]protocol.Amount{"alone": nil, "behind two that fit": {26_000 * protocol.Unit, 30_000 * protocol.Unit}} {
+		t.Run(name, func(t *testing.T) {
+			r := startReplica(t)
+			r.StallLargeDeposits(alice, ahead...)
+			r.index()
+			if q := fetch[Quote](r, "/v1/quote?direction=deposits&amount=5"); !q.Fits {
+				t.Errorf("the quote is %+v", q)
+			}
+		})
 	}
 }

@@ -9,6 +9,8 @@ export type Queue = {
   limits: readonly number[]
   /** The least that the next transfer of each lane can be. */
   first?: readonly number[]
+  /** Unless it is zero, the value of a lane's transfers before the first for which it has no daily room. */
+  fitting?: readonly number[]
   dailyCap: number
   burstCap: number
   refill: number
@@ -33,8 +35,8 @@ const sum = (values: readonly number[]) => values.reduce((total, value) => total
 
 /** The seconds until the caps have room for all that is in flight in a lane, and in the lanes that are served before it. */
 export function capWait(queue: Queue, lane: number): number {
-  // A lane whose next transfer cannot fit is ahead only once room has come back.
-  const inFlight = queue.inFlight.map((value, other) => (other < lane && isStuck(queue, other) ? 0 : value))
+  // A transfer that cannot fit, and all behind it, are ahead only once room has come back.
+  const inFlight = queue.inFlight.map((value, other) => (other < lane ? moving(queue, other) : value))
   const [burst, daily] = waits({ ...queue, inFlight }, lane)
   return Math.max(0, ...(daily > 0 ? waits(queue, lane) : [burst]))
 }
@@ -44,7 +46,11 @@ function roomOf({ dailyCap, dailyRoom, hourly }: Queue, lane: number): number {
   return dailyRoom?.[lane] ?? Math.max(0, dailyCap - Math.floor(dailyCap / 10) - sum(hourly))
 }
 
-const isStuck = (queue: Queue, lane: number): boolean => (queue.first?.[lane] ?? 0) > roomOf(queue, lane)
+/** The part of what a lane carries that is not known to wait for daily room. */
+function moving(queue: Queue, lane: number): number {
+  if ((queue.first?.[lane] ?? 0) > roomOf(queue, lane)) return 0
+  return queue.fitting?.[lane] || (queue.inFlight[lane] ?? 0)
+}
 
 function waits(queue: Queue, lane: number): [burst: number, daily: number] {
   const { inFlight, limits, dailyCap, burstCap, refill, burstRoom, dailyRoom, hourly, now } = queue
@@ -74,9 +80,9 @@ export function outlasts(wait: number, lifetime = defaultLifetime): boolean {
 /** How much of the daily cap the transfers in higher lanes may spend first, since they may be final earlier. */
 function takenByLarger(queue: Queue, lane: number): number {
   let [taken, most] = [0, 0]
-  for (const [larger, value] of queue.inFlight.entries()) {
-    const room = roomOf(queue, larger)
-    if (larger <= lane || value === 0 || isStuck(queue, larger)) continue
+  for (const larger of queue.inFlight.keys()) {
+    const [room, value] = [roomOf(queue, larger), moving(queue, larger)]
+    if (larger <= lane || value === 0) continue
     taken += Math.min(value, room)
     most = Math.max(most, room)
   }

@@ -11,19 +11,34 @@ export function inFlightOf(outbox: Status, inbox: Status): bigint[] {
   })
 }
 
+/** How many of a lane's transfers are read. */
+const mostReadAhead = 8
+
+type Ahead = { first: number[]; fitting: number[] }
+
 /**
- * Returns the least that the first transfer in flight in each lane can be. It is exact where that decides whether the lane moves,
- * if the node has its log. It mirrors LeastFirst and NeedsFirst in the Go package `transfer`.
+ * Returns `first` and `fitting` of a Queue. They are exact where that decides how far a lane moves, if the node has the logs.
+ * It mirrors LeastFirst and ReadAhead in the Go package `transfer`.
  */
-export function firstsOf(source: Ledger, outbox: Status, inbox: Status): Promise<number[]> {
-  const firstOf = async (value: bigint, lane: number): Promise<number> => {
+export async function readAhead(source: Ledger, outbox: Status, inbox: Status): Promise<Ahead> {
+  const readLane = async (value: bigint, lane: number): Promise<[first: number, fitting: number]> => {
     const [tip, consumed] = [outbox.outbox[lane], inbox.cursors[lane]?.count ?? 0n]
-    if (!tip || tip.count <= consumed || lane === 0) return 0
+    if (!tip || tip.count <= consumed || lane === 0) return [0, 0]
     const [below, limit] = [Number(outbox.laneLimits[lane - 1]), Number(outbox.laneLimits[lane])]
-    const least = Math.max(below + 1, Number(value) - Number(tip.count - consumed - 1n) * limit)
+    let first = Math.max(below + 1, Number(value) - Number(tip.count - consumed - 1n) * limit)
     const room = Number(inbox.allowance.dailyRoom[lane])
-    if (least > room || room >= Math.min(Number(value), limit)) return least
-    return Number((await amountOfEntry(source, lane, consumed + 1n, tip.blockNumber).catch(() => undefined)) ?? least)
+    if (first > room || room >= Math.min(Number(value), mostReadAhead * limit)) return [first, 0]
+    for (let [place, sum] = [0, 0]; place < mostReadAhead; place++) {
+      const amount = Number(
+        (await amountOfEntry(source, lane, consumed + BigInt(1 + place), tip.blockNumber).catch(() => 0)) ?? 0,
+      )
+      if (amount === 0) break
+      if (place === 0) first = amount
+      if (sum + amount > room) return [first, sum]
+      sum += amount
+    }
+    return [first, 0]
   }
-  return Promise.all(inFlightOf(outbox, inbox).map(firstOf))
+  const lanes = await Promise.all(inFlightOf(outbox, inbox).map(readLane))
+  return { first: lanes.map(([first]) => first), fitting: lanes.map(([, fitting]) => fitting) }
 }

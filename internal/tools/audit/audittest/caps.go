@@ -7,8 +7,8 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// StallLargeDeposits leaves a tenth of the daily cap, and two deposits in lane 2, which is due. Neither fits.
-func (w *World) StallLargeDeposits(user common.Address) {
+// StallLargeDeposits leaves a tenth of the daily cap, and two deposits in lane 2, which is due. Neither fits. Any others go before them.
+func (w *World) StallLargeDeposits(user common.Address, ahead ...protocol.Amount) {
 	limits := w.Status(protocol.Brindle).Allowance.Limits
 	limits.Daily = uint64(1_000_000 * protocol.Unit)
 	limits.Burst = limits.Daily
@@ -17,7 +17,7 @@ func (w *World) StallLargeDeposits(user common.Address) {
 		w.Send(protocol.Deposits, user, user, 25_000*protocol.Unit)
 	}
 	w.Relay()
-	for range 2 {
-		w.Send(protocol.Deposits, user, user, 150_000*protocol.Unit)
+	for _, amount := range append(ahead, 150_000*protocol.Unit, 150_000*protocol.Unit) {
+		w.Send(protocol.Deposits, user, user, amount)
 	}
 }
