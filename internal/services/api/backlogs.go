@@ -55,6 +55,7 @@ func (s *server) measure(ctx context.Context) {
 					backlog.Since = later(backlog.Since, leap.seenAt)
 					q.mayBeLonger = q.mayBeLonger || (now.Sub(leap.seenAt) <= stalledAfter && now.Sub(leap.after) > lateAfter)
 				}
+				q.mayBeLonger = q.mayBeLonger || backlog.MayBeEarlier && now.Sub(backlog.Since) <= stalledAfter
 				if last.takenAt.IsZero() {
 					q.cappedAt[lane] = lastCapped(s.store.History(source.Other()), source.Other(), lane, backlog)
 				}

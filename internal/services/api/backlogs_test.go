@@ -85,3 +85,22 @@ func TestAStallIsNotReportedAsOfTheBlockThatEndedIt(t *testing.T) {
 	r.measured.Store(before)
 	r.wantHealth("between two measurements", "ok ")
 }
+
+func TestADepositThatACatchUpMakesFinalHasNotStalled(t *testing.T) {
+	r := newSignedReplica(t)
+	r.deposit(alice, bob, 2_000)
+	stamp := r.Ashgrove.Tip().Time
+	for range 12 {
+		r.Brindle.Wait(9)
+		r.Brindle.Pass(1)
+		r.setClock()
+		r.index()
+	}
+	for missed := stamp + 12; missed < r.Brindle.Tip().Time; missed += 12 {
+		r.Ashgrove.MinePending(missed)
+	}
+	r.index()
+	r.wantHealth("just after the catch-up", "degraded stale")
+	r.wait(70)
+	r.wantHealth("70 s later", "stalled delivery")
+}

@@ -41,9 +41,9 @@ var healthStates = []string{healthOK, healthDegraded, healthStalled, healthPause
 var healthReasons = []string{"pause", "stale", "handover", "repair", "token", "backing", "quorum", "delivery", "finality", "cap", "closed", "signers"}
 
 var (
-	errNotMeasured = errors.New("it has not read the backlog from its index lately")
-	errTagUnseen   = errors.New("it did not see when a waiting transfer became final")
-	errUnheard     = errors.New("it has just started, and has yet to hear from the signers")
+	errNotMeasured    = errors.New("it has not read the backlog from its index lately")
+	errFinalityUnseen = errors.New("it did not see when a waiting transfer became final")
+	errUnheard        = errors.New("it has just started, and has yet to hear from the signers")
 )
 
 // conditions are the facts that decide one direction's health and its expected times.
@@ -87,7 +87,7 @@ func (s *server) conditions(direction protocol.Direction) conditions {
 		c.stale = fmt.Errorf("%s has delivered transfers that its nodes of %s do not show yet", s.contracts.Name(source.Other()), s.contracts.Name(source))
 	}
 	if c.stale == nil && c.mayBeLonger {
-		c.stale = errTagUnseen
+		c.stale = errFinalityUnseen
 	}
 	if tips, err := s.store.Tips(); err == nil {
 		inbox := tips[source.Other()].State

@@ -194,7 +194,7 @@ type Latency struct {
 	AsOf     AsOf            `json:"as_of"`
 }
 
-// LatencyMinute covers one minute's deliveries, by block timestamps, which are whole seconds.
+// LatencyMinute covers one minute's deliveries, by block timestamps, which are whole seconds. A block that a catch-up has backdated counts from when the replica saw it.
 type LatencyMinute struct {
 	Time  time.Time `json:"time"`
 	Count uint64    `json:"count"`

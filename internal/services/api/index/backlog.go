@@ -12,6 +12,8 @@ import (
 type Backlog struct {
 	// Since is when the oldest of them became final. It is zero if there are none.
 	Since time.Time
+	// MayBeEarlier means that Since is when the replica saw that, since the block's own stamp may be backdated.
+	MayBeEarlier bool
 	// Block is the one that it was sent in, or zero.
 	Block uint64
 	// First is the amount of the oldest, and Value is the amount of them all.
@@ -49,6 +51,9 @@ func (s *Snapshot) Backlog(source protocol.Side, lane int) (backlog Backlog, err
 		return backlog, nil
 	}
 	backlog.Since, backlog.First = history.FinalAt(rule, lane, oldest.Pos.Block(), Clock(oldest.Time)), oldest.Amount
+	if final := history.madeFinal(rule, lane, oldest.Pos.Block()); final != nil && final.mayBeBackdated(s.histories[source.Other()]) && Clock(final.SeenAt).After(backlog.Since) {
+		backlog.Since, backlog.MayBeEarlier = Clock(final.SeenAt), true
+	}
 	backlog.Block, backlog.HasExpired = oldest.Pos.Block(), oldest.Kind == protocol.Deposit && oldest.Detail < s.Tips[source.Other()].Time
 	sent := cmp.Or(history.At(rule.FinalBlock(lane, tip.Number)), tip).Totals.Outbox[lane].Value
 	backlog.Value = sent - min(sent, inbox.Value)

@@ -150,7 +150,7 @@ func (w Waits) Percentile(percent uint64) (wait uint64) {
 }
 
 // Latencies returns the waits of each minute's deliveries, keyed by the minute's Unix time. It reads no transfers, because two
-// consecutive summaries show which entry numbers a block queued and which it consumed.
+// consecutive summaries show which entry numbers a block queued and which it consumed. A block that a catch-up has backdated counts from when it was seen.
 func Latencies(source, destination History, rule protocol.Confirmations) map[uint64]Waits {
 	minutes := map[uint64]Waits{}
 	for i := 1; i < len(destination); i++ {
@@ -158,21 +158,30 @@ func Latencies(source, destination History, rule protocol.Confirmations) map[uin
 		if block.Number != before.Number+1 {
 			continue
 		}
+		byFinality, deliveredAt := map[uint64]uint64{}, block.Time
 		for lane := range protocol.Lanes {
-			source.finalities(rule, lane, before.Totals.Inbox[lane].Count, block.Totals.Inbox[lane].Count, func(finalAt, count uint64) {
-				minute := block.Time - block.Time%60
-				if minutes[minute] == nil {
-					minutes[minute] = Waits{}
+			source.finalities(rule, lane, before.Totals.Inbox[lane].Count, block.Totals.Inbox[lane].Count, func(final *Summary, finalAt, count uint64) {
+				if final.SeenAt <= block.Time+seenSlack && source.cameInCatchUp(final, destination) { // Had its nodes only lagged, the delivery would have come first.
+					finalAt = max(finalAt, final.SeenAt)
 				}
-				minutes[minute][block.Time-min(finalAt, block.Time)] += count
+				if byFinality[finalAt] += count; finalAt > block.Time && destination.cameInCatchUp(block, source) {
+					deliveredAt = block.SeenAt
+				}
 			})
+		}
+		for finalAt, count := range byFinality {
+			minute := block.Time - block.Time%60
+			if minutes[minute] == nil {
+				minutes[minute] = Waits{}
+			}
+			minutes[minute][deliveredAt-min(finalAt, deliveredAt)] += count
 		}
 	}
 	return minutes
 }
 
 // finalities reports when a lane's entries numbered in (after, through] became final, as far as the history shows.
-func (t History) finalities(rule protocol.Confirmations, lane int, after, through uint64, report func(unix, count uint64)) {
+func (t History) finalities(rule protocol.Confirmations, lane int, after, through uint64, report func(final *Summary, unix, count uint64)) {
 	count := func(i int) uint64 { return t[i].Totals.Outbox[lane].Count }
 	first := sort.Search(len(t), func(i int) bool { return count(i) > after })
 	for i := max(first, 1); i < len(t) && count(i-1) < through && after < through; i++ {
@@ -180,7 +189,7 @@ func (t History) finalities(rule protocol.Confirmations, lane int, after, throug
 			continue
 		}
 		if final := t.madeFinal(rule, lane, t[i].Number); final != nil {
-			report(final.finalTime(t[i].Number), min(count(i), through)-max(count(i-1), after))
+			report(final, final.finalTime(t[i].Number), min(count(i), through)-max(count(i-1), after))
 		}
 	}
 }

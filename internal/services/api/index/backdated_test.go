@@ -1,0 +1,46 @@
+package index
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"trestle.example/trestle/protocol"
+)
+
+// steady has a block for each of 100 seconds. Block 10 has a transfer, another has a delivery, and seenAt says when each was indexed.
+func steady(deliveredIn uint64, seenAt func(stamp uint64) uint64) (t History) {
+	for n := uint64(1); n <= 100; n++ {
+		summary := &Summary{Number: n, Time: n, SeenAt: seenAt(n)}
+		summary.Totals.Outbox[0].Count, summary.Totals.Inbox[0].Count = min(n/10, 1), min(n/deliveredIn, 1)
+		t = append(t, summary)
+	}
+	return t
+}
+
+func TestLatenciesAreNotMisledByACatchUp(t *testing.T) {
+	oneConfirmation := protocol.Confirmations{Current: [protocol.Lanes]uint64{1, 1, 1}}
+	promptly, lagging := func(stamp uint64) uint64 { return stamp }, func(stamp uint64) uint64 { return stamp + 40 }
+	stalled := func(stamp uint64) uint64 {
+		if stamp > 5 {
+			return max(stamp, 80)
+		}
+		return stamp
+	}
+	for name, c := range map[string]struct {
+		source, destination func(uint64) uint64
+		deliveredIn, want   uint64
+	}{
+		"the source stalled":                 {stalled, promptly, 81, 1},
+		"the destination stalled":            {promptly, stalled, 6, 70},
+		"the replica was down":               {stalled, stalled, 81, 71},
+		"the source's nodes were away":       {stalled, promptly, 13, 3},
+		"the destination's nodes were away":  {promptly, stalled, 13, 3},
+		"the source's nodes keep on lagging": {lagging, promptly, 55, 45},
+	} {
+		minutes := slices.Collect(maps.Values(Latencies(steady(1_000, c.source), steady(c.deliveredIn, c.destination), oneConfirmation)))
+		if len(minutes) != 1 || minutes[0].Percentile(100) != c.want {
+			t.Errorf("%s: the waits are %v, and not %d", name, minutes, c.want)
+		}
+	}
+}
