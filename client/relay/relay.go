@@ -26,6 +26,7 @@ import (
 
 // Deliver is [client.Client.Wait] for when the coordinators are down or censoring: it gathers the signers' public signatures and
 // delivers the transfers itself, and their refunds too. If a transfer ends as a debt that can be paid, Deliver pays it.
+// The error names each debt that could not be paid, which stops no other.
 //
 // The key needs gas on the destination, and must send nothing else meanwhile. The inbox takes
 // transfers in order, so the key also pays the gas of all others that are signed and waiting. If the source makes no
@@ -36,20 +37,24 @@ func Deliver(ctx context.Context, c *client.Client, payer client.Key, tx common.
 		return transfers, err
 	}
 	creditors := map[common.Address]bool{}
+	var failures []error
 	for _, t := range transfers {
 		if creditor := t.Leg().Recipient; t.Stage == transfer.Owed && !creditors[creditor] {
 			creditors[creditor] = true
 			if _, err := c.PayDebt(ctx, payer, creditor); err != nil {
 				// The delivery may have been sent, so this must not be reported as a refusal.
 				reason := strings.TrimPrefix(err.Error(), client.ErrRefused.Error()+": ")
-				return transfers, fmt.Errorf("pay the Vault's debt to %s: %s", creditor, reason)
+				failures = append(failures, fmt.Errorf("pay the Vault's debt to %s: %s", creditor, reason))
+				if ctx.Err() != nil {
+					break
+				}
 			}
 		}
 	}
-	if len(creditors) == 0 {
-		return transfers, nil
+	if len(failures) < len(creditors) {
+		transfers, err = c.Wait(ctx, tx, options)
 	}
-	return c.Wait(ctx, tx, options)
+	return transfers, errors.Join(append(failures, err)...)
 }
 
 // waitAndRelay waits for the transfers, and runs a relayer for each direction in which one is left waiting.

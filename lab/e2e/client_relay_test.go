@@ -130,3 +130,25 @@ func TestADebtThatWaitsForTheCapsWakesAnIdleLedger(t *testing.T) {
 	})
 	networktest.AwaitPooled(t, w.net, protocol.Ashgrove, 1)
 }
+
+func TestRelayPaysADebtBesideOneThatCannotBePaid(t *testing.T) {
+	w := start(t, network.Options{})
+	blocked, second, third := w.stranger().Address(), w.bob.Address(), w.stranger().Address()
+	w.pay(w.alice, client.Deposit(w.alice.Address(), 30*dollar, "funds"), transfer.Minted)
+	w.issuerCalls(token.PackPause()) // This holds the payouts back until their recipients are blocked.
+	sent, err := w.SendBatch(w.ctx, w.alice, []client.Order{client.Burn(blocked, 7*dollar, "1"), client.Burn(second, 8*dollar, "2"), client.Burn(third, 9*dollar, "3")})
+	w.must(err)
+	w.issuerCalls(token.PackBlacklist(blocked))
+	w.issuerCalls(token.PackBlacklist(second))
+	w.issuerCalls(token.PackBlacklist(third))
+	w.issuerCalls(token.PackUnpause())
+	owed, err := w.Wait(w.ctx, sent.Tx, client.WaitOptions{})
+	w.must(err)
+	w.issuerCalls(token.PackUnBlacklist(second))
+	w.issuerCalls(token.PackUnBlacklist(third))
+
+	w.trestle("relay", owed[1].ID.String()).Expect(0, "8 was paid")
+	w.trestle("status", owed[2].ID.String()).Expect(0, "owed")
+	w.trestle("relay", sent.Tx.String()).Expect(1, blocked.String(), "AccountBlacklisted")
+	w.trestle("status", owed[2].ID.String()).Expect(0, "9 was paid")
+}
