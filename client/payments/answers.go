@@ -55,6 +55,9 @@ type Events struct {
 // Account describes the gateway, and the API key that asks.
 type Account struct {
 	Treasury common.Address `json:"treasury"`
+	// BrindleChainID and BackedToken name the bridge that it pays over. A move keeps both.
+	BrindleChainID uint64         `json:"brindle_chain_id"`
+	BackedToken    common.Address `json:"backed_token"`
 	// Balances is missing until the replica has read both ledgers.
 	Balances *Balances       `json:"balances,omitempty"`
 	Float    protocol.Amount `json:"float"` // the backed tokens that it keeps for instant payments

@@ -134,7 +134,7 @@ func (p *paying) chooseRoute(ctx context.Context, w *wallet, options *payroll.Op
 		if gateway, err = p.gateway.open(); err != nil {
 			return usageError(err)
 		}
-		options.Route, options.Payer.Address, err = payroll.Gateway(ctx, gateway)
+		options.Route, options.Payer.Address, err = payroll.Gateway(ctx, gateway, w.file.Deployment)
 	case p.gateway.apiKeyFile != "":
 		return usageError(errors.New("--api-key-file needs --gateway"))
 	case p.dryRun:

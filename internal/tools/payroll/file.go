@@ -40,6 +40,8 @@ func Load(path string) ([]*Row, error) {
 		return nil, refuse("%w", err)
 	case !info.Mode().IsRegular():
 		return nil, refuse("%s is not an ordinary file, beside which its results could be kept", path)
+	case strings.HasSuffix(strings.ToLower(path), resultsSuffix): // It has a payroll's columns, and the rows that were taken out.
+		return nil, refuse("%s is named as the results of a payroll are; run the payroll itself", path)
 	case info.Size() > MaxBytes:
 		return nil, refuse("%s is over the limit of %d MiB; split it", path, MaxBytes>>20)
 	}

@@ -1,12 +1,14 @@
 package payroll
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -39,12 +41,16 @@ func newGateway(client *payments.Client, account payments.Account) *gateway {
 }
 
 // Gateway returns one run's route through a gateway, and the account that it pays from.
-func Gateway(ctx context.Context, client *payments.Client) (_ Route, treasury common.Address, _ error) {
+func Gateway(ctx context.Context, client *payments.Client, bridge protocol.Deployment) (_ Route, treasury common.Address, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, gatewayWait)
 	defer cancel()
 	account, err := client.Account(ctx)
 	if _, isRefusal := errors.AsType[*payments.Error](err); isRefusal {
 		err = refuse("the gateway says: %w", err)
+	}
+	if id, token := account.BrindleChainID, account.BackedToken; id != 0 && (id != bridge.Brindle.ChainID || token != bridge.Brindle.Token) {
+		err = refuse("the gateway pays over another bridge, whose token is %s on chain %d; the client's file names %s on chain %d",
+			token, id, bridge.Brindle.Token, bridge.Brindle.ChainID)
 	}
 	return newGateway(client, account), account.Treasury, err
 }
@@ -82,16 +88,36 @@ func (g *gateway) offer(ctx context.Context, direction protocol.Direction, rows 
 	if err := g.follow(ctx, direction, those(rows, func(row *Row) bool { return row.request != "" })); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, gatewayWait)
+	creating, cancel := context.WithTimeout(ctx, gatewayWait)
 	defer cancel()
 	var err error
-	for rows = those(rows, func(row *Row) bool { return row.request == "" }); len(rows) > 0 && err == nil; {
-		rows, err = g.create(ctx, direction, rows)
+	for fresh := those(rows, func(row *Row) bool { return row.request == "" }); len(fresh) > 0 && err == nil; {
+		fresh, err = g.create(creating, direction, fresh)
 	}
-	if errors.Is(err, payments.ErrUnknown) {
+	if err = cmp.Or(g.findCorrections(ctx, direction, rows), err); errors.Is(err, payments.ErrUnknown) {
 		return nil
 	}
 	return err
+}
+
+// findCorrections keeps a cancelled row pending if another payment has taken its reference since, as a correction of the row does.
+func (g *gateway) findCorrections(ctx context.Context, direction protocol.Direction, rows []*Row) error {
+	cancelled := those(rows, func(row *Row) bool { return row.Result == Failed && strings.HasSuffix(row.Detail, cancelledDetail) })
+	for _, row := range cancelled {
+		row.Result = Pending
+	}
+	return forEach(ctx, cancelled, requestsAtOnce, func(ctx context.Context, row *Row) error {
+		ctx, cancel := context.WithTimeout(ctx, gatewayWait)
+		defer cancel()
+		page, err := g.client.List(ctx, payments.Filter{Reference: row.Reference, Direction: direction})
+		isOpen := func(p payments.Payment) bool { return p.LedgerReference == row.Reference && !isUnpaid(p.Status) }
+		if i := slices.IndexFunc(page.Payments, isOpen); i >= 0 {
+			row.request, row.Detail = page.Payments[i].ID, "a later request is on its way: "+page.Payments[i].ID
+		} else if err == nil {
+			row.Result = Failed
+		}
+		return err
+	})
 }
 
 // create asks for each row's payment, and returns the rows that need their next key.

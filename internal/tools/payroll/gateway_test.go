@@ -154,6 +154,33 @@ func TestAnEarlierPayersInstantPaymentCountsOnceThoughItsReferenceIsCancelled(t 
 	})
 }
 
+func TestAGatewayOfAnotherBridgeIsRefused(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.useGateway(1_000)
+		token, chain := o.Deployment, o.Deployment
+		token.Brindle.Token[0]++
+		chain.Brindle.ChainID++
+		for _, other := range []protocol.Deployment{token, chain} {
+			_, _, err := Gateway(o.ctx, o.caller(), other)
+			expectRefusal(o.t, err, "another bridge")
+		}
+	})
+}
+
+func TestACancelledRowHasNotFailedWhileItsCorrectionIsQueued(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.useGateway(1_000)
+		release := o.hold()
+		o.interrupt("ANA,5,a\n")
+		o.cancelInGateway("a")
+		o.interrupt("ANA,6,a\n")
+		finish := o.start("ANA,5,a\n")
+		time.Sleep(10 * time.Second)
+		release()
+		finish(Conflict)
+	})
+}
+
 func TestWhatAGatewayHasSpentOrQueuedCountsOnce(t *testing.T) {
 	inOffice(t, func(o *office) {
 		o.daily = new(20 * dollar)

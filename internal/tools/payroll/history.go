@@ -81,6 +81,7 @@ type origin struct {
 	path              string
 	modified          time.Time
 	isOwn, isArchived bool
+	isDepartures      bool // it is in the archive's folder of those
 }
 
 // openAt returns when a line had its row on its way, or zero if it did not. For a line that does not say, the file's time is late enough.
@@ -136,7 +137,7 @@ func (r *Run) readHistory() (*history, error) {
 		return nil, refuse("%w", err)
 	}
 	for _, path := range paths {
-		from := origin{path: path, isArchived: filepath.Dir(path) == filepath.Clean(r.Archive)}
+		from := origin{path: path, isArchived: filepath.Dir(path) == filepath.Clean(r.Archive), isDepartures: filepath.Dir(path) == r.departuresFolder()}
 		from.isOwn = strings.EqualFold(path, ResultsPath(r.Path)) // Some file systems ignore case.
 		info, err := os.Stat(path)
 		if err == nil {
@@ -173,6 +174,7 @@ func (h historyReader) add(from origin) error {
 		isRemoved := isOwn && !isSame && (old.Result == Pending || old.Result == removed)
 		if isShared && (old.Payer == h.payer || slices.Contains(h.earlier, old.Payer)) {
 			row.recall(old.left)
+			row.isArchivedFinal = row.isArchivedFinal || from.isDepartures && old.left.wasFinal()
 		} else if isOwn && !isRemoved && old.left.isKnown() {
 			h.departed = append(h.departed, &old)
 		}

@@ -87,6 +87,26 @@ func TestARetypedRowIsNoticedLongAfterItLeftTheFile(t *testing.T) {
 	})
 }
 
+func TestResultsAreNotTakenForAPayroll(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.abandon("ANA,5,a\nBEN,6,b\n")
+		o.abandon("BEN,6,b\n")
+		_, err := Load(ResultsPath(o.Path))
+		expectRefusal(o.t, err, "the results of a payroll")
+	})
+}
+
+func TestRunningAPaidFileAgainAddsNothingToTheArchive(t *testing.T) {
+	inOffice(t, func(o *office) {
+		for range 3 {
+			o.pay("ANA,5,a\n")
+		}
+		if kept := must.Get(resultsIn(o.Archive, filepath.Join(o.Archive, "sent"))); len(kept) != 2 {
+			o.t.Errorf("the archive has %v", kept)
+		}
+	})
+}
+
 func TestOneRunAtATimeHasAFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "wages.csv")
 	unlock := must.Get(Lock(path))

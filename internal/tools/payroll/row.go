@@ -67,11 +67,12 @@ type Row struct {
 	mayBeSent      bool      // a transaction, or a request that got no answer, may carry it
 	isPaidOpposite bool      // the payer has made this very payment in the other direction
 
-	left           departure
-	landmarks      []landmark         // all that earlier runs gave it, on whichever deployment
-	isSeenFinal    bool               // this run has seen its payment final
-	isOnlyForetold bool               // this run has recorded its departure, and not yet sent it
-	carriedBy      *transfer.MinBlock // the blocks at which a gateway saw its payment end
+	left            departure
+	landmarks       []landmark         // all that earlier runs gave it, on whichever deployment
+	isSeenFinal     bool               // this run has seen its payment final
+	isArchivedFinal bool               // so has an earlier one, by the archive
+	isOnlyForetold  bool               // this run has recorded its departure, and not yet sent it
+	carriedBy       *transfer.MinBlock // the blocks at which a gateway saw its payment end
 }
 
 // Outcome is the part of a row that changes.

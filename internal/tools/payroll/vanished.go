@@ -113,7 +113,7 @@ func (r *Run) noteDepartures(rows []*Row, asOf transfer.AsOf) {
 			continue
 		}
 		side := row.Direction.Destination()
-		if !row.left.isKnown() || row.isFinal && !row.isSeenFinal {
+		if !row.left.isKnown() || row.isFinal && !row.isSeenFinal && !row.isArchivedFinal {
 			r.hasNews.Store(true)
 		}
 		row.left, row.isOnlyForetold = row.left.with(departureAt(row.Payer, asOf)), false

@@ -79,7 +79,7 @@ func (o *office) useGateway(queue int) {
 	})
 	caller := must.Get(payments.Open(payments.Config{URLs: []string{"http://gateway.test"}, APIKey: "secret", HTTP: &http.Client{Transport: wire{o.gateway, o.gateway.Handler()}}}))
 	var err error
-	o.Route, o.Payer.Address, err = Gateway(o.ctx, caller)
+	o.Route, o.Payer.Address, err = Gateway(o.ctx, caller, o.Deployment)
 	must.NoError(o.t, err)
 }
 

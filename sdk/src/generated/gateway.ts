@@ -228,7 +228,10 @@ export interface components {
         };
         Account: {
             api_key: components["schemas"]["APIKey"];
+            backed_token: Hex;
             balances?: components["schemas"]["Balances"];
+            /** Format: int64 */
+            brindle_chain_id: number;
             float: string;
             /** Format: double */
             max_queue_seconds: number;

@@ -67,7 +67,7 @@ func (s *Server) account(ctx context.Context, _ *struct{}) (payments.Account, er
 	caller := callerOf(ctx)
 	account := payments.Account{
 		Treasury: s.Treasury, Balances: s.Balances(), Float: s.Float, MaxQueueSeconds: s.MaxQueue.Seconds(), RetentionSeconds: s.Retention.Seconds(),
-		APIKey: caller.Limits(),
+		APIKey: caller.Limits(), BrindleChainID: s.Deployment.Brindle.ChainID, BackedToken: s.Deployment.Brindle.Token,
 	}
 	for _, scope := range caller.Scopes {
 		account.APIKey.Scopes = append(account.APIKey.Scopes, string(scope))
