@@ -57,7 +57,7 @@ func (r *Relayer) readBacklogs(ctx context.Context) read {
 	}
 }
 
-// noteBacklog shows the Minter all that is signed of a lane whose next deposit has waited for the token for a while.
+// noteBacklog shows the Minter all that is signed of a lane whose deposits have waited for the token for a while.
 // Deposits from before a move can have any deadline, so they could otherwise hold the lane in turn for good.
 func (r *Relayer) noteBacklog(ctx context.Context, p planner, f forecast, now time.Time) error {
 	if !r.mayHaveBacklogs() || r.contest.reservation != nil {
@@ -65,8 +65,10 @@ func (r *Relayer) noteBacklog(ctx context.Context, p planner, f forecast, now ti
 	}
 	for lane := range protocol.Lanes {
 		next, blocked := f.cursors[lane]+1, &r.blocked[lane]
-		if p.last(lane) < next || f.need(&p.windows[lane], lane, next).mint <= f.mint {
+		if r.signatures.signed()[lane] < next { // SECURITY: only an empty lane stops the clock, or deposits could expire in turn to do so.
 			*blocked = blockage{}
+		}
+		if p.last(lane) < next || f.need(&p.windows[lane], lane, next).mint <= f.mint {
 			continue
 		}
 		if blocked.number == 0 {

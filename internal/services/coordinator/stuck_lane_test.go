@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"math"
 	"math/big"
 	"strings"
@@ -52,13 +53,19 @@ func TestALongLifetimeHoldsUpNoRefundOnceAnIssuerStopsMints(t *testing.T) {
 	w.Must(w.Deliver(protocol.Deposits, w.Waiting(protocol.Deposits)...))
 }
 
-// Their deadlines are a day apart, so each comes within the Minter's horizon before the one ahead expires.
+// Each comes within the Minter's horizon before the one ahead expires. With a short gap, none holds the lane for ten minutes.
 func TestDepositsFromBeforeAMoveCannotHoldALaneInTurn(t *testing.T) {
+	for _, gap := range []uint32{24 * 3600, 9 * 60} {
+		t.Run(fmt.Sprint(gap), func(t *testing.T) { holdInTurn(t, gap) })
+	}
+}
+
+func holdInTurn(t *testing.T, gap uint32) {
 	t.Parallel()
 	const count = 300
 	fiat := audittest.NewPreviousFiat(t, fiatPayer)
-	for day := range uint32(count) {
-		order := bindings.IVaultDeposit{Recipient: payee(0), Amount: big.NewInt(int64(protocol.Unit)), Lifetime: (day + 1) * 24 * 3600}
+	for i := range uint32(count) {
+		order := bindings.IVaultDeposit{Recipient: payee(0), Amount: big.NewInt(int64(protocol.Unit)), Lifetime: 3600 + i*gap}
 		fiat.Must(fiat.Ashgrove.Mine(evmtest.Tx{From: fiatPayer, To: fiat.InService(protocol.Ashgrove), Data: bridge.Endpoint.PackDeposit(order)}))
 	}
 	fiat.AsIssuer("removeMinter", fiat.Deployment.Brindle.Custodian)
@@ -67,7 +74,7 @@ func TestDepositsFromBeforeAMoveCannotHoldALaneInTurn(t *testing.T) {
 	f := newFeeds(fiat.Deployment.Route(protocol.Deposits), uint64(fiat.Status(protocol.Brindle).CheckpointSize))
 	w := fiatInbox{newRealInbox(t, f, fiat.Brindle, fiat.Ashgrove, fiat.Brindle, DefaultConfig().Brindle), fiat}
 	w.observe(t, fiat.Ashgrove)
-	for _, seconds := range []uint64{0, claimEvery, claimEvery, 31 * 3600} {
+	for _, seconds := range []uint64{3600, 540, 540, 540, 540, 31 * 3600} {
 		w.node.Wait(seconds)
 		for w.node.Pass(12); w.deliverWhileStopped(); w.node.Pass(12) {
 		}
