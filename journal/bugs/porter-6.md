@@ -7,8 +7,8 @@ Test: go test ./internal/services/gateway/recovery -run TestADeniedOrderStaysWit
 
 **Cause.** Only a cancellation gave an order a second note.
 
-**Fix.** A denial does too, with the same fate, so that the public note does not tell a denial from a cancellation.
+**Fix.** A denial does too. The two fates are swapped by a bit of the request's hash that is not logged, so the public note does not tell a denial from a cancellation.
 
 **Test.** It fails without the fix. The original case now passes.
 
-**Cost.** About 840 gas for each denied order. If its denial is lost before it expires, it shows as `cancelling` and ends as `cancelled`, and not as `failed`.
+**Cost.** About 840 gas for each denied order.

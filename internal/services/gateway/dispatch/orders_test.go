@@ -248,6 +248,19 @@ func TestOrdersAreBackInABlockRightAfterAReorgThatDropsSome(t *testing.T) {
 	}
 }
 
+func TestAnOrderThatWasAllowedKeepsItsOwnReasonPastItsDeadline(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.screen = screenBy(func(payments.Candidate) payments.Action { return payments.Allow })
+		ids := w.accept(w.signed(alice, client.Burn(shop, 1_000_000_000*dollar, "too much"), 30*time.Second))
+		w.start("a")
+		refused := w.await(20*time.Second, payments.Queued, "amount_out_of_range", ids...)
+		w.Halt(protocol.Brindle, true)
+		time.Sleep(2 * time.Minute) // Its approval lapses.
+		w.Halt(protocol.Brindle, false)
+		w.await(2*time.Minute, payments.Failed, refused.Reason.Code, ids...)
+	})
+}
+
 func TestAnOrderThatScreeningKeepsWaitingEndsAtItsDeadline(t *testing.T) {
 	for name, screen := range map[string]dispatch.Screener{
 		"held": func(_ context.Context, asked []payments.Candidate) (decisions []payments.Decision, _ error) {

@@ -27,7 +27,7 @@ const (
 	askFor = time.Second
 )
 
-var forDeadline = payments.Reason{Code: store.OrderExpired, Message: "Its valid_before passed before the screening hook allowed it."}
+var forDeadline = payments.Reason{Code: store.OrderExpired, Message: "Its valid_before has passed, so the sender must authorize the order again."}
 
 // Screener makes one request to the company's hook.
 type Screener func(context.Context, []payments.Candidate) ([]payments.Decision, error)
@@ -67,7 +67,9 @@ func (s *screen) sift(queued []store.Payment) (allowed []store.Payment, verdicts
 		case isDecided:
 			verdicts = append(verdicts, verdict)
 		case !isApproved && p.Request.Order != nil && !now.Before(deadlineOf(&p)): // SECURITY: a ledger's clock may be behind, so it is withheld too.
-			p.Deferral, p.IsUnscreened = forDeadline, true
+			if p.IsUnscreened = true; !store.IsRefused(p.Deferral) {
+				p.Deferral = forDeadline
+			}
 			allowed = append(allowed, p)
 		case !isApproved && isSuspect(&p):
 			alone, verdicts = append(alone, p), append(verdicts, putOff(&p))

@@ -92,6 +92,6 @@ func TestADeniedOrderStaysWithheldThroughALoss(t *testing.T) {
 		p = w.StartSponsor(w.T, w.recovered(w.TempDir()), nil)
 		p.Accept(denied...)
 		time.Sleep(time.Minute)
-		p.Await(payments.Queued, store.Cancelling, denied...)
+		p.Await(payments.Queued, store.Denied, denied...)
 	})
 }

@@ -63,6 +63,10 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 		if found == store.Made || p.Refill || store.IsWithheld(p.Reason) {
 			return nil
 		}
+		if found == store.Stopped {
+			ended = append(ended, store.IDOf(p.IdempotencyKey))
+			return nil
+		}
 		if found == store.KeyUsed {
 			say("WARNING: a lost batch has made another payment under the key %q. The one of %s to %s is cancelled.", p.IdempotencyKey, p.Amount, p.Recipient)
 			return c.Store.CancelRecovered(ctx, store.IDOf(p.IdempotencyKey))
@@ -124,7 +128,7 @@ func (c Config) findOrders(ctx context.Context, shown []payments.Payment, findin
 	group.SetLimit(lookUpsAtOnce)
 	noted := maps.Clone(findings)
 	for i := range shown {
-		if p := &shown[i]; p.Sponsored && !slices.Contains([]store.Finding{store.Ended, store.Withheld, store.Orphaned}, noted[p.IdempotencyKey]) {
+		if p := &shown[i]; p.Sponsored && !slices.Contains([]store.Finding{store.Ended, store.Withheld, store.Stopped, store.Orphaned}, noted[p.IdempotencyKey]) {
 			group.Go(func() error {
 				order, err := c.Store.Order(ctx, store.IDOf(p.IdempotencyKey))
 				if err != nil {

@@ -167,3 +167,23 @@ func TestALostPaymentKeepsItsLedgerReference(t *testing.T) {
 		pay(p, others[:1], paid) // After the retention, as without a loss, any key shows the transfer.
 	})
 }
+
+func TestAKeyThatShowedAnOlderTransferShowsItAgainAfterALoss(t *testing.T) {
+	inWorld(t, func(w world) {
+		older, later := alike("older")[:1], alike("later")[:1]
+		older[0].Request.LedgerReference, later[0].Request.LedgerReference = "INV-1", "INV-1"
+		p := w.start(w.TempDir())
+		pay(p, older)
+		time.Sleep(time.Minute)
+		must.NoError(w, p.Store.Prune(w.Context(), time.Second))
+		pay(p, later)
+		before := p.Await(payments.Succeeded, "", later...)
+		time.Sleep(5 * time.Second)
+		p.Kill()
+		p = w.start(w.recovered(w.TempDir()))
+		pay(p, later, older)
+		if after := p.Await(payments.Succeeded, "", later...); after.Source != before.Source {
+			w.Errorf("%+v has become %+v", before, after)
+		}
+	})
+}

@@ -195,7 +195,8 @@ const (
 	Made             // The payment itself was made.
 	KeyUsed          // Another payment was made under its key.
 	Ended            // It failed, or was cancelled.
-	Withheld         // It is an order that was not to be sent.
+	Withheld         // It is an order that was being cancelled.
+	Stopped          // It is an order that screening had denied.
 	Orphaned         // It ended on its destination, and a reorg dropped it from its source.
 )
 
@@ -215,7 +216,7 @@ func (s *Store) Findings(ctx context.Context, shown []payments.Payment) (map[str
 		findings := map[string]Finding{}
 		for _, p := range stored {
 			if n, isNoted := notes.of(p); isNoted && n.isOf(p) {
-				findings[p.Key] = [...]Finding{wasCancelling: Withheld, wasCancelled: Ended, wasFailed: Ended, wasSupplanted: Ended, wasSucceededOrphan: Orphaned}[min(n.fate(), wasSucceededOrphan)]
+				findings[p.Key] = [...]Finding{wasCancelling: Withheld, wasDenied: Stopped, wasCancelled: Ended, wasFailed: Ended, wasSupplanted: Ended, wasSucceededOrphan: Orphaned}[min(n.fate(p), wasSucceededOrphan)]
 			}
 			if f, isFound := made.find(p.likeness()); isFound && f.isLike(p.likeness()) {
 				findings[p.Key] = Made

@@ -15,12 +15,15 @@ import (
 
 var errLostRival = fmt.Errorf("%w: the database has lost that payment, so send it again under its own key", ErrReferenceInUse)
 
-// checkOrder refuses an order that a lost request had under another key.
+// checkOrder refuses an order that a lost request had under another key, and the ledger reference of an orphan.
 func (all notesByID) checkOrder(c *candidate) error {
-	if len(all) == 0 || c.isRecalled || c.Request.Order == nil {
+	if len(all) == 0 || c.isRecalled {
 		return nil
 	}
-	if _, isNoted := all[short(c.orderMark())]; isNoted {
+	if _, isNoted := all[short(c.textMark())]; isNoted && c.Request.LedgerReference != "" {
+		return fmt.Errorf("%w: it has ended, though a reorg has since dropped it from its source", ErrReferenceInUse)
+	}
+	if _, isNoted := all[short(c.orderMark())]; isNoted && c.Request.Order != nil {
 		return errLostRival
 	}
 	return nil

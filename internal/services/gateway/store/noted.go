@@ -68,7 +68,11 @@ func notesOf[P interface{ noteIDs() []int64 }](t *session, of ...P) (notesByID, 
 
 func (p Payment) noteIDs() []int64 {
 	twin := p.respelled().ID
-	return []int64{short(p.ID[:]), short(twin[:]), short(p.orderMark())}
+	mark := p.orderMark()
+	if p.Request.LedgerReference != "" {
+		mark = p.textMark()
+	}
+	return []int64{short(p.ID[:]), short(twin[:]), short(mark)}
 }
 
 // recall is recognise for a key that has a note.
@@ -84,7 +88,7 @@ func (all notesByID) recall(c *candidate) bool {
 		}
 	case n.isOf(c.Payment):
 		c.takeAsRetry(n.hasOwnID())
-		c.was = n.fate()
+		c.was = n.fate(c.Payment)
 	default:
 		c.Refusal = fmt.Errorf("%w, which the database has lost", ErrConflict)
 	}
@@ -110,13 +114,15 @@ func (was fate) verdict(seq int64, now time.Time) Verdict {
 	case wasSupplanted:
 		v.Reason = payments.Reason{Code: string(client.ReferenceUsed), Message: "Its reference was used or cancelled before the database lost data."}
 	case wasCancelling:
-		v.Reason.Message, v.Until = "It was cancelled or denied before the database lost data. "+notSent, now
+		v.Reason.Message, v.Until = notSent, now
+	case wasDenied:
+		v.Reason, v.Until = payments.Reason{Code: Denied, Message: "The screening hook denied it before the database lost data."}, now
 	default:
 	}
 	return v
 }
 
-// EndRecovered ends a queued payment for which Findings gives Ended or Orphaned.
+// EndRecovered ends a queued payment for which Findings gives Ended or Orphaned, and withholds one that is Stopped.
 func (s *Store) EndRecovered(ctx context.Context, id ID) error {
 	return s.write(ctx, func(t *session) error {
 		p, _, err := t.get(id)
@@ -128,7 +134,7 @@ func (s *Store) EndRecovered(ctx context.Context, id ID) error {
 			return err
 		}
 		n, _ := notes.of(p)
-		_, err = t.restore(p, n.fate())
+		_, err = t.restore(p, n.fate(p))
 		return err
 	})
 }

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"crypto/sha256"
 	"slices"
 
+	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
 )
 
@@ -37,21 +39,36 @@ func (t *session) noteOrphans(seqs []int64) error {
 		return err
 	}
 	t.isReview = true // A recovery finds orphans too.
-	var rows []row
-	for _, seq := range seqs {
-		if at := t.slot(seq); at.stage != vacant {
-			t.setSlot(seq, at) // It must be kept until it is noted.
-			rows = append(rows, t.heldRow(seq, nil))
+	kept, err := t.payments(slices.DeleteFunc(seqs, func(seq int64) bool { return t.slot(seq).stage == vacant }))
+	if err != nil || len(kept) == 0 {
+		return err
+	}
+	for _, p := range kept {
+		t.setSlot(p.Seq, t.slot(p.Seq))      // It must be kept until it is noted.
+		if p.Request.LedgerReference != "" { // The ledger has freed it, and the payment will be pruned.
+			t.state.HasNotes = true
+			t.insert("gateway_notes", []row{{[]int64{short(p.textMark()), 0}, encodeRow(noteFormat, new(noteOf(p, wasAccepted)))}}, "ON CONFLICT DO NOTHING")
 		}
 	}
-	if len(rows) > 0 {
-		t.hold(rows...)
-	}
+	t.askForNotes(seqsOf(kept))
 	return nil
 }
 
-// orphanFates returns those of some payments that are to be noted, whose slots are loaded. An order may succeed before its first note,
-// but a payment of the treasury that ends on a ledger is noted only as an orphan.
+// askForNotes is for some payments whose slots are loaded.
+func (t *session) askForNotes(seqs []int64) {
+	if len(seqs) > 0 {
+		t.hold(mapped(seqs, func(seq int64) row { return t.heldRow(seq, nil) })...)
+	}
+}
+
+// textMark is 8 bytes of a hash of a payment's direction and ledger reference.
+func (p Payment) textMark() []byte {
+	sum := sha256.Sum256([]byte(string(p.Route.direction()) + " " + p.Request.LedgerReference))
+	return sum[:8]
+}
+
+// orphanFates returns those of some payments that are to be noted, whose slots are loaded. Others can end before their first note: an order, and
+// a payment that shows the transfer of its ledger reference, which is in a batch without a link.
 func (t *session) orphanFates(stored []Payment) (map[int64]fate, error) {
 	var places []place
 	for _, seq := range seqsOf(stored) {
@@ -63,8 +80,18 @@ func (t *session) orphanFates(stored []Payment) (map[int64]fate, error) {
 	if len(places) == 0 {
 		return fates, nil
 	}
+	isLinked := map[int64]bool{}
+	for _, at := range places {
+		if _, isRead := isLinked[at.batch]; !isRead {
+			b, err := t.batch(at.batch)
+			if err != nil {
+				return nil, err
+			}
+			isLinked[at.batch] = b.Link != client.Link{}
+		}
+	}
 	return fates, t.eachMember(places, func(at place, m *Member) {
-		if t.slot(at.seq).route >= SponsoredDeposits && m.Progress.Source != (payments.Tx{}) {
+		if !isLinked[at.batch] && m.Progress.Source != (payments.Tx{}) {
 			return
 		}
 		fates[at.seq] = wasUnknownOrphan

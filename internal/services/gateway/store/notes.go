@@ -10,7 +10,7 @@ import (
 )
 
 // A note is what an empty batch logs of a payment that no batch of the treasury will show: a customer's order, one that ends unpaid, or an orphan.
-// It has 8 bytes of the key's ID, 4 of the request's hash, its fate, and its orderMark.
+// It has 8 bytes of the key's ID, 4 of the request's hash, its fate, and its orderMark, or an orphan's textMark.
 //
 // SECURITY: notes are public, so they do not say why a payment failed.
 type note [21]byte
@@ -22,8 +22,10 @@ const mostNotes = 1_000
 type fate byte
 
 const (
-	wasAccepted   fate = iota
-	wasCancelling      // It is an order that will not be sent. The note does not say whether screening denied it.
+	wasAccepted fate = iota
+	// These two are orders that will not be sent. See masked.
+	wasCancelling
+	wasDenied
 	wasCancelled
 	wasFailed
 	wasSupplanted // It failed because its reference is used.
@@ -38,12 +40,24 @@ const (
 	withKeysID = 0x80
 )
 
+// masked swaps wasCancelling and wasDenied for half of all requests, by a bit of their hash that is not logged. It is its own inverse.
+func (was fate) masked(p Payment) fate {
+	if request := p.requestHash(); (was == wasCancelling || was == wasDenied) && request[len(request)-1]&1 == 1 {
+		return wasCancelling + wasDenied - was
+	}
+	return was
+}
+
 func noteOf(p Payment, was fate) note {
-	if !p.HasOwnID {
+	mark := p.orderMark()
+	if _, isOrphan := orphanEnds[was]; isOrphan && p.Request.LedgerReference != "" {
+		mark = p.textMark()
+	}
+	if was = was.masked(p); !p.HasOwnID {
 		was |= withKeysID
 	}
 	request := p.requestHash()
-	return note(slices.Concat(p.ID[:8], request[:4], []byte{byte(was)}, p.orderMark()))
+	return note(slices.Concat(p.ID[:8], request[:4], []byte{byte(was)}, mark))
 }
 
 // orderMark is 8 bytes of an order's digest, or zeros for a payment of the treasury.
@@ -57,8 +71,8 @@ func (p Payment) orderMark() []byte {
 
 func (n note) orderMark() []byte { return n[13:] }
 
-func (n note) fate() fate     { return fate(n[12] &^ withKeysID) }
-func (n note) hasOwnID() bool { return n[12]&withKeysID == 0 }
+func (n note) fate(p Payment) fate { return fate(n[12] &^ withKeysID).masked(p) }
+func (n note) hasOwnID() bool      { return n[12]&withKeysID == 0 }
 
 func (n note) isOf(p Payment) bool {
 	other := noteOf(p, wasAccepted)
@@ -208,8 +222,10 @@ func (t *session) fates(stored []Payment) (map[int64]fate, error) {
 			fates[seq] = wasSupplanted
 		case at == failed:
 			fates[seq] = wasFailed
-		case IsWithheld(reasons[seq]):
+		case code == Cancelling:
 			fates[seq] = wasCancelling
+		case code == Denied:
+			fates[seq] = wasDenied
 		}
 	}
 	return fates, err

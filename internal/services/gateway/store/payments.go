@@ -51,7 +51,7 @@ func (s *Store) cancel(ctx context.Context, id ID, check func(*session) error) (
 		if described.Progress = (payments.Progress{Status: payments.Cancelled}); p.Request.Order != nil {
 			verdict.Until, verdict.Reason.Message = timeOf(t.now), notSent
 			if described.Progress = (payments.Progress{Status: payments.Queued, Reason: verdict.Reason}); !isRepeat {
-				t.hold(t.heldRow(p.Seq, nil)) // Its next note says so.
+				t.askForNotes([]int64{p.Seq})
 			}
 		}
 		return t.judge([]Verdict{verdict})

@@ -98,7 +98,7 @@ func (s *Store) Attend(ctx context.Context) (isUnconfirmed bool, _ error) {
 			connected, err = t.connectedStandbys()
 		}
 		keepsRoll := t.state.Roll.HasStandby || t.state.LoneTimeline != "" && len(connected) > 0
-		return keepsRoll || t.state.Promotion.isInDoubt() || !reflect.DeepEqual(t.state.Loose, t.state.Loose.with(t.server, connected)), err
+		return keepsRoll || t.state.Promotion.isInDoubt() || !reflect.DeepEqual(t.state.Loose, t.state.Loose.with(t.server, connected, t.now)), err
 	})
 	if err != nil || !isDue {
 		return false, err
@@ -108,7 +108,7 @@ func (s *Store) Attend(ctx context.Context) (isUnconfirmed bool, _ error) {
 			t.state.Roll.HasStandby = len(connected) > 0
 		}
 		s.attends.Store(t.state.Roll.HasStandby)
-		t.state.Loose = t.state.Loose.with(t.server, connected)
+		t.state.Loose = t.state.Loose.with(t.server, connected, t.now)
 		isUnconfirmed = t.state.Promotion.IsUnconfirmed && t.state.Stale == ""
 		return nil
 	})

@@ -142,7 +142,11 @@ func TestOfTwoStandbysWithOneNameNeitherIsTrusted(t *testing.T) {
 		{[]standby{first}, nil}, {[]standby{first, second}, []standby{first, second}}, {[]standby{first, reconnecting}, []standby{reconnecting}},
 	} {
 		server := origin{timeline: "1", standbys: "standby"}
-		loose := looseStandbys{}.with(server, c.connected).with(server, nil)
+		if brief := (looseStandbys{}).with(server, c.connected, 1).with(server, nil, 2); brief.mayInclude(reconnecting) {
+			t.Errorf("a moment of %v leaves %+v", c.connected, brief)
+		}
+		later := 1 + deadSenderLasts.Microseconds()
+		loose := looseStandbys{}.with(server, c.connected, 1).with(server, c.connected, later).with(server, nil, later)
 		for _, promoted := range []standby{first, second, reconnecting} {
 			if got := loose.mayInclude(promoted); got != slices.Contains(c.distrusted, promoted) {
 				t.Errorf("of %v, whether %v may be behind: %t", c.connected, promoted, got)

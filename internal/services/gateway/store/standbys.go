@@ -1,9 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"strings"
+	"time"
 )
+
+// deadSenderLasts is twice the default wal_sender_timeout. For that long, a standby that has reconnected may show twice.
+const deadSenderLasts = 2 * time.Minute
 
 // standby is what a primary knows of a server that follows it, and that server of itself once it is promoted.
 type standby struct{ Name, Slot string }
@@ -14,6 +19,8 @@ type looseStandbys struct {
 	// Awaited is the primary's synchronous_standby_names.
 	Awaited string
 	Seen    []standby
+	// TwiceSince is since when a name has been connected twice, once without a slot, or 0.
+	TwiceSince int64 `json:",omitzero"`
 }
 
 // connectedStandbys needs no privilege, unlike the column sync_state.
@@ -32,21 +39,26 @@ func (l looseStandbys) awaits(name string) bool {
 }
 
 // with takes in the standbys that are connected. One that is not may be the furthest behind, so it stays.
-func (l looseStandbys) with(server origin, connected []standby) looseStandbys {
+func (l looseStandbys) with(server origin, connected []standby, now int64) looseStandbys {
 	next := looseStandbys{Timeline: server.timeline, Awaited: server.standbys}
-	for _, one := range slices.Concat(l.Seen, connected, namesakes(connected)) {
+	twice := namesakes(connected)
+	if slices.Contains(twice, standby{}) {
+		if next.TwiceSince = cmp.Or(l.TwiceSince, now); now-next.TwiceSince < deadSenderLasts.Microseconds() {
+			twice = slices.DeleteFunc(twice, func(one standby) bool { return one.Slot == "" })
+		}
+	}
+	for _, one := range slices.Concat(l.Seen, connected, twice) {
 		if !next.awaits(one.Name) && !slices.Contains(next.Seen, one) {
 			next.Seen = append(next.Seen, one)
 		}
 	}
-	if server.standbys == "" || len(next.Seen) == 0 {
+	if server.standbys == "" || len(next.Seen) == 0 && next.TwiceSince == 0 {
 		return looseStandbys{}
 	}
 	return next
 }
 
 // namesakes returns the slots of the standbys that share a name, since the primary waits for only one of them.
-// A standby that reconnects can show twice for a moment, the second time without its slot.
 func namesakes(connected []standby) (slots []standby) {
 	for i, one := range connected {
 		for j, other := range connected {

@@ -81,7 +81,8 @@ func (t *session) judge(verdicts []Verdict) error {
 	if err != nil {
 		return err
 	}
-	var rows, denied []row
+	var rows []row
+	var denied []int64
 	var ends []change
 	for _, v := range verdicts {
 		var due int64
@@ -93,7 +94,7 @@ func (t *session) judge(verdicts []Verdict) error {
 		case !v.Until.IsZero():
 			t.move(v.Seq, deferred, 0)
 			if due = max(v.Until.UnixMicro(), 1); v.Reason.Code == Denied && !IsWithheld(was) {
-				denied = append(denied, t.heldRow(v.Seq, nil))
+				denied = append(denied, v.Seq)
 			}
 		case v.Reason.Code == Cancelling:
 			t.move(v.Seq, cancelled, 0)
@@ -105,9 +106,7 @@ func (t *session) judge(verdicts []Verdict) error {
 		rows = append(rows, row{[]int64{v.Seq, due, int64(t.slot(v.Seq).route)}, encodeRow(reasonFormat, &v.Reason)})
 	}
 	t.insert("gateway_verdicts (seq, due, route, reason)", rows, "ON CONFLICT (seq) DO UPDATE SET due = excluded.due, reason = excluded.reason")
-	if len(denied) > 0 {
-		t.hold(denied...) // Their next notes say that they are withheld.
-	}
+	t.askForNotes(denied)
 	t.announce(0, ends)
 	return nil
 }

@@ -1,6 +1,7 @@
 package treasury_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"testing"
@@ -19,6 +20,7 @@ import (
 // orphan has a deposit delivered, dropped by a reorg and let stand by a repair. The gateway in the folder has seen it reach some status.
 func orphan(t *testing.T, l *gatewaytest.Ledgers, folder string, status payments.Status, reason string) []store.Submission {
 	p, dropped := l.StartPayer(t, folder, dollar), some("dropped", 1, store.Deposits, shop, dollar)
+	dropped[0].Request.LedgerReference = "INV-1"
 	payOne(p, "first", store.Deposits)
 	p.Accept(dropped...)
 	block := p.Await(status, reason, dropped...).Source.Block
@@ -41,6 +43,14 @@ func recovered(t *testing.T, l *gatewaytest.Ledgers, queued ...store.Submission)
 	return l.StartPayer(t, folder, dollar)
 }
 
+func expectKeptOut(t *testing.T, p *gatewaytest.Payer, rival store.Submission) {
+	t.Helper()
+	rival.Key = "another key"
+	if err := must.Get(p.Store.Accept(t.Context(), []store.Submission{rival}))[0].Err; !errors.Is(err, store.ErrReferenceInUse) {
+		t.Fatalf("another key with its reference gets %v", err)
+	}
+}
+
 func TestWhatARepairLetStandIsNotPaidAgainAfterALoss(t *testing.T) {
 	for name, c := range map[string]struct {
 		seen, end            payments.Progress
@@ -59,12 +69,15 @@ func TestWhatARepairLetStandIsNotPaidAgainAfterALoss(t *testing.T) {
 				p := l.StartPayer(t, folder, dollar)
 				payOne(p, "later", store.Deposits)
 				time.Sleep(time.Minute)
+				must.NoError(t, p.Store.Prune(t.Context(), time.Second))
+				expectKeptOut(t, p, dropped[0])
 				p.Kill()
 				if c.isQueuedInTheOldCopy {
 					p = recovered(t, l, dropped...)
 				} else {
 					p = recovered(t, l)
 				}
+				expectKeptOut(t, p, dropped[0])
 				p.Accept(dropped...)
 				p.Await(c.end.Status, c.end.Reason.Code, dropped...)
 				p.ExpectHolds(shop, 0, 3*dollar)
