@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -33,13 +34,22 @@ type lostPayment struct {
 
 // Check returns ErrMayHaveArrived, with what would settle it, if a payment is like a lost one. A zero sender is like any.
 func (l Lost) Check(from, to common.Address, amount protocol.Amount) error {
+	var txs []string
 	for _, o := range l.byPayment[lostPayment{to, amount}] {
 		if from == (common.Address{}) || o.From == (common.Address{}) || o.From == from {
-			return fmt.Errorf("%w: transaction %s carried out a transfer of %s to %s, which the source does not have, as after a deep reorg. "+
-				"If that was this payment, cancel its reference. Otherwise %s", ErrMayHaveArrived, o.Tx, amount, to, adviceAfter(l.repaired))
+			txs = append(txs, o.Tx.Hex())
 		}
 	}
-	return nil
+	const mostNamed = 10
+	switch len(txs) {
+	case 0:
+		return nil
+	case 1:
+		return fmt.Errorf("%w: transaction %s carried out a transfer of %s to %s, which the source does not have, as after a deep reorg. "+
+			"If that was this payment, cancel its reference. Otherwise %s", ErrMayHaveArrived, txs[0], amount, to, adviceAfter(l.repaired))
+	}
+	return fmt.Errorf("%w: %d such transfers were carried out that the source does not have, as after a deep reorg. If any was this payment, cancel its reference. "+
+		"Otherwise %s. The last are in the transactions %s", ErrMayHaveArrived, len(txs), adviceAfter(l.repaired), strings.Join(txs[max(0, len(txs)-mostNamed):], ", "))
 }
 
 func adviceAfter(repair time.Time) string {

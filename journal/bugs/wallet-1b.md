@@ -22,6 +22,6 @@ It is the same if B knows of A, but A has the row by a run that B has no record 
 
 **Not tried.** A gateway could be told that a payment is a payroll's row, and search all senders' transfers for it before each batch. That would narrow the time for a queued row to that of a mempool, and needs a new field in its API.
 
-**Cost.** While it has pending rows, a run reads the last few blocks' transfers in each round. A stranger who makes a row's very payment stops the run. A stopped run that took a failed row from a gateway needs the file run through that gateway once more. Results have one more column.
+**Cost.** While it has pending rows, a run reads the last few blocks' transfers in each round. A stranger who makes a row's very payment stops the run. A stopped run that took a failed row from a gateway, and has not sent it, needs the file run through that gateway once more. Results have one more column.
 
 **Until then.** Give a payroll a column `payer`, or keep its latest results with it.

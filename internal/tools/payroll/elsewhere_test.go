@@ -120,6 +120,15 @@ func TestARunWithdrawsWhatWaitsInItsGatewayOnceAnotherPayerShows(t *testing.T) {
 			o.t.Errorf("the run gives %v", err)
 		}
 		o.expectSent(2)
+
+		if row := run.Rows[0]; row.Result != Pending || !strings.Contains(row.Detail, "another account") {
+			o.t.Errorf("the row is %s: %s", row.Result, row.Detail)
+		}
+		o.NewPayments = true
+		o.refuses("ANA,5,renamed\n", "shows another payer")
+		o.Earlier = []common.Address{clerk.Address()}
+		o.pay(rows)
+		o.expectSent(2)
 	})
 }
 
@@ -143,5 +152,35 @@ func TestAnEarlierPayerThatSendsDuringTheQuestionIsNoticed(t *testing.T) {
 		asked := must.Get(o.plan("ANA,5,a\n"))
 		o.elsewhere(first, func() { o.abandon("ANA,5,a\n") })
 		expectRefusal(o.t, asked.begin(o.ctx), "it has a transaction that waits for a block")
+	})
+}
+
+func TestARowThatWasTakenFromAGatewayAndSentIsItsNewPayersToFinish(t *testing.T) {
+	inOffice(t, func(o *office) {
+		const row = "ANA,5,a\n"
+		o.approve()
+		o.useGateway(1_000)
+		o.failInGateway(row)
+		o.takeOver(clerk)
+		reorg := o.fork()
+		o.sendUntil(row, func(row *Row) bool { return row.Result == Sent })
+		reorg()
+		o.pay(row)
+		o.expectSent(1)
+	})
+}
+
+func TestAnotherPayerTakesTheMonthsAfterAGatewaysLast(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.useGateway(1_000)
+		o.pay("ANA,5,January\n")
+		o.takeOver(clerk)
+		o.EarlierPayerStopped = false
+		o.refuses("ANA,6,February\n", "--earlier-payer-stopped")
+		o.EarlierPayerStopped = true
+		must.NoError(o.t, must.Get(o.plan("ANA,6,February\n")).begin(o.ctx)) // The run is killed before it sends.
+		o.pay("ANA,6,February\n")
+		o.pay("ANA,7,March\n")
+		o.expectSent(3)
 	})
 }

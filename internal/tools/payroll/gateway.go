@@ -184,18 +184,16 @@ func (g *gateway) follow(ctx context.Context, direction protocol.Direction, rows
 const cancelsAtOnce = 128
 
 func (g *gateway) withdraw(ctx context.Context, rows []*Row) error {
-	var mu sync.Mutex
 	isOwn := func(row *Row) bool { return row.request == "" && paymentIn(row.Detail) != "" }
 	err := forEach(ctx, those(rows, isOwn), cancelsAtOnce, func(ctx context.Context, row *Row) error {
 		ctx, cancel := context.WithTimeout(ctx, time.Minute)
 		defer cancel()
 		payment, err := g.client.Cancel(ctx, paymentIn(row.Detail))
-		mu.Lock()
-		defer mu.Unlock()
 		if refusal, is := errors.AsType[*payments.Error](err); is && refusal.Code == payments.NotCancellable {
 			return nil
 		} else if err == nil {
-			g.note(row, &payment)
+			// SECURITY: it has not failed, since the other account may have paid it.
+			row.setAside("the gateway's " + payment.ID + " is withdrawn, because another account is paying this file; run it again with --earlier-payer")
 		}
 		return err
 	})

@@ -26,6 +26,8 @@ type history struct {
 	removed []*Row
 	// departed has the lines of the file's own results that record a departure, and that no row of the file carries on.
 	departed []*Row
+	// hasRun has the accounts of which the file's own results have a row, past or present.
+	hasRun map[common.Address]bool
 	// latest is the time of the newest line that has one.
 	latest time.Time
 }
@@ -108,6 +110,11 @@ type goneRow struct{ reference, path string }
 // of returns a payer's record, which is empty if it is unknown.
 func (h *history) of(payer Payer) *record { return cmp.Or(h.payers[payer], &record{}) }
 
+// hasSent reports whether a payer's runs have sent a row, or were about to.
+func (h *history) hasSent(payer Payer, row *Row) bool {
+	return h.of(payer).rows[row].hasLeft || row.left.payer == payer && row.left.isKnown()
+}
+
 func (h *history) note(payer Payer, source string) *record {
 	if h.payers[payer] == nil {
 		h.payers[payer] = &record{rows: map[*Row]trace{}, reliefs: map[*Row]relief{}}
@@ -126,7 +133,7 @@ func (h *history) addSenders(senders map[Payer]string) {
 // readHistory reads the results files in the archive and in the payroll's folder, and reminds the rows of their departures.
 func (r *Run) readHistory() (*history, error) {
 	reader := historyReader{
-		history: &history{payers: map[Payer]*record{}, spellings: spellings{}, payments: map[payment]*goneRow{}},
+		history: &history{payers: map[Payer]*record{}, spellings: spellings{}, payments: map[payment]*goneRow{}, hasRun: map[common.Address]bool{}},
 		payer:   r.Payer, earlier: r.earlier, byReference: make(map[string]*Row, len(r.Rows)), isDue: map[common.Address]bool{},
 	}
 	for _, row := range r.Rows {
@@ -184,6 +191,9 @@ func (h historyReader) add(from origin) error {
 				h.spellings.add(old.Recipient, was)
 			}
 		}
+		if isOwn && old.Reference != "" {
+			h.hasRun[old.Address] = true
+		}
 		if old.Result == earlierPayment {
 			return
 		}
@@ -191,7 +201,7 @@ func (h historyReader) add(from origin) error {
 			h.latest = later(h.latest, later(old.written, from.openAt(&old)))
 		}
 		switch {
-		case old.Reference == "":
+		case old.Reference == "" && old.Result != otherPayer:
 			named = append(named, old.Payer)
 		case isSame && old.Payer == h.payer:
 			allowed[row] = takeover{old.written, old.takenFrom}

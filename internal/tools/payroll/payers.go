@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -82,10 +83,13 @@ func (r *Run) watchPayers(ctx context.Context, unpaid []*Row) error {
 		return err
 	}
 	r.watched = r.AsOf
-	if err := r.checkPayers(seen); err != nil {
-		return errors.Join(err, r.Route.withdraw(ctx, unpaid))
+	refusal := r.checkPayers(seen)
+	if refusal == nil {
+		return nil
 	}
-	return nil
+	r.others = slices.DeleteFunc(slices.Collect(maps.Keys(seen.payers)), func(p Payer) bool { return p == r.Payer || slices.Contains(r.earlier, p) })
+	r.trySave()
+	return errors.Join(refusal, r.Route.withdraw(ctx, unpaid))
 }
 
 // checkOlderPayers looks beyond the recent transfers.

@@ -55,6 +55,7 @@ type Run struct {
 	AsOf transfer.AsOf
 
 	earlier []Payer
+	others  []Payer // those that it has stopped for
 	signs   map[Payer]signsOfLife
 	// written is the latest time in any results that the run has read or written. Its next are later, even if the clock has gone back.
 	written time.Time

@@ -30,6 +30,9 @@ const removed Result = "removed"
 // earlierPayment marks a line that only keeps a row's departure on record. Its amount is in its detail, so that it adds to no sum.
 const earlierPayment Result = "earlier_payment"
 
+// otherPayer marks a line that names an account at whose payment a run stopped. Unlike an earlier payer, it has given up no row.
+const otherPayer Result = "other_payer"
+
 const amountDetail = "it was for "
 
 // ResultsPath names a payroll's results file. It is the same for payroll.csv and payroll.txt.
@@ -85,6 +88,9 @@ func (r *Run) results() []byte {
 			detail = "the gateway pays from it"
 		}
 		lines.add(departure{}, "", "", "", "", "", "earlier_payer", payer.Address.Hex(), string(payer.Direction), "", "", detail, "")
+	}
+	for _, payer := range r.others {
+		lines.add(departure{}, "", "", "", "", "", string(otherPayer), payer.Address.Hex(), string(payer.Direction), "", "", "", "")
 	}
 	lines.addDepartures(r.departed)
 	return lines.bytes()

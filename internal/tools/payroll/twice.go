@@ -40,7 +40,7 @@ func (r *Run) doubts(ctx context.Context, h *history, unpaid []*Row) (Problems, 
 		if !theirs.isActive && payer.opposite() != r.Payer && h.of(payer.opposite()).isActive { // The account paid in the other direction.
 			continue
 		}
-		more, err := r.stillOpenTo(ctx, payer, theirs, unpaid)
+		more, err := r.stillOpenTo(ctx, h, payer, unpaid)
 		if err != nil {
 			return nil, err
 		}
@@ -73,10 +73,14 @@ func (r *Run) renamed(h *history, unpaid []*Row) (problems Problems) {
 // stillOpenTo finds the unpaid rows that an earlier payer may have in a mempool or a gateway's queue, where they never expire.
 // Those are the rows that it has taken, or all if there is no record of that, unless it has cancelled them for good.
 // SECURITY: the user's word that it has stopped does not count against a transaction that is pending or on record, or for a queue that nobody has seen.
-func (r *Run) stillOpenTo(ctx context.Context, payer Payer, theirs *record, unpaid []*Row) (problems Problems, _ error) {
-	signs := r.signs[payer]
+func (r *Run) stillOpenTo(ctx context.Context, h *history, payer Payer, unpaid []*Row) (problems Problems, _ error) {
+	theirs, signs := h.of(payer), r.signs[payer]
 	signs.isGateway = signs.isGateway || theirs.isGateway
 	r.signs[payer] = signs
+	// The file's results show a gateway's runs, such as last month's, and none of them had the row.
+	isAfterItsTime := func(row *Row) bool {
+		return signs.isGateway && h.hasRun[payer.Address] && len(theirs.rows) == 0 && !theirs.reliefs[row].isOnWord && payer.opposite() != r.Payer
+	}
 	var doubted []*Row
 	for _, row := range unpaid {
 		known, isTaken := theirs.rows[row]
@@ -85,10 +89,11 @@ func (r *Run) stillOpenTo(ctx context.Context, payer Payer, theirs *record, unpa
 			continue
 		}
 		// It may have taken a row back on another machine, whose results this one lacks. No node shows that of a gateway.
-		if signs.hasPending || !isRelieved || isOnWord && signs.isGateway {
+		// Refusing a row that the present payer has sent would stop nothing.
+		if signs.hasPending || !isRelieved || isOnWord && signs.isGateway && !h.hasSent(r.Payer, row) {
 			doubted = append(doubted, row)
 		}
-		if (isOnWord || !isRelieved) && (!known.isCancelled || !known.hasFailed()) {
+		if (isOnWord || !isRelieved) && (!known.isCancelled || !known.hasFailed()) && !isAfterItsTime(row) {
 			row.takenFrom = strings.TrimSpace(row.takenFrom + " " + payer.String())
 		}
 	}
@@ -100,10 +105,10 @@ func (r *Run) stillOpenTo(ctx context.Context, payer Payer, theirs *record, unpa
 	case signs.isGateway:
 		advice = " from its gateway's queue; cancel it in that gateway and run the file through it once more, which records that, " +
 			"or cancel it on the ledger with that account's key"
-		doubted = those(doubted, func(row *Row) bool { return !theirs.rows[row].hasFailed() })
+		doubted = those(doubted, func(row *Row) bool { return !theirs.rows[row].hasFailed() && !isAfterItsTime(row) })
 	default:
 		advice = ", since it has sent it, or was about to, and a node may keep that transaction; have that account pay it or cancel its reference"
-		doubted = those(doubted, func(row *Row) bool { return theirs.rows[row].hasLeft || row.left.payer == payer && row.left.isKnown() })
+		doubted = those(doubted, func(row *Row) bool { return h.hasSent(payer, row) })
 	}
 	open, err := r.openTo(ctx, payer, doubted)
 	for _, row := range open {

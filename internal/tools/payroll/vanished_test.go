@@ -131,6 +131,8 @@ func TestARowLikeALostOneIsPaidIfItIsNewerThanTheRepair(t *testing.T) {
 		o.payAndLose("ANA,5,June\n")
 		o.forget()
 		o.refuses("ANA,5,June\n", "--new-since") // The word says nothing of a later incident.
+		o.NewSince = time.Time{}
+		o.refuses("ANA,5,June\n", "2 such transfers")
 	})
 }
 

@@ -7,6 +7,8 @@ import { checkCurrent, refuseWith } from '../reading/head.ts'
 import { keyOf, rewoundSince, timeOf, type View } from '../reading/rewound.ts'
 import type { Subject } from './paid.ts'
 
+const mostNamed = 10
+
 /** Refuses orders that may have been paid before a repair. It reads nothing on a bridge that has had none. */
 export async function admitAfterRepairs({ from, orders }: Subject, source: View, destination?: View): Promise<void> {
   if (destination && source.status.epoch > destination.status.epoch) checkCurrent(destination.head, 'What a repair has found')
@@ -27,9 +29,10 @@ export async function admitAfterRepairs({ from, orders }: Subject, source: View,
       throw new CannotTellError(`It is not known what arrived before the bridge's repair. ${describe(error)} ${advice}`)
     })
     const alike = repairs.flatMap((rewound) => rewound.get(keyOf(to, toUnits(amount))) ?? [])
-    const earlier = alike.find(({ sender }) => sender === zeroAddress || isAddressEqual(sender, from))
-    if (earlier) {
-      const reason = `Transaction ${earlier.tx} carried out a transfer of ${amount} to ${to}, whose reference a deep reorg may have erased.`
+    const txs = alike.filter(({ sender }) => sender === zeroAddress || isAddressEqual(sender, from)).map(({ tx }) => tx)
+    if (txs.length > 0) {
+      const [named, what] = [txs.slice(0, mostNamed).join(', '), txs.length > 1 ? `${txs.length} transfers` : 'a transfer']
+      const reason = `The bridge carried out ${what} of ${amount} to ${to}, whose reference a deep reorg may have erased. See ${named}.`
       refuseWith(view.head, new MayHaveArrivedError(reason, after))
     }
   }
