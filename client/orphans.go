@@ -95,6 +95,30 @@ func (c *Client) Orphans(ctx context.Context, source protocol.Side, sender commo
 	})
 }
 
+// OrphansSince returns the orphans of the repairs since a time. It looks for a repair that is due only while an end is paused.
+func (c *Client) OrphansSince(ctx context.Context, source protocol.Side, since time.Time) ([]Orphan, error) {
+	return read(ctx, c, func(both views) (found []Orphan, _ error) {
+		s, err := c.takeSnapshot(ctx, source.Outbound(), both)
+		if err == nil && (s.inbox.Paused || s.outbox.Paused) {
+			err = cmp.Or(both.behind(), s.checkRepaired(ctx))
+		}
+		if err != nil {
+			return nil, err
+		}
+		repairs, err := s.repairsFrom(ctx, since)
+		for lane := 0; lane < protocol.Lanes && len(repairs) > 0 && err == nil; lane++ {
+			var left []rewound
+			left, err = s.orphansOf(ctx, repairs, lane)
+			for _, e := range left {
+				if e.Kind != protocol.Refund {
+					found = append(found, Orphan{From: e.Sender, To: e.Recipient, Amount: e.Amount, Outcome: e.Outcome, Tx: e.Tx, Number: e.number})
+				}
+			}
+		}
+		return found, err
+	})
+}
+
 // isWellBefore reports whether a block of the destination is older than one of the source, by more than their clocks can differ.
 func (s *snapshot) isWellBefore(ctx context.Context, delivery, sent uint64) (bool, error) {
 	const slack = 120 // seconds

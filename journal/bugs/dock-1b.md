@@ -12,4 +12,4 @@ So requests multiply only while they hang, and a hook that is back soon gets a f
 
 **Test.** Its case with hidden timeouts fails without the fix. It replaces the expected failure, with the same hook, and allows the backlog 60 s in place of 120 s.
 
-**Cost.** Payments that fail at once are asked about two at a time, and not 16. After 700 requests have hung with no payment answered, the rest go two at a time until one is.
+**Cost.** Payments that fail at once are asked about two at a time, and those that failed alone six at a time, in place of 16. After 700 requests have hung with no payment answered, the rest go two at a time until one is.

@@ -8,7 +8,7 @@ Test: go test ./internal/services/gateway/dispatch -run TestAPaymentAmidHundreds
 **Cause.** The payments of a failed request were asked about in rounds of 16, and each round waited for its slowest answer. Other deferred payments shared those rounds.
 
 **Fix.** They are asked about beside the rounds, at up to 200 a second while the earlier ones hang ([dock-1b](dock-1b.md) has the pace). An answer puts its payment back in the queue.
-Only a payment that has failed alone waits for one of 16 places. The rationing of pages is gone.
+Only a payment that has failed alone waits for one of six places. The rationing of pages is gone.
 
 **What cannot be fixed.** Until a shared request has had its 5 s, it cannot be told from a slow one, and a queue goes in order. So its first timeout still delays the queue.
 

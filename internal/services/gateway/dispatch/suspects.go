@@ -19,6 +19,8 @@ const (
 	startsPerSecond = 200
 	// After so many requests have hung with no payment answered, the hook is more likely swamped than they are bad, and none starts more askers.
 	mostHung = 700
+	// mostRetries is how many requests may be open for payments that have failed alone. A small hook that comes back must have room for others.
+	mostRetries = 6
 	// mostInHand bounds the suspects of each kind that wait in memory. The others are offered again when they are due.
 	mostInHand = 4_000
 	// leastPatience is how long any request may take before it counts as hanging.
@@ -62,7 +64,7 @@ type answer struct {
 func newSuspects(ask Screener, tasks *sync.WaitGroup) *suspects {
 	return &suspects{
 		ask: ask, tasks: tasks, pace: rate.NewLimiter(startsPerSecond, startsPerSecond),
-		untried: line{least: 2, most: startsPerSecond * int(hookTimeout/time.Second)}, bad: line{least: 1, most: hookConnections},
+		untried: line{least: 2, most: startsPerSecond * int(hookTimeout/time.Second)}, bad: line{least: 1, most: mostRetries},
 		isInHand: map[int64]bool{}, failedAloneAt: map[int64]time.Time{},
 	}
 }

@@ -187,3 +187,21 @@ func TestAKeyThatShowedAnOlderTransferShowsItAgainAfterALoss(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOrderThatShowedItsTwinsTransferKeepsIt(t *testing.T) {
+	for name, isTwinFirst := range map[string]bool{"sent again first": false, "sent again last": true} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w world) {
+				shown, twin := w.signedTwice()
+				c, _ := w.Connect()
+				defer c.Close()
+				must.Get(c.Submit(w.Context(), gatewaytest.Treasury, *twin[0].Request.Order))
+				p := w.StartSponsor(w.T, w.loseAndRecover(shown), nil)
+				if isTwinFirst {
+					pay(p, twin)
+				}
+				pay(p, shown)
+			})
+		})
+	}
+}

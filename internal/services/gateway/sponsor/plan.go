@@ -46,16 +46,19 @@ func (c *Carrier) Plan(ctx context.Context, _ store.Route, queued []store.Paymen
 		}
 		plan.Batches = append(plan.Batches, store.Batch{Route: c.route, After: height, Members: members})
 	}
-	var paid []store.Payment
+	var paid, expired []store.Payment
+	var ends []store.Verdict
 	var paidOffers []*client.Offer
 	for i, o := range offers {
-		if o.Err != nil {
+		if errors.Is(o.Err, client.ErrTimeUp) && o.Wait == 0 {
+			expired, ends = append(expired, queued[i]), append(ends, verdictOn(&queued[i], o))
+		} else if o.Err != nil {
 			plan.Verdicts = append(plan.Verdicts, verdictOn(&queued[i], o))
 		} else if o.IsPaid() {
 			paid, paidOffers = append(paid, queued[i]), append(paidOffers, o)
 		}
 	}
-	err = c.adopt(ctx, &plan, paid, paidOffers)
+	err = errors.Join(c.endExpired(ctx, &plan, expired, ends), c.adopt(ctx, &plan, paid, paidOffers))
 	return plan, err
 }
 
@@ -76,6 +79,10 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 	if err != nil {
 		return err
 	}
+	owners, err := c.store.NotedOwners(ctx, paid)
+	if err != nil {
+		return err
+	}
 	awaiting, err := c.awaitingLost(ctx, paid, offers)
 	if err != nil {
 		return err
@@ -87,10 +94,10 @@ func (c *Carrier) adopt(ctx context.Context, plan *dispatch.Plan, paid []store.P
 		if i := slices.IndexFunc(members, func(other store.Member) bool { return other.Sender == m.Sender && other.Ref == m.Ref }); i >= 0 {
 			supplanted[p.Seq] = adopted[i]
 		}
-		if by, isSupplanted := supplanted[p.Seq]; isSupplanted { // "Cancelled" would hide that its recipient has the money.
+		if by, isSupplanted := supplanted[p.Seq]; isSupplanted && !owners[p.Seq] { // "Cancelled" would hide that its recipient has the money.
 			reason := payments.Reason{Code: string(client.ReferenceUsed), Message: fmt.Sprintf("Its reference has made this transfer for another order, %v.", by.ShownID())}
 			plan.Verdicts = append(plan.Verdicts, store.Verdict{Seq: p.Seq, Reason: reason})
-		} else if awaiting[p.Seq] {
+		} else if awaiting[p.Seq] && !owners[p.Seq] {
 			reason := forLostOrder
 			if store.IsWithheld(p.Deferral) {
 				reason.Code = p.Deferral.Code

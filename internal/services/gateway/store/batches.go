@@ -38,8 +38,8 @@ func (term *Term) Seal(ctx context.Context, batches []Batch, verdicts []Verdict)
 				t.enter(&sealed[i], time.Now().UnixMicro())
 			} else if sealed[i].hasFoundOrders() && t.state.RecoveredAt != 0 {
 				t.enter(&sealed[i], undated)
-			} else if sealed[i].Route < SponsoredDeposits {
-				t.askForNotes(sealed[i].seqs()) // No ledger has their tags.
+			} else {
+				t.askForNotes(sealed[i].seqs()) // No ledger shows that the transfers are theirs.
 			}
 		}
 		return t.judge(verdicts)

@@ -62,6 +62,19 @@ func (all lostTexts) check(c *candidate) error {
 	return nil
 }
 
+// NotedOwners reports, by Seq, which of some orders had been given the transfers of their references before the database lost that.
+func (s *Store) NotedOwners(ctx context.Context, orders []Payment) (map[int64]bool, error) {
+	return reading(ctx, s, func(t *session) (map[int64]bool, error) {
+		notes, err := notesOf(t, orders...)
+		owners := map[int64]bool{}
+		for _, p := range orders {
+			n, isNoted := notes.of(p)
+			owners[p.Seq] = isNoted && n.isOf(p) && n.fate(p) == wasFoundPaid
+		}
+		return owners, err
+	})
+}
+
 // Proofs returns nil unless a lost payment may still come back for the transfer of one of some orders. It then gives, by Seq, the signed
 // orders whose transfer each may take: its own, and those of its rivals that have ended without it.
 func (s *Store) Proofs(ctx context.Context, orders []Payment) (map[int64][]client.Authorization, error) {

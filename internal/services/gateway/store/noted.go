@@ -88,7 +88,9 @@ func (all notesByID) recall(c *candidate) bool {
 		}
 	case n.isOf(c.Payment):
 		c.takeAsRetry(n.hasOwnID())
-		c.was = n.fate(c.Payment)
+		if c.was = n.fate(c.Payment); c.was == wasFoundPaid { // The ledger shows that again.
+			c.was = wasAccepted
+		}
 	default:
 		c.Refusal = fmt.Errorf("%w, which the database has lost", ErrConflict)
 	}

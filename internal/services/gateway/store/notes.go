@@ -29,6 +29,7 @@ const (
 	wasCancelled
 	wasFailed
 	wasSupplanted // It failed because its reference is used.
+	wasFoundPaid  // It is an order that shows the transfer of its reference, which somebody else may have made in another way.
 	wasSucceededOrphan
 	wasRefundedOrphan
 	wasPaidOrphan
@@ -114,7 +115,7 @@ func (t *session) takeNotes(batch int64) (notes []byte, err error) {
 	if seqs = slices.Concat(seqs, orders); err != nil || len(seqs) == 0 {
 		return nil, err
 	}
-	return t.notesFor(seqs)
+	return t.notesFor(seqs, len(seqs)-len(orders))
 }
 
 // ShutOut takes in that a batch will never run, and asks for new notes in place of any that it has. It may be repeated.
@@ -152,24 +153,32 @@ func (s *Store) UnnotedEnds(ctx context.Context, after int64) (notes []byte, las
 		seqs, err := column[int64](t, "SELECT seq FROM gateway_unwitnessed WHERE batch = 0 AND seq > $1 ORDER BY seq LIMIT $2", after, mostNotes)
 		if err == nil && len(seqs) > 0 {
 			last = seqs[len(seqs)-1]
-			notes, err = t.notesFor(seqs)
+			notes, err = t.notesFor(seqs, len(seqs))
 		}
 		return err
 	})
 	return notes, last, err
 }
 
-func (t *session) notesFor(seqs []int64) (notes []byte, _ error) {
+// notesFor is told how many of the first payments have asked for another note. An order in a batch asks only if it was found paid.
+func (t *session) notesFor(seqs []int64, asking int) (notes []byte, _ error) {
 	stored, err := t.payments(seqs)
 	if err != nil {
 		return nil, err
 	}
 	fates, err := t.fates(stored)
+	if err != nil {
+		return nil, err
+	}
 	for i := range stored {
-		one := noteOf(stored[i], fates[stored[i].Seq])
+		was, at := fates[seqs[i]], t.slot(seqs[i])
+		if was == wasAccepted && i < asking && at.route >= SponsoredDeposits && at.batch != 0 {
+			was = wasFoundPaid
+		}
+		one := noteOf(stored[i], was)
 		notes = append(notes, one[:]...)
 	}
-	return notes, err
+	return notes, nil
 }
 
 // takeUnnoted returns up to some number of orders and old ends, of a bounded number of payments.

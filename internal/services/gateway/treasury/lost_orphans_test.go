@@ -7,12 +7,15 @@ import (
 	"testing"
 	"time"
 
+	"trestle.example/trestle/client"
 	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/testrig/knownbug"
+	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -97,5 +100,34 @@ func TestWhatARepairLetStandIsNotPaidAgainThoughNoGatewaySawThat(t *testing.T) {
 			found = fmt.Errorf("two payments have paid %s", holds)
 		}
 		knownbug.Expect(t, "porter-4b", "have paid 3", found)
+	})
+}
+
+func TestAQueuedOrderThatAnotherRelayedDoesNotFailAfterARepair(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		nodes, _ := l.Connect()
+		defer nodes.Close()
+		folder, orders := t.TempDir(), make([]store.Submission, 2)
+		for i := range orders {
+			signed := must.Get(nodes.Authorize(t.Context(), gatewaytest.Treasury, client.Burn(shop, protocol.Amount(i+1)*dollar, fmt.Sprint(i)), time.Minute))
+			orders[i].Payment = store.Payment{Key: fmt.Sprint(i), Route: store.SponsoredBurns, Request: payments.Request{Order: &signed}}
+		}
+		db := l.OpenStore(t, folder)
+		must.Get(db.Accept(t.Context(), orders))
+		db.Close()
+		var block uint64
+		l.With(func(w *audittest.World) { block = w.Brindle.Tip().Number + 1 })
+		must.Get(nodes.Submit(t.Context(), gatewaytest.Treasury, *orders[0].Request.Order))
+		time.Sleep(40 * time.Second)
+		dropFrom(l, protocol.Brindle, block)
+		govern(l, func(w *audittest.World) { w.OnBoth(bridge.Endpoint.PackPause()) })
+		p := l.StartSponsor(t, folder, nil)
+		time.Sleep(2 * time.Minute) // They expire in the pause.
+		p.Kill()
+		govern(l, repairAndResume)
+		p = l.StartSponsor(t, folder, nil)
+		p.Await(payments.Voided, "void_unknown", orders[0])
+		p.Await(payments.Failed, store.OrderExpired, orders[1])
+		p.ExpectHolds(shop, dollar, 0)
 	})
 }

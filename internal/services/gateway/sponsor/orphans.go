@@ -1,0 +1,57 @@
+package sponsor
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/services/gateway/dispatch"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/protocol"
+)
+
+// doubtFor is how long an expired order is deferred while the ledgers cannot tell whether it was delivered.
+const doubtFor = 5 * time.Second
+
+var likeAnOrphan = payments.Progress{Status: payments.Voided, Reason: payments.Reason{
+	Code:    "void_unknown",
+	Message: "A repair has let stand a transfer like this one, which somebody else may have submitted from this order. Ask the recipient before you pay again.",
+}}
+
+// endExpired adds the ends of some orders that ran out of time with their references unused, whose verdicts are in the same order.
+//
+// SECURITY: anyone may have submitted one. If it was delivered and a reorg then dropped it, its reference is unused again.
+func (c *Carrier) endExpired(ctx context.Context, plan *dispatch.Plan, expired []store.Payment, verdicts []store.Verdict) error {
+	if len(expired) == 0 {
+		return nil
+	}
+	oldest := slices.MinFunc(expired, func(a, b store.Payment) int { return a.Created.Compare(b.Created) })
+	orphans, err := c.client.OrphansSince(ctx, c.route.Source(), oldest.Created)
+	if err != nil && !errors.Is(err, client.ErrUnrepaired) {
+		c.warnings.Do(func() { c.log.Warn("cannot tell whether expired orders were delivered; will retry", "error", err) })
+	}
+	var doubted []store.Member
+	for i, v := range verdicts {
+		m := memberOf(&expired[i])
+		if m.Progress = likeAnOrphan; slices.ContainsFunc(orphans, func(o client.Orphan) bool { return c.mayBe(o, m) }) {
+			doubted = append(doubted, m)
+			continue
+		}
+		if err != nil {
+			v.Until = time.Now().Add(doubtFor)
+		}
+		plan.Verdicts = append(plan.Verdicts, v)
+	}
+	if len(doubted) > 0 {
+		plan.Batches = append(plan.Batches, store.Batch{Route: c.route, IsCarried: true, Members: doubted})
+	}
+	return ctx.Err()
+}
+
+func (c *Carrier) mayBe(o client.Orphan, m store.Member) bool {
+	isSenders := o.From == m.Sender || c.route == store.SponsoredBurns // A burn's entry names no sender.
+	return isSenders && o.To == m.Recipient && o.Amount == m.Amount && (o.Outcome == protocol.Credited || o.Outcome == protocol.Parked)
+}

@@ -1,0 +1,14 @@
+Status: fixed
+Test: go test ./internal/services/gateway/treasury -run TestAQueuedOrderThatAnotherRelayedDoesNotFailAfterARepair
+
+# A queued order failed although it had been delivered before a repaired reorg
+
+**Found by** an independent test of repairs. Somebody else had submitted it while the gateway was down.
+
+**Cause.** Only an order in a batch was compared with a repair's orphans before it was given up.
+
+**Fix.** So is a queued one that has expired. If a repair since its acceptance has let a like transfer stand, it ends as `voided`, with `void_unknown`. In a pause it waits until no repair is due.
+
+**Test.** It fails without the fix.
+
+**Cost.** One more reading of both ledgers for each plan in which an order expires. An unpaid order that equals somebody else's orphan is `void_unknown` too.
