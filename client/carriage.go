@@ -186,6 +186,8 @@ func (c *carriage) look(ctx context.Context, at *view) (isDone bool, _ error) {
 			o.order.refusal, o.retryAt = nil, time.Time{}
 		case !o.isUsed() && o.order.ValidBefore <= at.head.Time && (isDue || o.order.refusal == nil):
 			o.order.refusal, o.retryAt = ErrTimeUp, time.Time{}
+		case !o.isUsed() && o.IsWithheld && (isDue || o.order.refusal == nil):
+			o.order.refusal, o.retryAt = ErrWithheld, time.Time{}
 		case isDue && errors.Is(o.order.refusal, ErrFailingAuthorization):
 			o.retryAt = time.Time{}
 		case isDue:

@@ -37,7 +37,7 @@ func (c *Client) NewSponsor(payer Key, direction protocol.Direction) *Sponsor {
 // Offer is a signed order in the hands of a Sponsor.
 type Offer struct {
 	ID int64 // the caller's own
-	// IsWithheld keeps the order out of every batch. Judge then only finds out whether it has ended.
+	// IsWithheld keeps the order out of every batch. Judge and Carry then only find out whether it has ended.
 	IsWithheld bool
 	// Err is why Judge has put the order in no batch, unless it IsPaid.
 	Err error

@@ -73,6 +73,15 @@ contract BacklogTest is AtMinter {
         assertBacklog(isConsumed ? 3 : 2, vm.getBlockTimestamp() + 31 hours);
     }
 
+    /// @dev Expected to fail in the way that it asserts: the quorum signs a count that the Vault never reached.
+    function testExpectedFailureNoForgedBacklogRefundsLaterDeposits() public {
+        note(100);
+        setMintRoom(type(uint64).max);
+        pass(32 hours);
+        submit(minter, signed(inLane(0, unexpired(1, UNIT))));
+        vm.assertEq(minter.outbox(0).count, 1, "a new deposit is refunded");
+    }
+
     function testItNeedsAQuorumAndAMintThatIsShort() public {
         IDelivery.Attestation memory few = deliveryOf(minter, inLane(0, unexpired(1, UNIT)), 0x03).attestations[0];
         vm.expectRevert();

@@ -49,10 +49,11 @@ type follower struct {
 type followed struct {
 	number int64
 	findings
-	isStale   bool // It has changed since its last visit began.
-	isVisited bool
-	visitedAt time.Time
-	failure   error // of its last visit
+	isStale       bool // It has changed since its last visit began.
+	isVisited     bool
+	isJustCarried bool // since its last visit began, which may have read it as uncarried
+	visitedAt     time.Time
+	failure       error // of its last visit
 }
 
 // findings are what a visit leaves behind.
@@ -61,6 +62,8 @@ type findings struct {
 	isInFlight bool
 	// hasUnwatched means that a member was passed over. Its watch does not show when a retry pays it.
 	hasUnwatched bool
+	// lacksOrder means that a customer's order in it is in no block. If the batch counts as carried, a reorg has dropped it: isDropped.
+	lacksOrder, isDropped bool
 	// final has the final blocks with which its stored progress is known to agree.
 	final [len(protocol.Sides)]uint64
 }
@@ -107,10 +110,12 @@ func (f *follower) find(number int64) *followed {
 	return nil
 }
 
-func (f *follower) markStale(b *followed) {
+// noteCarried has a batch visited again if members have left it, or if it may have an order that nothing carries any longer.
+func (f *follower) noteCarried(b *followed, hasLeavers bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	b.isStale = true
+	b.isStale = b.isStale || hasLeavers || b.lacksOrder
+	b.isJustCarried = true
 }
 
 // run visits batches until ctx ends.
@@ -166,12 +171,15 @@ func (f *follower) begin(ctx context.Context, b *followed, why errand, again ser
 		last = nil
 	}
 	f.visiting[why]++
-	b.isVisited, b.isStale = true, false
+	b.isVisited, b.isStale, b.isJustCarried = true, false, false
 	f.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+		step, cancel := context.WithTimeout(ctx, stepTimeout)
 		defer cancel()
 		final := f.tracker.Final()
-		found, err := f.visit(ctx, b.number, last)
+		found, err := f.visit(step, b.number, last)
+		if found.isDropped && f.carriers[f.route] != nil {
+			f.carryAgain(ctx, b.number)
+		}
 		found.final = final
 		f.conclude(b, why, found, err)
 		again.Poke()
@@ -189,6 +197,7 @@ func (f *follower) conclude(b *followed, why errand, found findings, err error) 
 	if found.watch == nil {
 		f.open = slices.DeleteFunc(f.open, func(other *followed) bool { return other == b })
 	}
+	b.isStale = b.isStale || b.isJustCarried && found.lacksOrder
 	if b.isInFlight {
 		f.flying--
 	}

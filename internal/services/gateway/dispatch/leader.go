@@ -140,9 +140,26 @@ func (l *leader) take(ctx context.Context, areInherited bool, batches ...store.B
 			b.final = l.tracker.Final() // Nothing has been signed for it.
 		}
 		l.followers[batch.Route].add(b)
-		if number := batch.Number; !batch.IsCarried {
-			l.carriers[batch.Route].Carry(ctx, batch, func(unpaid []int64) { l.note(carried{number, unpaid, l.term.Carried}) })
+		if !batch.IsCarried {
+			l.carry(ctx, batch)
 		}
+	}
+}
+
+func (l *leader) carry(ctx context.Context, batch store.Batch) {
+	number := batch.Number
+	l.carriers[batch.Route].Carry(ctx, batch, func(unpaid []int64) { l.note(carried{number, unpaid, l.term.Carried}) })
+}
+
+// carryAgain gives a batch of orders back to its carrier, which alone sends them, or finds that they have expired or were delivered.
+func (l *leader) carryAgain(ctx context.Context, number int64) {
+	writing, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	batch, err := l.term.Reopen(writing, number)
+	if err != nil { // It may have been stored all the same, and then the next leader carries it.
+		l.end(fmt.Errorf("open batch %d again: %w", number, err))
+	} else {
+		l.carry(ctx, batch)
 	}
 }
 
@@ -162,8 +179,8 @@ func (l *leader) storeCarried(ctx context.Context) error {
 			return fmt.Errorf("note that batch %d is sent: %w", c.number, err)
 		}
 		for _, f := range l.followers {
-			if b := f.find(c.number); b != nil && len(c.unpaid) > 0 {
-				f.markStale(b)
+			if b := f.find(c.number); b != nil {
+				f.noteCarried(b, len(c.unpaid) > 0)
 			}
 		}
 		l.mu.Lock()

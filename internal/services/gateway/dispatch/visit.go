@@ -67,7 +67,11 @@ func (l *leader) visit(ctx context.Context, number int64, last *client.Watch) (f
 	}
 	batch.Members = members
 	hasUnwatched := slices.ContainsFunc(tracked, func(t client.Tracked) bool { return t.IsUnlikely })
-	return findings{watch: watch, isInFlight: isInFlight(batch) && len(members) == size, hasUnwatched: hasUnwatched}, nil
+	lacksOrder := batch.Route >= store.SponsoredDeposits && slices.ContainsFunc(members, func(m store.Member) bool { return m.Progress.Status == payments.Sending })
+	return findings{
+		watch: watch, isInFlight: isInFlight(batch) && len(members) == size, hasUnwatched: hasUnwatched,
+		lacksOrder: lacksOrder, isDropped: lacksOrder && batch.IsCarried,
+	}, nil
 }
 
 // keepDebts stores what has been learned of the debts of some members.

@@ -38,11 +38,12 @@ func (c *Carrier) Plan(ctx context.Context, _ store.Route, queued []store.Paymen
 	} else if c.sponsor.IsStalled() {
 		plan.Waiting, batches = forSending, nil
 	}
-	c.planned = make(map[int64]*client.Offer, len(offers))
+	c.planned.Clear()
 	for _, batch := range batches {
 		members := make([]store.Member, len(batch))
 		for i, o := range batch {
-			members[i], c.planned[o.ID] = memberOf(bySeq[o.ID]), o
+			members[i] = memberOf(bySeq[o.ID])
+			c.planned.Store(o.ID, o)
 		}
 		plan.Batches = append(plan.Batches, store.Batch{Route: c.route, After: height, Members: members})
 	}

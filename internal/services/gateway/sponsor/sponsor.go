@@ -29,8 +29,8 @@ type Carrier struct {
 	warnings *rate.Sometimes
 	release  func(batch int64, unpaid []int64)
 
-	planned    map[int64]*client.Offer // by Seq, in the batches of the last plan
-	passedOver sync.Map                // a payments.Reason, by Seq
+	planned    sync.Map // a *client.Offer by Seq, in the batches of the last plan
+	passedOver sync.Map // a payments.Reason, by Seq
 }
 
 // New returns a Carrier for one term of the lease. The key pays for gas and fees.
@@ -60,8 +60,8 @@ func (c *Carrier) Carry(ctx context.Context, batch store.Batch, done func(unpaid
 	var offers []*client.Offer
 	var inherited []int64
 	for _, m := range batch.Members {
-		if o := c.planned[m.Seq]; o != nil {
-			offers = append(offers, o)
+		if o, isPlanned := c.planned.LoadAndDelete(m.Seq); isPlanned {
+			offers = append(offers, o.(*client.Offer))
 		} else if status := m.Progress.Status; status == payments.Sending || status == payments.Sent { // Only what is final is delivered.
 			inherited = append(inherited, m.Seq)
 		}
@@ -75,7 +75,9 @@ func (c *Carrier) Carry(ctx context.Context, batch store.Batch, done func(unpaid
 			continue
 		}
 		for _, p := range stored {
-			offers = append(offers, c.offer(p))
+			o := c.offer(p)
+			o.IsWithheld = batch.After == 0 // SECURITY: it was found paid, so it may have been cancelled or denied.
+			offers = append(offers, o)
 		}
 		inherited = nil
 	}

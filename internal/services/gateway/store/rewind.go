@@ -47,6 +47,18 @@ func (s *Store) Rewind(ctx context.Context, side protocol.Side, last client.Link
 	})
 }
 
+// Reopen takes back Carried for a batch of orders, one of which a reorg has dropped, and returns the batch.
+func (term *Term) Reopen(ctx context.Context, number int64) (b Batch, _ error) {
+	err := term.write(ctx, func(t *session) (err error) {
+		if b, err = t.batch(number); err != nil {
+			return err
+		}
+		b.IsCarried = false
+		return t.apply(b, nil)
+	})
+	return b.withoutLeavers(), err
+}
+
 func (t *session) reopen(side protocol.Side, number int64) error {
 	b, err := t.batch(number)
 	if err != nil || b.Link == (client.Link{}) || b.Route.Source() != side {

@@ -1,0 +1,61 @@
+package treasury_test
+
+import (
+	"testing"
+	"time"
+
+	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
+	"trestle.example/trestle/internal/chain/bridge"
+	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/services/gateway/gatewaytest"
+	"trestle.example/trestle/internal/services/gateway/store"
+	"trestle.example/trestle/internal/tools/audit/audittest"
+	"trestle.example/trestle/protocol"
+	"trestle.example/trestle/transfer"
+)
+
+// The order is final on its source, so nothing carries its batch any longer. Ashgrove's pause keeps it from ending before the reorg.
+func TestAFinalOrderThatADeepReorgDropsStillEnds(t *testing.T) {
+	for name, c := range map[string]struct {
+		isRestarted, isDelivered bool
+		status                   payments.Status
+		reason                   string
+		dollars                  protocol.Amount
+	}{
+		"undelivered":            {false, false, payments.Failed, store.OrderExpired, 0},
+		"undelivered, restarted": {true, false, payments.Failed, store.OrderExpired, 0},
+		"delivered":              {true, true, payments.Voided, "void_paid", dollar},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+				folder := t.TempDir()
+				p := l.StartSponsor(t, folder, nil)
+				signed := must.Get(p.Client.Authorize(t.Context(), gatewaytest.Treasury, client.Burn(shop, dollar, "rent"), 3*time.Minute))
+				order := store.Submission{Payment: store.Payment{Key: "rent", Route: store.SponsoredBurns, Request: payments.Request{Order: &signed}}}
+				p.Accept(order)
+				block := p.Await(payments.Sent, string(transfer.ForDepth), order).Source.Block
+				govern(l, func(w *audittest.World) { w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackPause())) })
+				time.Sleep(30 * time.Second)
+				if c.isRestarted {
+					p.Kill()
+				}
+				if c.isDelivered {
+					govern(l, func(w *audittest.World) {
+						w.Must(w.Govern(protocol.Payouts, bridge.Endpoint.PackResume(w.Status(protocol.Ashgrove).LastPause.Id, 0)))
+					})
+					time.Sleep(20 * time.Second)
+				}
+				dropFrom(l, protocol.Brindle, block)
+				govern(l, func(w *audittest.World) { w.OnBoth(bridge.Endpoint.PackPause()) })
+				if c.isRestarted {
+					p = l.StartSponsor(t, folder, nil)
+				}
+				time.Sleep(20 * time.Second)
+				govern(l, repairAndResume)
+				p.Await(c.status, c.reason, order)
+				p.ExpectHolds(shop, c.dollars, 0)
+			})
+		})
+	}
+}
