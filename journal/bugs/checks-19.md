@@ -12,6 +12,6 @@ Test: make check-promises STORIES="theft blackout"
 | A half-spent burst cap explains a wait | In any lane | In a lane that has moved or lacked room within a minute |
 
 Each has a new planted lie, which the old judge misses and the new one notices.
-The third also accepts more: `stalled` is now true of a lane that stands still while others spend the cap, as the API says.
+The third also accepts more: `stalled` is now true of a lane that stands still while others spend the cap, as the API says. A second reading found that this is the rule of docs/api.md, and that the other two only narrow.
 
 **"Of any lane" breaks no promise.** That 503 is never false, and lasts only while the replica holds a forged block back, for at most 8 s. It is a limit.

@@ -120,6 +120,9 @@ func (p planner) divideRoom(f forecast) (goal counts, crowdedOut int) {
 		isBlocked := rest.advance(w, lane, p.last(lane)) == f.cursors[lane]
 		if isBlocked {
 			rest.burst[lanes[1]] -= min(p.savings(f, lane), rest.burst[lanes[1]])
+		} else if lane == 2 {
+			// The inbox serves lane 1 first, so whatever that takes comes out of lane 2's room, which can be smaller.
+			rest.daily[1] = min(rest.daily[1], rest.daily[2])
 		}
 		if !f.affords(w, lane) {
 			continue

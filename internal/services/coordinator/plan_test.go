@@ -256,3 +256,24 @@ func TestALaneKeepsHalfOfTheRefillAfterARivalHasSpentTheSavings(t *testing.T) {
 		t.Errorf("with 22,500 refilled, the next batch is %v", next)
 	}
 }
+
+// Lane 1 may still draw on its share of the last tenth, and lane 2 may not. So both transfers fit only if lane 2 goes first.
+func TestLaneOneLeavesTheDailyRoomOfALaneTwoWhoseTurnItIs(t *testing.T) {
+	w := newWorld(t, protocol.Payouts, false)
+	w.mine(1, 30_000)
+	w.mineSigned(1, 9_000)
+	r := w.relayer
+	p := planner{windows: &r.source.windows, stops: must.Get(r.stops(w.destination.Now())), limits: r.configuredLimits(), blockTime: time.Second}
+	f := r.atHead()
+	f.caps.Daily, f.daily = 312_500*protocol.Unit, amounts{66_250 * protocol.Unit, 40_000 * protocol.Unit, 35_000 * protocol.Unit}
+	f.served[1] = 100
+	for _, want := range []counts{{0, 0, 1}, {0, 1, 1}} {
+		next := must.Get(p.next(f))
+		if next == nil {
+			t.Fatalf("no batch follows %v", f.cursors)
+		}
+		if f = p.execute(f, *next); next.reach != want || f.cursors != want {
+			t.Fatalf("the batch aims at %v and reaches %v, want %v", next.reach, f.cursors, want)
+		}
+	}
+}
