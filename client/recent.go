@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -180,7 +181,8 @@ func (v *view) eachLast(ctx context.Context, lane int, count uint64, pages int, 
 	return seen, nil
 }
 
-// HasPending reports whether the nodes of a ledger hold a transaction of an account that is in no block yet.
+// HasPending reports whether the nodes of a ledger hold a transaction of an account that is in no block yet. Only nodes that serve
+// txpool_contentFrom show one behind a gap in its nonces.
 func (c *Client) HasPending(ctx context.Context, side protocol.Side, account common.Address) (bool, error) {
 	return read(ctx, c, func(both views) (bool, error) {
 		v := both[side]
@@ -189,6 +191,32 @@ func (c *Client) HasPending(ctx context.Context, side protocol.Side, account com
 			return false, v.named(err)
 		}
 		next, err := c.source(side.Outbound()).nodes.PendingNonce(ctx, account)
-		return next > included, v.named(err)
+		if err != nil || next > included {
+			return next > included, v.named(err)
+		}
+		return v.listsPending(ctx, account, included), ctx.Err()
 	})
+}
+
+// mempoolTimeout bounds a request that many providers do not serve.
+const mempoolTimeout = 5 * time.Second
+
+// listsPending reports whether the nodes list a transaction of an account from a nonce on. The pending nonce leaves out those behind a gap.
+func (v *view) listsPending(ctx context.Context, account common.Address, from uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, mempoolTimeout)
+	defer cancel()
+	type content map[string]map[uint64]struct{} // pending and queued, by nonce
+	hasAny := func(pools *content) {            // The nodes need agree on no more.
+		tidied := content{}
+		for _, pool := range *pools {
+			for nonce := range pool {
+				if nonce >= from {
+					tidied["any"] = nil
+				}
+			}
+		}
+		*pools = tidied
+	}
+	listed, err := ethrpc.Ask(ctx, v.nodes, hasAny, "txpool_contentFrom", account)
+	return len(listed) > 0 || hasReason(err, ethrpc.Split)
 }

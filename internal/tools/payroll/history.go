@@ -247,7 +247,7 @@ func (r *record) add(row, old *Row, from origin) {
 		return
 	}
 	known := r.rows[row]
-	known.hasLeft = known.hasLeft || old.left.isKnown()
+	known.hasLeft = known.hasLeft || old.left.isKnown() || old.Result == Pending && old.written.IsZero() // An older release does not say.
 	if row.pays(old.Recipient, old.Amount) {
 		known.isSame, known.isResumed = true, known.isResumed || from.isOwn && old.Result == Pending
 		if known.request == "" || from.isOwn && request != "" {

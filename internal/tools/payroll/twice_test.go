@@ -3,6 +3,7 @@ package payroll
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -66,6 +67,14 @@ func TestARowThatAnEarlierPayerHasOnItsWayIsNotPaidByTheNext(t *testing.T) {
 func TestARowThatAnEarlierPayerSentMustBeCancelledThoughNoNodeShowsIt(t *testing.T) {
 	for name, send := range map[string]func(*office){
 		"a run saw it in a block": func(o *office) { o.sendUntil("ANA,5,a\n", func(row *Row) bool { return row.Result == Sent }) },
+		"an older release sent it": func(o *office) {
+			o.abandon("ANA,5,a\n")
+			o.Halt(protocol.Ashgrove, false)
+			o.awaitSent(1)
+			o.Archive = o.t.TempDir()
+			results := string(must.Get(os.ReadFile(ResultsPath(o.Path))))
+			written(o.t, ResultsPath(o.Path), regexp.MustCompile(`(?m)(,[^,\n]*){4}$`).ReplaceAllString(results, ""))
+		},
 		"no run saw it": func(o *office) {
 			o.abandon("ANA,5,a\n")
 			o.Halt(protocol.Ashgrove, false)
