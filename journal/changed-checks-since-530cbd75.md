@@ -52,6 +52,7 @@ The rows that are weaker or unread have [since been read, and mended](changed-ch
 | Test | Verdict |
 | --- | --- |
 | Every contract has 300 bytes to spare, and not 2,000 | **Too wide.** Only the Vault and the Minter need less. The other fourteen have their limit back |
+| Since then, the Vault and the Minter have 20 bytes to spare, and not 300 and 1,400 | **Weaker.** It is the cost of [yard-1c](bugs/yard-1c.md) and [attest-4b](bugs/attest-4b.md). Both still fit every ledger's limit |
 | A mint to a returning holder may take 8,520 gas, and not 8,500 | It records the fix's cost, with 10 to spare |
 | The coordinator's tests of stuck lanes | Stricter in using the real coordinator, and right to ask only for lane 2, since demand exceeds the cap. **But the refund's test had gained a day.** The refund must again be paid by the old time, and is |
 | A paused move refunds its deposit | It follows from the greatest lifetime, and is a cost of it. `Previous.t.sol` still mints a deposit across a move |

@@ -73,8 +73,8 @@ contract BacklogTest is AtMinter {
         assertBacklog(isConsumed ? 3 : 2, vm.getBlockTimestamp() + 31 hours);
     }
 
-    /// @dev Expected to fail in the way that it asserts: the quorum signs a count that the Vault never reached.
-    function testExpectedFailureNoForgedBacklogRefundsLaterDeposits() public {
+    /// @dev An accepted risk, which the monitor reports: the quorum signs a count that the Vault never reached.
+    function testAForgedBacklogRefundsLaterDeposits() public {
         note(100);
         setMintRoom(type(uint64).max);
         pass(32 hours);

@@ -1,13 +1,17 @@
-Status: open
-Test: scripts/forge test --match-test testExpectedFailureNoForgedBacklogRefundsLaterDeposits
+Status: fixed
+Test: go test ./internal/services/monitor -run TestAFalseBacklogRaisesAnAlert
 
-# A forged backlog is unseen, and has every deposit refunded for a day
+# A forged backlog was unseen
 
 **Found by** an independent test of the fix of [attest-4b](attest-4b.md). No money is lost.
 
-**How it shows.** It takes three stolen keys, a bridge that has moved, and a moment in which an issuer's token has no room for the largest transfer. They call `noteBacklog` with a count beyond the Vault's.
-From 31 to 55 hours later every deposit of that lane is refunded, even if the keys have been replaced. Only another move clears it sooner.
+**How it showed.** Three stolen keys call `noteBacklog` with a count beyond the Vault's, while an issuer's token is short of room to mint. Nothing reported that, and on a bridge that has moved, every deposit of the lane is refunded from 31 to 55 hours later.
 
-**Why it is open.** The Minter believes a quorum about the Vault's count, as about everything else, and has 34 bytes left for an event or an epoch. Three keys can already have every deposit refunded by not signing, so the fix stays.
+**Cause.** The call logs nothing, and no monitor read the backlogs.
 
-**Fix left to try.** A monitor could alert when `backlogOf` has a count beyond the Vault's outbox, which would give 31 hours' notice.
+**Fix.** With an issuer's token the monitor reads them every minute, and raises `suspicious` while one has a count that the Vault lacks at a later block. It does not pause, since a refund is safe and a pause would not clear it.
+
+**What stays.** Only a move clears the backlog before its day is over. The Minter has 34 bytes left, too few for an epoch, and three keys can already have every deposit refunded by not signing.
+The audit does not list it, since each refund ends a true deposit once.
+
+**Cost.** One request a minute.

@@ -9,19 +9,9 @@ import (
 	"trestle.example/trestle/protocol"
 )
 
-// lapseFor is how many seconds a backlog stays lapsed.
-const lapseFor = 24 * 3600
-
-// backlog is the Minter's record of a lane's deposits that are refunded after lapsesAt, whatever their deadlines.
-type backlog struct{ count, lapsesAt uint64 }
-
-func (b backlog) hasLapsed(number, time uint64) bool {
-	return number <= b.count && b.lapsesAt < time && time <= b.lapsesAt+lapseFor
-}
-
 // backlogs are those of all lanes at some time of the ledger.
 type backlogs struct {
-	lanes  [protocol.Lanes]backlog
+	lanes  [protocol.Lanes]bridge.Backlog
 	readAt uint64
 }
 
@@ -35,24 +25,14 @@ func (r *Relayer) readBacklogs(ctx context.Context) read {
 	if !r.mayHaveBacklogs() || r.backlogs.readAt <= r.head.Time && r.head.Time < r.backlogs.readAt+claimEvery {
 		return nil
 	}
-	var questions []bridge.Question
-	for lane := range uint8(protocol.Lanes) {
-		questions = append(questions, bridge.Question{To: r.status.Contracts.Endpoint, Input: bridge.Minter.PackBacklogOf(lane), Size: 64})
-	}
-	node, head := r.destination.RPC, r.head
+	node, minter, head := r.destination.RPC, r.status.Contracts.Endpoint, r.head
 	return func() func() error {
-		answers, err := bridge.Bundle(ctx, node, head.Hash, questions...)
+		lanes, err := bridge.Backlogs(ctx, node, minter, head.Hash)
 		return func() error {
-			if err != nil {
-				return err
+			if err == nil {
+				r.backlogs, r.rehearsal = backlogs{lanes, head.Time}, rehearsal{}
 			}
-			r.backlogs, r.rehearsal = backlogs{readAt: head.Time}, rehearsal{}
-			for lane, answer := range answers {
-				if found, err := bridge.Minter.UnpackBacklogOf(answer); err == nil { // The Minter of commit 530cbd75 gives no answer.
-					r.backlogs.lanes[lane] = backlog{found.Count.Uint64(), found.LapsesAt.Uint64()}
-				}
-			}
-			return nil
+			return err
 		}
 	}
 }

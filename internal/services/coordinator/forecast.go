@@ -34,7 +34,7 @@ type forecast struct {
 	ration   ration
 	// A deposit with a later deadline counts as expired.
 	latestDeadline uint64
-	backlogs       [protocol.Lanes]backlog
+	backlogs       [protocol.Lanes]bridge.Backlog
 }
 
 func forecastOf(status bridge.Status, timestamp uint64) forecast {
@@ -72,7 +72,7 @@ func (f forecast) later(by time.Duration) forecast {
 // need returns the room that an entry takes in the forecast's block.
 func (f *forecast) need(w *window, lane int, number uint64) need {
 	n := w.need(number, f.time, f.latestDeadline)
-	if f.backlogs[lane].hasLapsed(number, f.time) {
+	if f.backlogs[lane].HasLapsed(number, f.time) {
 		n.mint = 0
 	}
 	return n

@@ -168,7 +168,7 @@ func (p planner) fill(f forecast, goal counts, most uint64) batch {
 			proof = w.between(b.reach[lane], end.count(lane))
 		}
 		entry := w.entry(b.reach[lane] + 1)
-		if f.backlogs[lane].hasLapsed(b.reach[lane]+1, f.time) {
+		if f.backlogs[lane].HasLapsed(b.reach[lane]+1, f.time) {
 			entry = new(*entry)
 			entry.isRefused = true // Its refund takes as much gas.
 		}

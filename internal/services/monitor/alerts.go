@@ -81,7 +81,9 @@ func (m *Monitor) Alerts(now time.Time) (alerts []Alert) {
 		if short, found, _ := m.heads.Shortfall(); found && short.Side == w.side && m.isStopped() {
 			fire(Unrepaired, "%s An end that is resumed now will be paused again.", short.Summary)
 		}
-		if w.suspicion.holds(now) {
+		if text := m.falseBacklog(); text != "" && w.side == protocol.Brindle {
+			fire(Suspicious, "%s", text)
+		} else if w.suspicion.holds(now) {
 			fire(Suspicious, "%s A reorg, a sequencer's catch-up or a missing log could explain this, so the monitor has not paused.", w.suspicion.Text)
 		}
 		if m.slowStep.holds(now) {

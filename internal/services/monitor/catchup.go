@@ -54,6 +54,7 @@ func (m *Monitor) catchUp(ctx context.Context, ready [2]bool, now time.Time) {
 		if m.needsBlock(w.side, now) {
 			begin(nudging, func() errand { return w.pauser.nudge(ctx, now) })
 		}
+		begin(readingBacklogs, func() errand { return w.backlogErrand(now) })
 		begin(inspecting, func() errand { return w.pauser.inspect(now) })
 	}
 }

@@ -28,6 +28,7 @@ const (
 	nudging
 	inspecting
 	testingKey
+	readingBacklogs
 )
 
 // errandID names a kind of errand, of which at most one is out at a time.

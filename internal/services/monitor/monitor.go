@@ -53,6 +53,7 @@ type watcher struct {
 	lookup   outboxLookup // of the other ledger's outbox
 	review   review
 	pauser   *pauser
+	backlogs backlogWatch
 	reading  *headRead // nil unless one has outlasted its step
 
 	unlistedEnds int // successors that the node has named, and the deployment file lacks
