@@ -8,4 +8,6 @@ They show `screening_unavailable`, and it heals by itself. A hook with 20 worker
 
 **Cause.** [queue-2](queue-2.md) needs about 600 requests within 15 s to find the good payments among those that hang. Until its first answer, a hook that has just come back looks the same.
 
-**Tried.** At 100 requests a second the test still fails. At 50, or at 8 until some payment is answered, that of queue-2 fails. Asking again about a payment that was allowed would tell the two apart, but a hook may count or bill each payment that it is asked about.
+**Tried.** At 100 requests a second the test still fails. At 50, or at 8 until some payment is answered, that of queue-2 fails.
+
+**Left to try.** Ask again about a payment that the hook has answered, in place of the empty list. That would tell the two apart, if there is such a payment.

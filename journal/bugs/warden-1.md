@@ -9,6 +9,6 @@ Test: go test ./internal/services/gateway/treasury -run TestWhatARepairLetStandI
 
 **Fix.** The orphan's note has a hash of its reference. The gateway keeps that for good, whether it wrote the note or read it back, and refuses the reference under any other key.
 
-**Test.** It fails without the fix.
+**Test.** It fails without the fix. The original case now passes.
 
 **Cost.** A row for each such payment. A gateway that has one looks up each new key among the notes.

@@ -9,6 +9,6 @@ Test: go test ./internal/services/gateway/dispatch -run TestAnOrderThatWasAllowe
 
 **Fix.** A refusal by the ledger stays the reason, and the message for any other does not name the hook.
 
-**Test.** It fails without the fix.
+**Test.** It fails without the fix. The original case now passes.
 
 **Cost.** None.

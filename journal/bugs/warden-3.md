@@ -9,6 +9,6 @@ Test: go test ./internal/services/gateway/store -run TestOfTwoStandbysWithOneNam
 
 **Fix.** A namesake without a slot counts once it has lasted two minutes, which is twice the default `wal_sender_timeout`.
 
-**Test.** It has that case, for the rule alone.
+**Test.** It has that case, for the rule alone. The original case now passes.
 
 **Cost.** A real second standby of that kind is not known for its first two minutes.

@@ -9,6 +9,6 @@ Test: go test ./internal/services/gateway/recovery -run TestAKeyThatShowedAnOlde
 
 **Fix.** Such a payment gets a note, and a noted key is not refused for its reference.
 
-**Test.** It fails without the fix.
+**Test.** It fails without the fix. The original case now passes.
 
 **Cost.** About 840 gas for each such payment.

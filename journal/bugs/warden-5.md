@@ -9,6 +9,6 @@ Test: go test ./internal/services/gateway/recovery -run TestAnOrderThatShowedIts
 
 **Fix.** An order that is found paid gets a note that says so, and such an order takes its transfer again without proof.
 
-**Test.** It fails without the fix.
+**Test.** It fails without the fix. The original case now passes.
 
 **Cost.** About 840 gas for each such order. If the twin is sent again first, both show the transfer.

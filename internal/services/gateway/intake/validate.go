@@ -23,7 +23,7 @@ const (
 	// maxAmount is what a batch has room for. The bridge's own limits are lower, and are checked against the ledger later.
 	maxAmount protocol.Amount = 1<<40 - 1
 	// maxOrderLife bounds how long an order that cannot be carried out stays open, since until then it might still be.
-	maxOrderLife = 24 * time.Hour
+	maxOrderLife = store.MaxOrderLife
 )
 
 // normalize fills in the defaults, so that two bodies that mean the same are equal.

@@ -28,8 +28,11 @@ func (c *Carrier) endExpired(ctx context.Context, plan *dispatch.Plan, expired [
 	if len(expired) == 0 {
 		return nil
 	}
-	oldest := slices.MinFunc(expired, func(a, b store.Payment) int { return a.Created.Compare(b.Created) })
-	orphans, err := c.client.OrphansSince(ctx, c.route.Source(), oldest.Created)
+	since, err := c.store.FirstAccepted(ctx, expired)
+	if err != nil {
+		return err
+	}
+	orphans, err := c.client.OrphansSince(ctx, c.route.Source(), since)
 	if err != nil && !errors.Is(err, client.ErrUnrepaired) {
 		c.warnings.Do(func() { c.log.Warn("cannot tell whether expired orders were delivered; will retry", "error", err) })
 	}
