@@ -7,7 +7,7 @@ Test: go test ./internal/tools/payroll -run NewPayerWaits
 
 **Cause.** `--earlier-payer-stopped` is about the present, and was combined with blocks from before the earlier payer's last transaction.
 
-**Fix.** Before it sends a row on that word, a run waits until its nodes have a block of each ledger from after it began. That needs no record of the transaction. With one, [teller-6](teller-6.md) refuses the row.
+**Fix.** Before it sends, a run with an earlier payer waits until its nodes have a block of each ledger from after it began. That needs no record of the transaction. With one, [teller-6](teller-6.md) refuses the row.
 
 **Test.** It fails without the fix.
 

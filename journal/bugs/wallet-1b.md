@@ -17,10 +17,10 @@ Test: go test ./internal/tools/payroll -run TestARowThatWaitsInAnotherMachinesGa
 
 **Why no payer can fix the rest.** Take a file without a column `payer`, and two runs of it by B on a new machine. Before the first, nobody has run the file. Before the second, A has offered its row from another machine and been killed, and the row is in a queue or a mempool that B's nodes do not show.
 B sees the same file, folder, archive and blocks in both. It must pay in the first, or no ordinary payroll could be paid, and must not in the second. A's run is dead, and its signed transaction is valid whatever B has done.
-The contracts cannot refuse the later payment either: they see the same two calls if two companies each owe that recipient that amount under the reference `rent`, and both must be paid.
 It is the same if B knows of A, but A has the row by a run that B has no record of, and B's user says that A has stopped.
 
 **Not tried.** A gateway could be told that a payment is a payroll's row, and search all senders' transfers for it before each batch. That would narrow the time for a queued row to that of a mempool, and needs a new field in its API.
+The contracts could let a payroll claim a row's reference, recipient and amount across all payers. That would close the gap, since the command already refuses a row that any other account has paid. It changes the contracts, and adds gas to every row.
 
 **Cost.** While it has pending rows, a run reads the last few blocks' transfers in each round. A stranger who makes a row's very payment stops the run. A stopped run that took a failed row from a gateway, and has not sent it, needs the file run through that gateway once more. Results have one more column.
 

@@ -30,6 +30,19 @@ func TestANewPayerWaitsForItsNodesToShowWhatTheLastOneSent(t *testing.T) {
 	})
 }
 
+func TestANewPayerWaitsForItsNodesToShowAGatewaysLastMonth(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.useGateway(1_000)
+		o.pay("ANA,5,January\n")
+		time.Sleep(time.Minute)
+		o.elsewhere(o.Options, func() { o.sendUntil("ANA,6,February\n", func(row *Row) bool { return row.Result == Sent }) })
+		defer o.lag()()
+		o.takeOver(clerk)
+		o.pay("ANA,6,February\n")
+		o.expectSent(2)
+	})
+}
+
 func TestAPaidRowIsNotCalledLostByNodesThatLag(t *testing.T) {
 	inOffice(t, func(o *office) {
 		time.Sleep(time.Minute)

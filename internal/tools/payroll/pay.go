@@ -41,8 +41,8 @@ func (r *Run) Pay(ctx context.Context) error {
 func (r *Run) settle(ctx context.Context) error {
 	waiting := those(r.sorted, isPending)
 	active := those(r.sorted, func(row *Row) bool { return !isPending(row) && !row.hasEnded() })
-	// SECURITY: the word that an earlier payer has stopped is about the present, and nodes that lag lack its last transaction.
-	if slices.ContainsFunc(waiting, func(row *Row) bool { return row.takenFrom != "" }) {
+	// SECURITY: nodes that lag lack an earlier payer's last transaction, though it has stopped by now.
+	if len(r.earlier) > 0 && len(waiting) > 0 {
 		if err := r.patiently(ctx, func() error { return r.Bridge.CatchUp(ctx) }); err != nil {
 			return err
 		}

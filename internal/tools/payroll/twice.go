@@ -100,7 +100,8 @@ func (r *Run) stillOpenTo(ctx context.Context, h *history, payer Payer, unpaid [
 	advice := "; have that account pay or cancel it, or add --earlier-payer-stopped if it has nothing in a mempool or a queue"
 	switch {
 	case signs.hasPending:
-		advice = ", since it has a transaction that waits for a block; run the file again once that is in one"
+		advice = ", since it has a transaction that waits for a block; run the file again once that is in one, " +
+			"and if it stays behind a missing nonce, first send anything from that account"
 	case !r.EarlierPayerStopped:
 	case signs.isGateway:
 		advice = " from its gateway's queue; cancel it in that gateway and run the file through it once more, which records that, " +
