@@ -33,6 +33,8 @@ type queue struct {
 	lacks transfer.Reason
 	// mayBeLonger means that a transfer may have become final long before the replica saw that, and so may be late already.
 	mayBeLonger bool
+	// atWorst is what unexplained would be if no cap held a lane in the blocks whose state the replica lacks.
+	atWorst time.Duration
 	// cappedAt has the destination's last block at which a cap was seen to hold each lane.
 	cappedAt [protocol.Lanes]*index.Summary
 }
@@ -107,7 +109,57 @@ func (q *queue) add(backlog index.Backlog, tips index.Tips, source protocol.Side
 			q.capped, since = true, freed
 		}
 	}
+	q.atWorst = max(q.atWorst, now.Sub(since).Truncate(time.Second))
+	since = later(since, lastUnseenHold(destination, source.Other(), lane, backlog))
 	q.unexplained, q.proven = max(q.unexplained, now.Sub(since).Truncate(time.Second)), max(q.proven, shownAt.Sub(since))
+}
+
+// hangsOnUnseenCaps reports whether blocks whose state the replica lacks decide if a transfer is late, or has stalled.
+func (q queue) hangsOnUnseenCaps() bool {
+	return q.unexplained <= lateAfter && q.atWorst > lateAfter || q.unexplained <= stalledAfter && q.atWorst > stalledAfter
+}
+
+// lastUnseenHold returns the end of the last gap in the history's states in which a cap may have held a lane. It is zero if
+// there is none in the last stalledAfter.
+func lastUnseenHold(destination index.History, inbox protocol.Side, lane int, backlog index.Backlog) time.Time {
+	after := destination.Tip()
+	for _, before := range slices.Backward(destination) {
+		if after == nil || after.State == nil || index.Clock(destination.Tip().Time).Sub(index.Clock(after.Time)) > stalledAfter {
+			return time.Time{}
+		}
+		if before.State == nil {
+			continue
+		}
+		isGap := after.Number > before.Number+1 && index.Clock(after.Time).Sub(index.Clock(before.Time)) > maxMeasurementAge
+		if isGap && mayHaveHeld(before, after, inbox, lane, backlog) {
+			break
+		}
+		after = before
+	}
+	if after == nil {
+		return time.Time{}
+	}
+	return index.Clock(after.Time)
+}
+
+// mayHaveHeld reports whether a cap can have held a lane between two states. Only deliveries and lower limits take room.
+func mayHaveHeld(before, after *index.Summary, inbox protocol.Side, lane int, backlog index.Backlog) bool {
+	var spent protocol.Amount
+	for each, was := range before.Totals.Inbox {
+		spent += max(after.Totals.Inbox[each].Value, was.Value) - was.Value
+	}
+	caps := before.State.Allowance
+	room, _ := before.RoomFor(inbox, lane, backlog.First, backlog.HasExpired)
+	if caps.Limits != after.State.Allowance.Limits { // A lowered cap can since have regained only what had been spent.
+		lowered, _ := after.RoomFor(inbox, lane, backlog.First, backlog.HasExpired)
+		regained := protocol.Amount(caps.Limits.Burst - min(caps.Limits.Burst, caps.BurstRoom[0]))
+		for _, hour := range before.State.Hourly {
+			regained += hour
+		}
+		room = min(room, lowered-min(lowered, regained))
+	}
+	burst := min(caps.Limits.Burst, after.State.Allowance.Limits.Burst)
+	return backlog.First+spent > room || spent > 0 && min(caps.BurstRoom[0], burst) < burst/2+uint64(spent)
 }
 
 // lastCapped is a queue's cappedAt for a replica that has just started. Of blocks that it has missed, it takes the last.

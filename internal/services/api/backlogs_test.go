@@ -1,12 +1,10 @@
 package api
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"trestle.example/trestle/internal/chain/bridge"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/protocol"
 )
 
@@ -55,17 +53,44 @@ func TestAReplicaThatStartsAfterRoomReturnedSeesNoStall(t *testing.T) {
 	r.wantHealth("70 s later", "stalled delivery")
 }
 
+// reindexed returns a replica with a new index, which hears the same signers.
+func (r *replica) reindexed(t *testing.T) *replica {
+	fresh := newReplica(t, r.World)
+	for side, tally := range r.tallies {
+		fresh.tallies[side].feeds = tally.feeds
+	}
+	fresh.wait(1)
+	return fresh
+}
+
 func TestAReplicaThatIsIndexedAfterRoomReturnedSeesNoStall(t *testing.T) {
 	first := newCappedReplica(t)
 	first.raiseCaps()
 	first.wait(30)
-	r := newReplica(t, first.World)
-	r.wait(1)
-	var found error
-	if got := fetch[Status](r, "/v1/status").Deposits; got.Health != "degraded" {
-		found = errors.New("the health is " + got.Health)
+	r := first.reindexed(t)
+	if got := fetch[Status](r, "/v1/status").Deposits; got.Health != healthDegraded || got.Reason == "delivery" {
+		t.Errorf("30 s after room returned the health is %+v", got)
 	}
-	knownbug.Expect(t, "health-1b", "is stalled", found)
+	r.wait(70)
+	r.wantHealth("70 s later", "stalled delivery")
+}
+
+func TestAReplicaThatMissedTheReturnOfRoomCannotTellAStall(t *testing.T) {
+	r := newCappedReplica(t)
+	r.Brindle.Pass(30)
+	r.raiseCaps()
+	r.wait(30)
+	r.wantHealth("30 s after room returned", "degraded stale")
+	r.wait(70)
+	r.wantHealth("70 s later", "stalled delivery")
+}
+
+func TestAReplicaThatIsIndexedDuringAStallReportsItAtOnce(t *testing.T) {
+	first := newSignedReplica(t)
+	first.deposit(alice, bob, 5)
+	first.wait(100)
+	first.Brindle.Pass(100)
+	first.reindexed(t).wantHealth("with a new index", "stalled delivery")
 }
 
 func TestTheDailyCapDoesNotExplainAnExpiredDepositsWait(t *testing.T) {

@@ -43,6 +43,7 @@ var healthReasons = []string{"pause", "stale", "handover", "repair", "token", "b
 var (
 	errNotMeasured    = errors.New("it has not read the backlog from its index lately")
 	errFinalityUnseen = errors.New("it did not see when a waiting transfer became final")
+	errCapsUnseen     = errors.New("it did not see whether the caps have held a waiting transfer")
 	errUnheard        = errors.New("it has just started, and has yet to hear from the signers")
 )
 
@@ -88,6 +89,9 @@ func (s *server) conditions(direction protocol.Direction) conditions {
 	}
 	if c.stale == nil && c.mayBeLonger {
 		c.stale = errFinalityUnseen
+	}
+	if c.stale == nil && c.hangsOnUnseenCaps() {
+		c.stale = errCapsUnseen
 	}
 	if tips, err := s.store.Tips(); err == nil {
 		inbox := tips[source.Other()].State

@@ -274,6 +274,9 @@ func (ix *Indexer) readFirstPage(ctx context.Context, history History, head ethr
 	numbers := []uint64{s.From}
 	if least == s.From && s.From+2*unsettled < head.Number {
 		s.To = min(head.Number-unsettled, s.From+ix.blocks-1)
+		if s.From+stateKept+unsettled < head.Number { // The oldest state that nodes keep shows whether a cap explains a wait.
+			s.To = min(s.To, head.Number-stateKept)
+		}
 	} else {
 		for s.To = s.From; s.To < head.Number && uint64(len(numbers)) < ix.blocks && (len(numbers) < maxHeaders || s.To < least); s.To++ {
 			numbers = append(numbers, s.To+1)
