@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -98,7 +99,7 @@ func (v *view) checkNotPaidInstantly(ctx context.Context, from common.Address, o
 
 // addInstant puts, in the place of each unpaid text of one sender's deposits, the instant payment that stands for it on Brindle, if any.
 //
-// SECURITY: a treasury's text that Brindle can still pay is Unused, though Ashgrove has cancelled it.
+// SECURITY: a treasury's text that Ashgrove has cancelled is only HalfCancelled while Brindle can still pay it.
 func (v *view) addInstant(ctx context.Context, deposits []claim) error {
 	var texts []claim
 	var places []int
@@ -118,9 +119,12 @@ func (v *view) addInstant(ctx context.Context, deposits []claim) error {
 		err = v.markFinal(ctx, found)
 	}
 	for i, one := range found {
-		if deposit := &deposits[places[i]]; one.Payment != nil && one.Payment.Instant || one.State == Unused {
+		switch deposit := &deposits[places[i]]; {
+		case one.Payment != nil && one.Payment.Instant:
 			*deposit = one
-		} else {
+		case one.State == Unused && deposit.State == Cancelled:
+			deposit.State, deposit.Final = HalfCancelled, false
+		default:
 			deposit.Final = deposit.Final && one.Final
 		}
 	}
@@ -150,7 +154,6 @@ func (v *view) withOwnEnds(ctx context.Context, deposits []claim) ([]claim, erro
 	for i, one := range deposits {
 		if one.isCancelledText() {
 			settled[i], texts = texts[0], texts[1:]
-			settled[i].isHalfCancelled = settled[i].State == Unused
 		}
 	}
 	return settled, nil
@@ -161,8 +164,8 @@ func (c claim) isCancelledText() bool { return c.Text != "" && c.State == Cancel
 // checkWhollyCancelled returns an error for the first claim that is half cancelled.
 func checkWhollyCancelled(found ...claim) error {
 	for _, one := range found {
-		if one.isHalfCancelled {
-			return fmt.Errorf("no deposit can use %s, but an instant payment still may; cancel it again to stop that", one.Reference)
+		if one.State == HalfCancelled {
+			return errors.New(one.Use.String())
 		}
 	}
 	return nil

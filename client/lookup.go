@@ -38,8 +38,6 @@ type claim struct {
 	entry      entryID     // of its payment, if that is a transfer of this bridge
 	searchFrom uint64      // the next block in which to look for its payment
 	batches    common.Hash // what a call must name to use it
-	// isHalfCancelled marks an Unused text that only an instant payment can still use. See settle.
-	isHalfCancelled bool
 }
 
 func claimOf(owner common.Address, reference Reference) claim {
@@ -54,7 +52,7 @@ func claimsOf(owner common.Address, references []Reference) []claim {
 	return claims
 }
 
-func (c claim) isUsed() bool { return c.State != Unused || c.isHalfCancelled }
+func (c claim) isUsed() bool { return c.State != Unused }
 
 // lookUp returns what has become of some references, with the payment of each that is paid. A text whose twin is paid
 // counts as paid. It reads no logs for a reference that is not. Any other inquiries share its first request.

@@ -74,6 +74,10 @@ const (
 	Paid      State = "paid"
 	Cancelled State = "cancelled"
 	Expired   State = "expired" // It is a number behind its window. It may or may not have been paid, and never will be now.
+
+	// HalfCancelled is a treasury's text that only Ashgrove has cancelled. No deposit can pay it. The ledgers cannot tell whether
+	// its gateway had already signed an instant payment, which only another Cancel would stop. It is never final.
+	HalfCancelled State = "half_cancelled"
 )
 
 // Use says what has become of one reference.
@@ -110,6 +114,8 @@ func (u Use) String() string {
 		return fmt.Sprintf("%s has already paid %s to %s without crossing the bridge, in transaction %s", u.Reference, p.Amount, p.To, p.Tx)
 	case p != nil:
 		return fmt.Sprintf("%s has already paid %s to %s, in transaction %s", u.Reference, p.Amount, p.To, p.Tx)
+	case u.State == HalfCancelled:
+		return fmt.Sprintf("no deposit can use %s, but an instant payment still may; cancel it again to stop that", u.Reference)
 	case u.State == Expired:
 		return fmt.Sprintf("%s has expired, and the ledger no longer says whether it was paid", u.Reference)
 	}

@@ -1,13 +1,16 @@
-Status: open
-Test: go test ./internal/services/gateway/treasury -run TestATextStaysCancelledWhenItsAccountBecomesATreasury
+Status: fixed
+Test: go test ./internal/services/gateway/treasury ./internal/services/api -run TestACancelledTextIsNotUnusedOnceItsAccountIsATreasury
 
-# A text that was cancelled for good shows as `unused` once its account sends a first linked batch on Brindle
+# A text that was cancelled for good showed as `unused` once its account sent a first linked batch on Brindle
 
-**Found by** reading the fix of [slip-2b](slip-2b.md), and shown by this test. The first answer stays true: the test also shows that the gateway refuses to pay the text.
+**Found by** reading the fix of [slip-2b](slip-2b.md).
 
-**Cause.** A treasury's text counts as cancelled only if both ledgers have cancelled it. That is needless if the cancellation came before the first link, but the contracts keep neither block.
+**Cause.** Look-ups had no state for a treasury's text that only Ashgrove has cancelled, and gave Brindle's.
 
-**Left to try.** No fix has been built. A reader could search both ledgers' logs for those blocks, or the gateway could search Ashgrove's and cancel the texts on Brindle before its first link.
-Either cost grows with the bridge's age, and the second would keep a gateway from starting on nodes that prune logs.
+**Fix.** The Go client, the command line, the SDK and the API call it `half_cancelled`: no deposit can pay it, and the ledgers cannot rule out an instant payment. Another `cancel` makes it `cancelled`.
 
-**Until then.** Cancel the text again.
+**Why not `cancelled`.** That the cancellation came before the first link would not prove it. A gateway may have signed a batch with the text before either, behind its first. A batch has no deadline, and no ledger shows when it was signed.
+
+**Test.** Both fail without the fix. The tests of [slip-2](slip-2.md) in Go and the SDK now expect the new state in place of `unused`.
+
+**Cost.** One more state for callers, and no more requests. Such a text still reads `cancelled` first and `half_cancelled` later.

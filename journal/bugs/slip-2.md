@@ -7,7 +7,7 @@ Test: go test ./internal/services/gateway/dispatch -run TestATreasurysTextThatOn
 
 **Cause.** The fix of [desk-7](desk-7.md) covered only the answer of `cancel` itself.
 
-**Fix.** In the Go client, the SDK and the API, such a text is `unused` until Brindle has used it up too. A deposit's refusal says to cancel it again, and not to rename it.
+**Fix.** In the Go client, the SDK and the API, such a text is not `cancelled` until Brindle has used it up too. A deposit's refusal says to cancel it again, and not to rename it.
 
 **Test.** It fails without the fix. The original case passes on the real programs.
 

@@ -258,7 +258,7 @@ await play({
     const signed = await authorize(trestle, { account, order: { ...order, reference: 'unwanted' } })
     client.seen.minBlock = `brindle:${await node('brindle').getBlockNumber({ cacheTime: 0 })}`
     await assert.rejects(cancel(client, unwanted), { code: 'invalid_config', message: /transport for brindle/ })
-    for (const each of [client, trestle]) assert.deepEqual((await lookUp(each, { from, ...unwanted })).states, ['unused'])
+    for (const each of [client, trestle]) assert.deepEqual((await lookUp(each, { from, ...unwanted })).states, ['half_cancelled'])
     for (const action of [send, authorize])
       await assert.rejects(action(trestle, { account, order: signed.order }), /Cancel it again/)
     assert.match(String((await submitBatch(trestle, { account, authorizations: [signed] }))[0]?.error), /Cancel it again/)

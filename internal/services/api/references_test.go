@@ -77,6 +77,29 @@ func TestACancelledReferenceIsToldFromAnUnusedOne(t *testing.T) {
 	r.refuses(path+"&number=2", http.StatusServiceUnavailable, "do not answer")
 }
 
+func TestACancelledTextIsNotUnusedOnceItsAccountIsATreasury(t *testing.T) {
+	r := startReplica(t)
+	expect := func(state string, isFinal bool) {
+		t.Helper()
+		r.Ashgrove.Pass(4)
+		r.Brindle.Pass(4)
+		r.index()
+		if got := fetch[Reference](r, "/v1/references?direction=deposits&ref=a&sender="+alice.Hex()); got.State != state || got.Final != isFinal {
+			t.Errorf("it is %+v, and should be %s", got, state)
+		}
+	}
+	call := func(side protocol.Side, data []byte) {
+		r.Must(r.Source(side.Outbound()).Mine(evmtest.Tx{From: alice, To: r.Status(side).Contracts.References, Data: data}))
+	}
+	cancel := bridge.References.PackCancel([][32]byte{crypto.Keccak256Hash([]byte("a"))}, common.Hash{})
+	call(protocol.Ashgrove, cancel)
+	expect("cancelled", true)
+	call(protocol.Brindle, bridge.References.PackLink(alice, bindings.Link{Id: common.Hash{1}}))
+	expect("half_cancelled", false)
+	call(protocol.Brindle, cancel)
+	expect("cancelled", true)
+}
+
 func TestAnInstantPaymentIsToldFromABurn(t *testing.T) {
 	r := startReplica(t)
 	r.Send(protocol.Deposits, alice, alice, 10*protocol.Unit)

@@ -846,10 +846,10 @@ export interface components {
             /** @description It is paid, cancelled or expired, so deep that no reorg is expected to undo that. Only a final cancelled shows that a payment will never be made. */
             final: boolean;
             /**
-             * @description expired: it is a number behind the window, which may have been paid, and cannot be now. unrecorded: it is a text that is unused unless one of the sender's batches of version 1 paid it.
+             * @description half_cancelled: it is a treasury's text that no deposit can pay, though an instant payment that is already signed could. expired: it is a number behind the window, which may have been paid, and cannot be now. unrecorded: it is a text that is unused unless one of the sender's batches of version 1 paid it.
              * @enum {string}
              */
-            state: "unused" | "paid" | "cancelled" | "expired" | "unrecorded";
+            state: "unused" | "paid" | "cancelled" | "half_cancelled" | "expired" | "unrecorded";
         };
         Replacement: {
             account: Hex;

@@ -58,7 +58,7 @@ export async function withInstant(
     brindle ? byNode(brindle, texts, await headOf(trestle, brindle, options)) : byApi(trestle, source, texts)
   const open = await halfCancelled(trestle, source, uses, options) // It comes first, so that no payment falls between the two.
   const paid = new Set<Use['reference']>((texts.length > 0 ? await find() : []).map(({ reference }) => reference))
-  return uses.map(({ reference, state }) => (paid.has(reference) ? 'paid' : open.has(reference) ? 'unused' : state))
+  return uses.map(({ reference, state }) => (paid.has(reference) ? 'paid' : open.has(reference) ? 'half_cancelled' : state))
 }
 
 /** Is the lookup's `result`, but calls no deposit's text cancelled which Brindle has paid, or still may. */

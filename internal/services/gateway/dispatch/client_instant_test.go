@@ -79,7 +79,7 @@ func TestATreasurysTextThatOnlyAshgroveHasCancelledIsNotCalledCancelled(t *testi
 		order := client.Deposit(shop, dollar, "a")
 		signed := must.Get(c.Authorize(w.Context(), company, order, time.Hour))
 		w.cancelOnAshgroveAlone(instant(""))
-		if got := must.Get(c.LookUp(w.Context(), protocol.Deposits, company.Address(), client.Text("a"))).Uses[0]; got.State != client.Unused || got.Final {
+		if got := must.Get(c.LookUp(w.Context(), protocol.Deposits, company.Address(), client.Text("a"))).Uses[0]; got.State != client.HalfCancelled || got.Final {
 			w.Errorf("a look-up says that %s", got)
 		}
 		_, sending := c.Send(w.Context(), company, order)

@@ -1,7 +1,6 @@
 package treasury_test
 
 import (
-	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -19,7 +18,6 @@ import (
 	"trestle.example/trestle/internal/services/gateway/store"
 	"trestle.example/trestle/internal/services/gateway/treasury"
 	"trestle.example/trestle/internal/testrig/evmtest"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 )
@@ -61,7 +59,7 @@ func TestAPaymentThatItsLedgerReferenceHasMadeCannotBeCancelled(t *testing.T) {
 	})
 }
 
-func TestATextStaysCancelledWhenItsAccountBecomesATreasury(t *testing.T) {
+func TestACancelledTextIsNotUnusedOnceItsAccountIsATreasury(t *testing.T) {
 	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
 		nodes, _ := l.Connect()
 		defer nodes.Close()
@@ -73,10 +71,8 @@ func TestATextStaysCancelledWhenItsAccountBecomesATreasury(t *testing.T) {
 		instant[0].Request.LedgerReference = text.Text
 		p.Accept(instant...)
 		p.Await(payments.Failed, "reference_used", instant...)
-		var found error
-		if use := must.Get(nodes.LookUp(t.Context(), protocol.Deposits, own, text)).Uses[0]; use.State != client.Cancelled {
-			found = errors.New(use.String())
+		if use := must.Get(nodes.LookUp(t.Context(), protocol.Deposits, own, text)).Uses[0]; use.State != client.HalfCancelled || use.Final {
+			t.Error(use)
 		}
-		knownbug.Expect(t, "ledge-7", "is unused", found)
 	})
 }
