@@ -47,7 +47,8 @@ function dropUnsettled(record) {
 
 const aRow = (record) => record.orders.find(({ form }) => form === 'payroll')
 const wholeRun = (record) => record.payrolls.find(({ code, name }) => code === 0 && name === 'deposits')
-const anExit = (record, ofLoss) => record.exodus.payments.find(({ loss }) => loss === ofLoss)
+const anExit = (record, ofLoss) => record.exodus.payments.find(({ loss, isStale }) => loss === ofLoss && !isStale)
+const aStaleExit = (record) => record.exodus.payments.find(({ isStale }) => isStale)
 
 function answerOneBlockShortAfterWipe(record) {
   const {
@@ -617,6 +618,7 @@ const LIES = {
     ],
     ['a transfer paid again after the repair', money.endedOnce, (r) => last(r, 'brindle').events.push(mints(r).find(isMint))],
     ['the refund of a forged skip, paid after the repair', money.endedOnce, payVoidedRefund],
+    ['an order that outlives the repair', theft.repairEndsOrders, (r) => (last(r, 'brindle').txs[r.staleOrders[0].tx] = true)],
     ['a forged debt that stands', money.balancesAddUp, (r) => r.end.ashgrove.accounts[r.refused.ashgrove[0]].owed++],
     ['a pause ten seconds late', theft.monitorPauses, (r) => (r.incident.began -= 10_000)],
     ['a second pause', theft.monitorPauses, (r) => (last(r, 'ashgrove').paused = true)],
@@ -831,6 +833,8 @@ const LIES = {
     ['the first share after the second loss', move.exitsShareAlike, (r) => (anExit(r, 0).loss = 1)],
     ['a gateway that does not say what was paid out', move.exitsShareAlike, (r) => (anExit(r, 1).paidOut = undefined)],
     ['an instant payment in a wind-down', move.exitsShareAlike, (r) => (anExit(r, undefined).got = 1)],
+    ['an exit that outlives the repair', move.exitsShareAlike, (r) => (aStaleExit(r).got = 1)],
+    ['an exit from before the repair that still waits for the pause', move.exitsShareAlike, (r) => (aStaleExit(r).reason = 'paused')],
     ['nothing left for the last to leave', move.exitsShareAlike, (r) => (r.exodus.left.assets -= UNIT)],
   ],
   surge: [

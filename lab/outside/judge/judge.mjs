@@ -124,7 +124,7 @@ const PROMISES = new Map([
   [events.webhookTellsEveryChange, "the gateway's posts are signed, and tell each payment's changes in order up to its end"],
   [payrolls.rowsArePaidOnce, 'each row of a payroll is paid once under its reference, however the file is run, and a refused file pays nothing'],
   [payrolls.resultsAreTrue, "a payroll's results and exit code are true, also after a crash"],
-  [move.exitsShareAlike, 'through faults and a second loss, each exit gets the share of its time, and the gateway takes no deposit'],
+  [move.exitsShareAlike, 'through faults and a second loss, each exit gets the share of its time unless a repair ended it, and the gateway takes no deposit'],
   [webhooks.idsNameBodies, 'a webhook request that comes again under its ID has the same body'],
   [webhooks.retriesKeepTheRules, 'a refused request is retried under its ID by whichever replica sends, and not before `Retry-After`'],
   [books.statementsAreTrue, "every figure of an account's statement is that of the blocks that it names"],
@@ -149,6 +149,7 @@ const PROMISES = new Map([
   [theft.signersHaltAndReturn, 'signers halt on a deep reorg, through a restart, and take up the repair by themselves'],
   [theft.auditNamesIt, 'the audit names each unbacked entry and nothing else, and gives the loss'],
   [theft.runbookRestores, 'the runbook refuses what is unsafe, and leaves the supply exactly backed'],
+  [theft.repairEndsOrders, 'an order that was signed before a repair is refused after it'],
   [theft.voidsAreExplained, 'a voided transfer says who got the money, and in which delivery'],
   [theft.holdIsTold, 'in an incident, every reader says that a lane is held'],
 ])
@@ -236,7 +237,7 @@ export const STORIES = {
   laggards: [...UNROBBED, lanes.everyLaneMoves],
   obstacles: [...UNROBBED, ...Object.values(obstacles)],
   changes: [...UNROBBED, ...Object.values(changes)],
-  theft: [...INCIDENT, theft.voidsAreExplained],
+  theft: [...INCIDENT, theft.repairEndsOrders, theft.voidsAreExplained],
   upheaval: [...INCIDENT, theft.signersHaltAndReturn],
   partitions: [
     ...UNROBBED,

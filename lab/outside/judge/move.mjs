@@ -47,19 +47,22 @@ export function lossIsShared(h, broke) {
 
 const shareOf = (amount, { assets, claims }) => Number((BigInt(amount) * BigInt(assets)) / BigInt(claims))
 
-/** Each exit has a recipient of its own, so its balance is what was paid. */
+/** Each exit has a recipient of its own, so its balance is what was paid. One that `isStale` was signed before a repair, and outlasts the story. */
 export function exitsShareAlike(h, broke) {
   const [{ due, lost }, { second, left, payments }] = [h.move.loss, h.exodus]
   const ratios = [{ assets: due - lost, claims: due }, second]
   for (const payment of payments) {
-    const { amount, loss, got, status, reason, paidOut } = payment
+    const { amount, loss, isStale, got, status, reason, paidOut } = payment
     if (loss === undefined) {
       if (got || status !== 'failed' || reason !== 'winding_down') broke('a deposit or an instant payment did not fail', payment)
+    } else if (isStale) {
+      if (got || status !== 'queued' || reason !== 'order_refused') broke('an order from before the repair does not wait unpaid, as refused', payment)
     } else if (got !== shareOf(amount, ratios[loss])) broke('it did not get its share', payment, ratios[loss])
     else if (status !== 'succeeded' || amountOf({ amount: paidOut }) !== got) broke('the gateway does not say what was paid', payment)
   }
   if (left.assets < shareOf(left.claims, second)) broke('too little is left for the last to leave', { left, second })
-  const counts = [0, 1, undefined].map((each) => payments.filter(({ loss }) => loss === each).length)
-  if (counts.includes(0)) broke('not every kind of payment was tried', counts)
-  return `${ratios.map(({ assets, claims }, i) => `${counts[i]} exits at ${((100 * assets) / claims).toFixed(3)}%`).join(', ')}; ${counts[2]} entries refused`
+  const count = (ofLoss, stale) => payments.filter(({ loss, isStale = false }) => loss === ofLoss && isStale === stale).length
+  const [counts, ended] = [[0, 1, undefined].map((loss) => count(loss, false)), [0, 1].map((loss) => count(loss, true))]
+  if ([...counts, ...ended].includes(0)) broke('not every kind of payment was tried', counts, ended)
+  return `${ratios.map(({ assets, claims }, i) => `${counts[i]} exits at ${((100 * assets) / claims).toFixed(3)}%`).join(', ')}; ${ended.join(' and ')} ended by a repair; ${counts[2]} entries refused`
 }

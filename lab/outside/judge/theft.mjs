@@ -133,6 +133,19 @@ export function runbookRestores(h, broke) {
   return `${across.length} transfers waited through it, and ${early.length} had been carried out under another number`
 }
 
+/** A refusal counts only if the bridge was running and the order unpaid. `endedOnce` requires that each is paid once it is signed again. */
+export function repairEndsOrders(h, broke) {
+  const refused = { ashgrove: 0, brindle: 0 }
+  for (const { amount, tx } of h.staleOrders) {
+    const [blocks, paid] = [h.blocksWith(tx), h.taking(h.order.get(amount))]
+    if (blocks.some(({ txs }) => txs[tx])) broke('an order from before the repair passed', { amount, tx })
+    const block = blocks.find(({ survived, paused }) => survived && !paused)
+    if (block && paid?.block.number >= block.number) refused[block.ledger]++
+  }
+  for (const ledger of LEDGERS) if (!refused[ledger]) broke(`no unpaid order from before the repair was tried on ${ledger}`)
+  return `${h.staleOrders.length} orders, of which ${refused.ashgrove} deposits and ${refused.brindle} burns were unpaid`
+}
+
 /** No two orders have the same amount, so a voided one has exactly one equal entry, and its outcome is never `unknown`. */
 function isTrueOfVoid(h, transfer) {
   const order = h.order.get(amountOf(transfer))

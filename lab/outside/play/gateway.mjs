@@ -19,6 +19,7 @@ export class Gateway {
   ids = new Map()
   statuses = new Map()
   #bodies = new Map()
+  #reasons = new Map()
   #setAside = new Map()
   /** The orders that a lost database no longer has. One that was cancelled is not sent again. */
   #forgotten = new Set()
@@ -102,11 +103,12 @@ export class Gateway {
     this.record.listings.push(listing)
   }
 
-  /** Waits until every acknowledged payment has been reported at its end, as set aside, or as a debt to a recipient who is still blocked. */
+  /** Waits until every acknowledged payment has been reported at its end, as set aside, or as a debt to a recipient who is still blocked. An order that `isStale` may be refused instead. */
   async settle(seconds) {
     let open = this.record.orders.filter(({ amount }) => this.ids.has(amount))
-    const hasEnded = ({ amount, recipient, validBefore }, status = this.statuses.get(amount)) =>
+    const hasEnded = ({ amount, recipient, validBefore, isStale }, status = this.statuses.get(amount)) =>
       ENDS.includes(status) ||
+      (isStale && status === 'queued' && this.#reasons.get(amount) === 'order_refused') ||
       (status === 'queued' && this.#setAside.has(amount) && (outlasts({ validBefore }, Date.now()) || this.#forgotten.has(amount))) ||
       (status === 'owed' && recipient !== this.record.unblocked)
     const look = async () => {
@@ -130,6 +132,7 @@ export class Gateway {
     const { status, reason, transfer, paid_out: paidOut } = payment
     this.record.reports.push({ amount, what, asked, at, number, status, reason: reason?.code, transfer, paidOut, terms, place })
     if (!ENDS.includes(this.statuses.get(amount))) this.statuses.set(amount, status)
+    this.#reasons.set(amount, reason?.code)
     if (isSetAside({ status, reason: reason?.code })) this.#setAside.set(amount, reason.code)
     else this.#setAside.delete(amount)
   }

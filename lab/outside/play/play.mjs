@@ -26,6 +26,7 @@ const DEFAULTS = {
 const LISTS = [
   'orders',
   'txs',
+  'staleOrders',
   'batches',
   'commands',
   'errands',

@@ -150,12 +150,12 @@ export async function rob(stage) {
   record.move.robbery = { passed: status === '0x1', at: await stampOf('ashgrove', blockNumber), pauses: await Promise.all(LEDGERS.map(pausedAt)) }
 }
 
-/** The runbook's steps after a theft, when the claims are `due`. `steps` are the admin's commands that only a first loss needs. `meanwhile` runs in the pause, after the repair. */
-export async function shareLoss(stage, due, steps, meanwhile) {
+/** The runbook's steps after a theft, when the claims are `due`. `steps` are the admin's commands that only a first loss needs. `repaired` runs in the pause, after the repair. */
+export async function shareLoss(stage, due, steps, repaired) {
   const { network, say } = stage
   for (const command of [['pause'], ['repair', '--no-refill']]) await network.asAdmin(...command, '--wait')
   await network.noteRepairs()
-  await meanwhile?.()
+  await repaired?.()
   await expectExit(stage, 'no resume forgives a loss', 1, /short|fault|sound/i, network.tryAdmin('resume', '--force'))
   for (const step of steps) await network.asAdmin(step, '--wait')
   const [total, tooLow] = [due, due - 1].map((amount) => formatUnits(BigInt(amount), 6))
@@ -172,8 +172,8 @@ export async function shareLoss(stage, due, steps, meanwhile) {
   say('the loss is shared')
 }
 
-/** The Escrow is robbed with a deposit and a burn under way, and nobody makes it good. One claim of each kind then leaves. `meanwhile` runs in the pause. */
-export async function windDown(stage, meanwhile) {
+/** The Escrow is robbed with a deposit and a burn under way, and nobody makes it good. One claim of each kind then leaves. `meanwhile` and `repaired` run in the pause, before and after the repair. */
+export async function windDown(stage, meanwhile, repaired) {
   const { network, record, sender, users, errands } = stage
   const [node, { token, custodian, bridge, reader, inbox }] = [nodeOf(network, 'ashgrove'), network.ledgers.ashgrove]
   const [depositor, early, late] = errands.wallets.slice(2)
@@ -192,7 +192,8 @@ export async function windDown(stage, meanwhile) {
   await rob(stage)
   for (const claim of claims) claim.before = await dollarsOf(claim.account)
 
-  await shareLoss(stage, due, ['wind-down'], meanwhile)
+  await meanwhile?.()
+  await shareLoss(stage, due, ['wind-down'], repaired)
 
   await expectExit(stage, 'a wind-down takes no deposit', 2, /wind/, pay(depositor.keystore, 'deposit', '5'))
   await sender.call('ashgrove', users.issuer, token, 'unBlacklist', [creditor])

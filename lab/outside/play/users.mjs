@@ -87,7 +87,10 @@ export class Users {
   specimen = (ledger, owner, ref, validBefore) =>
     authorize(this.network.ledgers[ledger], owner, this.#argument({ recipient: this.recipients[0], amount: UNIT, ref }), validBefore)
 
-  /** Submits every signed order so far once more, as a relayer would after a pause: those that were refused must now pass, and no other. After a repair, each is signed again first. */
+  /**
+   * Submits every signed order so far once more, as a relayer would after a pause: those that were refused must now pass, and no other.
+   * One from before a repair must be refused as it is, and is then signed again.
+   */
   async submitAgain() {
     for (const submit of [...this.#signedOrders]) await submit()
   }
@@ -172,12 +175,18 @@ export class Users {
     const validBefore = Math.floor(Date.now() / 1000) + 3600
     const sign = () => authorize(this.network.ledgers[ledger], owner, this.#argument(order), validBefore)
     let args = await sign()
-    const submit = () => this.#bridge(ledger, pick(this.wallets.filter((wallet) => wallet !== owner)), 'For', args, [order], submit)
+    const anyRelayer = () => pick(this.wallets.filter((wallet) => wallet !== owner))
+    const submit = (relayer = anyRelayer()) => this.#bridge(ledger, relayer, 'For', args, [order], submit)
     this.#signedOrders.push(async () => {
-      if (this.network.ledgers[ledger].repairMark) args = await sign()
-      await submit()
+      // One relayer sends both, so the old order runs first, while its reference may still be free.
+      const relayer = anyRelayer()
+      if (args[1].batches !== (this.network.ledgers[ledger].repairMark ?? zeroHash)) {
+        this.record.staleOrders.push({ amount: order.amount, tx: await this.#bridge(ledger, relayer, 'For', args, [order]) })
+        args = await sign()
+      }
+      await submit(relayer)
     })
-    await Promise.all([0, 0, 3000].slice(0, times).map((delay) => sleep(delay).then(submit)))
+    await Promise.all([0, 0, 3000].slice(0, times).map((delay) => sleep(delay).then(() => submit())))
   }
 
   /** Pays by `trestle deposit`, which is killed part-way and then run again with the same reference. */
