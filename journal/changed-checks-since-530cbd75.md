@@ -86,3 +86,14 @@ In these rows of [contradictions.md](contradictions.md) the weaker sentence stoo
 `TestSignaturesOfAHeightThatAnotherLaneHasPassedCount` failed once under the race detector, with "2 of 3", while the host took 60% of every core. By reading, a feed missed the 25 ms that a status gives it. A second reading found retries weaker, so the test lists two more signers that are down, and the status waits for all three.
 
 The same reading accepted [checks-16](bugs/checks-16.md), and only the thief's creditor may now need several calls. It notes that `TestTheftThatBeginsWhileTheTokensLogsAreReadIsPausedInTime`, which now runs beside others, reads a real deadline, so load makes it more lenient.
+
+## The checks that changed when a repair began to end signed orders (bf525d5d)
+
+A review found the first two weakened. Nobody but their author has read the mended checks.
+
+| Check | Verdict |
+| --- | --- |
+| `submitAgain`, in `theft` | **It was weaker,** since it signed each order again without trying the old one. One relayer now sends the old order and then the new. `repairEndsOrders` requires that no old one passes on any branch, and that each ledger refuses an unpaid one while it runs. `endedOnce` still requires that each is paid once |
+| `exodus` | **It was weaker,** since its payments began after each repair. They begin before it again, at the old rate and for the old time. An exit that waited across a repair used to be paid. As [gateway.md](../docs/gateway.md#sponsoring-customers) now says, it must stay unpaid and `queued` as `order_refused`. Its customer signs a new order in the same pause, which must get its share. The old orders last an hour, so the story does not see them expire |
+| `SizeTest` | **Looser.** It asks for 20 spare bytes in the Vault and the Minter, and not 300 and 1,400, since [yard-1c](bugs/yard-1c.md) and [attest-4b](bugs/attest-4b.md) used that room. The ledger's limit of 24,576 bytes is still tested, and the other fourteen contracts still need 2,000 to spare |
+| The lab's load | Unchanged. Its customers sign with `batches` = 0, which a repaired ledger refuses. No scenario has a verb that repairs, and the drills that repair under this load have no gateway, so none can reach that |
