@@ -6,6 +6,16 @@ Those up to 9d57691 were judged against the old list of promises. IDs such as N8
 
 ## The runs
 
+**After bf525d5d,** by which a repair ends signed orders, stories were played one at a time on five cores, beside other work on the machine's other cores.
+All but `move` had [the mended checks](changed-checks-since-530cbd75.md#the-checks-that-changed-when-a-repair-began-to-end-signed-orders-bf525d5d).
+
+| Story | Product | Transfers | Checks kept | Planted lies noticed | Cores used, stolen | Highest load average | What broke, and why |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `move` | ef11ba81 | 6,922 | 45 of 45 | 10 of 10 | 3.2, 0.0 | 51 | Nothing |
+| `theft` | d3a5c3b0 | 11,983 | 31 of 32 | 33 of 33 | 3.3, 0.1 | 98 | The judge, on one 503 ([check-21](bugs/check-21.md)). The record now passes |
+
+In `theft`, none of 1,277 orders from before the repair passed after it. Of those, 567 deposits and 563 burns were unpaid, and each was paid once when it was signed again.
+
 **At 40646c91,** stories were played on 12 cores: `peak` alone, and the others two to four at a time, which is more than the schedule allows. The load average of the whole machine, which ran other work on its other cores, reached 518.
 No money went astray, and no answer was false. The [narrowed judge](bugs/checks-19.md) gives each record the same verdict.
 

@@ -114,9 +114,13 @@ export function explainer(h) {
   // Only the nodes know a hash that the index lacks, and a client may ask them only so often (docs/api.md).
   const wasSpent = rateWasSpent(h)
   const isInvented = (entry) => h.incident?.txs.includes(entry.tx) && !h.order.has(entry.amount) // It is no transfer, and is left out.
+  // So is a true transfer that a thief delivers under another number, or to another recipient.
+  const isForged = ({ tx, block, lane, number, amount, recipient }) => {
+    const sent = h.outboxes[other(block.ledger)][lane][number - 1]
+    return h.incident?.txs.includes(tx) && (sent?.amount !== amount || sent.recipient !== recipient)
+  }
   const mustHaveIndexed = (question) =>
-    [h.queuedBy, h.consumedBy]
-      .flatMap((entriesOf) => entriesOf(question.tx))
+    [...h.queuedBy(question.tx), ...h.consumedBy(question.tx).filter((entry) => !isForged(entry))]
       .filter((entry) => !isInvented(entry))
       .some(
         ({ block }) =>
