@@ -2,6 +2,8 @@ package client
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"trestle.example/trestle/internal/chain/bridge"
 	"trestle.example/trestle/internal/plumbing/must"
 	"trestle.example/trestle/internal/testrig/evmtest"
+	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 )
@@ -127,4 +130,25 @@ func TestLargeDepositsThatCannotMoveKeepOutNoSmallOne(t *testing.T) {
 			t.Errorf("behind %v the quote is %+v", ahead, quote)
 		}
 	}
+}
+
+func TestNineLargeDepositsThatFitKeepOutNoSmallOne(t *testing.T) {
+	w := audittest.New(t, sender)
+	limits := w.Status(protocol.Brindle).Allowance.Limits
+	limits.Daily = uint64(4_000_000 * protocol.Unit)
+	limits.Burst = limits.Daily
+	w.Must(w.Govern(protocol.Deposits, bridge.Inbox.PackLowerCaps(limits)))
+	for range 144 {
+		w.Send(protocol.Deposits, sender, sender, 25_000*protocol.Unit)
+	}
+	w.Relay()
+	// Of the room of 400,000, the first nine take 234,000, and the tenth cannot move.
+	for _, dollars := range append(slices.Repeat([]protocol.Amount{26_000}, 9), 250_000) {
+		w.Send(protocol.Deposits, sender, sender, dollars*protocol.Unit)
+	}
+	var found error
+	if quote := must.Get(inMemory(w).Quote(t.Context(), protocol.Deposits, 5*protocol.Unit)); !quote.Fits {
+		found = fmt.Errorf("5 dollars do not fit: %+v", quote)
+	}
+	knownbug.Expect(t, "porter-7b", "do not fit", found)
 }

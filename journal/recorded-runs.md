@@ -23,3 +23,12 @@ A second reader found that both match the manuals and weaken no check of money. 
 There were 7,173 orders in 1,080 s under daily caps of 2,000,000, with 58 faults of signers, of which 24 were lies, 28 of coordinators, and 39 reorgs. Only four claims and four expiries occurred.
 The caps, shares, claims and deadlines agreed with the test's own model of [caps.md](../docs/caps.md). One answer was wrong: [health-1](bugs/health-1.md). The bounds of 26 and 52 hours were not tested,
 and the checks of P5 and of `degraded` were off.
+
+## Two runs with old data, lying signers and stalls, at 40646c91
+
+An independent test played two networks of 31 processes on four cores, with a proxy on every link, at six orders a second. They had 6,571 orders, 144 faults, 107 allowed reorgs, and stalls of 90 to 130 s with a catch-up.
+The second added lying signers, old copies of services' data, a retention of a minute and faults of the gateway's database.
+
+Nothing was paid twice, no event was lost, no honest signer halted and the monitor never paused. The first run held all 408,698 checks. The second found [abacus-2](bugs/abacus-2.md), and one false `stalled` that led to [abacus-3](bugs/abacus-3.md).
+It also flagged a list that timed out and two open requests, probably through the harness, and its author loosened two checks after it.
+Two more runs stepped the ledgers' clocks through 45 and 67 hours. Caps, deadlines, quotes and the audit held, but neither reached a claim of room.

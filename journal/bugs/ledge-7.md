@@ -10,6 +10,7 @@ Test: go test ./internal/services/gateway/treasury ./internal/services/api -run 
 **Fix.** The Go client, the command line, the SDK and the API call it `half_cancelled`: no deposit can pay it, and the ledgers cannot rule out an instant payment. Another `cancel` makes it `cancelled`.
 
 **Why not `cancelled`.** That the cancellation came before the first link would not prove it. A gateway may have signed a batch with the text before either, behind its first. A batch has no deadline, and no ledger shows when it was signed.
+A second reading agrees. By that reading, which no test shows, the first answer has the same gap if the key's owner cancels by hand while a new gateway's first batches are still in no block.
 
 **Test.** Both fail without the fix. The tests of [slip-2](slip-2.md) in Go and the SDK now expect the new state in place of `unused`.
 
