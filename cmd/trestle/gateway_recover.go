@@ -44,6 +44,7 @@ func recoverCommand() *cobra.Command {
 	command.Flags().StringVar(&path, "config", "gateway.toml", "the TOML configuration `file`")
 	command.Flags().StringVar(&cancelPath, "cancel", "", "cancel the queued payments whose idempotency keys are in this `file`, one on each line")
 	command.Flags().BoolVar(&options.PayQueued, "pay-queued", false, "pay the other queued payments, instead of listing them and stopping")
+	registerNewSince(command.Flags(), &options.NewSince, "what is queued or still to come")
 	return command
 }
 

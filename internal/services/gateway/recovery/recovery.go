@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +26,8 @@ type Config struct {
 	Cancel []string
 	// PayQueued says that all other queued payments are to be paid. Without it, Run lists any and returns ErrUnreviewed.
 	PayQueued bool
+	// NewSince is the operator's word that no request which is queued, or still to come, was sent before that time, as in client.Order.
+	NewSince time.Time
 	// Out gets a line for each step.
 	Out io.Writer
 }
@@ -56,6 +59,9 @@ func Run(ctx context.Context, config Config) error {
 	err := group.Wait()
 	if err == nil {
 		err = errors.Join(ledgers[0].checkCut(ctx), ledgers[1].checkCut(ctx))
+	}
+	if err == nil {
+		err = config.findLostOrphans(ctx, ledgers[:])
 	}
 	if err == nil {
 		err = config.review(ctx, ledgers[store.Witness])

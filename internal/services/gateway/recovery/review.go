@@ -44,7 +44,7 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 		return is
 	}
 	var cancelled, left int
-	var ended []store.ID
+	var ended, doubtful []store.ID
 	err := c.each(ctx, payments.Queued, func(p payments.Payment, found store.Finding) error {
 		both := store.Spellings(p.IdempotencyKey)
 		isListed := isUnwanted(both[0]) || isUnwanted(both[1])
@@ -77,7 +77,10 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 		if isListed || found == store.Withheld {
 			return c.Store.CancelRecovered(ctx, store.IDOf(p.IdempotencyKey))
 		}
-		if left++; !c.PayQueued {
+		if left++; found == store.Doubtful {
+			doubtful = append(doubtful, store.IDOf(p.IdempotencyKey))
+			say("like a payment that a repair has let stand, so --pay-queued voids it: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
+		} else if !c.PayQueued {
 			say("queued: %s to %s, with the key %s", p.Amount, p.Recipient, p.IdempotencyKey)
 		}
 		return nil
@@ -96,6 +99,9 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 	}
 	for i := 0; i < len(ended) && err == nil; i++ {
 		err = c.Store.EndRecovered(ctx, ended[i])
+	}
+	for i := 0; i < len(doubtful) && err == nil; i++ {
+		err = c.Store.EndDoubtful(ctx, doubtful[i])
 	}
 	return err
 }

@@ -100,6 +100,10 @@ func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 	if err != nil {
 		return err
 	}
+	orphans, err := lostOrphansLike(t, candidates...)
+	if err != nil {
+		return err
+	}
 	var rows []row
 	for _, c := range candidates {
 		if t.answerRepeat(c, earlier) {
@@ -111,7 +115,8 @@ func (t *session) accept(candidates []*candidate, earlier *precedents) error {
 		if errors.Is(c.Refusal, payments.OrderExpired) && t.state.RecoveredAt != 0 && c.Request.Order.ValidBefore > t.state.PrunedDeadline {
 			c.Refusal = nil // It may have been paid under a lost key that has no note, which only the ledger can tell.
 		}
-		if c.answer.Err = cmp.Or(c.Refusal, t.checkClaim(c, earlier.claimants), notes.checkOrder(c), texts.check(c), earlier.refusals.check(c)); c.answer.Err == nil && !c.isRecalled {
+		c.answer.Err = cmp.Or(c.Refusal, t.checkClaim(c, earlier.claimants), notes.checkOrder(c), texts.check(c), orphans.check(c, made), earlier.refusals.check(c))
+		if c.answer.Err == nil && !c.isRecalled {
 			c.answer.Err = t.spend(c.Submission)
 		}
 		if c.answer.Err == nil {

@@ -198,6 +198,7 @@ const (
 	Withheld         // It is an order that was being cancelled.
 	Stopped          // It is an order that screening had denied.
 	Orphaned         // It ended on its destination, and a reorg dropped it from its source.
+	Doubtful         // It is like an orphan whose key is lost.
 )
 
 // Findings returns what a recovery has found of each of some payments, by its key.
@@ -212,6 +213,10 @@ func (s *Store) Findings(ctx context.Context, shown []payments.Payment) (map[str
 		if err != nil {
 			return nil, err
 		}
+		orphans, err := lostOrphansLike(t, stored...)
+		if err != nil {
+			return nil, err
+		}
 		notes, err := notesOf(t, stored...)
 		findings := map[string]Finding{}
 		for _, p := range stored {
@@ -222,6 +227,8 @@ func (s *Store) Findings(ctx context.Context, shown []payments.Payment) (map[str
 				findings[p.Key] = Made
 			} else if isFound {
 				findings[p.Key] = KeyUsed
+			} else if findings[p.Key] == NotFound && orphans.doubt(p) != nil {
+				findings[p.Key] = Doubtful
 			}
 		}
 		return findings, err

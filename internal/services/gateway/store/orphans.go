@@ -34,6 +34,16 @@ func (s *Store) BatchAfter(ctx context.Context, side protocol.Side, link client.
 // orphansLeft are those that no payment has been given, in order.
 type orphansLeft map[likePayments][]client.Orphan
 
+func paidAmong(orphans []client.Orphan) orphansLeft {
+	left := orphansLeft{}
+	for _, o := range orphans {
+		if o.Outcome == protocol.Credited || o.Outcome == protocol.Parked { // One that was refunded has yet to reach its recipient.
+			left[likePayments{o.From, o.To, o.Amount}] = append(left[likePayments{o.From, o.To, o.Amount}], o)
+		}
+	}
+	return left
+}
+
 // FirstUnsettled returns the first of a ledger's linked batches that has yet to be carried, or that follows a link. Its Number is 0 if there is none.
 func (s *Store) FirstUnsettled(ctx context.Context, side protocol.Side, link client.LinkHash) (first Batch, _ error) {
 	from, err := s.BatchAfter(ctx, side, link)
@@ -94,12 +104,7 @@ func (s *Store) endOrphans(ctx context.Context, side protocol.Side, first int64,
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	left := orphansLeft{}
-	for _, o := range orphans.List {
-		if o.Outcome == protocol.Credited || o.Outcome == protocol.Parked { // One that was refunded has yet to reach its recipient.
-			left[likePayments{o.From, o.To, o.Amount}] = append(left[likePayments{o.From, o.To, o.Amount}], o)
-		}
-	}
+	left := paidAmong(orphans.List)
 	var dropped []Batch
 	err := s.walkCrossing(ctx, side, first, true, func(b Batch) bool {
 		if b.After >= orphans.RepairedAt {

@@ -90,6 +90,7 @@ var migrations = [...]migration{
 	refusalsMigration,
 	debtsMigration,
 	notesMigration,
+	lostOrphansMigration,
 }
 
 var errTablesInUse = errors.New("it needs a migration, and another session, such as pg_dump, is using its tables: start again once that has ended")

@@ -34,6 +34,8 @@ type state struct {
 	OldKeys    [len(protocol.Sides)]OldKeys `json:",omitzero"`
 	HasOldKeys bool                         `json:",omitzero"` // whether gateway_old_keys has rows
 
+	HasLostOrphans bool `json:",omitzero"` // whether gateway_lost_orphans has rows
+
 	// PrunedDeadline is the latest valid_before of an order that has been pruned.
 	PrunedDeadline uint64 `json:",omitzero"`
 

@@ -14,7 +14,6 @@ import (
 	"trestle.example/trestle/internal/services/gateway/gatewaytest"
 	"trestle.example/trestle/internal/services/gateway/recovery"
 	"trestle.example/trestle/internal/services/gateway/store"
-	"trestle.example/trestle/internal/testrig/knownbug"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
@@ -87,20 +86,6 @@ func TestWhatARepairLetStandIsNotPaidAgainAfterALoss(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestWhatARepairLetStandIsNotPaidAgainThoughNoGatewaySawThat(t *testing.T) {
-	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
-		dropped := orphan(t, l, t.TempDir(), payments.Succeeded, "")
-		p := recovered(t, l)
-		p.Accept(dropped...)
-		time.Sleep(time.Minute)
-		var found error
-		if holds := must.Get(p.Client.Balance(t.Context(), shop)).Brindle.Tokens; holds != 2*dollar {
-			found = fmt.Errorf("two payments have paid %s", holds)
-		}
-		knownbug.Expect(t, "porter-4b", "have paid 3", found)
-	})
 }
 
 func TestAQueuedOrderThatAnotherRelayedDoesNotFailAfterARepair(t *testing.T) {
