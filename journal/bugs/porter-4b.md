@@ -1,13 +1,18 @@
-Status: open
-Test: go test ./internal/services/gateway/treasury -run TestWhatARepairLetStandIsNotPaidAgainThoughNoGatewaySawThat
+Status: fixed
+Test: go test ./internal/services/gateway/treasury -run 'ThoughNoGatewaySawThat|LikeALostOrphan|CastsNoDoubt'
 
-# A payment is paid again if a too-deep reorg drops it and the database is lost before its note
+# A payment was paid again if a too-deep reorg dropped it and the database was lost before its note
 
-**Found by** reading the fix of [porter-4](porter-4.md). It takes a reorg that needs a repair, and a loss of the database before a gateway has sent the dropped batch again.
-By reading, a customer's order that had `succeeded` before such a reorg never gets that note, since the gateway has stopped following it. Sent again after a loss, it is refused by the ledger and fails.
+**Found by** reading the fix of [porter-4](porter-4.md).
 
 **Cause.** The reorg erased the only public record of the key. The repair names the sender, the recipient and the amount, and of a burn not even the sender.
 
-**Left to try.** Have the recovery read the repair's orphans, and refuse as doubtful any key with the recipient and amount of one. That would also refuse new payments that are alike.
+**Fix.** The recovery reads the repairs' orphans, as in [purse-6b](purse-6b.md), and keeps those with which no stored payment has ended. An unknown key that is like one gets the 409 of a doubtful key,
+and a queued payment ends as `void_unknown`. `gateway recover --new-since` ends the doubt. While a repair is due, the recovery stops.
 
-**Until then.** After such a recovery, do not resend requests that had been delivered before the reorg.
+**What stays a question.** The lost payment and a new one with the same direction, recipient and amount look alike on both ledgers, so only the company can tell them apart.
+
+**Test.** They fail without the fix, except the one that shows that a stored orphan refuses nothing. With real processes, a request for 700 that was sent again got 409, and a new one was paid after `--new-since`.
+
+**Cost.** A table, and one more query for each commit of new payments while it has rows. New payments that are like a lost orphan are refused until a second recovery, even if the orphan has a note, or was somebody else's burn.
+A recovery reads both ledgers twice more, and needs the logs of the repairs since the database's oldest payment, or `--new-since`.
