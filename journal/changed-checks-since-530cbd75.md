@@ -98,4 +98,4 @@ A review found the first two weakened. Nobody but their author has read the mend
 | `SizeTest` | **Looser.** It asks for 20 spare bytes in the Vault and the Minter, and not 300 and 1,400, since [yard-1c](bugs/yard-1c.md) and [attest-4b](bugs/attest-4b.md) used that room. The ledger's limit of 24,576 bytes is still tested, and the other fourteen contracts still need 2,000 to spare |
 | The lab's load | Unchanged. Its customers sign with `batches` = 0, which a repaired ledger refuses. No scenario has a verb that repairs, and the drills that repair under this load have no gateway, so none can reach that |
 
-The judge of silence also changed after the first run of that `theft`: it no longer expects a replica to have indexed a forged delivery ([check-21](bugs/check-21.md)). Not read.
+The judge of silence also changed after the first run of that `theft`: it no longer expects a replica to have indexed a forged delivery ([check-21](bugs/check-21.md)). A second reading found that sound.

@@ -10,4 +10,4 @@ This delivery also held two true transfers, both under wrong numbers and one to 
 The recorded questions had spent the rate, by the judge's own count.
 
 **Fix.** An entry of a thief's transaction is forged unless the source has that amount and recipient at that number. The rate must still have been spent.
-The record then passes, without being played again, and the judge still notices a `node_rate` that is blamed for what the index has. Nobody but its author has read the change.
+The record then passes, without being played again, and the judge still notices a `node_rate` that is blamed for what the index has. A second reading found it as narrow as docs/api.md.

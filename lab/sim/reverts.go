@@ -96,7 +96,8 @@ func (o *oracle) checkRevert(l *ledger, in *block, r receipt) {
 	c.sentByClock = p.isByClock && c.planned.Consumed().Total() < o.plans[p.ahead[len(p.ahead)-1].hash].final
 	c.revived = c.reorged && l.anyExpired(c.found, in.Time, uint64(int64(in.Time)-c.delay))
 	if r.tx.isClaim() {
-		before.Time = uint64(int64(in.Time) - c.delay)
+		// The caps cannot be read at a time before their last spending.
+		before.Time = max(uint64(int64(in.Time)-c.delay), l.blocks[in.Parent].Time)
 		c.claimed, c.cameTooLate = r.tx.claimedLane(), c.delay > 0 && l.apply(before.Header, before.state, r.tx).Err == nil
 	}
 	c.warned = c.tokenPaused && !p.unsimulated && o.hasSeenTokenPause(l, p, r.tx.from)
