@@ -14,9 +14,13 @@ All but `move` had [the mended checks](changed-checks-since-530cbd75.md#the-chec
 | `move` | ef11ba81 | 6,922 | 45 of 45 | 10 of 10 | 3.2, 0.0 | 51 | Nothing |
 | `theft` | d3a5c3b0 | 11,983 | 31 of 32 | 33 of 33 | 3.3, 0.1 | 98 | The judge, on one 503 ([check-21](bugs/check-21.md)). The record now passes |
 | `exodus` | 089b78bc | 3,819 | 39 of 39 | 7 of 7 | 3.6, 0.0 | 48 | Nothing |
+| `payroll` | 61d49e10 | 12,219 | 38 of 39 | 7 of 7 | 3.9, 0.0 | 75 | One true `status` took 3.5 s |
 
 In `theft`, none of 1,277 orders from before the repair passed after it. Of those, 567 deposits and 563 burns were unpaid, and each was paid once when it was signed again.
 In `exodus`, 43 and 28 exits waited across the two repairs, and all stayed unpaid as `order_refused`. The 376 others got their shares.
+
+The late `status` in `payroll` met a reorg of Ashgrove, while all five cores were busy and a Go build shared them at low priority. Every kind of reader was slow then, and nodes took up to 0.9 s to give their heads.
+That points to a lack of CPU, as in [check-6](bugs/check-6.md), but does not prove it. The story was not played again.
 
 **`relapse` has not been played since bf525d5d.** Two reported gaps of the judge are not mended, since no record of either was at hand. In `amnesia` it refuses a failure whose reason
 becomes `reason_lost` after a recovery, which [the runbook](../docs/runbooks/gateway-recovery.md) allows. It may also refuse the reason `stale` after a gap with nearly spent caps.
