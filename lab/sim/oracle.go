@@ -255,11 +255,19 @@ func (o *oracle) accused(finding judge.Finding) {
 }
 
 // isLostToADeepReorg reports whether a finding is about an entry that was final, and that too deep a reorg has taken from its
-// source. That is cause for a pause even if the delivery has been orphaned too, so that the two heads agree.
+// source. That is cause for a pause even if the two heads agree: the delivery may have been orphaned too, or the entry may
+// have been sent again and have yet to become final.
 func (o *oracle) isLostToADeepReorg(finding judge.Finding) bool {
 	inbox := o.w.ledgers[finding.Side]
-	b := inbox.blocks[finding.Block.Hash]
-	return o.undermined && finding.Kind == judge.DeepReorg && b != nil && !inbox.other().head().books.holds(finding.Lane, b.books.consumed[finding.Lane])
+	b, source := inbox.blocks[finding.Block.Hash], inbox.other()
+	if !o.undermined || b == nil {
+		return false
+	}
+	consumed := b.books.consumed[finding.Lane]
+	if finding.Kind == judge.Premature {
+		return !source.finalBlock(source.head().Number, finding.Lane).books.holds(finding.Lane, consumed)
+	}
+	return finding.Kind == judge.DeepReorg && !source.head().books.holds(finding.Lane, consumed)
 }
 
 // sent judges a service's transaction on its way into the pool.
