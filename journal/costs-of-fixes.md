@@ -1,5 +1,29 @@
 # What fixes cost
 
+## The fixes up to ac5efac
+
+e0e8e67 and ac5efac played the shortened `gateway` of [the comparison below](#the-gateways-fixes-up-to-e0e8e67), by the same commands: in turn, three times each with no warm-up, on 32 virtual AMD EPYC cores that ran nothing else.
+The 62 commits between them include the longer notes of [depot-8b](bugs/depot-8b.md), the repair's mark of [yard-1c](bugs/yard-1c.md), and changes to the gateway's store and the coordinator's planner. No later commit was timed.
+
+| Median (range) | e0e8e67 | ac5efac |
+| --- | --- | --- |
+| Acknowledgement p99, ms | 55 (55 to 67) | **78** (69 to 80) |
+| Mint p99, s | 10.13 (10.10 to 10.14) | 10.11 (10.11 to 10.13) |
+| Release p99, s | 11.94 (11.93 to 11.96) | 11.98 (11.96 to 11.98) |
+| Brindle's mean gas a block, millions | 33.97 (33.89 to 34.26) | **34.57** (34.50 to 34.79) |
+| Ashgrove's | 31.50 (31.43 to 31.50) | 31.56 (31.47 to 31.64) |
+| CPU of the busier gateway, s | 128 (127 to 129) | **144** (136 to 145) |
+| Of the other | 65 (64 to 71) | 73 (71 to 74) |
+| Of their database | 42 (41 to 42) | 45 (44 to 46) |
+| The cores' wait for their host, s | 5 (3 to 14) | 58 (32 to 62) |
+| Runs that passed | 3 of 3 | 3 of 3 |
+
+No run failed, and each ended all 252,005 payments once. Every run of ac5efac acknowledged more slowly than any of e0e8e67, though within the 100 ms limit, and its busier gateway used more CPU, by 12% at the median.
+Its cores also waited longer for their host in every run, so these runs cannot say how much of either rise is due to the fixes. Neither was traced.
+
+Brindle's rise of 600,000 gas a block is, by calculation, about 400 for each of the 1,500 orders a second. The two bugs' entries predict about 350: 320 for the note, and 33 for the mark in a batch of 500. The difference is within the runs' spread.
+With the 500 of the comparison below, an order costs about 900 gas more than in the long runs, which were not played again. [The docs](../docs/performance.md#for-longer-than-ten-minutes) calculate from that what Brindle's blocks can sustain.
+
 ## The gateway's fixes up to e0e8e67
 
 04dd7b2 and e0e8e67 played a shortened `gateway` in turn, three times each with no warm-up, on 32 virtual AMD EPYC cores that ran nothing else.
@@ -24,8 +48,8 @@ bin/trestle-lab run short.toml --out result
 
 Every run ended all 252,005 payments once. The first of 04dd7b2 failed the 100 ms limit. The cores waited 198 s for their host in that run, 117 s in the one with 81 ms, and at most 31 s in the others.
 
-Brindle's rise is about 500 gas an order. Its means include the blocks before the first mint, so the docs add the rise to the long runs' figures: 37,700,000 at 1,500 a second, and 30,300,000 at 1,200.
-So `gateway-sustained` should now be just over EIP-1559's target. It has not been played again. Ashgrove's rise was not traced. The smaller batches of queue-1 are a possible cause.
+Brindle's rise is about 500 gas an order. Its means include the blocks before the first mint, so the docs add the rise to the long runs' figures.
+Ashgrove's rise was not traced. The smaller batches of queue-1 are a possible cause.
 
 ## The fixes up to 9d57691
 
