@@ -3,40 +3,77 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
-	"trestle.example/trestle/client"
+	"trestle.example/trestle/client/payments"
 	"trestle.example/trestle/internal/services/gateway/store"
 )
 
 // findLostOrphans stores the payments that a repair has let stand and that the database lacks. No link shows those.
-func (c Config) findLostOrphans(ctx context.Context, ledgers []*ledger) (err error) {
-	since := c.NewSince
-	if since.IsZero() {
-		if since, err = c.Store.KnownSince(ctx); err != nil {
-			return err
+// It returns the ones that NewSince leaves in doubt once the review is over.
+//
+// SECURITY: NewSince lifts no doubt before the review if a queued payment was accepted before it, since that shows it to be untrue.
+func (c Config) findLostOrphans(ctx context.Context, ledgers []*ledger) (lost []store.Found, _ error) {
+	known, err := c.Store.KnownSince(ctx)
+	if err != nil {
+		return nil, err
+	}
+	since, oldest := known, c.NewSince
+	if !c.NewSince.IsZero() {
+		since = c.NewSince
+		if oldest, err = c.oldestUnsent(ctx, c.NewSince); err != nil {
+			return nil, err
 		}
 	}
-	var all []store.Found
+	if lost, err = c.readLostOrphans(ctx, ledgers, since, store.NewSinceAdvice); err != nil {
+		return nil, err
+	}
+	if len(lost) > 0 {
+		ledgers[0].say("WARNING: a payment that is like one of those is refused, unless the ledgers show how its key ended. To end that, %s.", store.NewSinceAdvice)
+	}
+	if !oldest.Before(c.NewSince) {
+		return lost, c.Store.SaveLostOrphans(ctx, lost, !c.NewSince.IsZero())
+	}
+	accepted := oldest.UTC().Format(time.RFC3339)
+	ledgers[0].say("A queued payment was accepted at %s, so --new-since holds only for requests that are still to come.", accepted)
+	earlier, err := c.readLostOrphans(ctx, ledgers, known, "if no request was first sent before "+accepted+", give that as --new-since")
+	if err != nil {
+		return nil, err
+	}
+	return lost, c.Store.SaveLostOrphans(ctx, slices.Concat(lost, earlier), false)
+}
+
+// oldestUnsent returns when the oldest payment that the treasury has yet to send was accepted, or latest if that is earlier.
+func (c Config) oldestUnsent(ctx context.Context, latest time.Time) (time.Time, error) {
+	err := c.each(ctx, payments.Queued, func(p payments.Payment, found store.Finding) error {
+		if !p.Sponsored && !p.Refill && (found == store.NotFound || found == store.Doubtful) && p.Created.Before(latest) {
+			latest = p.Created
+		}
+		return nil
+	})
+	return latest, err
+}
+
+// readLostOrphans returns those of the repairs since a time. The advice is for when the nodes cannot show these.
+func (c Config) readLostOrphans(ctx context.Context, ledgers []*ledger, since time.Time, advice string) (all []store.Found, _ error) {
 	for _, l := range ledgers {
 		// SECURITY: until a repair that is due, nothing says what a reorg has erased. This looks for one even if nobody has paused yet.
 		if _, err := c.Client.Orphans(ctx, l.side, c.Key.Address(), l.at.Cut.Block); err != nil {
-			return fmt.Errorf("%s: %w", l.name, err)
+			return nil, fmt.Errorf("%s: %w", l.name, err)
 		}
-		var orphans []client.Orphan
-		if orphans, err = c.Client.OrphansSince(ctx, l.side, since); err != nil {
-			return fmt.Errorf("%s: cannot read the bridge's repairs: %w; try again, list nodes with older logs, or, %s", l.name, err, store.NewSinceAdvice)
+		orphans, err := c.Client.OrphansSince(ctx, l.side, since)
+		if err != nil {
+			return nil, fmt.Errorf("%s: cannot read the bridge's repairs: %w; try again, list nodes with older logs, or, %s", l.name, err, advice)
 		}
 		lost, err := c.Store.LostOrphans(ctx, l.side, orphans)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, f := range lost {
 			l.say("%s: a repair has let stand %s to %s, delivered in transaction %s, and the database lacks its key.", l.name, f.Amount, f.Recipient, f.Ref)
 		}
 		all = append(all, lost...)
 	}
-	if len(all) > 0 {
-		ledgers[0].say("WARNING: a payment that is like one of those is refused, unless the ledgers show how its key ended. To end that, %s.", store.NewSinceAdvice)
-	}
-	return c.Store.SaveLostOrphans(ctx, all, !c.NewSince.IsZero())
+	return all, nil
 }

@@ -27,6 +27,7 @@ type Config struct {
 	// PayQueued says that all other queued payments are to be paid. Without it, Run lists any and returns ErrUnreviewed.
 	PayQueued bool
 	// NewSince is the operator's word that no request which is queued, or still to come, was sent before that time, as in client.Order.
+	// It lifts no doubt from a payment that was accepted earlier.
 	NewSince time.Time
 	// Out gets a line for each step.
 	Out io.Writer
@@ -60,11 +61,15 @@ func Run(ctx context.Context, config Config) error {
 	if err == nil {
 		err = errors.Join(ledgers[0].checkCut(ctx), ledgers[1].checkCut(ctx))
 	}
+	var lost []store.Found
 	if err == nil {
-		err = config.findLostOrphans(ctx, ledgers[:])
+		lost, err = config.findLostOrphans(ctx, ledgers[:])
 	}
 	if err == nil {
 		err = config.review(ctx, ledgers[store.Witness])
+	}
+	if err == nil && !config.NewSince.IsZero() {
+		err = config.Store.SaveLostOrphans(ctx, lost, true)
 	}
 	if err == nil {
 		err = config.Store.EndRecovery(ctx, [...]store.Recovery{ledgers[0].at, ledgers[1].at})

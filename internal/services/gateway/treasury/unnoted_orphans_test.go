@@ -109,6 +109,32 @@ func TestAQueuedPaymentThatIsLikeALostOrphanIsNotSent(t *testing.T) {
 	})
 }
 
+func TestNewSinceLiftsNoDoubtFromAPaymentThatWasAcceptedBeforeIt(t *testing.T) {
+	for name, isListedFirst := range map[string]bool{"in the first run": false, "in the second run": true} {
+		t.Run(name, func(t *testing.T) {
+			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+				dropped, folder := erased(t, l, store.Deposits)
+				if err := recoverWith(t, l, folder, recovery.Config{}, dropped...); !errors.Is(err, client.ErrUnrepaired) {
+					t.Fatalf("before the repair, the recovery returns %v", err)
+				}
+				if govern(l, repairAndResume); isListedFirst {
+					if err := recoverWith(t, l, folder, recovery.Config{}); !errors.Is(err, recovery.ErrUnreviewed) {
+						t.Fatalf("without a decision, the recovery returns %v", err)
+					}
+				}
+				must.NoError(t, recoverWith(t, l, folder, recovery.Config{PayQueued: true, NewSince: time.Now()}))
+				p := l.StartPayer(t, folder, dollar)
+				payOne(p, "unlike", store.Deposits)
+				p.Await(payments.Voided, "void_unknown", dropped...)
+				alike := some("new", 1, store.Deposits, shop, 2*dollar)
+				p.Accept(alike...)
+				p.Await(payments.Succeeded, "", alike...)
+				p.ExpectHolds(shop, 0, 6*dollar)
+			})
+		})
+	}
+}
+
 func TestAnOrphanThatTheDatabaseHasCastsNoDoubt(t *testing.T) {
 	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
 		folder := t.TempDir()
