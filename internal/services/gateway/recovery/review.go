@@ -43,7 +43,7 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 		_, is := slices.BinarySearch(unwanted, key)
 		return is
 	}
-	var cancelled, left int
+	var cancelled, voided, left int
 	var ended, doubtful []store.ID
 	err := c.each(ctx, payments.Queued, func(p payments.Payment, found store.Finding) error {
 		both := store.Spellings(p.IdempotencyKey)
@@ -71,6 +71,11 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 			say("WARNING: a lost batch has made another payment under the key %q. The one of %s to %s is cancelled.", p.IdempotencyKey, p.Amount, p.Recipient)
 			return c.Store.CancelRecovered(ctx, store.IDOf(p.IdempotencyKey))
 		}
+		if isListed && found == store.Doubtful {
+			voided++
+			say("WARNING: %q is like a payment that a repair has let stand, so it is voided, not cancelled: %s may have reached %s.", p.IdempotencyKey, p.Amount, p.Recipient)
+			return c.Store.EndDoubtful(ctx, store.IDOf(p.IdempotencyKey))
+		}
 		if isListed {
 			cancelled++
 		}
@@ -92,7 +97,7 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 		if err := witness.noteEnds(ctx); err != nil {
 			return err
 		}
-		say("Cancelled %d payments. %d of the keys name no payment that is queued and unpaid.", cancelled, len(unwanted)-cancelled)
+		say("Cancelled %d payments. %d of the keys name no payment that is queued and unpaid.", cancelled, len(unwanted)-cancelled-voided)
 	}
 	if left > 0 && !c.PayQueued {
 		return ErrUnreviewed

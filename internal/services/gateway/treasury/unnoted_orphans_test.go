@@ -1,6 +1,7 @@
 package treasury_test
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"strings"
@@ -39,7 +40,7 @@ func recoverWith(t *testing.T, l *gatewaytest.Ledgers, folder string, config rec
 	}
 	nodes, _ := l.Connect()
 	defer nodes.Close()
-	config.Client, config.Key, config.Store, config.Out = nodes, gatewaytest.Treasury, db, io.Discard
+	config.Client, config.Key, config.Store, config.Out = nodes, gatewaytest.Treasury, db, cmp.Or(config.Out, io.Discard)
 	return recovery.Run(t.Context(), config)
 }
 
@@ -133,6 +134,22 @@ func TestNewSinceLiftsNoDoubtFromAPaymentThatWasAcceptedBeforeIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAPaymentThatIsLikeALostOrphanIsNotCalledCancelled(t *testing.T) {
+	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+		dropped, folder := erased(t, l, store.Deposits)
+		govern(l, repairAndResume)
+		var out strings.Builder
+		must.NoError(t, recoverWith(t, l, folder, recovery.Config{Cancel: []string{dropped[0].Key}, Out: &out}, dropped...))
+		if said := out.String(); !strings.Contains(said, "Cancelled 0 payments. 0 of") || !strings.Contains(said, "voided, not cancelled") {
+			t.Errorf("the recovery says:\n%s", said)
+		}
+		p := l.StartPayer(t, folder, dollar)
+		payOne(p, "unlike", store.Deposits)
+		p.Await(payments.Voided, "void_unknown", dropped...)
+		p.ExpectHolds(shop, 0, 4*dollar)
+	})
 }
 
 func TestAnOrphanThatTheDatabaseHasCastsNoDoubt(t *testing.T) {
