@@ -205,3 +205,17 @@ func TestAnOrderThatShowedItsTwinsTransferKeepsIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOrderThatShowedItsTwinsTransferKeepsItThroughTwoLosses(t *testing.T) {
+	inWorld(t, func(w world) {
+		shown, twin := w.signedTwice()
+		c, _ := w.Connect()
+		defer c.Close()
+		must.Get(c.Submit(w.Context(), gatewaytest.Treasury, *twin[0].Request.Order))
+		p := w.StartSponsor(w.T, w.loseAndRecover(shown), nil)
+		pay(p, shown)
+		time.Sleep(time.Minute) // Its new notes are in a block by then.
+		p.Kill()
+		pay(w.StartSponsor(w.T, w.recovered(w.TempDir()), nil), shown)
+	})
+}

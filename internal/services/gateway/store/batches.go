@@ -36,11 +36,12 @@ func (term *Term) Seal(ctx context.Context, batches []Batch, verdicts []Verdict)
 			// The payments of a batch that needs no sending were made by somebody else, or are counted already under a key that has expired.
 			if !sealed[i].IsCarried {
 				t.enter(&sealed[i], time.Now().UnixMicro())
-			} else if sealed[i].hasFoundOrders() && t.state.RecoveredAt != 0 {
-				t.enter(&sealed[i], undated)
-			} else {
-				t.askForNotes(sealed[i].seqs()) // No ledger shows that the transfers are theirs.
+				continue
 			}
+			if sealed[i].hasFoundOrders() && t.state.RecoveredAt != 0 {
+				t.enter(&sealed[i], undated)
+			}
+			t.askForNotes(sealed[i].seqs()) // No ledger shows that the transfers are theirs.
 		}
 		return t.judge(verdicts)
 	})
