@@ -81,19 +81,24 @@ func (l *ledger) noteEnds(ctx context.Context) error {
 		if err != nil || len(notes) == 0 {
 			return err
 		}
-		if err := l.checkCut(ctx); err != nil {
-			return err
-		}
 		l.say("%s: logging the cancellations, and waiting until that is final.", l.name)
-		to := l.at
-		if to.Cut, err = l.Client.CutChain(ctx, l.Key, l.side, notes...); err != nil {
-			return fmt.Errorf("%s: %w", l.name, err)
-		}
-		if err := l.save(ctx, to, nil, nil); err != nil {
+		if err := l.moveCut(ctx, notes...); err != nil {
 			return err
 		}
 		after = last
 	}
+}
+
+// moveCut adds a link after the cut, and waits until it is final.
+func (l *ledger) moveCut(ctx context.Context, notes ...byte) (err error) {
+	if err := l.checkCut(ctx); err != nil {
+		return err
+	}
+	to := l.at
+	if to.Cut, err = l.Client.CutChain(ctx, l.Key, l.side, notes...); err != nil {
+		return fmt.Errorf("%s: %w", l.name, err)
+	}
+	return l.save(ctx, to, nil, nil)
 }
 
 func (l *ledger) listUnsettled(ctx context.Context) error {

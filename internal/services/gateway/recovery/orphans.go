@@ -15,6 +15,11 @@ import (
 //
 // SECURITY: NewSince lifts no doubt before the review if a queued payment was accepted before it, since that shows it to be untrue.
 func (c Config) findLostOrphans(ctx context.Context, ledgers []*ledger) (lost []store.Found, _ error) {
+	for _, l := range ledgers {
+		if err := l.passRepairs(ctx); err != nil {
+			return nil, err
+		}
+	}
 	known, err := c.Store.KnownSince(ctx)
 	if err != nil {
 		return nil, err
@@ -44,6 +49,21 @@ func (c Config) findLostOrphans(ctx context.Context, ledgers []*ledger) (lost []
 	return lost, c.Store.SaveLostOrphans(ctx, slices.Concat(lost, earlier), false)
 }
 
+// passRepairs fails while a repair is due, even if nobody has paused yet, and moves the cut past one that has left orphans since.
+//
+// SECURITY: only a repair says what a reorg has erased. Until it is final, a new payment could be taken for one of its orphans.
+func (l *ledger) passRepairs(ctx context.Context) error {
+	orphans, err := l.Client.Orphans(ctx, l.side, l.Key.Address(), l.at.Cut.Block)
+	if err != nil {
+		return fmt.Errorf("%s: %w", l.name, err)
+	}
+	if len(orphans.List) == 0 {
+		return nil
+	}
+	l.say("%s: sending a transaction that follows the repair, and waiting until it is final.", l.name)
+	return l.moveCut(ctx)
+}
+
 // oldestUnsent returns when the oldest payment that the treasury has yet to send was accepted, or latest if that is earlier.
 func (c Config) oldestUnsent(ctx context.Context, latest time.Time) (time.Time, error) {
 	err := c.each(ctx, payments.Queued, func(p payments.Payment, found store.Finding) error {
@@ -58,10 +78,6 @@ func (c Config) oldestUnsent(ctx context.Context, latest time.Time) (time.Time, 
 // readLostOrphans returns those of the repairs since a time. The advice is for when the nodes cannot show these.
 func (c Config) readLostOrphans(ctx context.Context, ledgers []*ledger, since time.Time, advice string) (all []store.Found, _ error) {
 	for _, l := range ledgers {
-		// SECURITY: until a repair that is due, nothing says what a reorg has erased. This looks for one even if nobody has paused yet.
-		if _, err := c.Client.Orphans(ctx, l.side, c.Key.Address(), l.at.Cut.Block); err != nil {
-			return nil, fmt.Errorf("%s: %w", l.name, err)
-		}
 		orphans, err := c.Client.OrphansSince(ctx, l.side, since)
 		if err != nil {
 			return nil, fmt.Errorf("%s: cannot read the bridge's repairs: %w; try again, list nodes with older logs, or, %s", l.name, err, advice)

@@ -152,6 +152,25 @@ func TestAPaymentThatIsLikeALostOrphanIsNotCalledCancelled(t *testing.T) {
 	})
 }
 
+func TestANewPaymentIsNotTakenForTheOrphanOfARepairThatARecoveryWaitedFor(t *testing.T) {
+	for name, route := range map[string]store.Route{"a deposit": store.Deposits, "a burn": store.Burns} {
+		t.Run(name, func(t *testing.T) {
+			onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
+				_, folder := erased(t, l, route)
+				if err := recoverWith(t, l, folder, recovery.Config{}); !errors.Is(err, client.ErrUnrepaired) {
+					t.Fatalf("before the repair, the recovery returns %v", err)
+				}
+				govern(l, repairAndResume)
+				must.NoError(t, recoverWith(t, l, folder, recovery.Config{NewSince: time.Now()}))
+				p, alike := l.StartPayer(t, folder, dollar), some("alike", 1, route, shop, 2*dollar)
+				p.Accept(alike...)
+				p.Await(payments.Succeeded, "", alike...)
+				expectReceived(p, route, 5*dollar)
+			})
+		})
+	}
+}
+
 func TestAnOrphanThatTheDatabaseHasCastsNoDoubt(t *testing.T) {
 	onLedgers(t, func(t *testing.T, l *gatewaytest.Ledgers) {
 		folder := t.TempDir()
