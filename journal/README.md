@@ -202,7 +202,7 @@ Each bug has a file of its own, `bugs/ID.md`, which starts with its status and t
 | [bugs](bugs.md) | Lists the early bugs, with how each was found and the test that guards it. |
 | [original-cases](original-cases.md) | Of 121 bugs from one review, 55 have the original case as their test, and 37 more were run again. |
 | [changes-to-9d57691](changes-to-9d57691.md) | The changelog of 9d57691, whose contracts needed a new deployment. |
-| [costs-of-fixes](costs-of-fixes.md) | After the fixes up to 9d57691, single runs of peak had a mint p99 of 6.3 s, against 3.6 to 4.6 s before. They cannot show the cause. The gateway's fixes up to e0e8e67 cost 2 to 3% more gas, and no latency that three runs could show. |
+| [costs-of-fixes](costs-of-fixes.md) | After the fixes up to 9d57691, single runs of peak had a mint p99 of 6.3 s, against 3.6 to 4.6 s before. They cannot show the cause. The gateway's fixes up to e0e8e67 cost 2 to 3% more gas, and no latency that three runs could show. Those up to ac5efac cost 2% more on Brindle, and perhaps 20 ms of an acknowledgement. |
 | [changed-checks](changed-checks.md) | Gives a second reading's verdict on each changed test. Where a change had lost a case, a new test holds it. |
 | [changed-checks-reading](changed-checks-reading.md) | Four tests of reading from nodes had been lost, and were restored. The signer and the monitor lost no check. |
 | [changed-checks-sending](changed-checks-sending.md) | Eight tests of sending had lost cases, which are back. The reading also found six bugs. |

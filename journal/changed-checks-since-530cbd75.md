@@ -89,7 +89,7 @@ The same reading accepted [checks-16](bugs/checks-16.md), and only the thief's c
 
 ## The checks that changed when a repair began to end signed orders (bf525d5d)
 
-A review found the first two weakened. Nobody but their author has read the mended checks.
+A review found the first two weakened. A second reading found the mended checks stricter, although `exodus` does not follow the old orders to their expiry.
 
 | Check | Verdict |
 | --- | --- |

@@ -32,3 +32,11 @@ The second added lying signers, old copies of services' data, a retention of a m
 Nothing was paid twice, no event was lost, no honest signer halted and the monitor never paused. The first run held all 408,698 checks. The second found [abacus-2](bugs/abacus-2.md), and one false `stalled` that led to [abacus-3](bugs/abacus-3.md).
 It also flagged a list that timed out and two open requests, probably through the harness, and its author loosened two checks after it.
 Two more runs stepped the ledgers' clocks through 45 and 67 hours. Caps, deadlines, quotes and the audit held, but neither reached a claim of room.
+
+## The second of those again, at c918b04a
+
+Another independent test played it with a new seed and the same checker: 4,066 orders, 85 faults with 13 lying signers and a stall of 130 s, and 62 reorgs. **All 425,340 checks held.** Every wait of over 30 s overlapped the stall.
+It has no too-deep reorg, repair or loss of the gateway's database, and the fixes of [auditor-1](bugs/auditor-1.md) to [auditor-3b](bugs/auditor-3b.md) came after it.
+
+Two things were not traced. Around the faults, 37 of 441 sightings of a payment over 20 s old had no reason. After the stall, a new leader of the gateway took 25 s to make its first instant payment.
+Neither loosened check excused anything in this run, and neither can hide a second payment.
