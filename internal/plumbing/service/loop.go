@@ -48,6 +48,10 @@ func Loop(ctx context.Context, log *slog.Logger, wake Wake, interval time.Durati
 
 // Sleep waits for the duration, and reports false if ctx ended first.
 func Sleep(ctx context.Context, duration time.Duration) bool {
+	// Under synctest, two goroutines that read timers which are already due can crash the race detector (golang/go#78156).
+	if duration <= 0 {
+		return ctx.Err() == nil
+	}
 	select {
 	case <-ctx.Done():
 		return false

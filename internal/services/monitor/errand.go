@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
 )
 
@@ -106,9 +107,6 @@ func (e *errands) awaitAtMost(limit time.Duration, task func()) (ended func() bo
 	}
 	running, end := context.WithCancel(context.Background())
 	e.overlap(func() { task(); end() })
-	select {
-	case <-running.Done():
-	case <-time.After(limit):
-	}
+	service.Sleep(running, limit)
 	return func() bool { return running.Err() != nil }
 }
