@@ -19,3 +19,10 @@ seed 1077003146 (storm under a tag): bad batch at tick 351: brindle block 349: e
 seed 1077004213 (tags differ): bad batch at tick 194: brindle block 194: execution reverted: AlreadyDeliveredInThisBlock(), and nothing since block 193, for which it was planned, explains that
 seed 77012503 (storm): bad batch at tick 80: brindle block 80: execution reverted: AlreadyDeliveredInThisBlock(), and nothing since block 78, for which it was planned, explains that
 ```
+
+## At 0ba49edd
+
+Of 20,000 seeds from 940,000,000 and 5,000 from 2,040,000,000, **two failed.** Both were mistakes of the simulation ([seed-7](bugs/seed-7.md), [seed-8](bugs/seed-8.md)), and pass now.
+Eleven more hit the limit on wall time while the search was suspended for five minutes, and passed when they were replayed. The 25,000 were not played again after those two corrections.
+
+Before that, 7,700 seeds of 5e76665e to 29eeeae6 passed, and 5,000 of 1b945f56 found [seed-6](bugs/seed-6.md) in the coordinator.

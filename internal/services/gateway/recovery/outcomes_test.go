@@ -62,7 +62,8 @@ func TestALostCancellationWaitsForTheOperator(t *testing.T) {
 		}
 		keys[1] = strconv.Quote(keys[1])
 		said, err = w.recoverWith(p.Store, recovery.Config{Cancel: keys})
-		if !errors.Is(err, recovery.ErrUnreviewed) || strings.Contains(said, "unwanted") || !strings.Contains(said, "Cancelled 6 payments. 1 of") {
+		if !errors.Is(err, recovery.ErrUnreviewed) || strings.Contains(said, "unwanted") || !strings.Contains(said, "Cancelled 6 payments. 1 of") ||
+			!strings.Contains(said, "order may yet end as paid or voided") {
 			w.Fatalf("it ends with %v", err)
 		}
 		w.expectStale(p)

@@ -98,6 +98,7 @@ func (c Config) review(ctx context.Context, witness *ledger) error {
 			return err
 		}
 		say("Cancelled %d payments. %d of the keys name no payment that is queued and unpaid.", cancelled, len(unwanted)-cancelled-voided)
+		say("A customer's order may yet end as paid or voided. Pay by another way only once the API shows it as cancelled.")
 	}
 	if left > 0 && !c.PayQueued {
 		return ErrUnreviewed
