@@ -15,6 +15,7 @@ import (
 
 	"trestle.example/trestle/contracts/bindings"
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
 )
 
@@ -92,7 +93,7 @@ func (c *Client) findUnpaid(ctx context.Context, p *payment) (*view, error) {
 		case isUsed:
 			if _, err := c.resultOf(ctx, p, at, nil); !errors.Is(err, errNotFinal) {
 				return nil, err
-			} else if !sleep(ctx, recheckEvery) {
+			} else if !service.Sleep(ctx, recheckEvery) {
 				return nil, fmt.Errorf("%w: %w", err, ctx.Err())
 			}
 		case !isFirst || time.Since(began) < stateLife:

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -82,7 +83,7 @@ func (c *Client) linksOnBrindle(ctx context.Context, account common.Address) (bo
 			return last.Block != 0, nil
 		} else if err == nil || hasReason(err, ethrpc.Moved) {
 			c.reportTrouble(fmt.Errorf("%s has a transaction that waits for a block of %s", account, v.name))
-			sleep(ctx, time.Second)
+			service.Sleep(ctx, time.Second)
 			err = ctx.Err()
 		}
 	}

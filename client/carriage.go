@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
 )
 
@@ -112,7 +113,7 @@ func (c *carriage) run(ctx context.Context) {
 			c.Done()
 			return
 		}
-		if !sleep(ctx, c.endRound(err)) {
+		if !service.Sleep(ctx, c.endRound(err)) {
 			return
 		}
 	}

@@ -141,13 +141,3 @@ func checkDirection(direction protocol.Direction) error {
 	}
 	return nil
 }
-
-// sleep waits for the duration, and reports false if ctx ended first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}

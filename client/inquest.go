@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/service"
 )
 
 const (
@@ -118,7 +119,7 @@ func (q *inquests) judge(ctx context.Context, c *Client, at *view, offers []*Off
 				q.findings.Store(offers[i].ID, f)
 			}
 		}(slices.Clone(offers))
-		sleep(holding, inquestPatience)
+		service.Sleep(holding, inquestPatience)
 	}
 	for _, o := range slices.DeleteFunc(offers, isConcluded) {
 		o.Err, o.Wait = fmt.Errorf("%w, and its payment is being looked for", ErrUsed), 3*recheckEvery

@@ -13,6 +13,7 @@ import (
 
 	"trestle.example/trestle/internal/chain/ethrpc"
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/internal/testrig/evmtest"
 	"trestle.example/trestle/internal/tools/audit/audittest"
 	"trestle.example/trestle/protocol"
@@ -153,7 +154,7 @@ type slow struct {
 }
 
 func (s slow) Head(ctx context.Context) (ethrpc.Header, error) {
-	if !sleep(ctx, s.delay) {
+	if !service.Sleep(ctx, s.delay) {
 		return ethrpc.Header{}, ctx.Err()
 	}
 	return s.Client.Head(ctx)

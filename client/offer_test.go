@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
 )
 
@@ -21,7 +22,7 @@ func TestASponsorRefusesAnOrderThatVersion1HasPaid(t *testing.T) {
 			} else if offer.Wait == 0 {
 				return
 			}
-			sleep(w.ctx, offer.Wait)
+			service.Sleep(w.ctx, offer.Wait)
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -82,7 +83,7 @@ func readFrom[T any](ctx context.Context, c *Client, least transfer.MinBlock, do
 			return answer, nil
 		case ctx.Err() != nil && !errors.Is(err, ErrUnknown) && !errors.Is(err, ErrCannotTell):
 			return none, fmt.Errorf("%w in the time allowed: %w", ErrCannotTell, err)
-		case !isPassing || time.Now().After(deadline) || !sleep(ctx, pollEvery/4):
+		case !isPassing || time.Now().After(deadline) || !service.Sleep(ctx, pollEvery/4):
 			return none, err
 		}
 	}
@@ -108,7 +109,7 @@ func (c *Client) CatchUp(ctx context.Context) error {
 				c.saw(transfer.MinBlockOn(side, v.head.Number))
 				break
 			}
-			if !sleep(ctx, pollEvery) {
+			if !service.Sleep(ctx, pollEvery) {
 				return ctx.Err()
 			}
 		}

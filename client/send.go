@@ -10,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -44,7 +45,7 @@ func (c *Client) Pay(ctx context.Context, key Key, order Order, options WaitOpti
 		ours := slices.IndexFunc(transfers, isOurs)
 		switch {
 		case errors.Is(err, errResend):
-			sleep(ctx, pollEvery)
+			service.Sleep(ctx, pollEvery)
 			continue
 		case errors.Is(err, ErrVersion1):
 			return transfer.Transfer{}, refuse("the reference has been paid in %w", err)
@@ -154,7 +155,7 @@ func (c *Client) sendOnce(ctx context.Context, payer Key, p *payment, next func(
 			sent, err = c.resultOf(ctx, p, at, ours.hashes)
 		}
 		switch {
-		case errors.Is(err, errNotFinal) && sleep(ctx, recheckEvery):
+		case errors.Is(err, errNotFinal) && service.Sleep(ctx, recheckEvery):
 			continue
 		case errors.Is(err, errNotFinal):
 			err = fmt.Errorf("%w: %w", err, ctx.Err())

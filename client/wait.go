@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"trestle.example/trestle/internal/chain/ethrpc"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
 	"trestle.example/trestle/transfer"
 )
@@ -86,7 +87,7 @@ func (c *Client) heads(ctx context.Context) [2]common.Hash {
 
 // awaitBlock waits for other heads, or until it is time to look again anyway. It reports false if ctx ended first.
 func (c *Client) awaitBlock(ctx context.Context, heads [2]common.Hash) bool {
-	for since := time.Now(); sleep(ctx, pollEvery/4); {
+	for since := time.Now(); service.Sleep(ctx, pollEvery/4); {
 		if heads != c.heads(ctx) || time.Since(since) >= recheckEvery {
 			return true
 		}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"trestle.example/trestle/internal/plumbing/outbound"
+	"trestle.example/trestle/internal/plumbing/service"
 	"trestle.example/trestle/protocol"
 )
 
@@ -92,7 +93,7 @@ func (c *Client) CreateMany(ctx context.Context, requests []Keyed) (results []Re
 		if err != nil {
 			return results, err
 		}
-		if open = append(again, open[len(part):]...); len(again) > 0 && !sleep(ctx, maxBackoff) {
+		if open = append(again, open[len(part):]...); len(again) > 0 && !service.Sleep(ctx, maxBackoff) {
 			return results, fmt.Errorf("%w: %w", ErrUnknown, ctx.Err())
 		}
 	}
@@ -196,7 +197,7 @@ func (c *Client) Wait(ctx context.Context, id string, until ...Status) (Payment,
 		if err != nil || payment.Status.Ended() || slices.Contains(until, payment.Status) {
 			return payment, err
 		}
-		if !sleep(ctx, waitEvery) {
+		if !service.Sleep(ctx, waitEvery) {
 			return payment, ctx.Err()
 		}
 	}

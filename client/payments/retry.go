@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"trestle.example/trestle/internal/plumbing/service"
 )
 
 const (
@@ -78,7 +80,7 @@ func call[Answer any](ctx context.Context, c *Client, out outgoing) (none Answer
 				err = failure
 			}
 		}
-		if !sleep(ctx, pause+rand.N(backoff)) {
+		if !service.Sleep(ctx, pause+rand.N(backoff)) {
 			// The last failure is not wrapped, so that an *Error always means a refusal.
 			return none, fmt.Errorf("%w (%s): %w", ErrUnknown, err.Error(), ctx.Err())
 		}
@@ -139,14 +141,4 @@ type download struct {
 func (d download) Close() error {
 	defer d.cancel(nil)
 	return d.ReadCloser.Close()
-}
-
-// sleep waits for the duration, and reports false if ctx ended first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

@@ -53,8 +53,11 @@ func persist[T any](ctx context.Context, n *Node, attempt func() (T, error)) (T,
 	}
 }
 
-// pause waits, and reports false if ctx ended first.
+// pause is service.Sleep, which this package may not import.
 func pause(ctx context.Context, duration time.Duration) bool {
+	if duration <= 0 {
+		return ctx.Err() == nil
+	}
 	select {
 	case <-ctx.Done():
 		return false

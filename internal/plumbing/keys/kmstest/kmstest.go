@@ -24,6 +24,7 @@ import (
 
 	"trestle.example/trestle/internal/plumbing/keys"
 	"trestle.example/trestle/internal/plumbing/must"
+	"trestle.example/trestle/internal/plumbing/service"
 )
 
 // Fault is how a server treats one request.
@@ -69,10 +70,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else if s.LoseNextLogin.Swap(false) {
 		fault.Delay = time.Hour
 	}
-	select {
-	case <-time.After(fault.Delay):
+	if service.Sleep(r.Context(), fault.Delay) {
 		s.handle(s, w, r, body, fault)
-	case <-r.Context().Done():
 	}
 }
 
